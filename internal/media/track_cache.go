@@ -1,0 +1,64 @@
+package media
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxCachedFrames holds a GOP of 34 s at 60 frames a second.
+	maxCachedFrames = 2048
+	// MaxCachedBytes limits the frame data of one track. It holds a GOP of 10 s at 13 Mbit/s.
+	MaxCachedBytes = 16 << 20
+	// minCachedDuration covers the gap after which a viewer continues without a keyframe.
+	minCachedDuration = 4 * time.Second
+	// minBitrateInterval keeps one large frame from dominating the bitrate.
+	minBitrateInterval = 500 * time.Millisecond
+)
+
+// trackCache is the ring of one track's frames in one generation.
+type trackCache struct {
+	slots    [maxCachedFrames]atomic.Pointer[Frame]
+	latest   atomic.Pointer[Frame]
+	keyframe atomic.Pointer[Frame]
+	bitrate  atomic.Int64
+
+	// Only the writer uses the fields below.
+	queue            []*Frame
+	byteCount        int
+	previousKeyframe Position
+}
+
+func (c *trackCache) appendFrame(frame *Frame) {
+	if keyframe := c.keyframe.Load(); keyframe != nil && frame.Keyframe {
+		c.previousKeyframe = keyframe.Position
+	}
+	c.byteCount += len(frame.Data)
+	for len(c.queue) > 0 && c.shouldEvict(c.queue[0], frame) {
+		oldest := c.queue[0]
+		c.queue[0], c.queue = nil, c.queue[1:]
+		c.byteCount -= len(oldest.Data)
+		c.keyframe.CompareAndSwap(oldest, nil)
+		c.slots[oldest.Position%maxCachedFrames].Store(nil)
+	}
+	c.queue = append(c.queue, frame)
+	c.slots[frame.Position%maxCachedFrames].Store(frame)
+	c.latest.Store(frame)
+	if frame.Keyframe {
+		c.keyframe.Store(frame)
+	}
+	if interval := getCaptureInterval(c.queue[0], frame); interval >= minBitrateInterval {
+		c.bitrate.Store(int64(float64(8*(c.byteCount-len(c.queue[0].Data))) / interval.Seconds()))
+	}
+}
+
+func (c *trackCache) shouldEvict(oldest, newest *Frame) bool {
+	if c.byteCount > MaxCachedBytes || newest.Position-oldest.Position >= maxCachedFrames {
+		return true
+	}
+	return oldest.Position < c.previousKeyframe && getCaptureInterval(oldest, newest) > minCachedDuration
+}
+
+func getCaptureInterval(first, last *Frame) time.Duration {
+	return time.Duration(last.CaptureTime-first.CaptureTime) * time.Microsecond
+}

@@ -1,0 +1,130 @@
+// Package timerwheel schedules many timers for one goroutine in constant time, without allocation.
+package timerwheel
+
+import (
+	"math/bits"
+	"time"
+)
+
+const (
+	// Resolution is the length of a tick. A timer never expires early, and at most one tick late.
+	Resolution = time.Millisecond
+	slotCount  = 4096
+)
+
+// Timer is embedded in the value that it schedules. It must not be copied while scheduled.
+type Timer[T any] struct {
+	Value          T
+	tick           int64
+	previous, next *Timer[T]
+}
+
+// IsScheduled reports whether the timer is in a wheel.
+func (t *Timer[T]) IsScheduled() bool { return t.next != nil }
+
+// Cancel removes the timer from its wheel, if it is in one.
+func (t *Timer[T]) Cancel() {
+	if t.next != nil {
+		t.previous.next, t.next.previous = t.next, t.previous
+		t.previous, t.next = nil, nil
+	}
+}
+
+func (t *Timer[T]) appendTo(list *Timer[T]) {
+	t.previous, t.next = list.previous, list
+	list.previous.next, list.previous = t, t
+}
+
+// Wheel is a hashed timing wheel. Each slot is a circular list behind a sentinel.
+type Wheel[T any] struct {
+	start time.Time
+	// tick is the latest tick whose timers have moved to expired.
+	tick    int64
+	slots   [slotCount]Timer[T]
+	expired Timer[T]
+	// occupied has a bit for each slot that may hold a timer.
+	occupied [slotCount / 64]uint64
+}
+
+// New returns an empty wheel.
+func New[T any](now time.Time) *Wheel[T] {
+	wheel := &Wheel[T]{start: now}
+	wheel.expired.previous, wheel.expired.next = &wheel.expired, &wheel.expired
+	for index := range wheel.slots {
+		slot := &wheel.slots[index]
+		slot.previous, slot.next = slot, slot
+	}
+	return wheel
+}
+
+// Schedule sets the timer's deadline, replacing any earlier one. The zero time cancels the timer.
+func (w *Wheel[T]) Schedule(timer *Timer[T], deadline time.Time) {
+	timer.Cancel()
+	if deadline.IsZero() {
+		return
+	}
+	timer.tick = int64((deadline.Sub(w.start) + Resolution - 1) / Resolution)
+	if timer.tick <= w.tick {
+		timer.appendTo(&w.expired)
+		return
+	}
+	index := timer.tick % slotCount
+	timer.appendTo(&w.slots[index])
+	w.occupied[index/64] |= 1 << (index % 64)
+}
+
+// Expire makes the timer due at once. A timer that is already due keeps its order.
+func (w *Wheel[T]) Expire(timer *Timer[T]) {
+	if !timer.IsScheduled() || timer.tick > w.tick {
+		timer.Cancel()
+		timer.tick = w.tick
+		timer.appendTo(&w.expired)
+	}
+}
+
+// PopExpired removes and returns the timer that has been due longest, or nil if none is due at now.
+func (w *Wheel[T]) PopExpired(now time.Time) *Timer[T] {
+	w.Advance(now)
+	timer := w.expired.next
+	if timer == &w.expired {
+		return nil
+	}
+	timer.Cancel()
+	return timer
+}
+
+// Advance queues the timers that are due at now.
+func (w *Wheel[T]) Advance(now time.Time) {
+	for target := int64(now.Sub(w.start) / Resolution); w.tick < target; {
+		w.tick++
+		slot := &w.slots[w.tick%slotCount]
+		for timer := slot.next; timer != slot; {
+			next := timer.next
+			if timer.tick <= w.tick {
+				timer.Cancel()
+				timer.appendTo(&w.expired)
+			}
+			timer = next
+		}
+	}
+}
+
+// GetNextDeadline returns when to call PopExpired next, or the zero time if the wheel is empty. The
+// result is early for a timer that is more than one revolution away.
+func (w *Wheel[T]) GetNextDeadline() time.Time {
+	if timer := w.expired.next; timer != &w.expired {
+		return w.start.Add(time.Duration(timer.tick) * Resolution)
+	}
+	for tick := w.tick + 1; tick <= w.tick+slotCount; {
+		index := tick % slotCount
+		word := w.occupied[index/64] >> (index % 64)
+		if word&1 == 0 {
+			tick += min(int64(bits.TrailingZeros64(word)), 64-index%64)
+		} else if slot := &w.slots[index]; slot.next != slot {
+			return w.start.Add(time.Duration(tick) * Resolution)
+		} else {
+			w.occupied[index/64] &^= 1 << (index % 64)
+		}
+	}
+	return time.Time{}
+}
