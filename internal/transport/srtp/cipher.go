@@ -1,0 +1,105 @@
+package srtp
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/liverelay/liverelay/internal/transport"
+)
+
+// sessionCipher protects either RTP or RTCP under one set of session keys. In every method, packet
+// has the protected length and starts with its plaintext header. The open methods decrypt in place.
+type sessionCipher interface {
+	sealRTP(packet []byte, headerSize int, payload []byte, ssrc uint32, index transport.PacketIndex)
+	openRTP(packet []byte, headerSize int, ssrc uint32, index transport.PacketIndex) bool
+	sealRTCP(packet, payload []byte, ssrc uint32, index transport.PacketIndex)
+	openRTCP(packet []byte, ssrc uint32, index transport.PacketIndex) bool
+	// getRTCPIndexField returns the 4 bytes that hold the E flag and the SRTCP index.
+	getRTCPIndexField(packet []byte) []byte
+}
+
+// The key derivation labels of RFC 3711, section 4.3, are a base plus an offset.
+const (
+	rtpLabelBase  = 0
+	rtcpLabelBase = 3
+
+	encryptionLabelOffset     = 0
+	authenticationLabelOffset = 1
+	saltLabelOffset           = 2
+)
+
+// masterKey derives each session cipher on first use. A native peer sends only RTP or only RTCP,
+// and so needs half the key schedules.
+type masterKey struct {
+	rtp, rtcp sessionCipher
+	profile   Profile
+	key       [keySize]byte
+	salt      [cmSaltSize]byte // A GCM salt is padded with zeros.
+}
+
+func newMasterKey(keys Keys) (masterKey, error) {
+	saltSize, err := keys.Profile.getSaltSize()
+	if err != nil {
+		return masterKey{}, err
+	}
+	if len(keys.Key) != keySize || len(keys.Salt) != saltSize {
+		return masterKey{}, fmt.Errorf("srtp: key and salt have %d and %d bytes, expected %d and %d",
+			len(keys.Key), len(keys.Salt), keySize, saltSize)
+	}
+	master := masterKey{profile: keys.Profile, key: [keySize]byte(keys.Key)}
+	copy(master.salt[:], keys.Salt)
+	return master, nil
+}
+
+func (m *masterKey) getRTPCipher() sessionCipher {
+	if m.rtp == nil {
+		m.rtp = m.deriveCipher(rtpLabelBase)
+	}
+	return m.rtp
+}
+
+func (m *masterKey) getRTCPCipher() sessionCipher {
+	if m.rtcp == nil {
+		m.rtcp = m.deriveCipher(rtcpLabelBase)
+	}
+	return m.rtcp
+}
+
+func (m *masterKey) deriveCipher(labelBase byte) sessionCipher {
+	masterBlock := newBlock(m.key)
+	deriveKey := func(labelOffset, blockCount byte) []byte {
+		key := make([]byte, blockCount*aes.BlockSize)
+		for counter := range blockCount {
+			block := key[counter*aes.BlockSize:]
+			copy(block, m.salt[:])
+			block[7] ^= labelBase + labelOffset
+			block[15] = counter
+			masterBlock.Encrypt(block, block)
+		}
+		return key
+	}
+	block := newBlock([keySize]byte(deriveKey(encryptionLabelOffset, 1)))
+	salt := deriveKey(saltLabelOffset, 1)
+	if m.profile == ProfileAES128GCM {
+		return newGCMCipher(block, [gcmSaltSize]byte(salt))
+	}
+	return newCMCipher(block, [cmSaltSize]byte(salt), deriveKey(authenticationLabelOffset, 2)[:cmAuthenticationKeySize])
+}
+
+func newBlock(key [keySize]byte) cipher.Block {
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		panic(err) // The key size is constant and valid.
+	}
+	return block
+}
+
+// writeNonce writes salt XOR (SSRC, 48-bit index), aligned at the end of salt.
+func writeNonce(nonce, salt []byte, ssrc uint32, index transport.PacketIndex) {
+	offset := len(salt) - 10
+	copy(nonce, salt[:offset])
+	binary.BigEndian.PutUint16(nonce[offset:], binary.BigEndian.Uint16(salt[offset:])^uint16(ssrc>>16))
+	binary.BigEndian.PutUint64(nonce[offset+2:], binary.BigEndian.Uint64(salt[offset+2:])^(uint64(ssrc)<<48|uint64(index)))
+}
