@@ -1,0 +1,149 @@
+package auth
+
+import (
+	"cmp"
+	"context"
+	"crypto"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// Every error of VerifyToken wraps exactly one of these.
+var (
+	ErrTokenInvalid = errors.New("invalid token")
+	ErrTokenExpired = errors.New("token has expired")
+	ErrTokenScope   = errors.New("token does not grant this access")
+	// ErrKeyPending is temporary: the caller should answer with a retry-after.
+	ErrKeyPending = errors.New("token signing key is being fetched")
+)
+
+// notBeforeLeeway tolerates an issuer whose clock is ahead. The exp claim has no leeway.
+const notBeforeLeeway = 30 * time.Second
+
+// VerifierOptions configures a TokenVerifier. PublicKeys or JWKSURL is required.
+type VerifierOptions struct {
+	PublicKeys []crypto.PublicKey
+	JWKSURL    string
+	Issuer     string // If set, the required iss claim.
+	Audience   string // If set, the required aud claim.
+	Logger     *slog.Logger
+}
+
+// TokenVerifier verifies session tokens. It is safe for concurrent use and never blocks on I/O.
+type TokenVerifier struct {
+	options    VerifierOptions
+	parser     *jwt.Parser
+	staticKeys map[string]crypto.PublicKey
+	jwks       *jwksCache // nil without JWKSURL.
+}
+
+// NewTokenVerifier returns a verifier. With JWKSURL set, the caller must also call Run.
+func NewTokenVerifier(options VerifierOptions) (*TokenVerifier, error) {
+	if len(options.PublicKeys) == 0 && options.JWKSURL == "" {
+		return nil, errors.New("token verification requires a public key or a JWKS URL")
+	}
+	verifier := &TokenVerifier{
+		options:    options,
+		staticKeys: map[string]crypto.PublicKey{},
+		parser: jwt.NewParser(jwt.WithValidMethods([]string{"EdDSA", "ES256", "RS256"}),
+			jwt.WithStrictDecoding(), jwt.WithoutClaimsValidation()),
+	}
+	for _, key := range options.PublicKeys {
+		keyID, err := computeKeyID(key)
+		if err != nil {
+			return nil, err
+		}
+		verifier.staticKeys[keyID] = key
+	}
+	if options.JWKSURL != "" {
+		verifier.jwks = newJWKSCache(options.JWKSURL, cmp.Or(options.Logger, slog.Default()))
+	}
+	return verifier, nil
+}
+
+// Run fetches the JWKS until ctx is cancelled. It returns at once if there is no JWKS URL.
+func (v *TokenVerifier) Run(ctx context.Context) {
+	if v.jwks != nil {
+		v.jwks.run(ctx)
+	}
+}
+
+// VerifyToken checks that token grants role on show at the time now.
+func (v *TokenVerifier) VerifyToken(token, show string, role Role, now time.Time) (Identity, error) {
+	if len(token) > MaxTokenSize {
+		return Identity{}, fmt.Errorf("%w: size %d exceeds the limit of %d bytes", ErrTokenInvalid, len(token), MaxTokenSize)
+	}
+	claims, err := v.verifySignature(token)
+	if err != nil {
+		return Identity{}, err
+	}
+	if claims.ExpiresAt != nil && !now.Before(claims.ExpiresAt.Time) {
+		return Identity{}, ErrTokenExpired
+	}
+	checks := []jwt.ParserOption{
+		jwt.WithTimeFunc(func() time.Time { return now }), jwt.WithLeeway(notBeforeLeeway),
+		jwt.WithExpirationRequired(), jwt.WithIssuer(v.options.Issuer),
+	}
+	if v.options.Audience != "" {
+		checks = append(checks, jwt.WithAudience(v.options.Audience))
+	}
+	if err := jwt.NewValidator(checks...).Validate(claims); err != nil {
+		return Identity{}, fmt.Errorf("%w: %w", ErrTokenInvalid, err)
+	}
+	if claims.Show != show || claims.Role != role {
+		return Identity{}, fmt.Errorf("%w: it has role %q and show %q, expected role %q and show %q",
+			ErrTokenScope, claims.Role, claims.Show, role, show)
+	}
+	return computeIdentity(token, claims), nil
+}
+
+func (v *TokenVerifier) verifySignature(token string) (*jwtClaims, error) {
+	var claims jwtClaims
+	var unknownKeyID *string
+	_, err := v.parser.ParseWithClaims(token, &claims, func(parsed *jwt.Token) (any, error) {
+		keyID, _ := parsed.Header["kid"].(string)
+		keys, isKnown := v.selectKeys(keyID)
+		if !isKnown {
+			unknownKeyID = &keyID
+		}
+		return jwt.VerificationKeySet{Keys: keys}, nil
+	})
+	switch {
+	case err == nil:
+		return &claims, nil
+	case unknownKeyID == nil:
+		return nil, fmt.Errorf("%w: %w", ErrTokenInvalid, err)
+	case v.jwks != nil && v.jwks.requestKey(*unknownKeyID):
+		return nil, ErrKeyPending
+	default:
+		return nil, fmt.Errorf("%w: no configured key verifies the signature (kid %.64q)", ErrTokenInvalid, *unknownKeyID)
+	}
+}
+
+// selectKeys returns the candidate keys for keyID. An issuer may give a static key any ID, so an
+// unknown ID selects all static keys. A token without an ID selects the fetched keys as well.
+func (v *TokenVerifier) selectKeys(keyID string) (keys []jwt.VerificationKey, isKnown bool) {
+	var fetchedKeys map[string]crypto.PublicKey
+	if v.jwks != nil {
+		fetchedKeys = *v.jwks.keys.Load()
+	}
+	if key, ok := v.staticKeys[keyID]; ok {
+		return []jwt.VerificationKey{key}, true
+	}
+	if key, ok := fetchedKeys[keyID]; ok {
+		return []jwt.VerificationKey{key}, true
+	}
+	for _, key := range v.staticKeys {
+		keys = append(keys, key)
+	}
+	if keyID == "" {
+		for _, key := range fetchedKeys {
+			keys = append(keys, key)
+		}
+	}
+	return keys, false
+}

@@ -1,0 +1,56 @@
+// Package fileio reads the text files that operators edit, and replaces files atomically.
+package fileio
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// MaxTextSize is the size limit of configuration and key files, in bytes.
+const MaxTextSize = 1 << 20
+
+// ReadText returns the content of a text file as UTF-8 without a byte order mark.
+func ReadText(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	decoder := transform.NewReader(file, unicode.BOMOverride(transform.Nop))
+	text, err := io.ReadAll(io.LimitReader(decoder, MaxTextSize+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(text) > MaxTextSize {
+		return nil, fmt.Errorf("%s exceeds the limit of %d bytes", path, MaxTextSize)
+	}
+	return text, nil
+}
+
+// WriteAtomically replaces path durably. A concurrent reader sees the old or the new content.
+func WriteAtomically(path string, data []byte, mode fs.FileMode) error {
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
