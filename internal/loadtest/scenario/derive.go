@@ -1,0 +1,98 @@
+package scenario
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/liverelay/liverelay/internal/loadtest/link"
+)
+
+// SelectScale returns the named scale with viewers, rates and capacity shrunk by one factor. A
+// factor of 4 and a factor of 0.25 both leave a quarter.
+func (s *Scenario) SelectScale(name string, shrinkFactor float64) (Scale, error) {
+	scale, ok := s.Scales[name]
+	if !ok {
+		return Scale{}, fmt.Errorf("scale = %q, expected one of %q", name, slices.Sorted(maps.Keys(s.Scales)))
+	}
+	if !(shrinkFactor > 0) || math.IsInf(shrinkFactor, 0) {
+		return Scale{}, fmt.Errorf("shrink factor = %v, expected a positive number", shrinkFactor)
+	}
+	for rank := 1; rank <= scale.Shows; rank++ {
+		if s.FindEncoder(rank) == nil {
+			return Scale{}, fmt.Errorf("no encoder has show %d in its show_ranks", rank)
+		}
+	}
+	multiplier := min(shrinkFactor, 1/shrinkFactor)
+	for _, count := range []*int{&scale.InitialViewers, &scale.PinnedViewers, &scale.RelayCapacity} {
+		*count = max(min(*count, 1), int(math.Round(float64(*count)*multiplier)))
+	}
+	scale.JoinsPerS *= multiplier
+	return scale, nil
+}
+
+// FindEncoder returns the first encoder whose show_ranks contain rank, or nil.
+func (s *Scenario) FindEncoder(rank int) *Encoder {
+	for index := range s.Encoders {
+		if s.Encoders[index].ShowRanks.Contains(float64(rank)) {
+			return &s.Encoders[index]
+		}
+	}
+	return nil
+}
+
+// GetShowWeights returns the relative popularity of shows 1 to showCount.
+func (a Audience) GetShowWeights(showCount int) []float64 {
+	weights := GetZipfWeights(showCount, a.TailZipf)
+	headCount := copy(weights, a.HeadShares)
+	tail := weights[headCount:]
+	tailShare, tailWeight := max(0, 1-sumShares(weights[:headCount])), sumShares(tail)
+	for index := range tail {
+		tail[index] *= tailShare / tailWeight
+	}
+	return weights
+}
+
+// GetZipfWeights returns rank^-exponent for ranks 1 to count.
+func GetZipfWeights(count int, exponent float64) []float64 {
+	weights := make([]float64, count)
+	for index := range weights {
+		weights[index] = math.Pow(float64(index+1), -exponent)
+	}
+	return weights
+}
+
+// IsGated reports whether the link counts in criteria that do not name it.
+func (l *Link) IsGated() bool { return l.Gated == nil || *l.Gated }
+
+// DrawParameters draws one viewer's link from the class.
+func (l *Link) DrawParameters(random *rand.Rand) link.Parameters {
+	return link.Parameters{
+		RTT:              l.RTTMs.DrawMilliseconds(random),
+		Jitter:           l.JitterMs.DrawMilliseconds(random),
+		DownKbps:         l.DownKbps.Draw(random),
+		UpKbps:           l.UpKbps.Draw(random),
+		LossPercent:      l.LossPct.Draw(random),
+		DuplicatePercent: l.DupPct.Draw(random),
+		ReorderPercent:   l.ReorderPct.Draw(random),
+		BufferBytes:      int(l.BufferKB.Draw(random) * 1000),
+		WakeDelay:        l.WakeMs.DrawMilliseconds(random),
+		Burst:            l.Burst.drawEvents(random),
+		Stall:            l.Stall.drawEvents(random),
+		Dip:              l.Dip.drawEvents(random),
+		MTU:              l.MTU,
+		IPv6:             l.IPv6,
+		BlockUDP:         l.UDP != nil && !*l.UDP,
+	}
+}
+
+func (e Events) drawEvents(random *rand.Rand) link.Events {
+	return link.Events{
+		PerMinute:   e.PerMin,
+		MinDuration: FromMilliseconds(e.Ms[0]),
+		MaxDuration: FromMilliseconds(e.Ms[1]),
+		Factor:      e.Factor.Draw(random),
+	}
+}

@@ -1,0 +1,98 @@
+package scenario
+
+// The values of Churn.Kind.
+const (
+	SwitchNetwork = "switch_network"
+	NATRebind     = "nat_rebind"
+	Outage        = "outage"
+	UplinkOutage  = "uplink_outage"
+	Flap          = "flap"
+	LostReply     = "lost_reply"
+	AppSuspend    = "app_suspend"
+)
+
+// The values of Fault.Kind.
+const (
+	RelayKill       = "relay_kill"
+	RelayStop       = "relay_stop"
+	RelayPause      = "relay_pause"
+	RelayCPULimit   = "relay_cpu_limit"
+	RelayPartition  = "relay_partition"
+	ClockStep       = "clock_step"
+	StoreKill       = "store_kill"
+	StorePartition  = "store_partition"
+	StoreSlowDisk   = "store_slow_disk"
+	Tunnel          = "tunnel"
+	CGNATReset      = "cgnat_reset"
+	HostReconnect   = "host_reconnect"
+	Raid            = "raid"
+	BackboneDegrade = "backbone_degrade"
+)
+
+// HostStart is the Filter.Cause of a show that starts late.
+const HostStart = "host_start"
+
+// The values of Fault.Target.
+const (
+	TargetFullest     = "fullest"
+	TargetEmptiest    = "emptiest"
+	TargetPinned      = "pinned"
+	TargetPrevious    = "previous"
+	TargetMostResumes = "most_resumes"
+	TargetFeeder      = "feeder"
+)
+
+// The values of BadInput.Kind.
+const (
+	ConcurrentRedeem        = "concurrent_redeem"
+	ConcurrentFullHandshake = "concurrent_full_handshake"
+	SpentTicket             = "spent_ticket"
+	WrongSessionToken       = "wrong_session_token"
+	MissingSessionToken     = "missing_session_token"
+	OtherRegionTicket       = "other_region_ticket"
+	DuplicateRequest        = "duplicate_request"
+	LateOldEpochMedia       = "late_old_epoch_media"
+	DamagedRequest          = "damaged_request"
+)
+
+// The values of the other enumerated fields.
+const (
+	AccessWiFi           = "wifi"
+	AccessCell           = "cell"
+	FirstContactOneRelay = "one_relay"
+	DropsFromViewers     = "from_viewers"
+	DropsStore           = "store"
+	DiskEmpty            = "empty"
+	DiskSyncedOnly       = "synced_only"
+	BasisBrief           = "brief"
+	BasisDerived         = "derived"
+	BasisAdvisory        = "advisory"
+	CohortBystander      = "bystander"
+	CohortColdShow       = "cold_show"
+)
+
+// The permitted values of the enumerated fields.
+var (
+	ChurnKinds = []string{SwitchNetwork, NATRebind, Outage, UplinkOutage, Flap, LostReply, AppSuspend}
+	// RelayFaultKinds are the faults that have a Target.
+	RelayFaultKinds = []string{RelayKill, RelayStop, RelayPause, RelayCPULimit, RelayPartition, ClockStep}
+	// StoreFaultKinds are the faults that have Replicas.
+	StoreFaultKinds = []string{StoreKill, StorePartition, StoreSlowDisk}
+	otherFaultKinds = []string{Tunnel, CGNATReset, HostReconnect, Raid, BackboneDegrade}
+	targets         = []string{TargetFullest, TargetEmptiest, TargetPinned, TargetPrevious, TargetMostResumes, TargetFeeder}
+	badInputKinds   = []string{
+		ConcurrentRedeem, ConcurrentFullHandshake, SpentTicket, WrongSessionToken, MissingSessionToken,
+		OtherRegionTicket, DuplicateRequest, LateOldEpochMedia, DamagedRequest,
+	}
+	Violations = []string{
+		"ticket_issued_without_quorum", "ticket_redeemed_twice", "resume_without_quorum", "srtp_key_index_reuse",
+		"two_senders_in_epoch", "old_epoch_packet_accepted", "unbound_request_accepted",
+	}
+	Stats   = []string{"p50", "p95", "p99", "mean", "max", "count", "value"}
+	Metrics = []string{
+		"first_frame_ms", "admitted_first_frame_ms", "smooth_start_ms", "freeze_pct", "recovery_ms", "live_delay_ms",
+		"resume_round_trips", "full_handshake_pct", "reconnect_pct", "stranded_pct", "answer_ms", "unanswered_pct",
+		"admitted_pct", "refusal_without_retry_after", "slot_use_pct", "retry_peak_ratio", "owner_disrupted",
+		"stale_send_ms", "needless_resumes_per_viewer_hour", "egress_ratio", "idle_feed_pct",
+	}
+)

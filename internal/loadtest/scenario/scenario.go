@@ -1,0 +1,203 @@
+// Package scenario parses and validates the TOML files that liverelay-load runs. The format is
+// described in docs/load-testing.md. Regions, shows and replicas count from 1.
+package scenario
+
+import "time"
+
+// Schema is the version of the format that this package reads.
+const Schema = 1
+
+// WarmUp is the unscored time before time 0, in which the initial viewers join.
+const WarmUp = 20 * time.Second
+
+// Scenario is one scenario file.
+type Scenario struct {
+	Schema     int              `toml:"schema"`
+	Name       string           `toml:"name"`
+	Seed       uint64           `toml:"seed"`
+	DurationS  float64          `toml:"duration_s"`
+	Summary    string           `toml:"summary"`
+	Catches    Strings          `toml:"catches"`
+	Scales     map[string]Scale `toml:"scale"`
+	Audience   Audience         `toml:"audience"`
+	Network    Network          `toml:"network"`
+	Encoders   []Encoder        `toml:"encoder"`
+	Links      []Link           `toml:"link"`
+	Arrivals   []Arrival        `toml:"arrival"`
+	Churn      []Churn          `toml:"churn"`
+	Faults     []Fault          `toml:"fault"`
+	BadInputs  []BadInput       `toml:"bad_input"`
+	MustBeZero []string         `toml:"must_be_zero"`
+	Pass       []Criterion      `toml:"pass"`
+}
+
+// Scale holds the counts for one machine size.
+type Scale struct {
+	RegionShares   []float64 `toml:"region_shares" json:"region_shares"`
+	Relays         []int     `toml:"relays" json:"relays"`
+	RelayCapacity  int       `toml:"relay_capacity" json:"relay_capacity"`
+	Shows          int       `toml:"shows" json:"shows"`
+	InitialViewers int       `toml:"initial_viewers" json:"initial_viewers"`
+	JoinsPerS      float64   `toml:"joins_per_s" json:"joins_per_s"`
+	ProbeShare     float64   `toml:"probe_share" json:"probe_share"`
+	PinnedViewers  int       `toml:"pinned_viewers" json:"pinned_viewers"`
+	RelayCores     int       `toml:"relay_cores" json:"relay_cores"`
+}
+
+// Audience describes which shows viewers pick and how they behave.
+type Audience struct {
+	HeadShares            []float64 `toml:"head_shares"`
+	TailZipf              float64   `toml:"tail_zipf"`
+	WatchMedianS          float64   `toml:"watch_median_s"`
+	WatchSigma            float64   `toml:"watch_sigma"`
+	ArrivalWatchS         Range     `toml:"arrival_watch_s"`
+	SilentLeaveShare      float64   `toml:"silent_leave_share"`
+	GiveUpS               Range     `toml:"give_up_s"`
+	SwiperShare           float64   `toml:"swiper_share"`
+	SwipeAfterS           Range     `toml:"swipe_after_s"`
+	ImpatientShare        float64   `toml:"impatient_share"`
+	ImpatientRetapMs      Range     `toml:"impatient_retap_ms"`
+	AbandonHandshakeShare float64   `toml:"abandon_handshake_share"`
+}
+
+// Network describes everything between the access links and the nodes.
+type Network struct {
+	BackboneRTTMs     Range   `toml:"backbone_rtt_ms"`
+	BackboneLossPct   Range   `toml:"backbone_loss_pct"`
+	StoreRTTMs        Range   `toml:"store_rtt_ms"`
+	StoreFsyncMs      Range   `toml:"store_fsync_ms"`
+	CGNATShare        float64 `toml:"cgnat_share"`
+	CGNATIPsPerRegion int     `toml:"cgnat_ips_per_region"`
+	CGNATZipf         float64 `toml:"cgnat_zipf"`
+	ChurnHotViewers   float64 `toml:"churn_hot_viewers"`
+	ChurnHotEvents    float64 `toml:"churn_hot_events"`
+}
+
+// Encoder describes the hosts of the shows in ShowRanks.
+type Encoder struct {
+	Name                    string  `toml:"name"`
+	ShowRanks               Range   `toml:"show_ranks"`
+	Kbps                    Range   `toml:"kbps"`
+	FPS                     float64 `toml:"fps"`
+	PacketBytes             int     `toml:"packet_bytes"`
+	GOPS                    Range   `toml:"gop_s"`
+	KeyframeKB              Range   `toml:"keyframe_kb"`
+	AnswersKeyframeRequests bool    `toml:"answers_keyframe_requests"`
+	// StartsAtS is nil for a show that is live before the warm-up.
+	StartsAtS     *float64 `toml:"starts_at_s"`
+	FirstRTPSeq   *uint16  `toml:"first_rtp_seq"`
+	Surge         Events   `toml:"surge"`
+	UplinkRTTMs   Range    `toml:"uplink_rtt_ms"`
+	UplinkLossPct Range    `toml:"uplink_loss_pct"`
+}
+
+// Events is a Poisson process of intervals.
+type Events struct {
+	PerMin float64 `toml:"per_min"`
+	Ms     Range   `toml:"ms"`
+	Factor Range   `toml:"factor"`
+}
+
+// Link is one class of access links.
+type Link struct {
+	Name       string  `toml:"name"`
+	Share      float64 `toml:"share"`
+	Access     string  `toml:"access"`
+	RTTMs      Range   `toml:"rtt_ms"`
+	JitterMs   Range   `toml:"jitter_ms"`
+	DownKbps   Range   `toml:"down_kbps"`
+	UpKbps     Range   `toml:"up_kbps"`
+	LossPct    Range   `toml:"loss_pct"`
+	DupPct     Range   `toml:"dup_pct"`
+	ReorderPct Range   `toml:"reorder_pct"`
+	BufferKB   Range   `toml:"buffer_kb"`
+	WakeMs     Range   `toml:"wake_ms"`
+	Burst      Events  `toml:"burst"`
+	Stall      Events  `toml:"stall"`
+	Dip        Events  `toml:"dip"`
+	MTU        int     `toml:"mtu"`
+	IPv6       bool    `toml:"ipv6"`
+	UDP        *bool   `toml:"udp"`
+	Gated      *bool   `toml:"gated"`
+}
+
+// Arrival is a Poisson process of taps.
+type Arrival struct {
+	WindowS      Range   `toml:"window_s"`
+	Rate         float64 `toml:"rate"`
+	ClumpMs      float64 `toml:"clump_ms"`
+	FirstContact string  `toml:"first_contact"`
+}
+
+// Churn is one kind of event that hits single viewers.
+type Churn struct {
+	Kind            string  `toml:"kind"`
+	PctPerMin       float64 `toml:"pct_per_min"`
+	GapMs           Range   `toml:"gap_ms"`
+	OverlapMs       Range   `toml:"overlap_ms"`
+	NotifyMs        Range   `toml:"notify_ms"`
+	NewAddressShare float64 `toml:"new_address_share"`
+	Switches        Range   `toml:"switches"`
+	IntervalMs      Range   `toml:"interval_ms"`
+}
+
+// Fault is one scheduled failure. Kind decides which fields apply.
+type Fault struct {
+	Kind   string  `toml:"kind"`
+	AtS    float64 `toml:"at_s"`
+	Region int     `toml:"region"`
+	// ForS of zero lasts until the end of the run, except that a host reconnects at once.
+	ForS   Range  `toml:"for_s"`
+	Target string `toml:"target"`
+	// RestartAfterS is nil for a node that stays down.
+	RestartAfterS         *float64     `toml:"restart_after_s"`
+	GraceS                float64      `toml:"grace_s"`
+	Factor                float64      `toml:"factor"`
+	Drops                 string       `toml:"drops"`
+	ByS                   float64      `toml:"by_s"`
+	Replicas              []int        `toml:"replicas"`
+	Disk                  string       `toml:"disk"`
+	FsyncMs               Range        `toml:"fsync_ms"`
+	ViewerShare           float64      `toml:"viewer_share"`
+	ExitSpreadS           float64      `toml:"exit_spread_s"`
+	Show                  int          `toml:"show"`
+	SSRC                  NumberOrName `toml:"ssrc"`
+	RTPSeq                NumberOrName `toml:"rtp_seq"`
+	OldConnectionLingersS float64      `toml:"old_connection_lingers_s"`
+	ToShow                int          `toml:"to_show"`
+	SpreadS               float64      `toml:"spread_s"`
+	LossPct               Range        `toml:"loss_pct"`
+	ExtraRTTMs            Range        `toml:"extra_rtt_ms"`
+}
+
+// BadInput is one kind of request or packet that the system must reject or ignore.
+type BadInput struct {
+	Kind     string `toml:"kind"`
+	WindowS  Range  `toml:"window_s"`
+	Count    int    `toml:"count"`
+	Relays   int    `toml:"relays"`
+	SkewMs   Range  `toml:"skew_ms"`
+	SpentInS Range  `toml:"spent_in_s"`
+	DelayMs  Range  `toml:"delay_ms"`
+}
+
+// Criterion is one limit on a statistic of a metric.
+type Criterion struct {
+	Metric string   `toml:"metric" json:"metric"`
+	Stat   string   `toml:"stat" json:"stat"`
+	Max    *float64 `toml:"max" json:"max,omitempty"`
+	Min    *float64 `toml:"min" json:"min,omitempty"`
+	Basis  string   `toml:"basis" json:"basis"`
+	Where  Filter   `toml:"where" json:"where,omitzero"`
+}
+
+// Filter selects the samples of a Criterion. A zero field selects all of them.
+type Filter struct {
+	Region      int    `toml:"region" json:"region,omitzero"`
+	Link        string `toml:"link" json:"link,omitzero"`
+	Encoder     string `toml:"encoder" json:"encoder,omitzero"`
+	CGNATIPRank Range  `toml:"cgnat_ip_rank" json:"cgnat_ip_rank,omitzero"`
+	Cause       string `toml:"cause" json:"cause,omitzero"`
+	WindowS     Range  `toml:"window_s" json:"window_s,omitzero"`
+	Cohort      string `toml:"cohort" json:"cohort,omitzero"`
+}
