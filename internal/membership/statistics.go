@@ -1,0 +1,37 @@
+package membership
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/memberlist"
+)
+
+// Statistics holds a List's counters.
+type Statistics struct {
+	// SentPacketCount and SentByteCount cover UDP payloads, and not the periodic state exchange over TCP.
+	SentPacketCount, SentByteCount uint64
+	// DroppedMessageCount counts messages that were too large, found the queue full, or had no recipient.
+	DroppedMessageCount uint64
+	// DepartureCount counts the members that left or were declared dead.
+	DepartureCount uint64
+}
+
+type counters struct{ sentPackets, sentBytes, droppedMessages, departures atomic.Uint64 }
+
+// GetStatistics returns the totals since Join.
+func (l *List) GetStatistics() Statistics {
+	c := &l.counters
+	return Statistics{c.sentPackets.Load(), c.sentBytes.Load(), c.droppedMessages.Load(), c.departures.Load()}
+}
+
+type countingTransport struct {
+	*memberlist.NetTransport
+	counters *counters
+}
+
+func (t countingTransport) WriteToAddress(packet []byte, address memberlist.Address) (time.Time, error) {
+	t.counters.sentPackets.Add(1)
+	t.counters.sentBytes.Add(uint64(len(packet)))
+	return t.NetTransport.WriteToAddress(packet, address)
+}
