@@ -1,0 +1,50 @@
+// Package store is a region's ticket store: three durable replicas without a leader, and the quorum
+// client that relays use. A ticket counts as issued once two replicas have it on disk, and it is
+// redeemed at most once.
+package store
+
+import (
+	"errors"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+// ReplicaCount is the number of replicas in a region. Any two form a quorum.
+const ReplicaCount = 3
+
+var (
+	// ErrNoQuorum reports that two replicas did not grant the call before its deadline.
+	// A redemption that fails this way may still have spent its ticket.
+	ErrNoQuorum = errors.New("ticket store has no quorum")
+	// ErrSpent reports a ticket that is redeemed, superseded by a higher epoch, expired, never
+	// issued, or of an older generation.
+	ErrSpent = errors.New("ticket is spent")
+)
+
+// IssueRequest records that a session holds tickets up to ThroughEpoch, valid until Expiry.
+type IssueRequest struct {
+	Session      wire.SessionID
+	ThroughEpoch wire.Epoch
+	Expiry       time.Time // Whole seconds, equal to the expiry sealed in the tickets.
+}
+
+// RedeemRequest spends the ticket for Epoch, and issues the session's next window.
+type RedeemRequest struct {
+	Session      wire.SessionID
+	Epoch        wire.Epoch
+	Generation   uint64    // The store generation sealed in the ticket. The next window has the same one.
+	TicketExpiry time.Time // The expiry sealed in the ticket.
+	ThroughEpoch wire.Epoch
+	Expiry       time.Time // The expiry of the next window.
+}
+
+// TicketStore issues and redeems tickets. Its methods are safe for concurrent use and never block.
+// done runs exactly once, within the store's deadline, on any goroutine including the caller's,
+// and must not block.
+type TicketStore interface {
+	// Issue may wait about 10 ms to fill a batch. The tickets must name the returned generation.
+	Issue(request IssueRequest, done func(generation uint64, err error))
+	// Redeem succeeds at most once for each session and epoch. It fails with ErrSpent or ErrNoQuorum.
+	Redeem(request RedeemRequest, done func(err error))
+}
