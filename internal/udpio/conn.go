@@ -1,0 +1,158 @@
+package udpio
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// MaxReceiveSize is the largest datagram that a Conn accepts. It exceeds an Ethernet MTU.
+	MaxReceiveSize = 2048
+	// SocketBufferSize is requested for each direction. The kernel caps it at rmem_max and wmem_max.
+	SocketBufferSize = 8 << 20
+
+	defaultBatchSize = 16
+)
+
+// Options configures a Conn.
+type Options struct {
+	// Address is the local address. The zero value is any port on all IPv4 and IPv6 addresses.
+	Address netip.AddrPort
+	// Link is the Path.Link of received UDP datagrams.
+	Link uint32
+	// BatchSize is the most datagrams that one system call receives. The default is 16.
+	BatchSize int
+	// DisableGSO is for drivers that accept segmented sends and discard them.
+	DisableGSO bool
+}
+
+// Datagram is a received datagram.
+type Datagram struct {
+	Path Path
+	Data []byte
+}
+
+// Counters are a Conn's totals. Any goroutine may read them.
+type Counters struct {
+	SentDatagrams, SentBytes, Sends, ReceivedDatagrams atomic.Uint64
+	// SendDrops counts datagrams that the kernel or a full TCP queue refused.
+	SendDrops atomic.Uint64
+	// ReceiveDrops counts datagrams that were too large or found the inbox full.
+	ReceiveDrops atomic.Uint64
+}
+
+// Conn is a UDP socket with its ICE-TCP connections. One goroutine uses it; any goroutine may call
+// Wake, Deliver and Close.
+type Conn struct {
+	sendQueue
+	Counters Counters
+
+	udp       *net.UDPConn
+	socket    *socket
+	inbox     chan Datagram
+	datagrams []Datagram
+	isWoken   atomic.Bool
+}
+
+// Listen opens a client socket. A datagram for a TCP path dials that path's remote address.
+func Listen(options Options) (*Conn, error) {
+	conn, err := openConn(options, net.ListenConfig{}, false)
+	if err != nil {
+		return nil, err
+	}
+	conn.tcp = newTCPDialer(conn, options.Address.Addr())
+	return conn, nil
+}
+
+func openConn(options Options, config net.ListenConfig, isServer bool) (*Conn, error) {
+	network, address := formatListenAddress("udp", options.Address)
+	packetConn, err := config.ListenPacket(context.Background(), network, address)
+	if err != nil {
+		return nil, err
+	}
+	options.BatchSize = cmp.Or(options.BatchSize, defaultBatchSize)
+	conn := &Conn{udp: packetConn.(*net.UDPConn), inbox: make(chan Datagram, 16*options.BatchSize)}
+	conn.socket, err = newSocket(conn.udp, options, isServer && conn.GetLocalAddress().Addr().IsUnspecified(), &conn.Counters)
+	if err != nil {
+		return nil, errors.Join(err, conn.udp.Close())
+	}
+	conn.sendQueue = newSendQueue(conn.socket, &conn.Counters, options.BatchSize, supportsGSO && !options.DisableGSO)
+	return conn, nil
+}
+
+// formatListenAddress keeps 0.0.0.0 from becoming a dual-stack socket.
+func formatListenAddress(protocol string, address netip.AddrPort) (network, hostPort string) {
+	switch {
+	case !address.IsValid():
+		return protocol, ":0"
+	case address.Addr().Is4():
+		return protocol + "4", address.String()
+	default:
+		return protocol, address.String()
+	}
+}
+
+// GetLocalAddress returns the bound address.
+func (c *Conn) GetLocalAddress() netip.AddrPort {
+	return unmapAddress(c.udp.LocalAddr().(*net.UDPAddr).AddrPort())
+}
+
+func unmapAddress(address netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+}
+
+// ReadBatch waits for datagrams until deadline or Wake, and returns none in those two cases. A
+// deadline in the past reads without waiting, and the zero time waits without limit. The caller may
+// modify the datagrams, which are valid until the next call.
+func (c *Conn) ReadBatch(deadline time.Time) ([]Datagram, error) {
+	if len(c.retries) > 0 && (deadline.IsZero() || time.Until(deadline) > retryInterval) {
+		deadline = time.Now().Add(retryInterval)
+	}
+	shouldWait := len(c.inbox) == 0 && (deadline.IsZero() || time.Until(deadline) > 0)
+	if shouldWait {
+		// The deadline is set before isWoken is read, so that it cannot overwrite a concurrent Wake.
+		if err := c.udp.SetReadDeadline(deadline); err != nil {
+			return nil, err
+		}
+		shouldWait = !c.isWoken.Load()
+	}
+	var err error
+	c.datagrams, err = c.socket.receiveBatch(c.datagrams[:0], shouldWait)
+	c.isWoken.Store(false)
+	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil, err
+	}
+	for range len(c.inbox) {
+		c.datagrams = append(c.datagrams, <-c.inbox)
+	}
+	return c.datagrams, nil
+}
+
+// Wake makes the current or next ReadBatch return without waiting.
+func (c *Conn) Wake() {
+	if !c.isWoken.Swap(true) {
+		_ = c.udp.SetReadDeadline(time.Unix(1, 0)) // Fails only when closed, which also ends the read.
+	}
+}
+
+// Deliver makes ReadBatch return datagram, and takes ownership of its data. It never blocks.
+func (c *Conn) Deliver(datagram Datagram) {
+	select {
+	case c.inbox <- datagram:
+		c.Wake()
+	default:
+		c.Counters.ReceiveDrops.Add(1)
+	}
+}
+
+// Close closes the socket and the TCP connections, including those shared with the rest of its group.
+func (c *Conn) Close() error {
+	c.tcp.close()
+	return c.udp.Close()
+}

@@ -1,0 +1,219 @@
+package udpio
+
+import (
+	"encoding/binary"
+	"errors"
+	"net"
+	"net/netip"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
+)
+
+const supportsGSO = true
+
+// mmsghdr is struct mmsghdr of recvmmsg(2).
+type mmsghdr struct {
+	header unix.Msghdr
+	length uint32
+}
+
+// messageStorage is the memory to which one mmsghdr points.
+type messageStorage struct {
+	vector unix.Iovec
+	// control holds IPV6_PKTINFO (40 bytes) and UDP_SEGMENT (24 bytes), aligned by the field above.
+	control [64]byte
+	address [unix.SizeofSockaddrInet6]byte
+}
+
+// batchCall is a reusable recvmmsg or sendmmsg call. x/net's equivalent allocates an address for each
+// datagram.
+type batchCall struct {
+	headers []mmsghdr
+	storage []messageStorage
+	count   int
+	result  int
+	errno   syscall.Errno
+	// The closures are created once, because passing a new one to syscall.RawConn allocates.
+	invoke    func(fd uintptr)
+	tryInvoke func(fd uintptr) bool
+}
+
+func newBatchCall(trap uintptr, size int) *batchCall {
+	call := &batchCall{headers: make([]mmsghdr, size), storage: make([]messageStorage, size), count: size}
+	for index := range call.headers {
+		storage := &call.storage[index]
+		call.headers[index].header = unix.Msghdr{Name: &storage.address[0], Iov: &storage.vector, Iovlen: 1, Control: &storage.control[0]}
+	}
+	call.invoke = func(fd uintptr) {
+		// The socket is non-blocking. A raw call keeps the scheduler from handing this thread's
+		// processor to another thread during a long batch.
+		result, _, errno := unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(&call.headers[0])), uintptr(call.count), 0, 0, 0)
+		call.result, call.errno = int(result), errno
+	}
+	call.tryInvoke = func(fd uintptr) bool {
+		call.invoke(fd)
+		return call.errno != unix.EAGAIN
+	}
+	return call
+}
+
+type socket struct {
+	raw           syscall.RawConn
+	link          uint32
+	isIPv6        bool
+	counters      *Counters
+	receive, send *batchCall
+	buffers       [][MaxReceiveSize]byte
+	// usedCount is the number of receive headers that the kernel has modified.
+	usedCount int
+}
+
+func newSocket(udp *net.UDPConn, options Options, needsLocalAddress bool, counters *Counters) (*socket, error) {
+	raw, err := udp.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	s := &socket{
+		raw: raw, link: options.Link, counters: counters, usedCount: options.BatchSize,
+		receive: newBatchCall(unix.SYS_RECVMMSG, options.BatchSize),
+		send:    newBatchCall(unix.SYS_SENDMMSG, options.BatchSize),
+		buffers: make([][MaxReceiveSize]byte, options.BatchSize),
+	}
+	for index := range s.buffers {
+		s.receive.storage[index].vector = unix.Iovec{Base: &s.buffers[index][0], Len: MaxReceiveSize}
+	}
+	s.isIPv6 = udp.LocalAddr().(*net.UDPAddr).IP.To4() == nil
+	if needsLocalAddress && s.isIPv6 {
+		err = enableOption(raw, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO)
+	} else if needsLocalAddress {
+		err = enableOption(raw, unix.IPPROTO_IP, unix.IP_PKTINFO)
+	}
+	return s, errors.Join(err, udp.SetReadBuffer(SocketBufferSize), udp.SetWriteBuffer(SocketBufferSize))
+}
+
+func (s *socket) attachSteering(steering []bpf.Instruction) error {
+	instructions, err := bpf.Assemble(steering)
+	if err != nil {
+		return err
+	}
+	filters := make([]unix.SockFilter, len(instructions))
+	for index, instruction := range instructions {
+		filters[index] = unix.SockFilter{Code: instruction.Op, Jt: instruction.Jt, Jf: instruction.Jf, K: instruction.K}
+	}
+	return controlSocket(s.raw, func(fd int) error {
+		program := unix.SockFprog{Len: uint16(len(filters)), Filter: &filters[0]}
+		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &program)
+	})
+}
+
+func (s *socket) receiveBatch(datagrams []Datagram, shouldWait bool) ([]Datagram, error) {
+	call := s.receive
+	for index := range s.usedCount {
+		header := &call.headers[index].header
+		header.Namelen = unix.SizeofSockaddrInet6
+		header.SetControllen(len(call.storage[index].control))
+	}
+	s.usedCount = 0
+	var err error
+	if shouldWait {
+		err = s.raw.Read(call.tryInvoke)
+	} else {
+		err = s.raw.Control(call.invoke)
+	}
+	if err != nil || call.errno == unix.EAGAIN || call.errno == unix.EINTR {
+		return datagrams, err
+	}
+	if call.errno != 0 {
+		return datagrams, call.errno
+	}
+	s.usedCount = call.result
+	for index := range call.result {
+		header, storage := &call.headers[index], &call.storage[index]
+		if header.header.Flags&unix.MSG_TRUNC != 0 {
+			s.counters.ReceiveDrops.Add(1)
+			continue
+		}
+		path := Path{Remote: s.decodeAddress(storage), Link: s.link}
+		if header.header.Controllen > 0 {
+			path.Local = s.decodeLocalAddress(storage)
+		}
+		datagrams = append(datagrams, Datagram{Path: path, Data: s.buffers[index][:header.length]})
+	}
+	return datagrams, nil
+}
+
+func (s *socket) sendBatch(messages []message) (int, error) {
+	call := s.send
+	call.count = min(len(messages), len(call.headers))
+	for index := range call.count {
+		message, header, storage := &messages[index], &call.headers[index].header, &call.storage[index]
+		storage.vector.Base = unsafe.SliceData(message.data)
+		storage.vector.SetLen(len(message.data))
+		header.Namelen = s.encodeAddress(storage, message.path.Remote)
+		header.SetControllen(len(s.encodeControl(storage, message)))
+	}
+	if err := s.raw.Control(call.invoke); err != nil {
+		return 0, err
+	}
+	if call.errno != 0 {
+		return 0, call.errno
+	}
+	return call.result, nil
+}
+
+func (s *socket) decodeAddress(storage *messageStorage) netip.AddrPort {
+	port := binary.BigEndian.Uint16(storage.address[2:])
+	if s.isIPv6 {
+		return netip.AddrPortFrom(netip.AddrFrom16([16]byte(storage.address[8:])).Unmap(), port)
+	}
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte(storage.address[4:])), port)
+}
+
+// encodeAddress returns the length of the sockaddr. An IPv4 socket refuses an IPv6 address.
+func (s *socket) encodeAddress(storage *messageStorage, address netip.AddrPort) uint32 {
+	clear(storage.address[:])
+	binary.BigEndian.PutUint16(storage.address[2:], address.Port())
+	if s.isIPv6 || !address.Addr().Is4() {
+		binary.NativeEndian.PutUint16(storage.address[:], unix.AF_INET6)
+		*(*[16]byte)(storage.address[8:]) = address.Addr().As16()
+		return unix.SizeofSockaddrInet6
+	}
+	binary.NativeEndian.PutUint16(storage.address[:], unix.AF_INET)
+	*(*[4]byte)(storage.address[4:]) = address.Addr().As4()
+	return unix.SizeofSockaddrInet4
+}
+
+// decodeLocalAddress reads the packet information, the only control message that is enabled.
+func (s *socket) decodeLocalAddress(storage *messageStorage) netip.Addr {
+	data := unsafe.Pointer(&storage.control[unix.CmsgLen(0)])
+	if s.isIPv6 {
+		return netip.AddrFrom16((*unix.Inet6Pktinfo)(data).Addr).Unmap()
+	}
+	return netip.AddrFrom4((*unix.Inet4Pktinfo)(data).Addr)
+}
+
+func (s *socket) encodeControl(storage *messageStorage, message *message) []byte {
+	control := storage.control[:0]
+	if local := message.path.Local; local.IsValid() && s.isIPv6 {
+		control = appendControl(control, unix.IPPROTO_IPV6, unix.IPV6_PKTINFO, unix.Inet6Pktinfo{Addr: local.As16()})
+	} else if local.Is4() {
+		control = appendControl(control, unix.IPPROTO_IP, unix.IP_PKTINFO, unix.Inet4Pktinfo{Spec_dst: local.As4()})
+	}
+	if message.segmentCount > 1 {
+		control = appendControl(control, unix.SOL_UDP, unix.UDP_SEGMENT, uint16(message.segmentSize))
+	}
+	return control
+}
+
+func appendControl[T any](control []byte, level, kind int32, value T) []byte {
+	start, size := len(control), int(unsafe.Sizeof(value))
+	control = control[:start+unix.CmsgSpace(size)]
+	header := (*unix.Cmsghdr)(unsafe.Pointer(&control[start]))
+	header.Level, header.Type = level, kind
+	header.SetLen(unix.CmsgLen(size))
+	*(*T)(unsafe.Pointer(&control[start+unix.CmsgLen(0)])) = value
+	return control
+}

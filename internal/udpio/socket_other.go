@@ -1,0 +1,58 @@
+//go:build !linux
+
+package udpio
+
+import (
+	"errors"
+	"net"
+	"time"
+
+	"golang.org/x/net/bpf"
+)
+
+const (
+	supportsGSO = false
+	// portableBufferSize is below the default kern.ipc.maxsockbuf of macOS, which refuses larger requests.
+	portableBufferSize = 2 << 20
+	// pollTimeout stands in for a non-blocking read: an expired deadline would skip the read.
+	pollTimeout = 50 * time.Microsecond
+)
+
+// socket moves one datagram per system call, and lets the kernel choose the source address.
+type socket struct {
+	udp      *net.UDPConn
+	link     uint32
+	counters *Counters
+	buffer   [MaxReceiveSize + 1]byte
+}
+
+func newSocket(udp *net.UDPConn, options Options, _ bool, counters *Counters) (*socket, error) {
+	err := errors.Join(udp.SetReadBuffer(portableBufferSize), udp.SetWriteBuffer(portableBufferSize))
+	return &socket{udp: udp, link: options.Link, counters: counters}, err
+}
+
+func (s *socket) attachSteering([]bpf.Instruction) error { return nil }
+
+func (s *socket) receiveBatch(datagrams []Datagram, shouldWait bool) ([]Datagram, error) {
+	if !shouldWait {
+		if err := s.udp.SetReadDeadline(time.Now().Add(pollTimeout)); err != nil {
+			return datagrams, err
+		}
+	}
+	size, remote, err := s.udp.ReadFromUDPAddrPort(s.buffer[:])
+	if err != nil {
+		return datagrams, err
+	}
+	if size > MaxReceiveSize {
+		s.counters.ReceiveDrops.Add(1)
+		return datagrams, nil
+	}
+	return append(datagrams, Datagram{Path: Path{Remote: unmapAddress(remote), Link: s.link}, Data: s.buffer[:size]}), nil
+}
+
+func (s *socket) sendBatch(messages []message) (int, error) {
+	if _, err := s.udp.WriteToUDPAddrPort(messages[0].data, messages[0].path.Remote); err != nil {
+		return 0, err
+	}
+	return 1, nil
+}
