@@ -1,0 +1,56 @@
+package config
+
+import (
+	"net"
+	"net/netip"
+	"os"
+	"runtime"
+	"strconv"
+)
+
+const (
+	defaultGatewayPort = 8443
+	defaultMediaPort   = 7800
+	defaultStorePort   = 7830
+)
+
+var defaultPorts = map[Role]struct{ gossip, rpc, admin uint16 }{
+	RoleRelay:   {7810, 7811, 7812},
+	RoleGateway: {7820, 7821, 7822},
+	RoleStore:   {0, 7831, 7832},
+}
+
+// applyDefaults fills the values that depend on the role or on other keys.
+func (c *Config) applyDefaults(role Role) {
+	if hostname, err := os.Hostname(); err == nil && c.Node.Name == "" {
+		c.Node.Name = hostname + "-" + string(role)
+	}
+	ports, nodeIP, wildcard := defaultPorts[role], c.Node.IP.Addr(), netip.IPv6Unspecified()
+	c.Gossip.Listen.setDefault(nodeIP, ports.gossip)
+	c.Gossip.Advertise.setAdvertiseDefault(c.Gossip.Listen, nodeIP)
+	c.RPC.Listen.setDefault(nodeIP, ports.rpc)
+	c.RPC.Advertise.setAdvertiseDefault(c.RPC.Listen, nodeIP)
+	c.Admin.Listen.setDefault(netip.MustParseAddr("127.0.0.1"), ports.admin)
+	c.Gateway.Listen.setDefault(wildcard, defaultGatewayPort)
+	c.Store.Listen.setDefault(nodeIP, defaultStorePort)
+
+	c.Relay.Listen.setDefault(wildcard, defaultMediaPort)
+	if len(c.Relay.Advertise) == 0 {
+		c.Relay.Advertise = []Address{{}}
+	}
+	for index := range c.Relay.Advertise {
+		c.Relay.Advertise[index].setAdvertiseDefault(c.Relay.Listen, nodeIP)
+	}
+	c.Relay.BackboneAdvertise.setAdvertiseDefault(c.Relay.Advertise[0], nodeIP)
+	if c.Relay.ShardCount == 0 {
+		c.Relay.ShardCount = min(runtime.GOMAXPROCS(0), maxShardCount)
+	}
+
+	if len(c.Store.RPCAddresses) == 0 {
+		for _, address := range c.Store.Addresses {
+			if host, _, err := net.SplitHostPort(address); err == nil {
+				c.Store.RPCAddresses = append(c.Store.RPCAddresses, net.JoinHostPort(host, strconv.Itoa(int(defaultPorts[RoleStore].rpc))))
+			}
+		}
+	}
+}

@@ -1,0 +1,27 @@
+package localcluster
+
+import (
+	"fmt"
+	"os/exec"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// startCommand must run on a locked thread that outlives the child.
+func startCommand(command *exec.Cmd, cpus []int) error {
+	// Pdeathsig also ends a paused child, which cannot notice that its standard input has closed.
+	// Setpgid keeps the terminal's SIGINT from the children.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	if len(cpus) > 0 {
+		var cpuSet unix.CPUSet
+		for _, cpu := range cpus {
+			cpuSet.Set(cpu)
+		}
+		// The child inherits the affinity, so its Go runtime starts with the matching GOMAXPROCS.
+		if err := unix.SchedSetaffinity(0, &cpuSet); err != nil {
+			return fmt.Errorf("pin to CPUs %v: %w", cpus, err)
+		}
+	}
+	return command.Start()
+}
