@@ -3,6 +3,7 @@ package dtls13
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -17,6 +18,14 @@ func buildNSSClient(t *testing.T) string {
 	configPath, err := exec.LookPath("nss-config")
 	if err != nil {
 		t.Skip("nss-config is not on PATH; `make test` installs NSS")
+	}
+	version, err := exec.CommandContext(t.Context(), configPath, "--version").Output()
+	requireNoError(t, err)
+	var minorVersion int
+	_, err = fmt.Sscanf(string(version), "3.%d", &minorVersion)
+	requireNoError(t, err)
+	if minorVersion < 118 {
+		t.Skipf("%s is NSS 3.%d, expected 3.118 or later: 3.87 offers only a draft of DTLS 1.3", configPath, minorVersion)
 	}
 	prefix := filepath.Dir(filepath.Dir(configPath))
 	executable := filepath.Join(t.TempDir(), "nss_client")
