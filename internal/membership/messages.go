@@ -13,6 +13,9 @@ const (
 	KindOriginWatch
 	KindOriginAnswer
 	KindLargeShow
+	KindEpochStarted
+	KindSubjectSession
+	KindSessionEviction
 )
 
 const (

@@ -128,6 +128,7 @@ func (c *Conn) ReadBatch(deadline time.Time) ([]Datagram, error) {
 	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		return nil, err
 	}
+	c.Counters.ReceivedDatagrams.Add(uint64(len(c.datagrams)))
 	for range len(c.inbox) {
 		c.datagrams = append(c.datagrams, <-c.inbox)
 	}

@@ -1,0 +1,115 @@
+package udpio
+
+import (
+	"bytes"
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+)
+
+const testTimeout = 20 * time.Second
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func openPair(t *testing.T, serverAddress string) (server, client *Conn) {
+	t.Helper()
+	servers, err := ListenGroup(Options{Address: netip.MustParseAddrPort(serverAddress)}, 1, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if client, err = Listen(Options{}); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = servers[0].Close(), client.Close() })
+	return servers[0], client
+}
+
+func readDatagramCount(t *testing.T, conn *Conn, count int) (datagrams []Datagram) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); len(datagrams) < count; {
+		batch, err := conn.ReadBatch(deadline)
+		if err != nil || time.Now().After(deadline) {
+			t.Fatalf("received %d of %d datagrams, error %v", len(datagrams), count, err)
+		}
+		for _, datagram := range batch {
+			datagrams = append(datagrams, Datagram{datagram.Path, bytes.Clone(datagram.Data)})
+		}
+	}
+	return datagrams
+}
+
+func requireExchange(t *testing.T, server, client *Conn, path Path) {
+	t.Helper()
+	WriteDatagram(client, path, []byte("request"))
+	client.Flush()
+	request := readDatagramCount(t, server, 1)[0]
+	for index := range 70 {
+		WriteDatagram(server, request.Path, bytes.Repeat([]byte{byte(index)}, 1000))
+	}
+	server.Flush()
+	for index, reply := range readDatagramCount(t, client, 70) {
+		if reply.Path != path || !bytes.Equal(reply.Data, bytes.Repeat([]byte{byte(index)}, 1000)) {
+			t.Fatalf("reply %d has %d bytes on path %v, expected path %v", index, len(reply.Data), reply.Path, path)
+		}
+	}
+}
+
+func TestWildcardServerRepliesFromTheAddressThatReceived(t *testing.T) {
+	for listenAddress, targets := range map[string][]string{"0.0.0.0:0": {"127.0.0.7"}, "[::]:0": {"127.0.0.7", "::1"}} {
+		server, client := openPair(t, listenAddress)
+		for _, target := range targets {
+			remote := netip.AddrPortFrom(netip.MustParseAddr(target), server.GetLocalAddress().Port())
+			requireExchange(t, server, client, Path{Remote: remote})
+			requireExchange(t, server, client, Path{Remote: remote, TCP: true})
+		}
+	}
+}
+
+func TestStalledTCPPeerBlocksNoOtherPeer(t *testing.T) {
+	server, client := openPair(t, "127.0.0.1:0")
+	stalled, err := new(net.Dialer).DialContext(t.Context(), "tcp", server.GetLocalAddress().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = stalled.Close() }()
+	if _, err := stalled.Write(AppendFramed(nil, []byte("request"))); err != nil {
+		t.Fatal(err)
+	}
+	path := readDatagramCount(t, server, 1)[0].Path
+	for range 20_000 {
+		server.AppendDatagram(path, MaxDatagramSize)
+	}
+	if server.Counters.SendDrops.Load() == 0 {
+		t.Fatal("24 MB were queued for a peer that does not read")
+	}
+	requireExchange(t, server, client, Path{Remote: server.GetLocalAddress()})
+}
+
+func TestWakeEndsEveryRead(t *testing.T) {
+	server, _ := openPair(t, "127.0.0.1:0")
+	deadline := time.Now().Add(testTimeout)
+	for range 1000 {
+		go server.Deliver(Datagram{})
+		readDatagramCount(t, server, 1)
+	}
+	if time.Now().After(deadline) {
+		t.Fatal("a read missed its wake-up")
+	}
+}
+
+func TestUDPExchangeDoesNotAllocate(t *testing.T) {
+	server, client := openPair(t, "127.0.0.1:0")
+	path := Path{Remote: server.GetLocalAddress()}
+	allocationCount := testing.AllocsPerRun(100, func() {
+		client.AppendDatagram(path, 100)
+		client.AppendDatagram(path, 100)
+		client.Flush()
+		_, _ = server.ReadBatch(time.Now().Add(testTimeout))
+	})
+	if allocationCount != 0 {
+		t.Fatalf("allocation count = %v, expected 0", allocationCount)
+	}
+}
