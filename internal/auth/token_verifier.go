@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -37,7 +38,7 @@ type VerifierOptions struct {
 type TokenVerifier struct {
 	options    VerifierOptions
 	parser     *jwt.Parser
-	staticKeys map[string]crypto.PublicKey
+	staticKeys atomic.Pointer[map[string]crypto.PublicKey]
 	jwks       *jwksCache // nil without JWKSURL.
 }
 
@@ -47,22 +48,28 @@ func NewTokenVerifier(options VerifierOptions) (*TokenVerifier, error) {
 		return nil, errors.New("token verification requires a public key or a JWKS URL")
 	}
 	verifier := &TokenVerifier{
-		options:    options,
-		staticKeys: map[string]crypto.PublicKey{},
+		options: options,
 		parser: jwt.NewParser(jwt.WithValidMethods([]string{"EdDSA", "ES256", "RS256"}),
 			jwt.WithStrictDecoding(), jwt.WithoutClaimsValidation()),
-	}
-	for _, key := range options.PublicKeys {
-		keyID, err := computeKeyID(key)
-		if err != nil {
-			return nil, err
-		}
-		verifier.staticKeys[keyID] = key
 	}
 	if options.JWKSURL != "" {
 		verifier.jwks = newJWKSCache(options.JWKSURL, cmp.Or(options.Logger, slog.Default()))
 	}
-	return verifier, nil
+	return verifier, verifier.SetPublicKeys(options.PublicKeys)
+}
+
+// SetPublicKeys replaces the keys given in VerifierOptions.PublicKeys.
+func (v *TokenVerifier) SetPublicKeys(keys []crypto.PublicKey) error {
+	keysByID := map[string]crypto.PublicKey{}
+	for _, key := range keys {
+		keyID, err := computeKeyID(key)
+		if err != nil {
+			return err
+		}
+		keysByID[keyID] = key
+	}
+	v.staticKeys.Store(&keysByID)
+	return nil
 }
 
 // Run fetches the JWKS until ctx is cancelled. It returns at once if there is no JWKS URL.
@@ -127,17 +134,18 @@ func (v *TokenVerifier) verifySignature(token string) (*jwtClaims, error) {
 // selectKeys returns the candidate keys for keyID. An issuer may give a static key any ID, so an
 // unknown ID selects all static keys. A token without an ID selects the fetched keys as well.
 func (v *TokenVerifier) selectKeys(keyID string) (keys []jwt.VerificationKey, isKnown bool) {
+	staticKeys := *v.staticKeys.Load()
 	var fetchedKeys map[string]crypto.PublicKey
 	if v.jwks != nil {
 		fetchedKeys = *v.jwks.keys.Load()
 	}
-	if key, ok := v.staticKeys[keyID]; ok {
+	if key, ok := staticKeys[keyID]; ok {
 		return []jwt.VerificationKey{key}, true
 	}
 	if key, ok := fetchedKeys[keyID]; ok {
 		return []jwt.VerificationKey{key}, true
 	}
-	for _, key := range v.staticKeys {
+	for _, key := range staticKeys {
 		keys = append(keys, key)
 	}
 	if keyID == "" {

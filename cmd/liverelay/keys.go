@@ -1,0 +1,54 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/liverelay/liverelay/internal/auth"
+)
+
+type keysCommand struct {
+	Directory auth.KeyDirectory `name:"dir" required:"" placeholder:"DIR" help:"The deployment's key directory."`
+
+	Generate keysGenerateCommand `cmd:"" help:"Create the missing keys of a deployment or a new region. Replaces no file."`
+	Rotate   keysRotateCommand   `cmd:"" help:"Apply one phase of a key rotation."`
+}
+
+type keysGenerateCommand struct {
+	Regions []string `name:"region" required:"" placeholder:"NAME" help:"Region to create a key file for. Repeatable."`
+}
+
+func (c *keysGenerateCommand) Run(keys *keysCommand) error {
+	createdPaths, err := keys.Directory.GenerateKeys(c.Regions)
+	for _, path := range createdPaths {
+		fmt.Println("created", path)
+	}
+	if err == nil && len(createdPaths) == 0 {
+		fmt.Println("all key files exist already")
+	}
+	return err
+}
+
+type keysRotateCommand struct {
+	Phase  auth.RotationPhase `arg:"" enum:"stage,activate,retire" help:"In this order: ${enum}."`
+	Region string             `xor:"scope" placeholder:"NAME" help:"Rotate only this region's keys. Default: all regions, and the key that they share."`
+	Root   bool               `xor:"scope" help:"Also rotate the root key. Apps need the new bootstrap document before the activate phase."`
+}
+
+func (c *keysRotateCommand) Run(keys *keysCommand) error {
+	paths, err := keys.Directory.RotateKeys(c.Phase, auth.RotationScope{Region: c.Region, Root: c.Root})
+	if err != nil {
+		return err
+	}
+	for _, path := range paths {
+		keyring, err := auth.LoadKeyring(path)
+		if err != nil {
+			return err
+		}
+		fmt.Printf("Copy %s to every node of region %s, and wait until each reports liverelay_key_revision %d.\n",
+			path, keyring.GetRegion(), keyring.GetRevision())
+	}
+	if c.Phase == auth.PhaseActivate {
+		fmt.Println("Then wait for relay.ticket_lifetime before the retire phase, so that no ticket depends on the old key.")
+	}
+	return nil
+}

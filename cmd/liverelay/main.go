@@ -1,0 +1,58 @@
+// Command liverelay runs the nodes of a live video relay network, and its operator tools.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/liverelay/liverelay/internal/version"
+)
+
+// commandLine lists the commands. A Run method may take a context.Context, which ends at the
+// first SIGINT or SIGTERM.
+type commandLine struct {
+	Gateway  nodeCommand     `cmd:"" help:"Run a gateway: WHIP, WHEP and the player over HTTPS."`
+	Relay    nodeCommand     `cmd:"" help:"Run a relay."`
+	Store    nodeCommand     `cmd:"" help:"Run a ticket store replica."`
+	Token    tokenCommand    `cmd:"" help:"Print a session token (JWT)."`
+	Keys     keysCommand     `cmd:"" help:"Generate and rotate a deployment's keys."`
+	Validate validateCommand `cmd:"" help:"Check a configuration and its key files."`
+	Version  versionCommand  `cmd:"" help:"Print the version."`
+}
+
+type versionCommand struct{}
+
+func (versionCommand) Run() error {
+	_, err := fmt.Printf("liverelay %s %s %s/%s\n", version.Get(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return err
+}
+
+func main() {
+	command := kong.Parse(&commandLine{},
+		kong.Name("liverelay"),
+		kong.Description("A relay network for live video."),
+		kong.ShortUsageOnError(),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.BindFor(newSignalContext()))
+	command.FatalIfErrorf(command.Run())
+}
+
+// newSignalContext returns a context that ends at the first signal. A second signal exits at once.
+func newSignalContext() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
+	go func() {
+		<-signals
+		cancel()
+		fmt.Fprintf(os.Stderr, "liverelay: exiting at the second signal (%s)\n", <-signals)
+		os.Exit(1)
+	}()
+	return ctx
+}

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+type tokenCommand struct {
+	Key      string        `required:"" placeholder:"FILE" help:"Signing key in PEM, such as token.key."`
+	Show     string        `required:"" placeholder:"NAME" help:"The show to which the token grants access."`
+	Role     auth.Role     `required:"" enum:"viewer,publisher" placeholder:"ROLE" help:"One of: ${enum}."`
+	TTL      time.Duration `name:"ttl" default:"1h" help:"Time until the token expires."`
+	Subject  string        `help:"The sub claim: a user ID, for revocation and the session limit."`
+	Issuer   string        `help:"The iss claim."`
+	Audience string        `help:"The aud claim."`
+}
+
+func (c *tokenCommand) Run() error {
+	if err := wire.ValidateShowName(c.Show); err != nil {
+		return err
+	}
+	if c.TTL <= 0 {
+		return fmt.Errorf("--ttl is %s, expected a positive duration", c.TTL)
+	}
+	signer, err := auth.LoadTokenSigner(c.Key)
+	if err != nil {
+		return err
+	}
+	token, err := signer.SignToken(auth.Claims{
+		Show: c.Show, Role: c.Role, ExpiresAt: time.Now().Add(c.TTL),
+		Subject: c.Subject, Issuer: c.Issuer, Audience: c.Audience,
+	})
+	if err != nil {
+		return err
+	}
+	if len(token) > auth.MaxTokenSize {
+		return fmt.Errorf("the token has %d bytes, expected at most %d", len(token), auth.MaxTokenSize)
+	}
+	_, err = fmt.Println(token)
+	return err
+}

@@ -1,0 +1,122 @@
+// Package e2e tests the liverelay binaries as separate processes on loopback.
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/localcluster"
+)
+
+// waitTimeout bounds one step of a test. It only detects hangs, so it is generous.
+const waitTimeout = 60 * time.Second
+
+var binaryDirectory string
+
+func TestMain(m *testing.M) {
+	var err error
+	if binaryDirectory, err = os.MkdirTemp("", "liverelay-e2e-"); err == nil {
+		build := exec.Command("go", "build", "-o", binaryDirectory, "../cmd/...")
+		build.Stdout, build.Stderr = os.Stderr, os.Stderr
+		err = build.Run()
+	}
+	exitCode := 1
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "build the binaries:", err)
+	} else {
+		exitCode = m.Run()
+	}
+	os.RemoveAll(binaryDirectory)
+	os.Exit(exitCode)
+}
+
+// getBinaryPath returns the path of "liverelay" or "liverelay-load".
+func getBinaryPath(name string) string { return filepath.Join(binaryDirectory, name) }
+
+// findProgram returns the path of an external program. Without it the test is skipped, or fails
+// if REQUIRE_TEST_TOOLS is set, as it is by `make test`.
+func findProgram(t *testing.T, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	if err != nil && os.Getenv("REQUIRE_TEST_TOOLS") == "" {
+		t.Skipf("%s is not on PATH; `make test` installs it", name)
+	}
+	requireNoError(t, err)
+	return path
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// newContext returns a context that ends after waitTimeout or with the test.
+func newContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// newCluster creates a cluster without starting it. The cluster ends with the test, and a failed
+// test prints the end of each node's log.
+func newCluster(t *testing.T, options localcluster.Options) *localcluster.Cluster {
+	t.Helper()
+	options.Executable, options.Directory = getBinaryPath("liverelay"), t.TempDir()
+	cluster, err := localcluster.New(options)
+	requireNoError(t, err)
+	t.Cleanup(func() {
+		cluster.Close()
+		for _, node := range cluster.Nodes {
+			if t.Failed() {
+				t.Logf("log of %s:\n%s", node.Name, node.ReadLogTail(30))
+			}
+		}
+	})
+	return cluster
+}
+
+// startCluster returns a ready cluster. The zero options give the nodes gateway-1, relay-1 to
+// relay-3 and store-1 to store-3.
+func startCluster(t *testing.T, options localcluster.Options) *localcluster.Cluster {
+	t.Helper()
+	cluster := newCluster(t, options)
+	requireNoError(t, cluster.Start(newContext(t)))
+	return cluster
+}
+
+func signToken(t *testing.T, cluster *localcluster.Cluster, show string, role auth.Role) string {
+	t.Helper()
+	token, err := cluster.Signer.SignToken(auth.Claims{Show: show, Role: role})
+	requireNoError(t, err)
+	return token
+}
+
+// runCommand runs liverelay to completion.
+func runCommand(t *testing.T, arguments ...string) (stdout, stderr string, err error) {
+	command := exec.CommandContext(newContext(t), getBinaryPath("liverelay"), arguments...)
+	var errorOutput bytes.Buffer
+	command.Stderr = &errorOutput
+	output, err := command.Output()
+	return string(output), errorOutput.String(), err
+}
+
+// waitUntil polls check until it returns nil, and fails the test with its last error after waitTimeout.
+func waitUntil(t *testing.T, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(waitTimeout)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			t.Fatalf("condition not met within %s: %v", waitTimeout, err)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}

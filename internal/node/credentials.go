@@ -1,0 +1,129 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/config"
+	"github.com/liverelay/liverelay/internal/fileio"
+)
+
+// Polling also notices the symbolic link swap by which Kubernetes updates a mounted Secret.
+const keyReloadInterval = time.Second
+
+// Credentials holds the key material that a node's configuration names.
+type Credentials struct {
+	Keyring    *auth.Keyring
+	Verifier   *auth.TokenVerifier // nil on a store.
+	AdminToken string              // Empty if the admin API is disabled.
+
+	gatewayCertificate atomic.Pointer[tls.Certificate] // nil except on a gateway with TLS.
+}
+
+// LoadCredentials reads and checks every key file that the role needs.
+func LoadCredentials(role config.Role, configuration *config.Config, logger *slog.Logger) (_ *Credentials, err error) {
+	var credentials Credentials
+	if credentials.Keyring, err = auth.LoadKeyring(configuration.Node.KeyFile); err != nil {
+		return nil, fmt.Errorf("node.key_file: %w", err)
+	}
+	if region := credentials.Keyring.GetRegion(); region != configuration.Node.Region {
+		return nil, fmt.Errorf("node.key_file belongs to region %q, but node.region is %q", region, configuration.Node.Region)
+	}
+	if path := configuration.Admin.TokenFile; path != "" {
+		if credentials.AdminToken, err = auth.LoadAdminToken(path); err != nil {
+			return nil, fmt.Errorf("admin.token_file: %w", err)
+		}
+	}
+	if role != config.RoleStore {
+		if credentials.Verifier, err = loadVerifier(configuration.Tokens, logger); err != nil {
+			return nil, err
+		}
+	}
+	if role == config.RoleGateway && !configuration.Gateway.PlainHTTP {
+		if err := credentials.loadGatewayCertificate(configuration.Gateway); err != nil {
+			return nil, err
+		}
+	}
+	return &credentials, nil
+}
+
+func loadVerifier(tokens config.Tokens, logger *slog.Logger) (_ *auth.TokenVerifier, err error) {
+	options := auth.VerifierOptions{JWKSURL: tokens.JWKSURL, Issuer: tokens.Issuer, Audience: tokens.Audience, Logger: logger}
+	if tokens.PublicKeyFile != "" {
+		if options.PublicKeys, err = auth.LoadTokenPublicKeys(tokens.PublicKeyFile); err != nil {
+			return nil, fmt.Errorf("tokens.public_key_file: %w", err)
+		}
+	}
+	return auth.NewTokenVerifier(options)
+}
+
+func (c *Credentials) loadGatewayCertificate(gateway config.Gateway) error {
+	certificatePEM, err := fileio.ReadText(gateway.TLSCertificateFile)
+	if err != nil {
+		return fmt.Errorf("gateway.tls_certificate_file: %w", err)
+	}
+	keyPEM, err := fileio.ReadText(gateway.TLSKeyFile)
+	if err != nil {
+		return fmt.Errorf("gateway.tls_key_file: %w", err)
+	}
+	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
+	if err != nil {
+		return fmt.Errorf("gateway.tls_certificate_file and gateway.tls_key_file: %w", err)
+	}
+	c.gatewayCertificate.Store(&certificate)
+	return nil
+}
+
+func (n *node) startKeyTasks() {
+	if n.Verifier != nil {
+		n.startLoop(n.Verifier.Run)
+	}
+	failures := promauto.With(n.metrics).NewCounter(prometheus.CounterOpts{
+		Name: "liverelay_key_reload_failures_total", Help: "Failed attempts to reload the key files.",
+	})
+	n.startLoop(func(ctx context.Context) {
+		var previousErr error
+		for ticks := time.Tick(keyReloadInterval); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticks:
+			}
+			err := n.reloadKeys()
+			if err != nil {
+				failures.Inc()
+				if previousErr == nil {
+					n.logger.Error("key reload failed; the previous keys stay in use", "error", err)
+				}
+			}
+			previousErr = err
+		}
+	})
+}
+
+func (n *node) reloadKeys() error {
+	changed, err := n.Keyring.Reload(n.config.Node.KeyFile)
+	if changed {
+		n.logger.Info("region keys reloaded", "revision", n.Keyring.GetRevision())
+	}
+	if path := n.config.Tokens.PublicKeyFile; n.Verifier != nil && path != "" {
+		keys, loadErr := auth.LoadTokenPublicKeys(path)
+		if loadErr == nil {
+			loadErr = n.Verifier.SetPublicKeys(keys)
+		}
+		err = errors.Join(err, loadErr)
+	}
+	if n.gatewayCertificate.Load() != nil {
+		err = errors.Join(err, n.loadGatewayCertificate(n.config.Gateway))
+	}
+	return err
+}

@@ -1,0 +1,31 @@
+package node
+
+import "github.com/liverelay/liverelay/internal/membership"
+
+// joinGossip sets n.members. It fills self's name, role, region and node address.
+func (n *node) joinGossip(self membership.Member) (err error) {
+	self.Name, self.Role, self.Region = n.config.Node.Name, membership.Role(n.role), n.config.Node.Region
+	self.NodeAddress = n.config.RPC.Advertise.String()
+	n.members, err = membership.Join(membership.Options{
+		Self:             self,
+		BindAddress:      n.config.Gossip.Listen.AddrPort,
+		AdvertiseAddress: n.config.Gossip.Advertise.AddrPort,
+		Seeds:            n.config.Gossip.Seeds,
+		GetKeys:          n.Keyring.GetGossipKeys,
+		Logger:           n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	n.addGauge("liverelay_members", "Live relays and gateways of the region, including this node.",
+		func() float64 { return float64(len(n.members.GetMembers())) })
+	n.addCounter("liverelay_member_departures_total", "Members that left or were declared dead.",
+		func() uint64 { return n.members.GetStatistics().DepartureCount })
+	n.addCounter("liverelay_gossip_sent_packets_total", "Gossip datagrams sent.",
+		func() uint64 { return n.members.GetStatistics().SentPacketCount })
+	n.addCounter("liverelay_gossip_sent_bytes_total", "Gossip UDP payload bytes sent.",
+		func() uint64 { return n.members.GetStatistics().SentByteCount })
+	n.addCounter("liverelay_gossip_dropped_messages_total", "Node messages that were too large, found the queue full or had no recipient.",
+		func() uint64 { return n.members.GetStatistics().DroppedMessageCount })
+	return nil
+}
