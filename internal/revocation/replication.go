@@ -1,0 +1,183 @@
+package revocation
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/noderpc"
+)
+
+const (
+	addPath  = "/v1/revocations/add"
+	pollPath = "/v1/revocations/poll"
+	// A poll without news returns after pollDuration. callTimeout later, the caller treats the peer as lost.
+	pollDuration  = 5 * time.Second
+	callTimeout   = 3 * time.Second
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = time.Second
+	// maxPageSize is the most entries in one response: about 1 MB.
+	maxPageSize = 10_000
+)
+
+// ErrNoQuorum means that fewer than a majority of the stores confirmed an entry. It may still spread.
+var ErrNoQuorum = errors.New("revocation is not stored on a majority of the region's stores")
+
+// cursor is a position in one process's log. A cursor of another instance means the start.
+type cursor struct {
+	Instance string `json:"instance"`
+	Sequence uint64 `json:"sequence"`
+}
+
+type page struct {
+	Entries []Entry `json:"entries"`
+	Next    cursor  `json:"next"`
+}
+
+// RegisterHandlers serves the list to other nodes on the node RPC server.
+func (l *List) RegisterHandlers(mux *http.ServeMux) {
+	noderpc.Handle(mux, pollPath, l.handlePoll)
+	if l.file != nil {
+		noderpc.Handle(mux, addPath, func(_ context.Context, entry Entry) (struct{}, error) {
+			return struct{}{}, l.addEntries([]Entry{entry})
+		})
+	}
+}
+
+func (l *List) getQuorum() int { return len(l.options.StoreAddresses)/2 + 1 }
+
+// Revoke returns once entry is durable on a majority of the region's stores and is in the local list.
+// Repeating it is harmless.
+func (l *List) Revoke(ctx context.Context, entry Entry) error {
+	if err := entry.validate(); err != nil {
+		return err
+	}
+	if l.GetEntryCount() >= MaxEntryCount {
+		return ErrFull
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	results := make(chan error, len(l.options.StoreAddresses))
+	for _, address := range l.options.StoreAddresses {
+		go func() {
+			_, err := noderpc.Call[Entry, struct{}](ctx, l.options.RPCClient, address, addPath, entry)
+			results <- err
+		}()
+	}
+	failure, confirmedCount := ErrNoQuorum, 0
+	for range l.options.StoreAddresses {
+		if err := <-results; err != nil {
+			failure = fmt.Errorf("%w; %w", failure, err)
+		} else if confirmedCount++; confirmedCount == l.getQuorum() {
+			return l.addEntries([]Entry{entry})
+		}
+	}
+	return failure
+}
+
+// WaitUntilSynchronized returns once the list holds the entries of a majority of the region's stores,
+// and so every revocation confirmed in the region before this node started. It needs Run.
+func (l *List) WaitUntilSynchronized(ctx context.Context) error {
+	select {
+	case <-l.synchronized:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Run follows the other nodes' lists until ctx ends.
+func (l *List) Run(ctx context.Context) {
+	var followers sync.WaitGroup
+	defer followers.Wait()
+	var synchronizedCount atomic.Int64
+	for _, address := range l.options.StoreAddresses {
+		followers.Go(func() {
+			l.followNode(ctx, address, sync.OnceFunc(func() {
+				if int(synchronizedCount.Add(1)) == l.getQuorum() {
+					close(l.synchronized)
+				}
+			}))
+		})
+	}
+	if l.file != nil {
+		for _, addresses := range l.options.PeerRegions {
+			for _, address := range addresses {
+				followers.Go(func() { l.followNode(ctx, address, func() {}) })
+			}
+		}
+	}
+	for ctx.Err() == nil {
+		if err := l.removeExpired(time.Now()); err != nil {
+			l.options.Logger.Error("revocation log was not compacted", "error", err)
+		}
+		waitForDuration(ctx, time.Hour)
+	}
+}
+
+func (l *List) followNode(ctx context.Context, address string, onCaughtUp func()) {
+	var position cursor
+	for retryDelay := minRetryDelay; ctx.Err() == nil; {
+		callContext, cancel := context.WithTimeout(ctx, pollDuration+callTimeout)
+		response, err := noderpc.Call[cursor, page](callContext, l.options.RPCClient, address, pollPath, position)
+		cancel()
+		if err == nil {
+			err = l.addEntries(response.Entries)
+		}
+		if err != nil {
+			// One warning per outage, after the retries that a start-up race needs.
+			if retryDelay < maxRetryDelay && 2*retryDelay >= maxRetryDelay {
+				l.options.Logger.Warn("cannot follow the revocations of a node", "address", address, "error", err)
+			}
+			waitForDuration(ctx, retryDelay)
+			retryDelay = min(2*retryDelay, maxRetryDelay)
+			continue
+		}
+		position, retryDelay = response.Next, minRetryDelay
+		if len(response.Entries) < maxPageSize {
+			onCaughtUp()
+		}
+	}
+}
+
+func waitForDuration(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
+
+func (l *List) handlePoll(ctx context.Context, position cursor) (page, error) {
+	response, appended := l.readPage(position)
+	if response.Next == position {
+		select {
+		case <-appended:
+			response, _ = l.readPage(position)
+		case <-ctx.Done():
+		case <-time.After(pollDuration):
+		}
+	}
+	return response, nil
+}
+
+func (l *List) readPage(position cursor) (response page, appended <-chan struct{}) {
+	if position.Instance != l.instance {
+		position = cursor{Instance: l.instance}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	start, _ := slices.BinarySearchFunc(l.log, position.Sequence+1, func(entry sequencedEntry, sequence uint64) int {
+		return cmp.Compare(entry.sequence, sequence)
+	})
+	entries := l.log[start:min(len(l.log), start+maxPageSize)]
+	if len(entries) > 0 {
+		position.Sequence = entries[len(entries)-1].sequence
+	}
+	return page{stripSequences(entries), position}, l.appended
+}
