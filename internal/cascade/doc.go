@@ -1,0 +1,22 @@
+// Package cascade carries each show from its origin to the relays that need it, and places viewers.
+//
+// # Origin records
+//
+// An origin announces each of its shows to the 3 relays of every region that rank highest for the show
+// by rendezvous hashing. A relay that needs the show watches those 3, which answer at once and push
+// every change. Announcements and watches are soft state: both are refreshed, and both expire.
+//
+// # Trees
+//
+// Every relay computes its own parents from the record and its own view of the region (tree.go), and
+// pulls as a viewer with node credentials. When frames stop it adds links to further candidates, and
+// keeps the best link that delivers (upstream.go).
+//
+// # Loop freedom
+//
+// The feeds of a show are strictly ordered by (record, tier, rendezvous score), where the tiers are the
+// origin, transit feeds, the origin's region and other regions. No part of that key depends on
+// membership. A child's token carries its record, the parent adopts it if it is newer, and admits
+// the child only if the child's key is lower. A feed's key rises only with a newer record, and it then
+// drops all its links. So frames flow only from a higher key to a lower one.
+package cascade

@@ -1,0 +1,66 @@
+package cascade
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
+)
+
+// ShowStatus describes one feed of a relay.
+type ShowStatus struct {
+	Show string `json:"show"`
+	// Live is true while the show has a host on some relay.
+	Live         bool             `json:"live"`
+	Generation   media.Generation `json:"generation"`
+	OriginName   string           `json:"origin,omitempty"`
+	OriginRegion string           `json:"origin_region,omitempty"`
+	// IsOrigin is true if this relay is the source, and HasStandby if it holds a standby host.
+	IsOrigin   bool `json:"is_origin"`
+	HasStandby bool `json:"has_standby"`
+	// IsTransit marks a second feed of the show, for a region that cannot reach the origin.
+	IsTransit bool `json:"is_transit"`
+	IsCutOff  bool `json:"is_cut_off"`
+	// ParentName and ParentRegion are empty while no parent delivers.
+	ParentName   string `json:"parent,omitempty"`
+	ParentRegion string `json:"parent_region,omitempty"`
+	ViewerCount  int    `json:"viewer_count"`
+	ChildCount   int    `json:"child_count"`
+	// Bitrate is the sum over all tracks, in bits per second.
+	Bitrate int `json:"bitrate"`
+}
+
+// ListShows returns this relay's feeds, sorted by show.
+func (m *Manager) ListShows() []ShowStatus {
+	m.mutex.Lock()
+	now := time.Now()
+	statuses := make([]ShowStatus, 0, len(m.feeds))
+	for _, feed := range m.feeds {
+		statuses = append(statuses, feed.getStatus(now))
+	}
+	m.mutex.Unlock()
+	slices.SortFunc(statuses, func(a, b ShowStatus) int { return cmp.Compare(a.Show, b.Show) })
+	return statuses
+}
+
+// GetOpenedLinkCount returns how many sessions this relay has started with parents.
+func (m *Manager) GetOpenedLinkCount() uint64 { return m.openedLinkCount.Load() }
+
+func (f *feedState) getStatus(now time.Time) ShowStatus {
+	status := ShowStatus{
+		Show: f.show, Live: f.record.isLive(now), Generation: f.record.Generation,
+		OriginName: f.record.OriginName, OriginRegion: f.record.Origin.Region,
+		IsOrigin: f.active != nil, HasStandby: f.standby != nil, IsTransit: f.transit, IsCutOff: f.isCutOff.Load(),
+		ViewerCount: f.viewerCount, ChildCount: f.childCount,
+	}
+	if upstream := f.upstream.Load(); upstream != nil {
+		if parent := upstream.parent.Load(); parent != nil {
+			status.ParentName, status.ParentRegion = parent.Name, parent.Node.Region
+		}
+	}
+	for track := range media.Track(media.TrackCount) {
+		status.Bitrate += f.stream.GetBitrate(track)
+	}
+	return status
+}
