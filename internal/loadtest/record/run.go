@@ -1,0 +1,147 @@
+// Package record defines what a load run writes to its directory. Metrics, reports and audits read
+// nothing else, except the store histories and disks that Node names.
+//
+// Every time is an offset from the scenario's time 0, and is negative during the warm-up. Regions,
+// shows and replicas count from 1. Every other index counts from 0.
+package record
+
+import (
+	"math"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+)
+
+// Version is the version of the record format.
+const Version = 1
+
+// Never is the time of something that did not happen.
+const Never = time.Duration(math.MaxInt64)
+
+// The values of Run.Client.
+const (
+	ClientSDK     = "sdk"
+	ClientSDKCold = "sdk-cold"
+	ClientWHEP    = "whep"
+)
+
+// Run is everything that one execution of a scenario with one seed observed.
+type Run struct {
+	// ScenarioText is the scenario file. Read parses it into Scenario.
+	ScenarioText string
+	Scenario     *scenario.Scenario
+	ScaleName    string
+	// Scale is the scale after shrinking.
+	Scale scenario.Scale
+	// ShrinkFactor is 1 for a run at full scale.
+	ShrinkFactor float64
+	Seed         uint64
+	Client       string
+	// ExternalServer is true if the run drove another server by URL. Nodes then has one relay per
+	// process ID given, and no stores.
+	ExternalServer bool
+	// StartTime is the wall time of time 0.
+	StartTime time.Time
+	// EndTime is when observation ended. It is at least duration_s: taps that have no frame by then
+	// are followed until their first frame or until they give up.
+	EndTime time.Duration
+	// Unemulated lists the fields that the runner could not emulate. They make the run partial.
+	Unemulated []string
+
+	Nodes     []Node
+	Shows     []Show // Shows[0] is show 1.
+	Faults    []Fault
+	BadInputs []BadInput
+	Generator Generator
+	Viewers   []*Viewer // Ordered by ID.
+}
+
+// NodeIndex is an index into Run.Nodes.
+type NodeIndex int32
+
+// UnknownNode stands for an address that belongs to no node.
+const UnknownNode NodeIndex = -1
+
+// Node is one node of the cluster, across its restarts.
+type Node struct {
+	Name string
+	// Role is "gateway", "relay" or "store".
+	Role   string
+	Region int
+	// Ingest marks the extra relay that hosts publish to.
+	Ingest bool
+	// Replica is 1 to 3 for a store.
+	Replica int
+	// DataDirectory and HistoryFile belong to a store, and are relative to the run's directory.
+	DataDirectory, HistoryFile string
+	// Samples has one entry per second, including one at time 0 and one at duration_s.
+	Samples []ProcessSample
+	// Feeds lists the shows that a relay was still receiving at the end of the run.
+	Feeds []Feed
+	// CrashTimes lists when the process exited without a fault that explains it.
+	CrashTimes []time.Duration
+}
+
+// ProcessSample is a process's resource use, as the kernel reports it.
+type ProcessSample struct {
+	Time time.Duration
+	// CPUTime is user plus system time, summed over the node's processes so far.
+	CPUTime       time.Duration
+	ResidentBytes int64
+}
+
+// Feed is one show on one relay.
+type Feed struct {
+	Show int
+	// ChildCount is the number of downstream relays.
+	ChildCount int
+}
+
+// Show is what one host published.
+type Show struct {
+	Name, Encoder string
+	Kbps          float64
+	GOP           time.Duration
+	// FrameBytes and RTPBytes count the frames, and the RTP packets before encryption, that the host
+	// produced from time 0 to duration_s.
+	FrameBytes, RTPBytes int64
+	// Silences lists when the host sent no media: a late start or a host_reconnect.
+	Silences []Interval
+}
+
+// Interval is a period of time. End is Never if it outlasted the run.
+type Interval struct{ Start, End time.Duration }
+
+// Fault is a scheduled fault as it was executed.
+type Fault struct {
+	Kind   string
+	Region int
+	// Interval ends when the fault was lifted or the node was started again.
+	Interval
+	// Nodes is the resolved target relay, or the store replicas.
+	Nodes []NodeIndex
+	// Detail is the disk of a store_kill, or the drops of a relay_partition.
+	Detail string
+}
+
+// Generator reports whether the load generator kept up from time 0 on.
+type Generator struct {
+	WorkerCount, CPUCount int
+	// LagP50, LagP99 and LagMax are the delays from the due time of a tap, packet or timer to its execution.
+	LagP50, LagP99, LagMax time.Duration
+	// PacketCount counts the datagrams that reached or left the generator's sockets. DropCount
+	// counts those that the kernel dropped there, or that could not be sent.
+	PacketCount, DropCount int64
+	Samples                []ProcessSample
+}
+
+// The limits beyond which a run is invalid.
+const (
+	MaxLagP99    = 20 * time.Millisecond
+	MaxDropShare = 0.001
+)
+
+// IsValid reports whether the generator stayed within MaxLagP99 and MaxDropShare.
+func (g *Generator) IsValid() bool {
+	return g.LagP99 <= MaxLagP99 && float64(g.DropCount) <= MaxDropShare*float64(g.PacketCount+g.DropCount)
+}

@@ -1,0 +1,131 @@
+package record
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+// Viewer is one emulated device.
+type Viewer struct {
+	ID     int
+	Region int
+	// Initial viewers tap during the warm-up. Probes leave at their first frame. A viewer that
+	// Abandons vanishes after its first handshake message and is not scored.
+	Initial, Pinned, Probe, Abandons, Impatient bool
+	// Links has the viewer's first link, then one entry per network switch.
+	Links []LinkUse
+	// Taps has one entry per show that the viewer asked for. An impatient viewer's repeated joins
+	// are attempts of one tap.
+	Taps        []*Tap
+	Disruptions []Disruption
+	Observation
+}
+
+// LinkUse says which link a viewer used from Start on.
+type LinkUse struct {
+	Start time.Duration
+	// Link is an index into Scenario.Links.
+	Link int
+	RTT  time.Duration
+	// CGNATRank is the popularity rank of the carrier NAT address, or 0 without one.
+	CGNATRank int
+}
+
+// EndReason says why a tap ended.
+type EndReason uint8
+
+// The reasons for the end of a tap.
+const (
+	EndOfRun EndReason = iota
+	EndLeft
+	EndLeftSilently
+	EndSwiped // Also by a raid.
+	EndGaveUp
+	EndAbandoned
+)
+
+// Tap is one viewer's request for one show, and the playback that followed.
+type Tap struct {
+	// Time is when the tap was scheduled, however late the generator executed it.
+	Time time.Duration
+	Show int
+	// ColdShow is true if the show had no other viewer in the region at Time.
+	ColdShow  bool
+	EndTime   time.Duration
+	EndReason EndReason
+	// Error is the client's terminal error, if it had one. The viewer then stays, without video.
+	Error    string
+	Attempts []Attempt
+	// Frames lists the rendered video frames that had the right content and were decodable.
+	Frames Frames
+	// CorruptFrameCount counts frames with wrong content or of another show. UndecodableFrameCount
+	// counts frames that followed neither their predecessor nor were keyframes.
+	CorruptFrameCount, UndecodableFrameCount int
+	// DownlinkBytes counts the UDP or TCP payload that relays sent toward the viewer for this tap from
+	// time 0 to duration_s, before emulated loss, and also after the viewer left.
+	DownlinkBytes int64
+}
+
+// AttemptKind is a way to connect.
+type AttemptKind uint8
+
+// The kinds of attempt. AttemptJoin is a full handshake.
+const (
+	AttemptJoin AttemptKind = iota
+	AttemptResume
+	AttemptRestart
+)
+
+// Outcome is the answer to an attempt.
+type Outcome uint8
+
+// The outcomes of an attempt.
+const (
+	Unanswered Outcome = iota
+	Admitted
+	Redirected
+	// Refused is a refusal for lack of capacity.
+	Refused
+	// Rejected is any other error. Attempt.Status names it.
+	Rejected
+)
+
+// Attempt is one join, resume or restart at one relay, with all its retransmissions. It is decoded
+// from the datagrams on the viewer's side of the link.
+type Attempt struct {
+	Kind  AttemptKind
+	Relay NodeIndex
+	// StartTime and LastSendTime are the first and the latest request. A client stops sending when
+	// another attempt has succeeded, so a hedged attempt can stay Unanswered for that reason.
+	StartTime, LastSendTime time.Duration
+	// FirstReplyTime is the first reply of any kind, such as a join's server flight, or Never.
+	FirstReplyTime time.Duration
+	// AnswerTime is Never if the Outcome is Unanswered.
+	AnswerTime time.Duration
+	Outcome    Outcome
+	Status     wire.Status
+	RetryAfter time.Duration
+	// Connection is 0 until a relay has named it.
+	Connection wire.ConnectionID
+	// Session and Epoch name the ticket of a resume.
+	Session wire.SessionID
+	Epoch   wire.Epoch
+	// RoundTripCount is the longest chain of request and reply from the first request to the first
+	// SRTP packet of a resume or restart. It is 0 if the relay sent none.
+	RoundTripCount int
+}
+
+// Disruption is a churn event or a fault that hit one viewer: its link, its relay or its show's host.
+type Disruption struct {
+	// Cause is a churn kind, a fault kind or "host_start".
+	Cause string
+	Start time.Duration
+	// RecoveryStart is when recovery_ms begins: the link's return, a flap's last switch, the host's
+	// return, or Start for a relay fault. It is Never, or beyond the run, if that did not happen.
+	RecoveryStart time.Duration
+	// Offline is true if the viewer had no working link from Start to RecoveryStart.
+	Offline bool
+	// Upstream is true if the fault hit a relay that feeds the viewer's relay.
+	Upstream bool
+}
