@@ -1,6 +1,9 @@
 // Package store is a region's ticket store: three durable replicas without a leader, and the quorum
 // client that relays use. A ticket counts as issued once two replicas have it on disk, and it is
 // redeemed at most once.
+//
+// The types replica and quorum are sans-I/O state machines. Server and Client drive them with
+// sockets, files and clocks, and the simulation test drives them in virtual time.
 package store
 
 import (
@@ -45,6 +48,8 @@ type RedeemRequest struct {
 type TicketStore interface {
 	// Issue may wait about 10 ms to fill a batch. The tickets must name the returned generation.
 	Issue(request IssueRequest, done func(generation uint64, err error))
-	// Redeem succeeds at most once for each session and epoch. It fails with ErrSpent or ErrNoQuorum.
+	// Redeem succeeds at most once for each ticket. Success also spends every other ticket of the
+	// session whose epoch is at most Epoch and that expires no later than Expiry. It fails with
+	// ErrSpent or ErrNoQuorum.
 	Redeem(request RedeemRequest, done func(err error))
 }

@@ -1,0 +1,145 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+// segmentNameFormat has a fixed width, so that name order is creation order.
+const segmentNameFormat = "%016x.log"
+
+// fileDisk stores each segment as a file in one directory.
+type fileDisk struct {
+	directory      string
+	segmentNumbers []uint64
+	file           *os.File
+
+	buffersUntilSync bool
+	unsyncedData     []byte
+	syncDelay        atomic.Pointer[delayRange]
+}
+
+type delayRange struct{ minimum, maximum time.Duration }
+
+func (r *delayRange) drawDelay() time.Duration {
+	if r.minimum <= 0 {
+		return time.Duration(rand.Float64() * float64(r.maximum))
+	}
+	return time.Duration(float64(r.minimum) * math.Pow(float64(r.maximum)/float64(r.minimum), rand.Float64()))
+}
+
+func (d *fileDisk) getSegmentPath(number uint64) string {
+	return filepath.Join(d.directory, fmt.Sprintf(segmentNameFormat, number))
+}
+
+func (d *fileDisk) readSegments() ([][]byte, error) {
+	files, err := os.ReadDir(d.directory)
+	if err != nil {
+		return nil, err
+	}
+	var segments [][]byte
+	for _, file := range files {
+		var number uint64
+		if _, err := fmt.Sscanf(file.Name(), segmentNameFormat, &number); err != nil || file.Name() != fmt.Sprintf(segmentNameFormat, number) {
+			continue
+		}
+		data, err := os.ReadFile(d.getSegmentPath(number))
+		if err := errors.Join(err, syncPath(d.getSegmentPath(number))); err != nil {
+			return nil, err
+		}
+		d.segmentNumbers, segments = append(d.segmentNumbers, number), append(segments, data)
+	}
+	return segments, nil
+}
+
+func (d *fileDisk) startSegment() error {
+	number := uint64(1)
+	if len(d.segmentNumbers) > 0 {
+		number = d.segmentNumbers[len(d.segmentNumbers)-1] + 1
+	}
+	file, err := os.OpenFile(d.getSegmentPath(number), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	d.closeSegment()
+	d.file, d.segmentNumbers = file, append(d.segmentNumbers, number)
+	return syncPath(d.directory)
+}
+
+func (d *fileDisk) closeSegment() {
+	if d.file != nil {
+		d.file.Close()
+	}
+}
+
+func (d *fileDisk) appendData(data []byte) error {
+	if d.buffersUntilSync {
+		d.unsyncedData = append(d.unsyncedData, data...)
+		return nil
+	}
+	_, err := d.file.Write(data)
+	return err
+}
+
+func (d *fileDisk) syncData() error {
+	if delay := d.syncDelay.Load(); delay != nil {
+		time.Sleep(delay.drawDelay())
+	}
+	if d.buffersUntilSync {
+		if _, err := d.file.Write(d.unsyncedData); err != nil {
+			return err
+		}
+		d.unsyncedData = d.unsyncedData[:0]
+	}
+	return d.file.Sync()
+}
+
+// removeOldSegments needs no directory sync: a segment that reappears merges without effect.
+func (d *fileDisk) removeOldSegments() error {
+	for ; len(d.segmentNumbers) > 1; d.segmentNumbers = d.segmentNumbers[1:] {
+		if err := os.Remove(d.getSegmentPath(d.segmentNumbers[0])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// Snapshot is the durable content of a replica's directory.
+type Snapshot struct{ contents diskContents }
+
+// ReadSnapshot reads the directory of a stopped replica.
+func ReadSnapshot(directory string) (*Snapshot, error) {
+	contents, err := replayLog(&fileDisk{directory: directory}, defaultLimits.bucketCount)
+	if err != nil {
+		return nil, err
+	}
+	return &Snapshot{contents}, nil
+}
+
+// GetRecord returns the zero Record for an unknown session.
+func (s *Snapshot) GetRecord(session wire.SessionID) Record {
+	value, _ := s.contents.table.getEntry(session)
+	return value.Record
+}
+
+// GetWatermark returns the latest expiry of a dropped record, in Unix seconds.
+func (s *Snapshot) GetWatermark() int64 { return s.contents.state.watermark }
+
+// GetGeneration returns zero if no recovery was completed on this disk.
+func (s *Snapshot) GetGeneration() uint64 { return s.contents.state.generation }

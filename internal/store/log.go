@@ -1,0 +1,143 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"hash/crc32"
+	"slices"
+)
+
+// A segment is segmentMagic, formatVersion and a sequence of blocks. A block is a CRC-32C of the
+// rest, the payload size, a kind and the payload. Compaction starts a segment, copies the table into
+// it between ordinary commits, and then removes the older segments.
+const (
+	segmentMagic    = "liverelay-store\n"
+	formatVersion   = 1
+	blockHeaderSize = 9
+	maxBlockSize    = 32768 * recordSize
+
+	blockRecords = 1
+	blockState   = 2
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// disk is a sequence of append-only segments.
+type disk interface {
+	// readSegments makes all segments durable and returns their contents, oldest first.
+	readSegments() ([][]byte, error)
+	// startSegment creates the segment that appendData writes to.
+	startSegment() error
+	appendData(data []byte) error
+	syncData() error
+	// removeOldSegments removes all segments but the newest.
+	removeOldSegments() error
+}
+
+// commit is one group commit: changes to make durable, and the replies to send afterwards.
+type commit struct {
+	startsSegment      bool
+	records            []byte
+	state              *replicaState // Nil if unchanged.
+	removesOldSegments bool
+	replies            []pendingReply
+	messageBytes       int // The size of the requests and replies held.
+}
+
+type pendingReply struct {
+	send             func(message []byte)
+	request, message []byte
+}
+
+// writeTo makes the commit durable. After an error the replica must restart from its disk.
+func (c *commit) writeTo(target disk) error {
+	var data []byte
+	if c.startsSegment {
+		if err := target.startSegment(); err != nil {
+			return err
+		}
+		data = append([]byte(segmentMagic), formatVersion)
+	}
+	for records := range slices.Chunk(c.records, maxBlockSize) {
+		data = appendBlock(data, blockRecords, records)
+	}
+	// The state is last: a disk that is torn during its first recovery still has no generation.
+	if c.state != nil {
+		data = appendBlock(data, blockState, appendState(nil, *c.state))
+	}
+	if len(data) > 0 {
+		if err := target.appendData(data); err != nil {
+			return err
+		}
+		if err := target.syncData(); err != nil {
+			return err
+		}
+	}
+	if c.removesOldSegments {
+		return target.removeOldSegments()
+	}
+	return nil
+}
+
+func (c *commit) sendReplies() {
+	for _, reply := range c.replies {
+		reply.send(reply.message)
+	}
+}
+
+func appendBlock(dst []byte, kind byte, payload []byte) []byte {
+	offset := len(dst)
+	dst = byteOrder.AppendUint32(slices.Grow(dst, blockHeaderSize+len(payload)), 0)
+	dst = byteOrder.AppendUint32(dst, uint32(len(payload)))
+	dst = append(append(dst, kind), payload...)
+	byteOrder.PutUint32(dst[offset:], crc32.Checksum(dst[offset+4:], checksumTable))
+	return dst
+}
+
+// diskContents is the result of replaying a log.
+type diskContents struct {
+	table *table
+	state replicaState
+	// discardedBytes counts the bytes from each segment's first invalid block on. A torn write and
+	// corruption both leave an older state, which recovery repairs from the peers.
+	discardedBytes int
+}
+
+func replayLog(source disk, bucketCount int) (diskContents, error) {
+	segments, err := source.readSegments()
+	if err != nil {
+		return diskContents{}, err
+	}
+	contents := diskContents{table: newTable(bucketCount)}
+	for _, segment := range segments {
+		data, hasMagic := bytes.CutPrefix(segment, []byte(segmentMagic))
+		// A torn write can leave zeros in place of the version.
+		if hasMagic && len(data) > 0 && data[0] != 0 {
+			if data[0] != formatVersion {
+				return diskContents{}, fmt.Errorf("store segment has format version %d, expected %d", data[0], formatVersion)
+			}
+			data = contents.applyBlocks(data[1:])
+		}
+		contents.discardedBytes += len(data)
+	}
+	return contents, nil
+}
+
+func (c *diskContents) applyBlocks(data []byte) (remainder []byte) {
+	for len(data) >= blockHeaderSize {
+		size := blockHeaderSize + uint64(byteOrder.Uint32(data[4:]))
+		if size > uint64(len(data)) || crc32.Checksum(data[4:size], checksumTable) != byteOrder.Uint32(data) {
+			break
+		}
+		switch kind, payload := data[8], data[blockHeaderSize:size]; {
+		case kind == blockRecords && len(payload)%recordSize == 0:
+			c.table.mergeRecords(payload)
+		case kind == blockState && len(payload) == stateSize:
+			c.state = decodeState(payload)
+		default:
+			return data
+		}
+		data = data[size:]
+	}
+	return data
+}

@@ -1,0 +1,265 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/gofrs/flock"
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/errgroup"
+)
+
+// maxConnectionCount is ten times the relays of the largest region.
+const maxConnectionCount = 4096
+
+// ServerOptions configures a Server.
+type ServerOptions struct {
+	Index           int // This replica's index in Addresses.
+	Directory       string
+	Listener        net.Listener // Plain TCP. Run closes it.
+	Addresses       [ReplicaCount]string
+	ServerTLSConfig *tls.Config
+	ClientTLSConfig *tls.Config
+	Logger          *slog.Logger     // Defaults to slog.Default().
+	Now             func() time.Time // The wall clock for expiry. Defaults to time.Now.
+	Testing         TestingOptions
+}
+
+// TestingOptions support fault tests and the audit (journal/ticket-store.md). They are off by
+// default because they cost memory copies and unbounded disk space. Only load tests turn them on.
+type TestingOptions struct {
+	// LoseUnsyncedWrites keeps writes in process memory until fsync, so that SIGKILL loses them as a
+	// power loss would.
+	LoseUnsyncedWrites bool
+	// HistoryFile receives every call and verdict, after its fsync and before its reply. See ReadHistory.
+	HistoryFile string
+}
+
+// Server runs one replica.
+type Server struct {
+	options    ServerOptions
+	lock       *flock.Flock
+	disk       *fileDisk
+	peerQueues [ReplicaCount]*sendQueue
+	wake       wakeSignal
+
+	mutex          sync.Mutex
+	replica        *replica
+	isVoting       bool
+	commitCount    uint64
+	commitDuration time.Duration
+}
+
+// NewServer locks and reads the replica's directory, which it creates if needed. Run releases the lock.
+func NewServer(options ServerOptions) (*Server, error) {
+	if options.Index < 0 || options.Index >= ReplicaCount {
+		return nil, fmt.Errorf("replica index is %d, expected 0 to %d", options.Index, ReplicaCount-1)
+	}
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	lock, err := lockDirectory(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{options: options, lock: lock, wake: newWakeSignal()}
+	s.disk = &fileDisk{directory: options.Directory, buffersUntilSync: options.Testing.LoseUnsyncedWrites}
+	contents, err := replayLog(s.disk, defaultLimits.bucketCount)
+	if err != nil {
+		lock.Close()
+		return nil, fmt.Errorf("read store directory %s: %w", options.Directory, err)
+	}
+	if contents.discardedBytes > 0 {
+		options.Logger.Warn("discarded torn or corrupt log blocks", "bytes", contents.discardedBytes)
+	}
+	for peerIndex := range s.peerQueues {
+		s.peerQueues[peerIndex] = newSendQueue()
+	}
+	s.replica = newReplica(replicaConfig{
+		index:      options.Index,
+		limits:     defaultLimits,
+		drawRandom: newRandomSource(),
+		sendToPeer: func(peerIndex int, message []byte) { s.peerQueues[peerIndex].enqueueMessage(message) },
+	}, contents)
+	return s, nil
+}
+
+func lockDirectory(directory string) (*flock.Flock, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(directory, "lock"))
+	isLocked, err := lock.TryLock()
+	if err == nil && !isLocked {
+		err = fmt.Errorf("store directory %s is in use by another replica", directory)
+	}
+	return lock, err
+}
+
+// Run serves until ctx ends or the disk fails. After a failed write or fsync the file's content is
+// unknown, so the replica stops and the next start recovers from its peers.
+func (s *Server) Run(ctx context.Context) error {
+	defer s.lock.Close()
+	defer s.disk.closeSegment()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.writeCommits(ctx) })
+	group.Go(func() error { return s.acceptConnections(ctx, group) })
+	for peerIndex := range ReplicaCount {
+		if peerIndex != s.options.Index {
+			group.Go(func() error {
+				s.newPeerLink(peerIndex).maintainConnection(ctx)
+				return nil
+			})
+		}
+	}
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			s.updateReplica(func() { s.replica.handleTick(s.options.Now()) })
+		case <-ctx.Done():
+			s.options.Listener.Close()
+			return group.Wait()
+		}
+	}
+}
+
+func (s *Server) updateReplica(update func()) {
+	s.mutex.Lock()
+	update()
+	s.mutex.Unlock()
+	s.wake.notifyWaiter()
+}
+
+func (s *Server) newPeerLink(peerIndex int) *replicaLink {
+	return &replicaLink{
+		address:   s.options.Addresses[peerIndex],
+		tlsConfig: s.options.ClientTLSConfig,
+		logger:    s.options.Logger,
+		queue:     s.peerQueues[peerIndex],
+		onDialed: func(isConnected bool) {
+			if isConnected {
+				s.updateReplica(func() { s.replica.handlePeerConnected(peerIndex) })
+			}
+		},
+		handleMessage: func(message []byte) (err error) {
+			s.updateReplica(func() { err = s.replica.handlePeerReply(s.options.Now(), peerIndex, message) })
+			return err
+		},
+	}
+}
+
+func (s *Server) acceptConnections(ctx context.Context, group *errgroup.Group) error {
+	listener := netutil.LimitListener(s.options.Listener, maxConnectionCount)
+	for {
+		conn, err := listener.Accept()
+		switch {
+		case err == nil:
+			group.Go(func() error {
+				s.serveConnection(ctx, conn)
+				return nil
+			})
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default: // Usually the file descriptor limit. Open connections still work.
+			s.options.Logger.Warn("cannot accept a store connection", "error", err)
+			time.Sleep(keepaliveInterval)
+		}
+	}
+}
+
+func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
+	queue := newSendQueue()
+	sendReply := queue.enqueueMessage
+	level := slog.LevelDebug
+	err := exchangeFrames(ctx, tls.Server(conn, s.options.ServerTLSConfig), queue, func(message []byte) (err error) {
+		s.updateReplica(func() { err = s.replica.handleRequest(message, sendReply) })
+		if err != nil {
+			level = slog.LevelWarn
+		}
+		return err
+	})
+	s.options.Logger.Log(ctx, level, "store connection closed", "remote_address", conn.RemoteAddr(), "error", err)
+}
+
+// writeCommits is the group commit loop: the requests that arrive during one fsync share the next.
+func (s *Server) writeCommits(ctx context.Context) error {
+	var history *os.File
+	if path := s.options.Testing.HistoryFile; path != "" {
+		var err error
+		if history, err = openHistory(path); err != nil {
+			return err
+		}
+		defer history.Close()
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.wake:
+		}
+		s.mutex.Lock()
+		taken, isVoting := s.replica.takeCommit(), s.replica.phase == phaseVoting
+		s.mutex.Unlock()
+		startTime := time.Now()
+		if err := taken.writeTo(s.disk); err != nil {
+			return fmt.Errorf("write store directory %s: %w", s.options.Directory, err)
+		}
+		endTime := time.Now()
+		if history != nil {
+			if err := writeHistory(history, endTime, taken.replies); err != nil {
+				return err
+			}
+		}
+		taken.sendReplies()
+		s.recordCommit(&taken, endTime.Sub(startTime), isVoting)
+	}
+}
+
+func (s *Server) recordCommit(written *commit, duration time.Duration, isVoting bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(written.records) > 0 {
+		s.commitCount++
+		s.commitDuration += duration
+	}
+	if isVoting && !s.isVoting {
+		s.options.Logger.Info("store replica is voting", "incarnation", s.replica.state.incarnations[s.options.Index], "sessions", s.replica.table.entryCount)
+	}
+	s.isVoting = isVoting
+}
+
+// SetFsyncDelay makes each later fsync take at least a log-uniform draw from [minimum, maximum]
+// (uniform if minimum is 0). It emulates a slow disk in fault tests.
+func (s *Server) SetFsyncDelay(minimum, maximum time.Duration) {
+	s.disk.syncDelay.Store(&delayRange{minimum, max(minimum, maximum)})
+}
+
+// GetStatus returns the replica's state and the totals since NewServer.
+func (s *Server) GetStatus() ServerStatus {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return ServerStatus{
+		Voting:         s.isVoting,
+		Generation:     s.replica.state.generation,
+		Incarnation:    s.replica.state.incarnations[s.options.Index],
+		Watermark:      time.Unix(s.replica.state.watermark, 0),
+		SessionCount:   s.replica.table.entryCount,
+		CommitCount:    s.commitCount,
+		CommitDuration: s.commitDuration,
+		ServerCounters: s.replica.counters,
+	}
+}

@@ -1,0 +1,108 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+// Record is what a replica stores for one session. Records merge by the maximum of each field, so
+// the log and the peers' pages can be applied in any order and any number of times.
+type Record struct {
+	RedeemedEpoch wire.Epoch
+	IssuedEpoch   wire.Epoch
+	Expiry        int64 // Unix seconds.
+}
+
+// entry is a Record with the grant of its RedeemedEpoch. The grant is never encoded, so a replica
+// forgets its claims at each start and takes none from a peer (recovery rule 3).
+type entry struct {
+	Record
+	claim   uint64
+	verdict Verdict
+}
+
+func (e *entry) mergeRecord(record Record) {
+	if record.RedeemedEpoch > e.RedeemedEpoch {
+		e.RedeemedEpoch, e.claim = record.RedeemedEpoch, 0
+	}
+	e.IssuedEpoch = max(e.IssuedEpoch, record.IssuedEpoch)
+	e.Expiry = max(e.Expiry, record.Expiry)
+}
+
+// table holds the entries in buckets. Expiry, compaction and catch-up each visit a few buckets at a
+// time, so none of them delays calls by a scan of the whole table.
+type table struct {
+	buckets    []map[wire.SessionID]entry
+	entryCount int
+}
+
+func newTable(bucketCount int) *table {
+	t := &table{buckets: make([]map[wire.SessionID]entry, bucketCount)}
+	for index := range t.buckets {
+		t.buckets[index] = map[wire.SessionID]entry{}
+	}
+	return t
+}
+
+func (t *table) getBucket(session wire.SessionID) map[wire.SessionID]entry {
+	const fibonacciMultiplier = 0x9e3779b97f4a7c15
+	hash := (byteOrder.Uint64(session[:]) ^ byteOrder.Uint64(session[8:])) * fibonacciMultiplier >> 32
+	return t.buckets[hash*uint64(len(t.buckets))>>32]
+}
+
+func (t *table) getEntry(session wire.SessionID) (entry, bool) {
+	value, exists := t.getBucket(session)[session]
+	return value, exists
+}
+
+func (t *table) putEntry(session wire.SessionID, value entry) {
+	bucket := t.getBucket(session)
+	previousCount := len(bucket)
+	bucket[session] = value
+	t.entryCount += len(bucket) - previousCount
+}
+
+func (t *table) mergeRecords(encoded []byte) {
+	for item := range slices.Chunk(encoded, recordSize) {
+		session, record := decodeRecord(item)
+		value, _ := t.getEntry(session)
+		value.mergeRecord(record)
+		t.putEntry(session, value)
+	}
+}
+
+// appendPage encodes whole buckets from cursor until it has appended at least minSize bytes.
+// nextCursor is zero after the last bucket.
+func (t *table) appendPage(dst []byte, cursor uint32, minSize int) (page []byte, nextCursor uint32) {
+	for initialSize := len(dst); cursor < uint32(len(t.buckets)); cursor++ {
+		if len(dst)-initialSize >= minSize {
+			return dst, cursor
+		}
+		for session, value := range t.buckets[cursor] {
+			dst = appendRecord(dst, session, value.Record)
+		}
+	}
+	return dst, 0
+}
+
+// dropExpired removes one bucket's entries that expire before limit, and returns their latest expiry.
+func (t *table) dropExpired(bucketIndex int, limit int64) (latestExpiry int64) {
+	bucket := t.buckets[bucketIndex]
+	for session, value := range bucket {
+		if value.Expiry < limit {
+			latestExpiry = max(latestExpiry, value.Expiry)
+			delete(bucket, session)
+			t.entryCount--
+		}
+	}
+	return latestExpiry
+}
+
+func (t *table) clearClaims() {
+	for _, bucket := range t.buckets {
+		for session, value := range bucket {
+			bucket[session] = entry{Record: value.Record}
+		}
+	}
+}
