@@ -1,0 +1,215 @@
+package egress
+
+import (
+	"math"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/mediawire"
+	"github.com/liverelay/liverelay/internal/udpio"
+)
+
+// Rates are in bytes per second. journal/rate-control.md has the measurements behind the values.
+const (
+	megabit = 1e6 / 8
+	never   = time.Duration(math.MaxInt64)
+
+	defaultRTT = 100 * time.Millisecond
+	maxRTT     = 2 * time.Second
+
+	// The first estimate is initialWindow bytes per RTT, within these bounds.
+	initialWindow      = 90_000
+	minInitialCapacity = 5 * megabit
+	maxInitialCapacity = 16 * megabit
+	minCapacity        = 0.1 * megabit
+	maxCapacity        = 400 * megabit
+	// A child relay is on a backbone, where a slow sample means a busy process and not a slow link.
+	initialBackboneCapacity = 50 * megabit
+	minBackboneCapacity     = 10 * megabit
+
+	// The pacing rate is the capacity times a gain, which falls linearly from maxPacingGain at
+	// lowQueueDelay, through 1 at targetQueueDelay, to minPacingGain.
+	maxPacingGain    = 1.25
+	minPacingGain    = 0.5
+	lowQueueDelay    = 60 * time.Millisecond
+	targetQueueDelay = 130 * time.Millisecond
+	// busyQueueDelay is above the jitter of mobile links: a packet that waited longer met a busy link.
+	busyQueueDelay = 80 * time.Millisecond
+	// minimumWindow is how long a minimum delay stays valid, at least.
+	minimumWindow = 10 * time.Second
+
+	// A burst is burstDuration at the pacing rate, within these packet counts.
+	burstDuration   = 25 * time.Millisecond
+	minBurstPackets = 2
+	maxBurstPackets = 16
+	// overflowLossShare is the loss within one sample that indicates a buffer overflow.
+	overflowLossShare = 0.2
+	// lossWindow is the number of packets over which the loss rate is averaged.
+	lossWindow = 256
+)
+
+// windowedMinimum is the minimum of the samples of the last 1 to 2 minimumWindow.
+type windowedMinimum struct {
+	current, previous, expiry time.Duration
+}
+
+func (m *windowedMinimum) addSample(now, sample time.Duration) time.Duration {
+	if m.expiry == 0 {
+		m.current = sample
+	}
+	if now >= m.expiry {
+		m.previous, m.current, m.expiry = m.current, sample, now+minimumWindow
+	}
+	m.current = min(m.current, sample)
+	return min(m.current, m.previous)
+}
+
+// train accumulates packets that the pacer or the link, and not the encoder, spaced. Their arrival
+// rate is the lower of the pacing rate and the link's capacity.
+type train struct {
+	packetCount, lostCount, byteCount int
+	duration, longestGap              time.Duration
+}
+
+// getByteRate leaves out a gap that is most of the duration, which is a stall or an outage.
+func (t *train) getByteRate() float64 {
+	duration := t.duration
+	if t.longestGap > duration/2 {
+		duration -= t.longestGap
+	}
+	return float64(t.byteCount) / max(duration, time.Millisecond).Seconds()
+}
+
+// pathEstimator derives the pacing rate, the burst size, the RTT and the loss rate from feedback.
+type pathEstimator struct {
+	capacity, capacityFloor float64
+	// probeLimit is the capacity up to which short trains raise the estimate.
+	probeLimit      float64
+	gain            float64
+	burstPackets    float64
+	lossRate        float64
+	lossSampleCount int
+	hasSample       bool
+
+	rtt              time.Duration // The recent minimum.
+	minRTT, minDelay windowedMinimum
+	queueDelay       time.Duration
+
+	lastArrivalTime    time.Duration // On the receiver's clock.
+	trainOpen          bool
+	train, shortTrains train
+}
+
+func newPathEstimator(known mediawire.PathStatus, backbone bool) pathEstimator {
+	e := pathEstimator{rtt: min(known.RTT, maxRTT), gain: maxPacingGain, burstPackets: maxBurstPackets, capacityFloor: minCapacity}
+	if e.rtt <= 0 {
+		e.rtt = defaultRTT
+	}
+	e.capacity = min(max(initialWindow/e.rtt.Seconds(), minInitialCapacity), maxInitialCapacity)
+	if backbone {
+		e.capacity, e.capacityFloor = initialBackboneCapacity, minBackboneCapacity
+	} else if known.Bitrate > 0 {
+		e.capacity = max(min(e.capacity, float64(known.Bitrate)/8), minCapacity)
+	}
+	return e
+}
+
+func (e *pathEstimator) getPacingRate() float64 { return e.capacity * e.gain }
+
+func (e *pathEstimator) getBitrate() int { return int(8 * e.capacity) }
+
+// getBurstSize returns bytes. It covers 2 ms at least, because timers have a resolution of 1 ms.
+func (e *pathEstimator) getBurstSize() int {
+	rate := e.getPacingRate()
+	size := min(rate*burstDuration.Seconds(), e.burstPackets*udpio.MaxDatagramSize)
+	return int(max(size, minBurstPackets*udpio.MaxDatagramSize, rate*0.002))
+}
+
+// getWindow returns the limit of unacknowledged bytes. It allows for one lost feedback packet.
+func (e *pathEstimator) getWindow() int {
+	return int(maxPacingGain*e.capacity*(e.rtt+2*mediawire.FeedbackInterval).Seconds()) + 4*udpio.MaxDatagramSize
+}
+
+func (e *pathEstimator) addRTTSample(now, sample time.Duration) {
+	e.rtt = e.minRTT.addSample(now, min(max(sample, time.Millisecond), maxRTT))
+}
+
+func (e *pathEstimator) addLossSample(sample float64) {
+	e.lossSampleCount = min(e.lossSampleCount+1, lossWindow)
+	e.lossRate += (sample - e.lossRate) / float64(max(e.lossSampleCount, 32))
+}
+
+func (e *pathEstimator) recordLoss(packet *sentPacket) {
+	e.addLossSample(1)
+	if !packet.backlogged && e.queueDelay < busyQueueDelay {
+		e.endTrain()
+	}
+	e.train.lostCount++
+}
+
+// recordArrival takes packets in the order in which they were sent.
+func (e *pathEstimator) recordArrival(now time.Duration, packet *sentPacket, arrivalTime time.Duration) {
+	e.addLossSample(0)
+	delay := arrivalTime - packet.sendTime
+	e.queueDelay = delay - e.minDelay.addSample(now, delay)
+	gap := max(arrivalTime-e.lastArrivalTime, 0)
+	if !e.trainOpen || !packet.backlogged && e.queueDelay-gap < busyQueueDelay {
+		e.endTrain()
+		e.trainOpen, e.lastArrivalTime = true, arrivalTime
+		return
+	}
+	e.lastArrivalTime += gap
+	t := &e.train
+	t.packetCount++
+	t.byteCount += int(packet.size)
+	t.duration += gap
+	t.longestGap = max(t.longestGap, gap)
+	if busy := t.duration - t.longestGap; t.packetCount >= 24 && busy >= 40*time.Millisecond || t.packetCount >= 5 && busy >= 100*time.Millisecond {
+		e.applyTrain()
+	}
+}
+
+// endTrain pools the trains that are too short for a sample. Jitter distorts those, so they only raise
+// an estimate that is too low for the show.
+func (e *pathEstimator) endTrain() {
+	e.trainOpen = false
+	if e.train.packetCount >= 20 {
+		e.applyTrain()
+		return
+	}
+	pool := &e.shortTrains
+	pool.packetCount += e.train.packetCount
+	pool.lostCount += e.train.lostCount
+	pool.byteCount += e.train.byteCount
+	pool.duration += e.train.duration
+	e.train = train{}
+	if pool.packetCount >= 32 {
+		if sample := min(pool.getByteRate(), e.probeLimit); sample > e.capacity {
+			e.capacity += (min(sample, 2*e.capacity) - e.capacity) / 4
+		}
+		e.adaptBurstSize(pool)
+		*pool = train{}
+	}
+}
+
+func (e *pathEstimator) applyTrain() {
+	sample := min(e.train.getByteRate(), 2*e.capacity)
+	if e.hasSample {
+		sample = (sample + e.capacity) / 2
+	}
+	e.capacity, e.hasSample = min(max(sample, e.capacityFloor), maxCapacity), true
+	e.adaptBurstSize(&e.train)
+	e.train = train{}
+}
+
+func (e *pathEstimator) adaptBurstSize(t *train) {
+	if float64(t.lostCount) > overflowLossShare*float64(t.packetCount+t.lostCount) {
+		e.burstPackets = max(0.7*e.burstPackets, minBurstPackets)
+	} else {
+		e.burstPackets = min(e.burstPackets+0.1, maxBurstPackets)
+	}
+}
+
+func (e *pathEstimator) updateGain() {
+	excess := float64(max(e.queueDelay-lowQueueDelay, 0)) / float64(targetQueueDelay-lowQueueDelay)
+	e.gain = max(maxPacingGain-(maxPacingGain-1)*excess, minPacingGain)
+}

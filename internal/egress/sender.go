@@ -1,0 +1,376 @@
+// Package egress sends a show from a relay's cache to one SDK viewer or child relay: frame selection,
+// pacing, rate control and repair. docs/media-protocol.md describes the protocol.
+package egress
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/deque"
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/mediawire"
+	"github.com/liverelay/liverelay/internal/transport"
+)
+
+const (
+	// FeedbackTimeout is the time without feedback after which a Sender stops until feedback or a Restart.
+	FeedbackTimeout = 2 * time.Second
+	// feedbackOverdueTime, plus the RTT, is the time without feedback after which packets say so. It
+	// allows for 3 lost reports.
+	feedbackOverdueTime = 3*mediawire.FeedbackInterval + 100*time.Millisecond
+	// After idleTimeout without media, keepalives announce the idle interval. They slow down after twice
+	// that time, when the peer has seen the announcement.
+	idleTimeout = 500 * time.Millisecond
+
+	// Repairs end this long after a frame's first transmission. Video continues beyond that until there is a
+	// newer keyframe, because all frames up to it depend on the missing one.
+	viewerRepairTimeout = time.Second
+	relayRepairTimeout  = 2 * time.Second
+
+	// Whatever its feedback and continuations claim, a peer gets at most egressFactor times the show's
+	// bitrate (minEgressRate bytes per second at least), after a burst of egressBurstDuration at that rate.
+	egressFactor        = 2
+	minEgressRate       = 1 * megabit
+	egressBurstDuration = 2 * time.Second
+	egressRateInterval  = 100 * time.Millisecond
+
+	// These limits keep 16-bit sequence numbers and transfer IDs unambiguous, and bound the memory.
+	maxPacketsInFlight = 8192
+	maxTransfers       = 1024
+	// keepaliveReserve is the part of an unvalidated path's budget that media leaves for keepalives.
+	keepaliveReserve = 4 * mediawire.PacketOverhead
+	// timerResolution is how early a burst may leave, so that late timers do not lower the pacing rate.
+	timerResolution = time.Millisecond
+)
+
+// Config configures a Sender.
+type Config struct {
+	Stream *media.Stream
+	SSRC   uint32
+	// AllTracks sends every track without delay, for a child relay.
+	AllTracks bool
+	// RTT is 0 if unknown.
+	RTT time.Duration
+	// Continuation is from the peer's playout.Receiver. If it is empty or invalid, the peer starts from
+	// the cached keyframe.
+	Continuation []byte
+	// DisableParity repairs by retransmission only. It saves the parity's egress, and is off because it
+	// lengthens the tail of the time to first frame on lossy links. Turn it on where links lose no
+	// packets. See journal/first-frame.md.
+	DisableParity bool
+}
+
+// Statistics holds a Sender's counters and current estimates.
+type Statistics struct {
+	// PacketCount and ByteCount cover all datagrams, with their RTP headers and tags.
+	PacketCount, ByteCount               uint64
+	ParityPacketCount, RepairPacketCount uint64
+	KeepaliveCount, LostPacketCount      uint64
+	FrameCount                           uint64
+	// SkipCount counts the jumps to a video keyframe, rendition switches included.
+	SkipCount uint64
+	// AbandonedCount counts the blocks whose repair timed out.
+	AbandonedCount                      uint64
+	FeedbackCount, InvalidFeedbackCount uint64
+	InvalidContinuationCount            uint64
+
+	RTT time.Duration
+	// Bitrate is the link's estimated capacity in bits per second.
+	Bitrate int
+	// VideoTrack is the track of the latest video frame, or 0.
+	VideoTrack media.Track
+}
+
+// Sender is the transport.Endpoint of one peer. All its times are offsets from origin.
+type Sender struct {
+	config   Config
+	origin   time.Time
+	lastTime time.Duration
+	schedule schedule
+	// holdings is what the peer's continuation says it has.
+	holdings []mediawire.Holding
+	queues   [2]transferQueue // Indexed by kindVideo and kindAudio.
+
+	packets            deque.Deque[sentPacket] // Consecutive, up to lastSequenceNumber.
+	lastSequenceNumber uint16
+	inFlightBytes      int
+	backlogged         bool
+
+	path                pathEstimator
+	pacer, egressBudget Pacer
+	egressRate          float64
+	egressRateTime      time.Duration
+
+	feedbackTime, keepaliveTime time.Duration
+	mediaTime, videoTime        time.Duration // When the latest chunk, and video chunk, was sent.
+	lowBufferEndTime            time.Duration
+	// reportTime extends reportTicks, the receiver's clock in its latest feedback.
+	reportTime  time.Duration
+	reportTicks uint32
+
+	statistics Statistics
+}
+
+var _ transport.Endpoint = (*Sender)(nil)
+
+// NewSender returns a Sender whose first Poll writes at least one packet.
+func NewSender(now time.Time, config Config) *Sender {
+	s := &Sender{config: config, origin: now}
+	s.config.Continuation = nil
+	s.startPath(0, config.Continuation, config.RTT)
+	return s
+}
+
+// Restart forgets the old path and the packets on it, and rewinds to continuation. The next Poll writes
+// at least one packet.
+func (s *Sender) Restart(now time.Time, continuation []byte) {
+	s.startPath(s.getOffset(now), continuation, 0)
+}
+
+func (s *Sender) startPath(now time.Duration, encodedContinuation []byte, rtt time.Duration) {
+	continuation, err := mediawire.ParseContinuation(encodedContinuation)
+	if err != nil && len(encodedContinuation) > 0 {
+		s.statistics.InvalidContinuationCount++
+	}
+	if rtt > 0 {
+		continuation.Path.RTT = rtt
+	}
+	if s.config.AllTracks {
+		s.schedule = newRelaySchedule(s.config.Stream, &continuation)
+	} else {
+		s.schedule = newViewerSchedule(s.config.Stream, &continuation)
+	}
+	s.holdings = continuation.Holdings
+	s.queues, s.packets, s.inFlightBytes, s.backlogged = [2]transferQueue{}, deque.Deque[sentPacket]{}, 0, false
+	s.packets.Reserve(128)
+	s.path, s.pacer = newPathEstimator(continuation.Path, s.config.AllTracks), Pacer{}
+	s.feedbackTime, s.keepaliveTime, s.mediaTime, s.egressRateTime = now, now, now, now
+	s.videoTime, s.lowBufferEndTime = now-time.Second, now+lowBufferDuration
+}
+
+// GetStatistics returns the counters since NewSender.
+func (s *Sender) GetStatistics() Statistics {
+	statistics := s.statistics
+	statistics.RTT, statistics.Bitrate = s.path.rtt, s.path.getBitrate()
+	return statistics
+}
+
+// getOffset converts wallTime to an offset that never decreases.
+func (s *Sender) getOffset(wallTime time.Time) time.Duration {
+	s.lastTime = max(s.lastTime, wallTime.Sub(s.origin))
+	return s.lastTime
+}
+
+// Poll implements transport.Endpoint.
+func (s *Sender) Poll(wallTime time.Time, writer transport.PacketWriter) time.Time {
+	now := s.getOffset(wallTime)
+	if now-s.feedbackTime >= FeedbackTimeout {
+		return time.Time{}
+	}
+	if s.schedule.advanceTime(now, &s.path) {
+		s.lowBufferEndTime, s.egressRateTime = now+lowBufferDuration, now
+	}
+	if now >= s.egressRateTime {
+		s.updateEgressRate(now)
+	}
+	s.pacer.Advance(now, s.path.getPacingRate())
+	s.egressBudget.Advance(now, s.egressRate)
+	s.removeFinishedTransfers(now)
+
+	// Audio has priority: it never waits for the pacer, and video pays for it. It is written behind the
+	// video burst, where it shares the GSO send, and waits for that burst while video is flowing.
+	deadline := s.sendVideo(now, writer)
+	if s.videoTime == now || deadline != never || now-s.videoTime >= mediawire.KeepaliveInterval || s.config.AllTracks {
+		s.sendAudio(now, writer)
+	}
+	// Below a gain of 1, the spacing of paced packets says nothing about the link.
+	s.backlogged = s.backlogged && deadline != never && s.path.gain >= 1
+	if now >= s.keepaliveTime {
+		s.sendKeepalive(now, writer)
+	}
+	return wallTime.Add(min(deadline, s.schedule.finishPoll(), s.keepaliveTime) - now)
+}
+
+func (s *Sender) updateEgressRate(now time.Duration) {
+	videoBitrate := 0
+	for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
+		if bitrate := estimateBitrate(s.config.Stream, track); s.config.AllTracks {
+			videoBitrate += bitrate
+		} else {
+			videoBitrate = max(videoBitrate, bitrate)
+		}
+	}
+	s.egressRate = max(egressFactor*float64(videoBitrate+s.config.Stream.GetBitrate(media.AudioTrack))/8, minEgressRate)
+	if s.config.AllTracks {
+		s.egressRate = max(s.egressRate, initialBackboneCapacity)
+	}
+	s.path.probeLimit = min(s.egressRate, maxCapacity)
+	s.egressRateTime = now + egressRateInterval
+	if now > s.lowBufferEndTime+maxContinuationGap {
+		s.holdings = nil
+	}
+}
+
+func (s *Sender) removeFinishedTransfers(now time.Duration) {
+	timeout := viewerRepairTimeout + s.path.rtt
+	if s.config.AllTracks {
+		timeout = relayRepairTimeout
+	}
+	for kind := range s.queues {
+		queue := &s.queues[kind]
+		for t := queue.getOldest(); t != nil; t = queue.getOldest() {
+			if !t.isComplete() {
+				// A transfer without known loss is only waiting for the pacer or for feedback.
+				if now-t.startTime < timeout || !t.hasLoss || packetKind(kind) == kindVideo && !s.schedule.abandonVideo(t.frame) {
+					break
+				}
+				s.statistics.AbandonedCount++
+			}
+			queue.removeOldest()
+		}
+	}
+}
+
+// getByteLimit returns how many bytes the path's budget and the egress budget allow.
+func (s *Sender) getByteLimit(writer transport.PacketWriter) int {
+	if s.packets.Len() >= maxPacketsInFlight {
+		return 0
+	}
+	return min(writer.GetBudget()-keepaliveReserve, s.egressBudget.GetAllowance(int(s.egressRate*egressBurstDuration.Seconds())))
+}
+
+// sendVideo returns when the pacer allows the next burst, or never if the pacer is not the limit.
+func (s *Sender) sendVideo(now time.Duration, writer transport.PacketWriter) time.Duration {
+	t, id := s.findDueTransfer(now, kindVideo)
+	if t == nil {
+		return never
+	}
+	limit := min(s.getByteLimit(writer), s.path.getWindow()-s.inFlightBytes)
+	burstSize := s.path.getBurstSize()
+	for ; t != nil; t, id = s.findDueTransfer(now, kindVideo) {
+		// Waiting for a whole burst, and not for one packet, saves sends and timer wake-ups.
+		size := int(t.datagramSize)
+		count := min(int(t.dueCount), min(burstSize, limit)/size)
+		if count <= 0 {
+			return never
+		}
+		if count*size > s.pacer.GetAllowance(burstSize) {
+			if sendTime := s.pacer.GetSendTime(count*size, burstSize, s.path.getPacingRate()); sendTime > now+timerResolution {
+				return sendTime - timerResolution
+			}
+		}
+		s.sendShards(now, writer, kindVideo, t, id, count)
+		limit -= count * size
+		s.videoTime = now
+	}
+	return never
+}
+
+func (s *Sender) sendAudio(now time.Duration, writer transport.PacketWriter) {
+	for t, id := s.findDueTransfer(now, kindAudio); t != nil && int(t.datagramSize) <= s.getByteLimit(writer); t, id = s.findDueTransfer(now, kindAudio) {
+		s.sendShards(now, writer, kindAudio, t, id, 1)
+	}
+}
+
+// findDueTransfer returns a repair or an unfinished frame, or else starts the next frame that is due.
+func (s *Sender) findDueTransfer(now time.Duration, kind packetKind) (*transfer, uint16) {
+	queue := &s.queues[kind]
+	for {
+		if t, id := queue.findDue(); t != nil || queue.transfers.Len() >= maxTransfers {
+			return t, id
+		}
+		var next selection
+		if kind == kindVideo {
+			next = s.schedule.takeVideo(now)
+		} else {
+			next = s.schedule.takeAudio()
+		}
+		if next.frame == nil {
+			return nil, 0
+		}
+		s.startTransfers(now, queue, next)
+	}
+}
+
+func (s *Sender) startTransfers(now time.Duration, queue *transferQueue, next selection) {
+	s.statistics.FrameCount++
+	if next.frame.Track.IsVideo() {
+		if next.payloadType != mediawire.TypeChunk && s.statistics.VideoTrack != 0 {
+			s.statistics.SkipCount++
+		}
+		s.statistics.VideoTrack = next.frame.Track
+	}
+	layout := mediawire.GetLayout(next.frame)
+	for blockIndex := range layout.BlockCount {
+		block := layout.GetBlock(blockIndex)
+		held, whole := findHeldShards(s.holdings, next.frame, blockIndex)
+		if whole || held.Len() >= block.DataCount {
+			continue
+		}
+		if s.config.DisableParity {
+			block.ParityCount = 0
+		}
+		t := transfer{
+			selection: next, startTime: now, used: held, arrivedCount: uint8(held.Len()),
+			firstShard: uint16(block.FirstShard), firstParity: uint16(block.FirstParity),
+			dataCount: uint8(block.DataCount), shardCount: uint8(block.DataCount + block.ParityCount),
+			datagramSize: uint16(mediawire.PacketOverhead + mediawire.ChunkHeaderSize + layout.ShardSize),
+		}
+		t.scheduleShards(s.countInitialParity(now, &t))
+		queue.transfers.PushBack(t)
+	}
+}
+
+func (s *Sender) sendShards(now time.Duration, writer transport.PacketWriter, kind packetKind, t *transfer, id uint16, count int) {
+	header := s.buildHeader(now, t.payloadType)
+	if t.payloadType == mediawire.TypeSpliceChunk {
+		header.Timestamp = t.predecessorTag
+	}
+	for range count {
+		index, payload := t.takeShard()
+		if t.repaired {
+			s.statistics.RepairPacketCount++
+		} else if index >= int(t.dataCount) {
+			s.statistics.ParityPacketCount++
+		}
+		s.recordPacket(writer.WriteRTP(header, payload), sentPacket{sendTime: now, transferID: id, size: t.datagramSize, shardIndex: uint8(index), kind: kind})
+	}
+	s.mediaTime, s.keepaliveTime = now, now+mediawire.KeepaliveInterval
+}
+
+func (s *Sender) sendKeepalive(now time.Duration, writer transport.PacketWriter) {
+	payloadType := mediawire.TypeKeepalive
+	if now-s.mediaTime >= idleTimeout {
+		payloadType = mediawire.TypeIdleKeepalive
+	}
+	s.keepaliveTime = now + mediawire.KeepaliveInterval
+	if now-s.mediaTime >= 2*idleTimeout {
+		s.keepaliveTime = now + mediawire.IdleKeepaliveInterval
+	}
+	if writer.GetBudget() >= mediawire.PacketOverhead {
+		s.statistics.KeepaliveCount++
+		backlogged := s.backlogged
+		s.recordPacket(writer.WriteRTP(s.buildHeader(now, payloadType), nil), sentPacket{sendTime: now, size: mediawire.PacketOverhead, kind: kindKeepalive})
+		s.backlogged = backlogged
+	}
+}
+
+func (s *Sender) buildHeader(now time.Duration, payloadType uint8) transport.RTPHeader {
+	return transport.RTPHeader{
+		SSRC:        s.config.SSRC,
+		PayloadType: payloadType,
+		Timestamp:   mediawire.PathStatus{RTT: s.path.rtt, Bitrate: s.path.getBitrate()}.Encode(),
+		Marker:      now-s.feedbackTime > feedbackOverdueTime+s.path.rtt,
+	}
+}
+
+func (s *Sender) recordPacket(index transport.PacketIndex, packet sentPacket) {
+	packet.backlogged, s.backlogged = s.backlogged, true
+	s.packets.PushBack(packet)
+	s.lastSequenceNumber = uint16(index)
+	size := int(packet.size)
+	s.inFlightBytes += size
+	s.pacer.Consume(size)
+	s.egressBudget.Consume(size)
+	s.statistics.PacketCount++
+	s.statistics.ByteCount += uint64(size)
+}

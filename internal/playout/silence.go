@@ -1,0 +1,51 @@
+package playout
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/mediawire"
+)
+
+const (
+	// minSilenceTimeout exceeds a radio stall of 200 ms plus one frame interval and jitter.
+	minSilenceTimeout = 250 * time.Millisecond
+	maxSilenceTimeout = 600 * time.Millisecond
+	// idleSilenceTimeout allows for 4 lost idle keepalives.
+	idleSilenceTimeout = 5*mediawire.IdleKeepaliveInterval + mediawire.KeepaliveInterval
+	// gapDecayDivisor makes the longest gap shrink by 1 ms in each 200 ms.
+	gapDecayDivisor = 200
+)
+
+// silenceDetector decides when the absence of packets means a dead path or relay. A link whose gaps
+// have ended by themselves gets a longer timeout.
+type silenceDetector struct {
+	packetTime time.Duration
+	longestGap time.Duration
+	// graceEndTime covers the validation of a new path, during which the sender has a byte budget.
+	graceEndTime time.Duration
+	idle         bool
+}
+
+func (d *silenceDetector) startPath(now, rtt time.Duration) {
+	d.packetTime, d.graceEndTime, d.idle = now, now+rtt, false
+}
+
+func (d *silenceDetector) recordPacket(now time.Duration, idle bool) {
+	gap := now - max(d.packetTime, min(d.graceEndTime, now))
+	d.longestGap = max(d.longestGap-gap/gapDecayDivisor, 0)
+	if !d.idle && gap < maxSilenceTimeout {
+		d.longestGap = max(d.longestGap, gap)
+	}
+	d.packetTime, d.idle = now, idle
+}
+
+func (d *silenceDetector) getTimeout() time.Duration {
+	return min(max(d.longestGap*5/4, minSilenceTimeout), maxSilenceTimeout)
+}
+
+func (d *silenceDetector) getDeadline() time.Duration {
+	if d.idle {
+		return d.packetTime + idleSilenceTimeout
+	}
+	return max(d.packetTime, d.graceEndTime) + d.getTimeout()
+}
