@@ -18,7 +18,7 @@ const (
 	// allows for 3 lost reports.
 	feedbackOverdueTime = 3*mediawire.FeedbackInterval + 100*time.Millisecond
 	// After idleTimeout without media, keepalives announce the idle interval. They slow down after twice
-	// that time, when the peer has seen the announcement.
+	// that time, when the peer has seen the announcement. Those for child relays never do.
 	idleTimeout = 500 * time.Millisecond
 
 	// Repairs end this long after a frame's first transmission. Video continues beyond that until there is a
@@ -339,11 +339,11 @@ func (s *Sender) sendShards(now time.Duration, writer transport.PacketWriter, ki
 
 func (s *Sender) sendKeepalive(now time.Duration, writer transport.PacketWriter) {
 	payloadType := mediawire.TypeKeepalive
-	if now-s.mediaTime >= idleTimeout {
+	if now-s.mediaTime >= idleTimeout && !s.config.AllTracks {
 		payloadType = mediawire.TypeIdleKeepalive
 	}
 	s.keepaliveTime = now + mediawire.KeepaliveInterval
-	if now-s.mediaTime >= 2*idleTimeout {
+	if now-s.mediaTime >= 2*idleTimeout && !s.config.AllTracks {
 		s.keepaliveTime = now + mediawire.IdleKeepaliveInterval
 	}
 	if writer.GetBudget() >= mediawire.PacketOverhead {

@@ -28,6 +28,8 @@ const (
 type Config struct {
 	// AllTracks delivers every track, heartbeats included, without playout delay. It is for child relays.
 	AllTracks bool
+	// ContinueFrom, with AllTracks, is a cache whose latest frames count as already received. It may be nil.
+	ContinueFrom *media.Stream
 	// OnFrame receives whole decodable frames in order, at their render time, from Poll. The frame is valid
 	// only during the call. With AllTracks, it is also called from HandleRTP and owns the frame.
 	OnFrame func(now time.Time, frame *media.Frame)
@@ -83,11 +85,18 @@ var _ transport.Endpoint = (*Receiver)(nil)
 // NewReceiver returns a Receiver that ignores packets until StartConnection.
 func NewReceiver(now time.Time, config Config) *Receiver {
 	r := &Receiver{config: config, origin: now, buffer: buffer{speed: 1}}
-	laneCount := len(r.buffer.queues)
-	if config.AllTracks {
-		laneCount = media.TrackCount
+	if !config.AllTracks {
+		r.lanes = make([]lane, len(r.buffer.queues))
+		return r
 	}
-	r.lanes = make([]lane, laneCount)
+	r.lanes = make([]lane, media.TrackCount)
+	if config.ContinueFrom != nil {
+		for track := range media.Track(media.TrackCount) {
+			if latest := config.ContinueFrom.GetLatest(track); latest != nil {
+				r.lanes[track] = lane{started: true, last: mediawire.FrameID{Track: track, Position: latest.Position}}
+			}
+		}
+	}
 	return r
 }
 
@@ -108,11 +117,14 @@ func (r *Receiver) ChangePath(now time.Time, rtt time.Duration) {
 }
 
 // AppendContinuation appends at most mediawire.MaxContinuationSize bytes that let any relay continue from
-// the next missing chunk.
+// the next missing chunk. It appends nothing if there is nothing to continue.
 func (r *Receiver) AppendContinuation(_ time.Time, destination []byte) []byte {
 	continuation := mediawire.Continuation{Path: r.path, VideoCaptureTime: r.lanes[videoLane].lastTime.captureTime.Microseconds()}
 	for index := range r.lanes {
 		r.lanes[index].describeProgress(&continuation)
+	}
+	if continuation.Next == [media.TrackCount]media.Position{} {
+		return destination
 	}
 	return continuation.Append(destination)
 }
