@@ -5,13 +5,53 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/admin"
+	"github.com/liverelay/liverelay/internal/version"
 )
 
-func (n *node) startAdminServer() error {
+func (n *node) getAdminRouter() admin.Router {
+	return admin.Router{Mux: n.adminMux, Token: n.AdminToken, Logger: n.logger}
+}
+
+func (n *node) registerAdminHandlers() {
 	admin.RegisterMonitoring(n.adminMux, n.metrics, n.checkReadiness)
 	if n.config.Admin.Pprof {
 		admin.RegisterProfiles(n.adminMux)
 	}
+	if n.config.Testing != nil {
+		n.logger.Warn("fault injection is enabled by the testing section")
+		n.getAdminRouter().RegisterClockStep(func(step time.Duration) { n.clockOffset.Add(int64(step)) })
+	}
+	if n.members != nil {
+		n.getAdminRouter().RegisterRegion(&admin.Region{
+			GetMembers: n.members.GetMembers, StoreAddresses: n.config.Store.RPCAddresses,
+			RPCClient: n.rpcClient, Revoke: n.revocations.Revoke,
+		})
+	}
+	admin.LocalNode{
+		GetStatus: n.getStatus, ListShows: n.service.listShows, ListSessions: n.service.listSessions,
+		StartDrain: func() {
+			n.isDraining.Store(true)
+			go n.drain()
+		},
+	}.RegisterHandlers(n.rpcMux)
+}
+
+func (n *node) getStatus() admin.NodeStatus {
+	status := admin.NodeStatus{
+		Name: n.config.Node.Name, Role: string(n.role), Region: n.config.Node.Region, Version: version.Get(),
+		Time: n.getWallTime(), Ready: true, KeyRevision: n.Keyring.GetRevision(),
+	}
+	if err := n.checkReadiness(); err != nil {
+		status.Ready, status.NotReadyReason = false, err.Error()
+	}
+	if n.members != nil {
+		self := n.members.GetSelf()
+		status.ViewerCount, status.Capacity = self.ViewerCount, self.Capacity
+	}
+	return status
+}
+
+func (n *node) startAdminServer() error {
 	server := &http.Server{Handler: n.adminMux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}
 	return n.startHTTPServer("admin.listen", n.config.Admin.Listen, server)
 }

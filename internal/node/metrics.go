@@ -31,6 +31,14 @@ func (n *node) addCounter(name, help string, getCount func() uint64) {
 	n.metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(getCount()) }))
 }
 
+// addResultCounters adds one series for each value of the label "result".
+func (n *node) addResultCounters(name, help string, counts map[string]func() uint64) {
+	for result, getCount := range counts {
+		options := prometheus.CounterOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{"result": result}}
+		n.metrics.MustRegister(prometheus.NewCounterFunc(options, func() float64 { return float64(getCount()) }))
+	}
+}
+
 func countTrue(values ...bool) (count float64) {
 	for _, value := range values {
 		if value {

@@ -15,15 +15,20 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/liverelay/liverelay/internal/admin"
+	"github.com/liverelay/liverelay/internal/cascade"
 	"github.com/liverelay/liverelay/internal/config"
 	"github.com/liverelay/liverelay/internal/membership"
 	"github.com/liverelay/liverelay/internal/noderpc"
+	"github.com/liverelay/liverelay/internal/revocation"
 	"github.com/liverelay/liverelay/internal/version"
 )
 
 // startFunctions build each role. They register handlers and start tasks, and do not block. The
 // node RPC and admin servers accept requests only after the start function has returned.
-var startFunctions = map[config.Role]func(*node) (service, error){}
+var startFunctions = map[config.Role]func(*node) (service, error){
+	config.RoleStore: startStore,
+}
 
 // service is what the common life cycle needs from a role. A nil function is skipped.
 type service struct {
@@ -31,25 +36,31 @@ type service struct {
 	checkReadiness func() error
 	// drain stops admission and moves sessions away. It returns when done or when ctx ends.
 	drain func(ctx context.Context) error
+	// listShows and listSessions serve the admin API on a relay.
+	listShows    func() []cascade.ShowStatus
+	listSessions func(context.Context) ([]admin.Session, error)
 }
 
 type node struct {
 	*Credentials
-	role      config.Role
-	config    *config.Config
-	logger    *slog.Logger
-	metrics   *prometheus.Registry
-	rpcClient *noderpc.Client
-	rpcMux    *http.ServeMux
-	adminMux  *http.ServeMux
-	members   *membership.List // Set by joinGossip.
-	service   service
+	role        config.Role
+	config      *config.Config
+	logger      *slog.Logger
+	metrics     *prometheus.Registry
+	rpcClient   *noderpc.Client
+	rpcMux      *http.ServeMux
+	adminMux    *http.ServeMux
+	members     *membership.List // Set by joinGossip.
+	revocations *revocation.List
+	service     service
 
 	tasks       *errgroup.Group
 	taskContext context.Context // Ends after the drain, or when a task fails.
 	clockOffset atomic.Int64    // Nanoseconds. Nonzero only with the testing section.
 	isDraining  atomic.Bool
 	drainOnce   sync.Once
+
+	hasAwaitedRevocations atomic.Bool
 }
 
 // Run runs a node until ctx ends, then drains it. It returns early if a component fails.
@@ -89,9 +100,13 @@ func (n *node) start() (err error) {
 	}
 	n.registerMetrics()
 	n.startKeyTasks()
+	if err := n.startRevocations(); err != nil {
+		return err
+	}
 	if n.service, err = startRole(n); err != nil {
 		return err
 	}
+	n.registerAdminHandlers()
 	rpcServer := noderpc.NewServer(n.Keyring.GetServerTLSConfig(), n.rpcMux)
 	if err := n.startHTTPServer("rpc.listen", n.config.RPC.Listen, rpcServer); err != nil {
 		return err
@@ -120,6 +135,9 @@ func (n *node) startLoop(run func(context.Context)) {
 func (n *node) checkReadiness() error {
 	if n.isDraining.Load() {
 		return errors.New("draining")
+	}
+	if !n.hasAwaitedRevocations.Load() {
+		return errors.New("fetching revocations from the store replicas")
 	}
 	if n.service.checkReadiness == nil {
 		return nil

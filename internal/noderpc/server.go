@@ -42,21 +42,22 @@ func Handle[Request, Response any](mux *http.ServeMux, path string, handler func
 	mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, httpRequest *http.Request) {
 		var request Request
 		if err := json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, MaxMessageSize)).Decode(&request); err != nil {
-			writeJSON(writer, http.StatusBadRequest, &Error{Message: "decode request: " + err.Error()})
+			WriteJSON(writer, http.StatusBadRequest, &Error{Message: "decode request: " + err.Error()})
 			return
 		}
 		response, err := handler(httpRequest.Context(), request)
 		if rpcError, ok := errors.AsType[*Error](err); ok && rpcError.Status >= http.StatusBadRequest {
-			writeJSON(writer, rpcError.Status, rpcError)
+			WriteJSON(writer, rpcError.Status, rpcError)
 		} else if err != nil {
-			writeJSON(writer, http.StatusInternalServerError, &Error{Message: err.Error()})
+			WriteJSON(writer, http.StatusInternalServerError, &Error{Message: err.Error()})
 		} else {
-			writeJSON(writer, http.StatusOK, response)
+			WriteJSON(writer, http.StatusOK, response)
 		}
 	})
 }
 
-func writeJSON(writer http.ResponseWriter, status int, value any) {
+// WriteJSON sends value as the response body.
+func WriteJSON(writer http.ResponseWriter, status int, value any) {
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(status)
 	// After a failure the caller receives a truncated body, which it reports.

@@ -1,0 +1,34 @@
+package admin
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/liverelay/liverelay/internal/membership"
+	"github.com/liverelay/liverelay/internal/noderpc"
+)
+
+type nodeList struct {
+	Nodes []NodeStatus `json:"nodes"`
+	partialResult
+}
+
+func (r *Region) listNodes(request *http.Request) (any, error) {
+	members := slices.Clone(r.GetMembers())
+	for _, address := range r.StoreAddresses {
+		members = append(members, membership.Member{Name: "store@" + address, NodeAddress: address})
+	}
+	list := nodeList{Nodes: []NodeStatus{}}
+	list.partialResult = callMembers(request.Context(), r.RPCClient, members, statusPath, struct{}{}, func(_ string, status NodeStatus) {
+		list.Nodes = append(list.Nodes, status)
+	})
+	return list, nil
+}
+
+func (r *Region) drainNode(request *http.Request) (any, error) {
+	member, err := findMember(r.GetMembers(), "relay or gateway", request.PathValue("name"))
+	if err == nil {
+		_, err = noderpc.Call[struct{}, struct{}](request.Context(), r.RPCClient, member.NodeAddress, drainPath, struct{}{})
+	}
+	return nil, err
+}

@@ -1,0 +1,216 @@
+openapi: 3.0.3
+info:
+  title: liverelay admin API
+  version: "1"
+  description: >-
+    Every relay and gateway with admin.token_file serves this API on admin.listen, and answers for
+    its whole region. Revocations reach all regions. Request bodies are limited to 16 KiB.
+servers:
+  - url: http://127.0.0.1:7822
+security:
+  - adminToken: []
+paths:
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: List the region's relays, gateways and store replicas.
+      responses:
+        "200":
+          description: The nodes that answered.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}/drain:
+    post:
+      operationId: drainNode
+      summary: Start to drain a relay or a gateway.
+      description: The process keeps running, and admits nothing until it is restarted.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "204": {description: The drain has started.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/shows:
+    get:
+      operationId: listShows
+      summary: List the shows that have a feed in the region.
+      responses:
+        "200":
+          description: The shows, sorted by name.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ShowList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/shows/{show}:
+    get:
+      operationId: getShow
+      summary: Describe a show and its tree in the region.
+      parameters:
+        - $ref: "#/components/parameters/Show"
+      responses:
+        "200":
+          description: The show.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ShowDetail"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/shows/{show}/end:
+    post:
+      operationId: endShow
+      summary: End a show in all regions.
+      description: >-
+        Revokes, for 30 days, every publisher and viewer token of the show that was issued up to the
+        current second or has no iat claim. Later tokens can use the name again.
+      parameters:
+        - $ref: "#/components/parameters/Show"
+      responses:
+        "204": {$ref: "#/components/responses/Stored"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sessions:
+    get:
+      operationId: listSessions
+      summary: List the region's sessions, oldest first.
+      parameters:
+        - {name: show, in: query, schema: {type: string}}
+        - {name: subject, in: query, description: The token's sub claim., schema: {type: string}}
+        - {name: node, in: query, description: A relay's name., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: The sessions that match every filter.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SessionList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sessions/{id}:
+    delete:
+      operationId: revokeSession
+      summary: Revoke the token of a session for 30 days, which ends every session of that token.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "204": {$ref: "#/components/responses/Stored"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/revocations:
+    post:
+      operationId: createRevocation
+      summary: Revoke a token or a subject. Its sessions end, and its joins and resumes are refused.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
+      responses:
+        "204": {$ref: "#/components/responses/Stored"}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    adminToken: {type: http, scheme: bearer, description: The content of admin.token_file.}
+  parameters:
+    Show: {name: show, in: path, required: true, schema: {type: string, maxLength: 64}}
+  responses:
+    Stored:
+      description: The revocation is durable on two of the region's store replicas.
+    Error:
+      description: >-
+        400 for an invalid request, 401 for a wrong token, 404 for an unknown name, 409 for a session
+        without a token, and 503 if a required node did not answer. Every request can be repeated.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  schemas:
+    Error:
+      type: object
+      properties:
+        message: {type: string}
+    Unreachable:
+      description: The nodes that did not answer within 3 s. The result lacks their data.
+      type: array
+      items: {$ref: "#/components/schemas/NodeFailure"}
+    NodeFailure:
+      type: object
+      properties:
+        node: {type: string}
+        message: {type: string}
+    NodeList:
+      type: object
+      properties:
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        unreachable: {$ref: "#/components/schemas/Unreachable"}
+    Node:
+      type: object
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [gateway, relay, store]}
+        region: {type: string}
+        version: {type: string}
+        time: {type: string, format: date-time, description: The node's wall clock.}
+        ready: {type: boolean}
+        not_ready_reason: {type: string}
+        key_revision: {type: integer}
+        viewer_count: {type: integer}
+        capacity: {type: integer}
+    ShowList:
+      type: object
+      properties:
+        shows: {type: array, items: {$ref: "#/components/schemas/Show"}}
+        unreachable: {$ref: "#/components/schemas/Unreachable"}
+    Show:
+      type: object
+      properties:
+        show: {type: string}
+        live: {type: boolean, description: Whether a publisher is connected.}
+        origin: {type: string}
+        origin_region: {type: string}
+        viewer_count: {type: integer}
+        feed_count: {type: integer}
+        bitrate: {type: integer, description: Bits per second over all tracks.}
+    ShowDetail:
+      allOf:
+        - $ref: "#/components/schemas/Show"
+        - type: object
+          properties:
+            feeds: {type: array, items: {$ref: "#/components/schemas/Feed"}}
+            unreachable: {$ref: "#/components/schemas/Unreachable"}
+    Feed:
+      description: One relay's copy of a show.
+      type: object
+      properties:
+        node: {type: string}
+        show: {type: string}
+        live: {type: boolean}
+        generation: {type: integer, format: int64, description: Increases when a publisher connects.}
+        origin: {type: string}
+        origin_region: {type: string}
+        is_origin: {type: boolean}
+        has_standby: {type: boolean}
+        is_transit: {type: boolean, description: A copy for a region that cannot reach the origin.}
+        is_cut_off: {type: boolean, description: The show is live but no parent delivers it.}
+        parent: {type: string}
+        parent_region: {type: string}
+        viewer_count: {type: integer}
+        child_count: {type: integer}
+        bitrate: {type: integer}
+    SessionList:
+      type: object
+      properties:
+        sessions: {type: array, items: {$ref: "#/components/schemas/Session"}}
+        total_count: {type: integer, description: The number of matches before the limit.}
+        unreachable: {$ref: "#/components/schemas/Unreachable"}
+    Session:
+      type: object
+      properties:
+        id: {type: string}
+        epoch: {type: integer}
+        node: {type: string}
+        kind: {type: string, enum: [sdk, whep, whip, relay]}
+        show: {type: string}
+        subject_hash: {type: string, description: The first 32 hex digits of the SHA-256 of the sub claim. Empty without one.}
+        token_id_hash: {type: string}
+        address: {type: string}
+        tcp: {type: boolean}
+        start_time: {type: string, format: date-time}
+        is_silent: {type: boolean, description: The client has stopped answering and receives no media.}
+    Revocation:
+      description: Exactly one of token, token_id and subject is required.
+      type: object
+      additionalProperties: false
+      properties:
+        token: {type: string, description: The JWT.}
+        token_id: {type: string, description: The jti claim.}
+        subject: {type: string, description: The sub claim. Covers tokens issued up to the current second or without iat.}
+        ttl_seconds:
+          type: integer
+          minimum: 1
+          maximum: 315360000
+          default: 2592000
+          description: Must exceed both the remaining lifetime of the tokens and relay.ticket_lifetime.

@@ -1,0 +1,62 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/liverelay/liverelay/internal/store"
+)
+
+func startStore(n *node) (service, error) {
+	listener, err := net.Listen("tcp", n.config.Store.Listen.String())
+	if err != nil {
+		return service{}, fmt.Errorf("store.listen: %w", err)
+	}
+	options := store.ServerOptions{
+		Index: n.config.Store.Index, Directory: n.config.Store.Directory,
+		Listener: listener, Addresses: [store.ReplicaCount]string(n.config.Store.Addresses),
+		ServerTLSConfig: n.Keyring.GetServerTLSConfig(), ClientTLSConfig: n.Keyring.GetClientTLSConfig(),
+		Logger: n.logger, Now: n.getWallTime,
+	}
+	testing := n.config.Testing
+	if testing != nil {
+		options.Testing = store.TestingOptions{LoseUnsyncedWrites: testing.LoseUnsyncedWrites, HistoryFile: testing.HistoryFile}
+	}
+	server, err := store.NewServer(options)
+	if err != nil {
+		listener.Close()
+		return service{}, err
+	}
+	if testing != nil {
+		server.SetFsyncDelay(testing.FsyncDelayMin, testing.FsyncDelayMax)
+		n.getAdminRouter().RegisterFsyncDelay(server.SetFsyncDelay)
+	}
+	n.startTask("store", server.Run)
+	n.registerStoreMetrics(server.GetStatus)
+	return service{checkReadiness: func() error {
+		if !server.GetStatus().Voting {
+			return errors.New("not voting until the records of both other replicas are merged")
+		}
+		return nil
+	}}, nil
+}
+
+func (n *node) registerStoreMetrics(getStatus func() store.ServerStatus) {
+	n.addGauge("liverelay_store_voting", "1 if this replica votes.", func() float64 { return countTrue(getStatus().Voting) })
+	n.addGauge("liverelay_store_sessions", "Session records in this replica.", func() float64 { return float64(getStatus().SessionCount) })
+	n.addResultCounters("liverelay_store_calls_total", "Calls that this replica answered.", map[string]func() uint64{
+		"issued":      func() uint64 { return getStatus().IssueCount },
+		"redeemed":    func() uint64 { return getStatus().RedemptionCount },
+		"spent":       func() uint64 { return getStatus().SpentCount },
+		"unavailable": func() uint64 { return getStatus().UnavailableCount },
+	})
+	n.addCounter("liverelay_store_dropped_messages_total", "Requests ignored because too many were waiting for the disk.",
+		func() uint64 { return getStatus().DroppedMessageCount })
+	n.addCounter("liverelay_store_commits_total", "Group commits.", func() uint64 { return getStatus().CommitCount })
+	n.metrics.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "liverelay_store_commit_seconds_total", Help: "Write and fsync time of all group commits."},
+		func() float64 { return getStatus().CommitDuration.Seconds() }))
+}
