@@ -1,0 +1,96 @@
+package viewer
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+// storeDeadline is how long a relay may wait for the ticket store before it answers.
+const storeDeadline = 300 * time.Millisecond
+
+// startCheck replaces the pending check of c. Media waits for an urgent check, so it is sent twice and
+// repeated before a round trip has passed.
+func (e *Engine) startCheck(now time.Time, c *connection, isUrgent bool) {
+	e.removeCheck(now, c)
+	c.checkTime = time.Time{}
+	c.update.RequestTickets = c == e.current && isDue(now, e.session.refreshTime)
+	t := c.makeTransaction(wire.KindCheck, 1)
+	t.interval = 2*e.getRTT() + retransmitInterval
+	if isUrgent {
+		t.copyCount, t.interval = 2, min(max(e.getRTT()*5/4, minRetransmitInterval), retransmitInterval*2/3)
+	}
+	e.startTransaction(now, t)
+}
+
+func (e *Engine) removeCheck(now time.Time, c *connection) {
+	e.removeTransactions(now, func(t *transaction) bool { return t.connection == c && t.request.Kind == wire.KindCheck })
+}
+
+// sealCheck returns the DTLS datagrams of one transmission of a check, under new record numbers.
+func (e *Engine) sealCheck(c *connection) [][]byte {
+	records := c.helloParts
+	if records == nil {
+		watchTime, freezeTime := e.getPlaybackTimes()
+		c.update.WatchTime, c.update.FreezeTime = watchTime-c.baseWatchTime, freezeTime-c.baseFreezeTime
+		records = [][]byte{c.update.Encode()}
+	}
+	datagrams := make([][]byte, len(records))
+	for index, record := range records {
+		if !c.isConfirmed {
+			datagrams[index] = c.dtls.AppendFinished(nil)
+		}
+		datagrams[index] = c.dtls.AppendRecord(datagrams[index], record)
+	}
+	return datagrams
+}
+
+func (e *Engine) handleCheckResponse(now time.Time, t *transaction, response *wire.Response) {
+	c := t.connection
+	switch {
+	case c.update.Leave:
+	case response.Status == wire.StatusOK:
+		e.finishCheck(now, t, response)
+	case response.Status == wire.StatusChallenge:
+		if c.challenge != response.Challenge {
+			c.challenge = response.Challenge
+			e.startCheck(now, c, true)
+		}
+	case response.Status == wire.StatusPending:
+		if c != e.current {
+			e.join.attemptTime = now.Add(e.getAdmissionTimeout())
+		}
+	case c == e.current:
+		e.handleConnectionStatus(now, response)
+	default:
+		e.join.pending = nil
+		e.removeCheck(now, c)
+		if response.Status == wire.StatusUnknownConnection {
+			response = &wire.Response{Status: response.Status} // The other fields have no integrity.
+		}
+		e.handleJoinRefusal(now, t, response)
+	}
+}
+
+func (e *Engine) finishCheck(now time.Time, t *transaction, response *wire.Response) {
+	c := t.connection
+	records, err := c.dtls.HandleDatagram(response.DTLS)
+	if err != nil || len(records) == 0 {
+		return
+	}
+	grant, err := wire.ParseGrant(records[0])
+	if err != nil {
+		return
+	}
+	if c != e.current {
+		e.finishJoin(now)
+	}
+	e.removeCheck(now, c)
+	if c.update.PreviousRelays != nil && e.findTransaction(isResume) == nil {
+		e.session.previousRelays = nil
+	}
+	c.isConfirmed, c.confirmedCounter, c.update.PreviousRelays = true, t.request.Counter, nil
+	c.checkTime = now.Add(e.addJitter(checkInterval))
+	e.learnAlternates(response.Alternates)
+	e.handleGrant(now, &grant)
+}

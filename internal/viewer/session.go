@@ -1,0 +1,75 @@
+package viewer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+const (
+	// Tickets are requested firstFrameTicketDelay after the first frame or admissionTicketDelay after
+	// admission, so that a viewer who swipes past a show costs the store nothing.
+	firstFrameTicketDelay = 50 * time.Millisecond
+	admissionTicketDelay  = time.Second
+	ticketRetryInterval   = time.Second
+)
+
+// session is the state that lasts from one join to the next.
+type session struct {
+	id        wire.SessionID
+	tokenHash [32]byte
+	tickets   wire.Tickets
+	expiry    time.Time
+	// nextEpoch is above every epoch that a request has named.
+	nextEpoch wire.Epoch
+	// refreshTime is when to request tickets, and zero for a child relay.
+	refreshTime time.Time
+	// previousRelays may hold an earlier epoch, latest first.
+	previousRelays []wire.RelayID
+}
+
+func (s *session) countTickets() int {
+	if s.tickets.Sealed == nil {
+		return 0
+	}
+	return max(int(s.tickets.LastEpoch)-int(s.nextEpoch)+1, 0)
+}
+
+func (s *session) canResume(now time.Time) bool { return s.countTickets() > 0 && now.Before(s.expiry) }
+
+func (s *session) advanceRefresh(deadline time.Time) {
+	if s.tickets.Sealed == nil && deadline.Before(s.refreshTime) {
+		s.refreshTime = deadline
+	}
+}
+
+func (s *session) addPreviousRelay(relay wire.RelayID) {
+	if !slices.Contains(s.previousRelays, relay) {
+		kept := s.previousRelays[:min(len(s.previousRelays), wire.MaxPreviousRelays-1)]
+		s.previousRelays = append([]wire.RelayID{relay}, kept...)
+	}
+}
+
+// handleGrant records what the current connection's relay has granted.
+func (e *Engine) handleGrant(now time.Time, grant *wire.Grant) {
+	s, c := &e.session, e.current
+	if s.id != grant.Session {
+		s.id, c.subject.Session = grant.Session, grant.Session
+		event := c.subject
+		event.Attempt, event.Request = c.firstAttempt, wire.KindJoin
+		e.emitEvent(now, EventSession, event)
+	}
+	if grant.Tickets.Sealed == nil {
+		if c.update.RequestTickets {
+			s.refreshTime = now.Add(e.addJitter(ticketRetryInterval))
+		}
+		return
+	}
+	s.tickets, s.expiry = grant.Tickets, now.Add(grant.Tickets.Lifetime)
+	s.nextEpoch = max(s.nextEpoch, s.tickets.FirstEpoch)
+	s.refreshTime = now.Add(e.addJitter(max(s.tickets.Lifetime*4/9, ticketRetryInterval)))
+	event := c.subject
+	event.FirstEpoch, event.LastEpoch, event.Expiry, event.SealedTickets = s.tickets.FirstEpoch, s.tickets.LastEpoch, s.expiry, s.tickets.Sealed
+	e.emitEvent(now, EventTickets, event)
+}
