@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/viewer"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+const tokenRetryInterval = time.Second
+
+var connectedKinds = map[wire.Kind]EventKind{wire.KindJoin: EventJoin, wire.KindRestart: EventRestart, wire.KindResume: EventResume}
+
+func (v *Viewer) handleFrame(_ time.Time, frame *media.Frame) {
+	if v.options.OnFrame != nil {
+		v.options.OnFrame(Frame{
+			IsVideo: frame.Track.IsVideo(), IsKeyframe: frame.Keyframe, CaptureTime: time.UnixMicro(frame.CaptureTime), Data: frame.Data,
+		})
+	}
+}
+
+func (v *Viewer) handleEvent(ctx context.Context, source viewer.Event) {
+	event := Event{Relay: source.Path.Remote, TCP: source.Path.TCP, Epoch: uint32(source.Epoch), Duration: source.Time.Sub(source.StartTime)}
+	switch {
+	case source.Kind == viewer.EventConnected:
+		event.Kind, v.lookupTime = connectedKinds[source.Request], time.Time{}
+	case source.Kind == viewer.EventInterrupted:
+		event.Kind, event.Reason, event.Duration = EventInterrupt, string(source.Cause), 0
+		v.lookupTime = source.Time.Add(lookupInterval)
+	case source.Kind == viewer.EventAnswered && source.Request != wire.KindProbe:
+		event.Kind, event.Reason, event.RetryAfter = EventRefusal, source.Status.String(), source.RetryAfter
+	case source.Kind == viewer.EventTokenExpired:
+		expired, delay := v.token, tokenRetryInterval-source.Time.Sub(v.tokenTime).Abs()
+		v.goroutines.Go(func() { v.refreshToken(ctx, expired, delay) })
+		return
+	default:
+		return
+	}
+	v.emitEvent(event)
+}
+
+func (v *Viewer) emitEvent(event Event) {
+	if v.options.OnEvent != nil {
+		v.options.OnEvent(event)
+	}
+}
+
+// refreshToken calls the app after delay, until it returns a token other than expired.
+func (v *Viewer) refreshToken(ctx context.Context, expired string, delay time.Duration) {
+	for ; ; delay = tokenRetryInterval {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+		}
+		if token, err := v.options.RefreshToken(ctx); err == nil && token != expired {
+			v.postTask(func(now time.Time) {
+				v.token, v.tokenTime = token, now
+				v.engine.SetToken(token)
+			})
+			return
+		}
+	}
+}
+
+func (v *Viewer) publishStatistics() {
+	source := v.engine.GetStatistics()
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.statistics = Statistics{
+		FirstFrameTime: source.FirstFrameTime, WatchTime: source.WatchTime,
+		FreezeTime: source.Playout.FreezeDuration, FreezeCount: int(source.Playout.FreezeCount),
+		VideoFrameCount: source.Playout.VideoFrameCount, ReceivedByteCount: source.Playout.ByteCount,
+		ReceivedPacketCount: source.Playout.PacketCount, LostPacketCount: source.Playout.LostPacketCount,
+		BufferDelay: source.Playout.BufferDelay, LinkBitrate: source.Playout.Bitrate,
+		JoinCount: source.JoinCount, RestartCount: source.RestartCount, ResumeCount: source.ResumeCount,
+		Relay: source.Path.Remote, TCP: source.Path.TCP, RTT: source.RTT, TicketCount: source.TicketCount,
+	}
+}

@@ -1,0 +1,117 @@
+// Package client is the viewer SDK. It joins a show and delivers whole H.264 and Opus frames in order
+// at their render times, through network changes, tunnels and relay failures.
+//
+// A viewer needs a token from the app's backend and the deployment's bootstrap document. The document is
+// public and may be days old: ship or cache it, so that a tap needs no HTTPS exchange.
+package client
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/viewer"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+// Options configures a Viewer. OnFrame and OnEvent run on the goroutine of Run. They may call any method
+// of the Viewer, and must return within a few milliseconds.
+type Options struct {
+	// Bootstrap is the JSON document from FetchBootstrap.
+	Bootstrap []byte
+	// Region names the home region, and defaults to the document's first. The other regions are fallbacks.
+	Region string
+	Show   string
+	// Token is a viewer JWT for Show.
+	Token string
+	// RefreshToken returns a new token when a join is refused because Token has expired. It runs on its own
+	// goroutine, and is called again a second after an error. If it is nil, Run returns ErrTokenExpired.
+	RefreshToken func(ctx context.Context) (string, error)
+
+	OnFrame func(Frame)
+	OnEvent func(Event)
+}
+
+// Frame is one H.264 access unit or one Opus packet.
+type Frame struct {
+	IsVideo bool
+	// IsKeyframe marks an IDR with its SPS and PPS, and every audio frame. The resolution can change at any
+	// video keyframe.
+	IsKeyframe bool
+	// CaptureTime is on one clock for audio and video. It can jump when the host reconnects.
+	CaptureTime time.Time
+	// Data is Annex B for video. It is valid only during the call of OnFrame.
+	Data []byte
+}
+
+// EventKind says what an Event reports.
+type EventKind string
+
+// The kinds of event.
+const (
+	// EventJoin is a completed full handshake, which starts a new session.
+	EventJoin EventKind = "join"
+	// EventRestart means that the session continues on the same relay, usually from a new address.
+	EventRestart EventKind = "restart"
+	// EventResume means that a ticket moved the session to a relay, under new keys.
+	EventResume EventKind = "resume"
+	// EventInterrupt starts a recovery. Reason is silence, network_change, path_change, drain or closed.
+	EventInterrupt EventKind = "interrupt"
+	// EventRefusal reports that a relay did not admit an attempt. Reason is its status, such as redirect,
+	// retry_after or no_quorum. The Viewer retries by itself.
+	EventRefusal EventKind = "refusal"
+	// EventLookupFailure reports in Reason why a DNS name of the bootstrap document did not resolve.
+	EventLookupFailure EventKind = "lookup_failure"
+)
+
+// Event reports a change of the connection.
+type Event struct {
+	Kind   EventKind
+	Reason string
+	Relay  netip.AddrPort
+	TCP    bool
+	// Epoch is 0 after a join, and rises with each resume.
+	Epoch uint32
+	// Duration is the time from the attempt's first request to its answer.
+	Duration   time.Duration
+	RetryAfter time.Duration
+}
+
+// Statistics are a Viewer's totals and present state.
+type Statistics struct {
+	// FirstFrameTime is the time from the first request to the first video frame, and WatchTime the time
+	// from that frame to the latest.
+	FirstFrameTime, WatchTime time.Duration
+	// FreezeTime is the sum of the FreezeCount gaps over 200 ms between video frames.
+	FreezeTime                         time.Duration
+	FreezeCount                        int
+	VideoFrameCount, ReceivedByteCount uint64
+	// LostPacketCount includes the packets whose data was repaired.
+	ReceivedPacketCount, LostPacketCount uint64
+	JoinCount, RestartCount, ResumeCount int
+
+	// Relay is the zero value while there is no connection.
+	Relay netip.AddrPort
+	TCP   bool
+	RTT   time.Duration
+	// BufferDelay is the playout delay, at most 500 ms.
+	BufferDelay time.Duration
+	// LinkBitrate is the estimated capacity of the downlink in bit/s.
+	LinkBitrate int
+	// TicketCount is how many resumes the Viewer can attempt without a full handshake.
+	TicketCount int
+}
+
+// The errors with which Run ends. Test for them with errors.Is. A network failure never ends Run.
+var (
+	ErrUnauthorized error = viewer.StatusError{Status: wire.StatusUnauthorized}
+	ErrTokenExpired error = viewer.StatusError{Status: wire.StatusTokenExpired}
+	ErrRevoked      error = viewer.StatusError{Status: wire.StatusRevoked}
+	ErrShowEnded    error = viewer.StatusError{Status: wire.StatusShowEnded}
+	ErrSessionLimit error = viewer.StatusError{Status: wire.StatusSessionLimit}
+	// ErrUntrusted means that the relays' certificates do not match the bootstrap document. Fetch it again.
+	ErrUntrusted = viewer.ErrUntrusted
+
+	errAlreadyRun = errors.New("a Viewer runs only once")
+)

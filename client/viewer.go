@@ -1,0 +1,171 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/transport"
+	"github.com/liverelay/liverelay/internal/viewer"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+// Viewer plays one show. Its methods are safe for concurrent use, and only Run blocks.
+type Viewer struct {
+	options    Options
+	trust      *viewer.Trust
+	lookupHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	goroutines sync.WaitGroup
+	socket     atomic.Pointer[socket]
+
+	hasRun, isNetworkChanged, needsKeyframe atomic.Bool
+
+	mutex      sync.Mutex
+	tasks      []func(now time.Time)
+	statistics Statistics
+
+	// The goroutine of Run owns the remaining fields.
+	entries entryTable
+	// engine is nil until the home region has an address.
+	engine *viewer.Engine
+	// lookupTime is when to resolve the DNS names next, and zero while the connection works.
+	lookupTime time.Time
+	// token is the latest token, which RefreshToken returned at tokenTime.
+	token     string
+	tokenTime time.Time
+}
+
+// New validates options. It does no I/O.
+func New(options Options) (*Viewer, error) {
+	if err := wire.ValidateShowName(options.Show); err != nil {
+		return nil, err
+	}
+	bootstrap, err := wire.ParseBootstrap(options.Bootstrap)
+	if err != nil {
+		return nil, err
+	}
+	regions, err := orderRegions(bootstrap.Regions, options.Region)
+	if err != nil {
+		return nil, err
+	}
+	v := &Viewer{options: options, token: options.Token, lookupHost: net.DefaultResolver.LookupNetIP}
+	if v.entries, err = parseEntries(regions); err != nil {
+		return nil, err
+	}
+	if v.trust, err = viewer.NewTrust(bootstrap.RootKeys); err != nil {
+		return nil, err
+	}
+	return v, nil
+}
+
+// Run plays the show until ctx ends, then tells the relay and returns nil. It returns an error if the
+// service ends or refuses the session. A show that is not live yet starts playing when its host arrives.
+func (v *Viewer) Run(ctx context.Context) error {
+	if v.hasRun.Swap(true) {
+		return errAlreadyRun
+	}
+	defer v.goroutines.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if err := v.replaceSocket(ctx); err != nil {
+		return err
+	}
+	defer func() { _ = v.socket.Load().Close() }()
+	defer context.AfterFunc(ctx, v.wakeLoop)()
+
+	v.lookupTime = time.Now()
+	for ctx.Err() == nil {
+		deadline, err := v.pollEngine(ctx)
+		if err != nil {
+			return err
+		}
+		if err := v.readDatagrams(deadline); err != nil {
+			return err
+		}
+	}
+	if v.engine != nil {
+		v.engine.Leave(time.Now(), v.socket.Load())
+		v.socket.Load().Flush()
+	}
+	return nil
+}
+
+// pollEngine applies what other goroutines have requested, sends what is due and returns the next deadline.
+func (v *Viewer) pollEngine(ctx context.Context) (time.Time, error) {
+	if v.isNetworkChanged.Swap(false) {
+		if err := v.replaceSocket(ctx); err != nil {
+			return time.Time{}, err
+		}
+		v.lookupTime = time.Now() // The new network may use DNS64.
+	}
+	now := time.Now()
+	v.mutex.Lock()
+	tasks := v.tasks
+	v.tasks = nil
+	v.mutex.Unlock()
+	for _, task := range tasks {
+		task(now)
+	}
+	if !v.lookupTime.IsZero() && !now.Before(v.lookupTime) {
+		v.startLookups(ctx)
+		v.lookupTime = now.Add(lookupInterval)
+	}
+	if v.engine == nil {
+		regions := v.entries.listAddresses()
+		if len(regions[0]) == 0 {
+			return v.lookupTime, nil
+		}
+		v.engine = viewer.New(now, viewer.Config{
+			Regions: regions, Trust: v.trust, Show: v.options.Show, Token: v.options.Token, Seed: rand.Uint64(),
+			CanRefreshToken: v.options.RefreshToken != nil, OnFrame: v.handleFrame,
+			OnEvent: func(event viewer.Event) { v.handleEvent(ctx, event) },
+		})
+	}
+	if v.needsKeyframe.Swap(false) {
+		v.engine.RequestKeyframe(v.engine.GetStatistics().Playout.VideoTrack)
+	}
+	socket := v.socket.Load()
+	deadline := v.engine.Poll(now, socket)
+	socket.Flush()
+	v.publishStatistics()
+	return transport.PickEarlier(deadline, v.lookupTime), v.engine.Err()
+}
+
+// NotifyNetworkChange moves the session to a new socket on the system's default network. Call it when
+// the operating system reports a change. Without the call, recovery starts only after media stops.
+func (v *Viewer) NotifyNetworkChange() {
+	v.isNetworkChanged.Store(true)
+	v.wakeLoop()
+}
+
+// RequestKeyframe asks the host for a video keyframe, for example after a decoder reset. Some encoders
+// ignore the request.
+func (v *Viewer) RequestKeyframe() {
+	v.needsKeyframe.Store(true)
+	v.wakeLoop()
+}
+
+// GetStatistics returns a snapshot.
+func (v *Viewer) GetStatistics() Statistics {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.statistics
+}
+
+// postTask runs task on the goroutine of Run.
+func (v *Viewer) postTask(task func(now time.Time)) {
+	v.mutex.Lock()
+	v.tasks = append(v.tasks, task)
+	v.mutex.Unlock()
+	v.wakeLoop()
+}
+
+func (v *Viewer) wakeLoop() {
+	if socket := v.socket.Load(); socket != nil {
+		socket.Wake()
+	}
+}

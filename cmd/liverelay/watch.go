@@ -1,0 +1,130 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/liverelay/liverelay/client"
+)
+
+const bootstrapTimeout = 10 * time.Second
+
+type watchCommand struct {
+	Gateway  string        `required:"" placeholder:"URL" help:"Gateway that serves the bootstrap document."`
+	Show     string        `required:"" placeholder:"NAME" help:"Show to watch."`
+	Token    string        `required:"" placeholder:"JWT" help:"Viewer token for the show."`
+	Region   string        `placeholder:"NAME" help:"Home region. The default is the first in the bootstrap document."`
+	Duration time.Duration `placeholder:"10s" help:"Stop after this time. The default is to run until interrupted."`
+	Output   string        `placeholder:"FILE" help:"Write the video as Annex B H.264; - is standard output."`
+}
+
+func (watchCommand) Help() string {
+	return "Logs each join, restart and resume to standard error. SIGUSR1 moves the session to a new socket, as a network change does."
+}
+
+func (c watchCommand) Run(ctx context.Context) (err error) {
+	if c.Duration < 0 {
+		return fmt.Errorf("--duration is %s, expected a positive time", c.Duration)
+	}
+	bootstrap, err := client.FetchBootstrap(ctx, &http.Client{Timeout: bootstrapTimeout}, c.Gateway)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sink := &watchSink{logger: slog.New(slog.NewTextHandler(os.Stderr, nil)), output: io.Discard, cancel: cancel, startTime: time.Now()}
+	viewer, err := client.New(client.Options{
+		Bootstrap: bootstrap, Region: c.Region, Show: c.Show, Token: c.Token, OnFrame: sink.writeFrame, OnEvent: sink.logEvent,
+	})
+	if err != nil {
+		return err
+	}
+	if c.Output == "-" {
+		sink.output = os.Stdout
+	} else if c.Output != "" {
+		file, createErr := os.Create(c.Output)
+		if createErr != nil {
+			return createErr
+		}
+		defer func() { err = errors.Join(err, file.Close()) }()
+		sink.output = file
+	}
+	if c.Duration > 0 {
+		time.AfterFunc(c.Duration, cancel)
+	}
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGUSR1)
+	go func() {
+		for range signals {
+			viewer.NotifyNetworkChange()
+		}
+	}()
+
+	runErr := viewer.Run(ctx)
+	if err := errors.Join(runErr, sink.writeErr); err != nil {
+		return err
+	}
+	return sink.logSummary(c.Show, viewer.GetStatistics())
+}
+
+// watchSink writes a viewer's video and logs its events.
+type watchSink struct {
+	logger             *slog.Logger
+	output             io.Writer
+	cancel             context.CancelFunc
+	startTime          time.Time
+	hasFrame, hasVideo bool
+	writeErr           error
+}
+
+func (s *watchSink) writeFrame(frame client.Frame) {
+	s.hasFrame = true
+	if !frame.IsVideo || s.writeErr != nil {
+		return
+	}
+	if !s.hasVideo {
+		s.hasVideo = true
+		s.logger.Info("first_frame", "duration", time.Since(s.startTime).Round(time.Microsecond))
+	}
+	if _, s.writeErr = s.output.Write(frame.Data); s.writeErr != nil {
+		s.cancel()
+	}
+}
+
+func (s *watchSink) logEvent(event client.Event) {
+	var attributes []any
+	if event.Relay.IsValid() {
+		attributes = append(attributes, "relay", event.Relay, "tcp", event.TCP, "epoch", event.Epoch)
+	}
+	if event.Reason != "" {
+		attributes = append(attributes, "reason", event.Reason)
+	}
+	if event.Duration > 0 {
+		attributes = append(attributes, "duration", event.Duration.Round(time.Microsecond))
+	}
+	if event.RetryAfter > 0 {
+		attributes = append(attributes, "retry_after", event.RetryAfter)
+	}
+	s.logger.Info(string(event.Kind), attributes...)
+}
+
+// logSummary returns an error if nothing played.
+func (s *watchSink) logSummary(show string, statistics client.Statistics) error {
+	if statistics.JoinCount == 0 {
+		return errors.New("no relay admitted the viewer: the relays are full or unreachable")
+	}
+	if !s.hasFrame {
+		return fmt.Errorf("joined, but no frame arrived: is show %q live?", show)
+	}
+	s.logger.Info("summary", "video_frames", statistics.VideoFrameCount, "freezes", statistics.FreezeCount,
+		"freeze_time", statistics.FreezeTime.Round(time.Millisecond), "lost_packets", statistics.LostPacketCount)
+	return nil
+}

@@ -1,0 +1,136 @@
+// Package mobile wraps the client package in the types that gomobile binds to Java and Objective-C.
+package mobile
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/liverelay/liverelay/client"
+)
+
+const fetchTimeout = 10 * time.Second
+
+// The reasons that Listener.OnStop reports.
+const (
+	StopRequested    = "requested"
+	StopUnauthorized = "unauthorized"
+	StopTokenExpired = "token_expired"
+	StopRevoked      = "revoked"
+	StopShowEnded    = "show_ended"
+	StopSessionLimit = "session_limit"
+	// StopUntrusted means that the bootstrap document is out of date. Fetch it again.
+	StopUntrusted = "untrusted"
+	StopFailed    = "failed"
+)
+
+var stopReasons = map[error]string{
+	client.ErrUnauthorized: StopUnauthorized, client.ErrTokenExpired: StopTokenExpired, client.ErrRevoked: StopRevoked,
+	client.ErrShowEnded: StopShowEnded, client.ErrSessionLimit: StopSessionLimit, client.ErrUntrusted: StopUntrusted,
+}
+
+// Listener receives a Player's output, one call at a time and never on the main thread. Its methods must
+// return within a few milliseconds, and data is valid only during the call.
+type Listener interface {
+	// OnVideoFrame receives one H.264 access unit in Annex B, at its render time.
+	OnVideoFrame(data []byte, captureTimeMicros int64, isKeyframe bool)
+	// OnAudioFrame receives one 48 kHz Opus packet, at its render time.
+	OnAudioFrame(data []byte, captureTimeMicros int64)
+	// OnEvent receives the kind, reason and duration of a client.Event.
+	OnEvent(kind, reason string, durationMillis int64)
+	// OnStop is the last call. reason is one of the Stop constants.
+	OnStop(reason, message string)
+}
+
+// TokenSource fetches a viewer token from the app's backend. It may block.
+type TokenSource interface {
+	FetchToken() (string, error)
+}
+
+// Options configures a Player. The fields are those of client.Options, and TokenSource may be null.
+type Options struct {
+	Bootstrap, Region, Show, Token string
+	TokenSource                    TokenSource
+}
+
+// Statistics is a snapshot of client.Statistics.
+type Statistics struct {
+	FirstFrameMillis, WatchMillis, FreezeMillis, RoundTripMillis int64
+	VideoFrameCount, ReceivedByteCount                           int64
+	FreezeCount, JoinCount, RestartCount, ResumeCount            int
+}
+
+// Player plays one show. Any thread may call its methods, and none blocks.
+type Player struct {
+	viewer *client.Viewer
+	cancel context.CancelFunc
+}
+
+// FetchBootstrap downloads the bootstrap document. It blocks for up to 10 s.
+func FetchBootstrap(gatewayURL string) (string, error) {
+	document, err := client.FetchBootstrap(context.Background(), &http.Client{Timeout: fetchTimeout}, gatewayURL)
+	return string(document), err
+}
+
+// StartPlayer joins a show in the background.
+func StartPlayer(options *Options, listener Listener) (*Player, error) {
+	if options == nil || listener == nil {
+		return nil, errors.New("options and listener must not be null")
+	}
+	clientOptions := client.Options{
+		Bootstrap: []byte(options.Bootstrap), Region: options.Region, Show: options.Show, Token: options.Token,
+		OnFrame: func(frame client.Frame) {
+			if frame.IsVideo {
+				listener.OnVideoFrame(frame.Data, frame.CaptureTime.UnixMicro(), frame.IsKeyframe)
+			} else {
+				listener.OnAudioFrame(frame.Data, frame.CaptureTime.UnixMicro())
+			}
+		},
+		OnEvent: func(event client.Event) {
+			listener.OnEvent(string(event.Kind), event.Reason, event.Duration.Milliseconds())
+		},
+	}
+	if source := options.TokenSource; source != nil {
+		clientOptions.RefreshToken = func(context.Context) (string, error) { return source.FetchToken() }
+	}
+	viewer, err := client.New(clientOptions)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() { listener.OnStop(describeStop(viewer.Run(ctx))) }()
+	return &Player{viewer: viewer, cancel: cancel}, nil
+}
+
+func describeStop(err error) (reason, message string) {
+	if err == nil {
+		return StopRequested, ""
+	}
+	for target, reason := range stopReasons {
+		if errors.Is(err, target) {
+			return reason, err.Error()
+		}
+	}
+	return StopFailed, err.Error()
+}
+
+// Stop leaves the show. Listener.OnStop follows.
+func (p *Player) Stop() { p.cancel() }
+
+// NotifyNetworkChange reports that the default network has changed.
+func (p *Player) NotifyNetworkChange() { p.viewer.NotifyNetworkChange() }
+
+// RequestKeyframe asks the host for a video keyframe.
+func (p *Player) RequestKeyframe() { p.viewer.RequestKeyframe() }
+
+// GetStatistics returns a snapshot.
+func (p *Player) GetStatistics() *Statistics {
+	source := p.viewer.GetStatistics()
+	return &Statistics{
+		FirstFrameMillis: source.FirstFrameTime.Milliseconds(), WatchMillis: source.WatchTime.Milliseconds(),
+		FreezeMillis: source.FreezeTime.Milliseconds(), RoundTripMillis: source.RTT.Milliseconds(),
+		VideoFrameCount: int64(source.VideoFrameCount), ReceivedByteCount: int64(source.ReceivedByteCount),
+		FreezeCount: source.FreezeCount, JoinCount: source.JoinCount, RestartCount: source.RestartCount, ResumeCount: source.ResumeCount,
+	}
+}
