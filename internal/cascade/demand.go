@@ -9,8 +9,8 @@ import (
 const (
 	// demandLookahead is how far ahead a show's audience is predicted from its join rate.
 	demandLookahead = 10 * time.Second
-	// joinRateGain smooths the join rate over about a second.
-	joinRateGain = float64(tickInterval) / float64(time.Second)
+	// smoothingGain averages a per-tick sample over about a second.
+	smoothingGain = float64(tickInterval) / float64(time.Second)
 	// A show is large from largeViewersPerRelay predicted viewers per relay of the region: a feed on
 	// every relay then adds at most a quarter to the show's traffic.
 	largeViewersPerRelay = 4
@@ -38,7 +38,7 @@ type demand struct {
 func isShowLarge(wasLarge bool, viewerCount int, joinRate float64, rank, relayCount int) bool {
 	if rank >= maxOverflowRank {
 		// A spread show needs fewer viewers to stay spread, so that it does not oscillate.
-		return viewerCount >= minLoadSlack/2 || (wasLarge && viewerCount > largeViewersPerRelay)
+		return viewerCount >= minHomeSlack/2 || (wasLarge && viewerCount > largeViewersPerRelay)
 	}
 	// The homes receive all of a small show's joins, and higher ranks fill first.
 	predicted := float64(viewerCount*max(homeCount, rank+1)) + homeCount*joinRate*demandLookahead.Seconds()
@@ -50,7 +50,7 @@ func (m *Manager) updateDemand(now time.Time, feed *feedState) {
 	d := &feed.demand
 	joinCount := d.joinCount
 	d.joinCount = 0
-	d.joinRate += joinRateGain * (float64(joinCount)/tickInterval.Seconds() - d.joinRate)
+	d.joinRate += smoothingGain * (float64(joinCount)/tickInterval.Seconds() - d.joinRate)
 	view := m.placer.getView()
 	if len(view.relays) <= smallRegionSize || (joinCount == 0 && (feed.viewerCount <= largeViewersPerRelay || now.Before(d.nextCheckTime))) {
 		return

@@ -184,7 +184,8 @@ func (m *Manager) updateUpstream(now time.Time, feed *feedState) {
 func (m *Manager) maintainFeed(now time.Time, feed *feedState, hasTopologyChanged bool) {
 	if feed.viewerCount+feed.childCount+feed.hostCount > 0 {
 		feed.lastHeldTime = now
-	} else if now.Sub(feed.lastHeldTime) >= lingerDuration {
+	} else if feed.transit || now.Sub(feed.lastHeldTime) >= lingerDuration {
+		// A transit feed does not linger, because it is an additional copy into its region.
 		delete(m.feeds, feed.feedKey)
 		m.updateUpstream(now, feed)
 		return

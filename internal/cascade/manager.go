@@ -61,11 +61,13 @@ type Manager struct {
 
 	openedLinkCount atomic.Uint64
 
-	mutex           sync.Mutex
-	feeds           map[feedKey]*feedState
-	viewerCount     int
-	topologyVersion uint64
-	nextSweepTime   time.Time
+	mutex       sync.Mutex
+	feeds       map[feedKey]*feedState
+	viewerCount int
+	// smoothedViewerCount lags viewerCount by about a second, as the gossiped counts of other relays do.
+	smoothedViewerCount float64
+	topologyVersion     uint64
+	nextSweepTime       time.Time
 }
 
 func newManager(options Options, network network) *Manager {
@@ -121,6 +123,7 @@ func (m *Manager) maintainFeeds() {
 		m.maintainFeed(now, feed, topologyVersion != m.topologyVersion)
 	}
 	m.topologyVersion = topologyVersion
+	m.smoothedViewerCount += smoothingGain * (float64(m.viewerCount) - m.smoothedViewerCount)
 	if !now.Before(m.nextSweepTime) {
 		m.nextSweepTime = now.Add(refreshInterval)
 		m.directory.removeExpired(now)
@@ -167,8 +170,8 @@ func (m *Manager) Acquire(show string) *Feed {
 // PlaceViewer decides whether a joining viewer should go to another relay. It creates no state, so it
 // may run before authentication. If no other relay has room, it does not redirect.
 func (m *Manager) PlaceViewer(show string, seed uint64) (target wire.Relay, redirect bool) {
-	request, viewerCount := m.makePlacement(show, seed)
-	if member := request.pickRedirect(viewerCount); member != nil {
+	request := m.makePlacement(show, seed)
+	if member := request.pickRedirect(); member != nil {
 		return describeRelay(member), true
 	}
 	return wire.Relay{}, false
@@ -176,7 +179,7 @@ func (m *Manager) PlaceViewer(show string, seed uint64) (target wire.Relay, redi
 
 // PickAlternates returns up to count other relays with room, in an order that depends on seed.
 func (m *Manager) PickAlternates(show string, seed uint64, count int) []wire.Relay {
-	request, _ := m.makePlacement(show, seed)
+	request := m.makePlacement(show, seed)
 	relays := make([]wire.Relay, 0, count)
 	for _, member := range request.pickRelays(count) {
 		relays = append(relays, describeRelay(member))
@@ -184,16 +187,17 @@ func (m *Manager) PickAlternates(show string, seed uint64, count int) []wire.Rel
 	return relays
 }
 
-func (m *Manager) makePlacement(show string, seed uint64) (request placement, viewerCount int) {
+func (m *Manager) makePlacement(show string, seed uint64) placement {
 	now := time.Now()
-	request = m.placer.makePlacement(now, show, seed)
+	request := m.placer.makePlacement(now, show, seed)
 	request.self = m.self.Relay
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if feed := m.feeds[feedKey{show: show}]; feed != nil && feed.record.isLive(now) && feed.record.Origin.Region == m.self.Region {
 		request.origin = feed.record.Origin.Relay
 	}
-	return request, m.viewerCount
+	request.viewerCount, request.earlierViewerCount = m.viewerCount, int(m.smoothedViewerCount)
+	return request
 }
 
 func describeRelay(member *membership.Member) wire.Relay {

@@ -17,10 +17,12 @@ const (
 	homeCount = 2
 	// A relay redirects above maxLoadRatio times its share of the region's viewers.
 	maxLoadRatio = 1.15
-	// It may always exceed its share by a fortieth of its capacity, and by minLoadSlack viewers, because
-	// it compares its present count with other relays' counts from up to 2 s ago.
-	loadSlackDivisor = 40
-	minLoadSlack     = 100
+	// It may always exceed its share by minLoadSlack viewers, which covers random variation at low load.
+	minLoadSlack = 16
+	// The home of a small show may exceed its share by a fortieth of its capacity, and by minHomeSlack.
+	// So may every relay of a small region.
+	homeSlackDivisor = 40
+	minHomeSlack     = 100
 )
 
 // regionView is an immutable index over one membership snapshot.
@@ -82,7 +84,9 @@ type placement struct {
 	self wire.RelayID
 	// origin is the show's origin, which is picked last, or 0 if it is unknown or in another region.
 	origin wire.RelayID
-	random rand.PCG
+	// viewerCount is the present count of self, and earlierViewerCount that of about a second ago.
+	viewerCount, earlierViewerCount int
+	random                          rand.PCG
 }
 
 // getLoadLimit returns the viewer count from which relay takes no more viewers while others can.
@@ -94,18 +98,28 @@ func (p *placement) getLoadLimit(relay *membership.Member) int {
 		}
 	}
 	share := float64(viewerCount) * float64(relay.Capacity) / float64(max(1, capacity))
-	return min(relay.Capacity, max(int(share*maxLoadRatio), int(share)+max(minLoadSlack, relay.Capacity/loadSlackDivisor)))
+	slack := minLoadSlack
+	if p.isConcentrated || len(p.view.relays) <= smallRegionSize {
+		slack = getHomeSlack(relay)
+	}
+	return min(relay.Capacity, max(int(share*maxLoadRatio), int(share)+slack))
+}
+
+func getHomeSlack(relay *membership.Member) int {
+	return max(minHomeSlack, relay.Capacity/homeSlackDivisor)
 }
 
 func (p *placement) isBelowLimit(relay *membership.Member) bool {
 	return relay.ViewerCount < p.getLoadLimit(relay)
 }
 
-// pickRedirect returns the relay to which self, with viewerCount viewers, sends a new one, or nil.
-func (p *placement) pickRedirect(viewerCount int) *membership.Member {
+// pickRedirect returns the relay to which self sends a new viewer, or nil.
+func (p *placement) pickRedirect() *membership.Member {
 	self := p.view.findRelay(p.self)
-	canAdmit := self != nil && p.self != p.origin && viewerCount < self.Capacity
-	if canAdmit && viewerCount < p.getLoadLimit(self) {
+	canAdmit := self != nil && p.self != p.origin && p.viewerCount < self.Capacity
+	// The limit comes from stale counts. Against its present count, every relay would seem overloaded
+	// during a storm, so it discounts its own recent growth, up to a bound.
+	if canAdmit && min(p.viewerCount, max(p.earlierViewerCount, p.viewerCount-getHomeSlack(self))) < p.getLoadLimit(self) {
 		if !p.isConcentrated || p.hash.findRank(p.rankHomes(homeCount), p.self) < homeCount {
 			return nil
 		}
@@ -167,9 +181,14 @@ func (p *placement) drawRelay(excluded []*membership.Member) *membership.Member 
 		return nil
 	}
 	totalRoom := max(1, p.view.cumulativeRoom[len(relays)-1])
-	start, _ := slices.BinarySearch(p.view.cumulativeRoom, 1+int(p.random.Uint64()%uint64(totalRoom)))
-	for offset := range relays {
-		relay := relays[(start+offset)%len(relays)]
+	// Scanning alone would give an excluded relay's whole weight to its neighbour, so draws come first.
+	const drawCount = 8
+	index := 0
+	for attempt := range drawCount + len(relays) {
+		if index++; attempt < drawCount {
+			index, _ = slices.BinarySearch(p.view.cumulativeRoom, 1+int(p.random.Uint64()%uint64(totalRoom)))
+		}
+		relay := relays[index%len(relays)]
 		if hasRoom(relay) && relay.ID != p.self && relay.ID != p.origin && !slices.Contains(excluded, relay) {
 			return relay
 		}

@@ -122,6 +122,9 @@ func (u *upstream) Poll(now time.Time, output udpio.Output) time.Time {
 	return deadline
 }
 
+// Err implements udpio.Machine. An upstream never gives up.
+func (*upstream) Err() error { return nil }
+
 func (u *upstream) updateCandidates() {
 	snapshot, transitParents := u.manager.members.GetSnapshot(), u.transitParents.Load()
 	if u.candidates != nil && snapshot.TopologyVersion == u.topologyVersion && transitParents == u.listedTransitParents {

@@ -51,6 +51,7 @@ type List struct {
 	logger    *slog.Logger
 	selfID    wire.RelayID
 	gossip    *memberlist.Memberlist
+	keyring   memberlist.Keyring
 	address   string
 	snapshot  atomic.Pointer[Snapshot]
 	handlers  [256]atomic.Pointer[func([]byte)]
@@ -134,7 +135,7 @@ func (l *List) makeConfig(options Options) (*memberlist.Config, error) {
 	if options.AdvertiseAddress.IsValid() {
 		config.AdvertiseAddr, config.AdvertisePort = options.AdvertiseAddress.Addr().String(), int(options.AdvertiseAddress.Port())
 	}
-	config.Keyring = &memberlist.Keyring{}
+	config.Keyring = &l.keyring
 	if err := installKeys(config.Keyring, options.GetKeys()); err != nil {
 		return nil, fmt.Errorf("install gossip keys: %w", err)
 	}

@@ -18,8 +18,8 @@ const (
 	logHeader   = "liverelay revocations 1"
 )
 
-// logFile is a header line and one JSON entry per line. Each entry starts with the line break, so that
-// a torn write never damages the entry after it.
+// logFile is a header line and one JSON entry per line. Each write starts and ends with a line break,
+// so that a torn write damages no entry before or after it.
 type logFile struct{ path string }
 
 func openLogFile(directory string, logger *slog.Logger) (*logFile, []Entry, error) {
@@ -38,7 +38,7 @@ func openLogFile(directory string, logger *slog.Logger) (*logFile, []Entry, erro
 		return nil, nil, fmt.Errorf("%s starts with %.40q, expected %q", file.path, header, logHeader)
 	}
 	var entries []Entry
-	for line := range bytes.Lines(body) {
+	for line := range bytes.FieldsFuncSeq(body, func(c rune) bool { return c == '\n' || c == '\r' }) {
 		var entry Entry
 		if err := errors.Join(json.Unmarshal(line, &entry), entry.validate()); err != nil {
 			// It was never acknowledged, or it is on another store too.
@@ -64,9 +64,10 @@ func (f *logFile) replaceEntries(entries []Entry) error {
 }
 
 func appendLines(dst []byte, entries []Entry) []byte {
+	dst = append(dst, '\n')
 	for _, entry := range entries {
 		line, _ := json.Marshal(entry) // Entry is always encodable.
-		dst = append(append(dst, '\n'), line...)
+		dst = append(append(dst, line...), '\n')
 	}
 	return dst
 }
