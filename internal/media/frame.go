@@ -16,8 +16,10 @@ const (
 	LastVideoTrack  Track = 4
 	// HeartbeatTrack carries the empty frames that an origin numbers while its host is silent.
 	HeartbeatTrack Track = 5
-	TrackCount           = 6
 )
+
+// TrackCount is the number of tracks.
+const TrackCount = 6
 
 // IsVideo reports whether the track is a video rendition.
 func (t Track) IsVideo() bool { return t >= FirstVideoTrack && t <= LastVideoTrack }

@@ -1,0 +1,124 @@
+package relay
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+const (
+	// redirectQueueDelay is the join queue delay from which a first attempt goes to another relay.
+	redirectQueueDelay = 40 * time.Millisecond
+	// A request is refused on arrival if its queue's delay exceeds this limit, and in the queue once it
+	// has waited twice as long.
+	maxJoinQueueDelay   = 80 * time.Millisecond
+	maxResumeQueueDelay = 250 * time.Millisecond
+	// maxQueueLength is about 0.5 s of handshakes.
+	maxQueueLength = 4096
+	// handshakeBatchSize keeps a step of the shard near a millisecond.
+	handshakeBatchSize = 4
+
+	// A retry-after is uniform in [minRetryAfter, 3*minRetryAfter).
+	minRetryAfter = 500 * time.Millisecond
+)
+
+// handshakeQueue holds the connections that wait for public-key work, oldest first.
+type handshakeQueue []*connection
+
+func (q *handshakeQueue) getDelay(now time.Time) time.Duration {
+	if len(*q) == 0 {
+		return 0
+	}
+	return now.Sub((*q)[0].attempt.arrivalTime)
+}
+
+func (q *handshakeQueue) hasRoom(now time.Time, maxDelay time.Duration) bool {
+	return len(*q) < maxQueueLength && q.getDelay(now) <= maxDelay
+}
+
+func (q *handshakeQueue) popConnection() *connection {
+	connection := (*q)[0]
+	(*q)[0], *q = nil, (*q)[1:]
+	return connection
+}
+
+// runHandshakes serves resumes before joins, and reports whether it did any work.
+func (s *shard) runHandshakes(now time.Time) bool {
+	for count := range handshakeBatchSize {
+		queue := &s.resumeQueue
+		if len(*queue) == 0 {
+			queue = &s.joinQueue
+		}
+		if len(*queue) == 0 {
+			return count > 0
+		}
+		s.relay.metrics.queueDelay.Observe(queue.getDelay(now).Seconds())
+		if connection := queue.popConnection(); connection.epoch > 0 {
+			connection.acceptResume(now)
+		} else {
+			connection.acceptJoin(now)
+		}
+	}
+	return true
+}
+
+// refuseOverdueHandshakes answers queued requests even while media takes all of the shard's time.
+func (s *shard) refuseOverdueHandshakes(now time.Time) {
+	for s.resumeQueue.getDelay(now) > 2*maxResumeQueueDelay {
+		s.resumeQueue.popConnection().refuseAttempt(now)
+	}
+	for s.joinQueue.getDelay(now) > 2*maxJoinQueueDelay {
+		s.joinQueue.popConnection().refuseAttempt(now)
+	}
+}
+
+// hasViewerRoom reports whether the relay takes new viewers.
+func (r *Relay) hasViewerRoom() bool {
+	return !r.self.OriginOnly && !r.isDraining.Load() && r.viewerCount.Load() < int64(r.self.Capacity)
+}
+
+func (s *shard) canAdmitResume(now time.Time) bool {
+	return s.relay.hasViewerRoom() && s.resumeQueue.hasRoom(now, maxResumeQueueDelay)
+}
+
+// checkJoinAdmission returns the refusal or redirect for a viewer's join, or nil to admit it.
+func (s *shard) checkJoinAdmission(now time.Time, request inboundRequest) *wire.Response {
+	relay := s.relay
+	isFirstRelay := request.RedirectCount == 0
+	hasRoom := relay.hasViewerRoom() && s.joinQueue.hasRoom(now, maxJoinQueueDelay) && s.unfinishedJoinCount < maxUnfinishedJoins
+	if !hasRoom || isFirstRelay && s.joinQueue.getDelay(now) > redirectQueueDelay {
+		response := relay.buildRefusal(request.Show, request.Transaction)
+		if isFirstRelay && len(response.Alternates) > 0 {
+			response.Status = wire.StatusRedirect
+		} else if hasRoom {
+			return nil
+		}
+		return response
+	}
+	if !isFirstRelay {
+		return nil
+	}
+	target, shouldRedirect := relay.options.Cascade.PlaceViewer(request.Show, getPlacementSeed(request.Transaction[:]))
+	if !shouldRedirect {
+		return nil
+	}
+	return &wire.Response{Transaction: request.Transaction, Status: wire.StatusRedirect, RetryAfter: drawRetryAfter(), Alternates: []wire.Relay{target}}
+}
+
+func (r *Relay) buildRefusal(show string, transaction wire.TransactionID) *wire.Response {
+	return &wire.Response{
+		Transaction: transaction, Status: wire.StatusRetryAfter, RetryAfter: drawRetryAfter(), Alternates: r.pickAlternates(show, transaction[:]),
+	}
+}
+
+// pickAlternates gives each randomID, a session or transaction ID, its own order of relays.
+func (r *Relay) pickAlternates(show string, randomID []byte) []wire.Relay {
+	return r.options.Cascade.PickAlternates(show, getPlacementSeed(randomID), wire.MaxAlternates)
+}
+
+// getPlacementSeed skips the first byte, which may be a shard selector.
+func getPlacementSeed(randomID []byte) uint64 { return binary.BigEndian.Uint64(randomID[1:]) }
+
+func drawRetryAfter() time.Duration { return minRetryAfter + rand.N(2*minRetryAfter) }

@@ -1,0 +1,85 @@
+package relay
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+// maxReplyCopies limits the replies to the copies that arrived before the answer was ready.
+const maxReplyCopies = 3
+
+// attempt is the part of a connection that lasts from the first request to the client's Finished. It is
+// also the reply cache for copies of that request.
+type attempt struct {
+	arrivalTime     time.Time
+	key             wire.Key
+	clientHello     []byte
+	serverFlight    []byte
+	unansweredCount int
+
+	hello wire.HelloAssembler // Join.
+
+	// Resume.
+	psk          wire.Key
+	tickets      auth.TicketWindow
+	rtt          time.Duration
+	continuation []byte
+}
+
+// beginAttempt creates the connection for a request that key has authenticated.
+func (s *shard) beginAttempt(now time.Time, request inboundRequest, key wire.Key, kind sessionKind, show string) *connection {
+	c := &connection{
+		transaction: request.Transaction, lastInputTime: now,
+		attempt: &attempt{arrivalTime: now, key: key, clientHello: bytes.Clone(request.DTLS), unansweredCount: 1},
+	}
+	c.initialize(s, c, kind, show)
+	c.creditPath(now, request)
+	s.attempts[c.transaction] = c
+	return c
+}
+
+// handleAttemptCopy handles a request that has this connection's transaction ID and that key has authenticated.
+func (c *connection) handleAttemptCopy(now time.Time, request inboundRequest, key wire.Key) {
+	if c.attempt == nil || c.counter > 0 || c.isPathValidated() || c.attempt.key != key || !bytes.Equal(c.attempt.clientHello, request.DTLS) {
+		c.shard.countDrop(dropReplay)
+		return
+	}
+	if !c.recordInput(now) {
+		c.shard.sendResponse(request.path, &key, c.shard.relay.buildRefusal(c.show, request.Transaction))
+		return
+	}
+	hasMoved := c.creditPath(now, request)
+	c.attempt.unansweredCount++
+	if c.state == stateQueued {
+		return
+	}
+	c.answerAttempt()
+	if c.state == stateOpen {
+		c.rewindMedia(now, request.Continuation, hasMoved)
+	}
+}
+
+// answerAttempt sends the server flight or the rejection, once for each unanswered copy.
+func (c *connection) answerAttempt() {
+	response := &wire.Response{Transaction: c.transaction, Status: c.rejection}
+	if c.state != stateRejected {
+		response.Connection, response.DTLS = c.connectionID, c.attempt.serverFlight
+		response.Challenge = c.shard.relay.computeChallenge(c.path, uint64(c.connectionID))
+	}
+	for range min(c.attempt.unansweredCount, maxReplyCopies) {
+		c.sendOnPath(&c.attempt.key, response)
+	}
+	c.attempt.unansweredCount = 0
+}
+
+// refuseAttempt answers a queued attempt with a retry-after, and keeps no state.
+func (c *connection) refuseAttempt(now time.Time) {
+	response := c.shard.relay.buildRefusal(c.show, c.transaction)
+	for range min(c.attempt.unansweredCount, maxReplyCopies) {
+		c.sendOnPath(&c.attempt.key, response)
+	}
+	c.close(now, wire.StatusOK)
+}

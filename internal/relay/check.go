@@ -1,0 +1,102 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+// handleRequest authenticates a check or a restart. Every key after the first derives from the session
+// token (P5), and the counter only rises, so a replay from another address moves nothing.
+func (c *connection) handleRequest(now time.Time, request inboundRequest) {
+	if request.Counter < c.counter || c.state == stateQueued {
+		c.shard.countDrop(dropReplay)
+		return
+	}
+	key := c.key
+	if request.Counter > c.counter {
+		key = wire.DeriveConnectionKey(c.secret, c.identity.TokenHash, request.Counter)
+	}
+	switch {
+	case !request.VerifyIntegrity(key) || request.Counter > 0 && c.state != stateOpen:
+		c.shard.countDrop(dropAuthentication)
+	case request.Kind == wire.KindRestart:
+		c.handleRestart(now, request, key)
+	default:
+		if response := c.handleCheck(now, request, key); response != nil {
+			response.Transaction, response.Connection = request.Transaction, c.connectionID
+			c.shard.sendResponse(request.path, &key, response)
+		}
+	}
+}
+
+// handleCheck returns the error response, or nil if the check has another answer or none.
+func (c *connection) handleCheck(now time.Time, request inboundRequest, key wire.Key) *wire.Response {
+	pathError := c.validatePath(request)
+	if pathError == nil {
+		c.counter, c.key = request.Counter, key
+	} else if c.state != stateOpen {
+		return pathError
+	}
+	update, ok := c.readRecords(now, request.DTLS)
+	switch {
+	case !ok:
+		c.shard.countDrop(dropHandshake)
+	case update.Leave:
+		c.close(now, wire.StatusOK)
+	case pathError != nil:
+		return pathError
+	case c.rejection == wire.StatusRetryAfter || !c.recordInput(now):
+		return c.shard.relay.buildRefusal(c.show, request.Transaction)
+	case c.state == stateRejected:
+		return &wire.Response{Status: c.rejection}
+	case c.state != stateOpen || !c.dtls.IsEstablished():
+		return &wire.Response{Status: wire.StatusPending}
+	default:
+		c.acceptCheck(request.Transaction, &update)
+	}
+	return nil
+}
+
+func (c *connection) readRecords(now time.Time, datagram []byte) (update wire.Update, ok bool) {
+	if len(datagram) == 0 {
+		return update, true
+	}
+	records, err := c.dtls.HandleDatagram(datagram)
+	for _, record := range records {
+		switch {
+		case len(record) == 0:
+		case record[0] == wire.RecordHello && c.state == stateAwaitingHello:
+			c.handleHello(now, record)
+		case record[0] == wire.RecordUpdate:
+			if update, err = wire.ParseUpdate(record); err != nil {
+				return update, false
+			}
+			if c.state == stateOpen && c.kind == kindSDK {
+				c.shard.relay.metrics.recordPlayback(&c.reported, &update, c.shard.relay.options.GetWallTime().Sub(c.startTime))
+			}
+		}
+	}
+	return update, err == nil
+}
+
+func (c *connection) acceptCheck(transaction wire.TransactionID, update *wire.Update) {
+	if c.attempt != nil && c.epoch > 0 {
+		c.shard.relay.announceEpoch(c.id, c.epoch, update.PreviousRelays)
+	}
+	c.attempt = nil
+	if update.RequestTickets && c.kind == kindSDK {
+		c.answerTicketRequest(transaction)
+	} else {
+		c.sendGrant(transaction, wire.Tickets{})
+	}
+	c.requestPoll()
+}
+
+func (c *connection) sendGrant(transaction wire.TransactionID, tickets wire.Tickets) {
+	grant := wire.Grant{Session: c.id, Epoch: c.epoch, Tickets: tickets}
+	c.sendOnPath(&c.key, &wire.Response{
+		Transaction: transaction, Connection: c.connectionID, Alternates: c.shard.relay.pickAlternates(c.show, c.id[:]),
+		DTLS: c.dtls.AppendRecord(c.dtls.AppendAck(nil), grant.Encode()),
+	})
+}

@@ -1,0 +1,133 @@
+package relay
+
+import (
+	"errors"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/cascade"
+	"github.com/liverelay/liverelay/internal/transport/dtls13"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+const (
+	// challengeThreshold is the number of a shard's unfinished joins from which a join must first echo an
+	// address challenge. Real viewers stay below it: 3,000 joins/s for 200 ms, and 10% abandoned for 5 s.
+	challengeThreshold = 2500
+	maxUnfinishedJoins = 4 * challengeThreshold
+	// A stateless challenge is valid for one to two intervals.
+	challengeInterval = 10 * time.Second
+)
+
+// handleFirstContact handles a join or a probe. Its key is the viewer's own choice, and authorizes nothing.
+func (s *shard) handleFirstContact(now time.Time, request inboundRequest) {
+	if request.size < wire.MinJoinSize || !request.VerifyIntegrity(request.ReplyKey) {
+		s.countDrop(dropMalformed)
+		return
+	}
+	var response *wire.Response
+	if request.Kind == wire.KindJoin {
+		response = s.handleJoin(now, request)
+	} else if response = s.relay.buildRefusal(request.Show, request.Transaction); s.canAdmitResume(now) {
+		response.Status, response.RetryAfter = wire.StatusOK, 0
+	}
+	if response != nil {
+		s.sendResponse(request.path, &request.ReplyKey, response)
+	}
+}
+
+// handleJoin returns the stateless answer, or nil if a connection answers.
+func (s *shard) handleJoin(now time.Time, request inboundRequest) *wire.Response {
+	if connection := s.attempts[request.Transaction]; connection != nil {
+		connection.handleAttemptCopy(now, request, request.ReplyKey)
+		return nil
+	}
+	kind, queue := kindSDK, &s.joinQueue
+	if len(request.NodeProof) == 16 && s.relay.options.Keyring.VerifyNodeMessage(request.Transaction[:], [16]byte(request.NodeProof)) {
+		// A child relay serves many viewers, so it takes no slot and has the priority of a resume.
+		kind, queue = kindChild, &s.resumeQueue
+		if !queue.hasRoom(now, maxResumeQueueDelay) {
+			return s.relay.buildRefusal(request.Show, request.Transaction)
+		}
+	} else if refusal := s.checkJoinAdmission(now, request); refusal != nil {
+		return refusal
+	} else if challenge := s.checkJoinAddress(now, request); challenge != nil {
+		return challenge
+	}
+	*queue = append(*queue, s.beginAttempt(now, request, request.ReplyKey, kind, request.Show))
+	s.unfinishedJoinCount++
+	return nil
+}
+
+// checkJoinAddress returns the challenge that the join must echo first, or nil.
+func (s *shard) checkJoinAddress(now time.Time, request inboundRequest) *wire.Response {
+	if s.unfinishedJoinCount < challengeThreshold {
+		return nil
+	}
+	scope := 1<<32 + uint64(now.UnixNano()/int64(challengeInterval)) // Above every connection ID.
+	challenge := s.relay.computeChallenge(request.path, scope)
+	if request.Challenge == challenge || request.Challenge == s.relay.computeChallenge(request.path, scope-1) {
+		return nil
+	}
+	return &wire.Response{Transaction: request.Transaction, Status: wire.StatusChallenge, Challenge: challenge}
+}
+
+// acceptJoin does the public-key work of a queued join.
+func (c *connection) acceptJoin(now time.Time) {
+	dtls, flight, err := dtls13.AcceptFull(c.attempt.clientHello, c.shard.relay.options.Keyring.GetCertificate())
+	if c.adoptHandshake(now, dtls, flight, err) {
+		c.state = stateAwaitingHello
+		c.answerAttempt()
+		c.requestPoll()
+	}
+}
+
+// handleHello handles one part of a join's Hello, and opens or rejects the connection after the last.
+func (c *connection) handleHello(now time.Time, record []byte) {
+	hello, err := c.attempt.hello.AddPart(record)
+	if err != nil {
+		c.reject(wire.StatusUnauthorized)
+	}
+	if hello == nil {
+		return
+	}
+	feed, status := c.authorizeJoin(hello.Token)
+	if status == wire.StatusOK {
+		c.shard.unfinishedJoinCount--
+		c.shard.relay.metrics.joins[c.kind].Inc()
+		c.startMedia(now, feed, hello.RTT, hello.Continuation)
+	} else if status != wire.StatusPending {
+		c.reject(status)
+	}
+}
+
+func (c *connection) authorizeJoin(token string) (*cascade.Feed, wire.Status) {
+	options := &c.shard.relay.options
+	if c.kind == kindChild {
+		feed, err := options.Cascade.AdmitChild(c.show, token)
+		if err != nil {
+			options.Logger.Debug("refused a child relay", "show", c.show, "address", c.path.Remote, "error", err)
+			return nil, wire.StatusUnauthorized
+		}
+		c.assignIdentity(auth.Identity{})
+		return feed, wire.StatusOK
+	}
+	identity, err := options.Tokens.VerifyToken(token, c.show, auth.RoleViewer, options.GetWallTime())
+	switch {
+	case errors.Is(err, auth.ErrKeyPending):
+		return nil, wire.StatusPending
+	case errors.Is(err, auth.ErrTokenExpired):
+		return nil, wire.StatusTokenExpired
+	case err != nil:
+		options.Logger.Debug("refused a token", "show", c.show, "address", c.path.Remote, "error", err)
+		return nil, wire.StatusUnauthorized
+	}
+	if status := options.GetAccessStatus(identity, c.show); status != wire.StatusOK {
+		return nil, status
+	}
+	if !c.acquireSlot() {
+		return nil, wire.StatusRetryAfter
+	}
+	c.assignIdentity(identity)
+	return options.Cascade.Acquire(c.show), wire.StatusOK
+}

@@ -1,0 +1,96 @@
+package relay
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+const (
+	// amplificationFactor limits the bytes to an address that has not echoed its challenge (RFC 9147 5.1).
+	amplificationFactor = 3
+	// minRewindInterval exceeds the round trip of a slow link, so that a retransmission that crossed the
+	// first packets does not cause them to be sent again.
+	minRewindInterval = 300 * time.Millisecond
+)
+
+// computeChallenge returns a value that only a receiver at path learns. scope is a connection ID or a
+// time interval. The input has a fixed length and the digest is truncated, so the hash is a PRF.
+func (r *Relay) computeChallenge(path udpio.Path, scope uint64) wire.Challenge {
+	address := path.Remote.Addr().As16()
+	input := append(make([]byte, 0, 64), r.challengeSecret[:]...)
+	input = binary.BigEndian.AppendUint16(append(input, address[:]...), path.Remote.Port())
+	input = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(input, path.Link), scope)
+	digest := sha256.Sum256(input)
+	return wire.Challenge(digest[:])
+}
+
+func (c *connection) getPath() udpio.Path { return c.path }
+
+func (c *connection) isPathValidated() bool { return c.budget == math.MaxInt }
+
+// creditPath moves the connection to the request's source and adds the request to that path's budget.
+func (c *connection) creditPath(now time.Time, request inboundRequest) (hasMoved bool) {
+	if hasMoved = c.path != request.path; hasMoved {
+		c.path, c.budget, c.pathChangeTime = request.path, 0, now
+	}
+	if !c.isPathValidated() {
+		c.budget += amplificationFactor * request.size
+	}
+	return hasMoved
+}
+
+// validatePath returns nil if a check comes from the validated path, or validates its own.
+func (c *connection) validatePath(request inboundRequest) *wire.Response {
+	if !c.isPathValidated() {
+		challenge := c.shard.relay.computeChallenge(request.path, uint64(c.connectionID))
+		if request.Challenge != challenge {
+			return &wire.Response{Status: wire.StatusChallenge, Challenge: challenge}
+		}
+		c.path, c.budget = request.path, math.MaxInt
+	} else if request.path != c.path {
+		return &wire.Response{Status: wire.StatusPathChanged}
+	}
+	return nil
+}
+
+func (c *connection) sendOnPath(key *wire.Key, response *wire.Response) {
+	if size := c.shard.sendResponse(c.path, key, response); !c.isPathValidated() {
+		c.budget = max(c.budget-size, 0)
+	}
+}
+
+func (c *connection) rewindMedia(now time.Time, continuation []byte, hasMoved bool) {
+	if hasMoved || now.Sub(c.rewindTime) >= minRewindInterval {
+		c.rewindTime = now
+		c.sender.Restart(now, continuation)
+	}
+	c.requestPoll()
+}
+
+// handleRestart handles an authenticated restart. key belongs to request.Counter.
+func (c *connection) handleRestart(now time.Time, request inboundRequest, key wire.Key) {
+	isCopy := request.Counter == c.counter
+	if c.state != stateOpen || request.Counter == 0 || isCopy && request.path != c.path {
+		c.shard.countDrop(dropReplay)
+		return
+	}
+	relay := c.shard.relay
+	if !c.recordInput(now) {
+		c.shard.sendResponse(request.path, &key, relay.buildRefusal(c.show, request.Transaction))
+		return
+	}
+	c.counter, c.key = request.Counter, key
+	hasMoved := c.creditPath(now, request)
+	if hasMoved {
+		relay.metrics.restarts.Inc()
+	}
+	c.sendOnPath(&key, &wire.Response{
+		Transaction: request.Transaction, Connection: c.connectionID, Challenge: relay.computeChallenge(c.path, uint64(c.connectionID)),
+	})
+	c.rewindMedia(now, request.Continuation, hasMoved)
+}

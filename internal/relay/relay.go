@@ -1,0 +1,127 @@
+// Package relay hosts a node's media sessions: SDK viewers, child relays, WHEP viewers and WHIP hosts.
+//
+// A shard is one goroutine that owns a socket, a timer wheel and its sessions. Other goroutines reach a
+// session only by posting a task to its shard.
+package relay
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/cascade"
+	"github.com/liverelay/liverelay/internal/membership"
+	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+const (
+	// maxShardCount keeps the one-byte shard selector evenly spread.
+	maxShardCount = 64
+	// socketBatchSize is the most messages in one recvmmsg or sendmmsg.
+	socketBatchSize = 64
+)
+
+// Options configures a Relay. Every field is required unless its comment gives a default.
+type Options struct {
+	// ListenAddress serves UDP and ICE-TCP.
+	ListenAddress netip.AddrPort
+	// ShardCount defaults to GOMAXPROCS.
+	ShardCount int
+	DisableGSO bool
+
+	SessionLifetime, TicketLifetime time.Duration
+
+	Keyring *auth.Keyring
+	Tokens  *auth.TokenVerifier
+	Store   store.TicketStore
+	// Members describes this relay too: its name, capacity and whether it is only an origin.
+	Members *membership.List
+	Cascade *cascade.Manager
+	// GetAccessStatus returns StatusOK, or why identity may no longer use show. It must not block.
+	GetAccessStatus func(identity auth.Identity, show string) wire.Status
+
+	// GetWallTime is the clock for tokens, tickets and session lifetimes. Timers do not use it.
+	GetWallTime func() time.Time
+	Registerer  prometheus.Registerer
+	Logger      *slog.Logger
+}
+
+// Relay is safe for concurrent use.
+type Relay struct {
+	options         Options
+	self            membership.Member
+	challengeSecret [32]byte
+	shards          []*shard
+	metrics         *metrics
+	epochs          epochRegistry
+
+	// viewerCount is the number of viewer slots in use.
+	viewerCount atomic.Int64
+	// sessionCounts counts the open sessions of each kind.
+	sessionCounts [sessionKindCount]atomic.Int64
+	isDraining    atomic.Bool
+}
+
+// New opens the relay's sockets. Run serves them and closes them.
+func New(options Options) (*Relay, error) {
+	shardCount := min(cmp.Or(options.ShardCount, runtime.GOMAXPROCS(0)), maxShardCount)
+	socketOptions := udpio.Options{Address: options.ListenAddress, BatchSize: socketBatchSize, DisableGSO: options.DisableGSO}
+	conns, err := udpio.ListenGroup(socketOptions, shardCount, buildSteeringProgram(shardCount))
+	if err != nil {
+		return nil, fmt.Errorf("listen on media address %s: %w", options.ListenAddress, err)
+	}
+	relay := &Relay{options: options, self: options.Members.GetSelf()}
+	_, _ = rand.Read(relay.challengeSecret[:])
+	for _, conn := range conns {
+		relay.shards = append(relay.shards, newShard(relay, conn))
+	}
+	relay.metrics = newMetrics(relay)
+	options.Members.HandleMessages(membership.KindEpochStarted, relay.epochs.handleEpochStarted)
+	return relay, nil
+}
+
+// GetListenAddress returns the bound media address.
+func (r *Relay) GetListenAddress() netip.AddrPort { return r.shards[0].conn.GetLocalAddress() }
+
+// Run serves until ctx ends or a socket fails, and then closes all sessions.
+func (r *Relay) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, shard := range r.shards {
+		group.Go(func() error { return shard.run(ctx) })
+	}
+	group.Go(func() error {
+		r.publishLoad(ctx)
+		return nil
+	})
+	err := group.Wait()
+	for _, shard := range r.shards {
+		err = errors.Join(err, shard.conn.Close())
+	}
+	return err
+}
+
+func (r *Relay) publishLoad(ctx context.Context) {
+	ticker := time.NewTicker(membership.LoadGossipInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			r.options.Members.UpdateSelf(func(self *membership.Member) { self.ViewerCount = int(r.viewerCount.Load()) })
+		}
+	}
+}

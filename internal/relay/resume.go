@@ -1,0 +1,89 @@
+package relay
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/transport/dtls13"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+// handleResume runs the steps that precede public-key work: integrity and target, the reply cache,
+// expiry and access, and admission. acceptResume then checks the PSK binder and calls the store. A
+// request that fails before that call spends no ticket.
+func (s *shard) handleResume(now time.Time, request inboundRequest) {
+	relay := s.relay
+	tickets, secret, err := relay.options.Keyring.OpenTickets(request.SealedTickets)
+	if err != nil || request.Target != relay.self.ID || request.Epoch < tickets.FirstEpoch || request.Epoch > tickets.LastEpoch {
+		s.countDrop(dropAuthentication)
+		return
+	}
+	key, psk := wire.DeriveResumeKeys(secret, tickets.Identity.TokenHash, request.Epoch, request.Target)
+	if !request.VerifyIntegrity(key) {
+		s.countDrop(dropAuthentication)
+		return
+	}
+	if connection := s.attempts[request.Transaction]; connection != nil {
+		connection.handleAttemptCopy(now, request, key)
+		return
+	}
+	status := relay.getSessionStatus(tickets.Identity, tickets.Show, tickets.SessionExpiry)
+	if status == wire.StatusOK && !relay.options.GetWallTime().Before(tickets.Expiry) {
+		status = wire.StatusSpent
+	}
+	if status != wire.StatusOK {
+		s.sendResponse(request.path, &key, &wire.Response{Transaction: request.Transaction, Status: status})
+		return
+	}
+	if !s.canAdmitResume(now) {
+		s.sendResponse(request.path, &key, relay.buildRefusal(tickets.Show, request.Transaction))
+		return
+	}
+	c := s.beginAttempt(now, request, key, kindSDK, tickets.Show)
+	c.id, c.epoch, c.identity, c.expiry = tickets.Session, request.Epoch, tickets.Identity, tickets.SessionExpiry
+	c.attempt.psk, c.attempt.tickets = psk, tickets
+	c.attempt.rtt, c.attempt.continuation = request.RTT, bytes.Clone(request.Continuation)
+	if c.acquireSlot() {
+		s.resumeQueue = append(s.resumeQueue, c)
+	} else {
+		c.refuseAttempt(now)
+	}
+}
+
+// acceptResume does the public-key work of a queued resume, and holds the server flight until the
+// store answers.
+func (c *connection) acceptResume(now time.Time) {
+	dtls, flight, err := dtls13.AcceptPSK(c.attempt.clientHello, c.attempt.psk[:])
+	if !c.adoptHandshake(now, dtls, flight, err) {
+		return
+	}
+	tickets, next := &c.attempt.tickets, c.planTickets()
+	next.StoreGeneration = tickets.StoreGeneration
+	c.shard.relay.options.Store.Redeem(store.RedeemRequest{
+		Session: c.id, Epoch: c.epoch, Generation: tickets.StoreGeneration, TicketExpiry: tickets.Expiry,
+		ThroughEpoch: next.LastEpoch, Expiry: next.Expiry,
+	}, func(err error) {
+		c.shard.postTask(func(now time.Time) {
+			if err == nil {
+				c.tickets.stored = &next
+			}
+			c.finishResume(now, err)
+		})
+	})
+}
+
+func (c *connection) finishResume(now time.Time, redeemErr error) {
+	relay := c.shard.relay
+	switch {
+	case redeemErr == nil:
+		relay.metrics.resumes.Inc()
+		c.startMedia(now, relay.options.Cascade.Acquire(c.show), c.attempt.rtt, c.attempt.continuation)
+	case errors.Is(redeemErr, store.ErrSpent):
+		c.reject(wire.StatusSpent)
+	default:
+		c.reject(wire.StatusNoQuorum)
+	}
+	c.answerAttempt()
+}

@@ -1,0 +1,95 @@
+package relay
+
+import (
+	"bytes"
+	"math"
+	"time"
+
+	"golang.org/x/net/bpf"
+
+	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+// buildSteeringProgram makes the kernel deliver an SDK datagram to the shard that selectShard would
+// choose, whatever its source address. Other datagrams are spread by source address.
+func buildSteeringProgram(shardCount int) []bpf.Instruction {
+	return []bpf.Instruction{
+		bpf.LoadAbsolute{Off: 1, Size: 1},
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: wire.FeedbackPacketType, SkipFalse: 2},
+		bpf.LoadAbsolute{Off: wire.FeedbackSelectorOffset, Size: 1},
+		bpf.Jump{Skip: 3},
+		bpf.LoadAbsolute{Off: 0, Size: 1},
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: 0, SkipFalse: 3}, // A STUN request starts with 0.
+		bpf.LoadAbsolute{Off: wire.STUNSelectorOffset, Size: 1},
+		bpf.ALUOpConstant{Op: bpf.ALUOpMod, Val: uint32(shardCount)},
+		bpf.RetA{},
+		bpf.RetConstant{Val: math.MaxUint32},
+	}
+}
+
+func (r *Relay) selectShard(selector byte) *shard { return r.shards[int(selector)%len(r.shards)] }
+
+// forwardDatagram passes a copy of datagram to owner and returns true, unless owner is this shard.
+func (s *shard) forwardDatagram(owner *shard, datagram *udpio.Datagram) bool {
+	if owner == s {
+		return false
+	}
+	owner.conn.Deliver(udpio.Datagram{Path: datagram.Path, Data: bytes.Clone(datagram.Data)})
+	return true
+}
+
+func (s *shard) routeDatagram(now time.Time, datagram *udpio.Datagram) {
+	if id, isFeedback := wire.GetFeedbackConnection(datagram.Data); isFeedback {
+		if s.forwardDatagram(s.relay.selectShard(id.GetShardSelector()), datagram) {
+			return
+		}
+		if connection := s.connections[id]; connection != nil && connection.state == stateOpen {
+			connection.handleFeedback(now, datagram)
+		} else {
+			s.countDrop(dropUnknownConnection)
+		}
+	} else if !wire.IsControl(datagram.Data) {
+		s.routeWebRTCDatagram(now, datagram)
+	} else if !s.forwardDatagram(s.relay.selectShard(datagram.Data[wire.STUNSelectorOffset]), datagram) {
+		s.handleRequest(now, datagram)
+	}
+}
+
+// inboundRequest is a parsed request with its source. It is valid only while it is being handled.
+type inboundRequest struct {
+	*wire.Request
+	path udpio.Path
+	size int
+}
+
+func (s *shard) handleRequest(now time.Time, datagram *udpio.Datagram) {
+	request := inboundRequest{Request: &s.request, path: datagram.Path, size: len(datagram.Data)}
+	if request.Parse(datagram.Data) != nil {
+		s.countDrop(dropMalformed)
+		return
+	}
+	switch request.Kind {
+	case wire.KindJoin, wire.KindProbe:
+		s.handleFirstContact(now, request)
+	case wire.KindResume:
+		s.handleResume(now, request)
+	case wire.KindCheck, wire.KindRestart:
+		if connection := s.connections[request.Connection]; connection != nil {
+			connection.handleRequest(now, request)
+		} else {
+			s.sendResponse(request.path, nil, &wire.Response{
+				Transaction: request.Transaction, Status: wire.StatusUnknownConnection, Connection: request.Connection,
+			})
+		}
+	}
+}
+
+// sendResponse returns the size of the datagram.
+func (s *shard) sendResponse(path udpio.Path, key *wire.Key, response *wire.Response) int {
+	response.Relay = s.relay.self.ID
+	datagram := response.Encode(key)
+	udpio.WriteDatagram(s.conn, path, datagram)
+	s.relay.metrics.responses[response.Status].Inc()
+	return len(datagram)
+}

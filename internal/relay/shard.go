@@ -1,0 +1,135 @@
+package relay
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/timerwheel"
+	"github.com/liverelay/liverelay/internal/transport"
+	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+// pollBatchSize bounds the time between two socket reads to about a millisecond.
+const pollBatchSize = 64
+
+// task runs on a shard's goroutine.
+type task func(now time.Time)
+
+type shard struct {
+	relay *Relay
+	conn  *udpio.Conn
+	wheel *timerwheel.Wheel[*session]
+
+	sessions  map[*session]struct{}
+	audiences map[*media.Stream]*audience
+	// connections has every SDK connection from its server flight on, and attempts from its first request.
+	connections map[wire.ConnectionID]*connection
+	attempts    map[wire.TransactionID]*connection
+
+	resumeQueue, joinQueue handshakeQueue
+	// unfinishedJoinCount counts the joins that are queued or wait for their token.
+	unfinishedJoinCount int
+	nextMaintenanceTime time.Time
+	nextAccessCheckTime time.Time
+	// request is reused for parsing.
+	request wire.Request
+
+	taskMutex         sync.Mutex
+	tasks, spareTasks []task
+}
+
+func newShard(relay *Relay, conn *udpio.Conn) *shard {
+	return &shard{
+		relay: relay, conn: conn, wheel: timerwheel.New[*session](time.Now()),
+		sessions: map[*session]struct{}{}, audiences: map[*media.Stream]*audience{},
+		connections: map[wire.ConnectionID]*connection{}, attempts: map[wire.TransactionID]*connection{},
+	}
+}
+
+func (s *shard) run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, s.conn.Wake)()
+	defer s.closeSessions()
+	for deadline := time.Now(); ctx.Err() == nil; {
+		datagrams, err := s.conn.ReadBatch(deadline)
+		if err != nil {
+			return err
+		}
+		deadline = s.runStep(time.Now(), datagrams)
+		s.conn.Flush()
+	}
+	return nil
+}
+
+// runStep does a bounded amount of work, in order of priority, and returns the next deadline.
+func (s *shard) runStep(now time.Time, datagrams []udpio.Datagram) time.Time {
+	s.wheel.Advance(now)
+	for index := range datagrams {
+		s.routeDatagram(now, &datagrams[index])
+	}
+	s.runTasks(now)
+	if !now.Before(s.nextMaintenanceTime) {
+		s.runMaintenance(now)
+	}
+	s.refuseOverdueHandshakes(now)
+	if s.pollSessions(now) || s.runHandshakes(now) {
+		return now
+	}
+	return transport.PickEarlier(s.wheel.GetNextDeadline(), s.nextMaintenanceTime)
+}
+
+// pollSessions reports whether more sessions may be due.
+func (s *shard) pollSessions(now time.Time) bool {
+	for range pollBatchSize {
+		timer := s.wheel.PopExpired(now)
+		if timer == nil {
+			return false
+		}
+		session := timer.Value
+		if deadline := session.peer.poll(now); !session.isClosed && !deadline.IsZero() {
+			// A deadline in the past must not starve the handshakes.
+			s.wheel.Schedule(timer, now.Add(max(deadline.Sub(now), 1)))
+		}
+	}
+	return true
+}
+
+// postTask never blocks. Each producer has a bounded number of tasks outstanding.
+func (s *shard) postTask(task task) {
+	s.taskMutex.Lock()
+	s.tasks = append(s.tasks, task)
+	s.taskMutex.Unlock()
+	s.conn.Wake()
+}
+
+func (s *shard) runTasks(now time.Time) {
+	s.taskMutex.Lock()
+	s.tasks, s.spareTasks = s.spareTasks[:0], s.tasks
+	s.taskMutex.Unlock()
+	for _, task := range s.spareTasks {
+		task(now)
+	}
+	clear(s.spareTasks)
+}
+
+// callShard runs function on the shard and waits for its result. If ctx ends first, function may
+// still run.
+func callShard[T any](ctx context.Context, shard *shard, function func(now time.Time) T) (result T, err error) {
+	results := make(chan T, 1)
+	shard.postTask(func(now time.Time) { results <- function(now) })
+	select {
+	case result = <-results:
+		return result, nil
+	case <-ctx.Done():
+		return result, ctx.Err()
+	}
+}
+
+func (s *shard) closeSessions() {
+	for session := range s.sessions {
+		session.close(time.Now(), wire.StatusUnknownConnection)
+	}
+	s.conn.Flush()
+}

@@ -1,0 +1,74 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+const ticketWindowSize = 8
+
+// ticketState tracks the window of tickets that a connection may hand to its viewer.
+type ticketState struct {
+	// stored is nil until a quorum of the store has confirmed a window (P1).
+	stored *auth.TicketWindow
+	// transaction is the latest check that waits for the store, while isIssuing is set.
+	transaction wire.TransactionID
+	isIssuing   bool
+}
+
+// planTickets returns the window that follows this connection's epoch, without a store generation.
+func (c *connection) planTickets() auth.TicketWindow {
+	options := &c.shard.relay.options
+	return auth.TicketWindow{
+		Session: c.id, FirstEpoch: c.epoch + 1, LastEpoch: c.epoch + ticketWindowSize,
+		Expiry: options.GetWallTime().Add(options.TicketLifetime).Truncate(time.Second), SessionExpiry: c.expiry,
+		Identity: c.identity, Show: c.show,
+	}
+}
+
+// answerTicketRequest answers a check that requests tickets. A window in the first quarter of its
+// lifetime is sent again, so that a viewer causes few writes to the store.
+func (c *connection) answerTicketRequest(transaction wire.TransactionID) {
+	options := &c.shard.relay.options
+	if stored := c.tickets.stored; stored != nil && stored.Expiry.Sub(options.GetWallTime()) > options.TicketLifetime*3/4 {
+		c.sendGrant(transaction, c.sealTickets())
+		return
+	}
+	c.tickets.transaction = transaction
+	if c.tickets.isIssuing {
+		return
+	}
+	c.tickets.isIssuing = true
+	window := c.planTickets()
+	request := store.IssueRequest{Session: c.id, ThroughEpoch: window.LastEpoch, Expiry: window.Expiry}
+	options.Store.Issue(request, func(generation uint64, err error) {
+		window.StoreGeneration = generation
+		c.shard.postTask(func(time.Time) { c.finishIssue(&window, err) })
+	})
+}
+
+func (c *connection) finishIssue(window *auth.TicketWindow, issueErr error) {
+	c.tickets.isIssuing = false
+	var tickets wire.Tickets
+	if issueErr == nil {
+		c.tickets.stored = window
+		tickets = c.sealTickets()
+	} else {
+		c.shard.relay.metrics.issueFailures.Inc()
+	}
+	if !c.isClosed && c.isPathValidated() {
+		c.sendGrant(c.tickets.transaction, tickets)
+	}
+}
+
+func (c *connection) sealTickets() wire.Tickets {
+	options, window := &c.shard.relay.options, c.tickets.stored
+	sealed, secret := options.Keyring.SealTickets(*window)
+	return wire.Tickets{
+		Sealed: sealed, Secret: secret, FirstEpoch: window.FirstEpoch, LastEpoch: window.LastEpoch,
+		Lifetime: min(window.Expiry.Sub(options.GetWallTime()), options.TicketLifetime),
+	}
+}
