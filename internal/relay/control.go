@@ -26,6 +26,8 @@ type SessionInfo struct {
 	Expiry    time.Time
 	// IsSilent marks a viewer who has stopped answering and gets no media.
 	IsSilent bool
+	// HoldsSlot marks a viewer who counts against the capacity.
+	HoldsSlot bool
 }
 
 // ListSessions returns the open sessions of all shards.
@@ -48,7 +50,7 @@ func (s *shard) listSessions(time.Time) []SessionInfo {
 		sessions = append(sessions, SessionInfo{
 			ID: session.id, Epoch: session.epoch, Kind: session.kind.String(), Show: session.show, Identity: session.identity,
 			Address: path.Remote, TCP: path.TCP, StartTime: session.startTime, Expiry: session.expiry,
-			IsSilent: session.feed != nil && session.audience == nil,
+			IsSilent: session.feed != nil && session.audience == nil, HoldsSlot: session.holdsSlot,
 		})
 	}
 	return sessions

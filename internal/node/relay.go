@@ -1,0 +1,71 @@
+package node
+
+import (
+	"context"
+
+	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/cascade"
+	"github.com/liverelay/liverelay/internal/membership"
+	"github.com/liverelay/liverelay/internal/relay"
+	"github.com/liverelay/liverelay/internal/sessionlimit"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+func startRelay(n *node) (service, error) {
+	settings := &n.config.Relay
+	self := membership.Member{Capacity: settings.Capacity, OriginOnly: settings.OriginOnly, BackboneAddress: settings.BackboneAdvertise.AddrPort}
+	for _, address := range settings.Advertise {
+		self.MediaAddresses = append(self.MediaAddresses, address.AddrPort)
+	}
+	if err := n.joinGossip(self); err != nil {
+		return service{}, err
+	}
+	manager := cascade.NewManager(cascade.Options{
+		Members: n.members, Keyring: n.Keyring, LocalAddress: n.config.Node.IP.Addr(), PeerRegions: n.config.GetPeerRegions(),
+		RPCClient: n.rpcClient, FanOut: settings.FanOut, Logger: n.logger,
+	})
+	server, err := relay.New(relay.Options{
+		ListenAddress: settings.Listen.AddrPort, ShardCount: settings.ShardCount, DisableGSO: !settings.GSO,
+		SessionLifetime: settings.SessionLifetime, TicketLifetime: settings.TicketLifetime,
+		Keyring: n.Keyring, Tokens: n.Verifier, Store: n.startStoreClient(), Members: n.members, Cascade: manager,
+		GetAccessStatus: n.getAccessStatus, GetWallTime: n.getWallTime, Registerer: n.metrics, Logger: n.logger,
+	})
+	if err != nil {
+		return service{}, err
+	}
+	manager.RegisterHandlers(n.rpcMux)
+	n.addCounter("liverelay_upstream_links_total", "Links opened to parent relays.", manager.GetOpenedLinkCount)
+	n.startLoop(manager.Run)
+	n.startTask("relay", server.Run)
+	if settings.MaxSessionsPerSubject > 0 {
+		n.startLoop(func(ctx context.Context) { n.limitSessions(ctx, server) })
+	}
+	return service{drain: server.Drain, listShows: manager.ListShows}, nil
+}
+
+func (n *node) getAccessStatus(identity auth.Identity, show string) wire.Status {
+	switch {
+	case n.revocations.IsRevoked(identity):
+		return wire.StatusRevoked
+	case n.revocations.IsShowEnded(show, identity):
+		return wire.StatusShowEnded
+	default:
+		return wire.StatusOK
+	}
+}
+
+func (n *node) limitSessions(ctx context.Context, server *relay.Relay) {
+	sessionlimit.Run(ctx, sessionlimit.Options{
+		Limit: n.config.Relay.MaxSessionsPerSubject, Members: n.members,
+		CloseSession: func(id wire.SessionID) { server.CloseSession(id, wire.StatusSessionLimit) },
+		ListSessions: func(ctx context.Context) (playing []sessionlimit.Session) {
+			sessions, _ := server.ListSessions(ctx) // Fails only when the node stops.
+			for _, session := range sessions {
+				if session.HoldsSlot && session.Identity.SubjectHash != [16]byte{} {
+					playing = append(playing, sessionlimit.Session{Subject: session.Identity.SubjectHash, ID: session.ID, Expiry: session.Expiry.Unix()})
+				}
+			}
+			return playing
+		},
+	})
+}
