@@ -1,0 +1,113 @@
+package h264
+
+import (
+	"bytes"
+	"slices"
+)
+
+const (
+	maxSPSID = 31
+	maxPPSID = 255
+	// maxParameterSetSize exceeds an SPS with all scaling lists and VUI, and bounds an Inspector at
+	// 288 KiB.
+	maxParameterSetSize = 1024
+)
+
+// AccessUnit describes one Annex B access unit.
+type AccessUnit struct {
+	// Data is the input, or for an IDR a copy that starts with all known parameter sets.
+	Data []byte
+	// HasPicture is true if the access unit has a slice.
+	HasPicture bool
+	IsIDR      bool
+	HasBSlice  bool
+	// LacksParameterSets is true if a slice refers to a PPS or SPS that was never seen.
+	LacksParameterSets bool
+}
+
+// Inspector follows one H.264 stream, and remembers its parameter sets so that every IDR can be made
+// decodable alone. The zero value is ready to use.
+type Inspector struct {
+	sequenceSets, pictureSets parameterSets
+}
+
+type parameterSet struct {
+	id, spsID uint32
+	unit      []byte
+}
+
+type parameterSets []parameterSet
+
+func (s parameterSets) findIndex(id uint32) int {
+	return slices.IndexFunc(s, func(set parameterSet) bool { return set.id == id })
+}
+
+// AddParameterSet stores a copy of an SPS or PPS. It ignores other and malformed NAL units.
+func (i *Inspector) AddParameterSet(unit []byte) {
+	if len(unit) == 0 || len(unit) > maxParameterSetSize {
+		return
+	}
+	reader := bitReader{data: unit[1:]}
+	var set parameterSet
+	var sets *parameterSets
+	switch GetNALType(unit) {
+	case NALSPS:
+		reader.readBits(24) // profile_idc, constraint flags and level_idc
+		set.id = reader.readExpGolomb()
+		set.spsID, sets = set.id, &i.sequenceSets
+	case NALPPS:
+		set.id = reader.readExpGolomb()
+		set.spsID, sets = reader.readExpGolomb(), &i.pictureSets
+	default:
+		return
+	}
+	if reader.failed || set.id > maxPPSID || set.spsID > maxSPSID {
+		return
+	}
+	set.unit = bytes.Clone(unit)
+	if index := sets.findIndex(set.id); index >= 0 {
+		(*sets)[index] = set
+	} else {
+		*sets = append(*sets, set)
+	}
+}
+
+// InspectAccessUnit classifies annexB and stores its parameter sets.
+func (i *Inspector) InspectAccessUnit(annexB []byte) AccessUnit {
+	result := AccessUnit{Data: annexB}
+	for unit := range SplitNALUnits(annexB) {
+		if !GetNALType(unit).IsSlice() {
+			i.AddParameterSet(unit)
+		} else if header, ok := parseSliceHeader(unit[1:]); ok {
+			result.HasPicture = true
+			result.IsIDR = result.IsIDR || GetNALType(unit) == NALIDR
+			result.HasBSlice = result.HasBSlice || header.isBSlice()
+			result.LacksParameterSets = result.LacksParameterSets || !i.hasParameterSets(header.ppsID)
+		}
+	}
+	if result.IsIDR {
+		result.Data = i.replaceParameterSets(annexB)
+	}
+	return result
+}
+
+func (i *Inspector) hasParameterSets(ppsID uint32) bool {
+	index := i.pictureSets.findIndex(ppsID)
+	return index >= 0 && i.sequenceSets.findIndex(i.pictureSets[index].spsID) >= 0
+}
+
+// replaceParameterSets includes the sets that the IDR does not use, because later frames may. It
+// drops the optional delimiter, which is valid only as the first NAL unit.
+func (i *Inspector) replaceParameterSets(annexB []byte) []byte {
+	const typicalParameterSetsSize = 64
+	result := make([]byte, 0, len(annexB)+typicalParameterSetsSize)
+	for _, set := range slices.Concat(i.sequenceSets, i.pictureSets) {
+		result = AppendNALUnit(result, set.unit)
+	}
+	for unit := range SplitNALUnits(annexB) {
+		if nalType := GetNALType(unit); nalType != NALSPS && nalType != NALPPS && nalType != NALDelimiter {
+			result = AppendNALUnit(result, unit)
+		}
+	}
+	return result
+}
