@@ -41,7 +41,7 @@ func TestMain(m *testing.M) {
 func getBinaryPath(name string) string { return filepath.Join(binaryDirectory, name) }
 
 // findProgram returns the path of an external program. Without it the test is skipped, or fails
-// if REQUIRE_TEST_TOOLS is set, as it is by `make test`.
+// if REQUIRE_TEST_TOOLS is set, as it is in CI.
 func findProgram(t *testing.T, name string) string {
 	t.Helper()
 	path, err := exec.LookPath(name)

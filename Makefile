@@ -1,0 +1,30 @@
+TOOLS := $(CURDIR)/.tools
+VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unknown)
+PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
+
+export PATH := $(TOOLS)/bin:$(TOOLS)/media/bin:$(PATH)
+export CGO_ENABLED := 0
+
+.PHONY: build test lint cross-compile release clean
+.NOTPARALLEL:
+
+build:
+	go build -o bin/ ./cmd/...
+
+test: lint cross-compile
+	scripts/install-tools.sh "$(TOOLS)" test
+	go test -timeout 20m ./...
+
+lint:
+	scripts/install-tools.sh "$(TOOLS)" lint
+	golangci-lint run
+
+cross-compile:
+	GOOS=android GOARCH=arm64 go build ./client/...
+	GOOS=ios GOARCH=arm64 go build ./client/...
+
+release:
+	scripts/build-release.sh "$(VERSION)" $(PLATFORMS)
+
+clean:
+	rm -rf bin dist

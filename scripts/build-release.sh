@@ -1,0 +1,18 @@
+#!/usr/bin/env bash
+# Writes one archive per platform, and their checksums, to dist/.
+# Usage: build-release.sh VERSION OS/ARCH...
+set -euo pipefail
+
+version=$1
+shift
+rm -rf dist
+for platform in "$@"; do
+  name=liverelay-$version-${platform/\//-}
+  CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath \
+    -ldflags "-s -w -X $(go list -m)/internal/version.release=$version" -o "dist/$name/" ./cmd/...
+  cp -R LICENSE README.md CHANGELOG.md deploy docs scenarios "dist/$name/"
+  tar -C dist -czf "dist/$name.tar.gz" "$name"
+  rm -r "dist/$name"
+done
+cd dist
+shasum -a 256 -- *.tar.gz | tee SHA256SUMS
