@@ -171,9 +171,7 @@ func (e *Engine) handleConnectionStatus(now time.Time, response *wire.Response) 
 	c := e.current
 	switch {
 	case response.Status == wire.StatusPathChanged:
-		// Feedback that was in flight on the previous path causes this notice too.
-		isStale := c.subject.Request == wire.KindRestart && c.checkTime.IsZero() && response.Notice
-		if !isStale && (e.recovery == nil || !e.recovery.needsRestart) {
+		if e.recovery == nil || !e.recovery.needsRestart {
 			e.requireRestart(now, CausePathChange)
 		}
 	case response.Status >= wire.StatusUnauthorized || e.config.Node != nil:
