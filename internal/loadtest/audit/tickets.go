@@ -1,0 +1,104 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/record"
+	"github.com/liverelay/liverelay/internal/store"
+)
+
+// checkIssues requires that each window was durable on two replicas before the viewer had it, and
+// still is at the end. The stores and the generator must share a clock.
+func (s *Safety) checkIssues(run *record.Run, observations []*record.Observation, stores map[int]*regionStore) {
+	check := &s.issuedWithoutQuorum
+	for _, observation := range observations {
+		for _, window := range observation.Tickets {
+			check.CheckedCount++
+			var hasQuorum, isOnDisks bool
+			for _, region := range stores {
+				if region.hasIssueQuorum(window, run.StartTime.Add(window.Time)) {
+					expected := store.Record{IssuedEpoch: window.LastEpoch, Expiry: window.Expiry.Unix()}
+					hasQuorum, isOnDisks = true, region.isOnQuorumOfDisks(window.Session, window.StoreGeneration, expected)
+				}
+			}
+			if lastTicket := (sessionEpoch{window.Session, window.LastEpoch}); !hasQuorum {
+				check.addViolations(1, "the ticket for %v reached the viewer at %v, before two replicas had stored it", lastTicket, window.Time)
+			} else if !isOnDisks {
+				check.addViolations(1, "the ticket for %v is on fewer than two disks", lastTicket)
+			}
+		}
+	}
+}
+
+// checkRedemptions requires at most one approving connection and one winning claim for each ticket,
+// and a durable quorum in the relay's own region before each approval.
+func (s *Safety) checkRedemptions(run *record.Run, observations []*record.Observation, stores map[int]*regionStore) {
+	approvals := groupApprovals(observations)
+	for _, region := range stores {
+		for session, grants := range region.grants {
+			for _, granted := range grants {
+				if ticket := (sessionEpoch{session, granted.Epoch}); granted.IsRedemption() && approvals[ticket] == nil {
+					approvals[ticket] = []record.Approval{}
+				}
+			}
+		}
+	}
+	for ticket, connections := range approvals {
+		claimCount := 0
+		for _, region := range stores {
+			claimCount += len(region.findRedemptionQuorums(ticket))
+		}
+		redemptionCount := uint64(max(len(connections), claimCount))
+		s.redeemedTwice.CheckedCount += min(redemptionCount, 1)
+		if redemptionCount > 1 {
+			s.redeemedTwice.addViolations(redemptionCount-1, "%v has %d approved connections and %d claims with a quorum", ticket, len(connections), claimCount)
+		}
+		for _, approval := range connections {
+			var region *regionStore
+			if approval.Relay != record.UnknownNode {
+				region = stores[run.Nodes[approval.Relay].Region]
+			}
+			s.checkApproval(approval, run.StartTime.Add(approval.Time), region)
+		}
+	}
+}
+
+// groupApprovals returns, for each ticket, the earliest approval of each connection.
+func groupApprovals(observations []*record.Observation) map[sessionEpoch][]record.Approval {
+	approvals := map[sessionEpoch][]record.Approval{}
+	for _, observation := range observations {
+		for _, approval := range observation.Approvals {
+			if approval.Kind != record.AttemptResume {
+				continue
+			}
+			ticket := sessionEpoch{approval.Session, approval.Epoch}
+			index := slices.IndexFunc(approvals[ticket], func(other record.Approval) bool {
+				return other.Relay == approval.Relay && other.Connection == approval.Connection
+			})
+			if index < 0 {
+				approvals[ticket] = append(approvals[ticket], approval)
+			} else if approval.Time < approvals[ticket][index].Time {
+				approvals[ticket][index] = approval
+			}
+		}
+	}
+	return approvals
+}
+
+func (s *Safety) checkApproval(approval record.Approval, approvalTime time.Time, region *regionStore) {
+	check, ticket := &s.resumeWithoutQuorum, sessionEpoch{approval.Session, approval.Epoch}
+	check.CheckedCount++
+	if region != nil {
+		for _, granted := range region.findRedemptionQuorums(ticket) {
+			if granted.Time.After(approvalTime) {
+				continue
+			}
+			if !region.isOnQuorumOfDisks(ticket.session, granted.Generation, store.Record{RedeemedEpoch: ticket.epoch, Expiry: granted.TicketExpiry}) {
+				check.addViolations(1, "the redemption of %v is on fewer than two disks", ticket)
+			}
+			return
+		}
+	}
+	check.addViolations(1, "node %d approved %v at %v, before a quorum of its region had granted it", approval.Relay, ticket, approval.Time)
+}

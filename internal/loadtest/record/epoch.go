@@ -1,0 +1,19 @@
+package record
+
+import "github.com/liverelay/liverelay/internal/wire"
+
+// FindEpoch returns the session and epoch of a downlink flow: from its keys, or else from the
+// approval of a resume whose reply the client never received.
+func (o *Observation) FindEpoch(flow *Flow) (session wire.SessionID, epoch wire.Epoch, isKnown bool) {
+	if flow.KeyIndex != UnknownKey {
+		if key := o.Keys[flow.KeyIndex]; key.Session != (wire.SessionID{}) {
+			return key.Session, key.Epoch, true
+		}
+	}
+	for _, approval := range o.Approvals {
+		if approval.Kind == AttemptResume && approval.Relay == flow.Relay && uint32(approval.Connection) == flow.SSRC {
+			return approval.Session, approval.Epoch, true
+		}
+	}
+	return wire.SessionID{}, 0, false
+}

@@ -1,0 +1,140 @@
+// Package report turns the records of load runs into report.json, report.html and a text summary.
+package report
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/liverelay/liverelay/internal/loadtest/audit"
+	"github.com/liverelay/liverelay/internal/loadtest/metrics"
+	"github.com/liverelay/liverelay/internal/loadtest/record"
+	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+)
+
+// Report is the content of report.json. It pools all runs of an output directory.
+type Report struct {
+	Status string `json:"status"`
+	// Reasons lists everything that prevents a pass.
+	Reasons []string `json:"reasons"`
+	// NeedsMoreSamples is true if a run at the next seed could decide a required criterion.
+	NeedsMoreSamples bool `json:"needs_more_samples"`
+
+	Scenario     string         `json:"scenario"`
+	Summary      string         `json:"summary"`
+	ScaleName    string         `json:"scale_name"`
+	Scale        scenario.Scale `json:"scale"`
+	ShrinkFactor float64        `json:"shrink_factor"`
+	Client       string         `json:"client"`
+
+	Criteria   []metrics.CriterionResult `json:"criteria"`
+	Violations map[string]uint64         `json:"violations"`
+	Audit      []audit.Check             `json:"audit"`
+	Service    []audit.ServiceCheck      `json:"-"`
+	// ViewersPerCore is the viewer-seconds played over the CPU seconds of all relays, the ingest included.
+	ViewersPerCore     metrics.Number                           `json:"viewers_per_core"`
+	Metrics            map[string]metrics.Statistics            `json:"metrics"`
+	MetricsByLink      map[string]map[string]metrics.Statistics `json:"metrics_by_link"`
+	RecoveryByCause    map[string]metrics.Statistics            `json:"recovery_ms_by_cause"`
+	SlowestFirstFrames []TailGroup                              `json:"slowest_first_frames"`
+	Excluded           map[string]int                           `json:"excluded"`
+	Runs               []RunSummary                             `json:"runs"`
+
+	samples   *metrics.Set
+	linkNames []string
+}
+
+// Generate builds the report, and writes report.json and report.html to outputDirectory.
+func Generate(outputDirectory string) (*Report, error) {
+	report, err := Build(outputDirectory)
+	if err != nil {
+		return nil, err
+	}
+	document, err := json.MarshalIndent(report, "", "  ")
+	var page bytes.Buffer
+	if err := errors.Join(err, report.writeHTML(&page)); err != nil {
+		return nil, err
+	}
+	return report, errors.Join(
+		os.WriteFile(filepath.Join(outputDirectory, "report.json"), append(document, '\n'), 0o644),
+		os.WriteFile(filepath.Join(outputDirectory, "report.html"), page.Bytes(), 0o644),
+	)
+}
+
+// Build measures and audits the runs in outputDirectory, and writes nothing.
+func Build(outputDirectory string) (*Report, error) {
+	runDirectories, err := record.ListRunDirectories(outputDirectory)
+	if err != nil {
+		return nil, err
+	}
+	report, safety := &Report{samples: metrics.NewSet()}, audit.NewSafety()
+	var definition *scenario.Scenario
+	for runIndex, runDirectory := range runDirectories {
+		run, err := record.Read(runDirectory)
+		if err != nil {
+			return nil, err
+		}
+		if err := safety.AddRun(runDirectory, run); err != nil {
+			return nil, err
+		}
+		report.samples.AddRun(runIndex, run)
+		report.Runs = append(report.Runs, summarizeRun(run))
+		report.ScaleName, report.Scale, report.ShrinkFactor, report.Client = run.ScaleName, run.Scale, run.ShrinkFactor, run.Client
+		definition = run.Scenario
+	}
+	report.Scenario, report.Summary = definition.Name, definition.Summary
+	report.Audit, report.Violations = safety.ListChecks(), map[string]uint64{}
+	for _, check := range report.Audit {
+		report.Violations[check.Name] = check.ViolationCount
+	}
+	report.Service = audit.CheckService(report.samples, definition.Pass, report.Client)
+	report.addStatistics(definition)
+	report.decideStatus()
+	return report, nil
+}
+
+func (r *Report) addStatistics(definition *scenario.Scenario) {
+	for _, criterion := range definition.Pass {
+		r.Criteria = append(r.Criteria, r.samples.EvaluateCriterion(criterion, r.Client))
+	}
+	r.Metrics, r.MetricsByLink = r.summarizeMetrics(scenario.Filter{}), map[string]map[string]metrics.Statistics{}
+	for _, link := range definition.Links {
+		r.linkNames = append(r.linkNames, link.Name)
+		r.MetricsByLink[link.Name] = r.summarizeMetrics(scenario.Filter{Link: link.Name})
+	}
+	causes := []string{scenario.HostStart}
+	for _, churn := range definition.Churn {
+		causes = append(causes, churn.Kind)
+	}
+	for _, fault := range definition.Faults {
+		causes = append(causes, fault.Kind)
+	}
+	r.RecoveryByCause = map[string]metrics.Statistics{}
+	for _, cause := range causes {
+		if statistics := r.samples.GetStatistics("recovery_ms", scenario.Filter{Cause: cause}); statistics["count"] > 0 {
+			r.RecoveryByCause[cause] = statistics
+		}
+	}
+	r.SlowestFirstFrames, r.Excluded = groupSlowestJoins(r.samples, r.linkNames), r.samples.Excluded
+	var cpuSeconds float64
+	for _, run := range r.Runs {
+		for _, process := range run.Processes {
+			if process.Role == "relay" {
+				cpuSeconds += process.CPUSeconds
+			}
+		}
+	}
+	if cpuSeconds > 0 {
+		r.ViewersPerCore = metrics.Number(r.samples.PlayedTime.Seconds() / cpuSeconds)
+	}
+}
+
+func (r *Report) summarizeMetrics(filter scenario.Filter) map[string]metrics.Statistics {
+	summary := map[string]metrics.Statistics{}
+	for _, metric := range scenario.Metrics {
+		summary[metric] = r.samples.GetStatistics(metric, filter)
+	}
+	return summary
+}

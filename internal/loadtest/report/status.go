@@ -1,0 +1,72 @@
+package report
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/liverelay/liverelay/internal/loadtest/metrics"
+	"github.com/liverelay/liverelay/internal/loadtest/record"
+)
+
+// The values of Report.Status.
+const (
+	StatusPass    = "pass"
+	StatusFail    = "fail"
+	StatusInvalid = "invalid"
+	StatusPartial = "partial"
+)
+
+// decideStatus takes the status of the first reason. A wrong answer fails even an invalid run, but a
+// missed limit does not, because an overloaded generator may be its cause.
+func (r *Report) decideStatus() {
+	r.Status, r.Reasons = StatusPass, []string{}
+	for _, check := range r.Audit {
+		if check.ViolationCount > 0 {
+			r.addReason(StatusFail, "%s = %d, expected 0", check.Name, check.ViolationCount)
+		}
+	}
+	for _, run := range r.Runs {
+		if run.CorruptFrameCount+run.UndecodableFrameCount > 0 {
+			r.addReason(StatusFail, "seed %d: viewers rendered %d corrupt and %d undecodable frames", run.Seed, run.CorruptFrameCount, run.UndecodableFrameCount)
+		}
+		for _, process := range run.Processes {
+			if process.CrashCount > 0 {
+				r.addReason(StatusFail, "seed %d: %s exited without a fault", run.Seed, process.Name)
+			}
+		}
+	}
+	for _, run := range r.Runs {
+		if generator := run.Generator; !generator.IsValid {
+			r.addReason(StatusInvalid, "seed %d: the generator had a p99 lag of %v ms (limit %v) and dropped %d of %d packets (limit %g%%): use --shrink",
+				run.Seed, generator.LagP99Ms, record.MaxLagP99, generator.DropCount, generator.PacketCount+generator.DropCount, 100*record.MaxDropShare)
+		}
+	}
+	for _, criterion := range r.Criteria {
+		if criterion.IsRequired() && criterion.Result == metrics.ResultFail {
+			r.addReason(StatusFail, "%s = %s, expected %s", criterion.FormatName(), criterion.FormatValue(), criterion.FormatLimit())
+		}
+	}
+	for _, criterion := range r.Criteria {
+		if criterion.IsRequired() && criterion.Result == metrics.ResultTooFewSamples {
+			r.NeedsMoreSamples = r.NeedsMoreSamples || criterion.SampleCount > 0
+			r.addReason(StatusPartial, "%s has too few samples: %d", criterion.FormatName(), criterion.SampleCount)
+		}
+	}
+	for _, run := range r.Runs {
+		for _, field := range run.Unemulated {
+			r.addReason(StatusPartial, "not emulated: %s", field)
+		}
+	}
+	if r.ShrinkFactor != 1 {
+		r.addReason(StatusPartial, "shrunk by a factor of %g, which is no pass at scale %s", r.ShrinkFactor, r.ScaleName)
+	}
+}
+
+func (r *Report) addReason(status, format string, arguments ...any) {
+	if r.Status == StatusPass {
+		r.Status = status
+	}
+	if reason := fmt.Sprintf(format, arguments...); !slices.Contains(r.Reasons, reason) {
+		r.Reasons = append(r.Reasons, reason)
+	}
+}

@@ -1,0 +1,35 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/liverelay/liverelay/internal/loadtest/audit"
+)
+
+// WriteSummary prints the main figures. The status comes last.
+func (r *Report) WriteSummary(output io.Writer) {
+	aligned := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	for _, figures := range []table{r.tabulateRuns(), r.tabulateByLink("first_frame_ms"), r.tabulateTail(), r.tabulateRecovery(), r.tabulateExclusions()} {
+		if len(figures.Rows) == 0 {
+			continue
+		}
+		fmt.Fprintf(aligned, "%s%s\n", figures.Title, strings.Join(figures.Header, "\t"))
+		for _, row := range figures.Rows {
+			fmt.Fprintf(aligned, "  %s\n", strings.Join(row, "\t"))
+		}
+		fmt.Fprintln(aligned)
+	}
+	for _, criterion := range r.Criteria {
+		fmt.Fprintln(aligned, criterion.FormatRow())
+	}
+	fmt.Fprintln(aligned)
+	aligned.Flush()
+	audit.WriteChecks(output, r.Audit)
+	fmt.Fprintf(output, "\n%s at %s with client %s: %s, %v viewers per core\n", r.Scenario, r.ScaleName, r.Client, r.Status, r.ViewersPerCore)
+	for _, reason := range r.Reasons {
+		fmt.Fprintf(output, "  %s\n", reason)
+	}
+}
