@@ -28,6 +28,7 @@ import (
 // node RPC and admin servers accept requests only after the start function has returned.
 var startFunctions = map[config.Role]func(*node) (service, error){
 	config.RoleStore: startStore,
+	config.RoleRelay: startRelay,
 }
 
 // service is what the common life cycle needs from a role. A nil function is skipped.
