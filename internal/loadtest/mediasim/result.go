@@ -1,0 +1,156 @@
+package mediasim
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/egress"
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/mediawire"
+	"github.com/liverelay/liverelay/internal/playout"
+)
+
+const (
+	freezeThreshold = 200 * time.Millisecond
+	// SettleTime is the time after a join from which a viewer counts as steady.
+	SettleTime = 5 * time.Second
+)
+
+// Render is one frame that reached OnFrame. Its times are show times.
+type Render struct {
+	mediawire.FrameID
+	Time, CaptureTime, ArrivalTime time.Duration
+}
+
+// Cost counts what a viewer costs its relay.
+type Cost struct {
+	ByteCount, PacketCount, FeedbackCount int
+	// SendCount counts GSO sends, and WakeCount the polls that only a timer caused.
+	SendCount, WakeCount int
+}
+
+// Result is the record of a trial.
+type Result struct {
+	Trial
+	// Err reports a corrupt, undecodable or reordered frame, an exceeded budget or a busy loop.
+	Err           error
+	AdmissionTime time.Duration
+	Video, Audio  []Render
+	// StartCost covers the first SettleTime, and SteadyCost the rest.
+	StartCost, SteadyCost Cost
+	// OverflowCount counts the packets that the link's buffer dropped, and SilenceCount the silence timeouts.
+	OverflowCount, SilenceCount int
+	// Sender belongs to the last relay.
+	Sender   egress.Statistics
+	Receiver playout.Statistics
+
+	lastPositions [media.TrackCount]media.Position
+}
+
+func (r *Result) getCost(now time.Duration) *Cost {
+	if now < r.JoinTime+SettleTime {
+		return &r.StartCost
+	}
+	return &r.SteadyCost
+}
+
+func (r *Result) recordFrame(now time.Duration, frame *media.Frame) {
+	render := Render{
+		FrameID: mediawire.FrameID{Track: frame.Track, Position: frame.Position},
+		Time:    now, CaptureTime: getOffset(time.UnixMicro(frame.CaptureTime)), ArrivalTime: getOffset(frame.ArrivalTime),
+	}
+	renders := &r.Audio
+	if frame.Track.IsVideo() {
+		renders = &r.Video
+	}
+	previous := Render{FrameID: mediawire.FrameID{Track: frame.Track, Position: r.lastPositions[frame.Track]}}
+	if count := len(*renders); count > 0 && !r.AllTracks {
+		previous = (*renders)[count-1]
+	}
+	switch source := r.Show.frames[render.FrameID]; {
+	case source == nil || !bytes.Equal(frame.Data, source.Data) || frame.CaptureTime != source.CaptureTime ||
+		frame.Generation != source.Generation || frame.Keyframe != source.Keyframe:
+		r.Err = fmt.Errorf("frame %+v differs from the source", render)
+	case frame.Position <= r.lastPositions[frame.Track] || render.CaptureTime < previous.CaptureTime:
+		r.Err = fmt.Errorf("frame %+v is out of order after %+v", render, previous)
+	case !frame.Keyframe && (previous.Track != frame.Track || previous.Position != frame.Position-1):
+		r.Err = fmt.Errorf("frame %+v is not decodable after %+v", render, previous)
+	}
+	*renders, r.lastPositions[frame.Track] = append(*renders, render), frame.Position
+}
+
+// GetFirstFrameTime returns the time from the join to the first video frame, or Never.
+func (r *Result) GetFirstFrameTime() time.Duration {
+	if len(r.Video) == 0 {
+		return Never
+	}
+	return r.Video[0].Time - r.JoinTime
+}
+
+// getGap returns the time from renders[index] to the next frame or the end of the trial.
+func (r *Result) getGap(renders []Render, index int) time.Duration {
+	if index+1 == len(renders) {
+		return r.EndTime - renders[index].Time
+	}
+	return renders[index+1].Time - renders[index].Time
+}
+
+// GetFreezePercent returns the share of the time since the first of renders that is in gaps over 200 ms.
+func (r *Result) GetFreezePercent(renders []Render) float64 {
+	if len(renders) == 0 {
+		return 100
+	}
+	var total time.Duration
+	for index := range renders {
+		if gap := r.getGap(renders, index); gap > freezeThreshold {
+			total += gap
+		}
+	}
+	return 100 * float64(total) / float64(r.EndTime-renders[0].Time)
+}
+
+// findSmoothTime returns when the first video frame at or after firstIndex that is followed by duration
+// without a freeze was rendered. The frame must not have been captured before minCaptureTime.
+func (r *Result) findSmoothTime(firstIndex int, duration, minCaptureTime time.Duration) time.Duration {
+	start := Never
+	for index := firstIndex; index < len(r.Video); index++ {
+		render := r.Video[index]
+		if start == Never && render.CaptureTime >= minCaptureTime {
+			start = render.Time
+		}
+		if render.Time-start >= duration {
+			return start
+		}
+		if r.getGap(r.Video, index) > freezeThreshold {
+			start = Never
+		}
+	}
+	return Never
+}
+
+// GetSmoothStartTime returns the time from the join to the first 2 s without a freeze.
+func (r *Result) GetSmoothStartTime() time.Duration {
+	return min(r.findSmoothTime(0, 2*time.Second, 0), r.EndTime) - r.JoinTime
+}
+
+// GetRecoveryTime returns the time from moment to the first 1 s without a freeze that starts with a frame
+// captured at most 2 s before moment. It is 0 if no freeze touches the second after moment.
+func (r *Result) GetRecoveryTime(moment time.Duration) time.Duration {
+	for index, render := range r.Video {
+		if gap := r.getGap(r.Video, index); gap > freezeThreshold && render.Time+gap > moment && render.Time < moment+time.Second {
+			return min(r.findSmoothTime(index+1, time.Second, moment-2*time.Second), r.EndTime) - moment
+		}
+	}
+	return 0
+}
+
+// ListLiveDelays returns the time from capture to render, sampled each second from start.
+func (r *Result) ListLiveDelays(start time.Duration) (delays []time.Duration) {
+	for _, render := range r.Video {
+		if render.Time >= start {
+			delays, start = append(delays, render.Time-render.CaptureTime), start+time.Second
+		}
+	}
+	return delays
+}

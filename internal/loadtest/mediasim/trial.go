@@ -1,0 +1,189 @@
+// Package mediasim runs one egress.Sender and one playout.Receiver over an emulated link in virtual time.
+// Handshakes are modelled by their datagrams only, with no server time. A seed determines the result.
+package mediasim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/egress"
+	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/mediawire"
+	"github.com/liverelay/liverelay/internal/playout"
+	"github.com/liverelay/liverelay/internal/transport"
+)
+
+// Never is the time of an event that did not happen.
+const Never = time.Duration(math.MaxInt64)
+
+// Fault is one interruption. The zero value is none.
+type Fault struct {
+	// Time is a show time.
+	Time time.Duration
+	// Crash kills the relay. The next relay's cache trails by CacheLag, and is empty until ColdDelay after
+	// the resume arrives.
+	Crash               bool
+	CacheLag, ColdDelay time.Duration
+	// Gap is how long the link, or with UplinkOnly its uplink, drops everything.
+	Gap        time.Duration
+	UplinkOnly bool
+	// NewLink, unless it is nil, replaces the link and the address after Gap. The viewer learns of it after
+	// NotifyDelay, and cannot send until then.
+	NewLink     *link.Parameters
+	NotifyDelay time.Duration
+}
+
+// Trial describes one viewer.
+type Trial struct {
+	Seed uint64
+	Show *Show
+	Link link.Parameters
+	// JoinTime and EndTime are show times.
+	JoinTime, EndTime        time.Duration
+	AllTracks, DisableParity bool
+	// LeaveAtFirstFrame ends the trial when the relay would learn that the viewer has left.
+	LeaveAtFirstFrame bool
+	Fault             Fault
+	// OnPoll, unless it is nil, is called after each Poll of the sender.
+	OnPoll func(now time.Duration, sender *egress.Sender, receiver *playout.Receiver)
+}
+
+type simulation struct {
+	Trial
+	now    time.Duration
+	pipe   *link.Pipe[message]
+	result *Result
+	relay  relayModel
+	viewer viewerModel
+	// address numbers the viewer's links.
+	address int
+}
+
+// RunTrial simulates trial.
+func RunTrial(trial Trial) *Result {
+	s := &simulation{Trial: trial, now: trial.JoinTime, result: &Result{Trial: trial, AdmissionTime: Never}}
+	s.pipe = link.NewPipe[message](s.getWallTime(), trial.Link, trial.Seed)
+	s.relay = relayModel{simulation: s, deadline: Never, feed: feed{stream: media.NewStream(), remaining: trial.Show.publications}}
+	s.viewer = viewerModel{simulation: s, request: kindJoin, requestTime: s.now, resumeTime: Never, notifyTime: Never, deadline: Never}
+	s.viewer.receiver = playout.NewReceiver(s.getWallTime(), playout.Config{AllTracks: trial.AllTracks, OnFrame: s.handleFrame})
+	faultTime := Never
+	if trial.Fault.Time > 0 {
+		faultTime = trial.Fault.Time
+	}
+	for s.now < s.EndTime && s.result.Err == nil {
+		if s.now >= faultTime {
+			faultTime = Never
+			s.startFault()
+		}
+		for packet, ok := s.pipe.Receive(s.getWallTime()); ok; packet, ok = s.pipe.Receive(s.getWallTime()) {
+			if packet.Direction == link.Uplink {
+				s.relay.handleMessage(packet.Address, packet.Data)
+			} else {
+				s.viewer.handleMessage(packet.Address, packet.Data)
+			}
+		}
+		next := min(s.relay.poll(), s.viewer.poll(), faultTime, s.EndTime)
+		next = min(next, getOffset(s.pipe.GetNextDeliveryTime()))
+		if next <= s.now && s.now < s.EndTime {
+			s.result.Err = fmt.Errorf("deadline %v is not after the current time %v", next, s.now)
+		}
+		// Relays and viewers run on timers of 1 ms.
+		s.now = (next + time.Millisecond - 1).Truncate(time.Millisecond)
+	}
+	s.result.Receiver = s.viewer.receiver.GetStatistics()
+	if s.relay.sender != nil {
+		s.result.Sender = s.relay.sender.GetStatistics()
+	}
+	return s.result
+}
+
+func (s *simulation) getWallTime() time.Time { return origin.Add(s.now) }
+
+func getOffset(deadline time.Time) time.Duration {
+	if deadline.IsZero() {
+		return Never
+	}
+	return deadline.Sub(origin)
+}
+
+func (s *simulation) startFault() {
+	if s.Fault.Crash {
+		s.relay = relayModel{simulation: s, deadline: Never, connection: 1, feed: feed{
+			stream: media.NewStream(), remaining: s.Show.publications, lag: s.Fault.CacheLag, startTime: Never,
+		}}
+	}
+	if s.Fault.NewLink != nil {
+		s.address++
+		s.pipe = link.NewPipe[message](s.getWallTime(), *s.Fault.NewLink, s.Seed+1)
+		s.viewer.notifyTime = s.now + s.Fault.Gap + s.Fault.NotifyDelay
+	}
+}
+
+func (s *simulation) sendMessage(direction link.Direction, m message, data []byte) {
+	offline := s.now >= s.Fault.Time && s.now < s.Fault.Time+s.Fault.Gap+s.Fault.NotifyDelay
+	if m.address != s.address || offline && (direction == link.Uplink || !s.Fault.UplinkOnly) {
+		return
+	}
+	if s.pipe.Send(s.getWallTime(), direction, m, data).Drop == link.DropBufferFull {
+		s.result.OverflowCount++
+	}
+}
+
+func (s *simulation) handleFrame(_ time.Time, frame *media.Frame) {
+	s.result.recordFrame(s.now, frame)
+	if s.LeaveAtFirstFrame && frame.Track.IsVideo() {
+		s.EndTime = min(s.EndTime, s.now+(s.Link.RTT+s.Link.Jitter)/2)
+	}
+}
+
+// packetWriter is a transport.PacketWriter without encryption.
+type packetWriter struct {
+	*simulation
+	template message
+	index    transport.PacketIndex
+	budget   int
+	buffer   []byte
+	// segmentSize is the datagram size of the open GSO send, or 0.
+	segmentSize int
+}
+
+const tagSize = 16
+
+func (w *packetWriter) GetBudget() int { return w.budget }
+
+func (w *packetWriter) WriteRTP(header transport.RTPHeader, payload []byte) transport.PacketIndex {
+	w.index++
+	if header.Marker {
+		header.PayloadType |= 0x80
+	}
+	packet := binary.BigEndian.AppendUint16(append(w.buffer[:0], 0x80, header.PayloadType), uint16(w.index))
+	packet = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(packet, header.Timestamp), header.SSRC)
+	w.buffer = append(append(packet, payload...), padding[:tagSize]...)
+	size := mediawire.PacketOverhead + len(payload)
+	if size > min(w.budget, len(padding)) {
+		w.result.Err = fmt.Errorf("datagram of %d bytes with a budget of %d", size, w.budget)
+	}
+	if w.budget != math.MaxInt {
+		w.budget -= size
+	}
+	cost := w.result.getCost(w.now)
+	cost.PacketCount++
+	cost.ByteCount += size
+	if size > w.segmentSize {
+		w.segmentSize = size
+		cost.SendCount++
+	} else if size < w.segmentSize {
+		w.segmentSize = 0
+	}
+	w.sendMessage(link.Downlink, w.template, w.buffer)
+	return w.index
+}
+
+func (w *packetWriter) WriteRTCP(packet []byte) {
+	w.result.getCost(w.now).FeedbackCount++
+	w.buffer = append(append(w.buffer[:0], packet...), padding[:tagSize]...)
+	w.sendMessage(link.Uplink, w.template, w.buffer)
+}
