@@ -116,7 +116,8 @@ func NewShaper(now time.Time, parameters Parameters, seed uint64) *Shaper {
 	return s
 }
 
-// SchedulePacket passes a UDP datagram with payloadSize bytes to the link. now must not decrease.
+// SchedulePacket passes a UDP datagram with payloadSize bytes to the link. Within a direction,
+// now must not decrease.
 func (s *Shaper) SchedulePacket(now time.Time, direction Direction, payloadSize int) Verdict {
 	if s.parameters.BlockUDP {
 		return Verdict{Drop: DropUDPBlocked}

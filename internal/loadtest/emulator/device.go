@@ -1,0 +1,115 @@
+package emulator
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/udpio"
+)
+
+// Client is the program on a Device, together with the observer of its links.
+type Client interface {
+	// HandleDatagram and Poll are those of udpio.Machine. Path.Link is the index of an Interface.
+	HandleDatagram(now time.Time, path udpio.Path, data []byte)
+	Poll(now time.Time, output udpio.Output) time.Time
+	// CapturePacket sees each datagram once, as it enters the link. deliveryTime is zero if the
+	// datagram will be dropped. Over TCP it is an estimate.
+	CapturePacket(now time.Time, direction link.Direction, path udpio.Path, data []byte, deliveryTime time.Time)
+	// GetRoute describes the network between the link and path.Remote.
+	GetRoute(direction link.Direction, path udpio.Path) link.Route
+}
+
+// Device is one emulated phone or host. It is a udpio.Output.
+type Device struct {
+	worker     *Worker
+	client     Client
+	interfaces []*Interface
+	pollTimer  Timer
+	// blockCounts holds the number of outages in progress per direction.
+	blockCounts                  [2]int
+	isDue, isSuspended, isClosed bool
+	// output holds the datagrams that the client has written since the last poll.
+	output []outputDatagram
+}
+
+type outputDatagram struct {
+	path   udpio.Path
+	packet *packet
+}
+
+// NewDevice returns a device without interfaces.
+func (w *Worker) NewDevice(client Client) *Device {
+	d := &Device{worker: w, client: client}
+	d.pollTimer.Value = d
+	return d
+}
+
+func (d *Device) run(time.Time) { d.RequestPoll() }
+
+// RequestPoll polls the client at the end of the tick.
+func (d *Device) RequestPoll() {
+	if !d.isDue {
+		d.isDue = true
+		d.worker.dueDevices = append(d.worker.dueDevices, d)
+	}
+}
+
+// Wake is RequestPoll for other goroutines.
+func (d *Device) Wake() { d.worker.Post(d.run) }
+
+// AppendDatagram implements udpio.Output.
+func (d *Device) AppendDatagram(path udpio.Path, size int) []byte {
+	p := d.worker.allocatePacket()
+	p.size = size
+	d.output = append(d.output, outputDatagram{path, p})
+	d.RequestPoll()
+	return p.getData()
+}
+
+func (d *Device) poll(now time.Time) {
+	isRunning := !d.isSuspended && !d.isClosed
+	if isRunning {
+		d.worker.wheel.Schedule(&d.pollTimer, d.client.Poll(now, d))
+	}
+	for _, datagram := range d.output {
+		if isRunning {
+			d.interfaces[datagram.path.Link].sendDatagram(now, datagram.path, datagram.packet)
+		} else {
+			d.worker.releasePacket(datagram.packet)
+		}
+	}
+	d.output, d.isDue = d.output[:0], false
+}
+
+// Block drops the packets of all interfaces in the given directions until unblock is called.
+func (d *Device) Block(directions ...link.Direction) (unblock func()) {
+	addToCounts := func(change int) {
+		for _, direction := range directions {
+			d.blockCounts[direction] += change
+		}
+	}
+	addToCounts(1)
+	return func() { addToCounts(-1) }
+}
+
+// SetSuspended freezes or thaws the client. A frozen client's datagrams are discarded.
+func (d *Device) SetSuspended(isSuspended bool) {
+	d.isSuspended = isSuspended
+	d.RequestPoll()
+}
+
+// InjectPacket makes a copy of a UDP datagram leave the link at deliveryTime, without shaping or capture.
+func (d *Device) InjectPacket(now, deliveryTime time.Time, direction link.Direction, path udpio.Path, data []byte) {
+	if m := d.interfaces[path.Link].getMapping(now, path.Remote); m != nil {
+		d.worker.scheduleCopy(deliveryTime, direction, m, data)
+	}
+}
+
+// Close releases the device's ports and connections. Datagrams on its uplink still arrive.
+func (d *Device) Close() {
+	d.isClosed = true
+	d.pollTimer.Cancel()
+	for _, networkInterface := range d.interfaces {
+		networkInterface.close()
+	}
+}

@@ -1,0 +1,119 @@
+package emulator
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/udpio"
+)
+
+// Linux routes all of 127.0.0.0/8 to loopback. Nodes use 127.0.0.0/16.
+const (
+	firstCarrierAddress = 127<<24 | 1<<16
+	firstOwnAddress     = 127<<24 | 64<<16
+	ownAddressCount     = 128 << 16
+)
+
+var ownAddressCounter atomic.Uint32
+
+// GetCarrierAddress returns the carrier NAT address with the given index.
+func GetCarrierAddress(index int) netip.Addr { return makeAddress(firstCarrierAddress + uint32(index)) }
+
+func makeAddress(number uint32) netip.Addr {
+	var address [4]byte
+	binary.BigEndian.PutUint32(address[:], number)
+	return netip.AddrFrom4(address)
+}
+
+// Interface is a device's attachment to one network: a link, a public address and a NAT that accepts
+// packets only from destinations that the device has used.
+type Interface struct {
+	device *Device
+	index  uint32
+	shaper *link.Shaper
+	rtt    time.Duration
+	isDown bool
+
+	address      netip.Addr
+	isCarrierNAT bool
+	// socketIndex selects the port of an interface without carrier NAT.
+	socketIndex int
+	mappings    []*mapping
+	streams     []*stream
+}
+
+// AddInterface attaches the device to a network, and returns the interface with its Path.Link. The
+// interface is behind carrierAddress, or has an address of its own if that is the zero value.
+func (d *Device) AddInterface(now time.Time, parameters link.Parameters, seed uint64, carrierAddress netip.Addr) (*Interface, uint32) {
+	w := d.worker
+	added := &Interface{
+		device: d, index: uint32(len(d.interfaces)), shaper: link.NewShaper(now, parameters, seed), rtt: parameters.RTT,
+		socketIndex: w.nextSocketIndex,
+	}
+	w.nextSocketIndex = (w.nextSocketIndex + 1) % w.sharedSocketCount
+	added.setAddress(carrierAddress)
+	d.interfaces = append(d.interfaces, added)
+	return added, added.index
+}
+
+func (i *Interface) setAddress(carrierAddress netip.Addr) {
+	if i.address, i.isCarrierNAT = carrierAddress, carrierAddress.IsValid(); !i.isCarrierNAT {
+		i.address = makeAddress(firstOwnAddress + ownAddressCounter.Add(1)%ownAddressCount)
+	}
+}
+
+// Disconnect takes the interface down permanently.
+func (i *Interface) Disconnect() { i.isDown = true }
+
+// Rebind makes the NAT forget its mappings, so that further packets leave from new ports.
+func (i *Interface) Rebind() {
+	i.socketIndex++
+	for _, m := range i.mappings {
+		m.isExpired = true
+	}
+	for _, s := range i.streams {
+		s.isUnmapped = true
+	}
+}
+
+// ChangeAddress is Rebind with a new address, chosen as in AddInterface.
+func (i *Interface) ChangeAddress(carrierAddress netip.Addr) {
+	i.Rebind()
+	i.setAddress(carrierAddress)
+}
+
+func (i *Interface) isBlocked(direction link.Direction) bool {
+	return i.isDown || i.device.blockCounts[direction] > 0
+}
+
+func (i *Interface) getRoute(direction link.Direction, path udpio.Path) link.Route {
+	if i.isBlocked(direction) {
+		return link.Route{Blocked: true}
+	}
+	return i.device.client.GetRoute(direction, path)
+}
+
+func (i *Interface) sendDatagram(now time.Time, path udpio.Path, p *packet) {
+	w := i.device.worker
+	if path.TCP {
+		i.getFramedStream(now, path).sendDatagram(now, p.getData())
+	} else if p.mapping, p.direction = i.getMapping(now, path.Remote), link.Uplink; p.mapping != nil {
+		w.shapePacket(now, p)
+		return
+	}
+	w.releasePacket(p)
+}
+
+func (i *Interface) close() {
+	for _, m := range i.mappings {
+		i.device.worker.removeMapping(m)
+	}
+	for _, s := range slices.Clone(i.streams) {
+		s.close()
+	}
+	i.mappings = nil
+}

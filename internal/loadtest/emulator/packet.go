@@ -1,0 +1,90 @@
+package emulator
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/udpio"
+)
+
+// packet is a pooled UDP datagram. The kernel and the client use its buffer directly.
+type packet struct {
+	timer        Timer
+	mapping      *mapping
+	deliveryTime time.Time
+	direction    link.Direction
+	size         int
+	buffer       [udpio.MaxReceiveSize]byte
+}
+
+func (p *packet) getData() []byte { return p.buffer[:p.size:p.size] }
+
+func (w *Worker) allocatePacket() *packet {
+	if count := len(w.freePackets); count > 0 {
+		p := w.freePackets[count-1]
+		w.freePackets = w.freePackets[:count-1]
+		return p
+	}
+	p := &packet{}
+	p.timer.Value = p
+	return p
+}
+
+func (w *Worker) releasePacket(p *packet) {
+	p.mapping = nil
+	w.freePackets = append(w.freePackets, p)
+}
+
+// handleReceived takes a datagram that the kernel received at arrivalTime.
+func (w *Worker) handleReceived(arrivalTime time.Time, key mappingKey, p *packet) {
+	w.statistics.PacketCount++
+	if p.mapping, p.direction = w.mappings[key], link.Downlink; p.mapping == nil {
+		w.releasePacket(p)
+		return
+	}
+	w.shapePacket(arrivalTime, p)
+}
+
+// shapePacket takes a packet as it enters its link.
+func (w *Worker) shapePacket(now time.Time, p *packet) {
+	m := p.mapping
+	verdict := link.Verdict{}
+	if route := m.owner.getRoute(p.direction, m.path); !route.Blocked && m.isOpen(now) {
+		if verdict = m.owner.shaper.SchedulePacket(now, p.direction, p.size); verdict.Drop == link.NotDropped {
+			verdict.DeliveryTime = verdict.DeliveryTime.Add(route.Delay)
+		}
+	}
+	m.owner.device.client.CapturePacket(now, p.direction, m.path, p.getData(), verdict.DeliveryTime)
+	if verdict.DeliveryTime.IsZero() {
+		w.releasePacket(p)
+		return
+	}
+	p.deliveryTime = verdict.DeliveryTime
+	w.wheel.Schedule(&p.timer, p.deliveryTime)
+	if verdict.Duplicate {
+		w.scheduleCopy(p.deliveryTime, p.direction, m, p.getData())
+	}
+}
+
+func (w *Worker) scheduleCopy(deliveryTime time.Time, direction link.Direction, m *mapping, data []byte) {
+	p := w.allocatePacket()
+	p.mapping, p.direction, p.deliveryTime, p.size = m, direction, deliveryTime, copy(p.buffer[:], data)
+	w.wheel.Schedule(&p.timer, deliveryTime)
+}
+
+// run takes the packet as it leaves its link.
+func (p *packet) run(now time.Time) {
+	owner := p.mapping.owner
+	device, w := owner.device, owner.device.worker
+	w.statistics.addLag(now.Sub(p.deliveryTime))
+	switch {
+	case owner.isBlocked(p.direction):
+	case p.direction == link.Uplink:
+		w.poller.queuePacket(p)
+		return
+	case !device.isSuspended && !device.isClosed:
+		device.client.HandleDatagram(now, p.mapping.path, p.getData())
+		device.RequestPoll()
+	}
+	w.releasePacket(p)
+}

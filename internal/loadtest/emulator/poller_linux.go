@@ -1,0 +1,232 @@
+package emulator
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/liverelay/liverelay/internal/udpio"
+)
+
+const (
+	batchSize = 64
+	// maxBatchesPerTick keeps one flooded socket from starving the timers.
+	maxBatchesPerTick = 64
+)
+
+// poller owns a worker's UDP sockets. Each socket is one port on every loopback address: IP_PKTINFO
+// selects the source address and reports the destination. So thousands of devices share a descriptor
+// and a system call.
+type poller struct {
+	worker            *Worker
+	epoll             int
+	events            []unix.EpollEvent
+	sockets           []socket
+	sendingIndexes    []uint32
+	receiveBufferSize int
+
+	receiveBatch, sendBatch batch
+	receiveBuffers          [batchSize]*packet
+}
+
+type socket struct {
+	descriptor int
+	sendQueue  []*packet
+}
+
+// batch is the argument of recvmmsg or sendmmsg.
+type batch struct {
+	headers [batchSize]struct {
+		unix.Msghdr
+		length uint32
+	}
+	messages [batchSize]message
+}
+
+// message is the memory to which a header points. The control messages are in the kernel's order.
+type message struct {
+	vector        unix.Iovec
+	timeHeader    unix.Cmsghdr
+	time          unix.Timespec
+	addressHeader unix.Cmsghdr
+	local         unix.Inet4Pktinfo
+	_             [4]byte
+	remote        [unix.SizeofSockaddrInet4]byte
+}
+
+var (
+	addressControlSize = unix.CmsgSpace(unix.SizeofInet4Pktinfo)
+	receiveControlSize = unix.CmsgSpace(int(unsafe.Sizeof(unix.Timespec{}))) + addressControlSize
+)
+
+func (b *batch) initialize(getFirstControl func(*message) *unix.Cmsghdr) {
+	for index := range b.headers {
+		m := &b.messages[index]
+		b.headers[index].Msghdr = unix.Msghdr{
+			Name: &m.remote[0], Namelen: unix.SizeofSockaddrInet4, Iov: &m.vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(getFirstControl(m))),
+		}
+		binary.NativeEndian.PutUint16(m.remote[:], unix.AF_INET)
+		m.addressHeader = unix.Cmsghdr{Level: unix.IPPROTO_IP, Type: unix.IP_PKTINFO}
+		m.addressHeader.SetLen(unix.CmsgLen(unix.SizeofInet4Pktinfo))
+		b.headers[index].SetControllen(addressControlSize)
+	}
+}
+
+func (b *batch) invoke(trap uintptr, descriptor, count int) (int, unix.Errno) {
+	result, _, errno := unix.RawSyscall6(trap, uintptr(descriptor), uintptr(unsafe.Pointer(&b.headers[0])), uintptr(count), 0, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(result), 0
+}
+
+func newPoller(worker *Worker) (*poller, error) {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("create epoll instance: %w", err)
+	}
+	p := &poller{worker: worker, epoll: epoll}
+	p.sendBatch.initialize(func(m *message) *unix.Cmsghdr { return &m.addressHeader })
+	p.receiveBatch.initialize(func(m *message) *unix.Cmsghdr { return &m.timeHeader })
+	for index := range batchSize {
+		p.replaceReceiveBuffer(index)
+	}
+	if err = p.openSockets(1); err == nil {
+		p.receiveBufferSize, err = unix.GetsockoptInt(p.sockets[0].descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF)
+	}
+	if err != nil {
+		p.close()
+		return nil, err
+	}
+	return p, nil
+}
+
+// openSockets opens sockets until there are count.
+func (p *poller) openSockets(count int) error {
+	for len(p.sockets) < count {
+		descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+		if err != nil {
+			return fmt.Errorf("open UDP socket %d of a worker: %w", len(p.sockets)+1, err)
+		}
+		err = errors.Join(
+			unix.BindToDevice(descriptor, "lo"),
+			unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_PKTINFO, 1),
+			unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
+			unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, udpio.SocketBufferSize),
+			unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, udpio.SocketBufferSize),
+			unix.Bind(descriptor, &unix.SockaddrInet4{}),
+			unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(len(p.sockets))}))
+		p.sockets, p.events = append(p.sockets, socket{descriptor: descriptor}), append(p.events, unix.EpollEvent{})
+		if err != nil {
+			return fmt.Errorf("configure UDP socket %d of a worker: %w", len(p.sockets), err)
+		}
+	}
+	return nil
+}
+
+func (p *poller) replaceReceiveBuffer(index int) {
+	buffer := p.worker.allocatePacket()
+	p.receiveBuffers[index] = buffer
+	p.receiveBatch.messages[index].vector = unix.Iovec{Base: &buffer.buffer[0], Len: udpio.MaxReceiveSize}
+	p.receiveBatch.headers[index].SetControllen(receiveControlSize)
+}
+
+// receivePackets passes the datagrams of all sockets to the worker, without waiting.
+func (p *poller) receivePackets() error {
+	eventCount, err := unix.EpollWait(p.epoll, p.events, 0)
+	if err != nil && !errors.Is(err, unix.EINTR) {
+		return fmt.Errorf("epoll_wait: %w", err)
+	}
+	for _, event := range p.events[:max(eventCount, 0)] {
+		for range maxBatchesPerTick {
+			count, errno := p.receiveBatch.invoke(unix.SYS_RECVMMSG, p.sockets[event.Fd].descriptor, batchSize)
+			if errno != 0 && errno != unix.EAGAIN && errno != unix.EINTR {
+				return fmt.Errorf("recvmmsg: %w", errno)
+			}
+			if p.dispatchBatch(uint32(event.Fd), count); count < batchSize {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+func (p *poller) dispatchBatch(socketIndex uint32, count int) {
+	now := time.Now()
+	wallTime := now.UnixNano()
+	for index := range count {
+		m, received := &p.receiveBatch.messages[index], p.receiveBuffers[index]
+		received.size = int(p.receiveBatch.headers[index].length)
+		key := mappingKey{
+			localAddress: m.local.Addr, socketIndex: socketIndex,
+			remoteAddress: [4]byte(m.remote[4:]), remotePort: uint32(binary.BigEndian.Uint16(m.remote[2:])),
+		}
+		p.worker.handleReceived(now.Add(time.Duration(min(m.time.Nano()-wallTime, 0))), key, received)
+		p.replaceReceiveBuffer(index)
+	}
+}
+
+func (p *poller) queuePacket(queued *packet) {
+	index := queued.mapping.key.socketIndex
+	if len(p.sockets[index].sendQueue) == 0 {
+		p.sendingIndexes = append(p.sendingIndexes, index)
+	}
+	p.sockets[index].sendQueue = append(p.sockets[index].sendQueue, queued)
+}
+
+// sendPackets sends and releases the queued packets. The sockets are unconnected, so they see no ICMP
+// error from a killed relay.
+func (p *poller) sendPackets() {
+	statistics := &p.worker.statistics
+	for _, socketIndex := range p.sendingIndexes {
+		s := &p.sockets[socketIndex]
+		for queue := s.sendQueue; len(queue) > 0; {
+			count := min(len(queue), batchSize)
+			for index, queued := range queue[:count] {
+				m, key := &p.sendBatch.messages[index], &queued.mapping.key
+				m.vector.Base, m.local.Spec_dst = &queued.buffer[0], key.localAddress
+				m.vector.SetLen(queued.size)
+				binary.BigEndian.PutUint16(m.remote[2:], uint16(key.remotePort))
+				copy(m.remote[4:], key.remoteAddress[:])
+			}
+			sentCount, errno := p.sendBatch.invoke(unix.SYS_SENDMMSG, s.descriptor, count)
+			statistics.PacketCount += int64(sentCount)
+			if errno != 0 {
+				statistics.DropCount++
+			}
+			queue = queue[max(sentCount, 1):]
+		}
+		for _, queued := range s.sendQueue {
+			p.worker.releasePacket(queued)
+		}
+		s.sendQueue = s.sendQueue[:0]
+	}
+	p.sendingIndexes = p.sendingIndexes[:0]
+}
+
+// countKernelDrops returns how many datagrams found a receive buffer full.
+func (p *poller) countKernelDrops() (dropCount int64) {
+	for _, s := range p.sockets {
+		var memory [unix.SK_MEMINFO_VARS]uint32
+		size := uint32(unsafe.Sizeof(memory))
+		_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO,
+			uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&size)), 0)
+		if errno != 0 {
+			p.worker.fail(fmt.Errorf("getsockopt SO_MEMINFO: %w", errno))
+		}
+		dropCount += int64(memory[unix.SK_MEMINFO_DROPS])
+	}
+	return dropCount
+}
+
+func (p *poller) close() {
+	for _, s := range p.sockets {
+		_ = unix.Close(s.descriptor)
+	}
+	_ = unix.Close(p.epoll)
+	p.sockets = nil
+}

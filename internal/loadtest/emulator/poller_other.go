@@ -1,0 +1,18 @@
+//go:build !linux
+
+package emulator
+
+import "errors"
+
+// poller needs all of 127.0.0.0/8 on loopback, which only Linux provides.
+type poller struct{ receiveBufferSize int }
+
+var errUnsupported = errors.New("the load generator requires Linux")
+
+func newPoller(*Worker) (*poller, error) { return nil, errUnsupported }
+func (*poller) openSockets(int) error    { return errUnsupported }
+func (*poller) receivePackets() error    { return errUnsupported }
+func (*poller) queuePacket(*packet)      {}
+func (*poller) sendPackets()             {}
+func (*poller) countKernelDrops() int64  { return 0 }
+func (*poller) close()                   {}

@@ -1,0 +1,188 @@
+package emulator
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/timerwheel"
+	"github.com/liverelay/liverelay/internal/transport"
+	"github.com/liverelay/liverelay/internal/udpio"
+)
+
+// maxUnsentSegments is the backlog at which a stream stops reading, so that the sender's socket fills.
+const maxUnsentSegments = 8
+
+// stream is a TCP connection over an interface. Two link.TCPFlow values decide when its bytes arrive. A
+// real connection to the server opens when the SYN has crossed the link. An empty segment after the SYN
+// is the FIN.
+type stream struct {
+	owner *Interface
+	path  udpio.Path
+	timer Timer
+	// flows and senders are indexed by direction. The downlink's are nil until the SYN has arrived.
+	// The uplink has no sender if the stream carries the client's datagrams.
+	flows   [2]*link.TCPFlow
+	senders [2]*pump
+	// held is what the client wrote before the handshake finished.
+	held [][]byte
+	// capturedFrames and deliveredFrames split the downlink into datagrams at either end of the link.
+	capturedFrames, deliveredFrames udpio.Deframer
+	// isUnmapped is true once the NAT has forgotten the connection, which resets it at its next segment.
+	isEstablished, isUnmapped, isClosed bool
+}
+
+func (i *Interface) openStream(now time.Time, path udpio.Path) *stream {
+	s := &stream{owner: i, path: path}
+	s.timer.Value, s.flows[link.Uplink] = s, link.NewTCPFlow(i.shaper, link.Uplink)
+	i.streams, i.device.worker.streams[s] = append(i.streams, s), struct{}{}
+	s.run(now)
+	return s
+}
+
+// getFramedStream returns the ICE-TCP connection of path, and dials if there is none.
+func (i *Interface) getFramedStream(now time.Time, path udpio.Path) *stream {
+	if index := slices.IndexFunc(i.streams, func(s *stream) bool { return s.path == path && s.isFramed() }); index >= 0 {
+		return i.streams[index]
+	}
+	return i.openStream(now, path)
+}
+
+// DialContext opens a TCP connection over the interface, for an http.Transport. It is safe on any
+// goroutine. It returns at once, and the first write waits for the emulated handshake.
+func (i *Interface) DialContext(_ context.Context, _, address string) (net.Conn, error) {
+	remote, err := netip.ParseAddrPort(address)
+	if err != nil || !isEmulatedDestination(remote) {
+		return nil, fmt.Errorf("address = %q, expected an IPv4 loopback address and a port", address)
+	}
+	applicationEnd, streamEnd := net.Pipe()
+	i.device.worker.Post(func(now time.Time) {
+		s := i.openStream(now, udpio.Path{Remote: remote, Link: i.index, TCP: true})
+		s.startSender(link.Uplink, func() (net.Conn, error) { return streamEnd, nil })
+		if i.device.isClosed {
+			s.close()
+		}
+	})
+	return applicationEnd, nil
+}
+
+func (s *stream) isFramed() bool { return s.senders[link.Uplink] == nil }
+
+func (s *stream) startSender(direction link.Direction, open func() (net.Conn, error)) {
+	s.senders[direction] = startPump(open, func(data []byte) {
+		s.owner.device.worker.Post(func(now time.Time) { s.handleRead(now, direction, data) })
+	})
+}
+
+// handleRead takes what a sender has read from its connection. Empty data is the end of the stream.
+func (s *stream) handleRead(now time.Time, direction link.Direction, data []byte) {
+	if s.isClosed {
+		return
+	}
+	if s.isFramed() {
+		// deliveredFrames meets the same error, and closes the stream.
+		_ = s.capturedFrames.AddBytes(data, func(datagram []byte) { s.captureDatagram(now, link.Downlink, datagram) })
+	}
+	for segment := range slices.Chunk(data, s.owner.shaper.GetMaxSegmentSize()) {
+		s.writeSegment(direction, segment)
+	}
+	if len(data) == 0 {
+		s.writeSegment(direction, nil)
+	}
+	s.senders[direction].isWaiting = true
+}
+
+func (s *stream) captureDatagram(now time.Time, direction link.Direction, datagram []byte) {
+	s.owner.device.client.CapturePacket(now, direction, s.path, datagram, now.Add(s.owner.rtt/2))
+}
+
+func (s *stream) sendDatagram(now time.Time, datagram []byte) {
+	s.captureDatagram(now, link.Uplink, datagram)
+	s.writeSegment(link.Uplink, udpio.AppendFramed(nil, datagram))
+}
+
+func (s *stream) writeSegment(direction link.Direction, segment []byte) {
+	if direction == link.Uplink && !s.isEstablished {
+		s.held = append(s.held, segment)
+		return
+	}
+	s.flows[direction].WriteSegment(segment)
+	s.owner.device.worker.wheel.Expire(&s.timer)
+}
+
+// run advances both flows. Either needs both directions, because it waits for acknowledgements.
+func (s *stream) run(now time.Time) {
+	route := s.owner.getRoute(link.Uplink, s.path)
+	route.Blocked = route.Blocked || s.owner.getRoute(link.Downlink, s.path).Blocked || s.owner.device.isSuspended ||
+		!isEmulatedDestination(s.path.Remote)
+	var deadline time.Time
+	for _, direction := range [...]link.Direction{link.Uplink, link.Downlink} {
+		for flow := s.flows[direction]; flow != nil && !s.isClosed; {
+			segment, ok := flow.ReadSegment(now)
+			if !ok {
+				break
+			}
+			s.handleSegment(now, direction, segment)
+		}
+	}
+	if s.isClosed {
+		return
+	}
+	for _, flow := range s.flows {
+		if flow != nil {
+			deadline = transport.PickEarlier(deadline, flow.Poll(now, route))
+		}
+	}
+	for direction, sender := range s.senders {
+		if sender != nil && len(s.held)+s.flows[direction].CountUnsentSegments() < maxUnsentSegments {
+			sender.resumeReading()
+		}
+	}
+	if !deadline.IsZero() && !deadline.After(now) {
+		deadline = now.Add(timerwheel.Resolution / 2)
+	}
+	s.owner.device.worker.wheel.Schedule(&s.timer, deadline)
+}
+
+func (s *stream) handleSegment(now time.Time, direction link.Direction, segment []byte) {
+	device := s.owner.device
+	switch isUplink := direction == link.Uplink; {
+	case s.isUnmapped && !isUplink:
+	case isUplink && s.flows[link.Downlink] == nil:
+		s.isUnmapped, s.flows[link.Downlink] = false, link.NewTCPFlow(s.owner.shaper, link.Downlink)
+		localAddress := s.owner.address
+		s.startSender(link.Downlink, func() (net.Conn, error) { return device.worker.dialServer(localAddress, s.path.Remote) })
+	case !isUplink && !s.isEstablished:
+		for _, held := range s.held {
+			s.flows[link.Uplink].WriteSegment(held)
+		}
+		s.isEstablished, s.held = true, nil
+	case len(segment) == 0 || s.isUnmapped:
+		s.close()
+	case isUplink:
+		s.senders[link.Downlink].write(segment)
+	case !s.isFramed():
+		s.senders[link.Uplink].write(segment)
+	default:
+		device.RequestPoll()
+		if s.deliveredFrames.AddBytes(segment, func(datagram []byte) { device.client.HandleDatagram(now, s.path, datagram) }) != nil {
+			s.close()
+		}
+	}
+}
+
+func (s *stream) close() {
+	s.isClosed = true
+	s.timer.Cancel()
+	for _, sender := range s.senders {
+		if sender != nil {
+			sender.close()
+		}
+	}
+	s.owner.streams = slices.DeleteFunc(s.owner.streams, func(other *stream) bool { return other == s })
+	delete(s.owner.device.worker.streams, s)
+}

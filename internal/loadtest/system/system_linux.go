@@ -1,0 +1,74 @@
+package system
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// SleepUntil blocks its thread until deadline. time.Sleep rounds short delays up to about 1 ms.
+func SleepUntil(deadline time.Time) {
+	for delay := time.Until(deadline); delay > 0; delay = time.Until(deadline) {
+		timespec := unix.NsecToTimespec(delay.Nanoseconds())
+		_ = unix.Nanosleep(&timespec, nil) // Fails only if a signal interrupts it.
+	}
+}
+
+// ListCPUs returns the cores on which this process may run.
+func ListCPUs() ([]int, error) {
+	var cpuSet unix.CPUSet
+	if err := unix.SchedGetaffinity(os.Getpid(), &cpuSet); err != nil {
+		return nil, fmt.Errorf("read the CPU affinity: %w", err)
+	}
+	var cpus []int
+	for cpu := 0; len(cpus) < cpuSet.Count(); cpu++ {
+		if cpuSet.IsSet(cpu) {
+			cpus = append(cpus, cpu)
+		}
+	}
+	return cpus, nil
+}
+
+// PinProcess confines all threads of this process to cpus.
+func PinProcess(cpus []int) error {
+	var cpuSet unix.CPUSet
+	for _, cpu := range cpus {
+		cpuSet.Set(cpu)
+	}
+	// The second pass covers threads that started during the first.
+	for range 2 {
+		threads, err := os.ReadDir("/proc/self/task")
+		if err != nil {
+			return err
+		}
+		for _, thread := range threads {
+			threadID, _ := strconv.Atoi(thread.Name())
+			if err := unix.SchedSetaffinity(threadID, &cpuSet); err != nil && !errors.Is(err, unix.ESRCH) {
+				return fmt.Errorf("pin thread %d to CPUs %v: %w", threadID, cpus, err)
+			}
+		}
+	}
+	runtime.GOMAXPROCS(len(cpus))
+	return nil
+}
+
+// ReadUsage returns the user plus system time and the resident memory of a process.
+func ReadUsage(processID int) (cpuTime time.Duration, residentBytes int64, err error) {
+	const cpuClockSched = 2 // As in clock_getcpuclockid(3).
+	var timespec unix.Timespec
+	if err := unix.ClockGettime(int32(^processID<<3|cpuClockSched), &timespec); err != nil {
+		return 0, 0, fmt.Errorf("read the CPU time of process %d: %w", processID, err)
+	}
+	memory, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", processID))
+	if err != nil {
+		return 0, 0, err
+	}
+	var virtualPageCount, residentPageCount int64
+	_, err = fmt.Sscan(string(memory), &virtualPageCount, &residentPageCount)
+	return time.Duration(timespec.Nano()), residentPageCount * int64(os.Getpagesize()), err
+}

@@ -1,0 +1,24 @@
+//go:build !linux
+
+package system
+
+import (
+	"errors"
+	"time"
+)
+
+var errUnsupported = errors.New("the load generator requires Linux")
+
+// SleepUntil blocks until deadline.
+func SleepUntil(deadline time.Time) { time.Sleep(time.Until(deadline)) }
+
+// ListCPUs is not supported.
+func ListCPUs() ([]int, error) { return nil, errUnsupported }
+
+// PinProcess is not supported.
+func PinProcess([]int) error { return errUnsupported }
+
+// ReadUsage is not supported.
+func ReadUsage(int) (cpuTime time.Duration, residentBytes int64, err error) {
+	return 0, 0, errUnsupported
+}
