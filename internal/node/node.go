@@ -27,8 +27,9 @@ import (
 // startFunctions build each role. They register handlers and start tasks, and do not block. The
 // node RPC and admin servers accept requests only after the start function has returned.
 var startFunctions = map[config.Role]func(*node) (service, error){
-	config.RoleStore: startStore,
-	config.RoleRelay: startRelay,
+	config.RoleStore:   startStore,
+	config.RoleRelay:   startRelay,
+	config.RoleGateway: startGateway,
 }
 
 // service is what the common life cycle needs from a role. A nil function is skipped.

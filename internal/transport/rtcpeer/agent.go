@@ -28,6 +28,18 @@ const (
 	tcpCheckDelay = 500 * time.Millisecond
 )
 
+// PathState is what the remote has proved about a path.
+type PathState uint8
+
+const (
+	// PathAuthenticated has carried a valid check, whose source address may be forged.
+	PathAuthenticated PathState = iota
+	// PathValidated has been shown to reach the remote.
+	PathValidated
+	// PathRemoved is no longer in use.
+	PathRemoved
+)
+
 // candidatePair is a path that the remote has authenticated on, or that signaling has named.
 type candidatePair struct {
 	path udpio.Path
@@ -57,7 +69,7 @@ type pendingResponse struct {
 // holder of the ICE password could otherwise direct media at a forged source address.
 type agent struct {
 	isControlling bool
-	onPath        func(udpio.Path, bool)
+	onPath        func(udpio.Path, PathState)
 	current       credentialPair
 	// previous stays valid after a restart until the remote nominates with the current credentials,
 	// because the response to the restart may never reach the remote.
@@ -135,9 +147,7 @@ func (a *agent) ensurePair(now time.Time, path udpio.Path) *candidatePair {
 		pair.sendBudget = signalingCredit
 	}
 	a.pairs = append(a.pairs, pair)
-	if a.onPath != nil {
-		a.onPath(path, true)
-	}
+	a.onPath(path, PathAuthenticated)
 	return pair
 }
 
@@ -150,9 +160,7 @@ func (a *agent) evictPair() {
 		}
 	}
 	a.pairs = slices.DeleteFunc(a.pairs, func(pair *candidatePair) bool { return pair == oldest })
-	if a.onPath != nil {
-		a.onPath(oldest.path, false)
-	}
+	a.onPath(oldest.path, PathRemoved)
 }
 
 // selectPairs updates handshakePair and mediaPair after input on pair.
@@ -188,9 +196,16 @@ func (a *agent) writeDTLS(output udpio.Output, datagram []byte) {
 // were sent nowhere else. Some encoders answer no checks, so this is their only proof.
 func (a *agent) completeHandshake() {
 	a.isHandshakeComplete = true
-	if pair := a.firstFlightPair; pair != nil && !a.hasSplitFlights {
-		pair.isValidated = true
+	if pair := a.firstFlightPair; slices.Contains(a.pairs, pair) && !a.hasSplitFlights {
+		a.validatePair(pair)
 		a.selectPairs(pair)
+	}
+}
+
+func (a *agent) validatePair(pair *candidatePair) {
+	if !pair.isValidated {
+		pair.isValidated = true
+		a.onPath(pair.path, PathValidated)
 	}
 }
 

@@ -20,8 +20,14 @@ var (
 	controlledRole  = stun.RawAttribute{Type: stun.AttrICEControlled, Value: []byte{7: 1}}
 )
 
+// IsSTUN reports whether datagram starts like a STUN message (RFC 7983).
+func IsSTUN(datagram []byte) bool { return len(datagram) > 0 && datagram[0] < 4 }
+
 // ParseUfrag returns the receiver's ufrag from a STUN Binding request, without authenticating it.
 func ParseUfrag(datagram []byte) (ufrag string, ok bool) {
+	if !IsSTUN(datagram) {
+		return "", false
+	}
 	message := stun.Message{Raw: datagram}
 	if message.Decode() != nil || message.Type != stun.BindingRequest {
 		return "", false
@@ -110,7 +116,8 @@ func (a *agent) handleResponse(now time.Time, path udpio.Path, response *stun.Me
 	if response.TransactionID != pair.transactionID {
 		return true // The answer to a retransmission.
 	}
-	pair.isValidated, pair.lastInputTime = true, now
+	a.validatePair(pair)
+	pair.lastInputTime = now
 	pair.transactionID, pair.nextCheckTime = stun.NewTransactionID(), time.Time{}
 	if a.isControlling {
 		a.continueNomination(now, pair)

@@ -20,6 +20,8 @@ const (
 	ConnectTimeout = 15 * time.Second
 	// ConsentTimeout is how long a path stays usable without authenticated input (RFC 7675 5.1).
 	ConsentTimeout = 30 * time.Second
+	// mediaSilenceTimeout pauses the Endpoint of a silent remote. It spans two consent checks.
+	mediaSilenceTimeout = 12 * time.Second
 	// handshakeLinger is how long DTLS state outlives the last DTLS datagram once the remote has
 	// shown that it has the SRTP keys. A DTLS 1.3 client may still be waiting for its ACK then.
 	handshakeLinger = 3 * time.Second
@@ -55,8 +57,8 @@ type Config struct {
 	Wake func()
 	// OnKeys, if set, receives the SRTP keys before their first use.
 	OnKeys func(local, remote srtp.Keys)
-	// OnPath, if set, reports that a path has authenticated (active) or has been forgotten.
-	OnPath func(path udpio.Path, active bool)
+	// OnPath, if set, reports each change of a path's state, for routing.
+	OnPath func(udpio.Path, PathState)
 	// OnDrop, if set, reports a malformed or unauthenticated datagram.
 	OnDrop func()
 }
@@ -82,6 +84,9 @@ func New(now time.Time, config Config) *Peer {
 	if config.Pool == nil {
 		config.Pool = getSharedPool()
 	}
+	if config.OnPath == nil {
+		config.OnPath = func(udpio.Path, PathState) {}
+	}
 	return &Peer{config: config, agent: newAgent(now, config), connectDeadline: now.Add(ConnectTimeout)}
 }
 
@@ -90,6 +95,14 @@ func (p *Peer) Err() error { return p.err }
 
 // IsConnected reports whether the handshake is complete and the connection is alive.
 func (p *Peer) IsConnected() bool { return p.sender != nil && p.err == nil }
+
+// GetPath returns the path of the media, or the zero value before there is one.
+func (p *Peer) GetPath() udpio.Path {
+	if p.agent.mediaPair == nil {
+		return udpio.Path{}
+	}
+	return p.agent.mediaPair.path
+}
 
 // RestartICE replaces both sides' credentials. DTLS and SRTP state is kept, and media stays on its
 // path until another is nominated.
@@ -109,7 +122,7 @@ func (p *Peer) demultiplexDatagram(now time.Time, path udpio.Path, datagram []by
 	if len(datagram) == 0 {
 		return false
 	}
-	if datagram[0] < 4 {
+	if IsSTUN(datagram) {
 		return p.agent.handleSTUN(now, path, datagram)
 	}
 	pair := p.agent.findPair(path)
@@ -171,7 +184,7 @@ func (p *Peer) Poll(now time.Time, output udpio.Output) time.Time {
 	if p.err != nil {
 		return time.Time{}
 	}
-	if isSendable {
+	if isSendable && now.Sub(p.agent.mediaPair.lastInputTime) < mediaSilenceTimeout {
 		p.sender.Output, p.sender.Path = output, p.agent.mediaPair.path
 		next = transport.PickEarlier(next, p.config.Endpoint.Poll(now, p.sender))
 	}
@@ -259,6 +272,9 @@ func (p *Peer) endConnection(err error) {
 	if p.err == nil {
 		p.err = err
 		p.releaseHandshake()
+		for _, pair := range p.agent.pairs {
+			p.agent.onPath(pair.path, PathRemoved)
+		}
 	}
 }
 

@@ -1,0 +1,43 @@
+package gateway
+
+import (
+	"net/http"
+
+	"github.com/liverelay/liverelay/internal/membership"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+// maxDefaultEntryCount limits the entries that come from the membership.
+const maxDefaultEntryCount = 16
+
+// serveBootstrap lists the gateway's region first. Without configured entries, it lists live relays.
+func (g *gateway) serveBootstrap(writer http.ResponseWriter, _ *http.Request) {
+	regions := []wire.Region{{Name: g.Keyring.GetRegion()}}
+	for _, region := range g.Regions {
+		if region.Name == regions[0].Name {
+			regions[0] = region
+		} else if len(region.Entries) > 0 {
+			regions = append(regions, region)
+		}
+	}
+	if len(regions[0].Entries) == 0 {
+		regions[0].Entries = g.listLiveEntries()
+	}
+	if len(regions[0].Entries) == 0 {
+		writeError(writer, newUnavailableError("the region has no relay"))
+		return
+	}
+	writer.Header().Set("Cache-Control", "public, max-age=300, stale-if-error=86400")
+	writeJSON(writer, wire.Bootstrap{Version: wire.Version, RootKeys: g.Keyring.GetRootKeys(), Regions: regions})
+}
+
+func (g *gateway) listLiveEntries() (entries []string) {
+	for _, member := range g.GetMembers() {
+		if member.Role == membership.RoleRelay && !member.OriginOnly && !member.Draining && len(entries) < maxDefaultEntryCount {
+			for _, address := range member.MediaAddresses {
+				entries = append(entries, address.String())
+			}
+		}
+	}
+	return entries
+}

@@ -1,0 +1,248 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"mime"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/membership"
+	"github.com/liverelay/liverelay/internal/noderpc"
+	"github.com/liverelay/liverelay/internal/signaling"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+// maxPendingOffers limits the offers between token verification and the answer. It is 0.4 s of a
+// storm of 5,000 joins a second.
+const maxPendingOffers = 2048
+
+// endpoint serves one protocol's endpoint and its sessions (RFC 9725 4).
+type endpoint struct {
+	*gateway
+	protocol signaling.Protocol
+}
+
+func (e *endpoint) registerHandlers(mux *http.ServeMux) {
+	path := "/v1/shows/{show}/" + string(e.protocol)
+	for pattern, handle := range map[string]func(http.ResponseWriter, *http.Request) error{
+		"POST " + path:                  e.handleOffer,
+		"GET " + path:                   handleGet,
+		"GET " + path + "/{session}":    handleGet,
+		"PATCH " + path + "/{session}":  e.handlePatch,
+		"DELETE " + path + "/{session}": e.handleDelete,
+	} {
+		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			err := wire.ValidateShowName(request.PathValue("show"))
+			if err == nil {
+				err = handle(writer, request)
+			}
+			if err != nil {
+				writeError(writer, err)
+			}
+		})
+	}
+}
+
+// handleGet answers without content, as RFC 9725 4.1 requires.
+func handleGet(writer http.ResponseWriter, _ *http.Request) error {
+	writer.Header().Set("Content-Type", signaling.SDPMediaType)
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request) error {
+	// Reading comes first, so that a slow upload holds no slot.
+	body, err := readBody(writer, request, signaling.SDPMediaType)
+	if err != nil {
+		return err
+	}
+	select {
+	case e.offerSlots <- struct{}{}:
+		defer func() { <-e.offerSlots }()
+	default:
+		return newUnavailableError("the gateway is overloaded")
+	}
+	creation := signaling.CreateSessionRequest{Protocol: e.protocol, Show: request.PathValue("show")}
+	if creation.Identity, err = e.verifyToken(request); err != nil {
+		return err
+	}
+	query := request.URL.Query()
+	if query.Has("standby") {
+		if creation.Standby, err = strconv.ParseBool(query.Get("standby")); err != nil {
+			return fmt.Errorf("parameter standby is %.40q, expected true or false", query.Get("standby"))
+		}
+	}
+	offer, err := parseOffer(body, e.protocol)
+	if err != nil {
+		return err
+	}
+	creation.Negotiation = offer.Negotiation
+	avoidedRelay, _ := parseSessionName(query.Get("avoid"))
+	session, err := e.createSession(e.pickRelays(&creation, avoidedRelay), &creation)
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Location", request.URL.Path+"/"+formatSessionName(session.relay.ID, session.Key))
+	writer.Header().Set("Accept-Patch", signaling.FragmentMediaType)
+	writeDescription(writer, http.StatusCreated, signaling.SDPMediaType, session.Local, offer.BuildAnswer)
+	return nil
+}
+
+func parseOffer(body string, protocol signaling.Protocol) (*signaling.Offer, error) {
+	offer, err := signaling.ParseOffer(body, protocol)
+	if _, isUnsupported := errors.AsType[signaling.UnsupportedError](err); isUnsupported {
+		return nil, newError(http.StatusUnprocessableEntity, "%v", err)
+	}
+	return offer, err
+}
+
+func (e *endpoint) pickRelays(creation *signaling.CreateSessionRequest, avoidedRelay wire.RelayID) []membership.Member {
+	if e.protocol == signaling.WHEP {
+		return e.failures.moveFailedLast(e.Placer.PickViewerRelays(creation.Show, rand.Uint64()), avoidedRelay)
+	}
+	relays := e.failures.moveFailedLast(e.Placer.PickOrigins(creation.Show), avoidedRelay)
+	if creation.Standby && len(relays) > 1 {
+		// The primary feed is at the first origin, and a standby must not fail with it.
+		relays = append(relays[1:], relays[0])
+	}
+	return relays
+}
+
+func (e *endpoint) handlePatch(writer http.ResponseWriter, request *http.Request) error {
+	relay, reference, err := e.findSession(request)
+	if err != nil {
+		return err
+	}
+	body, err := readBody(writer, request, signaling.FragmentMediaType)
+	if err != nil {
+		return err
+	}
+	fragment, err := signaling.ParseFragment(body)
+	if err != nil {
+		return err
+	}
+	update := signaling.UpdateSessionRequest{SessionReference: reference, ETag: request.Header.Get("If-Match"), Credentials: fragment.Credentials}
+	switch update.ETag {
+	case "":
+		return newError(http.StatusPreconditionRequired, "PATCH requires If-Match with the session's ETag, or * for an ICE restart")
+	case "*", `"*"`: // RFC 9725 4.3.3 quotes the wildcard, and RFC 9110 does not.
+		update.ETag = ""
+	}
+	state, err := callSessionRelay[signaling.SessionState](request.Context(), e.gateway, relay, signaling.UpdateSessionPath, update)
+	switch {
+	case err != nil:
+	case state.IsRestarted:
+		writeDescription(writer, http.StatusOK, signaling.FragmentMediaType, state.Local, fragment.BuildRestart)
+	default:
+		writer.WriteHeader(http.StatusNoContent)
+	}
+	return err
+}
+
+func (e *endpoint) handleDelete(writer http.ResponseWriter, request *http.Request) error {
+	relay, reference, err := e.findSession(request)
+	if err != nil {
+		return err
+	}
+	// A page that is closing does not wait for the response.
+	if _, err = callSessionRelay[struct{}](context.WithoutCancel(request.Context()), e.gateway, relay, signaling.DeleteSessionPath, reference); err != nil {
+		return err
+	}
+	fmt.Fprintln(writer, "session ended") // OBS requires status 200, and ffmpeg logs an error without a body.
+	return nil
+}
+
+// findSession does not verify the token. The relay compares it with the one that it admitted, which
+// may have expired since.
+func (e *endpoint) findSession(request *http.Request) (relay membership.Member, reference signaling.SessionReference, err error) {
+	token, err := getBearerToken(request)
+	if err != nil {
+		return relay, reference, err
+	}
+	relayID, key := parseSessionName(request.PathValue("session"))
+	for _, member := range e.GetMembers() {
+		if member.ID == relayID && member.Role == membership.RoleRelay {
+			return member, signaling.SessionReference{Protocol: e.protocol, Show: request.PathValue("show"), Key: key, TokenHash: sha256.Sum256([]byte(token))}, nil
+		}
+	}
+	return relay, reference, newError(http.StatusNotFound, "the session's relay is not in this region's membership")
+}
+
+func formatSessionName(relay wire.RelayID, key string) string {
+	return fmt.Sprintf("%016x-%s", uint64(relay), key)
+}
+
+// parseSessionName returns an ID that no relay has if name is malformed.
+func parseSessionName(name string) (relay wire.RelayID, key string) {
+	text, key, _ := strings.Cut(name, "-")
+	id, _ := strconv.ParseUint(text, 16, 64)
+	return wire.RelayID(id), key
+}
+
+func getBearerToken(request *http.Request) (string, error) {
+	fields := strings.Fields(request.Header.Get("Authorization"))
+	if len(fields) != 2 || !strings.EqualFold(fields[0], "Bearer") {
+		return "", newError(http.StatusUnauthorized, "the request requires the header Authorization: Bearer TOKEN")
+	}
+	return fields[1], nil
+}
+
+func (e *endpoint) verifyToken(request *http.Request) (auth.Identity, error) {
+	token, err := getBearerToken(request)
+	if err != nil {
+		return auth.Identity{}, err
+	}
+	role := auth.RoleViewer
+	if e.protocol == signaling.WHIP {
+		role = auth.RolePublisher
+	}
+	identity, err := e.Tokens.VerifyToken(token, request.PathValue("show"), role, e.GetWallTime())
+	switch {
+	case errors.Is(err, auth.ErrKeyPending):
+		err = newUnavailableError(err.Error())
+	case errors.Is(err, auth.ErrTokenScope):
+		err = newError(http.StatusForbidden, "%v", err)
+	case err != nil:
+		err = newError(http.StatusUnauthorized, "%v", err)
+	}
+	return identity, err
+}
+
+func readBody(writer http.ResponseWriter, request *http.Request, expectedType string) (string, error) {
+	if mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")); mediaType != expectedType {
+		return "", newError(http.StatusUnsupportedMediaType, "Content-Type is %.60q, expected %s", mediaType, expectedType)
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, signaling.MaxSDPSize))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return "", newError(http.StatusRequestEntityTooLarge, "the body exceeds the limit of %d bytes", signaling.MaxSDPSize)
+	}
+	return string(body), err
+}
+
+func writeDescription(writer http.ResponseWriter, status int, mediaType string, local signaling.Transport, build func(signaling.Transport) string) {
+	body := build(local)
+	writer.Header().Set("Content-Type", mediaType)
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	writer.Header().Set("ETag", signaling.FormatETag(local.Credentials))
+	writer.WriteHeader(status)
+	fmt.Fprint(writer, body)
+}
+
+// callSessionRelay calls the relay of an existing session, and hides node addresses from the client.
+func callSessionRelay[Response any](ctx context.Context, g *gateway, relay membership.Member, path string, request any) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	defer cancel()
+	response, err := noderpc.Call[any, Response](ctx, g.RPCClient, relay.NodeAddress, path, request)
+	if err != nil && !isClientError(err) {
+		g.Logger.Debug("relay call failed", "relay", relay.Name, "error", err)
+		err = newUnavailableError("the session's relay does not answer")
+	}
+	return response, err
+}

@@ -1,0 +1,43 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+
+	"github.com/liverelay/liverelay/internal/noderpc"
+)
+
+// maxRetryAfterSeconds bounds the Retry-After of a 503, which is uniform from 1 to spread the retries.
+const maxRetryAfterSeconds = 3
+
+func newError(status int, format string, arguments ...any) error {
+	return &noderpc.Error{Status: status, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func newUnavailableError(message string) error {
+	return newError(http.StatusServiceUnavailable, "%s", message)
+}
+
+// writeError writes err as plain text. An error without a status describes bad input.
+func writeError(writer http.ResponseWriter, err error) {
+	failure, hasStatus := errors.AsType[*noderpc.Error](err)
+	if !hasStatus {
+		failure = &noderpc.Error{Status: http.StatusBadRequest, Message: err.Error()}
+	}
+	switch failure.Status {
+	case http.StatusUnauthorized:
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+	case http.StatusServiceUnavailable:
+		writer.Header().Set("Retry-After", strconv.Itoa(1+rand.N(maxRetryAfterSeconds)))
+	}
+	http.Error(writer, failure.Message, failure.Status)
+}
+
+// isClientError reports whether a relay has rejected the request itself, so that no other would accept it.
+func isClientError(err error) bool {
+	failure, hasStatus := errors.AsType[*noderpc.Error](err)
+	return hasStatus && failure.Status < http.StatusInternalServerError
+}

@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/membership"
+	"github.com/liverelay/liverelay/internal/noderpc"
+	"github.com/liverelay/liverelay/internal/signaling"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+const (
+	// hedgeDelay is how long a relay has to answer before the next is asked too. A healthy relay of
+	// the same region takes a few milliseconds.
+	hedgeDelay   = 150 * time.Millisecond
+	relayTimeout = 3 * time.Second
+	// failureLifetime is how long an unreachable relay is tried last. It covers gossip's detection time.
+	failureLifetime = 10 * time.Second
+)
+
+// failureTable remembers the relays that have recently not answered.
+type failureTable struct {
+	mutex sync.Mutex
+	times map[wire.RelayID]time.Time
+}
+
+// recordCall reports whether the call is the first failure since the relay last answered.
+func (f *failureTable) recordCall(relay wire.RelayID, hasFailed bool) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !hasFailed {
+		delete(f.times, relay)
+		return false
+	}
+	if f.times == nil {
+		f.times = map[wire.RelayID]time.Time{}
+	}
+	_, isKnown := f.times[relay]
+	f.times[relay] = time.Now()
+	return !isKnown
+}
+
+// moveFailedLast returns relays with the failed ones and avoided at the end.
+func (f *failureTable) moveFailedLast(relays []membership.Member, avoided wire.RelayID) []membership.Member {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	maps.DeleteFunc(f.times, func(_ wire.RelayID, failureTime time.Time) bool { return time.Since(failureTime) > failureLifetime })
+	var healthy, failed []membership.Member
+	for _, relay := range relays {
+		if _, hasFailed := f.times[relay.ID]; hasFailed || relay.ID == avoided {
+			failed = append(failed, relay)
+		} else {
+			healthy = append(healthy, relay)
+		}
+	}
+	return append(healthy, failed...)
+}
+
+type creationResult struct {
+	signaling.SessionState
+	relay membership.Member
+	err   error
+}
+
+// createSession asks relays in order until one accepts. It moves on at once after a refusal or a
+// failure, and after hedgeDelay without an answer.
+func (g *gateway) createSession(relays []membership.Member, request *signaling.CreateSessionRequest) (creationResult, error) {
+	results, done := make(chan creationResult), make(chan struct{})
+	defer close(done)
+	for startedCount, pendingCount := 0, 0; startedCount < len(relays) || pendingCount > 0; {
+		if startedCount < len(relays) {
+			if startedCount > 0 {
+				g.failovers.Inc()
+			}
+			go g.offerToRelay(relays[startedCount], request, results, done)
+			startedCount++
+			pendingCount++
+		}
+		select {
+		case result := <-results:
+			if result.err == nil || isClientError(result.err) {
+				return result, result.err
+			}
+			pendingCount--
+		case <-time.After(hedgeDelay):
+		}
+	}
+	return creationResult{}, newUnavailableError("no relay of this region has room for the session")
+}
+
+// offerToRelay sends its result to results. Once done is closed, it deletes the session instead.
+func (g *gateway) offerToRelay(relay membership.Member, request *signaling.CreateSessionRequest, results chan<- creationResult, done <-chan struct{}) {
+	ctx, cancel := context.WithTimeout(context.Background(), relayTimeout)
+	defer cancel()
+	state, err := noderpc.Call[any, signaling.SessionState](ctx, g.RPCClient, relay.NodeAddress, signaling.CreateSessionPath, request)
+	if _, isRefusal := errors.AsType[*noderpc.Error](err); g.failures.recordCall(relay.ID, err != nil && !isRefusal) {
+		g.Logger.Warn("relay does not answer", "relay", relay.Name, "error", err)
+	}
+	select {
+	case results <- creationResult{state, relay, err}:
+	case <-done:
+		if err == nil {
+			reference := signaling.SessionReference{Protocol: request.Protocol, Show: request.Show, Key: state.Key, TokenHash: request.Identity.TokenHash}
+			// After a failure, the session's connection timeout ends it.
+			_, _ = callSessionRelay[struct{}](context.Background(), g, relay, signaling.DeleteSessionPath, reference)
+		}
+	}
+}

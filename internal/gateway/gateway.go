@@ -1,0 +1,116 @@
+// Package gateway serves WHIP, WHEP, the bootstrap document and the browser pages. It keeps no
+// session state: a session's URL names its relay, so any gateway of the region can serve it.
+package gateway
+
+import (
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/membership"
+	"github.com/liverelay/liverelay/internal/noderpc"
+	"github.com/liverelay/liverelay/internal/signaling"
+	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/web"
+)
+
+// Placer orders the relays to try for a new session. *cascade.Placer implements it.
+type Placer interface {
+	PickViewerRelays(show string, seed uint64) []membership.Member
+	PickOrigins(show string) []membership.Member
+}
+
+// Options configures a gateway. Every field is required.
+type Options struct {
+	Keyring *auth.Keyring
+	Tokens  *auth.TokenVerifier
+	// Regions are the configured regions of the bootstrap document.
+	Regions    []wire.Region
+	GetMembers func() []membership.Member
+	Placer     Placer
+	RPCClient  *noderpc.Client
+	// GetWallTime is the clock for token expiry.
+	GetWallTime func() time.Time
+	Registerer  prometheus.Registerer
+	Logger      *slog.Logger
+}
+
+type gateway struct {
+	Options
+	// offerSlots has one item for each offer in progress.
+	offerSlots chan struct{}
+	failures   failureTable
+	failovers  prometheus.Counter
+}
+
+// NewServer returns the gateway's HTTP server. The caller sets TLSConfig and starts it.
+func NewServer(options Options) *http.Server {
+	factory := promauto.With(options.Registerer)
+	g := &gateway{Options: options, offerSlots: make(chan struct{}, maxPendingOffers)}
+	g.failovers = factory.NewCounter(prometheus.CounterOpts{
+		Name: "liverelay_gateway_failovers_total", Help: "Offers sent to another relay after a refusal, a failure or a delay.",
+	})
+	requests := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "liverelay_gateway_requests_total", Help: "HTTP requests that the gateway has answered.",
+	}, []string{"method", "code"})
+
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /v1/bootstrap", g.serveBootstrap)
+	for _, protocol := range []signaling.Protocol{signaling.WHIP, signaling.WHEP} {
+		(&endpoint{g, protocol}).registerHandlers(mux)
+	}
+	web.RegisterHandlers(mux)
+	return &http.Server{
+		Handler:           promhttp.InstrumentHandlerCounter(requests, allowCrossOrigin(mux)),
+		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 15 * time.Second, WriteTimeout: 30 * time.Second,
+		// A player that recovers on an open connection saves two round trips.
+		IdleTimeout:    5 * time.Minute,
+		MaxHeaderBytes: 16 << 10,
+		ErrorLog:       slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+	}
+}
+
+// allowCrossOrigin admits every origin. That is safe because only bearer tokens, never cookies, authorize.
+func allowCrossOrigin(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		header := writer.Header()
+		header.Set("Access-Control-Allow-Origin", "*")
+		header.Set("Access-Control-Expose-Headers", "Location, ETag, Link, Accept-Patch, Accept-Post, Retry-After")
+		if request.Method != http.MethodOptions {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		header.Set("Access-Control-Allow-Methods", "GET, HEAD, POST, PATCH, DELETE, OPTIONS")
+		header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match")
+		header.Set("Access-Control-Max-Age", "86400")
+		header.Set("Accept-Post", signaling.SDPMediaType)
+		writer.WriteHeader(http.StatusNoContent)
+	})
+}
+
+// BuildPlayerURL returns the player page for a show. The token is in the fragment, which browsers
+// do not send to servers.
+func BuildPlayerURL(gatewayURL, show, token string) string {
+	return buildPageURL(gatewayURL+"/player/", show, token)
+}
+
+// BuildPublishURL returns the page that publishes a browser's camera.
+func BuildPublishURL(gatewayURL, show, token string) string {
+	return buildPageURL(gatewayURL+"/publish/", show, token)
+}
+
+func buildPageURL(page, show, token string) string {
+	return page + "#" + url.Values{"show": {show}, "token": {token}}.Encode()
+}
+
+func writeJSON(writer http.ResponseWriter, value any) {
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(value) // Fails only if the client has gone.
+}

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"crypto/tls"
+	"errors"
+	"slices"
+
+	"github.com/liverelay/liverelay/internal/cascade"
+	"github.com/liverelay/liverelay/internal/gateway"
+	"github.com/liverelay/liverelay/internal/membership"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+func startGateway(n *node) (service, error) {
+	if err := n.joinGossip(membership.Member{}); err != nil {
+		return service{}, err
+	}
+	options := gateway.Options{
+		Keyring: n.Keyring, Tokens: n.Verifier, GetMembers: n.members.GetMembers, Placer: cascade.NewPlacer(n.members),
+		RPCClient: n.rpcClient, GetWallTime: n.getWallTime, Registerer: n.metrics, Logger: n.logger,
+	}
+	for _, region := range n.config.Regions {
+		options.Regions = append(options.Regions, wire.Region{Name: region.Name, Entries: region.Entries})
+	}
+	server := gateway.NewServer(options)
+	if !n.config.Gateway.PlainHTTP {
+		server.TLSConfig = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return n.gatewayCertificate.Load(), nil }}
+	}
+	return service{checkReadiness: n.checkForRelay, drain: server.Shutdown}, n.startHTTPServer("gateway.listen", n.config.Gateway.Listen, server)
+}
+
+func (n *node) checkForRelay() error {
+	if !slices.ContainsFunc(n.members.GetMembers(), func(member membership.Member) bool { return member.Role == membership.RoleRelay }) {
+		return errors.New("no relay is in the membership")
+	}
+	return nil
+}
