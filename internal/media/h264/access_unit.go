@@ -21,6 +21,8 @@ type AccessUnit struct {
 	HasPicture bool
 	IsIDR      bool
 	HasBSlice  bool
+	// HasSPS is true if the input has an SPS.
+	HasSPS bool
 	// LacksParameterSets is true if a slice refers to a PPS or SPS that was never seen.
 	LacksParameterSets bool
 }
@@ -78,6 +80,7 @@ func (i *Inspector) InspectAccessUnit(annexB []byte) AccessUnit {
 	for unit := range SplitNALUnits(annexB) {
 		if !GetNALType(unit).IsSlice() {
 			i.AddParameterSet(unit)
+			result.HasSPS = result.HasSPS || GetNALType(unit) == NALSPS
 		} else if header, ok := parseSliceHeader(unit[1:]); ok {
 			result.HasPicture = true
 			result.IsIDR = result.IsIDR || GetNALType(unit) == NALIDR

@@ -46,25 +46,35 @@ func (d *Depacketizer) AppendPayload(annexB, payload []byte) ([]byte, error) {
 
 func appendAggregatedUnits(annexB, units []byte) ([]byte, error) {
 	for len(units) >= lengthFieldSize {
-		end := lengthFieldSize + int(binary.BigEndian.Uint16(units))
-		if end > len(units) {
+		unit, rest, ok := cutAggregatedUnit(units)
+		if !ok {
 			return annexB, ErrMalformedPayload
 		}
-		if end > lengthFieldSize {
-			annexB = AppendNALUnit(annexB, units[lengthFieldSize:end])
+		if units = rest; len(unit) > 0 {
+			annexB = AppendNALUnit(annexB, unit)
 		}
-		units = units[end:]
 	}
 	return annexB, nil
 }
 
+func cutAggregatedUnit(units []byte) (unit, rest []byte, ok bool) {
+	if len(units) >= lengthFieldSize {
+		if end := lengthFieldSize + int(binary.BigEndian.Uint16(units)); end <= len(units) {
+			return units[lengthFieldSize:end], units[end:], true
+		}
+	}
+	return nil, nil, false
+}
+
 // InspectPayload returns the type of the first NAL unit in an RTP payload, and whether an access
-// unit that begins with this payload has all its slices.
+// unit that begins with this payload has all its slices. In a STAP-A it skips delimiters and SEI.
 func InspectPayload(payload []byte) (nalType NALType, startsPicture bool) {
-	const aggregateHeaderSize = 1 + lengthFieldSize
 	switch packetType := GetNALType(payload); {
-	case packetType == nalSTAPA && len(payload) > aggregateHeaderSize:
-		payload = payload[aggregateHeaderSize:]
+	case packetType == nalSTAPA:
+		for rest, isSkipped := payload[1:], true; isSkipped && len(rest) > 0; {
+			payload, rest, _ = cutAggregatedUnit(rest)
+			isSkipped = GetNALType(payload) == NALDelimiter || GetNALType(payload) == NALSEI
+		}
 	case packetType == nalFUA && len(payload) >= fragmentHeaderSize:
 		if payload = payload[1:]; payload[0]&fragmentStartFlag == 0 {
 			return GetNALType(payload), false

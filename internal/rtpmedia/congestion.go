@@ -1,0 +1,166 @@
+package rtpmedia
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/deque"
+	"github.com/liverelay/liverelay/internal/egress"
+	"github.com/liverelay/liverelay/internal/udpio"
+)
+
+// Rates are in bytes per second.
+const (
+	// maxUnacknowledgedPackets bounds the memory of a viewer that sends no feedback.
+	maxUnacknowledgedPackets = 512
+	// maxFeedbackDelay is libwebrtc's longest transport-cc interval.
+	maxFeedbackDelay = 250 * time.Millisecond
+	// probeInterval spaces the packets that elicit feedback while the window is full.
+	probeInterval = 100 * time.Millisecond
+
+	// Without transport-cc, receiver reports set the rate as in draft-ietf-rmcat-gcc-02, section 6.
+	// The increase is faster, because reports are a second apart and the encoder does not adapt.
+	highLossShare      = 0.10
+	lowLossShare       = 0.06
+	reportIncreaseGain = 1.2
+	// streamRateHeadroom is the pacing rate, relative to the stream's, until a report shows loss.
+	streamRateHeadroom = 2.5
+	minReportRate      = 100_000 / 8
+)
+
+type unacknowledgedPacket struct {
+	egress.SentPacket
+	// videoSequence is the RTP sequence number of a video packet, and -1 for any other.
+	videoSequence int32
+}
+
+// congestionController paces one peer's packets, from transport-cc feedback once that has arrived, and
+// from receiver reports until then.
+type congestionController struct {
+	path  egress.RateController
+	pacer egress.Pacer
+	// streamRate is the rate of the show's largest rendition. minRate is a host's floor.
+	streamRate, minRate float64
+
+	// unacknowledged ends before nextSequence, the next transport-wide sequence number.
+	unacknowledged deque.Deque[unacknowledgedPacket]
+	nextSequence   uint16
+	inFlightBytes  int
+	hasFeedback    bool
+	isBacklogged   bool
+	lastSendTime   time.Duration
+
+	// reportRate is 0 until a report shows congestion.
+	reportRate       float64
+	lastReportTime   time.Duration
+	bytesSinceReport int
+}
+
+func (c *congestionController) getCapacity() float64 {
+	switch {
+	case c.hasFeedback:
+		return c.path.GetCapacity()
+	case c.reportRate > 0:
+		return c.reportRate
+	default:
+		return max(c.path.GetCapacity(), streamRateHeadroom*c.streamRate)
+	}
+}
+
+func (c *congestionController) getPacingRate() float64 {
+	switch {
+	case c.minRate > 0:
+		return max(c.minRate, streamRateHeadroom*c.streamRate)
+	case c.hasFeedback:
+		return c.path.GetPacingRate()
+	default:
+		return c.getCapacity()
+	}
+}
+
+func (c *congestionController) getBurstSize() int {
+	const minBurstDuration, maxBurstDuration = 5 * time.Millisecond, 25 * time.Millisecond
+	rate := c.getPacingRate()
+	return max(min(c.path.GetBurstSize(), int(rate*maxBurstDuration.Seconds())), int(rate*minBurstDuration.Seconds()), 2*udpio.MaxDatagramSize)
+}
+
+// getSendTime returns when byteCount bytes, at most getBurstSize, may be sent.
+func (c *congestionController) getSendTime(byteCount int) time.Duration {
+	rate := c.getPacingRate()
+	sendTime := c.pacer.GetSendTime(byteCount, c.getBurstSize(), rate)
+	window := int(max(rate, c.getCapacity())*(c.path.GetRTT()+maxFeedbackDelay).Seconds()) + 4*udpio.MaxDatagramSize
+	if c.hasFeedback && c.inFlightBytes >= window {
+		return max(sendTime, c.lastSendTime+probeInterval)
+	}
+	return sendTime
+}
+
+// recordPacket records a packet that was sent. isTracked says that it carried nextSequence.
+func (c *congestionController) recordPacket(now time.Duration, size int, isTracked bool, videoSequence int32) {
+	c.pacer.Consume(size)
+	c.bytesSinceReport += size
+	if !isTracked {
+		return
+	}
+	if c.unacknowledged.Len() == maxUnacknowledgedPackets {
+		c.popPacket()
+	}
+	c.unacknowledged.PushBack(unacknowledgedPacket{egress.SentPacket{SendTime: now, Size: uint16(size), Backlogged: c.isBacklogged}, videoSequence})
+	c.nextSequence++
+	c.inFlightBytes += size
+	// A pacer that is draining a queue runs below the capacity, so its spacing says nothing about it.
+	c.lastSendTime, c.isBacklogged = now, c.getPacingRate() >= c.getCapacity()
+}
+
+func (c *congestionController) popPacket() unacknowledgedPacket {
+	packet := c.unacknowledged.PopFront()
+	c.inFlightBytes -= int(packet.Size)
+	return packet
+}
+
+// handleFeedback calls requestRepair for the video packets before the first one that the peer ever
+// received, because it cannot know about those.
+func (c *congestionController) handleFeedback(now time.Duration, feedback transportFeedback, requestRepair func(uint16)) {
+	offset := c.unacknowledged.Len() + int(int16(feedback.baseSequenceNumber-c.nextSequence))
+	if offset >= c.unacknowledged.Len() {
+		return
+	}
+	for ; offset > 0; offset-- {
+		if packet := c.popPacket(); !c.hasFeedback && feedback.feedbackCount == 0 && packet.videoSequence >= 0 {
+			requestRepair(uint16(packet.videoSequence))
+		}
+		c.path.RecordMissingFeedback()
+	}
+	newestSendTime := noDeadline
+	for ; c.unacknowledged.Len() > 0; offset++ {
+		isReceived, ok := feedback.readStatus()
+		if !ok {
+			break
+		}
+		if offset >= 0 {
+			packet := c.popPacket()
+			if c.path.RecordFeedback(now, packet.SentPacket, isReceived, feedback.arrivalTime); isReceived {
+				newestSendTime = packet.SendTime
+			}
+		}
+	}
+	if newestSendTime != noDeadline {
+		c.hasFeedback = true
+		c.path.AddRTTSample(now, now-newestSendTime)
+		c.path.FinishFeedback(c.streamRate)
+	}
+}
+
+func (c *congestionController) handleLossReport(now time.Duration, lossShare float64) {
+	interval := now - c.lastReportTime
+	if interval < maxFeedbackDelay {
+		return
+	}
+	if sendRate := float64(c.bytesSinceReport) / interval.Seconds(); lossShare > highLossShare {
+		c.reportRate = max(min(sendRate*(1-lossShare/2), c.getCapacity()), minReportRate)
+	} else if lossShare < lowLossShare {
+		if c.reportRate *= reportIncreaseGain; c.reportRate > streamRateHeadroom*c.streamRate {
+			c.reportRate = 0
+		}
+	}
+	c.lastReportTime, c.bytesSinceReport = now, 0
+}

@@ -1,0 +1,187 @@
+package rtpmedia
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/h264"
+)
+
+// If a video stream's first packet does not start a keyframe, earlier packets were lost or reordered.
+// The stream then accepts startWindow earlier packets, and within a keyframe requests startNACKCount.
+const (
+	startWindow    = 256
+	startNACKCount = 16
+)
+
+// inboundStream turns the packets of one SSRC into the frames of one track.
+type inboundStream struct {
+	receiver   *Receiver
+	parameters *TrackParameters
+	track      media.Track
+	// ssrc is meaningful once isStarted. Before that it holds the signaled value, if any.
+	ssrc, rtxSSRC uint32
+	isStarted     bool
+	lastMediaTime time.Duration
+
+	buffer    reorderBuffer
+	assembler frameAssembler
+	clock     captureClock
+	reception receptionCounter
+	// keyframeSequence is the highest sequence number of a packet that starts with an SPS.
+	keyframeSequence    int64
+	isKeyframeRequested bool
+	lastPLITime         time.Duration
+}
+
+func newInboundStream(receiver *Receiver, parameters *TrackParameters, track media.Track) *inboundStream {
+	s := &inboundStream{receiver: receiver, parameters: parameters, track: track, lastMediaTime: distantPast, lastPLITime: distantPast}
+	s.assembler = frameAssembler{emitFrame: s.emitFrame, statistics: &receiver.statistics}
+	s.clock.track = track
+	for _, unit := range receiver.parameters.ParameterSets {
+		s.assembler.inspector.AddParameterSet(unit)
+	}
+	return s
+}
+
+// bindSSRC starts a new sequence number and timestamp space.
+func (s *inboundStream) bindSSRC(ssrc uint32) {
+	s.ssrc, s.isStarted, s.clock.isStarted, s.reception = ssrc, false, false, receptionCounter{}
+	s.assembler.discardFrame()
+}
+
+func (s *inboundStream) startSequence(sequence int64, packet mediaPacket) {
+	s.isStarted, s.buffer, s.keyframeSequence = true, reorderBuffer{firstSequence: sequence}, sequence-startWindow
+	if !s.track.IsVideo() {
+		return
+	}
+	nalType, startsPicture := h264.InspectPayload(packet.payload)
+	if startsPicture && (nalType == h264.NALSPS || nalType == h264.NALDelimiter || len(s.receiver.parameters.ParameterSets) > 0) {
+		return
+	}
+	s.buffer.firstSequence -= startWindow
+	if nalType == h264.NALIDR || nalType == h264.NALPPS {
+		sequence -= startNACKCount
+	}
+	s.buffer.addMissingSlots(packet.arrivalTime, sequence, noDeadline)
+}
+
+func (s *inboundStream) handlePacket(sequenceNumber uint16, packet mediaPacket, isRTX bool) {
+	if !s.isStarted {
+		s.startSequence(int64(sequenceNumber), packet)
+	}
+	now, sequence := packet.arrivalTime, s.buffer.extendSequence(sequenceNumber)
+	if !isRTX {
+		s.reception.addPacket(sequence, uint32(s.track.ConvertToTicks(now.Microseconds()))-packet.timestamp)
+	}
+	if len(packet.payload) > 0 {
+		s.lastMediaTime = now
+	}
+	s.makeRoom(sequence)
+	switch {
+	case sequence < s.buffer.firstSequence:
+	case sequence == s.buffer.firstSequence && s.buffer.slots.Len() == 0:
+		s.buffer.firstSequence++
+		s.consumePacket(packet)
+	default:
+		if slot := s.buffer.storePacket(sequence, packet); slot != nil && slot.nackCount > 0 && (isRTX || s.parameters.RTXPayloadType == 0) {
+			s.receiver.statistics.RepairedPacketCount++
+			s.receiver.rtt.addSample(now-slot.firstNACKTime, slot.nackCount)
+		}
+		if nalType, startsPicture := h264.InspectPayload(packet.payload); s.track.IsVideo() && startsPicture && nalType == h264.NALSPS {
+			s.keyframeSequence = max(s.keyframeSequence, sequence)
+		}
+		s.drainBuffer(now)
+	}
+}
+
+// makeRoom gives up on the oldest packets until sequence fits in the buffer.
+func (s *inboundStream) makeRoom(sequence int64) {
+	for sequence-s.buffer.firstSequence >= maxReorderPackets && s.buffer.slots.Len() > 0 {
+		s.consumeSlot()
+	}
+	if gap := sequence - s.buffer.firstSequence; gap >= maxReorderPackets {
+		s.recordLoss(uint64(gap))
+		s.buffer.firstSequence = sequence
+	}
+}
+
+// drainBuffer consumes slots up to a missing packet that is worth waiting for, and returns the end of
+// that wait.
+func (s *inboundStream) drainBuffer(now time.Duration) time.Duration {
+	for s.buffer.slots.Len() > 0 {
+		if slot := s.buffer.slots.At(0); !slot.isReceived {
+			if deadline := slot.packet.arrivalTime + s.getGapTimeout(); now < deadline {
+				return deadline
+			}
+		}
+		s.consumeSlot()
+	}
+	return noDeadline
+}
+
+func (s *inboundStream) getGapTimeout() time.Duration {
+	hasLaterKeyframe := s.keyframeSequence > s.buffer.firstSequence
+	switch {
+	case hasLaterKeyframe && !s.assembler.isDecodable && !s.assembler.isOpen:
+		return 0
+	case !s.usesNACK():
+		return reorderTimeout
+	case hasLaterKeyframe:
+		return min(3*(s.receiver.rtt.value+nackMargin), repairTimeout)
+	default:
+		return repairTimeout
+	}
+}
+
+// usesNACK is false for audio: concealing one packet is better than delaying all for a round trip.
+func (s *inboundStream) usesNACK() bool { return s.track.IsVideo() && s.parameters.NACK }
+
+func (s *inboundStream) consumeSlot() {
+	if slot := s.buffer.popSlot(); slot.isReceived {
+		s.consumePacket(slot.packet)
+	} else {
+		s.recordLoss(1)
+	}
+}
+
+func (s *inboundStream) recordLoss(packetCount uint64) {
+	if s.clock.isStarted { // Slots of the start window may never have been sent.
+		s.receiver.statistics.LostPacketCount += packetCount
+	}
+	s.assembler.discardFrame()
+}
+
+func (s *inboundStream) consumePacket(packet mediaPacket) {
+	switch {
+	case len(packet.payload) == 0:
+	case s.track.IsVideo():
+		s.assembler.addPacket(packet)
+	default:
+		packet.payload = bytes.Clone(packet.payload)
+		s.emitFrame(packet, true)
+	}
+}
+
+func (s *inboundStream) emitFrame(packet mediaPacket, isKeyframe bool) {
+	r, isFirstFrame := s.receiver, !s.clock.isStarted
+	captureTime := s.clock.addFrame(packet.timestamp, r.startTime.Add(packet.arrivalTime).UnixMicro())
+	if isFirstFrame {
+		s.applySenderReport()
+	}
+	if isKeyframe && s.track.IsVideo() {
+		r.sink.TakeKeyframeRequest(s.track) // This keyframe answers all earlier requests.
+		s.isKeyframeRequested = false
+	}
+	r.statistics.FrameCount++
+	r.sink.AppendFrame(&media.Frame{
+		Track: s.track, Keyframe: isKeyframe, Timestamp: packet.timestamp, CaptureTime: captureTime, Data: packet.payload, ArrivalTime: r.currentTime,
+	})
+}
+
+func (s *inboundStream) applySenderReport() {
+	if report := s.reception.senderReport; report.ntpTime != 0 && s.clock.isStarted {
+		s.clock.addSenderReport(&s.receiver.hostClock, report.ntpTime, report.timestamp)
+	}
+}

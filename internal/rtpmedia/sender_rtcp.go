@@ -1,0 +1,68 @@
+package rtpmedia
+
+import (
+	"time"
+
+	"github.com/pion/rtcp"
+
+	"github.com/liverelay/liverelay/internal/transport"
+)
+
+// HandleRTCP implements transport.Endpoint.
+func (s *Sender) HandleRTCP(wallTime time.Time, compound []byte) {
+	now := wallTime.Sub(s.startTime)
+	requestRepair := func(sequenceNumber uint16) { s.repairs.addRequest(now, s.congestion.path.GetRTT(), sequenceNumber) }
+	for packet := range splitRTCP(compound) {
+		mediaSSRC, information := packet.splitFeedback()
+		isTransportFeedback := packet.packetType == rtcp.TypeTransportSpecificFeedback
+		switch {
+		case packet.packetType == rtcp.TypeReceiverReport || packet.packetType == rtcp.TypeSenderReport:
+			if block, ok := packet.findReportBlock(s.video.ssrc); ok {
+				s.handleReportBlock(now, block)
+			}
+		case isTransportFeedback && packet.count == rtcp.FormatTCC:
+			if feedback, ok := parseTransportFeedback(information); ok {
+				s.congestion.handleFeedback(now, feedback, requestRepair)
+			}
+		case isTransportFeedback && packet.count == rtcp.FormatTLN && mediaSSRC == s.video.ssrc:
+			s.playoutDelay.repairExpiry = now + repairMemory
+			for sequenceNumber := range parseNACKs(information) {
+				s.statistics.NACKCount++
+				requestRepair(sequenceNumber)
+			}
+		case packet.packetType == rtcp.TypePayloadSpecificFeedback && (packet.count == rtcp.FormatPLI || packet.count == rtcp.FormatFIR):
+			s.handleKeyframeRequest()
+		}
+	}
+}
+
+// handleKeyframeRequest ignores a viewer whose video is paused for congestion: more keyframes would
+// cost every viewer bandwidth, and would not help that one.
+func (s *Sender) handleKeyframeRequest() {
+	s.statistics.PLICount++
+	if s.cursor.last != nil && !s.cursor.isWaitingForKeyframe {
+		s.stream.RequestKeyframe(s.cursor.last.Track)
+	}
+}
+
+func (s *Sender) handleReportBlock(now time.Duration, block rtcp.ReceptionReport) {
+	if block.TotalLost <= maxTotalLost {
+		s.statistics.ReportedLossCount = uint64(block.TotalLost)
+	}
+	s.congestion.handleLossReport(now, float64(block.FractionLost)/256)
+	if rtt := int32(compactNTP(convertToNTP(s.startTime.Add(now))) - block.LastSenderReport - block.Delay); block.LastSenderReport != 0 && rtt >= 0 {
+		s.congestion.path.AddRTTSample(now, time.Duration(rtt)*time.Second/compactNTPRate)
+	}
+}
+
+func (s *Sender) writeReports(now time.Duration, writer transport.PacketWriter) {
+	s.reportDeadline = now + reportInterval
+	for _, stream := range [...]*outboundStream{&s.audio, &s.video} {
+		if stream.packetCount > 0 {
+			writeCompound(writer, &rtcp.SenderReport{
+				SSRC: stream.ssrc, NTPTime: convertToNTP(s.startTime.Add(now)), RTPTime: stream.convertToTimestamp(now),
+				PacketCount: stream.packetCount, OctetCount: stream.octetCount,
+			}, rtcp.NewCNAMESourceDescription(stream.ssrc, CNAME))
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package rtpmedia
+
+import (
+	"encoding/binary"
+	"sync"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/transport"
+	"github.com/liverelay/liverelay/internal/udpio"
+)
+
+// timerResolution is how early a packet may leave, to save a wake-up.
+const timerResolution = time.Millisecond
+
+// rtxBuffers holds scratch space for RTX payloads, so that no viewer needs its own.
+var rtxBuffers = sync.Pool{New: func() any { return new([rtxHeaderSize + MaxHostPacketSize]byte) }}
+
+// writeVideo sends what the pacer allows, and returns when there is more to send.
+func (s *Sender) writeVideo(now time.Duration, writer transport.PacketWriter) time.Duration {
+	for {
+		repairDeadline, isPacerLimited := s.writeRepairs(now, writer)
+		if isPacerLimited {
+			return repairDeadline
+		}
+		if s.payloadIndex == len(s.payloads) {
+			if dueTime := s.startNextFrame(now); dueTime > now {
+				s.congestion.isBacklogged = false
+				return min(dueTime, repairDeadline)
+			}
+		}
+		packetCount, byteCount := s.measureBurst()
+		if sendTime := s.congestion.getSendTime(byteCount); sendTime > now+timerResolution {
+			return min(sendTime, repairDeadline)
+		}
+		for range packetCount {
+			s.writeVideoPacket(now, writer)
+		}
+	}
+}
+
+// startNextFrame returns now if it has started a frame, and otherwise when the next one is due.
+func (s *Sender) startNextFrame(now time.Duration) time.Duration {
+	if s.cursor.last == nil {
+		s.updateStreamRate()
+	}
+	frame, dueTime := s.cursor.pickFrame(now, int(8*s.congestion.getCapacity())-s.stream.GetBitrate(media.AudioTrack))
+	if frame == nil {
+		return noDeadline
+	}
+	if dueTime > now+timerResolution {
+		return dueTime
+	}
+	if latest := s.observeTrack(now, frame.Track); latest == nil || latest.Generation != frame.Generation {
+		return noDeadline // A new generation has just begun, and its first frame causes another Poll.
+	}
+	if last := s.cursor.last; last != nil && last.Generation == frame.Generation && !s.cursor.isSuccessor(frame) {
+		if last.Track == frame.Track {
+			s.statistics.SkipCount++
+		} else {
+			s.statistics.SwitchCount++
+		}
+	}
+	liveTime := s.timeline.getPresentationTime(frame)
+	presentationTime := s.cursor.startFrame(now, frame, liveTime)
+	if s.timeline.isFixed {
+		presentationTime = liveTime
+	}
+	s.videoTimestamp = s.video.convertToTimestamp(presentationTime)
+	s.payloads, s.payloadIndex = frame.RTPPayloads.GetPayloads(frame, s.packetize), 0
+	s.statistics.VideoFrameCount++
+	s.updateStreamRate()
+	s.playoutDelay.addFrame(now, frame, &s.congestion)
+	return now
+}
+
+func (s *Sender) updateStreamRate() {
+	bitrate := 0
+	for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
+		bitrate = max(bitrate, s.stream.GetBitrate(track))
+	}
+	s.congestion.streamRate = float64(bitrate) / 8
+}
+
+// measureBurst returns the part of the current frame that should leave in one GSO send: all of it if
+// it fits the pacer's bucket.
+func (s *Sender) measureBurst() (packetCount, byteCount int) {
+	burstSize := s.congestion.getBurstSize()
+	for _, payload := range s.payloads[s.payloadIndex:] {
+		if byteCount+len(payload) > burstSize {
+			break
+		}
+		packetCount, byteCount = packetCount+1, byteCount+len(payload)
+	}
+	return packetCount, byteCount
+}
+
+func (s *Sender) writeVideoPacket(now time.Duration, writer transport.PacketWriter) {
+	header := transport.RTPHeader{Timestamp: s.videoTimestamp, Marker: s.payloadIndex == len(s.payloads)-1}
+	sequenceNumber := s.writePacket(now, writer, &s.video, header, s.payloads[s.payloadIndex])
+	s.statistics.NextSequenceNumber = sequenceNumber + 1
+	// Without RTX there is no repair: a resend would repeat an SRTP index.
+	if s.rtx.payloadType != 0 {
+		s.repairs.recordPacket(sequenceNumber, videoPacket{frame: s.cursor.last, lastSendTime: now, timestamp: s.videoTimestamp, payloadIndex: uint16(s.payloadIndex)})
+		if s.statistics.VideoFrameCount == 1 && s.payloadIndex == 0 {
+			s.repairs.addRequest(now, 0, sequenceNumber) // No gap would reveal the loss of the first packet.
+		}
+	}
+	s.payloadIndex++
+}
+
+// writeRepairs returns when the next repair is due, and whether it waits for the pacer. If it waits
+// only for the repair budget, new video may pass it.
+func (s *Sender) writeRepairs(now time.Duration, writer transport.PacketWriter) (deadline time.Duration, isPacerLimited bool) {
+	for packet := s.repairs.peekRequest(now); packet != nil; packet = s.repairs.peekRequest(now) {
+		budgetRate := repairShare * min(max(s.congestion.streamRate, minReportRate), s.congestion.getCapacity())
+		s.repairs.budget.Advance(now, budgetRate)
+		if sendTime := s.repairs.budget.GetSendTime(udpio.MaxDatagramSize, repairBurstSize, budgetRate); sendTime > now+timerResolution {
+			return sendTime, false
+		}
+		if sendTime := s.congestion.getSendTime(udpio.MaxDatagramSize); sendTime > now+timerResolution {
+			return sendTime, true
+		}
+		payloads := packet.frame.RTPPayloads.GetPayloads(packet.frame, s.packetize)
+		payload, buffer := payloads[packet.payloadIndex], rtxBuffers.Get().(*[rtxHeaderSize + MaxHostPacketSize]byte)
+		binary.BigEndian.PutUint16(buffer[:], s.repairs.takeRequest(now, packet, len(payload)))
+		header := transport.RTPHeader{Timestamp: packet.timestamp, Marker: int(packet.payloadIndex) == len(payloads)-1}
+		s.writePacket(now, writer, &s.rtx, header, append(buffer[:rtxHeaderSize], payload...))
+		rtxBuffers.Put(buffer)
+		s.statistics.RepairCount++
+	}
+	return noDeadline, false
+}
