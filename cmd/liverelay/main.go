@@ -24,6 +24,7 @@ type commandLine struct {
 	Watch    watchCommand    `cmd:"" help:"Watch a show with the SDK."`
 	Keys     keysCommand     `cmd:"" help:"Generate and rotate a deployment's keys."`
 	Validate validateCommand `cmd:"" help:"Check a configuration and its key files."`
+	Doctor   doctorCommand   `cmd:"" help:"Check a running node's host, advertised addresses and peers."`
 	Version  versionCommand  `cmd:"" help:"Print the version."`
 }
 

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"net/http"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -34,17 +35,17 @@ type NodeStatus struct {
 
 // Session describes one connection of a relay. Hashes are hexadecimal.
 type Session struct {
-	ID          string    `json:"id"`
-	Epoch       uint32    `json:"epoch"`
-	Node        string    `json:"node"`
-	Kind        string    `json:"kind"`
-	Show        string    `json:"show"`
-	SubjectHash string    `json:"subject_hash"`
-	TokenIDHash string    `json:"token_id_hash"`
-	Address     string    `json:"address"`
-	TCP         bool      `json:"tcp"`
-	StartTime   time.Time `json:"start_time"`
-	IsSilent    bool      `json:"is_silent"`
+	ID          string         `json:"id"`
+	Epoch       uint32         `json:"epoch"`
+	Node        string         `json:"node"`
+	Kind        string         `json:"kind"`
+	Show        string         `json:"show"`
+	SubjectHash string         `json:"subject_hash"`
+	TokenIDHash string         `json:"token_id_hash"`
+	Address     netip.AddrPort `json:"address"`
+	TCP         bool           `json:"tcp"`
+	StartTime   time.Time      `json:"start_time"`
+	IsSilent    bool           `json:"is_silent"`
 }
 
 // LocalNode is what a node contributes to the admin API of its region.

@@ -29,6 +29,17 @@ paths:
       responses:
         "204": {description: The drain has started.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}/feeds:
+    get:
+      operationId: listFeeds
+      summary: List the feeds of one relay.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The feeds.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FeedList"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/shows:
     get:
       operationId: listShows
@@ -161,6 +172,10 @@ components:
           properties:
             feeds: {type: array, items: {$ref: "#/components/schemas/Feed"}}
             unreachable: {$ref: "#/components/schemas/Unreachable"}
+    FeedList:
+      type: object
+      properties:
+        feeds: {type: array, items: {$ref: "#/components/schemas/Feed"}}
     Feed:
       description: One relay's copy of a show.
       type: object

@@ -32,6 +32,7 @@ func (r *Region) listEndpoints() map[string]func(*http.Request) (any, error) {
 	return map[string]func(*http.Request) (any, error){
 		"GET /v1/nodes":               r.listNodes,
 		"POST /v1/nodes/{name}/drain": r.drainNode,
+		"GET /v1/nodes/{name}/feeds":  r.listFeeds,
 		"GET /v1/shows":               r.listShows,
 		"GET /v1/shows/{show}":        r.getShow,
 		"POST /v1/shows/{show}/end":   r.endShow,

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/liverelay/liverelay/internal/cascade"
+	"github.com/liverelay/liverelay/internal/noderpc"
 )
 
 type showSummary struct {
@@ -27,6 +28,10 @@ type showList struct {
 type feed struct {
 	Node string `json:"node"`
 	cascade.ShowStatus
+}
+
+type feedList struct {
+	Feeds []feed `json:"feeds"`
 }
 
 type showDetail struct {
@@ -64,6 +69,19 @@ func (r *Region) listShows(request *http.Request) (any, error) {
 		list.Shows = append(list.Shows, summarizeFeeds(feeds[show]))
 	}
 	return list, nil
+}
+
+func (r *Region) listFeeds(request *http.Request) (any, error) {
+	relay, err := findMember(r.listRelays(), "relay", request.PathValue("name"))
+	if err != nil {
+		return nil, err
+	}
+	statuses, err := noderpc.Call[string, []cascade.ShowStatus](request.Context(), r.RPCClient, relay.NodeAddress, showsPath, "")
+	list := feedList{[]feed{}}
+	for _, status := range statuses {
+		list.Feeds = append(list.Feeds, feed{relay.Name, status})
+	}
+	return list, err
 }
 
 func (r *Region) getShow(request *http.Request) (any, error) {

@@ -115,9 +115,11 @@ func isAuthenticatedURL(text string) bool {
 	if err != nil || parsed.Host == "" {
 		return false
 	}
-	isLoopback := parsed.Hostname() == "localhost" || net.ParseIP(parsed.Hostname()).IsLoopback()
-	return parsed.Scheme == "https" || parsed.Scheme == "http" && isLoopback
+	return parsed.Scheme == "https" || parsed.Scheme == "http" && IsLoopbackHost(parsed.Hostname())
 }
+
+// IsLoopbackHost reports whether host is localhost or a loopback IP address.
+func IsLoopbackHost(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 func (c *Config) validateGateway(v *validator) {
 	gateway := &c.Gateway

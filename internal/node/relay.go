@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"github.com/liverelay/liverelay/internal/admin"
 	"github.com/liverelay/liverelay/internal/auth"
 	"github.com/liverelay/liverelay/internal/cascade"
 	"github.com/liverelay/liverelay/internal/membership"
@@ -40,7 +41,20 @@ func startRelay(n *node) (service, error) {
 	if settings.MaxSessionsPerSubject > 0 {
 		n.startLoop(func(ctx context.Context) { n.limitSessions(ctx, server) })
 	}
-	return service{drain: server.Drain, listShows: manager.ListShows}, nil
+	listSessions := func(ctx context.Context) ([]admin.Session, error) { return n.listSessions(ctx, server) }
+	return service{drain: server.Drain, listShows: manager.ListShows, listSessions: listSessions}, nil
+}
+
+func (n *node) listSessions(ctx context.Context, server *relay.Relay) (sessions []admin.Session, err error) {
+	infos, err := server.ListSessions(ctx)
+	for _, info := range infos {
+		sessions = append(sessions, admin.Session{
+			ID: info.ID.String(), Epoch: uint32(info.Epoch), Node: n.config.Node.Name, Kind: info.Kind, Show: info.Show,
+			SubjectHash: admin.FormatHash(info.Identity.SubjectHash), TokenIDHash: admin.FormatHash(info.Identity.TokenIDHash),
+			Address: info.Address, TCP: info.TCP, StartTime: info.StartTime, IsSilent: info.IsSilent,
+		})
+	}
+	return sessions, err
 }
 
 func (n *node) getAccessStatus(identity auth.Identity, show string) wire.Status {
