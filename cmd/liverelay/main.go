@@ -21,6 +21,7 @@ type commandLine struct {
 	Relay    nodeCommand     `cmd:"" help:"Run a relay."`
 	Store    nodeCommand     `cmd:"" help:"Run a ticket store replica."`
 	Token    tokenCommand    `cmd:"" help:"Print a session token (JWT)."`
+	Publish  publishCommand  `cmd:"" help:"Publish the demo clip or a synthetic stream over WHIP."`
 	Watch    watchCommand    `cmd:"" help:"Watch a show with the SDK."`
 	Keys     keysCommand     `cmd:"" help:"Generate and rotate a deployment's keys."`
 	Validate validateCommand `cmd:"" help:"Check a configuration and its key files."`

@@ -51,6 +51,8 @@ type Config struct {
 	RemoteFingerprint Fingerprint
 	// Endpoint is first polled when media can flow.
 	Endpoint transport.Endpoint
+	// FirstSequenceNumbers, by SSRC, replaces the random starts of the streams that this side sends.
+	FirstSequenceNumbers map[uint32]uint16
 	// Pool bounds public-key work. Nil selects a pool that the whole process shares.
 	Pool *Pool
 	// Wake asks the owner to call Poll. It must not block.
@@ -242,6 +244,9 @@ func (p *Peer) installKeys(now time.Time, keys *sessionKeys) error {
 	receiver, receiverErr := srtp.NewReceiver(keys.remote)
 	if err := errors.Join(senderErr, receiverErr); err != nil {
 		return err
+	}
+	for ssrc, sequenceNumber := range p.config.FirstSequenceNumbers {
+		sender.StartStream(ssrc, sequenceNumber)
 	}
 	p.sender, p.receiver = sender, receiver
 	if p.config.OnKeys != nil {

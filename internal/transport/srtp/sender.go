@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/udpio"
@@ -103,6 +104,14 @@ func (s *Sender) WriteRTCP(plaintext []byte) {
 	copy(packet, plaintext[:rtcpHeaderSize])
 	binary.BigEndian.PutUint32(rtcpCipher.getRTCPIndexField(packet), rtcpEncryptedFlag|uint32(index))
 	rtcpCipher.sealRTCP(packet, plaintext[rtcpHeaderSize:], binary.BigEndian.Uint32(plaintext[4:]), index)
+}
+
+// StartStream sets the first sequence number of ssrc, for a host that emulates an encoder. It has no
+// effect on an SSRC that is already in use, so it cannot repeat an index.
+func (s *Sender) StartStream(ssrc uint32, sequenceNumber uint16) {
+	if len(s.streams) < MaxSSRCCount && !slices.ContainsFunc(s.streams, func(stream sendStream) bool { return stream.ssrc == ssrc }) {
+		s.streams = append(s.streams, sendStream{ssrc: ssrc, nextIndex: transport.PacketIndex(sequenceNumber)})
+	}
 }
 
 func (s *Sender) takeIndex(ssrc uint32) transport.PacketIndex {

@@ -1,0 +1,74 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media/source"
+	"github.com/liverelay/liverelay/internal/publisher"
+	"github.com/liverelay/liverelay/internal/signaling"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+type publishCommand struct {
+	Gateway     string        `required:"" placeholder:"URL" help:"Gateway to publish to."`
+	Show        string        `required:"" placeholder:"NAME" help:"Show to publish."`
+	Token       string        `required:"" placeholder:"JWT" help:"Publisher token for the show."`
+	Duration    time.Duration `placeholder:"10s" help:"Stop after this time. The default is to run until interrupted."`
+	Standby     bool          `help:"Publish a standby feed, which takes over when the show's host fails."`
+	PacketBytes int           `default:"1200" help:"Largest RTP packet before encryption."`
+
+	Synthetic               bool          `group:"Synthetic stream" help:"Publish verifiable noise instead of the demo clip. The other flags of this group imply it."`
+	Kbps                    []float64     `group:"Synthetic stream" placeholder:"2000" help:"Mean bitrate. Up to 4 values give simulcast layers."`
+	FPS                     float64       `group:"Synthetic stream" placeholder:"30" help:"Frames per second."`
+	GOP                     time.Duration `group:"Synthetic stream" placeholder:"2s" help:"Keyframe interval."`
+	KeyframeKB              int           `group:"Synthetic stream" placeholder:"N" help:"Keyframe size in kB. The default is 7 mean frames."`
+	AnswersKeyframeRequests bool          `group:"Synthetic stream" help:"Answer PLI with at most one extra keyframe a second."`
+}
+
+func (c publishCommand) Run(ctx context.Context) error {
+	if err := wire.ValidateShowName(c.Show); err != nil {
+		return err
+	}
+	if c.Duration < 0 {
+		return fmt.Errorf("--duration is %s, expected a positive time", c.Duration)
+	}
+	sources, err := c.createSources()
+	if err != nil {
+		return err
+	}
+	if c.Duration > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, c.Duration)
+		defer cancel()
+	}
+	endpointURL := signaling.BuildEndpointURL(c.Gateway, c.Show, signaling.WHIP)
+	if c.Standby {
+		endpointURL += "?standby=true"
+	}
+	return publisher.Publish(ctx, publisher.Options{
+		URL: endpointURL, Token: c.Token, Sources: sources, PacketBytes: c.PacketBytes, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+	})
+}
+
+func (c publishCommand) createSources() (sources []source.Source, err error) {
+	if !c.Synthetic && len(c.Kbps) == 0 && c.FPS == 0 && c.GOP == 0 && c.KeyframeKB == 0 && !c.AnswersKeyframeRequests {
+		return []source.Source{source.NewDemo()}, nil
+	}
+	if len(c.Kbps) == 0 {
+		c.Kbps = []float64{0}
+	}
+	for _, kbps := range c.Kbps {
+		layer, err := source.NewSynthetic(source.SyntheticOptions{
+			Show: c.Show, Kbps: kbps, FPS: c.FPS, GOP: c.GOP, MinKeyframeBytes: 1000 * c.KeyframeKB, AnswersKeyframeRequests: c.AnswersKeyframeRequests,
+		})
+		if err != nil {
+			return nil, err
+		}
+		sources = append(sources, layer)
+	}
+	return sources, nil
+}

@@ -1,0 +1,90 @@
+package publisher
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/signaling"
+	"github.com/liverelay/liverelay/internal/udpio"
+)
+
+const (
+	// After a connection that lasted stableDuration, the next attempt is immediate. Otherwise the delay
+	// doubles from minRetryDelay to maxRetryDelay.
+	stableDuration = 2 * time.Second
+	minRetryDelay  = 100 * time.Millisecond
+	maxRetryDelay  = 2 * time.Second
+	deleteTimeout  = 2 * time.Second
+)
+
+// Publish publishes until ctx ends, and then deletes the session and returns nil. Once it has published,
+// it reconnects after every failure except a refusal that a retry cannot fix, such as an expired token.
+// Before that, it retries only when the server says that it is unavailable.
+func Publish(ctx context.Context, options Options) error {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	var deletions sync.WaitGroup
+	defer deletions.Wait()
+	var retryDelay time.Duration
+	for hasPublished := false; ; {
+		startTime := time.Now()
+		client, err := runConnection(ctx, options)
+		if client != nil {
+			hasPublished = hasPublished || len(client.layers.layers) > 0
+			deletions.Go(func() { deleteSession(ctx, client, options.Logger) })
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		retryDelay = min(max(2*retryDelay, minRetryDelay), maxRetryDelay)
+		if client != nil && time.Since(startTime) >= stableDuration {
+			retryDelay = 0
+		}
+		isRetryable := hasPublished
+		if refusal, ok := errors.AsType[*signaling.StatusError](err); ok {
+			isRetryable = refusal.Status >= http.StatusInternalServerError || refusal.Status == http.StatusTooManyRequests
+			retryDelay = max(retryDelay, refusal.RetryAfter)
+		}
+		if !isRetryable {
+			return err
+		}
+		options.Logger.Warn("publisher reconnects", "error", err, "delay", retryDelay)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(retryDelay):
+		}
+	}
+}
+
+// runConnection returns the closed Client, or nil if signaling failed.
+func runConnection(ctx context.Context, options Options) (*Client, error) {
+	conn, err := udpio.Listen(udpio.Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	options.Wake = conn.Wake
+	client, err := Connect(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	options.Logger.Info("WHIP session created", "origin", client.session.PeerConfig.RemoteCandidates[0].Remote)
+	err = udpio.Drive(ctx, conn, client)
+	client.Close(time.Now(), conn)
+	conn.Flush()
+	return client, err
+}
+
+// deleteSession only logs a failure: the session may have died with its origin, and otherwise expires.
+func deleteSession(ctx context.Context, client *Client, logger *slog.Logger) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), deleteTimeout)
+	defer cancel()
+	if err := client.Delete(ctx); err != nil {
+		logger.Debug("WHIP DELETE failed", "error", err)
+	}
+}
