@@ -1,0 +1,210 @@
+/** Connection supervision that the player and the publisher share. */
+
+import { Connection, StatusError, sleep } from "./connection.js";
+
+/** Browsers cache statistics for 50 ms. */
+const POLL_INTERVAL_MS = 60;
+const CONNECT_TIMEOUT_MS = 8000;
+const MIN_RETRY_DELAY_MS = 200;
+const MAX_RETRY_DELAY_MS = 2000;
+
+export type State = "idle" | "connecting" | "connected" | "recovering" | "stopped";
+
+export interface ClientOptions {
+  /** The gateway's base URL, such as `https://live.example.com`. */
+  gateway: string;
+  show: string;
+  /** A session token, or a function that returns an unexpired one for each new session. */
+  token: string | (() => string | Promise<string>);
+  /** `error` says why the client has stopped, or why it is about to retry. */
+  onStateChange?: (state: State, error?: Error) => void;
+}
+
+export interface Statistics {
+  width: number;
+  height: number;
+  framesPerSecond: number;
+  /** Video payload bytes of the current session. */
+  byteCount: number;
+  roundTripTimeMs: number;
+}
+
+/** Reports whether a retry of the same request would fail again. */
+export function isFinalError(error: unknown): boolean {
+  return error instanceof StatusError && error.status < 500 && error.status !== 408 && error.status !== 429;
+}
+
+export abstract class Client<Options extends ClientOptions> {
+  #state: State = "idle";
+  #lifetime = new AbortController();
+  /** Set while a new connection is being made. */
+  #attempt?: AbortController;
+  #restartTime = -Infinity;
+  protected connection?: Connection;
+
+  /** An idle relay sends a keepalive every 100 ms, so `silenceTimeoutMs` without input means a fault. */
+  protected constructor(
+    protected readonly options: Options,
+    private readonly protocol: "whip" | "whep",
+    private readonly silenceTimeoutMs: number,
+  ) {}
+
+  /** Returns a connected session, or rejects. It closes the session if `signal` aborts first. */
+  protected abstract openConnection(signal: AbortSignal): Promise<Connection>;
+  /** Adds the transceivers of a new session. */
+  protected abstract addTransceivers(peer: RTCPeerConnection): void;
+  /** Runs when `connection` replaces the current one, which is still open. */
+  protected adoptConnection(_connection: Connection): void {}
+
+  get state(): State {
+    return this.#state;
+  }
+
+  /** The current session's connection, for `getStats`. Each change of relay replaces it. */
+  get peerConnection(): RTCPeerConnection | undefined {
+    return this.connection?.peer;
+  }
+
+  /** Connects, and stays connected until `stop` or a final error. Later calls do nothing. */
+  start(): void {
+    if (this.#state !== "idle") return;
+    const { signal } = this.#lifetime;
+    const network = (navigator as { connection?: EventTarget & { type?: string } }).connection;
+    let networkType = network?.type;
+    const handleChange = () => {
+      // The event also fires for each new bandwidth estimate.
+      if (network?.type !== networkType) this.notifyNetworkChange();
+      networkType = network?.type;
+    };
+    network?.addEventListener("change", handleChange, { signal });
+    addEventListener("online", () => this.notifyNetworkChange(), { signal });
+    addEventListener("pagehide", () => this.stop(), { signal });
+    this.#setState("connecting");
+    void this.#replaceConnection();
+    this.#monitorConnection().catch((error: Error) => this.stop(error));
+  }
+
+  /** Ends the session. A stopped client cannot start again. */
+  stop(error?: Error): void {
+    this.#lifetime.abort();
+    this.#attempt?.abort();
+    void this.connection?.close();
+    this.connection = undefined;
+    this.#setState("stopped", error);
+  }
+
+  /** Restarts ICE. The browser's own network events call it too. */
+  notifyNetworkChange(): void {
+    this.#restartTime = performance.now();
+    // After a failed restart, silence leads to a new session.
+    this.connection?.restartIce().catch(() => (this.#restartTime = -Infinity));
+  }
+
+  /** Describes the largest video stream of the current session. */
+  async getStatistics(): Promise<Statistics> {
+    const statistics = { width: 0, height: 0, framesPerSecond: 0, byteCount: 0, roundTripTimeMs: 0 };
+    for (const report of (await this.connection?.peer.getStats())?.values() ?? []) {
+      if (report.type === "candidate-pair" && report.nominated) statistics.roundTripTimeMs = 1000 * (report.currentRoundTripTime ?? 0);
+      if (report.type !== "inbound-rtp" && report.type !== "outbound-rtp") continue;
+      if (report.kind === "video") statistics.byteCount += report.bytesReceived ?? report.bytesSent;
+      if (report.frameWidth > statistics.width) {
+        Object.assign(statistics, { width: report.frameWidth, height: report.frameHeight, framesPerSecond: report.framesPerSecond ?? 0 });
+      }
+    }
+    return statistics;
+  }
+
+  /** Posts an offer, with `parameters` in the query, for a relay other than the current one. */
+  protected async negotiate(parameters: Record<string, string> = {}): Promise<Connection> {
+    const { gateway, show, token } = this.options;
+    const endpoint = new URL(`${gateway.replace(/\/+$/, "")}/v1/shows/${encodeURIComponent(show)}/${this.protocol}`, location.href);
+    endpoint.search = String(new URLSearchParams(this.connection ? { ...parameters, avoid: this.connection.name } : parameters));
+    const connection = new Connection();
+    try {
+      this.addTransceivers(connection.peer);
+      await connection.negotiate(endpoint, typeof token === "string" ? token : await token());
+      return connection;
+    } catch (error) {
+      void connection.close();
+      throw error;
+    }
+  }
+
+  /** Resolves when `connection` has its keys. Otherwise it closes the connection and rejects. */
+  protected async establish(connection: Connection, signal: AbortSignal): Promise<Connection> {
+    const { peer } = connection;
+    try {
+      signal.throwIfAborted();
+      await new Promise<void>((resolve, reject) => {
+        const fail = () => reject(new Error("the relay is unreachable over UDP and TCP"));
+        peer.onconnectionstatechange = () => {
+          if (peer.connectionState === "connected") resolve();
+          if (peer.connectionState === "failed") fail();
+        };
+        signal.addEventListener("abort", fail);
+        setTimeout(fail, CONNECT_TIMEOUT_MS);
+        connection.connect().catch(reject);
+      });
+      return connection;
+    } catch (error) {
+      void connection.close();
+      throw error;
+    }
+  }
+
+  #setState(state: State, error?: Error): void {
+    if (this.#state === "stopped" || (state === this.#state && !error)) return;
+    this.#state = state;
+    this.options.onStateChange?.(state, error);
+  }
+
+  /** Retries until a new session connects. The old one stays open, because it may recover first. */
+  async #replaceConnection(): Promise<void> {
+    const attempt = (this.#attempt = new AbortController());
+    for (let delayMs = MIN_RETRY_DELAY_MS; !attempt.signal.aborted && !this.#lifetime.signal.aborted; delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS)) {
+      try {
+        const connection = await this.openConnection(attempt.signal);
+        if (attempt.signal.aborted) return void connection.close();
+        this.adoptConnection(connection);
+        void this.connection?.close();
+        this.connection = connection;
+        return this.#endAttempt();
+      } catch (error) {
+        if (attempt.signal.aborted) return;
+        // An expired token does not end a session that may still recover.
+        const canRecover = this.connection && this.connection.peer.connectionState !== "failed";
+        if (isFinalError(error) && !canRecover) return this.stop(error as Error);
+        this.#setState(this.#state, error as Error);
+        await sleep((error instanceof StatusError ? error.retryAfterMs : 0) + delayMs * (0.5 + Math.random()));
+      }
+    }
+  }
+
+  #endAttempt(): void {
+    this.#attempt?.abort();
+    this.#attempt = undefined;
+    this.#setState("connected");
+  }
+
+  async #monitorConnection(): Promise<void> {
+    for (; !this.#lifetime.signal.aborted; await sleep(POLL_INTERVAL_MS)) {
+      const connection = this.connection;
+      if (!connection) continue;
+      const silenceMs = await connection.measureSilence();
+      if (connection !== this.connection) continue;
+      if (connection.isClosedByRelay) {
+        this.connection = undefined;
+        const finalError = await connection.close();
+        if (finalError) return this.stop(finalError);
+        if (this.connection) continue;
+      } else if (silenceMs === 0) {
+        this.#endAttempt();
+        continue;
+      } else if (Math.min(silenceMs, (performance.now() - this.#restartTime) / 2) < this.silenceTimeoutMs) {
+        continue; // A restart gets twice the timeout, because it includes an HTTP exchange.
+      }
+      this.#setState("recovering");
+      if (!this.#attempt) void this.#replaceConnection();
+    }
+  }
+}

@@ -1,0 +1,52 @@
+/** Connection supervision that the player and the publisher share. */
+import { Connection } from "./connection.js";
+export type State = "idle" | "connecting" | "connected" | "recovering" | "stopped";
+export interface ClientOptions {
+    /** The gateway's base URL, such as `https://live.example.com`. */
+    gateway: string;
+    show: string;
+    /** A session token, or a function that returns an unexpired one for each new session. */
+    token: string | (() => string | Promise<string>);
+    /** `error` says why the client has stopped, or why it is about to retry. */
+    onStateChange?: (state: State, error?: Error) => void;
+}
+export interface Statistics {
+    width: number;
+    height: number;
+    framesPerSecond: number;
+    /** Video payload bytes of the current session. */
+    byteCount: number;
+    roundTripTimeMs: number;
+}
+/** Reports whether a retry of the same request would fail again. */
+export declare function isFinalError(error: unknown): boolean;
+export declare abstract class Client<Options extends ClientOptions> {
+    #private;
+    protected readonly options: Options;
+    private readonly protocol;
+    private readonly silenceTimeoutMs;
+    protected connection?: Connection;
+    /** An idle relay sends a keepalive every 100 ms, so `silenceTimeoutMs` without input means a fault. */
+    protected constructor(options: Options, protocol: "whip" | "whep", silenceTimeoutMs: number);
+    /** Returns a connected session, or rejects. It closes the session if `signal` aborts first. */
+    protected abstract openConnection(signal: AbortSignal): Promise<Connection>;
+    /** Adds the transceivers of a new session. */
+    protected abstract addTransceivers(peer: RTCPeerConnection): void;
+    /** Runs when `connection` replaces the current one, which is still open. */
+    protected adoptConnection(_connection: Connection): void;
+    get state(): State;
+    /** The current session's connection, for `getStats`. Each change of relay replaces it. */
+    get peerConnection(): RTCPeerConnection | undefined;
+    /** Connects, and stays connected until `stop` or a final error. Later calls do nothing. */
+    start(): void;
+    /** Ends the session. A stopped client cannot start again. */
+    stop(error?: Error): void;
+    /** Restarts ICE. The browser's own network events call it too. */
+    notifyNetworkChange(): void;
+    /** Describes the largest video stream of the current session. */
+    getStatistics(): Promise<Statistics>;
+    /** Posts an offer, with `parameters` in the query, for a relay other than the current one. */
+    protected negotiate(parameters?: Record<string, string>): Promise<Connection>;
+    /** Resolves when `connection` has its keys. Otherwise it closes the connection and rejects. */
+    protected establish(connection: Connection, signal: AbortSignal): Promise<Connection>;
+}

@@ -1,0 +1,51 @@
+/** The form, status line and statistics that both pages share. */
+const STATISTICS_INTERVAL_MS = 1000;
+const STATE_LABELS = { idle: "Ready", connecting: "Connecting", connected: "Connected", recovering: "Reconnecting", stopped: "Stopped" };
+export const video = document.querySelector("video");
+export function setText(id, text) {
+    document.getElementById(id).textContent = text;
+}
+function showState(state, error) {
+    document.body.dataset.state = state;
+    setText("state", STATE_LABELS[state]);
+    setText("error", error?.message ?? "");
+}
+/** Runs the page. The URL's fragment may fill the form: `#show=NAME&token=JWT`. */
+export function runPage(createClient, startsAtOnce) {
+    const form = document.querySelector("form");
+    const getInput = (name) => form.elements.namedItem(name);
+    let client;
+    form.onsubmit = async (event) => {
+        event.preventDefault();
+        showState("connecting");
+        const [show, token] = [getInput("show").value.trim(), getInput("token").value.trim()];
+        setText("title", show);
+        try {
+            client = await createClient({ gateway: location.origin, show, token, onStateChange: showState });
+            client.start();
+        }
+        catch (error) {
+            showState("stopped", error);
+        }
+    };
+    document.getElementById("stop").onclick = () => client?.stop();
+    addEventListener("hashchange", () => location.reload());
+    let previousByteCount = 0;
+    setInterval(async () => {
+        if (!client)
+            return;
+        const { width, height, framesPerSecond, byteCount, roundTripTimeMs } = await client.getStatistics();
+        const kilobitsPerSecond = (8 * Math.max(0, byteCount - previousByteCount)) / STATISTICS_INTERVAL_MS;
+        previousByteCount = byteCount;
+        if (client.state === "connected")
+            setText("state", framesPerSecond > 0 || kilobitsPerSecond > 0 ? "Live" : "Waiting for video");
+        setText("format", width ? `${width}×${height}, ${Math.round(framesPerSecond)} fps` : "–");
+        setText("bitrate", width ? `${Math.round(kilobitsPerSecond)} kbit/s` : "–");
+        setText("round-trip", width ? `${Math.round(roundTripTimeMs)} ms` : "–");
+    }, STATISTICS_INTERVAL_MS);
+    const parameters = new URLSearchParams(location.hash.slice(1));
+    for (const name of ["show", "token"])
+        getInput(name).value = parameters.get(name) ?? "";
+    if (startsAtOnce && form.checkValidity())
+        form.requestSubmit();
+}

@@ -1,0 +1,18 @@
+/** The embeddable WHIP publisher. docs/browsers.md describes its use. */
+import { Client, type ClientOptions } from "./client.js";
+import type { Connection } from "./connection.js";
+export type { State, Statistics } from "./client.js";
+export { StatusError } from "./connection.js";
+export interface PublisherOptions extends ClientOptions {
+    /** At most one video and one audio track. The caller stops them. */
+    stream: MediaStream;
+    /** One to four video renditions. */
+    encodings?: RTCRtpEncodingParameters[];
+    /** Viewers get a standby feed only while the show has no other. */
+    standby?: boolean;
+}
+export declare class Publisher extends Client<PublisherOptions> {
+    constructor(options: PublisherOptions);
+    protected addTransceivers(peer: RTCPeerConnection): void;
+    protected openConnection(signal: AbortSignal): Promise<Connection>;
+}
