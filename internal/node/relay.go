@@ -35,6 +35,7 @@ func startRelay(n *node) (service, error) {
 		return service{}, err
 	}
 	manager.RegisterHandlers(n.rpcMux)
+	server.RegisterHandlers(n.rpcMux)
 	n.addCounter("liverelay_upstream_links_opened_total", "Links opened to parent relays.", manager.GetOpenedLinkCount)
 	n.startLoop(manager.Run)
 	n.startTask("relay", server.Run)

@@ -46,7 +46,7 @@ func newMetrics(relay *Relay) *metrics {
 	}
 	m := &metrics{
 		resumes:       newCounter("liverelay_resumes_total", "Tickets redeemed at this relay.", nil),
-		restarts:      newCounter("liverelay_restarts_total", "SDK connections that moved to a new address.", nil),
+		restarts:      newCounter("liverelay_restarts_total", "SDK connections that moved to a new address, and ICE restarts.", nil),
 		issueFailures: newCounter("liverelay_ticket_issue_failures_total", "Ticket requests that found no store quorum.", nil),
 		watchTime:     newCounter("liverelay_viewer_watch_seconds_total", "Watch time that SDK viewers report.", nil),
 		freezeTime:    newCounter("liverelay_viewer_freeze_seconds_total", "Freeze time that SDK viewers report.", nil),

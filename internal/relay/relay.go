@@ -67,6 +67,7 @@ type Relay struct {
 	shards          []*shard
 	metrics         *metrics
 	epochs          epochRegistry
+	webrtc          *webrtcState
 
 	// viewerCount is the number of viewer slots in use.
 	viewerCount atomic.Int64
@@ -78,12 +79,15 @@ type Relay struct {
 // New opens the relay's sockets. Run serves them and closes them.
 func New(options Options) (*Relay, error) {
 	shardCount := min(cmp.Or(options.ShardCount, runtime.GOMAXPROCS(0)), maxShardCount)
+	relay := &Relay{options: options, self: options.Members.GetSelf()}
+	if err := relay.initializeWebRTC(shardCount); err != nil {
+		return nil, err
+	}
 	socketOptions := udpio.Options{Address: options.ListenAddress, BatchSize: socketBatchSize, DisableGSO: options.DisableGSO}
 	conns, err := udpio.ListenGroup(socketOptions, shardCount, buildSteeringProgram(shardCount))
 	if err != nil {
 		return nil, fmt.Errorf("listen on media address %s: %w", options.ListenAddress, err)
 	}
-	relay := &Relay{options: options, self: options.Members.GetSelf()}
 	_, _ = rand.Read(relay.challengeSecret[:])
 	for _, conn := range conns {
 		relay.shards = append(relay.shards, newShard(relay, conn))

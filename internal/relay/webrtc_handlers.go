@@ -1,0 +1,164 @@
+package relay
+
+import (
+	"context"
+	"crypto/subtle"
+	"crypto/tls"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/membership"
+	"github.com/liverelay/liverelay/internal/noderpc"
+	"github.com/liverelay/liverelay/internal/signaling"
+	"github.com/liverelay/liverelay/internal/transport/rtcpeer"
+	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+const (
+	// maxQueuedStepsPerWorker is about maxJoinQueueDelay of DTLS handshake steps.
+	maxQueuedStepsPerWorker = 256
+	// maxHostCount limits a relay's WHIP sessions.
+	maxHostCount = 4096
+)
+
+var (
+	errNoRoom         = &noderpc.Error{Status: http.StatusServiceUnavailable, Message: "the relay has no room for the session"}
+	errUnknownSession = &noderpc.Error{Status: http.StatusNotFound, Message: "the session does not exist or has ended"}
+	errOtherToken     = &noderpc.Error{Status: http.StatusForbidden, Message: "the bearer token is not the one that created the session"}
+	errStaleETag      = &noderpc.Error{Status: http.StatusPreconditionFailed, Message: "If-Match does not name the current ICE session"}
+)
+
+// webrtcState is what a relay's WHIP and WHEP sessions share.
+type webrtcState struct {
+	certificate *tls.Certificate
+	fingerprint rtcpeer.Fingerprint
+	pool        *rtcpeer.Pool
+	workerCount int
+	routes      webrtcRoutes
+	// creationCount assigns sessions to shards in turn.
+	creationCount atomic.Uint32
+}
+
+// initializeWebRTC generates this process's certificate and announces its fingerprint.
+func (r *Relay) initializeWebRTC(shardCount int) error {
+	certificate, err := rtcpeer.GenerateCertificate()
+	if err != nil {
+		return err
+	}
+	// Handshakes get at most half of the cores, so that playing viewers come first.
+	workerCount := max(1, shardCount/2)
+	r.webrtc = &webrtcState{
+		certificate: certificate, fingerprint: rtcpeer.GetFingerprint(certificate), pool: rtcpeer.NewPool(workerCount), workerCount: workerCount,
+		routes: webrtcRoutes{byKey: map[string]*webrtcSession{}, byPath: map[udpio.Path]pathRoute{}},
+	}
+	r.options.Members.UpdateSelf(func(self *membership.Member) { self.Fingerprint = string(r.webrtc.fingerprint) })
+	return nil
+}
+
+// RegisterHandlers adds the handlers that gateways call to the node RPC mux.
+func (r *Relay) RegisterHandlers(mux *http.ServeMux) {
+	noderpc.Handle(mux, signaling.CreateSessionPath, r.createWebRTCSession)
+	noderpc.Handle(mux, signaling.UpdateSessionPath, r.updateWebRTCSession)
+	noderpc.Handle(mux, signaling.DeleteSessionPath, r.deleteWebRTCSession)
+}
+
+// checkWebRTCAdmission refuses before any public-key work.
+func (r *Relay) checkWebRTCAdmission(request *signaling.CreateSessionRequest) error {
+	switch status := r.options.GetAccessStatus(request.Identity, request.Show); status {
+	case wire.StatusOK:
+	case wire.StatusShowEnded:
+		return &noderpc.Error{Status: http.StatusGone, Message: "the show has ended"}
+	default:
+		return &noderpc.Error{Status: http.StatusForbidden, Message: "access denied: " + status.String()}
+	}
+	hasRoom := r.hasViewerRoom() && r.webrtc.pool.GetQueueLength() < maxQueuedStepsPerWorker*r.webrtc.workerCount
+	if request.Protocol == signaling.WHIP {
+		hasRoom = !r.isDraining.Load() && r.sessionCounts[kindWHIP].Load() < maxHostCount
+	}
+	if !hasRoom {
+		return errNoRoom
+	}
+	return nil
+}
+
+// webrtcResult is a handler's result, as a shard returns it.
+type webrtcResult struct {
+	state signaling.SessionState
+	err   error
+}
+
+func callWebRTCShard(ctx context.Context, shard *shard, function func(time.Time) webrtcResult) (signaling.SessionState, error) {
+	result, err := callShard(ctx, shard, function)
+	if err != nil {
+		return result.state, err
+	}
+	return result.state, result.err
+}
+
+func (r *Relay) createWebRTCSession(ctx context.Context, request signaling.CreateSessionRequest) (signaling.SessionState, error) {
+	if err := r.checkWebRTCAdmission(&request); err != nil {
+		return signaling.SessionState{}, err
+	}
+	shard := r.shards[r.webrtc.creationCount.Add(1)%uint32(len(r.shards))]
+	local := generateSessionCredentials(generateSessionKey())
+	return callWebRTCShard(ctx, shard, func(now time.Time) webrtcResult {
+		if ctx.Err() != nil {
+			return webrtcResult{err: ctx.Err()}
+		}
+		if session := shard.openWebRTCSession(now, &request, local); session != nil {
+			return webrtcResult{state: session.getState()}
+		}
+		return webrtcResult{err: errNoRoom}
+	})
+}
+
+func (w *webrtcSession) getState() signaling.SessionState {
+	relay := w.shard.relay
+	return signaling.SessionState{Key: w.key, Local: signaling.Transport{Credentials: w.local, Fingerprint: relay.webrtc.fingerprint, Addresses: relay.self.MediaAddresses}}
+}
+
+// callWebRTCSession runs function on the session's shard, if reference has the session's token (P5).
+func (r *Relay) callWebRTCSession(ctx context.Context, reference signaling.SessionReference, function func(time.Time, *webrtcSession) webrtcResult) (signaling.SessionState, error) {
+	session := r.webrtc.routes.findByKey(reference.Key)
+	if session == nil {
+		return signaling.SessionState{}, errUnknownSession
+	}
+	return callWebRTCShard(ctx, session.shard, func(now time.Time) webrtcResult {
+		switch {
+		case session.isClosed || session.show != reference.Show || session.kind != getSessionKind(reference.Protocol):
+			return webrtcResult{err: errUnknownSession}
+		case subtle.ConstantTimeCompare(session.identity.TokenHash[:], reference.TokenHash[:]) != 1:
+			return webrtcResult{err: errOtherToken}
+		default:
+			return function(now, session)
+		}
+	})
+}
+
+func (r *Relay) updateWebRTCSession(ctx context.Context, request signaling.UpdateSessionRequest) (signaling.SessionState, error) {
+	return r.callWebRTCSession(ctx, request.SessionReference, func(now time.Time, session *webrtcSession) (result webrtcResult) {
+		if request.ETag != "" && request.ETag != signaling.FormatETag(session.local) {
+			return webrtcResult{err: errStaleETag}
+		}
+		if request.Credentials == (rtcpeer.Credentials{}) || request.Credentials == session.remote {
+			return result
+		}
+		session.local, session.remote = generateSessionCredentials(session.key), request.Credentials
+		session.transport.RestartICE(now, session.local, session.remote)
+		session.requestPoll()
+		r.metrics.restarts.Inc()
+		result.state = session.getState()
+		result.state.IsRestarted = true
+		return result
+	})
+}
+
+func (r *Relay) deleteWebRTCSession(ctx context.Context, reference signaling.SessionReference) (struct{}, error) {
+	_, err := r.callWebRTCSession(ctx, reference, func(now time.Time, session *webrtcSession) webrtcResult {
+		session.close(now, wire.StatusOK)
+		return webrtcResult{}
+	})
+	return struct{}{}, err
+}

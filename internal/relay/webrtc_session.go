@@ -1,0 +1,128 @@
+package relay
+
+import (
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/rtpmedia"
+	"github.com/liverelay/liverelay/internal/signaling"
+	"github.com/liverelay/liverelay/internal/transport/rtcpeer"
+	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+// webrtcSession is a WHIP host or a WHEP viewer.
+type webrtcSession struct {
+	session
+	// key names the session in its URL and its ufrags.
+	key           string
+	local, remote rtcpeer.Credentials
+	transport     *rtcpeer.Peer
+	hasConnected  bool
+	// sink is nil for a viewer.
+	sink *hostSink
+}
+
+// openWebRTCSession returns nil if a viewer finds no slot.
+func (s *shard) openWebRTCSession(now time.Time, request *signaling.CreateSessionRequest, local rtcpeer.Credentials) *webrtcSession {
+	shared := s.relay.webrtc
+	w := &webrtcSession{key: local.Ufrag[:webrtcKeySize], local: local, remote: request.Remote.Credentials}
+	w.initialize(s, w, getSessionKind(request.Protocol), request.Show)
+	if !w.acquireSlot() {
+		return nil
+	}
+	w.assignIdentity(request.Identity)
+	config := rtcpeer.Config{
+		Local: w.local, Remote: w.remote, DTLSClient: request.DTLSClient, RemoteFingerprint: request.Remote.Fingerprint,
+		Certificate: shared.certificate, Pool: shared.pool,
+		Wake:   func() { s.postTask(w.pollIfOpen) },
+		OnPath: func(path udpio.Path, state rtcpeer.PathState) { shared.routes.updatePath(w, path, state) },
+		OnDrop: func() { s.countDrop(dropAuthentication) },
+	}
+	if w.kind == kindWHIP {
+		w.sink = &hostSink{session: w, isStandby: request.Standby}
+		config.Endpoint = rtpmedia.NewReceiver(now, request.Parameters, w.sink)
+		w.open(nil)
+	} else {
+		feed := s.relay.options.Cascade.Acquire(request.Show)
+		config.Endpoint = rtpmedia.NewSender(now, request.Parameters, feed.Stream)
+		w.open(feed)
+	}
+	w.transport = rtcpeer.New(now, config)
+	shared.routes.addKey(w)
+	return w
+}
+
+// generateSessionCredentials returns new ICE credentials whose ufrag starts with key.
+func generateSessionCredentials(key string) rtcpeer.Credentials {
+	credentials := rtcpeer.GenerateCredentials()
+	credentials.Ufrag = key + credentials.Ufrag
+	return credentials
+}
+
+func generateSessionKey() string { return rand.Text()[:webrtcKeySize] }
+
+func getSessionKind(protocol signaling.Protocol) sessionKind {
+	if protocol == signaling.WHIP {
+		return kindWHIP
+	}
+	return kindWHEP
+}
+
+func (w *webrtcSession) pollIfOpen(time.Time) {
+	if !w.isClosed {
+		w.requestPoll()
+	}
+}
+
+func (w *webrtcSession) poll(now time.Time) time.Time {
+	deadline := w.transport.Poll(now, w.shard.conn)
+	if !w.hasConnected && w.transport.IsConnected() {
+		w.hasConnected = true
+		w.shard.relay.metrics.joins[w.kind].Inc()
+		w.logEvent("session connected", "address", w.getPath().Remote)
+	}
+	if w.transport.Err() != nil || w.sink.isReplaced() {
+		w.close(now, wire.StatusOK)
+	}
+	return deadline
+}
+
+// requestMove closes the session if another relay has room, because WHEP has no redirect for an
+// open session. The close_notify makes a player post a new offer.
+func (w *webrtcSession) requestMove(now time.Time) {
+	if w.isMoving = len(w.shard.relay.pickAlternates(w.show, w.id[:])) > 0; w.isMoving {
+		w.close(now, wire.StatusRedirect)
+	}
+}
+
+func (w *webrtcSession) release(now time.Time, status wire.Status) {
+	reason := status.String()
+	switch {
+	case w.transport.Err() != nil:
+		reason = w.transport.Err().Error()
+	case w.sink.isReplaced():
+		reason = "replaced by a later host"
+	case status == wire.StatusOK:
+		reason = "deleted by the client"
+	}
+	w.logEvent("session ended", "reason", reason)
+	w.transport.Close(now, w.shard.conn)
+	w.shard.relay.webrtc.routes.removeKey(w)
+	if w.sink != nil && w.sink.publication != nil {
+		w.sink.publication.Close()
+	}
+}
+
+func (w *webrtcSession) getPath() udpio.Path { return w.transport.GetPath() }
+
+// logEvent logs a host's events by default, and a viewer's only at the debug level.
+func (w *webrtcSession) logEvent(message, key string, value any) {
+	level := slog.LevelDebug
+	if w.kind == kindWHIP {
+		level = slog.LevelInfo
+	}
+	w.shard.relay.options.Logger.Log(context.Background(), level, message, "kind", w.kind.String(), "show", w.show, key, value)
+}
