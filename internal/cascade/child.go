@@ -24,7 +24,7 @@ type childClaims struct {
 }
 
 // childTokenDomain separates node tokens from other signed node messages, and versions them.
-const childTokenDomain = "liverelay child 1\x00" //nolint:gosec // A public label.
+const childTokenDomain = "liverelay child 1\x00"
 
 // makeChildToken returns the hexadecimal tag, a dot, and the claims as JSON.
 func (m *Manager) makeChildToken(now time.Time, u *upstream, parent candidate) string {

@@ -4,7 +4,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hmac"
-	"crypto/sha1" //nolint:gosec // RFC 3711 specifies HMAC-SHA1.
+	"crypto/sha1"
 	"crypto/subtle"
 	"encoding/binary"
 	"hash"

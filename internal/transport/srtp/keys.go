@@ -9,7 +9,7 @@ type Profile uint16
 
 // The supported profiles.
 const (
-	ProfileAES128CMSHA1_80 Profile = 0x0001 //nolint:revive // The underscore separates two numbers.
+	ProfileAES128CMSHA1_80 Profile = 0x0001
 	ProfileAES128GCM       Profile = 0x0007
 )
 

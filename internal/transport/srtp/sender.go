@@ -128,7 +128,7 @@ func (s *Sender) takeIndex(ssrc uint32) transport.PacketIndex {
 		s.err = ErrSSRCLimit
 		return 0
 	}
-	index := 1 + rand.N[transport.PacketIndex](initialIndexLimit-1) //nolint:gosec // Sequence numbers are sent in plaintext.
+	index := 1 + rand.N[transport.PacketIndex](initialIndexLimit-1)
 	s.streams = append(s.streams, sendStream{ssrc: ssrc, nextIndex: index + 1})
 	return index
 }

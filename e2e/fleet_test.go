@@ -1,0 +1,136 @@
+package e2e
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cascade"
+	"github.com/liverelay/liverelay/internal/config"
+	"github.com/liverelay/liverelay/internal/localcluster"
+)
+
+var (
+	fleetShapes        = flag.String("fleet", "", "fleets for TestFleet as REGIONSxRELAYS, such as 1x10,1x50,1x150,10x15")
+	fleetPhaseDuration = flag.Duration("fleet-phase", 15*time.Second, "duration of each phase of TestFleet")
+)
+
+// TestFleet reports what the control plane costs each real relay process as the fleet grows.
+func TestFleet(t *testing.T) {
+	if *fleetShapes == "" {
+		t.Skip("a measurement: select it with -fleet")
+	}
+	for shape := range strings.SplitSeq(*fleetShapes, ",") {
+		var regionCount, relayCount int
+		if _, err := fmt.Sscanf(shape, "%dx%d", &regionCount, &relayCount); err != nil || regionCount < 1 || relayCount < 4 {
+			t.Fatalf("-fleet has %q, expected REGIONSxRELAYS with at least 4 relays", shape)
+		}
+		t.Run(shape, func(t *testing.T) { measureFleet(t, regionCount, relayCount) })
+	}
+}
+
+func measureFleet(t *testing.T, regionCount, relayCount int) {
+	regions := make([]localcluster.Region, regionCount)
+	for index := range regions {
+		regions[index] = localcluster.Region{Name: fmt.Sprint("region", index+1), RelayCount: relayCount, GatewayCount: 1}
+	}
+	regions[0].OriginCount = 1
+	startTime := time.Now()
+	c := startTreeCluster(t, min(cascade.DefaultFanOut, relayCount/2), regions...)
+	t.Logf("all nodes ready and known to each other after %v, on %d cores", time.Since(startTime).Round(100*time.Millisecond), runtime.NumCPU())
+	c.measurePhase("idle", func() { time.Sleep(*fleetPhaseDuration) })
+
+	c.startHost("host", "")
+	c.startViewers()
+	c.waitForPlayback("host")
+	c.measurePhase("one show, one join/s per relay", c.churnViewers)
+	c.checkContinuity("one show")
+
+	root := c.killRoot(regions[regionCount-1].Name)
+	killTime := time.Now()
+	c.checkContinuity("root killed")
+	for _, relay := range c.ListNodes(config.RoleRelay, root.Region) {
+		if relay != root {
+			requireNoError(t, relay.WaitForMetric(newContext(t), "liverelay_member_departures_total", 1))
+		}
+	}
+	t.Logf("all relays removed the dead one after %v", time.Since(killTime).Round(100*time.Millisecond))
+
+	c.measurePhase("the same with 4 busy threads per core", func() {
+		defer saturateCPUs(4 * runtime.NumCPU())()
+		c.churnViewers()
+	})
+	t.Logf("under CPU load: longest gap between rendered frames %v", c.waitForPlayback("host").longestGap.Round(time.Millisecond))
+}
+
+// churnViewers changes every relay's viewer count twice a second, which keeps load gossip at its maximum.
+func (c *treeCluster) churnViewers() {
+	ticks := time.Tick(time.Second / time.Duration(len(c.viewers)))
+	for deadline := time.Now().Add(*fleetPhaseDuration); time.Now().Before(deadline); {
+		for relay := range c.viewers {
+			<-ticks
+			ctx, cancel := context.WithCancel(c.t.Context())
+			time.AfterFunc(500*time.Millisecond, cancel)
+			c.startViewer(ctx, relay)
+		}
+	}
+}
+
+func saturateCPUs(threadCount int) (stop func()) {
+	previousLimit := runtime.GOMAXPROCS(threadCount + runtime.NumCPU())
+	var isStopped atomic.Bool
+	for range threadCount {
+		go func() {
+			for !isStopped.Load() {
+			}
+		}()
+	}
+	return func() {
+		isStopped.Store(true)
+		runtime.GOMAXPROCS(previousLimit)
+	}
+}
+
+// measurePhase logs the means over the serving relays. No node fails during run, so any departure is false.
+func (c *treeCluster) measurePhase(phase string, run func()) {
+	type sample struct {
+		mean float64
+		time time.Time
+	}
+	takeSamples := func() (samples []sample) {
+		for _, name := range []string{
+			"liverelay_gossip_sent_packets_total", "liverelay_gossip_sent_bytes_total", "process_cpu_seconds_total",
+			"process_resident_memory_bytes", "liverelay_upstream_links_opened_total", "liverelay_member_departures_total",
+		} {
+			sum := 0.0
+			for _, relay := range c.listServingRelays() {
+				value, err := relay.GetMetric(c.t.Context(), name)
+				requireNoError(c.t, err)
+				sum += value
+			}
+			samples = append(samples, sample{sum / float64(len(c.listServingRelays())), time.Now()})
+		}
+		return samples
+	}
+	before := takeSamples()
+	run()
+	after := takeSamples()
+	getIncrease := func(index int) float64 { return after[index].mean - before[index].mean }
+	getRate := func(index int) float64 {
+		return getIncrease(index) / after[index].time.Sub(before[index].time).Seconds()
+	}
+	c.t.Logf("%s: per relay %.1f gossip packets/s, %.2f kB/s, %.2f%% of a core, %.0f MB, %.2f new upstream links, %.2f false failure detections",
+		phase, getRate(0), getRate(1)/1e3, 100*getRate(2), after[3].mean/1e6, getIncrease(4), getIncrease(5))
+}
+
+func (c *treeCluster) listServingRelays() []*localcluster.Node {
+	return slices.DeleteFunc(c.ListNodes(config.RoleRelay, ""), func(relay *localcluster.Node) bool {
+		return relay.Config.Relay.OriginOnly || !relay.IsRunning()
+	})
+}
