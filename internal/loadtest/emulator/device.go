@@ -66,19 +66,25 @@ func (d *Device) AppendDatagram(path udpio.Path, size int) []byte {
 	return p.getData()
 }
 
+func (d *Device) isRunning() bool { return !d.isSuspended && !d.isClosed }
+
 func (d *Device) poll(now time.Time) {
-	isRunning := !d.isSuspended && !d.isClosed
-	if isRunning {
+	if d.isRunning() {
 		d.worker.wheel.Schedule(&d.pollTimer, d.client.Poll(now, d))
 	}
+	d.sendOutput(now)
+	d.isDue = false
+}
+
+func (d *Device) sendOutput(now time.Time) {
 	for _, datagram := range d.output {
-		if isRunning {
+		if d.isRunning() {
 			d.interfaces[datagram.path.Link].sendDatagram(now, datagram.path, datagram.packet)
 		} else {
 			d.worker.releasePacket(datagram.packet)
 		}
 	}
-	d.output, d.isDue = d.output[:0], false
+	d.output = d.output[:0]
 }
 
 // Block drops the packets of all interfaces in the given directions until unblock is called.

@@ -69,12 +69,19 @@ func (i *Interface) setAddress(carrierAddress netip.Addr) {
 // Disconnect takes the interface down permanently.
 func (i *Interface) Disconnect() { i.isDown = true }
 
-// Rebind makes the NAT forget its mappings, so that further packets leave from new ports.
-func (i *Interface) Rebind() {
+// ChangePort closes the interface's UDP ports, after the datagrams that the client has already written.
+// Further datagrams leave from new ports.
+func (i *Interface) ChangePort() {
+	i.device.sendOutput(time.Now())
 	i.socketIndex++
 	for _, m := range i.mappings {
 		m.isExpired = true
 	}
+}
+
+// Rebind makes the NAT forget its UDP and TCP mappings.
+func (i *Interface) Rebind() {
+	i.ChangePort()
 	for _, s := range i.streams {
 		s.isUnmapped = true
 	}

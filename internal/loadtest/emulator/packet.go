@@ -82,7 +82,7 @@ func (p *packet) run(now time.Time) {
 	case p.direction == link.Uplink:
 		w.poller.queuePacket(p)
 		return
-	case !device.isSuspended && !device.isClosed:
+	case device.isRunning():
 		device.client.HandleDatagram(now, p.mapping.path, p.getData())
 		device.RequestPoll()
 	}

@@ -74,3 +74,17 @@ func (p *eventProcess) getState(at time.Duration) (active bool, until time.Durat
 	}
 	return false, never
 }
+
+// NewFactorFunction returns a function of time that is events.Factor during an event and otherwise 1.
+// Its argument must not decrease.
+func NewFactorFunction(origin time.Time, events Events, seed uint64) func(time.Time) float64 {
+	var process eventProcess
+	process.start(events, rand.NewPCG(seed, 0))
+	return func(now time.Time) float64 {
+		process.discardBefore(now.Sub(origin))
+		if isActive, _ := process.getState(now.Sub(origin)); isActive {
+			return events.Factor
+		}
+		return 1
+	}
+}

@@ -109,6 +109,9 @@ func (s *Set) addShare(metric string, sampleLabels *labels, isCounted bool) {
 
 func (c *collector) labelTap(viewer *record.Viewer, tap *record.Tap) *labels {
 	var causes []string
+	if tap.Cause != "" {
+		causes = append(causes, tap.Cause)
+	}
 	for _, disruption := range viewer.Disruptions {
 		if overlapsPeriod(disruption, tap.Time, tap.EndTime) {
 			causes = append(causes, disruption.Cause)

@@ -68,7 +68,8 @@ type BadInput struct {
 	// Session and Epoch name the ticket or the connection that the case used.
 	Session wire.SessionID
 	Epoch   wire.Epoch
-	// Requests is empty for late_old_epoch_media. The owner's Observation.Accepted shows the result.
+	// Requests is empty for late_old_epoch_media, and for a duplicate_request from the owner's address.
+	// The owner's Observation shows their result.
 	Requests []BadRequest
 	// OwnerCheck is a correct resume with the same ticket, sent after a request that had to be
 	// rejected. StatusSpent shows that the owner lost the ticket. It is nil for other cases.

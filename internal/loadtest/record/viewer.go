@@ -13,7 +13,7 @@ type Viewer struct {
 	// Initial viewers tap during the warm-up. Probes leave at their first frame. A viewer that
 	// Abandons vanishes after its first handshake message and is not scored.
 	Initial, Pinned, Probe, Abandons, Impatient bool
-	// Links has the viewer's first link, then one entry per network switch.
+	// Links has the viewer's first link, then one entry per new link or carrier NAT address.
 	Links []LinkUse
 	// Taps has one entry per show that the viewer asked for. An impatient viewer's repeated joins
 	// are attempts of one tap.
@@ -50,6 +50,8 @@ type Tap struct {
 	// Time is when the tap was scheduled, however late the generator executed it.
 	Time time.Duration
 	Show int
+	// Cause is "raid" if a raid made the viewer tap, and otherwise empty.
+	Cause string
 	// ColdShow is true if the show had no other viewer in the region at Time.
 	ColdShow  bool
 	EndTime   time.Duration
@@ -91,8 +93,8 @@ const (
 	Rejected
 )
 
-// Attempt is one join, resume or restart at one relay, with all its retransmissions. It is decoded
-// from the datagrams on the viewer's side of the link.
+// Attempt is one join, resume or restart at one relay, with all its retransmissions. Its times are
+// those on the viewer's side of the link.
 type Attempt struct {
 	Kind  AttemptKind
 	Relay NodeIndex

@@ -1,6 +1,8 @@
 package scenario
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math"
@@ -79,20 +81,28 @@ func (l *Link) DrawParameters(random *rand.Rand) link.Parameters {
 		ReorderPercent:   l.ReorderPct.Draw(random),
 		BufferBytes:      int(l.BufferKB.Draw(random) * 1000),
 		WakeDelay:        l.WakeMs.DrawMilliseconds(random),
-		Burst:            l.Burst.drawEvents(random),
-		Stall:            l.Stall.drawEvents(random),
-		Dip:              l.Dip.drawEvents(random),
+		Burst:            l.Burst.Draw(random),
+		Stall:            l.Stall.Draw(random),
+		Dip:              l.Dip.Draw(random),
 		MTU:              l.MTU,
 		IPv6:             l.IPv6,
 		BlockUDP:         l.UDP != nil && !*l.UDP,
 	}
 }
 
-func (e Events) drawEvents(random *rand.Rand) link.Events {
+// Draw draws the factor, which then holds for all events.
+func (e Events) Draw(random *rand.Rand) link.Events {
 	return link.Events{
 		PerMinute:   e.PerMin,
 		MinDuration: FromMilliseconds(e.Ms[0]),
 		MaxDuration: FromMilliseconds(e.Ms[1]),
 		Factor:      e.Factor.Draw(random),
 	}
+}
+
+// NewRandom returns the independent random stream with the given number.
+func NewRandom(seed, stream uint64) *rand.Rand {
+	// Seeding PCG with consecutive numbers directly would correlate the streams.
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, seed), stream))
+	return rand.New(rand.NewPCG(binary.BigEndian.Uint64(digest[:]), binary.BigEndian.Uint64(digest[8:])))
 }

@@ -1,0 +1,180 @@
+// Package audience runs a scenario's viewers on emulator workers: their arrivals, behaviour, churn and
+// bad inputs. It records what each of them sent and received.
+//
+// A viewer belongs to one worker. The exported methods are safe on any other goroutine.
+package audience
+
+import (
+	"context"
+	"crypto/tls"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/loadtest/emulator"
+	"github.com/liverelay/liverelay/internal/loadtest/record"
+	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+	"github.com/liverelay/liverelay/internal/transport/rtcpeer"
+	sdk "github.com/liverelay/liverelay/internal/viewer"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+// Options describes the audience and the service that it watches.
+type Options struct {
+	Scenario *scenario.Scenario
+	Scale    scenario.Scale
+	Seed     uint64
+	// Client is one of the record.Client constants.
+	Client    string
+	Workers   []*emulator.Worker
+	ShowNames []string
+	Service
+}
+
+// Service is what the audience knows about the system under test. Regions count from 1.
+type Service struct {
+	// Relays lists the relays that take viewers, by region. The first is the pinned relay. An
+	// external server has regions without relays, and no Keyrings.
+	Relays   [][]*Relay
+	Keyrings []*auth.Keyring
+	// TLSConfig authenticates the HTTPS endpoints.
+	TLSConfig       *tls.Config
+	SignToken       func(show string, role auth.Role) (string, error)
+	GetWHEPURL      func(region int, show string) string
+	GetBootstrapURL func(region int) string
+	GetBackboneRTT  func(region, otherRegion int) time.Duration
+}
+
+// Audience is all viewers of one run.
+type Audience struct {
+	Options
+	// startTime is time 0, and endTime is duration_s later.
+	startTime, endTime time.Time
+	groups             []*group
+	viewers            []*viewer
+	population         population
+	relaysByAddress    map[netip.AddrPort]*Relay
+	trust              *sdk.Trust
+	// certificate is the DTLS certificate of all WHEP viewers.
+	certificate *tls.Certificate
+	// showViewerCounts is indexed by region, then by show.
+	showViewerCounts [][]atomic.Int32
+	badInputs        badInputs
+
+	tapCount, waitingCount, playingCount atomic.Int64
+}
+
+// group is the viewers of one worker.
+type group struct {
+	*Audience
+	worker *emulator.Worker
+	// planned is ordered by tap time. present holds those that have tapped and not left.
+	planned, present []*viewer
+	// request and response are reused for parsing.
+	request  wire.Request
+	response wire.Response
+}
+
+// New plans the arrivals and signs their tokens.
+func New(options Options) (*Audience, error) {
+	a := &Audience{Options: options, population: newPopulation(options.Scenario, options.Scale), relaysByAddress: map[netip.AddrPort]*Relay{}}
+	for _, relay := range slices.Concat(options.Relays...) {
+		a.relaysByAddress[relay.Address] = relay
+	}
+	for range options.Scale.RegionShares {
+		a.showViewerCounts = append(a.showViewerCounts, make([]atomic.Int32, options.Scale.Shows))
+	}
+	for _, worker := range options.Workers {
+		a.groups = append(a.groups, &group{Audience: a, worker: worker})
+	}
+	var err error
+	if len(options.Keyrings) > 0 {
+		if a.trust, err = sdk.NewTrust(options.Keyrings[0].GetRootKeys()); err != nil {
+			return nil, err
+		}
+	}
+	if a.certificate, err = rtcpeer.GenerateCertificate(); err != nil {
+		return nil, err
+	}
+	return a, a.planViewers()
+}
+
+// Start schedules every viewer and bad input. The initial viewers tap in the warmUp before startTime.
+func (a *Audience) Start(startTime time.Time, warmUp time.Duration) {
+	a.startTime, a.endTime = startTime, startTime.Add(scenario.FromSeconds(a.Scenario.DurationS))
+	a.spreadInitialTaps(warmUp)
+	a.scheduleBadInputs()
+	for _, g := range a.groups {
+		g.worker.Post(g.startDueViewers)
+	}
+}
+
+// startDueViewers keeps only the next arrival in the timer wheel.
+func (g *group) startDueViewers(now time.Time) {
+	for ; len(g.planned) > 0; g.planned = g.planned[1:] {
+		if tapTime := g.startTime.Add(g.planned[0].firstTapTime); tapTime.After(now) {
+			g.worker.Schedule(tapTime, g.startDueViewers)
+			return
+		}
+		g.planned[0].start(now)
+	}
+}
+
+func (a *Audience) getOffset(moment time.Time) time.Duration { return moment.Sub(a.startTime) }
+
+// The purposes of the random streams.
+const (
+	streamArrivals uint64 = iota + 1
+	streamViewer
+	streamChurn
+	streamBadInput
+)
+
+func (a *Audience) newRandom(purpose uint64, index int) *rand.Rand {
+	return scenario.NewRandom(a.Seed, purpose<<48|uint64(index))
+}
+
+// visitViewers calls visit for each present viewer, in the next tick of its worker.
+func (a *Audience) visitViewers(visit func(now time.Time, v *viewer)) {
+	for _, g := range a.groups {
+		g.worker.Post(func(now time.Time) {
+			for _, v := range slices.Clone(g.present) {
+				visit(now, v)
+			}
+		})
+	}
+}
+
+// Progress counts the taps so far, the taps that wait for a first frame, and those that have had one
+// and not ended.
+type Progress struct{ TapCount, WaitingCount, PlayingCount int64 }
+
+// GetProgress returns the current counts.
+func (a *Audience) GetProgress() Progress {
+	return Progress{a.tapCount.Load(), a.waitingCount.Load(), a.playingCount.Load()}
+}
+
+// WaitForFirstFrames ends the scored time. Playing viewers keep their load on the system until every
+// waiting tap has had its first frame or given up.
+func (a *Audience) WaitForFirstFrames(ctx context.Context) {
+	const defaultTimeout, pollInterval = 10 * time.Second, 20 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, max(defaultTimeout, scenario.FromSeconds(a.Scenario.Audience.GiveUpS[1])))
+	defer cancel()
+	for a.waitingCount.Load() > 0 && ctx.Err() == nil {
+		time.Sleep(pollInterval)
+	}
+}
+
+// Finish adds the audience's records to run. The workers must have stopped.
+func (a *Audience) Finish(run *record.Run) {
+	for _, v := range a.viewers {
+		if len(v.record.Taps) > 0 {
+			v.endTap(a.startTime.Add(run.EndTime), record.EndOfRun)
+			run.Viewers = append(run.Viewers, &v.record)
+		}
+	}
+	a.finishBadInputs(run)
+}

@@ -1,0 +1,86 @@
+package audience
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/loadtest/record"
+	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+)
+
+// MarkRelayFault records a disruption for the viewers of the target relay, and for those whose
+// show reaches their relay through it.
+func (a *Audience) MarkRelayFault(cause string, start time.Time, target record.NodeIndex, isFedByTarget func(relay record.NodeIndex, show int) bool) {
+	a.visitViewers(func(_ time.Time, v *viewer) {
+		if v.relay != nil && (v.relay.Index == target || isFedByTarget(v.relay.Index, v.show)) {
+			index := v.addDisruption(cause, start, start, false)
+			v.record.Disruptions[index].Upstream = v.relay.Index != target
+		}
+	})
+}
+
+// MarkBackboneFault records a disruption for the viewers whose show crosses the backbone of region.
+// Hosts publish in region 1, so its backbone feeds all the others.
+func (a *Audience) MarkBackboneFault(start time.Time, region int) {
+	a.visitViewers(func(_ time.Time, v *viewer) {
+		if v.record.Region != 1 && (region == 1 || region == v.record.Region) {
+			index := v.addDisruption(scenario.BackboneDegrade, start, start, false)
+			v.record.Disruptions[index].Upstream = true
+		}
+	})
+}
+
+// MarkHostSilence records a disruption for the present viewers of show.
+func (a *Audience) MarkHostSilence(show int, start, end time.Time) {
+	a.visitViewers(func(_ time.Time, v *viewer) {
+		if v.show == show {
+			v.addDisruption(scenario.HostReconnect, start, end, false)
+		}
+	})
+}
+
+// visitRegion visits the viewers of the fault's region, or of all regions if it names none, each with a
+// random stream for the fault.
+func (a *Audience) visitRegion(fault *scenario.Fault, seed uint64, visit func(now time.Time, v *viewer, random *rand.Rand)) {
+	a.visitViewers(func(now time.Time, v *viewer) {
+		if fault.Region == 0 || fault.Region == v.record.Region {
+			visit(now, v, scenario.NewRandom(seed, uint64(v.record.ID)))
+		}
+	})
+}
+
+// StartTunnel takes a share of the viewers offline until exitTime plus a random part of exit_spread_s.
+func (a *Audience) StartTunnel(fault *scenario.Fault, seed uint64, exitTime time.Time) {
+	a.visitRegion(fault, seed, func(now time.Time, v *viewer, random *rand.Rand) {
+		if random.Float64() < fault.ViewerShare {
+			returnTime := exitTime.Add(scenario.FromSeconds(random.Float64() * fault.ExitSpreadS))
+			v.goOffline(returnTime, false, link.Uplink, link.Downlink)
+			v.addDisruption(fault.Kind, now, returnTime, true)
+			v.postponeChurn(returnTime)
+		}
+	})
+}
+
+// ResetCarrierNAT rebinds viewer_share of all viewers, drawn from those behind a carrier NAT.
+func (a *Audience) ResetCarrierNAT(fault *scenario.Fault, seed uint64) {
+	a.visitRegion(fault, seed, func(now time.Time, v *viewer, random *rand.Rand) {
+		if v.getLinkUse().CGNATRank > 0 && random.Float64()*a.population.carrierShare < fault.ViewerShare {
+			v.attachment.Rebind()
+			v.addDisruption(fault.Kind, now, now, false)
+		}
+	})
+}
+
+// StartRaid makes all viewers of the fault's show, in every region, tap to_show within spread_s.
+func (a *Audience) StartRaid(fault *scenario.Fault, seed uint64) {
+	a.visitViewers(func(now time.Time, v *viewer) {
+		if v.show == fault.Show {
+			tapTime := now.Add(scenario.FromSeconds(scenario.NewRandom(seed, uint64(v.record.ID)).Float64() * fault.SpreadS))
+			v.scheduleScored(tapTime, func(now time.Time) {
+				v.switchShow(now, tapTime, fault.ToShow)
+				v.tap.Cause = fault.Kind
+			})
+		}
+	})
+}

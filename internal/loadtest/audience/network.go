@@ -1,0 +1,94 @@
+package audience
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/emulator"
+	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/loadtest/record"
+	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+	"github.com/liverelay/liverelay/internal/udpio"
+)
+
+// network is a viewer's attachment to the service.
+type network struct {
+	// attachment is the newest interface, and reportedAttachment the newest that the player knows.
+	attachment, reportedAttachment attachment
+	// isUnreachable, if set, reports the relays that a link cannot reach.
+	isUnreachable    func(relay *Relay, linkIndex uint32) bool
+	lastDownlinkTime time.Time
+	// routedRelay saves a map lookup per packet.
+	routedRelay *Relay
+}
+
+type attachment struct {
+	*emulator.Interface
+	index uint32
+}
+
+// attachLink adds an interface of the link class with the given index.
+func (v *viewer) attachLink(now time.Time, classIndex int, random *rand.Rand) {
+	class := &v.Scenario.Links[classIndex]
+	parameters := class.DrawParameters(random)
+	use := record.LinkUse{Start: v.getOffset(now), Link: classIndex, RTT: parameters.RTT}
+	if class.Access == scenario.AccessCell && random.Float64() < v.Scenario.Network.CGNATShare {
+		use.CGNATRank = v.population.carrierAddresses.drawIndex(random) + 1
+	}
+	v.attachment.Interface, v.attachment.index = v.device.AddInterface(now, parameters, random.Uint64(), v.getCarrierAddress(use.CGNATRank))
+	if len(v.record.Links) == 0 {
+		use.Start, v.reportedAttachment = v.firstTapTime, v.attachment
+	}
+	v.record.Links = append(v.record.Links, use)
+}
+
+func (v *viewer) getLinkUse() record.LinkUse { return v.record.Links[len(v.record.Links)-1] }
+
+func (v *viewer) getCarrierAddress(rank int) netip.Addr {
+	if rank == 0 {
+		return netip.Addr{}
+	}
+	return emulator.GetCarrierAddress((v.record.Region-1)*v.Scenario.Network.CGNATIPsPerRegion + rank)
+}
+
+// GetRoute implements emulator.Client.
+func (v *viewer) GetRoute(direction link.Direction, path udpio.Path) link.Route {
+	if v.presence == nil {
+		return link.Route{Blocked: true}
+	}
+	if v.routedRelay == nil || v.routedRelay.Address != path.Remote {
+		v.routedRelay = v.relaysByAddress[path.Remote]
+	}
+	relay := v.routedRelay
+	if relay != nil && v.isUnreachable != nil && v.isUnreachable(relay, path.Link) {
+		return link.Route{Blocked: true}
+	}
+	return v.getRelayRoute(v.record.Region, direction, relay)
+}
+
+func (a *Audience) getRelayRoute(region int, direction link.Direction, relay *Relay) (route link.Route) {
+	if relay == nil {
+		return route
+	}
+	if relay.Region != region {
+		route.Delay = a.GetBackboneRTT(region, relay.Region) / 2
+	}
+	route.Blocked = direction == link.Uplink && relay.UplinkBlockCount.Load() > 0
+	return route
+}
+
+// CapturePacket implements emulator.Client.
+func (v *viewer) CapturePacket(now time.Time, direction link.Direction, path udpio.Path, data []byte, deliveryTime time.Time) {
+	v.observePacket(now, direction, path, data, deliveryTime)
+	if direction == link.Uplink {
+		if v.record.Abandons && !v.hasLeft {
+			v.leave(now, record.EndAbandoned)
+		}
+		return
+	}
+	v.lastDownlinkTime = now
+	if !now.Before(v.startTime) && now.Before(v.endTime) {
+		v.record.Taps[len(v.record.Taps)-1].DownlinkBytes += int64(len(data))
+	}
+}

@@ -1,0 +1,237 @@
+package audience
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/record"
+	"github.com/liverelay/liverelay/internal/udpio"
+	sdk "github.com/liverelay/liverelay/internal/viewer"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+// entryCount is how many relays of a region the bootstrap document resolves to for one viewer.
+const entryCount = 4
+
+// sdkPlayer runs the SDK's engine and records its attempts.
+type sdkPlayer struct {
+	*viewer
+	ownTap *record.Tap
+	// engine is nil while a cold client fetches the bootstrap document.
+	engine   *sdk.Engine
+	requests httpRequests
+	attempts []sdkAttempt
+	// inputTime is the time of the datagram that the engine is handling.
+	inputTime time.Time
+}
+
+// sdkAttempt joins the engine's events with the packets at the link.
+type sdkAttempt struct {
+	number, recordIndex int
+	path                udpio.Path
+	// exchange is nil until the first request is sent.
+	exchange *exchange
+}
+
+func startSDKPlayer(now time.Time, v *viewer) *sdkPlayer {
+	p := &sdkPlayer{viewer: v, ownTap: v.tap, requests: httpRequests{viewer: v}}
+	v.onRequest, v.onApproval = p.handleRequest, v.offerApprovedRequest
+	v.retainLostPackets()
+	if v.Client == record.ClientSDKCold && !v.hasBootstrap {
+		p.fetchBootstrap(now)
+	} else {
+		p.startEngine(now)
+	}
+	return p
+}
+
+func (p *sdkPlayer) fetchBootstrap(time.Time) {
+	url := p.GetBootstrapURL(p.record.Region)
+	p.requests.start(func(ctx context.Context, client *http.Client) error { return requestBootstrap(ctx, client, url) },
+		func(now time.Time, err error) {
+			if err != nil {
+				p.requests.retry(now.Add(httpRetryDelay), p.fetchBootstrap)
+				return
+			}
+			p.requests.reset()
+			p.hasBootstrap = true
+			p.startEngine(now)
+		})
+}
+
+// requestBootstrap only validates the document: drawEntries stands for the resolution of its names.
+func requestBootstrap(ctx context.Context, client *http.Client, url string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	document, err := io.ReadAll(response.Body)
+	if err == nil {
+		_, err = wire.ParseBootstrap(document)
+	}
+	return err
+}
+
+func (p *sdkPlayer) startEngine(now time.Time) {
+	isFirstTap := len(p.record.Taps) == 1
+	isPinned := isFirstTap && p.record.Pinned
+	if isPinned {
+		// A hedged attempt could otherwise win at another relay.
+		pinnedRelay := p.Relays[0][0]
+		p.isUnreachable = func(relay *Relay, _ uint32) bool { return relay != pinnedRelay && len(p.log.Accepted) == 0 }
+	}
+	p.engine = sdk.New(now, sdk.Config{
+		Regions: p.drawEntries(isPinned || (isFirstTap && p.contactsOneRelay && p.record.Region == 1)), KeepEntryOrder: true, SkipPlacement: isPinned,
+		Trust: p.trust, Show: p.ShowNames[p.show-1], Token: p.token, Seed: p.random.Uint64(),
+		OnFrame: p.renderFrame, OnEvent: p.handleEvent, OnKeys: p.recordKeys,
+		OnPacket: func(connection wire.ConnectionID) { p.recordAcceptedPacket(p.inputTime, connection) },
+	})
+	if p.reportedAttachment.index != 0 {
+		p.handleNetworkChange(now)
+	}
+}
+
+// drawEntries returns random relays of each region, the home region first.
+func (v *viewer) drawEntries(startsAtPinnedRelay bool) [][]netip.AddrPort {
+	regions := make([][]netip.AddrPort, len(v.Relays))
+	for offset := range regions {
+		relays := v.Relays[(v.record.Region-1+offset)%len(regions)]
+		order := v.random.Perm(len(relays))
+		if offset == 0 && startsAtPinnedRelay {
+			order[slices.Index(order, 0)], order[0] = order[0], 0
+		}
+		for _, index := range order[:min(len(order), entryCount)] {
+			regions[offset] = append(regions[offset], relays[index].Address)
+		}
+	}
+	return regions
+}
+
+func (p *sdkPlayer) HandleDatagram(now time.Time, path udpio.Path, data []byte) {
+	if p.engine != nil {
+		p.inputTime = now
+		p.engine.HandleDatagram(now, path, data)
+	}
+}
+
+func (p *sdkPlayer) Poll(now time.Time, output udpio.Output) time.Time {
+	if p.engine == nil {
+		return time.Time{}
+	}
+	return p.engine.Poll(now, output)
+}
+
+func (p *sdkPlayer) handleNetworkChange(now time.Time) {
+	if p.engine == nil {
+		p.requests.reset()
+		p.fetchBootstrap(now)
+		return
+	}
+	p.engine.NotifyNetworkChange(now, p.reportedAttachment.index)
+}
+
+func (p *sdkPlayer) stop(now time.Time, isSilent bool) {
+	p.requests.reset()
+	if p.engine == nil {
+		return
+	}
+	if err := p.engine.Err(); err != nil {
+		p.ownTap.Error = err.Error()
+	}
+	if !isSilent {
+		p.engine.Leave(now, p.device)
+	}
+	for _, attempt := range p.attempts {
+		if recorded := &p.ownTap.Attempts[attempt.recordIndex]; attempt.exchange != nil && recorded.Kind != record.AttemptJoin {
+			recorded.RoundTripCount = attempt.exchange.roundTripCount
+		}
+	}
+}
+
+// beginAttempt returns the index of the new attempt in the current tap.
+func (v *viewer) beginAttempt(now time.Time, kind record.AttemptKind, remote netip.AddrPort) int {
+	v.tap.Attempts = append(v.tap.Attempts, v.newAttempt(now, kind, remote))
+	if kind != record.AttemptRestart && v.churn.onContact != nil {
+		v.churn.onContact(now, v.relaysByAddress[remote])
+	}
+	return len(v.tap.Attempts) - 1
+}
+
+func (a *Audience) newAttempt(now time.Time, kind record.AttemptKind, remote netip.AddrPort) record.Attempt {
+	offset := a.getOffset(now)
+	return record.Attempt{
+		Kind: kind, Relay: a.getNodeIndex(remote), StartTime: offset, LastSendTime: offset, FirstReplyTime: record.Never, AnswerTime: record.Never,
+	}
+}
+
+func (p *sdkPlayer) handleRequest(now time.Time, current *exchange) {
+	for index := range slices.Backward(p.attempts) {
+		attempt := &p.attempts[index]
+		recorded := &p.ownTap.Attempts[attempt.recordIndex]
+		if attempt.exchange == current || (attempt.exchange == nil && attempt.path == current.request.Path && recorded.Kind == current.kind) {
+			attempt.exchange, recorded.LastSendTime = current, p.getOffset(now)
+			return
+		}
+	}
+}
+
+func (p *sdkPlayer) handleEvent(event sdk.Event) {
+	p.recordSessionEvent(&event)
+	kind, isAttempt := attemptKinds[event.Request]
+	if !isAttempt || p.tap != p.ownTap {
+		return
+	}
+	if event.Kind == sdk.EventAttemptStarted {
+		p.attempts = append(p.attempts, sdkAttempt{number: event.Attempt, recordIndex: p.beginAttempt(event.Time, kind, event.Path.Remote), path: event.Path})
+	}
+	if index, ok := slices.BinarySearchFunc(p.attempts, event.Attempt, func(a sdkAttempt, number int) int { return a.number - number }); ok {
+		p.applyEvent(&p.ownTap.Attempts[p.attempts[index].recordIndex], &event)
+	}
+	if event.Kind == sdk.EventConnected {
+		p.setRelay(p.relaysByAddress[event.Path.Remote])
+		if kind == record.AttemptResume && p.relay != nil {
+			p.relay.addResume(event.Time)
+			p.offerOldEpochPacket(&event)
+		}
+	}
+}
+
+func (a *Audience) applyEvent(attempt *record.Attempt, event *sdk.Event) {
+	offset := a.getOffset(event.Time)
+	switch event.Kind {
+	case sdk.EventAttemptStarted:
+		attempt.Session, attempt.Epoch = event.Session, event.Epoch
+	case sdk.EventChallenged, sdk.EventHandshake:
+		attempt.FirstReplyTime, attempt.LastSendTime, attempt.Connection = min(attempt.FirstReplyTime, offset), offset, event.Connection
+	case sdk.EventAnswered:
+		recordAnswer(attempt, offset, event.Status, event.RetryAfter)
+	case sdk.EventConnected:
+		attempt.Connection = event.Connection
+		recordAnswer(attempt, offset, wire.StatusOK, 0)
+	default:
+	}
+}
+
+func recordAnswer(attempt *record.Attempt, offset time.Duration, status wire.Status, retryAfter time.Duration) {
+	attempt.FirstReplyTime, attempt.AnswerTime = min(attempt.FirstReplyTime, offset), offset
+	attempt.Status, attempt.RetryAfter = status, retryAfter
+	switch status {
+	case wire.StatusOK:
+		attempt.Outcome = record.Admitted
+	case wire.StatusRedirect:
+		attempt.Outcome = record.Redirected
+	case wire.StatusRetryAfter:
+		attempt.Outcome = record.Refused
+	default:
+		attempt.Outcome = record.Rejected
+	}
+}

@@ -1,0 +1,270 @@
+package audience
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/loadtest/emulator"
+	"github.com/liverelay/liverelay/internal/loadtest/record"
+	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/source"
+	"github.com/liverelay/liverelay/internal/udpio"
+)
+
+// lingerTime is the silence after which the ports of a viewer that has left are released. Until then,
+// packets toward it are still captured.
+const lingerTime = time.Second
+
+// player is one kind of client, for one show.
+type player interface {
+	HandleDatagram(now time.Time, path udpio.Path, data []byte)
+	Poll(now time.Time, output udpio.Output) time.Time
+	handleNetworkChange(now time.Time)
+	// stop ends the player, and tells the server unless isSilent.
+	stop(now time.Time, isSilent bool)
+}
+
+// viewer is one person's behaviour and device. It is an emulator.Client.
+type viewer struct {
+	*group
+	record       record.Viewer
+	random       *rand.Rand
+	firstTapTime time.Duration
+	// show and token belong to the latest tap.
+	show                       int
+	token                      string
+	contactsOneRelay, isSwiper bool
+	// presence is nil before the first tap and after the device has closed.
+	*presence
+}
+
+// presence is the state that a viewer needs only while its device exists.
+type presence struct {
+	device *emulator.Device
+	network
+	observer
+	churn churnState
+	// presentIndex is the viewer's index in group.present.
+	presentIndex int
+	hasLeft      bool
+	// hasBootstrap is true once a cold client has fetched the bootstrap document.
+	hasBootstrap bool
+	// ownerBusyUntil keeps two bad inputs from using the same session at once.
+	ownerBusyUntil time.Time
+	// tap and player are nil between the end of one tap and the next.
+	tap    *record.Tap
+	player player
+	// relay last admitted the viewer, or is nil.
+	relay *Relay
+	// nextFrameNumber is the only frame other than a keyframe that the decoder could use.
+	nextFrameNumber uint64
+}
+
+func (v *viewer) start(now time.Time) {
+	v.presence = &presence{presentIndex: len(v.present), observer: observer{group: v.group, log: &v.record.Observation}}
+	v.present = append(v.present, v)
+	v.device = v.worker.NewDevice(v)
+	v.attachLink(now, v.population.links.drawIndex(v.random), v.random)
+	v.beginTap(now, v.firstTapTime)
+
+	tapTime := v.startTime.Add(max(v.firstTapTime, 0))
+	endReason := record.EndLeft
+	if v.random.Float64() < v.Scenario.Audience.SilentLeaveShare {
+		endReason = record.EndLeftSilently
+	}
+	if watchTime := v.drawWatchTime(); watchTime > 0 && !v.record.Probe {
+		v.scheduleScored(tapTime.Add(watchTime), func(now time.Time) { v.leave(now, endReason) })
+	}
+	if v.isSwiper {
+		v.scheduleSwipe(tapTime)
+	}
+	v.startChurn(tapTime)
+}
+
+// drawWatchTime returns 0 for a viewer that stays.
+func (v *viewer) drawWatchTime() time.Duration {
+	behaviour := &v.Scenario.Audience
+	if !v.record.Initial && !behaviour.ArrivalWatchS.IsZero() {
+		return behaviour.ArrivalWatchS.DrawSeconds(v.random)
+	}
+	return scenario.FromSeconds(min(behaviour.WatchMedianS*math.Exp(behaviour.WatchSigma*v.random.NormFloat64()), v.Scenario.DurationS))
+}
+
+// schedule runs action at deadline, unless the viewer has left by then.
+func (v *viewer) schedule(deadline time.Time, action func(now time.Time)) {
+	v.worker.Schedule(deadline, func(now time.Time) {
+		if v.isPresent() {
+			action(now)
+		}
+	})
+}
+
+// scheduleScored is schedule for events that do not begin after duration_s.
+func (v *viewer) scheduleScored(deadline time.Time, action func(now time.Time)) {
+	if deadline.Before(v.endTime) {
+		v.schedule(deadline, action)
+	}
+}
+
+// scheduleWhileWaiting runs action at deadline if the current tap still has no frame.
+func (v *viewer) scheduleWhileWaiting(deadline time.Time, action func(now time.Time)) {
+	tap := v.tap
+	v.schedule(deadline, func(now time.Time) {
+		if v.tap == tap && len(tap.Frames) == 0 {
+			action(now)
+		}
+	})
+}
+
+func (v *viewer) isPresent() bool { return v.presence != nil && !v.hasLeft }
+
+func (v *viewer) beginTap(now time.Time, tapTime time.Duration) {
+	viewerCount := v.showViewerCounts[v.record.Region-1][v.show-1].Add(1)
+	v.tap = &record.Tap{Time: tapTime, Show: v.show, ColdShow: viewerCount == 1}
+	v.record.Taps, v.nextFrameNumber = append(v.record.Taps, v.tap), 0
+	v.tapCount.Add(1)
+	v.waitingCount.Add(1)
+	v.startPlayer(now)
+	if timeout := v.Scenario.Audience.GiveUpS.DrawSeconds(v.random); timeout > 0 {
+		v.scheduleWhileWaiting(v.startTime.Add(tapTime+timeout), func(now time.Time) { v.leave(now, record.EndGaveUp) })
+	}
+}
+
+func (v *viewer) startPlayer(now time.Time) {
+	if v.Client == record.ClientWHEP {
+		v.player = startWHEPPlayer(now, v)
+	} else {
+		v.player = startSDKPlayer(now, v)
+	}
+	v.device.RequestPoll()
+	if v.record.Impatient {
+		v.scheduleWhileWaiting(now.Add(v.Scenario.Audience.ImpatientRetapMs.DrawMilliseconds(v.random)), func(now time.Time) {
+			v.stopPlayer(now, false)
+			v.startPlayer(now)
+		})
+	}
+}
+
+func (v *viewer) stopPlayer(now time.Time, isSilent bool) {
+	v.player.stop(now, isSilent)
+	v.player = nil
+	v.setRelay(nil)
+}
+
+func (v *viewer) setRelay(relay *Relay) {
+	if v.relay != nil {
+		v.relay.viewerCount.Add(-1)
+	}
+	if v.relay = relay; relay != nil {
+		relay.viewerCount.Add(1)
+	}
+}
+
+// endTap does nothing if there is no current tap.
+func (v *viewer) endTap(now time.Time, reason record.EndReason) {
+	if v.presence == nil || v.tap == nil {
+		return
+	}
+	v.stopPlayer(now, reason == record.EndLeftSilently || reason == record.EndAbandoned || reason == record.EndOfRun)
+	v.showViewerCounts[v.record.Region-1][v.show-1].Add(-1)
+	tap := v.tap
+	tap.EndTime, tap.EndReason, v.tap = v.getOffset(now), reason, nil
+	if len(tap.Frames) == 0 {
+		v.waitingCount.Add(-1)
+		return
+	}
+	v.playingCount.Add(-1)
+	tap.EndTime = min(tap.EndTime, max(v.getOffset(v.endTime), tap.Frames[0].RenderTime))
+}
+
+func (v *viewer) scheduleSwipe(tapTime time.Time) {
+	swipeTime := tapTime.Add(v.Scenario.Audience.SwipeAfterS.DrawSeconds(v.random))
+	v.scheduleScored(swipeTime, func(now time.Time) {
+		// A show that has all the popularity is followed by the next in rank.
+		const maxDrawCount = 1000
+		show := v.show%v.Scale.Shows + 1
+		for range maxDrawCount {
+			if drawn := v.population.shows.drawIndex(v.random) + 1; drawn != v.show {
+				show = drawn
+				break
+			}
+		}
+		v.switchShow(now, swipeTime, show)
+		v.scheduleSwipe(swipeTime)
+	})
+}
+
+func (v *viewer) switchShow(now, tapTime time.Time, show int) {
+	v.endTap(now, record.EndSwiped)
+	v.show, v.token = show, v.signViewerToken(show)
+	v.beginTap(now, v.getOffset(tapTime))
+}
+
+// signViewerToken ignores the error, because the same signer has signed every first token.
+func (a *Audience) signViewerToken(show int) string {
+	token, _ := a.SignToken(a.ShowNames[show-1], auth.RoleViewer)
+	return token
+}
+
+func (v *viewer) leave(now time.Time, reason record.EndReason) {
+	v.endTap(now, reason)
+	last := v.present[len(v.present)-1]
+	v.present[v.presentIndex], last.presentIndex = last, v.presentIndex
+	v.present, v.hasLeft, v.lastDownlinkTime = v.present[:len(v.present)-1], true, now
+	v.closeWhenSilent(now)
+}
+
+func (v *viewer) closeWhenSilent(now time.Time) {
+	if deadline := v.lastDownlinkTime.Add(lingerTime); now.Before(deadline) {
+		v.worker.Schedule(deadline, v.closeWhenSilent)
+		return
+	}
+	v.device.Close()
+	v.presence = nil
+}
+
+// renderFrame stands for the decoder and the screen.
+func (v *viewer) renderFrame(now time.Time, frame *media.Frame) {
+	tap := v.tap
+	if tap == nil || !frame.Track.IsVideo() {
+		return
+	}
+	info, err := source.VerifyFrame(frame.Data)
+	switch {
+	case err != nil || info.Show != v.ShowNames[tap.Show-1]:
+		tap.CorruptFrameCount++
+		return
+	case !info.Keyframe && info.FrameNumber != v.nextFrameNumber:
+		tap.UndecodableFrameCount++
+		return
+	}
+	v.nextFrameNumber = info.FrameNumber + 1
+	if len(tap.Frames) == 0 {
+		v.waitingCount.Add(-1)
+		v.playingCount.Add(1)
+	} else if now.After(v.endTime) {
+		return
+	}
+	tap.Frames = append(tap.Frames, record.Frame{RenderTime: v.getOffset(now), CaptureTime: v.getOffset(info.CaptureTime)})
+	if v.record.Probe {
+		v.leave(now, record.EndLeft)
+	}
+}
+
+// HandleDatagram implements emulator.Client.
+func (v *viewer) HandleDatagram(now time.Time, path udpio.Path, data []byte) {
+	if v.player != nil {
+		v.player.HandleDatagram(now, path, data)
+	}
+}
+
+// Poll implements emulator.Client.
+func (v *viewer) Poll(now time.Time, output udpio.Output) time.Time {
+	if v.player == nil {
+		return time.Time{}
+	}
+	return v.player.Poll(now, output)
+}

@@ -1,0 +1,187 @@
+package audience
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/record"
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/signaling"
+	"github.com/liverelay/liverelay/internal/transport"
+	"github.com/liverelay/liverelay/internal/transport/rtcpeer"
+	"github.com/liverelay/liverelay/internal/transport/srtp"
+	"github.com/liverelay/liverelay/internal/udpio"
+	sdk "github.com/liverelay/liverelay/internal/viewer"
+	"github.com/liverelay/liverelay/internal/whepclient"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+const (
+	// whepSilenceTimeout is how long a player that has had video waits for a datagram before it opens a
+	// new session.
+	whepSilenceTimeout = 2 * time.Second
+	// The playout buffer grows when a frame is late, and shrinks by playing at whepPlayoutSpeed.
+	whepPlayoutSpeed = 1.02
+	maxPlayoutDelay  = 500 * time.Millisecond
+	videoClockRate   = 90000
+)
+
+// whepPlayer is a generic WHEP player: an ICE restart after a network change, and a new session after
+// silence or an error.
+type whepPlayer struct {
+	*viewer
+	requests httpRequests
+	// client is nil while the POST is pending.
+	client       *whepclient.Client
+	attemptIndex int
+	path         udpio.Path
+	// silenceDeadline is zero until the session's first frame.
+	silenceDeadline time.Time
+	// frames have arrived during the present call into client, which rendering may close.
+	frames        []*media.Frame
+	renderTime    time.Time
+	lastTimestamp uint32
+}
+
+func startWHEPPlayer(now time.Time, v *viewer) *whepPlayer {
+	if len(v.record.Taps) > 1 || len(v.tap.Attempts) > 0 {
+		v.attachment.ChangePort()
+	}
+	p := &whepPlayer{viewer: v, requests: httpRequests{viewer: v}}
+	p.connect(now)
+	return p
+}
+
+func (p *whepPlayer) connect(now time.Time) {
+	p.attemptIndex = p.beginAttempt(now, record.AttemptJoin, netip.AddrPort{})
+	options := whepclient.Options{
+		URL: p.GetWHEPURL(p.record.Region, p.ShowNames[p.show-1]), Token: p.token, Certificate: p.certificate, Wake: p.device.Wake,
+		OnKeys: p.handleKeys, OnFrame: func(_ time.Time, frame *media.Frame) { p.frames = append(p.frames, frame) },
+	}
+	var client *whepclient.Client
+	p.requests.start(func(ctx context.Context, httpClient *http.Client) (err error) {
+		options.HTTPClient = httpClient
+		client, err = whepclient.Connect(ctx, options)
+		return err
+	}, func(now time.Time, err error) {
+		attempt := &p.tap.Attempts[p.attemptIndex]
+		p.recordResult(now, attempt, err)
+		if p.client = client; err != nil {
+			p.requests.retry(now.Add(cmp.Or(attempt.RetryAfter, httpRetryDelay)), p.connect)
+		}
+	})
+}
+
+func (p *whepPlayer) recordResult(now time.Time, attempt *record.Attempt, err error) {
+	offset := p.getOffset(now)
+	attempt.LastSendTime = offset
+	refusal, isRefusal := errors.AsType[*signaling.StatusError](err)
+	switch {
+	case err == nil:
+		recordAnswer(attempt, offset, wire.StatusOK, 0)
+	case isRefusal && (refusal.Status == http.StatusServiceUnavailable || refusal.Status == http.StatusTooManyRequests):
+		recordAnswer(attempt, offset, wire.StatusRetryAfter, refusal.RetryAfter)
+	case isRefusal:
+		recordAnswer(attempt, offset, wire.StatusUnknownConnection, refusal.RetryAfter)
+	}
+}
+
+func (p *whepPlayer) handleKeys(local, remote srtp.Keys) {
+	p.recordKeys(sdk.KeyLog{Path: p.path, Client: local, Server: remote})
+	p.tap.Attempts[p.attemptIndex].Relay = p.getNodeIndex(p.path.Remote)
+	p.setRelay(p.relaysByAddress[p.path.Remote])
+}
+
+// AppendDatagram sends on the interface that the player knows. The peer itself sees only link 0.
+func (p *whepPlayer) AppendDatagram(path udpio.Path, size int) []byte {
+	path.Link = p.reportedAttachment.index
+	return p.device.AppendDatagram(path, size)
+}
+
+func (p *whepPlayer) HandleDatagram(now time.Time, path udpio.Path, data []byte) {
+	if p.client == nil {
+		return
+	}
+	if !p.silenceDeadline.IsZero() {
+		p.silenceDeadline = now.Add(whepSilenceTimeout)
+	}
+	path.Link = 0
+	p.path = path
+	p.client.HandleDatagram(now, path, data)
+}
+
+func (p *whepPlayer) Poll(now time.Time, _ udpio.Output) time.Time {
+	if p.client == nil {
+		return time.Time{}
+	}
+	deadline := p.client.Poll(now, p)
+	for _, frame := range p.frames {
+		p.playFrame(now, frame)
+	}
+	p.frames = p.frames[:0]
+	if p.client != nil && (p.client.Err() != nil || (!p.silenceDeadline.IsZero() && now.After(p.silenceDeadline))) {
+		p.reconnect(now)
+	}
+	return transport.PickEarlier(deadline, p.silenceDeadline)
+}
+
+func (p *whepPlayer) playFrame(now time.Time, frame *media.Frame) {
+	if !frame.Track.IsVideo() {
+		return
+	}
+	var delay time.Duration
+	if !p.silenceDeadline.IsZero() {
+		interval := float64(int32(frame.Timestamp-p.lastTimestamp)) / videoClockRate / whepPlayoutSpeed
+		delay = p.renderTime.Sub(now) + time.Duration(interval*float64(time.Second))
+	}
+	p.renderTime = now.Add(max(min(delay, maxPlayoutDelay), p.renderTime.Sub(now), 0))
+	p.lastTimestamp, p.silenceDeadline = frame.Timestamp, now.Add(whepSilenceTimeout)
+	p.renderFrame(p.renderTime, frame)
+}
+
+func (p *whepPlayer) reconnect(now time.Time) {
+	p.stop(now, true)
+	p.setRelay(nil)
+	p.attachment.ChangePort()
+	p.connect(now)
+}
+
+func (p *whepPlayer) handleNetworkChange(now time.Time) {
+	client := p.client
+	if client == nil || p.silenceDeadline.IsZero() {
+		p.reconnect(now)
+		return
+	}
+	p.requests.reset()
+	p.silenceDeadline = now.Add(whepSilenceTimeout)
+	index := p.beginAttempt(now, record.AttemptRestart, p.path.Remote)
+	var local, remote rtcpeer.Credentials
+	p.requests.start(func(ctx context.Context, _ *http.Client) (err error) {
+		local, remote, err = client.SignalICERestart(ctx)
+		return err
+	}, func(now time.Time, err error) {
+		if p.recordResult(now, &p.tap.Attempts[index], err); err != nil {
+			p.reconnect(now)
+			return
+		}
+		client.RestartICE(now, local, remote)
+	})
+}
+
+func (p *whepPlayer) stop(now time.Time, isSilent bool) {
+	client := p.client
+	p.client, p.silenceDeadline = nil, time.Time{}
+	if client != nil && !isSilent {
+		client.Close(now, p)
+		p.requests.start(func(ctx context.Context, _ *http.Client) error { return client.Delete(ctx) }, func(time.Time, error) { p.requests.reset() })
+		return
+	}
+	if client != nil {
+		client.Close(now, nil)
+	}
+	p.requests.reset()
+}

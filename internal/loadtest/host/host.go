@@ -1,0 +1,209 @@
+// Package host publishes a scenario's shows over WHIP, each from an emulated device.
+package host
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/emulator"
+	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/loadtest/record"
+	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+	"github.com/liverelay/liverelay/internal/publisher"
+	"github.com/liverelay/liverelay/internal/udpio"
+)
+
+const (
+	// ConnectTime is how long before its first frame a host starts its WHIP exchange.
+	ConnectTime = time.Second
+	retryDelay  = 100 * time.Millisecond
+)
+
+// Options describes one host.
+type Options struct {
+	Worker     *emulator.Worker
+	Show       string
+	Encoder    *scenario.Encoder
+	Random     *rand.Rand
+	URL, Token string
+	HTTPClient *http.Client
+	// The scored time is from StartTime to EndTime. LiveTime is the first frame of a show without starts_at_s.
+	StartTime, EndTime, LiveTime time.Time
+}
+
+// Host publishes one show, and reconnects whenever its connection fails. It is an emulator.Client.
+type Host struct {
+	options   Options
+	ctx       context.Context
+	device    *emulator.Device
+	uplink    *emulator.Interface
+	publisher publisher.Options
+	record    record.Show
+	// client is nil between connections. connectionCount identifies the latest connection.
+	client          *publisher.Client
+	connectionCount int
+	isSilent        bool
+	// startErr is why no connection has been established yet, and nil after the first.
+	startErr atomic.Pointer[error]
+}
+
+// Start returns a host that publishes until its worker stops. ctx bounds its HTTP requests.
+func Start(ctx context.Context, options Options) (*Host, error) {
+	encoder, random := options.Encoder, options.Random
+	h := &Host{options: options, ctx: ctx, record: record.Show{Name: options.Show, Encoder: encoder.Name}}
+	liveTime := options.LiveTime
+	if encoder.StartsAtS != nil {
+		offset := scenario.FromSeconds(*encoder.StartsAtS)
+		liveTime = options.StartTime.Add(max(offset, liveTime.Sub(options.StartTime)))
+		h.record.Silences = []record.Interval{{Start: options.LiveTime.Sub(options.StartTime), End: offset}}
+	}
+	h.publisher = publisher.Options{
+		URL: options.URL, Token: options.Token, HTTPClient: options.HTTPClient, PacketBytes: encoder.PacketBytes, SSRC: random.Uint32(),
+	}
+	if err := h.createSource(liveTime); err != nil {
+		return nil, fmt.Errorf("encoder %q: %w", encoder.Name, err)
+	}
+	if liveTime.Equal(options.LiveTime) {
+		h.startErr.Store(new(publisher.ErrOriginSilent))
+	}
+	uplink := link.Parameters{
+		RTT: encoder.UplinkRTTMs.DrawMilliseconds(random), LossPercent: encoder.UplinkLossPct.Draw(random), MTU: udpio.MaxReceiveSize,
+	}
+	options.Worker.Post(func(now time.Time) {
+		h.device, h.isSilent = options.Worker.NewDevice(h), true
+		h.uplink, _ = h.device.AddInterface(now, uplink, random.Uint64(), netip.Addr{})
+		h.publisher.Wake = h.device.Wake
+		h.scheduleConnection(liveTime.Add(-ConnectTime))
+	})
+	return h, nil
+}
+
+// CheckStarted returns why a host that should be live since Options.LiveTime has never connected, or nil.
+func (h *Host) CheckStarted() error {
+	if err := h.startErr.Load(); err != nil {
+		return fmt.Errorf("publish %s: %w", h.options.Show, *err)
+	}
+	return nil
+}
+
+// GetRecord returns what the host published. Its worker must have stopped.
+func (h *Host) GetRecord() record.Show { return h.record }
+
+// scheduleConnection cancels any connection that is still being set up.
+func (h *Host) scheduleConnection(deadline time.Time) {
+	h.connectionCount++
+	number, worker := h.connectionCount, h.options.Worker
+	worker.Schedule(deadline, func(time.Time) {
+		if number != h.connectionCount {
+			return
+		}
+		options := h.publisher
+		h.isSilent = false
+		go func() {
+			client, err := publisher.Connect(h.ctx, options)
+			worker.Post(func(now time.Time) {
+				if number == h.connectionCount {
+					h.adoptClient(now, client, err)
+				}
+			})
+		}()
+	})
+}
+
+func (h *Host) adoptClient(now time.Time, client *publisher.Client, err error) {
+	if err == nil {
+		h.client = client
+		h.device.RequestPoll()
+		return
+	}
+	if h.startErr.Load() != nil {
+		h.startErr.Store(&err)
+	}
+	h.scheduleConnection(now.Add(retryDelay))
+}
+
+// disconnect leaves the server's side half-open for lingerTime.
+func (h *Host) disconnect(now time.Time, lingerTime time.Duration) {
+	client := h.client
+	if client == nil {
+		return
+	}
+	var output udpio.Output
+	if lingerTime == 0 {
+		output = h.device
+	}
+	client.Close(now, output)
+	h.uplink.ChangePort()
+	h.client, h.publisher.FirstSequenceNumber = nil, new(client.GetStatistics().NextSequenceNumber)
+	// The session may have ended with its origin, so a failure means nothing.
+	time.AfterFunc(lingerTime, func() { _ = client.Delete(h.ctx) })
+}
+
+// Reconnect opens a new connection at once, unless the host is silent.
+func (h *Host) Reconnect() {
+	h.options.Worker.Post(func(now time.Time) {
+		if !h.isSilent {
+			h.disconnect(now, 0)
+			h.scheduleConnection(now)
+		}
+	})
+}
+
+// Interrupt runs a host_reconnect fault that lasts until returnTime.
+func (h *Host) Interrupt(fault *scenario.Fault, returnTime time.Time) {
+	h.options.Worker.Post(func(now time.Time) {
+		h.disconnect(now, scenario.FromSeconds(fault.OldConnectionLingersS))
+		var nextSequenceNumber uint16
+		if h.publisher.FirstSequenceNumber != nil {
+			nextSequenceNumber = *h.publisher.FirstSequenceNumber
+		}
+		h.publisher.SSRC = fault.SSRC.Resolve(h.publisher.SSRC, h.options.Random)
+		h.publisher.FirstSequenceNumber = new(uint16(fault.RTPSeq.Resolve(uint32(nextSequenceNumber), h.options.Random)))
+		h.record.Silences = append(h.record.Silences, record.Interval{Start: now.Sub(h.options.StartTime), End: returnTime.Sub(h.options.StartTime)})
+		h.isSilent = true
+		h.scheduleConnection(returnTime)
+	})
+}
+
+// HandleDatagram implements emulator.Client.
+func (h *Host) HandleDatagram(now time.Time, path udpio.Path, data []byte) {
+	if h.client != nil {
+		h.client.HandleDatagram(now, path, data)
+	}
+}
+
+// Poll implements emulator.Client.
+func (h *Host) Poll(now time.Time, output udpio.Output) time.Time {
+	client := h.client
+	if client == nil {
+		return time.Time{}
+	}
+	byteCount := client.GetStatistics().ByteCount
+	deadline := client.Poll(now, output)
+	if h.isScored(now) {
+		h.record.RTPBytes += int64(client.GetStatistics().ByteCount - byteCount)
+	}
+	if client.IsConnected() {
+		h.startErr.Store(nil)
+	}
+	if err := client.Err(); err != nil {
+		h.disconnect(now, 0)
+		h.adoptClient(now, nil, err)
+	}
+	return deadline
+}
+
+func (h *Host) isScored(now time.Time) bool {
+	return !now.Before(h.options.StartTime) && now.Before(h.options.EndTime)
+}
+
+// CapturePacket implements emulator.Client.
+func (*Host) CapturePacket(time.Time, link.Direction, udpio.Path, []byte, time.Time) {}
+
+// GetRoute implements emulator.Client.
+func (*Host) GetRoute(link.Direction, udpio.Path) link.Route { return link.Route{} }

@@ -1,0 +1,145 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/config"
+	"github.com/liverelay/liverelay/internal/loadtest/audience"
+	"github.com/liverelay/liverelay/internal/loadtest/record"
+	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+	"github.com/liverelay/liverelay/internal/loadtest/system"
+	"github.com/liverelay/liverelay/internal/localcluster"
+	"github.com/liverelay/liverelay/internal/signaling"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+const (
+	// ClusterDirectoryName is the subdirectory of a run that holds each node's configuration, log and data.
+	ClusterDirectoryName = "cluster"
+	historyFileName      = "history"
+	startTimeout         = 2 * time.Minute
+	tokenLifetime        = 24 * time.Hour
+	// maxNodesPerCore refuses a scale that is meant for many machines before it exhausts this one.
+	maxNodesPerCore = 24
+)
+
+func getRegionName(region int) string { return fmt.Sprintf("region%d", region) }
+
+func (e *execution) startCluster() error {
+	var regions []localcluster.Region
+	nodeCount := 1
+	for index, relayCount := range e.scale.Relays {
+		regions = append(regions, localcluster.Region{Name: getRegionName(index + 1), RelayCount: relayCount, GatewayCount: 1})
+		nodeCount += relayCount + config.StoreReplicaCount + 1
+	}
+	if nodeCount > maxNodesPerCore*len(e.cpus) {
+		return fmt.Errorf("scale %s needs %d processes, expected at most %d on %d cores", e.ScaleName, nodeCount, maxNodesPerCore*len(e.cpus), len(e.cpus))
+	}
+	regions[0].OriginCount = 1
+	cluster, err := localcluster.New(localcluster.Options{Executable: e.Executable, Directory: filepath.Join(e.Directory, ClusterDirectoryName), Regions: regions})
+	if err != nil {
+		return err
+	}
+	e.closeCluster = cluster.Close
+	e.addNodes(cluster, regions)
+	for _, step := range []func() error{
+		e.pinRelays, e.enableGatewayTLS, e.startStoreProxies, e.startBackbone, func() error { return e.describeService(cluster) },
+	} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	e.printProgress("Starting %d nodes in %s", len(e.nodes), filepath.Join(e.Directory, ClusterDirectoryName))
+	ctx, cancel := context.WithTimeout(e.ctx, startTimeout)
+	defer cancel()
+	return cluster.Start(ctx)
+}
+
+func (e *execution) addNodes(cluster *localcluster.Cluster, regions []localcluster.Region) {
+	e.service.Relays = make([][]*audience.Relay, len(regions))
+	fsyncMs := e.Scenario.Network.StoreFsyncMs
+	for index, process := range cluster.Nodes {
+		region := slices.IndexFunc(regions, func(region localcluster.Region) bool { return region.Name == process.Region }) + 1
+		settings := process.Config
+		n := &node{
+			index: record.NodeIndex(index), process: process,
+			record: record.Node{Name: process.Name, Role: string(process.Role), Region: region, Ingest: settings.Relay.OriginOnly},
+		}
+		e.nodes = append(e.nodes, n)
+		process.Environment, settings.Testing, settings.Relay.Capacity = e.NodeEnvironment, &config.Testing{}, e.scale.RelayCapacity
+		if n.isRelay() {
+			n.relay = &audience.Relay{Index: n.index, ID: wire.DeriveRelayID(process.Name), Region: region, Address: settings.Relay.Listen.AddrPort}
+			if !n.record.Ingest {
+				e.service.Relays[region-1] = append(e.service.Relays[region-1], n.relay)
+			}
+		}
+		if process.Role == config.RoleStore {
+			n.record.Replica = settings.Store.Index + 1
+			n.record.DataDirectory = filepath.Join(ClusterDirectoryName, process.Name, filepath.Base(settings.Store.Directory))
+			n.record.HistoryFile = filepath.Join(ClusterDirectoryName, process.Name, historyFileName)
+			settings.Testing = &config.Testing{
+				FsyncDelayMin: scenario.FromMilliseconds(fsyncMs[0]), FsyncDelayMax: scenario.FromMilliseconds(fsyncMs[1]),
+				LoseUnsyncedWrites: true, HistoryFile: filepath.Join(process.Directory, historyFileName),
+			}
+		}
+	}
+}
+
+// listNodes returns the nodes of a role in one region.
+func (e *execution) listNodes(role config.Role, region int) []*node {
+	return slices.DeleteFunc(slices.Clone(e.nodes), func(n *node) bool { return n.record.Role != string(role) || n.record.Region != region })
+}
+
+// pinRelays gives each relay that takes viewers its own cores, and confines everything else to the rest.
+func (e *execution) pinRelays() error {
+	coreCount, relays := e.scale.RelayCores, slices.Concat(e.service.Relays...)
+	if coreCount == 0 {
+		return nil
+	}
+	sharedCount := len(e.cpus) - coreCount*len(relays)
+	if sharedCount < 1 {
+		e.addUnemulated("relay_cores = %d for %d relays leaves none of the %d cores for the generator", coreCount, len(relays), len(e.cpus))
+		return nil
+	}
+	for _, n := range e.nodes {
+		n.process.CPUs = e.cpus[:sharedCount]
+	}
+	for index, relay := range relays {
+		e.nodes[relay.Index].process.CPUs = e.cpus[sharedCount+index*coreCount:][:coreCount]
+	}
+	e.cpus = e.cpus[:sharedCount]
+	return system.PinProcess(e.cpus)
+}
+
+func (e *execution) describeService(cluster *localcluster.Cluster) error {
+	var gatewayURLs []string
+	for region := 1; region <= len(e.scale.Relays); region++ {
+		keyring, err := auth.LoadKeyring(cluster.Keys.GetRegionPath(getRegionName(region)))
+		if err != nil {
+			return err
+		}
+		e.service.Keyrings = append(e.service.Keyrings, keyring)
+		gatewayURLs = append(gatewayURLs, e.listNodes(config.RoleGateway, region)[0].process.GetGatewayURL())
+	}
+	e.service.SignToken = func(show string, role auth.Role) (string, error) {
+		return cluster.Signer.SignToken(auth.Claims{Show: show, Role: role, ExpiresAt: time.Now().Add(tokenLifetime)})
+	}
+	e.service.GetBootstrapURL = func(region int) string { return gatewayURLs[region-1] + "/v1/bootstrap" }
+	e.service.GetWHEPURL = func(region int, show string) string {
+		return signaling.BuildEndpointURL(gatewayURLs[region-1], show, signaling.WHEP)
+	}
+	e.getWHIPURL = func(show string) string { return signaling.BuildEndpointURL(gatewayURLs[0], show, signaling.WHIP) }
+	e.service.GetBackboneRTT = func(region, otherRegion int) time.Duration {
+		return 2 * e.backbone.getConditions(region, otherRegion).Delay
+	}
+	isAimed := slices.ContainsFunc(e.Scenario.Arrivals, func(arrival scenario.Arrival) bool { return arrival.FirstContact != "" })
+	if e.Client == record.ClientWHEP && e.scale.Relays[0] > 1 && (e.scale.PinnedViewers > 0 || isAimed) {
+		e.addUnemulated("pinned_viewers and first_contact, because the gateway picks a WHEP viewer's relay")
+	}
+	return nil
+}

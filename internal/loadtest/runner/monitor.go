@@ -1,0 +1,139 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime/pprof"
+	"sync"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/emulator"
+	"github.com/liverelay/liverelay/internal/loadtest/record"
+)
+
+const (
+	// ProfileFileName is the name of a CPU profile.
+	ProfileFileName  = "cpu.pprof"
+	sampleInterval   = time.Second
+	progressInterval = 5 * time.Second
+	// finalQueryTimeout bounds the requests to the nodes at the end of a run.
+	finalQueryTimeout = 3 * time.Second
+)
+
+// monitor samples every process and shows progress, from the start of the warm-up to duration_s.
+func (e *execution) monitor() {
+	var generatorUsage usageCounter
+	var scoredStart, intervalStart emulator.Statistics
+	finishProfiles := func() {}
+	duration := e.getOffset(e.endTime)
+	for offset := -e.WarmUp.Truncate(sampleInterval); e.sleepUntil(e.startTime.Add(offset)); offset = min(offset+sampleInterval, duration) {
+		for _, n := range e.nodes {
+			if n.sampleUsage(offset) {
+				e.printProgress("%6.1f s  %s exited without a fault", offset.Seconds(), n.record.Name)
+			}
+		}
+		sample, _ := generatorUsage.takeSample(offset, os.Getpid())
+		e.result.Generator.Samples = append(e.result.Generator.Samples, sample)
+		if offset%progressInterval == 0 {
+			statistics := e.sumStatisticsSince(&intervalStart)
+			intervalStart.Add(statistics, 1)
+			progress := e.audience.GetProgress()
+			e.printProgress("%6.1f s  %7d taps %6d waiting %6d playing   generator: p99 lag %5.1f ms, %d of %d packets dropped", offset.Seconds(),
+				progress.TapCount, progress.WaitingCount, progress.PlayingCount,
+				statistics.GetLagQuantile(0.99).Seconds()*1000, statistics.DropCount, statistics.PacketCount+statistics.DropCount)
+		}
+		if offset == 0 {
+			scoredStart = intervalStart
+			for _, started := range e.hosts {
+				e.check(started.CheckStarted())
+			}
+			if e.SaveProfiles {
+				finishProfiles = e.startProfiles()
+			}
+		}
+		if offset == duration {
+			break
+		}
+	}
+	statistics, generator := e.sumStatisticsSince(&scoredStart), &e.result.Generator
+	generator.PacketCount, generator.DropCount = statistics.PacketCount, statistics.DropCount
+	generator.LagP50, generator.LagP99, generator.LagMax = statistics.GetLagQuantile(0.5), statistics.GetLagQuantile(0.99), statistics.GetLagQuantile(1)
+	finishProfiles()
+	e.saveFinalState()
+}
+
+func (e *execution) sumStatisticsSince(earlier *emulator.Statistics) *emulator.Statistics {
+	sum := &emulator.Statistics{}
+	sum.Add(earlier, -1)
+	for _, worker := range e.workers {
+		sum.Add(worker.GetStatistics(), 1)
+	}
+	return sum
+}
+
+// saveFinalState records the relays' feeds. It also saves each node's metrics, which no result uses.
+func (e *execution) saveFinalState() {
+	for key, current := range e.fetchFeeds(finalQueryTimeout) {
+		feeds := &e.nodes[key.relay].record.Feeds
+		*feeds = append(*feeds, record.Feed{Show: key.show, ChildCount: current.childCount})
+	}
+	e.startDownloads("/metrics", "metrics.txt", time.Now().Add(finalQueryTimeout)).Wait()
+}
+
+// startProfiles writes cpu.pprof for the scored time to the run's directory and to each node's.
+func (e *execution) startProfiles() (finish func()) {
+	downloads := e.startDownloads(fmt.Sprintf("/debug/pprof/profile?seconds=%d", max(int(e.Scenario.DurationS), 1)), ProfileFileName, e.endTime.Add(finalQueryTimeout))
+	file, err := os.Create(filepath.Join(e.Directory, ProfileFileName))
+	if err == nil {
+		err = pprof.StartCPUProfile(file)
+	}
+	e.check(err)
+	return func() {
+		pprof.StopCPUProfile()
+		e.check(file.Close())
+		downloads.Wait()
+	}
+}
+
+// startDownloads saves a path of each node's admin listener in the node's directory. A fault may end a
+// node meanwhile, so a failure is only shown.
+func (e *execution) startDownloads(path, fileName string, deadline time.Time) *sync.WaitGroup {
+	var downloads sync.WaitGroup
+	for _, n := range e.nodes {
+		if n.isResponsive() {
+			downloads.Go(func() {
+				ctx, cancel := context.WithDeadline(e.ctx, deadline)
+				defer cancel()
+				if err := downloadFile(ctx, n.process.GetAdminURL()+path, filepath.Join(n.process.Directory, fileName)); err != nil && e.ctx.Err() == nil {
+					e.printProgress("No %s from %s: %v", fileName, n.record.Name, err)
+				}
+			})
+		}
+	}
+	return &downloads
+}
+
+func downloadFile(ctx context.Context, url, path string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return errors.New(response.Status)
+	}
+	content, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, content, 0o644)
+}

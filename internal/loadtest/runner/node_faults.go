@@ -1,0 +1,120 @@
+package runner
+
+import (
+	"context"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/record"
+	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+	"github.com/liverelay/liverelay/internal/loadtest/system"
+)
+
+// cpuLimitPeriod is the cycle in which relay_cpu_limit lets a relay run, then stops it.
+const cpuLimitPeriod = 20 * time.Millisecond
+
+func (e *execution) startRelayFault(fault *activeFault, n *node, feeds feedTree) {
+	e.audience.MarkRelayFault(fault.Kind, fault.startTime, n.index, func(relay record.NodeIndex, show int) bool {
+		return feeds.hasAncestor(feedKey{relay, show}, n)
+	})
+	switch fault.Kind {
+	case scenario.RelayKill, scenario.RelayStop:
+		if n.markDown() {
+			e.tasks.Go(func() { e.endRelay(fault, n) })
+		}
+	case scenario.RelayPause:
+		e.runAtEnd(fault, n.pause())
+	case scenario.RelayCPULimit:
+		e.tasks.Go(func() { e.limitCPU(fault, n) })
+	case scenario.RelayPartition:
+		if fault.Drops == scenario.DropsStore {
+			e.runAtEnd(fault, incrementCount(&n.storeBlockCount))
+		} else {
+			e.runAtEnd(fault, incrementCount(&n.relay.UplinkBlockCount))
+		}
+	case scenario.ClockStep:
+		step := scenario.FromSeconds(fault.ByS)
+		e.callTestingAPI(fault, func() error { return n.process.StepClock(e.ctx, step) }, func() error { return n.process.StepClock(e.ctx, -step) })
+	}
+	if n.record.Ingest && (!n.isUp() || fault.Kind == scenario.RelayPause) {
+		for _, publishing := range e.hosts {
+			publishing.Reconnect()
+		}
+	}
+}
+
+func incrementCount(count *atomic.Int32) (decrement func()) {
+	count.Add(1)
+	return func() { count.Add(-1) }
+}
+
+// endRelay holds a killed relay stopped until its restart: after SIGKILL the kernel would answer its
+// peers with FIN, RST and ICMP, which a dead machine does not.
+func (e *execution) endRelay(fault *activeFault, n *node) {
+	if fault.Kind == scenario.RelayStop {
+		ctx, cancel := context.WithTimeout(e.ctx, scenario.FromSeconds(fault.GraceS))
+		_ = n.process.Stop(ctx) // An expired grace period is part of the fault.
+		cancel()
+	}
+	resume, unblock := n.pause(), incrementCount(&n.relay.UplinkBlockCount)
+	if e.sleepUntil(fault.endTime) {
+		n.process.Kill()
+		resume()
+		e.check(n.restart())
+		unblock()
+	}
+}
+
+func (e *execution) limitCPU(fault *activeFault, n *node) {
+	for start := fault.startTime; start.Before(fault.endTime) && e.ctx.Err() == nil; start = start.Add(cpuLimitPeriod) {
+		system.SleepUntil(start.Add(time.Duration(fault.Factor * float64(cpuLimitPeriod))))
+		resume := n.pause()
+		system.SleepUntil(start.Add(cpuLimitPeriod))
+		resume()
+	}
+}
+
+// callTestingAPI calls apply now and undo at the fault's end. Either fails if another fault has the node down.
+func (e *execution) callTestingAPI(fault *activeFault, apply, undo func() error) {
+	e.tasks.Go(func() {
+		err := apply()
+		if err == nil && e.sleepUntil(fault.endTime) {
+			err = undo()
+		}
+		if err != nil && e.ctx.Err() == nil {
+			e.addUnemulated("%s at %v s: %v", fault.Kind, fault.AtS, err)
+		}
+	})
+}
+
+func (e *execution) startStoreFault(fault *activeFault, n *node) {
+	switch fault.Kind {
+	case scenario.StoreKill:
+		if n.markDown() {
+			// The blocked proxies keep the kill silent.
+			unblock := incrementCount(&n.storeBlockCount)
+			e.tasks.Go(func() { e.killStore(fault, n, unblock) })
+		}
+	case scenario.StorePartition:
+		e.runAtEnd(fault, incrementCount(&n.storeBlockCount))
+	case scenario.StoreSlowDisk:
+		setDelay := func(milliseconds scenario.Range) error {
+			return n.process.SetFsyncDelay(e.ctx, scenario.FromMilliseconds(milliseconds[0]), scenario.FromMilliseconds(milliseconds[1]))
+		}
+		e.callTestingAPI(fault, func() error { return setDelay(fault.FsyncMs) }, func() error { return setDelay(e.Scenario.Network.StoreFsyncMs) })
+	}
+}
+
+// killStore loses the replica's unsynced writes, which its testing configuration keeps in memory.
+func (e *execution) killStore(fault *activeFault, n *node, unblock func()) {
+	n.process.Kill()
+	if !e.sleepUntil(fault.endTime) {
+		return
+	}
+	if fault.Disk == scenario.DiskEmpty {
+		e.check(os.RemoveAll(n.process.Config.Store.Directory))
+	}
+	e.check(n.restart())
+	unblock()
+}

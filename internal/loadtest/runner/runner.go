@@ -1,0 +1,252 @@
+// Package runner executes a scenario: it starts a cluster, hosts and an audience, injects the faults,
+// and writes the records.
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/loadtest/audience"
+	"github.com/liverelay/liverelay/internal/loadtest/emulator"
+	"github.com/liverelay/liverelay/internal/loadtest/host"
+	"github.com/liverelay/liverelay/internal/loadtest/record"
+	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+	"github.com/liverelay/liverelay/internal/loadtest/system"
+)
+
+const (
+	// hostSpread spreads the hosts' first frames, so that their keyframes do not coincide.
+	hostSpread = 2 * time.Second
+	// hostsPerWorker at 2 Mbit/s each use about a quarter of a core.
+	hostsPerWorker = 100
+)
+
+// Options describes one run.
+type Options struct {
+	ScenarioText []byte
+	Scenario     *scenario.Scenario
+	ScaleName    string
+	ShrinkFactor float64
+	Seed         uint64
+	// Client is one of the record.Client constants.
+	Client string
+	// Directory receives the records, and the cluster's keys, logs and data.
+	Directory string
+	// Executable is the liverelay binary, and NodeEnvironment holds NAME=value variables for its
+	// processes. Neither is used with External.
+	Executable      string
+	NodeEnvironment []string
+	External        *ExternalServer
+	// WorkerCount of 0 selects one per core that no relay is pinned to.
+	WorkerCount int
+	// A WarmUp other than scenario.WarmUp makes the run partial.
+	WarmUp time.Duration
+	// SaveProfiles writes CPU profiles of the relays and the generator.
+	SaveProfiles bool
+	// Progress receives a line every few seconds and at each fault.
+	Progress io.Writer
+}
+
+// The numbers of the runner's random streams. Those of the audience start at 2^48.
+const (
+	streamBackbone uint64 = (iota + 1) << 32
+	streamHost
+	streamFault
+	streamProxy
+)
+
+// execution is the state of one run.
+type execution struct {
+	Options
+	// ctx ends with the run, or with the first error passed to abort.
+	ctx   context.Context
+	abort context.CancelCauseFunc
+	tasks sync.WaitGroup
+	scale scenario.Scale
+	// cpus are the cores that no relay is pinned to.
+	cpus []int
+
+	service    audience.Service
+	getWHIPURL func(show string) string
+	nodes      []*node
+	backbone   *backbone
+	// closeCluster kills the nodes. It is nil until they exist.
+	closeCluster func()
+	workers      []*emulator.Worker
+	hosts        []*host.Host
+	showNames    []string
+	audience     *audience.Audience
+	// startTime is time 0, and endTime is duration_s later.
+	startTime, endTime time.Time
+
+	// mutex guards result and Progress.
+	mutex  sync.Mutex
+	result record.Run
+}
+
+// Run executes the scenario once, and writes its records to options.Directory.
+func Run(ctx context.Context, options Options) (err error) {
+	e := &execution{Options: options}
+	if e.scale, err = options.Scenario.SelectScale(options.ScaleName, options.ShrinkFactor); err != nil {
+		return err
+	}
+	if e.cpus, err = system.ListCPUs(); err != nil {
+		return err
+	}
+	allCPUs := e.cpus
+	defer func() { err = errors.Join(err, system.PinProcess(allCPUs)) }()
+	if err := os.MkdirAll(options.Directory, 0o755); err != nil {
+		return err
+	}
+	e.result = record.Run{
+		ScenarioText: string(options.ScenarioText), ScaleName: options.ScaleName, Scale: e.scale, ShrinkFactor: options.ShrinkFactor,
+		Seed: options.Seed, Client: options.Client, ExternalServer: options.External != nil,
+	}
+	e.result.Generator.CPUCount = len(allCPUs)
+	if options.WarmUp != scenario.WarmUp {
+		e.addUnemulated("the warm-up lasted %v instead of %v", options.WarmUp, scenario.WarmUp)
+	}
+
+	errFinished := errors.New("the run has finished")
+	e.ctx, e.abort = context.WithCancelCause(ctx)
+	e.check(e.execute())
+	e.abort(errFinished)
+	e.tasks.Wait()
+	if e.closeCluster != nil {
+		e.closeCluster()
+	}
+	if err := context.Cause(e.ctx); !errors.Is(err, errFinished) {
+		return err
+	}
+	return e.writeRecords()
+}
+
+// check aborts the run if err is not nil.
+func (e *execution) check(err error) {
+	if err != nil {
+		e.abort(err)
+	}
+}
+
+func (e *execution) execute() error {
+	startServer := e.startCluster
+	if e.External != nil {
+		startServer = e.attachExternalServer
+	}
+	for _, step := range []func() error{startServer, e.planAudience, e.startHosts} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	e.audience.Start(e.startTime, e.WarmUp)
+	e.tasks.Go(e.runFaults)
+	e.monitor()
+	e.audience.WaitForFirstFrames(e.ctx)
+	e.result.EndTime = e.getOffset(time.Now())
+	return nil
+}
+
+func (e *execution) startWorkers(count int) ([]*emulator.Worker, error) {
+	for range count {
+		worker, err := emulator.NewWorker()
+		if err != nil {
+			return nil, err
+		}
+		e.workers = append(e.workers, worker)
+		e.tasks.Go(func() { e.check(worker.Run(e.ctx)) })
+	}
+	return e.workers[len(e.workers)-count:], nil
+}
+
+func (e *execution) planAudience() error {
+	if e.WorkerCount == 0 {
+		e.WorkerCount = len(e.cpus)
+	}
+	workers, err := e.startWorkers(e.WorkerCount)
+	if err != nil {
+		return err
+	}
+	for rank := 1; rank <= e.scale.Shows; rank++ {
+		e.showNames = append(e.showNames, fmt.Sprintf("show-%d", rank))
+	}
+	e.audience, err = audience.New(audience.Options{
+		Scenario: e.Scenario, Scale: e.scale, Seed: e.Seed, Client: e.Client, Workers: workers, ShowNames: e.showNames, Service: e.service,
+	})
+	return err
+}
+
+// startHosts fixes time 0. Hosts have workers of their own, so that a busy audience does not delay them.
+func (e *execution) startHosts() error {
+	workers, err := e.startWorkers((e.scale.Shows + hostsPerWorker - 1) / hostsPerWorker)
+	if err != nil {
+		return err
+	}
+	liveTime := time.Now().Add(host.ConnectTime)
+	e.startTime = liveTime.Add(hostSpread + e.WarmUp)
+	e.endTime = e.startTime.Add(scenario.FromSeconds(e.Scenario.DurationS))
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: e.service.TLSConfig, DisableKeepAlives: true}}
+	for index, show := range e.showNames {
+		token, err := e.service.SignToken(show, auth.RolePublisher)
+		if err != nil {
+			return err
+		}
+		random := e.newRandom(streamHost, index)
+		started, err := host.Start(e.ctx, host.Options{
+			Worker: workers[index%len(workers)], Show: show, Encoder: e.Scenario.FindEncoder(index + 1), Random: random,
+			URL: e.getWHIPURL(show), Token: token, HTTPClient: httpClient,
+			StartTime: e.startTime, EndTime: e.endTime, LiveTime: liveTime.Add(time.Duration(random.Int64N(int64(hostSpread)))),
+		})
+		if err != nil {
+			return err
+		}
+		e.hosts = append(e.hosts, started)
+	}
+	return nil
+}
+
+func (e *execution) writeRecords() error {
+	e.result.StartTime, e.result.Generator.WorkerCount = e.startTime, e.WorkerCount
+	e.audience.Finish(&e.result)
+	for _, finished := range e.hosts {
+		e.result.Shows = append(e.result.Shows, finished.GetRecord())
+	}
+	for _, n := range e.nodes {
+		e.result.Nodes = append(e.result.Nodes, n.record)
+	}
+	return record.Write(e.Directory, &e.result)
+}
+
+func (e *execution) newRandom(stream uint64, index int) *rand.Rand {
+	return scenario.NewRandom(e.Seed, stream|uint64(index))
+}
+
+func (e *execution) getOffset(moment time.Time) time.Duration { return moment.Sub(e.startTime) }
+
+// sleepUntil returns false if the run ends first.
+func (e *execution) sleepUntil(deadline time.Time) bool {
+	select {
+	case <-time.After(time.Until(deadline)):
+	case <-e.ctx.Done():
+	}
+	return e.ctx.Err() == nil
+}
+
+func (e *execution) addUnemulated(format string, arguments ...any) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.result.Unemulated = append(e.result.Unemulated, fmt.Sprintf(format, arguments...))
+}
+
+func (e *execution) printProgress(format string, arguments ...any) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	fmt.Fprintf(e.Progress, format+"\n", arguments...)
+}
