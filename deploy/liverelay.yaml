@@ -1,0 +1,39 @@
+# One region on three hosts. Each host runs a store replica, a relay and a gateway from this file.
+# Relative paths start at this file's directory. docs/configuration.md describes every key.
+
+node:
+  region: eu
+  ip: 10.0.0.1 # Per host: its address in the private network.
+  key_file: region-eu.key # From `liverelay keys generate`.
+
+tokens:
+  public_key_file: token.pub
+  # jwks_url: https://auth.example.com/.well-known/jwks.json
+
+regions:
+  - name: eu
+    # Where the SDK starts: public media addresses of relays, or DNS names for them.
+    entries: ["203.0.113.1:7800", "203.0.113.2:7800", "203.0.113.3:7800"]
+    # The relays that other regions contact.
+    peers: ["10.0.0.1:7811", "10.0.0.2:7811", "10.0.0.3:7811"]
+
+gossip:
+  seeds: ["10.0.0.1:7810", "10.0.0.2:7810", "10.0.0.3:7810"]
+
+admin:
+  listen: 127.0.0.1 # For a Prometheus server on another host, use the private address.
+  token_file: admin.token
+
+gateway:
+  listen: ":8443"
+  tls_certificate_file: tls.crt
+  tls_key_file: tls.key
+
+relay:
+  advertise: ["203.0.113.1:7800"] # Per host: its public address. An IPv6 address may follow.
+  capacity: 6000 # Viewers. At 2 Mbit/s each, this needs a 12 Gbit/s link plus headroom.
+
+store:
+  addresses: ["10.0.0.1:7830", "10.0.0.2:7830", "10.0.0.3:7830"]
+  index: 0 # Per host: its index in store.addresses.
+  directory: /var/lib/liverelay/store
