@@ -17,6 +17,7 @@ import (
 // commandLine lists the commands. A Run method may take a context.Context, which ends at the
 // first SIGINT or SIGTERM.
 type commandLine struct {
+	Dev      devCommand      `cmd:"" help:"Run a cluster on loopback that plays a demo show."`
 	Gateway  nodeCommand     `cmd:"" help:"Run a gateway: WHIP, WHEP and the player over HTTPS."`
 	Relay    nodeCommand     `cmd:"" help:"Run a relay."`
 	Store    nodeCommand     `cmd:"" help:"Run a ticket store replica."`
