@@ -104,13 +104,17 @@ func newPathEstimator(known mediawire.PathStatus, backbone bool) pathEstimator {
 	if e.rtt <= 0 {
 		e.rtt = defaultRTT
 	}
-	e.capacity = min(max(initialWindow/e.rtt.Seconds(), minInitialCapacity), maxInitialCapacity)
+	e.capacity = getInitialCapacity(e.rtt)
 	if backbone {
-		e.capacity, e.capacityFloor = initialBackboneCapacity, minBackboneCapacity
+		e.capacity, e.capacityFloor, e.hasSample = initialBackboneCapacity, minBackboneCapacity, true
 	} else if known.Bitrate > 0 {
 		e.capacity = max(min(e.capacity, float64(known.Bitrate)/8), minCapacity)
 	}
 	return e
+}
+
+func getInitialCapacity(rtt time.Duration) float64 {
+	return min(max(initialWindow/rtt.Seconds(), minInitialCapacity), maxInitialCapacity)
 }
 
 func (e *pathEstimator) getPacingRate() float64 { return e.capacity * e.gain }
@@ -131,6 +135,9 @@ func (e *pathEstimator) getWindow() int {
 
 func (e *pathEstimator) addRTTSample(now, sample time.Duration) {
 	e.rtt = e.minRTT.addSample(now, min(max(sample, time.Millisecond), maxRTT))
+	if !e.hasSample {
+		e.capacity = min(e.capacity, getInitialCapacity(e.rtt))
+	}
 }
 
 func (e *pathEstimator) addLossSample(sample float64) {

@@ -3,6 +3,8 @@
 package egress
 
 import (
+	"bytes"
+	"math"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/deque"
@@ -95,6 +97,10 @@ type Sender struct {
 	inFlightBytes      int
 	backlogged         bool
 
+	restartPending, unvalidated bool
+	restartContinuation []byte
+	pathStartTime time.Duration
+
 	path                pathEstimator
 	pacer, egressBudget Pacer
 	egressRate          float64
@@ -120,10 +126,28 @@ func NewSender(now time.Time, config Config) *Sender {
 	return s
 }
 
-// Restart forgets the old path and the packets on it, and rewinds to continuation. The next Poll writes
-// at least one packet.
-func (s *Sender) Restart(now time.Time, continuation []byte) {
-	s.startPath(s.getOffset(now), continuation, 0)
+// Restart tells the Sender that the peer has lost its path, or thinks so. The next Poll writes at least one
+// packet.
+func (s *Sender) Restart(_ time.Time, continuation []byte) {
+	s.restartPending, s.restartContinuation = true, bytes.Clone(continuation)
+}
+
+// applyRestart forgets the path and rewinds to the continuation, unless the path is still validated and
+// had feedback recently. The packets in flight may then arrive, and feedback repairs the others.
+func (s *Sender) applyRestart(now time.Duration, validated bool) {
+	if !validated || len(s.restartContinuation) == 0 || now-s.feedbackTime > feedbackOverdueTime {
+		s.startPath(now, s.restartContinuation, 0)
+	}
+	s.restartPending, s.restartContinuation, s.feedbackTime, s.keepaliveTime = false, nil, now, now
+}
+
+// handleValidation takes the duration of the validation as the new path's RTT, because a continuation
+// describes the old path.
+func (s *Sender) handleValidation(now time.Duration) {
+	s.path.addRTTSample(now, now-s.pathStartTime)
+	if t, _ := s.queues[kindVideo].findDue(); t != nil && t.getDeficit() > 0 {
+		t.scheduleShards(s.countInitialParity(now, t))
+	}
 }
 
 func (s *Sender) startPath(now time.Duration, encodedContinuation []byte, rtt time.Duration) {
@@ -139,7 +163,7 @@ func (s *Sender) startPath(now time.Duration, encodedContinuation []byte, rtt ti
 	} else {
 		s.schedule = newViewerSchedule(s.config.Stream, &continuation)
 	}
-	s.holdings = continuation.Holdings
+	s.holdings, s.pathStartTime, s.unvalidated = continuation.Holdings, now, false
 	s.queues, s.packets, s.inFlightBytes, s.backlogged = [2]transferQueue{}, deque.Deque[sentPacket]{}, 0, false
 	s.packets.Reserve(128)
 	s.path, s.pacer = newPathEstimator(continuation.Path, s.config.AllTracks), Pacer{}
@@ -163,6 +187,14 @@ func (s *Sender) getOffset(wallTime time.Time) time.Duration {
 // Poll implements transport.Endpoint.
 func (s *Sender) Poll(wallTime time.Time, writer transport.PacketWriter) time.Time {
 	now := s.getOffset(wallTime)
+	validated := writer.GetBudget() == math.MaxInt
+	if s.restartPending {
+		s.applyRestart(now, validated)
+	}
+	if s.unvalidated && validated {
+		s.handleValidation(now)
+	}
+	s.unvalidated = !validated
 	if now-s.feedbackTime >= FeedbackTimeout {
 		return time.Time{}
 	}

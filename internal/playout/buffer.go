@@ -23,7 +23,8 @@ const (
 	maxStep = 100 * time.Millisecond
 	gapStep = 33 * time.Millisecond
 
-	// Playout runs at lowLevelSpeed with less than lowLevel queued, and at refillSpeed below the target.
+	// Playout runs at refillSpeed below the target, and at lowLevelSpeed below 2/3 of it or with less than
+	// lowLevel queued.
 	lowLevel      = 130 * time.Millisecond
 	lowLevelSpeed = 0.75
 	refillSpeed   = 0.9
@@ -150,7 +151,7 @@ func (b *buffer) updateSpeed(now, level, newestAge time.Duration) {
 		b.refillTime = now + refillDelay
 	}
 	switch {
-	case level < lowLevel:
+	case level < lowLevel, now >= b.refillTime && b.delay < b.targetDelay*2/3:
 		b.speed = lowLevelSpeed
 	case excess > delayTolerance:
 		b.speed = min(1+float64(excess)/float64(speedUpRange), maxSpeed)

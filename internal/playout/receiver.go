@@ -135,7 +135,7 @@ func (r *Receiver) GetSilenceDeadline() time.Time {
 	if !r.connected {
 		return time.Time{}
 	}
-	return r.origin.Add(r.silence.getDeadline())
+	return r.origin.Add(r.silence.getDeadline(r.path.RTT))
 }
 
 // RequestKeyframe asks the host, through the next feedback, for a keyframe of a video track.
@@ -286,9 +286,7 @@ func (r *Receiver) renderFrames(wallTime time.Time) time.Duration {
 			r.statistics.FreezeCount++
 			r.statistics.FreezeDuration += gap
 		}
-		// A relay crash costs the silence timeout, then a round trip each for the unanswered restart, the
-		// resume and the validation of the path.
-		r.buffer.targetDelay = min(max(r.silence.getTimeout()+3*r.path.RTT, minTargetDelay), maxTargetDelay)
+		r.buffer.targetDelay = min(max(r.silence.getTimeout(r.path.RTT)+crashRoundTrips*r.path.RTT, minTargetDelay), maxTargetDelay)
 		r.deliverFrame(wallTime, r.buffer.takeFrame(now, laneIndex, dueTime))
 	}
 }

@@ -7,11 +7,16 @@ import (
 )
 
 const (
-	// minSilenceTimeout exceeds a radio stall of 200 ms plus one frame interval and jitter.
-	minSilenceTimeout = 250 * time.Millisecond
+	// usualSilenceTimeout exceeds a radio stall of 200 ms plus one frame interval and jitter.
+	usualSilenceTimeout = 250 * time.Millisecond
+	// The timeout falls to minSilenceTimeout where the buffer would not outlast a crash otherwise.
+	minSilenceTimeout = 150 * time.Millisecond
 	maxSilenceTimeout = 600 * time.Millisecond
 	// idleSilenceTimeout allows for 4 lost idle keepalives.
 	idleSilenceTimeout = 5*mediawire.IdleKeepaliveInterval + mediawire.KeepaliveInterval
+	// crashRoundTrips follow the silence timeout after a relay crash: the unanswered restart, the resume and
+	// the validation of the path.
+	crashRoundTrips = 3
 	// gapDecayDivisor makes the longest gap shrink by 1 ms in each 200 ms.
 	gapDecayDivisor = 200
 )
@@ -33,19 +38,20 @@ func (d *silenceDetector) startPath(now, rtt time.Duration) {
 func (d *silenceDetector) recordPacket(now time.Duration, idle bool) {
 	gap := now - max(d.packetTime, min(d.graceEndTime, now))
 	d.longestGap = max(d.longestGap-gap/gapDecayDivisor, 0)
-	if !d.idle && gap < maxSilenceTimeout {
+	if !d.idle && gap > usualSilenceTimeout && gap < maxSilenceTimeout {
 		d.longestGap = max(d.longestGap, gap)
 	}
 	d.packetTime, d.idle = now, idle
 }
 
-func (d *silenceDetector) getTimeout() time.Duration {
-	return min(max(d.longestGap*5/4, minSilenceTimeout), maxSilenceTimeout)
+func (d *silenceDetector) getTimeout(rtt time.Duration) time.Duration {
+	timeout := min(max(MaxDelay-crashRoundTrips*rtt, minSilenceTimeout), usualSilenceTimeout)
+	return min(max(d.longestGap*5/4, timeout), maxSilenceTimeout)
 }
 
-func (d *silenceDetector) getDeadline() time.Duration {
+func (d *silenceDetector) getDeadline(rtt time.Duration) time.Duration {
 	if d.idle {
 		return d.packetTime + idleSilenceTimeout
 	}
-	return max(d.packetTime, d.graceEndTime) + d.getTimeout()
+	return max(d.packetTime, d.graceEndTime) + d.getTimeout(rtt)
 }
