@@ -196,13 +196,22 @@ func BenchmarkRecovery(b *testing.B) {
 
 // BenchmarkNeedlessResumes simulates a minute per iteration without faults, on links that stall for up to 1 s.
 func BenchmarkNeedlessResumes(b *testing.B) {
-	resumeCount := 0
+	var resumeCount, restartCount int
+	var freezeTime time.Duration
+	var byteCount uint64
 	for seed := uint64(0); b.Loop(); seed++ {
 		parameters := pickLink(seed)
 		parameters.Stall = link.Events{PerMinute: 4, MinDuration: 50 * time.Millisecond, MaxDuration: time.Second}
 		s := newSimulation(b, parameters, seed)
 		s.runFor(time.Minute)
 		resumeCount += len(s.listEvents(EventAttemptStarted, wire.KindResume))
+		statistics := s.engine.GetStatistics()
+		restartCount += statistics.RestartCount
+		freezeTime += statistics.Playout.FreezeDuration
+		byteCount += statistics.Playout.ByteCount
 	}
 	b.ReportMetric(60*float64(resumeCount)/float64(b.N), "resumes/viewer-hour")
+	b.ReportMetric(60*float64(restartCount)/float64(b.N), "restarts/viewer-hour")
+	b.ReportMetric(100*freezeTime.Minutes()/float64(b.N), "freeze-%")
+	b.ReportMetric(float64(byteCount)*8/60_000/float64(b.N), "kbit/s")
 }
