@@ -72,15 +72,15 @@ func newMetrics(relay *Relay) *metrics {
 	for reason, name := range dropReasonNames {
 		m.drops[reason] = newCounter("liverelay_dropped_datagrams_total", "Received datagrams that were ignored.", prometheus.Labels{"reason": name})
 	}
-	registerSocketMetrics(factory, relay.shards)
+	registerSocketMetrics(factory, relay.conns)
 	return m
 }
 
-func registerSocketMetrics(factory promauto.Factory, shards []*shard) {
+func registerSocketMetrics(factory promauto.Factory, conns []*udpio.Conn) {
 	addCounter := func(name, help string, selectCounter func(*udpio.Counters) *atomic.Uint64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() (total float64) {
-			for _, shard := range shards {
-				total += float64(selectCounter(&shard.conn.Counters).Load())
+			for _, conn := range conns {
+				total += float64(selectCounter(&conn.Counters).Load())
 			}
 			return total
 		})

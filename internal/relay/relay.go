@@ -64,6 +64,7 @@ type Relay struct {
 	options         Options
 	self            membership.Member
 	challengeSecret [32]byte
+	conns           []*udpio.Conn
 	shards          []*shard
 	metrics         *metrics
 	epochs          epochRegistry
@@ -89,6 +90,7 @@ func New(options Options) (*Relay, error) {
 		return nil, fmt.Errorf("listen on media address %s: %w", options.ListenAddress, err)
 	}
 	_, _ = rand.Read(relay.challengeSecret[:])
+	relay.conns = conns
 	for _, conn := range conns {
 		relay.shards = append(relay.shards, newShard(relay, conn))
 	}
@@ -98,7 +100,7 @@ func New(options Options) (*Relay, error) {
 }
 
 // GetListenAddress returns the bound media address.
-func (r *Relay) GetListenAddress() netip.AddrPort { return r.shards[0].conn.GetLocalAddress() }
+func (r *Relay) GetListenAddress() netip.AddrPort { return r.conns[0].GetLocalAddress() }
 
 // Run serves until ctx ends or a socket fails, and then closes all sessions.
 func (r *Relay) Run(ctx context.Context) error {
@@ -111,8 +113,8 @@ func (r *Relay) Run(ctx context.Context) error {
 		return nil
 	})
 	err := group.Wait()
-	for _, shard := range r.shards {
-		err = errors.Join(err, shard.conn.Close())
+	for _, conn := range r.conns {
+		err = errors.Join(err, conn.Close())
 	}
 	return err
 }

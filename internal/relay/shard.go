@@ -18,9 +18,18 @@ const pollBatchSize = 64
 // task runs on a shard's goroutine.
 type task func(now time.Time)
 
+// datagramConn is a *udpio.Conn, or a test's replacement.
+type datagramConn interface {
+	udpio.Output
+	ReadBatch(deadline time.Time) ([]udpio.Datagram, error)
+	Flush()
+	Wake()
+	Deliver(udpio.Datagram)
+}
+
 type shard struct {
 	relay *Relay
-	conn  *udpio.Conn
+	conn  datagramConn
 	wheel *timerwheel.Wheel[*session]
 
 	sessions  map[*session]struct{}
@@ -41,7 +50,7 @@ type shard struct {
 	tasks, spareTasks []task
 }
 
-func newShard(relay *Relay, conn *udpio.Conn) *shard {
+func newShard(relay *Relay, conn datagramConn) *shard {
 	return &shard{
 		relay: relay, conn: conn, wheel: timerwheel.New[*session](time.Now()),
 		sessions: map[*session]struct{}{}, audiences: map[*media.Stream]*audience{},

@@ -1,0 +1,148 @@
+package relay
+
+import (
+	"log/slog"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/auth/authtest"
+	"github.com/liverelay/liverelay/internal/cascade"
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/membership"
+	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+const testShow = "show"
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// capturingConn keeps what the shard sends.
+type capturingConn struct {
+	datagramConn
+	sent map[udpio.Path][][]byte
+}
+
+func (c *capturingConn) AppendDatagram(path udpio.Path, size int) []byte {
+	datagram := make([]byte, size)
+	c.sent[path] = append(c.sent[path], datagram)
+	return datagram
+}
+
+// memoryStore answers at once, and fails every call while err is set.
+type memoryStore struct {
+	redeemedEpochs map[wire.SessionID]wire.Epoch
+	redeemCount    int
+	err            error
+}
+
+func (m *memoryStore) Issue(_ store.IssueRequest, done func(uint64, error)) { done(1, m.err) }
+
+func (m *memoryStore) Redeem(request store.RedeemRequest, done func(error)) {
+	m.redeemCount++
+	if request.Epoch <= m.redeemedEpochs[request.Session] {
+		done(store.ErrSpent)
+		return
+	}
+	m.redeemedEpochs[request.Session] = request.Epoch
+	done(m.err)
+}
+
+// harness steps a relay with one shard in virtual time.
+type harness struct {
+	testing.TB
+	*shard
+	now          time.Time
+	output       *capturingConn
+	store        *memoryStore
+	deployment   *authtest.Deployment
+	publication  *cascade.Publication
+	accessStatus wire.Status
+	pathCount    uint32
+}
+
+func newHarness(tb testing.TB, capacity int) *harness {
+	h := &harness{TB: tb, now: time.Now(), deployment: authtest.New(tb), store: &memoryStore{redeemedEpochs: map[wire.SessionID]wire.Epoch{}}}
+	logger, anyPort := slog.New(slog.DiscardHandler), netip.MustParseAddrPort("127.0.0.1:0")
+	members := must(membership.Join(membership.Options{
+		Self:        membership.Member{Name: "relay", Role: membership.RoleRelay, Region: authtest.DefaultRegion, Capacity: capacity, MediaAddresses: []netip.AddrPort{anyPort}},
+		BindAddress: anyPort, GetKeys: h.deployment.Keyring.GetGossipKeys, Logger: logger,
+	}))
+	manager := cascade.NewManager(cascade.Options{Members: members, Keyring: h.deployment.Keyring, Logger: logger})
+	relay := must(New(Options{
+		ListenAddress: anyPort, ShardCount: 1, SessionLifetime: time.Hour, TicketLifetime: 10 * time.Minute,
+		Keyring: h.deployment.Keyring, Tokens: h.deployment.Verifier, Store: h.store, Members: members, Cascade: manager,
+		GetAccessStatus: func(auth.Identity, string) wire.Status { return h.accessStatus },
+		GetWallTime:     func() time.Time { return h.now }, Registerer: prometheus.NewRegistry(), Logger: logger,
+	}))
+	h.shard, h.publication = relay.shards[0], manager.Publish(testShow, false)
+	h.output = &capturingConn{datagramConn: h.conn, sent: map[udpio.Path][][]byte{}}
+	h.conn = h.output
+	tb.Cleanup(func() {
+		h.publication.Close()
+		_, _ = relay.conns[0].Close(), members.Leave()
+	})
+	return h
+}
+
+func (h *harness) publishKeyframe() {
+	h.publication.AppendFrame(&media.Frame{
+		Track: media.FirstVideoTrack, Keyframe: true, Data: make([]byte, 60_000), CaptureTime: h.now.UnixMicro(), ArrivalTime: h.now,
+	})
+}
+
+func (h *harness) newPath() udpio.Path {
+	h.pathCount++
+	return udpio.Path{Remote: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 1, 0, byte(h.pathCount >> 16)}), uint16(h.pathCount))}
+}
+
+func (h *harness) advanceTime(duration time.Duration) {
+	for end := h.now.Add(duration); h.now.Before(end); {
+		if next := h.runStep(h.now, nil); next.After(h.now) {
+			h.now = h.now.Add(min(next.Sub(h.now), end.Sub(h.now)))
+		}
+	}
+}
+
+// sendDatagram delivers datagram from path, and returns the last response to that path, or nil.
+func (h *harness) sendDatagram(path udpio.Path, datagram []byte) (last *wire.Response) {
+	previousCount := len(h.output.sent[path])
+	h.runStep(h.now, []udpio.Datagram{{Path: path, Data: datagram}})
+	h.runStep(h.now, nil)
+	for _, reply := range h.output.sent[path][previousCount:] {
+		if response := new(wire.Response); response.Parse(reply) == nil {
+			last = response
+		}
+	}
+	return last
+}
+
+// takeOutput returns how much went to path since the previous call.
+func (h *harness) takeOutput(path udpio.Path) (byteCount, mediaPacketCount int) {
+	for _, datagram := range h.output.sent[path] {
+		byteCount += len(datagram)
+		if !wire.IsControl(datagram) {
+			mediaPacketCount++
+		}
+	}
+	delete(h.output.sent, path)
+	return byteCount, mediaPacketCount
+}
+
+func (h *harness) requireStatus(response *wire.Response, expected wire.Status) *wire.Response {
+	if response == nil || response.Status != expected {
+		h.Helper()
+		h.Fatalf("response = %+v, expected status %v", response, expected)
+	}
+	return response
+}

@@ -1,0 +1,206 @@
+package relay
+
+import (
+	"bytes"
+	"net/netip"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+func TestUnvalidatedAddressGetsAtMostThreeTimesItsBytes(t *testing.T) {
+	for name, moveViewer := range map[string]func(*scriptedViewer){
+		"resume":  func(v *scriptedViewer) { v.acceptFlight(v.send(v.buildResume(1))) },
+		"restart": func(v *scriptedViewer) { v.challenge = v.send(v.buildRestart()).Challenge },
+	} {
+		h := newHarness(t, 10)
+		h.publishKeyframe()
+		v := h.joinViewer()
+		oldChallenge := v.challenge
+		v.path = h.newPath()
+		moveViewer(v)
+		spoofer := *v
+		spoofer.challenge = oldChallenge
+		wrongCheck := spoofer.buildUpdate(wire.Update{})
+		h.requireStatus(v.send(wrongCheck), wire.StatusChallenge)
+		h.advanceTime(500 * time.Millisecond)
+		if byteCount, packetCount := h.takeOutput(v.path); packetCount == 0 || byteCount > 3*(requestSize+len(wrongCheck)) {
+			t.Fatalf("%s: sent %d bytes and %d media packets before validation", name, byteCount, packetCount)
+		}
+		v.acceptGrant(v.send(v.buildUpdate(wire.Update{})))
+		h.advanceTime(500 * time.Millisecond)
+		if byteCount, _ := h.takeOutput(v.path); byteCount < 20_000 {
+			t.Fatalf("%s: sent only %d bytes after validation", name, byteCount)
+		}
+	}
+}
+
+func TestRejectedResumeSpendsNoTicket(t *testing.T) {
+	h := newHarness(t, 2)
+	v := h.joinViewer()
+	thief := *v
+	thief.token = h.deployment.SignToken(testShow, auth.RoleViewer)
+	for name, datagram := range map[string][]byte{
+		"other token": thief.buildResume(1), "epoch 0": v.buildResume(0), "epoch beyond the window": v.buildResume(ticketWindowSize + 1),
+		"wrong binder": v.buildResume(1, func(psk []byte) { psk[0]++ }),
+	} {
+		if response := v.send(datagram); response != nil {
+			t.Fatalf("%s: got status %v, expected no answer", name, response.Status)
+		}
+	}
+	h.accessStatus = wire.StatusRevoked
+	h.requireStatus(v.send(v.buildResume(1)), wire.StatusRevoked)
+	h.accessStatus = wire.StatusOK
+	h.joinViewer()
+	if refusal := h.requireStatus(v.send(v.buildResume(1)), wire.StatusRetryAfter); refusal.RetryAfter == 0 {
+		t.Fatal("a full relay gave no retry-after")
+	}
+	h.advanceTime(11 * time.Minute)
+	h.requireStatus(v.send(v.buildResume(1)), wire.StatusSpent)
+	if h.store.redeemCount != 0 {
+		t.Fatalf("redeem count = %d, expected 0", h.store.redeemCount)
+	}
+}
+
+func TestRepeatedResumeIsAnsweredFromTheCache(t *testing.T) {
+	h := newHarness(t, 10)
+	v := h.joinViewer()
+	request := v.buildResume(1)
+	first := v.send(request)
+	v.path = h.newPath()
+	second := v.send(request)
+	if !bytes.Equal(first.DTLS, second.DTLS) || h.store.redeemCount != 1 {
+		t.Fatalf("the copy got another flight, with %d redemptions", h.store.redeemCount)
+	}
+	v.acceptFlight(second)
+	v.acceptGrant(v.send(v.buildUpdate(wire.Update{RequestTickets: true})))
+	if len(h.sessions) != 1 || v.grant.Tickets.FirstEpoch != 2 {
+		t.Fatalf("%d sessions are open and the next ticket is %d, expected 1 and 2", len(h.sessions), v.grant.Tickets.FirstEpoch)
+	}
+	if h.sendDatagram(h.newPath(), request) != nil || h.connections[v.connection].path != v.path {
+		t.Fatal("a replay of a finished resume had an effect")
+	}
+	h.requireStatus(v.send(v.buildResume(1)), wire.StatusSpent)
+}
+
+func TestWithoutQuorumThereIsNoTicketAndNoResume(t *testing.T) {
+	h := newHarness(t, 10)
+	h.publishKeyframe()
+	v := h.joinViewer()
+	h.store.err, v.path = store.ErrNoQuorum, h.newPath()
+	rejection := h.requireStatus(v.send(v.buildResume(1)), wire.StatusNoQuorum)
+	h.advanceTime(time.Second)
+	if _, packetCount := h.takeOutput(v.path); packetCount > 0 || len(rejection.DTLS) > 0 {
+		t.Fatal("an unchecked resume got a server flight or media")
+	}
+	if tickets := h.joinViewer().grant.Tickets; tickets.Sealed != nil {
+		t.Fatal("a join got tickets that the store did not confirm")
+	}
+}
+
+func TestReplayedOrUnboundRestartMovesNothing(t *testing.T) {
+	h := newHarness(t, 10)
+	v := h.joinViewer()
+	thief := *v
+	thief.token = h.deployment.SignToken(testShow, auth.RoleViewer)
+	requireIgnored := func(name string, datagram []byte) {
+		if h.sendDatagram(h.newPath(), datagram) != nil || h.connections[v.connection].path != v.path {
+			t.Fatalf("%s: the restart had an effect", name)
+		}
+	}
+	requireIgnored("counter 0", thief.buildRequest(wire.KindRestart, nil, requestSize))
+	requireIgnored("other token", thief.buildRestart())
+	first, second := v.buildRestart(), v.buildRestart()
+	v.path = h.newPath()
+	h.requireStatus(v.send(second), wire.StatusOK)
+	requireIgnored("lower counter", first)
+	requireIgnored("replay", second)
+}
+
+func TestJoinWithoutValidTokenGetsNoMedia(t *testing.T) {
+	h := newHarness(t, 10)
+	h.publishKeyframe()
+	for _, token := range []string{"", "text", h.deployment.SignToken("other", auth.RoleViewer), h.deployment.SignToken(testShow, auth.RolePublisher)} {
+		v := h.newViewer()
+		v.token = token
+		v.acceptFlight(v.send(v.buildJoin()))
+		h.requireStatus(v.send(v.buildHello()), wire.StatusUnauthorized)
+		h.requireStatus(v.send(v.buildUpdate(wire.Update{RequestTickets: true})), wire.StatusUnauthorized)
+		h.advanceTime(time.Second)
+		if _, packetCount := h.takeOutput(v.path); packetCount > 0 {
+			t.Fatalf("sent %d media packets", packetCount)
+		}
+	}
+}
+
+func TestUnfinishedJoinsCauseAChallengeAndAllStateExpires(t *testing.T) {
+	h := newHarness(t, 10)
+	silent := h.joinViewer()
+	silent.send(silent.buildResume(1))
+	v := h.newViewer()
+	for range challengeThreshold {
+		h.requireStatus(v.send(v.buildJoin()), wire.StatusOK)
+	}
+	v.challenge = h.requireStatus(v.send(v.buildJoin()), wire.StatusChallenge).Challenge
+	h.requireStatus(h.sendDatagram(h.newPath(), v.buildJoin()), wire.StatusChallenge)
+	h.requireStatus(v.send(v.buildJoin()), wire.StatusOK)
+	h.advanceTime(consentTimeout + time.Second)
+	counts := [...]int{len(h.sessions), len(h.connections), len(h.attempts), len(h.audiences), len(h.relay.epochs.sessions), h.unfinishedJoinCount, int(h.relay.viewerCount.Load())}
+	if counts != [len(counts)]int{} || !h.wheel.GetNextDeadline().IsZero() {
+		t.Fatalf("state remains after the timeouts: %v", counts)
+	}
+}
+
+func TestOverdueJoinIsRefusedWithRetryAfter(t *testing.T) {
+	h := newHarness(t, 10)
+	v := h.newViewer()
+	h.routeDatagram(h.now, &udpio.Datagram{Path: v.path, Data: v.buildJoin()})
+	h.now = h.now.Add(time.Second)
+	refusal := h.requireStatus(v.send(v.buildJoin()), wire.StatusRetryAfter)
+	if len(h.output.sent[v.path]) != 2 || refusal.RetryAfter < minRetryAfter || len(h.attempts) > 0 {
+		t.Fatalf("%d answers, retry-after %v, %d attempts remain", len(h.output.sent[v.path]), refusal.RetryAfter, len(h.attempts))
+	}
+}
+
+func TestKernelSteersToTheOwningShard(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux steers")
+	}
+	const shardCount = 3
+	conns := must(udpio.ListenGroup(udpio.Options{Address: netip.MustParseAddrPort("127.0.0.1:0")}, shardCount, buildSteeringProgram(shardCount)))
+	client := must(udpio.Listen(udpio.Options{}))
+	for _, conn := range append(conns, client) {
+		t.Cleanup(func() { _ = conn.Close() })
+	}
+	for selector := range 256 {
+		request := wire.Request{Kind: wire.KindCheck, Transaction: wire.TransactionID{byte(selector)}}
+		for _, datagram := range [][]byte{request.Encode(wire.Key{}, 0), {0x80, wire.FeedbackPacketType, 0, 1, byte(selector), 0, 0, 1}} {
+			udpio.WriteDatagram(client, udpio.Path{Remote: conns[0].GetLocalAddress()}, datagram)
+			client.Flush()
+			if len(must(conns[selector%shardCount].ReadBatch(time.Now().Add(10*time.Second)))) != 1 {
+				t.Fatalf("selector %d did not reach shard %d", selector, selector%shardCount)
+			}
+		}
+	}
+}
+
+func FuzzDatagramDisturbsNoViewer(f *testing.F) {
+	h := newHarness(f, 1000)
+	owner, other := h.joinViewer(), h.joinViewer()
+	for _, datagram := range [][]byte{other.buildJoin(), other.buildResume(1), other.buildUpdate(wire.Update{}), other.buildRestart()} {
+		f.Add(datagram)
+	}
+	path := h.newPath()
+	f.Fuzz(func(t *testing.T, datagram []byte) {
+		h.sendDatagram(path, bytes.Clone(datagram))
+		h.takeOutput(path)
+		if connection := h.connections[owner.connection]; connection == nil || connection.path != owner.path {
+			t.Fatal("the owner's connection was closed or moved")
+		}
+	})
+}
