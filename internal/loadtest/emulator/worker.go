@@ -22,6 +22,11 @@ const (
 	maxSharedSocketCount = 128
 	// clockReadPeriod is how many packet deliveries share one reading of the clock.
 	clockReadPeriod = 16
+	// flushPeriod is how many timers of a backlog run before the devices are polled and their packets sent.
+	// Feedback and leave notices reduce the load, so they must not wait for the whole backlog.
+	flushPeriod = 512
+	// statisticsInterval is the largest age of the result of GetStatistics, while the worker keeps up.
+	statisticsInterval = 100 * time.Millisecond
 )
 
 // task is what a timer runs.
@@ -48,12 +53,12 @@ type Worker struct {
 	streams    map[*stream]struct{}
 	err        error
 
-	// tickMutex guards statistics, and is held during a tick.
-	tickMutex  sync.Mutex
 	statistics Statistics
 
-	postMutex sync.Mutex
-	posted    []func(now time.Time)
+	// mutex guards posted and publishedStatistics.
+	mutex               sync.Mutex
+	posted              []func(now time.Time)
+	publishedStatistics Statistics
 }
 
 // NewWorker returns a worker without devices. Run releases its sockets.
@@ -73,6 +78,7 @@ func NewWorker() (*Worker, error) {
 // Run executes the loop until ctx ends, which is no error, or a socket fails.
 func (w *Worker) Run(ctx context.Context) error {
 	defer w.close()
+	w.publishStatistics(time.Now())
 	// The timer gives the start of the wheel's next tick.
 	tickTimer := Timer{Value: functionTask(func(time.Time) {})}
 	for ctx.Err() == nil && w.err == nil {
@@ -84,14 +90,12 @@ func (w *Worker) Run(ctx context.Context) error {
 }
 
 func (w *Worker) runTick() {
-	w.tickMutex.Lock()
-	defer w.tickMutex.Unlock()
 	w.fail(w.poller.receivePackets())
 
-	w.postMutex.Lock()
+	w.mutex.Lock()
 	posted := w.posted
 	w.posted = nil
-	w.postMutex.Unlock()
+	w.mutex.Unlock()
 	for _, function := range posted {
 		function(time.Now())
 	}
@@ -107,7 +111,14 @@ func (w *Worker) runTick() {
 			now = time.Now()
 		}
 		timer.Value.run(now)
+		if count%flushPeriod == 0 {
+			w.flushDevices()
+		}
 	}
+	w.flushDevices()
+}
+
+func (w *Worker) flushDevices() {
 	for index := 0; index < len(w.dueDevices); index++ {
 		w.dueDevices[index].poll(time.Now())
 	}
@@ -123,19 +134,17 @@ func (w *Worker) fail(err error) {
 }
 
 func (w *Worker) close() {
-	w.tickMutex.Lock()
-	defer w.tickMutex.Unlock()
 	for stream := range w.streams {
 		stream.close()
 	}
-	w.statistics.DropCount += w.poller.countKernelDrops()
+	w.publishStatistics(time.Now())
 	w.poller.close()
 }
 
 // Post runs function on the worker's goroutine in the next tick.
 func (w *Worker) Post(function func(now time.Time)) {
-	w.postMutex.Lock()
-	defer w.postMutex.Unlock()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	w.posted = append(w.posted, function)
 }
 
@@ -149,11 +158,18 @@ func (w *Worker) Schedule(deadline time.Time, function func(now time.Time)) *Tim
 	return timer
 }
 
-// GetStatistics returns the totals since the start. It must not be called on the worker's goroutine.
+func (w *Worker) publishStatistics(now time.Time) {
+	kernelDropCount := w.poller.countKernelDrops()
+	w.Schedule(now.Add(statisticsInterval), w.publishStatistics)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.publishedStatistics = w.statistics
+	w.publishedStatistics.DropCount += kernelDropCount
+}
+
+// GetStatistics returns recent totals since the start.
 func (w *Worker) GetStatistics() *Statistics {
-	w.tickMutex.Lock()
-	defer w.tickMutex.Unlock()
-	statistics := w.statistics
-	statistics.DropCount += w.poller.countKernelDrops()
-	return &statistics
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return new(w.publishedStatistics)
 }
