@@ -5,7 +5,7 @@ PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 export PATH := $(TOOLS)/bin:$(TOOLS)/media/bin:$(PATH)
 export CGO_ENABLED := 0
 
-.PHONY: build test lint cross-compile release clean
+.PHONY: build test lint lint-tools cross-compile release clean
 .NOTPARALLEL:
 
 build:
@@ -15,13 +15,19 @@ test: lint cross-compile
 	scripts/install-tools.sh "$(TOOLS)" test
 	go test -timeout 20m ./...
 
-lint:
+lint-tools:
 	scripts/install-tools.sh "$(TOOLS)" lint
+
+lint: lint-tools web/node_modules/.package-lock.json
 	golangci-lint run
+	npm --prefix web run check
+
+web/node_modules/.package-lock.json: web/package-lock.json
+	npm --prefix web ci --no-audit --no-fund
 
 cross-compile:
-	GOOS=android GOARCH=arm64 go build ./client/...
-	GOOS=ios GOARCH=arm64 go build ./client/...
+	GOOS=android GOARCH=arm64 go build ./client ./mobile
+	GOOS=ios GOARCH=arm64 go build ./client ./mobile
 
 release:
 	scripts/build-release.sh "$(VERSION)" $(PLATFORMS)

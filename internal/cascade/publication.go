@@ -93,7 +93,7 @@ func (m *Manager) activatePublication(now time.Time, feed *feedState, publicatio
 	feed.active, feed.sourceStartTime = publication, now
 	feed.record = cachedRecord{originRecord{
 		Show: feed.show, Generation: media.Generation(firstPosition), PositionLimit: firstPosition + positionMargin,
-		Origin: m.self, OriginName: self.Name, MediaAddress: self.MediaAddresses[0], BackboneAddress: getBackboneAddress(&self),
+		Origin: m.self, OriginName: self.Name, MediaAddress: getInternalAddress(&self), BackboneAddress: getBackboneAddress(&self),
 	}, now.Add(recordLifetime)}
 	m.updateUpstream(now, feed)
 	publication.startGeneration(now, feed.record.Generation)

@@ -64,6 +64,10 @@ func isServingRelay(member *membership.Member) bool {
 	return isActiveRelay(member) && !member.OriginOnly
 }
 
+func getInternalAddress(member *membership.Member) netip.AddrPort {
+	return cmp.Or(member.InternalAddress, member.MediaAddresses[0])
+}
+
 func getBackboneAddress(member *membership.Member) netip.AddrPort {
 	return cmp.Or(member.BackboneAddress, member.MediaAddresses[0])
 }

@@ -60,7 +60,7 @@ func listCandidates(record *originRecord, self nodeID, members []membership.Memb
 	}
 	addRank := func(parentRank int) {
 		member := ranked[parentRank]
-		addCandidate(candidate{Node: nodeID{self.Region, member.ID}, Name: member.Name, Address: member.MediaAddresses[0]})
+		addCandidate(candidate{Node: nodeID{self.Region, member.ID}, Name: member.Name, Address: getInternalAddress(member)})
 	}
 	if rank < levelSize {
 		addCandidate(origin)

@@ -22,7 +22,7 @@ type Config struct {
 	Node    Node     `yaml:"node"`
 	Log     Log      `yaml:"log"`
 	Tokens  Tokens   `yaml:"tokens"`
-	Regions []Region `yaml:"regions"`
+	Regions []Region `yaml:"regions,omitempty"`
 	Gossip  Gossip   `yaml:"gossip"`
 	RPC     RPC      `yaml:"rpc"`
 	Admin   Admin    `yaml:"admin"`
@@ -102,6 +102,8 @@ type Relay struct {
 	// Listen is the media address, for UDP and ICE-TCP.
 	Listen    Address   `yaml:"listen"`
 	Advertise []Address `yaml:"advertise"`
+	// InternalAdvertise is the address at which relays of the same region reach Listen.
+	InternalAdvertise Address `yaml:"internal_advertise"`
 	// BackboneAdvertise is the address at which relays of other regions reach Listen.
 	BackboneAdvertise Address `yaml:"backbone_advertise"`
 	Capacity          int     `yaml:"capacity"`

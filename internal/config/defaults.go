@@ -41,7 +41,8 @@ func (c *Config) applyDefaults(role Role) {
 	for index := range c.Relay.Advertise {
 		c.Relay.Advertise[index].setAdvertiseDefault(c.Relay.Listen, nodeIP)
 	}
-	c.Relay.BackboneAdvertise.setAdvertiseDefault(c.Relay.Advertise[0], nodeIP)
+	c.Relay.InternalAdvertise.setAdvertiseDefault(c.Relay.Listen, nodeIP)
+	c.Relay.BackboneAdvertise.setAdvertiseDefault(c.Relay.InternalAdvertise, nodeIP)
 	if c.Relay.ShardCount == 0 {
 		c.Relay.ShardCount = min(runtime.GOMAXPROCS(0), maxShardCount)
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strconv"
+	"strings"
 
 	"github.com/goccy/go-yaml"
 
@@ -37,13 +39,22 @@ func Load(path string, role Role, environment []string) (*Config, error) {
 }
 
 func decodeYAML(text []byte, target any) error {
-	decoder := yaml.NewDecoder(bytes.NewReader(text), yaml.Strict())
+	decoder := yaml.NewDecoder(bytes.NewReader(text), yaml.Strict(), yaml.CustomUnmarshaler(decodeInteger))
 	if err := decoder.Decode(target); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
 	var nextDocument any
 	if err := decoder.Decode(&nextDocument); !errors.Is(err, io.EOF) {
 		return errors.New(`found a second YAML document after "---", expected one document`)
+	}
+	return nil
+}
+
+// decodeInteger replaces the library's conversion, which reads 6.000 as 6 and 0600 as 384.
+func decodeInteger(target *int, source []byte) (err error) {
+	text, _, _ := strings.Cut(string(source), "#")
+	if *target, err = strconv.Atoi(strings.Trim(text, "\"' \t\r\n")); err != nil {
+		return fmt.Errorf("invalid integer %s: expected decimal digits without separators", strings.TrimSpace(text))
 	}
 	return nil
 }

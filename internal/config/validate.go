@@ -137,6 +137,7 @@ func (c *Config) validateRelay(v *validator) {
 	for _, address := range relay.Advertise {
 		v.checkAdvertised("relay.advertise", address)
 	}
+	v.checkAdvertised("relay.internal_advertise", relay.InternalAdvertise)
 	v.checkAdvertised("relay.backbone_advertise", relay.BackboneAdvertise)
 	v.require(relay.Capacity >= 1, "relay.capacity is %d, expected at least 1", relay.Capacity)
 	v.require(relay.ShardCount >= 1 && relay.ShardCount <= maxShardCount, "relay.shard_count is %d, expected 0 to %d", relay.ShardCount, maxShardCount)

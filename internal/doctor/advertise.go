@@ -39,6 +39,7 @@ func (l *checklist) addAdvertiseChecks() {
 		for _, address := range l.config.Relay.Advertise {
 			addCheck("relay.advertise", address, l.checkOwnMediaAddress)
 		}
+		addCheck("relay.internal_advertise", l.config.Relay.InternalAdvertise, l.checkOwnUDPAddress)
 		addCheck("relay.backbone_advertise", l.config.Relay.BackboneAdvertise, l.checkOwnUDPAddress)
 	}
 }

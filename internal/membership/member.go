@@ -32,8 +32,10 @@ type Member struct {
 	ID     wire.RelayID `json:"-"`
 	Role   Role         `json:"role"`
 	Region string       `json:"region"`
-	// MediaAddresses are for viewers. Child relays in the region use the first.
+	// MediaAddresses are for viewers.
 	MediaAddresses []netip.AddrPort `json:"media,omitempty"`
+	// InternalAddress is for child relays in the region. If unset, they use the first media address.
+	InternalAddress netip.AddrPort `json:"lan,omitzero"`
 	// BackboneAddress is for child relays in other regions. If unset, they use the first media address.
 	BackboneAddress netip.AddrPort `json:"backbone,omitzero"`
 	// NodeAddress is the host:port of the node RPC server.

@@ -14,7 +14,10 @@ import (
 
 func startRelay(n *node) (service, error) {
 	settings := &n.config.Relay
-	self := membership.Member{Capacity: settings.Capacity, OriginOnly: settings.OriginOnly, BackboneAddress: settings.BackboneAdvertise.AddrPort}
+	self := membership.Member{
+		Capacity: settings.Capacity, OriginOnly: settings.OriginOnly,
+		InternalAddress: settings.InternalAdvertise.AddrPort, BackboneAddress: settings.BackboneAdvertise.AddrPort,
+	}
 	for _, address := range settings.Advertise {
 		self.MediaAddresses = append(self.MediaAddresses, address.AddrPort)
 	}

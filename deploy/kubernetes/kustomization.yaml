@@ -1,0 +1,16 @@
+# One region. docs/deployment.md lists the Secrets and node labels that it needs.
+# Checked by applying it to a Kubernetes 1.34 API server without nodes. No pod was run.
+apiVersion: kustomize.config.k8s.io/v1beta1
+kind: Kustomization
+namespace: liverelay
+resources: [store.yaml, relay.yaml, gateway.yaml]
+configMapGenerator:
+  - name: liverelay
+    files: [liverelay.yaml]
+images:
+  - name: liverelay
+    newName: registry.example.com/liverelay
+    newTag: "0.1.0"
+patches:
+  - path: pod-patch.yaml
+    target: {group: apps}

@@ -1,0 +1,81 @@
+groups:
+  - name: liverelay
+    rules:
+      - alert: LiverelayNodeDown
+        expr: up{job="liverelay"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: LiverelayNodeNotReady
+        expr: liverelay_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready. Its /readyz endpoint gives the reason."
+      - alert: LiverelayStoreQuorumLost
+        expr: (sum by (region) (liverelay_store_voting) or 0 * count by (region) (up{job="liverelay"})) < 2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Fewer than two store replicas vote in {{ $labels.region }}. Every resume falls back to a full handshake."
+      - alert: LiverelayStoreCallsFailing
+        expr: rate(liverelay_store_client_calls_total{result="no_quorum"}[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} gets no store quorum within the deadline."
+      - alert: LiverelayRegionNearCapacity
+        expr: sum by (region) (liverelay_viewers) / sum by (region) (liverelay_viewer_capacity * liverelay_ready) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.region }} uses over 80% of its viewer capacity. Add relays."
+      - alert: LiverelayJoinsRefused
+        expr: sum by (region) (rate(liverelay_responses_total{status="retry_after"}[1m])) > 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Relays in {{ $labels.region }} refuse viewers with a retry-after."
+      - alert: LiverelayFirstFrameSlow
+        expr: histogram_quantile(0.99, sum by (region, le) (rate(liverelay_viewer_first_frame_seconds_bucket[5m]))) > 1.5 and sum by (region) (rate(liverelay_viewer_first_frame_seconds_count[5m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 time to first frame in {{ $labels.region }} exceeds 1.5 s."
+      - alert: LiverelayPlaybackFreezing
+        expr: sum by (region) (rate(liverelay_viewer_freeze_seconds_total[5m])) / (sum by (region) (rate(liverelay_viewer_watch_seconds_total[5m])) > 20) > 0.02
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Video is frozen for over 2% of the watch time in {{ $labels.region }}."
+      - alert: LiverelaySendDrops
+        expr: rate(liverelay_send_drops_total[5m]) / rate(liverelay_sent_datagrams_total[5m]) > 0.001
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} drops over 0.1% of its outgoing datagrams. Check its link and its UDP buffers."
+      - alert: LiverelayMembershipDisagrees
+        expr: max by (region) (liverelay_members) != min by (region) (liverelay_members)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes in {{ $labels.region }} have different member counts. Check the gossip ports."
+      - alert: LiverelayKeyRevisionsDiffer
+        expr: max by (region) (liverelay_key_revision) != min by (region) (liverelay_key_revision)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes in {{ $labels.region }} have different key files. Do not start the next rotation phase."
+      - alert: LiverelayKeyReloadFailing
+        expr: rate(liverelay_key_reload_failures_total[1m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read a key file, and would fail to restart."
+      - alert: LiverelayCertificateExpiring
+        expr: min by (region) (liverelay_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        for: 1h
+        labels: {severity: critical}
+        annotations:
+          summary: "The certificate of {{ $labels.region }} expires within 30 days. Rotate the keys."
