@@ -86,6 +86,9 @@ func (k *Keyring) setKeys(keys *RegionKeys) (changed bool, err error) {
 }
 
 func newKeySnapshot(keys *RegionKeys) (*keySnapshot, error) {
+	if keys.Revision < 1 {
+		return nil, fmt.Errorf("revision is %d, expected at least 1", keys.Revision)
+	}
 	certificate, err := keys.Leaf.parse()
 	if err != nil {
 		return nil, fmt.Errorf("leaf: %w", err)

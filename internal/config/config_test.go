@@ -90,6 +90,14 @@ func TestEquivalentFiles(t *testing.T) {
 	}
 }
 
+func TestEmptyFileKeepsDefaults(t *testing.T) {
+	for _, text := range []string{"", "# comment\n", "---\n"} {
+		config := New()
+		checkEqual(t, decodeYAML([]byte(text), config), nil)
+		checkEqual(t, config, New())
+	}
+}
+
 func TestErrorNamesItsCause(t *testing.T) {
 	for _, test := range []struct {
 		role                     Role

@@ -39,15 +39,18 @@ func Load(path string, role Role, environment []string) (*Config, error) {
 }
 
 func decodeYAML(text []byte, target any) error {
-	decoder := yaml.NewDecoder(bytes.NewReader(text), yaml.Strict(), yaml.CustomUnmarshaler(decodeInteger))
-	if err := decoder.Decode(target); err != nil && !errors.Is(err, io.EOF) {
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	var document, nextDocument any
+	if err := decoder.Decode(&document); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	var nextDocument any
 	if err := decoder.Decode(&nextDocument); !errors.Is(err, io.EOF) {
 		return errors.New(`found a second YAML document after "---", expected one document`)
 	}
-	return nil
+	if document == nil { // Decoding an empty document would zero the defaults in target.
+		return nil
+	}
+	return yaml.UnmarshalWithOptions(text, target, yaml.Strict(), yaml.CustomUnmarshaler(decodeInteger))
 }
 
 // decodeInteger replaces the library's conversion, which reads 6.000 as 6 and 0600 as 384.
