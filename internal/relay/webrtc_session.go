@@ -13,6 +13,9 @@ import (
 	"github.com/liverelay/liverelay/internal/wire"
 )
 
+// webrtcKeepaliveInterval gives the browser player three packets within its silence timeout.
+const webrtcKeepaliveInterval = 100 * time.Millisecond
+
 // webrtcSession is a WHIP host or a WHEP viewer.
 type webrtcSession struct {
 	session
@@ -37,6 +40,7 @@ func (s *shard) openWebRTCSession(now time.Time, request *signaling.CreateSessio
 	config := rtcpeer.Config{
 		Local: w.local, Remote: w.remote, DTLSClient: request.DTLSClient, RemoteFingerprint: request.Remote.Fingerprint,
 		Certificate: shared.certificate, Pool: shared.pool,
+		AvoidDuplicateFlights: w.kind == kindWHIP, KeepaliveInterval: webrtcKeepaliveInterval,
 		Wake:   func() { s.postTask(w.pollIfOpen) },
 		OnPath: func(path udpio.Path, state rtcpeer.PathState) { shared.routes.updatePath(w, path, state) },
 		OnDrop: func() { s.countDrop(dropAuthentication) },

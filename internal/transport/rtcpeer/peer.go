@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/transport"
@@ -49,6 +50,13 @@ type Config struct {
 	DTLSClient        bool
 	Certificate       *tls.Certificate
 	RemoteFingerprint Fingerprint
+	// AvoidDuplicateFlights sends each DTLS flight once and retransmits it only after 1 s. It is off
+	// because a lost flight then costs that second. Turn it on for hosts: after any DTLS record that
+	// follows its handshake, ffmpeg 9 blocks on every frame. See journal/webrtc-handshake.md.
+	AvoidDuplicateFlights bool
+	// KeepaliveInterval, if not zero, is the period of an empty RTCP report while Endpoint is idle.
+	// It lets the remote tell a silent show from a dead path.
+	KeepaliveInterval time.Duration
 	// Endpoint is first polled when media can flow.
 	Endpoint transport.Endpoint
 	// FirstSequenceNumbers, by SSRC, replaces the random starts of the streams that this side sends.
@@ -77,6 +85,7 @@ type Peer struct {
 	lastDTLSTime  time.Time
 	remoteHasKeys bool
 	closeNotify   []byte
+	keepaliveTime time.Time
 	sender        *srtp.Sender
 	receiver      *srtp.Receiver
 }
@@ -188,9 +197,30 @@ func (p *Peer) Poll(now time.Time, output udpio.Output) time.Time {
 	}
 	if isSendable && now.Sub(p.agent.mediaPair.lastInputTime) < mediaSilenceTimeout {
 		p.sender.Output, p.sender.Path = output, p.agent.mediaPair.path
-		next = transport.PickEarlier(next, p.config.Endpoint.Poll(now, p.sender))
+		next = transport.PickEarlier(next, p.pollEndpoint(now))
 	}
 	return transport.PickEarlier(next, deadline)
+}
+
+// keepaliveReport is an RTCP receiver report without report blocks, from SSRC 1.
+var keepaliveReport = []byte{0x80, 201, 0, 1, 0, 0, 0, 1}
+
+func (p *Peer) pollEndpoint(now time.Time) time.Time {
+	previousCount := p.sender.PacketCount
+	next := p.config.Endpoint.Poll(now, p.sender)
+	if err := p.sender.Err(); err != nil {
+		p.endConnection(err)
+	}
+	if p.config.KeepaliveInterval == 0 {
+		return next
+	}
+	if p.sender.PacketCount == previousCount && !now.Before(p.keepaliveTime) {
+		p.sender.WriteRTCP(keepaliveReport)
+	}
+	if p.sender.PacketCount != previousCount {
+		p.keepaliveTime = now.Add(p.config.KeepaliveInterval)
+	}
+	return transport.PickEarlier(next, p.keepaliveTime)
 }
 
 func (p *Peer) describeTimeout() error {
@@ -214,10 +244,11 @@ func (p *Peer) startHandshake() {
 
 func (p *Peer) pollHandshake(now time.Time, output udpio.Output) time.Time {
 	result := p.handshake.takeResult()
-	for range flightCopyCount {
-		for _, datagram := range result.datagrams {
-			p.agent.writeDTLS(output, datagram)
-		}
+	if !p.config.AvoidDuplicateFlights {
+		result.datagrams = slices.Repeat(result.datagrams, flightCopyCount)
+	}
+	for _, datagram := range result.datagrams {
+		p.agent.writeDTLS(output, datagram)
 	}
 	if result.keys != nil && result.err == nil {
 		result.err = p.installKeys(now, result.keys)
