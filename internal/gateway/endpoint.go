@@ -16,6 +16,7 @@ import (
 	"github.com/liverelay/liverelay/internal/membership"
 	"github.com/liverelay/liverelay/internal/noderpc"
 	"github.com/liverelay/liverelay/internal/signaling"
+	"github.com/liverelay/liverelay/internal/transport/rtcpeer"
 	"github.com/liverelay/liverelay/internal/wire"
 )
 
@@ -74,18 +75,23 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 		return err
 	}
 	query := request.URL.Query()
-	if query.Has("standby") {
-		if creation.Standby, err = strconv.ParseBool(query.Get("standby")); err != nil {
-			return fmt.Errorf("parameter standby is %.40q, expected true or false", query.Get("standby"))
+	var isDeferred bool
+	for name, flag := range map[string]*bool{"standby": &creation.Standby, "deferred": &isDeferred} {
+		if *flag, err = strconv.ParseBool(query.Get(name)); err != nil && query.Has(name) {
+			return fmt.Errorf("parameter %s is %.40q, expected true or false", name, query.Get(name))
 		}
 	}
-	offer, err := parseOffer(body, e.protocol)
+	offer, err := signaling.ParseOffer(body, e.protocol)
 	if err != nil {
 		return err
 	}
 	creation.Negotiation = offer.Negotiation
 	avoidedRelay, _ := parseSessionName(query.Get("avoid"))
-	session, err := e.createSession(e.pickRelays(&creation, avoidedRelay), &creation)
+	createSession := e.createSession
+	if isDeferred {
+		createSession = e.deferSession
+	}
+	session, err := createSession(e.pickRelays(&creation, avoidedRelay), &creation)
 	if err != nil {
 		return err
 	}
@@ -95,12 +101,21 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 	return nil
 }
 
-func parseOffer(body string, protocol signaling.Protocol) (*signaling.Offer, error) {
-	offer, err := signaling.ParseOffer(body, protocol)
-	if _, isUnsupported := errors.AsType[signaling.UnsupportedError](err); isUnsupported {
-		return nil, newError(http.StatusUnprocessableEntity, "%v", err)
+// deferSession seals the request into the credentials of the first relay, without calling it.
+func (g *gateway) deferSession(relays []membership.Member, request *signaling.CreateSessionRequest) (creationResult, error) {
+	for _, relay := range relays {
+		if relay.Fingerprint == "" {
+			continue // The relay is still starting.
+		}
+		fingerprint := rtcpeer.Fingerprint(relay.Fingerprint)
+		credentials, err := signaling.SealDeferredRequest(g.Keyring, fingerprint, *request, g.GetWallTime().Add(signaling.DeferredLifetime))
+		if err != nil {
+			return creationResult{}, err
+		}
+		local := signaling.Transport{Credentials: credentials, Fingerprint: fingerprint, Addresses: relay.MediaAddresses}
+		return creationResult{SessionState: signaling.SessionState{Key: credentials.Ufrag[:signaling.SessionKeySize], Local: local}, relay: relay}, nil
 	}
-	return offer, err
+	return creationResult{}, errRegionFull
 }
 
 func (e *endpoint) pickRelays(creation *signaling.CreateSessionRequest, avoidedRelay wire.RelayID) []membership.Member {

@@ -8,10 +8,13 @@ import (
 	"strconv"
 
 	"github.com/liverelay/liverelay/internal/noderpc"
+	"github.com/liverelay/liverelay/internal/signaling"
 )
 
 // maxRetryAfterSeconds bounds the Retry-After of a 503, which is uniform from 1 to spread the retries.
 const maxRetryAfterSeconds = 3
+
+var errRegionFull = newUnavailableError("no relay of this region has room for the session")
 
 func newError(status int, format string, arguments ...any) error {
 	return &noderpc.Error{Status: status, Message: fmt.Sprintf(format, arguments...)}
@@ -26,6 +29,9 @@ func writeError(writer http.ResponseWriter, err error) {
 	failure, hasStatus := errors.AsType[*noderpc.Error](err)
 	if !hasStatus {
 		failure = &noderpc.Error{Status: http.StatusBadRequest, Message: err.Error()}
+		if _, isUnsupported := errors.AsType[signaling.UnsupportedError](err); isUnsupported {
+			failure.Status = http.StatusUnprocessableEntity
+		}
 	}
 	switch failure.Status {
 	case http.StatusUnauthorized:

@@ -89,7 +89,7 @@ func (g *gateway) createSession(relays []membership.Member, request *signaling.C
 		case <-time.After(hedgeDelay):
 		}
 	}
-	return creationResult{}, newUnavailableError("no relay of this region has room for the session")
+	return creationResult{}, errRegionFull
 }
 
 // offerToRelay sends its result to results. Once done is closed, it deletes the session instead.

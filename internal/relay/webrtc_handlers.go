@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/liverelay/liverelay/internal/membership"
 	"github.com/liverelay/liverelay/internal/noderpc"
 	"github.com/liverelay/liverelay/internal/signaling"
@@ -37,6 +39,11 @@ type webrtcState struct {
 	pool        *rtcpeer.Pool
 	workerCount int
 	routes      webrtcRoutes
+	counters    [len(webrtcCounters)]prometheus.Counter
+	// spentKeys holds the deferred answers that have started a session.
+	spentKeys expiringTable[struct{}]
+	// endReasons holds the sessions whose client should not connect again. close_notify has no room for a reason.
+	endReasons expiringTable[string]
 	// creationCount assigns sessions to shards in turn.
 	creationCount atomic.Uint32
 }
@@ -51,7 +58,8 @@ func (r *Relay) initializeWebRTC(shardCount int) error {
 	workerCount := max(1, shardCount/2)
 	r.webrtc = &webrtcState{
 		certificate: certificate, fingerprint: rtcpeer.GetFingerprint(certificate), pool: rtcpeer.NewPool(workerCount), workerCount: workerCount,
-		routes: webrtcRoutes{byKey: map[string]*webrtcSession{}, byPath: map[udpio.Path]pathRoute{}},
+		counters: registerWebRTCCounters(r.options.Registerer),
+		routes:   webrtcRoutes{byKey: map[string]*webrtcSession{}, byPath: map[udpio.Path]pathRoute{}},
 	}
 	r.options.Members.UpdateSelf(func(self *membership.Member) { self.Fingerprint = string(r.webrtc.fingerprint) })
 	return nil
@@ -102,7 +110,7 @@ func (r *Relay) createWebRTCSession(ctx context.Context, request signaling.Creat
 		return signaling.SessionState{}, err
 	}
 	shard := r.shards[r.webrtc.creationCount.Add(1)%uint32(len(r.shards))]
-	local := generateSessionCredentials(generateSessionKey())
+	local := generateSessionCredentials(signaling.GenerateSessionKey())
 	return callWebRTCShard(ctx, shard, func(now time.Time) webrtcResult {
 		if ctx.Err() != nil {
 			return webrtcResult{err: ctx.Err()}
@@ -122,6 +130,9 @@ func (w *webrtcSession) getState() signaling.SessionState {
 // callWebRTCSession runs function on the session's shard, if reference has the session's token (P5).
 func (r *Relay) callWebRTCSession(ctx context.Context, reference signaling.SessionReference, function func(time.Time, *webrtcSession) webrtcResult) (signaling.SessionState, error) {
 	session := r.webrtc.routes.findByKey(reference.Key)
+	if reason := r.webrtc.endReasons.getValue(reference.Key); reason != "" {
+		return signaling.SessionState{}, &noderpc.Error{Status: http.StatusGone, Message: "the relay ended the session: " + reason}
+	}
 	if session == nil {
 		return signaling.SessionState{}, errUnknownSession
 	}

@@ -1,16 +1,21 @@
 package relay
 
 import (
+	"errors"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cascade"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/rtpmedia"
 )
+
+var errHostReplaced = errors.New("a later host has replaced this one")
 
 // hostSink passes a WHIP host's frames to its publication. The publication starts with the first
 // frame, so that an offer which never connects does not replace the show's live host.
 type hostSink struct {
 	session     *webrtcSession
+	receiver    *rtpmedia.Receiver
 	isStandby   bool
 	publication *cascade.Publication
 	// pendingFrames arrive while Publish blocks, which is at most 100 ms.
@@ -47,7 +52,14 @@ func (h *hostSink) TakeKeyframeRequest(track media.Track) bool {
 	return h.publication != nil && h.publication.TakeKeyframeRequest(track)
 }
 
-// isReplaced is false for a nil sink.
-func (h *hostSink) isReplaced() bool {
-	return h != nil && h.publication != nil && h.publication.IsReplaced()
+// getError returns why the host must be disconnected. It is nil for a nil sink.
+func (h *hostSink) getError() error {
+	switch {
+	case h == nil:
+		return nil
+	case h.publication != nil && h.publication.IsReplaced():
+		return errHostReplaced
+	default:
+		return h.receiver.Err()
+	}
 }

@@ -4,13 +4,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/signaling"
 	"github.com/liverelay/liverelay/internal/transport/rtcpeer"
 	"github.com/liverelay/liverelay/internal/udpio"
 )
 
-// webrtcKeySize is the length of a session's key: 100 random bits in base32. Each of the session's
-// ufrags starts with the key.
-const webrtcKeySize = 20
+func getSessionKey(ufrag string) string { return ufrag[:min(len(ufrag), signaling.SessionKeySize)] }
 
 // pathRoute names the sessions that use one path. A source address can be forged, so a claimant
 // replaces the owner only after it has validated the path, and gets only STUN responses until then.
@@ -75,8 +74,10 @@ func (r *webrtcRoutes) updatePath(session *webrtcSession, path udpio.Path, state
 
 func (s *shard) routeWebRTCDatagram(now time.Time, datagram *udpio.Datagram) {
 	var session *webrtcSession
-	if ufrag, isCheck := rtcpeer.ParseUfrag(datagram.Data); isCheck {
-		session = s.relay.webrtc.routes.findByKey(ufrag[:min(len(ufrag), webrtcKeySize)])
+	if check := rtcpeer.ParseCheck(datagram.Data); check != nil {
+		if session = s.relay.webrtc.routes.findByKey(getSessionKey(check.LocalUfrag)); session == nil {
+			session = s.openDeferredSession(now, check)
+		}
 	} else {
 		session = s.relay.webrtc.routes.findByPath(datagram.Path, rtcpeer.IsSTUN(datagram.Data))
 	}

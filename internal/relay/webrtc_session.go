@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"crypto/rand"
 	"log/slog"
 	"time"
 
@@ -13,8 +12,12 @@ import (
 	"github.com/liverelay/liverelay/internal/wire"
 )
 
-// webrtcKeepaliveInterval gives the browser player three packets within its silence timeout.
-const webrtcKeepaliveInterval = 100 * time.Millisecond
+const (
+	// webrtcKeepaliveInterval gives the browser player three packets within its silence timeout.
+	webrtcKeepaliveInterval = 100 * time.Millisecond
+	// endReasonLifetime is how long a client can ask why its session has ended.
+	endReasonLifetime = time.Minute
+)
 
 // webrtcSession is a WHIP host or a WHEP viewer.
 type webrtcSession struct {
@@ -24,14 +27,18 @@ type webrtcSession struct {
 	local, remote rtcpeer.Credentials
 	transport     *rtcpeer.Peer
 	hasConnected  bool
-	// sink is nil for a viewer.
-	sink *hostSink
+	// A host has a sink, and a viewer has a sender.
+	sink   *hostSink
+	sender *rtpmedia.Sender
+
+	nextReportTime time.Time
+	reportedTotals [len(webrtcCounters)]uint64
 }
 
 // openWebRTCSession returns nil if a viewer finds no slot.
 func (s *shard) openWebRTCSession(now time.Time, request *signaling.CreateSessionRequest, local rtcpeer.Credentials) *webrtcSession {
 	shared := s.relay.webrtc
-	w := &webrtcSession{key: local.Ufrag[:webrtcKeySize], local: local, remote: request.Remote.Credentials}
+	w := &webrtcSession{key: getSessionKey(local.Ufrag), local: local, remote: request.Remote.Credentials}
 	w.initialize(s, w, getSessionKind(request.Protocol), request.Show)
 	if !w.acquireSlot() {
 		return nil
@@ -47,11 +54,13 @@ func (s *shard) openWebRTCSession(now time.Time, request *signaling.CreateSessio
 	}
 	if w.kind == kindWHIP {
 		w.sink = &hostSink{session: w, isStandby: request.Standby}
-		config.Endpoint = rtpmedia.NewReceiver(now, request.Parameters, w.sink)
+		w.sink.receiver = rtpmedia.NewReceiver(now, request.Parameters, w.sink)
+		config.Endpoint = w.sink.receiver
 		w.open(nil)
 	} else {
 		feed := s.relay.options.Cascade.Acquire(request.Show)
-		config.Endpoint = rtpmedia.NewSender(now, request.Parameters, feed.Stream)
+		w.sender = rtpmedia.NewSender(now, request.Parameters, feed.Stream)
+		config.Endpoint = w.sender
 		w.open(feed)
 	}
 	w.transport = rtcpeer.New(now, config)
@@ -65,8 +74,6 @@ func generateSessionCredentials(key string) rtcpeer.Credentials {
 	credentials.Ufrag = key + credentials.Ufrag
 	return credentials
 }
-
-func generateSessionKey() string { return rand.Text()[:webrtcKeySize] }
 
 func getSessionKind(protocol signaling.Protocol) sessionKind {
 	if protocol == signaling.WHIP {
@@ -86,9 +93,12 @@ func (w *webrtcSession) poll(now time.Time) time.Time {
 	if !w.hasConnected && w.transport.IsConnected() {
 		w.hasConnected = true
 		w.shard.relay.metrics.joins[w.kind].Inc()
-		w.logEvent("session connected", "address", w.getPath().Remote)
+		w.logEvent(slog.LevelInfo, "session connected", "address", w.getPath().Remote)
 	}
-	if w.transport.Err() != nil || w.sink.isReplaced() {
+	if !now.Before(w.nextReportTime) {
+		w.reportStatistics(now)
+	}
+	if w.transport.Err() != nil || w.sink.getError() != nil {
 		w.close(now, wire.StatusOK)
 	}
 	return deadline
@@ -103,16 +113,21 @@ func (w *webrtcSession) requestMove(now time.Time) {
 }
 
 func (w *webrtcSession) release(now time.Time, status wire.Status) {
-	reason := status.String()
-	switch {
+	reason, level := status.String(), slog.LevelInfo
+	isFinal := status >= wire.StatusUnauthorized
+	switch hostErr := w.sink.getError(); {
+	case hostErr != nil:
+		reason, level, isFinal = hostErr.Error(), slog.LevelWarn, true
 	case w.transport.Err() != nil:
 		reason = w.transport.Err().Error()
-	case w.sink.isReplaced():
-		reason = "replaced by a later host"
 	case status == wire.StatusOK:
 		reason = "deleted by the client"
 	}
-	w.logEvent("session ended", "reason", reason)
+	if isFinal {
+		w.shard.relay.webrtc.endReasons.addEntry(now, w.key, reason, now.Add(endReasonLifetime))
+	}
+	w.logEvent(level, "session ended", "reason", reason)
+	w.reportStatistics(now)
 	w.transport.Close(now, w.shard.conn)
 	w.shard.relay.webrtc.routes.removeKey(w)
 	if w.sink != nil && w.sink.publication != nil {
@@ -122,11 +137,10 @@ func (w *webrtcSession) release(now time.Time, status wire.Status) {
 
 func (w *webrtcSession) getPath() udpio.Path { return w.transport.GetPath() }
 
-// logEvent logs a host's events by default, and a viewer's only at the debug level.
-func (w *webrtcSession) logEvent(message, key string, value any) {
-	level := slog.LevelDebug
-	if w.kind == kindWHIP {
-		level = slog.LevelInfo
+// logEvent logs a host's events at level, and a viewer's at the debug level.
+func (w *webrtcSession) logEvent(level slog.Level, message, key string, value any) {
+	if w.kind == kindWHEP {
+		level = slog.LevelDebug
 	}
 	w.shard.relay.options.Logger.Log(context.Background(), level, message, "kind", w.kind.String(), "show", w.show, key, value)
 }

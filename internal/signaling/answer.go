@@ -41,7 +41,7 @@ func ParseOffer(text string, protocol Protocol) (*Offer, error) {
 	}
 	if protocol == WHEP {
 		extensions.MID, extensions.RID, extensions.RepairedRID = 0, 0, 0 // The answer names the SSRCs.
-		assignSSRCs(&parameters)
+		assignSSRCs(&parameters, drawFirstSSRC())
 	} else {
 		extensions.PlayoutDelay = 0
 	}

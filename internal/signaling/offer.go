@@ -14,7 +14,7 @@ func NewOfferParameters() rtpmedia.Parameters {
 		Video:      rtpmedia.TrackParameters{Enabled: true, MID: "1", PayloadType: 106, RTXPayloadType: 107, NACK: true, PLI: true, TransportCC: true},
 		Extensions: rtpmedia.ExtensionIDs{MID: 4, RID: 10, RepairedRID: 11, TransportCC: 3},
 	}
-	assignSSRCs(&parameters)
+	assignSSRCs(&parameters, drawFirstSSRC())
 	return parameters
 }
 

@@ -116,9 +116,10 @@ func (d *localDescription) writeSources(kind string, track rtpmedia.TrackParamet
 	}
 }
 
-// assignSSRCs gives a sender's streams distinct, random, non-zero SSRCs.
-func assignSSRCs(parameters *rtpmedia.Parameters) {
-	first := 1<<16 + rand.Uint32N(1<<30)
+func drawFirstSSRC() uint32 { return 1<<16 + rand.Uint32N(1<<30) }
+
+// assignSSRCs gives a sender's streams distinct SSRCs, starting with the audio at first.
+func assignSSRCs(parameters *rtpmedia.Parameters, first uint32) {
 	parameters.Audio.SSRC, parameters.Audio.RTXSSRC = first, 0
 	parameters.Video.SSRC, parameters.Video.RTXSSRC = first+16, 0
 	if parameters.Video.RTXPayloadType != 0 {

@@ -20,51 +20,27 @@ var (
 	controlledRole  = stun.RawAttribute{Type: stun.AttrICEControlled, Value: []byte{7: 1}}
 )
 
-// IsSTUN reports whether datagram starts like a STUN message (RFC 7983).
-func IsSTUN(datagram []byte) bool { return len(datagram) > 0 && datagram[0] < 4 }
-
-// ParseUfrag returns the receiver's ufrag from a STUN Binding request, without authenticating it.
-func ParseUfrag(datagram []byte) (ufrag string, ok bool) {
-	if !IsSTUN(datagram) {
-		return "", false
-	}
-	message := stun.Message{Raw: datagram}
-	if message.Decode() != nil || message.Type != stun.BindingRequest {
-		return "", false
-	}
-	return getLocalUfrag(&message)
-}
-
-func getLocalUfrag(request *stun.Message) (string, bool) {
-	username, _ := request.Attributes.Get(stun.AttrUsername)
-	ufrag, _, hasColon := bytes.Cut(username.Value, []byte{':'})
-	return string(ufrag), hasColon
-}
-
 // handleSTUN returns false if datagram is malformed or fails authentication.
 func (a *agent) handleSTUN(now time.Time, path udpio.Path, datagram []byte) bool {
+	if check := ParseCheck(datagram); check != nil {
+		return a.handleCheck(now, path, check)
+	}
 	message := &stun.Message{Raw: datagram}
 	if message.Decode() != nil {
 		return false
 	}
-	switch message.Type {
-	case stun.BindingRequest:
-		return a.handleRequest(now, path, message)
-	case stun.BindingSuccess:
+	if message.Type == stun.BindingSuccess {
 		return a.handleResponse(now, path, message)
-	default:
-		return message.Type.Class == stun.ClassIndication // A keepalive (RFC 8445 11).
 	}
+	return message.Type.Class == stun.ClassIndication // A keepalive (RFC 8445 11).
 }
 
-func (a *agent) handleRequest(now time.Time, path udpio.Path, request *stun.Message) bool {
-	ufrag, _ := getLocalUfrag(request)
-	local := a.current.local
-	if a.previous != nil && ufrag == a.previous.local.Ufrag {
+func (a *agent) handleCheck(now time.Time, path udpio.Path, check *Check) bool {
+	request, local := &check.message, a.current.local
+	if a.previous != nil && check.LocalUfrag == a.previous.local.Ufrag {
 		local = a.previous.local
 	}
-	integrity := stun.NewShortTermIntegrity(local.Password)
-	if ufrag != local.Ufrag || len(a.responses) == maxPendingResponses || integrity.Check(request) != nil {
+	if check.LocalUfrag != local.Ufrag || len(a.responses) == maxPendingResponses || !check.VerifyIntegrity(local.Password) {
 		return false
 	}
 	pair := a.ensurePair(now, path)
@@ -77,7 +53,7 @@ func (a *agent) handleRequest(now time.Time, path udpio.Path, request *stun.Mess
 	pair.lastInputTime = now
 	pair.sendBudget += amplificationFactor * len(request.Raw)
 	address := &stun.XORMappedAddress{IP: path.Remote.Addr().Unmap().AsSlice(), Port: int(path.Remote.Port())}
-	response, err := stun.Build(stun.NewTransactionIDSetter(request.TransactionID), stun.BindingSuccess, address, integrity, stun.Fingerprint)
+	response, err := stun.Build(stun.NewTransactionIDSetter(request.TransactionID), stun.BindingSuccess, address, stun.NewShortTermIntegrity(local.Password), stun.Fingerprint)
 	if err != nil {
 		return false
 	}
@@ -88,7 +64,7 @@ func (a *agent) handleRequest(now time.Time, path udpio.Path, request *stun.Mess
 	if !pair.isValidated {
 		pair.nextCheckTime, pair.checkInterval = now, 2*firstCheckInterval
 	}
-	if hasNomination(request) {
+	if check.hasNomination() {
 		a.nominatedPair = pair
 		if local == a.current.local {
 			a.previous = nil
@@ -96,16 +72,6 @@ func (a *agent) handleRequest(now time.Time, path udpio.Path, request *stun.Mess
 	}
 	a.selectPairs(pair)
 	return true
-}
-
-// hasNomination reports whether USE-CANDIDATE is among the attributes that MESSAGE-INTEGRITY covers.
-func hasNomination(request *stun.Message) bool {
-	for _, attribute := range request.Attributes {
-		if attribute.Type == stun.AttrUseCandidate || attribute.Type == stun.AttrMessageIntegrity {
-			return attribute.Type == stun.AttrUseCandidate
-		}
-	}
-	return false
 }
 
 func (a *agent) handleResponse(now time.Time, path udpio.Path, response *stun.Message) bool {
