@@ -147,7 +147,7 @@ func (c *connection) poll(now time.Time) time.Time {
 		deadline = c.attempt.arrivalTime.Add(handshakeTimeout)
 	case now.Sub(c.lastInputTime) < slotTimeout:
 		return transport.PickEarlier(c.pollMedia(now), c.lastInputTime.Add(slotTimeout))
-	case !c.isMoving:
+	case !c.isMoving && c.kind != kindChild: // A silent child never returns, and counts against the child limit.
 		c.releaseSlot()
 		c.leaveAudience()
 		deadline = c.lastInputTime.Add(consentTimeout)

@@ -109,7 +109,7 @@ func (c *connection) authorizeJoin(token string) (*cascade.Feed, wire.Status) {
 			options.Logger.Debug("refused a child relay", "show", c.show, "address", c.path.Remote, "error", err)
 			return nil, wire.StatusUnauthorized
 		}
-		c.assignIdentity(auth.Identity{})
+		c.assignIdentity(auth.Identity{TokenHash: wire.HashToken(token)})
 		return feed, wire.StatusOK
 	}
 	identity, err := options.Tokens.VerifyToken(token, c.show, auth.RoleViewer, options.GetWallTime())
