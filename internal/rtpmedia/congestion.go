@@ -89,6 +89,7 @@ func (c *congestionController) getSendTime(byteCount int) time.Duration {
 	sendTime := c.pacer.GetSendTime(byteCount, c.getBurstSize(), rate)
 	window := int(max(rate, c.getCapacity())*(c.path.GetRTT()+maxFeedbackDelay).Seconds()) + 4*udpio.MaxDatagramSize
 	if c.hasFeedback && c.inFlightBytes >= window {
+		c.isBacklogged = false
 		return max(sendTime, c.lastSendTime+probeInterval)
 	}
 	return sendTime

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/egress"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/h264"
 	"github.com/liverelay/liverelay/internal/transport"
@@ -124,6 +125,7 @@ func newSender(now time.Time, parameters Parameters, stream *media.Stream, rid s
 	rtxIDs.RID = videoIDs.RepairedRID
 	return &Sender{
 		stream: stream, startTime: now, hasAudio: audio.Enabled, hasVideo: video.Enabled, cursor: videoCursor{stream: stream}, reportDeadline: noDeadline,
+		congestion: congestionController{path: egress.NewRateController()},
 		audio: outboundStream{
 			ssrc: audio.SSRC, payloadType: audio.PayloadType, track: media.AudioTrack, timestampBase: rand.Uint32(), extensions: newHeaderExtensions(audioIDs, audio, ""),
 		},
