@@ -98,8 +98,8 @@ type Sender struct {
 	backlogged         bool
 
 	restartPending, unvalidated bool
-	restartContinuation []byte
-	pathStartTime time.Duration
+	restartContinuation         []byte
+	pathStartTime               time.Duration
 
 	path                pathEstimator
 	pacer, egressBudget Pacer

@@ -15,17 +15,19 @@ const (
 	maxTargetDelay = 470 * time.Millisecond
 	// delayTolerance is the deviation from the target that leaves the speed at 1.
 	delayTolerance = 20 * time.Millisecond
-	// startPause is added to the display time of the first frame, and of the first after a freeze.
-	startPause = 100 * time.Millisecond
+	// maxDisplayTime limits how far slower playout extends one frame.
+	maxDisplayTime = 150 * time.Millisecond
 	// freezeThreshold is the gap between rendered video frames that counts as a freeze.
 	freezeThreshold = 200 * time.Millisecond
 	// maxStep is the longest frame interval that the speed scales. A skip of more plays as gapStep.
 	maxStep = 100 * time.Millisecond
 	gapStep = 33 * time.Millisecond
 
-	// Playout runs at refillSpeed below the target, and at lowLevelSpeed below 2/3 of it or with less than
-	// lowLevel queued.
-	lowLevel      = 130 * time.Millisecond
+	// Playout runs at refillSpeed below the target, and at lowLevelSpeed below 2/3 of it. With less than
+	// the reserve queued, it slows in proportion, down to minSpeed.
+	minSpeed      = 0.25
+	minReserve    = 100 * time.Millisecond
+	maxReserve    = 250 * time.Millisecond
 	lowLevelSpeed = 0.75
 	refillSpeed   = 0.9
 	// Above the target, the speed rises by 1 per speedUpRange of excess, up to maxSpeed.
@@ -59,6 +61,14 @@ func (q *renderQueue) getHead() *assembly {
 	return *q.frames.At(0)
 }
 
+// getLevel returns the playing time from the head to the newest frame.
+func (q *renderQueue) getLevel() time.Duration {
+	if head := q.getHead(); head != nil {
+		return q.laneTime - head.laneTime
+	}
+	return 0
+}
+
 func (q *renderQueue) addFrame(a *assembly) {
 	captureTime := a.getMediaTime().captureTime
 	step := max(captureTime-q.captureTime, 0)
@@ -74,6 +84,8 @@ func (q *renderQueue) addFrame(a *assembly) {
 type buffer struct {
 	queues      [2]renderQueue
 	targetDelay time.Duration
+	// reserve is the playing time that outlasts one repair.
+	reserve time.Duration
 	// The clock showed anchor at anchorTime, if started.
 	started    bool
 	anchor     mediaTime
@@ -96,7 +108,7 @@ func (b *buffer) getClockTime(a *assembly, afterGap bool) time.Duration {
 		step = gapStep
 	}
 	scaled := min(step, maxStep)
-	return b.anchorTime + step - scaled + time.Duration(float64(scaled)/b.speed)
+	return b.anchorTime + min(step-scaled+time.Duration(float64(scaled)/b.speed), max(step, maxDisplayTime))
 }
 
 // findNext returns the lane whose head is rendered next, and when. The time is never if both are empty.
@@ -132,7 +144,7 @@ func (b *buffer) takeFrame(now time.Duration, laneIndex int, dueTime time.Durati
 	// times have stepped back.
 	if frameTime := a.getMediaTime(); !b.started || !frameTime.isBefore(b.anchor) || dueTime-b.anchorTime > MaxDelay {
 		if !b.started || dueTime-b.anchorTime > freezeThreshold && dueTime == a.readyTime {
-			dueTime, b.refillTime = dueTime+startPause, now
+			b.refillTime = now
 		}
 		b.started, b.anchor, b.anchorTime = true, frameTime, dueTime
 	}
@@ -151,7 +163,10 @@ func (b *buffer) updateSpeed(now, level, newestAge time.Duration) {
 		b.refillTime = now + refillDelay
 	}
 	switch {
-	case level < lowLevel, now >= b.refillTime && b.delay < b.targetDelay*2/3:
+	case level < b.reserve:
+		// Audio that is ready keeps its pace.
+		b.speed = max(lowLevelSpeed*float64(min(max(level, b.queues[audioLane].getLevel()), b.reserve))/float64(b.reserve), minSpeed)
+	case now >= b.refillTime && b.delay < b.targetDelay*2/3:
 		b.speed = lowLevelSpeed
 	case excess > delayTolerance:
 		b.speed = min(1+float64(excess)/float64(speedUpRange), maxSpeed)

@@ -287,6 +287,7 @@ func (r *Receiver) renderFrames(wallTime time.Time) time.Duration {
 			r.statistics.FreezeDuration += gap
 		}
 		r.buffer.targetDelay = min(max(r.silence.getTimeout(r.path.RTT)+crashRoundTrips*r.path.RTT, minTargetDelay), maxTargetDelay)
+		r.buffer.reserve = min(max(r.path.RTT, minReserve), maxReserve)
 		r.deliverFrame(wallTime, r.buffer.takeFrame(now, laneIndex, dueTime))
 	}
 }

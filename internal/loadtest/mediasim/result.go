@@ -96,14 +96,19 @@ func (r *Result) getGap(renders []Render, index int) time.Duration {
 	return renders[index+1].Time - renders[index].Time
 }
 
-// GetFreezePercent returns the share of the time since the first of renders that is in gaps over 200 ms.
+// GetFreezePercent is GetGapPercent for gaps over 200 ms.
 func (r *Result) GetFreezePercent(renders []Render) float64 {
+	return r.GetGapPercent(renders, freezeThreshold)
+}
+
+// GetGapPercent returns the share of the time since the first of renders that is in gaps over threshold.
+func (r *Result) GetGapPercent(renders []Render, threshold time.Duration) float64 {
 	if len(renders) == 0 {
 		return 100
 	}
 	var total time.Duration
 	for index := range renders {
-		if gap := r.getGap(renders, index); gap > freezeThreshold {
+		if gap := r.getGap(renders, index); gap > threshold {
 			total += gap
 		}
 	}

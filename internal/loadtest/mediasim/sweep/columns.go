@@ -39,6 +39,8 @@ func listColumns(experiment string) []column {
 		}
 		return values
 	}}
+	// Gaps of over 2 frame intervals show what slower playout costs when it avoids a freeze.
+	stutter := newMeanColumn("stutter_pct", func(r *result) float64 { return r.GetGapPercent(r.Video, 70*time.Millisecond) })
 	switch experiment {
 	case "join":
 		keyframe := measureTime(func(r *result) time.Duration { return r.GetFirstFrameTime() - (r.AdmissionTime - r.JoinTime) })
@@ -56,7 +58,7 @@ func listColumns(experiment string) []column {
 		return []column{
 			{"smooth_p95", 0.95, measureTime((*result).GetSmoothStartTime)},
 			newMeanColumn("freeze_pct", func(r *result) float64 { return r.GetFreezePercent(r.Video) }),
-			liveDelay,
+			stutter, liveDelay,
 			newMeanColumn("egress", func(r *result) float64 {
 				return float64(r.SteadyCost.ByteCount) / float64(r.Show.CountBytes(r.JoinTime+mediasim.SettleTime, r.EndTime))
 			}),
@@ -84,7 +86,7 @@ func listColumns(experiment string) []column {
 		return []column{
 			{"recovery_p50", 0.5, recovery}, {"recovery_p95", 0.95, recovery}, {"recovery_p99", 0.99, recovery},
 			newMeanColumn("froze_pct", func(r *result) int { return 100 * int(min(getRecovery(r), 1)) }),
-			liveDelay, overflows,
+			stutter, liveDelay, overflows,
 			newMeanColumn("skips", func(r *result) uint64 { return r.Receiver.SkipCount }),
 		}
 	}
