@@ -12,10 +12,12 @@ import (
 const (
 	// maxUnacknowledgedPackets bounds the memory of a viewer that sends no feedback.
 	maxUnacknowledgedPackets = 512
+	// maxBurstSize holds a typical frame, and fills half of a 20-packet queue.
+	maxBurstSize = 9 * udpio.MaxDatagramSize
 	// maxFeedbackDelay is libwebrtc's longest transport-cc interval.
 	maxFeedbackDelay = 250 * time.Millisecond
-	// probeInterval spaces the packets that elicit feedback while the window is full.
-	probeInterval = 100 * time.Millisecond
+	// fullWindowInterval spaces the packets that elicit feedback while the window is full.
+	fullWindowInterval = 100 * time.Millisecond
 
 	// Without transport-cc, receiver reports set the rate as in draft-ietf-rmcat-gcc-02, section 6.
 	// The increase is faster, because reports are a second apart and the encoder does not adapt.
@@ -38,6 +40,7 @@ type unacknowledgedPacket struct {
 type congestionController struct {
 	path  egress.RateController
 	pacer egress.Pacer
+	probe capacityProbe
 	// streamRate is the rate of the show's largest rendition. minRate is a host's floor.
 	streamRate, minRate float64
 
@@ -70,6 +73,8 @@ func (c *congestionController) getPacingRate() float64 {
 	switch {
 	case c.minRate > 0:
 		return max(c.minRate, streamRateHeadroom*c.streamRate)
+	case c.probe.isActive:
+		return probeGain * c.path.GetPacingRate()
 	case c.hasFeedback:
 		return c.path.GetPacingRate()
 	default:
@@ -80,7 +85,7 @@ func (c *congestionController) getPacingRate() float64 {
 func (c *congestionController) getBurstSize() int {
 	const minBurstDuration, maxBurstDuration = 5 * time.Millisecond, 25 * time.Millisecond
 	rate := c.getPacingRate()
-	return max(min(c.path.GetBurstSize(), int(rate*maxBurstDuration.Seconds())), int(rate*minBurstDuration.Seconds()), 2*udpio.MaxDatagramSize)
+	return max(min(c.path.GetBurstSize(), maxBurstSize, int(rate*maxBurstDuration.Seconds())), int(rate*minBurstDuration.Seconds()), 2*udpio.MaxDatagramSize)
 }
 
 // getSendTime returns when byteCount bytes, at most getBurstSize, may be sent.
@@ -90,7 +95,7 @@ func (c *congestionController) getSendTime(byteCount int) time.Duration {
 	window := int(max(rate, c.getCapacity())*(c.path.GetRTT()+maxFeedbackDelay).Seconds()) + 4*udpio.MaxDatagramSize
 	if c.hasFeedback && c.inFlightBytes >= window {
 		c.isBacklogged = false
-		return max(sendTime, c.lastSendTime+probeInterval)
+		return max(sendTime, c.lastSendTime+fullWindowInterval)
 	}
 	return sendTime
 }

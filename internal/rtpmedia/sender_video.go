@@ -2,9 +2,11 @@ package rtpmedia
 
 import (
 	"encoding/binary"
+	"math"
 	"sync"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/egress"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/udpio"
@@ -23,8 +25,12 @@ func (s *Sender) writeVideo(now time.Duration, writer transport.PacketWriter) ti
 		if isPacerLimited {
 			return repairDeadline
 		}
+		s.congestion.probe.isActive = false
 		if s.payloadIndex == len(s.payloads) {
 			if dueTime := s.startNextFrame(now); dueTime > now {
+				if s.queueProbe(now) {
+					continue
+				}
 				s.congestion.isBacklogged = false
 				return min(dueTime, repairDeadline)
 			}
@@ -44,7 +50,7 @@ func (s *Sender) startNextFrame(now time.Duration) time.Duration {
 	if s.cursor.last == nil {
 		s.updateStreamRate()
 	}
-	frame, dueTime := s.cursor.pickFrame(now, int(8*s.congestion.getCapacity())-s.stream.GetBitrate(media.AudioTrack))
+	frame, dueTime := s.cursor.pickFrame(now, s.congestion.path.GetRTT(), int(8*s.congestion.getCapacity())-s.stream.GetBitrate(media.AudioTrack))
 	if frame == nil {
 		return noDeadline
 	}
@@ -74,12 +80,28 @@ func (s *Sender) startNextFrame(now time.Duration) time.Duration {
 	return now
 }
 
+// queueProbe repeats recent packets if a larger rendition exceeds the estimated capacity. The frames of a
+// small rendition are too short to show that the link has become faster.
+func (s *Sender) queueProbe(now time.Duration) bool {
+	c, last := &s.congestion, s.cursor.last
+	if !c.hasFeedback || last == nil || s.repairs.history.Len() < probePacketCount || c.streamRate <= upgradeShare*c.getCapacity() {
+		return false
+	}
+	if largest, ok := egress.PickRendition(s.stream, math.MaxInt); !ok || largest == last.Track || s.cursor.isWaitingForKeyframe || !c.probe.tryStart(now, c.getCapacity()) {
+		return false
+	}
+	for offset := range uint16(probePacketCount) {
+		s.repairs.addRequest(now, 0, s.repairs.lastSequence-offset)
+	}
+	return true
+}
+
 func (s *Sender) updateStreamRate() {
 	bitrate := 0
 	for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
 		bitrate = max(bitrate, s.stream.GetBitrate(track))
 	}
-	s.congestion.streamRate = float64(bitrate) / 8
+	s.congestion.streamRate = float64(bitrate+s.stream.GetBitrate(media.AudioTrack)) / 8
 }
 
 // measureBurst returns the part of the current frame that should leave in one GSO send: all of it if
@@ -113,7 +135,7 @@ func (s *Sender) writeVideoPacket(now time.Duration, writer transport.PacketWrit
 // only for the repair budget, new video may pass it.
 func (s *Sender) writeRepairs(now time.Duration, writer transport.PacketWriter) (deadline time.Duration, isPacerLimited bool) {
 	for packet := s.repairs.peekRequest(now); packet != nil; packet = s.repairs.peekRequest(now) {
-		budgetRate := repairShare * min(max(s.congestion.streamRate, minReportRate), s.congestion.getCapacity())
+		budgetRate := repairShare * min(max(float64(s.stream.GetBitrate(packet.frame.Track))/8, minReportRate), s.congestion.getCapacity())
 		s.repairs.budget.Advance(now, budgetRate)
 		if sendTime := s.repairs.budget.GetSendTime(udpio.MaxDatagramSize, repairBurstSize, budgetRate); sendTime > now+timerResolution {
 			return sendTime, false

@@ -11,6 +11,10 @@ const (
 	// catchUpSpeed limits the decoder's load while a viewer plays the cached frames: 120 frames a second
 	// for a show of 30.
 	catchUpSpeed = 4
+	// Catching up starts startRoundTrips after the first keyframe, at most maxStartDuration. Earlier, it
+	// would fill the link's queue ahead of that keyframe's repairs.
+	startRoundTrips  = 3
+	maxStartDuration = 700 * time.Millisecond
 	// minFrameStep keeps timestamps increasing.
 	minFrameStep = time.Millisecond
 	// A viewer that is skipLag behind jumps to a newer keyframe. One that has fallen back by maxLagGrowth
@@ -39,12 +43,12 @@ type videoCursor struct {
 	lastPresentationTime, lastSendTime time.Duration
 	isCatchingUp, isWaitingForKeyframe bool
 	// minLag is the least distance to the newest frame since the last jump.
-	minLag         time.Duration
-	lastSwitchTime time.Duration
+	minLag                    time.Duration
+	startTime, lastSwitchTime time.Duration
 }
 
 // pickFrame returns the next frame and when it is due, or nil. capacity is in bits per second.
-func (c *videoCursor) pickFrame(now time.Duration, capacity int) (*media.Frame, time.Duration) {
+func (c *videoCursor) pickFrame(now, rtt time.Duration, capacity int) (*media.Frame, time.Duration) {
 	target, ok := egress.PickRendition(c.stream, int(upgradeShare*float64(capacity)))
 	if c.last == nil || c.last.Generation != c.stream.GetGeneration() {
 		if !ok {
@@ -63,7 +67,8 @@ func (c *videoCursor) pickFrame(now time.Duration, capacity int) (*media.Frame, 
 		}
 	}
 	if next != nil && c.isCatchingUp && c.isSuccessor(next) {
-		return next, c.lastSendTime + min(getCaptureInterval(c.last, next), skipLag)/catchUpSpeed
+		step := min(getCaptureInterval(c.last, next), skipLag)
+		return next, max(c.lastSendTime+step/catchUpSpeed, min(c.lastSendTime+step, c.startTime+min(startRoundTrips*rtt, maxStartDuration)))
 	}
 	return next, now
 }
@@ -116,7 +121,9 @@ func (c *videoCursor) startFrame(now time.Duration, frame *media.Frame, liveTime
 	earliestTime := c.lastPresentationTime
 	switch {
 	case !c.isSuccessor(frame):
-		if c.last == nil || frame.Track != c.last.Track {
+		if c.last == nil {
+			c.startTime, c.lastSwitchTime = now, distantPast
+		} else if frame.Track != c.last.Track {
 			c.lastSwitchTime = now
 		}
 		earliestTime, c.minLag = now, noDeadline
