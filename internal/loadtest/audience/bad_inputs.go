@@ -137,6 +137,10 @@ func (a *Audience) beginCase(now time.Time, current *badCase, viewerID int, tick
 }
 
 func (a *Audience) finishBadInputs(run *record.Run) {
+	if a.Client == record.ClientWHEP && len(a.Scenario.BadInputs) > 0 {
+		run.Unemulated = append(run.Unemulated, "bad_input, which needs SDK viewers")
+		return
+	}
 	runCounts := map[*scenario.BadInput]int{}
 	for _, current := range a.badInputs.cases {
 		if current.result != nil {
@@ -146,7 +150,7 @@ func (a *Audience) finishBadInputs(run *record.Run) {
 	}
 	for index := range a.Scenario.BadInputs {
 		if entry := &a.Scenario.BadInputs[index]; runCounts[entry] < entry.Count {
-			run.Unemulated = append(run.Unemulated, fmt.Sprintf("bad_input[%d]: only %d of %d cases of %s found the SDK viewer, ticket or region that they need",
+			run.Unemulated = append(run.Unemulated, fmt.Sprintf("bad_input[%d]: only %d of %d cases of %s found the viewer, ticket or region that they need",
 				index+1, runCounts[entry], entry.Count, entry.Kind))
 		}
 	}

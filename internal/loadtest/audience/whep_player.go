@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// whepSilenceTimeout is how long a player that has had video waits for a datagram before it opens a
-	// new session.
+	// whepSilenceTimeout is how long a player waits for a datagram before it opens a new session. It does
+	// not apply between the handshake and the first frame, because a server may wait for a keyframe.
 	whepSilenceTimeout = 2 * time.Second
 	// The playout buffer grows when a frame is late, and shrinks by playing at whepPlayoutSpeed.
 	whepPlayoutSpeed = 1.02
@@ -36,11 +36,11 @@ type whepPlayer struct {
 	*viewer
 	requests httpRequests
 	// client is nil while the POST is pending.
-	client       *whepclient.Client
-	attemptIndex int
-	path         udpio.Path
-	// silenceDeadline is zero until the session's first frame.
+	client          *whepclient.Client
+	attemptIndex    int
+	path            udpio.Path
 	silenceDeadline time.Time
+	hasVideo        bool
 	// frames have arrived during the present call into client, which rendering may close.
 	frames        []*media.Frame
 	renderTime    time.Time
@@ -70,7 +70,7 @@ func (p *whepPlayer) connect(now time.Time) {
 	}, func(now time.Time, err error) {
 		attempt := &p.tap.Attempts[p.attemptIndex]
 		p.recordResult(now, attempt, err)
-		if p.client = client; err != nil {
+		if p.client, p.silenceDeadline = client, now.Add(whepSilenceTimeout); err != nil {
 			p.requests.retry(now.Add(cmp.Or(attempt.RetryAfter, httpRetryDelay)), p.connect)
 		}
 	})
@@ -106,11 +106,8 @@ func (p *whepPlayer) HandleDatagram(now time.Time, path udpio.Path, data []byte)
 	if p.client == nil {
 		return
 	}
-	if !p.silenceDeadline.IsZero() {
-		p.silenceDeadline = now.Add(whepSilenceTimeout)
-	}
 	path.Link = 0
-	p.path = path
+	p.path, p.silenceDeadline = path, now.Add(whepSilenceTimeout)
 	p.client.HandleDatagram(now, path, data)
 }
 
@@ -123,10 +120,16 @@ func (p *whepPlayer) Poll(now time.Time, _ udpio.Output) time.Time {
 		p.playFrame(now, frame)
 	}
 	p.frames = p.frames[:0]
-	if p.client != nil && (p.client.Err() != nil || (!p.silenceDeadline.IsZero() && now.After(p.silenceDeadline))) {
+	switch {
+	case p.client == nil:
+	case p.client.IsConnected() && !p.hasVideo:
+		return deadline
+	case p.client.Err() == nil && now.Before(p.silenceDeadline):
+		return transport.PickEarlier(deadline, p.silenceDeadline)
+	default:
 		p.reconnect(now)
 	}
-	return transport.PickEarlier(deadline, p.silenceDeadline)
+	return time.Time{}
 }
 
 func (p *whepPlayer) playFrame(now time.Time, frame *media.Frame) {
@@ -134,12 +137,12 @@ func (p *whepPlayer) playFrame(now time.Time, frame *media.Frame) {
 		return
 	}
 	var delay time.Duration
-	if !p.silenceDeadline.IsZero() {
+	if p.hasVideo {
 		interval := float64(int32(frame.Timestamp-p.lastTimestamp)) / videoClockRate / whepPlayoutSpeed
 		delay = p.renderTime.Sub(now) + time.Duration(interval*float64(time.Second))
 	}
 	p.renderTime = now.Add(max(min(delay, maxPlayoutDelay), p.renderTime.Sub(now), 0))
-	p.lastTimestamp, p.silenceDeadline = frame.Timestamp, now.Add(whepSilenceTimeout)
+	p.lastTimestamp, p.hasVideo = frame.Timestamp, true
 	p.renderFrame(p.renderTime, frame)
 }
 
@@ -152,7 +155,7 @@ func (p *whepPlayer) reconnect(now time.Time) {
 
 func (p *whepPlayer) handleNetworkChange(now time.Time) {
 	client := p.client
-	if client == nil || p.silenceDeadline.IsZero() {
+	if !p.hasVideo {
 		p.reconnect(now)
 		return
 	}
@@ -174,7 +177,7 @@ func (p *whepPlayer) handleNetworkChange(now time.Time) {
 
 func (p *whepPlayer) stop(now time.Time, isSilent bool) {
 	client := p.client
-	p.client, p.silenceDeadline = nil, time.Time{}
+	p.client, p.hasVideo = nil, false
 	if client != nil && !isSilent {
 		client.Close(now, p)
 		p.requests.start(func(ctx context.Context, _ *http.Client) error { return client.Delete(ctx) }, func(time.Time, error) { p.requests.reset() })

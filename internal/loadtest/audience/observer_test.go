@@ -1,0 +1,101 @@
+package audience
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/loadtest/record"
+	"github.com/liverelay/liverelay/internal/transport/srtp"
+	"github.com/liverelay/liverelay/internal/udpio"
+	sdk "github.com/liverelay/liverelay/internal/viewer"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+const testConnection = 42
+
+var testPath = udpio.Path{Remote: netip.MustParseAddrPort("127.0.0.1:1")}
+
+type capturedPacket struct {
+	milliseconds int
+	direction    link.Direction
+	data         []byte
+	isLost       bool
+}
+
+// observePackets passes packets over a link that takes 10 ms each way.
+func observePackets(packets ...capturedPacket) *observer {
+	o := &observer{group: &group{Audience: &Audience{startTime: time.Unix(1000, 0)}}, log: &record.Observation{}}
+	for _, packet := range packets {
+		now := o.group.startTime.Add(time.Duration(packet.milliseconds) * time.Millisecond)
+		deliveryTime := now.Add(10 * time.Millisecond)
+		if packet.isLost {
+			deliveryTime = time.Time{}
+		}
+		o.observePacket(now, packet.direction, testPath, packet.data, deliveryTime)
+	}
+	return o
+}
+
+func encodeRequest(kind wire.Kind) []byte {
+	return (&wire.Request{Kind: kind, Transaction: wire.TransactionID{byte(kind)}, Epoch: 3}).Encode(wire.Key{}, 0)
+}
+
+func encodeApproval(kind wire.Kind) []byte {
+	return (&wire.Response{Transaction: wire.TransactionID{byte(kind)}, Connection: testConnection}).Encode(&wire.Key{})
+}
+
+func encodeSRTP(sequenceNumber byte) []byte {
+	return binary.BigEndian.AppendUint32([]byte{0x80, 96, 0, sequenceNumber, 0, 0, 0, 0}, testConnection)
+}
+
+func TestRoundTripsCountRequestsThatPrecedeMedia(t *testing.T) {
+	const up, down = link.Uplink, link.Downlink
+	resume, approval, check, media := encodeRequest(wire.KindResume), encodeApproval(wire.KindResume), encodeRequest(wire.KindCheck), encodeSRTP(1)
+	for name, test := range map[string]struct {
+		expected int
+		packets  []capturedPacket
+	}{
+		"media with the reply":   {1, []capturedPacket{{0, up, resume, false}, {11, down, approval, false}, {11, down, media, false}}},
+		"lost reply":             {1, []capturedPacket{{0, up, resume, false}, {11, down, approval, true}, {50, up, resume, false}, {61, down, approval, false}, {61, down, media, false}}},
+		"check still in flight":  {1, []capturedPacket{{0, up, resume, false}, {11, down, approval, false}, {21, up, check, false}, {25, down, media, false}}},
+		"media awaits the check": {2, []capturedPacket{{0, up, resume, false}, {11, down, approval, false}, {21, up, check, false}, {21, up, check, false}, {32, down, media, false}}},
+		"restart awaits the check": {2, []capturedPacket{
+			{0, up, encodeRequest(wire.KindRestart), false}, {5, down, encodeSRTP(0), false}, {11, down, encodeApproval(wire.KindRestart), false},
+			{21, up, check, false}, {32, down, media, false},
+		}},
+	} {
+		o := observePackets(test.packets...)
+		if len(o.exchanges) != 1 || len(o.log.Approvals) != 1 || o.exchanges[0].roundTripCount != test.expected {
+			t.Errorf("%s: %d exchanges, %d approvals and %d round trips, expected 1, 1 and %d",
+				name, len(o.exchanges), len(o.log.Approvals), o.exchanges[0].roundTripCount, test.expected)
+		}
+	}
+}
+
+func TestLostAndEarlyPacketsAreRecordedUnderTheirKey(t *testing.T) {
+	feedback := []byte{0x80, 204, 0, 1, 0, 0, 0, testConnection | 1, 0x80, 0, 0, 7}
+	o := observePackets(
+		capturedPacket{0, link.Downlink, encodeSRTP(5), true}, capturedPacket{1, link.Downlink, encodeSRTP(5), false},
+		capturedPacket{2, link.Uplink, feedback, true}, capturedPacket{3, link.Uplink, feedback, false})
+	o.recordKeys(sdk.KeyLog{Connection: testConnection + 2, Path: testPath})
+	o.recordKeys(sdk.KeyLog{Connection: testConnection, Path: testPath, Server: srtp.Keys{Profile: srtp.ProfileAES128GCM}})
+	for index, expectedIndex := range []uint64{5, 7} {
+		if flow := o.log.Flows[index]; flow.KeyIndex != 1 || flow.Ranges[0].First != expectedIndex || record.CountRepeatedIndexes(flow.Ranges) != 1 {
+			t.Errorf("flow = %+v, expected index %d twice under key 1", flow, expectedIndex)
+		}
+	}
+}
+
+func FuzzObservePacket(f *testing.F) {
+	f.Add(encodeRequest(wire.KindResume), encodeApproval(wire.KindResume))
+	f.Add([]byte{0x80, 204, 0, 1, 0, 0, 0, 1}, encodeSRTP(1))
+	f.Fuzz(func(t *testing.T, request, reply []byte) {
+		o := observePackets(capturedPacket{0, link.Uplink, request, false}, capturedPacket{20, link.Downlink, reply, false})
+		if len(o.log.Approvals) > len(o.exchanges) {
+			t.Errorf("%d approvals of %d requests", len(o.log.Approvals), len(o.exchanges))
+		}
+	})
+}

@@ -1,0 +1,90 @@
+package proxy
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+const (
+	oneWayDelay = 30 * time.Millisecond
+	testTimeout = 20 * time.Second
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// exchangeByte sends request and returns the first byte that arrives within timeout.
+func exchangeByte(t *testing.T, conn net.Conn, request byte, timeout time.Duration) (reply byte, elapsed time.Duration, err error) {
+	start, buffer := time.Now(), []byte{request}
+	requireNoError(t, conn.SetReadDeadline(start.Add(timeout)))
+	_, err = conn.Write(buffer)
+	requireNoError(t, err)
+	_, err = conn.Read(buffer)
+	return buffer[0], time.Since(start), err
+}
+
+// checkDelayAndPartition sends the bytes 1 on an open path, 2 on a blocked one, and 3 after it has reopened.
+func checkDelayAndPartition(t *testing.T, network string, address netip.AddrPort, isBlocked *atomic.Bool, expectedAfterPartition byte) {
+	conn, err := net.Dial(network, address.String())
+	requireNoError(t, err)
+	defer conn.Close()
+	if reply, elapsed, err := exchangeByte(t, conn, 1, testTimeout); err != nil || reply != 1 || elapsed < 2*oneWayDelay {
+		t.Fatalf("reply = %d after %v, err = %v", reply, elapsed, err)
+	}
+	isBlocked.Store(true)
+	if _, _, err := exchangeByte(t, conn, 2, time.Second); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("err = %v on a blocked path, expected a timeout", err)
+	}
+	isBlocked.Store(false)
+	if reply, _, err := exchangeByte(t, conn, 3, testTimeout); err != nil || reply != expectedAfterPartition {
+		t.Fatalf("reply = %d, err = %v, expected %d", reply, err, expectedAfterPartition)
+	}
+}
+
+func TestTCPProxyDelaysAndHoldsData(t *testing.T) {
+	t.Parallel()
+	server, err := net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(anyLoopbackPort))
+	requireNoError(t, err)
+	defer server.Close()
+	go func() {
+		if conn, err := server.Accept(); err == nil {
+			_, _ = io.Copy(conn, conn)
+			conn.Close()
+		}
+	}()
+	var isBlocked atomic.Bool
+	address, err := ListenTCP(t.Context(), server.Addr().(*net.TCPAddr).AddrPort(), 1, func(*rand.Rand) Conditions {
+		return Conditions{Delay: oneWayDelay, Blocked: isBlocked.Load()}
+	})
+	requireNoError(t, err)
+	checkDelayAndPartition(t, "tcp", address, &isBlocked, 2)
+}
+
+func TestUDPProxyDelaysAndDropsDatagrams(t *testing.T) {
+	t.Parallel()
+	server, err := openUDPSocket(t.Context())
+	requireNoError(t, err)
+	go func() {
+		buffer := make([]byte, 1)
+		for _, client, err := server.ReadFromUDPAddrPort(buffer); err == nil; _, client, err = server.ReadFromUDPAddrPort(buffer) {
+			_, _ = server.WriteToUDPAddrPort(buffer, client)
+		}
+	}()
+	var isBlocked atomic.Bool
+	address, err := ListenUDP(t.Context(), server.LocalAddr().(*net.UDPAddr).AddrPort(), 1, func(netip.Addr) Conditions {
+		return Conditions{Delay: oneWayDelay, LossPercent: map[bool]float64{true: 100}[isBlocked.Load()]}
+	})
+	requireNoError(t, err)
+	checkDelayAndPartition(t, "udp", address, &isBlocked, 3)
+}

@@ -1,0 +1,73 @@
+package runner
+
+import (
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/audience"
+	"github.com/liverelay/liverelay/internal/loadtest/proxy"
+	"github.com/liverelay/liverelay/internal/loadtest/record"
+	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+)
+
+// newTestSchedule returns relays 0 and 1 and the ingest 2 in region 1, and relays 3 to 5 in region 2.
+// Relay 4 feeds the rest of its region.
+func newTestSchedule() *faultSchedule {
+	s := &faultSchedule{execution: &execution{scale: scenario.Scale{Relays: []int{2, 3}, Shows: 1}}, feeds: feedTree{}}
+	for index, region := range []int{1, 1, 1, 2, 2, 2} {
+		nodeIndex := record.NodeIndex(index)
+		s.nodes = append(s.nodes, &node{index: nodeIndex, relay: &audience.Relay{Index: nodeIndex}, record: record.Node{Role: "relay", Region: region, Ingest: index == 2}})
+	}
+	s.service.Relays = [][]*audience.Relay{{s.nodes[0].relay}}
+	for child, parent := range map[record.NodeIndex]int{0: 2, 1: 2, 4: 2, 3: 4, 5: 4} {
+		s.feeds[feedKey{child, 1}] = feed{parent: s.nodes[parent]}
+	}
+	return s
+}
+
+func TestTargetsResolveInOrder(t *testing.T) {
+	s := newTestSchedule()
+	s.nodes[0].isDown = true
+	for _, test := range []struct {
+		target   string
+		region   int
+		expected record.NodeIndex
+	}{
+		{scenario.TargetFeeder, 1, 2}, {scenario.TargetFeeder, 2, 4}, {scenario.TargetPrevious, 1, 4},
+		{scenario.TargetPinned, 1, 0}, {scenario.TargetFullest, 1, 1}, {scenario.TargetEmptiest, 2, 3},
+	} {
+		fault := &activeFault{Fault: &scenario.Fault{Kind: scenario.RelayKill, Target: test.target}, region: test.region, random: scenario.NewRandom(1, 1)}
+		if err := s.resolveFault(fault); err != nil || fault.nodes[0].index != test.expected {
+			t.Errorf("%+v: nodes = %v, err = %v", test, fault.nodes, err)
+		}
+	}
+}
+
+func TestFaultsBeyondTheScaleAreNotEmulated(t *testing.T) {
+	for _, fault := range []scenario.Fault{
+		{Kind: scenario.Tunnel, Region: 3}, {Kind: scenario.Raid, Show: 1, ToShow: 2}, {Kind: scenario.RelayKill, Target: scenario.TargetPrevious},
+	} {
+		if newTestSchedule().resolveFault(&activeFault{Fault: &fault, region: max(fault.Region, 1)}) == nil {
+			t.Errorf("%+v was resolved", fault)
+		}
+	}
+}
+
+func TestAncestorsFollowTheTreeAndSurviveACycle(t *testing.T) {
+	s := newTestSchedule()
+	if !s.feeds.hasAncestor(feedKey{5, 1}, s.nodes[2]) || s.feeds.hasAncestor(feedKey{1, 1}, s.nodes[4]) {
+		t.Error("expected only relay 5 to have the given ancestor")
+	}
+	if s.feeds[feedKey{4, 1}] = (feed{parent: s.nodes[5]}); s.feeds.hasAncestor(feedKey{5, 1}, s.nodes[2]) {
+		t.Error("a cycle reached the ingest")
+	}
+}
+
+func TestBackboneDegradesOnlyThePathsOfOneRegion(t *testing.T) {
+	normal := proxy.Conditions{Delay: 20 * time.Millisecond, LossPercent: 1}
+	paths := &backbone{paths: map[[2]int]proxy.Conditions{{1, 2}: normal, {1, 3}: normal}}
+	paths.degrade(2, 100*time.Millisecond, 4)
+	if expected := (proxy.Conditions{Delay: 70 * time.Millisecond, LossPercent: 5}); paths.getConditions(2, 1) != expected || paths.getConditions(1, 3) != normal {
+		t.Errorf("paths = %v", paths.paths)
+	}
+}
