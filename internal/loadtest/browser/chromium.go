@@ -46,6 +46,12 @@ func Evaluate[T any](page *Page, expression string) (T, error) {
 	return chromedp.Run(page.ctx, chromedp.Evaluate[T](expression, chromedp.EvalAwaitPromise))
 }
 
+// Run evaluates a script, awaits its value and discards it.
+func (p *Page) Run(script string) error {
+	_, err := Evaluate[chromedp.Void](p, script)
+	return err
+}
+
 // CaptureScreenshot resizes the viewport, in CSS pixels, and returns it as a PNG image.
 func (p *Page) CaptureScreenshot(width, height int64) ([]byte, error) {
 	if err := chromedp.Do(p.ctx, chromedp.EmulateViewport(width, height)); err != nil {

@@ -48,7 +48,7 @@ func (e *execution) startCluster() error {
 	e.closeCluster = cluster.Close
 	e.addNodes(cluster, regions)
 	for _, step := range []func() error{
-		e.pinRelays, e.enableGatewayTLS, e.startStoreProxies, e.startBackbone, func() error { return e.describeService(cluster) },
+		e.pinRelays, func() error { return e.enableGatewayTLS(cluster) }, e.startStoreProxies, e.startBackbone, func() error { return e.describeService(cluster) },
 	} {
 		if err := step(); err != nil {
 			return err

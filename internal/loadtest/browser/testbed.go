@@ -1,0 +1,121 @@
+package browser
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	_ "embed"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+
+	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/config"
+	"github.com/liverelay/liverelay/internal/localcluster"
+	"github.com/liverelay/liverelay/internal/media/source"
+	"github.com/liverelay/liverelay/internal/publisher"
+	"github.com/liverelay/liverelay/internal/signaling"
+)
+
+// Show is the name of a Testbed's show.
+const Show = "demo"
+
+//go:embed probe.js
+var probeScript string
+
+// Testbed is a cluster with an HTTPS gateway, and a page that reaches it through Bridge. The page has
+// the global object of probe.js.
+type Testbed struct {
+	Cluster *localcluster.Cluster
+	Bridge  *Bridge
+	Page    *Page
+}
+
+// StartTestbed starts a gateway, an origin and three relays in directory. It takes the paths of the
+// liverelay and chromium programs. The caller must end ctx and call Close, also after an error.
+func StartTestbed(ctx context.Context, liverelay, chromium, directory string) (t *Testbed, err error) {
+	t = &Testbed{}
+	if t.Bridge, err = StartBridge(ctx); err != nil {
+		return t, err
+	}
+	var listenErr error
+	var pageURL string
+	listen := func(target config.Address) config.Address {
+		address, err := t.Bridge.Listen(target.AddrPort)
+		listenErr = errors.Join(listenErr, err)
+		return config.Address{AddrPort: address}
+	}
+	t.Cluster, err = localcluster.New(localcluster.Options{
+		Executable: liverelay, Directory: directory,
+		Regions: []localcluster.Region{{Name: localcluster.DefaultRegion, RelayCount: 3, OriginCount: 1, GatewayCount: 1}},
+		Configure: func(node *localcluster.Node) {
+			if relay := &node.Config.Relay; node.Role == config.RoleRelay && !relay.OriginOnly {
+				relay.Advertise = []config.Address{listen(relay.Listen)}
+			} else if node.Role == config.RoleGateway {
+				pageURL = "https://" + listen(node.Config.Gateway.Listen).String() + "/player/"
+			}
+		},
+	})
+	if err = errors.Join(err, listenErr); err != nil {
+		return t, err
+	}
+	if _, err = t.Cluster.EnableGatewayTLS(); err != nil {
+		return t, err
+	}
+	if err = t.Cluster.Start(ctx); err != nil {
+		return t, err
+	}
+	if t.Page, err = Launch(ctx, chromium); err != nil {
+		return t, err
+	}
+	return t, errors.Join(t.Page.Navigate(pageURL), t.Page.Run(probeScript))
+}
+
+// Close ends the browser and the cluster.
+func (t *Testbed) Close() {
+	if t.Page != nil {
+		t.Page.Close()
+	}
+	if t.Cluster != nil {
+		t.Cluster.Close()
+	}
+}
+
+// PublishDemo publishes the demo clip, without shaping, until ctx ends.
+func (t *Testbed) PublishDemo(ctx context.Context) error {
+	token, tokenErr := t.Cluster.Signer.SignToken(auth.Claims{Show: Show, Role: auth.RolePublisher})
+	certificate, readErr := os.ReadFile(t.Cluster.GetNode("gateway-1").Config.Gateway.TLSCertificateFile)
+	if err := errors.Join(tokenErr, readErr); err != nil {
+		return err
+	}
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(certificate)
+	return publisher.Publish(ctx, publisher.Options{
+		URL: signaling.BuildEndpointURL(t.Cluster.GetGatewayURL(), Show, signaling.WHIP), Token: token, Sources: []source.Source{source.NewDemo()},
+		HTTPClient: &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}},
+	})
+}
+
+// CreatePlayer replaces probe.player with one that has not started.
+func (t *Testbed) CreatePlayer(preparesRecovery bool) error {
+	token, err := t.Cluster.Signer.SignToken(auth.Claims{Show: Show, Role: auth.RoleViewer})
+	if err != nil {
+		return err
+	}
+	return t.Page.Run(fmt.Sprintf("probe.createPlayer({show: %q, token: %q, prepareRecovery: %t})", Show, token, preparesRecovery))
+}
+
+// FindPlayerRelay returns the relay of the player's current session.
+func (t *Testbed) FindPlayerRelay() (*localcluster.Node, error) {
+	port, err := Evaluate[uint16](t.Page, `Number(probe.player.peerConnection.remoteDescription.sdp.match(/(\d+) typ host/)[1])`)
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range t.Cluster.ListNodes(config.RoleRelay, localcluster.DefaultRegion) {
+		if addresses := node.Config.Relay.Advertise; len(addresses) > 0 && addresses[0].Port() == port {
+			return node, nil
+		}
+	}
+	return nil, fmt.Errorf("no relay advertises port %d", port)
+}
