@@ -27,7 +27,9 @@ web/node_modules/.package-lock.json: web/package-lock.json
 
 cross-compile:
 	GOOS=android GOARCH=arm64 go build ./client ./mobile
+	GOOS=android GOARCH=arm64 go build -o /dev/null ./examples/monitor
 	GOOS=ios GOARCH=arm64 go build ./client ./mobile
+	scripts/check-bindings.sh
 
 release:
 	scripts/build-release.sh "$(VERSION)" $(PLATFORMS)

@@ -3,8 +3,6 @@ package wire
 import (
 	"encoding/binary"
 	"time"
-
-	"github.com/pion/stun/v4"
 )
 
 // Kind selects the fields of a Request.
@@ -69,15 +67,15 @@ func (r *Request) Encode(key Key, minimumSize int) []byte {
 		body = append(body, r.Challenge[:]...)
 		body = appendVector(body, r.Continuation)
 	}
-	return encodeMessage(stun.ClassRequest, r.Transaction, body, r.DTLS, &key, minimumSize)
+	return encodeMessage(typeRequest, r.Transaction, body, r.DTLS, &key, minimumSize)
 }
 
 // Parse replaces r with the request in datagram. It does not verify integrity.
 func (r *Request) Parse(datagram []byte) error {
-	*r = Request{envelope: r.envelope}
+	*r = Request{}
 	body, dtls := r.parseMessage(datagram)
-	body.require(r.message.Type.Class == stun.ClassRequest)
-	r.Transaction, r.DTLS, r.Kind = r.message.TransactionID, dtls, Kind(body.readUint8())
+	body.require(r.messageType == typeRequest)
+	r.Transaction, r.DTLS, r.Kind = r.transaction, dtls, Kind(body.readUint8())
 	switch r.Kind {
 	case KindJoin, KindProbe:
 		r.Show = string(body.readVector())

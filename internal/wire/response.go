@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"net/netip"
 	"time"
-
-	"github.com/pion/stun/v4"
 )
 
 // Status is the outcome of a request, or the reason for a notice.
@@ -81,21 +79,21 @@ func (r *Response) Encode(key *Key) []byte {
 			body = binary.BigEndian.AppendUint16(appendVector(body, address.Addr().AsSlice()), address.Port())
 		}
 	}
-	class := stun.ClassErrorResponse
+	messageType := uint16(typeErrorResponse)
 	if r.Notice {
-		class = stun.ClassIndication
+		messageType = typeIndication
 	} else if r.Status == StatusOK {
-		class = stun.ClassSuccessResponse
+		messageType = typeSuccessResponse
 	}
-	return encodeMessage(class, r.Transaction, body, r.DTLS, key, 0)
+	return encodeMessage(messageType, r.Transaction, body, r.DTLS, key, 0)
 }
 
 // Parse replaces r with the response in datagram. It does not verify integrity.
 func (r *Response) Parse(datagram []byte) error {
-	*r = Response{envelope: r.envelope}
+	*r = Response{}
 	body, dtls := r.parseMessage(datagram)
-	body.require(r.message.Type.Class != stun.ClassRequest)
-	r.Transaction, r.DTLS, r.Notice = r.message.TransactionID, dtls, r.message.Type.Class == stun.ClassIndication
+	body.require(r.messageType != typeRequest)
+	r.Transaction, r.DTLS, r.Notice = r.transaction, dtls, r.messageType == typeIndication
 	r.Status = Status(body.readUint8())
 	r.Relay = RelayID(body.readUint64())
 	r.Connection = ConnectionID(body.readUint32())
