@@ -1,0 +1,41 @@
+# The SDK's recovery: probe beside the restart
+
+## Problem
+A radio stall, a tunnel, a NAT rebinding and a dead relay all look like silence. Only the last needs a resume. A resume on a timer
+must be late enough for stalls and early enough to hide a crash, and in a tunnel it spends tickets on relays that it cannot
+reach.
+
+## Options
+1. **Timer.** Restart on silence, and resume at the next alternate after a round trip without an answer.
+2. **Probe.** Send the restart and ticketless probes to other relays in the same round. Resume only where a probe was answered
+   while the restart was not. The probe's round trip is the one that option 1 spends waiting.
+
+`go test ./internal/viewer -run '^$' -bench Recovery -benchtime 400x` and `-bench Needless -benchtime 100x` run the real engine,
+egress and playout code against a model relay in virtual time, on the links of `scenarios/showtime.toml`. Recovery here is the
+end of the last freeze within 3 s, which approximates the load runner's `recovery_ms`. The last column is on links with 4 stalls a
+minute of 50 to 1,000 ms. The timer variant was a temporary two-line edit of `sendRound` and `decideMove`.
+
+| Variant | Relay crash, p50 / p95 / p99 ms | NAT rebinding, p95 ms | Tickets per outage | Needless resumes per viewer-hour |
+|---|---|---|---|---|
+| Timer, silence of 250 ms | 0 / 861 / 1,528 | | 2.79 | 85 |
+| Probe, silence of 250 ms | 0 / 777 / 1,769 | 686 | 0.15 (300 runs) | 0 |
+| **Probe, silence of 150 ms** | 0 / 674 / 1,424 | 0 | | 0 |
+
+p99 is the fourth-worst of 400 runs, so differences in it are mostly noise.
+
+The first guess was that the silence timeout had to exceed a radio stall. With probes it need not, because a false alarm costs a
+restart and no ticket. Going from 250 to 150 ms raised restarts on the stalling links from 86 to 115 per viewer-hour and
+received bytes by 0.14%, and left freezes at 0.47% of the time.
+
+## The remaining tail
+On the 200 ms, 3 Mbit/s link with the 250 ms timeout, a trace of 25 crashes showed detection at about 245 ms, the resume sent at
+520 ms and video at 790 ms. In 9 of them a second freeze ended between 1.0 and 2.5 s, while the backlog drained through a link
+with little headroom and the playout buffer was empty. Those second freezes set the p99, and belong to rate control and playout.
+
+## Other decisions
+- After 28 s of silence the relay is about to forget the connection, so each round also repeats one resume. The first round that gets
+  through then brings media, and a tunnel costs one ticket however long it is, up to the tickets' lifetime.
+- A refused resume does not reuse its epoch. The relay can refuse one copy and admit the next, and the reused ticket would then be
+  `spent` and force a full handshake.
+- Pending resumes of higher epochs live for 1 s after a recovery ends. If one was redeemed, the viewer follows it, so that the relay with
+  the highest epoch is the one that sends.
