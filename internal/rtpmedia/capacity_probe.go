@@ -4,8 +4,8 @@ import "time"
 
 const (
 	// A probe is probePacketCount packets, enough for one rate sample, at probeGain times the pacing rate.
-	probePacketCount = 28
-	probeGain        = 2
+	probePacketCount = 22
+	probeGain        = 1.3
 	// The interval is minProbeInterval while probes raise the estimate by probeSuccessGain, and otherwise
 	// doubles up to maxProbeInterval.
 	probeSuccessGain = 1.2
@@ -15,7 +15,7 @@ const (
 
 // capacityProbe schedules the probes of one viewer.
 type capacityProbe struct {
-	isActive           bool
+	remainingCount     int
 	lastTime, interval time.Duration
 	lastCapacity       float64
 }
@@ -29,6 +29,6 @@ func (p *capacityProbe) tryStart(now time.Duration, capacity float64) bool {
 	if now-p.lastTime < interval {
 		return false
 	}
-	*p = capacityProbe{isActive: true, lastTime: now, interval: interval, lastCapacity: capacity}
+	*p = capacityProbe{remainingCount: probePacketCount, lastTime: now, interval: interval, lastCapacity: capacity}
 	return true
 }

@@ -73,7 +73,7 @@ func (c *congestionController) getPacingRate() float64 {
 	switch {
 	case c.minRate > 0:
 		return max(c.minRate, streamRateHeadroom*c.streamRate)
-	case c.probe.isActive:
+	case c.probe.remainingCount > 0:
 		return probeGain * c.path.GetPacingRate()
 	case c.hasFeedback:
 		return c.path.GetPacingRate()

@@ -25,10 +25,9 @@ func (s *Sender) writeVideo(now time.Duration, writer transport.PacketWriter) ti
 		if isPacerLimited {
 			return repairDeadline
 		}
-		s.congestion.probe.isActive = false
 		if s.payloadIndex == len(s.payloads) {
 			if dueTime := s.startNextFrame(now); dueTime > now {
-				if s.queueProbe(now) {
+				if s.queueProbePacket(now) {
 					continue
 				}
 				s.congestion.isBacklogged = false
@@ -80,20 +79,26 @@ func (s *Sender) startNextFrame(now time.Duration) time.Duration {
 	return now
 }
 
-// queueProbe repeats recent packets if a larger rendition exceeds the estimated capacity. The frames of a
-// small rendition are too short to show that the link has become faster.
-func (s *Sender) queueProbe(now time.Duration) bool {
-	c, last := &s.congestion, s.cursor.last
-	if !c.hasFeedback || last == nil || s.repairs.history.Len() < probePacketCount || c.streamRate <= upgradeShare*c.getCapacity() {
+// queueProbePacket fills the pacer's idle time during a probe with a repeat of a recent packet.
+func (s *Sender) queueProbePacket(now time.Duration) bool {
+	probe := &s.congestion.probe
+	if probe.remainingCount == 0 && (!s.needsProbe() || !probe.tryStart(now, s.congestion.getCapacity())) {
 		return false
 	}
-	if largest, ok := egress.PickRendition(s.stream, math.MaxInt); !ok || largest == last.Track || s.cursor.isWaitingForKeyframe || !c.probe.tryStart(now, c.getCapacity()) {
-		return false
-	}
-	for offset := range uint16(probePacketCount) {
-		s.repairs.addRequest(now, 0, s.repairs.lastSequence-offset)
-	}
+	probe.remainingCount--
+	s.repairs.addRequest(now, 0, s.repairs.lastSequence-uint16(probe.remainingCount))
 	return true
+}
+
+// needsProbe reports whether a larger rendition exceeds the estimated capacity. The frames of a small
+// rendition are too short to show that the link has become faster.
+func (s *Sender) needsProbe() bool {
+	c := &s.congestion
+	if !c.hasFeedback || s.repairs.history.Len() < probePacketCount || c.streamRate <= upgradeShare*c.getCapacity() || s.cursor.isWaitingForKeyframe {
+		return false
+	}
+	largest, ok := egress.PickRendition(s.stream, math.MaxInt)
+	return ok && largest != s.cursor.last.Track
 }
 
 func (s *Sender) updateStreamRate() {
@@ -105,12 +110,13 @@ func (s *Sender) updateStreamRate() {
 }
 
 // measureBurst returns the part of the current frame that should leave in one GSO send: all of it if
-// it fits the pacer's bucket.
+// it fits the pacer's bucket. A keyframe waits for a full bucket and takes half, because it also builds
+// a queue at the link while it is paced above the capacity. byteCount is the allowance to wait for.
 func (s *Sender) measureBurst() (packetCount, byteCount int) {
 	burstSize := s.congestion.getBurstSize()
 	for _, payload := range s.payloads[s.payloadIndex:] {
 		if byteCount+len(payload) > burstSize {
-			break
+			return (packetCount + 1) / 2, burstSize
 		}
 		packetCount, byteCount = packetCount+1, byteCount+len(payload)
 	}
