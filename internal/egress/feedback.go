@@ -13,7 +13,6 @@ type packetKind uint8
 const (
 	kindVideo packetKind = iota
 	kindAudio
-	kindKeepalive
 )
 
 // sentPacket is a packet that no feedback has covered yet.
@@ -22,7 +21,9 @@ type sentPacket struct {
 	transferID uint16
 	size       uint16
 	shardIndex uint8
-	kind       packetKind
+	// transferCount is the number of consecutive transfers with a chunk in the packet: 0 for a keepalive.
+	transferCount uint8
+	kind          packetKind
 	// backlogged is true if only the pacer separated this packet from the one before it.
 	backlogged bool
 }
@@ -65,8 +66,9 @@ func (s *Sender) HandleRTCP(wallTime time.Time, packet []byte) {
 		} else {
 			s.path.endTrain()
 		}
-		if sent.kind != kindKeepalive {
+		for range sent.transferCount {
 			s.resolveShard(now, &sent, received)
+			sent.transferID++
 		}
 	}
 	s.path.updateGain()
@@ -91,7 +93,7 @@ func (s *Sender) resolveShard(now time.Duration, sent *sentPacket, received bool
 		t.dueCount++
 	} else if t.getDeficit() > 0 {
 		t.scheduleShards(s.countRepairParity(now, t))
-		t.repaired = true
+		t.repaired, s.batchEndTime = true, 0
 		queue.markDue(sent.transferID)
 	}
 }

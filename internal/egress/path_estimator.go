@@ -41,8 +41,11 @@ const (
 	burstDuration   = 25 * time.Millisecond
 	minBurstPackets = 2
 	maxBurstPackets = 16
-	// overflowLossShare is the loss within one sample that indicates a buffer overflow.
-	overflowLossShare = 0.2
+	// A sample indicates a buffer overflow if its loss exceeds twice the random loss by overflowLossShare.
+	overflowLossShare = 0.1
+	// Overflows reduce the burst size. Below shallowBurstPackets they also limit the gain.
+	shallowBurstPackets = 13
+	shallowPacingGain   = 1.05
 	// lossWindow is the number of packets over which the loss rate is averaged.
 	lossWindow = 256
 )
@@ -61,6 +64,17 @@ func (m *windowedMinimum) addSample(now, sample time.Duration) time.Duration {
 	}
 	m.current = min(m.current, sample)
 	return min(m.current, m.previous)
+}
+
+// lossAverage is the share of the last lossWindow packets that was lost.
+type lossAverage struct {
+	rate        float64
+	sampleCount int
+}
+
+func (a *lossAverage) addSample(sample float64) {
+	a.sampleCount = min(a.sampleCount+1, lossWindow)
+	a.rate += (sample - a.rate) / float64(max(a.sampleCount, lossWindow/8))
 }
 
 // train accumulates packets that the pacer or the link, and not the encoder, spaced. Their arrival
@@ -83,12 +97,15 @@ func (t *train) getByteRate() float64 {
 type pathEstimator struct {
 	capacity, capacityFloor float64
 	// probeLimit is the capacity up to which short trains raise the estimate.
-	probeLimit      float64
-	gain            float64
-	burstPackets    float64
-	lossRate        float64
-	lossSampleCount int
-	hasSample       bool
+	probeLimit   float64
+	gain         float64
+	burstPackets float64
+	hasSample    bool
+
+	// randomLoss covers only the first minBurstPackets after a pause, which a shallow buffer still holds.
+	loss, randomLoss lossAverage
+	lastSendTime     time.Duration
+	burstIndex       int
 
 	rtt              time.Duration // The recent minimum.
 	minRTT, minDelay windowedMinimum
@@ -140,13 +157,19 @@ func (e *pathEstimator) addRTTSample(now, sample time.Duration) {
 	}
 }
 
-func (e *pathEstimator) addLossSample(sample float64) {
-	e.lossSampleCount = min(e.lossSampleCount+1, lossWindow)
-	e.lossRate += (sample - e.lossRate) / float64(max(e.lossSampleCount, 32))
+func (e *pathEstimator) addLossSample(packet *sentPacket, sample float64) {
+	e.loss.addSample(sample)
+	if packet.sendTime-e.lastSendTime >= burstDuration/2 {
+		e.burstIndex = 0
+	}
+	e.lastSendTime = packet.sendTime
+	if e.burstIndex++; e.burstIndex <= minBurstPackets {
+		e.randomLoss.addSample(sample)
+	}
 }
 
 func (e *pathEstimator) recordLoss(packet *sentPacket) {
-	e.addLossSample(1)
+	e.addLossSample(packet, 1)
 	if !packet.backlogged && e.queueDelay < busyQueueDelay {
 		e.endTrain()
 	}
@@ -155,7 +178,7 @@ func (e *pathEstimator) recordLoss(packet *sentPacket) {
 
 // recordArrival takes packets in the order in which they were sent.
 func (e *pathEstimator) recordArrival(now time.Duration, packet *sentPacket, arrivalTime time.Duration) {
-	e.addLossSample(0)
+	e.addLossSample(packet, 0)
 	delay := arrivalTime - packet.sendTime
 	e.queueDelay = delay - e.minDelay.addSample(now, delay)
 	gap := max(arrivalTime-e.lastArrivalTime, 0)
@@ -176,7 +199,7 @@ func (e *pathEstimator) recordArrival(now time.Duration, packet *sentPacket, arr
 }
 
 // endTrain pools the trains that are too short for a sample. Jitter distorts those, so they only raise
-// an estimate that is too low for the show.
+// an estimate that is too low for the show, or lower one that overflows the buffer.
 func (e *pathEstimator) endTrain() {
 	e.trainOpen = false
 	if e.train.packetCount >= 20 {
@@ -190,7 +213,9 @@ func (e *pathEstimator) endTrain() {
 	pool.duration += e.train.duration
 	e.train = train{}
 	if pool.packetCount >= 32 {
-		if sample := min(pool.getByteRate(), e.probeLimit); sample > e.capacity {
+		if e.isOverflow(pool) {
+			e.capacity = min(e.capacity, max((e.capacity+pool.getByteRate())/2, 0.75*e.probeLimit))
+		} else if sample := min(pool.getByteRate(), e.probeLimit); sample > e.capacity {
 			e.capacity += (min(sample, 2*e.capacity) - e.capacity) / 4
 		}
 		e.adaptBurstSize(pool)
@@ -208,15 +233,23 @@ func (e *pathEstimator) applyTrain() {
 	e.train = train{}
 }
 
+func (e *pathEstimator) isOverflow(t *train) bool {
+	return float64(t.lostCount) > (2*e.randomLoss.rate+overflowLossShare)*float64(t.packetCount+t.lostCount)
+}
+
 func (e *pathEstimator) adaptBurstSize(t *train) {
-	if float64(t.lostCount) > overflowLossShare*float64(t.packetCount+t.lostCount) {
-		e.burstPackets = max(0.7*e.burstPackets, minBurstPackets)
+	if e.isOverflow(t) {
+		e.burstPackets = max(0.75*e.burstPackets, minBurstPackets)
 	} else {
-		e.burstPackets = min(e.burstPackets+0.1, maxBurstPackets)
+		e.burstPackets = min(1.01*e.burstPackets, maxBurstPackets)
 	}
 }
 
 func (e *pathEstimator) updateGain() {
 	excess := float64(max(e.queueDelay-lowQueueDelay, 0)) / float64(targetQueueDelay-lowQueueDelay)
 	e.gain = max(maxPacingGain-(maxPacingGain-1)*excess, minPacingGain)
+	// A shallow buffer overflows before its delay lowers the gain.
+	if e.burstPackets < shallowBurstPackets {
+		e.gain = min(e.gain, shallowPacingGain+e.randomLoss.rate)
+	}
 }

@@ -57,8 +57,8 @@ func (s *Sender) countRepairParity(now time.Duration, t *transfer) int {
 
 // countLikelyLosses returns the mean plus 2 standard deviations of the losses among shardCount packets.
 func (s *Sender) countLikelyLosses(shardCount int) int {
-	lossRate := min(s.path.lossRate, maxProtectedLossRate)
-	if s.path.lossSampleCount < lossWindow/4 {
+	lossRate := min(s.path.loss.rate, maxProtectedLossRate)
+	if s.path.loss.sampleCount < lossWindow/4 {
 		lossRate = max(lossRate, assumedLossRate)
 	}
 	mean := lossRate * float64(shardCount)

@@ -59,6 +59,10 @@ type Config struct {
 	// lengthens the tail of the time to first frame on lossy links. Turn it on where links lose no
 	// packets. See journal/first-frame.md.
 	DisableParity bool
+	// DisableBatching sends each frame on arrival. It saves up to one frame interval of delay and 2% of
+	// egress, and is off because it nearly doubles the sends. Turn it on where egress is scarcer than CPU
+	// time. See journal/send-batching.md.
+	DisableBatching bool
 }
 
 // Statistics holds a Sender's counters and current estimates.
@@ -108,7 +112,10 @@ type Sender struct {
 
 	feedbackTime, keepaliveTime time.Duration
 	mediaTime, videoTime        time.Duration // When the latest chunk, and video chunk, was sent.
-	lowBufferEndTime            time.Duration
+	// batchEndTime is until when new frames are held, or 0. paddedSize is the current batch's datagram size.
+	batchEndTime     time.Duration
+	paddedSize       int
+	lowBufferEndTime time.Duration
 	// reportTime extends reportTicks, the receiver's clock in its latest feedback.
 	reportTime  time.Duration
 	reportTicks uint32
@@ -138,7 +145,7 @@ func (s *Sender) applyRestart(now time.Duration, validated bool) {
 	if !validated || len(s.restartContinuation) == 0 || now-s.feedbackTime > feedbackOverdueTime {
 		s.startPath(now, s.restartContinuation, 0)
 	}
-	s.restartPending, s.restartContinuation, s.feedbackTime, s.keepaliveTime = false, nil, now, now
+	s.restartPending, s.restartContinuation, s.feedbackTime, s.keepaliveTime, s.batchEndTime = false, nil, now, now, 0
 }
 
 // handleValidation takes the duration of the validation as the new path's RTT, because a continuation
@@ -198,6 +205,9 @@ func (s *Sender) Poll(wallTime time.Time, writer transport.PacketWriter) time.Ti
 	if now-s.feedbackTime >= FeedbackTimeout {
 		return time.Time{}
 	}
+	if now < s.batchEndTime {
+		return wallTime.Add(s.keepaliveTime - now)
+	}
 	if s.schedule.advanceTime(now, &s.path) {
 		s.lowBufferEndTime, s.egressRateTime = now+lowBufferDuration, now
 	}
@@ -210,6 +220,7 @@ func (s *Sender) Poll(wallTime time.Time, writer transport.PacketWriter) time.Ti
 
 	// Audio has priority: it never waits for the pacer, and video pays for it. It is written behind the
 	// video burst, where it shares the GSO send, and waits for that burst while video is flowing.
+	s.prepareBatch(now)
 	deadline := s.sendVideo(now, writer)
 	if s.videoTime == now || deadline != never || now-s.videoTime >= mediawire.KeepaliveInterval || s.config.AllTracks {
 		s.sendAudio(now, writer)
@@ -219,7 +230,10 @@ func (s *Sender) Poll(wallTime time.Time, writer transport.PacketWriter) time.Ti
 	if now >= s.keepaliveTime {
 		s.sendKeepalive(now, writer)
 	}
-	return wallTime.Add(min(deadline, s.schedule.finishPoll(), s.keepaliveTime) - now)
+	if deadline = min(deadline, s.schedule.finishPoll()); deadline == never && s.videoTime == now {
+		s.startBatch(now)
+	}
+	return wallTime.Add(min(deadline, s.keepaliveTime) - now)
 }
 
 func (s *Sender) updateEgressRate(now time.Duration) {
@@ -299,7 +313,11 @@ func (s *Sender) sendVideo(now time.Duration, writer transport.PacketWriter) tim
 
 func (s *Sender) sendAudio(now time.Duration, writer transport.PacketWriter) {
 	for t, id := s.findDueTransfer(now, kindAudio); t != nil && int(t.datagramSize) <= s.getByteLimit(writer); t, id = s.findDueTransfer(now, kindAudio) {
-		s.sendShards(now, writer, kindAudio, t, id, 1)
+		if t.canBundle() {
+			s.sendBundle(now, writer, t, id)
+		} else {
+			s.sendShards(now, writer, kindAudio, t, id, 1)
+		}
 	}
 }
 
@@ -358,15 +376,22 @@ func (s *Sender) sendShards(now time.Duration, writer transport.PacketWriter, ki
 		header.Timestamp = t.predecessorTag
 	}
 	for range count {
-		index, payload := t.takeShard()
-		if t.repaired {
-			s.statistics.RepairPacketCount++
-		} else if index >= int(t.dataCount) {
-			s.statistics.ParityPacketCount++
-		}
-		s.recordPacket(writer.WriteRTP(header, payload), sentPacket{sendTime: now, transferID: id, size: t.datagramSize, shardIndex: uint8(index), kind: kind})
+		index, payload := s.takeShard(now, t)
+		payload = mediawire.PadChunk(payload, s.paddedSize-mediawire.PacketOverhead)
+		size := uint16(mediawire.PacketOverhead + len(payload))
+		s.recordPacket(writer.WriteRTP(header, payload), sentPacket{sendTime: now, transferID: id, size: size, shardIndex: uint8(index), transferCount: 1, kind: kind})
+	}
+}
+
+func (s *Sender) takeShard(now time.Duration, t *transfer) (index int, payload []byte) {
+	index, payload = t.takeShard()
+	if t.repaired {
+		s.statistics.RepairPacketCount++
+	} else if index >= int(t.dataCount) {
+		s.statistics.ParityPacketCount++
 	}
 	s.mediaTime, s.keepaliveTime = now, now+mediawire.KeepaliveInterval
+	return index, payload
 }
 
 func (s *Sender) sendKeepalive(now time.Duration, writer transport.PacketWriter) {
@@ -381,7 +406,7 @@ func (s *Sender) sendKeepalive(now time.Duration, writer transport.PacketWriter)
 	if writer.GetBudget() >= mediawire.PacketOverhead {
 		s.statistics.KeepaliveCount++
 		backlogged := s.backlogged
-		s.recordPacket(writer.WriteRTP(s.buildHeader(now, payloadType), nil), sentPacket{sendTime: now, size: mediawire.PacketOverhead, kind: kindKeepalive})
+		s.recordPacket(writer.WriteRTP(s.buildHeader(now, payloadType), nil), sentPacket{sendTime: now, size: mediawire.PacketOverhead})
 		s.backlogged = backlogged
 	}
 }

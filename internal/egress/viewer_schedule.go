@@ -20,6 +20,8 @@ const (
 	maxLateness = time.Second
 	// maxCaptureGap is the longest pause in the media that the clock waits for.
 	maxCaptureGap = 500 * time.Millisecond
+	// maxAudioFrameDuration is the longest Opus frame.
+	maxAudioFrameDuration = 60 * time.Millisecond
 
 	// The frames after the first keyframe wait for its confirmation if that takes at most maxHoldTime,
 	// which is the RTT plus holdMargin. A viewer who leaves at the first frame then costs only that frame.
@@ -256,7 +258,7 @@ func (s *viewerSchedule) takeAudio() selection {
 	}
 	dueTime := min(s.clock.captureTime, getCaptureTime(latest))
 	if s.audio.next == 0 || s.audio.broken {
-		frame = s.audio.findEarliestKeyframe(s.stream, latest, dueTime)
+		frame = s.audio.findEarliestKeyframe(s.stream, latest, dueTime-maxAudioFrameDuration)
 	} else if frame == nil || dueTime-getCaptureTime(frame) > maxContinuationGap {
 		frame = s.audio.findEarliestKeyframe(s.stream, latest, dueTime-bufferLead)
 	}

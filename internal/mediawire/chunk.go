@@ -11,7 +11,8 @@ const (
 	// ChunkHeaderSize is the number of payload bytes before the shard.
 	ChunkHeaderSize = 12
 	// MaxShardSize fills a datagram.
-	MaxShardSize = udpio.MaxDatagramSize - PacketOverhead - ChunkHeaderSize
+	MaxShardSize       = udpio.MaxDatagramSize - PacketOverhead - ChunkHeaderSize
+	minPaddedShardSize = MaxShardSize * 4 / 5
 	// bodyHeaderSize covers the generation, the capture time and the RTP timestamp.
 	bodyHeaderSize = 20
 
@@ -54,7 +55,7 @@ func (l Layout) GetBlock(index int) Block {
 	return Block{first, index * parityCount, end - first, parityCount}
 }
 
-// Chunk is one RTP payload: a shard with the header that names it.
+// Chunk is a shard with the header that names it. An RTP payload holds one or more.
 type Chunk struct {
 	FrameID
 	Keyframe               bool
@@ -73,29 +74,34 @@ func appendChunkHeader(destination []byte, frame *media.Frame, blockIndex, shard
 	return append(destination, byte(size>>16), byte(size>>8), byte(size), byte(blockIndex), byte(shardIndex))
 }
 
-// Parse parses payload into c and checks every field against the layout. Shard aliases payload.
-func (c *Chunk) Parse(payload []byte) error {
+// Parse parses the first chunk of payload into c and checks every field against the layout. Shard aliases
+// payload. rest holds the chunks that follow, and is nil if there is only padding.
+func (c *Chunk) Parse(payload []byte) (rest []byte, err error) {
 	if len(payload) < ChunkHeaderSize {
-		return ErrMalformed
+		return nil, ErrMalformed
 	}
 	if payload[0]>>4 != Version {
-		return ErrVersion
+		return nil, ErrVersion
 	}
 	c.FrameID = FrameID{media.Track(payload[0] & trackMask), readPosition(payload[1:])}
 	c.Keyframe = payload[0]&keyframeFlag != 0
 	c.BlockIndex, c.ShardIndex, c.Shard = int(payload[10]), int(payload[11]), payload[ChunkHeaderSize:]
 	bodySize := int(binary.BigEndian.Uint32(payload[6:]) & 0xffffff)
 	if c.Track >= media.TrackCount || bodySize < bodyHeaderSize || bodySize > bodyHeaderSize+media.MaxFrameSize {
-		return ErrMalformed
+		return nil, ErrMalformed
 	}
 	c.Layout = computeLayout(bodySize)
-	if len(c.Shard) != c.Layout.ShardSize || c.BlockIndex >= c.Layout.BlockCount {
-		return ErrMalformed
+	if len(c.Shard) < c.Layout.ShardSize || c.BlockIndex >= c.Layout.BlockCount {
+		return nil, ErrMalformed
 	}
 	if block := c.Layout.GetBlock(c.BlockIndex); c.ShardIndex >= block.DataCount+block.ParityCount {
-		return ErrMalformed
+		return nil, ErrMalformed
 	}
-	return nil
+	c.Shard, rest = c.Shard[:c.Layout.ShardSize], c.Shard[c.Layout.ShardSize:]
+	if len(rest) == 0 || rest[0] == 0 {
+		return nil, nil
+	}
+	return rest, nil
 }
 
 // GetChunks returns the payloads of frame's data shards. They are computed once per frame.
@@ -122,11 +128,21 @@ func splitFrame(frame *media.Frame) [][]byte {
 
 func allocatePayloads(count int, layout Layout) [][]byte {
 	size := ChunkHeaderSize + layout.ShardSize
-	buffer, payloads := make([]byte, count*size), make([][]byte, count)
+	capacity := size
+	if layout.ShardSize >= minPaddedShardSize {
+		capacity = ChunkHeaderSize + MaxShardSize
+	}
+	buffer, payloads := make([]byte, count*capacity), make([][]byte, count)
 	for index := range payloads {
-		payloads[index] = buffer[index*size:][:size:size]
+		payloads[index] = buffer[index*capacity:][:size:capacity]
 	}
 	return payloads
+}
+
+// PadChunk extends payload, from GetChunks or GetParity, with zeros to size bytes, so that chunks of
+// several frames fit one GSO send. It leaves a payload unchanged that is under 80% of the maximum size.
+func PadChunk(payload []byte, size int) []byte {
+	return payload[:min(max(size, len(payload)), cap(payload))]
 }
 
 // ReadBody sets frame's Generation, CaptureTime, Timestamp and Data from the concatenated data shards.

@@ -43,9 +43,11 @@ const (
 
 // The longest intervals between two packets of each side.
 const (
-	KeepaliveInterval     = 50 * time.Millisecond
-	IdleKeepaliveInterval = 200 * time.Millisecond
-	FeedbackInterval      = 250 * time.Millisecond
+	// BatchKeepaliveInterval applies while a sender collects frames for one send.
+	BatchKeepaliveInterval = 90 * time.Millisecond
+	KeepaliveInterval      = 50 * time.Millisecond
+	IdleKeepaliveInterval  = 200 * time.Millisecond
+	FeedbackInterval       = 250 * time.Millisecond
 )
 
 // Packet is a plaintext RTP packet from a sender.

@@ -183,20 +183,27 @@ func (r *Receiver) HandleRTP(wallTime time.Time, data []byte) {
 		r.path = mediawire.DecodePathStatus(packet.Timestamp)
 	case mediawire.TypeChunk, mediawire.TypeStartChunk:
 		r.path = mediawire.DecodePathStatus(packet.Timestamp)
-		r.handleChunk(wallTime, &packet)
+		r.handleChunks(wallTime, &packet)
 	case mediawire.TypeSpliceChunk:
-		r.handleChunk(wallTime, &packet)
+		r.handleChunks(wallTime, &packet)
 	}
 }
 
-func (r *Receiver) handleChunk(wallTime time.Time, packet *mediawire.Packet) {
+func (r *Receiver) handleChunks(wallTime time.Time, packet *mediawire.Packet) {
 	var chunk mediawire.Chunk
-	if err := chunk.Parse(packet.Payload); err != nil || chunk.Track == media.HeartbeatTrack && !r.config.AllTracks {
-		r.statistics.InvalidPacketCount++
-		return
+	var err error
+	for rest := packet.Payload; rest != nil; {
+		if rest, err = chunk.Parse(rest); err != nil || chunk.Track == media.HeartbeatTrack && !r.config.AllTracks {
+			r.statistics.InvalidPacketCount++
+			return
+		}
+		r.addChunk(wallTime, packet, &chunk)
 	}
+}
+
+func (r *Receiver) addChunk(wallTime time.Time, packet *mediawire.Packet, chunk *mediawire.Chunk) {
 	laneIndex := min(int(chunk.Track), len(r.lanes)-1)
-	a := r.lanes[laneIndex].findAssembly(&chunk)
+	a := r.lanes[laneIndex].findAssembly(chunk)
 	if a == nil {
 		r.statistics.RedundantChunkCount++
 		return
@@ -204,7 +211,7 @@ func (r *Receiver) handleChunk(wallTime time.Time, packet *mediawire.Packet) {
 	if a.payloadType != mediawire.TypeStartChunk {
 		a.payloadType, a.predecessorTag = packet.Type, packet.Timestamp
 	}
-	if needed, recoveredCount := a.addShard(&chunk); needed {
+	if needed, recoveredCount := a.addShard(chunk); needed {
 		a.updateTime, a.frame.ArrivalTime = r.lastTime, wallTime
 		r.statistics.RecoveredChunkCount += uint64(recoveredCount)
 	} else {

@@ -94,7 +94,7 @@ func NewShow(generations ...Generation) *Show {
 			}
 		}
 		for index := 0; generation.Audio && index < int((generation.End-generation.Start)/audioInterval); index++ {
-			addFrame(media.AudioTrack, index, generation.Start+time.Duration(index)*audioInterval, 0, audioFrameSize, true)
+			addFrame(media.AudioTrack, index, generation.Start+time.Duration(index)*audioInterval, 0, audioFrameSize*(0.8+0.4*random.Float64()), true)
 		}
 	}
 	slices.SortStableFunc(show.publications, func(first, second publication) int { return cmp.Compare(first.time, second.time) })

@@ -42,8 +42,8 @@ type Trial struct {
 	Show *Show
 	Link link.Parameters
 	// JoinTime and EndTime are show times.
-	JoinTime, EndTime        time.Duration
-	AllTracks, DisableParity bool
+	JoinTime, EndTime                         time.Duration
+	AllTracks, DisableParity, DisableBatching bool
 	// LeaveAtFirstFrame ends the trial when the relay would learn that the viewer has left.
 	LeaveAtFirstFrame bool
 	Fault             Fault
