@@ -1,0 +1,126 @@
+package store
+
+import (
+	"time"
+)
+
+var faultKinds = []string{"pause", "partition", "clock step", "reconnection", "full disk", "restart", "restart of all", "corrupt disk", "old disk", "empty disk", "two empty disks"}
+
+// injectFault returns false if the fault model forbids the fault at this moment: an old or corrupt
+// disk is undetectable, so no other disk may be damaged at the same time. Any number may be erased.
+func (c *simulatedCluster) injectFault(kind string) bool {
+	index, anyNode := c.random.IntN(ReplicaCount), c.random.IntN(simulatedNodeCount)
+	node := &c.replicas[index]
+	switch kind {
+	case "pause":
+		c.pauseEnds[anyNode] = c.now + c.drawDuration(time.Second)
+	case "partition":
+		end := c.now + c.drawDuration(time.Second)
+		for other := range simulatedNodeCount {
+			c.partitionEnd[anyNode][other], c.partitionEnd[other][anyNode] = pickRandom(c.random, 0, end), pickRandom(c.random, 0, end)
+		}
+	case "clock step":
+		node.clockOffset = c.drawDuration(20*time.Second) - 10*time.Second
+	case "reconnection":
+		setReachable := func(isReachable bool) {
+			c.updateClient(anyNode%simulatedClientCount, func(client *quorum) { client.setReachable(c.getTime(), index, isReachable) })
+		}
+		setReachable(false)
+		c.scheduleEvent(c.drawDuration(100*time.Millisecond), func() { setReachable(true) })
+	case "full disk":
+		node.disk.failingOperation = 1 + c.random.IntN(4)
+	case "restart":
+		c.restartReplica(index)
+	case "restart of all":
+		for index := range ReplicaCount {
+			c.restartReplica(index)
+		}
+	case "corrupt disk":
+		corrupt := node.disk.copySyncedData()
+		for _, segment := range corrupt.segments {
+			zeroRandomRange(c.random, segment.data)
+		}
+		return c.replaceDisk(index, corrupt, damageOld, damageNone)
+	case "old disk":
+		backup := node.backup
+		node.backup = node.disk.copySyncedData()
+		return backup != nil && backup.mustReplay().state.generation <= c.getLatestGeneration() && c.replaceDisk(index, backup, damageOld, damageNone)
+	case "empty disk":
+		return c.replaceDisk(index, &simulatedDisk{}, damageErased, damageNone)
+	case "two empty disks":
+		c.scheduleEvent(c.drawDuration(100*time.Millisecond), func() {
+			c.replaceDisk((index+1+c.random.IntN(2))%ReplicaCount, &simulatedDisk{}, damageErased, damageErased)
+		})
+		return c.replaceDisk(index, &simulatedDisk{}, damageErased, damageErased)
+	}
+	return true
+}
+
+func (c *simulatedCluster) replaceDisk(index int, replacement *simulatedDisk, damage, maxOtherDamage diskDamage) bool {
+	if max(c.replicas[(index+1)%ReplicaCount].damage, c.replicas[(index+2)%ReplicaCount].damage) > maxOtherDamage {
+		return false
+	}
+	c.restartReplica(index)
+	c.replicas[index].disk, c.replicas[index].damage = replacement, damage
+	return true
+}
+
+func (c *simulatedCluster) getLatestGeneration() (generation uint64) {
+	for _, node := range c.replicas {
+		generation = max(generation, node.disk.copySyncedData().mustReplay().state.generation)
+	}
+	return generation
+}
+
+// defect removes one safety mechanism, to show that the simulation detects its absence. Defects act
+// from outside, on messages and memory, so the product has no switch for them.
+type defect string
+
+const (
+	defectNone                defect = ""
+	defectMergesOnePeer       defect = "rule 1: merges only one peer"
+	defectIgnoresIncarnations defect = "rule 2: clients ignore incarnations"
+	defectReusesIncarnation   defect = "rule 2: incarnation comes from the replica's own disk"
+	defectCopiesClaims        defect = "rule 3: takes claims from a peer"
+	defectNoWatermark         defect = "keeps no watermark"
+	defectUnmergedWatermark   defect = "does not merge watermarks"
+	defectKeepsGeneration     defect = "keeps the generation after two empty disks"
+	defectRepliesBeforeFsync  defect = "replies before fsync"
+)
+
+func (d defect) alterMessage(receiver int, message []byte) []byte {
+	switch kind, body := messageKind(message[1]), message[prefixSize:]; {
+	case kind == kindResults && d == defectIgnoresIncarnations:
+		state := decodeState(body[1:])
+		clear(state.incarnations[:])
+		copy(body[1:], appendState(nil, state))
+	case kind == kindPeerReply && d != defectNone:
+		reply := decodePeerReply(body)
+		switch {
+		case d == defectMergesOnePeer && reply.senderIndex == (receiver+1)%ReplicaCount:
+			reply.records = nil
+		case d == defectReusesIncarnation:
+			reply.state.incarnations[receiver] = 0
+		case d == defectUnmergedWatermark:
+			reply.state.watermark = 0
+		case d == defectKeepsGeneration:
+			reply.state.generation = 1
+		}
+		return encodePeerReply(reply)
+	}
+	return message
+}
+
+func copyClaims(target, source *replica) {
+	if source == nil {
+		return
+	}
+	for _, bucket := range source.table.buckets {
+		for session, original := range bucket {
+			if value, exists := target.table.getEntry(session); exists && value.RedeemedEpoch == original.RedeemedEpoch {
+				value.claim, value.verdict = original.claim, original.verdict
+				target.table.putEntry(session, value)
+			}
+		}
+	}
+}

@@ -1,0 +1,282 @@
+package store
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+var (
+	seedCount = flag.Uint64("seeds", 300, "number of seeds that TestSimulation runs")
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSimulation")
+)
+
+var (
+	errNotLinearizable = errors.New("history is not linearizable")
+	errNotDurable      = errors.New("acknowledged call is on fewer than two disks")
+)
+
+// acknowledgedCall is a successful issue (Epoch 0) or redemption, with its generation.
+type acknowledgedCall = RedeemRequest
+
+// ticketModel is the sequential specification of one session in one generation. Its state is the
+// list of calls so far. A failed call promises nothing, so histories hold only successful ones.
+var ticketModel = porcupine.Model{
+	Partition: func(history []porcupine.Operation) [][]porcupine.Operation {
+		partitions := map[acknowledgedCall][]porcupine.Operation{}
+		for _, operation := range history {
+			call := operation.Input.(acknowledgedCall)
+			key := acknowledgedCall{Session: call.Session, Generation: call.Generation}
+			partitions[key] = append(partitions[key], operation)
+		}
+		return slices.Collect(maps.Values(partitions))
+	},
+	Init: func() any { return []acknowledgedCall(nil) },
+	Step: func(state, input, _ any) (bool, any) {
+		earlierCalls, call := state.([]acknowledgedCall), input.(acknowledgedCall)
+		isIssued := slices.ContainsFunc(earlierCalls, func(earlier acknowledgedCall) bool { return earlier.ThroughEpoch >= call.Epoch })
+		isSpent := slices.ContainsFunc(earlierCalls, func(earlier acknowledgedCall) bool {
+			return earlier.Epoch >= call.Epoch && call.TicketExpiry.Unix() <= max(earlier.TicketExpiry.Unix(), earlier.Expiry.Unix())
+		})
+		return call.Epoch == 0 || isIssued && !isSpent, append(slices.Clip(earlierCalls), call)
+	},
+	Equal: func(a, b any) bool { return len(a.([]acknowledgedCall)) == len(b.([]acknowledgedCall)) }, // Porcupine compares only states of the same calls.
+}
+
+type simulation struct {
+	*simulatedCluster
+	history     []porcupine.Operation
+	unused      []RedeemRequest // The first ticket of each acknowledged window that was not yet presented.
+	presented   []RedeemRequest
+	reserved    []RedeemRequest // Long-lived tickets of sessions that only the final check uses.
+	eventCounts map[string]int
+}
+
+func pickRandom[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+// runSimulation draws the fault rates from the seed, runs a workload under them, and then checks
+// that the healed store is available and has lost nothing.
+func runSimulation(seed uint64, injected defect) *simulation {
+	const faultDuration = 4 * time.Second
+	random := rand.New(rand.NewPCG(seed, 0))
+	s := &simulation{simulatedCluster: newSimulatedCluster(random, injected, pickRandom(random, DefaultTimeout, 3*time.Second)), eventCounts: map[string]int{}}
+	s.clientFaults = networkFaults{pickRandom(random, 0, 0.05, 0.3), pickRandom(random, 0, 0.1, 0.5), pickRandom(random, 0, 0.1, 0.4)}
+	s.peerFaults = networkFaults{pickRandom(random, 0, 0, 0.05), pickRandom(random, 0, 0.5), pickRandom(random, 0, 0, 0.1)}
+	s.maxFsyncDuration = pickRandom(random, time.Millisecond, 5*time.Millisecond, 30*time.Millisecond)
+	for range 150 {
+		s.scheduleEvent(s.drawDuration(faultDuration), s.startRandomOperation)
+	}
+	// A few kinds per seed reach deeper states than all kinds at once, which mostly keep the store down.
+	kinds := []string{"empty disk"}
+	for range pickRandom(random, 1, 2, 4, 12) {
+		kinds = append(kinds, pickRandom(random, faultKinds...))
+	}
+	for range pickRandom(random, 4, 16, 48) {
+		s.scheduleEvent(s.drawDuration(faultDuration), func() {
+			if kind := pickRandom(random, kinds...); s.injectFault(kind) {
+				s.eventCounts[kind]++
+			}
+		})
+	}
+	s.advanceTime(faultDuration)
+
+	s.clientFaults, s.peerFaults = networkFaults{}, networkFaults{}
+	for index := range s.replicas {
+		s.replicas[index].disk.failingOperation = 0
+	}
+	s.advanceTime(2 * maxMessageDelay)
+	s.checkHealedStore()
+	if !porcupine.CheckOperations(ticketModel, s.history) {
+		s.recordError(errNotLinearizable)
+	}
+	return s
+}
+
+func (s *simulation) drawSession() (session wire.SessionID) {
+	byteOrder.PutUint64(session[:], s.random.Uint64())
+	return session
+}
+
+func (s *simulation) drawExpiry() time.Time {
+	return s.getTime().Add(pickRandom(s.random, time.Second, 2*time.Second, time.Minute)).Truncate(time.Second)
+}
+
+func (s *simulation) startRandomOperation() {
+	switch choice := s.random.IntN(20); {
+	case choice == 0:
+		s.issueWindow(IssueRequest{s.drawSession(), 8, simulationStart.Add(time.Hour)}, &s.reserved)
+	case choice == 1 && len(s.presented) > 0: // A ticket that was never issued.
+		ticket := pickRandom(s.random, s.presented...)
+		ticket.Session = s.drawSession()
+		s.redeemTicket(ticket, false)
+	case choice == 2 && len(s.presented) > 0: // A refresh, possibly by a relay that the viewer has left.
+		ticket := pickRandom(s.random, s.presented...)
+		s.issueWindow(IssueRequest{ticket.Session, ticket.ThroughEpoch, s.drawExpiry()}, &s.unused)
+	case choice <= 6 && len(s.presented) > 0: // A replay, possibly after its expiry at a relay with a slow clock.
+		s.redeemTicket(pickRandom(s.random, s.presented...), false)
+	case choice <= 15 && len(s.unused) > 0:
+		ticket := s.unused[len(s.unused)-1]
+		s.unused = s.unused[:len(s.unused)-1]
+		for range 1 + s.random.IntN(3) {
+			ticket.Epoch += pickRandom[wire.Epoch](s.random, 0, 0, 0, 1)
+			s.presented = append(s.presented, ticket)
+			s.redeemTicket(ticket, false)
+		}
+	default:
+		s.issueWindow(IssueRequest{s.drawSession(), 8, s.drawExpiry()}, &s.unused)
+	}
+}
+
+func (s *simulation) runOnRandomClient(start func(*quorum)) {
+	clientIndex := s.random.IntN(simulatedClientCount)
+	s.scheduleOnNode(ReplicaCount+clientIndex, s.drawDuration(time.Millisecond), func() { s.updateClient(clientIndex, start) })
+}
+
+func (s *simulation) issueWindow(request IssueRequest, tickets *[]RedeemRequest) {
+	s.runOnRandomClient(func(client *quorum) {
+		startTime, disks := s.now, s.listIntactDisks()
+		client.startIssue(s.getTime(), request, func(generation uint64, err error) {
+			if err == nil {
+				s.eventCounts["issue"]++
+				call := acknowledgedCall{Session: request.Session, Generation: generation, ThroughEpoch: request.ThroughEpoch, Expiry: request.Expiry}
+				*tickets = append(*tickets, s.recordSuccess(call, startTime, disks))
+			}
+		})
+	})
+}
+
+func (s *simulation) redeemTicket(ticket RedeemRequest, mustSucceed bool) {
+	ticket.ThroughEpoch, ticket.Expiry = ticket.Epoch+8, s.drawExpiry()
+	s.runOnRandomClient(func(client *quorum) {
+		startTime, disks := s.now, s.listIntactDisks()
+		client.startRedemption(s.getTime(), ticket, func(err error) {
+			if err == nil {
+				s.eventCounts["redemption"]++
+				s.unused = append(s.unused, s.recordSuccess(ticket, startTime, disks))
+			} else if mustSucceed {
+				s.recordError(fmt.Errorf("healed store refused the unused ticket %+v: %w", ticket, err))
+			}
+		})
+	})
+}
+
+// listIntactDisks has nil for a damaged disk. Damage always replaces the disk object.
+func (s *simulation) listIntactDisks() (disks [ReplicaCount]*simulatedDisk) {
+	for index, node := range s.replicas {
+		if node.damage == damageNone {
+			disks[index] = node.disk
+		}
+	}
+	return disks
+}
+
+// recordSuccess checks that call is durable on two disks, counting those damaged since startTime, and
+// returns the first ticket of the window that it issued.
+func (s *simulation) recordSuccess(call acknowledgedCall, startTime time.Duration, initialDisks [ReplicaCount]*simulatedDisk) RedeemRequest {
+	s.history = append(s.history, porcupine.Operation{Input: call, Call: int64(startTime), Return: int64(s.now)})
+	missingCount := 0
+	for index, node := range s.replicas {
+		if node.disk == initialDisks[index] {
+			contents := node.disk.copySyncedData().mustReplay()
+			stored, _ := contents.table.getEntry(call.Session)
+			if (stored.IssuedEpoch < call.ThroughEpoch || stored.RedeemedEpoch < call.Epoch) && contents.state.watermark < call.Expiry.Unix() {
+				missingCount++
+			}
+		}
+	}
+	if missingCount > 1 {
+		s.recordError(fmt.Errorf("%w: %+v", errNotDurable, call))
+	}
+	return RedeemRequest{Session: call.Session, Epoch: call.ThroughEpoch - 7, Generation: call.Generation, TicketExpiry: call.Expiry, ThroughEpoch: call.ThroughEpoch}
+}
+
+// checkHealedStore kills one replica, so that each of the others must agree to every call.
+func (s *simulation) checkHealedStore() {
+	s.killReplica(s.random.IntN(ReplicaCount))
+	var fresh []RedeemRequest
+	s.issueWindow(IssueRequest{s.drawSession(), 8, simulationStart.Add(time.Hour)}, &fresh)
+	s.advanceTime(DefaultTimeout)
+	if len(fresh) == 0 {
+		s.recordError(errors.New("healed store issued no ticket"))
+		return
+	}
+	for _, ticket := range append(s.reserved, fresh...) {
+		s.redeemTicket(ticket, ticket.Generation == fresh[0].Generation)
+	}
+	for _, ticket := range s.presented {
+		s.redeemTicket(ticket, false)
+	}
+	s.advanceTime(DefaultTimeout)
+}
+
+func TestSimulation(t *testing.T) {
+	var mutex sync.Mutex
+	totals := map[string]int{}
+	group, ctx := errgroup.WithContext(t.Context())
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
+		group.Go(func() error {
+			result := runSimulation(seed, defectNone)
+			if result.err != nil {
+				return fmt.Errorf("seed %d (repeat with -first-seed %[1]d -seeds 1): %w", seed, result.err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for name, count := range result.eventCounts {
+				totals[name] += count
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	delete(totals, "")
+	t.Logf("%d seeds: %v", *seedCount, totals)
+}
+
+func TestSeedDeterminesHistory(t *testing.T) {
+	for seed := range uint64(10) {
+		if first, second := runSimulation(seed, defectNone), runSimulation(seed, defectNone); !reflect.DeepEqual(first.history, second.history) {
+			t.Errorf("seed %d gave two different histories", seed)
+		}
+	}
+}
+
+func TestEachDefectIsDetected(t *testing.T) {
+	const maxSeedCount = 3000
+	for injected, expected := range map[defect]error{
+		defectMergesOnePeer:       errNotLinearizable,
+		defectIgnoresIncarnations: errNotLinearizable,
+		defectReusesIncarnation:   errNotLinearizable,
+		defectCopiesClaims:        errNotLinearizable,
+		defectNoWatermark:         errNotLinearizable,
+		defectUnmergedWatermark:   errNotLinearizable,
+		defectKeepsGeneration:     errNotLinearizable,
+		defectRepliesBeforeFsync:  errNotDurable,
+	} {
+		t.Run(string(injected), func(t *testing.T) {
+			t.Parallel()
+			for seed := uint64(1); seed <= maxSeedCount; seed++ {
+				if errors.Is(runSimulation(seed, injected).err, expected) {
+					t.Logf("detected at seed %d", seed)
+					return
+				}
+			}
+			t.Errorf("none of %d seeds failed with %q", maxSeedCount, expected)
+		})
+	}
+}
