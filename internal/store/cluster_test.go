@@ -1,11 +1,17 @@
 package store_test
 
 import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"go.uber.org/goleak"
 
 	"github.com/liverelay/liverelay/internal/auth/authtest"
+	"github.com/liverelay/liverelay/internal/store"
 	"github.com/liverelay/liverelay/internal/store/storetest"
 )
 
@@ -22,3 +28,59 @@ func startDeployment(tb testing.TB) storetest.Deployment { return startCluster(t
 func TestConformance(t *testing.T) { storetest.RunConformanceTests(t, startDeployment) }
 
 func BenchmarkStore(b *testing.B) { storetest.RunBenchmarks(b, startDeployment) }
+
+func TestHistoryAndSnapshotShowEachAnswer(t *testing.T) {
+	cluster, historyFile := startCluster(t), filepath.Join(t.TempDir(), "history")
+	if err := os.WriteFile(historyFile, []byte("partial entry"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	cluster.StopReplica(0)
+	cluster.Options[0].Testing = store.TestingOptions{HistoryFile: historyFile, LoseUnsyncedWrites: true}
+	cluster.StartReplica(0)
+	cluster.WaitUntilRecovered()
+	cluster.StopReplica(2)
+	client := cluster.StartClient(time.Minute)
+	tickets := storetest.IssueTickets(t, client, 1)
+	storetest.RedeemTickets(t, client, tickets, nil)
+	storetest.RedeemTickets(t, client, tickets, store.ErrSpent)
+	storetest.IssueTickets(t, client, 1) // One refusal ends a call, but a grant waits for replica 0.
+	cluster.StopReplica(0)
+
+	history, err := store.ReadHistory(historyFile)
+	if err != nil || len(history) != 4 {
+		t.Fatalf("history = %+v, err = %v, expected 4 entries", history, err)
+	}
+	for index, expected := range []store.Verdict{store.VerdictGranted, store.VerdictGranted, store.VerdictSpent} {
+		if entry := history[index]; entry.Verdict != expected || entry.IsRedemption() != (index > 0) || entry.Session != tickets[0].Session || entry.ReplicaGeneration != tickets[0].Generation {
+			t.Errorf("entry %d = %+v, expected verdict %d for %+v", index, entry, expected, tickets[0])
+		}
+	}
+	snapshot, err := store.ReadSnapshot(cluster.Options[0].Directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual, expected := snapshot.GetRecord(tickets[0].Session), (store.Record{RedeemedEpoch: 1, IssuedEpoch: 9, Expiry: tickets[0].Expiry.Unix()}); actual != expected {
+		t.Errorf("record = %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestDirectoryServesOneReplica(t *testing.T) {
+	if _, err := store.NewServer(startCluster(t).Options[0]); err == nil || !strings.Contains(err.Error(), "in use") {
+		t.Errorf("err = %v, expected one that reports the directory in use", err)
+	}
+}
+
+func TestMisconfiguredClientGetsNoQuorum(t *testing.T) {
+	cluster := startCluster(t)
+	tickets := storetest.IssueTickets(t, cluster.StartClient(time.Minute), 2)
+	address := cluster.Addresses[0]
+	for index, options := range []store.ClientOptions{
+		{Addresses: cluster.Addresses, TLSConfig: authtest.New(t).GetKeyring("test").GetClientTLSConfig()},
+		{Addresses: [store.ReplicaCount]string{address, address, address}, TLSConfig: cluster.Options[0].ClientTLSConfig},
+	} {
+		options.Logger = slog.New(slog.DiscardHandler)
+		client := store.NewClient(options)
+		go func() { _ = client.Run(t.Context()) }()
+		storetest.RedeemTickets(t, client, tickets[index:index+1], store.ErrNoQuorum)
+	}
+}

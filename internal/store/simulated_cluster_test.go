@@ -67,6 +67,7 @@ type simulatedCluster struct {
 	clients      [simulatedClientCount]*quorum
 	pauseEnds    [simulatedNodeCount]time.Duration
 	partitionEnd [simulatedNodeCount][simulatedNodeCount]time.Duration // By sender and receiver.
+	linkDelays   [simulatedNodeCount][simulatedNodeCount]time.Duration
 
 	clientFaults, peerFaults networkFaults
 	maxFsyncDuration         time.Duration
@@ -133,7 +134,7 @@ func (c *simulatedCluster) transmitMessage(sender, receiver int, message []byte,
 	}
 	message = c.defect.alterMessage(receiver, slices.Clone(message))
 	for isCopy := false; !isCopy || c.random.Float64() < faults.duplication; isCopy = true {
-		delay := c.drawDuration(2 * time.Millisecond)
+		delay := c.linkDelays[sender][receiver] + c.drawDuration(2*time.Millisecond)
 		if c.random.Float64() < faults.longDelay {
 			delay = c.drawDuration(maxMessageDelay >> c.random.IntN(4))
 		}

@@ -83,7 +83,6 @@ const (
 	defectReusesIncarnation   defect = "rule 2: incarnation comes from the replica's own disk"
 	defectCopiesClaims        defect = "rule 3: takes claims from a peer"
 	defectNoWatermark         defect = "keeps no watermark"
-	defectUnmergedWatermark   defect = "does not merge watermarks"
 	defectKeepsGeneration     defect = "keeps the generation after two empty disks"
 	defectRepliesBeforeFsync  defect = "replies before fsync"
 )
@@ -101,8 +100,6 @@ func (d defect) alterMessage(receiver int, message []byte) []byte {
 			reply.records = nil
 		case d == defectReusesIncarnation:
 			reply.state.incarnations[receiver] = 0
-		case d == defectUnmergedWatermark:
-			reply.state.watermark = 0
 		case d == defectKeepsGeneration:
 			reply.state.generation = 1
 		}

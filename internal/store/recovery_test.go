@@ -1,0 +1,149 @@
+package store
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+// scriptedCluster is a simulated cluster without random faults.
+type scriptedCluster struct {
+	*simulatedCluster
+	t *testing.T
+}
+
+func startScriptedCluster(t *testing.T) scriptedCluster {
+	c := scriptedCluster{newSimulatedCluster(rand.New(rand.NewPCG(1, 0)), defectNone, DefaultTimeout), t}
+	c.advanceTime(time.Second)
+	return c
+}
+
+func (c scriptedCluster) issueTicket(session wire.SessionID, lifetime time.Duration) (ticket RedeemRequest, err error) {
+	expiry := c.getTime().Add(lifetime)
+	ticket = RedeemRequest{Session: session, Epoch: 1, TicketExpiry: expiry, ThroughEpoch: 9, Expiry: expiry}
+	c.updateClient(0, func(client *quorum) {
+		client.startIssue(c.getTime(), IssueRequest{session, 8, expiry}, func(generation uint64, result error) { ticket.Generation, err = generation, result })
+	})
+	c.advanceTime(DefaultTimeout)
+	return ticket, err
+}
+
+func (c scriptedCluster) mustIssueTicket(session wire.SessionID, lifetime time.Duration) RedeemRequest {
+	c.t.Helper()
+	ticket, err := c.issueTicket(session, lifetime)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return ticket
+}
+
+func (c scriptedCluster) requireRedemption(ticket RedeemRequest, expected error) (latency time.Duration) {
+	c.t.Helper()
+	startTime, results := c.now, []error{}
+	c.updateClient(0, func(client *quorum) {
+		client.startRedemption(c.getTime(), ticket, func(err error) { latency, results = c.now-startTime, append(results, err) })
+	})
+	c.advanceTime(DefaultTimeout)
+	if len(results) != 1 || !errors.Is(results[0], expected) {
+		c.t.Fatalf("results = %v, expected one result: %v", results, expected)
+	}
+	return latency
+}
+
+func TestWatermarkOutlivesEveryDiskWhileClocksAreSlow(t *testing.T) {
+	c := startScriptedCluster(t)
+	ticket := c.mustIssueTicket(wire.SessionID{1}, 2*time.Second)
+	c.requireRedemption(ticket, nil)
+	c.advanceTime(4 * time.Second)
+	for index := range c.replicas {
+		if count := c.replicas[index].core.table.entryCount; count != 0 {
+			t.Fatalf("replica %d holds %d expired records", index, count)
+		}
+		c.replicas[index].clockOffset = -time.Hour
+		c.replaceDisk(index, &simulatedDisk{}, damageErased, damageNone)
+		c.advanceTime(2 * time.Second)
+	}
+	c.mustIssueTicket(ticket.Session, time.Minute)
+	c.requireRedemption(ticket, ErrSpent)
+}
+
+func TestTwoEmptyDisksVoidAllTickets(t *testing.T) {
+	for survivor := range ReplicaCount {
+		c := startScriptedCluster(t)
+		ticket := c.mustIssueTicket(wire.SessionID{1}, time.Hour)
+		c.replaceDisk((survivor+1)%ReplicaCount, &simulatedDisk{}, damageErased, damageErased)
+		c.replaceDisk((survivor+2)%ReplicaCount, &simulatedDisk{}, damageErased, damageErased)
+		c.advanceTime(2 * time.Second)
+		c.killReplica((survivor + 1) % ReplicaCount)
+		c.requireRedemption(ticket, ErrSpent)
+		c.requireRedemption(c.mustIssueTicket(wire.SessionID{2}, time.Hour), nil)
+	}
+}
+
+func TestRestartedReplicaWaitsForBothPeers(t *testing.T) {
+	c := startScriptedCluster(t)
+	ticket := c.mustIssueTicket(wire.SessionID{1}, time.Hour)
+	c.killReplica(0)
+	c.restartReplica(1)
+	c.advanceTime(2 * time.Second)
+	c.requireRedemption(ticket, ErrNoQuorum)
+	c.startReplica(0)
+	c.advanceTime(2 * time.Second)
+	ticket.Epoch++
+	c.requireRedemption(ticket, nil)
+}
+
+func TestSupersededIncarnationRecoversAgain(t *testing.T) {
+	c := startScriptedCluster(t)
+	c.sendRequest(0, 1, encodePeerRequest(peerRequest{senderIndex: 0, incarnation: 7}), func([]byte) {})
+	c.advanceTime(time.Second)
+	if incarnation := c.replicas[0].core.state.incarnations[0]; incarnation != 8 {
+		t.Errorf("incarnation = %d, expected 8", incarnation)
+	}
+	c.killReplica(2)
+	c.requireRedemption(c.mustIssueTicket(wire.SessionID{1}, time.Hour), nil)
+}
+
+func TestPausedReplicaAddsNoLatency(t *testing.T) {
+	c := startScriptedCluster(t)
+	c.pauseEnds[1] = time.Hour
+	const roundTripAndFsync = 5 * time.Millisecond
+	if latency := c.requireRedemption(c.mustIssueTicket(wire.SessionID{1}, time.Hour), nil); latency > roundTripAndFsync {
+		t.Errorf("virtual latency = %v, expected at most %v", latency, roundTripAndFsync)
+	}
+}
+
+func TestCallFailsAtOnceWithoutTwoReachableReplicas(t *testing.T) {
+	c := startScriptedCluster(t)
+	ticket := c.mustIssueTicket(wire.SessionID{1}, time.Hour)
+	c.clients[0].setReachable(c.getTime(), 0, false)
+	c.clients[0].setReachable(c.getTime(), 2, false)
+	if latency := c.requireRedemption(ticket, ErrNoQuorum); latency != 0 {
+		t.Errorf("virtual latency = %v, expected 0", latency)
+	}
+}
+
+func TestSessionLimitRefusesOnlyNewSessions(t *testing.T) {
+	c := startScriptedCluster(t)
+	ticket := c.mustIssueTicket(wire.SessionID{1}, time.Hour)
+	for _, node := range c.replicas {
+		node.core.limits.maxSessionCount = 1
+	}
+	if _, err := c.issueTicket(wire.SessionID{2}, time.Hour); !errors.Is(err, ErrNoQuorum) {
+		t.Errorf("err = %v, expected %v", err, ErrNoQuorum)
+	}
+	c.requireRedemption(ticket, nil)
+}
+
+func TestCompactionBoundsTheLog(t *testing.T) {
+	c := startScriptedCluster(t)
+	for range 200 {
+		c.mustIssueTicket(wire.SessionID{1}, time.Hour)
+	}
+	if segments := c.replicas[0].disk.segments; len(segments) != 1 || len(segments[0].data) > 20*recordSize {
+		t.Errorf("log has %d segments and the first has %d bytes, expected one of at most %d", len(segments), len(segments[0].data), 20*recordSize)
+	}
+}
