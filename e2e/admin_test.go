@@ -12,7 +12,6 @@ import (
 	"github.com/liverelay/liverelay/client"
 	"github.com/liverelay/liverelay/internal/admin"
 	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/config"
 	"github.com/liverelay/liverelay/internal/localcluster"
 )
 

@@ -109,6 +109,28 @@ func runCommand(t *testing.T, arguments ...string) (stdout, stderr string, err e
 	return string(output), errorOutput.String(), err
 }
 
+// startProcess runs a program until the test ends. A failed test prints its output.
+func startProcess(t *testing.T, executable string, arguments ...string) (command *exec.Cmd, readLog func() []byte) {
+	log, err := os.Create(filepath.Join(t.TempDir(), "output.log"))
+	requireNoError(t, err)
+	defer log.Close()
+	command = exec.CommandContext(t.Context(), executable, arguments...)
+	command.Stdout, command.Stderr = log, log
+	requireNoError(t, command.Start())
+	readLog = func() []byte {
+		text, err := os.ReadFile(log.Name())
+		requireNoError(t, err)
+		return text
+	}
+	t.Cleanup(func() {
+		_ = command.Wait()
+		if t.Failed() {
+			t.Logf("log of %s %s:\n%s", filepath.Base(executable), arguments[0], readLog())
+		}
+	})
+	return command, readLog
+}
+
 // waitUntil polls check until it returns nil, and fails the test with its last error after waitTimeout.
 func waitUntil(t *testing.T, check func() error) {
 	t.Helper()

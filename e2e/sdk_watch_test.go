@@ -40,26 +40,8 @@ func startSDKCluster(t *testing.T, configure func(*localcluster.Node)) sdkCluste
 
 // startClient runs a liverelay command for the show until the test ends.
 func (c sdkCluster) startClient(name string, role auth.Role, arguments ...string) (command *exec.Cmd, readLog func() []byte) {
-	t := c.t
-	log, err := os.Create(filepath.Join(t.TempDir(), name+".log"))
-	requireNoError(t, err)
-	defer log.Close()
-	arguments = append([]string{name, "--gateway", c.GetGatewayURL(), "--show", sdkShow, "--token", signToken(t, c.Cluster, sdkShow, role)}, arguments...)
-	command = exec.CommandContext(t.Context(), getBinaryPath("liverelay"), arguments...)
-	command.Stderr = log
-	requireNoError(t, command.Start())
-	readLog = func() []byte {
-		text, err := os.ReadFile(log.Name())
-		requireNoError(t, err)
-		return text
-	}
-	t.Cleanup(func() {
-		_ = command.Wait()
-		if t.Failed() {
-			t.Logf("log of %s:\n%s", name, readLog())
-		}
-	})
-	return command, readLog
+	arguments = append([]string{name, "--gateway", c.GetGatewayURL(), "--show", sdkShow, "--token", signToken(c.t, c.Cluster, sdkShow, role)}, arguments...)
+	return startProcess(c.t, getBinaryPath("liverelay"), arguments...)
 }
 
 func (c sdkCluster) findRelay(address netip.AddrPort) *localcluster.Node {

@@ -35,8 +35,10 @@ func TestStoppedClusterKeepsItsPortsAndDirectory(t *testing.T) {
 
 func TestEntriesFollowEditedAddresses(t *testing.T) {
 	cluster := newTestCluster(t, "", Options{
-		Regions:   []Region{{Name: "eu", RelayCount: 1, OriginCount: 1}, {Name: "us", RelayCount: 1}},
-		Configure: func(node *Node) { node.Config.Relay.Advertise = append(node.Config.Relay.Advertise[:0], node.Config.Admin.Listen) },
+		Regions: []Region{{Name: "eu", RelayCount: 1, OriginCount: 1}, {Name: "us", RelayCount: 1}},
+		Configure: func(node *Node) {
+			node.Config.Relay.Advertise = append(node.Config.Relay.Advertise[:0], node.Config.Admin.Listen)
+		},
 	})
 	expected := []string{cluster.GetNode("eu-relay-1").Config.Admin.Listen.String()}
 	if entries := cluster.GetNode("us-relay-1").Config.Regions[0].Entries; !slices.Equal(entries, expected) {
