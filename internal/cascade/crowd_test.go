@@ -136,7 +136,10 @@ func runSmallShows(t *testing.T, c *crowd, showCount, viewerCount int) {
 	f := c.fleet
 	for index := range showCount {
 		show := fmt.Sprint("small-", index)
-		f.workers.Go(func() { f.pickOrigin(index%len(f.regions), show).Publish(show, false) })
+		f.workers.Go(func() {
+			// The viewers stay, but the hosts leave after this phase: their frames are most of the simulation's cost.
+			time.AfterFunc(21*time.Second, f.pickOrigin(index%len(f.regions), show).Publish(show, false).Close)
+		})
 	}
 	popularity := rand.NewZipf(c.random, 1.1, 1, uint64(showCount-1))
 	redirectPercentage := c.addViewers(viewerCount, 20*time.Second, func() string { return fmt.Sprint("small-", popularity.Uint64()) })
@@ -202,7 +205,7 @@ func TestCrowdThroughFourEntryRelaysIsBalanced(t *testing.T) {
 		origin := f.pickOrigin(0, testShow)
 		origin.Publish(testShow, false)
 		c := &crowd{fleet: f, random: rand.New(rand.NewPCG(3, 4)), regionShares: []float64{1}, entryCount: 4}
-		c.addViewers(50_000, 10*time.Second, func() string { return testShow })
+		f.t.Logf("%.1f%% redirected", c.addViewers(50_000, 10*time.Second, func() string { return testShow }))
 		f.checkBalance("four entry relays", origin)
 		if count := origin.getViewerCount(); count > 0 {
 			f.t.Errorf("the origin has %d viewers, expected none", count)
