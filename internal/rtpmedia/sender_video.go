@@ -127,10 +127,14 @@ func (s *Sender) writeVideoPacket(now time.Duration, writer transport.PacketWrit
 	header := transport.RTPHeader{Timestamp: s.videoTimestamp, Marker: s.payloadIndex == len(s.payloads)-1}
 	sequenceNumber := s.writePacket(now, writer, &s.video, header, s.payloads[s.payloadIndex])
 	s.statistics.NextSequenceNumber = sequenceNumber + 1
+	isFirstFrame := s.statistics.VideoFrameCount == 1
+	if isFirstFrame {
+		s.cursor.startTime = now
+	}
 	// Without RTX there is no repair: a resend would repeat an SRTP index.
 	if s.rtx.payloadType != 0 {
 		s.repairs.recordPacket(sequenceNumber, videoPacket{frame: s.cursor.last, lastSendTime: now, timestamp: s.videoTimestamp, payloadIndex: uint16(s.payloadIndex)})
-		if s.statistics.VideoFrameCount == 1 && s.payloadIndex == 0 {
+		if isFirstFrame && s.payloadIndex == 0 {
 			s.repairs.addRequest(now, 0, sequenceNumber) // No gap would reveal the loss of the first packet.
 		}
 	}

@@ -43,8 +43,10 @@ type videoCursor struct {
 	lastPresentationTime, lastSendTime time.Duration
 	isCatchingUp, isWaitingForKeyframe bool
 	// minLag is the least distance to the newest frame since the last jump.
-	minLag                    time.Duration
-	startTime, lastSwitchTime time.Duration
+	minLag         time.Duration
+	lastSwitchTime time.Duration
+	// startTime is when the last packet of the first keyframe was sent.
+	startTime time.Duration
 }
 
 // pickFrame returns the next frame and when it is due, or nil. capacity is in bits per second.
@@ -68,7 +70,7 @@ func (c *videoCursor) pickFrame(now, rtt time.Duration, capacity int) (*media.Fr
 	}
 	if next != nil && c.isCatchingUp && c.isSuccessor(next) {
 		step := min(getCaptureInterval(c.last, next), skipLag)
-		return next, max(c.lastSendTime+step/catchUpSpeed, min(c.lastSendTime+step, c.startTime+min(startRoundTrips*rtt, maxStartDuration)))
+		return next, max(c.lastSendTime+step/catchUpSpeed, min(max(c.lastSendTime, c.startTime)+step, c.startTime+min(startRoundTrips*rtt, maxStartDuration)))
 	}
 	return next, now
 }
@@ -122,7 +124,7 @@ func (c *videoCursor) startFrame(now time.Duration, frame *media.Frame, liveTime
 	switch {
 	case !c.isSuccessor(frame):
 		if c.last == nil {
-			c.startTime, c.lastSwitchTime = now, distantPast
+			c.lastSwitchTime = distantPast
 		} else if frame.Track != c.last.Track {
 			c.lastSwitchTime = now
 		}
