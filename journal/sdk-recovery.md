@@ -27,10 +27,11 @@ The first guess was that the silence timeout had to exceed a radio stall. With p
 restart and no ticket. Going from 250 to 150 ms raised restarts on the stalling links from 86 to 115 per viewer-hour and
 received bytes by 0.14%, and left freezes at 0.47% of the time.
 
-## The remaining tail
+## The tail
 On the 200 ms, 3 Mbit/s link with the 250 ms timeout, a trace of 25 crashes showed detection at about 245 ms, the resume sent at
 520 ms and video at 790 ms. In 9 of them a second freeze ended between 1.0 and 2.5 s, while the backlog drained through a link
-with little headroom and the playout buffer was empty. Those second freezes set the p99, and belong to rate control and playout.
+with little headroom and the playout buffer was empty. Those second freezes set the p99. After later changes to the media code, and
+none to the engine, the same benchmark gives 0 / 0 / 598 ms for a relay crash and a p95 of 436 ms for a network switch.
 
 ## Other decisions
 - After 28 s of silence the relay is about to forget the connection, so each round also repeats one resume. The first round that gets
