@@ -99,7 +99,7 @@ func (p *sdkPlayer) redeemConcurrently(now time.Time, current *badCase, relays [
 func (p *sdkPlayer) joinConcurrently(now time.Time, current *badCase, relays []*Relay) {
 	state, _ := p.engine.ExportSession()
 	p.beginCase(now, current, p.record.ID, sdk.Ticket{Session: state.Session, Epoch: state.Epoch})
-	g, show, token := p.viewer.group, p.ShowNames[p.show-1], p.token
+	g, show, token := p.group, p.ShowNames[p.show-1], p.token
 	g.runSkewed(now, current, relays, func(now time.Time, relay *Relay, result *record.BadRequest) {
 		result.Attempt = g.newAttempt(now, record.AttemptJoin, relay.Address)
 		sender, output := g.openSender(now, current, result)
@@ -151,7 +151,7 @@ func (p *sdkPlayer) sendInvalidRequest(now time.Time, current *badCase) {
 // scheduleOwnerCheck discards the check if the owner has meanwhile sent a resume of a higher epoch,
 // which spends this ticket too.
 func (p *sdkPlayer) scheduleOwnerCheck(now time.Time, current *badCase, ticket sdk.Ticket, relay *Relay) {
-	g, tap, token, check := p.viewer.group, p.ownTap, p.token, &record.BadRequest{}
+	g, tap, token, check := p.group, p.ownTap, p.token, &record.BadRequest{}
 	g.worker.Schedule(now.Add(ownerCheckDelay), func(now time.Time) {
 		g.sendBadRequest(now, current, check, record.AttemptResume, relay.Address, sdk.BuildResume(ticket, relay.ID, token).Datagram)
 	})

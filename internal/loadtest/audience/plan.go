@@ -97,7 +97,7 @@ func (a *Audience) planViewers() error {
 	slices.SortStableFunc(a.viewers, func(x, y *viewer) int { return cmp.Compare(x.firstTapTime, y.firstTapTime) })
 	for id, v := range a.viewers {
 		v.record.ID, v.group = id, a.groups[id%len(a.groups)]
-		v.group.planned = append(v.group.planned, v)
+		v.planned = append(v.planned, v)
 	}
 	var signers errgroup.Group
 	for _, g := range a.groups {
