@@ -72,7 +72,7 @@ type harness struct {
 }
 
 func newHarness(tb testing.TB, capacity int) *harness {
-	h := &harness{TB: tb, now: time.Now(), deployment: authtest.New(tb), store: &memoryStore{redeemedEpochs: map[wire.SessionID]wire.Epoch{}}}
+	h := &harness{TB: tb, deployment: authtest.New(tb), store: &memoryStore{redeemedEpochs: map[wire.SessionID]wire.Epoch{}}}
 	logger, anyPort := slog.New(slog.DiscardHandler), netip.MustParseAddrPort("127.0.0.1:0")
 	members := must(membership.Join(membership.Options{
 		Self:        membership.Member{Name: "relay", Role: membership.RoleRelay, Region: authtest.DefaultRegion, Capacity: capacity, MediaAddresses: []netip.AddrPort{anyPort}},
@@ -87,7 +87,7 @@ func newHarness(tb testing.TB, capacity int) *harness {
 	}))
 	h.shard, h.publication = relay.shards[0], manager.Publish(testShow, false)
 	h.output = &capturingConn{datagramConn: h.conn, sent: map[udpio.Path][][]byte{}}
-	h.conn = h.output
+	h.conn, h.now = h.output, time.Now()
 	tb.Cleanup(func() {
 		h.publication.Close()
 		_, _ = relay.conns[0].Close(), members.Leave()
@@ -118,7 +118,9 @@ func (h *harness) advanceTime(duration time.Duration) {
 func (h *harness) sendDatagram(path udpio.Path, datagram []byte) (last *wire.Response) {
 	previousCount := len(h.output.sent[path])
 	h.runStep(h.now, []udpio.Datagram{{Path: path, Data: datagram}})
-	h.runStep(h.now, nil)
+	for !h.runStep(h.now, nil).After(h.now) || h.hasTasks() {
+		continue
+	}
 	for _, reply := range h.output.sent[path][previousCount:] {
 		if response := new(wire.Response); response.Parse(reply) == nil {
 			last = response
@@ -145,4 +147,10 @@ func (h *harness) requireStatus(response *wire.Response, expected wire.Status) *
 		h.Fatalf("response = %+v, expected status %v", response, expected)
 	}
 	return response
+}
+
+func (h *harness) hasTasks() bool {
+	h.taskMutex.Lock()
+	defer h.taskMutex.Unlock()
+	return len(h.tasks) > 0
 }

@@ -70,7 +70,7 @@ func TestRejectedResumeSpendsNoTicket(t *testing.T) {
 func TestRepeatedResumeIsAnsweredFromTheCache(t *testing.T) {
 	h := newHarness(t, 10)
 	v := h.joinViewer()
-	request := v.buildResume(1)
+	otherAttempt, request := v.buildResume(1), v.buildResume(1)
 	first := v.send(request)
 	v.path = h.newPath()
 	second := v.send(request)
@@ -85,7 +85,7 @@ func TestRepeatedResumeIsAnsweredFromTheCache(t *testing.T) {
 	if h.sendDatagram(h.newPath(), request) != nil || h.connections[v.connection].path != v.path {
 		t.Fatal("a replay of a finished resume had an effect")
 	}
-	h.requireStatus(v.send(v.buildResume(1)), wire.StatusSpent)
+	h.requireStatus(v.send(otherAttempt), wire.StatusSpent)
 }
 
 func TestWithoutQuorumThereIsNoTicketAndNoResume(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"syscall"
 
 	"golang.org/x/net/bpf"
 )
@@ -13,6 +14,18 @@ import (
 // number. On Linux the kernel runs steering on each UDP payload: a result below count selects that
 // socket, and any other selects one by the source address. Each Conn can send on every TCP path.
 func ListenGroup(options Options, count int, steering []bpf.Instruction) ([]*Conn, error) {
+	for attempt := 1; ; attempt++ {
+		conns, err := openGroup(options, count, steering)
+		if options.Address.Port() != 0 || !errors.Is(err, syscall.EADDRINUSE) || attempt == maxPortAttempts {
+			return conns, err
+		}
+	}
+}
+
+// maxPortAttempts applies to port 0, where the TCP port that the kernel picks may be in use for UDP.
+const maxPortAttempts = 20
+
+func openGroup(options Options, count int, steering []bpf.Instruction) ([]*Conn, error) {
 	// The TCP port is exclusive, so it also keeps a second process out of the SO_REUSEPORT group.
 	network, address := formatListenAddress("tcp", options.Address)
 	listener, err := new(net.ListenConfig).Listen(context.Background(), network, address)
