@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -275,8 +276,12 @@ func (l *List) GetSelf() Member {
 func (l *List) UpdateSelf(update func(*Member)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	previous := l.self
 	update(&l.self)
 	l.loadsChanged = l.loads.SetViewerCount(l.self.ViewerCount) || l.loadsChanged
+	if previous.ViewerCount = l.self.ViewerCount; reflect.DeepEqual(&previous, &l.self) {
+		return
+	}
 	metadata, err := encodeMetadata(&l.self)
 	if err != nil {
 		l.logger.Error("node description was not gossiped", "error", err)

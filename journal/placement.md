@@ -1,0 +1,42 @@
+# Placement: two homes, or everywhere
+
+## Problem
+A viewer reaches a random entry relay, and a redirect costs a round trip. Small shows should stay on few relays, which needs
+redirects. A large show should have under 10% of its joins redirected, and no relay above 1.25 times the mean.
+
+Under 10% means that over 90% of the relays must admit the show, so widening a show step by step redirects most joins at every
+step but the last. A show therefore has two states: on its 2 highest-ranked relays, or everywhere. The homes see all of a small
+show's joins, so either can tell the region that it has become large. No per-show counts are gossiped.
+
+## Each mechanism alone
+Simulated in virtual time, by removing one mechanism from the final code. "Crowd" is `TestCrowd` (regions of 40 and 20 relays,
+6,000 joins in 30 s, beside 30 small shows). "Storm" is 50,000 joins in 10 s on 60 relays: through 4 entry relays it is
+`TestCrowdThroughFourEntryRelaysIsBalanced`, and through all it is that test with `entryCount` 0.
+
+| Mechanism | Workload | Without | With |
+|---|---|---|---|
+| Concentrating small shows | crowd | 259 feeds for 27 shows, 2% of their joins redirected | 47 feeds, 89% redirected |
+| The notice that a show is large | crowd | 90% redirected, fullest relay 2.66 times the mean | 3.0%, 1.19 |
+| Predicting 10 s ahead from the join rate | crowd | 8.6% redirected | 3.0% |
+| Discounting the relay's own last second | storm, all entries | 38.6% redirected | 3.7% |
+| The limit of 1.15 times the mean | storm, 4 entries | 7.08 times the mean | 1.22 |
+| The less loaded of two random targets | storm, 4 entries | 1.28 times the mean | 1.22 |
+
+The discount matters because a relay compares its present count with a mean that is a second old. During a storm every relay
+then finds itself above the mean, and they redirect to each other.
+
+Concentration trades a round trip for feeds. In a region of up to 16 relays it is off: a show can have at most 16 feeds there.
+
+## Failures and wrong guesses
+- The first limit allowed a fixed 150 viewers above the mean, to cover stale counts. At a mean of 104, random arrivals alone
+  reached 1.32 times the mean. Replacing the fixed slack with 16 viewers plus the discount gave 1.19, and raised redirects from 2.0%
+  to 3.0%. It made the 4-entry storm worse, from 1.13 to 1.22. Small regions keep the fixed slack, to keep redirects out of the
+  first-frame tail, so below a mean of 400 to 600 viewers per relay they can exceed 1.25.
+- Alternates were drawn by spare capacity, and a draw that hit an excluded relay took the next one. That neighbour inherited the
+  whole weight: a relay with 25% of the room got 53% of a herd. Drawing again brought every share within 1.5 points.
+
+## Load gossip
+memberlist's node metadata would carry a count in a message of several hundred bytes, retransmitted about 12 times by every
+node. By arithmetic, 400 relays that change once a second would each send over 1 MB/s, so that was not built. Counts are 16-byte
+entries, and each node sends the recently changed ones to one random member every 100 ms. The cost is at most
+160 bytes/s per relay of the region, and nothing while counts are constant.
