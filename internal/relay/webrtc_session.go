@@ -47,7 +47,7 @@ func (s *shard) openWebRTCSession(now time.Time, request *signaling.CreateSessio
 	config := rtcpeer.Config{
 		Local: w.local, Remote: w.remote, DTLSClient: request.DTLSClient, RemoteFingerprint: request.Remote.Fingerprint,
 		Certificate: shared.certificate, Pool: shared.pool,
-		AvoidDuplicateFlights: w.kind == kindWHIP, KeepaliveInterval: webrtcKeepaliveInterval,
+		AvoidDuplicateFlights: w.kind == kindWHIP, KeepDTLS: w.kind == kindWHIP, KeepaliveInterval: webrtcKeepaliveInterval,
 		Wake:   func() { s.postTask(w.pollIfOpen) },
 		OnPath: func(path udpio.Path, state rtcpeer.PathState) { shared.routes.updatePath(w, path, state) },
 		OnDrop: func() { s.countDrop(dropAuthentication) },

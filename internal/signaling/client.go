@@ -87,6 +87,7 @@ func Connect(ctx context.Context, options ClientOptions) (session *Session, err 
 	session.PeerConfig = rtcpeer.Config{
 		Controlling: true, Local: local.Credentials, Remote: answer.transport.Credentials, RemoteCandidates: answer.candidates,
 		DTLSClient: answer.setup != "active", Certificate: options.Certificate, RemoteFingerprint: answer.transport.Fingerprint,
+		KeepDTLS: options.Protocol == WHIP,
 	}
 	return session, nil
 }

@@ -48,10 +48,16 @@ func parseAnswer(text string, protocol Protocol, offered rtpmedia.Parameters) (*
 		return answer, nil
 	}
 	agreed := &answer.parameters
-	agreed.Audio.SSRC, agreed.Video.SSRC, agreed.Video.RTXSSRC = offered.Audio.SSRC, offered.Video.SSRC, offered.Video.RTXSSRC
+	if answer.audio != nil {
+		agreed.Audio.SSRC = offered.Audio.SSRC
+	}
+	if answer.video == nil {
+		return answer, nil
+	}
+	agreed.Video.SSRC, agreed.Video.RTXSSRC = offered.Video.SSRC, offered.Video.RTXSSRC
 	agreed.SimulcastSSRCs, agreed.ParameterSets = offered.SimulcastSSRCs, offered.ParameterSets
 	for _, rid := range offered.RIDs {
-		if answer.video != nil && slices.Contains(answer.video.getValues("rid"), rid+" recv") {
+		if slices.Contains(answer.video.getValues("rid"), rid+" recv") {
 			agreed.RIDs = append(agreed.RIDs, rid)
 		}
 	}

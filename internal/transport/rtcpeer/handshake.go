@@ -83,6 +83,10 @@ func newHandshake(config Config) *handshake {
 }
 
 func newConn(config Config) (*dtls.DetachedConn, error) {
+	interval := flightInterval
+	if config.AvoidDuplicateFlights {
+		interval = time.Second // RFC 9147 5.8.2.
+	}
 	var clientOptions []dtls.ClientOption
 	// ICE has authenticated the path, so no cookie exchange is needed (RFC 9147 5.1).
 	serverOptions := []dtls.ServerOption{dtls.WithInsecureSkipVerifyHello(true), dtls.WithClientAuth(dtls.RequireAnyClientCert)}
@@ -96,7 +100,7 @@ func newConn(config Config) (*dtls.DetachedConn, error) {
 		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AES128_CM_HMAC_SHA1_80),
 		// Preferring the hybrid post-quantum group would draw a HelloRetryRequest.
 		dtls.WithEllipticCurves(elliptic.X25519, elliptic.P256),
-		dtls.WithFlightInterval(flightInterval),
+		dtls.WithFlightInterval(interval),
 		dtls.WithLoggerFactory(silentLogger),
 	} {
 		clientOptions, serverOptions = append(clientOptions, option), append(serverOptions, option)

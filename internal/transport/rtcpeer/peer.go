@@ -54,6 +54,10 @@ type Config struct {
 	// because a lost flight then costs that second. Turn it on for hosts: after any DTLS record that
 	// follows its handshake, ffmpeg 9 blocks on every frame. See journal/webrtc-handshake.md.
 	AvoidDuplicateFlights bool
+	// KeepDTLS keeps the DTLS state, so that the remote's close_notify ends the connection at any age.
+	// It is off because that state takes about 45 KB and 3 goroutines. Turn it on for hosts, which are
+	// few. See journal/webrtc-handshake.md.
+	KeepDTLS bool
 	// KeepaliveInterval, if not zero, is the period of an empty RTCP report while Endpoint is idle.
 	// It lets the remote tell a silent show from a dead path.
 	KeepaliveInterval time.Duration
@@ -256,7 +260,7 @@ func (p *Peer) pollHandshake(now time.Time, output udpio.Output) time.Time {
 	if result.err != nil {
 		p.endConnection(result.err)
 	}
-	if p.err != nil || p.sender == nil {
+	if p.err != nil || p.sender == nil || p.config.KeepDTLS {
 		return time.Time{}
 	}
 	releaseTime := p.lastDTLSTime.Add(ConsentTimeout)

@@ -1,0 +1,189 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/auth/authtest"
+	"github.com/liverelay/liverelay/internal/membership"
+	"github.com/liverelay/liverelay/internal/noderpc"
+	"github.com/liverelay/liverelay/internal/signaling"
+	"github.com/liverelay/liverelay/internal/transport/rtcpeer"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+const whipPath = "/v1/shows/demo/whip"
+
+var (
+	testTransport = signaling.Transport{Credentials: rtcpeer.GenerateCredentials(), Fingerprint: rtcpeer.FormatFingerprint([32]byte{})}
+	testOffer     = signaling.BuildOffer(signaling.WHIP, testTransport, signaling.NewOfferParameters())
+)
+
+// testGateway is a gateway in front of scripted relays, which it tries in the order of addRelay.
+type testGateway struct {
+	*authtest.Deployment
+	t           *testing.T
+	handler     http.Handler
+	relays      []membership.Member
+	deletedKeys chan string
+}
+
+func (g *testGateway) getMembers() []membership.Member                     { return g.relays }
+func (g *testGateway) PickViewerRelays(string, uint64) []membership.Member { return g.relays }
+func (g *testGateway) PickOrigins(string) []membership.Member              { return g.relays }
+
+func newTestGateway(t *testing.T, regions ...wire.Region) *testGateway {
+	g := &testGateway{Deployment: authtest.New(t), t: t, deletedKeys: make(chan string, 8)}
+	client := noderpc.NewClient(g.Keyring.GetClientTLSConfig())
+	t.Cleanup(client.Close)
+	g.handler = NewServer(Options{
+		Keyring: g.Keyring, Tokens: g.Verifier, Regions: regions, GetMembers: g.getMembers, Placer: g, RPCClient: client,
+		GetWallTime: time.Now, Logger: slog.New(slog.DiscardHandler),
+	}).Handler
+	return g
+}
+
+// addRelay starts a relay that answers an offer with the session key, unless admit fails.
+func (g *testGateway) addRelay(key string, admit func() error) *httptest.Server {
+	mux := http.NewServeMux()
+	noderpc.Handle(mux, signaling.CreateSessionPath, func(context.Context, signaling.CreateSessionRequest) (signaling.SessionState, error) {
+		return signaling.SessionState{Key: key, Local: testTransport}, admit()
+	})
+	noderpc.Handle(mux, signaling.DeleteSessionPath, func(_ context.Context, reference signaling.SessionReference) (struct{}, error) {
+		g.deletedKeys <- reference.Key
+		return struct{}{}, nil
+	})
+	server := httptest.NewUnstartedServer(mux)
+	server.TLS = g.Keyring.GetServerTLSConfig()
+	server.TLS.Certificates = append(server.TLS.Certificates, *g.Keyring.GetCertificate())
+	server.StartTLS()
+	g.t.Cleanup(server.Close)
+	g.relays = append(g.relays, membership.Member{
+		Name: key, ID: wire.DeriveRelayID(key), Role: membership.RoleRelay, NodeAddress: server.Listener.Addr().String(),
+		MediaAddresses: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7000")},
+	})
+	return server
+}
+
+func admitSession() error { return nil }
+
+// sendRequest sends a valid token and Content-Type, unless headers (name, value, ...) replace them.
+func (g *testGateway) sendRequest(method, path, body string, headers ...string) *httptest.ResponseRecorder {
+	request, response := httptest.NewRequest(method, path, strings.NewReader(body)), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+g.SignToken("demo", auth.RolePublisher))
+	request.Header.Set("Content-Type", signaling.SDPMediaType+"; charset=utf-8")
+	for header := range slices.Chunk(headers, 2) {
+		request.Header.Set(header[0], header[1])
+	}
+	g.handler.ServeHTTP(response, request)
+	return response
+}
+
+func (g *testGateway) requireSessionAt(query, expectedKey string) (location string) {
+	g.t.Helper()
+	response := g.sendRequest("POST", whipPath+query, testOffer)
+	location = response.Header().Get("Location")
+	if response.Code != http.StatusCreated || !strings.HasPrefix(location, whipPath+"/") || !strings.HasSuffix(location, "-"+expectedKey) {
+		g.t.Fatalf("POST%s: status %d, Location %q, body %q, expected a session at %s", query, response.Code, location, response.Body, expectedKey)
+	}
+	return location
+}
+
+func TestResponses(t *testing.T) {
+	g := newTestGateway(t)
+	g.addRelay("first", admitSession)
+	sessionPath, fragmentType := g.requireSessionAt("", "first"), []string{"Content-Type", signaling.FragmentMediaType}
+	for _, test := range []struct {
+		method, path, body string
+		headers            []string
+		expectedStatus     int
+		expectedText       string
+	}{
+		{"POST", whipPath, testOffer, nil, 201, "Etag: \"" + testTransport.Credentials.Ufrag},
+		{"POST", whipPath, testOffer, []string{"Authorization", ""}, 401, "Www-Authenticate: Bearer"},
+		{"POST", whipPath, testOffer, []string{"Authorization", "Bearer x.y.z"}, 401, "invalid token"},
+		{"POST", "/v1/shows/other/whip", testOffer, nil, 403, `show "other"`},
+		{"POST", "/v1/shows/demo/whep", testOffer, nil, 403, `role "viewer"`},
+		{"POST", "/v1/shows/%3Cb%3E/whip", testOffer, nil, 400, "Content-Type: text/plain"},
+		{"POST", whipPath + "?standby=maybe", testOffer, nil, 400, "parameter standby"},
+		{"POST", whipPath, "hello", nil, 400, "malformed SDP"},
+		{"POST", whipPath, testOffer, fragmentType, 415, "expected application/sdp"},
+		{"POST", whipPath, strings.Repeat("a", signaling.MaxSDPSize+1), nil, 413, "65536"},
+		{"POST", whipPath, strings.ReplaceAll(testOffer, "H264", "VP8"), nil, 422, "H.264"},
+		{"PUT", whipPath, "", nil, 405, "Allow: GET, HEAD, POST"},
+		{"GET", sessionPath, "", nil, 204, "Expose-Headers: Location, ETag, Link, Accept-Patch"},
+		{"OPTIONS", sessionPath, "", []string{"Authorization", ""}, 204, "Allow-Headers: Authorization, Content-Type, If-Match"},
+		{"PATCH", sessionPath, "", fragmentType, 428, "If-Match"},
+		{"PATCH", sessionPath, "a=ice-ufrag:abcd", fragmentType, 400, "ice-pwd"},
+		{"DELETE", whipPath + "/unknown", "", nil, 404, "relay"},
+		{"DELETE", sessionPath, "", nil, 200, "session ended"},
+		{"GET", "/assets/player.js", "", nil, 200, "Content-Type: text/javascript"},
+		{"GET", "/publish/", "", nil, 200, "Content-Security-Policy"},
+	} {
+		response := g.sendRequest(test.method, test.path, test.body, test.headers...)
+		_ = response.Header().Write(response.Body)
+		if text := response.Body.String(); response.Code != test.expectedStatus || !strings.Contains(text, test.expectedText) || !strings.Contains(text, "Allow-Origin: *") {
+			t.Errorf("%s %s: status %d, expected %d with %q:\n%s", test.method, test.path, response.Code, test.expectedStatus, test.expectedText, text)
+		}
+	}
+}
+
+func TestOfferPassesDeadFullAndPausedRelays(t *testing.T) {
+	g := newTestGateway(t)
+	g.addRelay("dead", admitSession).Close()
+	g.addRelay("full", func() error { return errRegionFull })
+	if response := g.sendRequest("POST", whipPath, testOffer); response.Code != http.StatusServiceUnavailable || response.Header().Get("Retry-After") == "" {
+		t.Errorf("status %d with %v, expected 503 and Retry-After", response.Code, response.Header())
+	}
+	resume := make(chan error)
+	g.addRelay("paused", func() error { return <-resume })
+	g.addRelay("healthy", admitSession)
+	func() {
+		defer close(resume)
+		g.requireSessionAt("", "healthy")
+	}()
+	select {
+	case key := <-g.deletedKeys:
+		if key != "paused" {
+			t.Errorf("the gateway deleted session %q", key)
+		}
+	case <-time.After(10 * time.Second):
+		t.Error("the late session was not deleted")
+	}
+}
+
+func TestStandbyAndAvoidSelectAnotherRelay(t *testing.T) {
+	g := newTestGateway(t)
+	g.addRelay("first", admitSession)
+	avoidFirst := "?avoid=" + strings.TrimPrefix(g.requireSessionAt("", "first"), whipPath+"/")
+	g.requireSessionAt(avoidFirst, "first")
+	g.addRelay("second", admitSession)
+	e := &endpoint{&gateway{Options: Options{Placer: g}}, signaling.WHIP}
+	standbyOrder := e.pickRelays(&signaling.CreateSessionRequest{Standby: true}, 0)
+	avoidingOrder := e.pickRelays(&signaling.CreateSessionRequest{}, g.relays[0].ID)
+	e.failures.recordCall(g.relays[0].ID, true)
+	for _, order := range [][]membership.Member{standbyOrder, avoidingOrder, e.pickRelays(&signaling.CreateSessionRequest{}, 0)} {
+		if len(order) != 2 || order[0].Name != "second" {
+			t.Errorf("order = %v, expected the first relay last", order)
+		}
+	}
+}
+
+func TestBootstrapListsHomeRegionFirst(t *testing.T) {
+	for expectedEntry, homeEntries := range map[string][]string{"home.example:7000": {"home.example:7000"}, "192.0.2.1:7000": nil} {
+		g := newTestGateway(t, wire.Region{Name: "far", Entries: []string{"far.example:7000"}}, wire.Region{Name: authtest.DefaultRegion, Entries: homeEntries})
+		g.addRelay("first", admitSession)
+		bootstrap, err := wire.ParseBootstrap(g.sendRequest("GET", "/v1/bootstrap", "", "Authorization", "").Body.Bytes())
+		if err != nil || len(bootstrap.Regions) != 2 || bootstrap.Regions[0].Entries[0] != expectedEntry {
+			t.Errorf("bootstrap = %+v, %v, expected entry %s first", bootstrap, err, expectedEntry)
+		}
+	}
+}
