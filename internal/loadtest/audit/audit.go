@@ -71,6 +71,11 @@ func (s *Safety) AddRun(runDirectory string, run *record.Run) error {
 	if err != nil {
 		return err
 	}
+	s.checkRun(run, stores)
+	return nil
+}
+
+func (s *Safety) checkRun(run *record.Run, stores map[int]*regionStore) {
 	var observations []*record.Observation
 	for _, viewer := range run.Viewers {
 		observations = append(observations, &viewer.Observation)
@@ -84,7 +89,6 @@ func (s *Safety) AddRun(runDirectory string, run *record.Run) error {
 	s.checkIndexes(observations)
 	s.checkSenders(observations)
 	s.checkAcceptedEpochs(observations)
-	return nil
 }
 
 // WriteChecks prints one line per check, and the examples of violations.
