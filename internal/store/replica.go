@@ -163,6 +163,10 @@ func (r *replica) continueCompaction(stepSize int) {
 	}
 }
 
+func (r *replica) hasPendingCommit() bool {
+	return len(r.next.replies) > 0 || len(r.next.records) > 0 || r.next.startsSegment || r.next.removesOldSegments || r.state != r.committedState
+}
+
 // takeCommit returns all changes and replies since the previous call.
 func (r *replica) takeCommit() commit {
 	taken := r.next

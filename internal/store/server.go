@@ -137,9 +137,11 @@ func (s *Server) Run(ctx context.Context) error {
 
 func (s *Server) updateReplica(update func()) {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	update()
-	s.mutex.Unlock()
-	s.wake.notifyWaiter()
+	if s.replica.hasPendingCommit() {
+		s.wake.notifyWaiter()
+	}
 }
 
 func (s *Server) newPeerLink(peerIndex int) *replicaLink {

@@ -202,7 +202,7 @@ func (c *simulatedCluster) startReplica(index int) {
 
 func (c *simulatedCluster) startCommit(index int) {
 	node := &c.replicas[index]
-	if node.writing != nil {
+	if node.writing != nil || !node.core.hasPendingCommit() {
 		return
 	}
 	taken, isVoting := node.core.takeCommit(), node.core.phase == phaseVoting
