@@ -70,7 +70,8 @@ func (p *whepPlayer) connect(now time.Time) {
 	}, func(now time.Time, err error) {
 		attempt := &p.tap.Attempts[p.attemptIndex]
 		p.recordResult(now, attempt, err)
-		if p.client, p.silenceDeadline = client, now.Add(whepSilenceTimeout); err != nil {
+		if p.client, p.silenceDeadline, p.tap.Error = client, now.Add(whepSilenceTimeout), ""; err != nil {
+			p.tap.Error = err.Error()
 			p.requests.retry(now.Add(cmp.Or(attempt.RetryAfter, httpRetryDelay)), p.connect)
 		}
 	})

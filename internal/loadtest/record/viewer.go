@@ -56,7 +56,8 @@ type Tap struct {
 	ColdShow  bool
 	EndTime   time.Duration
 	EndReason EndReason
-	// Error is the client's terminal error, if it had one. The viewer then stays, without video.
+	// Error is the SDK's terminal error, after which the viewer stays without video, or the error of a
+	// WHEP viewer's latest POST.
 	Error    string
 	Attempts []Attempt
 	// Frames lists the rendered video frames that had the right content and were decodable.
