@@ -29,13 +29,12 @@ const (
 	// The pacing rate is the capacity times a gain, which falls linearly from maxPacingGain at
 	// lowQueueDelay, through 1 at targetQueueDelay, to minPacingGain.
 	maxPacingGain    = 1.25
+	drainPacingGain  = 0.8
 	minPacingGain    = 0.5
 	lowQueueDelay    = 60 * time.Millisecond
 	targetQueueDelay = 130 * time.Millisecond
 	// busyQueueDelay is above the jitter of mobile links: a packet that waited longer met a busy link.
 	busyQueueDelay = 80 * time.Millisecond
-	// minimumWindow is how long a minimum delay stays valid, at least.
-	minimumWindow = 10 * time.Second
 
 	// A burst is burstDuration at the pacing rate, within these packet counts.
 	burstDuration   = 25 * time.Millisecond
@@ -49,22 +48,6 @@ const (
 	// lossWindow is the number of packets over which the loss rate is averaged.
 	lossWindow = 256
 )
-
-// windowedMinimum is the minimum of the samples of the last 1 to 2 minimumWindow.
-type windowedMinimum struct {
-	current, previous, expiry time.Duration
-}
-
-func (m *windowedMinimum) addSample(now, sample time.Duration) time.Duration {
-	if m.expiry == 0 {
-		m.current = sample
-	}
-	if now >= m.expiry {
-		m.previous, m.current, m.expiry = m.current, sample, now+minimumWindow
-	}
-	m.current = min(m.current, sample)
-	return min(m.current, m.previous)
-}
 
 // lossAverage is the share of the last lossWindow packets that was lost.
 type lossAverage struct {
@@ -107,9 +90,11 @@ type pathEstimator struct {
 	lastSendTime     time.Duration
 	burstIndex       int
 
-	rtt              time.Duration // The recent minimum.
-	minRTT, minDelay windowedMinimum
-	queueDelay       time.Duration
+	rtt    time.Duration // The recent minimum.
+	minRTT windowedMinimum
+	delayEstimator
+	// emptyCapacity is the estimate from when the queue was last empty.
+	emptyCapacity float64
 
 	lastArrivalTime    time.Duration // On the receiver's clock.
 	trainOpen          bool
@@ -145,8 +130,12 @@ func (e *pathEstimator) getBurstSize() int {
 	return int(max(size, minBurstPackets*udpio.MaxDatagramSize, rate*0.002))
 }
 
-// getWindow returns the limit of unacknowledged bytes. It allows for one lost feedback packet.
-func (e *pathEstimator) getWindow() int {
+// getWindow returns the limit of unacknowledged bytes. It allows for one lost feedback packet. Before the
+// first capacity sample, only the first keyframe may exceed initialWindow.
+func (e *pathEstimator) getWindow(firstKeyframe bool) int {
+	if !e.hasSample && !firstKeyframe && e.loss.sampleCount < initialWindow/udpio.MaxDatagramSize {
+		return max(initialWindow, int(e.probeLimit*e.rtt.Seconds()))
+	}
 	return int(maxPacingGain*e.capacity*(e.rtt+2*mediawire.FeedbackInterval).Seconds()) + 4*udpio.MaxDatagramSize
 }
 
@@ -179,8 +168,9 @@ func (e *pathEstimator) recordLoss(packet *sentPacket) {
 // recordArrival takes packets in the order in which they were sent.
 func (e *pathEstimator) recordArrival(now time.Duration, packet *sentPacket, arrivalTime time.Duration) {
 	e.addLossSample(packet, 0)
-	delay := arrivalTime - packet.sendTime
-	e.queueDelay = delay - e.minDelay.addSample(now, delay)
+	if e.addDelaySample(now, arrivalTime-packet.sendTime); e.queueDelay < emptyQueueDelay {
+		e.emptyCapacity = e.capacity
+	}
 	gap := max(arrivalTime-e.lastArrivalTime, 0)
 	if !e.trainOpen || !packet.backlogged && e.queueDelay-gap < busyQueueDelay {
 		e.endTrain()
@@ -246,8 +236,14 @@ func (e *pathEstimator) adaptBurstSize(t *train) {
 }
 
 func (e *pathEstimator) updateGain() {
+	if e.updateDrain(e.rtt) {
+		e.capacity, e.minRTT = max(e.capacity, e.emptyCapacity), windowedMinimum{}
+	}
 	excess := float64(max(e.queueDelay-lowQueueDelay, 0)) / float64(targetQueueDelay-lowQueueDelay)
 	e.gain = max(maxPacingGain-(maxPacingGain-1)*excess, minPacingGain)
+	if e.draining {
+		e.gain = min(e.gain, drainPacingGain)
+	}
 	// A shallow buffer overflows before its delay lowers the gain.
 	if e.burstPackets < shallowBurstPackets {
 		e.gain = min(e.gain, shallowPacingGain+e.randomLoss.rate)

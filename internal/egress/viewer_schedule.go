@@ -17,7 +17,7 @@ const (
 	// transfer of the keyframe.
 	fillTimeout = 1500 * time.Millisecond
 	// maxLateness is how far video may trail the clock, and so the audio, on a link that is too slow.
-	maxLateness = time.Second
+	maxLateness = 800 * time.Millisecond
 	// maxCaptureGap is the longest pause in the media that the clock waits for.
 	maxCaptureGap = 500 * time.Millisecond
 	// maxAudioFrameDuration is the longest Opus frame.
@@ -151,7 +151,21 @@ func (s *viewerSchedule) findNewKeyframe() *media.Frame {
 			return keyframe
 		}
 	}
-	return s.video.getNewKeyframe(s.stream)
+	if keyframe := s.video.getNewKeyframe(s.stream); keyframe != nil && !s.isAheadOfTarget(keyframe) {
+		return keyframe
+	}
+	return nil
+}
+
+// isAheadOfTarget reports whether frame has to wait for the target rendition. A switch needs a keyframe
+// after lastCaptureTime, so the cursor must not overtake the target.
+func (s *viewerSchedule) isAheadOfTarget(frame *media.Frame) bool {
+	if frame.Track == s.targetTrack {
+		return false
+	}
+	targetTime, _ := getNewestCaptureTime(s.stream, s.targetTrack, s.targetTrack)
+	newestTime, _ := getNewestCaptureTime(s.stream, frame.Track, frame.Track)
+	return targetTime < getCaptureTime(frame) && newestTime-getCaptureTime(frame) < maxRenditionSkew
 }
 
 func (s *viewerSchedule) takeVideo(now time.Duration) selection {
@@ -193,27 +207,25 @@ func (s *viewerSchedule) findDueVideo(now time.Duration) *media.Frame {
 		s.clock.captureTime += bufferLead / 3
 	}
 	late := min(s.clock.captureTime, newestTime)-captureTime > maxLateness
-	if keyframe != nil && getCaptureTime(keyframe)-captureTime >= minSkip {
+	slowLink := s.videoBitrateLimit < s.stream.GetBitrate(frame.Track)
+	if keyframe != nil && (getCaptureTime(keyframe)-captureTime >= minSkip || slowLink) {
 		if late || !s.gapless && (s.clock.missingLead == 0 || now-s.startTime >= fillTimeout) {
 			s.jumpToKeyframe(now, keyframe)
 			return keyframe
 		}
 	}
-	if late && !frame.Keyframe && s.audio.next != 0 && s.videoBitrateLimit < s.stream.GetBitrate(frame.Track) {
+	if late && !frame.Keyframe && s.audio.next != 0 && slowLink {
 		return nil
 	}
 	if !s.reachCaptureTime(captureTime) {
 		s.waitingVideoTime = captureTime
 		return nil
 	}
-	if s.targetTrack != frame.Track {
-		if keyframe != nil && keyframe.Track == s.targetTrack && keyframe.CaptureTime <= frame.CaptureTime {
-			return keyframe
-		}
-		// The switch needs a keyframe after lastCaptureTime, so the cursor must not overtake the target.
-		if targetTime, _ := getNewestCaptureTime(s.stream, s.targetTrack, s.targetTrack); targetTime < captureTime && newestTime-captureTime < maxRenditionSkew {
-			return nil
-		}
+	if keyframe != nil && keyframe.Track != frame.Track && keyframe.CaptureTime <= frame.CaptureTime {
+		return keyframe
+	}
+	if s.isAheadOfTarget(frame) {
+		return nil
 	}
 	return frame
 }

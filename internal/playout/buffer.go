@@ -50,8 +50,8 @@ type renderQueue struct {
 	// The times of the newest frame that was added.
 	laneTime, captureTime, readyTime time.Duration
 	// renderTime is when the latest frame was rendered, if started.
-	renderTime time.Duration
-	started    bool
+	renderTime, renderedLaneTime time.Duration
+	started                      bool
 }
 
 func (q *renderQueue) getHead() *assembly {
@@ -111,6 +111,16 @@ func (b *buffer) getClockTime(a *assembly, afterGap bool) time.Duration {
 	return b.anchorTime + min(step-scaled+time.Duration(float64(scaled)/b.speed), max(step, maxDisplayTime))
 }
 
+// getVideoDeadline returns the latest render time of a, the head of the video queue. Audio that is late
+// or slowed must not add up to a freeze between two video frames that are close together.
+func (b *buffer) getVideoDeadline(a *assembly) time.Duration {
+	queue := &b.queues[videoLane]
+	if a.laneTime-queue.renderedLaneTime <= maxStep && a.getMediaTime().captureTime-b.anchor.captureTime <= maxDisplayTime {
+		return min(max(a.readyTime, queue.renderTime+maxDisplayTime), a.readyTime+MaxDelay)
+	}
+	return a.readyTime + MaxDelay
+}
+
 // findNext returns the lane whose head is rendered next, and when. The time is never if both are empty.
 // While awaitingVideo is true, audio waits for the first picture.
 func (b *buffer) findNext(awaitingVideo bool) (laneIndex int, dueTime time.Duration) {
@@ -120,7 +130,7 @@ func (b *buffer) findNext(awaitingVideo bool) (laneIndex int, dueTime time.Durat
 		if !b.queues[videoLane].started {
 			return videoLane, video.readyTime
 		}
-		dueTime = video.readyTime + MaxDelay
+		dueTime = b.getVideoDeadline(video)
 	}
 	next, laneIndex := video, videoLane
 	if audio != nil {
@@ -148,7 +158,7 @@ func (b *buffer) takeFrame(now time.Duration, laneIndex int, dueTime time.Durati
 		}
 		b.started, b.anchor, b.anchorTime = true, frameTime, dueTime
 	}
-	queue.started, queue.renderTime = true, now
+	queue.started, queue.renderTime, queue.renderedLaneTime = true, now, a.laneTime
 	if leadsClock {
 		b.updateSpeed(now, queue.laneTime-a.laneTime, now-queue.readyTime)
 	}

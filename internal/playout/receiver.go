@@ -324,7 +324,8 @@ func (r *Receiver) getSkipTime(laneIndex int, entryPoint *assembly) time.Duratio
 	case !r.buffer.queues[laneIndex].started:
 		return 0
 	case laneIndex == videoLane:
-		return r.buffer.queues[videoLane].renderTime + videoHoleTimeout
+		// The loss was reported before entryPoint completed, so its first repair arrives within a round trip.
+		return max(r.buffer.queues[videoLane].renderTime+videoHoleTimeout, entryPoint.updateTime+min(r.path.RTT+urgentRepeatDelay, videoHoleTimeout))
 	default:
 		return min(r.buffer.getClockTime(entryPoint, false), entryPoint.updateTime+r.buffer.targetDelay)
 	}

@@ -34,6 +34,8 @@ type Fault struct {
 	// NotifyDelay, and cannot send until then.
 	NewLink     *link.Parameters
 	NotifyDelay time.Duration
+	// ExtraRTT, unless it is 0, lengthens the route. The packets in flight arrive at once.
+	ExtraRTT time.Duration
 }
 
 // Trial describes one viewer.
@@ -78,13 +80,7 @@ func RunTrial(trial Trial) *Result {
 			faultTime = Never
 			s.startFault()
 		}
-		for packet, ok := s.pipe.Receive(s.getWallTime()); ok; packet, ok = s.pipe.Receive(s.getWallTime()) {
-			if packet.Direction == link.Uplink {
-				s.relay.handleMessage(packet.Address, packet.Data)
-			} else {
-				s.viewer.handleMessage(packet.Address, packet.Data)
-			}
-		}
+		s.deliverPackets(s.getWallTime())
 		next := min(s.relay.poll(), s.viewer.poll(), faultTime, s.EndTime)
 		next = min(next, getOffset(s.pipe.GetNextDeliveryTime()))
 		if next <= s.now && s.now < s.EndTime {
@@ -109,11 +105,26 @@ func getOffset(deadline time.Time) time.Duration {
 	return deadline.Sub(origin)
 }
 
+func (s *simulation) deliverPackets(until time.Time) {
+	for packet, ok := s.pipe.Receive(until); ok; packet, ok = s.pipe.Receive(until) {
+		if packet.Direction == link.Uplink {
+			s.relay.handleMessage(packet.Address, packet.Data)
+		} else {
+			s.viewer.handleMessage(packet.Address, packet.Data)
+		}
+	}
+}
+
 func (s *simulation) startFault() {
 	if s.Fault.Crash {
 		s.relay = relayModel{simulation: s, deadline: Never, connection: 1, feed: feed{
 			stream: media.NewStream(), remaining: s.Show.publications, lag: s.Fault.CacheLag, startTime: Never,
 		}}
+	}
+	if s.Fault.ExtraRTT > 0 {
+		s.deliverPackets(origin.Add(s.EndTime))
+		s.Link.RTT += s.Fault.ExtraRTT
+		s.pipe = link.NewPipe[message](s.getWallTime(), s.Link, s.Seed+1)
 	}
 	if s.Fault.NewLink != nil {
 		s.address++
