@@ -30,8 +30,18 @@ received bytes by 0.14%, and left freezes at 0.47% of the time.
 ## The tail
 On the 200 ms, 3 Mbit/s link with the 250 ms timeout, a trace of 25 crashes showed detection at about 245 ms, the resume sent at
 520 ms and video at 790 ms. In 9 of them a second freeze ended between 1.0 and 2.5 s, while the backlog drained through a link
-with little headroom and the playout buffer was empty. Those second freezes set the p99. After later changes to the media code, and
-none to the engine, the same benchmark gives 0 / 0 / 598 ms for a relay crash and a p95 of 436 ms for a network switch.
+with little headroom and the playout buffer was empty. Those second freezes set the p99. Playout now slows down while less than a round trip is buffered.
+
+Playout also shortened its silence timeout on long paths, and by accident the engine still subtracted its own 100 ms. The
+deadline is now computed only in `playout/silence.go`, with a floor:
+
+| Shortest silence | Relay crash, p50 / p95 / p99 ms | Network switch, p95 ms | Restarts per viewer-hour on stalling links |
+|---|---|---|---|
+| 50 ms (the accident) | 0 / 0 / 598 | 436 | 139 |
+| **110 ms** | 0 / 0 / 933 | 436 | 125 |
+| 150 ms | 0 / 652 / 973 | 436 | 118 |
+
+50 ms is the best on this 30 fps show, but equals the keepalive interval, so a show with few frames would restart all the time.
 
 ## Other decisions
 - After 28 s of silence the relay is about to forget the connection, so each round also repeats one resume. The first round that gets

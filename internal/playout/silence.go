@@ -12,6 +12,11 @@ const (
 	// The timeout falls to minSilenceTimeout where the buffer would not outlast a crash otherwise.
 	minSilenceTimeout = 150 * time.Millisecond
 	maxSilenceTimeout = 600 * time.Millisecond
+	// recoveryAdvance starts a recovery before the timeout that the buffer allows for. A recovery that a
+	// stall starts costs only a restart.
+	recoveryAdvance = 100 * time.Millisecond
+	// minRecoveryDelay allows for one lost keepalive.
+	minRecoveryDelay = 2*mediawire.KeepaliveInterval + 10*time.Millisecond
 	// idleSilenceTimeout allows for 4 lost idle keepalives.
 	idleSilenceTimeout = 5*mediawire.IdleKeepaliveInterval + mediawire.KeepaliveInterval
 	// crashRoundTrips follow the silence timeout after a relay crash: the unanswered restart, the resume and
@@ -53,5 +58,5 @@ func (d *silenceDetector) getDeadline(rtt time.Duration) time.Duration {
 	if d.idle {
 		return d.packetTime + idleSilenceTimeout
 	}
-	return max(d.packetTime, d.graceEndTime) + d.getTimeout(rtt)
+	return max(d.packetTime, d.graceEndTime) + max(d.getTimeout(rtt)-recoveryAdvance, minRecoveryDelay)
 }

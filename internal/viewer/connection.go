@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// recoveryAdvance starts a recovery before playout's silence deadline, which allows for a radio stall.
-	// A recovery that a stall starts costs only a restart.
-	recoveryAdvance = 100 * time.Millisecond
 	// checkInterval stays under the protocol's 10 s with jitter.
 	checkInterval = 8 * time.Second
 	// udpProbeInterval is how often a viewer on TCP tests UDP, after a first test at firstUDPProbeDelay.
@@ -136,7 +133,7 @@ func (e *Engine) pollConnection(now time.Time) time.Time {
 		return time.Time{}
 	}
 	c := e.current
-	deadline := e.playout.GetSilenceDeadline().Add(-recoveryAdvance)
+	deadline := e.playout.GetSilenceDeadline()
 	if isDue(now, deadline) {
 		e.requireRestart(now, CauseSilence)
 		return time.Time{}
