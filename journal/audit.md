@@ -1,0 +1,37 @@
+# Audit and metrics: evidence that can fail
+
+## Problem
+
+Zero violations can mean a correct system, a blind check or a run without evidence. The report prints the amount of evidence beside each count, and two kinds of test show that the checks see.
+
+## Options for breaking the system
+
+| Option | Result |
+|---|---|
+| Switches in the binary | Not built: a setting that breaks a promise would ship. |
+| Edited records | Kept as unit tests. They take milliseconds, but do not show that the generator records the evidence. |
+| Source mutations through `go build -overlay` | Kept. 26 to 40 s each on a busy machine, so the default test applies all in one build, and `-each-mutation` runs them alone. |
+
+Each mutation alone, in a 12 s run with 120 viewers:
+
+| Mutation | Violations |
+|---|---|
+| None | none |
+| The relay ignores a failed issue | 29 `ticket_issued_without_quorum` |
+| A replica grants an equal epoch | 16 `ticket_redeemed_twice`, 16 `two_senders_in_epoch` |
+| The relay resumes without a quorum | 28 `resume_without_quorum`, 5 `ticket_redeemed_twice`, 5 `two_senders_in_epoch` |
+| A stream repeats its first index | 236 `srtp_key_index_reuse` |
+| The SDK keeps old keys | 6 `old_epoch_packet_accepted` |
+| Key derivation omits the token | 12 `unbound_request_accepted`, of 12 requests |
+
+Wrong guess: the test first expected only `resume_without_quorum` from the unchecked resume, and failed. The audit was right, because two relays then approve one ticket during the partition.
+
+## Choices where a definition allows two readings
+
+- An approval is recorded before emulated loss, so a double redemption counts even if no client received it. For the same reason `stale_send_ms` starts at the approval.
+- The audit allows no clock tolerance between an fsync and the packet that depends on it.
+- A required criterion without samples makes the run partial. Otherwise a run in which nobody played would pass its freeze limit.
+- Percentages of affected viewers count each viewer once, by its worst event. Per event, repeated harmless flaps would dilute them.
+- Probes are left out of `freeze_pct`. They are 98% of the taps in showtime, and would pull the mean to zero.
+- `egress_ratio` divides by frame bytes, so RTP headers count as overhead.
+- A hedged attempt that the client canceled is not unanswered. That could hide a relay that drops requests while another answers, so the report gives the count as `attempts_canceled_by_client`.
