@@ -98,6 +98,11 @@ export abstract class Client<Options extends ClientOptions> {
     this.#restartTime = performance.now();
     // After a failed restart, silence leads to a new session.
     this.connection?.restartIce().catch(() => (this.#restartTime = -Infinity));
+    if (this.#attempt) {
+      // Its candidates belong to the previous network.
+      this.#attempt.abort();
+      void this.#replaceConnection();
+    }
   }
 
   /** Describes the largest video stream of the current session. */

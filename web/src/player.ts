@@ -12,6 +12,8 @@ const DEFERRED_HEDGE_DELAY_MS = 300;
 /** The gateway's deferred answers last 300 s. */
 const DEFERRED_LIFETIME_MS = 280_000;
 const DEFERRED_RETRY_DELAY_MS = 20_000;
+/** Keeps the request away from the first frames, and spreads the requests of a crowd. */
+const FIRST_REFRESH_DELAY_MS = 3000;
 
 export interface PlayerOptions extends ClientOptions {
   /** Give it the attributes `autoplay`, `muted` and `playsinline`. */
@@ -72,6 +74,7 @@ export class Player extends Client<PlayerOptions> {
     const spare = this.isPrepared && this.#spare?.connection;
     if (!spare) return postOffer();
     this.#spare = undefined;
+    this.#scheduleRefresh(DEFERRED_RETRY_DELAY_MS); // For the case that the old session recovers.
     const direct = this.establish(spare, signal);
     // A dead or full relay does not answer the checks of a deferred answer.
     const hedge = sleep(DEFERRED_HEDGE_DELAY_MS).then(() => (signal.aborted || spare.peer.iceConnectionState === "connected" ? direct : postOffer()));
@@ -83,8 +86,7 @@ export class Player extends Client<PlayerOptions> {
   protected override adoptConnection(connection: Connection): void {
     this.#keepLastFrame();
     this.options.video.srcObject = new MediaStream(connection.peer.getReceivers().map((receiver) => receiver.track));
-    // The delay keeps the request away from the first frames, and spreads those of a crowd.
-    if (this.options.prepareRecovery ?? true) this.#scheduleRefresh(3000);
+    this.#scheduleRefresh(FIRST_REFRESH_DELAY_MS);
   }
 
   /** Shows the current frame as the poster until the next source has a frame. */
@@ -98,7 +100,7 @@ export class Player extends Client<PlayerOptions> {
 
   #scheduleRefresh(maxDelayMs: number): void {
     clearTimeout(this.#refreshTimer);
-    if (this.state === "stopped") return;
+    if (this.state === "stopped" || this.options.prepareRecovery === false) return;
     const refresh = () =>
       this.prepare().then(
         () => this.#scheduleRefresh(DEFERRED_LIFETIME_MS),

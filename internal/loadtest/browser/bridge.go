@@ -118,9 +118,6 @@ func (b *Bridge) forwardDatagrams(socket *net.UDPConn, target netip.AddrPort) {
 		if err != nil {
 			return
 		}
-		if !source.Addr().IsLoopback() {
-			continue // The machine's other interfaces would give a browser redundant links.
-		}
 		datagram := bytes.Clone(buffer[:size])
 		b.worker.Post(func(now time.Time) {
 			index, isKnown := b.linksBySource[source]

@@ -23,7 +23,6 @@ func Launch(ctx context.Context, executable string) (*Page, error) {
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		// Local clusters are on loopback, and their gateways have self-signed certificates.
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.IgnoreCertErrors,
-		chromedp.Flag("allow-loopback-in-peer-connection", true),
 		chromedp.Flag("use-fake-device-for-media-stream", true), chromedp.Flag("use-fake-ui-for-media-stream", true),
 	)...)
 	ctx, cancelTab := chromedp.NewContext(ctx)

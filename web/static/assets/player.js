@@ -8,6 +8,8 @@ const DEFERRED_HEDGE_DELAY_MS = 300;
 /** The gateway's deferred answers last 300 s. */
 const DEFERRED_LIFETIME_MS = 280_000;
 const DEFERRED_RETRY_DELAY_MS = 20_000;
+/** Keeps the request away from the first frames, and spreads the requests of a crowd. */
+const FIRST_REFRESH_DELAY_MS = 3000;
 export class Player extends Client {
     /** A session with a deferred answer. Its relay knows nothing of it yet. */
     #spare;
@@ -56,6 +58,7 @@ export class Player extends Client {
         if (!spare)
             return postOffer();
         this.#spare = undefined;
+        this.#scheduleRefresh(DEFERRED_RETRY_DELAY_MS); // For the case that the old session recovers.
         const direct = this.establish(spare, signal);
         // A dead or full relay does not answer the checks of a deferred answer.
         const hedge = sleep(DEFERRED_HEDGE_DELAY_MS).then(() => (signal.aborted || spare.peer.iceConnectionState === "connected" ? direct : postOffer()));
@@ -67,9 +70,7 @@ export class Player extends Client {
     adoptConnection(connection) {
         this.#keepLastFrame();
         this.options.video.srcObject = new MediaStream(connection.peer.getReceivers().map((receiver) => receiver.track));
-        // The delay keeps the request away from the first frames, and spreads those of a crowd.
-        if (this.options.prepareRecovery ?? true)
-            this.#scheduleRefresh(3000);
+        this.#scheduleRefresh(FIRST_REFRESH_DELAY_MS);
     }
     /** Shows the current frame as the poster until the next source has a frame. */
     #keepLastFrame() {
@@ -82,7 +83,7 @@ export class Player extends Client {
     }
     #scheduleRefresh(maxDelayMs) {
         clearTimeout(this.#refreshTimer);
-        if (this.state === "stopped")
+        if (this.state === "stopped" || this.options.prepareRecovery === false)
             return;
         const refresh = () => this.prepare().then(() => this.#scheduleRefresh(DEFERRED_LIFETIME_MS), (error) => isFinalError(error) || this.#scheduleRefresh(DEFERRED_RETRY_DELAY_MS));
         this.#refreshTimer = setTimeout(refresh, (maxDelayMs * (1 + Math.random())) / 2);
