@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 	hostSpread = 2 * time.Second
 	// hostsPerWorker at 2 Mbit/s each use about a quarter of a core.
 	hostsPerWorker = 100
+	// heapBytesPerViewer is reserved for each initial viewer, and for each join of one second.
+	heapBytesPerViewer = 512 << 10
 )
 
 // Options describes one run.
@@ -115,6 +118,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		e.addUnemulated("the warm-up lasted %v instead of %v", options.WarmUp, scenario.WarmUp)
 	}
 
+	defer system.ReserveHeap(heapBytesPerViewer * (e.scale.InitialViewers + int(e.scale.JoinsPerS)))()
 	errFinished := errors.New("the run has finished")
 	e.ctx, e.abort = context.WithCancelCause(ctx)
 	e.check(e.execute())
@@ -170,6 +174,8 @@ func (e *execution) planAudience() error {
 	if e.WorkerCount == 0 {
 		e.WorkerCount = len(e.cpus)
 	}
+	// A sleeping worker keeps its processor, so the hosts, the proxies and the collector need their own.
+	runtime.GOMAXPROCS(e.WorkerCount + max(len(e.cpus)/2, 2))
 	workers, err := e.startWorkers(e.WorkerCount)
 	if err != nil {
 		return err

@@ -22,3 +22,6 @@ func PinProcess([]int) error { return errUnsupported }
 func ReadUsage(int) (cpuTime time.Duration, residentBytes int64, err error) {
 	return 0, 0, errUnsupported
 }
+
+// ReserveHeap does nothing on this system.
+func ReserveHeap(int) (release func()) { return func() {} }
