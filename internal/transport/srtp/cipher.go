@@ -80,12 +80,12 @@ func (m *masterKey) deriveCipher(labelBase byte) sessionCipher {
 		}
 		return key
 	}
-	block := newBlock([keySize]byte(deriveKey(encryptionLabelOffset, 1)))
+	key := (*[keySize]byte)(deriveKey(encryptionLabelOffset, 1))
 	salt := deriveKey(saltLabelOffset, 1)
 	if m.profile == ProfileAES128GCM {
-		return newGCMCipher(block, [gcmSaltSize]byte(salt))
+		return newGCMCipher(key, [gcmSaltSize]byte(salt))
 	}
-	return newCMCipher(block, [cmSaltSize]byte(salt), deriveKey(authenticationLabelOffset, 2)[:cmAuthenticationKeySize])
+	return newCMCipher(newBlock(*key), [cmSaltSize]byte(salt), deriveKey(authenticationLabelOffset, 2)[:cmAuthenticationKeySize])
 }
 
 func newBlock(key [keySize]byte) cipher.Block {

@@ -4,6 +4,7 @@ import (
 	"crypto/cipher"
 
 	"github.com/liverelay/liverelay/internal/transport"
+	"github.com/liverelay/liverelay/internal/transport/aesgcm"
 )
 
 // gcmCipher is AEAD_AES_128_GCM (RFC 7714).
@@ -15,10 +16,10 @@ type gcmCipher struct {
 	associatedData [rtcpHeaderSize + rtcpIndexSize]byte
 }
 
-func newGCMCipher(block cipher.Block, salt [gcmSaltSize]byte) *gcmCipher {
-	aead, err := cipher.NewGCM(block)
+func newGCMCipher(key *[keySize]byte, salt [gcmSaltSize]byte) *gcmCipher {
+	aead, err := aesgcm.New(key)
 	if err != nil {
-		panic(err) // The block size is constant and valid.
+		panic(err) // The key size is constant and valid.
 	}
 	return &gcmCipher{aead: aead, salt: salt}
 }
