@@ -30,6 +30,9 @@ import (
 const (
 	// maxShardCount keeps the one-byte shard selector evenly spread.
 	maxShardCount = 64
+	// viewersPerShard use about a third of a core at 2 Mbit/s. Every frame wakes every shard, so further
+	// shards cost CPU time. See journal/forwarding.md.
+	viewersPerShard = 500
 	// socketBatchSize is the most messages in one recvmmsg or sendmmsg.
 	socketBatchSize = 64
 )
@@ -38,7 +41,7 @@ const (
 type Options struct {
 	// ListenAddress serves UDP and ICE-TCP.
 	ListenAddress netip.AddrPort
-	// ShardCount defaults to GOMAXPROCS.
+	// ShardCount defaults to one for each viewersPerShard of the capacity, and at most GOMAXPROCS.
 	ShardCount int
 	DisableGSO bool
 
@@ -79,7 +82,8 @@ type Relay struct {
 
 // New opens the relay's sockets. Run serves them and closes them.
 func New(options Options) (*Relay, error) {
-	shardCount := min(cmp.Or(options.ShardCount, runtime.GOMAXPROCS(0)), maxShardCount)
+	neededShardCount := max((options.Members.GetSelf().Capacity+viewersPerShard-1)/viewersPerShard, 1)
+	shardCount := min(cmp.Or(options.ShardCount, min(neededShardCount, runtime.GOMAXPROCS(0))), maxShardCount)
 	relay := &Relay{options: options, self: options.Members.GetSelf()}
 	if err := relay.initializeWebRTC(shardCount); err != nil {
 		return nil, err
