@@ -9,12 +9,12 @@ import (
 	"github.com/liverelay/liverelay/internal/config"
 )
 
-// Ports lie below the ephemeral ranges of Linux (from 32768) and macOS (from 49152), so that the
+// Ports lie below 16384, and so below the default ephemeral ranges and most widened ones, so that the
 // kernel does not assign a stopped node's port to another socket.
 const (
-	firstPort       = 12000
+	firstPort       = 10000
 	portBlockSize   = 5
-	portBlockCount  = 3600
+	portBlockCount  = 1270
 	maxPortAttempts = 200
 )
 
