@@ -25,6 +25,7 @@ type Device struct {
 	client     Client
 	interfaces []*Interface
 	pollTimer  Timer
+	firstTick  int64
 	// blockCounts holds the number of outages in progress per direction.
 	blockCounts                  [2]int
 	isDue, isSuspended, isClosed bool
@@ -39,7 +40,7 @@ type outputDatagram struct {
 
 // NewDevice returns a device without interfaces.
 func (w *Worker) NewDevice(client Client) *Device {
-	d := &Device{worker: w, client: client}
+	d := &Device{worker: w, client: client, firstTick: w.deliveries.tick}
 	d.pollTimer.Value = d
 	return d
 }

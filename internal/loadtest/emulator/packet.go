@@ -7,11 +7,18 @@ import (
 	"github.com/liverelay/liverelay/internal/udpio"
 )
 
+// Once a device is coalescingAgeTicks old, it gets its packets every coalescingTicks, as from a radio that
+// aggregates them. That shares the cache misses on its state, only ever adds delay, and counts as lag.
+const (
+	coalescingTicks    = 4
+	coalescingAgeTicks = 2000
+)
+
 // packet is a pooled UDP datagram. The kernel and the client use its buffer directly.
 type packet struct {
-	timer        Timer
 	mapping      *mapping
 	deliveryTime time.Time
+	tick         int64
 	direction    link.Direction
 	size         int
 	buffer       [udpio.MaxReceiveSize]byte
@@ -22,12 +29,11 @@ func (p *packet) getData() []byte { return p.buffer[:p.size:p.size] }
 func (w *Worker) allocatePacket() *packet {
 	if count := len(w.freePackets); count > 0 {
 		p := w.freePackets[count-1]
+		prefetchPacket(w.freePackets[max(count-1-prefetchDistance, 0)])
 		w.freePackets = w.freePackets[:count-1]
 		return p
 	}
-	p := &packet{}
-	p.timer.Value = p
-	return p
+	return &packet{}
 }
 
 func (w *Worker) releasePacket(p *packet) {
@@ -60,7 +66,7 @@ func (w *Worker) shapePacket(now time.Time, p *packet) {
 		return
 	}
 	p.deliveryTime = verdict.DeliveryTime
-	w.wheel.Schedule(&p.timer, p.deliveryTime)
+	w.schedulePacket(p)
 	if verdict.Duplicate {
 		w.scheduleCopy(p.deliveryTime, p.direction, m, p.getData())
 	}
@@ -69,7 +75,15 @@ func (w *Worker) shapePacket(now time.Time, p *packet) {
 func (w *Worker) scheduleCopy(deliveryTime time.Time, direction link.Direction, m *mapping, data []byte) {
 	p := w.allocatePacket()
 	p.mapping, p.direction, p.deliveryTime, p.size = m, direction, deliveryTime, copy(p.buffer[:], data)
-	w.wheel.Schedule(&p.timer, deliveryTime)
+	w.schedulePacket(p)
+}
+
+func (w *Worker) schedulePacket(p *packet) {
+	tick := w.deliveries.getTick(p.deliveryTime)
+	if age := tick - p.mapping.owner.device.firstTick; age > coalescingAgeTicks && p.direction == link.Downlink {
+		tick += coalescingTicks - 1 - (age-1)%coalescingTicks
+	}
+	w.deliveries.pushPacket(p, tick)
 }
 
 // run takes the packet as it leaves its link.

@@ -22,9 +22,9 @@ const (
 // selects the source address and reports the destination. So thousands of devices share a descriptor
 // and a system call.
 type poller struct {
-	worker            *Worker
-	epoll             int
-	events            []unix.EpollEvent
+	worker *Worker
+	// events is for poll(2). With epoll, the relay would pay for a callback on each datagram.
+	events            []unix.PollFd
 	sockets           []socket
 	sendingIndexes    []uint32
 	receiveBufferSize int
@@ -85,17 +85,14 @@ func (b *batch) invoke(trap uintptr, descriptor, count int) (int, unix.Errno) {
 }
 
 func newPoller(worker *Worker) (*poller, error) {
-	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil {
-		return nil, fmt.Errorf("create epoll instance: %w", err)
-	}
-	p := &poller{worker: worker, epoll: epoll}
+	p := &poller{worker: worker}
 	p.sendBatch.initialize(func(m *message) *unix.Cmsghdr { return &m.addressHeader })
 	p.receiveBatch.initialize(func(m *message) *unix.Cmsghdr { return &m.timeHeader })
 	for index := range batchSize {
 		p.replaceReceiveBuffer(index)
 	}
-	if err = p.openSockets(1); err == nil {
+	err := p.openSockets(1)
+	if err == nil {
 		p.receiveBufferSize, err = unix.GetsockoptInt(p.sockets[0].descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF)
 	}
 	if err != nil {
@@ -118,9 +115,8 @@ func (p *poller) openSockets(count int) error {
 			unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
 			unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, udpio.SocketBufferSize),
 			unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, udpio.SocketBufferSize),
-			unix.Bind(descriptor, &unix.SockaddrInet4{}),
-			unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(len(p.sockets))}))
-		p.sockets, p.events = append(p.sockets, socket{descriptor: descriptor}), append(p.events, unix.EpollEvent{})
+			unix.Bind(descriptor, &unix.SockaddrInet4{}))
+		p.sockets, p.events = append(p.sockets, socket{descriptor: descriptor}), append(p.events, unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN})
 		if err != nil {
 			return fmt.Errorf("configure UDP socket %d of a worker: %w", len(p.sockets), err)
 		}
@@ -137,17 +133,19 @@ func (p *poller) replaceReceiveBuffer(index int) {
 
 // receivePackets passes the datagrams of all sockets to the worker, without waiting.
 func (p *poller) receivePackets() error {
-	eventCount, err := unix.EpollWait(p.epoll, p.events, 0)
-	if err != nil && !errors.Is(err, unix.EINTR) {
-		return fmt.Errorf("epoll_wait: %w", err)
+	if _, err := unix.Poll(p.events, 0); err != nil && !errors.Is(err, unix.EINTR) {
+		return fmt.Errorf("poll: %w", err)
 	}
-	for _, event := range p.events[:max(eventCount, 0)] {
+	for index, event := range p.events {
+		if event.Revents == 0 {
+			continue
+		}
 		for range maxBatchesPerTick {
-			count, errno := p.receiveBatch.invoke(unix.SYS_RECVMMSG, p.sockets[event.Fd].descriptor, batchSize)
+			count, errno := p.receiveBatch.invoke(unix.SYS_RECVMMSG, int(event.Fd), batchSize)
 			if errno != 0 && errno != unix.EAGAIN && errno != unix.EINTR {
 				return fmt.Errorf("recvmmsg: %w", errno)
 			}
-			if p.dispatchBatch(uint32(event.Fd), count); count < batchSize {
+			if p.dispatchBatch(uint32(index), count); count < batchSize {
 				break
 			}
 		}
@@ -227,6 +225,5 @@ func (p *poller) close() {
 	for _, s := range p.sockets {
 		_ = unix.Close(s.descriptor)
 	}
-	_ = unix.Close(p.epoll)
 	p.sockets = nil
 }

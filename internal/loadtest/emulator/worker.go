@@ -41,8 +41,9 @@ type Timer = timerwheel.Timer[task]
 
 // Worker is one event loop.
 type Worker struct {
-	wheel  *timerwheel.Wheel[task]
-	poller *poller
+	wheel      *timerwheel.Wheel[task]
+	deliveries deliveryQueue
+	poller     *poller
 	// sharedSocketCount sockets take turns as the port of new interfaces. NATs open further ones.
 	sharedSocketCount, nextSocketIndex int
 	mappings                           map[mappingKey]*mapping
@@ -63,8 +64,9 @@ type Worker struct {
 
 // NewWorker returns a worker without devices. Run releases its sockets.
 func NewWorker() (*Worker, error) {
+	now := time.Now()
 	w := &Worker{
-		wheel:    timerwheel.New[task](time.Now()),
+		wheel: timerwheel.New[task](now), deliveries: deliveryQueue{start: now},
 		mappings: map[mappingKey]*mapping{}, portPools: map[mappingKey]*portPool{}, streams: map[*stream]struct{}{},
 	}
 	var err error
@@ -103,14 +105,16 @@ func (w *Worker) runTick() {
 	tickTime := time.Now()
 	now := tickTime
 	for count := 1; ; count++ {
-		timer := w.wheel.PopExpired(tickTime)
-		if timer == nil {
-			break
-		}
 		if count%clockReadPeriod == 0 {
 			now = time.Now()
 		}
-		timer.Value.run(now)
+		if p := w.deliveries.popDue(tickTime); p != nil {
+			p.run(now)
+		} else if timer := w.wheel.PopExpired(tickTime); timer != nil {
+			timer.Value.run(now)
+		} else {
+			break
+		}
 		if count%flushPeriod == 0 {
 			w.flushDevices()
 		}
