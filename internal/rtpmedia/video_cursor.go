@@ -20,7 +20,7 @@ const (
 	// A viewer that is skipLag behind jumps to a newer keyframe. One that has fallen back by maxLagGrowth
 	// gets no video until the next keyframe.
 	skipLag      = 500 * time.Millisecond
-	maxLagGrowth = 1500 * time.Millisecond
+	maxLagGrowth = time.Second
 	// maxBacklogBytes limits the cached frames behind a keyframe that a viewer starts with.
 	maxBacklogBytes = 4 << 20
 	// maxSwitchOverlap is how far a rendition switch may go back, for a layer that arrives late.

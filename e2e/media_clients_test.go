@@ -1,0 +1,111 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/liverelay/liverelay/internal/config"
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/signaling"
+)
+
+// skipUnlessRunnable is for the large clients that `make test` does not install.
+func skipUnlessRunnable(t *testing.T, program string, arguments ...string) {
+	if err := exec.Command(program, arguments...).Run(); err != nil {
+		t.Skipf("%s: %v; docs/publishing.md lists the packages", program, err)
+	}
+}
+
+func startGStreamerShow(t *testing.T, encoderOptions string) mediaShow {
+	const script = "testdata/gstreamer_whip.py"
+	skipUnlessRunnable(t, script)
+	show := startMediaShow(t)
+	url, token := show.getEndpoint(signaling.WHIP)
+	show.startProgram(script, url, token, "webrtcbin name=webrtc bundle-policy=max-bundle "+
+		"audiotestsrc is-live=true ! opusenc ! rtpopuspay pt=111 ! webrtc. "+
+		"videotestsrc is-live=true ! video/x-raw,format=I420 ! x264enc key-int-max=30 "+encoderOptions+" ! rtph264pay pt=96 ! webrtc.")
+	return show
+}
+
+func TestGStreamerHost(t *testing.T) {
+	show := startGStreamerShow(t, "tune=zerolatency")
+	listFrames := show.startViewer()
+	waitForFrames(t, listFrames, media.AudioTrack, 100)
+	requireDecodableFrames(t, waitForFrames(t, listFrames, media.FirstVideoTrack, 70))
+}
+
+func TestGStreamerHostWithBFramesIsRejected(t *testing.T) {
+	show := startGStreamerShow(t, "bframes=2 b-adapt=false rc-lookahead=2")
+	waitUntil(t, func() error {
+		for _, relay := range show.cluster.ListNodes(config.RoleRelay, "") {
+			if strings.Contains(relay.ReadLogTail(30), "bframes=0") {
+				return nil
+			}
+		}
+		return fmt.Errorf("no relay has logged the setting bframes=0")
+	})
+}
+
+// firefoxPreferences allow loopback candidates and fake devices, and keep Firefox off the Internet. A new
+// profile has no OpenH264 plugin, so they also select the system's H.264 decoder.
+const firefoxPreferences = `
+user_pref("media.peerconnection.ice.loopback", true);
+user_pref("media.navigator.streams.fake", true);
+user_pref("media.navigator.permission.disabled", true);
+user_pref("media.autoplay.default", 0);
+user_pref("media.webrtc.hw.h264.enabled", true);
+user_pref("network.dns.disabled", true);
+`
+
+const firefoxPage = `<!doctype html><body><script>%s
+const report = (value) => fetch("/report", { method: "POST", body: JSON.stringify(value) });
+(async () => {
+  const headers = { Authorization: "Bearer %s", "Content-Type": "application/sdp" };
+  const response = await fetch(%q, { method: "POST", headers, body: await mediaProbe.createViewerOffer() });
+  if (!response.ok) throw new Error(await response.text());
+  await mediaProbe.applyAnswer(await response.text());
+  setInterval(async () => report({ statistics: await mediaProbe.getStatistics() }), 200);
+})().catch((error) => report({ error: String(error) }));
+</script>`
+
+func TestFirefoxViewer(t *testing.T) {
+	skipUnlessRunnable(t, "firefox", "--version")
+	show := startMediaShow(t)
+	show.startPublisher("")
+	waitForFrames(t, show.startViewer(), media.FirstVideoTrack, 1)
+	type pageReport struct {
+		Error      string
+		Statistics map[string]rtcStatistics
+	}
+	var latest atomic.Pointer[pageReport]
+	url, token := show.getEndpoint(signaling.WHEP)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if report := new(pageReport); json.NewDecoder(request.Body).Decode(report) == nil {
+			latest.Store(report)
+		}
+		fmt.Fprintf(writer, firefoxPage, mediaProbeScript, token, url)
+	}))
+	t.Cleanup(server.Close)
+	profileDirectory := t.TempDir()
+	requireNoError(t, os.WriteFile(filepath.Join(profileDirectory, "user.js"), []byte(firefoxPreferences), 0o600))
+	show.startProgram("firefox", "--headless", "--no-remote", "--profile", profileDirectory, server.URL)
+	waitUntil(t, func() error {
+		report := latest.Load()
+		if report != nil && report.Error != "" {
+			t.Fatal(report.Error)
+		}
+		if report == nil || report.Statistics[inboundVideo].FramesDecoded < 150 || report.Statistics[inboundAudio].PacketsReceived < 150 {
+			return fmt.Errorf("report: %+v", report)
+		}
+		t.Logf("video: %+v", report.Statistics[inboundVideo])
+		return nil
+	})
+}
