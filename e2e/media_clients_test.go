@@ -43,7 +43,7 @@ func TestGStreamerHost(t *testing.T) {
 }
 
 func TestGStreamerHostWithBFramesIsRejected(t *testing.T) {
-	show := startGStreamerShow(t, "bframes=2 b-adapt=false rc-lookahead=2")
+	show := startGStreamerShow(t, "bframes=2 b-adapt=false rc-lookahead=2 threads=1 ! video/x-h264,profile=main")
 	waitUntil(t, func() error {
 		for _, relay := range show.cluster.ListNodes(config.RoleRelay, "") {
 			if strings.Contains(relay.ReadLogTail(30), "bframes=0") {
