@@ -2,7 +2,6 @@ package relay
 
 import (
 	"encoding/binary"
-	"math/rand/v2"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/wire"
@@ -104,12 +103,12 @@ func (s *shard) checkJoinAdmission(now time.Time, request inboundRequest) *wire.
 	if !shouldRedirect {
 		return nil
 	}
-	return &wire.Response{Transaction: request.Transaction, Status: wire.StatusRedirect, RetryAfter: drawRetryAfter(), Alternates: []wire.Relay{target}}
+	return &wire.Response{Transaction: request.Transaction, Status: wire.StatusRedirect, RetryAfter: deriveRetryAfter(request.Transaction), Alternates: []wire.Relay{target}}
 }
 
 func (r *Relay) buildRefusal(show string, transaction wire.TransactionID) *wire.Response {
 	return &wire.Response{
-		Transaction: transaction, Status: wire.StatusRetryAfter, RetryAfter: drawRetryAfter(), Alternates: r.pickAlternates(show, transaction[:]),
+		Transaction: transaction, Status: wire.StatusRetryAfter, RetryAfter: deriveRetryAfter(transaction), Alternates: r.pickAlternates(show, transaction[:]),
 	}
 }
 
@@ -121,4 +120,7 @@ func (r *Relay) pickAlternates(show string, randomID []byte) []wire.Relay {
 // getPlacementSeed skips the first byte, which may be a shard selector.
 func getPlacementSeed(randomID []byte) uint64 { return binary.BigEndian.Uint64(randomID[1:]) }
 
-func drawRetryAfter() time.Duration { return minRetryAfter + rand.N(2*minRetryAfter) }
+// deriveRetryAfter takes its jitter from the random transaction ID, so all copies get the same answer.
+func deriveRetryAfter(transaction wire.TransactionID) time.Duration {
+	return minRetryAfter + time.Duration(getPlacementSeed(transaction[:])%uint64(2*minRetryAfter))
+}

@@ -37,6 +37,12 @@ const (
 	socketBatchSize = 64
 )
 
+// Membership is a *membership.List, or a simulation's replacement.
+type Membership interface {
+	cascade.Membership
+	UpdateSelf(update func(*membership.Member))
+}
+
 // Options configures a Relay. Every field is required unless its comment gives a default.
 type Options struct {
 	// ListenAddress serves UDP and ICE-TCP.
@@ -51,7 +57,7 @@ type Options struct {
 	Tokens  *auth.TokenVerifier
 	Store   store.TicketStore
 	// Members describes this relay too: its name, capacity and whether it is only an origin.
-	Members *membership.List
+	Members Membership
 	Cascade *cascade.Manager
 	// GetAccessStatus returns StatusOK, or why identity may no longer use show. It must not block.
 	GetAccessStatus func(identity auth.Identity, show string) wire.Status
@@ -93,14 +99,18 @@ func New(options Options) (*Relay, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen on media address %s: %w", options.ListenAddress, err)
 	}
-	_, _ = rand.Read(relay.challengeSecret[:])
 	relay.conns = conns
 	for _, conn := range conns {
-		relay.shards = append(relay.shards, newShard(relay, conn))
+		relay.shards = append(relay.shards, newShard(time.Now(), relay, conn))
 	}
-	relay.metrics = newMetrics(relay)
-	options.Members.HandleMessages(membership.KindEpochStarted, relay.epochs.handleEpochStarted)
+	relay.initializeState()
 	return relay, nil
+}
+
+func (r *Relay) initializeState() {
+	_, _ = rand.Read(r.challengeSecret[:])
+	r.metrics = newMetrics(r)
+	r.options.Members.HandleMessages(membership.KindEpochStarted, r.epochs.handleEpochStarted)
 }
 
 // GetListenAddress returns the bound media address.

@@ -50,9 +50,9 @@ type shard struct {
 	tasks, spareTasks []task
 }
 
-func newShard(relay *Relay, conn datagramConn) *shard {
+func newShard(now time.Time, relay *Relay, conn datagramConn) *shard {
 	return &shard{
-		relay: relay, conn: conn, wheel: timerwheel.New[*session](time.Now()),
+		relay: relay, conn: conn, wheel: timerwheel.New[*session](now),
 		sessions: map[*session]struct{}{}, audiences: map[*media.Stream]*audience{},
 		connections: map[wire.ConnectionID]*connection{}, attempts: map[wire.TransactionID]*connection{},
 	}

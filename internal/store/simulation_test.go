@@ -24,10 +24,7 @@ var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSimulation")
 )
 
-var (
-	errNotLinearizable = errors.New("history is not linearizable")
-	errNotDurable      = errors.New("acknowledged call is on fewer than two disks")
-)
+var errNotLinearizable = errors.New("history is not linearizable")
 
 // acknowledgedCall is a successful issue (Epoch 0) or redemption, with its generation.
 type acknowledgedCall = RedeemRequest
@@ -64,8 +61,6 @@ type simulation struct {
 	reserved    []RedeemRequest // Long-lived tickets of sessions that only the final check uses.
 	eventCounts map[string]int
 }
-
-func pickRandom[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
 // runSimulation draws the fault rates from the seed, runs a workload under them, and then checks
 // that the healed store is available and has lost nothing.
@@ -182,33 +177,11 @@ func (s *simulation) redeemTicket(ticket RedeemRequest, mustSucceed bool) {
 	})
 }
 
-// listIntactDisks has nil for a damaged disk. Damage always replaces the disk object.
-func (s *simulation) listIntactDisks() (disks [ReplicaCount]*simulatedDisk) {
-	for index, node := range s.replicas {
-		if node.damage == damageNone {
-			disks[index] = node.disk
-		}
-	}
-	return disks
-}
-
 // recordSuccess checks that call is durable on two disks, counting those damaged since startTime, and
 // returns the first ticket of the window that it issued.
 func (s *simulation) recordSuccess(call acknowledgedCall, startTime time.Duration, initialDisks [ReplicaCount]*simulatedDisk) RedeemRequest {
 	s.history = append(s.history, porcupine.Operation{Input: call, Call: int64(startTime), Return: int64(s.now)})
-	missingCount := 0
-	for index, node := range s.replicas {
-		if node.disk == initialDisks[index] {
-			contents := node.disk.copySyncedData().mustReplay()
-			stored, _ := contents.table.getEntry(call.Session)
-			if (stored.IssuedEpoch < call.ThroughEpoch || stored.RedeemedEpoch < call.Epoch) && contents.state.watermark < call.Expiry.Unix() {
-				missingCount++
-			}
-		}
-	}
-	if missingCount > 1 {
-		s.recordError(fmt.Errorf("%w: %+v", errNotDurable, call))
-	}
+	s.checkDurability(call, initialDisks)
 	return RedeemRequest{Session: call.Session, Epoch: call.ThroughEpoch - 7, Generation: call.Generation, TicketExpiry: call.Expiry, ThroughEpoch: call.ThroughEpoch}
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math/rand/v2"
 	"time"
 )
 
@@ -121,3 +122,5 @@ func copyClaims(target, source *replica) {
 		}
 	}
 }
+
+func pickRandom[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
