@@ -12,6 +12,8 @@ import (
 const (
 	// maxUnacknowledgedPackets bounds the memory of a viewer that sends no feedback.
 	maxUnacknowledgedPackets = 512
+	// minWindowPackets are always allowed in flight.
+	minWindowPackets = 8
 	// maxBurstSize holds a typical frame, and fills half of a 20-packet queue.
 	maxBurstSize = 9 * udpio.MaxDatagramSize
 	// maxFeedbackDelay is libwebrtc's longest transport-cc interval.
@@ -45,17 +47,32 @@ type congestionController struct {
 	streamRate, minRate float64
 
 	// unacknowledged ends before nextSequence, the next transport-wide sequence number.
-	unacknowledged deque.Deque[unacknowledgedPacket]
-	nextSequence   uint16
-	inFlightBytes  int
-	hasFeedback    bool
-	isBacklogged   bool
-	lastSendTime   time.Duration
+	unacknowledged                 deque.Deque[unacknowledgedPacket]
+	nextSequence                   uint16
+	inFlightBytes                  int
+	hasFeedback                    bool
+	isBacklogged                   bool
+	lastSendTime, lastFeedbackTime time.Duration
 
 	// reportRate is 0 until a report shows congestion.
 	reportRate       float64
 	lastReportTime   time.Duration
 	bytesSinceReport int
+}
+
+// resetPath forgets the estimates and the packets in flight.
+func (c *congestionController) resetPath() {
+	*c = congestionController{
+		path: egress.NewRateController(), streamRate: c.streamRate, minRate: c.minRate, nextSequence: c.nextSequence, lastReportTime: noDeadline,
+	}
+}
+
+// getFeedbackSilence returns for how long feedback has been expected and has not arrived.
+func (c *congestionController) getFeedbackSilence(now time.Duration) time.Duration {
+	if !c.isWindowFull() {
+		return 0
+	}
+	return now - max(c.lastFeedbackTime, c.unacknowledged.At(0).SendTime)
 }
 
 func (c *congestionController) getCapacity() float64 {
@@ -92,12 +109,21 @@ func (c *congestionController) getBurstSize() int {
 func (c *congestionController) getSendTime(byteCount int) time.Duration {
 	rate := c.getPacingRate()
 	sendTime := c.pacer.GetSendTime(byteCount, c.getBurstSize(), rate)
-	window := int(max(rate, c.getCapacity())*(c.path.GetRTT()+maxFeedbackDelay).Seconds()) + 4*udpio.MaxDatagramSize
-	if c.hasFeedback && c.inFlightBytes >= window {
+	if c.isWindowFull() {
 		c.isBacklogged = false
 		return max(sendTime, c.lastSendTime+fullWindowInterval)
 	}
 	return sendTime
+}
+
+// isWindowFull limits the packets in flight by their bytes, and by the time that they span.
+func (c *congestionController) isWindowFull() bool {
+	if !c.hasFeedback || c.unacknowledged.Len() < minWindowPackets {
+		return false
+	}
+	roundTrip := c.path.GetRTT() + maxFeedbackDelay
+	return float64(c.inFlightBytes) >= max(c.getPacingRate(), c.getCapacity())*roundTrip.Seconds() ||
+		c.lastSendTime-c.unacknowledged.At(minWindowPackets-1).SendTime >= 2*roundTrip
 }
 
 // recordPacket records a packet that was sent. isTracked says that it carried nextSequence.
@@ -150,13 +176,16 @@ func (c *congestionController) handleFeedback(now time.Duration, feedback transp
 		}
 	}
 	if newestSendTime != noDeadline {
-		c.hasFeedback = true
+		c.hasFeedback, c.lastFeedbackTime = true, now
 		c.path.AddRTTSample(now, now-newestSendTime)
 		c.path.FinishFeedback(c.streamRate)
 	}
 }
 
 func (c *congestionController) handleLossReport(now time.Duration, lossShare float64) {
+	if c.lastReportTime == noDeadline { // This report covers the previous path.
+		c.lastReportTime, c.bytesSinceReport = now, 0
+	}
 	interval := now - c.lastReportTime
 	if interval < maxFeedbackDelay {
 		return

@@ -32,6 +32,9 @@ type frameAssembler struct {
 	depacketizer h264.Depacketizer
 }
 
+// needsKeyframe is false while an access unit is in progress, because that may be the keyframe.
+func (a *frameAssembler) needsKeyframe() bool { return !a.isDecodable && !a.isOpen }
+
 func (a *frameAssembler) addPacket(packet mediaPacket) {
 	if a.isOpen && packet.timestamp != a.firstPacket.timestamp {
 		a.finishFrame() // RFC 6184 section 5.1: a receiver must not rely on the marker bit.

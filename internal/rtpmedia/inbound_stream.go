@@ -15,6 +15,9 @@ const (
 	startNACKCount = 16
 )
 
+// maxStallBeforeSkip is the time without a frame after which a new keyframe is worth more than repairs.
+const maxStallBeforeSkip = time.Second
+
 // inboundStream turns the packets of one SSRC into the frames of one track.
 type inboundStream struct {
 	receiver   *Receiver
@@ -23,7 +26,8 @@ type inboundStream struct {
 	// ssrc is meaningful once isStarted. Before that it holds the signaled value, if any.
 	ssrc, rtxSSRC uint32
 	isStarted     bool
-	lastMediaTime time.Duration
+	// lastMediaTime is the arrival of the last packet with a payload.
+	lastMediaTime, lastFrameTime time.Duration
 
 	buffer    reorderBuffer
 	assembler frameAssembler
@@ -33,6 +37,8 @@ type inboundStream struct {
 	keyframeSequence    int64
 	isKeyframeRequested bool
 	lastPLITime         time.Duration
+	// gopDuration is the video since the last keyframe. A pause counts as at most 1 s.
+	gopDuration time.Duration
 }
 
 func newInboundStream(receiver *Receiver, parameters *TrackParameters, track media.Track) *inboundStream {
@@ -112,7 +118,7 @@ func (s *inboundStream) makeRoom(sequence int64) {
 func (s *inboundStream) drainBuffer(now time.Duration) time.Duration {
 	for s.buffer.slots.Len() > 0 {
 		if slot := s.buffer.slots.At(0); !slot.isReceived {
-			if deadline := slot.packet.arrivalTime + s.getGapTimeout(); now < deadline {
+			if deadline := slot.packet.arrivalTime + s.getGapTimeout(now); now < deadline {
 				return deadline
 			}
 		}
@@ -121,10 +127,10 @@ func (s *inboundStream) drainBuffer(now time.Duration) time.Duration {
 	return noDeadline
 }
 
-func (s *inboundStream) getGapTimeout() time.Duration {
+func (s *inboundStream) getGapTimeout(now time.Duration) time.Duration {
 	hasLaterKeyframe := s.keyframeSequence > s.buffer.firstSequence
 	switch {
-	case hasLaterKeyframe && !s.assembler.isDecodable && !s.assembler.isOpen:
+	case hasLaterKeyframe && (s.assembler.needsKeyframe() || now-s.lastFrameTime > maxStallBeforeSkip):
 		return 0
 	case !s.usesNACK():
 		return reorderTimeout
@@ -166,14 +172,18 @@ func (s *inboundStream) consumePacket(packet mediaPacket) {
 
 func (s *inboundStream) emitFrame(packet mediaPacket, isKeyframe bool) {
 	r, isFirstFrame := s.receiver, !s.clock.isStarted
+	previousCaptureTime := s.clock.lastCaptureTime
 	captureTime := s.clock.addFrame(packet.timestamp, r.startTime.Add(packet.arrivalTime).UnixMicro())
 	if isFirstFrame {
 		s.applySenderReport()
 	}
 	if isKeyframe && s.track.IsVideo() {
 		r.sink.TakeKeyframeRequest(s.track) // This keyframe answers all earlier requests.
-		s.isKeyframeRequested = false
+		s.isKeyframeRequested, s.gopDuration = false, 0
+	} else if !isKeyframe {
+		s.gopDuration += min(time.Duration(captureTime-previousCaptureTime)*time.Microsecond, time.Second)
 	}
+	s.lastFrameTime = packet.arrivalTime
 	r.statistics.FrameCount++
 	r.sink.AppendFrame(&media.Frame{
 		Track: s.track, Keyframe: isKeyframe, Timestamp: packet.timestamp, CaptureTime: captureTime, Data: packet.payload, ArrivalTime: r.currentTime,

@@ -20,6 +20,9 @@ const (
 	// requestPLIInterval for its viewers: an extra keyframe costs every viewer bandwidth.
 	lossPLIInterval    = 500 * time.Millisecond
 	requestPLIInterval = 2 * time.Second
+	// maxGOPDuration is when a layer gets a PLI without any request. Browsers send keyframes only on
+	// request, and each new viewer has to decode all frames since the last one.
+	maxGOPDuration = 3 * time.Second
 )
 
 func (r *Receiver) recordArrival(now time.Duration, header *rtp.Header) {
@@ -69,8 +72,8 @@ func (r *Receiver) writePLI(now time.Duration, stream *inboundStream, writer tra
 	if !stream.track.IsVideo() || !stream.parameters.PLI || now-stream.lastMediaTime > lossPLIInterval {
 		return
 	}
-	stream.isKeyframeRequested = r.sink.TakeKeyframeRequest(stream.track) || stream.isKeyframeRequested
-	isUndecodable, elapsed := !stream.assembler.isDecodable && !stream.assembler.isOpen, now-stream.lastPLITime
+	stream.isKeyframeRequested = r.sink.TakeKeyframeRequest(stream.track) || stream.isKeyframeRequested || stream.gopDuration > maxGOPDuration
+	isUndecodable, elapsed := stream.assembler.needsKeyframe(), now-stream.lastPLITime
 	if isUndecodable && elapsed >= lossPLIInterval || stream.isKeyframeRequested && elapsed >= requestPLIInterval {
 		stream.lastPLITime, stream.isKeyframeRequested = now, false
 		r.statistics.PLICount++

@@ -307,6 +307,16 @@ func TestKeyframeRequestsAreRateLimited(t *testing.T) {
 	requireBetween(t, "PLIs in 10 s", i.pliCounts[videoSSRC], 4, 5)
 }
 
+func TestLongGOPGetsAPLI(t *testing.T) {
+	i, layer := newIngest(t, newTestParameters()), newScriptedLayer(t, videoSSRC)
+	i.sendFrames(layer, 1, nil)
+	layer.editFrame = func([]byte) []byte { return []byte("\x00\x00\x00\x01\x41\x9a\x80") } // The start of a P slice.
+	i.sendFrames(layer, 85, nil)
+	requireBetween(t, "PLIs before 3 s", i.pliCounts[videoSSRC], 0, 0)
+	i.sendFrames(layer, 30, nil)
+	requireBetween(t, "PLIs after 3 s", i.pliCounts[videoSSRC], 1, 1)
+}
+
 func TestReceiverFollowsANewSSRCAndASequenceJump(t *testing.T) {
 	i, first, second := newIngest(t, newTestParameters()), newScriptedLayer(t, 77), newScriptedLayer(t, 78)
 	i.sendFrames(first, 30, nil)

@@ -143,6 +143,12 @@ func (s *Sender) GetStatistics() SenderStatistics {
 	return statistics
 }
 
+// HandlePathChange implements transport.PathObserver.
+func (s *Sender) HandlePathChange(now time.Time) {
+	s.restartAfterOutage(now.Sub(s.startTime))
+	s.congestion.resetPath()
+}
+
 // HandleRTP implements transport.Endpoint. A Sender's peer sends no media.
 func (*Sender) HandleRTP(time.Time, []byte) {}
 

@@ -128,6 +128,34 @@ func TestPausedViewerResumesAtAKeyframeWithoutASequenceGap(t *testing.T) {
 	requireBetween(t, "live delay", getLast(frames).getLiveDelay(), 0, 50*millisecond)
 }
 
+func TestViewerRecoversFromAnOutageWithoutANewKeyframe(t *testing.T) {
+	for _, outage := range []time.Duration{300 * millisecond, time.Second, 1400 * millisecond, 1600 * millisecond, 4 * time.Second} {
+		for _, hasNewPath := range []bool{false, true} {
+			s := newSimulation(t, source.SyntheticOptions{GOP: 10 * time.Second})
+			s.joinViewer(newTestParameters(), cleanLink, 1)
+			s.runFor(time.Second)
+			s.shouldDrop = func([]byte) bool { return true }
+			s.runFor(outage)
+			frameCount, returnTime := len(s.verifyVideo()), s.now
+			if s.shouldDrop = nil; hasNewPath {
+				s.sender.HandlePathChange(s.now)
+			}
+			s.runFor(4 * time.Second)
+			frames := s.verifyVideo()
+			requireBetween(t, "live delay after an outage of "+outage.String(), s.now.Sub(getLast(frames).info.CaptureTime), 0, 100*millisecond)
+			requireBetween(t, "recovery after an outage of "+outage.String(), frames[min(frameCount, len(frames)-1)].ArrivalTime.Sub(returnTime), 0, 250*millisecond)
+		}
+	}
+}
+
+func TestViewerOfAnEmptyCacheRequestsNoKeyframe(t *testing.T) {
+	stream := media.NewStream()
+	NewSender(testStartTime, newTestParameters(), stream).Poll(testStartTime, newPlaintextWriter(t, nil))
+	if stream.TakeKeyframeRequest(media.FirstVideoTrack) {
+		t.Error("the first viewer of a relay requested a keyframe")
+	}
+}
+
 func TestLossAtTheStartIsRepaired(t *testing.T) {
 	for _, lostCount := range []int{1, 2, 10, 60, 100} {
 		s := newSimulation(t, source.SyntheticOptions{GOP: 10 * time.Second})

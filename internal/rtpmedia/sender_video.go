@@ -101,6 +101,15 @@ func (s *Sender) needsProbe() bool {
 	return ok && largest != s.cursor.last.Track
 }
 
+// restartAfterOutage returns a viewer to the cached keyframe if its link was down for longer than
+// repairs reach back. It would otherwise stay frozen until the host's next keyframe.
+func (s *Sender) restartAfterOutage(now time.Duration) {
+	if !s.timeline.isFixed && s.congestion.getFeedbackSilence(now) > repairTimeout {
+		s.cursor.last, s.payloads, s.payloadIndex, s.repairs = nil, nil, 0, repairQueue{}
+		s.congestion.resetPath()
+	}
+}
+
 func (s *Sender) updateStreamRate() {
 	bitrate := 0
 	for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
@@ -127,14 +136,13 @@ func (s *Sender) writeVideoPacket(now time.Duration, writer transport.PacketWrit
 	header := transport.RTPHeader{Timestamp: s.videoTimestamp, Marker: s.payloadIndex == len(s.payloads)-1}
 	sequenceNumber := s.writePacket(now, writer, &s.video, header, s.payloads[s.payloadIndex])
 	s.statistics.NextSequenceNumber = sequenceNumber + 1
-	isFirstFrame := s.statistics.VideoFrameCount == 1
-	if isFirstFrame {
+	if s.cursor.isFirstFrame {
 		s.cursor.startTime = now
 	}
 	// Without RTX there is no repair: a resend would repeat an SRTP index.
 	if s.rtx.payloadType != 0 {
 		s.repairs.recordPacket(sequenceNumber, videoPacket{frame: s.cursor.last, lastSendTime: now, timestamp: s.videoTimestamp, payloadIndex: uint16(s.payloadIndex)})
-		if isFirstFrame && s.payloadIndex == 0 {
+		if s.cursor.isFirstFrame && s.payloadIndex == 0 {
 			s.repairs.addRequest(now, 0, sequenceNumber) // No gap would reveal the loss of the first packet.
 		}
 	}

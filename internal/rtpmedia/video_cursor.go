@@ -39,9 +39,9 @@ const (
 type videoCursor struct {
 	stream *media.Stream
 	// last is the latest frame that was started, or nil.
-	last                               *media.Frame
-	lastPresentationTime, lastSendTime time.Duration
-	isCatchingUp, isWaitingForKeyframe bool
+	last                                             *media.Frame
+	lastPresentationTime, lastSendTime               time.Duration
+	isFirstFrame, isCatchingUp, isWaitingForKeyframe bool
 	// minLag is the least distance to the newest frame since the last jump.
 	minLag         time.Duration
 	lastSwitchTime time.Duration
@@ -54,7 +54,7 @@ func (c *videoCursor) pickFrame(now, rtt time.Duration, capacity int) (*media.Fr
 	target, ok := egress.PickRendition(c.stream, int(upgradeShare*float64(capacity)))
 	if c.last == nil || c.last.Generation != c.stream.GetGeneration() {
 		if !ok {
-			c.stream.RequestKeyframe(media.FirstVideoTrack)
+			c.requestEvictedKeyframes()
 			return nil, noDeadline
 		}
 		return c.stream.GetLatestKeyframe(target), now
@@ -73,6 +73,16 @@ func (c *videoCursor) pickFrame(now, rtt time.Duration, capacity int) (*media.Fr
 		return next, max(c.lastSendTime+step/catchUpSpeed, min(max(c.lastSendTime, c.startTime)+step, c.startTime+min(startRoundTrips*rtt, maxStartDuration)))
 	}
 	return next, now
+}
+
+// requestEvictedKeyframes is for a GOP that exceeds the cache. An empty track needs no request, because
+// it starts at a keyframe.
+func (c *videoCursor) requestEvictedKeyframes() {
+	for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
+		if c.stream.GetLatest(track) != nil {
+			c.stream.RequestKeyframe(track)
+		}
+	}
 }
 
 func (c *videoCursor) shouldSwitch(now time.Duration, target media.Track, capacity int) bool {
@@ -121,6 +131,7 @@ func (c *videoCursor) isSuccessor(frame *media.Frame) bool {
 // viewer that has caught up.
 func (c *videoCursor) startFrame(now time.Duration, frame *media.Frame, liveTime time.Duration) time.Duration {
 	earliestTime := c.lastPresentationTime
+	c.isFirstFrame = c.last == nil
 	switch {
 	case !c.isSuccessor(frame):
 		if c.last == nil {

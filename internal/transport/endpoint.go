@@ -39,6 +39,12 @@ type Endpoint interface {
 	Poll(now time.Time, writer PacketWriter) time.Time
 }
 
+// PathObserver is an Endpoint with estimates that hold only for one path.
+type PathObserver interface {
+	// HandlePathChange is called before the first Poll on each path but the first.
+	HandlePathChange(now time.Time)
+}
+
 // PickEarlier returns the earlier of two deadlines, where the zero time means no deadline.
 func PickEarlier(first, second time.Time) time.Time {
 	if first.IsZero() || (!second.IsZero() && second.Before(first)) {

@@ -200,6 +200,9 @@ func (p *Peer) Poll(now time.Time, output udpio.Output) time.Time {
 		return time.Time{}
 	}
 	if isSendable && now.Sub(p.agent.mediaPair.lastInputTime) < mediaSilenceTimeout {
+		if observer, ok := p.config.Endpoint.(transport.PathObserver); ok && p.sender.Output != nil && p.sender.Path != p.agent.mediaPair.path {
+			observer.HandlePathChange(now)
+		}
 		p.sender.Output, p.sender.Path = output, p.agent.mediaPair.path
 		next = transport.PickEarlier(next, p.pollEndpoint(now))
 	}
