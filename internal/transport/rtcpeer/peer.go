@@ -55,7 +55,7 @@ type Config struct {
 	// follows its handshake, ffmpeg 9 blocks on every frame. See journal/webrtc-handshake.md.
 	AvoidDuplicateFlights bool
 	// KeepDTLS keeps the DTLS state, so that the remote's close_notify ends the connection at any age.
-	// It is off because that state takes about 45 KB and 3 goroutines. Turn it on for hosts, which are
+	// It is off because that state takes about 50 KB and 3 goroutines. Turn it on for hosts, which are
 	// few. See journal/webrtc-handshake.md.
 	KeepDTLS bool
 	// KeepaliveInterval, if not zero, is the period of an empty RTCP report while Endpoint is idle.
