@@ -1,0 +1,276 @@
+package relay
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/viewer"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+var (
+	errTicketNotStored   = errors.New("P1: ticket issued without a quorum")
+	errNotLinearizable   = errors.New("P2: approvals are not linearizable")
+	errUncheckedResume   = errors.New("P2: resume without a quorum")
+	errIndexReuse        = errors.New("P3: SRTP key and index reused")
+	errTwoSenders        = errors.New("P4: two senders in one epoch")
+	errOldEpochAccepted  = errors.New("P4: packet of an old epoch accepted")
+	errUnboundAccepted   = errors.New("P5: unbound request accepted")
+	errUnanswered        = errors.New("P7: request not answered")
+	errMissingRetryAfter = errors.New("P7: refusal without retry-after")
+	errAmplification     = errors.New("amplification limit exceeded")
+	errWrongFrame        = errors.New("undecodable or altered frame")
+	errStranded          = errors.New("viewer does not play")
+	errLeak              = errors.New("relay state remains")
+)
+
+// answerTimeout covers the store's deadline and two pauses of its client.
+const answerTimeout = 3 * time.Second
+
+type sessionEpoch struct {
+	session wire.SessionID
+	epoch   wire.Epoch
+}
+
+type storedWindow struct {
+	session    wire.SessionID
+	lastEpoch  wire.Epoch
+	expiry     int64
+	generation uint64
+}
+
+// relayKey scopes an identifier to one relay.
+type relayKey[ID comparable] struct {
+	relay *simulatedRelay
+	id    ID
+}
+
+// requestRecord is a join, probe or resume that reached a relay.
+type requestRecord struct {
+	sessionEpoch
+	arrivalTime time.Time
+	isAnswered  bool
+}
+
+// connectionRecord is an approved join or resume. A join's session is zero until its viewer reports it.
+type connectionRecord struct {
+	sessionEpoch
+	requestTime, approvalTime, lastPacketTime time.Time
+	// Runs are too short for a sequence number to wrap.
+	rtpIndexes, rtcpIndexes map[uint32]bool
+}
+
+type pathRecord struct {
+	receivedBytes, sentBytes int
+	challenges               []wire.Challenge
+	isValidated              bool
+}
+
+// audit checks the promises from datagrams before loss, viewer callbacks and the store's results. It
+// reads no relay state.
+type audit struct {
+	*simulation
+	requests      map[relayKey[wire.TransactionID]]*requestRecord
+	connections   map[relayKey[wire.ConnectionID]]*connectionRecord
+	paths         map[route]*pathRecord
+	storedWindows map[storedWindow]bool
+	redeemers     map[sessionEpoch]*simulatedRelay
+	keys          map[string]bool
+	// connected is each viewer's latest EventConnected.
+	connected [maxViewerCount]viewer.Event
+	// counts is the amount of evidence by kind.
+	counts map[string]int
+}
+
+func newAudit(s *simulation) *audit {
+	return &audit{
+		simulation: s, requests: map[relayKey[wire.TransactionID]]*requestRecord{}, connections: map[relayKey[wire.ConnectionID]]*connectionRecord{},
+		paths: map[route]*pathRecord{}, storedWindows: map[storedWindow]bool{}, redeemers: map[sessionEpoch]*simulatedRelay{},
+		keys: map[string]bool{}, counts: map[string]int{},
+	}
+}
+
+func getPacketConnection(packet []byte) wire.ConnectionID {
+	return wire.ConnectionID(binary.BigEndian.Uint32(packet[8:]))
+}
+
+func (a *audit) getConnection(relay *simulatedRelay, id wire.ConnectionID) *connectionRecord {
+	return a.connections[relayKey[wire.ConnectionID]{relay, id}]
+}
+
+func (a *audit) recordRelayInput(relay *simulatedRelay, source udpio.Path, data []byte) {
+	path := a.paths[route{relay, source}]
+	if path == nil {
+		path = &pathRecord{}
+		a.paths[route{relay, source}] = path
+	}
+	path.receivedBytes += len(data)
+	var request wire.Request
+	if request.Parse(data) != nil || source.Remote.Addr() == unboundAddress {
+		return
+	}
+	path.isValidated = path.isValidated || slices.Contains(path.challenges, request.Challenge)
+	key := relayKey[wire.TransactionID]{relay, request.Transaction}
+	if request.Kind <= wire.KindResume && a.requests[key] == nil {
+		window, _, _ := a.deployment.Keyring.OpenTickets(request.SealedTickets)
+		a.requests[key] = &requestRecord{sessionEpoch: sessionEpoch{window.Session, request.Epoch}, arrivalTime: a.GetTime()}
+	}
+}
+
+func (a *audit) recordKill(relay *simulatedRelay) {
+	maps.DeleteFunc(a.requests, func(key relayKey[wire.TransactionID], _ *requestRecord) bool { return key.relay == relay })
+}
+
+func (a *audit) recordRelayOutput(relay *simulatedRelay, destination udpio.Path, data []byte) {
+	path := a.paths[route{relay, destination}]
+	if path.sentBytes += len(data); !path.isValidated && path.sentBytes > 3*path.receivedBytes {
+		a.reportViolation(errAmplification, "relay %d sent %d bytes for %d to %v", relay.index, path.sentBytes, path.receivedBytes, destination)
+	}
+	var response wire.Response
+	switch isMedia := response.Parse(data) != nil; {
+	case destination.Remote.Addr() == unboundAddress:
+		if isMedia || response.Status != wire.StatusUnknownConnection {
+			a.reportViolation(errUnboundAccepted, "relay %d", relay.index)
+		}
+	case isMedia:
+		connection := a.getConnection(relay, getPacketConnection(data))
+		connection.lastPacketTime = a.GetTime()
+		a.recordIndex(connection.rtpIndexes, uint32(binary.BigEndian.Uint16(data[2:])))
+	default:
+		if response.Challenge != (wire.Challenge{}) && !path.isValidated {
+			path.challenges = append(path.challenges, response.Challenge)
+		}
+		a.recordResponse(relay, a.defect.alterResponse(response))
+	}
+}
+
+func (a *audit) recordResponse(relay *simulatedRelay, response wire.Response) {
+	a.counts["status "+response.Status.String()]++
+	if response.Status == wire.StatusRetryAfter && response.RetryAfter <= 0 {
+		a.reportViolation(errMissingRetryAfter, "relay %d", relay.index)
+	}
+	request := a.requests[relayKey[wire.TransactionID]{relay, response.Transaction}]
+	if request == nil {
+		return
+	}
+	request.isAnswered = request.isAnswered || a.GetTime().Sub(pickLater(request.arrivalTime, relay.pauseEnd)) < answerTimeout
+	if response.Status == wire.StatusOK && response.Connection != 0 && a.getConnection(relay, response.Connection) == nil {
+		if request.epoch > 0 && a.redeemers[request.sessionEpoch] != relay {
+			a.reportViolation(errUncheckedResume, "relay %d, epoch %d", relay.index, request.epoch)
+		}
+		a.writeTrace("relay %d approves epoch %d of session %v", relay.index, request.epoch, request.session)
+		a.connections[relayKey[wire.ConnectionID]{relay, response.Connection}] = &connectionRecord{
+			sessionEpoch: request.sessionEpoch, requestTime: request.arrivalTime, approvalTime: a.GetTime(),
+			rtpIndexes: map[uint32]bool{}, rtcpIndexes: map[uint32]bool{},
+		}
+	}
+}
+
+func (a *audit) recordViewerOutput(relay *simulatedRelay, data []byte) {
+	if id, isFeedback := wire.GetFeedbackConnection(data); isFeedback {
+		a.recordIndex(a.getConnection(relay, id).rtcpIndexes, binary.BigEndian.Uint32(data[len(data)-4:]))
+	}
+}
+
+func (a *audit) recordIndex(indexes map[uint32]bool, index uint32) {
+	if indexes[index] {
+		a.reportViolation(errIndexReuse, "index %d", index)
+	}
+	indexes[index] = true
+}
+
+func (a *audit) recordKeys(keys viewer.KeyLog) {
+	for _, key := range []string{string(keys.Client.Key), string(keys.Server.Key)} {
+		if a.keys[key] {
+			a.reportViolation(errIndexReuse, "connection %d repeats a key", keys.Connection)
+		}
+		a.keys[key] = true
+	}
+}
+
+func (a *audit) recordViewerEvent(v *simulatedViewer, event viewer.Event) {
+	switch event.Kind {
+	case viewer.EventSession:
+		a.getConnection(v.relay, event.Connection).session = event.Session
+	case viewer.EventConnected:
+		previous, approved := a.connected[v.index], a.getConnection(v.relay, event.Connection)
+		if event.Connection != previous.Connection && approved.epoch > 0 {
+			if earlier := a.getConnection(a.findRelay(previous.Path.Remote), previous.Connection); earlier.session != approved.session || earlier.epoch >= approved.epoch {
+				a.reportViolation(errOldEpochAccepted, "viewer %d moved from %v to %v", v.index, earlier.sessionEpoch, approved.sessionEpoch)
+			}
+		}
+		a.connected[v.index] = event
+	case viewer.EventTickets:
+		a.counts["ticket windows"]++
+		window, _, _ := a.deployment.Keyring.OpenTickets(event.SealedTickets)
+		if !a.storedWindows[storedWindow{window.Session, window.LastEpoch, window.Expiry.Unix(), window.StoreGeneration}] {
+			a.reportViolation(errTicketNotStored, "viewer %d has epochs %d to %d", v.index, window.FirstEpoch, window.LastEpoch)
+		}
+	}
+}
+
+func (a *audit) recordAcceptedPacket(v *simulatedViewer, id wire.ConnectionID) {
+	if expected := a.connected[v.index].Connection; id != expected {
+		a.reportViolation(errOldEpochAccepted, "viewer %d accepted connection %d, expected %d", v.index, id, expected)
+	}
+}
+
+// epochModel specifies one session's approvals: each has a higher epoch than all before it.
+var epochModel = porcupine.Model{
+	Init: func() any { return wire.Epoch(0) },
+	Step: func(state, input, _ any) (bool, any) { return input.(wire.Epoch) > state.(wire.Epoch), input },
+}
+
+func (a *audit) checkHistory() {
+	for key, request := range a.requests {
+		if !request.isAnswered {
+			a.reportViolation(errUnanswered, "epoch %d reached relay %d at %s", request.epoch, key.relay.index, request.arrivalTime.Format(traceTimeFormat))
+		}
+	}
+	histories, hasSender := map[wire.SessionID][]porcupine.Operation{}, map[sessionEpoch]bool{}
+	for _, c := range a.connections {
+		a.counts["packets"] += len(c.rtpIndexes) + len(c.rtcpIndexes)
+		if c.epoch > 0 {
+			a.counts["resumes"]++
+			histories[c.session] = append(histories[c.session], porcupine.Operation{Input: c.epoch, Call: c.requestTime.UnixNano(), Return: c.approvalTime.UnixNano()})
+		}
+		if len(c.rtpIndexes) > 0 && c.session != (wire.SessionID{}) {
+			if hasSender[c.sessionEpoch] {
+				a.reportViolation(errTwoSenders, "%v", c.sessionEpoch)
+			}
+			hasSender[c.sessionEpoch] = true
+		}
+	}
+	for session, history := range histories {
+		if !porcupine.CheckOperations(epochModel, history) {
+			a.reportViolation(errNotLinearizable, "session %v: %v", session, history)
+		}
+	}
+}
+
+// listStaleSendTimes returns stale_send_ms for each connection whose next epoch began at another relay.
+func (a *audit) listStaleSendTimes() (samples []time.Duration) {
+	for oldKey, old := range a.connections {
+		var start time.Time
+		var nextRelay *simulatedRelay
+		for key, c := range a.connections {
+			if c.session == old.session && c.epoch > old.epoch && (nextRelay == nil || c.approvalTime.Before(start)) {
+				start, nextRelay = c.approvalTime, key.relay
+			}
+		}
+		if relay := oldKey.relay; nextRelay != nil && nextRelay != relay {
+			sample := old.lastPacketTime.Sub(start)
+			if relay.pauseEnd.After(start) && !old.lastPacketTime.Before(relay.pauseEnd) {
+				sample -= relay.pauseEnd.Sub(pickLater(start, relay.pauseStart))
+			}
+			samples = append(samples, max(sample, 0))
+		}
+	}
+	return samples
+}

@@ -1,0 +1,81 @@
+package relay
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+// defect imitates a broken mechanism from outside the product, to show that a check can fail.
+type defect string
+
+const (
+	defectNone               defect = ""
+	defectIgnoresFailedIssue defect = "ignores a failed issue"
+	defectIgnoresNoQuorum    defect = "resumes without a quorum"
+	defectIgnoresSpent       defect = "resumes with a spent ticket"
+	defectRepeatsPackets     defect = "sends identical packets"
+	defectAcceptsOldEpochs   defect = "accepts every packet"
+	defectIgnoresToken       defect = "takes any token for the session's"
+	defectOmitsRetryAfter    defect = "omits the retry-after"
+	defectDropsRefusals      defect = "refuses silently"
+	defectDropsMedia         defect = "sends no media"
+	defectAltersFrames       defect = "alters frames"
+	defectKeepsFeed          defect = "keeps a feed"
+)
+
+func (d defect) alterStoreError(responsible defect, ignored, err error) error {
+	if d == responsible && errors.Is(err, ignored) {
+		return nil
+	}
+	return err
+}
+
+func (d defect) alterResponse(response wire.Response) wire.Response {
+	if d == defectOmitsRetryAfter {
+		response.RetryAfter = 0
+	}
+	return response
+}
+
+// countCopies returns how often a relay sends datagram.
+func (d defect) countCopies(datagram []byte) int {
+	var response wire.Response
+	switch {
+	case d == defectRepeatsPackets && !wire.IsControl(datagram):
+		return 2
+	case d == defectDropsMedia && !wire.IsControl(datagram),
+		d == defectDropsRefusals && response.Parse(datagram) == nil && response.Status == wire.StatusRetryAfter:
+		return 0
+	}
+	return 1
+}
+
+func TestSimulationDetectsEachDefect(t *testing.T) {
+	const maxSeedCount = 200
+	fixture := newSimulationFixture(t)
+	for injected, violations := range map[defect][]error{
+		defectIgnoresFailedIssue: {errTicketNotStored},
+		defectIgnoresNoQuorum:    {errUncheckedResume},
+		defectIgnoresSpent:       {errNotLinearizable, errTwoSenders},
+		defectRepeatsPackets:     {errIndexReuse, errAmplification},
+		defectAcceptsOldEpochs:   {errOldEpochAccepted},
+		defectIgnoresToken:       {errUnboundAccepted},
+		defectOmitsRetryAfter:    {errMissingRetryAfter},
+		defectDropsRefusals:      {errUnanswered},
+		defectDropsMedia:         {errStranded},
+		defectAltersFrames:       {errWrongFrame},
+		defectKeepsFeed:          {errLeak},
+	} {
+		for _, expected := range violations {
+			seed := uint64(1)
+			for seed <= maxSeedCount && !errors.Is(fixture.runRandomFaults(seed, injected).getError(), expected) {
+				seed++
+			}
+			if t.Logf("%s: %q at seed %d", injected, expected, seed); seed > maxSeedCount {
+				t.Errorf("%s: none of %d seeds failed with %q", injected, maxSeedCount, expected)
+			}
+		}
+	}
+}

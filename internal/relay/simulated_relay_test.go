@@ -1,0 +1,199 @@
+package relay
+
+import (
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/cascade"
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/membership"
+	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+const (
+	simulatedShardCount = 2
+	// socketQueueLength is the number of datagrams that a paused shard's socket keeps.
+	socketQueueLength = 256
+)
+
+// simulatedRelay is one node across its restarts, and that node's membership list and store client.
+// Its membership never changes, as if gossip were always stale, and it gets each frame directly.
+type simulatedRelay struct {
+	*simulation
+	index  int
+	member membership.Member
+
+	process  *Relay // Nil while the process is down.
+	stream   *media.Stream
+	handlers map[byte]func([]byte)
+
+	clockOffset                     time.Duration
+	pauseStart, pauseEnd, gossipEnd time.Time
+	partitionEnds                   [2]time.Time // By link.Direction.
+}
+
+func (s *simulation) addRelay() {
+	index := len(s.relays)
+	name, address := fmt.Sprint("relay-", index), netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(index)}), 443)
+	s.relays = append(s.relays, &simulatedRelay{simulation: s, index: index, member: membership.Member{
+		Name: name, ID: wire.DeriveRelayID(name), Role: membership.RoleRelay, Capacity: s.capacity, MediaAddresses: []netip.AddrPort{address},
+	}})
+}
+
+func (s *simulation) findRelay(address netip.AddrPort) *simulatedRelay {
+	return s.relays[address.Addr().As4()[3]]
+}
+
+func (r *simulatedRelay) startProcess() {
+	logger := slog.New(slog.DiscardHandler)
+	r.handlers = map[byte]func([]byte){}
+	r.process = &Relay{self: r.member, options: Options{
+		SessionLifetime: r.sessionLifetime, TicketLifetime: r.ticketLifetime, Keyring: r.deployment.Keyring, Tokens: r.deployment.Verifier,
+		Store: r, Members: r, Cascade: cascade.NewManager(cascade.Options{Members: r, Logger: logger}), Logger: logger,
+		GetAccessStatus: func(auth.Identity, string) wire.Status { return wire.StatusOK },
+		GetWallTime:     func() time.Time { return r.GetTime().Add(r.clockOffset) },
+	}}
+	if err := r.process.initializeWebRTC(simulatedShardCount); err != nil {
+		panic(err)
+	}
+	for range simulatedShardCount {
+		socket := &simulatedSocket{relay: r}
+		socket.shard, socket.timer = newShard(r.GetTime(), r.process, socket), wakeTimer{simulation: r.simulation, run: socket.runStep}
+		r.process.shards = append(r.process.shards, socket.shard)
+	}
+	r.process.initializeState()
+	r.stream = r.process.options.Cascade.Acquire(testShow).Stream
+	for _, frame := range r.recentFrames {
+		r.stream.Append(frame)
+	}
+}
+
+// killProcess stops the process without any message, and starts another after downtime.
+func (r *simulatedRelay) killProcess(downtime time.Duration) {
+	if r.process != nil {
+		r.audit.recordKill(r)
+		r.process = nil
+		r.ScheduleEvent(r.registerFault(downtime), r.startProcess)
+	}
+}
+
+// receiveDatagram picks the shard by source port, as a kernel without the steering program does.
+func (r *simulatedRelay) receiveDatagram(path udpio.Path, data []byte) {
+	if r.process != nil {
+		socket := r.process.shards[path.Remote.Port()%simulatedShardCount].conn.(*simulatedSocket)
+		if len(socket.inbox) < socketQueueLength {
+			r.audit.recordRelayInput(r, path, data)
+			socket.Deliver(udpio.Datagram{Path: path, Data: slices.Clone(data)})
+		}
+	}
+}
+
+func (r *simulatedRelay) GetSelf() membership.Member                    { return r.member }
+func (r *simulatedRelay) UpdateSelf(func(*membership.Member))           {}
+func (r *simulatedRelay) GetSnapshot() *membership.Snapshot             { return r.snapshot }
+func (r *simulatedRelay) HandleMessages(kind byte, handle func([]byte)) { r.handlers[kind] = handle }
+
+// SendMessage drops the cascade's messages, whose handlers read the real clock.
+func (r *simulatedRelay) SendMessage(to wire.RelayID, kind byte, payload []byte) {
+	for _, receiver := range r.relays {
+		if receiver.member.ID == to && kind == membership.KindEpochStarted && r.hasPassed(r.gossipEnd) && r.hasPassed(receiver.gossipEnd) {
+			r.ScheduleEvent(time.Millisecond, func() { receiver.handlers[kind](payload) })
+		}
+	}
+}
+
+func (r *simulatedRelay) Issue(request store.IssueRequest, done func(uint64, error)) {
+	r.Simulated.Issue(r.index, request, func(generation uint64, err error) {
+		if err == nil {
+			r.audit.storedWindows[storedWindow{request.Session, request.ThroughEpoch, request.Expiry.Unix(), generation}] = true
+		}
+		done(generation, r.defect.alterStoreError(defectIgnoresFailedIssue, store.ErrNoQuorum, err))
+	})
+}
+
+func (r *simulatedRelay) Redeem(request store.RedeemRequest, done func(error)) {
+	r.Simulated.Redeem(r.index, request, func(err error) {
+		if err == nil {
+			r.audit.storedWindows[storedWindow{request.Session, request.ThroughEpoch, request.Expiry.Unix(), request.Generation}] = true
+			r.audit.redeemers[sessionEpoch{request.Session, request.Epoch}] = r
+		}
+		err = r.defect.alterStoreError(defectIgnoresSpent, store.ErrSpent, err)
+		done(r.defect.alterStoreError(defectIgnoresNoQuorum, store.ErrNoQuorum, err))
+	})
+}
+
+// simulatedSocket drives one shard in place of shard.run.
+type simulatedSocket struct {
+	datagramConn
+	relay  *simulatedRelay
+	shard  *shard
+	timer  wakeTimer
+	inbox  []udpio.Datagram
+	outbox outbox
+}
+
+func (c *simulatedSocket) AppendDatagram(path udpio.Path, size int) []byte {
+	return c.outbox.AppendDatagram(path, size)
+}
+
+func (c *simulatedSocket) Wake() { c.timer.requestRun(c.relay.GetTime()) }
+
+func (c *simulatedSocket) Deliver(datagram udpio.Datagram) {
+	c.inbox = append(c.inbox, datagram)
+	c.Wake()
+}
+
+// Flush sorts by destination, because the order of a shard's sessions depends on map iteration.
+func (c *simulatedSocket) Flush() {
+	slices.SortStableFunc(c.outbox, func(a, b udpio.Datagram) int { return a.Path.Remote.Compare(b.Path.Remote) })
+	for _, datagram := range c.outbox {
+		for range c.relay.defect.countCopies(datagram.Data) {
+			c.relay.audit.recordRelayOutput(c.relay, datagram.Path, datagram.Data)
+			if viewer := c.relay.findViewer(datagram.Path); viewer != nil {
+				viewer.sendDownlink(route{c.relay, datagram.Path}, datagram.Data)
+			}
+		}
+	}
+	c.outbox = c.outbox[:0]
+}
+
+func (c *simulatedSocket) runStep() {
+	switch r := c.relay; {
+	case r.process != c.shard.relay:
+	case !r.hasPassed(r.pauseEnd):
+		c.timer.requestRun(r.pauseEnd)
+	default:
+		datagrams := c.inbox
+		c.inbox = nil
+		c.timer.requestRun(c.shard.runStep(r.GetTime(), datagrams))
+		c.Flush()
+	}
+}
+
+// checkIdle requires that no state of any viewer remains.
+func (r *simulatedRelay) checkIdle() {
+	process := r.process
+	counts := map[string]int{
+		"slots": int(process.viewerCount.Load()), "open sessions": int(process.sessionCounts[kindSDK].Load()),
+		"epochs": len(process.epochs.sessions), "feeds": process.options.Cascade.ListShows()[0].ViewerCount - 1,
+	}
+	for _, shard := range process.shards {
+		counts["table entries"] += len(shard.sessions) + len(shard.connections) + len(shard.attempts) + len(shard.audiences)
+		counts["queue entries"] += len(shard.joinQueue) + len(shard.resumeQueue) + len(shard.tasks)
+		counts["unfinished joins"] += shard.unfinishedJoinCount
+		if !shard.wheel.GetNextDeadline().IsZero() {
+			counts["timer wheels"]++
+		}
+	}
+	for name, count := range counts {
+		if count != 0 {
+			r.reportViolation(errLeak, "relay %d has %d %s", r.index, count, name)
+		}
+	}
+}
