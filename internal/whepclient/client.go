@@ -23,6 +23,8 @@ type Options struct {
 	HTTPClient *http.Client
 	// Certificate is generated if nil. Viewers may share one.
 	Certificate *tls.Certificate
+	// VideoOnly offers no audio. MediaMTX refuses an offer of Opus alone for a show without audio.
+	VideoOnly bool
 	// Wake asks the owner to call Poll, from any goroutine.
 	Wake func()
 	// OnKeys, if set, receives the SRTP keys.
@@ -47,9 +49,11 @@ func (frameCallback) TakeKeyframeRequest(media.Track) bool { return false }
 
 // Connect posts the offer. A refusal wraps *signaling.StatusError.
 func Connect(ctx context.Context, options Options) (*Client, error) {
+	offer := signaling.NewOfferParameters()
+	offer.Audio.Enabled = !options.VideoOnly
 	session, err := signaling.Connect(ctx, signaling.ClientOptions{
 		Protocol: signaling.WHEP, URL: options.URL, Token: options.Token, HTTPClient: options.HTTPClient,
-		Certificate: options.Certificate, Parameters: signaling.NewOfferParameters(),
+		Certificate: options.Certificate, Parameters: offer,
 	})
 	if err != nil {
 		return nil, err

@@ -60,7 +60,7 @@ func (p *whepPlayer) connect(now time.Time) {
 	p.attemptIndex = p.beginAttempt(now, record.AttemptJoin, netip.AddrPort{})
 	options := whepclient.Options{
 		URL: p.GetWHEPURL(p.record.Region, p.ShowNames[p.show-1]), Token: p.token, Certificate: p.certificate, Wake: p.device.Wake,
-		OnKeys: p.handleKeys, OnFrame: func(_ time.Time, frame *media.Frame) { p.frames = append(p.frames, frame) },
+		VideoOnly: true, OnKeys: p.handleKeys, OnFrame: func(_ time.Time, frame *media.Frame) { p.frames = append(p.frames, frame) },
 	}
 	var client *whepclient.Client
 	p.requests.start(func(ctx context.Context, httpClient *http.Client) (err error) {
