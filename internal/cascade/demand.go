@@ -19,7 +19,7 @@ const (
 	largeRefreshInterval = 5 * time.Second
 	largeRefreshStagger  = 5 * time.Second
 	largeLifetime        = 30 * time.Second
-	// maxOverflowRank bounds the relays that a small show can fill in rank order before it counts as large.
+	// Beyond maxOverflowRank, a few viewers do not imply that every higher rank has as many.
 	maxOverflowRank = 8
 )
 
@@ -36,9 +36,9 @@ type demand struct {
 
 // isShowLarge judges a show's regional audience from one relay's share of it.
 func isShowLarge(wasLarge bool, viewerCount int, joinRate float64, rank, relayCount int) bool {
-	if rank >= maxOverflowRank {
+	if rank >= maxOverflowRank && (wasLarge || viewerCount < homeSlack/2) {
 		// A spread show needs fewer viewers to stay spread, so that it does not oscillate.
-		return viewerCount >= minHomeSlack/2 || (wasLarge && viewerCount > largeViewersPerRelay)
+		return wasLarge && viewerCount > largeViewersPerRelay
 	}
 	// The homes receive all of a small show's joins, and higher ranks fill first.
 	predicted := float64(viewerCount*max(homeCount, rank+1)) + homeCount*joinRate*demandLookahead.Seconds()

@@ -18,11 +18,13 @@ const (
 	// A relay redirects above maxLoadRatio times its share of the region's viewers.
 	maxLoadRatio = 1.15
 	// It may always exceed its share by minLoadSlack viewers, which covers random variation at low load.
-	minLoadSlack = 16
-	// The home of a small show may exceed its share by a fortieth of its capacity, and by minHomeSlack.
-	// So may every relay of a small region.
-	homeSlackDivisor = 40
-	minHomeSlack     = 100
+	minLoadSlack = 12
+	// The home of a small show may exceed its share by homeSlack. The next rank takes further viewers.
+	homeSlack = 32
+	// A burst of joins that other relays' counts do not show yet is at most a fortieth of the capacity, or
+	// minBurstSize. Every relay of a small region may exceed its share by that much.
+	burstDivisor = 40
+	minBurstSize = 100
 )
 
 // regionView is an immutable index over one membership snapshot.
@@ -99,14 +101,16 @@ func (p *placement) getLoadLimit(relay *membership.Member) int {
 	}
 	share := float64(viewerCount) * float64(relay.Capacity) / float64(max(1, capacity))
 	slack := minLoadSlack
-	if p.isConcentrated || len(p.view.relays) <= smallRegionSize {
-		slack = getHomeSlack(relay)
+	if p.isConcentrated {
+		slack = homeSlack
+	} else if len(p.view.relays) <= smallRegionSize {
+		slack = getBurstSize(relay)
 	}
 	return min(relay.Capacity, max(int(share*maxLoadRatio), int(share)+slack))
 }
 
-func getHomeSlack(relay *membership.Member) int {
-	return max(minHomeSlack, relay.Capacity/homeSlackDivisor)
+func getBurstSize(relay *membership.Member) int {
+	return max(minBurstSize, relay.Capacity/burstDivisor)
 }
 
 func (p *placement) isBelowLimit(relay *membership.Member) bool {
@@ -117,9 +121,7 @@ func (p *placement) isBelowLimit(relay *membership.Member) bool {
 func (p *placement) pickRedirect() *membership.Member {
 	self := p.view.findRelay(p.self)
 	canAdmit := self != nil && p.self != p.origin && p.viewerCount < self.Capacity
-	// The limit comes from stale counts. Against its present count, every relay would seem overloaded
-	// during a storm, so it discounts its own recent growth, up to a bound.
-	if canAdmit && min(p.viewerCount, max(p.earlierViewerCount, p.viewerCount-getHomeSlack(self))) < p.getLoadLimit(self) {
+	if canAdmit && p.getComparableCount(self) < p.getLoadLimit(self) {
 		if !p.isConcentrated || p.hash.findRank(p.rankHomes(homeCount), p.self) < homeCount {
 			return nil
 		}
@@ -129,6 +131,16 @@ func (p *placement) pickRedirect() *membership.Member {
 		return nil
 	}
 	return targets[0]
+}
+
+// getComparableCount returns the count of self without its latest burst. The load limit comes from stale
+// counts, so by its present count every relay would seem overloaded during a storm. A small show's
+// burst is not discounted, because no other relay shares it.
+func (p *placement) getComparableCount(self *membership.Member) int {
+	if p.isConcentrated {
+		return p.viewerCount
+	}
+	return min(p.viewerCount, max(p.earlierViewerCount, p.viewerCount-getBurstSize(self)))
 }
 
 // rankHomes returns the highest-ranked other relays that are below their load limit.
