@@ -96,7 +96,6 @@ type pathEstimator struct {
 	// emptyCapacity is the estimate from when the queue was last empty.
 	emptyCapacity float64
 
-	lastArrivalTime    time.Duration // On the receiver's clock.
 	trainOpen          bool
 	train, shortTrains train
 }
@@ -168,16 +167,15 @@ func (e *pathEstimator) recordLoss(packet *sentPacket) {
 // recordArrival takes packets in the order in which they were sent.
 func (e *pathEstimator) recordArrival(now time.Duration, packet *sentPacket, arrivalTime time.Duration) {
 	e.addLossSample(packet, 0)
-	if e.addDelaySample(now, arrivalTime-packet.sendTime); e.queueDelay < emptyQueueDelay {
+	gap := e.addDelaySample(now, packet, arrivalTime)
+	if e.queueDelay < emptyQueueDelay {
 		e.emptyCapacity = e.capacity
 	}
-	gap := max(arrivalTime-e.lastArrivalTime, 0)
 	if !e.trainOpen || !packet.backlogged && e.queueDelay-gap < busyQueueDelay {
 		e.endTrain()
-		e.trainOpen, e.lastArrivalTime = true, arrivalTime
+		e.trainOpen = true
 		return
 	}
-	e.lastArrivalTime += gap
 	t := &e.train
 	t.packetCount++
 	t.byteCount += int(packet.size)
@@ -236,7 +234,7 @@ func (e *pathEstimator) adaptBurstSize(t *train) {
 }
 
 func (e *pathEstimator) updateGain() {
-	if e.updateDrain(e.rtt) {
+	if e.updateDrain() {
 		e.capacity, e.minRTT = max(e.capacity, e.emptyCapacity), windowedMinimum{}
 	}
 	excess := float64(max(e.queueDelay-lowQueueDelay, 0)) / float64(targetQueueDelay-lowQueueDelay)

@@ -41,7 +41,9 @@ func (s *Sender) countInitialParity(now time.Duration, t *transfer) int {
 		share := min(max(s.path.rtt.Seconds(), minStartParityShare), maxStartParityShare)
 		return int(math.Ceil(share * float64(t.getDeficit())))
 	}
-	if s.countRepairRounds(now, 0) >= 1 {
+	// A skip means that the viewer was behind, so its buffer may be low.
+	skipped := t.payloadType == mediawire.TypeSpliceChunk
+	if !skipped && s.countRepairRounds(now, 0) >= 1 {
 		return 0
 	}
 	return s.countLikelyLosses(t.getDeficit())

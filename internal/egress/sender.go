@@ -16,9 +16,10 @@ import (
 const (
 	// FeedbackTimeout is the time without feedback after which a Sender stops until feedback or a Restart.
 	FeedbackTimeout = 2 * time.Second
-	// feedbackOverdueTime, plus the RTT, is the time without feedback after which packets say so. It
-	// allows for 3 lost reports.
-	feedbackOverdueTime = 3*mediawire.FeedbackInterval + 100*time.Millisecond
+	// feedbackOverdueTime is the time without feedback after which packets ask for it.
+	feedbackOverdueTime = mediawire.FeedbackInterval + 60*time.Millisecond
+	// rewindTime is the time without feedback after which a restart gives up the packets in flight.
+	rewindTime = 850 * time.Millisecond
 	// After idleTimeout without media, keepalives announce the idle interval. They slow down after twice
 	// that time, when the peer has seen the announcement. Those for child relays never do.
 	idleTimeout = 500 * time.Millisecond
@@ -142,7 +143,7 @@ func (s *Sender) Restart(_ time.Time, continuation []byte) {
 // applyRestart forgets the path and rewinds to the continuation, unless the path is still validated and
 // had feedback recently. The packets in flight may then arrive, and feedback repairs the others.
 func (s *Sender) applyRestart(now time.Duration, validated bool) {
-	if !validated || len(s.restartContinuation) == 0 || now-s.feedbackTime > feedbackOverdueTime || s.packets.Len() >= maxPacketsInFlight {
+	if !validated || len(s.restartContinuation) == 0 || now-s.feedbackTime > rewindTime || s.packets.Len() >= maxPacketsInFlight {
 		s.startPath(now, s.restartContinuation, 0)
 	}
 	s.restartPending, s.restartContinuation, s.feedbackTime, s.keepaliveTime, s.batchEndTime = false, nil, now, now, 0

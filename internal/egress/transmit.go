@@ -146,7 +146,7 @@ func (s *Sender) buildHeader(now time.Duration, payloadType uint8) transport.RTP
 		SSRC:        s.config.SSRC,
 		PayloadType: payloadType,
 		Timestamp:   mediawire.PathStatus{RTT: s.path.rtt, Bitrate: s.path.getBitrate()}.Encode(),
-		Marker:      now-s.feedbackTime > feedbackOverdueTime+s.path.rtt,
+		Marker:      now-s.feedbackTime > feedbackOverdueTime,
 	}
 }
 

@@ -53,7 +53,7 @@ const (
 // Packet is a plaintext RTP packet from a sender.
 type Packet struct {
 	Type uint8
-	// FeedbackOverdue is the marker bit: the sender has stopped receiving feedback.
+	// FeedbackOverdue is the marker bit: the sender has missed a report and asks for one.
 	FeedbackOverdue bool
 	SequenceNumber  uint16
 	Timestamp, SSRC uint32

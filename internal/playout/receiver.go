@@ -130,7 +130,8 @@ func (r *Receiver) AppendContinuation(_ time.Time, destination []byte) []byte {
 }
 
 // GetSilenceDeadline returns when the path or the relay counts as dead unless a packet arrives first. It
-// is the zero time before StartConnection. Packets from a sender that gets no feedback do not extend it.
+// is the zero time before StartConnection. Of the packets that report overdue feedback, only the first
+// extends it.
 func (r *Receiver) GetSilenceDeadline() time.Time {
 	if !r.connected {
 		return time.Time{}
@@ -175,7 +176,10 @@ func (r *Receiver) HandleRTP(wallTime time.Time, data []byte) {
 	r.statistics.ByteCount += uint64(mediawire.PacketOverhead + len(packet.Payload))
 	missingCount := r.reporter.recordPacket(now, packet.SequenceNumber)
 	r.statistics.LostPacketCount = uint64(max(int64(r.statistics.LostPacketCount)+int64(missingCount), 0))
-	if !packet.FeedbackOverdue {
+	if packet.FeedbackOverdue {
+		r.silence.recordOverdueFeedback(now, r.path.RTT)
+		r.reporter.scheduleReport(r.reporter.reportTime + firstReportInterval)
+	} else {
 		r.silence.recordPacket(now, packet.Type == mediawire.TypeIdleKeepalive)
 	}
 	switch packet.Type {
@@ -293,7 +297,7 @@ func (r *Receiver) renderFrames(wallTime time.Time) time.Duration {
 			r.statistics.FreezeCount++
 			r.statistics.FreezeDuration += gap
 		}
-		r.buffer.targetDelay = min(max(r.silence.getTimeout(r.path.RTT)+crashRoundTrips*r.path.RTT, minTargetDelay), maxTargetDelay)
+		r.buffer.targetDelay = min(max(r.silence.getCrashDuration(r.path.RTT), minTargetDelay), maxTargetDelay)
 		r.buffer.reserve = min(max(r.path.RTT, minReserve), maxReserve)
 		r.deliverFrame(wallTime, r.buffer.takeFrame(now, laneIndex, dueTime))
 	}

@@ -144,11 +144,12 @@ func TestSilenceDeadline(t *testing.T) {
 		expected    time.Duration
 	}{
 		{100 * time.Millisecond, mediawire.TypeKeepalive, usualSilenceTimeout},
-		{50 * time.Millisecond, mediawire.TypeKeepalive | marker, usualSilenceTimeout - 50*time.Millisecond},
+		{50 * time.Millisecond, mediawire.TypeKeepalive | marker, testRTT + usualSilenceTimeout},
+		{50 * time.Millisecond, mediawire.TypeKeepalive | marker, testRTT + usualSilenceTimeout - 50*time.Millisecond},
 		{50 * time.Millisecond, mediawire.TypeIdleKeepalive, idleSilenceTimeout},
 		{400 * time.Millisecond, mediawire.TypeKeepalive, usualSilenceTimeout},
 		{5 * time.Second, mediawire.TypeKeepalive, usualSilenceTimeout},
-		{400 * time.Millisecond, mediawire.TypeKeepalive, 500 * time.Millisecond},
+		{400 * time.Millisecond, mediawire.TypeKeepalive, 400 * time.Millisecond},
 	} {
 		peer.pollFor(step.gap)
 		peer.sendPackets(step.payloadType, nil)

@@ -7,16 +7,17 @@ import (
 )
 
 const (
-	// usualSilenceTimeout exceeds a radio stall of 200 ms plus one frame interval and jitter.
-	usualSilenceTimeout = 250 * time.Millisecond
-	// The timeout falls to minSilenceTimeout where the buffer would not outlast a crash otherwise.
-	minSilenceTimeout = 150 * time.Millisecond
-	maxSilenceTimeout = 600 * time.Millisecond
-	// recoveryAdvance starts a recovery before the timeout that the buffer allows for. A recovery that a
-	// stall starts costs only a restart.
-	recoveryAdvance = 100 * time.Millisecond
-	// minRecoveryDelay allows for one lost keepalive.
-	minRecoveryDelay = 2*mediawire.KeepaliveInterval + 10*time.Millisecond
+	// usualSilenceTimeout is shorter than some radio stalls, because a needless restart costs little.
+	usualSilenceTimeout = 150 * time.Millisecond
+	// The timeout falls to minSilenceTimeout, which allows for one lost keepalive, where the buffer would
+	// not outlast a crash otherwise.
+	minSilenceTimeout = 2*mediawire.KeepaliveInterval + 10*time.Millisecond
+	maxSilenceTimeout = 500 * time.Millisecond
+	// A gap from minLearnedGap to maxLearnedGap that ends by itself raises the timeout.
+	minLearnedGap = 250 * time.Millisecond
+	maxLearnedGap = 600 * time.Millisecond
+	// crashMargin covers the ticket store, jitter and a frame that was being repaired.
+	crashMargin = 100 * time.Millisecond
 	// idleSilenceTimeout allows for 4 lost idle keepalives.
 	idleSilenceTimeout = 5*mediawire.IdleKeepaliveInterval + mediawire.KeepaliveInterval
 	// crashRoundTrips follow the silence timeout after a relay crash: the unanswered restart, the resume and
@@ -32,31 +33,47 @@ type silenceDetector struct {
 	packetTime time.Duration
 	longestGap time.Duration
 	// graceEndTime covers the validation of a new path, during which the sender has a byte budget.
-	graceEndTime time.Duration
-	idle         bool
+	graceEndTime          time.Duration
+	idle, feedbackOverdue bool
 }
 
 func (d *silenceDetector) startPath(now, rtt time.Duration) {
-	d.packetTime, d.graceEndTime, d.idle = now, now+rtt, false
+	d.packetTime, d.graceEndTime, d.idle, d.feedbackOverdue = now, now+rtt, false, false
 }
 
 func (d *silenceDetector) recordPacket(now time.Duration, idle bool) {
 	gap := now - max(d.packetTime, min(d.graceEndTime, now))
 	d.longestGap = max(d.longestGap-gap/gapDecayDivisor, 0)
-	if !d.idle && gap > usualSilenceTimeout && gap < maxSilenceTimeout {
+	if !d.idle && !d.feedbackOverdue && gap > minLearnedGap && gap < maxLearnedGap {
 		d.longestGap = max(d.longestGap, gap)
 	}
-	d.packetTime, d.idle = now, idle
+	d.packetTime, d.idle, d.feedbackOverdue = now, idle, false
+}
+
+// recordOverdueFeedback allows one round trip for new feedback to take effect.
+func (d *silenceDetector) recordOverdueFeedback(now, rtt time.Duration) {
+	if !d.feedbackOverdue {
+		d.recordPacket(now, d.idle)
+		d.graceEndTime, d.feedbackOverdue = now+rtt, true
+	}
 }
 
 func (d *silenceDetector) getTimeout(rtt time.Duration) time.Duration {
-	timeout := min(max(MaxDelay-crashRoundTrips*rtt, minSilenceTimeout), usualSilenceTimeout)
-	return min(max(d.longestGap*5/4, timeout), maxSilenceTimeout)
+	timeout := min(max(MaxDelay-crashMargin-crashRoundTrips*rtt, minSilenceTimeout), usualSilenceTimeout)
+	return min(max(d.longestGap*5/4-crashMargin, timeout), maxSilenceTimeout)
+}
+
+// getCrashDuration returns for how long a relay crash interrupts the media.
+func (d *silenceDetector) getCrashDuration(rtt time.Duration) time.Duration {
+	return d.getTimeout(rtt) + crashRoundTrips*rtt + crashMargin
 }
 
 func (d *silenceDetector) getDeadline(rtt time.Duration) time.Duration {
 	if d.idle {
 		return d.packetTime + idleSilenceTimeout
 	}
-	return max(d.packetTime, d.graceEndTime) + max(d.getTimeout(rtt)-recoveryAdvance, minRecoveryDelay)
+	if d.feedbackOverdue {
+		return d.graceEndTime + usualSilenceTimeout
+	}
+	return max(d.packetTime, d.graceEndTime) + d.getTimeout(rtt)
 }
