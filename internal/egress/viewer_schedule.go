@@ -17,7 +17,7 @@ const (
 	// transfer of the keyframe.
 	fillTimeout = 1500 * time.Millisecond
 	// maxLateness is how far video may trail the clock, and so the audio, on a link that is too slow.
-	maxLateness = 800 * time.Millisecond
+	maxLateness = 900 * time.Millisecond
 	// maxCaptureGap is the longest pause in the media that the clock waits for.
 	maxCaptureGap = 500 * time.Millisecond
 	// maxAudioFrameDuration is the longest Opus frame.

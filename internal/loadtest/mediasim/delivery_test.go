@@ -95,6 +95,7 @@ func checkLiveDelay(t *testing.T, renders []Render, start, limit time.Duration) 
 }
 
 func TestViewerStartsAndReachesLiveWithoutFreeze(t *testing.T) {
+	t.Parallel()
 	for name, edit := range map[string]func(*Generation){
 		"standard":       func(*Generation) {},
 		"video only":     func(g *Generation) { g.Audio = false },
@@ -124,6 +125,7 @@ func TestViewerStartsAndReachesLiveWithoutFreeze(t *testing.T) {
 }
 
 func TestAudioAndVideoStaySynchronized(t *testing.T) {
+	t.Parallel()
 	show := NewShow(newGeneration(func(g *Generation) { g.Renditions[0].Delay = 200 * millisecond }))
 	runSeeds(t, Trial{Show: show, Link: goodLink}, func(t *testing.T, r *Result) {
 		for start := 10 * second; start < r.EndTime; start += second {
@@ -135,6 +137,7 @@ func TestAudioAndVideoStaySynchronized(t *testing.T) {
 }
 
 func TestAudioOnlyShow(t *testing.T) {
+	t.Parallel()
 	show := NewShow(newGeneration(func(g *Generation) { g.Renditions = nil }))
 	runSeeds(t, Trial{Show: show, Link: goodLink, Fault: Fault{Time: 12 * second, Crash: true}}, func(t *testing.T, r *Result) {
 		checkAtMost(t, "first frame", listRendersFrom(t, r.Audio, 0)[0].Time-r.JoinTime, 250*millisecond)
@@ -144,6 +147,7 @@ func TestAudioOnlyShow(t *testing.T) {
 }
 
 func TestDifficultLinksPlayAtBoundedCost(t *testing.T) {
+	t.Parallel()
 	for name, parameters := range map[string]link.Parameters{
 		"48 kB buffer":     weakLink,
 		"20-packet buffer": {RTT: 40 * millisecond, DownKbps: 4000, BufferBytes: 24_000},
@@ -167,6 +171,7 @@ func TestDifficultLinksPlayAtBoundedCost(t *testing.T) {
 }
 
 func TestParityShortensTheFirstFrame(t *testing.T) {
+	t.Parallel()
 	totals := map[bool]time.Duration{}
 	for _, disabled := range []bool{false, true} {
 		runSeeds(t, Trial{Show: standardShow, Link: weakLink, LeaveAtFirstFrame: true, DisableParity: disabled}, func(t *testing.T, r *Result) {
@@ -181,6 +186,7 @@ func TestParityShortensTheFirstFrame(t *testing.T) {
 }
 
 func TestViewerWhoLeavesAtTheFirstFrameCostsOneFrame(t *testing.T) {
+	t.Parallel()
 	show := NewShow(newGeneration(func(g *Generation) { g.Audio = false }))
 	runSeeds(t, Trial{Show: show, Link: goodLink, LeaveAtFirstFrame: true}, func(t *testing.T, r *Result) {
 		checkAtMost(t, "frames sent", r.Sender.FrameCount, 1)
@@ -188,6 +194,7 @@ func TestViewerWhoLeavesAtTheFirstFrameCostsOneFrame(t *testing.T) {
 }
 
 func TestBatchingReducesSends(t *testing.T) {
+	t.Parallel()
 	sendCounts := map[bool]int{}
 	for _, disabled := range []bool{false, true} {
 		runSeeds(t, Trial{Show: standardShow, Link: goodLink, DisableBatching: disabled}, func(_ *testing.T, r *Result) {
@@ -198,6 +205,7 @@ func TestBatchingReducesSends(t *testing.T) {
 }
 
 func TestContinuationLosesNoFrame(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		fault       Fault
 		maxRecovery time.Duration
@@ -222,6 +230,7 @@ func TestContinuationLosesNoFrame(t *testing.T) {
 }
 
 func TestLongGapJumpsToTheNewestKeyframe(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]Fault{"same address": {}, "new address": {NewLink: &goodLink}, "uplink": {UplinkOnly: true}} {
 		t.Run(name, func(t *testing.T) {
 			fault.Time, fault.Gap = 8*second, 9*second
@@ -236,6 +245,7 @@ func TestLongGapJumpsToTheNewestKeyframe(t *testing.T) {
 }
 
 func TestHostStartsLateAndReconnects(t *testing.T) {
+	t.Parallel()
 	show := NewShow(
 		newGeneration(func(g *Generation) { g.Start, g.End = 7*second, 12*second }),
 		newGeneration(func(g *Generation) { addRenditions(g); g.Start, g.End = 15*second, 20*second }),
@@ -251,6 +261,7 @@ func TestHostStartsLateAndReconnects(t *testing.T) {
 }
 
 func TestSlowLinkKeepsAudioAndSomeVideo(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, Trial{Show: standardShow, Link: slowLink}, func(t *testing.T, r *Result) {
 		audio, video := listRendersFrom(t, r.Audio, 10*second), listRendersFrom(t, r.Video, 10*second)
 		checkAtMost(t, "missing audio frames", countMissingFrames(audio), len(audio)/100)
@@ -262,6 +273,7 @@ func TestSlowLinkKeepsAudioAndSomeVideo(t *testing.T) {
 }
 
 func TestSimulcastFollowsTheLink(t *testing.T) {
+	t.Parallel()
 	show := NewShow(newGeneration(addRenditions))
 	stoppedShow := NewShow(newGeneration(func(g *Generation) { addRenditions(g); g.Renditions[0].End = 10 * second }))
 	for name, test := range map[string]struct {
@@ -288,6 +300,7 @@ func TestSimulcastFollowsTheLink(t *testing.T) {
 }
 
 func TestChildRelayGetsEveryFrameOfEveryTrack(t *testing.T) {
+	t.Parallel()
 	trial := Trial{
 		Show: NewShow(newGeneration(addRenditions)), AllTracks: true, Fault: Fault{Time: 10 * second, Crash: true, CacheLag: 20 * millisecond},
 		Link: link.Parameters{RTT: 150 * millisecond, LossPercent: 3},
@@ -303,6 +316,7 @@ func TestChildRelayGetsEveryFrameOfEveryTrack(t *testing.T) {
 }
 
 func TestQueueOfASlowLinkDoesNotGrow(t *testing.T) {
+	t.Parallel()
 	const end = 3 * time.Minute
 	result := RunTrial(Trial{Show: NewShow(newGeneration(func(g *Generation) { g.End = end })), Link: slowLink, EndTime: end})
 	checkAtMost(t, "minimum RTT", result.Sender.RTT, 2*slowLink.RTT)
@@ -310,6 +324,7 @@ func TestQueueOfASlowLinkDoesNotGrow(t *testing.T) {
 }
 
 func TestLongerRouteIsNotTakenForCongestion(t *testing.T) {
+	t.Parallel()
 	for _, extraRTT := range []time.Duration{100 * millisecond, 300 * millisecond, 500 * millisecond} {
 		t.Run(extraRTT.String(), func(t *testing.T) {
 			lossless := goodLink
