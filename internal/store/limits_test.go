@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
@@ -86,5 +87,24 @@ func BenchmarkQuorum(b *testing.B) {
 	}
 	if successCount != b.N {
 		b.Errorf("%d of %d redemptions succeeded", successCount, b.N)
+	}
+}
+
+func TestStaleGrantIsRepeatedOnce(t *testing.T) {
+	var requests [ReplicaCount][][]byte
+	client := newQuorum(time.Second, rand.Uint64, func(index int, message []byte) {
+		requests[index] = append(requests[index], slices.Clone(message[prefixSize:]))
+	})
+	client.startIssue(simulationStart, IssueRequest{}, nil)
+	now, stale, restarted := simulationStart.Add(issueBatchDelay), newVotingReplica(0), newVotingReplica(1)
+	restarted.state.incarnations[1]++
+	for _, core := range []*replica{restarted, stale, stale, stale, stale} {
+		client.handleTimeout(now)
+		if err := client.handleResults(now, core.index, core.handleCalls(requests[core.index][0])); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if len(requests[0]) != 2 || len(client.completions) != 0 {
+		t.Errorf("replica 0 got %d requests and %d calls completed, expected 2 and 0", len(requests[0]), len(client.completions))
 	}
 }

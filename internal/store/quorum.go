@@ -41,6 +41,7 @@ type pendingCall struct {
 	completion completion
 	deadline   time.Time
 	votes      [ReplicaCount]vote
+	isRepeated [ReplicaCount]bool
 	isComplete bool
 }
 
@@ -192,12 +193,13 @@ func (q *quorum) countVotes(now time.Time, pending *pendingCall) {
 }
 
 // repeatStaleGrants asks a replica again if its grant predates a restart that another grant knows of.
+// It does so once: a grant from before a loss of all disks names incarnations that no replica will learn.
 func (q *quorum) repeatStaleGrants(now time.Time, pending *pendingCall) {
 	for first := range pending.votes {
 		for second := range pending.votes {
 			a, b := &pending.votes[first], &pending.votes[second]
-			if a.verdict.IsGrant() && b.verdict.IsGrant() && a.incarnations[second] < b.incarnations[second] {
-				*a = vote{}
+			if a.verdict.IsGrant() && b.verdict.IsGrant() && a.incarnations[second] < b.incarnations[second] && !pending.isRepeated[first] {
+				*a, pending.isRepeated[first] = vote{}, true
 				q.enqueueCall(first, pending, now)
 			}
 		}

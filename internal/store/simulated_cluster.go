@@ -3,6 +3,7 @@ package store
 import (
 	"container/heap"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 const (
 	simulatedClientCount = 3
+	maxPendingEventCount = 100_000
 	simulatedNodeCount   = ReplicaCount + simulatedClientCount
 )
 
@@ -119,6 +121,11 @@ func (c *simulatedCluster) scheduleOnNode(node int, delay time.Duration, run fun
 func (c *simulatedCluster) advanceTime(duration time.Duration) {
 	end := c.now + duration
 	for len(c.events) > 0 && c.events[0].time <= end {
+		if len(c.events) > maxPendingEventCount {
+			c.recordError(fmt.Errorf("over %d events are pending at %v: messages multiply without bound", maxPendingEventCount, c.now))
+			c.events = nil
+			break
+		}
 		next := c.events[0]
 		heap.Pop(&c.events)
 		c.now = next.time
