@@ -157,13 +157,13 @@ func (a *Audience) GetProgress() Progress {
 	return Progress{a.tapCount.Load(), a.waitingCount.Load(), a.playingCount.Load()}
 }
 
-// WaitForFirstFrames ends the scored time. Playing viewers keep their load on the system until every
-// waiting tap has had its first frame or given up.
-func (a *Audience) WaitForFirstFrames(ctx context.Context) {
+// WaitForOutcomes follows the scored time. Playing viewers keep their load on the system until every
+// waiting tap has had its first frame or given up, and every bad input has ended.
+func (a *Audience) WaitForOutcomes(ctx context.Context) {
 	const defaultTimeout, pollInterval = 10 * time.Second, 20 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, max(defaultTimeout, scenario.FromSeconds(a.Scenario.Audience.GiveUpS[1])))
 	defer cancel()
-	for a.waitingCount.Load() > 0 && ctx.Err() == nil {
+	for (a.waitingCount.Load() > 0 || !a.badInputs.isFinished()) && ctx.Err() == nil {
 		time.Sleep(pollInterval)
 	}
 }

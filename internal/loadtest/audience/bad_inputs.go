@@ -20,6 +20,8 @@ type badCase struct {
 	*scenario.BadInput
 	number int
 	random *rand.Rand
+	// onApproval, if set, is called when a relay approves a request of the case.
+	onApproval func(now time.Time, approved *exchange)
 	// result is nil until the case has run.
 	result *record.BadInput
 }
@@ -33,16 +35,17 @@ type badInputs struct {
 	// waiting holds the cases that wait for a viewer's next request or resume.
 	waiting      []*badCase
 	spentTickets []spentTicket
+	// begunCount cases have begun, and all of them end by finishTime.
+	begunCount int
+	finishTime time.Time
 }
 
-type spentTicket struct {
-	sdk.Ticket
-	time     time.Duration
-	token    string
-	viewerID int
+func (b *badInputs) isFinished() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.begunCount == len(b.cases) && time.Now().After(b.finishTime)
 }
 
-// scheduleBadInputs spreads each entry's cases evenly over its window.
 func (a *Audience) scheduleBadInputs() {
 	if a.Client == record.ClientWHEP {
 		return
@@ -52,12 +55,20 @@ func (a *Audience) scheduleBadInputs() {
 	for index := range a.Scenario.BadInputs {
 		entry := &a.Scenario.BadInputs[index]
 		inputs.kinds[entry.Kind] = true
-		for number := range entry.Count {
-			current := &badCase{BadInput: entry, number: number, random: a.newRandom(streamBadInput, len(inputs.cases))}
-			seconds := entry.WindowS[0] + (entry.WindowS[1]-entry.WindowS[0])*(float64(number)+current.random.Float64())/float64(entry.Count)
-			a.scheduleCase(current, a.startTime.Add(scenario.FromSeconds(seconds)), (*group).startCase)
-			inputs.cases = append(inputs.cases, current)
+		a.scheduleEntry(entry)
+		if entry.Kind == scenario.SpentTicket {
+			a.scheduleEntry(&scenario.BadInput{Kind: kindTicketSetup, WindowS: entry.SpentInS, Count: (entry.Count + 1) / 2})
 		}
+	}
+}
+
+// scheduleEntry spreads the entry's cases evenly over its window.
+func (a *Audience) scheduleEntry(entry *scenario.BadInput) {
+	for number := range entry.Count {
+		current := &badCase{BadInput: entry, number: number, random: a.newRandom(streamBadInput, len(a.badInputs.cases))}
+		seconds := entry.WindowS[0] + (entry.WindowS[1]-entry.WindowS[0])*(float64(number)+current.random.Float64())/float64(entry.Count)
+		a.scheduleCase(current, a.startTime.Add(scenario.FromSeconds(seconds)), (*group).startCase)
+		a.badInputs.cases = append(a.badInputs.cases, current)
 	}
 }
 
@@ -88,6 +99,9 @@ func (g *group) startCase(now time.Time, current *badCase) bool {
 	switch current.Kind {
 	case scenario.ConcurrentRedeem:
 		owner.redeemConcurrently(now, current, g.pickRelays(1, max(current.Relays, 2), current.random))
+	case kindTicketSetup:
+		current.onApproval = owner.addSpentTicket
+		owner.redeemConcurrently(now, current, g.pickRelays(1, 1, current.random))
 	case scenario.OtherRegionTicket:
 		if len(g.Relays) > 1 {
 			otherRegion := 2 + current.random.IntN(len(g.Relays)-1)
@@ -101,27 +115,35 @@ func (g *group) startCase(now time.Time, current *badCase) bool {
 	return true
 }
 
-// pickOwner returns a viewer of region 1 that has tickets and plays undisturbed, or nil.
-func (g *group) pickOwner(now time.Time, random *rand.Rand) *sdkPlayer {
-	const quietTime = time.Second
+// findViewer tries the present viewers from a random one on, and returns nil if none matches.
+func (g *group) findViewer(random *rand.Rand, matches func(*viewer) bool) *viewer {
 	start := random.IntN(len(g.present) + 1)
 	for offset := range g.present {
-		v := g.present[(start+offset)%len(g.present)]
-		if v.relay == nil || v.relay.Region != 1 || now.Before(v.churn.busyUntil.Add(quietTime)) ||
-			v.getOffset(now) < v.tap.Attempts[len(v.tap.Attempts)-1].LastSendTime+quietTime {
-			continue
-		}
-		owner := v.player.(*sdkPlayer)
-		// The owner keeps enough tickets for a recovery of its own.
-		const reservedTicketCount = 4
-		ticket, hasTicket := owner.engine.PeekTicket()
-		if _, isConnected := owner.engine.ExportSession(); isConnected && hasTicket && now.After(v.ownerBusyUntil) &&
-			ticket.Epoch+reservedTicketCount <= v.log.Tickets[len(v.log.Tickets)-1].LastEpoch {
-			v.ownerBusyUntil = now.Add(senderLifetime)
-			return owner
+		if v := g.present[(start+offset)%len(g.present)]; matches(v) {
+			return v
 		}
 	}
 	return nil
+}
+
+// pickOwner returns a viewer of region 1 that has tickets to spare and plays undisturbed, or nil.
+func (g *group) pickOwner(now time.Time, random *rand.Rand) *sdkPlayer {
+	const quietTime, reservedTicketCount = time.Second, 4
+	owner := g.findViewer(random, func(v *viewer) bool {
+		if v.relay == nil || v.relay.Region != 1 || now.Before(v.churn.busyUntil.Add(quietTime)) || now.Before(v.ownerBusyUntil) ||
+			v.getOffset(now) < v.tap.Attempts[len(v.tap.Attempts)-1].LastSendTime+quietTime {
+			return false
+		}
+		engine := v.player.(*sdkPlayer).engine
+		ticket, hasTicket := engine.PeekTicket()
+		_, isConnected := engine.ExportSession()
+		return isConnected && hasTicket && ticket.Epoch+reservedTicketCount <= v.log.Tickets[len(v.log.Tickets)-1].LastEpoch
+	})
+	if owner == nil {
+		return nil
+	}
+	owner.ownerBusyUntil = now.Add(senderLifetime)
+	return owner.player.(*sdkPlayer)
 }
 
 // pickRelays returns up to count random relays of a region, those that viewers can reach first.
@@ -134,6 +156,13 @@ func (a *Audience) pickRelays(region, count int, random *rand.Rand) []*Relay {
 
 func (a *Audience) beginCase(now time.Time, current *badCase, viewerID int, ticket sdk.Ticket) {
 	current.result = &record.BadInput{Kind: current.Kind, Time: a.getOffset(now), ViewerID: viewerID, Session: ticket.Session, Epoch: ticket.Epoch}
+	inputs := &a.badInputs
+	inputs.mutex.Lock()
+	defer inputs.mutex.Unlock()
+	inputs.begunCount++
+	if finishTime := now.Add(scenario.FromMilliseconds(current.DelayMs[1]) + senderLifetime); finishTime.After(inputs.finishTime) {
+		inputs.finishTime = finishTime
+	}
 }
 
 func (a *Audience) finishBadInputs(run *record.Run) {

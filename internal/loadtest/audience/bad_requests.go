@@ -32,7 +32,7 @@ type badSender struct {
 
 // openSender returns a sender on a new address in region 1, and the output of its device.
 func (g *group) openSender(now time.Time, current *badCase, result *record.BadRequest) (*badSender, udpio.Output) {
-	sender := &badSender{observer: observer{group: g, log: &current.result.Observation}, result: result}
+	sender := &badSender{observer: observer{group: g, log: &current.result.Observation, onApproval: current.onApproval}, result: result}
 	device := g.worker.NewDevice(sender)
 	device.AddInterface(now, link.Parameters{}, 0, netip.Addr{})
 	device.RequestPoll()
@@ -162,20 +162,4 @@ func (p *sdkPlayer) scheduleOwnerCheck(now time.Time, current *badCase, ticket s
 			current.result.OwnerCheck = check
 		}
 	})
-}
-
-func (g *group) reuseSpentTicket(now time.Time, current *badCase) bool {
-	inputs := &g.badInputs
-	inputs.mutex.Lock()
-	candidates := slices.DeleteFunc(slices.Clone(inputs.spentTickets), func(spent spentTicket) bool {
-		return !current.SpentInS.IsZero() && !current.SpentInS.Contains(spent.time.Seconds())
-	})
-	inputs.mutex.Unlock()
-	if len(candidates) == 0 {
-		return false
-	}
-	spent := candidates[current.random.IntN(len(candidates))]
-	g.beginCase(now, current, spent.viewerID, spent.Ticket)
-	g.sendResumes(now, current, spent.Ticket, spent.token, g.pickRelays(1, max(current.Relays, 1), current.random))
-	return true
 }

@@ -54,7 +54,7 @@ func (v *viewer) getCarrierAddress(rank int) netip.Addr {
 
 // GetRoute implements emulator.Client.
 func (v *viewer) GetRoute(direction link.Direction, path udpio.Path) link.Route {
-	if v.presence == nil {
+	if v.presence == nil || (v.hasLeft && direction == link.Downlink && !path.TCP) {
 		return link.Route{Blocked: true}
 	}
 	if v.routedRelay == nil || v.routedRelay.Address != path.Remote {

@@ -1,7 +1,6 @@
 package audience
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -12,9 +11,9 @@ import (
 	sdk "github.com/liverelay/liverelay/internal/viewer"
 )
 
-// requestWaitTime is how long a duplicate_request waits for a new resume or restart. It then copies the
-// latest request of a playing viewer, which may be a join.
-const requestWaitTime = time.Second
+// recoveryWaitTime is how long a case waits for a new resume or restart before it uses an earlier one. A
+// duplicate_request may then copy a join.
+const recoveryWaitTime = time.Second
 
 // waitForTraffic queues a case that needs a packet from a viewer's own recovery.
 func (g *group) waitForTraffic(now time.Time, current *badCase) {
@@ -22,12 +21,9 @@ func (g *group) waitForTraffic(now time.Time, current *badCase) {
 	inputs.mutex.Lock()
 	defer inputs.mutex.Unlock()
 	inputs.waiting = append(inputs.waiting, current)
-	if current.Kind != scenario.DuplicateRequest {
-		return
-	}
-	g.worker.Schedule(now.Add(min(requestWaitTime, g.endTime.Sub(now)/2)), func(now time.Time) {
+	g.worker.Schedule(now.Add(recoveryWaitTime), func(now time.Time) {
 		if inputs.takeWaitingCase(func(other *badCase) bool { return other == current }) != nil {
-			g.scheduleCase(current, now, (*group).duplicateEarlierRequest)
+			g.scheduleCase(current, now, (*group).replayEarlierTraffic)
 		}
 	})
 }
@@ -56,17 +52,16 @@ func (v *viewer) offerApprovedRequest(now time.Time, approved *exchange) {
 	if approved.kind == record.AttemptJoin || v.hasLeft {
 		return
 	}
-	if inputs := &v.badInputs; approved.kind == record.AttemptResume && v.record.Region == 1 && inputs.kinds[scenario.SpentTicket] {
-		inputs.mutex.Lock()
-		inputs.spentTickets = append(inputs.spentTickets, spentTicket{approved.ticket, v.getOffset(now), v.token, v.record.ID})
-		inputs.mutex.Unlock()
-	}
+	v.addSpentTicket(now, approved)
 	if current := v.takeCaseOfKind(scenario.DuplicateRequest); current != nil {
 		v.duplicateRequest(now, current, approved)
 	}
 }
 
-func (g *group) duplicateEarlierRequest(now time.Time, current *badCase) bool {
+func (g *group) replayEarlierTraffic(now time.Time, current *badCase) bool {
+	if current.Kind == scenario.LateOldEpochMedia {
+		return g.findViewer(current.random, func(v *viewer) bool { return v.deliverOldEpochPacket(now, current) }) != nil
+	}
 	owner := g.pickOwner(now, current.random)
 	if owner != nil {
 		owner.duplicateRequest(now, current, owner.findExchange(func(e *exchange) bool { return e.connection != 0 }))
@@ -95,23 +90,43 @@ func (v *viewer) retainLostPackets() {
 	}
 }
 
-// offerOldEpochPacket runs the waiting late_old_epoch_media cases after a resume. Each delivers a packet of
-// an earlier epoch that the viewer never received, so that no replay window can reject it.
-func (v *viewer) offerOldEpochPacket(resume *sdk.Event) {
+// findOldEpochPacket returns a packet of an earlier epoch of the present session that the viewer never
+// received, so that no replay window can reject it.
+func (v *viewer) findOldEpochPacket() (udpio.Datagram, *record.KeyLog) {
+	if v.record.Region != 1 || v.relay == nil || len(v.log.Keys) < 2 {
+		return udpio.Datagram{}, nil
+	}
+	latest := &v.log.Keys[len(v.log.Keys)-1]
 	for _, flow := range slices.Backward(v.log.Flows) {
-		packet, isRetained := v.lostPackets[flow]
-		if !isRetained || flow.KeyIndex == record.UnknownKey {
-			continue
-		}
-		if key := v.log.Keys[flow.KeyIndex]; key.Session == resume.Session && key.Epoch < resume.Epoch {
-			for current := v.takeCaseOfKind(scenario.LateOldEpochMedia); current != nil; current = v.takeCaseOfKind(scenario.LateOldEpochMedia) {
-				v.beginCase(resume.Time, current, v.record.ID, sdk.Ticket{Session: key.Session, Epoch: key.Epoch})
-				data := bytes.Clone(packet.Data)
-				v.schedule(resume.Time.Add(current.DelayMs.DrawMilliseconds(current.random)), func(now time.Time) {
-					v.device.InjectPacket(now, now, link.Downlink, udpio.Path{Remote: packet.Path.Remote, Link: v.attachment.index}, data)
-				})
+		if packet, isRetained := v.lostPackets[flow]; isRetained && flow.KeyIndex != record.UnknownKey {
+			if key := &v.log.Keys[flow.KeyIndex]; key.Session == latest.Session && key.Epoch < latest.Epoch {
+				return packet, key
 			}
-			return
 		}
 	}
+	return udpio.Datagram{}, nil
+}
+
+// offerOldEpochPacket runs a waiting late_old_epoch_media case after a resume.
+func (v *viewer) offerOldEpochPacket(now time.Time) {
+	if _, key := v.findOldEpochPacket(); key == nil {
+		return
+	}
+	if current := v.takeCaseOfKind(scenario.LateOldEpochMedia); current != nil {
+		v.worker.Schedule(now.Add(current.DelayMs.DrawMilliseconds(current.random)), func(now time.Time) {
+			if !v.isPresent() || !v.deliverOldEpochPacket(now, current) {
+				v.scheduleCase(current, now, (*group).replayEarlierTraffic)
+			}
+		})
+	}
+}
+
+func (v *viewer) deliverOldEpochPacket(now time.Time, current *badCase) bool {
+	packet, key := v.findOldEpochPacket()
+	if key == nil || now.Before(v.churn.busyUntil) {
+		return false
+	}
+	v.beginCase(now, current, v.record.ID, sdk.Ticket{Session: key.Session, Epoch: key.Epoch})
+	v.device.InjectPacket(now, now, link.Downlink, udpio.Path{Remote: packet.Path.Remote, Link: v.attachment.index}, packet.Data)
+	return true
 }

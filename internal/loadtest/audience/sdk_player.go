@@ -200,7 +200,7 @@ func (p *sdkPlayer) handleEvent(event sdk.Event) {
 		p.setRelay(p.relaysByAddress[event.Path.Remote])
 		if kind == record.AttemptResume && p.relay != nil {
 			p.relay.addResume(event.Time)
-			p.offerOldEpochPacket(&event)
+			p.offerOldEpochPacket(event.Time)
 		}
 	}
 }

@@ -88,7 +88,7 @@ func (s *faultSchedule) resolveFault(fault *activeFault) error {
 	duration := fault.ForS.DrawSeconds(fault.random)
 	if fault.RestartAfterS != nil {
 		duration = scenario.FromSeconds(*fault.RestartAfterS)
-	} else if duration == 0 && !slices.Contains([]string{scenario.HostReconnect, scenario.CGNATReset, scenario.Raid}, fault.Kind) {
+	} else if duration == 0 && fault.Disk == "" && !slices.Contains([]string{scenario.HostReconnect, scenario.CGNATReset, scenario.Raid}, fault.Kind) {
 		duration = permanent
 	}
 	fault.startTime = time.Now()
@@ -150,6 +150,9 @@ func (s *faultSchedule) startFault(fault *activeFault) {
 	case scenario.Raid:
 		s.audience.StartRaid(fault.Fault, fault.random.Uint64())
 	case scenario.HostReconnect:
+		if !fault.SSRC.IsKnown() || !fault.RTPSeq.IsKnown() {
+			s.addUnemulated("host_reconnect with ssrc = %q and rtp_seq = %q used a random value for an unknown name", fault.SSRC.Name, fault.RTPSeq.Name)
+		}
 		s.hosts[fault.Show-1].Interrupt(fault.Fault, fault.endTime)
 		s.audience.MarkHostSilence(fault.Show, fault.startTime, fault.endTime)
 	case scenario.BackboneDegrade:

@@ -153,7 +153,7 @@ func (e *execution) execute() error {
 	e.audience.Start(e.startTime, e.WarmUp)
 	e.tasks.Go(e.runFaults)
 	e.monitor()
-	e.audience.WaitForFirstFrames(e.ctx)
+	e.audience.WaitForOutcomes(e.ctx)
 	e.result.EndTime = e.getOffset(time.Now())
 	return nil
 }

@@ -50,7 +50,9 @@ func (s *Scenario) validate() error {
 		v.requireOneOf(formatElementPath("churn", index)+".kind", churn.Kind, ChurnKinds...)
 	}
 	for index, fault := range s.Faults {
-		v.checkFault(formatElementPath("fault", index), fault)
+		path := formatElementPath("fault", index)
+		v.require(fault.AtS < s.DurationS, "%s.at_s = %v, expected less than duration_s = %v", path, fault.AtS, s.DurationS)
+		v.checkFault(path, fault)
 	}
 	for index, input := range s.BadInputs {
 		v.requireOneOf(formatElementPath("bad_input", index)+".kind", input.Kind, badInputKinds...)
@@ -198,8 +200,6 @@ func (v *validator) checkFault(path string, fault Fault) {
 		v.requireOneOf(path+".disk", fault.Disk, "", DiskEmpty, DiskSyncedOnly)
 	case HostReconnect:
 		v.require(fault.Show > 0, "%s.show is missing", path)
-		v.requireOneOf(path+".ssrc", fault.SSRC.Name, "", ValueSame, ValueNew, ValueRandom)
-		v.requireOneOf(path+".rtp_seq", fault.RTPSeq.Name, "", ValueSame, ValueContinue, ValueNew, ValueRandom)
 		if number := fault.RTPSeq.Number; number != nil {
 			v.require(*number <= math.MaxUint16, "%s.rtp_seq = %d, expected at most %d", path, *number, math.MaxUint16)
 		}

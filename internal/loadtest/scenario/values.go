@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -96,6 +97,11 @@ func (n *NumberOrName) UnmarshalTOML(text []byte) error {
 	}
 	n.Name = name
 	return nil
+}
+
+// IsKnown reports whether the value is a number, omitted or one of the defined names.
+func (n NumberOrName) IsKnown() bool {
+	return slices.Contains([]string{"", ValueSame, ValueContinue, ValueNew, ValueRandom}, n.Name)
 }
 
 // Resolve returns the number, given the value that the previous connection would have used next.
