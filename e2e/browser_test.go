@@ -142,8 +142,8 @@ func TestPlayerRecoversOverEmulatedLink(t *testing.T) {
 		t.Skip("the link emulator requires Linux")
 	}
 	testbed, err := browser.StartTestbed(t.Context(), getBinaryPath("liverelay"), findProgram(t, "chromium"), t.TempDir())
-	t.Cleanup(testbed.Close)
 	requireNoError(t, err)
+	t.Cleanup(testbed.Close)
 	go func() { _ = testbed.PublishDemo(t.Context()) }() // A failure shows as missing frames.
 	parameters := link.Parameters{RTT: 60 * time.Millisecond, DownKbps: 10_000, LossPercent: 1}
 	testbed.Bridge.SwitchNetwork(parameters, 1)

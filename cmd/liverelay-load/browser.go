@@ -36,9 +36,9 @@ func (c *browserCommand) Run(ctx context.Context) error {
 	}
 	defer os.RemoveAll(directory)
 	testbed, err := browser.StartTestbed(ctx, liverelay, c.Chromium, directory)
-	defer testbed.Close()
 	if err != nil {
 		return err
 	}
+	defer testbed.Close()
 	return browser.RunBenchmark(ctx, testbed, browser.BenchmarkOptions{Links: loaded.Links, Measurements: c.Measure, TrialCount: c.Trials, Seed: c.Seed}, os.Stdout)
 }

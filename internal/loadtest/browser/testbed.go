@@ -33,9 +33,14 @@ type Testbed struct {
 }
 
 // StartTestbed starts a gateway, an origin and three relays in directory. It takes the paths of the
-// liverelay and chromium programs. The caller must end ctx and call Close, also after an error.
+// liverelay and chromium programs. The caller must end ctx and call Close.
 func StartTestbed(ctx context.Context, liverelay, chromium, directory string) (t *Testbed, err error) {
 	t = &Testbed{}
+	defer func() {
+		if err != nil {
+			t.Close()
+		}
+	}()
 	if t.Bridge, err = StartBridge(ctx); err != nil {
 		return t, err
 	}
