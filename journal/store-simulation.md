@@ -25,4 +25,10 @@ The first version detected the six other defects at seeds 1, 3, 29, 299, 596 and
 
 Porcupine checks the successful calls of each session and generation. Each acknowledgement is compared at once with the synced bytes of the three disks. A store that refuses everything would pass both, so each seed ends by healing the faults, killing one replica, and requiring that fresh and untouched tickets redeem.
 
-The simulation found no bug in the store. It covers the replica, log and quorum code, not the sockets and goroutines of `Server` and `Client`; the conformance tests and load runs cover those.
+## What it found
+
+One bug, at seeds 12,494 and 13,109, after 3,000 had passed. The client asks a replica again when its grant predates a restart that another grant knows of. Erasing all three disks resets the incarnations, so beside a delayed grant every new one looked stale, and the client asked at every round trip until its deadline. With duplicated messages the requests multiplied, and the test grew to 9 GB instead of failing. The client now asks once, and the simulation fails a seed that has over 100,000 pending events.
+
+After the fix, seeds 1 to 20,000 pass: 594,000 issues, 536,000 redemptions and 148,000 disk losses, in 140 s on 2 busy cores.
+
+The simulation covers the replica, log and quorum code, not the sockets and goroutines of `Server` and `Client`; the conformance tests and load runs cover those.
