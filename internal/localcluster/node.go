@@ -27,6 +27,8 @@ type Node struct {
 	Config *config.Config
 	// CPUs, if set, are the cores to which the process is pinned. Linux only.
 	CPUs []int
+	// Niceness lowers the CPU priority of the process on Linux.
+	Niceness int
 	// Environment holds additional NAME=value variables.
 	Environment []string
 
@@ -101,7 +103,7 @@ func (n *Node) runProcess(child *process, started chan<- error) {
 	// Linux ties the parent-death signal and the inherited CPU affinity to the forking thread. The
 	// thread is never unlocked, so it ends with this goroutine and is not reused.
 	runtime.LockOSThread()
-	if err := startCommand(child.command, n.CPUs); err != nil {
+	if err := startCommand(child.command, n.CPUs, n.Niceness); err != nil {
 		started <- fmt.Errorf("start node %s: %w", n.Name, err)
 		return
 	}

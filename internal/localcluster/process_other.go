@@ -8,7 +8,7 @@ import (
 	"syscall"
 )
 
-func startCommand(command *exec.Cmd, cpus []int) error {
+func startCommand(command *exec.Cmd, cpus []int, _ int) error {
 	if len(cpus) > 0 {
 		return errors.New("CPU pinning requires Linux")
 	}

@@ -24,6 +24,8 @@ const (
 	historyFileName      = "history"
 	startTimeout         = 2 * time.Minute
 	tokenLifetime        = 24 * time.Hour
+	// relayNiceness makes a shortage of cores delay the relays, where it is scored, and not the emulated links.
+	relayNiceness = 10
 	// maxNodesPerCore refuses a scale that is meant for many machines before it exhausts this one.
 	maxNodesPerCore = 24
 )
@@ -75,6 +77,7 @@ func (e *execution) addNodes(cluster *localcluster.Cluster, regions []localclust
 		if n.isRelay() {
 			n.relay = &audience.Relay{Index: n.index, ID: wire.DeriveRelayID(process.Name), Region: region, Address: settings.Relay.Listen.AddrPort}
 			if !n.record.Ingest {
+				process.Niceness = relayNiceness
 				e.service.Relays[region-1] = append(e.service.Relays[region-1], n.relay)
 			}
 		}
