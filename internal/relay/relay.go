@@ -35,6 +35,10 @@ const (
 	viewersPerShard = 500
 	// socketBatchSize is the most messages in one recvmmsg or sendmmsg.
 	socketBatchSize = 64
+	// wakeInterval lets a shard's datagrams and timers share one wake-up. See journal/forwarding.md.
+	wakeInterval = 2 * time.Millisecond
+	// spareProcessorCount run the node's other goroutines, because each shard keeps a processor while it waits.
+	spareProcessorCount = 2
 )
 
 // Membership is a *membership.List, or a simulation's replacement.
@@ -94,7 +98,7 @@ func New(options Options) (*Relay, error) {
 	if err := relay.initializeWebRTC(shardCount); err != nil {
 		return nil, err
 	}
-	socketOptions := udpio.Options{Address: options.ListenAddress, BatchSize: socketBatchSize, DisableGSO: options.DisableGSO}
+	socketOptions := udpio.Options{Address: options.ListenAddress, BatchSize: socketBatchSize, DisableGSO: options.DisableGSO, WakeInterval: wakeInterval}
 	conns, err := udpio.ListenGroup(socketOptions, shardCount, buildSteeringProgram(shardCount))
 	if err != nil {
 		return nil, fmt.Errorf("listen on media address %s: %w", options.ListenAddress, err)
@@ -118,6 +122,7 @@ func (r *Relay) GetListenAddress() netip.AddrPort { return r.conns[0].GetLocalAd
 
 // Run serves until ctx ends or a socket fails, and then closes all sessions.
 func (r *Relay) Run(ctx context.Context) error {
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), len(r.shards)+spareProcessorCount))
 	group, ctx := errgroup.WithContext(ctx)
 	for _, shard := range r.shards {
 		group.Go(func() error { return shard.run(ctx) })

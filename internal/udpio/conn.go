@@ -30,6 +30,9 @@ type Options struct {
 	BatchSize int
 	// DisableGSO is for drivers that accept segmented sends and discard them.
 	DisableGSO bool
+	// WakeInterval, if set, is the least time between two wake-ups of ReadBatch on Linux, and so the most
+	// delay that it adds. A waiting ReadBatch then occupies a thread and one of GOMAXPROCS.
+	WakeInterval time.Duration
 }
 
 // Datagram is a received datagram.
@@ -47,13 +50,20 @@ type Counters struct {
 	ReceiveDrops atomic.Uint64
 }
 
+// poller owns a socket and ends the waits on it.
+type poller interface {
+	SetReadDeadline(time.Time) error
+	Close() error
+}
+
 // Conn is a UDP socket with its ICE-TCP connections. One goroutine uses it; any goroutine may call
 // Wake, Deliver and Close.
 type Conn struct {
 	sendQueue
 	Counters Counters
 
-	udp       *net.UDPConn
+	poller    poller
+	address   netip.AddrPort
 	socket    *socket
 	inbox     chan Datagram
 	datagrams []Datagram
@@ -77,10 +87,14 @@ func openConn(options Options, config net.ListenConfig, isServer bool) (*Conn, e
 		return nil, err
 	}
 	options.BatchSize = cmp.Or(options.BatchSize, defaultBatchSize)
-	conn := &Conn{udp: packetConn.(*net.UDPConn), inbox: make(chan Datagram, 16*options.BatchSize)}
-	conn.socket, err = newSocket(conn.udp, options, isServer && conn.GetLocalAddress().Addr().IsUnspecified(), &conn.Counters)
+	udp := packetConn.(*net.UDPConn)
+	conn := &Conn{poller: udp, address: unmapAddress(udp.LocalAddr().(*net.UDPAddr).AddrPort()), inbox: make(chan Datagram, 16*options.BatchSize)}
+	conn.socket, err = newSocket(udp, options, isServer && conn.address.Addr().IsUnspecified(), &conn.Counters)
+	if err == nil && options.WakeInterval > 0 {
+		conn.poller, err = conn.socket.moderateWakeups(udp, options.WakeInterval)
+	}
 	if err != nil {
-		return nil, errors.Join(err, conn.udp.Close())
+		return nil, errors.Join(err, udp.Close())
 	}
 	conn.sendQueue = newSendQueue(conn.socket, &conn.Counters, options.BatchSize, supportsGSO && !options.DisableGSO)
 	return conn, nil
@@ -99,9 +113,7 @@ func formatListenAddress(protocol string, address netip.AddrPort) (network, host
 }
 
 // GetLocalAddress returns the bound address.
-func (c *Conn) GetLocalAddress() netip.AddrPort {
-	return unmapAddress(c.udp.LocalAddr().(*net.UDPAddr).AddrPort())
-}
+func (c *Conn) GetLocalAddress() netip.AddrPort { return c.address }
 
 func unmapAddress(address netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
@@ -117,7 +129,7 @@ func (c *Conn) ReadBatch(deadline time.Time) ([]Datagram, error) {
 	shouldWait := len(c.inbox) == 0 && (deadline.IsZero() || time.Until(deadline) > 0)
 	if shouldWait {
 		// The deadline is set before isWoken is read, so that it cannot overwrite a concurrent Wake.
-		if err := c.udp.SetReadDeadline(deadline); err != nil {
+		if err := c.poller.SetReadDeadline(deadline); err != nil {
 			return nil, err
 		}
 		shouldWait = !c.isWoken.Load()
@@ -138,7 +150,7 @@ func (c *Conn) ReadBatch(deadline time.Time) ([]Datagram, error) {
 // Wake makes the current or next ReadBatch return without waiting.
 func (c *Conn) Wake() {
 	if !c.isWoken.Swap(true) {
-		_ = c.udp.SetReadDeadline(time.Unix(1, 0)) // Fails only when closed, which also ends the read.
+		_ = c.poller.SetReadDeadline(time.Unix(1, 0)) // Fails only when closed, which also ends the read.
 	}
 }
 
@@ -155,5 +167,5 @@ func (c *Conn) Deliver(datagram Datagram) {
 // Close closes the socket and the TCP connections, including those shared with the rest of its group.
 func (c *Conn) Close() error {
 	c.tcp.close()
-	return c.udp.Close()
+	return c.poller.Close()
 }

@@ -45,7 +45,7 @@ func openGroup(options Options, count int, steering []bpf.Instruction) ([]*Conn,
 	}
 	if err != nil {
 		for _, conn := range conns {
-			err = errors.Join(err, conn.udp.Close())
+			err = errors.Join(err, conn.poller.Close())
 		}
 		return nil, errors.Join(err, listener.Close())
 	}

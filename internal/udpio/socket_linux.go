@@ -61,7 +61,7 @@ func newBatchCall(trap uintptr, size int) *batchCall {
 }
 
 type socket struct {
-	raw           syscall.RawConn
+	raw           rawConn
 	link          uint32
 	isIPv6        bool
 	counters      *Counters
