@@ -69,6 +69,7 @@ func (c *connection) rewindMedia(now time.Time, continuation []byte, hasMoved bo
 		c.rewindTime = now
 		c.sender.Restart(now, continuation)
 	}
+	c.pollMedia(now)
 	c.requestPoll()
 }
 

@@ -86,4 +86,7 @@ func (c *connection) finishResume(now time.Time, redeemErr error) {
 		c.reject(wire.StatusNoQuorum)
 	}
 	c.answerAttempt()
+	if c.state == stateOpen {
+		c.pollMedia(now) // The first packet follows the flight, however many sessions are due.
+	}
 }
