@@ -23,10 +23,11 @@ type attempt struct {
 	hello wire.HelloAssembler // Join.
 
 	// Resume.
-	psk          wire.Key
-	tickets      auth.TicketWindow
-	rtt          time.Duration
-	continuation []byte
+	psk            wire.Key
+	tickets        auth.TicketWindow
+	rtt            time.Duration
+	continuation   []byte
+	previousRelays []wire.RelayID
 }
 
 // beginAttempt creates the connection for a request that key has authenticated.

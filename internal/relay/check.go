@@ -73,6 +73,7 @@ func (c *connection) readRecords(now time.Time, datagram []byte) (update wire.Up
 				return update, false
 			}
 			if c.state == stateOpen && c.kind == kindSDK {
+				c.recordTicketRequest(&update)
 				c.shard.relay.metrics.recordPlayback(&c.reported, &update, c.shard.relay.options.GetWallTime().Sub(c.startTime))
 			}
 		}
@@ -82,10 +83,10 @@ func (c *connection) readRecords(now time.Time, datagram []byte) (update wire.Up
 
 func (c *connection) acceptCheck(transaction wire.TransactionID, update *wire.Update) {
 	if c.attempt != nil && c.epoch > 0 {
-		c.shard.relay.announceEpoch(c.id, c.epoch, update.PreviousRelays)
+		c.shard.relay.announceEpoch(c.id, c.epoch, epochConfirmed, update.PreviousRelays)
 	}
 	c.attempt = nil
-	if update.RequestTickets && c.kind == kindSDK {
+	if c.tickets.isRequested {
 		c.answerTicketRequest(transaction)
 	} else {
 		c.sendGrant(transaction, wire.Tickets{})

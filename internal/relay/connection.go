@@ -7,6 +7,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cascade"
 	"github.com/liverelay/liverelay/internal/egress"
+	"github.com/liverelay/liverelay/internal/mediawire"
 	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/dtls13"
 	"github.com/liverelay/liverelay/internal/transport/srtp"
@@ -25,6 +26,8 @@ const (
 	noticeInterval = 100 * time.Millisecond
 	// pathSettleTime is how long feedback may still arrive from the previous path.
 	pathSettleTime = time.Second
+	// supersededTimeout stops the media of a superseded connection at the first missing feedback.
+	supersededTimeout = mediawire.FeedbackInterval + 50*time.Millisecond
 )
 
 type connectionState uint8
@@ -43,6 +46,8 @@ type connection struct {
 	session
 	state     connectionState
 	rejection wire.Status
+	// isSuperseded lasts from the redemption of a higher epoch until the viewer's next input.
+	isSuperseded bool
 
 	sender       *egress.Sender
 	srtpSender   *srtp.Sender
@@ -118,7 +123,7 @@ func (c *connection) recordInput(now time.Time) bool {
 		}
 		c.joinAudience()
 	}
-	c.lastInputTime = now
+	c.lastInputTime, c.isSuperseded = now, false
 	return true
 }
 
@@ -159,6 +164,9 @@ func (c *connection) poll(now time.Time) time.Time {
 }
 
 func (c *connection) pollMedia(now time.Time) time.Time {
+	if c.isSuperseded && now.Sub(c.lastInputTime) >= supersededTimeout {
+		return time.Time{}
+	}
 	c.srtpSender.Path, c.srtpSender.Budget = c.path, c.budget
 	deadline := c.sender.Poll(now, c.srtpSender)
 	c.budget = c.srtpSender.Budget

@@ -36,20 +36,36 @@ func (e *epochRegistry) removeSession(removed *session) {
 	}
 }
 
-func (e *epochRegistry) stopEarlierEpochs(id wire.SessionID, epoch wire.Epoch, reason wire.Status) {
+// visitEarlierEpochs calls visit on the shard of each connection of session id below epoch.
+func (e *epochRegistry) visitEarlierEpochs(id wire.SessionID, epoch wire.Epoch, visit func(time.Time, *session)) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, session := range e.sessions[id] {
 		if session.epoch < epoch {
-			session.shard.postTask(func(now time.Time) { session.close(now, reason) })
+			session.shard.postTask(func(now time.Time) { visit(now, session) })
 		}
 	}
 }
 
-// announceEpoch stops the session's earlier epochs here and at previousRelays.
-func (r *Relay) announceEpoch(id wire.SessionID, epoch wire.Epoch, previousRelays []wire.RelayID) {
-	r.epochs.stopEarlierEpochs(id, epoch, wire.StatusOK)
-	payload := binary.BigEndian.AppendUint32(id[:], uint32(epoch))
+func (e *epochRegistry) stopEarlierEpochs(id wire.SessionID, epoch wire.Epoch, reason wire.Status) {
+	e.visitEarlierEpochs(id, epoch, func(now time.Time, earlier *session) { earlier.close(now, reason) })
+}
+
+// epochStage is how far a resume has got.
+type epochStage byte
+
+const (
+	// epochRedeemed only stops media to a silent viewer. The viewer may never get the reply, or may have
+	// abandoned the resume, and can then still restart its earlier epoch.
+	epochRedeemed epochStage = iota
+	// epochConfirmed follows the client's Finished, and closes the earlier epochs.
+	epochConfirmed
+)
+
+// announceEpoch informs the session's earlier epochs here and at previousRelays.
+func (r *Relay) announceEpoch(id wire.SessionID, epoch wire.Epoch, stage epochStage, previousRelays []wire.RelayID) {
+	payload := append(binary.BigEndian.AppendUint32(id[:], uint32(epoch)), byte(stage))
+	r.epochs.handleEpochStarted(payload)
 	for _, relay := range previousRelays {
 		r.options.Members.SendMessage(relay, membership.KindEpochStarted, payload)
 	}
@@ -57,7 +73,15 @@ func (r *Relay) announceEpoch(id wire.SessionID, epoch wire.Epoch, previousRelay
 
 func (e *epochRegistry) handleEpochStarted(payload []byte) {
 	const idSize = len(wire.SessionID{})
-	if len(payload) == idSize+4 {
-		e.stopEarlierEpochs(wire.SessionID(payload), wire.Epoch(binary.BigEndian.Uint32(payload[idSize:])), wire.StatusOK)
+	if len(payload) != idSize+5 {
+		return
 	}
+	stage := epochStage(payload[idSize+4])
+	e.visitEarlierEpochs(wire.SessionID(payload), wire.Epoch(binary.BigEndian.Uint32(payload[idSize:])), func(now time.Time, earlier *session) {
+		if stage == epochConfirmed {
+			earlier.close(now, wire.StatusOK)
+		} else if connection, isSDK := earlier.peer.(*connection); isSDK {
+			connection.isSuperseded = true
+		}
+	})
 }

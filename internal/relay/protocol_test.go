@@ -204,3 +204,39 @@ func FuzzDatagramDisturbsNoViewer(f *testing.F) {
 		}
 	})
 }
+
+func TestCopyOfTicketRequestGetsTheTickets(t *testing.T) {
+	v := newHarness(t, 10).joinViewer()
+	request := v.buildUpdate(wire.Update{RequestTickets: true})
+	for copyIndex := range 2 {
+		if v.acceptGrant(v.send(bytes.Clone(request))); v.grant.Tickets.Sealed == nil {
+			t.Fatalf("copy %d got a grant without tickets, which means no quorum", copyIndex)
+		}
+	}
+}
+
+func TestViewerWithoutUnusedTicketsGetsLaterWindow(t *testing.T) {
+	v := newHarness(t, 10).joinViewer()
+	for _, step := range [][2]wire.Epoch{{3, 1}, {8, 8}, {9, 8}, {1 << 31, maxSkippedEpochs + 1}} {
+		nextEpoch, expected := step[0], step[1]
+		if v.acceptGrant(v.send(v.buildUpdate(wire.Update{RequestTickets: true, NextEpoch: nextEpoch}))); v.grant.Tickets.FirstEpoch != expected {
+			t.Fatalf("NextEpoch %d: FirstEpoch = %d, expected %d", nextEpoch, v.grant.Tickets.FirstEpoch, expected)
+		}
+	}
+}
+
+func TestUnconfirmedResumeSuspendsEarlierEpochUntilItsViewerReturns(t *testing.T) {
+	h := newHarness(t, 10)
+	v := h.joinViewer()
+	h.requireStatus(h.sendDatagram(h.newPath(), v.buildResume(1)), wire.StatusOK)
+	h.advanceTime(supersededTimeout)
+	h.takeOutput(v.path)
+	h.advanceTime(time.Second)
+	if _, packetCount := h.takeOutput(v.path); packetCount > 0 {
+		t.Fatalf("the earlier epoch sent %d packets to a silent viewer", packetCount)
+	}
+	h.requireStatus(v.send(v.buildRestart()), wire.StatusOK)
+	if _, packetCount := h.takeOutput(v.path); packetCount == 0 {
+		t.Fatal("a restart of the earlier epoch got no packet")
+	}
+}

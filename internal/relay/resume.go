@@ -43,7 +43,7 @@ func (s *shard) handleResume(now time.Time, request inboundRequest) {
 	}
 	c := s.beginAttempt(now, request, key, kindSDK, tickets.Show)
 	c.id, c.epoch, c.identity, c.expiry = tickets.Session, request.Epoch, tickets.Identity, tickets.SessionExpiry
-	c.attempt.psk, c.attempt.tickets = psk, tickets
+	c.attempt.psk, c.attempt.tickets, c.attempt.previousRelays = psk, tickets, request.PreviousRelays
 	c.attempt.rtt, c.attempt.continuation = request.RTT, bytes.Clone(request.Continuation)
 	if c.acquireSlot() {
 		s.resumeQueue = append(s.resumeQueue, c)
@@ -79,6 +79,7 @@ func (c *connection) finishResume(now time.Time, redeemErr error) {
 	switch {
 	case redeemErr == nil:
 		relay.metrics.resumes.Inc()
+		relay.announceEpoch(c.id, c.epoch, epochRedeemed, c.attempt.previousRelays)
 		c.startMedia(now, relay.options.Cascade.Acquire(c.show), c.attempt.rtt, c.attempt.continuation)
 	case errors.Is(redeemErr, store.ErrSpent):
 		c.reject(wire.StatusSpent)

@@ -117,7 +117,7 @@ func (v *simulatedViewer) sendPacket(packet link.Packet[route]) {
 	if !v.hasPassed(v.replayEnd) && (wire.IsControl(packet.Data) || v.random.IntN(4) == 0) {
 		late := packet
 		late.Data = bytes.Clone(packet.Data)
-		v.ScheduleEvent(v.drawMilliseconds(100, 5000), func() {
+		v.ScheduleEvent(v.registerFault(v.drawMilliseconds(100, 5000)), func() {
 			v.deliverPacket(late)
 			v.timer.requestRun(v.GetTime())
 		})

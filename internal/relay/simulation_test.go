@@ -19,8 +19,15 @@ var (
 	isTracing  = flag.Bool("print-events", false, "print the faults and viewer events of the simulations")
 )
 
-// recoveryLimit allows for a slot that a dead connection holds, a retry-after, and a join on a slow link.
-const recoveryLimit = slotTimeout + 3*minRetryAfter + 1500*time.Millisecond
+// getRecoveryLimit allows for a retry-after and a join on a slow link. In a nearly full region, the viewer
+// may also need the slot that its own dead connection holds.
+func (s *simulation) getRecoveryLimit() time.Duration {
+	const limit = 3*minRetryAfter + 1500*time.Millisecond
+	if s.capacity < maxViewerCount {
+		return limit + slotTimeout
+	}
+	return limit
+}
 
 // runRandomFaults draws a configuration and overlapping faults from seed.
 func (f *simulationFixture) runRandomFaults(seed uint64, injected defect) *simulation {
@@ -72,12 +79,12 @@ func (s *simulation) awaitFaultEnd() {
 	s.writeTrace("all FAULTs have ended")
 }
 
-// awaitPlayback requires that each viewer begins 1 s without a freeze within recoveryLimit.
+// awaitPlayback requires that each viewer begins 1 s without a freeze within the recovery limit.
 func (s *simulation) awaitPlayback() {
 	start := s.GetTime()
 	for _, v := range s.viewers {
 		for _, ok := v.measureRecovery(start); !ok; _, ok = v.measureRecovery(start) {
-			if s.hasPassed(start.Add(recoveryLimit + time.Second)) {
+			if s.hasPassed(start.Add(s.getRecoveryLimit() + time.Second)) {
 				s.reportViolation(errStranded, "viewer %d, engine error %v", v.index, v.engine.Err())
 				return
 			}

@@ -8,7 +8,11 @@ import (
 	"github.com/liverelay/liverelay/internal/wire"
 )
 
-const ticketWindowSize = 8
+const (
+	ticketWindowSize = 8
+	// maxSkippedEpochs limits the store writes and the epochs that one connection can use up.
+	maxSkippedEpochs = 64
+)
 
 // ticketState tracks the window of tickets that a connection may hand to its viewer.
 type ticketState struct {
@@ -17,23 +21,34 @@ type ticketState struct {
 	// transaction is the latest check that waits for the store, while isIssuing is set.
 	transaction wire.TransactionID
 	isIssuing   bool
+	// isRequested is from the latest Update. It also applies to copies of that check, whose records DTLS skips.
+	isRequested bool
+	// skippedEpochs counts the tickets that the viewer has spent on resumes that it then did not need.
+	skippedEpochs wire.Epoch
 }
 
-// planTickets returns the window that follows this connection's epoch, without a store generation.
+func (c *connection) recordTicketRequest(update *wire.Update) {
+	if c.tickets.isRequested = update.RequestTickets; update.RequestTickets && update.NextEpoch > c.epoch {
+		c.tickets.skippedEpochs = min(update.NextEpoch-c.epoch-1, maxSkippedEpochs)
+	}
+}
+
+// planTickets returns the window that follows the viewer's latest attempt, without a store generation.
 func (c *connection) planTickets() auth.TicketWindow {
-	options := &c.shard.relay.options
+	options, usedEpoch := &c.shard.relay.options, c.epoch+c.tickets.skippedEpochs
 	return auth.TicketWindow{
-		Session: c.id, FirstEpoch: c.epoch + 1, LastEpoch: c.epoch + ticketWindowSize,
+		Session: c.id, FirstEpoch: usedEpoch + 1, LastEpoch: usedEpoch + ticketWindowSize,
 		Expiry: options.GetWallTime().Add(options.TicketLifetime).Truncate(time.Second), SessionExpiry: c.expiry,
 		Identity: c.identity, Show: c.show,
 	}
 }
 
 // answerTicketRequest answers a check that requests tickets. A window in the first quarter of its
-// lifetime is sent again, so that a viewer causes few writes to the store.
+// lifetime is sent again while it has enough tickets, so that a viewer causes few writes to the store.
 func (c *connection) answerTicketRequest(transaction wire.TransactionID) {
 	options := &c.shard.relay.options
-	if stored := c.tickets.stored; stored != nil && stored.Expiry.Sub(options.GetWallTime()) > options.TicketLifetime*3/4 {
+	if stored := c.tickets.stored; stored != nil && stored.LastEpoch >= c.epoch+c.tickets.skippedEpochs+wire.MinTicketCount &&
+		stored.Expiry.Sub(options.GetWallTime()) > options.TicketLifetime*3/4 {
 		c.sendGrant(transaction, c.sealTickets())
 		return
 	}

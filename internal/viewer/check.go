@@ -15,6 +15,7 @@ func (e *Engine) startCheck(now time.Time, c *connection, isUrgent bool) {
 	e.removeCheck(now, c)
 	c.checkTime = time.Time{}
 	c.update.RequestTickets = c == e.current && isDue(now, e.session.refreshTime)
+	c.update.NextEpoch = e.session.nextEpoch
 	t := c.makeTransaction(wire.KindCheck, 1)
 	t.interval = 2*e.getRTT() + retransmitInterval
 	if isUrgent {

@@ -38,7 +38,14 @@ func (e *Engine) startResume(now time.Time, relay target) {
 	ticket, _ := e.TakeTicket()
 	t := makeResume(ticket, e.session.tokenHash, relay.id)
 	t.subject.Path, t.region, t.request.RTT = e.makePath(relay.address, e.useTCP), relay.region, e.rtt
+	if e.current != nil {
+		e.session.addPreviousRelay(e.current.relay)
+	}
+	t.request.PreviousRelays = e.session.previousRelays
 	e.session.addPreviousRelay(relay.id)
+	if e.session.countTickets() < wire.MinTicketCount {
+		e.session.refreshTime = now
+	}
 	e.startTransaction(now, t)
 }
 

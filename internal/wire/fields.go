@@ -79,3 +79,19 @@ func appendDuration(destination []byte, value time.Duration) []byte {
 	milliseconds := (max(value, 0) + time.Millisecond - 1).Milliseconds()
 	return binary.BigEndian.AppendUint32(destination, uint32(min(milliseconds, math.MaxUint32)))
 }
+
+func appendPreviousRelays(output []byte, relays []RelayID) []byte {
+	relays = relays[:min(len(relays), MaxPreviousRelays)]
+	output = append(output, byte(len(relays)))
+	for _, relay := range relays {
+		output = binary.BigEndian.AppendUint64(output, uint64(relay))
+	}
+	return output
+}
+
+func (r *fieldReader) readPreviousRelays() (relays []RelayID) {
+	for range r.readCount(MaxPreviousRelays) {
+		relays = append(relays, RelayID(r.readUint64()))
+	}
+	return relays
+}

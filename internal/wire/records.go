@@ -71,6 +71,8 @@ func (a *HelloAssembler) AddPart(record []byte) (*Hello, error) {
 // Update is what a viewer tells its relay in a check.
 type Update struct {
 	RequestTickets bool
+	// NextEpoch is above every epoch that the viewer has tried, or 0.
+	NextEpoch Epoch
 	// Leave closes this connection. The session's tickets stay valid.
 	Leave bool
 	// PreviousRelays may still hold earlier epochs of the session.
@@ -95,11 +97,8 @@ func (u *Update) Encode() []byte {
 	if u.Leave {
 		flags |= flagLeave
 	}
-	relays := u.PreviousRelays[:min(len(u.PreviousRelays), MaxPreviousRelays)]
-	record := append(make([]byte, 0, 32), RecordUpdate, flags, byte(len(relays)))
-	for _, relay := range relays {
-		record = binary.BigEndian.AppendUint64(record, uint64(relay))
-	}
+	record := binary.BigEndian.AppendUint32(append(make([]byte, 0, 32), RecordUpdate, flags), uint32(u.NextEpoch))
+	record = appendPreviousRelays(record, u.PreviousRelays)
 	return appendDuration(appendDuration(appendDuration(record, u.FirstFrameTime), u.WatchTime), u.FreezeTime)
 }
 
@@ -109,9 +108,7 @@ func ParseUpdate(record []byte) (Update, error) {
 	fields.require(fields.readUint8() == RecordUpdate)
 	flags := fields.readUint8()
 	update := Update{RequestTickets: flags&flagRequestTickets != 0, Leave: flags&flagLeave != 0}
-	for range fields.readCount(MaxPreviousRelays) {
-		update.PreviousRelays = append(update.PreviousRelays, RelayID(fields.readUint64()))
-	}
+	update.NextEpoch, update.PreviousRelays = Epoch(fields.readUint32()), fields.readPreviousRelays()
 	update.FirstFrameTime, update.WatchTime, update.FreezeTime = fields.readDuration(), fields.readDuration(), fields.readDuration()
 	return update, fields.getError()
 }

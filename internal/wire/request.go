@@ -37,6 +37,8 @@ type Request struct {
 	Epoch         Epoch
 	Target        RelayID
 	RTT           time.Duration
+	// PreviousRelays may hold earlier epochs of the session.
+	PreviousRelays []RelayID
 
 	// Check and restart.
 	Connection ConnectionID
@@ -60,6 +62,7 @@ func (r *Request) Encode(key Key, minimumSize int) []byte {
 		body = binary.BigEndian.AppendUint32(body, uint32(r.Epoch))
 		body = binary.BigEndian.AppendUint64(body, uint64(r.Target))
 		body = appendDuration(body, r.RTT)
+		body = appendPreviousRelays(body, r.PreviousRelays)
 		body = appendVector(body, r.Continuation)
 	case KindCheck, KindRestart:
 		body = binary.BigEndian.AppendUint32(body, uint32(r.Connection))
@@ -89,6 +92,7 @@ func (r *Request) Parse(datagram []byte) error {
 		r.Epoch = Epoch(body.readUint32())
 		r.Target = RelayID(body.readUint64())
 		r.RTT = body.readDuration()
+		r.PreviousRelays = body.readPreviousRelays()
 		r.Continuation = body.readVector()
 	case KindCheck, KindRestart:
 		r.Connection = ConnectionID(body.readUint32())

@@ -22,6 +22,8 @@ const (
 	MaxAlternates     = 4
 	MaxRelayAddresses = 2
 	MaxPreviousRelays = 8
+	// A viewer with fewer than MinTicketCount unused tickets requests more.
+	MinTicketCount = 3
 )
 
 // SessionID is drawn at random by the relay that completes a join.
