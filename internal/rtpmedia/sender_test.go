@@ -130,14 +130,15 @@ func TestPausedViewerResumesAtAKeyframeWithoutASequenceGap(t *testing.T) {
 
 func TestViewerRecoversFromAnOutageWithoutANewKeyframe(t *testing.T) {
 	for _, outage := range []time.Duration{300 * millisecond, time.Second, 1400 * millisecond, 1600 * millisecond, 4 * time.Second} {
-		for _, hasNewPath := range []bool{false, true} {
+		for _, variant := range []string{"same path", "new path", "no audio"} {
 			s := newSimulation(t, source.SyntheticOptions{GOP: 10 * time.Second})
+			s.tracks[0].isSilent = variant == "no audio"
 			s.joinViewer(newTestParameters(), cleanLink, 1)
 			s.runFor(time.Second)
 			s.shouldDrop = func([]byte) bool { return true }
 			s.runFor(outage)
 			frameCount, returnTime := len(s.verifyVideo()), s.now
-			if s.shouldDrop = nil; hasNewPath {
+			if s.shouldDrop = nil; variant == "new path" {
 				s.sender.HandlePathChange(s.now)
 			}
 			s.runFor(4 * time.Second)

@@ -48,6 +48,10 @@ func (s *Sender) writeVideo(now time.Duration, writer transport.PacketWriter) ti
 func (s *Sender) startNextFrame(now time.Duration) time.Duration {
 	if s.cursor.last == nil {
 		s.updateStreamRate()
+	} else if s.congestion.getFeedbackSilence(now) > maxFeedbackDelay || 8*s.congestion.getCapacity()*upgradeShare > float64(s.stream.GetBitrate(s.cursor.last.Track)) {
+		// Lag from an outage or a stall does not pause the video: the link can catch up afterwards, and
+		// in a show without audio only video packets reveal that it is back.
+		s.cursor.minLag = noDeadline
 	}
 	frame, dueTime := s.cursor.pickFrame(now, s.congestion.path.GetRTT(), int(8*s.congestion.getCapacity())-s.stream.GetBitrate(media.AudioTrack))
 	if frame == nil {
