@@ -23,7 +23,7 @@ const (
 	// maxProtectedLossRate keeps congestion loss from raising the redundancy.
 	maxProtectedLossRate = 0.1
 	// assumedLossRate applies until lossWindow/4 packets have been reported.
-	assumedLossRate = 0.02
+	assumedLossRate = 0.05
 )
 
 // countRepairRounds returns how many repair rounds fit before a frame of the given age causes a freeze.
