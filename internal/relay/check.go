@@ -34,7 +34,7 @@ func (c *connection) handleRequest(now time.Time, request inboundRequest) {
 func (c *connection) handleCheck(now time.Time, request inboundRequest, key wire.Key) *wire.Response {
 	pathError := c.validatePath(request)
 	if pathError == nil {
-		c.counter, c.key = request.Counter, key
+		c.counter, c.confirmedCounter, c.key = request.Counter, request.Counter, key
 	} else if c.state != stateOpen {
 		return pathError
 	}

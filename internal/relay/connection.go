@@ -65,6 +65,8 @@ type connection struct {
 	// key is the STUN key that derives from secret and the restart counter.
 	secret, key wire.Key
 	counter     uint32
+	// confirmedCounter is the counter of the latest check. Its restart is complete, so copies are replays.
+	confirmedCounter uint32
 
 	tickets  ticketState
 	reported playbackTotals

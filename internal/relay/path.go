@@ -76,7 +76,7 @@ func (c *connection) rewindMedia(now time.Time, continuation []byte, hasMoved bo
 // handleRestart handles an authenticated restart. key belongs to request.Counter.
 func (c *connection) handleRestart(now time.Time, request inboundRequest, key wire.Key) {
 	isCopy := request.Counter == c.counter
-	if c.state != stateOpen || request.Counter == 0 || isCopy && request.path != c.path {
+	if c.state != stateOpen || request.Counter == c.confirmedCounter || isCopy && request.path != c.path {
 		c.shard.countDrop(dropReplay)
 		return
 	}

@@ -117,9 +117,17 @@ func TestReplayedOrUnboundRestartMovesNothing(t *testing.T) {
 	requireIgnored("other token", thief.buildRestart())
 	first, second := v.buildRestart(), v.buildRestart()
 	v.path = h.newPath()
-	h.requireStatus(v.send(second), wire.StatusOK)
+	v.challenge = h.requireStatus(v.send(second), wire.StatusOK).Challenge
 	requireIgnored("lower counter", first)
 	requireIgnored("replay", second)
+
+	v.acceptGrant(v.send(v.buildUpdate(wire.Update{})))
+	h.advanceTime(slotTimeout)
+	h.takeOutput(v.path)
+	v.send(second)
+	if byteCount, _ := h.takeOutput(v.path); byteCount > 0 {
+		t.Fatalf("a replay from the address of a silent viewer caused %d bytes", byteCount)
+	}
 }
 
 func TestJoinWithoutValidTokenGetsNoMedia(t *testing.T) {

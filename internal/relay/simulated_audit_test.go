@@ -26,7 +26,7 @@ var (
 	errMissingRetryAfter = errors.New("P7: refusal without retry-after")
 	errAmplification     = errors.New("amplification limit exceeded")
 	errWrongFrame        = errors.New("undecodable or altered frame")
-	errStranded          = errors.New("viewer does not play")
+	errStranded          = errors.New("viewer has not recovered")
 	errLeak              = errors.New("relay state remains")
 )
 

@@ -56,7 +56,8 @@ var backgroundFaults = []simulatedFault{
 		}
 	}},
 	{"clock_step", func(v *simulatedViewer) {
-		v.pickRelay().clockOffset = v.drawMilliseconds(1000, 7_200_000) * pickRandom[time.Duration](v.random, -1, 1)
+		step := v.drawMilliseconds(1000, 7_200_000)
+		v.pickRelay().clockOffset = pickRandom(v.random, step, -step)
 	}},
 	{"late_datagrams", func(v *simulatedViewer) { v.extendFault(&v.replayEnd, v.drawDowntime()) }},
 	{"concurrent_redeem", func(v *simulatedViewer) { v.redeemRepeatedly(0, 2) }},

@@ -79,18 +79,23 @@ func (s *simulation) awaitFaultEnd() {
 	s.writeTrace("all FAULTs have ended")
 }
 
-// awaitPlayback requires that each viewer begins 1 s without a freeze within the recovery limit.
+// awaitPlayback requires that each viewer begins 1 s without a freeze, and has a ticket, within the recovery limit.
 func (s *simulation) awaitPlayback() {
 	start := s.GetTime()
 	for _, v := range s.viewers {
-		for _, ok := v.measureRecovery(start); !ok; _, ok = v.measureRecovery(start) {
+		for !v.hasRecovered(start) {
 			if s.hasPassed(start.Add(s.getRecoveryLimit() + time.Second)) {
-				s.reportViolation(errStranded, "viewer %d, engine error %v", v.index, v.engine.Err())
+				s.reportViolation(errStranded, "viewer %d, %d tickets, engine error %v", v.index, v.engine.GetStatistics().TicketCount, v.engine.Err())
 				return
 			}
 			s.AdvanceTime(250 * time.Millisecond)
 		}
 	}
+}
+
+func (v *simulatedViewer) hasRecovered(start time.Time) bool {
+	_, isPlaying := v.measureRecovery(start)
+	return isPlaying && v.engine.GetStatistics().TicketCount > 0
 }
 
 func TestSimulation(t *testing.T) {

@@ -139,6 +139,7 @@ func (e *Engine) pollConnection(now time.Time) time.Time {
 		return time.Time{}
 	}
 	if !c.checkTime.IsZero() {
+		e.session.refillTickets(now)
 		checkTime := transport.PickEarlier(c.checkTime, e.session.refreshTime)
 		if isDue(now, checkTime) {
 			e.startCheck(now, c, false)

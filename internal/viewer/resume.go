@@ -43,9 +43,6 @@ func (e *Engine) startResume(now time.Time, relay target) {
 	}
 	t.request.PreviousRelays = e.session.previousRelays
 	e.session.addPreviousRelay(relay.id)
-	if e.session.countTickets() < wire.MinTicketCount {
-		e.session.refreshTime = now
-	}
 	e.startTransaction(now, t)
 }
 

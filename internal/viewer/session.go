@@ -23,6 +23,8 @@ type session struct {
 	expiry    time.Time
 	// nextEpoch is above every epoch that a request has named.
 	nextEpoch wire.Epoch
+	// refillEpoch is nextEpoch at the latest request to replace spent tickets.
+	refillEpoch wire.Epoch
 	// refreshTime is when to request tickets, and zero for a child relay.
 	refreshTime time.Time
 	// previousRelays may hold an earlier epoch, latest first.
@@ -41,6 +43,13 @@ func (s *session) canResume(now time.Time) bool { return s.countTickets() > 0 &&
 func (s *session) advanceRefresh(deadline time.Time) {
 	if s.tickets.Sealed == nil && deadline.Before(s.refreshTime) {
 		s.refreshTime = deadline
+	}
+}
+
+// refillTickets makes a refresh due if abandoned resumes have spent most of the window.
+func (s *session) refillTickets(now time.Time) {
+	if s.nextEpoch > s.refillEpoch && s.countTickets() < wire.MinTicketCount {
+		s.refillEpoch, s.refreshTime = s.nextEpoch, now
 	}
 }
 
