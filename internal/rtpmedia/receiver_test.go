@@ -302,7 +302,7 @@ func TestNACKsAreSpacedByRTTAndBounded(t *testing.T) {
 
 func TestKeyframeRequestsAreRateLimited(t *testing.T) {
 	i := newIngest(t, newTestParameters())
-	i.frameRecorder.isKeyframeRequested = true
+	i.isKeyframeRequested = true
 	i.sendFrames(newScriptedLayer(t, videoSSRC), 300, nil)
 	requireBetween(t, "PLIs in 10 s", i.pliCounts[videoSSRC], 4, 5)
 }

@@ -126,8 +126,8 @@ func TestSyntheticAnswersOneKeyframeRequestASecond(t *testing.T) {
 	for answers, expected := range map[bool]int{false: 1, true: 6} {
 		synthetic := newTestSynthetic(t, SyntheticOptions{GOP: 10 * time.Second, AnswersKeyframeRequests: answers})
 		var frames []*media.Frame
-		for step := range time.Duration(50) {
-			frames = append(frames, readFrames(synthetic, media.FirstVideoTrack, step*100*time.Millisecond)...)
+		for step := range 50 {
+			frames = append(frames, readFrames(synthetic, media.FirstVideoTrack, time.Duration(step*100)*time.Millisecond)...)
 			synthetic.RequestKeyframe()
 		}
 		if _, keyframeCount := countBytesAndKeyframes(frames); keyframeCount != expected {
