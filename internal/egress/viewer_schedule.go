@@ -20,7 +20,7 @@ const (
 	maxLateness = 900 * time.Millisecond
 	// maxCaptureGap is the longest pause in the media that the clock waits for.
 	maxCaptureGap = 500 * time.Millisecond
-	// maxAudioFrameDuration is the longest Opus frame.
+	// maxAudioFrameDuration is the longest single Opus frame.
 	maxAudioFrameDuration = 60 * time.Millisecond
 
 	// The frames after the first keyframe wait for its confirmation if that takes at most maxHoldTime,
