@@ -31,7 +31,7 @@ The first row was measured together with not rewinding at a restart on a validat
   a 4 Mbit/s link. The median viewer of that class looked fine; one in twelve lost 3,500 packets.
 - On a link slower than the stream the queue never emptied, so it became part of the minimum delay: an 80 ms path
   measured 218 ms after 3 minutes. The sender now drains a queue that has stood for 6 s.
-- A route that became longer looked like a permanent queue. The rate collapsed, and viewers froze for 39% to 57% of the time. A delay
+- A route that became longer looked like a permanent queue. The rate collapsed, and the three viewers inspected froze for 39% to 57% of the time. A delay
   that stays constant while the sender drains now becomes the new minimum.
 - That rule alone also fired on real queues: the WebRTC sender, which shares the estimator, switched renditions back
   and forth. It now also requires the spacing within bursts to show that the link was idle.
