@@ -1,0 +1,82 @@
+# Simulating relays, viewers and the store together
+
+## Problem
+The engine was tested against a model relay, and the relay against a scripted viewer. Load runs join the real parts, but reach few
+interleavings and cannot be repeated. They also left two misses: `stale_send_ms` p99 of 1,413 ms in split-ownership (goal 200), and a
+recovery p50 of 1.1 s after a `relay_partition` from viewers.
+
+## Design
+A seed runs 3 relays of 2 shards, 3 engines and the store's replica and quorum cores on one event queue. It draws capacities, lifetimes,
+links, and 4 to 36 faults of 28 kinds within 10 s. The checks read datagrams before loss, viewer callbacks, store results and
+disks: P1 to P5, P7, the amplification limit and frame order. After the last fault each viewer must play and hold a ticket within 3 s
+(8 s in a nearly full region). 32 s after the viewers leave, all relay state must be zero.
+
+| Choice | Reason |
+|---|---|
+| One process per core | Transaction IDs select shards and alternates, so `crypto/rand` must be seeded. `testing/cryptotest` does that without a hook in the product, but only for a whole process. |
+| The store's simulated cluster is in non-test files | Test files cannot be imported, and a separate package would need the cores exported. |
+| Retry-after derives from the transaction ID | It came from `math/rand`, which cannot be seeded. |
+| 15 frames/s of 100 bytes | A seed takes 37 ms of CPU time (busy machine, `GOGC=400`), a quarter of it in the store. |
+
+Not simulated: CPU time, gossip (the membership is constant), the cascade, other regions, WHEP, revocation and TCP's retransmission.
+
+`TestSimulationDetectsEachDefect` makes each of the 13 checks fail. Three defects alter the store's answers to the real relay. The others alter
+traffic or evidence, so they test only the checker; [the audit's mutations](audit.md) break the source.
+
+## Results
+Seeds 1 to 4,000 pass, with 5.9 million packets, 16,021 resumes, 49,928 ticket windows and 5,852 unbound requests. No seed has broken a
+promise, before or after these fixes. All three bugs were found by reading the code for the simulation, and each has a protocol test.
+
+| Bug | Fix |
+|---|---|
+| Urgent checks are sent twice. DTLS skipped the copy's record, so its Grant had no tickets, which the viewer reads as no quorum. | The latest Update also applies to copies. |
+| A viewer that spent its 8 tickets on abandoned resumes got the same window at every refresh. | The Update names the next epoch. Without the viewer's refill, 2 of 1,000 seeds end with no ticket. |
+| A restart replayed from the viewer's address started up to 2 s of media each time. | Copies are dropped once the restart's check has arrived. |
+
+Still open: a check replayed from the viewer's address keeps its connection and slot, though not its media.
+
+## Stale sending
+The first guess was the partition, but the source was `lost_reply`: the old relay was told to stop only after the client's Finished, which
+a viewer without the reply cannot send. The resume now names the previous relays, and they are told at the redemption. 200 seeds each, p50 / p95 / p99 ms:
+
+| At redemption, the old relay | lost_reply | partition_from_viewers | flap |
+|---|---|---|---|
+| Is not told | 666 / 1,645 / 1,729 | 30 / 201 / 247 | 44 / 533 / 949 |
+| **Suspends media after 300 ms of silence** | 0 / 92 / 130 | 0 / 0 / 0 | 29 / 533 / 949 |
+| Closes after 300 ms of silence | 0 / 92 / 130 | 0 / 0 / 0 | 23 / 358 / 817 |
+
+Closing (one more line in `pollMedia`) gains little, and lets a late, abandoned resume and one lost report end a working connection.
+In the two flap traces that we read, the tail is not waste: the viewer lost the new relay before the reply, restarted at the old one and watches it.
+
+## One fault at a time
+`go test ./internal/relay -run TestRecoveryFromOneFault -v -trials 300`: one viewer of a 2 Mbit/s show on the links of
+`scenarios/split-ownership.toml`, in virtual time. Times are p50 / p95 / p99, and recovery is 0 if nothing froze. Switches and outages
+seldom cause a resume, so their last column has few samples.
+
+| Fault | recovery_ms | full_handshake_pct | stale_send_ms |
+|---|---|---|---|
+| switch_network | 154 / 381 / 847 | 0.0 | 126 / 245 / 245 |
+| switch_with_overlap | 0 / 0 / 0 | 0.0 | none |
+| nat_rebind | 0 / 0 / 0 | 0.0 | none |
+| outage | 159 / 447 / 759 | 0.0 | 122 / 148 / 148 |
+| uplink_outage | 64 / 340 / 642 | 0.0 | 169 / 169 / 169 |
+| app_suspend | 0 / 533 / 1015 | 0.0 | none |
+| udp_block | 718 / 1078 / 1368 | 0.0 | none |
+| flap | 0 / 226 / 818 | 0.0 | 26 / 535 / 1015 |
+| lost_reply | 178 / 454 / 1007 | 0.0 | 0 / 91 / 127 |
+| relay_kill | 0 / 0 / 868 | 0.0 | 0 / 0 / 0 |
+| relay_restart | 0 / 0 / 1084 | 0.0 | 0 / 0 / 0 |
+| relay_stop | 0 / 0 / 1170 | 0.0 | 29 / 133 / 250 |
+| relay_pause | 0 / 0 / 831 | 0.0 | 0 / 45 / 145 |
+| relay_partition | 0 / 613 / 719 | 0.0 | 0 / 31 / 53 |
+| partition_from_viewers | 0 / 1254 / 1779 | 0.0 | 0 / 0 / 0 |
+| partition_to_viewers | 0 / 664 / 758 | 0.0 | 39 / 158 / 263 |
+| long_outage | 209 / 528 / 1064 | 0.0 | 149 / 274 / 274 |
+| kill_without_quorum | 710 / 1252 / 1638 | 100.0 | none |
+
+Recovery from `partition_from_viewers` was 1,042 / 1,784 / 1,919 ms (100 seeds) while the sender marked feedback as overdue after three missing reports instead of one.
+Slow links still freeze: detection takes 700 to 900 ms there.
+
+## A dead entry address
+With one of four entries dead, the first frame's p99 is 793 ms against a goal of 750. Hedging at 145, 135 and 120 ms instead of 160 gives 784, 781
+and 763 ms, and raises handshakes per healthy join from 1.05 to 1.09, 1.16 and 1.29. None meets the goal, so [160 ms](sdk-join.md) stays.
