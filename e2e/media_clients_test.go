@@ -3,8 +3,10 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/liverelay/liverelay/internal/config"
+	"github.com/liverelay/liverelay/internal/localcluster"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/signaling"
 )
@@ -54,14 +57,13 @@ func TestGStreamerHostWithBFramesIsRejected(t *testing.T) {
 	})
 }
 
-// firefoxPreferences allow loopback candidates and fake devices, and keep Firefox off the Internet. A new
-// profile has no OpenH264 plugin, so they also select the system's H.264 decoder.
+// firefoxPreferences enable H.264 and fake devices, and turn off DNS and mDNS.
 const firefoxPreferences = `
-user_pref("media.peerconnection.ice.loopback", true);
+user_pref("media.peerconnection.ice.obfuscate_host_addresses", false);
 user_pref("media.navigator.streams.fake", true);
 user_pref("media.navigator.permission.disabled", true);
 user_pref("media.autoplay.default", 0);
-user_pref("media.webrtc.hw.h264.enabled", true);
+user_pref("media.gmp-gmpopenh264.enabled", true);
 user_pref("network.dns.disabled", true);
 `
 
@@ -76,9 +78,30 @@ const report = (value) => fetch("/report", { method: "POST", body: JSON.stringif
 })().catch((error) => report({ error: String(error) }));
 </script>`
 
+func findNonLoopbackAddress(t *testing.T) netip.Addr {
+	addresses, err := net.InterfaceAddrs()
+	requireNoError(t, err)
+	for _, address := range addresses {
+		if prefix, err := netip.ParsePrefix(address.String()); err == nil && prefix.Addr().Is4() && prefix.Addr().IsGlobalUnicast() {
+			return prefix.Addr()
+		}
+	}
+	t.Skip("this machine has no IPv4 address besides loopback")
+	return netip.Addr{}
+}
+
 func TestFirefoxViewer(t *testing.T) {
+	if os.Getenv("MOZ_GMP_PATH") == "" {
+		t.Skip("MOZ_GMP_PATH must name the directory of the OpenH264 plugin, without which Firefox offers no H.264")
+	}
 	skipUnlessRunnable(t, "firefox", "--version")
-	show := startMediaShow(t)
+	localAddress := findNonLoopbackAddress(t) // Firefox pairs no candidate with a loopback address.
+	show := mediaShow{t, startCluster(t, localcluster.Options{Configure: func(node *localcluster.Node) {
+		if relay := &node.Config.Relay; node.Role == config.RoleRelay {
+			relay.Listen.AddrPort = netip.AddrPortFrom(localAddress, relay.Listen.Port())
+			relay.Advertise, relay.BackboneAdvertise = []config.Address{relay.Listen}, relay.Listen
+		}
+	}}), "firefox"}
 	show.startPublisher("")
 	waitForFrames(t, show.startViewer(), media.FirstVideoTrack, 1)
 	type pageReport struct {
