@@ -16,11 +16,11 @@ Simulated in virtual time, by removing one mechanism from the final code. "Crowd
 | Mechanism | Workload | Without | With |
 |---|---|---|---|
 | Concentrating small shows | crowd | 259 feeds for 27 shows, 2% of their joins redirected | 47 feeds, 89% redirected |
-| The notice that a show is large | crowd | 90% redirected, fullest relay 2.66 times the mean | 3.0%, 1.19 |
-| Predicting 10 s ahead from the join rate | crowd | 8.6% redirected | 3.0% |
-| Discounting the relay's own last second | storm, all entries | 38.6% redirected | 3.7% |
-| The limit of 1.15 times the mean | storm, 4 entries | 7.08 times the mean | 1.22 |
-| The less loaded of two random targets | storm, 4 entries | 1.28 times the mean | 1.22 |
+| The notice that a show is large | crowd | 98% redirected, fullest relay 1.49 times the mean | 3.7%, 1.17 |
+| Predicting 10 s ahead from the join rate | crowd | 9.7% redirected | 3.7% |
+| Discounting the relay's own last second | storm, all entries | 39.7% redirected | 3.8% |
+| The limit of 1.15 times the mean | storm, 4 entries | 7.08 times the mean | 1.19 |
+| The less loaded of two random targets | storm, 4 entries | 1.28 times the mean | 1.19 |
 
 The discount matters because a relay compares its present count with a mean that is a second old. During a storm every relay
 then finds itself above the mean, and they redirect to each other.
@@ -32,8 +32,17 @@ Concentration trades a round trip for feeds. In a region of up to 16 relays it i
   reached 1.32 times the mean. Replacing the fixed slack with 16 viewers plus the discount gave 1.19, and raised redirects from 2.0%
   to 3.0%. It made the 4-entry storm worse, from 1.13 to 1.22. Small regions keep the fixed slack, to keep redirects out of the
   first-frame tail, so below a mean of 400 to 600 viewers per relay they can exceed 1.25.
+- The small fleet then passed, and 1,500 relays did not: 1.78 times a mean of 98, with 8.0% redirected. Homes still had the 150
+  viewers of slack, and the discount on top. On a 560-relay subset without the discount for homes, a slack of 150 gave 1.24 and 8.3%
+  redirected; a slack of 32 gave 1.26 and 5.4%, for 9% more feeds. Both were at a mean of 65, where 16 viewers are already 25%. The
+  final values are 32 for homes and 12 for the rest. At 1,500 relays they give 1.20 and 6.7%, with 5,293 feeds in the largest region
+  instead of 4,825. They were tuned on the one seed that was run.
 - Alternates were drawn by spare capacity, and a draw that hit an excluded relay took the next one. That neighbour inherited the
   whole weight: a relay with 25% of the room got 53% of a herd. Drawing again brought every share within 1.5 points.
+
+## Cost
+`BenchmarkPlacement`, 400 relays, one run on a busy machine: `PlaceViewer` takes 0.4 µs for a large show, and 9 µs for a small one,
+for which it ranks the region. `PickAlternates` takes 0.7 and 6 µs.
 
 ## Load gossip
 memberlist's node metadata would carry a count in a message of several hundred bytes, retransmitted about 12 times by every

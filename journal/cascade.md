@@ -1,0 +1,63 @@
+# Cascade: trees, origin records and re-parenting
+
+Figures are simulated in virtual time by `go test -v ./internal/cascade`, with round trips of 0.5 ms in a region and 150 ms between
+regions, unless they say otherwise. An option without a figure was rejected by reasoning and not built.
+
+## Loop freedom
+Relays compute parents from different views of the region, so "lower rank index" is not an order. A path vector in each join
+would detect loops, but it is stale as soon as an ancestor re-parents. The order is therefore (origin record, tier, rendezvous
+score), none of which depends on membership, and the parent checks it.
+
+The first sketch kept in-region links when the origin changed. That allows a loop: X has the new record and keeps parent P, P
+still pulls from the old origin O, and O now pulls from X. So a feed drops every link when its record changes. A host's reconnect
+then costs a remote region 300 to 400 ms, most of it two backbone round trips.
+
+The simulated fleet searches for a cycle at every admission, while each relay sees a different half of its region, a quarter of
+all pairs are cut and the origin moves. With the order removed, it finds loops under the first seed. With it, none.
+
+## Origin records
+| Option | Cost |
+|---|---|
+| Every record on every relay | Each relay refreshes thousands of records that it never uses. |
+| Ask the other regions at the first join | A backbone round trip in the first frame, and polling for a late host. |
+| Push to 3 relays per region, and watch those (chosen) | One local round trip. Changes are pushed. |
+
+A relay 4 hops deep has a cold show after 7 ms in the origin's region, and after 304 ms in another.
+
+## Re-parenting
+Gossip took 6.5 s to remove a killed relay from 10 real processes, so it cannot be the trigger. Silence is, but it does not say
+which ancestor failed. A relay therefore adds links and keeps the old ones, and the most preferred link that delivers wins. A false
+alarm costs a handshake and never a frame. The same rule moves links after a membership change, with no gap.
+
+| Case | Longest gap at a relay |
+|---|---|
+| Any one relay dead | 121 ms |
+| The tree converges after gossip removes it | 34 ms, one frame interval |
+| Both roots of a remote region dead | 1.0 s |
+| Backbone link to the origin's region cut | 1.3 s, through a third region |
+| Origin dead, with a standby | 1.9 s |
+
+- **Waiting for a parent that answers.** Without it, a cold start across the backbone looks like a failure, and wakes further
+  relays: one viewer drew 2 copies into its region instead of 1, for the same 304 ms.
+- **A second candidate in the parent's level** spreads orphans. In regions of up to 40 relays its removal changed no gap. It stays
+  because otherwise every orphan of a 400-relay region asks rank 0, which has a child limit. That gain is not measured.
+- **Both roots dead misses the 500 ms goal on purpose.** Ranks 2 and 3 wait 700 ms before they cross the backbone. With less, a
+  repair on a lossy backbone would add copies.
+- **A detour has no place in the order**, because any ranking of regions leaves the highest without one. A transit feed is a second
+  feed on a third region's relay that pulls only from the origin, so it sits directly below the origin.
+
+## Failures and wrong guesses
+- Transit feeds lingered for 15 s like any other, and left 4 copies entering a region. They now stop with their last child.
+- A cold relay started at the latest keyframe. A child that failed over to it lost the frames before a keyframe that fell in
+  its gap: 32 in one run. A new child now starts at the earliest keyframe of the last 3 s.
+- The simulation models sessions, so it missed a bug that real processes showed. The parent derived a child's restart keys without
+  the token's hash. After a pause it dropped the child's leave, and the dead session held a child slot for 30 s.
+
+With real processes on loopback, a paused, killed or drained parent left its subtree's viewers no missing frame and no reconnect.
+The playout buffer covered the gap: at most 48 ms between rendered frames, over four runs.
+
+`TestFleet` with 30 relays failed once, at the lowest priority on 2 cores of a machine with a load average near 100. Viewers lost
+frames, and each relay opened 14 needless links, but gossip declared no live relay dead and playback recovered. With 10 relays it passed.
+
+## Not handled
+A parent that delivers steadily but late is kept. Only silence causes re-parenting.
