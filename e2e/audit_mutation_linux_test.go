@@ -13,7 +13,7 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/report"
 )
 
-var runsEachMutation = flag.Bool("each-mutation", false, "run each mutation of TestAuditDetectsMutations alone, instead of all in one build")
+var runsEachMutation = flag.Bool("each-mutation", false, "run each mutation of TestAuditDetectsMutations alone, instead of in two builds")
 
 // mutation breaks one safety mechanism in a copy of the source, so that the product needs no such switch.
 type mutation struct {
@@ -47,8 +47,10 @@ func TestAuditDetectsMutations(t *testing.T) {
 		groups["none"] = nil
 	}
 	for _, current := range mutations {
-		name := "all"
-		if *runsEachMutation {
+		name := "others"
+		// An unchecked resume also redeems twice. In the same build, it would hide an audit that
+		// misses the double redemptions of a defective store.
+		if *runsEachMutation || current.violations[0] == "resume_without_quorum" {
 			name = current.violations[0]
 		}
 		groups[name] = append(groups[name], current)
