@@ -55,7 +55,23 @@ One redemption costs about one fsync, which is the floor. The client's state mac
 - **Who draws the generation.** The first design named the lowest-numbered replica. If replicas 1 and 2 are erased, replica 0 is voting and runs no merge. So the lowest-numbered *empty* replica draws. Generations are ordered (time, then 32 random bits), and the others adopt the highest.
 - **An erased disk must stay empty until its merge is durable.** Otherwise a second erase looks like the only one. The generation is the last block of the commit that ends recovery.
 - **An unconfirmed grant must stay unconfirmed.** A redemption also issues the next window, so a retry would confirm itself. The verdict is kept with the claim.
-- **An epoch can be issued again after its record has expired.** A ticket is single-use forever, because the record or the watermark outlives it. But a relay that still holds an old connection can issue a new ticket for a used epoch. Keeping records for the session's 12 hours would close that, at 216 million records for 5,000 joins/s. Refusing to vote without a record would cost the quorum whenever a replica had missed an issue and another was down. The client gains nothing that a join would not give it, so docs/guarantees.md states the exception.
+
+## A used epoch must stay used
+
+Records first expired with their tickets. Each ticket was single-use, but a client that held an old connection until the record was dropped could get a new ticket for a used epoch, against P4.
+
+| Option | Result |
+|---|---|
+| Retain every record for the session's 12 hours | 216 million records at 5,000 joins/s. Rejected. |
+| Refuse to vote without a record | Loses the quorum whenever one replica missed an issue and another is down. Rejected. |
+| A refresh presents its previous expiry, and is refused at or below the watermark | Leaves every viewer without tickets after a long outage. It is also unsafe: a refresh on replicas B and C can outlive a redemption on A and B, and once A drops its record, A and C grant the epoch again. Rejected without building it. |
+| Retain only *redeemed* records until the session expires, and compare the watermark with the session's expiry | Kept. All tickets of a session carry the same expiry, so either the record or the watermark refuses them, whatever the clocks do. Issues stay unconditional, and no format changes. |
+
+The cost is one record per resumed session for 12 hours. If 400,000 viewers resumed at 3% a minute, each time in another session, that would be 8.6 million. Above 4 million the oldest are therefore dropped, which raises the watermark. In that example, sessions older than 5.6 hours recover by a full handshake, and new sessions still get tickets.
+
+The loss of two disks had the same gap: an old connection could get a ticket of the new generation for a used epoch. A session now keeps the generation of its first tickets.
+
+The simulation's model had the exception built in. It now allows one redemption per epoch without conditions.
 
 ## Cost of having no leader
 

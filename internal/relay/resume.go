@@ -62,7 +62,7 @@ func (c *connection) acceptResume(now time.Time) {
 	tickets, next := &c.attempt.tickets, c.planTickets()
 	next.StoreGeneration = tickets.StoreGeneration
 	c.shard.relay.options.Store.Redeem(store.RedeemRequest{
-		Session: c.id, Epoch: c.epoch, Generation: tickets.StoreGeneration, TicketExpiry: tickets.Expiry,
+		Session: c.id, Epoch: c.epoch, Generation: tickets.StoreGeneration, SessionExpiry: tickets.SessionExpiry,
 		ThroughEpoch: next.LastEpoch, Expiry: next.Expiry,
 	}, func(err error) {
 		c.shard.postTask(func(now time.Time) {

@@ -55,14 +55,27 @@ func (v Verdict) IsGrant() bool { return v == VerdictGranted || v == VerdictUnco
 
 // Call is an issue or a redemption, as replicas receive it.
 type Call struct {
-	ID           uint64 // Unique within one client.
-	Session      wire.SessionID
-	Epoch        wire.Epoch
-	ThroughEpoch wire.Epoch
-	Generation   uint64
-	TicketExpiry int64
-	Expiry       int64
-	Claim        uint64 // Random and nonzero for a redemption, zero for an issue.
+	ID            uint64 // Unique within one client.
+	Session       wire.SessionID
+	Epoch         wire.Epoch
+	ThroughEpoch  wire.Epoch
+	Generation    uint64
+	SessionExpiry int64
+	Expiry        int64
+	Claim         uint64 // Random and nonzero for a redemption, zero for an issue.
+}
+
+// BuildCall returns the request as a call without an ID.
+func (r IssueRequest) BuildCall() Call {
+	return Call{Session: r.Session, ThroughEpoch: r.ThroughEpoch, Expiry: r.Expiry.Unix()}
+}
+
+// BuildCall returns the request as a call without an ID. claim must be random.
+func (r RedeemRequest) BuildCall(claim uint64) Call {
+	return Call{
+		Session: r.Session, Epoch: r.Epoch, ThroughEpoch: r.ThroughEpoch, Generation: r.Generation,
+		SessionExpiry: r.SessionExpiry.Unix(), Expiry: r.Expiry.Unix(), Claim: max(claim, 1),
+	}
 }
 
 // IsRedemption reports whether the call spends a ticket.
@@ -74,21 +87,21 @@ func appendCall(dst []byte, call *Call) []byte {
 	dst = byteOrder.AppendUint32(dst, uint32(call.Epoch))
 	dst = byteOrder.AppendUint32(dst, uint32(call.ThroughEpoch))
 	dst = byteOrder.AppendUint64(dst, call.Generation)
-	dst = byteOrder.AppendUint64(dst, uint64(call.TicketExpiry))
+	dst = byteOrder.AppendUint64(dst, uint64(call.SessionExpiry))
 	dst = byteOrder.AppendUint64(dst, uint64(call.Expiry))
 	return byteOrder.AppendUint64(dst, call.Claim)
 }
 
 func decodeCall(data []byte) Call {
 	return Call{
-		ID:           byteOrder.Uint64(data),
-		Session:      wire.SessionID(data[8:24]),
-		Epoch:        wire.Epoch(byteOrder.Uint32(data[24:])),
-		ThroughEpoch: wire.Epoch(byteOrder.Uint32(data[28:])),
-		Generation:   byteOrder.Uint64(data[32:]),
-		TicketExpiry: int64(byteOrder.Uint64(data[40:])),
-		Expiry:       int64(byteOrder.Uint64(data[48:])),
-		Claim:        byteOrder.Uint64(data[56:]),
+		ID:            byteOrder.Uint64(data),
+		Session:       wire.SessionID(data[8:24]),
+		Epoch:         wire.Epoch(byteOrder.Uint32(data[24:])),
+		ThroughEpoch:  wire.Epoch(byteOrder.Uint32(data[28:])),
+		Generation:    byteOrder.Uint64(data[32:]),
+		SessionExpiry: int64(byteOrder.Uint64(data[40:])),
+		Expiry:        int64(byteOrder.Uint64(data[48:])),
+		Claim:         byteOrder.Uint64(data[56:]),
 	}
 }
 

@@ -71,20 +71,11 @@ func newQuorum(timeout time.Duration, drawRandom func() uint64, sendToReplica fu
 }
 
 func (q *quorum) startIssue(now time.Time, request IssueRequest, done func(uint64, error)) {
-	call := Call{Session: request.Session, ThroughEpoch: request.ThroughEpoch, Expiry: request.Expiry.Unix()}
-	q.startCall(now, call, completion{onIssued: done}, issueBatchDelay)
+	q.startCall(now, request.BuildCall(), completion{onIssued: done}, issueBatchDelay)
 }
 
 func (q *quorum) startRedemption(now time.Time, request RedeemRequest, done func(error)) {
-	q.startCall(now, Call{
-		Session:      request.Session,
-		Epoch:        request.Epoch,
-		ThroughEpoch: request.ThroughEpoch,
-		Generation:   request.Generation,
-		TicketExpiry: request.TicketExpiry.Unix(),
-		Expiry:       request.Expiry.Unix(),
-		Claim:        max(q.drawRandom(), 1),
-	}, completion{onRedeemed: done}, 0)
+	q.startCall(now, request.BuildCall(q.drawRandom()), completion{onRedeemed: done}, 0)
 }
 
 func (q *quorum) startCall(now time.Time, call Call, done completion, batchDelay time.Duration) {

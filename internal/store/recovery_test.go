@@ -23,7 +23,7 @@ func startScriptedCluster(t *testing.T) scriptedCluster {
 
 func (c scriptedCluster) issueTicket(session wire.SessionID, lifetime time.Duration) (ticket RedeemRequest, err error) {
 	expiry := c.getTime().Add(lifetime)
-	ticket = RedeemRequest{Session: session, Epoch: 1, TicketExpiry: expiry, ThroughEpoch: 9, Expiry: expiry}
+	ticket = RedeemRequest{Session: session, Epoch: 1, SessionExpiry: expiry, ThroughEpoch: 9, Expiry: expiry}
 	c.updateClient(0, func(client *quorum) {
 		client.startIssue(c.getTime(), IssueRequest{session, 8, expiry}, func(generation uint64, result error) { ticket.Generation, err = generation, result })
 	})

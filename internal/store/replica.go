@@ -19,14 +19,16 @@ const (
 type replicaLimits struct {
 	bucketCount        int
 	maxSessionCount    int
+	maxResumedCount    int // Records with a redemption, above which the oldest are dropped early.
 	pageSize           int // Bytes of records in one reply to a recovering peer.
 	compactionStepSize int // Bytes of records copied per tick.
 	minCompactionSize  int // Bytes of records in the log below which it is not compacted.
 }
 
 var defaultLimits = replicaLimits{
-	bucketCount:        1024,
-	maxSessionCount:    8_000_000, // 10,000 joins/s with tickets of 10 minutes, and a third to spare.
+	bucketCount:        BucketCount,
+	maxSessionCount:    10_000_000, // 10,000 joins/s with tickets of 10 minutes, plus maxResumedCount.
+	maxResumedCount:    4_000_000,
 	pageSize:           512 << 10,
 	compactionStepSize: 128 << 10,
 	minCompactionSize:  16 << 20,
@@ -114,7 +116,7 @@ func (r *replica) applyCall(call *Call) Verdict {
 	verdict := VerdictGranted
 	if call.IsRedemption() {
 		switch {
-		case call.Generation != r.state.generation || call.TicketExpiry <= r.state.watermark:
+		case call.Generation != r.state.generation || call.SessionExpiry <= r.state.watermark:
 			return VerdictSpent
 		case call.Epoch == value.RedeemedEpoch && call.Claim == value.claim:
 			return value.verdict
@@ -125,8 +127,8 @@ func (r *replica) applyCall(call *Call) Verdict {
 		}
 		value.RedeemedEpoch, value.claim, value.verdict = call.Epoch, call.Claim, verdict
 	}
-	// The record outlives the redeemed ticket, so the watermark refuses the ticket once it is dropped.
-	value.mergeRecord(Record{IssuedEpoch: call.ThroughEpoch, Expiry: max(call.Expiry, call.TicketExpiry)})
+	// Dropping a redeemed record raises the watermark to SessionExpiry, which refuses the whole session.
+	value.mergeRecord(Record{IssuedEpoch: call.ThroughEpoch, Expiry: max(call.Expiry, call.SessionExpiry)})
 	r.table.putEntry(call.Session, value)
 	r.next.records = appendRecord(r.next.records, call.Session, value.Record)
 	return verdict
@@ -139,7 +141,7 @@ func (r *replica) handleTick(wallTime time.Time) {
 		return
 	}
 	r.expiryCursor = (r.expiryCursor + 1) % r.limits.bucketCount
-	r.state.watermark = max(r.state.watermark, r.table.dropExpired(r.expiryCursor, wallTime.Unix()))
+	r.expireBucket(r.expiryCursor, wallTime)
 
 	const maxLogToTableRatio = 3
 	if !r.isCompacting && r.logSize > max(r.limits.minCompactionSize, maxLogToTableRatio*recordSize*r.table.entryCount) {
@@ -148,6 +150,11 @@ func (r *replica) handleTick(wallTime time.Time) {
 	if r.isCompacting {
 		r.continueCompaction(r.limits.compactionStepSize)
 	}
+}
+
+func (r *replica) expireBucket(bucketIndex int, wallTime time.Time) {
+	latestExpiry := r.table.dropExpired(bucketIndex, wallTime.Unix(), r.limits.maxResumedCount/r.limits.bucketCount)
+	r.state.watermark = max(r.state.watermark, latestExpiry)
 }
 
 func (r *replica) startCompaction() {
@@ -160,6 +167,16 @@ func (r *replica) continueCompaction(stepSize int) {
 	r.next.records, r.compactionCursor = r.table.appendPage(r.next.records, r.compactionCursor, stepSize)
 	if r.compactionCursor == 0 {
 		r.isCompacting, r.next.removesOldSegments = false, true
+	}
+}
+
+func (r *replica) getStatus() ServerStatus {
+	return ServerStatus{
+		Generation:     r.state.generation,
+		Incarnation:    r.state.incarnations[r.index],
+		Watermark:      time.Unix(r.state.watermark, 0),
+		SessionCount:   r.table.entryCount,
+		ServerCounters: r.counters,
 	}
 }
 

@@ -254,14 +254,7 @@ func (s *Server) SetFsyncDelay(minimum, maximum time.Duration) {
 func (s *Server) GetStatus() ServerStatus {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return ServerStatus{
-		Voting:         s.isVoting,
-		Generation:     s.replica.state.generation,
-		Incarnation:    s.replica.state.incarnations[s.options.Index],
-		Watermark:      time.Unix(s.replica.state.watermark, 0),
-		SessionCount:   s.replica.table.entryCount,
-		CommitCount:    s.commitCount,
-		CommitDuration: s.commitDuration,
-		ServerCounters: s.replica.counters,
-	}
+	status := s.replica.getStatus()
+	status.Voting, status.CommitCount, status.CommitDuration = s.isVoting, s.commitCount, s.commitDuration
+	return status
 }

@@ -17,7 +17,7 @@ const (
 
 var (
 	simulationStart  = time.Unix(1_800_000_000, 0)
-	simulationLimits = replicaLimits{bucketCount: 4, maxSessionCount: 1000, pageSize: 12 * recordSize, compactionStepSize: recordSize, minCompactionSize: 8 * recordSize}
+	simulationLimits = replicaLimits{bucketCount: 4, maxResumedCount: defaultLimits.maxResumedCount, maxSessionCount: 1000, pageSize: 12 * recordSize, compactionStepSize: recordSize, minCompactionSize: 8 * recordSize}
 )
 
 type event struct {

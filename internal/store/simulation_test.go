@@ -45,9 +45,7 @@ var ticketModel = porcupine.Model{
 	Step: func(state, input, _ any) (bool, any) {
 		earlierCalls, call := state.([]acknowledgedCall), input.(acknowledgedCall)
 		isIssued := slices.ContainsFunc(earlierCalls, func(earlier acknowledgedCall) bool { return earlier.ThroughEpoch >= call.Epoch })
-		isSpent := slices.ContainsFunc(earlierCalls, func(earlier acknowledgedCall) bool {
-			return earlier.Epoch >= call.Epoch && call.TicketExpiry.Unix() <= max(earlier.TicketExpiry.Unix(), earlier.Expiry.Unix())
-		})
+		isSpent := slices.ContainsFunc(earlierCalls, func(earlier acknowledgedCall) bool { return earlier.Epoch >= call.Epoch })
 		return call.Epoch == 0 || isIssued && !isSpent, append(slices.Clip(earlierCalls), call)
 	},
 	Equal: func(a, b any) bool { return len(a.([]acknowledgedCall)) == len(b.([]acknowledgedCall)) }, // Porcupine compares only states of the same calls.
@@ -60,6 +58,8 @@ type simulation struct {
 	presented   []RedeemRequest
 	reserved    []RedeemRequest // Long-lived tickets of sessions that only the final check uses.
 	eventCounts map[string]int
+	// sessionExpiries holds the expiry of each session's first window, so that refreshes outlive records.
+	sessionExpiries map[wire.SessionID]time.Time
 }
 
 // runSimulation draws the fault rates from the seed, runs a workload under them, and then checks
@@ -68,6 +68,7 @@ func runSimulation(seed uint64, injected defect) *simulation {
 	const faultDuration = 4 * time.Second
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := &simulation{simulatedCluster: newSimulatedCluster(random, injected, pickRandom(random, DefaultTimeout, 3*time.Second)), eventCounts: map[string]int{}}
+	s.sessionExpiries = map[wire.SessionID]time.Time{}
 	s.clientFaults = networkFaults{pickRandom(random, 0, 0.05, 0.3), pickRandom(random, 0, 0.1, 0.5), pickRandom(random, 0, 0.1, 0.4)}
 	s.peerFaults = networkFaults{pickRandom(random, 0, 0, 0.05), pickRandom(random, 0, 0.5), pickRandom(random, 0, 0, 0.1)}
 	s.maxFsyncDuration = pickRandom(random, time.Millisecond, 5*time.Millisecond, 30*time.Millisecond)
@@ -182,7 +183,10 @@ func (s *simulation) redeemTicket(ticket RedeemRequest, mustSucceed bool) {
 func (s *simulation) recordSuccess(call acknowledgedCall, startTime time.Duration, initialDisks [ReplicaCount]*simulatedDisk) RedeemRequest {
 	s.history = append(s.history, porcupine.Operation{Input: call, Call: int64(startTime), Return: int64(s.now)})
 	s.checkDurability(call, initialDisks)
-	return RedeemRequest{Session: call.Session, Epoch: call.ThroughEpoch - 7, Generation: call.Generation, TicketExpiry: call.Expiry, ThroughEpoch: call.ThroughEpoch}
+	if s.sessionExpiries[call.Session].IsZero() {
+		s.sessionExpiries[call.Session] = call.Expiry
+	}
+	return RedeemRequest{Session: call.Session, Epoch: call.ThroughEpoch - 7, Generation: call.Generation, SessionExpiry: s.sessionExpiries[call.Session], ThroughEpoch: call.ThroughEpoch}
 }
 
 // checkHealedStore kills one replica, so that each of the others must agree to every call.

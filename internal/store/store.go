@@ -34,12 +34,12 @@ type IssueRequest struct {
 
 // RedeemRequest spends the ticket for Epoch, and issues the session's next window.
 type RedeemRequest struct {
-	Session      wire.SessionID
-	Epoch        wire.Epoch
-	Generation   uint64    // The store generation sealed in the ticket. The next window has the same one.
-	TicketExpiry time.Time // The expiry sealed in the ticket.
-	ThroughEpoch wire.Epoch
-	Expiry       time.Time // The expiry of the next window.
+	Session       wire.SessionID
+	Epoch         wire.Epoch
+	Generation    uint64    // The store generation sealed in the ticket. The next window has the same one.
+	SessionExpiry time.Time // Equal in all tickets of the session. The store retains the redemption until then.
+	ThroughEpoch  wire.Epoch
+	Expiry        time.Time // The expiry of the next window.
 }
 
 // TicketStore issues and redeems tickets. Its methods are safe for concurrent use and never block.
@@ -48,8 +48,8 @@ type RedeemRequest struct {
 type TicketStore interface {
 	// Issue may wait about 10 ms to fill a batch. The tickets must name the returned generation.
 	Issue(request IssueRequest, done func(generation uint64, err error))
-	// Redeem succeeds at most once for each ticket. Success also spends every other ticket of the
-	// session whose epoch is at most Epoch and that expires no later than Expiry. It fails with
-	// ErrSpent or ErrNoQuorum.
+	// Redeem succeeds at most once for each session epoch of a generation, and also spends all lower
+	// epochs, including tickets issued later. It fails with ErrSpent or ErrNoQuorum. The caller checks
+	// the ticket's own expiry.
 	Redeem(request RedeemRequest, done func(err error))
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/liverelay/liverelay/internal/wire"
@@ -30,11 +31,20 @@ func (e *entry) mergeRecord(record Record) {
 	e.Expiry = max(e.Expiry, record.Expiry)
 }
 
+// BucketCount is the number of buckets in a replica's table.
+const BucketCount = 1024
+
 // table holds the entries in buckets. Expiry, compaction and catch-up each visit a few buckets at a
 // time, so none of them delays calls by a scan of the whole table.
 type table struct {
 	buckets    []map[wire.SessionID]entry
 	entryCount int
+	resumed    []resumedSession // Scratch buffer of dropExpired.
+}
+
+type resumedSession struct {
+	session wire.SessionID
+	expiry  int64
 }
 
 func newTable(bucketCount int) *table {
@@ -86,14 +96,32 @@ func (t *table) appendPage(dst []byte, cursor uint32, minSize int) (page []byte,
 	return dst, 0
 }
 
-// dropExpired removes one bucket's entries that expire before limit, and returns their latest expiry.
-func (t *table) dropExpired(bucketIndex int, limit int64) (latestExpiry int64) {
+// dropExpired removes one bucket's entries that expire before limit, and its oldest entries with a
+// redemption in excess of maxResumedCount. It returns the latest expiry that it removed.
+func (t *table) dropExpired(bucketIndex int, limit int64, maxResumedCount int) (latestExpiry int64) {
 	bucket := t.buckets[bucketIndex]
+	dropEntry := func(session wire.SessionID, expiry int64) {
+		latestExpiry = max(latestExpiry, expiry)
+		delete(bucket, session)
+		t.entryCount--
+	}
+	t.resumed = t.resumed[:0]
 	for session, value := range bucket {
 		if value.Expiry < limit {
-			latestExpiry = max(latestExpiry, value.Expiry)
-			delete(bucket, session)
-			t.entryCount--
+			dropEntry(session, value.Expiry)
+		} else if value.RedeemedEpoch > 0 {
+			t.resumed = append(t.resumed, resumedSession{session, value.Expiry})
+		}
+	}
+	if excessCount := len(t.resumed) - maxResumedCount; excessCount > 0 {
+		slices.SortFunc(t.resumed, func(a, b resumedSession) int {
+			if a.expiry != b.expiry {
+				return cmp.Compare(a.expiry, b.expiry)
+			}
+			return slices.Compare(a.session[:], b.session[:]) // Independent of the map order.
+		})
+		for _, oldest := range t.resumed[:excessCount] {
+			dropEntry(oldest.session, oldest.expiry)
 		}
 	}
 	return latestExpiry

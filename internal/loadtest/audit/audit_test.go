@@ -33,7 +33,7 @@ func newEvidence(t *testing.T) *evidence {
 		e.Flows = append(e.Flows, &record.Flow{Relay: record.NodeIndex(index), KeyIndex: index, Ranges: []record.IndexRange{{First: 5, Last: 9}}})
 		e.Accepted = append(e.Accepted, record.AcceptedRun{KeyIndex: index, PacketCount: 5})
 		for replicaIndex := range 2 {
-			call := store.Call{Session: testSession, Epoch: wire.Epoch(index), ThroughEpoch: 8, TicketExpiry: 2000, Expiry: 2000, Claim: uint64(index)}
+			call := store.Call{Session: testSession, Epoch: wire.Epoch(index), ThroughEpoch: 8, SessionExpiry: 2000, Expiry: 2000, Claim: uint64(index)}
 			e.grants = append(e.grants, grant{&store.HistoryEntry{Call: call, Time: time.Unix(int64(1001+2*index), 0), Verdict: store.VerdictGranted}, replicaIndex})
 		}
 	}

@@ -94,7 +94,7 @@ func (s *Safety) checkApproval(approval record.Approval, approvalTime time.Time,
 			if granted.Time.After(approvalTime) {
 				continue
 			}
-			if !region.isOnQuorumOfDisks(ticket.session, granted.Generation, store.Record{RedeemedEpoch: ticket.epoch, Expiry: granted.TicketExpiry}) {
+			if !region.isOnQuorumOfDisks(ticket.session, granted.Generation, store.Record{RedeemedEpoch: ticket.epoch, Expiry: granted.SessionExpiry}) {
 				check.addViolations(1, "the redemption of %v is on fewer than two disks", ticket)
 			}
 			return

@@ -62,7 +62,7 @@ func IssueTickets(tb testing.TB, client store.TicketStore, sessionCount int) []s
 	tickets := make([]store.RedeemRequest, sessionCount)
 	requireResults(tb, runCalls(sessionCount, func(index int, done func(error)) {
 		ticket := &tickets[index]
-		*ticket = store.RedeemRequest{Epoch: 1, TicketExpiry: expiry, ThroughEpoch: 1 + windowSize, Expiry: expiry}
+		*ticket = store.RedeemRequest{Epoch: 1, SessionExpiry: expiry, ThroughEpoch: 1 + windowSize, Expiry: expiry}
 		rand.Read(ticket.Session[:])
 		client.Issue(store.IssueRequest{Session: ticket.Session, ThroughEpoch: windowSize, Expiry: expiry}, func(generation uint64, err error) {
 			ticket.Generation = generation

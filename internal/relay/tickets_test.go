@@ -1,0 +1,71 @@
+package relay
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/wire"
+)
+
+// expiringStore applies each call to the real state machine, after dropping the expired records.
+type expiringStore struct {
+	*store.StateMachine
+	h *harness
+}
+
+func newExpiringStore(h *harness, generation uint64) expiringStore {
+	return expiringStore{store.NewStateMachine(generation), h}
+}
+
+func (s expiringStore) applyCall(call store.Call) error {
+	for bucketIndex := range store.BucketCount {
+		s.ExpireBucket(bucketIndex, s.h.relay.options.GetWallTime())
+	}
+	if s.ApplyCall(&call) != store.VerdictGranted {
+		return store.ErrSpent
+	}
+	return nil
+}
+
+func (s expiringStore) Issue(request store.IssueRequest, done func(uint64, error)) {
+	done(s.GetStatus().Generation, s.applyCall(request.BuildCall()))
+}
+
+func (s expiringStore) Redeem(request store.RedeemRequest, done func(error)) {
+	done(s.applyCall(request.BuildCall(rand.Uint64())))
+}
+
+// joinAndSpendFirstEpoch returns a viewer whose connection of epoch 0 stays open, because it never
+// confirms its resume of epoch 1.
+func joinAndSpendFirstEpoch(t *testing.T) (*harness, *scriptedViewer) {
+	h := newHarness(t, 10)
+	h.relay.options.Store = newExpiringStore(h, 1)
+	v := h.joinViewer()
+	h.requireStatus(h.sendDatagram(h.newPath(), v.buildResume(1)), wire.StatusOK)
+	h.relay.options.GetWallTime = func() time.Time { return h.now.Add(2 * h.relay.options.TicketLifetime) }
+	return h, v
+}
+
+func TestRefreshAfterTicketLifetimeCannotRepeatAnEpoch(t *testing.T) {
+	h, v := joinAndSpendFirstEpoch(t)
+	v.acceptGrant(v.send(v.buildUpdate(wire.Update{RequestTickets: true})))
+	h.requireStatus(h.sendDatagram(h.newPath(), v.buildResume(1)), wire.StatusSpent)
+	// An unused epoch works, as it must for a viewer whose tickets expired during a store outage.
+	h.requireStatus(h.sendDatagram(h.newPath(), v.buildResume(2)), wire.StatusOK)
+}
+
+func TestSessionGetsNoTicketsOfAnotherGeneration(t *testing.T) {
+	h, v := joinAndSpendFirstEpoch(t)
+	replacement := newExpiringStore(h, 2)
+	h.relay.options.Store = replacement
+	for requestIndex := range 3 {
+		if v.acceptGrant(v.send(v.buildUpdate(wire.Update{RequestTickets: true}))); v.grant.Tickets.Sealed != nil {
+			t.Fatalf("request %d got tickets from epoch %d, expected none", requestIndex, v.grant.Tickets.FirstEpoch)
+		}
+	}
+	if count := replacement.GetStatus().IssueCount; count != 1 {
+		t.Fatalf("issue count = %d, expected 1", count)
+	}
+}
