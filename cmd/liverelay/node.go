@@ -2,14 +2,12 @@ package main
 
 import (
 	"context"
-	"io"
-	"log/slog"
-	"os"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/liverelay/liverelay/internal/config"
 	"github.com/liverelay/liverelay/internal/node"
+	"github.com/liverelay/liverelay/internal/store"
 )
 
 type configFlag struct {
@@ -22,33 +20,5 @@ type nodeCommand struct {
 }
 
 func (c *nodeCommand) Run(ctx context.Context, command *kong.Context) error {
-	role := config.Role(command.Command())
-	configuration, err := config.Load(c.Config, role, os.Environ())
-	if err != nil {
-		return err
-	}
-	logger, err := newLogger(configuration.Log)
-	if err != nil {
-		return err
-	}
-	slog.SetDefault(logger.With("node", configuration.Node.Name))
-	if c.ExitOnStdinClose {
-		go func() {
-			_, _ = io.Copy(io.Discard, os.Stdin)
-			os.Exit(1)
-		}()
-	}
-	return node.Run(ctx, role, configuration, slog.Default())
-}
-
-func newLogger(settings config.Log) (*slog.Logger, error) {
-	var level slog.Level
-	if err := level.UnmarshalText([]byte(settings.Level)); err != nil {
-		return nil, err
-	}
-	options := &slog.HandlerOptions{Level: level}
-	if settings.Format == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
-	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
+	return node.RunProcess(ctx, config.Role(command.Command()), c.Config, c.ExitOnStdinClose, store.Leaderless)
 }

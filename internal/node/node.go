@@ -21,6 +21,7 @@ import (
 	"github.com/liverelay/liverelay/internal/membership"
 	"github.com/liverelay/liverelay/internal/noderpc"
 	"github.com/liverelay/liverelay/internal/revocation"
+	"github.com/liverelay/liverelay/internal/store"
 	"github.com/liverelay/liverelay/internal/version"
 )
 
@@ -55,6 +56,7 @@ type node struct {
 	members     *membership.List // Set by joinGossip.
 	revocations *revocation.List
 	service     service
+	store       store.Implementation
 
 	tasks       *errgroup.Group
 	taskContext context.Context // Ends after the drain, or when a task fails.
@@ -66,13 +68,13 @@ type node struct {
 }
 
 // Run runs a node until ctx ends, then drains it. It returns early if a component fails.
-func Run(ctx context.Context, role config.Role, configuration *config.Config, logger *slog.Logger) error {
+func Run(ctx context.Context, role config.Role, configuration *config.Config, logger *slog.Logger, ticketStore store.Implementation) error {
 	credentials, err := LoadCredentials(role, configuration, logger)
 	if err != nil {
 		return err
 	}
 	n := &node{
-		Credentials: credentials, role: role, config: configuration, logger: logger,
+		Credentials: credentials, role: role, config: configuration, logger: logger, store: ticketStore,
 		metrics:   prometheus.NewRegistry(),
 		rpcClient: noderpc.NewClient(credentials.Keyring.GetClientTLSConfig()),
 		rpcMux:    http.NewServeMux(), adminMux: http.NewServeMux(),

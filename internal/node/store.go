@@ -25,7 +25,7 @@ func startStore(n *node) (service, error) {
 	if testing != nil {
 		options.Testing = store.TestingOptions{LoseUnsyncedWrites: testing.LoseUnsyncedWrites, HistoryFile: testing.HistoryFile}
 	}
-	server, err := store.NewServer(options)
+	server, err := n.store.NewServer(options)
 	if err != nil {
 		listener.Close()
 		return service{}, err

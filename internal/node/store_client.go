@@ -2,8 +2,8 @@ package node
 
 import "github.com/liverelay/liverelay/internal/store"
 
-func (n *node) startStoreClient() *store.Client {
-	client := store.NewClient(store.ClientOptions{
+func (n *node) startStoreClient() store.RelayClient {
+	client := n.store.NewClient(store.ClientOptions{
 		Addresses: [store.ReplicaCount]string(n.config.Store.Addresses), TLSConfig: n.Keyring.GetClientTLSConfig(), Logger: n.logger,
 	})
 	n.startTask("store client", client.Run)

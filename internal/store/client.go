@@ -24,8 +24,8 @@ type ClientOptions struct {
 
 // Client is the TicketStore that a relay uses. Calls make progress only while Run runs.
 type Client struct {
-	links [ReplicaCount]replicaLink
-	wake  wakeSignal
+	links [ReplicaCount]ReplicaLink
+	wake  WakeSignal
 
 	mutex       sync.Mutex
 	quorum      *quorum
@@ -37,18 +37,18 @@ var _ TicketStore = (*Client)(nil)
 
 // NewClient returns a client that is not yet connected.
 func NewClient(options ClientOptions) *Client {
-	c := &Client{wake: newWakeSignal()}
+	c := &Client{wake: NewWakeSignal()}
 	c.quorum = newQuorum(cmp.Or(options.Timeout, DefaultTimeout), newRandomSource(), func(replicaIndex int, message []byte) {
-		c.links[replicaIndex].queue.enqueueMessage(message)
+		c.links[replicaIndex].Queue.EnqueueMessage(message)
 	})
 	for replicaIndex, address := range options.Addresses {
-		c.links[replicaIndex] = replicaLink{
-			address:   address,
-			tlsConfig: options.TLSConfig,
-			logger:    cmp.Or(options.Logger, slog.Default()),
-			queue:     newSendQueue(),
-			onDialed:  func(isConnected bool) { c.setConnected(replicaIndex, isConnected) },
-			handleMessage: func(message []byte) (err error) {
+		c.links[replicaIndex] = ReplicaLink{
+			Address:   address,
+			TLSConfig: options.TLSConfig,
+			Logger:    cmp.Or(options.Logger, slog.Default()),
+			Queue:     NewSendQueue(),
+			OnDialed:  func(isConnected bool) { c.setConnected(replicaIndex, isConnected) },
+			HandleMessage: func(message []byte) (err error) {
 				c.updateQuorum(func(now time.Time) { err = c.quorum.handleResults(now, replicaIndex, message) })
 				return err
 			},
@@ -80,7 +80,7 @@ func (c *Client) Run(ctx context.Context) error {
 	defer group.Wait()
 	for replicaIndex := range c.links {
 		group.Go(func() {
-			c.links[replicaIndex].maintainConnection(ctx)
+			c.links[replicaIndex].MaintainConnection(ctx)
 			c.setConnected(replicaIndex, false)
 		})
 	}
@@ -115,7 +115,7 @@ func (c *Client) updateQuorum(update func(now time.Time)) {
 	update(time.Now())
 	if next := c.quorum.getNextTimeout(); !next.IsZero() && (c.wakeTime.IsZero() || next.Before(c.wakeTime)) {
 		c.wakeTime = next
-		c.wake.notifyWaiter()
+		c.wake.NotifyWaiter()
 	}
 	completions := c.quorum.completions
 	c.quorum.completions = nil
@@ -131,7 +131,7 @@ func (c *Client) GetStatus() ClientStatus {
 	defer c.mutex.Unlock()
 	status := ClientStatus{Connected: c.isConnected, ClientCounters: c.quorum.counters}
 	for replicaIndex := range c.links {
-		status.DroppedMessageCount += c.links[replicaIndex].queue.getDropCount()
+		status.DroppedMessageCount += c.links[replicaIndex].Queue.GetDropCount()
 	}
 	return status
 }

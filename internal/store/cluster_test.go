@@ -20,7 +20,7 @@ func TestMain(m *testing.M) {
 }
 
 func startCluster(tb testing.TB) *storetest.Cluster {
-	return storetest.StartCluster(tb, authtest.New(tb).GetKeyring("test"))
+	return storetest.StartCluster(tb, authtest.New(tb).GetKeyring("test"), store.Leaderless)
 }
 
 func startDeployment(tb testing.TB) storetest.Deployment { return startCluster(tb) }

@@ -18,7 +18,7 @@ import (
 // A connection carries frames over mutual TLS: a 4-byte size and a message. An empty frame is a keepalive.
 const (
 	maxFrameSize      = 2 << 20
-	maxQueuedBytes    = maxPendingCalls * callSize
+	maxQueuedBytes    = maxPendingCalls * CallSize
 	keepaliveInterval = 500 * time.Millisecond
 	// idleTimeout detects a peer that died without a FIN or an RST.
 	idleTimeout = 4 * keepaliveInterval
@@ -26,41 +26,50 @@ const (
 	redialInterval = 50 * time.Millisecond
 )
 
-// wakeSignal wakes one goroutine. Signals coalesce.
-type wakeSignal chan struct{}
+// WakeSignal wakes one goroutine. Signals coalesce.
+type WakeSignal chan struct{}
 
-func newWakeSignal() wakeSignal { return make(wakeSignal, 1) }
+// NewWakeSignal returns a signal that is not set.
+func NewWakeSignal() WakeSignal { return make(WakeSignal, 1) }
 
-func (w wakeSignal) notifyWaiter() {
+// NotifyWaiter sets the signal, and does not block.
+func (w WakeSignal) NotifyWaiter() {
 	select {
 	case w <- struct{}{}:
 	default:
 	}
 }
 
-// sendQueue holds the frames for one connection. It never blocks, and drops messages when it is full.
-type sendQueue struct {
-	wake      wakeSignal
+// SendQueue holds the frames for one connection. It never blocks, and drops messages when it is full.
+type SendQueue struct {
+	wake      WakeSignal
 	mutex     sync.Mutex
 	frames    []byte
 	dropCount uint64
 }
 
-func newSendQueue() *sendQueue { return &sendQueue{wake: newWakeSignal()} }
+// NewSendQueue returns an empty queue.
+func NewSendQueue() *SendQueue { return &SendQueue{wake: NewWakeSignal()} }
 
-func (q *sendQueue) enqueueMessage(message []byte) {
+// EnqueueMessage copies message into one frame.
+func (q *SendQueue) EnqueueMessage(message []byte) { q.EnqueueMessages(message) }
+
+// EnqueueMessages queues all messages as consecutive frames, or drops all.
+func (q *SendQueue) EnqueueMessages(messages ...[]byte) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.frames) > maxQueuedBytes {
 		q.dropCount++
 		return
 	}
-	q.frames = append(byteOrder.AppendUint32(q.frames, uint32(len(message))), message...)
-	q.wake.notifyWaiter()
+	for _, message := range messages {
+		q.frames = append(byteOrder.AppendUint32(q.frames, uint32(len(message))), message...)
+	}
+	q.wake.NotifyWaiter()
 }
 
 // takeFrames returns the queued frames, and reuses spare for later ones.
-func (q *sendQueue) takeFrames(spare []byte) []byte {
+func (q *SendQueue) takeFrames(spare []byte) []byte {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	frames := q.frames
@@ -68,14 +77,15 @@ func (q *sendQueue) takeFrames(spare []byte) []byte {
 	return frames
 }
 
-func (q *sendQueue) getDropCount() uint64 {
+// GetDropCount returns how often the queue was full.
+func (q *SendQueue) GetDropCount() uint64 {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return q.dropCount
 }
 
 // exchangeFrames runs a connection until it fails or ctx ends, and closes it. handleMessage owns its argument.
-func exchangeFrames(ctx context.Context, conn *tls.Conn, queue *sendQueue, handleMessage func([]byte) error) error {
+func exchangeFrames(ctx context.Context, conn *tls.Conn, queue *SendQueue, handleMessage func([]byte) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return readFrames(conn, handleMessage) })
 	group.Go(func() error { return writeFrames(ctx, conn, queue) })
@@ -111,7 +121,7 @@ func readFrames(conn net.Conn, handleMessage func([]byte) error) error {
 	}
 }
 
-func writeFrames(ctx context.Context, conn net.Conn, queue *sendQueue) error {
+func writeFrames(ctx context.Context, conn net.Conn, queue *SendQueue) error {
 	keepalive := time.NewTicker(keepaliveInterval)
 	defer keepalive.Stop()
 	var frames []byte
@@ -120,7 +130,7 @@ func writeFrames(ctx context.Context, conn net.Conn, queue *sendQueue) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-keepalive.C:
-			queue.enqueueMessage(nil)
+			queue.EnqueueMessage(nil)
 		case <-queue.wake:
 			frames = queue.takeFrames(frames)
 			if _, err := conn.Write(frames); err != nil {
@@ -130,32 +140,33 @@ func writeFrames(ctx context.Context, conn net.Conn, queue *sendQueue) error {
 	}
 }
 
-// replicaLink keeps a connection to one replica open.
-type replicaLink struct {
-	address   string
-	tlsConfig *tls.Config
-	logger    *slog.Logger
-	queue     *sendQueue
-	// onDialed reports each connection attempt. Messages queued earlier have been discarded.
-	onDialed      func(isConnected bool)
-	handleMessage func(message []byte) error
+// ReplicaLink keeps a connection to one replica open.
+type ReplicaLink struct {
+	Address   string
+	TLSConfig *tls.Config
+	Logger    *slog.Logger
+	Queue     *SendQueue
+	// OnDialed reports each connection attempt. Messages queued earlier have been discarded.
+	OnDialed      func(isConnected bool)
+	HandleMessage func(message []byte) error
 }
 
-func (l *replicaLink) maintainConnection(ctx context.Context) {
+// MaintainConnection dials, and redials after each failure, until ctx ends.
+func (l *ReplicaLink) MaintainConnection(ctx context.Context) {
 	const warningInterval = 10 * time.Second
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: idleTimeout}, Config: l.tlsConfig}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: idleTimeout}, Config: l.TLSConfig}
 	var lastWarningTime time.Time
 	for ctx.Err() == nil {
 		redial := time.After(redialInterval/2 + rand.N(redialInterval))
-		conn, err := dialer.DialContext(ctx, "tcp", l.address)
-		l.queue.takeFrames(nil)
-		l.onDialed(err == nil)
+		conn, err := dialer.DialContext(ctx, "tcp", l.Address)
+		l.Queue.takeFrames(nil)
+		l.OnDialed(err == nil)
 		if err == nil {
-			err = exchangeFrames(ctx, conn.(*tls.Conn), l.queue, l.handleMessage)
+			err = exchangeFrames(ctx, conn.(*tls.Conn), l.Queue, l.HandleMessage)
 		}
 		if ctx.Err() == nil && time.Since(lastWarningTime) > warningInterval {
 			lastWarningTime = time.Now()
-			l.logger.Warn("no connection to store replica", "address", l.address, "error", err)
+			l.Logger.Warn("no connection to store replica", "address", l.Address, "error", err)
 		}
 		select {
 		case <-ctx.Done():

@@ -16,13 +16,13 @@ import (
 // segmentNameFormat has a fixed width, so that name order is creation order.
 const segmentNameFormat = "%016x.log"
 
-// fileDisk stores each segment as a file in one directory.
-type fileDisk struct {
-	directory      string
+// FileDisk stores each segment as a file in one directory.
+type FileDisk struct {
+	Directory      string
 	segmentNumbers []uint64
 	file           *os.File
 
-	buffersUntilSync bool
+	BuffersUntilSync bool
 	unsyncedData     []byte
 	syncDelay        atomic.Pointer[delayRange]
 }
@@ -36,12 +36,18 @@ func (r *delayRange) drawDelay() time.Duration {
 	return time.Duration(float64(r.minimum) * math.Pow(float64(r.maximum)/float64(r.minimum), rand.Float64()))
 }
 
-func (d *fileDisk) getSegmentPath(number uint64) string {
-	return filepath.Join(d.directory, fmt.Sprintf(segmentNameFormat, number))
+// SetFsyncDelay implements Server.SetFsyncDelay. It is safe for concurrent use.
+func (d *FileDisk) SetFsyncDelay(minimum, maximum time.Duration) {
+	d.syncDelay.Store(&delayRange{minimum, max(minimum, maximum)})
 }
 
-func (d *fileDisk) readSegments() ([][]byte, error) {
-	files, err := os.ReadDir(d.directory)
+func (d *FileDisk) getSegmentPath(number uint64) string {
+	return filepath.Join(d.Directory, fmt.Sprintf(segmentNameFormat, number))
+}
+
+// ReadSegments makes all segments durable and returns their contents, oldest first.
+func (d *FileDisk) ReadSegments() ([][]byte, error) {
+	files, err := os.ReadDir(d.Directory)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +66,8 @@ func (d *fileDisk) readSegments() ([][]byte, error) {
 	return segments, nil
 }
 
-func (d *fileDisk) startSegment() error {
+// StartSegment creates the segment that AppendData writes to.
+func (d *FileDisk) StartSegment() error {
 	number := uint64(1)
 	if len(d.segmentNumbers) > 0 {
 		number = d.segmentNumbers[len(d.segmentNumbers)-1] + 1
@@ -69,19 +76,21 @@ func (d *fileDisk) startSegment() error {
 	if err != nil {
 		return err
 	}
-	d.closeSegment()
+	d.CloseSegment()
 	d.file, d.segmentNumbers = file, append(d.segmentNumbers, number)
-	return syncPath(d.directory)
+	return syncPath(d.Directory)
 }
 
-func (d *fileDisk) closeSegment() {
+// CloseSegment closes the newest segment, if it is open.
+func (d *FileDisk) CloseSegment() {
 	if d.file != nil {
 		d.file.Close()
 	}
 }
 
-func (d *fileDisk) appendData(data []byte) error {
-	if d.buffersUntilSync {
+// AppendData writes to the newest segment.
+func (d *FileDisk) AppendData(data []byte) error {
+	if d.BuffersUntilSync {
 		d.unsyncedData = append(d.unsyncedData, data...)
 		return nil
 	}
@@ -89,11 +98,12 @@ func (d *fileDisk) appendData(data []byte) error {
 	return err
 }
 
-func (d *fileDisk) syncData() error {
+// SyncData makes the appended data durable.
+func (d *FileDisk) SyncData() error {
 	if delay := d.syncDelay.Load(); delay != nil {
 		time.Sleep(delay.drawDelay())
 	}
-	if d.buffersUntilSync {
+	if d.BuffersUntilSync {
 		if _, err := d.file.Write(d.unsyncedData); err != nil {
 			return err
 		}
@@ -102,8 +112,8 @@ func (d *fileDisk) syncData() error {
 	return d.file.Sync()
 }
 
-// removeOldSegments needs no directory sync: a segment that reappears merges without effect.
-func (d *fileDisk) removeOldSegments() error {
+// RemoveOldSegments needs no directory sync: a segment that reappears merges without effect.
+func (d *FileDisk) RemoveOldSegments() error {
 	for ; len(d.segmentNumbers) > 1; d.segmentNumbers = d.segmentNumbers[1:] {
 		if err := os.Remove(d.getSegmentPath(d.segmentNumbers[0])); err != nil {
 			return err
@@ -125,7 +135,7 @@ type Snapshot struct{ contents diskContents }
 
 // ReadSnapshot reads the directory of a stopped replica.
 func ReadSnapshot(directory string) (*Snapshot, error) {
-	contents, err := replayLog(&fileDisk{directory: directory}, defaultLimits.bucketCount)
+	contents, err := replayLog(&FileDisk{Directory: directory}, defaultLimits.bucketCount)
 	if err != nil {
 		return nil, err
 	}

@@ -10,17 +10,17 @@ import (
 )
 
 func TestFileDiskLosesOnlyUnsyncedWrites(t *testing.T) {
-	files := &fileDisk{directory: t.TempDir(), buffersUntilSync: true}
-	defer files.closeSegment()
+	files := &FileDisk{Directory: t.TempDir(), BuffersUntilSync: true}
+	defer files.CloseSegment()
 	if err := errors.Join(
 		os.WriteFile(files.getSegmentPath(1)+".backup", []byte("unrelated"), 0o600),
-		files.startSegment(), files.appendData([]byte("removed")), files.syncData(),
-		files.startSegment(), files.appendData([]byte("synced")), files.syncData(), files.removeOldSegments(),
-		files.appendData([]byte("unsynced")),
+		files.StartSegment(), files.AppendData([]byte("removed")), files.SyncData(),
+		files.StartSegment(), files.AppendData([]byte("synced")), files.SyncData(), files.RemoveOldSegments(),
+		files.AppendData([]byte("unsynced")),
 	); err != nil {
 		t.Fatal(err)
 	}
-	segments, err := (&fileDisk{directory: files.directory}).readSegments()
+	segments, err := (&FileDisk{Directory: files.Directory}).ReadSegments()
 	if expected := [][]byte{[]byte("synced")}; err != nil || !reflect.DeepEqual(segments, expected) {
 		t.Errorf("segments = %q, err = %v, expected %q", segments, err, expected)
 	}

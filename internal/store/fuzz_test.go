@@ -11,7 +11,7 @@ import (
 )
 
 func FuzzMessages(f *testing.F) {
-	call := appendCall(nil, &Call{Epoch: 1, Generation: 1, SessionExpiry: 1, Claim: 1})
+	call := AppendCall(nil, &Call{Epoch: 1, Generation: 1, SessionExpiry: 1, Claim: 1})
 	f.Add(append(startMessage(kindCalls, 0), call...))
 	f.Add(newVotingReplica(1).handleCalls(call))
 	f.Add(encodePeerRequest(peerRequest{senderIndex: 1, incarnation: 1}))

@@ -9,7 +9,7 @@ import (
 )
 
 // A history entry is protocolVersion, the Unix time in nanoseconds, the call, the state and the verdict.
-const historyEntrySize = 1 + 8 + callSize + stateSize + 1
+const historyEntrySize = 1 + 8 + CallSize + stateSize + 1
 
 // HistoryEntry is one call that a replica answered.
 type HistoryEntry struct {
@@ -46,9 +46,8 @@ func writeHistory(output io.Writer, now time.Time, replies []pendingReply) error
 		}
 		calls, body := reply.request[prefixSize:], reply.message[prefixSize:]
 		state, results := body[1:resultsHeaderSize], body[resultsHeaderSize:]
-		for ; len(calls) > 0; calls, results = calls[callSize:], results[resultSize:] {
-			data = byteOrder.AppendUint64(append(data, protocolVersion), uint64(now.UnixNano()))
-			data = append(append(append(data, calls[:callSize]...), state...), results[resultSize-1])
+		for ; len(calls) > 0; calls, results = calls[CallSize:], results[resultSize:] {
+			data = appendHistoryEntry(data, now, calls[:CallSize], state, Verdict(results[resultSize-1]))
 		}
 	}
 	if len(data) == 0 {
@@ -56,6 +55,11 @@ func writeHistory(output io.Writer, now time.Time, replies []pendingReply) error
 	}
 	_, err := output.Write(data)
 	return err
+}
+
+func appendHistoryEntry(dst []byte, now time.Time, call, state []byte, verdict Verdict) []byte {
+	dst = byteOrder.AppendUint64(append(dst, protocolVersion), uint64(now.UnixNano()))
+	return append(append(append(dst, call...), state...), byte(verdict))
 }
 
 // ReadHistory reads the file that TestingOptions.HistoryFile names.
@@ -77,9 +81,9 @@ func parseHistory(data []byte) ([]HistoryEntry, error) {
 		if data[0] != protocolVersion {
 			return nil, fmt.Errorf("history entry %d has version %d, expected %d", len(entries), data[0], protocolVersion)
 		}
-		state := decodeState(data[9+callSize:])
+		state := decodeState(data[9+CallSize:])
 		entries = append(entries, HistoryEntry{
-			Call:              decodeCall(data[9:]),
+			Call:              DecodeCall(data[9:]),
 			Time:              time.Unix(0, int64(byteOrder.Uint64(data[1:]))),
 			Verdict:           Verdict(data[historyEntrySize-1]),
 			Incarnations:      state.incarnations,

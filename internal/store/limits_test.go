@@ -28,12 +28,12 @@ func TestStalledDiskBoundsWaitingRequests(t *testing.T) {
 }
 
 func TestStalledConnectionBoundsItsQueue(t *testing.T) {
-	queue, message := newSendQueue(), make([]byte, maxBatchSize)
+	queue, message := NewSendQueue(), make([]byte, maxBatchSize)
 	for range 2 * maxQueuedBytes / maxBatchSize {
-		queue.enqueueMessage(message)
+		queue.EnqueueMessage(message)
 	}
-	if size := len(queue.takeFrames(nil)); size > maxQueuedBytes+maxBatchSize || queue.getDropCount() == 0 {
-		t.Errorf("%d bytes wait after %d drops, expected about %d", size, queue.getDropCount(), maxQueuedBytes)
+	if size := len(queue.takeFrames(nil)); size > maxQueuedBytes+maxBatchSize || queue.GetDropCount() == 0 {
+		t.Errorf("%d bytes wait after %d drops, expected about %d", size, queue.GetDropCount(), maxQueuedBytes)
 	}
 }
 
@@ -70,7 +70,7 @@ func BenchmarkQuorum(b *testing.B) {
 	}
 	var replies [ReplicaCount][]byte
 	for index := range replies {
-		replies[index] = newVotingReplica(index).handleCalls(make([]byte, callSize))
+		replies[index] = newVotingReplica(index).handleCalls(make([]byte, CallSize))
 	}
 	b.ReportAllocs()
 	for b.Loop() {

@@ -24,14 +24,14 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // disk is a sequence of append-only segments.
 type disk interface {
-	// readSegments makes all segments durable and returns their contents, oldest first.
-	readSegments() ([][]byte, error)
-	// startSegment creates the segment that appendData writes to.
-	startSegment() error
-	appendData(data []byte) error
-	syncData() error
-	// removeOldSegments removes all segments but the newest.
-	removeOldSegments() error
+	// ReadSegments makes all segments durable and returns their contents, oldest first.
+	ReadSegments() ([][]byte, error)
+	// StartSegment creates the segment that AppendData writes to.
+	StartSegment() error
+	AppendData(data []byte) error
+	SyncData() error
+	// RemoveOldSegments removes all segments but the newest.
+	RemoveOldSegments() error
 }
 
 // commit is one group commit: changes to make durable, and the replies to send afterwards.
@@ -53,28 +53,28 @@ type pendingReply struct {
 func (c *commit) writeTo(target disk) error {
 	var data []byte
 	if c.startsSegment {
-		if err := target.startSegment(); err != nil {
+		if err := target.StartSegment(); err != nil {
 			return err
 		}
 		data = append([]byte(segmentMagic), formatVersion)
 	}
 	for records := range slices.Chunk(c.records, maxBlockSize) {
-		data = appendBlock(data, blockRecords, records)
+		data = AppendBlock(data, blockRecords, records)
 	}
 	// The state is last: a disk that is torn during its first recovery still has no generation.
 	if c.state != nil {
-		data = appendBlock(data, blockState, appendState(nil, *c.state))
+		data = AppendBlock(data, blockState, appendState(nil, *c.state))
 	}
 	if len(data) > 0 {
-		if err := target.appendData(data); err != nil {
+		if err := target.AppendData(data); err != nil {
 			return err
 		}
-		if err := target.syncData(); err != nil {
+		if err := target.SyncData(); err != nil {
 			return err
 		}
 	}
 	if c.removesOldSegments {
-		return target.removeOldSegments()
+		return target.RemoveOldSegments()
 	}
 	return nil
 }
@@ -85,7 +85,8 @@ func (c *commit) sendReplies() {
 	}
 }
 
-func appendBlock(dst []byte, kind byte, payload []byte) []byte {
+// AppendBlock appends payload with its kind, size and checksum.
+func AppendBlock(dst []byte, kind byte, payload []byte) []byte {
 	offset := len(dst)
 	dst = byteOrder.AppendUint32(slices.Grow(dst, blockHeaderSize+len(payload)), 0)
 	dst = byteOrder.AppendUint32(dst, uint32(len(payload)))
@@ -104,7 +105,7 @@ type diskContents struct {
 }
 
 func replayLog(source disk, bucketCount int) (diskContents, error) {
-	segments, err := source.readSegments()
+	segments, err := source.ReadSegments()
 	if err != nil {
 		return diskContents{}, err
 	}
@@ -123,13 +124,22 @@ func replayLog(source disk, bucketCount int) (diskContents, error) {
 	return contents, nil
 }
 
-func (c *diskContents) applyBlocks(data []byte) (remainder []byte) {
-	for len(data) >= blockHeaderSize {
-		size := blockHeaderSize + uint64(byteOrder.Uint32(data[4:]))
-		if size > uint64(len(data)) || crc32.Checksum(data[4:size], checksumTable) != byteOrder.Uint32(data) {
-			break
-		}
-		switch kind, payload := data[8], data[blockHeaderSize:size]; {
+// CutBlock splits the first block from data. kind is 0 if the block is incomplete or corrupt.
+func CutBlock(data []byte) (kind byte, payload, remainder []byte) {
+	if len(data) < blockHeaderSize {
+		return 0, nil, data
+	}
+	size := blockHeaderSize + uint64(byteOrder.Uint32(data[4:]))
+	if size > uint64(len(data)) || crc32.Checksum(data[4:size], checksumTable) != byteOrder.Uint32(data) {
+		return 0, nil, data
+	}
+	return data[8], data[blockHeaderSize:size], data[size:]
+}
+
+func (c *diskContents) applyBlocks(data []byte) []byte {
+	for {
+		kind, payload, remainder := CutBlock(data)
+		switch {
 		case kind == blockRecords && len(payload)%recordSize == 0:
 			c.table.mergeRecords(payload)
 		case kind == blockState && len(payload) == stateSize:
@@ -137,7 +147,6 @@ func (c *diskContents) applyBlocks(data []byte) (remainder []byte) {
 		default:
 			return data
 		}
-		data = data[size:]
+		data = remainder
 	}
-	return data
 }

@@ -23,7 +23,7 @@ const (
 // Encoded sizes in bytes.
 const (
 	prefixSize        = 2
-	callSize          = 64
+	CallSize          = 64
 	resultSize        = 9
 	recordSize        = 32
 	stateSize         = 16 + 8*ReplicaCount
@@ -81,7 +81,8 @@ func (r RedeemRequest) BuildCall(claim uint64) Call {
 // IsRedemption reports whether the call spends a ticket.
 func (c *Call) IsRedemption() bool { return c.Claim != 0 }
 
-func appendCall(dst []byte, call *Call) []byte {
+// AppendCall appends CallSize bytes.
+func AppendCall(dst []byte, call *Call) []byte {
 	dst = byteOrder.AppendUint64(dst, call.ID)
 	dst = append(dst, call.Session[:]...)
 	dst = byteOrder.AppendUint32(dst, uint32(call.Epoch))
@@ -92,7 +93,8 @@ func appendCall(dst []byte, call *Call) []byte {
 	return byteOrder.AppendUint64(dst, call.Claim)
 }
 
-func decodeCall(data []byte) Call {
+// DecodeCall requires CallSize bytes.
+func DecodeCall(data []byte) Call {
 	return Call{
 		ID:            byteOrder.Uint64(data),
 		Session:       wire.SessionID(data[8:24]),
@@ -214,7 +216,7 @@ func parseMessage(message []byte) (kind messageKind, body []byte, err error) {
 		return len(body) >= headerSize && (len(body)-headerSize)%itemSize == 0
 	}
 	switch {
-	case kind == kindCalls && hasLayout(0, callSize),
+	case kind == kindCalls && hasLayout(0, CallSize),
 		kind == kindResults && hasLayout(resultsHeaderSize, resultSize),
 		kind == kindPeerRequest && len(body) == peerRequestSize,
 		kind == kindPeerReply && hasLayout(peerReplySize, recordSize):

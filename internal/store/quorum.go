@@ -9,7 +9,7 @@ const (
 	// issueBatchDelay is how long an issue waits for other calls. Issues are off the critical path.
 	issueBatchDelay = 10 * time.Millisecond
 	// maxBatchSize lets replicas start on a herd's first calls while the client encodes the rest.
-	maxBatchSize = 1024 * callSize
+	maxBatchSize = 1024 * CallSize
 	// maxPendingCalls is over twice the calls within one default deadline at 100,000 a second.
 	maxPendingCalls = 1 << 16
 )
@@ -103,7 +103,7 @@ func (q *quorum) enqueueCall(replicaIndex int, pending *pendingCall, flushTime t
 	if q.isUnreachable[replicaIndex] {
 		return
 	}
-	q.batches[replicaIndex] = appendCall(q.batches[replicaIndex], &pending.Call)
+	q.batches[replicaIndex] = AppendCall(q.batches[replicaIndex], &pending.Call)
 	if len(q.batches[replicaIndex]) >= maxBatchSize {
 		q.flushBatch(replicaIndex)
 	}
@@ -199,7 +199,7 @@ func (q *quorum) repeatStaleGrants(now time.Time, pending *pendingCall) {
 
 func (q *quorum) completeCall(pending *pendingCall, generation uint64, err error) {
 	pending.completion.generation, pending.completion.err = generation, err
-	q.counters.countCompletion(&pending.completion)
+	q.counters.CountResult(pending.IsRedemption(), err)
 	q.completions = append(q.completions, pending.completion)
 	pending.completion, pending.isComplete = completion{}, true
 	for q.firstID < q.nextID && q.getCall(q.firstID).isComplete {

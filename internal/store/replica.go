@@ -97,10 +97,10 @@ func (r *replica) handleRequest(request []byte, send func(reply []byte)) error {
 }
 
 func (r *replica) handleCalls(calls []byte) []byte {
-	reply := startMessage(kindResults, resultsHeaderSize+len(calls)/callSize*resultSize)
+	reply := startMessage(kindResults, resultsHeaderSize+len(calls)/CallSize*resultSize)
 	reply = appendState(append(reply, byte(r.index)), r.state)
-	for item := range slices.Chunk(calls, callSize) {
-		call := decodeCall(item)
+	for item := range slices.Chunk(calls, CallSize) {
+		call := DecodeCall(item)
 		verdict := r.applyCall(&call)
 		r.counters.countVerdict(&call, verdict)
 		reply = append(byteOrder.AppendUint64(reply, call.ID), byte(verdict))

@@ -48,9 +48,9 @@ type TestingOptions struct {
 type Server struct {
 	options    ServerOptions
 	lock       *flock.Flock
-	disk       *fileDisk
-	peerQueues [ReplicaCount]*sendQueue
-	wake       wakeSignal
+	disk       *FileDisk
+	peerQueues [ReplicaCount]*SendQueue
+	wake       WakeSignal
 
 	mutex          sync.Mutex
 	replica        *replica
@@ -68,12 +68,12 @@ func NewServer(options ServerOptions) (*Server, error) {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
-	lock, err := lockDirectory(options.Directory)
+	lock, err := LockDirectory(options.Directory)
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{options: options, lock: lock, wake: newWakeSignal()}
-	s.disk = &fileDisk{directory: options.Directory, buffersUntilSync: options.Testing.LoseUnsyncedWrites}
+	s := &Server{options: options, lock: lock, wake: NewWakeSignal()}
+	s.disk = &FileDisk{Directory: options.Directory, BuffersUntilSync: options.Testing.LoseUnsyncedWrites}
 	contents, err := replayLog(s.disk, defaultLimits.bucketCount)
 	if err != nil {
 		lock.Close()
@@ -83,18 +83,19 @@ func NewServer(options ServerOptions) (*Server, error) {
 		options.Logger.Warn("discarded torn or corrupt log blocks", "bytes", contents.discardedBytes)
 	}
 	for peerIndex := range s.peerQueues {
-		s.peerQueues[peerIndex] = newSendQueue()
+		s.peerQueues[peerIndex] = NewSendQueue()
 	}
 	s.replica = newReplica(replicaConfig{
 		index:      options.Index,
 		limits:     defaultLimits,
 		drawRandom: newRandomSource(),
-		sendToPeer: func(peerIndex int, message []byte) { s.peerQueues[peerIndex].enqueueMessage(message) },
+		sendToPeer: func(peerIndex int, message []byte) { s.peerQueues[peerIndex].EnqueueMessage(message) },
 	}, contents)
 	return s, nil
 }
 
-func lockDirectory(directory string) (*flock.Flock, error) {
+// LockDirectory creates directory if needed, and fails if another replica holds its lock.
+func LockDirectory(directory string) (*flock.Flock, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -110,14 +111,14 @@ func lockDirectory(directory string) (*flock.Flock, error) {
 // unknown, so the replica stops and the next start recovers from its peers.
 func (s *Server) Run(ctx context.Context) error {
 	defer s.lock.Close()
-	defer s.disk.closeSegment()
+	defer s.disk.CloseSegment()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.writeCommits(ctx) })
-	group.Go(func() error { return s.acceptConnections(ctx, group) })
+	group.Go(func() error { return AcceptConnections(ctx, group, &s.options, s.newRequestHandler) })
 	for peerIndex := range ReplicaCount {
 		if peerIndex != s.options.Index {
 			group.Go(func() error {
-				s.newPeerLink(peerIndex).maintainConnection(ctx)
+				s.newPeerLink(peerIndex).MaintainConnection(ctx)
 				return nil
 			})
 		}
@@ -140,36 +141,38 @@ func (s *Server) updateReplica(update func()) {
 	defer s.mutex.Unlock()
 	update()
 	if s.replica.hasPendingCommit() {
-		s.wake.notifyWaiter()
+		s.wake.NotifyWaiter()
 	}
 }
 
-func (s *Server) newPeerLink(peerIndex int) *replicaLink {
-	return &replicaLink{
-		address:   s.options.Addresses[peerIndex],
-		tlsConfig: s.options.ClientTLSConfig,
-		logger:    s.options.Logger,
-		queue:     s.peerQueues[peerIndex],
-		onDialed: func(isConnected bool) {
+func (s *Server) newPeerLink(peerIndex int) *ReplicaLink {
+	return &ReplicaLink{
+		Address:   s.options.Addresses[peerIndex],
+		TLSConfig: s.options.ClientTLSConfig,
+		Logger:    s.options.Logger,
+		Queue:     s.peerQueues[peerIndex],
+		OnDialed: func(isConnected bool) {
 			if isConnected {
 				s.updateReplica(func() { s.replica.handlePeerConnected(peerIndex) })
 			}
 		},
-		handleMessage: func(message []byte) (err error) {
+		HandleMessage: func(message []byte) (err error) {
 			s.updateReplica(func() { err = s.replica.handlePeerReply(s.options.Now(), peerIndex, message) })
 			return err
 		},
 	}
 }
 
-func (s *Server) acceptConnections(ctx context.Context, group *errgroup.Group) error {
-	listener := netutil.LimitListener(s.options.Listener, maxConnectionCount)
+// AcceptConnections serves each connection in group, with a handler of its own, until the listener closes.
+func AcceptConnections(ctx context.Context, group *errgroup.Group, options *ServerOptions, newHandler func(replies *SendQueue) func(message []byte) error) error {
+	listener := netutil.LimitListener(options.Listener, maxConnectionCount)
 	for {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
 			group.Go(func() error {
-				s.serveConnection(ctx, conn)
+				queue := NewSendQueue()
+				serveConnection(ctx, conn, options, queue, newHandler(queue))
 				return nil
 			})
 		case ctx.Err() != nil:
@@ -177,24 +180,29 @@ func (s *Server) acceptConnections(ctx context.Context, group *errgroup.Group) e
 		case errors.Is(err, net.ErrClosed):
 			return err
 		default: // Usually the file descriptor limit. Open connections still work.
-			s.options.Logger.Warn("cannot accept a store connection", "error", err)
+			options.Logger.Warn("cannot accept a store connection", "error", err)
 			time.Sleep(keepaliveInterval)
 		}
 	}
 }
 
-func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
-	queue := newSendQueue()
-	sendReply := queue.enqueueMessage
+func serveConnection(ctx context.Context, conn net.Conn, options *ServerOptions, queue *SendQueue, handleMessage func([]byte) error) {
 	level := slog.LevelDebug
-	err := exchangeFrames(ctx, tls.Server(conn, s.options.ServerTLSConfig), queue, func(message []byte) (err error) {
-		s.updateReplica(func() { err = s.replica.handleRequest(message, sendReply) })
-		if err != nil {
+	err := exchangeFrames(ctx, tls.Server(conn, options.ServerTLSConfig), queue, func(message []byte) (err error) {
+		if err = handleMessage(message); err != nil {
 			level = slog.LevelWarn
 		}
 		return err
 	})
-	s.options.Logger.Log(ctx, level, "store connection closed", "remote_address", conn.RemoteAddr(), "error", err)
+	options.Logger.Log(ctx, level, "store connection closed", "remote_address", conn.RemoteAddr(), "error", err)
+}
+
+func (s *Server) newRequestHandler(replies *SendQueue) func([]byte) error {
+	sendReply := replies.EnqueueMessage
+	return func(message []byte) (err error) {
+		s.updateReplica(func() { err = s.replica.handleRequest(message, sendReply) })
+		return err
+	}
 }
 
 // writeCommits is the group commit loop: the requests that arrive during one fsync share the next.
@@ -247,7 +255,7 @@ func (s *Server) recordCommit(written *commit, duration time.Duration, isVoting 
 // SetFsyncDelay makes each later fsync take at least a log-uniform draw from [minimum, maximum]
 // (uniform if minimum is 0). It emulates a slow disk in fault tests.
 func (s *Server) SetFsyncDelay(minimum, maximum time.Duration) {
-	s.disk.syncDelay.Store(&delayRange{minimum, max(minimum, maximum)})
+	s.disk.SetFsyncDelay(minimum, maximum)
 }
 
 // GetStatus returns the replica's state and the totals since NewServer.

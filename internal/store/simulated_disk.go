@@ -27,7 +27,7 @@ func (d *simulatedDisk) runOperation(apply func()) error {
 	return nil
 }
 
-func (d *simulatedDisk) readSegments() (contents [][]byte, err error) {
+func (d *simulatedDisk) ReadSegments() (contents [][]byte, err error) {
 	for index, segment := range d.segments {
 		d.segments[index].syncedSize = len(segment.data)
 		contents = append(contents, segment.data)
@@ -37,23 +37,23 @@ func (d *simulatedDisk) readSegments() (contents [][]byte, err error) {
 
 func (d *simulatedDisk) getNewestSegment() *simulatedSegment { return &d.segments[len(d.segments)-1] }
 
-func (d *simulatedDisk) startSegment() error {
+func (d *simulatedDisk) StartSegment() error {
 	return d.runOperation(func() { d.segments = append(d.segments, simulatedSegment{}) })
 }
 
-// appendData writes half of data when it fails, as a full disk may.
-func (d *simulatedDisk) appendData(data []byte) error {
+// AppendData writes half of data when it fails, as a full disk may.
+func (d *simulatedDisk) AppendData(data []byte) error {
 	segment, half := d.getNewestSegment(), len(data)/2
 	segment.data = append(segment.data, data[:half]...)
 	return d.runOperation(func() { segment.data = append(segment.data, data[half:]...) })
 }
 
-func (d *simulatedDisk) syncData() error {
+func (d *simulatedDisk) SyncData() error {
 	segment := d.getNewestSegment()
 	return d.runOperation(func() { segment.syncedSize = len(segment.data) })
 }
 
-func (d *simulatedDisk) removeOldSegments() error {
+func (d *simulatedDisk) RemoveOldSegments() error {
 	for len(d.segments) > 1 {
 		if err := d.runOperation(func() { d.segments = d.segments[1:] }); err != nil {
 			return err

@@ -20,13 +20,14 @@ type ClientCounters struct {
 	NoQuorumCount   uint64
 }
 
-func (c *ClientCounters) countCompletion(result *completion) {
+// CountResult counts one completed call.
+func (c *ClientCounters) CountResult(isRedemption bool, err error) {
 	switch {
-	case result.err == nil && result.onIssued != nil:
+	case err == nil && !isRedemption:
 		c.IssueCount++
-	case result.err == nil:
+	case err == nil:
 		c.RedemptionCount++
-	case errors.Is(result.err, ErrSpent):
+	case errors.Is(err, ErrSpent):
 		c.SpentCount++
 	default:
 		c.NoQuorumCount++

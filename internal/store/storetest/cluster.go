@@ -21,17 +21,18 @@ const waitTimeout = 30 * time.Second
 // Cluster is three replicas in this process, on loopback TCP and real files.
 type Cluster struct {
 	Addresses [store.ReplicaCount]string
-	Servers   [store.ReplicaCount]*store.Server
+	Servers   [store.ReplicaCount]store.ReplicaServer
 	// Options are used at each replica's next start.
 	Options [store.ReplicaCount]store.ServerOptions
 
-	tb    testing.TB
-	stops [store.ReplicaCount]func()
+	tb             testing.TB
+	implementation store.Implementation
+	stops          [store.ReplicaCount]func()
 }
 
 // StartCluster returns once all replicas vote in one generation. They stop when the test ends.
-func StartCluster(tb testing.TB, keyring *auth.Keyring) *Cluster {
-	c := &Cluster{tb: tb}
+func StartCluster(tb testing.TB, keyring *auth.Keyring, implementation store.Implementation) *Cluster {
+	c := &Cluster{tb: tb, implementation: implementation}
 	var listeners [store.ReplicaCount]net.Listener
 	for index := range listeners {
 		listeners[index] = c.openListener("127.0.0.1:0")
@@ -64,7 +65,7 @@ func (c *Cluster) openListener(address string) (listener net.Listener) {
 
 func (c *Cluster) startServer(index int, listener net.Listener) {
 	c.Options[index].Listener = listener
-	server, err := store.NewServer(c.Options[index])
+	server, err := c.implementation.NewServer(c.Options[index])
 	if err != nil {
 		c.tb.Fatal(err)
 	}
@@ -104,7 +105,7 @@ func (c *Cluster) WaitUntilRecovered() {
 // StartClient returns a running client. A timeout of 0 is the default.
 func (c *Cluster) StartClient(timeout time.Duration) store.TicketStore {
 	options := c.Options[0]
-	client := store.NewClient(store.ClientOptions{Addresses: c.Addresses, TLSConfig: options.ClientTLSConfig, Timeout: timeout, Logger: options.Logger})
+	client := c.implementation.NewClient(store.ClientOptions{Addresses: c.Addresses, TLSConfig: options.ClientTLSConfig, Timeout: timeout, Logger: options.Logger})
 	runInBackground(c.tb, client.Run)
 	return client
 }

@@ -1,0 +1,43 @@
+package node
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"os"
+
+	"github.com/liverelay/liverelay/internal/config"
+	"github.com/liverelay/liverelay/internal/store"
+)
+
+// RunProcess is Run for a node that owns its process: it reads configPath and the environment, and sets the default logger.
+func RunProcess(ctx context.Context, role config.Role, configPath string, exitOnStdinClose bool, ticketStore store.Implementation) error {
+	configuration, err := config.Load(configPath, role, os.Environ())
+	if err != nil {
+		return err
+	}
+	logger, err := newLogger(configuration.Log)
+	if err != nil {
+		return err
+	}
+	slog.SetDefault(logger.With("node", configuration.Node.Name))
+	if exitOnStdinClose {
+		go func() {
+			_, _ = io.Copy(io.Discard, os.Stdin)
+			os.Exit(1)
+		}()
+	}
+	return Run(ctx, role, configuration, slog.Default(), ticketStore)
+}
+
+func newLogger(settings config.Log) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(settings.Level)); err != nil {
+		return nil, err
+	}
+	options := &slog.HandlerOptions{Level: level}
+	if settings.Format == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
+}
