@@ -54,7 +54,7 @@ alarm costs a handshake and never a frame. The same rule moves links after a mem
   the token's hash. After a pause it dropped the child's leave, and the dead session held a child slot for 30 s.
 
 With real processes on loopback, a paused, killed or drained parent left its subtree's viewers no missing frame and no reconnect.
-The playout buffer covered the gap: at most 48 ms between rendered frames, over four runs.
+The playout buffer covered the gap: at most 70 ms between rendered frames, over five runs on a busy machine.
 
 `TestFleet` with 30 relays failed once, at the lowest priority on 2 cores of a machine with a load average near 100. Viewers lost
 frames, and each relay opened 14 needless links, but gossip declared no live relay dead and playback recovered. With 10 relays it passed.
