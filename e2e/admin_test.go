@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/liverelay/liverelay/internal/admin"
 	"github.com/liverelay/liverelay/internal/auth"
 	"github.com/liverelay/liverelay/internal/localcluster"
+	"github.com/liverelay/liverelay/internal/signaling"
 )
 
 // runningViewer is an SDK viewer that runs until it fails or the test ends.
@@ -155,6 +157,41 @@ func TestAdminAPIRevokesAndEndsAShow(t *testing.T) {
 		cluster.runViewer(token).waitForError(client.ErrRevoked)
 	}
 	cluster.runViewer(bystander.token).waitForError(client.ErrShowEnded)
+}
+
+func TestRestartedRelayEnforcesRevocationsWithoutQuorum(t *testing.T) {
+	cluster, whepURL := startSingleRelay(t, nil)
+	relay, revoked := cluster.GetNode("relay-1"), cluster.playAsSubject("revoked")
+	cluster.callAdmin(http.MethodPost, "/v1/revocations", map[string]string{"subject": "revoked"})
+	token := signToken(t, cluster.Cluster, sdkShow, auth.RoleViewer)
+	for _, name := range []string{"store-1", "store-2", "store-3", "relay-1"} {
+		cluster.GetNode(name).Kill()
+	}
+	requireNoError(t, relay.Start())
+	cluster.runViewer(revoked.token).waitForError(client.ErrRevoked)
+	waitForMetricRange(t, relay, `liverelay_joins_total{kind="sdk"}`, 0, 0)
+	viewer := cluster.runViewer(token)
+	waitUntil(t, func() error {
+		if viewer.GetStatistics().VideoFrameCount == 0 {
+			return errors.New("a valid token does not play without the stores")
+		}
+		return nil
+	})
+
+	// Without any running node that has the revocations, nobody is admitted.
+	for _, node := range cluster.Nodes {
+		node.Kill()
+	}
+	requireNoError(t, errors.Join(relay.Start(), cluster.GetNode("gateway-1").Start()))
+	waitForMetricRange(t, cluster.GetNode("gateway-1"), "liverelay_members", 2, 2)
+	refused := cluster.runViewer(revoked.token)
+	requireResponse(t, http.StatusServiceUnavailable, "POST", whepURL, revoked.token, buildOffer(signaling.WHEP))
+	waitForMetricRange(t, relay, `liverelay_responses_total{status="retry_after"}`, 4, math.Inf(1))
+	waitForMetricRange(t, relay, "liverelay_joins_total", 0, 0)
+	waitForMetricRange(t, relay, "liverelay_ready", 0, 0)
+	requireNoError(t, cluster.Start(newContext(t)))
+	refused.waitForError(client.ErrRevoked)
+	viewer.waitForFrames()
 }
 
 func TestAdminAPIDrainsARelay(t *testing.T) {

@@ -22,6 +22,20 @@ and needs no reasoning about whether a disk is old.
 - The first log format put the line break only before each entry. The fuzzer's seed of 40 zero bytes, which a crash can leave
   after the file has grown, joined the last acknowledged line and destroyed it. Each write now starts and ends with a line break.
 
+## Starting without a quorum
+The first version delayed only `/readyz`, for at most 10 s. The media port ignores readiness, so a starting relay admitted revoked
+tokens until its first copy, and for as long as the stores were down. Only the last option was built.
+
+| Option | Result |
+|---|---|
+| Refuse until two stores answer | A relay that restarts during a store outage is useless, although joins must not need the store. |
+| Trust any one store's disk | That store may have been down when the other two confirmed an entry. |
+| Keep a file on each relay | Relays would need disks, and the file lacks the entries from the downtime. |
+| Copy from nodes that are themselves synchronized | Chosen. The relay merges the reachable stores and 4 random members, and needs one synchronized source among them. |
+
+If every node has restarted and at most one store runs, no source qualifies and the region admits nobody.
+
 ## Limits
-Relays follow only their own region's stores. With all three down, a region keeps its known entries and learns no new ones, and a
-relay that restarts meanwhile has none. It serves anyway, because playback must survive the loss of the store.
+Relays follow only their own region's stores. With all three down, a region keeps its known entries and learns no new ones.
+A relay that is cut off from all stores keeps serving with the entries that it has.
+A store with a replaced disk counts towards a starting relay's quorum before it has copied its peers.

@@ -63,8 +63,6 @@ type node struct {
 	clockOffset atomic.Int64    // Nanoseconds. Nonzero only with the testing section.
 	isDraining  atomic.Bool
 	drainOnce   sync.Once
-
-	hasAwaitedRevocations atomic.Bool
 }
 
 // Run runs a node until ctx ends, then drains it. It returns early if a component fails.
@@ -104,12 +102,13 @@ func (n *node) start() (err error) {
 	}
 	n.registerMetrics()
 	n.startKeyTasks()
-	if err := n.startRevocations(); err != nil {
+	if err := n.openRevocations(); err != nil {
 		return err
 	}
 	if n.service, err = startRole(n); err != nil {
 		return err
 	}
+	n.startLoop(n.revocations.Run)
 	n.registerAdminHandlers()
 	rpcServer := noderpc.NewServer(n.Keyring.GetServerTLSConfig(), n.rpcMux)
 	if err := n.startHTTPServer("rpc.listen", n.config.RPC.Listen, rpcServer); err != nil {
@@ -140,8 +139,8 @@ func (n *node) checkReadiness() error {
 	if n.isDraining.Load() {
 		return errors.New("draining")
 	}
-	if !n.hasAwaitedRevocations.Load() {
-		return errors.New("fetching revocations from the store replicas")
+	if n.role != config.RoleStore && !n.revocations.IsSynchronized() {
+		return errors.New("fetching revocations: needs two store replicas, or a running node that has them")
 	}
 	if n.service.checkReadiness == nil {
 		return nil

@@ -32,7 +32,8 @@ func startRelay(n *node) (service, error) {
 		ListenAddress: settings.Listen.AddrPort, ShardCount: settings.ShardCount, DisableGSO: !settings.GSO,
 		SessionLifetime: settings.SessionLifetime, TicketLifetime: settings.TicketLifetime,
 		Keyring: n.Keyring, Tokens: n.Verifier, Store: n.startStoreClient(), Members: n.members, Cascade: manager,
-		GetAccessStatus: n.getAccessStatus, GetWallTime: n.getWallTime, Registerer: n.metrics, Logger: n.logger,
+		GetAccessStatus: n.getAccessStatus, CanCheckAccess: n.revocations.IsSynchronized,
+		GetWallTime: n.getWallTime, Registerer: n.metrics, Logger: n.logger,
 	})
 	if err != nil {
 		return service{}, err

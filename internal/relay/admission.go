@@ -73,9 +73,11 @@ func (s *shard) refuseOverdueHandshakes(now time.Time) {
 	}
 }
 
+func (r *Relay) isAdmitting() bool { return !r.isDraining.Load() && r.options.CanCheckAccess() }
+
 // hasViewerRoom reports whether the relay takes new viewers.
 func (r *Relay) hasViewerRoom() bool {
-	return !r.self.OriginOnly && !r.isDraining.Load() && r.viewerCount.Load() < int64(r.self.Capacity)
+	return !r.self.OriginOnly && r.isAdmitting() && r.viewerCount.Load() < int64(r.self.Capacity)
 }
 
 func (s *shard) canAdmitResume(now time.Time) bool {

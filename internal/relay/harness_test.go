@@ -82,6 +82,7 @@ func newHarness(tb testing.TB, capacity int) *harness {
 	relay := must(New(Options{
 		ListenAddress: anyPort, ShardCount: 1, SessionLifetime: time.Hour, TicketLifetime: 10 * time.Minute,
 		Keyring: h.deployment.Keyring, Tokens: h.deployment.Verifier, Store: h.store, Members: members, Cascade: manager,
+		CanCheckAccess:  func() bool { return true },
 		GetAccessStatus: func(auth.Identity, string) wire.Status { return h.accessStatus },
 		GetWallTime:     func() time.Time { return h.now }, Registerer: prometheus.NewRegistry(), Logger: logger,
 	}))

@@ -65,6 +65,8 @@ type Options struct {
 	Cascade *cascade.Manager
 	// GetAccessStatus returns StatusOK, or why identity may no longer use show. It must not block.
 	GetAccessStatus func(identity auth.Identity, show string) wire.Status
+	// CanCheckAccess is false until GetAccessStatus is reliable. Meanwhile viewers and hosts get a retry-after.
+	CanCheckAccess func() bool
 
 	// GetWallTime is the clock for tokens, tickets and session lifetimes. Timers do not use it.
 	GetWallTime func() time.Time

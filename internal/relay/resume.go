@@ -29,6 +29,7 @@ func (s *shard) handleResume(now time.Time, request inboundRequest) {
 		connection.handleAttemptCopy(now, request, key)
 		return
 	}
+	canAdmit := s.canAdmitResume(now) // First, because a status from before CanCheckAccess must admit nobody.
 	status := relay.getSessionStatus(tickets.Identity, tickets.Show, tickets.SessionExpiry)
 	if status == wire.StatusOK && !relay.options.GetWallTime().Before(tickets.Expiry) {
 		status = wire.StatusSpent
@@ -37,7 +38,7 @@ func (s *shard) handleResume(now time.Time, request inboundRequest) {
 		s.sendResponse(request.path, &key, &wire.Response{Transaction: request.Transaction, Status: status})
 		return
 	}
-	if !s.canAdmitResume(now) {
+	if !canAdmit {
 		s.sendResponse(request.path, &key, relay.buildRefusal(tickets.Show, request.Transaction))
 		return
 	}

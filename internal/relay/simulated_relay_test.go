@@ -56,6 +56,7 @@ func (r *simulatedRelay) startProcess() {
 	r.process = &Relay{self: r.member, options: Options{
 		SessionLifetime: r.sessionLifetime, TicketLifetime: r.ticketLifetime, Keyring: r.deployment.Keyring, Tokens: r.deployment.Verifier,
 		Store: r, Members: r, Cascade: cascade.NewManager(cascade.Options{Members: r, Logger: logger}), Logger: logger,
+		CanCheckAccess:  func() bool { return true },
 		GetAccessStatus: func(auth.Identity, string) wire.Status { return wire.StatusOK },
 		GetWallTime:     func() time.Time { return r.GetTime().Add(r.clockOffset) },
 	}}

@@ -74,16 +74,17 @@ func (r *Relay) RegisterHandlers(mux *http.ServeMux) {
 
 // checkWebRTCAdmission refuses before any public-key work.
 func (r *Relay) checkWebRTCAdmission(request *signaling.CreateSessionRequest) error {
+	// hasRoom comes first, because an access status from before CanCheckAccess must admit nobody.
+	hasRoom := r.hasViewerRoom() && r.webrtc.pool.GetQueueLength() < maxQueuedStepsPerWorker*r.webrtc.workerCount
+	if request.Protocol == signaling.WHIP {
+		hasRoom = r.isAdmitting() && r.sessionCounts[kindWHIP].Load() < maxHostCount
+	}
 	switch status := r.options.GetAccessStatus(request.Identity, request.Show); status {
 	case wire.StatusOK:
 	case wire.StatusShowEnded:
 		return &noderpc.Error{Status: http.StatusGone, Message: "the show has ended"}
 	default:
 		return &noderpc.Error{Status: http.StatusForbidden, Message: "access denied: " + status.String()}
-	}
-	hasRoom := r.hasViewerRoom() && r.webrtc.pool.GetQueueLength() < maxQueuedStepsPerWorker*r.webrtc.workerCount
-	if request.Protocol == signaling.WHIP {
-		hasRoom = !r.isDraining.Load() && r.sessionCounts[kindWHIP].Load() < maxHostCount
 	}
 	if !hasRoom {
 		return errNoRoom

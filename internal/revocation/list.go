@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/auth"
@@ -24,8 +25,10 @@ type Options struct {
 	StoreAddresses []string
 	// PeerRegions maps each other region to the node RPC addresses of a few of its nodes. Only stores use it.
 	PeerRegions map[string][]string
-	RPCClient   *noderpc.Client
-	Logger      *slog.Logger
+	// ListMemberAddresses returns the node RPC addresses of the other live relays and gateways. It is nil on stores.
+	ListMemberAddresses func() []string
+	RPCClient           *noderpc.Client
+	Logger              *slog.Logger
 }
 
 // List is a node's replica of the revocations. It is safe for concurrent use.
@@ -34,8 +37,8 @@ type List struct {
 	// instance names this process's sequence numbers.
 	instance string
 	// merged maps each entryKey to an Entry with the key's highest RevokedAt and Expiry.
-	merged       sync.Map
-	synchronized chan struct{}
+	merged         sync.Map
+	isSynchronized atomic.Bool
 
 	mutex        sync.Mutex
 	file         *logFile
@@ -54,7 +57,7 @@ type sequencedEntry struct {
 // Open returns a List, with the entries in options.Directory if that is set. Call Run next.
 func Open(options Options) (*List, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	l := &List{options: options, instance: rand.Text(), appended: make(chan struct{}), synchronized: make(chan struct{})}
+	l := &List{options: options, instance: rand.Text(), appended: make(chan struct{})}
 	if options.Directory == "" {
 		return l, nil
 	}

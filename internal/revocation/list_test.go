@@ -65,6 +65,15 @@ func (n *testNode) start(t *testing.T) {
 	t.Cleanup(n.stop)
 }
 
+func (n *testNode) waitUntilSynchronized(t *testing.T) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !n.IsSynchronized(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the list is not synchronized")
+		}
+	}
+}
+
 // newRegion returns three stores and a relay, all stopped.
 func newRegion(t *testing.T, keyring *auth.Keyring) (nodes []*testNode) {
 	client := noderpc.NewClient(keyring.GetClientTLSConfig())
@@ -113,7 +122,7 @@ func TestRevocationNeedsQuorumSurvivesRestartsAndCrossesRegions(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	requireNoError(t, relay.WaitUntilSynchronized(ctx))
+	relay.waitUntilSynchronized(t)
 	if !relay.IsRevoked(identity) || relay.GetEntryCount() != len(backlog)+1 {
 		t.Fatalf("the restarted relay has %d entries, expected %d", relay.GetEntryCount(), len(backlog)+1)
 	}
@@ -130,6 +139,44 @@ func TestRevocationNeedsQuorumSurvivesRestartsAndCrossesRegions(t *testing.T) {
 	}
 	if !remote[3].IsRevoked(identity) {
 		t.Error("the remote relay accepts the token")
+	}
+}
+
+func TestSynchronizationWithoutQuorumNeedsASynchronizedSource(t *testing.T) {
+	keyring := authtest.New(t).Keyring
+	nodes, restarted := newRegion(t, keyring), newRegion(t, keyring)[3]
+	survivor := nodes[3]
+	restarted.options = survivor.options
+	restarted.options.ListMemberAddresses = func() []string { return []string{survivor.address} }
+	for _, n := range nodes[1:] {
+		n.start(t)
+	}
+	identity, entry := makeToken("stolen")
+	requireNoError(t, survivor.Revoke(t.Context(), entry))
+	survivor.waitUntilSynchronized(t)
+	nodes[2].waitUntilSynchronized(t)
+	requireRevocation := func(source string) {
+		restarted.start(t)
+		defer restarted.stop()
+		if restarted.waitUntilSynchronized(t); !restarted.IsRevoked(identity) {
+			t.Errorf("the revocation was not copied from %s", source)
+		}
+	}
+
+	nodes[1].stop()
+	survivorMux := survivor.mux.Swap(http.NewServeMux())
+	requireRevocation("the one running store")
+
+	nodes[2].stop()
+	nodes[0].start(t) // It has missed the revocation.
+	survivor.mux.Store(survivorMux)
+	requireRevocation("the running relay")
+
+	survivor.stop()
+	survivor.start(t)
+	restarted.start(t)
+	if time.Sleep(4 * fallbackDelay); restarted.IsSynchronized() {
+		t.Error("a stale store and an unsynchronized relay have synchronized the list")
 	}
 }
 

@@ -38,6 +38,9 @@ type cursor struct {
 type page struct {
 	Entries []Entry `json:"entries"`
 	Next    cursor  `json:"next"`
+	// IsLast means that Next is the end of the log. IsSynchronized is the state of the sender.
+	IsLast         bool `json:"is_last"`
+	IsSynchronized bool `json:"is_synchronized"`
 }
 
 // RegisterHandlers serves the list to other nodes on the node RPC server.
@@ -81,35 +84,31 @@ func (l *List) Revoke(ctx context.Context, entry Entry) error {
 	return failure
 }
 
-// WaitUntilSynchronized returns once the list holds the entries of a majority of the region's stores,
-// and so every revocation confirmed in the region before this node started. It needs Run.
-func (l *List) WaitUntilSynchronized(ctx context.Context) error {
-	select {
-	case <-l.synchronized:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 // Run follows the other nodes' lists until ctx ends.
 func (l *List) Run(ctx context.Context) {
 	var followers sync.WaitGroup
 	defer followers.Wait()
-	var synchronizedCount atomic.Int64
+	var copiedStoreCount atomic.Int64
+	var hasSynchronizedSource atomic.Bool
 	for _, address := range l.options.StoreAddresses {
+		countStore := sync.OnceValue(func() int { return int(copiedStoreCount.Add(1)) })
 		followers.Go(func() {
-			l.followNode(ctx, address, sync.OnceFunc(func() {
-				if int(synchronizedCount.Add(1)) == l.getQuorum() {
-					close(l.synchronized)
+			l.followNode(ctx, address, func(last page) {
+				if countStore() >= l.getQuorum() {
+					l.isSynchronized.Store(true)
+				} else if last.IsSynchronized {
+					hasSynchronizedSource.Store(true)
 				}
-			}))
+			})
 		})
+	}
+	if l.options.ListMemberAddresses != nil {
+		followers.Go(func() { l.synchronizeWithoutQuorum(ctx, &hasSynchronizedSource) })
 	}
 	if l.file != nil {
 		for _, addresses := range l.options.PeerRegions {
 			for _, address := range addresses {
-				followers.Go(func() { l.followNode(ctx, address, func() {}) })
+				followers.Go(func() { l.followNode(ctx, address, func(page) {}) })
 			}
 		}
 	}
@@ -121,15 +120,10 @@ func (l *List) Run(ctx context.Context) {
 	}
 }
 
-func (l *List) followNode(ctx context.Context, address string, onCaughtUp func()) {
+func (l *List) followNode(ctx context.Context, address string, onCaughtUp func(last page)) {
 	var position cursor
 	for retryDelay := minRetryDelay; ctx.Err() == nil; {
-		callContext, cancel := context.WithTimeout(ctx, pollDuration+callTimeout)
-		response, err := noderpc.Call[cursor, page](callContext, l.options.RPCClient, address, pollPath, position)
-		cancel()
-		if err == nil {
-			err = l.addEntries(response.Entries)
-		}
+		response, err := l.copyPage(ctx, address, position, pollDuration+callTimeout)
 		if err != nil {
 			// One warning per outage, after the retries that a start-up race needs.
 			if retryDelay < maxRetryDelay && 2*retryDelay >= maxRetryDelay {
@@ -140,10 +134,20 @@ func (l *List) followNode(ctx context.Context, address string, onCaughtUp func()
 			continue
 		}
 		position, retryDelay = response.Next, minRetryDelay
-		if len(response.Entries) < maxPageSize {
-			onCaughtUp()
+		if response.IsLast {
+			onCaughtUp(response)
 		}
 	}
+}
+
+func (l *List) copyPage(ctx context.Context, address string, position cursor, timeout time.Duration) (page, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	response, err := noderpc.Call[cursor, page](ctx, l.options.RPCClient, address, pollPath, position)
+	if err != nil {
+		return response, err
+	}
+	return response, l.addEntries(response.Entries)
 }
 
 func waitForDuration(ctx context.Context, duration time.Duration) {
@@ -179,5 +183,5 @@ func (l *List) readPage(position cursor) (response page, appended <-chan struct{
 	if len(entries) > 0 {
 		position.Sequence = entries[len(entries)-1].sequence
 	}
-	return page{stripSequences(entries), position}, l.appended
+	return page{stripSequences(entries), position, start+len(entries) == len(l.log), l.IsSynchronized()}, l.appended
 }
