@@ -37,8 +37,6 @@ const (
 	socketBatchSize = 64
 	// wakeInterval lets a shard's datagrams and timers share one wake-up. See journal/forwarding.md.
 	wakeInterval = 2 * time.Millisecond
-	// spareProcessorCount run the node's other goroutines, because each shard keeps a processor while it waits.
-	spareProcessorCount = 2
 )
 
 // Membership is a *membership.List, or a simulation's replacement.
@@ -124,7 +122,6 @@ func (r *Relay) GetListenAddress() netip.AddrPort { return r.conns[0].GetLocalAd
 
 // Run serves until ctx ends or a socket fails, and then closes all sessions.
 func (r *Relay) Run(ctx context.Context) error {
-	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), len(r.shards)+spareProcessorCount))
 	group, ctx := errgroup.WithContext(ctx)
 	for _, shard := range r.shards {
 		group.Go(func() error { return shard.run(ctx) })

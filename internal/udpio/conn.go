@@ -31,7 +31,7 @@ type Options struct {
 	// DisableGSO is for drivers that accept segmented sends and discard them.
 	DisableGSO bool
 	// WakeInterval, if set, is the least time between two wake-ups of ReadBatch on Linux, and so the most
-	// delay that it adds. A waiting ReadBatch then occupies a thread and one of GOMAXPROCS.
+	// delay that it adds.
 	WakeInterval time.Duration
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"syscall"
 	"unsafe"
 
@@ -120,7 +121,9 @@ func (s *socket) receiveBatch(datagrams []Datagram, shouldWait bool) ([]Datagram
 	var err error
 	if shouldWait {
 		err = s.raw.Read(call.tryInvoke)
-	} else {
+	}
+	// A read whose deadline has already passed makes no attempt.
+	if !shouldWait || errors.Is(err, os.ErrDeadlineExceeded) {
 		err = s.raw.Control(call.invoke)
 	}
 	if err != nil || call.errno == unix.EAGAIN || call.errno == unix.EINTR {

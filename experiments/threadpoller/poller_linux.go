@@ -1,4 +1,6 @@
-package udpio
+// Package threadpoller is a rejected way for a shard to wait: blocking system calls keep the runtime's
+// monitor thread busy, which costs as much as the saved wake-ups. See journal/forwarding.md.
+package threadpoller
 
 import (
 	"errors"
@@ -11,9 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// threadPoller waits for a socket on the calling thread, at most once per interval. The runtime's poller
+// Poller waits for a socket on the calling thread, at most once per interval. The runtime's poller
 // would wake a thread for every datagram, whether or not a goroutine waits. See journal/forwarding.md.
-type threadPoller struct {
+type Poller struct {
 	interval     time.Duration
 	lastWakeTime time.Time
 	start        time.Time
@@ -26,26 +28,17 @@ type threadPoller struct {
 	socket, event int
 }
 
-// moderateWakeups moves the socket from the runtime's poller to a threadPoller, and closes udp.
-func (s *socket) moderateWakeups(udp *net.UDPConn, interval time.Duration) (poller, error) {
-	p := &threadPoller{interval: interval, start: time.Now()}
-	var err error
-	if p.event, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
+// New takes ownership of a non-blocking socket that the runtime's poller does not watch.
+func New(socket int, interval time.Duration) (*Poller, error) {
+	event, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err != nil {
 		return nil, err
 	}
-	err = controlSocket(s.raw, func(fd int) (err error) {
-		p.socket, err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
-		return err
-	})
-	if err != nil {
-		return nil, errors.Join(err, unix.Close(p.event))
-	}
-	s.raw = p
-	return p, udp.Close()
+	return &Poller{interval: interval, start: time.Now(), socket: socket, event: event}, nil
 }
 
 // Control calls operation with the socket.
-func (p *threadPoller) Control(operation func(fd uintptr)) error {
+func (p *Poller) Control(operation func(fd uintptr)) error {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	if p.isClosed.Load() {
@@ -56,7 +49,7 @@ func (p *threadPoller) Control(operation func(fd uintptr)) error {
 }
 
 // Read calls tryRead until it returns true or the deadline passes.
-func (p *threadPoller) Read(tryRead func(fd uintptr) bool) error {
+func (p *Poller) Read(tryRead func(fd uintptr) bool) error {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	defer func() { p.lastWakeTime = time.Now() }()
@@ -75,7 +68,7 @@ func (p *threadPoller) Read(tryRead func(fd uintptr) bool) error {
 	return net.ErrClosed
 }
 
-func (p *threadPoller) waitForEvent() error {
+func (p *Poller) waitForEvent() error {
 	p.isWaiting.Store(true)
 	defer p.isWaiting.Store(false)
 	var timeout *unix.Timespec
@@ -94,12 +87,12 @@ func (p *threadPoller) waitForEvent() error {
 	return err
 }
 
-func (p *threadPoller) signalEvent(uintptr) {
+func (p *Poller) signalEvent(uintptr) {
 	_, _ = unix.Write(p.event, []byte{1, 0, 0, 0, 0, 0, 0, 0}) // Fails only if the event is already set.
 }
 
 // SetReadDeadline also applies to a Read in progress.
-func (p *threadPoller) SetReadDeadline(deadline time.Time) error {
+func (p *Poller) SetReadDeadline(deadline time.Time) error {
 	var offset time.Duration
 	if !deadline.IsZero() {
 		offset = max(deadline.Sub(p.start), 1)
@@ -111,7 +104,7 @@ func (p *threadPoller) SetReadDeadline(deadline time.Time) error {
 }
 
 // Close ends a Read in progress and closes the socket.
-func (p *threadPoller) Close() error {
+func (p *Poller) Close() error {
 	if p.isClosed.Swap(true) {
 		return net.ErrClosed
 	}
