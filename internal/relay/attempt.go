@@ -5,11 +5,15 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/udpio"
 	"github.com/liverelay/liverelay/internal/wire"
 )
 
 // maxReplyCopies limits the replies to the copies that arrived before the answer was ready.
 const maxReplyCopies = 3
+
+// minPaddingBudget leaves room for a media packet and keepalives behind a padded reply.
+const minPaddingBudget = udpio.MaxDatagramSize * 5 / 2
 
 // attempt is the part of a connection that lasts from the first request to the client's Finished. It is
 // also the reply cache for copies of that request.
@@ -57,20 +61,25 @@ func (c *connection) handleAttemptCopy(now time.Time, request inboundRequest, ke
 	if c.state == stateQueued {
 		return
 	}
-	c.answerAttempt()
+	c.answerAttempt(false)
 	if c.state == stateOpen {
 		c.rewindMedia(now, request.Continuation, hasMoved)
 	}
 }
 
 // answerAttempt sends the server flight or the rejection, once for each unanswered copy.
-func (c *connection) answerAttempt() {
+// With precedesMedia the last copy has the full size, so that it shares one GSO send with the first media
+// packet, and a preempted thread cannot send one without the other.
+func (c *connection) answerAttempt(precedesMedia bool) {
 	response := &wire.Response{Transaction: c.transaction, Status: c.rejection}
 	if c.state != stateRejected {
 		response.Connection, response.DTLS = c.connectionID, c.attempt.serverFlight
 		response.Challenge = c.shard.relay.computeChallenge(c.path, uint64(c.connectionID))
 	}
-	for range min(c.attempt.unansweredCount, maxReplyCopies) {
+	for remainingCount := min(c.attempt.unansweredCount, maxReplyCopies); remainingCount > 0; remainingCount-- {
+		if precedesMedia && remainingCount == 1 && c.budget >= minPaddingBudget {
+			response.PaddedSize = udpio.MaxDatagramSize
+		}
 		c.sendOnPath(&c.attempt.key, response)
 	}
 	c.attempt.unansweredCount = 0

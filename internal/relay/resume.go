@@ -87,7 +87,7 @@ func (c *connection) finishResume(now time.Time, redeemErr error) {
 	default:
 		c.reject(wire.StatusNoQuorum)
 	}
-	c.answerAttempt()
+	c.answerAttempt(c.state == stateOpen)
 	if c.state == stateOpen {
 		c.pollMedia(now) // The first packet follows the flight, however many sessions are due.
 	}

@@ -60,6 +60,8 @@ type Response struct {
 	RetryAfter time.Duration
 	Alternates []Relay
 	DTLS       []byte
+	// PaddedSize is the size to which Encode pads the datagram. Parse leaves it 0.
+	PaddedSize int
 }
 
 // Encode returns the response as a datagram, signed unless key is nil. It writes at most MaxAlternates
@@ -85,7 +87,7 @@ func (r *Response) Encode(key *Key) []byte {
 	} else if r.Status == StatusOK {
 		messageType = typeSuccessResponse
 	}
-	return encodeMessage(messageType, r.Transaction, body, r.DTLS, key, 0)
+	return encodeMessage(messageType, r.Transaction, body, r.DTLS, key, r.PaddedSize)
 }
 
 // Parse replaces r with the response in datagram. It does not verify integrity.
