@@ -10,7 +10,7 @@ Zero violations can mean a correct system, a blind check or a run without eviden
 |---|---|
 | Switches in the binary | Not built: a setting that breaks a promise would ship. |
 | Edited records | Kept as unit tests. They take milliseconds, but do not show that the generator records the evidence. |
-| Source mutations through `go build -overlay` | Kept. 26 to 40 s each on a busy machine, so the default test applies all in one build, and `-each-mutation` runs them alone. |
+| Source mutations through `go build -overlay` | Kept. 26 to 40 s each on a busy machine, so the default test uses two builds, and `-each-mutation` runs them alone. |
 
 Each mutation alone, in a 12 s run with 120 viewers:
 
@@ -24,7 +24,7 @@ Each mutation alone, in a 12 s run with 120 viewers:
 | The SDK keeps old keys | 6 `old_epoch_packet_accepted` |
 | Key derivation omits the token | 12 `unbound_request_accepted`, of 12 requests |
 
-Wrong guess: the test first expected only `resume_without_quorum` from the unchecked resume, and failed. The audit was right, because two relays then approve one ticket during the partition.
+Wrong guess: the test first expected only `resume_without_quorum` from the unchecked resume, and failed. The audit was right, because two relays then approve one ticket during the partition. That mutation has a build of its own, or its double redemptions would hide an audit that misses those of a defective store.
 
 ## Choices where a definition allows two readings
 
