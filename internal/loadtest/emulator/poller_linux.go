@@ -102,24 +102,33 @@ func newPoller(worker *Worker) (*poller, error) {
 	return p, nil
 }
 
+// OpenSocket returns the descriptor of a non-blocking UDP socket with a worker's options.
+func OpenSocket() (int, error) {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	err = errors.Join(
+		unix.BindToDevice(descriptor, "lo"),
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_PKTINFO, 1),
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, udpio.SocketBufferSize),
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, udpio.SocketBufferSize),
+		unix.Bind(descriptor, &unix.SockaddrInet4{}))
+	if err != nil {
+		return 0, errors.Join(err, unix.Close(descriptor))
+	}
+	return descriptor, nil
+}
+
 // openSockets opens sockets until there are count.
 func (p *poller) openSockets(count int) error {
 	for len(p.sockets) < count {
-		descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+		descriptor, err := OpenSocket()
 		if err != nil {
 			return fmt.Errorf("open UDP socket %d of a worker: %w", len(p.sockets)+1, err)
 		}
-		err = errors.Join(
-			unix.BindToDevice(descriptor, "lo"),
-			unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_PKTINFO, 1),
-			unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
-			unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, udpio.SocketBufferSize),
-			unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, udpio.SocketBufferSize),
-			unix.Bind(descriptor, &unix.SockaddrInet4{}))
 		p.sockets, p.events = append(p.sockets, socket{descriptor: descriptor}), append(p.events, unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN})
-		if err != nil {
-			return fmt.Errorf("configure UDP socket %d of a worker: %w", len(p.sockets), err)
-		}
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -39,6 +40,7 @@ type Report struct {
 	MetricsByLink      map[string]map[string]metrics.Statistics `json:"metrics_by_link"`
 	RecoveryByCause    map[string]metrics.Statistics            `json:"recovery_ms_by_cause"`
 	SlowestFirstFrames []TailGroup                              `json:"slowest_first_frames"`
+	NeverServedCount   int                                      `json:"never_served_count"`
 	Excluded           map[string]int                           `json:"excluded"`
 	Runs               []RunSummary                             `json:"runs"`
 
@@ -118,6 +120,11 @@ func (r *Report) addStatistics(definition *scenario.Scenario) {
 		}
 	}
 	r.SlowestFirstFrames, r.Excluded = groupSlowestJoins(r.samples, r.linkNames), r.samples.Excluded
+	for _, firstFrameMs := range r.samples.GetSortedValues("first_frame_ms", scenario.Filter{}) {
+		if math.IsInf(firstFrameMs, 1) {
+			r.NeverServedCount++
+		}
+	}
 	var cpuSeconds float64
 	for _, run := range r.Runs {
 		for _, process := range run.Processes {

@@ -116,3 +116,13 @@ func TestOutputFiles(t *testing.T) {
 		}
 	}
 }
+
+func TestNeverServedCountIsNotLimitedToTheSlowestPercent(t *testing.T) {
+	run := newRun(t, metLimit, 60)
+	for _, viewer := range run.Viewers[:5] {
+		viewer.Taps[0].Frames = nil
+	}
+	if report, _ := generateReport(t, run); report.NeverServedCount != 5 {
+		t.Errorf("NeverServedCount = %d, expected 5", report.NeverServedCount)
+	}
+}

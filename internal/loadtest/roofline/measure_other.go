@@ -1,0 +1,10 @@
+//go:build !linux
+
+package roofline
+
+import "errors"
+
+// MeasureCost needs Linux.
+func MeasureCost(_, _ int) (Cost, error) {
+	return Cost{}, errors.New("the roofline needs sendmmsg and UDP GSO, which only Linux has")
+}
