@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"net/http"
 	"runtime"
 	"slices"
 	"strings"
@@ -99,34 +100,34 @@ func saturateCPUs(threadCount int) (stop func()) {
 
 // measurePhase logs the means over the serving relays. No node fails during run, so any departure is false.
 func (c *treeCluster) measurePhase(phase string, run func()) {
-	type sample struct {
-		mean float64
-		time time.Time
+	names := [...]string{
+		"liverelay_gossip_sent_packets_total", "liverelay_gossip_sent_bytes_total", "process_cpu_seconds_total",
+		"process_resident_memory_bytes", "liverelay_upstream_links_opened_total", "liverelay_member_departures_total",
 	}
-	takeSamples := func() (samples []sample) {
-		for _, name := range []string{
-			"liverelay_gossip_sent_packets_total", "liverelay_gossip_sent_bytes_total", "process_cpu_seconds_total",
-			"process_resident_memory_bytes", "liverelay_upstream_links_opened_total", "liverelay_member_departures_total",
-		} {
-			sum := 0.0
-			for _, relay := range c.listServingRelays() {
-				value, err := relay.GetMetric(c.t.Context(), name)
+	relays := c.listServingRelays()
+	// One scrape per relay, because a scrape costs the relay CPU time.
+	fetchMeans := func() (means [len(names)]float64, startTime time.Time) {
+		startTime = time.Now()
+		for _, relay := range relays {
+			body, err := relay.CallAdmin(c.t.Context(), http.MethodGet, "/metrics", nil)
+			requireNoError(c.t, err)
+			for index, name := range names {
+				var value float64
+				_, rest, _ := strings.Cut(string(body), "\n"+name+" ")
+				_, err := fmt.Sscan(rest, &value)
 				requireNoError(c.t, err)
-				sum += value
+				means[index] += value / float64(len(relays))
 			}
-			samples = append(samples, sample{sum / float64(len(c.listServingRelays())), time.Now()})
 		}
-		return samples
+		return means, startTime
 	}
-	before := takeSamples()
+	before, startTime := fetchMeans()
 	run()
-	after := takeSamples()
-	getIncrease := func(index int) float64 { return after[index].mean - before[index].mean }
-	getRate := func(index int) float64 {
-		return getIncrease(index) / after[index].time.Sub(before[index].time).Seconds()
-	}
+	after, endTime := fetchMeans()
+	getIncrease := func(index int) float64 { return after[index] - before[index] }
+	getRate := func(index int) float64 { return getIncrease(index) / endTime.Sub(startTime).Seconds() }
 	c.t.Logf("%s: per relay %.1f gossip packets/s, %.2f kB/s, %.2f%% of a core, %.0f MB, %.2f new upstream links, %.2f false failure detections",
-		phase, getRate(0), getRate(1)/1e3, 100*getRate(2), after[3].mean/1e6, getIncrease(4), getIncrease(5))
+		phase, getRate(0), getRate(1)/1e3, 100*getRate(2), after[3]/1e6, getIncrease(4), getIncrease(5))
 }
 
 func (c *treeCluster) listServingRelays() []*localcluster.Node {

@@ -56,8 +56,9 @@ alarm costs a handshake and never a frame. The same rule moves links after a mem
 With real processes on loopback, a paused, killed or drained parent left its subtree's viewers no missing frame and no reconnect.
 The playout buffer covered the gap: at most 70 ms between rendered frames, over five runs on a busy machine.
 
-`TestFleet` with 30 relays failed once, at the lowest priority on 2 cores of a machine with a load average near 100. Viewers lost
-frames, and each relay opened 14 needless links, but gossip declared no live relay dead and playback recovered. With 10 relays it passed.
+`TestFleet` failed its continuity check in four of five runs with 15 or 30 relays, on an 8-core machine with a load average of up to 150
+from other work. Viewers lost frames or reconnected, and each relay opened up to 16 needless links. Gossip declared no live relay
+dead, and playback recovered. CPU starvation is the likely cause, but only a run on a quiet machine can confirm that.
 
 ## Not handled
 A parent that delivers steadily but late is kept. Only silence causes re-parenting.
