@@ -121,7 +121,7 @@ func (c *Cluster) loadKeys() (err error) {
 // Start starts every stopped node and calls WaitUntilReady.
 func (c *Cluster) Start(ctx context.Context) error {
 	for _, node := range c.Nodes {
-		if node.IsRunning() {
+		if node.IsRunning() || node.IsSpare {
 			continue
 		}
 		if err := node.Start(); err != nil {

@@ -31,6 +31,8 @@ type Node struct {
 	Niceness int
 	// Environment holds additional NAME=value variables.
 	Environment []string
+	// IsSpare keeps Cluster.Start from starting the node.
+	IsSpare bool
 
 	cluster    *Cluster
 	startMutex sync.Mutex

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/config"
@@ -15,19 +16,23 @@ const (
 )
 
 // WaitUntilReady waits until every node is ready, and every relay and gateway knows all the
-// members of its region. All nodes must be running.
+// members of its region. All nodes but the spares must be running.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
-	for _, node := range c.Nodes {
+	nodes := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *Node) bool { return node.IsSpare && !node.IsRunning() })
+	memberCounts := map[string]int{}
+	for _, node := range nodes {
+		if node.Role != config.RoleStore {
+			memberCounts[node.Region]++
+		}
 		if err := node.WaitUntilReady(ctx); err != nil {
 			return err
 		}
 	}
-	for _, node := range c.Nodes {
+	for _, node := range nodes {
 		if node.Role == config.RoleStore {
 			continue
 		}
-		memberCount := len(c.ListNodes(config.RoleRelay, node.Region)) + len(c.ListNodes(config.RoleGateway, node.Region))
-		if err := node.WaitForMetric(ctx, "liverelay_members", float64(memberCount)); err != nil {
+		if err := node.WaitForMetric(ctx, "liverelay_members", float64(memberCounts[node.Region])); err != nil {
 			return err
 		}
 	}

@@ -40,6 +40,8 @@ type Service struct {
 	// external server has regions without relays, and no Keyrings.
 	Relays   [][]*Relay
 	Keyrings []*auth.Keyring
+	// SpareRelays start during the run, so no viewer has them as entries.
+	SpareRelays []*Relay
 	// TLSConfig authenticates the HTTPS endpoints.
 	TLSConfig       *tls.Config
 	SignToken       func(show string, role auth.Role) (string, error)
@@ -81,7 +83,7 @@ type group struct {
 // New plans the arrivals and signs their tokens.
 func New(options Options) (*Audience, error) {
 	a := &Audience{Options: options, population: newPopulation(options.Scenario, options.Scale), relaysByAddress: map[netip.AddrPort]*Relay{}}
-	for _, relay := range slices.Concat(options.Relays...) {
+	for _, relay := range append(slices.Concat(options.Relays...), options.SpareRelays...) {
 		a.relaysByAddress[relay.Address] = relay
 	}
 	for range options.Scale.RegionShares {

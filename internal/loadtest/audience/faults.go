@@ -2,6 +2,7 @@ package audience
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
@@ -9,23 +10,22 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 )
 
-// MarkRelayFault records a disruption for the viewers of the target relay, and for those whose
-// show reaches their relay through it.
-func (a *Audience) MarkRelayFault(cause string, start time.Time, target record.NodeIndex, isFedByTarget func(relay record.NodeIndex, show int) bool) {
+// MarkRelayFault records a disruption for the viewers of the target relays, and for those whose
+// show reaches their relay through one of them.
+func (a *Audience) MarkRelayFault(cause string, start time.Time, targets []record.NodeIndex, isFedByTarget func(relay record.NodeIndex, show int) bool) {
 	a.visitViewers(func(_ time.Time, v *viewer) {
-		if v.relay != nil && (v.relay.Index == target || isFedByTarget(v.relay.Index, v.show)) {
+		if v.relay != nil && (slices.Contains(targets, v.relay.Index) || isFedByTarget(v.relay.Index, v.show)) {
 			index := v.addDisruption(cause, start, start, false)
-			v.record.Disruptions[index].Upstream = v.relay.Index != target
+			v.record.Disruptions[index].Upstream = !slices.Contains(targets, v.relay.Index)
 		}
 	})
 }
 
-// MarkBackboneFault records a disruption for the viewers whose show crosses the backbone of region.
-// Hosts publish in region 1, so its backbone feeds all the others.
-func (a *Audience) MarkBackboneFault(start time.Time, region int) {
+// MarkRegionalFault records an upstream disruption for the viewers of each affected region.
+func (a *Audience) MarkRegionalFault(cause string, start time.Time, isAffected func(region int) bool) {
 	a.visitViewers(func(_ time.Time, v *viewer) {
-		if v.record.Region != 1 && (region == 1 || region == v.record.Region) {
-			index := v.addDisruption(scenario.BackboneDegrade, start, start, false)
+		if isAffected(v.record.Region) {
+			index := v.addDisruption(cause, start, start, false)
 			v.record.Disruptions[index].Upstream = true
 		}
 	})

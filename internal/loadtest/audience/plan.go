@@ -90,7 +90,7 @@ func (a *Audience) planViewers() error {
 	for index, arrival := range a.Scenario.Arrivals {
 		for _, seconds := range drawTapTimes(arrival, a.Scale.JoinsPerS, a.newRandom(streamArrivals, index)) {
 			if seconds < a.Scenario.DurationS {
-				a.viewers = append(a.viewers, &viewer{firstTapTime: scenario.FromSeconds(seconds), contactsOneRelay: arrival.FirstContact != ""})
+				a.viewers = append(a.viewers, &viewer{firstTapTime: scenario.FromSeconds(seconds), contactsOneRelay: arrival.FirstContact != "", show: arrival.Show})
 			}
 		}
 	}
@@ -117,7 +117,7 @@ func (a *Audience) planViewers() error {
 func (v *viewer) drawTraits() {
 	behaviour, traits := &v.Scenario.Audience, &v.record
 	v.random = v.newRandom(streamViewer, traits.ID)
-	traits.Region, v.show = v.population.regions.drawIndex(v.random)+1, v.population.shows.drawIndex(v.random)+1
+	traits.Region, v.show = v.population.regions.drawIndex(v.random)+1, cmp.Or(v.show, v.population.shows.drawIndex(v.random)+1)
 	if traits.Pinned {
 		traits.Region = 1
 	}

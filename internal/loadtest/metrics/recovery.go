@@ -77,6 +77,7 @@ func (c *collector) analyzeDisruptions(viewer *record.Viewer) (incidents []incid
 		}
 		current := incident{Disruption: disruption, tap: tap, observationEnd: tap.EndTime, endReason: "left"}
 		current.labels = c.newLabels(viewer, tap, max(disruption.Start, 0), disruption.RecoveryStart, []string{disruption.Cause})
+		current.labels.isDownstream = disruption.Upstream
 		if tap.EndReason == record.EndOfRun {
 			current.endReason = "end_of_run"
 		}

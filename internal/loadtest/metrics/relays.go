@@ -47,18 +47,9 @@ func (c *collector) addFeedSamples() {
 		show  int
 	}
 	isNeeded, isFed := map[pair]bool{}, map[pair]bool{}
-	for _, viewer := range c.run.Viewers {
-		for _, tap := range viewer.Taps {
-			admissions := listAdmissions(tap)
-			for index, admission := range admissions {
-				end := tap.EndTime
-				if index+1 < len(admissions) {
-					end = admissions[index+1].AnswerTime
-				}
-				key := pair{admission.Relay, tap.Show}
-				isNeeded[key] = isNeeded[key] || end > c.run.EndTime-idleFeedTimeout
-			}
-		}
+	for _, current := range c.listConnections() {
+		key := pair{current.relay, current.show}
+		isNeeded[key] = isNeeded[key] || current.End > c.run.EndTime-idleFeedTimeout
 	}
 	for nodeIndex, node := range c.run.Nodes {
 		for _, feed := range node.Feeds {
@@ -67,7 +58,7 @@ func (c *collector) addFeedSamples() {
 		}
 	}
 	for key, needed := range isNeeded {
-		if !needed && key.relay != record.UnknownNode && !c.run.Nodes[key.relay].Ingest {
+		if !needed && !c.run.Nodes[key.relay].Ingest {
 			c.addShare("idle_feed_pct", &labels{
 				runIndex: c.runIndex, region: c.run.Nodes[key.relay].Region, encoder: c.run.Shows[key.show-1].Encoder, time: c.duration,
 			}, isFed[key])

@@ -18,6 +18,7 @@ type labels struct {
 	link, encoder           string
 	isUngated               bool
 	isBystander, isColdShow bool
+	isDownstream            bool
 	causes                  []string
 	time                    time.Duration // When the tap or the cause began.
 }
@@ -37,6 +38,7 @@ func (l *labels) matchesFilter(filter scenario.Filter) bool {
 		(filter.Cause == "" || slices.Contains(l.causes, filter.Cause)) &&
 		(filter.WindowS.IsZero() || filter.WindowS.Contains(l.time.Seconds())) &&
 		(filter.Cohort != scenario.CohortBystander || l.isBystander) &&
+		(filter.Cohort != scenario.CohortDownstream || l.isDownstream) &&
 		(filter.Cohort != scenario.CohortColdShow || l.isColdShow)
 }
 
@@ -80,6 +82,7 @@ func (s *Set) AddRun(runIndex int, run *record.Run) {
 		for _, tap := range viewer.Taps {
 			tapLabels := c.labelTap(viewer, tap)
 			c.addJoinSamples(viewer, tap, tapLabels)
+			c.addRedirectSamples(tap, tapLabels)
 			c.addAttemptSamples(viewer, tap, tapLabels, incidents)
 			c.addPlaybackSamples(tap, tapLabels, incidents)
 		}
@@ -88,6 +91,8 @@ func (s *Set) AddRun(runIndex int, run *record.Run) {
 	}
 	c.addSlotSamples()
 	c.addFeedSamples()
+	c.addLoadSamples()
+	c.addCopySamples()
 }
 
 func (s *Set) addSample(metric string, sampleLabels *labels, value float64) {

@@ -95,6 +95,8 @@ type Feed struct {
 	Show int
 	// ChildCount is the number of downstream relays.
 	ChildCount int
+	// CrossesRegions is true if the parent is in another region.
+	CrossesRegions bool
 }
 
 // Show is what one host published.
@@ -118,9 +120,9 @@ type Fault struct {
 	Region int
 	// Interval ends when the fault was lifted or the node was started again.
 	Interval
-	// Nodes is the resolved target relay, or the store replicas.
+	// Nodes is the resolved targets.
 	Nodes []NodeIndex
-	// Detail is the disk of a store_kill, or the drops of a relay_partition.
+	// Detail is the disk of a store_kill, the drops of a relay_partition, or the phase of a key_rotation.
 	Detail string
 }
 

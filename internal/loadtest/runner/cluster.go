@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -34,7 +35,7 @@ func getRegionName(region int) string { return fmt.Sprintf("region%d", region) }
 
 func (e *execution) startCluster() error {
 	var regions []localcluster.Region
-	nodeCount := 1
+	nodeCount := 1 + e.scale.SpareRelays
 	for index, relayCount := range e.scale.Relays {
 		regions = append(regions, localcluster.Region{Name: getRegionName(index + 1), RelayCount: relayCount, GatewayCount: 1})
 		nodeCount += relayCount + config.StoreReplicaCount + 1
@@ -43,11 +44,12 @@ func (e *execution) startCluster() error {
 		return fmt.Errorf("scale %s needs %d processes, expected at most %d on %d cores", e.ScaleName, nodeCount, maxNodesPerCore*len(e.cpus), len(e.cpus))
 	}
 	regions[0].OriginCount = 1
+	regions[0].RelayCount += e.scale.SpareRelays
 	cluster, err := localcluster.New(localcluster.Options{Executable: e.Executable, Directory: filepath.Join(e.Directory, ClusterDirectoryName), Regions: regions})
 	if err != nil {
 		return err
 	}
-	e.closeCluster = cluster.Close
+	e.closeCluster, e.keys = cluster.Close, cluster.Keys
 	e.addNodes(cluster, regions)
 	for _, step := range []func() error{
 		e.pinRelays, func() error { return e.enableGatewayTLS(cluster) }, e.startStoreProxies, e.startBackbone, func() error { return e.describeService(cluster) },
@@ -75,10 +77,12 @@ func (e *execution) addNodes(cluster *localcluster.Cluster, regions []localclust
 		e.nodes = append(e.nodes, n)
 		process.Environment, settings.Testing, settings.Relay.Capacity = e.NodeEnvironment, &config.Testing{}, e.scale.RelayCapacity
 		if n.isRelay() {
+			settings.Relay.TicketLifetime = cmp.Or(scenario.FromSeconds(e.Scenario.Config.TicketLifetimeS), settings.Relay.TicketLifetime)
+			settings.Relay.DrainTimeout = cmp.Or(scenario.FromSeconds(e.Scenario.Config.DrainTimeoutS), settings.Relay.DrainTimeout)
 			n.relay = &audience.Relay{Index: n.index, ID: wire.DeriveRelayID(process.Name), Region: region, Address: settings.Relay.Listen.AddrPort}
 			if !n.record.Ingest {
 				process.Niceness = relayNiceness
-				e.service.Relays[region-1] = append(e.service.Relays[region-1], n.relay)
+				e.addServingRelay(n)
 			}
 		}
 		if process.Role == config.RoleStore {
@@ -93,6 +97,16 @@ func (e *execution) addNodes(cluster *localcluster.Cluster, regions []localclust
 	}
 }
 
+// addServingRelay makes each relay beyond its region's count a spare.
+func (e *execution) addServingRelay(n *node) {
+	if index := n.record.Region - 1; len(e.service.Relays[index]) < e.scale.Relays[index] {
+		e.service.Relays[index] = append(e.service.Relays[index], n.relay)
+		return
+	}
+	n.process.IsSpare, n.isDown = true, true
+	e.service.SpareRelays = append(e.service.SpareRelays, n.relay)
+}
+
 // listNodes returns the nodes of a role in one region.
 func (e *execution) listNodes(role config.Role, region int) []*node {
 	return slices.DeleteFunc(slices.Clone(e.nodes), func(n *node) bool { return n.record.Role != string(role) || n.record.Region != region })
@@ -100,7 +114,7 @@ func (e *execution) listNodes(role config.Role, region int) []*node {
 
 // pinRelays gives each relay that takes viewers its own cores, and confines everything else to the rest.
 func (e *execution) pinRelays() error {
-	coreCount, relays := e.scale.RelayCores, slices.Concat(e.service.Relays...)
+	coreCount, relays := e.scale.RelayCores, append(slices.Concat(e.service.Relays...), e.service.SpareRelays...)
 	if coreCount == 0 {
 		return nil
 	}

@@ -2,8 +2,10 @@ package runner
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -31,6 +33,16 @@ type activeFault struct {
 	startTime, endTime time.Time
 	nodes              []*node
 }
+
+func (f *activeFault) listNodeIndexes() (indexes []record.NodeIndex) {
+	for _, n := range f.nodes {
+		indexes = append(indexes, n.index)
+	}
+	return indexes
+}
+
+// instantKinds are the faults that do not last to the end of the run without for_s.
+var instantKinds = []string{scenario.HostReconnect, scenario.CGNATReset, scenario.Raid, scenario.RelayAdd, scenario.RollingRestart, scenario.KeyRotation}
 
 // faultSchedule is the state that one fault leaves for the next.
 type faultSchedule struct {
@@ -67,28 +79,21 @@ func (e *execution) runFaults() {
 }
 
 func (s *faultSchedule) resolveFault(fault *activeFault) error {
-	isRelayFault, isStoreFault := slices.Contains(scenario.RelayFaultKinds, fault.Kind), slices.Contains(scenario.StoreFaultKinds, fault.Kind)
 	switch {
-	case fault.region > len(s.scale.Relays):
-		return fmt.Errorf("region = %d, and the scale has %d", fault.region, len(s.scale.Relays))
+	case max(fault.region, fault.ToRegion) > len(s.scale.Relays):
+		return fmt.Errorf("region = %d, and the scale has %d", max(fault.region, fault.ToRegion), len(s.scale.Relays))
 	case max(fault.Show, fault.ToShow) > s.scale.Shows:
 		return fmt.Errorf("show = %d, and the scale has %d", max(fault.Show, fault.ToShow), s.scale.Shows)
-	case s.External != nil && (isRelayFault || isStoreFault || fault.Kind == scenario.BackboneDegrade):
+	case s.External != nil && !slices.Contains(scenario.ClientFaultKinds, fault.Kind):
 		return errors.New("the server is external")
-	case isRelayFault:
-		if s.previousTarget = s.findTarget(fault); s.previousTarget == nil {
-			return fmt.Errorf("no relay matches target = %q", fault.Target)
-		}
-		fault.nodes = []*node{s.previousTarget}
-	case isStoreFault:
-		for _, replica := range fault.Replicas {
-			fault.nodes = append(fault.nodes, s.listNodes(config.RoleStore, fault.region)[replica-1])
-		}
+	}
+	if err := s.resolveNodes(fault); err != nil {
+		return err
 	}
 	duration := fault.ForS.DrawSeconds(fault.random)
 	if fault.RestartAfterS != nil {
 		duration = scenario.FromSeconds(*fault.RestartAfterS)
-	} else if duration == 0 && fault.Disk == "" && !slices.Contains([]string{scenario.HostReconnect, scenario.CGNATReset, scenario.Raid}, fault.Kind) {
+	} else if duration == 0 && fault.Disk == "" && !slices.Contains(instantKinds, fault.Kind) {
 		duration = permanent
 	}
 	fault.startTime = time.Now()
@@ -96,9 +101,44 @@ func (s *faultSchedule) resolveFault(fault *activeFault) error {
 	return nil
 }
 
-// findTarget returns nil if no relay matches.
-func (s *faultSchedule) findTarget(fault *activeFault) *node {
+func (s *faultSchedule) resolveNodes(fault *activeFault) error {
+	switch {
+	case slices.Contains(scenario.RelayFaultKinds, fault.Kind):
+		if fault.nodes = s.findTargets(fault); len(fault.nodes) == 0 {
+			return fmt.Errorf("no relay matches target = %q", fault.Target)
+		}
+		s.previousTarget = fault.nodes[0]
+	case slices.Contains(scenario.StoreFaultKinds, fault.Kind):
+		for _, replica := range fault.Replicas {
+			fault.nodes = append(fault.nodes, s.listNodes(config.RoleStore, fault.region)[replica-1])
+		}
+	case fault.Kind == scenario.GatewayKill:
+		fault.nodes = s.listNodes(config.RoleGateway, fault.region)
+	case fault.Kind == scenario.RegionKill:
+		fault.nodes = slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.record.Region != fault.region })
+	case fault.Kind == scenario.RelayAdd:
+		fault.nodes = slices.DeleteFunc(s.listNodes(config.RoleRelay, fault.region), func(n *node) bool { return n.process.GetPID() != 0 })
+		if len(fault.nodes) == 0 {
+			return fmt.Errorf("region %d has no spare relay left", fault.region)
+		}
+	}
+	return nil
+}
+
+func (s *faultSchedule) findTargets(fault *activeFault) []*node {
 	relays := slices.DeleteFunc(s.listNodes(config.RoleRelay, fault.region), func(n *node) bool { return n.record.Ingest || !n.isUp() })
+	if fault.Target == scenario.TargetRandom && len(relays) > 0 {
+		fault.random.Shuffle(len(relays), func(a, b int) { relays[a], relays[b] = relays[b], relays[a] })
+		return relays[:max(1, int(math.Round(fault.RelayShare*float64(len(relays)))))]
+	}
+	if target := s.findTarget(fault, relays); target != nil {
+		return []*node{target}
+	}
+	return nil
+}
+
+// findTarget returns nil if no relay matches.
+func (s *faultSchedule) findTarget(fault *activeFault, relays []*node) *node {
 	scores := map[*node]int{}
 	for _, n := range relays {
 		switch fault.Target {
@@ -108,8 +148,10 @@ func (s *faultSchedule) findTarget(fault *activeFault) *node {
 			scores[n] = -n.relay.CountViewers()
 		case scenario.TargetMostResumes:
 			scores[n] = n.relay.CountResumes(time.Now().Add(-resumeWindow))
-		case scenario.TargetFeeder:
-			s.countSuppliers(n, scores)
+		case scenario.TargetFeeder, scenario.TargetParent, scenario.TargetOrigin:
+			if supplier := s.findSupplier(n, fault.Target); supplier != nil && supplier.isUp() {
+				scores[supplier]++
+			}
 		}
 	}
 	switch fault.Target {
@@ -127,19 +169,26 @@ func (s *faultSchedule) findTarget(fault *activeFault) *node {
 	return target
 }
 
-// countSuppliers adds 1 to the score of the node from which relay has show 1.
-func (s *faultSchedule) countSuppliers(relay *node, scores map[*node]int) {
-	if parent := s.feeds[feedKey{relay.index, 1}].parent; parent != nil && parent.isUp() {
-		scores[parent]++
+// findSupplier returns the node that supplies show 1 to relay in the role that target names, or nil.
+func (s *faultSchedule) findSupplier(relay *node, target string) *node {
+	key := feedKey{relay.index, 1}
+	parent, origin := s.feeds[key].parent, s.feeds.findOrigin(key)
+	switch {
+	case target == scenario.TargetOrigin:
+		return origin
+	case target == scenario.TargetParent && (parent == origin || parent.record.Region != relay.record.Region):
+		return nil
 	}
+	return parent
 }
 
 func (s *faultSchedule) startFault(fault *activeFault) {
+	s.markViewers(fault, s.feeds)
 	for _, n := range fault.nodes {
-		if n.isRelay() {
-			s.startRelayFault(fault, n, s.feeds)
-		} else {
+		if slices.Contains(scenario.StoreFaultKinds, fault.Kind) {
 			s.startStoreFault(fault, n)
+		} else {
+			s.startNodeFault(fault, n)
 		}
 	}
 	switch fault.Kind {
@@ -158,8 +207,20 @@ func (s *faultSchedule) startFault(fault *activeFault) {
 	case scenario.BackboneDegrade:
 		extraRTT, lossPercent := fault.ExtraRTTMs.DrawMilliseconds(fault.random), fault.LossPct.Draw(fault.random)
 		s.backbone.degrade(fault.region, extraRTT, lossPercent)
-		s.audience.MarkBackboneFault(fault.startTime, fault.region)
+		// Hosts publish in region 1, so its backbone feeds all the others.
+		s.audience.MarkRegionalFault(fault.Kind, fault.startTime, func(region int) bool { return region != 1 && (fault.region == 1 || fault.region == region) })
 		s.runAtEnd(fault, func() { s.backbone.degrade(fault.region, -extraRTT, -lossPercent) })
+	case scenario.BackboneCut:
+		s.runAtEnd(fault, s.backbone.cutPath(fault.region, fault.ToRegion))
+		s.audience.MarkRegionalFault(fault.Kind, fault.startTime, func(region int) bool {
+			return makeRegionPair(1, region) == makeRegionPair(fault.region, fault.ToRegion)
+		})
+	case scenario.GatewayKill:
+		s.audience.MarkRegionalFault(fault.Kind, fault.startTime, func(region int) bool { return region == fault.region })
+	case scenario.RollingRestart:
+		s.runOperation(fault, func(ctx context.Context) error { return s.restartRegion(ctx, fault) })
+	case scenario.KeyRotation:
+		s.startKeyRotation(fault)
 	}
 }
 
@@ -174,7 +235,7 @@ func (e *execution) runAtEnd(fault *activeFault, undo func()) {
 
 func (e *execution) recordFault(fault *activeFault) {
 	recorded := record.Fault{
-		Kind: fault.Kind, Region: fault.Region, Detail: fault.Disk + fault.Drops,
+		Kind: fault.Kind, Region: fault.Region, Detail: fault.Disk + fault.Drops + fault.Phase, Nodes: fault.listNodeIndexes(),
 		Interval: record.Interval{Start: e.getOffset(fault.startTime), End: e.getOffset(fault.endTime)},
 	}
 	if recorded.End >= permanent {
@@ -182,8 +243,10 @@ func (e *execution) recordFault(fault *activeFault) {
 	}
 	words := []string{fault.Kind}
 	for _, n := range fault.nodes {
-		recorded.Region, recorded.Nodes, words = fault.region, append(recorded.Nodes, n.index), append(words, n.record.Name)
+		recorded.Region, words = fault.region, append(words, n.record.Name)
 	}
 	e.printProgress("%6.1f s  %s", recorded.Start.Seconds(), strings.Join(words, " "))
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	e.result.Faults = append(e.result.Faults, recorded)
 }

@@ -54,6 +54,19 @@ func (e *execution) fetchFeeds(timeout time.Duration) feedTree {
 	return tree
 }
 
+// findOrigin returns the node at the top of the feed's chain of parents, or nil if it has no parent or
+// the chain is a cycle.
+func (t feedTree) findOrigin(key feedKey) (origin *node) {
+	for range len(t) + 1 {
+		if t[key].parent == nil {
+			return origin
+		}
+		origin = t[key].parent
+		key.relay = origin.index
+	}
+	return nil
+}
+
 // hasAncestor reports whether the feed's frames pass through ancestor. Answers from different moments
 // can form a cycle, so the walk is bounded.
 func (t feedTree) hasAncestor(key feedKey, ancestor *node) bool {

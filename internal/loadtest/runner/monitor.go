@@ -79,8 +79,8 @@ func (e *execution) sumStatisticsSince(earlier *emulator.Statistics) *emulator.S
 // saveFinalState records the relays' feeds. It also saves each node's metrics, which no result uses.
 func (e *execution) saveFinalState() {
 	for key, current := range e.fetchFeeds(finalQueryTimeout) {
-		feeds := &e.nodes[key.relay].record.Feeds
-		*feeds = append(*feeds, record.Feed{Show: key.show, ChildCount: current.childCount})
+		relay := &e.nodes[key.relay].record
+		relay.Feeds = append(relay.Feeds, record.Feed{Show: key.show, ChildCount: current.childCount, CrossesRegions: current.parent.record.Region != relay.Region})
 	}
 	e.startDownloads("/metrics", "metrics.txt", time.Now().Add(finalQueryTimeout)).Wait()
 }

@@ -62,6 +62,18 @@ func (b *backbone) degrade(region int, extraRTT time.Duration, lossPercent float
 	}
 }
 
+// cutPath drops all traffic between two regions until restore is called.
+func (b *backbone) cutPath(region, otherRegion int) (restore func()) {
+	addLoss := func(lossPercent float64) {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		pair := makeRegionPair(region, otherRegion)
+		b.paths[pair] = proxy.Conditions{Delay: b.paths[pair].Delay, LossPercent: b.paths[pair].LossPercent + lossPercent}
+	}
+	addLoss(100)
+	return func() { addLoss(-100) }
+}
+
 // startBackbone puts a proxy at each relay's backbone address, and between regions' node RPC.
 func (e *execution) startBackbone() error {
 	regionCount, random, settings := len(e.scale.Relays), e.newRandom(streamBackbone, 0), &e.Scenario.Network

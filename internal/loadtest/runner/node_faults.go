@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,15 +15,23 @@ import (
 // cpuLimitPeriod is the cycle in which relay_cpu_limit lets a relay run, then stops it.
 const cpuLimitPeriod = 20 * time.Millisecond
 
-func (e *execution) startRelayFault(fault *activeFault, n *node, feeds feedTree) {
-	e.audience.MarkRelayFault(fault.Kind, fault.startTime, n.index, func(relay record.NodeIndex, show int) bool {
-		return feeds.hasAncestor(feedKey{relay, show}, n)
+// markViewers records the fault for the viewers of its relays and of their subtrees.
+func (e *execution) markViewers(fault *activeFault, feeds feedTree) {
+	e.audience.MarkRelayFault(fault.Kind, fault.startTime, fault.listNodeIndexes(), func(relay record.NodeIndex, show int) bool {
+		return slices.ContainsFunc(fault.nodes, func(n *node) bool { return feeds.hasAncestor(feedKey{relay, show}, n) })
 	})
+}
+
+func (e *execution) startNodeFault(fault *activeFault, n *node) {
 	switch fault.Kind {
-	case scenario.RelayKill, scenario.RelayStop:
+	case scenario.RelayKill, scenario.RelayStop, scenario.GatewayKill, scenario.RegionKill:
 		if n.markDown() {
-			e.tasks.Go(func() { e.endRelay(fault, n) })
+			e.tasks.Go(func() { e.endNode(fault, n) })
 		}
+	case scenario.RelayAdd:
+		e.runOperation(fault, n.startAndWaitUntilReady)
+	case scenario.RelayDrain:
+		e.runOperation(fault, n.drainViewers)
 	case scenario.RelayPause:
 		e.runAtEnd(fault, n.pause())
 	case scenario.RelayCPULimit:
@@ -49,21 +58,27 @@ func incrementCount(count *atomic.Int32) (decrement func()) {
 	return func() { count.Add(-1) }
 }
 
-// endRelay holds a killed relay stopped until its restart: after SIGKILL the kernel would answer its
+// endNode holds a killed node stopped until its restart: after SIGKILL the kernel would answer its
 // peers with FIN, RST and ICMP, which a dead machine does not.
-func (e *execution) endRelay(fault *activeFault, n *node) {
+func (e *execution) endNode(fault *activeFault, n *node) {
 	if fault.Kind == scenario.RelayStop {
-		ctx, cancel := context.WithTimeout(e.ctx, scenario.FromSeconds(fault.GraceS))
-		_ = n.process.Stop(ctx) // An expired grace period is part of the fault.
-		cancel()
+		e.stopNode(fault, n)
 	}
-	resume, unblock := n.pause(), incrementCount(&n.relay.UplinkBlockCount)
+	resume := n.pause()
+	if n.relay != nil {
+		defer incrementCount(&n.relay.UplinkBlockCount)()
+	}
 	if e.sleepUntil(fault.endTime) {
 		n.process.Kill()
 		resume()
 		e.check(n.restart())
-		unblock()
 	}
+}
+
+func (e *execution) stopNode(fault *activeFault, n *node) {
+	ctx, cancel := context.WithTimeout(e.ctx, scenario.FromSeconds(fault.GraceS))
+	defer cancel()
+	_ = n.process.Stop(ctx) // An expired grace period is part of the fault.
 }
 
 func (e *execution) limitCPU(fault *activeFault, n *node) {

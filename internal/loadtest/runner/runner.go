@@ -81,6 +81,7 @@ type execution struct {
 	getWHIPURL func(show string) string
 	nodes      []*node
 	backbone   *backbone
+	keys       auth.KeyDirectory
 	// closeCluster kills the nodes. It is nil until they exist.
 	closeCluster func()
 	workers      []*emulator.Worker

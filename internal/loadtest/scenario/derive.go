@@ -27,6 +27,11 @@ func (s *Scenario) SelectScale(name string, shrinkFactor float64) (Scale, error)
 			return Scale{}, fmt.Errorf("no encoder has show %d in its show_ranks", rank)
 		}
 	}
+	for index, arrival := range s.Arrivals {
+		if arrival.Show > scale.Shows {
+			return Scale{}, fmt.Errorf("%s.show = %d, expected at most shows = %d", formatElementPath("arrival", index), arrival.Show, scale.Shows)
+		}
+	}
 	multiplier := min(shrinkFactor, 1/shrinkFactor)
 	for _, count := range []*int{&scale.InitialViewers, &scale.PinnedViewers, &scale.RelayCapacity} {
 		*count = max(min(*count, 1), int(math.Round(float64(*count)*multiplier)))

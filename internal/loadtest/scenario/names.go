@@ -1,5 +1,7 @@
 package scenario
 
+import "slices"
+
 // The values of Churn.Kind.
 const (
 	SwitchNetwork = "switch_network"
@@ -27,6 +29,13 @@ const (
 	HostReconnect   = "host_reconnect"
 	Raid            = "raid"
 	BackboneDegrade = "backbone_degrade"
+	BackboneCut     = "backbone_cut"
+	GatewayKill     = "gateway_kill"
+	RegionKill      = "region_kill"
+	RelayAdd        = "relay_add"
+	RelayDrain      = "relay_drain"
+	RollingRestart  = "rolling_restart"
+	KeyRotation     = "key_rotation"
 )
 
 // HostStart is the Filter.Cause of a show that starts late.
@@ -40,6 +49,9 @@ const (
 	TargetPrevious    = "previous"
 	TargetMostResumes = "most_resumes"
 	TargetFeeder      = "feeder"
+	TargetParent      = "parent"
+	TargetOrigin      = "origin"
+	TargetRandom      = "random"
 )
 
 // The values of BadInput.Kind.
@@ -69,18 +81,24 @@ const (
 	BasisAdvisory        = "advisory"
 	CohortBystander      = "bystander"
 	CohortColdShow       = "cold_show"
+	CohortDownstream     = "downstream"
 )
 
 // The permitted values of the enumerated fields.
 var (
 	ChurnKinds = []string{SwitchNetwork, NATRebind, Outage, UplinkOutage, Flap, LostReply, AppSuspend}
 	// RelayFaultKinds are the faults that have a Target.
-	RelayFaultKinds = []string{RelayKill, RelayStop, RelayPause, RelayCPULimit, RelayPartition, ClockStep}
+	RelayFaultKinds = []string{RelayKill, RelayStop, RelayPause, RelayCPULimit, RelayPartition, ClockStep, RelayDrain}
 	// StoreFaultKinds are the faults that have Replicas.
 	StoreFaultKinds = []string{StoreKill, StorePartition, StoreSlowDisk}
-	otherFaultKinds = []string{Tunnel, CGNATReset, HostReconnect, Raid, BackboneDegrade}
-	targets         = []string{TargetFullest, TargetEmptiest, TargetPinned, TargetPrevious, TargetMostResumes, TargetFeeder}
-	badInputKinds   = []string{
+	// ClientFaultKinds are the faults that act only on viewers and hosts.
+	ClientFaultKinds = []string{Tunnel, CGNATReset, HostReconnect, Raid}
+	regionFaultKinds = []string{BackboneDegrade, BackboneCut, GatewayKill, RegionKill, RelayAdd, RollingRestart, KeyRotation}
+	faultKinds       = slices.Concat(RelayFaultKinds, StoreFaultKinds, ClientFaultKinds, regionFaultKinds)
+	targets          = []string{
+		TargetFullest, TargetEmptiest, TargetPinned, TargetPrevious, TargetMostResumes, TargetFeeder, TargetParent, TargetOrigin, TargetRandom,
+	}
+	badInputKinds = []string{
 		ConcurrentRedeem, ConcurrentFullHandshake, SpentTicket, WrongSessionToken, MissingSessionToken,
 		OtherRegionTicket, DuplicateRequest, LateOldEpochMedia, DamagedRequest,
 	}
@@ -94,5 +112,6 @@ var (
 		"resume_round_trips", "full_handshake_pct", "reconnect_pct", "stranded_pct", "answer_ms", "unanswered_pct",
 		"admitted_pct", "refusal_without_retry_after", "slot_use_pct", "retry_peak_ratio", "owner_disrupted",
 		"stale_send_ms", "needless_resumes_per_viewer_hour", "egress_ratio", "idle_feed_pct",
+		"redirected_pct", "redirected_twice_pct", "load_ratio", "region_copies",
 	}
 )

@@ -21,6 +21,7 @@ type Scenario struct {
 	Scales     map[string]Scale `toml:"scale"`
 	Audience   Audience         `toml:"audience"`
 	Network    Network          `toml:"network"`
+	Config     Config           `toml:"config"`
 	Encoders   []Encoder        `toml:"encoder"`
 	Links      []Link           `toml:"link"`
 	Arrivals   []Arrival        `toml:"arrival"`
@@ -42,6 +43,13 @@ type Scale struct {
 	ProbeShare     float64   `toml:"probe_share" json:"probe_share"`
 	PinnedViewers  int       `toml:"pinned_viewers" json:"pinned_viewers"`
 	RelayCores     int       `toml:"relay_cores" json:"relay_cores"`
+	SpareRelays    int       `toml:"spare_relays" json:"spare_relays"`
+}
+
+// Config holds the node settings that a scenario depends on. Zero keeps a setting's default.
+type Config struct {
+	TicketLifetimeS float64 `toml:"ticket_lifetime_s"`
+	DrainTimeoutS   float64 `toml:"drain_timeout_s"`
 }
 
 // Audience describes which shows viewers pick and how they behave.
@@ -127,6 +135,8 @@ type Arrival struct {
 	Rate         float64 `toml:"rate"`
 	ClumpMs      float64 `toml:"clump_ms"`
 	FirstContact string  `toml:"first_contact"`
+	// Show of zero draws each tap's show by popularity.
+	Show int `toml:"show"`
 }
 
 // Churn is one kind of event that hits single viewers.
@@ -168,6 +178,10 @@ type Fault struct {
 	SpreadS               float64      `toml:"spread_s"`
 	LossPct               Range        `toml:"loss_pct"`
 	ExtraRTTMs            Range        `toml:"extra_rtt_ms"`
+	ToRegion              int          `toml:"to_region"`
+	RelayShare            float64      `toml:"relay_share"`
+	IntervalS             float64      `toml:"interval_s"`
+	Phase                 string       `toml:"phase"`
 }
 
 // BadInput is one kind of request or packet that the system must reject or ignore.

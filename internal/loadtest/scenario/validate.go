@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+
+	"github.com/liverelay/liverelay/internal/auth"
 )
 
 const (
@@ -183,7 +185,8 @@ func (v *validator) checkLinks(links []Link) {
 }
 
 func (v *validator) checkFault(path string, fault Fault) {
-	v.requireOneOf(path+".kind", fault.Kind, slices.Concat(RelayFaultKinds, StoreFaultKinds, otherFaultKinds)...)
+	v.requireOneOf(path+".kind", fault.Kind, faultKinds...)
+	v.require(fault.RelayShare == 0 || fault.Target == TargetRandom, "%s.relay_share needs target = %q", path, TargetRandom)
 	if slices.Contains(RelayFaultKinds, fault.Kind) {
 		v.requireOneOf(path+".target", fault.Target, targets...)
 	}
@@ -203,6 +206,10 @@ func (v *validator) checkFault(path string, fault Fault) {
 		if number := fault.RTPSeq.Number; number != nil {
 			v.require(*number <= math.MaxUint16, "%s.rtp_seq = %d, expected at most %d", path, *number, math.MaxUint16)
 		}
+	case BackboneCut:
+		v.require(fault.ToRegion > 0 && fault.ToRegion != max(fault.Region, 1), "%s.to_region = %d, expected another region", path, fault.ToRegion)
+	case KeyRotation:
+		v.requireOneOf(path+".phase", fault.Phase, string(auth.PhaseStage), string(auth.PhaseActivate), string(auth.PhaseRetire))
 	case Raid:
 		v.require(fault.Show > 0 && fault.ToShow > 0, "%s needs show and to_show", path)
 	}
@@ -214,9 +221,9 @@ func (v *validator) checkCriterion(path string, criterion Criterion, s *Scenario
 	v.requireOneOf(path+".basis", criterion.Basis, BasisBrief, BasisDerived, BasisAdvisory)
 	v.require(criterion.Max != nil || criterion.Min != nil, "%s needs max or min", path)
 	where := criterion.Where
-	v.requireOneOf(path+".where.cohort", where.Cohort, "", CohortBystander, CohortColdShow)
+	v.requireOneOf(path+".where.cohort", where.Cohort, "", CohortBystander, CohortColdShow, CohortDownstream)
 	v.requireOneOf(path+".where.cause", where.Cause,
-		slices.Concat([]string{"", HostStart}, ChurnKinds, RelayFaultKinds, StoreFaultKinds, otherFaultKinds)...)
+		slices.Concat([]string{"", HostStart}, ChurnKinds, faultKinds)...)
 	v.require(where.Link == "" || slices.ContainsFunc(s.Links, func(class Link) bool { return class.Name == where.Link }),
 		"%s.where.link = %q names no link", path, where.Link)
 	v.require(where.Encoder == "" || slices.ContainsFunc(s.Encoders, func(encoder Encoder) bool { return encoder.Name == where.Encoder }),
