@@ -63,15 +63,17 @@ func waitForMovingVideo(t *testing.T, page *browser.Page) {
 	})
 }
 
-// checkPhoneLayout also saves a screenshot if SCREENSHOT_DIRECTORY is set.
-func checkPhoneLayout(t *testing.T, page *browser.Page, name string) {
-	image, err := page.CaptureScreenshot(360, 720)
-	requireNoError(t, err)
-	if directory := os.Getenv("SCREENSHOT_DIRECTORY"); directory != "" {
-		requireNoError(t, os.WriteFile(filepath.Join(directory, name+".png"), image, 0o644))
-	}
-	if width, err := browser.Evaluate[int](page, "document.documentElement.scrollWidth"); err != nil || width > 360 {
-		t.Errorf("%s is %d pixels wide in a viewport of 360: %v", name, width, err)
+// checkLayout checks desktop and phone widths, and saves screenshots if SCREENSHOT_DIRECTORY is set.
+func checkLayout(t *testing.T, page *browser.Page, name string) {
+	for _, size := range [][2]int64{{1280, 1200}, {360, 1700}} {
+		image, err := page.CaptureScreenshot(size[0], size[1])
+		requireNoError(t, err)
+		if directory := os.Getenv("SCREENSHOT_DIRECTORY"); directory != "" {
+			requireNoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%s-%d.png", name, size[0])), image, 0o644))
+		}
+		if width, err := browser.Evaluate[int64](page, "document.documentElement.scrollWidth"); err != nil || width > size[0] {
+			t.Errorf("%s is %d pixels wide in a viewport of %d: %v", name, width, size[0], err)
+		}
 	}
 }
 
@@ -80,7 +82,7 @@ func TestDevPlaysDemoAndFFmpegInBrowser(t *testing.T) {
 	page := openPage(t, dev.PlayerURL)
 	waitForMovingVideo(t, page)
 	waitForPageText(t, page, `(?s)first frame\s+\d+ ms.*1280×720`)
-	checkPhoneLayout(t, page, "player")
+	checkLayout(t, page, "player")
 
 	startProcess(t, findProgram(t, "ffmpeg"), strings.Fields(regexp.MustCompile(`ffmpeg -re .*`).FindString(dev.output))[1:]...)
 	dev.watchShow("live")
@@ -113,10 +115,10 @@ func TestCameraPageReachesEmbeddedPlayer(t *testing.T) {
 	host := openPage(t, gateway.BuildPublishURL(c.GetGatewayURL(), sdkShow, "<b>invalid</b>"))
 	requireNoError(t, host.Run("document.forms[0].requestSubmit()"))
 	waitForPageText(t, host, `(?s)Stopped.*invalid token`)
-	checkPhoneLayout(t, host, "publish-error")
+	checkLayout(t, host, "publish-error")
 	requireNoError(t, host.Run(fmt.Sprintf("document.forms[0].token.value = %q, document.forms[0].requestSubmit()", signToken(t, c.Cluster, sdkShow, auth.RolePublisher))))
 	waitForPageText(t, host, `(?s)Live.*fps`)
-	checkPhoneLayout(t, host, "publish")
+	checkLayout(t, host, "publish")
 
 	// The example of docs/browsers.md, on another origin.
 	site := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {

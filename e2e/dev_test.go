@@ -21,6 +21,7 @@ import (
 type devProcess struct {
 	GatewayURL string `json:"gateway_url"`
 	PlayerURL  string `json:"player_url"`
+	StatusURL  string `json:"status_url"`
 	Nodes      []struct {
 		Name     string      `json:"name"`
 		Role     config.Role `json:"role"`

@@ -1,4 +1,4 @@
-// Package web embeds the player and publish pages. src holds the TypeScript sources, and
+// Package web embeds the player, publish and status pages. src holds the TypeScript sources, and
 // `npm run build` compiles them into static/assets.
 package web
 
@@ -11,17 +11,30 @@ import (
 //go:embed static
 var files embed.FS
 
-// RegisterHandlers serves the pages at /player/ and /publish/, and the modules at /assets/.
+const contentSecurityPolicy = "default-src 'self'; img-src 'self' data:; base-uri 'none'"
+
+// RegisterHandlers serves a gateway's pages at /player/ and /publish/.
 func RegisterHandlers(mux *http.ServeMux) {
+	registerPages(mux, contentSecurityPolicy, "/player/", "/publish/")
+}
+
+// RegisterStatusPage serves /status/, which needs the admin API on the same origin. It may play video
+// from gatewayURL, unless that is empty.
+func RegisterStatusPage(mux *http.ServeMux, gatewayURL string) {
+	registerPages(mux, contentSecurityPolicy+"; frame-ancestors 'none'; connect-src 'self' "+gatewayURL, "/status/")
+}
+
+// registerPages also serves the modules at /assets/, and redirects the root to the first path.
+func registerPages(mux *http.ServeMux, policy string, paths ...string) {
 	static, _ := fs.Sub(files, "static") // The name is a valid path.
 	fileServer := http.FileServerFS(static)
-	for _, pattern := range []string{"GET /player/", "GET /publish/", "GET /assets/{file}"} {
-		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+	for _, path := range append(paths, "/assets/{file}") {
+		mux.HandleFunc("GET "+path, func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("Cache-Control", "public, max-age=300")
-			writer.Header().Set("Content-Security-Policy", "default-src 'self'; img-src 'self' data:; base-uri 'none'")
+			writer.Header().Set("Content-Security-Policy", policy)
 			writer.Header().Set("X-Content-Type-Options", "nosniff")
 			fileServer.ServeHTTP(writer, request)
 		})
 	}
-	mux.Handle("GET /{$}", http.RedirectHandler("/player/", http.StatusTemporaryRedirect))
+	mux.Handle("GET /{$}", http.RedirectHandler(paths[0], http.StatusTemporaryRedirect))
 }

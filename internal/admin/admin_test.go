@@ -40,6 +40,7 @@ func TestOpenAPIDocumentMatchesTheCode(t *testing.T) {
 	checkSameItems("endpoints", patterns, slices.Collect(maps.Keys(new(Region).listEndpoints())))
 	for name, value := range map[string]any{
 		"Node": NodeStatus{}, "NodeList": nodeList{}, "NodeFailure": nodeFailure{}, "Show": showSummary{}, "ShowList": showList{},
+		"RegionList": regionList{}, "Overview": overview{},
 		"Feed": feed{}, "FeedList": feedList{}, "Session": Session{}, "SessionList": sessionList{}, "Revocation": revocationRequest{},
 	} {
 		var keys []string
@@ -93,6 +94,7 @@ func TestErrorResponses(t *testing.T) {
 		{"GET /v1/sessions?limit=1001", "", 400, "limit"},
 		{"GET /v1/sessions?shwo=a", "", 400, "shwo"},
 		{"GET /v1/sessions?node=a", "", 404, "not found"},
+		{"GET /v1/regions/a", "", 404, "not found"},
 		{"GET /v1/shows/a", "", 404, "not found"},
 		{"DELETE /v1/sessions/a", "", 404, "not found"},
 		{"POST /v1/nodes/a/drain", "", 404, "not found"},

@@ -7,7 +7,7 @@ import (
 
 // RegisterClockStep adds the endpoint that steps the node's wall clock.
 func (r Router) RegisterClockStep(stepClock func(time.Duration)) {
-	r.handle("POST /v1/testing/clock-step", func(request *http.Request) (any, error) {
+	r.Handle("POST /v1/testing/clock-step", func(request *http.Request) (any, error) {
 		var body struct {
 			Step time.Duration `json:"step_ns"`
 		}
@@ -21,7 +21,7 @@ func (r Router) RegisterClockStep(stepClock func(time.Duration)) {
 
 // RegisterFsyncDelay adds the endpoint that slows a store replica's disk.
 func (r Router) RegisterFsyncDelay(setDelay func(minDelay, maxDelay time.Duration)) {
-	r.handle("POST /v1/testing/fsync-delay", func(request *http.Request) (any, error) {
+	r.Handle("POST /v1/testing/fsync-delay", func(request *http.Request) (any, error) {
 		var body struct {
 			Min time.Duration `json:"min_ns"`
 			Max time.Duration `json:"max_ns"`

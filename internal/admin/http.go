@@ -21,8 +21,8 @@ type Router struct {
 	Logger *slog.Logger
 }
 
-// handle registers an endpoint. A nil result gives status 204; a *noderpc.Error sets the status.
-func (r Router) handle(pattern string, handler func(*http.Request) (any, error)) {
+// Handle registers an endpoint. A nil result gives status 204; a *noderpc.Error sets the status.
+func (r Router) Handle(pattern string, handler func(*http.Request) (any, error)) {
 	r.Mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		if err := r.authenticate(request); err != nil {
 			writer.Header().Set("WWW-Authenticate", "Bearer")

@@ -31,6 +31,8 @@ type NodeStatus struct {
 	KeyRevision    int       `json:"key_revision"`
 	ViewerCount    int       `json:"viewer_count"`
 	Capacity       int       `json:"capacity"`
+	JoinCount      uint64    `json:"join_count"`
+	ResumeCount    uint64    `json:"resume_count"`
 }
 
 // Session describes one connection of a relay. Hashes are hexadecimal.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"net/http"
 	"slices"
 
@@ -14,15 +15,19 @@ type nodeList struct {
 }
 
 func (r *Region) listNodes(request *http.Request) (any, error) {
+	return r.fetchNodes(request.Context()), nil
+}
+
+func (r *Region) fetchNodes(ctx context.Context) nodeList {
 	members := slices.Clone(r.GetMembers())
 	for _, address := range r.StoreAddresses {
 		members = append(members, membership.Member{Name: "store@" + address, NodeAddress: address})
 	}
 	list := nodeList{Nodes: []NodeStatus{}}
-	list.partialResult = callMembers(request.Context(), r.RPCClient, members, statusPath, struct{}{}, func(_ string, status NodeStatus) {
+	list.partialResult = callMembers(ctx, r.RPCClient, members, statusPath, struct{}{}, func(_ string, status NodeStatus) {
 		list.Nodes = append(list.Nodes, status)
 	})
-	return list, nil
+	return list
 }
 
 func (r *Region) drainNode(request *http.Request) (any, error) {

@@ -10,6 +10,27 @@ servers:
 security:
   - adminToken: []
 paths:
+  /v1/regions:
+    get:
+      operationId: listRegions
+      summary: List the configured regions, starting with this node's.
+      responses:
+        "200":
+          description: The names.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RegionList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{name}:
+    get:
+      operationId: getOverview
+      summary: Describe the nodes and shows of any region.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: show, in: query, description: The show whose feeds to include., schema: {type: string}}
+      responses:
+        "200":
+          description: The overview.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/nodes:
     get:
       operationId: listNodes
@@ -132,6 +153,17 @@ components:
       properties:
         node: {type: string}
         message: {type: string}
+    RegionList:
+      type: object
+      properties:
+        regions: {type: array, items: {type: string}}
+    Overview:
+      type: object
+      properties:
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        unreachable: {$ref: "#/components/schemas/Unreachable"}
+        shows: {type: array, items: {$ref: "#/components/schemas/Show"}}
+        feeds: {type: array, items: {$ref: "#/components/schemas/Feed"}}
     NodeList:
       type: object
       properties:
@@ -150,6 +182,8 @@ components:
         key_revision: {type: integer}
         viewer_count: {type: integer}
         capacity: {type: integer}
+        join_count: {type: integer, format: int64, description: Viewers admitted by a full handshake since the process started.}
+        resume_count: {type: integer, format: int64, description: Tickets redeemed since the process started.}
     ShowList:
       type: object
       properties:

@@ -22,6 +22,8 @@ var openAPIDocument []byte
 
 // Region serves the admin API by querying the region's nodes over node RPC.
 type Region struct {
+	Name           string
+	PeerRegions    map[string][]string // Node RPC addresses of each other region.
 	GetMembers     func() []membership.Member
 	StoreAddresses []string // Node RPC addresses. Stores are not gossip members.
 	RPCClient      *noderpc.Client
@@ -30,6 +32,8 @@ type Region struct {
 
 func (r *Region) listEndpoints() map[string]func(*http.Request) (any, error) {
 	return map[string]func(*http.Request) (any, error){
+		"GET /v1/regions":             r.listRegions,
+		"GET /v1/regions/{name}":      r.getOverview,
 		"GET /v1/nodes":               r.listNodes,
 		"POST /v1/nodes/{name}/drain": r.drainNode,
 		"GET /v1/nodes/{name}/feeds":  r.listFeeds,
@@ -45,7 +49,7 @@ func (r *Region) listEndpoints() map[string]func(*http.Request) (any, error) {
 // RegisterRegion adds the endpoints of openapi.yaml, and that document.
 func (r Router) RegisterRegion(region *Region) {
 	for pattern, handler := range region.listEndpoints() {
-		r.handle(pattern, handler)
+		r.Handle(pattern, handler)
 	}
 	r.Mux.HandleFunc("GET /v1/openapi.yaml", func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "application/yaml")

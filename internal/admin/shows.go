@@ -62,13 +62,17 @@ func summarizeFeeds(feeds []feed) showSummary {
 	return summary
 }
 
+func summarizeShows(feeds map[string][]feed) []showSummary {
+	summaries := []showSummary{}
+	for _, show := range slices.Sorted(maps.Keys(feeds)) {
+		summaries = append(summaries, summarizeFeeds(feeds[show]))
+	}
+	return summaries
+}
+
 func (r *Region) listShows(request *http.Request) (any, error) {
 	feeds, partial := r.fetchFeeds(request.Context(), "")
-	list := showList{[]showSummary{}, partial}
-	for _, show := range slices.Sorted(maps.Keys(feeds)) {
-		list.Shows = append(list.Shows, summarizeFeeds(feeds[show]))
-	}
-	return list, nil
+	return showList{summarizeShows(feeds), partial}, nil
 }
 
 func (r *Region) listFeeds(request *http.Request) (any, error) {

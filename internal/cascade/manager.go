@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -32,7 +33,9 @@ type Options struct {
 	// FanOut is the number of children per relay and show in a converged tree. It defaults to
 	// DefaultFanOut, and should be the same on all relays of a region.
 	FanOut int
-	Logger *slog.Logger
+	// MaxShowCount is the limit of HasRoomForShow, and MaxCacheSize that of GetCacheSize. 0 is unlimited.
+	MaxShowCount, MaxCacheSize int
+	Logger                     *slog.Logger
 }
 
 // network is a Manager's I/O other than gossip. The simulation replaces it.
@@ -60,6 +63,7 @@ type Manager struct {
 	workers     sync.WaitGroup
 
 	openedLinkCount atomic.Uint64
+	cacheSize       atomic.Int64
 
 	mutex       sync.Mutex
 	feeds       map[feedKey]*feedState
@@ -72,6 +76,7 @@ type Manager struct {
 
 func newManager(options Options, network network) *Manager {
 	options.FanOut = cmp.Or(options.FanOut, DefaultFanOut)
+	options.MaxShowCount, options.MaxCacheSize = cmp.Or(options.MaxShowCount, math.MaxInt), cmp.Or(options.MaxCacheSize, math.MaxInt)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	self := options.Members.GetSelf()
 	m := &Manager{
@@ -95,6 +100,7 @@ func (m *Manager) Run(ctx context.Context) {
 		case <-ctx.Done():
 		case <-ticks:
 			m.maintainFeeds()
+			m.trimCaches()
 		}
 	}
 	m.mutex.Lock()

@@ -94,7 +94,8 @@ type Gateway struct {
 	TLSKeyFile         string  `yaml:"tls_key_file"`
 	// PlainHTTP needs no certificate. It is off because requests carry tokens; turn it on behind a
 	// proxy that terminates TLS, or on loopback. See journal/configuration.md.
-	PlainHTTP bool `yaml:"plain_http"`
+	PlainHTTP      bool `yaml:"plain_http"`
+	MaxConnections int  `yaml:"max_connections"`
 }
 
 // Relay configures the relay role.
@@ -109,6 +110,9 @@ type Relay struct {
 	Capacity          int     `yaml:"capacity"`
 	// OriginOnly isolates publishers from viewer load. It is off because the relay then adds no
 	// viewer capacity; turn it on for dedicated ingest relays. See journal/configuration.md.
+	MaxShows              int           `yaml:"max_shows"`
+	MaxHosts              int           `yaml:"max_hosts"`
+	MaxCacheMiB           int           `yaml:"max_cache_mib"`
 	OriginOnly            bool          `yaml:"origin_only"`
 	ShardCount            int           `yaml:"shard_count"` // 0 selects one per core.
 	FanOut                int           `yaml:"fan_out"`
@@ -142,9 +146,10 @@ type Testing struct {
 // New returns the defaults that depend on neither the role nor other keys.
 func New() *Config {
 	return &Config{
-		Log: Log{Level: "info", Format: "text"},
+		Log:     Log{Level: "info", Format: "text"},
+		Gateway: Gateway{MaxConnections: 20_000},
 		Relay: Relay{
-			Capacity: 6000, FanOut: 20, GSO: true,
+			Capacity: 6000, MaxShows: 1024, MaxHosts: 1024, MaxCacheMiB: 2048, FanOut: 20, GSO: true,
 			DrainTimeout: 30 * time.Second, SessionLifetime: 12 * time.Hour, TicketLifetime: 10 * time.Minute,
 		},
 		Store: Store{Index: -1},

@@ -14,6 +14,8 @@ import (
 	"github.com/liverelay/liverelay/internal/wire"
 )
 
+const maxCacheMiB = 1 << 20 // A larger value was meant as bytes.
+
 const maxShardCount = 256 // A shard selector is one byte.
 
 var (
@@ -123,6 +125,7 @@ func IsLoopbackHost(host string) bool { return host == "localhost" || net.ParseI
 
 func (c *Config) validateGateway(v *validator) {
 	gateway := &c.Gateway
+	v.require(gateway.MaxConnections >= 1, "gateway.max_connections is %d, expected at least 1", gateway.MaxConnections)
 	if gateway.PlainHTTP {
 		v.require(gateway.TLSCertificateFile == "" && gateway.TLSKeyFile == "", "gateway.plain_http excludes gateway.tls_certificate_file and gateway.tls_key_file")
 		return
@@ -141,6 +144,9 @@ func (c *Config) validateRelay(v *validator) {
 	v.checkAdvertised("relay.backbone_advertise", relay.BackboneAdvertise)
 	v.require(relay.Capacity >= 1, "relay.capacity is %d, expected at least 1", relay.Capacity)
 	v.require(relay.ShardCount >= 1 && relay.ShardCount <= maxShardCount, "relay.shard_count is %d, expected 0 to %d", relay.ShardCount, maxShardCount)
+	v.require(relay.MaxShows >= 1, "relay.max_shows is %d, expected at least 1", relay.MaxShows)
+	v.require(relay.MaxHosts >= 1, "relay.max_hosts is %d, expected at least 1", relay.MaxHosts)
+	v.require(relay.MaxCacheMiB >= 1 && relay.MaxCacheMiB <= maxCacheMiB, "relay.max_cache_mib is %d, expected 1 to %d", relay.MaxCacheMiB, maxCacheMiB)
 	v.require(relay.FanOut >= 1, "relay.fan_out is %d, expected at least 1", relay.FanOut)
 	v.require(relay.MaxSessionsPerSubject >= 0, "relay.max_sessions_per_subject is %d, expected at least 0", relay.MaxSessionsPerSubject)
 	v.require(relay.DrainTimeout >= 0, "relay.drain_timeout is %s, expected at least 0s", relay.DrainTimeout)

@@ -32,7 +32,9 @@ type Options struct {
 
 type environment struct {
 	Options
-	cluster *localcluster.Cluster
+	cluster   *localcluster.Cluster
+	statusURL string
+	fileMutex sync.Mutex // Orders the writes of cluster.json.
 	// demo is published by this process, and live is left for the user's encoder.
 	demo, live show
 }
@@ -41,7 +43,7 @@ type show struct {
 	name, publisherToken, viewerToken, playerURL string
 }
 
-// Run runs the cluster until ctx ends. A node that exits stays down, and the others keep running.
+// Run runs the cluster until ctx ends. A node that exits stays down until the status page restarts it.
 func Run(ctx context.Context, options Options) error {
 	runContext, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -90,6 +92,9 @@ func (e *environment) start(ctx context.Context, tasks *sync.WaitGroup) error {
 		}
 	})
 	if err := e.waitForDemoFrame(startContext); err != nil {
+		return err
+	}
+	if err := e.startStatusServer(ctx, tasks); err != nil {
 		return err
 	}
 	if err := e.printInstructions(); err != nil {

@@ -14,27 +14,36 @@ import (
 type ClusterFile struct {
 	GatewayURL string      `json:"gateway_url"`
 	PlayerURL  string      `json:"player_url"`
+	StatusURL  string      `json:"status_url"`
 	Nodes      []NodeEntry `json:"nodes"`
 }
 
 // NodeEntry describes one child process.
 type NodeEntry struct {
-	Name     string      `json:"name"`
-	Role     config.Role `json:"role"`
-	PID      int         `json:"pid"`
-	AdminURL string      `json:"admin_url"`
+	Name      string      `json:"name"`
+	Role      config.Role `json:"role"`
+	PID       int         `json:"pid"`
+	AdminURL  string      `json:"admin_url"`
+	Running   bool        `json:"running"`
+	MediaPort uint16      `json:"media_port,omitempty"`
+}
+
+func (e *environment) describeCluster() ClusterFile {
+	file := ClusterFile{GatewayURL: e.cluster.GetGatewayURL(), PlayerURL: e.demo.playerURL, StatusURL: e.statusURL}
+	for _, node := range e.cluster.Nodes {
+		file.Nodes = append(file.Nodes, NodeEntry{node.Name, node.Role, node.GetPID(), node.GetAdminURL(), node.IsRunning(), node.Config.Relay.Listen.Port()})
+	}
+	return file
 }
 
 func (e *environment) writeClusterFile() error {
-	file := ClusterFile{GatewayURL: e.cluster.GetGatewayURL(), PlayerURL: e.demo.playerURL}
-	for _, node := range e.cluster.Nodes {
-		file.Nodes = append(file.Nodes, NodeEntry{node.Name, node.Role, node.GetPID(), node.GetAdminURL()})
-	}
+	e.fileMutex.Lock()
+	defer e.fileMutex.Unlock()
 	var text bytes.Buffer
 	encoder := json.NewEncoder(&text)
 	encoder.SetIndent("", "  ")
 	encoder.SetEscapeHTML(false) // Keeps the & of player_url, so that it can be copied from the file.
-	if err := encoder.Encode(file); err != nil {
+	if err := encoder.Encode(e.describeCluster()); err != nil {
 		return err
 	}
 	return fileio.WriteAtomically(e.getClusterFilePath(), text.Bytes(), 0o600)
@@ -56,7 +65,10 @@ Or from a camera:
 Play the show "live":
   %s
 
-Kill a relay or a store replica by its PID to see the video continue. Ctrl-C stops the cluster.
+Status page, where you can kill and restart nodes while the video plays:
+  %s
+
+Ctrl-C stops the cluster.
 `
 
 func (e *environment) printInstructions() error {
@@ -66,7 +78,7 @@ func (e *environment) printInstructions() error {
 	}
 	gatewayURL := e.cluster.GetGatewayURL()
 	fmt.Fprintf(&text, instructionsFormat, gatewayURL, e.StateDirectory, e.demo.playerURL, e.live.publisherToken, e.getWHIPURL(e.live),
-		gateway.BuildPublishURL(gatewayURL, e.live.name, e.live.publisherToken), e.live.playerURL)
+		gateway.BuildPublishURL(gatewayURL, e.live.name, e.live.publisherToken), e.live.playerURL, e.statusURL)
 	_, err := text.WriteTo(e.Output)
 	return err
 }

@@ -36,6 +36,8 @@ type Options struct {
 	GetMembers func() []membership.Member
 	Placer     Placer
 	RPCClient  *noderpc.Client
+	// MaxConnectionCount limits the open HTTP connections.
+	MaxConnectionCount int
 	// GetWallTime is the clock for token expiry.
 	GetWallTime func() time.Time
 	Registerer  prometheus.Registerer
@@ -72,6 +74,7 @@ func NewServer(options Options) *http.Server {
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 15 * time.Second, WriteTimeout: 30 * time.Second,
 		// A player that recovers on an open connection saves two round trips.
 		IdleTimeout:    5 * time.Minute,
+		ConnState:      newConnectionLimiter(options.MaxConnectionCount).recordState,
 		MaxHeaderBytes: 16 << 10,
 		ErrorLog:       slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 	}

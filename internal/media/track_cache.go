@@ -35,11 +35,7 @@ func (c *trackCache) appendFrame(frame *Frame) {
 	}
 	c.byteCount += len(frame.Data)
 	for len(c.queue) > 0 && c.shouldEvict(c.queue[0], frame) {
-		oldest := c.queue[0]
-		c.queue[0], c.queue = nil, c.queue[1:]
-		c.byteCount -= len(oldest.Data)
-		c.keyframe.CompareAndSwap(oldest, nil)
-		c.slots[oldest.Position%maxCachedFrames].Store(nil)
+		c.evictOldest()
 	}
 	c.queue = append(c.queue, frame)
 	c.slots[frame.Position%maxCachedFrames].Store(frame)
@@ -50,6 +46,14 @@ func (c *trackCache) appendFrame(frame *Frame) {
 	if interval := getCaptureInterval(c.queue[0], frame); interval >= minBitrateInterval {
 		c.bitrate.Store(int64(float64(8*(c.byteCount-len(c.queue[0].Data))) / interval.Seconds()))
 	}
+}
+
+func (c *trackCache) evictOldest() {
+	oldest := c.queue[0]
+	c.queue[0], c.queue = nil, c.queue[1:]
+	c.byteCount -= len(oldest.Data)
+	c.keyframe.CompareAndSwap(oldest, nil)
+	c.slots[oldest.Position%maxCachedFrames].Store(nil)
 }
 
 func (c *trackCache) shouldEvict(oldest, newest *Frame) bool {

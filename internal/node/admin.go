@@ -6,6 +6,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/admin"
 	"github.com/liverelay/liverelay/internal/version"
+	"github.com/liverelay/liverelay/web"
 )
 
 func (n *node) getAdminRouter() admin.Router {
@@ -22,10 +23,13 @@ func (n *node) registerAdminHandlers() {
 		n.getAdminRouter().RegisterClockStep(func(step time.Duration) { n.clockOffset.Add(int64(step)) })
 	}
 	if n.members != nil {
-		n.getAdminRouter().RegisterRegion(&admin.Region{
-			GetMembers: n.members.GetMembers, StoreAddresses: n.config.Store.RPCAddresses,
-			RPCClient: n.rpcClient, Revoke: n.revocations.Revoke,
-		})
+		region := &admin.Region{
+			Name: n.config.Node.Region, PeerRegions: n.config.GetPeerRegions(), GetMembers: n.members.GetMembers,
+			StoreAddresses: n.config.Store.RPCAddresses, RPCClient: n.rpcClient, Revoke: n.revocations.Revoke,
+		}
+		region.RegisterHandlers(n.rpcMux)
+		n.getAdminRouter().RegisterRegion(region)
+		web.RegisterStatusPage(n.adminMux, "")
 	}
 	admin.LocalNode{
 		GetStatus: n.getStatus, ListShows: n.service.listShows, ListSessions: n.service.listSessions,
@@ -47,6 +51,9 @@ func (n *node) getStatus() admin.NodeStatus {
 	if n.members != nil {
 		self := n.members.GetSelf()
 		status.ViewerCount, status.Capacity = self.ViewerCount, self.Capacity
+	}
+	if n.service.getAdmissionCounts != nil {
+		status.JoinCount, status.ResumeCount = n.service.getAdmissionCounts()
 	}
 	return status
 }

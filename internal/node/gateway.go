@@ -17,7 +17,7 @@ func startGateway(n *node) (service, error) {
 	}
 	options := gateway.Options{
 		Keyring: n.Keyring, Tokens: n.Verifier, GetMembers: n.members.GetMembers, Placer: cascade.NewPlacer(n.members),
-		RPCClient: n.rpcClient, GetWallTime: n.getWallTime, Registerer: n.metrics, Logger: n.logger,
+		RPCClient: n.rpcClient, MaxConnectionCount: n.config.Gateway.MaxConnections, GetWallTime: n.getWallTime, Registerer: n.metrics, Logger: n.logger,
 	}
 	for _, region := range n.config.Regions {
 		options.Regions = append(options.Regions, wire.Region{Name: region.Name, Entries: region.Entries})

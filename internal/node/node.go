@@ -39,9 +39,10 @@ type service struct {
 	checkReadiness func() error
 	// drain stops admission and moves sessions away. It returns when done or when ctx ends.
 	drain func(ctx context.Context) error
-	// listShows and listSessions serve the admin API on a relay.
-	listShows    func() []cascade.ShowStatus
-	listSessions func(context.Context) ([]admin.Session, error)
+	// The others serve the admin API on a relay.
+	getAdmissionCounts func() (joinCount, resumeCount uint64)
+	listShows          func() []cascade.ShowStatus
+	listSessions       func(context.Context) ([]admin.Session, error)
 }
 
 type node struct {

@@ -26,10 +26,10 @@ func startRelay(n *node) (service, error) {
 	}
 	manager := cascade.NewManager(cascade.Options{
 		Members: n.members, Keyring: n.Keyring, LocalAddress: n.config.Node.IP.Addr(), PeerRegions: n.config.GetPeerRegions(),
-		RPCClient: n.rpcClient, FanOut: settings.FanOut, Logger: n.logger,
+		RPCClient: n.rpcClient, FanOut: settings.FanOut, MaxShowCount: settings.MaxShows, MaxCacheSize: settings.MaxCacheMiB << 20, Logger: n.logger,
 	})
 	server, err := relay.New(relay.Options{
-		ListenAddress: settings.Listen.AddrPort, ShardCount: settings.ShardCount, DisableGSO: !settings.GSO,
+		ListenAddress: settings.Listen.AddrPort, ShardCount: settings.ShardCount, DisableGSO: !settings.GSO, MaxHostCount: settings.MaxHosts,
 		SessionLifetime: settings.SessionLifetime, TicketLifetime: settings.TicketLifetime,
 		Keyring: n.Keyring, Tokens: n.Verifier, Store: n.startStoreClient(), Members: n.members, Cascade: manager,
 		GetAccessStatus: n.getAccessStatus, CanCheckAccess: n.revocations.IsSynchronized,
@@ -41,13 +41,14 @@ func startRelay(n *node) (service, error) {
 	manager.RegisterHandlers(n.rpcMux)
 	server.RegisterHandlers(n.rpcMux)
 	n.addCounter("liverelay_upstream_links_opened_total", "Links opened to parent relays.", manager.GetOpenedLinkCount)
+	n.addGauge("liverelay_cache_bytes", "Frame data in the caches of all shows.", func() float64 { return float64(manager.GetCacheSize()) })
 	n.startLoop(manager.Run)
 	n.startTask("relay", server.Run)
 	if settings.MaxSessionsPerSubject > 0 {
 		n.startLoop(func(ctx context.Context) { n.limitSessions(ctx, server) })
 	}
 	listSessions := func(ctx context.Context) ([]admin.Session, error) { return n.listSessions(ctx, server) }
-	return service{drain: server.Drain, listShows: manager.ListShows, listSessions: listSessions}, nil
+	return service{drain: server.Drain, listShows: manager.ListShows, listSessions: listSessions, getAdmissionCounts: server.GetAdmissionCounts}, nil
 }
 
 func (n *node) listSessions(ctx context.Context, server *relay.Relay) (sessions []admin.Session, err error) {

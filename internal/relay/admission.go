@@ -75,20 +75,20 @@ func (s *shard) refuseOverdueHandshakes(now time.Time) {
 
 func (r *Relay) isAdmitting() bool { return !r.isDraining.Load() && r.options.CanCheckAccess() }
 
-// hasViewerRoom reports whether the relay takes new viewers.
-func (r *Relay) hasViewerRoom() bool {
-	return !r.self.OriginOnly && r.isAdmitting() && r.viewerCount.Load() < int64(r.self.Capacity)
+// hasViewerRoom reports whether the relay takes new viewers of show.
+func (r *Relay) hasViewerRoom(show string) bool {
+	return !r.self.OriginOnly && r.isAdmitting() && r.viewerCount.Load() < int64(r.self.Capacity) && r.options.Cascade.HasRoomForShow(show)
 }
 
-func (s *shard) canAdmitResume(now time.Time) bool {
-	return s.relay.hasViewerRoom() && s.resumeQueue.hasRoom(now, maxResumeQueueDelay)
+func (s *shard) canAdmitResume(now time.Time, show string) bool {
+	return s.relay.hasViewerRoom(show) && s.resumeQueue.hasRoom(now, maxResumeQueueDelay)
 }
 
 // checkJoinAdmission returns the refusal or redirect for a viewer's join, or nil to admit it.
 func (s *shard) checkJoinAdmission(now time.Time, request inboundRequest) *wire.Response {
 	relay := s.relay
 	isFirstRelay := request.RedirectCount == 0
-	hasRoom := relay.hasViewerRoom() && s.joinQueue.hasRoom(now, maxJoinQueueDelay) && s.unfinishedJoinCount < maxUnfinishedJoins
+	hasRoom := relay.hasViewerRoom(request.Show) && s.joinQueue.hasRoom(now, maxJoinQueueDelay) && s.unfinishedJoinCount < maxUnfinishedJoins
 	if !hasRoom || isFirstRelay && s.joinQueue.getDelay(now) > redirectQueueDelay {
 		response := relay.buildRefusal(request.Show, request.Transaction)
 		if isFirstRelay && len(response.Alternates) > 0 {

@@ -28,7 +28,7 @@ func (s *shard) handleFirstContact(now time.Time, request inboundRequest) {
 	var response *wire.Response
 	if request.Kind == wire.KindJoin {
 		response = s.handleJoin(now, request)
-	} else if response = s.relay.buildRefusal(request.Show, request.Transaction); s.canAdmitResume(now) {
+	} else if response = s.relay.buildRefusal(request.Show, request.Transaction); s.canAdmitResume(now, request.Show) {
 		response.Status, response.RetryAfter = wire.StatusOK, 0
 	}
 	if response != nil {
@@ -125,7 +125,7 @@ func (c *connection) authorizeJoin(token string) (*cascade.Feed, wire.Status) {
 	if status := options.GetAccessStatus(identity, c.show); status != wire.StatusOK {
 		return nil, status
 	}
-	if !c.acquireSlot() {
+	if !options.Cascade.HasRoomForShow(c.show) || !c.acquireSlot() {
 		return nil, wire.StatusRetryAfter
 	}
 	c.assignIdentity(identity)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/liverelay/liverelay/internal/udpio"
 	"github.com/liverelay/liverelay/internal/wire"
@@ -91,6 +92,12 @@ func registerSocketMetrics(factory promauto.Factory, conns []*udpio.Conn) {
 	addCounter("liverelay_received_datagrams_total", "UDP datagrams received on the media port.", func(c *udpio.Counters) *atomic.Uint64 { return &c.ReceivedDatagrams })
 	addCounter("liverelay_send_drops_total", "Datagrams that the kernel or a full TCP queue refused.", func(c *udpio.Counters) *atomic.Uint64 { return &c.SendDrops })
 	addCounter("liverelay_receive_drops_total", "Datagrams that were too large or found a shard's inbox full.", func(c *udpio.Counters) *atomic.Uint64 { return &c.ReceiveDrops })
+}
+
+func readCounter(counter prometheus.Counter) uint64 {
+	var metric dto.Metric
+	_ = counter.Write(&metric) // Fails only for an unknown value type.
+	return uint64(metric.GetCounter().GetValue())
 }
 
 func (s *shard) countDrop(reason dropReason) { s.relay.metrics.drops[reason].Inc() }

@@ -52,6 +52,8 @@ type Options struct {
 	// ShardCount defaults to one for each viewersPerShard of the capacity, and at most GOMAXPROCS.
 	ShardCount int
 	DisableGSO bool
+	// MaxHostCount limits the WHIP sessions.
+	MaxHostCount int
 
 	SessionLifetime, TicketLifetime time.Duration
 
@@ -119,6 +121,11 @@ func (r *Relay) initializeState() {
 
 // GetListenAddress returns the bound media address.
 func (r *Relay) GetListenAddress() netip.AddrPort { return r.conns[0].GetLocalAddress() }
+
+// GetAdmissionCounts returns how many viewers have joined and resumed since the start.
+func (r *Relay) GetAdmissionCounts() (joinCount, resumeCount uint64) {
+	return readCounter(r.metrics.joins[kindSDK]) + readCounter(r.metrics.joins[kindWHEP]), readCounter(r.metrics.resumes)
+}
 
 // Run serves until ctx ends or a socket fails, and then closes all sessions.
 func (r *Relay) Run(ctx context.Context) error {

@@ -29,7 +29,7 @@ func (s *shard) handleResume(now time.Time, request inboundRequest) {
 		connection.handleAttemptCopy(now, request, key)
 		return
 	}
-	canAdmit := s.canAdmitResume(now) // First, because a status from before CanCheckAccess must admit nobody.
+	canAdmit := s.canAdmitResume(now, tickets.Show) // First, because a status from before CanCheckAccess must admit nobody.
 	status := relay.getSessionStatus(tickets.Identity, tickets.Show, tickets.SessionExpiry)
 	if status == wire.StatusOK && !relay.options.GetWallTime().Before(tickets.Expiry) {
 		status = wire.StatusSpent

@@ -18,12 +18,8 @@ import (
 	"github.com/liverelay/liverelay/internal/wire"
 )
 
-const (
-	// maxQueuedStepsPerWorker is about maxJoinQueueDelay of DTLS handshake steps.
-	maxQueuedStepsPerWorker = 256
-	// maxHostCount limits a relay's WHIP sessions.
-	maxHostCount = 4096
-)
+// maxQueuedStepsPerWorker is about maxJoinQueueDelay of DTLS handshake steps.
+const maxQueuedStepsPerWorker = 256
 
 var (
 	errNoRoom         = &noderpc.Error{Status: http.StatusServiceUnavailable, Message: "the relay has no room for the session"}
@@ -75,9 +71,9 @@ func (r *Relay) RegisterHandlers(mux *http.ServeMux) {
 // checkWebRTCAdmission refuses before any public-key work.
 func (r *Relay) checkWebRTCAdmission(request *signaling.CreateSessionRequest) error {
 	// hasRoom comes first, because an access status from before CanCheckAccess must admit nobody.
-	hasRoom := r.hasViewerRoom() && r.webrtc.pool.GetQueueLength() < maxQueuedStepsPerWorker*r.webrtc.workerCount
+	hasRoom := r.hasViewerRoom(request.Show) && r.webrtc.pool.GetQueueLength() < maxQueuedStepsPerWorker*r.webrtc.workerCount
 	if request.Protocol == signaling.WHIP {
-		hasRoom = r.isAdmitting() && r.sessionCounts[kindWHIP].Load() < maxHostCount
+		hasRoom = r.isAdmitting() && r.sessionCounts[kindWHIP].Load() < int64(r.options.MaxHostCount) && r.options.Cascade.HasRoomForShow(request.Show)
 	}
 	switch status := r.options.GetAccessStatus(request.Identity, request.Show); status {
 	case wire.StatusOK:

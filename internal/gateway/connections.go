@@ -1,0 +1,49 @@
+package gateway
+
+import (
+	"container/list"
+	"net"
+	"net/http"
+	"sync"
+)
+
+// connectionLimiter keeps an HTTP server at maxCount connections by closing the one that has gone longest
+// without a request. Refusing new connections instead would let idle ones keep viewers out.
+type connectionLimiter struct {
+	maxCount int
+
+	mutex sync.Mutex
+	// open maps each connection to its element of idle, or to nil during a request.
+	open map[net.Conn]*list.Element
+	idle list.List
+}
+
+func newConnectionLimiter(maxCount int) *connectionLimiter {
+	return &connectionLimiter{maxCount: maxCount, open: map[net.Conn]*list.Element{}}
+}
+
+// recordState is an http.Server's ConnState.
+func (l *connectionLimiter) recordState(conn net.Conn, state http.ConnState) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	element, isOpen := l.open[conn]
+	if !isOpen && state != http.StateNew {
+		return
+	}
+	if element != nil {
+		l.idle.Remove(element)
+	}
+	switch state {
+	case http.StateNew, http.StateIdle:
+		l.open[conn] = l.idle.PushBack(conn)
+	case http.StateActive:
+		l.open[conn] = nil
+	default:
+		delete(l.open, conn)
+	}
+	if len(l.open) > l.maxCount {
+		oldest := l.idle.Remove(l.idle.Front()).(net.Conn)
+		delete(l.open, oldest)
+		go oldest.Close() // Sending a TLS alert can block.
+	}
+}

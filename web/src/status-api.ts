@@ -1,0 +1,62 @@
+/** The part of the admin API (internal/admin/openapi.yaml) that the status page uses. */
+
+const REQUEST_TIMEOUT_MS = 20_000;
+
+export interface NodeStatus {
+  name: string;
+  role: "gateway" | "relay" | "store";
+  time: string;
+  ready: boolean;
+  not_ready_reason?: string;
+  viewer_count: number;
+  capacity: number;
+  join_count: number;
+  resume_count: number;
+}
+
+export interface Show {
+  show: string;
+  live: boolean;
+  origin?: string;
+  viewer_count: number;
+  feed_count: number;
+  bitrate: number;
+}
+
+export interface Feed {
+  node: string;
+  show: string;
+  is_origin: boolean;
+  is_transit: boolean;
+  is_cut_off: boolean;
+  parent?: string;
+  parent_region?: string;
+  viewer_count: number;
+}
+
+export interface Overview {
+  nodes: NodeStatus[];
+  unreachable: { node: string; message: string }[];
+  shows: Show[];
+  feeds: Feed[];
+}
+
+export class AdminError extends Error {
+  constructor(readonly status: number, message: string) {
+    super(message);
+  }
+}
+
+/** Keeps the admin token until the tab closes. */
+export function storeToken(token: string): void {
+  sessionStorage.setItem("admin-token", token.trim());
+}
+
+export async function callAdmin<Result>(path: string, method = "GET"): Promise<Result> {
+  const token = sessionStorage.getItem("admin-token") ?? "";
+  if (/[^ -~]/.test(token)) throw new AdminError(401, "the admin token must be printable ASCII");
+  const response = await fetch(`../v1/${path}`, { method, headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const body = response.headers.get("Content-Type") === "application/json" ? await response.json() : undefined;
+  if (!response.ok) throw new AdminError(response.status, body?.message ?? `status ${response.status}`);
+  return body;
+}

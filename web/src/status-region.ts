@@ -1,0 +1,61 @@
+/** The latest overview of one region, and the rates between its last two. */
+
+import { callAdmin, type NodeStatus, type Overview } from "./status-api.js";
+
+// Each overview queries every node, so large and unselected regions are polled less often.
+const SELECTED_INTERVAL_MS = 1000;
+const INTERVAL_PER_NODE_MS = 10;
+const UNSELECTED_INTERVAL_FACTOR = 5;
+
+export class Region {
+  overview?: Overview;
+  /** The reason why the latest request failed. */
+  error?: Error;
+  #selectedShow = "";
+  #requestedShow = "";
+  #previousNodes = new Map<string, NodeStatus>();
+  #responseTime = -Infinity;
+  #isFetching = false;
+
+  constructor(readonly name: string) {}
+
+  /** The selected show if it still exists, and otherwise the one with the most viewers. */
+  get show(): string {
+    const shows = this.overview?.shows ?? [];
+    return (shows.find(({ show }) => show === this.#selectedShow) ?? shows[0])?.show ?? "";
+  }
+
+  set show(name: string) {
+    this.#selectedShow = name;
+  }
+
+  /** Fetches the overview if that is due, and reports whether it did. */
+  async refreshOverview(isSelected: boolean): Promise<boolean> {
+    const intervalMs = Math.max(SELECTED_INTERVAL_MS, INTERVAL_PER_NODE_MS * (this.overview?.nodes.length ?? 0));
+    const isDue = performance.now() - this.#responseTime >= intervalMs * (isSelected ? 1 : UNSELECTED_INTERVAL_FACTOR);
+    const show = isSelected ? this.show : "";
+    if (this.#isFetching || (!isDue && show === this.#requestedShow)) return false;
+    [this.#isFetching, this.#requestedShow, this.#selectedShow] = [true, show, this.show];
+    try {
+      const overview = await callAdmin<Overview>(`regions/${encodeURIComponent(this.name)}?${new URLSearchParams({ show })}`);
+      overview.shows.sort((a, b) => b.viewer_count - a.viewer_count);
+      this.#previousNodes = new Map(this.overview?.nodes.map((node) => [node.name, node]));
+      [this.overview, this.error] = [overview, undefined];
+    } catch (error) {
+      this.error = error as Error;
+    }
+    [this.#isFetching, this.#responseTime] = [false, performance.now()];
+    return true;
+  }
+
+  /** Returns a counter's increase per second, summed over those `nodes` that have two samples, or NaN if none has. */
+  getRate(nodes: NodeStatus[], counter: "join_count" | "resume_count"): number {
+    const rates = nodes.flatMap((node) => {
+      const previous = this.#previousNodes.get(node.name) ?? node;
+      const seconds = (Date.parse(node.time) - Date.parse(previous.time)) / 1000;
+      // A restart resets the counter.
+      return seconds > 0 && node[counter] >= previous[counter] ? [(node[counter] - previous[counter]) / seconds] : [];
+    });
+    return rates.length > 0 ? rates.reduce((sum, rate) => sum + rate) : NaN;
+  }
+}

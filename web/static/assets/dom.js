@@ -1,0 +1,43 @@
+/** Builds and updates elements. Strings always become text, never markup. */
+export function getElement(id) {
+    return document.getElementById(id);
+}
+export function createElement(tag, attributes, ...children) {
+    const element = document.createElement(tag);
+    for (const [name, value] of Object.entries(attributes))
+        element.setAttribute(name, value);
+    element.append(...children);
+    return element;
+}
+/** Makes the children of `parent` equal to `children`. It reuses elements, which keeps focus, scrolling and clicks in progress. */
+export function updateChildren(parent, children) {
+    const previous = [...parent.childNodes];
+    for (const extra of previous.slice(children.length))
+        extra.remove();
+    children.forEach((child, index) => {
+        const current = previous[index];
+        if (!current) {
+            parent.append(child);
+        }
+        else if (current instanceof Element && child instanceof Element && current.tagName === child.tagName) {
+            for (const name of current.getAttributeNames())
+                if (!child.hasAttribute(name))
+                    current.removeAttribute(name);
+            for (const { name, value } of child.attributes)
+                if (current.getAttribute(name) !== value)
+                    current.setAttribute(name, value);
+            updateChildren(current, [...child.childNodes]);
+        }
+        else if (!current.isEqualNode(child)) {
+            current.replaceWith(child);
+        }
+    });
+}
+/** Calls `handle` with the value of each button that is clicked inside the element `id`. */
+export function handleButtons(id, handle) {
+    getElement(id).onclick = (event) => {
+        const button = event.target.closest("button");
+        if (button)
+            handle(button.value);
+    };
+}

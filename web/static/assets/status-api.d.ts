@@ -1,0 +1,46 @@
+/** The part of the admin API (internal/admin/openapi.yaml) that the status page uses. */
+export interface NodeStatus {
+    name: string;
+    role: "gateway" | "relay" | "store";
+    time: string;
+    ready: boolean;
+    not_ready_reason?: string;
+    viewer_count: number;
+    capacity: number;
+    join_count: number;
+    resume_count: number;
+}
+export interface Show {
+    show: string;
+    live: boolean;
+    origin?: string;
+    viewer_count: number;
+    feed_count: number;
+    bitrate: number;
+}
+export interface Feed {
+    node: string;
+    show: string;
+    is_origin: boolean;
+    is_transit: boolean;
+    is_cut_off: boolean;
+    parent?: string;
+    parent_region?: string;
+    viewer_count: number;
+}
+export interface Overview {
+    nodes: NodeStatus[];
+    unreachable: {
+        node: string;
+        message: string;
+    }[];
+    shows: Show[];
+    feeds: Feed[];
+}
+export declare class AdminError extends Error {
+    readonly status: number;
+    constructor(status: number, message: string);
+}
+/** Keeps the admin token until the tab closes. */
+export declare function storeToken(token: string): void;
+export declare function callAdmin<Result>(path: string, method?: string): Promise<Result>;

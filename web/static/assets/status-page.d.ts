@@ -1,0 +1,2 @@
+/** Runs the status page. The URL's fragment may hold the admin token: `#token=TOKEN`. */
+export {};

@@ -1,0 +1,49 @@
+/** Runs the status page. The URL's fragment may hold the admin token: `#token=TOKEN`. */
+import { getElement, handleButtons } from "./dom.js";
+import { AdminError, callAdmin, storeToken } from "./status-api.js";
+import { startDevPanel } from "./status-dev.js";
+import { Region } from "./status-region.js";
+import { renderStatus } from "./status-view.js";
+const TICK_INTERVAL_MS = 200;
+const form = document.querySelector("form");
+let regions = [];
+function showError(error) {
+    getElement("error").textContent = error?.message ?? "";
+    form.hidden = !(error instanceof AdminError && error.status === 401);
+}
+async function startPolling() {
+    regions = (await callAdmin("regions")).regions.map((name) => new Region(name));
+    let selected = regions[0];
+    const renderPage = () => {
+        showError(selected.error);
+        renderStatus(regions, selected);
+    };
+    handleButtons("regions", (name) => {
+        selected = regions.find((region) => region.name === name);
+        renderPage();
+    });
+    handleButtons("shows", (name) => {
+        selected.show = name;
+        renderPage();
+    });
+    document.querySelector("main").oninput = renderPage;
+    setInterval(() => {
+        if (document.hidden)
+            return;
+        for (const region of regions)
+            region.refreshOverview(region === selected).then((hasFetched) => hasFetched && renderPage());
+    }, TICK_INTERVAL_MS);
+}
+form.onsubmit = (event) => {
+    event.preventDefault();
+    storeToken(getElement("token").value);
+    location.reload();
+};
+addEventListener("hashchange", () => location.reload());
+const token = new URLSearchParams(location.hash.slice(1)).get("token");
+if (token) {
+    storeToken(token);
+    history.replaceState(null, "", location.pathname);
+}
+const findOrigin = (name) => regions[0]?.overview?.shows.find(({ show }) => show === name)?.origin;
+startDevPanel(findOrigin, showError).then(startPolling).catch(showError);
