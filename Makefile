@@ -13,7 +13,7 @@ build:
 
 test: lint cross-compile
 	scripts/install-tools.sh "$(TOOLS)" test
-	go test -timeout 20m ./...
+	go test -parallel 4 -timeout 20m ./...
 
 lint-tools:
 	scripts/install-tools.sh "$(TOOLS)" lint

@@ -101,6 +101,7 @@ func requireContains(t *testing.T, value any, expectedParts ...string) {
 }
 
 func TestAdminAPIDescribesTheRegion(t *testing.T) {
+	t.Parallel()
 	cluster := startSDKCluster(t, nil)
 	cluster.playAsSubject("user-1")
 	relay := cluster.findRelay(cluster.playAsSubject("user-2").waitForFrames().Relay)
@@ -125,6 +126,7 @@ func TestAdminAPIDescribesTheRegion(t *testing.T) {
 }
 
 func TestAdminAPIRevokesAndEndsAShow(t *testing.T) {
+	t.Parallel()
 	cluster := startSDKCluster(t, nil)
 	bystander := cluster.playAsSubject("bystander")
 	var revokedTokens []string
@@ -160,6 +162,7 @@ func TestAdminAPIRevokesAndEndsAShow(t *testing.T) {
 }
 
 func TestRestartedRelayEnforcesRevocationsWithoutQuorum(t *testing.T) {
+	t.Parallel()
 	cluster, whepURL := startSingleRelay(t, nil)
 	relay, revoked := cluster.GetNode("relay-1"), cluster.playAsSubject("revoked")
 	cluster.callAdmin(http.MethodPost, "/v1/revocations", map[string]string{"subject": "revoked"})
@@ -167,6 +170,7 @@ func TestRestartedRelayEnforcesRevocationsWithoutQuorum(t *testing.T) {
 	for _, name := range []string{"store-1", "store-2", "store-3", "relay-1"} {
 		cluster.GetNode(name).Kill()
 	}
+	relay.Config.Gossip.Seeds = []string{cluster.GetNode("gateway-1").Config.Gossip.Advertise.String()}
 	requireNoError(t, relay.Start())
 	cluster.runViewer(revoked.token).waitForError(client.ErrRevoked)
 	waitForMetricRange(t, relay, `liverelay_joins_total{kind="sdk"}`, 0, 0)
@@ -195,6 +199,7 @@ func TestRestartedRelayEnforcesRevocationsWithoutQuorum(t *testing.T) {
 }
 
 func TestAdminAPIDrainsARelay(t *testing.T) {
+	t.Parallel()
 	cluster := startSDKCluster(t, nil)
 	viewer := cluster.playAsSubject("user")
 	relay := cluster.findRelay(viewer.waitForFrames().Relay)
@@ -209,6 +214,7 @@ func TestAdminAPIDrainsARelay(t *testing.T) {
 }
 
 func TestSessionLimitClosesTheOldestSession(t *testing.T) {
+	t.Parallel()
 	cluster := startSDKCluster(t, func(node *localcluster.Node) {
 		node.Config.Relay.MaxSessionsPerSubject = 1
 		node.Config.Relay.Capacity = 1 // Puts each viewer on a different relay.

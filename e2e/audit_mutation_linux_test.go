@@ -56,7 +56,10 @@ func TestAuditDetectsMutations(t *testing.T) {
 		groups[name] = append(groups[name], current)
 	}
 	for name, applied := range groups {
-		t.Run(name, func(t *testing.T) { checkAuditOfMutant(t, applied) })
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkAuditOfMutant(t, applied)
+		})
 	}
 }
 

@@ -74,6 +74,7 @@ func (d *devProcess) waitForChildrenToExit() {
 }
 
 func TestDevLifeCycle(t *testing.T) {
+	t.Parallel()
 	directory := filepath.Join(t.TempDir(), "state [1] #é")
 	dev := startDev(t, directory)
 	requireContains(t, dev.PlayerURL, dev.GatewayURL, "show=demo")
@@ -101,6 +102,7 @@ func TestDevLifeCycle(t *testing.T) {
 }
 
 func TestDevPrintsAWorkingFFmpegCommand(t *testing.T) {
+	t.Parallel()
 	ffmpeg := findProgram(t, "ffmpeg")
 	dev := startDev(t, t.TempDir())
 	arguments := strings.Fields(regexp.MustCompile(`ffmpeg -re .*`).FindString(dev.output))

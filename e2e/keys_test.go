@@ -16,6 +16,7 @@ import (
 )
 
 func TestKeyRotationDuringPlayback(t *testing.T) {
+	t.Parallel()
 	cluster := startSDKCluster(t, nil)
 	revision := 1.0
 	rotateKeys := func(phase string) {
@@ -44,6 +45,7 @@ func TestKeyRotationDuringPlayback(t *testing.T) {
 }
 
 func TestKeyFilesAreReloaded(t *testing.T) {
+	t.Parallel()
 	cluster := startSDKCluster(t, nil)
 	viewer := cluster.playAsSubject("user-1")
 	requireNoError(t, os.Remove(cluster.Keys.GetTokenKeyPath()))
@@ -69,6 +71,7 @@ func TestKeyFilesAreReloaded(t *testing.T) {
 }
 
 func TestGatewayServesItsTLSFiles(t *testing.T) {
+	t.Parallel()
 	certificateSource := httptest.NewTLSServer(http.NotFoundHandler())
 	defer certificateSource.Close()
 	privateKey, err := x509.MarshalPKCS8PrivateKey(certificateSource.TLS.Certificates[0].PrivateKey)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestMonitoringFilesAndManualMatchTheMetrics(t *testing.T) {
+	t.Parallel()
 	cluster := startSDKCluster(t, nil)
 	cluster.playAsSubject("user")
 	var metrics string

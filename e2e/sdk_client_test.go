@@ -18,6 +18,7 @@ import (
 )
 
 func TestSDKFullRelayRefusesWithRetryAfter(t *testing.T) {
+	t.Parallel()
 	cluster := startSDKCluster(t, func(node *localcluster.Node) { node.Config.Relay.Capacity = 1 })
 	requireNoError(t, cluster.GetNode("relay-2").Stop(newContext(t)))
 	requireNoError(t, cluster.GetNode("relay-3").Stop(newContext(t)))
@@ -64,6 +65,7 @@ func (a *mobileApp) FetchToken() (string, error) {
 }
 
 func TestMobilePlayer(t *testing.T) {
+	t.Parallel()
 	cluster := startSDKCluster(t, nil)
 	app := &mobileApp{token: signToken(t, cluster.Cluster, sdkShow, auth.RoleViewer)}
 	waitForCallback := func(name string) {

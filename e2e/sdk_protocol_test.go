@@ -122,6 +122,7 @@ func (v *socketViewer) getRelay() *localcluster.Node {
 // TestSDKRoundTrips counts round trips without a clock: the socket sends a given number of flights, and
 // then nothing until media is decrypted.
 func TestSDKRoundTrips(t *testing.T) {
+	t.Parallel()
 	cluster := startSDKCluster(t, nil)
 	for _, name := range []string{"relay-1", "relay-2", "relay-3"} {
 		cluster.newViewer(name).playFrames(false) // The relay now has the show.
@@ -149,6 +150,7 @@ func TestSDKRoundTrips(t *testing.T) {
 }
 
 func TestSDKTicketWinsAtMostOnce(t *testing.T) {
+	t.Parallel()
 	cluster := startSDKCluster(t, nil)
 	v := cluster.newViewer("relay-1")
 	state, conn, totalWinCount := v.playFrames(true), openSocket(t, 0), 0
@@ -189,6 +191,7 @@ func TestSDKTicketWinsAtMostOnce(t *testing.T) {
 }
 
 func TestSDKJoinsWithoutQuorum(t *testing.T) {
+	t.Parallel()
 	cluster := startSDKCluster(t, nil)
 	v := cluster.newViewer("relay-1")
 	before := v.playFrames(true)
@@ -206,6 +209,7 @@ func TestSDKJoinsWithoutQuorum(t *testing.T) {
 }
 
 func TestSDKRequestsAreBoundToTheToken(t *testing.T) {
+	t.Parallel()
 	cluster := startSDKCluster(t, nil)
 	v := cluster.newViewer("relay-1")
 	before, conn := v.playFrames(true), openSocket(t, 0)
@@ -238,6 +242,7 @@ func TestSDKRequestsAreBoundToTheToken(t *testing.T) {
 }
 
 func TestSDKPlaysAndResumesOverTCP(t *testing.T) {
+	t.Parallel()
 	v := startSDKCluster(t, nil).newViewer("relay-1")
 	v.blocksUDP = true
 	before := v.playFrames(true)

@@ -82,6 +82,7 @@ func isContiguousDemo(annexB []byte) bool {
 }
 
 func TestWatchOutputSurvivesFaults(t *testing.T) {
+	t.Parallel()
 	ffmpeg := findProgram(t, "ffmpeg")
 	cluster := startSDKCluster(t, nil)
 	outputPath := filepath.Join(t.TempDir(), "output.h264")
@@ -147,6 +148,7 @@ func TestWatchOutputSurvivesFaults(t *testing.T) {
 }
 
 func TestWatchReportsErrors(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, localcluster.Options{})
 	for expected, token := range map[string]string{
 		"not a valid viewer token": signToken(t, cluster, "another-show", auth.RoleViewer),

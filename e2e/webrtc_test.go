@@ -120,6 +120,7 @@ func waitForMetricRange(t *testing.T, node *localcluster.Node, name string, minV
 }
 
 func TestWHEPSessionIsBoundToItsToken(t *testing.T) {
+	t.Parallel()
 	c, endpointURL := startSingleRelay(t, func(configuration *config.Config) { configuration.Relay.Capacity = 1 })
 	token, otherToken := signToken(t, c.Cluster, sdkShow, auth.RoleViewer), signToken(t, c.Cluster, sdkShow, auth.RoleViewer)
 	viewer := startPionViewer(t, endpointURL, token, webrtc.NetworkTypeUDP4)
@@ -156,6 +157,7 @@ func buildOffer(protocol signaling.Protocol) string {
 
 // The relay listens on the wildcard address, so its answers must come from the address that got the check.
 func TestWHEPOverEveryNetworkType(t *testing.T) {
+	t.Parallel()
 	networks := []webrtc.NetworkType{webrtc.NetworkTypeUDP4, webrtc.NetworkTypeTCP4}
 	addresses := []netip.Addr{netip.MustParseAddr("127.0.0.1")}
 	if listener, err := net.Listen("tcp", "127.0.0.2:0"); err == nil && listener.Close() == nil {
@@ -210,6 +212,7 @@ func receivesFrame(t *testing.T, session *signaling.Session, timeout time.Durati
 }
 
 func TestDeferredAnswerStartsOneSessionForItsOwner(t *testing.T) {
+	t.Parallel()
 	c, endpointURL := startSingleRelay(t, nil)
 	relay, token, revokedToken := c.GetNode("relay-1"), signToken(t, c.Cluster, sdkShow, auth.RoleViewer), signToken(t, c.Cluster, sdkShow, auth.RoleViewer)
 	deferOffer := func(token string) *signaling.Session { return postViewerOffer(t, endpointURL+"?deferred=true", token) }
@@ -239,7 +242,7 @@ func TestDeferredAnswerStartsOneSessionForItsOwner(t *testing.T) {
 }
 
 func TestAbandonedWebRTCSessionsAreReleased(t *testing.T) {
-	t.Parallel() // It mostly waits for the consent timeout.
+	t.Parallel()
 	const sessionCount, connectedCount = 1000, 20
 	c, endpointURL := startSingleRelay(t, nil)
 	relay, token := c.GetNode("relay-1"), signToken(t, c.Cluster, sdkShow, auth.RoleViewer)

@@ -91,7 +91,7 @@ function createTree(region: Region, feeds: Feed[]): HTMLElement[] {
     remaining.delete(feed);
     const children = [...remaining].filter((child) => isChildOf(child, feed));
     const details = [source, feed.is_transit ? "transit" : "", formatNumber(feed.viewer_count)].filter(Boolean).join(" · ");
-    const item = createElement("li", {}, createElement("span", {}, `${feed.node} `, createElement("small", {}, details), feed.is_cut_off ? markProblem("cut off") : ""));
+    const item = createElement("li", {}, createElement("span", {}, `${feed.node} · `, createElement("small", {}, details), feed.is_cut_off ? markProblem("cut off") : ""));
     if (children.length > 0) item.append(createElement("ul", {}, ...children.map((child) => createBranch(child))));
     return item;
   };

@@ -168,6 +168,9 @@ func (p *whepPlayer) handleNetworkChange(now time.Time) {
 		local, remote, err = client.SignalICERestart(ctx)
 		return err
 	}, func(now time.Time, err error) {
+		if p.client != client {
+			return // The viewer has left, and its DELETE keeps the requests open.
+		}
 		if p.recordResult(now, &p.tap.Attempts[index], err); err != nil {
 			p.reconnect(now)
 			return
