@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -107,6 +108,9 @@ func TestAdminAPIDescribesTheRegion(t *testing.T) {
 	relay := cluster.findRelay(cluster.playAsSubject("user-2").waitForFrames().Relay)
 	cluster.GetNode("store-3").Kill()
 	for path, isExpected := range map[string]func(adminResponse) bool{
+		"/v1/regions/local?show=" + sdkShow: func(r adminResponse) bool {
+			return len(r.Feeds) >= 2 && slices.ContainsFunc(r.Nodes, func(node admin.NodeStatus) bool { return node.JoinCount > 0 })
+		},
 		"/v1/nodes":                   func(r adminResponse) bool { return len(r.Nodes) == 7 && len(r.Unreachable) == 1 },
 		"/v1/nodes/origin-1/feeds":    func(r adminResponse) bool { return len(r.Feeds) == 1 && r.Feeds[0].Node == "origin-1" },
 		"/v1/shows":                   func(r adminResponse) bool { return len(r.Shows) == 1 && r.Shows[0].ViewerCount == 2 },
@@ -210,6 +214,9 @@ func TestAdminAPIDrainsARelay(t *testing.T) {
 	requireNoError(t, relay.Stop(newContext(t)))
 	if statistics := viewer.waitForFrames(); statistics.ResumeCount == 0 || statistics.JoinCount != 1 {
 		t.Errorf("statistics = %+v, expected a resume and no second join", statistics)
+	}
+	if nodes := cluster.callAdmin(http.MethodGet, "/v1/nodes", nil).Nodes; !slices.ContainsFunc(nodes, func(node admin.NodeStatus) bool { return node.ResumeCount > 0 }) {
+		t.Errorf("nodes = %+v, expected one with a resume", nodes)
 	}
 }
 

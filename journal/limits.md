@@ -1,0 +1,26 @@
+# Limits: what to give up when a resource is full
+
+## Problem
+Listing the limits from the code showed three unbounded resources: the shows of a relay, the sum of its caches (16 MiB for each
+track of any number of shows), and a gateway's connections, which stay open for 5 idle minutes.
+
+## Options
+Only the chosen options were built. The others were rejected by reasoning.
+
+| Resource | Option | Result |
+|---|---|---|
+| Cache | Refuse new shows when full | Does not bound shows that grow after admission. |
+| Cache | An equal share for each show | Cuts an ordinary simulcast show while idle shows leave their shares unused. |
+| Cache | A shared atomic counter, checked in each append | Evicts from whichever show appends next, and every feed's end must return its bytes. |
+| Cache | Max-min fair trimming in the 100 ms tick | Chosen. Nothing is added to the data path, and the overshoot is 100 ms of ingress. |
+| Gateway connections | `netutil.LimitListener` | At 5,000 joins/s, idle connections fill 20,000 slots in 4 s and then block every join. |
+| Gateway connections | Close the longest idle one | Chosen. Its owner pays two more round trips if it later recovers. |
+| Silent sessions | A separate limit | Unnecessary: each holds a slot for 5 of its 30 s. |
+
+## Findings
+- The first end-to-end test of pending handshakes expected an address challenge. With a load average near 100, the relay never
+  reached 2,500 handshakes in 5 s. The test now accepts the queue's retry-after too; a virtual-time test covers the challenge.
+- 10,000 idle ICE-TCP connections raised a relay's RSS from 65 to 180 MiB.
+- The soak's only crash was in the load generator: a WHEP viewer left while its ICE restart was in progress.
+- A viewer who joins before the host can end up on the origin, which is chosen later. `dev`'s own start-up viewer did so in 4 of 8
+  starts. Of 80 viewers who joined just after the show had started, none did.
