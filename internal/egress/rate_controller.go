@@ -10,9 +10,9 @@ import (
 // feedback. Times are offsets from any fixed origin, and rates are in bytes per second.
 type RateController struct{ path pathEstimator }
 
-// NewRateController returns a controller for a path about which nothing is known.
-func NewRateController() RateController {
-	return RateController{newPathEstimator(mediawire.PathStatus{}, false)}
+// NewRateController returns a controller for a path of unknown capacity. rtt is 0 if unknown.
+func NewRateController(rtt time.Duration) RateController {
+	return RateController{newPathEstimator(mediawire.PathStatus{RTT: rtt}, false)}
 }
 
 // SentPacket describes a packet whose feedback has arrived.

@@ -63,7 +63,7 @@ type congestionController struct {
 // resetPath forgets the estimates and the packets in flight.
 func (c *congestionController) resetPath() {
 	*c = congestionController{
-		path: egress.NewRateController(), streamRate: c.streamRate, minRate: c.minRate, nextSequence: c.nextSequence, lastReportTime: noDeadline,
+		path: egress.NewRateController(0), streamRate: c.streamRate, minRate: c.minRate, nextSequence: c.nextSequence, lastReportTime: noDeadline,
 	}
 }
 

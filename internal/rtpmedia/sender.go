@@ -88,6 +88,10 @@ type Sender struct {
 	payloads       [][]byte
 	payloadIndex   int
 	videoTimestamp uint32
+	// repeatCount packets of the first keyframe, from repeatSequence down, still get an unrequested copy.
+	repeatsFirstKeyframe bool
+	repeatSequence       uint16
+	repeatCount          int
 }
 
 // NewSender returns a Sender for a viewer. It starts at the stream's cached keyframe.
@@ -125,7 +129,7 @@ func newSender(now time.Time, parameters Parameters, stream *media.Stream, rid s
 	rtxIDs.RID = videoIDs.RepairedRID
 	return &Sender{
 		stream: stream, startTime: now, hasAudio: audio.Enabled, hasVideo: video.Enabled, cursor: videoCursor{stream: stream}, reportDeadline: noDeadline,
-		congestion: congestionController{path: egress.NewRateController()},
+		congestion: congestionController{path: egress.NewRateController(0)},
 		audio: outboundStream{
 			ssrc: audio.SSRC, payloadType: audio.PayloadType, track: media.AudioTrack, timestampBase: rand.Uint32(), extensions: newHeaderExtensions(audioIDs, audio, ""),
 		},
@@ -141,6 +145,11 @@ func (s *Sender) GetStatistics() SenderStatistics {
 	statistics := s.statistics
 	statistics.RTT, statistics.Bitrate = s.congestion.path.GetRTT(), int(8*s.congestion.getCapacity())
 	return statistics
+}
+
+// SetInitialRTT implements transport.RTTObserver.
+func (s *Sender) SetInitialRTT(rtt time.Duration) {
+	s.congestion.path, s.repeatsFirstKeyframe = egress.NewRateController(rtt), rtt >= minRepeatRTT
 }
 
 // HandlePathChange implements transport.PathObserver.

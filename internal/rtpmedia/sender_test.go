@@ -333,3 +333,15 @@ func FuzzSenderRTCP(f *testing.F) {
 		s.verifyVideo()
 	})
 }
+
+func TestFirstKeyframeIsRepeatedOnlyAtAHighRTT(t *testing.T) {
+	for rtt, expectedCount := range map[time.Duration]uint64{50 * millisecond: 1, 200 * millisecond: 1 + maxRepeatCount} {
+		s := newSimulation(t, source.SyntheticOptions{MinKeyframeBytes: 100_000, MaxKeyframeBytes: 100_000})
+		s.runFor(time.Second)
+		s.joinViewer(newTestParameters(), link.Parameters{RTT: rtt}, 1)
+		s.sender.SetInitialRTT(rtt)
+		s.runFor(4 * time.Second)
+		requireBetween(t, "repair count", s.sender.GetStatistics().RepairCount, expectedCount, expectedCount)
+		requireBetween(t, "live delay", getLast(s.verifyVideo()).getLiveDelay(), 0, rtt)
+	}
+}

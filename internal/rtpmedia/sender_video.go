@@ -15,6 +15,13 @@ import (
 // timerResolution is how early a packet may leave, to save a wake-up.
 const timerResolution = time.Millisecond
 
+// From minRepeatRTT on, a second copy of the first keyframe arrives sooner than a requested repair. The
+// copy has at most maxRepeatCount packets. See journal/whep-first-frame.md.
+const (
+	minRepeatRTT   = 100 * time.Millisecond
+	maxRepeatCount = 64
+)
+
 // rtxBuffers holds scratch space for RTX payloads, so that no viewer needs its own.
 var rtxBuffers = sync.Pool{New: func() any { return new([rtxHeaderSize + MaxHostPacketSize]byte) }}
 
@@ -26,6 +33,9 @@ func (s *Sender) writeVideo(now time.Duration, writer transport.PacketWriter) ti
 			return repairDeadline
 		}
 		if s.payloadIndex == len(s.payloads) {
+			if s.queueRepeatedPacket(now) {
+				continue
+			}
 			if dueTime := s.startNextFrame(now); dueTime > now {
 				if s.queueProbePacket(now) {
 					continue
@@ -81,6 +91,20 @@ func (s *Sender) startNextFrame(now time.Duration) time.Duration {
 	s.updateStreamRate()
 	s.playoutDelay.addFrame(now, frame, &s.congestion)
 	return now
+}
+
+// queueRepeatedPacket copies the first keyframe from its end, whose losses a NACK would report last.
+func (s *Sender) queueRepeatedPacket(now time.Duration) bool {
+	if s.repeatsFirstKeyframe && len(s.payloads) > 0 {
+		s.repeatsFirstKeyframe, s.repeatSequence, s.repeatCount = false, s.repairs.lastSequence, min(len(s.payloads), maxRepeatCount)
+	}
+	if s.repeatCount == 0 {
+		return false
+	}
+	s.repairs.addRequest(now, s.congestion.path.GetRTT(), s.repeatSequence)
+	s.repeatSequence--
+	s.repeatCount--
+	return true
 }
 
 // queueProbePacket fills the pacer's idle time during a probe with a repeat of a recent packet.

@@ -45,6 +45,12 @@ type PathObserver interface {
 	HandlePathChange(now time.Time)
 }
 
+// RTTObserver is an Endpoint whose first packets depend on the round-trip time.
+type RTTObserver interface {
+	// SetInitialRTT is called before the first Poll, if the transport has an upper bound of the RTT.
+	SetInitialRTT(rtt time.Duration)
+}
+
 // PickEarlier returns the earlier of two deadlines, where the zero time means no deadline.
 func PickEarlier(first, second time.Time) time.Time {
 	if first.IsZero() || (!second.IsZero() && second.Before(first)) {

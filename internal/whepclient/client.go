@@ -61,6 +61,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	now, config := time.Now(), session.PeerConfig
 	receiver := rtpmedia.NewReceiver(now, session.Parameters, frameCallback(options.OnFrame))
 	config.Endpoint, config.Wake, config.OnKeys = receiver, options.Wake, options.OnKeys
+	config.SendsSingleCopies = true
 	return &Client{Peer: rtcpeer.New(now, config), session: session, receiver: receiver}, nil
 }
 

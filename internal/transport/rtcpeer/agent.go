@@ -55,6 +55,9 @@ type candidatePair struct {
 	isNominating  bool
 	nextCheckTime time.Time
 	checkInterval time.Duration
+	// firstRTT is the time from firstCheckTime to the first response, or 0. It includes retransmissions.
+	firstCheckTime time.Time
+	firstRTT       time.Duration
 }
 
 type credentialPair struct{ local, remote Credentials }
@@ -234,6 +237,7 @@ func (a *agent) writeChecks(now time.Time, output udpio.Output) (next time.Time)
 		if !pair.nextCheckTime.IsZero() && !now.Before(pair.nextCheckTime) {
 			pair.nextCheckTime = time.Time{}
 			if (a.isControlling || !pair.isValidated) && a.writeDatagram(output, pair, a.buildCheck(pair)) {
+				pair.firstCheckTime = transport.PickEarlier(pair.firstCheckTime, now)
 				pair.nextCheckTime = now.Add(pair.checkInterval)
 				pair.checkInterval = min(2*pair.checkInterval, maxCheckInterval)
 			}

@@ -2,6 +2,7 @@ package rtcpeer
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/pion/stun/v4"
@@ -82,6 +83,7 @@ func (a *agent) handleResponse(now time.Time, path udpio.Path, response *stun.Me
 	if response.TransactionID != pair.transactionID {
 		return true // The answer to a retransmission.
 	}
+	pair.firstRTT = cmp.Or(pair.firstRTT, now.Sub(pair.firstCheckTime))
 	a.validatePair(pair)
 	pair.lastInputTime = now
 	pair.transactionID, pair.nextCheckTime = stun.NewTransactionID(), time.Time{}

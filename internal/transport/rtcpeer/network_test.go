@@ -24,7 +24,10 @@ var relayPath, firstClientPath, secondClientPath = makePath(1), makePath(2), mak
 type tickingEndpoint struct {
 	nextTime, firstInputTime time.Time
 	inputCount               int
+	initialRTT               time.Duration
 }
+
+func (e *tickingEndpoint) SetInitialRTT(rtt time.Duration) { e.initialRTT = rtt }
 
 var testPayload = make([]byte, 1000)
 

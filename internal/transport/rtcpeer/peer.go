@@ -54,6 +54,8 @@ type Config struct {
 	// because a lost flight then costs that second. Turn it on for hosts: after any DTLS record that
 	// follows its handshake, ffmpeg 9 blocks on every frame. See journal/webrtc-handshake.md.
 	AvoidDuplicateFlights bool
+	// SendsSingleCopies sends each DTLS flight once per timeout, as a browser does.
+	SendsSingleCopies bool
 	// KeepDTLS keeps the DTLS state, so that the remote's close_notify ends the connection at any age.
 	// It is off because that state takes about 50 KB and 3 goroutines. Turn it on for hosts, which are
 	// few. See journal/webrtc-handshake.md.
@@ -203,6 +205,9 @@ func (p *Peer) Poll(now time.Time, output udpio.Output) time.Time {
 		if observer, ok := p.config.Endpoint.(transport.PathObserver); ok && p.sender.Output != nil && p.sender.Path != p.agent.mediaPair.path {
 			observer.HandlePathChange(now)
 		}
+		if observer, ok := p.config.Endpoint.(transport.RTTObserver); ok && p.sender.Output == nil && p.agent.mediaPair.firstRTT > 0 {
+			observer.SetInitialRTT(p.agent.mediaPair.firstRTT)
+		}
 		p.sender.Output, p.sender.Path = output, p.agent.mediaPair.path
 		next = transport.PickEarlier(next, p.pollEndpoint(now))
 	}
@@ -251,7 +256,7 @@ func (p *Peer) startHandshake() {
 
 func (p *Peer) pollHandshake(now time.Time, output udpio.Output) time.Time {
 	result := p.handshake.takeResult()
-	if !p.config.AvoidDuplicateFlights {
+	if !p.config.AvoidDuplicateFlights && !p.config.SendsSingleCopies {
 		result.datagrams = slices.Repeat(result.datagrams, flightCopyCount)
 	}
 	for _, datagram := range result.datagrams {

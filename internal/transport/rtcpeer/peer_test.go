@@ -231,3 +231,11 @@ func FuzzHandleSTUN(f *testing.F) {
 		}
 	})
 }
+
+func TestEndpointGetsTheRTTOfTheFirstCheck(t *testing.T) {
+	runNetwork(t, func(_, client *Config) { client.SendsSingleCopies = true }, func(t *testing.T, n *testNetwork) {
+		if n.requireMedia(time.Second); n.relayEndpoint.initialRTT != roundTripTime {
+			t.Errorf("initial RTT = %v, expected %v", n.relayEndpoint.initialRTT, roundTripTime)
+		}
+	})
+}
