@@ -179,6 +179,7 @@ func (e *Engine) handleConnectionStatus(now time.Time, response *wire.Response) 
 		e.stop(StatusError{response.Status})
 	case response.Status == wire.StatusRedirect:
 		e.learnAlternates(response.Alternates)
+		e.session.advanceRefresh(now)
 		e.requireMove(now, CauseDrain)
 	default:
 		e.removeTransactions(now, func(t *transaction) bool { return t.connection == c })

@@ -263,10 +263,17 @@ func (e *Engine) isRelayHeard(now time.Time) bool {
 	return !e.recovery.needsMove && now.Sub(e.recovery.relayInputTime) < retransmitInterval
 }
 
+// awaitsFirstTickets reports whether a draining relay, which still sends media, may yet grant the
+// session's first tickets. They save a full handshake.
+func (e *Engine) awaitsFirstTickets(now time.Time) bool {
+	r := e.recovery
+	return e.current != nil && !r.needsRestart && e.session.tickets.Sealed == nil && now.Sub(r.startTime) < ticketRetryInterval
+}
+
 // decideMove starts a resume or a join at one of the candidates, or leaves the pending attempts more time.
 func (e *Engine) decideMove(now time.Time) {
 	r := e.recovery
-	if e.join != nil || e.isRelayHeard(now) {
+	if e.join != nil || e.isRelayHeard(now) || e.awaitsFirstTickets(now) {
 		return
 	}
 	pendingCount, answerDeadline := 0, time.Time{}

@@ -67,6 +67,22 @@ func TestFaultsThatTheViewerDoesNotSee(t *testing.T) {
 	}
 }
 
+func TestDrainBeforeTheFirstTickets(t *testing.T) {
+	for isStoreDown, joinCount := range map[bool]int{false: 1, true: 2} {
+		s := newSimulation(t, link.Parameters{RTT: cleanRTT}, 1)
+		s.isStoreDown = isStoreDown
+		for s.getCurrentRelay() == nil {
+			s.runFor(time.Millisecond)
+		}
+		s.getCurrentRelay().sendNotice(wire.StatusRedirect)
+		s.dropDatagram = func(d queuedDatagram) bool { return isRequest(d.data, wire.KindCheck) }
+		s.runFor(2 * cleanRTT)
+		s.dropDatagram = func(queuedDatagram) bool { return false }
+		s.runFor(3 * time.Second)
+		s.requirePlaying(joinCount, 2-joinCount)
+	}
+}
+
 func TestTunnelNeedsNoFullHandshake(t *testing.T) {
 	for duration, resumeCount := range map[time.Duration]int{400 * time.Millisecond: 0, 20 * time.Second: 0, 100 * time.Second: 1} {
 		for portOffset := range uint16(2) {
