@@ -144,10 +144,10 @@ func (h *Host) disconnect(now time.Time, lingerTime time.Duration) {
 	time.AfterFunc(lingerTime, func() { _ = client.Delete(h.ctx) })
 }
 
-// Reconnect opens a new connection at once, unless the host is silent.
+// Reconnect opens a new connection at once, unless the host is silent or relies on a standby feed.
 func (h *Host) Reconnect() {
 	h.options.Worker.Post(func(now time.Time) {
-		if !h.isSilent {
+		if !h.isSilent && !h.options.Encoder.Standby {
 			h.disconnect(now, 0)
 			h.scheduleConnection(now)
 		}

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -35,6 +36,7 @@ func TestTargetsResolveInOrder(t *testing.T) {
 	}{
 		{scenario.TargetFeeder, 1, 2}, {scenario.TargetFeeder, 2, 4}, {scenario.TargetPrevious, 1, 4},
 		{scenario.TargetPinned, 1, 0}, {scenario.TargetFullest, 1, 1}, {scenario.TargetEmptiest, 2, 3},
+		{scenario.TargetParent, 2, 4}, {scenario.TargetOrigin, 2, 2},
 	} {
 		fault := &activeFault{Fault: &scenario.Fault{Kind: scenario.RelayKill, Target: test.target}, region: test.region, random: scenario.NewRandom(1, 1)}
 		if err := s.resolveFault(fault); err != nil || fault.nodes[0].index != test.expected {
@@ -43,9 +45,35 @@ func TestTargetsResolveInOrder(t *testing.T) {
 	}
 }
 
+func TestFaultsWithSeveralNodes(t *testing.T) {
+	for expectedCount, definition := range map[int]scenario.Fault{
+		1: {Kind: scenario.RelayKill, Target: scenario.TargetRandom},
+		2: {Kind: scenario.RelayKill, Target: scenario.TargetRandom, RelayShare: 0.6},
+		3: {Kind: scenario.RegionKill},
+	} {
+		fault := &activeFault{Fault: &definition, region: 2, random: scenario.NewRandom(1, 1)}
+		err := newTestSchedule().resolveFault(fault)
+		if indexes := fault.listNodeIndexes(); err != nil || len(indexes) != expectedCount || slices.Min(indexes) < 3 {
+			t.Errorf("%s: nodes = %v, err = %v, expected %d nodes of region 2", definition.Kind, indexes, err, expectedCount)
+		}
+	}
+}
+
+func TestBackboneCutBlocksOnePairUntilRestored(t *testing.T) {
+	paths := &backbone{paths: map[[2]int]proxy.Conditions{{1, 2}: {LossPercent: 1}}}
+	restore := paths.cutPath(2, 1)
+	if !paths.getConditions(1, 2).Blocked || paths.getConditions(2, 3).Blocked {
+		t.Errorf("paths = %v, expected only regions 1 and 2 to be blocked", paths.paths)
+	}
+	if restore(); paths.getConditions(1, 2) != (proxy.Conditions{LossPercent: 1}) {
+		t.Errorf("paths = %v, expected the original conditions", paths.paths)
+	}
+}
+
 func TestFaultsBeyondTheScaleAreNotEmulated(t *testing.T) {
 	for _, fault := range []scenario.Fault{
 		{Kind: scenario.Tunnel, Region: 3}, {Kind: scenario.Raid, Show: 1, ToShow: 2}, {Kind: scenario.RelayKill, Target: scenario.TargetPrevious},
+		{Kind: scenario.BackboneCut, ToRegion: 3}, {Kind: scenario.RelayKill, Target: scenario.TargetParent},
 	} {
 		if newTestSchedule().resolveFault(&activeFault{Fault: &fault, region: max(fault.Region, 1)}) == nil {
 			t.Errorf("%+v was resolved", fault)

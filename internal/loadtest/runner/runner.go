@@ -64,6 +64,7 @@ const (
 	streamHost
 	streamFault
 	streamProxy
+	streamStandby
 )
 
 // execution is the state of one run.
@@ -206,11 +207,16 @@ func (e *execution) startHosts() error {
 			return err
 		}
 		random := e.newRandom(streamHost, index)
-		started, err := host.Start(e.ctx, host.Options{
+		options := host.Options{
 			Worker: workers[index%len(workers)], Show: show, Encoder: e.Scenario.FindEncoder(index + 1), Random: random,
 			URL: e.getWHIPURL(show), Token: token, HTTPClient: httpClient,
 			StartTime: e.startTime, EndTime: e.endTime, LiveTime: liveTime.Add(time.Duration(random.Int64N(int64(hostSpread)))),
-		})
+		}
+		started, err := host.Start(e.ctx, options)
+		if err == nil && options.Encoder.Standby {
+			options.URL, options.Random = options.URL+"?standby=true", e.newRandom(streamStandby, index)
+			_, err = host.Start(e.ctx, options)
+		}
 		if err != nil {
 			return err
 		}

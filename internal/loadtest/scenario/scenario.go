@@ -97,6 +97,7 @@ type Encoder struct {
 	Surge         Events   `toml:"surge"`
 	UplinkRTTMs   Range    `toml:"uplink_rtt_ms"`
 	UplinkLossPct Range    `toml:"uplink_loss_pct"`
+	Standby       bool     `toml:"standby"`
 }
 
 // Events is a Poisson process of intervals.
