@@ -57,6 +57,9 @@ func (c *connection) handleAttemptCopy(now time.Time, request inboundRequest, ke
 		return
 	}
 	hasMoved := c.creditPath(now, request)
+	if hasMoved {
+		c.attempt.unansweredCount = 0 // The earlier copies added to the budget of another address.
+	}
 	c.attempt.unansweredCount++
 	if c.state == stateQueued {
 		return

@@ -58,9 +58,10 @@ func (c *connection) validatePath(request inboundRequest) *wire.Response {
 	return nil
 }
 
+// sendOnPath drops a response that exceeds the budget. The viewer's retransmission adds to the budget.
 func (c *connection) sendOnPath(key *wire.Key, response *wire.Response) {
-	if size := c.shard.sendResponse(c.path, key, response); !c.isPathValidated() {
-		c.budget = max(c.budget-size, 0)
+	if size := c.shard.sendLimitedResponse(c.path, key, response, c.budget); !c.isPathValidated() {
+		c.budget -= size
 	}
 }
 

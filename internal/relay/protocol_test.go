@@ -9,6 +9,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/auth"
 	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/transport/dtls13"
 	"github.com/liverelay/liverelay/internal/udpio"
 	"github.com/liverelay/liverelay/internal/wire"
 )
@@ -246,5 +247,24 @@ func TestUnconfirmedResumeSuspendsEarlierEpochUntilItsViewerReturns(t *testing.T
 	h.requireStatus(v.send(v.buildRestart()), wire.StatusOK)
 	if _, packetCount := h.takeOutput(v.path); packetCount == 0 {
 		t.Fatal("a restart of the earlier epoch got no packet")
+	}
+}
+
+func TestQueuedCopiesAreNotAnsweredAtAnotherAddress(t *testing.T) {
+	h := newHarness(t, 10)
+	request := wire.Request{Kind: wire.KindJoin, Transaction: wire.NewTransactionID(0), Show: testShow, DTLS: dtls13.NewClient(nil).GetHello()}
+	datagram, firstPath, secondPath := request.Encode(request.ReplyKey, wire.MinJoinSize), h.newPath(), h.newPath()
+	for range maxReplyCopies {
+		h.routeDatagram(h.now, &udpio.Datagram{Path: firstPath, Data: bytes.Clone(datagram)})
+	}
+	flight := h.requireStatus(h.sendDatagram(secondPath, datagram), wire.StatusOK)
+	if count := len(h.output.sent[secondPath]); count != 1 {
+		t.Errorf("reply count = %d, expected 1", count)
+	}
+	for range maxReplyCopies {
+		h.connections[flight.Connection].sendOnPath(&request.ReplyKey, flight)
+	}
+	if byteCount, _ := h.takeOutput(secondPath); byteCount > 3*len(datagram) {
+		t.Errorf("sent %d bytes for %d", byteCount, len(datagram))
 	}
 }

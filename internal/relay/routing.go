@@ -85,10 +85,17 @@ func (s *shard) handleRequest(now time.Time, datagram *udpio.Datagram) {
 	}
 }
 
-// sendResponse returns the size of the datagram.
-func (s *shard) sendResponse(path udpio.Path, key *wire.Key, response *wire.Response) int {
+func (s *shard) sendResponse(path udpio.Path, key *wire.Key, response *wire.Response) {
+	s.sendLimitedResponse(path, key, response, math.MaxInt)
+}
+
+// sendLimitedResponse returns the number of bytes sent, which is 0 if the datagram exceeds maxSize.
+func (s *shard) sendLimitedResponse(path udpio.Path, key *wire.Key, response *wire.Response, maxSize int) int {
 	response.Relay = s.relay.self.ID
 	datagram := response.Encode(key)
+	if len(datagram) > maxSize {
+		return 0
+	}
 	udpio.WriteDatagram(s.conn, path, datagram)
 	s.relay.metrics.responses[response.Status].Inc()
 	return len(datagram)
