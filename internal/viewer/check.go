@@ -20,6 +20,9 @@ func (e *Engine) startCheck(now time.Time, c *connection, isUrgent bool) {
 	t.interval = 2*e.getRTT() + retransmitInterval
 	if isUrgent {
 		t.copyCount, t.interval = 2, min(max(e.getRTT()*5/4, minRetransmitInterval), retransmitInterval*2/3)
+	} else if c.update.RequestTickets && !e.session.canResume(now) {
+		// Until the answer, a relay crash costs a full handshake.
+		t.interval = retransmitInterval + e.getRTT()/4
 	}
 	e.startTransaction(now, t)
 }

@@ -2,8 +2,10 @@ package viewer
 
 import (
 	"errors"
+	"slices"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/dtls13"
 	"github.com/liverelay/liverelay/internal/wire"
 )
@@ -237,6 +239,9 @@ func (e *Engine) handleJoinRefusal(now time.Time, t *transaction, response *wire
 		return
 	}
 
+	// Full relays with stale gossip name each other, so the alternates are tried by the end of their
+	// latest retry-after, and those without one first.
+	slices.SortStableFunc(response.Alternates, func(a, b wire.Relay) int { return j.getRetryTime(a).Compare(j.getRetryTime(b)) })
 	// The refusing relay is known to be alive, so it precedes the untested entries.
 	targets := appendTarget(appendRelays(nil, response.Alternates, t.region, address), target{address: address, region: t.region})
 	j.targets, j.targetIndex, j.attemptTime = e.appendEntries(targets, t.region), 0, now
@@ -245,8 +250,10 @@ func (e *Engine) handleJoinRefusal(now time.Time, t *transaction, response *wire
 	mustWait := j.retryCount > maxImmediateRetries || (response.Status == wire.StatusRetryAfter && len(response.Alternates) == 0)
 	if mustWait || response.Status == wire.StatusRetryAfter {
 		retryTime := j.recordRefusal(now, address, response)
-		if mustWait || j.isRefused(now, j.targets[0].address) {
+		if mustWait {
 			j.attemptTime, j.retryCount = retryTime, 0
+		} else if next := j.targets[0].address; j.isRefused(now, next) {
+			j.attemptTime, j.retryCount = transport.PickEarlier(retryTime, j.refusals[next]), 0
 		}
 	}
 }

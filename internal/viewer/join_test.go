@@ -164,3 +164,32 @@ func TestChildRelayUsesOnlyItsParent(t *testing.T) {
 		s.failf("err = %v, statistics = %+v", s.engine.Err(), s.engine.GetStatistics())
 	}
 }
+
+func TestRefusedJoinReachesEveryAlternate(t *testing.T) {
+	s := newSimulation(t, cleanLink, 1)
+	s.config.Regions, s.isGossipStale = s.config.Regions[:1], true
+	for _, relay := range s.relays[:homeRelayCount-1] {
+		relay.isFull = true
+	}
+	s.runFor(modelRetryAfter + 8*cleanRTT)
+	s.requirePlaying(1, 0)
+}
+
+func TestFirstTicketRequestIsRetransmittedEarly(t *testing.T) {
+	s := newSimulation(t, cleanLink, 1)
+	for len(s.frames) == 0 {
+		s.runFor(time.Millisecond)
+	}
+	checkCount := 0
+	s.dropDatagram = func(d queuedDatagram) bool {
+		if !isRequest(d.data, wire.KindCheck) {
+			return false
+		}
+		checkCount++
+		return checkCount <= 3
+	}
+	s.runFor(firstFrameTicketDelay + 3*retransmitInterval + 2*cleanRTT)
+	if count := s.engine.GetStatistics().TicketCount; count != modelWindowSize || checkCount != 4 {
+		s.failf("%d tickets after %d checks, expected %d after 4", count, checkCount, modelWindowSize)
+	}
+}

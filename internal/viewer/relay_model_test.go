@@ -93,7 +93,7 @@ func (r *modelRelay) sendResponse(source udpio.Path, key *wire.Key, response wir
 	}
 	if response.Alternates == nil {
 		for _, other := range r.simulation.relays {
-			if other != r && other.region == r.region && !other.isFull {
+			if other != r && other.region == r.region && (!other.isFull || r.simulation.isGossipStale) {
 				response.Alternates = append(response.Alternates, other.describeRelay())
 			}
 		}

@@ -67,6 +67,7 @@ type simulation struct {
 	position  media.Position
 
 	isStoreDown    bool
+	isGossipStale  bool // Relays name full relays as alternates.
 	redeemedEpochs map[wire.SessionID]wire.Epoch
 	tokenStatuses  map[string]wire.Status
 

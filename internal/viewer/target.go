@@ -17,6 +17,8 @@ const (
 	// defaultRetryAfter applies to a refusal that names no time, and maxRetryAfter caps one that does.
 	defaultRetryAfter = 250 * time.Millisecond
 	maxRetryAfter     = time.Minute
+	// refusalRetention is how long after its end a retry-after still orders the alternates of a join.
+	refusalRetention = 30 * time.Second
 )
 
 // target is one address of a relay. id is 0 for an entry address.
@@ -33,7 +35,7 @@ func (r *refusals) recordRefusal(now time.Time, address netip.AddrPort, response
 	if *r == nil {
 		*r = refusals{}
 	}
-	maps.DeleteFunc(*r, func(_ netip.AddrPort, end time.Time) bool { return isDue(now, end) })
+	maps.DeleteFunc(*r, func(_ netip.AddrPort, end time.Time) bool { return now.Sub(end) > refusalRetention })
 	end := now.Add(min(cmp.Or(response.RetryAfter, defaultRetryAfter), maxRetryAfter))
 	(*r)[address] = end
 	return end
@@ -41,6 +43,14 @@ func (r *refusals) recordRefusal(now time.Time, address netip.AddrPort, response
 
 func (r *refusals) isRefused(now time.Time, address netip.AddrPort) bool {
 	return now.Before((*r)[address])
+}
+
+// getRetryTime returns the end of relay's latest retry-after, or the zero time.
+func (r *refusals) getRetryTime(relay wire.Relay) (end time.Time) {
+	for _, address := range relay.Addresses {
+		end = pickLater(end, (*r)[address])
+	}
+	return end
 }
 
 func (e *Engine) makePath(address netip.AddrPort, useTCP bool) udpio.Path {
