@@ -69,7 +69,7 @@ Records first expired with their tickets. Each ticket was single-use, but a clie
 
 The cost is one record per resumed session for 12 hours. If 400,000 viewers resumed at 3% a minute, each time in another session, that would be 8.6 million. Above 4 million the oldest are therefore dropped, which raises the watermark. In that example, sessions older than 5.6 hours recover by a full handshake, and new sessions still get tickets.
 
-The loss of two disks had the same gap: an old connection could get a ticket of the new generation for a used epoch. A session now keeps the generation of its first tickets.
+The loss of two disks had the same gap: an old connection could get a ticket of the new generation for a used epoch. A session ID now keeps the generation of its first tickets, and the connection [gets a new ID](session-simulation.md#100000-seeds).
 
 The simulation's model had the exception built in. It now allows one redemption per epoch without conditions.
 

@@ -68,6 +68,13 @@ func (s *session) assignIdentity(identity auth.Identity) {
 	s.identity, s.expiry = identity, options.GetWallTime().Add(options.SessionLifetime)
 }
 
+// rotateID gives an open session an ID under which no epoch has been used. Identity and expiry stay.
+func (s *session) rotateID() {
+	s.shard.relay.epochs.removeSession(s)
+	_, _ = rand.Read(s.id[wire.SessionPrefixSize:])
+	s.shard.relay.epochs.addSession(s)
+}
+
 // open registers an authorized session. The session takes over feed, which is nil for a host.
 func (s *session) open(feed *cascade.Feed) {
 	s.isOpen, s.feed, s.startTime = true, feed, s.shard.relay.options.GetWallTime()

@@ -62,8 +62,18 @@ type requestRecord struct {
 type connectionRecord struct {
 	sessionEpoch
 	requestTime, approvalTime, lastPacketTime time.Time
+	// rotatedSessions are the IDs that have replaced session, in order.
+	rotatedSessions []wire.SessionID
 	// Runs are too short for a sequence number to wrap.
 	rtpIndexes, rtcpIndexes map[uint32]bool
+}
+
+func (c *connectionRecord) listSessions() []wire.SessionID {
+	return append([]wire.SessionID{c.session}, c.rotatedSessions...)
+}
+
+func (c *connectionRecord) getLatestSession() wire.SessionID {
+	return c.listSessions()[len(c.rotatedSessions)]
 }
 
 type pathRecord struct {
@@ -198,10 +208,14 @@ func (a *audit) recordViewerEvent(v *simulatedViewer, event viewer.Event) {
 	switch event.Kind {
 	case viewer.EventSession:
 		a.getConnection(v.relay, event.Connection).session = event.Session
+	case viewer.EventSessionRotated:
+		a.counts["session rotations"]++
+		connection := a.getConnection(v.relay, event.Connection)
+		connection.rotatedSessions = append(connection.rotatedSessions, event.Session)
 	case viewer.EventConnected:
 		previous, approved := a.connected[v.index], a.getConnection(v.relay, event.Connection)
 		if event.Connection != previous.Connection && approved.epoch > 0 {
-			if earlier := a.getConnection(a.findRelay(previous.Path.Remote), previous.Connection); earlier.session != approved.session || earlier.epoch >= approved.epoch {
+			if earlier := a.getConnection(a.findRelay(previous.Path.Remote), previous.Connection); earlier.getLatestSession() != approved.session || earlier.epoch >= approved.epoch {
 				a.reportViolation(errOldEpochAccepted, "viewer %d moved from %v to %v", v.index, earlier.sessionEpoch, approved.sessionEpoch)
 			}
 		}
@@ -241,10 +255,13 @@ func (a *audit) checkHistory() {
 			histories[c.session] = append(histories[c.session], porcupine.Operation{Input: c.epoch, Call: c.requestTime.UnixNano(), Return: c.approvalTime.UnixNano()})
 		}
 		if len(c.rtpIndexes) > 0 && c.session != (wire.SessionID{}) {
-			if hasSender[c.sessionEpoch] {
-				a.reportViolation(errTwoSenders, "%v", c.sessionEpoch)
+			for _, session := range c.listSessions() {
+				key := sessionEpoch{session, c.epoch}
+				if hasSender[key] {
+					a.reportViolation(errTwoSenders, "%v", key)
+				}
+				hasSender[key] = true
 			}
-			hasSender[c.sessionEpoch] = true
 		}
 	}
 	for session, history := range histories {

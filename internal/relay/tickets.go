@@ -25,9 +25,6 @@ type ticketState struct {
 	isRequested bool
 	// skippedEpochs counts the tickets that the viewer has spent on resumes that it then did not need.
 	skippedEpochs wire.Epoch
-	// isGenerationLost means that the store has lost the session's redemptions. A ticket of its new
-	// generation could repeat an epoch (P4), so the session gets no more tickets.
-	isGenerationLost bool
 }
 
 func (c *connection) recordTicketRequest(update *wire.Update) {
@@ -49,10 +46,6 @@ func (c *connection) planTickets() auth.TicketWindow {
 // answerTicketRequest answers a check that requests tickets. A window in the first quarter of its
 // lifetime is sent again while it has enough tickets, so that a viewer causes few writes to the store.
 func (c *connection) answerTicketRequest(transaction wire.TransactionID) {
-	if c.tickets.isGenerationLost {
-		c.sendGrant(transaction, wire.Tickets{})
-		return
-	}
 	options := &c.shard.relay.options
 	if stored := c.tickets.stored; stored != nil && stored.LastEpoch >= c.epoch+c.tickets.skippedEpochs+wire.MinTicketCount &&
 		stored.Expiry.Sub(options.GetWallTime()) > options.TicketLifetime*3/4 {
@@ -60,13 +53,16 @@ func (c *connection) answerTicketRequest(transaction wire.TransactionID) {
 		return
 	}
 	c.tickets.transaction = transaction
-	if c.tickets.isIssuing {
-		return
+	if !c.tickets.isIssuing {
+		c.startIssue()
 	}
+}
+
+func (c *connection) startIssue() {
 	c.tickets.isIssuing = true
 	window := c.planTickets()
 	request := store.IssueRequest{Session: c.id, ThroughEpoch: window.LastEpoch, Expiry: window.Expiry}
-	options.Store.Issue(request, func(generation uint64, err error) {
+	c.shard.relay.options.Store.Issue(request, func(generation uint64, err error) {
 		window.StoreGeneration = generation
 		c.shard.postTask(func(time.Time) { c.finishIssue(&window, err) })
 	})
@@ -75,7 +71,13 @@ func (c *connection) answerTicketRequest(transaction wire.TransactionID) {
 func (c *connection) finishIssue(window *auth.TicketWindow, issueErr error) {
 	c.tickets.isIssuing = false
 	if stored := c.tickets.stored; issueErr == nil && stored != nil && stored.StoreGeneration != window.StoreGeneration {
-		c.tickets.isGenerationLost, issueErr = true, store.ErrSpent
+		// The store has lost the redemptions of c.id, so a new ticket for that ID could repeat an epoch (P4).
+		if !c.isClosed {
+			c.rotateID()
+			c.tickets.stored = nil
+			c.startIssue()
+		}
+		return
 	}
 	var tickets wire.Tickets
 	if issueErr == nil {

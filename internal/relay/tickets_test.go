@@ -56,16 +56,28 @@ func TestRefreshAfterTicketLifetimeCannotRepeatAnEpoch(t *testing.T) {
 	h.requireStatus(h.sendDatagram(h.newPath(), v.buildResume(2)), wire.StatusOK)
 }
 
-func TestSessionGetsNoTicketsOfAnotherGeneration(t *testing.T) {
+func TestTicketsOfAnotherGenerationNameAnotherSessionID(t *testing.T) {
 	h, v := joinAndSpendFirstEpoch(t)
 	replacement := newExpiringStore(h, 2)
 	h.relay.options.Store = replacement
+	previous := *v
 	for requestIndex := range 3 {
-		if v.acceptGrant(v.send(v.buildUpdate(wire.Update{RequestTickets: true}))); v.grant.Tickets.Sealed != nil {
-			t.Fatalf("request %d got tickets from epoch %d, expected none", requestIndex, v.grant.Tickets.FirstEpoch)
+		v.acceptGrant(v.send(v.buildUpdate(wire.Update{RequestTickets: true})))
+		window, _, err := h.deployment.Keyring.OpenTickets(v.grant.Tickets.Sealed)
+		previousWindow, _, _ := h.deployment.Keyring.OpenTickets(previous.grant.Tickets.Sealed)
+		if err != nil || window.Session == previousWindow.Session || window.Session != v.grant.Session ||
+			window.Session.GetPrefix() != previousWindow.Session.GetPrefix() || !window.SessionExpiry.Equal(previousWindow.SessionExpiry) {
+			t.Fatalf("request %d: window = %+v, err = %v, expected a rotated ID and the session expiry of %+v", requestIndex, window, err, previousWindow)
 		}
 	}
-	if count := replacement.GetStatus().IssueCount; count != 1 {
-		t.Fatalf("issue count = %d, expected 1", count)
+	if count := replacement.GetStatus().IssueCount; count != 2 {
+		t.Fatalf("issue count = %d, expected 1 for each ID", count)
+	}
+	h.requireStatus(h.sendDatagram(h.newPath(), previous.buildResume(1)), wire.StatusSpent)
+	oldConnection := v.connection
+	v.acceptFlight(v.send(v.buildResume(1)))
+	v.acceptGrant(v.send(v.buildUpdate(wire.Update{})))
+	if h.connections[oldConnection] != nil {
+		t.Fatal("a resume under the rotated ID left the earlier epoch open")
 	}
 }

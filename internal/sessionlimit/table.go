@@ -47,7 +47,7 @@ func (t *table) addReport(now time.Time, session Session) (isOverLimit bool) {
 			}
 		}
 	}
-	if index == len(entries) || entries[index].ID != session.ID {
+	if index == len(entries) || entries[index].ID.GetPrefix() != session.ID.GetPrefix() {
 		entries = slices.Insert(entries, index, entry{Session: session, firstReportTime: now})
 		t.subjects[session.Subject] = entries
 	}
@@ -56,7 +56,7 @@ func (t *table) addReport(now time.Time, session Session) (isOverLimit bool) {
 }
 
 func (s Session) isNewerThan(other Session) bool {
-	return s.Expiry > other.Expiry || s.Expiry == other.Expiry && string(s.ID[:]) > string(other.ID[:])
+	return s.Expiry > other.Expiry || s.Expiry == other.Expiry && string(s.ID[:wire.SessionPrefixSize]) > string(other.ID[:wire.SessionPrefixSize])
 }
 
 func (t *table) removeExpired(now time.Time) {

@@ -35,3 +35,13 @@ func TestTableEvictsOnlyTheOldestOfConcurrentSessions(t *testing.T) {
 		}
 	}
 }
+
+func TestRotatedSessionCountsOnce(t *testing.T) {
+	sessions := table{limit: 1, subjects: map[[16]byte][]entry{}}
+	for second := range int64(60) {
+		id := wire.SessionID{wire.SessionPrefixSize: []byte{2, 1, 3}[second/20]}
+		if sessions.addReport(time.Unix(second, 0), Session{ID: id}) {
+			t.Fatalf("session %v is over the limit at second %d", id, second)
+		}
+	}
+}

@@ -31,6 +31,8 @@ const (
 	EventFirstPacket EventKind = "first_packet"
 	// EventSession reports the session ID of a join. Media can arrive before it.
 	EventSession EventKind = "session"
+	// EventSessionRotated reports a new session ID. The ticket store has lost the records of the previous one.
+	EventSessionRotated EventKind = "session_rotated"
 	// EventTickets sets FirstEpoch, LastEpoch, Expiry and SealedTickets.
 	EventTickets EventKind = "tickets"
 	// EventInterrupted starts a recovery, and sets Cause.

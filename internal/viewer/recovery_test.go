@@ -265,3 +265,17 @@ func FuzzJoinResponse(f *testing.F) {
 		}
 	})
 }
+
+func TestResumeAfterSessionRotation(t *testing.T) {
+	s := startPlaying(t)
+	rotatedID := &s.relays[0].connections[0].window.Session
+	rotatedID[wire.SessionPrefixSize]++
+	s.runFor(2 * checkInterval)
+	s.relays[0].isUnreachable = true
+	s.runFor(time.Second)
+	s.requirePlaying(1, 1)
+	s.requireSeamless()
+	if count := len(s.listEvents(EventSessionRotated, wire.KindJoin)); count != 1 || s.redeemedEpochs[*rotatedID] != 1 {
+		s.failf("%d rotation events, redeemed epochs = %v", count, s.redeemedEpochs)
+	}
+}

@@ -63,11 +63,18 @@ func (s *session) addPreviousRelay(relay wire.RelayID) {
 // handleGrant records what the current connection's relay has granted.
 func (e *Engine) handleGrant(now time.Time, grant *wire.Grant) {
 	s, c := &e.session, e.current
-	if s.id != grant.Session {
-		s.id, c.subject.Session = grant.Session, grant.Session
+	previousID := s.id
+	s.id, c.subject.Session = grant.Session, grant.Session
+	switch previousID {
+	case grant.Session:
+	case wire.SessionID{}:
 		event := c.subject
 		event.Attempt, event.Request = c.firstAttempt, wire.KindJoin
 		e.emitEvent(now, EventSession, event)
+	default:
+		s.tickets, s.refreshTime = wire.Tickets{}, now
+		e.removeKind(now, wire.KindResume)
+		e.emitEvent(now, EventSessionRotated, c.subject)
 	}
 	if grant.Tickets.Sealed == nil {
 		if c.update.RequestTickets {

@@ -86,3 +86,9 @@ func ValidateShowName(name string) error {
 	}
 	return nil
 }
+
+// SessionPrefixSize is the number of leading bytes of a SessionID that a rotation keeps.
+const SessionPrefixSize = 8
+
+// GetPrefix returns what identifies a viewer's session across rotations of its ID.
+func (s SessionID) GetPrefix() [SessionPrefixSize]byte { return [SessionPrefixSize]byte(s[:]) }
