@@ -69,9 +69,9 @@ func TestFaultsThatTheViewerDoesNotSee(t *testing.T) {
 
 func TestDrainBeforeTheFirstTickets(t *testing.T) {
 	for isStoreDown, joinCount := range map[bool]int{false: 1, true: 2} {
-		s := newSimulation(t, link.Parameters{RTT: cleanRTT}, 1)
+		s := newSimulation(t, cleanLink, 1)
 		s.isStoreDown = isStoreDown
-		for s.getCurrentRelay() == nil {
+		for !s.connected.Path.Remote.IsValid() {
 			s.runFor(time.Millisecond)
 		}
 		s.getCurrentRelay().sendNotice(wire.StatusRedirect)
