@@ -49,6 +49,7 @@ func TestEveryLimitHoldsWhileAViewerPlays(t *testing.T) {
 			relay := &node.Config.Relay
 			relay.Capacity, relay.MaxHosts, relay.MaxShows, relay.MaxCacheMiB = limitedViewerCount, limitedHostCount, limitedShowCount, limitedCacheMiB
 			node.Config.Gateway.MaxConnections = limitedConnectionCount
+			node.Environment = []string{"GOMAXPROCS=4"} // Thread stacks count against the memory limit.
 		},
 	}), t}
 	for _, node := range cluster.Nodes {
