@@ -1,0 +1,10 @@
+# Questions for separate machines
+
+Written before the run. Two questions remain after the runs on one 32-core machine.
+
+1. **Does an acknowledged redemption survive real power loss?** The simulation and `store_kill` model the loss of unsynced
+   writes inside the process, so they cannot catch a missing directory sync or a wrong system call. One machine answers it: with all
+   three replicas on one disk, a single cut hits the whole quorum, which is the worst case.
+2. **Does capacity grow linearly once relays share no kernel?** The machines at hand exchange packets through user-space tunnels that
+   carry a few hundred Mbit/s at an MTU of 1,500 bytes, or about 100 viewers a machine. A run would measure the tunnels, so it is
+   skipped. The question stays open until there are machines with real network cards.
