@@ -37,7 +37,7 @@ type attempt struct {
 // beginAttempt creates the connection for a request that key has authenticated.
 func (s *shard) beginAttempt(now time.Time, request inboundRequest, key wire.Key, kind sessionKind, show string) *connection {
 	c := &connection{
-		transaction: request.Transaction, lastInputTime: now,
+		transaction: request.Transaction, lastInputTime: now, consentTime: now,
 		attempt: &attempt{arrivalTime: now, key: key, clientHello: bytes.Clone(request.DTLS), unansweredCount: 1},
 	}
 	c.initialize(s, c, kind, show)

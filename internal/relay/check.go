@@ -38,7 +38,7 @@ func (c *connection) handleCheck(now time.Time, request inboundRequest, key wire
 	} else if c.state != stateOpen {
 		return pathError
 	}
-	update, ok := c.readRecords(now, request.DTLS)
+	update, isFresh, ok := c.readRecords(now, request.DTLS)
 	switch {
 	case !ok:
 		c.shard.countDrop(dropHandshake)
@@ -46,23 +46,26 @@ func (c *connection) handleCheck(now time.Time, request inboundRequest, key wire
 		c.close(now, wire.StatusOK)
 	case pathError != nil:
 		return pathError
-	case c.rejection == wire.StatusRetryAfter || !c.recordInput(now):
+	case c.rejection == wire.StatusRetryAfter || isFresh && !c.recordInput(now):
 		return c.shard.relay.buildRefusal(c.show, request.Transaction)
 	case c.state == stateRejected:
 		return &wire.Response{Status: c.rejection}
 	case c.state != stateOpen || !c.dtls.IsEstablished():
 		return &wire.Response{Status: wire.StatusPending}
+	case c.audience == nil: // Only a fresh check regains the slot.
+		c.shard.countDrop(dropReplay)
 	default:
 		c.acceptCheck(request.Transaction, &update)
 	}
 	return nil
 }
 
-func (c *connection) readRecords(now time.Time, datagram []byte) (update wire.Update, ok bool) {
-	if len(datagram) == 0 {
-		return update, true
-	}
+// readRecords sets isFresh if datagram has a record that DTLS has not seen, and so is not a replay.
+func (c *connection) readRecords(now time.Time, datagram []byte) (update wire.Update, isFresh, ok bool) {
 	records, err := c.dtls.HandleDatagram(datagram)
+	if isFresh = len(records) > 0; isFresh {
+		c.consentTime = now
+	}
 	for _, record := range records {
 		switch {
 		case len(record) == 0:
@@ -70,7 +73,7 @@ func (c *connection) readRecords(now time.Time, datagram []byte) (update wire.Up
 			c.handleHello(now, record)
 		case record[0] == wire.RecordUpdate:
 			if update, err = wire.ParseUpdate(record); err != nil {
-				return update, false
+				return update, isFresh, false
 			}
 			if c.state == stateOpen && c.kind == kindSDK {
 				c.recordTicketRequest(&update)
@@ -78,7 +81,7 @@ func (c *connection) readRecords(now time.Time, datagram []byte) (update wire.Up
 			}
 		}
 	}
-	return update, err == nil
+	return update, isFresh, err == nil
 }
 
 func (c *connection) acceptCheck(transaction wire.TransactionID, update *wire.Update) {

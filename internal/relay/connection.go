@@ -57,6 +57,8 @@ type connection struct {
 	// budget is the number of bytes that path accepts, and math.MaxInt once it is validated.
 	budget                                                    int
 	lastInputTime, pathChangeTime, rewindTime, nextNoticeTime time.Time
+	// consentTime is the latest input that cannot be a replay. Copies of a resume or a restart can be.
+	consentTime time.Time
 
 	connectionID wire.ConnectionID
 	transaction  wire.TransactionID
@@ -142,6 +144,7 @@ func (c *connection) handleFeedback(now time.Time, datagram *udpio.Datagram) {
 			c.shard.sendResponse(datagram.Path, &c.key, c.buildNotice(wire.StatusPathChanged))
 		}
 	case c.recordInput(now):
+		c.consentTime = now
 		c.sender.HandleRTCP(now, packet)
 		c.requestPoll()
 	}
@@ -152,12 +155,12 @@ func (c *connection) poll(now time.Time) time.Time {
 	switch {
 	case c.state != stateOpen:
 		deadline = c.attempt.arrivalTime.Add(handshakeTimeout)
-	case now.Sub(c.lastInputTime) < slotTimeout:
+	case now.Sub(c.lastInputTime) < slotTimeout && now.Sub(c.consentTime) < consentTimeout:
 		return transport.PickEarlier(c.pollMedia(now), c.lastInputTime.Add(slotTimeout))
 	case !c.isMoving && c.kind != kindChild: // A silent child never returns, and counts against the child limit.
 		c.releaseSlot()
 		c.leaveAudience()
-		deadline = c.lastInputTime.Add(consentTimeout)
+		deadline = c.consentTime.Add(consentTimeout)
 	}
 	if !now.Before(deadline) {
 		c.close(now, wire.StatusOK)

@@ -86,7 +86,9 @@ func (c *connection) handleRestart(now time.Time, request inboundRequest, key wi
 		c.shard.sendResponse(request.path, &key, relay.buildRefusal(c.show, request.Transaction))
 		return
 	}
-	c.counter, c.key = request.Counter, key
+	if !isCopy {
+		c.counter, c.key, c.consentTime = request.Counter, key, now
+	}
 	hasMoved := c.creditPath(now, request)
 	if hasMoved {
 		relay.metrics.restarts.Inc()

@@ -39,7 +39,7 @@
 // SRTP follows at once. The viewer then sends a check with Challenge, Finished and an Update that lists
 // PreviousRelays. StatusRetryAfter and StatusUnauthorized spend no ticket; StatusSpent and StatusNoQuorum
 // call for a join. A request that fails its integrity check gets no answer. A relay keeps an unfinished
-// resume for 30 s after its latest copy. KindProbe asks, without a ticket, whether a relay would admit
+// resume for 30 s after its first copy. KindProbe asks, without a ticket, whether a relay would admit
 // a resume, and learns its RelayID and Alternates.
 //
 // # Restart
