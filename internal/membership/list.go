@@ -140,14 +140,25 @@ func (l *List) makeConfig(options Options) (*memberlist.Config, error) {
 	if err := installKeys(config.Keyring, options.GetKeys()); err != nil {
 		return nil, fmt.Errorf("install gossip keys: %w", err)
 	}
-	transport, err := memberlist.NewNetTransport(&memberlist.NetTransportConfig{
-		BindAddrs: []string{options.BindAddress.Addr().String()}, BindPort: int(options.BindAddress.Port()), Logger: config.Logger,
-	})
+	transport, err := listenForGossip(options.BindAddress, config)
 	if err != nil {
 		return nil, fmt.Errorf("listen for gossip on %s: %w", options.BindAddress, err)
 	}
 	config.Transport = countingTransport{transport, &l.counters}
 	return config, nil
+}
+
+// listenForGossip retries for port 0, where the TCP port that the kernel picks may be in use for UDP.
+func listenForGossip(address netip.AddrPort, config *memberlist.Config) (*memberlist.NetTransport, error) {
+	const maxPortAttempts = 20
+	for attempt := 1; ; attempt++ {
+		transport, err := memberlist.NewNetTransport(&memberlist.NetTransportConfig{
+			BindAddrs: []string{address.Addr().String()}, BindPort: int(address.Port()), Logger: config.Logger,
+		})
+		if err == nil || address.Port() != 0 || attempt == maxPortAttempts {
+			return transport, err
+		}
+	}
 }
 
 // installKeys makes keyring hold exactly keys.
