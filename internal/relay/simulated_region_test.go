@@ -78,10 +78,12 @@ type simulation struct {
 	viewers  []*simulatedViewer
 
 	// recentFrames starts at the latest keyframe.
-	recentFrames  []*media.Frame
-	hasShowEnded  bool
-	faultEnd      time.Time
-	badInputCount uint16
+	recentFrames []*media.Frame
+	hasShowEnded bool
+	faultEnd     time.Time
+	// lateDatagramEnd is when the last delayed datagram arrives. It extends no recovery limit.
+	lateDatagramEnd time.Time
+	badInputCount   uint16
 }
 
 // startSimulation seeds crypto/rand for the whole process, so simulations cannot run in parallel.
@@ -147,7 +149,7 @@ func (s *simulation) finishRun() {
 	if s.defect == defectKeepsFeed {
 		s.relays[0].process.options.Cascade.Acquire(testShow)
 	}
-	s.AdvanceTime(consentTimeout + 2*time.Second)
+	s.AdvanceTime(max(0, s.lateDatagramEnd.Sub(s.GetTime())) + consentTimeout + 2*time.Second)
 	for _, relay := range s.relays {
 		relay.checkIdle()
 	}

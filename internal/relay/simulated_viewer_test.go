@@ -117,7 +117,9 @@ func (v *simulatedViewer) sendPacket(packet link.Packet[route]) {
 	if !v.hasPassed(v.replayEnd) && (wire.IsControl(packet.Data) || v.random.IntN(4) == 0) {
 		late := packet
 		late.Data = bytes.Clone(packet.Data)
-		v.ScheduleEvent(v.registerFault(v.drawMilliseconds(100, 5000)), func() {
+		delay := v.drawMilliseconds(100, 5000)
+		v.lateDatagramEnd = pickLater(v.lateDatagramEnd, v.GetTime().Add(delay))
+		v.ScheduleEvent(delay, func() {
 			v.deliverPacket(late)
 			v.timer.requestRun(v.GetTime())
 		})

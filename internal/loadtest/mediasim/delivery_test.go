@@ -323,6 +323,27 @@ func TestQueueOfASlowLinkDoesNotGrow(t *testing.T) {
 	checkLiveDelay(t, result.Audio, end-20*second, second)
 }
 
+// From 500 ms of extra RTT, the repair arrives later than a 500 ms buffer can hide.
+func TestLongerRouteThatDropsPacketsCostsAtMostOneRoundTrip(t *testing.T) {
+	t.Parallel()
+	for extraRTT, maxGap := range map[time.Duration]time.Duration{100 * millisecond: 0, 300 * millisecond: 0, 500 * millisecond: 500 * millisecond} {
+		t.Run(extraRTT.String(), func(t *testing.T) {
+			lossless := goodLink
+			lossless.LossPercent = 0
+			fault := Fault{Time: 8 * second, ExtraRTT: extraRTT, DropsInFlight: true}
+			runSeeds(t, Trial{Show: standardShow, Link: lossless, Fault: fault}, func(t *testing.T, r *Result) {
+				lostTime := time.Duration(countMissingFrames(listRendersFrom(t, r.Video, 8*second))) * second / 30
+				for index, render := range r.Video[1:] {
+					if gap := render.Time - r.Video[index].Time; gap > 200*millisecond {
+						lostTime += gap
+					}
+				}
+				checkAtMost(t, "frozen and skipped time", lostTime, maxGap)
+			})
+		})
+	}
+}
+
 func TestLongerRouteIsNotTakenForCongestion(t *testing.T) {
 	t.Parallel()
 	for _, extraRTT := range []time.Duration{100 * millisecond, 300 * millisecond, 500 * millisecond} {

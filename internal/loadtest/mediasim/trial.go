@@ -34,8 +34,10 @@ type Fault struct {
 	// NotifyDelay, and cannot send until then.
 	NewLink     *link.Parameters
 	NotifyDelay time.Duration
-	// ExtraRTT, unless it is 0, lengthens the route. The packets in flight arrive at once.
-	ExtraRTT time.Duration
+	// ExtraRTT, unless it is 0, lengthens the route. The packets in flight arrive at once, or are lost
+	// if DropsInFlight is set.
+	ExtraRTT      time.Duration
+	DropsInFlight bool
 }
 
 // Trial describes one viewer.
@@ -122,7 +124,9 @@ func (s *simulation) startFault() {
 		}}
 	}
 	if s.Fault.ExtraRTT > 0 {
-		s.deliverPackets(origin.Add(s.EndTime))
+		if !s.Fault.DropsInFlight {
+			s.deliverPackets(origin.Add(s.EndTime))
+		}
 		s.Link.RTT += s.Fault.ExtraRTT
 		s.pipe = link.NewPipe[message](s.getWallTime(), s.Link, s.Seed+1)
 	}
