@@ -11,6 +11,7 @@ import (
 	"github.com/liverelay/liverelay/internal/auth"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
+	"github.com/liverelay/liverelay/internal/mediawire"
 	"github.com/liverelay/liverelay/internal/transport/srtp"
 	"github.com/liverelay/liverelay/internal/udpio"
 	sdk "github.com/liverelay/liverelay/internal/viewer"
@@ -68,8 +69,12 @@ type exchange struct {
 	// the relay gets each request that the client sent after such a reply.
 	replyTime     time.Time
 	followUpTimes []time.Time
-	// roundTripCount is 0 until the first SRTP packet.
+	// roundTripCount is 0 until the first media packet. A keepalive has no payload, and is not one.
 	roundTripCount int
+	// startsIdle means that a keepalive preceded both media and the first follow-up request.
+	startsIdle bool
+	// isDelivered means that the link has passed a copy, and hasReply that the relay has sent any reply.
+	isDelivered, hasReply bool
 }
 
 var attemptKinds = map[wire.Kind]record.AttemptKind{
@@ -82,7 +87,9 @@ func (o *observer) observePacket(now time.Time, direction link.Direction, path u
 	case srtp.IsRTP(data):
 		flow := o.getFlow(flowKey{path.Remote, binary.BigEndian.Uint32(data[8:]), false, isUplink})
 		flow.AddSequenceNumber(o.group.getOffset(now), binary.BigEndian.Uint16(data[2:]))
-		if current := flow.awaitingExchange; current != nil {
+		if current := flow.awaitingExchange; current != nil && len(data) == mediawire.PacketOverhead {
+			current.startsIdle = current.startsIdle || len(current.followUpTimes) == 0 || now.Before(current.followUpTimes[0])
+		} else if current != nil {
 			current.countRoundTrips(now)
 			flow.awaitingExchange = nil
 		}
@@ -172,6 +179,7 @@ func (o *observer) observeRequest(now time.Time, datagram udpio.Datagram, reques
 		}
 		o.exchanges = append(o.exchanges, current)
 	}
+	current.isDelivered = current.isDelivered || !deliveryTime.IsZero()
 	if o.onRequest != nil {
 		o.onRequest(now, current)
 	}
@@ -179,6 +187,9 @@ func (o *observer) observeRequest(now time.Time, datagram udpio.Datagram, reques
 
 func (o *observer) observeResponse(now time.Time, path udpio.Path, response *wire.Response, deliveryTime time.Time) {
 	current := o.findTransaction(response.Transaction)
+	if current != nil {
+		current.hasReply = true
+	}
 	if waiting := o.findExchangeWithoutMedia(path.Remote); waiting != nil && waiting.replyTime.IsZero() {
 		count := len(waiting.followUpTimes)
 		if (count == 0 && waiting == current) || (count > 0 && now.After(waiting.followUpTimes[count-1])) {

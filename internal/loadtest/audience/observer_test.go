@@ -75,6 +75,26 @@ func TestRoundTripsCountRequestsThatPrecedeMedia(t *testing.T) {
 	}
 }
 
+func TestKeepaliveIsNotMedia(t *testing.T) {
+	const up, down, tagSize = link.Uplink, link.Downlink, 16
+	packets := []capturedPacket{
+		{0, up, encodeRequest(wire.KindResume), false}, {11, down, encodeApproval(wire.KindResume), false},
+		{11, down, append(encodeSRTP(1), make([]byte, tagSize)...), false}, {21, up, encodeRequest(wire.KindCheck), false}, {32, down, encodeSRTP(2), false},
+	}
+	if resume := observePackets(packets...).exchanges[0]; resume.roundTripCount != 2 || !resume.startsIdle {
+		t.Errorf("exchange = %+v, expected 2 round trips after an idle start", resume)
+	}
+}
+
+func TestLostReplyCountsAsReply(t *testing.T) {
+	request := capturedPacket{0, link.Uplink, encodeRequest(wire.KindResume), false}
+	ignored := observePackets(request).exchanges[0]
+	answered := observePackets(request, capturedPacket{11, link.Downlink, encodeApproval(wire.KindResume), true}).exchanges[0]
+	if !ignored.isDelivered || ignored.hasReply || !answered.hasReply {
+		t.Errorf("exchanges = %+v and %+v, expected a reply only to the second", ignored, answered)
+	}
+}
+
 func TestLostAndEarlyPacketsAreRecordedUnderTheirKey(t *testing.T) {
 	feedback := []byte{0x80, 204, 0, 1, 0, 0, 0, testConnection | 1, 0x80, 0, 0, 7}
 	o := observePackets(

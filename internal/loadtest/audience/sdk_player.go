@@ -151,8 +151,13 @@ func (p *sdkPlayer) stop(now time.Time, isSilent bool) {
 		p.engine.Leave(now, p.device)
 	}
 	for _, attempt := range p.attempts {
-		if recorded := &p.ownTap.Attempts[attempt.recordIndex]; attempt.exchange != nil && recorded.Kind != record.AttemptJoin {
-			recorded.RoundTripCount = attempt.exchange.roundTripCount
+		if attempt.exchange == nil {
+			continue
+		}
+		recorded := &p.ownTap.Attempts[attempt.recordIndex]
+		recorded.Ignored = attempt.exchange.isDelivered && !attempt.exchange.hasReply
+		if recorded.Kind != record.AttemptJoin {
+			recorded.RoundTripCount, recorded.StartsIdle = attempt.exchange.roundTripCount, attempt.exchange.startsIdle
 		}
 	}
 }

@@ -21,8 +21,8 @@ func (c *collector) addAttemptSamples(viewer *record.Viewer, tap *record.Tap, ta
 		if firstAdmission != nil && attempt.StartTime > firstAdmission.AnswerTime {
 			attemptLabels = c.labelReaction(viewer, tap, incidents, attempt.StartTime)
 		}
-		if attempt.Kind == record.AttemptResume && attempt.Outcome == record.Admitted && attempt.RoundTripCount > 0 {
-			c.addSample("resume_round_trips", attemptLabels, float64(attempt.RoundTripCount))
+		if attempt.Kind == record.AttemptResume && attempt.Outcome == record.Admitted {
+			c.addRoundTripSample(attempt, attemptLabels)
 		}
 		if attempt.Outcome == record.Refused && attempt.RetryAfter <= 0 {
 			c.addSample("refusal_without_retry_after", attemptLabels, 1)
@@ -34,12 +34,24 @@ func (c *collector) addAttemptSamples(viewer *record.Viewer, tap *record.Tap, ta
 		switch {
 		case !hadWorkingLink(viewer, attempt.StartTime, min(attempt.AnswerTime, deadline)):
 			c.Excluded["attempts_without_working_link"]++
-		case attempt.Outcome == record.Unanswered && wasCanceled(viewer, tap, attempt, deadline):
+		case attempt.Outcome == record.Unanswered && wasCanceled(viewer, tap, attempt, deadline) && !c.wasIgnored(tap, attempt, deadline):
 			c.Excluded["attempts_canceled_by_client"]++
 		default:
 			c.addSample("answer_ms", attemptLabels, getElapsedMs(attempt.StartTime, attempt.AnswerTime))
 			c.addShare("unanswered_pct", attemptLabels, attempt.AnswerTime > deadline)
 		}
+	}
+}
+
+func (c *collector) addRoundTripSample(resume *record.Attempt, resumeLabels *labels) {
+	switch {
+	case resume.RoundTripCount == 0:
+		c.Excluded["resumes_without_media"]++
+	case resume.RoundTripCount > 1 && resume.StartsIdle:
+		// The link does not show whether the relay waited for its parent or for the viewer's check.
+		c.Excluded["resumes_with_only_keepalives_in_first_round_trip"]++
+	default:
+		c.addSample("resume_round_trips", resumeLabels, float64(resume.RoundTripCount))
 	}
 }
 
@@ -62,6 +74,18 @@ func isRetry(tap *record.Tap, index int) bool {
 func hadWorkingLink(viewer *record.Viewer, start, end time.Duration) bool {
 	return !slices.ContainsFunc(viewer.Disruptions, func(d record.Disruption) bool {
 		return (d.Offline || d.Cause == scenario.Flap || d.Cause == scenario.LostReply) && d.Start < end && start < d.RecoveryStart
+	})
+}
+
+// wasIgnored reports whether a relay without a fault left the attempt without any reply until deadline.
+// Canceling such an attempt must not hide it.
+func (c *collector) wasIgnored(tap *record.Tap, attempt *record.Attempt, deadline time.Duration) bool {
+	return attempt.Ignored && tap.EndTime >= deadline && !c.hasRelayFault(attempt.Relay, attempt.StartTime, deadline)
+}
+
+func (c *collector) hasRelayFault(relay record.NodeIndex, start, end time.Duration) bool {
+	return slices.ContainsFunc(c.run.Faults, func(fault record.Fault) bool {
+		return slices.Contains(scenario.RelayFaultKinds, fault.Kind) && slices.Contains(fault.Nodes, relay) && fault.Start <= end && start <= fault.End
 	})
 }
 

@@ -183,6 +183,26 @@ func TestUnansweredAttempts(t *testing.T) {
 	f.checkStat("answer_ms", "max", math.Inf(1))
 }
 
+func TestHedgeDoesNotHideARelayThatIgnoresRequests(t *testing.T) {
+	f := newFixture(t)
+	f.addViewer(1).addAttempt(record.AttemptJoin, 1.02, record.Unanswered).Ignored = true
+	f.checkStat("unanswered_pct", "value", 50)
+	f.Faults = []record.Fault{{Kind: scenario.RelayKill, Interval: record.Interval{End: time.Minute}, Nodes: []record.NodeIndex{0}}}
+	f.checkStat("unanswered_pct", "value", 0)
+}
+
+func TestResumeWithoutEarlyMediaIsReportedSeparately(t *testing.T) {
+	f := newFixture(t)
+	for count := range 3 {
+		resume := f.addViewer(-5).addAttempt(record.AttemptResume, 10, record.Admitted)
+		resume.RoundTripCount, resume.StartsIdle = count, true
+	}
+	f.checkStat("resume_round_trips", "count", 1)
+	if excluded := f.collectSamples().Excluded; excluded["resumes_without_media"] != 1 || excluded["resumes_with_only_keepalives_in_first_round_trip"] != 1 {
+		t.Errorf("excluded = %v, expected one resume for each reason", excluded)
+	}
+}
+
 func TestRetryPeakRatio(t *testing.T) {
 	f := newFixture(t)
 	for _, retryS := range []float64{2, 3.07, 3.13, 4} {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/record"
-	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 )
 
 // settlingTime is the time after a join or a recovery in which live delay is not sampled.
@@ -58,11 +57,7 @@ func (c *collector) listUnexplainedAdmissions(tap *record.Tap, incidents []incid
 	admissions := listAdmissions(tap)
 	for index := 1; index < len(admissions); index++ {
 		moment := admissions[index].StartTime
-		hasRelayFault := slices.ContainsFunc(c.run.Faults, func(fault record.Fault) bool {
-			return slices.Contains(scenario.RelayFaultKinds, fault.Kind) && slices.Contains(fault.Nodes, admissions[index-1].Relay) &&
-				fault.Start <= moment && moment <= fault.End
-		})
-		if !hasRelayFault && findIncident(incidents, moment) == nil {
+		if !c.hasRelayFault(admissions[index-1].Relay, moment, moment) && findIncident(incidents, moment) == nil {
 			unexplained = append(unexplained, admissions[index])
 		}
 	}

@@ -109,14 +109,19 @@ type Attempt struct {
 	Outcome    Outcome
 	Status     wire.Status
 	RetryAfter time.Duration
+	// Ignored means that the link delivered an SDK request and the relay sent no reply until the tap's
+	// end, even after the client had canceled the attempt.
+	Ignored bool
 	// Connection is 0 until a relay has named it.
 	Connection wire.ConnectionID
 	// Session and Epoch name the ticket of a resume.
 	Session wire.SessionID
 	Epoch   wire.Epoch
 	// RoundTripCount is the longest chain of request and reply from the first request to the first
-	// SRTP packet of a resume or restart. It is 0 if the relay sent none.
+	// media packet of a resume or restart. It is 0 if the relay sent none. Keepalives do not count.
 	RoundTripCount int
+	// StartsIdle means that the relay began with a keepalive in the first round trip.
+	StartsIdle bool
 }
 
 // Disruption is a churn event or a fault that hit one viewer: its link, its relay or its show's host.
