@@ -21,7 +21,25 @@ const (
 
 	// A retry-after is uniform in [minRetryAfter, 3*minRetryAfter).
 	minRetryAfter = 500 * time.Millisecond
+	// While joins are refused for lack of CPU time, the retry-after grows with the refusals per handshake, up to
+	// this factor. Otherwise the retries of a growing crowd displace the handshakes.
+	maxRetryFactor = 6
+	// overloadDecay is applied at each maintenance, so the counts cover about a second.
+	overloadDecay = 0.9
 )
+
+// overloadMeter holds decaying counts of a shard's handshakes, and of the joins that found their queue full.
+type overloadMeter struct{ handshakeCount, refusalCount float64 }
+
+func (m *overloadMeter) decayCounts() {
+	m.handshakeCount, m.refusalCount = m.handshakeCount*overloadDecay, m.refusalCount*overloadDecay
+}
+
+// recordRefusal extends the retryAfter of a join that found its queue full.
+func (m *overloadMeter) recordRefusal(retryAfter time.Duration) time.Duration {
+	m.refusalCount++
+	return time.Duration(float64(retryAfter) * min(1+m.refusalCount/(m.handshakeCount+100), maxRetryFactor))
+}
 
 // handshakeQueue holds the connections that wait for public-key work, oldest first.
 type handshakeQueue []*connection
@@ -53,6 +71,7 @@ func (s *shard) runHandshakes(now time.Time) bool {
 		if len(*queue) == 0 {
 			return count > 0
 		}
+		s.overload.handshakeCount++
 		s.relay.metrics.queueDelay.Observe(queue.getDelay(now).Seconds())
 		if connection := queue.popConnection(); connection.epoch > 0 {
 			connection.acceptResume(now)
@@ -95,6 +114,8 @@ func (s *shard) checkJoinAdmission(now time.Time, request inboundRequest) *wire.
 			response.Status = wire.StatusRedirect
 		} else if hasRoom {
 			return nil
+		} else if !s.joinQueue.hasRoom(now, maxJoinQueueDelay) {
+			response.RetryAfter = s.overload.recordRefusal(response.RetryAfter)
 		}
 		return response
 	}

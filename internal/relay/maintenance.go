@@ -20,6 +20,7 @@ func (s *shard) runMaintenance(now time.Time) {
 		s.nextAccessCheckTime = now.Add(accessCheckInterval)
 		s.closeUnauthorizedSessions(now)
 	}
+	s.overload.decayCounts()
 	s.moveViewers(now)
 }
 

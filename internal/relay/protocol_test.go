@@ -268,3 +268,17 @@ func TestQueuedCopiesAreNotAnsweredAtAnotherAddress(t *testing.T) {
 		t.Errorf("sent %d bytes for %d", byteCount, len(datagram))
 	}
 }
+
+func TestRetryAfterGrowsWithOverload(t *testing.T) {
+	h := newHarness(t, 10)
+	v := h.newViewer()
+	h.routeDatagram(h.now, &udpio.Datagram{Path: v.path, Data: v.buildJoin()})
+	request := v.buildJoin()
+	for range 1000 {
+		h.routeDatagram(h.now.Add(2*maxJoinQueueDelay), &udpio.Datagram{Path: v.path, Data: request})
+	}
+	var first, last wire.Response
+	if first.Parse(h.output.sent[v.path][0]) != nil || last.Parse(h.output.sent[v.path][999]) != nil || last.RetryAfter < 5*first.RetryAfter {
+		t.Fatalf("retry-after went from %v to %v", first.RetryAfter, last.RetryAfter)
+	}
+}

@@ -39,6 +39,7 @@ type shard struct {
 	attempts    map[wire.TransactionID]*connection
 
 	resumeQueue, joinQueue handshakeQueue
+	overload               overloadMeter
 	// unfinishedJoinCount counts the joins that are queued or wait for their token.
 	unfinishedJoinCount int
 	nextMaintenanceTime time.Time

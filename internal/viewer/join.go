@@ -44,8 +44,9 @@ type joinState struct {
 	// latest wait.
 	silentCount, retryCount, attemptCount, untrustedCount int
 	redirectCount                                         uint8
-	// useTCP is the transport of the latest answer.
-	useTCP bool
+	// useTCP is set while only TCP has answered. hasUDPAnswer postpones TCP until hedging has slowed: silence
+	// then means a busy relay, to which a connection costs far more than a datagram.
+	useTCP, hasUDPAnswer bool
 	// otherRegionTime is when a server flight from another region becomes acceptable.
 	otherRegionTime time.Time
 	// pending has its keys and waits for admission.
@@ -102,7 +103,7 @@ func (e *Engine) pollJoin(now time.Time) time.Time {
 			break
 		}
 	}
-	if j.silentCount >= firstTCPAttempt && e.config.Node == nil {
+	if j.silentCount >= firstTCPAttempt && e.config.Node == nil && (!j.hasUDPAnswer || j.silentCount > fastHedgeCount) {
 		e.startJoinAttempt(now, j.targets[(j.silentCount-firstTCPAttempt)%len(j.targets)], !j.useTCP)
 	}
 	if j.attemptCount >= firstOtherRegionAttempt {
@@ -191,7 +192,9 @@ func (e *Engine) recordJoinAnswer(now time.Time, t *transaction) {
 		}
 		e.recordRTT(sample)
 	}
-	e.join.silentCount, e.join.useTCP = 0, t.subject.Path.TCP
+	j := e.join
+	j.hasUDPAnswer = j.hasUDPAnswer || !t.subject.Path.TCP
+	j.silentCount, j.useTCP = 0, !j.hasUDPAnswer
 }
 
 func (e *Engine) getAdmissionTimeout() time.Duration { return 2*e.getRTT() + 2*hedgeDelay }

@@ -193,3 +193,21 @@ func TestFirstTicketRequestIsRetransmittedEarly(t *testing.T) {
 		s.failf("%d tickets after %d checks, expected %d after 4", count, checkCount, modelWindowSize)
 	}
 }
+
+func TestRefusedJoinDoesNotRaceTCPAtOnce(t *testing.T) {
+	s := newSimulation(t, cleanLink, 1)
+	for _, relay := range s.relays {
+		relay.isFull = true
+	}
+	s.runFor(modelRetryAfter / 2)
+	for _, relay := range s.relays {
+		relay.isUnreachable = true
+	}
+	s.runFor(modelRetryAfter/2 + 4*hedgeDelay)
+	attempts := s.listEvents(EventAttemptStarted, wire.KindJoin)
+	for _, attempt := range attempts {
+		if attempt.Path.TCP || len(attempts) <= 1+firstTCPAttempt {
+			s.failf("%d attempts, one of them on %v", len(attempts), attempt.Path)
+		}
+	}
+}
