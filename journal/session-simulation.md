@@ -33,7 +33,7 @@ promise, before or after these fixes. All three bugs were found by reading the c
 | A viewer that spent its 8 tickets on abandoned resumes got the same window at every refresh. | The Update names the next epoch. Without the viewer's refill, 2 of 1,000 seeds end with no ticket. |
 | A restart replayed from the viewer's address started up to 2 s of media each time. | Copies are dropped once the restart's check has arrived. |
 
-Still open: a check replayed from the viewer's address keeps its connection and slot, though not its media.
+The [promise check](promise-check.md) later fixed a fourth: a replayed check kept its connection and slot.
 
 ## Stale sending
 The first guess was the partition, but the source was `lost_reply`: the old relay was told to stop only after the client's Finished, which

@@ -1,0 +1,72 @@
+# Promise check
+
+## Problem
+The audit and the simulations share their authors' assumptions. A model that wrote none of the code repeated the check with its own
+recorder and checker, which are not in the repository and use neither `internal/loadtest` nor the system's counters.
+
+## Method
+One region of real processes on loopback: 3 relays of capacity 20, an origin, a gateway, and 3 replicas that lose unsynced writes and take 5 to 40 ms
+per fsync. 18 SDK engines, a short join every 0.7 s and 2 WHEP clients watch a 300 kbit/s synthetic show for 90 s, with about 2% loss, 3% of downlink
+datagrams up to 4 s late, and network switches. The recorder logs each datagram's header, keys, frames and HTTP statuses, and reads the replicas'
+files whenever a ticket or an approval arrives. The checker has its own wire parser.
+
+Faults, in order: relay kill; an empty disk with a relay pause; a replica partition with a relay's uplink partition; an old disk while another replica is
+partitioned; two replicas paused; all replicas killed; two empty disks; 50 more viewers, beyond capacity. Further relay kills force resumes during
+the store faults. Some tickets go to all three relays at once, and twice more to each within 60 s.
+
+## Results
+No violation in either run. On a deliberately corrupted record, the checks of P1 to P5 and of the logs all fail.
+
+| Promise | Evidence | Before the fixes | After |
+|---|---|---|---|
+| P1 | Ticket windows, each on two disks at receipt, none without a quorum | 278 | 279 |
+| P2 | Resume requests of raced tickets | 900 | 714 |
+| | Tickets redeemed, each once | 158 | 126 |
+| | Resumes answered without a quorum, none approved | 368 | 320 |
+| P3 | SRTP and SRTCP packets, WHEP included, with distinct (key, SSRC, index) | 108,477 | 108,168 |
+| P4 | Session epochs, each with at most one sender | 389 | 363 |
+| | Packets delivered after a higher epoch, none accepted | 128 | 84 |
+| P5 | Requests with another token, none, another target or a flipped bit, none approved | 696 | 600 |
+| | Replayed restarts, none approved | 74 | 77 |
+| | WHEP PATCH and DELETE without the session's token, all refused | 198 | 192 |
+| | Deferred answers that were spent, revoked or used with another certificate, none played | 31 | 31 |
+| P6 | Approved resumes of one datagram and no check, each answered with media | 98 | 77 |
+| | Slowest of 127 first frames | 193 ms | 427 ms |
+| P7 | Join attempts during the overload, each with a reply within 27 ms | 276 | 294 |
+| | Refusals, each with a retry-after, as had each HTTP 503 | 592 | 512 |
+| Revocation | Last media after the call returned, SDK and WHEP | 470 ms | 410 ms |
+| | Later resumes, joins and offers, across relay restarts, none admitted | 2,402 | 2,404 |
+| Playback | Frames, all intact, in order and decodable; all 18 engines playing at the end | 78,777 | 78,834 |
+| Logs | Debug lines without a token, ICE password, ticket secret, SRTP key or key file content | 484 | 505 |
+
+No datagram exceeded 1,232 bytes, and no injected request got more than 3 times its bytes.
+
+Not checked: P6 at 5,000 joins/s, several regions, partitions between relays, ICE-TCP, clock steps, key rotation and a real browser.
+
+## Findings
+Reading `relay`, the store's quorum and recovery, `srtp`, `dtls13`, and the ticket and token code found no way to break P1 to P5.
+
+| Finding | Fix |
+|---|---|
+| A replayed check held a slot without limit (all 37 s tried). So did a replayed unfinished resume or unconfirmed restart. | A check without a new DTLS record counts as silence, so the slot is free after 5 s. Copies of the other two look like retransmissions, and end with the 30 s of consent. |
+| `resume_round_trips` took a keepalive for the first media packet, and dropped resumes without media uncounted. | Keepalives do not count, and both cases are in `excluded`. |
+| `unanswered_pct` left out every attempt that a hedge canceled, which would hide a relay that ignores requests. | Such an attempt counts if a relay without a fault sent no reply. Shrunk showtime, join-storm and split-ownership runs still give 0%. |
+| A relay test failed once in `membership.Join` on port 0, probably because the kernel's TCP port was in use for UDP. | It retries. No test reproduces this. |
+
+Scoring a keepalive-only start as 2 round trips was tried first: 2 of 161 resumes had 2, on starved relays. The link cannot show whether a relay
+waits for its parent or for the viewer, and the one-datagram resumes show that it does not wait for the viewer.
+
+`first_frame_ms` and `recovery_ms` follow their definitions. `freeze_pct` also leaves out a host's silence and all the time of a viewer who never recovers, so
+read it with `stranded_pct`. `unanswered_pct` still leaves out canceled attempts (11% to 16% in those runs), such as a hedged one at a dead relay.
+
+Open:
+- At a load average of 180, the runner's relays (niceness 10) got about 2% of a core each. They sent replies, but 1,038 taps got no frame and 98% of
+  attempts had no answer. The run was invalid, and at niceness 0 a run of half the size served every tap. Admission does not measure time in the socket's queue, which may contribute.
+- A child relay's `NodeProof` signs only the transaction ID. An observer of the backbone can replay it for handshake priority, though not for media.
+
+## Changes that authors made to their fault tests
+| Change | As strict? | Action |
+|---|---|---|
+| Delayed datagrams extend the session simulation's fault period. | No: the recovery limit also moved, by up to 5 s. Only the final check for leftover state needs the extension (seed 2985; seed 2203 now passes without it). | Only that check waits. Seeds 2,001 to 3,000 pass. |
+| The route-change test delivers the packets in flight. | No. With the drop, 100 and 300 ms of extra RTT pass the old limits. At 500 ms, 4 of 10 seeds freeze for about 430 ms and one skips 4 frames. | A second test drops them, with the old limits at 100 and 300 ms. At 500 ms, which the buffer cannot hide, it allows 500 ms. |
+| `maxLateness` is 900 ms, between two test limits. | The limits are unchanged, but the pass depends on the seeds: 4 of 200 other seeds exceed the 1.5 s live delay, by up to 96 ms. | Open. 1.5 s is not a bound on slow links. |
