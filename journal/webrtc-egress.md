@@ -64,8 +64,8 @@ keyframe's repairs waited behind it. First frame p50 / p95 in ms, 200 viewers ea
 | 3 RTT, at most 700 ms (chosen) | 259 / 390 | 511 / 1,165 |
 
 wifi (60 ms) and cell_good (83 ms) did not change. 3 RTT lets them start catching up after 75 and 165 ms.
-Its cell_edge p95 is worse, and moved between 950 and 1,165 ms under later burst changes. The sender does
-not get the handshake's RTT, and assumes 100 ms until the first feedback; passing it in is the next step.
+Its cell_edge p95 is worse, and moved between 950 and 1,165 ms under later burst changes. These figures
+assume an RTT of 100 ms until the first feedback; whep-first-frame.md adds the handshake's RTT.
 
 ## Bursts
 
