@@ -24,6 +24,12 @@ const (
 	maxProtectedLossRate = 0.1
 	// assumedLossRate applies until lossWindow/4 packets have been reported.
 	assumedLossRate = 0.05
+	// For extraParityDuration after a continuation, the buffer is at its lowest and repairs wait behind the
+	// backlog, so video that has parity gets one more shard. See journal/sdk-recovery.md.
+	extraParityDuration = 500 * time.Millisecond
+	// Above heavyLossRate, a frame needs heavyLossRepairRounds rounds too often. See journal/session-simulation.md.
+	heavyLossRate         = 0.08
+	heavyLossRepairRounds = 3
 )
 
 // countRepairRounds returns how many repair rounds fit before a frame of the given age causes a freeze.
@@ -43,10 +49,22 @@ func (s *Sender) countInitialParity(now time.Duration, t *transfer) int {
 	}
 	// A skip means that the viewer was behind, so its buffer may be low.
 	skipped := t.payloadType == mediawire.TypeSpliceChunk
-	if !skipped && s.countRepairRounds(now, 0) >= 1 {
+	requiredRounds := 1
+	if s.canProtectHeavyLoss() {
+		requiredRounds = heavyLossRepairRounds
+	}
+	if !skipped && s.countRepairRounds(now, 0) >= requiredRounds {
 		return 0
 	}
+	if s.isContinued && now-s.pathStartTime < extraParityDuration && t.frame.Track.IsVideo() {
+		return s.countLikelyLosses(t.getDeficit()) + 1
+	}
 	return s.countLikelyLosses(t.getDeficit())
+}
+
+// canProtectHeavyLoss reports whether the link has heavy random loss and the capacity for parity.
+func (s *Sender) canProtectHeavyLoss() bool {
+	return s.path.randomLoss.rate > heavyLossRate && s.path.capacity >= s.egressRate
 }
 
 // countRepairParity returns the number of shards to send beyond t's deficit.
@@ -54,7 +72,11 @@ func (s *Sender) countRepairParity(now time.Duration, t *transfer) int {
 	if s.countRepairRounds(now, now-t.startTime) >= 2 {
 		return 0
 	}
-	return max(s.countLikelyLosses(int(t.dataCount-t.arrivedCount)), 1)
+	minCount := 1
+	if s.canProtectHeavyLoss() {
+		minCount = 2
+	}
+	return max(s.countLikelyLosses(int(t.dataCount-t.arrivedCount)), minCount)
 }
 
 // countLikelyLosses returns the mean plus 2 standard deviations of the losses among shardCount packets.

@@ -105,6 +105,8 @@ type Sender struct {
 	restartPending, unvalidated bool
 	restartContinuation         []byte
 	pathStartTime               time.Duration
+	// isContinued is true if the path began with a continuation.
+	isContinued bool
 
 	path                pathEstimator
 	pacer, egressBudget Pacer
@@ -171,7 +173,7 @@ func (s *Sender) startPath(now time.Duration, encodedContinuation []byte, rtt ti
 	} else {
 		s.schedule = newViewerSchedule(s.config.Stream, &continuation)
 	}
-	s.holdings, s.pathStartTime, s.unvalidated = continuation.Holdings, now, false
+	s.holdings, s.pathStartTime, s.unvalidated, s.isContinued = continuation.Holdings, now, false, err == nil
 	s.queues, s.packets, s.inFlightBytes, s.backlogged = [2]transferQueue{}, deque.Deque[sentPacket]{}, 0, false
 	s.packets.Reserve(128)
 	s.path, s.pacer = newPathEstimator(continuation.Path, s.config.AllTracks), Pacer{}

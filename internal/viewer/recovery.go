@@ -38,6 +38,8 @@ type recoveryState struct {
 	probeIndex, otherRegionIndex int
 	// restart is the latest restart transaction, or nil.
 	restart *transaction
+	// restartCopyTime is when to send the restart between two rounds, or zero.
+	restartCopyTime time.Time
 	// relayInputTime is the latest media from the current relay on the present link.
 	relayInputTime time.Time
 	// linkTime is the first of an unbroken series of answers, and answerTime the latest.
@@ -120,7 +122,13 @@ func (e *Engine) pollRecovery(now time.Time) time.Time {
 	if isDue(now, r.roundTime) {
 		e.sendRound(now)
 	}
-	deadline := transport.PickEarlier(r.roundTime, r.decisionTime)
+	if isDue(now, r.restartCopyTime) {
+		r.restartCopyTime = time.Time{}
+		if r.needsRestart && e.current != nil && now.Sub(r.answerTime) > probeTimeout {
+			e.sendRestart(now)
+		}
+	}
+	deadline := transport.PickEarlier(transport.PickEarlier(r.roundTime, r.restartCopyTime), r.decisionTime)
 	return transport.PickEarlier(transport.PickEarlier(deadline, r.transportTime), r.otherRegionTime)
 }
 
@@ -147,6 +155,10 @@ func (e *Engine) sendRound(now time.Time) {
 	}
 	r.roundCount++
 	r.roundTime = now.Add(e.addJitter(e.stretchInterval(now, interval)))
+	// While the relay keeps the connection, a copy halves the time for which a restored link stays unused.
+	if c := e.current; c != nil && r.roundCount > 2 && !e.useTCP && now.Sub(c.inputTime) < relayMemory {
+		r.restartCopyTime = now.Add(r.roundTime.Sub(now) / 2)
+	}
 }
 
 func (e *Engine) sendProbes(now time.Time) {

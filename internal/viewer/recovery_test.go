@@ -279,3 +279,25 @@ func TestResumeAfterSessionRotation(t *testing.T) {
 		s.failf("%d rotation events, redeemed epochs = %v", count, s.redeemedEpochs)
 	}
 }
+
+func TestRestoredLinkIsUsedWithinHalfARound(t *testing.T) {
+	for index := range 12 {
+		s := startPlaying(t)
+		s.runOffline(3*time.Second + time.Duration(index)*retransmitInterval/12)
+		deadline := s.now.Add(retransmitInterval*9/16 + cleanRTT + slack)
+		s.runFor(time.Second)
+		s.requireFirstPacketBy(wire.KindRestart, deadline)
+	}
+}
+
+func TestResumeCopyCountFollowsRTT(t *testing.T) {
+	for rtt, expected := range map[time.Duration]int{cleanRTT: paddedCopyCount, 200 * time.Millisecond: 5, time.Second: maxResumeCopyCount} {
+		s := startPlaying(t)
+		s.engine.rtt = rtt
+		s.engine.startResume(s.now, target{address: s.relays[1].address, id: s.relays[1].id})
+		s.engine.pollTransactions(s.now, s)
+		if len(s.outbox) != expected {
+			s.failf("RTT %v: %d copies, expected %d", rtt, len(s.outbox), expected)
+		}
+	}
+}

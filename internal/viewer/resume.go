@@ -12,6 +12,9 @@ const (
 	maxPendingResumes = 3
 	// paddedCopyCount copies let the relay send about 10 KB, more than one frame, in its first flight.
 	paddedCopyCount = 3
+	// A resume has one copy per rttPerResumeCopy, so that the first flight lasts until the path is validated.
+	rttPerResumeCopy   = 35 * time.Millisecond
+	maxResumeCopyCount = 8
 	// resumeTimeout is how long resumes may stay unanswered on a working link.
 	resumeTimeout = time.Second
 )
@@ -38,6 +41,7 @@ func (e *Engine) startResume(now time.Time, relay target) {
 	ticket, _ := e.TakeTicket()
 	t := makeResume(ticket, e.session.tokenHash, relay.id)
 	t.subject.Path, t.region, t.request.RTT = e.makePath(relay.address, e.useTCP), relay.region, e.rtt
+	t.copyCount = min(max(int(e.getRTT()/rttPerResumeCopy), paddedCopyCount), maxResumeCopyCount)
 	if e.current != nil {
 		e.session.addPreviousRelay(e.current.relay)
 	}
