@@ -35,6 +35,14 @@ func (m *overloadMeter) decayCounts() {
 	m.handshakeCount, m.refusalCount = m.handshakeCount*overloadDecay, m.refusalCount*overloadDecay
 }
 
+// getMaxJoinDelay shortens the queue in a lasting overload, where a long one adds delay and no throughput.
+func (m *overloadMeter) getMaxJoinDelay() time.Duration {
+	if m.refusalCount > m.handshakeCount+100 {
+		return maxJoinQueueDelay / 4
+	}
+	return maxJoinQueueDelay
+}
+
 // recordRefusal extends the retryAfter of a join that found its queue full.
 func (m *overloadMeter) recordRefusal(retryAfter time.Duration) time.Duration {
 	m.refusalCount++
@@ -87,7 +95,7 @@ func (s *shard) refuseOverdueHandshakes(now time.Time) {
 	for s.resumeQueue.getDelay(now) > 2*maxResumeQueueDelay {
 		s.resumeQueue.popConnection().refuseAttempt(now)
 	}
-	for s.joinQueue.getDelay(now) > 2*maxJoinQueueDelay {
+	for s.joinQueue.getDelay(now) > 2*s.overload.getMaxJoinDelay() {
 		s.joinQueue.popConnection().refuseAttempt(now)
 	}
 }
@@ -107,14 +115,14 @@ func (s *shard) canAdmitResume(now time.Time, show string) bool {
 func (s *shard) checkJoinAdmission(now time.Time, request inboundRequest) *wire.Response {
 	relay := s.relay
 	isFirstRelay := request.RedirectCount == 0
-	hasRoom := relay.hasViewerRoom(request.Show) && s.joinQueue.hasRoom(now, maxJoinQueueDelay) && s.unfinishedJoinCount < maxUnfinishedJoins
+	hasRoom := relay.hasViewerRoom(request.Show) && s.joinQueue.hasRoom(now, s.overload.getMaxJoinDelay()) && s.unfinishedJoinCount < maxUnfinishedJoins
 	if !hasRoom || isFirstRelay && s.joinQueue.getDelay(now) > redirectQueueDelay {
 		response := relay.buildRefusal(request.Show, request.Transaction)
 		if isFirstRelay && len(response.Alternates) > 0 {
 			response.Status = wire.StatusRedirect
 		} else if hasRoom {
 			return nil
-		} else if !s.joinQueue.hasRoom(now, maxJoinQueueDelay) {
+		} else if !s.joinQueue.hasRoom(now, s.overload.getMaxJoinDelay()) {
 			response.RetryAfter = s.overload.recordRefusal(response.RetryAfter)
 		}
 		return response

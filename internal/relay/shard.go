@@ -15,6 +15,9 @@ import (
 // pollBatchSize bounds the time between two socket reads to about a millisecond.
 const pollBatchSize = 64
 
+// maxReadsPerPoll leaves media at least half of the time while datagrams flood the socket.
+const maxReadsPerPoll = 4
+
 // task runs on a shard's goroutine.
 type task func(now time.Time)
 
@@ -44,6 +47,7 @@ type shard struct {
 	unfinishedJoinCount int
 	nextMaintenanceTime time.Time
 	nextAccessCheckTime time.Time
+	readCount           uint
 	// request is reused for parsing.
 	request wire.Request
 
@@ -84,7 +88,12 @@ func (s *shard) runStep(now time.Time, datagrams []udpio.Datagram) time.Time {
 		s.runMaintenance(now)
 	}
 	s.refuseOverdueHandshakes(now)
-	if s.pollSessions(now) || s.runHandshakes(now) {
+	// A backlog in the socket is a queue that admission cannot see, and it delays feedback and refusals.
+	hasBacklog := len(datagrams) >= socketBatchSize
+	if s.readCount++; hasBacklog && s.readCount%maxReadsPerPoll != 0 {
+		return now
+	}
+	if s.pollSessions(now) || hasBacklog || s.runHandshakes(now) {
 		return now
 	}
 	return transport.PickEarlier(s.wheel.GetNextDeadline(), s.nextMaintenanceTime)

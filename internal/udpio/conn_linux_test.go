@@ -113,3 +113,19 @@ func TestUDPExchangeDoesNotAllocate(t *testing.T) {
 		t.Fatalf("allocation count = %v, expected 0", allocationCount)
 	}
 }
+
+func TestClientReplacesSilentTCPConnection(t *testing.T) {
+	server, client := openPair(t, "127.0.0.1:0")
+	paths := map[Path]bool{}
+	for deadline := time.Now().Add(testTimeout); len(paths) < 2; time.Sleep(tcpRetryInterval) {
+		WriteDatagram(client, Path{Remote: server.GetLocalAddress(), TCP: true}, []byte("request"))
+		client.Flush()
+		datagrams, err := server.ReadBatch(time.Now())
+		if err != nil || time.Now().After(deadline) {
+			t.Fatalf("the client used %d connections, expected 2; error %v", len(paths), err)
+		}
+		for _, datagram := range datagrams {
+			paths[datagram.Path] = true
+		}
+	}
+}

@@ -18,7 +18,9 @@ const (
 	maxTCPQueueSize     = 128 << 10
 	tcpKernelBufferSize = 128 << 10
 
-	tcpDialTimeout = 3 * time.Second
+	// ClientTCPTimeout ends a client's dial, or its connection after that much silence. The next datagram dials
+	// again, which is far quicker after an outage than the kernel's exponential backoff.
+	ClientTCPTimeout = 3500 * time.Millisecond
 	// tcpFirstReadTimeout closes a connection that sends no whole datagram.
 	tcpFirstReadTimeout = 5 * time.Second
 	// tcpIdleTimeout is the ICE consent timeout of RFC 7675.
@@ -55,7 +57,7 @@ func newTCPLinks() *tcpLinks {
 
 func newTCPDialer(client *Conn, local netip.Addr) *tcpLinks {
 	links := newTCPLinks()
-	links.client, links.dialer = client, &net.Dialer{Timeout: tcpDialTimeout}
+	links.client, links.dialer = client, &net.Dialer{Timeout: ClientTCPTimeout}
 	if local.IsValid() {
 		links.dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(local, 0))
 	}
@@ -100,7 +102,7 @@ func (l *tcpLinks) acceptConnections(listener net.Listener, receivers []*Conn) {
 		path := Path{Remote: unmapAddress(conn.RemoteAddr().(*net.TCPAddr).AddrPort()), Link: number, TCP: true}
 		link := l.addLink(path)
 		l.goroutines.Go(func() {
-			link.serveConnection(l.ctx, conn, path, receivers[path.Link%uint32(len(receivers))])
+			link.serveConnection(l.ctx, conn, path, receivers[path.Link%uint32(len(receivers))], tcpIdleTimeout)
 			l.links.Delete(path)
 			openCount.Add(-1)
 		})
@@ -117,7 +119,7 @@ func (l *tcpLinks) dialLink(path Path) *tcpLink {
 	link := l.addLink(path)
 	l.goroutines.Go(func() {
 		if conn, err := l.dialer.DialContext(l.ctx, "tcp", path.Remote.String()); err == nil {
-			link.serveConnection(l.ctx, conn, path, l.client)
+			link.serveConnection(l.ctx, conn, path, l.client, ClientTCPTimeout)
 		}
 		l.waitBeforeRetry()
 		l.links.Delete(path)
@@ -149,7 +151,7 @@ func (l *tcpLink) enqueueMessage(message message) bool {
 	return true
 }
 
-func (l *tcpLink) serveConnection(ctx context.Context, conn net.Conn, path Path, receiver *Conn) {
+func (l *tcpLink) serveConnection(ctx context.Context, conn net.Conn, path Path, receiver *Conn, idleTimeout time.Duration) {
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	_ = conn.(*net.TCPConn).SetWriteBuffer(tcpKernelBufferSize) // Fails only if the peer has gone, which the read reports.
@@ -158,7 +160,7 @@ func (l *tcpLink) serveConnection(ctx context.Context, conn net.Conn, path Path,
 		l.writeQueue(ctx, conn)
 		cancel()
 	})
-	readDatagrams(ctx, conn, path, receiver)
+	readDatagrams(ctx, conn, path, receiver, idleTimeout)
 	cancel()
 	writer.Wait()
 }
@@ -181,12 +183,12 @@ func (l *tcpLink) writeQueue(ctx context.Context, conn net.Conn) {
 	}
 }
 
-func readDatagrams(ctx context.Context, conn net.Conn, path Path, receiver *Conn) {
+func readDatagrams(ctx context.Context, conn net.Conn, path Path, receiver *Conn, idleTimeout time.Duration) {
 	var deframer Deframer
 	buffer := make([]byte, 2*MaxReceiveSize)
-	deadline := time.Now().Add(tcpFirstReadTimeout)
+	deadline := time.Now().Add(min(tcpFirstReadTimeout, idleTimeout))
 	deliver := func(datagram []byte) {
-		deadline = time.Now().Add(tcpIdleTimeout)
+		deadline = time.Now().Add(idleTimeout)
 		// Blocking here applies TCP flow control to the sender instead of dropping its datagram.
 		select {
 		case receiver.inbox <- Datagram{Path: path, Data: bytes.Clone(datagram)}:

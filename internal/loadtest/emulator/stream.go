@@ -32,22 +32,28 @@ type stream struct {
 	held [][]byte
 	// capturedFrames and deliveredFrames split the downlink into datagrams at either end of the link.
 	capturedFrames, deliveredFrames udpio.Deframer
+	// inputTime is when the client dialed, or last received a segment.
+	inputTime time.Time
 	// isUnmapped is true once the NAT has forgotten the connection, which resets it at its next segment.
 	isEstablished, isUnmapped, isClosed bool
 }
 
 func (i *Interface) openStream(now time.Time, path udpio.Path) *stream {
-	s := &stream{owner: i, path: path}
+	s := &stream{owner: i, path: path, inputTime: now}
 	s.timer.Value, s.flows[link.Uplink] = s, link.NewTCPFlow(i.shaper, link.Uplink)
 	i.streams, i.device.worker.streams[s] = append(i.streams, s), struct{}{}
 	s.run(now)
 	return s
 }
 
-// getFramedStream returns the ICE-TCP connection of path, and dials if there is none.
+// getFramedStream returns the ICE-TCP connection of path, and dials if there is none. As in udpio, a
+// silent connection is replaced.
 func (i *Interface) getFramedStream(now time.Time, path udpio.Path) *stream {
 	if index := slices.IndexFunc(i.streams, func(s *stream) bool { return s.path == path && s.isFramed() }); index >= 0 {
-		return i.streams[index]
+		if now.Sub(i.streams[index].inputTime) < udpio.ClientTCPTimeout {
+			return i.streams[index]
+		}
+		i.streams[index].close()
 	}
 	return i.openStream(now, path)
 }
@@ -160,7 +166,7 @@ func (s *stream) handleSegment(now time.Time, direction link.Direction, segment 
 		for _, held := range s.held {
 			s.flows[link.Uplink].WriteSegment(held)
 		}
-		s.isEstablished, s.held = true, nil
+		s.isEstablished, s.held, s.inputTime = true, nil, now
 	case len(segment) == 0 || s.isUnmapped:
 		s.close()
 	case isUplink:
@@ -168,6 +174,7 @@ func (s *stream) handleSegment(now time.Time, direction link.Direction, segment 
 	case !s.isFramed():
 		s.senders[link.Uplink].write(segment)
 	default:
+		s.inputTime = now
 		device.RequestPoll()
 		if s.deliveredFrames.AddBytes(segment, func(datagram []byte) { device.client.HandleDatagram(now, s.path, datagram) }) != nil {
 			s.close()
