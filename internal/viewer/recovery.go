@@ -225,6 +225,11 @@ func (e *Engine) handleProbeResponse(now time.Time, t *transaction, response *wi
 	if path.TCP && !e.useTCP {
 		if r.transportTime.IsZero() && now.Sub(pickLater(r.answerTime, r.relayInputTime)) >= probeTimeout {
 			r.transportTime = now.Add(retransmitInterval)
+			if t.region != e.region {
+				// Another region gets one UDP probe at a time, and one loss does not show that UDP is blocked.
+				e.startProbe(now, target{address: path.Remote, region: t.region}, false)
+				r.transportTime = r.transportTime.Add(now.Sub(t.subject.StartTime))
+			}
 		}
 		return
 	}

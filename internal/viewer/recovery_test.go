@@ -83,6 +83,22 @@ func TestDrainBeforeTheFirstTickets(t *testing.T) {
 	}
 }
 
+func TestRegionFailureWithOneLostProbe(t *testing.T) {
+	s := startPlaying(t)
+	udpCount := 0
+	s.dropDatagram = func(d queuedDatagram) bool {
+		if d.relay.region == 0 || d.source.TCP {
+			return d.relay.region == 0
+		}
+		udpCount++
+		return udpCount == 1
+	}
+	deadline := s.now.Add(2200 * time.Millisecond)
+	s.runFor(8 * time.Second)
+	s.requirePlaying(2, 0)
+	s.requireFirstPacketBy(wire.KindJoin, deadline)
+}
+
 func TestTunnelNeedsNoFullHandshake(t *testing.T) {
 	for duration, resumeCount := range map[time.Duration]int{400 * time.Millisecond: 0, 20 * time.Second: 0, 100 * time.Second: 1} {
 		for portOffset := range uint16(2) {
