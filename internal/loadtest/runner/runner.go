@@ -28,7 +28,7 @@ const (
 	hostSpread = 2 * time.Second
 	// hostsPerWorker at 2 Mbit/s each use about a quarter of a core.
 	hostsPerWorker = 100
-	// heapBytesPerViewer is reserved for each initial viewer, and for each join of one second.
+	// heapBytesPerViewer is reserved for each viewer at the peak.
 	heapBytesPerViewer = 512 << 10
 )
 
@@ -120,7 +120,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		e.addUnemulated("the warm-up lasted %v instead of %v", options.WarmUp, scenario.WarmUp)
 	}
 
-	defer system.ReserveHeap(heapBytesPerViewer * (e.scale.InitialViewers + int(e.scale.JoinsPerS)))()
+	defer system.ReserveHeap(heapBytesPerViewer * e.estimatePeakViewers())()
 	errFinished := errors.New("the run has finished")
 	e.ctx, e.abort = context.WithCancelCause(ctx)
 	e.check(e.execute())
@@ -133,6 +133,19 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	return e.writeRecords()
+}
+
+// estimatePeakViewers adds to the initial viewers the joins of one second or, if they are more, the
+// arrivals that stay and fit.
+func (e *execution) estimatePeakViewers() int {
+	stayingCount, capacity := 0.0, 0
+	for _, arrival := range e.Scenario.Arrivals {
+		stayingCount += (arrival.WindowS[1] - arrival.WindowS[0]) * arrival.Rate * e.scale.JoinsPerS * (1 - e.scale.ProbeShare)
+	}
+	for _, relayCount := range e.scale.Relays {
+		capacity += relayCount * e.scale.RelayCapacity
+	}
+	return e.scale.InitialViewers + max(int(e.scale.JoinsPerS), min(int(stayingCount), capacity-e.scale.InitialViewers))
 }
 
 // check aborts the run if err is not nil.
