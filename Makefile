@@ -11,9 +11,12 @@ export CGO_ENABLED := 0
 build:
 	go build -o bin/ ./cmd/...
 
+# The e2e tests play media in real time, partly from relays of low CPU priority, so they run after the
+# other packages, whose simulations use every core. Go's test cache misses the binaries that they build.
 test: lint cross-compile
 	scripts/install-tools.sh "$(TOOLS)" test
-	go test -parallel 4 -timeout 20m ./...
+	go test -timeout 20m $$(go list ./... | grep -v '/e2e$$')
+	go test -count 1 -parallel 4 -timeout 30m ./e2e
 
 lint-tools:
 	scripts/install-tools.sh "$(TOOLS)" lint
@@ -26,6 +29,7 @@ web/node_modules/.package-lock.json: web/package-lock.json
 	npm --prefix web ci --no-audit --no-fund
 
 cross-compile:
+	GOOS=darwin GOARCH=arm64 go build ./cmd/...
 	GOOS=android GOARCH=arm64 go build ./client ./mobile
 	GOOS=android GOARCH=arm64 go build -o /dev/null ./examples/monitor
 	GOOS=ios GOARCH=arm64 go build ./client ./mobile
