@@ -61,9 +61,6 @@ func (r *Relay) CloseSession(id wire.SessionID, reason wire.Status) {
 	r.epochs.stopEarlierEpochs(id, math.MaxUint32, reason)
 }
 
-// IsDraining reports whether Drain has been called.
-func (r *Relay) IsDraining() bool { return r.isDraining.Load() }
-
 // Drain stops admission and asks the viewers to move. It returns once only silent sessions remain, or
 // with the error of ctx. Hosts stay until they disconnect.
 func (r *Relay) Drain(ctx context.Context) error {

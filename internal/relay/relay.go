@@ -119,9 +119,6 @@ func (r *Relay) initializeState() {
 	r.options.Members.HandleMessages(membership.KindEpochStarted, r.epochs.handleEpochStarted)
 }
 
-// GetListenAddress returns the bound media address.
-func (r *Relay) GetListenAddress() netip.AddrPort { return r.conns[0].GetLocalAddress() }
-
 // GetAdmissionCounts returns how many viewers have joined and resumed since the start.
 func (r *Relay) GetAdmissionCounts() (joinCount, resumeCount uint64) {
 	return readCounter(r.metrics.joins[kindSDK]) + readCounter(r.metrics.joins[kindWHEP]), readCounter(r.metrics.resumes)

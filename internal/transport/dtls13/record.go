@@ -43,11 +43,6 @@ var (
 	errRecordIntegrity = errors.New("dtls13: record fails authentication")
 )
 
-// IsRecord reports whether datagram starts with a DTLS record (RFC 9443, section 3).
-func IsRecord(datagram []byte) bool {
-	return len(datagram) > 0 && datagram[0] >= 20 && datagram[0] <= 63
-}
-
 // appendPlaintextRecord appends record 0 of epoch 0, which holds one whole Hello message.
 func appendPlaintextRecord(dst []byte, messageType uint8, body []byte) []byte {
 	dst = append(dst, contentHandshake, versionDTLS12>>8, versionDTLS12&0xff, 0, 0, 0, 0, 0, 0, 0, 0)

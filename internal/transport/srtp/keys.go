@@ -22,10 +22,6 @@ const (
 
 	// ExporterLabel is the label of RFC 5764, section 4.2.
 	ExporterLabel = "EXTRACTOR-dtls_srtp"
-	// MaxRTPOverhead is the most that a profile adds to a plaintext RTP packet, in bytes.
-	MaxRTPOverhead = gcmTagSize
-	// MaxRTCPOverhead is the most that a profile adds to a plaintext RTCP packet, in bytes.
-	MaxRTCPOverhead = gcmTagSize + rtcpIndexSize
 )
 
 func (p Profile) getSaltSize() (int, error) {
