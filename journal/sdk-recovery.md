@@ -43,6 +43,40 @@ deadline is now computed only in `playout/silence.go`, with a floor:
 
 50 ms is the best on this 30 fps show, but equals the keepalive interval, so a show with few frames would restart all the time.
 
+## The first flight on long paths
+Real processes on 32 cores missed two goals: crash recovery p99 was 1,070 to 1,260 ms (goal 1,000), and churn p95 was 540 to 560 ms (goal 500).
+The figures below are virtual times from temporary variants of `runOneFault` in the [session simulation](session-simulation.md), with a fixed link class or a longer outage.
+
+The 200 ms link has 5% of the viewers, so its p80 is about the overall p99. Its resume succeeds at about 820 ms. Of 62 recoveries over 1 s in 400, 3 had a
+late resume, 9 ended at a keyframe, 22 froze a second time, and 28 had one long freeze. Three copies allow a first flight of 10 KB, and the rest waits one
+round trip for validation. In the long freezes, one frame came about 330 ms after the resume, which fits a repair behind the backlog.
+
+| Change, 400 crashes on that link | p80 / p95 ms | Over 1 s | Cost |
+|---|---|---|---|
+| None | 921 / 1,184 | 15.5% | |
+| Silence timeout of 75 ms (rejected) | 888 / 1,133 | 15.8% | 65% more needless restarts |
+| No answer margin after silence (rejected) | 893 / 1,140 | 15.8% | A nearer relay would win against a restart |
+| One copy of the resume per 25 ms of RTT | 896 / 1,184 | 11.0% | 6 KB of uplink |
+| One more parity shard for 500 ms | 885 / 1,092 | 8.5% | One packet per frame in that time |
+| Both, parity for 200 ms | 872 / 956 | 3.8% | |
+| Both | 872 / 946 | 3.0% | |
+| **Both, one copy per 35 ms** | 871 / 946 | 3.2% | 3.6 KB of uplink |
+| Both, and the probes before the restart's second copy (not kept) | 852 / 941 | 3.0% | |
+
+The first guess was faster detection. It hides more crashes entirely (25% against 7%), but leaves the tail as it is.
+
+An outage ends unannounced, so the viewer waited for its next round, and for another after a loss. A copy of the restart between rounds halves both waits.
+It costs 8 more datagrams a second for at most 28 s of an outage.
+
+| Fresh seeds | Before | After |
+|---|---|---|
+| 600 crashes on the 200 ms link, over 1 s | 15.5% | 1.8% |
+| 1,000 crashes on all links, p99 ms | 1,125 | 888 |
+| 800 outages of 0.5 to 20 s, p50 / p95 / p99 ms (the restart copy alone) | 186 / 472 / 779 | 145 / 422 / 699 |
+| Resumes in those outages | 11 | 4 |
+
+`BenchmarkFirstFrame` (p99 678 ms), and the needless resumes (0) and 2,102 kbit/s of `BenchmarkNeedlessResumes`, did not change. The real runs were not repeated for this entry.
+
 ## Other decisions
 - After 28 s of silence the relay is about to forget the connection, so each round also repeats one resume. The first round that gets
   through then brings media, and a tunnel costs one ticket however long it is, up to the tickets' lifetime.

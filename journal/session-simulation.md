@@ -35,6 +35,39 @@ promise, before or after these fixes. All three bugs were found by reading the c
 
 The [promise check](promise-check.md) later fixed a fourth: a replayed check kept its connection and slot.
 
+## 100,000 seeds
+Seeds 1 to 100,000 had 30 failures at the commit "Moderate wake-ups through a one-shot epoll instance". None broke P1 to P7.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 23272, 24632 | A paused relay queued three copies of a join from two addresses, and answered all at the last: 1,488 bytes for 420. | A move resets the count of copies, and `sendOnPath` drops a response beyond the budget. |
+| 1101 and 19 more | Two store disks were erased. To keep P4, the relay refused the session any ticket of the new generation, for up to 12 hours. | The connection gets a new session ID, and tickets for that. |
+| 6720, 67321, 67359, 71681 | After a session's expiry and a new join, ticket requests or their answers were lost. Each loss cost 2 RTT + 120 ms. | A viewer without tickets retransmits every 120 ms + RTT/4. |
+| 34112, 54621, 62766 | Two full relays named each other first, so a refused viewer left the third untried for up to 9 s. | Alternates are ordered by their latest retry-after, and the wait ends with that of the next alternate. |
+| 4961 | At 200 ms and 15% loss, frames needed more than the two repair rounds that fit the buffer, and froze without any fault. | Parity above 8% random loss, if the link has the capacity. |
+
+Afterwards the 30 seeds pass, but any change of timing alters a seed's run, so each cause has its own test. 18,000 fresh seeds also pass:
+100,001 to 106,000 with the first four fixes, and 200,001 to 208,000 and 300,001 to 304,000 with all. The earlier failure rate predicts 5 failures in as many.
+
+**A new ID, or a new join.** Ending the session needs no new protocol, but sends a whole region into full handshakes, and stops viewers whose
+tokens have expired. Skipping to a high epoch cannot prove that the epoch is unused. Neither was built. The new ID keeps its first 8 bytes, because the
+session limiter would otherwise count both IDs and could evict the viewer. The checker now follows a connection's IDs: a resume must name the latest,
+and each ID has one sender per epoch.
+
+**Parity at heavy loss.** Freezes from 5 to 30 s after a join, at 200 ms, 15% loss and 3 Mbit/s:
+
+| Variant | 30 kbit/s show, 300 viewers, 20% reordering | Its bytes | 2 Mbit/s show, 40 viewers |
+|---|---|---|---|
+| No parity | 65 | | 4 (26 from the join) |
+| Parity above 10% loss | not separated (93 from the join, against 143) | +26% | 45 from the join |
+| Above 8%, with capacity for twice the bitrate | 19 | +25% | 5 |
+| **Also 2 spare shards in an urgent repair** | 10 | +29% | 6 |
+
+Freezes in the first 5 s only fell from 81 to 73, and links without spare capacity gain nothing.
+
+**Still open.** `awaitPlayback` samples the viewers one after another, and a 12 s session can expire after the last fault. A viewer that is sampled during
+that join, just before the limit, fails the check although it had recovered (71681 was close to this). The check is unchanged.
+
 ## Stale sending
 The first guess was the partition, but the source was `lost_reply`: the old relay was told to stop only after the client's Finished, which
 a viewer without the reply cannot send. The resume now names the previous relays, and they are told at the redemption. 200 seeds each, p50 / p95 / p99 ms:
