@@ -34,3 +34,7 @@ step of 386 bytes, which later frames compensate, and a minimum of 93 kbit/s at 
 
 The last macroblock holds the show, frame number, capture time and a CRC-32C. `VerifyFrame` ran at 9 GB/s
 without allocation on a busy machine (`go test ./internal/media/source -run '^$' -bench .`).
+
+## A client that could not be run
+
+Debian's `simple-whip-client` aborts on a libsoup version conflict before it connects.

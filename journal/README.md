@@ -1,0 +1,55 @@
+# Design journal
+
+Each entry records one decision: the problem, the options and what failed. Its figures date from that decision; the
+[manual](../README.md#documentation) has the current ones.
+
+## First frame and recovery
+
+- [sdk-join](sdk-join.md): copies, timers and hedging in the SDK's join
+- [first-frame](first-frame.md): sending the first keyframe
+- [sdk-recovery](sdk-recovery.md): telling a stall from a dead relay
+- [dtls13](dtls13.md): why the SDK path has its own DTLS 1.3
+
+## Media delivery
+
+- [relay-architecture](relay-architecture.md): frames instead of packets, and the relay's other early choices
+- [ingest](ingest.md): from a host's RTP to whole frames
+- [catch-up](catch-up.md): from a cached keyframe to the live edge
+- [playout-buffer](playout-buffer.md): the SDK's buffer and silence detection
+- [rate-control](rate-control.md): rate control for SDK viewers
+- [send-batching](send-batching.md): fewer sends per viewer
+- [srtp](srtp.md): an SRTP sender that owns its indexes
+- [vector-aes-gcm](vector-aes-gcm.md): AES-GCM with VAES
+
+## WebRTC and browsers
+
+- [gateway](gateway.md): stateless gateways and failover between relays
+- [webrtc-handshake](webrtc-handshake.md): ICE and DTLS under loss
+- [webrtc-egress](webrtc-egress.md): sending to stock WebRTC viewers
+- [whep-first-frame](whep-first-frame.md): the first frame on a new HTTPS connection
+- [browser-recovery](browser-recovery.md): silence detection and deferred answers
+
+## Ticket store
+
+- [ticket-store](ticket-store.md): log, batching and recovery
+- [store-leaderless-or-raft](store-leaderless-or-raft.md): the comparison with Raft
+
+## Fleet and operation
+
+- [cascade](cascade.md): trees, origin records and re-parenting
+- [placement](placement.md): which relays admit a show's viewers
+- [keys](keys.md): keys, tokens and tickets
+- [revocation](revocation.md): a grow-only set on the stores' disks
+- [session-limit](session-limit.md): a cap on sessions per subject
+- [limits](limits.md): behaviour when a resource is full
+- [configuration](configuration.md): configuration and deployment
+
+## Verification
+
+- [load-generator](load-generator.md): the emulated network
+- [generator-speed](generator-speed.md): keeping the generator's delay out of the results
+- [audit](audit.md): showing that each audit check can fail
+- [store-simulation](store-simulation.md): showing that the store's simulation can fail
+- [session-simulation](session-simulation.md): relays, viewers and the store in one simulation
+- [promise-check](promise-check.md): an independent check of P1 to P7
+- [separate-machines](separate-machines.md): questions that one machine cannot answer
