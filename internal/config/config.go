@@ -108,11 +108,11 @@ type Relay struct {
 	// BackboneAdvertise is the address at which relays of other regions reach Listen.
 	BackboneAdvertise Address `yaml:"backbone_advertise"`
 	Capacity          int     `yaml:"capacity"`
+	MaxShows          int     `yaml:"max_shows"`
+	MaxHosts          int     `yaml:"max_hosts"`
+	MaxCacheMiB       int     `yaml:"max_cache_mib"`
 	// OriginOnly isolates publishers from viewer load. It is off because the relay then adds no
 	// viewer capacity; turn it on for dedicated ingest relays. See journal/configuration.md.
-	MaxShows              int           `yaml:"max_shows"`
-	MaxHosts              int           `yaml:"max_hosts"`
-	MaxCacheMiB           int           `yaml:"max_cache_mib"`
 	OriginOnly            bool          `yaml:"origin_only"`
 	ShardCount            int           `yaml:"shard_count"` // 0 selects one per core.
 	FanOut                int           `yaml:"fan_out"`

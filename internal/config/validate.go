@@ -16,7 +16,7 @@ import (
 
 const maxCacheMiB = 1 << 20 // A larger value was meant as bytes.
 
-const maxShardCount = 256 // A shard selector is one byte.
+const maxShardCount = 64 // The limit of package relay.
 
 var (
 	nodeNamePattern = regexp.MustCompile(`^[\w.-]{1,128}$`)
