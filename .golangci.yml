@@ -8,12 +8,24 @@ linters:
   default: standard # errcheck, govet, ineffassign, staticcheck, unused
   enable:
     - copyloopvar
+    - depguard
     - durationcheck
     - errorlint
     - nolintlint
     - unconvert
     - usestdlibvars
   settings:
+    depguard:
+      rules:
+        product:
+          list-mode: lax
+          files: ["!$test", "!**/internal/loadtest/**", "!**/cmd/liverelay-load/**", "!**/experiments/**"]
+          deny:
+            - { pkg: github.com/liverelay/liverelay/internal/loadtest, desc: not part of the product }
+            - { pkg: github.com/liverelay/liverelay/experiments, desc: not part of the product }
+            - { pkg: github.com/liverelay/liverelay/internal/auth/authtest, desc: only for tests }
+            - { pkg: github.com/liverelay/liverelay/internal/store/storetest, desc: only for tests }
+            - { pkg: github.com/liverelay/liverelay/internal/testtool, desc: only for tests }
     errcheck:
       exclude-functions:
         - crypto/rand.Read # Documented never to return an error.

@@ -24,10 +24,11 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/localcluster"
 	"github.com/liverelay/liverelay/internal/signaling"
+	"github.com/liverelay/liverelay/internal/testtool"
 )
 
 func openPage(t *testing.T, url string) *browser.Page {
-	page, err := browser.Launch(t.Context(), findProgram(t, "chromium"))
+	page, err := browser.Launch(t.Context(), testtool.FindProgram(t, "chromium"))
 	requireNoError(t, err)
 	t.Cleanup(page.Close)
 	requireNoError(t, page.Navigate(url))
@@ -84,7 +85,7 @@ func TestDevPlaysDemoAndFFmpegInBrowser(t *testing.T) {
 	waitForPageText(t, page, `(?s)first frame\s+\d+ ms.*1280×720`)
 	checkLayout(t, page, "player")
 
-	startProcess(t, findProgram(t, "ffmpeg"), strings.Fields(regexp.MustCompile(`ffmpeg -re .*`).FindString(dev.output))[1:]...)
+	startProcess(t, testtool.FindProgram(t, "ffmpeg"), strings.Fields(regexp.MustCompile(`ffmpeg -re .*`).FindString(dev.output))[1:]...)
 	dev.watchShow("live")
 	token := requireCommand(t, "token", "--key", filepath.Join(dev.directory, "token.key"), "--show", "live", "--role", "viewer")
 	requireNoError(t, page.Navigate("about:blank"))
@@ -143,7 +144,7 @@ func TestPlayerRecoversOverEmulatedLink(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("the link emulator requires Linux")
 	}
-	testbed, err := browser.StartTestbed(t.Context(), getBinaryPath("liverelay"), findProgram(t, "chromium"), t.TempDir())
+	testbed, err := browser.StartTestbed(t.Context(), getBinaryPath("liverelay"), testtool.FindProgram(t, "chromium"), t.TempDir())
 	requireNoError(t, err)
 	t.Cleanup(testbed.Close)
 	go func() { _ = testbed.PublishDemo(t.Context()) }() // A failure shows as missing frames.

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/liverelay/liverelay/internal/config"
+	"github.com/liverelay/liverelay/internal/testtool"
 )
 
 // devProcess is a running `liverelay dev`. Its fields repeat the public format of cluster.json.
@@ -103,7 +104,7 @@ func TestDevLifeCycle(t *testing.T) {
 
 func TestDevPrintsAWorkingFFmpegCommand(t *testing.T) {
 	t.Parallel()
-	ffmpeg := findProgram(t, "ffmpeg")
+	ffmpeg := testtool.FindProgram(t, "ffmpeg")
 	dev := startDev(t, t.TempDir())
 	arguments := strings.Fields(regexp.MustCompile(`ffmpeg -re .*`).FindString(dev.output))
 	requireContains(t, arguments, dev.GatewayURL+"/v1/shows/live/whip")

@@ -41,18 +41,6 @@ func TestMain(m *testing.M) {
 // getBinaryPath returns the path of "liverelay" or "liverelay-load".
 func getBinaryPath(name string) string { return filepath.Join(binaryDirectory, name) }
 
-// findProgram returns the path of an external program. Without it the test is skipped, or fails
-// if REQUIRE_TEST_TOOLS is set, as it is in CI.
-func findProgram(t *testing.T, name string) string {
-	t.Helper()
-	path, err := exec.LookPath(name)
-	if err != nil && os.Getenv("REQUIRE_TEST_TOOLS") == "" {
-		t.Skipf("%s is not on PATH; `make test` installs it", name)
-	}
-	requireNoError(t, err)
-	return path
-}
-
 func requireNoError(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {

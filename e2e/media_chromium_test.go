@@ -17,6 +17,7 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/signaling"
+	"github.com/liverelay/liverelay/internal/testtool"
 )
 
 //go:embed testdata/media_probe.js
@@ -37,7 +38,7 @@ type stockPeer struct {
 }
 
 func (s mediaShow) launchStockPeer() stockPeer {
-	page, err := browser.Launch(s.t.Context(), findProgram(s.t, "chromium"))
+	page, err := browser.Launch(s.t.Context(), testtool.FindProgram(s.t, "chromium"))
 	requireNoError(s.t, err)
 	s.t.Cleanup(page.Close)
 	requireNoError(s.t, page.Navigate(s.cluster.GetGatewayURL()+"/v1/bootstrap")) // Any secure context will do.

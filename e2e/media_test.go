@@ -19,6 +19,7 @@ import (
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/source"
 	"github.com/liverelay/liverelay/internal/signaling"
+	"github.com/liverelay/liverelay/internal/testtool"
 	"github.com/liverelay/liverelay/internal/udpio"
 	"github.com/liverelay/liverelay/internal/whepclient"
 )
@@ -73,7 +74,7 @@ func (s mediaShow) startPublisher(arguments string) (readLog func() string) {
 
 func (s mediaShow) startFFmpeg(arguments string) {
 	url, token := s.getEndpoint(signaling.WHIP)
-	s.startProgram(findProgram(s.t, "ffmpeg"), append(strings.Fields("-v warning "+arguments), "-f", "whip", "-authorization", token, url)...)
+	s.startProgram(testtool.FindProgram(s.t, "ffmpeg"), append(strings.Fields("-v warning "+arguments), "-f", "whip", "-authorization", token, url)...)
 }
 
 // startViewer plays the show until the test ends.
@@ -124,7 +125,7 @@ func requireDecodableFrames(t *testing.T, frames []*media.Frame) {
 	for _, frame := range frames {
 		annexB.Write(frame.Data)
 	}
-	command := exec.Command(findProgram(t, "ffmpeg"), "-v", "error", "-f", "h264", "-i", "-", "-f", "null", "-")
+	command := exec.Command(testtool.FindProgram(t, "ffmpeg"), "-v", "error", "-f", "h264", "-i", "-", "-f", "null", "-")
 	command.Stdin = &annexB
 	if output, err := command.CombinedOutput(); err != nil || len(output) > 0 {
 		t.Errorf("decode %d frames: %v: %.500s", len(frames), err, output)

@@ -18,6 +18,7 @@ import (
 	"github.com/liverelay/liverelay/internal/localcluster"
 	"github.com/liverelay/liverelay/internal/media/h264"
 	"github.com/liverelay/liverelay/internal/media/source"
+	"github.com/liverelay/liverelay/internal/testtool"
 )
 
 const sdkShow = "sdk-show"
@@ -83,7 +84,7 @@ func isContiguousDemo(annexB []byte) bool {
 
 func TestWatchOutputSurvivesFaults(t *testing.T) {
 	t.Parallel()
-	ffmpeg := findProgram(t, "ffmpeg")
+	ffmpeg := testtool.FindProgram(t, "ffmpeg")
 	cluster := startSDKCluster(t, nil)
 	outputPath := filepath.Join(t.TempDir(), "output.h264")
 	watch, readLog := cluster.startClient("watch", auth.RoleViewer, "--output", outputPath)

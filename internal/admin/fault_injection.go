@@ -3,6 +3,8 @@ package admin
 import (
 	"net/http"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/noderpc"
 )
 
 // RegisterClockStep adds the endpoint that steps the node's wall clock.
@@ -30,7 +32,7 @@ func (r Router) RegisterFsyncDelay(setDelay func(minDelay, maxDelay time.Duratio
 			return nil, err
 		}
 		if body.Min < 0 || body.Min > body.Max {
-			return nil, newError(http.StatusBadRequest, "min_ns is %d, expected 0 to max_ns (%d)", body.Min, body.Max)
+			return nil, noderpc.NewError(http.StatusBadRequest, "min_ns is %d, expected 0 to max_ns (%d)", body.Min, body.Max)
 		}
 		setDelay(body.Min, body.Max)
 		return nil, nil

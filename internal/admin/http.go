@@ -4,7 +4,6 @@ import (
 	"crypto/subtle"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -40,11 +39,11 @@ func (r Router) Handle(pattern string, handler func(*http.Request) (any, error))
 
 func (r Router) authenticate(request *http.Request) error {
 	if r.Token == "" {
-		return newError(http.StatusUnauthorized, "the admin API is disabled because admin.token_file is not set")
+		return noderpc.NewError(http.StatusUnauthorized, "the admin API is disabled because admin.token_file is not set")
 	}
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(token), []byte(r.Token)) != 1 {
-		return newError(http.StatusUnauthorized, "expected the content of admin.token_file as a bearer token")
+		return noderpc.NewError(http.StatusUnauthorized, "expected the content of admin.token_file as a bearer token")
 	}
 	return nil
 }
@@ -63,18 +62,14 @@ func writeResult(writer http.ResponseWriter, result any, err error) {
 	noderpc.WriteJSON(writer, status, result)
 }
 
-func newError(status int, format string, arguments ...any) error {
-	return &noderpc.Error{Status: status, Message: fmt.Sprintf(format, arguments...)}
-}
-
 func decodeBody(request *http.Request, target any) error {
 	decoder := json.NewDecoder(request.Body)
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(target); err != nil {
-		return newError(http.StatusBadRequest, "invalid JSON body: %v", err)
+		return noderpc.NewError(http.StatusBadRequest, "invalid JSON body: %v", err)
 	}
 	if decoder.More() {
-		return newError(http.StatusBadRequest, "invalid JSON body: expected one object")
+		return noderpc.NewError(http.StatusBadRequest, "invalid JSON body: expected one object")
 	}
 	return nil
 }

@@ -41,7 +41,7 @@ func (r *Region) getOverview(request *http.Request) (any, error) {
 	}
 	addresses, isKnown := r.PeerRegions[name]
 	if !isKnown {
-		return nil, newError(http.StatusNotFound, "region %q was not found in the configuration", name)
+		return nil, noderpc.NewError(http.StatusNotFound, "region %q was not found in the configuration", name)
 	}
 	failure := errors.New("no peer of the region answers")
 	for _, index := range rand.Perm(len(addresses)) {

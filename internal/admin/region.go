@@ -96,10 +96,10 @@ func callMembers[Response, Request any](ctx context.Context, client *noderpc.Cli
 // newNotFoundError returns status 404, or 503 if an unreachable node could hold the resource.
 func (p partialResult) newNotFoundError(kind, name string) error {
 	if len(p.Unreachable) > 0 {
-		return newError(http.StatusServiceUnavailable, "%s %q was not found, but node %s did not answer: %s",
+		return noderpc.NewError(http.StatusServiceUnavailable, "%s %q was not found, but node %s did not answer: %s",
 			kind, name, p.Unreachable[0].Node, p.Unreachable[0].Message)
 	}
-	return newError(http.StatusNotFound, "%s %q was not found in this region", kind, name)
+	return noderpc.NewError(http.StatusNotFound, "%s %q was not found in this region", kind, name)
 }
 
 func (r *Region) listRelays() []membership.Member {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/noderpc"
 	"github.com/liverelay/liverelay/internal/revocation"
 	"github.com/liverelay/liverelay/internal/wire"
 )
@@ -25,7 +26,7 @@ func (r *Region) createRevocation(request *http.Request) (any, error) {
 		return nil, err
 	}
 	if body.TTLSeconds < 1 || body.TTLSeconds > maxRevocationSeconds {
-		return nil, newError(http.StatusBadRequest, "ttl_seconds is %d, expected 1 to %d", body.TTLSeconds, maxRevocationSeconds)
+		return nil, noderpc.NewError(http.StatusBadRequest, "ttl_seconds is %d, expected 1 to %d", body.TTLSeconds, maxRevocationSeconds)
 	}
 	var entries []revocation.Entry
 	addEntry := func(kind revocation.Kind, hash [16]byte) {
@@ -34,7 +35,7 @@ func (r *Region) createRevocation(request *http.Request) (any, error) {
 	if body.Token != "" {
 		identity, err := auth.ParseIdentity(body.Token)
 		if err != nil {
-			return nil, newError(http.StatusBadRequest, "%v", err)
+			return nil, noderpc.NewError(http.StatusBadRequest, "%v", err)
 		}
 		addEntry(revocation.KindToken, identity.TokenIDHash)
 	}
@@ -45,7 +46,7 @@ func (r *Region) createRevocation(request *http.Request) (any, error) {
 		addEntry(revocation.KindSubject, auth.HashClaim(body.Subject))
 	}
 	if len(entries) != 1 {
-		return nil, newError(http.StatusBadRequest, "expected exactly one of token, token_id and subject")
+		return nil, noderpc.NewError(http.StatusBadRequest, "expected exactly one of token, token_id and subject")
 	}
 	return nil, r.Revoke(request.Context(), entries[0])
 }
@@ -53,7 +54,7 @@ func (r *Region) createRevocation(request *http.Request) (any, error) {
 func (r *Region) endShow(request *http.Request) (any, error) {
 	show := request.PathValue("show")
 	if err := wire.ValidateShowName(show); err != nil {
-		return nil, newError(http.StatusBadRequest, "%v", err)
+		return nil, noderpc.NewError(http.StatusBadRequest, "%v", err)
 	}
 	return nil, r.Revoke(request.Context(), revocation.NewEntry(revocation.KindShow, auth.HashClaim(show), time.Now(), revocation.DefaultLifetime))
 }
@@ -67,7 +68,7 @@ func (r *Region) revokeSession(request *http.Request) (any, error) {
 	}
 	hash, err := hex.DecodeString(list.Sessions[0].TokenIDHash)
 	if err != nil || len(hash) != 16 {
-		return nil, newError(http.StatusConflict, "session %s has kind %q and no token to revoke", id, list.Sessions[0].Kind)
+		return nil, noderpc.NewError(http.StatusConflict, "session %s has kind %q and no token to revoke", id, list.Sessions[0].Kind)
 	}
 	return nil, r.Revoke(request.Context(), revocation.NewEntry(revocation.KindToken, [16]byte(hash), time.Now(), revocation.DefaultLifetime))
 }

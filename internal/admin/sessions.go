@@ -8,6 +8,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/auth"
 	"github.com/liverelay/liverelay/internal/membership"
+	"github.com/liverelay/liverelay/internal/noderpc"
 )
 
 const (
@@ -55,10 +56,10 @@ func (r *Region) listSessions(request *http.Request) (any, error) {
 		case "limit":
 			var err error
 			if filter.Limit, err = strconv.Atoi(value); err != nil || filter.Limit < 0 || filter.Limit > maxSessionLimit {
-				return nil, newError(http.StatusBadRequest, "limit is %q, expected 0 to %d", value, maxSessionLimit)
+				return nil, noderpc.NewError(http.StatusBadRequest, "limit is %q, expected 0 to %d", value, maxSessionLimit)
 			}
 		default:
-			return nil, newError(http.StatusBadRequest, "unknown query parameter %q, expected show, subject, node or limit", name)
+			return nil, noderpc.NewError(http.StatusBadRequest, "unknown query parameter %q, expected show, subject, node or limit", name)
 		}
 	}
 	return r.fetchSessions(request.Context(), relays, filter), nil

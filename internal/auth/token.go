@@ -7,10 +7,12 @@ import (
 	"strings"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/liverelay/liverelay/internal/wire"
 )
 
 // MaxTokenSize is the size limit of a session token, in bytes.
-const MaxTokenSize = 4096
+const MaxTokenSize = wire.MaxTokenSize
 
 // Role is the action that a token permits on its show.
 type Role string

@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/liverelay/liverelay/internal/membership"
+	"github.com/liverelay/liverelay/internal/noderpc"
 	"github.com/liverelay/liverelay/internal/wire"
 )
 
@@ -28,7 +29,7 @@ func (g *gateway) serveBootstrap(writer http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	writer.Header().Set("Cache-Control", "public, max-age=300, stale-if-error=86400")
-	writeJSON(writer, wire.Bootstrap{Version: wire.Version, RootKeys: g.Keyring.GetRootKeys(), Regions: regions})
+	noderpc.WriteJSON(writer, http.StatusOK, wire.Bootstrap{Version: wire.Version, RootKeys: g.Keyring.GetRootKeys(), Regions: regions})
 }
 
 func (g *gateway) listLiveEntries() (entries []string) {

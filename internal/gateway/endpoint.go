@@ -146,7 +146,7 @@ func (e *endpoint) handlePatch(writer http.ResponseWriter, request *http.Request
 	update := signaling.UpdateSessionRequest{SessionReference: reference, ETag: request.Header.Get("If-Match"), Credentials: fragment.Credentials}
 	switch update.ETag {
 	case "":
-		return newError(http.StatusPreconditionRequired, "PATCH requires If-Match with the session's ETag, or * for an ICE restart")
+		return noderpc.NewError(http.StatusPreconditionRequired, "PATCH requires If-Match with the session's ETag, or * for an ICE restart")
 	case "*", `"*"`: // RFC 9725 4.3.3 quotes the wildcard, and RFC 9110 does not.
 		update.ETag = ""
 	}
@@ -187,7 +187,7 @@ func (e *endpoint) findSession(request *http.Request) (relay membership.Member, 
 			return member, signaling.SessionReference{Protocol: e.protocol, Show: request.PathValue("show"), Key: key, TokenHash: sha256.Sum256([]byte(token))}, nil
 		}
 	}
-	return relay, reference, newError(http.StatusNotFound, "the session's relay is not in this region's membership")
+	return relay, reference, noderpc.NewError(http.StatusNotFound, "the session's relay is not in this region's membership")
 }
 
 func formatSessionName(relay wire.RelayID, key string) string {
@@ -204,7 +204,7 @@ func parseSessionName(name string) (relay wire.RelayID, key string) {
 func getBearerToken(request *http.Request) (string, error) {
 	fields := strings.Fields(request.Header.Get("Authorization"))
 	if len(fields) != 2 || !strings.EqualFold(fields[0], "Bearer") {
-		return "", newError(http.StatusUnauthorized, "the request requires the header Authorization: Bearer TOKEN")
+		return "", noderpc.NewError(http.StatusUnauthorized, "the request requires the header Authorization: Bearer TOKEN")
 	}
 	return fields[1], nil
 }
@@ -223,20 +223,20 @@ func (e *endpoint) verifyToken(request *http.Request) (auth.Identity, error) {
 	case errors.Is(err, auth.ErrKeyPending):
 		err = newUnavailableError(err.Error())
 	case errors.Is(err, auth.ErrTokenScope):
-		err = newError(http.StatusForbidden, "%v", err)
+		err = noderpc.NewError(http.StatusForbidden, "%v", err)
 	case err != nil:
-		err = newError(http.StatusUnauthorized, "%v", err)
+		err = noderpc.NewError(http.StatusUnauthorized, "%v", err)
 	}
 	return identity, err
 }
 
 func readBody(writer http.ResponseWriter, request *http.Request, expectedType string) (string, error) {
 	if mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")); mediaType != expectedType {
-		return "", newError(http.StatusUnsupportedMediaType, "Content-Type is %.60q, expected %s", mediaType, expectedType)
+		return "", noderpc.NewError(http.StatusUnsupportedMediaType, "Content-Type is %.60q, expected %s", mediaType, expectedType)
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, signaling.MaxSDPSize))
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return "", newError(http.StatusRequestEntityTooLarge, "the body exceeds the limit of %d bytes", signaling.MaxSDPSize)
+		return "", noderpc.NewError(http.StatusRequestEntityTooLarge, "the body exceeds the limit of %d bytes", signaling.MaxSDPSize)
 	}
 	return string(body), err
 }

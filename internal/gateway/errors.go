@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
@@ -16,12 +15,8 @@ const maxRetryAfterSeconds = 3
 
 var errRegionFull = newUnavailableError("no relay of this region has room for the session")
 
-func newError(status int, format string, arguments ...any) error {
-	return &noderpc.Error{Status: status, Message: fmt.Sprintf(format, arguments...)}
-}
-
 func newUnavailableError(message string) error {
-	return newError(http.StatusServiceUnavailable, "%s", message)
+	return noderpc.NewError(http.StatusServiceUnavailable, "%s", message)
 }
 
 // writeError writes err as plain text. An error without a status describes bad input.

@@ -3,7 +3,6 @@
 package gateway
 
 import (
-	"encoding/json"
 	"log/slog"
 	"net/http"
 	"net/url"
@@ -111,9 +110,4 @@ func BuildPublishURL(gatewayURL, show, token string) string {
 
 func buildPageURL(page, show, token string) string {
 	return page + "#" + url.Values{"show": {show}, "token": {token}}.Encode()
-}
-
-func writeJSON(writer http.ResponseWriter, value any) {
-	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(value) // Fails only if the client has gone.
 }

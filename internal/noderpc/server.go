@@ -22,6 +22,11 @@ type Error struct {
 	RetryAfter time.Duration `json:"retry_after_ns,omitempty"`
 }
 
+// NewError returns an *Error with a formatted message.
+func NewError(status int, format string, arguments ...any) error {
+	return &Error{Status: status, Message: fmt.Sprintf(format, arguments...)}
+}
+
 func (e *Error) Error() string { return fmt.Sprintf("%s (status %d)", e.Message, e.Status) }
 
 // NewServer returns a server for handler. Start it with ServeTLS(listener, "", "").

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/pion/rtp/codecs"
+
+	"github.com/liverelay/liverelay/internal/testtool"
 )
 
 var (
@@ -71,9 +73,7 @@ func TestInspectorInsertsTheLatestParameterSets(t *testing.T) {
 }
 
 func TestInspectorDetectsBFramesOfX264(t *testing.T) {
-	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		t.Skip(err)
-	}
+	testtool.FindProgram(t, "ffmpeg")
 	for frameCount, expected := range map[string]bool{"0": false, "2": true} {
 		annexB, err := exec.Command("ffmpeg", "-f", "lavfi", "-i", "testsrc2=s=128x72:d=1", "-c:v", "libx264", "-bf", frameCount, "-f", "h264", "-").Output()
 		if unit := new(Inspector).InspectAccessUnit(annexB); err != nil || unit.HasBSlice != expected || unit.LacksParameterSets {

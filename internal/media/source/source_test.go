@@ -11,6 +11,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/h264"
+	"github.com/liverelay/liverelay/internal/testtool"
 )
 
 var startTime = time.Unix(1_800_000_000, 0)
@@ -48,9 +49,7 @@ func countBytesAndKeyframes(frames []*media.Frame) (byteCount, keyframeCount int
 }
 
 func TestSourcesDecodeInFFmpeg(t *testing.T) {
-	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		t.Skip(err)
-	}
+	testtool.FindProgram(t, "ffmpeg")
 	for name, source := range map[string]Source{
 		"demo":           NewDemo(),
 		"synthetic":      newTestSynthetic(t, SyntheticOptions{}),

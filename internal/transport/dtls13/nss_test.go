@@ -10,22 +10,21 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/testtool"
 )
 
 // buildNSSClient compiles testdata/nss_client.c against the installation that holds nss-config.
 func buildNSSClient(t *testing.T) string {
 	t.Helper()
-	configPath, err := exec.LookPath("nss-config")
-	if err != nil {
-		t.Skip("nss-config is not on PATH; `make test` installs NSS")
-	}
+	configPath := testtool.FindProgram(t, "nss-config")
 	version, err := exec.CommandContext(t.Context(), configPath, "--version").Output()
 	requireNoError(t, err)
 	var minorVersion int
 	_, err = fmt.Sscanf(string(version), "3.%d", &minorVersion)
 	requireNoError(t, err)
 	if minorVersion < 118 {
-		t.Skipf("%s is NSS 3.%d, expected 3.118 or later: 3.87 offers only a draft of DTLS 1.3", configPath, minorVersion)
+		testtool.ReportMissing(t, "nss-config of NSS 3.118 or later") // 3.87 offers only a draft of DTLS 1.3.
 	}
 	prefix := filepath.Dir(filepath.Dir(configPath))
 	executable := filepath.Join(t.TempDir(), "nss_client")
