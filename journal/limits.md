@@ -24,3 +24,16 @@ Only the chosen options were built. The others were rejected by reasoning.
 - The soak's only crash was in the load generator: a WHEP viewer left while its ICE restart was in progress.
 - A viewer who joins before the host can end up on the origin, which is chosen later. `dev`'s own start-up viewer did so in 4 of 8
   starts. Of 80 viewers who joined just after the show had started, none did.
+
+## The store's table grew at a constant length
+In the soak, a store's heap goal rose from 4.9 to 5.5 MiB after minute 10, with about 6,500 records throughout. The first guess was
+that the 1,024 small maps were reaching their largest sizes and would stop. `BenchmarkTableChurn`, which keeps 185,000 records, shows the
+same growth in large maps. A bucket is now copied to a new map once its deletions exceed its length.
+
+| Virtual time | Heap before, MiB | After |
+|---|---|---|
+| 750 s | 13.6 | 14.0 |
+| 12 h | 56.1 | 15.6 |
+| 24 h | 56.1 | 15.6 |
+
+The first column comes from an earlier form of the benchmark, which subtracted the heap at its start.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/liverelay/liverelay/internal/wire"
@@ -37,7 +38,9 @@ const BucketCount = 1024
 // table holds the entries in buckets. Expiry, compaction and catch-up each visit a few buckets at a
 // time, so none of them delays calls by a scan of the whole table.
 type table struct {
-	buckets    []map[wire.SessionID]entry
+	buckets []map[wire.SessionID]entry
+	// dropCounts holds each bucket's deletions since its map was allocated.
+	dropCounts []int
 	entryCount int
 	resumed    []resumedSession // Scratch buffer of dropExpired.
 }
@@ -48,7 +51,7 @@ type resumedSession struct {
 }
 
 func newTable(bucketCount int) *table {
-	t := &table{buckets: make([]map[wire.SessionID]entry, bucketCount)}
+	t := &table{buckets: make([]map[wire.SessionID]entry, bucketCount), dropCounts: make([]int, bucketCount)}
 	for index := range t.buckets {
 		t.buckets[index] = map[wire.SessionID]entry{}
 	}
@@ -104,6 +107,7 @@ func (t *table) dropExpired(bucketIndex int, limit int64, maxResumedCount int) (
 		latestExpiry = max(latestExpiry, expiry)
 		delete(bucket, session)
 		t.entryCount--
+		t.dropCounts[bucketIndex]++
 	}
 	t.resumed = t.resumed[:0]
 	for session, value := range bucket {
@@ -123,6 +127,11 @@ func (t *table) dropExpired(bucketIndex int, limit int64, maxResumedCount int) (
 		for _, oldest := range t.resumed[:excessCount] {
 			dropEntry(oldest.session, oldest.expiry)
 		}
+	}
+	// A Go map never shrinks, and deleted slots make it grow at a constant length. See journal/limits.md.
+	if t.dropCounts[bucketIndex] > len(bucket) {
+		t.buckets[bucketIndex], t.dropCounts[bucketIndex] = make(map[wire.SessionID]entry, len(bucket)), 0
+		maps.Copy(t.buckets[bucketIndex], bucket)
 	}
 	return latestExpiry
 }
