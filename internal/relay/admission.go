@@ -23,7 +23,7 @@ const (
 	minRetryAfter = 500 * time.Millisecond
 	// While joins are refused for lack of CPU time, the retry-after grows with the refusals per handshake, up to
 	// this factor. Otherwise the retries of a growing crowd displace the handshakes.
-	maxRetryFactor = 6
+	maxRetryFactor = 10
 	// overloadDecay is applied at each maintenance, so the counts cover about a second.
 	overloadDecay = 0.9
 )
@@ -46,7 +46,8 @@ func (m *overloadMeter) getMaxJoinDelay() time.Duration {
 // recordRefusal extends the retryAfter of a join that found its queue full.
 func (m *overloadMeter) recordRefusal(retryAfter time.Duration) time.Duration {
 	m.refusalCount++
-	return time.Duration(float64(retryAfter) * min(1+m.refusalCount/(m.handshakeCount+100), maxRetryFactor))
+	ratio := m.refusalCount / (m.handshakeCount + 100)
+	return time.Duration(float64(retryAfter) * min(1+ratio*ratio, maxRetryFactor))
 }
 
 // handshakeQueue holds the connections that wait for public-key work, oldest first.
