@@ -37,3 +37,8 @@ same growth in large maps. A bucket is now copied to a new map once its deletion
 | 24 h | 56.1 | 15.6 |
 
 The first column comes from an earlier form of the benchmark, which subtracted the heap at its start.
+
+## The WHEP soak failed its audit
+It reported 11 repeated SRTCP indexes in 3,050,724 packets, all from SSRC 1. Every session's keepalives used that SSRC, and the audit
+assigns a client's flow of one relay and SSRC to one key. The three flows examined belong to viewers with several sessions, under
+different keys, at that relay. Keepalives now use a random SSRC, and the audit is unchanged. The soak has not been repeated.

@@ -6,8 +6,10 @@ package rtcpeer
 
 import (
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -92,8 +94,10 @@ type Peer struct {
 	remoteHasKeys bool
 	closeNotify   []byte
 	keepaliveTime time.Time
-	sender        *srtp.Sender
-	receiver      *srtp.Receiver
+	// keepaliveReport is an RTCP receiver report without report blocks, from a random SSRC.
+	keepaliveReport []byte
+	sender          *srtp.Sender
+	receiver        *srtp.Receiver
 }
 
 // New returns a Peer that has ConnectTimeout to connect.
@@ -214,9 +218,6 @@ func (p *Peer) Poll(now time.Time, output udpio.Output) time.Time {
 	return transport.PickEarlier(next, deadline)
 }
 
-// keepaliveReport is an RTCP receiver report without report blocks, from SSRC 1.
-var keepaliveReport = []byte{0x80, 201, 0, 1, 0, 0, 0, 1}
-
 func (p *Peer) pollEndpoint(now time.Time) time.Time {
 	previousCount := p.sender.PacketCount
 	next := p.config.Endpoint.Poll(now, p.sender)
@@ -227,7 +228,7 @@ func (p *Peer) pollEndpoint(now time.Time) time.Time {
 		return next
 	}
 	if p.sender.PacketCount == previousCount && !now.Before(p.keepaliveTime) {
-		p.sender.WriteRTCP(keepaliveReport)
+		p.sender.WriteRTCP(p.keepaliveReport)
 	}
 	if p.sender.PacketCount != previousCount {
 		p.keepaliveTime = now.Add(p.config.KeepaliveInterval)
@@ -292,6 +293,7 @@ func (p *Peer) installKeys(now time.Time, keys *sessionKeys) error {
 		sender.StartStream(ssrc, sequenceNumber)
 	}
 	p.sender, p.receiver = sender, receiver
+	p.keepaliveReport = binary.BigEndian.AppendUint32([]byte{0x80, 201, 0, 1}, rand.Uint32())
 	if p.config.OnKeys != nil {
 		p.config.OnKeys(keys.local, keys.remote)
 	}
