@@ -5,7 +5,7 @@ All runs are `showtime` at `cores32`, on a 32-vCPU virtual machine whose host ha
 | Change, added to the rows above | Lag p99 ms | Own drops | Generator cores | First frame p99 ms |
 |---|---|---|---|---|
 | First version | 885 | 6.4% | 14.1 | 6,320 |
-| Resident huge pages, spare processors, VAES, fewer shards per relay | 584 | 2.7% | 12.8 | 2,839 |
+| Resident huge pages, spare processors, VAES | 584 | 2.7% | 12.8 | 2,839 |
 | `poll` instead of epoll, a slice per tick with prefetching, delivery every 4 ms to devices older than 2 s, relays at niceness 10 | 43 | 0.01% | 11.6 | 701 |
 | The same with another relay poller, while the host took 236 CPU seconds from the machine | 493 | 1.4% | 12.7 | 3,340 |
 | The same, while the host took 2 | 16.5 | 0 | 11.0 | 701 |

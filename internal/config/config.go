@@ -114,7 +114,7 @@ type Relay struct {
 	// OriginOnly isolates publishers from viewer load. It is off because the relay then adds no
 	// viewer capacity; turn it on for dedicated ingest relays. See journal/configuration.md.
 	OriginOnly            bool          `yaml:"origin_only"`
-	ShardCount            int           `yaml:"shard_count"` // 0 selects one per core.
+	ShardCount            int           `yaml:"shard_count"` // 0 lets the relay choose.
 	FanOut                int           `yaml:"fan_out"`
 	GSO                   bool          `yaml:"gso"`
 	DrainTimeout          time.Duration `yaml:"drain_timeout"`

@@ -4,7 +4,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"runtime"
 	"strconv"
 )
 
@@ -43,9 +42,6 @@ func (c *Config) applyDefaults(role Role) {
 	}
 	c.Relay.InternalAdvertise.setAdvertiseDefault(c.Relay.Listen, nodeIP)
 	c.Relay.BackboneAdvertise.setAdvertiseDefault(c.Relay.InternalAdvertise, nodeIP)
-	if c.Relay.ShardCount == 0 {
-		c.Relay.ShardCount = min(runtime.GOMAXPROCS(0), maxShardCount)
-	}
 
 	if len(c.Store.RPCAddresses) == 0 {
 		for _, address := range c.Store.Addresses {

@@ -143,7 +143,7 @@ func (c *Config) validateRelay(v *validator) {
 	v.checkAdvertised("relay.internal_advertise", relay.InternalAdvertise)
 	v.checkAdvertised("relay.backbone_advertise", relay.BackboneAdvertise)
 	v.require(relay.Capacity >= 1, "relay.capacity is %d, expected at least 1", relay.Capacity)
-	v.require(relay.ShardCount >= 1 && relay.ShardCount <= maxShardCount, "relay.shard_count is %d, expected 0 to %d", relay.ShardCount, maxShardCount)
+	v.require(relay.ShardCount >= 0 && relay.ShardCount <= maxShardCount, "relay.shard_count is %d, expected 0 to %d", relay.ShardCount, maxShardCount)
 	v.require(relay.MaxShows >= 1, "relay.max_shows is %d, expected at least 1", relay.MaxShows)
 	v.require(relay.MaxHosts >= 1, "relay.max_hosts is %d, expected at least 1", relay.MaxHosts)
 	v.require(relay.MaxCacheMiB >= 1 && relay.MaxCacheMiB <= maxCacheMiB, "relay.max_cache_mib is %d, expected 1 to %d", relay.MaxCacheMiB, maxCacheMiB)

@@ -95,6 +95,9 @@ type Relay struct {
 // New opens the relay's sockets. Run serves them and closes them.
 func New(options Options) (*Relay, error) {
 	neededShardCount := max((options.Members.GetSelf().Capacity+viewersPerShard-1)/viewersPerShard, 1)
+	if options.Members.GetSelf().OriginOnly {
+		neededShardCount = maxShardCount
+	}
 	shardCount := min(cmp.Or(options.ShardCount, min(neededShardCount, runtime.GOMAXPROCS(0))), maxShardCount)
 	relay := &Relay{options: options, self: options.Members.GetSelf()}
 	if err := relay.initializeWebRTC(shardCount); err != nil {
