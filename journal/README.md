@@ -48,6 +48,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 
 - [load-generator](load-generator.md): the emulated network
 - [generator-speed](generator-speed.md): keeping the generator's delay out of the results
+- [failure-scenarios](failure-scenarios.md): fleet failures and operations under load
 - [audit](audit.md): showing that each audit check can fail
 - [store-simulation](store-simulation.md): showing that the store's simulation can fail
 - [session-simulation](session-simulation.md): relays, viewers and the store in one simulation
