@@ -54,3 +54,10 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [session-simulation](session-simulation.md): relays, viewers and the store in one simulation
 - [promise-check](promise-check.md): an independent check of P1 to P7
 - [separate-machines](separate-machines.md): questions that one machine cannot answer
+
+## Speed and results
+
+- [baseline](baseline.md): the first complete commit and its figures
+- [forwarding](forwarding.md): viewers per core, and the distance to the roofline
+- [join-storm](join-storm.md): keeping throughput at twice the capacity
+- [results](results.md): every scenario run at full scale
