@@ -30,9 +30,9 @@ import (
 const (
 	// maxShardCount keeps the one-byte shard selector evenly spread.
 	maxShardCount = 64
-	// viewersPerShard use about a third of a core at 2 Mbit/s. Every frame wakes every shard, so further
+	// viewersPerShard use a quarter of a core at 2 Mbit/s, which leaves room for keyframes and joins. Further
 	// shards cost CPU time. See journal/forwarding.md.
-	viewersPerShard = 500
+	viewersPerShard = 250
 	// socketBatchSize is the most messages in one recvmmsg or sendmmsg.
 	socketBatchSize = 64
 	// wakeInterval lets a shard's datagrams and timers share one wake-up. See journal/forwarding.md.
