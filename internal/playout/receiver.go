@@ -103,6 +103,9 @@ func NewReceiver(now time.Time, config Config) *Receiver {
 // StartConnection switches to the sender with the given SSRC. Frames, complete or not, are kept. rtt is 0
 // if unknown.
 func (r *Receiver) StartConnection(now time.Time, ssrc uint32, rtt time.Duration) {
+	if r.connected {
+		r.silence.herdEndTime = r.getOffset(now) + herdDuration
+	}
 	r.connected, r.ssrc, r.reporter = true, ssrc, reporter{dueTime: never}
 	r.ChangePath(now, rtt)
 }

@@ -23,6 +23,10 @@ const (
 	// crashRoundTrips follow the silence timeout after a relay crash: the unanswered restart, the resume and
 	// the validation of the path.
 	crashRoundTrips = 3
+	// For herdDuration after a change of relay, the timeout is at least herdSilenceTimeout. The new relay may be
+	// serving the backlog of a whole herd, and moving again would add to that load. See journal/crash-herd.md.
+	herdDuration       = 3 * time.Second
+	herdSilenceTimeout = 450 * time.Millisecond
 	// gapDecayDivisor makes the longest gap shrink by 1 ms in each 200 ms.
 	gapDecayDivisor = 200
 )
@@ -34,6 +38,7 @@ type silenceDetector struct {
 	longestGap time.Duration
 	// graceEndTime covers the validation of a new path, during which the sender has a byte budget.
 	graceEndTime          time.Duration
+	herdEndTime           time.Duration
 	idle, feedbackOverdue bool
 }
 
@@ -72,8 +77,12 @@ func (d *silenceDetector) getDeadline(rtt time.Duration) time.Duration {
 	if d.idle {
 		return d.packetTime + idleSilenceTimeout
 	}
-	if d.feedbackOverdue {
-		return d.graceEndTime + usualSilenceTimeout
+	var minTimeout time.Duration
+	if d.packetTime < d.herdEndTime {
+		minTimeout = herdSilenceTimeout
 	}
-	return max(d.packetTime, d.graceEndTime) + d.getTimeout(rtt)
+	if d.feedbackOverdue {
+		return d.graceEndTime + max(usualSilenceTimeout, minTimeout)
+	}
+	return max(d.packetTime, d.graceEndTime) + max(d.getTimeout(rtt), minTimeout)
 }
