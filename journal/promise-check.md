@@ -70,3 +70,61 @@ Open:
 | Delayed datagrams extend the session simulation's fault period. | No: the recovery limit also moved, by up to 5 s. Only the final check for leftover state needs the extension (seed 2985; seed 2203 now passes without it). | Only that check waits. Seeds 2,001 to 3,000 pass. |
 | The route-change test delivers the packets in flight. | No. With the drop, 100 and 300 ms of extra RTT pass the old limits. At 500 ms, 4 of 10 seeds freeze for about 430 ms and one skips 4 frames. | A second test drops them, with the old limits at 100 and 300 ms. At 500 ms, which the buffer cannot hide, it allows 500 ms. |
 | `maxLateness` is 900 ms, between two test limits. | The limits are unchanged, but the pass depends on the seeds: 4 of 200 other seeds exceed the 1.5 s live delay, by up to 96 ms. | Open. 1.5 s is not a bound on slow links. |
+
+## Repeat after the last fixes
+Another model that wrote none of the code extended the recorder. A run now takes 155 s, with relays of capacity 24 and 62 excess viewers. About a
+third of the SDK and WHEP clients can use only ICE-TCP, without emulated loss. New faults: a host pause, all replica clocks +15 min and +48 h and back,
+two relay clocks +15 and -15 min, and the three phases of a key rotation. Raced tickets are replayed after each step, each phase and the loss of two disks.
+The checker now follows a session across ID rotations. On a corrupted record, its checks of P1 to P5, generations and logs all fail.
+
+None of four runs had a violation. The table has the two on d92c561; the other two were on 6457c93. The first run retired the key before the clock
+steps, so relays could open few of the replayed tickets. The first three had no ID rotation, because no connection refreshed its 10-minute tickets in time.
+
+| Promise | Evidence | Defaults | 4 shards, 20 s tickets |
+|---|---|---|---|
+| P1 | Ticket windows, each on two disks at receipt | 399 | 645 |
+| P2 | Tickets redeemed, each once | 191 | 225 |
+| | Resumes answered without a quorum, none approved | 362 | 329 |
+| P3 | Packets with distinct (key, SSRC, index) | 174,026 | 172,847 |
+| P4 | Session epochs, each with at most one sender | 537 | 570 |
+| | Packets delivered after a higher epoch, none accepted | 95 | 78 |
+| P5 | Unbound requests and replayed restarts, none approved | 1,211 | 1,216 |
+| | Unbound WHEP PATCH and DELETE, all refused | 324 | 330 |
+| P6 | Approved resumes of one datagram, each answered with media | 112 | 127 |
+| | Slowest of 212 first frames, TCP included | 490 ms | 487 ms |
+| P7 | Join attempts during the overload, each with a reply within 77 ms | 294 | 284 |
+| | Refusals, each with a retry-after | 433 | 410 |
+| Two empty disks | Resumes with an older ticket, none approved | 1,463 | 1,120 |
+| | Rotated session IDs, each later resumed | 0 | 18 |
+| Clock steps | Replays of raced tickets, all answered `spent` | 399 | 327 |
+| Key rotation | Unused tickets of the retired key, none approved or answered | 41 | 41 |
+| Revocation | Last media after the call returned | 168 ms | 295 ms |
+| | Later resumes, joins and offers, none admitted | 2,648 | 2,646 |
+| Playback | Frames, all intact and in order; all 18 engines playing at the end | 127,662 | 127,197 |
+| ICE-TCP | Datagrams received, under the same checks | 44,526 | 67,746 |
+
+The datagram size limit, the amplification limit and the absence of secrets in logs also held. Not checked: P6 at 5,000 joins/s, several regions,
+partitions between relays, rotation of the root or token key, AES-CM and a real browser.
+
+### Session ID rotation changed two checks
+Both are as strict as before. Without a rotation event, the simulation's P4 checker is unchanged. With one, it requires a resume under the latest ID at
+a higher epoch, and one sender under every ID. `TestTicketsOfAnotherGenerationNameAnotherSessionID` still forbids a new generation's ticket for the old ID,
+and now also requires `spent` for an old ticket.
+
+With the call of `rotateID` removed, that test fails, but simulation seeds 1 to 2,400 pass (81 rotations without the mutation). So the simulation does
+not guard this rule. The load audit ignores the rotation event, so it does not compare accepted epochs across a rotation.
+
+### The WHEP soak's 11 repeated indexes
+A key and index cannot repeat there. Keepalives go through the session's one `srtp.Sender`, whose single SRTCP counter only rises, whatever the SSRC.
+A peer starts one handshake, pion reports its completion once, and an ICE restart keeps the sender. The load generator identifies a flow by relay and
+SSRC and never changes its key, so it did merge a viewer's sessions.
+
+Two WHEP clients opened 15 sessions during host pauses:
+
+| Keepalive SSRC | Keepalives | Repeats by (viewer, relay, SSRC, index) | Repeats by (key, index) |
+|---|---|---|---|
+| 1, as before | 528 | 354 | 0 |
+| Random | 526 | 0 | 0 |
+
+The audit's code is unchanged and still detects a repeat within a session. It would miss two sessions with one key and different SSRCs, as it always would
+have for media. All keys in this check were distinct. The soak's own record was not read.
