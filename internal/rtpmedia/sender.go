@@ -92,6 +92,9 @@ type Sender struct {
 	repeatsFirstKeyframe bool
 	repeatSequence       uint16
 	repeatCount          int
+	// firstCopyTime is when to repeat the packet firstSequence, or 0.
+	firstCopyTime time.Duration
+	firstSequence uint16
 }
 
 // NewSender returns a Sender for a viewer. It starts at the stream's cached keyframe.

@@ -160,6 +160,10 @@ func (s *Sender) measureBurst() (packetCount, byteCount int) {
 	return packetCount, byteCount
 }
 
+// firstCopyDelay is when the first packet is repeated, because no gap would reveal its loss. A pion/webrtc
+// viewer never starts its track if it handles that RTX copy before the original.
+const firstCopyDelay = 200 * time.Millisecond
+
 func (s *Sender) writeVideoPacket(now time.Duration, writer transport.PacketWriter) {
 	header := transport.RTPHeader{Timestamp: s.videoTimestamp, Marker: s.payloadIndex == len(s.payloads)-1}
 	sequenceNumber := s.writePacket(now, writer, &s.video, header, s.payloads[s.payloadIndex])
@@ -171,7 +175,10 @@ func (s *Sender) writeVideoPacket(now time.Duration, writer transport.PacketWrit
 	if s.rtx.payloadType != 0 {
 		s.repairs.recordPacket(sequenceNumber, videoPacket{frame: s.cursor.last, lastSendTime: now, timestamp: s.videoTimestamp, payloadIndex: uint16(s.payloadIndex)})
 		if s.cursor.isFirstFrame && s.payloadIndex == 0 {
-			s.repairs.addRequest(now, 0, sequenceNumber) // No gap would reveal the loss of the first packet.
+			s.firstSequence, s.firstCopyTime = sequenceNumber, now+firstCopyDelay
+		} else if s.firstCopyTime != 0 && now >= s.firstCopyTime {
+			s.repairs.addRequest(now, 0, s.firstSequence)
+			s.firstCopyTime = 0
 		}
 	}
 	s.payloadIndex++
