@@ -14,6 +14,8 @@ const (
 	ResultPass          = "pass"
 	ResultFail          = "fail"
 	ResultTooFewSamples = "too_few_samples"
+	// ResultNoResumes is for a limit on resumes in a run that needed none. It does not affect the status.
+	ResultNoResumes = "no_resumes"
 )
 
 var minSampleCounts = map[string]int{"p95": 60, "p99": 300}
@@ -39,6 +41,8 @@ func (s *Set) EvaluateCriterion(criterion scenario.Criterion, client string) Cri
 		result.Value = &value
 	}
 	switch {
+	case !hasValue && criterion.Metric == "resume_round_trips" && criterion.Stat == "max" && s.GetStatistics("reconnect_pct", criterion.Where)["value"] == 0:
+		result.Result = ResultNoResumes
 	case !hasValue || result.SampleCount < minSampleCounts[criterion.Stat]:
 		result.Result = ResultTooFewSamples
 	case criterion.Max != nil && float64(value) > *criterion.Max, criterion.Min != nil && float64(value) < *criterion.Min:
