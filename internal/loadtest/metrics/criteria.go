@@ -41,7 +41,7 @@ func (s *Set) EvaluateCriterion(criterion scenario.Criterion, client string) Cri
 		result.Value = &value
 	}
 	switch {
-	case !hasValue && criterion.Metric == "resume_round_trips" && criterion.Stat == "max" && s.GetStatistics("reconnect_pct", criterion.Where)["value"] == 0:
+	case !hasValue && criterion.Metric == "resume_round_trips" && criterion.Stat == "max" && s.recoveredWithoutReconnects(criterion.Where):
 		result.Result = ResultNoResumes
 	case !hasValue || result.SampleCount < minSampleCounts[criterion.Stat]:
 		result.Result = ResultTooFewSamples
@@ -49,6 +49,12 @@ func (s *Set) EvaluateCriterion(criterion scenario.Criterion, client string) Cri
 		result.Result = ResultFail
 	}
 	return result
+}
+
+// recoveredWithoutReconnects reports whether viewers were disrupted, and none started a resume or a join.
+func (s *Set) recoveredWithoutReconnects(filter scenario.Filter) bool {
+	statistics := s.GetStatistics("reconnect_pct", filter)
+	return statistics["count"] > 0 && statistics["value"] == 0
 }
 
 // IsRequired reports whether the result decides the run's status.
