@@ -345,3 +345,21 @@ func TestFirstKeyframeIsRepeatedOnlyAtAHighRTT(t *testing.T) {
 		requireBetween(t, "live delay", getLast(s.verifyVideo()).getLiveDelay(), 0, rtt)
 	}
 }
+
+func TestShortLosslessPathGetsNoRTXInTheFirst200Milliseconds(t *testing.T) {
+	s := newSimulation(t, standardShow)
+	s.runFor(time.Second)
+	rtxCount := 0
+	s.shouldDrop = func(packet []byte) bool {
+		if !isRTCP(packet) && binary.BigEndian.Uint32(packet[8:]) == rtxSSRC {
+			rtxCount++
+		}
+		return false
+	}
+	s.joinViewer(newTestParameters(), cleanLink, 1)
+	s.sender.SetInitialRTT(cleanLink.RTT)
+	s.runFor(200 * millisecond)
+	requireBetween(t, "RTX packet count after 200 ms", rtxCount, 0, 0)
+	s.runFor(100 * millisecond)
+	requireBetween(t, "RTX packet count after 300 ms", rtxCount, 1, 1)
+}

@@ -10,6 +10,12 @@ import (
 
 const answerTimeout = 3 * time.Second
 
+// The keys of Set.Excluded for admitted resumes without a resume_round_trips sample.
+const (
+	excludedResumesWithoutMedia = "resumes_without_media"
+	excludedIdleResumes         = "resumes_with_only_keepalives_in_first_round_trip"
+)
+
 func (c *collector) addAttemptSamples(viewer *record.Viewer, tap *record.Tap, tapLabels *labels, incidents []incident) {
 	firstAdmission := findAdmission(tap)
 	for index := range tap.Attempts {
@@ -46,10 +52,10 @@ func (c *collector) addAttemptSamples(viewer *record.Viewer, tap *record.Tap, ta
 func (c *collector) addRoundTripSample(resume *record.Attempt, resumeLabels *labels) {
 	switch {
 	case resume.RoundTripCount == 0:
-		c.Excluded["resumes_without_media"]++
+		c.Excluded[excludedResumesWithoutMedia]++
 	case resume.RoundTripCount > 1 && resume.StartsIdle:
 		// The link does not show whether the relay waited for its parent or for the viewer's check.
-		c.Excluded["resumes_with_only_keepalives_in_first_round_trip"]++
+		c.Excluded[excludedIdleResumes]++
 	default:
 		c.addSample("resume_round_trips", resumeLabels, float64(resume.RoundTripCount))
 	}

@@ -41,7 +41,7 @@ func (s *Set) EvaluateCriterion(criterion scenario.Criterion, client string) Cri
 		result.Value = &value
 	}
 	switch {
-	case !hasValue && criterion.Metric == "resume_round_trips" && criterion.Stat == "max" && s.recoveredWithoutReconnects(criterion.Where):
+	case !hasValue && criterion.Metric == "resume_round_trips" && criterion.Stat == "max" && s.hasRecoveredWithoutResumes(criterion.Where):
 		result.Result = ResultNoResumes
 	case !hasValue || result.SampleCount < minSampleCounts[criterion.Stat]:
 		result.Result = ResultTooFewSamples
@@ -51,10 +51,15 @@ func (s *Set) EvaluateCriterion(criterion scenario.Criterion, client string) Cri
 	return result
 }
 
-// recoveredWithoutReconnects reports whether viewers were disrupted, and none started a resume or a join.
-func (s *Set) recoveredWithoutReconnects(filter scenario.Filter) bool {
-	statistics := s.GetStatistics("reconnect_pct", filter)
-	return statistics["count"] > 0 && statistics["value"] == 0
+// hasRecoveredWithoutResumes reports whether filter selects affected viewers, none of whom reconnected
+// or was stranded, and no admitted resume was excluded from resume_round_trips.
+func (s *Set) hasRecoveredWithoutResumes(filter scenario.Filter) bool {
+	for _, metric := range []string{"reconnect_pct", "stranded_pct"} {
+		if value, hasValue := s.GetStatistics(metric, filter)["value"]; !hasValue || value != 0 {
+			return false
+		}
+	}
+	return s.Excluded[excludedResumesWithoutMedia]+s.Excluded[excludedIdleResumes] == 0
 }
 
 // IsRequired reports whether the result decides the run's status.

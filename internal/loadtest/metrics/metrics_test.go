@@ -203,6 +203,43 @@ func TestResumeWithoutEarlyMediaIsReportedSeparately(t *testing.T) {
 	}
 }
 
+func TestResumeLimitIsWaivedOnlyIfNoResumeWasNeeded(t *testing.T) {
+	limit := 1.0
+	criterion := scenario.Criterion{Metric: "resume_round_trips", Stat: "max", Max: &limit}
+	for name, testCase := range map[string]struct {
+		isAffected, isStranded bool
+		kind                   record.AttemptKind
+		outcome                record.Outcome
+		roundTripCount         int
+		expectedResult         string
+	}{
+		"restart":            {true, false, record.AttemptRestart, record.Admitted, 1, ResultNoResumes},
+		"fast resume":        {true, false, record.AttemptResume, record.Admitted, 1, ResultPass},
+		"slow resume":        {true, false, record.AttemptResume, record.Admitted, 2, ResultFail},
+		"refused resume":     {true, false, record.AttemptResume, record.Refused, 0, ResultTooFewSamples},
+		"full handshake":     {true, false, record.AttemptJoin, record.Admitted, 2, ResultTooFewSamples},
+		"stranded viewer":    {true, true, record.AttemptRestart, record.Unanswered, 0, ResultTooFewSamples},
+		"no affected viewer": {false, false, record.AttemptRestart, record.Admitted, 1, ResultTooFewSamples},
+	} {
+		f := newFixture(t)
+		viewer := f.addViewer(-5)
+		if testCase.isAffected {
+			viewer.addDisruption(scenario.NATRebind, 10, 10)
+		}
+		if testCase.isStranded {
+			viewer.removeFrames(10, 99)
+		}
+		viewer.addAttempt(testCase.kind, 10.3, testCase.outcome).RoundTripCount = testCase.roundTripCount
+		if result := f.collectSamples().EvaluateCriterion(criterion, record.ClientSDK).Result; result != testCase.expectedResult {
+			t.Errorf("%s: result = %s, expected %s", name, result, testCase.expectedResult)
+		}
+		f.addViewer(-5).addAttempt(record.AttemptResume, 20, record.Admitted).RoundTripCount = 0
+		if result := f.collectSamples().EvaluateCriterion(criterion, record.ClientSDK).Result; result == ResultNoResumes {
+			t.Errorf("%s: result = %s despite an unaffected viewer's resume without media", name, result)
+		}
+	}
+}
+
 func TestRetryPeakRatio(t *testing.T) {
 	f := newFixture(t)
 	for _, retryS := range []float64{2, 3.07, 3.13, 4} {
