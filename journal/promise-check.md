@@ -106,6 +106,8 @@ steps, so relays could open few of the replayed tickets. The first three had no 
 The datagram size limit, the amplification limit and the absence of secrets in logs also held. Not checked: P6 at 5,000 joins/s, several regions,
 partitions between relays, rotation of the root or token key, AES-CM and a real browser.
 
+On 3822dfa, one run of each recorder had no violation: 130 and 214 tickets redeemed, 107,018 and 173,715 packets, slowest first frames of 245 and 490 ms.
+
 ### Session ID rotation changed two checks
 Both are as strict as before. Without a rotation event, the simulation's P4 checker is unchanged. With one, it requires a resume under the latest ID at
 a higher epoch, and one sender under every ID. `TestTicketsOfAnotherGenerationNameAnotherSessionID` still forbids a new generation's ticket for the old ID,

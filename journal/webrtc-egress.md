@@ -93,7 +93,7 @@ link went from 0.8 to 30 Mbit/s:
 
 ## Outages
 
-- A browser cannot NACK its first packet, so that one is also sent by RTX at once. Packets before the
+- A browser cannot NACK its first packet, so that one is also sent by RTX after 200 ms. Packets before the
   base of the first transport-cc message are resent too.
 - After more than 1.5 s without feedback, repairs no longer reach back far enough. The viewer restarts
   from the cached keyframe instead of waiting for the next one. With a GOP longer than the outage, it sees
@@ -103,6 +103,19 @@ link went from 0.8 to 30 Mbit/s:
   and shows a link that is too slow. The simulation has a variant without audio.
 - One Chromium run got 760 kbit/s on a 5 Mbit/s link with 3% loss, and the estimator was suspected. The
   feedback showed no loss and stalls of one RTT: Chromium had moved to the emulator's TCP candidate.
+
+## The first packet's copy
+
+A pion/webrtc 4.2 viewer never starts its track if it handles an RTX packet before the first original.
+Each run joined 12 pion viewers on loopback, with four concurrent runs on 2 cores:
+
+| Copy of the first packet | Runs in which a viewer got no frame |
+|---|---|
+| At once | 6 of 14 |
+| After 200 ms (chosen) | 0 of 98 |
+
+The delay makes the race unlikely but does not remove it. From a handshake RTT of 100 ms, the RTX copy of
+the first keyframe still follows the original at once. That case was not run with pion.
 
 ## Feedback parsing
 
