@@ -60,4 +60,5 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [baseline](baseline.md): the first complete commit and its figures
 - [forwarding](forwarding.md): viewers per core, and the distance to the roofline
 - [join-storm](join-storm.md): keeping throughput at twice the capacity
+- [crash-herd](crash-herd.md): a herd that moves twice
 - [results](results.md): every scenario run at full scale

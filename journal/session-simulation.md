@@ -113,3 +113,6 @@ Slow links still freeze: detection takes 700 to 900 ms there.
 ## A dead entry address
 With one of four entries dead, the first frame's p99 is 793 ms against a goal of 750. Hedging at 145, 135 and 120 ms instead of 160 gives 784, 781
 and 763 ms, and raises handshakes per healthy join from 1.05 to 1.09, 1.16 and 1.29. None meets the goal, so [160 ms](sdk-join.md) stays.
+
+## 100,000 seeds after the fixes
+Seeds 1 to 100,000 all pass at the commit "Lengthen the retry-after faster in a deep overload".

@@ -43,11 +43,23 @@ A shared 8-core AMD EPYC VM at a load average of about 100. The client and three
 
 `crash-herd.toml` at `cores8` with `--shrink 8` ran once against Raft, as a functional check. It had one election after the start, 138 resumes, no full handshake and no safety violation. The generator lagged by 812 ms, so its timings are invalid.
 
+## Figures from 8 reserved vCPUs
+
+Three alternating runs.
+
+| | Leaderless | Raft |
+|---|---|---|
+| Redemptions/s | 678,000; 616,000; 638,000 | 369,000; 532,000; 483,000 |
+| Herd, first replica stopped, worst ms | 18; 30; 34 | 114; 154; 113 |
+| Catch-up of 400,000 sessions, s | 0.40; 0.35; 0.36 | 0.42; 0.51; 0.46 |
+
+RAFTHERD
+
 ## Decision
 
 The leaderless store remains the default.
 
-- Throughput and catch-up do not separate the two. With batches, the protocol is a small part of a call's cost.
+- Both exceed the goals for throughput and catch-up several times. With batches, the protocol is a small part of a call's cost.
 - The loss of Raft's leader costs an election, which alone exceeds the goal. A timeout of 30 ms met the goal in two of three runs, but any pause that long then deposes a healthy leader.
 - A Raft redemption takes two network round trips instead of one. Loopback hides that.
 - Raft trusts its disk, so a restored backup or a corrupt block can repeat a redemption. After two empty disks it stops until the third is erased too.

@@ -32,3 +32,6 @@ One bug, at seeds 12,494 and 13,109, after 3,000 had passed. The client asks a r
 After the fix, seeds 1 to 20,000 pass: 594,000 issues, 536,000 redemptions and 148,000 disk losses, in 140 s on 2 busy cores.
 
 The simulation covers the replica, log and quorum code, not the sockets and goroutines of `Server` and `Client`; the conformance tests and load runs cover those.
+
+## 100,000 seeds
+All pass, in 74 s on 32 cores, with 2.65 million redemptions. That run preceded the retention of redeemed records until the session expires.
