@@ -12,8 +12,8 @@ import (
 // maxReplyCopies limits the replies to the copies that arrived before the answer was ready.
 const maxReplyCopies = 3
 
-// minPaddingBudget leaves room for a media packet and keepalives behind a padded reply.
-const minPaddingBudget = udpio.MaxDatagramSize * 5 / 2
+// firstPacketBudget has room for a padded reply, one full-sized media packet and keepalives.
+const firstPacketBudget = udpio.MaxDatagramSize * 5 / 2
 
 // attempt is the part of a connection that lasts from the first request to the client's Finished. It is
 // also the reply cache for copies of that request.
@@ -64,28 +64,45 @@ func (c *connection) handleAttemptCopy(now time.Time, request inboundRequest, ke
 	if c.state == stateQueued {
 		return
 	}
-	c.answerAttempt(false)
+	c.answerAttempt()
 	if c.state == stateOpen {
 		c.rewindMedia(now, request.Continuation, hasMoved)
 	}
 }
 
-// answerAttempt sends the server flight or the rejection, once for each unanswered copy.
-// With precedesMedia the last copy has the full size, so that it shares one GSO send with the first media
-// packet, and a preempted thread cannot send one without the other.
-func (c *connection) answerAttempt(precedesMedia bool) {
+// buildAnswer returns the server flight or the rejection.
+func (c *connection) buildAnswer() *wire.Response {
 	response := &wire.Response{Transaction: c.transaction, Status: c.rejection}
 	if c.state != stateRejected {
 		response.Connection, response.DTLS = c.connectionID, c.attempt.serverFlight
 		response.Challenge = c.shard.relay.computeChallenge(c.path, uint64(c.connectionID))
 	}
-	for remainingCount := min(c.attempt.unansweredCount, maxReplyCopies); remainingCount > 0; remainingCount-- {
-		if precedesMedia && remainingCount == 1 && c.budget >= minPaddingBudget {
-			response.PaddedSize = udpio.MaxDatagramSize
-		}
+	return response
+}
+
+// answerAttempt sends the answer once for each unanswered copy.
+func (c *connection) answerAttempt() {
+	response := c.buildAnswer()
+	for range min(c.attempt.unansweredCount, maxReplyCopies) {
 		c.sendOnPath(&c.attempt.key, response)
 	}
 	c.attempt.unansweredCount = 0
+}
+
+// answerWithFirstPacket answers one copy at the full size, so that the answer shares a GSO send with the
+// first media packet and a preempted thread cannot send one without the other. The rest of the budget
+// stays for the other copies. See journal/crash-herd.md.
+func (c *connection) answerWithFirstPacket(now time.Time) {
+	remainingBudget := c.budget - firstPacketBudget
+	if remainingBudget < 0 {
+		return
+	}
+	response := c.buildAnswer()
+	response.PaddedSize, c.budget = udpio.MaxDatagramSize, firstPacketBudget
+	c.sendOnPath(&c.attempt.key, response)
+	c.pollMedia(now)
+	c.budget += remainingBudget
+	c.attempt.unansweredCount = min(c.attempt.unansweredCount, maxReplyCopies) - 1
 }
 
 // refuseAttempt answers a queued attempt with a retry-after, and keeps no state.

@@ -77,7 +77,7 @@ func (c *connection) acceptJoin(now time.Time) {
 	dtls, flight, err := dtls13.AcceptFull(c.attempt.clientHello, c.shard.relay.options.Keyring.GetCertificate())
 	if c.adoptHandshake(now, dtls, flight, err) {
 		c.state = stateAwaitingHello
-		c.answerAttempt(false)
+		c.answerAttempt()
 		c.requestPoll()
 	}
 }

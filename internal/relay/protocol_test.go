@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/netip"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -280,5 +281,26 @@ func TestRetryAfterGrowsWithOverload(t *testing.T) {
 	var first, last wire.Response
 	if first.Parse(h.output.sent[v.path][0]) != nil || last.Parse(h.output.sent[v.path][999]) != nil || last.RetryAfter < 5*first.RetryAfter {
 		t.Fatalf("retry-after went from %v to %v", first.RetryAfter, last.RetryAfter)
+	}
+}
+
+// A copy that left before the first media packet would let the viewer's check overtake that packet
+// whenever the relay's thread is preempted between the two sends.
+func TestFirstMediaPacketDirectlyFollowsFirstResumeReply(t *testing.T) {
+	h := newHarness(t, 10)
+	h.publishKeyframe()
+	for copyCount := 1; copyCount <= maxReplyCopies; copyCount++ {
+		v := h.joinViewer()
+		v.path = h.newPath()
+		h.runStep(h.now, slices.Repeat([]udpio.Datagram{{Path: v.path, Data: v.buildResume(1)}}, copyCount))
+		h.advanceTime(time.Millisecond)
+		sent := h.output.sent[v.path]
+		if !wire.IsControl(sent[0]) || len(sent[0]) != udpio.MaxDatagramSize || wire.IsControl(sent[1]) {
+			t.Errorf("%d copies: the first datagrams have %d and %d bytes, expected a full-sized reply and media", copyCount, len(sent[0]), len(sent[1]))
+		}
+		byteCount, mediaPacketCount := h.takeOutput(v.path)
+		if replyCount := len(sent) - mediaPacketCount; replyCount != copyCount || byteCount > amplificationFactor*copyCount*requestSize {
+			t.Errorf("%d copies got %d replies and %d bytes", copyCount, replyCount, byteCount)
+		}
 	}
 }

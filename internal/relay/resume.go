@@ -82,13 +82,14 @@ func (c *connection) finishResume(now time.Time, redeemErr error) {
 		relay.metrics.resumes.Inc()
 		relay.announceEpoch(c.id, c.epoch, epochRedeemed, c.attempt.previousRelays)
 		c.startMedia(now, relay.options.Cascade.Acquire(c.show), c.attempt.rtt, c.attempt.continuation)
+		c.answerWithFirstPacket(now)
 	case errors.Is(redeemErr, store.ErrSpent):
 		c.reject(wire.StatusSpent)
 	default:
 		c.reject(wire.StatusNoQuorum)
 	}
-	c.answerAttempt(c.state == stateOpen)
+	c.answerAttempt()
 	if c.state == stateOpen {
-		c.pollMedia(now) // The first packet follows the flight, however many sessions are due.
+		c.pollMedia(now) // The first packets follow the flight, however many sessions are due.
 	}
 }
