@@ -12,3 +12,12 @@ from reasoning and fault tests, not from measurements.
 | When a host replaces another | At its first frame | At the POST, a hedged or failed offer would end a live show |
 | The H.264 profile in a WHEP answer | The most capable one offered | Matching the current SPS fails when the host starts late or reconnects with another profile |
 | A show that is not live | Accept the viewer and wait | WHEP's 409 makes a waiting crowd poll, and then join all at once |
+
+## A replaced publisher must not reconnect
+Two `liverelay publish` commands replaced each other without end, because close_notify carries no reason and the command ignored the
+410 that its DELETE got. It now waits for that response: 2 s after a close_notify, and 250 ms after silence, in case the close_notify was lost.
+
+- Reconnecting in parallel and stopping at a late 410 would save the 250 ms. It was rejected, because a host's new connection replaces its
+  own old one, so the host could stop itself.
+- Honouring every 410 would have ended a host that stalled for 3 s beside a standby. The origin record now marks a standby, and its
+  takeover is not final. A node of the previous version drops that mark, so behind one the stalled host exits and the standby plays on.

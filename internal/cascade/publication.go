@@ -26,9 +26,9 @@ const (
 
 // Publication is one host connection at its origin. It is safe for concurrent use.
 type Publication struct {
-	feed       *Feed
-	isReplaced atomic.Bool
-	stopWorker context.CancelFunc
+	feed                            *Feed
+	isReplaced, isReplacedByStandby atomic.Bool
+	stopWorker                      context.CancelFunc
 
 	// mutex is taken after Manager.mutex and before the stream's.
 	mutex sync.Mutex
@@ -79,7 +79,6 @@ func (m *Manager) Publish(show string, standby bool) *Publication {
 		}
 		feed.standby = publication
 	} else {
-		m.deactivatePublication(time.Now(), feed)
 		m.activatePublication(time.Now(), feed, publication)
 	}
 	publication.stopWorker = m.startWorker(publication.runTimers)
@@ -90,11 +89,15 @@ func (m *Manager) Publish(show string, standby bool) *Publication {
 func (m *Manager) activatePublication(now time.Time, feed *feedState, publication *Publication) {
 	firstPosition := max(media.Position(now.UnixMilli()), feed.record.PositionLimit, getHighestPosition(feed.stream)+1)
 	self := m.members.GetSelf()
-	feed.active, feed.sourceStartTime = publication, now
 	feed.record = cachedRecord{originRecord{
 		Show: feed.show, Generation: media.Generation(firstPosition), PositionLimit: firstPosition + positionMargin,
 		Origin: m.self, OriginName: self.Name, MediaAddress: getInternalAddress(&self), BackboneAddress: getBackboneAddress(&self),
+		Standby: publication == feed.standby,
 	}, now.Add(recordLifetime)}
+	if feed.active != publication {
+		m.deactivatePublication(now, feed)
+	}
+	feed.active, feed.sourceStartTime = publication, now
 	m.updateUpstream(now, feed)
 	publication.startGeneration(now, feed.record.Generation)
 	m.announceEverywhere(now, feed)
@@ -108,6 +111,7 @@ func (m *Manager) deactivatePublication(now time.Time, feed *feedState) {
 	}
 	feed.active = nil
 	if publication != feed.standby {
+		publication.isReplacedByStandby.Store(feed.record.Standby)
 		publication.isReplaced.Store(true)
 	}
 	publication.mutex.Lock()
@@ -146,6 +150,9 @@ func (p *Publication) TakeKeyframeRequest(track media.Track) bool {
 
 // IsReplaced reports whether a later host has taken over, so that this connection should be closed.
 func (p *Publication) IsReplaced() bool { return p.isReplaced.Load() }
+
+// IsReplacedByStandby reports whether that host is a standby, which yields if this host reconnects.
+func (p *Publication) IsReplacedByStandby() bool { return p.isReplacedByStandby.Load() }
 
 // Close ends the show's generation if this publication is still its source. Later calls do nothing.
 func (p *Publication) Close() {
@@ -243,7 +250,6 @@ func (p *Publication) takeOverIfSourceFailed(now time.Time) {
 		min(inactiveDuration, now.Sub(feed.loadTime(&feed.lastMediaOffset))) >= standbyMediaTimeout
 	if hasFailed && hasFrames && feed.standby == p {
 		m.options.Logger.Warn("standby feed takes over", "show", feed.show, "previous_origin", feed.record.OriginName)
-		m.deactivatePublication(now, feed)
 		m.activatePublication(now, feed, p)
 	}
 }

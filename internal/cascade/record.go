@@ -35,6 +35,7 @@ type originRecord struct {
 	MediaAddress    netip.AddrPort `json:"media_address"`
 	BackboneAddress netip.AddrPort `json:"backbone_address"`
 	Ended           bool           `json:"ended,omitempty"`
+	Standby         bool           `json:"standby,omitempty"`
 }
 
 // compareVersion orders the host connections of a show.

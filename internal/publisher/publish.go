@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/signaling"
+	"github.com/liverelay/liverelay/internal/transport/rtcpeer"
 	"github.com/liverelay/liverelay/internal/udpio"
 )
 
@@ -20,11 +21,13 @@ const (
 	minRetryDelay  = 100 * time.Millisecond
 	maxRetryDelay  = 2 * time.Second
 	deleteTimeout  = 2 * time.Second
+	// silentReasonTimeout is how long a reconnect waits for the DELETE at an origin that may be dead.
+	silentReasonTimeout = 250 * time.Millisecond
 )
 
 // Publish publishes until ctx ends, and then deletes the session and returns nil. Once it has published,
-// it reconnects after every failure except a refusal that a retry cannot fix, such as an expired token.
-// Before that, it retries only when the server says that it is unavailable.
+// it reconnects after every failure except a refusal that a retry cannot fix, such as an expired token,
+// and its replacement by a later host. Before that, it retries only when the server says that it is unavailable.
 func Publish(ctx context.Context, options Options) error {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	var deletions sync.WaitGroup
@@ -35,7 +38,11 @@ func Publish(ctx context.Context, options Options) error {
 		client, err := runConnection(ctx, options)
 		if client != nil {
 			hasPublished = hasPublished || len(client.layers.layers) > 0
-			deletions.Go(func() { deleteSession(ctx, client, options.Logger) })
+			deletion := make(chan error, 1)
+			deletions.Go(func() { deletion <- deleteSession(ctx, client, options.Logger) })
+			if reason := waitForEndReason(deletion, err); reason != nil {
+				err = reason
+			}
 		}
 		if ctx.Err() != nil {
 			return nil
@@ -80,11 +87,30 @@ func runConnection(ctx context.Context, options Options) (*Client, error) {
 	return client, err
 }
 
-// deleteSession only logs a failure: the session may have died with its origin, and otherwise expires.
-func deleteSession(ctx context.Context, client *Client, logger *slog.Logger) {
+// waitForEndReason returns the DELETE's status 410, with which a server forbids a reconnect, or nil. The
+// wait must precede the next connection, because that one would itself replace the session.
+func waitForEndReason(deletion <-chan error, connectionErr error) error {
+	timeout := silentReasonTimeout
+	if errors.Is(connectionErr, rtcpeer.ErrClosedByRemote) {
+		timeout = deleteTimeout
+	}
+	select {
+	case err := <-deletion:
+		if refusal, ok := errors.AsType[*signaling.StatusError](err); ok && refusal.Status == http.StatusGone {
+			return refusal
+		}
+	case <-time.After(timeout):
+	}
+	return nil
+}
+
+// deleteSession does not retry: the session may have died with its origin, and otherwise expires.
+func deleteSession(ctx context.Context, client *Client, logger *slog.Logger) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), deleteTimeout)
 	defer cancel()
-	if err := client.Delete(ctx); err != nil {
+	err := client.Delete(ctx)
+	if err != nil {
 		logger.Debug("WHIP DELETE failed", "error", err)
 	}
+	return err
 }

@@ -9,7 +9,10 @@ import (
 	"github.com/liverelay/liverelay/internal/rtpmedia"
 )
 
-var errHostReplaced = errors.New("a later host has replaced this one")
+var (
+	errHostReplaced    = errors.New("a later host has replaced this one")
+	errStandbyTakeover = errors.New("the standby host has taken over")
+)
 
 // hostSink passes a WHIP host's frames to its publication. The publication starts with the first
 // frame, so that an offer which never connects does not replace the show's live host.
@@ -57,9 +60,11 @@ func (h *hostSink) getError() error {
 	switch {
 	case h == nil:
 		return nil
-	case h.publication != nil && h.publication.IsReplaced():
-		return errHostReplaced
-	default:
+	case h.publication == nil || !h.publication.IsReplaced():
 		return h.receiver.Err()
+	case h.publication.IsReplacedByStandby():
+		return errStandbyTakeover
+	default:
+		return errHostReplaced
 	}
 }

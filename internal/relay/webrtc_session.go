@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -117,7 +118,7 @@ func (w *webrtcSession) release(now time.Time, status wire.Status) {
 	isFinal := status >= wire.StatusUnauthorized
 	switch hostErr := w.sink.getError(); {
 	case hostErr != nil:
-		reason, level, isFinal = hostErr.Error(), slog.LevelWarn, true
+		reason, level, isFinal = hostErr.Error(), slog.LevelWarn, !errors.Is(hostErr, errStandbyTakeover)
 	case w.transport.Err() != nil:
 		reason = w.transport.Err().Error()
 	case status == wire.StatusOK:

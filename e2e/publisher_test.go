@@ -1,0 +1,64 @@
+package e2e
+
+import (
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/config"
+	"github.com/liverelay/liverelay/internal/localcluster"
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/source"
+	"github.com/liverelay/liverelay/internal/publisher"
+	"github.com/liverelay/liverelay/internal/signaling"
+)
+
+// stallingSource has no frames from when isStalled is set until the next connection.
+type stallingSource struct {
+	source.Source
+	isStalled atomic.Bool
+}
+
+func (s *stallingSource) Restart(now time.Time) {
+	s.isStalled.Store(false)
+	s.Source.Restart(now)
+}
+
+func (s *stallingSource) ReadFrame(now time.Time) (*media.Frame, time.Time) {
+	if s.isStalled.Load() {
+		return nil, time.Time{}
+	}
+	return s.Source.ReadFrame(now)
+}
+
+func TestPublisherEndsOnlyIfAnotherHostReplacesIt(t *testing.T) {
+	t.Parallel()
+	regions := []localcluster.Region{{Name: localcluster.DefaultRegion, RelayCount: 1, GatewayCount: 1}}
+	show := mediaShow{t, startCluster(t, localcluster.Options{Regions: regions}), "replaced"}
+	url, token := show.getEndpoint(signaling.WHIP)
+	waitForJoins := func(count float64) {
+		waitForMetricRange(t, show.cluster.ListNodes(config.RoleRelay, "")[0], `liverelay_joins_total{kind="whip"}`, count, 100)
+	}
+	startHost := func(query string, frames source.Source) <-chan error {
+		ctx, result := newContext(t), make(chan error, 1)
+		options := publisher.Options{URL: url + query, Token: token, Sources: []source.Source{frames}, SilenceTimeout: waitTimeout}
+		go func() { result <- publisher.Publish(ctx, options) }()
+		return result
+	}
+	frames, listFrames := &stallingSource{Source: source.NewDemo()}, show.startViewer()
+	firstResult := startHost("", frames)
+	waitForFrames(t, listFrames, media.FirstVideoTrack, 1)
+	startHost("?standby=true", source.NewDemo())
+	frames.isStalled.Store(true)
+	waitForJoins(3) // The standby takes over, and the first host reconnects.
+	waitForFrames(t, listFrames, media.FirstVideoTrack, len(listFrames(media.FirstVideoTrack))+15)
+
+	show.startPublisher("")
+	err := <-firstResult
+	if refusal, ok := errors.AsType[*signaling.StatusError](err); !ok || refusal.Status != http.StatusGone {
+		t.Fatalf("Publish of the replaced host = %v, expected HTTP 410", err)
+	}
+	requireContains(t, err.Error(), "a later host has replaced this one")
+}
