@@ -25,6 +25,11 @@ Only the chosen options were built. The others were rejected by reasoning.
 - A viewer who joins before the host can end up on the origin, which is chosen later. `dev`'s own start-up viewer did so in 4 of 8
   starts. Of 80 viewers who joined just after the show had started, none did.
 
+## Standby hosts were outside the budget
+A standby had a buffer of its own, of up to 16 MiB per track. Under a limit of 10 kB, a test found 100 kB retained and 0 counted. The buffer is
+now a `media.Stream` that is trimmed with the feeds: 10 kB retained and counted. The cost is that a standby keeps two GOPs or 4 s, like a feed,
+instead of one GOP. If trimming evicts its keyframe, a takeover waits for the next.
+
 ## The store's table grew at a constant length
 In the soak, a store's heap goal rose from 4.9 to 5.5 MiB after minute 10, with about 6,500 records throughout. The first guess was
 that the 1,024 small maps were reaching their largest sizes and would stop. `BenchmarkTableChurn`, which keeps 185,000 records, shows the

@@ -9,7 +9,7 @@ func (m *Manager) HasRoomForShow(show string) bool {
 	return len(m.feeds) < m.options.MaxShowCount || m.feeds[feedKey{show: show}] != nil
 }
 
-// GetCacheSize returns the bytes of frame data that all feeds held at the latest tick.
+// GetCacheSize returns the bytes of frame data that all feeds and standby hosts held at the latest tick.
 func (m *Manager) GetCacheSize() int64 { return m.cacheSize.Load() }
 
 func (m *Manager) trimCaches() {
@@ -17,6 +17,9 @@ func (m *Manager) trimCaches() {
 	streams := make([]*media.Stream, 0, len(m.feeds))
 	for _, feed := range m.feeds {
 		streams = append(streams, feed.stream)
+		if feed.standby != nil {
+			streams = append(streams, feed.standby.standbyCache)
+		}
 	}
 	m.mutex.Unlock()
 	m.cacheSize.Store(int64(media.TrimStreams(streams, m.options.MaxCacheSize)))

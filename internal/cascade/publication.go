@@ -20,8 +20,6 @@ const (
 	// re-parenting, or after standbyMediaTimeout with only heartbeats.
 	standbySilenceTimeout = 1500 * time.Millisecond
 	standbyMediaTimeout   = 3 * time.Second
-	// maxStandbyFrames limits a standby's buffer per track, beside media.MaxCachedBytes.
-	maxStandbyFrames = 1024
 )
 
 // Publication is one host connection at its origin. It is safe for concurrent use.
@@ -38,23 +36,9 @@ type Publication struct {
 	inactiveSince  time.Time
 	lastCheckTime  time.Time
 	lastBufferTime time.Time
-	// standbyBuffers holds the frames since each track's latest keyframe, so that a takeover waits for none.
-	standbyBuffers *[media.TrackCount]frameBuffer
-}
-
-type frameBuffer struct {
-	frames    []*media.Frame
-	byteCount int
-}
-
-func (b *frameBuffer) addFrame(frame *media.Frame) {
-	if frame.Keyframe || len(b.frames) == maxStandbyFrames || b.byteCount > media.MaxCachedBytes {
-		*b = frameBuffer{}
-	}
-	if frame.Keyframe || len(b.frames) > 0 {
-		b.frames = append(b.frames, frame)
-		b.byteCount += len(frame.Data)
-	}
+	// standbyCache holds the frames of an inactive standby, so that a takeover waits for no keyframe. It is
+	// nil for other hosts. Replacing it requires both mutexes.
+	standbyCache *media.Stream
 }
 
 // Publish makes this relay the origin of show, and replaces the show's previous host on any relay. A
@@ -73,7 +57,7 @@ func (m *Manager) Publish(show string, standby bool) *Publication {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if standby {
-		publication.standbyBuffers = new([media.TrackCount]frameBuffer)
+		publication.standbyCache = media.NewStream()
 		if feed.standby != nil {
 			feed.standby.isReplaced.Store(true)
 		}
@@ -81,7 +65,7 @@ func (m *Manager) Publish(show string, standby bool) *Publication {
 	} else {
 		m.activatePublication(time.Now(), feed, publication)
 	}
-	publication.stopWorker = m.startWorker(publication.runTimers)
+	publication.stopWorker = m.startWorker(func(ctx context.Context) { publication.runTimers(ctx, standby) })
 	return publication
 }
 
@@ -135,8 +119,8 @@ func (p *Publication) AppendFrame(frame *media.Frame) {
 	defer p.mutex.Unlock()
 	if p.generation != 0 {
 		p.appendToStream(time.Now(), frame)
-	} else if p.standbyBuffers != nil {
-		p.standbyBuffers[frame.Track].addFrame(frame)
+	} else if p.standbyCache != nil {
+		appendAtNextPosition(p.standbyCache, 1, frame)
 		p.lastBufferTime = time.Now()
 	}
 }
@@ -171,15 +155,19 @@ func (p *Publication) Close() {
 	}
 }
 
-func (p *Publication) appendToStream(now time.Time, frame *media.Frame) {
-	frame.Generation, frame.Position = p.generation, media.Position(p.generation)
-	if latest := p.feed.Stream.GetLatest(frame.Track); latest != nil && latest.Generation == p.generation {
+func appendAtNextPosition(stream *media.Stream, generation media.Generation, frame *media.Frame) bool {
+	frame.Generation, frame.Position = generation, media.Position(generation)
+	if latest := stream.GetLatest(frame.Track); latest != nil && latest.Generation == generation {
 		frame.Position = latest.Position + 1
 	}
+	return stream.Append(frame)
+}
+
+func (p *Publication) appendToStream(now time.Time, frame *media.Frame) {
 	if frame.ArrivalTime.IsZero() {
 		frame.ArrivalTime = now
 	}
-	if p.feed.Stream.Append(frame) {
+	if appendAtNextPosition(p.feed.Stream, p.generation, frame) {
 		p.lastAppendTime = now
 		p.feed.state.recordArrival(now, frame)
 	}
@@ -194,24 +182,29 @@ func (p *Publication) startGeneration(now time.Time, generation media.Generation
 	defer p.mutex.Unlock()
 	p.generation = generation
 	p.appendHeartbeat(now)
-	if p.standbyBuffers != nil {
-		for _, buffer := range p.standbyBuffers {
-			for _, frame := range buffer.frames {
-				p.appendToStream(now, frame)
-			}
+	cache := p.standbyCache
+	if cache == nil {
+		return
+	}
+	p.standbyCache = media.NewStream()
+	for track := range media.Track(media.TrackCount) {
+		for frame := cache.GetLatestKeyframe(track); frame != nil; frame = cache.GetFrame(track, frame.Position+1) {
+			// A cached frame is immutable, so its copy gets the new position.
+			p.appendToStream(now, &media.Frame{
+				Track: track, Keyframe: frame.Keyframe, Timestamp: frame.Timestamp, CaptureTime: frame.CaptureTime, Data: frame.Data, ArrivalTime: frame.ArrivalTime,
+			})
 		}
-		clear(p.standbyBuffers[:])
 	}
 }
 
-func (p *Publication) runTimers(ctx context.Context) {
+func (p *Publication) runTimers(ctx context.Context, isStandby bool) {
 	for timer := time.NewTimer(0); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
 			now := time.Now()
-			if p.standbyBuffers != nil {
+			if isStandby {
 				p.takeOverIfSourceFailed(now)
 			}
 			timer.Reset(p.pollHeartbeat(now))

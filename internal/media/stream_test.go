@@ -20,7 +20,7 @@ func TestStreamRetention(t *testing.T) {
 		"short GOP keeps 4 s":          {300, 25, 1000, 199, true},
 		"long GOP keeps two keyframes": {600, 250, 1000, 250, true},
 		"frame limit":                  {3000, 5000, 1000, 3000 - maxCachedFrames, false},
-		"byte limit":                   {40, 5000, MaxCachedBytes / 16, 24, false},
+		"byte limit":                   {40, 5000, maxCachedBytes / 16, 24, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			stream, data := NewStream(), make([]byte, test.frameSize)

@@ -8,8 +8,8 @@ import (
 const (
 	// maxCachedFrames holds a GOP of 34 s at 60 frames a second.
 	maxCachedFrames = 2048
-	// MaxCachedBytes limits the frame data of one track. It holds a GOP of 10 s at 13 Mbit/s.
-	MaxCachedBytes = 16 << 20
+	// maxCachedBytes limits the frame data of one track. It holds a GOP of 10 s at 13 Mbit/s.
+	maxCachedBytes = 16 << 20
 	// minCachedDuration covers the gap after which a viewer continues without a keyframe.
 	minCachedDuration = 4 * time.Second
 	// minBitrateInterval keeps one large frame from dominating the bitrate.
@@ -57,7 +57,7 @@ func (c *trackCache) evictOldest() {
 }
 
 func (c *trackCache) shouldEvict(oldest, newest *Frame) bool {
-	if c.byteCount > MaxCachedBytes || newest.Position-oldest.Position >= maxCachedFrames {
+	if c.byteCount > maxCachedBytes || newest.Position-oldest.Position >= maxCachedFrames {
 		return true
 	}
 	return oldest.Position < c.previousKeyframe && getCaptureInterval(oldest, newest) > minCachedDuration
