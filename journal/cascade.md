@@ -60,5 +60,20 @@ The playout buffer covered the gap: at most 70 ms between rendered frames, over 
 from other work. Viewers lost frames or reconnected, and each relay opened up to 16 needless links. Gossip declared no live relay
 dead, and playback recovered. CPU starvation is the likely cause, but only a run on a quiet machine can confirm that.
 
+## Late parents
+Only silence caused re-parenting. When a root's delay rose gradually to 2 s, its subtree stayed 2.1 s behind capture.
+
+| Option | Result |
+|---|---|
+| Leave a parent whose frames are late | A late host or a clock offset makes every relay leave every parent. |
+| Compare with a position in the origin record | Records are 2 to 5 s old, and do not say whether another parent is better. |
+| Always pull from two parents | Doubles the traffic between relays. |
+| When frames are late, pull from a second parent for 1.2 s (chosen) | The subtree is within 200 ms of capture 4 s after its delay passes 1 s, with no missing frame. |
+
+The comparison needs no clock: the link that is ahead fills the cache, and the other stops counting as delivering. With a host that was 2 s late
+for a minute, no relay changed parent, none opened more than 2 additional links, and 2 copies entered the region throughout.
+A link with timely audio and late video, as behind a bandwidth limit, counts as late once any track is 500 ms behind the cache.
+
 ## Not handled
-A parent that delivers steadily but late is kept. Only silence causes re-parenting.
+A region's first root has only the origin as a candidate, so it keeps a late backbone link. Its children move to the second root.
+A late link keeps carrying the show, because its frames are how the child sees it recover.

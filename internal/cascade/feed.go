@@ -170,6 +170,7 @@ func (m *Manager) updateUpstream(now time.Time, feed *feedState) {
 		return
 	}
 	next := &upstream{manager: m, feed: feed, record: feed.record.originRecord, silenceStart: now}
+	next.lateness.jitter = time.Duration(hashShow(feed.show).getScore(m.self.Relay) % uint64(maxComparisonJitter))
 	feed.upstream.Store(next)
 	feed.sourceStartTime = now
 	feed.stopUpstream = m.startWorker(func(ctx context.Context) {

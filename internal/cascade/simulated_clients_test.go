@@ -20,7 +20,10 @@ func (n *node) startHost(show string, standby bool) *Publication {
 	publication := n.Publish(show, standby)
 	n.fleet.workers.Go(func() {
 		for index := 0; n.ctx.Err() == nil; index++ {
-			publication.AppendFrame(&media.Frame{Track: media.FirstVideoTrack, Keyframe: index%gopFrameCount == 0, Data: []byte(n.member.Name)})
+			publication.AppendFrame(&media.Frame{
+				Track: media.FirstVideoTrack, Keyframe: index%gopFrameCount == 0, Data: []byte(n.member.Name),
+				CaptureTime: time.Now().Add(-time.Duration(n.hostDelay.Load())).UnixMicro(),
+			})
 			time.Sleep(frameInterval)
 		}
 	})

@@ -62,6 +62,8 @@ type node struct {
 	handlers [8]func([]byte)
 
 	sentMessageCount, sentByteCount atomic.Int64
+	// hostDelay is the time.Duration from capture to this node, and videoDelay that from this node to its children.
+	hostDelay, videoDelay atomic.Int64
 
 	loadMutex    sync.Mutex
 	loads        *membership.LoadTable
@@ -278,13 +280,18 @@ func (s *simulatedSession) HandleDatagram(now time.Time, _ udpio.Path, _ []byte)
 	s.nextFrameTime = time.Time{}
 	for track := range media.Track(media.TrackCount) {
 		for frame := s.findNextFrame(track); frame != nil; frame = s.findNextFrame(track) {
-			if arrivalTime := frame.ArrivalTime.Add(s.delay); arrivalTime.After(now) {
+			arrivalTime := frame.ArrivalTime.Add(s.delay)
+			if track.IsVideo() {
+				arrivalTime = arrivalTime.Add(time.Duration(s.parent.videoDelay.Load()))
+			}
+			if arrivalTime.After(now) {
 				s.nextFrameTime = transport.PickEarlier(s.nextFrameTime, arrivalTime)
 				break
 			}
 			s.positions[track] = frame.Position
 			s.config.onFrame(now, &media.Frame{
-				Track: track, Keyframe: frame.Keyframe, Generation: frame.Generation, Position: frame.Position, Data: frame.Data, ArrivalTime: now,
+				Track: track, Keyframe: frame.Keyframe, Generation: frame.Generation, Position: frame.Position,
+				CaptureTime: frame.CaptureTime, Data: frame.Data, ArrivalTime: now,
 			})
 		}
 	}

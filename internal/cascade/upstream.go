@@ -25,6 +25,8 @@ const (
 	upstreamPollInterval = 20 * time.Millisecond
 	// maxLinkLag is how many frames a link may be behind the cache and still count as delivering.
 	maxLinkLag = 3
+	// maxTrackLag is how far one track of a link may be behind the cache while its other tracks count.
+	maxTrackLag = 500 * time.Millisecond
 	// transitDelay is the silence after which a root asks other regions for a route to the origin.
 	transitDelay           = 500 * time.Millisecond
 	transitRequestInterval = 5 * time.Second
@@ -52,10 +54,14 @@ type link struct {
 	session                                   parentSession
 	silenceTimeout                            time.Duration
 	openTime, lastDatagramTime, lastFrameTime time.Time
+	// lastLateTime is when a frame was last more than maxTrackLag behind the cache.
+	lastLateTime time.Time
+	// comparisonEndTime keeps the link open beside a more preferred one that delivers.
+	comparisonEndTime time.Time
 }
 
 func (l *link) isDelivering(now time.Time) bool {
-	return now.Sub(l.lastFrameTime) < l.silenceTimeout && l.session.Err() == nil
+	return now.Sub(l.lastFrameTime) < l.silenceTimeout && now.Sub(l.lastLateTime) >= latenessTimeout && l.session.Err() == nil
 }
 
 // upstream is the sans-I/O state machine that pulls one generation of a show into a feed.
@@ -63,6 +69,9 @@ func (l *link) isDelivering(now time.Time) bool {
 // While no link delivers, it opens links to one candidate after another and keeps them all, because
 // silence does not say which relay above has failed. Once a link delivers, it closes the less preferred
 // ones and keeps trying the more preferred, so a tree converges without a gap.
+//
+// While frames are late, it briefly opens one more link. If that one is ahead, the late link falls behind
+// the cache and no longer counts as delivering.
 type upstream struct {
 	manager *Manager
 	feed    *feedState
@@ -80,6 +89,9 @@ type upstream struct {
 	silenceStart           time.Time
 	nextProbeTime          time.Time
 	nextTransitRequestTime time.Time
+	lateness               latenessDetector
+	isComparisonDue        bool
+	nextComparisonIndex    int
 }
 
 // HandleDatagram passes a datagram to the link of its source.
@@ -95,7 +107,8 @@ func (u *upstream) Poll(now time.Time, output udpio.Output) time.Time {
 	u.updateCandidates()
 	best, bestIndex := u.findBestLink(now)
 	u.closeLinks(now, output, func(link *link) bool {
-		return now.Sub(link.lastDatagramTime) >= linkRetryInterval || (best != nil && link != best && u.getPreference(link) >= bestIndex)
+		return now.Sub(link.lastDatagramTime) >= linkRetryInterval ||
+			(best != nil && link != best && u.getPreference(link) >= bestIndex && now.After(link.comparisonEndTime))
 	})
 	deadline := now.Add(upstreamPollInterval)
 	if best == nil {
@@ -109,11 +122,15 @@ func (u *upstream) Poll(now time.Time, output udpio.Output) time.Time {
 				best.session.RequestKeyframe(track)
 			}
 		}
+		if u.isComparisonDue {
+			u.isComparisonDue = false
+			u.openComparisonLink(now)
+		}
 		if bestIndex == 0 {
 			u.nextCandidateIndex = 0
 		} else if !now.Before(u.nextProbeTime) {
 			u.nextProbeTime = now.Add(parentRecoveryTimeout)
-			u.openNextLink(now, u.candidates[:bestIndex])
+			u.openNextLink(now, u.candidates[:bestIndex], &u.nextCandidateIndex)
 		}
 	}
 	for _, link := range u.links {
@@ -186,22 +203,29 @@ func (u *upstream) recoverFeed(now time.Time) {
 			return
 		}
 	}
-	u.openNextLink(now, u.candidates)
+	u.openNextLink(now, u.candidates, &u.nextCandidateIndex)
 }
 
-// openNextLink opens a link to the next of candidates, in round-robin order, that has none.
-func (u *upstream) openNextLink(now time.Time, candidates []candidate) {
-	for offset := range candidates {
-		index := (min(u.nextCandidateIndex, len(candidates)) + offset) % len(candidates)
-		if parent := candidates[index]; u.findLink(parent.Address) == nil && now.Sub(u.silenceStart) >= parent.minSilence {
-			u.nextCandidateIndex = index + 1
-			u.openLink(now, parent)
-			return
-		}
+func (u *upstream) openComparisonLink(now time.Time) {
+	if opened := u.openNextLink(now, u.candidates, &u.nextComparisonIndex); opened != nil {
+		opened.comparisonEndTime = now.Add(comparisonDuration)
 	}
 }
 
-func (u *upstream) openLink(now time.Time, parent candidate) {
+// openNextLink opens a link to the next of candidates, in round-robin order, that has none. It returns nil
+// if there is no such candidate.
+func (u *upstream) openNextLink(now time.Time, candidates []candidate, nextIndex *int) *link {
+	for offset := range candidates {
+		index := (min(*nextIndex, len(candidates)) + offset) % len(candidates)
+		if parent := candidates[index]; u.findLink(parent.Address) == nil && now.Sub(u.silenceStart) >= parent.minSilence {
+			*nextIndex = index + 1
+			return u.openLink(now, parent)
+		}
+	}
+	return nil
+}
+
+func (u *upstream) openLink(now time.Time, parent candidate) *link {
 	opened := &link{parent: parent, silenceTimeout: localSilenceTimeout, openTime: now, lastDatagramTime: now}
 	if parent.Node.Region != u.manager.self.Region {
 		opened.silenceTimeout = backboneSilenceTimeout
@@ -212,6 +236,7 @@ func (u *upstream) openLink(now time.Time, parent candidate) {
 	})
 	u.links = append(u.links, opened)
 	u.manager.openedLinkCount.Add(1)
+	return opened
 }
 
 func (u *upstream) handleFrame(now time.Time, source *link, frame *media.Frame) {
@@ -220,7 +245,13 @@ func (u *upstream) handleFrame(now time.Time, source *link, frame *media.Frame) 
 	}
 	if u.feed.stream.Append(frame) {
 		u.feed.recordArrival(now, frame)
-	} else if latest := u.feed.stream.GetLatest(frame.Track); latest == nil || frame.Position+maxLinkLag < latest.Position {
+		u.isComparisonDue = u.lateness.recordFrame(now, frame) || u.isComparisonDue
+	} else if latest := u.feed.stream.GetLatest(frame.Track); latest == nil {
+		return
+	} else if frame.Position+maxLinkLag < latest.Position {
+		if latest.CaptureTime-frame.CaptureTime > maxTrackLag.Microseconds() {
+			source.lastLateTime = now
+		}
 		return
 	}
 	source.lastFrameTime, u.silenceStart = now, now
