@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/netip"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,6 +24,7 @@ import (
 	"github.com/liverelay/liverelay/internal/signaling"
 	"github.com/liverelay/liverelay/internal/transport/rtcpeer"
 	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/whepclient"
 )
 
 // requireResponse sends a request with headers (name, value, ...), and checks the status.
@@ -260,4 +262,45 @@ func TestAbandonedWebRTCSessionsAreReleased(t *testing.T) {
 	waitForMetricRange(t, relay, "go_goroutines", 1, goroutineCount+connectedCount/2)
 	waitForMetricRange(t, relay, `liverelay_joins_total{kind="whip"}`, 1, 1)
 	viewer.waitForFrames()
+}
+
+func TestSilentWHEPViewerReleasesItsSlot(t *testing.T) {
+	t.Parallel()
+	c, endpointURL := startSingleRelay(t, func(configuration *config.Config) { configuration.Relay.Capacity = 3 })
+	relay, token := c.GetNode("relay-1"), signToken(t, c.Cluster, sdkShow, auth.RoleViewer)
+	activeViewer := startPionViewer(t, endpointURL, token, webrtc.NetworkTypeUDP4)
+	// A viewer is silent unless its function runs.
+	var runViewer [2]func(context.Context) error
+	for index := range runViewer {
+		conn, err := udpio.Listen(udpio.Options{})
+		requireNoError(t, err)
+		defer conn.Close()
+		ctx, cancel := context.WithCancel(newContext(t))
+		session := postViewerOffer(t, endpointURL, token)
+		peerConfig := session.PeerConfig
+		peerConfig.KeepDTLS, peerConfig.Wake, peerConfig.Endpoint = true, conn.Wake, rtpmedia.NewReceiver(time.Now(), session.Parameters, cancellingSink(cancel))
+		viewer := rtcpeer.New(time.Now(), peerConfig)
+		defer viewer.Close(time.Now(), nil)
+		runViewer[index] = func(ctx context.Context) error { return udpio.Drive(ctx, conn, viewer) }
+		if err := runViewer[index](ctx); !errors.Is(err, context.Canceled) {
+			t.Fatalf("viewer %d got no frame: %v", index, err)
+		}
+	}
+	waitForMetricRange(t, relay, "liverelay_viewers", 1, 1)
+	waitForMetricRange(t, relay, "liverelay_sessions", 4, 4)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() { _ = runViewer[0](ctx) })
+	waitForMetricRange(t, relay, "liverelay_viewers", 2, 2)
+	waitUntil(t, func() error { // The gateway learns of the free slot by gossip.
+		_, err := whepclient.Connect(ctx, whepclient.Options{URL: endpointURL, Token: token})
+		return err
+	})
+	if err := runViewer[1](newContext(t)); !errors.Is(err, rtcpeer.ErrClosedByRemote) {
+		t.Errorf("the viewer that returned to a full relay got %v, expected %v", err, rtcpeer.ErrClosedByRemote)
+	}
+	activeViewer.waitForFrames()
 }

@@ -47,7 +47,7 @@ func (s *shard) openWebRTCSession(now time.Time, request *signaling.CreateSessio
 	w.assignIdentity(request.Identity)
 	config := rtcpeer.Config{
 		Local: w.local, Remote: w.remote, DTLSClient: request.DTLSClient, RemoteFingerprint: request.Remote.Fingerprint,
-		Certificate: shared.certificate, Pool: shared.pool,
+		Certificate: shared.certificate, Pool: shared.pool, ChecksConsent: w.kind == kindWHEP,
 		AvoidDuplicateFlights: w.kind == kindWHIP, KeepDTLS: w.kind == kindWHIP, KeepaliveInterval: webrtcKeepaliveInterval,
 		Wake:   func() { s.postTask(w.pollIfOpen) },
 		OnPath: func(path udpio.Path, state rtcpeer.PathState) { shared.routes.updatePath(w, path, state) },
@@ -89,7 +89,25 @@ func (w *webrtcSession) pollIfOpen(time.Time) {
 	}
 }
 
+// updateSlot frees the slot of a silent viewer. It returns false for one who has returned and finds none.
+func (w *webrtcSession) updateSlot(now time.Time) bool {
+	if w.transport.IsRemoteSilent(now) {
+		w.releaseSlot()
+		w.leaveAudience()
+	} else if !w.holdsSlot {
+		if !w.acquireSlot() {
+			return false
+		}
+		w.joinAudience()
+	}
+	return true
+}
+
 func (w *webrtcSession) poll(now time.Time) time.Time {
+	if w.kind == kindWHEP && !w.updateSlot(now) {
+		w.close(now, wire.StatusRetryAfter)
+		return time.Time{}
+	}
 	deadline := w.transport.Poll(now, w.shard.conn)
 	if !w.hasConnected && w.transport.IsConnected() {
 		w.hasConnected = true

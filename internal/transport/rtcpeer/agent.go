@@ -84,9 +84,10 @@ type agent struct {
 	// until there is a nomination. mediaPair is the latest handshakePair that was validated.
 	nominatedPair, handshakePair, mediaPair *candidatePair
 	// firstFlightPair is where the first DTLS datagram went.
-	firstFlightPair     *candidatePair
-	hasSplitFlights     bool
-	isHandshakeComplete bool
+	firstFlightPair      *candidatePair
+	hasSplitFlights      bool
+	isHandshakeComplete  bool
+	nextConsentCheckTime time.Time
 }
 
 func newAgent(now time.Time, config Config) agent {

@@ -23,8 +23,6 @@ const (
 	ConnectTimeout = 15 * time.Second
 	// ConsentTimeout is how long a path stays usable without authenticated input (RFC 7675 5.1).
 	ConsentTimeout = 30 * time.Second
-	// mediaSilenceTimeout pauses the Endpoint of a silent remote. It spans two consent checks.
-	mediaSilenceTimeout = 12 * time.Second
 	// handshakeLinger is how long DTLS state outlives the last DTLS datagram once the remote has
 	// shown that it has the SRTP keys. A DTLS 1.3 client may still be waiting for its ACK then.
 	handshakeLinger = 3 * time.Second
@@ -65,6 +63,9 @@ type Config struct {
 	// KeepaliveInterval, if not zero, is the period of an empty RTCP report while Endpoint is idle.
 	// It lets the remote tell a silent show from a dead path.
 	KeepaliveInterval time.Duration
+	// ChecksConsent makes a lite agent send checks to a silent remote, so that media pauses after 5 s instead
+	// of 12 s. It is off because a host gets no media. Turn it on for viewers. See journal/webrtc-handshake.md.
+	ChecksConsent bool
 	// Endpoint is first polled when media can flow.
 	Endpoint transport.Endpoint
 	// FirstSequenceNumbers, by SSRC, replaces the random starts of the streams that this side sends.
@@ -205,7 +206,10 @@ func (p *Peer) Poll(now time.Time, output udpio.Output) time.Time {
 	if p.err != nil {
 		return time.Time{}
 	}
-	if isSendable && now.Sub(p.agent.mediaPair.lastInputTime) < mediaSilenceTimeout {
+	if isSendable && p.config.ChecksConsent {
+		next = transport.PickEarlier(next, p.agent.writeConsentCheck(now, output))
+	}
+	if isSendable && !p.IsRemoteSilent(now) {
 		if observer, ok := p.config.Endpoint.(transport.PathObserver); ok && p.sender.Output != nil && p.sender.Path != p.agent.mediaPair.path {
 			observer.HandlePathChange(now)
 		}
