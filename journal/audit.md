@@ -35,3 +35,9 @@ Wrong guess: the test first expected only `resume_without_quorum` from the unche
 - Probes are left out of `freeze_pct`. They are 98% of the taps in showtime, and would pull the mean to zero.
 - `egress_ratio` divides by frame bytes, so RTP headers count as overhead.
 - A hedged attempt that the client canceled is not unanswered. That could hide a relay that drops requests while another answers, so the report gives the count as `attempts_canceled_by_client`.
+
+## WHEP sessions that share an SSRC
+The generator identified a flow by relay and SSRC, so it merged a viewer's sessions under the first key and the audit reported false reuse.
+Starting new flows at each new key is not enough: the server sends before the client has its keys, and goes on sending to the previous session.
+Trial decryption would need to hold those packets. Each session now has its own ports, TCP connections and observer, as in a browser.
+The audit is unchanged, so a repeat within a session, or across two sessions with one key, still counts.

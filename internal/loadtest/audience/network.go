@@ -81,6 +81,10 @@ func (a *Audience) getRelayRoute(region int, direction link.Direction, relay *Re
 // CapturePacket implements emulator.Client.
 func (v *viewer) CapturePacket(now time.Time, direction link.Direction, path udpio.Path, data []byte, deliveryTime time.Time) {
 	v.observePacket(now, direction, path, data, deliveryTime)
+	v.countPacket(now, direction, data)
+}
+
+func (v *viewer) countPacket(now time.Time, direction link.Direction, data []byte) {
 	if direction == link.Uplink {
 		if v.record.Abandons && !v.hasLeft {
 			v.leave(now, record.EndAbandoned)

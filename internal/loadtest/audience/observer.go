@@ -31,6 +31,8 @@ type observer struct {
 	log       *record.Observation
 	flows     []observedFlow
 	exchanges []*exchange
+	// keyIndexes are this observer's entries in log.Keys. The sessions of a WHEP viewer share one log.
+	keyIndexes []int
 	// srtcpTagSize is that of the latest keys.
 	srtcpTagSize int
 	// onRequest is called for each copy of a join, resume or restart, and onApproval for its first StatusOK.
@@ -129,10 +131,10 @@ func (o *observer) findFlow(key flowKey) *observedFlow {
 	return nil
 }
 
-// findKeyIndex matches an SDK flow by its connection. A WHEP flow belongs to the latest keys.
+// findKeyIndex matches an SDK flow by its connection. A WHEP flow belongs to the keys of its session.
 func (o *observer) findKeyIndex(flow *record.Flow) int {
-	for index, key := range slices.Backward(o.log.Keys) {
-		if key.Relay == flow.Relay && (key.Connection == 0 || uint32(key.Connection) == flow.SSRC&^1) {
+	for _, index := range slices.Backward(o.keyIndexes) {
+		if key := &o.log.Keys[index]; key.Relay == flow.Relay && (key.Connection == 0 || uint32(key.Connection) == flow.SSRC&^1) {
 			return index
 		}
 	}
@@ -230,6 +232,7 @@ func (a *Audience) openTickets(sealed []byte) (auth.TicketWindow, wire.Key) {
 }
 
 func (o *observer) recordKeys(keys sdk.KeyLog) {
+	o.keyIndexes = append(o.keyIndexes, len(o.log.Keys))
 	o.log.Keys = append(o.log.Keys, record.KeyLog{
 		Time: o.group.getOffset(time.Now()), Relay: o.group.getNodeIndex(keys.Path.Remote), Connection: keys.Connection,
 		Session: keys.Session, Epoch: keys.Epoch, ClientKey: getFingerprint(keys.Client), ServerKey: getFingerprint(keys.Server),
@@ -238,9 +241,9 @@ func (o *observer) recordKeys(keys sdk.KeyLog) {
 	if keys.Server.Profile != srtp.ProfileAES128GCM {
 		o.srtcpTagSize = cmTagSize
 	}
-	for _, flow := range o.log.Flows {
+	for _, flow := range o.flows {
 		if flow.KeyIndex == record.UnknownKey {
-			flow.KeyIndex = o.findKeyIndex(flow)
+			flow.KeyIndex = o.findKeyIndex(flow.Flow)
 		}
 	}
 }

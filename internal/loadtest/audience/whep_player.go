@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/signaling"
@@ -35,6 +36,7 @@ const (
 type whepPlayer struct {
 	*viewer
 	requests httpRequests
+	session  *sessionObserver
 	// client is nil while the POST is pending.
 	client          *whepclient.Client
 	attemptIndex    int
@@ -47,13 +49,28 @@ type whepPlayer struct {
 	lastTimestamp uint32
 }
 
+// sessionObserver captures one WHEP session. Only the client's port identifies the session of a packet,
+// because sessions may share an SSRC, and a server goes on sending to one that the client has left.
+type sessionObserver struct {
+	observer
+	viewer *viewer
+}
+
+func (s *sessionObserver) CapturePacket(now time.Time, direction link.Direction, path udpio.Path, data []byte, deliveryTime time.Time) {
+	s.observePacket(now, direction, path, data, deliveryTime)
+	s.viewer.countPacket(now, direction, data)
+}
+
 func startWHEPPlayer(now time.Time, v *viewer) *whepPlayer {
-	if len(v.record.Taps) > 1 || len(v.tap.Attempts) > 0 {
-		v.attachment.ChangePort()
-	}
 	p := &whepPlayer{viewer: v, requests: httpRequests{viewer: v}}
-	p.connect(now)
+	p.startSession(now)
 	return p
+}
+
+func (p *whepPlayer) startSession(now time.Time) {
+	p.session = &sessionObserver{observer{group: p.group, log: p.log}, p.viewer}
+	p.device.StartSession(p.session)
+	p.connect(now)
 }
 
 func (p *whepPlayer) connect(now time.Time) {
@@ -92,7 +109,7 @@ func (p *whepPlayer) recordResult(now time.Time, attempt *record.Attempt, err er
 }
 
 func (p *whepPlayer) handleKeys(local, remote srtp.Keys) {
-	p.recordKeys(sdk.KeyLog{Path: p.path, Client: local, Server: remote})
+	p.session.recordKeys(sdk.KeyLog{Path: p.path, Client: local, Server: remote})
 	p.tap.Attempts[p.attemptIndex].Relay = p.getNodeIndex(p.path.Remote)
 	p.setRelay(p.relaysByAddress[p.path.Remote])
 }
@@ -150,8 +167,7 @@ func (p *whepPlayer) playFrame(now time.Time, frame *media.Frame) {
 func (p *whepPlayer) reconnect(now time.Time) {
 	p.stop(now, true)
 	p.setRelay(nil)
-	p.attachment.ChangePort()
-	p.connect(now)
+	p.startSession(now)
 }
 
 func (p *whepPlayer) handleNetworkChange(now time.Time) {

@@ -7,14 +7,19 @@ import (
 	"github.com/liverelay/liverelay/internal/udpio"
 )
 
+// Capturer observes the links of a Device.
+type Capturer interface {
+	// CapturePacket sees each datagram once, as it enters the link. deliveryTime is zero if the
+	// datagram will be dropped. Over TCP it is an estimate.
+	CapturePacket(now time.Time, direction link.Direction, path udpio.Path, data []byte, deliveryTime time.Time)
+}
+
 // Client is the program on a Device, together with the observer of its links.
 type Client interface {
 	// HandleDatagram and Poll are those of udpio.Machine. Path.Link is the index of an Interface.
 	HandleDatagram(now time.Time, path udpio.Path, data []byte)
 	Poll(now time.Time, output udpio.Output) time.Time
-	// CapturePacket sees each datagram once, as it enters the link. deliveryTime is zero if the
-	// datagram will be dropped. Over TCP it is an estimate.
-	CapturePacket(now time.Time, direction link.Direction, path udpio.Path, data []byte, deliveryTime time.Time)
+	Capturer
 	// GetRoute describes the network between the link and path.Remote.
 	GetRoute(direction link.Direction, path udpio.Path) link.Route
 }
@@ -23,6 +28,7 @@ type Client interface {
 type Device struct {
 	worker     *Worker
 	client     Client
+	capturer   Capturer
 	interfaces []*Interface
 	pollTimer  Timer
 	firstTick  int64
@@ -40,9 +46,21 @@ type outputDatagram struct {
 
 // NewDevice returns a device without interfaces.
 func (w *Worker) NewDevice(client Client) *Device {
-	d := &Device{worker: w, client: client, firstTick: w.deliveries.tick}
+	d := &Device{worker: w, client: client, capturer: client, firstTick: w.deliveries.tick}
 	d.pollTimer.Value = d
 	return d
+}
+
+// StartSession makes further datagrams use new ports and TCP connections, which capturer observes. The
+// earlier ones keep their Capturer.
+func (d *Device) StartSession(capturer Capturer) {
+	d.sendOutput(time.Now())
+	d.capturer = capturer
+	for _, networkInterface := range d.interfaces {
+		if len(networkInterface.mappings) > 0 {
+			networkInterface.ChangePort()
+		}
+	}
 }
 
 func (d *Device) run(time.Time) { d.RequestPoll() }

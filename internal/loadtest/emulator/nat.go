@@ -21,6 +21,7 @@ type mappingKey struct {
 // until its device closes, so that packets to the old address are still captured.
 type mapping struct {
 	owner     *Interface
+	capturer  Capturer
 	path      udpio.Path
 	key       mappingKey
 	isExpired bool
@@ -69,7 +70,7 @@ func (i *Interface) getMapping(now time.Time, remote netip.AddrPort) *mapping {
 	}
 	w := i.device.worker
 	m := &mapping{
-		owner: i, path: udpio.Path{Remote: remote, Link: i.index}, idleDeadline: now.Add(carrierIdleTimeout),
+		owner: i, capturer: i.device.capturer, path: udpio.Path{Remote: remote, Link: i.index}, idleDeadline: now.Add(carrierIdleTimeout),
 		key: mappingKey{localAddress: i.address.As4(), remoteAddress: remote.Addr().As4(), remotePort: uint32(remote.Port())},
 	}
 	if i.isCarrierNAT {

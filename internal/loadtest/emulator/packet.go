@@ -60,7 +60,7 @@ func (w *Worker) shapePacket(now time.Time, p *packet) {
 			verdict.DeliveryTime = verdict.DeliveryTime.Add(route.Delay)
 		}
 	}
-	m.owner.device.client.CapturePacket(now, p.direction, m.path, p.getData(), verdict.DeliveryTime)
+	m.capturer.CapturePacket(now, p.direction, m.path, p.getData(), verdict.DeliveryTime)
 	if verdict.DeliveryTime.IsZero() {
 		w.releasePacket(p)
 		return

@@ -21,9 +21,10 @@ const maxUnsentSegments = 8
 // real connection to the server opens when the SYN has crossed the link. An empty segment after the SYN
 // is the FIN.
 type stream struct {
-	owner *Interface
-	path  udpio.Path
-	timer Timer
+	owner    *Interface
+	capturer Capturer
+	path     udpio.Path
+	timer    Timer
 	// flows and senders are indexed by direction. The downlink's are nil until the SYN has arrived.
 	// The uplink has no sender if the stream carries the client's datagrams.
 	flows   [2]*link.TCPFlow
@@ -39,7 +40,7 @@ type stream struct {
 }
 
 func (i *Interface) openStream(now time.Time, path udpio.Path) *stream {
-	s := &stream{owner: i, path: path, inputTime: now}
+	s := &stream{owner: i, capturer: i.device.capturer, path: path, inputTime: now}
 	s.timer.Value, s.flows[link.Uplink] = s, link.NewTCPFlow(i.shaper, link.Uplink)
 	i.streams, i.device.worker.streams[s] = append(i.streams, s), struct{}{}
 	s.run(now)
@@ -49,7 +50,7 @@ func (i *Interface) openStream(now time.Time, path udpio.Path) *stream {
 // getFramedStream returns the ICE-TCP connection of path, and dials if there is none. As in udpio, a
 // silent connection is replaced.
 func (i *Interface) getFramedStream(now time.Time, path udpio.Path) *stream {
-	if index := slices.IndexFunc(i.streams, func(s *stream) bool { return s.path == path && s.isFramed() }); index >= 0 {
+	if index := slices.IndexFunc(i.streams, func(s *stream) bool { return s.path == path && s.isFramed() && s.capturer == i.device.capturer }); index >= 0 {
 		if now.Sub(i.streams[index].inputTime) < udpio.ClientTCPTimeout {
 			return i.streams[index]
 		}
@@ -103,7 +104,7 @@ func (s *stream) handleRead(now time.Time, direction link.Direction, data []byte
 }
 
 func (s *stream) captureDatagram(now time.Time, direction link.Direction, datagram []byte) {
-	s.owner.device.client.CapturePacket(now, direction, s.path, datagram, now.Add(s.owner.rtt/2))
+	s.capturer.CapturePacket(now, direction, s.path, datagram, now.Add(s.owner.rtt/2))
 }
 
 func (s *stream) sendDatagram(now time.Time, datagram []byte) {
