@@ -33,9 +33,24 @@ tokens until its first copy, and for as long as the stores were down. Only the l
 | Keep a file on each relay | Relays would need disks, and the file lacks the entries from the downtime. |
 | Copy from nodes that are themselves synchronized | Chosen. The relay merges the reachable stores and 4 random members, and needs one synchronized source among them. |
 
-If every node has restarted and at most one store runs, no source qualifies and the region admits nobody.
+## A store with an empty or old disk
+Any two stores used to count as a quorum. A test confirms an entry on B and C while A is down, stops all nodes, erases or restores B, and starts
+A, B and a relay. The relay became synchronized with 0 entries. Only the last option was built.
+
+| Option | Result |
+|---|---|
+| A store answers no poll until it has caught up | Deadlocks at the first start, and whenever two stores restart. |
+| A marker file, written after the first catch-up | Detects an empty disk, and lets a region start cold on two stores. A backup contains the marker, so the old disk still loses the entry. |
+| A store counts only after it has copied both peers since its start; all three count in any state | Chosen. It is the ticket store's rule, and the poll response already had the flag. |
+
+The cost: if every node restarts while one store is down, the region admits nobody until that store starts, with an empty directory if need be.
+Before, that took two stores down. Neither case can be relaxed safely: A and a restored B have the same disks as in a history without the entry,
+and one store alone may have been down at the confirmation. Running relays, and relays that start beside a synchronized node, are unaffected.
+
+A second test found that B could acknowledge and lose its disk before C had the entry, which left a confirmed entry on one disk.
+The ticket store uses incarnations for this. Revocations are rare and idempotent, so `Revoke` writes to a quorum twice: one more round trip, and no format change.
 
 ## Limits
 Relays follow only their own region's stores. With all three down, a region keeps its known entries and learns no new ones.
 A relay that is cut off from all stores keeps serving with the entries that it has.
-A store with a replaced disk counts towards a starting relay's quorum before it has copied its peers.
+Without a quorum, a starting relay inherits that gap if all of its synchronized sources were cut off.

@@ -40,6 +40,9 @@ func startStore(n *node) (service, error) {
 		if !server.GetStatus().Voting {
 			return errors.New("not voting until the records of both other replicas are merged")
 		}
+		if !n.revocations.IsSynchronized() {
+			return errors.New("fetching revocations: needs all replicas in store.rpc_addresses")
+		}
 		return nil
 	}}, nil
 }

@@ -49,11 +49,15 @@ type testNode struct {
 	stop    func()
 }
 
-func (n *testNode) start(t *testing.T) {
+func (n *testNode) serveList(t *testing.T) {
 	n.List = openList(t, n.options)
 	mux := http.NewServeMux()
 	n.RegisterHandlers(mux)
 	n.mux.Store(mux)
+}
+
+func (n *testNode) start(t *testing.T) {
+	n.serveList(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { n.Run(ctx) })
@@ -117,7 +121,7 @@ func TestRevocationNeedsQuorumSurvivesRestartsAndCrossesRegions(t *testing.T) {
 	for _, n := range []*testNode{home[0], home[1], relay} {
 		n.stop()
 	}
-	for _, n := range home[1:] {
+	for _, n := range home {
 		n.start(t)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -148,13 +152,10 @@ func TestSynchronizationWithoutQuorumNeedsASynchronizedSource(t *testing.T) {
 	survivor := nodes[3]
 	restarted.options = survivor.options
 	restarted.options.ListMemberAddresses = func() []string { return []string{survivor.address} }
-	for _, n := range nodes[1:] {
-		n.start(t)
-	}
+	startAndSynchronize(t, nodes...)
+	nodes[0].stop()
 	identity, entry := makeToken("stolen")
 	requireNoError(t, survivor.Revoke(t.Context(), entry))
-	survivor.waitUntilSynchronized(t)
-	nodes[2].waitUntilSynchronized(t)
 	requireRevocation := func(source string) {
 		restarted.start(t)
 		defer restarted.stop()

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/noderpc"
@@ -64,6 +63,17 @@ func (l *List) Revoke(ctx context.Context, entry Entry) error {
 	if l.GetEntryCount() >= MaxEntryCount {
 		return ErrFull
 	}
+	// A store can acknowledge, lose its disk and recover before the other store of the quorum has the entry.
+	// The second round replaces that copy. A store that loses its disk later recovers the first round's other copy.
+	for range 2 {
+		if err := l.writeToQuorum(ctx, entry); err != nil {
+			return err
+		}
+	}
+	return l.addEntries([]Entry{entry})
+}
+
+func (l *List) writeToQuorum(ctx context.Context, entry Entry) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	results := make(chan error, len(l.options.StoreAddresses))
@@ -78,7 +88,7 @@ func (l *List) Revoke(ctx context.Context, entry Entry) error {
 		if err := <-results; err != nil {
 			failure = fmt.Errorf("%w; %w", failure, err)
 		} else if confirmedCount++; confirmedCount == l.getQuorum() {
-			return l.addEntries([]Entry{entry})
+			return nil
 		}
 	}
 	return failure
@@ -88,22 +98,12 @@ func (l *List) Revoke(ctx context.Context, entry Entry) error {
 func (l *List) Run(ctx context.Context) {
 	var followers sync.WaitGroup
 	defer followers.Wait()
-	var copiedStoreCount atomic.Int64
-	var hasSynchronizedSource atomic.Bool
+	var progress storeProgress
 	for _, address := range l.options.StoreAddresses {
-		countStore := sync.OnceValue(func() int { return int(copiedStoreCount.Add(1)) })
-		followers.Go(func() {
-			l.followNode(ctx, address, func(last page) {
-				if countStore() >= l.getQuorum() {
-					l.isSynchronized.Store(true)
-				} else if last.IsSynchronized {
-					hasSynchronizedSource.Store(true)
-				}
-			})
-		})
+		followers.Go(func() { l.followStore(ctx, address, &progress) })
 	}
 	if l.options.ListMemberAddresses != nil {
-		followers.Go(func() { l.synchronizeWithoutQuorum(ctx, &hasSynchronizedSource) })
+		followers.Go(func() { l.synchronizeWithoutQuorum(ctx, &progress) })
 	}
 	if l.file != nil {
 		for _, addresses := range l.options.PeerRegions {

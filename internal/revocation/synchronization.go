@@ -17,13 +17,31 @@ const (
 )
 
 // IsSynchronized reports whether the list holds the revocations from before this process started: those
-// of a majority of the region's stores or, without a quorum, those of nodes that are synchronized.
-// Until then IsRevoked and IsShowEnded can miss entries. It needs Run.
+// of all of the region's stores, of a majority that are themselves synchronized or, on a relay or gateway
+// without either, of any synchronized node. Until then IsRevoked and IsShowEnded can miss entries. It needs Run.
+//
+// A store cannot tell whether its disk is old, so after every start it must copy all other stores.
 func (l *List) IsSynchronized() bool { return l.isSynchronized.Load() }
 
-// synchronizeWithoutQuorum returns once the list is synchronized. hasSynchronizedSource is also set by
-// the followers of the stores.
-func (l *List) synchronizeWithoutQuorum(ctx context.Context, hasSynchronizedSource *atomic.Bool) {
+// storeProgress counts the stores whose whole list has been copied, and those of them that were synchronized.
+type storeProgress struct{ copiedCount, synchronizedCount atomic.Int64 }
+
+func (l *List) followStore(ctx context.Context, address string, progress *storeProgress) {
+	countCopied := sync.OnceFunc(func() { progress.copiedCount.Add(1) })
+	countSynchronized := sync.OnceFunc(func() { progress.synchronizedCount.Add(1) })
+	l.followNode(ctx, address, func(last page) {
+		if countCopied(); last.IsSynchronized {
+			countSynchronized()
+		}
+		if int(progress.copiedCount.Load()) == len(l.options.StoreAddresses) || int(progress.synchronizedCount.Load()) >= l.getQuorum() {
+			l.isSynchronized.Store(true)
+		}
+	})
+}
+
+// synchronizeWithoutQuorum returns once the list is synchronized.
+func (l *List) synchronizeWithoutQuorum(ctx context.Context, progress *storeProgress) {
+	var hasSynchronizedMember atomic.Bool
 	for {
 		if waitForDuration(ctx, fallbackDelay); ctx.Err() != nil || l.IsSynchronized() {
 			return
@@ -33,12 +51,12 @@ func (l *List) synchronizeWithoutQuorum(ctx context.Context, hasSynchronizedSour
 		for _, index := range rand.Perm(len(addresses))[:min(len(addresses), fallbackSourceCount)] {
 			copies.Go(func() {
 				if l.copyList(ctx, addresses[index]) {
-					hasSynchronizedSource.Store(true)
+					hasSynchronizedMember.Store(true)
 				}
 			})
 		}
 		copies.Wait()
-		if hasSynchronizedSource.Load() && !l.isSynchronized.Swap(true) {
+		if (hasSynchronizedMember.Load() || progress.synchronizedCount.Load() > 0) && !l.isSynchronized.Swap(true) {
 			l.options.Logger.Warn("no store quorum has answered: copied the revocations of running nodes", "count", l.GetEntryCount())
 		}
 	}
