@@ -24,8 +24,17 @@ one distribution, but a clock step, which is in the fault model, would then spli
 
 Nodes read the file every second. SIGHUP would need a step per node, and does not follow a Kubernetes Secret.
 
-Known gaps: a phase replaces each file atomically but not the set of files, and established TLS
-connections outlive the retirement of their certificate.
+Established TLS connections first outlived the retirement of their root key, so the holder of a leaked file kept its access until a restart.
+Only the last option was built.
+
+| Option | Result |
+|---|---|
+| A maximum connection age | Interrupts healthy calls all the time, and leaves a window as long as that age. |
+| Close all connections at each key change | Interrupts calls in each phase of every rotation, although only a root rotation invalidates a certificate. |
+| Verify on each request | Protects only servers, and fails a call on every old connection. |
+| Both ends repeat the handshake's verification each second | Chosen. A success is cached per certificate and key revision, so a repeat does no public-key work. |
+
+Known gaps: a phase replaces each file atomically but not the set of files, and DTLS media links between relays outlive the retirement.
 
 ## Ticket sealing
 

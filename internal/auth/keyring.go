@@ -31,6 +31,8 @@ type keySnapshot struct {
 	nodeKeys    [][]byte
 	gossipKeys  [][]byte
 	ticketKeys  []ticketKey
+	// connectedPeers is the set of DER certificates that have passed verification on an established connection.
+	connectedPeers sync.Map
 }
 
 // NewKeyring returns a keyring for keys.
@@ -204,5 +206,17 @@ func (k *Keyring) verifyConnection(state tls.ConnectionState) error {
 	if len(state.PeerCertificates) == 0 {
 		return errors.New("peer sent no certificate")
 	}
-	return k.snapshot.Load().verifyCertificate(state.PeerCertificates[0])
+	snapshot, leaf := k.snapshot.Load(), state.PeerCertificates[0]
+	if !state.HandshakeComplete {
+		return snapshot.verifyCertificate(leaf)
+	}
+	// CloseWhenUntrusted repeats this call, so a success is cached until the keys change.
+	if _, isVerified := snapshot.connectedPeers.Load(string(leaf.Raw)); isVerified {
+		return nil
+	}
+	err := snapshot.verifyCertificate(leaf)
+	if err == nil {
+		snapshot.connectedPeers.Store(string(leaf.Raw), struct{}{})
+	}
+	return err
 }

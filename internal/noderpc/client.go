@@ -28,12 +28,14 @@ type Client struct {
 
 // NewClient returns a client that authenticates with tlsConfig.
 func NewClient(tlsConfig *tls.Config) *Client {
+	tlsConfig = tlsConfig.Clone()
+	tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 	return &Client{transport: &http.Transport{
-		TLSClientConfig:     tlsConfig.Clone(),
-		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
-		TLSHandshakeTimeout: connectTimeout,
-		IdleConnTimeout:     idleTimeout,
-		ForceAttemptHTTP2:   true,
+		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return dialWatchedConn(ctx, address, tlsConfig)
+		},
+		IdleConnTimeout:   idleTimeout,
+		ForceAttemptHTTP2: true,
 		// Without a limit, each call that starts before the first handshake ends dials as well.
 		MaxConnsPerHost: 4,
 		HTTP2:           &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: connectTimeout},

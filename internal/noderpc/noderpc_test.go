@@ -77,3 +77,21 @@ func TestEachSideRejectsAnotherDeployment(t *testing.T) {
 		}
 	}
 }
+
+func TestEachSideClosesTheConnectionOfARetiredKey(t *testing.T) {
+	for index, side := range []string{"server", "client"} {
+		t.Run(side, func(t *testing.T) {
+			t.Parallel()
+			keyrings, rotateRoot := authtest.NewRotatableKeyrings(t)
+			address, client := startServer(t, keyrings[0]), NewClient(keyrings[1].GetClientTLSConfig())
+			defer client.Close()
+			if _, err := Call[int, int](t.Context(), client, address, "/double", 1); err != nil {
+				t.Fatal(err)
+			}
+			rotateRoot(keyrings[index])
+			if _, err := Call[int, int](t.Context(), client, address, "/block", 0); err == nil || errors.Is(err, context.DeadlineExceeded) {
+				t.Errorf("err = %v, expected a closed connection", err)
+			}
+		})
+	}
+}

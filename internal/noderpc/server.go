@@ -34,6 +34,7 @@ func NewServer(tlsConfig *tls.Config, handler http.Handler) *http.Server {
 	return &http.Server{
 		Handler:           handler,
 		TLSConfig:         tlsConfig,
+		ConnState:         newConnStateHook(tlsConfig),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * idleTimeout, // The client closes first.
 		// One connection carries a gateway's whole join storm without further TLS handshakes.

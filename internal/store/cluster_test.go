@@ -84,3 +84,18 @@ func TestMisconfiguredClientGetsNoQuorum(t *testing.T) {
 		storetest.RedeemTickets(t, client, tickets[index:index+1], store.ErrNoQuorum)
 	}
 }
+
+func TestEachSideClosesTheConnectionOfARetiredKey(t *testing.T) {
+	for index, side := range []string{"server", "client"} {
+		t.Run(side, func(t *testing.T) {
+			t.Parallel()
+			keyrings, rotateRoot := authtest.NewRotatableKeyrings(t)
+			cluster := storetest.StartCluster(t, keyrings[0], store.Leaderless)
+			client := store.NewClient(store.ClientOptions{Addresses: cluster.Addresses, TLSConfig: keyrings[1].GetClientTLSConfig(), Logger: cluster.Options[0].Logger})
+			go func() { _ = client.Run(t.Context()) }()
+			storetest.WaitUntil(t, "3 connections", func() bool { return client.GetStatus().Connected == [store.ReplicaCount]bool{true, true, true} })
+			rotateRoot(keyrings[index])
+			storetest.WaitUntil(t, "0 connections", func() bool { return client.GetStatus().Connected == [store.ReplicaCount]bool{} })
+		})
+	}
+}

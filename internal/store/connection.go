@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/liverelay/liverelay/internal/auth"
 )
 
 // A connection carries frames over mutual TLS: a 4-byte size and a message. An empty frame is a keepalive.
@@ -85,10 +87,11 @@ func (q *SendQueue) GetDropCount() uint64 {
 }
 
 // exchangeFrames runs a connection until it fails or ctx ends, and closes it. handleMessage owns its argument.
-func exchangeFrames(ctx context.Context, conn *tls.Conn, queue *SendQueue, handleMessage func([]byte) error) error {
+func exchangeFrames(ctx context.Context, conn *tls.Conn, tlsConfig *tls.Config, queue *SendQueue, handleMessage func([]byte) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return readFrames(conn, handleMessage) })
 	group.Go(func() error { return writeFrames(ctx, conn, queue) })
+	go auth.CloseWhenUntrusted(ctx, conn, tlsConfig)
 	<-ctx.Done()
 	conn.NetConn().Close() // tls.Conn.Close would wait to send an alert to a dead peer.
 	return group.Wait()
@@ -162,7 +165,7 @@ func (l *ReplicaLink) MaintainConnection(ctx context.Context) {
 		l.Queue.takeFrames(nil)
 		l.OnDialed(err == nil)
 		if err == nil {
-			err = exchangeFrames(ctx, conn.(*tls.Conn), l.Queue, l.HandleMessage)
+			err = exchangeFrames(ctx, conn.(*tls.Conn), l.TLSConfig, l.Queue, l.HandleMessage)
 		}
 		if ctx.Err() == nil && time.Since(lastWarningTime) > warningInterval {
 			lastWarningTime = time.Now()

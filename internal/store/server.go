@@ -188,7 +188,7 @@ func AcceptConnections(ctx context.Context, group *errgroup.Group, options *Serv
 
 func serveConnection(ctx context.Context, conn net.Conn, options *ServerOptions, queue *SendQueue, handleMessage func([]byte) error) {
 	level := slog.LevelDebug
-	err := exchangeFrames(ctx, tls.Server(conn, options.ServerTLSConfig), queue, func(message []byte) (err error) {
+	err := exchangeFrames(ctx, tls.Server(conn, options.ServerTLSConfig), options.ServerTLSConfig, queue, func(message []byte) (err error) {
 		if err = handleMessage(message); err != nil {
 			level = slog.LevelWarn
 		}
