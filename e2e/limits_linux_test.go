@@ -216,11 +216,14 @@ func (c limitedCluster) exceedRelayConnections(t *testing.T) {
 	if requireNoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)); limit.Cur < udpio.MaxTCPConnections+1000 {
 		t.Skipf("RLIMIT_NOFILE is %d, which is too low for %d connections", limit.Cur, udpio.MaxTCPConnections)
 	}
-	var last net.Conn
-	for range udpio.MaxTCPConnections + 100 {
-		last = dialNode(t, "tcp", c.relay.Config.Relay.Listen, udpio.AppendFramed(nil, []byte{0}))
+	const excessCount = 100
+	var conns []net.Conn
+	for range udpio.MaxTCPConnections + excessCount {
+		conns = append(conns, dialNode(t, "tcp", c.relay.Config.Relay.Listen, udpio.AppendFramed(nil, []byte{0})))
 	}
-	requireClosure(t, last)
+	for _, conn := range conns[:excessCount] {
+		requireClosure(t, conn)
+	}
 }
 
 func (c limitedCluster) exceedSessionCounts(t *testing.T) {

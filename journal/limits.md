@@ -5,7 +5,7 @@ Listing the limits from the code showed three unbounded resources: the shows of 
 track of any number of shows), and a gateway's connections, which stay open for 5 idle minutes.
 
 ## Options
-Only the chosen options were built. The others were rejected by reasoning.
+Only the chosen options and one first version were built. The others were rejected by reasoning.
 
 | Resource | Option | Result |
 |---|---|---|
@@ -15,6 +15,10 @@ Only the chosen options were built. The others were rejected by reasoning.
 | Cache | Max-min fair trimming in the 100 ms tick | Chosen. Nothing is added to the data path, and the overshoot is 100 ms of ingress. |
 | Gateway connections | `netutil.LimitListener` | At 5,000 joins/s, idle connections fill 20,000 slots in 4 s and then block every join. |
 | Gateway connections | Close the longest idle one | Chosen. Its owner pays two more round trips if it later recovers. |
+| Relay TCP connections | Close new ones when full | The first version. One client held all 10,000 with a 1-byte datagram on each every 30 s. |
+| Relay TCP connections | A limit per IP address, or a deadline to authenticate | The first refuses viewers behind a carrier NAT. Against the second, the client reconnects. |
+| Relay TCP connections | Evict those that never authenticated | One session could mark every connection, by restarting over each in turn. |
+| Relay TCP connections | Evict, in FIFO order, those without outbound SRTP or SRTCP for 5 s | Chosen. Only a session's path gets such packets, keepalives included, so the socket layer needs no call from the relay. |
 | Silent sessions | A separate limit | Unnecessary: each holds a slot for 5 of its 30 s. |
 
 ## Findings

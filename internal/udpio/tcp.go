@@ -2,17 +2,17 @@ package udpio
 
 import (
 	"bytes"
+	"container/list"
 	"context"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
 const (
-	// MaxTCPConnections limits the connections that a group accepts.
+	// MaxTCPConnections limits the connections that a group holds. At the limit, a new one evicts one without a session.
 	MaxTCPConnections = 10_000
 	// maxTCPQueueSize and tcpKernelBufferSize together hold about 1.5 s of a 2 Mbit/s show.
 	maxTCPQueueSize     = 128 << 10
@@ -47,6 +47,8 @@ type tcpLink struct {
 	mutex   sync.Mutex
 	queue   []byte
 	isReady chan struct{}
+	// mediaTime is when the latest SRTP or SRTCP packet was sent or dropped.
+	mediaTime time.Time
 }
 
 func newTCPLinks() *tcpLinks {
@@ -87,24 +89,28 @@ func (l *tcpLinks) waitBeforeRetry() {
 }
 
 func (l *tcpLinks) acceptConnections(listener net.Listener, receivers []*Conn) {
-	var openCount atomic.Int32
+	slots := tcpSlots{capacity: MaxTCPConnections}
 	for number := uint32(1); l.ctx.Err() == nil; number++ {
 		conn, err := listener.Accept()
 		if err != nil {
 			l.waitBeforeRetry()
 			continue
 		}
-		if openCount.Load() >= MaxTCPConnections {
+		path := Path{Remote: unmapAddress(conn.RemoteAddr().(*net.TCPAddr).AddrPort()), Link: number, TCP: true}
+		link := l.addLink(path)
+		ctx, cancel := context.WithCancel(l.ctx)
+		slot := slots.acquireSlot(time.Now(), tcpSlot{link, cancel})
+		if slot == nil {
+			cancel()
+			l.links.Delete(path)
 			_ = conn.Close()
 			continue
 		}
-		openCount.Add(1)
-		path := Path{Remote: unmapAddress(conn.RemoteAddr().(*net.TCPAddr).AddrPort()), Link: number, TCP: true}
-		link := l.addLink(path)
 		l.goroutines.Go(func() {
-			link.serveConnection(l.ctx, conn, path, receivers[path.Link%uint32(len(receivers))], tcpIdleTimeout)
+			defer cancel()
+			link.serveConnection(ctx, conn, path, receivers[path.Link%uint32(len(receivers))], tcpIdleTimeout)
 			l.links.Delete(path)
-			openCount.Add(-1)
+			slots.releaseSlot(slot)
 		})
 	}
 }
@@ -135,9 +141,18 @@ func (l *tcpLinks) sendMessage(message message) bool {
 	return l.dialer != nil && l.ctx.Err() == nil && l.dialLink(message.path).enqueueMessage(message)
 }
 
+func (l *tcpLink) hasSession(now time.Time) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return now.Sub(l.mediaTime) < tcpSessionTimeout
+}
+
 func (l *tcpLink) enqueueMessage(message message) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if len(message.data) > 0 && message.data[0]>>6 == 2 { // RTP or RTCP, by RFC 7983.
+		l.mediaTime = time.Now()
+	}
 	if len(l.queue)+len(message.data) > maxTCPQueueSize {
 		return false
 	}
@@ -202,4 +217,51 @@ func readDatagrams(ctx context.Context, conn net.Conn, path Path, receiver *Conn
 			return
 		}
 	}
+}
+
+// tcpSessionTimeout is how long an outbound SRTP or SRTCP packet protects a connection from eviction. A relay sends
+// those only to an authenticated session, with a keepalive every 200 ms, and gives up on a silent viewer after 5 s.
+const tcpSessionTimeout = 5 * time.Second
+
+// tcpSlots limits the accepted connections, and evicts those without a session. It is safe for concurrent use.
+type tcpSlots struct {
+	capacity int
+	mutex    sync.Mutex
+	queue    list.List // Of tcpSlot. The next candidate for eviction is first.
+}
+
+type tcpSlot struct {
+	link            *tcpLink
+	closeConnection context.CancelFunc
+}
+
+// acquireSlot returns nil if every connection carries a session.
+func (s *tcpSlots) acquireSlot(now time.Time, slot tcpSlot) *list.Element {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.queue.Len() == s.capacity && !s.evictConnection(now) {
+		return nil
+	}
+	return s.queue.PushBack(slot)
+}
+
+// evictConnection is a second-chance FIFO: it moves the connections with a session to the back, and closes the first without.
+func (s *tcpSlots) evictConnection(now time.Time) bool {
+	for range s.queue.Len() {
+		element := s.queue.Front()
+		if slot := element.Value.(tcpSlot); !slot.link.hasSession(now) {
+			s.queue.Remove(element)
+			slot.closeConnection()
+			return true
+		}
+		s.queue.MoveToBack(element)
+	}
+	return false
+}
+
+// releaseSlot has no effect on an evicted element.
+func (s *tcpSlots) releaseSlot(element *list.Element) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queue.Remove(element)
 }
