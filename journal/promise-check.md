@@ -62,7 +62,10 @@ read it with `stranded_pct`. `unanswered_pct` still leaves out canceled attempts
 Open:
 - At a load average of 180, the runner's relays (niceness 10) got about 2% of a core each. They sent replies, but 1,038 taps got no frame and 98% of
   attempts had no answer. The run was invalid, and at niceness 0 a run of half the size served every tap. Admission does not measure time in the socket's queue, which may contribute.
-- A child relay's `NodeProof` signs only the transaction ID. An observer of the backbone can replay it for handshake priority, though not for media.
+
+A child relay's `NodeProof` signs only the transaction ID, so an observer of the backbone could replay it without limit for handshake priority, though not for media.
+Signing the parent's ID and a time was rejected: an older parent would take the new child for a viewer, and a new parent would have to accept the old form anyway.
+Each relay now remembers used proofs for 24 hours, which changes no message. A captured proof still gains one handshake per relay per day, or per restart.
 
 ## Changes that authors made to their fault tests
 | Change | As strict? | Action |

@@ -17,6 +17,8 @@ const (
 	maxUnfinishedJoins = 4 * challengeThreshold
 	// A stateless challenge is valid for one to two intervals.
 	challengeInterval = 10 * time.Second
+	// nodeProofRetention is how long a relay refuses a used NodeProof, which has no expiry of its own.
+	nodeProofRetention = 24 * time.Hour
 )
 
 // handleFirstContact handles a join or a probe. Its key is the viewer's own choice, and authorizes nothing.
@@ -46,7 +48,7 @@ func (s *shard) handleJoin(now time.Time, request inboundRequest) *wire.Response
 	if len(request.NodeProof) == 16 && s.relay.options.Keyring.VerifyNodeMessage(request.Transaction[:], [16]byte(request.NodeProof)) {
 		// A child relay serves many viewers, so it takes no slot and has the priority of a resume.
 		kind, queue = kindChild, &s.resumeQueue
-		if !queue.hasRoom(now, maxResumeQueueDelay) {
+		if !queue.hasRoom(now, maxResumeQueueDelay) || !s.relay.redeemNodeProof(now, request.Transaction) {
 			return s.relay.buildRefusal(request.Show, request.Transaction)
 		}
 	} else if refusal := s.checkJoinAdmission(now, request); refusal != nil {
@@ -57,6 +59,13 @@ func (s *shard) handleJoin(now time.Time, request inboundRequest) *wire.Response
 	*queue = append(*queue, s.beginAttempt(now, request, request.ReplyKey, kind, request.Show))
 	s.unfinishedJoinCount++
 	return nil
+}
+
+// redeemNodeProof returns false if the proof of transaction has already started a handshake on this relay.
+func (r *Relay) redeemNodeProof(now time.Time, transaction wire.TransactionID) bool {
+	key := string(transaction[:])
+	// addEntry also fails when the table is full, which must not keep child relays out.
+	return r.usedNodeProofs.addEntry(now, key, true, now.Add(nodeProofRetention)) || !r.usedNodeProofs.getValue(key)
 }
 
 // checkJoinAddress returns the challenge that the join must echo first, or nil.

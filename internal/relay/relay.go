@@ -84,6 +84,7 @@ type Relay struct {
 	metrics         *metrics
 	epochs          epochRegistry
 	webrtc          *webrtcState
+	usedNodeProofs  expiringTable[bool] // By transaction ID.
 
 	// viewerCount is the number of viewer slots in use.
 	viewerCount atomic.Int64

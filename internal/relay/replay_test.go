@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/transport/dtls13"
 	"github.com/liverelay/liverelay/internal/wire"
 )
 
@@ -42,4 +43,21 @@ func TestReplayedRequestDoesNotExtendConsent(t *testing.T) {
 			t.Errorf("%s: %d slots and %d sessions remain, expected none", name, count, len(h.sessions))
 		}
 	}
+}
+
+func TestNodeProofStartsOneHandshake(t *testing.T) {
+	h := newHarness(t, 1)
+	buildChildJoin := func() []byte {
+		request := wire.Request{Kind: wire.KindJoin, Transaction: wire.NewTransactionID(0), Show: testShow, DTLS: dtls13.NewClient(nil).GetHello()}
+		proof := h.deployment.Keyring.SignNodeMessage(request.Transaction[:])
+		request.NodeProof = proof[:]
+		return request.Encode(request.ReplyKey, requestSize)
+	}
+	path, join := h.newPath(), buildChildJoin()
+	for range 2 { // A retransmission gets the cached server flight.
+		h.requireStatus(h.sendDatagram(path, bytes.Clone(join)), wire.StatusOK)
+	}
+	h.advanceTime(handshakeTimeout + time.Second)
+	h.requireStatus(h.sendDatagram(h.newPath(), join), wire.StatusRetryAfter)
+	h.requireStatus(h.sendDatagram(path, buildChildJoin()), wire.StatusOK)
 }
