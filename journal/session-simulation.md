@@ -14,7 +14,7 @@ disks: P1 to P5, P7, the amplification limit and frame order. After the last fau
 | Choice | Reason |
 |---|---|
 | One process per core | Transaction IDs select shards and alternates, so `crypto/rand` must be seeded. `testing/cryptotest` does that without a hook in the product, but only for a whole process. |
-| The store's simulated cluster is in non-test files | Test files cannot be imported, and a separate package would need the cores exported. |
+| The store's simulated cluster is in non-test files | Test files cannot be imported, and a separate package would need 21 identifiers exported, and their fields and methods. A build tag would break a plain `go test ./...`. The linker drops the code: `go tool nm` finds two of its variables in `liverelay`, and none of its functions. |
 | Retry-after derives from the transaction ID | It came from `math/rand`, which cannot be seeded. |
 | 15 frames/s of 100 bytes | A seed takes 37 ms of CPU time (busy machine, `GOGC=400`), a quarter of it in the store. |
 
