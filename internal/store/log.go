@@ -58,6 +58,8 @@ func (c *commit) writeTo(target disk) error {
 		}
 		data = append([]byte(segmentMagic), formatVersion)
 	}
+	maxBlockCount := len(c.records)/maxBlockSize + 2
+	data = slices.Grow(data, len(c.records)+stateSize+maxBlockCount*blockHeaderSize)
 	for records := range slices.Chunk(c.records, maxBlockSize) {
 		data = AppendBlock(data, blockRecords, records)
 	}

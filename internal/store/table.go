@@ -88,6 +88,9 @@ func (t *table) mergeRecords(encoded []byte) {
 // appendPage encodes whole buckets from cursor until it has appended at least minSize bytes.
 // nextCursor is zero after the last bucket.
 func (t *table) appendPage(dst []byte, cursor uint32, minSize int) (page []byte, nextCursor uint32) {
+	// A page exceeds minSize by part of a bucket.
+	tableSize := t.entryCount * recordSize
+	dst = slices.Grow(dst, min(minSize, tableSize)+2*tableSize/len(t.buckets))
 	for initialSize := len(dst); cursor < uint32(len(t.buckets)); cursor++ {
 		if len(dst)-initialSize >= minSize {
 			return dst, cursor
