@@ -141,7 +141,7 @@ func (n *node) checkReadiness() error {
 		return errors.New("draining")
 	}
 	if n.role != config.RoleStore && !n.revocations.IsSynchronized() {
-		return errors.New("fetching revocations: needs all three store replicas, or a running node that has them")
+		return revocation.ErrNotSynchronized
 	}
 	if n.service.checkReadiness == nil {
 		return nil

@@ -2,6 +2,7 @@ package revocation
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -14,7 +15,12 @@ const (
 	// A round copies the lists of fallbackSourceCount members, because any one may have been cut off.
 	fallbackSourceCount = 4
 	fallbackCallTimeout = time.Second
+	// warningRoundCount rounds take at least 10 s, so an ordinary start logs no warning.
+	warningRoundCount = 40
 )
+
+// ErrNotSynchronized tells the operator of a relay or gateway what to do while IsSynchronized is false.
+var ErrNotSynchronized = errors.New("fetching revocations: start all three replicas in store.rpc_addresses; give one that has lost its disk an empty store.directory")
 
 // IsSynchronized reports whether the list holds the revocations from before this process started: those
 // of all of the region's stores, of a majority that are themselves synchronized or, on a relay or gateway
@@ -42,9 +48,12 @@ func (l *List) followStore(ctx context.Context, address string, progress *storeP
 // synchronizeWithoutQuorum returns once the list is synchronized.
 func (l *List) synchronizeWithoutQuorum(ctx context.Context, progress *storeProgress) {
 	var hasSynchronizedMember atomic.Bool
-	for {
+	for round := 1; ; round++ {
 		if waitForDuration(ctx, fallbackDelay); ctx.Err() != nil || l.IsSynchronized() {
 			return
+		}
+		if round%warningRoundCount == 0 {
+			l.options.Logger.Warn("viewers and hosts are refused until the revocations are known", "error", ErrNotSynchronized)
 		}
 		addresses := l.options.ListMemberAddresses()
 		var copies sync.WaitGroup
