@@ -28,6 +28,9 @@ func (s *Sender) startBatch(now time.Duration) {
 	}
 }
 
+// GetHoldEndTime returns the time before which a new frame needs no Poll.
+func (s *Sender) GetHoldEndTime() time.Time { return s.origin.Add(s.batchEndTime) }
+
 // prepareBatch queues the frames that were held, and finds the size to which their datagrams are padded.
 func (s *Sender) prepareBatch(now time.Duration) {
 	s.paddedSize = 0

@@ -45,9 +45,11 @@ func (s *session) leaveAudience() {
 	}
 }
 
-func (a *audience) requestPolls(time.Time) {
+func (a *audience) requestPolls(now time.Time) {
 	a.isNotified.Store(false)
 	for _, session := range a.sessions {
-		session.requestPoll()
+		if !now.Before(session.holdEndTime) {
+			session.requestPoll()
+		}
 	}
 }

@@ -174,7 +174,7 @@ func (c *connection) pollMedia(now time.Time) time.Time {
 	}
 	c.srtpSender.Path, c.srtpSender.Budget = c.path, c.budget
 	deadline := c.sender.Poll(now, c.srtpSender)
-	c.budget = c.srtpSender.Budget
+	c.budget, c.holdEndTime = c.srtpSender.Budget, c.sender.GetHoldEndTime()
 	if c.srtpSender.Err() != nil {
 		c.close(now, wire.StatusUnknownConnection)
 	}

@@ -37,8 +37,10 @@ type peer interface {
 // session is the state that all kinds of peer share. Only its shard's goroutine uses it.
 type session struct {
 	timer timerwheel.Timer[*session]
-	peer  peer
-	shard *shard
+	// holdEndTime is the time before which a new frame needs no poll.
+	holdEndTime time.Time
+	peer        peer
+	shard       *shard
 
 	kind                sessionKind
 	isOpen, isClosed    bool
