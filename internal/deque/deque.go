@@ -1,6 +1,8 @@
 // Package deque provides a FIFO queue with random access that allocates only when it grows.
 package deque
 
+import "github.com/liverelay/liverelay/internal/prefetch"
+
 const minCapacity = 8
 
 // Deque is a ring buffer. The zero value is empty. Pointers to elements are valid until the next
@@ -15,6 +17,16 @@ func (d *Deque[T]) Len() int { return d.length }
 
 // At returns the element at index, where 0 is the oldest. index must be below Len.
 func (d *Deque[T]) At(index int) *T { return &d.elements[(d.head+index)&(len(d.elements)-1)] }
+
+// AddRange adds the memory of count elements from index to set. The range may extend beyond Len.
+func (d *Deque[T]) AddRange(set *prefetch.WorkingSet, index, count int) {
+	if size := len(d.elements); size > 0 {
+		start := (d.head + index) & (size - 1)
+		end := start + min(count, size)
+		prefetch.AddSlice(set, d.elements[start:min(end, size)])
+		prefetch.AddSlice(set, d.elements[:max(end-size, 0)])
+	}
+}
 
 // Reserve makes room for capacity elements.
 func (d *Deque[T]) Reserve(capacity int) {

@@ -45,6 +45,7 @@ func (s *shard) routeDatagram(now time.Time, datagram *udpio.Datagram) {
 			return
 		}
 		if connection := s.connections[id]; connection != nil && connection.state == stateOpen {
+			connection.prefetchForFeedback()
 			connection.handleFeedback(now, datagram)
 		} else {
 			s.countDrop(dropUnknownConnection)

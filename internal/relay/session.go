@@ -6,6 +6,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/auth"
 	"github.com/liverelay/liverelay/internal/cascade"
+	"github.com/liverelay/liverelay/internal/prefetch"
 	"github.com/liverelay/liverelay/internal/timerwheel"
 	"github.com/liverelay/liverelay/internal/udpio"
 	"github.com/liverelay/liverelay/internal/wire"
@@ -32,6 +33,8 @@ type peer interface {
 	// release frees the peer's state. Unless reason is StatusOK, it tells the remote side.
 	release(now time.Time, reason wire.Status)
 	getPath() udpio.Path
+	addPollState(*prefetch.WorkingSet)
+	addFeedbackState(*prefetch.WorkingSet)
 }
 
 // session is the state that all kinds of peer share. Only its shard's goroutine uses it.
@@ -45,6 +48,8 @@ type session struct {
 	kind                sessionKind
 	isOpen, isClosed    bool
 	holdsSlot, isMoving bool
+
+	workingSets workingSets
 
 	feed          *cascade.Feed
 	audience      *audience

@@ -101,13 +101,20 @@ func (s *shard) runStep(now time.Time, datagrams []udpio.Datagram) time.Time {
 
 // pollSessions reports whether more sessions may be due.
 func (s *shard) pollSessions(now time.Time) bool {
+	s.prefetchDueSessions()
 	for range pollBatchSize {
 		timer := s.wheel.PopExpired(now)
 		if timer == nil {
 			return false
 		}
 		session := timer.Value
-		if deadline := session.peer.poll(now); !session.isClosed && !deadline.IsZero() {
+		s.prefetchDueSessions()
+		deadline := session.peer.poll(now)
+		if session.isClosed {
+			continue
+		}
+		session.updateWorkingSets()
+		if !deadline.IsZero() {
 			// A deadline in the past must not starve the handshakes.
 			s.wheel.Schedule(timer, now.Add(max(deadline.Sub(now), 1)))
 		}

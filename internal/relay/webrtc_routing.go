@@ -84,6 +84,7 @@ func (s *shard) routeWebRTCDatagram(now time.Time, datagram *udpio.Datagram) {
 	if session == nil {
 		s.countDrop(dropUnknownConnection)
 	} else if !s.forwardDatagram(session.shard, datagram) {
+		session.prefetchForFeedback()
 		session.transport.HandleDatagram(now, datagram.Path, datagram.Data)
 		session.requestPoll()
 	}

@@ -93,6 +93,17 @@ func (w *Wheel[T]) PopExpired(now time.Time) *Timer[T] {
 	return timer
 }
 
+// PeekExpired returns the next two results of PopExpired, as far as Advance has queued them.
+func (w *Wheel[T]) PeekExpired() (first, second *Timer[T]) {
+	if first = w.expired.next; first == &w.expired {
+		return nil, nil
+	}
+	if first.next == &w.expired {
+		return first, nil
+	}
+	return first, first.next
+}
+
 // Advance queues the timers that are due at now.
 func (w *Wheel[T]) Advance(now time.Time) {
 	for target := int64(now.Sub(w.start) / Resolution); w.tick < target; {

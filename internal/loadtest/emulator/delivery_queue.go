@@ -3,6 +3,7 @@ package emulator
 import (
 	"time"
 
+	"github.com/liverelay/liverelay/internal/prefetch"
 	"github.com/liverelay/liverelay/internal/timerwheel"
 )
 
@@ -39,7 +40,7 @@ func (q *deliveryQueue) popDue(now time.Time) *packet {
 		slot := q.slots[q.tick%deliverySlotCount]
 		for q.index < len(slot) {
 			if q.index+prefetchDistance < len(slot) {
-				prefetchPacket(slot[q.index+prefetchDistance])
+				prefetch.Load(slot[q.index+prefetchDistance])
 			}
 			p := slot[q.index]
 			if q.index++; p.tick <= q.tick {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/prefetch"
 	"github.com/liverelay/liverelay/internal/udpio"
 )
 
@@ -29,7 +30,7 @@ func (p *packet) getData() []byte { return p.buffer[:p.size:p.size] }
 func (w *Worker) allocatePacket() *packet {
 	if count := len(w.freePackets); count > 0 {
 		p := w.freePackets[count-1]
-		prefetchPacket(w.freePackets[max(count-1-prefetchDistance, 0)])
+		prefetch.Load(w.freePackets[max(count-1-prefetchDistance, 0)])
 		w.freePackets = w.freePackets[:count-1]
 		return p
 	}

@@ -1,0 +1,64 @@
+// Package prefetch loads memory into the CPU cache before its use. A viewer's state has left the cache by
+// its next frame, and following its pointers would take one miss after another. See journal/forwarding.md.
+package prefetch
+
+import (
+	"reflect"
+	"unsafe"
+)
+
+const (
+	lineSize = 64
+	// MaxSize is how many bytes of one value are loaded.
+	MaxSize = 21 * lineSize
+	// maxRegions is the capacity of a WorkingSet, which ignores further values.
+	maxRegions = 19
+)
+
+// region is the address of a cache line plus a number of lines. It does not keep its memory alive: a
+// prefetch of any address is harmless.
+type region uintptr
+
+func newRegion(address, size uintptr) region {
+	offset := address % lineSize
+	return region(address - offset + (offset+min(size, MaxSize)+lineSize-1)/lineSize)
+}
+
+// Load starts loading *value.
+func Load[T any](value *T) {
+	loadRegions([]region{newRegion(uintptr(unsafe.Pointer(value)), unsafe.Sizeof(*value))})
+}
+
+// WorkingSet lists the memory that a task will use. Its owner fills it while that memory is in the cache.
+// The zero value is empty.
+type WorkingSet struct {
+	count   int
+	regions [maxRegions]region
+}
+
+// Reset empties the set.
+func (w *WorkingSet) Reset() { w.count = 0 }
+
+// Add adds the value to which pointer points. It ignores nil and anything but a pointer.
+func (w *WorkingSet) Add(pointer any) {
+	if value := reflect.ValueOf(pointer); value.Kind() == reflect.Pointer && !value.IsNil() {
+		w.addRegion(value.Pointer(), value.Type().Elem().Size())
+	}
+}
+
+// AddSlice adds the elements of values to set.
+func AddSlice[T any](set *WorkingSet, values []T) {
+	if len(values) > 0 {
+		set.addRegion(uintptr(unsafe.Pointer(&values[0])), uintptr(len(values))*unsafe.Sizeof(values[0]))
+	}
+}
+
+func (w *WorkingSet) addRegion(address, size uintptr) {
+	if w.count < maxRegions && size > 0 {
+		w.regions[w.count] = newRegion(address, size)
+		w.count++
+	}
+}
+
+// Load starts loading all values in the set.
+func (w *WorkingSet) Load() { loadRegions(w.regions[:w.count]) }
