@@ -172,6 +172,9 @@ func (c *connection) pollMedia(now time.Time) time.Time {
 	if c.isSuperseded && now.Sub(c.lastInputTime) >= supersededTimeout {
 		return time.Time{}
 	}
+	if c.kind == kindChild {
+		c.shard.shortenWakeInterval(now)
+	}
 	c.srtpSender.Path, c.srtpSender.Budget = c.path, c.budget
 	deadline := c.sender.Poll(now, c.srtpSender)
 	c.budget, c.holdEndTime = c.srtpSender.Budget, c.sender.GetHoldEndTime()

@@ -20,6 +20,9 @@ func (s *shard) runMaintenance(now time.Time) {
 		s.nextAccessCheckTime = now.Add(accessCheckInterval)
 		s.closeUnauthorizedSessions(now)
 	}
+	if s.hasHighBitrateStream() {
+		s.shortenWakeInterval(now)
+	}
 	s.overload.decayCounts()
 	s.moveViewers(now)
 }

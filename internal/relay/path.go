@@ -35,6 +35,7 @@ func (c *connection) isPathValidated() bool { return c.budget == math.MaxInt }
 
 // creditPath moves the connection to the request's source and adds the request to that path's budget.
 func (c *connection) creditPath(now time.Time, request inboundRequest) (hasMoved bool) {
+	c.shard.shortenWakeInterval(now)
 	if hasMoved = c.path != request.path; hasMoved {
 		c.path, c.budget, c.pathChangeTime = request.path, 0, now
 	}

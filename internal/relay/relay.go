@@ -35,8 +35,6 @@ const (
 	viewersPerShard = 250
 	// socketBatchSize is the most messages in one recvmmsg or sendmmsg.
 	socketBatchSize = 64
-	// wakeInterval lets a shard's datagrams and timers share one wake-up. See journal/forwarding.md.
-	wakeInterval = 2 * time.Millisecond
 )
 
 // Membership is a *membership.List, or a simulation's replacement.
@@ -104,7 +102,7 @@ func New(options Options) (*Relay, error) {
 	if err := relay.initializeWebRTC(shardCount); err != nil {
 		return nil, err
 	}
-	socketOptions := udpio.Options{Address: options.ListenAddress, BatchSize: socketBatchSize, DisableGSO: options.DisableGSO, WakeInterval: wakeInterval}
+	socketOptions := udpio.Options{Address: options.ListenAddress, BatchSize: socketBatchSize, DisableGSO: options.DisableGSO, WakeInterval: shortWakeInterval}
 	conns, err := udpio.ListenGroup(socketOptions, shardCount, buildSteeringProgram(shardCount))
 	if err != nil {
 		return nil, fmt.Errorf("listen on media address %s: %w", options.ListenAddress, err)
@@ -131,8 +129,8 @@ func (r *Relay) GetAdmissionCounts() (joinCount, resumeCount uint64) {
 // Run serves until ctx ends or a socket fails, and then closes all sessions.
 func (r *Relay) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, shard := range r.shards {
-		group.Go(func() error { return shard.run(ctx) })
+	for index, shard := range r.shards {
+		group.Go(func() error { return shard.run(ctx, r.conns[index]) })
 	}
 	group.Go(func() error {
 		r.publishLoad(ctx)

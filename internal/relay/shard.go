@@ -24,7 +24,6 @@ type task func(now time.Time)
 // datagramConn is a *udpio.Conn, or a test's replacement.
 type datagramConn interface {
 	udpio.Output
-	ReadBatch(deadline time.Time) ([]udpio.Datagram, error)
 	Flush()
 	Wake()
 	Deliver(udpio.Datagram)
@@ -47,6 +46,7 @@ type shard struct {
 	unfinishedJoinCount int
 	nextMaintenanceTime time.Time
 	nextAccessCheckTime time.Time
+	shortWakeEndTime    time.Time
 	readCount           uint
 	// request is reused for parsing.
 	request wire.Request
@@ -63,16 +63,18 @@ func newShard(now time.Time, relay *Relay, conn datagramConn) *shard {
 	}
 }
 
-func (s *shard) run(ctx context.Context) error {
+func (s *shard) run(ctx context.Context, conn *udpio.Conn) error {
 	defer context.AfterFunc(ctx, s.conn.Wake)()
 	defer s.closeSessions()
 	for deadline := time.Now(); ctx.Err() == nil; {
-		datagrams, err := s.conn.ReadBatch(deadline)
+		datagrams, err := conn.ReadBatch(deadline)
 		if err != nil {
 			return err
 		}
-		deadline = s.runStep(time.Now(), datagrams)
-		s.conn.Flush()
+		now := time.Now()
+		deadline = s.runStep(now, datagrams)
+		conn.Flush()
+		conn.SetWakeInterval(s.getWakeInterval(now))
 	}
 	return nil
 }

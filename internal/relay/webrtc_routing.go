@@ -85,6 +85,9 @@ func (s *shard) routeWebRTCDatagram(now time.Time, datagram *udpio.Datagram) {
 		s.countDrop(dropUnknownConnection)
 	} else if !s.forwardDatagram(session.shard, datagram) {
 		session.prefetchForFeedback()
+		if !session.hasConnected || session.kind == kindWHIP {
+			s.shortenWakeInterval(now)
+		}
 		session.transport.HandleDatagram(now, datagram.Path, datagram.Data)
 		session.requestPoll()
 	}

@@ -62,12 +62,13 @@ type Conn struct {
 	sendQueue
 	Counters Counters
 
-	poller    poller
-	address   netip.AddrPort
-	socket    *socket
-	inbox     chan Datagram
-	datagrams []Datagram
-	isWoken   atomic.Bool
+	poller       poller
+	address      netip.AddrPort
+	socket       *socket
+	inbox        chan Datagram
+	datagrams    []Datagram
+	isWoken      atomic.Bool
+	wakeInterval time.Duration
 }
 
 // Listen opens a client socket. A datagram for a TCP path dials that path's remote address.
@@ -91,7 +92,8 @@ func openConn(options Options, config net.ListenConfig, isServer bool) (*Conn, e
 	conn := &Conn{poller: udp, address: unmapAddress(udp.LocalAddr().(*net.UDPAddr).AddrPort()), inbox: make(chan Datagram, 16*options.BatchSize)}
 	conn.socket, err = newSocket(udp, options, isServer && conn.address.Addr().IsUnspecified(), &conn.Counters)
 	if err == nil && options.WakeInterval > 0 {
-		conn.poller, err = conn.socket.moderateWakeups(udp, options.WakeInterval)
+		conn.wakeInterval = options.WakeInterval
+		conn.poller, err = conn.socket.moderateWakeups(udp, &conn.wakeInterval)
 	}
 	if err != nil {
 		return nil, errors.Join(err, udp.Close())
@@ -146,6 +148,9 @@ func (c *Conn) ReadBatch(deadline time.Time) ([]Datagram, error) {
 	}
 	return c.datagrams, nil
 }
+
+// SetWakeInterval replaces an Options.WakeInterval that was set.
+func (c *Conn) SetWakeInterval(interval time.Duration) { c.wakeInterval = interval }
 
 // Wake makes the current or next ReadBatch return without waiting.
 func (c *Conn) Wake() {

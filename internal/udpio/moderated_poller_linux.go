@@ -18,7 +18,7 @@ type moderatedPoller struct {
 	raw      syscall.RawConn
 	socket   int
 
-	interval     time.Duration
+	interval     *time.Duration
 	lastWakeTime time.Time
 	isBusy       bool
 
@@ -28,7 +28,7 @@ type moderatedPoller struct {
 }
 
 // moderateWakeups moves the socket to a moderatedPoller, and closes udp.
-func (s *socket) moderateWakeups(udp *net.UDPConn, interval time.Duration) (poller, error) {
+func (s *socket) moderateWakeups(udp *net.UDPConn, interval *time.Duration) (poller, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, err
@@ -64,13 +64,13 @@ func (p *moderatedPoller) Control(operation func(fd uintptr)) error {
 // sleeps for the rest of the interval.
 func (p *moderatedPoller) Read(tryRead func(fd uintptr) bool) error {
 	if p.isBusy {
-		time.Sleep(p.interval - time.Since(p.lastWakeTime))
+		time.Sleep(*p.interval - time.Since(p.lastWakeTime))
 	}
 	p.tryRead = tryRead
 	waitStartTime := time.Now()
 	err := p.raw.Read(p.readOrArm)
 	p.lastWakeTime = time.Now()
-	p.isBusy = p.lastWakeTime.Sub(waitStartTime) < p.interval/4
+	p.isBusy = p.lastWakeTime.Sub(waitStartTime) < *p.interval/4
 	return err
 }
 

@@ -31,7 +31,7 @@ func newSocket(udp *net.UDPConn, options Options, _ bool, counters *Counters) (*
 	return &socket{udp: udp, link: options.Link, counters: counters}, err
 }
 
-func (s *socket) moderateWakeups(udp *net.UDPConn, _ time.Duration) (poller, error) { return udp, nil }
+func (s *socket) moderateWakeups(udp *net.UDPConn, _ *time.Duration) (poller, error) { return udp, nil }
 
 func (s *socket) attachSteering([]bpf.Instruction) error { return nil }
 
