@@ -126,12 +126,14 @@ func (q *sendQueue) handleSendError(failed message, err error) {
 	case errors.Is(err, syscall.EAGAIN) && isControl && len(q.retries) < maxRetries:
 		failed.data = bytes.Clone(failed.data)
 		q.retries = append(q.retries, failed)
-	case failed.segmentCount > 1 && (errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EINVAL)):
+	case failed.segmentCount > 1 && (errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EMSGSIZE)):
+		// EIO means a device without checksum offload. The other two, by kernel version, mean that one path's
+		// MTU is below the segment size: the kernel fragments only unsegmented sends.
 		var segments []message
 		for segment := range slices.Chunk(failed.data, failed.segmentSize) {
 			segments = append(segments, message{path: failed.path, data: segment, segmentSize: len(segment), segmentCount: 1})
 		}
-		if q.sendMessages(segments) > 0 && q.useGSO {
+		if q.sendMessages(segments) > 0 && q.useGSO && errors.Is(err, syscall.EIO) {
 			q.useGSO = false
 			slog.Warn("UDP GSO is disabled: a segmented send failed and the unsegmented send succeeded", "error", err)
 		}

@@ -45,8 +45,8 @@ func TestQueueCoalescesOnlyValidSegments(t *testing.T) {
 	requireSends(t, &queue, 250, 50, 60, 120)
 }
 
-func TestFailedGSOIsResentUnsegmentedAndDisabled(t *testing.T) {
-	for _, errno := range []syscall.Errno{syscall.EIO, syscall.EINVAL} {
+func TestFailedGSOIsResentUnsegmentedAndDisabledOnlyForTheDevice(t *testing.T) {
+	for errno, expectedGSO := range map[syscall.Errno]bool{syscall.EIO: false, syscall.EINVAL: true, syscall.EMSGSIZE: true} {
 		queue := newSendQueue(&fakeSender{getError: func(m message) error {
 			if m.segmentCount > 1 || m.path.Link == 9 {
 				return errno
@@ -60,8 +60,8 @@ func TestFailedGSOIsResentUnsegmentedAndDisabled(t *testing.T) {
 		}
 		writeMedia(&queue, 1, 100, 100, 50)
 		requireSends(t, &queue, 100, 100, 50)
-		if queue.useGSO {
-			t.Fatalf("%v: GSO is still enabled", errno)
+		if queue.useGSO != expectedGSO {
+			t.Fatalf("%v: useGSO = %v, expected %v", errno, queue.useGSO, expectedGSO)
 		}
 	}
 }
