@@ -31,20 +31,23 @@ type (
 	fieldElement struct{ low, high uint64 }
 )
 
+// vectorGCM has the field order that the assembly requires.
 type vectorGCM struct {
-	// powers is H^16 down to H^1. hashBlocks loads up to 3 more elements, and multiplies them by zero.
-	powers    [powerCount + 3]fieldElement
 	roundKeys [11]block
+	// highestPower is H^17, for a last group of 16 blocks and the block of lengths.
+	highestPower fieldElement
+	// powers is H^16 down to H^1. The assembly loads up to 3 more elements, and multiplies them by zero.
+	powers [powerCount + 3]fieldElement
 }
 
 //go:noescape
 func expandKey(key *[KeySize]byte, roundKeys *[11]block)
 
-// xorKeyStream encrypts source from counter firstCounter+1, and writes the key stream block of
-// firstCounter to firstBlock.
+// cryptAndHash encrypts or decrypts source from counter firstCounter+1, and writes the tag of the
+// ciphertext. state is the hash of additionalSize bytes of additional data.
 //
 //go:noescape
-func xorKeyStream(roundKeys *[11]block, nonce *[nonceSize]byte, firstCounter uint32, firstBlock *block, destination, source []byte)
+func cryptAndHash(gcm *vectorGCM, nonce *[nonceSize]byte, firstCounter uint32, isSealing bool, state *fieldElement, tag *block, destination, source []byte, additionalSize int)
 
 // hashBlocks adds data, padded with zeros to whole blocks, to the hash in state.
 //
@@ -59,7 +62,8 @@ func New(key *[KeySize]byte) (cipher.AEAD, error) {
 	g := &vectorGCM{}
 	expandKey(key, &g.roundKeys)
 	var hashKey, zero block
-	xorKeyStream(&g.roundKeys, &[nonceSize]byte{}, 0, &hashKey, nil, nil)
+	// The tag of an empty message is the key stream block of firstCounter.
+	cryptAndHash(g, &[nonceSize]byte{}, 0, true, &fieldElement{}, &hashKey, nil, nil, 0)
 	// POLYVAL's key is the byte-reversed GHASH key times x. The mask keeps this constant-time.
 	high, low := binary.BigEndian.Uint64(hashKey[:]), binary.BigEndian.Uint64(hashKey[8:])
 	carryMask := -(high >> 63)
@@ -68,6 +72,7 @@ func New(key *[KeySize]byte) (cipher.AEAD, error) {
 		g.powers[index] = power
 		hashBlocks(&g.powers, &power, zero[:])
 	}
+	g.highestPower = power
 	return g, nil
 }
 
@@ -77,9 +82,9 @@ func (*vectorGCM) Overhead() int { return tagSize }
 
 func (g *vectorGCM) Seal(destination, nonce, plaintext, additionalData []byte) []byte {
 	result, output := extendSlice(destination, len(plaintext)+tagSize)
-	ciphertext, tag := output[:len(plaintext)], (*block)(output[len(plaintext):])
-	xorKeyStream(&g.roundKeys, (*[nonceSize]byte)(nonce), 1, tag, ciphertext, plaintext)
-	g.xorHash(tag, additionalData, ciphertext)
+	var state fieldElement
+	hashBlocks(&g.powers, &state, additionalData)
+	cryptAndHash(g, (*[nonceSize]byte)(nonce), 1, true, &state, (*block)(output[len(plaintext):]), output, plaintext, len(additionalData))
 	return result
 }
 
@@ -88,28 +93,16 @@ func (g *vectorGCM) Open(destination, nonce, sealed, additionalData []byte) ([]b
 	if size < 0 {
 		return nil, errAuthentication
 	}
-	// The received tag without the hash must equal the first key stream block.
 	received, expected := block(sealed[size:]), block{}
-	g.xorHash(&received, additionalData, sealed[:size])
 	result, plaintext := extendSlice(destination, size)
-	xorKeyStream(&g.roundKeys, (*[nonceSize]byte)(nonce), 1, &expected, plaintext, sealed[:size])
+	var state fieldElement
+	hashBlocks(&g.powers, &state, additionalData)
+	cryptAndHash(g, (*[nonceSize]byte)(nonce), 1, false, &state, &expected, plaintext, sealed[:size], len(additionalData))
 	if subtle.ConstantTimeCompare(received[:], expected[:]) != 1 {
 		clear(plaintext)
 		return nil, errAuthentication
 	}
 	return result, nil
-}
-
-func (g *vectorGCM) xorHash(tag *block, additionalData, ciphertext []byte) {
-	var state fieldElement
-	var lengths block
-	binary.BigEndian.PutUint64(lengths[:], 8*uint64(len(additionalData)))
-	binary.BigEndian.PutUint64(lengths[8:], 8*uint64(len(ciphertext)))
-	hashBlocks(&g.powers, &state, additionalData)
-	hashBlocks(&g.powers, &state, ciphertext)
-	hashBlocks(&g.powers, &state, lengths[:])
-	binary.BigEndian.PutUint64(tag[:], binary.BigEndian.Uint64(tag[:])^state.high)
-	binary.BigEndian.PutUint64(tag[8:], binary.BigEndian.Uint64(tag[8:])^state.low)
 }
 
 // extendSlice returns slice with size more bytes, and those bytes.

@@ -1,5 +1,6 @@
 //go:build !purego
 
+#include "go_asm.h"
 #include "textflag.h"
 
 // No branch or address depends on a key or on data.
@@ -69,21 +70,132 @@ TEXT ·expandKey(SB), NOSPLIT, $0-16
 	apply(VAESENC, Z20); apply(VAESENC, Z21); apply(VAESENC, Z22); apply(VAESENC, Z23); \
 	apply(VAESENC, Z24); apply(VAESENC, Z25); apply(VAESENCLAST, Z26)
 
-#define XOR_WHOLE(vector, offset) \
-	VPXORQ offset(SI), vector, vector \
-	VMOVDQU64 vector, offset(DI)
+// The hash state is in X11, and the low, middle and high sums of a group's products in Z12, Z13 and Z14.
+#define CLEAR_SUMS \
+	VPXOR X12, X12, X12 \
+	VPXOR X13, X13, X13 \
+	VPXOR X14, X14, X14
 
-#define XOR_PARTIAL(vector, offset) \
+// TAKE_STATE adds the state to the first block of vector, and clears the state.
+#define TAKE_STATE(vector) \
+	VPXORQ Z11, vector, vector \
+	VPXOR X11, X11, X11
+
+// MULTIPLY adds the products of four byte-reversed blocks and the powers at offset(R9) to the sums.
+#define MULTIPLY(vector, offset) \
+	VMOVDQU64 offset(R9), Z31 \
+	VPCLMULQDQ $0x00, Z31, vector, Z28 \
+	VPCLMULQDQ $0x01, Z31, vector, Z29 \
+	VPCLMULQDQ $0x10, Z31, vector, Z30 \
+	VPCLMULQDQ $0x11, Z31, vector, Z31 \
+	VPXORQ Z28, Z12, Z12 \
+	VPTERNLOGD $0x96, Z29, Z30, Z13 \
+	VPXORQ Z31, Z14, Z14
+
+// FOLD is one 64-bit step of Montgomery reduction.
+#define FOLD(lower, upper) \
+	VPCLMULQDQ $0x00, Z27, lower, Z28 \
+	VPSHUFD $0x4e, lower, lower \
+	VPTERNLOGD $0x96, Z28, lower, upper
+
+// REDUCE sets the state to the total of the sums.
+#define REDUCE \
+	FOLD(Z12, Z13) \
+	FOLD(Z13, Z14) \
+	VEXTRACTI64X4 $1, Z14, Y12 \
+	VPXOR Y12, Y14, Y14 \
+	VEXTRACTI128 $1, Y14, X12 \
+	VPXOR X12, X14, X11
+
+// func hashBlocks(powers *[19]fieldElement, state *fieldElement, data []byte)
+TEXT ·hashBlocks(SB), NOSPLIT, $0-40
+	MOVQ powers+0(FP), AX
+	MOVQ state+8(FP), DI
+	MOVQ data_base+16(FP), SI
+	MOVQ data_len+24(FP), CX
+	TESTQ CX, CX
+	JZ done
+	VBROADCASTI32X4 byteReversal<>(SB), Z5
+	MOVQ $0xC200000000000000, BX
+	VPBROADCASTQ BX, Z27
+	VMOVDQU (DI), X11
+
+group:
+	// A group has BX bytes in n blocks, where n is at most 16. R9 points to H^n.
+	MOVL $256, BX
+	CMPQ CX, BX
+	CMOVQLT CX, BX
+	SUBQ BX, CX
+	MOVL $256, R9
+	SUBQ BX, R9
+	ANDQ $-16, R9
+	ADDQ AX, R9
+	CLEAR_SUMS
+	CMPQ BX, $64
+	JLT partial
+
+whole:
+	VMOVDQU64 (SI), Z4
+	VPSHUFB Z5, Z4, Z4
+	TAKE_STATE(Z4)
+	MULTIPLY(Z4, 0)
+	ADDQ $64, SI
+	ADDQ $64, R9
+	SUBQ $64, BX
+	JZ reduce
+	CMPQ BX, $64
+	JGE whole
+
+partial:
+	LOAD_MASK(BX)
+	VMOVDQU8.Z (SI), K1, Z4
+	VPSHUFB Z5, Z4, Z4
+	TAKE_STATE(Z4)
+	MULTIPLY(Z4, 0)
+
+reduce:
+	REDUCE
+	TESTQ CX, CX
+	JNZ group
+	VMOVDQU X11, (DI)
+	VZEROUPPER
+
+done:
+	RET
+
+// XOR_WHOLE applies a key stream vector to 64 bytes, and sets ciphertext to their byte-reversed
+// ciphertext. That is the output if K2 is all ones, and the input if K2 is zero.
+#define XOR_WHOLE(keyStream, ciphertext, offset) \
+	VMOVDQU64 offset(SI), ciphertext \
+	VPXORQ keyStream, ciphertext, Z28 \
+	VMOVDQU64 Z28, offset(DI) \
+	VPXORQ keyStream, ciphertext, K2, ciphertext \
+	VPSHUFB Z5, ciphertext, ciphertext
+
+// PROCESS_PARTIAL encrypts and hashes the next min(CX, 64) bytes.
+#define PROCESS_PARTIAL(keyStream, offset) \
 	LOAD_MASK(CX) \
 	VMOVDQU8.Z offset(SI), K1, Z7 \
-	VPXORQ Z7, vector, vector \
-	VMOVDQU8 vector, K1, offset(DI) \
+	VMOVDQU8.Z keyStream, K1, keyStream \
+	VPXORQ keyStream, Z7, Z28 \
+	VMOVDQU8 Z28, K1, offset(DI) \
+	VPXORQ keyStream, Z7, K2, Z7 \
+	VPSHUFB Z5, Z7, Z7 \
+	TAKE_STATE(Z7) \
+	MULTIPLY(Z7, offset) \
 	SUBQ DX, CX \
 	JZ done
 
-// func xorKeyStream(roundKeys *[11]block, nonce *[12]byte, firstCounter uint32, firstBlock *block, destination, source []byte)
-TEXT ·xorKeyStream(SB), NOSPLIT, $0-80
-	MOVQ roundKeys+0(FP), AX
+#define NEXT_KEY_STREAM \
+	NEXT_COUNTERS(Z0) \
+	NEXT_COUNTERS(Z1) \
+	NEXT_COUNTERS(Z2) \
+	NEXT_COUNTERS(Z3) \
+	ENCRYPT(APPLY_TO_4)
+
+// func cryptAndHash(gcm *vectorGCM, nonce *[12]byte, firstCounter uint32, isSealing bool, state *fieldElement, tag *block, destination, source []byte, additionalSize int)
+TEXT ·cryptAndHash(SB), NOSPLIT, $0-96
+	MOVQ gcm+0(FP), AX
 	VBROADCASTI32X4 0(AX), Z16
 	VBROADCASTI32X4 16(AX), Z17
 	VBROADCASTI32X4 32(AX), Z18
@@ -110,118 +222,66 @@ TEXT ·xorKeyStream(SB), NOSPLIT, $0-80
 	VPADDD laneCounters<>(SB), Z4, Z4
 
 	ENCRYPT(APPLY_TO_1)
-	MOVQ firstBlock+24(FP), AX
-	VMOVDQU X0, (AX)
+	VMOVDQA X0, X15 // The key stream block of the tag.
 
-	MOVQ destination_base+32(FP), DI
-	MOVQ source_base+56(FP), SI
-	MOVQ source_len+64(FP), CX
-	TESTQ CX, CX
-	JZ done
-
-loop:
-	NEXT_COUNTERS(Z0)
-	NEXT_COUNTERS(Z1)
-	NEXT_COUNTERS(Z2)
-	NEXT_COUNTERS(Z3)
-	ENCRYPT(APPLY_TO_4)
+	MOVQ $0xC200000000000000, BX
+	VPBROADCASTQ BX, Z27
+	MOVBLZX isSealing+20(FP), BX
+	NEGL BX
+	KMOVW BX, K2
+	MOVQ state+24(FP), AX
+	VMOVDQU (AX), X11
+	MOVQ gcm+0(FP), AX
+	LEAQ vectorGCM_powers(AX), R9
+	MOVQ destination_base+40(FP), DI
+	MOVQ source_base+64(FP), SI
+	MOVQ source_len+72(FP), CX
+	NEXT_KEY_STREAM
 	CMPQ CX, $256
 	JLE tail
-	XOR_WHOLE(Z0, 0)
-	XOR_WHOLE(Z1, 64)
-	XOR_WHOLE(Z2, 128)
-	XOR_WHOLE(Z3, 192)
+
+loop:
+	XOR_WHOLE(Z0, Z7, 0)
+	XOR_WHOLE(Z1, Z8, 64)
+	XOR_WHOLE(Z2, Z9, 128)
+	XOR_WHOLE(Z3, Z10, 192)
+
+	// The next group's AES is independent of this group's hash, so the processor overlaps them.
+	NEXT_KEY_STREAM
+	CLEAR_SUMS
+	MULTIPLY(Z8, 64)
+	MULTIPLY(Z9, 128)
+	MULTIPLY(Z10, 192)
+	TAKE_STATE(Z7)
+	MULTIPLY(Z7, 0)
+	REDUCE
 	ADDQ $256, SI
 	ADDQ $256, DI
 	SUBQ $256, CX
-	JMP loop
+	CMPQ CX, $256
+	JGT loop
 
 tail:
-	XOR_PARTIAL(Z0, 0)
-	XOR_PARTIAL(Z1, 64)
-	XOR_PARTIAL(Z2, 128)
-	XOR_PARTIAL(Z3, 192)
+	// The last n blocks, 0 to 16, share one reduction with the block of bit lengths.
+	CLEAR_SUMS
+	VMOVQ source_len+72(FP), X7
+	VPINSRQ $1, additionalSize+88(FP), X7, X7
+	VPSLLQ $3, X7, X7
+	ADDQ $240, R9 // H^1
+	MULTIPLY(Z7, 0)
+	LEAQ 15(CX), BX
+	ANDQ $-16, BX
+	SUBQ BX, R9   // H^(n+1)
+	PROCESS_PARTIAL(Z0, 0)
+	PROCESS_PARTIAL(Z1, 64)
+	PROCESS_PARTIAL(Z2, 128)
+	PROCESS_PARTIAL(Z3, 192)
 
 done:
+	REDUCE
+	VPSHUFB X5, X11, X11
+	VPXOR X15, X11, X11
+	MOVQ tag+32(FP), AX
+	VMOVDQU X11, (AX)
 	VZEROUPPER
-	RET
-
-// MULTIPLY adds the state in Z0 to the first of the four blocks in Z4, clears the state, and adds each
-// block's product with its power to the low, middle and high sums in Z1, Z2 and Z3.
-#define MULTIPLY \
-	VPSHUFB Z16, Z4, Z4 \
-	VPXORQ Z0, Z4, Z4 \
-	VPXOR X0, X0, X0 \
-	VMOVDQU64 (R9), Z5 \
-	VPCLMULQDQ $0x00, Z5, Z4, Z6 \
-	VPCLMULQDQ $0x01, Z5, Z4, Z7 \
-	VPCLMULQDQ $0x10, Z5, Z4, Z8 \
-	VPCLMULQDQ $0x11, Z5, Z4, Z9 \
-	VPXORQ Z6, Z1, Z1 \
-	VPTERNLOGD $0x96, Z7, Z8, Z2 \
-	VPXORQ Z9, Z3, Z3
-
-// FOLD is one 64-bit step of Montgomery reduction.
-#define FOLD(lower, upper) \
-	VPCLMULQDQ $0x00, Z17, lower, Z6 \
-	VPSHUFD $0x4e, lower, lower \
-	VPTERNLOGD $0x96, Z6, lower, upper
-
-// func hashBlocks(powers *[19]fieldElement, state *fieldElement, data []byte)
-TEXT ·hashBlocks(SB), NOSPLIT, $0-40
-	MOVQ powers+0(FP), AX
-	MOVQ state+8(FP), DI
-	MOVQ data_base+16(FP), SI
-	MOVQ data_len+24(FP), CX
-	TESTQ CX, CX
-	JZ done
-	VBROADCASTI32X4 byteReversal<>(SB), Z16
-	MOVQ $0xC200000000000000, BX
-	VPBROADCASTQ BX, Z17
-	VMOVDQU (DI), X0
-
-group:
-	// A group has BX bytes in n blocks, where n is at most 16. R9 points to H^n.
-	MOVL $256, BX
-	CMPQ CX, BX
-	CMOVQLT CX, BX
-	SUBQ BX, CX
-	MOVL $256, R9
-	SUBQ BX, R9
-	ANDQ $-16, R9
-	ADDQ AX, R9
-	VPXOR X1, X1, X1
-	VPXOR X2, X2, X2
-	VPXOR X3, X3, X3
-	CMPQ BX, $64
-	JLT partial
-
-whole:
-	VMOVDQU64 (SI), Z4
-	MULTIPLY
-	ADDQ $64, SI
-	ADDQ $64, R9
-	SUBQ $64, BX
-	JZ reduce
-	CMPQ BX, $64
-	JGE whole
-
-partial:
-	LOAD_MASK(BX)
-	VMOVDQU8.Z (SI), K1, Z4
-	MULTIPLY
-
-reduce:
-	FOLD(Z1, Z2)
-	FOLD(Z2, Z3)
-	VEXTRACTI64X4 $1, Z3, Y4
-	VPXOR Y4, Y3, Y3
-	VEXTRACTI128 $1, Y3, X4
-	VPXOR X4, X3, X0
-	TESTQ CX, CX
-	JNZ group
-	VMOVDQU X0, (DI)
-	VZEROUPPER
-
-done:
 	RET

@@ -62,3 +62,19 @@ func BenchmarkSeal(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkSealForManyViewers has a relay's cache misses: the key changes after each 10 packets, and
+// the output is a buffer of 512 packets.
+func BenchmarkSealForManyViewers(b *testing.B) {
+	const viewerCount, packetsPerViewer, outputPacketCount, sealedSize = 6000, 10, 512, 1216
+	var viewers [viewerCount]cipher.AEAD
+	for index := range viewers {
+		viewers[index], _ = New(&[KeySize]byte{byte(index), byte(index >> 8)})
+	}
+	frame, output, nonce := make([]byte, packetsPerViewer*1188), make([]byte, outputPacketCount*sealedSize), make([]byte, 12)
+	for index := 0; b.Loop(); index++ {
+		header := output[index%outputPacketCount*sealedSize:][:12]
+		header[3], nonce[11] = byte(index), byte(index)
+		viewers[index/packetsPerViewer%viewerCount].Seal(header, nonce, frame[index%packetsPerViewer*1188:][:1188], header)
+	}
+}
