@@ -41,3 +41,23 @@ The generator identified a flow by relay and SSRC, so it merged a viewer's sessi
 Starting new flows at each new key is not enough: the server sends before the client has its keys, and goes on sending to the previous session.
 Trial decryption would need to hold those packets. Each session now has its own ports, TCP connections and observer, as in a browser.
 The audit is unchanged, so a repeat within a session, or across two sessions with one key, still counts.
+
+## Two failures of `unanswered_pct`
+Neither is a defect of a relay or a gateway. The metric and its limit are unchanged.
+
+**The SDK soak, 0.169%.** All 42 unanswered attempts were marked `Ignored`. Of these, 41 were on the TCP-only link or had just left it, and one
+was a join's TCP fallback. The emulator reports a TCP datagram as delivered when the client writes it, even if the connection is still dialing,
+in backoff after an outage, or on a link that has gone. So the relay is blamed for requests that it never got. A 100 s variant with 70% TCP-only
+links and more churn gave 21 unanswered of 1,405. With delivery recorded when the segment reaches the relay, it gave 1 of 1,390, and none ignored.
+That one is an artifact of the experiment, which also recorded the late delivery as a retransmission. The emulator still has this error.
+
+**WHEP showtime, 0.119%.** The link model alone was run for the six flights of TCP, TLS and the POST, with a server that takes no time,
+40,000 times per case:
+
+| Link | Share of viewers | Over 3 s, 2 segments per flight | 1 segment per flight | Real gateway |
+|---|---|---|---|---|
+| cell_edge | 5% | 0.99% | 0.86% | 0.85%: 17 of 1,994, all admitted later |
+| cell_weak | 20% | 0.21% | 0.21% | |
+
+Those two links alone give 0.09% of all attempts, so a run on new HTTPS connections misses 0.1% by chance. Two lost SYNs already take 3 s, and
+smaller flights barely help. The failed run's own record was not read.

@@ -50,7 +50,22 @@ round trip. A handshake whose flights all went to one address is accepted as pro
 
 The state goes 3 s after the last DTLS datagram, once the remote has sent valid SRTP or SRTCP. Closing pion's connection at that
 moment yields an encrypted close_notify, which we keep for the end of the session. The cost: a later close_notify from a viewer
-cannot be authenticated, so a viewer that sends no DELETE gets media for 12 s and holds its slot for 30 s. Hosts set `KeepDTLS`.
+cannot be authenticated, so a viewer that sends no DELETE is noticed only by its silence. Hosts set `KeepDTLS`.
+
+## Viewers that leave without DELETE
+
+Such a viewer got media for 12 s and held its slot for 30 s. The SDK's timeout of 5 s would by itself pause working viewers:
+
+| Client | Longest silence, from its source |
+|---|---|
+| pion | 2 s between checks (`defaultKeepaliveInterval`), and RTCP every second |
+| Chromium | 2.5 s between checks (`STRONG_AND_STABLE_WRITABLE_CONNECTION_PING_INTERVAL`) |
+| Firefox | About 5 s between checks (`NR_ICE_CONSENT_TIMER_DEFAULT`) |
+| GStreamer | 25 s between libnice's keepalives (`NICE_AGENT_TIMER_TR_DEFAULT`), and up to 1.5 times 5 s between RTCP reports (`RTP_STATS_MIN_INTERVAL`) |
+
+ffmpeg 9.0.2 has no WHEP input. The relay now sends its own ICE checks after 3 s of silence, which every full agent must answer, and stops the
+media and frees the slot at 5 s. With the relay modified to ignore all other input, all four clients answered within 5 ms each time, for at least
+18 s. A viewer that has never answered a check gets 12 s. Hosts get no such checks. The cost: an outage of only the uplink stops video after 5 s, not 12.
 
 ## Open
 
