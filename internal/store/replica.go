@@ -10,6 +10,8 @@ const (
 	// tickInterval is the period of replica.handleTick. One tick expires one bucket, so a pass over
 	// 1,024 buckets takes about 10 s.
 	tickInterval = 10 * time.Millisecond
+	// maxTicksPerWakeup leaves the interval between polls of a peer unchanged.
+	maxTicksPerWakeup = peerPollTicks
 	// maxCommitMessageBytes bounds the requests and replies that wait for a slow disk: about 1 s of
 	// calls at 100,000 a second, which is past every client's deadline.
 	maxCommitMessageBytes = 8 << 20
@@ -150,6 +152,12 @@ func (r *replica) handleTick(wallTime time.Time) {
 	if r.isCompacting {
 		r.continueCompaction(r.limits.compactionStepSize)
 	}
+}
+
+// canBatchTicks reports whether ticks may run consecutively. Recovery and compaction need evenly spaced
+// ticks, and a batch must scan no more records than one tick does at maxSessionCount.
+func (r *replica) canBatchTicks() bool {
+	return r.phase == phaseVoting && !r.isCompacting && r.table.entryCount*maxTicksPerWakeup <= r.limits.maxSessionCount
 }
 
 func (r *replica) expireBucket(bucketIndex int, wallTime time.Time) {

@@ -125,15 +125,30 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	for {
+	for previousTickCount := 1; ; {
 		select {
 		case <-ticker.C:
-			s.updateReplica(func() { s.replica.handleTick(s.options.Now()) })
+			if tickCount := s.runTicks(); tickCount != previousTickCount {
+				previousTickCount = tickCount
+				ticker.Reset(time.Duration(tickCount) * tickInterval)
+			}
 		case <-ctx.Done():
 			s.options.Listener.Close()
 			return group.Wait()
 		}
 	}
+}
+
+// runTicks runs the tick that is due and, to save wake-ups, the following ones if the replica allows it.
+// It returns their number. See journal/idle-cost.md.
+func (s *Server) runTicks() (tickCount int) {
+	for canContinue := true; canContinue && tickCount < maxTicksPerWakeup; tickCount++ {
+		s.updateReplica(func() {
+			s.replica.handleTick(s.options.Now())
+			canContinue = s.replica.canBatchTicks()
+		})
+	}
+	return tickCount
 }
 
 func (s *Server) updateReplica(update func()) {
