@@ -13,8 +13,21 @@ instruction, and the processor (AMD EPYC, family 26) can do four.
 A multi-buffer version, with one viewer per lane, was not built. A packet has 75 blocks, which fills the lanes without gathering four
 key schedules, and what remains of encryption is a tenth of a relay's time.
 
-The code makes two passes, counter mode and then GHASH, so that each routine is short enough to review. Interleaving them might save
-another 30 ns, under 1% of a packet's cost.
+## One pass
+That version made two passes, counter mode and then GHASH. One routine now hashes each 256 bytes from registers while it encrypts the
+next, reduces the lengths together with the last blocks, and writes the tag. It needs one more power of H, 16 bytes per key.
+
+`go test ./internal/transport/aesgcm -run '^$' -bench Seal -benchtime 150000x`, 101 alternating runs on a busy machine. Each cell is the
+median ns per packet, with the 10th and 90th percentiles.
+
+| | One key | 6,000 keys | Kept |
+|---|---|---|---|
+| Two passes | 203 (172–218) | 231 (192–262) | |
+| One pass | 166 (113–182) | 202 (133–231) | Yes |
+| The same with the multiplications placed between the AES rounds | 166 (140–176) | 199 (167–229) | No: out-of-order execution already overlaps them |
+
+In three alternating profiles of `cost.toml` at `viewers500`, sealing took 6.2, 11.7 and 9.4% of the relay's time with two passes, and 6.4,
+7.5 and 6.3% with one. Each share is only 30 to 60 samples, so the benchmark's 30 to 40 ns, about 1% of a packet's cost, is the better estimate.
 
 ## Safety
 No branch or address depends on secrets. A test compares it with the standard library at every size up to 4,400 bytes, in place and

@@ -44,6 +44,7 @@ func TestEverySizeMatchesTheStandardLibrary(t *testing.T) {
 
 func FuzzMatchesTheStandardLibrary(f *testing.F) {
 	f.Add([]byte("key and nonce"), []byte("plaintext"), []byte("header"))
+	f.Add([]byte("key and nonce"), make([]byte, 1024), make([]byte, 300))
 	f.Fuzz(func(t *testing.T, keyAndNonce, plaintext, additionalData []byte) {
 		var padded [KeySize + 12]byte
 		copy(padded[:], keyAndNonce)
