@@ -59,6 +59,10 @@ Each entry records one decision: the problem, the options and what failed. Its f
 
 - [baseline](baseline.md): the first complete commit and its figures
 - [forwarding](forwarding.md): viewers per core, and the distance to the roofline
+- [send-path](send-path.md): io_uring, zero-copy and AF_XDP against `sendmmsg`
+- [join-cost](join-cost.md): joins, resumes and refusals, and the distance to their rooflines
+- [store-cost](store-cost.md): the same for the ticket store
+- [idle-cost](idle-cost.md): wake-ups of idle nodes
 - [join-storm](join-storm.md): keeping throughput at twice the capacity
 - [crash-herd](crash-herd.md): a herd that moves twice
 - [results](results.md): every scenario run at full scale
