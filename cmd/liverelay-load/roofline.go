@@ -10,11 +10,13 @@ import (
 
 const rooflinePacketCount = 500_000
 
-type rooflineCommand struct{}
+type rooflineCommand struct {
+	Layout roofline.Layout `enum:"same-core,other-core,socket-per-viewer" default:"same-core" help:"How the viewers receive: ${enum}."`
+}
 
-func (*rooflineCommand) Run(ctx context.Context) error {
+func (c *rooflineCommand) Run(ctx context.Context) error {
 	for _, segmentCount := range []int{1, 4, 7, 14, 28} {
-		cost, err := roofline.MeasureCost(segmentCount, rooflinePacketCount)
+		cost, err := roofline.MeasureCost(c.Layout, segmentCount, rooflinePacketCount)
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}

@@ -5,16 +5,12 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"net"
 	"time"
 	"unsafe"
 
 	"golang.org/x/net/ipv4"
 	"golang.org/x/sys/unix"
-
-	"github.com/liverelay/liverelay/internal/loadtest/emulator"
 )
 
 const (
@@ -30,14 +26,15 @@ type viewer struct {
 	address *net.UDPAddr
 }
 
-// newViewers gives each viewer its own loopback address on one socket, as the generator does.
-func newViewers(descriptor int) ([]viewer, error) {
-	local, err := unix.Getsockname(descriptor)
-	if err != nil {
-		return nil, err
-	}
+func getViewerIP(index int) net.IP { return net.IPv4(127, 1, byte(index>>8), byte(index)) }
+
+func newViewers(receivers sockets) ([]viewer, error) {
 	viewers := make([]viewer, viewerCount)
 	for index := range viewers {
+		local, err := unix.Getsockname(receivers[index%len(receivers)])
+		if err != nil {
+			return nil, err
+		}
 		block, err := aes.NewCipher([]byte(rand.Text())[:16])
 		if err != nil {
 			return nil, err
@@ -46,18 +43,18 @@ func newViewers(descriptor int) ([]viewer, error) {
 		if err != nil {
 			return nil, err
 		}
-		viewers[index] = viewer{aead, &net.UDPAddr{IP: net.IPv4(127, 1, byte(index>>8), byte(index)), Port: local.(*unix.SockaddrInet4).Port}}
+		viewers[index] = viewer{aead, &net.UDPAddr{IP: getViewerIP(index), Port: local.(*unix.SockaddrInet4).Port}}
 	}
 	return viewers, nil
 }
 
-func newMessages(segmentCount int) []ipv4.Message {
+func newMessages(count, segmentCount int) []ipv4.Message {
 	option := make([]byte, unix.CmsgSpace(2))
 	header := (*unix.Cmsghdr)(unsafe.Pointer(&option[0]))
 	header.Level, header.Type = unix.SOL_UDP, unix.UDP_SEGMENT
 	header.SetLen(unix.CmsgLen(2))
 	binary.NativeEndian.PutUint16(option[unix.CmsgLen(0):], datagramSize)
-	messages := make([]ipv4.Message, maxBatchPackets/segmentCount)
+	messages := make([]ipv4.Message, count)
 	for index := range messages {
 		messages[index] = ipv4.Message{Buffers: [][]byte{make([]byte, segmentCount*datagramSize)}, OOB: option}
 	}
@@ -66,13 +63,24 @@ func newMessages(segmentCount int) []ipv4.Message {
 
 // MeasureCost forwards at least packetCount packets, segmentCount (1 to 53) in each GSO send. It
 // returns an error unless all of them arrive. Receiving is not timed.
-func MeasureCost(segmentCount, packetCount int) (Cost, error) {
-	receiver, err := emulator.OpenSocket()
-	if err != nil {
-		return Cost{}, fmt.Errorf("open the receiving socket: %w", err)
+func MeasureCost(layout Layout, segmentCount, packetCount int) (Cost, error) {
+	// A round is the sends between two reads.
+	batchSize, roundSize := maxBatchPackets/segmentCount, maxBatchPackets/segmentCount
+	if layout == SocketPerViewer {
+		batchSize, roundSize = 16, viewerCount
 	}
-	defer func() { _ = unix.Close(receiver) }()
-	viewers, err := newViewers(receiver)
+	receivers, closeReceivers, err := openSockets(layout)
+	if err != nil {
+		return Cost{}, err
+	}
+	defer closeReceivers()
+	receiveRound := func() error { return receivers.receiveAll(roundSize * segmentCount) }
+	if layout == OtherCore {
+		var stop func()
+		receiveRound, stop = moveToOtherCore(receiveRound)
+		defer stop()
+	}
+	viewers, err := newViewers(receivers)
 	if err != nil {
 		return Cost{}, err
 	}
@@ -81,11 +89,12 @@ func MeasureCost(segmentCount, packetCount int) (Cost, error) {
 		return Cost{}, err
 	}
 	defer conn.Close()
-	sender, messages := ipv4.NewPacketConn(conn), newMessages(segmentCount)
+	sender, messages := ipv4.NewPacketConn(conn), newMessages(batchSize, segmentCount)
 	packet, nonce := make([]byte, packetSize), make([]byte, 12)
 	var encryptTime, sendTime time.Duration
 	packetIndex := 0
-	for packetIndex < packetCount {
+	isRoundComplete := func() bool { return packetIndex%(roundSize*segmentCount) == 0 }
+	for packetIndex < packetCount || !isRoundComplete() {
 		startTime := time.Now()
 		for index := range messages {
 			target, buffer := viewers[packetIndex/segmentCount%viewerCount], messages[index].Buffers[0][:0]
@@ -106,30 +115,12 @@ func MeasureCost(segmentCount, packetCount int) (Cost, error) {
 		}
 		sendTime += time.Since(sendStartTime)
 		encryptTime += sendStartTime.Sub(startTime)
-		if err := receiveDatagrams(receiver, len(messages)*segmentCount); err != nil {
+		if !isRoundComplete() {
+			continue
+		}
+		if err := receiveRound(); err != nil {
 			return Cost{}, err
 		}
 	}
 	return Cost{float64(encryptTime) / float64(packetIndex), float64(sendTime) / float64(packetIndex)}, nil
-}
-
-func receiveDatagrams(descriptor, count int) error {
-	const timeoutMs = 5000
-	var buffer [2 * datagramSize]byte
-	for receivedCount := 0; receivedCount < count; {
-		size, err := unix.Read(descriptor, buffer[:])
-		switch {
-		case errors.Is(err, unix.EAGAIN):
-			if readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, timeoutMs); readyCount == 0 && err == nil {
-				return fmt.Errorf("received %d datagrams in %d ms, expected %d", receivedCount, timeoutMs, count)
-			}
-		case err != nil:
-			return fmt.Errorf("receive a datagram: %w", err)
-		case size != datagramSize:
-			return fmt.Errorf("received a datagram of %d bytes, expected %d", size, datagramSize)
-		default:
-			receivedCount++
-		}
-	}
-	return nil
 }

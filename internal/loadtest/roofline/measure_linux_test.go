@@ -7,8 +7,10 @@ import (
 
 func TestEveryPacketArrivesAndIsTimed(t *testing.T) {
 	for _, segmentCount := range []int{1, 7, 53} {
-		if cost, err := MeasureCost(segmentCount, 2*viewerCount); err != nil || cost.EncryptNanoseconds <= 0 || cost.SendNanoseconds <= 0 {
-			t.Errorf("MeasureCost(segmentCount = %d) = %+v, %v, expected positive times", segmentCount, cost, err)
+		for _, layout := range []Layout{SocketPerViewer, SameCore, OtherCore} {
+			if cost, err := MeasureCost(layout, segmentCount, 2*viewerCount); err != nil || cost.EncryptNanoseconds <= 0 || cost.SendNanoseconds <= 0 {
+				t.Errorf("MeasureCost(%s, %d) = %+v, %v, expected positive times", layout, segmentCount, cost, err)
+			}
 		}
 	}
 }

@@ -9,6 +9,18 @@ const (
 	packetsPerSecond = 2e6 / 8 / packetSize
 )
 
+// Layout says how the viewers receive. It decides whether the kernel's packet buffers stay in the sender's cache.
+type Layout string
+
+const (
+	// SocketPerViewer gives each viewer a socket in the runtime's poller, and reads after all have had a send.
+	SocketPerViewer Layout = "socket-per-viewer"
+	// SameCore reads one shared socket on the sender's core after each system call.
+	SameCore Layout = "same-core"
+	// OtherCore reads one shared socket on another core, as the generator does.
+	OtherCore Layout = "other-core"
+)
+
 // Cost is the mean time per packet.
 type Cost struct{ EncryptNanoseconds, SendNanoseconds float64 }
 
