@@ -19,5 +19,29 @@ The ranges overlap, and the worst run also waited longest for the host's CPUs. T
 With one shard per 500 viewers, the pinned relay fell behind while it filled, and 95% of its viewers left before the fault, in
 both of two runs. The scenario then measured a herd of 300, and one of those runs passed. Only the sample count showed it.
 
-## Open
-`resume_round_trips` reached 2 in one valid run and two invalid ones (see results.md). Their records were not kept, so the cause is unknown.
+A stall of the host has the same effect: in two of nine later runs on a machine with up to 15% steal time, the herds had 701 and
+4,951 viewers. So read the sample count of `recovery_ms` with every result.
+
+## A resume of two round trips
+`resume_round_trips` reached 2 in one valid run of six, for one resume in about 6,000. The suspects were resumes over TCP, a first
+poll with nothing to send, and a refusal before the admission. All three were wrong.
+
+A failure was too rare to wait for, so a temporary trace printed every resume whose first SRTP packet left more than 3 ms after its
+first reply. It also caught one failure. Times are the kernel's, in ms:
+
+| Time | Direction | Datagrams |
+|---|---|---|
+| 0 | To the viewer | Two copies of the server flight |
+| 33 | To the relay | The viewer's check |
+| 73 | To the viewer | The third copy, padded, and the first media packet |
+
+The padded copy shares a GSO send with the first packet, so that preemption cannot separate them. But it was the *last* copy, and
+the thread lost its CPU between the two sends. Now the padded copy and one media packet go first, then the other copies, then the
+rest of the media. That costs one more send per resume. Padding all copies would have cost about two of the first flight's packets.
+
+| Same machine | Runs | Gaps over 3 ms per run | Longest | Resumes of 2 round trips |
+|---|---|---|---|---|
+| Padded copy last | 6 | 12, 12, 9, 3, 3, 8 | 73 ms | 1 |
+| Padded copy first | 3 | 0, 0, 0 | | 0 |
+
+Without GSO the reply and the packet are still two sends.
