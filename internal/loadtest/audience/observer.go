@@ -181,9 +181,22 @@ func (o *observer) observeRequest(now time.Time, datagram udpio.Datagram, reques
 		}
 		o.exchanges = append(o.exchanges, current)
 	}
-	current.isDelivered = current.isDelivered || !deliveryTime.IsZero()
+	current.isDelivered = current.isDelivered || (!datagram.Path.TCP && !deliveryTime.IsZero())
 	if o.onRequest != nil {
 		o.onRequest(now, current)
+	}
+}
+
+// CaptureTCPDelivery implements emulator.Capturer. It leaves followUpTimes at their lower bounds, because
+// a later time could only lower roundTripCount.
+func (o *observer) CaptureTCPDelivery(data []byte) {
+	request := &o.group.request
+	if request.Parse(data) != nil {
+		return
+	}
+	_, isAttempt := attemptKinds[request.Kind]
+	if current := o.findTransaction(request.Transaction); isAttempt && current != nil {
+		current.isDelivered = true
 	}
 }
 

@@ -25,8 +25,12 @@ type capturedPacket struct {
 	isLost       bool
 }
 
-// observePackets passes packets over a link that takes 10 ms each way.
-func observePackets(packets ...capturedPacket) *observer {
+var testTCPPath = udpio.Path{Remote: testPath.Remote, TCP: true}
+
+func observePackets(packets ...capturedPacket) *observer { return observePath(testPath, packets...) }
+
+// observePath passes packets over a link that takes 10 ms each way.
+func observePath(path udpio.Path, packets ...capturedPacket) *observer {
 	o := &observer{group: &group{Audience: &Audience{startTime: time.Unix(1000, 0)}}, log: &record.Observation{}}
 	for _, packet := range packets {
 		now := o.group.startTime.Add(time.Duration(packet.milliseconds) * time.Millisecond)
@@ -34,7 +38,7 @@ func observePackets(packets ...capturedPacket) *observer {
 		if packet.isLost {
 			deliveryTime = time.Time{}
 		}
-		o.observePacket(now, packet.direction, testPath, packet.data, deliveryTime)
+		o.observePacket(now, packet.direction, path, packet.data, deliveryTime)
 	}
 	return o
 }
@@ -72,6 +76,10 @@ func TestRoundTripsCountRequestsThatPrecedeMedia(t *testing.T) {
 			t.Errorf("%s: %d exchanges, %d approvals and %d round trips, expected 1, 1 and %d",
 				name, len(o.exchanges), len(o.log.Approvals), o.exchanges[0].roundTripCount, test.expected)
 		}
+		// A check over TCP counts from its earliest delivery time, even without a CaptureTCPDelivery.
+		if count := observePath(testTCPPath, test.packets...).exchanges[0].roundTripCount; count != test.expected {
+			t.Errorf("%s: %d round trips over TCP, expected %d", name, count, test.expected)
+		}
 	}
 }
 
@@ -92,6 +100,19 @@ func TestLostReplyCountsAsReply(t *testing.T) {
 	answered := observePackets(request, capturedPacket{11, link.Downlink, encodeApproval(wire.KindResume), true}).exchanges[0]
 	if !ignored.isDelivered || ignored.hasReply || !answered.hasReply {
 		t.Errorf("exchanges = %+v and %+v, expected a reply only to the second", ignored, answered)
+	}
+}
+
+func TestTCPRequestIsDeliveredOnlyWhenItReachesTheRelay(t *testing.T) {
+	request := encodeRequest(wire.KindResume)
+	o := observePath(testTCPPath, capturedPacket{0, link.Uplink, request, false})
+	o.onRequest = func(time.Time, *exchange) { t.Error("the delivery was recorded as a retransmission") }
+	resume := o.exchanges[0]
+	if o.CaptureTCPDelivery(encodeRequest(wire.KindRestart)); resume.isDelivered {
+		t.Error("isDelivered = true before the request reached the relay")
+	}
+	if o.CaptureTCPDelivery(request); !resume.isDelivered || resume.hasReply {
+		t.Errorf("exchange = %+v, expected a delivery without a reply", resume)
 	}
 }
 

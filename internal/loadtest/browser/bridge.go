@@ -175,4 +175,6 @@ func (c bridgeClient) HandleDatagram(_ time.Time, path udpio.Path, data []byte) 
 
 func (bridgeClient) Poll(time.Time, udpio.Output) time.Time                                 { return time.Time{} }
 func (bridgeClient) CapturePacket(time.Time, link.Direction, udpio.Path, []byte, time.Time) {}
-func (bridgeClient) GetRoute(link.Direction, udpio.Path) link.Route                         { return link.Route{} }
+
+func (bridgeClient) CaptureTCPDelivery([]byte)                      {}
+func (bridgeClient) GetRoute(link.Direction, udpio.Path) link.Route { return link.Route{} }

@@ -10,8 +10,11 @@ import (
 // Capturer observes the links of a Device.
 type Capturer interface {
 	// CapturePacket sees each datagram once, as it enters the link. deliveryTime is zero if the
-	// datagram will be dropped. Over TCP it is an estimate.
+	// datagram will be dropped. Over TCP it is a lower bound, and the datagram may never arrive.
 	CapturePacket(now time.Time, direction link.Direction, path udpio.Path, data []byte, deliveryTime time.Time)
+	// CaptureTCPDelivery sees an uplink TCP datagram again when it reaches the server, or when the server
+	// discards it by refusing or closing the connection.
+	CaptureTCPDelivery(data []byte)
 }
 
 // Client is the program on a Device, together with the observer of its links.

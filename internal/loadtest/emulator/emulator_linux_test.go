@@ -24,7 +24,11 @@ type testClient struct {
 	device              *Device
 	attachment          *Interface
 	captured, delivered chan string
+	// tcpDeliveries receives the datagrams of CaptureTCPDelivery.
+	tcpDeliveries chan string
 }
+
+func (c *testClient) CaptureTCPDelivery(data []byte) { c.tcpDeliveries <- string(data) }
 
 func (c *testClient) HandleDatagram(_ time.Time, _ udpio.Path, data []byte) {
 	c.delivered <- string(data)
@@ -63,7 +67,7 @@ func runOnWorker(worker *Worker, function func(now time.Time)) {
 }
 
 func startClient(t *testing.T, worker *Worker, parameters link.Parameters, carrierAddress netip.Addr) *testClient {
-	c := &testClient{t: t, worker: worker, captured: make(chan string, 16), delivered: make(chan string, 16)}
+	c := &testClient{t: t, worker: worker, captured: make(chan string, 16), delivered: make(chan string, 16), tcpDeliveries: make(chan string, 16)}
 	runOnWorker(worker, func(now time.Time) {
 		c.device = worker.NewDevice(c)
 		c.attachment, _ = c.device.AddInterface(now, parameters, 1, carrierAddress)

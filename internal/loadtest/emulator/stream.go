@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/deque"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/timerwheel"
 	"github.com/liverelay/liverelay/internal/transport"
@@ -31,6 +32,8 @@ type stream struct {
 	senders [2]*pump
 	// held is what the client wrote before the handshake finished.
 	held [][]byte
+	// undelivered holds the client's datagrams that have not reached the server. Each is one segment.
+	undelivered deque.Deque[[]byte]
 	// capturedFrames and deliveredFrames split the downlink into datagrams at either end of the link.
 	capturedFrames, deliveredFrames udpio.Deframer
 	// inputTime is when the client dialed, or last received a segment.
@@ -109,7 +112,9 @@ func (s *stream) captureDatagram(now time.Time, direction link.Direction, datagr
 
 func (s *stream) sendDatagram(now time.Time, datagram []byte) {
 	s.captureDatagram(now, link.Uplink, datagram)
-	s.writeSegment(link.Uplink, udpio.AppendFramed(nil, datagram))
+	segment := udpio.AppendFramed(nil, datagram)
+	s.undelivered.PushBack(segment[len(segment)-len(datagram):])
+	s.writeSegment(link.Uplink, segment)
 }
 
 func (s *stream) writeSegment(direction link.Direction, segment []byte) {
@@ -169,8 +174,15 @@ func (s *stream) handleSegment(now time.Time, direction link.Direction, segment 
 		}
 		s.isEstablished, s.held, s.inputTime = true, nil, now
 	case len(segment) == 0 || s.isUnmapped:
+		// After the server's FIN, the server has discarded the remaining datagrams, not the link.
+		for !isUplink && s.undelivered.Len() > 0 {
+			s.capturer.CaptureTCPDelivery(s.undelivered.PopFront())
+		}
 		s.close()
 	case isUplink:
+		if s.isFramed() {
+			s.capturer.CaptureTCPDelivery(s.undelivered.PopFront())
+		}
 		s.senders[link.Downlink].write(segment)
 	case !s.isFramed():
 		s.senders[link.Uplink].write(segment)

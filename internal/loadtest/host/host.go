@@ -205,5 +205,8 @@ func (h *Host) isScored(now time.Time) bool {
 // CapturePacket implements emulator.Client.
 func (*Host) CapturePacket(time.Time, link.Direction, udpio.Path, []byte, time.Time) {}
 
+// CaptureTCPDelivery implements emulator.Client.
+func (*Host) CaptureTCPDelivery([]byte) {}
+
 // GetRoute implements emulator.Client.
 func (*Host) GetRoute(link.Direction, udpio.Path) link.Route { return link.Route{} }
