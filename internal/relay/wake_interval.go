@@ -14,8 +14,9 @@ const (
 	longWakeInterval  = 6 * time.Millisecond
 	// shortWakeDuration covers a first frame on a slow link.
 	shortWakeDuration = time.Second
-	// maxLongWakeBitrate is about a quarter of one 16-packet burst per longWakeInterval.
-	maxLongWakeBitrate = 6_000_000
+	// maxLongWakeBitrate is three quarters of one 2-packet burst per longWakeInterval, which is all that a viewer
+	// behind a shallow buffer gets. See journal/wake-interval.md.
+	maxLongWakeBitrate = 2_500_000
 )
 
 func (s *shard) shortenWakeInterval(now time.Time) { s.shortWakeEndTime = now.Add(shortWakeDuration) }

@@ -3,6 +3,8 @@ package relay
 import (
 	"testing"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
 )
 
 func TestWakeIntervalIsShortOnlyWhileNeeded(t *testing.T) {
@@ -29,6 +31,25 @@ func TestWakeIntervalIsShortOnlyWhileNeeded(t *testing.T) {
 		cause.run()
 		if after := h.getWakeInterval(h.now); before != longWakeInterval || after != shortWakeInterval {
 			t.Errorf("%s: the interval went from %v to %v, expected %v to %v", cause.name, before, after, longWakeInterval, shortWakeInterval)
+		}
+	}
+}
+
+// Behind a shallow buffer a viewer gets 2 packets per wake-up, which is 3.3 Mbit/s at longWakeInterval.
+func TestLongWakeIntervalNeedsAStreamThatFitsTheSmallestBurst(t *testing.T) {
+	const frameRate = 30
+	for bitrate, expected := range map[int]time.Duration{2_000_000: longWakeInterval, 3_000_000: shortWakeInterval} {
+		h := newHarness(t, 10)
+		h.publishKeyframe()
+		h.joinViewer()
+		for range 4 * frameRate {
+			h.advanceTime(time.Second / frameRate)
+			h.publication.AppendFrame(&media.Frame{
+				Track: media.FirstVideoTrack, Data: make([]byte, bitrate/8/frameRate), CaptureTime: h.now.UnixMicro(), ArrivalTime: h.now,
+			})
+		}
+		if actual := h.getWakeInterval(h.now); actual != expected {
+			t.Errorf("the interval at %d bit/s is %v, expected %v", bitrate, actual, expected)
 		}
 	}
 }
