@@ -216,13 +216,22 @@ func (c limitedCluster) exceedRelayConnections(t *testing.T) {
 	if requireNoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)); limit.Cur < udpio.MaxTCPConnections+1000 {
 		t.Skipf("RLIMIT_NOFILE is %d, which is too low for %d connections", limit.Cur, udpio.MaxTCPConnections)
 	}
-	const excessCount = 100
+	const excessCount, relayIdleTimeout = 100, 30 * time.Second
 	var conns []net.Conn
+	startTime := time.Now()
 	for range udpio.MaxTCPConnections + excessCount {
 		conns = append(conns, dialNode(t, "tcp", c.relay.Config.Relay.Listen, udpio.AppendFramed(nil, []byte{0})))
 	}
 	for _, conn := range conns[:excessCount] {
 		requireClosure(t, conn)
+	}
+	if duration := time.Since(startTime); duration >= relayIdleTimeout {
+		t.Errorf("the oldest connections were closed after %v, expected an eviction before the idle timeout of %v", duration, relayIdleTimeout)
+	}
+	newest := conns[len(conns)-1]
+	requireNoError(t, newest.SetReadDeadline(time.Now().Add(100*time.Millisecond)))
+	if _, err := io.Copy(io.Discard, newest); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("reading the newest connection ended with %v, expected it to stay open", err)
 	}
 }
 

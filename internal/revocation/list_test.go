@@ -121,6 +121,7 @@ func TestRevocationNeedsQuorumSurvivesRestartsAndCrossesRegions(t *testing.T) {
 	for _, n := range []*testNode{home[0], home[1], relay} {
 		n.stop()
 	}
+	home[0].options.Directory = t.TempDir() // Every entry must come from the disk of home[1].
 	for _, n := range home {
 		n.start(t)
 	}
@@ -152,8 +153,9 @@ func TestSynchronizationWithoutQuorumNeedsASynchronizedSource(t *testing.T) {
 	survivor := nodes[3]
 	restarted.options = survivor.options
 	restarted.options.ListMemberAddresses = func() []string { return []string{survivor.address} }
-	startAndSynchronize(t, nodes...)
+	startAndSynchronize(t, nodes[:3]...)
 	nodes[0].stop()
+	startAndSynchronize(t, survivor) // It lists no members, so two stores must suffice.
 	identity, entry := makeToken("stolen")
 	requireNoError(t, survivor.Revoke(t.Context(), entry))
 	requireRevocation := func(source string) {
