@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,11 +21,11 @@ import (
 type jwksIssuer struct {
 	signers    []*TokenSigner
 	status     int
-	fetchCount int
+	fetchCount atomic.Int64
 }
 
 func (i *jwksIssuer) RoundTrip(*http.Request) (*http.Response, error) {
-	i.fetchCount++
+	i.fetchCount.Add(1)
 	set := jwkset.JWKSMarshal{Keys: []jwkset.JWKMarshal{{KTY: "unsupported"}}}
 	for _, signer := range i.signers {
 		options := jwkset.JWKOptions{Metadata: jwkset.JWKMetadataOptions{KID: signer.keyID}}
@@ -61,12 +62,12 @@ func TestJWKSRotation(t *testing.T) {
 		checkToken(newSigner, ErrKeyPending)
 		checkToken(newSigner, nil)
 
-		fetchCount := issuer.fetchCount
+		fetchCount := issuer.fetchCount.Load()
 		for index := range 1000 {
 			unknownSigner.keyID = strconv.Itoa(index)
 			checkToken(unknownSigner, ErrKeyPending)
 		}
-		if count := issuer.fetchCount - fetchCount; count != 1 {
+		if count := issuer.fetchCount.Load() - fetchCount; count != 1 {
 			t.Fatalf("1,000 unknown key IDs caused %d fetches, expected 1", count)
 		}
 		advanceTime(time.Minute)
