@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"time"
@@ -62,7 +61,7 @@ func (v *Viewer) drainSocket(ctx context.Context, previous *socket) {
 			return
 		}
 		for _, datagram := range datagrams {
-			v.socket.Load().Deliver(udpio.Datagram{Path: datagram.Path, Data: bytes.Clone(datagram.Data)})
+			v.socket.Load().Deliver(datagram)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"bytes"
 	"math"
 	"time"
 
@@ -35,7 +34,7 @@ func (s *shard) forwardDatagram(owner *shard, datagram *udpio.Datagram) bool {
 	if owner == s {
 		return false
 	}
-	owner.conn.Deliver(udpio.Datagram{Path: datagram.Path, Data: bytes.Clone(datagram.Data)})
+	owner.conn.Deliver(*datagram)
 	return true
 }
 

@@ -90,7 +90,7 @@ func (r *simulatedRelay) receiveDatagram(path udpio.Path, data []byte) {
 		socket := r.process.shards[path.Remote.Port()%simulatedShardCount].conn.(*simulatedSocket)
 		if len(socket.inbox) < socketQueueLength {
 			r.audit.recordRelayInput(r, path, data)
-			socket.Deliver(udpio.Datagram{Path: path, Data: slices.Clone(data)})
+			socket.Deliver(udpio.Datagram{Path: path, Data: data})
 		}
 	}
 }
@@ -146,6 +146,7 @@ func (c *simulatedSocket) AppendDatagram(path udpio.Path, size int) []byte {
 func (c *simulatedSocket) Wake() { c.timer.requestRun(c.relay.GetTime()) }
 
 func (c *simulatedSocket) Deliver(datagram udpio.Datagram) {
+	datagram.Data = slices.Clone(datagram.Data)
 	c.inbox = append(c.inbox, datagram)
 	c.Wake()
 }

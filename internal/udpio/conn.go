@@ -69,6 +69,8 @@ type Conn struct {
 	datagrams    []Datagram
 	isWoken      atomic.Bool
 	wakeInterval time.Duration
+	// batchBuffers back the inbox datagrams of the latest ReadBatch.
+	batchBuffers []*inboxBuffer
 }
 
 // Listen opens a client socket. A datagram for a TCP path dials that path's remote address.
@@ -143,9 +145,7 @@ func (c *Conn) ReadBatch(deadline time.Time) ([]Datagram, error) {
 		return nil, err
 	}
 	c.Counters.ReceivedDatagrams.Add(uint64(len(c.datagrams)))
-	for range len(c.inbox) {
-		c.datagrams = append(c.datagrams, <-c.inbox)
-	}
+	c.drainInbox()
 	return c.datagrams, nil
 }
 
@@ -156,16 +156,6 @@ func (c *Conn) SetWakeInterval(interval time.Duration) { c.wakeInterval = interv
 func (c *Conn) Wake() {
 	if !c.isWoken.Swap(true) {
 		_ = c.poller.SetReadDeadline(time.Unix(1, 0)) // Fails only when closed, which also ends the read.
-	}
-}
-
-// Deliver makes ReadBatch return datagram, and takes ownership of its data. It never blocks.
-func (c *Conn) Deliver(datagram Datagram) {
-	select {
-	case c.inbox <- datagram:
-		c.Wake()
-	default:
-		c.Counters.ReceiveDrops.Add(1)
 	}
 }
 

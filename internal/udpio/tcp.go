@@ -1,7 +1,6 @@
 package udpio
 
 import (
-	"bytes"
 	"container/list"
 	"context"
 	"net"
@@ -206,7 +205,7 @@ func readDatagrams(ctx context.Context, conn net.Conn, path Path, receiver *Conn
 		deadline = time.Now().Add(idleTimeout)
 		// Blocking here applies TCP flow control to the sender instead of dropping its datagram.
 		select {
-		case receiver.inbox <- Datagram{Path: path, Data: bytes.Clone(datagram)}:
+		case receiver.inbox <- Datagram{Path: path, Data: copyToInboxBuffer(datagram)}:
 			receiver.Wake()
 		case <-ctx.Done():
 		}
