@@ -131,7 +131,6 @@ func (r *simulatedRelay) Redeem(request store.RedeemRequest, done func(error)) {
 
 // simulatedSocket drives one shard in place of shard.run.
 type simulatedSocket struct {
-	datagramConn
 	relay  *simulatedRelay
 	shard  *shard
 	timer  wakeTimer
