@@ -55,7 +55,7 @@ func (w *Worker) NewDevice(client Client) *Device {
 }
 
 // StartSession makes further datagrams use new ports and TCP connections, which capturer observes. The
-// earlier ones keep their Capturer.
+// earlier ones keep their Capturer, and deliver nothing more to the client.
 func (d *Device) StartSession(capturer Capturer) {
 	d.sendOutput(time.Now())
 	d.capturer = capturer

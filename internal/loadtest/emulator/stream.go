@@ -186,6 +186,7 @@ func (s *stream) handleSegment(now time.Time, direction link.Direction, segment 
 		s.senders[link.Downlink].write(segment)
 	case !s.isFramed():
 		s.senders[link.Uplink].write(segment)
+	case s.capturer != device.capturer: // The client no longer reads an earlier session's connection.
 	default:
 		s.inputTime = now
 		device.RequestPoll()

@@ -65,3 +65,25 @@ func TestDatagramThatTheServerDiscardsCountsAsDelivered(t *testing.T) {
 	conn.Close()
 	requireNext(t, client.tcpDeliveries, "request")
 }
+
+func TestEarlierSessionsConnectionIsCapturedAndDropped(t *testing.T) {
+	listener, path := listenTCP(t)
+	client := startClient(t, startWorker(t), link.Parameters{}, netip.Addr{})
+	openSession := func() net.Conn {
+		runOnWorker(client.worker, func(time.Time) {
+			client.device.StartSession(new(*client))
+			udpio.WriteDatagram(client.device, path, []byte("request"))
+		})
+		conn, err := listener.Accept()
+		requireNoError(t, err)
+		t.Cleanup(func() { conn.Close() })
+		return conn
+	}
+	for index, conn := range []net.Conn{openSession(), openSession()} {
+		text := [...]string{"old", "new"}[index]
+		_, err := conn.Write(udpio.AppendFramed(nil, []byte(text)))
+		requireNoError(t, err)
+		requireNext(t, client.captured, text)
+	}
+	requireNext(t, client.delivered, "new")
+}
