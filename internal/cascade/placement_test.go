@@ -42,6 +42,33 @@ func TestAlternatesFollowSpareCapacity(t *testing.T) {
 	}
 }
 
+func TestPreviousRelayYieldsOnlyWithinPlacementRules(t *testing.T) {
+	for name, test := range map[string]struct {
+		otherViewerCount int
+		isOtherOrigin    bool
+		expectedIndex    int
+	}{
+		"other is more loaded":  {10, false, 1},
+		"other is at its limit": {simulatedCapacity / 2, false, 0},
+		"other is the origin":   {0, true, 0},
+	} {
+		members, gateway := makeMembers(0, 2), &node{}
+		members[1].ViewerCount = test.otherViewerCount
+		gateway.snapshot.Store(membership.NewSnapshot(slices.Clone(members), 1))
+		placer := newPlacer(gateway)
+		if test.isOtherOrigin {
+			placer.updateHint(time.Now(), testShow, func(hint *showHint) {
+				hint.record.Origin.Relay, hint.record.Generation, hint.record.expiry = members[1].ID, 1, time.Now().Add(time.Hour)
+			})
+		}
+		for seed := range uint64(50) {
+			if first := placer.PickViewerRelays(testShow, seed, members[0].ID)[0]; first.ID != members[test.expectedIndex].ID {
+				t.Fatalf("%s, seed %d: first relay = %s, expected %s", name, seed, first.Name, members[test.expectedIndex].Name)
+			}
+		}
+	}
+}
+
 func TestPlaceViewerInSmallRegion(t *testing.T) {
 	for name, test := range map[string]struct {
 		edit     func(self, other *membership.Member)
@@ -77,7 +104,7 @@ func TestGatewayPicksOriginOnlyRelaysForHostsAndOriginLastForViewers(t *testing.
 		origin.startHost(testShow, false)
 		time.Sleep(time.Millisecond)
 		for seed := range uint64(50) {
-			if relays := placer.PickViewerRelays(testShow, seed); len(relays) != 3 || relays[2].ID != origin.member.ID {
+			if relays := placer.PickViewerRelays(testShow, seed, 0); len(relays) != 3 || relays[2].ID != origin.member.ID {
 				t.Fatalf("seed %d: relays = %v, expected the origin last", seed, relays)
 			}
 		}

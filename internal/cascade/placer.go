@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/membership"
+	"github.com/liverelay/liverelay/internal/wire"
 )
 
 // maxPickedRelays is how many relays a gateway is given to try.
@@ -45,10 +46,15 @@ func newPlacer(members Membership) *Placer {
 }
 
 // PickViewerRelays returns up to 4 relays with room for a viewer of show, in the order to try them.
-// It returns none if the region is full.
-func (p *Placer) PickViewerRelays(show string, seed uint64) []membership.Member {
+// It returns none if the region is full. previous is the relay of the viewer's last session, which it may
+// be unable to reach. That relay yields to the next, unless the next is the origin or at its load limit.
+func (p *Placer) PickViewerRelays(show string, seed uint64, previous wire.RelayID) []membership.Member {
 	request := p.makePlacement(time.Now(), show, seed)
-	return copyMembers(request.pickTargets(maxPickedRelays))
+	relays := request.pickTargets(maxPickedRelays)
+	if len(relays) > 1 && relays[0].ID == previous && relays[1].ID != request.origin && request.isBelowLimit(relays[1]) {
+		relays[0], relays[1] = relays[1], relays[0]
+	}
+	return copyMembers(relays)
 }
 
 // PickOrigins returns up to 4 relays for the host of show, in the order to try them. The order is the

@@ -95,6 +95,9 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
+	if e.protocol == signaling.WHEP {
+		e.previousRelays.setRelay(&creation, session.relay.ID)
+	}
 	writer.Header().Set("Location", request.URL.Path+"/"+formatSessionName(session.relay.ID, session.Key))
 	writer.Header().Set("Accept-Patch", signaling.FragmentMediaType)
 	writeDescription(writer, http.StatusCreated, signaling.SDPMediaType, session.Local, offer.BuildAnswer)
@@ -120,7 +123,7 @@ func (g *gateway) deferSession(relays []membership.Member, request *signaling.Cr
 
 func (e *endpoint) pickRelays(creation *signaling.CreateSessionRequest, avoidedRelay wire.RelayID) []membership.Member {
 	if e.protocol == signaling.WHEP {
-		return e.failures.moveFailedLast(e.Placer.PickViewerRelays(creation.Show, rand.Uint64()), avoidedRelay)
+		return e.failures.moveFailedLast(e.Placer.PickViewerRelays(creation.Show, rand.Uint64(), e.previousRelays.getRelay(creation)), avoidedRelay)
 	}
 	relays := e.failures.moveFailedLast(e.Placer.PickOrigins(creation.Show), avoidedRelay)
 	if creation.Standby && len(relays) > 1 {

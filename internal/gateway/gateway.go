@@ -22,7 +22,7 @@ import (
 
 // Placer orders the relays to try for a new session. *cascade.Placer implements it.
 type Placer interface {
-	PickViewerRelays(show string, seed uint64) []membership.Member
+	PickViewerRelays(show string, seed uint64, previous wire.RelayID) []membership.Member
 	PickOrigins(show string) []membership.Member
 }
 
@@ -49,6 +49,8 @@ type gateway struct {
 	offerSlots chan struct{}
 	failures   failureTable
 	failovers  prometheus.Counter
+	// previousRelays is only a hint: any gateway can serve any offer.
+	previousRelays previousRelayCache
 }
 
 // NewServer returns the gateway's HTTP server. The caller sets TLSConfig and starts it.

@@ -36,9 +36,12 @@ type testGateway struct {
 	deletedKeys chan string
 }
 
-func (g *testGateway) getMembers() []membership.Member                     { return g.relays }
-func (g *testGateway) PickViewerRelays(string, uint64) []membership.Member { return g.relays }
-func (g *testGateway) PickOrigins(string) []membership.Member              { return g.relays }
+func (g *testGateway) getMembers() []membership.Member        { return g.relays }
+func (g *testGateway) PickOrigins(string) []membership.Member { return g.relays }
+
+func (g *testGateway) PickViewerRelays(_ string, _ uint64, previous wire.RelayID) []membership.Member {
+	return new(failureTable).moveFailedLast(g.relays, previous)
+}
 
 func newTestGateway(t *testing.T, regions ...wire.Region) *testGateway {
 	g := &testGateway{Deployment: authtest.New(t), t: t, deletedKeys: make(chan string, 8)}
@@ -173,6 +176,22 @@ func TestStandbyAndAvoidSelectAnotherRelay(t *testing.T) {
 	for _, order := range [][]membership.Member{standbyOrder, avoidingOrder, e.pickRelays(&signaling.CreateSessionRequest{}, 0)} {
 		if len(order) != 2 || order[0].Name != "second" {
 			t.Errorf("order = %v, expected the first relay last", order)
+		}
+	}
+}
+
+func TestRepeatedViewerOfferSelectsAnotherRelay(t *testing.T) {
+	g := newTestGateway(t)
+	g.addRelay("first", admitSession)
+	g.addRelay("second", admitSession)
+	offer := signaling.BuildOffer(signaling.WHEP, testTransport, signaling.NewOfferParameters())
+	for _, show := range []string{"demo", "other"} {
+		authorization := "Bearer " + g.SignToken(show, auth.RoleViewer)
+		for index, expectedKey := range []string{"first", "second", "first"} {
+			response := g.sendRequest("POST", "/v1/shows/"+show+"/whep", offer, "Authorization", authorization)
+			if location := response.Header().Get("Location"); !strings.HasSuffix(location, "-"+expectedKey) {
+				t.Errorf("show %s, offer %d: Location %q, body %q, expected a session at %s", show, index, location, response.Body, expectedKey)
+			}
 		}
 	}
 }
