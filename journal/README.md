@@ -64,6 +64,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [join-cost](join-cost.md): joins, resumes and refusals, and the distance to their rooflines
 - [store-cost](store-cost.md): the same for the ticket store
 - [idle-cost](idle-cost.md): wake-ups of idle nodes
+- [show-cost](show-cost.md): allocations and CPU time of ingest and of pulling a show
 - [join-storm](join-storm.md): keeping throughput at twice the capacity
 - [crash-herd](crash-herd.md): a herd that moves twice
 - [results](results.md): every scenario run at full scale

@@ -46,10 +46,17 @@ The audit is unchanged, so a repeat within a session, or across two sessions wit
 Neither is a defect of a relay or a gateway. The metric and its limit are unchanged.
 
 **The SDK soak, 0.169%.** All 42 unanswered attempts were marked `Ignored`. Of these, 41 were on the TCP-only link or had just left it, and one
-was a join's TCP fallback. The emulator reports a TCP datagram as delivered when the client writes it, even if the connection is still dialing,
-in backoff after an outage, or on a link that has gone. So the relay is blamed for requests that it never got. A 100 s variant with 70% TCP-only
+was a join's TCP fallback. The emulator reported a TCP datagram as delivered when the client wrote it, even if the connection was still dialing,
+in backoff after an outage, or on a link that had gone. So the relay was blamed for requests that it never got. A 100 s variant with 70% TCP-only
 links and more churn gave 21 unanswered of 1,405. With delivery recorded when the segment reaches the relay, it gave 1 of 1,390, and none ignored.
-That one is an artifact of the experiment, which also recorded the late delivery as a retransmission. The emulator still has this error.
+That one is an artifact of the experiment, which also recorded the late delivery as a retransmission.
+
+The emulator now reports each uplink datagram a second time, when its segment reaches the relay, and only that marks a TCP request as delivered.
+On the same variant, one run each, `unanswered_pct` went from 1.66 of 1,384 attempts to 0 of 1,464, and `resume_round_trips` stayed at 1. The soak
+was not repeated. Two rules keep the metrics as strict, and a separate model review of the change agreed:
+
+- A request that is lost because the relay refuses or closes the connection counts as delivered.
+- Round trips still use the write time plus half an RTT. That is the earliest possible delivery, and a later time could only lower the count.
 
 **WHEP showtime, 0.119%.** The link model alone was run for the six flights of TCP, TLS and the POST, with a server that takes no time,
 40,000 times per case:

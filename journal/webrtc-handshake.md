@@ -70,4 +70,4 @@ media and frees the slot at 5 s. With the relay modified to ignore all other inp
 ## Open
 
 WebRTC datagrams carry no shard selector, so most of a viewer's feedback, and of a host's media, is copied to the owning shard.
-Placing the session on the shard that the kernel chooses would avoid that. We have not measured the cost.
+Placing the session on the shard that the kernel chooses would avoid that. [show-cost](show-cost.md) has the cost for hosts.
