@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"sync/atomic"
@@ -13,6 +14,8 @@ import (
 	"github.com/liverelay/liverelay/internal/media/source"
 	"github.com/liverelay/liverelay/internal/publisher"
 	"github.com/liverelay/liverelay/internal/signaling"
+	"github.com/liverelay/liverelay/internal/transport/rtcpeer"
+	"github.com/liverelay/liverelay/internal/udpio"
 )
 
 // stallingSource has no frames from when isStalled is set until the next connection.
@@ -61,4 +64,29 @@ func TestPublisherEndsOnlyIfAnotherHostReplacesIt(t *testing.T) {
 		t.Fatalf("Publish of the replaced host = %v, expected HTTP 410", err)
 	}
 	requireContains(t, err.Error(), "a later host has replaced this one")
+}
+
+// A paused origin reads the first frame of an abandoned connection after its host has reconnected.
+func TestPublisherSurvivesLateFirstFrameOfEarlierConnection(t *testing.T) {
+	t.Parallel()
+	regions := []localcluster.Region{{Name: localcluster.DefaultRegion, RelayCount: 1, GatewayCount: 1}}
+	show := mediaShow{t, startCluster(t, localcluster.Options{Regions: regions}), "late"}
+	url, token := show.getEndpoint(signaling.WHIP)
+	conn, err := udpio.Listen(udpio.Options{})
+	requireNoError(t, err)
+	defer conn.Close()
+	ctx, listFrames := newContext(t), show.startViewer()
+	earlier, err := publisher.Connect(ctx, publisher.Options{URL: url, Token: token, Sources: []source.Source{source.NewDemo()}, Wake: conn.Wake, SilenceTimeout: waitTimeout})
+	requireNoError(t, err)
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		cancel(publisher.Publish(ctx, publisher.Options{URL: url, Token: token, Sources: []source.Source{source.NewDemo()}, SilenceTimeout: waitTimeout}))
+	}()
+	waitForFrames(t, listFrames, media.FirstVideoTrack, 1)
+
+	// The relay closes the earlier connection once Publish has reconnected.
+	if err := udpio.Drive(ctx, conn, earlier); !errors.Is(err, rtcpeer.ErrClosedByRemote) {
+		t.Fatalf("earlier connection = %v, Publish = %v; expected Publish to replace it", err, context.Cause(ctx))
+	}
+	waitForFrames(t, listFrames, media.FirstVideoTrack, len(listFrames(media.FirstVideoTrack))+15)
 }

@@ -16,8 +16,8 @@ func TestCacheLimitCoversStandbyHosts(t *testing.T) {
 		origin.mutex.Lock()
 		origin.options.MaxCacheSize = maxFrameCount * frameSize
 		origin.mutex.Unlock()
-		origin.Publish(testShow, false)
-		standby := origin.Publish(testShow, true)
+		origin.Publish(testShow, false, time.Now())
+		standby := origin.Publish(testShow, true, time.Now())
 		var buffers []weak.Pointer[byte]
 		for index := range 10 * maxFrameCount {
 			data := make([]byte, frameSize)

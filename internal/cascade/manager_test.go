@@ -173,11 +173,26 @@ func TestStandbyTakesOverAndYields(t *testing.T) {
 		publication.Close()
 		time.Sleep(5 * time.Second)
 		viewers.checkPlayback("host left", secondary, 500*time.Millisecond)
-		silent := secondary.Publish(testShow, false)
+		silent := secondary.Publish(testShow, false, time.Now())
 		time.Sleep(10 * time.Second)
 		viewers.checkPlayback("host without media", secondary, 4*time.Second)
 		if standby.IsReplaced() || !silent.IsReplaced() {
 			t.Errorf("IsReplaced = %v for the standby and %v for the silent host", standby.IsReplaced(), silent.IsReplaced())
+		}
+	})
+}
+
+func TestOnlyLaterOfferReplacesHostPermanently(t *testing.T) {
+	runFleet(t, 3, []int{3, 3}, func(t *testing.T, f *fleet) {
+		for offset, expected := range map[time.Duration]bool{-time.Second: true, time.Second: false} {
+			offerTime := time.Now()
+			first := f.regions[0][0].Publish(testShow, false, offerTime)
+			time.Sleep(2 * time.Second)
+			f.regions[1][0].Publish(testShow, false, offerTime.Add(offset))
+			time.Sleep(10 * time.Second)
+			if !first.IsReplaced() || first.MayReconnect() != expected {
+				t.Errorf("offer time offset %v: IsReplaced = %v, MayReconnect = %v; expected true, %v", offset, first.IsReplaced(), first.MayReconnect(), expected)
+			}
 		}
 	})
 }
@@ -199,7 +214,7 @@ func TestNewHostExceedsGenerationOfOriginWithFastClock(t *testing.T) {
 
 func TestSilentHostCausesNoReparentingAndIdleFeedsStop(t *testing.T) {
 	runFleet(t, 2, []int{12}, func(t *testing.T, f *fleet) {
-		publication := f.regions[0][0].Publish(testShow, false)
+		publication := f.regions[0][0].Publish(testShow, false, time.Now())
 		viewers := startObservers(f.regions[0][1:]...)
 		time.Sleep(time.Minute)
 		for n, viewer := range viewers {

@@ -24,9 +24,10 @@ const (
 
 // Publication is one host connection at its origin. It is safe for concurrent use.
 type Publication struct {
-	feed                            *Feed
-	isReplaced, isReplacedByStandby atomic.Bool
-	stopWorker                      context.CancelFunc
+	feed                     *Feed
+	offerTime                int64 // In Unix microseconds.
+	isReplaced, mayReconnect atomic.Bool
+	stopWorker               context.CancelFunc
 
 	// mutex is taken after Manager.mutex and before the stream's.
 	mutex sync.Mutex
@@ -43,11 +44,11 @@ type Publication struct {
 
 // Publish makes this relay the origin of show, and replaces the show's previous host on any relay. A
 // standby becomes the source only while no other source delivers, and yields to every later host.
-// Publish blocks for one directory lookup, at most 100 ms.
-func (m *Manager) Publish(show string, standby bool) *Publication {
+// Publish blocks for one directory lookup, at most 100 ms. offerTime is when the host's session was created.
+func (m *Manager) Publish(show string, standby bool, offerTime time.Time) *Publication {
 	m.mutex.Lock()
 	feed := m.getOrCreateFeed(time.Now(), feedKey{show: show})
-	publication := &Publication{feed: m.holdFeed(feed, &feed.hostCount), inactiveSince: time.Now()}
+	publication := &Publication{feed: m.holdFeed(feed, &feed.hostCount), offerTime: offerTime.UnixMicro(), inactiveSince: time.Now()}
 	m.mutex.Unlock()
 	select {
 	case <-feed.answered:
@@ -76,7 +77,7 @@ func (m *Manager) activatePublication(now time.Time, feed *feedState, publicatio
 	feed.record = cachedRecord{originRecord{
 		Show: feed.show, Generation: media.Generation(firstPosition), PositionLimit: firstPosition + positionMargin,
 		Origin: m.self, OriginName: self.Name, MediaAddress: getInternalAddress(&self), BackboneAddress: getBackboneAddress(&self),
-		Standby: publication == feed.standby,
+		Standby: publication == feed.standby, OfferTime: publication.offerTime,
 	}, now.Add(recordLifetime)}
 	if feed.active != publication {
 		m.deactivatePublication(now, feed)
@@ -95,7 +96,7 @@ func (m *Manager) deactivatePublication(now time.Time, feed *feedState) {
 	}
 	feed.active = nil
 	if publication != feed.standby {
-		publication.isReplacedByStandby.Store(feed.record.Standby)
+		publication.mayReconnect.Store(feed.record.yieldsTo(publication.offerTime))
 		publication.isReplaced.Store(true)
 	}
 	publication.mutex.Lock()
@@ -132,11 +133,11 @@ func (p *Publication) TakeKeyframeRequest(track media.Track) bool {
 	return p.generation != 0 && p.feed.Stream.TakeKeyframeRequest(track)
 }
 
-// IsReplaced reports whether a later host has taken over, so that this connection should be closed.
+// IsReplaced reports whether another host has taken over, so that this connection should be closed.
 func (p *Publication) IsReplaced() bool { return p.isReplaced.Load() }
 
-// IsReplacedByStandby reports whether that host is a standby, which yields if this host reconnects.
-func (p *Publication) IsReplacedByStandby() bool { return p.isReplacedByStandby.Load() }
+// MayReconnect reports whether that host is a standby or made an earlier offer, so that this host should return.
+func (p *Publication) MayReconnect() bool { return p.mayReconnect.Load() }
 
 // Close ends the show's generation if this publication is still its source. Later calls do nothing.
 func (p *Publication) Close() {

@@ -36,6 +36,14 @@ type originRecord struct {
 	BackboneAddress netip.AddrPort `json:"backbone_address"`
 	Ended           bool           `json:"ended,omitempty"`
 	Standby         bool           `json:"standby,omitempty"`
+	// OfferTime is in Unix microseconds. It is 0 if the record has passed through an older node.
+	OfferTime int64 `json:"offer_time_us,omitempty"`
+}
+
+// yieldsTo reports whether the host with offerTime, which this record has replaced, should reconnect. An origin
+// that was paused can start a generation from the queued frames of a connection that the same host has abandoned.
+func (r *originRecord) yieldsTo(offerTime int64) bool {
+	return r.Standby || (r.OfferTime != 0 && r.OfferTime < offerTime)
 }
 
 // compareVersion orders the host connections of a show.

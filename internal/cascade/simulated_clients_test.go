@@ -17,7 +17,7 @@ const (
 
 // startHost publishes 30 frames a second with a 2 s GOP. Each frame's data is the origin's name.
 func (n *node) startHost(show string, standby bool) *Publication {
-	publication := n.Publish(show, standby)
+	publication := n.Publish(show, standby, time.Now())
 	n.fleet.workers.Go(func() {
 		for index := 0; n.ctx.Err() == nil; index++ {
 			publication.AppendFrame(&media.Frame{

@@ -86,7 +86,7 @@ func newHarness(tb testing.TB, capacity int) *harness {
 		GetAccessStatus: func(auth.Identity, string) wire.Status { return h.accessStatus },
 		GetWallTime:     func() time.Time { return h.now }, Registerer: prometheus.NewRegistry(), Logger: logger,
 	}))
-	h.shard, h.publication = relay.shards[0], manager.Publish(testShow, false)
+	h.shard, h.publication = relay.shards[0], manager.Publish(testShow, false, time.Now())
 	h.output = &capturingConn{datagramConn: h.conn, sent: map[udpio.Path][][]byte{}}
 	h.conn, h.now = h.output, time.Now()
 	tb.Cleanup(func() {

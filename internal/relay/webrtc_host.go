@@ -10,8 +10,8 @@ import (
 )
 
 var (
-	errHostReplaced    = errors.New("a later host has replaced this one")
-	errStandbyTakeover = errors.New("the standby host has taken over")
+	errHostReplaced      = errors.New("a later host has replaced this one")
+	errTemporaryTakeover = errors.New("a standby host or an earlier connection has taken over")
 )
 
 // hostSink passes a WHIP host's frames to its publication. The publication starts with the first
@@ -20,6 +20,7 @@ type hostSink struct {
 	session     *webrtcSession
 	receiver    *rtpmedia.Receiver
 	isStandby   bool
+	offerTime   time.Time
 	publication *cascade.Publication
 	// pendingFrames arrive while Publish blocks, which is at most 100 ms.
 	pendingFrames []*media.Frame
@@ -38,7 +39,7 @@ func (h *hostSink) AppendFrame(frame *media.Frame) {
 
 func (h *hostSink) startPublication() {
 	shard := h.session.shard
-	publication := shard.relay.options.Cascade.Publish(h.session.show, h.isStandby)
+	publication := shard.relay.options.Cascade.Publish(h.session.show, h.isStandby, h.offerTime)
 	shard.postTask(func(time.Time) {
 		if h.session.isClosed {
 			publication.Close()
@@ -62,8 +63,8 @@ func (h *hostSink) getError() error {
 		return nil
 	case h.publication == nil || !h.publication.IsReplaced():
 		return h.receiver.Err()
-	case h.publication.IsReplacedByStandby():
-		return errStandbyTakeover
+	case h.publication.MayReconnect():
+		return errTemporaryTakeover
 	default:
 		return errHostReplaced
 	}

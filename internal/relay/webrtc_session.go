@@ -54,7 +54,7 @@ func (s *shard) openWebRTCSession(now time.Time, request *signaling.CreateSessio
 		OnDrop: func() { s.countDrop(dropAuthentication) },
 	}
 	if w.kind == kindWHIP {
-		w.sink = &hostSink{session: w, isStandby: request.Standby}
+		w.sink = &hostSink{session: w, isStandby: request.Standby, offerTime: now}
 		w.sink.receiver = rtpmedia.NewReceiver(now, request.Parameters, w.sink)
 		config.Endpoint = w.sink.receiver
 		w.open(nil)
@@ -136,7 +136,7 @@ func (w *webrtcSession) release(now time.Time, status wire.Status) {
 	isFinal := status >= wire.StatusUnauthorized
 	switch hostErr := w.sink.getError(); {
 	case hostErr != nil:
-		reason, level, isFinal = hostErr.Error(), slog.LevelWarn, !errors.Is(hostErr, errStandbyTakeover)
+		reason, level, isFinal = hostErr.Error(), slog.LevelWarn, !errors.Is(hostErr, errTemporaryTakeover)
 	case w.transport.Err() != nil:
 		reason = w.transport.Err().Error()
 	case status == wire.StatusOK:
