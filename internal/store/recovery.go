@@ -151,7 +151,7 @@ func (r *replica) mergePage(peer *peerProgress, reply peerReply) {
 	}
 }
 
-// finishMerge starts voting, unless another replica must first draw a generation. Two empty disks
+// finishMerge starts voting, unless another replica must first draw or adopt a generation. Two empty disks
 // may have held the only copies of a redemption, so the lowest-numbered empty replica voids all tickets.
 func (r *replica) finishMerge(wallTime time.Time) {
 	var generations [ReplicaCount]uint64
@@ -166,6 +166,11 @@ func (r *replica) finishMerge(wallTime time.Time) {
 		if generation == 0 {
 			emptyIndexes = append(emptyIndexes, replicaIndex)
 		}
+	}
+	if len(emptyIndexes) == 1 && r.state.generation == 0 && r.peers[0].generation != r.peers[1].generation {
+		// The higher one may be void: its disk may have been erased since, and a slow clock then draws a lower one.
+		r.enterPhase(phaseMerging)
+		return
 	}
 	if len(emptyIndexes) >= 2 {
 		if emptyIndexes[0] != r.index {

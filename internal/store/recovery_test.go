@@ -83,6 +83,29 @@ func TestTwoEmptyDisksVoidAllTickets(t *testing.T) {
 	}
 }
 
+// Replica 1 reads the old generation from replica 2, which lacks the redemption and is then erased too.
+func TestThreeEmptyDisksVoidAllTicketsWhileClockIsSlow(t *testing.T) {
+	c := startScriptedCluster(t)
+	ticket := c.mustIssueTicket(wire.SessionID{1}, time.Hour)
+	c.partitionEnd[ReplicaCount][2] = c.now + DefaultTimeout
+	c.requireRedemption(ticket, nil)
+
+	c.replaceDisk(1, &simulatedDisk{}, damageErased, damageErased)
+	for c.replicas[1].core == nil || c.replicas[1].core.phase == phaseQuerying {
+		c.advanceTime(100 * time.Microsecond)
+	}
+	c.replaceDisk(0, &simulatedDisk{}, damageErased, damageErased)
+	c.replicas[0].clockOffset, c.pauseEnds[0] = -time.Hour, c.now+2*time.Second
+	c.advanceTime(time.Second)
+	c.replaceDisk(2, &simulatedDisk{}, damageErased, damageErased)
+	c.partitionEnd[2][1] = c.now + 3*time.Second
+	c.advanceTime(5 * time.Second)
+
+	c.requireRedemption(ticket, ErrSpent)
+	c.killReplica(0)
+	c.requireRedemption(c.mustIssueTicket(wire.SessionID{2}, time.Hour), nil)
+}
+
 func TestRestartedReplicaWaitsForBothPeers(t *testing.T) {
 	c := startScriptedCluster(t)
 	ticket := c.mustIssueTicket(wire.SessionID{1}, time.Hour)
