@@ -133,3 +133,66 @@ Two WHEP clients opened 15 sessions during host pauses:
 
 The audit's code is unchanged and still detects a repeat within a session. It would miss two sessions with one key and different SSRCs, as it always would
 have for media. All keys in this check were distinct. The soak's own record was not read.
+
+## Repeat with the revocation, host and slot promises
+A third model that wrote none of the code added a gateway kill and pause to the recorder, and wrote recorders for the promises made since 4711d8f.
+It found two violations on d597652 and fixed them. No other model has reviewed the fixes.
+
+### A ticket was redeemed twice after a loss of all three disks
+Store simulation seed 7046149, one of 74,149 new seeds, broke P2. An empty replica merged a peer that lacked a redemption, and that peer was then erased too.
+The third replica saw three empty disks and drew a generation from its clock, which was not past the old generation. The first replica now saw
+only one empty disk, took the higher of its peers' generations, and so revived the old tickets.
+
+An empty replica now merges again until its peers report the same generation. They disagree only after a first start or a loss of two disks, normally for
+one 100 ms poll. The fix changes each seed's schedule, so that seed's pass shows nothing. A scripted test reproduces the fault, and a variant of the simulation
+with mostly disk losses and clock steps failed on 3 of 50,000 seeds before the fix and on none after it.
+
+### A paused origin ended its own host
+When the origin was paused around a host's first frame, `publish` reconnected to another origin. The first one later read its queued packets and started a higher
+generation. The live connection got HTTP 410 and the command exited, in 5 of 6 trials.
+
+The origin record now has the offer's time, and only a later offer replaces a host permanently. The command then survived 30 of 30 trials, with 23 such takeovers in the logs.
+Keeping the later offer connected was rejected: an origin with a fast clock could then refuse every new host. So an encoder that never reconnects still
+loses the show, and the fix needs origins' clocks to agree within about 1 s. `publish` also still exits if its very first handshake fails.
+
+### Results on 7f5eb56
+| Promise | Evidence | Defaults | 4 shards, 20 s tickets |
+|---|---|---|---|
+| P1 | Ticket windows, each on two disks at receipt | 458 | 681 |
+| P2 | Tickets redeemed, each once | 174 | 227 |
+| | Resumes answered without a quorum, none approved | 360 | 321 |
+| P3 | Packets with distinct (key, SSRC, index) | 183,960 | 184,646 |
+| P4 | Session epochs, each with at most one sender | 566 | 574 |
+| | Packets delivered after a higher epoch, none accepted | 117 | 177 |
+| P5 | Unbound requests and replayed restarts, none approved | 1,132 | 1,185 |
+| | Unbound WHEP PATCH and DELETE, none accepted | 336 | 330 |
+| P6 | Slowest of 226 first frames | 486 ms | 487 ms |
+| | Approved resumes whose next datagram was media | 171 | 224 |
+| | Others: a keepalive from an idle relay, and media within 12 ms | 3 | 3 |
+| P7 | Join attempts during the overload, each with a reply within 31 ms | 225 | 242 |
+| Revocation | Last media after the call returned | 215 ms | 265 ms |
+| Playback | Frames, all intact, the SDK's in order; all 18 engines playing at the end | 135,036 | 135,446 |
+
+| Promise | Evidence | The same check on 4711d8f |
+|---|---|---|
+| A revocation survives one empty or old disk | 18 combinations of the store that missed it and the damaged disk, with all nodes restarted and an intact store 2 s late. None of 918 joins and offers was admitted. A valid token played each time. | 295 played |
+| A silent WHEP viewer loses its slot and can return | Media to 24 viewers stopped within 5 s, and a new viewer was admitted by 5.3 s. 12 returned and had a frame within 57 ms. 12 returned to a full relay and got none. | All 24 fail |
+| Media follows a resume's first reply | Above. | 94 of 214 fail |
+| Only a replaced `publish` exits | Both replaced hosts exited. 16 others kept publishing through origin and gateway kills, pauses and standby takeovers. | Not run |
+
+The store simulation passed 250,000 new seeds, from 7,000,001, 8,000,001 and 9,000,001. The session simulation passed 35,800, from 1,200,001 and 1,300,001, and 40,600 others on d597652.
+The datagram size limit, the amplification limit and the absence of secrets in logs held. On a corrupted record, the checks of P1 to P5, generations, spent answers and logs all fail.
+Not checked: P6 at 5,000 joins/s, several regions, mixed versions, a real browser, root key retirement, ICE-TCP eviction and node proofs.
+
+The checker had three other reports:
+
+- In each run, one or two WHEP clients got 2 or 3 frames twice, after 3 s without feedback. That is the intended restart from the cached keyframe ([WebRTC egress](webrtc-egress.md#outages)).
+- A spent deferred answer got packets after its DELETE had failed at the dead gateway. Its ICE credentials had moved the live session, and it got no keys. After a failed DELETE, the
+  checker now forbids new keys, a new SSRC and any frame.
+- One revoked resume seemed approved. Its own reply was `revoked`; the other datagrams came from a second test cluster, to a reused port. The runs in the tables ran one at a time.
+
+### Two reviewed changes
+ad8b351 leaves the audit as strict: an earlier session's TCP packets are still captured and counted before the drop, and its test fails without the drop. The emulated
+WHEP player now reconnects sooner, so recovery tails from before and after it are not comparable.
+
+20ccf05 only swaps the first two relays with room, after token verification, so it cannot affect admission or P5. A player still returns to its last relay if the next one is in the gateway's failure table.
