@@ -221,8 +221,9 @@ func (e *pathEstimator) applyTrain() {
 	e.train = train{}
 }
 
+// isOverflow ignores a single loss, which exceeds overflowLossShare in the short trains of a low pacing rate.
 func (e *pathEstimator) isOverflow(t *train) bool {
-	return float64(t.lostCount) > (2*e.randomLoss.rate+overflowLossShare)*float64(t.packetCount+t.lostCount)
+	return t.lostCount > 1 && float64(t.lostCount) > (2*e.randomLoss.rate+overflowLossShare)*float64(t.packetCount+t.lostCount)
 }
 
 func (e *pathEstimator) adaptBurstSize(t *train) {

@@ -217,7 +217,9 @@ func (s *Sender) Poll(wallTime time.Time, writer transport.PacketWriter) time.Ti
 	if now >= s.egressRateTime {
 		s.updateEgressRate(now)
 	}
-	s.pacer.Advance(now, s.path.getPacingRate())
+	if s.pacer.Advance(now, s.path.getPacingRate()) {
+		s.backlogged = false
+	}
 	s.egressBudget.Advance(now, s.egressRate)
 	s.removeFinishedTransfers(now)
 

@@ -32,6 +32,7 @@ func (s *Sender) sendVideo(now time.Duration, writer transport.PacketWriter) tim
 		}
 		if count*size > s.pacer.GetAllowance(burstSize) {
 			if sendTime := s.pacer.GetSendTime(count*size, burstSize, s.path.getPacingRate()); sendTime > now+timerResolution {
+				s.pacer.MarkWaiting(burstSize)
 				return sendTime - timerResolution
 			}
 		}

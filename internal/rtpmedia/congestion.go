@@ -116,6 +116,13 @@ func (c *congestionController) getSendTime(byteCount int) time.Duration {
 	return sendTime
 }
 
+// markWaiting follows a getSendTime in the future.
+func (c *congestionController) markWaiting() {
+	if !c.isWindowFull() {
+		c.pacer.MarkWaiting(c.getBurstSize())
+	}
+}
+
 // isWindowFull limits the packets in flight by their bytes, and by the time that they span.
 func (c *congestionController) isWindowFull() bool {
 	if !c.hasFeedback || c.unacknowledged.Len() < minWindowPackets {

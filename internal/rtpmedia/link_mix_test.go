@@ -56,3 +56,26 @@ func TestLinkMix(t *testing.T) {
 		}
 	}
 }
+
+// A buffer overflow limits the pacing gain to about 1.05, which is less than late timers cost.
+func TestLateTimersDoNotCollapseTheCapacityEstimate(t *testing.T) {
+	const wakeIntervalMs, durationMs = 6, 20_000
+	for seed := range uint64(8) {
+		parameters := mobileLinks[2].Parameters
+		parameters.BufferBytes = 10_000 + 2000*int(seed)
+		s := newSimulation(t, standardShow)
+		s.tracks[0].isSilent = true
+		s.runFor(3 * time.Second)
+		s.joinViewer(newTestParameters(), parameters, seed)
+		s.sender.SetInitialRTT(parameters.RTT)
+		minBitrate := s.sender.GetStatistics().Bitrate
+		for elapsedMs := range durationMs {
+			s.isSenderPaused = elapsedMs%wakeIntervalMs != 0
+			s.runFor(millisecond)
+			minBitrate = min(minBitrate, s.sender.GetStatistics().Bitrate)
+		}
+		if minBitrate < 2_000_000 {
+			t.Errorf("buffer of %d bytes: the estimate of a 5 Mbit/s link fell to %d bit/s, below the stream's bitrate", parameters.BufferBytes, minBitrate)
+		}
+	}
+}

@@ -170,7 +170,9 @@ func (s *Sender) Poll(wallTime time.Time, writer transport.PacketWriter) time.Ti
 		return time.Time{}
 	}
 	now, deadline := wallTime.Sub(s.startTime), noDeadline
-	s.congestion.pacer.Advance(now, s.congestion.getPacingRate())
+	if s.congestion.pacer.Advance(now, s.congestion.getPacingRate()) {
+		s.congestion.isBacklogged = false
+	}
 	if s.hasAudio {
 		s.writeAudio(now, writer)
 	}

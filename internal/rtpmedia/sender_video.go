@@ -30,6 +30,7 @@ func (s *Sender) writeVideo(now time.Duration, writer transport.PacketWriter) ti
 	for {
 		repairDeadline, isPacerLimited := s.writeRepairs(now, writer)
 		if isPacerLimited {
+			s.congestion.markWaiting()
 			return repairDeadline
 		}
 		if s.payloadIndex == len(s.payloads) {
@@ -46,6 +47,7 @@ func (s *Sender) writeVideo(now time.Duration, writer transport.PacketWriter) ti
 		}
 		packetCount, byteCount := s.measureBurst()
 		if sendTime := s.congestion.getSendTime(byteCount); sendTime > now+timerResolution {
+			s.congestion.markWaiting()
 			return min(sendTime, repairDeadline)
 		}
 		for range packetCount {

@@ -98,6 +98,10 @@ func (r *relayModel) handleMessage(m message, data []byte) {
 func (r *relayModel) poll() time.Duration {
 	appended, frameTime := r.feed.appendFrames(r.now)
 	if r.sender != nil && (appended || r.hasInput || r.now >= r.deadline) {
+		if r.WakeInterval > 0 && r.now%r.WakeInterval != 0 {
+			r.hasInput = r.hasInput || appended
+			return r.now.Truncate(r.WakeInterval) + r.WakeInterval
+		}
 		if !appended && !r.hasInput {
 			r.result.getCost(r.now).WakeCount++
 		}

@@ -51,6 +51,8 @@ type Trial struct {
 	// LeaveAtFirstFrame ends the trial when the relay would learn that the viewer has left.
 	LeaveAtFirstFrame bool
 	Fault             Fault
+	// WakeInterval, unless it is 0, delays each Poll of the sender to its next multiple.
+	WakeInterval time.Duration
 	// OnPoll, unless it is nil, is called after each Poll of the sender.
 	OnPoll func(now time.Duration, sender *egress.Sender, receiver *playout.Receiver)
 }

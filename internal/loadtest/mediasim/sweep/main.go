@@ -20,15 +20,16 @@ import (
 )
 
 type options struct {
-	Experiment      string `arg:"" enum:"join,watch,crash,switch,outage,uplink-outage" help:"One of ${enum}."`
-	Links           string `default:"scenarios/showtime.toml" help:"Scenario file with the link classes, or 'stress'."`
-	Show            string `default:"standard" enum:"standard,audio,long-gop,uneven-gop,large-keyframe,surge,simulcast" help:"One of ${enum}."`
-	Trials          int    `default:"300" help:"Viewers per link class."`
-	Seed            uint64 `default:"1" help:"Seed of the first viewer."`
-	Class           string `help:"Run only this link class."`
-	DisableParity   bool   `help:"Repair by retransmission only."`
-	DisableBatching bool   `help:"Send each frame on arrival."`
-	Trace           bool   `help:"Print each viewer's link, state and metrics."`
+	Experiment      string        `arg:"" enum:"join,watch,crash,switch,outage,uplink-outage" help:"One of ${enum}."`
+	Links           string        `default:"scenarios/showtime.toml" help:"Scenario file with the link classes, or 'stress'."`
+	Show            string        `default:"standard" enum:"standard,audio,long-gop,uneven-gop,large-keyframe,surge,simulcast" help:"One of ${enum}."`
+	Trials          int           `default:"300" help:"Viewers per link class."`
+	Seed            uint64        `default:"1" help:"Seed of the first viewer."`
+	Class           string        `help:"Run only this link class."`
+	DisableParity   bool          `help:"Repair by retransmission only."`
+	DisableBatching bool          `help:"Send each frame on arrival."`
+	WakeInterval    time.Duration `help:"Poll the sender only at multiples of this interval."`
+	Trace           bool          `help:"Print each viewer's link, state and metrics."`
 }
 
 func main() {
@@ -97,7 +98,7 @@ func (o *options) drawTrial(seed uint64, show *mediasim.Show, class *scenario.Li
 	random := rand.New(rand.NewPCG(seed, 1))
 	trial := mediasim.Trial{
 		Seed: seed, Show: show, Link: class.DrawParameters(random), DisableParity: o.DisableParity, DisableBatching: o.DisableBatching,
-		LeaveAtFirstFrame: o.Experiment == "join", JoinTime: time.Duration(2000+random.IntN(10_000)) * time.Millisecond,
+		LeaveAtFirstFrame: o.Experiment == "join", JoinTime: time.Duration(2000+random.IntN(10_000)) * time.Millisecond, WakeInterval: o.WakeInterval,
 	}
 	trial.EndTime = trial.JoinTime + 25*time.Second
 	if drawFault := faults[o.Experiment]; drawFault != nil {
