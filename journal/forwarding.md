@@ -19,23 +19,64 @@ The baseline served about 815 viewers per core in `steady`, against a roofline n
 
 Moderation, VAES and the other changes up to then moved first frame p50 from 176 to 177 ms, and live delay p95 by 3 ms.
 
+## Cache misses and wake-ups
+At about 1,000 viewers per core, a `perf` profile had no hot function in the relay, but a dozen small ones near 1%: each was the first
+to touch another part of a viewer's state. The table has `cost.toml` at `viewers1500`, four variants at a time on 8 vCPUs each, with the
+vCPUs rotated between rounds. A cell has one figure per round.
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| No poll for a frame that a batch holds back | 1,186, 1,104, 1,143 | 1,182, 1,123, 1,159 | Yes, though 1% is within the noise |
+| Prefetch a session's state one poll ahead | 1,182, 1,123, 1,159 | 1,561, 1,220, 1,211 | Yes: 6%. In the first round the generator was faster too |
+| The same for 500 WHEP viewers | 725 | 808 | |
+| A wake-up every 5 ms instead of 2 | 1,561, 1,220, 1,211 | 1,404, 1,277, 1,284 | As 6 ms while nobody joins: see [wake-interval](wake-interval.md) |
+| 10 ms instead of 6 | 1,161, 1,234, 1,288, 1,242 | 1,195, 1,271, 1,268, 1,275 | No: 2% |
+| A raw `nanosleep` at 6 ms | The same | 1,156, 1,238, 1,212, 1,293 | No |
+| A send buffer of 80 kB instead of 256 | The same | 1,213, 1,274, 1,246, 1,298 | No: 2%, and it splits a client's sends |
+| Three frames per send, in bursts of up to 24 packets | 1,403, 1,417, 1,414, 1,410 | 1,436, 1,467, 1,490, 1,417 | No: 3%, for 33 ms of the buffer that hides a crash |
+| Feedback every 500 ms instead of 250 | The same | 1,448, 1,493, 1,415, 1,438 | No: 3%, and an old relay would stop 250 ms later |
+| `IP_PMTUDISC_PROBE`, which skips the shared IP ID counter | The same | 1,430, 1,387, 1,472, 1,408 | No: 1%, and a path with a small MTU would get nothing |
+
+The runs with 1,104 and 1,161 had generator lag. Reading the kernel's MTU check for the last row found a defect: one viewer with a
+small path MTU turned GSO off for its whole shard, or on newer kernels lost its segmented sends.
+
+A session lists its addresses after each poll, while they are in the cache. Prefetching by following the pointers would have taken a
+stage per level. The longer wake interval looked free in these runs, whose mean freeze did not move. It was not: see its entry.
+
 ## Wrong guesses
 - Blocking system calls looked like the cheapest wait, and the CPU profile agreed. `top -H` did not: the runtime's monitor thread,
   which profiles omit, took a tenth of a core to reclaim processors from those calls.
 - The shard rule was in the relay for most of these runs and had no effect, because the configuration filled in its own default first.
 
 ## The remaining distance
-A profile of 1,500 viewers, at 4.2 µs per packet where the roofline has 2.4 to 2.9:
+A system-wide `perf record -e cpu-clock -g` of the same load at 1,422 viewers per core, 7,635 samples in the viewers' relay. Hardware
+events with `-p` had charged 5% to context switches, which fell to 1% with this method.
 
 | Share | Work |
 |---|---|
-| 61% | `sendmmsg` at 9.6 packets per send, which on loopback includes segmentation and delivery |
-| 10% | Encryption |
-| 12% | Receiving and handling about 7 reports per viewer-second, and waiting |
-| 17% | Frame selection, pacing, packet records and timers |
+| 19% | Segmenting GSO sends |
+| 17% | Delivering the segments to the viewers' sockets |
+| 6% | Freeing the buffers that those sockets return |
+| 20% | The rest of `sendmmsg`: copying, routing and headers |
+| 6% | Encryption |
+| 11% | Waiting, waking and the Go scheduler |
+| 9% | Frame selection, pacing, packet records and timers |
+| 6% | Receiving and handling about 7 reports per viewer-second |
+| 5% | Prefetching, which is the remaining cache and TLB misses |
+| 1% | The upstream link, gossip and the store client |
 
-The send alone costs as much per packet as the roofline's whole budget. A viewer also gets about 235 packets a second and not 208,
-because of equal-sized chunks, repairs and parity. With no other work, the relay would reach about 80% of that roofline.
+That is 3.0 µs per packet at 235 packets per viewer-second. The roofline assumes 208, without equal-sized chunks, repairs and parity.
 
-Not tried: io_uring and AF_XDP. A `sendmmsg` call already carries up to 64 sends, so the time is in the network stack and not in
-entering the kernel, and io_uring uses the same stack. AF_XDP avoids it, but needs a real network card to be measured.
+| µs per viewer-second | Relay | Roofline, a socket per viewer | Roofline, one socket on another core |
+|---|---|---|---|
+| Sending | 436 | 401 | 313 |
+| Encryption | 45 | 89 | 84 |
+| Everything else | 222 | | |
+| Viewers per core | 1,422 | 2,042 | 2,525 |
+
+So the whole distance to the first roofline is the work that it leaves out. The distance to the second also has 13% more packets, and a send
+that costs a quarter more per packet, probably because the generator evicts the kernel's buffers from the shared cache.
+
+The first three rows, 42%, do not exist on a network card with segmentation offload. io_uring and AF_XDP were no cheaper: see
+[send-path](send-path.md). Not built: datagrams above 1,232 bytes where the path allows them, which would save about a tenth of the packets
+but needs a second chunk layout; and huge pages, which can save at most part of the 5%.
