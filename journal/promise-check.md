@@ -136,7 +136,7 @@ have for media. All keys in this check were distinct. The soak's own record was 
 
 ## Repeat with the revocation, host and slot promises
 A third model that wrote none of the code added a gateway kill and pause to the recorder, and wrote recorders for the promises made since 4711d8f.
-It found two violations on d597652 and fixed them. No other model has reviewed the fixes.
+It found two violations on d597652 and fixed them.
 
 ### A ticket was redeemed twice after a loss of all three disks
 Store simulation seed 7046149, one of 74,149 new seeds, broke P2. An empty replica merged a peer that lacked a redemption, and that peer was then erased too.
@@ -196,3 +196,32 @@ ad8b351 leaves the audit as strict: an earlier session's TCP packets are still c
 WHEP player now reconnects sooner, so recovery tails from before and after it are not comparable.
 
 20ccf05 only swaps the first two relays with room, after token verification, so it cannot affect admission or P5. A player still returns to its last relay if the next one is in the gateway's failure table.
+
+## Review of 7f5eb56, 0784bd1 and 7f83a92
+A fourth model that wrote none of the code reviewed these fixes, and ran the same recorder and checker on 9291f85 with new seeds. It found no violation of P1 to P7
+by the current code. The mixed run had the origin, one relay and one replica from 4711d8f.
+
+| Promise | Evidence | Defaults | 4 shards, 20 s tickets | The same, mixed |
+|---|---|---|---|---|
+| P1 | Ticket windows, each on two disks at receipt | 417 | 694 | 671 |
+| P2 | Tickets redeemed, each once | 144 | 175 | 205 |
+| | Resumes answered without a quorum, none approved | 334 | 350 | 340 |
+| P3 | Packets with distinct (key, SSRC, index) | 183,933 | 184,363 | 184,318 |
+| P4 | Session epochs, each with at most one sender | 509 | 555 | 554 |
+| | Packets delivered after a higher epoch, none accepted | 59 | 122 | 130 |
+| P5 | Unbound requests and replayed restarts, none approved | 1,212 | 1,205 | 1,253 |
+| P6 | Slowest of 226 first frames | 486 ms | 490 ms | 484 ms |
+| P7 | Join attempts during the overload, each with a reply within 40 ms | 277 | 261 | 282 |
+| Revocation | Last media after the call returned | 213 ms | 219 ms | 253 ms |
+
+The checker had two reports, both known. In each run, one WHEP client restarted from the cached keyframe after 2 s without feedback. In the mixed run, the datagram
+after a resume's first reply was not media 28 times, always from the older relay. On a corrupted record, the checks of P1 to P5 fail.
+
+The session simulation passed 10,800 seeds, from 2,100,001 and 2,200,001. The store simulation passed 30,000 from 11,000,001, and its disk-loss variant 100,000 from
+12,000,001, in batches of 1,000. As one process, that range exceeded timeouts of 400 and 280 s, for an unknown reason. Not checked: P6 at 5,000 joins/s, several regions and a real browser.
+
+| Fix | Result | Remaining cost |
+|---|---|---|
+| Store recovery | All 343 combinations of empty, running and restarted replicas in three generations recovered within 710 ms of virtual time, on 20 seeds each. | If the two peers disagree and are partitioned from each other, there is no quorum until they reconnect, and the empty replica repeats its merge without a delay. Before the fix, it voted. |
+| Host replacement | All 14 host faults had the expected result. | An older relay drops the offer time from the records that it forwards. The new `publish` then exited in 5 of 8 origin pauses, 2 of them with both origins upgraded. The older command survived 6 of 6, so all relays must be upgraded first. |
+| Late timers | SDK freeze over 10 stress links, with 60 viewers each, moved by under 0.02 points at wake intervals of 2 and 6 ms. | WHEP viewers on 1.2 Mbit/s with an 8 kB buffer get 5% fewer frames at those intervals, and twice as many at 20 ms (30 seeds). Five other links moved by under 1% at 2 and 6 ms. |
