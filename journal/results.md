@@ -25,7 +25,7 @@ baseline.md have the runs that compared variants.
 |---|---|---|---|
 | showtime | cores32 | pass 4 times | |
 | join-storm | cores32 | pass | `answer_ms` p99 510 misses its goal of 500, as at cores8. |
-| crash-herd | cores32 | **fail** once, pass 4 times | The failure was `resume_round_trips` max 2, among 6,281 resumes. Cause unknown. |
+| crash-herd | cores32 | **fail** once, pass 4 times | The failure was `resume_round_trips` max 2, among 6,281 resumes: see crash-herd.md. |
 | split-ownership | cores32 | pass | |
 | steady | cores32 | pass | Also three times at the commit before. |
 | showtime | cores8, seeds 101, 201, 301 | partial; pass after the change below | |
@@ -39,3 +39,37 @@ baseline.md have the runs that compared variants.
 
 The three showtime runs were partial because no viewer needed a resume, so `resume_round_trips` had no sample. Such a limit now
 holds if viewers were disrupted, and all recovered without reconnecting.
+
+## After the prefetch and wake interval changes
+
+At `cores32`, showtime, join-storm, crash-herd and steady passed twice each, and split-ownership once. The series was stopped when
+`compare.toml` showed a frozen viewer (wake-interval.md).
+
+## From the commit "Keep late timers out of the capacity estimate"
+
+Three rounds on one machine, with each file's seed, 211 and 311. In the second, steal time reached 70% of the busy time. The manual's
+ranges leave out the invalid runs and the partial crash-herd run.
+
+| Scenario | Scale | Status | Note |
+|---|---|---|---|
+| showtime | cores32 | pass, invalid, pass | The invalid run had 115 ms of lag and a first frame p99 of 1,172 ms. |
+| join-storm | cores32 | pass, invalid, pass | `answer_ms` p99 505–506 misses its goal of 500. |
+| crash-herd | cores32 | pass, partial, pass | In the partial run the machine stalled during the warm-up, and all but 124 viewers had left the pinned relay. |
+| split-ownership | cores32 | pass, pass, pass | |
+| steady | cores32 | pass, pass, pass | |
+| crash-herd with Raft | cores32 | pass, pass, pass | |
+| showtime, crash-herd, steady | cores8 | pass 6 times | |
+| cost | All, also without GSO and with WHEP | pass 28 times | |
+| join-rate | Four scales | pass 8 times | |
+| other-links, on 8 vCPUs | cores8 | pass, pass, pass | |
+| showtime with `--client whep --shrink 8`, on 8 vCPUs | cores8 | **fail, fail, fail** | `unanswered_pct`. |
+
+Three more rounds on another machine, with seeds 211, 311 and 411:
+
+| Scenario | Scale | Status | Note |
+|---|---|---|---|
+| showtime | cores32 | pass, unknown, unknown | A summary script failed on a criterion without a value, and those two reports were not kept. |
+| join-storm | cores32 | pass 3 times | |
+| crash-herd | cores32 | pass 3 times | Herds of 5,947 to 5,981. Recovery p99 1,191, 1,080 and 1,348 ms. |
+
+SRS 8.0 reset the HTTPS connection of the host's offer, so it has no figures. That was not investigated.

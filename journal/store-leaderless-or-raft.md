@@ -53,7 +53,7 @@ Three alternating runs.
 | Herd, first replica stopped, worst ms | 18; 30; 34 | 114; 154; 113 |
 | Catch-up of 400,000 sessions, s | 0.40; 0.35; 0.36 | 0.42; 0.51; 0.46 |
 
-`crash-herd.toml` at `cores32`, whose killed replica is the leader, passed once against Raft with recovery p99 1,085 ms and no full handshake. That is inside the leaderless range of 943 to 1,154 ms: the election ends at about the time that viewers detect the crash.
+`crash-herd.toml` at `cores32`, whose killed replica is the leader, passed once against Raft with recovery p99 1,085 ms and no full handshake. That is inside the leaderless range of 943 to 1,154 ms: the election ends at about the time that viewers detect the crash. Three later runs passed with 983–1,337 ms, alternating with leaderless runs of 980–985 ms.
 
 ## Decision
 
