@@ -52,15 +52,15 @@ ranges leave out the invalid runs and the partial crash-herd run.
 
 | Scenario | Scale | Status | Note |
 |---|---|---|---|
-| showtime | cores32 | pass, invalid, pass | The invalid run had 115 ms of lag and a first frame p99 of 1,172 ms. |
+| showtime | cores32 | pass, invalid, pass, pass | The invalid run had 115 ms of lag and a first frame p99 of 1,172 ms. |
 | join-storm | cores32 | pass, invalid, pass | `answer_ms` p99 505–506 misses its goal of 500. |
 | crash-herd | cores32 | pass, partial, pass | In the partial run the machine stalled during the warm-up, and all but 124 viewers had left the pinned relay. |
 | split-ownership | cores32 | pass, pass, pass | |
 | steady | cores32 | pass, pass, pass | |
 | crash-herd with Raft | cores32 | pass, pass, pass | |
-| showtime, crash-herd, steady | cores8 | pass 6 times | |
-| cost | All, also without GSO and with WHEP | pass 28 times | |
-| join-rate | Four scales | pass 8 times | |
+| showtime, crash-herd, steady | cores8 | pass 9 times | |
+| cost | All, also without GSO and with WHEP | pass 42 times | |
+| join-rate | Four scales | pass 12 times | |
 | other-links, on 8 vCPUs | cores8 | pass, pass, pass | |
 | showtime with `--client whep --shrink 8`, on 8 vCPUs | cores8 | **fail, fail, fail** | `unanswered_pct`. |
 
