@@ -52,7 +52,7 @@ ranges leave out the invalid runs and the partial crash-herd run.
 
 | Scenario | Scale | Status | Note |
 |---|---|---|---|
-| showtime | cores32 | pass, invalid, pass, pass | The invalid run had 115 ms of lag and a first frame p99 of 1,172 ms. |
+| showtime | cores32 | pass, invalid, pass, pass | The invalid run had 115 ms of lag and a first frame p99 of 1,172 ms. A fourth run used seed 411. |
 | join-storm | cores32 | pass, invalid, pass | `answer_ms` p99 505–506 misses its goal of 500. |
 | crash-herd | cores32 | pass, partial, pass | In the partial run the machine stalled during the warm-up, and all but 124 viewers had left the pinned relay. |
 | split-ownership | cores32 | pass, pass, pass | |
