@@ -9,8 +9,8 @@ import (
 
 const (
 	lineSize = 64
-	// MaxSize is how many bytes of one value are loaded.
-	MaxSize = 21 * lineSize
+	// maxRegionSize is how many bytes of one value are loaded.
+	maxRegionSize = 21 * lineSize
 	// maxRegions is the capacity of a WorkingSet, which ignores further values.
 	maxRegions = 19
 )
@@ -21,7 +21,7 @@ type region uintptr
 
 func newRegion(address, size uintptr) region {
 	offset := address % lineSize
-	return region(address - offset + (offset+min(size, MaxSize)+lineSize-1)/lineSize)
+	return region(address - offset + (offset+min(size, maxRegionSize)+lineSize-1)/lineSize)
 }
 
 // Load starts loading *value.

@@ -4,9 +4,9 @@ import "testing"
 
 func TestRegionCoversExactlyTheLinesOfItsValue(t *testing.T) {
 	for address := uintptr(4096); address < 4096+lineSize; address++ {
-		for _, size := range []uintptr{1, 63, 64, 65, MaxSize, 1 << 20} {
+		for _, size := range []uintptr{1, 63, 64, 65, maxRegionSize, 1 << 20} {
 			actual := uintptr(newRegion(address, size))
-			expectedCount := (address+min(size, MaxSize)-1)/lineSize - address/lineSize + 1
+			expectedCount := (address+min(size, maxRegionSize)-1)/lineSize - address/lineSize + 1
 			if actual != 4096+expectedCount {
 				t.Fatalf("newRegion(%d, %d) = %d, expected %d lines from 4096", address, size, actual, expectedCount)
 			}

@@ -30,7 +30,7 @@ import (
 const (
 	// maxShardCount keeps the one-byte shard selector evenly spread.
 	maxShardCount = 64
-	// viewersPerShard use a quarter of a core at 2 Mbit/s, which leaves room for keyframes and joins. Further
+	// viewersPerShard use a fifth of a core at 2 Mbit/s, which leaves room for keyframes and joins. Further
 	// shards cost CPU time. See journal/forwarding.md.
 	viewersPerShard = 250
 	// socketBatchSize is the most messages in one recvmmsg or sendmmsg.
