@@ -23,9 +23,9 @@ linters:
           deny:
             - { pkg: github.com/liverelay/liverelay/internal/loadtest, desc: not part of the product }
             - { pkg: github.com/liverelay/liverelay/experiments, desc: not part of the product }
-            - { pkg: github.com/liverelay/liverelay/internal/auth/authtest, desc: only for tests }
+            - { pkg: github.com/liverelay/liverelay/internal/access/auth/authtest, desc: only for tests }
             - { pkg: github.com/liverelay/liverelay/internal/store/storetest, desc: only for tests }
-            - { pkg: github.com/liverelay/liverelay/internal/testtool, desc: only for tests }
+            - { pkg: github.com/liverelay/liverelay/internal/support/testtool, desc: only for tests }
     errcheck:
       exclude-functions:
         - crypto/rand.Read # Documented never to return an error.

@@ -16,6 +16,7 @@ build:
 test: lint cross-compile
 	scripts/install-tools.sh "$(TOOLS)" test
 	go test -timeout 20m $$(go list ./... | grep -v '/e2e$$')
+	go -C experiments test ./...
 	go test -count 1 -parallel 4 -timeout 30m ./e2e
 
 lint-tools:
@@ -23,6 +24,7 @@ lint-tools:
 
 lint: lint-tools web/node_modules/.package-lock.json
 	golangci-lint run
+	cd experiments && golangci-lint run
 	npm --prefix web run check
 
 web/node_modules/.package-lock.json: web/package-lock.json

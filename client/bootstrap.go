@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 const maxBootstrapSize = 1 << 20
@@ -30,7 +30,7 @@ func FetchBootstrap(ctx context.Context, httpClient *http.Client, gatewayURL str
 	}
 	document, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxBootstrapSize))
 	if err == nil {
-		_, err = wire.ParseBootstrap(document)
+		_, err = control.ParseBootstrap(document)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("GET %s: %w", url, err)
@@ -39,7 +39,7 @@ func FetchBootstrap(ctx context.Context, httpClient *http.Client, gatewayURL str
 }
 
 // orderRegions moves the region named home to the front.
-func orderRegions(regions []wire.Region, home string) ([]wire.Region, error) {
+func orderRegions(regions []control.Region, home string) ([]control.Region, error) {
 	var names []string
 	for index, region := range regions {
 		if home == "" || region.Name == home {

@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/viewer"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/native/viewer"
 )
 
 const tokenRetryInterval = time.Second
 
-var connectedKinds = map[wire.Kind]EventKind{wire.KindJoin: EventJoin, wire.KindRestart: EventRestart, wire.KindResume: EventResume}
+var connectedKinds = map[control.Kind]EventKind{control.KindJoin: EventJoin, control.KindRestart: EventRestart, control.KindResume: EventResume}
 
 func (v *Viewer) handleFrame(_ time.Time, frame *media.Frame) {
 	if v.options.OnFrame != nil {
@@ -29,7 +29,7 @@ func (v *Viewer) handleEvent(ctx context.Context, source viewer.Event) {
 	case source.Kind == viewer.EventInterrupted:
 		event.Kind, event.Reason, event.Duration = EventInterrupt, string(source.Cause), 0
 		v.lookupTime = source.Time.Add(lookupInterval)
-	case source.Kind == viewer.EventAnswered && source.Request != wire.KindProbe:
+	case source.Kind == viewer.EventAnswered && source.Request != control.KindProbe:
 		event.Kind, event.Reason, event.RetryAfter = EventRefusal, source.Status.String(), source.RetryAfter
 	case source.Kind == viewer.EventTokenExpired:
 		expired, delay := v.token, tokenRetryInterval-source.Time.Sub(v.tokenTime).Abs()

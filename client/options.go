@@ -11,8 +11,8 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/viewer"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/native/viewer"
 )
 
 // Options configures a Viewer. OnFrame and OnEvent run on the goroutine of Run. They may call any method
@@ -105,11 +105,11 @@ type Statistics struct {
 
 // The errors with which Run ends. Test for them with errors.Is. A network failure never ends Run.
 var (
-	ErrUnauthorized error = viewer.StatusError{Status: wire.StatusUnauthorized}
-	ErrTokenExpired error = viewer.StatusError{Status: wire.StatusTokenExpired}
-	ErrRevoked      error = viewer.StatusError{Status: wire.StatusRevoked}
-	ErrShowEnded    error = viewer.StatusError{Status: wire.StatusShowEnded}
-	ErrSessionLimit error = viewer.StatusError{Status: wire.StatusSessionLimit}
+	ErrUnauthorized error = viewer.StatusError{Status: control.StatusUnauthorized}
+	ErrTokenExpired error = viewer.StatusError{Status: control.StatusTokenExpired}
+	ErrRevoked      error = viewer.StatusError{Status: control.StatusRevoked}
+	ErrShowEnded    error = viewer.StatusError{Status: control.StatusShowEnded}
+	ErrSessionLimit error = viewer.StatusError{Status: control.StatusSessionLimit}
 	// ErrUntrusted means that the relays' certificates do not match the bootstrap document. Fetch it again.
 	ErrUntrusted = viewer.ErrUntrusted
 

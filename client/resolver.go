@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 const (
@@ -29,7 +29,7 @@ type entry struct {
 // entryTable holds the entries of each region, the home region first.
 type entryTable [][]*entry
 
-func parseEntries(regions []wire.Region) (entryTable, error) {
+func parseEntries(regions []control.Region) (entryTable, error) {
 	table := make(entryTable, len(regions))
 	for index, region := range regions {
 		for _, hostPort := range region.Entries {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 const (

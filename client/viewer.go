@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/native/viewer"
 	"github.com/liverelay/liverelay/internal/transport"
-	"github.com/liverelay/liverelay/internal/viewer"
-	"github.com/liverelay/liverelay/internal/wire"
 )
 
 // Viewer plays one show. Its methods are safe for concurrent use, and only Run blocks.
@@ -41,10 +41,10 @@ type Viewer struct {
 
 // New validates options. It does no I/O.
 func New(options Options) (*Viewer, error) {
-	if err := wire.ValidateShowName(options.Show); err != nil {
+	if err := control.ValidateShowName(options.Show); err != nil {
 		return nil, err
 	}
-	bootstrap, err := wire.ParseBootstrap(options.Bootstrap)
+	bootstrap, err := control.ParseBootstrap(options.Bootstrap)
 	if err != nil {
 		return nil, err
 	}

@@ -16,8 +16,8 @@ import (
 
 	"go.uber.org/goleak"
 
-	"github.com/liverelay/liverelay/internal/auth/authtest"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/access/auth/authtest"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -28,9 +28,9 @@ func requireNoError(t *testing.T, err error) {
 }
 
 func makeBootstrap(t *testing.T, homeEntries ...string) []byte {
-	document, err := json.Marshal(wire.Bootstrap{
-		Version: wire.Version, RootKeys: authtest.New(t).Keyring.GetRootKeys(),
-		Regions: []wire.Region{{Name: "far", Entries: []string{"slow.invalid:443"}}, {Name: "home", Entries: homeEntries}},
+	document, err := json.Marshal(control.Bootstrap{
+		Version: control.Version, RootKeys: authtest.New(t).Keyring.GetRootKeys(),
+		Regions: []control.Region{{Name: "far", Entries: []string{"slow.invalid:443"}}, {Name: "home", Entries: homeEntries}},
 	})
 	requireNoError(t, err)
 	return document
@@ -98,8 +98,8 @@ func TestRunResolvesNamesAndChangesSocket(t *testing.T) {
 	for sources := map[netip.AddrPort]bool{}; len(sources) < 2; viewer.NotifyNetworkChange() {
 		size, source, err := relay.ReadFromUDPAddrPort(buffer)
 		requireNoError(t, err)
-		var request wire.Request
-		if request.Parse(buffer[:size]) != nil || request.Kind != wire.KindJoin || request.Show != "demo" {
+		var request control.Request
+		if request.Parse(buffer[:size]) != nil || request.Kind != control.KindJoin || request.Show != "demo" {
 			t.Fatalf("request has kind %d and show %q", request.Kind, request.Show)
 		}
 		sources[source] = true

@@ -7,7 +7,7 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
 RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath \
-      -ldflags "-s -w -X $(go list -m)/internal/version.release=$VERSION" -o /out/liverelay ./cmd/liverelay \
+      -ldflags "-s -w -X $(go list -m)/internal/node/version.release=$VERSION" -o /out/liverelay ./cmd/liverelay \
     && mkdir /out/state
 
 FROM scratch

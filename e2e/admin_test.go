@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/client"
-	"github.com/liverelay/liverelay/internal/admin"
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/localcluster"
-	"github.com/liverelay/liverelay/internal/signaling"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/node/admin"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 // runningViewer is an SDK viewer that runs until it fails or the test ends.

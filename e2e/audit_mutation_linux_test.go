@@ -26,12 +26,12 @@ var mutations = []mutation{
 	{[]string{"ticket_issued_without_quorum"}, "internal/relay/tickets.go", "if issueErr == nil {", "if true {"},
 	{[]string{"ticket_redeemed_twice", "two_senders_in_epoch"}, "internal/store/replica.go", "call.Epoch <= value.RedeemedEpoch", "call.Epoch < value.RedeemedEpoch"},
 	{[]string{"resume_without_quorum", "ticket_redeemed_twice", "two_senders_in_epoch"}, "internal/relay/resume.go", "case redeemErr == nil:", "case !errors.Is(redeemErr, store.ErrSpent):"},
-	{[]string{"srtp_key_index_reuse"}, "internal/transport/srtp/sender.go", "nextIndex: index + 1}", "nextIndex: index}"},
-	{[]string{"unbound_request_accepted"}, "internal/wire/keys.go", "message = append(message, tokenHash[:]...)", ""},
-	{[]string{"old_epoch_packet_accepted"}, "internal/viewer/engine.go", "type Engine struct {", "type Engine struct {\nretained map[wire.ConnectionID]*connection"},
-	{[]string{"old_epoch_packet_accepted"}, "internal/viewer/engine.go", "if c == nil || c.subject.Connection != id {", `
+	{[]string{"srtp_key_index_reuse"}, "internal/crypto/srtp/sender.go", "nextIndex: index + 1}", "nextIndex: index}"},
+	{[]string{"unbound_request_accepted"}, "internal/native/control/keys.go", "message = append(message, tokenHash[:]...)", ""},
+	{[]string{"old_epoch_packet_accepted"}, "internal/native/viewer/engine.go", "type Engine struct {", "type Engine struct {\nretained map[control.ConnectionID]*connection"},
+	{[]string{"old_epoch_packet_accepted"}, "internal/native/viewer/engine.go", "if c == nil || c.subject.Connection != id {", `
 		if e.retained == nil {
-			e.retained = map[wire.ConnectionID]*connection{}
+			e.retained = map[control.ConnectionID]*connection{}
 		}
 		if c != nil && c.subject.Connection == id {
 			e.retained[id] = c

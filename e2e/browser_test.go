@@ -17,14 +17,14 @@ import (
 
 	"github.com/pion/webrtc/v4"
 
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/config"
+	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/gateway"
 	"github.com/liverelay/liverelay/internal/loadtest/browser"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
-	"github.com/liverelay/liverelay/internal/localcluster"
-	"github.com/liverelay/liverelay/internal/signaling"
-	"github.com/liverelay/liverelay/internal/testtool"
+	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
+	"github.com/liverelay/liverelay/internal/support/testtool"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 func openPage(t *testing.T, url string) *browser.Page {

@@ -11,17 +11,17 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/cascade"
-	"github.com/liverelay/liverelay/internal/config"
-	"github.com/liverelay/liverelay/internal/localcluster"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/source"
-	"github.com/liverelay/liverelay/internal/publisher"
-	"github.com/liverelay/liverelay/internal/signaling"
-	"github.com/liverelay/liverelay/internal/udpio"
-	"github.com/liverelay/liverelay/internal/viewer"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/native/viewer"
+	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+	"github.com/liverelay/liverelay/internal/webrtc/publisher"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 const treeShow = "tree"
@@ -122,7 +122,7 @@ func (v *pinnedViewer) handleFrame(now time.Time, frame *media.Frame) {
 func (v *pinnedViewer) handleEvent(event viewer.Event) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if event.Kind == viewer.EventConnected && event.Request != wire.KindRestart {
+	if event.Kind == viewer.EventConnected && event.Request != control.KindRestart {
 		v.connectionCount++
 	}
 }
@@ -256,7 +256,7 @@ func TestShowAndRevocationCrossRegions(t *testing.T) {
 	requireNoError(t, err)
 	select {
 	case err := <-revoked.result:
-		if !errors.Is(err, viewer.StatusError{Status: wire.StatusRevoked}) {
+		if !errors.Is(err, viewer.StatusError{Status: control.StatusRevoked}) {
 			t.Errorf("the revoked viewer ended with %v", err)
 		}
 	case <-time.After(waitTimeout):

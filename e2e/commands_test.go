@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/localcluster"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
 )
 
 // requireCommand runs liverelay, requires exit status 0, and returns its standard output.

@@ -14,8 +14,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/liverelay/liverelay/internal/config"
-	"github.com/liverelay/liverelay/internal/testtool"
+	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // devProcess is a running `liverelay dev`. Its fields repeat the public format of cluster.json.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/config"
-	"github.com/liverelay/liverelay/internal/localcluster"
+	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
 )
 
 func TestDoctorNamesEachFault(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/cascade"
-	"github.com/liverelay/liverelay/internal/config"
-	"github.com/liverelay/liverelay/internal/localcluster"
+	"github.com/liverelay/liverelay/internal/cluster/cascade"
+	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
 )
 
 var (

@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"github.com/liverelay/liverelay/client"
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/localcluster"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
 )
 
 func TestKeyRotationDuringPlayback(t *testing.T) {

@@ -17,15 +17,15 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/localcluster"
+	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/source"
-	"github.com/liverelay/liverelay/internal/publisher"
-	"github.com/liverelay/liverelay/internal/signaling"
-	"github.com/liverelay/liverelay/internal/udpio"
-	"github.com/liverelay/liverelay/internal/viewer"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/native/viewer"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+	"github.com/liverelay/liverelay/internal/webrtc/publisher"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 const (
@@ -178,7 +178,7 @@ func (c limitedCluster) exceedCacheSize(t *testing.T) {
 // exceedPendingHandshakes abandons joins until the relay keeps no state for them. A fast machine reaches
 // the limit of unfinished joins first, and a slow one that of the handshake queue.
 func (c limitedCluster) exceedPendingHandshakes(t *testing.T) {
-	bootstrap, err := wire.ParseBootstrap(sdkCluster{c.Cluster, t}.fetchBootstrap())
+	bootstrap, err := control.ParseBootstrap(sdkCluster{c.Cluster, t}.fetchBootstrap())
 	requireNoError(t, err)
 	config := viewer.Config{Regions: [][]netip.AddrPort{{c.relay.Config.Relay.Listen.AddrPort}}, Show: sdkShow, Token: "unused"}
 	config.Trust, err = viewer.NewTrust(bootstrap.RootKeys)
@@ -189,7 +189,7 @@ func (c limitedCluster) exceedPendingHandshakes(t *testing.T) {
 			viewer.New(time.Now(), config).Poll(time.Now(), conn)
 			conn.Flush()
 		}
-		for _, status := range []wire.Status{wire.StatusChallenge, wire.StatusRetryAfter} {
+		for _, status := range []control.Status{control.StatusChallenge, control.StatusRetryAfter} {
 			if c.readMetric(t, fmt.Sprintf("liverelay_responses_total{status=%q}", status)) > 0 {
 				return nil
 			}

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/localcluster"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
 )
 
 // waitTimeout bounds one step of a test. It only detects hangs, so it is generous.

@@ -12,12 +12,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/config"
 	"github.com/liverelay/liverelay/internal/loadtest/browser"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/signaling"
-	"github.com/liverelay/liverelay/internal/testtool"
+	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/support/testtool"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 //go:embed testdata/media_probe.js

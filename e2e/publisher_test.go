@@ -8,14 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/config"
-	"github.com/liverelay/liverelay/internal/localcluster"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/source"
-	"github.com/liverelay/liverelay/internal/publisher"
-	"github.com/liverelay/liverelay/internal/signaling"
-	"github.com/liverelay/liverelay/internal/transport/rtcpeer"
-	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+	"github.com/liverelay/liverelay/internal/webrtc/peer"
+	"github.com/liverelay/liverelay/internal/webrtc/publisher"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 // stallingSource has no frames from when isStalled is set until the next connection.
@@ -85,7 +85,7 @@ func TestPublisherSurvivesLateFirstFrameOfEarlierConnection(t *testing.T) {
 	waitForFrames(t, listFrames, media.FirstVideoTrack, 1)
 
 	// The relay closes the earlier connection once Publish has reconnected.
-	if err := udpio.Drive(ctx, conn, earlier); !errors.Is(err, rtcpeer.ErrClosedByRemote) {
+	if err := udpio.Drive(ctx, conn, earlier); !errors.Is(err, peer.ErrClosedByRemote) {
 		t.Fatalf("earlier connection = %v, Publish = %v; expected Publish to replace it", err, context.Cause(ctx))
 	}
 	waitForFrames(t, listFrames, media.FirstVideoTrack, len(listFrames(media.FirstVideoTrack))+15)

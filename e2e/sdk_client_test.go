@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/client"
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/localcluster"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
 	"github.com/liverelay/liverelay/mobile"
 )
 

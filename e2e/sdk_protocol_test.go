@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/client"
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/localcluster"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/native/viewer"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
 	"github.com/liverelay/liverelay/internal/transport"
-	"github.com/liverelay/liverelay/internal/udpio"
-	"github.com/liverelay/liverelay/internal/viewer"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // minMediaSize exceeds the size of a keepalive.
@@ -48,7 +48,7 @@ func openSocket(t *testing.T, link uint32) *udpio.Conn {
 
 // newViewer returns a viewer of the named relay that has sent nothing yet.
 func (c sdkCluster) newViewer(relayName string) *socketViewer {
-	bootstrap, err := wire.ParseBootstrap(c.fetchBootstrap())
+	bootstrap, err := control.ParseBootstrap(c.fetchBootstrap())
 	requireNoError(c.t, err)
 	trust, err := viewer.NewTrust(bootstrap.RootKeys)
 	requireNoError(c.t, err)
@@ -99,7 +99,7 @@ func (v *socketViewer) receiveUntil(isDone func() bool, poll func() time.Time) {
 
 func sendNothing() time.Time { return time.Time{} }
 
-func (v *socketViewer) hasEvent(kind viewer.EventKind, request wire.Kind, status wire.Status) bool {
+func (v *socketViewer) hasEvent(kind viewer.EventKind, request control.Kind, status control.Status) bool {
 	return slices.ContainsFunc(v.events, func(e viewer.Event) bool { return e.Kind == kind && e.Request == request && e.Status == status })
 }
 
@@ -129,7 +129,7 @@ func TestSDKRoundTrips(t *testing.T) {
 	}
 	v := cluster.newViewer("relay-1")
 	v.sendFlight()
-	v.receiveUntil(func() bool { return v.hasEvent(viewer.EventHandshake, wire.KindJoin, 0) }, sendNothing)
+	v.receiveUntil(func() bool { return v.hasEvent(viewer.EventHandshake, control.KindJoin, 0) }, sendNothing)
 	v.sendFlight()
 	v.receiveUntil(func() bool { return v.mediaPath.Remote.IsValid() }, sendNothing)
 	v.playFrames(true)
@@ -142,7 +142,7 @@ func TestSDKRoundTrips(t *testing.T) {
 
 	v.getRelay().Kill()
 	v.events = nil
-	v.receiveUntil(func() bool { return v.hasEvent(viewer.EventAttemptStarted, wire.KindResume, 0) }, v.sendFlight)
+	v.receiveUntil(func() bool { return v.hasEvent(viewer.EventAttemptStarted, control.KindResume, 0) }, v.sendFlight)
 	v.receiveUntil(func() bool { return v.mediaPath.Remote != before.Path.Remote }, sendNothing)
 	if after := v.playFrames(true); after.Session != before.Session || after.Epoch <= before.Epoch {
 		t.Errorf("moved from session %s epoch %d to session %s epoch %d", before.Session, before.Epoch, after.Session, after.Epoch)
@@ -163,7 +163,7 @@ func TestSDKTicketWinsAtMostOnce(t *testing.T) {
 			udpio.WriteDatagram(conn, udpio.Path{Remote: address}, request.Datagram)
 		}
 		conn.Flush()
-		var statuses []wire.Status
+		var statuses []control.Status
 		for len(pending) > 0 {
 			datagrams, err := conn.ReadBatch(time.Now().Add(waitTimeout))
 			if err != nil || len(datagrams) == 0 {
@@ -178,10 +178,10 @@ func TestSDKTicketWinsAtMostOnce(t *testing.T) {
 			}
 		}
 		slices.Sort(statuses)
-		if statuses[1] != wire.StatusSpent && statuses[1] != wire.StatusNoQuorum {
+		if statuses[1] != control.StatusSpent && statuses[1] != control.StatusNoQuorum {
 			t.Errorf("epoch %d: statuses = %v, expected a rejection", ticket.Epoch, statuses)
 		}
-		if statuses[0] == wire.StatusOK {
+		if statuses[0] == control.StatusOK {
 			totalWinCount++
 		}
 	}
@@ -200,7 +200,7 @@ func TestSDKJoinsWithoutQuorum(t *testing.T) {
 	v.getRelay().Kill()
 	after := v.playFrames(false)
 	if statistics := v.GetStatistics(); after.Session == before.Session || after.Epoch != 0 || statistics.TicketCount != 0 ||
-		!v.hasEvent(viewer.EventAnswered, wire.KindResume, wire.StatusNoQuorum) {
+		!v.hasEvent(viewer.EventAnswered, control.KindResume, control.StatusNoQuorum) {
 		t.Fatalf("expected no_quorum and a new session without tickets; epoch = %d, statistics = %+v", after.Epoch, statistics)
 	}
 	requireNoError(t, cluster.GetNode("store-1").Start())

@@ -13,12 +13,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/config"
-	"github.com/liverelay/liverelay/internal/localcluster"
+	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/media/h264"
 	"github.com/liverelay/liverelay/internal/media/source"
-	"github.com/liverelay/liverelay/internal/testtool"
+	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 const sdkShow = "sdk-show"

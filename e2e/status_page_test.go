@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/admin"
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/loadtest/browser"
-	"github.com/liverelay/liverelay/internal/localcluster"
-	"github.com/liverelay/liverelay/internal/noderpc"
+	"github.com/liverelay/liverelay/internal/node/admin"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
 	"github.com/liverelay/liverelay/web"
 )
 
@@ -92,10 +92,10 @@ func TestStatusPageShows400Relays(t *testing.T) {
 	mux := http.NewServeMux()
 	web.RegisterStatusPage(mux, "")
 	mux.HandleFunc("GET /v1/regions", func(writer http.ResponseWriter, _ *http.Request) {
-		noderpc.WriteJSON(writer, http.StatusOK, map[string]any{"regions": []string{"east", "west", markupName}})
+		rpc.WriteJSON(writer, http.StatusOK, map[string]any{"regions": []string{"east", "west", markupName}})
 	})
 	mux.HandleFunc("GET /v1/regions/{name}", func(writer http.ResponseWriter, request *http.Request) {
-		noderpc.WriteJSON(writer, http.StatusOK, buildLargeOverview(request.PathValue("name"), request.FormValue("show"), second.Add(1)))
+		rpc.WriteJSON(writer, http.StatusOK, buildLargeOverview(request.PathValue("name"), request.FormValue("show"), second.Add(1)))
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)

@@ -16,15 +16,15 @@ import (
 
 	"github.com/pion/webrtc/v4"
 
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/config"
-	"github.com/liverelay/liverelay/internal/localcluster"
+	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/rtpmedia"
-	"github.com/liverelay/liverelay/internal/signaling"
-	"github.com/liverelay/liverelay/internal/transport/rtcpeer"
-	"github.com/liverelay/liverelay/internal/udpio"
-	"github.com/liverelay/liverelay/internal/whepclient"
+	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+	"github.com/liverelay/liverelay/internal/webrtc/peer"
+	"github.com/liverelay/liverelay/internal/webrtc/rtpmedia"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
+	"github.com/liverelay/liverelay/internal/webrtc/whepclient"
 )
 
 // requireResponse sends a request with headers (name, value, ...), and checks the status.
@@ -137,7 +137,7 @@ func TestWHEPSessionIsBoundToItsToken(t *testing.T) {
 	requireNoError(t, gateway.StepClock(t.Context(), 1000*time.Hour))
 	requireResponse(t, http.StatusUnauthorized, "POST", signaling.BuildEndpointURL(gateway.GetGatewayURL(), sdkShow, signaling.WHEP), token, buildOffer(signaling.WHEP))
 	sessionURL, firstETag := gateway.GetGatewayURL()+viewer.header.Get("Location"), viewer.header.Get("ETag")
-	restart := signaling.Fragment{}.BuildRestart(signaling.Transport{Credentials: rtcpeer.GenerateCredentials()})
+	restart := signaling.Fragment{}.BuildRestart(signaling.Transport{Credentials: peer.GenerateCredentials()})
 	for _, method := range []string{"PATCH", "DELETE"} {
 		requireResponse(t, http.StatusUnauthorized, method, sessionURL, "", restart, "If-Match", "*")
 		requireResponse(t, http.StatusForbidden, method, sessionURL, otherToken, restart, "If-Match", "*")
@@ -153,7 +153,7 @@ func TestWHEPSessionIsBoundToItsToken(t *testing.T) {
 }
 
 func buildOffer(protocol signaling.Protocol) string {
-	local := signaling.Transport{Credentials: rtcpeer.GenerateCredentials(), Fingerprint: rtcpeer.FormatFingerprint([32]byte{})}
+	local := signaling.Transport{Credentials: peer.GenerateCredentials(), Fingerprint: peer.FormatFingerprint([32]byte{})}
 	return signaling.BuildOffer(protocol, local, signaling.NewOfferParameters())
 }
 
@@ -208,7 +208,7 @@ func receivesFrame(t *testing.T, session *signaling.Session, timeout time.Durati
 	defer conn.Close()
 	peerConfig := session.PeerConfig
 	peerConfig.Wake, peerConfig.Endpoint = conn.Wake, rtpmedia.NewReceiver(time.Now(), session.Parameters, cancellingSink(cancel))
-	peer := rtcpeer.New(time.Now(), peerConfig)
+	peer := peer.New(time.Now(), peerConfig)
 	defer peer.Close(time.Now(), nil)
 	return errors.Is(udpio.Drive(ctx, conn, peer), context.Canceled)
 }
@@ -279,7 +279,7 @@ func TestSilentWHEPViewerReleasesItsSlot(t *testing.T) {
 		session := postViewerOffer(t, endpointURL, token)
 		peerConfig := session.PeerConfig
 		peerConfig.KeepDTLS, peerConfig.Wake, peerConfig.Endpoint = true, conn.Wake, rtpmedia.NewReceiver(time.Now(), session.Parameters, cancellingSink(cancel))
-		viewer := rtcpeer.New(time.Now(), peerConfig)
+		viewer := peer.New(time.Now(), peerConfig)
 		defer viewer.Close(time.Now(), nil)
 		runViewer[index] = func(ctx context.Context) error { return udpio.Drive(ctx, conn, viewer) }
 		if err := runViewer[index](ctx); !errors.Is(err, context.Canceled) {
@@ -299,8 +299,8 @@ func TestSilentWHEPViewerReleasesItsSlot(t *testing.T) {
 		_, err := whepclient.Connect(ctx, whepclient.Options{URL: endpointURL, Token: token})
 		return err
 	})
-	if err := runViewer[1](newContext(t)); !errors.Is(err, rtcpeer.ErrClosedByRemote) {
-		t.Errorf("the viewer that returned to a full relay got %v, expected %v", err, rtcpeer.ErrClosedByRemote)
+	if err := runViewer[1](newContext(t)); !errors.Is(err, peer.ErrClosedByRemote) {
+		t.Errorf("the viewer that returned to a full relay got %v, expected %v", err, peer.ErrClosedByRemote)
 	}
 	activeViewer.waitForFrames()
 }

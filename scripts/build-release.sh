@@ -9,7 +9,7 @@ rm -rf dist
 for platform in "$@"; do
   name=liverelay-$version-${platform/\//-}
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath \
-    -ldflags "-s -w -X $(go list -m)/internal/version.release=$version" -o "dist/$name/" ./cmd/...
+    -ldflags "-s -w -X $(go list -m)/internal/node/version.release=$version" -o "dist/$name/" ./cmd/...
   cp -R LICENSE README.md CHANGELOG.md deploy docs scenarios "dist/$name/"
   tar -C dist -czf "dist/$name.tar.gz" "$name"
   rm -r "dist/$name"

@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/liverelay/liverelay/internal/dev"
+	"github.com/liverelay/liverelay/internal/node/dev"
 )
 
 type devCommand struct {

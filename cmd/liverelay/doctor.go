@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/liverelay/liverelay/internal/doctor"
+	"github.com/liverelay/liverelay/internal/node/doctor"
 )
 
 type doctorCommand struct {

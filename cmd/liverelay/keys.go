@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/access/auth"
 )
 
 type keysCommand struct {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/liverelay/liverelay/internal/version"
+	"github.com/liverelay/liverelay/internal/node/version"
 )
 
 // commandLine lists the commands. A Run method may take a context.Context, which ends at the

@@ -5,8 +5,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/liverelay/liverelay/internal/config"
 	"github.com/liverelay/liverelay/internal/node"
+	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/store"
 )
 

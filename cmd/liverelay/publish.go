@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media/source"
-	"github.com/liverelay/liverelay/internal/publisher"
-	"github.com/liverelay/liverelay/internal/signaling"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/webrtc/publisher"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 type publishCommand struct {
@@ -30,7 +30,7 @@ type publishCommand struct {
 }
 
 func (c publishCommand) Run(ctx context.Context) error {
-	if err := wire.ValidateShowName(c.Show); err != nil {
+	if err := control.ValidateShowName(c.Show); err != nil {
 		return err
 	}
 	if c.Duration < 0 {

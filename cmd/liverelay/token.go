@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 type tokenCommand struct {
@@ -19,7 +19,7 @@ type tokenCommand struct {
 }
 
 func (c *tokenCommand) Run() error {
-	if err := wire.ValidateShowName(c.Show); err != nil {
+	if err := control.ValidateShowName(c.Show); err != nil {
 		return err
 	}
 	if c.TTL <= 0 {

@@ -5,8 +5,8 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/liverelay/liverelay/internal/config"
 	"github.com/liverelay/liverelay/internal/node"
+	"github.com/liverelay/liverelay/internal/node/config"
 )
 
 // nodeFlags select the configuration of a node that the command inspects and does not run.

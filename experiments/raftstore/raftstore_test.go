@@ -4,7 +4,7 @@ import (
 	"flag"
 	"testing"
 
-	"github.com/liverelay/liverelay/internal/auth/authtest"
+	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 	"github.com/liverelay/liverelay/internal/store"
 	"github.com/liverelay/liverelay/internal/store/storetest"
 )

@@ -3,9 +3,9 @@ package gateway
 import (
 	"net/http"
 
-	"github.com/liverelay/liverelay/internal/membership"
-	"github.com/liverelay/liverelay/internal/noderpc"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 // maxDefaultEntryCount limits the entries that come from the membership.
@@ -13,7 +13,7 @@ const maxDefaultEntryCount = 16
 
 // serveBootstrap lists the gateway's region first. Without configured entries, it lists live relays.
 func (g *gateway) serveBootstrap(writer http.ResponseWriter, _ *http.Request) {
-	regions := []wire.Region{{Name: g.Keyring.GetRegion()}}
+	regions := []control.Region{{Name: g.Keyring.GetRegion()}}
 	for _, region := range g.Regions {
 		if region.Name == regions[0].Name {
 			regions[0] = region
@@ -29,7 +29,7 @@ func (g *gateway) serveBootstrap(writer http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	writer.Header().Set("Cache-Control", "public, max-age=300, stale-if-error=86400")
-	noderpc.WriteJSON(writer, http.StatusOK, wire.Bootstrap{Version: wire.Version, RootKeys: g.Keyring.GetRootKeys(), Regions: regions})
+	rpc.WriteJSON(writer, http.StatusOK, control.Bootstrap{Version: control.Version, RootKeys: g.Keyring.GetRootKeys(), Regions: regions})
 }
 
 func (g *gateway) listLiveEntries() (entries []string) {

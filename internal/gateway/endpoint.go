@@ -12,12 +12,12 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/membership"
-	"github.com/liverelay/liverelay/internal/noderpc"
-	"github.com/liverelay/liverelay/internal/signaling"
-	"github.com/liverelay/liverelay/internal/transport/rtcpeer"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/webrtc/peer"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 // maxPendingOffers limits the offers between token verification and the answer. It is 0.4 s of a
@@ -40,7 +40,7 @@ func (e *endpoint) registerHandlers(mux *http.ServeMux) {
 		"DELETE " + path + "/{session}": e.handleDelete,
 	} {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-			err := wire.ValidateShowName(request.PathValue("show"))
+			err := control.ValidateShowName(request.PathValue("show"))
 			if err == nil {
 				err = handle(writer, request)
 			}
@@ -110,7 +110,7 @@ func (g *gateway) deferSession(relays []membership.Member, request *signaling.Cr
 		if relay.Fingerprint == "" {
 			continue // The relay is still starting.
 		}
-		fingerprint := rtcpeer.Fingerprint(relay.Fingerprint)
+		fingerprint := peer.Fingerprint(relay.Fingerprint)
 		credentials, err := signaling.SealDeferredRequest(g.Keyring, fingerprint, *request, g.GetWallTime().Add(signaling.DeferredLifetime))
 		if err != nil {
 			return creationResult{}, err
@@ -121,7 +121,7 @@ func (g *gateway) deferSession(relays []membership.Member, request *signaling.Cr
 	return creationResult{}, errRegionFull
 }
 
-func (e *endpoint) pickRelays(creation *signaling.CreateSessionRequest, avoidedRelay wire.RelayID) []membership.Member {
+func (e *endpoint) pickRelays(creation *signaling.CreateSessionRequest, avoidedRelay control.RelayID) []membership.Member {
 	if e.protocol == signaling.WHEP {
 		return e.failures.moveFailedLast(e.Placer.PickViewerRelays(creation.Show, rand.Uint64(), e.previousRelays.getRelay(creation)), avoidedRelay)
 	}
@@ -149,7 +149,7 @@ func (e *endpoint) handlePatch(writer http.ResponseWriter, request *http.Request
 	update := signaling.UpdateSessionRequest{SessionReference: reference, ETag: request.Header.Get("If-Match"), Credentials: fragment.Credentials}
 	switch update.ETag {
 	case "":
-		return noderpc.NewError(http.StatusPreconditionRequired, "PATCH requires If-Match with the session's ETag, or * for an ICE restart")
+		return rpc.NewError(http.StatusPreconditionRequired, "PATCH requires If-Match with the session's ETag, or * for an ICE restart")
 	case "*", `"*"`: // RFC 9725 4.3.3 quotes the wildcard, and RFC 9110 does not.
 		update.ETag = ""
 	}
@@ -190,24 +190,24 @@ func (e *endpoint) findSession(request *http.Request) (relay membership.Member, 
 			return member, signaling.SessionReference{Protocol: e.protocol, Show: request.PathValue("show"), Key: key, TokenHash: sha256.Sum256([]byte(token))}, nil
 		}
 	}
-	return relay, reference, noderpc.NewError(http.StatusNotFound, "the session's relay is not in this region's membership")
+	return relay, reference, rpc.NewError(http.StatusNotFound, "the session's relay is not in this region's membership")
 }
 
-func formatSessionName(relay wire.RelayID, key string) string {
+func formatSessionName(relay control.RelayID, key string) string {
 	return fmt.Sprintf("%016x-%s", uint64(relay), key)
 }
 
 // parseSessionName returns an ID that no relay has if name is malformed.
-func parseSessionName(name string) (relay wire.RelayID, key string) {
+func parseSessionName(name string) (relay control.RelayID, key string) {
 	text, key, _ := strings.Cut(name, "-")
 	id, _ := strconv.ParseUint(text, 16, 64)
-	return wire.RelayID(id), key
+	return control.RelayID(id), key
 }
 
 func getBearerToken(request *http.Request) (string, error) {
 	fields := strings.Fields(request.Header.Get("Authorization"))
 	if len(fields) != 2 || !strings.EqualFold(fields[0], "Bearer") {
-		return "", noderpc.NewError(http.StatusUnauthorized, "the request requires the header Authorization: Bearer TOKEN")
+		return "", rpc.NewError(http.StatusUnauthorized, "the request requires the header Authorization: Bearer TOKEN")
 	}
 	return fields[1], nil
 }
@@ -226,20 +226,20 @@ func (e *endpoint) verifyToken(request *http.Request) (auth.Identity, error) {
 	case errors.Is(err, auth.ErrKeyPending):
 		err = newUnavailableError(err.Error())
 	case errors.Is(err, auth.ErrTokenScope):
-		err = noderpc.NewError(http.StatusForbidden, "%v", err)
+		err = rpc.NewError(http.StatusForbidden, "%v", err)
 	case err != nil:
-		err = noderpc.NewError(http.StatusUnauthorized, "%v", err)
+		err = rpc.NewError(http.StatusUnauthorized, "%v", err)
 	}
 	return identity, err
 }
 
 func readBody(writer http.ResponseWriter, request *http.Request, expectedType string) (string, error) {
 	if mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")); mediaType != expectedType {
-		return "", noderpc.NewError(http.StatusUnsupportedMediaType, "Content-Type is %.60q, expected %s", mediaType, expectedType)
+		return "", rpc.NewError(http.StatusUnsupportedMediaType, "Content-Type is %.60q, expected %s", mediaType, expectedType)
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, signaling.MaxSDPSize))
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return "", noderpc.NewError(http.StatusRequestEntityTooLarge, "the body exceeds the limit of %d bytes", signaling.MaxSDPSize)
+		return "", rpc.NewError(http.StatusRequestEntityTooLarge, "the body exceeds the limit of %d bytes", signaling.MaxSDPSize)
 	}
 	return string(body), err
 }
@@ -257,7 +257,7 @@ func writeDescription(writer http.ResponseWriter, status int, mediaType string, 
 func callSessionRelay[Response any](ctx context.Context, g *gateway, relay membership.Member, path string, request any) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
-	response, err := noderpc.Call[any, Response](ctx, g.RPCClient, relay.NodeAddress, path, request)
+	response, err := rpc.Call[any, Response](ctx, g.RPCClient, relay.NodeAddress, path, request)
 	if err != nil && !isClientError(err) {
 		g.Logger.Debug("relay call failed", "relay", relay.Name, "error", err)
 		err = newUnavailableError("the session's relay does not answer")

@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/liverelay/liverelay/internal/noderpc"
-	"github.com/liverelay/liverelay/internal/signaling"
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 // maxRetryAfterSeconds bounds the Retry-After of a 503, which is uniform from 1 to spread the retries.
@@ -16,14 +16,14 @@ const maxRetryAfterSeconds = 3
 var errRegionFull = newUnavailableError("no relay of this region has room for the session")
 
 func newUnavailableError(message string) error {
-	return noderpc.NewError(http.StatusServiceUnavailable, "%s", message)
+	return rpc.NewError(http.StatusServiceUnavailable, "%s", message)
 }
 
 // writeError writes err as plain text. An error without a status describes bad input.
 func writeError(writer http.ResponseWriter, err error) {
-	failure, hasStatus := errors.AsType[*noderpc.Error](err)
+	failure, hasStatus := errors.AsType[*rpc.Error](err)
 	if !hasStatus {
-		failure = &noderpc.Error{Status: http.StatusBadRequest, Message: err.Error()}
+		failure = &rpc.Error{Status: http.StatusBadRequest, Message: err.Error()}
 		if _, isUnsupported := errors.AsType[signaling.UnsupportedError](err); isUnsupported {
 			failure.Status = http.StatusUnprocessableEntity
 		}
@@ -39,6 +39,6 @@ func writeError(writer http.ResponseWriter, err error) {
 
 // isClientError reports whether a relay has rejected the request itself, so that no other would accept it.
 func isClientError(err error) bool {
-	failure, hasStatus := errors.AsType[*noderpc.Error](err)
+	failure, hasStatus := errors.AsType[*rpc.Error](err)
 	return hasStatus && failure.Status < http.StatusInternalServerError
 }

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/membership"
-	"github.com/liverelay/liverelay/internal/noderpc"
-	"github.com/liverelay/liverelay/internal/signaling"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 const (
@@ -25,11 +25,11 @@ const (
 // failureTable remembers the relays that have recently not answered.
 type failureTable struct {
 	mutex sync.Mutex
-	times map[wire.RelayID]time.Time
+	times map[control.RelayID]time.Time
 }
 
 // recordCall reports whether the call is the first failure since the relay last answered.
-func (f *failureTable) recordCall(relay wire.RelayID, hasFailed bool) bool {
+func (f *failureTable) recordCall(relay control.RelayID, hasFailed bool) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if !hasFailed {
@@ -37,7 +37,7 @@ func (f *failureTable) recordCall(relay wire.RelayID, hasFailed bool) bool {
 		return false
 	}
 	if f.times == nil {
-		f.times = map[wire.RelayID]time.Time{}
+		f.times = map[control.RelayID]time.Time{}
 	}
 	_, isKnown := f.times[relay]
 	f.times[relay] = time.Now()
@@ -45,10 +45,10 @@ func (f *failureTable) recordCall(relay wire.RelayID, hasFailed bool) bool {
 }
 
 // moveFailedLast returns relays with the failed ones and avoided at the end.
-func (f *failureTable) moveFailedLast(relays []membership.Member, avoided wire.RelayID) []membership.Member {
+func (f *failureTable) moveFailedLast(relays []membership.Member, avoided control.RelayID) []membership.Member {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	maps.DeleteFunc(f.times, func(_ wire.RelayID, failureTime time.Time) bool { return time.Since(failureTime) > failureLifetime })
+	maps.DeleteFunc(f.times, func(_ control.RelayID, failureTime time.Time) bool { return time.Since(failureTime) > failureLifetime })
 	var healthy, failed []membership.Member
 	for _, relay := range relays {
 		if _, hasFailed := f.times[relay.ID]; hasFailed || relay.ID == avoided {
@@ -96,8 +96,8 @@ func (g *gateway) createSession(relays []membership.Member, request *signaling.C
 func (g *gateway) offerToRelay(relay membership.Member, request *signaling.CreateSessionRequest, results chan<- creationResult, done <-chan struct{}) {
 	ctx, cancel := context.WithTimeout(context.Background(), relayTimeout)
 	defer cancel()
-	state, err := noderpc.Call[any, signaling.SessionState](ctx, g.RPCClient, relay.NodeAddress, signaling.CreateSessionPath, request)
-	if _, isRefusal := errors.AsType[*noderpc.Error](err); g.failures.recordCall(relay.ID, err != nil && !isRefusal) {
+	state, err := rpc.Call[any, signaling.SessionState](ctx, g.RPCClient, relay.NodeAddress, signaling.CreateSessionPath, request)
+	if _, isRefusal := errors.AsType[*rpc.Error](err); g.failures.recordCall(relay.ID, err != nil && !isRefusal) {
 		g.Logger.Warn("relay does not answer", "relay", relay.Name, "error", err)
 	}
 	select {

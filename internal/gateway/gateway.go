@@ -12,17 +12,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/membership"
-	"github.com/liverelay/liverelay/internal/noderpc"
-	"github.com/liverelay/liverelay/internal/signaling"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 	"github.com/liverelay/liverelay/web"
 )
 
 // Placer orders the relays to try for a new session. *cascade.Placer implements it.
 type Placer interface {
-	PickViewerRelays(show string, seed uint64, previous wire.RelayID) []membership.Member
+	PickViewerRelays(show string, seed uint64, previous control.RelayID) []membership.Member
 	PickOrigins(show string) []membership.Member
 }
 
@@ -31,10 +31,10 @@ type Options struct {
 	Keyring *auth.Keyring
 	Tokens  *auth.TokenVerifier
 	// Regions are the configured regions of the bootstrap document.
-	Regions    []wire.Region
+	Regions    []control.Region
 	GetMembers func() []membership.Member
 	Placer     Placer
-	RPCClient  *noderpc.Client
+	RPCClient  *rpc.Client
 	// MaxConnectionCount limits the open HTTP connections.
 	MaxConnectionCount int
 	// GetWallTime is the clock for token expiry.

@@ -11,19 +11,19 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/auth/authtest"
-	"github.com/liverelay/liverelay/internal/membership"
-	"github.com/liverelay/liverelay/internal/noderpc"
-	"github.com/liverelay/liverelay/internal/signaling"
-	"github.com/liverelay/liverelay/internal/transport/rtcpeer"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/access/auth/authtest"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/webrtc/peer"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 const whipPath = "/v1/shows/demo/whip"
 
 var (
-	testTransport = signaling.Transport{Credentials: rtcpeer.GenerateCredentials(), Fingerprint: rtcpeer.FormatFingerprint([32]byte{})}
+	testTransport = signaling.Transport{Credentials: peer.GenerateCredentials(), Fingerprint: peer.FormatFingerprint([32]byte{})}
 	testOffer     = signaling.BuildOffer(signaling.WHIP, testTransport, signaling.NewOfferParameters())
 )
 
@@ -39,13 +39,13 @@ type testGateway struct {
 func (g *testGateway) getMembers() []membership.Member        { return g.relays }
 func (g *testGateway) PickOrigins(string) []membership.Member { return g.relays }
 
-func (g *testGateway) PickViewerRelays(_ string, _ uint64, previous wire.RelayID) []membership.Member {
+func (g *testGateway) PickViewerRelays(_ string, _ uint64, previous control.RelayID) []membership.Member {
 	return new(failureTable).moveFailedLast(g.relays, previous)
 }
 
-func newTestGateway(t *testing.T, regions ...wire.Region) *testGateway {
+func newTestGateway(t *testing.T, regions ...control.Region) *testGateway {
 	g := &testGateway{Deployment: authtest.New(t), t: t, deletedKeys: make(chan string, 8)}
-	client := noderpc.NewClient(g.Keyring.GetClientTLSConfig())
+	client := rpc.NewClient(g.Keyring.GetClientTLSConfig())
 	t.Cleanup(client.Close)
 	g.handler = NewServer(Options{
 		Keyring: g.Keyring, Tokens: g.Verifier, Regions: regions, GetMembers: g.getMembers, Placer: g, RPCClient: client,
@@ -57,10 +57,10 @@ func newTestGateway(t *testing.T, regions ...wire.Region) *testGateway {
 // addRelay starts a relay that answers an offer with the session key, unless admit fails.
 func (g *testGateway) addRelay(key string, admit func() error) *httptest.Server {
 	mux := http.NewServeMux()
-	noderpc.Handle(mux, signaling.CreateSessionPath, func(context.Context, signaling.CreateSessionRequest) (signaling.SessionState, error) {
+	rpc.Handle(mux, signaling.CreateSessionPath, func(context.Context, signaling.CreateSessionRequest) (signaling.SessionState, error) {
 		return signaling.SessionState{Key: key, Local: testTransport}, admit()
 	})
-	noderpc.Handle(mux, signaling.DeleteSessionPath, func(_ context.Context, reference signaling.SessionReference) (struct{}, error) {
+	rpc.Handle(mux, signaling.DeleteSessionPath, func(_ context.Context, reference signaling.SessionReference) (struct{}, error) {
 		g.deletedKeys <- reference.Key
 		return struct{}{}, nil
 	})
@@ -70,7 +70,7 @@ func (g *testGateway) addRelay(key string, admit func() error) *httptest.Server 
 	server.StartTLS()
 	g.t.Cleanup(server.Close)
 	g.relays = append(g.relays, membership.Member{
-		Name: key, ID: wire.DeriveRelayID(key), Role: membership.RoleRelay, NodeAddress: server.Listener.Addr().String(),
+		Name: key, ID: control.DeriveRelayID(key), Role: membership.RoleRelay, NodeAddress: server.Listener.Addr().String(),
 		MediaAddresses: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7000")},
 	})
 	return server
@@ -198,9 +198,9 @@ func TestRepeatedViewerOfferSelectsAnotherRelay(t *testing.T) {
 
 func TestBootstrapListsHomeRegionFirst(t *testing.T) {
 	for expectedEntry, homeEntries := range map[string][]string{"home.example:7000": {"home.example:7000"}, "192.0.2.1:7000": nil} {
-		g := newTestGateway(t, wire.Region{Name: "far", Entries: []string{"far.example:7000"}}, wire.Region{Name: authtest.DefaultRegion, Entries: homeEntries})
+		g := newTestGateway(t, control.Region{Name: "far", Entries: []string{"far.example:7000"}}, control.Region{Name: authtest.DefaultRegion, Entries: homeEntries})
 		g.addRelay("first", admitSession)
-		bootstrap, err := wire.ParseBootstrap(g.sendRequest("GET", "/v1/bootstrap", "", "Authorization", "").Body.Bytes())
+		bootstrap, err := control.ParseBootstrap(g.sendRequest("GET", "/v1/bootstrap", "", "Authorization", "").Body.Bytes())
 		if err != nil || len(bootstrap.Regions) != 2 || bootstrap.Regions[0].Entries[0] != expectedEntry {
 			t.Errorf("bootstrap = %+v, %v, expected entry %s first", bootstrap, err, expectedEntry)
 		}

@@ -4,8 +4,8 @@ import (
 	"hash/maphash"
 	"sync/atomic"
 
-	"github.com/liverelay/liverelay/internal/signaling"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 // previousRelaySlotCount takes 512 KiB. At 5,000 offers a second, an entry lasts 13 s on average.
@@ -21,12 +21,12 @@ func hashViewer(request *signaling.CreateSessionRequest) uint64 {
 	return maphash.Comparable(viewerHashSeed, request.Identity.TokenHash) ^ maphash.String(viewerHashSeed, request.Show)
 }
 
-func (c *previousRelayCache) getRelay(request *signaling.CreateSessionRequest) wire.RelayID {
+func (c *previousRelayCache) getRelay(request *signaling.CreateSessionRequest) control.RelayID {
 	hash := hashViewer(request)
-	return wire.RelayID(c[hash%previousRelaySlotCount].Load() ^ hash)
+	return control.RelayID(c[hash%previousRelaySlotCount].Load() ^ hash)
 }
 
-func (c *previousRelayCache) setRelay(request *signaling.CreateSessionRequest, relay wire.RelayID) {
+func (c *previousRelayCache) setRelay(request *signaling.CreateSessionRequest, relay control.RelayID) {
 	hash := hashViewer(request)
 	c[hash%previousRelaySlotCount].Store(uint64(relay) ^ hash)
 }

@@ -4,8 +4,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/admin"
-	"github.com/liverelay/liverelay/internal/version"
+	"github.com/liverelay/liverelay/internal/node/admin"
+	"github.com/liverelay/liverelay/internal/node/version"
 	"github.com/liverelay/liverelay/web"
 )
 

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/liverelay/liverelay/internal/cascade"
+	"github.com/liverelay/liverelay/internal/cluster/cascade"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/gateway"
-	"github.com/liverelay/liverelay/internal/membership"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 func startGateway(n *node) (service, error) {
@@ -20,7 +20,7 @@ func startGateway(n *node) (service, error) {
 		RPCClient: n.rpcClient, MaxConnectionCount: n.config.Gateway.MaxConnections, GetWallTime: n.getWallTime, Registerer: n.metrics, Logger: n.logger,
 	}
 	for _, region := range n.config.Regions {
-		options.Regions = append(options.Regions, wire.Region{Name: region.Name, Entries: region.Entries})
+		options.Regions = append(options.Regions, control.Region{Name: region.Name, Entries: region.Entries})
 	}
 	server := gateway.NewServer(options)
 	if !n.config.Gateway.PlainHTTP {

@@ -1,6 +1,6 @@
 package node
 
-import "github.com/liverelay/liverelay/internal/membership"
+import "github.com/liverelay/liverelay/internal/cluster/membership"
 
 // joinGossip sets n.members. It fills self's name, role, region and node address.
 func (n *node) joinGossip(self membership.Member) (err error) {

@@ -7,7 +7,7 @@ import (
 	"net"
 	"net/http"
 
-	"github.com/liverelay/liverelay/internal/config"
+	"github.com/liverelay/liverelay/internal/node/config"
 )
 
 // startHTTPServer serves on address until the node stops, with TLS if server has a TLSConfig.

@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"github.com/liverelay/liverelay/internal/version"
+	"github.com/liverelay/liverelay/internal/node/version"
 )
 
 func (n *node) registerMetrics() {

@@ -15,14 +15,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/liverelay/liverelay/internal/admin"
-	"github.com/liverelay/liverelay/internal/cascade"
-	"github.com/liverelay/liverelay/internal/config"
-	"github.com/liverelay/liverelay/internal/membership"
-	"github.com/liverelay/liverelay/internal/noderpc"
-	"github.com/liverelay/liverelay/internal/revocation"
+	"github.com/liverelay/liverelay/internal/access/revocation"
+	"github.com/liverelay/liverelay/internal/cluster/cascade"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/node/admin"
+	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/node/version"
 	"github.com/liverelay/liverelay/internal/store"
-	"github.com/liverelay/liverelay/internal/version"
 )
 
 // startFunctions build each role. They register handlers and start tasks, and do not block. The
@@ -51,7 +51,7 @@ type node struct {
 	config      *config.Config
 	logger      *slog.Logger
 	metrics     *prometheus.Registry
-	rpcClient   *noderpc.Client
+	rpcClient   *rpc.Client
 	rpcMux      *http.ServeMux
 	adminMux    *http.ServeMux
 	members     *membership.List // Set by joinGossip.
@@ -75,7 +75,7 @@ func Run(ctx context.Context, role config.Role, configuration *config.Config, lo
 	n := &node{
 		Credentials: credentials, role: role, config: configuration, logger: logger, store: ticketStore,
 		metrics:   prometheus.NewRegistry(),
-		rpcClient: noderpc.NewClient(credentials.Keyring.GetClientTLSConfig()),
+		rpcClient: rpc.NewClient(credentials.Keyring.GetClientTLSConfig()),
 		rpcMux:    http.NewServeMux(), adminMux: http.NewServeMux(),
 	}
 	defer n.rpcClient.Close()
@@ -111,7 +111,7 @@ func (n *node) start() (err error) {
 	}
 	n.startLoop(n.revocations.Run)
 	n.registerAdminHandlers()
-	rpcServer := noderpc.NewServer(n.Keyring.GetServerTLSConfig(), n.rpcMux)
+	rpcServer := rpc.NewServer(n.Keyring.GetServerTLSConfig(), n.rpcMux)
 	if err := n.startHTTPServer("rpc.listen", n.config.RPC.Listen, rpcServer); err != nil {
 		return err
 	}

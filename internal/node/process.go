@@ -6,7 +6,7 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/liverelay/liverelay/internal/config"
+	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/store"
 )
 

@@ -3,13 +3,13 @@ package node
 import (
 	"context"
 
-	"github.com/liverelay/liverelay/internal/admin"
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/cascade"
-	"github.com/liverelay/liverelay/internal/membership"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/access/sessionlimit"
+	"github.com/liverelay/liverelay/internal/cluster/cascade"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/node/admin"
 	"github.com/liverelay/liverelay/internal/relay"
-	"github.com/liverelay/liverelay/internal/sessionlimit"
-	"github.com/liverelay/liverelay/internal/wire"
 )
 
 func startRelay(n *node) (service, error) {
@@ -63,21 +63,21 @@ func (n *node) listSessions(ctx context.Context, server *relay.Relay) (sessions 
 	return sessions, err
 }
 
-func (n *node) getAccessStatus(identity auth.Identity, show string) wire.Status {
+func (n *node) getAccessStatus(identity auth.Identity, show string) control.Status {
 	switch {
 	case n.revocations.IsRevoked(identity):
-		return wire.StatusRevoked
+		return control.StatusRevoked
 	case n.revocations.IsShowEnded(show, identity):
-		return wire.StatusShowEnded
+		return control.StatusShowEnded
 	default:
-		return wire.StatusOK
+		return control.StatusOK
 	}
 }
 
 func (n *node) limitSessions(ctx context.Context, server *relay.Relay) {
 	sessionlimit.Run(ctx, sessionlimit.Options{
 		Limit: n.config.Relay.MaxSessionsPerSubject, Members: n.members,
-		CloseSession: func(id wire.SessionID) { server.CloseSession(id, wire.StatusSessionLimit) },
+		CloseSession: func(id control.SessionID) { server.CloseSession(id, control.StatusSessionLimit) },
 		ListSessions: func(ctx context.Context) (playing []sessionlimit.Session) {
 			sessions, _ := server.ListSessions(ctx) // Fails only when the node stops.
 			for _, session := range sessions {

@@ -3,8 +3,8 @@ package node
 import (
 	"path/filepath"
 
-	"github.com/liverelay/liverelay/internal/config"
-	"github.com/liverelay/liverelay/internal/revocation"
+	"github.com/liverelay/liverelay/internal/access/revocation"
+	"github.com/liverelay/liverelay/internal/node/config"
 )
 
 // openRevocations sets n.revocations. Its Run must start after the role has set n.members.

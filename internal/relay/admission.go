@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 const (
@@ -113,14 +113,14 @@ func (s *shard) canAdmitResume(now time.Time, show string) bool {
 }
 
 // checkJoinAdmission returns the refusal or redirect for a viewer's join, or nil to admit it.
-func (s *shard) checkJoinAdmission(now time.Time, request inboundRequest) *wire.Response {
+func (s *shard) checkJoinAdmission(now time.Time, request inboundRequest) *control.Response {
 	relay := s.relay
 	isFirstRelay := request.RedirectCount == 0
 	hasRoom := relay.hasViewerRoom(request.Show) && s.joinQueue.hasRoom(now, s.overload.getMaxJoinDelay()) && s.unfinishedJoinCount < maxUnfinishedJoins
 	if !hasRoom || isFirstRelay && s.joinQueue.getDelay(now) > redirectQueueDelay {
 		response := relay.buildRefusal(request.Show, request.Transaction)
 		if isFirstRelay && len(response.Alternates) > 0 {
-			response.Status = wire.StatusRedirect
+			response.Status = control.StatusRedirect
 		} else if hasRoom {
 			return nil
 		} else if !s.joinQueue.hasRoom(now, s.overload.getMaxJoinDelay()) {
@@ -135,24 +135,24 @@ func (s *shard) checkJoinAdmission(now time.Time, request inboundRequest) *wire.
 	if !shouldRedirect {
 		return nil
 	}
-	return &wire.Response{Transaction: request.Transaction, Status: wire.StatusRedirect, RetryAfter: deriveRetryAfter(request.Transaction), Alternates: []wire.Relay{target}}
+	return &control.Response{Transaction: request.Transaction, Status: control.StatusRedirect, RetryAfter: deriveRetryAfter(request.Transaction), Alternates: []control.Relay{target}}
 }
 
-func (r *Relay) buildRefusal(show string, transaction wire.TransactionID) *wire.Response {
-	return &wire.Response{
-		Transaction: transaction, Status: wire.StatusRetryAfter, RetryAfter: deriveRetryAfter(transaction), Alternates: r.pickAlternates(show, transaction[:]),
+func (r *Relay) buildRefusal(show string, transaction control.TransactionID) *control.Response {
+	return &control.Response{
+		Transaction: transaction, Status: control.StatusRetryAfter, RetryAfter: deriveRetryAfter(transaction), Alternates: r.pickAlternates(show, transaction[:]),
 	}
 }
 
 // pickAlternates gives each randomID, a session or transaction ID, its own order of relays.
-func (r *Relay) pickAlternates(show string, randomID []byte) []wire.Relay {
-	return r.options.Cascade.PickAlternates(show, getPlacementSeed(randomID), wire.MaxAlternates)
+func (r *Relay) pickAlternates(show string, randomID []byte) []control.Relay {
+	return r.options.Cascade.PickAlternates(show, getPlacementSeed(randomID), control.MaxAlternates)
 }
 
 // getPlacementSeed skips the first byte, which may be a shard selector.
 func getPlacementSeed(randomID []byte) uint64 { return binary.BigEndian.Uint64(randomID[1:]) }
 
 // deriveRetryAfter takes its jitter from the random transaction ID, so all copies get the same answer.
-func deriveRetryAfter(transaction wire.TransactionID) time.Duration {
+func deriveRetryAfter(transaction control.TransactionID) time.Duration {
 	return minRetryAfter + time.Duration(getPlacementSeed(transaction[:])%uint64(2*minRetryAfter))
 }

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/udpio"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // maxReplyCopies limits the replies to the copies that arrived before the answer was ready.
@@ -19,23 +19,23 @@ const firstPacketBudget = udpio.MaxDatagramSize * 5 / 2
 // also the reply cache for copies of that request.
 type attempt struct {
 	arrivalTime     time.Time
-	key             wire.Key
+	key             control.Key
 	clientHello     []byte
 	serverFlight    []byte
 	unansweredCount int
 
-	hello wire.HelloAssembler // Join.
+	hello control.HelloAssembler // Join.
 
 	// Resume.
-	psk            wire.Key
+	psk            control.Key
 	tickets        auth.TicketWindow
 	rtt            time.Duration
 	continuation   []byte
-	previousRelays []wire.RelayID
+	previousRelays []control.RelayID
 }
 
 // beginAttempt creates the connection for a request that key has authenticated.
-func (s *shard) beginAttempt(now time.Time, request inboundRequest, key wire.Key, kind sessionKind, show string) *connection {
+func (s *shard) beginAttempt(now time.Time, request inboundRequest, key control.Key, kind sessionKind, show string) *connection {
 	c := &connection{
 		transaction: request.Transaction, lastInputTime: now, consentTime: now,
 		attempt: &attempt{arrivalTime: now, key: key, clientHello: bytes.Clone(request.DTLS), unansweredCount: 1},
@@ -47,7 +47,7 @@ func (s *shard) beginAttempt(now time.Time, request inboundRequest, key wire.Key
 }
 
 // handleAttemptCopy handles a request that has this connection's transaction ID and that key has authenticated.
-func (c *connection) handleAttemptCopy(now time.Time, request inboundRequest, key wire.Key) {
+func (c *connection) handleAttemptCopy(now time.Time, request inboundRequest, key control.Key) {
 	if c.attempt == nil || c.counter > 0 || c.isPathValidated() || c.attempt.key != key || !bytes.Equal(c.attempt.clientHello, request.DTLS) {
 		c.shard.countDrop(dropReplay)
 		return
@@ -71,8 +71,8 @@ func (c *connection) handleAttemptCopy(now time.Time, request inboundRequest, ke
 }
 
 // buildAnswer returns the server flight or the rejection.
-func (c *connection) buildAnswer() *wire.Response {
-	response := &wire.Response{Transaction: c.transaction, Status: c.rejection}
+func (c *connection) buildAnswer() *control.Response {
+	response := &control.Response{Transaction: c.transaction, Status: c.rejection}
 	if c.state != stateRejected {
 		response.Connection, response.DTLS = c.connectionID, c.attempt.serverFlight
 		response.Challenge = c.shard.relay.computeChallenge(c.path, uint64(c.connectionID))
@@ -111,5 +111,5 @@ func (c *connection) refuseAttempt(now time.Time) {
 	for range min(c.attempt.unansweredCount, maxReplyCopies) {
 		c.sendOnPath(&c.attempt.key, response)
 	}
-	c.close(now, wire.StatusOK)
+	c.close(now, control.StatusOK)
 }

@@ -3,7 +3,7 @@ package relay
 import (
 	"time"
 
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 // handleRequest authenticates a check or a restart. Every key after the first derives from the session
@@ -15,12 +15,12 @@ func (c *connection) handleRequest(now time.Time, request inboundRequest) {
 	}
 	key := c.key
 	if request.Counter > c.counter {
-		key = wire.DeriveConnectionKey(c.secret, c.identity.TokenHash, request.Counter)
+		key = control.DeriveConnectionKey(c.secret, c.identity.TokenHash, request.Counter)
 	}
 	switch {
 	case !request.VerifyIntegrity(key) || request.Counter > 0 && c.state != stateOpen:
 		c.shard.countDrop(dropAuthentication)
-	case request.Kind == wire.KindRestart:
+	case request.Kind == control.KindRestart:
 		c.handleRestart(now, request, key)
 	default:
 		if response := c.handleCheck(now, request, key); response != nil {
@@ -31,7 +31,7 @@ func (c *connection) handleRequest(now time.Time, request inboundRequest) {
 }
 
 // handleCheck returns the error response, or nil if the check has another answer or none.
-func (c *connection) handleCheck(now time.Time, request inboundRequest, key wire.Key) *wire.Response {
+func (c *connection) handleCheck(now time.Time, request inboundRequest, key control.Key) *control.Response {
 	pathError := c.validatePath(request)
 	if pathError == nil {
 		c.counter, c.confirmedCounter, c.key = request.Counter, request.Counter, key
@@ -43,15 +43,15 @@ func (c *connection) handleCheck(now time.Time, request inboundRequest, key wire
 	case !ok:
 		c.shard.countDrop(dropHandshake)
 	case update.Leave:
-		c.close(now, wire.StatusOK)
+		c.close(now, control.StatusOK)
 	case pathError != nil:
 		return pathError
-	case c.rejection == wire.StatusRetryAfter || isFresh && !c.recordInput(now):
+	case c.rejection == control.StatusRetryAfter || isFresh && !c.recordInput(now):
 		return c.shard.relay.buildRefusal(c.show, request.Transaction)
 	case c.state == stateRejected:
-		return &wire.Response{Status: c.rejection}
+		return &control.Response{Status: c.rejection}
 	case c.state != stateOpen || !c.dtls.IsEstablished():
-		return &wire.Response{Status: wire.StatusPending}
+		return &control.Response{Status: control.StatusPending}
 	case c.audience == nil: // Only a fresh check regains the slot.
 		c.shard.countDrop(dropReplay)
 	default:
@@ -61,7 +61,7 @@ func (c *connection) handleCheck(now time.Time, request inboundRequest, key wire
 }
 
 // readRecords sets isFresh if datagram has a record that DTLS has not seen, and so is not a replay.
-func (c *connection) readRecords(now time.Time, datagram []byte) (update wire.Update, isFresh, ok bool) {
+func (c *connection) readRecords(now time.Time, datagram []byte) (update control.Update, isFresh, ok bool) {
 	records, err := c.dtls.HandleDatagram(datagram)
 	if isFresh = len(records) > 0; isFresh {
 		c.consentTime = now
@@ -69,10 +69,10 @@ func (c *connection) readRecords(now time.Time, datagram []byte) (update wire.Up
 	for _, record := range records {
 		switch {
 		case len(record) == 0:
-		case record[0] == wire.RecordHello && c.state == stateAwaitingHello:
+		case record[0] == control.RecordHello && c.state == stateAwaitingHello:
 			c.handleHello(now, record)
-		case record[0] == wire.RecordUpdate:
-			if update, err = wire.ParseUpdate(record); err != nil {
+		case record[0] == control.RecordUpdate:
+			if update, err = control.ParseUpdate(record); err != nil {
 				return update, isFresh, false
 			}
 			if c.state == stateOpen && c.kind == kindSDK {
@@ -84,7 +84,7 @@ func (c *connection) readRecords(now time.Time, datagram []byte) (update wire.Up
 	return update, isFresh, err == nil
 }
 
-func (c *connection) acceptCheck(transaction wire.TransactionID, update *wire.Update) {
+func (c *connection) acceptCheck(transaction control.TransactionID, update *control.Update) {
 	if c.attempt != nil && c.epoch > 0 {
 		c.shard.relay.announceEpoch(c.id, c.epoch, epochConfirmed, update.PreviousRelays)
 	}
@@ -92,14 +92,14 @@ func (c *connection) acceptCheck(transaction wire.TransactionID, update *wire.Up
 	if c.tickets.isRequested {
 		c.answerTicketRequest(transaction)
 	} else {
-		c.sendGrant(transaction, wire.Tickets{})
+		c.sendGrant(transaction, control.Tickets{})
 	}
 	c.requestPoll()
 }
 
-func (c *connection) sendGrant(transaction wire.TransactionID, tickets wire.Tickets) {
-	grant := wire.Grant{Session: c.id, Epoch: c.epoch, Tickets: tickets}
-	c.sendOnPath(&c.key, &wire.Response{
+func (c *connection) sendGrant(transaction control.TransactionID, tickets control.Tickets) {
+	grant := control.Grant{Session: c.id, Epoch: c.epoch, Tickets: tickets}
+	c.sendOnPath(&c.key, &control.Response{
 		Transaction: transaction, Connection: c.connectionID, Alternates: c.shard.relay.pickAlternates(c.show, c.id[:]),
 		DTLS: c.dtls.AppendRecord(c.dtls.AppendAck(nil), grant.Encode()),
 	})

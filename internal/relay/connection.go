@@ -5,14 +5,14 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/cascade"
-	"github.com/liverelay/liverelay/internal/egress"
-	"github.com/liverelay/liverelay/internal/mediawire"
+	"github.com/liverelay/liverelay/internal/cluster/cascade"
+	"github.com/liverelay/liverelay/internal/crypto/dtls13"
+	"github.com/liverelay/liverelay/internal/crypto/srtp"
+	"github.com/liverelay/liverelay/internal/native/chunk"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/native/sender"
 	"github.com/liverelay/liverelay/internal/transport"
-	"github.com/liverelay/liverelay/internal/transport/dtls13"
-	"github.com/liverelay/liverelay/internal/transport/srtp"
-	"github.com/liverelay/liverelay/internal/udpio"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 const (
@@ -27,7 +27,7 @@ const (
 	// pathSettleTime is how long feedback may still arrive from the previous path.
 	pathSettleTime = time.Second
 	// supersededTimeout stops the media of a superseded connection at the first missing feedback.
-	supersededTimeout = mediawire.FeedbackInterval + 50*time.Millisecond
+	supersededTimeout = chunk.FeedbackInterval + 50*time.Millisecond
 )
 
 type connectionState uint8
@@ -45,11 +45,11 @@ const (
 type connection struct {
 	session
 	state     connectionState
-	rejection wire.Status
+	rejection control.Status
 	// isSuperseded lasts from the redemption of a higher epoch until the viewer's next input.
 	isSuperseded bool
 
-	sender       *egress.Sender
+	sender       *sender.Sender
 	srtpSender   *srtp.Sender
 	srtpReceiver *srtp.Receiver
 
@@ -60,12 +60,12 @@ type connection struct {
 	// consentTime is the latest input that cannot be a replay. Copies of a resume or a restart can be.
 	consentTime time.Time
 
-	connectionID wire.ConnectionID
-	transaction  wire.TransactionID
+	connectionID control.ConnectionID
+	transaction  control.TransactionID
 	attempt      *attempt
 	dtls         *dtls13.Conn
 	// key is the STUN key that derives from secret and the restart counter.
-	secret, key wire.Key
+	secret, key control.Key
 	counter     uint32
 	// confirmedCounter is the counter of the latest check. Its restart is complete, so copies are replays.
 	confirmedCounter uint32
@@ -79,25 +79,25 @@ type connection struct {
 func (c *connection) adoptHandshake(now time.Time, dtls *dtls13.Conn, serverFlight []byte, acceptErr error) bool {
 	if acceptErr != nil || c.deriveKeys(dtls) != nil {
 		c.shard.countDrop(dropHandshake)
-		c.close(now, wire.StatusOK)
+		c.close(now, control.StatusOK)
 		return false
 	}
 	c.dtls, c.attempt.serverFlight = dtls, serverFlight
 	for c.connectionID == 0 || c.shard.connections[c.connectionID] != nil {
-		c.connectionID = wire.ConnectionID(uint32(c.transaction[0])<<24 | rand.Uint32()&0xFFFFFE)
+		c.connectionID = control.ConnectionID(uint32(c.transaction[0])<<24 | rand.Uint32()&0xFFFFFE)
 	}
 	c.shard.connections[c.connectionID] = c
 	return true
 }
 
 func (c *connection) deriveKeys(dtls *dtls13.Conn) error {
-	secret, secretErr := dtls.ExportKeyingMaterial(wire.ConnectionSecretLabel, len(c.secret))
+	secret, secretErr := dtls.ExportKeyingMaterial(control.ConnectionSecretLabel, len(c.secret))
 	clientKeys, serverKeys, keysErr := srtp.ExportKeys(srtp.ProfileAES128GCM, dtls.ExportKeyingMaterial)
 	if err := errors.Join(secretErr, keysErr); err != nil {
 		return err
 	}
-	c.secret = wire.Key(secret)
-	c.key = wire.DeriveConnectionKey(c.secret, c.identity.TokenHash, 0)
+	c.secret = control.Key(secret)
+	c.key = control.DeriveConnectionKey(c.secret, c.identity.TokenHash, 0)
 	var senderErr, receiverErr error
 	c.srtpSender, senderErr = srtp.NewSender(serverKeys)
 	c.srtpReceiver, receiverErr = srtp.NewReceiver(clientKeys)
@@ -107,13 +107,13 @@ func (c *connection) deriveKeys(dtls *dtls13.Conn) error {
 func (c *connection) startMedia(now time.Time, feed *cascade.Feed, rtt time.Duration, continuation []byte) {
 	c.state, c.rewindTime = stateOpen, now
 	c.srtpSender.Output = c.shard.conn
-	c.sender = egress.NewSender(now, egress.Config{
+	c.sender = sender.NewSender(now, sender.Config{
 		Stream: feed.Stream, SSRC: uint32(c.connectionID), AllTracks: c.kind == kindChild, RTT: rtt, Continuation: continuation,
 	})
 	c.open(feed)
 }
 
-func (c *connection) reject(status wire.Status) {
+func (c *connection) reject(status control.Status) {
 	c.state, c.rejection = stateRejected, status
 	c.releaseSlot()
 	c.requestPoll()
@@ -141,7 +141,7 @@ func (c *connection) handleFeedback(now time.Time, datagram *udpio.Datagram) {
 	case datagram.Path != c.path:
 		c.shard.countDrop(dropOtherPath)
 		if now.Sub(c.pathChangeTime) > pathSettleTime {
-			c.shard.sendResponse(datagram.Path, &c.key, c.buildNotice(wire.StatusPathChanged))
+			c.shard.sendResponse(datagram.Path, &c.key, c.buildNotice(control.StatusPathChanged))
 		}
 	case c.recordInput(now):
 		c.consentTime = now
@@ -163,7 +163,7 @@ func (c *connection) poll(now time.Time) time.Time {
 		deadline = c.consentTime.Add(consentTimeout)
 	}
 	if !now.Before(deadline) {
-		c.close(now, wire.StatusOK)
+		c.close(now, control.StatusOK)
 	}
 	return deadline
 }
@@ -179,7 +179,7 @@ func (c *connection) pollMedia(now time.Time) time.Time {
 	deadline := c.sender.Poll(now, c.srtpSender)
 	c.budget, c.holdEndTime = c.srtpSender.Budget, c.sender.GetHoldEndTime()
 	if c.srtpSender.Err() != nil {
-		c.close(now, wire.StatusUnknownConnection)
+		c.close(now, control.StatusUnknownConnection)
 	}
 	if !c.isMoving {
 		return deadline
@@ -193,19 +193,19 @@ func (c *connection) pollMedia(now time.Time) time.Time {
 func (c *connection) requestMove(now time.Time) {
 	c.nextNoticeTime = now.Add(noticeInterval)
 	c.isMoving = c.mustMove()
-	notice := c.buildNotice(wire.StatusRedirect)
+	notice := c.buildNotice(control.StatusRedirect)
 	notice.Alternates = c.shard.relay.pickAlternates(c.show, c.id[:])
 	if c.isMoving && c.isPathValidated() && len(notice.Alternates) > 0 {
 		c.sendOnPath(&c.key, notice)
 	}
 }
 
-func (c *connection) buildNotice(status wire.Status) *wire.Response {
-	return &wire.Response{Transaction: wire.NewTransactionID(c.connectionID), Notice: true, Status: status, Connection: c.connectionID}
+func (c *connection) buildNotice(status control.Status) *control.Response {
+	return &control.Response{Transaction: control.NewTransactionID(c.connectionID), Notice: true, Status: status, Connection: c.connectionID}
 }
 
-func (c *connection) release(_ time.Time, reason wire.Status) {
-	if reason != wire.StatusOK && c.isPathValidated() {
+func (c *connection) release(_ time.Time, reason control.Status) {
+	if reason != control.StatusOK && c.isPathValidated() {
 		for range maxReplyCopies {
 			c.sendOnPath(&c.key, c.buildNotice(reason))
 		}

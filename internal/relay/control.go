@@ -7,15 +7,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/membership"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 // SessionInfo describes one open session.
 type SessionInfo struct {
-	ID    wire.SessionID
-	Epoch wire.Epoch
+	ID    control.SessionID
+	Epoch control.Epoch
 	// Kind is "sdk", "whep", "whip" or "relay".
 	Kind      string
 	Show      string
@@ -57,7 +57,7 @@ func (s *shard) listSessions(time.Time) []SessionInfo {
 }
 
 // CloseSession closes all epochs of a session at this relay, and tells the viewer the reason. It does not block.
-func (r *Relay) CloseSession(id wire.SessionID, reason wire.Status) {
+func (r *Relay) CloseSession(id control.SessionID, reason control.Status) {
 	r.epochs.stopEarlierEpochs(id, math.MaxUint32, reason)
 }
 

@@ -6,22 +6,22 @@ import (
 	"sync"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/membership"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 // epochRegistry finds a session's connections on all shards, so that a newer epoch can stop them. That
 // saves bandwidth and slots; safety rests on each epoch having its own keys.
 type epochRegistry struct {
 	mutex    sync.Mutex
-	sessions map[wire.SessionID][]*session
+	sessions map[control.SessionID][]*session
 }
 
 func (e *epochRegistry) addSession(added *session) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.sessions == nil {
-		e.sessions = map[wire.SessionID][]*session{}
+		e.sessions = map[control.SessionID][]*session{}
 	}
 	e.sessions[added.id] = append(e.sessions[added.id], added)
 }
@@ -37,7 +37,7 @@ func (e *epochRegistry) removeSession(removed *session) {
 }
 
 // visitEarlierEpochs calls visit on the shard of each connection of session id below epoch.
-func (e *epochRegistry) visitEarlierEpochs(id wire.SessionID, epoch wire.Epoch, visit func(time.Time, *session)) {
+func (e *epochRegistry) visitEarlierEpochs(id control.SessionID, epoch control.Epoch, visit func(time.Time, *session)) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, session := range e.sessions[id] {
@@ -47,7 +47,7 @@ func (e *epochRegistry) visitEarlierEpochs(id wire.SessionID, epoch wire.Epoch, 
 	}
 }
 
-func (e *epochRegistry) stopEarlierEpochs(id wire.SessionID, epoch wire.Epoch, reason wire.Status) {
+func (e *epochRegistry) stopEarlierEpochs(id control.SessionID, epoch control.Epoch, reason control.Status) {
 	e.visitEarlierEpochs(id, epoch, func(now time.Time, earlier *session) { earlier.close(now, reason) })
 }
 
@@ -63,7 +63,7 @@ const (
 )
 
 // announceEpoch informs the session's earlier epochs here and at previousRelays.
-func (r *Relay) announceEpoch(id wire.SessionID, epoch wire.Epoch, stage epochStage, previousRelays []wire.RelayID) {
+func (r *Relay) announceEpoch(id control.SessionID, epoch control.Epoch, stage epochStage, previousRelays []control.RelayID) {
 	payload := append(binary.BigEndian.AppendUint32(id[:], uint32(epoch)), byte(stage))
 	r.epochs.handleEpochStarted(payload)
 	for _, relay := range previousRelays {
@@ -72,14 +72,14 @@ func (r *Relay) announceEpoch(id wire.SessionID, epoch wire.Epoch, stage epochSt
 }
 
 func (e *epochRegistry) handleEpochStarted(payload []byte) {
-	const idSize = len(wire.SessionID{})
+	const idSize = len(control.SessionID{})
 	if len(payload) != idSize+5 {
 		return
 	}
 	stage := epochStage(payload[idSize+4])
-	e.visitEarlierEpochs(wire.SessionID(payload), wire.Epoch(binary.BigEndian.Uint32(payload[idSize:])), func(now time.Time, earlier *session) {
+	e.visitEarlierEpochs(control.SessionID(payload), control.Epoch(binary.BigEndian.Uint32(payload[idSize:])), func(now time.Time, earlier *session) {
 		if stage == epochConfirmed {
-			earlier.close(now, wire.StatusOK)
+			earlier.close(now, control.StatusOK)
 		} else if connection, isSDK := earlier.peer.(*connection); isSDK {
 			connection.isSuperseded = true
 		}

@@ -8,14 +8,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/auth/authtest"
-	"github.com/liverelay/liverelay/internal/cascade"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/access/auth/authtest"
+	"github.com/liverelay/liverelay/internal/cluster/cascade"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/membership"
+	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/store"
-	"github.com/liverelay/liverelay/internal/udpio"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 const testShow = "show"
@@ -41,7 +41,7 @@ func (c *capturingConn) AppendDatagram(path udpio.Path, size int) []byte {
 
 // memoryStore answers at once, and fails every call while err is set.
 type memoryStore struct {
-	redeemedEpochs map[wire.SessionID]wire.Epoch
+	redeemedEpochs map[control.SessionID]control.Epoch
 	redeemCount    int
 	err            error
 }
@@ -67,12 +67,12 @@ type harness struct {
 	store        *memoryStore
 	deployment   *authtest.Deployment
 	publication  *cascade.Publication
-	accessStatus wire.Status
+	accessStatus control.Status
 	pathCount    uint32
 }
 
 func newHarness(tb testing.TB, capacity int) *harness {
-	h := &harness{TB: tb, deployment: authtest.New(tb), store: &memoryStore{redeemedEpochs: map[wire.SessionID]wire.Epoch{}}}
+	h := &harness{TB: tb, deployment: authtest.New(tb), store: &memoryStore{redeemedEpochs: map[control.SessionID]control.Epoch{}}}
 	logger, anyPort := slog.New(slog.DiscardHandler), netip.MustParseAddrPort("127.0.0.1:0")
 	members := must(membership.Join(membership.Options{
 		Self:        membership.Member{Name: "relay", Role: membership.RoleRelay, Region: authtest.DefaultRegion, Capacity: capacity, MediaAddresses: []netip.AddrPort{anyPort}},
@@ -83,7 +83,7 @@ func newHarness(tb testing.TB, capacity int) *harness {
 		ListenAddress: anyPort, ShardCount: 1, SessionLifetime: time.Hour, TicketLifetime: 10 * time.Minute,
 		Keyring: h.deployment.Keyring, Tokens: h.deployment.Verifier, Store: h.store, Members: members, Cascade: manager,
 		CanCheckAccess:  func() bool { return true },
-		GetAccessStatus: func(auth.Identity, string) wire.Status { return h.accessStatus },
+		GetAccessStatus: func(auth.Identity, string) control.Status { return h.accessStatus },
 		GetWallTime:     func() time.Time { return h.now }, Registerer: prometheus.NewRegistry(), Logger: logger,
 	}))
 	h.shard, h.publication = relay.shards[0], manager.Publish(testShow, false, time.Now())
@@ -116,14 +116,14 @@ func (h *harness) advanceTime(duration time.Duration) {
 }
 
 // sendDatagram delivers datagram from path, and returns the last response to that path, or nil.
-func (h *harness) sendDatagram(path udpio.Path, datagram []byte) (last *wire.Response) {
+func (h *harness) sendDatagram(path udpio.Path, datagram []byte) (last *control.Response) {
 	previousCount := len(h.output.sent[path])
 	h.runStep(h.now, []udpio.Datagram{{Path: path, Data: datagram}})
 	for !h.runStep(h.now, nil).After(h.now) || h.hasTasks() {
 		continue
 	}
 	for _, reply := range h.output.sent[path][previousCount:] {
-		if response := new(wire.Response); response.Parse(reply) == nil {
+		if response := new(control.Response); response.Parse(reply) == nil {
 			last = response
 		}
 	}
@@ -134,7 +134,7 @@ func (h *harness) sendDatagram(path udpio.Path, datagram []byte) (last *wire.Res
 func (h *harness) takeOutput(path udpio.Path) (byteCount, mediaPacketCount int) {
 	for _, datagram := range h.output.sent[path] {
 		byteCount += len(datagram)
-		if !wire.IsControl(datagram) {
+		if !control.IsControl(datagram) {
 			mediaPacketCount++
 		}
 	}
@@ -142,7 +142,7 @@ func (h *harness) takeOutput(path udpio.Path) (byteCount, mediaPacketCount int) 
 	return byteCount, mediaPacketCount
 }
 
-func (h *harness) requireStatus(response *wire.Response, expected wire.Status) *wire.Response {
+func (h *harness) requireStatus(response *control.Response, expected control.Status) *control.Response {
 	if response == nil || response.Status != expected {
 		h.Helper()
 		h.Fatalf("response = %+v, expected status %v", response, expected)

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/cascade"
-	"github.com/liverelay/liverelay/internal/transport/dtls13"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/cascade"
+	"github.com/liverelay/liverelay/internal/crypto/dtls13"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 const (
@@ -23,15 +23,15 @@ const (
 
 // handleFirstContact handles a join or a probe. Its key is the viewer's own choice, and authorizes nothing.
 func (s *shard) handleFirstContact(now time.Time, request inboundRequest) {
-	if request.size < wire.MinJoinSize || !request.VerifyIntegrity(request.ReplyKey) {
+	if request.size < control.MinJoinSize || !request.VerifyIntegrity(request.ReplyKey) {
 		s.countDrop(dropMalformed)
 		return
 	}
-	var response *wire.Response
-	if request.Kind == wire.KindJoin {
+	var response *control.Response
+	if request.Kind == control.KindJoin {
 		response = s.handleJoin(now, request)
 	} else if response = s.relay.buildRefusal(request.Show, request.Transaction); s.canAdmitResume(now, request.Show) {
-		response.Status, response.RetryAfter = wire.StatusOK, 0
+		response.Status, response.RetryAfter = control.StatusOK, 0
 	}
 	if response != nil {
 		s.sendResponse(request.path, &request.ReplyKey, response)
@@ -39,7 +39,7 @@ func (s *shard) handleFirstContact(now time.Time, request inboundRequest) {
 }
 
 // handleJoin returns the stateless answer, or nil if a connection answers.
-func (s *shard) handleJoin(now time.Time, request inboundRequest) *wire.Response {
+func (s *shard) handleJoin(now time.Time, request inboundRequest) *control.Response {
 	if connection := s.attempts[request.Transaction]; connection != nil {
 		connection.handleAttemptCopy(now, request, request.ReplyKey)
 		return nil
@@ -62,14 +62,14 @@ func (s *shard) handleJoin(now time.Time, request inboundRequest) *wire.Response
 }
 
 // redeemNodeProof returns false if the proof of transaction has already started a handshake on this relay.
-func (r *Relay) redeemNodeProof(now time.Time, transaction wire.TransactionID) bool {
+func (r *Relay) redeemNodeProof(now time.Time, transaction control.TransactionID) bool {
 	key := string(transaction[:])
 	// addEntry also fails when the table is full, which must not keep child relays out.
 	return r.usedNodeProofs.addEntry(now, key, true, now.Add(nodeProofRetention)) || !r.usedNodeProofs.getValue(key)
 }
 
 // checkJoinAddress returns the challenge that the join must echo first, or nil.
-func (s *shard) checkJoinAddress(now time.Time, request inboundRequest) *wire.Response {
+func (s *shard) checkJoinAddress(now time.Time, request inboundRequest) *control.Response {
 	if s.unfinishedJoinCount < challengeThreshold {
 		return nil
 	}
@@ -78,7 +78,7 @@ func (s *shard) checkJoinAddress(now time.Time, request inboundRequest) *wire.Re
 	if request.Challenge == challenge || request.Challenge == s.relay.computeChallenge(request.path, scope-1) {
 		return nil
 	}
-	return &wire.Response{Transaction: request.Transaction, Status: wire.StatusChallenge, Challenge: challenge}
+	return &control.Response{Transaction: request.Transaction, Status: control.StatusChallenge, Challenge: challenge}
 }
 
 // acceptJoin does the public-key work of a queued join.
@@ -95,48 +95,48 @@ func (c *connection) acceptJoin(now time.Time) {
 func (c *connection) handleHello(now time.Time, record []byte) {
 	hello, err := c.attempt.hello.AddPart(record)
 	if err != nil {
-		c.reject(wire.StatusUnauthorized)
+		c.reject(control.StatusUnauthorized)
 	}
 	if hello == nil {
 		return
 	}
 	feed, status := c.authorizeJoin(hello.Token)
-	if status == wire.StatusOK {
+	if status == control.StatusOK {
 		c.shard.unfinishedJoinCount--
 		c.shard.relay.metrics.joins[c.kind].Inc()
 		c.startMedia(now, feed, hello.RTT, hello.Continuation)
-	} else if status != wire.StatusPending {
+	} else if status != control.StatusPending {
 		c.reject(status)
 	}
 }
 
-func (c *connection) authorizeJoin(token string) (*cascade.Feed, wire.Status) {
+func (c *connection) authorizeJoin(token string) (*cascade.Feed, control.Status) {
 	options := &c.shard.relay.options
 	if c.kind == kindChild {
 		feed, err := options.Cascade.AdmitChild(c.show, token)
 		if err != nil {
 			options.Logger.Debug("refused a child relay", "show", c.show, "address", c.path.Remote, "error", err)
-			return nil, wire.StatusUnauthorized
+			return nil, control.StatusUnauthorized
 		}
-		c.assignIdentity(auth.Identity{TokenHash: wire.HashToken(token)})
-		return feed, wire.StatusOK
+		c.assignIdentity(auth.Identity{TokenHash: control.HashToken(token)})
+		return feed, control.StatusOK
 	}
 	identity, err := options.Tokens.VerifyToken(token, c.show, auth.RoleViewer, options.GetWallTime())
 	switch {
 	case errors.Is(err, auth.ErrKeyPending):
-		return nil, wire.StatusPending
+		return nil, control.StatusPending
 	case errors.Is(err, auth.ErrTokenExpired):
-		return nil, wire.StatusTokenExpired
+		return nil, control.StatusTokenExpired
 	case err != nil:
 		options.Logger.Debug("refused a token", "show", c.show, "address", c.path.Remote, "error", err)
-		return nil, wire.StatusUnauthorized
+		return nil, control.StatusUnauthorized
 	}
-	if status := options.GetAccessStatus(identity, c.show); status != wire.StatusOK {
+	if status := options.GetAccessStatus(identity, c.show); status != control.StatusOK {
 		return nil, status
 	}
 	if !options.Cascade.HasRoomForShow(c.show) || !c.acquireSlot() {
-		return nil, wire.StatusRetryAfter
+		return nil, control.StatusRetryAfter
 	}
 	c.assignIdentity(identity)
-	return options.Cascade.Acquire(c.show), wire.StatusOK
+	return options.Cascade.Acquire(c.show), control.StatusOK
 }

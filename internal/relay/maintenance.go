@@ -3,8 +3,8 @@ package relay
 import (
 	"time"
 
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 const (
@@ -32,17 +32,17 @@ func (s *shard) closeUnauthorizedSessions(now time.Time) {
 		if session.kind == kindChild {
 			continue
 		}
-		if status := s.relay.getSessionStatus(session.identity, session.show, session.expiry); status != wire.StatusOK {
+		if status := s.relay.getSessionStatus(session.identity, session.show, session.expiry); status != control.StatusOK {
 			session.close(now, status)
 		}
 	}
 }
 
 // getSessionStatus returns StatusOK if a session may continue.
-func (r *Relay) getSessionStatus(identity auth.Identity, show string, expiry time.Time) wire.Status {
+func (r *Relay) getSessionStatus(identity auth.Identity, show string, expiry time.Time) control.Status {
 	status := r.options.GetAccessStatus(identity, show)
-	if status == wire.StatusOK && !r.options.GetWallTime().Before(expiry) {
-		return wire.StatusSessionExpired
+	if status == control.StatusOK && !r.options.GetWallTime().Before(expiry) {
+		return control.StatusSessionExpired
 	}
 	return status
 }

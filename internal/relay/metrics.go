@@ -8,8 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	dto "github.com/prometheus/client_model/go"
 
-	"github.com/liverelay/liverelay/internal/udpio"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 type dropReason uint8
@@ -30,7 +30,7 @@ const maxReportedFirstFrameTime = time.Minute
 
 type metrics struct {
 	joins                            [sessionKindCount]prometheus.Counter
-	responses                        [wire.StatusCount]prometheus.Counter
+	responses                        [control.StatusCount]prometheus.Counter
 	drops                            [len(dropReasonNames)]prometheus.Counter
 	resumes, restarts, issueFailures prometheus.Counter
 	watchTime, freezeTime            prometheus.Counter
@@ -67,7 +67,7 @@ func newMetrics(relay *Relay) *metrics {
 		addGauge("liverelay_sessions", "Open sessions, including silent viewers.", labels, relay.sessionCounts[kind].Load)
 	}
 	for status := range m.responses {
-		labels := prometheus.Labels{"status": wire.Status(status).String()}
+		labels := prometheus.Labels{"status": control.Status(status).String()}
 		m.responses[status] = newCounter("liverelay_responses_total", "Responses and notices to the SDK, including those to retransmissions.", labels)
 	}
 	for reason, name := range dropReasonNames {
@@ -109,7 +109,7 @@ type playbackTotals struct {
 }
 
 // recordPlayback adds the new part of a viewer's totals, which it limits to the connection's age.
-func (m *metrics) recordPlayback(totals *playbackTotals, update *wire.Update, age time.Duration) {
+func (m *metrics) recordPlayback(totals *playbackTotals, update *control.Update, age time.Duration) {
 	if update.FirstFrameTime > 0 && !totals.hasFirstFrame {
 		totals.hasFirstFrame = true
 		m.firstFrameTime.Observe(min(update.FirstFrameTime, maxReportedFirstFrameTime).Seconds())

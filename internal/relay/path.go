@@ -6,8 +6,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/udpio"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 const (
@@ -20,13 +20,13 @@ const (
 
 // computeChallenge returns a value that only a receiver at path learns. scope is a connection ID or a
 // time interval. The input has a fixed length and the digest is truncated, so the hash is a PRF.
-func (r *Relay) computeChallenge(path udpio.Path, scope uint64) wire.Challenge {
+func (r *Relay) computeChallenge(path udpio.Path, scope uint64) control.Challenge {
 	address := path.Remote.Addr().As16()
 	input := append(make([]byte, 0, 64), r.challengeSecret[:]...)
 	input = binary.BigEndian.AppendUint16(append(input, address[:]...), path.Remote.Port())
 	input = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(input, path.Link), scope)
 	digest := sha256.Sum256(input)
-	return wire.Challenge(digest[:])
+	return control.Challenge(digest[:])
 }
 
 func (c *connection) getPath() udpio.Path { return c.path }
@@ -46,21 +46,21 @@ func (c *connection) creditPath(now time.Time, request inboundRequest) (hasMoved
 }
 
 // validatePath returns nil if a check comes from the validated path, or validates its own.
-func (c *connection) validatePath(request inboundRequest) *wire.Response {
+func (c *connection) validatePath(request inboundRequest) *control.Response {
 	if !c.isPathValidated() {
 		challenge := c.shard.relay.computeChallenge(request.path, uint64(c.connectionID))
 		if request.Challenge != challenge {
-			return &wire.Response{Status: wire.StatusChallenge, Challenge: challenge}
+			return &control.Response{Status: control.StatusChallenge, Challenge: challenge}
 		}
 		c.path, c.budget = request.path, math.MaxInt
 	} else if request.path != c.path {
-		return &wire.Response{Status: wire.StatusPathChanged}
+		return &control.Response{Status: control.StatusPathChanged}
 	}
 	return nil
 }
 
 // sendOnPath drops a response that exceeds the budget. The viewer's retransmission adds to the budget.
-func (c *connection) sendOnPath(key *wire.Key, response *wire.Response) {
+func (c *connection) sendOnPath(key *control.Key, response *control.Response) {
 	if size := c.shard.sendLimitedResponse(c.path, key, response, c.budget); !c.isPathValidated() {
 		c.budget -= size
 	}
@@ -76,7 +76,7 @@ func (c *connection) rewindMedia(now time.Time, continuation []byte, hasMoved bo
 }
 
 // handleRestart handles an authenticated restart. key belongs to request.Counter.
-func (c *connection) handleRestart(now time.Time, request inboundRequest, key wire.Key) {
+func (c *connection) handleRestart(now time.Time, request inboundRequest, key control.Key) {
 	isCopy := request.Counter == c.counter
 	if c.state != stateOpen || request.Counter == c.confirmedCounter || isCopy && request.path != c.path {
 		c.shard.countDrop(dropReplay)
@@ -94,7 +94,7 @@ func (c *connection) handleRestart(now time.Time, request inboundRequest, key wi
 	if hasMoved {
 		relay.metrics.restarts.Inc()
 	}
-	c.sendOnPath(&key, &wire.Response{
+	c.sendOnPath(&key, &control.Response{
 		Transaction: request.Transaction, Connection: c.connectionID, Challenge: relay.computeChallenge(c.path, uint64(c.connectionID)),
 	})
 	c.rewindMedia(now, request.Continuation, hasMoved)

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/crypto/dtls13"
+	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/store"
-	"github.com/liverelay/liverelay/internal/transport/dtls13"
-	"github.com/liverelay/liverelay/internal/udpio"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 func TestUnvalidatedAddressGetsAtMostThreeTimesItsBytes(t *testing.T) {
@@ -28,13 +28,13 @@ func TestUnvalidatedAddressGetsAtMostThreeTimesItsBytes(t *testing.T) {
 		moveViewer(v)
 		spoofer := *v
 		spoofer.challenge = oldChallenge
-		wrongCheck := spoofer.buildUpdate(wire.Update{})
-		h.requireStatus(v.send(wrongCheck), wire.StatusChallenge)
+		wrongCheck := spoofer.buildUpdate(control.Update{})
+		h.requireStatus(v.send(wrongCheck), control.StatusChallenge)
 		h.advanceTime(500 * time.Millisecond)
 		if byteCount, packetCount := h.takeOutput(v.path); packetCount == 0 || byteCount > 3*(requestSize+len(wrongCheck)) {
 			t.Fatalf("%s: sent %d bytes and %d media packets before validation", name, byteCount, packetCount)
 		}
-		v.acceptGrant(v.send(v.buildUpdate(wire.Update{})))
+		v.acceptGrant(v.send(v.buildUpdate(control.Update{})))
 		h.advanceTime(500 * time.Millisecond)
 		if byteCount, _ := h.takeOutput(v.path); byteCount < 20_000 {
 			t.Fatalf("%s: sent only %d bytes after validation", name, byteCount)
@@ -55,15 +55,15 @@ func TestRejectedResumeSpendsNoTicket(t *testing.T) {
 			t.Fatalf("%s: got status %v, expected no answer", name, response.Status)
 		}
 	}
-	h.accessStatus = wire.StatusRevoked
-	h.requireStatus(v.send(v.buildResume(1)), wire.StatusRevoked)
-	h.accessStatus = wire.StatusOK
+	h.accessStatus = control.StatusRevoked
+	h.requireStatus(v.send(v.buildResume(1)), control.StatusRevoked)
+	h.accessStatus = control.StatusOK
 	h.joinViewer()
-	if refusal := h.requireStatus(v.send(v.buildResume(1)), wire.StatusRetryAfter); refusal.RetryAfter == 0 {
+	if refusal := h.requireStatus(v.send(v.buildResume(1)), control.StatusRetryAfter); refusal.RetryAfter == 0 {
 		t.Fatal("a full relay gave no retry-after")
 	}
 	h.advanceTime(11 * time.Minute)
-	h.requireStatus(v.send(v.buildResume(1)), wire.StatusSpent)
+	h.requireStatus(v.send(v.buildResume(1)), control.StatusSpent)
 	if h.store.redeemCount != 0 {
 		t.Fatalf("redeem count = %d, expected 0", h.store.redeemCount)
 	}
@@ -80,14 +80,14 @@ func TestRepeatedResumeIsAnsweredFromTheCache(t *testing.T) {
 		t.Fatalf("the copy got another flight, with %d redemptions", h.store.redeemCount)
 	}
 	v.acceptFlight(second)
-	v.acceptGrant(v.send(v.buildUpdate(wire.Update{RequestTickets: true})))
+	v.acceptGrant(v.send(v.buildUpdate(control.Update{RequestTickets: true})))
 	if len(h.sessions) != 1 || v.grant.Tickets.FirstEpoch != 2 {
 		t.Fatalf("%d sessions are open and the next ticket is %d, expected 1 and 2", len(h.sessions), v.grant.Tickets.FirstEpoch)
 	}
 	if h.sendDatagram(h.newPath(), request) != nil || h.connections[v.connection].path != v.path {
 		t.Fatal("a replay of a finished resume had an effect")
 	}
-	h.requireStatus(v.send(otherAttempt), wire.StatusSpent)
+	h.requireStatus(v.send(otherAttempt), control.StatusSpent)
 }
 
 func TestWithoutQuorumThereIsNoTicketAndNoResume(t *testing.T) {
@@ -95,7 +95,7 @@ func TestWithoutQuorumThereIsNoTicketAndNoResume(t *testing.T) {
 	h.publishKeyframe()
 	v := h.joinViewer()
 	h.store.err, v.path = store.ErrNoQuorum, h.newPath()
-	rejection := h.requireStatus(v.send(v.buildResume(1)), wire.StatusNoQuorum)
+	rejection := h.requireStatus(v.send(v.buildResume(1)), control.StatusNoQuorum)
 	h.advanceTime(time.Second)
 	if _, packetCount := h.takeOutput(v.path); packetCount > 0 || len(rejection.DTLS) > 0 {
 		t.Fatal("an unchecked resume got a server flight or media")
@@ -115,15 +115,15 @@ func TestReplayedOrUnboundRestartMovesNothing(t *testing.T) {
 			t.Fatalf("%s: the restart had an effect", name)
 		}
 	}
-	requireIgnored("counter 0", thief.buildRequest(wire.KindRestart, nil, requestSize))
+	requireIgnored("counter 0", thief.buildRequest(control.KindRestart, nil, requestSize))
 	requireIgnored("other token", thief.buildRestart())
 	first, second := v.buildRestart(), v.buildRestart()
 	v.path = h.newPath()
-	v.challenge = h.requireStatus(v.send(second), wire.StatusOK).Challenge
+	v.challenge = h.requireStatus(v.send(second), control.StatusOK).Challenge
 	requireIgnored("lower counter", first)
 	requireIgnored("replay", second)
 
-	v.acceptGrant(v.send(v.buildUpdate(wire.Update{})))
+	v.acceptGrant(v.send(v.buildUpdate(control.Update{})))
 	h.advanceTime(slotTimeout)
 	h.takeOutput(v.path)
 	v.send(second)
@@ -139,8 +139,8 @@ func TestJoinWithoutValidTokenGetsNoMedia(t *testing.T) {
 		v := h.newViewer()
 		v.token = token
 		v.acceptFlight(v.send(v.buildJoin()))
-		h.requireStatus(v.send(v.buildHello()), wire.StatusUnauthorized)
-		h.requireStatus(v.send(v.buildUpdate(wire.Update{RequestTickets: true})), wire.StatusUnauthorized)
+		h.requireStatus(v.send(v.buildHello()), control.StatusUnauthorized)
+		h.requireStatus(v.send(v.buildUpdate(control.Update{RequestTickets: true})), control.StatusUnauthorized)
 		h.advanceTime(time.Second)
 		if _, packetCount := h.takeOutput(v.path); packetCount > 0 {
 			t.Fatalf("sent %d media packets", packetCount)
@@ -154,11 +154,11 @@ func TestUnfinishedJoinsCauseAChallengeAndAllStateExpires(t *testing.T) {
 	silent.send(silent.buildResume(1))
 	v := h.newViewer()
 	for range challengeThreshold {
-		h.requireStatus(v.send(v.buildJoin()), wire.StatusOK)
+		h.requireStatus(v.send(v.buildJoin()), control.StatusOK)
 	}
-	v.challenge = h.requireStatus(v.send(v.buildJoin()), wire.StatusChallenge).Challenge
-	h.requireStatus(h.sendDatagram(h.newPath(), v.buildJoin()), wire.StatusChallenge)
-	h.requireStatus(v.send(v.buildJoin()), wire.StatusOK)
+	v.challenge = h.requireStatus(v.send(v.buildJoin()), control.StatusChallenge).Challenge
+	h.requireStatus(h.sendDatagram(h.newPath(), v.buildJoin()), control.StatusChallenge)
+	h.requireStatus(v.send(v.buildJoin()), control.StatusOK)
 	h.advanceTime(consentTimeout + time.Second)
 	counts := [...]int{len(h.sessions), len(h.connections), len(h.attempts), len(h.audiences), len(h.relay.epochs.sessions), h.unfinishedJoinCount, int(h.relay.viewerCount.Load())}
 	if counts != [len(counts)]int{} || !h.wheel.GetNextDeadline().IsZero() {
@@ -171,7 +171,7 @@ func TestOverdueJoinIsRefusedWithRetryAfter(t *testing.T) {
 	v := h.newViewer()
 	h.routeDatagram(h.now, &udpio.Datagram{Path: v.path, Data: v.buildJoin()})
 	h.now = h.now.Add(time.Second)
-	refusal := h.requireStatus(v.send(v.buildJoin()), wire.StatusRetryAfter)
+	refusal := h.requireStatus(v.send(v.buildJoin()), control.StatusRetryAfter)
 	if len(h.output.sent[v.path]) != 2 || refusal.RetryAfter < minRetryAfter || len(h.attempts) > 0 {
 		t.Fatalf("%d answers, retry-after %v, %d attempts remain", len(h.output.sent[v.path]), refusal.RetryAfter, len(h.attempts))
 	}
@@ -188,8 +188,8 @@ func TestKernelSteersToTheOwningShard(t *testing.T) {
 		t.Cleanup(func() { _ = conn.Close() })
 	}
 	for selector := range 256 {
-		request := wire.Request{Kind: wire.KindCheck, Transaction: wire.TransactionID{byte(selector)}}
-		for _, datagram := range [][]byte{request.Encode(wire.Key{}, 0), {0x80, wire.FeedbackPacketType, 0, 1, byte(selector), 0, 0, 1}} {
+		request := control.Request{Kind: control.KindCheck, Transaction: control.TransactionID{byte(selector)}}
+		for _, datagram := range [][]byte{request.Encode(control.Key{}, 0), {0x80, control.FeedbackPacketType, 0, 1, byte(selector), 0, 0, 1}} {
 			udpio.WriteDatagram(client, udpio.Path{Remote: conns[0].GetLocalAddress()}, datagram)
 			client.Flush()
 			if len(must(conns[selector%shardCount].ReadBatch(time.Now().Add(10*time.Second)))) != 1 {
@@ -202,7 +202,7 @@ func TestKernelSteersToTheOwningShard(t *testing.T) {
 func FuzzDatagramDisturbsNoViewer(f *testing.F) {
 	h := newHarness(f, 1000)
 	owner, other := h.joinViewer(), h.joinViewer()
-	for _, datagram := range [][]byte{other.buildJoin(), other.buildResume(1), other.buildUpdate(wire.Update{}), other.buildRestart()} {
+	for _, datagram := range [][]byte{other.buildJoin(), other.buildResume(1), other.buildUpdate(control.Update{}), other.buildRestart()} {
 		f.Add(datagram)
 	}
 	path := h.newPath()
@@ -217,7 +217,7 @@ func FuzzDatagramDisturbsNoViewer(f *testing.F) {
 
 func TestCopyOfTicketRequestGetsTheTickets(t *testing.T) {
 	v := newHarness(t, 10).joinViewer()
-	request := v.buildUpdate(wire.Update{RequestTickets: true})
+	request := v.buildUpdate(control.Update{RequestTickets: true})
 	for copyIndex := range 2 {
 		if v.acceptGrant(v.send(bytes.Clone(request))); v.grant.Tickets.Sealed == nil {
 			t.Fatalf("copy %d got a grant without tickets, which means no quorum", copyIndex)
@@ -227,9 +227,9 @@ func TestCopyOfTicketRequestGetsTheTickets(t *testing.T) {
 
 func TestViewerWithoutUnusedTicketsGetsLaterWindow(t *testing.T) {
 	v := newHarness(t, 10).joinViewer()
-	for _, step := range [][2]wire.Epoch{{3, 1}, {8, 8}, {9, 8}, {1 << 31, maxSkippedEpochs + 1}} {
+	for _, step := range [][2]control.Epoch{{3, 1}, {8, 8}, {9, 8}, {1 << 31, maxSkippedEpochs + 1}} {
 		nextEpoch, expected := step[0], step[1]
-		if v.acceptGrant(v.send(v.buildUpdate(wire.Update{RequestTickets: true, NextEpoch: nextEpoch}))); v.grant.Tickets.FirstEpoch != expected {
+		if v.acceptGrant(v.send(v.buildUpdate(control.Update{RequestTickets: true, NextEpoch: nextEpoch}))); v.grant.Tickets.FirstEpoch != expected {
 			t.Fatalf("NextEpoch %d: FirstEpoch = %d, expected %d", nextEpoch, v.grant.Tickets.FirstEpoch, expected)
 		}
 	}
@@ -238,14 +238,14 @@ func TestViewerWithoutUnusedTicketsGetsLaterWindow(t *testing.T) {
 func TestUnconfirmedResumeSuspendsEarlierEpochUntilItsViewerReturns(t *testing.T) {
 	h := newHarness(t, 10)
 	v := h.joinViewer()
-	h.requireStatus(h.sendDatagram(h.newPath(), v.buildResume(1)), wire.StatusOK)
+	h.requireStatus(h.sendDatagram(h.newPath(), v.buildResume(1)), control.StatusOK)
 	h.advanceTime(supersededTimeout)
 	h.takeOutput(v.path)
 	h.advanceTime(time.Second)
 	if _, packetCount := h.takeOutput(v.path); packetCount > 0 {
 		t.Fatalf("the earlier epoch sent %d packets to a silent viewer", packetCount)
 	}
-	h.requireStatus(v.send(v.buildRestart()), wire.StatusOK)
+	h.requireStatus(v.send(v.buildRestart()), control.StatusOK)
 	if _, packetCount := h.takeOutput(v.path); packetCount == 0 {
 		t.Fatal("a restart of the earlier epoch got no packet")
 	}
@@ -253,12 +253,12 @@ func TestUnconfirmedResumeSuspendsEarlierEpochUntilItsViewerReturns(t *testing.T
 
 func TestQueuedCopiesAreNotAnsweredAtAnotherAddress(t *testing.T) {
 	h := newHarness(t, 10)
-	request := wire.Request{Kind: wire.KindJoin, Transaction: wire.NewTransactionID(0), Show: testShow, DTLS: dtls13.NewClient(nil).GetHello()}
-	datagram, firstPath, secondPath := request.Encode(request.ReplyKey, wire.MinJoinSize), h.newPath(), h.newPath()
+	request := control.Request{Kind: control.KindJoin, Transaction: control.NewTransactionID(0), Show: testShow, DTLS: dtls13.NewClient(nil).GetHello()}
+	datagram, firstPath, secondPath := request.Encode(request.ReplyKey, control.MinJoinSize), h.newPath(), h.newPath()
 	for range maxReplyCopies {
 		h.routeDatagram(h.now, &udpio.Datagram{Path: firstPath, Data: bytes.Clone(datagram)})
 	}
-	flight := h.requireStatus(h.sendDatagram(secondPath, datagram), wire.StatusOK)
+	flight := h.requireStatus(h.sendDatagram(secondPath, datagram), control.StatusOK)
 	if count := len(h.output.sent[secondPath]); count != 1 {
 		t.Errorf("reply count = %d, expected 1", count)
 	}
@@ -278,7 +278,7 @@ func TestRetryAfterGrowsWithOverload(t *testing.T) {
 	for range 1000 {
 		h.routeDatagram(h.now.Add(2*maxJoinQueueDelay), &udpio.Datagram{Path: v.path, Data: request})
 	}
-	var first, last wire.Response
+	var first, last control.Response
 	if first.Parse(h.output.sent[v.path][0]) != nil || last.Parse(h.output.sent[v.path][999]) != nil || last.RetryAfter < 5*first.RetryAfter {
 		t.Fatalf("retry-after went from %v to %v", first.RetryAfter, last.RetryAfter)
 	}
@@ -295,7 +295,7 @@ func TestFirstMediaPacketDirectlyFollowsFirstResumeReply(t *testing.T) {
 		h.runStep(h.now, slices.Repeat([]udpio.Datagram{{Path: v.path, Data: v.buildResume(1)}}, copyCount))
 		h.advanceTime(time.Millisecond)
 		sent := h.output.sent[v.path]
-		if !wire.IsControl(sent[0]) || len(sent[0]) != udpio.MaxDatagramSize || wire.IsControl(sent[1]) {
+		if !control.IsControl(sent[0]) || len(sent[0]) != udpio.MaxDatagramSize || control.IsControl(sent[1]) {
 			t.Errorf("%d copies: the first datagrams have %d and %d bytes, expected a full-sized reply and media", copyCount, len(sent[0]), len(sent[1]))
 		}
 		byteCount, mediaPacketCount := h.takeOutput(v.path)

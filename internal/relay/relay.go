@@ -19,12 +19,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/cascade"
-	"github.com/liverelay/liverelay/internal/membership"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/cascade"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/store"
-	"github.com/liverelay/liverelay/internal/udpio"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 const (
@@ -62,7 +62,7 @@ type Options struct {
 	Members Membership
 	Cascade *cascade.Manager
 	// GetAccessStatus returns StatusOK, or why identity may no longer use show. It must not block.
-	GetAccessStatus func(identity auth.Identity, show string) wire.Status
+	GetAccessStatus func(identity auth.Identity, show string) control.Status
 	// CanCheckAccess is false until GetAccessStatus is reliable. Meanwhile viewers and hosts get a retry-after.
 	CanCheckAccess func() bool
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/transport/dtls13"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/crypto/dtls13"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 // replayDatagram sends datagram from the viewer's address once a second, for longer than duration.
@@ -20,11 +20,11 @@ func (v *scriptedViewer) replayDatagram(datagram []byte, duration time.Duration)
 func TestReplayedCheckHoldsNoSlot(t *testing.T) {
 	h := newHarness(t, 1)
 	v := h.joinViewer()
-	v.replayDatagram(v.buildUpdate(wire.Update{}), slotTimeout)
+	v.replayDatagram(v.buildUpdate(control.Update{}), slotTimeout)
 	if count := h.relay.viewerCount.Load(); count != 0 {
 		t.Fatalf("viewer count = %d after only replays, expected 0", count)
 	}
-	v.acceptGrant(v.send(v.buildUpdate(wire.Update{})))
+	v.acceptGrant(v.send(v.buildUpdate(control.Update{})))
 	if count := h.relay.viewerCount.Load(); count != 1 {
 		t.Fatalf("viewer count = %d after a new check, expected 1", count)
 	}
@@ -32,7 +32,7 @@ func TestReplayedCheckHoldsNoSlot(t *testing.T) {
 
 func TestReplayedRequestDoesNotExtendConsent(t *testing.T) {
 	for name, buildRequest := range map[string]func(*scriptedViewer) []byte{
-		"check":               func(v *scriptedViewer) []byte { return v.buildUpdate(wire.Update{}) },
+		"check":               func(v *scriptedViewer) []byte { return v.buildUpdate(control.Update{}) },
 		"unfinished resume":   func(v *scriptedViewer) []byte { return v.buildResume(1) },
 		"unconfirmed restart": (*scriptedViewer).buildRestart,
 	} {
@@ -48,16 +48,16 @@ func TestReplayedRequestDoesNotExtendConsent(t *testing.T) {
 func TestNodeProofStartsOneHandshake(t *testing.T) {
 	h := newHarness(t, 1)
 	buildChildJoin := func() []byte {
-		request := wire.Request{Kind: wire.KindJoin, Transaction: wire.NewTransactionID(0), Show: testShow, DTLS: dtls13.NewClient(nil).GetHello()}
+		request := control.Request{Kind: control.KindJoin, Transaction: control.NewTransactionID(0), Show: testShow, DTLS: dtls13.NewClient(nil).GetHello()}
 		proof := h.deployment.Keyring.SignNodeMessage(request.Transaction[:])
 		request.NodeProof = proof[:]
 		return request.Encode(request.ReplyKey, requestSize)
 	}
 	path, join := h.newPath(), buildChildJoin()
 	for range 2 { // A retransmission gets the cached server flight.
-		h.requireStatus(h.sendDatagram(path, bytes.Clone(join)), wire.StatusOK)
+		h.requireStatus(h.sendDatagram(path, bytes.Clone(join)), control.StatusOK)
 	}
 	h.advanceTime(handshakeTimeout + time.Second)
-	h.requireStatus(h.sendDatagram(h.newPath(), join), wire.StatusRetryAfter)
-	h.requireStatus(h.sendDatagram(path, buildChildJoin()), wire.StatusOK)
+	h.requireStatus(h.sendDatagram(h.newPath(), join), control.StatusRetryAfter)
+	h.requireStatus(h.sendDatagram(path, buildChildJoin()), control.StatusOK)
 }

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/crypto/dtls13"
+	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/store"
-	"github.com/liverelay/liverelay/internal/transport/dtls13"
-	"github.com/liverelay/liverelay/internal/wire"
 )
 
 // handleResume runs the steps that precede public-key work: integrity and target, the reply cache,
@@ -20,7 +20,7 @@ func (s *shard) handleResume(now time.Time, request inboundRequest) {
 		s.countDrop(dropAuthentication)
 		return
 	}
-	key, psk := wire.DeriveResumeKeys(secret, tickets.Identity.TokenHash, request.Epoch, request.Target)
+	key, psk := control.DeriveResumeKeys(secret, tickets.Identity.TokenHash, request.Epoch, request.Target)
 	if !request.VerifyIntegrity(key) {
 		s.countDrop(dropAuthentication)
 		return
@@ -31,11 +31,11 @@ func (s *shard) handleResume(now time.Time, request inboundRequest) {
 	}
 	canAdmit := s.canAdmitResume(now, tickets.Show) // First, because a status from before CanCheckAccess must admit nobody.
 	status := relay.getSessionStatus(tickets.Identity, tickets.Show, tickets.SessionExpiry)
-	if status == wire.StatusOK && !relay.options.GetWallTime().Before(tickets.Expiry) {
-		status = wire.StatusSpent
+	if status == control.StatusOK && !relay.options.GetWallTime().Before(tickets.Expiry) {
+		status = control.StatusSpent
 	}
-	if status != wire.StatusOK {
-		s.sendResponse(request.path, &key, &wire.Response{Transaction: request.Transaction, Status: status})
+	if status != control.StatusOK {
+		s.sendResponse(request.path, &key, &control.Response{Transaction: request.Transaction, Status: status})
 		return
 	}
 	if !canAdmit {
@@ -84,9 +84,9 @@ func (c *connection) finishResume(now time.Time, redeemErr error) {
 		c.startMedia(now, relay.options.Cascade.Acquire(c.show), c.attempt.rtt, c.attempt.continuation)
 		c.answerWithFirstPacket(now)
 	case errors.Is(redeemErr, store.ErrSpent):
-		c.reject(wire.StatusSpent)
+		c.reject(control.StatusSpent)
 	default:
-		c.reject(wire.StatusNoQuorum)
+		c.reject(control.StatusNoQuorum)
 	}
 	c.answerAttempt()
 	if c.state == stateOpen {

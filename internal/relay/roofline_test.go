@@ -12,7 +12,7 @@ import (
 
 	"github.com/cloudflare/circl/dh/x25519"
 
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 // BenchmarkRoofline measures alone each operation that the protocol requires. A resume needs both
@@ -48,7 +48,7 @@ func BenchmarkRoofline(b *testing.B) {
 	})
 	b.Run("Ed25519Verification", measureEd25519Verification)
 	b.Run("RequestHash", func(b *testing.B) {
-		request := make([]byte, wire.MinJoinSize)
+		request := make([]byte, control.MinJoinSize)
 		for b.Loop() {
 			sha1.Sum(request)
 		}

@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/net/bpf"
 
-	"github.com/liverelay/liverelay/internal/udpio"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // buildSteeringProgram makes the kernel deliver an SDK datagram to the shard that selectShard would
@@ -15,12 +15,12 @@ import (
 func buildSteeringProgram(shardCount int) []bpf.Instruction {
 	return []bpf.Instruction{
 		bpf.LoadAbsolute{Off: 1, Size: 1},
-		bpf.JumpIf{Cond: bpf.JumpEqual, Val: wire.FeedbackPacketType, SkipFalse: 2},
-		bpf.LoadAbsolute{Off: wire.FeedbackSelectorOffset, Size: 1},
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: control.FeedbackPacketType, SkipFalse: 2},
+		bpf.LoadAbsolute{Off: control.FeedbackSelectorOffset, Size: 1},
 		bpf.Jump{Skip: 3},
 		bpf.LoadAbsolute{Off: 0, Size: 1},
 		bpf.JumpIf{Cond: bpf.JumpEqual, Val: 0, SkipFalse: 3}, // A STUN request starts with 0.
-		bpf.LoadAbsolute{Off: wire.STUNSelectorOffset, Size: 1},
+		bpf.LoadAbsolute{Off: control.STUNSelectorOffset, Size: 1},
 		bpf.ALUOpConstant{Op: bpf.ALUOpMod, Val: uint32(shardCount)},
 		bpf.RetA{},
 		bpf.RetConstant{Val: math.MaxUint32},
@@ -39,7 +39,7 @@ func (s *shard) forwardDatagram(owner *shard, datagram *udpio.Datagram) bool {
 }
 
 func (s *shard) routeDatagram(now time.Time, datagram *udpio.Datagram) {
-	if id, isFeedback := wire.GetFeedbackConnection(datagram.Data); isFeedback {
+	if id, isFeedback := control.GetFeedbackConnection(datagram.Data); isFeedback {
 		if s.forwardDatagram(s.relay.selectShard(id.GetShardSelector()), datagram) {
 			return
 		}
@@ -49,16 +49,16 @@ func (s *shard) routeDatagram(now time.Time, datagram *udpio.Datagram) {
 		} else {
 			s.countDrop(dropUnknownConnection)
 		}
-	} else if !wire.IsControl(datagram.Data) {
+	} else if !control.IsControl(datagram.Data) {
 		s.routeWebRTCDatagram(now, datagram)
-	} else if !s.forwardDatagram(s.relay.selectShard(datagram.Data[wire.STUNSelectorOffset]), datagram) {
+	} else if !s.forwardDatagram(s.relay.selectShard(datagram.Data[control.STUNSelectorOffset]), datagram) {
 		s.handleRequest(now, datagram)
 	}
 }
 
 // inboundRequest is a parsed request with its source. It is valid only while it is being handled.
 type inboundRequest struct {
-	*wire.Request
+	*control.Request
 	path udpio.Path
 	size int
 }
@@ -70,27 +70,27 @@ func (s *shard) handleRequest(now time.Time, datagram *udpio.Datagram) {
 		return
 	}
 	switch request.Kind {
-	case wire.KindJoin, wire.KindProbe:
+	case control.KindJoin, control.KindProbe:
 		s.handleFirstContact(now, request)
-	case wire.KindResume:
+	case control.KindResume:
 		s.handleResume(now, request)
-	case wire.KindCheck, wire.KindRestart:
+	case control.KindCheck, control.KindRestart:
 		if connection := s.connections[request.Connection]; connection != nil {
 			connection.handleRequest(now, request)
 		} else {
-			s.sendResponse(request.path, nil, &wire.Response{
-				Transaction: request.Transaction, Status: wire.StatusUnknownConnection, Connection: request.Connection,
+			s.sendResponse(request.path, nil, &control.Response{
+				Transaction: request.Transaction, Status: control.StatusUnknownConnection, Connection: request.Connection,
 			})
 		}
 	}
 }
 
-func (s *shard) sendResponse(path udpio.Path, key *wire.Key, response *wire.Response) {
+func (s *shard) sendResponse(path udpio.Path, key *control.Key, response *control.Response) {
 	s.sendLimitedResponse(path, key, response, math.MaxInt)
 }
 
 // sendLimitedResponse returns the number of bytes sent, which is 0 if the datagram exceeds maxSize.
-func (s *shard) sendLimitedResponse(path udpio.Path, key *wire.Key, response *wire.Response, maxSize int) int {
+func (s *shard) sendLimitedResponse(path udpio.Path, key *control.Key, response *control.Response, maxSize int) int {
 	response.Relay = s.relay.self.ID
 	datagram := response.Encode(key)
 	if len(datagram) > maxSize {

@@ -4,12 +4,12 @@ import (
 	"crypto/rand"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/cascade"
-	"github.com/liverelay/liverelay/internal/prefetch"
-	"github.com/liverelay/liverelay/internal/timerwheel"
-	"github.com/liverelay/liverelay/internal/udpio"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/cascade"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/support/prefetch"
+	"github.com/liverelay/liverelay/internal/support/timerwheel"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 type sessionKind uint8
@@ -24,14 +24,14 @@ const (
 
 func (k sessionKind) String() string { return [...]string{"sdk", "whep", "whip", "relay"}[k] }
 
-// peer is the protocol-specific part of a session.
-type peer interface {
+// sessionPeer is the protocol-specific part of a session.
+type sessionPeer interface {
 	// poll sends what is due and returns the next deadline. It may close the session.
 	poll(now time.Time) time.Time
 	// requestMove asks the remote side to use another relay. It is called once, and may close the session.
 	requestMove(now time.Time)
 	// release frees the peer's state. Unless reason is StatusOK, it tells the remote side.
-	release(now time.Time, reason wire.Status)
+	release(now time.Time, reason control.Status)
 	getPath() udpio.Path
 	addPollState(*prefetch.WorkingSet)
 	addFeedbackState(*prefetch.WorkingSet)
@@ -42,7 +42,7 @@ type session struct {
 	timer timerwheel.Timer[*session]
 	// holdEndTime is the time before which a new frame needs no poll.
 	holdEndTime time.Time
-	peer        peer
+	peer        sessionPeer
 	shard       *shard
 
 	kind                sessionKind
@@ -55,8 +55,8 @@ type session struct {
 	audience      *audience
 	audienceIndex int
 
-	id       wire.SessionID
-	epoch    wire.Epoch
+	id       control.SessionID
+	epoch    control.Epoch
 	show     string
 	identity auth.Identity
 	// startTime and expiry are wall times.
@@ -64,7 +64,7 @@ type session struct {
 }
 
 // initialize makes the session schedulable. It is not yet listed, checked for access or drained.
-func (s *session) initialize(shard *shard, peer peer, kind sessionKind, show string) {
+func (s *session) initialize(shard *shard, peer sessionPeer, kind sessionKind, show string) {
 	s.shard, s.peer, s.kind, s.show, s.timer.Value = shard, peer, kind, show, s
 }
 
@@ -78,7 +78,7 @@ func (s *session) assignIdentity(identity auth.Identity) {
 // rotateID gives an open session an ID under which no epoch has been used. Identity and expiry stay.
 func (s *session) rotateID() {
 	s.shard.relay.epochs.removeSession(s)
-	_, _ = rand.Read(s.id[wire.SessionPrefixSize:])
+	_, _ = rand.Read(s.id[control.SessionPrefixSize:])
 	s.shard.relay.epochs.addSession(s)
 }
 
@@ -97,7 +97,7 @@ func (s *session) open(feed *cascade.Feed) {
 func (s *session) requestPoll() { s.shard.wheel.Expire(&s.timer) }
 
 // close ends the session. StatusOK means that the remote side needs no reason.
-func (s *session) close(now time.Time, reason wire.Status) {
+func (s *session) close(now time.Time, reason control.Status) {
 	if s.isClosed {
 		return
 	}

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/timerwheel"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/support/timerwheel"
 	"github.com/liverelay/liverelay/internal/transport"
-	"github.com/liverelay/liverelay/internal/udpio"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // pollBatchSize bounds the time between two socket reads to about a millisecond.
@@ -37,8 +37,8 @@ type shard struct {
 	sessions  map[*session]struct{}
 	audiences map[*media.Stream]*audience
 	// connections has every SDK connection from its server flight on, and attempts from its first request.
-	connections map[wire.ConnectionID]*connection
-	attempts    map[wire.TransactionID]*connection
+	connections map[control.ConnectionID]*connection
+	attempts    map[control.TransactionID]*connection
 
 	resumeQueue, joinQueue handshakeQueue
 	overload               overloadMeter
@@ -49,7 +49,7 @@ type shard struct {
 	shortWakeEndTime    time.Time
 	readCount           uint
 	// request is reused for parsing.
-	request wire.Request
+	request control.Request
 
 	taskMutex         sync.Mutex
 	tasks, spareTasks []task
@@ -59,7 +59,7 @@ func newShard(now time.Time, relay *Relay, conn datagramConn) *shard {
 	return &shard{
 		relay: relay, conn: conn, wheel: timerwheel.New[*session](now),
 		sessions: map[*session]struct{}{}, audiences: map[*media.Stream]*audience{},
-		connections: map[wire.ConnectionID]*connection{}, attempts: map[wire.TransactionID]*connection{},
+		connections: map[control.ConnectionID]*connection{}, attempts: map[control.TransactionID]*connection{},
 	}
 }
 
@@ -157,7 +157,7 @@ func callShard[T any](ctx context.Context, shard *shard, function func(now time.
 
 func (s *shard) closeSessions() {
 	for session := range s.sessions {
-		session.close(time.Now(), wire.StatusUnknownConnection)
+		session.close(time.Now(), control.StatusUnknownConnection)
 	}
 	s.conn.Flush()
 }

@@ -9,9 +9,9 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"github.com/liverelay/liverelay/internal/udpio"
-	"github.com/liverelay/liverelay/internal/viewer"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/native/viewer"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 var (
@@ -34,13 +34,13 @@ var (
 const answerTimeout = 3 * time.Second
 
 type sessionEpoch struct {
-	session wire.SessionID
-	epoch   wire.Epoch
+	session control.SessionID
+	epoch   control.Epoch
 }
 
 type storedWindow struct {
-	session    wire.SessionID
-	lastEpoch  wire.Epoch
+	session    control.SessionID
+	lastEpoch  control.Epoch
 	expiry     int64
 	generation uint64
 }
@@ -63,22 +63,22 @@ type connectionRecord struct {
 	sessionEpoch
 	requestTime, approvalTime, lastPacketTime time.Time
 	// rotatedSessions are the IDs that have replaced session, in order.
-	rotatedSessions []wire.SessionID
+	rotatedSessions []control.SessionID
 	// Runs are too short for a sequence number to wrap.
 	rtpIndexes, rtcpIndexes map[uint32]bool
 }
 
-func (c *connectionRecord) listSessions() []wire.SessionID {
-	return append([]wire.SessionID{c.session}, c.rotatedSessions...)
+func (c *connectionRecord) listSessions() []control.SessionID {
+	return append([]control.SessionID{c.session}, c.rotatedSessions...)
 }
 
-func (c *connectionRecord) getLatestSession() wire.SessionID {
+func (c *connectionRecord) getLatestSession() control.SessionID {
 	return c.listSessions()[len(c.rotatedSessions)]
 }
 
 type pathRecord struct {
 	receivedBytes, sentBytes int
-	challenges               []wire.Challenge
+	challenges               []control.Challenge
 	isValidated              bool
 }
 
@@ -86,8 +86,8 @@ type pathRecord struct {
 // reads no relay state.
 type audit struct {
 	*simulation
-	requests      map[relayKey[wire.TransactionID]]*requestRecord
-	connections   map[relayKey[wire.ConnectionID]]*connectionRecord
+	requests      map[relayKey[control.TransactionID]]*requestRecord
+	connections   map[relayKey[control.ConnectionID]]*connectionRecord
 	paths         map[route]*pathRecord
 	storedWindows map[storedWindow]bool
 	redeemers     map[sessionEpoch]*simulatedRelay
@@ -100,18 +100,18 @@ type audit struct {
 
 func newAudit(s *simulation) *audit {
 	return &audit{
-		simulation: s, requests: map[relayKey[wire.TransactionID]]*requestRecord{}, connections: map[relayKey[wire.ConnectionID]]*connectionRecord{},
+		simulation: s, requests: map[relayKey[control.TransactionID]]*requestRecord{}, connections: map[relayKey[control.ConnectionID]]*connectionRecord{},
 		paths: map[route]*pathRecord{}, storedWindows: map[storedWindow]bool{}, redeemers: map[sessionEpoch]*simulatedRelay{},
 		keys: map[string]bool{}, counts: map[string]int{},
 	}
 }
 
-func getPacketConnection(packet []byte) wire.ConnectionID {
-	return wire.ConnectionID(binary.BigEndian.Uint32(packet[8:]))
+func getPacketConnection(packet []byte) control.ConnectionID {
+	return control.ConnectionID(binary.BigEndian.Uint32(packet[8:]))
 }
 
-func (a *audit) getConnection(relay *simulatedRelay, id wire.ConnectionID) *connectionRecord {
-	return a.connections[relayKey[wire.ConnectionID]{relay, id}]
+func (a *audit) getConnection(relay *simulatedRelay, id control.ConnectionID) *connectionRecord {
+	return a.connections[relayKey[control.ConnectionID]{relay, id}]
 }
 
 func (a *audit) recordRelayInput(relay *simulatedRelay, source udpio.Path, data []byte) {
@@ -121,20 +121,20 @@ func (a *audit) recordRelayInput(relay *simulatedRelay, source udpio.Path, data 
 		a.paths[route{relay, source}] = path
 	}
 	path.receivedBytes += len(data)
-	var request wire.Request
+	var request control.Request
 	if request.Parse(data) != nil || source.Remote.Addr() == unboundAddress {
 		return
 	}
 	path.isValidated = path.isValidated || slices.Contains(path.challenges, request.Challenge)
-	key := relayKey[wire.TransactionID]{relay, request.Transaction}
-	if request.Kind <= wire.KindResume && a.requests[key] == nil {
+	key := relayKey[control.TransactionID]{relay, request.Transaction}
+	if request.Kind <= control.KindResume && a.requests[key] == nil {
 		window, _, _ := a.deployment.Keyring.OpenTickets(request.SealedTickets)
 		a.requests[key] = &requestRecord{sessionEpoch: sessionEpoch{window.Session, request.Epoch}, arrivalTime: a.GetTime()}
 	}
 }
 
 func (a *audit) recordKill(relay *simulatedRelay) {
-	maps.DeleteFunc(a.requests, func(key relayKey[wire.TransactionID], _ *requestRecord) bool { return key.relay == relay })
+	maps.DeleteFunc(a.requests, func(key relayKey[control.TransactionID], _ *requestRecord) bool { return key.relay == relay })
 }
 
 func (a *audit) recordRelayOutput(relay *simulatedRelay, destination udpio.Path, data []byte) {
@@ -142,10 +142,10 @@ func (a *audit) recordRelayOutput(relay *simulatedRelay, destination udpio.Path,
 	if path.sentBytes += len(data); !path.isValidated && path.sentBytes > 3*path.receivedBytes {
 		a.reportViolation(errAmplification, "relay %d sent %d bytes for %d to %v", relay.index, path.sentBytes, path.receivedBytes, destination)
 	}
-	var response wire.Response
+	var response control.Response
 	switch isMedia := response.Parse(data) != nil; {
 	case destination.Remote.Addr() == unboundAddress:
-		if isMedia || response.Status != wire.StatusUnknownConnection {
+		if isMedia || response.Status != control.StatusUnknownConnection {
 			a.reportViolation(errUnboundAccepted, "relay %d", relay.index)
 		}
 	case isMedia:
@@ -153,29 +153,29 @@ func (a *audit) recordRelayOutput(relay *simulatedRelay, destination udpio.Path,
 		connection.lastPacketTime = a.GetTime()
 		a.recordIndex(connection.rtpIndexes, uint32(binary.BigEndian.Uint16(data[2:])))
 	default:
-		if response.Challenge != (wire.Challenge{}) && !path.isValidated {
+		if response.Challenge != (control.Challenge{}) && !path.isValidated {
 			path.challenges = append(path.challenges, response.Challenge)
 		}
 		a.recordResponse(relay, a.defect.alterResponse(response))
 	}
 }
 
-func (a *audit) recordResponse(relay *simulatedRelay, response wire.Response) {
+func (a *audit) recordResponse(relay *simulatedRelay, response control.Response) {
 	a.counts["status "+response.Status.String()]++
-	if response.Status == wire.StatusRetryAfter && response.RetryAfter <= 0 {
+	if response.Status == control.StatusRetryAfter && response.RetryAfter <= 0 {
 		a.reportViolation(errMissingRetryAfter, "relay %d", relay.index)
 	}
-	request := a.requests[relayKey[wire.TransactionID]{relay, response.Transaction}]
+	request := a.requests[relayKey[control.TransactionID]{relay, response.Transaction}]
 	if request == nil {
 		return
 	}
 	request.isAnswered = request.isAnswered || a.GetTime().Sub(pickLater(request.arrivalTime, relay.pauseEnd)) < answerTimeout
-	if response.Status == wire.StatusOK && response.Connection != 0 && a.getConnection(relay, response.Connection) == nil {
+	if response.Status == control.StatusOK && response.Connection != 0 && a.getConnection(relay, response.Connection) == nil {
 		if request.epoch > 0 && a.redeemers[request.sessionEpoch] != relay {
 			a.reportViolation(errUncheckedResume, "relay %d, epoch %d", relay.index, request.epoch)
 		}
 		a.writeTrace("relay %d approves epoch %d of session %v", relay.index, request.epoch, request.session)
-		a.connections[relayKey[wire.ConnectionID]{relay, response.Connection}] = &connectionRecord{
+		a.connections[relayKey[control.ConnectionID]{relay, response.Connection}] = &connectionRecord{
 			sessionEpoch: request.sessionEpoch, requestTime: request.arrivalTime, approvalTime: a.GetTime(),
 			rtpIndexes: map[uint32]bool{}, rtcpIndexes: map[uint32]bool{},
 		}
@@ -183,7 +183,7 @@ func (a *audit) recordResponse(relay *simulatedRelay, response wire.Response) {
 }
 
 func (a *audit) recordViewerOutput(relay *simulatedRelay, data []byte) {
-	if id, isFeedback := wire.GetFeedbackConnection(data); isFeedback {
+	if id, isFeedback := control.GetFeedbackConnection(data); isFeedback {
 		a.recordIndex(a.getConnection(relay, id).rtcpIndexes, binary.BigEndian.Uint32(data[len(data)-4:]))
 	}
 }
@@ -229,7 +229,7 @@ func (a *audit) recordViewerEvent(v *simulatedViewer, event viewer.Event) {
 	}
 }
 
-func (a *audit) recordAcceptedPacket(v *simulatedViewer, id wire.ConnectionID) {
+func (a *audit) recordAcceptedPacket(v *simulatedViewer, id control.ConnectionID) {
 	if expected := a.connected[v.index].Connection; id != expected {
 		a.reportViolation(errOldEpochAccepted, "viewer %d accepted connection %d, expected %d", v.index, id, expected)
 	}
@@ -237,8 +237,8 @@ func (a *audit) recordAcceptedPacket(v *simulatedViewer, id wire.ConnectionID) {
 
 // epochModel specifies one session's approvals: each has a higher epoch than all before it.
 var epochModel = porcupine.Model{
-	Init: func() any { return wire.Epoch(0) },
-	Step: func(state, input, _ any) (bool, any) { return input.(wire.Epoch) > state.(wire.Epoch), input },
+	Init: func() any { return control.Epoch(0) },
+	Step: func(state, input, _ any) (bool, any) { return input.(control.Epoch) > state.(control.Epoch), input },
 }
 
 func (a *audit) checkHistory() {
@@ -247,14 +247,14 @@ func (a *audit) checkHistory() {
 			a.reportViolation(errUnanswered, "epoch %d reached relay %d at %s", request.epoch, key.relay.index, request.arrivalTime.Format(traceTimeFormat))
 		}
 	}
-	histories, hasSender := map[wire.SessionID][]porcupine.Operation{}, map[sessionEpoch]bool{}
+	histories, hasSender := map[control.SessionID][]porcupine.Operation{}, map[sessionEpoch]bool{}
 	for _, c := range a.connections {
 		a.counts["packets"] += len(c.rtpIndexes) + len(c.rtcpIndexes)
 		if c.epoch > 0 {
 			a.counts["resumes"]++
 			histories[c.session] = append(histories[c.session], porcupine.Operation{Input: c.epoch, Call: c.requestTime.UnixNano(), Return: c.approvalTime.UnixNano()})
 		}
-		if len(c.rtpIndexes) > 0 && c.session != (wire.SessionID{}) {
+		if len(c.rtpIndexes) > 0 && c.session != (control.SessionID{}) {
 			for _, session := range c.listSessions() {
 				key := sessionEpoch{session, c.epoch}
 				if hasSender[key] {

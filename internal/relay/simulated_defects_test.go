@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 // defect imitates a broken mechanism from outside the product, to show that a check can fail.
@@ -32,7 +32,7 @@ func (d defect) alterStoreError(responsible defect, ignored, err error) error {
 	return err
 }
 
-func (d defect) alterResponse(response wire.Response) wire.Response {
+func (d defect) alterResponse(response control.Response) control.Response {
 	if d == defectOmitsRetryAfter {
 		response.RetryAfter = 0
 	}
@@ -41,12 +41,12 @@ func (d defect) alterResponse(response wire.Response) wire.Response {
 
 // countCopies returns how often a relay sends datagram.
 func (d defect) countCopies(datagram []byte) int {
-	var response wire.Response
+	var response control.Response
 	switch {
-	case d == defectRepeatsPackets && !wire.IsControl(datagram):
+	case d == defectRepeatsPackets && !control.IsControl(datagram):
 		return 2
-	case d == defectDropsMedia && !wire.IsControl(datagram),
-		d == defectDropsRefusals && response.Parse(datagram) == nil && response.Status == wire.StatusRetryAfter:
+	case d == defectDropsMedia && !control.IsControl(datagram),
+		d == defectDropsRefusals && response.Parse(datagram) == nil && response.Status == control.StatusRetryAfter:
 		return 0
 	}
 	return 1

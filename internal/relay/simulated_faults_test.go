@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/native/viewer"
 	"github.com/liverelay/liverelay/internal/store"
-	"github.com/liverelay/liverelay/internal/udpio"
-	"github.com/liverelay/liverelay/internal/viewer"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // simulatedFault acts on a viewer, on its relay or on the store.

@@ -7,13 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/cascade"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/cascade"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/membership"
+	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/store"
-	"github.com/liverelay/liverelay/internal/udpio"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 const (
@@ -42,7 +42,7 @@ func (s *simulation) addRelay() {
 	index := len(s.relays)
 	name, address := fmt.Sprint("relay-", index), netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(index)}), 443)
 	s.relays = append(s.relays, &simulatedRelay{simulation: s, index: index, member: membership.Member{
-		Name: name, ID: wire.DeriveRelayID(name), Role: membership.RoleRelay, Capacity: s.capacity, MediaAddresses: []netip.AddrPort{address},
+		Name: name, ID: control.DeriveRelayID(name), Role: membership.RoleRelay, Capacity: s.capacity, MediaAddresses: []netip.AddrPort{address},
 	}})
 }
 
@@ -57,7 +57,7 @@ func (r *simulatedRelay) startProcess() {
 		SessionLifetime: r.sessionLifetime, TicketLifetime: r.ticketLifetime, Keyring: r.deployment.Keyring, Tokens: r.deployment.Verifier,
 		Store: r, Members: r, Cascade: cascade.NewManager(cascade.Options{Members: r, Logger: logger}), Logger: logger,
 		CanCheckAccess:  func() bool { return true },
-		GetAccessStatus: func(auth.Identity, string) wire.Status { return wire.StatusOK },
+		GetAccessStatus: func(auth.Identity, string) control.Status { return control.StatusOK },
 		GetWallTime:     func() time.Time { return r.GetTime().Add(r.clockOffset) },
 	}}
 	if err := r.process.initializeWebRTC(simulatedShardCount); err != nil {
@@ -101,7 +101,7 @@ func (r *simulatedRelay) GetSnapshot() *membership.Snapshot             { return
 func (r *simulatedRelay) HandleMessages(kind byte, handle func([]byte)) { r.handlers[kind] = handle }
 
 // SendMessage drops the cascade's messages, whose handlers read the real clock.
-func (r *simulatedRelay) SendMessage(to wire.RelayID, kind byte, payload []byte) {
+func (r *simulatedRelay) SendMessage(to control.RelayID, kind byte, payload []byte) {
 	for _, receiver := range r.relays {
 		if receiver.member.ID == to && kind == membership.KindEpochStarted && r.hasPassed(r.gossipEnd) && r.hasPassed(receiver.gossipEnd) {
 			r.ScheduleEvent(time.Millisecond, func() { receiver.handlers[kind](payload) })

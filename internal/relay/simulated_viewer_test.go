@@ -7,10 +7,10 @@ import (
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/native/viewer"
 	"github.com/liverelay/liverelay/internal/transport"
-	"github.com/liverelay/liverelay/internal/udpio"
-	"github.com/liverelay/liverelay/internal/viewer"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // route connects a viewer and a relay. source is the viewer as the relay sees it: 10.0.viewer.link.
@@ -58,7 +58,7 @@ func (s *simulation) addViewer(parameters link.Parameters) {
 		Regions: [][]netip.AddrPort{entries}, Trust: s.trust, Show: testShow, Token: s.tokens[v.index], Seed: s.random.Uint64(),
 		OnFrame: v.recordFrame, OnEvent: v.recordEvent,
 		OnKeys:   func(keys viewer.KeyLog) { s.audit.recordKeys(keys) },
-		OnPacket: func(id wire.ConnectionID) { s.audit.recordAcceptedPacket(v, id) },
+		OnPacket: func(id control.ConnectionID) { s.audit.recordAcceptedPacket(v, id) },
 	})
 	v.timer = wakeTimer{simulation: s, run: v.runStep}
 	v.timer.requestRun(s.GetTime())
@@ -92,7 +92,7 @@ func (v *simulatedViewer) recordEvent(event viewer.Event) {
 	switch {
 	case event.Kind == viewer.EventConnected:
 		v.relay = v.findRelay(event.Path.Remote)
-	case event.Kind == viewer.EventAttemptStarted && event.Request == wire.KindResume && v.replyGap > 0:
+	case event.Kind == viewer.EventAttemptStarted && event.Request == control.KindResume && v.replyGap > 0:
 		v.extendFault(&v.outageEnds[link.Downlink], v.replyGap)
 		v.replyGap = 0
 	}
@@ -114,7 +114,7 @@ func (v *simulatedViewer) sendPacket(packet link.Packet[route]) {
 	if !v.isRouteUp(packet.Address, packet.Direction) {
 		return
 	}
-	if !v.hasPassed(v.replayEnd) && (wire.IsControl(packet.Data) || v.random.IntN(4) == 0) {
+	if !v.hasPassed(v.replayEnd) && (control.IsControl(packet.Data) || v.random.IntN(4) == 0) {
 		late := packet
 		late.Data = bytes.Clone(packet.Data)
 		delay := v.drawMilliseconds(100, 5000)
@@ -137,7 +137,7 @@ func (v *simulatedViewer) deliverPacket(packet link.Packet[route]) {
 	} else if v.hasPassed(v.suspendEnd) {
 		path := udpio.Path{Remote: relay.member.MediaAddresses[0], Link: uint32(source.Remote.Addr().As4()[3]), TCP: source.TCP}
 		v.engine.HandleDatagram(v.GetTime(), path, packet.Data)
-		if v.defect == defectAcceptsOldEpochs && !wire.IsControl(packet.Data) {
+		if v.defect == defectAcceptsOldEpochs && !control.IsControl(packet.Data) {
 			v.audit.recordAcceptedPacket(v, getPacketConnection(packet.Data))
 		}
 	}

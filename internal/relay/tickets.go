@@ -3,9 +3,9 @@ package relay
 import (
 	"time"
 
-	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/store"
-	"github.com/liverelay/liverelay/internal/wire"
 )
 
 const (
@@ -19,15 +19,15 @@ type ticketState struct {
 	// stored is nil until a quorum of the store has confirmed a window (P1).
 	stored *auth.TicketWindow
 	// transaction is the latest check that waits for the store, while isIssuing is set.
-	transaction wire.TransactionID
+	transaction control.TransactionID
 	isIssuing   bool
 	// isRequested is from the latest Update. It also applies to copies of that check, whose records DTLS skips.
 	isRequested bool
 	// skippedEpochs counts the tickets that the viewer has spent on resumes that it then did not need.
-	skippedEpochs wire.Epoch
+	skippedEpochs control.Epoch
 }
 
-func (c *connection) recordTicketRequest(update *wire.Update) {
+func (c *connection) recordTicketRequest(update *control.Update) {
 	if c.tickets.isRequested = update.RequestTickets; update.RequestTickets && update.NextEpoch > c.epoch {
 		c.tickets.skippedEpochs = min(update.NextEpoch-c.epoch-1, maxSkippedEpochs)
 	}
@@ -45,9 +45,9 @@ func (c *connection) planTickets() auth.TicketWindow {
 
 // answerTicketRequest answers a check that requests tickets. A window in the first quarter of its
 // lifetime is sent again while it has enough tickets, so that a viewer causes few writes to the store.
-func (c *connection) answerTicketRequest(transaction wire.TransactionID) {
+func (c *connection) answerTicketRequest(transaction control.TransactionID) {
 	options := &c.shard.relay.options
-	if stored := c.tickets.stored; stored != nil && stored.LastEpoch >= c.epoch+c.tickets.skippedEpochs+wire.MinTicketCount &&
+	if stored := c.tickets.stored; stored != nil && stored.LastEpoch >= c.epoch+c.tickets.skippedEpochs+control.MinTicketCount &&
 		stored.Expiry.Sub(options.GetWallTime()) > options.TicketLifetime*3/4 {
 		c.sendGrant(transaction, c.sealTickets())
 		return
@@ -79,7 +79,7 @@ func (c *connection) finishIssue(window *auth.TicketWindow, issueErr error) {
 		}
 		return
 	}
-	var tickets wire.Tickets
+	var tickets control.Tickets
 	if issueErr == nil {
 		c.tickets.stored = window
 		tickets = c.sealTickets()
@@ -91,10 +91,10 @@ func (c *connection) finishIssue(window *auth.TicketWindow, issueErr error) {
 	}
 }
 
-func (c *connection) sealTickets() wire.Tickets {
+func (c *connection) sealTickets() control.Tickets {
 	options, window := &c.shard.relay.options, c.tickets.stored
 	sealed, secret := options.Keyring.SealTickets(*window)
-	return wire.Tickets{
+	return control.Tickets{
 		Sealed: sealed, Secret: secret, FirstEpoch: window.FirstEpoch, LastEpoch: window.LastEpoch,
 		Lifetime: min(window.Expiry.Sub(options.GetWallTime()), options.TicketLifetime),
 	}

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/store"
-	"github.com/liverelay/liverelay/internal/wire"
 )
 
 // expiringStore applies each call to the real state machine, after dropping the expired records.
@@ -43,17 +43,17 @@ func joinAndSpendFirstEpoch(t *testing.T) (*harness, *scriptedViewer) {
 	h := newHarness(t, 10)
 	h.relay.options.Store = newExpiringStore(h, 1)
 	v := h.joinViewer()
-	h.requireStatus(h.sendDatagram(h.newPath(), v.buildResume(1)), wire.StatusOK)
+	h.requireStatus(h.sendDatagram(h.newPath(), v.buildResume(1)), control.StatusOK)
 	h.relay.options.GetWallTime = func() time.Time { return h.now.Add(2 * h.relay.options.TicketLifetime) }
 	return h, v
 }
 
 func TestRefreshAfterTicketLifetimeCannotRepeatAnEpoch(t *testing.T) {
 	h, v := joinAndSpendFirstEpoch(t)
-	v.acceptGrant(v.send(v.buildUpdate(wire.Update{RequestTickets: true})))
-	h.requireStatus(h.sendDatagram(h.newPath(), v.buildResume(1)), wire.StatusSpent)
+	v.acceptGrant(v.send(v.buildUpdate(control.Update{RequestTickets: true})))
+	h.requireStatus(h.sendDatagram(h.newPath(), v.buildResume(1)), control.StatusSpent)
 	// An unused epoch works, as it must for a viewer whose tickets expired during a store outage.
-	h.requireStatus(h.sendDatagram(h.newPath(), v.buildResume(2)), wire.StatusOK)
+	h.requireStatus(h.sendDatagram(h.newPath(), v.buildResume(2)), control.StatusOK)
 }
 
 func TestTicketsOfAnotherGenerationNameAnotherSessionID(t *testing.T) {
@@ -62,7 +62,7 @@ func TestTicketsOfAnotherGenerationNameAnotherSessionID(t *testing.T) {
 	h.relay.options.Store = replacement
 	previous := *v
 	for requestIndex := range 3 {
-		v.acceptGrant(v.send(v.buildUpdate(wire.Update{RequestTickets: true})))
+		v.acceptGrant(v.send(v.buildUpdate(control.Update{RequestTickets: true})))
 		window, _, err := h.deployment.Keyring.OpenTickets(v.grant.Tickets.Sealed)
 		previousWindow, _, _ := h.deployment.Keyring.OpenTickets(previous.grant.Tickets.Sealed)
 		if err != nil || window.Session == previousWindow.Session || window.Session != v.grant.Session ||
@@ -73,10 +73,10 @@ func TestTicketsOfAnotherGenerationNameAnotherSessionID(t *testing.T) {
 	if count := replacement.GetStatus().IssueCount; count != 2 {
 		t.Fatalf("issue count = %d, expected 1 for each ID", count)
 	}
-	h.requireStatus(h.sendDatagram(h.newPath(), previous.buildResume(1)), wire.StatusSpent)
+	h.requireStatus(h.sendDatagram(h.newPath(), previous.buildResume(1)), control.StatusSpent)
 	oldConnection := v.connection
 	v.acceptFlight(v.send(v.buildResume(1)))
-	v.acceptGrant(v.send(v.buildUpdate(wire.Update{})))
+	v.acceptGrant(v.send(v.buildUpdate(control.Update{})))
 	if h.connections[oldConnection] != nil {
 		t.Fatal("a resume under the rotated ID left the earlier epoch open")
 	}

@@ -10,29 +10,29 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/liverelay/liverelay/internal/membership"
-	"github.com/liverelay/liverelay/internal/noderpc"
-	"github.com/liverelay/liverelay/internal/signaling"
-	"github.com/liverelay/liverelay/internal/transport/rtcpeer"
-	"github.com/liverelay/liverelay/internal/udpio"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+	"github.com/liverelay/liverelay/internal/webrtc/peer"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 // maxQueuedStepsPerWorker is about maxJoinQueueDelay of DTLS handshake steps.
 const maxQueuedStepsPerWorker = 256
 
 var (
-	errNoRoom         = &noderpc.Error{Status: http.StatusServiceUnavailable, Message: "the relay has no room for the session"}
-	errUnknownSession = &noderpc.Error{Status: http.StatusNotFound, Message: "the session does not exist or has ended"}
-	errOtherToken     = &noderpc.Error{Status: http.StatusForbidden, Message: "the bearer token is not the one that created the session"}
-	errStaleETag      = &noderpc.Error{Status: http.StatusPreconditionFailed, Message: "If-Match does not name the current ICE session"}
+	errNoRoom         = &rpc.Error{Status: http.StatusServiceUnavailable, Message: "the relay has no room for the session"}
+	errUnknownSession = &rpc.Error{Status: http.StatusNotFound, Message: "the session does not exist or has ended"}
+	errOtherToken     = &rpc.Error{Status: http.StatusForbidden, Message: "the bearer token is not the one that created the session"}
+	errStaleETag      = &rpc.Error{Status: http.StatusPreconditionFailed, Message: "If-Match does not name the current ICE session"}
 )
 
 // webrtcState is what a relay's WHIP and WHEP sessions share.
 type webrtcState struct {
 	certificate *tls.Certificate
-	fingerprint rtcpeer.Fingerprint
-	pool        *rtcpeer.Pool
+	fingerprint peer.Fingerprint
+	pool        *peer.Pool
 	workerCount int
 	routes      webrtcRoutes
 	counters    [len(webrtcCounters)]prometheus.Counter
@@ -46,14 +46,14 @@ type webrtcState struct {
 
 // initializeWebRTC generates this process's certificate and announces its fingerprint.
 func (r *Relay) initializeWebRTC(shardCount int) error {
-	certificate, err := rtcpeer.GenerateCertificate()
+	certificate, err := peer.GenerateCertificate()
 	if err != nil {
 		return err
 	}
 	// Handshakes get at most half of the cores, so that playing viewers come first.
 	workerCount := max(1, shardCount/2)
 	r.webrtc = &webrtcState{
-		certificate: certificate, fingerprint: rtcpeer.GetFingerprint(certificate), pool: rtcpeer.NewPool(workerCount), workerCount: workerCount,
+		certificate: certificate, fingerprint: peer.GetFingerprint(certificate), pool: peer.NewPool(workerCount), workerCount: workerCount,
 		counters: registerWebRTCCounters(r.options.Registerer),
 		routes:   webrtcRoutes{byKey: map[string]*webrtcSession{}, byPath: map[udpio.Path]pathRoute{}},
 	}
@@ -63,9 +63,9 @@ func (r *Relay) initializeWebRTC(shardCount int) error {
 
 // RegisterHandlers adds the handlers that gateways call to the node RPC mux.
 func (r *Relay) RegisterHandlers(mux *http.ServeMux) {
-	noderpc.Handle(mux, signaling.CreateSessionPath, r.createWebRTCSession)
-	noderpc.Handle(mux, signaling.UpdateSessionPath, r.updateWebRTCSession)
-	noderpc.Handle(mux, signaling.DeleteSessionPath, r.deleteWebRTCSession)
+	rpc.Handle(mux, signaling.CreateSessionPath, r.createWebRTCSession)
+	rpc.Handle(mux, signaling.UpdateSessionPath, r.updateWebRTCSession)
+	rpc.Handle(mux, signaling.DeleteSessionPath, r.deleteWebRTCSession)
 }
 
 // checkWebRTCAdmission refuses before any public-key work.
@@ -76,11 +76,11 @@ func (r *Relay) checkWebRTCAdmission(request *signaling.CreateSessionRequest) er
 		hasRoom = r.isAdmitting() && r.sessionCounts[kindWHIP].Load() < int64(r.options.MaxHostCount) && r.options.Cascade.HasRoomForShow(request.Show)
 	}
 	switch status := r.options.GetAccessStatus(request.Identity, request.Show); status {
-	case wire.StatusOK:
-	case wire.StatusShowEnded:
-		return &noderpc.Error{Status: http.StatusGone, Message: "the show has ended"}
+	case control.StatusOK:
+	case control.StatusShowEnded:
+		return &rpc.Error{Status: http.StatusGone, Message: "the show has ended"}
 	default:
-		return &noderpc.Error{Status: http.StatusForbidden, Message: "access denied: " + status.String()}
+		return &rpc.Error{Status: http.StatusForbidden, Message: "access denied: " + status.String()}
 	}
 	if !hasRoom {
 		return errNoRoom
@@ -128,7 +128,7 @@ func (w *webrtcSession) getState() signaling.SessionState {
 func (r *Relay) callWebRTCSession(ctx context.Context, reference signaling.SessionReference, function func(time.Time, *webrtcSession) webrtcResult) (signaling.SessionState, error) {
 	session := r.webrtc.routes.findByKey(reference.Key)
 	if reason := r.webrtc.endReasons.getValue(reference.Key); reason != "" {
-		return signaling.SessionState{}, &noderpc.Error{Status: http.StatusGone, Message: "the relay ended the session: " + reason}
+		return signaling.SessionState{}, &rpc.Error{Status: http.StatusGone, Message: "the relay ended the session: " + reason}
 	}
 	if session == nil {
 		return signaling.SessionState{}, errUnknownSession
@@ -150,7 +150,7 @@ func (r *Relay) updateWebRTCSession(ctx context.Context, request signaling.Updat
 		if request.ETag != "" && request.ETag != signaling.FormatETag(session.local) {
 			return webrtcResult{err: errStaleETag}
 		}
-		if request.Credentials == (rtcpeer.Credentials{}) || request.Credentials == session.remote {
+		if request.Credentials == (peer.Credentials{}) || request.Credentials == session.remote {
 			return result
 		}
 		session.local, session.remote = generateSessionCredentials(session.key), request.Credentials
@@ -165,7 +165,7 @@ func (r *Relay) updateWebRTCSession(ctx context.Context, request signaling.Updat
 
 func (r *Relay) deleteWebRTCSession(ctx context.Context, reference signaling.SessionReference) (struct{}, error) {
 	_, err := r.callWebRTCSession(ctx, reference, func(now time.Time, session *webrtcSession) webrtcResult {
-		session.close(now, wire.StatusOK)
+		session.close(now, control.StatusOK)
 		return webrtcResult{}
 	})
 	return struct{}{}, err

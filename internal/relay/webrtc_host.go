@@ -4,9 +4,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/cascade"
+	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/rtpmedia"
+	"github.com/liverelay/liverelay/internal/webrtc/rtpmedia"
 )
 
 var (

@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/liverelay/liverelay/internal/rtpmedia"
+	"github.com/liverelay/liverelay/internal/webrtc/rtpmedia"
 )
 
 const webrtcMetricsInterval = time.Second

@@ -4,9 +4,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/signaling"
-	"github.com/liverelay/liverelay/internal/transport/rtcpeer"
-	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+	"github.com/liverelay/liverelay/internal/webrtc/peer"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 func getSessionKey(ufrag string) string { return ufrag[:min(len(ufrag), signaling.SessionKeySize)] }
@@ -51,7 +51,7 @@ func (r *webrtcRoutes) removeKey(session *webrtcSession) {
 	delete(r.byKey, session.key)
 }
 
-func (r *webrtcRoutes) updatePath(session *webrtcSession, path udpio.Path, state rtcpeer.PathState) {
+func (r *webrtcRoutes) updatePath(session *webrtcSession, path udpio.Path, state peer.PathState) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	route := r.byPath[path]
@@ -62,9 +62,9 @@ func (r *webrtcRoutes) updatePath(session *webrtcSession, path udpio.Path, state
 		route.claimant = nil
 	}
 	switch state {
-	case rtcpeer.PathAuthenticated:
+	case peer.PathAuthenticated:
 		route.claimant = session
-	case rtcpeer.PathValidated:
+	case peer.PathValidated:
 		route.owner = session
 	}
 	if r.byPath[path] = route; route == (pathRoute{}) {
@@ -74,12 +74,12 @@ func (r *webrtcRoutes) updatePath(session *webrtcSession, path udpio.Path, state
 
 func (s *shard) routeWebRTCDatagram(now time.Time, datagram *udpio.Datagram) {
 	var session *webrtcSession
-	if check := rtcpeer.ParseCheck(datagram.Data); check != nil {
+	if check := peer.ParseCheck(datagram.Data); check != nil {
 		if session = s.relay.webrtc.routes.findByKey(getSessionKey(check.LocalUfrag)); session == nil {
 			session = s.openDeferredSession(now, check)
 		}
 	} else {
-		session = s.relay.webrtc.routes.findByPath(datagram.Path, rtcpeer.IsSTUN(datagram.Data))
+		session = s.relay.webrtc.routes.findByPath(datagram.Path, peer.IsSTUN(datagram.Data))
 	}
 	if session == nil {
 		s.countDrop(dropUnknownConnection)

@@ -6,11 +6,11 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/rtpmedia"
-	"github.com/liverelay/liverelay/internal/signaling"
-	"github.com/liverelay/liverelay/internal/transport/rtcpeer"
-	"github.com/liverelay/liverelay/internal/udpio"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+	"github.com/liverelay/liverelay/internal/webrtc/peer"
+	"github.com/liverelay/liverelay/internal/webrtc/rtpmedia"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 const (
@@ -25,8 +25,8 @@ type webrtcSession struct {
 	session
 	// key names the session in its URL and its ufrags.
 	key           string
-	local, remote rtcpeer.Credentials
-	transport     *rtcpeer.Peer
+	local, remote peer.Credentials
+	transport     *peer.Peer
 	hasConnected  bool
 	// A host has a sink, and a viewer has a sender.
 	sink   *hostSink
@@ -37,7 +37,7 @@ type webrtcSession struct {
 }
 
 // openWebRTCSession returns nil if a viewer finds no slot.
-func (s *shard) openWebRTCSession(now time.Time, request *signaling.CreateSessionRequest, local rtcpeer.Credentials) *webrtcSession {
+func (s *shard) openWebRTCSession(now time.Time, request *signaling.CreateSessionRequest, local peer.Credentials) *webrtcSession {
 	shared := s.relay.webrtc
 	w := &webrtcSession{key: getSessionKey(local.Ufrag), local: local, remote: request.Remote.Credentials}
 	w.initialize(s, w, getSessionKind(request.Protocol), request.Show)
@@ -45,12 +45,12 @@ func (s *shard) openWebRTCSession(now time.Time, request *signaling.CreateSessio
 		return nil
 	}
 	w.assignIdentity(request.Identity)
-	config := rtcpeer.Config{
+	config := peer.Config{
 		Local: w.local, Remote: w.remote, DTLSClient: request.DTLSClient, RemoteFingerprint: request.Remote.Fingerprint,
 		Certificate: shared.certificate, Pool: shared.pool, ChecksConsent: w.kind == kindWHEP,
 		AvoidDuplicateFlights: w.kind == kindWHIP, KeepDTLS: w.kind == kindWHIP, KeepaliveInterval: webrtcKeepaliveInterval,
 		Wake:   func() { s.postTask(w.pollIfOpen) },
-		OnPath: func(path udpio.Path, state rtcpeer.PathState) { shared.routes.updatePath(w, path, state) },
+		OnPath: func(path udpio.Path, state peer.PathState) { shared.routes.updatePath(w, path, state) },
 		OnDrop: func() { s.countDrop(dropAuthentication) },
 	}
 	if w.kind == kindWHIP {
@@ -64,14 +64,14 @@ func (s *shard) openWebRTCSession(now time.Time, request *signaling.CreateSessio
 		config.Endpoint = w.sender
 		w.open(feed)
 	}
-	w.transport = rtcpeer.New(now, config)
+	w.transport = peer.New(now, config)
 	shared.routes.addKey(w)
 	return w
 }
 
 // generateSessionCredentials returns new ICE credentials whose ufrag starts with key.
-func generateSessionCredentials(key string) rtcpeer.Credentials {
-	credentials := rtcpeer.GenerateCredentials()
+func generateSessionCredentials(key string) peer.Credentials {
+	credentials := peer.GenerateCredentials()
 	credentials.Ufrag = key + credentials.Ufrag
 	return credentials
 }
@@ -105,7 +105,7 @@ func (w *webrtcSession) updateSlot(now time.Time) bool {
 
 func (w *webrtcSession) poll(now time.Time) time.Time {
 	if w.kind == kindWHEP && !w.updateSlot(now) {
-		w.close(now, wire.StatusRetryAfter)
+		w.close(now, control.StatusRetryAfter)
 		return time.Time{}
 	}
 	deadline := w.transport.Poll(now, w.shard.conn)
@@ -118,7 +118,7 @@ func (w *webrtcSession) poll(now time.Time) time.Time {
 		w.reportStatistics(now)
 	}
 	if w.transport.Err() != nil || w.sink.getError() != nil {
-		w.close(now, wire.StatusOK)
+		w.close(now, control.StatusOK)
 	}
 	return deadline
 }
@@ -127,19 +127,19 @@ func (w *webrtcSession) poll(now time.Time) time.Time {
 // open session. The close_notify makes a player post a new offer.
 func (w *webrtcSession) requestMove(now time.Time) {
 	if w.isMoving = len(w.shard.relay.pickAlternates(w.show, w.id[:])) > 0; w.isMoving {
-		w.close(now, wire.StatusRedirect)
+		w.close(now, control.StatusRedirect)
 	}
 }
 
-func (w *webrtcSession) release(now time.Time, status wire.Status) {
+func (w *webrtcSession) release(now time.Time, status control.Status) {
 	reason, level := status.String(), slog.LevelInfo
-	isFinal := status >= wire.StatusUnauthorized
+	isFinal := status >= control.StatusUnauthorized
 	switch hostErr := w.sink.getError(); {
 	case hostErr != nil:
 		reason, level, isFinal = hostErr.Error(), slog.LevelWarn, !errors.Is(hostErr, errTemporaryTakeover)
 	case w.transport.Err() != nil:
 		reason = w.transport.Err().Error()
-	case status == wire.StatusOK:
+	case status == control.StatusOK:
 		reason = "deleted by the client"
 	}
 	if isFinal {

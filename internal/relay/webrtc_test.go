@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/transport/rtcpeer"
-	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+	"github.com/liverelay/liverelay/internal/webrtc/peer"
 )
 
 func TestPathChangesOwnerOnlyAfterValidation(t *testing.T) {
@@ -13,15 +13,15 @@ func TestPathChangesOwnerOnlyAfterValidation(t *testing.T) {
 	first, second := new(webrtcSession), new(webrtcSession)
 	for index, step := range []struct {
 		session                     *webrtcSession
-		state                       rtcpeer.PathState
+		state                       peer.PathState
 		expectedMedia, expectedSTUN *webrtcSession
 	}{
-		{first, rtcpeer.PathAuthenticated, first, first},
-		{first, rtcpeer.PathValidated, first, first},
-		{second, rtcpeer.PathAuthenticated, first, second},
-		{second, rtcpeer.PathValidated, second, second},
-		{first, rtcpeer.PathRemoved, second, second},
-		{second, rtcpeer.PathRemoved, nil, nil},
+		{first, peer.PathAuthenticated, first, first},
+		{first, peer.PathValidated, first, first},
+		{second, peer.PathAuthenticated, first, second},
+		{second, peer.PathValidated, second, second},
+		{first, peer.PathRemoved, second, second},
+		{second, peer.PathRemoved, nil, nil},
 	} {
 		routes.updatePath(step.session, path, step.state)
 		if routes.findByPath(path, false) != step.expectedMedia || routes.findByPath(path, true) != step.expectedSTUN {

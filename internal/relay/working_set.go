@@ -1,6 +1,6 @@
 package relay
 
-import "github.com/liverelay/liverelay/internal/prefetch"
+import "github.com/liverelay/liverelay/internal/support/prefetch"
 
 // workingSets lists the memory that a session's next poll and next feedback will use.
 type workingSets struct {

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/access/auth"
 )
 
 // A connection carries frames over mutual TLS: a 4-byte size and a message. An empty frame is a keepalive.

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 // segmentNameFormat has a fixed width, so that name order is creation order.
@@ -143,7 +143,7 @@ func ReadSnapshot(directory string) (*Snapshot, error) {
 }
 
 // GetRecord returns the zero Record for an unknown session.
-func (s *Snapshot) GetRecord(session wire.SessionID) Record {
+func (s *Snapshot) GetRecord(session control.SessionID) Record {
 	value, _ := s.contents.table.getEntry(session)
 	return value.Record
 }

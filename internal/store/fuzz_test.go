@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 func FuzzMessages(f *testing.F) {
@@ -44,7 +44,7 @@ func FuzzLog(f *testing.F) {
 		}
 		return target
 	}
-	f.Add(rewriteLog(f, appendRecord(nil, wire.SessionID{1}, Record{1, 9, 100}), replicaState{generation: 1}).segments[0].data)
+	f.Add(rewriteLog(f, appendRecord(nil, control.SessionID{1}, Record{1, 9, 100}), replicaState{generation: 1}).segments[0].data)
 	f.Fuzz(func(t *testing.T, segment []byte) {
 		expected, err := replayLog(&simulatedDisk{segments: []simulatedSegment{{data: segment}}}, simulationLimits.bucketCount)
 		if err != nil {

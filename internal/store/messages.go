@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 // A message is protocolVersion, a kind, a fixed header and any number of fixed-size items.
@@ -56,9 +56,9 @@ func (v Verdict) IsGrant() bool { return v == VerdictGranted || v == VerdictUnco
 // Call is an issue or a redemption, as replicas receive it.
 type Call struct {
 	ID            uint64 // Unique within one client.
-	Session       wire.SessionID
-	Epoch         wire.Epoch
-	ThroughEpoch  wire.Epoch
+	Session       control.SessionID
+	Epoch         control.Epoch
+	ThroughEpoch  control.Epoch
 	Generation    uint64
 	SessionExpiry int64
 	Expiry        int64
@@ -97,9 +97,9 @@ func AppendCall(dst []byte, call *Call) []byte {
 func DecodeCall(data []byte) Call {
 	return Call{
 		ID:            byteOrder.Uint64(data),
-		Session:       wire.SessionID(data[8:24]),
-		Epoch:         wire.Epoch(byteOrder.Uint32(data[24:])),
-		ThroughEpoch:  wire.Epoch(byteOrder.Uint32(data[28:])),
+		Session:       control.SessionID(data[8:24]),
+		Epoch:         control.Epoch(byteOrder.Uint32(data[24:])),
+		ThroughEpoch:  control.Epoch(byteOrder.Uint32(data[28:])),
 		Generation:    byteOrder.Uint64(data[32:]),
 		SessionExpiry: int64(byteOrder.Uint64(data[40:])),
 		Expiry:        int64(byteOrder.Uint64(data[48:])),
@@ -107,17 +107,17 @@ func DecodeCall(data []byte) Call {
 	}
 }
 
-func appendRecord(dst []byte, session wire.SessionID, record Record) []byte {
+func appendRecord(dst []byte, session control.SessionID, record Record) []byte {
 	dst = append(dst, session[:]...)
 	dst = byteOrder.AppendUint32(dst, uint32(record.RedeemedEpoch))
 	dst = byteOrder.AppendUint32(dst, uint32(record.IssuedEpoch))
 	return byteOrder.AppendUint64(dst, uint64(record.Expiry))
 }
 
-func decodeRecord(data []byte) (wire.SessionID, Record) {
-	return wire.SessionID(data[:16]), Record{
-		RedeemedEpoch: wire.Epoch(byteOrder.Uint32(data[16:])),
-		IssuedEpoch:   wire.Epoch(byteOrder.Uint32(data[20:])),
+func decodeRecord(data []byte) (control.SessionID, Record) {
+	return control.SessionID(data[:16]), Record{
+		RedeemedEpoch: control.Epoch(byteOrder.Uint32(data[16:])),
+		IssuedEpoch:   control.Epoch(byteOrder.Uint32(data[20:])),
 		Expiry:        int64(byteOrder.Uint64(data[24:])),
 	}
 }

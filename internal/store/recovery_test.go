@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 // scriptedCluster is a simulated cluster without random faults.
@@ -21,7 +21,7 @@ func startScriptedCluster(t *testing.T) scriptedCluster {
 	return c
 }
 
-func (c scriptedCluster) issueTicket(session wire.SessionID, lifetime time.Duration) (ticket RedeemRequest, err error) {
+func (c scriptedCluster) issueTicket(session control.SessionID, lifetime time.Duration) (ticket RedeemRequest, err error) {
 	expiry := c.getTime().Add(lifetime)
 	ticket = RedeemRequest{Session: session, Epoch: 1, SessionExpiry: expiry, ThroughEpoch: 9, Expiry: expiry}
 	c.updateClient(0, func(client *quorum) {
@@ -31,7 +31,7 @@ func (c scriptedCluster) issueTicket(session wire.SessionID, lifetime time.Durat
 	return ticket, err
 }
 
-func (c scriptedCluster) mustIssueTicket(session wire.SessionID, lifetime time.Duration) RedeemRequest {
+func (c scriptedCluster) mustIssueTicket(session control.SessionID, lifetime time.Duration) RedeemRequest {
 	c.t.Helper()
 	ticket, err := c.issueTicket(session, lifetime)
 	if err != nil {
@@ -55,7 +55,7 @@ func (c scriptedCluster) requireRedemption(ticket RedeemRequest, expected error)
 
 func TestWatermarkOutlivesEveryDiskWhileClocksAreSlow(t *testing.T) {
 	c := startScriptedCluster(t)
-	ticket := c.mustIssueTicket(wire.SessionID{1}, 2*time.Second)
+	ticket := c.mustIssueTicket(control.SessionID{1}, 2*time.Second)
 	c.requireRedemption(ticket, nil)
 	c.advanceTime(4 * time.Second)
 	for index := range c.replicas {
@@ -73,20 +73,20 @@ func TestWatermarkOutlivesEveryDiskWhileClocksAreSlow(t *testing.T) {
 func TestTwoEmptyDisksVoidAllTickets(t *testing.T) {
 	for survivor := range ReplicaCount {
 		c := startScriptedCluster(t)
-		ticket := c.mustIssueTicket(wire.SessionID{1}, time.Hour)
+		ticket := c.mustIssueTicket(control.SessionID{1}, time.Hour)
 		c.replaceDisk((survivor+1)%ReplicaCount, &simulatedDisk{}, damageErased, damageErased)
 		c.replaceDisk((survivor+2)%ReplicaCount, &simulatedDisk{}, damageErased, damageErased)
 		c.advanceTime(2 * time.Second)
 		c.killReplica((survivor + 1) % ReplicaCount)
 		c.requireRedemption(ticket, ErrSpent)
-		c.requireRedemption(c.mustIssueTicket(wire.SessionID{2}, time.Hour), nil)
+		c.requireRedemption(c.mustIssueTicket(control.SessionID{2}, time.Hour), nil)
 	}
 }
 
 // Replica 1 reads the old generation from replica 2, which lacks the redemption and is then erased too.
 func TestThreeEmptyDisksVoidAllTicketsWhileClockIsSlow(t *testing.T) {
 	c := startScriptedCluster(t)
-	ticket := c.mustIssueTicket(wire.SessionID{1}, time.Hour)
+	ticket := c.mustIssueTicket(control.SessionID{1}, time.Hour)
 	c.partitionEnd[ReplicaCount][2] = c.now + DefaultTimeout
 	c.requireRedemption(ticket, nil)
 
@@ -103,12 +103,12 @@ func TestThreeEmptyDisksVoidAllTicketsWhileClockIsSlow(t *testing.T) {
 
 	c.requireRedemption(ticket, ErrSpent)
 	c.killReplica(0)
-	c.requireRedemption(c.mustIssueTicket(wire.SessionID{2}, time.Hour), nil)
+	c.requireRedemption(c.mustIssueTicket(control.SessionID{2}, time.Hour), nil)
 }
 
 func TestRestartedReplicaWaitsForBothPeers(t *testing.T) {
 	c := startScriptedCluster(t)
-	ticket := c.mustIssueTicket(wire.SessionID{1}, time.Hour)
+	ticket := c.mustIssueTicket(control.SessionID{1}, time.Hour)
 	c.killReplica(0)
 	c.restartReplica(1)
 	c.advanceTime(2 * time.Second)
@@ -127,21 +127,21 @@ func TestSupersededIncarnationRecoversAgain(t *testing.T) {
 		t.Errorf("incarnation = %d, expected 8", incarnation)
 	}
 	c.killReplica(2)
-	c.requireRedemption(c.mustIssueTicket(wire.SessionID{1}, time.Hour), nil)
+	c.requireRedemption(c.mustIssueTicket(control.SessionID{1}, time.Hour), nil)
 }
 
 func TestPausedReplicaAddsNoLatency(t *testing.T) {
 	c := startScriptedCluster(t)
 	c.pauseEnds[1] = time.Hour
 	const roundTripAndFsync = 5 * time.Millisecond
-	if latency := c.requireRedemption(c.mustIssueTicket(wire.SessionID{1}, time.Hour), nil); latency > roundTripAndFsync {
+	if latency := c.requireRedemption(c.mustIssueTicket(control.SessionID{1}, time.Hour), nil); latency > roundTripAndFsync {
 		t.Errorf("virtual latency = %v, expected at most %v", latency, roundTripAndFsync)
 	}
 }
 
 func TestCallFailsAtOnceWithoutTwoReachableReplicas(t *testing.T) {
 	c := startScriptedCluster(t)
-	ticket := c.mustIssueTicket(wire.SessionID{1}, time.Hour)
+	ticket := c.mustIssueTicket(control.SessionID{1}, time.Hour)
 	c.clients[0].setReachable(c.getTime(), 0, false)
 	c.clients[0].setReachable(c.getTime(), 2, false)
 	if latency := c.requireRedemption(ticket, ErrNoQuorum); latency != 0 {
@@ -151,11 +151,11 @@ func TestCallFailsAtOnceWithoutTwoReachableReplicas(t *testing.T) {
 
 func TestSessionLimitRefusesOnlyNewSessions(t *testing.T) {
 	c := startScriptedCluster(t)
-	ticket := c.mustIssueTicket(wire.SessionID{1}, time.Hour)
+	ticket := c.mustIssueTicket(control.SessionID{1}, time.Hour)
 	for _, node := range c.replicas {
 		node.core.limits.maxSessionCount = 1
 	}
-	if _, err := c.issueTicket(wire.SessionID{2}, time.Hour); !errors.Is(err, ErrNoQuorum) {
+	if _, err := c.issueTicket(control.SessionID{2}, time.Hour); !errors.Is(err, ErrNoQuorum) {
 		t.Errorf("err = %v, expected %v", err, ErrNoQuorum)
 	}
 	c.requireRedemption(ticket, nil)
@@ -164,7 +164,7 @@ func TestSessionLimitRefusesOnlyNewSessions(t *testing.T) {
 func TestCompactionBoundsTheLog(t *testing.T) {
 	c := startScriptedCluster(t)
 	for range 200 {
-		c.mustIssueTicket(wire.SessionID{1}, time.Hour)
+		c.mustIssueTicket(control.SessionID{1}, time.Hour)
 	}
 	if segments := c.replicas[0].disk.segments; len(segments) != 1 || len(segments[0].data) > 20*recordSize {
 		t.Errorf("log has %d segments and the first has %d bytes, expected one of at most %d", len(segments), len(segments[0].data), 20*recordSize)

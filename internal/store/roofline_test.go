@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/liverelay/liverelay/internal/auth/authtest"
+	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 )
 
 const rooflineSessionCount = 400_000

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 func TestTicksAreBatchedOnlyWithoutBackgroundWork(t *testing.T) {
@@ -19,7 +19,7 @@ func TestTicksAreBatchedOnlyWithoutBackgroundWork(t *testing.T) {
 	} {
 		r := newReplica(replicaConfig{limits: defaultLimits, drawRandom: newRandomSource(), sendToPeer: func(int, []byte) {}}, diskContents{table: newTable(BucketCount)})
 		for index := range byte(100) {
-			r.table.putEntry(wire.SessionID{15: index}, entry{Record: Record{Expiry: time.Now().Add(time.Hour).Unix()}})
+			r.table.putEntry(control.SessionID{15: index}, entry{Record: Record{Expiry: time.Now().Add(time.Hour).Unix()}})
 		}
 		r.enterPhase(phaseVoting)
 		test.modifyReplica(r)

@@ -16,7 +16,7 @@ import (
 	"github.com/anishathalye/porcupine"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 var (
@@ -59,7 +59,7 @@ type simulation struct {
 	reserved    []RedeemRequest // Long-lived tickets of sessions that only the final check uses.
 	eventCounts map[string]int
 	// sessionExpiries holds the expiry of each session's first window, so that refreshes outlive records.
-	sessionExpiries map[wire.SessionID]time.Time
+	sessionExpiries map[control.SessionID]time.Time
 }
 
 // runSimulation draws the fault rates from the seed, runs a workload under them, and then checks
@@ -68,7 +68,7 @@ func runSimulation(seed uint64, injected defect) *simulation {
 	const faultDuration = 4 * time.Second
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := &simulation{simulatedCluster: newSimulatedCluster(random, injected, pickRandom(random, DefaultTimeout, 3*time.Second)), eventCounts: map[string]int{}}
-	s.sessionExpiries = map[wire.SessionID]time.Time{}
+	s.sessionExpiries = map[control.SessionID]time.Time{}
 	s.clientFaults = networkFaults{pickRandom(random, 0, 0.05, 0.3), pickRandom(random, 0, 0.1, 0.5), pickRandom(random, 0, 0.1, 0.4)}
 	s.peerFaults = networkFaults{pickRandom(random, 0, 0, 0.05), pickRandom(random, 0, 0.5), pickRandom(random, 0, 0, 0.1)}
 	s.maxFsyncDuration = pickRandom(random, time.Millisecond, 5*time.Millisecond, 30*time.Millisecond)
@@ -109,7 +109,7 @@ func runSimulation(seed uint64, injected defect) *simulation {
 	return s
 }
 
-func (s *simulation) drawSession() (session wire.SessionID) {
+func (s *simulation) drawSession() (session control.SessionID) {
 	byteOrder.PutUint64(session[:], s.random.Uint64())
 	return session
 }
@@ -135,7 +135,7 @@ func (s *simulation) startRandomOperation() {
 		ticket := s.unused[len(s.unused)-1]
 		s.unused = s.unused[:len(s.unused)-1]
 		for range 1 + s.random.IntN(3) {
-			ticket.Epoch += pickRandom[wire.Epoch](s.random, 0, 0, 0, 1)
+			ticket.Epoch += pickRandom[control.Epoch](s.random, 0, 0, 0, 1)
 			s.presented = append(s.presented, ticket)
 			attempt, skew := ticket, pickRandom(s.random, 0, s.drawDuration(500*time.Millisecond))
 			s.scheduleEvent(skew, func() { s.redeemTicket(attempt, false) })

@@ -5,14 +5,14 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 // Record is what a replica stores for one session. Records merge by the maximum of each field, so
 // the log and the peers' pages can be applied in any order and any number of times.
 type Record struct {
-	RedeemedEpoch wire.Epoch
-	IssuedEpoch   wire.Epoch
+	RedeemedEpoch control.Epoch
+	IssuedEpoch   control.Epoch
 	Expiry        int64 // Unix seconds.
 }
 
@@ -38,7 +38,7 @@ const BucketCount = 1024
 // table holds the entries in buckets. Expiry, compaction and catch-up each visit a few buckets at a
 // time, so none of them delays calls by a scan of the whole table.
 type table struct {
-	buckets []map[wire.SessionID]entry
+	buckets []map[control.SessionID]entry
 	// dropCounts holds each bucket's deletions since its map was allocated.
 	dropCounts []int
 	entryCount int
@@ -46,30 +46,30 @@ type table struct {
 }
 
 type resumedSession struct {
-	session wire.SessionID
+	session control.SessionID
 	expiry  int64
 }
 
 func newTable(bucketCount int) *table {
-	t := &table{buckets: make([]map[wire.SessionID]entry, bucketCount), dropCounts: make([]int, bucketCount)}
+	t := &table{buckets: make([]map[control.SessionID]entry, bucketCount), dropCounts: make([]int, bucketCount)}
 	for index := range t.buckets {
-		t.buckets[index] = map[wire.SessionID]entry{}
+		t.buckets[index] = map[control.SessionID]entry{}
 	}
 	return t
 }
 
-func (t *table) getBucket(session wire.SessionID) map[wire.SessionID]entry {
+func (t *table) getBucket(session control.SessionID) map[control.SessionID]entry {
 	const fibonacciMultiplier = 0x9e3779b97f4a7c15
 	hash := (byteOrder.Uint64(session[:]) ^ byteOrder.Uint64(session[8:])) * fibonacciMultiplier >> 32
 	return t.buckets[hash*uint64(len(t.buckets))>>32]
 }
 
-func (t *table) getEntry(session wire.SessionID) (entry, bool) {
+func (t *table) getEntry(session control.SessionID) (entry, bool) {
 	value, exists := t.getBucket(session)[session]
 	return value, exists
 }
 
-func (t *table) putEntry(session wire.SessionID, value entry) {
+func (t *table) putEntry(session control.SessionID, value entry) {
 	bucket := t.getBucket(session)
 	previousCount := len(bucket)
 	bucket[session] = value
@@ -106,7 +106,7 @@ func (t *table) appendPage(dst []byte, cursor uint32, minSize int) (page []byte,
 // redemption in excess of maxResumedCount. It returns the latest expiry that it removed.
 func (t *table) dropExpired(bucketIndex int, limit int64, maxResumedCount int) (latestExpiry int64) {
 	bucket := t.buckets[bucketIndex]
-	dropEntry := func(session wire.SessionID, expiry int64) {
+	dropEntry := func(session control.SessionID, expiry int64) {
 		latestExpiry = max(latestExpiry, expiry)
 		delete(bucket, session)
 		t.entryCount--
@@ -133,7 +133,7 @@ func (t *table) dropExpired(bucketIndex int, limit int64, maxResumedCount int) (
 	}
 	// A Go map never shrinks, and deleted slots make it grow at a constant length. See journal/limits.md.
 	if t.dropCounts[bucketIndex] > len(bucket) {
-		t.buckets[bucketIndex], t.dropCounts[bucketIndex] = make(map[wire.SessionID]entry, len(bucket)), 0
+		t.buckets[bucketIndex], t.dropCounts[bucketIndex] = make(map[control.SessionID]entry, len(bucket)), 0
 		maps.Copy(t.buckets[bucketIndex], bucket)
 	}
 	return latestExpiry

@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 // BenchmarkTableChurn adds 300 sessions of 10 minutes in each iteration, which stands for one second.
@@ -14,7 +14,7 @@ func BenchmarkTableChurn(b *testing.B) {
 	sessions, random := newTable(BucketCount), rand.NewChaCha8([32]byte{})
 	for second := 0; b.Loop(); second++ {
 		for range 300 {
-			var session wire.SessionID
+			var session control.SessionID
 			_, _ = random.Read(session[:])
 			sessions.putEntry(session, entry{Record: Record{Expiry: int64(second + 600)}})
 		}

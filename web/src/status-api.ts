@@ -1,4 +1,4 @@
-/** The part of the admin API (internal/admin/openapi.yaml) that the status page uses. */
+/** The part of the admin API (internal/node/admin/openapi.yaml) that the status page uses. */
 
 const REQUEST_TIMEOUT_MS = 20_000;
 

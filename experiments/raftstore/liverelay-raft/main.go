@@ -10,8 +10,8 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/liverelay/liverelay/experiments/raftstore"
-	"github.com/liverelay/liverelay/internal/config"
 	"github.com/liverelay/liverelay/internal/node"
+	"github.com/liverelay/liverelay/internal/node/config"
 )
 
 func main() {

@@ -13,13 +13,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/loadtest/emulator"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
-	"github.com/liverelay/liverelay/internal/transport/rtcpeer"
-	sdk "github.com/liverelay/liverelay/internal/viewer"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
+	sdk "github.com/liverelay/liverelay/internal/native/viewer"
+	"github.com/liverelay/liverelay/internal/webrtc/peer"
 )
 
 // Options describes the audience and the service that it watches.
@@ -76,8 +76,8 @@ type group struct {
 	// planned is ordered by tap time. present holds those that have tapped and not left.
 	planned, present []*viewer
 	// request and response are reused for parsing.
-	request  wire.Request
-	response wire.Response
+	request  control.Request
+	response control.Response
 }
 
 // New plans the arrivals and signs their tokens.
@@ -98,7 +98,7 @@ func New(options Options) (*Audience, error) {
 			return nil, err
 		}
 	}
-	if a.certificate, err = rtcpeer.GenerateCertificate(); err != nil {
+	if a.certificate, err = peer.GenerateCertificate(); err != nil {
 		return nil, err
 	}
 	return a, a.planViewers()

@@ -9,7 +9,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
-	sdk "github.com/liverelay/liverelay/internal/viewer"
+	sdk "github.com/liverelay/liverelay/internal/native/viewer"
 )
 
 // caseRetryInterval is the delay before a case that found no suitable viewer tries the next worker.

@@ -5,14 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/crypto/srtp"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/transport/srtp"
-	"github.com/liverelay/liverelay/internal/udpio"
-	sdk "github.com/liverelay/liverelay/internal/viewer"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
+	sdk "github.com/liverelay/liverelay/internal/native/viewer"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 const (
@@ -106,10 +106,10 @@ func (p *sdkPlayer) joinConcurrently(now time.Time, current *badCase, relays []*
 		sender.engine = sdk.New(now, sdk.Config{
 			Regions: [][]netip.AddrPort{{relay.Address}}, SkipPlacement: true, Trust: g.trust, Show: show, Token: token,
 			OnFrame: func(time.Time, *media.Frame) {}, OnKeys: sender.recordKeys,
-			OnPacket: func(connection wire.ConnectionID) { sender.recordAcceptedPacket(time.Now(), connection) },
+			OnPacket: func(connection control.ConnectionID) { sender.recordAcceptedPacket(time.Now(), connection) },
 			OnEvent: func(event sdk.Event) {
 				sender.recordSessionEvent(&event)
-				if event.Request == wire.KindJoin {
+				if event.Request == control.KindJoin {
 					g.applyEvent(&result.Attempt, &event)
 				}
 			},

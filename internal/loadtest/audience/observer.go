@@ -8,14 +8,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/crypto/srtp"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
-	"github.com/liverelay/liverelay/internal/mediawire"
-	"github.com/liverelay/liverelay/internal/transport/srtp"
-	"github.com/liverelay/liverelay/internal/udpio"
-	sdk "github.com/liverelay/liverelay/internal/viewer"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/chunk"
+	"github.com/liverelay/liverelay/internal/native/control"
+	sdk "github.com/liverelay/liverelay/internal/native/viewer"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 const (
@@ -66,7 +66,7 @@ type exchange struct {
 	request udpio.Datagram
 	ticket  sdk.Ticket
 	// connection is 0 until the request is approved.
-	connection wire.ConnectionID
+	connection control.ConnectionID
 	// replyTime is when the client gets the first reply to its latest new request. followUpTimes are when
 	// the relay gets each request that the client sent after such a reply.
 	replyTime     time.Time
@@ -79,8 +79,8 @@ type exchange struct {
 	isDelivered, hasReply bool
 }
 
-var attemptKinds = map[wire.Kind]record.AttemptKind{
-	wire.KindJoin: record.AttemptJoin, wire.KindResume: record.AttemptResume, wire.KindRestart: record.AttemptRestart,
+var attemptKinds = map[control.Kind]record.AttemptKind{
+	control.KindJoin: record.AttemptJoin, control.KindResume: record.AttemptResume, control.KindRestart: record.AttemptRestart,
 }
 
 func (o *observer) observePacket(now time.Time, direction link.Direction, path udpio.Path, data []byte, deliveryTime time.Time) {
@@ -89,7 +89,7 @@ func (o *observer) observePacket(now time.Time, direction link.Direction, path u
 	case srtp.IsRTP(data):
 		flow := o.getFlow(flowKey{path.Remote, binary.BigEndian.Uint32(data[8:]), false, isUplink})
 		flow.AddSequenceNumber(o.group.getOffset(now), binary.BigEndian.Uint16(data[2:]))
-		if current := flow.awaitingExchange; current != nil && len(data) == mediawire.PacketOverhead {
+		if current := flow.awaitingExchange; current != nil && len(data) == chunk.PacketOverhead {
 			current.startsIdle = current.startsIdle || len(current.followUpTimes) == 0 || now.Before(current.followUpTimes[0])
 		} else if current != nil {
 			current.countRoundTrips(now)
@@ -150,7 +150,7 @@ func (o *observer) findExchange(matches func(*exchange) bool) *exchange {
 	return nil
 }
 
-func (o *observer) findTransaction(transaction wire.TransactionID) *exchange {
+func (o *observer) findTransaction(transaction control.TransactionID) *exchange {
 	return o.findExchange(func(e *exchange) bool { return e.prefix == transactionPrefix(transaction[:]) })
 }
 
@@ -162,11 +162,11 @@ func (o *observer) findExchangeWithoutMedia(remote netip.AddrPort) *exchange {
 	return nil
 }
 
-func (o *observer) observeRequest(now time.Time, datagram udpio.Datagram, request *wire.Request, deliveryTime time.Time) {
+func (o *observer) observeRequest(now time.Time, datagram udpio.Datagram, request *control.Request, deliveryTime time.Time) {
 	kind, isAttempt := attemptKinds[request.Kind]
 	if !isAttempt {
 		current := o.findExchangeWithoutMedia(datagram.Path.Remote)
-		if current != nil && request.Kind == wire.KindCheck && !deliveryTime.IsZero() && !current.replyTime.IsZero() && !now.Before(current.replyTime) {
+		if current != nil && request.Kind == control.KindCheck && !deliveryTime.IsZero() && !current.replyTime.IsZero() && !now.Before(current.replyTime) {
 			current.replyTime, current.followUpTimes = time.Time{}, append(current.followUpTimes, deliveryTime)
 		}
 		return
@@ -200,7 +200,7 @@ func (o *observer) CaptureTCPDelivery(data []byte) {
 	}
 }
 
-func (o *observer) observeResponse(now time.Time, path udpio.Path, response *wire.Response, deliveryTime time.Time) {
+func (o *observer) observeResponse(now time.Time, path udpio.Path, response *control.Response, deliveryTime time.Time) {
 	current := o.findTransaction(response.Transaction)
 	if current != nil {
 		current.hasReply = true
@@ -211,7 +211,7 @@ func (o *observer) observeResponse(now time.Time, path udpio.Path, response *wir
 			waiting.replyTime = deliveryTime
 		}
 	}
-	if current == nil || response.Notice || response.Status != wire.StatusOK || response.Connection == current.connection {
+	if current == nil || response.Notice || response.Status != control.StatusOK || response.Connection == current.connection {
 		return
 	}
 	current.connection = response.Connection
@@ -235,13 +235,13 @@ func (e *exchange) countRoundTrips(mediaTime time.Time) {
 }
 
 // openTickets returns the zero window for tickets that no region sealed.
-func (a *Audience) openTickets(sealed []byte) (auth.TicketWindow, wire.Key) {
+func (a *Audience) openTickets(sealed []byte) (auth.TicketWindow, control.Key) {
 	for _, keyring := range a.Keyrings {
 		if window, secret, err := keyring.OpenTickets(sealed); err == nil {
 			return window, secret
 		}
 	}
-	return auth.TicketWindow{}, wire.Key{}
+	return auth.TicketWindow{}, control.Key{}
 }
 
 func (o *observer) recordKeys(keys sdk.KeyLog) {
@@ -266,7 +266,7 @@ func getFingerprint(keys srtp.Keys) record.KeyFingerprint {
 	return record.KeyFingerprint(digest[:])
 }
 
-func (o *observer) findConnectionKeyIndex(connection wire.ConnectionID) int {
+func (o *observer) findConnectionKeyIndex(connection control.ConnectionID) int {
 	index := len(o.log.Keys) - 1
 	for index != record.UnknownKey && o.log.Keys[index].Connection != connection {
 		index--
@@ -274,7 +274,7 @@ func (o *observer) findConnectionKeyIndex(connection wire.ConnectionID) int {
 	return index
 }
 
-func (o *observer) recordAcceptedPacket(now time.Time, connection wire.ConnectionID) {
+func (o *observer) recordAcceptedPacket(now time.Time, connection control.ConnectionID) {
 	keyIndex, offset := o.findConnectionKeyIndex(connection), o.group.getOffset(now)
 	if count := len(o.log.Accepted); count == 0 || o.log.Accepted[count-1].KeyIndex != keyIndex {
 		o.log.Accepted = append(o.log.Accepted, record.AcceptedRun{KeyIndex: keyIndex, FirstTime: offset})

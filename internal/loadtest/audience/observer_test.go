@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/crypto/srtp"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
-	"github.com/liverelay/liverelay/internal/transport/srtp"
-	"github.com/liverelay/liverelay/internal/udpio"
-	sdk "github.com/liverelay/liverelay/internal/viewer"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
+	sdk "github.com/liverelay/liverelay/internal/native/viewer"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 const testConnection = 42
@@ -43,12 +43,12 @@ func observePath(path udpio.Path, packets ...capturedPacket) *observer {
 	return o
 }
 
-func encodeRequest(kind wire.Kind) []byte {
-	return (&wire.Request{Kind: kind, Transaction: wire.TransactionID{byte(kind)}, Epoch: 3}).Encode(wire.Key{}, 0)
+func encodeRequest(kind control.Kind) []byte {
+	return (&control.Request{Kind: kind, Transaction: control.TransactionID{byte(kind)}, Epoch: 3}).Encode(control.Key{}, 0)
 }
 
-func encodeApproval(kind wire.Kind) []byte {
-	return (&wire.Response{Transaction: wire.TransactionID{byte(kind)}, Connection: testConnection}).Encode(&wire.Key{})
+func encodeApproval(kind control.Kind) []byte {
+	return (&control.Response{Transaction: control.TransactionID{byte(kind)}, Connection: testConnection}).Encode(&control.Key{})
 }
 
 func encodeSRTP(sequenceNumber byte) []byte {
@@ -57,7 +57,7 @@ func encodeSRTP(sequenceNumber byte) []byte {
 
 func TestRoundTripsCountRequestsThatPrecedeMedia(t *testing.T) {
 	const up, down = link.Uplink, link.Downlink
-	resume, approval, check, media := encodeRequest(wire.KindResume), encodeApproval(wire.KindResume), encodeRequest(wire.KindCheck), encodeSRTP(1)
+	resume, approval, check, media := encodeRequest(control.KindResume), encodeApproval(control.KindResume), encodeRequest(control.KindCheck), encodeSRTP(1)
 	for name, test := range map[string]struct {
 		expected int
 		packets  []capturedPacket
@@ -67,7 +67,7 @@ func TestRoundTripsCountRequestsThatPrecedeMedia(t *testing.T) {
 		"check still in flight":  {1, []capturedPacket{{0, up, resume, false}, {11, down, approval, false}, {21, up, check, false}, {25, down, media, false}}},
 		"media awaits the check": {2, []capturedPacket{{0, up, resume, false}, {11, down, approval, false}, {21, up, check, false}, {21, up, check, false}, {32, down, media, false}}},
 		"restart awaits the check": {2, []capturedPacket{
-			{0, up, encodeRequest(wire.KindRestart), false}, {5, down, encodeSRTP(0), false}, {11, down, encodeApproval(wire.KindRestart), false},
+			{0, up, encodeRequest(control.KindRestart), false}, {5, down, encodeSRTP(0), false}, {11, down, encodeApproval(control.KindRestart), false},
 			{21, up, check, false}, {32, down, media, false},
 		}},
 	} {
@@ -86,8 +86,8 @@ func TestRoundTripsCountRequestsThatPrecedeMedia(t *testing.T) {
 func TestKeepaliveIsNotMedia(t *testing.T) {
 	const up, down, tagSize = link.Uplink, link.Downlink, 16
 	packets := []capturedPacket{
-		{0, up, encodeRequest(wire.KindResume), false}, {11, down, encodeApproval(wire.KindResume), false},
-		{11, down, append(encodeSRTP(1), make([]byte, tagSize)...), false}, {21, up, encodeRequest(wire.KindCheck), false}, {32, down, encodeSRTP(2), false},
+		{0, up, encodeRequest(control.KindResume), false}, {11, down, encodeApproval(control.KindResume), false},
+		{11, down, append(encodeSRTP(1), make([]byte, tagSize)...), false}, {21, up, encodeRequest(control.KindCheck), false}, {32, down, encodeSRTP(2), false},
 	}
 	if resume := observePackets(packets...).exchanges[0]; resume.roundTripCount != 2 || !resume.startsIdle {
 		t.Errorf("exchange = %+v, expected 2 round trips after an idle start", resume)
@@ -95,20 +95,20 @@ func TestKeepaliveIsNotMedia(t *testing.T) {
 }
 
 func TestLostReplyCountsAsReply(t *testing.T) {
-	request := capturedPacket{0, link.Uplink, encodeRequest(wire.KindResume), false}
+	request := capturedPacket{0, link.Uplink, encodeRequest(control.KindResume), false}
 	ignored := observePackets(request).exchanges[0]
-	answered := observePackets(request, capturedPacket{11, link.Downlink, encodeApproval(wire.KindResume), true}).exchanges[0]
+	answered := observePackets(request, capturedPacket{11, link.Downlink, encodeApproval(control.KindResume), true}).exchanges[0]
 	if !ignored.isDelivered || ignored.hasReply || !answered.hasReply {
 		t.Errorf("exchanges = %+v and %+v, expected a reply only to the second", ignored, answered)
 	}
 }
 
 func TestTCPRequestIsDeliveredOnlyWhenItReachesTheRelay(t *testing.T) {
-	request := encodeRequest(wire.KindResume)
+	request := encodeRequest(control.KindResume)
 	o := observePath(testTCPPath, capturedPacket{0, link.Uplink, request, false})
 	o.onRequest = func(time.Time, *exchange) { t.Error("the delivery was recorded as a retransmission") }
 	resume := o.exchanges[0]
-	if o.CaptureTCPDelivery(encodeRequest(wire.KindRestart)); resume.isDelivered {
+	if o.CaptureTCPDelivery(encodeRequest(control.KindRestart)); resume.isDelivered {
 		t.Error("isDelivered = true before the request reached the relay")
 	}
 	if o.CaptureTCPDelivery(request); !resume.isDelivered || resume.hasReply {
@@ -131,7 +131,7 @@ func TestLostAndEarlyPacketsAreRecordedUnderTheirKey(t *testing.T) {
 }
 
 func FuzzObservePacket(f *testing.F) {
-	f.Add(encodeRequest(wire.KindResume), encodeApproval(wire.KindResume))
+	f.Add(encodeRequest(control.KindResume), encodeApproval(control.KindResume))
 	f.Add([]byte{0x80, 204, 0, 1, 0, 0, 0, 1}, encodeSRTP(1))
 	f.Fuzz(func(t *testing.T, request, reply []byte) {
 		o := observePackets(capturedPacket{0, link.Uplink, request, false}, capturedPacket{20, link.Downlink, reply, false})

@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/record"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 // Relay is one relay as its viewers see it.
 type Relay struct {
 	Index   record.NodeIndex
-	ID      wire.RelayID
+	ID      control.RelayID
 	Region  int
 	Address netip.AddrPort
 	// UplinkBlockCount is the number of faults that now drop the viewers' packets to the relay.

@@ -7,8 +7,8 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
-	"github.com/liverelay/liverelay/internal/udpio"
-	sdk "github.com/liverelay/liverelay/internal/viewer"
+	sdk "github.com/liverelay/liverelay/internal/native/viewer"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // recoveryWaitTime is how long a case waits for a new resume or restart before it uses an earlier one. A

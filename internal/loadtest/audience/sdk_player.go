@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/record"
-	"github.com/liverelay/liverelay/internal/udpio"
-	sdk "github.com/liverelay/liverelay/internal/viewer"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
+	sdk "github.com/liverelay/liverelay/internal/native/viewer"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // entryCount is how many relays of a region the bootstrap document resolves to for one viewer.
@@ -76,7 +76,7 @@ func requestBootstrap(ctx context.Context, client *http.Client, url string) erro
 	defer response.Body.Close()
 	document, err := io.ReadAll(response.Body)
 	if err == nil {
-		_, err = wire.ParseBootstrap(document)
+		_, err = control.ParseBootstrap(document)
 	}
 	return err
 }
@@ -93,7 +93,7 @@ func (p *sdkPlayer) startEngine(now time.Time) {
 		Regions: p.drawEntries(isPinned || (isFirstTap && p.contactsOneRelay && p.record.Region == 1)), KeepEntryOrder: true, SkipPlacement: isPinned,
 		Trust: p.trust, Show: p.ShowNames[p.show-1], Token: p.token, Seed: p.random.Uint64(),
 		OnFrame: p.renderFrame, OnEvent: p.handleEvent, OnKeys: p.recordKeys,
-		OnPacket: func(connection wire.ConnectionID) { p.recordAcceptedPacket(p.inputTime, connection) },
+		OnPacket: func(connection control.ConnectionID) { p.recordAcceptedPacket(p.inputTime, connection) },
 	})
 	if p.reportedAttachment.index != 0 {
 		p.handleNetworkChange(now)
@@ -221,20 +221,20 @@ func (a *Audience) applyEvent(attempt *record.Attempt, event *sdk.Event) {
 		recordAnswer(attempt, offset, event.Status, event.RetryAfter)
 	case sdk.EventConnected:
 		attempt.Connection = event.Connection
-		recordAnswer(attempt, offset, wire.StatusOK, 0)
+		recordAnswer(attempt, offset, control.StatusOK, 0)
 	default:
 	}
 }
 
-func recordAnswer(attempt *record.Attempt, offset time.Duration, status wire.Status, retryAfter time.Duration) {
+func recordAnswer(attempt *record.Attempt, offset time.Duration, status control.Status, retryAfter time.Duration) {
 	attempt.FirstReplyTime, attempt.AnswerTime = min(attempt.FirstReplyTime, offset), offset
 	attempt.Status, attempt.RetryAfter = status, retryAfter
 	switch status {
-	case wire.StatusOK:
+	case control.StatusOK:
 		attempt.Outcome = record.Admitted
-	case wire.StatusRedirect:
+	case control.StatusRedirect:
 		attempt.Outcome = record.Redirected
-	case wire.StatusRetryAfter:
+	case control.StatusRetryAfter:
 		attempt.Outcome = record.Refused
 	default:
 		attempt.Outcome = record.Rejected

@@ -6,7 +6,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
-	sdk "github.com/liverelay/liverelay/internal/viewer"
+	sdk "github.com/liverelay/liverelay/internal/native/viewer"
 )
 
 // kindTicketSetup is a correct redemption within spent_in_s. It gives spent_ticket its tickets in a

@@ -8,17 +8,17 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/crypto/srtp"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/signaling"
+	"github.com/liverelay/liverelay/internal/native/control"
+	sdk "github.com/liverelay/liverelay/internal/native/viewer"
 	"github.com/liverelay/liverelay/internal/transport"
-	"github.com/liverelay/liverelay/internal/transport/rtcpeer"
-	"github.com/liverelay/liverelay/internal/transport/srtp"
-	"github.com/liverelay/liverelay/internal/udpio"
-	sdk "github.com/liverelay/liverelay/internal/viewer"
-	"github.com/liverelay/liverelay/internal/whepclient"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+	"github.com/liverelay/liverelay/internal/webrtc/peer"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
+	"github.com/liverelay/liverelay/internal/webrtc/whepclient"
 )
 
 const (
@@ -100,11 +100,11 @@ func (p *whepPlayer) recordResult(now time.Time, attempt *record.Attempt, err er
 	refusal, isRefusal := errors.AsType[*signaling.StatusError](err)
 	switch {
 	case err == nil:
-		recordAnswer(attempt, offset, wire.StatusOK, 0)
+		recordAnswer(attempt, offset, control.StatusOK, 0)
 	case isRefusal && (refusal.Status == http.StatusServiceUnavailable || refusal.Status == http.StatusTooManyRequests):
-		recordAnswer(attempt, offset, wire.StatusRetryAfter, refusal.RetryAfter)
+		recordAnswer(attempt, offset, control.StatusRetryAfter, refusal.RetryAfter)
 	case isRefusal:
-		recordAnswer(attempt, offset, wire.StatusUnknownConnection, refusal.RetryAfter)
+		recordAnswer(attempt, offset, control.StatusUnknownConnection, refusal.RetryAfter)
 	}
 }
 
@@ -179,7 +179,7 @@ func (p *whepPlayer) handleNetworkChange(now time.Time) {
 	p.requests.reset()
 	p.silenceDeadline = now.Add(whepSilenceTimeout)
 	index := p.beginAttempt(now, record.AttemptRestart, p.path.Remote)
-	var local, remote rtcpeer.Credentials
+	var local, remote peer.Credentials
 	p.requests.start(func(ctx context.Context, _ *http.Client) (err error) {
 		local, remote, err = client.SignalICERestart(ctx)
 		return err

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/crypto/srtp"
 	"github.com/liverelay/liverelay/internal/loadtest/emulator"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
-	"github.com/liverelay/liverelay/internal/transport/srtp"
-	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 func TestWHEPSessionsWithOneSSRCKeepTheirOwnKeys(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/liverelay/liverelay/internal/loadtest/record"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 const maxExampleCount = 5
@@ -59,8 +59,8 @@ func (s *Safety) ListChecks() []Check {
 
 // sessionEpoch names one epoch of a session, and so also the ticket for it.
 type sessionEpoch struct {
-	session wire.SessionID
-	epoch   wire.Epoch
+	session control.SessionID
+	epoch   control.Epoch
 }
 
 func (e sessionEpoch) String() string { return fmt.Sprintf("session %v epoch %d", e.session, e.epoch) }

@@ -8,8 +8,8 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/record/recordtest"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/store"
-	"github.com/liverelay/liverelay/internal/wire"
 )
 
 // evidence is a correct run: a join at relay 0, tickets at 2 s, a resume at relay 1 at 4 s, and one
@@ -21,7 +21,7 @@ type evidence struct {
 	grants []grant // The issue at replicas 0 and 1, then the redemption at both.
 }
 
-var testSession = wire.SessionID{1}
+var testSession = control.SessionID{1}
 
 func newEvidence(t *testing.T) *evidence {
 	run := recordtest.NewRun(t, "")
@@ -29,11 +29,11 @@ func newEvidence(t *testing.T) *evidence {
 	run.BadInputs = []record.BadInput{{Kind: scenario.WrongSessionToken, Requests: make([]record.BadRequest, 1)}}
 	e := &evidence{Observation: &recordtest.AddViewer(run, 0).Observation, run: run, region: &regionStore{wasErased: [...]bool{true, true, true}}}
 	for index := range 2 {
-		e.Keys = append(e.Keys, record.KeyLog{Session: testSession, Epoch: wire.Epoch(index), ServerKey: record.KeyFingerprint{byte(index)}})
+		e.Keys = append(e.Keys, record.KeyLog{Session: testSession, Epoch: control.Epoch(index), ServerKey: record.KeyFingerprint{byte(index)}})
 		e.Flows = append(e.Flows, &record.Flow{Relay: record.NodeIndex(index), KeyIndex: index, Ranges: []record.IndexRange{{First: 5, Last: 9}}})
 		e.Accepted = append(e.Accepted, record.AcceptedRun{KeyIndex: index, PacketCount: 5})
 		for replicaIndex := range 2 {
-			call := store.Call{Session: testSession, Epoch: wire.Epoch(index), ThroughEpoch: 8, SessionExpiry: 2000, Expiry: 2000, Claim: uint64(index)}
+			call := store.Call{Session: testSession, Epoch: control.Epoch(index), ThroughEpoch: 8, SessionExpiry: 2000, Expiry: 2000, Claim: uint64(index)}
 			e.grants = append(e.grants, grant{&store.HistoryEntry{Call: call, Time: time.Unix(int64(1001+2*index), 0), Verdict: store.VerdictGranted}, replicaIndex})
 		}
 	}
@@ -87,7 +87,7 @@ func TestEachViolationIsReportedUnderItsName(t *testing.T) {
 	} {
 		e, safety := newEvidence(t), NewSafety()
 		test.edit(e)
-		e.region.grants = map[wire.SessionID][]grant{testSession: e.grants}
+		e.region.grants = map[control.SessionID][]grant{testSession: e.grants}
 		safety.checkRun(e.run, map[int]*regionStore{1: e.region})
 		var actual []string
 		for _, check := range safety.ListChecks() {

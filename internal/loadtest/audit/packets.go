@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/liverelay/liverelay/internal/loadtest/record"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 // checkIndexes looks for a repeated (key, SSRC, index) across all clients, relays and directions. A
@@ -62,7 +62,7 @@ func (s *Safety) checkSenders(observations []*record.Observation) {
 // checkAcceptedEpochs requires that a client accepts no packet after one of a higher epoch.
 func (s *Safety) checkAcceptedEpochs(observations []*record.Observation) {
 	for _, observation := range observations {
-		highestEpochs := map[wire.SessionID]wire.Epoch{}
+		highestEpochs := map[control.SessionID]control.Epoch{}
 		for _, accepted := range observation.Accepted {
 			if accepted.KeyIndex == record.UnknownKey {
 				continue

@@ -10,8 +10,8 @@ import (
 
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/store"
-	"github.com/liverelay/liverelay/internal/wire"
 )
 
 const quorumSize = 2
@@ -24,7 +24,7 @@ type grant struct {
 
 // regionStore is the evidence from one region's replicas.
 type regionStore struct {
-	grants    map[wire.SessionID][]grant
+	grants    map[control.SessionID][]grant
 	disks     [store.ReplicaCount]*store.Snapshot // Nil if the directory does not exist.
 	wasErased [store.ReplicaCount]bool
 }
@@ -40,7 +40,7 @@ func readStores(runDirectory string, run *record.Run) (map[int]*regionStore, err
 			return nil, fmt.Errorf("node %s is replica %d, expected 1 to %d", node.Name, node.Replica, store.ReplicaCount)
 		}
 		if stores[node.Region] == nil {
-			stores[node.Region] = &regionStore{grants: map[wire.SessionID][]grant{}}
+			stores[node.Region] = &regionStore{grants: map[control.SessionID][]grant{}}
 		}
 		region, replicaIndex := stores[node.Region], node.Replica-1
 		history, err := store.ReadHistory(filepath.Join(runDirectory, node.HistoryFile))
@@ -100,7 +100,7 @@ func (r *regionStore) findRedemptionQuorums(ticket sessionEpoch) map[uint64]*sto
 
 // isOnQuorumOfDisks reports whether two final disks hold at least expected, or a watermark that
 // covers it. An erased disk is excused unless it has recovered into the same generation.
-func (r *regionStore) isOnQuorumOfDisks(session wire.SessionID, generation uint64, expected store.Record) bool {
+func (r *regionStore) isOnQuorumOfDisks(session control.SessionID, generation uint64, expected store.Record) bool {
 	diskCount := 0
 	for replicaIndex, disk := range r.disks {
 		if r.wasErased[replicaIndex] && (disk == nil || disk.GetGeneration() != generation) {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/liverelay/liverelay/internal/loadtest/emulator"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
-	"github.com/liverelay/liverelay/internal/udpio"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // Bridge puts other processes on an emulated device. It listens on loopback ports and carries their
@@ -123,7 +123,7 @@ func (b *Bridge) forwardDatagrams(socket *net.UDPConn, target netip.AddrPort) {
 			index, isKnown := b.linksBySource[source]
 			if !isKnown {
 				sourceNetwork := b.network
-				if _, isFeedback := wire.GetFeedbackConnection(datagram); isFeedback || wire.IsControl(datagram) {
+				if _, isFeedback := control.GetFeedbackConnection(datagram); isFeedback || control.IsControl(datagram) {
 					sourceNetwork = &network{}
 				}
 				_, index = b.addInterface(now, sourceNetwork)

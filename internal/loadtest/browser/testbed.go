@@ -10,12 +10,12 @@ import (
 	"net/http"
 	"os"
 
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/config"
-	"github.com/liverelay/liverelay/internal/localcluster"
+	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/media/source"
-	"github.com/liverelay/liverelay/internal/publisher"
-	"github.com/liverelay/liverelay/internal/signaling"
+	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
+	"github.com/liverelay/liverelay/internal/webrtc/publisher"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 // Show is the name of a Testbed's show.

@@ -3,8 +3,8 @@ package emulator
 import (
 	"time"
 
-	"github.com/liverelay/liverelay/internal/prefetch"
-	"github.com/liverelay/liverelay/internal/timerwheel"
+	"github.com/liverelay/liverelay/internal/support/prefetch"
+	"github.com/liverelay/liverelay/internal/support/timerwheel"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
-	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 const testTimeout = 20 * time.Second

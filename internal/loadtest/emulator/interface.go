@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
-	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // Linux routes all of 127.0.0.0/8 to loopback. Nodes use 127.0.0.0/16.

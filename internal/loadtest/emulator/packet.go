@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
-	"github.com/liverelay/liverelay/internal/prefetch"
-	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/support/prefetch"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // Once a device is coalescingAgeTicks old, it gets its packets every coalescingTicks, as from a radio that

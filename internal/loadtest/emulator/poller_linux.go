@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 const (

@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/deque"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
-	"github.com/liverelay/liverelay/internal/timerwheel"
+	"github.com/liverelay/liverelay/internal/support/deque"
+	"github.com/liverelay/liverelay/internal/support/timerwheel"
 	"github.com/liverelay/liverelay/internal/transport"
-	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // maxUnsentSegments is the backlog at which a stream stops reading, so that the sender's socket fills.

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/system"
-	"github.com/liverelay/liverelay/internal/timerwheel"
+	"github.com/liverelay/liverelay/internal/support/timerwheel"
 )
 
 const (

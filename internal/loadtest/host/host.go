@@ -14,8 +14,8 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
-	"github.com/liverelay/liverelay/internal/publisher"
-	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+	"github.com/liverelay/liverelay/internal/webrtc/publisher"
 )
 
 const (

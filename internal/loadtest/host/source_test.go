@@ -7,9 +7,9 @@ import (
 
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/rtpmedia"
-	"github.com/liverelay/liverelay/internal/signaling"
 	"github.com/liverelay/liverelay/internal/transport"
+	"github.com/liverelay/liverelay/internal/webrtc/rtpmedia"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 type packetCounter struct{ count int }

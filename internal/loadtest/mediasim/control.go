@@ -4,10 +4,10 @@ import (
 	"math"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/egress"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
-	"github.com/liverelay/liverelay/internal/playout"
-	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/native/playout"
+	"github.com/liverelay/liverelay/internal/native/sender"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // This file models the timing and the byte budgets of the control protocol in package wire.
@@ -48,7 +48,7 @@ type relayModel struct {
 	*simulation
 	feed       feed
 	connection int
-	sender     *egress.Sender
+	sender     *sender.Sender
 	writer     packetWriter
 	hasInput   bool
 	deadline   time.Duration
@@ -75,7 +75,7 @@ func (r *relayModel) handleMessage(m message, data []byte) {
 		r.feed.startTime = r.now + time.Duration(r.connection)*r.Fault.ColdDelay
 		r.result.AdmissionTime = min(r.result.AdmissionTime, r.now)
 		r.writer = packetWriter{simulation: r.simulation, index: firstIndex, template: message{address: m.address, connection: r.connection}}
-		r.sender = egress.NewSender(r.getWallTime(), egress.Config{
+		r.sender = sender.NewSender(r.getWallTime(), sender.Config{
 			Stream: r.feed.stream, SSRC: getSSRC(r.connection), RTT: m.rtt, Continuation: m.continuation,
 			AllTracks: r.AllTracks, DisableParity: r.DisableParity, DisableBatching: r.DisableBatching,
 		})

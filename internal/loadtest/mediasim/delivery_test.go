@@ -8,7 +8,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/playout"
+	"github.com/liverelay/liverelay/internal/native/playout"
 )
 
 const (

@@ -4,15 +4,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/egress"
-	"github.com/liverelay/liverelay/internal/playout"
+	"github.com/liverelay/liverelay/internal/native/playout"
+	"github.com/liverelay/liverelay/internal/native/sender"
 )
 
 func TestLateTimersDoNotLowerTheCapacityEstimate(t *testing.T) {
 	shallowLink, bitrate := goodLink, 0
 	shallowLink.BufferBytes = 20_000
 	trial := Trial{Show: standardShow, Link: shallowLink, WakeInterval: 20 * millisecond}
-	trial.OnPoll = func(_ time.Duration, sender *egress.Sender, _ *playout.Receiver) {
+	trial.OnPoll = func(_ time.Duration, sender *sender.Sender, _ *playout.Receiver) {
 		bitrate = sender.GetStatistics().Bitrate
 	}
 	runSeeds(t, trial, func(t *testing.T, _ *Result) {

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/egress"
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/mediawire"
-	"github.com/liverelay/liverelay/internal/playout"
+	"github.com/liverelay/liverelay/internal/native/chunk"
+	"github.com/liverelay/liverelay/internal/native/playout"
+	"github.com/liverelay/liverelay/internal/native/sender"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 
 // Render is one frame that reached OnFrame. Its times are show times.
 type Render struct {
-	mediawire.FrameID
+	chunk.FrameID
 	Time, CaptureTime, ArrivalTime time.Duration
 }
 
@@ -42,7 +42,7 @@ type Result struct {
 	// OverflowCount counts the packets that the link's buffer dropped, and SilenceCount the silence timeouts.
 	OverflowCount, SilenceCount int
 	// Sender belongs to the last relay.
-	Sender   egress.Statistics
+	Sender   sender.Statistics
 	Receiver playout.Statistics
 
 	lastPositions [media.TrackCount]media.Position
@@ -57,14 +57,14 @@ func (r *Result) getCost(now time.Duration) *Cost {
 
 func (r *Result) recordFrame(now time.Duration, frame *media.Frame) {
 	render := Render{
-		FrameID: mediawire.FrameID{Track: frame.Track, Position: frame.Position},
+		FrameID: chunk.FrameID{Track: frame.Track, Position: frame.Position},
 		Time:    now, CaptureTime: getOffset(time.UnixMicro(frame.CaptureTime)), ArrivalTime: getOffset(frame.ArrivalTime),
 	}
 	renders := &r.Audio
 	if frame.Track.IsVideo() {
 		renders = &r.Video
 	}
-	previous := Render{FrameID: mediawire.FrameID{Track: frame.Track, Position: r.lastPositions[frame.Track]}}
+	previous := Render{FrameID: chunk.FrameID{Track: frame.Track, Position: r.lastPositions[frame.Track]}}
 	if count := len(*renders); count > 0 && !r.AllTracks {
 		previous = (*renders)[count-1]
 	}

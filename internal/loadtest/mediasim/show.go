@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/mediawire"
+	"github.com/liverelay/liverelay/internal/native/chunk"
 )
 
 const (
@@ -55,12 +55,12 @@ type publication struct {
 // Show is a recorded stream. Concurrent trials may share one.
 type Show struct {
 	publications []publication
-	frames       map[mediawire.FrameID]*media.Frame
+	frames       map[chunk.FrameID]*media.Frame
 }
 
 // NewShow generates the frames of generations, which must be in order.
 func NewShow(generations ...Generation) *Show {
-	show := &Show{frames: map[mediawire.FrameID]*media.Frame{}}
+	show := &Show{frames: map[chunk.FrameID]*media.Frame{}}
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, generation := range generations {
 		number := media.Generation(origin.Add(generation.Start).UnixMilli())
@@ -71,7 +71,7 @@ func NewShow(generations ...Generation) *Show {
 				Data:        getRandomBytes()[random.IntN(media.MaxFrameSize):][:min(int(size), media.MaxFrameSize)],
 			}
 			show.publications = append(show.publications, publication{captureTime + delay, frame})
-			show.frames[mediawire.FrameID{Track: track, Position: frame.Position}] = frame
+			show.frames[chunk.FrameID{Track: track, Position: frame.Position}] = frame
 		}
 		for renditionIndex, rendition := range generation.Renditions {
 			track, end := media.FirstVideoTrack+media.Track(renditionIndex), cmp.Or(rendition.End, generation.End)

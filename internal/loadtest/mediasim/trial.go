@@ -1,4 +1,4 @@
-// Package mediasim runs one egress.Sender and one playout.Receiver over an emulated link in virtual time.
+// Package mediasim runs one sender.Sender and one playout.Receiver over an emulated link in virtual time.
 // Handshakes are modelled by their datagrams only, with no server time. A seed determines the result.
 package mediasim
 
@@ -8,11 +8,11 @@ import (
 	"math"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/egress"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/mediawire"
-	"github.com/liverelay/liverelay/internal/playout"
+	"github.com/liverelay/liverelay/internal/native/chunk"
+	"github.com/liverelay/liverelay/internal/native/playout"
+	"github.com/liverelay/liverelay/internal/native/sender"
 	"github.com/liverelay/liverelay/internal/transport"
 )
 
@@ -54,7 +54,7 @@ type Trial struct {
 	// WakeInterval, unless it is 0, delays each Poll of the sender to its next multiple.
 	WakeInterval time.Duration
 	// OnPoll, unless it is nil, is called after each Poll of the sender.
-	OnPoll func(now time.Duration, sender *egress.Sender, receiver *playout.Receiver)
+	OnPoll func(now time.Duration, sender *sender.Sender, receiver *playout.Receiver)
 }
 
 type simulation struct {
@@ -179,7 +179,7 @@ func (w *packetWriter) WriteRTP(header transport.RTPHeader, payload []byte) tran
 	packet := binary.BigEndian.AppendUint16(append(w.buffer[:0], 0x80, header.PayloadType), uint16(w.index))
 	packet = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(packet, header.Timestamp), header.SSRC)
 	w.buffer = append(append(packet, payload...), padding[:tagSize]...)
-	size := mediawire.PacketOverhead + len(payload)
+	size := chunk.PacketOverhead + len(payload)
 	if size > min(w.budget, len(padding)) {
 		w.result.Err = fmt.Errorf("datagram of %d bytes with a budget of %d", size, w.budget)
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/record/recordtest"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 var fromSeconds = scenario.FromSeconds
@@ -262,7 +262,7 @@ func TestLiveDelayAndEgress(t *testing.T) {
 }
 
 func TestStaleSendLeavesOutPausedTime(t *testing.T) {
-	f, session := newFixture(t), wire.SessionID{1}
+	f, session := newFixture(t), control.SessionID{1}
 	f.addViewer(-5).Observation = record.Observation{
 		Keys:      []record.KeyLog{{Session: session}},
 		Flows:     []*record.Flow{{LastTime: fromSeconds(15.25)}},
@@ -275,7 +275,7 @@ func TestStaleSendLeavesOutPausedTime(t *testing.T) {
 
 func TestOwnerDisrupted(t *testing.T) {
 	f := newFixture(t)
-	for viewerID, status := range []wire.Status{wire.StatusOK, wire.StatusSpent, wire.StatusNoQuorum} {
+	for viewerID, status := range []control.Status{control.StatusOK, control.StatusSpent, control.StatusNoQuorum} {
 		f.addViewer(-5)
 		f.BadInputs = append(f.BadInputs, record.BadInput{Kind: scenario.WrongSessionToken, ViewerID: viewerID, OwnerCheck: &record.BadRequest{Attempt: record.Attempt{Status: status}}})
 	}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 // rejectedKinds are the bad inputs of which no request may have any effect.
@@ -48,7 +48,7 @@ func (c *collector) addOwnerSamples(owner *record.Viewer, inputs []*record.BadIn
 		if tap == nil || !slices.Contains(rejectedKinds, input.Kind) {
 			continue
 		}
-		hasLostTicket := input.OwnerCheck != nil && input.OwnerCheck.Status == wire.StatusSpent
+		hasLostTicket := input.OwnerCheck != nil && input.OwnerCheck.Status == control.StatusSpent
 		hasLostSession := slices.ContainsFunc(c.listUnexplainedAdmissions(tap, incidents), func(attempt *record.Attempt) bool {
 			return attempt.Kind == record.AttemptJoin && input.Time <= attempt.StartTime && attempt.StartTime <= input.Time+observationPeriod
 		})

@@ -9,7 +9,7 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/udpio"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 const (

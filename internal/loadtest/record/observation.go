@@ -3,7 +3,7 @@ package record
 import (
 	"time"
 
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 // Observation is the evidence for the safety checks that one client's link and key log gave.
@@ -22,10 +22,10 @@ type KeyFingerprint [16]byte
 type KeyLog struct {
 	Time       time.Duration
 	Relay      NodeIndex
-	Connection wire.ConnectionID
+	Connection control.ConnectionID
 	// Session is zero if the client never learned it, as in a join that it did not finish.
-	Session              wire.SessionID
-	Epoch                wire.Epoch
+	Session              control.SessionID
+	Epoch                control.Epoch
 	ClientKey, ServerKey KeyFingerprint
 }
 
@@ -33,8 +33,8 @@ type KeyLog struct {
 type TicketWindow struct {
 	// Time is when the viewer had them.
 	Time                  time.Duration
-	Session               wire.SessionID
-	FirstEpoch, LastEpoch wire.Epoch
+	Session               control.SessionID
+	FirstEpoch, LastEpoch control.Epoch
 	StoreGeneration       uint64
 	Expiry                time.Time
 }
@@ -45,10 +45,10 @@ type Approval struct {
 	Time       time.Duration
 	Kind       AttemptKind
 	Relay      NodeIndex
-	Connection wire.ConnectionID
+	Connection control.ConnectionID
 	// Session and Epoch name the ticket of a resume.
-	Session wire.SessionID
-	Epoch   wire.Epoch
+	Session control.SessionID
+	Epoch   control.Epoch
 }
 
 // AcceptedRun is a series of consecutive media packets that the client accepted under one key.
@@ -66,8 +66,8 @@ type BadInput struct {
 	// ViewerID names the owner, whose session the case was built from.
 	ViewerID int
 	// Session and Epoch name the ticket or the connection that the case used.
-	Session wire.SessionID
-	Epoch   wire.Epoch
+	Session control.SessionID
+	Epoch   control.Epoch
 	// Requests is empty for late_old_epoch_media, and for a duplicate_request from the owner's address.
 	// The owner's Observation shows their result.
 	Requests []BadRequest

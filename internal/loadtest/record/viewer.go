@@ -3,7 +3,7 @@ package record
 import (
 	"time"
 
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 // Viewer is one emulated device.
@@ -107,16 +107,16 @@ type Attempt struct {
 	// AnswerTime is Never if the Outcome is Unanswered.
 	AnswerTime time.Duration
 	Outcome    Outcome
-	Status     wire.Status
+	Status     control.Status
 	RetryAfter time.Duration
 	// Ignored means that the link delivered an SDK request and the relay sent no reply until the tap's
 	// end, even after the client had canceled the attempt.
 	Ignored bool
 	// Connection is 0 until a relay has named it.
-	Connection wire.ConnectionID
+	Connection control.ConnectionID
 	// Session and Epoch name the ticket of a resume.
-	Session wire.SessionID
-	Epoch   wire.Epoch
+	Session control.SessionID
+	Epoch   control.Epoch
 	// RoundTripCount is the longest chain of request and reply from the first request to the first
 	// media packet of a resume or restart. It is 0 if the relay sent none. Keepalives do not count.
 	RoundTripCount int

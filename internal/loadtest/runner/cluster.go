@@ -8,15 +8,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/config"
+	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/loadtest/audience"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 	"github.com/liverelay/liverelay/internal/loadtest/system"
-	"github.com/liverelay/liverelay/internal/localcluster"
-	"github.com/liverelay/liverelay/internal/signaling"
-	"github.com/liverelay/liverelay/internal/wire"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 const (
@@ -79,7 +79,7 @@ func (e *execution) addNodes(cluster *localcluster.Cluster, regions []localclust
 		if n.isRelay() {
 			settings.Relay.TicketLifetime = cmp.Or(scenario.FromSeconds(e.Scenario.Config.TicketLifetimeS), settings.Relay.TicketLifetime)
 			settings.Relay.DrainTimeout = cmp.Or(scenario.FromSeconds(e.Scenario.Config.DrainTimeoutS), settings.Relay.DrainTimeout)
-			n.relay = &audience.Relay{Index: n.index, ID: wire.DeriveRelayID(process.Name), Region: region, Address: settings.Relay.Listen.AddrPort}
+			n.relay = &audience.Relay{Index: n.index, ID: control.DeriveRelayID(process.Name), Region: region, Address: settings.Relay.Listen.AddrPort}
 			if !n.record.Ingest {
 				process.Niceness = relayNiceness
 				e.addServingRelay(n)

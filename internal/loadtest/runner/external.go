@@ -6,11 +6,11 @@ import (
 	"net/url"
 	"strings"
 
-	"github.com/liverelay/liverelay/internal/auth"
-	"github.com/liverelay/liverelay/internal/config"
+	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/loadtest/audience"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/system"
+	"github.com/liverelay/liverelay/internal/node/config"
 )
 
 const showPlaceholder = "{show}"

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/config"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+	"github.com/liverelay/liverelay/internal/node/config"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/cascade"
+	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 )
 

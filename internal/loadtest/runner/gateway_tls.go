@@ -6,7 +6,7 @@ import (
 	"errors"
 	"os"
 
-	"github.com/liverelay/liverelay/internal/localcluster"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
 )
 
 // enableGatewayTLS gives the gateways a self-signed certificate for loopback, and makes the clients trust it.

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/config"
 	"github.com/liverelay/liverelay/internal/loadtest/proxy"
+	"github.com/liverelay/liverelay/internal/node/config"
 )
 
 // startStoreProxies puts a proxy between every node and each replica of its region.

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 )
 

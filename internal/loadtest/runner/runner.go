@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/loadtest/audience"
 	"github.com/liverelay/liverelay/internal/loadtest/emulator"
 	"github.com/liverelay/liverelay/internal/loadtest/host"

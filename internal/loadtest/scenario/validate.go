@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/access/auth"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/pion/rtp/codecs"
 
-	"github.com/liverelay/liverelay/internal/testtool"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 var (

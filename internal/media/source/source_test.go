@@ -11,7 +11,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/h264"
-	"github.com/liverelay/liverelay/internal/testtool"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 var startTime = time.Unix(1_800_000_000, 0)

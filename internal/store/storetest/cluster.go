@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/auth"
+	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/store"
 )
 

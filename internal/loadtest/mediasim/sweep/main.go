@@ -13,10 +13,10 @@ import (
 	"github.com/alecthomas/kong"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/liverelay/liverelay/internal/egress"
 	"github.com/liverelay/liverelay/internal/loadtest/mediasim"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
-	"github.com/liverelay/liverelay/internal/playout"
+	"github.com/liverelay/liverelay/internal/native/playout"
+	"github.com/liverelay/liverelay/internal/native/sender"
 )
 
 type options struct {
@@ -108,7 +108,7 @@ func (o *options) drawTrial(seed uint64, show *mediasim.Show, class *scenario.Li
 	}
 	if o.Trace && o.Trials == 1 {
 		fmt.Printf("%+v\n", trial)
-		trial.OnPoll = func(now time.Duration, sender *egress.Sender, receiver *playout.Receiver) {
+		trial.OnPoll = func(now time.Duration, sender *sender.Sender, receiver *playout.Receiver) {
 			sent, received := sender.GetStatistics(), receiver.GetStatistics()
 			fmt.Printf("%6d ms: %5d kbit/s, track %d, sent %d frames in %d packets, %d lost, %d repairs, %d skips; rendered %d, delay %v, frozen %v\n",
 				now.Milliseconds(), sent.Bitrate/1000, sent.VideoTrack, sent.FrameCount, sent.PacketCount, sent.LostPacketCount, sent.RepairPacketCount,

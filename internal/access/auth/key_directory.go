@@ -1,0 +1,178 @@
+package auth
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/liverelay/liverelay/internal/support/fileio"
+)
+
+// KeyDirectory is the path of the directory in which an operator keeps a deployment's keys.
+type KeyDirectory string
+
+// GetRootPath returns the path of the root keys.
+func (d KeyDirectory) GetRootPath() string { return filepath.Join(string(d), "root.key") }
+
+// GetRegionPath returns the path of a region's key file.
+func (d KeyDirectory) GetRegionPath(region string) string {
+	return filepath.Join(string(d), "region-"+region+".key")
+}
+
+// GetTokenKeyPath returns the path of the private key that signs session tokens.
+func (d KeyDirectory) GetTokenKeyPath() string { return filepath.Join(string(d), "token.key") }
+
+// GetTokenPublicKeyPath returns the path of the public key that verifies session tokens.
+func (d KeyDirectory) GetTokenPublicKeyPath() string { return filepath.Join(string(d), "token.pub") }
+
+// GetAdminTokenPath returns the path of the admin API's bearer token.
+func (d KeyDirectory) GetAdminTokenPath() string { return filepath.Join(string(d), "admin.token") }
+
+// GenerateKeys creates the missing key files and returns their paths. It replaces no file.
+func (d KeyDirectory) GenerateKeys(regions []string) (createdPaths []string, err error) {
+	type keyFile struct {
+		paths  []string // The files are created only if none of them exists.
+		create func(path string) error
+	}
+	files := []keyFile{
+		{[]string{d.GetRootPath()}, d.createRootKeys},
+		{[]string{d.GetTokenKeyPath(), d.GetTokenPublicKeyPath()}, d.createTokenKeys},
+		{[]string{d.GetAdminTokenPath()}, func(path string) error {
+			return fileio.WriteAtomically(path, []byte(rand.Text()+"\n"), 0o600)
+		}},
+	}
+	for _, region := range regions {
+		if err := ValidateRegionName(region); err != nil {
+			return nil, err
+		}
+		files = append(files, keyFile{[]string{d.GetRegionPath(region)}, func(path string) error {
+			return d.createRegionKeys(path, region)
+		}})
+	}
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return nil, err
+	}
+	for _, file := range files {
+		if !areAllMissing(file.paths) {
+			continue
+		}
+		if err := file.create(file.paths[0]); err != nil {
+			return createdPaths, err
+		}
+		createdPaths = append(createdPaths, file.paths...)
+	}
+	return createdPaths, nil
+}
+
+func areAllMissing(paths []string) bool {
+	for _, path := range paths {
+		if _, err := os.Lstat(path); err == nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (d KeyDirectory) createRootKeys(path string) error {
+	if regionPaths := d.listRegionPaths(); len(regionPaths) > 0 {
+		return fmt.Errorf("%s exists but %s does not: restore the root keys that issued it", regionPaths[0], path)
+	}
+	root, err := GenerateRootKeys()
+	if err != nil {
+		return err
+	}
+	return writeKeyFile(path, root)
+}
+
+func (d KeyDirectory) createTokenKeys(path string) error {
+	signer, err := GenerateTokenSigner()
+	if err != nil {
+		return err
+	}
+	return signer.writeKeyFiles(path, d.GetTokenPublicKeyPath())
+}
+
+func (d KeyDirectory) createRegionKeys(path, region string) error {
+	root, err := readKeyFile[RootKeys](d.GetRootPath(), kindRoot)
+	if err != nil {
+		return err
+	}
+	keys, err := root.IssueRegionKeys(region)
+	if err != nil {
+		return err
+	}
+	return writeKeyFile(path, keys)
+}
+
+func (d KeyDirectory) listRegionPaths() []string {
+	// The pattern is constant, and fs.Glob fails only on a malformed pattern.
+	paths, _ := fs.Glob(os.DirFS(string(d)), filepath.Base(d.GetRegionPath("*")))
+	for index, name := range paths {
+		paths[index] = filepath.Join(string(d), name)
+	}
+	return paths
+}
+
+// RotationScope selects the keys to rotate. The zero value selects every region's secret and
+// certificate, and the node secret that the regions share.
+type RotationScope struct {
+	Region string // Only this region's secret and certificate.
+	Root   bool   // Also the root key. Excludes Region.
+}
+
+// RotateKeys applies one phase and returns the region key files to distribute. All phases of one
+// rotation take the same scope. If the phase is out of order for any key, no file changes.
+func (d KeyDirectory) RotateKeys(phase RotationPhase, scope RotationScope) (regionPaths []string, err error) {
+	if scope.Root && scope.Region != "" {
+		return nil, errors.New("a root key rotation applies to all regions and takes no region name")
+	}
+	root, err := readKeyFile[RootKeys](d.GetRootPath(), kindRoot)
+	if err != nil {
+		return nil, err
+	}
+	regionPaths = []string{d.GetRegionPath(scope.Region)}
+	if scope.Region == "" {
+		regionPaths = d.listRegionPaths()
+	}
+	if err := root.applyPhase(phase, scope); err != nil {
+		return nil, fmt.Errorf("%s: %w", d.GetRootPath(), err)
+	}
+	regionKeys := make([]*RegionKeys, len(regionPaths))
+	for index, path := range regionPaths {
+		if regionKeys[index], err = readKeyFile[RegionKeys](path, kindRegion); err != nil {
+			return nil, err
+		}
+		if err := regionKeys[index].applyPhase(phase, root); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	if err := writeKeyFile(d.GetRootPath(), root); err != nil {
+		return nil, err
+	}
+	for index, path := range regionPaths {
+		if err := writeKeyFile(path, regionKeys[index]); err != nil {
+			return nil, err
+		}
+	}
+	return regionPaths, nil
+}
+
+// minAdminTokenLength rejects placeholder values; generated tokens have 26 characters.
+const minAdminTokenLength = 16
+
+// LoadAdminToken reads the admin API's bearer token.
+func LoadAdminToken(path string) (string, error) {
+	text, err := fileio.ReadText(path)
+	if err != nil {
+		return "", err
+	}
+	fields := bytes.Fields(text)
+	if len(fields) != 1 || len(fields[0]) < minAdminTokenLength {
+		return "", fmt.Errorf("%s must contain one token of at least %d characters without spaces", path, minAdminTokenLength)
+	}
+	return string(fields[0]), nil
+}

@@ -1,0 +1,77 @@
+// Package auth implements session tokens, resume tickets and the keys that nodes share.
+package auth
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"strings"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+// MaxTokenSize is the size limit of a session token, in bytes.
+const MaxTokenSize = control.MaxTokenSize
+
+// Role is the action that a token permits on its show.
+type Role string
+
+// The values of the role claim.
+const (
+	RoleViewer    Role = "viewer"
+	RolePublisher Role = "publisher"
+)
+
+// Identity is the fixed-size digest of a token that a session and its tickets retain.
+type Identity struct {
+	// TokenHash is the SHA-256 of the JWT text. It binds restarts and resumes to that text.
+	// Revocation must not use it: a holder can re-encode a signature without the signing key.
+	TokenHash [32]byte
+	// SubjectHash is HashClaim of the sub claim.
+	SubjectHash [16]byte
+	// TokenIDHash is HashClaim of the jti claim or, without one, of the signed header and payload.
+	TokenIDHash [16]byte
+	// IssuedAt is the iat claim in Unix seconds, or 0 if the claim is absent.
+	IssuedAt int64
+}
+
+// HashClaim returns the truncated SHA-256 of a claim value, or zero for an empty value.
+func HashClaim(value string) [16]byte {
+	if value == "" {
+		return [16]byte{}
+	}
+	digest := sha256.Sum256([]byte(value))
+	return [16]byte(digest[:16])
+}
+
+// ParseIdentity returns the identity of a token without verifying it, for use in a revocation.
+func ParseIdentity(token string) (Identity, error) {
+	var claims jwtClaims
+	if _, _, err := jwt.NewParser().ParseUnverified(token, &claims); err != nil {
+		return Identity{}, fmt.Errorf("%w: %w", ErrTokenInvalid, err)
+	}
+	return computeIdentity(token, &claims), nil
+}
+
+type jwtClaims struct {
+	jwt.RegisteredClaims
+	Show string `json:"show"`
+	Role Role   `json:"role"`
+}
+
+func computeIdentity(token string, claims *jwtClaims) Identity {
+	tokenID := claims.ID
+	if tokenID == "" {
+		tokenID = token[:strings.LastIndexByte(token, '.')]
+	}
+	identity := Identity{
+		TokenHash:   sha256.Sum256([]byte(token)),
+		SubjectHash: HashClaim(claims.Subject),
+		TokenIDHash: HashClaim(tokenID),
+	}
+	if claims.IssuedAt != nil {
+		identity.IssuedAt = claims.IssuedAt.Unix()
+	}
+	return identity
+}

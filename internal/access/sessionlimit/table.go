@@ -1,0 +1,69 @@
+package sessionlimit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+const (
+	reportInterval = 2 * time.Second
+	// reportLifetime is how long a session counts after its latest report.
+	reportLifetime = 3 * time.Second
+	// gracePeriod is how long a new session does not count. A session that ends without notice is reported
+	// for 5 s more and counts for reportLifetime after that, so it never counts together with its replacement.
+	gracePeriod = 8 * time.Second
+)
+
+// Session is one viewer's session.
+type Session struct {
+	Subject [16]byte
+	ID      control.SessionID
+	// Expiry is the end of the session's lifetime in Unix seconds. It orders sessions by age, and does
+	// not change at a resume.
+	Expiry int64
+}
+
+type entry struct {
+	Session
+	firstReportTime, lastReportTime time.Time
+}
+
+// table holds the newest sessions of each subject that one relay counts, newest first.
+type table struct {
+	limit    int
+	subjects map[[16]byte][]entry
+}
+
+// addReport records a playing session and reports whether its subject has too many newer ones.
+func (t *table) addReport(now time.Time, session Session) (isOverLimit bool) {
+	entries := t.subjects[session.Subject]
+	index, newerCount := 0, 0
+	for ; index < len(entries) && entries[index].isNewerThan(session); index++ {
+		if now.Sub(entries[index].firstReportTime) >= gracePeriod && now.Sub(entries[index].lastReportTime) <= reportLifetime {
+			if newerCount++; newerCount == t.limit {
+				return true
+			}
+		}
+	}
+	if index == len(entries) || entries[index].ID.GetPrefix() != session.ID.GetPrefix() {
+		entries = slices.Insert(entries, index, entry{Session: session, firstReportTime: now})
+		t.subjects[session.Subject] = entries
+	}
+	entries[index].lastReportTime = now
+	return false
+}
+
+func (s Session) isNewerThan(other Session) bool {
+	return s.Expiry > other.Expiry || s.Expiry == other.Expiry && string(s.ID[:control.SessionPrefixSize]) > string(other.ID[:control.SessionPrefixSize])
+}
+
+func (t *table) removeExpired(now time.Time) {
+	for subject, entries := range t.subjects {
+		t.subjects[subject] = slices.DeleteFunc(entries, func(e entry) bool { return now.Sub(e.lastReportTime) > 2*reportLifetime })
+		if len(t.subjects[subject]) == 0 {
+			delete(t.subjects, subject)
+		}
+	}
+}

@@ -1,0 +1,47 @@
+package sessionlimit
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+func TestTableEvictsOnlyTheOldestOfConcurrentSessions(t *testing.T) {
+	type interval struct{ start, end int64 }
+	for name, test := range map[string]struct {
+		sessions []interval
+		expected []int
+	}{
+		"at the limit":                       {[]interval{{0, 60}, {10, 60}}, nil},
+		"above the limit":                    {[]interval{{10, 60}, {0, 60}, {20, 60}}, []int{1}},
+		"silent session and its replacement": {[]interval{{0, 60}, {2, 24}, {20, 60}}, nil},
+	} {
+		sessions := table{limit: 2, subjects: map[[16]byte][]entry{}}
+		evicted := map[int]bool{}
+		for second := int64(0); second < 100; second += 2 {
+			for index, interval := range test.sessions {
+				isPlaying := second >= interval.start && second <= interval.end
+				if isPlaying && sessions.addReport(time.Unix(second, 0), Session{ID: control.SessionID{byte(index)}, Expiry: interval.start}) {
+					evicted[index] = true
+				}
+			}
+			sessions.removeExpired(time.Unix(second, 0))
+		}
+		if actual := slices.Sorted(maps.Keys(evicted)); !slices.Equal(actual, test.expected) || len(sessions.subjects) != 0 {
+			t.Errorf("%s: evicted %v, expected %v; %d subjects remain", name, actual, test.expected, len(sessions.subjects))
+		}
+	}
+}
+
+func TestRotatedSessionCountsOnce(t *testing.T) {
+	sessions := table{limit: 1, subjects: map[[16]byte][]entry{}}
+	for second := range int64(60) {
+		id := control.SessionID{control.SessionPrefixSize: []byte{2, 1, 3}[second/20]}
+		if sessions.addReport(time.Unix(second, 0), Session{ID: id}) {
+			t.Fatalf("session %v is over the limit at second %d", id, second)
+		}
+	}
+}

@@ -1,0 +1,372 @@
+package cascade
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/access/auth/authtest"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+)
+
+// This file runs real Managers and load tables in virtual time. It models the rest: datagram delay,
+// media sessions, and the moment at which each node learns of a failure.
+
+const (
+	simulatedLocalDelay    = 250 * time.Microsecond
+	simulatedBackboneDelay = 75 * time.Millisecond
+	simulatedCapacity      = 6000
+	simulatedPeerCount     = 3
+)
+
+var errUnreachable = errors.New("unreachable")
+
+type fleet struct {
+	t       *testing.T
+	ctx     context.Context
+	workers sync.WaitGroup
+	keyring *auth.Keyring
+	fanOut  int
+	regions [][]*node
+	// nodesByAddress maps a media address, as a string, to the latest *node there.
+	nodesByAddress sync.Map
+	// isBlocked, if set, cuts the traffic between two nodes.
+	isBlocked atomic.Pointer[func(a, b *node) bool]
+
+	mutex sync.Mutex
+	// sessions holds each upstream's admitted sessions.
+	sessions map[*upstream][]*simulatedSession
+}
+
+type node struct {
+	*Manager
+	fleet    *fleet
+	member   membership.Member
+	ctx      context.Context
+	kill     context.CancelFunc
+	snapshot atomic.Pointer[membership.Snapshot]
+	handlers [8]func([]byte)
+
+	sentMessageCount, sentByteCount atomic.Int64
+	// hostDelay is the time.Duration from capture to this node, and videoDelay that from this node to its children.
+	hostDelay, videoDelay atomic.Int64
+
+	loadMutex    sync.Mutex
+	loads        *membership.LoadTable
+	loadsChanged bool
+}
+
+// runFleet calls test with regions of the given sizes, in virtual time.
+func runFleet(t *testing.T, fanOut int, regionSizes []int, test func(t *testing.T, f *fleet)) {
+	t.Helper()
+	keyring := authtest.New(t).Keyring
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		f := &fleet{t: t, ctx: ctx, keyring: keyring, fanOut: fanOut, sessions: map[*upstream][]*simulatedSession{}}
+		f.regions = make([][]*node, len(regionSizes))
+		for regionIndex, size := range regionSizes {
+			members := makeMembers(regionIndex, size)
+			snapshot := membership.NewSnapshot(slices.Clone(members), 1)
+			for _, member := range members {
+				f.regions[regionIndex] = append(f.regions[regionIndex], f.startNode(member, snapshot))
+			}
+		}
+		defer func() {
+			cancel()
+			f.workers.Wait()
+			time.Sleep(time.Minute) // Messages in flight arrive.
+		}()
+		test(t, f)
+	})
+}
+
+func makeMembers(regionIndex, count int) []membership.Member {
+	members := make([]membership.Member, count)
+	for index := range members {
+		name := fmt.Sprintf("relay-%d-%d", regionIndex, index)
+		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(regionIndex)}), uint16(1+index))
+		members[index] = membership.Member{
+			Name: name, ID: control.DeriveRelayID(name), Role: membership.RoleRelay, Region: fmt.Sprint("region-", regionIndex),
+			MediaAddresses: []netip.AddrPort{address}, NodeAddress: address.String(), Capacity: simulatedCapacity,
+		}
+	}
+	return members
+}
+
+func (f *fleet) startNode(member membership.Member, snapshot *membership.Snapshot) *node {
+	n := &node{fleet: f, member: member, loads: membership.NewLoadTable(member.ID)}
+	n.ctx, n.kill = context.WithCancel(f.ctx)
+	n.snapshot.Store(snapshot)
+	for index := range snapshot.Members {
+		n.loads.AddMember(snapshot.Members[index].ID)
+	}
+	peers := map[string][]string{}
+	for regionIndex := range f.regions {
+		for _, peer := range makeMembers(regionIndex, simulatedPeerCount) {
+			peers[peer.Region] = append(peers[peer.Region], peer.NodeAddress)
+		}
+	}
+	delete(peers, member.Region)
+	n.Manager = newManager(Options{Members: n, Keyring: f.keyring, PeerRegions: peers, FanOut: f.fanOut, Logger: slog.New(slog.DiscardHandler)}, n)
+	f.nodesByAddress.Store(member.NodeAddress, n)
+	f.workers.Go(func() { n.Run(n.ctx) })
+	return n
+}
+
+func (f *fleet) findNode(address string) *node {
+	value, _ := f.nodesByAddress.Load(address)
+	found, _ := value.(*node)
+	return found
+}
+
+func (n *node) canReach(other *node) bool {
+	if other == nil || n.ctx.Err() != nil || other.ctx.Err() != nil {
+		return false
+	}
+	isBlocked := n.fleet.isBlocked.Load()
+	return isBlocked == nil || (!(*isBlocked)(n, other) && !(*isBlocked)(other, n))
+}
+
+// setMembers replaces the node's view of its region.
+func (n *node) setMembers(nodes []*node) {
+	members := make([]membership.Member, len(nodes))
+	for index, other := range nodes {
+		members[index] = other.member
+	}
+	n.loadMutex.Lock()
+	defer n.loadMutex.Unlock()
+	n.snapshot.Store(n.loads.ApplyCounts(membership.NewSnapshot(members, n.GetSnapshot().TopologyVersion+1)))
+}
+
+func (n *node) getViewerCount() int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.viewerCount
+}
+
+// gossipLoads runs the rounds of membership.List.
+func (n *node) gossipLoads() {
+	random := rand.New(rand.NewPCG(uint64(n.member.ID), 0))
+	time.Sleep(time.Duration(random.IntN(10)) * membership.LoadGossipInterval / 10)
+	for ; n.ctx.Err() == nil; time.Sleep(membership.LoadGossipInterval) {
+		viewerCount := n.getViewerCount()
+		n.loadMutex.Lock()
+		if n.loads.SetViewerCount(viewerCount) || n.loadsChanged {
+			n.loadsChanged = false
+			n.snapshot.Store(n.loads.ApplyCounts(n.GetSnapshot()))
+		}
+		payloads := n.loads.TakeRound()
+		n.loadMutex.Unlock()
+		members := n.GetSnapshot().Members
+		target := members[random.IntN(len(members))].ID
+		for _, payload := range payloads {
+			n.sendDatagram(target, payload, func(receiver *node) {
+				receiver.loadMutex.Lock()
+				defer receiver.loadMutex.Unlock()
+				receiver.loadsChanged = receiver.loads.MergePayload(payload) || receiver.loadsChanged
+			})
+		}
+	}
+}
+
+func (n *node) sendDatagram(to control.RelayID, payload []byte, deliver func(receiver *node)) {
+	n.sentMessageCount.Add(1)
+	n.sentByteCount.Add(int64(len(payload)))
+	members := n.GetSnapshot().Members
+	for index := range members {
+		if members[index].ID != to {
+			continue
+		}
+		if receiver := n.fleet.findNode(members[index].NodeAddress); n.canReach(receiver) {
+			time.AfterFunc(simulatedLocalDelay, func() { deliver(receiver) })
+		}
+	}
+}
+
+func (n *node) GetSelf() membership.Member                    { return n.member }
+func (n *node) GetSnapshot() *membership.Snapshot             { return n.snapshot.Load() }
+func (n *node) HandleMessages(kind byte, handle func([]byte)) { n.handlers[kind] = handle }
+
+func (n *node) SendMessage(to control.RelayID, kind byte, payload []byte) {
+	n.sendDatagram(to, payload, func(receiver *node) { receiver.handlers[kind](payload) })
+}
+
+// callNode models a call on an open connection to another region.
+func callNode[Response any](ctx context.Context, n *node, address string, handle func(*node) (Response, error)) (response Response, err error) {
+	callee := n.fleet.findNode(address)
+	if !n.canReach(callee) {
+		<-ctx.Done()
+		return response, errUnreachable
+	}
+	time.Sleep(simulatedBackboneDelay)
+	defer time.Sleep(simulatedBackboneDelay)
+	return handle(callee)
+}
+
+func (n *node) callAnnounce(ctx context.Context, address string, request announceRequest) (struct{}, error) {
+	return callNode(ctx, n, address, func(callee *node) (struct{}, error) { return callee.regions.handleAnnounce(ctx, request) })
+}
+
+func (n *node) callTransit(ctx context.Context, address string, request transitRequest) (candidate, error) {
+	return callNode(ctx, n, address, func(callee *node) (candidate, error) { return callee.regions.handleTransit(ctx, request) })
+}
+
+func (n *node) openSession(now time.Time, config sessionConfig) parentSession {
+	s := &simulatedSession{config: config, child: n, parent: n.fleet.findNode(config.address.String()), openTime: now, delay: simulatedLocalDelay}
+	if s.parent.member.Region != n.member.Region {
+		s.delay = simulatedBackboneDelay
+	}
+	return s
+}
+
+func (n *node) driveUpstream(ctx context.Context, u *upstream) error {
+	defer func() { u.closeAllLinks(time.Now(), nil) }()
+	wake := make(chan struct{}, 1)
+	for timer := time.NewTimer(0); ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-wake:
+		case <-timer.C:
+		}
+		now := time.Now()
+		for _, link := range u.links {
+			if s, ok := link.session.(*simulatedSession); ok && now.Sub(s.openTime) >= 2*s.delay && n.canReach(s.parent) {
+				s.upstream, s.wake = u, wake
+				u.HandleDatagram(now, udpio.Path{Remote: link.parent.Address}, nil)
+			}
+		}
+		timer.Reset(u.Poll(now, nil).Sub(now))
+	}
+}
+
+// simulatedSession takes two round trips to its first frame, and then copies frames from the parent's
+// cache after the one-way delay. Each HandleDatagram stands for all that has arrived by then.
+type simulatedSession struct {
+	config        sessionConfig
+	child, parent *node
+	upstream      *upstream
+	wake          chan struct{}
+	openTime      time.Time
+	nextFrameTime time.Time
+	delay         time.Duration
+	feed          *Feed
+	unsubscribe   func()
+	positions     [media.TrackCount]media.Position
+	err           error
+}
+
+func (s *simulatedSession) HandleDatagram(now time.Time, _ udpio.Path, _ []byte) {
+	if s.feed == nil && now.Sub(s.openTime) >= 3*s.delay {
+		s.requestAdmission()
+	}
+	if s.feed == nil || now.Sub(s.openTime) < 4*s.delay {
+		return
+	}
+	s.nextFrameTime = time.Time{}
+	for track := range media.Track(media.TrackCount) {
+		for frame := s.findNextFrame(track); frame != nil; frame = s.findNextFrame(track) {
+			arrivalTime := frame.ArrivalTime.Add(s.delay)
+			if track.IsVideo() {
+				arrivalTime = arrivalTime.Add(time.Duration(s.parent.videoDelay.Load()))
+			}
+			if arrivalTime.After(now) {
+				s.nextFrameTime = transport.PickEarlier(s.nextFrameTime, arrivalTime)
+				break
+			}
+			s.positions[track] = frame.Position
+			s.config.onFrame(now, &media.Frame{
+				Track: track, Keyframe: frame.Keyframe, Generation: frame.Generation, Position: frame.Position,
+				CaptureTime: frame.CaptureTime, Data: frame.Data, ArrivalTime: now,
+			})
+		}
+	}
+}
+
+func (s *simulatedSession) findNextFrame(track media.Track) *media.Frame {
+	if frame := s.feed.Stream.GetFrame(track, s.positions[track]+1); frame != nil {
+		return frame
+	}
+	latest := s.feed.Stream.GetLatestKeyframe(track)
+	if latest == nil || latest.Position <= s.positions[track] {
+		return nil
+	}
+	// Like sender.Sender, start a new child at the earliest keyframe of the last 3 s.
+	if previous := s.feed.Stream.GetFrame(track, latest.Position-gopFrameCount); previous != nil && track.IsVideo() &&
+		previous.Position > s.positions[track] && time.Since(previous.ArrivalTime) < 3*time.Second {
+		return previous
+	}
+	return latest
+}
+
+func (s *simulatedSession) requestAdmission() {
+	if s.feed, s.err = s.parent.AdmitChild(s.config.show, s.config.token); s.err != nil {
+		return
+	}
+	for track := range media.Track(media.TrackCount) {
+		if latest := s.config.stream.GetLatest(track); latest != nil {
+			s.positions[track] = latest.Position
+		}
+	}
+	wake := s.wake
+	s.unsubscribe = s.feed.Stream.Subscribe(func() {
+		select {
+		case wake <- struct{}{}:
+		default:
+		}
+	})
+	f := s.child.fleet
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isDownstream(s.feed.state.upstream.Load(), s.upstream) {
+		f.t.Errorf("%s closes a forwarding loop by pulling from %s", s.child.member.Name, s.parent.member.Name)
+		return
+	}
+	f.sessions[s.upstream] = append(f.sessions[s.upstream], s)
+}
+
+// isDownstream reports whether a chain of admitted sessions leads from u up to ancestor.
+func (f *fleet) isDownstream(u, ancestor *upstream) bool {
+	return u == ancestor || slices.ContainsFunc(f.sessions[u], func(s *simulatedSession) bool {
+		return f.isDownstream(s.feed.state.upstream.Load(), ancestor)
+	})
+}
+
+func (s *simulatedSession) Poll(now time.Time, _ udpio.Output) time.Time {
+	if elapsed := now.Sub(s.openTime); elapsed < 4*s.delay {
+		return now.Add(s.delay - elapsed%s.delay)
+	}
+	if s.nextFrameTime.After(now) {
+		return s.nextFrameTime
+	}
+	return time.Time{}
+}
+
+func (s *simulatedSession) Leave(time.Time, udpio.Output) {
+	if s.feed == nil {
+		return
+	}
+	s.unsubscribe()
+	s.feed.Release()
+	f := s.child.fleet
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.sessions[s.upstream] = slices.DeleteFunc(f.sessions[s.upstream], func(other *simulatedSession) bool { return other == s })
+}
+
+func (s *simulatedSession) RequestKeyframe(track media.Track) { s.feed.Stream.RequestKeyframe(track) }
+func (s *simulatedSession) Err() error                        { return s.err }

@@ -1,0 +1,78 @@
+package membership
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"strings"
+
+	"github.com/hashicorp/memberlist"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+// delegate receives memberlist's callbacks.
+type delegate struct{ *List }
+
+func (d delegate) NodeMeta(int) []byte {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.metadata
+}
+
+func (d delegate) NotifyMsg(data []byte) { d.dispatchMessage(data) }
+
+func (delegate) GetBroadcasts(int, int) [][]byte { return nil }
+
+func (d delegate) LocalState(bool) []byte {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.loads.encodeAll()
+}
+
+func (d delegate) MergeRemoteState(state []byte, _ bool) { d.mergeLoads(state) }
+
+func (d delegate) NotifyJoin(node *memberlist.Node) { d.NotifyUpdate(node) }
+
+func (d delegate) NotifyUpdate(node *memberlist.Node) {
+	member := Member{Name: node.Name, ID: control.DeriveRelayID(node.Name)}
+	if member.ID == d.selfID {
+		return
+	}
+	if err := json.Unmarshal(node.Meta, &member); err != nil {
+		d.logger.Warn("ignored a malformed node description", "member", node.Name, "error", err)
+		return
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.peers[member.ID] = peer{member, new(*node)} // memberlist modifies node later.
+	d.loads.AddMember(member.ID)
+	d.publishTopology()
+}
+
+func (d delegate) NotifyLeave(node *memberlist.Node) {
+	id := control.DeriveRelayID(node.Name)
+	if id == d.selfID {
+		return
+	}
+	d.logger.Info("member left or failed", "member", node.Name)
+	d.counters.departures.Add(1)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.peers, id)
+	d.loads.RemoveMember(id)
+	d.publishTopology()
+}
+
+// logWriter passes memberlist's log lines to slog.
+type logWriter struct{ logger *slog.Logger }
+
+func (w logWriter) Write(line []byte) (int, error) {
+	severity, message, _ := strings.Cut(strings.TrimSpace(string(line)), " ")
+	level := slog.LevelWarn
+	if severity == "[DEBUG]" || severity == "[INFO]" {
+		level = slog.LevelDebug
+	}
+	w.logger.Log(context.Background(), level, message)
+	return len(line), nil
+}

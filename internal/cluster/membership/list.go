@@ -1,0 +1,324 @@
+package membership
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/memberlist"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+const (
+	// gossipLabel versions the metadata and message formats. With the region's name, it is
+	// authenticated in every packet, so that a wrong seed cannot merge two regions.
+	gossipLabel       = "lr1/"
+	broadcastTimeout  = time.Second
+	keyReloadInterval = 250 * time.Millisecond
+	// The time between attempts to reach a missing seed grows with the region, so that a seed gets
+	// about 4 state exchanges a second at any size.
+	seedIntervalPerMember = 250 * time.Millisecond
+)
+
+// Options configures Join.
+type Options struct {
+	Self Member
+	// BindAddress is for UDP and TCP. Port 0 picks a free port.
+	BindAddress netip.AddrPort
+	// AdvertiseAddress defaults to the bound address.
+	AdvertiseAddress netip.AddrPort
+	// Seeds are the gossip addresses (host:port) of some nodes of the region. They may be down, and may
+	// include this node.
+	Seeds []string
+	// GetKeys returns the current AES keys. The first encrypts, and all decrypt.
+	GetKeys func() [][]byte
+	Logger  *slog.Logger
+}
+
+// List is a node's view of its region. It is safe for concurrent use.
+type List struct {
+	logger    *slog.Logger
+	selfID    control.RelayID
+	gossip    *memberlist.Memberlist
+	keyring   memberlist.Keyring
+	address   string
+	snapshot  atomic.Pointer[Snapshot]
+	handlers  [256]atomic.Pointer[func([]byte)]
+	sendQueue chan outgoingMessage
+	counters  counters
+
+	metadataChanged chan struct{}
+	stop            context.CancelFunc
+	workers         sync.WaitGroup
+	leaveOnce       sync.Once
+
+	// memberlist calls the delegate under its own lock, so no holder of mutex calls memberlist.
+	mutex        sync.Mutex
+	self         Member
+	metadata     []byte
+	peers        map[control.RelayID]peer
+	loads        *LoadTable
+	loadsChanged bool
+}
+
+type peer struct {
+	member Member
+	node   *memberlist.Node
+}
+
+// Join starts gossip and returns without waiting for a seed. It keeps contacting the seeds that are
+// not members, which also heals a partition.
+func Join(options Options) (*List, error) {
+	self := options.Self
+	self.ID = control.DeriveRelayID(self.Name)
+	metadata, err := encodeMetadata(&self)
+	if err != nil {
+		return nil, err
+	}
+	l := &List{
+		logger: cmp.Or(options.Logger, slog.Default()), selfID: self.ID, self: self, metadata: metadata,
+		peers: map[control.RelayID]peer{}, loads: NewLoadTable(self.ID),
+		sendQueue: make(chan outgoingMessage, sendQueueSize), metadataChanged: make(chan struct{}, 1),
+	}
+	l.loads.SetViewerCount(self.ViewerCount)
+	l.snapshot.Store(NewSnapshot([]Member{self}, 1))
+	l.HandleMessages(kindLoad, l.mergeLoads)
+	config, err := l.makeConfig(options)
+	if err != nil {
+		return nil, err
+	}
+	if l.gossip, err = memberlist.Create(config); err != nil {
+		return nil, errors.Join(fmt.Errorf("start gossip: %w", err), config.Transport.Shutdown())
+	}
+	l.address = l.gossip.LocalNode().Address()
+
+	ctx, stop := context.WithCancel(context.Background())
+	l.stop = stop
+	l.workers.Go(func() { l.sendMessages(ctx) })
+	l.workers.Go(func() { runPeriodically(ctx, LoadGossipInterval, l.gossipLoads) })
+	l.workers.Go(func() {
+		runPeriodically(ctx, keyReloadInterval, func() {
+			if err := installKeys(config.Keyring, options.GetKeys()); err != nil {
+				l.logger.Error("gossip keys were not rotated", "error", err)
+			}
+		})
+	})
+	// These block in memberlist calls that take no context, so Leave does not wait for them.
+	go l.broadcastMetadata(ctx)
+	for _, seed := range options.Seeds {
+		go l.contactSeed(ctx, seed)
+	}
+	return l, nil
+}
+
+func (l *List) makeConfig(options Options) (*memberlist.Config, error) {
+	config := memberlist.DefaultLANConfig()
+	config.Name, config.Label = options.Self.Name, gossipLabel+options.Self.Region
+	config.Delegate, config.Events = delegate{l}, delegate{l}
+	config.Logger = log.New(logWriter{l.logger}, "", 0)
+	config.GossipInterval = 100 * time.Millisecond
+	config.PushPullInterval = 10 * time.Second // memberlist scales it up above 32 members.
+	config.TCPTimeout = 3 * time.Second
+	config.DeadNodeReclaimTime = time.Nanosecond // A dead node may return on another address at once.
+	config.EnableCompression = false             // LZW allocates its tables for every packet.
+	if options.AdvertiseAddress.IsValid() {
+		config.AdvertiseAddr, config.AdvertisePort = options.AdvertiseAddress.Addr().String(), int(options.AdvertiseAddress.Port())
+	}
+	config.Keyring = &l.keyring
+	if err := installKeys(config.Keyring, options.GetKeys()); err != nil {
+		return nil, fmt.Errorf("install gossip keys: %w", err)
+	}
+	transport, err := listenForGossip(options.BindAddress, config)
+	if err != nil {
+		return nil, fmt.Errorf("listen for gossip on %s: %w", options.BindAddress, err)
+	}
+	config.Transport = countingTransport{transport, &l.counters}
+	return config, nil
+}
+
+// listenForGossip retries for port 0, where the TCP port that the kernel picks may be in use for UDP.
+func listenForGossip(address netip.AddrPort, config *memberlist.Config) (*memberlist.NetTransport, error) {
+	const maxPortAttempts = 20
+	for attempt := 1; ; attempt++ {
+		transport, err := memberlist.NewNetTransport(&memberlist.NetTransportConfig{
+			BindAddrs: []string{address.Addr().String()}, BindPort: int(address.Port()), Logger: config.Logger,
+		})
+		if err == nil || address.Port() != 0 || attempt == maxPortAttempts {
+			return transport, err
+		}
+	}
+}
+
+// installKeys makes keyring hold exactly keys.
+func installKeys(keyring *memberlist.Keyring, keys [][]byte) error {
+	if len(keys) == 0 {
+		return errors.New("no gossip key")
+	}
+	var err error
+	for _, key := range keys {
+		err = errors.Join(err, keyring.AddKey(key))
+	}
+	err = errors.Join(err, keyring.UseKey(keys[0]))
+	for _, installed := range slices.Clone(keyring.GetKeys()) {
+		if !slices.ContainsFunc(keys, func(key []byte) bool { return bytes.Equal(key, installed) }) {
+			err = errors.Join(err, keyring.RemoveKey(installed))
+		}
+	}
+	return err
+}
+
+func runPeriodically(ctx context.Context, interval time.Duration, run func()) {
+	for ticks := time.Tick(interval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			run()
+		}
+	}
+}
+
+func (l *List) contactSeed(ctx context.Context, seed string) {
+	for seed != l.address {
+		if !l.hasPeerAt(seed) {
+			if _, err := l.gossip.Join([]string{seed}); err != nil {
+				l.logger.Debug("gossip seed is unreachable", "seed", seed, "error", err)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Duration(len(l.GetMembers())) * seedIntervalPerMember):
+		}
+	}
+}
+
+func (l *List) hasPeerAt(address string) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, peer := range l.peers {
+		if peer.node.Address() == address {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *List) broadcastMetadata(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.metadataChanged:
+			if err := l.gossip.UpdateNode(broadcastTimeout); err != nil {
+				l.logger.Debug("node description is still queued for gossip", "error", err)
+			}
+		}
+	}
+}
+
+func (l *List) gossipLoads() {
+	l.mutex.Lock()
+	if l.loadsChanged {
+		l.loadsChanged = false
+		l.snapshot.Store(l.loads.ApplyCounts(l.GetSnapshot()))
+	}
+	payloads := l.loads.TakeRound()
+	l.mutex.Unlock()
+	members := l.GetMembers()
+	if len(members) == 1 {
+		return
+	}
+	target := members[rand.IntN(len(members)-1)].ID
+	if target == l.selfID {
+		target = members[len(members)-1].ID
+	}
+	for _, payload := range payloads {
+		l.SendMessage(target, kindLoad, payload)
+	}
+}
+
+func (l *List) mergeLoads(payload []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.loadsChanged = l.loads.MergePayload(payload) || l.loadsChanged
+}
+
+// publishTopology requires mutex.
+func (l *List) publishTopology() {
+	members := append(make([]Member, 0, len(l.peers)+1), l.self)
+	for _, peer := range l.peers {
+		members = append(members, peer.member)
+	}
+	l.snapshot.Store(l.loads.ApplyCounts(NewSnapshot(members, l.GetSnapshot().TopologyVersion+1)))
+}
+
+// GetSnapshot returns the current view without locking. Viewer counts, the local node's included,
+// enter it every LoadGossipInterval.
+func (l *List) GetSnapshot() *Snapshot { return l.snapshot.Load() }
+
+// GetMembers returns GetSnapshot().Members, which the caller must not modify.
+func (l *List) GetMembers() []Member { return l.GetSnapshot().Members }
+
+// GetAddress returns the advertised gossip address, which other nodes can use as a seed.
+func (l *List) GetAddress() string { return l.address }
+
+// GetSelf returns the local node's description.
+func (l *List) GetSelf() Member {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.self
+}
+
+// UpdateSelf changes the local node's description without blocking. update must not call the List,
+// change Name or ID, or modify a slice in place.
+func (l *List) UpdateSelf(update func(*Member)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	previous := l.self
+	update(&l.self)
+	l.loadsChanged = l.loads.SetViewerCount(l.self.ViewerCount) || l.loadsChanged
+	if previous.ViewerCount = l.self.ViewerCount; reflect.DeepEqual(&previous, &l.self) {
+		return
+	}
+	metadata, err := encodeMetadata(&l.self)
+	if err != nil {
+		l.logger.Error("node description was not gossiped", "error", err)
+	} else if !bytes.Equal(metadata, l.metadata) {
+		l.metadata = metadata
+		l.publishTopology()
+		select {
+		case l.metadataChanged <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Leave tells the region that this node is leaving, and stops gossip. Later calls do nothing.
+func (l *List) Leave() (err error) {
+	l.leaveOnce.Do(func() {
+		if err := l.gossip.Leave(broadcastTimeout); err != nil {
+			l.logger.Warn("some members may detect this node's departure as a failure", "error", err)
+		}
+		err = l.shutDown()
+	})
+	return err
+}
+
+func (l *List) shutDown() error {
+	l.stop()
+	l.workers.Wait()
+	return l.gossip.Shutdown()
+}

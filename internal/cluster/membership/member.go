@@ -1,0 +1,72 @@
+// Package membership tells the nodes of one region about each other. hashicorp/memberlist detects
+// failures and spreads each node's description, and a separate table spreads viewer counts. All
+// traffic is encrypted under the region's gossip keys.
+package membership
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"github.com/hashicorp/memberlist"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+// Role is the kind of a node.
+type Role string
+
+// The roles.
+const (
+	RoleRelay   Role = "relay"
+	RoleGateway Role = "gateway"
+	RoleStore   Role = "store"
+)
+
+// Member describes a node. Its JSON form is the gossip metadata, which is limited to 512 bytes.
+type Member struct {
+	Name string `json:"-"`
+	// ID is control.DeriveRelayID(Name). Join sets it.
+	ID     control.RelayID `json:"-"`
+	Role   Role            `json:"role"`
+	Region string          `json:"region"`
+	// MediaAddresses are for viewers.
+	MediaAddresses []netip.AddrPort `json:"media,omitempty"`
+	// InternalAddress is for child relays in the region. If unset, they use the first media address.
+	InternalAddress netip.AddrPort `json:"lan,omitzero"`
+	// BackboneAddress is for child relays in other regions. If unset, they use the first media address.
+	BackboneAddress netip.AddrPort `json:"backbone,omitzero"`
+	// NodeAddress is the host:port of the node RPC server.
+	NodeAddress string `json:"rpc,omitempty"`
+	// Capacity is the viewer limit.
+	Capacity    int  `json:"capacity,omitempty"`
+	ViewerCount int  `json:"-"`
+	OriginOnly  bool `json:"origin_only,omitempty"`
+	Draining    bool `json:"draining,omitempty"`
+	// Fingerprint identifies the relay's WebRTC certificate, as in SDP.
+	Fingerprint string `json:"fingerprint,omitempty"`
+}
+
+func encodeMetadata(member *Member) ([]byte, error) {
+	metadata, err := json.Marshal(member)
+	if err == nil && len(metadata) > memberlist.MetaMaxSize {
+		err = fmt.Errorf("description of node %q has %d bytes, expected at most %d", member.Name, len(metadata), memberlist.MetaMaxSize)
+	}
+	return metadata, err
+}
+
+// Snapshot is an immutable view of a region's live members.
+type Snapshot struct {
+	// Members is sorted by ID, and includes the local node.
+	Members []Member
+	// TopologyVersion changes with everything except viewer counts.
+	TopologyVersion uint64
+}
+
+// NewSnapshot sorts members and takes ownership of them.
+func NewSnapshot(members []Member, topologyVersion uint64) *Snapshot {
+	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
+	return &Snapshot{Members: members, TopologyVersion: topologyVersion}
+}

@@ -1,0 +1,76 @@
+package membership
+
+import (
+	"context"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+// The message kinds of all packages, listed here so that none is used twice.
+const (
+	kindLoad byte = iota
+	KindOriginAnnouncement
+	KindOriginWatch
+	KindOriginAnswer
+	KindLargeShow
+	KindEpochStarted
+	KindSubjectSession
+	KindSessionEviction
+)
+
+const (
+	// MaxPayloadSize leaves 112 bytes of a 1,232-byte datagram for the label, checksum and encryption.
+	MaxPayloadSize = 1120
+	// sendQueueSize holds the announcements of 2,500 shows at one origin.
+	sendQueueSize = 8192
+)
+
+type outgoingMessage struct {
+	to   control.RelayID
+	data []byte // The kind, then the payload.
+}
+
+// SendMessage sends a copy of payload in one datagram to a member, which may be the local node. It
+// never blocks, and never calls a handler itself. Delivery is best effort.
+func (l *List) SendMessage(to control.RelayID, kind byte, payload []byte) {
+	if len(payload) <= MaxPayloadSize {
+		select {
+		case l.sendQueue <- outgoingMessage{to, append([]byte{kind}, payload...)}:
+			return
+		default:
+		}
+	}
+	l.counters.droppedMessages.Add(1)
+}
+
+// HandleMessages sets the handler of kind. It may be called concurrently, must not block, and must
+// not retain payload.
+func (l *List) HandleMessages(kind byte, handle func(payload []byte)) {
+	l.handlers[kind].Store(&handle)
+}
+
+func (l *List) sendMessages(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case message := <-l.sendQueue:
+			l.mutex.Lock()
+			node := l.peers[message.to].node
+			l.mutex.Unlock()
+			if message.to == l.selfID {
+				l.dispatchMessage(message.data)
+			} else if node == nil || l.gossip.SendBestEffort(node, message.data) != nil {
+				l.counters.droppedMessages.Add(1)
+			}
+		}
+	}
+}
+
+func (l *List) dispatchMessage(data []byte) {
+	if len(data) > 0 {
+		if handle := l.handlers[data[0]].Load(); handle != nil {
+			(*handle)(data[1:])
+		}
+	}
+}

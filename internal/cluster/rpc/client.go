@@ -1,0 +1,81 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	// DefaultTimeout applies to a call whose context has no deadline.
+	DefaultTimeout = 10 * time.Second
+	connectTimeout = 3 * time.Second
+	idleTimeout    = 90 * time.Second
+	// A connection to a silently failed peer is closed after pingInterval plus connectTimeout.
+	pingInterval = 2 * time.Second
+)
+
+// Client holds one connection per peer. It is safe for concurrent use.
+type Client struct {
+	transport *http.Transport
+}
+
+// NewClient returns a client that authenticates with tlsConfig.
+func NewClient(tlsConfig *tls.Config) *Client {
+	tlsConfig = tlsConfig.Clone()
+	tlsConfig.NextProtos = []string{"h2", "http/1.1"}
+	return &Client{transport: &http.Transport{
+		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return dialWatchedConn(ctx, address, tlsConfig)
+		},
+		IdleConnTimeout:   idleTimeout,
+		ForceAttemptHTTP2: true,
+		// Without a limit, each call that starts before the first handshake ends dials as well.
+		MaxConnsPerHost: 4,
+		HTTP2:           &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: connectTimeout},
+	}}
+}
+
+// Close closes the connections that carry no call.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+// Call sends request to the handler at path on the node at address (host:port).
+func Call[Request, Response any](ctx context.Context, client *Client, address, path string, request Request) (Response, error) {
+	var response Response
+	if _, ok := ctx.Deadline(); !ok {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, DefaultTimeout)
+		defer cancel()
+	}
+	body, err := json.Marshal(request)
+	if err != nil {
+		return response, fmt.Errorf("encode request for %s: %w", path, err)
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+path, bytes.NewReader(body))
+	if err != nil {
+		return response, err
+	}
+	httpResponse, err := client.transport.RoundTrip(httpRequest)
+	if err != nil {
+		return response, fmt.Errorf("call %s%s: %w", address, path, err)
+	}
+	defer httpResponse.Body.Close()
+	decoder := json.NewDecoder(io.LimitReader(httpResponse.Body, MaxMessageSize))
+	if httpResponse.StatusCode != http.StatusOK {
+		rpcError := &Error{Status: httpResponse.StatusCode}
+		if decoder.Decode(rpcError) != nil {
+			rpcError.Message = fmt.Sprintf("%s%s: %s", address, path, http.StatusText(rpcError.Status))
+		}
+		return response, rpcError
+	}
+	if err := decoder.Decode(&response); err != nil {
+		return response, fmt.Errorf("decode response of %s%s: %w", address, path, err)
+	}
+	return response, nil
+}

@@ -1,0 +1,24 @@
+package srtp
+
+import "github.com/liverelay/liverelay/internal/support/prefetch"
+
+// AddRTPState adds the memory that WriteRTP uses.
+func (s *Sender) AddRTPState(set *prefetch.WorkingSet) {
+	set.Add(s)
+	prefetch.AddSlice(set, s.streams)
+	addCipher(set, s.master.rtp)
+}
+
+// AddRTCPState adds the memory that OpenRTCP uses.
+func (r *Receiver) AddRTCPState(set *prefetch.WorkingSet) {
+	set.Add(r)
+	prefetch.AddSlice(set, r.rtcpWindows)
+	addCipher(set, r.master.rtcp)
+}
+
+func addCipher(set *prefetch.WorkingSet, cipher sessionCipher) {
+	set.Add(cipher)
+	if gcm, isGCM := cipher.(*gcmCipher); isGCM {
+		set.Add(gcm.aead)
+	}
+}

@@ -1,0 +1,107 @@
+package chunk
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/liverelay/liverelay/internal/media"
+)
+
+const (
+	// MaxContinuationSize is the size of the largest encoded continuation.
+	MaxContinuationSize = 128
+
+	continuationHeaderSize = 14
+	holdingHeaderSize      = 3
+)
+
+// Continuation tells a sender what a receiver already has.
+type Continuation struct {
+	Path PathStatus
+	// VideoCaptureTime is the capture time of the newest decodable video frame, or 0.
+	VideoCaptureTime int64
+	// Next is, for each track, the position after the newest decodable frame, or 0 if the receiver is
+	// not playing the track.
+	Next [media.TrackCount]media.Position
+	// Holdings lists what has arrived at or beyond Next.
+	Holdings []Holding
+}
+
+// Holding is either a run of FrameCount whole frames from FrameID or, if FrameCount is 0, the
+// non-empty set Shards of one block of that frame.
+type Holding struct {
+	FrameID
+	FrameCount, BlockIndex uint8
+	Shards                 ShardSet
+}
+
+// Append appends at most MaxContinuationSize bytes. It omits the holdings that do not fit or are more
+// than 255 frames beyond Next, so the sender repeats those.
+func (c *Continuation) Append(destination []byte) []byte {
+	start := len(destination)
+	destination = binary.BigEndian.AppendUint32(append(destination, Version, 0), c.Path.Encode())
+	destination = binary.BigEndian.AppendUint64(destination, uint64(c.VideoCaptureTime))
+	for track, position := range c.Next {
+		if position != 0 {
+			destination[start+1] |= 1 << track
+			destination = appendPosition(destination, position)
+		}
+	}
+	for _, holding := range c.Holdings {
+		bitmapSize, argument := 0, holding.FrameCount
+		if holding.FrameCount == 0 {
+			bitmapSize, argument = holding.Shards.getByteCount(), holding.BlockIndex
+		}
+		next := c.Next[holding.Track]
+		offset := holding.Position - next
+		if next == 0 || offset > math.MaxUint8 || len(destination)-start+holdingHeaderSize+bitmapSize > MaxContinuationSize {
+			continue
+		}
+		destination = append(destination, byte(holding.Track)<<5|byte(bitmapSize), byte(offset), argument)
+		for index := range bitmapSize {
+			destination = append(destination, byte(holding.Shards[index/8]>>(index%8*8)))
+		}
+	}
+	return destination
+}
+
+// ParseContinuation is the inverse of Continuation.Append.
+func ParseContinuation(data []byte) (Continuation, error) {
+	if len(data) < continuationHeaderSize || len(data) > MaxContinuationSize {
+		return Continuation{}, ErrMalformed
+	}
+	if data[0] != Version {
+		return Continuation{}, ErrVersion
+	}
+	c := Continuation{Path: DecodePathStatus(binary.BigEndian.Uint32(data[2:])), VideoCaptureTime: int64(binary.BigEndian.Uint64(data[6:]))}
+	rest := data[continuationHeaderSize:]
+	for track := range c.Next {
+		if data[1]&(1<<track) == 0 {
+			continue
+		}
+		if len(rest) < positionSize {
+			return Continuation{}, ErrMalformed
+		}
+		c.Next[track], rest = readPosition(rest), rest[positionSize:]
+	}
+	for len(rest) > 0 {
+		track, bitmapSize := media.Track(rest[0]>>5), int(rest[0]&0x1f)
+		if track >= media.TrackCount || c.Next[track] == 0 || bitmapSize > 8*len(ShardSet{}) || len(rest) < holdingHeaderSize+bitmapSize {
+			return Continuation{}, ErrMalformed
+		}
+		holding := Holding{FrameID: FrameID{track, c.Next[track] + media.Position(rest[1])}}
+		if bitmapSize == 0 {
+			holding.FrameCount = rest[2]
+		} else {
+			holding.BlockIndex = rest[2]
+		}
+		for index, value := range rest[holdingHeaderSize:][:bitmapSize] {
+			holding.Shards[index/8] |= uint64(value) << (index % 8 * 8)
+		}
+		if holding.FrameCount == 0 && holding.Shards.Len() == 0 {
+			return Continuation{}, ErrMalformed
+		}
+		c.Holdings, rest = append(c.Holdings, holding), rest[holdingHeaderSize+bitmapSize:]
+	}
+	return c, nil
+}

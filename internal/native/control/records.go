@@ -1,0 +1,159 @@
+package control
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+)
+
+// The first byte of each DTLS application record.
+const (
+	RecordHello byte = iota + 1
+	RecordUpdate
+	RecordGrant
+)
+
+const (
+	// helloPartSize leaves room in one datagram for STUN, Finished and the record overhead.
+	helloPartSize = 1000
+	maxHelloParts = 5
+)
+
+// Hello completes a join.
+type Hello struct {
+	// Token is the session token, or a child relay's node token.
+	Token string
+	// RTT is the viewer's measurement of the first round trip, or 0.
+	RTT time.Duration
+	// Continuation is empty unless the viewer has played the show in an earlier session.
+	Continuation []byte
+}
+
+// EncodeParts returns the records that carry h, each of which fits in one check.
+func (h *Hello) EncodeParts() [][]byte {
+	content := append(appendVector(appendDuration(nil, h.RTT), h.Continuation), h.Token...)
+	parts := slices.Collect(slices.Chunk(content, helloPartSize))
+	for index, part := range parts {
+		parts[index] = append([]byte{RecordHello, byte(index), byte(len(parts))}, part...)
+	}
+	return parts
+}
+
+// HelloAssembler collects the parts of a Hello in any order.
+type HelloAssembler struct{ parts [][]byte }
+
+// AddPart returns the Hello whenever all its parts have been added, and otherwise nil.
+func (a *HelloAssembler) AddPart(record []byte) (*Hello, error) {
+	header := fieldReader{input: record}
+	header.require(header.readUint8() == RecordHello)
+	index, count := int(header.readUint8()), header.readCount(maxHelloParts)
+	header.require(index < count && !header.input.Empty() && (a.parts == nil || len(a.parts) == count))
+	if header.failed {
+		return nil, ErrMalformed
+	}
+	if a.parts == nil {
+		a.parts = make([][]byte, count)
+	}
+	a.parts[index] = bytes.Clone(header.input)
+	if slices.ContainsFunc(a.parts, func(part []byte) bool { return part == nil }) {
+		return nil, nil
+	}
+	content := fieldReader{input: bytes.Join(a.parts, nil)}
+	hello := &Hello{RTT: content.readDuration(), Continuation: content.readVector()}
+	if content.failed {
+		return nil, ErrMalformed
+	}
+	hello.Token = string(content.input)
+	return hello, nil
+}
+
+// Update is what a viewer tells its relay in a check.
+type Update struct {
+	RequestTickets bool
+	// NextEpoch is above every epoch that the viewer has tried, or 0.
+	NextEpoch Epoch
+	// Leave closes this connection. The session's tickets stay valid.
+	Leave bool
+	// PreviousRelays may still hold earlier epochs of the session.
+	PreviousRelays []RelayID
+	// FirstFrameTime is the time from tap to first frame, if that frame came on this connection.
+	FirstFrameTime time.Duration
+	// WatchTime and FreezeTime are totals since this connection began, so that a repeat counts once.
+	WatchTime, FreezeTime time.Duration
+}
+
+const (
+	flagRequestTickets = 1 << iota
+	flagLeave
+)
+
+// Encode returns the record that carries u. It writes at most MaxPreviousRelays relays.
+func (u *Update) Encode() []byte {
+	var flags byte
+	if u.RequestTickets {
+		flags |= flagRequestTickets
+	}
+	if u.Leave {
+		flags |= flagLeave
+	}
+	record := binary.BigEndian.AppendUint32(append(make([]byte, 0, 32), RecordUpdate, flags), uint32(u.NextEpoch))
+	record = appendPreviousRelays(record, u.PreviousRelays)
+	return appendDuration(appendDuration(appendDuration(record, u.FirstFrameTime), u.WatchTime), u.FreezeTime)
+}
+
+// ParseUpdate parses a record of type RecordUpdate.
+func ParseUpdate(record []byte) (Update, error) {
+	fields := fieldReader{input: record}
+	fields.require(fields.readUint8() == RecordUpdate)
+	flags := fields.readUint8()
+	update := Update{RequestTickets: flags&flagRequestTickets != 0, Leave: flags&flagLeave != 0}
+	update.NextEpoch, update.PreviousRelays = Epoch(fields.readUint32()), fields.readPreviousRelays()
+	update.FirstFrameTime, update.WatchTime, update.FreezeTime = fields.readDuration(), fields.readDuration(), fields.readDuration()
+	return update, fields.getError()
+}
+
+// Tickets is a window of tickets: one for each epoch from FirstEpoch to LastEpoch.
+type Tickets struct {
+	// Sealed is opaque to the viewer, and empty if there are no tickets.
+	Sealed                []byte
+	Secret                Key
+	FirstEpoch, LastEpoch Epoch
+	// Lifetime counts from receipt, so that the viewer needs no wall clock.
+	Lifetime time.Duration
+}
+
+// Grant is what a relay tells an admitted viewer in answer to a check.
+type Grant struct {
+	Session SessionID
+	Epoch   Epoch
+	Tickets Tickets
+}
+
+// Encode returns the record that carries g.
+func (g *Grant) Encode() []byte {
+	record := append(append(make([]byte, 0, 72+len(g.Tickets.Sealed)), RecordGrant), g.Session[:]...)
+	record = appendVector(binary.BigEndian.AppendUint32(record, uint32(g.Epoch)), g.Tickets.Sealed)
+	if len(g.Tickets.Sealed) == 0 {
+		return record
+	}
+	record = append(record, g.Tickets.Secret[:]...)
+	record = binary.BigEndian.AppendUint32(record, uint32(g.Tickets.FirstEpoch))
+	record = binary.BigEndian.AppendUint32(record, uint32(g.Tickets.LastEpoch))
+	return appendDuration(record, g.Tickets.Lifetime)
+}
+
+// ParseGrant parses a record of type RecordGrant. The result does not alias record.
+func ParseGrant(record []byte) (Grant, error) {
+	var grant Grant
+	fields := fieldReader{input: record}
+	fields.require(fields.readUint8() == RecordGrant)
+	fields.readArray(grant.Session[:])
+	grant.Epoch = Epoch(fields.readUint32())
+	if grant.Tickets.Sealed = bytes.Clone(fields.readVector()); grant.Tickets.Sealed != nil {
+		fields.readArray(grant.Tickets.Secret[:])
+		grant.Tickets.FirstEpoch, grant.Tickets.LastEpoch = Epoch(fields.readUint32()), Epoch(fields.readUint32())
+		grant.Tickets.Lifetime = fields.readDuration()
+	}
+	return grant, fields.getError()
+}

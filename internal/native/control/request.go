@@ -1,0 +1,106 @@
+package control
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// Kind selects the fields of a Request.
+type Kind uint8
+
+// The kinds of request.
+const (
+	KindJoin Kind = iota + 1
+	KindProbe
+	KindResume
+	KindCheck
+	KindRestart
+)
+
+// Request is a message from a viewer to a relay. After parsing, its slices alias the datagram.
+type Request struct {
+	envelope
+	Transaction TransactionID
+	Kind        Kind
+	DTLS        []byte    // Join, resume and check.
+	Challenge   Challenge // Join and check.
+
+	// Join and probe.
+	Show          string
+	ReplyKey      Key
+	RedirectCount uint8
+	// NodeProof is empty for a viewer. A child relay sends the 16-byte node signature of Transaction.
+	NodeProof []byte
+
+	// Resume.
+	SealedTickets []byte
+	Epoch         Epoch
+	Target        RelayID
+	RTT           time.Duration
+	// PreviousRelays may hold earlier epochs of the session.
+	PreviousRelays []RelayID
+
+	// Check and restart.
+	Connection ConnectionID
+	Counter    uint32
+
+	Continuation []byte // Resume and restart.
+}
+
+// Encode returns the request as a datagram signed with key and padded to minimumSize.
+func (r *Request) Encode(key Key, minimumSize int) []byte {
+	body := append(make([]byte, 0, 160), Version, byte(r.Kind))
+	switch r.Kind {
+	case KindJoin, KindProbe:
+		body = appendVector(body, []byte(r.Show))
+		body = append(body, r.ReplyKey[:]...)
+		body = append(body, r.Challenge[:]...)
+		body = append(body, r.RedirectCount)
+		body = appendVector(body, r.NodeProof)
+	case KindResume:
+		body = appendVector(body, r.SealedTickets)
+		body = binary.BigEndian.AppendUint32(body, uint32(r.Epoch))
+		body = binary.BigEndian.AppendUint64(body, uint64(r.Target))
+		body = appendDuration(body, r.RTT)
+		body = appendPreviousRelays(body, r.PreviousRelays)
+		body = appendVector(body, r.Continuation)
+	case KindCheck, KindRestart:
+		body = binary.BigEndian.AppendUint32(body, uint32(r.Connection))
+		body = binary.BigEndian.AppendUint32(body, r.Counter)
+		body = append(body, r.Challenge[:]...)
+		body = appendVector(body, r.Continuation)
+	}
+	return encodeMessage(typeRequest, r.Transaction, body, r.DTLS, &key, minimumSize)
+}
+
+// Parse replaces r with the request in datagram. It does not verify integrity.
+func (r *Request) Parse(datagram []byte) error {
+	*r = Request{}
+	body, dtls := r.parseMessage(datagram)
+	body.require(r.messageType == typeRequest)
+	r.Transaction, r.DTLS, r.Kind = r.transaction, dtls, Kind(body.readUint8())
+	switch r.Kind {
+	case KindJoin, KindProbe:
+		r.Show = string(body.readVector())
+		body.require(ValidateShowName(r.Show) == nil)
+		body.readArray(r.ReplyKey[:])
+		body.readArray(r.Challenge[:])
+		r.RedirectCount = body.readUint8()
+		r.NodeProof = body.readVector()
+	case KindResume:
+		r.SealedTickets = body.readVector()
+		r.Epoch = Epoch(body.readUint32())
+		r.Target = RelayID(body.readUint64())
+		r.RTT = body.readDuration()
+		r.PreviousRelays = body.readPreviousRelays()
+		r.Continuation = body.readVector()
+	case KindCheck, KindRestart:
+		r.Connection = ConnectionID(body.readUint32())
+		r.Counter = body.readUint32()
+		body.readArray(r.Challenge[:])
+		r.Continuation = body.readVector()
+	default:
+		return ErrMalformed
+	}
+	return body.getError()
+}

@@ -1,0 +1,115 @@
+package control
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"time"
+)
+
+// Status is the outcome of a request, or the reason for a notice.
+type Status uint8
+
+// The statuses. Those from StatusUnauthorized up are final for the session's token.
+const (
+	StatusOK Status = iota
+	StatusPending
+	StatusChallenge
+	StatusRedirect
+	StatusRetryAfter
+	StatusPathChanged
+	StatusUnknownConnection
+	StatusNoQuorum
+	// StatusSpent also covers a ticket that has expired.
+	StatusSpent
+	// StatusSessionExpired ends a session at its maximum lifetime. A valid token can join again.
+	StatusSessionExpired
+	StatusUnauthorized
+	StatusTokenExpired
+	StatusRevoked
+	StatusShowEnded
+	// StatusSessionLimit ends a session because its subject has opened too many newer ones.
+	StatusSessionLimit
+)
+
+var statusNames = [...]string{
+	"ok", "pending", "challenge", "redirect", "retry_after", "path_changed", "unknown_connection", "no_quorum",
+	"spent", "session_expired", "unauthorized", "token_expired", "revoked", "show_ended", "session_limit",
+}
+
+// StatusCount is the number of defined statuses.
+const StatusCount = len(statusNames)
+
+func (s Status) String() string {
+	if int(s) < StatusCount {
+		return statusNames[s]
+	}
+	return fmt.Sprintf("status_%d", uint8(s))
+}
+
+// Response is a message from a relay to a viewer. After parsing, DTLS aliases the datagram.
+type Response struct {
+	envelope
+	Transaction TransactionID
+	// Notice marks a message that answers no request.
+	Notice     bool
+	Status     Status
+	Relay      RelayID
+	Connection ConnectionID
+	Challenge  Challenge
+	RetryAfter time.Duration
+	Alternates []Relay
+	DTLS       []byte
+	// PaddedSize is the size to which Encode pads the datagram. Parse leaves it 0.
+	PaddedSize int
+}
+
+// Encode returns the response as a datagram, signed unless key is nil. It writes at most MaxAlternates
+// alternates with MaxRelayAddresses addresses each.
+func (r *Response) Encode(key *Key) []byte {
+	body := append(make([]byte, 0, 96), Version, byte(r.Status))
+	body = binary.BigEndian.AppendUint64(body, uint64(r.Relay))
+	body = binary.BigEndian.AppendUint32(body, uint32(r.Connection))
+	body = append(body, r.Challenge[:]...)
+	body = appendDuration(body, r.RetryAfter)
+	alternates := r.Alternates[:min(len(r.Alternates), MaxAlternates)]
+	body = append(body, byte(len(alternates)))
+	for _, alternate := range alternates {
+		addresses := alternate.Addresses[:min(len(alternate.Addresses), MaxRelayAddresses)]
+		body = append(binary.BigEndian.AppendUint64(body, uint64(alternate.ID)), byte(len(addresses)))
+		for _, address := range addresses {
+			body = binary.BigEndian.AppendUint16(appendVector(body, address.Addr().AsSlice()), address.Port())
+		}
+	}
+	messageType := uint16(typeErrorResponse)
+	if r.Notice {
+		messageType = typeIndication
+	} else if r.Status == StatusOK {
+		messageType = typeSuccessResponse
+	}
+	return encodeMessage(messageType, r.Transaction, body, r.DTLS, key, r.PaddedSize)
+}
+
+// Parse replaces r with the response in datagram. It does not verify integrity.
+func (r *Response) Parse(datagram []byte) error {
+	*r = Response{}
+	body, dtls := r.parseMessage(datagram)
+	body.require(r.messageType != typeRequest)
+	r.Transaction, r.DTLS, r.Notice = r.transaction, dtls, r.messageType == typeIndication
+	r.Status = Status(body.readUint8())
+	r.Relay = RelayID(body.readUint64())
+	r.Connection = ConnectionID(body.readUint32())
+	body.readArray(r.Challenge[:])
+	r.RetryAfter = body.readDuration()
+	for range body.readCount(MaxAlternates) {
+		alternate := Relay{ID: RelayID(body.readUint64())}
+		for range body.readCount(MaxRelayAddresses) {
+			address, ok := netip.AddrFromSlice(body.readVector())
+			var port uint16
+			body.require(ok && body.input.ReadUint16(&port))
+			alternate.Addresses = append(alternate.Addresses, netip.AddrPortFrom(address, port))
+		}
+		r.Alternates = append(r.Alternates, alternate)
+	}
+	return body.getError()
+}

@@ -1,0 +1,88 @@
+package playout
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/native/chunk"
+)
+
+const (
+	// usualSilenceTimeout is shorter than some radio stalls, because a needless restart costs little.
+	usualSilenceTimeout = 150 * time.Millisecond
+	// The timeout falls to minSilenceTimeout, which allows for one lost keepalive, where the buffer would
+	// not outlast a crash otherwise.
+	minSilenceTimeout = 2*chunk.KeepaliveInterval + 10*time.Millisecond
+	maxSilenceTimeout = 500 * time.Millisecond
+	// A gap from minLearnedGap to maxLearnedGap that ends by itself raises the timeout.
+	minLearnedGap = 250 * time.Millisecond
+	maxLearnedGap = 600 * time.Millisecond
+	// crashMargin covers the ticket store, jitter and a frame that was being repaired.
+	crashMargin = 100 * time.Millisecond
+	// idleSilenceTimeout allows for 4 lost idle keepalives.
+	idleSilenceTimeout = 5*chunk.IdleKeepaliveInterval + chunk.KeepaliveInterval
+	// crashRoundTrips follow the silence timeout after a relay crash: the unanswered restart, the resume and
+	// the validation of the path.
+	crashRoundTrips = 3
+	// For herdDuration after a change of relay, the timeout is at least herdSilenceTimeout. The new relay may be
+	// serving the backlog of a whole herd, and moving again would add to that load. See journal/crash-herd.md.
+	herdDuration       = 3 * time.Second
+	herdSilenceTimeout = 450 * time.Millisecond
+	// gapDecayDivisor makes the longest gap shrink by 1 ms in each 200 ms.
+	gapDecayDivisor = 200
+)
+
+// silenceDetector decides when the absence of packets means a dead path or relay. A link whose gaps
+// have ended by themselves gets a longer timeout.
+type silenceDetector struct {
+	packetTime time.Duration
+	longestGap time.Duration
+	// graceEndTime covers the validation of a new path, during which the sender has a byte budget.
+	graceEndTime          time.Duration
+	herdEndTime           time.Duration
+	idle, feedbackOverdue bool
+}
+
+func (d *silenceDetector) startPath(now, rtt time.Duration) {
+	d.packetTime, d.graceEndTime, d.idle, d.feedbackOverdue = now, now+rtt, false, false
+}
+
+func (d *silenceDetector) recordPacket(now time.Duration, idle bool) {
+	gap := now - max(d.packetTime, min(d.graceEndTime, now))
+	d.longestGap = max(d.longestGap-gap/gapDecayDivisor, 0)
+	if !d.idle && !d.feedbackOverdue && gap > minLearnedGap && gap < maxLearnedGap {
+		d.longestGap = max(d.longestGap, gap)
+	}
+	d.packetTime, d.idle, d.feedbackOverdue = now, idle, false
+}
+
+// recordOverdueFeedback allows one round trip for new feedback to take effect.
+func (d *silenceDetector) recordOverdueFeedback(now, rtt time.Duration) {
+	if !d.feedbackOverdue {
+		d.recordPacket(now, d.idle)
+		d.graceEndTime, d.feedbackOverdue = now+rtt, true
+	}
+}
+
+func (d *silenceDetector) getTimeout(rtt time.Duration) time.Duration {
+	timeout := min(max(MaxDelay-crashMargin-crashRoundTrips*rtt, minSilenceTimeout), usualSilenceTimeout)
+	return min(max(d.longestGap*5/4-crashMargin, timeout), maxSilenceTimeout)
+}
+
+// getCrashDuration returns for how long a relay crash interrupts the media.
+func (d *silenceDetector) getCrashDuration(rtt time.Duration) time.Duration {
+	return d.getTimeout(rtt) + crashRoundTrips*rtt + crashMargin
+}
+
+func (d *silenceDetector) getDeadline(rtt time.Duration) time.Duration {
+	if d.idle {
+		return d.packetTime + idleSilenceTimeout
+	}
+	var minTimeout time.Duration
+	if d.packetTime < d.herdEndTime {
+		minTimeout = herdSilenceTimeout
+	}
+	if d.feedbackOverdue {
+		return d.graceEndTime + max(usualSilenceTimeout, minTimeout)
+	}
+	return max(d.packetTime, d.graceEndTime) + max(d.getTimeout(rtt), minTimeout)
+}

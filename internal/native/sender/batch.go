@@ -1,0 +1,84 @@
+package sender
+
+import (
+	"sync"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/native/chunk"
+	"github.com/liverelay/liverelay/internal/transport"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+)
+
+// A viewer on a short, fast path gets several frames per GSO send. See journal/send-batching.md.
+const (
+	// batchInterval is a little under 2 frames at 30 frames a second.
+	batchInterval  = 58 * time.Millisecond
+	maxBatchFrames = 4
+	// maxBatchRTT leaves the playout buffer enough time to hide a relay crash.
+	maxBatchRTT = 80 * time.Millisecond
+)
+
+// startBatch holds new frames for batchInterval if the viewer's buffer and link can absorb that.
+func (s *Sender) startBatch(now time.Duration) {
+	if s.config.AllTracks || s.config.DisableBatching || s.unvalidated || now < s.lowBufferEndTime {
+		return
+	}
+	if s.path.rtt <= maxBatchRTT && s.path.capacity >= s.egressRate && s.path.burstPackets >= shallowBurstPackets {
+		s.batchEndTime, s.keepaliveTime = now+batchInterval, now+chunk.BatchKeepaliveInterval
+	}
+}
+
+// GetHoldEndTime returns the time before which a new frame needs no Poll.
+func (s *Sender) GetHoldEndTime() time.Time { return s.origin.Add(s.batchEndTime) }
+
+// prepareBatch queues the frames that were held, and finds the size to which their datagrams are padded.
+func (s *Sender) prepareBatch(now time.Duration) {
+	s.paddedSize = 0
+	if s.batchEndTime == 0 {
+		return
+	}
+	s.batchEndTime = 0
+	queue := &s.queues[kindVideo]
+	if t, _ := queue.findDue(); t != nil || queue.transfers.Len() >= maxTransfers {
+		return
+	}
+	for range maxBatchFrames {
+		next := s.schedule.takeVideo(now)
+		if next.frame == nil {
+			break
+		}
+		if s.startTransfers(now, queue, next); next.frame.Keyframe {
+			break
+		}
+	}
+	for index := queue.dueIndex; index < queue.transfers.Len(); index++ {
+		s.paddedSize = max(s.paddedSize, int(queue.transfers.At(index).datagramSize))
+	}
+}
+
+const maxPayloadSize = chunk.ChunkHeaderSize + chunk.MaxShardSize
+
+var bundlePool = sync.Pool{New: func() any { return new([maxPayloadSize]byte) }}
+
+// canBundle reports whether all that is due of t is its only data shard.
+func (t *transfer) canBundle() bool {
+	return t.payloadType == chunk.TypeChunk && t.dataCount == 1 && t.dueCount == 1 && !t.used.Contains(0)
+}
+
+// sendBundle sends t, which has firstID, and the due audio frames that follow it in one packet.
+func (s *Sender) sendBundle(now time.Duration, writer transport.PacketWriter, t *transfer, firstID uint16) {
+	buffer := bundlePool.Get().(*[maxPayloadSize]byte)
+	defer bundlePool.Put(buffer)
+	payload, sizeLimit := buffer[:0], min(s.getByteLimit(writer), udpio.MaxDatagramSize)
+	packet := sentPacket{sendTime: now, transferID: firstID, kind: kindAudio}
+	for id := firstID; t != nil && t.canBundle(); t, id = s.findDueTransfer(now, kindAudio) {
+		if id != firstID+uint16(packet.transferCount) || len(payload)+int(t.datagramSize) > sizeLimit {
+			break
+		}
+		_, mediaChunk := s.takeShard(now, t)
+		payload = append(payload, mediaChunk...)
+		packet.transferCount++
+	}
+	packet.size = uint16(chunk.PacketOverhead + len(payload))
+	s.recordPacket(writer.WriteRTP(s.buildHeader(now, chunk.TypeChunk), payload), packet)
+}

@@ -1,0 +1,98 @@
+package sender
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/native/chunk"
+)
+
+// selection is a frame to send, with its relation to the frame before it. frame is nil if none is due.
+type selection struct {
+	frame          *media.Frame
+	predecessorTag uint32
+	payloadType    uint8
+}
+
+// schedule decides which frames a peer gets, and when.
+type schedule interface {
+	// advanceTime runs before the take methods in each Poll. It returns true if the peer's playback
+	// starts over.
+	advanceTime(now time.Duration, path *pathEstimator) (restarted bool)
+	// takeVideo is called only when all earlier video has been sent.
+	takeVideo(now time.Duration) selection
+	// takeAudio also returns heartbeats.
+	takeAudio() selection
+	// abandonVideo reports whether a newer keyframe can replace frame, and if so continues from one.
+	abandonVideo(frame *media.Frame) bool
+	// confirmVideo reports the peer's newest decodable video frame.
+	confirmVideo(id chunk.FrameID)
+	// finishPoll runs after the take methods. It returns when a cached frame becomes due, or never.
+	finishPoll() time.Duration
+}
+
+// cursor is a peer's position in a track.
+type cursor struct {
+	// next is the position after the last selected frame, or 0 before the first.
+	next  media.Position
+	track media.Track
+	// broken is true if the peer will not get some frame before next.
+	broken bool
+}
+
+// getNextFrame returns the frame that continues the sequence, or nil.
+func (c *cursor) getNextFrame(stream *media.Stream) *media.Frame {
+	if c.next == 0 || c.broken {
+		return nil
+	}
+	return stream.GetFrame(c.track, c.next)
+}
+
+// getNewKeyframe returns the track's latest keyframe if the cursor has not passed it.
+func (c *cursor) getNewKeyframe(stream *media.Stream) *media.Frame {
+	if keyframe := stream.GetLatestKeyframe(c.track); keyframe != nil && keyframe.Position >= c.next {
+		return keyframe
+	}
+	return nil
+}
+
+// selectFrame moves the cursor past frame.
+func (c *cursor) selectFrame(frame *media.Frame) selection {
+	result := selection{frame: frame, payloadType: chunk.TypeChunk}
+	if c.next == 0 || c.broken {
+		result.payloadType = chunk.TypeStartChunk
+	} else if frame.Track != c.track || frame.Position != c.next {
+		result.payloadType = chunk.TypeSpliceChunk
+		result.predecessorTag = chunk.FrameID{Track: c.track, Position: c.next - 1}.GetTag()
+	}
+	*c = cursor{track: frame.Track, next: frame.Position + 1}
+	return result
+}
+
+// abandonFrame implements schedule.abandonVideo.
+func (c *cursor) abandonFrame(stream *media.Stream, frame *media.Frame) bool {
+	if frame.Track != c.track {
+		return true
+	}
+	keyframe := stream.GetLatestKeyframe(c.track)
+	if keyframe != nil && keyframe.Position <= frame.Position {
+		return false
+	}
+	c.broken = c.broken || keyframe == nil || keyframe.Position >= c.next
+	return true
+}
+
+// findEarliestKeyframe walks back from keyframe, without crossing a gap in the cache or the cursor, and
+// returns the earliest keyframe that was captured at or after captureTime.
+func (c *cursor) findEarliestKeyframe(stream *media.Stream, keyframe *media.Frame, captureTime time.Duration) *media.Frame {
+	for position := keyframe.Position; position > c.next; position-- {
+		frame := stream.GetFrame(c.track, position-1)
+		if frame == nil || getCaptureTime(frame) < captureTime {
+			break
+		}
+		if frame.Keyframe {
+			keyframe = frame
+		}
+	}
+	return keyframe
+}

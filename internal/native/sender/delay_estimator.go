@@ -1,0 +1,92 @@
+package sender
+
+import "time"
+
+const (
+	// minimumWindow is how long a minimum delay stays valid, at least.
+	minimumWindow = 10 * time.Second
+	// emptyQueueDelay is the queue delay below which the queue counts as empty.
+	emptyQueueDelay = 30 * time.Millisecond
+	// A queue that has not been empty for drainInterval is drained. Otherwise it would become part of the
+	// minimum delay, and a new queue would build on top of it.
+	drainInterval = 6 * time.Second
+	// A delay belongs to the route if, over drainCheckInterval, it changes by less than drainTolerance and
+	// the link is busy for less than maxIdleUtilization of the time.
+	drainCheckInterval = 200 * time.Millisecond
+	drainTolerance     = 25 * time.Millisecond
+	maxIdleUtilization = 0.8
+)
+
+// windowedMinimum is the minimum of the samples of the last 1 to 2 minimumWindow.
+type windowedMinimum struct {
+	current, previous, expiry time.Duration
+}
+
+func (m *windowedMinimum) addSample(now, sample time.Duration) time.Duration {
+	if m.expiry == 0 {
+		m.current = sample
+	}
+	if now >= m.expiry {
+		m.previous, m.current, m.expiry = m.current, sample, now+minimumWindow
+	}
+	m.current = min(m.current, sample)
+	return min(m.current, m.previous)
+}
+
+// drainCheck accumulates the packets of one drainCheckInterval.
+type drainCheck struct {
+	startSendTime, startDelay time.Duration
+	// The burst fields cover the packets that left together with the one before, so the link spaced them.
+	duration, burstDuration   time.Duration
+	byteCount, burstByteCount int
+}
+
+func (c *drainCheck) wasLinkIdle() bool {
+	return float64(c.burstDuration)*float64(c.byteCount) < maxIdleUtilization*float64(c.duration)*float64(c.burstByteCount)
+}
+
+// delayEstimator separates the queue delay from the route's one-way delay and the peer's clock offset.
+type delayEstimator struct {
+	minDelay windowedMinimum
+	// These belong to the newest reported packet. arrivalTime is on the peer's clock.
+	queueDelay, sendTime, arrivalTime time.Duration
+	// emptyTime is when the latest packet left that met an empty queue.
+	emptyTime time.Duration
+	draining  bool
+	check     drainCheck
+}
+
+// addDelaySample returns the time since the previous arrival, or 0 if packet overtook it.
+func (d *delayEstimator) addDelaySample(now time.Duration, packet *sentPacket, arrivalTime time.Duration) (gap time.Duration) {
+	delay := arrivalTime - packet.sendTime
+	if d.minDelay.expiry == 0 {
+		d.arrivalTime = arrivalTime
+	}
+	gap = max(arrivalTime-d.arrivalTime, 0)
+	d.check.duration += gap
+	d.check.byteCount += int(packet.size)
+	if packet.sendTime == d.sendTime {
+		d.check.burstDuration += gap
+		d.check.burstByteCount += int(packet.size)
+	}
+	d.sendTime, d.arrivalTime, d.queueDelay = packet.sendTime, d.arrivalTime+gap, delay-d.minDelay.addSample(now, delay)
+	if d.queueDelay < emptyQueueDelay {
+		d.emptyTime, d.draining = packet.sendTime, false
+	}
+	return gap
+}
+
+// updateDrain runs after each report. It returns true if the queue delay turned out to be a longer route.
+func (d *delayEstimator) updateDrain() (routeChanged bool) {
+	switch {
+	case !d.draining:
+		d.draining = d.sendTime-d.emptyTime >= drainInterval || d.queueDelay > targetQueueDelay
+	case d.sendTime < d.check.startSendTime+drainCheckInterval:
+		return false
+	case (d.queueDelay-d.check.startDelay).Abs() < drainTolerance && d.check.wasLinkIdle():
+		*d = delayEstimator{}
+		return true
+	}
+	d.check = drainCheck{startSendTime: d.sendTime, startDelay: d.queueDelay}
+	return false
+}

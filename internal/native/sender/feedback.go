@@ -1,0 +1,99 @@
+package sender
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/native/chunk"
+)
+
+// packetKind says which queue a packet's transfer is in.
+type packetKind uint8
+
+const (
+	kindVideo packetKind = iota
+	kindAudio
+)
+
+// sentPacket is a packet that no feedback has covered yet.
+type sentPacket struct {
+	sendTime   time.Duration
+	transferID uint16
+	size       uint16
+	shardIndex uint8
+	// transferCount is the number of consecutive transfers with a chunk in the packet: 0 for a keepalive.
+	transferCount uint8
+	kind          packetKind
+	// backlogged is true if only the pacer separated this packet from the one before it.
+	backlogged bool
+}
+
+// HandleRTP ignores packet: a receiver sends only RTCP.
+func (s *Sender) HandleRTP(time.Time, []byte) {}
+
+// HandleRTCP applies feedback. Each sent packet is resolved once, so the work is bounded by the number of
+// packets sent.
+func (s *Sender) HandleRTCP(wallTime time.Time, packet []byte) {
+	feedback, err := chunk.ParseFeedback(packet)
+	newerCount := int(int16(s.lastSequenceNumber - feedback.SequenceNumber))
+	if err != nil || newerCount < 0 {
+		s.statistics.InvalidFeedbackCount++
+		return
+	}
+	now := s.getOffset(wallTime)
+	s.statistics.FeedbackCount++
+	for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
+		if feedback.KeyframeRequests&(1<<track) != 0 {
+			s.config.Stream.RequestKeyframe(track)
+		}
+	}
+	if newerCount >= s.packets.Len() {
+		return
+	}
+	s.feedbackTime = now
+	s.reportTime += time.Duration(int32(feedback.ReportTime-s.reportTicks)) * chunk.FeedbackTick
+	s.reportTicks = feedback.ReportTime
+	for offset := s.packets.Len() - newerCount - 1; offset >= 0; offset-- {
+		sent := s.packets.PopFront()
+		s.inFlightBytes -= int(sent.size)
+		received := feedback.IsReceived(offset)
+		if !received {
+			s.statistics.LostPacketCount++
+			s.path.recordLoss(&sent)
+		} else if age, ok := feedback.GetAge(offset); ok {
+			s.path.recordArrival(now, &sent, s.reportTime-age)
+			s.path.addRTTSample(now, now-sent.sendTime-age)
+		} else {
+			s.path.endTrain()
+		}
+		for range sent.transferCount {
+			s.resolveShard(now, &sent, received)
+			sent.transferID++
+		}
+	}
+	s.path.updateGain()
+	s.schedule.confirmVideo(feedback.LastVideo)
+}
+
+func (s *Sender) resolveShard(now time.Duration, sent *sentPacket, received bool) {
+	queue := &s.queues[sent.kind]
+	t := queue.getTransfer(sent.transferID)
+	if t == nil || t.isComplete() {
+		return
+	}
+	if received {
+		if t.arrivedCount++; t.isComplete() {
+			t.dueCount = 0
+		}
+		return
+	}
+	t.used.Remove(int(sent.shardIndex))
+	t.hasLoss = true
+	if t.dueCount > 0 {
+		t.dueCount++
+	} else if t.getDeficit() > 0 {
+		t.scheduleShards(s.countRepairParity(now, t))
+		t.repaired, s.batchEndTime = true, 0
+		queue.markDue(sent.transferID)
+	}
+}

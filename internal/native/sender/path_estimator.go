@@ -1,0 +1,250 @@
+package sender
+
+import (
+	"math"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/native/chunk"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+)
+
+// Rates are in bytes per second. journal/rate-control.md has the measurements behind the values.
+const (
+	megabit = 1e6 / 8
+	never   = time.Duration(math.MaxInt64)
+
+	defaultRTT = 100 * time.Millisecond
+	maxRTT     = 2 * time.Second
+
+	// The first estimate is initialWindow bytes per RTT, within these bounds.
+	initialWindow      = 90_000
+	minInitialCapacity = 5 * megabit
+	maxInitialCapacity = 16 * megabit
+	minCapacity        = 0.1 * megabit
+	maxCapacity        = 400 * megabit
+	// A child relay is on a backbone, where a slow sample means a busy process and not a slow link.
+	initialBackboneCapacity = 50 * megabit
+	minBackboneCapacity     = 10 * megabit
+
+	// The pacing rate is the capacity times a gain, which falls linearly from maxPacingGain at
+	// lowQueueDelay, through 1 at targetQueueDelay, to minPacingGain.
+	maxPacingGain    = 1.25
+	drainPacingGain  = 0.8
+	minPacingGain    = 0.5
+	lowQueueDelay    = 60 * time.Millisecond
+	targetQueueDelay = 130 * time.Millisecond
+	// busyQueueDelay is above the jitter of mobile links: a packet that waited longer met a busy link.
+	busyQueueDelay = 80 * time.Millisecond
+
+	// A burst is burstDuration at the pacing rate, within these packet counts.
+	burstDuration   = 25 * time.Millisecond
+	minBurstPackets = 2
+	maxBurstPackets = 16
+	// A sample indicates a buffer overflow if its loss exceeds twice the random loss by overflowLossShare.
+	overflowLossShare = 0.1
+	// Overflows reduce the burst size. Below shallowBurstPackets they also limit the gain.
+	shallowBurstPackets = 13
+	shallowPacingGain   = 1.05
+	// lossWindow is the number of packets over which the loss rate is averaged.
+	lossWindow = 256
+)
+
+// lossAverage is the share of the last lossWindow packets that was lost.
+type lossAverage struct {
+	rate        float64
+	sampleCount int
+}
+
+func (a *lossAverage) addSample(sample float64) {
+	a.sampleCount = min(a.sampleCount+1, lossWindow)
+	a.rate += (sample - a.rate) / float64(max(a.sampleCount, lossWindow/8))
+}
+
+// train accumulates packets that the pacer or the link, and not the encoder, spaced. Their arrival
+// rate is the lower of the pacing rate and the link's capacity.
+type train struct {
+	packetCount, lostCount, byteCount int
+	duration, longestGap              time.Duration
+}
+
+// getByteRate leaves out a gap that is most of the duration, which is a stall or an outage.
+func (t *train) getByteRate() float64 {
+	duration := t.duration
+	if t.longestGap > duration/2 {
+		duration -= t.longestGap
+	}
+	return float64(t.byteCount) / max(duration, time.Millisecond).Seconds()
+}
+
+// pathEstimator derives the pacing rate, the burst size, the RTT and the loss rate from feedback.
+type pathEstimator struct {
+	capacity, capacityFloor float64
+	// probeLimit is the capacity up to which short trains raise the estimate.
+	probeLimit   float64
+	gain         float64
+	burstPackets float64
+	hasSample    bool
+
+	// randomLoss covers only the first minBurstPackets after a pause, which a shallow buffer still holds.
+	loss, randomLoss lossAverage
+	lastSendTime     time.Duration
+	burstIndex       int
+
+	rtt    time.Duration // The recent minimum.
+	minRTT windowedMinimum
+	delayEstimator
+	// emptyCapacity is the estimate from when the queue was last empty.
+	emptyCapacity float64
+
+	trainOpen          bool
+	train, shortTrains train
+}
+
+func newPathEstimator(known chunk.PathStatus, backbone bool) pathEstimator {
+	e := pathEstimator{rtt: min(known.RTT, maxRTT), gain: maxPacingGain, burstPackets: maxBurstPackets, capacityFloor: minCapacity}
+	if e.rtt <= 0 {
+		e.rtt = defaultRTT
+	}
+	e.capacity = getInitialCapacity(e.rtt)
+	if backbone {
+		e.capacity, e.capacityFloor, e.hasSample = initialBackboneCapacity, minBackboneCapacity, true
+	} else if known.Bitrate > 0 {
+		e.capacity = max(min(e.capacity, float64(known.Bitrate)/8), minCapacity)
+	}
+	return e
+}
+
+func getInitialCapacity(rtt time.Duration) float64 {
+	return min(max(initialWindow/rtt.Seconds(), minInitialCapacity), maxInitialCapacity)
+}
+
+func (e *pathEstimator) getPacingRate() float64 { return e.capacity * e.gain }
+
+func (e *pathEstimator) getBitrate() int { return int(8 * e.capacity) }
+
+// getBurstSize returns bytes. It covers 2 ms at least, because timers have a resolution of 1 ms.
+func (e *pathEstimator) getBurstSize() int {
+	rate := e.getPacingRate()
+	size := min(rate*burstDuration.Seconds(), e.burstPackets*udpio.MaxDatagramSize)
+	return int(max(size, minBurstPackets*udpio.MaxDatagramSize, rate*0.002))
+}
+
+// getWindow returns the limit of unacknowledged bytes. It allows for one lost feedback packet. Before the
+// first capacity sample, only the first keyframe may exceed initialWindow.
+func (e *pathEstimator) getWindow(firstKeyframe bool) int {
+	if !e.hasSample && !firstKeyframe && e.loss.sampleCount < initialWindow/udpio.MaxDatagramSize {
+		return max(initialWindow, int(e.probeLimit*e.rtt.Seconds()))
+	}
+	return int(maxPacingGain*e.capacity*(e.rtt+2*chunk.FeedbackInterval).Seconds()) + 4*udpio.MaxDatagramSize
+}
+
+func (e *pathEstimator) addRTTSample(now, sample time.Duration) {
+	e.rtt = e.minRTT.addSample(now, min(max(sample, time.Millisecond), maxRTT))
+	if !e.hasSample {
+		e.capacity = min(e.capacity, getInitialCapacity(e.rtt))
+	}
+}
+
+func (e *pathEstimator) addLossSample(packet *sentPacket, sample float64) {
+	e.loss.addSample(sample)
+	if packet.sendTime-e.lastSendTime >= burstDuration/2 {
+		e.burstIndex = 0
+	}
+	e.lastSendTime = packet.sendTime
+	if e.burstIndex++; e.burstIndex <= minBurstPackets {
+		e.randomLoss.addSample(sample)
+	}
+}
+
+func (e *pathEstimator) recordLoss(packet *sentPacket) {
+	e.addLossSample(packet, 1)
+	if !packet.backlogged && e.queueDelay < busyQueueDelay {
+		e.endTrain()
+	}
+	e.train.lostCount++
+}
+
+// recordArrival takes packets in the order in which they were sent.
+func (e *pathEstimator) recordArrival(now time.Duration, packet *sentPacket, arrivalTime time.Duration) {
+	e.addLossSample(packet, 0)
+	gap := e.addDelaySample(now, packet, arrivalTime)
+	if e.queueDelay < emptyQueueDelay {
+		e.emptyCapacity = e.capacity
+	}
+	if !e.trainOpen || !packet.backlogged && e.queueDelay-gap < busyQueueDelay {
+		e.endTrain()
+		e.trainOpen = true
+		return
+	}
+	t := &e.train
+	t.packetCount++
+	t.byteCount += int(packet.size)
+	t.duration += gap
+	t.longestGap = max(t.longestGap, gap)
+	if busy := t.duration - t.longestGap; t.packetCount >= 24 && busy >= 40*time.Millisecond || t.packetCount >= 5 && busy >= 100*time.Millisecond {
+		e.applyTrain()
+	}
+}
+
+// endTrain pools the trains that are too short for a sample. Jitter distorts those, so they only raise
+// an estimate that is too low for the show, or lower one that overflows the buffer.
+func (e *pathEstimator) endTrain() {
+	e.trainOpen = false
+	if e.train.packetCount >= 20 {
+		e.applyTrain()
+		return
+	}
+	pool := &e.shortTrains
+	pool.packetCount += e.train.packetCount
+	pool.lostCount += e.train.lostCount
+	pool.byteCount += e.train.byteCount
+	pool.duration += e.train.duration
+	e.train = train{}
+	if pool.packetCount >= 32 {
+		if e.isOverflow(pool) {
+			e.capacity = min(e.capacity, max((e.capacity+pool.getByteRate())/2, 0.75*e.probeLimit))
+		} else if sample := min(pool.getByteRate(), e.probeLimit); sample > e.capacity {
+			e.capacity += (min(sample, 2*e.capacity) - e.capacity) / 4
+		}
+		e.adaptBurstSize(pool)
+		*pool = train{}
+	}
+}
+
+func (e *pathEstimator) applyTrain() {
+	sample := min(e.train.getByteRate(), 2*e.capacity)
+	if e.hasSample {
+		sample = (sample + e.capacity) / 2
+	}
+	e.capacity, e.hasSample = min(max(sample, e.capacityFloor), maxCapacity), true
+	e.adaptBurstSize(&e.train)
+	e.train = train{}
+}
+
+// isOverflow ignores a single loss, which exceeds overflowLossShare in the short trains of a low pacing rate.
+func (e *pathEstimator) isOverflow(t *train) bool {
+	return t.lostCount > 1 && float64(t.lostCount) > (2*e.randomLoss.rate+overflowLossShare)*float64(t.packetCount+t.lostCount)
+}
+
+func (e *pathEstimator) adaptBurstSize(t *train) {
+	if e.isOverflow(t) {
+		e.burstPackets = max(0.75*e.burstPackets, minBurstPackets)
+	} else {
+		e.burstPackets = min(1.01*e.burstPackets, maxBurstPackets)
+	}
+}
+
+func (e *pathEstimator) updateGain() {
+	if e.updateDrain() {
+		e.capacity, e.minRTT = max(e.capacity, e.emptyCapacity), windowedMinimum{}
+	}
+	excess := float64(max(e.queueDelay-lowQueueDelay, 0)) / float64(targetQueueDelay-lowQueueDelay)
+	e.gain = max(maxPacingGain-(maxPacingGain-1)*excess, minPacingGain)
+	if e.draining {
+		e.gain = min(e.gain, drainPacingGain)
+	}
+	// A shallow buffer overflows before its delay lowers the gain.
+	if e.burstPackets < shallowBurstPackets {
+		e.gain = min(e.gain, shallowPacingGain+e.randomLoss.rate)
+	}
+}

@@ -1,0 +1,90 @@
+package sender
+
+import (
+	"math"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/native/chunk"
+)
+
+// Parity is sent where a repair round trip would be visible. journal/first-frame.md has the measurements.
+const (
+	// Loss is unknown at a start, so the first keyframe's parity share follows the cost of a repair:
+	// 1% per 10 ms of RTT, within these bounds.
+	minStartParityShare = 0.04
+	maxStartParityShare = 0.25
+	// lowBufferDuration is how long after a start the viewer's buffer is assumed to be nearly empty.
+	lowBufferDuration = time.Second
+	// The delay that causes no freeze, with a nearly empty buffer and with a full one.
+	lowBufferSlack  = 200 * time.Millisecond
+	fullBufferSlack = 520 * time.Millisecond
+	// repairOverhead is what a repair round takes beyond the minimum RTT: detection, jitter and queueing.
+	repairOverhead = 40 * time.Millisecond
+	// maxProtectedLossRate keeps congestion loss from raising the redundancy.
+	maxProtectedLossRate = 0.1
+	// assumedLossRate applies until lossWindow/4 packets have been reported.
+	assumedLossRate = 0.05
+	// For extraParityDuration after a continuation, the buffer is at its lowest and repairs wait behind the
+	// backlog, so video that has parity gets one more shard. See journal/sdk-recovery.md.
+	extraParityDuration = 500 * time.Millisecond
+	// Above heavyLossRate, a frame needs heavyLossRepairRounds rounds too often. See journal/session-simulation.md.
+	heavyLossRate         = 0.08
+	heavyLossRepairRounds = 3
+)
+
+// countRepairRounds returns how many repair rounds fit before a frame of the given age causes a freeze.
+func (s *Sender) countRepairRounds(now, age time.Duration) int {
+	slack := fullBufferSlack
+	if now < s.lowBufferEndTime {
+		slack = lowBufferSlack
+	}
+	return int((slack - age) / (s.path.rtt + repairOverhead))
+}
+
+// countInitialParity returns the number of parity shards to send with t's data.
+func (s *Sender) countInitialParity(now time.Duration, t *transfer) int {
+	if t.payloadType == chunk.TypeStartChunk && t.frame.Track.IsVideo() {
+		share := min(max(s.path.rtt.Seconds(), minStartParityShare), maxStartParityShare)
+		return int(math.Ceil(share * float64(t.getDeficit())))
+	}
+	// A skip means that the viewer was behind, so its buffer may be low.
+	skipped := t.payloadType == chunk.TypeSpliceChunk
+	requiredRounds := 1
+	if s.canProtectHeavyLoss() {
+		requiredRounds = heavyLossRepairRounds
+	}
+	if !skipped && s.countRepairRounds(now, 0) >= requiredRounds {
+		return 0
+	}
+	if s.isContinued && now-s.pathStartTime < extraParityDuration && t.frame.Track.IsVideo() {
+		return s.countLikelyLosses(t.getDeficit()) + 1
+	}
+	return s.countLikelyLosses(t.getDeficit())
+}
+
+// canProtectHeavyLoss reports whether the link has heavy random loss and the capacity for parity.
+func (s *Sender) canProtectHeavyLoss() bool {
+	return s.path.randomLoss.rate > heavyLossRate && s.path.capacity >= s.egressRate
+}
+
+// countRepairParity returns the number of shards to send beyond t's deficit.
+func (s *Sender) countRepairParity(now time.Duration, t *transfer) int {
+	if s.countRepairRounds(now, now-t.startTime) >= 2 {
+		return 0
+	}
+	minCount := 1
+	if s.canProtectHeavyLoss() {
+		minCount = 2
+	}
+	return max(s.countLikelyLosses(int(t.dataCount-t.arrivedCount)), minCount)
+}
+
+// countLikelyLosses returns the mean plus 2 standard deviations of the losses among shardCount packets.
+func (s *Sender) countLikelyLosses(shardCount int) int {
+	lossRate := min(s.path.loss.rate, maxProtectedLossRate)
+	if s.path.loss.sampleCount < lossWindow/4 {
+		lossRate = max(lossRate, assumedLossRate)
+	}
+	mean := lossRate * float64(shardCount)
+	return int(mean + 2*math.Sqrt(mean) + 0.3)
+}

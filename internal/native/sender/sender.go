@@ -1,0 +1,282 @@
+// Package sender sends a show from a relay's cache to one SDK viewer or child relay: frame selection,
+// pacing, rate control and repair. docs/media-protocol.md describes the protocol.
+package sender
+
+import (
+	"bytes"
+	"math"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/native/chunk"
+	"github.com/liverelay/liverelay/internal/support/deque"
+	"github.com/liverelay/liverelay/internal/transport"
+)
+
+const (
+	// FeedbackTimeout is the time without feedback after which a Sender stops until feedback or a Restart.
+	FeedbackTimeout = 2 * time.Second
+	// feedbackOverdueTime is the time without feedback after which packets ask for it.
+	feedbackOverdueTime = chunk.FeedbackInterval + 60*time.Millisecond
+	// rewindTime is the time without feedback after which a restart gives up the packets in flight.
+	rewindTime = 850 * time.Millisecond
+	// After idleTimeout without media, keepalives announce the idle interval. They slow down after twice
+	// that time, when the peer has seen the announcement. Those for child relays never do.
+	idleTimeout = 500 * time.Millisecond
+
+	// Repairs end this long after a frame's first transmission. Video continues beyond that until there is a
+	// newer keyframe, because all frames up to it depend on the missing one.
+	viewerRepairTimeout = time.Second
+	relayRepairTimeout  = 2 * time.Second
+
+	// Whatever its feedback and continuations claim, a peer gets at most egressFactor times the show's
+	// bitrate (minEgressRate bytes per second at least), after a burst of egressBurstDuration at that rate.
+	egressFactor        = 2
+	minEgressRate       = 1 * megabit
+	egressBurstDuration = 2 * time.Second
+	egressRateInterval  = 100 * time.Millisecond
+
+	// These limits keep 16-bit sequence numbers and transfer IDs unambiguous, and bound the memory.
+	maxPacketsInFlight = 8192
+	maxTransfers       = 1024
+	// keepaliveReserve is the part of an unvalidated path's budget that media leaves for keepalives.
+	keepaliveReserve = 4 * chunk.PacketOverhead
+	// timerResolution is how early a burst may leave, so that late timers do not lower the pacing rate.
+	timerResolution = time.Millisecond
+)
+
+// Config configures a Sender.
+type Config struct {
+	Stream *media.Stream
+	SSRC   uint32
+	// AllTracks sends every track without delay, for a child relay.
+	AllTracks bool
+	// RTT is 0 if unknown.
+	RTT time.Duration
+	// Continuation is from the peer's playout.Receiver. If it is empty or invalid, the peer starts from
+	// the cached keyframe.
+	Continuation []byte
+	// DisableParity repairs by retransmission only. It saves the parity's egress, and is off because it
+	// lengthens the tail of the time to first frame on lossy links. Turn it on where links lose no
+	// packets. See journal/first-frame.md.
+	DisableParity bool
+	// DisableBatching sends each frame on arrival. It saves up to one frame interval of delay and 2% of
+	// egress, and is off because it nearly doubles the sends. Turn it on where egress is scarcer than CPU
+	// time. See journal/send-batching.md.
+	DisableBatching bool
+}
+
+// Statistics holds a Sender's counters and current estimates.
+type Statistics struct {
+	// PacketCount and ByteCount cover all datagrams, with their RTP headers and tags.
+	PacketCount, ByteCount               uint64
+	ParityPacketCount, RepairPacketCount uint64
+	KeepaliveCount, LostPacketCount      uint64
+	FrameCount                           uint64
+	// SkipCount counts the jumps to a video keyframe, rendition switches included.
+	SkipCount uint64
+	// AbandonedCount counts the blocks whose repair timed out.
+	AbandonedCount                      uint64
+	FeedbackCount, InvalidFeedbackCount uint64
+	InvalidContinuationCount            uint64
+
+	RTT time.Duration
+	// Bitrate is the link's estimated capacity in bits per second.
+	Bitrate int
+	// VideoTrack is the track of the latest video frame, or 0.
+	VideoTrack media.Track
+}
+
+// Sender is the transport.Endpoint of one peer. All its times are offsets from origin.
+type Sender struct {
+	config   Config
+	origin   time.Time
+	lastTime time.Duration
+	schedule schedule
+	// holdings is what the peer's continuation says it has.
+	holdings []chunk.Holding
+	queues   [2]transferQueue // Indexed by kindVideo and kindAudio.
+
+	packets            deque.Deque[sentPacket] // Consecutive, up to lastSequenceNumber.
+	lastSequenceNumber uint16
+	inFlightBytes      int
+	backlogged         bool
+
+	restartPending, unvalidated bool
+	restartContinuation         []byte
+	pathStartTime               time.Duration
+	// isContinued is true if the path began with a continuation.
+	isContinued bool
+
+	path                pathEstimator
+	pacer, egressBudget Pacer
+	egressRate          float64
+	egressRateTime      time.Duration
+
+	feedbackTime, keepaliveTime time.Duration
+	mediaTime, videoTime        time.Duration // When the latest chunk, and video chunk, was sent.
+	// batchEndTime is until when new frames are held, or 0. paddedSize is the current batch's datagram size.
+	batchEndTime     time.Duration
+	paddedSize       int
+	lowBufferEndTime time.Duration
+	// reportTime extends reportTicks, the receiver's clock in its latest feedback.
+	reportTime  time.Duration
+	reportTicks uint32
+
+	statistics Statistics
+}
+
+var _ transport.Endpoint = (*Sender)(nil)
+
+// NewSender returns a Sender whose first Poll writes at least one packet.
+func NewSender(now time.Time, config Config) *Sender {
+	s := &Sender{config: config, origin: now}
+	s.config.Continuation = nil
+	s.startPath(0, config.Continuation, config.RTT)
+	return s
+}
+
+// Restart tells the Sender that the peer has lost its path, or thinks so. The next Poll writes at least one
+// packet.
+func (s *Sender) Restart(_ time.Time, continuation []byte) {
+	s.restartPending, s.restartContinuation = true, bytes.Clone(continuation)
+}
+
+// applyRestart forgets the path and rewinds to the continuation, unless the path is still validated and
+// had feedback recently. The packets in flight may then arrive, and feedback repairs the others.
+func (s *Sender) applyRestart(now time.Duration, validated bool) {
+	if !validated || len(s.restartContinuation) == 0 || now-s.feedbackTime > rewindTime || s.packets.Len() >= maxPacketsInFlight {
+		s.startPath(now, s.restartContinuation, 0)
+	}
+	s.restartPending, s.restartContinuation, s.feedbackTime, s.keepaliveTime, s.batchEndTime = false, nil, now, now, 0
+}
+
+// handleValidation takes the duration of the validation as the new path's RTT, because a continuation
+// describes the old path.
+func (s *Sender) handleValidation(now time.Duration) {
+	s.path.addRTTSample(now, now-s.pathStartTime)
+	if t, _ := s.queues[kindVideo].findDue(); t != nil && t.getDeficit() > 0 {
+		t.scheduleShards(s.countInitialParity(now, t))
+	}
+}
+
+func (s *Sender) startPath(now time.Duration, encodedContinuation []byte, rtt time.Duration) {
+	continuation, err := chunk.ParseContinuation(encodedContinuation)
+	if err != nil && len(encodedContinuation) > 0 {
+		s.statistics.InvalidContinuationCount++
+	}
+	if rtt > 0 {
+		continuation.Path.RTT = rtt
+	}
+	if s.config.AllTracks {
+		s.schedule = newRelaySchedule(s.config.Stream, &continuation)
+	} else {
+		s.schedule = newViewerSchedule(s.config.Stream, &continuation)
+	}
+	s.holdings, s.pathStartTime, s.unvalidated, s.isContinued = continuation.Holdings, now, false, err == nil
+	s.queues, s.packets, s.inFlightBytes, s.backlogged = [2]transferQueue{}, deque.Deque[sentPacket]{}, 0, false
+	s.packets.Reserve(128)
+	s.path, s.pacer = newPathEstimator(continuation.Path, s.config.AllTracks), Pacer{}
+	s.feedbackTime, s.keepaliveTime, s.mediaTime, s.egressRateTime = now, now, now, now
+	s.videoTime, s.lowBufferEndTime = now-time.Second, now+lowBufferDuration
+}
+
+// GetStatistics returns the counters since NewSender.
+func (s *Sender) GetStatistics() Statistics {
+	statistics := s.statistics
+	statistics.RTT, statistics.Bitrate = s.path.rtt, s.path.getBitrate()
+	return statistics
+}
+
+// getOffset converts wallTime to an offset that never decreases.
+func (s *Sender) getOffset(wallTime time.Time) time.Duration {
+	s.lastTime = max(s.lastTime, wallTime.Sub(s.origin))
+	return s.lastTime
+}
+
+// Poll implements transport.Endpoint.
+func (s *Sender) Poll(wallTime time.Time, writer transport.PacketWriter) time.Time {
+	now := s.getOffset(wallTime)
+	validated := writer.GetBudget() == math.MaxInt
+	if s.restartPending {
+		s.applyRestart(now, validated)
+	}
+	if s.unvalidated && validated {
+		s.handleValidation(now)
+	}
+	s.unvalidated = !validated
+	if now-s.feedbackTime >= FeedbackTimeout {
+		return time.Time{}
+	}
+	if now < s.batchEndTime {
+		return wallTime.Add(s.keepaliveTime - now)
+	}
+	if s.schedule.advanceTime(now, &s.path) {
+		s.lowBufferEndTime, s.egressRateTime = now+lowBufferDuration, now
+	}
+	if now >= s.egressRateTime {
+		s.updateEgressRate(now)
+	}
+	if s.pacer.Advance(now, s.path.getPacingRate()) {
+		s.backlogged = false
+	}
+	s.egressBudget.Advance(now, s.egressRate)
+	s.removeFinishedTransfers(now)
+
+	// Audio has priority: it never waits for the pacer, and video pays for it. It is written behind the
+	// video burst, where it shares the GSO send, and waits for that burst while video is flowing.
+	s.prepareBatch(now)
+	deadline := s.sendVideo(now, writer)
+	if s.videoTime == now || deadline != never || now-s.videoTime >= chunk.KeepaliveInterval || s.config.AllTracks {
+		s.sendAudio(now, writer)
+	}
+	// Below a gain of 1, the spacing of paced packets says nothing about the link.
+	s.backlogged = s.backlogged && deadline != never && s.path.gain >= 1
+	if now >= s.keepaliveTime {
+		s.sendKeepalive(now, writer)
+	}
+	if deadline = min(deadline, s.schedule.finishPoll()); deadline == never && s.videoTime == now {
+		s.startBatch(now)
+	}
+	return wallTime.Add(min(deadline, s.keepaliveTime) - now)
+}
+
+func (s *Sender) updateEgressRate(now time.Duration) {
+	videoBitrate := 0
+	for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
+		if bitrate := estimateBitrate(s.config.Stream, track); s.config.AllTracks {
+			videoBitrate += bitrate
+		} else {
+			videoBitrate = max(videoBitrate, bitrate)
+		}
+	}
+	s.egressRate = max(egressFactor*float64(videoBitrate+s.config.Stream.GetBitrate(media.AudioTrack))/8, minEgressRate)
+	if s.config.AllTracks {
+		s.egressRate = max(s.egressRate, initialBackboneCapacity)
+	}
+	s.path.probeLimit = min(s.egressRate, maxCapacity)
+	s.egressRateTime = now + egressRateInterval
+	if now > s.lowBufferEndTime+maxContinuationGap {
+		s.holdings = nil
+	}
+}
+
+func (s *Sender) removeFinishedTransfers(now time.Duration) {
+	timeout := viewerRepairTimeout + s.path.rtt
+	if s.config.AllTracks {
+		timeout = relayRepairTimeout
+	}
+	for kind := range s.queues {
+		queue := &s.queues[kind]
+		for t := queue.getOldest(); t != nil; t = queue.getOldest() {
+			if !t.isComplete() {
+				// A transfer without known loss is only waiting for the pacer or for feedback.
+				if now-t.startTime < timeout || !t.hasLoss || packetKind(kind) == kindVideo && !s.schedule.abandonVideo(t.frame) {
+					break
+				}
+				s.statistics.AbandonedCount++
+			}
+			queue.removeOldest()
+		}
+	}
+}

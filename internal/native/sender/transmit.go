@@ -1,0 +1,164 @@
+package sender
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/native/chunk"
+	"github.com/liverelay/liverelay/internal/transport"
+)
+
+// getByteLimit returns how many bytes the path's budget and the egress budget allow.
+func (s *Sender) getByteLimit(writer transport.PacketWriter) int {
+	if s.packets.Len() >= maxPacketsInFlight {
+		return 0
+	}
+	return min(writer.GetBudget()-keepaliveReserve, s.egressBudget.GetAllowance(int(s.egressRate*egressBurstDuration.Seconds())))
+}
+
+// sendVideo returns when the pacer allows the next burst, or never if the pacer is not the limit.
+func (s *Sender) sendVideo(now time.Duration, writer transport.PacketWriter) time.Duration {
+	t, id := s.findDueTransfer(now, kindVideo)
+	if t == nil {
+		return never
+	}
+	burstSize := s.path.getBurstSize()
+	for ; t != nil; t, id = s.findDueTransfer(now, kindVideo) {
+		// Waiting for a whole burst, and not for one packet, saves sends and timer wake-ups.
+		size := max(int(t.datagramSize), s.paddedSize)
+		limit := min(s.getByteLimit(writer), s.path.getWindow(t.payloadType == chunk.TypeStartChunk)-s.inFlightBytes)
+		count := min(int(t.dueCount), min(burstSize, limit)/size)
+		if count <= 0 {
+			return never
+		}
+		if count*size > s.pacer.GetAllowance(burstSize) {
+			if sendTime := s.pacer.GetSendTime(count*size, burstSize, s.path.getPacingRate()); sendTime > now+timerResolution {
+				s.pacer.MarkWaiting(burstSize)
+				return sendTime - timerResolution
+			}
+		}
+		s.sendShards(now, writer, kindVideo, t, id, count)
+		s.videoTime = now
+	}
+	return never
+}
+
+func (s *Sender) sendAudio(now time.Duration, writer transport.PacketWriter) {
+	for t, id := s.findDueTransfer(now, kindAudio); t != nil && int(t.datagramSize) <= s.getByteLimit(writer); t, id = s.findDueTransfer(now, kindAudio) {
+		if t.canBundle() {
+			s.sendBundle(now, writer, t, id)
+		} else {
+			s.sendShards(now, writer, kindAudio, t, id, 1)
+		}
+	}
+}
+
+// findDueTransfer returns a repair or an unfinished frame, or else starts the next frame that is due.
+func (s *Sender) findDueTransfer(now time.Duration, kind packetKind) (*transfer, uint16) {
+	queue := &s.queues[kind]
+	for {
+		if t, id := queue.findDue(); t != nil || queue.transfers.Len() >= maxTransfers {
+			return t, id
+		}
+		var next selection
+		if kind == kindVideo {
+			next = s.schedule.takeVideo(now)
+		} else {
+			next = s.schedule.takeAudio()
+		}
+		if next.frame == nil {
+			return nil, 0
+		}
+		s.startTransfers(now, queue, next)
+	}
+}
+
+func (s *Sender) startTransfers(now time.Duration, queue *transferQueue, next selection) {
+	s.statistics.FrameCount++
+	if next.frame.Track.IsVideo() {
+		if next.payloadType != chunk.TypeChunk && s.statistics.VideoTrack != 0 {
+			s.statistics.SkipCount++
+		}
+		s.statistics.VideoTrack = next.frame.Track
+	}
+	layout := chunk.GetLayout(next.frame)
+	for blockIndex := range layout.BlockCount {
+		block := layout.GetBlock(blockIndex)
+		held, whole := findHeldShards(s.holdings, next.frame, blockIndex)
+		if whole || held.Len() >= block.DataCount {
+			continue
+		}
+		if s.config.DisableParity {
+			block.ParityCount = 0
+		}
+		t := transfer{
+			selection: next, startTime: now, used: held, arrivedCount: uint8(held.Len()),
+			firstShard: uint16(block.FirstShard), firstParity: uint16(block.FirstParity),
+			dataCount: uint8(block.DataCount), shardCount: uint8(block.DataCount + block.ParityCount),
+			datagramSize: uint16(chunk.PacketOverhead + chunk.ChunkHeaderSize + layout.ShardSize),
+		}
+		t.scheduleShards(s.countInitialParity(now, &t))
+		queue.transfers.PushBack(t)
+	}
+}
+
+func (s *Sender) sendShards(now time.Duration, writer transport.PacketWriter, kind packetKind, t *transfer, id uint16, count int) {
+	header := s.buildHeader(now, t.payloadType)
+	if t.payloadType == chunk.TypeSpliceChunk {
+		header.Timestamp = t.predecessorTag
+	}
+	for range count {
+		index, payload := s.takeShard(now, t)
+		payload = chunk.PadChunk(payload, s.paddedSize-chunk.PacketOverhead)
+		size := uint16(chunk.PacketOverhead + len(payload))
+		s.recordPacket(writer.WriteRTP(header, payload), sentPacket{sendTime: now, transferID: id, size: size, shardIndex: uint8(index), transferCount: 1, kind: kind})
+	}
+}
+
+func (s *Sender) takeShard(now time.Duration, t *transfer) (index int, payload []byte) {
+	index, payload = t.takeShard()
+	if t.repaired {
+		s.statistics.RepairPacketCount++
+	} else if index >= int(t.dataCount) {
+		s.statistics.ParityPacketCount++
+	}
+	s.mediaTime, s.keepaliveTime = now, now+chunk.KeepaliveInterval
+	return index, payload
+}
+
+func (s *Sender) sendKeepalive(now time.Duration, writer transport.PacketWriter) {
+	payloadType := chunk.TypeKeepalive
+	if now-s.mediaTime >= idleTimeout && !s.config.AllTracks {
+		payloadType = chunk.TypeIdleKeepalive
+	}
+	s.keepaliveTime = now + chunk.KeepaliveInterval
+	if now-s.mediaTime >= 2*idleTimeout && !s.config.AllTracks {
+		s.keepaliveTime = now + chunk.IdleKeepaliveInterval
+	}
+	if writer.GetBudget() >= chunk.PacketOverhead && s.packets.Len() < maxPacketsInFlight {
+		s.statistics.KeepaliveCount++
+		backlogged := s.backlogged
+		s.recordPacket(writer.WriteRTP(s.buildHeader(now, payloadType), nil), sentPacket{sendTime: now, size: chunk.PacketOverhead})
+		s.backlogged = backlogged
+	}
+}
+
+func (s *Sender) buildHeader(now time.Duration, payloadType uint8) transport.RTPHeader {
+	return transport.RTPHeader{
+		SSRC:        s.config.SSRC,
+		PayloadType: payloadType,
+		Timestamp:   chunk.PathStatus{RTT: s.path.rtt, Bitrate: s.path.getBitrate()}.Encode(),
+		Marker:      now-s.feedbackTime > feedbackOverdueTime,
+	}
+}
+
+func (s *Sender) recordPacket(index transport.PacketIndex, packet sentPacket) {
+	packet.backlogged, s.backlogged = s.backlogged, true
+	s.packets.PushBack(packet)
+	s.lastSequenceNumber = uint16(index)
+	size := int(packet.size)
+	s.inFlightBytes += size
+	s.pacer.Consume(size)
+	s.egressBudget.Consume(size)
+	s.statistics.PacketCount++
+	s.statistics.ByteCount += uint64(size)
+}

@@ -1,0 +1,58 @@
+package viewer
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+// Config describes one viewer of one show. Callbacks run inside the Engine's methods. They may call
+// Leave, Err and GetStatistics, and no other method.
+type Config struct {
+	// Regions lists each region's entry addresses, the home region first. The Engine only reads it.
+	Regions [][]netip.AddrPort
+	// KeepEntryOrder starts at each region's first entry instead of a random one.
+	KeepEntryOrder bool
+	// SkipPlacement asks the entry relay to admit the viewer if it has room, instead of redirecting.
+	SkipPlacement bool
+	Trust         *Trust
+	Show, Token   string
+	// CanRefreshToken makes a join with an expired token emit EventTokenExpired and wait for SetToken,
+	// instead of stopping the Engine.
+	CanRefreshToken bool
+	// Seed drives jitter and the order of entries. Keys always come from crypto/rand.
+	Seed uint64
+	// Node makes the viewer a child relay.
+	Node *NodeOptions
+
+	// OnFrame follows playout.Config.OnFrame.
+	OnFrame func(now time.Time, frame *media.Frame)
+	OnEvent func(Event)
+	OnKeys  func(KeyLog)
+	// OnPacket reports each SRTP packet that is passed to playout.
+	OnPacket func(control.ConnectionID)
+}
+
+// NodeOptions configures a child relay. It receives all tracks without playout delay from the one
+// address in Config.Regions, uses neither tickets nor TCP, and stops at any refusal.
+type NodeOptions struct {
+	SignJoin func(message []byte) [16]byte
+	// Stream is the child's cache, or nil. The parent continues after its latest frames.
+	Stream *media.Stream
+}
+
+func (c *Config) validate() error {
+	switch {
+	case len(c.Regions) == 0 || len(c.Regions[0]) == 0:
+		return errors.New("the home region has no entry address")
+	case c.Trust == nil:
+		return errors.New("no root key is configured")
+	case len(c.Token) > control.MaxTokenSize:
+		return fmt.Errorf("token has %d bytes, expected at most %d", len(c.Token), control.MaxTokenSize)
+	}
+	return control.ValidateShowName(c.Show)
+}

@@ -1,0 +1,87 @@
+package viewer
+
+import (
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+)
+
+// Ticket is what a resume of one epoch is built from.
+type Ticket struct {
+	Session control.SessionID
+	Epoch   control.Epoch
+	Sealed  []byte
+	Secret  control.Key
+}
+
+// SessionState is a snapshot of the current connection, with what a restart is built from.
+type SessionState struct {
+	Session    control.SessionID
+	Epoch      control.Epoch
+	Region     int
+	Relay      control.RelayID
+	Path       udpio.Path
+	Alternates []control.Relay
+	Connection control.ConnectionID
+	Secret     control.Key
+	// Counter is the latest restart counter that the Engine has sent.
+	Counter uint32
+}
+
+// ExportSession returns the current connection's state. With BuildResume and BuildRestart, it lets a test
+// send a relay requests that it must reject.
+func (e *Engine) ExportSession() (state SessionState, ok bool) {
+	c := e.current
+	if c == nil {
+		return state, false
+	}
+	return SessionState{
+		Session: e.session.id, Epoch: c.subject.Epoch, Region: c.region, Relay: c.relay, Path: c.subject.Path,
+		Alternates: e.alternates, Connection: c.subject.Connection, Secret: c.secret, Counter: c.counter,
+	}, true
+}
+
+// PeekTicket returns the ticket that the next resume will spend.
+func (e *Engine) PeekTicket() (ticket Ticket, ok bool) {
+	s := &e.session
+	return Ticket{Session: s.id, Epoch: s.nextEpoch, Sealed: s.tickets.Sealed, Secret: s.tickets.Secret}, s.countTickets() > 0
+}
+
+// TakeTicket removes the next ticket from the window and returns it.
+func (e *Engine) TakeTicket() (ticket Ticket, ok bool) {
+	if ticket, ok = e.PeekTicket(); ok {
+		e.session.nextEpoch++
+	}
+	return ticket, ok
+}
+
+// SignedRequest is one request outside an Engine.
+type SignedRequest struct {
+	Datagram    []byte
+	Transaction control.TransactionID
+	Key         control.Key
+}
+
+func signRequest(t *transaction) SignedRequest {
+	t.request.Transaction = control.NewTransactionID(t.request.Connection)
+	return SignedRequest{Datagram: t.request.Encode(t.key, paddedSize), Transaction: t.request.Transaction, Key: t.key}
+}
+
+// BuildResume returns a resume of ticket at relay, bound to token.
+func BuildResume(ticket Ticket, relay control.RelayID, token string) SignedRequest {
+	return signRequest(makeResume(ticket, control.HashToken(token), relay))
+}
+
+// BuildRestart returns the restart that follows state, bound to token.
+func BuildRestart(state SessionState, token string) SignedRequest {
+	c := connection{subject: Event{Connection: state.Connection}, secret: state.Secret, tokenHash: control.HashToken(token), counter: state.Counter + 1}
+	return signRequest(c.makeTransaction(control.KindRestart, 1))
+}
+
+// ParseResponse returns the response in datagram if it is an authentic answer to r, and otherwise nil.
+func (r *SignedRequest) ParseResponse(datagram []byte) *control.Response {
+	var response control.Response
+	if response.Parse(datagram) != nil || response.Transaction != r.Transaction || !response.VerifyIntegrity(r.Key) {
+		return nil
+	}
+	return &response
+}

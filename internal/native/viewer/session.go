@@ -1,0 +1,91 @@
+package viewer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+const (
+	// Tickets are requested firstFrameTicketDelay after the first frame or admissionTicketDelay after
+	// admission, so that a viewer who swipes past a show costs the store nothing.
+	firstFrameTicketDelay = 50 * time.Millisecond
+	admissionTicketDelay  = time.Second
+	ticketRetryInterval   = time.Second
+)
+
+// session is the state that lasts from one join to the next.
+type session struct {
+	id        control.SessionID
+	tokenHash [32]byte
+	tickets   control.Tickets
+	expiry    time.Time
+	// nextEpoch is above every epoch that a request has named.
+	nextEpoch control.Epoch
+	// refillEpoch is nextEpoch at the latest request to replace spent tickets.
+	refillEpoch control.Epoch
+	// refreshTime is when to request tickets, and zero for a child relay.
+	refreshTime time.Time
+	// previousRelays may hold an earlier epoch, latest first.
+	previousRelays []control.RelayID
+}
+
+func (s *session) countTickets() int {
+	if s.tickets.Sealed == nil {
+		return 0
+	}
+	return max(int(s.tickets.LastEpoch)-int(s.nextEpoch)+1, 0)
+}
+
+func (s *session) canResume(now time.Time) bool { return s.countTickets() > 0 && now.Before(s.expiry) }
+
+func (s *session) advanceRefresh(deadline time.Time) {
+	if s.tickets.Sealed == nil && deadline.Before(s.refreshTime) {
+		s.refreshTime = deadline
+	}
+}
+
+// refillTickets makes a refresh due if abandoned resumes have spent most of the window.
+func (s *session) refillTickets(now time.Time) {
+	if s.nextEpoch > s.refillEpoch && s.countTickets() < control.MinTicketCount {
+		s.refillEpoch, s.refreshTime = s.nextEpoch, now
+	}
+}
+
+func (s *session) addPreviousRelay(relay control.RelayID) {
+	if !slices.Contains(s.previousRelays, relay) {
+		kept := s.previousRelays[:min(len(s.previousRelays), control.MaxPreviousRelays-1)]
+		s.previousRelays = append([]control.RelayID{relay}, kept...)
+	}
+}
+
+// handleGrant records what the current connection's relay has granted.
+func (e *Engine) handleGrant(now time.Time, grant *control.Grant) {
+	s, c := &e.session, e.current
+	previousID := s.id
+	s.id, c.subject.Session = grant.Session, grant.Session
+	switch previousID {
+	case grant.Session:
+	case control.SessionID{}:
+		event := c.subject
+		event.Attempt, event.Request = c.firstAttempt, control.KindJoin
+		e.emitEvent(now, EventSession, event)
+	default:
+		s.tickets, s.refreshTime = control.Tickets{}, now
+		e.removeKind(now, control.KindResume)
+		e.emitEvent(now, EventSessionRotated, c.subject)
+	}
+	if grant.Tickets.Sealed == nil {
+		if c.update.RequestTickets {
+			s.refreshTime = now.Add(e.addJitter(ticketRetryInterval))
+		}
+		return
+	}
+	s.tickets, s.expiry = grant.Tickets, now.Add(grant.Tickets.Lifetime)
+	s.nextEpoch = max(s.nextEpoch, s.tickets.FirstEpoch)
+	s.refreshTime = now.Add(e.addJitter(max(s.tickets.Lifetime*4/9, ticketRetryInterval)))
+	event := c.subject
+	event.FirstEpoch, event.LastEpoch, event.Expiry, event.SealedTickets = s.tickets.FirstEpoch, s.tickets.LastEpoch, s.expiry, s.tickets.Sealed
+	e.emitEvent(now, EventTickets, event)
+}

@@ -1,0 +1,75 @@
+package admin
+
+import (
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"strings"
+
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+)
+
+const maxRequestSize = 16 << 10 // A revocation holds at most one token of 4,096 bytes.
+
+// Router adds authenticated JSON endpoints to the admin listener.
+type Router struct {
+	Mux    *http.ServeMux
+	Token  string // If empty, every request is refused.
+	Logger *slog.Logger
+}
+
+// Handle registers an endpoint. A nil result gives status 204; a *rpc.Error sets the status.
+func (r Router) Handle(pattern string, handler func(*http.Request) (any, error)) {
+	r.Mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+		if err := r.authenticate(request); err != nil {
+			writer.Header().Set("WWW-Authenticate", "Bearer")
+			writeResult(writer, nil, err)
+			return
+		}
+		request.Body = http.MaxBytesReader(writer, request.Body, maxRequestSize)
+		result, err := handler(request)
+		if request.Method != http.MethodGet {
+			r.Logger.Info("admin request", "method", request.Method, "path", request.URL.Path, "client", request.RemoteAddr, "error", err)
+		}
+		writeResult(writer, result, err)
+	})
+}
+
+func (r Router) authenticate(request *http.Request) error {
+	if r.Token == "" {
+		return rpc.NewError(http.StatusUnauthorized, "the admin API is disabled because admin.token_file is not set")
+	}
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(token), []byte(r.Token)) != 1 {
+		return rpc.NewError(http.StatusUnauthorized, "expected the content of admin.token_file as a bearer token")
+	}
+	return nil
+}
+
+func writeResult(writer http.ResponseWriter, result any, err error) {
+	status := http.StatusOK
+	switch {
+	case err != nil:
+		apiError := &rpc.Error{Status: http.StatusServiceUnavailable, Message: err.Error()}
+		errors.As(err, &apiError)
+		status, result = apiError.Status, apiError
+	case result == nil:
+		writer.WriteHeader(http.StatusNoContent)
+		return
+	}
+	rpc.WriteJSON(writer, status, result)
+}
+
+func decodeBody(request *http.Request, target any) error {
+	decoder := json.NewDecoder(request.Body)
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(target); err != nil {
+		return rpc.NewError(http.StatusBadRequest, "invalid JSON body: %v", err)
+	}
+	if decoder.More() {
+		return rpc.NewError(http.StatusBadRequest, "invalid JSON body: expected one object")
+	}
+	return nil
+}

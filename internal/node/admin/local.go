@@ -1,0 +1,109 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/cascade"
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+)
+
+// Node RPC paths.
+const (
+	statusPath   = "/v1/admin/status"
+	showsPath    = "/v1/admin/shows"
+	sessionsPath = "/v1/admin/sessions"
+	drainPath    = "/v1/admin/drain"
+)
+
+// NodeStatus describes one node.
+type NodeStatus struct {
+	Name           string    `json:"name"`
+	Role           string    `json:"role"`
+	Region         string    `json:"region"`
+	Version        string    `json:"version"`
+	Time           time.Time `json:"time"`
+	Ready          bool      `json:"ready"`
+	NotReadyReason string    `json:"not_ready_reason,omitempty"`
+	KeyRevision    int       `json:"key_revision"`
+	ViewerCount    int       `json:"viewer_count"`
+	Capacity       int       `json:"capacity"`
+	JoinCount      uint64    `json:"join_count"`
+	ResumeCount    uint64    `json:"resume_count"`
+}
+
+// Session describes one connection of a relay. Hashes are hexadecimal.
+type Session struct {
+	ID          string         `json:"id"`
+	Epoch       uint32         `json:"epoch"`
+	Node        string         `json:"node"`
+	Kind        string         `json:"kind"`
+	Show        string         `json:"show"`
+	SubjectHash string         `json:"subject_hash"`
+	TokenIDHash string         `json:"token_id_hash"`
+	Address     netip.AddrPort `json:"address"`
+	TCP         bool           `json:"tcp"`
+	StartTime   time.Time      `json:"start_time"`
+	IsSilent    bool           `json:"is_silent"`
+}
+
+// LocalNode is what a node contributes to the admin API of its region.
+type LocalNode struct {
+	GetStatus  func() NodeStatus
+	StartDrain func()
+	// ListShows and ListSessions are nil except on a relay.
+	ListShows    func() []cascade.ShowStatus
+	ListSessions func(context.Context) ([]Session, error)
+}
+
+// sessionFilter selects sessions. An empty string matches every value.
+type sessionFilter struct {
+	ID, Show, SubjectHash string
+	Limit                 int
+}
+
+func (f sessionFilter) excludes(session Session) bool {
+	return f.ID != "" && f.ID != session.ID || f.Show != "" && f.Show != session.Show ||
+		f.SubjectHash != "" && f.SubjectHash != session.SubjectHash
+}
+
+type sessionPage struct {
+	Sessions   []Session `json:"sessions"`
+	TotalCount int       `json:"total_count"`
+}
+
+// truncate keeps the oldest limit sessions.
+func (p *sessionPage) truncate(limit int) {
+	slices.SortFunc(p.Sessions, func(a, b Session) int { return a.StartTime.Compare(b.StartTime) })
+	p.Sessions = p.Sessions[:min(len(p.Sessions), max(limit, 0))]
+}
+
+// RegisterHandlers serves the node's part on the node RPC server.
+func (l LocalNode) RegisterHandlers(mux *http.ServeMux) {
+	rpc.Handle(mux, statusPath, func(context.Context, struct{}) (NodeStatus, error) { return l.GetStatus(), nil })
+	rpc.Handle(mux, drainPath, func(context.Context, struct{}) (struct{}, error) {
+		l.StartDrain()
+		return struct{}{}, nil
+	})
+	if l.ListShows == nil {
+		return
+	}
+	rpc.Handle(mux, showsPath, func(_ context.Context, show string) ([]cascade.ShowStatus, error) {
+		return slices.DeleteFunc(l.ListShows(), func(status cascade.ShowStatus) bool { return show != "" && status.Show != show }), nil
+	})
+	rpc.Handle(mux, sessionsPath, func(ctx context.Context, filter sessionFilter) (sessionPage, error) {
+		sessions, err := l.ListSessions(ctx)
+		sessions = slices.DeleteFunc(sessions, filter.excludes)
+		page := sessionPage{sessions, len(sessions)}
+		page.truncate(filter.Limit)
+		return page, err
+	})
+}
+
+// FetchNodeStatus returns the status of the node with the given node RPC address.
+func FetchNodeStatus(ctx context.Context, client *rpc.Client, address string) (NodeStatus, error) {
+	return rpc.Call[struct{}, NodeStatus](ctx, client, address, statusPath, struct{}{})
+}

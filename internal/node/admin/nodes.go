@@ -1,0 +1,39 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+)
+
+type nodeList struct {
+	Nodes []NodeStatus `json:"nodes"`
+	partialResult
+}
+
+func (r *Region) listNodes(request *http.Request) (any, error) {
+	return r.fetchNodes(request.Context()), nil
+}
+
+func (r *Region) fetchNodes(ctx context.Context) nodeList {
+	members := slices.Clone(r.GetMembers())
+	for _, address := range r.StoreAddresses {
+		members = append(members, membership.Member{Name: "store@" + address, NodeAddress: address})
+	}
+	list := nodeList{Nodes: []NodeStatus{}}
+	list.partialResult = callMembers(ctx, r.RPCClient, members, statusPath, struct{}{}, func(_ string, status NodeStatus) {
+		list.Nodes = append(list.Nodes, status)
+	})
+	return list
+}
+
+func (r *Region) drainNode(request *http.Request) (any, error) {
+	member, err := findMember(r.GetMembers(), "relay or gateway", request.PathValue("name"))
+	if err == nil {
+		_, err = rpc.Call[struct{}, struct{}](request.Context(), r.RPCClient, member.NodeAddress, drainPath, struct{}{})
+	}
+	return nil, err
+}

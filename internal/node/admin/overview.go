@@ -1,0 +1,65 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+)
+
+const overviewPath = "/v1/admin/overview"
+
+type regionList struct {
+	Regions []string `json:"regions"`
+}
+
+// overview is what the status page shows of one region.
+type overview struct {
+	nodeList
+	Shows []showSummary `json:"shows"`
+	Feeds []feed        `json:"feeds"`
+}
+
+// RegisterHandlers serves the region's overview to other regions on the node RPC server.
+func (r *Region) RegisterHandlers(mux *http.ServeMux) {
+	rpc.Handle(mux, overviewPath, func(ctx context.Context, show string) (overview, error) { return r.fetchOverview(ctx, show), nil })
+}
+
+func (r *Region) listRegions(*http.Request) (any, error) {
+	return regionList{append([]string{r.Name}, slices.Sorted(maps.Keys(r.PeerRegions))...)}, nil
+}
+
+func (r *Region) getOverview(request *http.Request) (any, error) {
+	name, show := request.PathValue("name"), request.URL.Query().Get("show")
+	if name == r.Name {
+		return r.fetchOverview(request.Context(), show), nil
+	}
+	addresses, isKnown := r.PeerRegions[name]
+	if !isKnown {
+		return nil, rpc.NewError(http.StatusNotFound, "region %q was not found in the configuration", name)
+	}
+	failure := errors.New("no peer of the region answers")
+	for _, index := range rand.Perm(len(addresses)) {
+		result, err := rpc.Call[string, overview](request.Context(), r.RPCClient, addresses[index], overviewPath, show)
+		if err == nil {
+			return result, nil
+		}
+		failure = errors.Join(failure, err)
+	}
+	return nil, failure
+}
+
+// fetchOverview includes the feeds of show. Its two queries run concurrently, so a silent node delays it once.
+func (r *Region) fetchOverview(ctx context.Context, show string) (result overview) {
+	var query sync.WaitGroup
+	query.Go(func() { result.nodeList = r.fetchNodes(ctx) })
+	feeds, _ := r.fetchFeeds(ctx, "")
+	result.Shows, result.Feeds = summarizeShows(feeds), append([]feed{}, feeds[show]...)
+	query.Wait()
+	return result
+}

@@ -1,0 +1,116 @@
+package admin
+
+import (
+	"context"
+	_ "embed"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/access/revocation"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+)
+
+// nodeTimeout bounds the delay that a silent node adds to a region-wide request.
+const nodeTimeout = 3 * time.Second
+
+//go:embed openapi.yaml
+var openAPIDocument []byte
+
+// Region serves the admin API by querying the region's nodes over node RPC.
+type Region struct {
+	Name           string
+	PeerRegions    map[string][]string // Node RPC addresses of each other region.
+	GetMembers     func() []membership.Member
+	StoreAddresses []string // Node RPC addresses. Stores are not gossip members.
+	RPCClient      *rpc.Client
+	Revoke         func(context.Context, revocation.Entry) error
+}
+
+func (r *Region) listEndpoints() map[string]func(*http.Request) (any, error) {
+	return map[string]func(*http.Request) (any, error){
+		"GET /v1/regions":             r.listRegions,
+		"GET /v1/regions/{name}":      r.getOverview,
+		"GET /v1/nodes":               r.listNodes,
+		"POST /v1/nodes/{name}/drain": r.drainNode,
+		"GET /v1/nodes/{name}/feeds":  r.listFeeds,
+		"GET /v1/shows":               r.listShows,
+		"GET /v1/shows/{show}":        r.getShow,
+		"POST /v1/shows/{show}/end":   r.endShow,
+		"GET /v1/sessions":            r.listSessions,
+		"DELETE /v1/sessions/{id}":    r.revokeSession,
+		"POST /v1/revocations":        r.createRevocation,
+	}
+}
+
+// RegisterRegion adds the endpoints of openapi.yaml, and that document.
+func (r Router) RegisterRegion(region *Region) {
+	for pattern, handler := range region.listEndpoints() {
+		r.Handle(pattern, handler)
+	}
+	r.Mux.HandleFunc("GET /v1/openapi.yaml", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "application/yaml")
+		_, _ = writer.Write(openAPIDocument)
+	})
+}
+
+// nodeFailure names a node that is missing from a result.
+type nodeFailure struct {
+	Node    string `json:"node"`
+	Message string `json:"message"`
+}
+
+type partialResult struct {
+	Unreachable []nodeFailure `json:"unreachable"`
+}
+
+// callMembers calls all members concurrently, and passes the responses to collect in name order.
+func callMembers[Response, Request any](ctx context.Context, client *rpc.Client, members []membership.Member,
+	path string, request Request, collect func(nodeName string, response Response),
+) partialResult {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	members = slices.SortedFunc(slices.Values(members), func(a, b membership.Member) int { return strings.Compare(a.Name, b.Name) })
+	responses, errs := make([]Response, len(members)), make([]error, len(members))
+	var calls sync.WaitGroup
+	for index, member := range members {
+		calls.Go(func() {
+			responses[index], errs[index] = rpc.Call[Request, Response](ctx, client, member.NodeAddress, path, request)
+		})
+	}
+	calls.Wait()
+	failures := []nodeFailure{}
+	for index, member := range members {
+		if errs[index] != nil {
+			failures = append(failures, nodeFailure{member.Name, errs[index].Error()})
+		} else {
+			collect(member.Name, responses[index])
+		}
+	}
+	return partialResult{failures}
+}
+
+// newNotFoundError returns status 404, or 503 if an unreachable node could hold the resource.
+func (p partialResult) newNotFoundError(kind, name string) error {
+	if len(p.Unreachable) > 0 {
+		return rpc.NewError(http.StatusServiceUnavailable, "%s %q was not found, but node %s did not answer: %s",
+			kind, name, p.Unreachable[0].Node, p.Unreachable[0].Message)
+	}
+	return rpc.NewError(http.StatusNotFound, "%s %q was not found in this region", kind, name)
+}
+
+func (r *Region) listRelays() []membership.Member {
+	return slices.DeleteFunc(slices.Clone(r.GetMembers()), func(member membership.Member) bool { return member.Role != membership.RoleRelay })
+}
+
+func findMember(members []membership.Member, kind, name string) (membership.Member, error) {
+	for _, member := range members {
+		if member.Name == name {
+			return member, nil
+		}
+	}
+	return membership.Member{}, partialResult{}.newNotFoundError(kind, name)
+}

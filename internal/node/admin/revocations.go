@@ -1,0 +1,74 @@
+package admin
+
+import (
+	"encoding/hex"
+	"net/http"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/access/revocation"
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+const maxRevocationSeconds = 10 * 365 * 24 * 60 * 60
+
+type revocationRequest struct {
+	Token      string `json:"token"`
+	TokenID    string `json:"token_id"`
+	Subject    string `json:"subject"`
+	TTLSeconds int64  `json:"ttl_seconds"`
+}
+
+func (r *Region) createRevocation(request *http.Request) (any, error) {
+	body := revocationRequest{TTLSeconds: int64(revocation.DefaultLifetime.Seconds())}
+	if err := decodeBody(request, &body); err != nil {
+		return nil, err
+	}
+	if body.TTLSeconds < 1 || body.TTLSeconds > maxRevocationSeconds {
+		return nil, rpc.NewError(http.StatusBadRequest, "ttl_seconds is %d, expected 1 to %d", body.TTLSeconds, maxRevocationSeconds)
+	}
+	var entries []revocation.Entry
+	addEntry := func(kind revocation.Kind, hash [16]byte) {
+		entries = append(entries, revocation.NewEntry(kind, hash, time.Now(), time.Duration(body.TTLSeconds)*time.Second))
+	}
+	if body.Token != "" {
+		identity, err := auth.ParseIdentity(body.Token)
+		if err != nil {
+			return nil, rpc.NewError(http.StatusBadRequest, "%v", err)
+		}
+		addEntry(revocation.KindToken, identity.TokenIDHash)
+	}
+	if body.TokenID != "" {
+		addEntry(revocation.KindToken, auth.HashClaim(body.TokenID))
+	}
+	if body.Subject != "" {
+		addEntry(revocation.KindSubject, auth.HashClaim(body.Subject))
+	}
+	if len(entries) != 1 {
+		return nil, rpc.NewError(http.StatusBadRequest, "expected exactly one of token, token_id and subject")
+	}
+	return nil, r.Revoke(request.Context(), entries[0])
+}
+
+func (r *Region) endShow(request *http.Request) (any, error) {
+	show := request.PathValue("show")
+	if err := control.ValidateShowName(show); err != nil {
+		return nil, rpc.NewError(http.StatusBadRequest, "%v", err)
+	}
+	return nil, r.Revoke(request.Context(), revocation.NewEntry(revocation.KindShow, auth.HashClaim(show), time.Now(), revocation.DefaultLifetime))
+}
+
+// revokeSession revokes the session's token, because a client whose session only closes rejoins at once.
+func (r *Region) revokeSession(request *http.Request) (any, error) {
+	id := request.PathValue("id")
+	list := r.fetchSessions(request.Context(), r.listRelays(), sessionFilter{ID: id, Limit: 1})
+	if len(list.Sessions) == 0 {
+		return nil, list.newNotFoundError("session", id)
+	}
+	hash, err := hex.DecodeString(list.Sessions[0].TokenIDHash)
+	if err != nil || len(hash) != 16 {
+		return nil, rpc.NewError(http.StatusConflict, "session %s has kind %q and no token to revoke", id, list.Sessions[0].Kind)
+	}
+	return nil, r.Revoke(request.Context(), revocation.NewEntry(revocation.KindToken, [16]byte(hash), time.Now(), revocation.DefaultLifetime))
+}

@@ -1,0 +1,101 @@
+package doctor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/node/admin"
+	"github.com/liverelay/liverelay/internal/node/config"
+)
+
+// addAdvertiseChecks checks that each advertised address leads back to this node.
+func (l *checklist) addAdvertiseChecks() {
+	rpcListen := l.config.RPC.Listen
+	err := checkNodeIsRunning(rpcListen.AddrPort)
+	l.addResult("rpc.listen "+rpcListen.String(), err)
+	addCheck := func(key string, address config.Address, run func(context.Context, string) error) {
+		l.addCheck(key+" "+address.String(), func(ctx context.Context) error {
+			if err == nil {
+				if err := run(ctx, address.String()); err != nil {
+					return err
+				}
+			}
+			if scopeErr := l.checkScope(key, address.Addr()); scopeErr != nil || err == nil {
+				return scopeErr
+			}
+			return newWarning("not probed, because the node is not running")
+		})
+	}
+	addCheck("rpc.advertise", l.config.RPC.Advertise, l.checkOwnRPCAddress)
+	if l.role != config.RoleStore {
+		addCheck("gossip.advertise", l.config.Gossip.Advertise, probeTCP)
+	}
+	if l.role == config.RoleRelay {
+		for _, address := range l.config.Relay.Advertise {
+			addCheck("relay.advertise", address, l.checkOwnMediaAddress)
+		}
+		addCheck("relay.internal_advertise", l.config.Relay.InternalAdvertise, l.checkOwnUDPAddress)
+		addCheck("relay.backbone_advertise", l.config.Relay.BackboneAdvertise, l.checkOwnUDPAddress)
+	}
+}
+
+func checkNodeIsRunning(listen netip.AddrPort) error {
+	listener, err := net.Listen("tcp", netip.AddrPortFrom(listen.Addr(), 0).String())
+	if err != nil {
+		return fmt.Errorf("%s is not an address of this host; check node.ip: %w", listen.Addr(), err)
+	}
+	listener.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
+	defer cancel()
+	if err := probeTCP(ctx, listen.String()); err != nil {
+		return newWarning("the node is not running: %w", err)
+	}
+	return nil
+}
+
+// checkScope finds addresses that answer on this host and that their users cannot reach.
+func (l *checklist) checkScope(key string, ip netip.Addr) error {
+	hasRemotePeer := slices.ContainsFunc(slices.Concat(l.config.Store.Addresses, l.config.Gossip.Seeds), func(address string) bool {
+		host, _, _ := net.SplitHostPort(address)
+		return !config.IsLoopbackHost(host)
+	})
+	switch {
+	case ip.IsLoopback() && hasRemotePeer:
+		return errors.New("a loopback address, which the nodes on other hosts cannot reach")
+	case ip.IsPrivate() && key == "relay.advertise":
+		return newWarning("a private address, which viewers on the internet cannot reach")
+	default:
+		return nil
+	}
+}
+
+func (l *checklist) checkOwnRPCAddress(ctx context.Context, address string) error {
+	status, err := admin.FetchNodeStatus(ctx, l.rpcClient, address)
+	if err == nil && status.Name != l.config.Node.Name {
+		return fmt.Errorf("answered by node %s, expected %s", status.Name, l.config.Node.Name)
+	}
+	return err
+}
+
+func (l *checklist) checkOwnUDPAddress(ctx context.Context, address string) error {
+	id, err := probeRelay(ctx, address)
+	if err == nil && id != control.DeriveRelayID(l.config.Node.Name) {
+		return fmt.Errorf("answered by a relay other than %s", l.config.Node.Name)
+	}
+	return err
+}
+
+func (l *checklist) checkOwnMediaAddress(ctx context.Context, address string) error {
+	if err := l.checkOwnUDPAddress(ctx, address); err != nil {
+		return err
+	}
+	if err := probeTCP(ctx, address); err != nil {
+		return newWarning("UDP works, but viewers without UDP need this TCP port: %w", err)
+	}
+	return nil
+}

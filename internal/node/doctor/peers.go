@@ -1,0 +1,78 @@
+package doctor
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/node/admin"
+	"github.com/liverelay/liverelay/internal/node/config"
+)
+
+const maxClockOffset = 2 * time.Second
+
+func (l *checklist) addPeerChecks() {
+	l.addAddressChecks("store.addresses", l.checkTLSHandshake, l.config.Store.Addresses...)
+	l.addAddressChecks("store.rpc_addresses", l.newStatusCheck(config.RoleStore, l.config.Node.Region), l.config.Store.RPCAddresses...)
+	for _, region := range l.config.Regions {
+		if region.Name != l.config.Node.Region {
+			l.addAddressChecks("regions."+region.Name+".peers", l.newStatusCheck(config.RoleRelay, region.Name), region.Peers...)
+		}
+	}
+	if l.role == config.RoleStore {
+		return
+	}
+	l.addAddressChecks("gossip.seeds", probeTCP, l.config.Gossip.Seeds...)
+	for _, region := range l.config.Regions {
+		l.addAddressChecks("regions."+region.Name+".entries", checkEntry, region.Entries...)
+	}
+	if url := l.config.Tokens.JWKSURL; url != "" {
+		l.addAddressChecks("tokens.jwks_url", checkJWKS, url)
+	}
+}
+
+func (l *checklist) checkTLSHandshake(ctx context.Context, address string) error {
+	conn, err := (&tls.Dialer{Config: l.keyring.GetClientTLSConfig()}).DialContext(ctx, "tcp", address)
+	if err == nil {
+		conn.Close()
+	}
+	return err
+}
+
+func (l *checklist) newStatusCheck(role config.Role, region string) func(context.Context, string) error {
+	return func(ctx context.Context, address string) error {
+		startTime := time.Now()
+		status, err := admin.FetchNodeStatus(ctx, l.rpcClient, address)
+		clockOffset := max(startTime.Sub(status.Time), time.Until(status.Time))
+		switch {
+		case err != nil:
+			return err
+		case status.Role != string(role) || status.Region != region:
+			return fmt.Errorf("%s is a %s of region %s, expected a %s of region %s", status.Name, status.Role, status.Region, role, region)
+		case !status.Ready:
+			return newWarning("%s is not ready: %s", status.Name, status.NotReadyReason)
+		case clockOffset > maxClockOffset:
+			return newWarning("the clock of %s differs from this host's by %s", status.Name, clockOffset.Round(time.Second))
+		case region == l.config.Node.Region && status.KeyRevision != l.keyring.GetRevision():
+			return newWarning("%s has key revision %d, and this host has %d", status.Name, status.KeyRevision, l.keyring.GetRevision())
+		default:
+			return nil
+		}
+	}
+}
+
+func checkEntry(ctx context.Context, address string) error {
+	_, err := probeRelay(ctx, address)
+	return err
+}
+
+func checkJWKS(ctx context.Context, url string) error {
+	keys, err := auth.FetchJWKS(ctx, url)
+	if err == nil && len(keys) == 0 {
+		return errors.New("the set has no Ed25519, ECDSA P-256 or RSA signature key")
+	}
+	return err
+}

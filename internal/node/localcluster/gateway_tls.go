@@ -1,0 +1,36 @@
+package localcluster
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/node/config"
+)
+
+// EnableGatewayTLS gives the gateways a self-signed certificate for loopback, and returns the path of
+// its PEM file. Call it before Start.
+func (c *Cluster) EnableGatewayTLS() (path string, err error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return "", err
+	}
+	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().AddDate(0, 1, 0)}
+	certificate, certificateErr := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	encodedKey, keyErr := x509.MarshalPKCS8PrivateKey(key)
+	text := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})...)
+	path = filepath.Join(c.options.Directory, "gateway-tls.pem")
+	for _, node := range c.Nodes {
+		if gateway := &node.Config.Gateway; node.Role == config.RoleGateway {
+			gateway.PlainHTTP, gateway.TLSCertificateFile, gateway.TLSKeyFile = false, path, path
+		}
+	}
+	return path, errors.Join(certificateErr, keyErr, os.WriteFile(path, text, 0o600))
+}

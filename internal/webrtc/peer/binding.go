@@ -1,0 +1,130 @@
+package peer
+
+import (
+	"bytes"
+	"cmp"
+	"time"
+
+	"github.com/pion/stun/v4"
+
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+)
+
+// maxPendingResponses limits the Binding responses that wait for the next Poll.
+const maxPendingResponses = 32
+
+var (
+	// checkPriority is the priority of a peer-reflexive candidate of component 1 (RFC 8445 5.1.2.1).
+	checkPriority = stun.RawAttribute{Type: stun.AttrPriority, Value: []byte{110, 0xff, 0xff, 0xff}}
+	// Signaling fixes the roles, so the tie-breakers are the values that keep them (RFC 8445 7.3.1.1).
+	controllingRole = stun.RawAttribute{Type: stun.AttrICEControlling, Value: bytes.Repeat([]byte{0xff}, 8)}
+	controlledRole  = stun.RawAttribute{Type: stun.AttrICEControlled, Value: []byte{7: 1}}
+)
+
+// handleSTUN returns false if datagram is malformed or fails authentication.
+func (a *agent) handleSTUN(now time.Time, path udpio.Path, datagram []byte) bool {
+	if check := ParseCheck(datagram); check != nil {
+		return a.handleCheck(now, path, check)
+	}
+	message := &stun.Message{Raw: datagram}
+	if message.Decode() != nil {
+		return false
+	}
+	if message.Type == stun.BindingSuccess {
+		return a.handleResponse(now, path, message)
+	}
+	return message.Type.Class == stun.ClassIndication // A keepalive (RFC 8445 11).
+}
+
+func (a *agent) handleCheck(now time.Time, path udpio.Path, check *Check) bool {
+	request, local := &check.message, a.current.local
+	if a.previous != nil && check.LocalUfrag == a.previous.local.Ufrag {
+		local = a.previous.local
+	}
+	if check.LocalUfrag != local.Ufrag || len(a.responses) == maxPendingResponses || !check.VerifyIntegrity(local.Password) {
+		return false
+	}
+	pair := a.ensurePair(now, path)
+	if now.Sub(pair.lastInputTime) >= ConsentTimeout && !a.isControlling {
+		pair.isValidated, pair.sendBudget = false, 0 // The address may have a new owner.
+		if a.mediaPair == pair {
+			a.mediaPair = nil
+		}
+	}
+	pair.lastInputTime = now
+	pair.sendBudget += amplificationFactor * len(request.Raw)
+	address := &stun.XORMappedAddress{IP: path.Remote.Addr().Unmap().AsSlice(), Port: int(path.Remote.Port())}
+	response, err := stun.Build(stun.NewTransactionIDSetter(request.TransactionID), stun.BindingSuccess, address, stun.NewShortTermIntegrity(local.Password), stun.Fingerprint)
+	if err != nil {
+		return false
+	}
+	a.responses = append(a.responses, pendingResponse{pair, response.Raw})
+	if a.isControlling {
+		return true
+	}
+	if !pair.isValidated {
+		pair.nextCheckTime, pair.checkInterval = now, 2*firstCheckInterval
+	}
+	if check.hasNomination() {
+		a.nominatedPair = pair
+		if local == a.current.local {
+			a.previous = nil
+		}
+	}
+	a.selectPairs(pair)
+	return true
+}
+
+func (a *agent) handleResponse(now time.Time, path udpio.Path, response *stun.Message) bool {
+	pair := a.findPair(path)
+	if pair == nil || stun.NewShortTermIntegrity(a.current.remote.Password).Check(response) != nil {
+		return false
+	}
+	if response.TransactionID != pair.transactionID {
+		return true // The answer to a retransmission.
+	}
+	pair.firstRTT = cmp.Or(pair.firstRTT, now.Sub(pair.firstCheckTime))
+	a.validatePair(pair)
+	pair.lastInputTime = now
+	pair.transactionID, pair.nextCheckTime = stun.NewTransactionID(), time.Time{}
+	if a.isControlling {
+		a.continueNomination(now, pair)
+	}
+	a.selectPairs(pair)
+	return true
+}
+
+// continueNomination nominates the first pair that answers, and then keeps its consent fresh.
+func (a *agent) continueNomination(now time.Time, pair *candidatePair) {
+	if a.nominatedPair == nil {
+		a.nominatedPair, a.previous = pair, nil
+		for _, other := range a.pairs {
+			other.nextCheckTime = time.Time{}
+		}
+	}
+	switch {
+	case pair != a.nominatedPair:
+	case !pair.isNominating:
+		pair.scheduleCheck(now, true)
+	case !a.isHandshakeComplete:
+		// Each check triggers a full agent's own check, which may have been lost.
+		pair.scheduleCheck(now.Add(2*firstCheckInterval), true)
+	default:
+		pair.scheduleCheck(now.Add(consentInterval), true)
+		pair.checkInterval = maxCheckInterval
+	}
+}
+
+func (a *agent) buildCheck(pair *candidatePair) []byte {
+	role := controlledRole
+	if a.isControlling {
+		role = controllingRole
+	}
+	username := stun.RawAttribute{Type: stun.AttrUsername, Value: []byte(a.current.remote.Ufrag + ":" + a.current.local.Ufrag)}
+	setters := []stun.Setter{stun.NewTransactionIDSetter(pair.transactionID), stun.BindingRequest, username, role, checkPriority}
+	if pair.isNominating {
+		setters = append(setters, stun.RawAttribute{Type: stun.AttrUseCandidate})
+	}
+	// None of these setters can fail.
+	return stun.MustBuild(append(setters, stun.NewShortTermIntegrity(a.current.remote.Password), stun.Fingerprint)...).Raw
+}

@@ -1,0 +1,161 @@
+// Package publisher is a WHIP client that publishes the built-in sources. Publish runs it on a socket
+// and reconnects; Connect returns one connection as a sans-I/O state machine.
+package publisher
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/crypto/srtp"
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/source"
+	"github.com/liverelay/liverelay/internal/transport"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+	"github.com/liverelay/liverelay/internal/webrtc/peer"
+	"github.com/liverelay/liverelay/internal/webrtc/rtpmedia"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
+)
+
+const (
+	defaultPacketBytes = 1200
+	// defaultSilenceTimeout is 4 times libwebrtc's longest transport-cc interval, and 20 times ours.
+	defaultSilenceTimeout = time.Second
+	// handshakeSilenceTimeout applies until DTLS completes. It allows for its 1 s retransmission timer.
+	handshakeSilenceTimeout = 4 * time.Second
+	maxLayerCount           = int(media.LastVideoTrack - media.FirstVideoTrack + 1)
+)
+
+var (
+	// ErrOriginSilent means that the server has stopped answering.
+	ErrOriginSilent = errors.New("no packet from the server")
+	// ErrInvalidOptions is wrapped by the errors that no retry can fix.
+	ErrInvalidOptions = errors.New("invalid publisher options")
+)
+
+// Options describes a host.
+type Options struct {
+	// URL is the endpoint of any WHIP server, and Token its bearer token.
+	URL, Token string
+	// HTTPClient is http.DefaultClient if nil.
+	HTTPClient *http.Client
+	// Sources has one entry per simulcast layer. Audio comes from the first. Each connection restarts
+	// them, so only one Client at a time may be polled.
+	Sources []source.Source
+	// PacketBytes is the largest RTP packet before encryption. The default is 1,200.
+	PacketBytes int
+	// SSRC belongs to the first layer's video, and is random if 0. The next 8 values are used too.
+	SSRC uint32
+	// FirstSequenceNumber belongs to the first layer's video, and is random if nil.
+	FirstSequenceNumber *uint16
+	// SilenceTimeout is how long media may go without transport-cc feedback. The default is 1 s.
+	SilenceTimeout time.Duration
+	// Wake asks the owner of a Client to call Poll, from any goroutine. Publish sets it.
+	Wake func()
+	// OnKeys, if set, receives the SRTP keys.
+	OnKeys func(local, remote srtp.Keys)
+	// Logger, if set, receives the connections and failures of Publish.
+	Logger *slog.Logger
+}
+
+// Client is one WHIP connection, and a udpio.Machine. To end it, call Close and then Delete. Close with
+// a nil output, without Delete, leaves the server's side half-open.
+type Client struct {
+	*peer.Peer
+	session        *signaling.Session
+	layers         *layerSet
+	silenceTimeout time.Duration
+	// silenceDeadline is zero while no packet awaits an answer.
+	silenceDeadline time.Time
+	err             error
+}
+
+// Connect posts the offer. The sources start once polling has completed the handshake. A refusal wraps
+// *signaling.StatusError.
+func Connect(ctx context.Context, options Options) (*Client, error) {
+	options.PacketBytes = cmp.Or(options.PacketBytes, defaultPacketBytes)
+	if options.PacketBytes < rtpmedia.MinHostPacketSize || options.PacketBytes > rtpmedia.MaxHostPacketSize {
+		return nil, fmt.Errorf("%w: packet size is %d bytes, expected %d to %d", ErrInvalidOptions, options.PacketBytes, rtpmedia.MinHostPacketSize, rtpmedia.MaxHostPacketSize)
+	}
+	if len(options.Sources) == 0 || len(options.Sources) > maxLayerCount {
+		return nil, fmt.Errorf("%w: %d layers, expected 1 to %d", ErrInvalidOptions, len(options.Sources), maxLayerCount)
+	}
+	session, err := signaling.Connect(ctx, signaling.ClientOptions{
+		Protocol: signaling.WHIP, URL: options.URL, Token: options.Token, HTTPClient: options.HTTPClient, Parameters: buildOffer(options),
+	})
+	if err != nil {
+		return nil, err
+	}
+	client := &Client{session: session, layers: &layerSet{options: options, parameters: session.Parameters}}
+	if session.Parameters.Video.TransportCC && session.Parameters.Extensions.TransportCC != 0 {
+		client.silenceTimeout = cmp.Or(options.SilenceTimeout, defaultSilenceTimeout)
+	}
+	config := session.PeerConfig
+	config.Endpoint, config.Wake, config.OnKeys = client.layers, options.Wake, options.OnKeys
+	if options.FirstSequenceNumber != nil {
+		config.FirstSequenceNumbers = map[uint32]uint16{session.Parameters.Video.SSRC: *options.FirstSequenceNumber}
+	}
+	client.Peer = peer.New(time.Now(), config)
+	return client, nil
+}
+
+func buildOffer(options Options) rtpmedia.Parameters {
+	offer := signaling.NewOfferParameters()
+	offer.Audio.Enabled = options.Sources[0].HasAudio()
+	offer.Video.SSRC = cmp.Or(options.SSRC, offer.Video.SSRC)
+	offer.Video.RTXSSRC, offer.Audio.SSRC = offer.Video.SSRC+1, offer.Video.SSRC+ssrcsPerLayer*uint32(maxLayerCount)
+	if len(options.Sources) > 1 {
+		for index := range options.Sources {
+			offer.RIDs = append(offer.RIDs, strconv.Itoa(index))
+		}
+	}
+	return offer
+}
+
+// HandleDatagram implements udpio.Machine.
+func (c *Client) HandleDatagram(now time.Time, path udpio.Path, datagram []byte) {
+	c.silenceDeadline = time.Time{}
+	c.Peer.HandleDatagram(now, path, datagram)
+}
+
+// Poll implements udpio.Machine.
+func (c *Client) Poll(now time.Time, output udpio.Output) time.Time {
+	if !c.silenceDeadline.IsZero() && !now.Before(c.silenceDeadline) && c.Err() == nil {
+		c.err = ErrOriginSilent
+		c.Close(now, output)
+	}
+	packetCount := c.GetStatistics().PacketCount
+	deadline := c.Peer.Poll(now, output)
+	switch {
+	case c.Err() != nil:
+		return time.Time{}
+	case !c.silenceDeadline.IsZero():
+	case !c.IsConnected():
+		c.silenceDeadline = now.Add(max(handshakeSilenceTimeout, c.silenceTimeout))
+	case c.silenceTimeout > 0 && c.GetStatistics().PacketCount > packetCount:
+		c.silenceDeadline = now.Add(c.silenceTimeout)
+	}
+	if c.IsConnected() && packetCount == 0 {
+		c.silenceDeadline = time.Time{} // The handshake's deadline must not expire before a late start.
+	}
+	return transport.PickEarlier(deadline, c.silenceDeadline)
+}
+
+// Err returns why the connection ended, or nil.
+func (c *Client) Err() error { return cmp.Or(c.err, c.Peer.Err()) }
+
+// Delete ends the session over HTTP. Any goroutine may call it.
+func (c *Client) Delete(ctx context.Context) error { return c.session.Delete(ctx) }
+
+// GetStatistics returns the totals of the first layer, with the audio.
+func (c *Client) GetStatistics() rtpmedia.SenderStatistics {
+	if len(c.layers.layers) == 0 {
+		return rtpmedia.SenderStatistics{}
+	}
+	return c.layers.layers[0].sender.GetStatistics()
+}

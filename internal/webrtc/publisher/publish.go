@@ -1,0 +1,116 @@
+package publisher
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+	"github.com/liverelay/liverelay/internal/webrtc/peer"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
+)
+
+const (
+	// After a connection that lasted stableDuration, the next attempt is immediate. Otherwise the delay
+	// doubles from minRetryDelay to maxRetryDelay.
+	stableDuration = 2 * time.Second
+	minRetryDelay  = 100 * time.Millisecond
+	maxRetryDelay  = 2 * time.Second
+	deleteTimeout  = 2 * time.Second
+	// silentReasonTimeout is how long a reconnect waits for the DELETE at an origin that may be dead.
+	silentReasonTimeout = 250 * time.Millisecond
+)
+
+// Publish publishes until ctx ends, and then deletes the session and returns nil. Once it has published,
+// it reconnects after every failure except a refusal that a retry cannot fix, such as an expired token,
+// and its replacement by a later host. Before that, it retries only when the server says that it is unavailable.
+func Publish(ctx context.Context, options Options) error {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	var deletions sync.WaitGroup
+	defer deletions.Wait()
+	var retryDelay time.Duration
+	for hasPublished := false; ; {
+		startTime := time.Now()
+		client, err := runConnection(ctx, options)
+		if client != nil {
+			hasPublished = hasPublished || len(client.layers.layers) > 0
+			deletion := make(chan error, 1)
+			deletions.Go(func() { deletion <- deleteSession(ctx, client, options.Logger) })
+			if reason := waitForEndReason(deletion, err); reason != nil {
+				err = reason
+			}
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		retryDelay = min(max(2*retryDelay, minRetryDelay), maxRetryDelay)
+		if client != nil && time.Since(startTime) >= stableDuration {
+			retryDelay = 0
+		}
+		isRetryable := hasPublished
+		if refusal, ok := errors.AsType[*signaling.StatusError](err); ok {
+			isRetryable = refusal.Status >= http.StatusInternalServerError || refusal.Status == http.StatusTooManyRequests
+			retryDelay = max(retryDelay, refusal.RetryAfter)
+		}
+		if !isRetryable {
+			return err
+		}
+		options.Logger.Warn("publisher reconnects", "error", err, "delay", retryDelay)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(retryDelay):
+		}
+	}
+}
+
+// runConnection returns the closed Client, or nil if signaling failed.
+func runConnection(ctx context.Context, options Options) (*Client, error) {
+	conn, err := udpio.Listen(udpio.Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	options.Wake = conn.Wake
+	client, err := Connect(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	options.Logger.Info("WHIP session created", "origin", client.session.PeerConfig.RemoteCandidates[0].Remote)
+	err = udpio.Drive(ctx, conn, client)
+	client.Close(time.Now(), conn)
+	conn.Flush()
+	return client, err
+}
+
+// waitForEndReason returns the DELETE's status 410, with which a server forbids a reconnect, or nil. The
+// wait must precede the next connection, because that one would itself replace the session.
+func waitForEndReason(deletion <-chan error, connectionErr error) error {
+	timeout := silentReasonTimeout
+	if errors.Is(connectionErr, peer.ErrClosedByRemote) {
+		timeout = deleteTimeout
+	}
+	select {
+	case err := <-deletion:
+		if refusal, ok := errors.AsType[*signaling.StatusError](err); ok && refusal.Status == http.StatusGone {
+			return refusal
+		}
+	case <-time.After(timeout):
+	}
+	return nil
+}
+
+// deleteSession does not retry: the session may have died with its origin, and otherwise expires.
+func deleteSession(ctx context.Context, client *Client, logger *slog.Logger) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), deleteTimeout)
+	defer cancel()
+	err := client.Delete(ctx)
+	if err != nil {
+		logger.Debug("WHIP DELETE failed", "error", err)
+	}
+	return err
+}

@@ -1,0 +1,210 @@
+package rtpmedia
+
+import (
+	"encoding/binary"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/native/sender"
+	"github.com/liverelay/liverelay/internal/transport"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+)
+
+// timerResolution is how early a packet may leave, to save a wake-up.
+const timerResolution = time.Millisecond
+
+// From minRepeatRTT on, a second copy of the first keyframe arrives sooner than a requested repair. The
+// copy has at most maxRepeatCount packets. See journal/whep-first-frame.md.
+const (
+	minRepeatRTT   = 100 * time.Millisecond
+	maxRepeatCount = 64
+)
+
+// rtxBuffers holds scratch space for RTX payloads, so that no viewer needs its own.
+var rtxBuffers = sync.Pool{New: func() any { return new([rtxHeaderSize + MaxHostPacketSize]byte) }}
+
+// writeVideo sends what the pacer allows, and returns when there is more to send.
+func (s *Sender) writeVideo(now time.Duration, writer transport.PacketWriter) time.Duration {
+	for {
+		repairDeadline, isPacerLimited := s.writeRepairs(now, writer)
+		if isPacerLimited {
+			s.congestion.markWaiting()
+			return repairDeadline
+		}
+		if s.payloadIndex == len(s.payloads) {
+			if s.queueRepeatedPacket(now) {
+				continue
+			}
+			if dueTime := s.startNextFrame(now); dueTime > now {
+				if s.queueProbePacket(now) {
+					continue
+				}
+				s.congestion.isBacklogged = false
+				return min(dueTime, repairDeadline)
+			}
+		}
+		packetCount, byteCount := s.measureBurst()
+		if sendTime := s.congestion.getSendTime(byteCount); sendTime > now+timerResolution {
+			s.congestion.markWaiting()
+			return min(sendTime, repairDeadline)
+		}
+		for range packetCount {
+			s.writeVideoPacket(now, writer)
+		}
+	}
+}
+
+// startNextFrame returns now if it has started a frame, and otherwise when the next one is due.
+func (s *Sender) startNextFrame(now time.Duration) time.Duration {
+	if s.cursor.last == nil {
+		s.updateStreamRate()
+	} else if s.congestion.getFeedbackSilence(now) > maxFeedbackDelay || 8*s.congestion.getCapacity()*upgradeShare > float64(s.stream.GetBitrate(s.cursor.last.Track)) {
+		// Lag from an outage or a stall does not pause the video: the link can catch up afterwards, and
+		// in a show without audio only video packets reveal that it is back.
+		s.cursor.minLag = noDeadline
+	}
+	frame, dueTime := s.cursor.pickFrame(now, s.congestion.path.GetRTT(), int(8*s.congestion.getCapacity())-s.stream.GetBitrate(media.AudioTrack))
+	if frame == nil {
+		return noDeadline
+	}
+	if dueTime > now+timerResolution {
+		return dueTime
+	}
+	if latest := s.observeTrack(now, frame.Track); latest == nil || latest.Generation != frame.Generation {
+		return noDeadline // A new generation has just begun, and its first frame causes another Poll.
+	}
+	if last := s.cursor.last; last != nil && last.Generation == frame.Generation && !s.cursor.isSuccessor(frame) {
+		if last.Track == frame.Track {
+			s.statistics.SkipCount++
+		} else {
+			s.statistics.SwitchCount++
+		}
+	}
+	liveTime := s.timeline.getPresentationTime(frame)
+	presentationTime := s.cursor.startFrame(now, frame, liveTime)
+	if s.timeline.isFixed {
+		presentationTime = liveTime
+	}
+	s.videoTimestamp = s.video.convertToTimestamp(presentationTime)
+	s.payloads, s.payloadIndex = frame.RTPPayloads.GetPayloads(frame, s.packetize), 0
+	s.statistics.VideoFrameCount++
+	s.updateStreamRate()
+	s.playoutDelay.addFrame(now, frame, &s.congestion)
+	return now
+}
+
+// queueRepeatedPacket copies the first keyframe from its end, whose losses a NACK would report last.
+func (s *Sender) queueRepeatedPacket(now time.Duration) bool {
+	if s.repeatsFirstKeyframe && len(s.payloads) > 0 {
+		s.repeatsFirstKeyframe, s.repeatSequence, s.repeatCount = false, s.repairs.lastSequence, min(len(s.payloads), maxRepeatCount)
+	}
+	if s.repeatCount == 0 {
+		return false
+	}
+	s.repairs.addRequest(now, s.congestion.path.GetRTT(), s.repeatSequence)
+	s.repeatSequence--
+	s.repeatCount--
+	return true
+}
+
+// queueProbePacket fills the pacer's idle time during a probe with a repeat of a recent packet.
+func (s *Sender) queueProbePacket(now time.Duration) bool {
+	probe := &s.congestion.probe
+	if probe.remainingCount == 0 && (!s.needsProbe() || !probe.tryStart(now, s.congestion.getCapacity())) {
+		return false
+	}
+	probe.remainingCount--
+	s.repairs.addRequest(now, 0, s.repairs.lastSequence-uint16(probe.remainingCount))
+	return true
+}
+
+// needsProbe reports whether a larger rendition exceeds the estimated capacity. The frames of a small
+// rendition are too short to show that the link has become faster.
+func (s *Sender) needsProbe() bool {
+	c := &s.congestion
+	if !c.hasFeedback || s.repairs.history.Len() < probePacketCount || c.streamRate <= upgradeShare*c.getCapacity() || s.cursor.isWaitingForKeyframe {
+		return false
+	}
+	largest, ok := sender.PickRendition(s.stream, math.MaxInt)
+	return ok && largest != s.cursor.last.Track
+}
+
+// restartAfterOutage returns a viewer to the cached keyframe if its link was down for longer than
+// repairs reach back. It would otherwise stay frozen until the host's next keyframe.
+func (s *Sender) restartAfterOutage(now time.Duration) {
+	if !s.timeline.isFixed && s.congestion.getFeedbackSilence(now) > repairTimeout {
+		s.cursor.last, s.payloads, s.payloadIndex, s.repairs = nil, nil, 0, repairQueue{}
+		s.congestion.resetPath()
+	}
+}
+
+func (s *Sender) updateStreamRate() {
+	bitrate := 0
+	for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
+		bitrate = max(bitrate, s.stream.GetBitrate(track))
+	}
+	s.congestion.streamRate = float64(bitrate+s.stream.GetBitrate(media.AudioTrack)) / 8
+}
+
+// measureBurst returns the part of the current frame that should leave in one GSO send: all of it if
+// it fits the pacer's bucket. A keyframe waits for a full bucket and takes half, because it also builds
+// a queue at the link while it is paced above the capacity. byteCount is the allowance to wait for.
+func (s *Sender) measureBurst() (packetCount, byteCount int) {
+	burstSize := s.congestion.getBurstSize()
+	for _, payload := range s.payloads[s.payloadIndex:] {
+		if byteCount+len(payload) > burstSize {
+			return (packetCount + 1) / 2, burstSize
+		}
+		packetCount, byteCount = packetCount+1, byteCount+len(payload)
+	}
+	return packetCount, byteCount
+}
+
+// firstCopyDelay is when the first packet is repeated, because no gap would reveal its loss. A pion/webrtc
+// viewer never starts its track if it handles that RTX copy before the original.
+const firstCopyDelay = 200 * time.Millisecond
+
+func (s *Sender) writeVideoPacket(now time.Duration, writer transport.PacketWriter) {
+	header := transport.RTPHeader{Timestamp: s.videoTimestamp, Marker: s.payloadIndex == len(s.payloads)-1}
+	sequenceNumber := s.writePacket(now, writer, &s.video, header, s.payloads[s.payloadIndex])
+	s.statistics.NextSequenceNumber = sequenceNumber + 1
+	if s.cursor.isFirstFrame {
+		s.cursor.startTime = now
+	}
+	// Without RTX there is no repair: a resend would repeat an SRTP index.
+	if s.rtx.payloadType != 0 {
+		s.repairs.recordPacket(sequenceNumber, videoPacket{frame: s.cursor.last, lastSendTime: now, timestamp: s.videoTimestamp, payloadIndex: uint16(s.payloadIndex)})
+		if s.cursor.isFirstFrame && s.payloadIndex == 0 {
+			s.firstSequence, s.firstCopyTime = sequenceNumber, now+firstCopyDelay
+		} else if s.firstCopyTime != 0 && now >= s.firstCopyTime {
+			s.repairs.addRequest(now, 0, s.firstSequence)
+			s.firstCopyTime = 0
+		}
+	}
+	s.payloadIndex++
+}
+
+// writeRepairs returns when the next repair is due, and whether it waits for the pacer. If it waits
+// only for the repair budget, new video may pass it.
+func (s *Sender) writeRepairs(now time.Duration, writer transport.PacketWriter) (deadline time.Duration, isPacerLimited bool) {
+	for packet := s.repairs.peekRequest(now); packet != nil; packet = s.repairs.peekRequest(now) {
+		budgetRate := repairShare * min(max(float64(s.stream.GetBitrate(packet.frame.Track))/8, minReportRate), s.congestion.getCapacity())
+		s.repairs.budget.Advance(now, budgetRate)
+		if sendTime := s.repairs.budget.GetSendTime(udpio.MaxDatagramSize, repairBurstSize, budgetRate); sendTime > now+timerResolution {
+			return sendTime, false
+		}
+		if sendTime := s.congestion.getSendTime(udpio.MaxDatagramSize); sendTime > now+timerResolution {
+			return sendTime, true
+		}
+		payloads := packet.frame.RTPPayloads.GetPayloads(packet.frame, s.packetize)
+		payload, buffer := payloads[packet.payloadIndex], rtxBuffers.Get().(*[rtxHeaderSize + MaxHostPacketSize]byte)
+		binary.BigEndian.PutUint16(buffer[:], s.repairs.takeRequest(now, packet, len(payload)))
+		header := transport.RTPHeader{Timestamp: packet.timestamp, Marker: int(packet.payloadIndex) == len(payloads)-1}
+		s.writePacket(now, writer, &s.rtx, header, append(buffer[:rtxHeaderSize], payload...))
+		rtxBuffers.Put(buffer)
+		s.statistics.RepairCount++
+	}
+	return noDeadline, false
+}

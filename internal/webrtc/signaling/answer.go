@@ -1,0 +1,92 @@
+package signaling
+
+import (
+	"encoding/hex"
+	"slices"
+	"strings"
+
+	"github.com/liverelay/liverelay/internal/webrtc/rtpmedia"
+)
+
+// Negotiation is what a relay needs to know of an accepted offer.
+type Negotiation struct {
+	Remote Transport
+	// DTLSClient is true if the relay starts the DTLS handshake.
+	DTLSClient bool
+	Parameters rtpmedia.Parameters
+}
+
+// Offer is a client's accepted offer.
+type Offer struct {
+	Negotiation
+	protocol    Protocol
+	description *description
+}
+
+// ParseOffer validates an offer and selects its formats. The error is an UnsupportedError if the
+// offer is well-formed.
+func ParseOffer(text string, protocol Protocol) (*Offer, error) {
+	remote, err := parseDescription(text, protocol == WHIP)
+	if err != nil {
+		return nil, err
+	}
+	parameters := remote.parameters
+	extensions := &parameters.Extensions
+	hasTransportCC := extensions.TransportCC != 0 && (parameters.Video.TransportCC || parameters.Audio.TransportCC)
+	if hasTransportCC {
+		// One bandwidth estimator is enough, and a browser would run both.
+		parameters.Video.REMB, extensions.AbsSendTime = false, 0
+	} else {
+		parameters.Video.TransportCC, parameters.Audio.TransportCC, extensions.TransportCC = false, false, 0
+	}
+	if protocol == WHEP {
+		extensions.MID, extensions.RID, extensions.RepairedRID = 0, 0, 0 // The answer names the SSRCs.
+		assignSSRCs(&parameters, drawFirstSSRC())
+	} else {
+		extensions.PlayoutDelay = 0
+	}
+	// As the DTLS 1.3 client, a relay sends media one round trip sooner (journal/webrtc-handshake.md).
+	negotiation := Negotiation{Remote: remote.transport, DTLSClient: remote.setup == "actpass" || remote.setup == "passive", Parameters: parameters}
+	return &Offer{Negotiation: negotiation, protocol: protocol, description: remote}, nil
+}
+
+// BuildAnswer returns the answer of the relay that local describes.
+func (o *Offer) BuildAnswer(local Transport) string {
+	answer := localDescription{transport: local, parameters: o.Parameters, setup: "passive", profileLevelID: o.getProfileLevelID(), isSender: o.protocol == WHEP}
+	if o.DTLSClient {
+		answer.setup = "active"
+	}
+	isAccepted := func(s *section) bool { return s == o.description.video || s == o.description.audio }
+	var mids []string
+	for _, s := range o.description.sections {
+		if isAccepted(s) {
+			mids = append(mids, s.getValue("mid"))
+		}
+	}
+	answer.writeSession(mids)
+	answer.writeLine("a=ice-lite")
+	for _, s := range o.description.sections {
+		if isAccepted(s) {
+			offered := strings.Fields(strings.Join(s.getValues("extmap"), " "))
+			answer.writeTrack(s.MediaName.Media, func(uri string) bool { return slices.Contains(offered, uri) })
+			continue
+		}
+		answer.writeLine("m=%s 0 %s %s", s.MediaName.Media, strings.Join(s.MediaName.Protos, "/"), strings.Join(s.MediaName.Formats, " "))
+		answer.writeLine("c=IN IP4 0.0.0.0")
+		answer.writeLine("a=mid:%s", s.getValue("mid"))
+		answer.writeLine("a=inactive")
+	}
+	return answer.String()
+}
+
+func (o *Offer) getProfileLevelID() string {
+	if o.description.video != nil {
+		for _, f := range o.description.video.parseFormats() {
+			profile, err := hex.DecodeString(f.getParameter("profile-level-id"))
+			if f.payloadType == o.Parameters.Video.PayloadType && err == nil && len(profile) == 3 {
+				return hex.EncodeToString(profile)
+			}
+		}
+	}
+	return defaultProfileLevelID
+}

@@ -1,0 +1,141 @@
+package signaling
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/webrtc/peer"
+	"github.com/liverelay/liverelay/internal/webrtc/rtpmedia"
+)
+
+// requestTimeout limits each HTTP exchange of a client.
+const requestTimeout = 15 * time.Second
+
+// BuildEndpointURL returns the WHIP or WHEP endpoint of a show on a liverelay gateway.
+func BuildEndpointURL(gatewayURL, show string, protocol Protocol) string {
+	return strings.TrimRight(gatewayURL, "/") + "/v1/shows/" + url.PathEscape(show) + "/" + string(protocol)
+}
+
+// StatusError is an HTTP response whose status is not 2xx.
+type StatusError struct {
+	Status     int
+	Message    string
+	RetryAfter time.Duration // Zero if the header is absent.
+}
+
+func (e *StatusError) Error() string {
+	return fmt.Sprintf("HTTP %d %s: %.300q", e.Status, http.StatusText(e.Status), e.Message)
+}
+
+// ClientOptions describes the session that Connect creates.
+type ClientOptions struct {
+	Protocol Protocol
+	// URL is the endpoint on any WHIP or WHEP server.
+	URL string
+	// Token is the bearer token, or empty.
+	Token string
+	// HTTPClient is http.DefaultClient if nil.
+	HTTPClient *http.Client
+	// Certificate is generated if nil. Sessions may share one.
+	Certificate *tls.Certificate
+	// Parameters is the offer. Start from NewOfferParameters.
+	Parameters rtpmedia.Parameters
+}
+
+// Session is a client's WHIP or WHEP session.
+type Session struct {
+	// PeerConfig lacks only Endpoint and Wake for peer.New.
+	PeerConfig peer.Config
+	// Parameters is the result of the negotiation.
+	Parameters rtpmedia.Parameters
+	// URL is the session's resource, for PATCH and DELETE.
+	URL     string
+	options ClientOptions
+}
+
+// Connect posts an offer and parses the answer. A refusal wraps *StatusError.
+func Connect(ctx context.Context, options ClientOptions) (session *Session, err error) {
+	if options.Certificate == nil {
+		if options.Certificate, err = peer.GenerateCertificate(); err != nil {
+			return nil, err
+		}
+	}
+	local := Transport{Credentials: peer.GenerateCredentials(), Fingerprint: peer.GetFingerprint(options.Certificate)}
+	session = &Session{URL: options.URL, options: options}
+	response, body, err := session.sendRequest(ctx, http.MethodPost, http.Header{"Content-Type": {SDPMediaType}}, BuildOffer(options.Protocol, local, options.Parameters))
+	if err != nil {
+		return nil, err
+	}
+	location, err := response.Location()
+	if err != nil {
+		return nil, fmt.Errorf("%s response: %w", options.Protocol, err)
+	}
+	session.URL = location.String()
+	answer, err := parseAnswer(body, options.Protocol, options.Parameters)
+	if err != nil {
+		return nil, fmt.Errorf("%s answer: %w", options.Protocol, err)
+	}
+	session.Parameters = answer.parameters
+	session.PeerConfig = peer.Config{
+		Controlling: true, Local: local.Credentials, Remote: answer.transport.Credentials, RemoteCandidates: answer.candidates,
+		DTLSClient: answer.setup != "active", Certificate: options.Certificate, RemoteFingerprint: answer.transport.Fingerprint,
+		KeepDTLS: options.Protocol == WHIP,
+	}
+	return session, nil
+}
+
+// RestartICE signals an ICE restart and returns the arguments for peer.Peer.RestartICE.
+func (s *Session) RestartICE(ctx context.Context) (local, remote peer.Credentials, err error) {
+	local = peer.GenerateCredentials()
+	request := Fragment{mid: cmp.Or(s.Parameters.Audio.MID, s.Parameters.Video.MID)}.BuildRestart(Transport{Credentials: local})
+	_, body, err := s.sendRequest(ctx, http.MethodPatch, http.Header{"Content-Type": {FragmentMediaType}, "If-Match": {"*"}}, request)
+	if err != nil {
+		return local, remote, err
+	}
+	fragment, err := ParseFragment(body)
+	if err = cmp.Or(err, fragment.Credentials.Validate()); err != nil {
+		return local, remote, fmt.Errorf("response to the ICE restart: %w", err)
+	}
+	return local, fragment.Credentials, nil
+}
+
+// Delete ends the session.
+func (s *Session) Delete(ctx context.Context) error {
+	_, _, err := s.sendRequest(ctx, http.MethodDelete, http.Header{}, "")
+	return err
+}
+
+func (s *Session) sendRequest(ctx context.Context, method string, header http.Header, body string) (*http.Response, string, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, s.URL, strings.NewReader(body))
+	if err != nil {
+		return nil, "", err
+	}
+	request.Header = header
+	if s.options.Token != "" {
+		header.Set("Authorization", "Bearer "+s.options.Token)
+	}
+	response, err := cmp.Or(s.options.HTTPClient, http.DefaultClient).Do(request)
+	if err != nil {
+		return nil, "", err
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(io.LimitReader(response.Body, MaxSDPSize+1))
+	if err == nil && response.StatusCode/100 != 2 {
+		seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16)
+		err = &StatusError{response.StatusCode, strings.TrimSpace(string(content)), time.Duration(seconds) * time.Second}
+	}
+	if err != nil {
+		return nil, "", fmt.Errorf("%s %s: %w", method, request.URL.Redacted(), err)
+	}
+	return response, string(content), nil
+}

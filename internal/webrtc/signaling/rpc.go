@@ -1,0 +1,53 @@
+package signaling
+
+import (
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/webrtc/peer"
+)
+
+// The paths of a relay's handlers for gateways. A handler's error status is passed on to the client.
+const (
+	CreateSessionPath = "/v1/webrtc/create"
+	UpdateSessionPath = "/v1/webrtc/update"
+	DeleteSessionPath = "/v1/webrtc/delete"
+)
+
+// CreateSessionRequest starts a session whose token the gateway has verified. Its response is a SessionState.
+type CreateSessionRequest struct {
+	Protocol Protocol
+	Show     string
+	Identity auth.Identity
+	// Standby marks a WHIP feed that viewers get only while the show has no other.
+	Standby bool
+	Negotiation
+}
+
+// SessionState describes the relay's side of a session.
+type SessionState struct {
+	// Key names the session at its relay. It consists of letters and digits.
+	Key   string
+	Local Transport
+	// IsRestarted is true if an update has changed the ICE credentials.
+	IsRestarted bool
+}
+
+// FormatETag returns the entity tag of the ICE session in which the relay has the credentials local.
+func FormatETag(local peer.Credentials) string { return `"` + local.Ufrag + `"` }
+
+// SessionReference names a session and proves possession of the token that created it. It is the
+// request of DeleteSessionPath, whose response is empty.
+type SessionReference struct {
+	Protocol  Protocol
+	Show      string
+	Key       string
+	TokenHash [32]byte
+}
+
+// UpdateSessionRequest is a PATCH. Its response is a SessionState.
+type UpdateSessionRequest struct {
+	SessionReference
+	// ETag is the entity tag that must be current, or empty for any.
+	ETag string
+	// Credentials restart ICE, unless they are zero or the client's current ones.
+	Credentials peer.Credentials
+}

@@ -1,0 +1,166 @@
+package signaling
+
+import (
+	"errors"
+	"flag"
+	"net/netip"
+	"os"
+	"reflect"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pion/stun/v4"
+
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/access/auth/authtest"
+	"github.com/liverelay/liverelay/internal/webrtc/peer"
+)
+
+var shouldUpdate = flag.Bool("update", false, "rewrite the expected answers in testdata")
+
+var testTransport = Transport{
+	Credentials: peer.Credentials{Ufrag: "ufrag", Password: "0123456789abcdefghijklmn"},
+	Fingerprint: peer.FormatFingerprint([32]byte{0xab}),
+	Addresses:   []netip.AddrPort{netip.MustParseAddrPort("[2001:db8::1]:7000"), netip.MustParseAddrPort("192.0.2.1:7000")},
+}
+
+// Each name starts with its protocol.
+var offerNames = []string{"whip-ffmpeg", "whip-simulcast", "whep-profiles"}
+
+func requireNoError(tb testing.TB, err error) {
+	tb.Helper()
+	if err != nil {
+		tb.Fatal(err)
+	}
+}
+
+func readTestFile(tb testing.TB, name string) string {
+	text, err := os.ReadFile("testdata/" + name + ".sdp")
+	requireNoError(tb, err)
+	return string(text)
+}
+
+func TestAnswers(t *testing.T) {
+	for _, name := range offerNames {
+		text := readTestFile(t, name+".offer")
+		for _, variant := range []string{text, "\uFEFF" + strings.ReplaceAll(text, "\n", " \r\n\r\n")} {
+			offer, err := ParseOffer(variant, Protocol(name[:4]))
+			requireNoError(t, err)
+			assignSSRCs(&offer.Parameters, 100)
+			answer := regexp.MustCompile(`o=- \d+`).ReplaceAllString(strings.ReplaceAll(offer.BuildAnswer(testTransport), "\r", ""), "o=- 1")
+			if *shouldUpdate {
+				requireNoError(t, os.WriteFile("testdata/"+name+".answer.sdp", []byte(answer), 0o644))
+			}
+			if expected := readTestFile(t, name+".answer"); answer != expected {
+				t.Errorf("%s: answer:\n%s\nexpected:\n%s", name, answer, expected)
+			}
+		}
+	}
+}
+
+func TestInvalidOffers(t *testing.T) {
+	for _, test := range []struct {
+		old, new, expected string
+		isUnsupported      bool
+	}{
+		{"v=0", "hello", "malformed SDP", false},
+		{"a=ice-pwd:abc", "a=ice-pwd:", "ice-pwd has 19 characters", false},
+		{"a=fingerprint", "a=other", "no fingerprint", false},
+		{"sha-256", "sha-1", "is not a sha-256", false},
+		{"a=mid:1", "", "mid is", false},
+		{"s=-", "s=" + strings.Repeat("x", MaxSDPSize), "the limit is 65536", false},
+		{"m=audio", strings.Repeat("m=text 9 RTP/AVP 1\n", 16) + "m=audio", "18 media sections", false},
+		{"H264", "H265", "does not list H.264", true},
+		{"OPUS", "PCMA", "does not list Opus", true},
+		{"a=sendonly", "a=recvonly", "sendrecv or sendonly", true},
+		{"a=rid:2 send", "a=rid:2 send\na=rid:3 send\na=rid:4 send", "5 simulcast layers", true},
+	} {
+		_, err := ParseOffer(strings.ReplaceAll(readTestFile(t, "whip-simulcast.offer"), test.old, test.new), WHIP)
+		if _, isUnsupported := errors.AsType[UnsupportedError](err); err == nil || !strings.Contains(err.Error(), test.expected) || isUnsupported != test.isUnsupported {
+			t.Errorf("error = %#v, expected %q", err, test.expected)
+		}
+	}
+}
+
+func TestBothSidesAgreeOnParameters(t *testing.T) {
+	for _, protocol := range []Protocol{WHIP, WHEP} {
+		for _, tracks := range []struct{ hasAudio, hasVideo bool }{{true, true}, {true, false}, {false, true}} {
+			offered := NewOfferParameters()
+			offered.Audio.Enabled, offered.Video.Enabled = tracks.hasAudio, tracks.hasVideo
+			if tracks.hasVideo {
+				offered.ParameterSets = [][]byte{{0x67, 0x42}, {0x68}}
+			}
+			offer, err := ParseOffer(BuildOffer(protocol, testTransport, offered), protocol)
+			requireNoError(t, err)
+			answer, err := parseAnswer(offer.BuildAnswer(testTransport), protocol, offered)
+			requireNoError(t, err)
+			if !tracks.hasAudio {
+				offer.Parameters.Audio.SSRC = 0
+			} else if !tracks.hasVideo {
+				offer.Parameters.Video.SSRC = 0
+			}
+			if !reflect.DeepEqual(answer.parameters, offer.Parameters) || len(answer.candidates) != 4 {
+				t.Errorf("%s %+v: client has %+v and %v, relay has %+v", protocol, tracks, answer.parameters, answer.candidates, offer.Parameters)
+			}
+		}
+	}
+}
+
+func TestDeferredRequest(t *testing.T) {
+	keyring, relay, expiry := authtest.New(t).Keyring, peer.FormatFingerprint([32]byte{1}), time.Unix(2_000_000_000, 0)
+	offer, err := ParseOffer(BuildOffer(WHEP, testTransport, NewOfferParameters()), WHEP)
+	requireNoError(t, err)
+	identity := auth.Identity{TokenHash: [32]byte{1}, SubjectHash: [16]byte{2}, TokenIDHash: [16]byte{3}, IssuedAt: 4}
+	request := CreateSessionRequest{Protocol: WHEP, Show: strings.Repeat("s", 40), Identity: identity, Negotiation: offer.Negotiation}
+	request.Parameters.Audio.MID, request.Parameters.Video.MID = "", "" // A viewer's packets carry no MID.
+	local, err := SealDeferredRequest(keyring, relay, request, expiry)
+	requireNoError(t, errors.Join(err, local.Validate()))
+	buildCheck := func(ufrag, password string) *peer.Check {
+		return peer.ParseCheck(stun.MustBuild(stun.BindingRequest, stun.NewUsername(ufrag+":ufrag"), stun.NewShortTermIntegrity(password)).Raw)
+	}
+	valid := buildCheck(local.Ufrag, local.Password)
+	if opened, expected := OpenDeferredRequest(keyring, relay, valid), (&DeferredRequest{request, local, expiry}); !reflect.DeepEqual(opened, expected) {
+		t.Errorf("opened %+v, expected %+v", opened, expected)
+	}
+	if OpenDeferredRequest(keyring, relay, buildCheck(local.Ufrag, "other")) != nil ||
+		OpenDeferredRequest(keyring, testTransport.Fingerprint, valid) != nil || OpenDeferredRequest(authtest.New(t).Keyring, relay, valid) != nil {
+		t.Error("the request opened with another password, relay process or deployment")
+	}
+	for index := range local.Ufrag {
+		if changed := local.Ufrag[:index] + "A" + local.Ufrag[index+1:]; changed != local.Ufrag && OpenDeferredRequest(keyring, relay, buildCheck(changed, local.Password)) != nil {
+			t.Errorf("the request opened with a change at index %d", index)
+		}
+	}
+	request.Show += "s"
+	if _, err := SealDeferredRequest(keyring, relay, request, expiry); err == nil {
+		t.Error("a request that exceeds the ufrag was sealed")
+	}
+}
+
+func FuzzParseOffer(f *testing.F) {
+	for _, name := range offerNames {
+		f.Add(readTestFile(f, name+".offer"))
+		f.Add(readTestFile(f, name+".answer"))
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		for _, protocol := range []Protocol{WHIP, WHEP} {
+			if offer, err := ParseOffer(text, protocol); err == nil {
+				_, err = parseAnswer(offer.BuildAnswer(testTransport), protocol, offer.Parameters)
+				requireNoError(t, err)
+			}
+		}
+	})
+}
+
+func FuzzParseFragment(f *testing.F) {
+	f.Add(Fragment{}.BuildRestart(testTransport))
+	f.Fuzz(func(t *testing.T, text string) {
+		if fragment, err := ParseFragment(text); err == nil {
+			if reply, err := ParseFragment(fragment.BuildRestart(testTransport)); err != nil || reply.Credentials != testTransport.Credentials {
+				t.Errorf("reply = %+v, %v", reply, err)
+			}
+		}
+	})
+}
