@@ -13,6 +13,20 @@ import (
 	"sync/atomic"
 )
 
+// KeyPurpose selects one of the keys that derive from the region's secret.
+type KeyPurpose int
+
+// The purposes.
+const (
+	PurposeGossip KeyPurpose = iota
+	PurposeAddressProof
+)
+
+var keyLabels = [...]string{
+	PurposeGossip:       "liverelay gossip v1",
+	PurposeAddressProof: "liverelay address proof v1",
+}
+
 // Keyring holds a region's keys and follows their rotation. It is safe for concurrent use, and
 // readers take no lock. Returned slices are shared and must not be modified.
 type Keyring struct {
@@ -29,7 +43,7 @@ type keySnapshot struct {
 	roots       *x509.CertPool
 	rootKeys    [][]byte
 	nodeKeys    [][]byte
-	gossipKeys  [][]byte
+	derivedKeys [len(keyLabels)][][]byte
 	ticketKeys  []ticketKey
 	// connectedPeers is the set of DER certificates that have passed verification on an established connection.
 	connectedPeers sync.Map
@@ -122,7 +136,9 @@ func newKeySnapshot(keys *RegionKeys) (*keySnapshot, error) {
 			return nil, err
 		}
 		snapshot.ticketKeys = append(snapshot.ticketKeys, ticketKey)
-		snapshot.gossipKeys = append(snapshot.gossipKeys, computeHMAC(secret, []byte("liverelay gossip v1")))
+		for purpose, label := range keyLabels {
+			snapshot.derivedKeys[purpose] = append(snapshot.derivedKeys[purpose], computeHMAC(secret, []byte(label)))
+		}
 	}
 	return snapshot, nil
 }
@@ -166,7 +182,12 @@ func (k *Keyring) GetCertificate() *tls.Certificate { return k.snapshot.Load().c
 func (k *Keyring) GetRootKeys() [][]byte { return k.snapshot.Load().rootKeys }
 
 // GetGossipKeys returns the accepted 32-byte gossip keys. The first is the encryption key.
-func (k *Keyring) GetGossipKeys() [][]byte { return k.snapshot.Load().gossipKeys }
+func (k *Keyring) GetGossipKeys() [][]byte { return k.DerivedKeys(PurposeGossip) }
+
+// DerivedKeys returns the region's accepted 32-byte keys for purpose. The first is the current key.
+func (k *Keyring) DerivedKeys(purpose KeyPurpose) [][]byte {
+	return k.snapshot.Load().derivedKeys[purpose]
+}
 
 // SignNodeMessage returns a tag that any node of the deployment can verify.
 func (k *Keyring) SignNodeMessage(message []byte) [16]byte {

@@ -1,0 +1,124 @@
+package addressproof
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/access/auth/authtest"
+)
+
+var (
+	startTime    = time.Unix(1_800_000_000, 0)
+	firstAddress = netip.MustParseAddr("192.0.2.1")
+	otherAddress = netip.MustParseAddr("192.0.2.2")
+)
+
+func TestProofNamesOneNetworkForItsLifetime(t *testing.T) {
+	keyring := authtest.New(t).Keyring
+	for _, test := range []struct {
+		issued, source string
+		age            time.Duration
+		expected       Result
+	}{
+		{"192.0.2.1", "192.0.2.1", Lifetime, ResultMatch},
+		{"192.0.2.1", "::ffff:192.0.2.1", -maxClockSkew, ResultMatch},
+		{"192.0.2.1", "192.0.2.2", 0, ResultMismatch},
+		{"::ffff:192.0.2.1", "::ffff:192.0.2.2", 0, ResultMismatch},
+		{"2001:db8:0:1::1", "2001:db8:0:1:ffff::2", 0, ResultMatch},
+		{"2001:db8:0:1::1", "2001:db8:0:2::1", 0, ResultMismatch},
+		{"192.0.2.1", "192.0.2.1", Lifetime + time.Second, ResultExpired},
+		{"192.0.2.1", "192.0.2.1", -maxClockSkew - time.Second, ResultExpired},
+	} {
+		proof := Issue(keyring, netip.MustParseAddr(test.issued), startTime)
+		result := Verify(keyring, proof, netip.MustParseAddr(test.source), startTime.Add(test.age))
+		if result != test.expected {
+			t.Errorf("%+v: result = %s", test, result)
+		}
+	}
+}
+
+func TestDamagedOrForeignProofDoesNotMatch(t *testing.T) {
+	deployment := authtest.New(t)
+	proof := Issue(deployment.Keyring, firstAddress, startTime)
+	if result := Verify(deployment.GetKeyring("other"), proof, firstAddress, startTime); result != ResultMismatch {
+		t.Errorf("result in another region = %s, expected a mismatch", result)
+	}
+	for bit := range Size * 8 {
+		damaged := proof
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if Verify(deployment.Keyring, damaged, firstAddress, startTime) == ResultMatch {
+			t.Errorf("the proof matches with bit %d flipped", bit)
+		}
+	}
+}
+
+func borrowAll(ledger *Ledger, now time.Time, source netip.Addr) (loanCount int) {
+	for loanCount <= maxLoans && ledger.Lend(now, source) != nil {
+		loanCount++
+	}
+	return loanCount
+}
+
+func TestSpoofedSourceGetsTwoLoansAMinute(t *testing.T) {
+	var ledger Ledger
+	var loanTimes []time.Duration
+	for elapsed := time.Duration(0); elapsed < 10*time.Minute; elapsed += 100 * time.Millisecond {
+		if ledger.Lend(startTime.Add(elapsed), firstAddress) != nil {
+			loanTimes = append(loanTimes, elapsed)
+		}
+	}
+	if len(loanTimes) < 18 {
+		t.Fatalf("loan times = %v, expected the penalties to end", loanTimes)
+	}
+	for index := 2; index < len(loanTimes); index++ {
+		if loanTimes[index]-loanTimes[index-2] < time.Minute {
+			t.Fatalf("loan times = %v, expected at most 2 in any minute", loanTimes)
+		}
+	}
+}
+
+func TestValidationsRaiseTheLimitButNotTheUnvalidatedRate(t *testing.T) {
+	var ledger Ledger
+	for range 18 {
+		ledger.RecordValidation(startTime, firstAddress, ledger.Lend(startTime, firstAddress))
+	}
+	for _, step := range []struct {
+		elapsed       time.Duration
+		expectedCount int
+	}{{0, 20}, {10 * time.Minute, 0}, {10*time.Minute + LoanTimeout, 2}} {
+		if count := borrowAll(&ledger, startTime.Add(step.elapsed), firstAddress); count != step.expectedCount {
+			t.Errorf("%d loans after %v, expected %d", count, step.elapsed, step.expectedCount)
+		}
+	}
+}
+
+func TestValidationFromAnotherNetworkSettlesNoLoan(t *testing.T) {
+	var ledger Ledger
+	ledger.RecordValidation(startTime, otherAddress, ledger.Lend(startTime, firstAddress))
+	if _, unvalidatedCount := ledger.CountLoans(startTime.Add(LoanTimeout)); unvalidatedCount != 1 {
+		t.Errorf("unvalidatedCount = %d, expected 1", unvalidatedCount)
+	}
+}
+
+func TestLedgerBoundsItsLoansAndForgetsIdleNetworks(t *testing.T) {
+	var ledger Ledger
+	for range 2 * maxLoansPerNetwork {
+		ledger.RecordValidation(startTime, firstAddress, nil)
+	}
+	total := borrowAll(&ledger, startTime, firstAddress)
+	if total != maxLoansPerNetwork {
+		t.Errorf("one network has %d loans, expected %d", total, maxLoansPerNetwork)
+	}
+	source := netip.MustParseAddr("10.0.0.0")
+	for range maxNetworks + 1 {
+		source = source.Next()
+		total += borrowAll(&ledger, startTime, source)
+	}
+	if total != maxLoans || len(ledger.accounts) != maxNetworks {
+		t.Errorf("%d loans and %d accounts, expected %d and %d", total, len(ledger.accounts), maxLoans, maxNetworks)
+	}
+	if outstandingCount, _ := ledger.CountLoans(startTime.Add(time.Hour)); outstandingCount+len(ledger.accounts) != 0 {
+		t.Errorf("%d loans and %d accounts after an hour, expected none", outstandingCount, len(ledger.accounts))
+	}
+}
