@@ -5,6 +5,7 @@ node:
   region: eu
   ip: 10.0.0.1 # Per host: its address in the private network.
   key_file: region-eu.key # From `liverelay keys generate`.
+  state_directory: /var/lib/liverelay # The relay's and gateway's copies of the revocations.
 
 tokens:
   public_key_file: token.pub

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -189,6 +191,7 @@ func TestRestartedRelayEnforcesRevocationsWithoutQuorum(t *testing.T) {
 	// Without any running node that has the revocations, nobody is admitted.
 	for _, node := range cluster.Nodes {
 		node.Kill()
+		requireNoError(t, os.RemoveAll(filepath.Join(node.Directory, "revocations-"+node.Name)))
 	}
 	requireNoError(t, errors.Join(relay.Start(), cluster.GetNode("gateway-1").Start()))
 	waitForMetricRange(t, cluster.GetNode("gateway-1"), "liverelay_members", 2, 2)

@@ -7,10 +7,12 @@ spec:
   ports: [{name: https, port: 443, targetPort: https}]
 ---
 apiVersion: apps/v1
-kind: Deployment
+kind: StatefulSet
 metadata: {name: gateway}
 spec:
+  serviceName: gateway
   replicas: 2
+  podManagementPolicy: Parallel
   selector: {matchLabels: {app: liverelay-gateway}}
   template:
     metadata: {labels: {app: liverelay-gateway}}
@@ -23,5 +25,14 @@ spec:
             - {name: https, containerPort: 8443}
           lifecycle: {preStop: {sleep: {seconds: 5}}} # Lets the load balancer remove the pod before SIGTERM.
           resources: {requests: {cpu: 500m, memory: 256Mi}}
-          volumeMounts: [{name: tls, mountPath: /etc/liverelay/tls}]
-      volumes: [{name: tls, secret: {secretName: liverelay-tls}}]
+          volumeMounts:
+            - {name: tls, mountPath: /etc/liverelay/tls}
+            - {name: state, mountPath: /var/lib/liverelay}
+      volumes:
+        - {name: tls, secret: {secretName: liverelay-tls}}
+  # The copy of the revocations, from which new relay pods start while the stores are down.
+  volumeClaimTemplates:
+    - metadata: {name: state}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: {requests: {storage: 1Gi}}

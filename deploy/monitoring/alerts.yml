@@ -25,6 +25,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} gets no store quorum within the deadline."
+      - alert: LiverelayRevocationsNotSaved
+        expr: liverelay_revocations_saved == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to node.state_directory, and would need another node to restart."
       - alert: LiverelayRegionNearCapacity
         expr: sum by (region) (liverelay_viewers) / sum by (region) (liverelay_viewer_capacity * liverelay_ready) > 0.8
         for: 5m

@@ -14,8 +14,10 @@ func (n *node) openRevocations() (err error) {
 		RPCClient: n.rpcClient, Logger: n.logger,
 	}
 	if n.role == config.RoleStore {
+		options.IsStore = true
 		options.Directory = filepath.Join(n.config.Store.Directory, "revocations")
 	} else {
+		options.Directory = filepath.Join(n.config.Node.StateDirectory, "revocations-"+n.config.Node.Name)
 		options.ListMemberAddresses = n.listMemberAddresses
 	}
 	if n.revocations, err = revocation.Open(options); err != nil {
@@ -23,6 +25,8 @@ func (n *node) openRevocations() (err error) {
 	}
 	n.revocations.RegisterHandlers(n.rpcMux)
 	n.addGauge("liverelay_revocations", "Revocations that this node holds.", func() float64 { return float64(n.revocations.GetEntryCount()) })
+	n.addGauge("liverelay_revocations_saved", "1 if this node keeps its revocations on disk.",
+		func() float64 { return countTrue(n.revocations.IsSaved()) })
 	return nil
 }
 

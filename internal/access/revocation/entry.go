@@ -1,8 +1,8 @@
 // Package revocation replicates the set of revoked tokens, subjects and shows to every node.
 //
-// Entries only accumulate until they expire, so lists merge in any order and need no leader. The
-// store nodes keep them on disk. Every node long-polls its region's stores, and the stores also
-// long-poll nodes of the other regions.
+// Entries only accumulate until they expire, so lists merge in any order and need no leader. Every
+// node keeps them on disk and long-polls its region's stores, and the stores also long-poll nodes of the
+// other regions. Relays and gateways without a store quorum copy each other and the other regions.
 package revocation
 
 import (

@@ -3,7 +3,8 @@ package revocation
 import (
 	"cmp"
 	"crypto/rand"
-	"errors"
+	"crypto/sha256"
+	"encoding/binary"
 	"log/slog"
 	"slices"
 	"sync"
@@ -19,13 +20,15 @@ const MaxEntryCount = 1_000_000
 
 // Options configures a List.
 type Options struct {
-	// Directory is set on store nodes, and holds the revocation log.
+	// IsStore is false on relays and gateways, which this package calls members.
+	IsStore bool
+	// Directory holds the revocation log. A member also runs if it is unusable.
 	Directory string
 	// StoreAddresses are the node RPC addresses of the region's stores, the local one included.
 	StoreAddresses []string
-	// PeerRegions maps each other region to the node RPC addresses of a few of its nodes. Only stores use it.
+	// PeerRegions maps each other region to the node RPC addresses of a few of its nodes.
 	PeerRegions map[string][]string
-	// ListMemberAddresses returns the node RPC addresses of the other live relays and gateways. It is nil on stores.
+	// ListMemberAddresses returns the node RPC addresses of the other live members. It is nil on stores.
 	ListMemberAddresses func() []string
 	RPCClient           *rpc.Client
 	Logger              *slog.Logger
@@ -39,9 +42,13 @@ type List struct {
 	// merged maps each entryKey to an Entry with the key's highest RevokedAt and Expiry.
 	merged         sync.Map
 	isSynchronized atomic.Bool
+	stores         sourceTable // The stores whose latest poll succeeded.
+	file           *logFile    // nil on a member without a usable directory.
+	copy           memberCopy
 
-	mutex        sync.Mutex
-	file         *logFile
+	mutex sync.Mutex
+	// digest is the XOR of the digests of the entries in merged, so equal sets have equal digests.
+	digest       uint64
 	log          []sequencedEntry
 	lastSequence uint64
 	// appended is closed and replaced when log grows.
@@ -54,21 +61,24 @@ type sequencedEntry struct {
 	sequence uint64
 }
 
-// Open returns a List, with the entries in options.Directory if that is set. Call Run next.
+// Open returns a List with the entries in options.Directory. Call Run next.
 func Open(options Options) (*List, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if options.ListMemberAddresses == nil {
+		options.ListMemberAddresses = func() []string { return nil }
+	}
 	l := &List{options: options, instance: rand.Text(), appended: make(chan struct{})}
-	if options.Directory == "" {
-		return l, nil
-	}
 	file, entries, err := openLogFile(options.Directory, options.Logger)
-	if err != nil {
+	switch {
+	case err == nil:
+		l.file = file
+	case options.IsStore:
 		return nil, err
+	default:
+		options.Logger.Error(notSavedMessage, "error", err)
 	}
-	if err := l.addEntries(entries); err != nil {
-		return nil, err
-	}
-	l.file = file
+	l.mergeEntries(entries)
+	l.copy.savedSequence = l.lastSequence
 	return l, nil
 }
 
@@ -118,21 +128,32 @@ func (l *List) addEntries(entries []Entry) error {
 		if err := entry.validate(); err != nil {
 			return err
 		}
-		if known, found := l.findEntry(entry.getKey()); !found || entry.RevokedAt > known.RevokedAt || entry.Expiry > known.Expiry {
+		known, found := l.findEntry(entry.getKey())
+		if !found || entry.RevokedAt > known.RevokedAt || entry.Expiry > known.Expiry {
 			added = append(added, entry)
 		}
 	}
 	if len(added) == 0 {
 		return nil
 	}
-	if l.file != nil {
+	if l.options.IsStore {
 		if err := l.file.appendEntries(added); err != nil {
 			return err
 		}
 	}
-	for _, entry := range added {
-		known, _ := l.findEntry(entry.getKey())
-		entry.RevokedAt, entry.Expiry = max(entry.RevokedAt, known.RevokedAt), max(entry.Expiry, known.Expiry)
+	l.mergeEntries(added)
+	return nil
+}
+
+// mergeEntries requires mutex.
+func (l *List) mergeEntries(entries []Entry) {
+	for _, entry := range entries {
+		if known, found := l.findEntry(entry.getKey()); found {
+			entry.RevokedAt = max(entry.RevokedAt, known.RevokedAt)
+			entry.Expiry = max(entry.Expiry, known.Expiry)
+			l.digest ^= known.computeDigest()
+		}
+		l.digest ^= entry.computeDigest()
 		l.merged.Store(entry.getKey(), entry)
 		l.lastSequence++
 		l.log = append(l.log, sequencedEntry{entry, l.lastSequence})
@@ -142,26 +163,44 @@ func (l *List) addEntries(entries []Entry) error {
 	for _, notify := range l.subscribers {
 		notify()
 	}
-	return nil
+}
+
+func (e Entry) computeDigest() uint64 {
+	content := append([]byte(e.Kind), e.Hash...)
+	content = binary.BigEndian.AppendUint64(content, uint64(e.RevokedAt))
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(content, uint64(e.Expiry)))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+// sliceLog returns the entries after sequence. It requires mutex.
+func (l *List) sliceLog(sequence uint64) []sequencedEntry {
+	start, _ := slices.BinarySearchFunc(l.log, sequence+1, func(entry sequencedEntry, sequence uint64) int {
+		return cmp.Compare(entry.sequence, sequence)
+	})
+	return l.log[start:]
 }
 
 // expiryMargin keeps entries past their expiry, so that a clock that is up to this far ahead drops none early.
 const expiryMargin = 24 * time.Hour
 
-func (l *List) removeExpired(now time.Time) error {
+func (l *List) removeExpired(now time.Time) (err error) {
+	limit := now.Add(-expiryMargin).Unix()
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	limit, previousCount := now.Add(-expiryMargin).Unix(), len(l.log)
+	previousCount := len(l.log)
 	l.log = slices.DeleteFunc(l.log, func(entry sequencedEntry) bool {
-		if known, _ := l.findEntry(entry.getKey()); known.Expiry < limit {
+		if known, found := l.findEntry(entry.getKey()); found && known.Expiry < limit {
 			l.merged.Delete(entry.getKey())
+			l.digest ^= known.computeDigest()
 		}
 		return entry.Expiry < limit
 	})
-	if l.file == nil || len(l.log) == previousCount {
-		return nil
+	hasShrunk := len(l.log) < previousCount
+	if hasShrunk && l.options.IsStore {
+		err = l.file.replaceEntries(stripSequences(l.log))
 	}
-	return l.file.replaceEntries(stripSequences(l.log))
+	l.mutex.Unlock()
+	l.saveCopy(hasShrunk)
+	return err
 }
 
 func stripSequences(log []sequencedEntry) []Entry {
@@ -171,6 +210,3 @@ func stripSequences(log []sequencedEntry) []Entry {
 	}
 	return entries
 }
-
-// ErrFull is the error of Revoke at MaxEntryCount.
-var ErrFull = errors.New("revocation list has reached its limit of 1,000,000 entries")

@@ -78,21 +78,21 @@ func (n *testNode) waitUntilSynchronized(t *testing.T) {
 	}
 }
 
-// newRegion returns three stores and a relay, all stopped.
+// newRegion returns three stores and a relay without a disk, all stopped.
 func newRegion(t *testing.T, keyring *auth.Keyring) (nodes []*testNode) {
 	client := rpc.NewClient(keyring.GetClientTLSConfig())
 	t.Cleanup(client.Close)
 	for range 4 {
 		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 		requireNoError(t, err)
-		n := &testNode{address: listener.Addr().String(), options: Options{RPCClient: client, Directory: t.TempDir()}}
+		n := &testNode{address: listener.Addr().String(), options: Options{IsStore: true, RPCClient: client, Directory: t.TempDir()}}
 		n.mux.Store(http.NewServeMux())
 		server := rpc.NewServer(keyring.GetServerTLSConfig(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { n.mux.Load().ServeHTTP(w, r) }))
 		go func() { _ = server.ServeTLS(listener, "", "") }()
 		t.Cleanup(func() { _ = server.Close() })
 		nodes = append(nodes, n)
 	}
-	nodes[3].options.Directory = ""
+	nodes[3].options = Options{RPCClient: client}
 	for _, n := range nodes {
 		n.options.StoreAddresses = []string{nodes[0].address, nodes[1].address, nodes[2].address}
 	}
@@ -206,7 +206,7 @@ func TestSubjectAndShowCoverOnlyEarlierTokens(t *testing.T) {
 }
 
 func TestExpiredEntriesLeaveMemoryAndDisk(t *testing.T) {
-	options := Options{Directory: t.TempDir()}
+	options := Options{IsStore: true, Directory: t.TempDir()}
 	list := openList(t, options)
 	expiredIdentity, expired := makeToken("expired")
 	currentIdentity, current := makeToken("current")
@@ -221,7 +221,7 @@ func TestExpiredEntriesLeaveMemoryAndDisk(t *testing.T) {
 }
 
 func TestEntryIsInvisibleUntilDurable(t *testing.T) {
-	options := Options{Directory: t.TempDir()}
+	options := Options{IsStore: true, Directory: t.TempDir()}
 	list := openList(t, options)
 	requireNoError(t, os.Remove(list.file.path))
 	if identity, entry := makeToken("token"); list.addEntries([]Entry{entry}) == nil || list.IsRevoked(identity) {
@@ -238,7 +238,7 @@ func FuzzTornLog(f *testing.F) {
 	f.Add([]byte("\n{\"kind\":\"tok"))
 	f.Add(make([]byte, 40))
 	f.Fuzz(func(t *testing.T, tail []byte) {
-		options := Options{Directory: t.TempDir()}
+		options := Options{IsStore: true, Directory: t.TempDir()}
 		earlierIdentity, earlier := makeToken("earlier")
 		laterIdentity, later := makeToken("later")
 		content := append(appendLines([]byte(logHeader), []Entry{earlier}), tail...)

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 
 	"github.com/liverelay/liverelay/internal/support/fileio"
 )
@@ -16,39 +17,72 @@ import (
 const (
 	logFileName = "revocations.log"
 	logHeader   = "liverelay revocations 1"
+	// incompleteFileName exists from the creation or repair of the log until the list is next synchronized.
+	incompleteFileName = "incomplete"
 )
+
+var anyVersionHeader = regexp.MustCompile(`^liverelay revocations \d+$`)
 
 // logFile is a header line and one JSON entry per line. Each write starts and ends with a line break,
 // so that a torn write damages no entry before or after it.
-type logFile struct{ path string }
+type logFile struct {
+	path, incompletePath string
+	// wasComplete means that the log, when opened, was undamaged and came from a synchronized list.
+	wasComplete bool
+}
 
+// openLogFile creates a missing log, and rewrites a damaged one with its readable entries.
 func openLogFile(directory string, logger *slog.Logger) (*logFile, []Entry, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, nil, err
 	}
-	file := &logFile{filepath.Join(directory, logFileName)}
+	file := &logFile{
+		path:           filepath.Join(directory, logFileName),
+		incompletePath: filepath.Join(directory, incompleteFileName),
+	}
 	content, err := os.ReadFile(file.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return file, nil, file.replaceEntries(nil)
-	} else if err != nil {
+	isMissing := errors.Is(err, fs.ErrNotExist)
+	if err != nil && !isMissing {
 		return nil, nil, err
 	}
-	header, body, _ := bytes.Cut(content, []byte("\n"))
-	if string(bytes.TrimSpace(header)) != logHeader {
-		return nil, nil, fmt.Errorf("%s starts with %.40q, expected %q", file.path, header, logHeader)
+	entries, isIntact, err := parseLog(content)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", file.path, err)
 	}
-	var entries []Entry
+	if isIntact {
+		_, err := os.Stat(file.incompletePath)
+		file.wasComplete = errors.Is(err, fs.ErrNotExist)
+		return file, entries, nil
+	}
+	if !isMissing {
+		logger.Warn("revocation log is damaged; recovering from other nodes", "path", file.path, "kept", len(entries))
+	}
+	if err := fileio.WriteAtomically(file.incompletePath, nil, 0o600); err != nil {
+		return nil, nil, err
+	}
+	return file, entries, file.replaceEntries(entries)
+}
+
+// parseLog returns the readable entries. It fails only for another version of the format.
+func parseLog(content []byte) (entries []Entry, isIntact bool, err error) {
+	header, body, _ := bytes.Cut(content, []byte("\n"))
+	header = bytes.TrimSpace(header)
+	isIntact = string(header) == logHeader
+	if !isIntact && anyVersionHeader.Match(header) {
+		return nil, false, fmt.Errorf("header is %.40q, expected %q", header, logHeader)
+	}
 	for line := range bytes.FieldsFuncSeq(body, func(c rune) bool { return c == '\n' || c == '\r' }) {
 		var entry Entry
-		if err := errors.Join(json.Unmarshal(line, &entry), entry.validate()); err != nil {
-			// It was never acknowledged, or it is on another store too.
-			logger.Warn("skipped a damaged revocation entry", "path", file.path, "error", err)
+		if json.Unmarshal(line, &entry) != nil || entry.validate() != nil {
+			isIntact = false
 			continue
 		}
 		entries = append(entries, entry)
 	}
-	return file, entries, nil
+	return entries, isIntact, nil
 }
+
+func (f *logFile) markComplete() error { return os.RemoveAll(f.incompletePath) }
 
 func (f *logFile) appendEntries(entries []Entry) error {
 	file, err := os.OpenFile(f.path, os.O_WRONLY|os.O_APPEND, 0)

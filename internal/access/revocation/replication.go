@@ -1,10 +1,8 @@
 package revocation
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -20,13 +18,11 @@ const (
 	pollDuration  = 5 * time.Second
 	callTimeout   = 3 * time.Second
 	minRetryDelay = 50 * time.Millisecond
-	maxRetryDelay = time.Second
+	// maxRetryDelay is well below coldStartDelay, so that a store that starts meanwhile is copied in time.
+	maxRetryDelay = 500 * time.Millisecond
 	// maxPageSize is the most entries in one response: about 1 MB.
 	maxPageSize = 10_000
 )
-
-// ErrNoQuorum means that fewer than a majority of the stores confirmed an entry. It may still spread.
-var ErrNoQuorum = errors.New("revocation is not stored on a majority of the region's stores")
 
 // cursor is a position in one process's log. A cursor of another instance means the start.
 type cursor struct {
@@ -34,83 +30,42 @@ type cursor struct {
 	Sequence uint64 `json:"sequence"`
 }
 
+type pollRequest struct {
+	cursor
+	// Digest is the caller's List.digest. A node with the same one has no entry to send.
+	Digest uint64 `json:"digest"`
+	// IsImmediate asks for a response even without news.
+	IsImmediate bool `json:"is_immediate"`
+}
+
 type page struct {
 	Entries []Entry `json:"entries"`
 	Next    cursor  `json:"next"`
-	// IsLast means that Next is the end of the log. IsSynchronized is the state of the sender.
-	IsLast         bool `json:"is_last"`
-	IsSynchronized bool `json:"is_synchronized"`
+	// IsLast means that Next is the end of the log.
+	IsLast bool `json:"is_last"`
+	sourceState
 }
 
 // RegisterHandlers serves the list to other nodes on the node RPC server.
 func (l *List) RegisterHandlers(mux *http.ServeMux) {
 	rpc.Handle(mux, pollPath, l.handlePoll)
-	if l.file != nil {
-		rpc.Handle(mux, addPath, func(_ context.Context, entry Entry) (struct{}, error) {
-			return struct{}{}, l.addEntries([]Entry{entry})
-		})
-	}
-}
-
-func (l *List) getQuorum() int { return len(l.options.StoreAddresses)/2 + 1 }
-
-// Revoke returns once entry is durable on a majority of the region's stores and is in the local list.
-// Repeating it is harmless.
-func (l *List) Revoke(ctx context.Context, entry Entry) error {
-	if err := entry.validate(); err != nil {
-		return err
-	}
-	if l.GetEntryCount() >= MaxEntryCount {
-		return ErrFull
-	}
-	// A store can acknowledge, lose its disk and recover before the other store of the quorum has the entry.
-	// The second round replaces that copy. A store that loses its disk later recovers the first round's other copy.
-	for range 2 {
-		if err := l.writeToQuorum(ctx, entry); err != nil {
-			return err
-		}
-	}
-	return l.addEntries([]Entry{entry})
-}
-
-func (l *List) writeToQuorum(ctx context.Context, entry Entry) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	results := make(chan error, len(l.options.StoreAddresses))
-	for _, address := range l.options.StoreAddresses {
-		go func() {
-			_, err := rpc.Call[Entry, struct{}](ctx, l.options.RPCClient, address, addPath, entry)
-			results <- err
-		}()
-	}
-	failure, confirmedCount := ErrNoQuorum, 0
-	for range l.options.StoreAddresses {
-		if err := <-results; err != nil {
-			failure = fmt.Errorf("%w; %w", failure, err)
-		} else if confirmedCount++; confirmedCount == l.getQuorum() {
-			return nil
-		}
-	}
-	return failure
+	rpc.Handle(mux, addPath, l.handleAdd)
 }
 
 // Run follows the other nodes' lists until ctx ends.
 func (l *List) Run(ctx context.Context) {
-	var followers sync.WaitGroup
-	defer followers.Wait()
-	var progress storeProgress
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	for _, address := range l.options.StoreAddresses {
-		followers.Go(func() { l.followStore(ctx, address, &progress) })
+		tasks.Go(func() { l.followStore(ctx, address) })
 	}
-	if l.options.ListMemberAddresses != nil {
-		followers.Go(func() { l.synchronizeWithoutQuorum(ctx, &progress) })
-	}
-	if l.file != nil {
-		for _, addresses := range l.options.PeerRegions {
-			for _, address := range addresses {
-				followers.Go(func() { l.followNode(ctx, address, func(page) {}) })
-			}
+	if l.options.IsStore {
+		for _, address := range l.listPeerAddresses() {
+			tasks.Go(func() { l.followNode(ctx, address, func(page, error) {}) })
 		}
+	} else {
+		tasks.Go(func() { l.followMembers(ctx) })
+		tasks.Go(func() { l.saveCopyContinuously(ctx) })
 	}
 	for ctx.Err() == nil {
 		if err := l.removeExpired(time.Now()); err != nil {
@@ -120,10 +75,16 @@ func (l *List) Run(ctx context.Context) {
 	}
 }
 
-func (l *List) followNode(ctx context.Context, address string, onCaughtUp func(last page)) {
+func (l *List) listPeerAddresses() []string {
+	return slices.Concat(slices.Collect(maps.Values(l.options.PeerRegions))...)
+}
+
+// followNode copies a node's entries as they appear, and passes the result of each poll to onResult.
+func (l *List) followNode(ctx context.Context, address string, onResult func(page, error)) {
 	var position cursor
 	for retryDelay := minRetryDelay; ctx.Err() == nil; {
-		response, err := l.copyPage(ctx, address, position, pollDuration+callTimeout)
+		response, err := l.copyPage(ctx, address, pollRequest{cursor: position}, pollDuration+callTimeout)
+		onResult(response, err)
 		if err != nil {
 			// One warning per outage, after the retries that a start-up race needs.
 			if retryDelay < maxRetryDelay && 2*retryDelay >= maxRetryDelay {
@@ -133,17 +94,18 @@ func (l *List) followNode(ctx context.Context, address string, onCaughtUp func(l
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 			continue
 		}
-		position, retryDelay = response.Next, minRetryDelay
-		if response.IsLast {
-			onCaughtUp(response)
-		}
+		position = response.Next
+		retryDelay = minRetryDelay
 	}
 }
 
-func (l *List) copyPage(ctx context.Context, address string, position cursor, timeout time.Duration) (page, error) {
+func (l *List) copyPage(ctx context.Context, address string, request pollRequest, timeout time.Duration) (page, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err := rpc.Call[cursor, page](ctx, l.options.RPCClient, address, pollPath, position)
+	l.mutex.Lock()
+	request.Digest = l.digest
+	l.mutex.Unlock()
+	response, err := rpc.Call[pollRequest, page](ctx, l.options.RPCClient, address, pollPath, request)
 	if err != nil {
 		return response, err
 	}
@@ -157,12 +119,12 @@ func waitForDuration(ctx context.Context, duration time.Duration) {
 	}
 }
 
-func (l *List) handlePoll(ctx context.Context, position cursor) (page, error) {
-	response, appended := l.readPage(position)
-	if response.Next == position {
+func (l *List) handlePoll(ctx context.Context, request pollRequest) (page, error) {
+	response, appended := l.readPage(request)
+	if response.Next == request.cursor && !request.IsImmediate {
 		select {
 		case <-appended:
-			response, _ = l.readPage(position)
+			response, _ = l.readPage(request)
 		case <-ctx.Done():
 		case <-time.After(pollDuration):
 		}
@@ -170,18 +132,22 @@ func (l *List) handlePoll(ctx context.Context, position cursor) (page, error) {
 	return response, nil
 }
 
-func (l *List) readPage(position cursor) (response page, appended <-chan struct{}) {
-	if position.Instance != l.instance {
-		position = cursor{Instance: l.instance}
+func (l *List) readPage(request pollRequest) (response page, appended <-chan struct{}) {
+	if request.Instance != l.instance {
+		request.Sequence = 0
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	start, _ := slices.BinarySearchFunc(l.log, position.Sequence+1, func(entry sequencedEntry, sequence uint64) int {
-		return cmp.Compare(entry.sequence, sequence)
-	})
-	entries := l.log[start:min(len(l.log), start+maxPageSize)]
-	if len(entries) > 0 {
-		position.Sequence = entries[len(entries)-1].sequence
+	response = page{Next: cursor{l.instance, l.lastSequence}, IsLast: true, sourceState: l.sourceState()}
+	if request.Digest == l.digest {
+		return response, l.appended
 	}
-	return page{stripSequences(entries), position, start+len(entries) == len(l.log), l.IsSynchronized()}, l.appended
+	entries := l.sliceLog(request.Sequence)
+	if len(entries) > maxPageSize {
+		entries = entries[:maxPageSize]
+		response.Next.Sequence = entries[maxPageSize-1].sequence
+		response.IsLast = false
+	}
+	response.Entries = stripSequences(entries)
+	return response, l.appended
 }

@@ -4,81 +4,184 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
+// Without a store quorum, a relay or gateway copies the lists of other members and regions in rounds.
 const (
-	// fallbackDelay is how long a starting node waits for a store quorum before each round of copies.
+	// fallbackDelay is the time between the rounds of a starting node. Each asks every source, because
+	// any subset may have been down or cut off when an entry was confirmed.
 	fallbackDelay = 250 * time.Millisecond
-	// A round copies the lists of fallbackSourceCount members, because any one may have been cut off.
-	fallbackSourceCount = 4
-	fallbackCallTimeout = time.Second
+	// coldStartDelay lets nodes that start together join gossip and merge their copies before any relies on
+	// a copy. With a host's reconnection and a keyframe, video must return within 5 s.
+	coldStartDelay = 1500 * time.Millisecond
+	// A synchronized node asks repairSourceCount random sources every repairInterval, so an entry
+	// reaches 400 relays in about five rounds.
+	repairInterval    = time.Second
+	repairSourceCount = 4
+	// maxConcurrentCopies bounds the pages in memory to about 32 MB.
+	maxConcurrentCopies = 32
+	// memberCallTimeout allows the three round trips of a first call to another region.
+	memberCallTimeout = time.Second
 	// warningRoundCount rounds take at least 10 s, so an ordinary start logs no warning.
 	warningRoundCount = 40
 )
 
 // ErrNotSynchronized tells the operator of a relay or gateway what to do while IsSynchronized is false.
-var ErrNotSynchronized = errors.New("fetching revocations: start all three replicas in store.rpc_addresses; give one that has lost its disk an empty store.directory")
+var ErrNotSynchronized = errors.New("fetching revocations: this node has no copy and reaches no node with one; " +
+	"start the replicas in store.rpc_addresses, and give one that has lost its disk an empty store.directory")
 
-// IsSynchronized reports whether the list holds the revocations from before this process started: those
-// of all of the region's stores, of a majority that are themselves synchronized or, on a relay or gateway
-// without either, of any synchronized node. Until then IsRevoked and IsShowEnded can miss entries. It needs Run.
+// IsSynchronized reports whether the list holds the revocations from before this process started. Until then
+// IsRevoked and IsShowEnded can miss entries. It needs Run, and becomes true on the first of these:
 //
-// A store cannot tell whether its disk is old, so after every start it must copy all other stores.
+//  1. The node has copied all stores, or a majority that are themselves synchronized. A store has only this
+//     rule, because it cannot tell whether its disk is old.
+//  2. It has asked all members and other regions, and has copied a synchronized node.
+//  3. It has asked them after coldStartDelay, and has the complete log of a member, which may be its own,
+//     or those of a majority of the stores.
 func (l *List) IsSynchronized() bool { return l.isSynchronized.Load() }
 
-// storeProgress counts the stores whose whole list has been copied, and those of them that were synchronized.
-type storeProgress struct{ copiedCount, synchronizedCount atomic.Int64 }
-
-func (l *List) followStore(ctx context.Context, address string, progress *storeProgress) {
-	countCopied := sync.OnceFunc(func() { progress.copiedCount.Add(1) })
-	countSynchronized := sync.OnceFunc(func() { progress.synchronizedCount.Add(1) })
-	l.followNode(ctx, address, func(last page) {
-		if countCopied(); last.IsSynchronized {
-			countSynchronized()
+func (l *List) markSynchronized() {
+	if l.IsSynchronized() {
+		return
+	}
+	l.saveCopy(false)
+	if l.IsSaved() {
+		if err := l.file.markComplete(); err != nil {
+			l.options.Logger.Error("revocation log stays marked as incomplete", "error", err)
 		}
-		if int(progress.copiedCount.Load()) == len(l.options.StoreAddresses) || int(progress.synchronizedCount.Load()) >= l.getQuorum() {
-			l.isSynchronized.Store(true)
+	}
+	l.isSynchronized.Store(true)
+}
+
+// sourceState is what a node reports about its own list.
+type sourceState struct {
+	IsSynchronized bool `json:"is_synchronized"`
+	// HasCompleteLog means that the node started from the log of a synchronized list.
+	HasCompleteLog bool `json:"has_complete_log"`
+}
+
+func (l *List) sourceState() sourceState {
+	return sourceState{IsSynchronized: l.IsSynchronized(), HasCompleteLog: l.file != nil && l.file.wasComplete}
+}
+
+// sourceTable holds the state of each node whose whole list has been copied, by address.
+type sourceTable struct{ states sync.Map }
+
+type sourceCounts struct{ copied, synchronized, completeLog int }
+
+func (t *sourceTable) countSources() (counts sourceCounts) {
+	for _, value := range t.states.Range {
+		state := value.(sourceState)
+		counts.copied++
+		if state.IsSynchronized {
+			counts.synchronized++
+		}
+		if state.HasCompleteLog {
+			counts.completeLog++
+		}
+	}
+	return counts
+}
+
+// hasStoreQuorum reports whether the stores that the node follows now hold every confirmed entry.
+func (l *List) hasStoreQuorum() bool {
+	stores := l.stores.countSources()
+	return stores.copied == len(l.options.StoreAddresses) || stores.synchronized >= l.quorumSize()
+}
+
+func (l *List) followStore(ctx context.Context, address string) {
+	l.followNode(ctx, address, func(response page, err error) {
+		if err != nil {
+			l.stores.states.Delete(address)
+		} else if response.IsLast {
+			l.stores.states.Store(address, response.sourceState)
+		}
+		if l.hasStoreQuorum() {
+			l.markSynchronized()
 		}
 	})
 }
 
-// synchronizeWithoutQuorum returns once the list is synchronized.
-func (l *List) synchronizeWithoutQuorum(ctx context.Context, progress *storeProgress) {
-	var hasSynchronizedMember atomic.Bool
-	for round := 1; ; round++ {
-		if waitForDuration(ctx, fallbackDelay); ctx.Err() != nil || l.IsSynchronized() {
-			return
+// followMembers synchronizes the list and keeps it current whenever the node has no store quorum.
+func (l *List) followMembers(ctx context.Context) {
+	var positions map[string]*cursor
+	var members sourceTable
+	startTime := time.Now()
+	for round := 1; ctx.Err() == nil; round++ {
+		if l.IsSynchronized() {
+			waitForDuration(ctx, repairInterval)
+		} else {
+			waitForDuration(ctx, fallbackDelay)
 		}
-		if round%warningRoundCount == 0 {
-			l.options.Logger.Warn("viewers and hosts are refused until the revocations are known", "error", ErrNotSynchronized)
+		if l.hasStoreQuorum() {
+			continue
 		}
-		addresses := l.options.ListMemberAddresses()
-		var copies sync.WaitGroup
-		for _, index := range rand.Perm(len(addresses))[:min(len(addresses), fallbackSourceCount)] {
-			copies.Go(func() {
-				if l.copyList(ctx, addresses[index]) {
-					hasSynchronizedMember.Store(true)
-				}
-			})
-		}
-		copies.Wait()
-		if (hasSynchronizedMember.Load() || progress.synchronizedCount.Load() > 0) && !l.isSynchronized.Swap(true) {
-			l.options.Logger.Warn("no store quorum has answered: copied the revocations of running nodes", "count", l.GetEntryCount())
+		canUseLogs := time.Since(startTime) >= coldStartDelay
+		members.states.Clear()
+		positions = l.copyMembers(ctx, positions, &members)
+		switch {
+		case l.IsSynchronized():
+		case l.hasFallbackSource(members.countSources(), canUseLogs):
+			l.markSynchronized()
+			l.options.Logger.Warn("no store quorum: using the revocations of the reachable nodes", "count", l.GetEntryCount())
+		case round%warningRoundCount == 0:
+			l.options.Logger.Warn("viewers and hosts are refused", "error", ErrNotSynchronized)
 		}
 	}
 }
 
-// copyList reports whether it has added all entries of a synchronized node.
-func (l *List) copyList(ctx context.Context, address string) bool {
-	var position cursor
-	for {
-		response, err := l.copyPage(ctx, address, position, fallbackCallTimeout)
-		if err != nil || response.IsLast {
-			return err == nil && response.IsSynchronized
+// hasFallbackSource applies rules 2 and 3 of IsSynchronized.
+func (l *List) hasFallbackSource(members sourceCounts, canUseLogs bool) bool {
+	stores := l.stores.countSources()
+	hasLog := l.sourceState().HasCompleteLog || members.completeLog > 0 || stores.completeLog >= l.quorumSize()
+	return members.synchronized+stores.synchronized > 0 || canUseLogs && hasLog
+}
+
+// copyMembers runs one round from the previous positions, and returns those of the current sources.
+func (l *List) copyMembers(ctx context.Context, previous map[string]*cursor, copied *sourceTable) map[string]*cursor {
+	addresses := slices.Concat(l.options.ListMemberAddresses(), l.listPeerAddresses())
+	rand.Shuffle(len(addresses), func(a, b int) { addresses[a], addresses[b] = addresses[b], addresses[a] })
+	positions := make(map[string]*cursor, len(addresses))
+	var copies errgroup.Group
+	copies.SetLimit(maxConcurrentCopies)
+	for index, address := range addresses {
+		position := new(cursor)
+		if previous[address] != nil {
+			*position = *previous[address]
 		}
-		position = response.Next
+		positions[address] = position
+		if index >= repairSourceCount && l.IsSynchronized() {
+			continue
+		}
+		copies.Go(func() error {
+			state, err := l.copyList(ctx, address, position)
+			if err == nil {
+				copied.states.Store(address, state)
+			}
+			return err
+		})
+	}
+	if err := copies.Wait(); err != nil {
+		l.options.Logger.Debug("cannot copy the revocations of a node", "error", err)
+	}
+	return positions
+}
+
+// copyList adds a node's entries after position, and advances position.
+func (l *List) copyList(ctx context.Context, address string, position *cursor) (sourceState, error) {
+	for {
+		response, err := l.copyPage(ctx, address, pollRequest{cursor: *position, IsImmediate: true}, memberCallTimeout)
+		if err != nil {
+			return sourceState{}, err
+		}
+		*position = response.Next
+		if response.IsLast {
+			return response.sourceState, nil
+		}
 	}
 }

@@ -39,6 +39,8 @@ type Node struct {
 	// IP is the default host of every address that other nodes use.
 	IP      Address `yaml:"ip"`
 	KeyFile string  `yaml:"key_file"`
+	// StateDirectory holds a relay's or gateway's copy of the revocations. Nodes may share it.
+	StateDirectory string `yaml:"state_directory,omitempty"`
 }
 
 // Log configures the log on standard error.

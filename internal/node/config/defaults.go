@@ -1,10 +1,13 @@
 package config
 
 import (
+	"cmp"
 	"net"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"strconv"
+	"strings"
 )
 
 const (
@@ -50,4 +53,15 @@ func (c *Config) applyDefaults(role Role) {
 			}
 		}
 	}
+}
+
+// deriveStateDirectory returns the default of node.state_directory: the unit's StateDirectory under systemd,
+// else the parent of store.directory, else the directory of the configuration file or of the key file.
+func (c *Config) deriveStateDirectory(configPath string, environment []string) string {
+	for _, variable := range environment {
+		if directories, found := strings.CutPrefix(variable, "STATE_DIRECTORY="); found && directories != "" {
+			return filepath.SplitList(directories)[0]
+		}
+	}
+	return filepath.Dir(filepath.Clean(cmp.Or(c.Store.Directory, configPath, c.Node.KeyFile)))
 }

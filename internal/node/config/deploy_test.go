@@ -69,7 +69,8 @@ func TestEveryKeyIsDocumented(t *testing.T) {
 		}
 		sectionName, _, _ := strings.Cut(section.Tag.Get("yaml"), ",")
 		for field := range sectionType.Fields() {
-			if key := sectionName + "." + field.Tag.Get("yaml"); !strings.Contains(strings.ReplaceAll(manual, "[]", ""), "`"+key+"`") {
+			fieldName, _, _ := strings.Cut(field.Tag.Get("yaml"), ",")
+			if key := sectionName + "." + fieldName; !strings.Contains(strings.ReplaceAll(manual, "[]", ""), "`"+key+"`") {
 				t.Errorf("docs/configuration.md does not mention %s", key)
 			}
 		}

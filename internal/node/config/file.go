@@ -32,6 +32,9 @@ func Load(path string, role Role, environment []string) (*Config, error) {
 		return nil, err
 	}
 	config.applyDefaults(role)
+	if config.Node.StateDirectory == "" {
+		config.Node.StateDirectory = config.deriveStateDirectory(path, environment)
+	}
 	if err := config.validate(role); err != nil {
 		return nil, fmt.Errorf("invalid configuration for role %s:\n%w", role, err)
 	}
@@ -64,7 +67,7 @@ func decodeInteger(target *int, source []byte) (err error) {
 
 func (c *Config) resolvePaths(directory string) {
 	paths := []*string{
-		&c.Node.KeyFile, &c.Tokens.PublicKeyFile, &c.Admin.TokenFile,
+		&c.Node.KeyFile, &c.Node.StateDirectory, &c.Tokens.PublicKeyFile, &c.Admin.TokenFile,
 		&c.Gateway.TLSCertificateFile, &c.Gateway.TLSKeyFile, &c.Store.Directory,
 	}
 	if c.Testing != nil {

@@ -1,0 +1,69 @@
+package revocation
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// saveRetryDelay is the time between attempts to rewrite a copy after a disk error.
+const saveRetryDelay = 5 * time.Second
+
+// memberCopy is the state of the log on a relay or gateway. Unlike a store, such a node enforces an
+// entry before it is durable, so that a full or slow disk delays no revocation.
+type memberCopy struct {
+	mutex         sync.Mutex // Taken before List.mutex.
+	savedSequence uint64
+	hasFailed     atomic.Bool
+}
+
+// IsSaved reports whether the node keeps its list on disk. If not, it needs another node after a restart.
+func (l *List) IsSaved() bool { return l.file != nil && !l.copy.hasFailed.Load() }
+
+// saveCopy appends a member's unsaved entries to its log or, with mustRewrite, replaces the log.
+func (l *List) saveCopy(mustRewrite bool) {
+	if l.options.IsStore || l.file == nil {
+		return
+	}
+	l.copy.mutex.Lock()
+	defer l.copy.mutex.Unlock()
+	var err error
+	if mustRewrite || l.copy.hasFailed.Load() {
+		var entries []Entry
+		entries, l.copy.savedSequence = l.readUnsaved(0)
+		err = l.file.replaceEntries(entries)
+	} else if entries, sequence := l.readUnsaved(l.copy.savedSequence); len(entries) > 0 {
+		l.copy.savedSequence = sequence
+		err = l.file.appendEntries(entries)
+	}
+	hadFailed := l.copy.hasFailed.Swap(err != nil)
+	if err != nil && !hadFailed {
+		l.options.Logger.Error(notSavedMessage, "error", err)
+	}
+}
+
+const notSavedMessage = "cannot keep a copy of the revocations: set node.state_directory to a writable directory"
+
+func (l *List) readUnsaved(savedSequence uint64) (entries []Entry, lastSequence uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return stripSequences(l.sliceLog(savedSequence)), l.lastSequence
+}
+
+func (l *List) saveCopyContinuously(ctx context.Context) {
+	for ctx.Err() == nil {
+		l.mutex.Lock()
+		appended := l.appended
+		l.mutex.Unlock()
+		l.saveCopy(false)
+		if l.copy.hasFailed.Load() {
+			waitForDuration(ctx, saveRetryDelay)
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-appended:
+		}
+	}
+}
