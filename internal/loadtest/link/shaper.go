@@ -28,6 +28,7 @@ const (
 	DropBufferFull
 	DropOverMTU
 	DropUDPBlocked
+	DropBottleneckFull
 )
 
 const (
@@ -55,6 +56,13 @@ type Parameters struct {
 	DownKbps, UpKbps float64
 	// LossPercent, DuplicatePercent and ReorderPercent apply per packet, each way.
 	LossPercent, DuplicatePercent, ReorderPercent float64
+	// LossBurstPackets is the mean length of a run of losses, in a Gilbert model with the same LossPercent.
+	// 0 makes losses independent.
+	LossBurstPackets float64
+	// RateWalk varies DownKbps.
+	RateWalk RateWalk
+	// Cell, if set, is a queue that downlink packets share with other links before they enter this one's.
+	Cell *Bottleneck
 	// BufferBytes is the size of each direction's drop-tail queue. 0 is unlimited.
 	BufferBytes int
 	// WakeDelay holds the link's first packet, and the first one after IdleTimeout.
@@ -94,6 +102,8 @@ type queue struct {
 	bytesPerNanosecond float64
 	busyUntil          time.Duration
 	lastDeliveryTime   time.Duration
+	rateWalk           walkProcess
+	isLatestLost       bool
 }
 
 // NewShaper returns an idle link.
@@ -113,6 +123,7 @@ func NewShaper(now time.Time, parameters Parameters, seed uint64) *Shaper {
 	s.burst.start(parameters.Burst, seeds)
 	s.stall.start(parameters.Stall, seeds)
 	s.dip.start(parameters.Dip, seeds)
+	s.queues[Downlink].rateWalk.start(parameters.RateWalk, seeds)
 	return s
 }
 
@@ -155,7 +166,15 @@ func (s *Shaper) scheduleIPPacket(now time.Duration, direction Direction, size i
 	s.dip.discardBefore(now)
 
 	q := &s.queues[direction]
+	q.rateWalk.discardBefore(now)
 	serviceTime := max(now, s.wakeTime)
+	if cell := s.parameters.Cell; cell != nil && direction == Downlink {
+		departureTime, isAccepted := cell.SchedulePacket(s.origin.Add(now), size)
+		if !isAccepted {
+			return 0, DropBottleneckFull
+		}
+		serviceTime = max(serviceTime, departureTime.Sub(s.origin))
+	}
 	if limit := s.parameters.BufferBytes; limit > 0 && s.countQueuedBytes(q, serviceTime)+float64(size) > float64(limit) {
 		return 0, DropBufferFull
 	}
@@ -163,12 +182,27 @@ func (s *Shaper) scheduleIPPacket(now time.Duration, direction Direction, size i
 	if inBurst, _ := s.burst.getState(q.busyUntil); inBurst {
 		return 0, DropBurst
 	}
-	if drawPercent(&q.random, s.parameters.LossPercent) {
+	q.isLatestLost = drawPercent(&q.random, s.getLossPercent(q.isLatestLost))
+	if q.isLatestLost {
 		return 0, DropRandomLoss
 	}
 	jitter := time.Duration(drawUniform(&q.random) * float64(s.parameters.Jitter))
 	q.lastDeliveryTime = max(q.lastDeliveryTime, q.busyUntil+s.parameters.RTT/2+jitter)
 	return q.lastDeliveryTime, NotDropped
+}
+
+// getLossPercent returns the chance that a packet is lost, given the fate of the previous one. A run of losses
+// ends with probability 1/LossBurstPackets, and runs start as often as they end.
+func (s *Shaper) getLossPercent(isPreviousLost bool) float64 {
+	percent, runLength := s.parameters.LossPercent, s.parameters.LossBurstPackets
+	switch {
+	case runLength == 0 || percent >= 100:
+		return percent
+	case isPreviousLost:
+		return 100 - 100/runLength
+	default:
+		return 100 / runLength * percent / (100 - percent)
+	}
 }
 
 // getRate returns the queue's rate at a time in bytes per nanosecond, and when the rate next changes.
@@ -177,12 +211,13 @@ func (s *Shaper) getRate(q *queue, at time.Duration) (float64, time.Duration) {
 	if stalled {
 		return 0, stallChangeTime
 	}
-	rate := q.bytesPerNanosecond
+	walkFactor, walkChangeTime := q.rateWalk.getFactor(at)
+	rate := q.bytesPerNanosecond * walkFactor
 	inDip, dipChangeTime := s.dip.getState(at)
 	if inDip {
 		rate *= s.parameters.Dip.Factor
 	}
-	return rate, min(stallChangeTime, dipChangeTime)
+	return rate, min(stallChangeTime, dipChangeTime, walkChangeTime)
 }
 
 // countQueuedBytes integrates the rate up to busyUntil, which equals the backlog because the queue

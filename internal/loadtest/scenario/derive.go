@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 )
@@ -74,9 +75,9 @@ func GetZipfWeights(count int, exponent float64) []float64 {
 // IsGated reports whether the link counts in criteria that do not name it.
 func (l *Link) IsGated() bool { return l.Gated == nil || *l.Gated }
 
-// DrawParameters draws one viewer's link from the class.
+// DrawParameters draws one viewer's link from the class. The caller assigns its Cell.
 func (l *Link) DrawParameters(random *rand.Rand) link.Parameters {
-	return link.Parameters{
+	parameters := link.Parameters{
 		RTT:              l.RTTMs.DrawMilliseconds(random),
 		Jitter:           l.JitterMs.DrawMilliseconds(random),
 		DownKbps:         l.DownKbps.Draw(random),
@@ -92,7 +93,18 @@ func (l *Link) DrawParameters(random *rand.Rand) link.Parameters {
 		MTU:              l.MTU,
 		IPv6:             l.IPv6,
 		BlockUDP:         l.UDP != nil && !*l.UDP,
+		RateWalk:         link.RateWalk(l.RateWalk),
 	}
+	// An omitted field takes no draw, so a seed gives the same viewers as in versions without the field.
+	if !l.LossBurstPackets.IsZero() {
+		parameters.LossBurstPackets = l.LossBurstPackets.Draw(random)
+	}
+	return parameters
+}
+
+// DrawBottleneck draws one group's queue, which counts its load from origin.
+func (c Cell) DrawBottleneck(origin time.Time, random *rand.Rand) *link.Bottleneck {
+	return link.NewBottleneck(origin, c.Kbps.Draw(random), int(c.BufferKB.Draw(random)*1000))
 }
 
 // Draw draws the factor, which then holds for all events.

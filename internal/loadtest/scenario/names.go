@@ -15,27 +15,28 @@ const (
 
 // The values of Fault.Kind.
 const (
-	RelayKill       = "relay_kill"
-	RelayStop       = "relay_stop"
-	RelayPause      = "relay_pause"
-	RelayCPULimit   = "relay_cpu_limit"
-	RelayPartition  = "relay_partition"
-	ClockStep       = "clock_step"
-	StoreKill       = "store_kill"
-	StorePartition  = "store_partition"
-	StoreSlowDisk   = "store_slow_disk"
-	Tunnel          = "tunnel"
-	CGNATReset      = "cgnat_reset"
-	HostReconnect   = "host_reconnect"
-	Raid            = "raid"
-	BackboneDegrade = "backbone_degrade"
-	BackboneCut     = "backbone_cut"
-	GatewayKill     = "gateway_kill"
-	RegionKill      = "region_kill"
-	RelayAdd        = "relay_add"
-	RelayDrain      = "relay_drain"
-	RollingRestart  = "rolling_restart"
-	KeyRotation     = "key_rotation"
+	RelayKill        = "relay_kill"
+	RelayStop        = "relay_stop"
+	RelayPause       = "relay_pause"
+	RelayCPULimit    = "relay_cpu_limit"
+	RelayPartition   = "relay_partition"
+	RelayEgressLimit = "relay_egress_limit"
+	ClockStep        = "clock_step"
+	StoreKill        = "store_kill"
+	StorePartition   = "store_partition"
+	StoreSlowDisk    = "store_slow_disk"
+	Tunnel           = "tunnel"
+	CGNATReset       = "cgnat_reset"
+	HostReconnect    = "host_reconnect"
+	Raid             = "raid"
+	BackboneDegrade  = "backbone_degrade"
+	BackboneCut      = "backbone_cut"
+	GatewayKill      = "gateway_kill"
+	RegionKill       = "region_kill"
+	RelayAdd         = "relay_add"
+	RelayDrain       = "relay_drain"
+	RollingRestart   = "rolling_restart"
+	KeyRotation      = "key_rotation"
 )
 
 // HostStart is the Filter.Cause of a show that starts late.
@@ -74,6 +75,7 @@ const (
 	FirstContactOneRelay = "one_relay"
 	DropsFromViewers     = "from_viewers"
 	DropsStore           = "store"
+	DropsNodes           = "nodes"
 	DiskEmpty            = "empty"
 	DiskSyncedOnly       = "synced_only"
 	BasisBrief           = "brief"
@@ -88,7 +90,9 @@ const (
 var (
 	ChurnKinds = []string{SwitchNetwork, NATRebind, Outage, UplinkOutage, Flap, LostReply, AppSuspend}
 	// RelayFaultKinds are the faults that have a Target.
-	RelayFaultKinds = []string{RelayKill, RelayStop, RelayPause, RelayCPULimit, RelayPartition, ClockStep, RelayDrain}
+	RelayFaultKinds = []string{
+		RelayKill, RelayStop, RelayPause, RelayCPULimit, RelayPartition, RelayEgressLimit, ClockStep, RelayDrain,
+	}
 	// StoreFaultKinds are the faults that have Replicas.
 	StoreFaultKinds = []string{StoreKill, StorePartition, StoreSlowDisk}
 	// ClientFaultKinds are the faults that act only on viewers and hosts.
@@ -113,5 +117,7 @@ var (
 		"admitted_pct", "refusal_without_retry_after", "slot_use_pct", "retry_peak_ratio", "owner_disrupted",
 		"stale_send_ms", "needless_resumes_per_viewer_hour", "egress_ratio", "idle_feed_pct",
 		"redirected_pct", "redirected_twice_pct", "load_ratio", "region_copies",
+		"settled_ms", "resettled_ms", "glitched_pct", "impaired_seconds_pct", "stall_ms_per_min",
+		"audio_damage_ms_per_min", "video_kbps", "bottleneck_load_ratio",
 	}
 )

@@ -44,6 +44,8 @@ type Scale struct {
 	PinnedViewers  int       `toml:"pinned_viewers" json:"pinned_viewers"`
 	RelayCores     int       `toml:"relay_cores" json:"relay_cores"`
 	SpareRelays    int       `toml:"spare_relays" json:"spare_relays"`
+	// WarmUpS of zero stands for WarmUp.
+	WarmUpS float64 `toml:"warm_up_s" json:"warm_up_s,omitzero"`
 }
 
 // Config holds the node settings that a scenario depends on. Zero keeps a setting's default.
@@ -66,6 +68,8 @@ type Audience struct {
 	ImpatientShare        float64   `toml:"impatient_share"`
 	ImpatientRetapMs      Range     `toml:"impatient_retap_ms"`
 	AbandonHandshakeShare float64   `toml:"abandon_handshake_share"`
+	NoPassShare           float64   `toml:"no_pass_share"`
+	PrepareShare          float64   `toml:"prepare_share"`
 }
 
 // Network describes everything between the access links and the nodes.
@@ -79,6 +83,8 @@ type Network struct {
 	CGNATZipf         float64 `toml:"cgnat_zipf"`
 	ChurnHotViewers   float64 `toml:"churn_hot_viewers"`
 	ChurnHotEvents    float64 `toml:"churn_hot_events"`
+	// AddressMismatchShare of the taps have a pass that names another IP than the relay sees.
+	AddressMismatchShare float64 `toml:"address_mismatch_share"`
 }
 
 // Encoder describes the hosts of the shows in ShowRanks.
@@ -98,6 +104,15 @@ type Encoder struct {
 	UplinkRTTMs   Range    `toml:"uplink_rtt_ms"`
 	UplinkLossPct Range    `toml:"uplink_loss_pct"`
 	Standby       bool     `toml:"standby"`
+	AudioKbps     Range    `toml:"audio_kbps"`
+	// Renditions lists the simulcast layers below the one that Kbps and KeyframeKB describe.
+	Renditions []Rendition `toml:"renditions"`
+}
+
+// Rendition is one simulcast layer.
+type Rendition struct {
+	Kbps       Range `toml:"kbps"`
+	KeyframeKB Range `toml:"keyframe_kb"`
 }
 
 // Events is a Poisson process of intervals.
@@ -128,6 +143,23 @@ type Link struct {
 	IPv6       bool    `toml:"ipv6"`
 	UDP        *bool   `toml:"udp"`
 	Gated      *bool   `toml:"gated"`
+
+	LossBurstPackets Range    `toml:"loss_burst_packets"`
+	RateWalk         RateWalk `toml:"rate_walk"`
+	Cell             Cell     `toml:"cell"`
+}
+
+// RateWalk is a link.RateWalk of the downlink.
+type RateWalk struct {
+	Sigma       float64 `toml:"sigma"`
+	Correlation float64 `toml:"correlation"`
+}
+
+// Cell is a downlink that each group of up to Viewers viewers shares. The zero value is no cell.
+type Cell struct {
+	Viewers  int   `toml:"viewers"`
+	Kbps     Range `toml:"kbps"`
+	BufferKB Range `toml:"buffer_kb"`
 }
 
 // Arrival is a Poisson process of taps.
@@ -183,6 +215,7 @@ type Fault struct {
 	RelayShare            float64      `toml:"relay_share"`
 	IntervalS             float64      `toml:"interval_s"`
 	Phase                 string       `toml:"phase"`
+	NewAddressShare       float64      `toml:"new_address_share"`
 }
 
 // BadInput is one kind of request or packet that the system must reject or ignore.

@@ -16,6 +16,8 @@ const (
 	shareTolerance = 0.011
 	// maxNumber keeps every field in seconds within time.Duration.
 	maxNumber = 1e9
+	// maxRateSigma is a factor of 20 in the rate per standard deviation.
+	maxRateSigma = 3
 )
 
 // validator collects every error of a file, so that one run reports all of them.
@@ -107,8 +109,10 @@ func (v *validator) checkBounds(path string, number float64) {
 	switch field := path[strings.LastIndexByte(path, '.')+1:]; {
 	case field == "by_s" || field == "starts_at_s":
 		low = -maxNumber
-	case strings.Contains(field, "share") || strings.HasPrefix(field, "churn_hot_"):
+	case strings.Contains(field, "share") || strings.HasPrefix(field, "churn_hot_") || field == "correlation":
 		high = 1
+	case field == "sigma":
+		high = maxRateSigma
 	case strings.HasSuffix(field, "_pct"):
 		high = 100
 	}
@@ -156,6 +160,17 @@ func (v *validator) checkEncoder(path string, encoder Encoder) {
 	v.require(encoder.GOPS[0] > 0, "%s.gop_s = %v, expected a positive number", path, encoder.GOPS[0])
 	v.require(encoder.PacketBytes >= minPacketBytes, "%s.packet_bytes = %d, expected at least %d", path, encoder.PacketBytes, minPacketBytes)
 	v.checkEvents(path+".surge", encoder.Surge)
+	// RFC 6716, section 2.1.1, gives the bitrates of Opus.
+	const minAudioKbps, maxAudioKbps = 6, 510
+	audioKbps := encoder.AudioKbps
+	v.require(audioKbps.IsZero() || audioKbps[0] >= minAudioKbps && audioKbps[1] <= maxAudioKbps,
+		"%s.audio_kbps = %v, expected %d to %d", path, audioKbps, minAudioKbps, maxAudioKbps)
+	higherKbps := encoder.Kbps[0]
+	for index, rendition := range encoder.Renditions {
+		v.require(rendition.Kbps[0] > 0 && rendition.Kbps[1] < higherKbps, "%s.kbps = %v, expected above 0 and below %v",
+			formatElementPath(path+".renditions", index), rendition.Kbps, higherKbps)
+		higherKbps = rendition.Kbps[0]
+	}
 }
 
 // checkEvents bounds the mean number of simultaneous events: the time until none is active grows
@@ -178,10 +193,20 @@ func (v *validator) checkLinks(links []Link) {
 		v.checkEvents(path+".burst", class.Burst)
 		v.checkEvents(path+".stall", class.Stall)
 		v.checkEvents(path+".dip", class.Dip)
+		v.checkLossBursts(path, class)
+		v.require(class.Cell == Cell{} || class.Cell.Viewers > 0 && class.Cell.Kbps[0] > 0,
+			"%s.cell needs positive viewers and kbps", path)
 		names[class.Name] = true
 		shares = append(shares, class.Share)
 	}
 	v.requireSumOfOne("link.share", shares)
+}
+
+// checkLossBursts requires runs that are long enough to reach loss_pct with one delivered packet between them.
+func (v *validator) checkLossBursts(path string, class Link) {
+	minLength := max(1, class.LossPct[1]/(100-class.LossPct[1]))
+	v.require(class.LossBurstPackets.IsZero() || class.LossBurstPackets[0] >= minLength,
+		"%s.loss_burst_packets = %v, expected at least %.3g", path, class.LossBurstPackets[0], minLength)
 }
 
 func (v *validator) checkFault(path string, fault Fault) {
@@ -198,7 +223,9 @@ func (v *validator) checkFault(path string, fault Fault) {
 	case RelayCPULimit:
 		v.require(fault.Factor > 0 && fault.Factor <= 1, "%s.factor = %v, expected above 0 and at most 1", path, fault.Factor)
 	case RelayPartition:
-		v.requireOneOf(path+".drops", fault.Drops, DropsFromViewers, DropsStore)
+		v.requireOneOf(path+".drops", fault.Drops, DropsFromViewers, DropsStore, DropsNodes)
+	case RelayEgressLimit:
+		v.require(fault.Factor > 0, "%s.factor = %v, expected a positive number", path, fault.Factor)
 	case StoreKill:
 		v.requireOneOf(path+".disk", fault.Disk, "", DiskEmpty, DiskSyncedOnly)
 	case HostReconnect:

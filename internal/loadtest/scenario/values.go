@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -77,6 +79,8 @@ const (
 	ValueContinue = "continue"
 	ValueNew      = "new"
 	ValueRandom   = "random"
+	// rewindPrefix is followed by the distance to go back from the value that would have come next.
+	rewindPrefix = "rewind_"
 )
 
 // NumberOrName is the SSRC or first sequence number of a host that reconnects. Omitted means random.
@@ -101,12 +105,22 @@ func (n *NumberOrName) UnmarshalTOML(text []byte) error {
 
 // IsKnown reports whether the value is a number, omitted or one of the defined names.
 func (n NumberOrName) IsKnown() bool {
-	return slices.Contains([]string{"", ValueSame, ValueContinue, ValueNew, ValueRandom}, n.Name)
+	_, isRewind := n.parseRewind()
+	return isRewind || slices.Contains([]string{"", ValueSame, ValueContinue, ValueNew, ValueRandom}, n.Name)
+}
+
+func (n NumberOrName) parseRewind() (distance uint32, isRewind bool) {
+	digits, hasPrefix := strings.CutPrefix(n.Name, rewindPrefix)
+	parsed, err := strconv.ParseUint(digits, 10, 32)
+	return uint32(parsed), hasPrefix && err == nil
 }
 
 // Resolve returns the number, given the value that the previous connection would have used next.
 func (n NumberOrName) Resolve(previous uint32, random *rand.Rand) uint32 {
+	distance, isRewind := n.parseRewind()
 	switch {
+	case isRewind:
+		return previous - distance
 	case n.Number != nil:
 		return *n.Number
 	case n.Name == ValueSame || n.Name == ValueContinue:
