@@ -4,39 +4,61 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport"
 )
 
-// storeDeadline is how long a relay may wait for the ticket store before it answers.
-const storeDeadline = 300 * time.Millisecond
+// checkInterval stays under the protocol's 10 s with jitter.
+const checkInterval = 8 * time.Second
+
+// pollCheck starts the routine check if it is due, and otherwise returns its time.
+func (c *connection) pollCheck(now time.Time) time.Time {
+	if c.checkTime.IsZero() {
+		return time.Time{}
+	}
+	c.engine.session.refillTickets(now)
+	checkTime := transport.PickEarlier(c.checkTime, c.engine.session.refreshTime)
+	if !isDue(now, checkTime) {
+		return checkTime
+	}
+	c.startCheck(now, false)
+	return time.Time{}
+}
 
 // startCheck replaces the pending check of c. Media waits for an urgent check, so it is sent twice and
 // repeated before a round trip has passed.
-func (e *Engine) startCheck(now time.Time, c *connection, isUrgent bool) {
-	e.removeCheck(now, c)
+func (c *connection) startCheck(now time.Time, isUrgent bool) {
+	e := c.engine
+	c.removeCheck(now)
 	c.checkTime = time.Time{}
 	c.update.RequestTickets = c == e.current && isDue(now, e.session.refreshTime)
 	c.update.NextEpoch = e.session.nextEpoch
 	t := c.makeTransaction(control.KindCheck, 1)
-	t.interval = 2*e.getRTT() + retransmitInterval
-	if isUrgent {
-		t.copyCount, t.interval = 2, min(max(e.getRTT()*5/4, minRetransmitInterval), retransmitInterval*2/3)
-	} else if c.update.RequestTickets && !e.session.canResume(now) {
+	switch {
+	case isUrgent:
+		t.copyCount = 2
+		t.interval = e.network.answerTimeout(minRetransmitInterval, retransmitInterval*2/3)
+	case c.update.RequestTickets && !e.session.canResume(now):
 		// Until the answer, a relay crash costs a full handshake.
-		t.interval = retransmitInterval + e.getRTT()/4
+		t.interval = retransmitInterval + e.network.rtt()/4
+	default:
+		t.interval = 2*e.network.rtt() + retransmitInterval
 	}
-	e.startTransaction(now, t)
+	e.transactions.start(now, t)
 }
 
-func (e *Engine) removeCheck(now time.Time, c *connection) {
-	e.removeTransactions(now, func(t *transaction) bool { return t.connection == c && t.request.Kind == control.KindCheck })
+func (c *connection) removeCheck(now time.Time) {
+	c.engine.transactions.remove(now, func(t *transaction) bool {
+		return t.connection == c && t.request.Kind == control.KindCheck
+	})
 }
 
 // sealCheck returns the DTLS datagrams of one transmission of a check, under new record numbers.
-func (e *Engine) sealCheck(c *connection) [][]byte {
+func (c *connection) sealCheck() [][]byte {
 	records := c.helloParts
-	if records == nil {
-		watchTime, freezeTime := e.getPlaybackTimes()
-		c.update.WatchTime, c.update.FreezeTime = watchTime-c.baseWatchTime, freezeTime-c.baseFreezeTime
+	if c.state != connectionAwaitingAdmission {
+		watchTime, freezeTime := c.engine.playbackTimes()
+		c.update.WatchTime = watchTime - c.baseWatchTime
+		c.update.FreezeTime = freezeTime - c.baseFreezeTime
 		records = [][]byte{c.update.Encode()}
 	}
 	datagrams := make([][]byte, len(records))
@@ -49,35 +71,25 @@ func (e *Engine) sealCheck(c *connection) [][]byte {
 	return datagrams
 }
 
-func (e *Engine) handleCheckResponse(now time.Time, t *transaction, response *control.Response) {
-	c := t.connection
+func (c *connection) handleCheckResponse(now time.Time, t *transaction, response *control.Response) {
 	switch {
-	case c.update.Leave:
+	case c.state == connectionLeft:
 	case response.Status == control.StatusOK:
-		e.finishCheck(now, t, response)
+		c.finishCheck(now, t, response)
 	case response.Status == control.StatusChallenge:
 		if c.challenge != response.Challenge {
 			c.challenge = response.Challenge
-			e.startCheck(now, c, true)
+			c.startCheck(now, true)
 		}
-	case response.Status == control.StatusPending:
-		if c != e.current {
-			e.join.attemptTime = now.Add(e.getAdmissionTimeout())
-		}
-	case c == e.current:
-		e.handleConnectionStatus(now, response)
-	default:
-		e.join.pending = nil
-		e.removeCheck(now, c)
-		if response.Status == control.StatusUnknownConnection {
-			response = &control.Response{Status: response.Status} // The other fields have no integrity.
-		}
-		e.handleJoinRefusal(now, t, response)
+	case c.state == connectionAwaitingAdmission:
+		c.engine.join.handleAdmissionStatus(now, t, response)
+	case response.Status != control.StatusPending:
+		c.handleStatus(now, response)
 	}
 }
 
-func (e *Engine) finishCheck(now time.Time, t *transaction, response *control.Response) {
-	c := t.connection
+func (c *connection) finishCheck(now time.Time, t *transaction, response *control.Response) {
+	e := c.engine
 	records, err := c.dtls.HandleDatagram(response.DTLS)
 	if err != nil || len(records) == 0 {
 		return
@@ -86,15 +98,60 @@ func (e *Engine) finishCheck(now time.Time, t *transaction, response *control.Re
 	if err != nil {
 		return
 	}
-	if c != e.current {
-		e.finishJoin(now)
+	if c.state == connectionAwaitingAdmission {
+		e.join.finish(now)
 	}
-	e.removeCheck(now, c)
-	if c.update.PreviousRelays != nil && e.findTransaction(isResume) == nil {
+	c.removeCheck(now)
+	if c.update.PreviousRelays != nil && !e.resumer.isActive() {
 		e.session.previousRelays = nil
 	}
-	c.isConfirmed, c.confirmedCounter, c.update.PreviousRelays = true, t.request.Counter, nil
-	c.checkTime = now.Add(e.addJitter(checkInterval))
-	e.learnAlternates(response.Alternates)
-	e.handleGrant(now, &grant)
+	c.isConfirmed = true
+	c.confirmedCounter = t.request.Counter
+	c.update.PreviousRelays = nil
+	c.checkTime = now.Add(addJitter(&e.random, checkInterval))
+	e.directory.learnAlternates(response.Alternates)
+	c.recordSessionID(now, grant.Session)
+	c.recordTickets(now, grant.Tickets)
+}
+
+func (c *connection) recordSessionID(now time.Time, id control.SessionID) {
+	e := c.engine
+	previousID := e.session.id
+	e.session.id = id
+	c.subject.Session = id
+	switch previousID {
+	case id:
+	case control.SessionID{}:
+		event := c.subject
+		event.Attempt = c.firstAttempt
+		event.Request = control.KindJoin
+		e.events.emit(now, EventSession, event)
+	default:
+		e.session.tickets = control.Tickets{}
+		e.session.refreshTime = now
+		e.transactions.removeKind(now, control.KindResume)
+		e.events.emit(now, EventSessionRotated, c.subject)
+	}
+}
+
+func (c *connection) recordTickets(now time.Time, tickets control.Tickets) {
+	e := c.engine
+	s := &e.session
+	if tickets.Sealed == nil {
+		if c.update.RequestTickets {
+			s.refreshTime = now.Add(addJitter(&e.random, ticketRetryInterval))
+		}
+		return
+	}
+	s.tickets = tickets
+	s.expiry = now.Add(tickets.Lifetime)
+	s.nextEpoch = max(s.nextEpoch, tickets.FirstEpoch)
+	// With jitter, the refresh comes before half of the lifetime.
+	s.refreshTime = now.Add(addJitter(&e.random, max(tickets.Lifetime*4/9, ticketRetryInterval)))
+	event := c.subject
+	event.FirstEpoch = tickets.FirstEpoch
+	event.LastEpoch = tickets.LastEpoch
+	event.Expiry = s.expiry
+	event.SealedTickets = tickets.Sealed
+	e.events.emit(now, EventTickets, event)
 }

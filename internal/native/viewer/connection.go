@@ -8,18 +8,25 @@ import (
 	"github.com/liverelay/liverelay/internal/crypto/srtp"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/transport"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
+// connectionState selects what a connection's checks carry.
+type connectionState uint8
+
 const (
-	// checkInterval stays under the protocol's 10 s with jitter.
-	checkInterval = 8 * time.Second
-	// udpProbeInterval is how often a viewer on TCP tests UDP, after a first test at firstUDPProbeDelay.
-	udpProbeInterval   = 10 * time.Second
-	firstUDPProbeDelay = time.Second
+	// connectionAwaitingAdmission sends the Hello of a join.
+	connectionAwaitingAdmission connectionState = iota
+	// connectionOpen sends Updates.
+	connectionOpen
+	// connectionLeft sends one last Update, and ignores its answer.
+	connectionLeft
 )
 
 // connection is one epoch at one relay.
 type connection struct {
+	engine *Engine
+	state  connectionState
 	// subject names the connection in events, and holds the path that the relay last confirmed.
 	subject      Event
 	firstAttempt int
@@ -35,7 +42,6 @@ type connection struct {
 	// has answered.
 	counter, confirmedCounter uint32
 
-	// helloParts is nil once a join is admitted.
 	helloParts [][]byte
 	// isConfirmed is set once the relay has the client's Finished.
 	isConfirmed bool
@@ -49,20 +55,8 @@ type connection struct {
 	awaitsPacket                  bool
 }
 
-func (c *connection) deriveKey(counter uint32) control.Key {
-	return control.DeriveConnectionKey(c.secret, c.tokenHash, counter)
-}
-
-// makeTransaction returns a check or a restart under the latest counter.
-func (c *connection) makeTransaction(kind control.Kind, copyCount int) *transaction {
-	return &transaction{
-		request: control.Request{Kind: kind, Connection: c.subject.Connection, Counter: c.counter, Challenge: c.challenge},
-		key:     c.deriveKey(c.counter), subject: c.subject, region: c.region, connection: c, copyCount: copyCount,
-	}
-}
-
 // openConnection verifies the server flight that answers a join or resume, and derives the keys.
-func (e *Engine) openConnection(now time.Time, t *transaction, response *control.Response) (*connection, error) {
+func openConnection(now time.Time, e *Engine, t *transaction, response *control.Response) (*connection, error) {
 	dtls, err := t.handshake.HandleFlight(response.DTLS, func(leaf []byte) (*ecdsa.PublicKey, error) {
 		return e.config.Trust.verifyCertificate(now, leaf)
 	})
@@ -70,11 +64,11 @@ func (e *Engine) openConnection(now time.Time, t *transaction, response *control
 		return nil, err
 	}
 	c := &connection{
-		subject: t.subject, firstAttempt: t.subject.Attempt, relay: response.Relay, region: t.region, dtls: dtls,
-		challenge: response.Challenge, inputTime: now,
+		engine: e, subject: t.subject, firstAttempt: t.subject.Attempt, relay: response.Relay, region: t.region,
+		dtls: dtls, challenge: response.Challenge, inputTime: now,
 	}
 	c.subject.Connection = response.Connection
-	c.baseWatchTime, c.baseFreezeTime = e.getPlaybackTimes()
+	c.baseWatchTime, c.baseFreezeTime = e.playbackTimes()
 	secret, err := dtls.ExportKeyingMaterial(control.ConnectionSecretLabel, len(c.secret))
 	if err != nil {
 		return nil, err
@@ -84,119 +78,136 @@ func (e *Engine) openConnection(now time.Time, t *transaction, response *control
 	if err != nil {
 		return nil, err
 	}
-	if c.sender, err = srtp.NewSender(clientKeys); err != nil {
+	c.sender, err = srtp.NewSender(clientKeys)
+	if err != nil {
 		return nil, err
 	}
-	if c.receiver, err = srtp.NewReceiver(serverKeys); err != nil {
+	c.receiver, err = srtp.NewReceiver(serverKeys)
+	if err != nil {
 		return nil, err
 	}
 	t.isAnswered = true
 	if e.config.OnKeys != nil {
 		e.config.OnKeys(KeyLog{
-			Attempt: c.firstAttempt, Session: c.subject.Session, Epoch: c.subject.Epoch, Connection: response.Connection,
-			Path: c.subject.Path, Client: clientKeys, Server: serverKeys,
+			Attempt: c.firstAttempt, Session: c.subject.Session, Epoch: c.subject.Epoch,
+			Connection: response.Connection, Path: c.subject.Path, Client: clientKeys, Server: serverKeys,
 		})
 	}
 	return c, nil
 }
 
-// adoptConnection makes c the source of media. From here on, packets of the previous connection have no
-// key and are dropped (P4).
-func (e *Engine) adoptConnection(now time.Time, c *connection) {
-	if e.current != nil {
-		e.leaveConnection(now, e.current)
-	}
-	e.current, e.region, e.useTCP, e.udpProbeTime = c, c.region, c.subject.Path.TCP, now.Add(firstUDPProbeDelay)
-	c.awaitsPacket = true
-	e.endRecovery(now)
-	e.playout.StartConnection(now, uint32(c.subject.Connection), e.getRTT())
-	e.emitEvent(now, EventConnected, c.subject)
+func (c *connection) target() target {
+	return target{address: c.subject.Path.Remote, region: c.region, id: c.relay}
 }
 
-func (e *Engine) makeLeave(c *connection) *transaction {
-	c.helloParts, c.update.Leave, c.update.RequestTickets = nil, true, false
+func (c *connection) deriveKey(counter uint32) control.Key {
+	return control.DeriveConnectionKey(c.secret, c.tokenHash, counter)
+}
+
+// makeTransaction returns a check or a restart under the latest counter.
+func (c *connection) makeTransaction(kind control.Kind, copyCount int) *transaction {
+	request := control.Request{Kind: kind, Connection: c.subject.Connection, Counter: c.counter, Challenge: c.challenge}
+	return &transaction{
+		request: request, key: c.deriveKey(c.counter), subject: c.subject, region: c.region, connection: c,
+		copyCount: copyCount,
+	}
+}
+
+func (c *connection) ownsTransaction(t *transaction) bool { return t.connection == c }
+
+func (c *connection) makeLeave() *transaction {
+	c.state = connectionLeft
+	c.update.Leave = true
+	c.update.RequestTickets = false
 	t := c.makeTransaction(control.KindCheck, 2)
 	t.request.Transaction = control.NewTransactionID(c.subject.Connection)
 	return t
 }
 
-// leaveConnection replaces the transactions of c with one transmission of Leave.
-func (e *Engine) leaveConnection(now time.Time, c *connection) {
-	e.removeTransactions(now, func(t *transaction) bool { return t.connection == c })
-	t := e.startTransaction(now, e.makeLeave(c))
-	t.interval, t.expiry = time.Second, now.Add(time.Second)
+// leave replaces the transactions of c with one transmission of Leave.
+func (c *connection) leave(now time.Time) {
+	c.engine.transactions.remove(now, c.ownsTransaction)
+	t := c.engine.transactions.start(now, c.makeLeave())
+	t.interval = time.Second
+	t.expiry = now.Add(t.interval)
 }
 
-// pollConnection starts the checks that are due and detects silence.
-func (e *Engine) pollConnection(now time.Time) time.Time {
-	if e.recovery != nil && e.recovery.needsRestart {
+// recordPacket notes an authentic SRTP packet.
+func (c *connection) recordPacket(now time.Time, path udpio.Path) {
+	c.inputTime = now
+	if c.awaitsPacket && path.Link == c.subject.Path.Link {
+		c.awaitsPacket = false
+		c.engine.events.emit(now, EventFirstPacket, c.subject)
+	}
+}
+
+// poll starts the current connection's checks that are due, and detects silence.
+func (c *connection) poll(now time.Time) time.Time {
+	e := c.engine
+	if e.recovery != nil && e.recovery.path == pathUnconfirmed {
 		return time.Time{}
 	}
-	c := e.current
 	deadline := e.playout.GetSilenceDeadline()
 	if isDue(now, deadline) {
-		e.requireRestart(now, CauseSilence)
+		e.beginRecovery(now, CauseSilence).requireRestart(now)
 		return time.Time{}
 	}
-	if !c.checkTime.IsZero() {
-		e.session.refillTickets(now)
-		checkTime := transport.PickEarlier(c.checkTime, e.session.refreshTime)
-		if isDue(now, checkTime) {
-			e.startCheck(now, c, false)
-		} else {
-			deadline = transport.PickEarlier(deadline, checkTime)
+	deadline = transport.PickEarlier(deadline, c.pollCheck(now))
+	if e.network.useTCP {
+		if isDue(now, e.network.udpProbeTime) {
+			e.startProbe(now, c.target(), false)
+			e.network.udpProbeTime = now.Add(udpProbeInterval)
 		}
-	}
-	if e.useTCP {
-		if isDue(now, e.udpProbeTime) {
-			e.startProbe(now, target{address: c.subject.Path.Remote, region: c.region}, false)
-			e.udpProbeTime = now.Add(udpProbeInterval)
-		}
-		deadline = transport.PickEarlier(deadline, e.udpProbeTime)
+		deadline = transport.PickEarlier(deadline, e.network.udpProbeTime)
 	}
 	return deadline
 }
 
 // handleNotice authenticates a notice of the current connection and acts on it.
-func (e *Engine) handleNotice(now time.Time, notice *control.Response) (isValid bool) {
-	c := e.current
-	if c == nil || (!notice.VerifyIntegrity(c.deriveKey(c.counter)) && !notice.VerifyIntegrity(c.deriveKey(c.confirmedCounter))) {
+func (c *connection) handleNotice(now time.Time, notice *control.Response) (isValid bool) {
+	if !notice.VerifyIntegrity(c.deriveKey(c.counter)) && !notice.VerifyIntegrity(c.deriveKey(c.confirmedCounter)) {
 		return false
 	}
-	e.handleConnectionStatus(now, notice)
+	c.handleStatus(now, notice)
 	return true
 }
 
-// handleConnectionStatus acts on a notice, or on an error response to a check or restart.
-func (e *Engine) handleConnectionStatus(now time.Time, response *control.Response) {
-	c := e.current
+// handleStatus acts on a notice, or on an error response to a check or restart of the current connection.
+func (c *connection) handleStatus(now time.Time, response *control.Response) {
+	e := c.engine
 	switch {
 	case response.Status == control.StatusPathChanged:
-		if e.recovery == nil || !e.recovery.needsRestart {
-			e.requireRestart(now, CausePathChange)
+		if e.recovery == nil || e.recovery.path == pathConfirmed {
+			e.beginRecovery(now, CausePathChange).requireRestart(now)
 		}
 	case response.Status >= control.StatusUnauthorized || e.config.Node != nil:
 		e.stop(StatusError{response.Status})
 	case response.Status == control.StatusRedirect:
-		e.learnAlternates(response.Alternates)
+		e.directory.learnAlternates(response.Alternates)
 		e.session.advanceRefresh(now)
-		e.requireMove(now, CauseDrain)
+		e.beginRecovery(now, CauseDrain).requireMove(now, relayDraining)
 	default:
-		e.removeTransactions(now, func(t *transaction) bool { return t.connection == c })
-		e.requireMove(now, CauseClosed)
-		e.current = nil
-		relay := e.recovery.relay
-		switch response.Status {
-		case control.StatusSessionExpired:
-			e.session.tickets = control.Tickets{}
-			e.startJoin(now, &relay)
-		case control.StatusUnknownConnection:
-			// This answer has no integrity, so nothing in it is used.
-			e.session.addPreviousRelay(c.relay)
-			e.recordCandidate(now, relay)
-		default:
-			e.learnAlternates(response.Alternates)
-			e.recovery.recordRefusal(now, relay.address, response)
-		}
+		c.handleClosure(now, response)
+	}
+}
+
+// handleClosure starts the replacement of the current connection, which its relay no longer has.
+func (c *connection) handleClosure(now time.Time, response *control.Response) {
+	e := c.engine
+	e.transactions.remove(now, c.ownsTransaction)
+	r := e.beginRecovery(now, CauseClosed)
+	r.requireMove(now, relayClosed)
+	e.current = nil
+	switch response.Status {
+	case control.StatusSessionExpired:
+		e.session.tickets = control.Tickets{}
+		e.startJoin(now, &r.relay)
+	case control.StatusUnknownConnection:
+		// This answer has no integrity, so nothing in it is used.
+		e.session.addPreviousRelay(c.relay)
+		r.recordCandidate(now, r.relay)
+	default:
+		e.directory.learnAlternates(response.Alternates)
+		r.refusals.record(now, r.relay.address, response)
 	}
 }

@@ -36,7 +36,7 @@ func (e *Engine) ExportSession() (state SessionState, ok bool) {
 	}
 	return SessionState{
 		Session: e.session.id, Epoch: c.subject.Epoch, Region: c.region, Relay: c.relay, Path: c.subject.Path,
-		Alternates: e.alternates, Connection: c.subject.Connection, Secret: c.secret, Counter: c.counter,
+		Alternates: e.directory.alternates, Connection: c.subject.Connection, Secret: c.secret, Counter: c.counter,
 	}, true
 }
 

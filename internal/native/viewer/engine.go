@@ -1,13 +1,16 @@
-// Package viewer is the SDK's protocol as a sans-I/O state machine: join, restart, resume and the
-// choice between them. The public client, the load generator and child relays drive it.
-// docs/protocol.md specifies the behaviour, and journal/sdk-recovery.md gives the reasons.
+// Package viewer is the SDK's protocol as a sans-I/O state machine. The public client, the load generator
+// and child relays drive it. docs/protocol.md specifies the behaviour.
+//
+// Engine routes datagrams and deadlines to its parts: a join opens a session, a connection carries one epoch
+// of it, a recovery chooses between restart, resume and join after an interruption, and the resumer redeems
+// tickets. All of them send through the transactionTable.
 package viewer
 
 import (
-	"bytes"
 	cryptorand "crypto/rand"
 	"encoding/binary"
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/crypto/srtp"
@@ -18,9 +21,6 @@ import (
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
-// maxEarlyPackets bounds the SRTP that waits for a resume's server flight: the budget of 8 padded copies.
-const maxEarlyPackets = 24
-
 // Engine is one viewer. One goroutine calls all its methods, and calls Poll after any other method and
 // at the deadline that Poll returned.
 type Engine struct {
@@ -30,45 +30,38 @@ type Engine struct {
 	err        error
 	startTime  time.Time
 	statistics Statistics
+	// replyKey signs joins and probes, and their answers.
+	replyKey control.Key
 
-	// link and useTCP select the path of new requests.
-	link   uint32
-	useTCP bool
-	// region is the index in Config.Regions of the session's region.
-	region int
-	rtt    time.Duration
-	// isRTTCurrent is false until rtt has a sample from the present link.
-	isRTTCurrent bool
-	// activityTime is the latest answer from any relay, or the start of the latest join or recovery.
-	activityTime time.Time
-	replyKey     control.Key
-	transactions []*transaction
-	attemptCount int
+	events       eventEmitter
+	network      network
+	directory    directory
+	transactions transactionTable
+	session      session
+	resumer      resumer
 
-	session session
 	// current is the only connection whose SRTP keys are in use, or nil.
-	current      *connection
-	earlyPackets []udpio.Datagram
+	current *connection
 	// join and recovery are nil while the viewer plays undisturbed.
-	join     *joinState
-	recovery *recoveryState
-	cause    Cause
-	// alternates are the relays that the session's relays have named, best first.
-	alternates []control.Relay
-	// udpProbeTime is when a viewer on TCP next tests UDP.
-	udpProbeTime time.Time
+	join     *join
+	recovery *recovery
 }
 
 // New returns an Engine that starts its join at the first Poll. Err reports an invalid config.
 func New(now time.Time, config Config) *Engine {
 	e := &Engine{config: config, startTime: now, err: config.validate()}
 	e.random.Seed(config.Seed, 0)
-	_, _ = cryptorand.Read(e.replyKey[:]) // crypto/rand.Read never returns an error.
+	cryptorand.Read(e.replyKey[:])
 	playoutConfig := playout.Config{OnFrame: e.handleFrame}
 	if config.Node != nil {
-		playoutConfig.AllTracks, playoutConfig.ContinueFrom = true, config.Node.Stream
+		playoutConfig.AllTracks = true
+		playoutConfig.ContinueFrom = config.Node.Stream
 	}
 	e.playout = playout.NewReceiver(now, playoutConfig)
+	e.events = eventEmitter{onEvent: config.OnEvent}
+	e.directory = directory{config: &e.config, random: &e.random}
+	e.transactions = transactionTable{events: &e.events, network: &e.network, playout: e.playout, startTime: now}
+	e.resumer = resumer{engine: e}
 	if e.err == nil {
 		e.startJoin(now, nil)
 	}
@@ -93,8 +86,7 @@ func (e *Engine) HandleDatagram(now time.Time, path udpio.Path, data []byte) {
 	case srtp.IsRTP(data):
 		isValid = e.handleSRTP(now, path, data)
 	case control.IsControl(data):
-		var response control.Response
-		isValid = response.Parse(data) == nil && e.handleResponse(now, path, &response)
+		isValid = e.handleControl(now, path, data)
 	}
 	if !isValid {
 		e.statistics.DroppedDatagramCount++
@@ -108,40 +100,61 @@ func (e *Engine) handleSRTP(now time.Time, path udpio.Path, packet []byte) (isVa
 		c = e.join.pending
 	}
 	if c == nil || c.subject.Connection != id {
-		return e.bufferEarlyPacket(path, packet)
+		return e.resumer.bufferEarlyPacket(path, packet)
 	}
 	plaintext, _, err := c.receiver.OpenRTP(packet)
 	if err != nil {
 		return false
 	}
 	if c != e.current {
-		e.finishJoin(now)
+		e.join.finish(now)
 	}
-	c.inputTime = now
-	if c.awaitsPacket && path.Link == c.subject.Path.Link {
-		c.awaitsPacket = false
-		e.emitEvent(now, EventFirstPacket, c.subject)
-	}
+	c.recordPacket(now, path)
 	if e.config.OnPacket != nil {
 		e.config.OnPacket(id)
 	}
 	silenceDeadline := e.playout.GetSilenceDeadline()
 	e.playout.HandleRTP(now, plaintext)
 	// Only the packets of a relay that still receives feedback extend the deadline.
-	if e.recovery != nil && path.Link == e.link && e.playout.GetSilenceDeadline().After(silenceDeadline) {
+	if e.recovery != nil && path.Link == e.network.link && e.playout.GetSilenceDeadline().After(silenceDeadline) {
 		e.recovery.relayInputTime = now
 	}
 	return true
 }
 
-// bufferEarlyPacket keeps a packet that may belong to a resume whose server flight is late or lost.
-func (e *Engine) bufferEarlyPacket(path udpio.Path, packet []byte) bool {
-	if len(e.earlyPackets) == maxEarlyPackets || e.findTransaction(func(t *transaction) bool {
-		return t.request.Kind == control.KindResume && t.subject.Path.Remote == path.Remote
-	}) == nil {
+// handleControl authenticates a STUN message and passes it to the part that waits for it.
+func (e *Engine) handleControl(now time.Time, path udpio.Path, datagram []byte) (isValid bool) {
+	response := &control.Response{}
+	if err := response.Parse(datagram); err != nil {
 		return false
 	}
-	e.earlyPackets = append(e.earlyPackets, udpio.Datagram{Path: path, Data: bytes.Clone(packet)})
+	if response.Notice {
+		return e.current != nil && e.current.handleNotice(now, response)
+	}
+	t := e.transactions.findByID(response.Transaction)
+	if t == nil {
+		return true // The answer to a redundant copy.
+	}
+	isHint := response.Status == control.StatusUnknownConnection && t.connection != nil
+	if !isHint && !response.VerifyIntegrity(t.key) {
+		return false
+	}
+	e.network.activityTime = now
+	if t.measuresRTT() && t.region == e.directory.region && e.network.carriesPath(path) {
+		e.network.recordRTT(e.transactions.measureRTT(now, response.Transaction))
+	}
+	switch t.request.Kind {
+	case control.KindJoin:
+		e.join.handleResponse(now, t, response)
+	case control.KindProbe:
+		e.handleProbeResponse(now, t, response)
+	case control.KindResume:
+		e.resumer.handleResponse(now, t, response)
+	case control.KindCheck:
+		t.connection.handleCheckResponse(now, t, response)
+	case control.KindRestart:
+		e.recovery.handleRestartResponse(now, t, response)
+	}
 	return true
 }
 
@@ -153,7 +166,8 @@ func (e *Engine) Poll(now time.Time, output udpio.Output) time.Time {
 	}
 	var writer transport.PacketWriter
 	if c := e.current; c != nil {
-		c.sender.Output, c.sender.Path = output, c.subject.Path
+		c.sender.Output = output
+		c.sender.Path = c.subject.Path
 		writer = c.sender
 	}
 	deadline := e.playout.Poll(now, writer)
@@ -161,18 +175,30 @@ func (e *Engine) Poll(now time.Time, output udpio.Output) time.Time {
 		return time.Time{}
 	}
 	if e.current != nil {
-		deadline = transport.PickEarlier(deadline, e.pollConnection(now))
+		deadline = transport.PickEarlier(deadline, e.current.poll(now))
 	}
 	if e.recovery != nil {
-		deadline = transport.PickEarlier(deadline, e.pollRecovery(now))
+		deadline = transport.PickEarlier(deadline, e.recovery.poll(now))
 	}
 	if e.join != nil {
-		deadline = transport.PickEarlier(deadline, e.pollJoin(now))
+		deadline = transport.PickEarlier(deadline, e.join.poll(now))
 	}
-	if len(e.transactions) > 0 {
-		deadline = transport.PickEarlier(deadline, e.pollTransactions(now, output))
+	return transport.PickEarlier(deadline, e.transactions.poll(now, output))
+}
+
+// adoptConnection makes c the source of media. From here on, packets of the previous connection have no
+// key and are dropped (P4).
+func (e *Engine) adoptConnection(now time.Time, c *connection) {
+	if e.current != nil {
+		e.current.leave(now)
 	}
-	return deadline
+	e.current = c
+	e.directory.setRegion(c.region)
+	e.network.setTransport(now, c.subject.Path.TCP)
+	c.awaitsPacket = true
+	e.endRecovery(now)
+	e.playout.StartConnection(now, uint32(c.subject.Connection), e.network.rtt())
+	e.events.emit(now, EventConnected, c.subject)
 }
 
 // NotifyNetworkChange makes link the Path.Link of all further requests. Media that still arrives on the
@@ -181,10 +207,18 @@ func (e *Engine) NotifyNetworkChange(now time.Time, link uint32) {
 	if e.err != nil {
 		return
 	}
-	e.link = link
+	e.network.link = link
 	e.changePath(now, false, CauseNetworkChange)
 	if e.join != nil {
 		e.startJoin(now, nil)
+	}
+}
+
+// SetRegions replaces Config.Regions with a list of the same length, after a DNS lookup.
+func (e *Engine) SetRegions(regions [][]netip.AddrPort) {
+	e.config.Regions = regions
+	if e.join != nil {
+		e.join.addEntries()
 	}
 }
 
@@ -195,8 +229,8 @@ func (e *Engine) SetToken(token string) {
 	}
 	e.config.Token = token
 	e.stop(e.config.validate())
-	if e.join != nil {
-		e.join.awaitsToken = false
+	if e.join != nil && e.join.state == joinAwaitingToken {
+		e.join.state = joinRequesting
 	}
 }
 
@@ -210,9 +244,9 @@ func (e *Engine) Leave(now time.Time, output udpio.Output) {
 	}
 	e.err = ErrLeft
 	if e.join != nil && e.join.pending != nil {
-		e.transmitRequest(now, output, e.makeLeave(e.join.pending))
+		e.transactions.transmit(now, output, e.join.pending.makeLeave())
 	}
 	if e.current != nil {
-		e.transmitRequest(now, output, e.makeLeave(e.current))
+		e.transactions.transmit(now, output, e.current.makeLeave())
 	}
 }

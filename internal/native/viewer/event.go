@@ -113,10 +113,19 @@ func (e StatusError) Error() string {
 	}
 }
 
-// emitEvent reports an event of kind with the other fields of subject.
-func (e *Engine) emitEvent(now time.Time, kind EventKind, subject Event) {
-	if e.config.OnEvent != nil {
-		subject.Kind, subject.Time, subject.Cause = kind, now, e.cause
-		e.config.OnEvent(subject)
+// eventEmitter reports events to Config.OnEvent.
+type eventEmitter struct {
+	onEvent func(Event)
+	// cause is the reason for the latest recovery.
+	cause Cause
+}
+
+// emit reports an event of kind with the other fields of subject.
+func (emitter *eventEmitter) emit(now time.Time, kind EventKind, subject Event) {
+	if emitter.onEvent != nil {
+		subject.Kind = kind
+		subject.Time = now
+		subject.Cause = emitter.cause
+		emitter.onEvent(subject)
 	}
 }

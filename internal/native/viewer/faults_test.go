@@ -36,7 +36,7 @@ func drawMilliseconds(random *rand.Rand, low, high float64) time.Duration {
 }
 
 func (s *simulation) runUntilResume() {
-	for endTime := s.now.Add(3 * time.Second); s.engine.findTransaction(isResume) == nil && s.now.Before(endTime); {
+	for endTime := s.now.Add(3 * time.Second); !s.engine.resumer.isActive() && s.now.Before(endTime); {
 		s.runFor(time.Millisecond)
 	}
 }
@@ -49,8 +49,8 @@ func injectLostReply(s *simulation, gap time.Duration) {
 
 // switchNetwork replaces the viewer's link, and reports the change after notifyDelay.
 func (s *simulation) switchNetwork(notifyDelay time.Duration) {
-	next := s.engine.link + 1
-	s.ports = map[uint32]uint16{next: s.ports[s.engine.link] + 1}
+	next := s.engine.network.link + 1
+	s.ports = map[uint32]uint16{next: s.ports[s.engine.network.link] + 1}
 	s.runFor(notifyDelay)
 	s.engine.NotifyNetworkChange(s.now, next)
 }
@@ -65,7 +65,7 @@ var faults = []struct {
 		return s.now
 	}},
 	{"nat_rebind", func(s *simulation, _ *rand.Rand) time.Time {
-		s.ports[s.engine.link]++
+		s.ports[s.engine.network.link]++
 		return s.now
 	}},
 	{"switch_network", func(s *simulation, random *rand.Rand) time.Time {
@@ -76,7 +76,7 @@ var faults = []struct {
 	}},
 	{"outage", func(s *simulation, random *rand.Rand) time.Time {
 		s.runOffline(drawMilliseconds(random, 500, 60_000))
-		s.ports[s.engine.link] += uint16(random.IntN(2))
+		s.ports[s.engine.network.link] += uint16(random.IntN(2))
 		return s.now
 	}},
 	{"flap", func(s *simulation, random *rand.Rand) time.Time {

@@ -269,7 +269,7 @@ func FuzzJoinResponse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		s := newSimulation(t, cleanLink, 1)
 		s.runFor(time.Millisecond)
-		join := s.engine.transactions[0]
+		join := s.engine.transactions.pending[0]
 		s.engine.HandleDatagram(s.now, join.subject.Path, bytes.Clone(datagram))
 		var response control.Response
 		if response.Parse(datagram) == nil {
@@ -309,9 +309,9 @@ func TestRestoredLinkIsUsedWithinHalfARound(t *testing.T) {
 func TestResumeCopyCountFollowsRTT(t *testing.T) {
 	for rtt, expected := range map[time.Duration]int{cleanRTT: paddedCopyCount, 200 * time.Millisecond: 5, time.Second: maxResumeCopyCount} {
 		s := startPlaying(t)
-		s.engine.rtt = rtt
-		s.engine.startResume(s.now, target{address: s.relays[1].address, id: s.relays[1].id})
-		s.engine.pollTransactions(s.now, s)
+		s.engine.network.measuredRTT = rtt
+		s.engine.resumer.start(s.now, target{address: s.relays[1].address, id: s.relays[1].id})
+		s.engine.transactions.poll(s.now, s)
 		if len(s.outbox) != expected {
 			s.failf("RTT %v: %d copies, expected %d", rtt, len(s.outbox), expected)
 		}

@@ -11,46 +11,54 @@ import (
 const counterLifetime = 300 * time.Millisecond
 
 // sendRestart sends one round of the current connection's restart.
-func (e *Engine) sendRestart(now time.Time) {
-	r, c := e.recovery, e.current
+func (r *recovery) sendRestart(now time.Time) {
+	e := r.engine
 	previous := r.restart
-	if previous != nil && now.Sub(previous.subject.StartTime) < counterLifetime+2*e.getRTT() {
+	if previous != nil && now.Sub(previous.subject.StartTime) < counterLifetime+2*e.network.rtt() {
 		previous.sendTime = now
 		return
 	}
 	// The previous transaction stays, because its last copy may still be answered.
-	e.removeTransactions(now, func(t *transaction) bool { return t.request.Kind == control.KindRestart && t != previous })
+	e.transactions.remove(now, func(t *transaction) bool { return t.request.Kind == control.KindRestart && t != previous })
 	copyCount := 1
 	if previous == nil {
 		copyCount = paddedCopyCount
-		if e.cause == CauseSilence {
+		if e.events.cause == CauseSilence {
 			copyCount = 2 // The address is probably still validated, and copies delay the probes.
 		}
 	}
+	c := e.current
 	c.counter++
 	t := c.makeTransaction(control.KindRestart, copyCount)
-	t.subject.Path = e.makePath(c.subject.Path.Remote, e.useTCP)
-	r.restart = e.startTransaction(now, t)
+	t.subject.Path = e.network.makePath(c.subject.Path.Remote, e.network.useTCP)
+	r.restart = e.transactions.start(now, t)
 }
 
-func (e *Engine) handleRestartResponse(now time.Time, t *transaction, response *control.Response) {
+func (r *recovery) handleRestartResponse(now time.Time, t *transaction, response *control.Response) {
+	e := r.engine
+	c := e.current
 	if response.Status != control.StatusOK {
-		e.recordAnswer(now, t, response)
-		e.handleConnectionStatus(now, response)
+		if !t.isAnswered {
+			e.transactions.recordAnswer(now, t, response)
+		}
+		c.handleStatus(now, response)
 		return
 	}
-	r, c := e.recovery, e.current
 	t.isAnswered = true
-	e.removeKind(now, control.KindRestart)
-	c.subject, c.challenge, c.confirmedCounter = t.subject, response.Challenge, t.request.Counter
-	c.inputTime, c.awaitsPacket = now, true
-	r.needsRestart, r.restart = false, nil
-	if !r.needsMove {
+	e.transactions.removeKind(now, control.KindRestart)
+	c.subject = t.subject
+	c.challenge = response.Challenge
+	c.confirmedCounter = t.request.Counter
+	c.inputTime = now
+	c.awaitsPacket = true
+	r.path = pathConfirmed
+	r.restart = nil
+	if r.relayState == relayServing {
 		e.endRecovery(now)
-		e.limitResumes(now)
+		e.resumer.limitLifetimes(now)
 	}
 	e.statistics.RestartCount++
-	e.playout.ChangePath(now, e.getRTT())
-	e.startCheck(now, c, true)
-	e.emitEvent(now, EventConnected, c.subject)
+	e.playout.ChangePath(now, e.network.rtt())
+	c.startCheck(now, true)
+	e.events.emit(now, EventConnected, c.subject)
 }

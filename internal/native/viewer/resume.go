@@ -1,11 +1,13 @@
 package viewer
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/crypto/dtls13"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 const (
@@ -17,76 +19,123 @@ const (
 	maxResumeCopyCount = 8
 	// resumeTimeout is how long resumes may stay unanswered on a working link.
 	resumeTimeout = time.Second
+	// maxEarlyPackets bounds the SRTP that waits for a server flight: the budget of 8 padded copies.
+	maxEarlyPackets = 24
 )
 
 func isResume(t *transaction) bool { return t.request.Kind == control.KindResume }
 
 func isPendingResume(t *transaction) bool { return isResume(t) && !t.isAnswered }
 
+// resumer redeems tickets. Its resumes can outlast the recovery that started them.
+type resumer struct {
+	engine *Engine
+	// earlyPackets may belong to a resume whose server flight is late or lost.
+	earlyPackets []udpio.Datagram
+}
+
 // makeResume returns the transaction that redeems ticket at relay.
 func makeResume(ticket Ticket, tokenHash [32]byte, relay control.RelayID) *transaction {
 	key, psk := control.DeriveResumeKeys(ticket.Secret, tokenHash, ticket.Epoch, relay)
 	handshake := dtls13.NewClient(psk[:])
 	return &transaction{
-		request: control.Request{Kind: control.KindResume, DTLS: handshake.GetHello(), SealedTickets: ticket.Sealed, Epoch: ticket.Epoch, Target: relay},
-		key:     key, subject: Event{Session: ticket.Session, Epoch: ticket.Epoch}, handshake: handshake, copyCount: paddedCopyCount,
+		request: control.Request{
+			Kind: control.KindResume, DTLS: handshake.GetHello(), SealedTickets: ticket.Sealed, Epoch: ticket.Epoch,
+			Target: relay,
+		},
+		key: key, subject: Event{Session: ticket.Session, Epoch: ticket.Epoch}, handshake: handshake,
 	}
 }
 
-// startResume spends the next ticket, which must exist, at relay.
-func (e *Engine) startResume(now time.Time, relay target) {
-	if e.findTransaction(isResume) == nil {
-		e.earlyPackets = nil
+func (r *resumer) isActive() bool { return r.engine.transactions.find(isResume) != nil }
+
+// start spends the next ticket, which must exist, at relay.
+func (r *resumer) start(now time.Time, relay target) {
+	e := r.engine
+	if !r.isActive() {
+		r.earlyPackets = nil
 	}
 	ticket, _ := e.TakeTicket()
 	t := makeResume(ticket, e.session.tokenHash, relay.id)
-	t.subject.Path, t.region, t.request.RTT = e.makePath(relay.address, e.useTCP), relay.region, e.rtt
-	t.copyCount = min(max(int(e.getRTT()/rttPerResumeCopy), paddedCopyCount), maxResumeCopyCount)
+	t.subject.Path = e.network.makePath(relay.address, e.network.useTCP)
+	t.region = relay.region
+	t.request.RTT = e.network.measuredRTT
+	t.copyCount = min(max(int(e.network.rtt()/rttPerResumeCopy), paddedCopyCount), maxResumeCopyCount)
 	if e.current != nil {
 		e.session.addPreviousRelay(e.current.relay)
 	}
 	t.request.PreviousRelays = e.session.previousRelays
 	e.session.addPreviousRelay(relay.id)
-	e.startTransaction(now, t)
+	e.transactions.start(now, t)
 }
 
-// limitResumes gives the pending resumes a deadline once they are no longer needed. They are not removed
+// followPath repeats the pending resumes on the present link and transport.
+func (r *resumer) followPath(now time.Time) {
+	network := &r.engine.network
+	for _, t := range r.engine.transactions.pending {
+		if isPendingResume(t) {
+			t.subject.Path = network.makePath(t.subject.Path.Remote, network.useTCP)
+			t.sendTime = now
+			t.interval = retransmitInterval
+		}
+	}
+}
+
+// limitLifetimes gives the pending resumes a deadline once they are no longer needed. They are not removed
 // at once: if one was redeemed, the viewer should follow its higher epoch.
-func (e *Engine) limitResumes(now time.Time) {
-	for _, t := range e.transactions {
+func (r *resumer) limitLifetimes(now time.Time) {
+	for _, t := range r.engine.transactions.pending {
 		if isResume(t) && t.expiry.IsZero() {
 			t.expiry = now.Add(resumeTimeout)
 		}
 	}
 }
 
-func (e *Engine) handleResumeResponse(now time.Time, t *transaction, response *control.Response) {
+// abandon ends the resumes of a session that a join has replaced.
+func (r *resumer) abandon(now time.Time) {
+	r.engine.transactions.removeKind(now, control.KindResume)
+	r.earlyPackets = nil
+}
+
+// bufferEarlyPacket keeps packet if it comes from the relay of a resume, and reports whether it did.
+func (r *resumer) bufferEarlyPacket(path udpio.Path, packet []byte) bool {
+	isAtSender := func(t *transaction) bool { return isResume(t) && t.subject.Path.Remote == path.Remote }
+	if len(r.earlyPackets) == maxEarlyPackets || r.engine.transactions.find(isAtSender) == nil {
+		return false
+	}
+	r.earlyPackets = append(r.earlyPackets, udpio.Datagram{Path: path, Data: bytes.Clone(packet)})
+	return true
+}
+
+func (r *resumer) handleResponse(now time.Time, t *transaction, response *control.Response) {
 	if response.Status == control.StatusOK {
-		e.finishResume(now, t, response)
+		r.finish(now, t, response)
 		return
 	}
-	if !e.recordAnswer(now, t, response) {
+	if t.isAnswered {
 		return
 	}
+	e := r.engine
+	e.transactions.recordAnswer(now, t, response)
 	t.expiry = now.Add(resumeTimeout)
-	switch r := e.recovery; {
+	isLater := func(other *transaction) bool { return isPendingResume(other) && other.request.Epoch > t.request.Epoch }
+	switch {
 	case response.Status >= control.StatusRevoked:
 		e.stop(StatusError{response.Status})
-	case r == nil || e.join != nil:
+	case e.recovery == nil || e.join != nil:
 	case response.Status == control.StatusRetryAfter || response.Status == control.StatusRedirect:
 		// The ticket is not reused: the relay may admit a later copy of this request.
-		e.learnAlternates(response.Alternates)
-		r.recordRefusal(now, t.subject.Path.Remote, response)
-		r.roundTime = now
-	case e.findTransaction(func(other *transaction) bool {
-		return isPendingResume(other) && other.request.Epoch > t.request.Epoch
-	}) == nil:
+		e.directory.learnAlternates(response.Alternates)
+		e.recovery.refusals.record(now, t.subject.Path.Remote, response)
+		e.recovery.roundTime = now
+	case e.transactions.find(isLater) == nil:
 		e.startJoin(now, &target{address: t.subject.Path.Remote, region: t.region, id: t.request.Target})
 	}
 }
 
-func (e *Engine) finishResume(now time.Time, t *transaction, response *control.Response) {
-	c, err := e.openConnection(now, t, response)
+func (r *resumer) finish(now time.Time, t *transaction, response *control.Response) {
+	e := r.engine
+	c, err := openConnection(now, e, t, response)
 	if err != nil {
 		e.statistics.DroppedDatagramCount++
 		return
@@ -95,17 +144,21 @@ func (e *Engine) finishResume(now time.Time, t *transaction, response *control.R
 	if e.current != nil {
 		s.addPreviousRelay(e.current.relay)
 	}
-	c.tokenHash, c.update.PreviousRelays = s.tokenHash, slices.Clone(s.previousRelays)
+	c.state = connectionOpen
+	c.tokenHash = s.tokenHash
+	c.update.PreviousRelays = slices.Clone(s.previousRelays)
 	s.refreshTime = now
 	// No epoch at or below this one can become current again (P4).
-	e.removeTransactions(now, func(other *transaction) bool { return isResume(other) && other.request.Epoch <= t.request.Epoch })
-	e.limitResumes(now)
+	e.transactions.remove(now, func(other *transaction) bool {
+		return isResume(other) && other.request.Epoch <= t.request.Epoch
+	})
+	r.limitLifetimes(now)
 	e.statistics.ResumeCount++
 	e.adoptConnection(now, c)
-	e.startCheck(now, c, true)
+	c.startCheck(now, true)
 
-	packets := e.earlyPackets
-	e.earlyPackets = nil
+	packets := r.earlyPackets
+	r.earlyPackets = nil
 	for _, packet := range packets {
 		e.HandleDatagram(now, packet.Path, packet.Data)
 	}

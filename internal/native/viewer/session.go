@@ -49,7 +49,8 @@ func (s *session) advanceRefresh(deadline time.Time) {
 // refillTickets makes a refresh due if abandoned resumes have spent most of the window.
 func (s *session) refillTickets(now time.Time) {
 	if s.nextEpoch > s.refillEpoch && s.countTickets() < control.MinTicketCount {
-		s.refillEpoch, s.refreshTime = s.nextEpoch, now
+		s.refillEpoch = s.nextEpoch
+		s.refreshTime = now
 	}
 }
 
@@ -58,34 +59,4 @@ func (s *session) addPreviousRelay(relay control.RelayID) {
 		kept := s.previousRelays[:min(len(s.previousRelays), control.MaxPreviousRelays-1)]
 		s.previousRelays = append([]control.RelayID{relay}, kept...)
 	}
-}
-
-// handleGrant records what the current connection's relay has granted.
-func (e *Engine) handleGrant(now time.Time, grant *control.Grant) {
-	s, c := &e.session, e.current
-	previousID := s.id
-	s.id, c.subject.Session = grant.Session, grant.Session
-	switch previousID {
-	case grant.Session:
-	case control.SessionID{}:
-		event := c.subject
-		event.Attempt, event.Request = c.firstAttempt, control.KindJoin
-		e.emitEvent(now, EventSession, event)
-	default:
-		s.tickets, s.refreshTime = control.Tickets{}, now
-		e.removeKind(now, control.KindResume)
-		e.emitEvent(now, EventSessionRotated, c.subject)
-	}
-	if grant.Tickets.Sealed == nil {
-		if c.update.RequestTickets {
-			s.refreshTime = now.Add(e.addJitter(ticketRetryInterval))
-		}
-		return
-	}
-	s.tickets, s.expiry = grant.Tickets, now.Add(grant.Tickets.Lifetime)
-	s.nextEpoch = max(s.nextEpoch, s.tickets.FirstEpoch)
-	s.refreshTime = now.Add(e.addJitter(max(s.tickets.Lifetime*4/9, ticketRetryInterval)))
-	event := c.subject
-	event.FirstEpoch, event.LastEpoch, event.Expiry, event.SealedTickets = s.tickets.FirstEpoch, s.tickets.LastEpoch, s.expiry, s.tickets.Sealed
-	e.emitEvent(now, EventTickets, event)
 }

@@ -28,7 +28,9 @@ type Statistics struct {
 // GetStatistics returns a snapshot.
 func (e *Engine) GetStatistics() Statistics {
 	statistics := e.statistics
-	statistics.RTT, statistics.TicketCount, statistics.Playout = e.rtt, e.session.countTickets(), e.playout.GetStatistics()
+	statistics.RTT = e.network.measuredRTT
+	statistics.TicketCount = e.session.countTickets()
+	statistics.Playout = e.playout.GetStatistics()
 	if e.current != nil {
 		statistics.Path = e.current.subject.Path
 	}
@@ -59,6 +61,6 @@ func (e *Engine) recordVideoFrame(now time.Time) {
 	statistics.WatchTime = elapsed - statistics.FirstFrameTime
 }
 
-func (e *Engine) getPlaybackTimes() (watchTime, freezeTime time.Duration) {
+func (e *Engine) playbackTimes() (watchTime, freezeTime time.Duration) {
 	return e.statistics.WatchTime, e.playout.GetStatistics().FreezeDuration
 }

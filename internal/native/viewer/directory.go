@@ -1,0 +1,99 @@
+package viewer
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+// maxAlternates keeps the latest list of alternates and part of the one before.
+const maxAlternates = control.MaxAlternates + 2
+
+// target is one address of a relay. id is 0 for an entry address.
+type target struct {
+	address netip.AddrPort
+	region  int
+	id      control.RelayID
+}
+
+// directory knows the relays that a viewer can try: the entries of Config.Regions, and the alternates.
+type directory struct {
+	config *Config
+	random *rand.PCG
+	// region is the index in Config.Regions of the session's region.
+	region int
+	// alternates are the relays that the session's relays have named, best first.
+	alternates []control.Relay
+}
+
+func (d *directory) setRegion(region int) {
+	if region != d.region {
+		d.region = region
+		d.alternates = nil
+	}
+}
+
+func (d *directory) learnAlternates(relays []control.Relay) {
+	for _, known := range d.alternates {
+		isListed := slices.ContainsFunc(relays, func(r control.Relay) bool { return r.ID == known.ID })
+		if len(relays) < maxAlternates && !isListed {
+			relays = append(relays, known)
+		}
+	}
+	d.alternates = relays
+}
+
+func appendTarget(targets []target, added target) []target {
+	if slices.ContainsFunc(targets, func(t target) bool { return t.address == added.address }) {
+		return targets
+	}
+	return append(targets, added)
+}
+
+// appendRelays appends the addresses of relays, those in the address family of reachable first.
+func appendRelays(targets []target, relays []control.Relay, region int, reachable netip.AddrPort) []target {
+	for _, isSameFamily := range []bool{true, false} {
+		for _, relay := range relays {
+			for _, address := range relay.Addresses {
+				if (address.Addr().Is4() == reachable.Addr().Is4()) == isSameFamily {
+					targets = appendTarget(targets, target{address: address, region: region, id: relay.ID})
+				}
+			}
+		}
+	}
+	return targets
+}
+
+// appendEntries appends the entry addresses of region.
+func (d *directory) appendEntries(targets []target, region int) []target {
+	entries := d.config.Regions[region]
+	start := 0
+	if !d.config.KeepEntryOrder {
+		start = int(uint16(d.random.Uint64()))
+	}
+	for index := range entries {
+		targets = appendTarget(targets, target{address: entries[(start+index)%len(entries)], region: region})
+	}
+	return targets
+}
+
+// pickOtherRegion returns entry number index of the regions other than excluded, taking one from each
+// region in turn.
+func (d *directory) pickOtherRegion(excluded, index int) (target, bool) {
+	otherCount := len(d.config.Regions) - 1
+	if otherCount == 0 {
+		return target{}, false
+	}
+	region := index % otherCount
+	if region >= excluded {
+		region++
+	}
+	entries := d.config.Regions[region]
+	if len(entries) == 0 {
+		return target{}, false
+	}
+	entryIndex := (d.config.Seed + uint64(index/otherCount)) % uint64(len(entries))
+	return target{address: entries[entryIndex], region: region}, true
+}

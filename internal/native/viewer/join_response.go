@@ -1,0 +1,171 @@
+package viewer
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport"
+)
+
+const (
+	// maxImmediateRetries is how many refusals in a row are followed to an alternate without waiting.
+	maxImmediateRetries = 2
+	// maxUntrustedCount failed certificates stop a viewer that has never been admitted. One is not enough,
+	// because a stale entry address may belong to another deployment.
+	maxUntrustedCount = 8
+)
+
+func (j *join) handleResponse(now time.Time, t *transaction, response *control.Response) {
+	if t.region != j.preferredRegion() {
+		if j.otherRegionTime.IsZero() {
+			j.otherRegionTime = now.Add(otherRegionDelay)
+		}
+		if now.Before(j.otherRegionTime) {
+			return
+		}
+	}
+	switch response.Status {
+	case control.StatusOK:
+		j.handleFlight(now, t, response)
+	case control.StatusChallenge:
+		if t.request.Challenge != response.Challenge && !t.isAnswered {
+			j.recordAnswer(now, t)
+			t.request.Challenge = response.Challenge
+			t.copyCount = 2
+			t.sendTime = now
+			j.postponeHedges(now)
+			j.engine.events.emit(now, EventChallenged, t.subject)
+		}
+	default:
+		j.recordAnswer(now, t)
+		j.handleRefusal(now, t, response)
+	}
+}
+
+// recordAnswer notes that the link and the transport of t work.
+func (j *join) recordAnswer(now time.Time, t *transaction) {
+	// Copies share their transaction ID, so the sample is an upper bound. After an outage it is useless.
+	const maxSample = time.Second
+	network := &j.engine.network
+	sample := now.Sub(t.subject.StartTime)
+	if sample < maxSample && (!network.isRTTCurrent || sample < network.measuredRTT) {
+		if t.subject.Path.TCP {
+			sample /= 2 // The TCP handshake took one round trip.
+		}
+		network.recordRTT(sample)
+	}
+	j.hasUDPAnswer = j.hasUDPAnswer || !t.subject.Path.TCP
+	j.useTCP = !j.hasUDPAnswer
+	j.silentCount = 0
+}
+
+// postponeHedges gives a relay that has answered the time to admit the viewer.
+func (j *join) postponeHedges(now time.Time) {
+	j.attemptTime = now.Add(2*j.engine.network.rtt() + 2*hedgeDelay)
+}
+
+func (j *join) handleFlight(now time.Time, t *transaction, response *control.Response) {
+	e := j.engine
+	c, err := openConnection(now, e, t, response)
+	if err != nil {
+		e.statistics.DroppedDatagramCount++
+		if errors.Is(err, ErrUntrusted) {
+			j.handleUntrusted(now, t, err)
+		}
+		return
+	}
+	j.recordAnswer(now, t)
+	j.abandonAttempts(now)
+	hello := control.Hello{
+		Token: e.config.Token, RTT: e.network.measuredRTT, Continuation: e.playout.AppendContinuation(now, nil),
+	}
+	c.helloParts = hello.EncodeParts()
+	c.tokenHash = control.HashToken(hello.Token)
+	j.pending = c
+	j.handshake = nil
+	j.postponeHedges(now)
+	c.startCheck(now, true)
+	e.events.emit(now, EventHandshake, c.subject)
+}
+
+// handleUntrusted ends the attempt t, whose certificate failed with err.
+func (j *join) handleUntrusted(now time.Time, t *transaction, err error) {
+	e := j.engine
+	e.transactions.remove(now, func(other *transaction) bool { return other == t })
+	j.untrustedCount++
+	if j.untrustedCount >= maxUntrustedCount && e.statistics.JoinCount == 0 {
+		e.stop(err)
+	}
+}
+
+// handleAdmissionStatus handles an error response to the check that carries the pending connection's token.
+func (j *join) handleAdmissionStatus(now time.Time, t *transaction, response *control.Response) {
+	if response.Status == control.StatusPending {
+		j.postponeHedges(now)
+		return
+	}
+	j.pending = nil
+	t.connection.removeCheck(now)
+	if response.Status == control.StatusUnknownConnection {
+		response = &control.Response{Status: response.Status} // The other fields have no integrity.
+	}
+	j.handleRefusal(now, t, response)
+}
+
+// handleRefusal handles an error response to a join or to the check that carries its token.
+func (j *join) handleRefusal(now time.Time, t *transaction, response *control.Response) {
+	if t.isAnswered {
+		return
+	}
+	e := j.engine
+	e.transactions.recordAnswer(now, t, response)
+	// Only the answer to a check comes from an authenticated relay, so only that can stop a viewer.
+	isFinal := response.Status >= control.StatusUnauthorized && t.request.Kind == control.KindCheck
+	switch {
+	case isFinal && response.Status == control.StatusTokenExpired && e.config.CanRefreshToken:
+		j.attemptTime = now
+		j.targetIndex = 0
+		if t.connection.tokenHash == control.HashToken(e.config.Token) {
+			j.state = joinAwaitingToken
+			e.events.emit(now, EventTokenExpired, t.subject)
+		}
+	case isFinal || (e.config.Node != nil && response.Status != control.StatusPathChanged):
+		e.stop(StatusError{response.Status})
+	default:
+		j.followAlternates(now, target{address: t.subject.Path.Remote, region: t.region}, response)
+	}
+}
+
+// followAlternates continues at the relays that relay has named in its refusal, at once or after a retry-after.
+func (j *join) followAlternates(now time.Time, relay target, refusal *control.Response) {
+	// Full relays with stale gossip name each other, so the alternates are tried by the end of their
+	// latest retry-after, and those without one first.
+	slices.SortStableFunc(refusal.Alternates, func(a, b control.Relay) int {
+		return j.refusals.retryTime(a).Compare(j.refusals.retryTime(b))
+	})
+	// The refusing relay is known to be alive, so it precedes the untested entries.
+	j.targets = appendTarget(appendRelays(nil, refusal.Alternates, relay.region, relay.address), relay)
+	j.addEntries()
+	j.targetIndex = 0
+	j.attemptTime = now
+	j.redirectCount = min(j.redirectCount, math.MaxUint8-1) + 1
+	j.retryCount++
+
+	isFull := refusal.Status == control.StatusRetryAfter
+	mustWait := j.retryCount > maxImmediateRetries || (isFull && len(refusal.Alternates) == 0)
+	if !mustWait && !isFull {
+		return
+	}
+	retryTime := j.refusals.record(now, relay.address, refusal)
+	next := j.targets[0].address
+	if mustWait {
+		j.attemptTime = retryTime
+		j.retryCount = 0
+	} else if j.refusals.isRefused(now, next) {
+		j.attemptTime = transport.PickEarlier(retryTime, j.refusals[next])
+		j.retryCount = 0
+	}
+}

@@ -1,0 +1,73 @@
+package viewer
+
+import (
+	"cmp"
+	"net/netip"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+)
+
+const (
+	// initialRTT is assumed until the first answer.
+	initialRTT = 60 * time.Millisecond
+	// After longOutage without an answer, requests repeat every longOutageInterval to save battery.
+	longOutage         = 5 * time.Minute
+	longOutageInterval = 2 * time.Second
+	// udpProbeInterval is how often a viewer on TCP tests UDP, after a first test at firstUDPProbeDelay.
+	udpProbeInterval   = 10 * time.Second
+	firstUDPProbeDelay = time.Second
+)
+
+// network is what the viewer knows about its present access link.
+type network struct {
+	// link and useTCP select the path of new requests.
+	link   uint32
+	useTCP bool
+	// udpProbeTime is when a viewer on TCP next tests UDP.
+	udpProbeTime time.Time
+	// measuredRTT is 0 before the first sample. isRTTCurrent is false until it has one from the present link.
+	measuredRTT  time.Duration
+	isRTTCurrent bool
+	// activityTime is the latest answer from any relay, or the start of the latest join or recovery.
+	activityTime time.Time
+}
+
+func (n *network) setTransport(now time.Time, useTCP bool) {
+	n.useTCP = useTCP
+	n.udpProbeTime = now.Add(firstUDPProbeDelay)
+}
+
+func (n *network) makePath(address netip.AddrPort, useTCP bool) udpio.Path {
+	return udpio.Path{Remote: address, Link: n.link, TCP: useTCP}
+}
+
+// carriesPath reports whether path uses the present link and transport.
+func (n *network) carriesPath(path udpio.Path) bool {
+	return path.Link == n.link && path.TCP == n.useTCP
+}
+
+// recordRTT follows a lower sample at once and a higher one gradually: a stall inflates single samples.
+func (n *network) recordRTT(sample time.Duration) {
+	sample = max(sample, time.Millisecond)
+	if n.isRTTCurrent && sample > n.measuredRTT {
+		sample = (3*n.measuredRTT + min(sample, 3*n.measuredRTT)) / 4
+	}
+	n.measuredRTT = sample
+	n.isRTTCurrent = true
+}
+
+func (n *network) rtt() time.Duration { return cmp.Or(n.measuredRTT, initialRTT) }
+
+// answerTimeout returns a little over one round trip, limited to the range from lowest to highest.
+func (n *network) answerTimeout(lowest, highest time.Duration) time.Duration {
+	return min(max(n.rtt()*5/4, lowest), highest)
+}
+
+// stretchInterval returns interval, or longOutageInterval during a long outage.
+func (n *network) stretchInterval(now time.Time, interval time.Duration) time.Duration {
+	if now.Sub(n.activityTime) > longOutage {
+		return max(interval, longOutageInterval)
+	}
+	return interval
+}

@@ -1,0 +1,125 @@
+package viewer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+const (
+	probeTimeout = 1500 * time.Millisecond
+	// A recovery also probes over the other transport after otherTransportDelay, and other regions after
+	// otherRegionProbeDelay, both in every slowProbePeriod-th round.
+	otherTransportDelay   = 150 * time.Millisecond
+	otherRegionProbeDelay = time.Second
+	slowProbePeriod       = 3
+)
+
+func (e *Engine) startProbe(now time.Time, relay target, useTCP bool) {
+	e.transactions.start(now, &transaction{
+		request: control.Request{Kind: control.KindProbe, Show: e.config.Show, ReplyKey: e.replyKey, RedirectCount: 1},
+		key:     e.replyKey,
+		subject: Event{Path: e.network.makePath(relay.address, useTCP), Session: e.session.id},
+		region:  relay.region,
+		expiry:  now.Add(probeTimeout + 2*e.network.rtt()),
+	})
+}
+
+func (e *Engine) handleProbeResponse(now time.Time, t *transaction, response *control.Response) {
+	if t.isAnswered {
+		return
+	}
+	e.transactions.recordAnswer(now, t, response)
+	switch {
+	case e.network.useTCP && !t.subject.Path.TCP:
+		e.changePath(now, false, CausePathChange)
+	case e.recovery == nil:
+	case t.subject.Path.TCP && !e.network.useTCP:
+		e.recovery.recordTCPAnswer(now, t)
+	default:
+		e.recovery.recordProbeAnswer(now, t, response)
+	}
+}
+
+// listProbeTargets returns the relays of the session's region that may take the session, best first.
+func (r *recovery) listProbeTargets(now time.Time) []target {
+	d := &r.engine.directory
+	targets := appendRelays(make([]target, 0, 16), d.alternates, d.region, r.relay.address)
+	for _, address := range d.config.Regions[d.region] {
+		targets = appendTarget(targets, target{address: address, region: d.region})
+	}
+	return slices.DeleteFunc(appendTarget(targets, r.relay), func(t target) bool {
+		return r.refusals.isRefused(now, t.address) || (r.relayState != relayClosed && t.address == r.relay.address)
+	})
+}
+
+func (r *recovery) sendProbes(now time.Time) {
+	e := r.engine
+	useTCP := e.network.useTCP
+	targets := r.listProbeTargets(now)
+	elapsed := now.Sub(r.startTime)
+	// Most interruptions end with the first restart, and most of the rest are tunnels.
+	probeCount := 2
+	if r.roundCount > 0 && elapsed < otherRegionProbeDelay {
+		probeCount = 3
+	}
+	for range min(probeCount, len(targets)) {
+		e.startProbe(now, targets[r.probeIndex%len(targets)], useTCP)
+		r.probeIndex++
+	}
+
+	if r.roundCount%slowProbePeriod != 0 {
+		return
+	}
+	triesOtherTransport := (useTCP || elapsed >= otherTransportDelay) && now.Sub(r.answerTime) >= probeTimeout
+	if triesOtherTransport {
+		e.startProbe(now, r.relay, !useTCP)
+		if len(targets) > 0 {
+			e.startProbe(now, targets[r.roundCount/slowProbePeriod%len(targets)], !useTCP)
+		}
+	}
+	if elapsed < otherRegionProbeDelay {
+		return
+	}
+	if entry, ok := e.directory.pickOtherRegion(e.directory.region, r.otherRegionIndex); ok {
+		e.startProbe(now, entry, useTCP)
+		if triesOtherTransport {
+			e.startProbe(now, entry, !useTCP)
+		}
+	}
+	r.otherRegionIndex++
+}
+
+// recordTCPAnswer schedules the change to TCP, if UDP is silent although the probe t was answered over TCP.
+func (r *recovery) recordTCPAnswer(now time.Time, t *transaction) {
+	if !r.transportTime.IsZero() || now.Sub(pickLater(r.answerTime, r.relayInputTime)) < probeTimeout {
+		return
+	}
+	r.transportTime = now.Add(retransmitInterval)
+	if t.region != r.engine.directory.region {
+		// Another region gets one UDP probe at a time, and one loss does not show that UDP is blocked.
+		r.engine.startProbe(now, target{address: t.subject.Path.Remote, region: t.region}, false)
+		r.transportTime = r.transportTime.Add(now.Sub(t.subject.StartTime))
+	}
+}
+
+// recordProbeAnswer handles an answer on the present transport.
+func (r *recovery) recordProbeAnswer(now time.Time, t *transaction, response *control.Response) {
+	relay := target{address: t.subject.Path.Remote, region: t.region, id: response.Relay}
+	isInRegion := relay.region == r.engine.directory.region
+	switch {
+	case response.Status != control.StatusOK:
+		r.recordLinkAnswer(now)
+		r.refusals.record(now, relay.address, response)
+		if isInRegion {
+			r.engine.directory.learnAlternates(response.Alternates)
+		}
+	case isInRegion:
+		r.recordCandidate(now, relay)
+	case r.otherRegionTime.IsZero():
+		r.recordLinkAnswer(now)
+		r.otherRegion = relay
+		r.otherRegionTime = now.Add(otherRegionDelay)
+	}
+}
