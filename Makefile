@@ -35,6 +35,7 @@ cross-compile:
 	GOOS=android GOARCH=arm64 go build ./client ./mobile
 	GOOS=android GOARCH=arm64 go build -o /dev/null ./examples/monitor
 	GOOS=ios GOARCH=arm64 go build ./client ./mobile
+	GOOS=windows GOARCH=amd64 go build ./client
 	scripts/check-bindings.sh
 
 release:
