@@ -10,6 +10,8 @@ import (
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/node/admin"
 	"github.com/liverelay/liverelay/internal/relay"
+	"github.com/liverelay/liverelay/internal/relay/admission"
+	"github.com/liverelay/liverelay/internal/relay/shard"
 )
 
 func startRelay(n *node) (service, error) {
@@ -55,9 +57,9 @@ func (n *node) listSessions(ctx context.Context, server *relay.Relay) (sessions 
 	infos, err := server.ListSessions(ctx)
 	for _, info := range infos {
 		sessions = append(sessions, admin.Session{
-			ID: info.ID.String(), Epoch: uint32(info.Epoch), Node: n.config.Node.Name, Kind: info.Kind, Show: info.Show,
+			ID: info.ID.String(), Epoch: uint32(info.Epoch), Node: n.config.Node.Name, Kind: info.Kind.String(), Show: info.Show,
 			SubjectHash: admin.FormatHash(info.Identity.SubjectHash), TokenIDHash: admin.FormatHash(info.Identity.TokenIDHash),
-			Address: info.Address, TCP: info.TCP, StartTime: info.StartTime, IsSilent: info.IsSilent,
+			Address: info.Path.Remote, TCP: info.Path.TCP, StartTime: info.StartTime, IsSilent: info.State == shard.StateSilent,
 		})
 	}
 	return sessions, err
@@ -81,7 +83,8 @@ func (n *node) limitSessions(ctx context.Context, server *relay.Relay) {
 		ListSessions: func(ctx context.Context) (playing []sessionlimit.Session) {
 			sessions, _ := server.ListSessions(ctx) // Fails only when the node stops.
 			for _, session := range sessions {
-				if session.HoldsSlot && session.Identity.SubjectHash != [16]byte{} {
+				isPlaying := session.Kind.Role() == admission.RoleViewer && session.State == shard.StateActive
+				if isPlaying && session.Identity.SubjectHash != [16]byte{} {
 					playing = append(playing, sessionlimit.Session{Subject: session.Identity.SubjectHash, ID: session.ID, Expiry: session.Expiry.Unix()})
 				}
 			}

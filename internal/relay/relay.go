@@ -1,19 +1,16 @@
-// Package relay hosts a node's media sessions: SDK viewers, child relays, WHEP viewers and WHIP hosts.
-//
-// A shard is one goroutine that owns a socket, a timer wheel and its sessions. Other goroutines reach a
-// session only by posting a task to its shard.
+// Package relay assembles a node's media server from its subpackages: shard runs the sessions, admission decides
+// who gets one, and native and webrtc speak the two protocols.
 package relay
 
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"net/netip"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,6 +20,10 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/admission"
+	"github.com/liverelay/liverelay/internal/relay/native"
+	"github.com/liverelay/liverelay/internal/relay/shard"
+	"github.com/liverelay/liverelay/internal/relay/webrtc"
 	"github.com/liverelay/liverelay/internal/store"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -33,8 +34,6 @@ const (
 	// viewersPerShard use a fifth of a core at 2 Mbit/s, which leaves room for keyframes and joins. Further
 	// shards cost CPU time. See journal/forwarding.md.
 	viewersPerShard = 250
-	// socketBatchSize is the most messages in one recvmmsg or sendmmsg.
-	socketBatchSize = 64
 )
 
 // Membership is a *membership.List, or a simulation's replacement.
@@ -74,63 +73,94 @@ type Options struct {
 
 // Relay is safe for concurrent use.
 type Relay struct {
-	options         Options
-	self            membership.Member
-	challengeSecret [32]byte
-	conns           []*udpio.Conn
-	shards          []*shard
-	metrics         *metrics
-	epochs          epochRegistry
-	webrtc          *webrtcState
-	usedNodeProofs  expiringTable[bool] // By transaction ID.
-
-	// viewerCount is the number of viewer slots in use.
-	viewerCount atomic.Int64
-	// sessionCounts counts the open sessions of each kind.
-	sessionCounts [sessionKindCount]atomic.Int64
-	isDraining    atomic.Bool
+	members Membership
+	conns   []*udpio.Conn
+	group   *shard.Group
+	native  *native.Server
+	webrtc  *webrtc.Server
 }
 
 // New opens the relay's sockets. Run serves them and closes them.
 func New(options Options) (*Relay, error) {
-	neededShardCount := max((options.Members.GetSelf().Capacity+viewersPerShard-1)/viewersPerShard, 1)
-	if options.Members.GetSelf().OriginOnly {
-		neededShardCount = maxShardCount
-	}
-	shardCount := min(cmp.Or(options.ShardCount, min(neededShardCount, runtime.GOMAXPROCS(0))), maxShardCount)
-	relay := &Relay{options: options, self: options.Members.GetSelf()}
-	if err := relay.initializeWebRTC(shardCount); err != nil {
+	shardCount := min(cmp.Or(options.ShardCount, chooseShardCount(options.Members.GetSelf())), maxShardCount)
+	relay, err := newWithoutShards(options, shardCount)
+	if err != nil {
 		return nil, err
 	}
-	socketOptions := udpio.Options{Address: options.ListenAddress, BatchSize: socketBatchSize, DisableGSO: options.DisableGSO, WakeInterval: shortWakeInterval}
-	conns, err := udpio.ListenGroup(socketOptions, shardCount, buildSteeringProgram(shardCount))
+	socketOptions := udpio.Options{
+		Address:      options.ListenAddress,
+		BatchSize:    shard.SocketBatchSize,
+		DisableGSO:   options.DisableGSO,
+		WakeInterval: shard.ShortWakeInterval,
+	}
+	relay.conns, err = udpio.ListenGroup(socketOptions, shardCount, native.BuildSteeringProgram(shardCount))
 	if err != nil {
 		return nil, fmt.Errorf("listen on media address %s: %w", options.ListenAddress, err)
 	}
-	relay.conns = conns
-	for _, conn := range conns {
-		relay.shards = append(relay.shards, newShard(time.Now(), relay, conn))
+	for _, conn := range relay.conns {
+		relay.addShard(time.Now(), conn)
 	}
-	relay.initializeState()
+	relay.registerMetrics()
 	return relay, nil
 }
 
-func (r *Relay) initializeState() {
-	_, _ = rand.Read(r.challengeSecret[:])
-	r.metrics = newMetrics(r)
-	r.options.Members.HandleMessages(membership.KindEpochStarted, r.epochs.handleEpochStarted)
+func chooseShardCount(self membership.Member) int {
+	if self.OriginOnly {
+		return runtime.GOMAXPROCS(0)
+	}
+	neededCount := max((self.Capacity+viewersPerShard-1)/viewersPerShard, 1)
+	return min(neededCount, runtime.GOMAXPROCS(0))
 }
 
-// GetAdmissionCounts returns how many viewers have joined and resumed since the start.
-func (r *Relay) GetAdmissionCounts() (joinCount, resumeCount uint64) {
-	return readCounter(r.metrics.joins[kindSDK]) + readCounter(r.metrics.joins[kindWHEP]), readCounter(r.metrics.resumes)
+// newWithoutShards returns a relay to which the caller must add shardCount shards.
+func newWithoutShards(options Options, shardCount int) (*Relay, error) {
+	self := options.Members.GetSelf()
+	group := shard.NewGroup(shard.Options{
+		Admission: admission.NewController(admission.Options{
+			MaxViewerCount:  self.Capacity,
+			MaxHostCount:    options.MaxHostCount,
+			IsOriginOnly:    self.OriginOnly,
+			Cascade:         options.Cascade,
+			GetAccessStatus: options.GetAccessStatus,
+			CanCheckAccess:  options.CanCheckAccess,
+			GetWallTime:     options.GetWallTime,
+		}),
+		Cascade:         options.Cascade,
+		SessionLifetime: options.SessionLifetime,
+		GetWallTime:     options.GetWallTime,
+		Registerer:      options.Registerer,
+		Logger:          options.Logger,
+	})
+	webrtcServer, err := webrtc.NewServer(group, webrtc.Options{
+		Keyring:        options.Keyring,
+		MediaAddresses: self.MediaAddresses,
+		// Handshakes get at most half of the cores, so that playing viewers come first.
+		WorkerCount: max(1, shardCount/2),
+	})
+	if err != nil {
+		return nil, err
+	}
+	options.Members.UpdateSelf(func(self *membership.Member) { self.Fingerprint = string(webrtcServer.Fingerprint()) })
+	nativeServer := native.NewServer(group, native.Options{
+		TicketLifetime: options.TicketLifetime,
+		Keyring:        options.Keyring,
+		Tokens:         options.Tokens,
+		Store:          options.Store,
+		Members:        options.Members,
+	})
+	return &Relay{members: options.Members, group: group, native: nativeServer, webrtc: webrtcServer}, nil
 }
+
+// RegisterHandlers adds the handlers that gateways call to the node RPC mux.
+func (r *Relay) RegisterHandlers(mux *http.ServeMux) { r.webrtc.RegisterHandlers(mux) }
+
+func (r *Relay) viewerCount() int { return r.group.Admission.Slots(admission.RoleViewer).UsedCount() }
 
 // Run serves until ctx ends or a socket fails, and then closes all sessions.
 func (r *Relay) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for index, shard := range r.shards {
-		group.Go(func() error { return shard.run(ctx, r.conns[index]) })
+	for index, shard := range r.group.Shards() {
+		group.Go(func() error { return shard.Run(ctx, r.conns[index]) })
 	}
 	group.Go(func() error {
 		r.publishLoad(ctx)
@@ -151,7 +181,7 @@ func (r *Relay) publishLoad(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			r.options.Members.UpdateSelf(func(self *membership.Member) { self.ViewerCount = int(r.viewerCount.Load()) })
+			r.members.UpdateSelf(func(self *membership.Member) { self.ViewerCount = r.viewerCount() })
 		}
 	}
 }

@@ -140,11 +140,11 @@ func (r *simulatedRelay) drainProcess() {
 	if process == nil {
 		return
 	}
-	process.isDraining.Store(true)
+	process.group.Admission.StartDrain()
 	r.ScheduleEvent(r.registerFault(r.drawMilliseconds(200, 3000)), func() {
 		if r.process == process {
-			for _, shard := range process.shards {
-				shard.closeSessions()
+			for _, drained := range process.group.Shards() {
+				drained.CloseSessions(r.GetTime())
 			}
 			r.killProcess(r.drawMilliseconds(100, 2000))
 		}

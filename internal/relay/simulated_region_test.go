@@ -18,16 +18,25 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/viewer"
+	"github.com/liverelay/liverelay/internal/relay/native"
 	"github.com/liverelay/liverelay/internal/store"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 const (
+	testShow        = "show"
 	maxViewerCount  = 3
 	freezeThreshold = 200 * time.Millisecond
 	firstPosition   = 600_000
 	traceTimeFormat = "04:05.000"
 )
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
 
 // simulationFixture is what all seeds share.
 type simulationFixture struct {
@@ -147,9 +156,9 @@ func (s *simulation) finishRun() {
 		v.runStep()
 	}
 	if s.defect == defectKeepsFeed {
-		s.relays[0].process.options.Cascade.Acquire(testShow)
+		s.relays[0].process.group.Cascade.Acquire(testShow)
 	}
-	s.AdvanceTime(max(0, s.lateDatagramEnd.Sub(s.GetTime())) + consentTimeout + 2*time.Second)
+	s.AdvanceTime(max(0, s.lateDatagramEnd.Sub(s.GetTime())) + native.ConsentTimeout + 2*time.Second)
 	for _, relay := range s.relays {
 		relay.checkIdle()
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/store"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -53,23 +54,19 @@ func (s *simulation) findRelay(address netip.AddrPort) *simulatedRelay {
 func (r *simulatedRelay) startProcess() {
 	logger := slog.New(slog.DiscardHandler)
 	r.handlers = map[byte]func([]byte){}
-	r.process = &Relay{self: r.member, options: Options{
+	r.process = must(newWithoutShards(Options{
 		SessionLifetime: r.sessionLifetime, TicketLifetime: r.ticketLifetime, Keyring: r.deployment.Keyring, Tokens: r.deployment.Verifier,
 		Store: r, Members: r, Cascade: cascade.NewManager(cascade.Options{Members: r, Logger: logger}), Logger: logger,
 		CanCheckAccess:  func() bool { return true },
 		GetAccessStatus: func(auth.Identity, string) control.Status { return control.StatusOK },
 		GetWallTime:     func() time.Time { return r.GetTime().Add(r.clockOffset) },
-	}}
-	if err := r.process.initializeWebRTC(simulatedShardCount); err != nil {
-		panic(err)
-	}
+	}, simulatedShardCount))
 	for range simulatedShardCount {
-		socket := &simulatedSocket{relay: r}
-		socket.shard, socket.timer = newShard(r.GetTime(), r.process, socket), wakeTimer{simulation: r.simulation, run: socket.runStep}
-		r.process.shards = append(r.process.shards, socket.shard)
+		socket := &simulatedSocket{relay: r, process: r.process}
+		socket.shard = r.process.addShard(r.GetTime(), socket)
+		socket.timer = wakeTimer{simulation: r.simulation, run: socket.runStep}
 	}
-	r.process.initializeState()
-	r.stream = r.process.options.Cascade.Acquire(testShow).Stream
+	r.stream = r.process.group.Cascade.Acquire(testShow).Stream
 	for _, frame := range r.recentFrames {
 		r.stream.Append(frame)
 	}
@@ -87,7 +84,7 @@ func (r *simulatedRelay) killProcess(downtime time.Duration) {
 // receiveDatagram picks the shard by source port, as a kernel without the steering program does.
 func (r *simulatedRelay) receiveDatagram(path udpio.Path, data []byte) {
 	if r.process != nil {
-		socket := r.process.shards[path.Remote.Port()%simulatedShardCount].conn.(*simulatedSocket)
+		socket := r.process.group.Shards()[path.Remote.Port()%simulatedShardCount].Conn().(*simulatedSocket)
 		if len(socket.inbox) < socketQueueLength {
 			r.audit.recordRelayInput(r, path, data)
 			socket.Deliver(udpio.Datagram{Path: path, Data: data})
@@ -129,13 +126,14 @@ func (r *simulatedRelay) Redeem(request store.RedeemRequest, done func(error)) {
 	})
 }
 
-// simulatedSocket drives one shard in place of shard.run.
+// simulatedSocket drives one shard in place of Shard.Run.
 type simulatedSocket struct {
-	relay  *simulatedRelay
-	shard  *shard
-	timer  wakeTimer
-	inbox  []udpio.Datagram
-	outbox outbox
+	relay   *simulatedRelay
+	process *Relay
+	shard   *shard.Shard
+	timer   wakeTimer
+	inbox   []udpio.Datagram
+	outbox  outbox
 }
 
 func (c *simulatedSocket) AppendDatagram(path udpio.Path, size int) []byte {
@@ -166,30 +164,28 @@ func (c *simulatedSocket) Flush() {
 
 func (c *simulatedSocket) runStep() {
 	switch r := c.relay; {
-	case r.process != c.shard.relay:
+	case r.process != c.process:
 	case !r.hasPassed(r.pauseEnd):
 		c.timer.requestRun(r.pauseEnd)
 	default:
 		datagrams := c.inbox
 		c.inbox = nil
-		c.timer.requestRun(c.shard.runStep(r.GetTime(), datagrams))
+		c.timer.requestRun(c.shard.RunStep(r.GetTime(), datagrams))
 		c.Flush()
 	}
 }
 
 // checkIdle requires that no state of any viewer remains.
 func (r *simulatedRelay) checkIdle() {
-	process := r.process
+	group := r.process.group
 	counts := map[string]int{
-		"slots": int(process.viewerCount.Load()), "open sessions": int(process.sessionCounts[kindSDK].Load()),
-		"epochs": len(process.epochs.sessions), "feeds": process.options.Cascade.ListShows()[0].ViewerCount - 1,
+		"slots":         r.process.viewerCount(),
+		"open sessions": group.SessionCount(),
+		"feeds":         group.Cascade.ListShows()[0].ViewerCount - 1,
 	}
-	for _, shard := range process.shards {
-		counts["table entries"] += len(shard.sessions) + len(shard.connections) + len(shard.attempts) + len(shard.audiences)
-		counts["queue entries"] += len(shard.joinQueue) + len(shard.resumeQueue) + len(shard.tasks)
-		counts["unfinished joins"] += shard.unfinishedJoinCount
-		if !shard.wheel.GetNextDeadline().IsZero() {
-			counts["timer wheels"]++
+	for _, shard := range group.Shards() {
+		if !shard.IsIdle() {
+			counts["shards with table entries, queue entries or timers"]++
 		}
 	}
 	for name, count := range counts {

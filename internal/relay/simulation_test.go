@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+	"github.com/liverelay/liverelay/internal/relay/admission"
+	"github.com/liverelay/liverelay/internal/relay/native"
 )
 
 var (
@@ -22,9 +24,9 @@ var (
 // getRecoveryLimit allows for a retry-after and a join on a slow link. In a nearly full region, the viewer
 // may also need the slot that its own dead connection holds.
 func (s *simulation) getRecoveryLimit() time.Duration {
-	const limit = 3*minRetryAfter + 1500*time.Millisecond
+	const limit = 3*admission.MinRetryAfter + 1500*time.Millisecond
 	if s.capacity < maxViewerCount {
-		return limit + slotTimeout
+		return limit + native.SlotTimeout
 	}
 	return limit
 }

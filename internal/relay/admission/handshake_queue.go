@@ -1,0 +1,109 @@
+package admission
+
+import "time"
+
+const (
+	// RedirectQueueDelay is the join queue delay from which a first attempt goes to another relay.
+	RedirectQueueDelay = 40 * time.Millisecond
+	// MaxJoinQueueDelay is the queue delay above which a join is refused on arrival. A queued join is refused once it
+	// has waited twice as long. maxResumeQueueDelay does the same for resumes.
+	MaxJoinQueueDelay   = 80 * time.Millisecond
+	maxResumeQueueDelay = 250 * time.Millisecond
+	// overloadJoinQueueDelay applies in a lasting overload, where a long queue adds delay and no throughput.
+	overloadJoinQueueDelay = MaxJoinQueueDelay / 4
+	// maxQueueLength is about 0.5 s of handshakes.
+	maxQueueLength = 4096
+)
+
+// Priority orders the handshakes that wait for public-key work.
+type Priority uint8
+
+const (
+	// PriorityResume is for viewers who were already playing, and for child relays.
+	PriorityResume Priority = iota
+	// PriorityJoin is served only while no resume waits.
+	PriorityJoin
+	priorityCount
+)
+
+type queuedHandshake[Handshake any] struct {
+	handshake   Handshake
+	arrivalTime time.Time
+}
+
+// HandshakeQueue holds the handshakes that wait for one shard's CPU time. The zero value is empty.
+type HandshakeQueue[Handshake any] struct {
+	entries  [priorityCount][]queuedHandshake[Handshake] // Oldest first.
+	overload overloadMeter
+}
+
+// Len returns the number of waiting handshakes.
+func (q *HandshakeQueue[Handshake]) Len() int {
+	return len(q.entries[PriorityResume]) + len(q.entries[PriorityJoin])
+}
+
+// Delay returns how long the oldest handshake of priority has waited.
+func (q *HandshakeQueue[Handshake]) Delay(now time.Time, priority Priority) time.Duration {
+	if len(q.entries[priority]) == 0 {
+		return 0
+	}
+	return now.Sub(q.entries[priority][0].arrivalTime)
+}
+
+func (q *HandshakeQueue[Handshake]) maxDelay(priority Priority) time.Duration {
+	switch {
+	case priority == PriorityResume:
+		return maxResumeQueueDelay
+	case q.overload.refusalsPerHandshake() > 1:
+		return overloadJoinQueueDelay
+	default:
+		return MaxJoinQueueDelay
+	}
+}
+
+// IsFull reports whether a handshake of priority that arrives now must be refused.
+func (q *HandshakeQueue[Handshake]) IsFull(now time.Time, priority Priority) bool {
+	return len(q.entries[priority]) >= maxQueueLength || q.Delay(now, priority) > q.maxDelay(priority)
+}
+
+// Push adds a handshake that has arrived now.
+func (q *HandshakeQueue[Handshake]) Push(now time.Time, priority Priority, handshake Handshake) {
+	q.entries[priority] = append(q.entries[priority], queuedHandshake[Handshake]{handshake, now})
+}
+
+// PopNext removes the handshake to run next, and returns how long it has waited. The queue must not be empty.
+func (q *HandshakeQueue[Handshake]) PopNext(now time.Time) (Handshake, time.Duration) {
+	priority := PriorityResume
+	if len(q.entries[priority]) == 0 {
+		priority = PriorityJoin
+	}
+	q.overload.handshakeCount++
+	delay := q.Delay(now, priority)
+	return q.popOldest(priority), delay
+}
+
+// RemoveOverdue removes each handshake that has waited too long, and passes it to refuse.
+func (q *HandshakeQueue[Handshake]) RemoveOverdue(now time.Time, refuse func(Handshake, time.Time)) {
+	for priority := range priorityCount {
+		for q.Delay(now, priority) > 2*q.maxDelay(priority) {
+			refuse(q.popOldest(priority), now)
+		}
+	}
+}
+
+func (q *HandshakeQueue[Handshake]) popOldest(priority Priority) Handshake {
+	entries := q.entries[priority]
+	handshake := entries[0].handshake
+	clear(entries[:1])
+	q.entries[priority] = entries[1:]
+	return handshake
+}
+
+// RecordJoinRefusal counts a join that found the queue full, and returns its retryAfter extended by the overload.
+func (q *HandshakeQueue[Handshake]) RecordJoinRefusal(retryAfter time.Duration) time.Duration {
+	q.overload.refusalCount++
+	return q.overload.extendRetryAfter(retryAfter)
+}
+
+// DecayOverload must be called every 100 ms.
+func (q *HandshakeQueue[Handshake]) DecayOverload() { q.overload.decayCounts() }

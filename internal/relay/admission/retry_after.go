@@ -1,0 +1,38 @@
+package admission
+
+import "time"
+
+const (
+	// MinRetryAfter is the lower bound of every retry-after.
+	MinRetryAfter = 500 * time.Millisecond
+	// While joins are refused for lack of CPU time, the retry-after grows with the refusals per handshake, up to
+	// this factor. Otherwise the retries of a growing crowd displace the handshakes.
+	maxRetryFactor = 10
+	// overloadDecay is applied every 100 ms, so the counts cover about a second.
+	overloadDecay = 0.9
+	// handshakeCountOffset is added to the handshake count, so that a few refusals on an idle shard are no overload.
+	handshakeCountOffset = 100
+)
+
+// RetryAfter returns a duration that is uniform in [MinRetryAfter, 3*MinRetryAfter). It takes the jitter from
+// randomID, so all copies of a request get the same answer.
+func RetryAfter(randomID []byte) time.Duration {
+	return MinRetryAfter + time.Duration(deriveSeed(randomID)%uint64(2*MinRetryAfter))
+}
+
+// overloadMeter holds decaying counts of a shard's handshakes, and of the joins that found their queue full.
+type overloadMeter struct{ handshakeCount, refusalCount float64 }
+
+func (m *overloadMeter) decayCounts() {
+	m.handshakeCount *= overloadDecay
+	m.refusalCount *= overloadDecay
+}
+
+func (m *overloadMeter) refusalsPerHandshake() float64 {
+	return m.refusalCount / (m.handshakeCount + handshakeCountOffset)
+}
+
+func (m *overloadMeter) extendRetryAfter(retryAfter time.Duration) time.Duration {
+	ratio := m.refusalsPerHandshake()
+	return time.Duration(float64(retryAfter) * min(1+ratio*ratio, maxRetryFactor))
+}

@@ -1,0 +1,76 @@
+package native
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/admission"
+)
+
+// buildRefusal returns the answer to a request that the relay has no room for (P7).
+func (s *Server) buildRefusal(show string, transaction control.TransactionID) *control.Response {
+	return &control.Response{
+		Transaction: transaction,
+		Status:      control.StatusRetryAfter,
+		RetryAfter:  admission.RetryAfter(transaction[:]),
+		Alternates:  s.group.Admission.PickAlternates(show, transaction[:]),
+	}
+}
+
+// answerProbe tells a viewer whether a resume would be admitted now, and names other relays.
+func (h *Handler) answerProbe(now time.Time, request inboundRequest) *control.Response {
+	response := h.server.buildRefusal(request.Show, request.Transaction)
+	response.Status = h.server.group.Admission.Admit(admission.Request{
+		Role:        admission.RoleViewer,
+		Show:        request.Show,
+		IsQueueFull: h.handshakes.IsFull(now, admission.PriorityResume),
+	})
+	if response.Status == control.StatusOK {
+		response.RetryAfter = 0
+	}
+	return response
+}
+
+// refuseOrRedirectJoin returns nil if this relay serves a viewer's join. Only a viewer's first relay redirects.
+func (h *Handler) refuseOrRedirectJoin(now time.Time, request inboundRequest) *control.Response {
+	isQueueFull := h.handshakes.IsFull(now, admission.PriorityJoin)
+	status := h.server.group.Admission.Admit(admission.Request{
+		Role:        admission.RoleViewer,
+		Show:        request.Show,
+		IsQueueFull: isQueueFull || h.unfinishedJoinCount >= maxUnfinishedJoins,
+	})
+	isFirstRelay := request.RedirectCount == 0
+	switch {
+	case status == control.StatusOK && isFirstRelay:
+		return h.redirectAdmissibleJoin(now, request)
+	case status == control.StatusOK:
+		return nil
+	}
+	response := h.server.buildRefusal(request.Show, request.Transaction)
+	if isFirstRelay && len(response.Alternates) > 0 {
+		response.Status = control.StatusRedirect
+	} else if isQueueFull {
+		response.RetryAfter = h.handshakes.RecordJoinRefusal(response.RetryAfter)
+	}
+	return response
+}
+
+// redirectAdmissibleJoin returns nil unless another relay would answer sooner, or suits the show better.
+func (h *Handler) redirectAdmissibleJoin(now time.Time, request inboundRequest) *control.Response {
+	controller := h.server.group.Admission
+	var targets []control.Relay
+	if h.handshakes.Delay(now, admission.PriorityJoin) > admission.RedirectQueueDelay {
+		targets = controller.PickAlternates(request.Show, request.Transaction[:])
+	} else if target, shouldRedirect := controller.PlaceViewer(request.Show, request.Transaction[:]); shouldRedirect {
+		targets = []control.Relay{target}
+	}
+	if len(targets) == 0 {
+		return nil
+	}
+	return &control.Response{
+		Transaction: request.Transaction,
+		Status:      control.StatusRedirect,
+		RetryAfter:  admission.RetryAfter(request.Transaction[:]),
+		Alternates:  targets,
+	}
+}

@@ -1,0 +1,129 @@
+package native
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/crypto/dtls13"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/admission"
+	"github.com/liverelay/liverelay/internal/relay/shard"
+	"github.com/liverelay/liverelay/internal/store"
+)
+
+// resumeAttempt is what a connection keeps of its resume request until the client's Finished.
+type resumeAttempt struct {
+	boundResume
+	rtt            time.Duration
+	continuation   []byte
+	previousRelays []control.RelayID
+}
+
+// handleResume runs the steps that precede public-key work: integrity and target, the reply cache,
+// expiry and access, and admission. acceptResume then checks the PSK binder and calls the store. A
+// request that fails before that call spends no ticket.
+func (h *Handler) handleResume(now time.Time, request inboundRequest) {
+	resume, isAuthentic := h.server.verifyResume(request)
+	if !isAuthentic {
+		h.shard.CountDrop(shard.DropAuthentication)
+		return
+	}
+	if connection := h.attempts[request.Transaction]; connection != nil {
+		connection.handleAttemptCopy(now, request, resume.key)
+		return
+	}
+	tickets := &resume.tickets
+	if refusal := h.refuseResume(now, request.Transaction, tickets); refusal != nil {
+		h.sendResponse(request.path, &resume.key, refusal)
+		return
+	}
+	c := h.beginAttempt(now, request, resume.key, shard.KindSDK, tickets.Show)
+	c.handshakeKind = handshakeResume
+	c.ID = tickets.Session
+	c.Epoch = request.Epoch
+	c.Identity = tickets.Identity
+	c.Expiry = tickets.SessionExpiry
+	c.attempt.resume = resumeAttempt{resume, request.RTT, bytes.Clone(request.Continuation), request.PreviousRelays}
+	if hasSlot := c.AcquireSlot(); !hasSlot {
+		c.refuseAttempt(now)
+		return
+	}
+	h.handshakes.Push(now, admission.PriorityResume, c)
+}
+
+// refuseResume returns nil if the relay admits a resume with one of tickets.
+func (h *Handler) refuseResume(
+	now time.Time, transaction control.TransactionID, tickets *auth.TicketWindow,
+) *control.Response {
+	group := h.server.group
+	status := group.Admission.Admit(admission.Request{
+		Role:          admission.RoleViewer,
+		Show:          tickets.Show,
+		Identity:      &tickets.Identity,
+		SessionExpiry: tickets.SessionExpiry,
+		IsQueueFull:   h.handshakes.IsFull(now, admission.PriorityResume),
+	})
+	switch {
+	case status != control.StatusOK && status != control.StatusRetryAfter:
+		return &control.Response{Transaction: transaction, Status: status}
+	case !group.GetWallTime().Before(tickets.Expiry):
+		return &control.Response{Transaction: transaction, Status: control.StatusSpent}
+	case status == control.StatusRetryAfter:
+		return h.server.buildRefusal(tickets.Show, transaction)
+	default:
+		return nil
+	}
+}
+
+// acceptResume does the public-key work of a queued resume, and holds the server flight until the
+// store answers.
+func (c *connection) acceptResume(now time.Time) {
+	dtls, flight, err := dtls13.AcceptPSK(c.attempt.clientHello, c.attempt.resume.psk[:])
+	if err == nil {
+		err = c.adoptHandshake(dtls, flight)
+	}
+	if err != nil {
+		c.failHandshake(now)
+		return
+	}
+	tickets := &c.attempt.resume.tickets
+	nextWindow := c.planTickets()
+	nextWindow.StoreGeneration = tickets.StoreGeneration
+	request := store.RedeemRequest{
+		Session:       c.ID,
+		Epoch:         c.Epoch,
+		Generation:    tickets.StoreGeneration,
+		SessionExpiry: tickets.SessionExpiry,
+		ThroughEpoch:  nextWindow.LastEpoch,
+		Expiry:        nextWindow.Expiry,
+	}
+	c.server.options.Store.Redeem(request, func(err error) {
+		c.Shard().PostTask(func(now time.Time) {
+			if err == nil {
+				c.tickets.stored = &nextWindow
+			}
+			c.finishResume(now, err)
+		})
+	})
+}
+
+func (c *connection) finishResume(now time.Time, redeemErr error) {
+	resume := &c.attempt.resume
+	switch {
+	case redeemErr == nil:
+		c.server.group.Metrics.Resumes.Inc()
+		c.server.ownership.announceEpoch(epochAnnouncement{c.ID, c.Epoch, epochRedeemed}, resume.previousRelays)
+		c.startMedia(now, c.server.group.Cascade.Acquire(c.Show), resume.rtt, resume.continuation)
+		c.answerWithFirstPacket(now)
+	case errors.Is(redeemErr, store.ErrSpent):
+		c.reject(control.StatusSpent)
+	default:
+		c.reject(control.StatusNoQuorum)
+	}
+	c.answerAttempt()
+	if c.state == stateOpen {
+		c.pollMedia(now) // The first packets follow the flight, however many sessions are due.
+	}
+}

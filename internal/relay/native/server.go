@@ -1,0 +1,87 @@
+// Package native serves the SDK's protocol to viewers and child relays.
+//
+//   - tickets.go issues a ticket only after a store quorum has it (P1).
+//   - resume.go starts a resumed epoch only after the store has redeemed its ticket (P2), in one round trip (P6).
+//   - srtp_keys.go gives each connection its own SRTP keys (P3).
+//   - epoch_ownership.go ends a session's earlier epochs (P4).
+//   - token_binding.go accepts a restart or a resume only under a key that derives from the session token (P5).
+package native
+
+import (
+	"crypto/rand"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/cascade"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/admission"
+	"github.com/liverelay/liverelay/internal/relay/shard"
+	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/support/expiring"
+)
+
+// Options configures a Server. relay.Options describes the fields.
+type Options struct {
+	TicketLifetime time.Duration
+	Keyring        *auth.Keyring
+	Tokens         *auth.TokenVerifier
+	Store          store.TicketStore
+	Members        cascade.Membership
+}
+
+// Server is what the Handlers of all shards share. It is safe for concurrent use.
+type Server struct {
+	options         Options
+	group           *shard.Group
+	relayID         control.RelayID
+	challengeSecret [32]byte
+	metrics         *metrics
+	ownership       *epochOwnership
+	usedNodeProofs  expiring.Table[bool] // By transaction ID.
+}
+
+// NewServer returns the Server for the shards of group.
+func NewServer(group *shard.Group, options Options) *Server {
+	server := &Server{
+		options:   options,
+		group:     group,
+		relayID:   options.Members.GetSelf().ID,
+		metrics:   newMetrics(group.Registerer),
+		ownership: newEpochOwnership(group, options.Members),
+	}
+	rand.Read(server.challengeSecret[:])
+	return server
+}
+
+// Handler holds the connections of one shard, and implements shard.Handler.
+type Handler struct {
+	server *Server
+	shard  *shard.Shard
+	// connections has every connection from its server flight on, and attempts from its first request.
+	connections map[control.ConnectionID]*connection
+	attempts    map[control.TransactionID]*connection
+
+	handshakes admission.HandshakeQueue[*connection]
+	// unfinishedJoinCount counts the joins that are queued or wait for their token.
+	unfinishedJoinCount int
+	// request is reused for parsing.
+	request control.Request
+}
+
+// NewHandler returns the Handler for owner.
+func (s *Server) NewHandler(owner *shard.Shard) *Handler {
+	return &Handler{
+		server:      s,
+		shard:       owner,
+		connections: map[control.ConnectionID]*connection{},
+		attempts:    map[control.TransactionID]*connection{},
+	}
+}
+
+// RunMaintenance implements shard.Handler.
+func (h *Handler) RunMaintenance(time.Time) { h.handshakes.DecayOverload() }
+
+// IsIdle implements shard.Handler.
+func (h *Handler) IsIdle() bool {
+	return len(h.connections) == 0 && len(h.attempts) == 0 && h.handshakes.Len() == 0 && h.unfinishedJoinCount == 0
+}

@@ -1,0 +1,83 @@
+package native
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/store"
+)
+
+// expiringStore applies each call to the real state machine, after dropping the expired records.
+type expiringStore struct {
+	*store.StateMachine
+	h *harness
+}
+
+func newExpiringStore(h *harness, generation uint64) expiringStore {
+	return expiringStore{store.NewStateMachine(generation), h}
+}
+
+func (s expiringStore) applyCall(call store.Call) error {
+	for bucketIndex := range store.BucketCount {
+		s.ExpireBucket(bucketIndex, s.h.getWallTime())
+	}
+	if s.ApplyCall(&call) != store.VerdictGranted {
+		return store.ErrSpent
+	}
+	return nil
+}
+
+func (s expiringStore) Issue(request store.IssueRequest, done func(uint64, error)) {
+	done(s.GetStatus().Generation, s.applyCall(request.BuildCall()))
+}
+
+func (s expiringStore) Redeem(request store.RedeemRequest, done func(error)) {
+	done(s.applyCall(request.BuildCall(rand.Uint64())))
+}
+
+// joinAndSpendFirstEpoch returns a viewer whose connection of epoch 0 stays open, because it never
+// confirms its resume of epoch 1.
+func joinAndSpendFirstEpoch(t *testing.T) (*harness, *scriptedViewer) {
+	h := newHarness(t, 10)
+	h.server.options.Store = newExpiringStore(h, 1)
+	v := h.joinViewer()
+	h.requireStatus(h.sendDatagram(h.newPath(), v.buildResume(1)), control.StatusOK)
+	h.getWallTime = func() time.Time { return h.now.Add(2 * h.server.options.TicketLifetime) }
+	return h, v
+}
+
+func TestRefreshAfterTicketLifetimeCannotRepeatAnEpoch(t *testing.T) {
+	h, v := joinAndSpendFirstEpoch(t)
+	v.acceptGrant(v.send(v.buildUpdate(control.Update{RequestTickets: true})))
+	h.requireStatus(h.sendDatagram(h.newPath(), v.buildResume(1)), control.StatusSpent)
+	// An unused epoch works, as it must for a viewer whose tickets expired during a store outage.
+	h.requireStatus(h.sendDatagram(h.newPath(), v.buildResume(2)), control.StatusOK)
+}
+
+func TestTicketsOfAnotherGenerationNameAnotherSessionID(t *testing.T) {
+	h, v := joinAndSpendFirstEpoch(t)
+	replacement := newExpiringStore(h, 2)
+	h.server.options.Store = replacement
+	previous := *v
+	for requestIndex := range 3 {
+		v.acceptGrant(v.send(v.buildUpdate(control.Update{RequestTickets: true})))
+		window, _, err := h.deployment.Keyring.OpenTickets(v.grant.Tickets.Sealed)
+		previousWindow, _, _ := h.deployment.Keyring.OpenTickets(previous.grant.Tickets.Sealed)
+		if err != nil || window.Session == previousWindow.Session || window.Session != v.grant.Session ||
+			window.Session.GetPrefix() != previousWindow.Session.GetPrefix() || !window.SessionExpiry.Equal(previousWindow.SessionExpiry) {
+			t.Fatalf("request %d: window = %+v, err = %v, expected a rotated ID and the session expiry of %+v", requestIndex, window, err, previousWindow)
+		}
+	}
+	if count := replacement.GetStatus().IssueCount; count != 2 {
+		t.Fatalf("issue count = %d, expected 1 for each ID", count)
+	}
+	h.requireStatus(h.sendDatagram(h.newPath(), previous.buildResume(1)), control.StatusSpent)
+	oldConnection := v.connection
+	v.acceptFlight(v.send(v.buildResume(1)))
+	v.acceptGrant(v.send(v.buildUpdate(control.Update{})))
+	if h.connections[oldConnection] != nil {
+		t.Fatal("a resume under the rotated ID left the earlier epoch open")
+	}
+}

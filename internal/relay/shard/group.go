@@ -1,0 +1,87 @@
+package shard
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/liverelay/liverelay/internal/cluster/cascade"
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/relay/admission"
+	"github.com/liverelay/liverelay/internal/support/timerwheel"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+)
+
+// Options is what the sessions of all protocols share. relay.Options describes the fields.
+type Options struct {
+	Admission       *admission.Controller
+	Cascade         *cascade.Manager
+	SessionLifetime time.Duration
+	GetWallTime     func() time.Time
+	Registerer      prometheus.Registerer
+	Logger          *slog.Logger
+}
+
+// Group is the shards of one relay. Once all shards are added, it is safe for concurrent use.
+type Group struct {
+	Options
+	Metrics *Metrics
+	shards  []*Shard
+	index   sessionIndex
+}
+
+// NewGroup returns a Group without shards.
+func NewGroup(options Options) *Group {
+	return &Group{Options: options, Metrics: newMetrics(options.Registerer)}
+}
+
+// AddShard adds a shard that sends on conn, and whose input goes to the result of newHandler.
+func (g *Group) AddShard(now time.Time, conn Conn, newHandler func(*Shard) Handler) *Shard {
+	shard := &Shard{
+		group:     g,
+		conn:      conn,
+		wheel:     timerwheel.New[*Session](now),
+		sessions:  map[*Session]struct{}{},
+		audiences: map[*media.Stream]*audience{},
+	}
+	shard.handler = newHandler(shard)
+	g.shards = append(g.shards, shard)
+	return shard
+}
+
+// Shards returns the shards in the order of AddShard. The caller must not change the slice.
+func (g *Group) Shards() []*Shard { return g.shards }
+
+// SessionInfo describes one open session.
+type SessionInfo struct {
+	Descriptor
+	Path udpio.Path
+	// State is StateActive or StateSilent.
+	State State
+}
+
+// ListSessions returns the open sessions of all shards.
+func (g *Group) ListSessions(ctx context.Context) ([]SessionInfo, error) {
+	var sessions []SessionInfo
+	for _, shard := range g.shards {
+		shardSessions, err := Call(ctx, shard, func(time.Time) ([]SessionInfo, error) {
+			return shard.ListSessions(), nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		sessions = append(sessions, shardSessions...)
+	}
+	return sessions, nil
+}
+
+// ListSessions returns the shard's open sessions.
+func (s *Shard) ListSessions() []SessionInfo {
+	sessions := make([]SessionInfo, 0, len(s.sessions))
+	for session := range s.sessions {
+		sessions = append(sessions, SessionInfo{session.Descriptor, session.peer.Path(), session.state})
+	}
+	return sessions
+}

@@ -1,0 +1,212 @@
+package shard
+
+import (
+	"crypto/rand"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/cascade"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/admission"
+	"github.com/liverelay/liverelay/internal/support/prefetch"
+	"github.com/liverelay/liverelay/internal/support/timerwheel"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+)
+
+// Kind labels a session in metrics, logs and the admin API, and selects its admission role.
+type Kind uint8
+
+// The values of Kind.
+const (
+	KindSDK Kind = iota
+	KindWHEP
+	KindWHIP
+	KindChildRelay
+	kindCount
+)
+
+func (k Kind) String() string { return [kindCount]string{"sdk", "whep", "whip", "relay"}[k] }
+
+// Role returns the role whose limits apply to sessions of this kind.
+func (k Kind) Role() admission.Role {
+	switch k {
+	case KindWHIP:
+		return admission.RoleHost
+	case KindChildRelay:
+		return admission.RoleChildRelay
+	default:
+		return admission.RoleViewer
+	}
+}
+
+// State is the stage of a session's life. An active or silent session is called open.
+type State uint8
+
+const (
+	// StatePending can be polled, but is not yet listed, checked for access or drained.
+	StatePending State = iota
+	// StateActive holds a slot, and is polled at each new frame of its feed.
+	StateActive
+	// StateSilent is a viewer who has stopped answering. It has no slot and gets no media.
+	StateSilent
+	// StateClosed is final.
+	StateClosed
+)
+
+// Peer is the protocol-specific part of a session.
+type Peer interface {
+	// Poll sends what is due and returns the next deadline. It may close the session.
+	Poll(now time.Time) time.Time
+	// RequestMove asks the remote side to use another relay. It may clear IsMoving or close the session.
+	RequestMove(now time.Time)
+	// Release frees the peer's state. Unless reason is StatusOK, it tells the remote side.
+	Release(now time.Time, reason control.Status)
+	Path() udpio.Path
+	// AddPollState and AddFeedbackState list the memory that the next Poll and the next feedback will use.
+	AddPollState(*prefetch.WorkingSet)
+	AddFeedbackState(*prefetch.WorkingSet)
+}
+
+// Descriptor identifies one epoch of a session. Once the session is open, only RotateID changes it.
+type Descriptor struct {
+	Kind     Kind
+	ID       control.SessionID
+	Epoch    control.Epoch
+	Show     string
+	Identity auth.Identity
+	// StartTime and Expiry are wall times.
+	StartTime, Expiry time.Time
+}
+
+// Session is the state that all kinds of peer share. A Peer embeds it. Only its shard's goroutine uses it.
+type Session struct {
+	timer timerwheel.Timer[*Session]
+	// HoldEndTime is the time before which a new frame needs no poll.
+	HoldEndTime time.Time
+	peer        Peer
+	shard       *Shard
+
+	state     State
+	holdsSlot bool
+	// IsMoving is set while the remote side is being asked to use another relay.
+	IsMoving bool
+
+	workingSets workingSets
+
+	feed          *cascade.Feed
+	audience      *audience
+	audienceIndex int
+
+	Descriptor
+}
+
+// Initialize attaches a pending session to shard.
+func (s *Session) Initialize(shard *Shard, peer Peer, kind Kind, show string) {
+	s.shard = shard
+	s.peer = peer
+	s.Kind = kind
+	s.Show = show
+	s.timer.Value = s
+}
+
+// Shard returns the shard that owns the session. Any goroutine may call it.
+func (s *Session) Shard() *Shard { return s.shard }
+
+// Peer returns the session's protocol-specific part.
+func (s *Session) Peer() Peer { return s.peer }
+
+// State returns the stage of the session's life.
+func (s *Session) State() State { return s.state }
+
+// AssignIdentity starts a new session with a random ID and a whole lifetime.
+func (s *Session) AssignIdentity(identity auth.Identity) {
+	rand.Read(s.ID[:])
+	s.Identity = identity
+	s.Expiry = s.shard.group.GetWallTime().Add(s.shard.group.SessionLifetime)
+}
+
+// RotateID gives an open session an ID under which no epoch has been used. Identity and expiry stay.
+func (s *Session) RotateID() {
+	s.shard.group.index.removeSession(s)
+	rand.Read(s.ID[control.SessionPrefixSize:])
+	s.shard.group.index.addSession(s)
+}
+
+// Open activates an authorized session that holds a slot. The session takes over feed, which is nil for a host.
+func (s *Session) Open(feed *cascade.Feed) {
+	group := s.shard.group
+	s.state = StateActive
+	s.feed = feed
+	s.StartTime = group.GetWallTime()
+	s.shard.sessions[s] = struct{}{}
+	group.Metrics.sessions[s.Kind].Inc()
+	group.index.addSession(s)
+	if feed != nil {
+		s.joinAudience()
+	}
+	s.RequestPoll()
+}
+
+// MarkSilent frees the slot of an open viewer who has stopped answering.
+func (s *Session) MarkSilent() {
+	s.state = StateSilent
+	s.ReleaseSlot()
+	s.leaveAudience()
+}
+
+// Reactivate makes a silent viewer active again, or returns false if the relay has no room.
+func (s *Session) Reactivate() bool {
+	if s.shard.group.Admission.IsDraining() {
+		return false
+	}
+	hasSlot := s.AcquireSlot()
+	if hasSlot {
+		s.state = StateActive
+		s.joinAudience()
+	}
+	return hasSlot
+}
+
+// RequestPoll makes the shard poll the session as soon as it can.
+func (s *Session) RequestPoll() {
+	if s.state != StateClosed {
+		s.shard.wheel.Expire(&s.timer)
+	}
+}
+
+// Close ends the session. StatusOK means that the remote side needs no reason.
+func (s *Session) Close(now time.Time, reason control.Status) {
+	previousState := s.state
+	if previousState == StateClosed {
+		return
+	}
+	s.state = StateClosed
+	s.peer.Release(now, reason)
+	s.timer.Cancel()
+	s.ReleaseSlot()
+	s.leaveAudience()
+	if s.feed != nil {
+		s.feed.Release()
+	}
+	if previousState != StatePending {
+		delete(s.shard.sessions, s)
+		s.shard.group.Metrics.sessions[s.Kind].Dec()
+		s.shard.group.index.removeSession(s)
+	}
+}
+
+// AcquireSlot takes a slot of the session's role unless it has one, and reports whether it then has one.
+func (s *Session) AcquireSlot() bool {
+	if !s.holdsSlot {
+		s.holdsSlot = s.shard.group.Admission.Slots(s.Kind.Role()).Acquire()
+	}
+	return s.holdsSlot
+}
+
+// ReleaseSlot frees the session's slot, if it has one.
+func (s *Session) ReleaseSlot() {
+	if s.holdsSlot {
+		s.holdsSlot = false
+		s.shard.group.Admission.Slots(s.Kind.Role()).Release()
+	}
+}

@@ -1,0 +1,192 @@
+// Package shard runs a relay's sessions, whatever their protocol.
+//
+// A Shard is one goroutine that owns a socket, a timer wheel and its sessions. Other goroutines reach a session only
+// by posting a task to its shard. A protocol supplies a Handler for the shard and a Peer for each session.
+package shard
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/support/timerwheel"
+	"github.com/liverelay/liverelay/internal/transport"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+)
+
+const (
+	// SocketBatchSize is the most messages in one recvmmsg or sendmmsg.
+	SocketBatchSize = 64
+	// pollBatchSize bounds the time between two socket reads to about a millisecond.
+	pollBatchSize = 64
+	// maxReadsPerPoll leaves media at least half of the time while datagrams flood the socket.
+	maxReadsPerPoll = 4
+)
+
+// Conn is a *udpio.Conn, or a test's replacement.
+type Conn interface {
+	udpio.Output
+	Flush()
+	Wake()
+	Deliver(udpio.Datagram)
+}
+
+// Handler is the protocols' part of a shard. Only the shard's goroutine calls it.
+type Handler interface {
+	// HandleDatagram must not retain datagram.
+	HandleDatagram(now time.Time, datagram *udpio.Datagram)
+	// RefuseOverdueHandshakes runs in every step, even while media takes all of the shard's time.
+	RefuseOverdueHandshakes(now time.Time)
+	// RunHandshakes runs while no media is due. It does about a millisecond of work, or returns false if it has none.
+	RunHandshakes(now time.Time) bool
+	// RunMaintenance runs every MaintenanceInterval.
+	RunMaintenance(now time.Time)
+	// IsIdle reports whether the handler holds no state of any peer.
+	IsIdle() bool
+}
+
+// Shard is used only by its own goroutine, except for PostTask.
+type Shard struct {
+	group   *Group
+	conn    Conn
+	handler Handler
+	wheel   *timerwheel.Wheel[*Session]
+
+	sessions  map[*Session]struct{}
+	audiences map[*media.Stream]*audience
+
+	nextMaintenanceTime time.Time
+	nextAccessCheckTime time.Time
+	shortWakeEndTime    time.Time
+	readCount           uint
+
+	taskMutex         sync.Mutex
+	tasks, spareTasks []func(now time.Time)
+}
+
+// Conn returns the shard's socket.
+func (s *Shard) Conn() Conn { return s.conn }
+
+// Run serves conn, which must be the shard's socket, until ctx ends or conn fails. It then closes all sessions.
+func (s *Shard) Run(ctx context.Context, conn *udpio.Conn) error {
+	defer context.AfterFunc(ctx, conn.Wake)()
+	defer func() { s.CloseSessions(time.Now()) }()
+	for deadline := time.Now(); ctx.Err() == nil; {
+		datagrams, err := conn.ReadBatch(deadline)
+		if err != nil {
+			return err
+		}
+		now := time.Now()
+		deadline = s.RunStep(now, datagrams)
+		conn.Flush()
+		conn.SetWakeInterval(s.WakeInterval(now))
+	}
+	return nil
+}
+
+// RunStep does a bounded amount of work, in order of priority, and returns the next deadline.
+func (s *Shard) RunStep(now time.Time, datagrams []udpio.Datagram) time.Time {
+	s.wheel.Advance(now)
+	for index := range datagrams {
+		s.handler.HandleDatagram(now, &datagrams[index])
+	}
+	s.runTasks(now)
+	if !now.Before(s.nextMaintenanceTime) {
+		s.runMaintenance(now)
+	}
+	s.handler.RefuseOverdueHandshakes(now)
+	// A backlog in the socket is a queue that admission cannot see, and it delays feedback and refusals.
+	hasBacklog := len(datagrams) >= SocketBatchSize
+	s.readCount++
+	if hasBacklog && s.readCount%maxReadsPerPoll != 0 {
+		return now
+	}
+	if hasDueSessions := s.pollSessions(now); hasDueSessions || hasBacklog {
+		return now
+	}
+	if hasWorked := s.handler.RunHandshakes(now); hasWorked {
+		return now
+	}
+	return transport.PickEarlier(s.wheel.GetNextDeadline(), s.nextMaintenanceTime)
+}
+
+// pollSessions reports whether more sessions may be due.
+func (s *Shard) pollSessions(now time.Time) bool {
+	s.prefetchDueSessions()
+	for range pollBatchSize {
+		timer := s.wheel.PopExpired(now)
+		if timer == nil {
+			return false
+		}
+		session := timer.Value
+		s.prefetchDueSessions()
+		deadline := session.peer.Poll(now)
+		if session.state == StateClosed {
+			continue
+		}
+		session.updateWorkingSets()
+		if !deadline.IsZero() {
+			// A deadline in the past must not starve the handshakes.
+			s.wheel.Schedule(timer, now.Add(max(deadline.Sub(now), 1)))
+		}
+	}
+	return true
+}
+
+// PostTask runs task on the shard's goroutine. It never blocks, so each producer must bound its outstanding tasks.
+func (s *Shard) PostTask(task func(now time.Time)) {
+	s.taskMutex.Lock()
+	s.tasks = append(s.tasks, task)
+	s.taskMutex.Unlock()
+	s.conn.Wake()
+}
+
+// HasTasks reports whether a posted task waits for the next step.
+func (s *Shard) HasTasks() bool {
+	s.taskMutex.Lock()
+	defer s.taskMutex.Unlock()
+	return len(s.tasks) > 0
+}
+
+func (s *Shard) runTasks(now time.Time) {
+	s.taskMutex.Lock()
+	s.tasks, s.spareTasks = s.spareTasks[:0], s.tasks
+	s.taskMutex.Unlock()
+	for _, task := range s.spareTasks {
+		task(now)
+	}
+	clear(s.spareTasks)
+}
+
+// Call runs function on the goroutine of shard and waits for its result. If ctx ends first, function may still run.
+func Call[T any](ctx context.Context, shard *Shard, function func(now time.Time) (T, error)) (T, error) {
+	var result T
+	done := make(chan error, 1)
+	shard.PostTask(func(now time.Time) {
+		var err error
+		result, err = function(now)
+		done <- err
+	})
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return *new(T), ctx.Err()
+	}
+}
+
+// CloseSessions closes all open sessions and tells their remote sides.
+func (s *Shard) CloseSessions(now time.Time) {
+	for session := range s.sessions {
+		session.Close(now, control.StatusUnknownConnection)
+	}
+	s.conn.Flush()
+}
+
+// IsIdle reports whether neither the shard nor its handler holds state of any peer.
+func (s *Shard) IsIdle() bool {
+	hasTimers := !s.wheel.GetNextDeadline().IsZero()
+	return len(s.sessions) == 0 && len(s.audiences) == 0 && !s.HasTasks() && !hasTimers && s.handler.IsIdle()
+}

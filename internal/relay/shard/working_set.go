@@ -1,0 +1,41 @@
+package shard
+
+import "github.com/liverelay/liverelay/internal/support/prefetch"
+
+// workingSets lists the memory that a session's next poll and next feedback will use.
+type workingSets struct {
+	poll prefetch.WorkingSet
+	// hadFeedback means that the feedback state is in the cache, so that listing it takes no miss.
+	hadFeedback bool
+	feedback    prefetch.WorkingSet
+}
+
+// PrefetchForFeedback starts loading the state that a datagram of the session and the following poll will use.
+func (s *Session) PrefetchForFeedback() {
+	s.workingSets.feedback.Load()
+	s.workingSets.poll.Load()
+	s.workingSets.hadFeedback = true
+}
+
+// updateWorkingSets runs after a poll.
+func (s *Session) updateWorkingSets() {
+	sets := &s.workingSets
+	sets.poll.Reset()
+	s.peer.AddPollState(&sets.poll)
+	if sets.hadFeedback {
+		sets.hadFeedback = false
+		sets.feedback.Reset()
+		s.peer.AddFeedbackState(&sets.feedback)
+	}
+}
+
+// prefetchDueSessions loads the working set of the session that is due next, and the list of the one after it.
+func (s *Shard) prefetchDueSessions() {
+	first, second := s.wheel.PeekExpired()
+	if first != nil {
+		first.Value.workingSets.poll.Load()
+	}
+	if second != nil {
+		prefetch.Load(second.Value)
+	}
+}

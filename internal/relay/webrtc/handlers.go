@@ -1,0 +1,95 @@
+package webrtc
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/shard"
+	"github.com/liverelay/liverelay/internal/webrtc/peer"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
+)
+
+var (
+	errNoRoom    = &rpc.Error{Status: http.StatusServiceUnavailable, Message: "the relay has no room for the session"}
+	errShowEnded = &rpc.Error{Status: http.StatusGone, Message: "the show has ended"}
+	errStaleETag = &rpc.Error{
+		Status: http.StatusPreconditionFailed, Message: "If-Match does not name the current ICE session",
+	}
+)
+
+// RegisterHandlers adds the handlers that gateways call to the node RPC mux.
+func (s *Server) RegisterHandlers(mux *http.ServeMux) {
+	rpc.Handle(mux, signaling.CreateSessionPath, s.createSession)
+	rpc.Handle(mux, signaling.UpdateSessionPath, s.updateSession)
+	rpc.Handle(mux, signaling.DeleteSessionPath, s.deleteSession)
+}
+
+// toRPCError converts an admission status. It returns nil for StatusOK.
+func toRPCError(status control.Status) error {
+	switch status {
+	case control.StatusOK:
+		return nil
+	case control.StatusRetryAfter:
+		return errNoRoom
+	case control.StatusShowEnded:
+		return errShowEnded
+	default:
+		return &rpc.Error{Status: http.StatusForbidden, Message: "access denied: " + status.String()}
+	}
+}
+
+func (s *Server) createSession(
+	ctx context.Context, request signaling.CreateSessionRequest,
+) (signaling.SessionState, error) {
+	if err := toRPCError(s.admitSession(&request)); err != nil {
+		return signaling.SessionState{}, err
+	}
+	shards := s.group.Shards()
+	owner := shards[s.creationCount.Add(1)%uint32(len(shards))]
+	local := generateSessionCredentials(signaling.GenerateSessionKey())
+	return shard.Call(ctx, owner, func(now time.Time) (signaling.SessionState, error) {
+		if ctx.Err() != nil {
+			return signaling.SessionState{}, ctx.Err()
+		}
+		session := s.openSession(now, owner, &request, local)
+		if session == nil {
+			return signaling.SessionState{}, errNoRoom
+		}
+		return session.describeState(), nil
+	})
+}
+
+func (s *session) describeState() signaling.SessionState {
+	return signaling.SessionState{Key: s.key, Local: signaling.Transport{
+		Credentials: s.local, Fingerprint: s.server.fingerprint, Addresses: s.server.options.MediaAddresses,
+	}}
+}
+
+func (s *Server) updateSession(
+	ctx context.Context, request signaling.UpdateSessionRequest,
+) (signaling.SessionState, error) {
+	update := func(now time.Time, session *session) (signaling.SessionState, error) {
+		if request.ETag != "" && request.ETag != signaling.FormatETag(session.local) {
+			return signaling.SessionState{}, errStaleETag
+		}
+		if request.Credentials == (peer.Credentials{}) || request.Credentials == session.remote {
+			return signaling.SessionState{}, nil
+		}
+		session.restartICE(now, request.Credentials)
+		state := session.describeState()
+		state.IsRestarted = true
+		return state, nil
+	}
+	return s.callBoundSession(ctx, request.SessionReference, update)
+}
+
+func (s *Server) deleteSession(ctx context.Context, reference signaling.SessionReference) (struct{}, error) {
+	_, err := s.callBoundSession(ctx, reference, func(now time.Time, session *session) (signaling.SessionState, error) {
+		session.Close(now, control.StatusOK)
+		return signaling.SessionState{}, nil
+	})
+	return struct{}{}, err
+}

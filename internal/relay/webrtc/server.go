@@ -1,0 +1,88 @@
+// Package webrtc serves standard WebRTC to WHEP viewers and WHIP hosts. token_binding.go ties each later request
+// for a session to the token that created it (P5).
+package webrtc
+
+import (
+	"crypto/tls"
+	"net/netip"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/admission"
+	"github.com/liverelay/liverelay/internal/relay/shard"
+	"github.com/liverelay/liverelay/internal/support/expiring"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+	"github.com/liverelay/liverelay/internal/webrtc/peer"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
+)
+
+// maxQueuedStepsPerWorker is about admission.MaxJoinQueueDelay of DTLS handshake steps.
+const maxQueuedStepsPerWorker = 256
+
+// Options configures a Server.
+type Options struct {
+	Keyring *auth.Keyring
+	// MediaAddresses are the relay's ICE candidates.
+	MediaAddresses []netip.AddrPort
+	// WorkerCount is the number of goroutines for DTLS handshakes.
+	WorkerCount int
+}
+
+// Server is what a relay's WHIP and WHEP sessions share. It is safe for concurrent use.
+type Server struct {
+	options     Options
+	group       *shard.Group
+	certificate *tls.Certificate
+	fingerprint peer.Fingerprint
+	pool        *peer.Pool
+	routes      routeTable
+	counters    [len(counterDefinitions)]prometheus.Counter
+	// spentKeys holds the deferred answers that have started a session.
+	spentKeys expiring.Table[struct{}]
+	// endReasons holds the sessions whose client should not connect again. close_notify has no room for a reason.
+	endReasons expiring.Table[string]
+	// creationCount assigns sessions to shards in turn.
+	creationCount atomic.Uint32
+}
+
+// NewServer generates this process's certificate, and returns the Server for the shards of group.
+func NewServer(group *shard.Group, options Options) (*Server, error) {
+	certificate, err := peer.GenerateCertificate()
+	if err != nil {
+		return nil, err
+	}
+	return &Server{
+		options:     options,
+		group:       group,
+		certificate: certificate,
+		fingerprint: peer.GetFingerprint(certificate),
+		pool:        peer.NewPool(options.WorkerCount),
+		routes:      routeTable{byKey: map[string]*session{}, byPath: map[udpio.Path]pathRoute{}},
+		counters:    registerCounters(group.Registerer),
+	}, nil
+}
+
+// Fingerprint returns the fingerprint of this process's certificate.
+func (s *Server) Fingerprint() peer.Fingerprint { return s.fingerprint }
+
+// admitSession runs before any public-key work.
+func (s *Server) admitSession(request *signaling.CreateSessionRequest) control.Status {
+	role := toSessionKind(request.Protocol).Role()
+	isQueueFull := s.pool.GetQueueLength() >= maxQueuedStepsPerWorker*s.options.WorkerCount
+	return s.group.Admission.Admit(admission.Request{
+		Role:        role,
+		Show:        request.Show,
+		Identity:    &request.Identity,
+		IsQueueFull: isQueueFull && role == admission.RoleViewer, // A join storm must not keep a host out.
+	})
+}
+
+func toSessionKind(protocol signaling.Protocol) shard.Kind {
+	if protocol == signaling.WHIP {
+		return shard.KindWHIP
+	}
+	return shard.KindWHEP
+}
