@@ -1,5 +1,5 @@
-// Package transport defines the boundary between a peer's secure transport (the subpackages) and
-// its media logic.
+// Package transport defines the boundary between a peer's secure transport and its media logic, and the
+// amplification budget that both protocol stacks keep for each path.
 package transport
 
 import "time"
@@ -24,7 +24,7 @@ type PacketWriter interface {
 	WriteRTP(header RTPHeader, payload []byte) PacketIndex
 	// WriteRTCP sends one plaintext compound RTCP packet.
 	WriteRTCP(packet []byte)
-	// GetBudget returns how many more UDP payload bytes the path accepts. It is math.MaxInt once the
+	// GetBudget returns how many more UDP payload bytes the path accepts. It is UnlimitedBudget once the
 	// peer's address is validated. The caller must not write a packet that exceeds it.
 	GetBudget() int
 }

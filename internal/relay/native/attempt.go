@@ -84,7 +84,7 @@ func (c *connection) buildAnswer() *control.Response {
 	if c.state != stateRejected {
 		response.Connection = c.connectionID
 		response.DTLS = c.attempt.serverFlight
-		response.Challenge = c.server.computeChallenge(c.path, uint64(c.connectionID))
+		response.Challenge = c.handler.computeChallenge(c.path, uint64(c.connectionID))
 	}
 	return response
 }

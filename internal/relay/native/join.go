@@ -70,8 +70,8 @@ func (h *Handler) checkJoinAddress(now time.Time, request inboundRequest) *contr
 		return nil
 	}
 	scope := firstIntervalScope + uint64(now.UnixNano()/int64(challengeInterval))
-	challenge := h.server.computeChallenge(request.path, scope)
-	if request.Challenge == challenge || request.Challenge == h.server.computeChallenge(request.path, scope-1) {
+	challenge := h.computeChallenge(request.path, scope)
+	if request.Challenge == challenge || request.Challenge == h.computeChallenge(request.path, scope-1) {
 		return nil
 	}
 	return &control.Response{Transaction: request.Transaction, Status: control.StatusChallenge, Challenge: challenge}

@@ -1,7 +1,6 @@
 package native
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"time"
 
@@ -16,16 +15,16 @@ import (
 const minRewindInterval = 300 * time.Millisecond
 
 // computeChallenge returns a value that only a receiver at path learns. scope is a connection ID or a
-// time interval. The input has a fixed length and the digest is truncated, so the hash is a PRF.
-func (s *Server) computeChallenge(path udpio.Path, scope uint64) control.Challenge {
+// time interval.
+func (h *Handler) computeChallenge(path udpio.Path, scope uint64) control.Challenge {
 	address := path.Remote.Addr().As16()
-	input := append(make([]byte, 0, sha256.BlockSize), s.challengeSecret[:]...)
-	input = append(input, address[:]...)
+	input := append(h.challengeBuffer[:0], address[:]...)
 	input = binary.BigEndian.AppendUint16(input, path.Remote.Port())
 	input = binary.BigEndian.AppendUint32(input, path.Link)
 	input = binary.BigEndian.AppendUint64(input, scope)
-	digest := sha256.Sum256(input)
-	return control.Challenge(digest[:])
+	h.challengeMAC.Reset()
+	h.challengeMAC.Write(input)
+	return control.Challenge(h.challengeMAC.Sum(h.challengeBuffer[:0]))
 }
 
 func (c *connection) Path() udpio.Path { return c.path }
@@ -51,7 +50,7 @@ func (c *connection) validatePath(request inboundRequest) *control.Response {
 		}
 		return nil
 	}
-	challenge := c.server.computeChallenge(request.path, uint64(c.connectionID))
+	challenge := c.handler.computeChallenge(request.path, uint64(c.connectionID))
 	if request.Challenge != challenge {
 		return &control.Response{Status: control.StatusChallenge, Challenge: challenge}
 	}
@@ -97,7 +96,7 @@ func (c *connection) handleRestart(now time.Time, request inboundRequest, key co
 	c.sendOnPath(&key, &control.Response{
 		Transaction: request.Transaction,
 		Connection:  c.connectionID,
-		Challenge:   c.server.computeChallenge(c.path, uint64(c.connectionID)),
+		Challenge:   c.handler.computeChallenge(c.path, uint64(c.connectionID)),
 	})
 	c.rewindMedia(now, request.Continuation, hasMoved)
 }

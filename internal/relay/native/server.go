@@ -8,7 +8,10 @@
 package native
 
 import (
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
+	"hash"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
@@ -66,15 +69,19 @@ type Handler struct {
 	unfinishedJoinCount int
 	// request is reused for parsing.
 	request control.Request
+	// challengeMAC has the key challengeSecret. challengeBuffer holds its input and then its output.
+	challengeMAC    hash.Hash
+	challengeBuffer [sha256.Size]byte
 }
 
 // NewHandler returns the Handler for owner.
 func (s *Server) NewHandler(owner *shard.Shard) *Handler {
 	return &Handler{
-		server:      s,
-		shard:       owner,
-		connections: map[control.ConnectionID]*connection{},
-		attempts:    map[control.TransactionID]*connection{},
+		server:       s,
+		shard:        owner,
+		challengeMAC: hmac.New(sha256.New, s.challengeSecret[:]),
+		connections:  map[control.ConnectionID]*connection{},
+		attempts:     map[control.TransactionID]*connection{},
 	}
 }
 

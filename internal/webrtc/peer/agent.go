@@ -13,9 +13,6 @@ import (
 const (
 	// maxPairCount limits a connection's paths: interfaces, times address families, times UDP and TCP.
 	maxPairCount = 16
-	// amplificationFactor limits the bytes that an unvalidated address gets for each byte that it
-	// has sent (RFC 9147 5.1).
-	amplificationFactor = 3
 	// signalingCredit is the extra budget of a connection's first path, so that a ClientHello can
 	// follow the first check. The remote has paid for it with an HTTP request of a larger size.
 	signalingCredit = 1000
@@ -43,11 +40,9 @@ const (
 // candidatePair is a path that the remote has authenticated on, or that signaling has named.
 type candidatePair struct {
 	path udpio.Path
-	// isValidated is true once the remote has shown that it receives on the path: it answered a
-	// check with a random transaction ID, or finished a handshake that used only this path.
-	isValidated bool
-	// sendBudget is the bytes that a lite agent may still send while isValidated is false.
-	sendBudget    int
+	// budget is validated once the remote has shown that it receives on the path: it answered a check with a
+	// random transaction ID, or finished a handshake that used only this path. It limits only a lite agent.
+	budget        transport.AmplificationBudget
 	lastInputTime time.Time
 
 	// transactionID names the unanswered check. nextCheckTime is zero if no check is scheduled.
@@ -148,7 +143,7 @@ func (a *agent) ensurePair(now time.Time, path udpio.Path) *candidatePair {
 	}
 	pair := &candidatePair{path: path, lastInputTime: now, transactionID: stun.NewTransactionID()}
 	if len(a.pairs) == 0 {
-		pair.sendBudget = signalingCredit
+		pair.budget.Grant(signalingCredit)
 	}
 	a.pairs = append(a.pairs, pair)
 	a.onPath(path, PathAuthenticated)
@@ -171,17 +166,17 @@ func (a *agent) evictPair() {
 func (a *agent) selectPairs(pair *candidatePair) {
 	if a.nominatedPair != nil {
 		a.handshakePair = a.nominatedPair
-	} else if a.handshakePair == nil || (pair.isValidated && !a.handshakePair.isValidated) {
+	} else if a.handshakePair == nil || (pair.budget.IsValidated() && !a.handshakePair.budget.IsValidated()) {
 		a.handshakePair = pair
 	}
-	if a.handshakePair.isValidated {
+	if a.handshakePair.budget.IsValidated() {
 		a.mediaPair = a.handshakePair
 	}
 }
 
 // recordDTLS accounts for a DTLS datagram of size bytes, which is not yet authenticated.
 func (a *agent) recordDTLS(pair *candidatePair, size int) {
-	pair.sendBudget += amplificationFactor * size
+	pair.budget.RecordReceived(size)
 	if !a.isHandshakeComplete {
 		a.handshakePair = pair
 		a.selectPairs(pair)
@@ -207,19 +202,18 @@ func (a *agent) completeHandshake() {
 }
 
 func (a *agent) validatePair(pair *candidatePair) {
-	if !pair.isValidated {
-		pair.isValidated = true
+	if !pair.budget.IsValidated() {
+		pair.budget.Validate()
 		a.onPath(pair.path, PathValidated)
 	}
 }
 
-// writeDatagram sends datagram, or returns false if the pair's sendBudget forbids it.
+// writeDatagram sends datagram, or returns false if the pair's budget forbids it.
 func (a *agent) writeDatagram(output udpio.Output, pair *candidatePair, datagram []byte) bool {
-	if !pair.isValidated && !a.isControlling {
-		if len(datagram) > pair.sendBudget {
+	if !a.isControlling {
+		if isWithinBudget := pair.budget.Spend(len(datagram)); !isWithinBudget {
 			return false
 		}
-		pair.sendBudget -= len(datagram)
 	}
 	udpio.WriteDatagram(output, pair.path, datagram)
 	return true
@@ -237,7 +231,7 @@ func (a *agent) writeChecks(now time.Time, output udpio.Output) (next time.Time)
 	for _, pair := range a.pairs {
 		if !pair.nextCheckTime.IsZero() && !now.Before(pair.nextCheckTime) {
 			pair.nextCheckTime = time.Time{}
-			if (a.isControlling || !pair.isValidated) && a.writeDatagram(output, pair, a.buildCheck(pair)) {
+			if (a.isControlling || !pair.budget.IsValidated()) && a.writeDatagram(output, pair, a.buildCheck(pair)) {
 				pair.firstCheckTime = transport.PickEarlier(pair.firstCheckTime, now)
 				pair.nextCheckTime = now.Add(pair.checkInterval)
 				pair.checkInterval = min(2*pair.checkInterval, maxCheckInterval)

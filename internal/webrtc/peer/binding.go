@@ -7,6 +7,7 @@ import (
 
 	"github.com/pion/stun/v4"
 
+	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
@@ -46,13 +47,13 @@ func (a *agent) handleCheck(now time.Time, path udpio.Path, check *Check) bool {
 	}
 	pair := a.ensurePair(now, path)
 	if now.Sub(pair.lastInputTime) >= ConsentTimeout && !a.isControlling {
-		pair.isValidated, pair.sendBudget = false, 0 // The address may have a new owner.
+		pair.budget = transport.AmplificationBudget{} // The address may have a new owner.
 		if a.mediaPair == pair {
 			a.mediaPair = nil
 		}
 	}
 	pair.lastInputTime = now
-	pair.sendBudget += amplificationFactor * len(request.Raw)
+	pair.budget.RecordReceived(len(request.Raw))
 	address := &stun.XORMappedAddress{IP: path.Remote.Addr().Unmap().AsSlice(), Port: int(path.Remote.Port())}
 	response, err := stun.Build(stun.NewTransactionIDSetter(request.TransactionID), stun.BindingSuccess, address, stun.NewShortTermIntegrity(local.Password), stun.Fingerprint)
 	if err != nil {
@@ -62,7 +63,7 @@ func (a *agent) handleCheck(now time.Time, path udpio.Path, check *Check) bool {
 	if a.isControlling {
 		return true
 	}
-	if !pair.isValidated {
+	if !pair.budget.IsValidated() {
 		pair.nextCheckTime, pair.checkInterval = now, 2*firstCheckInterval
 	}
 	if check.hasNomination() {
