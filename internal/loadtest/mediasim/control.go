@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
-	"github.com/liverelay/liverelay/internal/native/playout"
+	"github.com/liverelay/liverelay/internal/native/receiver"
 	"github.com/liverelay/liverelay/internal/native/sender"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -116,7 +116,7 @@ func (r *relayModel) poll() time.Duration {
 
 type viewerModel struct {
 	*simulation
-	receiver   *playout.Receiver
+	receiver   *receiver.Receiver
 	writer     packetWriter
 	connection int
 	rtt        time.Duration
@@ -166,7 +166,7 @@ func (v *viewerModel) poll() time.Duration {
 	}
 	silenceTime := Never
 	if v.request == kindMedia {
-		if silenceTime = getOffset(v.receiver.GetSilenceDeadline()); v.now >= silenceTime {
+		if silenceTime = getOffset(v.receiver.SilenceDeadline()); v.now >= silenceTime {
 			silenceTime = Never
 			v.result.SilenceCount++
 			v.startRequest(kindRestart)

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/native/playout"
+	"github.com/liverelay/liverelay/internal/native/receiver"
 	"github.com/liverelay/liverelay/internal/native/sender"
 )
 
@@ -12,7 +12,7 @@ func TestLateTimersDoNotLowerTheCapacityEstimate(t *testing.T) {
 	shallowLink, bitrate := goodLink, 0
 	shallowLink.BufferBytes = 20_000
 	trial := Trial{Show: standardShow, Link: shallowLink, WakeInterval: 20 * millisecond}
-	trial.OnPoll = func(_ time.Duration, sender *sender.Sender, _ *playout.Receiver) {
+	trial.OnPoll = func(_ time.Duration, sender *sender.Sender, _ *receiver.Receiver) {
 		bitrate = sender.GetStatistics().Bitrate
 	}
 	runSeeds(t, trial, func(t *testing.T, _ *Result) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/chunk"
-	"github.com/liverelay/liverelay/internal/native/playout"
+	"github.com/liverelay/liverelay/internal/native/receiver"
 	"github.com/liverelay/liverelay/internal/native/sender"
 )
 
@@ -43,7 +43,7 @@ type Result struct {
 	OverflowCount, SilenceCount int
 	// Sender belongs to the last relay.
 	Sender   sender.Statistics
-	Receiver playout.Statistics
+	Receiver receiver.Statistics
 
 	lastPositions [media.TrackCount]media.Position
 }

@@ -1,4 +1,4 @@
-// Package mediasim runs one sender.Sender and one playout.Receiver over an emulated link in virtual time.
+// Package mediasim runs one sender.Sender and one receiver.Receiver over an emulated link in virtual time.
 // Handshakes are modelled by their datagrams only, with no server time. A seed determines the result.
 package mediasim
 
@@ -11,7 +11,7 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/chunk"
-	"github.com/liverelay/liverelay/internal/native/playout"
+	"github.com/liverelay/liverelay/internal/native/receiver"
 	"github.com/liverelay/liverelay/internal/native/sender"
 	"github.com/liverelay/liverelay/internal/transport"
 )
@@ -54,7 +54,7 @@ type Trial struct {
 	// WakeInterval, unless it is 0, delays each Poll of the sender to its next multiple.
 	WakeInterval time.Duration
 	// OnPoll, unless it is nil, is called after each Poll of the sender.
-	OnPoll func(now time.Duration, sender *sender.Sender, receiver *playout.Receiver)
+	OnPoll func(now time.Duration, sender *sender.Sender, receiver *receiver.Receiver)
 }
 
 type simulation struct {
@@ -74,7 +74,7 @@ func RunTrial(trial Trial) *Result {
 	s.pipe = link.NewPipe[message](s.getWallTime(), trial.Link, trial.Seed)
 	s.relay = relayModel{simulation: s, deadline: Never, feed: feed{stream: media.NewStream(), remaining: trial.Show.publications}}
 	s.viewer = viewerModel{simulation: s, request: kindJoin, requestTime: s.now, resumeTime: Never, notifyTime: Never, deadline: Never}
-	s.viewer.receiver = playout.NewReceiver(s.getWallTime(), playout.Config{AllTracks: trial.AllTracks, OnFrame: s.handleFrame})
+	s.viewer.receiver = receiver.New(s.getWallTime(), receiver.Config{AllTracks: trial.AllTracks, OnFrame: s.handleFrame})
 	faultTime := Never
 	if trial.Fault.Time > 0 {
 		faultTime = trial.Fault.Time
@@ -93,7 +93,7 @@ func RunTrial(trial Trial) *Result {
 		// Relays and viewers run on timers of 1 ms.
 		s.now = (next + time.Millisecond - 1).Truncate(time.Millisecond)
 	}
-	s.result.Receiver = s.viewer.receiver.GetStatistics()
+	s.result.Receiver = s.viewer.receiver.Statistics()
 	if s.relay.sender != nil {
 		s.result.Sender = s.relay.sender.GetStatistics()
 	}

@@ -38,23 +38,17 @@ const (
 	refillDelay = 700 * time.Millisecond
 )
 
-// The lanes of a viewer.
-const (
-	audioLane = iota
-	videoLane
-)
-
-// renderQueue holds one lane's decodable frames.
+// renderQueue holds one kind's decodable frames.
 type renderQueue struct {
-	frames deque.Deque[*assembly]
+	frames deque.Deque[*Frame]
 	// The times of the newest frame that was added.
-	laneTime, captureTime, readyTime time.Duration
+	queueTime, captureTime, readyTime time.Duration
 	// renderTime is when the latest frame was rendered, if started.
-	renderTime, renderedLaneTime time.Duration
-	started                      bool
+	renderTime, renderedQueueTime time.Duration
+	started                       bool
 }
 
-func (q *renderQueue) getHead() *assembly {
+func (q *renderQueue) getHead() *Frame {
 	if q.frames.Len() == 0 {
 		return nil
 	}
@@ -64,19 +58,19 @@ func (q *renderQueue) getHead() *assembly {
 // getLevel returns the playing time from the head to the newest frame.
 func (q *renderQueue) getLevel() time.Duration {
 	if head := q.getHead(); head != nil {
-		return q.laneTime - head.laneTime
+		return q.queueTime - head.queueTime
 	}
 	return 0
 }
 
-func (q *renderQueue) addFrame(a *assembly) {
-	captureTime := a.getMediaTime().captureTime
+func (q *renderQueue) addFrame(a *Frame) {
+	captureTime := a.MediaTime().CaptureTime
 	step := max(captureTime-q.captureTime, 0)
-	if a.afterGap && step > maxStep {
+	if a.IsAfterGap && step > maxStep {
 		step = gapStep
 	}
-	q.laneTime, q.captureTime, q.readyTime = q.laneTime+step, captureTime, a.readyTime
-	a.laneTime = q.laneTime
+	q.queueTime, q.captureTime, q.readyTime = q.queueTime+step, captureTime, a.readyTime
+	a.queueTime = q.queueTime
 	q.frames.PushBack(a)
 }
 
@@ -88,7 +82,7 @@ type buffer struct {
 	reserve time.Duration
 	// The clock showed anchor at anchorTime, if started.
 	started    bool
-	anchor     mediaTime
+	anchor     MediaTime
 	anchorTime time.Duration
 	speed      float64
 	// delay is how long the newest frame will have waited when it is rendered.
@@ -98,13 +92,13 @@ type buffer struct {
 }
 
 // getClockTime returns when the clock reaches a. A gap before a is closed if afterGap is true.
-func (b *buffer) getClockTime(a *assembly, afterGap bool) time.Duration {
-	frameTime := a.getMediaTime()
-	if !b.started || frameTime.isBefore(b.anchor) {
+func (b *buffer) getClockTime(a *Frame, afterGap bool) time.Duration {
+	frameTime := a.MediaTime()
+	if !b.started || frameTime.IsBefore(b.anchor) {
 		return 0
 	}
-	step := frameTime.captureTime - b.anchor.captureTime
-	if frameTime.generation != b.anchor.generation || afterGap && step > maxStep {
+	step := frameTime.CaptureTime - b.anchor.CaptureTime
+	if frameTime.Generation != b.anchor.Generation || afterGap && step > maxStep {
 		step = gapStep
 	}
 	scaled := min(step, maxStep)
@@ -113,54 +107,54 @@ func (b *buffer) getClockTime(a *assembly, afterGap bool) time.Duration {
 
 // getVideoDeadline returns the latest render time of a, the head of the video queue. Audio that is late
 // or slowed must not add up to a freeze between two video frames that are close together.
-func (b *buffer) getVideoDeadline(a *assembly) time.Duration {
-	queue := &b.queues[videoLane]
-	if a.laneTime-queue.renderedLaneTime <= maxStep && a.getMediaTime().captureTime-b.anchor.captureTime <= maxDisplayTime {
+func (b *buffer) getVideoDeadline(a *Frame) time.Duration {
+	queue := &b.queues[Video]
+	if a.queueTime-queue.renderedQueueTime <= maxStep && a.MediaTime().CaptureTime-b.anchor.CaptureTime <= maxDisplayTime {
 		return min(max(a.readyTime, queue.renderTime+maxDisplayTime), a.readyTime+MaxDelay)
 	}
 	return a.readyTime + MaxDelay
 }
 
-// findNext returns the lane whose head is rendered next, and when. The time is never if both are empty.
+// findNext returns the kind whose head is rendered next, and when. The time is never if both are empty.
 // While awaitingVideo is true, audio waits for the first picture.
-func (b *buffer) findNext(awaitingVideo bool) (laneIndex int, dueTime time.Duration) {
-	audio, video := b.queues[audioLane].getHead(), b.queues[videoLane].getHead()
+func (b *buffer) findNext(awaitingVideo bool) (kind Kind, dueTime time.Duration) {
+	audio, video := b.queues[Audio].getHead(), b.queues[Video].getHead()
 	dueTime = never
 	if video != nil {
-		if !b.queues[videoLane].started {
-			return videoLane, video.readyTime
+		if !b.queues[Video].started {
+			return Video, video.readyTime
 		}
 		dueTime = b.getVideoDeadline(video)
 	}
-	next, laneIndex := video, videoLane
+	next, kind := video, Video
 	if audio != nil {
 		dueTime = min(dueTime, audio.readyTime+MaxDelay)
-		if video == nil || audio.getMediaTime().isBefore(video.getMediaTime()) {
-			next, laneIndex = audio, audioLane
+		if video == nil || audio.MediaTime().IsBefore(video.MediaTime()) {
+			next, kind = audio, Audio
 		}
 	}
 	if next == nil || awaitingVideo && !b.started {
-		return laneIndex, dueTime
+		return kind, dueTime
 	}
-	return laneIndex, min(dueTime, max(b.getClockTime(next, next.afterGap), next.readyTime))
+	return kind, min(dueTime, max(b.getClockTime(next, next.IsAfterGap), next.readyTime))
 }
 
 // takeFrame removes the frame that findNext named and moves the clock to it.
-func (b *buffer) takeFrame(now time.Duration, laneIndex int, dueTime time.Duration) *assembly {
-	queue, video := &b.queues[laneIndex], &b.queues[videoLane]
+func (b *buffer) takeFrame(now time.Duration, kind Kind, dueTime time.Duration) *Frame {
+	queue, video := &b.queues[kind], &b.queues[Video]
 	a := queue.frames.PopFront()
-	leadsClock := laneIndex == videoLane || !video.started || now-video.renderTime > freezeThreshold
+	leadsClock := kind == Video || !video.started || now-video.renderTime > freezeThreshold
 	// Late video leaves the clock to the audio. If nothing has moved the clock for MaxDelay, capture
 	// times have stepped back.
-	if frameTime := a.getMediaTime(); !b.started || !frameTime.isBefore(b.anchor) || dueTime-b.anchorTime > MaxDelay {
+	if frameTime := a.MediaTime(); !b.started || !frameTime.IsBefore(b.anchor) || dueTime-b.anchorTime > MaxDelay {
 		if !b.started || dueTime-b.anchorTime > freezeThreshold && dueTime == a.readyTime {
 			b.refillTime = now
 		}
 		b.started, b.anchor, b.anchorTime = true, frameTime, dueTime
 	}
-	queue.started, queue.renderTime, queue.renderedLaneTime = true, now, a.laneTime
+	queue.started, queue.renderTime, queue.renderedQueueTime = true, now, a.queueTime
 	if leadsClock {
-		b.updateSpeed(now, queue.laneTime-a.laneTime, now-queue.readyTime)
+		b.updateSpeed(now, queue.queueTime-a.queueTime, now-queue.readyTime)
 	}
 	return a
 }
@@ -175,7 +169,7 @@ func (b *buffer) updateSpeed(now, level, newestAge time.Duration) {
 	switch {
 	case level < b.reserve:
 		// Audio that is ready keeps its pace.
-		b.speed = max(lowLevelSpeed*float64(min(max(level, b.queues[audioLane].getLevel()), b.reserve))/float64(b.reserve), minSpeed)
+		b.speed = max(lowLevelSpeed*float64(min(max(level, b.queues[Audio].getLevel()), b.reserve))/float64(b.reserve), minSpeed)
 	case now >= b.refillTime && b.delay < b.targetDelay*2/3:
 		b.speed = lowLevelSpeed
 	case excess > delayTolerance:

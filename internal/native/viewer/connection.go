@@ -147,7 +147,7 @@ func (c *connection) poll(now time.Time) time.Time {
 	if e.recovery != nil && e.recovery.path == pathUnconfirmed {
 		return time.Time{}
 	}
-	deadline := e.playout.GetSilenceDeadline()
+	deadline := e.playout.SilenceDeadline()
 	if isDue(now, deadline) {
 		e.beginRecovery(now, CauseSilence).requireRestart(now)
 		return time.Time{}

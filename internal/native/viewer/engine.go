@@ -16,7 +16,7 @@ import (
 	"github.com/liverelay/liverelay/internal/crypto/srtp"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/control"
-	"github.com/liverelay/liverelay/internal/native/playout"
+	"github.com/liverelay/liverelay/internal/native/receiver"
 	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -26,7 +26,7 @@ import (
 type Engine struct {
 	config     Config
 	random     rand.PCG
-	playout    *playout.Receiver
+	playout    *receiver.Receiver
 	err        error
 	startTime  time.Time
 	statistics Statistics
@@ -52,12 +52,12 @@ func New(now time.Time, config Config) *Engine {
 	e := &Engine{config: config, startTime: now, err: config.validate()}
 	e.random.Seed(config.Seed, 0)
 	cryptorand.Read(e.replyKey[:])
-	playoutConfig := playout.Config{OnFrame: e.handleFrame}
+	playoutConfig := receiver.Config{OnFrame: e.handleFrame}
 	if config.Node != nil {
 		playoutConfig.AllTracks = true
 		playoutConfig.ContinueFrom = config.Node.Stream
 	}
-	e.playout = playout.NewReceiver(now, playoutConfig)
+	e.playout = receiver.New(now, playoutConfig)
 	e.events = eventEmitter{onEvent: config.OnEvent}
 	e.directory = directory{config: &e.config, random: &e.random}
 	e.transactions = transactionTable{events: &e.events, network: &e.network, playout: e.playout, startTime: now}
@@ -113,10 +113,10 @@ func (e *Engine) handleSRTP(now time.Time, path udpio.Path, packet []byte) (isVa
 	if e.config.OnPacket != nil {
 		e.config.OnPacket(id)
 	}
-	silenceDeadline := e.playout.GetSilenceDeadline()
+	silenceDeadline := e.playout.SilenceDeadline()
 	e.playout.HandleRTP(now, plaintext)
 	// Only the packets of a relay that still receives feedback extend the deadline.
-	if e.recovery != nil && path.Link == e.network.link && e.playout.GetSilenceDeadline().After(silenceDeadline) {
+	if e.recovery != nil && path.Link == e.network.link && e.playout.SilenceDeadline().After(silenceDeadline) {
 		e.recovery.relayInputTime = now
 	}
 	return true

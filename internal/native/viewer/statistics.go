@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/native/playout"
+	"github.com/liverelay/liverelay/internal/native/receiver"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
@@ -22,7 +22,7 @@ type Statistics struct {
 	Path        udpio.Path
 	RTT         time.Duration
 	TicketCount int
-	Playout     playout.Statistics
+	Playout     receiver.Statistics
 }
 
 // GetStatistics returns a snapshot.
@@ -30,7 +30,7 @@ func (e *Engine) GetStatistics() Statistics {
 	statistics := e.statistics
 	statistics.RTT = e.network.measuredRTT
 	statistics.TicketCount = e.session.countTickets()
-	statistics.Playout = e.playout.GetStatistics()
+	statistics.Playout = e.playout.Statistics()
 	if e.current != nil {
 		statistics.Path = e.current.subject.Path
 	}
@@ -62,5 +62,5 @@ func (e *Engine) recordVideoFrame(now time.Time) {
 }
 
 func (e *Engine) playbackTimes() (watchTime, freezeTime time.Duration) {
-	return e.statistics.WatchTime, e.playout.GetStatistics().FreezeDuration
+	return e.statistics.WatchTime, e.playout.Statistics().FreezeDuration
 }

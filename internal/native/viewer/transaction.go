@@ -7,7 +7,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/crypto/dtls13"
 	"github.com/liverelay/liverelay/internal/native/control"
-	"github.com/liverelay/liverelay/internal/native/playout"
+	"github.com/liverelay/liverelay/internal/native/receiver"
 	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -59,7 +59,7 @@ func (t *transaction) measuresRTT() bool {
 type transactionTable struct {
 	events    *eventEmitter
 	network   *network
-	playout   *playout.Receiver
+	playout   *receiver.Receiver
 	startTime time.Time
 
 	pending      []*transaction

@@ -15,7 +15,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/loadtest/mediasim"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
-	"github.com/liverelay/liverelay/internal/native/playout"
+	"github.com/liverelay/liverelay/internal/native/receiver"
 	"github.com/liverelay/liverelay/internal/native/sender"
 )
 
@@ -108,8 +108,8 @@ func (o *options) drawTrial(seed uint64, show *mediasim.Show, class *scenario.Li
 	}
 	if o.Trace && o.Trials == 1 {
 		fmt.Printf("%+v\n", trial)
-		trial.OnPoll = func(now time.Duration, sender *sender.Sender, receiver *playout.Receiver) {
-			sent, received := sender.GetStatistics(), receiver.GetStatistics()
+		trial.OnPoll = func(now time.Duration, sender *sender.Sender, receiver *receiver.Receiver) {
+			sent, received := sender.GetStatistics(), receiver.Statistics()
 			fmt.Printf("%6d ms: %5d kbit/s, track %d, sent %d frames in %d packets, %d lost, %d repairs, %d skips; rendered %d, delay %v, frozen %v\n",
 				now.Milliseconds(), sent.Bitrate/1000, sent.VideoTrack, sent.FrameCount, sent.PacketCount, sent.LostPacketCount, sent.RepairPacketCount,
 				sent.SkipCount, received.VideoFrameCount, received.BufferDelay.Round(time.Millisecond), received.FreezeDuration)

@@ -1,4 +1,4 @@
-package playout
+package receiver
 
 import (
 	"encoding/binary"
@@ -49,16 +49,16 @@ var feedbackPool = sync.Pool{New: func() any { return new(feedbackBuffers) }}
 
 func convertToTicks(now time.Duration) uint32 { return max(uint32(now/chunk.FeedbackTick), 1) }
 
-func (r *reporter) getSlot(sequenceNumber uint16) *uint32 {
+func (r *reporter) slot(sequenceNumber uint16) *uint32 {
 	return &r.arrivalTicks[sequenceNumber%chunk.MaxReportedPackets]
 }
 
-// getGapAge returns how long ago the first packet after the missing sequenceNumber arrived.
-func (r *reporter) getGapAge(now time.Duration, sequenceNumber uint16) time.Duration {
-	for *r.getSlot(sequenceNumber) == 0 {
+// gapAge returns how long ago the first packet after the missing sequenceNumber arrived.
+func (r *reporter) gapAge(now time.Duration, sequenceNumber uint16) time.Duration {
+	for *r.slot(sequenceNumber) == 0 {
 		sequenceNumber++
 	}
-	return time.Duration(convertToTicks(now)-*r.getSlot(sequenceNumber)) * chunk.FeedbackTick
+	return time.Duration(convertToTicks(now)-*r.slot(sequenceNumber)) * chunk.FeedbackTick
 }
 
 func (r *reporter) scheduleReport(dueTime time.Duration) { r.dueTime = min(r.dueTime, dueTime) }
@@ -71,17 +71,17 @@ func (r *reporter) recordPacket(now time.Duration, sequenceNumber uint16) (missi
 	}
 	distance := int(int16(sequenceNumber - r.highest))
 	if distance <= 0 {
-		if distance <= -chunk.MaxReportedPackets || *r.getSlot(sequenceNumber) != 0 {
+		if distance <= -chunk.MaxReportedPackets || *r.slot(sequenceNumber) != 0 {
 			return 0
 		}
-		r.reorderWindow = min(max(r.reorderWindow, r.getGapAge(now, sequenceNumber)+2*time.Millisecond), maxReorderWindow)
-		*r.getSlot(sequenceNumber) = convertToTicks(now)
+		r.reorderWindow = min(max(r.reorderWindow, r.gapAge(now, sequenceNumber)+2*time.Millisecond), maxReorderWindow)
+		*r.slot(sequenceNumber) = convertToTicks(now)
 		return -1
 	}
 	for offset := 1; offset < min(distance, chunk.MaxReportedPackets); offset++ {
-		*r.getSlot(sequenceNumber - uint16(offset)) = 0
+		*r.slot(sequenceNumber - uint16(offset)) = 0
 	}
-	r.highest, *r.getSlot(sequenceNumber) = sequenceNumber, convertToTicks(now)
+	r.highest, *r.slot(sequenceNumber) = sequenceNumber, convertToTicks(now)
 	if r.highest-r.reported >= chunk.MaxReportedPackets {
 		r.reported = r.highest - chunk.MaxReportedPackets + 1
 	}
@@ -102,9 +102,9 @@ func (r *reporter) writeReport(now time.Duration, writer transport.PacketWriter,
 	// The report ends before the first gap that may still be a reordering.
 	previous, inGap := r.reported, false
 	for ; r.reported != r.highest; r.reported++ {
-		missing := *r.getSlot(r.reported + 1) == 0
+		missing := *r.slot(r.reported + 1) == 0
 		if missing && !inGap {
-			if age := r.getGapAge(now, r.reported+1); age+chunk.FeedbackTick < r.reorderWindow {
+			if age := r.gapAge(now, r.reported+1); age+chunk.FeedbackTick < r.reorderWindow {
 				r.scheduleReport(now + max(r.reorderWindow-age, minReportInterval))
 				break
 			}
@@ -117,14 +117,14 @@ func (r *reporter) writeReport(now time.Duration, writer transport.PacketWriter,
 	defer feedbackPool.Put(buffers)
 	clear(buffers.bitmap[:])
 	for offset := range chunk.MaxReportedPackets - (r.highest - r.reported) {
-		if *r.getSlot(r.reported - offset) != 0 {
+		if *r.slot(r.reported - offset) != 0 {
 			buffers.bitmap[offset/8] |= 1 << (offset % 8)
 		}
 	}
 	feedback.ReportTime, feedback.SequenceNumber = convertToTicks(now), r.reported
 	feedback.Bitmap, feedback.Ages = buffers.bitmap[:], buffers.ages[:0]
 	for offset := range min(r.reported-previous, chunk.MaxReportedAges) {
-		age := min(feedback.ReportTime-*r.getSlot(r.reported - offset), math.MaxUint16)
+		age := min(feedback.ReportTime-*r.slot(r.reported - offset), math.MaxUint16)
 		feedback.Ages = binary.BigEndian.AppendUint16(feedback.Ages, uint16(age))
 	}
 	if packet := feedback.Append(buffers.packet[:0]); len(packet)+srtcpOverhead <= writer.GetBudget() {

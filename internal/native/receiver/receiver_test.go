@@ -1,4 +1,4 @@
-package playout
+package receiver
 
 import (
 	"bytes"
@@ -10,6 +10,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/chunk"
+	"github.com/liverelay/liverelay/internal/native/playout"
 	"github.com/liverelay/liverelay/internal/transport"
 )
 
@@ -30,7 +31,7 @@ type testPeer struct {
 func newTestPeer(config Config) *testPeer {
 	p := &testPeer{now: time.Unix(1, 0), sequenceNumber: math.MaxUint16 - 3}
 	config.OnFrame = func(_ time.Time, frame *media.Frame) { p.rendered = append(p.rendered, frame.Position) }
-	p.receiver = NewReceiver(p.now, config)
+	p.receiver = New(p.now, config)
 	p.receiver.StartConnection(p.now, testSSRC, testRTT)
 	return p
 }
@@ -85,14 +86,14 @@ func (p *testPeer) checkRendered(t *testing.T, expected ...media.Position) {
 }
 
 func TestHoleBlocksUntilItsTimeoutAndAKeyframe(t *testing.T) {
-	for timeout, config := range map[time.Duration]Config{videoHoleTimeout: {}, relayHoleTimeout: {AllTracks: true}} {
+	for timeout, config := range map[time.Duration]Config{playout.VideoGapTimeout: {}, relayHoleTimeout: {AllTracks: true}} {
 		peer := newTestPeer(config)
 		peer.sendFrames(60, 62, 120, 121)
 		peer.pollFor(timeout - time.Millisecond)
 		peer.checkRendered(t, 60)
-		peer.pollFor(MaxDelay)
+		peer.pollFor(playout.MaxDelay)
 		peer.sendFrames(61)
-		peer.pollFor(MaxDelay)
+		peer.pollFor(playout.MaxDelay)
 		peer.checkRendered(t, 60, 120, 121)
 	}
 }
@@ -102,7 +103,7 @@ func TestBurstIsRenderedWithinMaxDelay(t *testing.T) {
 	for position := range media.Position(100) {
 		peer.sendFrames(60 + position)
 	}
-	if peer.pollFor(MaxDelay); len(peer.rendered) != 100 {
+	if peer.pollFor(playout.MaxDelay); len(peer.rendered) != 100 {
 		t.Fatalf("rendered %d of 100 frames", len(peer.rendered))
 	}
 }
@@ -124,12 +125,12 @@ func TestFeedbackReportsLossAndWaitsForReordering(t *testing.T) {
 	peer.sequenceNumber -= 2
 	peer.sendPackets(chunk.TypeKeepalive, nil, nil) // The missing packet, 10 ms late, and a duplicate.
 	peer.pollFor(40 * time.Millisecond)
-	count := peer.receiver.GetStatistics().FeedbackCount
+	count := peer.receiver.Statistics().FeedbackCount
 	peer.sequenceNumber++
 	peer.sendPackets(chunk.TypeKeepalive, nil)
 	for _, expected := range []uint64{count, count + 1} {
 		peer.pollFor(10 * time.Millisecond)
-		if statistics := peer.receiver.GetStatistics(); statistics.FeedbackCount != expected || statistics.LostPacketCount != 1 {
+		if statistics := peer.receiver.Statistics(); statistics.FeedbackCount != expected || statistics.LostPacketCount != 1 {
 			t.Fatalf("statistics = %+v, expected %d reports and 1 loss", statistics, expected)
 		}
 	}
@@ -153,7 +154,7 @@ func TestSilenceDeadline(t *testing.T) {
 	} {
 		peer.pollFor(step.gap)
 		peer.sendPackets(step.payloadType, nil)
-		if timeout := peer.receiver.GetSilenceDeadline().Sub(peer.now); timeout != step.expected {
+		if timeout := peer.receiver.SilenceDeadline().Sub(peer.now); timeout != step.expected {
 			t.Fatalf("step %+v: timeout = %v", step, timeout)
 		}
 	}
@@ -187,7 +188,7 @@ func TestPendingFramesAreBounded(t *testing.T) {
 			binary.BigEndian.PutUint16(payload[5:], position)
 			peer.sendPackets(chunk.TypeChunk, payload)
 		}
-		if count := len(peer.receiver.lanes[videoLane].pending); count == 0 || count > maxPendingFrames || count*size > maxPendingBytes {
+		if count := len(peer.receiver.sequencers[playout.Video].pending); count == 0 || count > maxPendingFrames || count*size > maxPendingBytes {
 			t.Errorf("%d pending frames of %d bytes", count, size)
 		}
 	}

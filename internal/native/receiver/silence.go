@@ -1,9 +1,10 @@
-package playout
+package receiver
 
 import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/native/chunk"
+	"github.com/liverelay/liverelay/internal/native/playout"
 )
 
 const (
@@ -63,17 +64,17 @@ func (d *silenceDetector) recordOverdueFeedback(now, rtt time.Duration) {
 	}
 }
 
-func (d *silenceDetector) getTimeout(rtt time.Duration) time.Duration {
-	timeout := min(max(MaxDelay-crashMargin-crashRoundTrips*rtt, minSilenceTimeout), usualSilenceTimeout)
+func (d *silenceDetector) timeout(rtt time.Duration) time.Duration {
+	timeout := min(max(playout.MaxDelay-crashMargin-crashRoundTrips*rtt, minSilenceTimeout), usualSilenceTimeout)
 	return min(max(d.longestGap*5/4-crashMargin, timeout), maxSilenceTimeout)
 }
 
-// getCrashDuration returns for how long a relay crash interrupts the media.
-func (d *silenceDetector) getCrashDuration(rtt time.Duration) time.Duration {
-	return d.getTimeout(rtt) + crashRoundTrips*rtt + crashMargin
+// crashDuration returns for how long a relay crash interrupts the media.
+func (d *silenceDetector) crashDuration(rtt time.Duration) time.Duration {
+	return d.timeout(rtt) + crashRoundTrips*rtt + crashMargin
 }
 
-func (d *silenceDetector) getDeadline(rtt time.Duration) time.Duration {
+func (d *silenceDetector) deadline(rtt time.Duration) time.Duration {
 	if d.idle {
 		return d.packetTime + idleSilenceTimeout
 	}
@@ -84,5 +85,5 @@ func (d *silenceDetector) getDeadline(rtt time.Duration) time.Duration {
 	if d.feedbackOverdue {
 		return d.graceEndTime + max(usualSilenceTimeout, minTimeout)
 	}
-	return max(d.packetTime, d.graceEndTime) + max(d.getTimeout(rtt), minTimeout)
+	return max(d.packetTime, d.graceEndTime) + max(d.timeout(rtt), minTimeout)
 }

@@ -1,4 +1,4 @@
-package playout
+package receiver
 
 import (
 	"testing"
@@ -8,11 +8,11 @@ import (
 func TestSilenceTimeoutIsLongerOnlyJustAfterAChangeOfRelay(t *testing.T) {
 	const rtt = 20 * time.Millisecond
 	now := time.Unix(1000, 0)
-	receiver := NewReceiver(now, Config{})
+	receiver := New(now, Config{})
 	requireTimeout := func(elapsed, expected time.Duration) {
 		t.Helper()
 		receiver.silence.recordPacket(elapsed, false)
-		if timeout := receiver.GetSilenceDeadline().Sub(now) - elapsed; timeout != expected {
+		if timeout := receiver.SilenceDeadline().Sub(now) - elapsed; timeout != expected {
 			t.Fatalf("timeout after %v = %v, expected %v", elapsed, timeout, expected)
 		}
 	}

@@ -1,6 +1,6 @@
-// Package playout receives native media: it reassembles and orders frames, reports to the sender, detects
-// silence, and renders through an adaptive buffer. docs/media-protocol.md describes the protocol.
-package playout
+// Package receiver receives native media: it reassembles and orders frames, reports to the sender and
+// detects silence. Package playout presents the frames. docs/media-protocol.md describes the protocol.
+package receiver
 
 import (
 	"bytes"
@@ -9,15 +9,13 @@ import (
 
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/chunk"
+	"github.com/liverelay/liverelay/internal/native/playout"
 	"github.com/liverelay/liverelay/internal/transport"
 )
 
 const (
 	never = time.Duration(math.MaxInt64)
 
-	// videoHoleTimeout is how long the picture stands still for a missing frame when a later keyframe is
-	// complete. It is below freezeThreshold.
-	videoHoleTimeout = 170 * time.Millisecond
 	// relayHoleTimeout is how long a child relay holds a complete keyframe for a missing frame.
 	relayHoleTimeout = time.Second
 	// A loss report is repeated after urgentRepeatDelay if the buffer would not outlast a lost report.
@@ -46,20 +44,11 @@ type Statistics struct {
 	// RedundantChunkCount counts duplicates, unused parity and late repairs.
 	RedundantChunkCount               uint64
 	InvalidPacketCount, FeedbackCount uint64
-	VideoFrameCount, AudioFrameCount  uint64
-	// SkipCount counts the jumps to a video keyframe, rendition switches included.
-	SkipCount uint64
-	// FreezeCount and FreezeDuration cover the gaps of over 200 ms between rendered video frames.
-	FreezeCount    uint64
-	FreezeDuration time.Duration
-
-	// BufferDelay is the current playout delay, and TargetDelay the one that the buffer steers to.
-	BufferDelay, TargetDelay time.Duration
 	// RTT and Bitrate, the link's capacity in bits per second, are the sender's estimates.
 	RTT     time.Duration
 	Bitrate int
-	// VideoTrack is the track of the latest video frame, or 0.
-	VideoTrack media.Track
+	// The playout statistics are zero with Config.AllTracks.
+	playout.Statistics
 }
 
 // Receiver is the transport.Endpoint of a viewer or child relay. It outlives connections. All its times
@@ -74,26 +63,28 @@ type Receiver struct {
 	path             chunk.PathStatus
 	keyframeRequests uint8
 	silence          silenceDetector
-	lanes            []lane
-	buffer           buffer
-	statistics       Statistics
-	reporter         reporter
+	sequencers       []sequencer
+	// player is nil with Config.AllTracks.
+	player     *playout.Player
+	statistics Statistics
+	reporter   reporter
 }
 
 var _ transport.Endpoint = (*Receiver)(nil)
 
-// NewReceiver returns a Receiver that ignores packets until StartConnection.
-func NewReceiver(now time.Time, config Config) *Receiver {
-	r := &Receiver{config: config, origin: now, buffer: buffer{speed: 1}}
+// New returns a Receiver that ignores packets until StartConnection.
+func New(now time.Time, config Config) *Receiver {
+	r := &Receiver{config: config, origin: now}
 	if !config.AllTracks {
-		r.lanes = make([]lane, len(r.buffer.queues))
+		r.sequencers = make([]sequencer, playout.KindCount)
+		r.player = playout.New(now, playout.Config{OnFrame: config.OnFrame})
 		return r
 	}
-	r.lanes = make([]lane, media.TrackCount)
+	r.sequencers = make([]sequencer, media.TrackCount)
 	if config.ContinueFrom != nil {
 		for track := range media.Track(media.TrackCount) {
 			if latest := config.ContinueFrom.GetLatest(track); latest != nil {
-				r.lanes[track] = lane{started: true, last: chunk.FrameID{Track: track, Position: latest.Position}}
+				r.sequencers[track] = sequencer{started: true, last: chunk.FrameID{Track: track, Position: latest.Position}}
 			}
 		}
 	}
@@ -104,7 +95,7 @@ func NewReceiver(now time.Time, config Config) *Receiver {
 // if unknown.
 func (r *Receiver) StartConnection(now time.Time, ssrc uint32, rtt time.Duration) {
 	if r.connected {
-		r.silence.herdEndTime = r.getOffset(now) + herdDuration
+		r.silence.herdEndTime = r.advanceTime(now) + herdDuration
 	}
 	r.connected, r.ssrc, r.reporter = true, ssrc, reporter{dueTime: never}
 	r.ChangePath(now, rtt)
@@ -115,16 +106,19 @@ func (r *Receiver) ChangePath(now time.Time, rtt time.Duration) {
 	if rtt > 0 {
 		r.path.RTT = rtt
 	}
-	r.silence.startPath(r.getOffset(now), r.path.RTT)
+	r.silence.startPath(r.advanceTime(now), r.path.RTT)
 	r.reporter.interval = firstReportInterval
 }
 
 // AppendContinuation appends at most chunk.MaxContinuationSize bytes that let any relay continue from
 // the next missing chunk. It appends nothing if there is nothing to continue.
 func (r *Receiver) AppendContinuation(_ time.Time, destination []byte) []byte {
-	continuation := chunk.Continuation{Path: r.path, VideoCaptureTime: r.lanes[videoLane].lastTime.captureTime.Microseconds()}
-	for index := range r.lanes {
-		r.lanes[index].describeProgress(&continuation)
+	continuation := chunk.Continuation{
+		Path:             r.path,
+		VideoCaptureTime: r.sequencers[playout.Video].lastTime.CaptureTime.Microseconds(),
+	}
+	for index := range r.sequencers {
+		r.sequencers[index].describeProgress(&continuation)
 	}
 	if continuation.Next == [media.TrackCount]media.Position{} {
 		return destination
@@ -132,14 +126,14 @@ func (r *Receiver) AppendContinuation(_ time.Time, destination []byte) []byte {
 	return continuation.Append(destination)
 }
 
-// GetSilenceDeadline returns when the path or the relay counts as dead unless a packet arrives first. It
+// SilenceDeadline returns when the path or the relay counts as dead unless a packet arrives first. It
 // is the zero time before StartConnection. Of the packets that report overdue feedback, only the first
 // extends it.
-func (r *Receiver) GetSilenceDeadline() time.Time {
+func (r *Receiver) SilenceDeadline() time.Time {
 	if !r.connected {
 		return time.Time{}
 	}
-	return r.origin.Add(r.silence.getDeadline(r.path.RTT))
+	return r.origin.Add(r.silence.deadline(r.path.RTT))
 }
 
 // RequestKeyframe asks the host, through the next feedback, for a keyframe of a video track.
@@ -150,16 +144,28 @@ func (r *Receiver) RequestKeyframe(track media.Track) {
 	}
 }
 
-// GetStatistics returns the counters since NewReceiver.
-func (r *Receiver) GetStatistics() Statistics {
+// Statistics returns the counters since New.
+func (r *Receiver) Statistics() Statistics {
 	statistics := r.statistics
-	statistics.BufferDelay, statistics.TargetDelay = min(r.buffer.delay, MaxDelay), r.buffer.targetDelay
-	statistics.RTT, statistics.Bitrate = r.path.RTT, r.path.Bitrate
+	if r.player != nil {
+		statistics.Statistics = r.player.Statistics()
+	}
+	statistics.RTT = r.path.RTT
+	statistics.Bitrate = r.path.Bitrate
 	return statistics
 }
 
-// getOffset converts wallTime to an offset that never decreases.
-func (r *Receiver) getOffset(wallTime time.Time) time.Duration {
+// BufferLevel returns the playing time that is left if no further packet arrives. It is 0 with
+// Config.AllTracks.
+func (r *Receiver) BufferLevel(now time.Time) time.Duration {
+	if r.player == nil {
+		return 0
+	}
+	return r.player.BufferLevel(now)
+}
+
+// advanceTime converts wallTime to an offset that never decreases.
+func (r *Receiver) advanceTime(wallTime time.Time) time.Duration {
 	r.lastTime = max(r.lastTime, wallTime.Sub(r.origin))
 	return r.lastTime
 }
@@ -174,7 +180,7 @@ func (r *Receiver) HandleRTP(wallTime time.Time, data []byte) {
 		r.statistics.InvalidPacketCount++
 		return
 	}
-	now := r.getOffset(wallTime)
+	now := r.advanceTime(wallTime)
 	r.statistics.PacketCount++
 	r.statistics.ByteCount += uint64(chunk.PacketOverhead + len(packet.Payload))
 	missingCount := r.reporter.recordPacket(now, packet.SequenceNumber)
@@ -209,8 +215,8 @@ func (r *Receiver) handleChunks(wallTime time.Time, packet *chunk.Packet) {
 }
 
 func (r *Receiver) addChunk(wallTime time.Time, packet *chunk.Packet, mediaChunk *chunk.Chunk) {
-	laneIndex := min(int(mediaChunk.Track), len(r.lanes)-1)
-	a := r.lanes[laneIndex].findAssembly(mediaChunk)
+	index := min(int(mediaChunk.Track), len(r.sequencers)-1)
+	a := r.sequencers[index].findAssembly(mediaChunk)
 	if a == nil {
 		r.statistics.RedundantChunkCount++
 		return
@@ -218,63 +224,52 @@ func (r *Receiver) addChunk(wallTime time.Time, packet *chunk.Packet, mediaChunk
 	if a.payloadType != chunk.TypeStartChunk {
 		a.payloadType, a.predecessorTag = packet.Type, packet.Timestamp
 	}
-	if needed, recoveredCount := a.addShard(mediaChunk); needed {
+	if needed, recoveredCount := a.addChunk(mediaChunk); needed {
 		a.updateTime, a.frame.ArrivalTime = r.lastTime, wallTime
 		r.statistics.RecoveredChunkCount += uint64(recoveredCount)
 	} else {
 		r.statistics.RedundantChunkCount++
 	}
 	if a.isComplete() {
-		r.advanceLane(wallTime, laneIndex, r.lanes[laneIndex].findNext())
+		r.releaseFrames(wallTime, index, r.sequencers[index].findNext())
 	}
 }
 
-// advanceLane passes on a, unless it is nil, and each complete frame that follows it.
-func (r *Receiver) advanceLane(wallTime time.Time, laneIndex int, a *assembly) {
-	for l := &r.lanes[laneIndex]; a != nil; a = l.findNext() {
-		l.advanceTo(r.lastTime, a)
+// releaseFrames passes on a, unless it is nil, and each complete frame that follows it.
+func (r *Receiver) releaseFrames(wallTime time.Time, index int, a *assembly) {
+	for s := &r.sequencers[index]; a != nil; a = s.findNext() {
+		s.advanceTo(r.lastTime, a)
 		if r.config.AllTracks {
 			r.deliverFrame(wallTime, a)
 			continue
 		}
-		r.buffer.queues[laneIndex].addFrame(a)
-		if a.payloadType == chunk.TypeStartChunk && laneIndex == videoLane {
+		if a.payloadType == chunk.TypeStartChunk && a.frame.Track.IsVideo() {
 			// The sender may be holding the next frames until it has this confirmation.
 			r.reporter.scheduleReport(r.lastTime)
 		}
+		r.player.AddFrame(wallTime, &a.frame)
 	}
 }
 
+// deliverFrame passes a copy of a's frame to a child relay.
 func (r *Receiver) deliverFrame(wallTime time.Time, a *assembly) {
-	frame := &a.frame
-	if frame.Track.IsVideo() {
-		if a.afterGap && r.statistics.VideoFrameCount > 0 {
-			r.statistics.SkipCount++
-		}
-		r.statistics.VideoFrameCount++
-		r.statistics.VideoTrack = frame.Track
-	} else if frame.Track == media.AudioTrack {
-		r.statistics.AudioFrameCount++
-	}
-	if r.config.AllTracks {
-		frame = &media.Frame{
+	if frame := &a.frame; r.config.OnFrame != nil {
+		r.config.OnFrame(wallTime, &media.Frame{
 			Track: frame.Track, Keyframe: frame.Keyframe, Generation: frame.Generation, Position: frame.Position,
-			Timestamp: frame.Timestamp, CaptureTime: frame.CaptureTime, Data: bytes.Clone(frame.Data), ArrivalTime: wallTime,
-		}
+			Timestamp: frame.Timestamp, CaptureTime: frame.CaptureTime, Data: bytes.Clone(frame.Data),
+			ArrivalTime: wallTime,
+		})
 	}
-	if r.config.OnFrame != nil {
-		r.config.OnFrame(wallTime, frame)
-	}
-	a.releaseBuffers()
+	a.Release()
 }
 
 // Poll renders the frames and writes the feedback that are due. writer is nil while there is no connection.
-// The result does not include GetSilenceDeadline.
+// The result does not include SilenceDeadline.
 func (r *Receiver) Poll(wallTime time.Time, writer transport.PacketWriter) time.Time {
-	now := r.getOffset(wallTime)
+	now := r.advanceTime(wallTime)
 	deadline := now
 	for deadline <= now {
-		deadline = min(r.renderFrames(wallTime), r.skipHoles(wallTime))
+		deadline = min(r.renderFrames(), r.skipHoles(wallTime))
 	}
 	if writer != nil && r.reporter.started {
 		if now >= r.reporter.dueTime {
@@ -289,59 +284,50 @@ func (r *Receiver) Poll(wallTime time.Time, writer transport.PacketWriter) time.
 }
 
 // renderFrames returns when the next frame is due.
-func (r *Receiver) renderFrames(wallTime time.Time) time.Duration {
-	now, video := r.lastTime, &r.buffer.queues[videoLane]
-	for {
-		laneIndex, dueTime := r.buffer.findNext(len(r.lanes[videoLane].pending) > 0)
-		if dueTime > now {
-			return dueTime
-		}
-		if gap := now - video.renderTime; laneIndex == videoLane && video.started && gap > freezeThreshold {
-			r.statistics.FreezeCount++
-			r.statistics.FreezeDuration += gap
-		}
-		r.buffer.targetDelay = min(max(r.silence.getCrashDuration(r.path.RTT), minTargetDelay), maxTargetDelay)
-		r.buffer.reserve = min(max(r.path.RTT, minReserve), maxReserve)
-		r.deliverFrame(wallTime, r.buffer.takeFrame(now, laneIndex, dueTime))
+func (r *Receiver) renderFrames() time.Duration {
+	if r.player == nil {
+		return never
 	}
+	r.player.SetPath(r.path.RTT, r.silence.crashDuration(r.path.RTT))
+	return r.convertDeadline(r.player.Poll(r.origin.Add(r.lastTime), len(r.sequencers[playout.Video].pending) > 0))
+}
+
+// convertDeadline converts a deadline, where the zero time means none, to an offset.
+func (r *Receiver) convertDeadline(deadline time.Time) time.Duration {
+	if deadline.IsZero() {
+		return never
+	}
+	return deadline.Sub(r.origin)
 }
 
 // skipHoles stops waiting for missing frames whose time has passed. It returns the next time to check,
 // which is not in the future if it skipped.
 func (r *Receiver) skipHoles(wallTime time.Time) time.Duration {
 	deadline := never
-	for laneIndex := range r.lanes {
-		if !r.config.AllTracks && r.buffer.queues[laneIndex].frames.Len() > 0 {
-			continue
-		}
-		if a := r.lanes[laneIndex].findEntryPoint(); a != nil {
-			skipTime := r.getSkipTime(laneIndex, a)
-			if deadline = min(deadline, skipTime); skipTime <= r.lastTime {
-				r.advanceLane(wallTime, laneIndex, a)
+	for index := range r.sequencers {
+		if a := r.sequencers[index].findEntryPoint(); a != nil {
+			skipTime := r.skipTime(a)
+			deadline = min(deadline, skipTime)
+			if skipTime <= r.lastTime {
+				r.releaseFrames(wallTime, index, a)
 			}
 		}
 	}
 	return deadline
 }
 
-func (r *Receiver) getSkipTime(laneIndex int, entryPoint *assembly) time.Duration {
-	switch {
-	case r.config.AllTracks:
+// skipTime returns when to stop waiting for the frames before entryPoint.
+func (r *Receiver) skipTime(entryPoint *assembly) time.Duration {
+	if r.player == nil {
 		return entryPoint.updateTime + relayHoleTimeout
-	case !r.buffer.queues[laneIndex].started:
-		return 0
-	case laneIndex == videoLane:
-		// The loss was reported before entryPoint completed, so its first repair arrives within a round trip.
-		return max(r.buffer.queues[videoLane].renderTime+videoHoleTimeout, entryPoint.updateTime+min(r.path.RTT+urgentRepeatDelay, videoHoleTimeout))
-	default:
-		return min(r.buffer.getClockTime(entryPoint, false), entryPoint.updateTime+r.buffer.targetDelay)
 	}
+	return r.convertDeadline(r.player.SkipTime(&entryPoint.frame))
 }
 
 func (r *Receiver) sendFeedback(now time.Duration, writer transport.PacketWriter) {
-	feedback := chunk.Feedback{SSRC: r.ssrc | 1, KeyframeRequests: r.keyframeRequests, LastVideo: r.lanes[videoLane].last}
+	feedback := chunk.Feedback{SSRC: r.ssrc | 1, KeyframeRequests: r.keyframeRequests, LastVideo: r.sequencers[playout.Video].last}
 	// The repetition must leave time for 2 repair rounds.
-	repeatDelay := min(max(r.buffer.delay-3*r.path.RTT, urgentRepeatDelay), chunk.FeedbackInterval)
+	repeatDelay := min(max(r.Statistics().BufferDelay-3*r.path.RTT, urgentRepeatDelay), chunk.FeedbackInterval)
 	r.reporter.writeReport(now, writer, feedback, repeatDelay)
 	r.keyframeRequests = 0
 	r.statistics.FeedbackCount++
