@@ -9,6 +9,7 @@ import (
 
 	"github.com/liverelay/liverelay/client"
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/loadtest/forge"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/native/viewer"
 	"github.com/liverelay/liverelay/internal/node/localcluster"
@@ -155,9 +156,9 @@ func TestSDKTicketWinsAtMostOnce(t *testing.T) {
 	v := cluster.newViewer("relay-1")
 	state, conn, totalWinCount := v.playFrames(true), openSocket(t, 0), 0
 	for ticket, ok := v.TakeTicket(); ok; ticket, ok = v.TakeTicket() {
-		pending := map[netip.AddrPort]viewer.SignedRequest{}
+		pending := map[netip.AddrPort]forge.Request{}
 		for _, relay := range state.Alternates[:2] {
-			pending[relay.Addresses[0]] = viewer.BuildResume(ticket, relay.ID, v.token)
+			pending[relay.Addresses[0]] = forge.BuildResume(ticket, relay.ID, v.token)
 		}
 		for address, request := range pending {
 			udpio.WriteDatagram(conn, udpio.Path{Remote: address}, request.Datagram)
@@ -216,8 +217,8 @@ func TestSDKRequestsAreBoundToTheToken(t *testing.T) {
 	ticket, _ := v.PeekTicket()
 	alternate := before.Alternates[0]
 	for _, token := range []string{signToken(t, cluster.Cluster, sdkShow, auth.RoleViewer), ""} {
-		udpio.WriteDatagram(conn, before.Path, viewer.BuildRestart(before, token).Datagram)
-		udpio.WriteDatagram(conn, udpio.Path{Remote: alternate.Addresses[0]}, viewer.BuildResume(ticket, alternate.ID, token).Datagram)
+		udpio.WriteDatagram(conn, before.Path, forge.BuildRestart(before, token).Datagram)
+		udpio.WriteDatagram(conn, udpio.Path{Remote: alternate.Addresses[0]}, forge.BuildResume(ticket, alternate.ID, token).Datagram)
 	}
 	conn.Flush()
 	if state := v.playFrames(true); state.Connection != before.Connection {
@@ -231,7 +232,7 @@ func TestSDKRequestsAreBoundToTheToken(t *testing.T) {
 	}
 
 	// The same requests succeed with the owner's token.
-	restart := viewer.BuildRestart(v.playFrames(true), v.token)
+	restart := forge.BuildRestart(v.playFrames(true), v.token)
 	udpio.WriteDatagram(conn, before.Path, restart.Datagram)
 	conn.Flush()
 	requireNoError(t, v.getRelay().WaitForMetric(newContext(t), "liverelay_restarts_total", 1))

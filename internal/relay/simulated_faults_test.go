@@ -4,8 +4,8 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/loadtest/forge"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
-	"github.com/liverelay/liverelay/internal/native/viewer"
 	"github.com/liverelay/liverelay/internal/store"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -167,7 +167,7 @@ var (
 func (v *simulatedViewer) redeemRepeatedly(minDelay, maxDelay float64) {
 	if ticket, ok := v.engine.TakeTicket(); ok {
 		for _, relay := range v.relays {
-			request := viewer.BuildResume(ticket, relay.member.ID, v.tokens[v.index])
+			request := forge.BuildResume(ticket, relay.member.ID, v.tokens[v.index])
 			v.ScheduleEvent(v.registerFault(v.drawMilliseconds(minDelay, maxDelay)), func() { v.sendBadInput(relay, ticketAddress, request.Datagram) })
 		}
 	}
@@ -181,10 +181,10 @@ func (v *simulatedViewer) sendUnboundRequest(token string, isDamaged bool) {
 	if v.defect == defectIgnoresToken {
 		token = v.tokens[v.index]
 	}
-	relay, datagram := v.relay, viewer.BuildRestart(state, token).Datagram
+	relay, datagram := v.relay, forge.BuildRestart(state, token).Datagram
 	if ticket, ok := v.engine.PeekTicket(); ok && v.random.IntN(2) == 0 {
 		relay = v.pickRelay()
-		datagram = viewer.BuildResume(ticket, relay.member.ID, token).Datagram
+		datagram = forge.BuildResume(ticket, relay.member.ID, token).Datagram
 	}
 	// Most of a request is padding, so the offset favours its start.
 	offset := v.random.IntN(len(datagram) >> v.random.IntN(6))

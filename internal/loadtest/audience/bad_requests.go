@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/crypto/srtp"
+	"github.com/liverelay/liverelay/internal/loadtest/forge"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
@@ -86,7 +87,7 @@ func (g *group) runSkewed(now time.Time, current *badCase, relays []*Relay, send
 
 func (g *group) sendResumes(now time.Time, current *badCase, ticket sdk.Ticket, token string, relays []*Relay) {
 	g.runSkewed(now, current, relays, func(now time.Time, relay *Relay, result *record.BadRequest) {
-		g.sendBadRequest(now, current, result, record.AttemptResume, relay.Address, sdk.BuildResume(ticket, relay.ID, token).Datagram)
+		g.sendBadRequest(now, current, result, record.AttemptResume, relay.Address, forge.BuildResume(ticket, relay.ID, token).Datagram)
 	})
 }
 
@@ -129,11 +130,11 @@ func (p *sdkPlayer) sendInvalidRequest(now time.Time, current *badCase) {
 	}
 	state, _ := p.engine.ExportSession()
 	ticket := sdk.Ticket{Session: state.Session, Epoch: state.Epoch}
-	kind, remote, datagram := record.AttemptRestart, state.Path.Remote, sdk.BuildRestart(state, token).Datagram
+	kind, remote, datagram := record.AttemptRestart, state.Path.Remote, forge.BuildRestart(state, token).Datagram
 	if current.number%2 == 0 {
 		relay := p.pickRelays(1, 1, current.random)[0]
 		ticket, _ = p.engine.TakeTicket()
-		kind, remote, datagram = record.AttemptResume, relay.Address, sdk.BuildResume(ticket, relay.ID, token).Datagram
+		kind, remote, datagram = record.AttemptResume, relay.Address, forge.BuildResume(ticket, relay.ID, token).Datagram
 		p.scheduleOwnerCheck(now, current, ticket, relay)
 	}
 	if random := current.random; current.Kind == scenario.DamagedRequest {
@@ -153,7 +154,7 @@ func (p *sdkPlayer) sendInvalidRequest(now time.Time, current *badCase) {
 func (p *sdkPlayer) scheduleOwnerCheck(now time.Time, current *badCase, ticket sdk.Ticket, relay *Relay) {
 	g, tap, token, check := p.group, p.ownTap, p.token, &record.BadRequest{}
 	g.worker.Schedule(now.Add(ownerCheckDelay), func(now time.Time) {
-		g.sendBadRequest(now, current, check, record.AttemptResume, relay.Address, sdk.BuildResume(ticket, relay.ID, token).Datagram)
+		g.sendBadRequest(now, current, check, record.AttemptResume, relay.Address, forge.BuildResume(ticket, relay.ID, token).Datagram)
 	})
 	g.worker.Schedule(now.Add(senderLifetime), func(time.Time) {
 		if check.Outcome != record.Unanswered && !slices.ContainsFunc(tap.Attempts, func(attempt record.Attempt) bool {

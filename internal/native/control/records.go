@@ -128,19 +128,21 @@ type Grant struct {
 	Session SessionID
 	Epoch   Epoch
 	Tickets Tickets
+	// AddressProof names the address that the check came from. Relays of release 0.1.0 send none.
+	AddressProof AddressProof
 }
 
 // Encode returns the record that carries g.
 func (g *Grant) Encode() []byte {
-	record := append(append(make([]byte, 0, 72+len(g.Tickets.Sealed)), RecordGrant), g.Session[:]...)
+	record := append(append(make([]byte, 0, 88+len(g.Tickets.Sealed)), RecordGrant), g.Session[:]...)
 	record = appendVector(binary.BigEndian.AppendUint32(record, uint32(g.Epoch)), g.Tickets.Sealed)
-	if len(g.Tickets.Sealed) == 0 {
-		return record
+	if len(g.Tickets.Sealed) > 0 {
+		record = append(record, g.Tickets.Secret[:]...)
+		record = binary.BigEndian.AppendUint32(record, uint32(g.Tickets.FirstEpoch))
+		record = binary.BigEndian.AppendUint32(record, uint32(g.Tickets.LastEpoch))
+		record = appendDuration(record, g.Tickets.Lifetime)
 	}
-	record = append(record, g.Tickets.Secret[:]...)
-	record = binary.BigEndian.AppendUint32(record, uint32(g.Tickets.FirstEpoch))
-	record = binary.BigEndian.AppendUint32(record, uint32(g.Tickets.LastEpoch))
-	return appendDuration(record, g.Tickets.Lifetime)
+	return append(record, g.AddressProof[:]...)
 }
 
 // ParseGrant parses a record of type RecordGrant. The result does not alias record.
@@ -150,10 +152,14 @@ func ParseGrant(record []byte) (Grant, error) {
 	fields.require(fields.readUint8() == RecordGrant)
 	fields.readArray(grant.Session[:])
 	grant.Epoch = Epoch(fields.readUint32())
-	if grant.Tickets.Sealed = bytes.Clone(fields.readVector()); grant.Tickets.Sealed != nil {
+	grant.Tickets.Sealed = bytes.Clone(fields.readVector())
+	if grant.Tickets.Sealed != nil {
 		fields.readArray(grant.Tickets.Secret[:])
 		grant.Tickets.FirstEpoch, grant.Tickets.LastEpoch = Epoch(fields.readUint32()), Epoch(fields.readUint32())
 		grant.Tickets.Lifetime = fields.readDuration()
+	}
+	if !fields.input.Empty() {
+		fields.readArray(grant.AddressProof[:])
 	}
 	return grant, fields.getError()
 }

@@ -45,6 +45,8 @@ type Request struct {
 	Counter    uint32
 
 	Continuation []byte // Resume and restart.
+	// AddressProofs, in a join, resume or restart, may name the source of the request.
+	AddressProofs []AddressProof
 }
 
 // Encode returns the request as a datagram signed with key and padded to minimumSize.
@@ -70,6 +72,7 @@ func (r *Request) Encode(key Key, minimumSize int) []byte {
 		body = append(body, r.Challenge[:]...)
 		body = appendVector(body, r.Continuation)
 	}
+	body = appendAddressProofs(body, r.AddressProofs)
 	return encodeMessage(typeRequest, r.Transaction, body, r.DTLS, &key, minimumSize)
 }
 
@@ -102,5 +105,6 @@ func (r *Request) Parse(datagram []byte) error {
 	default:
 		return ErrMalformed
 	}
+	r.AddressProofs = body.readAddressProofs()
 	return body.getError()
 }

@@ -47,6 +47,21 @@ func (s Status) String() string {
 	return fmt.Sprintf("status_%d", uint8(s))
 }
 
+// ShowActivity is what a probed relay knows about the show's media.
+type ShowActivity uint8
+
+// The values of ShowActivity.
+const (
+	// ShowUnknown comes from a relay that does not carry the show, or is of release 0.1.0.
+	ShowUnknown ShowActivity = iota
+	// ShowIdle means that the relay carries the show, and has had no media for ShowIdleTimeout.
+	ShowIdle
+	ShowActive
+)
+
+// ShowIdleTimeout separates ShowActive from ShowIdle.
+const ShowIdleTimeout = time.Second
+
 // Response is a message from a relay to a viewer. After parsing, DTLS aliases the datagram.
 type Response struct {
 	envelope
@@ -59,7 +74,9 @@ type Response struct {
 	Challenge  Challenge
 	RetryAfter time.Duration
 	Alternates []Relay
-	DTLS       []byte
+	// Activity is set in the answer to a probe.
+	Activity ShowActivity
+	DTLS     []byte
 	// PaddedSize is the size to which Encode pads the datagram. Parse leaves it 0.
 	PaddedSize int
 }
@@ -80,6 +97,9 @@ func (r *Response) Encode(key *Key) []byte {
 		for _, address := range addresses {
 			body = binary.BigEndian.AppendUint16(appendVector(body, address.Addr().AsSlice()), address.Port())
 		}
+	}
+	if r.Activity != ShowUnknown {
+		body = append(body, byte(r.Activity))
 	}
 	messageType := uint16(typeErrorResponse)
 	if r.Notice {
@@ -110,6 +130,9 @@ func (r *Response) Parse(datagram []byte) error {
 			alternate.Addresses = append(alternate.Addresses, netip.AddrPortFrom(address, port))
 		}
 		r.Alternates = append(r.Alternates, alternate)
+	}
+	if !body.input.Empty() {
+		r.Activity = ShowActivity(body.readUint8())
 	}
 	return body.getError()
 }

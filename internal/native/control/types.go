@@ -18,7 +18,10 @@ const (
 	MaxTokenSize    = 4096
 	// MinJoinSize is the smallest datagram for KindJoin and KindProbe. It keeps every reply within 3
 	// times the request.
-	MinJoinSize       = 420
+	MinJoinSize = 420
+	// PaddedRequestSize is the size of a resume or restart. Each copy lets the relay send 3 packets before the
+	// address is validated.
+	PaddedRequestSize = 1200
 	MaxAlternates     = 4
 	MaxRelayAddresses = 2
 	MaxPreviousRelays = 8

@@ -16,13 +16,15 @@ var (
 		{Kind: KindJoin, Transaction: TransactionID{9}, Show: "demo", ReplyKey: testKey, Challenge: Challenge{4}, RedirectCount: 1, NodeProof: []byte{5}, DTLS: []byte{22, 1, 2}},
 		{Kind: KindResume, SealedTickets: []byte{6, 7}, Epoch: 3, Target: 8, PreviousRelays: []RelayID{4}, RTT: 55 * time.Millisecond, Continuation: []byte{1}, DTLS: []byte{22}},
 		{Kind: KindRestart, Connection: 10, Counter: 2, Continuation: []byte{1, 2}},
+		{Kind: KindRestart, Connection: 10, Counter: 2, AddressProofs: []AddressProof{{1}, {2}, {3}}},
 	}
 	testResponse = Response{
 		Status: StatusRetryAfter, Notice: true, Relay: 1, Connection: 2, Challenge: Challenge{3}, RetryAfter: time.Second, DTLS: []byte{4},
+		Activity:   ShowActive,
 		Alternates: []Relay{{ID: 5, Addresses: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:1"), netip.MustParseAddrPort("[::1]:2")}}},
 	}
 	testUpdate = Update{RequestTickets: true, PreviousRelays: []RelayID{1, 2}, FirstFrameTime: time.Second, WatchTime: time.Hour, FreezeTime: time.Millisecond}
-	testGrant  = Grant{Session: SessionID{1}, Epoch: 2, Tickets: Tickets{Sealed: []byte{3}, Secret: testKey, FirstEpoch: 3, LastEpoch: 10, Lifetime: time.Minute}}
+	testGrant  = Grant{Session: SessionID{1}, Epoch: 2, AddressProof: AddressProof{7}, Tickets: Tickets{Sealed: []byte{3}, Secret: testKey, FirstEpoch: 3, LastEpoch: 10, Lifetime: time.Minute}}
 )
 
 func requireEqual(t *testing.T, actual, expected any, err error) {
@@ -54,6 +56,14 @@ func TestMessagesRoundTrip(t *testing.T) {
 	requireEqual(t, update, testUpdate, err)
 	grant, err := ParseGrant(testGrant.Encode())
 	requireEqual(t, grant, testGrant, err)
+}
+
+func TestGrantOfARelayWithoutProofs(t *testing.T) {
+	for _, expected := range []Grant{{Epoch: 1}, {Epoch: 1, Tickets: testGrant.Tickets}} {
+		record := expected.Encode()
+		grant, err := ParseGrant(record[:len(record)-len(AddressProof{})])
+		requireEqual(t, grant, expected, err)
+	}
 }
 
 func TestEveryDamagedRequestIsRejected(t *testing.T) {

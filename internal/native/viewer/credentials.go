@@ -27,8 +27,8 @@ type SessionState struct {
 	Counter uint32
 }
 
-// ExportSession returns the current connection's state. With BuildResume and BuildRestart, it lets a test
-// send a relay requests that it must reject.
+// ExportSession returns the current connection's state. An audit builds requests from it that a relay must
+// reject.
 func (e *Engine) ExportSession() (state SessionState, ok bool) {
 	c := e.current
 	if c == nil {
@@ -52,36 +52,4 @@ func (e *Engine) TakeTicket() (ticket Ticket, ok bool) {
 		e.session.nextEpoch++
 	}
 	return ticket, ok
-}
-
-// SignedRequest is one request outside an Engine.
-type SignedRequest struct {
-	Datagram    []byte
-	Transaction control.TransactionID
-	Key         control.Key
-}
-
-func signRequest(t *transaction) SignedRequest {
-	t.request.Transaction = control.NewTransactionID(t.request.Connection)
-	return SignedRequest{Datagram: t.request.Encode(t.key, paddedSize), Transaction: t.request.Transaction, Key: t.key}
-}
-
-// BuildResume returns a resume of ticket at relay, bound to token.
-func BuildResume(ticket Ticket, relay control.RelayID, token string) SignedRequest {
-	return signRequest(makeResume(ticket, control.HashToken(token), relay))
-}
-
-// BuildRestart returns the restart that follows state, bound to token.
-func BuildRestart(state SessionState, token string) SignedRequest {
-	c := connection{subject: Event{Connection: state.Connection}, secret: state.Secret, tokenHash: control.HashToken(token), counter: state.Counter + 1}
-	return signRequest(c.makeTransaction(control.KindRestart, 1))
-}
-
-// ParseResponse returns the response in datagram if it is an authentic answer to r, and otherwise nil.
-func (r *SignedRequest) ParseResponse(datagram []byte) *control.Response {
-	var response control.Response
-	if response.Parse(datagram) != nil || response.Transaction != r.Transaction || !response.VerifyIntegrity(r.Key) {
-		return nil
-	}
-	return &response
 }

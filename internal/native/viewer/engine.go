@@ -39,6 +39,7 @@ type Engine struct {
 	transactions transactionTable
 	session      session
 	resumer      resumer
+	proofs       addressProofs
 
 	// current is the only connection whose SRTP keys are in use, or nil.
 	current *connection

@@ -168,7 +168,7 @@ func (j *join) startAttempt(now time.Time, relay target, useTCP bool) {
 	t := e.transactions.start(now, &transaction{
 		request: control.Request{
 			Kind: control.KindJoin, DTLS: j.handshake.GetHello(), Show: e.config.Show, ReplyKey: e.replyKey,
-			RedirectCount: j.redirectCount,
+			RedirectCount: j.redirectCount, AddressProofs: e.proofs.list,
 		},
 		key: e.replyKey, subject: Event{Path: path}, region: relay.region, handshake: j.handshake, copyCount: 2,
 		expiry: now.Add(joinTimeout),

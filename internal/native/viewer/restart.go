@@ -30,6 +30,7 @@ func (r *recovery) sendRestart(now time.Time) {
 	c := e.current
 	c.counter++
 	t := c.makeTransaction(control.KindRestart, copyCount)
+	t.request.AddressProofs = e.proofs.list
 	t.subject.Path = e.network.makePath(c.subject.Path.Remote, e.network.useTCP)
 	r.restart = e.transactions.start(now, t)
 }

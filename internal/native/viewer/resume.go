@@ -34,19 +34,6 @@ type resumer struct {
 	earlyPackets []udpio.Datagram
 }
 
-// makeResume returns the transaction that redeems ticket at relay.
-func makeResume(ticket Ticket, tokenHash [32]byte, relay control.RelayID) *transaction {
-	key, psk := control.DeriveResumeKeys(ticket.Secret, tokenHash, ticket.Epoch, relay)
-	handshake := dtls13.NewClient(psk[:])
-	return &transaction{
-		request: control.Request{
-			Kind: control.KindResume, DTLS: handshake.GetHello(), SealedTickets: ticket.Sealed, Epoch: ticket.Epoch,
-			Target: relay,
-		},
-		key: key, subject: Event{Session: ticket.Session, Epoch: ticket.Epoch}, handshake: handshake,
-	}
-}
-
 func (r *resumer) isActive() bool { return r.engine.transactions.find(isResume) != nil }
 
 // start spends the next ticket, which must exist, at relay.
@@ -56,10 +43,17 @@ func (r *resumer) start(now time.Time, relay target) {
 		r.earlyPackets = nil
 	}
 	ticket, _ := e.TakeTicket()
-	t := makeResume(ticket, e.session.tokenHash, relay.id)
-	t.subject.Path = e.network.makePath(relay.address, e.network.useTCP)
-	t.region = relay.region
-	t.request.RTT = e.network.measuredRTT
+	key, psk := control.DeriveResumeKeys(ticket.Secret, e.session.tokenHash, ticket.Epoch, relay.id)
+	handshake := dtls13.NewClient(psk[:])
+	path := e.network.makePath(relay.address, e.network.useTCP)
+	t := &transaction{
+		request: control.Request{
+			Kind: control.KindResume, DTLS: handshake.GetHello(), SealedTickets: ticket.Sealed, Epoch: ticket.Epoch,
+			Target: relay.id, RTT: e.network.measuredRTT, AddressProofs: e.proofs.list,
+		},
+		key: key, subject: Event{Path: path, Session: ticket.Session, Epoch: ticket.Epoch}, region: relay.region,
+		handshake: handshake,
+	}
 	t.copyCount = min(max(int(e.network.rtt()/rttPerResumeCopy), paddedCopyCount), maxResumeCopyCount)
 	if e.current != nil {
 		e.session.addPreviousRelay(e.current.relay)

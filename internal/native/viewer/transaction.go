@@ -13,9 +13,6 @@ import (
 )
 
 const (
-	// paddedSize is the size of a resume or restart. Each copy lets the relay send 3 packets before the
-	// address is validated.
-	paddedSize = 1200
 	// retransmitInterval bounds how long a link that returns unannounced stays unused.
 	retransmitInterval = 120 * time.Millisecond
 	// minRetransmitInterval applies on links with a short round trip, and to a child relay's join.
@@ -140,7 +137,7 @@ func (table *transactionTable) transmit(now time.Time, output udpio.Output, t *t
 	payloads := [][]byte{t.request.DTLS}
 	switch t.request.Kind {
 	case control.KindResume, control.KindRestart:
-		minimumSize = paddedSize
+		minimumSize = control.PaddedRequestSize
 		t.request.Continuation = table.playout.AppendContinuation(now, t.request.Continuation[:0])
 	case control.KindCheck:
 		minimumSize = 0
