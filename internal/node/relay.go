@@ -4,13 +4,11 @@ import (
 	"context"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
-	"github.com/liverelay/liverelay/internal/access/sessionlimit"
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/node/admin"
 	"github.com/liverelay/liverelay/internal/relay"
-	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/shard"
 )
 
@@ -33,7 +31,8 @@ func startRelay(n *node) (service, error) {
 	server, err := relay.New(relay.Options{
 		ListenAddress: settings.Listen.AddrPort, ShardCount: settings.ShardCount, DisableGSO: !settings.GSO, MaxHostCount: settings.MaxHosts,
 		SessionLifetime: settings.SessionLifetime, TicketLifetime: settings.TicketLifetime,
-		Keyring: n.Keyring, Tokens: n.Verifier, Store: n.startStoreClient(), Members: n.members, Cascade: manager,
+		MaxSessionsPerSubject: settings.MaxSessionsPerSubject, Keyring: n.Keyring, Tokens: n.Verifier,
+		Store: n.startStoreClient(), Members: n.members, Cascade: manager,
 		GetAccessStatus: n.getAccessStatus, CanCheckAccess: n.revocations.IsSynchronized,
 		GetWallTime: n.getWallTime, Registerer: n.metrics, Logger: n.logger,
 	})
@@ -46,9 +45,6 @@ func startRelay(n *node) (service, error) {
 	n.addGauge("liverelay_cache_bytes", "Frame data in the caches of all shows.", func() float64 { return float64(manager.GetCacheSize()) })
 	n.startLoop(manager.Run)
 	n.startTask("relay", server.Run)
-	if settings.MaxSessionsPerSubject > 0 {
-		n.startLoop(func(ctx context.Context) { n.limitSessions(ctx, server) })
-	}
 	listSessions := func(ctx context.Context) ([]admin.Session, error) { return n.listSessions(ctx, server) }
 	return service{drain: server.Drain, listShows: manager.ListShows, listSessions: listSessions, getAdmissionCounts: server.GetAdmissionCounts}, nil
 }
@@ -74,21 +70,4 @@ func (n *node) getAccessStatus(identity auth.Identity, show string) control.Stat
 	default:
 		return control.StatusOK
 	}
-}
-
-func (n *node) limitSessions(ctx context.Context, server *relay.Relay) {
-	sessionlimit.Run(ctx, sessionlimit.Options{
-		Limit: n.config.Relay.MaxSessionsPerSubject, Members: n.members,
-		CloseSession: func(id control.SessionID) { server.CloseSession(id, control.StatusSessionLimit) },
-		ListSessions: func(ctx context.Context) (playing []sessionlimit.Session) {
-			sessions, _ := server.ListSessions(ctx) // Fails only when the node stops.
-			for _, session := range sessions {
-				isPlaying := session.Kind.Role() == admission.RoleViewer && session.State == shard.StateActive
-				if isPlaying && session.Identity.SubjectHash != [16]byte{} {
-					playing = append(playing, sessionlimit.Session{Subject: session.Identity.SubjectHash, ID: session.ID, Expiry: session.Expiry.Unix()})
-				}
-			}
-			return playing
-		},
-	})
 }

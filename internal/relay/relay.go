@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/access/sessionlimit"
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/native/control"
@@ -51,6 +52,8 @@ type Options struct {
 	DisableGSO bool
 	// MaxHostCount limits the WHIP sessions.
 	MaxHostCount int
+	// MaxSessionsPerSubject applies to the whole region. The default is no limit.
+	MaxSessionsPerSubject int
 
 	SessionLifetime, TicketLifetime time.Duration
 
@@ -78,6 +81,7 @@ type Relay struct {
 	group   *shard.Group
 	native  *native.Server
 	webrtc  *webrtc.Server
+	limiter *sessionlimit.Limiter
 }
 
 // New opens the relay's sockets. Run serves them and closes them.
@@ -116,6 +120,7 @@ func chooseShardCount(self membership.Member) int {
 func newWithoutShards(options Options, shardCount int) (*Relay, error) {
 	self := options.Members.GetSelf()
 	group := shard.NewGroup(shard.Options{
+		RelayID: self.ID,
 		Admission: admission.NewController(admission.Options{
 			MaxViewerCount:  self.Capacity,
 			MaxHostCount:    options.MaxHostCount,
@@ -141,14 +146,19 @@ func newWithoutShards(options Options, shardCount int) (*Relay, error) {
 		return nil, err
 	}
 	options.Members.UpdateSelf(func(self *membership.Member) { self.Fingerprint = string(webrtcServer.Fingerprint()) })
-	nativeServer := native.NewServer(group, native.Options{
+	relay := &Relay{members: options.Members, group: group, webrtc: webrtcServer}
+	relay.limiter = sessionlimit.New(sessionlimit.Options{
+		Limit: options.MaxSessionsPerSubject, Members: options.Members, EvictSession: relay.evictSession,
+	})
+	relay.native = native.NewServer(group, native.Options{
 		TicketLifetime: options.TicketLifetime,
 		Keyring:        options.Keyring,
 		Tokens:         options.Tokens,
 		Store:          options.Store,
 		Members:        options.Members,
+		OnResume:       relay.reportResume,
 	})
-	return &Relay{members: options.Members, group: group, native: nativeServer, webrtc: webrtcServer}, nil
+	return relay, nil
 }
 
 // RegisterHandlers adds the handlers that gateways call to the node RPC mux.
@@ -164,6 +174,10 @@ func (r *Relay) Run(ctx context.Context) error {
 	}
 	group.Go(func() error {
 		r.publishLoad(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		r.limiter.Run(ctx, r.listPlayingSessions)
 		return nil
 	})
 	err := group.Wait()

@@ -6,18 +6,12 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
-	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/shard"
 )
 
 // ListSessions returns the open sessions of all shards.
 func (r *Relay) ListSessions(ctx context.Context) ([]shard.SessionInfo, error) {
 	return r.group.ListSessions(ctx)
-}
-
-// CloseSession closes all epochs of a session at this relay, and tells the viewer the reason. It does not block.
-func (r *Relay) CloseSession(id control.SessionID, reason control.Status) {
-	r.group.VisitEpochs(id, func(now time.Time, session *shard.Session) { session.Close(now, reason) })
 }
 
 // Drain stops admission and asks the viewers to move. It returns once only silent sessions remain, or

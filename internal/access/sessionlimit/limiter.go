@@ -22,28 +22,47 @@ const (
 	sessionIDSize    = len(control.SessionID{})
 )
 
-// Options configures Run.
+// Membership is a *membership.List, or a simulation's replacement.
+type Membership interface {
+	GetSelf() membership.Member
+	GetSnapshot() *membership.Snapshot
+	SendMessage(to control.RelayID, kind byte, payload []byte)
+	HandleMessages(kind byte, handle func(payload []byte))
+}
+
+// Options configures a Limiter.
 type Options struct {
-	// Limit is at least 1.
+	// Limit is the number of sessions per subject, or 0 for no limit.
 	Limit   int
-	Members *membership.List
-	// ListSessions returns the local sessions that are playing and have a subject.
-	ListSessions func(context.Context) []Session
-	// CloseSession must not block.
-	CloseSession func(control.SessionID)
+	Members Membership
+	// EvictSession must not block.
+	EvictSession func(control.SessionID)
 }
 
-type limiter struct {
-	Options
-	mutex sync.Mutex
-	table table
+// Limiter is one relay's part of the limit. It is safe for concurrent use.
+type Limiter struct {
+	options Options
+	mutex   sync.Mutex
+	table   table
 }
 
-// Run enforces the limit until ctx ends.
-func Run(ctx context.Context, options Options) {
-	l := &limiter{Options: options, table: table{limit: options.Limit, subjects: map[[16]byte][]entry{}}}
-	l.Members.HandleMessages(membership.KindSubjectSession, l.handleReport)
-	l.Members.HandleMessages(membership.KindSessionEviction, l.handleEviction)
+// New returns a Limiter that answers the reports of the region's relays.
+func New(options Options) *Limiter {
+	l := &Limiter{options: options, table: table{limit: options.Limit, subjects: map[[16]byte][]entry{}}}
+	if l.isEnabled() {
+		options.Members.HandleMessages(membership.KindSubjectSession, l.handleReport)
+		options.Members.HandleMessages(membership.KindSessionEviction, l.handleEviction)
+	}
+	return l
+}
+
+func (l *Limiter) isEnabled() bool { return l.options.Limit > 0 }
+
+// Run reports the results of listPlayingSessions until ctx ends. Without a limit it returns at once.
+func (l *Limiter) Run(ctx context.Context, listPlayingSessions func(context.Context) []Session) {
+	if !l.isEnabled() {
+		return
+	}
 	ticker := time.NewTicker(reportInterval)
 	defer ticker.Stop()
 	for {
@@ -51,7 +70,7 @@ func Run(ctx context.Context, options Options) {
 		case <-ctx.Done():
 			return
 		case now := <-ticker.C:
-			l.sendReports(l.ListSessions(ctx))
+			l.ReportSessions(listPlayingSessions(ctx)...)
 			l.mutex.Lock()
 			l.table.removeExpired(now)
 			l.mutex.Unlock()
@@ -59,33 +78,30 @@ func Run(ctx context.Context, options Options) {
 	}
 }
 
-func (l *limiter) sendReports(sessions []Session) {
-	var relays []control.RelayID // Sorted, as the members are.
-	for _, member := range l.Members.GetMembers() {
-		if member.Role == membership.RoleRelay {
-			relays = append(relays, member.ID)
-		}
-	}
-	if len(relays) == 0 {
+// ReportSessions sends each session that has a subject to the relay that counts it. It does not block.
+func (l *Limiter) ReportSessions(sessions ...Session) {
+	if !l.isEnabled() {
 		return
 	}
+	snapshot := l.options.Members.GetSnapshot()
 	sessionsByCounter := map[control.RelayID][]Session{}
 	for _, session := range sessions {
-		// Consistent hashing: the subject's successor on the ring of relay IDs counts it.
-		index, _ := slices.BinarySearch(relays, control.RelayID(binary.BigEndian.Uint64(session.Subject[:])))
-		counter := relays[index%len(relays)]
-		sessionsByCounter[counter] = append(sessionsByCounter[counter], session)
+		counter, ok := snapshot.FindSuccessorRelay(control.RelayID(binary.BigEndian.Uint64(session.Subject[:])))
+		if ok && session.Subject != [16]byte{} {
+			sessionsByCounter[counter] = append(sessionsByCounter[counter], session)
+		}
 	}
-	selfID := uint64(l.Members.GetSelf().ID)
+	selfID := uint64(l.options.Members.GetSelf().ID)
 	for counter, sessions := range sessionsByCounter {
 		for batch := range slices.Chunk(sessions, (membership.MaxPayloadSize-reportHeaderSize)/sessionSize) {
-			report, _ := binary.Append(binary.BigEndian.AppendUint64(nil, selfID), binary.BigEndian, batch) // Session has a fixed size.
-			l.Members.SendMessage(counter, membership.KindSubjectSession, report)
+			header := binary.BigEndian.AppendUint64(nil, selfID)
+			report, _ := binary.Append(header, binary.BigEndian, batch) // Session has a fixed size.
+			l.options.Members.SendMessage(counter, membership.KindSubjectSession, report)
 		}
 	}
 }
 
-func (l *limiter) handleReport(report []byte) {
+func (l *Limiter) handleReport(report []byte) {
 	if len(report) < reportHeaderSize {
 		return
 	}
@@ -96,18 +112,19 @@ func (l *limiter) handleReport(report []byte) {
 	var eviction []byte
 	l.mutex.Lock()
 	for _, session := range sessions {
-		if l.table.addReport(time.Now(), session) {
+		if isOverLimit := l.table.addReport(time.Now(), session); isOverLimit {
 			eviction = append(eviction, session.ID[:]...)
 		}
 	}
 	l.mutex.Unlock()
 	if eviction != nil {
-		l.Members.SendMessage(control.RelayID(binary.BigEndian.Uint64(report)), membership.KindSessionEviction, eviction)
+		reporter := control.RelayID(binary.BigEndian.Uint64(report))
+		l.options.Members.SendMessage(reporter, membership.KindSessionEviction, eviction)
 	}
 }
 
-func (l *limiter) handleEviction(eviction []byte) {
+func (l *Limiter) handleEviction(eviction []byte) {
 	for ; len(eviction) >= sessionIDSize; eviction = eviction[sessionIDSize:] {
-		l.CloseSession(control.SessionID(eviction))
+		l.options.EvictSession(control.SessionID(eviction))
 	}
 }

@@ -39,12 +39,13 @@ type table struct {
 // addReport records a playing session and reports whether its subject has too many newer ones.
 func (t *table) addReport(now time.Time, session Session) (isOverLimit bool) {
 	entries := t.subjects[session.Subject]
-	index, newerCount := 0, 0
+	var index, newerCount int
 	for ; index < len(entries) && entries[index].isNewerThan(session); index++ {
-		if now.Sub(entries[index].firstReportTime) >= gracePeriod && now.Sub(entries[index].lastReportTime) <= reportLifetime {
-			if newerCount++; newerCount == t.limit {
-				return true
-			}
+		if entries[index].isCounted(now) {
+			newerCount++
+		}
+		if newerCount == t.limit {
+			return true
 		}
 	}
 	if index == len(entries) || entries[index].ID.GetPrefix() != session.ID.GetPrefix() {
@@ -55,13 +56,21 @@ func (t *table) addReport(now time.Time, session Session) (isOverLimit bool) {
 	return false
 }
 
+func (e *entry) isCounted(now time.Time) bool {
+	return now.Sub(e.firstReportTime) >= gracePeriod && now.Sub(e.lastReportTime) <= reportLifetime
+}
+
 func (s Session) isNewerThan(other Session) bool {
-	return s.Expiry > other.Expiry || s.Expiry == other.Expiry && string(s.ID[:control.SessionPrefixSize]) > string(other.ID[:control.SessionPrefixSize])
+	if s.Expiry != other.Expiry {
+		return s.Expiry > other.Expiry
+	}
+	return string(s.ID[:control.SessionPrefixSize]) > string(other.ID[:control.SessionPrefixSize])
 }
 
 func (t *table) removeExpired(now time.Time) {
+	isExpired := func(e entry) bool { return now.Sub(e.lastReportTime) > 2*reportLifetime }
 	for subject, entries := range t.subjects {
-		t.subjects[subject] = slices.DeleteFunc(entries, func(e entry) bool { return now.Sub(e.lastReportTime) > 2*reportLifetime })
+		t.subjects[subject] = slices.DeleteFunc(entries, isExpired)
 		if len(t.subjects[subject]) == 0 {
 			delete(t.subjects, subject)
 		}

@@ -16,6 +16,7 @@ const (
 	KindEpochStarted
 	KindSubjectSession
 	KindSessionEviction
+	KindEpochReport
 )
 
 const (

@@ -9,14 +9,21 @@ import (
 
 // handleCheck returns the error response, or nil if the check has another answer or none.
 func (c *connection) handleCheck(now time.Time, request inboundRequest, key control.Key) *control.Response {
-	pathError := c.validatePath(request)
-	if pathError == nil {
-		c.binding.advanceCounter(request.Counter, key)
-		c.binding.confirmedCounter = request.Counter
-	} else if c.state != stateOpen {
+	pathError := c.checkPath(request)
+	if pathError != nil && c.state != stateOpen {
 		return pathError
 	}
 	update, isFresh, err := c.readRecords(now, request.DTLS)
+	lacksFinished := c.state == stateOpen && !c.dtls.IsEstablished()
+	if pathError == nil && !lacksFinished {
+		c.path = request.path
+		c.budget.Validate()
+		c.binding.advanceCounter(request.Counter, key)
+		c.binding.confirmedCounter = request.Counter
+		if c.state == stateOpen && c.isUnfinishedResume() {
+			c.confirmResume(now, update.PreviousRelays)
+		}
+	}
 	switch {
 	case err != nil:
 		c.Shard().CountDrop(shard.DropHandshake)
@@ -41,7 +48,7 @@ func (c *connection) handleCheck(now time.Time, request inboundRequest, key cont
 	case c.State() == shard.StateSilent: // Only a fresh check regains the slot.
 		c.Shard().CountDrop(shard.DropReplay)
 	default:
-		c.acceptCheck(request.Transaction, &update)
+		c.acceptCheck(request.Transaction)
 	}
 	return nil
 }
@@ -72,10 +79,7 @@ func (c *connection) readRecords(now time.Time, datagram []byte) (update control
 	return update, isFresh, dtlsErr
 }
 
-func (c *connection) acceptCheck(transaction control.TransactionID, update *control.Update) {
-	if c.attempt != nil && c.handshakeKind == handshakeResume {
-		c.server.ownership.announceEpoch(epochAnnouncement{c.ID, c.Epoch, epochConfirmed}, update.PreviousRelays)
-	}
+func (c *connection) acceptCheck(transaction control.TransactionID) {
 	c.attempt = nil
 	if c.tickets.isRequested {
 		c.answerTicketRequest(transaction)

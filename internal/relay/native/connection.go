@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// handshakeTimeout ends an unfinished join or a cached rejection, counted from the first request.
+	// handshakeTimeout ends an unfinished join or resume, or a cached rejection, counted from the first request.
 	handshakeTimeout = 5 * time.Second
 	// SlotTimeout frees the slot of a silent viewer, who needs a free slot to return.
 	SlotTimeout = 5 * time.Second
@@ -69,8 +69,9 @@ type connection struct {
 	dtls         *dtls13.Conn
 	binding      tokenBinding
 
-	tickets  ticketState
-	reported playbackTotals
+	tickets      ticketState
+	epochReports reportSchedule
+	reported     playbackTotals
 }
 
 func (c *connection) startMedia(now time.Time, feed *cascade.Feed, rtt time.Duration, continuation []byte) {
@@ -128,11 +129,25 @@ func (c *connection) handleFeedback(now time.Time, datagram *udpio.Datagram) {
 }
 
 func (c *connection) Poll(now time.Time) time.Time {
+	var handshakeDeadline time.Time
+	if c.state != stateOpen || c.isUnfinishedResume() {
+		handshakeDeadline = c.attempt.arrivalTime.Add(handshakeTimeout)
+		if !now.Before(handshakeDeadline) {
+			c.Close(now, control.StatusOK)
+			return time.Time{}
+		}
+	}
+	if c.state != stateOpen {
+		return handshakeDeadline
+	}
+	return transport.PickEarlier(c.pollOpen(now), handshakeDeadline)
+}
+
+func (c *connection) pollOpen(now time.Time) time.Time {
 	var deadline time.Time
 	switch {
-	case c.state != stateOpen:
-		deadline = c.attempt.arrivalTime.Add(handshakeTimeout)
 	case now.Sub(c.lastInputTime) < SlotTimeout && now.Sub(c.consentTime) < ConsentTimeout:
+		c.repeatEpochReport(now)
 		return transport.PickEarlier(c.pollMedia(now), c.lastInputTime.Add(SlotTimeout))
 	case !c.IsMoving && c.Kind != shard.KindChildRelay:
 		// A silent child is closed instead: it never returns, and counts against the child limit.
@@ -194,8 +209,13 @@ func (c *connection) Release(_ time.Time, reason control.Status) {
 	}
 	delete(c.handler.attempts, c.transaction)
 	delete(c.handler.connections, c.connectionID)
-	if c.handshakeKind == handshakeJoin && c.state != stateOpen {
+	switch {
+	case c.handshakeKind == handshakeJoin && c.state != stateOpen:
 		c.handler.unfinishedJoinCount--
+	case c.state == stateQueued: // The ticket has not reached the store.
+		c.server.usedTickets.Remove(formatTicketKey(c.ID, c.Epoch))
+	case reason == control.StatusSessionLimit:
+		c.cancelTickets()
 	}
 }
 

@@ -14,11 +14,12 @@ import (
 type epochStage byte
 
 const (
-	// epochRedeemed only stops media to a silent viewer. The viewer may never get the reply, or may have
-	// abandoned the resume, and can then still restart its earlier epoch.
+	// epochRedeemed closes earlier unfinished resumes. A finished epoch only stops its media while the viewer is
+	// silent: the viewer may never get the reply, and can then still restart that epoch.
 	epochRedeemed epochStage = iota
 	// epochConfirmed follows the client's Finished, and closes the earlier epochs.
 	epochConfirmed
+	epochStageCount
 )
 
 // epochAnnouncement is the payload of membership.KindEpochStarted, in big-endian order.
@@ -28,24 +29,25 @@ type epochAnnouncement struct {
 	Stage   epochStage
 }
 
-// epochOwnership stops a session's earlier epochs when a later one starts. The store gives each epoch to one relay,
-// and each epoch has its own keys (P4).
+// epochOwnership stops a session's earlier epochs when a later one starts, so that a session has at most one finished
+// connection and one unfinished resume. The store gives each epoch to one relay, and each has its own keys (P4).
 type epochOwnership struct {
-	group   *shard.Group
-	members cascade.Membership
+	group    *shard.Group
+	members  cascade.Membership
+	registry epochRegistry
 }
 
 func newEpochOwnership(group *shard.Group, members cascade.Membership) *epochOwnership {
 	ownership := &epochOwnership{group: group, members: members}
+	ownership.registry.records = map[control.SessionID]epochRecord{}
 	members.HandleMessages(membership.KindEpochStarted, ownership.handleAnnouncement)
+	members.HandleMessages(membership.KindEpochReport, ownership.handleReport)
 	return ownership
 }
 
-// announceEpoch informs the session's earlier epochs here and at previousRelays.
-func (o *epochOwnership) announceEpoch(announcement epochAnnouncement, previousRelays []control.RelayID) {
-	o.stopEarlierEpochs(announcement)
+func (o *epochOwnership) sendAnnouncement(announcement epochAnnouncement, relays ...control.RelayID) {
 	payload, _ := binary.Append(nil, binary.BigEndian, announcement) // The type has a fixed size.
-	for _, relay := range previousRelays {
+	for _, relay := range relays {
 		o.members.SendMessage(relay, membership.KindEpochStarted, payload)
 	}
 }
@@ -57,12 +59,29 @@ func (o *epochOwnership) handleAnnouncement(payload []byte) {
 	}
 }
 
+// sendReport tells the session's home relay that this relay holds the epoch.
+func (o *epochOwnership) sendReport(announcement epochAnnouncement) {
+	if home, ok := o.members.GetSnapshot().FindSuccessorRelay(shard.HomePosition(announcement.Session)); ok {
+		payload, _ := binary.Append(nil, binary.BigEndian, epochReport{announcement, o.group.RelayID})
+		o.members.SendMessage(home, membership.KindEpochReport, payload)
+	}
+}
+
+func (o *epochOwnership) handleReport(payload []byte) {
+	var report epochReport
+	_, err := binary.Decode(payload, binary.BigEndian, &report)
+	if err == nil && report.Announcement.Stage < epochStageCount {
+		o.stopEarlierEpochs(report.Announcement)
+		o.registry.addReport(report, o.sendAnnouncement)
+	}
+}
+
 func (o *epochOwnership) stopEarlierEpochs(announcement epochAnnouncement) {
 	o.group.VisitEpochs(announcement.Session, func(now time.Time, session *shard.Session) {
 		earlier, isNative := session.Peer().(*connection)
 		switch {
 		case !isNative || earlier.Epoch >= announcement.Epoch:
-		case announcement.Stage == epochConfirmed:
+		case announcement.Stage == epochConfirmed || earlier.isUnfinishedResume():
 			earlier.Close(now, control.StatusOK)
 		default:
 			earlier.isSuperseded = true

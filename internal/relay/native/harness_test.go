@@ -91,11 +91,12 @@ func newHarness(tb testing.TB, capacity int) *harness {
 			CanCheckAccess:  func() bool { return true },
 			GetAccessStatus: func(auth.Identity, string) control.Status { return h.accessStatus },
 		}),
+		RelayID: members.GetSelf().ID,
 		Cascade: manager, SessionLifetime: time.Hour, GetWallTime: getWallTime, Logger: logger,
 	})
 	server := NewServer(group, Options{
 		TicketLifetime: 10 * time.Minute, Keyring: h.deployment.Keyring, Tokens: h.deployment.Verifier,
-		Store: h.store, Members: members,
+		Store: h.store, Members: members, OnResume: func(shard.Descriptor) {},
 	})
 	h.output = &capturingConn{sent: map[udpio.Path][][]byte{}}
 	group.AddShard(time.Now(), h.output, func(added *shard.Shard) shard.Handler {

@@ -42,8 +42,9 @@ func (c *connection) creditPath(now time.Time, request inboundRequest) (hasMoved
 	return hasMoved
 }
 
-// validatePath returns nil if a check comes from the validated path, or validates its own.
-func (c *connection) validatePath(request inboundRequest) *control.Response {
+// checkPath returns nil if a check comes from the validated path, or there is none and it echoes its own path's
+// challenge.
+func (c *connection) checkPath(request inboundRequest) *control.Response {
 	if c.budget.IsValidated() {
 		if request.path != c.path {
 			return &control.Response{Status: control.StatusPathChanged}
@@ -54,8 +55,6 @@ func (c *connection) validatePath(request inboundRequest) *control.Response {
 	if request.Challenge != challenge {
 		return &control.Response{Status: control.StatusChallenge, Challenge: challenge}
 	}
-	c.path = request.path
-	c.budget.Validate()
 	return nil
 }
 

@@ -2,6 +2,7 @@ package native
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"time"
 
@@ -35,7 +36,7 @@ func (h *Handler) handleResume(now time.Time, request inboundRequest) {
 		return
 	}
 	tickets := &resume.tickets
-	if refusal := h.refuseResume(now, request.Transaction, tickets); refusal != nil {
+	if refusal := h.refuseResume(now, request, tickets); refusal != nil {
 		h.sendResponse(request.path, &resume.key, refusal)
 		return
 	}
@@ -50,13 +51,18 @@ func (h *Handler) handleResume(now time.Time, request inboundRequest) {
 		c.refuseAttempt(now)
 		return
 	}
+	// Otherwise one ticket could occupy any number of slots and queue entries, ahead of all joins.
+	h.server.usedTickets.Add(now, formatTicketKey(c.ID, c.Epoch), new(c.transaction), now.Add(ConsentTimeout))
 	h.handshakes.Push(now, admission.PriorityResume, c)
 }
 
+func formatTicketKey(session control.SessionID, epoch control.Epoch) string {
+	return string(binary.BigEndian.AppendUint32(session[:], uint32(epoch)))
+}
+
 // refuseResume returns nil if the relay admits a resume with one of tickets.
-func (h *Handler) refuseResume(
-	now time.Time, transaction control.TransactionID, tickets *auth.TicketWindow,
-) *control.Response {
+func (h *Handler) refuseResume(now time.Time, request inboundRequest, tickets *auth.TicketWindow) *control.Response {
+	transaction := request.Transaction
 	group := h.server.group
 	status := group.Admission.Admit(admission.Request{
 		Role:          admission.RoleViewer,
@@ -65,12 +71,15 @@ func (h *Handler) refuseResume(
 		SessionExpiry: tickets.SessionExpiry,
 		IsQueueFull:   h.handshakes.IsFull(now, admission.PriorityResume),
 	})
+	firstUse := h.server.usedTickets.Lookup(formatTicketKey(tickets.Session, request.Epoch))
+	isUsed := firstUse != nil
 	switch {
 	case status != control.StatusOK && status != control.StatusRetryAfter:
 		return &control.Response{Transaction: transaction, Status: status}
-	case !group.GetWallTime().Before(tickets.Expiry):
+	case !group.GetWallTime().Before(tickets.Expiry) || isUsed && *firstUse != transaction:
 		return &control.Response{Transaction: transaction, Status: control.StatusSpent}
-	case status == control.StatusRetryAfter:
+	case status == control.StatusRetryAfter || isUsed:
+		// A late copy of a closed resume must not get StatusSpent, which would make the viewer drop its other tickets.
 		return h.server.buildRefusal(tickets.Show, transaction)
 	default:
 		return nil
@@ -114,9 +123,10 @@ func (c *connection) finishResume(now time.Time, redeemErr error) {
 	switch {
 	case redeemErr == nil:
 		c.server.group.Metrics.Resumes.Inc()
-		c.server.ownership.announceEpoch(epochAnnouncement{c.ID, c.Epoch, epochRedeemed}, resume.previousRelays)
 		c.startMedia(now, c.server.group.Cascade.Acquire(c.Show), resume.rtt, resume.continuation)
 		c.answerWithFirstPacket(now)
+		c.announceEpoch(now, resume.previousRelays)
+		c.server.options.OnResume(c.Descriptor)
 	case errors.Is(redeemErr, store.ErrSpent):
 		c.reject(control.StatusSpent)
 	default:
@@ -126,4 +136,16 @@ func (c *connection) finishResume(now time.Time, redeemErr error) {
 	if c.state == stateOpen {
 		c.pollMedia(now) // The first packets follow the flight, however many sessions are due.
 	}
+}
+
+// isUnfinishedResume reports whether the connection is a resume that still lacks a check with the client's Finished.
+// Its path stays unvalidated, and it ends handshakeTimeout after its first request, whatever arrives meanwhile.
+func (c *connection) isUnfinishedResume() bool {
+	return c.handshakeKind == handshakeResume && c.attempt != nil
+}
+
+// confirmResume ends the attempt of an unfinished resume, and closes the session's earlier epochs.
+func (c *connection) confirmResume(now time.Time, previousRelays []control.RelayID) {
+	c.attempt = nil
+	c.announceEpoch(now, previousRelays)
 }

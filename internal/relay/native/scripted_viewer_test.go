@@ -50,14 +50,14 @@ func (v *scriptedViewer) buildJoin() []byte {
 }
 
 func (v *scriptedViewer) buildResume(epoch control.Epoch, modifyPSK ...func(psk []byte)) []byte {
-	key, psk := control.DeriveResumeKeys(v.grant.Tickets.Secret, control.HashToken(v.token), epoch, v.h.server.relayID)
+	key, psk := control.DeriveResumeKeys(v.grant.Tickets.Secret, control.HashToken(v.token), epoch, v.h.server.group.RelayID)
 	for _, modify := range modifyPSK {
 		modify(psk[:])
 	}
 	v.handshake = dtls13.NewClient(psk[:])
 	request := control.Request{
 		Kind: control.KindResume, Transaction: control.NewTransactionID(0), SealedTickets: v.grant.Tickets.Sealed,
-		Epoch: epoch, Target: v.h.server.relayID, DTLS: v.handshake.GetHello(),
+		Epoch: epoch, Target: v.h.server.group.RelayID, DTLS: v.handshake.GetHello(),
 	}
 	return request.Encode(key, requestSize)
 }

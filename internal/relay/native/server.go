@@ -3,7 +3,7 @@
 //   - tickets.go issues a ticket only after a store quorum has it (P1).
 //   - resume.go starts a resumed epoch only after the store has redeemed its ticket (P2), in one round trip (P6).
 //   - srtp_keys.go gives each connection its own SRTP keys (P3).
-//   - epoch_ownership.go ends a session's earlier epochs (P4).
+//   - epoch_ownership.go ends a session's earlier epochs (P4), which epoch_registry.go finds at other relays.
 //   - token_binding.go accepts a restart or a resume only under a key that derives from the session token (P5).
 package native
 
@@ -30,17 +30,20 @@ type Options struct {
 	Tokens         *auth.TokenVerifier
 	Store          store.TicketStore
 	Members        cascade.Membership
+	// OnResume runs on a shard when a resume has opened there. It must not block.
+	OnResume func(shard.Descriptor)
 }
 
 // Server is what the Handlers of all shards share. It is safe for concurrent use.
 type Server struct {
 	options         Options
 	group           *shard.Group
-	relayID         control.RelayID
 	challengeSecret [32]byte
 	metrics         *metrics
 	ownership       *epochOwnership
 	usedNodeProofs  expiring.Table[bool] // By transaction ID.
+	// usedTickets holds the transaction of each resume that this relay has admitted lately, by formatTicketKey.
+	usedTickets expiring.Table[*control.TransactionID]
 }
 
 // NewServer returns the Server for the shards of group.
@@ -48,7 +51,6 @@ func NewServer(group *shard.Group, options Options) *Server {
 	server := &Server{
 		options:   options,
 		group:     group,
-		relayID:   options.Members.GetSelf().ID,
 		metrics:   newMetrics(group.Registerer),
 		ownership: newEpochOwnership(group, options.Members),
 	}
@@ -67,6 +69,8 @@ type Handler struct {
 	handshakes admission.HandshakeQueue[*connection]
 	// unfinishedJoinCount counts the joins that are queued or wait for their token.
 	unfinishedJoinCount int
+	// cancellations wait for their retry, oldest first.
+	cancellations []ticketCancellation
 	// request is reused for parsing.
 	request control.Request
 	// challengeMAC has the key challengeSecret. challengeBuffer holds its input and then its output.
@@ -86,9 +90,14 @@ func (s *Server) NewHandler(owner *shard.Shard) *Handler {
 }
 
 // RunMaintenance implements shard.Handler.
-func (h *Handler) RunMaintenance(time.Time) { h.handshakes.DecayOverload() }
+func (h *Handler) RunMaintenance(now time.Time) {
+	h.handshakes.DecayOverload()
+	h.retryCancellations(now)
+	h.server.ownership.registry.expireRecords(now)
+}
 
 // IsIdle implements shard.Handler.
 func (h *Handler) IsIdle() bool {
-	return len(h.connections) == 0 && len(h.attempts) == 0 && h.handshakes.Len() == 0 && h.unfinishedJoinCount == 0
+	return len(h.connections) == 0 && len(h.attempts) == 0 && h.handshakes.Len() == 0 && h.unfinishedJoinCount == 0 &&
+		len(h.cancellations) == 0
 }

@@ -76,7 +76,7 @@ type boundResume struct {
 func (s *Server) verifyResume(request inboundRequest) (boundResume, bool) {
 	tickets, secret, err := s.options.Keyring.OpenTickets(request.SealedTickets)
 	isInWindow := request.Epoch >= tickets.FirstEpoch && request.Epoch <= tickets.LastEpoch
-	if err != nil || request.Target != s.relayID || !isInWindow {
+	if err != nil || request.Target != s.group.RelayID || !isInWindow {
 		return boundResume{}, false
 	}
 	key, psk := control.DeriveResumeKeys(secret, tickets.Identity.TokenHash, request.Epoch, request.Target)

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"crypto/rand"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
@@ -120,7 +119,7 @@ func (s *Session) State() State { return s.state }
 
 // AssignIdentity starts a new session with a random ID and a whole lifetime.
 func (s *Session) AssignIdentity(identity auth.Identity) {
-	rand.Read(s.ID[:])
+	s.generateID(0)
 	s.Identity = identity
 	s.Expiry = s.shard.group.GetWallTime().Add(s.shard.group.SessionLifetime)
 }
@@ -128,7 +127,7 @@ func (s *Session) AssignIdentity(identity auth.Identity) {
 // RotateID gives an open session an ID under which no epoch has been used. Identity and expiry stay.
 func (s *Session) RotateID() {
 	s.shard.group.index.removeSession(s)
-	rand.Read(s.ID[control.SessionPrefixSize:])
+	s.generateID(control.SessionPrefixSize)
 	s.shard.group.index.addSession(s)
 }
 

@@ -52,3 +52,10 @@ func (t *Table[Value]) Lookup(key string) Value {
 	defer t.mutex.Unlock()
 	return t.entries[key].value
 }
+
+// Remove forgets key.
+func (t *Table[Value]) Remove(key string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.entries, key)
+}

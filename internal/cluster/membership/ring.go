@@ -1,0 +1,22 @@
+package membership
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+// FindSuccessorRelay returns the first relay at or after position on the ring of relay IDs, for consistent hashing.
+// It returns false if the region has no relay.
+func (s *Snapshot) FindSuccessorRelay(position control.RelayID) (control.RelayID, bool) {
+	firstIndex, _ := slices.BinarySearchFunc(s.Members, position, func(member Member, position control.RelayID) int {
+		return cmp.Compare(member.ID, position)
+	})
+	for offset := range s.Members {
+		if member := &s.Members[(firstIndex+offset)%len(s.Members)]; member.Role == RoleRelay {
+			return member.ID, true
+		}
+	}
+	return 0, false
+}

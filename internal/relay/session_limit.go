@@ -1,0 +1,37 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/access/sessionlimit"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/admission"
+	"github.com/liverelay/liverelay/internal/relay/shard"
+)
+
+// evictSession closes all epochs of a session at this relay, and tells the viewer why. It does not block.
+func (r *Relay) evictSession(id control.SessionID) {
+	r.group.VisitEpochs(id, func(now time.Time, session *shard.Session) {
+		session.Close(now, control.StatusSessionLimit)
+	})
+}
+
+func toLimitedSession(session shard.Descriptor) sessionlimit.Session {
+	return sessionlimit.Session{Subject: session.Identity.SubjectHash, ID: session.ID, Expiry: session.Expiry.Unix()}
+}
+
+// reportResume counts a session that moves between relays too often for the periodic reports to see it.
+func (r *Relay) reportResume(session shard.Descriptor) {
+	r.limiter.ReportSessions(toLimitedSession(session))
+}
+
+func (r *Relay) listPlayingSessions(ctx context.Context) (playing []sessionlimit.Session) {
+	sessions, _ := r.ListSessions(ctx) // Fails only when the relay stops.
+	for _, session := range sessions {
+		if session.Kind.Role() == admission.RoleViewer && session.State == shard.StateActive {
+			playing = append(playing, toLimitedSession(session.Descriptor))
+		}
+	}
+	return playing
+}

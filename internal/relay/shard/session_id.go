@@ -1,0 +1,24 @@
+package shard
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+// homeOffset is where a session ID holds the high 32 bits of the ID of the relay that drew it. The 12 bytes before
+// it are random.
+const homeOffset = 12
+
+// generateID replaces the bytes of the session's ID from offset on.
+func (s *Session) generateID(offset int) {
+	rand.Read(s.ID[offset:])
+	binary.BigEndian.PutUint32(s.ID[homeOffset:], uint32(s.shard.group.RelayID>>32))
+}
+
+// HomePosition returns the position on the ring of relay IDs whose successor is the session's home relay. That is
+// the relay that drew id, as long as it is a member.
+func HomePosition(id control.SessionID) control.RelayID {
+	return control.RelayID(binary.BigEndian.Uint32(id[homeOffset:])) << 32
+}
