@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/cipher"
 	"math/rand/v2"
+	"reflect"
 	"testing"
 )
 
@@ -11,6 +12,9 @@ func requireStandardResults(t *testing.T, key *[KeySize]byte, nonce, plaintext, 
 	t.Helper()
 	aead, _ := New(key)
 	standard, _ := newStandard(key)
+	if reflect.TypeOf(aead) == reflect.TypeOf(standard) {
+		t.Skip("the assembly does not run here: it needs amd64 with AVX-512, VAES and VPCLMULQDQ")
+	}
 	expected := standard.Seal(nil, nonce, plaintext, additionalData)
 	guard := bytes.Repeat([]byte{0xA5}, 300)
 	buffer := append(append(bytes.Clone(plaintext), make([]byte, 16)...), guard...)
