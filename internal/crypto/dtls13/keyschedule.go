@@ -1,8 +1,11 @@
 package dtls13
 
 import (
+	"crypto/hkdf"
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"hash"
 
@@ -23,36 +26,24 @@ var (
 	errLowOrderShare = errors.New("dtls13: the X25519 share is a point of low order")
 )
 
-// computeHMAC returns HMAC-SHA-256. Unlike crypto/hmac it does not allocate, and a handshake uses
-// about 30 keys once each.
+// computeHMAC returns HMAC-SHA-256, which is also HKDF-Extract with key as the salt (RFC 5869, section 2.2).
 func computeHMAC(key *digest, message []byte) digest {
-	var buffer [3 * sha256.BlockSize]byte
-	pad := buffer[:sha256.BlockSize]
-	copy(pad, key[:])
-	for index := range pad {
-		pad[index] ^= 0x36
-	}
-	inner := sha256.Sum256(append(pad, message...))
-	for index := range pad {
-		pad[index] ^= 0x36 ^ 0x5c
-	}
-	return sha256.Sum256(append(pad, inner[:]...))
+	mac := hmac.New(sha256.New, key[:])
+	mac.Write(message)
+	return digest(mac.Sum(nil))
 }
 
-// expandLabel fills output with HKDF-Expand-Label (RFC 8446, section 7.1).
+// expandLabel fills output with HKDF-Expand-Label (RFC 8446, section 7.1). output has at most 255 digests.
 func expandLabel(output []byte, secret *digest, label string, context []byte) {
-	var buffer [2 * sha256.BlockSize]byte
-	// The input of each HMAC is the previous block, the HkdfLabel and a counter.
-	input := append(buffer[:sha256.Size], byte(len(output)>>8), byte(len(output)), byte(len(labelPrefix)+len(label)))
-	input = append(append(input, labelPrefix...), label...)
-	input = append(append(input, byte(len(context))), context...)
-	input = append(input, 1)
-	for start := sha256.Size; len(output) > 0; start = 0 {
-		block := computeHMAC(secret, input[start:])
-		output = output[copy(output, block[:]):]
-		copy(input, block[:])
-		input[len(input)-1]++
+	info := binary.BigEndian.AppendUint16(make([]byte, 0, 2*sha256.BlockSize), uint16(len(output)))
+	info = append(info, byte(len(labelPrefix)+len(label)))
+	info = append(append(info, labelPrefix...), label...)
+	info = append(append(info, byte(len(context))), context...)
+	material, err := hkdf.Expand(sha256.New, secret[:], string(info), len(output))
+	if err != nil {
+		panic(err)
 	}
+	copy(output, material)
 }
 
 func deriveSecret(secret *digest, label string, context []byte) (derived digest) {
