@@ -5,7 +5,6 @@ import (
 	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha1"
-	"crypto/subtle"
 	"encoding/binary"
 	"hash"
 
@@ -16,36 +15,20 @@ const cmAuthenticationKeySize = 20
 
 // cmCipher is AES-128 in counter mode with HMAC-SHA1-80 (RFC 3711).
 type cmCipher struct {
-	block     cipher.Block
-	mac       hash.Hash
-	salt      [cmSaltSize]byte
-	digest    [sha1.Size]byte
-	keystream [16 * aes.BlockSize]byte
+	block  cipher.Block
+	mac    hash.Hash
+	salt   [cmSaltSize]byte
+	digest [sha1.Size]byte
 }
 
 func newCMCipher(block cipher.Block, salt [cmSaltSize]byte, authenticationKey []byte) *cmCipher {
 	return &cmCipher{block: block, salt: salt, mac: hmac.New(sha1.New, authenticationKey)}
 }
 
-// xorKeystream replaces cipher.NewCTR, which allocates a copy of the key schedule for every IV.
 func (c *cmCipher) xorKeystream(dst, src []byte, ssrc uint32, index transport.PacketIndex) {
 	var iv [aes.BlockSize]byte
 	writeNonce(iv[:], c.salt[:], ssrc, index)
-	counter := binary.BigEndian.Uint64(iv[8:])
-	for len(src) > 0 {
-		size := min(len(src), len(c.keystream))
-		// Two passes, so that no 16-byte load waits for the two 8-byte stores just before it.
-		for offset := 0; offset < size; offset += aes.BlockSize {
-			copy(c.keystream[offset:offset+8], iv[:8])
-			binary.BigEndian.PutUint64(c.keystream[offset+8:], counter)
-			counter++
-		}
-		for offset := 0; offset < size; offset += aes.BlockSize {
-			c.block.Encrypt(c.keystream[offset:], c.keystream[offset:])
-		}
-		subtle.XORBytes(dst, src, c.keystream[:size])
-		dst, src = dst[size:], src[size:]
-	}
+	cipher.NewCTR(c.block, iv[:]).XORKeyStream(dst, src)
 }
 
 // startTag hashes packet without its tag, and returns the tag's bytes.
