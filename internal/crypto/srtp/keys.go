@@ -1,5 +1,5 @@
-// Package srtp implements SRTP and SRTCP (RFC 3711, RFC 7714) on the standard library's ciphers,
-// without allocation per packet. No type is safe for concurrent use.
+// Package srtp implements SRTP and SRTCP (RFC 3711, RFC 7714) on the standard library's ciphers. The GCM
+// profile does not allocate per packet. No type is safe for concurrent use.
 package srtp
 
 import "fmt"

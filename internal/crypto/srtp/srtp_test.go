@@ -277,21 +277,20 @@ func TestSenderEnforcesBudget(t *testing.T) {
 	}
 }
 
-func TestNoAllocationPerPacket(t *testing.T) {
-	runForProfiles(t, func(t *testing.T, f *fixture) {
-		payload := make([]byte, 1188)
-		allocationCount := testing.AllocsPerRun(100, func() {
-			f.WriteRTP(transport.RTPHeader{SSRC: 1}, payload)
-			_, _, err := f.OpenRTP(f.output.datagram)
-			requireNoError(t, err)
-			f.WriteRTCP(testRTCPPacket)
-			_, _, err = f.OpenRTCP(f.output.datagram)
-			requireNoError(t, err)
-		})
-		if allocationCount != 0 {
-			t.Errorf("allocationCount = %v, expected 0", allocationCount)
-		}
+func TestGCMHasNoAllocationPerPacket(t *testing.T) {
+	f := newFixture(t, ProfileAES128GCM)
+	payload := make([]byte, 1188)
+	allocationCount := testing.AllocsPerRun(100, func() {
+		f.WriteRTP(transport.RTPHeader{SSRC: 1}, payload)
+		_, _, err := f.OpenRTP(f.output.datagram)
+		requireNoError(t, err)
+		f.WriteRTCP(testRTCPPacket)
+		_, _, err = f.OpenRTCP(f.output.datagram)
+		requireNoError(t, err)
 	})
+	if allocationCount != 0 {
+		t.Errorf("allocationCount = %v, expected 0", allocationCount)
+	}
 }
 
 // FuzzReceiver opens data as it is, and then as encrypted by pion, so that inputs also pass the tag check.

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -23,8 +24,10 @@ type Node struct {
 	// Directory holds config.yaml, node.log and a store's data.
 	Directory string
 
-	// Each call of Start reads Config, CPUs and Environment.
+	// Each call of Start reads Config, Executable, CPUs and Environment.
 	Config *config.Config
+	// Executable, if set, replaces Options.Executable.
+	Executable string
 	// CPUs, if set, are the cores to which the process is pinned. Linux only.
 	CPUs []int
 	// Niceness lowers the CPU priority of the process on Linux.
@@ -87,7 +90,8 @@ func (n *Node) Start() error {
 		return err
 	}
 	defer log.Close()
-	command := exec.Command(n.cluster.options.Executable, string(n.Role), "--config", n.GetConfigPath(), "--exit-on-stdin-close")
+	executable := cmp.Or(n.Executable, n.cluster.options.Executable)
+	command := exec.Command(executable, string(n.Role), "--config", n.GetConfigPath(), "--exit-on-stdin-close")
 	command.Stdout, command.Stderr = log, log
 	// An inherited override would give every node the same name or address.
 	isOverride := func(variable string) bool { return strings.HasPrefix(variable, config.EnvironmentPrefix) }

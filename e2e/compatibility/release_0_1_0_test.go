@@ -1,0 +1,158 @@
+// Package compatibility opens the files and messages that released versions wrote. Never regenerate testdata.
+//
+// Commit b3634df wrote testdata/0.1.0 at the start time of a synctest bubble, so nothing in it has expired
+// inside one. Its keys protect nothing.
+package compatibility
+
+import (
+	"net/netip"
+	"os"
+	"reflect"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/access/revocation"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/store"
+)
+
+const releaseDirectory = "testdata/0.1.0/"
+
+var (
+	sessionID    = control.SessionID{1}
+	integrityKey = control.Key{3}
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func readFile(name string) []byte { return must(os.ReadFile(releaseDirectory + name)) }
+
+func copyDirectory(t *testing.T, name string) string {
+	directory := t.TempDir()
+	requireEqual(t, os.CopyFS(directory, os.DirFS(releaseDirectory+name)), nil)
+	return directory
+}
+
+func requireEqual[T any](t *testing.T, actual, expected T) {
+	t.Helper()
+	if !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("got %+v, expected %+v", actual, expected)
+	}
+}
+
+func parseRequest(t *testing.T, name string, key control.Key) (request control.Request) {
+	t.Helper()
+	requireEqual(t, request.Parse(readFile(name)), nil)
+	requireEqual(t, request.VerifyIntegrity(key), true)
+	return request
+}
+
+func TestKeyFilesSignVerifyAndRotate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		keys := auth.KeyDirectory(copyDirectory(t, "keys"))
+		publicKeys := must(auth.LoadTokenPublicKeys(keys.GetTokenPublicKeyPath()))
+		verifier := must(auth.NewTokenVerifier(auth.VerifierOptions{PublicKeys: publicKeys}))
+		signer := must(auth.LoadTokenSigner(keys.GetTokenKeyPath()))
+		newToken := must(signer.SignToken(auth.Claims{Show: "demo", Role: auth.RoleViewer}))
+		for _, token := range []string{string(readFile("token.jwt")), newToken} {
+			_, err := verifier.VerifyToken(token, "demo", auth.RoleViewer, time.Now())
+			requireEqual(t, err, nil)
+		}
+		requireEqual(t, must(auth.LoadAdminToken(keys.GetAdminTokenPath()))+"\n", string(readFile("keys/admin.token")))
+
+		keyring := must(auth.LoadKeyring(keys.GetRegionPath("eu")))
+		must(keys.RotateKeys(auth.PhaseStage, auth.RotationScope{}))
+		requireEqual(t, must(keyring.Reload(keys.GetRegionPath("eu"))), true)
+	})
+}
+
+func TestSealedTicketsAuthenticateTheirResume(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		keyring := must(auth.LoadKeyring(releaseDirectory + "keys/region-eu.key"))
+		grant := must(control.ParseGrant(readFile("grant.bin")))
+		window, secret, err := keyring.OpenTickets(grant.Tickets.Sealed)
+		requireEqual(t, err, nil)
+		requireEqual(t, secret, grant.Tickets.Secret)
+		requireEqual(t, window, auth.TicketWindow{
+			Session:         sessionID,
+			FirstEpoch:      1,
+			LastEpoch:       8,
+			StoreGeneration: 5,
+			Expiry:          time.Unix(time.Now().Unix()+600, 0),
+			SessionExpiry:   time.Unix(time.Now().Unix()+3600, 0),
+			Identity:        must(auth.ParseIdentity(string(readFile("token.jwt")))),
+			Show:            "demo",
+		})
+
+		key, _ := control.DeriveResumeKeys(secret, window.Identity.TokenHash, 2, 7)
+		resume := parseRequest(t, "resume.bin", key)
+		requireEqual(t, resume.SealedTickets, grant.Tickets.Sealed)
+		requireEqual(t, resume.Epoch, 2)
+		requireEqual(t, resume.Target, 7)
+		requireEqual(t, resume.PreviousRelays, []control.RelayID{6})
+		requireEqual(t, string(resume.Continuation), "continuation")
+	})
+}
+
+func TestMessagesParse(t *testing.T) {
+	join := parseRequest(t, "join.bin", integrityKey)
+	requireEqual(t, join.Kind, control.KindJoin)
+	requireEqual(t, join.Show, "demo")
+	requireEqual(t, join.Challenge, control.Challenge{4})
+	requireEqual(t, join.RedirectCount, 1)
+	requireEqual(t, string(join.DTLS), "hello")
+
+	restart := parseRequest(t, "restart.bin", integrityKey)
+	requireEqual(t, restart.Kind, control.KindRestart)
+	requireEqual(t, restart.Connection, 10)
+	requireEqual(t, restart.Counter, 2)
+	requireEqual(t, string(restart.Continuation), "continuation")
+
+	var redirect control.Response
+	requireEqual(t, redirect.Parse(readFile("redirect.bin")), nil)
+	requireEqual(t, redirect.VerifyIntegrity(integrityKey), true)
+	requireEqual(t, redirect.Status, control.StatusRedirect)
+	addresses := []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:443")}
+	requireEqual(t, redirect.Alternates, []control.Relay{{ID: 6, Addresses: addresses}})
+
+	hello := must(new(control.HelloAssembler).AddPart(readFile("hello.bin")))
+	requireEqual(t, hello.Token, string(readFile("token.jwt")))
+	requireEqual(t, must(control.ParseUpdate(readFile("update.bin"))), control.Update{
+		RequestTickets: true,
+		NextEpoch:      3,
+		PreviousRelays: []control.RelayID{6},
+		WatchTime:      time.Minute,
+		FreezeTime:     time.Second,
+	})
+}
+
+func TestTicketLogKeepsItsRedemption(t *testing.T) {
+	snapshot := must(store.ReadSnapshot(copyDirectory(t, "store")))
+	record := snapshot.GetRecord(sessionID)
+	requireEqual(t, record.RedeemedEpoch, 2)
+	requireEqual(t, record.IssuedEpoch, 10)
+	requireEqual(t, snapshot.GetGeneration(), 7728390209736876183)
+}
+
+func TestRevocationLogKeepsEachKind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := revocation.Options{IsStore: true, Directory: copyDirectory(t, "store")}
+		// The second pass opens whatever the first has migrated.
+		for range 2 {
+			list := must(revocation.Open(options))
+			identity := must(auth.ParseIdentity(string(readFile("token.jwt"))))
+			requireEqual(t, list.IsRevoked(identity) || list.IsShowEnded("demo", identity), false)
+			requireEqual(t, list.IsShowEnded("ended", identity), true)
+			requireEqual(t, list.IsRevoked(auth.Identity{TokenIDHash: auth.HashClaim("token-2")}), true)
+			identity.SubjectHash = auth.HashClaim("subject-2")
+			requireEqual(t, list.IsRevoked(identity), true)
+		}
+	})
+}
