@@ -1,23 +1,38 @@
 TOOLS := $(CURDIR)/.tools
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unknown)
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
+FUZZ_TIME ?= 500x
 
 export PATH := $(TOOLS)/bin:$(TOOLS)/media/bin:$(PATH)
 export CGO_ENABLED := 0
 
-.PHONY: build test lint lint-tools cross-compile release clean
+.PHONY: build test test-packages race fuzz lint lint-tools cross-compile release clean
 .NOTPARALLEL:
 
 build:
 	go build -o bin/ ./cmd/...
 
+test: lint cross-compile test-packages race fuzz
+
 # The e2e tests play media in real time, partly from relays of low CPU priority, so they run after the
 # other packages, whose simulations use every core. Go's test cache misses the binaries that they build.
-test: lint cross-compile
+test-packages:
 	scripts/install-tools.sh "$(TOOLS)" test
 	go test -timeout 20m $$(go list ./... | grep -v '/e2e$$')
 	go -C experiments test ./...
 	go test -count 1 -parallel 4 -timeout 30m ./e2e
+
+# Packages that import a synchronization primitive, and one fault scenario with instrumented nodes. With
+# several threads, the race detector of Go 1.26 crashes in the synctest simulations of internal/cluster/cascade.
+race: export CGO_ENABLED := 1
+race:
+	go test -race -timeout 20m $$(go list -f '{{.ImportPath}} {{.Imports}}' ./... | \
+		awk '/[ \/]sync/ && $$1 !~ /\/cascade$$/ { print $$1 }')
+	GOMAXPROCS=1 go test -race -timeout 20m ./internal/cluster/cascade
+	GOFLAGS=-race go test -count 1 -run TestFaultScenarioKeepsEverySafetyPromise ./e2e
+
+fuzz:
+	scripts/fuzz.sh "$(FUZZ_TIME)"
 
 lint-tools:
 	scripts/install-tools.sh "$(TOOLS)" lint

@@ -32,10 +32,24 @@ func TestMain(m *testing.M) {
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "build the binaries:", err)
 	} else {
-		exitCode = m.Run()
+		exitCode = runAndReportRaces(m)
 	}
 	os.RemoveAll(binaryDirectory)
 	os.Exit(exitCode)
+}
+
+// runAndReportRaces fails the run if a child process that was built with GOFLAGS=-race has detected a race.
+func runAndReportRaces(m *testing.M) (exitCode int) {
+	logPath := filepath.Join(binaryDirectory, "race")
+	_ = os.Setenv("GORACE", "log_path="+logPath) // Fails only for an invalid name.
+	exitCode = m.Run()
+	reportPaths, _ := filepath.Glob(logPath + ".*")
+	for _, path := range reportPaths {
+		report, _ := os.ReadFile(path)
+		fmt.Fprintf(os.Stderr, "FAIL: a child process reported:\n%s", report)
+		exitCode = 1
+	}
+	return exitCode
 }
 
 // getBinaryPath returns the path of "liverelay" or "liverelay-load".
