@@ -17,7 +17,7 @@ func (c *doctorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	results, errorCount := doctor.RunChecks(ctx, c.Role, configuration, credentials.Keyring), 0
+	results, errorCount := doctor.RunChecks(ctx, c.Role, configuration, credentials), 0
 	for _, result := range results {
 		fmt.Printf("%-8s %s\n", result.Severity, strings.TrimSuffix(result.Subject+": "+result.Message, ": "))
 		if result.Severity == doctor.SeverityError {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/liverelay/liverelay/internal/node"
 	"github.com/liverelay/liverelay/internal/node/config"
@@ -32,6 +33,9 @@ type validateCommand struct {
 func (c *validateCommand) Run() error {
 	configuration, credentials, err := c.loadNode()
 	if err != nil {
+		return err
+	}
+	if _, err := credentials.CheckGatewayCertificate(time.Now()); err != nil {
 		return err
 	}
 	output := fmt.Appendf(nil, "valid %s configuration for node %s in region %s, with key revision %d\n",

@@ -79,6 +79,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot read a key file, and would fail to restart."
+      - alert: LiverelayClockOffset
+        expr: abs(liverelay_clock_offset_seconds) > 5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from the stores' by {{ $value | humanizeDuration }}. It misjudges the expiry of tokens and tickets."
+      - alert: LiverelayGatewayCertificateExpiring
+        expr: liverelay_gateway_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The HTTPS certificate of {{ $labels.instance }} has expired, or will within 14 days. Renew gateway.tls_certificate_file."
       - alert: LiverelayCertificateExpiring
         expr: min by (region) (liverelay_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         for: 1h

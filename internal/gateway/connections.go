@@ -5,10 +5,13 @@ import (
 	"net"
 	"net/http"
 	"sync"
+
+	"github.com/liverelay/liverelay/internal/support/descriptors"
 )
 
-// connectionLimiter keeps an HTTP server at maxCount connections by closing the one that has gone longest
-// without a request. Refusing new connections instead would let idle ones keep viewers out.
+// connectionLimiter keeps an HTTP server at maxCount connections, or fewer if the descriptor limit is lower, by
+// closing the one that has gone longest without a request.
+// Refusing new connections instead would let idle ones keep viewers out.
 type connectionLimiter struct {
 	maxCount int
 
@@ -41,7 +44,11 @@ func (l *connectionLimiter) recordState(conn net.Conn, state http.ConnState) {
 	default:
 		delete(l.open, conn)
 	}
-	if len(l.open) > l.maxCount {
+	if state != http.StateNew {
+		return
+	}
+	// The limit is read for each connection, because prlimit can change it.
+	for maxCount := descriptors.CapConnections(l.maxCount); len(l.open) > maxCount && l.idle.Len() > 0; {
 		oldest := l.idle.Remove(l.idle.Front()).(net.Conn)
 		delete(l.open, oldest)
 		go oldest.Close() // Sending a TLS alert can block.

@@ -26,6 +26,7 @@ func (n *node) registerAdminHandlers() {
 		region := &admin.Region{
 			Name: n.config.Node.Region, PeerRegions: n.config.GetPeerRegions(), GetMembers: n.members.GetMembers,
 			StoreAddresses: n.config.Store.RPCAddresses, RPCClient: n.rpcClient, Revoke: n.revocations.Revoke,
+			GetTime: n.revocations.RegionTime,
 		}
 		region.RegisterHandlers(n.rpcMux)
 		n.getAdminRouter().RegisterRegion(region)

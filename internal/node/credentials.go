@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/node/config"
-	"github.com/liverelay/liverelay/internal/support/fileio"
 )
 
 // Polling also notices the symbolic link swap by which Kubernetes updates a mounted Secret.
@@ -26,7 +24,7 @@ type Credentials struct {
 	Verifier   *auth.TokenVerifier // nil on a store.
 	AdminToken string              // Empty if the admin API is disabled.
 
-	gatewayCertificate atomic.Pointer[tls.Certificate] // nil except on a gateway with TLS.
+	gatewayCertificate atomic.Pointer[certificateChain] // nil except on a gateway with TLS.
 }
 
 // LoadCredentials reads and checks every key file that the role needs.
@@ -64,23 +62,6 @@ func loadVerifier(tokens config.Tokens, logger *slog.Logger) (_ *auth.TokenVerif
 		}
 	}
 	return auth.NewTokenVerifier(options)
-}
-
-func (c *Credentials) loadGatewayCertificate(gateway config.Gateway) error {
-	certificatePEM, err := fileio.ReadText(gateway.TLSCertificateFile)
-	if err != nil {
-		return fmt.Errorf("gateway.tls_certificate_file: %w", err)
-	}
-	keyPEM, err := fileio.ReadText(gateway.TLSKeyFile)
-	if err != nil {
-		return fmt.Errorf("gateway.tls_key_file: %w", err)
-	}
-	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
-	if err != nil {
-		return fmt.Errorf("gateway.tls_certificate_file and gateway.tls_key_file: %w", err)
-	}
-	c.gatewayCertificate.Store(&certificate)
-	return nil
 }
 
 func (n *node) startKeyTasks() {

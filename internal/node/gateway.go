@@ -24,12 +24,19 @@ func startGateway(n *node) (service, error) {
 	}
 	server := gateway.NewServer(options)
 	if !n.config.Gateway.PlainHTTP {
-		server.TLSConfig = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return n.gatewayCertificate.Load(), nil }}
+		server.TLSConfig = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return &n.gatewayCertificate.Load().Certificate, nil
+		}}
 	}
-	return service{checkReadiness: n.checkForRelay, drain: server.Shutdown}, n.startHTTPServer("gateway.listen", n.config.Gateway.Listen, server)
+	n.addGauge("liverelay_gateway_certificate_expiry_timestamp_seconds", "Expiry of the HTTPS certificate, in Unix time.",
+		n.gatewayCertificateExpiry)
+	return service{checkReadiness: n.checkGatewayReadiness, drain: server.Shutdown}, n.startHTTPServer("gateway.listen", n.config.Gateway.Listen, server)
 }
 
-func (n *node) checkForRelay() error {
+func (n *node) checkGatewayReadiness() error {
+	if _, err := n.CheckGatewayCertificate(n.getWallTime()); err != nil {
+		return err
+	}
 	if !slices.ContainsFunc(n.members.GetMembers(), func(member membership.Member) bool { return member.Role == membership.RoleRelay }) {
 		return errors.New("no relay is in the membership")
 	}

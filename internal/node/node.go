@@ -140,13 +140,29 @@ func (n *node) checkReadiness() error {
 	if n.isDraining.Load() {
 		return errors.New("draining")
 	}
-	if n.role != config.RoleStore && !n.revocations.IsSynchronized() {
-		return revocation.ErrNotSynchronized
+	if err := n.checkAccessData(); err != nil {
+		return err
 	}
 	if n.service.checkReadiness == nil {
 		return nil
 	}
 	return n.service.checkReadiness()
+}
+
+var errNoTokenKey = errors.New("no token key: tokens.jwks_url has not returned one yet")
+
+// checkAccessData returns the reason why a relay or gateway cannot yet tell whom to admit.
+func (n *node) checkAccessData() error {
+	switch {
+	case n.role == config.RoleStore:
+		return nil
+	case !n.revocations.IsSynchronized():
+		return revocation.ErrNotSynchronized
+	case !n.Verifier.HasKeys():
+		return errNoTokenKey
+	default:
+		return nil
+	}
 }
 
 // drain runs once. A concurrent call waits for the first to return.

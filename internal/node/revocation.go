@@ -11,7 +11,7 @@ import (
 func (n *node) openRevocations() (err error) {
 	options := revocation.Options{
 		StoreAddresses: n.config.Store.RPCAddresses, PeerRegions: n.config.GetPeerRegions(),
-		RPCClient: n.rpcClient, Logger: n.logger,
+		RPCClient: n.rpcClient, Logger: n.logger, GetWallTime: n.getWallTime,
 	}
 	if n.role == config.RoleStore {
 		options.IsStore = true
@@ -27,6 +27,8 @@ func (n *node) openRevocations() (err error) {
 	n.addGauge("liverelay_revocations", "Revocations that this node holds.", func() float64 { return float64(n.revocations.GetEntryCount()) })
 	n.addGauge("liverelay_revocations_saved", "1 if this node keeps its revocations on disk.",
 		func() float64 { return countTrue(n.revocations.IsSaved()) })
+	n.addGauge("liverelay_clock_offset_seconds", "How far this node's clock is ahead of the median of the stores' clocks.",
+		func() float64 { return n.revocations.ClockOffset().Seconds() })
 	return nil
 }
 

@@ -16,6 +16,8 @@ import (
 	"github.com/gofrs/flock"
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/liverelay/liverelay/internal/support/descriptors"
 )
 
 // maxConnectionCount is ten times the relays of the largest region.
@@ -180,7 +182,7 @@ func (s *Server) newPeerLink(peerIndex int) *ReplicaLink {
 
 // AcceptConnections serves each connection in group, with a handler of its own, until the listener closes.
 func AcceptConnections(ctx context.Context, group *errgroup.Group, options *ServerOptions, newHandler func(replies *SendQueue) func(message []byte) error) error {
-	listener := netutil.LimitListener(options.Listener, maxConnectionCount)
+	listener := netutil.LimitListener(options.Listener, descriptors.CapConnections(maxConnectionCount))
 	for {
 		conn, err := listener.Accept()
 		switch {

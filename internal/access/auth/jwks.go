@@ -8,7 +8,13 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
+	"net"
 	"net/http"
+	"net/url"
+	"regexp"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,11 +24,17 @@ import (
 )
 
 const (
-	jwksRefreshInterval = 5 * time.Minute // Bounds the time for which a withdrawn key stays valid.
-	jwksMinInterval     = 5 * time.Second // 1,500 relays send the issuer at most 300 requests/s.
-	jwksTimeout         = 10 * time.Second
-	maxJWKSSize         = 1 << 20
-	maxMissingKeyCount  = 4096
+	jwksRefreshInterval  = 5 * time.Minute // Bounds the time for which a withdrawn key stays valid.
+	jwksMinInterval      = 5 * time.Second // 1,500 relays send the issuer at most 300 requests/s.
+	jwksTimeout          = 10 * time.Second
+	maxJWKSSize          = 1 << 20
+	maxMissingKeyCount   = 4096
+	maxJWKSRedirectCount = 10
+	// missingKeyTimeout is how long an unknown key may still appear, although the issuer's responses lack it.
+	// A CDN ignores a request to revalidate, and often does not say how long it keeps a response.
+	missingKeyTimeout = 30 * time.Second
+	// maxCacheLifetime caps what a response's Cache-Control adds to missingKeyTimeout.
+	maxCacheLifetime = time.Hour
 )
 
 // jwksCache holds the keys of a remote JWK Set. Lookups come from relay shards, so they only
@@ -34,10 +46,10 @@ type jwksCache struct {
 	keys           atomic.Pointer[map[string]crypto.PublicKey]
 	refreshRequest chan struct{}
 
-	mutex             sync.Mutex
-	startedFetchCount uint64
-	lastSuccess       uint64              // Number of the last successful fetch.
-	missingKeys       map[[16]byte]uint64 // Hash of a key ID to startedFetchCount at its first miss.
+	mutex sync.Mutex
+	// completeTime is the time before which every published key is in keys.
+	completeTime time.Time
+	missingKeys  map[[16]byte]time.Time // Hash of a key ID to the time of its first miss.
 }
 
 func newJWKSCache(url string, logger *slog.Logger) *jwksCache {
@@ -46,14 +58,14 @@ func newJWKSCache(url string, logger *slog.Logger) *jwksCache {
 		logger:         logger,
 		limiter:        rate.NewLimiter(rate.Every(jwksMinInterval), 2),
 		refreshRequest: make(chan struct{}, 1),
-		missingKeys:    map[[16]byte]uint64{},
+		missingKeys:    map[[16]byte]time.Time{},
 	}
 	cache.keys.Store(&map[string]crypto.PublicKey{})
 	return cache
 }
 
-// requestKey schedules a fetch. It returns false once a fetch that started after the first
-// request for keyID has succeeded without that key.
+// requestKey schedules a fetch. It returns false once a fetch has succeeded without keyID, so long
+// after the first request for it that no cache can have served an older set.
 func (c *jwksCache) requestKey(keyID string) (isPending bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -67,19 +79,17 @@ func (c *jwksCache) requestKey(keyID string) (isPending bool) {
 		if len(c.missingKeys) >= maxMissingKeyCount {
 			clear(c.missingKeys)
 		}
-		firstMiss = c.startedFetchCount
+		firstMiss = time.Now()
 		c.missingKeys[hash] = firstMiss
 	}
 	_, arrivedAfterLookup := (*c.keys.Load())[keyID]
-	return arrivedAfterLookup || c.lastSuccess <= firstMiss
+	return arrivedAfterLookup || c.completeTime.Before(firstMiss)
 }
 
 func (c *jwksCache) run(ctx context.Context) {
 	for c.limiter.Wait(ctx) == nil {
-		c.mutex.Lock()
-		c.startedFetchCount++
-		c.mutex.Unlock()
-		keys, err := FetchJWKS(ctx, c.url)
+		startTime := time.Now()
+		keys, cacheLifetime, err := FetchJWKS(ctx, c.url)
 		if err != nil {
 			if ctx.Err() == nil {
 				c.logger.Warn("JWKS fetch failed; cached keys stay in use", "error", err)
@@ -88,7 +98,11 @@ func (c *jwksCache) run(ctx context.Context) {
 		}
 		c.mutex.Lock()
 		c.keys.Store(&keys)
-		c.lastSuccess = c.startedFetchCount
+		// A key ID, or the absence of one, gets retries again at a later rotation.
+		maps.DeleteFunc(c.missingKeys, func(_ [16]byte, firstMiss time.Time) bool {
+			return c.completeTime.Sub(firstMiss) > jwksRefreshInterval
+		})
+		c.completeTime = startTime.Add(-missingKeyTimeout - cacheLifetime)
 		c.mutex.Unlock()
 		select {
 		case <-ctx.Done():
@@ -98,24 +112,62 @@ func (c *jwksCache) run(ctx context.Context) {
 	}
 }
 
-// FetchJWKS returns the supported signature keys of the JWK Set at url, by key ID.
-func FetchJWKS(ctx context.Context, url string) (map[string]crypto.PublicKey, error) {
+// IsAuthenticatedURL reports whether no other host can alter the response from target.
+func IsAuthenticatedURL(target *url.URL) bool {
+	return target.Host != "" && (target.Scheme == "https" || target.Scheme == "http" && IsLoopbackHost(target.Hostname()))
+}
+
+// IsLoopbackHost reports whether host is localhost or a loopback IP address.
+func IsLoopbackHost(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
+func checkJWKSRedirect(request *http.Request, previous []*http.Request) error {
+	leavesHTTPS := previous[len(previous)-1].URL.Scheme == "https" && request.URL.Scheme != "https"
+	if leavesHTTPS || !IsAuthenticatedURL(request.URL) {
+		return fmt.Errorf("JWKS redirect has the scheme %q, expected https", request.URL.Scheme)
+	}
+	if len(previous) > maxJWKSRedirectCount {
+		return fmt.Errorf("JWKS request exceeds the limit of %d redirects", maxJWKSRedirectCount)
+	}
+	return nil
+}
+
+// FetchJWKS returns the supported signature keys of the JWK Set at jwksURL by key ID, and how long an HTTP
+// cache may have kept the set. A set without such a key is an error.
+func FetchJWKS(ctx context.Context, jwksURL string) (_ map[string]crypto.PublicKey, cacheLifetime time.Duration, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, jwksTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, jwksURL, nil)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	response, err := http.DefaultClient.Do(request)
+	request.Header.Set("Cache-Control", "no-cache") // RFC 9111, section 5.2.1.4: revalidate.
+	client := *http.DefaultClient
+	client.CheckRedirect = checkJWKSRedirect
+	response, err := client.Do(request)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("JWKS request returned status %d", response.StatusCode)
+		return nil, 0, fmt.Errorf("JWKS request returned status %d", response.StatusCode)
 	}
+	keys, err := decodeJWKS(response.Body)
+	return keys, parseCacheLifetime(response.Header), err
+}
+
+var maxAgePattern = regexp.MustCompile(`(?i)(?:max-age|s-maxage)="?(\d{1,9})`)
+
+func parseCacheLifetime(header http.Header) (lifetime time.Duration) {
+	for _, match := range maxAgePattern.FindAllStringSubmatch(strings.Join(header.Values("Cache-Control"), ","), -1) {
+		seconds, _ := strconv.Atoi(match[1]) // The pattern admits only numbers that fit.
+		lifetime = max(lifetime, time.Duration(seconds)*time.Second)
+	}
+	return min(lifetime, maxCacheLifetime)
+}
+
+func decodeJWKS(body io.Reader) (map[string]crypto.PublicKey, error) {
 	var set jwkset.JWKSMarshal
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxJWKSSize)).Decode(&set); err != nil {
+	if err := json.NewDecoder(io.LimitReader(body, maxJWKSSize)).Decode(&set); err != nil {
 		return nil, fmt.Errorf("decode JWKS (limit %d bytes): %w", maxJWKSSize, err)
 	}
 	if set.Keys == nil {
@@ -135,6 +187,9 @@ func FetchJWKS(ctx context.Context, url string) (map[string]crypto.PublicKey, er
 			entry.KID = fmt.Sprintf("unnamed-%d", index)
 		}
 		keys[entry.KID] = key.Key()
+	}
+	if len(keys) == 0 {
+		return nil, errors.New("JWKS has no Ed25519, ECDSA P-256 or RSA signature key")
 	}
 	return keys, nil
 }

@@ -8,7 +8,9 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -19,19 +21,22 @@ import (
 
 // jwksIssuer is an in-memory JWKS endpoint. Tests access it only after synctest.Wait.
 type jwksIssuer struct {
-	signers    []*TokenSigner
-	status     int
-	fetchCount atomic.Int64
+	signers       []*TokenSigner
+	status        int
+	header        http.Header
+	requestHeader http.Header
+	fetchCount    atomic.Int64
 }
 
-func (i *jwksIssuer) RoundTrip(*http.Request) (*http.Response, error) {
+func (i *jwksIssuer) RoundTrip(request *http.Request) (*http.Response, error) {
+	i.requestHeader = request.Header
 	i.fetchCount.Add(1)
 	set := jwkset.JWKSMarshal{Keys: []jwkset.JWKMarshal{{KTY: "unsupported"}}}
 	for _, signer := range i.signers {
 		options := jwkset.JWKOptions{Metadata: jwkset.JWKMetadataOptions{KID: signer.keyID}}
 		set.Keys = append(set.Keys, must(jwkset.NewJWKFromKey(signer.GetPublicKey(), options)).Marshal())
 	}
-	return &http.Response{StatusCode: i.status, Body: io.NopCloser(bytes.NewReader(must(json.Marshal(set))))}, nil
+	return &http.Response{StatusCode: i.status, Header: i.header, Body: io.NopCloser(bytes.NewReader(must(json.Marshal(set))))}, nil
 }
 
 func TestJWKSRotation(t *testing.T) {
@@ -71,6 +76,7 @@ func TestJWKSRotation(t *testing.T) {
 			t.Fatalf("1,000 unknown key IDs caused %d fetches, expected 1", count)
 		}
 		advanceTime(time.Minute)
+		checkToken(unknownSigner, ErrKeyPending) // Starts the first fetch after missingKeyTimeout.
 		issuer.status = http.StatusBadGateway
 		checkToken(unknownSigner, ErrTokenInvalid)
 		advanceTime(2 * jwksRefreshInterval)
@@ -81,7 +87,55 @@ func TestJWKSRotation(t *testing.T) {
 		verifier.jwks.mutex.Unlock()
 		advanceTime(jwksMinInterval)
 		checkToken(oldSigner, ErrKeyPending)
-		advanceTime(jwksMinInterval)
+		advanceTime(missingKeyTimeout)
+		checkToken(oldSigner, ErrKeyPending)
 		checkToken(oldSigner, ErrTokenInvalid)
 	})
+}
+
+func TestEmptyOrCachedJWKSRefusesNoValidToken(t *testing.T) {
+	oldSigner, newSigner := must(GenerateTokenSigner()), must(GenerateTokenSigner())
+	issuer := &jwksIssuer{status: http.StatusOK, header: http.Header{"Cache-Control": {"public, max-age=600"}}}
+	http.DefaultClient.Transport = issuer
+	defer func() { http.DefaultClient.Transport = nil }()
+	synctest.Test(t, func(t *testing.T) {
+		verifier := must(NewTokenVerifier(VerifierOptions{JWKSURL: "http://localhost/jwks", Logger: slog.New(slog.DiscardHandler)}))
+		serveKeys := func(signers ...*TokenSigner) {
+			issuer.signers = signers
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			verifier.Run(ctx)
+		}
+		checkToken := func(signer *TokenSigner, expected error) {
+			t.Helper()
+			if _, err := verifier.VerifyToken(signViewerToken(signer), "demo", RoleViewer, testTime); !errors.Is(err, expected) {
+				t.Fatalf("err = %v, expected %v", err, expected)
+			}
+		}
+		serveKeys()
+		checkToken(oldSigner, ErrKeyPending)
+		if verifier.HasKeys() || issuer.requestHeader.Get("Cache-Control") != "no-cache" {
+			t.Fatalf("HasKeys = %t and header = %v, expected false and no-cache", verifier.HasKeys(), issuer.requestHeader)
+		}
+		for range 9 {
+			serveKeys(oldSigner)
+			checkToken(newSigner, ErrKeyPending)
+		}
+		serveKeys()
+		checkToken(oldSigner, nil)
+		serveKeys(oldSigner, newSigner)
+		checkToken(newSigner, nil)
+	})
+}
+
+func TestJWKSRedirectMustStayOnHTTPS(t *testing.T) {
+	plain := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("fetched over HTTP") }))
+	defer plain.Close()
+	issuer := httptest.NewTLSServer(http.RedirectHandler(plain.URL, http.StatusFound))
+	defer issuer.Close()
+	http.DefaultClient.Transport = issuer.Client().Transport
+	defer func() { http.DefaultClient.Transport = nil }()
+	if _, _, err := FetchJWKS(t.Context(), issuer.URL); err == nil || !strings.Contains(err.Error(), "expected https") {
+		t.Errorf("err = %v, expected a refused redirect", err)
+	}
 }

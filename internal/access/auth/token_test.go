@@ -86,6 +86,29 @@ func TestVerifyToken(t *testing.T) {
 	}
 }
 
+func TestDefaultVerifierRefusesTokensForOtherServices(t *testing.T) {
+	signer := must(GenerateTokenSigner())
+	for name, test := range map[string]struct {
+		audience any
+		header   map[string]any
+		expected error
+	}{
+		"no audience":       {},
+		"default audience":  {audience: []string{"billing", DefaultAudience}},
+		"other audience":    {audience: "billing", expected: ErrTokenInvalid},
+		"unknown extension": {header: map[string]any{"crit": []string{"bound"}, "bound": true}, expected: ErrTokenInvalid},
+		"malformed crit":    {header: map[string]any{"crit": nil}, expected: ErrTokenInvalid},
+	} {
+		claims := jwt.MapClaims{"show": "demo", "role": "viewer", "exp": testTime.Unix() + 1, "aud": test.audience}
+		token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims)
+		maps.Copy(token.Header, test.header)
+		_, err := newVerifierFor(signer).VerifyToken(must(token.SignedString(signer.privateKey)), "demo", RoleViewer, testTime)
+		if !errors.Is(err, test.expected) {
+			t.Errorf("%s: err = %v, expected %v", name, err, test.expected)
+		}
+	}
+}
+
 // Every accepted input must have the revocation key of the one token that was signed.
 func FuzzVerifyToken(f *testing.F) {
 	signer := must(NewTokenSigner(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))))

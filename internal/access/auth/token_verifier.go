@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,9 @@ var (
 	ErrKeyPending = errors.New("token signing key is being fetched")
 )
 
+// DefaultAudience is the aud claim that names this service unless VerifierOptions.Audience is set.
+const DefaultAudience = "liverelay"
+
 // notBeforeLeeway tolerates an issuer whose clock is ahead. The exp claim has no leeway.
 const notBeforeLeeway = 30 * time.Second
 
@@ -30,7 +34,7 @@ type VerifierOptions struct {
 	PublicKeys []crypto.PublicKey
 	JWKSURL    string
 	Issuer     string // If set, the required iss claim.
-	Audience   string // If set, the required aud claim.
+	Audience   string // The required aud claim. If empty, a token must have none, or DefaultAudience.
 	Logger     *slog.Logger
 }
 
@@ -79,6 +83,11 @@ func (v *TokenVerifier) Run(ctx context.Context) {
 	}
 }
 
+// HasKeys reports whether the verifier has any key. With only a JWKS URL, it has none before the first fetch.
+func (v *TokenVerifier) HasKeys() bool {
+	return len(*v.staticKeys.Load()) > 0 || v.jwks != nil && len(*v.jwks.keys.Load()) > 0
+}
+
 // VerifyToken checks that token grants role on show at the time now.
 func (v *TokenVerifier) VerifyToken(token, show string, role Role, now time.Time) (Identity, error) {
 	if len(token) > MaxTokenSize {
@@ -95,8 +104,8 @@ func (v *TokenVerifier) VerifyToken(token, show string, role Role, now time.Time
 		jwt.WithTimeFunc(func() time.Time { return now }), jwt.WithLeeway(notBeforeLeeway),
 		jwt.WithExpirationRequired(), jwt.WithIssuer(v.options.Issuer),
 	}
-	if v.options.Audience != "" {
-		checks = append(checks, jwt.WithAudience(v.options.Audience))
+	if err := v.checkAudience(claims.Audience); err != nil {
+		return Identity{}, err
 	}
 	if err := jwt.NewValidator(checks...).Validate(claims); err != nil {
 		return Identity{}, fmt.Errorf("%w: %w", ErrTokenInvalid, err)
@@ -108,10 +117,23 @@ func (v *TokenVerifier) VerifyToken(token, show string, role Role, now time.Time
 	return computeIdentity(token, claims), nil
 }
 
+// checkAudience follows RFC 7519, section 4.1.3: a token with an aud claim is valid only for the services in it.
+func (v *TokenVerifier) checkAudience(audience []string) error {
+	expected := cmp.Or(v.options.Audience, DefaultAudience)
+	if slices.Contains(audience, expected) || len(audience) == 0 && v.options.Audience == "" {
+		return nil
+	}
+	return fmt.Errorf("%w: aud claim is %.64q, expected %q (tokens.audience)", ErrTokenInvalid, audience, expected)
+}
+
 func (v *TokenVerifier) verifySignature(token string) (*jwtClaims, error) {
 	var claims jwtClaims
 	var unknownKeyID *string
 	_, err := v.parser.ParseWithClaims(token, &claims, func(parsed *jwt.Token) (any, error) {
+		// RFC 7515, section 4.1.11: an extension in crit must be understood, and this verifier has none.
+		if _, hasCritical := parsed.Header["crit"]; hasCritical {
+			return nil, errors.New("the crit header is not supported")
+		}
 		keyID, _ := parsed.Header["kid"].(string)
 		keys, isKnown := v.selectKeys(keyID)
 		if !isKnown {

@@ -6,6 +6,9 @@
 package revocation
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"time"
 )
@@ -32,6 +35,45 @@ type Entry struct {
 	// RevokedAt and Expiry are Unix seconds.
 	RevokedAt int64 `json:"revoked_at"`
 	Expiry    int64 `json:"expiry"`
+	// createTime is the instant of the revocation on this process's monotonic clock. It is zero if the
+	// entry has come from a disk.
+	createTime time.Time
+}
+
+// storedEntry is the JSON form of an Entry on disk.
+type storedEntry Entry
+
+// transmittedEntry is the JSON form of an Entry between nodes.
+type transmittedEntry struct {
+	storedEntry
+	Age *time.Duration `json:"age_ns,omitempty"`
+}
+
+// MarshalJSON sends the instant of the revocation as an age, which needs no common clock.
+func (e Entry) MarshalJSON() ([]byte, error) {
+	transmitted := transmittedEntry{storedEntry: storedEntry(e)}
+	if !e.createTime.IsZero() {
+		transmitted.Age = new(time.Since(e.createTime))
+	}
+	return json.Marshal(transmitted)
+}
+
+// UnmarshalJSON reverses MarshalJSON.
+func (e *Entry) UnmarshalJSON(data []byte) error {
+	var transmitted transmittedEntry
+	err := json.Unmarshal(data, &transmitted)
+	*e = Entry(transmitted.storedEntry)
+	if transmitted.Age != nil {
+		e.createTime = time.Now().Add(-*transmitted.Age)
+	}
+	return err
+}
+
+func (e Entry) computeDigest() uint64 {
+	content := append([]byte(e.Kind), e.Hash...)
+	content = binary.BigEndian.AppendUint64(content, uint64(e.RevokedAt))
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(content, uint64(e.Expiry)))
+	return binary.BigEndian.Uint64(digest[:])
 }
 
 // NewEntry returns a revocation that is kept for at least lifetime. For a token's text, hash is the

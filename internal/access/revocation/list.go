@@ -3,8 +3,6 @@ package revocation
 import (
 	"cmp"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
 	"log/slog"
 	"slices"
 	"sync"
@@ -32,6 +30,8 @@ type Options struct {
 	ListMemberAddresses func() []string
 	RPCClient           *rpc.Client
 	Logger              *slog.Logger
+	// GetWallTime defaults to time.Now.
+	GetWallTime func() time.Time
 }
 
 // List is a node's replica of the revocations. It is safe for concurrent use.
@@ -45,6 +45,7 @@ type List struct {
 	stores         sourceTable // The stores whose latest poll succeeded.
 	file           *logFile    // nil on a member without a usable directory.
 	copy           memberCopy
+	issuerClocks   issuerClocks
 
 	mutex sync.Mutex
 	// digest is the XOR of the digests of the entries in merged, so equal sets have equal digests.
@@ -54,6 +55,8 @@ type List struct {
 	// appended is closed and replaced when log grows.
 	appended    chan struct{}
 	subscribers []func()
+	// corrections are the keys of the entries that this node has raised and not yet stored.
+	corrections map[entryKey]struct{}
 }
 
 type sequencedEntry struct {
@@ -67,7 +70,13 @@ func Open(options Options) (*List, error) {
 	if options.ListMemberAddresses == nil {
 		options.ListMemberAddresses = func() []string { return nil }
 	}
-	l := &List{options: options, instance: rand.Text(), appended: make(chan struct{})}
+	if options.GetWallTime == nil {
+		options.GetWallTime = time.Now
+	}
+	l := &List{
+		options: options, instance: rand.Text(), appended: make(chan struct{}),
+		issuerClocks: issuerClocks{startTime: time.Now()}, corrections: map[entryKey]struct{}{},
+	}
 	file, entries, err := openLogFile(options.Directory, options.Logger)
 	switch {
 	case err == nil:
@@ -82,20 +91,16 @@ func Open(options Options) (*List, error) {
 	return l, nil
 }
 
-// IsRevoked reports whether the token or its subject is revoked. It takes no lock.
+// IsRevoked reports whether the token or its subject is revoked. It does no I/O on a member. identity must
+// come from an authentic token, because the list learns the issuer's clock from it.
 func (l *List) IsRevoked(identity auth.Identity) bool {
 	_, isTokenRevoked := l.findEntry(entryKey{KindToken, identity.TokenIDHash})
-	return isTokenRevoked || l.coversToken(entryKey{KindSubject, identity.SubjectHash}, identity)
+	return isTokenRevoked || l.coversToken(entryKey{KindSubject, identity.SubjectHash}, identity.IssuedAt)
 }
 
-// IsShowEnded reports whether show was ended after the token was issued. It takes no lock.
+// IsShowEnded reports whether show was ended after the token was issued. It is otherwise like IsRevoked.
 func (l *List) IsShowEnded(show string, identity auth.Identity) bool {
-	return l.coversToken(entryKey{KindShow, auth.HashClaim(show)}, identity)
-}
-
-func (l *List) coversToken(key entryKey, identity auth.Identity) bool {
-	entry, found := l.findEntry(key)
-	return found && identity.IssuedAt <= entry.RevokedAt
+	return l.coversToken(entryKey{KindShow, auth.HashClaim(show)}, identity.IssuedAt)
 }
 
 func (l *List) findEntry(key entryKey) (Entry, bool) {
@@ -120,36 +125,51 @@ func (l *List) GetEntryCount() int {
 
 // addEntries adds the entries that the list does not cover yet. On a store they become visible only
 // after they are durable, so holding an entry is enough to acknowledge it.
-func (l *List) addEntries(entries []Entry) error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	var added []Entry
+func (l *List) addEntries(entries []Entry) (err error) {
 	for _, entry := range entries {
 		if err := entry.validate(); err != nil {
 			return err
 		}
-		known, found := l.findEntry(entry.getKey())
-		if !found || entry.RevokedAt > known.RevokedAt || entry.Expiry > known.Expiry {
-			added = append(added, entry)
-		}
 	}
-	if len(added) == 0 {
-		return nil
+	l.mutex.Lock()
+	added := l.selectNewEntries(entries)
+	if len(added) > 0 && l.options.IsStore {
+		err = l.file.appendEntries(added)
 	}
-	if l.options.IsStore {
-		if err := l.file.appendEntries(added); err != nil {
-			return err
-		}
+	if len(added) == 0 || err != nil {
+		l.mutex.Unlock()
+		return err
 	}
 	l.mergeEntries(added)
+	l.mutex.Unlock()
+	l.notifySubscribers()
 	return nil
+}
+
+// selectNewEntries returns the entries that, once corrected, extend the list. It requires mutex.
+func (l *List) selectNewEntries(entries []Entry) (added []Entry) {
+	for _, entry := range entries {
+		known, found := l.findEntry(entry.getKey())
+		isNew := !found || entry.RevokedAt > known.RevokedAt || entry.Expiry > known.Expiry
+		// A second revocation within one second looks like the first, but must cover later tokens.
+		if !isNew && time.Since(entry.createTime) > postdatingWindow {
+			continue
+		}
+		if corrected := l.correctEntry(entry); isNew || corrected.RevokedAt > known.RevokedAt {
+			added = append(added, corrected)
+		}
+	}
+	return added
 }
 
 // mergeEntries requires mutex.
 func (l *List) mergeEntries(entries []Entry) {
 	for _, entry := range entries {
 		if known, found := l.findEntry(entry.getKey()); found {
-			entry.RevokedAt = max(entry.RevokedAt, known.RevokedAt)
+			if known.RevokedAt > entry.RevokedAt {
+				entry.RevokedAt = known.RevokedAt
+				entry.createTime = known.createTime
+			}
 			entry.Expiry = max(entry.Expiry, known.Expiry)
 			l.digest ^= known.computeDigest()
 		}
@@ -160,16 +180,15 @@ func (l *List) mergeEntries(entries []Entry) {
 	}
 	close(l.appended)
 	l.appended = make(chan struct{})
-	for _, notify := range l.subscribers {
-		notify()
-	}
 }
 
-func (e Entry) computeDigest() uint64 {
-	content := append([]byte(e.Kind), e.Hash...)
-	content = binary.BigEndian.AppendUint64(content, uint64(e.RevokedAt))
-	digest := sha256.Sum256(binary.BigEndian.AppendUint64(content, uint64(e.Expiry)))
-	return binary.BigEndian.Uint64(digest[:])
+func (l *List) notifySubscribers() {
+	l.mutex.Lock()
+	subscribers := l.subscribers
+	l.mutex.Unlock()
+	for _, notify := range subscribers {
+		notify()
+	}
 }
 
 // sliceLog returns the entries after sequence. It requires mutex.
@@ -180,7 +199,7 @@ func (l *List) sliceLog(sequence uint64) []sequencedEntry {
 	return l.log[start:]
 }
 
-// expiryMargin keeps entries past their expiry, so that a clock that is up to this far ahead drops none early.
+// expiryMargin keeps entries past their expiry, so that none is dropped early if all clocks are this far ahead.
 const expiryMargin = 24 * time.Hour
 
 func (l *List) removeExpired(now time.Time) (err error) {

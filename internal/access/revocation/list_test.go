@@ -178,7 +178,7 @@ func TestSynchronizationWithoutQuorumNeedsASynchronizedSource(t *testing.T) {
 	survivor.stop()
 	survivor.start(t)
 	restarted.start(t)
-	if time.Sleep(4 * fallbackDelay); restarted.IsSynchronized() {
+	if time.Sleep(coldStartWait); restarted.IsSynchronized() {
 		t.Error("a stale store and an unsynchronized relay have synchronized the list")
 	}
 }

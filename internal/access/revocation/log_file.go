@@ -73,7 +73,7 @@ func parseLog(content []byte) (entries []Entry, isIntact bool, err error) {
 	}
 	for line := range bytes.FieldsFuncSeq(body, func(c rune) bool { return c == '\n' || c == '\r' }) {
 		var entry Entry
-		if json.Unmarshal(line, &entry) != nil || entry.validate() != nil {
+		if json.Unmarshal(line, (*storedEntry)(&entry)) != nil || entry.validate() != nil {
 			isIntact = false
 			continue
 		}
@@ -100,7 +100,7 @@ func (f *logFile) replaceEntries(entries []Entry) error {
 func appendLines(dst []byte, entries []Entry) []byte {
 	dst = append(dst, '\n')
 	for _, entry := range entries {
-		line, _ := json.Marshal(entry) // Entry is always encodable.
+		line, _ := json.Marshal(storedEntry(entry)) // Entry is always encodable.
 		dst = append(append(dst, line...), '\n')
 	}
 	return dst

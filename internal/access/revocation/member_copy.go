@@ -1,14 +1,9 @@
 package revocation
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
-	"time"
 )
-
-// saveRetryDelay is the time between attempts to rewrite a copy after a disk error.
-const saveRetryDelay = 5 * time.Second
 
 // memberCopy is the state of the log on a relay or gateway. Unlike a store, such a node enforces an
 // entry before it is durable, so that a full or slow disk delays no revocation.
@@ -22,9 +17,10 @@ type memberCopy struct {
 func (l *List) IsSaved() bool { return l.file != nil && !l.copy.hasFailed.Load() }
 
 // saveCopy appends a member's unsaved entries to its log or, with mustRewrite, replaces the log.
-func (l *List) saveCopy(mustRewrite bool) {
+// It returns false after a disk error.
+func (l *List) saveCopy(mustRewrite bool) bool {
 	if l.options.IsStore || l.file == nil {
-		return
+		return true
 	}
 	l.copy.mutex.Lock()
 	defer l.copy.mutex.Unlock()
@@ -41,6 +37,7 @@ func (l *List) saveCopy(mustRewrite bool) {
 	if err != nil && !hadFailed {
 		l.options.Logger.Error(notSavedMessage, "error", err)
 	}
+	return err == nil
 }
 
 const notSavedMessage = "cannot keep a copy of the revocations: set node.state_directory to a writable directory"
@@ -49,21 +46,4 @@ func (l *List) readUnsaved(savedSequence uint64) (entries []Entry, lastSequence 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return stripSequences(l.sliceLog(savedSequence)), l.lastSequence
-}
-
-func (l *List) saveCopyContinuously(ctx context.Context) {
-	for ctx.Err() == nil {
-		l.mutex.Lock()
-		appended := l.appended
-		l.mutex.Unlock()
-		l.saveCopy(false)
-		if l.copy.hasFailed.Load() {
-			waitForDuration(ctx, saveRetryDelay)
-			continue
-		}
-		select {
-		case <-ctx.Done():
-		case <-appended:
-		}
-	}
 }

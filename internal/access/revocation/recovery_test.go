@@ -26,6 +26,10 @@ func TestStoreWithLostEntriesIsNotCountedBeforeRecovery(t *testing.T) {
 			t.Parallel()
 			nodes := newRegion(t, authtest.New(t).Keyring)
 			stale, damaged, intact, relay := nodes[0], nodes[1], nodes[2], nodes[3]
+			if isRestored {
+				// Nothing distinguishes an old disk from a current one, so only the relay's copy has the entry.
+				relay.options.Directory = t.TempDir()
+			}
 			startAndSynchronize(t, nodes...)
 			replacementDirectory := t.TempDir()
 			if isRestored {
@@ -42,7 +46,8 @@ func TestStoreWithLostEntriesIsNotCountedBeforeRecovery(t *testing.T) {
 			for _, n := range []*testNode{stale, damaged, relay} {
 				n.start(t)
 			}
-			if time.Sleep(2 * fallbackDelay); relay.IsSynchronized() {
+			time.Sleep(coldStartWait)
+			if relay.IsSynchronized() && !relay.IsRevoked(identity) {
 				t.Fatalf("the relay is synchronized with %d entries, expected it to wait for the intact store", relay.GetEntryCount())
 			}
 			intact.start(t)

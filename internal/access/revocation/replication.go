@@ -20,6 +20,8 @@ const (
 	minRetryDelay = 50 * time.Millisecond
 	// maxRetryDelay is well below coldStartDelay, so that a store that starts meanwhile is copied in time.
 	maxRetryDelay = 500 * time.Millisecond
+	// taskRetryDelay limits the attempts to rewrite a log of up to 100 MB on a full disk.
+	taskRetryDelay = 5 * time.Second
 	// maxPageSize is the most entries in one response: about 1 MB.
 	maxPageSize = 10_000
 )
@@ -65,13 +67,33 @@ func (l *List) Run(ctx context.Context) {
 		}
 	} else {
 		tasks.Go(func() { l.followMembers(ctx) })
-		tasks.Go(func() { l.saveCopyContinuously(ctx) })
+		tasks.Go(func() { l.runOnChange(ctx, func() bool { return l.saveCopy(false) }) })
+		tasks.Go(func() { l.runOnChange(ctx, func() bool { return l.publishCorrections(ctx) }) })
 	}
-	for ctx.Err() == nil {
-		if err := l.removeExpired(time.Now()); err != nil {
+	for waitForDuration(ctx, time.Minute); ctx.Err() == nil; waitForDuration(ctx, time.Hour) {
+		if len(l.listStoreTimes()) < l.quorumSize() {
+			continue
+		}
+		if err := l.removeExpired(l.earliestTime()); err != nil {
 			l.options.Logger.Error("revocation log was not compacted", "error", err)
 		}
-		waitForDuration(ctx, time.Hour)
+	}
+}
+
+// runOnChange calls task after each batch of new entries, and taskRetryDelay after it has failed.
+func (l *List) runOnChange(ctx context.Context, task func() (ok bool)) {
+	for ctx.Err() == nil {
+		l.mutex.Lock()
+		appended := l.appended
+		l.mutex.Unlock()
+		if !task() {
+			waitForDuration(ctx, taskRetryDelay)
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-appended:
+		}
 	}
 }
 
@@ -109,6 +131,7 @@ func (l *List) copyPage(ctx context.Context, address string, request pollRequest
 	if err != nil {
 		return response, err
 	}
+	response.receiveTime = time.Now()
 	return response, l.addEntries(response.Entries)
 }
 
@@ -124,10 +147,10 @@ func (l *List) handlePoll(ctx context.Context, request pollRequest) (page, error
 	if response.Next == request.cursor && !request.IsImmediate {
 		select {
 		case <-appended:
-			response, _ = l.readPage(request)
 		case <-ctx.Done():
 		case <-time.After(pollDuration):
 		}
+		response, _ = l.readPage(request)
 	}
 	return response, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 )
@@ -24,6 +25,7 @@ func (l *List) Revoke(ctx context.Context, entry Entry) error {
 	if l.GetEntryCount() >= MaxEntryCount {
 		return ErrFull
 	}
+	entry.createTime = time.Now()
 	if err := l.writeToStores(ctx, entry); err != nil {
 		return err
 	}
@@ -34,7 +36,9 @@ func (l *List) Revoke(ctx context.Context, entry Entry) error {
 	results := l.sendEntry(ctx, addresses, entry)
 	_, err := l.handleAdd(ctx, entry)
 	for range addresses {
-		<-results
+		if err := <-results; err != nil {
+			l.options.Logger.Debug("a member did not save a revocation", "error", err)
+		}
 	}
 	return err
 }

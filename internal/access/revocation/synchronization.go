@@ -63,10 +63,17 @@ type sourceState struct {
 	IsSynchronized bool `json:"is_synchronized"`
 	// HasCompleteLog means that the node started from the log of a synchronized list.
 	HasCompleteLog bool `json:"has_complete_log"`
+	// Time is the node's wall time at about receiveTime.
+	Time        time.Time `json:"time,omitzero"`
+	receiveTime time.Time
 }
 
 func (l *List) sourceState() sourceState {
-	return sourceState{IsSynchronized: l.IsSynchronized(), HasCompleteLog: l.file != nil && l.file.wasComplete}
+	return sourceState{
+		IsSynchronized: l.IsSynchronized(),
+		HasCompleteLog: l.file != nil && l.file.wasComplete,
+		Time:           l.options.GetWallTime(),
+	}
 }
 
 // sourceTable holds the state of each node whose whole list has been copied, by address.

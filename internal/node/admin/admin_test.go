@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
 
@@ -58,6 +59,7 @@ func serveRequest(configuredToken, token, pattern, body string) *httptest.Respon
 	router.RegisterRegion(&Region{
 		GetMembers: func() []membership.Member { return nil },
 		Revoke:     func(context.Context, revocation.Entry) error { return revocation.ErrNoQuorum },
+		GetTime:    time.Now,
 	})
 	method, target, _ := strings.Cut(pattern, " ")
 	request, recorder := httptest.NewRequest(method, target, strings.NewReader(body)), httptest.NewRecorder()

@@ -28,6 +28,7 @@ type Region struct {
 	StoreAddresses []string // Node RPC addresses. Stores are not gossip members.
 	RPCClient      *rpc.Client
 	Revoke         func(context.Context, revocation.Entry) error
+	GetTime        func() time.Time // Dates revocations.
 }
 
 func (r *Region) listEndpoints() map[string]func(*http.Request) (any, error) {

@@ -30,7 +30,7 @@ func (r *Region) createRevocation(request *http.Request) (any, error) {
 	}
 	var entries []revocation.Entry
 	addEntry := func(kind revocation.Kind, hash [16]byte) {
-		entries = append(entries, revocation.NewEntry(kind, hash, time.Now(), time.Duration(body.TTLSeconds)*time.Second))
+		entries = append(entries, revocation.NewEntry(kind, hash, r.GetTime(), time.Duration(body.TTLSeconds)*time.Second))
 	}
 	if body.Token != "" {
 		identity, err := auth.ParseIdentity(body.Token)
@@ -56,7 +56,8 @@ func (r *Region) endShow(request *http.Request) (any, error) {
 	if err := control.ValidateShowName(show); err != nil {
 		return nil, rpc.NewError(http.StatusBadRequest, "%v", err)
 	}
-	return nil, r.Revoke(request.Context(), revocation.NewEntry(revocation.KindShow, auth.HashClaim(show), time.Now(), revocation.DefaultLifetime))
+	entry := revocation.NewEntry(revocation.KindShow, auth.HashClaim(show), r.GetTime(), revocation.DefaultLifetime)
+	return nil, r.Revoke(request.Context(), entry)
 }
 
 // revokeSession revokes the session's token, because a client whose session only closes rejoins at once.
@@ -70,5 +71,6 @@ func (r *Region) revokeSession(request *http.Request) (any, error) {
 	if err != nil || len(hash) != 16 {
 		return nil, rpc.NewError(http.StatusConflict, "session %s has kind %q and no token to revoke", id, list.Sessions[0].Kind)
 	}
-	return nil, r.Revoke(request.Context(), revocation.NewEntry(revocation.KindToken, [16]byte(hash), time.Now(), revocation.DefaultLifetime))
+	entry := revocation.NewEntry(revocation.KindToken, [16]byte(hash), r.GetTime(), revocation.DefaultLifetime)
+	return nil, r.Revoke(request.Context(), entry)
 }

@@ -114,14 +114,8 @@ func (c *Config) validateMember(v *validator) {
 
 func isAuthenticatedURL(text string) bool {
 	parsed, err := url.Parse(text)
-	if err != nil || parsed.Host == "" {
-		return false
-	}
-	return parsed.Scheme == "https" || parsed.Scheme == "http" && IsLoopbackHost(parsed.Hostname())
+	return err == nil && auth.IsAuthenticatedURL(parsed)
 }
-
-// IsLoopbackHost reports whether host is localhost or a loopback IP address.
-func IsLoopbackHost(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 func (c *Config) validateGateway(v *validator) {
 	gateway := &c.Gateway

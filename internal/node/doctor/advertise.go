@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/node/admin"
 	"github.com/liverelay/liverelay/internal/node/config"
@@ -62,7 +63,7 @@ func checkNodeIsRunning(listen netip.AddrPort) error {
 func (l *checklist) checkScope(key string, ip netip.Addr) error {
 	hasRemotePeer := slices.ContainsFunc(slices.Concat(l.config.Store.Addresses, l.config.Gossip.Seeds), func(address string) bool {
 		host, _, _ := net.SplitHostPort(address)
-		return !config.IsLoopbackHost(host)
+		return !auth.IsLoopbackHost(host)
 	})
 	switch {
 	case ip.IsLoopback() && hasRemotePeer:

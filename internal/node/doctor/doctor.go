@@ -10,6 +10,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/node"
 	"github.com/liverelay/liverelay/internal/node/config"
 )
 
@@ -52,10 +53,12 @@ type checklist struct {
 }
 
 // RunChecks runs all checks concurrently. It must run on the node's host.
-func RunChecks(ctx context.Context, role config.Role, configuration *config.Config, keyring *auth.Keyring) []Result {
+func RunChecks(ctx context.Context, role config.Role, configuration *config.Config, credentials *node.Credentials) []Result {
+	keyring := credentials.Keyring
 	list := &checklist{role: role, config: configuration, keyring: keyring, rpcClient: rpc.NewClient(keyring.GetClientTLSConfig())}
 	defer list.rpcClient.Close()
 	list.addHostChecks()
+	list.addGatewayCertificateCheck(credentials)
 	list.addAdvertiseChecks()
 	list.addPeerChecks()
 

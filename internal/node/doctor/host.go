@@ -4,10 +4,15 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/node"
 	"github.com/liverelay/liverelay/internal/node/config"
 )
 
-const certificateWarningPeriod = 30 * 24 * time.Hour
+const (
+	certificateWarningPeriod = 30 * 24 * time.Hour
+	// ACME clients renew with a third of the lifetime left: 15 days of a 45-day certificate.
+	gatewayCertificateWarningPeriod = 14 * 24 * time.Hour
+)
 
 func (l *checklist) addHostChecks() {
 	l.addResult("region certificate", checkExpiry(l.keyring.GetCertificate().Leaf.NotAfter))
@@ -16,6 +21,17 @@ func (l *checklist) addHostChecks() {
 		l.addResult("UDP GSO", checkGSO(l.config.Relay.GSO))
 		l.addResult("open file limit", checkFileLimit(l.config.Relay.Capacity))
 	}
+}
+
+func (l *checklist) addGatewayCertificateCheck(credentials *node.Credentials) {
+	expiry, err := credentials.CheckGatewayCertificate(time.Now())
+	if err == nil && expiry.IsZero() {
+		return
+	}
+	if err == nil && time.Until(expiry) < gatewayCertificateWarningPeriod {
+		err = newWarning("gateway.tls_certificate_file expires on %s", expiry.Format(time.DateOnly))
+	}
+	l.addResult("HTTPS certificate", err)
 }
 
 func checkExpiry(expiry time.Time) error {

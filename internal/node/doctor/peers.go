@@ -3,7 +3,6 @@ package doctor
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"time"
 
@@ -70,9 +69,6 @@ func checkEntry(ctx context.Context, address string) error {
 }
 
 func checkJWKS(ctx context.Context, url string) error {
-	keys, err := auth.FetchJWKS(ctx, url)
-	if err == nil && len(keys) == 0 {
-		return errors.New("the set has no Ed25519, ECDSA P-256 or RSA signature key")
-	}
+	_, _, err := auth.FetchJWKS(ctx, url)
 	return err
 }

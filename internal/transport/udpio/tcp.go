@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/support/descriptors"
 )
 
 const (
@@ -88,7 +90,7 @@ func (l *tcpLinks) waitBeforeRetry() {
 }
 
 func (l *tcpLinks) acceptConnections(listener net.Listener, receivers []*Conn) {
-	slots := tcpSlots{capacity: MaxTCPConnections}
+	var slots tcpSlots
 	for number := uint32(1); l.ctx.Err() == nil; number++ {
 		conn, err := listener.Accept()
 		if err != nil {
@@ -98,6 +100,7 @@ func (l *tcpLinks) acceptConnections(listener net.Listener, receivers []*Conn) {
 		path := Path{Remote: unmapAddress(conn.RemoteAddr().(*net.TCPAddr).AddrPort()), Link: number, TCP: true}
 		link := l.addLink(path)
 		ctx, cancel := context.WithCancel(l.ctx)
+		slots.capacity = descriptors.CapConnections(MaxTCPConnections)
 		slot := slots.acquireSlot(time.Now(), tcpSlot{link, cancel})
 		if slot == nil {
 			cancel()

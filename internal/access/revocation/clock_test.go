@@ -1,0 +1,122 @@
+package revocation
+
+import (
+	"encoding/json"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/access/auth/authtest"
+	"github.com/liverelay/liverelay/internal/store/storetest"
+)
+
+var nameHash = auth.HashClaim("name")
+
+func issueToken(issuerOffset time.Duration) auth.Identity {
+	return auth.Identity{SubjectHash: nameHash, IssuedAt: time.Now().Add(issuerOffset).Unix()}
+}
+
+// revokeName revokes the subject and ends the show, and returns a function that delivers both to a list.
+func revokeName(t *testing.T) (deliver func(*List)) {
+	var entries []Entry
+	for _, kind := range []Kind{KindSubject, KindShow} {
+		entry := NewEntry(kind, nameHash, time.Now(), DefaultLifetime)
+		entry.createTime = time.Now()
+		entries = append(entries, entry)
+	}
+	return func(list *List) {
+		encoded, err := json.Marshal(entries)
+		requireNoError(t, err)
+		var decoded []Entry
+		requireNoError(t, json.Unmarshal(encoded, &decoded))
+		requireNoError(t, list.addEntries(decoded))
+	}
+}
+
+func requireCovered(t *testing.T, list *List, identity auth.Identity, expected bool) {
+	t.Helper()
+	isRevoked, isEnded := list.IsRevoked(identity), list.IsShowEnded("name", identity)
+	if isRevoked != expected || isEnded != expected {
+		t.Fatalf("revoked = %t and ended = %t, expected %t", isRevoked, isEnded, expected)
+	}
+}
+
+func TestRevocationSeparatesEarlierFromLaterTokensAtAnyIssuerOffset(t *testing.T) {
+	for _, offset := range []time.Duration{0, time.Second, 5 * time.Second, 10 * time.Minute, 1000 * time.Hour} {
+		for _, deliveryDelay := range []time.Duration{0, 10 * time.Minute} {
+			t.Run(offset.String()+" delivered after "+deliveryDelay.String(), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					list := openList(t, Options{})
+					playing := issueToken(offset)
+					requireCovered(t, list, playing, false)
+					time.Sleep(3 * time.Second)
+					unused := issueToken(offset)
+					deliver := revokeName(t)
+					time.Sleep(time.Second)
+					later := issueToken(offset)
+					for range deliveryDelay / time.Second {
+						requireCovered(t, list, playing, false)
+						requireCovered(t, list, later, false)
+						time.Sleep(time.Second)
+					}
+					deliver(list)
+					for _, pause := range []time.Duration{0, time.Hour} {
+						time.Sleep(pause)
+						requireCovered(t, list, later, false)
+						requireCovered(t, list, playing, true)
+						requireCovered(t, list, unused, true)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestPostdatedTokenOfAnUnknownSubjectStaysOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const offset = 5 * time.Second
+		list, postdated := openList(t, Options{}), issueToken(offset)
+		revokeName(t)(list)
+		requireCovered(t, list, postdated, true)
+		time.Sleep(2 * offset)
+		requireCovered(t, list, postdated, true)
+		requireCovered(t, list, issueToken(offset), false)
+	})
+}
+
+func TestCorrectionReachesARelayThatNeverSawTheToken(t *testing.T) {
+	stores, relays := newRegionWithRelays(t, 2)
+	startAndSynchronize(t, append(stores, relays...)...)
+	identity := issueToken(time.Hour)
+	if relays[0].IsRevoked(identity) {
+		t.Fatal("the token is revoked before the revocation")
+	}
+	entry := NewEntry(KindSubject, nameHash, time.Now(), time.Hour)
+	requireNoError(t, relays[1].Revoke(t.Context(), entry))
+	storetest.WaitUntil(t, "the corrected entry", func() bool {
+		known, _ := relays[1].findEntry(entry.getKey())
+		return known.RevokedAt >= identity.IssuedAt
+	})
+}
+
+func TestOneFastClockNeitherDatesNorExpiresEntries(t *testing.T) {
+	const offset = 2 * DefaultLifetime
+	for _, fastIndex := range []int{0, 3} {
+		nodes := newRegion(t, authtest.New(t).Keyring)
+		nodes[fastIndex].options.GetWallTime = func() time.Time { return time.Now().Round(0).Add(offset) }
+		startAndSynchronize(t, nodes...)
+		for index, n := range nodes {
+			var expected time.Duration
+			if index == fastIndex {
+				expected = offset
+			}
+			if actual := n.ClockOffset().Round(time.Hour); actual != expected {
+				t.Errorf("node %d: offset = %v, expected %v", index, actual, expected)
+			}
+			if time.Until(n.RegionTime()).Abs() > time.Hour || time.Until(n.earliestTime()) > time.Hour {
+				t.Errorf("node %d dates at %v and expires at %v, expected now", index, n.RegionTime(), n.earliestTime())
+			}
+		}
+	}
+}
