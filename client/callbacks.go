@@ -9,8 +9,6 @@ import (
 	"github.com/liverelay/liverelay/internal/native/viewer"
 )
 
-const tokenRetryInterval = time.Second
-
 var connectedKinds = map[control.Kind]EventKind{control.KindJoin: EventJoin, control.KindRestart: EventRestart, control.KindResume: EventResume}
 
 func (v *Viewer) handleFrame(_ time.Time, frame *media.Frame) {
@@ -32,9 +30,17 @@ func (v *Viewer) handleEvent(ctx context.Context, source viewer.Event) {
 	case source.Kind == viewer.EventAnswered && source.Request != control.KindProbe:
 		event.Kind, event.Reason, event.RetryAfter = EventRefusal, source.Status.String(), source.RetryAfter
 	case source.Kind == viewer.EventTokenExpired:
-		expired, delay := v.token, tokenRetryInterval-source.Time.Sub(v.tokenTime).Abs()
+		expired, delay := v.token, refreshInterval-source.Time.Sub(v.tokenTime).Abs()
 		v.goroutines.Go(func() { v.refreshToken(ctx, expired, delay) })
 		return
+	case source.Kind == viewer.EventUntrusted:
+		v.startBootstrapRefresh(ctx, source.Time)
+		return
+	case source.Kind == viewer.EventStalled:
+		event = Event{Kind: EventStall}
+	case source.Kind == viewer.EventStallEnded:
+		event = Event{Kind: EventStallEnd}
+		v.lookupTime = time.Time{}
 	default:
 		return
 	}
@@ -44,24 +50,6 @@ func (v *Viewer) handleEvent(ctx context.Context, source viewer.Event) {
 func (v *Viewer) emitEvent(event Event) {
 	if v.options.OnEvent != nil {
 		v.options.OnEvent(event)
-	}
-}
-
-// refreshToken calls the app after delay, until it returns a token other than expired.
-func (v *Viewer) refreshToken(ctx context.Context, expired string, delay time.Duration) {
-	for ; ; delay = tokenRetryInterval {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(delay):
-		}
-		if token, err := v.options.RefreshToken(ctx); err == nil && token != expired {
-			v.postTask(func(now time.Time) {
-				v.token, v.tokenTime = token, now
-				v.engine.SetToken(token)
-			})
-			return
-		}
 	}
 }
 

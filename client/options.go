@@ -28,6 +28,10 @@ type Options struct {
 	// RefreshToken returns a new token when a join is refused because Token has expired. It runs on its own
 	// goroutine, and is called again a second after an error. If it is nil, Run returns ErrTokenExpired.
 	RefreshToken func(ctx context.Context) (string, error)
+	// RefreshBootstrap returns the current bootstrap document when a relay's certificate does not match
+	// Bootstrap, as after a rotation of the root key. It runs on its own goroutine, at most once a second. If it
+	// is nil, or no document has helped for 10 s, Run returns ErrUntrusted.
+	RefreshBootstrap func(ctx context.Context) ([]byte, error)
 
 	OnFrame func(Frame)
 	OnEvent func(Event)
@@ -56,13 +60,19 @@ const (
 	EventRestart EventKind = "restart"
 	// EventResume means that a ticket moved the session to a relay, under new keys.
 	EventResume EventKind = "resume"
-	// EventInterrupt starts a recovery. Reason is silence, network_change, path_change, drain or closed.
+	// EventInterrupt starts a recovery. Reason is silence, network_change, path_change, drain, closed or stall.
 	EventInterrupt EventKind = "interrupt"
 	// EventRefusal reports that a relay did not admit an attempt. Reason is its status, such as redirect,
 	// retry_after or no_quorum. The Viewer retries by itself.
 	EventRefusal EventKind = "refusal"
 	// EventLookupFailure reports in Reason why a DNS name of the bootstrap document did not resolve.
 	EventLookupFailure EventKind = "lookup_failure"
+	// EventRefreshFailure reports in Reason why a call of RefreshToken or RefreshBootstrap did not help.
+	EventRefreshFailure EventKind = "refresh_failure"
+	// EventStall means that no frame has arrived for 1.5 to 2 s, because the host is silent or absent, or
+	// because of a fault. The Viewer keeps trying, and reports EventStallEnd with the next frame.
+	EventStall    EventKind = "stall"
+	EventStallEnd EventKind = "stall_end"
 )
 
 // Event reports a change of the connection.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 	"time"
 
@@ -19,6 +20,7 @@ const (
 
 // entry is one host:port of the bootstrap document. It keeps its addresses when a later lookup fails.
 type entry struct {
+	hostPort string
 	// name is empty if the host is an IP address.
 	name      string
 	port      uint16
@@ -26,27 +28,50 @@ type entry struct {
 	isPending bool
 }
 
-// entryTable holds the entries of each region, the home region first.
-type entryTable [][]*entry
+// regionEntries holds the entries of one region.
+type regionEntries struct {
+	name    string
+	entries []*entry
+}
 
-func parseEntries(regions []control.Region) (entryTable, error) {
-	table := make(entryTable, len(regions))
-	for index, region := range regions {
+// entryTable holds the regions, the home region first.
+type entryTable []regionEntries
+
+// addRegions adds the regions and entries that t lacks. It removes none, because the engine refers to a region by
+// its index, and a stale entry only costs an attempt.
+func (t *entryTable) addRegions(regions []control.Region) error {
+	knownCount := len(*t)
+	for _, region := range regions {
+		index := slices.IndexFunc((*t)[:knownCount], func(known regionEntries) bool { return known.name == region.Name })
+		if index < 0 {
+			index = len(*t)
+			*t = append(*t, regionEntries{name: region.Name})
+		}
 		for _, hostPort := range region.Entries {
-			host, portText, _ := net.SplitHostPort(hostPort) // ParseBootstrap has checked the form.
-			port, err := strconv.ParseUint(portText, 10, 16)
-			if err != nil || port == 0 || host == "" {
-				return nil, fmt.Errorf("bootstrap document: entry is %q, expected a host and a port from 1 to 65535", hostPort)
+			if err := (*t)[index].addEntry(hostPort); err != nil {
+				return err
 			}
-			parsed := &entry{name: host, port: uint16(port)}
-			if address, err := netip.ParseAddr(host); err == nil {
-				parsed.name = ""
-				parsed.setAddresses([]netip.Addr{address})
-			}
-			table[index] = append(table[index], parsed)
 		}
 	}
-	return table, nil
+	return nil
+}
+
+func (r *regionEntries) addEntry(hostPort string) error {
+	if slices.ContainsFunc(r.entries, func(known *entry) bool { return known.hostPort == hostPort }) {
+		return nil
+	}
+	host, portText, _ := net.SplitHostPort(hostPort) // ParseBootstrap has checked the form.
+	port, err := strconv.ParseUint(portText, 10, 16)
+	if err != nil || port == 0 || host == "" {
+		return fmt.Errorf("bootstrap document: entry is %q, expected a host and a port from 1 to 65535", hostPort)
+	}
+	added := &entry{hostPort: hostPort, name: host, port: uint16(port)}
+	if address, err := netip.ParseAddr(host); err == nil {
+		added.name = ""
+		added.setAddresses([]netip.Addr{address})
+	}
+	r.entries = append(r.entries, added)
+	return nil
 }
 
 func (e *entry) setAddresses(addresses []netip.Addr) {
@@ -58,8 +83,8 @@ func (e *entry) setAddresses(addresses []netip.Addr) {
 
 func (t entryTable) listAddresses() [][]netip.AddrPort {
 	regions := make([][]netip.AddrPort, len(t))
-	for index, entries := range t {
-		for _, entry := range entries {
+	for index, region := range t {
+		for _, entry := range region.entries {
 			regions[index] = append(regions[index], entry.addresses...)
 		}
 	}
@@ -68,8 +93,9 @@ func (t entryTable) listAddresses() [][]netip.AddrPort {
 
 // startLookups resolves all DNS names concurrently. The join starts with the home region's first address.
 func (v *Viewer) startLookups(ctx context.Context) {
-	for _, entries := range v.entries {
-		for _, entry := range entries {
+	v.startNAT64Lookup(ctx, v.socket.Load())
+	for _, region := range v.entries {
+		for _, entry := range region.entries {
 			if entry.name != "" && !entry.isPending {
 				entry.isPending = true
 				v.goroutines.Go(func() { v.resolveEntry(ctx, entry) })

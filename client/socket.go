@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/transport/udpio"
@@ -15,11 +16,30 @@ const (
 	minSocketLifetime = time.Second
 )
 
-// socket is the Viewer's socket on one network.
+// datagramConn is the part of udpio.Conn that a Viewer uses.
+type datagramConn interface {
+	udpio.Output
+	Flush()
+	ReadBatch(deadline time.Time) ([]udpio.Datagram, error)
+	Deliver(udpio.Datagram)
+	Wake()
+	Close() error
+}
+
+func listenUDP(options udpio.Options) (datagramConn, error) { return udpio.Listen(options) }
+
+// socket is the Viewer's socket on one network. Behind a NAT64 it translates IPv4 addresses, so that the engine
+// can use them in entries, redirects and alternates alike.
 type socket struct {
-	*udpio.Conn
+	datagramConn
 	link     uint32
 	openTime time.Time
+	// lacksIPv4 is set by the first failed send to an IPv4 address.
+	lacksIPv4 bool
+	// nat64Prefix is the zero value unless lacksIPv4 is set and the network has a NAT64.
+	nat64Prefix netip.Prefix
+	// originals maps each synthesized address to its IPv4 address.
+	originals map[netip.AddrPort]netip.AddrPort
 }
 
 // AppendDatagram discards a datagram for an earlier network.
@@ -27,17 +47,48 @@ func (s *socket) AppendDatagram(path udpio.Path, size int) []byte {
 	if path.Link != s.link {
 		return make([]byte, size)
 	}
-	return s.Conn.AppendDatagram(path, size)
+	if original := path.Remote; s.nat64Prefix.IsValid() && original.Addr().Is4() {
+		path.Remote = netip.AddrPortFrom(embedIPv4(s.nat64Prefix, original.Addr()), original.Port())
+		s.originals[path.Remote] = original
+	}
+	return s.datagramConn.AppendDatagram(path, size)
+}
+
+// ReadBatch restores the addresses that AppendDatagram has translated.
+func (s *socket) ReadBatch(deadline time.Time) ([]udpio.Datagram, error) {
+	datagrams, err := s.datagramConn.ReadBatch(deadline)
+	for index, datagram := range datagrams {
+		if original, ok := s.originals[datagram.Path.Remote]; ok {
+			datagrams[index].Path.Remote = original
+		}
+	}
+	return datagrams, err
+}
+
+// handleSendError handles a datagram for path that the system did not send from source.
+func (v *Viewer) handleSendError(ctx context.Context, now time.Time, source *socket, path udpio.Path) {
+	v.engine.HandleSendError(now, path)
+	if path.Remote.Addr().Is4() && !source.lacksIPv4 {
+		source.lacksIPv4 = true
+		v.startNAT64Lookup(ctx, source)
+	}
 }
 
 // replaceSocket opens a socket on the present default network and moves the session to it.
 func (v *Viewer) replaceSocket(ctx context.Context) error {
-	next := &socket{openTime: time.Now()}
+	next := &socket{openTime: time.Now(), originals: map[netip.AddrPort]netip.AddrPort{}}
 	if v.engine != nil {
 		next.link = v.socket.Load().link + 1
 	}
 	var err error
-	if next.Conn, err = udpio.Listen(udpio.Options{Link: next.link}); err != nil {
+	next.datagramConn, err = v.listen(udpio.Options{
+		Link: next.link,
+		// A send can fail inside a method of the engine, which must not be entered again.
+		OnSendError: func(path udpio.Path) {
+			v.postTask(func(now time.Time) { v.handleSendError(ctx, now, next, path) })
+		},
+	})
+	if err != nil {
 		return fmt.Errorf("open a UDP socket: %w", err)
 	}
 	if previous := v.socket.Swap(next); previous != nil {

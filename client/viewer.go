@@ -12,6 +12,7 @@ import (
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/native/viewer"
 	"github.com/liverelay/liverelay/internal/transport"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // Viewer plays one show. Its methods are safe for concurrent use, and only Run blocks.
@@ -19,6 +20,7 @@ type Viewer struct {
 	options    Options
 	trust      *viewer.Trust
 	lookupHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	listen     func(udpio.Options) (datagramConn, error)
 	goroutines sync.WaitGroup
 	socket     atomic.Pointer[socket]
 
@@ -37,6 +39,8 @@ type Viewer struct {
 	// token is the latest token, which RefreshToken returned at tokenTime.
 	token     string
 	tokenTime time.Time
+	// nextBootstrapTime is the earliest next call of RefreshBootstrap.
+	nextBootstrapTime time.Time
 }
 
 // New validates options. It does no I/O.
@@ -52,8 +56,8 @@ func New(options Options) (*Viewer, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &Viewer{options: options, token: options.Token, lookupHost: net.DefaultResolver.LookupNetIP}
-	if v.entries, err = parseEntries(regions); err != nil {
+	v := &Viewer{options: options, token: options.Token, lookupHost: net.DefaultResolver.LookupNetIP, listen: listenUDP}
+	if err := v.entries.addRegions(regions); err != nil {
 		return nil, err
 	}
 	if v.trust, err = viewer.NewTrust(bootstrap.RootKeys); err != nil {
@@ -119,9 +123,14 @@ func (v *Viewer) pollEngine(ctx context.Context) (time.Time, error) {
 		if len(regions[0]) == 0 {
 			return v.lookupTime, nil
 		}
+		var trustRefreshTimeout time.Duration
+		if v.options.RefreshBootstrap != nil {
+			trustRefreshTimeout = bootstrapRefreshTimeout
+		}
 		v.engine = viewer.New(now, viewer.Config{
 			Regions: regions, Trust: v.trust, Show: v.options.Show, Token: v.options.Token, Seed: rand.Uint64(),
-			CanRefreshToken: v.options.RefreshToken != nil, OnFrame: v.handleFrame,
+			CanRefreshToken: v.options.RefreshToken != nil, TrustRefreshTimeout: trustRefreshTimeout,
+			OnFrame: v.handleFrame,
 			OnEvent: func(event viewer.Event) { v.handleEvent(ctx, event) },
 		})
 	}

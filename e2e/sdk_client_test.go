@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/liverelay/liverelay/client"
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/access/auth/authtest"
+	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/node/localcluster"
 	"github.com/liverelay/liverelay/mobile"
 )
@@ -47,9 +50,9 @@ func TestSDKFullRelayRefusesWithRetryAfter(t *testing.T) {
 
 // mobileApp records which kinds of callback it has received.
 type mobileApp struct {
-	callbacks  sync.Map
-	token      string
-	fetchCount atomic.Int32
+	callbacks        sync.Map
+	token, bootstrap string
+	fetchCount       atomic.Int32
 }
 
 func (a *mobileApp) OnVideoFrame([]byte, int64, bool) { a.callbacks.Store("video", true) }
@@ -63,6 +66,8 @@ func (a *mobileApp) FetchToken() (string, error) {
 	}
 	return a.token, nil
 }
+
+func (a *mobileApp) FetchBootstrap() (string, error) { return a.bootstrap, nil }
 
 func TestMobilePlayer(t *testing.T) {
 	t.Parallel()
@@ -94,6 +99,21 @@ func TestMobilePlayer(t *testing.T) {
 	if statistics := player.GetStatistics(); statistics.JoinCount != 1 || statistics.VideoFrameCount == 0 || app.fetchCount.Load() != 2 {
 		t.Errorf("statistics = %+v after %d token fetches", statistics, app.fetchCount.Load())
 	}
+
+	// The app has a document from before a rotation of the root key.
+	outdated, err := control.ParseBootstrap(cluster.fetchBootstrap())
+	requireNoError(t, err)
+	outdated.RootKeys = authtest.New(t).Keyring.GetRootKeys()
+	document, err := json.Marshal(outdated)
+	requireNoError(t, err)
+	app.bootstrap = options.Bootstrap
+	app.callbacks.Delete("video")
+	player, err = mobile.StartPlayer(&mobile.Options{
+		Bootstrap: string(document), BootstrapSource: app, Show: sdkShow, Token: app.token,
+	}, app)
+	requireNoError(t, err)
+	defer player.Stop()
+	waitForCallback("video")
 
 	options.Token = "not a JWT"
 	_, err = mobile.StartPlayer(options, app)

@@ -48,10 +48,16 @@ type TokenSource interface {
 	FetchToken() (string, error)
 }
 
-// Options configures a Player. The fields are those of client.Options, and TokenSource may be null.
+// BootstrapSource fetches the current bootstrap document, for example with FetchBootstrap. It may block.
+type BootstrapSource interface {
+	FetchBootstrap() (string, error)
+}
+
+// Options configures a Player. The fields are those of client.Options, and the sources may be null.
 type Options struct {
 	Bootstrap, Region, Show, Token string
 	TokenSource                    TokenSource
+	BootstrapSource                BootstrapSource
 }
 
 // Statistics is a snapshot of client.Statistics.
@@ -92,7 +98,15 @@ func StartPlayer(options *Options, listener Listener) (*Player, error) {
 		},
 	}
 	if source := options.TokenSource; source != nil {
-		clientOptions.RefreshToken = func(context.Context) (string, error) { return source.FetchToken() }
+		clientOptions.RefreshToken = func(ctx context.Context) (string, error) {
+			return callSource(ctx, source.FetchToken)
+		}
+	}
+	if source := options.BootstrapSource; source != nil {
+		clientOptions.RefreshBootstrap = func(ctx context.Context) ([]byte, error) {
+			document, err := callSource(ctx, source.FetchBootstrap)
+			return []byte(document), err
+		}
 	}
 	viewer, err := client.New(clientOptions)
 	if err != nil {
@@ -101,6 +115,23 @@ func StartPlayer(options *Options, listener Listener) (*Player, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() { listener.OnStop(describeStop(viewer.Run(ctx))) }()
 	return &Player{viewer: viewer, cancel: cancel}, nil
+}
+
+// callSource stops waiting for fetch when ctx ends, so that a source that blocks cannot withhold OnStop.
+func callSource(ctx context.Context, fetch func() (string, error)) (string, error) {
+	var text string
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		text, err = fetch()
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return text, err
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
 }
 
 func describeStop(err error) (reason, message string) {

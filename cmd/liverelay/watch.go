@@ -34,7 +34,10 @@ func (c watchCommand) Run(ctx context.Context) (err error) {
 	if c.Duration < 0 {
 		return fmt.Errorf("--duration is %s, expected a positive time", c.Duration)
 	}
-	bootstrap, err := client.FetchBootstrap(ctx, &http.Client{Timeout: bootstrapTimeout}, c.Gateway)
+	fetchBootstrap := func(ctx context.Context) ([]byte, error) {
+		return client.FetchBootstrap(ctx, &http.Client{Timeout: bootstrapTimeout}, c.Gateway)
+	}
+	bootstrap, err := fetchBootstrap(ctx)
 	if err != nil {
 		return err
 	}
@@ -42,7 +45,8 @@ func (c watchCommand) Run(ctx context.Context) (err error) {
 	defer cancel()
 	sink := &watchSink{logger: slog.New(slog.NewTextHandler(os.Stderr, nil)), output: io.Discard, cancel: cancel, startTime: time.Now()}
 	viewer, err := client.New(client.Options{
-		Bootstrap: bootstrap, Region: c.Region, Show: c.Show, Token: c.Token, OnFrame: sink.writeFrame, OnEvent: sink.logEvent,
+		Bootstrap: bootstrap, RefreshBootstrap: fetchBootstrap, Region: c.Region, Show: c.Show, Token: c.Token,
+		OnFrame: sink.writeFrame, OnEvent: sink.logEvent,
 	})
 	if err != nil {
 		return err

@@ -57,6 +57,8 @@ type Receiver struct {
 	config   Config
 	origin   time.Time
 	lastTime time.Duration
+	// chunkTime is the arrival of the latest needed chunk, and frameTime the release of the latest frame.
+	chunkTime, frameTime time.Duration
 
 	connected        bool
 	ssrc             uint32
@@ -135,6 +137,12 @@ func (r *Receiver) SilenceDeadline() time.Time {
 	}
 	return r.origin.Add(r.silence.deadline(r.path.RTT))
 }
+
+// ChunkTime returns when a missing chunk last arrived, or the time of New.
+func (r *Receiver) ChunkTime() time.Time { return r.origin.Add(r.chunkTime) }
+
+// FrameTime returns when a frame last became decodable, or the time of New.
+func (r *Receiver) FrameTime() time.Time { return r.origin.Add(r.frameTime) }
 
 // RequestKeyframe asks the host, through the next feedback, for a keyframe of a video track.
 func (r *Receiver) RequestKeyframe(track media.Track) {
@@ -226,6 +234,7 @@ func (r *Receiver) addChunk(wallTime time.Time, packet *chunk.Packet, mediaChunk
 	}
 	if needed, recoveredCount := a.addChunk(mediaChunk); needed {
 		a.updateTime, a.frame.ArrivalTime = r.lastTime, wallTime
+		r.chunkTime = r.lastTime
 		r.statistics.RecoveredChunkCount += uint64(recoveredCount)
 	} else {
 		r.statistics.RedundantChunkCount++
@@ -239,6 +248,7 @@ func (r *Receiver) addChunk(wallTime time.Time, packet *chunk.Packet, mediaChunk
 func (r *Receiver) releaseFrames(wallTime time.Time, index int, a *assembly) {
 	for s := &r.sequencers[index]; a != nil; a = s.findNext() {
 		s.advanceTo(r.lastTime, a)
+		r.frameTime = r.lastTime
 		if r.config.AllTracks {
 			r.deliverFrame(wallTime, a)
 			continue

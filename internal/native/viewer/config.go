@@ -24,6 +24,9 @@ type Config struct {
 	// CanRefreshToken makes a join with an expired token emit EventTokenExpired and wait for SetToken,
 	// instead of stopping the Engine.
 	CanRefreshToken bool
+	// TrustRefreshTimeout is how long after its first EventUntrusted a join waits for SetTrust, before it may stop
+	// the Engine with ErrUntrusted.
+	TrustRefreshTimeout time.Duration
 	// Seed drives jitter and the order of entries. Keys always come from crypto/rand.
 	Seed uint64
 	// Node makes the viewer a child relay.

@@ -53,6 +53,8 @@ type connection struct {
 	// baseWatchTime and baseFreezeTime are the Engine's totals when the connection began.
 	baseWatchTime, baseFreezeTime time.Duration
 	awaitsPacket                  bool
+	// emptyRestartCount counts the successful restarts since the latest authentic SRTP packet.
+	emptyRestartCount int
 }
 
 // openConnection verifies the server flight that answers a join or resume, and derives the keys.
@@ -135,6 +137,7 @@ func (c *connection) leave(now time.Time) {
 // recordPacket notes an authentic SRTP packet.
 func (c *connection) recordPacket(now time.Time, path udpio.Path) {
 	c.inputTime = now
+	c.emptyRestartCount = 0
 	if c.awaitsPacket && path.Link == c.subject.Path.Link {
 		c.awaitsPacket = false
 		c.engine.events.emit(now, EventFirstPacket, c.subject)

@@ -18,6 +18,8 @@ type target struct {
 	id      control.RelayID
 }
 
+func (t target) hasSameAddress(other target) bool { return t.address == other.address }
+
 // directory knows the relays that a viewer can try: the entries of Config.Regions, and the alternates.
 type directory struct {
 	config *Config
@@ -26,6 +28,8 @@ type directory struct {
 	region int
 	// alternates are the relays that the session's relays have named, best first.
 	alternates []control.Relay
+	// failedFamilies have had a send error on the present link, and no answer since.
+	failedFamilies familySet
 }
 
 func (d *directory) setRegion(region int) {
@@ -46,7 +50,7 @@ func (d *directory) learnAlternates(relays []control.Relay) {
 }
 
 func appendTarget(targets []target, added target) []target {
-	if slices.ContainsFunc(targets, func(t target) bool { return t.address == added.address }) {
+	if slices.ContainsFunc(targets, added.hasSameAddress) {
 		return targets
 	}
 	return append(targets, added)
@@ -66,17 +70,26 @@ func appendRelays(targets []target, relays []control.Relay, region int, reachabl
 	return targets
 }
 
-// appendEntries appends the entry addresses of region.
+// appendEntries appends the entry addresses of region for a join, and puts the failed families last.
 func (d *directory) appendEntries(targets []target, region int) []target {
-	entries := d.config.Regions[region]
 	start := 0
 	if !d.config.KeepEntryOrder {
 		start = int(uint16(d.random.Uint64()))
 	}
-	for index := range entries {
-		targets = appendTarget(targets, target{address: entries[(start+index)%len(entries)], region: region})
+	return d.appendEntriesFrom(targets, region, start)
+}
+
+func (d *directory) appendEntriesFrom(targets []target, region, start int) []target {
+	for _, address := range interleaveFamilies(d.config.Regions[region], start) {
+		targets = appendTarget(targets, target{address: address, region: region})
 	}
-	return targets
+	return d.demoteFailedFamilies(targets)
+}
+
+// listRegion returns the known addresses of the session's region, best first. relay is the session's latest.
+func (d *directory) listRegion(relay target) []target {
+	targets := appendRelays(make([]target, 0, 16), d.alternates, d.region, relay.address)
+	return appendTarget(d.appendEntriesFrom(targets, d.region, 0), relay)
 }
 
 // pickOtherRegion returns entry number index of the regions other than excluded, taking one from each
@@ -91,6 +104,9 @@ func (d *directory) pickOtherRegion(excluded, index int) (target, bool) {
 		region++
 	}
 	entries := d.config.Regions[region]
+	if usable := slices.DeleteFunc(slices.Clone(entries), d.failedFamilies.contains); len(usable) > 0 {
+		entries = interleaveFamilies(usable, 0)
+	}
 	if len(entries) == 0 {
 		return target{}, false
 	}

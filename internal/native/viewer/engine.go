@@ -40,6 +40,7 @@ type Engine struct {
 	session      session
 	resumer      resumer
 	proofs       addressProofs
+	stalls       stallDetector
 
 	// current is the only connection whose SRTP keys are in use, or nil.
 	current *connection
@@ -63,6 +64,7 @@ func New(now time.Time, config Config) *Engine {
 	e.directory = directory{config: &e.config, random: &e.random}
 	e.transactions = transactionTable{events: &e.events, network: &e.network, playout: e.playout, startTime: now}
 	e.resumer = resumer{engine: e}
+	e.stalls = stallDetector{engine: e, frameTime: now}
 	if e.err == nil {
 		e.startJoin(now, nil)
 	}
@@ -141,6 +143,7 @@ func (e *Engine) handleControl(now time.Time, path udpio.Path, datagram []byte) 
 		return false
 	}
 	e.network.activityTime = now
+	e.directory.failedFamilies &^= familyOf(t.subject.Path.Remote)
 	if t.measuresRTT() && t.region == e.directory.region && e.network.carriesPath(path) {
 		e.network.recordRTT(e.transactions.measureRTT(now, response.Transaction))
 	}
@@ -178,6 +181,9 @@ func (e *Engine) Poll(now time.Time, output udpio.Output) time.Time {
 	if e.current != nil {
 		deadline = transport.PickEarlier(deadline, e.current.poll(now))
 	}
+	if e.config.Node == nil {
+		deadline = transport.PickEarlier(deadline, e.stalls.poll(now))
+	}
 	if e.recovery != nil {
 		deadline = transport.PickEarlier(deadline, e.recovery.poll(now))
 	}
@@ -209,17 +215,27 @@ func (e *Engine) NotifyNetworkChange(now time.Time, link uint32) {
 		return
 	}
 	e.network.link = link
+	e.directory.failedFamilies = 0
 	e.changePath(now, false, CauseNetworkChange)
 	if e.join != nil {
 		e.startJoin(now, nil)
 	}
 }
 
-// SetRegions replaces Config.Regions with a list of the same length, after a DNS lookup.
+// SetRegions replaces Config.Regions after a DNS lookup or with a new bootstrap document. Each region
+// must keep its index.
 func (e *Engine) SetRegions(regions [][]netip.AddrPort) {
 	e.config.Regions = regions
 	if e.join != nil {
 		e.join.addEntries()
+	}
+}
+
+// SetTrust replaces Config.Trust. A join that has failed for lack of it tries again at once.
+func (e *Engine) SetTrust(now time.Time, trust *Trust) {
+	e.config.Trust = trust
+	if j := e.join; j != nil && j.untrustedCount > 0 && j.pending == nil {
+		j.attemptTime = now
 	}
 }
 

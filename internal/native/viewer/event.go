@@ -39,6 +39,12 @@ const (
 	EventInterrupted EventKind = "interrupted"
 	// EventTokenExpired means that the Engine waits for SetToken.
 	EventTokenExpired EventKind = "token_expired"
+	// EventUntrusted means that a join has got a certificate that Config.Trust does not accept.
+	EventUntrusted EventKind = "untrusted"
+	// EventStalled means that no frame has arrived for 1.5 to 2 s, whatever the reason. EventStallEnded follows
+	// with the next frame. Neither belongs to an attempt.
+	EventStalled    EventKind = "stalled"
+	EventStallEnded EventKind = "stall_ended"
 )
 
 // Cause is the reason for a recovery.
@@ -52,6 +58,8 @@ const (
 	CausePathChange Cause = "path_change"
 	CauseDrain      Cause = "drain"
 	CauseClosed     Cause = "closed"
+	// CauseStall means that the relay sends only keepalives.
+	CauseStall Cause = "stall"
 )
 
 // Event reports a step of the protocol.

@@ -51,6 +51,8 @@ type join struct {
 	// useTCP is set while only TCP has answered. hasUDPAnswer postpones TCP until hedging has slowed: silence
 	// then means a busy relay, to which a connection costs far more than a datagram.
 	useTCP, hasUDPAnswer bool
+	// untrustedTime is the first of the untrustedCount failed certificates.
+	untrustedTime time.Time
 	// otherRegionTime is when a server flight from another region becomes acceptable.
 	otherRegionTime time.Time
 	// pending has its keys and waits for admission, or is nil.

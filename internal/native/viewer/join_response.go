@@ -13,8 +13,8 @@ import (
 const (
 	// maxImmediateRetries is how many refusals in a row are followed to an alternate without waiting.
 	maxImmediateRetries = 2
-	// maxUntrustedCount failed certificates stop a viewer that has never been admitted. One is not enough,
-	// because a stale entry address may belong to another deployment.
+	// maxUntrustedCount failed certificates stop a viewer. One is not enough, because
+	// a stale entry address may belong to another deployment.
 	maxUntrustedCount = 8
 )
 
@@ -95,8 +95,14 @@ func (j *join) handleFlight(now time.Time, t *transaction, response *control.Res
 func (j *join) handleUntrusted(now time.Time, t *transaction, err error) {
 	e := j.engine
 	e.transactions.remove(now, func(other *transaction) bool { return other == t })
+	if j.untrustedCount == 0 {
+		j.untrustedTime = now
+	}
 	j.untrustedCount++
-	if j.untrustedCount >= maxUntrustedCount && e.statistics.JoinCount == 0 {
+	e.events.emit(now, EventUntrusted, t.subject)
+	// A draining relay may still serve the viewer.
+	isPlaying := e.current != nil && e.stalls.stall == nil
+	if j.untrustedCount >= maxUntrustedCount && now.Sub(j.untrustedTime) >= e.config.TrustRefreshTimeout && !isPlaying {
 		e.stop(err)
 	}
 }

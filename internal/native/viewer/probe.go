@@ -31,26 +31,24 @@ func (e *Engine) handleProbeResponse(now time.Time, t *transaction, response *co
 		return
 	}
 	e.transactions.recordAnswer(now, t, response)
+	relay := target{address: t.subject.Path.Remote, region: t.region, id: response.Relay}
 	switch {
 	case e.network.useTCP && !t.subject.Path.TCP:
 		e.changePath(now, false, CausePathChange)
 	case e.recovery == nil:
+		e.stalls.recordProbeAnswer(relay, response)
 	case t.subject.Path.TCP && !e.network.useTCP:
 		e.recovery.recordTCPAnswer(now, t)
 	default:
-		e.recovery.recordProbeAnswer(now, t, response)
+		e.recovery.recordProbeAnswer(now, relay, response)
 	}
 }
 
 // listProbeTargets returns the relays of the session's region that may take the session, best first.
 func (r *recovery) listProbeTargets(now time.Time) []target {
-	d := &r.engine.directory
-	targets := appendRelays(make([]target, 0, 16), d.alternates, d.region, r.relay.address)
-	for _, address := range d.config.Regions[d.region] {
-		targets = appendTarget(targets, target{address: address, region: d.region})
-	}
-	return slices.DeleteFunc(appendTarget(targets, r.relay), func(t target) bool {
-		return r.refusals.isRefused(now, t.address) || (r.relayState != relayClosed && t.address == r.relay.address)
+	mayReturn := r.relayState == relayClosed || r.relayState == relayStalled
+	return slices.DeleteFunc(r.engine.directory.listRegion(r.relay), func(t target) bool {
+		return r.refusals.isRefused(now, t.address) || (!mayReturn && t.hasSameAddress(r.relay))
 	})
 }
 
@@ -105,8 +103,7 @@ func (r *recovery) recordTCPAnswer(now time.Time, t *transaction) {
 }
 
 // recordProbeAnswer handles an answer on the present transport.
-func (r *recovery) recordProbeAnswer(now time.Time, t *transaction, response *control.Response) {
-	relay := target{address: t.subject.Path.Remote, region: t.region, id: response.Relay}
+func (r *recovery) recordProbeAnswer(now time.Time, relay target, response *control.Response) {
 	isInRegion := relay.region == r.engine.directory.region
 	switch {
 	case response.Status != control.StatusOK:

@@ -35,6 +35,8 @@ const (
 	relayServing relayState = iota
 	// relayDraining still sends media, but has asked the viewer to move.
 	relayDraining
+	// relayStalled answers, but its connection brings no media.
+	relayStalled
 	// relayClosed no longer has the connection.
 	relayClosed
 )
@@ -92,6 +94,14 @@ func (e *Engine) endRecovery(now time.Time) {
 	e.recovery = nil
 	e.transactions.removeKind(now, control.KindProbe)
 	e.endJoin(now)
+}
+
+// endIfRecovered ends the recovery if the interrupted connection works and may stay.
+func (r *recovery) endIfRecovered(now time.Time) {
+	if r.path == pathConfirmed && r.relayState == relayServing {
+		r.engine.endRecovery(now)
+		r.engine.resumer.limitLifetimes(now)
+	}
 }
 
 // changePath abandons what was sent on the previous link or transport, and starts again on the new one.

@@ -8,6 +8,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/crypto/dtls13"
 	"github.com/liverelay/liverelay/internal/crypto/srtp"
+	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/native/sender"
 	"github.com/liverelay/liverelay/internal/transport"
@@ -28,6 +29,9 @@ type modelRelay struct {
 	id         control.RelayID
 	address    netip.AddrPort
 	region     int
+	// stream gets no frames while isCutOff is set.
+	stream   *media.Stream
+	isCutOff bool
 
 	isUnreachable, isFull, demandsChallenge bool
 	redirectTarget                          *modelRelay
@@ -78,6 +82,17 @@ func computeChallenge(source udpio.Path) control.Challenge {
 
 func (r *modelRelay) describeRelay() control.Relay {
 	return control.Relay{ID: r.id, Addresses: []netip.AddrPort{r.address}}
+}
+
+func (r *modelRelay) describeActivity(now time.Time) control.ShowActivity {
+	switch latest := r.stream.GetLatest(media.FirstVideoTrack); {
+	case r.simulation.omitsActivity:
+		return control.ShowUnknown
+	case now.Sub(latest.ArrivalTime) < control.ShowIdleTimeout:
+		return control.ShowActive
+	default:
+		return control.ShowIdle
+	}
 }
 
 func (r *modelRelay) AppendDatagram(source udpio.Path, size int) []byte {
@@ -172,7 +187,7 @@ func (r *modelRelay) handleAttempt(now time.Time, source udpio.Path, request *co
 	case r.isFull:
 		return &key, &control.Response{Status: control.StatusRetryAfter}
 	case request.Kind == control.KindProbe:
-		return &key, &control.Response{}
+		return &key, &control.Response{Activity: r.describeActivity(now)}
 	case isJoin && r.redirectTarget != nil && request.RedirectCount == 0:
 		return &key, &control.Response{Status: control.StatusRedirect, Alternates: []control.Relay{r.redirectTarget.describeRelay()}}
 	case isJoin && r.demandsChallenge && request.Challenge != computeChallenge(source):
@@ -218,7 +233,7 @@ func (r *modelRelay) acceptHandshake(request *control.Request, psk []byte) *mode
 
 func (r *modelRelay) startSender(now time.Time, c *modelConnection, rtt time.Duration, continuation []byte) {
 	c.sender = sender.NewSender(now, sender.Config{
-		Stream: r.simulation.stream, SSRC: uint32(c.id), AllTracks: r.simulation.config.Node != nil, RTT: rtt, Continuation: continuation,
+		Stream: r.stream, SSRC: uint32(c.id), AllTracks: r.simulation.config.Node != nil, RTT: rtt, Continuation: continuation,
 	})
 }
 

@@ -1,14 +1,22 @@
 package viewer
 
 import (
+	"errors"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
-// counterLifetime is how long the rounds of a restart share a counter, beyond 2 round trips. A relay
-// accepts a counter from only one address, and the address can change unannounced.
-const counterLifetime = 300 * time.Millisecond
+const (
+	// counterLifetime is how long the rounds of a restart share a counter, beyond 2 round trips. A relay
+	// accepts a counter from only one address, and the address can change unannounced.
+	counterLifetime = 300 * time.Millisecond
+	// A relay follows each restart with SRTP. After maxEmptyRestarts without an authentic packet, only new keys
+	// help: a viewer who has missed 2^15 packets estimates the wrong rollover counter (RFC 3711, section 3.3.1).
+	maxEmptyRestarts = 2
+)
+
+var errUndecryptable = errors.New("the parent answers restarts, but none of its packets decrypts")
 
 // sendRestart sends one round of the current connection's restart.
 func (r *recovery) sendRestart(now time.Time) {
@@ -54,10 +62,14 @@ func (r *recovery) handleRestartResponse(now time.Time, t *transaction, response
 	c.awaitsPacket = true
 	r.path = pathConfirmed
 	r.restart = nil
-	if r.relayState == relayServing {
-		e.endRecovery(now)
-		e.resumer.limitLifetimes(now)
+	if c.emptyRestartCount >= maxEmptyRestarts && r.relayState == relayServing {
+		r.requireMove(now, relayStalled)
+		if e.config.Node != nil {
+			e.stop(errUndecryptable) // A child relay has no tickets. Its owner joins again.
+		}
 	}
+	c.emptyRestartCount++
+	r.endIfRecovered(now)
 	e.statistics.RestartCount++
 	e.playout.ChangePath(now, e.network.rtt())
 	c.startCheck(now, true)

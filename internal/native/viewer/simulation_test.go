@@ -62,12 +62,12 @@ type simulation struct {
 	dropDatagram func(queuedDatagram) bool
 	isSuspended  bool
 
-	stream    *media.Stream
 	frameTime time.Time
 	position  media.Position
 
 	isStoreDown    bool
 	isGossipStale  bool // Relays name full relays as alternates.
+	omitsActivity  bool // Relays answer probes with ShowUnknown.
 	redeemedEpochs map[control.SessionID]control.Epoch
 	tokenStatuses  map[string]control.Status
 
@@ -88,7 +88,7 @@ func newSimulation(t testing.TB, parameters link.Parameters, seed uint64) *simul
 	now := time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
 	s := &simulation{
 		t: t, now: now, pipe: link.NewPipe[route](now, parameters, seed), ports: map[uint32]uint16{0: 1},
-		stream: media.NewStream(), frameTime: now.Add(-3*time.Second - time.Duration(seed*617%2000)*time.Millisecond),
+		frameTime:      now.Add(-3*time.Second - time.Duration(seed*617%2000)*time.Millisecond),
 		redeemedEpochs: map[control.SessionID]control.Epoch{}, tokenStatuses: map[string]control.Status{},
 	}
 	deployment := authtest.New(t)
@@ -108,7 +108,7 @@ func newSimulation(t testing.TB, parameters link.Parameters, seed uint64) *simul
 	}
 	for index := range homeRelayCount + 1 {
 		relay := &modelRelay{
-			simulation: s, id: control.RelayID(index + 1), region: index / homeRelayCount,
+			simulation: s, id: control.RelayID(index + 1), region: index / homeRelayCount, stream: media.NewStream(),
 			address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(index)}), 443),
 		}
 		relay.keyring = deployment.GetKeyring(fmt.Sprint("region-", relay.region))
@@ -185,6 +185,9 @@ func (s *simulation) findRelay(address netip.AddrPort) *modelRelay {
 func (s *simulation) getCurrentRelay() *modelRelay { return s.findRelay(s.connected.Path.Remote) }
 
 func (s *simulation) AppendDatagram(path udpio.Path, size int) []byte {
+	if path.Remote.Addr().Is6() {
+		return make([]byte, size) // The link has no IPv6.
+	}
 	source := udpio.Path{Remote: netip.AddrPortFrom(netip.Addr{}, s.ports[path.Link]), Link: path.Link, TCP: path.TCP}
 	datagram := queuedDatagram{route: route{s.findRelay(path.Remote), source}, direction: link.Uplink, data: make([]byte, size)}
 	s.outbox = append(s.outbox, datagram)
@@ -231,7 +234,11 @@ func (s *simulation) publishFrames() {
 		if !frame.Keyframe {
 			frame.Data = frameData[:deltaFrameSize]
 		}
-		s.stream.Append(frame)
+		for _, relay := range s.relays {
+			if !relay.isCutOff {
+				relay.stream.Append(frame)
+			}
+		}
 		s.position++
 	}
 }

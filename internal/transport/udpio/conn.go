@@ -33,6 +33,9 @@ type Options struct {
 	// WakeInterval, if set, is the least time between two wake-ups of ReadBatch on Linux, and so the most
 	// delay that it adds.
 	WakeInterval time.Duration
+	// OnSendError, if set, gets the path of each UDP send that fails for another reason than a full buffer, such
+	// as a missing route. It runs inside Flush or AppendDatagram.
+	OnSendError func(Path)
 }
 
 // Datagram is a received datagram.
@@ -101,6 +104,7 @@ func openConn(options Options, config net.ListenConfig, isServer bool) (*Conn, e
 		return nil, errors.Join(err, udp.Close())
 	}
 	conn.sendQueue = newSendQueue(conn.socket, &conn.Counters, options.BatchSize, supportsGSO && !options.DisableGSO)
+	conn.onSendError = options.OnSendError
 	return conn, nil
 }
 

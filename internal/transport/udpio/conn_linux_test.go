@@ -129,3 +129,21 @@ func TestClientReplacesSilentTCPConnection(t *testing.T) {
 		}
 	}
 }
+
+func TestSendErrorReportsItsPath(t *testing.T) {
+	var failed []Path
+	conn, err := Listen(Options{
+		Address: netip.MustParseAddrPort("127.0.0.1:0"), OnSendError: func(path Path) { failed = append(failed, path) },
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	otherFamily := Path{Remote: netip.AddrPortFrom(netip.IPv6Loopback(), conn.GetLocalAddress().Port())}
+	WriteDatagram(conn, Path{Remote: conn.GetLocalAddress()}, []byte("sent"))
+	WriteDatagram(conn, otherFamily, []byte("refused"))
+	conn.Flush()
+	if len(failed) != 1 || failed[0] != otherFamily {
+		t.Fatalf("failed paths = %v, expected only %v", failed, otherFamily)
+	}
+}

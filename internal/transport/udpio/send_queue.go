@@ -40,6 +40,8 @@ type sendQueue struct {
 	counters *Counters
 	useGSO   bool
 	buffer   []byte
+	// onSendError may be nil.
+	onSendError func(Path)
 
 	udpMessages, tcpMessages []message
 	// retries are the STUN and DTLS messages that found the socket buffer full. Media is dropped instead,
@@ -139,6 +141,9 @@ func (q *sendQueue) handleSendError(failed message, err error) {
 		}
 	default:
 		q.counters.SendDrops.Add(uint64(failed.segmentCount))
+		if q.onSendError != nil && !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.ENOBUFS) {
+			q.onSendError(failed.path)
+		}
 	}
 }
 

@@ -1,0 +1,77 @@
+package viewer
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+)
+
+// familySet is a set of address families.
+type familySet uint8
+
+const (
+	familyIPv4 familySet = 1 << iota
+	familyIPv6
+)
+
+func familyOf(address netip.AddrPort) familySet {
+	if address.Addr().Is4() {
+		return familyIPv4
+	}
+	return familyIPv6
+}
+
+func (s familySet) contains(address netip.AddrPort) bool { return s&familyOf(address) != 0 }
+
+// interleaveFamilies returns addresses from index start on, in rotation, and alternating between IPv4 and IPv6
+// while both remain (RFC 8305, section 4). A family that drops packets silently then costs one attempt.
+func interleaveFamilies(addresses []netip.AddrPort, start int) []netip.AddrPort {
+	var first, second []netip.AddrPort
+	for index := range addresses {
+		address := addresses[(start+index)%len(addresses)]
+		if index == 0 || familyOf(address) == familyOf(first[0]) {
+			first = append(first, address)
+		} else {
+			second = append(second, address)
+		}
+	}
+	for index, address := range second {
+		first = slices.Insert(first, min(2*index+1, len(first)), address)
+	}
+	return first
+}
+
+// demoteFailedFamilies moves the targets of failed families to the end. They stay in the list, because a send
+// error can be transient.
+func (d *directory) demoteFailedFamilies(targets []target) []target {
+	isFailed := func(t target) bool { return d.failedFamilies.contains(t.address) }
+	var failed []target
+	for _, t := range targets {
+		if isFailed(t) {
+			failed = append(failed, t)
+		}
+	}
+	return append(slices.DeleteFunc(targets, isFailed), failed...)
+}
+
+// HandleSendError reports that the system has refused a UDP datagram for path. The Engine continues with the
+// other address family at once, and prefers it until path's family answers.
+func (e *Engine) HandleSendError(now time.Time, path udpio.Path) {
+	if path.Link != e.network.link || e.directory.failedFamilies.contains(path.Remote) {
+		return
+	}
+	e.directory.failedFamilies |= familyOf(path.Remote)
+	if j := e.join; j != nil {
+		j.addEntries()
+		j.targetIndex = 0
+		if j.silentCount > 0 {
+			j.attemptTime = now
+		}
+	}
+	if r := e.recovery; r != nil {
+		r.probeIndex = 0
+		r.roundTime = now
+	}
+}

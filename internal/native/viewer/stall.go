@@ -1,0 +1,158 @@
+package viewer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport"
+)
+
+const (
+	// stallTimeout exceeds control.ShowIdleTimeout by the difference between two relays' delays, so that all
+	// relays call a silent host's show idle by then. Each viewer adds up to maxStallJitter.
+	stallTimeout   = control.ShowIdleTimeout + 500*time.Millisecond
+	maxStallJitter = 500 * time.Millisecond
+	// Rounds of stallProbeCount probes follow at doubling intervals, up to checkInterval.
+	stallProbeCount = 2
+	// stallDecisionDelay, after a round trip, lets another region answer and a returning host's media arrive.
+	stallDecisionDelay = 300 * time.Millisecond
+	// A trial move goes to a relay that does not know whether the show is active. A stall has at most
+	// maxTrialMoves, none in its first round, and they are trialMoveInterval apart.
+	maxTrialMoves     = 2
+	trialMoveInterval = 20 * time.Second
+)
+
+// stallDetector reports that no frames arrive, and leaves a relay that sends only keepalives although the show
+// is active. The viewer cannot tell such a relay from a silent host, so it asks other relays first.
+// journal/sdk-stalls.md gives the reasons.
+type stallDetector struct {
+	engine *Engine
+	// frameTime is the arrival of the latest frame, or the Engine's start.
+	frameTime     time.Time
+	trialMoveTime time.Time
+	// stall is nil while frames arrive.
+	stall *stall
+}
+
+// stall lasts from stallTimeout without a frame until the next frame.
+type stall struct {
+	// decisionTime is zero unless a round waits for its answers.
+	roundTime, decisionTime time.Time
+	roundInterval           time.Duration
+	roundCount              int
+	trialMoveCount          int
+	// wasInterrupted gives a connection that has just recovered one more interval to bring media.
+	wasInterrupted bool
+	// isIdleElsewhere is set once another relay has the show, and no media either.
+	isIdleElsewhere bool
+	// active has media, and untested does not carry the show. Each has room, or is nil.
+	active, untested *target
+}
+
+func (d *stallDetector) poll(now time.Time) time.Time {
+	e := d.engine
+	if frameTime := e.playout.FrameTime(); frameTime.After(d.frameTime) {
+		d.frameTime = frameTime
+		d.endStall(now)
+	}
+	if d.stall == nil {
+		deadline := d.frameTime.Add(stallTimeout + time.Duration(e.config.Seed%uint64(maxStallJitter)))
+		if now.Before(deadline) {
+			return deadline
+		}
+		d.stall = &stall{roundTime: now, roundInterval: stallTimeout}
+		e.events.emit(now, EventStalled, Event{})
+	}
+	if isDue(now, d.stall.decisionTime) {
+		d.decideMove(now)
+	}
+	if isDue(now, d.stall.roundTime) {
+		d.startRound(now)
+	}
+	return transport.PickEarlier(d.stall.roundTime, d.stall.decisionTime)
+}
+
+func (d *stallDetector) endStall(now time.Time) {
+	e := d.engine
+	if r := e.recovery; r != nil && r.relayState == relayStalled {
+		r.relayState = relayServing
+		r.endIfRecovered(now)
+	}
+	if d.stall != nil {
+		d.stall = nil
+		e.events.emit(now, EventStallEnded, Event{})
+	}
+}
+
+// getsOnlyKeepalives reports whether the connection works, and yet brings no part of any frame.
+func (d *stallDetector) getsOnlyKeepalives(now time.Time) bool {
+	e := d.engine
+	return e.current != nil && e.recovery == nil && now.Sub(e.playout.ChunkTime()) >= stallTimeout
+}
+
+func (d *stallDetector) startRound(now time.Time) {
+	e, s := d.engine, d.stall
+	wasInterrupted := s.wasInterrupted
+	s.wasInterrupted = !d.getsOnlyKeepalives(now)
+	if wasInterrupted || s.wasInterrupted {
+		s.roundTime = now.Add(stallTimeout)
+		return
+	}
+	relay := e.current.target()
+	targets := slices.DeleteFunc(e.directory.listRegion(relay), relay.hasSameAddress)
+	for index := range min(stallProbeCount, len(targets)) {
+		e.startProbe(now, targets[(s.roundCount*stallProbeCount+index)%len(targets)], e.network.useTCP)
+	}
+	if s.roundCount > 0 {
+		if entry, ok := e.directory.pickOtherRegion(relay.region, s.roundCount-1); ok {
+			e.startProbe(now, entry, e.network.useTCP)
+		}
+	}
+	s.active, s.untested = nil, nil
+	s.roundCount++
+	s.roundInterval = min(2*s.roundInterval, checkInterval)
+	s.roundTime = now.Add(addJitter(&e.random, s.roundInterval))
+	s.decisionTime = now.Add(e.network.rtt() + stallDecisionDelay)
+}
+
+func (d *stallDetector) recordProbeAnswer(relay target, response *control.Response) {
+	s := d.stall
+	isInRegion := relay.region == d.engine.directory.region
+	switch {
+	case s == nil || response.Status != control.StatusOK:
+	case response.Activity == control.ShowIdle:
+		s.isIdleElsewhere = true
+	case response.Activity == control.ShowActive && (isInRegion || s.active == nil):
+		s.active = &relay
+	case isInRegion:
+		s.untested = &relay
+	}
+}
+
+func (d *stallDetector) decideMove(now time.Time) {
+	s := d.stall
+	s.decisionTime = time.Time{}
+	allowsTrial := !s.isIdleElsewhere && s.roundCount > 1 && s.trialMoveCount < maxTrialMoves &&
+		now.Sub(d.trialMoveTime) >= trialMoveInterval
+	switch {
+	case !d.getsOnlyKeepalives(now):
+	case s.active != nil:
+		d.startMove(now, *s.active)
+	case s.untested != nil && allowsTrial:
+		s.trialMoveCount++
+		d.trialMoveTime = now
+		d.startMove(now, *s.untested)
+	}
+}
+
+func (d *stallDetector) startMove(now time.Time, relay target) {
+	e := d.engine
+	r := e.beginRecovery(now, CauseStall)
+	r.requireMove(now, relayStalled)
+	if relay.region == e.directory.region {
+		r.recordCandidate(now, relay)
+	} else {
+		e.startJoin(now, &relay)
+	}
+}
