@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -25,18 +26,21 @@ const (
 	silentReasonTimeout = 250 * time.Millisecond
 )
 
-// Publish publishes until ctx ends, and then deletes the session and returns nil. Once it has published,
+// Publish publishes until ctx ends, and then deletes the session. Once the server has accepted an offer,
 // it reconnects after every failure except a refusal that a retry cannot fix, such as an expired token,
 // and its replacement by a later host. Before that, it retries only when the server says that it is unavailable.
+// When ctx ends it returns nil, unless every handshake so far has failed.
 func Publish(ctx context.Context, options Options) error {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	var deletions sync.WaitGroup
 	defer deletions.Wait()
 	var retryDelay time.Duration
-	for hasPublished := false; ; {
+	var handshakeErr error
+	for hasSignaled, hasPublished := false, false; ; {
 		startTime := time.Now()
 		client, err := runConnection(ctx, options)
 		if client != nil {
+			hasSignaled = true
 			hasPublished = hasPublished || len(client.layers.layers) > 0
 			deletion := make(chan error, 1)
 			deletions.Go(func() { deletion <- deleteSession(ctx, client, options.Logger) })
@@ -44,14 +48,19 @@ func Publish(ctx context.Context, options Options) error {
 				err = reason
 			}
 		}
+		if hasPublished {
+			handshakeErr = nil
+		} else if client != nil && ctx.Err() == nil {
+			handshakeErr = fmt.Errorf("no handshake with an origin succeeded: %w", err)
+		}
 		if ctx.Err() != nil {
-			return nil
+			return handshakeErr
 		}
 		retryDelay = min(max(2*retryDelay, minRetryDelay), maxRetryDelay)
 		if client != nil && time.Since(startTime) >= stableDuration {
 			retryDelay = 0
 		}
-		isRetryable := hasPublished
+		isRetryable := hasSignaled
 		if refusal, ok := errors.AsType[*signaling.StatusError](err); ok {
 			isRetryable = refusal.Status >= http.StatusInternalServerError || refusal.Status == http.StatusTooManyRequests
 			retryDelay = max(retryDelay, refusal.RetryAfter)
@@ -62,7 +71,7 @@ func Publish(ctx context.Context, options Options) error {
 		options.Logger.Warn("publisher reconnects", "error", err, "delay", retryDelay)
 		select {
 		case <-ctx.Done():
-			return nil
+			return handshakeErr
 		case <-time.After(retryDelay):
 		}
 	}
