@@ -21,6 +21,8 @@ type AccessUnit struct {
 	HasPicture bool
 	IsIDR      bool
 	HasBSlice  bool
+	// HasRecoveryPoint is true if an SEI message marks the start of an intra refresh or of an open GOP.
+	HasRecoveryPoint bool
 	// HasSPS is true if the input has an SPS.
 	HasSPS bool
 	// LacksParameterSets is true if a slice refers to a PPS or SPS that was never seen.
@@ -81,6 +83,7 @@ func (i *Inspector) InspectAccessUnit(annexB []byte) AccessUnit {
 		if !GetNALType(unit).IsSlice() {
 			i.AddParameterSet(unit)
 			result.HasSPS = result.HasSPS || GetNALType(unit) == NALSPS
+			result.HasRecoveryPoint = result.HasRecoveryPoint || GetNALType(unit) == NALSEI && hasRecoveryPoint(unit[1:])
 		} else if header, ok := parseSliceHeader(unit[1:]); ok {
 			result.HasPicture = true
 			result.IsIDR = result.IsIDR || GetNALType(unit) == NALIDR

@@ -15,6 +15,8 @@ const reportInterval = time.Second
 type statistics struct {
 	viewer rtpmedia.SenderStatistics
 	host   rtpmedia.ReceiverStatistics
+	// refusalCount is 1 once a host's video is unusable.
+	refusalCount uint64
 }
 
 var counterDefinitions = [...]struct {
@@ -37,6 +39,14 @@ var counterDefinitions = [...]struct {
 		func(s statistics) uint64 { return s.host.MalformedPacketCount + s.host.UnknownPacketCount }},
 	{"liverelay_whip_dropped_frames_total", "Video frames of hosts that were incomplete, too large or not decodable.",
 		func(s statistics) uint64 { return s.host.DroppedFrameCount }},
+	{"liverelay_whip_repaired_packets_total", "Packets of hosts that a retransmission repaired.",
+		func(s statistics) uint64 { return s.host.RepairedPacketCount }},
+	{"liverelay_whip_long_gops_total", "GOPs of hosts that grew too long for new viewers to start in.",
+		func(s statistics) uint64 { return s.host.LongGOPCount }},
+	{"liverelay_whip_oversized_audio_packets_total", "Opus packets of hosts that are too large for WHEP viewers.",
+		func(s statistics) uint64 { return s.host.OversizedAudioCount }},
+	{"liverelay_whip_refused_streams_total", "Hosts that were disconnected for an encoder setting.",
+		func(s statistics) uint64 { return s.refusalCount }},
 }
 
 func registerCounters(registerer prometheus.Registerer) (counters [len(counterDefinitions)]prometheus.Counter) {
@@ -52,6 +62,10 @@ func (s *session) reportStatistics(now time.Time) {
 	var current statistics
 	if s.Kind == shard.KindWHIP {
 		current.host = s.receiver.GetStatistics()
+		s.logHostWarnings(now, current.host)
+		if s.receiver.Err() != nil {
+			current.refusalCount = 1
+		}
 	} else {
 		current.viewer = s.sender.GetStatistics()
 	}

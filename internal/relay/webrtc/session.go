@@ -34,9 +34,10 @@ type session struct {
 	transport     *peer.Peer
 	hasConnected  bool
 
-	sender   *rtpmedia.Sender   // Only for WHEP.
-	receiver *rtpmedia.Receiver // Only for WHIP.
-	host     *ingest.Host       // Only for WHIP.
+	sender       *rtpmedia.Sender   // Only for WHEP.
+	receiver     *rtpmedia.Receiver // Only for WHIP.
+	host         *ingest.Host       // Only for WHIP.
+	hostWarnings *hostWarningState  // Only for WHIP.
 
 	nextReportTime time.Time
 	reportedTotals [len(counterDefinitions)]uint64
@@ -62,6 +63,7 @@ func (s *Server) openSession(
 		Pool:                  s.pool,
 		ChecksConsent:         !isHost,
 		AvoidDuplicateFlights: isHost,
+		RemoteIsFFmpeg:        request.IsFFmpeg,
 		KeepDTLS:              isHost,
 		KeepaliveInterval:     keepaliveInterval,
 
@@ -88,6 +90,7 @@ func (s *session) startReceiving(now time.Time, request *signaling.CreateSession
 		PostTask:  s.Shard().PostTask,
 	})
 	s.receiver = rtpmedia.NewReceiver(now, request.Parameters, s.host)
+	s.hostWarnings = &hostWarningState{}
 	s.Open(nil)
 	return s.receiver
 }

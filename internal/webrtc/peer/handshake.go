@@ -59,8 +59,9 @@ type handshake struct {
 	heldPackets           []heldPacket
 
 	// connMutex serializes each call into conn together with the events that it produces.
-	connMutex sync.Mutex
-	conn      *dtls.DetachedConn
+	connMutex       sync.Mutex
+	conn            *dtls.DetachedConn
+	hasExportedKeys bool
 
 	resultMutex sync.Mutex
 	result      handshakeResult
@@ -144,10 +145,14 @@ func (h *handshake) driveConn(step func() error) error {
 		if err == nil {
 			err = event.Err
 		}
-		if err == nil && event.Kind == dtls.DetachedHandshakeDone {
+		if err == nil && event.Kind == dtls.DetachedHandshakeDone && !h.hasExportedKeys {
 			result.keys, err = h.exportKeys()
 		}
 	}
+	if err == nil && h.config.RemoteIsFFmpeg && h.config.DTLSClient && !h.hasExportedKeys {
+		result.keys, _ = h.exportKeys() // This fails until the client has verified the server and sent Finished.
+	}
+	h.hasExportedKeys = h.hasExportedKeys || result.keys != nil
 	h.connMutex.Unlock()
 	if result.datagrams != nil || result.keys != nil {
 		h.publishResult(result)

@@ -54,6 +54,8 @@ type Config struct {
 	// because a lost flight then costs that second. Turn it on for hosts: after any DTLS record that
 	// follows its handshake, ffmpeg 9 blocks on every frame. See journal/webrtc-handshake.md.
 	AvoidDuplicateFlights bool
+	// RemoteIsFFmpeg applies the workarounds that ffmpeg.go lists.
+	RemoteIsFFmpeg bool
 	// SendsSingleCopies sends each DTLS flight once per timeout, as a browser does.
 	SendsSingleCopies bool
 	// KeepDTLS keeps the DTLS state, so that the remote's close_notify ends the connection at any age.
@@ -91,6 +93,7 @@ type Peer struct {
 
 	// handshake is nil before the first authenticated path and after the release.
 	handshake     *handshake
+	ffmpegFlights ffmpegFlightFilter
 	lastDTLSTime  time.Time
 	remoteHasKeys bool
 	closeNotify   []byte
@@ -108,6 +111,9 @@ func New(now time.Time, config Config) *Peer {
 	}
 	if config.OnPath == nil {
 		config.OnPath = func(udpio.Path, PathState) {}
+	}
+	if config.RemoteIsFFmpeg {
+		config.KeepaliveInterval = 0
 	}
 	return &Peer{config: config, agent: newAgent(now, config), connectDeadline: now.Add(ConnectTimeout)}
 }
@@ -154,6 +160,9 @@ func (p *Peer) demultiplexDatagram(now time.Time, path udpio.Path, datagram []by
 	if datagram[0] >= 20 && datagram[0] < 64 {
 		p.agent.recordDTLS(pair, len(datagram))
 		p.lastDTLSTime = now
+		if p.config.RemoteIsFFmpeg && datagram[0] == contentTypeApplicationData {
+			p.config.KeepaliveInterval = ffmpegBlockedKeepaliveInterval
+		}
 		p.startHandshake()
 		return p.handshake == nil || p.handshake.enqueueDatagram(datagram)
 	}
@@ -260,8 +269,14 @@ func (p *Peer) startHandshake() {
 }
 
 func (p *Peer) pollHandshake(now time.Time, output udpio.Output) time.Time {
+	if p.config.RemoteIsFFmpeg && p.remoteHasKeys {
+		p.releaseHandshake()
+		return time.Time{}
+	}
 	result := p.handshake.takeResult()
-	if !p.config.AvoidDuplicateFlights && !p.config.SendsSingleCopies {
+	if p.config.RemoteIsFFmpeg {
+		result.datagrams = p.ffmpegFlights.filterFlight(now, result.datagrams)
+	} else if !p.config.AvoidDuplicateFlights && !p.config.SendsSingleCopies {
 		result.datagrams = slices.Repeat(result.datagrams, flightCopyCount)
 	}
 	for _, datagram := range result.datagrams {
@@ -315,7 +330,7 @@ func (p *Peer) releaseHandshake() {
 	if p.handshake == nil {
 		return
 	}
-	if p.sender != nil {
+	if p.sender != nil && !p.config.RemoteIsFFmpeg {
 		p.closeNotify = p.handshake.sealCloseNotify()
 	}
 	p.handshake.cancel()

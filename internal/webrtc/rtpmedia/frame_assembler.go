@@ -15,7 +15,7 @@ var ErrBFrames = errors.New("the H.264 stream has B-frames, which WebRTC players
 // frameAssembler builds decodable access units from one video stream's packets in sequence order.
 type frameAssembler struct {
 	// emitFrame receives a frame's first packet, with the whole frame as a payload that it then owns.
-	emitFrame  func(packet mediaPacket, isKeyframe bool)
+	emitFrame  func(packet mediaPacket, unit h264.AccessUnit)
 	statistics *ReceiverStatistics
 	inspector  h264.Inspector
 	// isDecodable is true while every frame since the last keyframe was emitted.
@@ -88,5 +88,5 @@ func (a *frameAssembler) finishFrame() {
 	if a.firstPacket.payload = unit.Data; !unit.IsIDR {
 		a.firstPacket.payload = bytes.Clone(unit.Data)
 	}
-	a.emitFrame(a.firstPacket, unit.IsIDR)
+	a.emitFrame(a.firstPacket, unit)
 }

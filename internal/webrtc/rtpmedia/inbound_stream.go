@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/crypto/srtp"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/h264"
 )
 
 // If a video stream's first packet does not start a keyframe, earlier packets were lost or reordered.
-// The stream then accepts startWindow earlier packets, and within a keyframe requests startNACKCount.
+// The stream then accepts startWindow earlier packets. It requests startNACKCount of them within a
+// keyframe, or if it cannot request another keyframe.
 const (
 	startWindow    = 256
 	startNACKCount = 16
@@ -17,6 +19,9 @@ const (
 
 // maxStallBeforeSkip is the time without a frame after which a new keyframe is worth more than repairs.
 const maxStallBeforeSkip = time.Second
+
+// maxOpusPacketSize fits a WHEP viewer's datagram behind the RTP header and the transport-cc extension.
+const maxOpusPacketSize = maxPacketSize - srtp.RTPHeaderSize - 8
 
 // inboundStream turns the packets of one SSRC into the frames of one track.
 type inboundStream struct {
@@ -37,13 +42,12 @@ type inboundStream struct {
 	keyframeSequence    int64
 	isKeyframeRequested bool
 	lastPLITime         time.Duration
-	// gopDuration is the video since the last keyframe. A pause counts as at most 1 s.
-	gopDuration time.Duration
+	gop                 gopMonitor
 }
 
 func newInboundStream(receiver *Receiver, parameters *TrackParameters, track media.Track) *inboundStream {
 	s := &inboundStream{receiver: receiver, parameters: parameters, track: track, lastMediaTime: distantPast, lastPLITime: distantPast}
-	s.assembler = frameAssembler{emitFrame: s.emitFrame, statistics: &receiver.statistics}
+	s.assembler = frameAssembler{emitFrame: s.emitVideoFrame, statistics: &receiver.statistics}
 	s.clock.track = track
 	for _, unit := range receiver.parameters.ParameterSets {
 		s.assembler.inspector.AddParameterSet(unit)
@@ -67,7 +71,7 @@ func (s *inboundStream) startSequence(sequence int64, packet mediaPacket) {
 		return
 	}
 	s.buffer.firstSequence -= startWindow
-	if nalType == h264.NALIDR || nalType == h264.NALPPS {
+	if nalType == h264.NALIDR || nalType == h264.NALPPS || !s.parameters.PLI {
 		sequence -= startNACKCount
 	}
 	s.buffer.addMissingSlots(packet.arrivalTime, sequence, noDeadline)
@@ -165,23 +169,37 @@ func (s *inboundStream) consumePacket(packet mediaPacket) {
 	case s.track.IsVideo():
 		s.assembler.addPacket(packet)
 	default:
+		if len(packet.payload) > maxOpusPacketSize {
+			s.receiver.statistics.OversizedAudioCount++
+		}
 		packet.payload = bytes.Clone(packet.payload)
 		s.emitFrame(packet, true)
 	}
 }
 
+func (s *inboundStream) emitVideoFrame(packet mediaPacket, unit h264.AccessUnit) {
+	if unit.IsIDR {
+		s.receiver.sink.TakeKeyframeRequest(s.track) // This keyframe answers all earlier requests.
+		s.isKeyframeRequested = false
+		s.gop = gopMonitor{}
+		s.emitFrame(packet, true)
+		return
+	}
+	previousCaptureTime := s.clock.lastCaptureTime
+	s.emitFrame(packet, false)
+	interval := time.Duration(s.clock.lastCaptureTime-previousCaptureTime) * time.Microsecond
+	wasJoinable := s.gop.isJoinable()
+	s.gop.addFrame(interval, len(packet.payload), unit.HasRecoveryPoint)
+	if wasJoinable && !s.gop.isJoinable() {
+		s.receiver.statistics.LongGOPCount++
+	}
+}
+
 func (s *inboundStream) emitFrame(packet mediaPacket, isKeyframe bool) {
 	r, isFirstFrame := s.receiver, !s.clock.isStarted
-	previousCaptureTime := s.clock.lastCaptureTime
 	captureTime := s.clock.addFrame(packet.timestamp, r.startTime.Add(packet.arrivalTime).UnixMicro())
 	if isFirstFrame {
 		s.applySenderReport()
-	}
-	if isKeyframe && s.track.IsVideo() {
-		r.sink.TakeKeyframeRequest(s.track) // This keyframe answers all earlier requests.
-		s.isKeyframeRequested, s.gopDuration = false, 0
-	} else if !isKeyframe {
-		s.gopDuration += min(time.Duration(captureTime-previousCaptureTime)*time.Microsecond, time.Second)
 	}
 	s.lastFrameTime = packet.arrivalTime
 	r.statistics.FrameCount++

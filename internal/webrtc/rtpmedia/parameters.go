@@ -15,6 +15,8 @@ type Parameters struct {
 	// ParameterSets holds the NAL units of sprop-parameter-sets, without start codes.
 	ParameterSets [][]byte
 	Extensions    ExtensionIDs
+	// ReducedSizeRTCP is true if a host accepts feedback without a leading report (RFC 5506).
+	ReducedSizeRTCP bool
 }
 
 // TrackParameters describes one media section.

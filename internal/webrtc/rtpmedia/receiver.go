@@ -41,6 +41,10 @@ type ReceiverStatistics struct {
 	// DroppedFrameCount counts video frames that were incomplete, too large or not decodable.
 	DroppedFrameCount   uint64
 	NACKCount, PLICount uint64
+	// LongGOPCount counts GOPs that grew too long for new viewers to start in.
+	LongGOPCount uint64
+	// OversizedAudioCount counts Opus packets that are too large for WHEP viewers.
+	OversizedAudioCount uint64
 }
 
 // Receiver reassembles a peer's RTP packets into decodable frames, and sends the feedback that the
@@ -59,6 +63,8 @@ type Receiver struct {
 	feedbackSSRC                     uint32
 	arrivalRecorder                  *twcc.Recorder
 	feedbackDeadline, reportDeadline time.Duration
+	// reportedFrameCount is the number of emitted and dropped frames at the last receiver report.
+	reportedFrameCount uint64
 }
 
 // NewReceiver returns a Receiver that passes its frames to sink. It ignores simulcast layers beyond
@@ -96,10 +102,15 @@ func NewReceiver(now time.Time, parameters Parameters, sink Sink) *Receiver {
 // GetStatistics returns the totals so far.
 func (r *Receiver) GetStatistics() ReceiverStatistics { return r.statistics }
 
-// Err returns ErrBFrames once the peer's video is unusable. The owner should close the connection.
+// Err names the encoder setting that makes the peer's video unusable. The owner should then close the connection.
 func (r *Receiver) Err() error {
-	if slices.ContainsFunc(r.videoStreams, func(stream *inboundStream) bool { return stream.assembler.hasBFrames }) {
-		return ErrBFrames
+	for _, stream := range r.videoStreams {
+		if stream.assembler.hasBFrames {
+			return ErrBFrames
+		}
+		if err := stream.gop.err(); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -12,10 +12,14 @@ import (
 
 const (
 	reportInterval = time.Second
+	// minFramesPerReport keeps reports from queuing ahead of NACKs at ffmpeg, which reads one datagram per frame.
+	minFramesPerReport = 2
 	// feedbackInterval is the transport-cc interval. libwebrtc uses 50 to 250 ms.
 	feedbackInterval = 50 * time.Millisecond
 	// maxFeedbackPacketCount keeps a transport-cc message within one datagram.
 	maxFeedbackPacketCount = 250
+	// maxDoubledRetryCount separates random loss from congestion, which second copies would make worse.
+	maxDoubledRetryCount = 4
 	// A layer gets at most one PLI per lossPLIInterval while it is undecodable here, and one per
 	// requestPLIInterval for its viewers: an extra keyframe costs every viewer bandwidth.
 	lossPLIInterval    = 500 * time.Millisecond
@@ -58,13 +62,24 @@ func (r *Receiver) writeNACKs(now time.Duration, stream *inboundStream, writer t
 	if !stream.usesNACK() {
 		return noDeadline
 	}
-	if sequenceNumbers := stream.buffer.takeDueNACKs(now, r.rtt.value); len(sequenceNumbers) > 0 {
-		r.statistics.NACKCount += uint64(len(sequenceNumbers))
-		r.writeFeedback(writer, &rtcp.TransportLayerNack{
-			SenderSSRC: r.feedbackSSRC, MediaSSRC: stream.ssrc, Nacks: rtcp.NackPairsFromSequenceNumbers(sequenceNumbers),
-		})
+	sequenceNumbers, retries := stream.buffer.takeDueNACKs(now, r.rtt.value)
+	r.writeNACK(writer, stream.ssrc, sequenceNumbers)
+	// Without PLI, a failed repair costs the rest of the GOP. A second request draws a second copy, so that
+	// at 5% loss each way a retry fails 1% of the time instead of 10%.
+	if !stream.parameters.PLI && len(retries) <= maxDoubledRetryCount {
+		r.writeNACK(writer, stream.ssrc, retries)
 	}
 	return stream.buffer.nackDeadline
+}
+
+func (r *Receiver) writeNACK(writer transport.PacketWriter, ssrc uint32, sequenceNumbers []uint16) {
+	if len(sequenceNumbers) == 0 {
+		return
+	}
+	r.statistics.NACKCount += uint64(len(sequenceNumbers))
+	r.writeFeedback(writer, &rtcp.TransportLayerNack{
+		SenderSSRC: r.feedbackSSRC, MediaSSRC: ssrc, Nacks: rtcp.NackPairsFromSequenceNumbers(sequenceNumbers),
+	})
 }
 
 // writePLI needs no deadline: it acts only while packets arrive, and each of them causes a Poll.
@@ -72,7 +87,7 @@ func (r *Receiver) writePLI(now time.Duration, stream *inboundStream, writer tra
 	if !stream.track.IsVideo() || !stream.parameters.PLI || now-stream.lastMediaTime > lossPLIInterval {
 		return
 	}
-	stream.isKeyframeRequested = r.sink.TakeKeyframeRequest(stream.track) || stream.isKeyframeRequested || stream.gopDuration > maxGOPDuration
+	stream.isKeyframeRequested = r.sink.TakeKeyframeRequest(stream.track) || stream.isKeyframeRequested || stream.gop.duration > maxGOPDuration
 	isUndecodable, elapsed := stream.assembler.needsKeyframe(), now-stream.lastPLITime
 	if isUndecodable && elapsed >= lossPLIInterval || stream.isKeyframeRequested && elapsed >= requestPLIInterval {
 		stream.lastPLITime, stream.isKeyframeRequested = now, false
@@ -82,6 +97,11 @@ func (r *Receiver) writePLI(now time.Duration, stream *inboundStream, writer tra
 }
 
 func (r *Receiver) writeReport(now time.Duration, writer transport.PacketWriter) {
+	frameCount := r.statistics.FrameCount + r.statistics.DroppedFrameCount
+	if frameCount < r.reportedFrameCount+minFramesPerReport {
+		return
+	}
+	r.reportedFrameCount = frameCount
 	var blocks []rtcp.ReceptionReport
 	for _, stream := range r.streams {
 		if stream.reception.receivedCount > stream.reception.reportedReceived {
@@ -91,7 +111,11 @@ func (r *Receiver) writeReport(now time.Duration, writer transport.PacketWriter)
 	writeCompound(writer, &rtcp.ReceiverReport{SSRC: r.feedbackSSRC, Reports: blocks}, rtcp.NewCNAMESourceDescription(r.feedbackSSRC, CNAME))
 }
 
-// writeFeedback sends packet behind an empty receiver report, which a peer without RFC 5506 requires.
+// writeFeedback sends packet alone if it may, because ffmpeg ignores a NACK in a compound packet.
 func (r *Receiver) writeFeedback(writer transport.PacketWriter, packet rtcp.Packet) {
+	if r.parameters.ReducedSizeRTCP {
+		writeCompound(writer, packet)
+		return
+	}
 	writeCompound(writer, &rtcp.ReceiverReport{SSRC: r.feedbackSSRC}, packet)
 }

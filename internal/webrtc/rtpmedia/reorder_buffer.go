@@ -112,10 +112,11 @@ func (b *reorderBuffer) popSlot() reorderSlot {
 }
 
 // takeDueNACKs returns the sequence numbers to request now, and updates nackDeadline. The interval
-// starts at one RTT and grows, so that a short outage does not use up maxNACKCount.
-func (b *reorderBuffer) takeDueNACKs(now, rtt time.Duration) (sequenceNumbers []uint16) {
+// starts at one RTT and grows, so that a short outage does not use up maxNACKCount. retries is the
+// subset that has been requested before.
+func (b *reorderBuffer) takeDueNACKs(now, rtt time.Duration) (sequenceNumbers, retries []uint16) {
 	if now < b.nackDeadline {
-		return nil
+		return nil, nil
 	}
 	b.nackDeadline = noDeadline
 	for index := range b.slots.Len() {
@@ -124,14 +125,17 @@ func (b *reorderBuffer) takeDueNACKs(now, rtt time.Duration) (sequenceNumbers []
 			continue
 		}
 		if slot.nextNACKTime <= now && len(sequenceNumbers) < maxNACKsPerMessage {
+			sequenceNumber := uint16(b.firstSequence + int64(index))
 			if slot.nackCount == 0 {
 				slot.firstNACKTime = now
+			} else {
+				retries = append(retries, sequenceNumber)
 			}
 			slot.nextNACKTime = now + (rtt+nackMargin)*time.Duration(4+slot.nackCount*slot.nackCount/2)/4
 			slot.nackCount++
-			sequenceNumbers = append(sequenceNumbers, uint16(b.firstSequence+int64(index)))
+			sequenceNumbers = append(sequenceNumbers, sequenceNumber)
 		}
 		b.nackDeadline = min(b.nackDeadline, slot.nextNACKTime)
 	}
-	return sequenceNumbers
+	return sequenceNumbers, retries
 }

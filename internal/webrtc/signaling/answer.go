@@ -13,6 +13,8 @@ type Negotiation struct {
 	Remote Transport
 	// DTLSClient is true if the relay starts the DTLS handshake.
 	DTLSClient bool
+	// IsFFmpeg is true if the host is ffmpeg's WHIP muxer.
+	IsFFmpeg   bool
 	Parameters rtpmedia.Parameters
 }
 
@@ -30,24 +32,36 @@ func ParseOffer(text string, protocol Protocol) (*Offer, error) {
 	if err != nil {
 		return nil, err
 	}
-	parameters := remote.parameters
-	extensions := &parameters.Extensions
-	hasTransportCC := extensions.TransportCC != 0 && (parameters.Video.TransportCC || parameters.Audio.TransportCC)
-	if hasTransportCC {
-		// One bandwidth estimator is enough, and a browser would run both.
-		parameters.Video.REMB, extensions.AbsSendTime = false, 0
-	} else {
-		parameters.Video.TransportCC, parameters.Audio.TransportCC, extensions.TransportCC = false, false, 0
+	negotiation := Negotiation{
+		Remote: remote.transport,
+		// As the DTLS 1.3 client, a relay sends media one round trip sooner (journal/webrtc-handshake.md).
+		DTLSClient: remote.setup == "actpass" || remote.setup == "passive",
+		IsFFmpeg:   protocol == WHIP && remote.username == "FFmpeg",
+		Parameters: selectServedParameters(remote.parameters, protocol),
 	}
-	if protocol == WHEP {
-		extensions.MID, extensions.RID, extensions.RepairedRID = 0, 0, 0 // The answer names the SSRCs.
-		assignSSRCs(&parameters, drawFirstSSRC())
-	} else {
-		extensions.PlayoutDelay = 0
-	}
-	// As the DTLS 1.3 client, a relay sends media one round trip sooner (journal/webrtc-handshake.md).
-	negotiation := Negotiation{Remote: remote.transport, DTLSClient: remote.setup == "actpass" || remote.setup == "passive", Parameters: parameters}
 	return &Offer{Negotiation: negotiation, protocol: protocol, description: remote}, nil
+}
+
+// selectServedParameters removes the offered feedback types and extensions that a relay would not act on.
+func selectServedParameters(parameters rtpmedia.Parameters, protocol Protocol) rtpmedia.Parameters {
+	audio, video, extensions := &parameters.Audio, &parameters.Video, &parameters.Extensions
+	audio.NACK, audio.PLI, audio.REMB, video.REMB = false, false, false, false
+	extensions.AbsSendTime = 0
+	if extensions.TransportCC == 0 || !video.TransportCC && !audio.TransportCC {
+		video.TransportCC, audio.TransportCC = false, false
+		extensions.TransportCC = 0
+	}
+	if protocol == WHIP {
+		extensions.PlayoutDelay = 0
+		return parameters
+	}
+	// Without RTX, a retransmission would repeat an SRTP index.
+	video.NACK = video.NACK && video.RTXPayloadType != 0
+	extensions.MID, extensions.RID, extensions.RepairedRID = 0, 0, 0 // The answer names the SSRCs.
+	// The report block in each compound packet is an RTT sample.
+	parameters.ReducedSizeRTCP = false
+	assignSSRCs(&parameters, drawFirstSSRC())
+	return parameters
 }
 
 // BuildAnswer returns the answer of the relay that local describes.

@@ -89,31 +89,30 @@ func rankOpus(f *format) int {
 	return 0
 }
 
-// rankProfile returns 0 unless f is H.264, and otherwise a higher rank for a later matching prefix
+// rankH264 returns 0 unless f is H.264. It prefers packetization-mode=1, and then a later matching prefix
 // of profile-level-id.
-func rankProfile(f *format, prefixes ...string) int {
+func rankH264(f *format, prefixes ...string) int {
 	if f.encoding != "h264/90000" {
 		return 0
 	}
 	profile := strings.ToLower(f.getParameter("profile-level-id"))
-	return 2 + slices.IndexFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(profile, prefix) })
-}
-
-// rankIngestH264 prefers fragmentation, and then Constrained Baseline, which every viewer decodes.
-func rankIngestH264(f *format) int {
-	rank := rankProfile(f, "4d", "420", "42c", "42e")
-	if rank > 0 && f.getParameter("packetization-mode") == "1" {
-		rank += 10
+	rank := 2 + slices.IndexFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(profile, prefix) })
+	if f.getParameter("packetization-mode") == "1" {
+		rank += 1 + len(prefixes)
 	}
 	return rank
 }
+
+// rankIngestH264 prefers Constrained Baseline, which every viewer decodes.
+func rankIngestH264(f *format) int { return rankH264(f, "4d", "420", "42c", "42e") }
 
 // rankPlaybackH264 prefers the most capable decoder: High decodes Main and Constrained Baseline.
 // The current SPS cannot decide, because a host may start later or reconnect with another profile.
 // High 4:4:4 is last, because browsers decode it only in software.
 func rankPlaybackH264(f *format) int {
-	if f.getParameter("packetization-mode") != "1" {
+	// An absent mode means 0 (RFC 6184 8.1), but clients that omit it, such as go2rtc, accept fragments.
+	if mode := f.getParameter("packetization-mode"); mode != "1" && mode != "" {
 		return 0
 	}
-	return rankProfile(f, "42", "4d", "64")
+	return rankH264(f, "42", "4d", "64")
 }

@@ -41,8 +41,10 @@ type description struct {
 	video, audio *section
 	transport    Transport
 	setup        string
-	candidates   []udpio.Path
-	parameters   rtpmedia.Parameters
+	// username is the first field of the o= line.
+	username   string
+	candidates []udpio.Path
+	parameters rtpmedia.Parameters
 }
 
 func (s *section) getValues(key string) (values []string) {
@@ -73,7 +75,7 @@ func parseDescription(text string, isSender bool) (*description, error) {
 	if count := len(session.MediaDescriptions); count == 0 || count > maxSectionCount {
 		return nil, fmt.Errorf("SDP has %d media sections, expected 1 to %d", count, maxSectionCount)
 	}
-	var d description
+	d := description{username: session.Origin.Username}
 	var first *section
 	for _, mediaDescription := range session.MediaDescriptions {
 		s := &section{mediaDescription, session.Attributes}
@@ -143,6 +145,7 @@ func (d *description) parseTracks(isSender bool) error {
 	if d.video == nil {
 		return nil
 	}
+	d.parameters.ReducedSizeRTCP = d.video.getValues("rtcp-rsize") != nil
 	if !isSender {
 		_, err := d.parseTrack(d.video, &d.parameters.Video, "H.264 with packetization-mode=1", rankPlaybackH264)
 		return err

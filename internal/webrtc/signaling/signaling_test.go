@@ -27,7 +27,7 @@ var testTransport = Transport{
 }
 
 // Each name starts with its protocol.
-var offerNames = []string{"whip-ffmpeg", "whip-simulcast", "whep-profiles"}
+var offerNames = []string{"whip-ffmpeg", "whip-simulcast", "whep-profiles", "whep-minimal"}
 
 func requireNoError(tb testing.TB, err error) {
 	tb.Helper()

@@ -49,6 +49,9 @@ func (d *localDescription) writeTrack(kind string, isOffered func(uri string) bo
 	d.writeLine("a=%s", getDirection(d.isSender))
 	d.writeLine("a=rtcp-mux")
 	d.writeLine("a=rtcp-mux-only")
+	if kind == "video" && d.parameters.ReducedSizeRTCP {
+		d.writeLine("a=rtcp-rsize")
+	}
 	for _, extension := range extensions {
 		if *extension.value != 0 && isOffered(extension.name) {
 			d.writeLine("a=extmap:%d %s", *extension.value, extension.name)
