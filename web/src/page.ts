@@ -22,20 +22,34 @@ export function runPage(createClient: (options: ClientOptions) => Promise<Client
   const form = document.querySelector("form")!;
   const getInput = (name: string) => form.elements.namedItem(name) as HTMLInputElement;
   let client: Client<ClientOptions> | undefined;
+  /** Aborting it stops the latest submission's client, even one that is still being created. */
+  let submission = new AbortController();
 
   form.onsubmit = async (event) => {
     event.preventDefault();
+    submission.abort();
+    submission = new AbortController();
+    const { signal } = submission;
+    const onStateChange = (state: State, error?: Error) => {
+      if (!signal.aborted) showState(state, error);
+    };
     showState("connecting");
     const [show, token] = [getInput("show").value.trim(), getInput("token").value.trim()];
     setText("title", show);
     try {
-      client = await createClient({ gateway: location.origin, show, token, onStateChange: showState });
+      const created = await createClient({ gateway: location.origin, show, token, onStateChange });
+      if (signal.aborted) return created.stop();
+      signal.addEventListener("abort", () => created.stop());
+      client = created;
       client.start();
     } catch (error) {
-      showState("stopped", error as Error);
+      onStateChange("stopped", error as Error);
     }
   };
-  document.getElementById("stop")!.onclick = () => client?.stop();
+  document.getElementById("stop")!.onclick = () => {
+    submission.abort();
+    showState("stopped");
+  };
   addEventListener("hashchange", () => location.reload());
 
   let previousByteCount = 0;

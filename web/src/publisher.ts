@@ -2,6 +2,7 @@
 
 import { Client, type ClientOptions } from "./client.js";
 import type { Connection } from "./connection.js";
+import { selectEncodings, updateEncodings } from "./renditions.js";
 
 export type { State, Statistics } from "./client.js";
 export { StatusError } from "./connection.js";
@@ -9,31 +10,43 @@ export { StatusError } from "./connection.js";
 /** Longer than a viewer's, because a new host session costs every viewer a keyframe. */
 const SILENCE_TIMEOUT_MS = 2000;
 
-/** Three renditions of a 720p camera. */
-const DEFAULT_ENCODINGS: RTCRtpEncodingParameters[] = [
-  { rid: "q", scaleResolutionDownBy: 4, maxBitrate: 200_000 },
-  { rid: "h", scaleResolutionDownBy: 2, maxBitrate: 700_000 },
-  { rid: "f", scaleResolutionDownBy: 1, maxBitrate: 2_000_000 },
-];
+/** How often the default renditions are compared with the track's size. A track has no resize event. */
+const RESIZE_INTERVAL_MS = 1000;
 
 export interface PublisherOptions extends ClientOptions {
   /** At most one video and one audio track. The caller stops them. */
   stream: MediaStream;
-  /** One to four video renditions. */
+  /** One to four video renditions. The default is up to three, which follow the track's size. */
   encodings?: RTCRtpEncodingParameters[];
   /** Viewers get a standby feed only while the show has no other. */
   standby?: boolean;
 }
 
 export class Publisher extends Client<PublisherOptions> {
+  #resizeTimer?: number;
+
   constructor(options: PublisherOptions) {
     super(options, "whip", SILENCE_TIMEOUT_MS);
   }
 
+  override stop(error?: Error): void {
+    clearInterval(this.#resizeTimer);
+    super.stop(error);
+  }
+
+  protected override adoptConnection({ peer }: Connection): void {
+    clearInterval(this.#resizeTimer);
+    const sender = peer.getSenders().find(({ track }) => track?.kind === "video");
+    if (!sender || this.options.encodings) return;
+    // An update fails on a connection that has closed, whose replacement gets new encodings anyway.
+    this.#resizeTimer = setInterval(() => updateEncodings(sender).catch(() => {}), RESIZE_INTERVAL_MS);
+  }
+
   protected override addTransceivers(peer: RTCPeerConnection): void {
-    const { stream, encodings = DEFAULT_ENCODINGS } = this.options;
+    const { stream, encodings } = this.options;
     for (const track of stream.getTracks()) {
-      peer.addTransceiver(track, { direction: "sendonly", streams: [stream], sendEncodings: track.kind === "video" ? encodings : [] });
+      const sendEncodings = track.kind === "video" ? (encodings ?? selectEncodings(track)) : [];
+      peer.addTransceiver(track, { direction: "sendonly", streams: [stream], sendEncodings });
     }
   }
 

@@ -45,7 +45,7 @@ export declare abstract class Client<Options extends ClientOptions> {
     notifyNetworkChange(): void;
     /** Describes the largest video stream of the current session. */
     getStatistics(): Promise<Statistics>;
-    /** Posts an offer, with `parameters` in the query, for a relay other than the current one. */
+    /** Posts an offer, with `parameters` in the query, for a relay other than the previous one. */
     protected negotiate(parameters?: Record<string, string>): Promise<Connection>;
     /** Resolves when `connection` has its keys. Otherwise it closes the connection and rejects. */
     protected establish(connection: Connection, signal: AbortSignal): Promise<Connection>;

@@ -3,6 +3,12 @@ import { Connection, StatusError, sleep } from "./connection.js";
 /** Browsers cache statistics for 50 ms. */
 const POLL_INTERVAL_MS = 60;
 const CONNECT_TIMEOUT_MS = 8000;
+/**
+ * A relay must answer an ICE check within MIN_ICE_TIMEOUT_MS or ICE_ROUND_TRIPS, whichever is longer. The round
+ * trips cover a TCP handshake, a check and one retransmission. Each timeout in a row doubles the next.
+ */
+const MIN_ICE_TIMEOUT_MS = 600;
+const ICE_ROUND_TRIPS = 3;
 const MIN_RETRY_DELAY_MS = 200;
 const MAX_RETRY_DELAY_MS = 2000;
 /** Reports whether a retry of the same request would fail again. */
@@ -18,6 +24,9 @@ export class Client {
     /** Set while a new connection is being made. */
     #attempt;
     #restartTime = -Infinity;
+    #iceTimeoutCount = 0;
+    /** The latest session that connected or timed out. The next offer avoids its relay. */
+    #previousSession = "";
     connection;
     /** An idle relay sends a keepalive every 100 ms, so `silenceTimeoutMs` without input means a fault. */
     constructor(options, protocol, silenceTimeoutMs) {
@@ -89,11 +98,13 @@ export class Client {
         }
         return statistics;
     }
-    /** Posts an offer, with `parameters` in the query, for a relay other than the current one. */
+    /** Posts an offer, with `parameters` in the query, for a relay other than the previous one. */
     async negotiate(parameters = {}) {
         const { gateway, show, token } = this.options;
         const endpoint = new URL(`${gateway.replace(/\/+$/, "")}/v1/shows/${encodeURIComponent(show)}/${this.protocol}`, location.href);
-        endpoint.search = String(new URLSearchParams(this.connection ? { ...parameters, avoid: this.connection.name } : parameters));
+        endpoint.search = String(new URLSearchParams(parameters));
+        if (this.#previousSession)
+            endpoint.searchParams.set("avoid", this.#previousSession);
         const connection = new Connection();
         try {
             this.addTransceivers(connection.peer);
@@ -108,6 +119,7 @@ export class Client {
     /** Resolves when `connection` has its keys. Otherwise it closes the connection and rejects. */
     async establish(connection, signal) {
         const { peer } = connection;
+        const firstIceTimeoutMs = Math.max(MIN_ICE_TIMEOUT_MS, ICE_ROUND_TRIPS * connection.signalingTimeMs);
         try {
             signal.throwIfAborted();
             await new Promise((resolve, reject) => {
@@ -120,7 +132,14 @@ export class Client {
                 };
                 signal.addEventListener("abort", fail);
                 setTimeout(fail, CONNECT_TIMEOUT_MS);
-                connection.connect().catch(reject);
+                const checkIce = () => {
+                    if (peer.iceConnectionState !== "new" && peer.iceConnectionState !== "checking")
+                        return;
+                    this.#iceTimeoutCount++;
+                    this.#previousSession = connection.name;
+                    fail();
+                };
+                connection.connect().then(() => setTimeout(checkIce, firstIceTimeoutMs * 2 ** this.#iceTimeoutCount), reject);
             });
             return connection;
         }
@@ -146,6 +165,7 @@ export class Client {
                 this.adoptConnection(connection);
                 void this.connection?.close();
                 this.connection = connection;
+                this.#previousSession = connection.name;
                 return this.#endAttempt();
             }
             catch (error) {
@@ -156,13 +176,16 @@ export class Client {
                 if (isFinalError(error) && !canRecover)
                     return this.stop(error);
                 this.#setState(this.#state, error);
-                await sleep((error instanceof StatusError ? error.retryAfterMs : 0) + delayMs * (0.5 + Math.random()));
+                // The gateway's Retry-After is already randomized, so it replaces the backoff.
+                const retryAfterMs = error instanceof StatusError ? error.retryAfterMs : 0;
+                await sleep(retryAfterMs + (retryAfterMs > 0 ? MIN_RETRY_DELAY_MS : delayMs) * (0.5 + Math.random()));
             }
         }
     }
     #endAttempt() {
         this.#attempt?.abort();
         this.#attempt = undefined;
+        this.#iceTimeoutCount = 0;
         this.#setState("connected");
     }
     async #monitorConnection() {

@@ -9,6 +9,8 @@ export declare function sleep(durationMs: number): Promise<void>;
 export declare class Connection {
     #private;
     readonly peer: RTCPeerConnection;
+    /** The duration of the POST, which is at least one round trip. */
+    signalingTimeMs: number;
     /** The last segment of the session's URL, which also names its relay. */
     get name(): string;
     /** True after the relay's DTLS close_notify. */

@@ -15,7 +15,10 @@ export function sleep(durationMs) {
 }
 export class Connection {
     peer = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
+    /** The duration of the POST, which is at least one round trip. */
+    signalingTimeMs = 0;
     #token = "";
+    #name = "";
     #url;
     #offer;
     #answer = "";
@@ -24,7 +27,7 @@ export class Connection {
     #lastInputTime = 0;
     /** The last segment of the session's URL, which also names its relay. */
     get name() {
-        return this.#url?.pathname.split("/").pop() ?? "";
+        return this.#name;
     }
     /** True after the relay's DTLS close_notify. */
     get isClosedByRelay() {
@@ -33,10 +36,13 @@ export class Connection {
     /** Exchanges the offer for an answer. No packet goes to the relay until `connect`. */
     async negotiate(endpoint, token) {
         this.#token = token;
-        this.#offer = await this.peer.createOffer();
+        this.#offer = await this.#createOffer();
+        const startTime = performance.now();
         const response = await this.#sendRequest("POST", endpoint, { "Content-Type": "application/sdp" }, this.#offer.sdp);
         this.#url = new URL(response.headers.get("Location") ?? "", response.url);
+        this.#name = this.#url.pathname.split("/").pop() ?? "";
         this.#answer = await response.text();
+        this.signalingTimeMs = performance.now() - startTime;
     }
     /** Starts ICE and DTLS. Candidates are gathered now, on the current network. */
     async connect() {
@@ -49,7 +55,7 @@ export class Connection {
         this.#isRestarting = true;
         try {
             // The offer is applied only after the relay has accepted it, so a failure changes nothing.
-            const offer = await this.peer.createOffer({ iceRestart: true });
+            const offer = await this.#createOffer({ iceRestart: true });
             const credentials = [/^a=ice-ufrag:.*/gm, /^a=ice-pwd:.*/gm];
             const fragment = [/^m=.*/m, /^a=mid:.*/m, ...credentials].map((line) => `${offer.sdp?.match(line)?.[0]}\r\n`).join("");
             const headers = { "Content-Type": "application/trickle-ice-sdpfrag", "If-Match": "*" };
@@ -85,6 +91,13 @@ export class Connection {
         this.peer.close();
         const error = await deletion?.catch((error) => error);
         return error instanceof StatusError && error.status === 410 ? error : undefined;
+    }
+    /** Chromium decodes Opus as mono unless its own description has `stereo=1` (RFC 7587 6.1). */
+    async #createOffer(options) {
+        const { sdp = "" } = await this.peer.createOffer(options);
+        const payloadType = sdp.match(/^a=rtpmap:(\d+) opus\//im)?.[1];
+        const monoFormat = new RegExp(`^a=fmtp:${payloadType} (?!(.*;)?stereo=).*`, "m");
+        return { type: "offer", sdp: sdp.replace(monoFormat, "$&;stereo=1") };
     }
     async #sendRequest(method, url, headers, body) {
         const response = await fetch(url, {

@@ -15,20 +15,36 @@ export function runPage(createClient, startsAtOnce) {
     const form = document.querySelector("form");
     const getInput = (name) => form.elements.namedItem(name);
     let client;
+    /** Aborting it stops the latest submission's client, even one that is still being created. */
+    let submission = new AbortController();
     form.onsubmit = async (event) => {
         event.preventDefault();
+        submission.abort();
+        submission = new AbortController();
+        const { signal } = submission;
+        const onStateChange = (state, error) => {
+            if (!signal.aborted)
+                showState(state, error);
+        };
         showState("connecting");
         const [show, token] = [getInput("show").value.trim(), getInput("token").value.trim()];
         setText("title", show);
         try {
-            client = await createClient({ gateway: location.origin, show, token, onStateChange: showState });
+            const created = await createClient({ gateway: location.origin, show, token, onStateChange });
+            if (signal.aborted)
+                return created.stop();
+            signal.addEventListener("abort", () => created.stop());
+            client = created;
             client.start();
         }
         catch (error) {
-            showState("stopped", error);
+            onStateChange("stopped", error);
         }
     };
-    document.getElementById("stop").onclick = () => client?.stop();
+    document.getElementById("stop").onclick = () => {
+        submission.abort();
+        showState("stopped");
+    };
     addEventListener("hashchange", () => location.reload());
     let previousByteCount = 0;
     setInterval(async () => {

@@ -6,13 +6,16 @@ export { StatusError } from "./connection.js";
 export interface PublisherOptions extends ClientOptions {
     /** At most one video and one audio track. The caller stops them. */
     stream: MediaStream;
-    /** One to four video renditions. */
+    /** One to four video renditions. The default is up to three, which follow the track's size. */
     encodings?: RTCRtpEncodingParameters[];
     /** Viewers get a standby feed only while the show has no other. */
     standby?: boolean;
 }
 export declare class Publisher extends Client<PublisherOptions> {
+    #private;
     constructor(options: PublisherOptions);
+    stop(error?: Error): void;
+    protected adoptConnection({ peer }: Connection): void;
     protected addTransceivers(peer: RTCPeerConnection): void;
     protected openConnection(signal: AbortSignal): Promise<Connection>;
 }

@@ -1,22 +1,33 @@
 /** The embeddable WHIP publisher. docs/browsers.md describes its use. */
 import { Client } from "./client.js";
+import { selectEncodings, updateEncodings } from "./renditions.js";
 export { StatusError } from "./connection.js";
 /** Longer than a viewer's, because a new host session costs every viewer a keyframe. */
 const SILENCE_TIMEOUT_MS = 2000;
-/** Three renditions of a 720p camera. */
-const DEFAULT_ENCODINGS = [
-    { rid: "q", scaleResolutionDownBy: 4, maxBitrate: 200_000 },
-    { rid: "h", scaleResolutionDownBy: 2, maxBitrate: 700_000 },
-    { rid: "f", scaleResolutionDownBy: 1, maxBitrate: 2_000_000 },
-];
+/** How often the default renditions are compared with the track's size. A track has no resize event. */
+const RESIZE_INTERVAL_MS = 1000;
 export class Publisher extends Client {
+    #resizeTimer;
     constructor(options) {
         super(options, "whip", SILENCE_TIMEOUT_MS);
     }
+    stop(error) {
+        clearInterval(this.#resizeTimer);
+        super.stop(error);
+    }
+    adoptConnection({ peer }) {
+        clearInterval(this.#resizeTimer);
+        const sender = peer.getSenders().find(({ track }) => track?.kind === "video");
+        if (!sender || this.options.encodings)
+            return;
+        // An update fails on a connection that has closed, whose replacement gets new encodings anyway.
+        this.#resizeTimer = setInterval(() => updateEncodings(sender).catch(() => { }), RESIZE_INTERVAL_MS);
+    }
     addTransceivers(peer) {
-        const { stream, encodings = DEFAULT_ENCODINGS } = this.options;
+        const { stream, encodings } = this.options;
         for (const track of stream.getTracks()) {
-            peer.addTransceiver(track, { direction: "sendonly", streams: [stream], sendEncodings: track.kind === "video" ? encodings : [] });
+            const sendEncodings = track.kind === "video" ? (encodings ?? selectEncodings(track)) : [];
+            peer.addTransceiver(track, { direction: "sendonly", streams: [stream], sendEncodings });
         }
     }
     async openConnection(signal) {
