@@ -13,6 +13,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is not ready. Its /readyz endpoint gives the reason."
+      - alert: LiverelayRelayUnreachable
+        expr: max by (region, relay) (liverelay_gateway_relay_unreachable) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.relay }} does not answer at its relay.advertise address. Check that address and its firewall."
       - alert: LiverelayStoreQuorumLost
         expr: (sum by (region) (liverelay_store_voting) or 0 * count by (region) (up{job="liverelay"})) < 2
         for: 1m

@@ -45,7 +45,7 @@ globalThis.mediaProbe = (() => {
     },
 
     // measureSync returns, for each white flash, its delay in milliseconds after the nearest beep.
-    async measureSync(duration) {
+    async measureSync(duration, maxDelay = 500) {
       const audioContext = new AudioContext();
       const analyser = new AnalyserNode(audioContext, { fftSize: 256 });
       audioContext.createMediaStreamSource(video.srcObject).connect(analyser);
@@ -61,7 +61,7 @@ globalThis.mediaProbe = (() => {
         if (isWhite && !wasWhite) flashTimes.push(performance.now());
         [wasLoud, wasWhite] = [isLoud, isWhite];
       }
-      return flashTimes.flatMap((flashTime) => beepTimes.map((beepTime) => flashTime - beepTime).filter((delay) => Math.abs(delay) < 500));
+      return flashTimes.flatMap((flashTime) => beepTimes.map((beepTime) => flashTime - beepTime).filter((delay) => Math.abs(delay) < maxDelay));
     },
   };
 })();

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
@@ -23,6 +24,10 @@ import (
 // maxPendingOffers limits the offers between token verification and the answer. It is 0.4 s of a
 // storm of 5,000 joins a second.
 const maxPendingOffers = 2048
+
+// deleteTimeout limits the wait for a DELETE's result. A client whose relay has closed the session asks for
+// the reason before it reconnects, and that relay may be cut off from the gateway.
+const deleteTimeout = 500 * time.Millisecond
 
 // endpoint serves one protocol's endpoint and its sessions (RFC 9725 4).
 type endpoint struct {
@@ -122,15 +127,19 @@ func (g *gateway) deferSession(relays []membership.Member, request *signaling.Cr
 }
 
 func (e *endpoint) pickRelays(creation *signaling.CreateSessionRequest, avoidedRelay control.RelayID) []membership.Member {
+	var relays []membership.Member
 	if e.protocol == signaling.WHEP {
-		return e.failures.moveFailedLast(e.Placer.PickViewerRelays(creation.Show, rand.Uint64(), e.previousRelays.getRelay(creation)), avoidedRelay)
+		relays = e.Placer.PickViewerRelays(creation.Show, rand.Uint64(), e.previousRelays.getRelay(creation))
+	} else {
+		relays = e.Placer.PickOrigins(creation.Show)
 	}
-	relays := e.failures.moveFailedLast(e.Placer.PickOrigins(creation.Show), avoidedRelay)
-	if creation.Standby && len(relays) > 1 {
+	relays, unreachable := partitionRelays(relays, e.IsUnreachable)
+	relays = e.failures.moveFailedLast(relays, avoidedRelay)
+	if e.protocol == signaling.WHIP && creation.Standby && len(relays) > 1 {
 		// The primary feed is at the first origin, and a standby must not fail with it.
 		relays = append(relays[1:], relays[0])
 	}
-	return relays
+	return append(relays, unreachable...)
 }
 
 func (e *endpoint) handlePatch(writer http.ResponseWriter, request *http.Request) error {
@@ -169,8 +178,18 @@ func (e *endpoint) handleDelete(writer http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
-	// A page that is closing does not wait for the response.
-	if _, err = callSessionRelay[struct{}](context.WithoutCancel(request.Context()), e.gateway, relay, signaling.DeleteSessionPath, reference); err != nil {
+	// The call outlives the request, because a page that is closing does not wait for the response.
+	ctx, result := context.WithoutCancel(request.Context()), make(chan error, 1)
+	go func() {
+		_, err := callSessionRelay[struct{}](ctx, e.gateway, relay, signaling.DeleteSessionPath, reference)
+		result <- err
+	}()
+	select {
+	case err = <-result:
+	case <-time.After(deleteTimeout):
+		err = errRelaySilent
+	}
+	if err != nil {
 		return err
 	}
 	fmt.Fprintln(writer, "session ended") // OBS requires status 200, and ffmpeg logs an error without a body.
@@ -204,10 +223,15 @@ func parseSessionName(name string) (relay control.RelayID, key string) {
 	return control.RelayID(id), key
 }
 
+// getBearerToken also accepts the Basic password, which is how a client sends https://:TOKEN@host/.
 func getBearerToken(request *http.Request) (string, error) {
+	if _, password, _ := request.BasicAuth(); password != "" {
+		return password, nil
+	}
 	fields := strings.Fields(request.Header.Get("Authorization"))
 	if len(fields) != 2 || !strings.EqualFold(fields[0], "Bearer") {
-		return "", rpc.NewError(http.StatusUnauthorized, "the request requires the header Authorization: Bearer TOKEN")
+		return "", rpc.NewError(http.StatusUnauthorized,
+			"the request requires the header Authorization: Bearer TOKEN, or the token as the Basic password")
 	}
 	return fields[1], nil
 }
@@ -260,7 +284,7 @@ func callSessionRelay[Response any](ctx context.Context, g *gateway, relay membe
 	response, err := rpc.Call[any, Response](ctx, g.RPCClient, relay.NodeAddress, path, request)
 	if err != nil && !isClientError(err) {
 		g.Logger.Debug("relay call failed", "relay", relay.Name, "error", err)
-		err = newUnavailableError("the session's relay does not answer")
+		err = errRelaySilent
 	}
 	return response, err
 }

@@ -13,7 +13,10 @@ import (
 // maxRetryAfterSeconds bounds the Retry-After of a 503, which is uniform from 1 to spread the retries.
 const maxRetryAfterSeconds = 3
 
-var errRegionFull = newUnavailableError("no relay of this region has room for the session")
+var (
+	errRegionFull  = newUnavailableError("no relay of this region has room for the session")
+	errRelaySilent = newUnavailableError("the session's relay does not answer")
+)
 
 func newUnavailableError(message string) error {
 	return rpc.NewError(http.StatusServiceUnavailable, "%s", message)

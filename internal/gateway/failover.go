@@ -49,15 +49,23 @@ func (f *failureTable) moveFailedLast(relays []membership.Member, avoided contro
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	maps.DeleteFunc(f.times, func(_ control.RelayID, failureTime time.Time) bool { return time.Since(failureTime) > failureLifetime })
-	var healthy, failed []membership.Member
+	healthy, failed := partitionRelays(relays, func(id control.RelayID) bool {
+		_, hasFailed := f.times[id]
+		return hasFailed || id == avoided
+	})
+	return append(healthy, failed...)
+}
+
+// partitionRelays keeps the order within each part.
+func partitionRelays(relays []membership.Member, isMatch func(control.RelayID) bool) (rest, matches []membership.Member) {
 	for _, relay := range relays {
-		if _, hasFailed := f.times[relay.ID]; hasFailed || relay.ID == avoided {
-			failed = append(failed, relay)
+		if isMatch(relay.ID) {
+			matches = append(matches, relay)
 		} else {
-			healthy = append(healthy, relay)
+			rest = append(rest, relay)
 		}
 	}
-	return append(healthy, failed...)
+	return rest, matches
 }
 
 type creationResult struct {

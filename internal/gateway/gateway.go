@@ -34,7 +34,9 @@ type Options struct {
 	Regions    []control.Region
 	GetMembers func() []membership.Member
 	Placer     Placer
-	RPCClient  *rpc.Client
+	// IsUnreachable is the method of a ReachabilityMonitor.
+	IsUnreachable func(control.RelayID) bool
+	RPCClient     *rpc.Client
 	// MaxConnectionCount limits the open HTTP connections.
 	MaxConnectionCount int
 	// GetWallTime is the clock for token expiry.

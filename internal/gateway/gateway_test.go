@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"encoding/base64"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -43,13 +44,17 @@ func (g *testGateway) PickViewerRelays(_ string, _ uint64, previous control.Rela
 	return new(failureTable).moveFailedLast(g.relays, previous)
 }
 
+func (*testGateway) isUnreachable(id control.RelayID) bool {
+	return id == control.DeriveRelayID("unreachable")
+}
+
 func newTestGateway(t *testing.T, regions ...control.Region) *testGateway {
 	g := &testGateway{Deployment: authtest.New(t), t: t, deletedKeys: make(chan string, 8)}
 	client := rpc.NewClient(g.Keyring.GetClientTLSConfig())
 	t.Cleanup(client.Close)
 	g.handler = NewServer(Options{
 		Keyring: g.Keyring, Tokens: g.Verifier, Regions: regions, GetMembers: g.getMembers, Placer: g, RPCClient: client,
-		GetWallTime: time.Now, Logger: slog.New(slog.DiscardHandler),
+		IsUnreachable: g.isUnreachable, GetWallTime: time.Now, Logger: slog.New(slog.DiscardHandler),
 	}).Handler
 	return g
 }
@@ -169,13 +174,37 @@ func TestStandbyAndAvoidSelectAnotherRelay(t *testing.T) {
 	avoidFirst := "?avoid=" + strings.TrimPrefix(g.requireSessionAt("", "first"), whipPath+"/")
 	g.requireSessionAt(avoidFirst, "first")
 	g.addRelay("second", admitSession)
-	e := &endpoint{&gateway{Options: Options{Placer: g}}, signaling.WHIP}
+	e := &endpoint{&gateway{Options: Options{Placer: g, IsUnreachable: g.isUnreachable}}, signaling.WHIP}
 	standbyOrder := e.pickRelays(&signaling.CreateSessionRequest{Standby: true}, 0)
 	avoidingOrder := e.pickRelays(&signaling.CreateSessionRequest{}, g.relays[0].ID)
 	e.failures.recordCall(g.relays[0].ID, true)
 	for _, order := range [][]membership.Member{standbyOrder, avoidingOrder, e.pickRelays(&signaling.CreateSessionRequest{}, 0)} {
 		if len(order) != 2 || order[0].Name != "second" {
 			t.Errorf("order = %v, expected the first relay last", order)
+		}
+	}
+}
+
+func TestUnreachableRelayIsTriedAfterAnAvoidedOne(t *testing.T) {
+	g := newTestGateway(t)
+	g.addRelay("unreachable", admitSession)
+	g.addRelay("avoided", admitSession)
+	for _, protocol := range []signaling.Protocol{signaling.WHIP, signaling.WHEP} {
+		e := &endpoint{&gateway{Options: Options{Placer: g, IsUnreachable: g.isUnreachable}}, protocol}
+		order := e.pickRelays(&signaling.CreateSessionRequest{}, g.relays[1].ID)
+		if len(order) != 2 || order[0].Name != "avoided" {
+			t.Errorf("%s: order = %v, expected the unreachable relay last", protocol, order)
+		}
+	}
+}
+
+func TestTokenAsBasicPassword(t *testing.T) {
+	g := newTestGateway(t)
+	g.addRelay("first", admitSession)
+	for password, expectedStatus := range map[string]int{g.SignToken("demo", auth.RolePublisher): 201, "x.y.z": 401, "": 401} {
+		header := "Basic " + base64.StdEncoding.EncodeToString([]byte("anyone:"+password))
+		if response := g.sendRequest("POST", whipPath, testOffer, "Authorization", header); response.Code != expectedStatus {
+			t.Errorf("password %q: status %d, expected %d", password, response.Code, expectedStatus)
 		}
 	}
 }

@@ -15,9 +15,12 @@ func startGateway(n *node) (service, error) {
 	if err := n.joinGossip(membership.Member{}); err != nil {
 		return service{}, err
 	}
+	reachability := gateway.NewReachabilityMonitor(n.members.GetMembers, n.metrics, n.logger)
+	n.startLoop(reachability.Run)
 	options := gateway.Options{
 		Keyring: n.Keyring, Tokens: n.Verifier, GetMembers: n.members.GetMembers, Placer: cascade.NewPlacer(n.members),
 		RPCClient: n.rpcClient, MaxConnectionCount: n.config.Gateway.MaxConnections, GetWallTime: n.getWallTime, Registerer: n.metrics, Logger: n.logger,
+		IsUnreachable: reachability.IsUnreachable,
 	}
 	for _, region := range n.config.Regions {
 		options.Regions = append(options.Regions, control.Region{Name: region.Name, Entries: region.Entries})

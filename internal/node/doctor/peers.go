@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/native/probe"
 	"github.com/liverelay/liverelay/internal/node/admin"
 	"github.com/liverelay/liverelay/internal/node/config"
 )
@@ -64,7 +65,7 @@ func (l *checklist) newStatusCheck(role config.Role, region string) func(context
 }
 
 func checkEntry(ctx context.Context, address string) error {
-	_, err := probeRelay(ctx, address)
+	_, err := probe.IdentifyRelay(ctx, address)
 	return err
 }
 

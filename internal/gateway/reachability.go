@@ -1,0 +1,178 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/native/probe"
+)
+
+const (
+	// probeRoundInterval is how soon a new relay is probed, and how often an unreachable one.
+	probeRoundInterval = 500 * time.Millisecond
+	// probeResultLifetime is how often the other relays are probed: 15 probes a second for 150 relays.
+	probeResultLifetime = 10 * time.Second
+	// probeTimeout allows for four transmissions.
+	probeTimeout = 900 * time.Millisecond
+)
+
+// addressResult is the last probe of one advertised address.
+type addressResult struct {
+	address netip.AddrPort
+	err     error
+}
+
+// relayResult is the last probe of all addresses of one relay process.
+type relayResult struct {
+	relay     membership.Member
+	probeTime time.Time
+	addresses []addressResult
+}
+
+// ReachabilityMonitor finds the relays that do not answer at the addresses that they advertise to clients.
+//
+// A gateway may have no route to those addresses at all, for example behind a NAT without hairpinning. So a
+// relay is unreachable only if it is silent in an address family in which another relay answers.
+type ReachabilityMonitor struct {
+	getMembers    func() []membership.Member
+	identifyRelay func(ctx context.Context, address string) (control.RelayID, error)
+	logger        *slog.Logger
+	gauge         *prometheus.GaugeVec
+	// unreachable is replaced after each round, and read by any goroutine.
+	unreachable atomic.Pointer[map[control.RelayID]bool]
+	results     map[control.RelayID]relayResult
+}
+
+// NewReachabilityMonitor returns a monitor for which every relay is reachable until Run finds otherwise.
+func NewReachabilityMonitor(
+	getMembers func() []membership.Member, registerer prometheus.Registerer, logger *slog.Logger,
+) *ReachabilityMonitor {
+	m := &ReachabilityMonitor{getMembers: getMembers, identifyRelay: probe.IdentifyRelay, logger: logger}
+	m.gauge = promauto.With(registerer).NewGaugeVec(prometheus.GaugeOpts{
+		Name: "liverelay_gateway_relay_unreachable", Help: "1 if the relay does not answer at its advertised address.",
+	}, []string{"relay"})
+	m.unreachable.Store(&map[control.RelayID]bool{})
+	return m
+}
+
+// IsUnreachable reports the result of the last round.
+func (m *ReachabilityMonitor) IsUnreachable(id control.RelayID) bool {
+	return (*m.unreachable.Load())[id]
+}
+
+// Run probes the relays until ctx ends.
+func (m *ReachabilityMonitor) Run(ctx context.Context) {
+	for {
+		results := m.probeRelays(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		m.publishResults(results)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(probeRoundInterval):
+		}
+	}
+}
+
+// probeRelays returns a result for each relay that has started, and reuses those that are still valid.
+func (m *ReachabilityMonitor) probeRelays(ctx context.Context) map[control.RelayID]relayResult {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var probes sync.WaitGroup
+	results := map[control.RelayID]relayResult{}
+	for _, relay := range m.getMembers() {
+		if relay.Role != membership.RoleRelay || relay.Fingerprint == "" || relay.Draining {
+			continue
+		}
+		last := m.results[relay.ID]
+		isSameProcess := last.relay.Fingerprint == relay.Fingerprint
+		if isSameProcess && time.Since(last.probeTime) < probeResultLifetime && !m.IsUnreachable(relay.ID) {
+			results[relay.ID] = last
+			continue
+		}
+		addresses := make([]addressResult, len(relay.MediaAddresses))
+		results[relay.ID] = relayResult{relay: relay, probeTime: time.Now(), addresses: addresses}
+		for index, address := range relay.MediaAddresses {
+			probes.Go(func() {
+				id, err := m.identifyRelay(ctx, address.String())
+				if err == nil && id != relay.ID {
+					err = errors.New("answered by another relay")
+				}
+				addresses[index] = addressResult{address, err}
+			})
+		}
+	}
+	probes.Wait()
+	return results
+}
+
+func (m *ReachabilityMonitor) publishResults(results map[control.RelayID]relayResult) {
+	routableFamilies := addressFamilies{}
+	for _, result := range results {
+		routableFamilies.addAnswered(result)
+	}
+	unreachable := map[control.RelayID]bool{}
+	for id, result := range results {
+		name := result.relay.Name
+		err := result.findFailure(routableFamilies)
+		switch {
+		case err != nil && !m.IsUnreachable(id):
+			m.logger.Warn("relay does not answer at its relay.advertise address, and is tried last", "relay", name, "error", err)
+		case err == nil && m.IsUnreachable(id):
+			m.logger.Info("relay is no longer tried last", "relay", name)
+		}
+		unreachable[id] = err != nil
+	}
+	m.unreachable.Store(&unreachable)
+	for id, result := range m.results {
+		if _, isMember := results[id]; !isMember {
+			m.gauge.DeleteLabelValues(result.relay.Name)
+		}
+	}
+	for id, result := range results {
+		value := 0.0
+		if unreachable[id] {
+			value = 1
+		}
+		m.gauge.WithLabelValues(result.relay.Name).Set(value)
+	}
+	m.results = results
+}
+
+// addressFamilies is a set of address lengths in bits.
+type addressFamilies map[int]bool
+
+func (r addressResult) family() int { return r.address.Addr().Unmap().BitLen() }
+
+func (f addressFamilies) addAnswered(result relayResult) {
+	for _, address := range result.addresses {
+		if address.err == nil {
+			f[address.family()] = true
+		}
+	}
+}
+
+// findFailure returns the error of an address in a routable family in which the relay has not answered.
+func (r relayResult) findFailure(routableFamilies addressFamilies) error {
+	answeredFamilies := addressFamilies{}
+	answeredFamilies.addAnswered(r)
+	for _, result := range r.addresses {
+		if routableFamilies[result.family()] && !answeredFamilies[result.family()] {
+			return fmt.Errorf("%s: %w", result.address, result.err)
+		}
+	}
+	return nil
+}

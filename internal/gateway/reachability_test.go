@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+func TestRelayIsUnreachableOnlyIfAnotherAnswersInItsFamily(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var relays []membership.Member
+		for index, name := range []string{"a", "b"} {
+			port := uint16(index + 1)
+			relays = append(relays, membership.Member{
+				Name: name, ID: control.RelayID(port), Role: membership.RoleRelay, Fingerprint: name,
+				MediaAddresses: []netip.AddrPort{
+					netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), port), netip.AddrPortFrom(netip.IPv6Loopback(), port),
+				},
+			})
+		}
+		var silentPattern atomic.Value
+		silentPattern.Store("none")
+		monitor := NewReachabilityMonitor(func() []membership.Member { return relays }, nil, slog.New(slog.DiscardHandler))
+		monitor.identifyRelay = func(ctx context.Context, address string) (control.RelayID, error) {
+			if strings.Contains(address, silentPattern.Load().(string)) {
+				<-ctx.Done()
+				return 0, ctx.Err()
+			}
+			return control.RelayID(netip.MustParseAddrPort(address).Port()), nil
+		}
+		go monitor.Run(t.Context())
+		for _, step := range []struct {
+			silentPattern string
+			expected      []bool
+		}{
+			{"127.0.0.1:1", []bool{true, false}},
+			{"none", []bool{false, false}},
+			{"[::1]", []bool{false, false}}, // The gateway has no IPv6.
+			{"[::1]:2", []bool{false, true}},
+			{":", []bool{false, false}}, // The gateway has no route to any advertised address.
+		} {
+			silentPattern.Store(step.silentPattern)
+			time.Sleep(2 * probeResultLifetime)
+			if actual := []bool{monitor.IsUnreachable(1), monitor.IsUnreachable(2)}; !slices.Equal(actual, step.expected) {
+				t.Errorf("silent %q: unreachable = %v, expected %v", step.silentPattern, actual, step.expected)
+			}
+		}
+	})
+}
