@@ -25,6 +25,7 @@ var (
 	errUnanswered        = errors.New("P7: request not answered")
 	errMissingRetryAfter = errors.New("P7: refusal without retry-after")
 	errAmplification     = errors.New("amplification limit exceeded")
+	errUnvalidatedLoans  = errors.New("too many unvalidated loans")
 	errWrongFrame        = errors.New("undecodable or altered frame")
 	errStranded          = errors.New("viewer has not recovered")
 	errLeak              = errors.New("relay state remains")
@@ -76,12 +77,6 @@ func (c *connectionRecord) getLatestSession() control.SessionID {
 	return c.listSessions()[len(c.rotatedSessions)]
 }
 
-type pathRecord struct {
-	receivedBytes, sentBytes int
-	challenges               []control.Challenge
-	isValidated              bool
-}
-
 // audit checks the promises from datagrams before loss, viewer callbacks and the store's results. It
 // reads no relay state.
 type audit struct {
@@ -117,7 +112,7 @@ func (a *audit) getConnection(relay *simulatedRelay, id control.ConnectionID) *c
 func (a *audit) recordRelayInput(relay *simulatedRelay, source udpio.Path, data []byte) {
 	path := a.paths[route{relay, source}]
 	if path == nil {
-		path = &pathRecord{}
+		path = &pathRecord{provenRequests: map[provenRequest]bool{}}
 		a.paths[route{relay, source}] = path
 	}
 	path.receivedBytes += len(data)
@@ -126,6 +121,9 @@ func (a *audit) recordRelayInput(relay *simulatedRelay, source udpio.Path, data 
 		return
 	}
 	path.isValidated = path.isValidated || slices.Contains(path.challenges, request.Challenge)
+	if a.defect != defectLendsWithoutProof {
+		a.recordProofs(route{relay, source}, &request)
+	}
 	key := relayKey[control.TransactionID]{relay, request.Transaction}
 	if request.Kind <= control.KindResume && a.requests[key] == nil {
 		window, _, _ := a.deployment.Keyring.OpenTickets(request.SealedTickets)
@@ -139,9 +137,7 @@ func (a *audit) recordKill(relay *simulatedRelay) {
 
 func (a *audit) recordRelayOutput(relay *simulatedRelay, destination udpio.Path, data []byte) {
 	path := a.paths[route{relay, destination}]
-	if path.sentBytes += len(data); !path.isValidated && path.sentBytes > 3*path.receivedBytes {
-		a.reportViolation(errAmplification, "relay %d sent %d bytes for %d to %v", relay.index, path.sentBytes, path.receivedBytes, destination)
-	}
+	a.checkAmplification(route{relay, destination}, len(data))
 	var response control.Response
 	switch isMedia := response.Parse(data) != nil; {
 	case destination.Remote.Addr() == unboundAddress:
@@ -242,6 +238,7 @@ var epochModel = porcupine.Model{
 }
 
 func (a *audit) checkHistory() {
+	a.checkUnvalidatedLoans()
 	for key, request := range a.requests {
 		if !request.isAnswered {
 			a.reportViolation(errUnanswered, "epoch %d reached relay %d at %s", request.epoch, key.relay.index, request.arrivalTime.Format(traceTimeFormat))

@@ -22,6 +22,7 @@ const (
 	defectDropsRefusals      defect = "refuses silently"
 	defectDropsMedia         defect = "sends no media"
 	defectAltersFrames       defect = "alters frames"
+	defectLendsWithoutProof  defect = "lends without a proof"
 	defectKeepsFeed          defect = "keeps a feed"
 )
 
@@ -66,6 +67,7 @@ func TestSimulationDetectsEachDefect(t *testing.T) {
 		defectDropsRefusals:      {errUnanswered},
 		defectDropsMedia:         {errStranded},
 		defectAltersFrames:       {errWrongFrame},
+		defectLendsWithoutProof:  {errAmplification},
 		defectKeepsFeed:          {errLeak},
 	} {
 		for _, expected := range violations {

@@ -31,6 +31,7 @@ type observer struct {
 	log       *record.Observation
 	flows     []observedFlow
 	exchanges []*exchange
+	meter     amplificationMeter
 	// keyIndexes are this observer's entries in log.Keys. The sessions of a WHEP viewer share one log.
 	keyIndexes []int
 	// srtcpTagSize is that of the latest keys.
@@ -104,8 +105,17 @@ func (o *observer) observePacket(now time.Time, direction link.Direction, path u
 		o.getFlow(flowKey{path.Remote, binary.BigEndian.Uint32(data[4:]), true, isUplink}).AddIndex(o.group.getOffset(now), uint64(index))
 	case isUplink && o.group.request.Parse(data) == nil:
 		o.observeRequest(now, udpio.Datagram{Path: path, Data: data}, &o.group.request, deliveryTime)
+		if !deliveryTime.IsZero() {
+			o.meter.recordRequest(o.log, path, &o.group.request)
+		}
 	case !isUplink && o.group.response.Parse(data) == nil:
 		o.observeResponse(now, path, &o.group.response, deliveryTime)
+		o.meter.recordChallenge(path, o.group.response.Challenge)
+	}
+	if !isUplink {
+		o.meter.recordDownlink(path, len(data))
+	} else if !deliveryTime.IsZero() {
+		o.meter.recordUplink(path, len(data))
 	}
 }
 

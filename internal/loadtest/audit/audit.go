@@ -32,11 +32,11 @@ func (c *Check) addViolations(count uint64, format string, arguments ...any) {
 	}
 }
 
-// Safety accumulates the checks of P1 to P5 over one or more runs.
+// Safety accumulates the checks of P1 to P5, and of the amplification limit, over one or more runs.
 type Safety struct {
 	issuedWithoutQuorum, redeemedTwice, resumeWithoutQuorum Check
 	indexReuse, twoSenders, oldEpochAccepted                Check
-	unboundAccepted                                         Check
+	unboundAccepted, amplification                          Check
 }
 
 // NewSafety returns checks that have examined nothing.
@@ -49,12 +49,16 @@ func NewSafety() *Safety {
 		twoSenders:          Check{Promise: "P4", Name: "two_senders_in_epoch", Evidence: "epochs"},
 		oldEpochAccepted:    Check{Promise: "P4", Name: "old_epoch_packet_accepted", Evidence: "accepted packets"},
 		unboundAccepted:     Check{Promise: "P5", Name: "unbound_request_accepted", Evidence: "unbound requests"},
+		amplification:       Check{Promise: "-", Name: "amplification_exceeded", Evidence: "unvalidated paths"},
 	}
 }
 
 // ListChecks returns the checks in the order of their promises.
 func (s *Safety) ListChecks() []Check {
-	return []Check{s.issuedWithoutQuorum, s.redeemedTwice, s.resumeWithoutQuorum, s.indexReuse, s.twoSenders, s.oldEpochAccepted, s.unboundAccepted}
+	return []Check{
+		s.issuedWithoutQuorum, s.redeemedTwice, s.resumeWithoutQuorum, s.indexReuse, s.twoSenders, s.oldEpochAccepted,
+		s.unboundAccepted, s.amplification,
+	}
 }
 
 // sessionEpoch names one epoch of a session, and so also the ticket for it.
@@ -89,6 +93,7 @@ func (s *Safety) checkRun(run *record.Run, stores map[int]*regionStore) {
 	s.checkIndexes(observations)
 	s.checkSenders(observations)
 	s.checkAcceptedEpochs(observations)
+	s.checkAmplification(run.Scenario.Links, observations)
 }
 
 // WriteChecks prints one line per check, and the examples of violations.

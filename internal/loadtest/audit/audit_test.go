@@ -50,8 +50,15 @@ func (e *evidence) addSecondClaim(incarnation uint64) {
 	}
 }
 
+func (e *evidence) addUnvalidatedPath(proofCount, downlinkSize int) {
+	path := &record.UnvalidatedPath{UplinkSize: 1200, ProofCount: proofCount}
+	path.AddDownlink(downlinkSize)
+	e.UnvalidatedPaths = append(e.UnvalidatedPaths, path)
+}
+
 func TestEachViolationIsReportedUnderItsName(t *testing.T) {
 	const issued, twice, resumed = "ticket_issued_without_quorum", "ticket_redeemed_twice", "resume_without_quorum"
+	const amplified = "amplification_exceeded"
 	emptyDisk, err := store.ReadSnapshot(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
@@ -77,6 +84,9 @@ func TestEachViolationIsReportedUnderItsName(t *testing.T) {
 		"one epoch at two relays":       {func(e *evidence) { e.Keys[0].Epoch = 1 }, []string{"two_senders_in_epoch"}},
 		"late packet accepted":          {func(e *evidence) { slices.Reverse(e.Accepted) }, []string{"old_epoch_packet_accepted"}},
 		"wrong token admitted":          {func(e *evidence) { e.run.BadInputs[0].Requests[0].Outcome = record.Admitted }, []string{"unbound_request_accepted"}},
+		"loan with a proof":             {func(e *evidence) { e.addUnvalidatedPath(1, 80_000) }, nil},
+		"loan without a proof":          {func(e *evidence) { e.addUnvalidatedPath(0, 3601) }, []string{amplified}},
+		"oversized loan":                {func(e *evidence) { e.addUnvalidatedPath(1, 300_000) }, []string{amplified}},
 		"two approved connections": {func(e *evidence) {
 			e.run.BadInputs[0].Approvals = slices.Clone(e.Approvals)
 			e.Approvals[0].Connection += 2

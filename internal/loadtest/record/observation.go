@@ -13,6 +13,8 @@ type Observation struct {
 	Flows     []*Flow
 	Accepted  []AcceptedRun
 	Approvals []Approval
+
+	UnvalidatedPaths []*UnvalidatedPath
 }
 
 // KeyFingerprint is the start of the SHA-256 digest of an SRTP master key and salt.

@@ -108,7 +108,7 @@ var (
 	}
 	Violations = []string{
 		"ticket_issued_without_quorum", "ticket_redeemed_twice", "resume_without_quorum", "srtp_key_index_reuse",
-		"two_senders_in_epoch", "old_epoch_packet_accepted", "unbound_request_accepted",
+		"two_senders_in_epoch", "old_epoch_packet_accepted", "unbound_request_accepted", "amplification_exceeded",
 	}
 	Stats   = []string{"p50", "p95", "p99", "mean", "max", "count", "value"}
 	Metrics = []string{

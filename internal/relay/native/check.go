@@ -16,8 +16,7 @@ func (c *connection) handleCheck(now time.Time, request inboundRequest, key cont
 	update, isFresh, err := c.readRecords(now, request.DTLS)
 	lacksFinished := c.state == stateOpen && !c.dtls.IsEstablished()
 	if pathError == nil && !lacksFinished {
-		c.path = request.path
-		c.budget.Validate()
+		c.validatePath(now, request.path)
 		c.binding.advanceCounter(request.Counter, key)
 		c.binding.confirmedCounter = request.Counter
 		if c.state == stateOpen && c.isUnfinishedResume() {
@@ -90,7 +89,7 @@ func (c *connection) acceptCheck(transaction control.TransactionID) {
 }
 
 func (c *connection) sendGrant(transaction control.TransactionID, tickets control.Tickets) {
-	grant := control.Grant{Session: c.ID, Epoch: c.Epoch, Tickets: tickets}
+	grant := control.Grant{Session: c.ID, Epoch: c.Epoch, Tickets: tickets, AddressProof: c.issueProof()}
 	c.sendOnPath(&c.binding.key, &control.Response{
 		Transaction: transaction,
 		Connection:  c.connectionID,

@@ -68,6 +68,7 @@ type connection struct {
 	attempt      *attempt
 	dtls         *dtls13.Conn
 	binding      tokenBinding
+	loan         pathLoan
 
 	tickets      ticketState
 	epochReports reportSchedule
@@ -86,6 +87,7 @@ func (c *connection) startMedia(now time.Time, feed *cascade.Feed, rtt time.Dura
 		Continuation: continuation,
 	})
 	c.Open(feed)
+	c.borrowBudget(now)
 }
 
 func (c *connection) reject(status control.Status) {

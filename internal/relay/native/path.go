@@ -37,6 +37,11 @@ func (c *connection) creditPath(now time.Time, request inboundRequest) (hasMoved
 		c.path = request.path
 		c.budget = transport.AmplificationBudget{}
 		c.pathChangeTime = now
+		c.loan = pathLoan{}
+		// A join gets no media before the check that validates its path.
+		if request.Kind != control.KindJoin {
+			c.verifyProofs(request)
+		}
 	}
 	c.budget.RecordReceived(request.size)
 	return hasMoved
@@ -69,6 +74,7 @@ func (c *connection) rewindMedia(now time.Time, continuation []byte, hasMoved bo
 		c.rewindTime = now
 		c.sender.Restart(now, continuation)
 	}
+	c.borrowBudget(now)
 	c.pollMedia(now)
 	c.RequestPoll()
 }

@@ -27,6 +27,7 @@ func (h *Handler) answerProbe(now time.Time, request inboundRequest) *control.Re
 	})
 	if response.Status == control.StatusOK {
 		response.RetryAfter = 0
+		response.Activity = h.server.group.Cascade.ShowActivity(now, request.Show)
 	}
 	return response
 }

@@ -24,6 +24,7 @@ type scriptedViewer struct {
 	challenge  control.Challenge
 	counter    uint32
 	grant      control.Grant
+	proofs     []control.AddressProof
 }
 
 func (h *harness) newViewer() *scriptedViewer {
@@ -57,7 +58,7 @@ func (v *scriptedViewer) buildResume(epoch control.Epoch, modifyPSK ...func(psk 
 	v.handshake = dtls13.NewClient(psk[:])
 	request := control.Request{
 		Kind: control.KindResume, Transaction: control.NewTransactionID(0), SealedTickets: v.grant.Tickets.Sealed,
-		Epoch: epoch, Target: v.h.server.group.RelayID, DTLS: v.handshake.GetHello(),
+		Epoch: epoch, Target: v.h.server.group.RelayID, DTLS: v.handshake.GetHello(), AddressProofs: v.proofs,
 	}
 	return request.Encode(key, requestSize)
 }
@@ -73,6 +74,7 @@ func (v *scriptedViewer) acceptFlight(response *control.Response) {
 
 func (v *scriptedViewer) buildRequest(kind control.Kind, dtls []byte, size int) []byte {
 	request := control.Request{Kind: kind, Transaction: control.NewTransactionID(v.connection), Connection: v.connection, Counter: v.counter, Challenge: v.challenge, DTLS: dtls}
+	request.AddressProofs = v.proofs
 	return request.Encode(control.DeriveConnectionKey(v.secret, control.HashToken(v.token), v.counter), size)
 }
 

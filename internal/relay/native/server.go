@@ -40,6 +40,7 @@ type Server struct {
 	group           *shard.Group
 	challengeSecret [32]byte
 	metrics         *metrics
+	lender          *lender
 	ownership       *epochOwnership
 	usedNodeProofs  expiring.Table[bool] // By transaction ID.
 	// usedTickets holds the transaction of each resume that this relay has admitted lately, by formatTicketKey.
@@ -52,6 +53,7 @@ func NewServer(group *shard.Group, options Options) *Server {
 		options:   options,
 		group:     group,
 		metrics:   newMetrics(group.Registerer),
+		lender:    newLender(group.Registerer),
 		ownership: newEpochOwnership(group, options.Members),
 	}
 	rand.Read(server.challengeSecret[:])

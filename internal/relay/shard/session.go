@@ -209,3 +209,6 @@ func (s *Session) ReleaseSlot() {
 		s.shard.group.Admission.Slots(s.Kind.Role()).Release()
 	}
 }
+
+// Feed returns the feed of an open session.
+func (s *Session) Feed() *cascade.Feed { return s.feed }

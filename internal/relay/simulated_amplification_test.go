@@ -1,0 +1,105 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/access/addressproof"
+	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+// pathRecord is the traffic between a relay and one source.
+type pathRecord struct {
+	receivedBytes, sentBytes int
+	challenges               []control.Challenge
+	isValidated              bool
+	// provenRequests are the restarts and resumes that had a proof for the source's IP address.
+	provenRequests map[provenRequest]bool
+	// loanProcess is the process that first exceeded the factor of 3, at loanTime.
+	loanProcess *Relay
+	loanTime    time.Time
+}
+
+type provenRequest struct {
+	connection control.ConnectionID
+	counter    uint32
+	epoch      control.Epoch
+}
+
+func (a *audit) recordProofs(r route, request *control.Request) {
+	path, wallTime := a.paths[r], a.GetTime().Add(r.relay.clockOffset)
+	if !path.isValidated && slices.ContainsFunc(request.AddressProofs, func(proof control.AddressProof) bool {
+		return addressproof.Verify(a.deployment.Keyring, proof, r.source.Remote.Addr(), wallTime) == addressproof.ResultMatch
+	}) {
+		path.provenRequests[provenRequest{request.Connection, request.Counter, request.Epoch}] = true
+	}
+}
+
+// checkAmplification allows an unvalidated path 3 times what it sent, and one loan for each proven request.
+func (a *audit) checkAmplification(r route, size int) {
+	path := a.paths[r]
+	path.sentBytes += size
+	excess := path.sentBytes - 3*path.receivedBytes
+	if path.isValidated || excess <= 0 {
+		return
+	}
+	if loanSize := max(a.keyframeSize*4/3, 64_000); excess > len(path.provenRequests)*loanSize {
+		a.reportViolation(errAmplification, "relay %d sent %d bytes for %d and %d proofs to %v",
+			r.relay.index, path.sentBytes, path.receivedBytes, len(path.provenRequests), r.source)
+	}
+	if path.loanProcess == nil {
+		a.counts["loans"]++
+		path.loanProcess = r.relay.process
+		path.loanTime = a.GetTime()
+	}
+}
+
+// checkUnvalidatedLoans allows each IP address, per relay process and minute, 2 loans that are never validated,
+// and one more for each of its validated paths.
+func (a *audit) checkUnvalidatedLoans() {
+	for first, loan := range a.paths {
+		if loan.isValidated || loan.loanProcess == nil {
+			continue
+		}
+		count, limit := 0, 2
+		for other, path := range a.paths {
+			delay := path.loanTime.Sub(loan.loanTime)
+			switch {
+			case other.relay != first.relay || other.source.Remote.Addr() != first.source.Remote.Addr():
+			case path.isValidated:
+				limit++
+			case path.loanProcess == loan.loanProcess && delay >= 0 && delay < time.Minute:
+				count++
+			}
+		}
+		a.counts["unvalidated loans"]++
+		if count > limit {
+			a.reportViolation(errUnvalidatedLoans, "relay %d left %d with %v, expected at most %d",
+				first.relay.index, count, first.source.Remote.Addr(), limit)
+		}
+	}
+}
+
+// A viewer that hears nothing and restarts from ever new ports looks like one who spoofs its neighbours behind a NAT.
+func TestSpoofedPortsGetFewLoans(t *testing.T) {
+	s := newSimulationFixture(t).startSimulation(scenario.NewRandom(1, 0), simulationOptions{
+		capacity: 100, sessionLifetime: time.Hour, ticketLifetime: 10 * time.Minute,
+		frameInterval: time.Second / 30, gopFrameCount: 60, keyframeSize: 60_000, deltaFrameSize: 7450,
+	})
+	s.addViewer(link.Parameters{RTT: 50 * time.Millisecond})
+	s.AdvanceTime(3 * time.Second)
+	v := s.viewers[0]
+	for range 12 {
+		v.port++
+		v.extendFault(&v.outageEnds[link.Downlink], time.Second)
+		s.AdvanceTime(time.Second)
+	}
+	s.awaitPlayback()
+	s.finishRun()
+	if err := s.getError(); err != nil || s.audit.counts["unvalidated loans"] == 0 {
+		t.Fatalf("err = %v, expected none and some unvalidated loans in %v", err, s.audit.counts)
+	}
+}
