@@ -8,6 +8,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [sdk-join](sdk-join.md): copies, timers and hedging in the SDK's join
 - [first-frame](first-frame.md): sending the first keyframe
 - [sdk-recovery](sdk-recovery.md): telling a stall from a dead relay
+- [sdk-stalls](sdk-stalls.md): states in which the SDK looked healthy and played nothing
 - [hand-written-cryptography](hand-written-cryptography.md): what each hand-written primitive gains by itself
 - [dtls13](dtls13.md): why the SDK path has its own DTLS 1.3
 
