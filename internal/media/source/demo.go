@@ -24,10 +24,9 @@ var (
 
 // The settings of clip/generate.sh.
 const (
-	demoDuration       = 10 * time.Second
-	demoFrameRate      = 30
-	demoGOPFrameCount  = 60
-	opusPacketDuration = 20 * time.Millisecond
+	demoDuration      = 10 * time.Second
+	demoFrameRate     = 30
+	demoGOPFrameCount = 60
 )
 
 // getDemoVideo returns the clip's access units. Each has one slice.
@@ -44,7 +43,7 @@ var getDemoVideo = sync.OnceValue(func() (frames [][]byte) {
 // getDemoAudio returns the clip's Opus packets. Each is one Ogg page.
 var getDemoAudio = sync.OnceValue(func() (packets [][]byte) {
 	reader, _, err := oggreader.NewWith(bytes.NewReader(demoAudioFile))
-	for err == nil && len(packets) < int(demoDuration/opusPacketDuration) {
+	for err == nil && len(packets) < int(demoDuration/AudioPacketDuration) {
 		var page []byte
 		if page, _, err = reader.ParseNextPage(); !bytes.HasPrefix(page, []byte("OpusTags")) {
 			packets = append(packets, page)
@@ -69,7 +68,7 @@ func NewDemo() *Demo { return &Demo{} }
 // Restart implements Source. It skips to the clip's next keyframe.
 func (d *Demo) Restart(now time.Time) {
 	d.videoIndex = (d.videoIndex + demoGOPFrameCount - 1) / demoGOPFrameCount * demoGOPFrameCount
-	d.audioIndex = int(d.getVideoOffset() / opusPacketDuration)
+	d.audioIndex = int(d.getVideoOffset() / AudioPacketDuration)
 	d.startTime = now.Add(-d.getVideoOffset())
 }
 
@@ -80,7 +79,7 @@ func (d *Demo) getVideoOffset() time.Duration {
 // ReadFrame implements Source.
 func (d *Demo) ReadFrame(now time.Time) (*media.Frame, time.Time) {
 	track, index, frames, offset := media.FirstVideoTrack, &d.videoIndex, getDemoVideo(), d.getVideoOffset()
-	if audioOffset := time.Duration(d.audioIndex) * opusPacketDuration; audioOffset < offset {
+	if audioOffset := time.Duration(d.audioIndex) * AudioPacketDuration; audioOffset < offset {
 		track, index, frames, offset = media.AudioTrack, &d.audioIndex, getDemoAudio(), audioOffset
 	}
 	captureTime := d.startTime.Add(offset)

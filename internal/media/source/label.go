@@ -14,11 +14,11 @@ import (
 )
 
 // The label ends a synthetic slice. It is text, so that it contains no start code: the show padded
-// with spaces; the frame number, capture time and slice size in hexadecimal; the CRC-32C of the SPS,
+// with spaces; the frame number, capture time, slice size and rendition in hexadecimal; the CRC-32C of the SPS,
 // the PPS and all earlier bytes of the slice in hexadecimal; and the slice's trailing bits.
 const (
 	maxShowSize    = 128
-	fieldsSize     = 8 + 8 + 4
+	fieldsSize     = 8 + 8 + 4 + 1
 	checksumOffset = maxShowSize + 2*fieldsSize
 	labelSize      = checksumOffset + 2*crc32.Size + 1
 	trailingBits   = 0x80
@@ -31,7 +31,8 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // FrameInfo is what a synthetic frame says about itself.
 type FrameInfo struct {
-	Show string
+	Show      string
+	Rendition uint8
 	// FrameNumber counts the frames of one Synthetic from 0. A frame that is not a keyframe depends on
 	// the frame with the previous number.
 	FrameNumber uint64
@@ -41,7 +42,8 @@ type FrameInfo struct {
 
 func writeLabel(sps, pps, slice []byte, info FrameInfo) {
 	label := slice[len(slice)-labelSize:]
-	copy(label, fmt.Sprintf("%*s%016x%016x%08x", maxShowSize, "", info.FrameNumber, uint64(info.CaptureTime.UnixMicro()), len(slice)))
+	copy(label, fmt.Sprintf("%*s%016x%016x%08x%02x",
+		maxShowSize, "", info.FrameNumber, uint64(info.CaptureTime.UnixMicro()), len(slice), info.Rendition))
 	copy(label, info.Show)
 	checksum := formatChecksum(sps, pps, slice)
 	copy(label[checksumOffset:], checksum[:])
@@ -92,6 +94,7 @@ func VerifyFrame(data []byte) (FrameInfo, error) {
 	}
 	return FrameInfo{
 		Show:        unique.Make(string(bytes.TrimRight(label[:maxShowSize], " "))).Value(), // Interned, to avoid an allocation.
+		Rendition:   fields[fieldsSize-1],
 		FrameNumber: binary.BigEndian.Uint64(fields[:]),
 		CaptureTime: time.UnixMicro(int64(binary.BigEndian.Uint64(fields[8:]))),
 		Keyframe:    isKeyframe,

@@ -100,7 +100,7 @@ func TestSyntheticFollowsItsOptions(t *testing.T) {
 		frames := readFrames(newTestSynthetic(t, options), media.FirstVideoTrack, 20*time.Second)
 		for index, frame := range frames {
 			info, err := VerifyFrame(frame.Data)
-			if expected := (FrameInfo{options.Show, uint64(index), time.UnixMicro(frame.CaptureTime), frame.Keyframe}); err != nil || info != expected {
+			if expected := (FrameInfo{options.Show, 0, uint64(index), time.UnixMicro(frame.CaptureTime), frame.Keyframe}); err != nil || info != expected {
 				t.Fatalf("VerifyFrame = %+v, %v, expected %+v", info, err, expected)
 			}
 			if size := len(frame.Data); frame.Keyframe && (size < options.MinKeyframeBytes*98/100 || size > options.MaxKeyframeBytes*102/100) {

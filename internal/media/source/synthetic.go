@@ -16,6 +16,8 @@ const requestedKeyframeInterval = time.Second
 // SyntheticOptions describes a synthetic encoder. Zero values select the defaults.
 type SyntheticOptions struct {
 	Show string
+	// Rendition tells the simulcast layers of one show apart.
+	Rendition uint8
 	// Kbps is the mean bitrate outside surges, keyframes included. The default is 2,000.
 	Kbps float64
 	// FPS defaults to 30.
@@ -88,9 +90,13 @@ func (s *Synthetic) Restart(now time.Time) {
 	}
 }
 
+func (s *Synthetic) nextCaptureTime() time.Time {
+	return s.startTime.Add(time.Duration(float64(s.frameIndex) / s.options.FPS * float64(time.Second)))
+}
+
 // ReadFrame implements Source.
 func (s *Synthetic) ReadFrame(now time.Time) (*media.Frame, time.Time) {
-	captureTime := s.startTime.Add(time.Duration(float64(s.frameIndex) / s.options.FPS * float64(time.Second)))
+	captureTime := s.nextCaptureTime()
 	if captureTime.After(now) {
 		return nil, captureTime
 	}
@@ -110,7 +116,10 @@ func (s *Synthetic) ReadFrame(now time.Time) (*media.Frame, time.Time) {
 	if s.options.GetSurgeFactor != nil {
 		factor = cmp.Or(s.options.GetSurgeFactor(captureTime), 1)
 	}
-	info := FrameInfo{Show: s.options.Show, FrameNumber: s.frameNumber, CaptureTime: captureTime, Keyframe: isKeyframe}
+	info := FrameInfo{
+		Show: s.options.Show, Rendition: s.options.Rendition,
+		FrameNumber: s.frameNumber, CaptureTime: captureTime, Keyframe: isKeyframe,
+	}
 	data := s.encoder.encodeFrame(info, int(size*factor), s.random)
 	s.remainingBytes -= float64(len(data)) / factor
 	s.frameIndex++
