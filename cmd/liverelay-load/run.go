@@ -27,12 +27,12 @@ type runCommand struct {
 	Shrink    float64 `default:"1" placeholder:"FACTOR" help:"Shrinks viewers, rates and capacity: both 4 and 0.25 leave a quarter. The status is then at best partial."`
 	Client    string  `default:"sdk" enum:"sdk,sdk-cold,whep" help:"One of ${enum}."`
 
-	MaxRuns    int           `default:"10" help:"Most runs to pool when a percentile has too few samples."`
-	Workers    uint          `placeholder:"N" help:"Generator threads. The default is one per core."`
-	WarmUp     time.Duration `default:"20s" help:"Unscored time before time 0. With another value the status is at best partial."`
-	CPUProfile bool          `name:"cpu-profile" help:"Save cpu.pprof of the generator in DIR/run-N, and of each node in DIR/run-N/cluster/NODE."`
-	Liverelay  string        `placeholder:"FILE" help:"The liverelay binary. The default is the one beside this program."`
-	NodeEnv    []string      `sep:"none" placeholder:"NAME=VALUE" help:"Environment variable for every node, such as LIVERELAY_RELAY_GSO=false."`
+	MaxRuns    int            `default:"10" help:"Most runs to pool when a percentile has too few samples."`
+	Workers    uint           `placeholder:"N" help:"Generator threads. The default is one per core."`
+	WarmUp     *time.Duration `help:"Replaces the scale's unscored time before time 0. The status is then at best partial."`
+	CPUProfile bool           `name:"cpu-profile" help:"Save cpu.pprof of the generator in DIR/run-N, and of each node in DIR/run-N/cluster/NODE."`
+	Liverelay  string         `placeholder:"FILE" help:"The liverelay binary. The default is the one beside this program."`
+	NodeEnv    []string       `sep:"none" placeholder:"NAME=VALUE" help:"Environment variable for every node, such as LIVERELAY_RELAY_GSO=false."`
 
 	WHIPURL   string `group:"External server" name:"whip-url" and:"external" placeholder:"URL" help:"WHIP endpoint of a server on 127.0.0.1, to use instead of a new cluster. {show} stands for the show's name."`
 	WHEPURL   string `group:"External server" name:"whep-url" and:"external" placeholder:"URL" help:"Its WHEP endpoint. Needs --client whep."`
@@ -80,10 +80,13 @@ func (c *runCommand) showResult(result *report.Report) error {
 func (c *runCommand) buildOptions() (options runner.Options, err error) {
 	options = runner.Options{
 		ScaleName: c.Scale, ShrinkFactor: c.Shrink, Client: c.Client, NodeEnvironment: c.NodeEnv,
-		WorkerCount: int(c.Workers), WarmUp: c.WarmUp, SaveProfiles: c.CPUProfile, Progress: os.Stderr,
+		WorkerCount: int(c.Workers), SaveProfiles: c.CPUProfile, Progress: os.Stderr,
 	}
-	if c.WarmUp <= 0 {
-		return options, fmt.Errorf("--warm-up = %v, expected a positive duration", c.WarmUp)
+	if c.WarmUp != nil {
+		options.WarmUp = *c.WarmUp
+		if options.WarmUp <= 0 {
+			return options, fmt.Errorf("--warm-up = %v, expected a positive duration", options.WarmUp)
+		}
 	}
 	if options.ScenarioText, err = os.ReadFile(c.Scenario); err != nil {
 		return options, err

@@ -65,6 +65,7 @@ type Audience struct {
 	// showViewerCounts is indexed by region, then by show.
 	showViewerCounts [][]atomic.Int32
 	badInputs        badInputs
+	cellTable        cellTable
 
 	tapCount, waitingCount, playingCount atomic.Int64
 }
@@ -133,6 +134,7 @@ const (
 	streamViewer
 	streamChurn
 	streamBadInput
+	streamCell
 )
 
 func (a *Audience) newRandom(purpose uint64, index int) *rand.Rand {
@@ -159,6 +161,11 @@ func (a *Audience) GetProgress() Progress {
 	return Progress{a.tapCount.Load(), a.waitingCount.Load(), a.playingCount.Load()}
 }
 
+// IsWatched reports whether show now has a viewer in region.
+func (a *Audience) IsWatched(region, show int) bool {
+	return a.showViewerCounts[region-1][show-1].Load() > 0
+}
+
 // WaitForOutcomes follows the scored time. Playing viewers keep their load on the system until every
 // waiting tap has had its first frame or given up, and every bad input has ended.
 func (a *Audience) WaitForOutcomes(ctx context.Context) {
@@ -179,4 +186,5 @@ func (a *Audience) Finish(run *record.Run) {
 		}
 	}
 	a.finishBadInputs(run)
+	a.finishCells(run)
 }

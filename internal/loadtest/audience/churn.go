@@ -70,10 +70,11 @@ func (v *viewer) runChurn(now time.Time, churn *scenario.Churn) {
 		returnTime = now
 		v.attachment.Rebind()
 	case scenario.Outage:
-		v.goOffline(returnTime, random.Float64() < churn.NewAddressShare, link.Uplink, link.Downlink)
+		v.goOffline(now, returnTime, random.Float64() < churn.NewAddressShare, link.Uplink, link.Downlink)
 	case scenario.UplinkOutage:
-		v.goOffline(returnTime, random.Float64() < churn.NewAddressShare, link.Uplink)
+		v.goOffline(now, returnTime, random.Float64() < churn.NewAddressShare, link.Uplink)
 	case scenario.AppSuspend:
+		v.addOfflinePeriod(now, returnTime)
 		v.device.SetSuspended(true)
 		v.schedule(returnTime, func(time.Time) { v.device.SetSuspended(false) })
 	case scenario.Flap:
@@ -101,7 +102,15 @@ func (v *viewer) addDisruption(cause string, start, recoveryStart time.Time, isO
 	return len(v.record.Disruptions) - 1
 }
 
-func (v *viewer) goOffline(returnTime time.Time, changesAddress bool, directions ...link.Direction) {
+func (v *viewer) addOfflinePeriod(start, end time.Time) {
+	if end.After(start) {
+		period := record.Interval{Start: v.getOffset(start), End: v.getOffset(end)}
+		v.record.OfflinePeriods = append(v.record.OfflinePeriods, period)
+	}
+}
+
+func (v *viewer) goOffline(now, returnTime time.Time, changesAddress bool, directions ...link.Direction) {
+	v.addOfflinePeriod(now, returnTime)
 	unblock := v.device.Block(directions...)
 	v.schedule(returnTime, func(now time.Time) {
 		unblock()
@@ -129,6 +138,7 @@ func (v *viewer) switchNetwork(now time.Time, churn *scenario.Churn) (upTime tim
 	if !churn.OverlapMs.IsZero() && (churn.GapMs.IsZero() || random.IntN(2) == 0) {
 		upTime, downTime = now, now.Add(churn.OverlapMs.DrawMilliseconds(random))
 	}
+	v.addOfflinePeriod(downTime, upTime)
 	notifyTime := upTime.Add(churn.NotifyMs.DrawMilliseconds(random))
 	v.postponeChurn(notifyTime)
 	v.schedule(downTime, func(time.Time) { previous.Disconnect() })
@@ -184,7 +194,7 @@ func (v *viewer) startLostReply(now time.Time, gap time.Duration) {
 			return
 		}
 		returnTime := now.Add(gap)
-		v.goOffline(returnTime, false, link.Downlink)
+		v.goOffline(now, returnTime, false, link.Downlink)
 		v.record.Disruptions[index].RecoveryStart, v.record.Disruptions[index].Offline = v.getOffset(returnTime), true
 		v.churn.onContact, v.churn.busyUntil, reachableTime = nil, returnTime, returnTime.Add(lostReplyTimeout)
 	}

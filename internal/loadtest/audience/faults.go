@@ -10,25 +10,37 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 )
 
+// NodeFault is a fault of nodes or of their links, as an event for the viewers that it hits.
+type NodeFault struct {
+	Kind       string
+	Start, End time.Time
+}
+
 // MarkRelayFault records a disruption for the viewers of the target relays, and for those whose
 // show reaches their relay through one of them.
-func (a *Audience) MarkRelayFault(cause string, start time.Time, targets []record.NodeIndex, isFedByTarget func(relay record.NodeIndex, show int) bool) {
+func (a *Audience) MarkRelayFault(
+	fault NodeFault, targets []record.NodeIndex, isFedByTarget func(relay record.NodeIndex, show int) bool,
+) {
 	a.visitViewers(func(_ time.Time, v *viewer) {
 		if v.relay != nil && (slices.Contains(targets, v.relay.Index) || isFedByTarget(v.relay.Index, v.show)) {
-			index := v.addDisruption(cause, start, start, false)
-			v.record.Disruptions[index].Upstream = !slices.Contains(targets, v.relay.Index)
+			v.addNodeFault(fault, !slices.Contains(targets, v.relay.Index))
 		}
 	})
 }
 
 // MarkRegionalFault records an upstream disruption for the viewers of each affected region.
-func (a *Audience) MarkRegionalFault(cause string, start time.Time, isAffected func(region int) bool) {
+func (a *Audience) MarkRegionalFault(fault NodeFault, isAffected func(region int) bool) {
 	a.visitViewers(func(_ time.Time, v *viewer) {
 		if isAffected(v.record.Region) {
-			index := v.addDisruption(cause, start, start, false)
-			v.record.Disruptions[index].Upstream = true
+			v.addNodeFault(fault, true)
 		}
 	})
+}
+
+func (v *viewer) addNodeFault(fault NodeFault, isUpstream bool) {
+	index := v.addDisruption(fault.Kind, fault.Start, fault.Start, false)
+	v.record.Disruptions[index].End = v.getOffset(fault.End)
+	v.record.Disruptions[index].Upstream = isUpstream
 }
 
 // MarkHostSilence records a disruption for the present viewers of show.
@@ -55,7 +67,7 @@ func (a *Audience) StartTunnel(fault *scenario.Fault, seed uint64, exitTime time
 	a.visitRegion(fault, seed, func(now time.Time, v *viewer, random *rand.Rand) {
 		if random.Float64() < fault.ViewerShare {
 			returnTime := exitTime.Add(scenario.FromSeconds(random.Float64() * fault.ExitSpreadS))
-			v.goOffline(returnTime, false, link.Uplink, link.Downlink)
+			v.goOffline(now, returnTime, random.Float64() < fault.NewAddressShare, link.Uplink, link.Downlink)
 			v.addDisruption(fault.Kind, now, returnTime, true)
 			v.postponeChurn(returnTime)
 		}

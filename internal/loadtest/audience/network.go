@@ -21,6 +21,8 @@ type network struct {
 	lastDownlinkTime time.Time
 	// routedRelay saves a map lookup per packet.
 	routedRelay *Relay
+	// cell is that of the newest interface, or nil.
+	cell *cell
 }
 
 type attachment struct {
@@ -32,6 +34,7 @@ type attachment struct {
 func (v *viewer) attachLink(now time.Time, classIndex int, random *rand.Rand) {
 	class := &v.Scenario.Links[classIndex]
 	parameters := class.DrawParameters(random)
+	parameters.Cell = v.enterCell(classIndex)
 	use := record.LinkUse{Start: v.getOffset(now), Link: classIndex, RTT: parameters.RTT}
 	if class.Access == scenario.AccessCell && random.Float64() < v.Scenario.Network.CGNATShare {
 		use.CGNATRank = v.population.carrierAddresses.drawIndex(random) + 1
@@ -54,17 +57,19 @@ func (v *viewer) getCarrierAddress(rank int) netip.Addr {
 
 // GetRoute implements emulator.Client.
 func (v *viewer) GetRoute(direction link.Direction, path udpio.Path) link.Route {
-	if v.presence == nil || (v.hasLeft && direction == link.Downlink && !path.TCP) {
+	if v.presence == nil {
 		return link.Route{Blocked: true}
 	}
 	if v.routedRelay == nil || v.routedRelay.Address != path.Remote {
 		v.routedRelay = v.relaysByAddress[path.Remote]
 	}
 	relay := v.routedRelay
-	if relay != nil && v.isUnreachable != nil && v.isUnreachable(relay, path.Link) {
-		return link.Route{Blocked: true}
+	route := v.getRelayRoute(v.record.Region, direction, relay)
+	isPortClosed := v.hasLeft && direction == link.Downlink && !path.TCP
+	if isPortClosed || relay != nil && v.isUnreachable != nil && v.isUnreachable(relay, path.Link) {
+		route.Blocked = true
 	}
-	return v.getRelayRoute(v.record.Region, direction, relay)
+	return route
 }
 
 func (a *Audience) getRelayRoute(region int, direction link.Direction, relay *Relay) (route link.Route) {
@@ -74,7 +79,11 @@ func (a *Audience) getRelayRoute(region int, direction link.Direction, relay *Re
 	if relay.Region != region {
 		route.Delay = a.GetBackboneRTT(region, relay.Region) / 2
 	}
-	route.Blocked = direction == link.Uplink && relay.UplinkBlockCount.Load() > 0
+	if direction == link.Uplink {
+		route.Blocked = relay.UplinkBlockCount.Load() > 0
+	} else {
+		route.Bottleneck = relay.EgressLimit.Load()
+	}
 	return route
 }
 
@@ -93,6 +102,6 @@ func (v *viewer) countPacket(now time.Time, direction link.Direction, data []byt
 	}
 	v.lastDownlinkTime = now
 	if !now.Before(v.startTime) && now.Before(v.endTime) {
-		v.record.Taps[len(v.record.Taps)-1].DownlinkBytes += int64(len(data))
+		v.record.Taps[len(v.record.Taps)-1].AddDownlinkBytes(v.getOffset(now), len(data))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
@@ -19,14 +20,35 @@ type Relay struct {
 	Address netip.AddrPort
 	// UplinkBlockCount is the number of faults that now drop the viewers' packets to the relay.
 	UplinkBlockCount atomic.Int32
+	// EgressLimit is the queue that the relay's packets to viewers now share, or nil.
+	EgressLimit atomic.Pointer[link.Bottleneck]
 
-	viewerCount atomic.Int64
-	mutex       sync.Mutex
-	resumeTimes []time.Time
+	mutex        sync.Mutex
+	viewerCounts map[int]int // By show.
+	resumeTimes  []time.Time
 }
 
 // CountViewers returns how many viewers were last admitted by the relay.
-func (r *Relay) CountViewers() int { return int(r.viewerCount.Load()) }
+func (r *Relay) CountViewers() int { return int(r.SumViewers(func(int) float64 { return 1 })) }
+
+// SumViewers adds up a value of each viewer's show, over the viewers that were last admitted by the relay.
+func (r *Relay) SumViewers(getValue func(show int) float64) (sum float64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for show, count := range r.viewerCounts {
+		sum += float64(count) * getValue(show)
+	}
+	return sum
+}
+
+func (r *Relay) addViewers(show, count int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.viewerCounts == nil {
+		r.viewerCounts = map[int]int{}
+	}
+	r.viewerCounts[show] += count
+}
 
 // CountResumes returns how many resumes have succeeded at the relay since a time, which must not decrease.
 func (r *Relay) CountResumes(since time.Time) int {

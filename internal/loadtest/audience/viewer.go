@@ -9,8 +9,6 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/emulator"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
-	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/media/source"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
@@ -59,8 +57,8 @@ type presence struct {
 	player player
 	// relay last admitted the viewer, or is nil.
 	relay *Relay
-	// nextFrameNumber is the only frame other than a keyframe that the decoder could use.
-	nextFrameNumber uint64
+	// playback belongs to tap.
+	playback playback
 }
 
 func (v *viewer) start(now time.Time) {
@@ -124,7 +122,8 @@ func (v *viewer) isPresent() bool { return v.presence != nil && !v.hasLeft }
 func (v *viewer) beginTap(now time.Time, tapTime time.Duration) {
 	viewerCount := v.showViewerCounts[v.record.Region-1][v.show-1].Add(1)
 	v.tap = &record.Tap{Time: tapTime, Show: v.show, ColdShow: viewerCount == 1}
-	v.record.Taps, v.nextFrameNumber = append(v.record.Taps, v.tap), 0
+	v.record.Taps = append(v.record.Taps, v.tap)
+	v.startPlayback()
 	v.tapCount.Add(1)
 	v.waitingCount.Add(1)
 	v.startPlayer(now)
@@ -156,10 +155,11 @@ func (v *viewer) stopPlayer(now time.Time, isSilent bool) {
 
 func (v *viewer) setRelay(relay *Relay) {
 	if v.relay != nil {
-		v.relay.viewerCount.Add(-1)
+		v.relay.addViewers(v.show, -1)
 	}
-	if v.relay = relay; relay != nil {
-		relay.viewerCount.Add(1)
+	v.relay = relay
+	if relay != nil {
+		relay.addViewers(v.show, 1)
 	}
 }
 
@@ -174,10 +174,11 @@ func (v *viewer) endTap(now time.Time, reason record.EndReason) {
 	tap.EndTime, tap.EndReason, v.tap = v.getOffset(now), reason, nil
 	if len(tap.Frames) == 0 {
 		v.waitingCount.Add(-1)
-		return
+	} else {
+		v.playingCount.Add(-1)
+		tap.EndTime = min(tap.EndTime, max(v.getOffset(v.endTime), tap.Frames[0].RenderTime))
 	}
-	v.playingCount.Add(-1)
-	tap.EndTime = min(tap.EndTime, max(v.getOffset(v.endTime), tap.Frames[0].RenderTime))
+	tap.Experience = v.playback.scorer.Finish(tap.EndTime)
 }
 
 func (v *viewer) scheduleSwipe(tapTime time.Time) {
@@ -211,6 +212,7 @@ func (a *Audience) signViewerToken(show int) string {
 
 func (v *viewer) leave(now time.Time, reason record.EndReason) {
 	v.endTap(now, reason)
+	v.leaveCell()
 	last := v.present[len(v.present)-1]
 	v.present[v.presentIndex], last.presentIndex = last, v.presentIndex
 	v.present, v.hasLeft, v.lastDownlinkTime = v.present[:len(v.present)-1], true, now
@@ -224,34 +226,6 @@ func (v *viewer) closeWhenSilent(now time.Time) {
 	}
 	v.device.Close()
 	v.presence = nil
-}
-
-// renderFrame stands for the decoder and the screen.
-func (v *viewer) renderFrame(now time.Time, frame *media.Frame) {
-	tap := v.tap
-	if tap == nil || !frame.Track.IsVideo() {
-		return
-	}
-	info, err := source.VerifyFrame(frame.Data)
-	switch {
-	case err != nil || info.Show != v.ShowNames[tap.Show-1]:
-		tap.CorruptFrameCount++
-		return
-	case !info.Keyframe && info.FrameNumber != v.nextFrameNumber:
-		tap.UndecodableFrameCount++
-		return
-	}
-	v.nextFrameNumber = info.FrameNumber + 1
-	if len(tap.Frames) == 0 {
-		v.waitingCount.Add(-1)
-		v.playingCount.Add(1)
-	} else if now.After(v.endTime) {
-		return
-	}
-	tap.Frames = append(tap.Frames, record.Frame{RenderTime: v.getOffset(now), CaptureTime: v.getOffset(info.CaptureTime)})
-	if v.record.Probe {
-		v.leave(now, record.EndLeft)
-	}
 }
 
 // HandleDatagram implements emulator.Client.

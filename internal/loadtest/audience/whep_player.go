@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/crypto/srtp"
+	"github.com/liverelay/liverelay/internal/loadtest/experience"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/source"
 	"github.com/liverelay/liverelay/internal/native/control"
 	sdk "github.com/liverelay/liverelay/internal/native/viewer"
 	"github.com/liverelay/liverelay/internal/transport"
@@ -29,6 +31,9 @@ const (
 	whepPlayoutSpeed = 1.02
 	maxPlayoutDelay  = 500 * time.Millisecond
 	videoClockRate   = 90000
+	// whepAudioBuffer is how long the first audio packet waits, and the first one after an underrun. It lets a
+	// video frame that is repaired within 150 ms appear in sync.
+	whepAudioBuffer = 150 * time.Millisecond
 )
 
 // whepPlayer is a generic WHEP player: an ICE restart after a network change, and a new session after
@@ -47,6 +52,8 @@ type whepPlayer struct {
 	frames        []*media.Frame
 	renderTime    time.Time
 	lastTimestamp uint32
+	// audioDelay is the time from capture to the audio device, or 0 before the first audio packet.
+	audioDelay time.Duration
 }
 
 // sessionObserver captures one WHEP session. Only the client's port identifies the session of a packet,
@@ -77,7 +84,8 @@ func (p *whepPlayer) connect(now time.Time) {
 	p.attemptIndex = p.beginAttempt(now, record.AttemptJoin, netip.AddrPort{})
 	options := whepclient.Options{
 		URL: p.GetWHEPURL(p.record.Region, p.ShowNames[p.show-1]), Token: p.token, Certificate: p.certificate, Wake: p.device.Wake,
-		VideoOnly: true, OnKeys: p.handleKeys, OnFrame: func(_ time.Time, frame *media.Frame) { p.frames = append(p.frames, frame) },
+		VideoOnly: !p.playback.hasAudio, OnKeys: p.handleKeys,
+		OnFrame: func(_ time.Time, frame *media.Frame) { p.frames = append(p.frames, frame) },
 	}
 	var client *whepclient.Client
 	p.requests.start(func(ctx context.Context, httpClient *http.Client) (err error) {
@@ -152,6 +160,7 @@ func (p *whepPlayer) Poll(now time.Time, _ udpio.Output) time.Time {
 
 func (p *whepPlayer) playFrame(now time.Time, frame *media.Frame) {
 	if !frame.Track.IsVideo() {
+		p.playAudio(now, frame)
 		return
 	}
 	var delay time.Duration
@@ -161,7 +170,35 @@ func (p *whepPlayer) playFrame(now time.Time, frame *media.Frame) {
 	}
 	p.renderTime = now.Add(max(min(delay, maxPlayoutDelay), p.renderTime.Sub(now), 0))
 	p.lastTimestamp, p.hasVideo = frame.Timestamp, true
-	p.renderFrame(p.renderTime, frame)
+	if isDecoded := p.decodeVideo(frame); !isDecoded {
+		return
+	}
+	// Each picture but the first waits for its sound.
+	soundTime := p.startTime.Add(p.playback.decoded.captureTime + p.audioDelay)
+	if len(p.tap.Frames) > 0 && soundTime.After(p.renderTime) {
+		p.renderTime = soundTime
+	}
+	p.showPicture(p.renderTime)
+}
+
+// playAudio plays at real time. A late packet raises the delay, and one that would wait too long is dropped.
+func (p *whepPlayer) playAudio(now time.Time, frame *media.Frame) {
+	captureTime, isDecoded := p.decodeAudio(frame)
+	if !isDecoded {
+		return
+	}
+	transitTime := p.getOffset(now) - captureTime
+	if transitTime > p.audioDelay {
+		p.audioDelay = transitTime + whepAudioBuffer
+	} else if p.audioDelay-transitTime > maxPlayoutDelay {
+		p.audioDelay -= source.AudioPacketDuration
+		return
+	}
+	p.playback.scorer.PlayAudio(captureTime+p.audioDelay, experience.AudioSpan{
+		SampleCount:   int(experience.SampleRate * source.AudioPacketDuration / time.Second),
+		CaptureTime:   captureTime,
+		MediaDuration: source.AudioPacketDuration,
+	})
 }
 
 func (p *whepPlayer) reconnect(now time.Time) {

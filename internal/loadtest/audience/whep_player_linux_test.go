@@ -37,7 +37,7 @@ func TestWHEPSessionsWithOneSSRCKeepTheirOwnKeys(t *testing.T) {
 		<-done
 	}
 
-	v := &viewer{group: &group{Audience: &Audience{endTime: deadline}, worker: worker}, show: 1}
+	v := &viewer{group: &group{Audience: &Audience{startTime: time.Now(), endTime: deadline}, worker: worker}, show: 1}
 	v.ShowNames, v.GetWHEPURL = []string{"show"}, func(int, string) string { return "" }
 	v.presence = &presence{observer: observer{group: v.group, log: &v.record.Observation}, tap: &record.Tap{}}
 	v.record.Taps = []*record.Tap{v.tap}
@@ -61,7 +61,12 @@ func TestWHEPSessionsWithOneSSRCKeepTheirOwnKeys(t *testing.T) {
 		size, err := server.WriteToUDPAddrPort(encodeSRTP(sequenceNumber), address)
 		requireNoError(err)
 		for sentSize += int64(size); capturedSize < sentSize && time.Now().Before(deadline); {
-			runOnWorker(func(time.Time) { capturedSize = v.tap.DownlinkBytes })
+			runOnWorker(func(time.Time) {
+				capturedSize = 0
+				for _, byteCount := range v.tap.DownlinkBytes {
+					capturedSize += int64(byteCount)
+				}
+			})
 		}
 	}
 

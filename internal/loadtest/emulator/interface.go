@@ -23,6 +23,10 @@ var ownAddressCounter atomic.Uint32
 // GetCarrierAddress returns the carrier NAT address with the given index.
 func GetCarrierAddress(index int) netip.Addr { return makeAddress(firstCarrierAddress + uint32(index)) }
 
+func allocateAddress() netip.Addr {
+	return makeAddress(firstOwnAddress + ownAddressCounter.Add(1)%ownAddressCount)
+}
+
 func makeAddress(number uint32) netip.Addr {
 	var address [4]byte
 	binary.BigEndian.PutUint32(address[:], number)
@@ -52,9 +56,8 @@ func (d *Device) AddInterface(now time.Time, parameters link.Parameters, seed ui
 	w := d.worker
 	added := &Interface{
 		device: d, index: uint32(len(d.interfaces)), shaper: link.NewShaper(now, parameters, seed), rtt: parameters.RTT,
-		socketIndex: w.nextSocketIndex,
+		socketIndex: w.pickSharedSocket(),
 	}
-	w.nextSocketIndex = (w.nextSocketIndex + 1) % w.sharedSocketCount
 	added.setAddress(carrierAddress)
 	d.interfaces = append(d.interfaces, added)
 	return added, added.index
@@ -62,7 +65,7 @@ func (d *Device) AddInterface(now time.Time, parameters link.Parameters, seed ui
 
 func (i *Interface) setAddress(carrierAddress netip.Addr) {
 	if i.address, i.isCarrierNAT = carrierAddress, carrierAddress.IsValid(); !i.isCarrierNAT {
-		i.address = makeAddress(firstOwnAddress + ownAddressCounter.Add(1)%ownAddressCount)
+		i.address = allocateAddress()
 	}
 }
 
@@ -98,10 +101,9 @@ func (i *Interface) isBlocked(direction link.Direction) bool {
 }
 
 func (i *Interface) getRoute(direction link.Direction, path udpio.Path) link.Route {
-	if i.isBlocked(direction) {
-		return link.Route{Blocked: true}
-	}
-	return i.device.client.GetRoute(direction, path)
+	route := i.device.client.GetRoute(direction, path)
+	route.Blocked = route.Blocked || i.isBlocked(direction)
+	return route
 }
 
 func (i *Interface) sendDatagram(now time.Time, path udpio.Path, p *packet) {

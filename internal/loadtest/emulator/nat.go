@@ -25,6 +25,8 @@ type mapping struct {
 	path      udpio.Path
 	key       mappingKey
 	isExpired bool
+	// forwarding is set for a mapping of a forwarder, which has only a key besides.
+	forwarding *forwarding
 	// pool and idleDeadline are set behind a carrier NAT.
 	pool         *portPool
 	idleDeadline time.Time

@@ -45,22 +45,27 @@ func (w *Worker) releasePacket(p *packet) {
 // handleReceived takes a datagram that the kernel received at arrivalTime.
 func (w *Worker) handleReceived(arrivalTime time.Time, key mappingKey, p *packet) {
 	w.statistics.PacketCount++
-	if p.mapping, p.direction = w.mappings[key], link.Downlink; p.mapping == nil {
-		w.releasePacket(p)
-		return
+	p.mapping = w.mappings[key]
+	p.direction = link.Downlink
+	if p.mapping == nil {
+		p.mapping = w.acceptFlow(key)
 	}
-	w.shapePacket(arrivalTime, p)
+	switch {
+	case p.mapping == nil:
+		w.releasePacket(p)
+	case p.mapping.forwarding != nil:
+		w.forwardPacket(arrivalTime, p)
+	default:
+		w.shapePacket(arrivalTime, p)
+	}
 }
 
 // shapePacket takes a packet as it enters its link.
 func (w *Worker) shapePacket(now time.Time, p *packet) {
 	m := p.mapping
-	verdict := link.Verdict{}
-	if route := m.owner.getRoute(p.direction, m.path); !route.Blocked && m.isOpen(now) {
-		if verdict = m.owner.shaper.SchedulePacket(now, p.direction, p.size); verdict.Drop == link.NotDropped {
-			verdict.DeliveryTime = verdict.DeliveryTime.Add(route.Delay)
-		}
-	}
+	route := m.owner.getRoute(p.direction, m.path)
+	route.Blocked = route.Blocked || !m.isOpen(now)
+	verdict := m.owner.shaper.ScheduleRoutedPacket(now, p.direction, p.size, route)
 	m.capturer.CapturePacket(now, p.direction, m.path, p.getData(), verdict.DeliveryTime)
 	if verdict.DeliveryTime.IsZero() {
 		w.releasePacket(p)
@@ -87,11 +92,15 @@ func (w *Worker) schedulePacket(p *packet) {
 	w.deliveries.pushPacket(p, tick)
 }
 
-// run takes the packet as it leaves its link.
-func (p *packet) run(now time.Time) {
+// deliverPacket takes a packet as it leaves its link or forwarder.
+func (w *Worker) deliverPacket(now time.Time, p *packet) {
+	w.statistics.AddLag(now.Sub(p.deliveryTime))
+	if p.mapping.forwarding != nil {
+		w.poller.queuePacket(p)
+		return
+	}
 	owner := p.mapping.owner
-	device, w := owner.device, owner.device.worker
-	w.statistics.addLag(now.Sub(p.deliveryTime))
+	device := owner.device
 	switch {
 	case owner.isBlocked(p.direction):
 	case p.direction == link.Uplink:

@@ -28,6 +28,8 @@ type poller struct {
 	sockets           []socket
 	sendingIndexes    []uint32
 	receiveBufferSize int
+	// firstPort is the port of sockets[0].
+	firstPort uint16
 
 	receiveBatch, sendBatch batch
 	receiveBuffers          [batchSize]*packet
@@ -95,10 +97,15 @@ func newPoller(worker *Worker) (*poller, error) {
 	if err == nil {
 		p.receiveBufferSize, err = unix.GetsockoptInt(p.sockets[0].descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF)
 	}
+	var address unix.Sockaddr
+	if err == nil {
+		address, err = unix.Getsockname(p.sockets[0].descriptor)
+	}
 	if err != nil {
 		p.close()
 		return nil, err
 	}
+	p.firstPort = uint16(address.(*unix.SockaddrInet4).Port)
 	return p, nil
 }
 

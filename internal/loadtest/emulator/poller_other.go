@@ -5,7 +5,10 @@ package emulator
 import "errors"
 
 // poller needs all of 127.0.0.0/8 on loopback, which only Linux provides.
-type poller struct{ receiveBufferSize int }
+type poller struct {
+	receiveBufferSize int
+	firstPort         uint16
+}
 
 var errUnsupported = errors.New("the load generator requires Linux")
 

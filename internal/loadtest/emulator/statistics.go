@@ -16,7 +16,8 @@ type Statistics struct {
 	lagCounts              [lagBucketCount]int64
 }
 
-func (s *Statistics) addLag(lag time.Duration) {
+// AddLag records one delay from a due time to its execution.
+func (s *Statistics) AddLag(lag time.Duration) {
 	s.lagCounts[min(max(lag/lagBucketWidth, 0), lagBucketCount-1)]++
 }
 

@@ -128,8 +128,8 @@ func (s *stream) writeSegment(direction link.Direction, segment []byte) {
 
 // run advances both flows. Either needs both directions, because it waits for acknowledgements.
 func (s *stream) run(now time.Time) {
-	route := s.owner.getRoute(link.Uplink, s.path)
-	route.Blocked = route.Blocked || s.owner.getRoute(link.Downlink, s.path).Blocked || s.owner.device.isSuspended ||
+	route := s.owner.getRoute(link.Downlink, s.path)
+	route.Blocked = route.Blocked || s.owner.getRoute(link.Uplink, s.path).Blocked || s.owner.device.isSuspended ||
 		!isEmulatedDestination(s.path.Remote)
 	var deadline time.Time
 	for _, direction := range [...]link.Direction{link.Uplink, link.Downlink} {

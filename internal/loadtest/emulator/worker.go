@@ -4,7 +4,7 @@
 // A Worker owns its devices, sockets and timers. Once per millisecond it reads every socket, passes
 // each datagram to its link's shaper at the kernel's arrival time, runs the deliveries and timers that
 // are due, polls the devices that had input, and sends. It never waits on a socket, so a relay's send
-// pays for no wake-up. Only Post, GetStatistics and Device.Wake are safe on other goroutines.
+// pays for no wake-up. Only Post, Forward, GetStatistics and Device.Wake are safe on other goroutines.
 package emulator
 
 import (
@@ -48,6 +48,7 @@ type Worker struct {
 	sharedSocketCount, nextSocketIndex int
 	mappings                           map[mappingKey]*mapping
 	portPools                          map[mappingKey]*portPool
+	forwarders                         sync.Map // From a local [4]byte address to its *forwarder.
 	freePackets                        []*packet
 	// dueDevices are polled at the end of the tick.
 	dueDevices []*Device
@@ -109,7 +110,7 @@ func (w *Worker) runTick() {
 			now = time.Now()
 		}
 		if p := w.deliveries.popDue(tickTime); p != nil {
-			p.run(now)
+			w.deliverPacket(now, p)
 		} else if timer := w.wheel.PopExpired(tickTime); timer != nil {
 			timer.Value.run(now)
 		} else {
@@ -129,6 +130,12 @@ func (w *Worker) flushDevices() {
 	clear(w.dueDevices)
 	w.dueDevices = w.dueDevices[:0]
 	w.poller.sendPackets()
+}
+
+func (w *Worker) pickSharedSocket() int {
+	index := w.nextSocketIndex
+	w.nextSocketIndex = (index + 1) % w.sharedSocketCount
+	return index
 }
 
 func (w *Worker) fail(err error) {
@@ -155,7 +162,7 @@ func (w *Worker) Post(function func(now time.Time)) {
 // Schedule runs function at deadline, and counts its lag.
 func (w *Worker) Schedule(deadline time.Time, function func(now time.Time)) *Timer {
 	timer := &Timer{Value: functionTask(func(now time.Time) {
-		w.statistics.addLag(now.Sub(deadline))
+		w.statistics.AddLag(now.Sub(deadline))
 		function(now)
 	})}
 	w.wheel.Schedule(timer, deadline)

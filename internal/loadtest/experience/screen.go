@@ -45,7 +45,11 @@ func (s *Scorer) ShowFrame(now time.Duration, frame Frame) {
 	s.screen.hasStarted = true
 	s.screen.frame = frame
 	s.screen.showTime = now
-	s.result.Seconds[len(s.result.Seconds)-1].VideoBytes += uint32(frame.Size)
+	second := &s.result.Seconds[len(s.result.Seconds)-1]
+	second.VideoBytes += uint32(frame.Size)
+	if now == floorToSecond(now) {
+		second.PictureAgeMs = s.measurePictureAge(now)
+	}
 	if s.config.HasAudio {
 		s.sync.frames.PushBack(shownFrame{now, frame.CaptureTime})
 		s.scoreSync()
@@ -58,9 +62,12 @@ func (s *Scorer) scorePicture(end time.Duration) {
 	s.addImpairment(Frozen, showTime+s.config.FrameInterval+freezeMargin, end)
 	s.addImpairment(Stale, max(showTime, captureTime+maxPictureAge), end)
 	for start := s.result.getSecondStart(len(s.result.Seconds)); start <= end; start += time.Second {
-		age := max(start-captureTime, 0)
-		s.result.Seconds = append(s.result.Seconds, Second{PictureAgeMs: uint32(age.Milliseconds())})
+		s.result.Seconds = append(s.result.Seconds, Second{PictureAgeMs: s.measurePictureAge(start)})
 	}
+}
+
+func (s *Scorer) measurePictureAge(now time.Duration) (milliseconds uint32) {
+	return uint32(max(now-s.screen.frame.CaptureTime, 0).Milliseconds())
 }
 
 func (s *Scorer) scoreTransition(now time.Duration, next Frame) {

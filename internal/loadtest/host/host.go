@@ -44,6 +44,7 @@ type Host struct {
 	uplink    *emulator.Interface
 	publisher publisher.Options
 	record    record.Show
+	totalKbps float64
 	// client is nil between connections. connectionCount identifies the latest connection.
 	client          *publisher.Client
 	connectionCount int
@@ -65,7 +66,7 @@ func Start(ctx context.Context, options Options) (*Host, error) {
 	h.publisher = publisher.Options{
 		URL: options.URL, Token: options.Token, HTTPClient: options.HTTPClient, PacketBytes: encoder.PacketBytes, SSRC: random.Uint32(),
 	}
-	if err := h.createSource(liveTime); err != nil {
+	if err := h.createSources(liveTime); err != nil {
 		return nil, fmt.Errorf("encoder %q: %w", encoder.Name, err)
 	}
 	if liveTime.Equal(options.LiveTime) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/source"
 )
@@ -25,30 +26,61 @@ func (s countingSource) ReadFrame(now time.Time) (*media.Frame, time.Time) {
 	return frame, next
 }
 
-func (h *Host) createSource(liveTime time.Time) error {
-	encoder, random := h.options.Encoder, h.options.Random
-	h.record.Kbps, h.record.GOP = encoder.Kbps.Draw(random), encoder.GOPS.DrawSeconds(random)
-	surge, seed := encoder.Surge.Draw(random), random.Uint64()
-	newSynthetic := func() (*source.Synthetic, error) {
-		return source.NewSynthetic(source.SyntheticOptions{
-			Show: h.options.Show, Kbps: h.record.Kbps, FPS: encoder.FPS, GOP: h.record.GOP,
-			MinKeyframeBytes: int(encoder.KeyframeKB[0] * 1000), MaxKeyframeBytes: int(encoder.KeyframeKB[1] * 1000),
-			AnswersKeyframeRequests: encoder.AnswersKeyframeRequests, StartTime: liveTime, Seed: seed,
-			GetSurgeFactor: link.NewFactorFunction(liveTime, surge, seed),
-		})
+// createSources adds one source per rendition. The first also has the audio, and is the stream that is counted.
+func (h *Host) createSources(liveTime time.Time) error {
+	encoder := h.options.Encoder
+	layers := h.drawLayers(liveTime)
+	for index, options := range layers {
+		video, err := source.NewSynthetic(options)
+		if err != nil {
+			return err
+		}
+		h.totalKbps += options.Kbps
+		h.publisher.Sources = append(h.publisher.Sources, video)
+		if index == 0 && !encoder.AudioKbps.IsZero() {
+			audioKbps := encoder.AudioKbps.Draw(h.options.Random)
+			h.totalKbps += audioKbps
+			h.publisher.Sources[0], err = source.NewSyntheticAudio(video, audioKbps)
+			if err != nil {
+				return err
+			}
+		}
 	}
-	synthetic, err := newSynthetic()
-	if err != nil {
-		return err
-	}
-	h.publisher.Sources = []source.Source{countingSource{synthetic, h}}
+	h.publisher.Sources[0] = countingSource{h.publisher.Sources[0], h}
 	if encoder.FirstRTPSeq != nil {
-		identical, _ := newSynthetic()
+		identical, _ := source.NewSynthetic(layers[0])
 		packetCount := estimatePacketCount(identical, liveTime, h.options.StartTime, encoder.PacketBytes-packetOverhead)
 		h.publisher.FirstSequenceNumber = new(*encoder.FirstRTPSeq - uint16(packetCount))
 	}
 	return nil
 }
+
+// drawLayers gives all renditions the same seed, so that their surges and large keyframes coincide.
+func (h *Host) drawLayers(liveTime time.Time) (layers []source.SyntheticOptions) {
+	encoder, random := h.options.Encoder, h.options.Random
+	h.record.Kbps = encoder.Kbps.Draw(random)
+	h.record.GOP = encoder.GOPS.DrawSeconds(random)
+	surge, seed := encoder.Surge.Draw(random), random.Uint64()
+	addLayer := func(kbps float64, keyframeKB scenario.Range) {
+		layers = append(layers, source.SyntheticOptions{
+			Show: h.options.Show, Rendition: uint8(len(layers)), Kbps: kbps, FPS: encoder.FPS, GOP: h.record.GOP,
+			MinKeyframeBytes: int(keyframeKB[0] * 1000), MaxKeyframeBytes: int(keyframeKB[1] * 1000),
+			AnswersKeyframeRequests: encoder.AnswersKeyframeRequests, StartTime: liveTime, Seed: seed,
+			GetSurgeFactor: link.NewFactorFunction(liveTime, surge, seed),
+		})
+	}
+	addLayer(h.record.Kbps, encoder.KeyframeKB)
+	for _, rendition := range encoder.Renditions {
+		addLayer(rendition.Kbps.Draw(random), rendition.KeyframeKB)
+	}
+	return layers
+}
+
+// TopRenditionKbps returns the mean bitrate of the highest video rendition.
+func (h *Host) TopRenditionKbps() float64 { return h.record.Kbps }
+
+// TotalKbps returns the mean bitrate of one copy of the show: all renditions and the audio.
+func (h *Host) TotalKbps() float64 { return h.totalKbps }
 
 // estimatePacketCount leaves out keyframes that viewers will request.
 func estimatePacketCount(frames source.Source, start, end time.Time, payloadSize int) (packetCount int) {

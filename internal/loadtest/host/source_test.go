@@ -27,8 +27,8 @@ func publishFrames(t *testing.T, encoder scenario.Encoder, duration time.Duratio
 	encoder.GOPS, encoder.KeyframeKB = scenario.Range{2, 2}, scenario.Range{50, 70}
 	startTime := time.Unix(1_000_000, 0)
 	h := &Host{options: Options{Show: "show", Encoder: &encoder, Random: scenario.NewRandom(1, 1), StartTime: startTime, EndTime: startTime.Add(duration)}}
-	now := startTime.Add(-scenario.WarmUp)
-	if err := h.createSource(now); err != nil {
+	now := startTime.Add(-scenario.Scale{}.WarmUp())
+	if err := h.createSources(now); err != nil {
 		t.Fatal(err)
 	}
 	frames, stream, counter := h.publisher.Sources[0], media.NewStream(), &packetCounter{}

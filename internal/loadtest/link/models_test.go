@@ -77,3 +77,19 @@ func TestLinksInOneCellShareItsRateAndQueue(t *testing.T) {
 		t.Errorf("load ratios = %v, expected [2]", ratios)
 	}
 }
+
+func TestServerBottleneckAlsoCarriesPacketsToAnOfflineViewer(t *testing.T) {
+	const payloadSize = 1000 - ipv4HeaderSize - udpHeaderSize
+	now := time.Unix(0, 0)
+	shaper, egress := NewShaper(now, Parameters{}, 1), NewBottleneck(now, 8, 2000)
+	for index, expected := range []Verdict{
+		{Drop: DropRouteBlocked}, {DeliveryTime: now.Add(2 * time.Second)}, {Drop: DropBottleneckFull},
+	} {
+		route := Route{Blocked: index == 0, Bottleneck: egress}
+		verdict := shaper.ScheduleRoutedPacket(now, Downlink, payloadSize, route)
+		verdict.DeliveryTime = verdict.DeliveryTime.Round(time.Microsecond)
+		if verdict != expected {
+			t.Errorf("packet %d: verdict = %+v, expected %+v", index, verdict, expected)
+		}
+	}
+}

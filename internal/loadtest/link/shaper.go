@@ -29,6 +29,7 @@ const (
 	DropOverMTU
 	DropUDPBlocked
 	DropBottleneckFull
+	DropRouteBlocked
 )
 
 const (
@@ -74,6 +75,15 @@ type Parameters struct {
 	MTU      int
 	IPv6     bool
 	BlockUDP bool
+}
+
+// Route is the part of a path that lies beyond the access link.
+type Route struct {
+	Blocked bool
+	// Delay is added each way.
+	Delay time.Duration
+	// Bottleneck, if set, is the server's own queue. Downlink packets load it even if the route is blocked.
+	Bottleneck *Bottleneck
 }
 
 // Verdict is the result of scheduling one packet.
@@ -130,11 +140,16 @@ func NewShaper(now time.Time, parameters Parameters, seed uint64) *Shaper {
 // SchedulePacket passes a UDP datagram with payloadSize bytes to the link. Within a direction,
 // now must not decrease.
 func (s *Shaper) SchedulePacket(now time.Time, direction Direction, payloadSize int) Verdict {
+	return s.ScheduleRoutedPacket(now, direction, payloadSize, Route{})
+}
+
+// ScheduleRoutedPacket is SchedulePacket for a packet that also crosses route.
+func (s *Shaper) ScheduleRoutedPacket(now time.Time, direction Direction, payloadSize int, route Route) Verdict {
 	if s.parameters.BlockUDP {
 		return Verdict{Drop: DropUDPBlocked}
 	}
 	offset := now.Sub(s.origin)
-	deliveryTime, drop := s.scheduleIPPacket(offset, direction, payloadSize+udpHeaderSize+s.getIPHeaderSize())
+	deliveryTime, drop := s.scheduleIPPacket(offset, direction, payloadSize+udpHeaderSize+s.getIPHeaderSize(), route)
 	if drop != NotDropped {
 		return Verdict{Drop: drop}
 	}
@@ -152,8 +167,40 @@ func (s *Shaper) getIPHeaderSize() int {
 	return ipv4HeaderSize
 }
 
-// scheduleIPPacket applies the queue first, so a packet that is lost on the air still uses capacity.
-func (s *Shaper) scheduleIPPacket(now time.Duration, direction Direction, size int) (time.Duration, DropReason) {
+func (s *Shaper) scheduleIPPacket(
+	now time.Duration, direction Direction, size int, route Route,
+) (time.Duration, DropReason) {
+	serverDelay, isAccepted := s.crossBottleneck(route.Bottleneck, now, direction, size)
+	if !isAccepted {
+		return 0, DropBottleneckFull
+	}
+	if route.Blocked {
+		return 0, DropRouteBlocked
+	}
+	cellDelay, isAccepted := s.crossBottleneck(s.parameters.Cell, now, direction, size)
+	if !isAccepted {
+		return 0, DropBottleneckFull
+	}
+	deliveryTime, drop := s.crossAccessLink(now, now+serverDelay+cellDelay, direction, size)
+	return deliveryTime + route.Delay, drop
+}
+
+// crossBottleneck returns a downlink packet's time in bottleneck, which may be nil.
+func (s *Shaper) crossBottleneck(
+	bottleneck *Bottleneck, now time.Duration, direction Direction, size int,
+) (delay time.Duration, isAccepted bool) {
+	if bottleneck == nil || direction != Downlink {
+		return 0, true
+	}
+	departureTime, isAccepted := bottleneck.SchedulePacket(s.origin.Add(now), size)
+	return departureTime.Sub(s.origin) - now, isAccepted
+}
+
+// crossAccessLink takes a packet that was sent at now and reaches the link at arrivalTime. It applies the queue
+// first, so a packet that is lost on the air still uses capacity.
+func (s *Shaper) crossAccessLink(
+	now, arrivalTime time.Duration, direction Direction, size int,
+) (time.Duration, DropReason) {
 	if size > s.parameters.MTU {
 		return 0, DropOverMTU
 	}
@@ -167,14 +214,7 @@ func (s *Shaper) scheduleIPPacket(now time.Duration, direction Direction, size i
 
 	q := &s.queues[direction]
 	q.rateWalk.discardBefore(now)
-	serviceTime := max(now, s.wakeTime)
-	if cell := s.parameters.Cell; cell != nil && direction == Downlink {
-		departureTime, isAccepted := cell.SchedulePacket(s.origin.Add(now), size)
-		if !isAccepted {
-			return 0, DropBottleneckFull
-		}
-		serviceTime = max(serviceTime, departureTime.Sub(s.origin))
-	}
+	serviceTime := max(arrivalTime, s.wakeTime)
 	if limit := s.parameters.BufferBytes; limit > 0 && s.countQueuedBytes(q, serviceTime)+float64(size) > float64(limit) {
 		return 0, DropBufferFull
 	}

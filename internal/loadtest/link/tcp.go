@@ -18,13 +18,6 @@ const (
 	maxTimeoutDoublings = 7
 )
 
-// Route is the part of a path that lies beyond the access link.
-type Route struct {
-	Blocked bool
-	// Delay is added each way.
-	Delay time.Duration
-}
-
 // TCPFlow models when the segments of one direction of a TCP connection cross a link: slow start,
 // additive increase, a multiplicative decrease on loss, retransmission after a later segment's
 // acknowledgement or a doubling timeout, and delivery in order. Acknowledgements are never lost. The
@@ -122,15 +115,12 @@ func (f *TCPFlow) transmitSegment(now time.Time, index int, route Route) {
 	segment.retransmitTime = now.Add(timeout << min(segment.transmitCount, maxTimeoutDoublings))
 	segment.transmitCount++
 	f.sentCount = max(f.sentCount, index+1)
-	if route.Blocked {
-		return
-	}
 	size := min(len(segment.data)+tcpHeaderSize+shaper.getIPHeaderSize(), shaper.parameters.MTU)
-	deliveryTime, drop := shaper.scheduleIPPacket(now.Sub(shaper.origin), f.direction, size)
+	deliveryTime, drop := shaper.scheduleIPPacket(now.Sub(shaper.origin), f.direction, size, route)
 	if drop != NotDropped {
 		return
 	}
-	segment.retransmitTime, segment.deliveryTime = time.Time{}, shaper.origin.Add(deliveryTime+route.Delay)
+	segment.retransmitTime, segment.deliveryTime = time.Time{}, shaper.origin.Add(deliveryTime)
 	segment.ackTime = segment.deliveryTime.Add(rtt / 2)
 	// RFC 8985: the acknowledgement reveals every earlier loss.
 	for earlierIndex := range index {

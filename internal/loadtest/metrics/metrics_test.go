@@ -23,6 +23,7 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture { return &fixture{Run: recordtest.NewRun(t, ""), t: t} }
 
 func (f *fixture) collectSamples() *Set {
+	recordtest.ScoreFrames(f.Run)
 	samples := NewSet()
 	samples.AddRun(0, f.Run)
 	return samples
@@ -56,6 +57,10 @@ func (v testViewer) removeFrames(startS, endS float64) testViewer {
 
 func (v testViewer) addDisruption(cause string, startS, recoveryStartS float64) testViewer {
 	v.Disruptions = append(v.Disruptions, record.Disruption{Cause: cause, Start: fromSeconds(startS), RecoveryStart: fromSeconds(recoveryStartS), Offline: cause == scenario.Outage})
+	if cause == scenario.Outage {
+		period := record.Interval{Start: fromSeconds(startS), End: fromSeconds(recoveryStartS)}
+		v.OfflinePeriods = append(v.OfflinePeriods, period)
+	}
 	return v
 }
 
@@ -253,11 +258,11 @@ func TestRetryPeakRatio(t *testing.T) {
 
 func TestLiveDelayAndEgress(t *testing.T) {
 	f := newFixture(t)
-	f.addViewer(19.9).addDisruption(scenario.Outage, 30, 31).tap.DownlinkBytes = 22_000
+	f.addViewer(19.9).addDisruption(scenario.Outage, 30, 31).tap.AddDownlinkBytes(20*time.Second, 22_000)
 	f.checkStat("live_delay_ms", "count", 5+4)
 	f.checkStat("live_delay_ms", "max", 300)
 	f.checkStat("egress_ratio", "value", 1.1)
-	f.addViewer(1).removeFrames(0, 99).tap.DownlinkBytes = 2_000
+	f.addViewer(1).removeFrames(0, 99).tap.AddDownlinkBytes(time.Second, 2_000)
 	f.checkStat("egress_ratio", "value", 1.2)
 }
 
@@ -310,8 +315,9 @@ func TestFilters(t *testing.T) {
 	f.addViewer(2).Links[0].Link = 1
 	for filter, expected := range map[scenario.Filter]float64{
 		{}: 5, {Link: "satellite"}: 1, {Link: "wifi"}: 5, {Region: 2}: 1, {Encoder: "standard"}: 5, {Encoder: "other"}: 0,
-		{CGNATIPRank: scenario.Range{1, 3}}: 1, {Cause: scenario.RelayKill}: 1, {WindowS: scenario.Range{0, 2}}: 2,
-		{Cohort: scenario.CohortBystander}: 1, {Cohort: scenario.CohortColdShow}: 1, {Region: 2, Cohort: scenario.CohortColdShow}: 0,
+		{CGNATIPRank: scenario.Range{1, 3}}: 1, {Cause: scenario.RelayKill}: 1, {WindowS: scenario.Range{0, 2}}: 3,
+		{WindowS: scenario.Range{0, 2}, Cohort: scenario.CohortBystander}: 1,
+		{Cohort: scenario.CohortBystander}:                                1, {Cohort: scenario.CohortColdShow}: 1, {Region: 2, Cohort: scenario.CohortColdShow}: 0,
 	} {
 		f.filter = filter
 		f.checkStat("freeze_pct", "count", expected)

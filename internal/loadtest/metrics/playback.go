@@ -1,7 +1,6 @@
 package metrics
 
 import (
-	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/record"
@@ -10,16 +9,14 @@ import (
 // settlingTime is the time after a join or a recovery in which live delay is not sampled.
 const settlingTime = 5 * time.Second
 
+// addPlaybackSamples adds samplers that keep no reference to tap, whose frames are most of a run's memory.
 func (c *collector) addPlaybackSamples(tap *record.Tap, tapLabels *labels, incidents []incident) {
-	end := max(0, min(tap.EndTime, c.duration))
-	start := min(end, max(0, getFirstFrameTime(tap)))
-	streamBytes := float64(c.getShow(tap).FrameBytes) * (end - start).Seconds() / c.duration.Seconds()
-	c.addRatio("egress_ratio", tapLabels, float64(tap.DownlinkBytes), streamBytes)
+	watched := record.Interval{Start: getFirstFrameTime(tap), End: tap.EndTime}.Intersect(record.Interval{End: c.duration})
+	c.addEgressSampler(tap, tapLabels, watched)
 	// A shorter watch, such as a probe's, cannot contain a freeze and would only dilute the mean.
-	if end-start <= freezeThreshold {
+	if watched.Duration() <= freezeThreshold {
 		return
 	}
-
 	var unscored, unsettled []record.Interval
 	for _, current := range incidents {
 		interval := record.Interval{Start: current.RecoveryStart, End: min(current.recoveredTime, current.observationEnd)}
@@ -29,26 +26,63 @@ func (c *collector) addPlaybackSamples(tap *record.Tap, tapLabels *labels, incid
 		unscored = append(unscored, interval)
 		unsettled = append(unsettled, record.Interval{Start: current.Start, End: interval.End + settlingTime})
 	}
+	c.addFreezeSampler(tap, tapLabels, watched, unscored)
+	c.addNeedlessResumeSampler(tap, tapLabels, watched, incidents)
+
+	watched.Start = max(0, getFirstFrameTime(tap)+settlingTime)
+	result := tap.Experience
+	c.addSampler("live_delay_ms", tapLabels, func(window record.Interval, addRatio func(amount, weight float64)) {
+		for _, period := range watched.Intersect(window).Subtract(unsettled) {
+			for _, delay := range result.SampleLiveDelays(period) {
+				addRatio(getElapsedMs(0, delay), 1)
+			}
+		}
+	})
+}
+
+func (c *collector) addEgressSampler(tap *record.Tap, tapLabels *labels, watched record.Interval) {
+	streamBytesPerSecond := float64(c.getShow(tap).FrameBytes) / c.duration.Seconds()
+	firstSecond, byteCounts := tap.FirstDownlinkSecond(), tap.DownlinkBytes
+	c.addSampler("egress_ratio", tapLabels, func(window record.Interval, addRatio func(amount, weight float64)) {
+		sentBytes := 0.0
+		for index, byteCount := range byteCounts {
+			start := firstSecond + time.Duration(index)*time.Second
+			overlap := window.Intersect(record.Interval{Start: start, End: start + time.Second})
+			sentBytes += float64(byteCount) * overlap.Duration().Seconds()
+		}
+		addRatio(sentBytes, streamBytesPerSecond*watched.Intersect(window).Duration().Seconds())
+	})
+}
+
+func (c *collector) addFreezeSampler(
+	tap *record.Tap, tapLabels *labels, watched record.Interval, unscored []record.Interval,
+) {
 	freezes := listFreezes(tap)
-	c.PlayedTime += end - start - measureCoverage(freezes, start, end)
-	unscoredTime := measureCoverage(sortIntervals(unscored), start, end)
-	frozenTime := measureCoverage(sortIntervals(slices.Concat(freezes, unscored)), start, end) - unscoredTime
-	c.addRatio("freeze_pct", tapLabels, 100*frozenTime.Seconds(), (end - start - unscoredTime).Seconds())
-
-	for moment := max(0, getFirstFrameTime(tap)+settlingTime); moment < end; moment += time.Second {
-		isUnsettled := slices.ContainsFunc(unsettled, func(i record.Interval) bool { return i.Start <= moment && moment < i.End })
-		if frames := getFramesFrom(tap, moment); !isUnsettled && len(frames) > 0 && frames[0].RenderTime < moment+time.Second {
-			c.addSample("live_delay_ms", tapLabels, getElapsedMs(frames[0].CaptureTime, frames[0].RenderTime))
+	c.PlayedTime += watched.Duration() - measureCoverage(freezes, watched.Start, watched.End)
+	c.addSampler("freeze_pct", tapLabels, func(window record.Interval, addRatio func(amount, weight float64)) {
+		var frozenTime, scoredTime time.Duration
+		for _, period := range watched.Intersect(window).Subtract(unscored) {
+			frozenTime += measureCoverage(freezes, period.Start, period.End)
+			scoredTime += period.Duration()
 		}
-	}
+		addRatio(100*frozenTime.Seconds(), scoredTime.Seconds())
+	})
+}
 
-	needlessCount := 0
-	for _, attempt := range c.listUnexplainedAdmissions(tap, incidents) {
-		if attempt.Kind == record.AttemptResume && start <= attempt.StartTime && attempt.StartTime <= end {
-			needlessCount++
+func (c *collector) addNeedlessResumeSampler(
+	tap *record.Tap, tapLabels *labels, watched record.Interval, incidents []incident,
+) {
+	admissions := c.listUnexplainedAdmissions(tap, incidents)
+	measure := func(window record.Interval, addRatio func(amount, weight float64)) {
+		period, needlessCount := watched.Intersect(window), 0.0
+		for _, attempt := range admissions {
+			if attempt.Kind == record.AttemptResume && period.Start <= attempt.StartTime && attempt.StartTime <= period.End {
+				needlessCount++
+			}
 		}
+		addRatio(needlessCount, period.Duration().Hours())
 	}
-	c.addRatio("needless_resumes_per_viewer_hour", tapLabels, float64(needlessCount), (end - start).Hours())
+	c.addSampler("needless_resumes_per_viewer_hour", tapLabels, measure)
 }
 
 // listUnexplainedAdmissions returns the admissions after the first that follow neither an incident

@@ -116,6 +116,7 @@ func (c *collector) addIncidentSamples(viewer *record.Viewer, current *incident)
 	if current.RecoveryStart < 0 || current.Start > c.duration {
 		return
 	}
+	c.addEventExperienceSamples(viewer, current)
 	checkTime := current.RecoveryStart + observationPeriod
 	isObserved := current.observationEnd >= checkTime
 	if isObserved || current.recoveredTime <= current.observationEnd {

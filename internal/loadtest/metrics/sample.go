@@ -45,7 +45,10 @@ func (l *labels) matchesFilter(filter scenario.Filter) bool {
 // Set holds the pooled samples of one or more runs of a scenario.
 type Set struct {
 	samples map[string][]sample
-	joins   []Join
+	// samplers and watches hold the metrics over watch time.
+	samplers map[string][]sampler
+	watches  []*watch
+	joins    []Join
 	// Excluded counts, by reason, the cases that a metric's definition leaves out.
 	Excluded map[string]int
 	// PlayedTime is the viewers' total time with moving video, from time 0 to duration_s.
@@ -53,7 +56,9 @@ type Set struct {
 }
 
 // NewSet returns an empty set.
-func NewSet() *Set { return &Set{samples: map[string][]sample{}, Excluded: map[string]int{}} }
+func NewSet() *Set {
+	return &Set{samples: map[string][]sample{}, samplers: map[string][]sampler{}, Excluded: map[string]int{}}
+}
 
 // collector adds one run's samples to a Set.
 type collector struct {
@@ -85,6 +90,7 @@ func (s *Set) AddRun(runIndex int, run *record.Run) {
 			c.addRedirectSamples(tap, tapLabels)
 			c.addAttemptSamples(viewer, tap, tapLabels, incidents)
 			c.addPlaybackSamples(tap, tapLabels, incidents)
+			c.addExperienceSamples(viewer, tap, tapLabels)
 		}
 		c.addStaleSendSamples(viewer, incidents)
 		c.addOwnerSamples(viewer, badInputs[viewer.ID], incidents)
@@ -93,6 +99,7 @@ func (s *Set) AddRun(runIndex int, run *record.Run) {
 	c.addFeedSamples()
 	c.addLoadSamples()
 	c.addCopySamples()
+	c.addBottleneckSamples()
 }
 
 func (s *Set) addSample(metric string, sampleLabels *labels, value float64) {

@@ -34,28 +34,6 @@ type Statistics map[string]Number
 
 var quantiles = map[string]float64{"p50": 0.5, "p95": 0.95, "p99": 0.99, "max": 1}
 
-// reducers derive a metric's samples from the observations that passed the filter.
-var reducers = map[string]func([]sample) []sample{
-	"full_handshake_pct": keepWorstPerViewer,
-	"reconnect_pct":      keepWorstPerViewer,
-	"stranded_pct":       keepWorstPerViewer,
-	"owner_disrupted":    keepWorstPerViewer,
-	"retry_peak_ratio":   computePeakRatios,
-}
-
-func (s *Set) selectSamples(metric string, filter scenario.Filter) []sample {
-	var selected []sample
-	for _, candidate := range s.samples[metric] {
-		if candidate.matchesFilter(filter) {
-			selected = append(selected, candidate)
-		}
-	}
-	if reduce := reducers[metric]; reduce != nil {
-		return reduce(selected)
-	}
-	return selected
-}
-
 // GetSortedValues returns the distribution of a metric.
 func (s *Set) GetSortedValues(metric string, filter scenario.Filter) []float64 {
 	return sortRatios(s.selectSamples(metric, filter))
@@ -81,19 +59,32 @@ func GetQuantile(sortedValues []float64, quantile float64) float64 {
 // GetStatistics summarizes the samples of metric that pass filter.
 func (s *Set) GetStatistics(metric string, filter scenario.Filter) Statistics {
 	samples := s.selectSamples(metric, filter)
-	values := sortRatios(samples)
-	statistics := Statistics{"count": Number(len(values))}
 	switch metric {
 	case "refusal_without_retry_after", "owner_disrupted": // Each sample is one occurrence.
+		statistics := Statistics{}
 		for _, stat := range scenario.Stats {
-			statistics[stat] = Number(len(values))
+			statistics[stat] = Number(len(samples))
 		}
 		return statistics
 	case "idle_feed_pct":
-		statistics["value"] = 0 // No pair was idle, so none was fed while idle.
+		if len(samples) == 0 {
+			return Statistics{"count": 0, "value": 0} // No pair was idle, so none was fed while idle.
+		}
 	case "slot_use_pct":
-		samples = keepLatest(samples)
+		statistics := summarizeSamples(samples)
+		if len(samples) > 0 {
+			statistics["value"] = summarizeSamples(keepLatest(samples))["value"]
+		}
+		return statistics
+	case bottleneckMetric:
+		return summarizeWorstKind(samples)
 	}
+	return summarizeSamples(samples)
+}
+
+func summarizeSamples(samples []sample) Statistics {
+	values := sortRatios(samples)
+	statistics := Statistics{"count": Number(len(values))}
 	if len(values) == 0 {
 		return statistics
 	}

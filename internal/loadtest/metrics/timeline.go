@@ -2,16 +2,19 @@ package metrics
 
 import (
 	"math"
+	"slices"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/loadtest/experience"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 )
 
-// Second counts what happened in one second of a run. Playing and Frozen are mean viewer counts, and
-// Frozen includes viewers who are offline.
+// Second counts what happened in one second of a run. Playing, Frozen and Impaired are mean viewer counts.
+// Frozen includes viewers who are offline, and Impaired follows impaired_seconds_pct.
 type Second struct {
 	Playing  float64 `json:"playing"`
 	Frozen   float64 `json:"frozen"`
+	Impaired float64 `json:"impaired"`
 	Taps     float64 `json:"taps"`
 	Joins    float64 `json:"joins"`
 	Resumes  float64 `json:"resumes"`
@@ -35,8 +38,12 @@ func ComputeTimeline(run *record.Run) []Second {
 				getSecond(attempt.AnswerTime).countAttempt(attempt)
 			}
 			freezes := listFreezes(tap)
+			result := loadExperience(run, tap)
 			for index := range timeline {
 				secondStart := time.Duration(index) * time.Second
+				var totals experience.Totals
+				totals.AddResult(result, record.Interval{Start: secondStart, End: secondStart + time.Second}, viewer.OfflinePeriods)
+				timeline[index].Impaired += totals.Impaired.Seconds()
 				if start, end := max(secondStart, getFirstFrameTime(tap)), min(secondStart+time.Second, tap.EndTime); start < end {
 					frozenTime := measureCoverage(freezes, start, end)
 					timeline[index].Frozen += frozenTime.Seconds()
@@ -60,4 +67,24 @@ func (s *Second) countAttempt(attempt record.Attempt) {
 	default:
 		s.Restarts++
 	}
+}
+
+// CountPeakViewers returns the most taps that at one time had had their first frame and had not ended.
+func CountPeakViewers(run *record.Run) (peakCount int) {
+	var starts, ends []time.Duration
+	for _, viewer := range run.Viewers {
+		for _, tap := range viewer.Taps {
+			if start := getFirstFrameTime(tap); start < tap.EndTime {
+				starts = append(starts, start)
+				ends = append(ends, tap.EndTime)
+			}
+		}
+	}
+	slices.Sort(starts)
+	slices.Sort(ends)
+	for index, start := range starts {
+		endedCount, _ := slices.BinarySearch(ends, start+1)
+		peakCount = max(peakCount, index+1-endedCount)
+	}
+	return peakCount
 }

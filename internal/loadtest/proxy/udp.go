@@ -1,101 +1,42 @@
 package proxy
 
 import (
-	"bytes"
-	"context"
-	"errors"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/transport/udpio"
+	"github.com/liverelay/liverelay/internal/loadtest/emulator"
+	"github.com/liverelay/liverelay/internal/loadtest/link"
 )
 
-const (
-	// udpQueueLength covers 1 s of a 20 Mbit/s show.
-	udpQueueLength = 2048
-	// udpIdleTimeout exceeds the 30 s for which a relay keeps a silent connection.
-	udpIdleTimeout = 40 * time.Second
-)
+// udpOverhead is the size of the IPv4 and UDP headers.
+const udpOverhead = 20 + 8
 
-// udpFlow is the traffic of one client address, which has a socket of its own toward the target.
-type udpFlow struct {
-	ctx      context.Context
-	requests chan delayedData
-}
+// UDPPath returns the present conditions of one client's flow. The uplink leads to the target.
+type UDPPath func(link.Direction) Conditions
 
-type udpProxy struct {
-	conn          *net.UDPConn
-	target        netip.AddrPort
-	getConditions func(client netip.Addr) Conditions
-}
-
-// ListenUDP forwards datagrams to target and back until ctx ends, and returns its address.
-func ListenUDP(ctx context.Context, target netip.AddrPort, seed uint64, getConditions func(client netip.Addr) Conditions) (netip.AddrPort, error) {
-	conn, err := openUDPSocket(ctx)
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	p := &udpProxy{conn, target, getConditions}
-	go p.forwardRequests(ctx, rand.New(rand.NewPCG(seed, 0)))
-	return conn.LocalAddr().(*net.UDPAddr).AddrPort(), nil
-}
-
-func openUDPSocket(ctx context.Context) (*net.UDPConn, error) {
-	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(anyLoopbackPort))
-	if err != nil {
-		return nil, err
-	}
-	context.AfterFunc(ctx, func() { conn.Close() })
-	return conn, errors.Join(conn.SetReadBuffer(udpio.SocketBufferSize), conn.SetWriteBuffer(udpio.SocketBufferSize))
-}
-
-func (p *udpProxy) forwardRequests(ctx context.Context, random *rand.Rand) {
-	flows, buffer := map[netip.AddrPort]*udpFlow{}, make([]byte, udpio.MaxReceiveSize)
-	for {
-		size, client, err := p.conn.ReadFromUDPAddrPort(buffer)
-		if err != nil {
-			return
+// ListenUDP forwards datagrams to target and back while worker runs, and returns its address. The worker's
+// statistics count the lag and drops. findPath is called once for each client.
+func ListenUDP(
+	worker *emulator.Worker, target netip.AddrPort, seed uint64, findPath func(client netip.AddrPort) UDPPath,
+) (netip.AddrPort, error) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	return worker.Forward(target, func(client netip.AddrPort) emulator.FlowShaper {
+		getConditions := findPath(client)
+		return func(now time.Time, direction link.Direction, size int) time.Time {
+			return getConditions(direction).scheduleDatagram(now, size, random)
 		}
-		if flows[client] == nil || flows[client].ctx.Err() != nil {
-			flows[client] = p.startFlow(ctx, client, random.Uint64())
-		}
-		p.enqueueDatagram(flows[client].requests, client, buffer[:size], random)
-	}
+	})
 }
 
-func (p *udpProxy) enqueueDatagram(queue chan<- delayedData, client netip.AddrPort, data []byte, random *rand.Rand) {
-	conditions := p.getConditions(client.Addr())
-	if conditions.Blocked || conditions.drawLoss(random) {
-		return
+// scheduleDatagram returns the zero time for a datagram that is dropped.
+func (c Conditions) scheduleDatagram(now time.Time, size int, random *rand.Rand) time.Time {
+	departureTime, isAccepted := now, !c.Blocked
+	if isAccepted && c.Bottleneck != nil {
+		departureTime, isAccepted = c.Bottleneck.SchedulePacket(now, size+udpOverhead)
 	}
-	select {
-	case queue <- delayedData{time.Now().Add(conditions.Delay), bytes.Clone(data)}:
-	default:
+	if !isAccepted || c.drawLoss(random) {
+		return time.Time{}
 	}
-}
-
-// startFlow ignores send errors, which are packet loss.
-func (p *udpProxy) startFlow(ctx context.Context, client netip.AddrPort, seed uint64) *udpFlow {
-	ctx, cancel := context.WithCancel(ctx)
-	requests, responses := make(chan delayedData, udpQueueLength), make(chan delayedData, udpQueueLength)
-	go func() {
-		defer cancel()
-		upstream, err := openUDPSocket(ctx)
-		if err != nil {
-			return
-		}
-		go runDelayLine(ctx, requests, func(data []byte) { _, _ = upstream.WriteToUDPAddrPort(data, p.target) })
-		go runDelayLine(ctx, responses, func(data []byte) { _, _ = p.conn.WriteToUDPAddrPort(data, client) })
-		random, buffer := rand.New(rand.NewPCG(seed, 0)), make([]byte, udpio.MaxReceiveSize)
-		for upstream.SetReadDeadline(time.Now().Add(udpIdleTimeout)) == nil {
-			size, err := upstream.Read(buffer)
-			if err != nil {
-				return
-			}
-			p.enqueueDatagram(responses, client, buffer[:size], random)
-		}
-	}()
-	return &udpFlow{ctx, requests}
+	return departureTime.Add(c.Delay)
 }

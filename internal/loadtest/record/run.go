@@ -6,17 +6,17 @@
 package record
 
 import (
-	"math"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/loadtest/experience"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 )
 
 // Version is the version of the record format.
-const Version = 1
+const Version = 2
 
 // Never is the time of something that did not happen.
-const Never = time.Duration(math.MaxInt64)
+const Never = experience.Never
 
 // The values of Run.Client.
 const (
@@ -48,12 +48,13 @@ type Run struct {
 	// Unemulated lists the fields that the runner could not emulate. They make the run partial.
 	Unemulated []string
 
-	Nodes     []Node
-	Shows     []Show // Shows[0] is show 1.
-	Faults    []Fault
-	BadInputs []BadInput
-	Generator Generator
-	Viewers   []*Viewer // Ordered by ID.
+	Nodes       []Node
+	Shows       []Show // Shows[0] is show 1.
+	Faults      []Fault
+	BadInputs   []BadInput
+	Bottlenecks []Bottleneck
+	Generator   Generator
+	Viewers     []*Viewer // Ordered by ID.
 }
 
 // NodeIndex is an index into Run.Nodes.
@@ -105,14 +106,26 @@ type Show struct {
 	Kbps          float64
 	GOP           time.Duration
 	// FrameBytes and RTPBytes count the frames, and the RTP packets before encryption, that the host
-	// produced from time 0 to duration_s.
+	// produced from time 0 to duration_s, for the top rendition and the audio.
 	FrameBytes, RTPBytes int64
 	// Silences lists when the host sent no media: a late start or a host_reconnect.
 	Silences []Interval
 }
 
 // Interval is a period of time. End is Never if it outlasted the run.
-type Interval struct{ Start, End time.Duration }
+type Interval = experience.Interval
+
+// Bottleneck is a queue that several flows shared.
+type Bottleneck struct {
+	// Kind is scenario.BottleneckCell or the kind of a fault.
+	Kind   string
+	Region int
+	// Link is a cell's index into Scenario.Links.
+	Link int
+	Interval
+	// LoadRatios has the bytes offered over the capacity, for each second from Start to the last packet.
+	LoadRatios []float64
+}
 
 // Fault is a scheduled fault as it was executed.
 type Fault struct {
@@ -129,12 +142,17 @@ type Fault struct {
 // Generator reports whether the load generator kept up from time 0 on.
 type Generator struct {
 	WorkerCount, CPUCount int
+	GeneratorLoad
+	Samples []ProcessSample
+}
+
+// GeneratorLoad describes the generator's worst part: its viewers and hosts, or one of its proxy threads.
+type GeneratorLoad struct {
 	// LagP50, LagP99 and LagMax are the delays from the due time of a tap, packet or timer to its execution.
 	LagP50, LagP99, LagMax time.Duration
 	// PacketCount counts the datagrams that reached or left the generator's sockets. DropCount
 	// counts those that the kernel dropped there, or that could not be sent.
 	PacketCount, DropCount int64
-	Samples                []ProcessSample
 }
 
 // The limits beyond which a run is invalid.

@@ -3,6 +3,7 @@ package record
 import (
 	"time"
 
+	"github.com/liverelay/liverelay/internal/loadtest/experience"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
@@ -19,6 +20,8 @@ type Viewer struct {
 	// are attempts of one tap.
 	Taps        []*Tap
 	Disruptions []Disruption
+	// OfflinePeriods lists the churn gaps, tunnels and suspends.
+	OfflinePeriods []Interval
 	Observation
 }
 
@@ -62,12 +65,27 @@ type Tap struct {
 	Attempts []Attempt
 	// Frames lists the rendered video frames that had the right content and were decodable.
 	Frames Frames
+	// Experience is what the screen and the audio device showed. It includes the host's silences.
+	Experience experience.Result
 	// CorruptFrameCount counts frames with wrong content or of another show. UndecodableFrameCount
 	// counts frames that followed neither their predecessor nor were keyframes.
 	CorruptFrameCount, UndecodableFrameCount int
 	// DownlinkBytes counts the UDP or TCP payload that relays sent toward the viewer for this tap from
-	// time 0 to duration_s, before emulated loss, and also after the viewer left.
-	DownlinkBytes int64
+	// time 0 to duration_s, before emulated loss, and also after the viewer left. It has one entry per
+	// second from FirstDownlinkSecond on.
+	DownlinkBytes []uint32
+}
+
+// FirstDownlinkSecond returns the start of the second that DownlinkBytes[0] covers.
+func (t *Tap) FirstDownlinkSecond() time.Duration { return max(t.Time, 0).Truncate(time.Second) }
+
+// AddDownlinkBytes counts a packet that a relay sent at now.
+func (t *Tap) AddDownlinkBytes(now time.Duration, size int) {
+	index := int(max(now-t.FirstDownlinkSecond(), 0) / time.Second)
+	for len(t.DownlinkBytes) <= index {
+		t.DownlinkBytes = append(t.DownlinkBytes, 0)
+	}
+	t.DownlinkBytes[index] += uint32(size)
 }
 
 // AttemptKind is a way to connect.
@@ -132,6 +150,8 @@ type Disruption struct {
 	// RecoveryStart is when recovery_ms begins: the link's return, a flap's last switch, the host's
 	// return, or Start for a relay fault. It is Never, or beyond the run, if that did not happen.
 	RecoveryStart time.Duration
+	// End is when a fault of nodes was lifted. An event without it ends at RecoveryStart.
+	End time.Duration
 	// Offline is true if the viewer had no working link from Start to RecoveryStart.
 	Offline bool
 	// Upstream is true if the fault hit a relay that feeds the viewer's relay.

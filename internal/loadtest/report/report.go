@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"github.com/liverelay/liverelay/internal/loadtest/audit"
+	"github.com/liverelay/liverelay/internal/loadtest/experience"
 	"github.com/liverelay/liverelay/internal/loadtest/metrics"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
@@ -29,6 +30,10 @@ type Report struct {
 	Scale        scenario.Scale `json:"scale"`
 	ShrinkFactor float64        `json:"shrink_factor"`
 	Client       string         `json:"client"`
+	// PeakViewers is the most viewers who played at one time in any run.
+	PeakViewers int `json:"peak_viewers"`
+	// ProbeShare of the arrivals left at their first frame.
+	ProbeShare float64 `json:"probe_share"`
 
 	Criteria   []metrics.CriterionResult `json:"criteria"`
 	Violations map[string]uint64         `json:"violations"`
@@ -38,6 +43,7 @@ type Report struct {
 	ViewersPerCore     metrics.Number                           `json:"viewers_per_core"`
 	Metrics            map[string]metrics.Statistics            `json:"metrics"`
 	MetricsByLink      map[string]map[string]metrics.Statistics `json:"metrics_by_link"`
+	MetricsByCause     map[string]map[string]metrics.Statistics `json:"metrics_by_cause"`
 	RecoveryByCause    map[string]metrics.Statistics            `json:"recovery_ms_by_cause"`
 	SlowestFirstFrames []TailGroup                              `json:"slowest_first_frames"`
 	NeverServedCount   int                                      `json:"never_served_count"`
@@ -84,6 +90,8 @@ func Build(outputDirectory string) (*Report, error) {
 		report.samples.AddRun(runIndex, run)
 		report.Runs = append(report.Runs, summarizeRun(run))
 		report.ScaleName, report.Scale, report.ShrinkFactor, report.Client = run.ScaleName, run.Scale, run.ShrinkFactor, run.Client
+		report.PeakViewers = max(report.PeakViewers, report.Runs[runIndex].PeakViewers)
+		report.ProbeShare = run.Scale.ProbeShare
 		definition = run.Scenario
 	}
 	report.Scenario, report.Summary = definition.Name, definition.Summary
@@ -114,8 +122,13 @@ func (r *Report) addStatistics(definition *scenario.Scenario) {
 		causes = append(causes, fault.Kind)
 	}
 	r.RecoveryByCause = map[string]metrics.Statistics{}
+	r.MetricsByCause = map[string]metricSummary{}
 	for _, cause := range causes {
-		if statistics := r.samples.GetStatistics("recovery_ms", scenario.Filter{Cause: cause}); statistics["count"] > 0 {
+		summary := r.summarizeMetrics(scenario.Filter{Cause: cause})
+		if summary["glitched_pct"]["count"] > 0 {
+			r.MetricsByCause[cause] = summary
+		}
+		if statistics := summary["recovery_ms"]; statistics["count"] > 0 {
 			r.RecoveryByCause[cause] = statistics
 		}
 	}
@@ -141,6 +154,10 @@ func (r *Report) addStatistics(definition *scenario.Scenario) {
 func (r *Report) summarizeMetrics(filter scenario.Filter) map[string]metrics.Statistics {
 	summary := map[string]metrics.Statistics{}
 	for _, metric := range scenario.Metrics {
+		summary[metric] = r.samples.GetStatistics(metric, filter)
+	}
+	for cause := range experience.CauseCount {
+		metric := metrics.FormatImpairmentMetric(cause)
 		summary[metric] = r.samples.GetStatistics(metric, filter)
 	}
 	return summary

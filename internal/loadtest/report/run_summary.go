@@ -13,6 +13,7 @@ type RunSummary struct {
 	Seed                  uint64           `json:"seed"`
 	StartTime             time.Time        `json:"start_time"`
 	ViewerCount           int              `json:"viewer_count"`
+	PeakViewers           int              `json:"peak_viewers"`
 	VerifiedFrameCount    int              `json:"verified_frame_count"`
 	CorruptFrameCount     int              `json:"corrupt_frame_count"`
 	UndecodableFrameCount int              `json:"undecodable_frame_count"`
@@ -58,7 +59,7 @@ func summarizeRun(run *record.Run) RunSummary {
 	convertToMs := func(lag time.Duration) metrics.Number { return metrics.Number(lag.Seconds() * 1000) }
 	summary := RunSummary{
 		Seed: run.Seed, StartTime: run.StartTime, ViewerCount: len(run.Viewers), Unemulated: run.Unemulated,
-		ClientErrors: map[string]int{}, Timeline: metrics.ComputeTimeline(run),
+		ClientErrors: map[string]int{}, Timeline: metrics.ComputeTimeline(run), PeakViewers: metrics.CountPeakViewers(run),
 		Generator: GeneratorSummary{
 			IsValid: generator.IsValid(), CPUCount: generator.CPUCount, PacketCount: generator.PacketCount, DropCount: generator.DropCount,
 			LagP50Ms: convertToMs(generator.LagP50), LagP99Ms: convertToMs(generator.LagP99), LagMaxMs: convertToMs(generator.LagMax),

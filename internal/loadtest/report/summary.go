@@ -12,7 +12,9 @@ import (
 // WriteSummary prints the main figures. The status comes last.
 func (r *Report) WriteSummary(output io.Writer) {
 	aligned := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	for _, figures := range []table{r.tabulateRuns(), r.tabulateByLink("first_frame_ms"), r.tabulateTail(), r.tabulateRecovery(), r.tabulateExclusions()} {
+	tables := []table{r.tabulateRuns(), r.tabulateByLink("first_frame_ms"), r.tabulateTail(), r.tabulateRecovery()}
+	tables = append(tables, r.tabulateExperience()...)
+	for _, figures := range append(tables, r.tabulateExclusions()) {
 		if len(figures.Rows) == 0 {
 			continue
 		}
@@ -28,7 +30,8 @@ func (r *Report) WriteSummary(output io.Writer) {
 	fmt.Fprintln(aligned)
 	aligned.Flush()
 	audit.WriteChecks(output, r.Audit)
-	fmt.Fprintf(output, "\n%s at %s with client %s: %s, %v viewers per core\n", r.Scenario, r.ScaleName, r.Client, r.Status, r.ViewersPerCore)
+	fmt.Fprintf(output, "\n%d viewers at the peak, probe share %g\n", r.PeakViewers, r.ProbeShare)
+	fmt.Fprintf(output, "%s at %s with client %s: %s, %v viewers per core\n", r.Scenario, r.ScaleName, r.Client, r.Status, r.ViewersPerCore)
 	for _, reason := range r.Reasons {
 		fmt.Fprintf(output, "  %s\n", reason)
 	}

@@ -52,7 +52,10 @@ func (e *execution) startCluster() error {
 	e.closeCluster, e.keys = cluster.Close, cluster.Keys
 	e.addNodes(cluster, regions)
 	for _, step := range []func() error{
-		e.pinRelays, func() error { return e.enableGatewayTLS(cluster) }, e.startStoreProxies, e.startBackbone, func() error { return e.describeService(cluster) },
+		e.pinRelays,
+		func() error { return e.enableGatewayTLS(cluster) },
+		func() error { return e.startNetwork(cluster) },
+		func() error { return e.describeService(cluster) },
 	} {
 		if err := step(); err != nil {
 			return err
@@ -152,7 +155,7 @@ func (e *execution) describeService(cluster *localcluster.Cluster) error {
 	}
 	e.getWHIPURL = func(show string) string { return signaling.BuildEndpointURL(gatewayURLs[0], show, signaling.WHIP) }
 	e.service.GetBackboneRTT = func(region, otherRegion int) time.Duration {
-		return 2 * e.backbone.getConditions(region, otherRegion).Delay
+		return 2 * e.network.Backbone.Conditions(region, otherRegion).Delay
 	}
 	isAimed := slices.ContainsFunc(e.Scenario.Arrivals, func(arrival scenario.Arrival) bool { return arrival.FirstContact != "" })
 	if e.Client == record.ClientWHEP && e.scale.Relays[0] > 1 && (e.scale.PinnedViewers > 0 || isAimed) {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/loadtest/audience"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 	"github.com/liverelay/liverelay/internal/node/config"
@@ -39,6 +40,18 @@ func (f *activeFault) listNodeIndexes() (indexes []record.NodeIndex) {
 		indexes = append(indexes, n.index)
 	}
 	return indexes
+}
+
+// describeEvent ends a fault that removes a node when the process ends, however long the node stays down.
+func (f *activeFault) describeEvent() audience.NodeFault {
+	event := audience.NodeFault{Kind: f.Kind, Start: f.startTime, End: f.endTime}
+	switch f.Kind {
+	case scenario.RelayKill, scenario.GatewayKill, scenario.RegionKill:
+		event.End = f.startTime
+	case scenario.RelayStop, scenario.RollingRestart:
+		event.End = f.startTime.Add(scenario.FromSeconds(f.GraceS))
+	}
+	return event
 }
 
 // instantKinds are the faults that do not last to the end of the run without for_s.
@@ -129,7 +142,8 @@ func (s *faultSchedule) findTargets(fault *activeFault) []*node {
 	relays := slices.DeleteFunc(s.listNodes(config.RoleRelay, fault.region), func(n *node) bool { return n.record.Ingest || !n.isUp() })
 	if fault.Target == scenario.TargetRandom && len(relays) > 0 {
 		fault.random.Shuffle(len(relays), func(a, b int) { relays[a], relays[b] = relays[b], relays[a] })
-		return relays[:max(1, int(math.Round(fault.RelayShare*float64(len(relays)))))]
+		const roundingError = 1e-9 // 0.07 times 100 is above 7 in floating point.
+		return relays[:max(1, int(math.Ceil(fault.RelayShare*float64(len(relays))-roundingError)))]
 	}
 	if target := s.findTarget(fault, relays); target != nil {
 		return []*node{target}
@@ -205,18 +219,18 @@ func (s *faultSchedule) startFault(fault *activeFault) {
 		s.hosts[fault.Show-1].Interrupt(fault.Fault, fault.endTime)
 		s.audience.MarkHostSilence(fault.Show, fault.startTime, fault.endTime)
 	case scenario.BackboneDegrade:
-		extraRTT, lossPercent := fault.ExtraRTTMs.DrawMilliseconds(fault.random), fault.LossPct.Draw(fault.random)
-		s.backbone.degrade(fault.region, extraRTT, lossPercent)
+		s.degradeBackbone(fault)
 		// Hosts publish in region 1, so its backbone feeds all the others.
-		s.audience.MarkRegionalFault(fault.Kind, fault.startTime, func(region int) bool { return region != 1 && (fault.region == 1 || fault.region == region) })
-		s.runAtEnd(fault, func() { s.backbone.degrade(fault.region, -extraRTT, -lossPercent) })
+		s.audience.MarkRegionalFault(fault.describeEvent(), func(region int) bool {
+			return region != 1 && (fault.region == 1 || fault.region == region)
+		})
 	case scenario.BackboneCut:
-		s.runAtEnd(fault, s.backbone.cutPath(fault.region, fault.ToRegion))
-		s.audience.MarkRegionalFault(fault.Kind, fault.startTime, func(region int) bool {
-			return makeRegionPair(1, region) == makeRegionPair(fault.region, fault.ToRegion)
+		s.runAtEnd(fault, s.network.Backbone.CutPath(fault.region, fault.ToRegion))
+		s.audience.MarkRegionalFault(fault.describeEvent(), func(region int) bool {
+			return min(fault.region, fault.ToRegion) == 1 && max(fault.region, fault.ToRegion) == region
 		})
 	case scenario.GatewayKill:
-		s.audience.MarkRegionalFault(fault.Kind, fault.startTime, func(region int) bool { return region == fault.region })
+		s.audience.MarkRegionalFault(fault.describeEvent(), func(region int) bool { return region == fault.region })
 	case scenario.RollingRestart:
 		s.runOperation(fault, func(ctx context.Context) error { return s.restartRegion(ctx, fault) })
 	case scenario.KeyRotation:

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/audience"
-	"github.com/liverelay/liverelay/internal/loadtest/proxy"
+	"github.com/liverelay/liverelay/internal/loadtest/emulator"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 )
@@ -59,17 +59,6 @@ func TestFaultsWithSeveralNodes(t *testing.T) {
 	}
 }
 
-func TestBackboneCutBlocksOnePairUntilRestored(t *testing.T) {
-	paths := &backbone{paths: map[[2]int]proxy.Conditions{{1, 2}: {LossPercent: 1}}}
-	restore := paths.cutPath(2, 1)
-	if !paths.getConditions(1, 2).Blocked || paths.getConditions(2, 3).Blocked {
-		t.Errorf("paths = %v, expected only regions 1 and 2 to be blocked", paths.paths)
-	}
-	if restore(); paths.getConditions(1, 2) != (proxy.Conditions{LossPercent: 1}) {
-		t.Errorf("paths = %v, expected the original conditions", paths.paths)
-	}
-}
-
 func TestFaultsBeyondTheScaleAreNotEmulated(t *testing.T) {
 	for _, fault := range []scenario.Fault{
 		{Kind: scenario.Tunnel, Region: 3}, {Kind: scenario.Raid, Show: 1, ToShow: 2}, {Kind: scenario.RelayKill, Target: scenario.TargetPrevious},
@@ -91,11 +80,26 @@ func TestAncestorsFollowTheTreeAndSurviveACycle(t *testing.T) {
 	}
 }
 
-func TestBackboneDegradesOnlyThePathsOfOneRegion(t *testing.T) {
-	normal := proxy.Conditions{Delay: 20 * time.Millisecond, LossPercent: 1}
-	paths := &backbone{paths: map[[2]int]proxy.Conditions{{1, 2}: normal, {1, 3}: normal}}
-	paths.degrade(2, 100*time.Millisecond, 4)
-	if expected := (proxy.Conditions{Delay: 70 * time.Millisecond, LossPercent: 5}); paths.getConditions(2, 1) != expected || paths.getConditions(1, 3) != normal {
-		t.Errorf("paths = %v", paths.paths)
+func TestRelayShareRoundsUp(t *testing.T) {
+	definition := scenario.Fault{Kind: scenario.RelayKill, Target: scenario.TargetRandom, RelayShare: 0.4}
+	fault := &activeFault{Fault: &definition, region: 2, random: scenario.NewRandom(1, 1)}
+	if err := newTestSchedule().resolveFault(fault); err != nil || len(fault.nodes) != 2 {
+		t.Errorf("nodes = %v, err = %v, expected 2 of 3 relays", fault.listNodeIndexes(), err)
+	}
+}
+
+func TestSlowOrLossyProxyInvalidatesARunHoweverFewItsPackets(t *testing.T) {
+	devices, slowProxy := &emulator.Statistics{PacketCount: 1_000_000}, &emulator.Statistics{}
+	for range devices.PacketCount {
+		devices.AddLag(time.Millisecond)
+	}
+	slowProxy.AddLag(2 * record.MaxLagP99)
+	for proxy, expected := range map[*emulator.Statistics]bool{
+		{PacketCount: 1000}: true, {PacketCount: 1000, DropCount: 2}: false, slowProxy: false,
+	} {
+		load := generatorSnapshot{devices, proxy}.measureSince(generatorSnapshot{{}, {}})
+		if generator := (record.Generator{GeneratorLoad: load}); generator.IsValid() != expected {
+			t.Errorf("load = %+v, expected validity %v", load, expected)
+		}
 	}
 }

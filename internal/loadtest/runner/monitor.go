@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/loadtest/emulator"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 )
 
@@ -28,7 +27,8 @@ const (
 // monitor samples every process and shows progress, from the start of the warm-up to duration_s.
 func (e *execution) monitor() {
 	var generatorUsage usageCounter
-	var scoredStart, intervalStart emulator.Statistics
+	intervalStart := e.takeGeneratorSnapshot()
+	scoredStart := intervalStart
 	finishProfiles := func() {}
 	duration := e.getOffset(e.endTime)
 	for offset := -e.WarmUp.Truncate(sampleInterval); e.sleepUntil(e.startTime.Add(offset)); offset = min(offset+sampleInterval, duration) {
@@ -40,12 +40,13 @@ func (e *execution) monitor() {
 		sample, _ := generatorUsage.takeSample(offset, os.Getpid())
 		e.result.Generator.Samples = append(e.result.Generator.Samples, sample)
 		if offset%progressInterval == 0 {
-			statistics := e.sumStatisticsSince(&intervalStart)
-			intervalStart.Add(statistics, 1)
+			snapshot := e.takeGeneratorSnapshot()
+			load := snapshot.measureSince(intervalStart)
+			intervalStart = snapshot
 			progress := e.audience.GetProgress()
 			e.printProgress("%6.1f s  %7d taps %6d waiting %6d playing   generator: p99 lag %5.1f ms, %d of %d packets dropped", offset.Seconds(),
 				progress.TapCount, progress.WaitingCount, progress.PlayingCount,
-				statistics.GetLagQuantile(0.99).Seconds()*1000, statistics.DropCount, statistics.PacketCount+statistics.DropCount)
+				load.LagP99.Seconds()*1000, load.DropCount, load.PacketCount+load.DropCount)
 		}
 		if offset == 0 {
 			scoredStart = intervalStart
@@ -60,20 +61,9 @@ func (e *execution) monitor() {
 			break
 		}
 	}
-	statistics, generator := e.sumStatisticsSince(&scoredStart), &e.result.Generator
-	generator.PacketCount, generator.DropCount = statistics.PacketCount, statistics.DropCount
-	generator.LagP50, generator.LagP99, generator.LagMax = statistics.GetLagQuantile(0.5), statistics.GetLagQuantile(0.99), statistics.GetLagQuantile(1)
+	e.result.Generator.GeneratorLoad = e.takeGeneratorSnapshot().measureSince(scoredStart)
 	finishProfiles()
 	e.saveFinalState()
-}
-
-func (e *execution) sumStatisticsSince(earlier *emulator.Statistics) *emulator.Statistics {
-	sum := &emulator.Statistics{}
-	sum.Add(earlier, -1)
-	for _, worker := range e.workers {
-		sum.Add(worker.GetStatistics(), 1)
-	}
-	return sum
 }
 
 // saveFinalState records the relays' feeds. It also saves each node's metrics, which no result uses.

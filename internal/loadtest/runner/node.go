@@ -2,7 +2,6 @@ package runner
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/audience"
@@ -21,8 +20,6 @@ type node struct {
 	externalID int
 	// relay is set for a relay of the runner's own cluster.
 	relay *audience.Relay
-	// storeBlockCount is the number of faults that cut the node's traffic to or from the store.
-	storeBlockCount atomic.Int32
 
 	mutex sync.Mutex
 	// pauseCount is the number of faults that hold the process stopped.

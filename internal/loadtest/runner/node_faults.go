@@ -17,7 +17,7 @@ const cpuLimitPeriod = 20 * time.Millisecond
 
 // markViewers records the fault for the viewers of its relays and of their subtrees.
 func (e *execution) markViewers(fault *activeFault, feeds feedTree) {
-	e.audience.MarkRelayFault(fault.Kind, fault.startTime, fault.listNodeIndexes(), func(relay record.NodeIndex, show int) bool {
+	e.audience.MarkRelayFault(fault.describeEvent(), fault.listNodeIndexes(), func(relay record.NodeIndex, show int) bool {
 		return slices.ContainsFunc(fault.nodes, func(n *node) bool { return feeds.hasAncestor(feedKey{relay, show}, n) })
 	})
 }
@@ -37,11 +37,9 @@ func (e *execution) startNodeFault(fault *activeFault, n *node) {
 	case scenario.RelayCPULimit:
 		e.tasks.Go(func() { e.limitCPU(fault, n) })
 	case scenario.RelayPartition:
-		if fault.Drops == scenario.DropsStore {
-			e.runAtEnd(fault, incrementCount(&n.storeBlockCount))
-		} else {
-			e.runAtEnd(fault, incrementCount(&n.relay.UplinkBlockCount))
-		}
+		e.runAtEnd(fault, e.partitionRelay(n, fault.Drops))
+	case scenario.RelayEgressLimit:
+		e.limitEgress(fault, n)
 	case scenario.ClockStep:
 		step := scenario.FromSeconds(fault.ByS)
 		e.callTestingAPI(fault, func() error { return n.process.StepClock(e.ctx, step) }, func() error { return n.process.StepClock(e.ctx, -step) })
@@ -50,6 +48,17 @@ func (e *execution) startNodeFault(fault *activeFault, n *node) {
 		for _, publishing := range e.hosts {
 			publishing.Reconnect()
 		}
+	}
+}
+
+func (e *execution) partitionRelay(n *node, drops string) (restore func()) {
+	switch drops {
+	case scenario.DropsStore:
+		return e.network.BlockStoreTraffic(n.process)
+	case scenario.DropsNodes:
+		return e.network.IsolateNode(n.process)
+	default:
+		return incrementCount(&n.relay.UplinkBlockCount)
 	}
 }
 
@@ -108,11 +117,11 @@ func (e *execution) startStoreFault(fault *activeFault, n *node) {
 	case scenario.StoreKill:
 		if n.markDown() {
 			// The blocked proxies keep the kill silent.
-			unblock := incrementCount(&n.storeBlockCount)
+			unblock := e.network.BlockStoreTraffic(n.process)
 			e.tasks.Go(func() { e.killStore(fault, n, unblock) })
 		}
 	case scenario.StorePartition:
-		e.runAtEnd(fault, incrementCount(&n.storeBlockCount))
+		e.runAtEnd(fault, e.network.BlockStoreTraffic(n.process))
 	case scenario.StoreSlowDisk:
 		setDelay := func(milliseconds scenario.Range) error {
 			return n.process.SetFsyncDelay(e.ctx, scenario.FromMilliseconds(milliseconds[0]), scenario.FromMilliseconds(milliseconds[1]))

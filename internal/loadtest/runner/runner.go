@@ -3,6 +3,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/audience"
 	"github.com/liverelay/liverelay/internal/loadtest/emulator"
 	"github.com/liverelay/liverelay/internal/loadtest/host"
+	"github.com/liverelay/liverelay/internal/loadtest/nodenet"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 	"github.com/liverelay/liverelay/internal/loadtest/system"
@@ -50,7 +52,7 @@ type Options struct {
 	External        *ExternalServer
 	// WorkerCount of 0 selects one per core that no relay is pinned to.
 	WorkerCount int
-	// A WarmUp other than scenario.WarmUp makes the run partial.
+	// WarmUp of 0 selects the scale's. Any other than that makes the run partial.
 	WarmUp time.Duration
 	// SaveProfiles writes CPU profiles of the relays and the generator.
 	SaveProfiles bool
@@ -81,8 +83,9 @@ type execution struct {
 	service    audience.Service
 	getWHIPURL func(show string) string
 	nodes      []*node
-	backbone   *backbone
-	keys       auth.KeyDirectory
+	// network is nil for an external server.
+	network *nodenet.Network
+	keys    auth.KeyDirectory
 	// closeCluster kills the nodes. It is nil until they exist.
 	closeCluster func()
 	workers      []*emulator.Worker
@@ -116,8 +119,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		Seed: options.Seed, Client: options.Client, ExternalServer: options.External != nil,
 	}
 	e.result.Generator.CPUCount = len(allCPUs)
-	if options.WarmUp != scenario.WarmUp {
-		e.addUnemulated("the warm-up lasted %v instead of %v", options.WarmUp, scenario.WarmUp)
+	e.WarmUp = cmp.Or(e.WarmUp, e.scale.WarmUp())
+	if e.WarmUp != e.scale.WarmUp() {
+		e.addUnemulated("the warm-up lasted %v instead of %v", e.WarmUp, e.scale.WarmUp())
 	}
 
 	defer system.ReserveHeap(heapBytesPerViewer * e.estimatePeakViewers())()
@@ -128,6 +132,11 @@ func Run(ctx context.Context, options Options) (err error) {
 	e.tasks.Wait()
 	if e.closeCluster != nil {
 		e.closeCluster()
+	}
+	if e.network != nil {
+		if err := e.network.Close(); err != nil {
+			return fmt.Errorf("emulate the network between nodes: %w", err)
+		}
 	}
 	if err := context.Cause(e.ctx); !errors.Is(err, errFinished) {
 		return err
@@ -190,7 +199,7 @@ func (e *execution) planAudience() error {
 		e.WorkerCount = len(e.cpus)
 	}
 	// A sleeping worker keeps its processor, so the hosts, the proxies and the collector need their own.
-	runtime.GOMAXPROCS(e.WorkerCount + max(len(e.cpus)/2, 2))
+	runtime.GOMAXPROCS(e.WorkerCount + e.countProxyWorkers() + max(len(e.cpus)/2, 2))
 	workers, err := e.startWorkers(e.WorkerCount)
 	if err != nil {
 		return err

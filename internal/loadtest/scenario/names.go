@@ -42,6 +42,9 @@ const (
 // HostStart is the Filter.Cause of a show that starts late.
 const HostStart = "host_start"
 
+// BottleneckCell is the kind of the bottlenecks that Link.Cell describes. The other kinds are faults.
+const BottleneckCell = "cell"
+
 // The values of Fault.Target.
 const (
 	TargetFullest     = "fullest"

@@ -2,13 +2,15 @@
 // described in docs/load-testing.md. Regions, shows and replicas count from 1.
 package scenario
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Schema is the version of the format that this package reads.
 const Schema = 1
 
-// WarmUp is the unscored time before time 0, in which the initial viewers join.
-const WarmUp = 20 * time.Second
+const defaultWarmUp = 20 * time.Second
 
 // Scenario is one scenario file.
 type Scenario struct {
@@ -44,9 +46,12 @@ type Scale struct {
 	PinnedViewers  int       `toml:"pinned_viewers" json:"pinned_viewers"`
 	RelayCores     int       `toml:"relay_cores" json:"relay_cores"`
 	SpareRelays    int       `toml:"spare_relays" json:"spare_relays"`
-	// WarmUpS of zero stands for WarmUp.
+	// WarmUpS of zero stands for 20 s.
 	WarmUpS float64 `toml:"warm_up_s" json:"warm_up_s,omitzero"`
 }
+
+// WarmUp returns the unscored time before time 0, in which the initial viewers join.
+func (s Scale) WarmUp() time.Duration { return cmp.Or(FromSeconds(s.WarmUpS), defaultWarmUp) }
 
 // Config holds the node settings that a scenario depends on. Zero keeps a setting's default.
 type Config struct {

@@ -121,6 +121,16 @@ func TestShowWeightsSplitTheRemainderByRank(t *testing.T) {
 	}
 }
 
+func TestRewindCountsBackFromTheNextSequenceNumber(t *testing.T) {
+	rewind := NumberOrName{Name: "rewind_100"}
+	if number := uint16(rewind.Resolve(30, nil)); number != 65466 || !rewind.IsKnown() {
+		t.Errorf("sequence number = %d, expected 65466", number)
+	}
+	if (NumberOrName{Name: "rewind_x"}).IsKnown() {
+		t.Error("rewind_x was accepted")
+	}
+}
+
 func FuzzParse(f *testing.F) {
 	for _, text := range readShippedFiles(f) {
 		f.Add([]byte(text))

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/source"
 )
 
 const (
@@ -160,11 +162,12 @@ func (v *validator) checkEncoder(path string, encoder Encoder) {
 	v.require(encoder.GOPS[0] > 0, "%s.gop_s = %v, expected a positive number", path, encoder.GOPS[0])
 	v.require(encoder.PacketBytes >= minPacketBytes, "%s.packet_bytes = %d, expected at least %d", path, encoder.PacketBytes, minPacketBytes)
 	v.checkEvents(path+".surge", encoder.Surge)
-	// RFC 6716, section 2.1.1, gives the bitrates of Opus.
-	const minAudioKbps, maxAudioKbps = 6, 510
 	audioKbps := encoder.AudioKbps
-	v.require(audioKbps.IsZero() || audioKbps[0] >= minAudioKbps && audioKbps[1] <= maxAudioKbps,
-		"%s.audio_kbps = %v, expected %d to %d", path, audioKbps, minAudioKbps, maxAudioKbps)
+	v.require(audioKbps.IsZero() || audioKbps[0] >= source.MinAudioKbps && audioKbps[1] <= source.MaxAudioKbps,
+		"%s.audio_kbps = %v, expected %d to %d", path, audioKbps, source.MinAudioKbps, source.MaxAudioKbps)
+	const maxRenditionCount = int(media.LastVideoTrack - media.FirstVideoTrack)
+	v.require(len(encoder.Renditions) <= maxRenditionCount,
+		"%s.renditions has %d entries, expected at most %d", path, len(encoder.Renditions), maxRenditionCount)
 	higherKbps := encoder.Kbps[0]
 	for index, rendition := range encoder.Renditions {
 		v.require(rendition.Kbps[0] > 0 && rendition.Kbps[1] < higherKbps, "%s.kbps = %v, expected above 0 and below %v",

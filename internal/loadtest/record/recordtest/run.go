@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/loadtest/experience"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 )
@@ -46,6 +47,7 @@ func AddViewer(run *record.Run, tapTime time.Duration) *record.Viewer {
 	for moment := tapTime + 100*time.Millisecond; moment <= run.EndTime; moment += 100 * time.Millisecond {
 		tap.Frames = append(tap.Frames, record.Frame{RenderTime: moment, CaptureTime: moment - 300*time.Millisecond})
 	}
+	scoreTap(tap)
 	viewer := &record.Viewer{ID: len(run.Viewers), Region: 1, Initial: tapTime < 0, Links: []record.LinkUse{{Start: tapTime}}, Taps: []*record.Tap{tap}}
 	run.Viewers = append(run.Viewers, viewer)
 	return viewer
@@ -58,4 +60,24 @@ func NewAttempt(kind record.AttemptKind, start time.Duration, outcome record.Out
 		attempt.FirstReplyTime, attempt.AnswerTime = start+20*time.Millisecond, start+40*time.Millisecond
 	}
 	return attempt
+}
+
+// ScoreFrames derives each tap's experience again, after a test has edited its frames.
+func ScoreFrames(run *record.Run) {
+	for _, viewer := range run.Viewers {
+		for _, tap := range viewer.Taps {
+			scoreTap(tap)
+		}
+	}
+}
+
+// scoreTap scores a show without audio, whose frames have 100 bytes.
+func scoreTap(tap *record.Tap) {
+	const frameInterval = 100 * time.Millisecond
+	scorer := experience.NewScorer(experience.Config{TapTime: tap.Time, FrameInterval: frameInterval})
+	for index, frame := range tap.Frames {
+		afterSkip := index > 0 && frame.CaptureTime-tap.Frames[index-1].CaptureTime > frameInterval
+		scorer.ShowFrame(frame.RenderTime, experience.Frame{CaptureTime: frame.CaptureTime, Size: 100, AfterSkip: afterSkip})
+	}
+	tap.Experience = scorer.Finish(tap.EndTime)
 }

@@ -10,6 +10,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/emulator"
+	"github.com/liverelay/liverelay/internal/loadtest/link"
 )
 
 const (
@@ -64,8 +67,8 @@ func TestTCPProxyDelaysAndHoldsData(t *testing.T) {
 		}
 	}()
 	var isBlocked atomic.Bool
-	address, err := ListenTCP(t.Context(), server.Addr().(*net.TCPAddr).AddrPort(), 1, func(*rand.Rand) Conditions {
-		return Conditions{Delay: oneWayDelay, Blocked: isBlocked.Load()}
+	address, err := new(TCPGroup).Listen(t.Context(), server.Addr().(*net.TCPAddr).AddrPort(), 1, func(net.Conn) TCPPath {
+		return func(*rand.Rand) Conditions { return Conditions{Delay: oneWayDelay, Blocked: isBlocked.Load()} }
 	})
 	requireNoError(t, err)
 	checkDelayAndPartition(t, "tcp", address, &isBlocked, 2)
@@ -73,8 +76,14 @@ func TestTCPProxyDelaysAndHoldsData(t *testing.T) {
 
 func TestUDPProxyDelaysAndDropsDatagrams(t *testing.T) {
 	t.Parallel()
-	server, err := openUDPSocket(t.Context())
+	server, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(anyLoopbackPort))
 	requireNoError(t, err)
+	defer server.Close()
+	worker, err := emulator.NewWorker()
+	requireNoError(t, err)
+	runErr := make(chan error)
+	go func() { runErr <- worker.Run(t.Context()) }()
+	t.Cleanup(func() { requireNoError(t, <-runErr) })
 	go func() {
 		buffer := make([]byte, 1)
 		for _, client, err := server.ReadFromUDPAddrPort(buffer); err == nil; _, client, err = server.ReadFromUDPAddrPort(buffer) {
@@ -82,8 +91,10 @@ func TestUDPProxyDelaysAndDropsDatagrams(t *testing.T) {
 		}
 	}()
 	var isBlocked atomic.Bool
-	address, err := ListenUDP(t.Context(), server.LocalAddr().(*net.UDPAddr).AddrPort(), 1, func(netip.Addr) Conditions {
-		return Conditions{Delay: oneWayDelay, LossPercent: map[bool]float64{true: 100}[isBlocked.Load()]}
+	address, err := ListenUDP(worker, server.LocalAddr().(*net.UDPAddr).AddrPort(), 1, func(netip.AddrPort) UDPPath {
+		return func(link.Direction) Conditions {
+			return Conditions{Delay: oneWayDelay, LossPercent: map[bool]float64{true: 100}[isBlocked.Load()]}
+		}
 	})
 	requireNoError(t, err)
 	checkDelayAndPartition(t, "udp", address, &isBlocked, 3)

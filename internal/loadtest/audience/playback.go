@@ -1,0 +1,110 @@
+package audience
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/experience"
+	"github.com/liverelay/liverelay/internal/loadtest/record"
+	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/source"
+)
+
+// playback stands for one tap's decoders, screen and audio device. Capture times and skips come from the
+// labels that the host put into the media, never from the player.
+type playback struct {
+	scorer *experience.Scorer
+	// hasAudio is true if the host sends audio.
+	hasAudio      bool
+	audioVerifier source.AudioVerifier
+	audioQueue    *experience.QueuedDevice
+	// decoded is the decoder's latest frame, and shown the screen's.
+	decoded, shown picture
+}
+
+// picture is a decoded video frame.
+type picture struct {
+	rendition   uint8
+	number      uint64
+	captureTime time.Duration
+	size        int
+}
+
+func (v *viewer) startPlayback() {
+	encoder := v.Scenario.FindEncoder(v.show)
+	config := experience.Config{
+		TapTime: v.tap.Time, FrameInterval: scenario.FromSeconds(1 / encoder.FPS), HasAudio: !encoder.AudioKbps.IsZero(),
+	}
+	scorer := experience.NewScorer(config)
+	v.playback = playback{
+		scorer:        scorer,
+		hasAudio:      config.HasAudio,
+		audioVerifier: source.NewAudioVerifier(v.ShowNames[v.show-1]),
+		audioQueue:    experience.NewQueuedDevice(scorer),
+	}
+}
+
+// renderFrame takes a frame that the player delivers at its render time.
+func (v *viewer) renderFrame(now time.Time, frame *media.Frame) {
+	if frame.Track.IsVideo() {
+		if isDecoded := v.decodeVideo(frame); isDecoded {
+			v.showPicture(now)
+		}
+	} else if captureTime, isDecoded := v.decodeAudio(frame); isDecoded {
+		v.playback.audioQueue.EnqueuePacket(v.getOffset(now), captureTime, source.AudioPacketDuration)
+	}
+}
+
+// decodeAudio returns false for a corrupt packet, and after the tap's end.
+func (v *viewer) decodeAudio(frame *media.Frame) (captureTime time.Duration, isDecoded bool) {
+	if v.tap == nil {
+		return 0, false
+	}
+	labelTime, err := v.playback.audioVerifier.VerifyPacket(frame.Data)
+	if err != nil {
+		v.tap.CorruptFrameCount++
+	}
+	return v.getOffset(labelTime), err == nil
+}
+
+// decodeVideo returns false for a corrupt or undecodable frame, and after the tap's end.
+func (v *viewer) decodeVideo(frame *media.Frame) (isDecoded bool) {
+	if v.tap == nil {
+		return false
+	}
+	previous := v.playback.decoded
+	info, err := source.VerifyFrame(frame.Data)
+	switch {
+	case err != nil || info.Show != v.ShowNames[v.tap.Show-1]:
+		v.tap.CorruptFrameCount++
+		return false
+	case !info.Keyframe && (info.Rendition != previous.rendition || info.FrameNumber != previous.number+1):
+		v.tap.UndecodableFrameCount++
+		return false
+	}
+	v.playback.decoded = picture{info.Rendition, info.FrameNumber, v.getOffset(info.CaptureTime), len(frame.Data)}
+	return true
+}
+
+// showPicture puts the decoder's latest frame on the screen at showTime.
+func (v *viewer) showPicture(showTime time.Time) {
+	tap, current := v.tap, v.playback.decoded
+	if len(tap.Frames) == 0 {
+		v.waitingCount.Add(-1)
+		v.playingCount.Add(1)
+	} else if showTime.After(v.endTime) {
+		return
+	}
+	offset := v.getOffset(showTime)
+	tap.Frames = append(tap.Frames, record.Frame{RenderTime: offset, CaptureTime: current.captureTime})
+	v.playback.scorer.ShowFrame(offset, experience.Frame{
+		CaptureTime: current.captureTime,
+		Rendition:   int(current.rendition),
+		Size:        current.size,
+		AfterSkip:   current.number > v.playback.shown.number+1,
+	})
+	v.playback.shown = current
+	if v.record.Probe {
+		v.leave(showTime, record.EndLeft)
+	}
+}

@@ -1,0 +1,78 @@
+package emulator
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/link"
+)
+
+// FlowShaper returns when a datagram of one forwarded flow leaves, or the zero time to drop it. The uplink
+// leads from the client to the target. It runs on the worker's goroutine.
+type FlowShaper func(now time.Time, direction link.Direction, size int) (departureTime time.Time)
+
+// forwarder is a UDP proxy. It translates each client to an address of its own toward the target, so a flow
+// needs no socket, goroutine or copy.
+type forwarder struct {
+	target    netip.AddrPort
+	startFlow func(client netip.AddrPort) FlowShaper
+}
+
+// forwarding says where the datagrams that arrive at a mapping go.
+type forwarding struct {
+	output    *mapping
+	direction link.Direction
+	shape     FlowShaper
+}
+
+// Forward returns an address whose datagrams the worker passes to target, and back. startFlow is called on the
+// worker's goroutine for each new client. Forward is safe on any goroutine.
+func (w *Worker) Forward(target netip.AddrPort, startFlow func(netip.AddrPort) FlowShaper) (netip.AddrPort, error) {
+	if !isEmulatedDestination(target) {
+		return netip.AddrPort{}, fmt.Errorf("target = %v, expected an IPv4 loopback address", target)
+	}
+	address := allocateAddress()
+	w.forwarders.Store(address.As4(), &forwarder{target, startFlow})
+	return netip.AddrPortFrom(address, w.poller.firstPort), nil
+}
+
+// acceptFlow returns the mapping for a new client of a forwarder, or nil if key addresses none.
+func (w *Worker) acceptFlow(key mappingKey) *mapping {
+	value, exists := w.forwarders.Load(key.localAddress)
+	if !exists {
+		return nil
+	}
+	listener, socketIndex := value.(*forwarder), w.pickSharedSocket()
+	if err := w.poller.openSockets(socketIndex + 1); err != nil {
+		w.fail(err)
+		return nil
+	}
+	clientSide := &mapping{key: key}
+	targetSide := &mapping{key: mappingKey{
+		localAddress:  allocateAddress().As4(),
+		socketIndex:   uint32(socketIndex),
+		remoteAddress: listener.target.Addr().As4(),
+		remotePort:    uint32(listener.target.Port()),
+	}}
+	shape := listener.startFlow(netip.AddrPortFrom(netip.AddrFrom4(key.remoteAddress), uint16(key.remotePort)))
+	clientSide.forwarding = &forwarding{targetSide, link.Uplink, shape}
+	targetSide.forwarding = &forwarding{clientSide, link.Downlink, shape}
+	w.mappings[clientSide.key] = clientSide
+	w.mappings[targetSide.key] = targetSide
+	return clientSide
+}
+
+func (w *Worker) forwardPacket(now time.Time, p *packet) {
+	rule := p.mapping.forwarding
+	p.mapping = rule.output
+	p.deliveryTime = rule.shape(now, rule.direction, p.size)
+	switch {
+	case p.deliveryTime.IsZero():
+		w.releasePacket(p)
+	case p.deliveryTime.After(now):
+		w.deliveries.pushPacket(p, w.deliveries.getTick(p.deliveryTime))
+	default:
+		w.deliverPacket(time.Now(), p)
+	}
+}
