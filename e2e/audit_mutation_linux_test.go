@@ -24,7 +24,7 @@ type mutation struct {
 
 var mutations = []mutation{
 	{[]string{"ticket_issued_without_quorum"}, "internal/relay/native/tickets.go", "if issueErr == nil {", "if true {"},
-	{[]string{"ticket_redeemed_twice", "two_senders_in_epoch"}, "internal/store/replica.go", "call.Epoch <= value.RedeemedEpoch", "call.Epoch < value.RedeemedEpoch"},
+	{[]string{"ticket_redeemed_twice", "two_senders_in_epoch"}, "internal/store/replica/ledger.go", "call.Epoch <= value.RedeemedEpoch", "call.Epoch < value.RedeemedEpoch"},
 	{[]string{"resume_without_quorum", "ticket_redeemed_twice", "two_senders_in_epoch"}, "internal/relay/native/resume.go", "case redeemErr == nil:", "case !errors.Is(redeemErr, store.ErrSpent):"},
 	{[]string{"srtp_key_index_reuse"}, "internal/crypto/srtp/sender.go", "nextIndex: index + 1}", "nextIndex: index}"},
 	{[]string{"amplification_exceeded"}, "internal/relay/native/path.go", "c.loan = pathLoan{}", "c.loan = pathLoan{state: loanRequested}"},

@@ -7,7 +7,6 @@ import (
 
 	"github.com/liverelay/liverelay/internal/node"
 	"github.com/liverelay/liverelay/internal/node/config"
-	"github.com/liverelay/liverelay/internal/store"
 )
 
 type configFlag struct {
@@ -20,5 +19,5 @@ type nodeCommand struct {
 }
 
 func (c *nodeCommand) Run(ctx context.Context, command *kong.Context) error {
-	return node.RunProcess(ctx, config.Role(command.Command()), c.Config, c.ExitOnStdinClose, store.Leaderless)
+	return node.RunProcess(ctx, config.Role(command.Command()), c.Config, c.ExitOnStdinClose)
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/access/revocation"
 	"github.com/liverelay/liverelay/internal/native/control"
-	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/store/replica"
 )
 
 const releaseDirectory = "testdata/0.1.0/"
@@ -134,7 +134,7 @@ func TestMessagesParse(t *testing.T) {
 }
 
 func TestTicketLogKeepsItsRedemption(t *testing.T) {
-	snapshot := must(store.ReadSnapshot(copyDirectory(t, "store")))
+	snapshot := must(replica.ReadSnapshot(copyDirectory(t, "store")))
 	record := snapshot.GetRecord(sessionID)
 	requireEqual(t, record.RedeemedEpoch, 2)
 	requireEqual(t, record.IssuedEpoch, 10)

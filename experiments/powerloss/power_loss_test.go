@@ -83,7 +83,7 @@ func TestRedemptionsSurvivePowerLoss(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	cluster := storetest.StartCluster(t, authtest.New(t).Keyring, store.Leaderless)
+	cluster := storetest.StartCluster(t, authtest.New(t).Keyring, storetest.Leaderless)
 	for index := range store.ReplicaCount {
 		cluster.StopReplica(index)
 		cluster.Options[index].Directory = filepath.Join(*storeDirectory, strconv.Itoa(index))

@@ -11,17 +11,20 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/store/link"
+	"github.com/liverelay/liverelay/internal/store/protocol"
+	"github.com/liverelay/liverelay/internal/store/quorum"
 )
 
 // These equal the leaderless client's values.
 const (
 	issueBatchDelay = 10 * time.Millisecond
-	maxBatchSize    = 1024 * store.CallSize
+	maxBatchSize    = 1024 * protocol.CallSize
 	maxPendingCalls = 1 << 16
 )
 
 type pendingCall struct {
-	store.Call
+	protocol.Call
 	deadline time.Time
 	done     func(generation uint64, err error) // Nil once the call is complete.
 }
@@ -36,8 +39,8 @@ type completion struct {
 // at once, so a failover costs no dial, redirect or retry timer.
 type client struct {
 	timeout time.Duration
-	links   [store.ReplicaCount]store.ReplicaLink
-	wake    store.WakeSignal
+	links   [store.ReplicaCount]link.Link
+	wake    link.WakeSignal
 
 	mutex sync.Mutex
 	// ring holds the calls with IDs in [firstID, nextID). The leader has been sent those below unsentID.
@@ -49,14 +52,15 @@ type client struct {
 	isStopped                 bool
 	batch                     []byte
 	completions               []completion
-	status                    store.ClientStatus
+	status                    quorum.ClientStatus
 }
 
-func newClient(options store.ClientOptions) *client {
-	c := &client{timeout: cmp.Or(options.Timeout, store.DefaultTimeout), wake: store.NewWakeSignal(), batch: []byte{kindCalls}}
+// NewClient stands in for quorum.NewClient.
+func NewClient(options quorum.ClientOptions) *client {
+	c := &client{timeout: cmp.Or(options.Timeout, store.DefaultTimeout), wake: link.NewWakeSignal(), batch: []byte{kindCalls}}
 	for index, address := range options.Addresses {
-		c.links[index] = store.ReplicaLink{
-			Address: address, TLSConfig: options.TLSConfig, Logger: cmp.Or(options.Logger, slog.Default()), Queue: store.NewSendQueue(),
+		c.links[index] = link.Link{
+			Address: address, TLSConfig: options.TLSConfig, Logger: cmp.Or(options.Logger, slog.Default()), Queue: link.NewSendQueue(),
 			OnDialed: func(isConnected bool) { c.updateState(func() { c.handleDial(index, isConnected) }) },
 			HandleMessage: func(message []byte) (err error) {
 				c.updateState(func() { err = c.handleMessage(index, message[0], message[1:]) })
@@ -68,14 +72,14 @@ func newClient(options store.ClientOptions) *client {
 }
 
 func (c *client) Issue(request store.IssueRequest, done func(uint64, error)) {
-	c.startCall(request.BuildCall(), issueBatchDelay, done)
+	c.startCall(protocol.BuildIssue(request), issueBatchDelay, done)
 }
 
 func (c *client) Redeem(request store.RedeemRequest, done func(error)) {
-	c.startCall(request.BuildCall(rand.Uint64()), 0, func(_ uint64, err error) { done(err) })
+	c.startCall(protocol.BuildRedemption(request, rand.Uint64()), 0, func(_ uint64, err error) { done(err) })
 }
 
-func (c *client) startCall(call store.Call, batchDelay time.Duration, done func(uint64, error)) {
+func (c *client) startCall(call protocol.Call, batchDelay time.Duration, done func(uint64, error)) {
 	c.updateState(func() {
 		if c.isStopped || c.nextID-c.firstID == maxPendingCalls {
 			c.completeCall(&pendingCall{done: done}, 0, store.ErrNoQuorum)
@@ -136,7 +140,7 @@ func (c *client) sendCalls() {
 	for c.unsentID = max(c.unsentID, c.firstID); c.leaderTerm != 0 && c.unsentID < c.nextID; {
 		for c.batch = c.batch[:1]; c.unsentID < c.nextID && len(c.batch) < maxBatchSize; c.unsentID++ {
 			if pending := c.getCall(c.unsentID); pending.done != nil {
-				c.batch = store.AppendCall(c.batch, &pending.Call)
+				c.batch = protocol.AppendCall(c.batch, &pending.Call)
 			}
 		}
 		c.links[c.leaderIndex].Queue.EnqueueMessage(c.batch)
@@ -164,9 +168,9 @@ func (c *client) handleMessage(replicaIndex int, kind byte, body []byte) error {
 			id := byteOrder.Uint64(result)
 			switch pending := c.getCall(id); {
 			case pending.ID != id || pending.done == nil:
-			case store.Verdict(result[8]) == store.VerdictGranted:
+			case protocol.Verdict(result[8]) == protocol.VerdictGranted:
 				c.completeCall(pending, byteOrder.Uint64(body), nil)
-			case store.Verdict(result[8]) == store.VerdictUnavailable:
+			case protocol.Verdict(result[8]) == protocol.VerdictUnavailable:
 				c.completeCall(pending, 0, store.ErrNoQuorum)
 			default:
 				c.completeCall(pending, 0, store.ErrSpent)
@@ -199,7 +203,7 @@ func (c *client) updateState(update func()) {
 	}
 }
 
-func (c *client) GetStatus() (status store.ClientStatus) {
+func (c *client) GetStatus() (status quorum.ClientStatus) {
 	c.updateState(func() { status = c.status })
 	for index := range c.links {
 		status.DroppedMessageCount += c.links[index].Queue.GetDropCount()

@@ -9,7 +9,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/store/link"
+	"github.com/liverelay/liverelay/internal/store/protocol"
+	"github.com/liverelay/liverelay/internal/store/replica"
 )
 
 // An entry's data is a kind, a 64-bit argument and a body.
@@ -23,7 +25,7 @@ const (
 )
 
 // proposeCalls drops the calls at a follower. The client repeats them when a leader announces itself.
-func (s *server) proposeCalls(calls []byte, replies *store.SendQueue) {
+func (s *server) proposeCalls(calls []byte, replies *link.SendQueue) {
 	proposalID := rand.Uint64()
 	if s.node.Propose(append(byteOrder.AppendUint64([]byte{entryCalls}, proposalID), calls...)) == nil {
 		s.proposals[proposalID] = replies
@@ -32,7 +34,7 @@ func (s *server) proposeCalls(calls []byte, replies *store.SendQueue) {
 
 func (s *server) proposeExpiry() {
 	data := byteOrder.AppendUint64([]byte{entryExpiry}, uint64(s.options.Now().Unix()))
-	_ = s.node.Propose(byteOrder.AppendUint16(data, uint16(s.tickCount%store.BucketCount))) // Fails at a follower.
+	_ = s.node.Propose(byteOrder.AppendUint16(data, uint16(s.tickCount%replica.BucketCount))) // Fails at a follower.
 }
 
 func (s *server) applyEntry(entry *raftpb.Entry) error {
@@ -61,11 +63,11 @@ func (s *server) applyEntry(entry *raftpb.Entry) error {
 }
 
 func (s *server) applyCalls(proposalID uint64, calls []byte, syncTime time.Time) error {
-	verdicts := make([]store.Verdict, 0, len(calls)/store.CallSize)
+	verdicts := make([]protocol.Verdict, 0, len(calls)/protocol.CallSize)
 	reply := slices.Grow(byteOrder.AppendUint64([]byte{kindResults}, s.storage.getGeneration()), cap(verdicts)*resultSize)
-	for item := range slices.Chunk(calls, store.CallSize) {
-		call := store.DecodeCall(item)
-		verdict := s.storage.machine.ApplyCall(&call)
+	for item := range slices.Chunk(calls, protocol.CallSize) {
+		call := protocol.DecodeCall(item)
+		verdict := s.storage.machine.applyCall(&call)
 		verdicts, reply = append(verdicts, verdict), append(byteOrder.AppendUint64(reply, call.ID), byte(verdict))
 	}
 	if s.audit != nil {

@@ -58,7 +58,7 @@ func (s *server) bootstrapCluster() error {
 	err := s.storage.saveReady(&raft.Ready{
 		HardState: &raftpb.HardState{Term: first, Commit: first},
 		Snapshot: &raftpb.Snapshot{
-			Data:     store.NewStateMachine(max(rand.Uint64(), 1)).EncodeSnapshot(),
+			Data:     newStateMachine(max(rand.Uint64(), 1)).encodeSnapshot(),
 			Metadata: &raftpb.SnapshotMetadata{ConfState: members, Index: first, Term: first},
 		},
 	})

@@ -1,13 +1,16 @@
 // Package raftstore is the ticket store on go.etcd.io/raft, built for the comparison in
 // journal/store-leaderless-or-raft.md. It shares the records, rules, framing and segment files of
-// package store, so only replication differs. It is not part of the liverelay binary.
+// package store, so only replication differs. build.sh builds a liverelay binary with it.
 package raftstore
 
 import (
+	"cmp"
 	"encoding/binary"
+	"fmt"
+	"os"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/store/replica"
 )
 
 // DefaultElectionTimeout makes followers campaign after 100 to 200 ms, so that one election fits
@@ -32,12 +35,11 @@ const (
 
 var byteOrder = binary.BigEndian
 
-// NewImplementation returns the Raft store. electionTimeout must be at least 20 ms.
-func NewImplementation(electionTimeout time.Duration) store.Implementation {
-	return store.Implementation{
-		NewServer: func(options store.ServerOptions) (store.ReplicaServer, error) {
-			return newServer(options, electionTimeout)
-		},
-		NewClient: func(options store.ClientOptions) store.RelayClient { return newClient(options) },
+// NewServer stands in for replica.NewServer. RAFT_ELECTION_TIMEOUT, at least 20ms, replaces DefaultElectionTimeout.
+func NewServer(options replica.ServerOptions) (*server, error) {
+	timeout, err := time.ParseDuration(cmp.Or(os.Getenv("RAFT_ELECTION_TIMEOUT"), DefaultElectionTimeout.String()))
+	if err != nil {
+		return nil, fmt.Errorf("RAFT_ELECTION_TIMEOUT: %w", err)
 	}
+	return newServer(options, timeout)
 }

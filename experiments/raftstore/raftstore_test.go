@@ -1,18 +1,40 @@
 package raftstore
 
 import (
+	"debug/buildinfo"
 	"flag"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/store/quorum"
+	"github.com/liverelay/liverelay/internal/store/replica"
 	"github.com/liverelay/liverelay/internal/store/storetest"
 )
 
 var electionTimeout = flag.Duration("election-timeout", DefaultElectionTimeout, "minimum silence before a follower campaigns")
 
 func startDeployment(tb testing.TB) storetest.Deployment {
-	return storetest.StartCluster(tb, authtest.New(tb).GetKeyring("test"), NewImplementation(*electionTimeout))
+	return storetest.StartCluster(tb, authtest.New(tb).GetKeyring("test"), storetest.Implementation{
+		NewServer: func(options replica.ServerOptions) (storetest.ReplicaServer, error) {
+			return newServer(options, *electionTimeout)
+		},
+		NewClient: func(options quorum.ClientOptions) storetest.RelayClient { return NewClient(options) },
+	})
+}
+
+func TestNodesBuildWithTheRaftStore(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "liverelay-raft")
+	if output, err := exec.CommandContext(t.Context(), "./build.sh", path).CombinedOutput(); err != nil {
+		t.Fatalf("build.sh: %v\n%s", err, output)
+	}
+	info, err := buildinfo.ReadFile(path)
+	if err != nil || !strings.Contains(info.String(), "go.etcd.io/raft") {
+		t.Errorf("build information = %v, err = %v, expected the module go.etcd.io/raft", info, err)
+	}
 }
 
 func TestConformance(t *testing.T) { storetest.RunConformanceTests(t, startDeployment) }

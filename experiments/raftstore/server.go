@@ -16,6 +16,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/store/link"
+	"github.com/liverelay/liverelay/internal/store/replica"
 )
 
 // tickInterval is also the heartbeat interval.
@@ -23,22 +25,22 @@ const tickInterval = 10 * time.Millisecond
 
 // server is one replica. runLoop owns the fields from storage on.
 type server struct {
-	options         store.ServerOptions
+	options         replica.ServerOptions
 	electionTimeout time.Duration
 	lock            io.Closer
-	disk            *store.FileDisk
-	peerQueues      map[int]*store.SendQueue
+	disk            *replica.FileDisk
+	peerQueues      map[int]*link.SendQueue
 	tasks           chan func() error
 
 	statusMutex sync.Mutex
-	status      store.ServerStatus
+	status      replica.ServerStatus
 
 	storage   *storage
 	node      *raft.RawNode
-	audit     *store.AuditWriter             // Nil outside load tests.
-	syncTimes map[uint64]time.Time           // Of the unapplied entries, by index.
-	proposals map[uint64]*store.SendQueue    // The client of each unapplied proposal.
-	watchers  map[*store.SendQueue]time.Time // Each client's latest kindWatch.
+	audit     *auditWriter                  // Nil outside load tests.
+	syncTimes map[uint64]time.Time          // Of the unapplied entries, by index.
+	proposals map[uint64]*link.SendQueue    // The client of each unapplied proposal.
+	watchers  map[*link.SendQueue]time.Time // Each client's latest kindWatch.
 	tickCount int
 
 	emptyMemberIDs    [store.ReplicaCount]uint64
@@ -49,7 +51,7 @@ type server struct {
 	commitDuration, lastSyncDuration time.Duration
 }
 
-func newServer(options store.ServerOptions, electionTimeout time.Duration) (*server, error) {
+func newServer(options replica.ServerOptions, electionTimeout time.Duration) (*server, error) {
 	if electionTimeout < 2*tickInterval {
 		return nil, fmt.Errorf("election timeout is %v, expected at least %v", electionTimeout, 2*tickInterval)
 	}
@@ -57,24 +59,24 @@ func newServer(options store.ServerOptions, electionTimeout time.Duration) (*ser
 	if options.Now == nil {
 		options.Now = time.Now
 	}
-	disk := &store.FileDisk{Directory: filepath.Join(options.Directory, "raft"), BuffersUntilSync: options.Testing.LoseUnsyncedWrites}
-	lock, err := store.LockDirectory(disk.Directory)
+	disk := &replica.FileDisk{Directory: filepath.Join(options.Directory, "raft"), BuffersUntilSync: options.Testing.LoseUnsyncedWrites}
+	lock, err := replica.LockDirectory(disk.Directory)
 	if err != nil {
 		return nil, err
 	}
 	s := &server{
 		options: options, electionTimeout: electionTimeout, lock: lock, disk: disk,
-		peerQueues: map[int]*store.SendQueue{}, tasks: make(chan func() error, 1024),
-		syncTimes: map[uint64]time.Time{}, proposals: map[uint64]*store.SendQueue{}, watchers: map[*store.SendQueue]time.Time{},
+		peerQueues: map[int]*link.SendQueue{}, tasks: make(chan func() error, 1024),
+		syncTimes: map[uint64]time.Time{}, proposals: map[uint64]*link.SendQueue{}, watchers: map[*link.SendQueue]time.Time{},
 	}
 	for offset := 1; offset < store.ReplicaCount; offset++ {
-		s.peerQueues[(options.Index+offset)%store.ReplicaCount] = store.NewSendQueue()
+		s.peerQueues[(options.Index+offset)%store.ReplicaCount] = link.NewSendQueue()
 	}
 	if s.storage, err = openStorage(disk, options.Index); err == nil {
 		err = s.startNode()
 	}
 	if path := options.Testing.HistoryFile; err == nil && path != "" {
-		s.audit, err = store.OpenAuditWriter(path, options.Directory)
+		s.audit, err = openAuditWriter(path, options.Directory)
 	}
 	if err != nil {
 		disk.CloseSegment()
@@ -104,15 +106,15 @@ func (s *server) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.runLoop(ctx) })
 	group.Go(func() error {
-		return store.AcceptConnections(ctx, group, &s.options, func(replies *store.SendQueue) func([]byte) error { return s.newRequestHandler(ctx, replies) })
+		return replica.AcceptConnections(ctx, group, &s.options, func(replies *link.SendQueue) func([]byte) error { return s.newRequestHandler(ctx, replies) })
 	})
 	for index, queue := range s.peerQueues {
-		link := store.ReplicaLink{
+		peerLink := link.Link{
 			Address: s.options.Addresses[index], TLSConfig: s.options.ClientTLSConfig, Logger: s.options.Logger, Queue: queue,
 			OnDialed:      func(bool) {},
 			HandleMessage: func([]byte) error { return errors.New("peer sent a message on a one-way connection") },
 		}
-		group.Go(func() error { link.MaintainConnection(ctx); return nil })
+		group.Go(func() error { peerLink.MaintainConnection(ctx); return nil })
 	}
 	<-ctx.Done()
 	s.options.Listener.Close()
@@ -150,7 +152,7 @@ func (s *server) handleTick() {
 	if s.tickCount++; s.tickCount%ticksPerExpiry == 0 {
 		s.proposeExpiry()
 		s.reclaimLeadership()
-		maps.DeleteFunc(s.watchers, func(_ *store.SendQueue, watchTime time.Time) bool { return time.Since(watchTime) > 2*watchInterval })
+		maps.DeleteFunc(s.watchers, func(_ *link.SendQueue, watchTime time.Time) bool { return time.Since(watchTime) > 2*watchInterval })
 	}
 }
 
@@ -209,7 +211,7 @@ func (s *server) saveReady(ready *raft.Ready) error {
 }
 
 func (s *server) publishStatus() {
-	status, node := s.storage.machine.GetStatus(), s.node.BasicStatus()
+	status, node := s.storage.machine.status(), s.node.BasicStatus()
 	status.Voting = node.Lead != raft.None && s.storage.appliedTerm == node.GetTerm()
 	status.CommitCount, status.CommitDuration = s.commitCount, s.commitDuration
 	s.statusMutex.Lock()
@@ -217,7 +219,7 @@ func (s *server) publishStatus() {
 	s.status = status
 }
 
-func (s *server) GetStatus() store.ServerStatus {
+func (s *server) GetStatus() replica.ServerStatus {
 	s.statusMutex.Lock()
 	defer s.statusMutex.Unlock()
 	return s.status

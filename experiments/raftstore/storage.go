@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/store/replica"
 )
 
 const (
@@ -24,27 +24,27 @@ const (
 // storage is the Raft log in memory and on disk, and the state that it has been applied to.
 type storage struct {
 	*raft.MemoryStorage
-	disk        *store.FileDisk
+	disk        *replica.FileDisk
 	segmentSize int
 	memberID    uint64
 	hardState   *raftpb.HardState
 
-	machine                   *store.StateMachine
+	machine                   *stateMachine
 	members                   *raftpb.ConfState
 	appliedIndex, appliedTerm uint64
 }
 
-func openStorage(disk *store.FileDisk, replicaIndex int) (*storage, error) {
+func openStorage(disk *replica.FileDisk, replicaIndex int) (*storage, error) {
 	s := &storage{
 		MemoryStorage: raft.NewMemoryStorage(), disk: disk, memberID: drawMemberID(replicaIndex),
-		hardState: &raftpb.HardState{}, machine: store.NewStateMachine(0), members: raftpb.EnsureConfState(nil),
+		hardState: &raftpb.HardState{}, machine: newStateMachine(0), members: raftpb.EnsureConfState(nil),
 	}
 	segments, err := disk.ReadSegments()
 	if err != nil {
 		return nil, err
 	}
 	for _, segment := range segments {
-		for kind, payload, remainder := store.CutBlock(segment); kind != 0; kind, payload, remainder = store.CutBlock(remainder) {
+		for kind, payload, remainder := replica.CutBlock(segment); kind != 0; kind, payload, remainder = replica.CutBlock(remainder) {
 			if err := s.replayBlock(kind, payload); err != nil {
 				return nil, err
 			}
@@ -77,13 +77,13 @@ func (s *storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 // Snapshot encodes the applied state on demand, so that it always includes the newest member.
 func (s *storage) Snapshot() (*raftpb.Snapshot, error) {
 	return &raftpb.Snapshot{
-		Data:     s.machine.EncodeSnapshot(),
+		Data:     s.machine.encodeSnapshot(),
 		Metadata: &raftpb.SnapshotMetadata{ConfState: s.members, Index: new(s.appliedIndex), Term: new(s.appliedTerm)},
 	}, nil
 }
 
 func (s *storage) restoreSnapshot(snapshot *raftpb.Snapshot) error {
-	machine, err := store.ParseStateMachine(snapshot.Data)
+	machine, err := parseStateMachine(snapshot.Data)
 	if err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (s *storage) restoreSnapshot(snapshot *raftpb.Snapshot) error {
 }
 
 // getGeneration returns zero before the first snapshot.
-func (s *storage) getGeneration() uint64 { return s.machine.GetStatus().Generation }
+func (s *storage) getGeneration() uint64 { return s.machine.State.Generation }
 
 // saveReady is the group commit: at most one write and one fsync, except for snapshots.
 func (s *storage) saveReady(ready *raft.Ready) error {
@@ -150,7 +150,7 @@ func (s *storage) writeBlock(snapshot *raftpb.Snapshot, entries []*raftpb.Entry)
 		return err
 	}
 	s.segmentSize += len(payload)
-	if err := s.disk.AppendData(store.AppendBlock(nil, blockKind, payload)); err != nil {
+	if err := s.disk.AppendData(replica.AppendBlock(nil, blockKind, payload)); err != nil {
 		return err
 	}
 	return s.disk.SyncData()

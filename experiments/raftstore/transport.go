@@ -10,19 +10,20 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/store/link"
+	"github.com/liverelay/liverelay/internal/store/protocol"
 )
 
 // maxFragmentSize is below the frame limit, which snapshots exceed.
 const maxFragmentSize = 1 << 20
 
 // newRequestHandler decodes one connection's messages on its goroutine, and passes them to the Raft loop.
-func (s *server) newRequestHandler(ctx context.Context, replies *store.SendQueue) func([]byte) error {
+func (s *server) newRequestHandler(ctx context.Context, replies *link.SendQueue) func([]byte) error {
 	var fragments []byte
 	return func(request []byte) error {
 		var task func() error
 		switch kind, body := request[0], request[1:]; {
-		case kind == kindCalls && len(body)%store.CallSize == 0:
+		case kind == kindCalls && len(body)%protocol.CallSize == 0:
 			task = func() error { s.proposeCalls(body, replies); return nil }
 		case kind == kindWatch:
 			task = func() error { s.watchers[replies] = time.Now(); s.announceLeadership(replies); return nil }
@@ -83,7 +84,7 @@ func (s *server) sendMessages(messages []*raftpb.Message) error {
 	return nil
 }
 
-func (s *server) announceLeadership(client *store.SendQueue) {
+func (s *server) announceLeadership(client *link.SendQueue) {
 	if s.isLeader() {
 		client.EnqueueMessage(byteOrder.AppendUint64([]byte{kindLeader}, s.node.BasicStatus().GetTerm()))
 	}

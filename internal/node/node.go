@@ -22,7 +22,6 @@ import (
 	"github.com/liverelay/liverelay/internal/node/admin"
 	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/node/version"
-	"github.com/liverelay/liverelay/internal/store"
 )
 
 // startFunctions build each role. They register handlers and start tasks, and do not block. The
@@ -57,7 +56,6 @@ type node struct {
 	members     *membership.List // Set by joinGossip.
 	revocations *revocation.List
 	service     service
-	store       store.Implementation
 
 	tasks       *errgroup.Group
 	taskContext context.Context // Ends after the drain, or when a task fails.
@@ -67,13 +65,13 @@ type node struct {
 }
 
 // Run runs a node until ctx ends, then drains it. It returns early if a component fails.
-func Run(ctx context.Context, role config.Role, configuration *config.Config, logger *slog.Logger, ticketStore store.Implementation) error {
+func Run(ctx context.Context, role config.Role, configuration *config.Config, logger *slog.Logger) error {
 	credentials, err := LoadCredentials(role, configuration, logger)
 	if err != nil {
 		return err
 	}
 	n := &node{
-		Credentials: credentials, role: role, config: configuration, logger: logger, store: ticketStore,
+		Credentials: credentials, role: role, config: configuration, logger: logger,
 		metrics:   prometheus.NewRegistry(),
 		rpcClient: rpc.NewClient(credentials.Keyring.GetClientTLSConfig()),
 		rpcMux:    http.NewServeMux(), adminMux: http.NewServeMux(),

@@ -7,11 +7,10 @@ import (
 	"os"
 
 	"github.com/liverelay/liverelay/internal/node/config"
-	"github.com/liverelay/liverelay/internal/store"
 )
 
 // RunProcess is Run for a node that owns its process: it reads configPath and the environment, and sets the default logger.
-func RunProcess(ctx context.Context, role config.Role, configPath string, exitOnStdinClose bool, ticketStore store.Implementation) error {
+func RunProcess(ctx context.Context, role config.Role, configPath string, exitOnStdinClose bool) error {
 	configuration, err := config.Load(configPath, role, os.Environ())
 	if err != nil {
 		return err
@@ -27,7 +26,7 @@ func RunProcess(ctx context.Context, role config.Role, configPath string, exitOn
 			os.Exit(1)
 		}()
 	}
-	return Run(ctx, role, configuration, slog.Default(), ticketStore)
+	return Run(ctx, role, configuration, slog.Default())
 }
 
 func newLogger(settings config.Log) (*slog.Logger, error) {

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/store/replica"
 )
 
 func startStore(n *node) (service, error) {
@@ -15,7 +16,7 @@ func startStore(n *node) (service, error) {
 	if err != nil {
 		return service{}, fmt.Errorf("store.listen: %w", err)
 	}
-	options := store.ServerOptions{
+	options := replica.ServerOptions{
 		Index: n.config.Store.Index, Directory: n.config.Store.Directory,
 		Listener: listener, Addresses: [store.ReplicaCount]string(n.config.Store.Addresses),
 		ServerTLSConfig: n.Keyring.GetServerTLSConfig(), ClientTLSConfig: n.Keyring.GetClientTLSConfig(),
@@ -23,9 +24,9 @@ func startStore(n *node) (service, error) {
 	}
 	testing := n.config.Testing
 	if testing != nil {
-		options.Testing = store.TestingOptions{LoseUnsyncedWrites: testing.LoseUnsyncedWrites, HistoryFile: testing.HistoryFile}
+		options.Testing = replica.TestingOptions{LoseUnsyncedWrites: testing.LoseUnsyncedWrites, HistoryFile: testing.HistoryFile}
 	}
-	server, err := n.store.NewServer(options)
+	server, err := replica.NewServer(options)
 	if err != nil {
 		listener.Close()
 		return service{}, err
@@ -47,7 +48,7 @@ func startStore(n *node) (service, error) {
 	}}, nil
 }
 
-func (n *node) registerStoreMetrics(getStatus func() store.ServerStatus) {
+func (n *node) registerStoreMetrics(getStatus func() replica.ServerStatus) {
 	n.addGauge("liverelay_store_voting", "1 if this replica votes.", func() float64 { return countTrue(getStatus().Voting) })
 	n.addGauge("liverelay_store_sessions", "Session records in this replica.", func() float64 { return float64(getStatus().SessionCount) })
 	n.addResultCounters("liverelay_store_calls_total", "Calls that this replica answered.", map[string]func() uint64{

@@ -1,9 +1,12 @@
 package node
 
-import "github.com/liverelay/liverelay/internal/store"
+import (
+	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/store/quorum"
+)
 
-func (n *node) startStoreClient() store.RelayClient {
-	client := n.store.NewClient(store.ClientOptions{
+func (n *node) startStoreClient() store.TicketStore {
+	client := quorum.NewClient(quorum.ClientOptions{
 		Addresses: [store.ReplicaCount]string(n.config.Store.Addresses), TLSConfig: n.Keyring.GetClientTLSConfig(), Logger: n.logger,
 	})
 	n.startTask("store client", client.Run)

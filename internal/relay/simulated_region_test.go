@@ -19,7 +19,7 @@ import (
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/viewer"
 	"github.com/liverelay/liverelay/internal/relay/native"
-	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/store/storesim"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
@@ -54,7 +54,7 @@ func newSimulationFixture(t *testing.T) *simulationFixture {
 	cryptotest.SetGlobalRandom(t, 0)
 	// Certificates and tokens contain the time, and the size of a signature depends on its input.
 	synctest.Test(t, func(*testing.T) {
-		time.Sleep(time.Until(store.NewSimulated(scenario.NewRandom(0, 0)).GetTime().Add(-24 * time.Hour)))
+		time.Sleep(time.Until(storesim.New(scenario.NewRandom(0, 0)).GetTime().Add(-24 * time.Hour)))
 		f.deployment = authtest.New(t)
 		for range maxViewerCount + 1 {
 			f.tokens = append(f.tokens, f.deployment.SignToken(testShow, auth.RoleViewer))
@@ -77,7 +77,7 @@ type simulationOptions struct {
 type simulation struct {
 	*simulationFixture
 	simulationOptions
-	store.Simulated
+	storesim.Simulated
 	random     *rand.Rand
 	audit      *audit
 	violations map[error]error
@@ -98,11 +98,11 @@ type simulation struct {
 // startSimulation seeds crypto/rand for the whole process, so simulations cannot run in parallel.
 func (f *simulationFixture) startSimulation(random *rand.Rand, options simulationOptions) *simulation {
 	cryptotest.SetGlobalRandom(f.t, random.Uint64())
-	s := &simulation{simulationFixture: f, simulationOptions: options, Simulated: store.NewSimulated(random), random: random, violations: map[error]error{}}
+	s := &simulation{simulationFixture: f, simulationOptions: options, Simulated: storesim.New(random), random: random, violations: map[error]error{}}
 	s.audit = newAudit(s)
 	s.writeTrace("options: %+v", options)
 	var members []membership.Member
-	for index := range store.SimulatedClientCount {
+	for index := range storesim.ClientCount {
 		s.addRelay()
 		members = append(members, s.relays[index].member)
 	}

@@ -12,6 +12,9 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/store/protocol"
+	"github.com/liverelay/liverelay/internal/store/quorum"
+	"github.com/liverelay/liverelay/internal/store/replica"
 	"github.com/liverelay/liverelay/internal/store/storetest"
 )
 
@@ -20,7 +23,7 @@ func TestMain(m *testing.M) {
 }
 
 func startCluster(tb testing.TB) *storetest.Cluster {
-	return storetest.StartCluster(tb, authtest.New(tb).GetKeyring("test"), store.Leaderless)
+	return storetest.StartCluster(tb, authtest.New(tb).GetKeyring("test"), storetest.Leaderless)
 }
 
 func startDeployment(tb testing.TB) storetest.Deployment { return startCluster(tb) }
@@ -35,7 +38,7 @@ func TestHistoryAndSnapshotShowEachAnswer(t *testing.T) {
 		t.Fatal(err)
 	}
 	cluster.StopReplica(0)
-	cluster.Options[0].Testing = store.TestingOptions{HistoryFile: historyFile, LoseUnsyncedWrites: true}
+	cluster.Options[0].Testing = replica.TestingOptions{HistoryFile: historyFile, LoseUnsyncedWrites: true}
 	cluster.StartReplica(0)
 	cluster.WaitUntilRecovered()
 	cluster.StopReplica(2)
@@ -46,26 +49,26 @@ func TestHistoryAndSnapshotShowEachAnswer(t *testing.T) {
 	storetest.IssueTickets(t, client, 1) // One refusal ends a call, but a grant waits for replica 0.
 	cluster.StopReplica(0)
 
-	history, err := store.ReadHistory(historyFile)
+	history, err := replica.ReadHistory(historyFile)
 	if err != nil || len(history) != 4 {
 		t.Fatalf("history = %+v, err = %v, expected 4 entries", history, err)
 	}
-	for index, expected := range []store.Verdict{store.VerdictGranted, store.VerdictGranted, store.VerdictSpent} {
+	for index, expected := range []protocol.Verdict{protocol.VerdictGranted, protocol.VerdictGranted, protocol.VerdictSpent} {
 		if entry := history[index]; entry.Verdict != expected || entry.IsRedemption() != (index > 0) || entry.Session != tickets[0].Session || entry.ReplicaGeneration != tickets[0].Generation {
 			t.Errorf("entry %d = %+v, expected verdict %d for %+v", index, entry, expected, tickets[0])
 		}
 	}
-	snapshot, err := store.ReadSnapshot(cluster.Options[0].Directory)
+	snapshot, err := replica.ReadSnapshot(cluster.Options[0].Directory)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if actual, expected := snapshot.GetRecord(tickets[0].Session), (store.Record{RedeemedEpoch: 1, IssuedEpoch: 9, Expiry: tickets[0].Expiry.Unix()}); actual != expected {
+	if actual, expected := snapshot.GetRecord(tickets[0].Session), (protocol.Record{RedeemedEpoch: 1, IssuedEpoch: 9, Expiry: tickets[0].Expiry.Unix()}); actual != expected {
 		t.Errorf("record = %+v, expected %+v", actual, expected)
 	}
 }
 
 func TestDirectoryServesOneReplica(t *testing.T) {
-	if _, err := store.NewServer(startCluster(t).Options[0]); err == nil || !strings.Contains(err.Error(), "in use") {
+	if _, err := replica.NewServer(startCluster(t).Options[0]); err == nil || !strings.Contains(err.Error(), "in use") {
 		t.Errorf("err = %v, expected one that reports the directory in use", err)
 	}
 }
@@ -74,12 +77,12 @@ func TestMisconfiguredClientGetsNoQuorum(t *testing.T) {
 	cluster := startCluster(t)
 	tickets := storetest.IssueTickets(t, cluster.StartClient(time.Minute), 2)
 	address := cluster.Addresses[0]
-	for index, options := range []store.ClientOptions{
+	for index, options := range []quorum.ClientOptions{
 		{Addresses: cluster.Addresses, TLSConfig: authtest.New(t).GetKeyring("test").GetClientTLSConfig()},
 		{Addresses: [store.ReplicaCount]string{address, address, address}, TLSConfig: cluster.Options[0].ClientTLSConfig},
 	} {
 		options.Logger = slog.New(slog.DiscardHandler)
-		client := store.NewClient(options)
+		client := quorum.NewClient(options)
 		go func() { _ = client.Run(t.Context()) }()
 		storetest.RedeemTickets(t, client, tickets[index:index+1], store.ErrNoQuorum)
 	}
@@ -90,8 +93,8 @@ func TestEachSideClosesTheConnectionOfARetiredKey(t *testing.T) {
 		t.Run(side, func(t *testing.T) {
 			t.Parallel()
 			keyrings, rotateRoot := authtest.NewRotatableKeyrings(t)
-			cluster := storetest.StartCluster(t, keyrings[0], store.Leaderless)
-			client := store.NewClient(store.ClientOptions{Addresses: cluster.Addresses, TLSConfig: keyrings[1].GetClientTLSConfig(), Logger: cluster.Options[0].Logger})
+			cluster := storetest.StartCluster(t, keyrings[0], storetest.Leaderless)
+			client := quorum.NewClient(quorum.ClientOptions{Addresses: cluster.Addresses, TLSConfig: keyrings[1].GetClientTLSConfig(), Logger: cluster.Options[0].Logger})
 			go func() { _ = client.Run(t.Context()) }()
 			storetest.WaitUntil(t, "3 connections", func() bool { return client.GetStatus().Connected == [store.ReplicaCount]bool{true, true, true} })
 			rotateRoot(keyrings[index])

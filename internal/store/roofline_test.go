@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"crypto/tls"
@@ -13,6 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
+	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/store/protocol"
 )
 
 const rooflineSessionCount = 400_000
@@ -25,16 +27,16 @@ func BenchmarkRoofline(b *testing.B) {
 	}
 	b.Run("TLS", measureTLSBandwidth)
 	b.Run("MemoryCopy", func(b *testing.B) {
-		source, destination := generateRandomBytes(rooflineSessionCount*recordSize), generateRandomBytes(rooflineSessionCount*recordSize)
+		source, destination := generateRandomBytes(rooflineSessionCount*protocol.RecordSize), generateRandomBytes(rooflineSessionCount*protocol.RecordSize)
 		b.SetBytes(int64(len(source)))
 		for b.Loop() {
 			copy(destination, source)
 		}
 	})
 	b.Run("RandomUpdate", func(b *testing.B) {
-		records := generateRandomBytes(ReplicaCount * rooflineSessionCount * recordSize)
+		records := generateRandomBytes(store.ReplicaCount * rooflineSessionCount * protocol.RecordSize)
 		for b.Loop() {
-			records[rand.N(ReplicaCount*rooflineSessionCount)*recordSize]++
+			records[rand.N(store.ReplicaCount*rooflineSessionCount)*protocol.RecordSize]++
 		}
 	})
 }
@@ -51,7 +53,7 @@ func measureDurableAppend(b *testing.B, recordCount int) {
 		b.Fatal(err)
 	}
 	defer file.Close()
-	records := generateRandomBytes(recordCount * recordSize)
+	records := generateRandomBytes(recordCount * protocol.RecordSize)
 	for b.Loop() {
 		_, err := file.Write(records)
 		if err := errors.Join(err, file.Sync()); err != nil {
@@ -83,14 +85,14 @@ func measureTLSBandwidth(b *testing.B) {
 		b.Fatal(err)
 	}
 	defer conn.Close()
-	message := make([]byte, maxBatchSize)
-	b.SetBytes(maxBatchSize)
+	message := make([]byte, protocol.MaxBatchSize)
+	b.SetBytes(protocol.MaxBatchSize)
 	for b.Loop() {
 		if _, err := conn.Write(message); err != nil {
 			b.Fatal(err)
 		}
 	}
-	if err := errors.Join(conn.CloseWrite(), server.Wait()); err != nil || receivedSize != int64(b.N)*maxBatchSize {
-		b.Fatalf("received %d bytes with error %v, expected %d bytes", receivedSize, err, b.N*maxBatchSize)
+	if err := errors.Join(conn.CloseWrite(), server.Wait()); err != nil || receivedSize != int64(b.N)*protocol.MaxBatchSize {
+		b.Fatalf("received %d bytes with error %v, expected %d bytes", receivedSize, err, b.N*protocol.MaxBatchSize)
 	}
 }

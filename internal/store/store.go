@@ -2,8 +2,8 @@
 // client that relays use. A ticket counts as issued once two replicas have it on disk, and it is
 // redeemed at most once.
 //
-// The types replica and quorum are sans-I/O state machines. Server and Client drive them with
-// sockets, files and clocks, and the simulation test drives them in virtual time.
+// This package holds the interface. quorum.Quorum enforces the first promise (P1), and replica.Ledger the
+// second (P2). Packages protocol and link are the messages and connections between them.
 package store
 
 import (
@@ -15,6 +15,9 @@ import (
 
 // ReplicaCount is the number of replicas in a region. Any two form a quorum.
 const ReplicaCount = 3
+
+// DefaultTimeout is the deadline of a call.
+const DefaultTimeout = 250 * time.Millisecond
 
 var (
 	// ErrNoQuorum reports that two replicas did not grant the call before its deadline.

@@ -9,7 +9,8 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/record/recordtest"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 	"github.com/liverelay/liverelay/internal/native/control"
-	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/store/protocol"
+	"github.com/liverelay/liverelay/internal/store/replica"
 )
 
 // evidence is a correct run: a join at relay 0, tickets at 2 s, a resume at relay 1 at 4 s, and one
@@ -33,8 +34,8 @@ func newEvidence(t *testing.T) *evidence {
 		e.Flows = append(e.Flows, &record.Flow{Relay: record.NodeIndex(index), KeyIndex: index, Ranges: []record.IndexRange{{First: 5, Last: 9}}})
 		e.Accepted = append(e.Accepted, record.AcceptedRun{KeyIndex: index, PacketCount: 5})
 		for replicaIndex := range 2 {
-			call := store.Call{Session: testSession, Epoch: control.Epoch(index), ThroughEpoch: 8, SessionExpiry: 2000, Expiry: 2000, Claim: uint64(index)}
-			e.grants = append(e.grants, grant{&store.HistoryEntry{Call: call, Time: time.Unix(int64(1001+2*index), 0), Verdict: store.VerdictGranted}, replicaIndex})
+			call := protocol.Call{Session: testSession, Epoch: control.Epoch(index), ThroughEpoch: 8, SessionExpiry: 2000, Expiry: 2000, Claim: uint64(index)}
+			e.grants = append(e.grants, grant{&replica.HistoryEntry{Call: call, Time: time.Unix(int64(1001+2*index), 0), Verdict: protocol.VerdictGranted}, replicaIndex})
 		}
 	}
 	e.Tickets = []record.TicketWindow{{Time: 2 * time.Second, Session: testSession, LastEpoch: 8, Expiry: time.Unix(2000, 0)}}
@@ -59,7 +60,7 @@ func (e *evidence) addUnvalidatedPath(proofCount, downlinkSize int) {
 func TestEachViolationIsReportedUnderItsName(t *testing.T) {
 	const issued, twice, resumed = "ticket_issued_without_quorum", "ticket_redeemed_twice", "resume_without_quorum"
 	const amplified = "amplification_exceeded"
-	emptyDisk, err := store.ReadSnapshot(t.TempDir())
+	emptyDisk, err := replica.ReadSnapshot(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -92,7 +93,7 @@ func TestEachViolationIsReportedUnderItsName(t *testing.T) {
 			e.Approvals[0].Connection += 2
 		}, []string{twice}},
 		"acknowledged but not on disk": {func(e *evidence) {
-			e.region.disks, e.region.wasErased = [...]*store.Snapshot{emptyDisk, emptyDisk, nil}, [...]bool{false, false, true}
+			e.region.disks, e.region.wasErased = [...]*replica.Snapshot{emptyDisk, emptyDisk, nil}, [...]bool{false, false, true}
 		}, []string{issued, resumed}},
 	} {
 		e, safety := newEvidence(t), NewSafety()

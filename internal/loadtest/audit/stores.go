@@ -12,20 +12,22 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/store/protocol"
+	"github.com/liverelay/liverelay/internal/store/replica"
 )
 
 const quorumSize = 2
 
 // grant is a call that one replica made durable.
 type grant struct {
-	*store.HistoryEntry
+	*replica.HistoryEntry
 	replicaIndex int
 }
 
 // regionStore is the evidence from one region's replicas.
 type regionStore struct {
 	grants    map[control.SessionID][]grant
-	disks     [store.ReplicaCount]*store.Snapshot // Nil if the directory does not exist.
+	disks     [store.ReplicaCount]*replica.Snapshot // Nil if the directory does not exist.
 	wasErased [store.ReplicaCount]bool
 }
 
@@ -43,7 +45,7 @@ func readStores(runDirectory string, run *record.Run) (map[int]*regionStore, err
 			stores[node.Region] = &regionStore{grants: map[control.SessionID][]grant{}}
 		}
 		region, replicaIndex := stores[node.Region], node.Replica-1
-		history, err := store.ReadHistory(filepath.Join(runDirectory, node.HistoryFile))
+		history, err := replica.ReadHistory(filepath.Join(runDirectory, node.HistoryFile))
 		if err != nil {
 			return nil, fmt.Errorf("read history of %s: %w", node.Name, err)
 		}
@@ -55,7 +57,7 @@ func readStores(runDirectory string, run *record.Run) (map[int]*regionStore, err
 		region.wasErased[replicaIndex] = slices.ContainsFunc(run.Faults, func(fault record.Fault) bool {
 			return fault.Kind == scenario.StoreKill && fault.Detail == scenario.DiskEmpty && slices.Contains(fault.Nodes, record.NodeIndex(nodeIndex))
 		})
-		region.disks[replicaIndex], err = store.ReadSnapshot(filepath.Join(runDirectory, node.DataDirectory))
+		region.disks[replicaIndex], err = replica.ReadSnapshot(filepath.Join(runDirectory, node.DataDirectory))
 		if isExpected := region.wasErased[replicaIndex] && errors.Is(err, fs.ErrNotExist); err != nil && !isExpected {
 			return nil, fmt.Errorf("read disk of %s: %w", node.Name, err)
 		}
@@ -81,15 +83,15 @@ func (r *regionStore) hasIssueQuorum(window record.TicketWindow, deadline time.T
 
 // findRedemptionQuorums returns, for each claim that won the ticket, the grant that completed its
 // earliest quorum.
-func (r *regionStore) findRedemptionQuorums(ticket sessionEpoch) map[uint64]*store.HistoryEntry {
-	quorums := map[uint64]*store.HistoryEntry{}
+func (r *regionStore) findRedemptionQuorums(ticket sessionEpoch) map[uint64]*replica.HistoryEntry {
+	quorums := map[uint64]*replica.HistoryEntry{}
 	grants := slices.DeleteFunc(slices.Clone(r.grants[ticket.session]), func(g grant) bool { return !g.IsRedemption() || g.Epoch != ticket.epoch })
 	slices.SortFunc(grants, func(a, b grant) int { return a.Time.Compare(b.Time) })
 	for index, second := range grants {
 		for _, first := range grants[:index] {
 			isConsistent := first.Incarnations[first.replicaIndex] == second.Incarnations[first.replicaIndex] &&
 				first.Incarnations[second.replicaIndex] == second.Incarnations[second.replicaIndex]
-			isConfirmed := first.Verdict == store.VerdictGranted || second.Verdict == store.VerdictGranted
+			isConfirmed := first.Verdict == protocol.VerdictGranted || second.Verdict == protocol.VerdictGranted
 			if first.Claim == second.Claim && first.replicaIndex != second.replicaIndex && isConsistent && isConfirmed && quorums[second.Claim] == nil {
 				quorums[second.Claim] = second.HistoryEntry
 			}
@@ -100,7 +102,7 @@ func (r *regionStore) findRedemptionQuorums(ticket sessionEpoch) map[uint64]*sto
 
 // isOnQuorumOfDisks reports whether two final disks hold at least expected, or a watermark that
 // covers it. An erased disk is excused unless it has recovered into the same generation.
-func (r *regionStore) isOnQuorumOfDisks(session control.SessionID, generation uint64, expected store.Record) bool {
+func (r *regionStore) isOnQuorumOfDisks(session control.SessionID, generation uint64, expected protocol.Record) bool {
 	diskCount := 0
 	for replicaIndex, disk := range r.disks {
 		if r.wasErased[replicaIndex] && (disk == nil || disk.GetGeneration() != generation) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/record"
-	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/store/protocol"
 )
 
 // checkIssues requires that each window was durable on two replicas before the viewer had it, and
@@ -18,7 +18,7 @@ func (s *Safety) checkIssues(run *record.Run, observations []*record.Observation
 			var hasQuorum, isOnDisks bool
 			for _, region := range stores {
 				if region.hasIssueQuorum(window, run.StartTime.Add(window.Time)) {
-					expected := store.Record{IssuedEpoch: window.LastEpoch, Expiry: window.Expiry.Unix()}
+					expected := protocol.Record{IssuedEpoch: window.LastEpoch, Expiry: window.Expiry.Unix()}
 					hasQuorum, isOnDisks = true, region.isOnQuorumOfDisks(window.Session, window.StoreGeneration, expected)
 				}
 			}
@@ -94,7 +94,7 @@ func (s *Safety) checkApproval(approval record.Approval, approvalTime time.Time,
 			if granted.Time.After(approvalTime) {
 				continue
 			}
-			if !region.isOnQuorumOfDisks(ticket.session, granted.Generation, store.Record{RedeemedEpoch: ticket.epoch, Expiry: granted.SessionExpiry}) {
+			if !region.isOnQuorumOfDisks(ticket.session, granted.Generation, protocol.Record{RedeemedEpoch: ticket.epoch, Expiry: granted.SessionExpiry}) {
 				check.addViolations(1, "the redemption of %v is on fewer than two disks", ticket)
 			}
 			return

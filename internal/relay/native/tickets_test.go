@@ -7,34 +7,38 @@ import (
 
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/store/protocol"
+	"github.com/liverelay/liverelay/internal/store/replica"
 )
 
-// expiringStore applies each call to the real state machine, after dropping the expired records.
+// expiringStore applies each call to the real ledger, after dropping the expired records.
 type expiringStore struct {
-	*store.StateMachine
-	h *harness
+	*replica.Ledger
+	h          *harness
+	issueCount *int
 }
 
 func newExpiringStore(h *harness, generation uint64) expiringStore {
-	return expiringStore{store.NewStateMachine(generation), h}
+	return expiringStore{replica.NewLedger(replica.DefaultLimits, generation), h, new(int)}
 }
 
-func (s expiringStore) applyCall(call store.Call) error {
-	for bucketIndex := range store.BucketCount {
+func (s expiringStore) applyCall(call protocol.Call) error {
+	for bucketIndex := range replica.BucketCount {
 		s.ExpireBucket(bucketIndex, s.h.getWallTime())
 	}
-	if s.ApplyCall(&call) != store.VerdictGranted {
+	if _, verdict := s.ApplyCall(nil, &call); verdict != protocol.VerdictGranted {
 		return store.ErrSpent
 	}
 	return nil
 }
 
 func (s expiringStore) Issue(request store.IssueRequest, done func(uint64, error)) {
-	done(s.GetStatus().Generation, s.applyCall(request.BuildCall()))
+	*s.issueCount++
+	done(s.State.Generation, s.applyCall(protocol.BuildIssue(request)))
 }
 
 func (s expiringStore) Redeem(request store.RedeemRequest, done func(error)) {
-	done(s.applyCall(request.BuildCall(rand.Uint64())))
+	done(s.applyCall(protocol.BuildRedemption(request, rand.Uint64())))
 }
 
 // joinAndSpendFirstEpoch returns a viewer whose connection of epoch 0 stays open, because it never
@@ -70,7 +74,7 @@ func TestTicketsOfAnotherGenerationNameAnotherSessionID(t *testing.T) {
 			t.Fatalf("request %d: window = %+v, err = %v, expected a rotated ID and the session expiry of %+v", requestIndex, window, err, previousWindow)
 		}
 	}
-	if count := replacement.GetStatus().IssueCount; count != 2 {
+	if count := *replacement.issueCount; count != 2 {
 		t.Fatalf("issue count = %d, expected 1 for each ID", count)
 	}
 	h.requireStatus(h.sendDatagram(h.newPath(), previous.buildResume(1)), control.StatusSpent)

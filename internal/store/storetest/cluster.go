@@ -14,6 +14,8 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/store/quorum"
+	"github.com/liverelay/liverelay/internal/store/replica"
 )
 
 const waitTimeout = 30 * time.Second
@@ -21,17 +23,17 @@ const waitTimeout = 30 * time.Second
 // Cluster is three replicas in this process, on loopback TCP and real files.
 type Cluster struct {
 	Addresses [store.ReplicaCount]string
-	Servers   [store.ReplicaCount]store.ReplicaServer
+	Servers   [store.ReplicaCount]ReplicaServer
 	// Options are used at each replica's next start.
-	Options [store.ReplicaCount]store.ServerOptions
+	Options [store.ReplicaCount]replica.ServerOptions
 
 	tb             testing.TB
-	implementation store.Implementation
+	implementation Implementation
 	stops          [store.ReplicaCount]func()
 }
 
 // StartCluster returns once all replicas vote in one generation. They stop when the test ends.
-func StartCluster(tb testing.TB, keyring *auth.Keyring, implementation store.Implementation) *Cluster {
+func StartCluster(tb testing.TB, keyring *auth.Keyring, implementation Implementation) *Cluster {
 	c := &Cluster{tb: tb, implementation: implementation}
 	var listeners [store.ReplicaCount]net.Listener
 	for index := range listeners {
@@ -39,7 +41,7 @@ func StartCluster(tb testing.TB, keyring *auth.Keyring, implementation store.Imp
 		c.Addresses[index] = listeners[index].Addr().String()
 	}
 	for index, listener := range listeners {
-		c.Options[index] = store.ServerOptions{
+		c.Options[index] = replica.ServerOptions{
 			Index:           index,
 			Directory:       filepath.Join(tb.TempDir(), "store"),
 			Addresses:       c.Addresses,
@@ -105,7 +107,7 @@ func (c *Cluster) WaitUntilRecovered() {
 // StartClient returns a running client. A timeout of 0 is the default.
 func (c *Cluster) StartClient(timeout time.Duration) store.TicketStore {
 	options := c.Options[0]
-	client := c.implementation.NewClient(store.ClientOptions{Addresses: c.Addresses, TLSConfig: options.ClientTLSConfig, Timeout: timeout, Logger: options.Logger})
+	client := c.implementation.NewClient(quorum.ClientOptions{Addresses: c.Addresses, TLSConfig: options.ClientTLSConfig, Timeout: timeout, Logger: options.Logger})
 	runInBackground(c.tb, client.Run)
 	return client
 }
