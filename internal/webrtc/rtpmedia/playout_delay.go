@@ -14,15 +14,30 @@ const (
 	playoutDelayFall = 250 * time.Microsecond
 	// repairMemory is how long after a NACK the delay allows for repairs.
 	repairMemory = 10 * time.Second
+	// A stall below minUpstreamStall is left to the player's own jitter buffer. A longer one raises the delay,
+	// and is forgotten by upstreamStallDecay per frame: 100 ms in 22 s at 30 frames a second.
+	minUpstreamStall   = 60 * time.Millisecond
+	upstreamStallDecay = 150 * time.Microsecond
 )
 
 // playoutDelay is the minimum that a Sender requests in the playout-delay extension: the transfer time
-// of a keyframe, plus the time for repairs on a lossy link.
+// of a keyframe, plus the time for repairs on a lossy link, the viewer's or the host's.
 type playoutDelay struct {
 	current      time.Duration
 	keyframeSize int
 	// repairExpiry is repairMemory after the last NACK.
 	repairExpiry time.Duration
+	// upstreamStall is the decaying maximum of the time by which a frame reached this relay late.
+	upstreamStall time.Duration
+}
+
+// observeArrival takes consecutive frames. It ignores a stall that no delay could hide.
+func (d *playoutDelay) observeArrival(previous, frame *media.Frame) {
+	d.upstreamStall = max(d.upstreamStall-upstreamStallDecay, 0)
+	stall := frame.ArrivalTime.Sub(previous.ArrivalTime) - getCaptureInterval(previous, frame)
+	if stall >= minUpstreamStall && stall <= maxPlayoutDelay {
+		d.upstreamStall = max(d.upstreamStall, stall)
+	}
 }
 
 func (d *playoutDelay) addFrame(now time.Duration, frame *media.Frame, congestion *congestionController) {
@@ -31,6 +46,7 @@ func (d *playoutDelay) addFrame(now time.Duration, frame *media.Frame, congestio
 		d.keyframeSize = len(frame.Data)
 	}
 	target := time.Duration(float64(d.keyframeSize) / congestion.getCapacity() * float64(time.Second))
+	target += d.upstreamStall
 	if now < d.repairExpiry {
 		target += congestion.path.GetRTT() * 3 / 2
 	}

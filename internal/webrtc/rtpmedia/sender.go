@@ -25,8 +25,8 @@ const (
 	MaxHostPacketSize = 1472 - maxTagSize - rtxHeaderSize
 	// hostPacingRate, in bytes per second, sends a 70 kB keyframe within one frame interval.
 	hostPacingRate = 20_000_000 / 8
-	// maxAudioBacklog is the number of late audio frames that are still worth sending.
-	maxAudioBacklog = 25
+	// maxAudioBacklog is the late audio that is still worth sending, besides what the host's muxer held back.
+	maxAudioBacklog = 500 * time.Millisecond
 	// maxFirstAudioAge keeps a new viewer from hearing the last frame of a host that went silent.
 	maxFirstAudioAge = 100 * time.Millisecond
 )
@@ -79,8 +79,8 @@ type Sender struct {
 	reportDeadline     time.Duration
 	playoutDelay       playoutDelay
 
-	lastAudio                 *media.Frame
-	lastAudioPresentationTime time.Duration
+	lastAudio     *media.Frame
+	lastAudioTime time.Duration
 
 	cursor    videoCursor
 	packetize func(*media.Frame) [][]byte
@@ -203,23 +203,36 @@ func (s *Sender) writeAudio(now time.Duration, writer transport.PacketWriter) {
 		return
 	}
 	position := latest.Position
-	if last := s.lastAudio; last != nil && last.Generation == latest.Generation && latest.Position-last.Position <= maxAudioBacklog {
-		position = last.Position + 1
+	if next := s.findNextAudio(); next != nil && getCaptureInterval(next, latest) < maxAudioBacklog+s.timeline.interleaveDelay {
+		position = next.Position
 	} else if now-latest.ArrivalTime.Sub(s.startTime) > maxFirstAudioAge {
 		position++
 	}
 	for s.lastAudio = latest; position <= latest.Position; position++ {
 		frame := s.stream.GetFrame(media.AudioTrack, position)
-		switch {
-		case frame == nil:
-		case s.audio.packetCount > 0 && s.timeline.getPresentationTime(frame) <= s.lastAudioPresentationTime: // The timeline moved.
+		if frame == nil {
+			continue
+		}
+		audioTime := s.timeline.convertToAudioTime(s.timeline.getPresentationTime(frame))
+		switch step := audioTime - s.lastAudioTime; {
+		case s.audio.packetCount > 0 && step <= 0: // The timeline moved.
+		case s.audio.packetCount > 0 && step <= s.timeline.excessAudio:
+			s.timeline.dropAudio(step)
 		case srtp.RTPHeaderSize+len(s.audio.extensions.block)+len(frame.Data) > maxPacketSize:
 			s.statistics.OversizedAudioCount++
 		default:
-			s.lastAudioPresentationTime = s.timeline.getPresentationTime(frame)
-			s.writePacket(now, writer, &s.audio, transport.RTPHeader{Timestamp: s.audio.convertToTimestamp(s.lastAudioPresentationTime)}, frame.Data)
+			s.lastAudioTime = audioTime
+			s.writePacket(now, writer, &s.audio, transport.RTPHeader{Timestamp: s.audio.convertToTimestamp(s.lastAudioTime)}, frame.Data)
 		}
 	}
+}
+
+// findNextAudio returns the successor of the last audio frame, or nil.
+func (s *Sender) findNextAudio() *media.Frame {
+	if s.lastAudio == nil || s.lastAudio.Generation != s.stream.GetGeneration() {
+		return nil
+	}
+	return s.stream.GetFrame(media.AudioTrack, s.lastAudio.Position+1)
 }
 
 // writePacket completes header, sends the packet and returns its sequence number.

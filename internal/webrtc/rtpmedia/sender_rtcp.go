@@ -59,9 +59,13 @@ func (s *Sender) handleReportBlock(now time.Duration, block rtcp.ReceptionReport
 func (s *Sender) writeReports(now time.Duration, writer transport.PacketWriter) {
 	s.reportDeadline = now + reportInterval
 	for _, stream := range [...]*outboundStream{&s.audio, &s.video} {
+		streamTime := now
+		if stream == &s.audio {
+			streamTime = s.timeline.convertToAudioTime(now)
+		}
 		if stream.packetCount > 0 {
 			writeCompound(writer, &rtcp.SenderReport{
-				SSRC: stream.ssrc, NTPTime: convertToNTP(s.startTime.Add(now)), RTPTime: stream.convertToTimestamp(now),
+				SSRC: stream.ssrc, NTPTime: convertToNTP(s.startTime.Add(now)), RTPTime: stream.convertToTimestamp(streamTime),
 				PacketCount: stream.packetCount, OctetCount: stream.octetCount,
 			}, rtcp.NewCNAMESourceDescription(stream.ssrc, CNAME))
 		}

@@ -82,6 +82,10 @@ func (s *Sender) startNextFrame(now time.Duration) time.Duration {
 			s.statistics.SwitchCount++
 		}
 	}
+	if s.cursor.isSuccessor(frame) {
+		s.timeline.interleaveDelay = min(getCaptureInterval(s.cursor.last, frame), maxInterleaveDelay)
+		s.playoutDelay.observeArrival(s.cursor.last, frame)
+	}
 	liveTime := s.timeline.getPresentationTime(frame)
 	presentationTime := s.cursor.startFrame(now, frame, liveTime)
 	if s.timeline.isFixed {

@@ -11,6 +11,8 @@ const (
 	// catchUpSpeed limits the decoder's load while a viewer plays the cached frames: 120 frames a second
 	// for a show of 30.
 	catchUpSpeed = 4
+	// maxCatchUpStep lets a show with fewer than 25 frames a second, such as slides, catch up at 100 a second.
+	maxCatchUpStep = 40 * time.Millisecond
 	// Catching up starts startRoundTrips after the first keyframe, at most maxStartDuration. Earlier, it
 	// would fill the link's queue ahead of that keyframe's repairs.
 	startRoundTrips  = 3
@@ -69,7 +71,7 @@ func (c *videoCursor) pickFrame(now, rtt time.Duration, capacity int) (*media.Fr
 		}
 	}
 	if next != nil && c.isCatchingUp && c.isSuccessor(next) {
-		step := min(getCaptureInterval(c.last, next), skipLag)
+		step := min(getCaptureInterval(c.last, next), maxCatchUpStep)
 		return next, max(c.lastSendTime+step/catchUpSpeed, min(max(c.lastSendTime, c.startTime)+step, c.startTime+min(startRoundTrips*rtt, maxStartDuration)))
 	}
 	return next, now
