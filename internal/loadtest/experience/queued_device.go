@@ -6,8 +6,9 @@ const (
 	// devicePrebuffer is the audio that the device collects before it starts, and again after an underrun:
 	// two 20 ms packets, so that timer jitter alone causes no underrun.
 	devicePrebuffer = 40 * time.Millisecond
-	// deviceCapacity is the most audio that the app queues. It drops a packet that does not fit.
-	deviceCapacity = time.Second
+	// deviceCapacity is the most audio that the app queues. It drops a packet that does not fit, which keeps its
+	// sound within maxSoundLag of the player. journal/experience-metrics.md compares a longer queue.
+	deviceCapacity = 160 * time.Millisecond
 )
 
 // QueuedDevice models an app whose player pushes audio packets to it. The app queues each packet for a

@@ -182,7 +182,9 @@ func TestOutageCountsOnceAndOnlyOutsideOfflineTime(t *testing.T) {
 }
 
 func TestQueuedDevicePlaysOnlyAtRealTime(t *testing.T) {
-	for speed, expected := range map[float64][]Cause{1: nil, 0.92: {AudioDamaged}, 1.5: {WrongSpeed, OutOfSync}} {
+	for speed, expected := range map[float64][]Cause{
+		1: nil, 0.92: {AudioDamaged}, 1.5: {WrongSpeed, AudioDamaged, OutOfSync},
+	} {
 		scorer := NewScorer(Config{FrameInterval: packetTime, HasAudio: true})
 		device := NewQueuedDevice(scorer)
 		now := time.Second

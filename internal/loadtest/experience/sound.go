@@ -16,8 +16,8 @@ const (
 	maxSoundLead = 90 * time.Millisecond
 	maxSoundLag  = 185 * time.Millisecond
 	// maxReportSkew is how long a frame or an audio span is kept for the other series to reach its time.
-	// It exceeds deviceCapacity, by which a QueuedDevice reports ahead.
-	maxReportSkew = 2 * deviceCapacity
+	// It exceeds any playout buffer, and so the time by which a player can report ahead.
+	maxReportSkew = 2 * time.Second
 )
 
 // AudioSpan is a series of samples that the device played from the host's audio. Concealment and silence
