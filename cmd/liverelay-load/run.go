@@ -29,7 +29,7 @@ type runCommand struct {
 
 	MaxRuns    int            `default:"10" help:"Most runs to pool when a percentile has too few samples."`
 	Workers    uint           `placeholder:"N" help:"Generator threads. The default is one per core."`
-	WarmUp     *time.Duration `help:"Replaces the scale's unscored time before time 0. The status is then at best partial."`
+	WarmUp     *time.Duration `help:"Replaces the scale's warm-up. The status is then at best partial."`
 	CPUProfile bool           `name:"cpu-profile" help:"Save cpu.pprof of the generator in DIR/run-N, and of each node in DIR/run-N/cluster/NODE."`
 	Liverelay  string         `placeholder:"FILE" help:"The liverelay binary. The default is the one beside this program."`
 	NodeEnv    []string       `sep:"none" placeholder:"NAME=VALUE" help:"Environment variable for every node, such as LIVERELAY_RELAY_GSO=false."`

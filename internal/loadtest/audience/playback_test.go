@@ -27,7 +27,8 @@ func TestSkipsAndDecodingErrorsComeFromTheHostsLabels(t *testing.T) {
 	// Every third frame is a keyframe. The renditions share a track, as they do over WHEP.
 	var frames [2][]*media.Frame
 	for rendition := range uint8(len(frames)) {
-		encoder, _ := source.NewSynthetic(source.SyntheticOptions{Show: "show", Rendition: rendition, GOP: time.Second / 10})
+		options := source.SyntheticOptions{Show: "show", Rendition: rendition, GOP: time.Second / 10}
+		encoder, _ := source.NewSynthetic(options)
 		encoder.Restart(v.startTime)
 		for range 7 {
 			frame, _ := encoder.ReadFrame(v.endTime)

@@ -104,7 +104,8 @@ func TestEachRuleHoldsOnlyBeyondItsLimit(t *testing.T) {
 		"one-sided changes":  {time.Hour, alternateTicks(time.Second, slow, tick{}), nil},
 		"two renditions":     {time.Second, repeatTick(tick{rendition: 1}), nil},
 		"three renditions": {
-			2 * time.Second, alternateTicks(time.Second, tick{rendition: 1}, tick{rendition: 2}), []Cause{RenditionChanges},
+			2 * time.Second, alternateTicks(time.Second, tick{rendition: 1}, tick{rendition: 2}),
+			[]Cause{RenditionChanges},
 		},
 	} {
 		causes := listCauses(sumResult(playShow(true, test.duration, test.defect)))
@@ -132,7 +133,8 @@ func TestPictureWithoutSoundNeverSettles(t *testing.T) {
 	}
 	result := scorer.Finish(endTime)
 	totals := sumResult(&result)
-	if result.FindSettleTime(0) != Never || totals.Watched != endTime-maxUnscoredStart || totals.ImpairedPercent() != 100 {
+	if result.FindSettleTime(0) != Never || totals.Watched != endTime-maxUnscoredStart ||
+		totals.ImpairedPercent() != 100 {
 		t.Errorf("settle time = %v, totals = %+v", result.FindSettleTime(0), totals)
 	}
 }

@@ -112,7 +112,8 @@ func (c *collector) addEventExperienceSamples(viewer *record.Viewer, current *in
 
 	// The join after a later swipe is impaired whatever the event did, so only the tap that it hit counts.
 	if tap := findTap(viewer, current.Start); tap != nil && tap.EndTime > current.Start {
-		period := record.Interval{Start: current.Start, End: max(current.End, current.RecoveryStart) + experience.EventWindow}
+		end := max(current.End, current.RecoveryStart)
+		period := record.Interval{Start: current.Start, End: end + experience.EventWindow}
 		c.addShare("glitched_pct", current.labels, loadExperience(c.run, tap).FindImpairedInstant(period) != record.Never)
 	}
 }

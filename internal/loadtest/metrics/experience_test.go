@@ -47,6 +47,7 @@ func playDefect(f *fixture, periodS scenario.Range, defect func(*step)) {
 
 func TestEachMetricFailsOnADefectThatFreezeTimeMisses(t *testing.T) {
 	mute, slowDown := func(s *step) { s.isMuted = true }, func(s *step) { s.speed = 0.67 }
+	drift, sendTwice := func(s *step) { s.speed = 0.95 }, func(s *step) { s.sentBytes *= 2 }
 	for _, test := range []struct {
 		criterion string
 		periodS   scenario.Range
@@ -56,10 +57,10 @@ func TestEachMetricFailsOnADefectThatFreezeTimeMisses(t *testing.T) {
 		{`metric = "resettled_ms", stat = "max", max = 4000`, scenario.Range{11, 15}, slowDown},
 		{`metric = "glitched_pct", stat = "value", max = 10`, scenario.Range{14, 14}, mute},
 		{`metric = "impaired_seconds_pct", stat = "value", max = 2.5`, scenario.Range{20, 22}, slowDown},
-		{`metric = "stall_ms_per_min", stat = "value", max = 300`, scenario.Range{20, 25}, func(s *step) { s.speed = 0.95 }},
+		{`metric = "stall_ms_per_min", stat = "value", max = 300`, scenario.Range{20, 25}, drift},
 		{`metric = "audio_damage_ms_per_min", stat = "value", max = 10`, scenario.Range{30, 30}, mute},
 		{`metric = "video_kbps", stat = "value", min = 1400`, scenario.Range{20, 40}, func(s *step) { s.frameSize /= 8 }},
-		{`metric = "bottleneck_load_ratio", stat = "p50", max = 1.1`, scenario.Range{9, 40}, func(s *step) { s.sentBytes *= 2 }},
+		{`metric = "bottleneck_load_ratio", stat = "p50", max = 1.1`, scenario.Range{9, 40}, sendTwice},
 		{`metric = "live_delay_ms", stat = "p50", max = 1200`, scenario.Range{5, 10}, slowDown},
 	} {
 		for expected, periodS := range map[string]scenario.Range{ResultPass: {}, ResultFail: test.periodS} {
@@ -138,7 +139,7 @@ func TestWorstKindOfBottleneckCounts(t *testing.T) {
 	f := newFixture(t)
 	f.Bottlenecks = []record.Bottleneck{
 		{Kind: scenario.BottleneckCell, Interval: record.Interval{End: record.Never}, LoadRatios: []float64{0, 1, 1, 1}},
-		{Kind: scenario.RelayEgressLimit, Interval: record.Interval{End: 1500 * time.Millisecond}, LoadRatios: []float64{2, 9}},
+		{Kind: scenario.RelayEgressLimit, Interval: record.Interval{End: fromSeconds(1.5)}, LoadRatios: []float64{2, 9}},
 	}
 	f.checkStat("bottleneck_load_ratio", "count", 4)
 	f.checkStat("bottleneck_load_ratio", "p50", 2)

@@ -317,7 +317,9 @@ func TestFilters(t *testing.T) {
 		{}: 5, {Link: "satellite"}: 1, {Link: "wifi"}: 5, {Region: 2}: 1, {Encoder: "standard"}: 5, {Encoder: "other"}: 0,
 		{CGNATIPRank: scenario.Range{1, 3}}: 1, {Cause: scenario.RelayKill}: 1, {WindowS: scenario.Range{0, 2}}: 3,
 		{WindowS: scenario.Range{0, 2}, Cohort: scenario.CohortBystander}: 1,
-		{Cohort: scenario.CohortBystander}:                                1, {Cohort: scenario.CohortColdShow}: 1, {Region: 2, Cohort: scenario.CohortColdShow}: 0,
+		{Cohort: scenario.CohortBystander}:                                1,
+		{Cohort: scenario.CohortColdShow}:                                 1,
+		{Region: 2, Cohort: scenario.CohortColdShow}:                      0,
 	} {
 		f.filter = filter
 		f.checkStat("freeze_pct", "count", expected)

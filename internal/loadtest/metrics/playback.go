@@ -11,7 +11,7 @@ const settlingTime = 5 * time.Second
 
 // addPlaybackSamples adds samplers that keep no reference to tap, whose frames are most of a run's memory.
 func (c *collector) addPlaybackSamples(tap *record.Tap, tapLabels *labels, incidents []incident) {
-	watched := record.Interval{Start: getFirstFrameTime(tap), End: tap.EndTime}.Intersect(record.Interval{End: c.duration})
+	watched := record.Interval{Start: max(getFirstFrameTime(tap), 0), End: min(tap.EndTime, c.duration)}
 	c.addEgressSampler(tap, tapLabels, watched)
 	// A shorter watch, such as a probe's, cannot contain a freeze and would only dilute the mean.
 	if watched.Duration() <= freezeThreshold {
@@ -76,7 +76,8 @@ func (c *collector) addNeedlessResumeSampler(
 	measure := func(window record.Interval, addRatio func(amount, weight float64)) {
 		period, needlessCount := watched.Intersect(window), 0.0
 		for _, attempt := range admissions {
-			if attempt.Kind == record.AttemptResume && period.Start <= attempt.StartTime && attempt.StartTime <= period.End {
+			isInPeriod := period.Start <= attempt.StartTime && attempt.StartTime <= period.End
+			if attempt.Kind == record.AttemptResume && isInPeriod {
 				needlessCount++
 			}
 		}

@@ -41,10 +41,11 @@ func ComputeTimeline(run *record.Run) []Second {
 			result := loadExperience(run, tap)
 			for index := range timeline {
 				secondStart := time.Duration(index) * time.Second
+				second := record.Interval{Start: secondStart, End: secondStart + time.Second}
 				var totals experience.Totals
-				totals.AddResult(result, record.Interval{Start: secondStart, End: secondStart + time.Second}, viewer.OfflinePeriods)
+				totals.AddResult(result, second, viewer.OfflinePeriods)
 				timeline[index].Impaired += totals.Impaired.Seconds()
-				if start, end := max(secondStart, getFirstFrameTime(tap)), min(secondStart+time.Second, tap.EndTime); start < end {
+				if start, end := max(secondStart, getFirstFrameTime(tap)), min(second.End, tap.EndTime); start < end {
 					frozenTime := measureCoverage(freezes, start, end)
 					timeline[index].Frozen += frozenTime.Seconds()
 					timeline[index].Playing += (end - start - frozenTime).Seconds()

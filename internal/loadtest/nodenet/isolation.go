@@ -159,7 +159,7 @@ func listConnections(processID int) (connections []portPair, err error) {
 	if err != nil {
 		return nil, err
 	}
-	sockets, err := files.NetTCP()
+	sockets, err := files.NetTCP() //nolint:staticcheck // Its replacement needs a kernel with CONFIG_INET_DIAG.
 	for _, socket := range sockets {
 		if socket.Inode != 0 && slices.Contains(descriptors, fmt.Sprintf("socket:[%d]", socket.Inode)) {
 			connections = append(connections, portPair{int(socket.LocalPort), int(socket.RemPort)})

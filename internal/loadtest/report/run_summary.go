@@ -59,7 +59,8 @@ func summarizeRun(run *record.Run) RunSummary {
 	convertToMs := func(lag time.Duration) metrics.Number { return metrics.Number(lag.Seconds() * 1000) }
 	summary := RunSummary{
 		Seed: run.Seed, StartTime: run.StartTime, ViewerCount: len(run.Viewers), Unemulated: run.Unemulated,
-		ClientErrors: map[string]int{}, Timeline: metrics.ComputeTimeline(run), PeakViewers: metrics.CountPeakViewers(run),
+		ClientErrors: map[string]int{}, Timeline: metrics.ComputeTimeline(run),
+		PeakViewers: metrics.CountPeakViewers(run),
 		Generator: GeneratorSummary{
 			IsValid: generator.IsValid(), CPUCount: generator.CPUCount, PacketCount: generator.PacketCount, DropCount: generator.DropCount,
 			LagP50Ms: convertToMs(generator.LagP50), LagP99Ms: convertToMs(generator.LagP99), LagMaxMs: convertToMs(generator.LagMax),

@@ -31,7 +31,8 @@ func (r *Report) WriteSummary(output io.Writer) {
 	aligned.Flush()
 	audit.WriteChecks(output, r.Audit)
 	fmt.Fprintf(output, "\n%d viewers at the peak, probe share %g\n", r.PeakViewers, r.ProbeShare)
-	fmt.Fprintf(output, "%s at %s with client %s: %s, %v viewers per core\n", r.Scenario, r.ScaleName, r.Client, r.Status, r.ViewersPerCore)
+	fmt.Fprintf(output, "%s at %s with client %s: %s, %v viewers per core\n",
+		r.Scenario, r.ScaleName, r.Client, r.Status, r.ViewersPerCore)
 	for _, reason := range r.Reasons {
 		fmt.Fprintf(output, "  %s\n", reason)
 	}

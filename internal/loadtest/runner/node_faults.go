@@ -17,9 +17,10 @@ const cpuLimitPeriod = 20 * time.Millisecond
 
 // markViewers records the fault for the viewers of its relays and of their subtrees.
 func (e *execution) markViewers(fault *activeFault, feeds feedTree) {
-	e.audience.MarkRelayFault(fault.describeEvent(), fault.listNodeIndexes(), func(relay record.NodeIndex, show int) bool {
+	isFedByTarget := func(relay record.NodeIndex, show int) bool {
 		return slices.ContainsFunc(fault.nodes, func(n *node) bool { return feeds.hasAncestor(feedKey{relay, show}, n) })
-	})
+	}
+	e.audience.MarkRelayFault(fault.describeEvent(), fault.listNodeIndexes(), isFedByTarget)
 }
 
 func (e *execution) startNodeFault(fault *activeFault, n *node) {

@@ -33,8 +33,10 @@ func TestSyntheticAudioIsVerifiableOpusAtItsBitrate(t *testing.T) {
 				continue
 			}
 			captureTime, err := NewAudioVerifier("show").VerifyPacket(frame.Data)
-			if err != nil || !captureTime.Equal(expected) || !bytes.Equal(removePadding(frame.Data), []byte(silentCELTFrame)) {
-				t.Fatalf("%d kbps: packet %x was captured at %v, expected %v: %v", kbps, frame.Data, captureTime, expected, err)
+			if err != nil || !captureTime.Equal(expected) ||
+				!bytes.Equal(removePadding(frame.Data), []byte(silentCELTFrame)) {
+				t.Fatalf("%d kbps: packet %x was captured at %v, expected %v: %v",
+					kbps, frame.Data, captureTime, expected, err)
 			}
 			if _, err := NewAudioVerifier("other").VerifyPacket(frame.Data); err == nil {
 				t.Fatal("another show's packet was accepted")
