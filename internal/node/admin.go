@@ -15,6 +15,7 @@ func (n *node) getAdminRouter() admin.Router {
 
 func (n *node) registerAdminHandlers() {
 	admin.RegisterMonitoring(n.adminMux, n.metrics, n.checkReadiness)
+	n.registerWitness()
 	if n.config.Admin.Pprof {
 		admin.RegisterProfiles(n.adminMux)
 	}

@@ -43,10 +43,14 @@ func startRelay(n *node) (service, error) {
 	server.RegisterHandlers(n.rpcMux)
 	n.addCounter("liverelay_upstream_links_opened_total", "Links opened to parent relays.", manager.GetOpenedLinkCount)
 	n.addGauge("liverelay_cache_bytes", "Frame data in the caches of all shows.", func() float64 { return float64(manager.GetCacheSize()) })
+	n.startIsolationDetector()
 	n.startLoop(manager.Run)
 	n.startTask("relay", server.Run)
 	listSessions := func(ctx context.Context) ([]admin.Session, error) { return n.listSessions(ctx, server) }
-	return service{drain: server.Drain, listShows: manager.ListShows, listSessions: listSessions, getAdmissionCounts: server.GetAdmissionCounts}, nil
+	return service{
+		checkReadiness: n.checkIsolation, drain: server.Drain,
+		listShows: manager.ListShows, listSessions: listSessions, getAdmissionCounts: server.GetAdmissionCounts,
+	}, nil
 }
 
 func (n *node) listSessions(ctx context.Context, server *relay.Relay) (sessions []admin.Session, err error) {

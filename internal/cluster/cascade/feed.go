@@ -42,7 +42,7 @@ func (f *Feed) Release() {
 
 // IsCutOff reports whether the origin was alive well after this relay's last frame, so that viewers
 // would do better on another relay. A dead origin leaves it false.
-func (f *Feed) IsCutOff() bool { return f.state.isCutOff.Load() }
+func (f *Feed) IsCutOff() bool { return f.state.isCutOff.Load() || f.manager.IsIsolated() }
 
 type feedKey struct {
 	show string

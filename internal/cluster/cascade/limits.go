@@ -3,10 +3,11 @@ package cascade
 import "github.com/liverelay/liverelay/internal/media"
 
 // HasRoomForShow reports whether the relay has a feed of show, or fewer than Options.MaxShowCount feeds.
+// An isolated relay has no room.
 func (m *Manager) HasRoomForShow(show string) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return len(m.feeds) < m.options.MaxShowCount || m.feeds[feedKey{show: show}] != nil
+	return !m.IsIsolated() && (len(m.feeds) < m.options.MaxShowCount || m.feeds[feedKey{show: show}] != nil)
 }
 
 // GetCacheSize returns the bytes of frame data that all feeds and standby hosts held at the latest tick.

@@ -64,6 +64,7 @@ type Manager struct {
 
 	openedLinkCount atomic.Uint64
 	cacheSize       atomic.Int64
+	isIsolated      atomic.Bool
 
 	mutex       sync.Mutex
 	feeds       map[feedKey]*feedState
@@ -99,6 +100,7 @@ func (m *Manager) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-ticks:
+			m.SetIsolated(m.members.GetSelf().Isolated)
 			m.maintainFeeds()
 			m.trimCaches()
 		}

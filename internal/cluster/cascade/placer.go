@@ -16,8 +16,9 @@ const maxPickedRelays = 4
 
 // Placer picks relays on a gateway. It is safe for concurrent use.
 type Placer struct {
-	members Membership
-	view    atomic.Pointer[regionView]
+	members      Membership
+	view         atomic.Pointer[regionView]
+	isViewFrozen atomic.Bool
 
 	mutex         sync.RWMutex
 	hints         map[string]showHint
@@ -77,9 +78,15 @@ func copyMembers(members []*membership.Member) []membership.Member {
 	return copies
 }
 
+// setViewFrozen keeps the present relays while isFrozen, so that an isolated relay can still name alternates.
+func (p *Placer) setViewFrozen(isFrozen bool) {
+	p.getView()
+	p.isViewFrozen.Store(isFrozen)
+}
+
 func (p *Placer) getView() *regionView {
 	view, snapshot := p.view.Load(), p.members.GetSnapshot()
-	if view == nil || view.snapshot != snapshot {
+	if view == nil || (view.snapshot != snapshot && !p.isViewFrozen.Load()) {
 		view = newRegionView(snapshot)
 		p.view.Store(view)
 	}

@@ -66,6 +66,7 @@ func (m *Manager) Publish(show string, standby bool, offerTime time.Time) *Publi
 	} else {
 		m.activatePublication(time.Now(), feed, publication)
 	}
+	m.releaseHostsIfIsolated(feed)
 	publication.stopWorker = m.startWorker(func(ctx context.Context) { publication.runTimers(ctx, standby) })
 	return publication
 }

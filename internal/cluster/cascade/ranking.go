@@ -56,7 +56,7 @@ func (h showHash) findRank(ranked []*membership.Member, id control.RelayID) int 
 }
 
 func isActiveRelay(member *membership.Member) bool {
-	return member.Role == membership.RoleRelay && !member.Draining && len(member.MediaAddresses) > 0
+	return member.Role == membership.RoleRelay && !member.Draining && !member.Isolated && len(member.MediaAddresses) > 0
 }
 
 // isServingRelay reports whether member takes viewers, and forwards shows of other origins.

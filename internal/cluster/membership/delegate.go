@@ -35,7 +35,7 @@ func (d delegate) MergeRemoteState(state []byte, _ bool) { d.mergeLoads(state) }
 func (d delegate) NotifyJoin(node *memberlist.Node) { d.NotifyUpdate(node) }
 
 func (d delegate) NotifyUpdate(node *memberlist.Node) {
-	member := Member{Name: node.Name, ID: control.DeriveRelayID(node.Name)}
+	member := Member{Name: node.Name, ID: control.DeriveRelayID(node.Name), GossipAddress: getGossipAddress(node)}
 	if member.ID == d.selfID {
 		return
 	}

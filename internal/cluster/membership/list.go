@@ -9,6 +9,7 @@ import (
 	"log"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"reflect"
 	"slices"
@@ -27,9 +28,7 @@ const (
 	gossipLabel       = "lr1/"
 	broadcastTimeout  = time.Second
 	keyReloadInterval = 250 * time.Millisecond
-	// The time between attempts to reach a missing seed grows with the region, so that a seed gets
-	// about 4 state exchanges a second at any size.
-	seedIntervalPerMember = 250 * time.Millisecond
+	gossipInterval    = 100 * time.Millisecond
 )
 
 // Options configures Join.
@@ -42,9 +41,13 @@ type Options struct {
 	// Seeds are the gossip addresses (host:port) of some nodes of the region. They may be down, and may
 	// include this node.
 	Seeds []string
+	// Resolver defaults to net.DefaultResolver.
+	Resolver Resolver
 	// GetKeys returns the current AES keys. The first encrypts, and all decrypt.
 	GetKeys func() [][]byte
 	Logger  *slog.Logger
+	// slowMechanismInterval lets a test disable memberlist's probes and its periodic state exchange.
+	slowMechanismInterval time.Duration
 }
 
 // List is a node's view of its region. It is safe for concurrent use.
@@ -53,11 +56,14 @@ type List struct {
 	selfID    control.RelayID
 	gossip    *memberlist.Memberlist
 	keyring   memberlist.Keyring
-	address   string
+	address   netip.AddrPort
 	snapshot  atomic.Pointer[Snapshot]
 	handlers  [256]atomic.Pointer[func([]byte)]
 	sendQueue chan outgoingMessage
 	counters  counters
+	// exchanges is the set of addresses with which a state exchange is in progress.
+	exchanges sync.Map
+	isStopped atomic.Bool
 
 	metadataChanged chan struct{}
 	stop            context.CancelFunc
@@ -83,6 +89,7 @@ type peer struct {
 func Join(options Options) (*List, error) {
 	self := options.Self
 	self.ID = control.DeriveRelayID(self.Name)
+	self.Instance = rand.Uint32()
 	metadata, err := encodeMetadata(&self)
 	if err != nil {
 		return nil, err
@@ -102,7 +109,12 @@ func Join(options Options) (*List, error) {
 	if l.gossip, err = memberlist.Create(config); err != nil {
 		return nil, errors.Join(fmt.Errorf("start gossip: %w", err), config.Transport.Shutdown())
 	}
-	l.address = l.gossip.LocalNode().Address()
+	l.address = getGossipAddress(l.gossip.LocalNode())
+	l.mutex.Lock()
+	l.self.GossipAddress = l.address
+	l.publishTopology()
+	l.mutex.Unlock()
+	l.HandleMessages(kindGreeting, l.handleGreeting)
 
 	ctx, stop := context.WithCancel(context.Background())
 	l.stop = stop
@@ -115,10 +127,10 @@ func Join(options Options) (*List, error) {
 			}
 		})
 	})
-	// These block in memberlist calls that take no context, so Leave does not wait for them.
+	// This blocks in a memberlist call that takes no context, so Leave does not wait for it.
 	go l.broadcastMetadata(ctx)
 	for _, seed := range options.Seeds {
-		go l.contactSeed(ctx, seed)
+		l.workers.Go(func() { l.contactSeed(ctx, cmp.Or[Resolver](options.Resolver, net.DefaultResolver), seed) })
 	}
 	return l, nil
 }
@@ -126,10 +138,14 @@ func Join(options Options) (*List, error) {
 func (l *List) makeConfig(options Options) (*memberlist.Config, error) {
 	config := memberlist.DefaultLANConfig()
 	config.Name, config.Label = options.Self.Name, gossipLabel+options.Self.Region
-	config.Delegate, config.Events = delegate{l}, delegate{l}
+	config.Delegate = delegate{l}
+	config.Events = delegate{l}
+	config.Alive = delegate{l}
 	config.Logger = log.New(logWriter{l.logger}, "", 0)
-	config.GossipInterval = 100 * time.Millisecond
-	config.PushPullInterval = 10 * time.Second // memberlist scales it up above 32 members.
+	config.GossipInterval = gossipInterval
+	// memberlist scales PushPullInterval up above 32 members.
+	config.PushPullInterval = cmp.Or(options.slowMechanismInterval, 10*time.Second)
+	config.ProbeInterval = cmp.Or(options.slowMechanismInterval, config.ProbeInterval)
 	config.TCPTimeout = 3 * time.Second
 	config.DeadNodeReclaimTime = time.Nanosecond // A dead node may return on another address at once.
 	config.EnableCompression = false             // LZW allocates its tables for every packet.
@@ -190,32 +206,6 @@ func runPeriodically(ctx context.Context, interval time.Duration, run func()) {
 	}
 }
 
-func (l *List) contactSeed(ctx context.Context, seed string) {
-	for seed != l.address {
-		if !l.hasPeerAt(seed) {
-			if _, err := l.gossip.Join([]string{seed}); err != nil {
-				l.logger.Debug("gossip seed is unreachable", "seed", seed, "error", err)
-			}
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(time.Duration(len(l.GetMembers())) * seedIntervalPerMember):
-		}
-	}
-}
-
-func (l *List) hasPeerAt(address string) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, peer := range l.peers {
-		if peer.node.Address() == address {
-			return true
-		}
-	}
-	return false
-}
-
 func (l *List) broadcastMetadata(ctx context.Context) {
 	for {
 		select {
@@ -273,7 +263,7 @@ func (l *List) GetSnapshot() *Snapshot { return l.snapshot.Load() }
 func (l *List) GetMembers() []Member { return l.GetSnapshot().Members }
 
 // GetAddress returns the advertised gossip address, which other nodes can use as a seed.
-func (l *List) GetAddress() string { return l.address }
+func (l *List) GetAddress() string { return l.address.String() }
 
 // GetSelf returns the local node's description.
 func (l *List) GetSelf() Member {
@@ -318,6 +308,7 @@ func (l *List) Leave() (err error) {
 }
 
 func (l *List) shutDown() error {
+	l.isStopped.Store(true)
 	l.stop()
 	l.workers.Wait()
 	return l.gossip.Shutdown()

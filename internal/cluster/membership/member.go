@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sort"
 
 	"github.com/hashicorp/memberlist"
 
@@ -32,6 +33,9 @@ type Member struct {
 	ID     control.RelayID `json:"-"`
 	Role   Role            `json:"role"`
 	Region string          `json:"region"`
+	// GossipAddress is the advertised gossip address, and Instance a random number of the process. Join sets both.
+	GossipAddress netip.AddrPort `json:"-"`
+	Instance      uint32         `json:"run,omitempty"`
 	// MediaAddresses are for viewers.
 	MediaAddresses []netip.AddrPort `json:"media,omitempty"`
 	// InternalAddress is for child relays in the region. If unset, they use the first media address.
@@ -45,6 +49,8 @@ type Member struct {
 	ViewerCount int  `json:"-"`
 	OriginOnly  bool `json:"origin_only,omitempty"`
 	Draining    bool `json:"draining,omitempty"`
+	// Isolated marks a relay that has found itself cut off from its region.
+	Isolated bool `json:"isolated,omitempty"`
 	// Fingerprint identifies the relay's WebRTC certificate, as in SDP.
 	Fingerprint string `json:"fingerprint,omitempty"`
 }
@@ -69,4 +75,13 @@ type Snapshot struct {
 func NewSnapshot(members []Member, topologyVersion uint64) *Snapshot {
 	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
 	return &Snapshot{Members: members, TopologyVersion: topologyVersion}
+}
+
+// FindMember returns the member with id, or nil.
+func (s *Snapshot) FindMember(id control.RelayID) *Member {
+	index, found := sort.Find(len(s.Members), func(index int) int { return cmp.Compare(id, s.Members[index].ID) })
+	if !found {
+		return nil
+	}
+	return &s.Members[index]
 }

@@ -17,6 +17,7 @@ const (
 	KindSubjectSession
 	KindSessionEviction
 	KindEpochReport
+	kindGreeting
 )
 
 const (

@@ -15,14 +15,18 @@ type Statistics struct {
 	DroppedMessageCount uint64
 	// DepartureCount counts the members that left or were declared dead.
 	DepartureCount uint64
+	// ExchangeCount counts the state exchanges that this node started with seeds and restarted nodes.
+	ExchangeCount uint64
 }
 
-type counters struct{ sentPackets, sentBytes, droppedMessages, departures atomic.Uint64 }
+type counters struct{ sentPackets, sentBytes, droppedMessages, departures, exchanges atomic.Uint64 }
 
 // GetStatistics returns the totals since Join.
 func (l *List) GetStatistics() Statistics {
 	c := &l.counters
-	return Statistics{c.sentPackets.Load(), c.sentBytes.Load(), c.droppedMessages.Load(), c.departures.Load()}
+	return Statistics{
+		c.sentPackets.Load(), c.sentBytes.Load(), c.droppedMessages.Load(), c.departures.Load(), c.exchanges.Load(),
+	}
 }
 
 type countingTransport struct {

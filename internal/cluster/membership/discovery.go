@@ -1,0 +1,165 @@
+package membership
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/hashicorp/memberlist"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+// This file finds the nodes that memberlist does not know, or knows only from before their restart. memberlist
+// itself would need its periodic state exchange for that, which takes 10 s and more, and never includes the dead.
+
+const (
+	// The time between two rounds for one seed grows with the region, so that the nodes behind a seed get about
+	// 4 contacts a second at any size.
+	seedIntervalPerMember = 250 * time.Millisecond
+	// maxExchangesPerRound lets a node join in its first round even if most addresses of a name are dead.
+	maxExchangesPerRound = 3
+	// restartGossipTime is how long a restarted node's description may take to arrive by gossip: 5 rounds.
+	restartGossipTime = 5 * gossipInterval
+)
+
+// Resolver is the part of *net.Resolver that finds the addresses of a seed.
+type Resolver interface {
+	LookupNetIP(ctx context.Context, network, host string) ([]netip.Addr, error)
+}
+
+func (l *List) contactSeed(ctx context.Context, resolver Resolver, seed string) {
+	for {
+		addresses, err := resolveSeed(ctx, resolver, seed)
+		if err != nil {
+			l.logger.Debug("gossip seed has no address", "seed", seed, "error", err)
+		}
+		l.contactAddresses(addresses)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Duration(len(l.GetMembers())) * seedIntervalPerMember):
+		}
+	}
+}
+
+func resolveSeed(ctx context.Context, resolver Resolver, seed string) ([]netip.AddrPort, error) {
+	host, portText, err := net.SplitHostPort(seed)
+	if err != nil {
+		return nil, err
+	}
+	port, err := strconv.ParseUint(portText, 10, 16)
+	if err != nil {
+		return nil, fmt.Errorf("port: %w", err)
+	}
+	ips, err := resolver.LookupNetIP(ctx, "ip", host)
+	addresses := make([]netip.AddrPort, len(ips))
+	for index, ip := range ips {
+		addresses[index] = netip.AddrPortFrom(ip.Unmap(), uint16(port))
+	}
+	return addresses, err
+}
+
+// contactAddresses exchanges state with a few non-members among one seed's addresses, and greets one member.
+func (l *List) contactAddresses(addresses []netip.AddrPort) {
+	// A dual-stack name has a second address for each node, at which no member is ever known.
+	isOtherFamily := func(address netip.AddrPort) bool { return address.Addr().Is4() != l.address.Addr().Is4() }
+	if sameFamily := slices.DeleteFunc(slices.Clone(addresses), isOtherFamily); len(sameFamily) > 0 {
+		addresses = sameFamily
+	}
+	memberIDs := map[netip.AddrPort]control.RelayID{}
+	for _, member := range l.GetMembers() {
+		memberIDs[member.GossipAddress] = member.ID
+	}
+	exchangeCount := 0
+	hasGreeted := false
+	for _, index := range rand.Perm(len(addresses)) {
+		id, isMember := memberIDs[addresses[index]]
+		if !isMember && exchangeCount < maxExchangesPerRound {
+			exchangeCount++
+			l.startExchange(addresses[index])
+		} else if isMember && id != l.selfID && !hasGreeted {
+			hasGreeted = true
+			l.SendMessage(id, kindGreeting, []byte(l.address.String()))
+		}
+	}
+}
+
+// handleGreeting makes a restarted seed find the nodes that still count it as a member.
+func (l *List) handleGreeting(payload []byte) {
+	if address, err := netip.ParseAddrPort(string(payload)); err == nil && !l.hasMemberAt(address) {
+		l.startExchange(address)
+	}
+}
+
+func (l *List) hasMemberAt(address netip.AddrPort) bool {
+	return slices.ContainsFunc(l.GetMembers(), func(member Member) bool { return member.GossipAddress == address })
+}
+
+// NotifyAlive sees every description, also one that memberlist then ignores because its incarnation number is
+// not higher. A restarted node counts from 1 again, and raises its number only when it sees its old description.
+func (d delegate) NotifyAlive(node *memberlist.Node) error {
+	var described Member
+	if json.Unmarshal(node.Meta, &described) == nil {
+		described.ID = control.DeriveRelayID(node.Name)
+		described.GossipAddress = getGossipAddress(node)
+		d.checkInstance(&described)
+	}
+	return nil
+}
+
+func (l *List) checkInstance(described *Member) {
+	isOtherInstance := func() bool {
+		known := l.GetSnapshot().FindMember(described.ID)
+		return known != nil && known.ID != l.selfID && known.Instance != described.Instance
+	}
+	if isOtherInstance() {
+		time.AfterFunc(restartGossipTime, func() {
+			if isOtherInstance() {
+				l.startExchange(described.GossipAddress)
+			}
+		})
+	}
+}
+
+// Ping reports whether peer answers a datagram within 500 ms, and is a member. A former member that answers
+// is joined again.
+func (l *List) Ping(peer *Member) bool {
+	if _, err := l.gossip.Ping(peer.Name, net.UDPAddrFromAddrPort(peer.GossipAddress)); err != nil {
+		return false
+	}
+	isMember := l.GetSnapshot().FindMember(peer.ID) != nil
+	if !isMember {
+		l.startExchange(peer.GossipAddress)
+	}
+	return isMember
+}
+
+// startExchange exchanges the whole state with the node at address, unless such an exchange is in progress.
+func (l *List) startExchange(address netip.AddrPort) {
+	if l.isStopped.Load() {
+		return
+	}
+	if _, isInProgress := l.exchanges.LoadOrStore(address, struct{}{}); isInProgress {
+		return
+	}
+	l.counters.exchanges.Add(1)
+	// memberlist takes no context, so Leave does not wait for this goroutine.
+	go func() {
+		defer l.exchanges.Delete(address)
+		if _, err := l.gossip.Join([]string{address.String()}); err != nil {
+			l.logger.Debug("gossip state exchange failed", "address", address, "error", err)
+		}
+	}()
+}
+
+func getGossipAddress(node *memberlist.Node) netip.AddrPort {
+	ip, _ := netip.AddrFromSlice(node.Addr)
+	return netip.AddrPortFrom(ip.Unmap(), node.Port)
+}

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/liverelay/liverelay/internal/cluster/isolation"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+)
+
+var errIsolated = errors.New("isolated: the relay cannot reach the other nodes of its region")
+
+// registerWitness makes a node of any role answer the relays that suspect their isolation.
+func (n *node) registerWitness() {
+	isolation.RegisterWitness(n.rpcMux, isolation.RPCCaller{Client: n.rpcClient})
+}
+
+// startIsolationDetector makes a relay maintain its Member.Isolated.
+func (n *node) startIsolationDetector() {
+	detector := isolation.NewDetector(isolation.Options{
+		Members:         n.members,
+		StoreAddresses:  n.config.Store.RPCAddresses,
+		RemoteAddresses: slices.Concat(slices.Collect(maps.Values(n.config.GetPeerRegions()))...),
+		Caller:          isolation.RPCCaller{Client: n.rpcClient},
+		Logger:          n.logger,
+		OnChange: func(isIsolated bool) {
+			n.members.UpdateSelf(func(self *membership.Member) { self.Isolated = isIsolated })
+		},
+	})
+	detector.RegisterHandlers(n.rpcMux)
+	n.startLoop(detector.Run)
+	n.addGauge("liverelay_isolated", "1 while the relay is cut off from the other nodes of its region.",
+		func() float64 { return countTrue(n.checkIsolation() != nil) })
+}
+
+func (n *node) checkIsolation() error {
+	if n.members.GetSelf().Isolated {
+		return errIsolated
+	}
+	return nil
+}
