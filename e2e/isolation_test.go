@@ -77,7 +77,10 @@ func TestIsolatedRelayReleasesItsClientsAndReturns(t *testing.T) {
 	c.startClient("publish", auth.RolePublisher)
 	sdkViewer := c.playAsSubject("user")
 	origin := c.GetNode(c.callAdmin(http.MethodGet, "/v1/shows/"+sdkShow, nil).Origin)
-	relay := c.findRelay(sdkViewer.waitForFrames().Relay)
+	relay := c.GetNode("relay-1")
+	if relay == origin {
+		relay = c.GetNode("relay-2")
+	}
 	endpointURL := signaling.BuildEndpointURL(c.GetGatewayURL(), sdkShow, signaling.WHEP)
 	token := signToken(t, c.Cluster, sdkShow, auth.RoleViewer)
 	startPionViewer(t, endpointURL, token, webrtc.NetworkTypeUDP4).waitForFrames()

@@ -19,6 +19,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.relay }} does not answer at its relay.advertise address. Check that address and its firewall."
+      - alert: LiverelayRelayIsolated
+        expr: liverelay_isolated == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the other nodes of its region, and serves nobody."
       - alert: LiverelayStoreQuorumLost
         expr: (sum by (region) (liverelay_store_voting) or 0 * count by (region) (up{job="liverelay"})) < 2
         for: 1m
