@@ -1,41 +1,61 @@
 package media
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
-// TrimStreams evicts frames until streams hold at most maxByteCount of frame data, and returns what they
-// then hold. The largest tracks lose their oldest frames first, and every track keeps its newest frame.
-func TrimStreams(streams []*Stream, maxByteCount int) (byteCount int) {
-	var sizes []int
-	visitTracks(streams, func(cache *trackCache) {
-		sizes = append(sizes, cache.byteCount)
-		byteCount += cache.byteCount
-	})
-	if byteCount <= maxByteCount {
-		return byteCount
+// liveCopyDuration is how long a frame's packetizations are in use for viewers at the live position and their repairs.
+const liveCopyDuration = time.Second
+
+// TrimStreams frees memory until streams use at most maxSize bytes, all copies of their frames included, and returns
+// what they then use. It first releases the packetizations of older frames, which can be computed again. Then the
+// largest tracks lose their oldest frames. Every track keeps its newest frame.
+func TrimStreams(streams []*Stream, maxSize int) int {
+	trackSizes, totalSize := measureTracks(streams, func(*trackCache) {})
+	if totalSize > maxSize {
+		trackSizes, totalSize = measureTracks(streams, (*trackCache).releaseOlderCopies)
+	}
+	if totalSize <= maxSize {
+		return totalSize
 	}
 	// Tracks within an equal share stay whole, and the others divide the remainder.
-	slices.Sort(sizes)
-	for sizes[0] <= maxByteCount/len(sizes) {
-		maxByteCount, sizes = maxByteCount-sizes[0], sizes[1:]
+	slices.Sort(trackSizes)
+	for trackSizes[0] <= maxSize/len(trackSizes) {
+		maxSize -= trackSizes[0]
+		trackSizes = trackSizes[1:]
 	}
-	byteCount = 0
-	visitTracks(streams, func(cache *trackCache) {
-		for cache.byteCount > maxByteCount/len(sizes) && len(cache.queue) > 1 {
+	_, totalSize = measureTracks(streams, func(cache *trackCache) {
+		for cache.size() > maxSize/len(trackSizes) && len(cache.queue) > 1 {
 			cache.evictOldest()
 		}
-		byteCount += cache.byteCount
 	})
-	return byteCount
+	return totalSize
 }
 
-func visitTracks(streams []*Stream, visit func(*trackCache)) {
+// measureTracks calls trim on each track, and returns the sizes afterwards.
+func measureTracks(streams []*Stream, trim func(*trackCache)) (trackSizes []int, totalSize int) {
 	for _, stream := range streams {
 		stream.mutex.Lock()
 		for track := range stream.tracks {
 			if cache := stream.tracks[track].Load(); cache != nil {
-				visit(cache)
+				trim(cache)
+				size := cache.size()
+				trackSizes = append(trackSizes, size)
+				totalSize += size
 			}
 		}
 		stream.mutex.Unlock()
+	}
+	return trackSizes, totalSize
+}
+
+func (c *trackCache) size() int { return TrackOverhead + int(c.memorySize.Load()) }
+
+func (c *trackCache) releaseOlderCopies() {
+	for _, frame := range c.queue {
+		if getCaptureInterval(frame, c.latest.Load()) > liveCopyDuration {
+			frame.releaseCopies()
+		}
 	}
 }

@@ -1,10 +1,7 @@
 // Package media holds a show's frames: the unit that origins number, relays cache and viewers play.
 package media
 
-import (
-	"sync"
-	"time"
-)
+import "time"
 
 // Track identifies one sequence of frames within a show.
 type Track uint8
@@ -32,8 +29,8 @@ const MaxFrameSize = 2 << 20
 type Generation uint64
 
 // Position numbers the frames of a track, identically on every relay, and fits in 48 bits. The first
-// frame of a generation has Position(generation) and each later frame adds 1. Tracks have fewer than
-// 1,000 frames a second, so positions also increase across generations.
+// frame of a generation has Position(generation) and each later frame adds 1. Positions also increase across
+// generations while any relay remembers the previous one. Era covers the other case.
 type Position uint64
 
 // Frame is one H.264 access unit, one Opus packet or one heartbeat. It is immutable once it is in a
@@ -57,16 +54,16 @@ type Frame struct {
 
 	// Chunks, Parity and RTPPayloads hold the packetizations that all viewers share.
 	Chunks, Parity, RTPPayloads Packetization
+
+	// copies.mutex also guards eraFrame, the shared result of InEra. original is set in every such result.
+	copies             copyAccount
+	eraFrame, original *Frame
 }
 
-// Packetization is a list of payloads that is computed at most once per frame.
-type Packetization struct {
-	once     sync.Once
-	payloads [][]byte
-}
-
-// GetPayloads returns the payloads, and calls packetize(frame) on first use.
-func (p *Packetization) GetPayloads(frame *Frame, packetize func(*Frame) [][]byte) [][]byte {
-	p.once.Do(func() { p.payloads = packetize(frame) })
-	return p.payloads
+// Clone returns a frame that shares Data, and is in no Stream.
+func (f *Frame) Clone() *Frame {
+	return &Frame{
+		Track: f.Track, Keyframe: f.Keyframe, Generation: f.Generation, Position: f.Position,
+		Timestamp: f.Timestamp, CaptureTime: f.CaptureTime, Data: f.Data, ArrivalTime: f.ArrivalTime,
+	}
 }

@@ -1,6 +1,7 @@
 package media
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,30 +14,31 @@ type Stream struct {
 
 	keyframeRequests [TrackCount]atomic.Bool
 
-	// mutex serializes writers and guards subscribers.
+	// mutex serializes writers and guards the fields below.
 	mutex       sync.Mutex
 	subscribers []*func()
+	// minGeneration is one above the latest generation that has ended.
+	minGeneration   Generation
+	highestPosition Position
 }
 
 // NewStream returns an empty cache.
 func NewStream() *Stream { return &Stream{} }
 
 // Append adds frame and notifies the subscribers. It returns false, and changes nothing, if the frame
-// is from an older generation, is not beyond its track's latest position, or follows a gap without
+// is from an older or ended generation, is not beyond its track's latest position, or follows a gap without
 // being a keyframe. The first frame of a newer generation empties all tracks.
 func (s *Stream) Append(frame *Frame) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if frame.Track >= TrackCount || frame.Generation < s.GetGeneration() {
+	if frame.Track >= TrackCount || frame.Generation < max(s.GetGeneration(), s.minGeneration) {
 		return false
 	}
 	if frame.Generation > s.GetGeneration() {
 		if !frame.Keyframe {
 			return false
 		}
-		for track := range s.tracks {
-			s.tracks[track].Store(nil)
-		}
+		s.removeTracks()
 		s.generation.Store(uint64(frame.Generation))
 	}
 	cache := s.tracks[frame.Track].Load()
@@ -48,12 +50,77 @@ func (s *Stream) Append(frame *Frame) bool {
 	} else if latest := cache.latest.Load(); frame.Position <= latest.Position || frame.Position > latest.Position+1 && !frame.Keyframe {
 		return false
 	}
-	cache.appendFrame(frame)
+	cache.appendFrame(frame, s.findRetainedTime(frame.Track))
+	s.highestPosition = max(s.highestPosition, frame.Position)
 	s.tracks[frame.Track].Store(cache)
 	for _, notify := range s.subscribers {
 		(*notify)()
 	}
 	return true
+}
+
+// findRetainedTime returns the capture time from which track has to be cached for the sake of other tracks. A viewer
+// who starts at any cached keyframe needs the audio from there on. It requires mutex.
+func (s *Stream) findRetainedTime(track Track) int64 {
+	retainedTime := int64(math.MaxInt64)
+	for videoTrack := FirstVideoTrack; videoTrack <= LastVideoTrack && track == AudioTrack; videoTrack++ {
+		if cache := s.tracks[videoTrack].Load(); cache != nil {
+			retainedTime = min(retainedTime, cache.queue[0].CaptureTime)
+		}
+	}
+	return retainedTime
+}
+
+// removeTracks requires mutex.
+func (s *Stream) removeTracks() {
+	for track := range s.tracks {
+		s.tracks[track].Store(nil)
+	}
+}
+
+// Clear removes all frames. The same generation may continue from its next keyframe.
+func (s *Stream) Clear() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.removeTracks()
+}
+
+// EndGeneration removes the frames of generation and all earlier ones, and makes Append refuse them.
+func (s *Stream) EndGeneration(generation Generation) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.minGeneration = max(s.minGeneration, generation+1)
+	if s.GetGeneration() <= generation {
+		s.removeTracks()
+	}
+}
+
+// HighestPosition returns the highest position that was ever appended.
+func (s *Stream) HighestPosition() Position {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.highestPosition
+}
+
+// ListStartFrames returns what a new viewer needs, track by track: each rendition from its latest keyframe, and the
+// audio from the earliest of those.
+func (s *Stream) ListStartFrames() (frames []*Frame) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	startTime := int64(math.MaxInt64)
+	for track := FirstVideoTrack; track <= LastVideoTrack; track++ {
+		if keyframe := s.GetLatestKeyframe(track); keyframe != nil {
+			queue := s.getTrack(track).queue
+			frames = append(frames, queue[slices.Index(queue, keyframe):]...)
+			startTime = min(startTime, keyframe.CaptureTime)
+		}
+	}
+	for _, frame := range s.getTrack(AudioTrack).queue {
+		if frame.CaptureTime >= startTime || frame == s.GetLatest(AudioTrack) {
+			frames = append(frames, frame)
+		}
+	}
+	return frames
 }
 
 // GetGeneration returns the generation of the cached frames, or 0 before the first frame.

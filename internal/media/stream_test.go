@@ -62,3 +62,38 @@ func TestStreamAcceptsOnlyDecodableSuccessors(t *testing.T) {
 		t.Errorf("notification count = %d, expected 3", notificationCount)
 	}
 }
+
+func TestAudioIsCachedFromEveryCachedKeyframe(t *testing.T) {
+	stream := NewStream()
+	for index := range 740 {
+		audio := buildFrame(index, 1, nil)
+		audio.Track = AudioTrack
+		stream.Append(audio)
+		stream.Append(buildFrame(index, 250, nil))
+	}
+	for index, expected := range map[Position]bool{249: false, 250: true, 500: true} {
+		if isCached := stream.GetFrame(AudioTrack, testGeneration+index) != nil; isCached != expected {
+			t.Errorf("audio frame %d cached = %t, expected %t", index, isCached, expected)
+		}
+	}
+	if frameCount := len(stream.ListStartFrames()); frameCount != 2*240 {
+		t.Errorf("a new viewer needs %d frames, expected 240 of each track", frameCount)
+	}
+}
+
+func TestEndedGenerationCannotReturn(t *testing.T) {
+	stream := NewStream()
+	stream.Append(buildFrame(0, 1, nil))
+	stream.Clear()
+	if stream.GetLatest(FirstVideoTrack) != nil || !stream.Append(buildFrame(1, 1, nil)) {
+		t.Error("Clear kept a frame or ended the generation")
+	}
+	stream.EndGeneration(testGeneration - 1)
+	if stream.GetLatest(FirstVideoTrack) == nil {
+		t.Error("the end of an earlier generation removed a frame")
+	}
+	stream.EndGeneration(testGeneration)
+	if stream.Append(buildFrame(2, 1, nil)) || stream.GetLatest(FirstVideoTrack) != nil {
+		t.Error("the ended generation is in the cache")
+	}
+}

@@ -22,6 +22,8 @@ type trackCache struct {
 	latest   atomic.Pointer[Frame]
 	keyframe atomic.Pointer[Frame]
 	bitrate  atomic.Int64
+	// memorySize is the bytes of the queued frames with all their copies.
+	memorySize atomic.Int64
 
 	// Only the writer uses the fields below.
 	queue            []*Frame
@@ -29,14 +31,16 @@ type trackCache struct {
 	previousKeyframe Position
 }
 
-func (c *trackCache) appendFrame(frame *Frame) {
+// appendFrame keeps the frames from retainedTime on, a capture time, unless they exceed a size limit.
+func (c *trackCache) appendFrame(frame *Frame, retainedTime int64) {
 	if keyframe := c.keyframe.Load(); keyframe != nil && frame.Keyframe {
 		c.previousKeyframe = keyframe.Position
 	}
 	c.byteCount += len(frame.Data)
-	for len(c.queue) > 0 && c.shouldEvict(c.queue[0], frame) {
+	for len(c.queue) > 0 && c.shouldEvict(c.queue[0], frame, retainedTime) {
 		c.evictOldest()
 	}
+	frame.setCache(c)
 	c.queue = append(c.queue, frame)
 	c.slots[frame.Position%maxCachedFrames].Store(frame)
 	c.latest.Store(frame)
@@ -52,15 +56,17 @@ func (c *trackCache) evictOldest() {
 	oldest := c.queue[0]
 	c.queue[0], c.queue = nil, c.queue[1:]
 	c.byteCount -= len(oldest.Data)
+	oldest.setCache(nil)
 	c.keyframe.CompareAndSwap(oldest, nil)
 	c.slots[oldest.Position%maxCachedFrames].Store(nil)
 }
 
-func (c *trackCache) shouldEvict(oldest, newest *Frame) bool {
+func (c *trackCache) shouldEvict(oldest, newest *Frame, retainedTime int64) bool {
 	if c.byteCount > maxCachedBytes || newest.Position-oldest.Position >= maxCachedFrames {
 		return true
 	}
-	return oldest.Position < c.previousKeyframe && getCaptureInterval(oldest, newest) > minCachedDuration
+	return oldest.Position < c.previousKeyframe && oldest.CaptureTime < retainedTime &&
+		getCaptureInterval(oldest, newest) > minCachedDuration
 }
 
 func getCaptureInterval(first, last *Frame) time.Duration {
