@@ -20,7 +20,7 @@ import (
 	"github.com/liverelay/liverelay/web"
 )
 
-// Placer orders the relays to try for a new session. *cascade.Placer implements it.
+// Placer orders the relays to try for a new session. *placement.Placer implements it.
 type Placer interface {
 	PickViewerRelays(show string, seed uint64, previous control.RelayID) []membership.Member
 	PickOrigins(show string) []membership.Member

@@ -3,27 +3,26 @@ package ingest
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
+	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/media"
 )
 
 var (
 	// ErrReplaced means that the host must not connect again.
 	ErrReplaced = errors.New("a later host has replaced this one")
-	// ErrTemporaryTakeover means that the host may connect again.
-	ErrTemporaryTakeover = errors.New("a standby host or an earlier connection has taken over")
+	// ErrShouldReconnect is wrapped by each reason after which the host may connect again.
+	ErrShouldReconnect = errors.New("the host should connect again")
 )
 
 // Options describes one connection of a host.
 type Options struct {
 	Cascade *cascade.Manager
 	Show    string
-	// IsStandby marks a host whose frames viewers get only while the show has no other.
-	IsStandby bool
-	// OfferTime is when the host asked to connect. It orders the hosts of a show.
-	OfferTime time.Time
+	origin.Host
 	// PostTask runs a function on the goroutine that uses the Host. It must not block.
 	PostTask func(func(now time.Time))
 }
@@ -32,7 +31,7 @@ type Options struct {
 // connection which never completes does not replace the show's live host. One goroutine calls all methods.
 type Host struct {
 	options     Options
-	publication *cascade.Publication
+	publication *origin.Publication
 	// pendingFrames arrive while Publish blocks, which is at most 100 ms.
 	pendingFrames []*media.Frame
 	isClosed      bool
@@ -54,7 +53,7 @@ func (h *Host) AppendFrame(frame *media.Frame) {
 }
 
 func (h *Host) startPublication() {
-	publication := h.options.Cascade.Publish(h.options.Show, h.options.IsStandby, h.options.OfferTime)
+	publication := h.options.Cascade.Publish(h.options.Show, h.options.Host)
 	h.options.PostTask(func(time.Time) {
 		if h.isClosed {
 			publication.Close()
@@ -75,13 +74,18 @@ func (h *Host) TakeKeyframeRequest(track media.Track) bool {
 
 // Err returns why the host must be disconnected, or nil.
 func (h *Host) Err() error {
-	switch {
-	case h.publication == nil || !h.publication.IsReplaced():
+	if h.publication == nil {
 		return nil
-	case h.publication.MayReconnect():
-		return ErrTemporaryTakeover
-	default:
+	}
+	switch h.publication.State() {
+	case origin.StateReplaced:
 		return ErrReplaced
+	case origin.StateInterrupted:
+		return fmt.Errorf("a standby host or an earlier connection has taken over: %w", ErrShouldReconnect)
+	case origin.StateReleased:
+		return fmt.Errorf("the relay is isolated: %w", ErrShouldReconnect)
+	default:
+		return nil
 	}
 }
 

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/placement"
 	"github.com/liverelay/liverelay/internal/gateway"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
@@ -18,7 +18,7 @@ func startGateway(n *node) (service, error) {
 	reachability := gateway.NewReachabilityMonitor(n.members.GetMembers, n.metrics, n.logger)
 	n.startLoop(reachability.Run)
 	options := gateway.Options{
-		Keyring: n.Keyring, Tokens: n.Verifier, GetMembers: n.members.GetMembers, Placer: cascade.NewPlacer(n.members),
+		Keyring: n.Keyring, Tokens: n.Verifier, GetMembers: n.members.GetMembers, Placer: placement.NewPlacer(n.members),
 		RPCClient: n.rpcClient, MaxConnectionCount: n.config.Gateway.MaxConnections, GetWallTime: n.getWallTime, Registerer: n.metrics, Logger: n.logger,
 		IsUnreachable: reachability.IsUnreachable,
 	}

@@ -26,7 +26,8 @@ func startRelay(n *node) (service, error) {
 	}
 	manager := cascade.NewManager(cascade.Options{
 		Members: n.members, Keyring: n.Keyring, LocalAddress: n.config.Node.IP.Addr(), PeerRegions: n.config.GetPeerRegions(),
-		RPCClient: n.rpcClient, FanOut: settings.FanOut, MaxShowCount: settings.MaxShows, MaxCacheSize: settings.MaxCacheMiB << 20, Logger: n.logger,
+		RPCClient: n.rpcClient, FanOut: settings.FanOut, MaxShowCount: settings.MaxShows, MaxCacheSize: settings.MaxCacheMiB << 20,
+		IsShowEnded: n.revocations.IsShowEnded, Logger: n.logger,
 	})
 	server, err := relay.New(relay.Options{
 		ListenAddress: settings.Listen.AddrPort, ShardCount: settings.ShardCount, DisableGSO: !settings.GSO, MaxHostCount: settings.MaxHosts,
@@ -42,7 +43,8 @@ func startRelay(n *node) (service, error) {
 	manager.RegisterHandlers(n.rpcMux)
 	server.RegisterHandlers(n.rpcMux)
 	n.addCounter("liverelay_upstream_links_opened_total", "Links opened to parent relays.", manager.GetOpenedLinkCount)
-	n.addGauge("liverelay_cache_bytes", "Frame data in the caches of all shows.", func() float64 { return float64(manager.GetCacheSize()) })
+	n.addGauge("liverelay_cache_bytes", "Memory of the caches of all shows, with all copies of their frames.",
+		func() float64 { return float64(manager.GetCacheSize()) })
 	n.startIsolationDetector()
 	n.startLoop(manager.Run)
 	n.startTask("relay", server.Run)

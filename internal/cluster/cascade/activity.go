@@ -17,7 +17,7 @@ func (m *Manager) ShowActivity(now time.Time, show string) control.ShowActivity 
 		return control.ShowUnknown
 	}
 	for track := media.AudioTrack; track <= media.LastVideoTrack; track++ {
-		if frame := feed.stream.GetLatest(track); frame != nil && now.Sub(frame.ArrivalTime) < control.ShowIdleTimeout {
+		if frame := feed.source.Stream.GetLatest(track); frame != nil && now.Sub(frame.ArrivalTime) < control.ShowIdleTimeout {
 			return control.ShowActive
 		}
 	}

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"strings"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/origin"
 )
 
 // The reasons for which AdmitChild refuses.
@@ -17,31 +20,52 @@ var (
 
 // childClaims is the content of a node token. The token travels only inside DTLS, to the parent that it names.
 type childClaims struct {
-	Parent  nodeID       `json:"parent"`
-	Child   nodeID       `json:"child"`
-	Transit bool         `json:"transit,omitempty"`
-	Record  announcement `json:"record"`
+	Parent  origin.NodeID       `json:"parent"`
+	Child   origin.NodeID       `json:"child"`
+	Transit bool                `json:"transit,omitempty"`
+	Record  origin.Announcement `json:"record"`
 }
 
 // childTokenDomain separates node tokens from other signed node messages, and versions them.
 const childTokenDomain = "liverelay child 1\x00"
 
+const childTagSize = 16
+
 // makeChildToken returns the hexadecimal tag, a dot, and the claims as JSON.
 func (m *Manager) makeChildToken(now time.Time, u *upstream, parent candidate) string {
+	record := u.record
 	m.mutex.Lock()
-	record := cachedRecord{u.record, u.feed.record.expiry}
+	record.Expiry = u.feed.source.Record().Expiry
 	m.mutex.Unlock()
-	claims := string(encodeMessage(childClaims{parent.Node, m.self, parent.Transit, record.makeAnnouncement(now)}))
+	claims := string(membership.EncodeJSON(childClaims{parent.Node, m.self, parent.Transit, record.MakeAnnouncement(now)}))
 	tag := m.options.Keyring.SignNodeMessage([]byte(childTokenDomain + claims))
 	return hex.EncodeToString(tag[:]) + "." + claims
 }
 
-func (m *Manager) verifyChildToken(show, token string) (claims childClaims, ok bool) {
+// openChildToken returns the encoded claims, if a node has signed them with a key that is still accepted.
+func (m *Manager) openChildToken(token string) (encodedClaims string, ok bool) {
 	encodedTag, encodedClaims, _ := strings.Cut(token, ".")
 	tag, err := hex.DecodeString(encodedTag)
-	ok = err == nil && len(tag) == 16 && m.options.Keyring.VerifyNodeMessage([]byte(childTokenDomain+encodedClaims), [16]byte(tag)) &&
-		json.Unmarshal([]byte(encodedClaims), &claims) == nil
-	return claims, ok && claims.Parent == m.self && claims.Record.Show == show
+	return encodedClaims, err == nil && len(tag) == childTagSize &&
+		m.options.Keyring.VerifyNodeMessage([]byte(childTokenDomain+encodedClaims), [childTagSize]byte(tag))
+}
+
+func (m *Manager) verifyChildToken(show, token string) (claims childClaims, ok bool) {
+	encodedClaims, ok := m.openChildToken(token)
+	if !ok {
+		return claims, false
+	}
+	err := json.Unmarshal([]byte(encodedClaims), &claims)
+	return claims, err == nil && claims.Parent == m.self && claims.Record.Show == show
+}
+
+// IsAuthorized is false for the feed of a child relay once the key of its node token is retired.
+func (f *Feed) IsAuthorized() bool {
+	if f.kind != holderChild {
+		return true
+	}
+	_, ok := f.state.manager.openChildToken(f.childToken)
+	return ok
 }
 
 // AdmitChild verifies a child relay's node token and the loop-freedom rule, and returns the feed to send it.
@@ -50,18 +74,20 @@ func (m *Manager) AdmitChild(show, token string) (*Feed, error) {
 	if !ok {
 		return nil, ErrChildToken
 	}
-	if !claims.Transit && !mayFeed(&claims.Record.originRecord, m.self, claims.Child) {
+	if !claims.Transit && !mayFeed(&claims.Record.Record, m.self, claims.Child) {
 		return nil, ErrLoop
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := time.Now()
 	feed := m.getOrCreateFeed(now, feedKey{show, claims.Transit})
-	m.applyAnnouncement(now, feed, claims.Record)
-	if feed.childCount >= m.getChildLimit() {
+	feed.source.ApplyAnnouncement(now, claims.Record)
+	if feed.holderCounts[holderChild] >= m.getChildLimit() {
 		return nil, ErrChildLimit
 	}
-	return m.holdFeed(feed, &feed.childCount), nil
+	reference := feed.addHolder(now, holderChild)
+	reference.childToken = token
+	return reference, nil
 }
 
 // getChildLimit is twice the children of an origin in a converged tree. The rest is for re-parenting.

@@ -8,6 +8,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/cluster/placement"
 )
 
 var (
@@ -35,7 +38,7 @@ func (c *crowd) addViewer(show string) {
 	}
 	relay := entries[c.random.IntN(len(entries))]
 	c.joinCount++
-	if target, redirect := relay.PlaceViewer(show, c.random.Uint64()); redirect {
+	if target, redirect := relay.balancer.PlaceViewer(show, c.random.Uint64()); redirect {
 		c.redirectCount++
 		relay = c.fleet.findNode(target.Addresses[0].String())
 	}
@@ -56,7 +59,9 @@ func (c *crowd) addViewers(count int, duration time.Duration, pickShow func() st
 }
 
 func (f *fleet) pickOrigin(region int, show string) *node {
-	return f.findNode(f.regions[region][0].placer.PickOrigins(show)[0].NodeAddress)
+	gateway := &node{}
+	gateway.snapshot.Store(f.regions[region][0].GetSnapshot())
+	return f.findNode(placement.NewPlacer(gateway).PickOrigins(show)[0].NodeAddress)
 }
 
 func (f *fleet) startLoadGossip() {
@@ -66,14 +71,14 @@ func (f *fleet) startLoadGossip() {
 }
 
 // checkBalance compares each region's fullest relay with the mean of those that serve testShow.
-func (f *fleet) checkBalance(phase string, origin *node) {
+func (f *fleet) checkBalance(phase string, originNode *node) {
 	f.t.Helper()
 	var worstRatio, worstMean float64
 	for _, region := range f.regions {
 		var counts []int
 		total := 0
 		for _, n := range region {
-			if n != origin {
+			if n != originNode {
 				counts = append(counts, n.getViewerCount())
 				total += n.getViewerCount()
 			}
@@ -115,8 +120,8 @@ func TestCrowd(t *testing.T) {
 		c := &crowd{fleet: f, random: rand.New(rand.NewPCG(1, 2)), regionShares: regionShares, entryCount: *entryCount}
 		runSmallShows(t, c, smallShowCount, smallViewerCount)
 
-		origin := f.pickOrigin(1, testShow)
-		origin.startHost(testShow, false)
+		originNode := f.pickOrigin(1, testShow)
+		originNode.startHost(testShow, false)
 		for _, count := range []int{stormViewerCount, peakViewerCount - stormViewerCount} {
 			phase := fmt.Sprintf("%d joins in 30 s", count)
 			redirectPercentage := c.addViewers(count, 30*time.Second, func() string { return testShow })
@@ -124,10 +129,10 @@ func TestCrowd(t *testing.T) {
 			if redirectPercentage >= 10 && c.entryCount == 0 {
 				t.Errorf("%s: expected under 10%% redirected", phase)
 			}
-			f.checkBalance(phase, origin)
+			f.checkBalance(phase, originNode)
 			f.logControlTraffic(phase, 30*time.Second)
 		}
-		runFailuresAtPeak(c, origin)
+		runFailuresAtPeak(c, originNode)
 	})
 }
 
@@ -138,7 +143,7 @@ func runSmallShows(t *testing.T, c *crowd, showCount, viewerCount int) {
 		show := fmt.Sprint("small-", index)
 		f.workers.Go(func() {
 			// The viewers stay, but the hosts leave after this phase: their frames are most of the simulation's cost.
-			time.AfterFunc(21*time.Second, f.pickOrigin(index%len(f.regions), show).Publish(show, false, time.Now()).Close)
+			time.AfterFunc(21*time.Second, f.pickOrigin(index%len(f.regions), show).Publish(show, origin.Host{OfferTime: time.Now()}).Close)
 		})
 	}
 	popularity := rand.NewZipf(c.random, 1.1, 1, uint64(showCount-1))
@@ -162,23 +167,23 @@ func runSmallShows(t *testing.T, c *crowd, showCount, viewerCount int) {
 	}
 	t.Logf("small shows: %.0f%% redirected; the largest region has %d feeds of %d shows; the %d with under %d viewers are on at most %d relays",
 		redirectPercentage, totalFeeds, len(feedCounts), smallCount, len(f.regions[0])/2, mostFeeds)
-	if smallCount == 0 || mostFeeds > maxOverflowRank {
-		t.Errorf("%d small shows are on up to %d relays, expected at most %d", smallCount, mostFeeds, maxOverflowRank)
+	if smallCount == 0 || mostFeeds > placement.MaxOverflowRank {
+		t.Errorf("%d small shows are on up to %d relays, expected at most %d", smallCount, mostFeeds, placement.MaxOverflowRank)
 	}
 }
 
-func runFailuresAtPeak(c *crowd, origin *node) {
+func runFailuresAtPeak(c *crowd, originNode *node) {
 	f := c.fleet
 	convergedShape := treeShape{depth: 3, childCount: DefaultFanOut, copiesPerRegion: 2}
 	viewers := startObservers(slices.Concat(f.regions...)...)
 	time.Sleep(time.Second)
-	viewers.checkPlayback("peak", origin, 2*frameInterval)
+	viewers.checkPlayback("peak", originNode, 2*frameInterval)
 	f.checkTree("peak", convergedShape)
 
 	const detectionSpread = 4 * time.Second
 	killRelays := func(phase string, gapLimit time.Duration, pickVictims func(ranked []*node) []*node) {
 		for _, region := range f.regions {
-			for _, victim := range pickVictims(slices.DeleteFunc(rankNodes(region), func(n *node) bool { return n == origin })) {
+			for _, victim := range pickVictims(slices.DeleteFunc(rankNodes(region), func(n *node) bool { return n == originNode })) {
 				victim.kill()
 			}
 			survivors := rankNodes(region)
@@ -187,7 +192,7 @@ func runFailuresAtPeak(c *crowd, origin *node) {
 			}
 		}
 		time.Sleep(3 * detectionSpread)
-		viewers.checkPlayback(phase, origin, gapLimit)
+		viewers.checkPlayback(phase, originNode, gapLimit)
 		f.checkTree(phase, convergedShape)
 	}
 	killRelays("one root of every region dead", 500*time.Millisecond, func(ranked []*node) []*node { return ranked[:1] })
@@ -202,12 +207,12 @@ func runFailuresAtPeak(c *crowd, origin *node) {
 func TestCrowdThroughFourEntryRelaysIsBalanced(t *testing.T) {
 	runFleet(t, DefaultFanOut, []int{60}, func(_ *testing.T, f *fleet) {
 		f.startLoadGossip()
-		origin := f.pickOrigin(0, testShow)
-		origin.Publish(testShow, false, time.Now())
+		originNode := f.pickOrigin(0, testShow)
+		originNode.Publish(testShow, origin.Host{OfferTime: time.Now()})
 		c := &crowd{fleet: f, random: rand.New(rand.NewPCG(3, 4)), regionShares: []float64{1}, entryCount: 4}
 		f.t.Logf("%.1f%% redirected", c.addViewers(50_000, 10*time.Second, func() string { return testShow }))
-		f.checkBalance("four entry relays", origin)
-		if count := origin.getViewerCount(); count > 0 {
+		f.checkBalance("four entry relays", originNode)
+		if count := originNode.getViewerCount(); count > 0 {
 			f.t.Errorf("the origin has %d viewers, expected none", count)
 		}
 	})

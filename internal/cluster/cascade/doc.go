@@ -1,10 +1,4 @@
-// Package cascade carries each show from its origin to the relays that need it, and places viewers.
-//
-// # Origin records
-//
-// An origin announces each of its shows to the 3 relays of every region that rank highest for the show
-// by rendezvous hashing. A relay that needs the show watches those 3, which answer at once and push
-// every change. Announcements and watches are soft state: both are refreshed, and both expire.
+// Package cascade carries each show from its origin to the relays that need it. Package origin says where that is.
 //
 // # Trees
 //

@@ -23,9 +23,9 @@ func TestLateParentIsReplacedUntilItRecovers(t *testing.T) {
 		clockOffset    time.Duration
 	}{{false, 0}, {true, 0}, {false, time.Minute}} {
 		runFleet(t, 2, []int{1, 8}, func(t *testing.T, f *fleet) {
-			origin, lateRoot, phase := f.regions[0][0], rankNodes(f.regions[1])[0], fmt.Sprintf("%+v", test)
-			origin.hostDelay.Store(int64(-test.clockOffset))
-			publication := origin.startHost(testShow, false)
+			originNode, lateRoot, phase := f.regions[0][0], rankNodes(f.regions[1])[0], fmt.Sprintf("%+v", test)
+			originNode.hostDelay.Store(int64(-test.clockOffset))
+			publication := originNode.startHost(testShow, false)
 			f.workers.Go(func() {
 				for ; test.hasTimelyAudio && f.ctx.Err() == nil; time.Sleep(frameInterval) {
 					publication.AppendFrame(&media.Frame{Track: media.AudioTrack, Keyframe: true, CaptureTime: time.Now().UnixMicro()})
@@ -43,7 +43,7 @@ func TestLateParentIsReplacedUntilItRecovers(t *testing.T) {
 			}
 			lateRoot.videoDelay.Store(0)
 			time.Sleep(3 * time.Second)
-			viewers.checkPlayback(phase, origin, 500*time.Millisecond)
+			viewers.checkPlayback(phase, originNode, 500*time.Millisecond)
 			f.checkTree(phase, treeShape{depth: 3, childCount: 2, copiesPerRegion: 2})
 		})
 	}
@@ -51,15 +51,15 @@ func TestLateParentIsReplacedUntilItRecovers(t *testing.T) {
 
 func TestLateHostCausesNoReparenting(t *testing.T) {
 	runFleet(t, 2, []int{1, 8}, func(t *testing.T, f *fleet) {
-		origin := f.regions[0][0]
-		origin.startHost(testShow, false)
+		originNode := f.regions[0][0]
+		originNode.startHost(testShow, false)
 		viewers := startObservers(f.regions[1]...)
 		time.Sleep(time.Second)
 		parentNames := map[*node]string{}
 		for n := range viewers {
 			parentNames[n] = n.ListShows()[0].ParentName
 		}
-		f.workers.Go(func() { increaseDelay(&origin.hostDelay) })
+		f.workers.Go(func() { increaseDelay(&originNode.hostDelay) })
 		for range time.Minute / tickInterval {
 			time.Sleep(tickInterval)
 			for n, expected := range parentNames {
@@ -71,7 +71,7 @@ func TestLateHostCausesNoReparenting(t *testing.T) {
 				t.Fatalf("%d copies enter the region, expected %d", shape.copiesPerRegion, remoteRootCount)
 			}
 		}
-		viewers.checkPlayback("late host", origin, 500*time.Millisecond)
+		viewers.checkPlayback("late host", originNode, 500*time.Millisecond)
 		f.checkTree("late host", treeShape{depth: 3, childCount: 2, copiesPerRegion: 2})
 	})
 }

@@ -2,25 +2,38 @@ package cascade
 
 import "github.com/liverelay/liverelay/internal/media"
 
+// SetIsolated tells the Manager whether its relay is cut off from the region. An isolated relay admits nobody, all
+// its feeds are cut off, and Run releases its hosts. Run also calls this with Member.Isolated.
+func (m *Manager) SetIsolated(isIsolated bool) {
+	if wasIsolated := m.isIsolated.Swap(isIsolated); wasIsolated != isIsolated {
+		m.balancer.SetViewFrozen(isIsolated)
+	}
+}
+
 // HasRoomForShow reports whether the relay has a feed of show, or fewer than Options.MaxShowCount feeds.
 // An isolated relay has no room.
 func (m *Manager) HasRoomForShow(show string) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return !m.IsIsolated() && (len(m.feeds) < m.options.MaxShowCount || m.feeds[feedKey{show: show}] != nil)
+	return !m.isIsolated.Load() && (len(m.feeds) < m.options.MaxShowCount || m.feeds[feedKey{show: show}] != nil)
 }
 
-// GetCacheSize returns the bytes of frame data that all feeds and standby hosts held at the latest tick.
+// IsShowCutOff reports whether the relay has a feed of show that it cannot fill.
+func (m *Manager) IsShowCutOff(show string) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	feed := m.feeds[feedKey{show: show}]
+	return feed != nil && feed.isCutOff.Load()
+}
+
+// GetCacheSize returns the bytes that the caches of all feeds and waiting hosts used at the latest tick.
 func (m *Manager) GetCacheSize() int64 { return m.cacheSize.Load() }
 
 func (m *Manager) trimCaches() {
 	m.mutex.Lock()
 	streams := make([]*media.Stream, 0, len(m.feeds))
 	for _, feed := range m.feeds {
-		streams = append(streams, feed.stream)
-		if feed.standby != nil {
-			streams = append(streams, feed.standby.standbyCache)
-		}
+		streams = feed.source.AppendCaches(streams)
 	}
 	m.mutex.Unlock()
 	m.cacheSize.Store(int64(media.TrimStreams(streams, m.options.MaxCacheSize)))

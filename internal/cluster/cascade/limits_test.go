@@ -6,18 +6,21 @@ import (
 	"time"
 	"weak"
 
+	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/media"
 )
 
 func TestCacheLimitCoversStandbyHosts(t *testing.T) {
 	runFleet(t, 3, []int{1}, func(t *testing.T, f *fleet) {
-		const frameSize, maxFrameCount = 1000, 10
-		origin := f.regions[0][0]
-		origin.mutex.Lock()
-		origin.options.MaxCacheSize = maxFrameCount * frameSize
-		origin.mutex.Unlock()
-		origin.Publish(testShow, false, time.Now())
-		standby := origin.Publish(testShow, true, time.Now())
+		const frameSize, maxFrameCount = 100_000, 10
+		// The overheads of both caches, heartbeats included, are less than one more frame.
+		const maxCacheSize = (maxFrameCount+1)*frameSize - 1
+		originNode := f.regions[0][0]
+		originNode.mutex.Lock()
+		originNode.options.MaxCacheSize = maxCacheSize
+		originNode.mutex.Unlock()
+		originNode.Publish(testShow, origin.Host{OfferTime: time.Now()})
+		standby := originNode.Publish(testShow, origin.Host{IsStandby: true, OfferTime: time.Now()})
 		var buffers []weak.Pointer[byte]
 		for index := range 10 * maxFrameCount {
 			data := make([]byte, frameSize)
@@ -32,7 +35,8 @@ func TestCacheLimitCoversStandbyHosts(t *testing.T) {
 				retainedSize += frameSize
 			}
 		}
-		if cacheSize := origin.GetCacheSize(); retainedSize != maxFrameCount*frameSize || cacheSize != retainedSize {
+		cacheSize := originNode.GetCacheSize()
+		if retainedSize != maxFrameCount*frameSize || cacheSize < retainedSize || cacheSize > maxCacheSize {
 			t.Errorf("%d bytes are retained and %d are counted, expected %d", retainedSize, cacheSize, maxFrameCount*frameSize)
 		}
 	})

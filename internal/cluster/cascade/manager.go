@@ -12,12 +12,17 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/cluster/placement"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
-// tickInterval is the period of feed maintenance, and the retransmission timeout of a first watch.
-const tickInterval = 100 * time.Millisecond
+// tickInterval is the period of feed maintenance, and the retransmission timeout of a watch.
+const tickInterval = placement.TickInterval
+
+// Membership is the part of *membership.List that this package uses.
+type Membership = membership.Region
 
 // Options configures a Manager.
 type Options struct {
@@ -35,7 +40,9 @@ type Options struct {
 	FanOut int
 	// MaxShowCount is the limit of HasRoomForShow, and MaxCacheSize that of GetCacheSize. 0 is unlimited.
 	MaxShowCount, MaxCacheSize int
-	Logger                     *slog.Logger
+	// IsShowEnded is that of origin.Relay. By default no show has ended.
+	IsShowEnded func(show string, identity auth.Identity) bool
+	Logger      *slog.Logger
 }
 
 // network is a Manager's I/O other than gossip. The simulation replaces it.
@@ -52,10 +59,12 @@ type Manager struct {
 	options   Options
 	members   Membership
 	network   network
-	self      nodeID
-	directory *directory
+	self      origin.NodeID
+	directory *origin.Directory
 	regions   *peerRegions
-	placer    *Placer
+	balancer  *placement.Balancer
+	// originRelay is shared by the sources of all feeds.
+	originRelay origin.Relay
 
 	// lifetime ends when Run returns. Workers may start before Run.
 	lifetime    context.Context
@@ -66,28 +75,36 @@ type Manager struct {
 	cacheSize       atomic.Int64
 	isIsolated      atomic.Bool
 
-	mutex       sync.Mutex
-	feeds       map[feedKey]*feedState
-	viewerCount int
-	// smoothedViewerCount lags viewerCount by about a second, as the gossiped counts of other relays do.
-	smoothedViewerCount float64
-	topologyVersion     uint64
-	nextSweepTime       time.Time
+	mutex           sync.Mutex
+	feeds           map[feedKey]*feedState
+	topologyVersion uint64
+	nextSweepTime   time.Time
 }
 
 func newManager(options Options, network network) *Manager {
 	options.FanOut = cmp.Or(options.FanOut, DefaultFanOut)
-	options.MaxShowCount, options.MaxCacheSize = cmp.Or(options.MaxShowCount, math.MaxInt), cmp.Or(options.MaxCacheSize, math.MaxInt)
+	options.MaxShowCount = cmp.Or(options.MaxShowCount, math.MaxInt)
+	options.MaxCacheSize = cmp.Or(options.MaxCacheSize, math.MaxInt)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if options.IsShowEnded == nil {
+		options.IsShowEnded = func(string, auth.Identity) bool { return false }
+	}
 	self := options.Members.GetSelf()
 	m := &Manager{
-		options: options, members: options.Members, network: network, self: nodeID{self.Region, self.ID},
-		directory: newDirectory(options.Members), placer: newPlacer(options.Members), feeds: map[feedKey]*feedState{},
+		options: options, members: options.Members, network: network,
+		self: origin.NodeID{Region: self.Region, Relay: self.ID}, feeds: map[feedKey]*feedState{},
 	}
 	m.lifetime, m.endLifetime = context.WithCancel(context.Background())
+	m.originRelay = origin.Relay{
+		ID: m.self, Members: m.members, Lock: &m.mutex, IsShowEnded: options.IsShowEnded, Logger: options.Logger,
+	}
 	m.regions = newPeerRegions(m)
-	handleMessages(m.members, membership.KindOriginAnswer, m.handleAnswer)
-	handleMessages(m.members, membership.KindLargeShow, m.handleLargeShow)
+	// Messages arrive as soon as their handler is set, and the mutex holds them until m is complete.
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.directory = origin.NewDirectory(m.members, m.reportNewerRecord)
+	m.balancer = placement.NewBalancer(m.members, m)
+	membership.HandleJSON(m.members, membership.KindOriginAnswer, m.handleAnswer)
 	return m
 }
 
@@ -102,6 +119,7 @@ func (m *Manager) Run(ctx context.Context) {
 		case <-ticks:
 			m.SetIsolated(m.members.GetSelf().Isolated)
 			m.maintainFeeds()
+			m.balancer.SmoothViewerCount()
 			m.trimCaches()
 		}
 	}
@@ -126,88 +144,67 @@ func (m *Manager) startWorker(work func(context.Context)) context.CancelFunc {
 func (m *Manager) maintainFeeds() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	now, topologyVersion := time.Now(), m.members.GetSnapshot().TopologyVersion
+	now := time.Now()
+	topologyVersion := m.members.GetSnapshot().TopologyVersion
 	for _, feed := range m.feeds {
-		m.maintainFeed(now, feed, topologyVersion != m.topologyVersion)
+		feed.maintain(now, topologyVersion != m.topologyVersion)
 	}
 	m.topologyVersion = topologyVersion
-	m.smoothedViewerCount += smoothingGain * (float64(m.viewerCount) - m.smoothedViewerCount)
 	if !now.Before(m.nextSweepTime) {
-		m.nextSweepTime = now.Add(refreshInterval)
-		m.directory.removeExpired(now)
+		m.nextSweepTime = now.Add(origin.RefreshInterval)
+		m.directory.RemoveExpired(now)
 	}
 }
 
-func (m *Manager) handleAnswer(now time.Time, received announcement) {
+func (m *Manager) handleAnswer(now time.Time, answer origin.Announcement) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, transit := range [...]bool{false, true} {
-		if feed := m.feeds[feedKey{received.Show, transit}]; feed != nil {
-			m.applyAnnouncement(now, feed, received)
-			if !feed.isAnswered {
-				feed.isAnswered, feed.nextRefreshTime = true, now.Add(refreshInterval)
-				close(feed.answered)
-			}
+		if feed := m.feeds[feedKey{answer.Show, transit}]; feed != nil {
+			feed.handleAnswer(now, answer)
 		}
 	}
 }
 
-func (m *Manager) listOwnRecords() (records []announcement) {
+// reportNewerRecord tells another region of a record that supersedes the one from its origin.
+func (m *Manager) reportNewerRecord(region string, record origin.Announcement) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.startWorker(func(ctx context.Context) {
+		m.regions.deliverRecords(ctx, announceRequest{Region: region, Records: []origin.Announcement{record}})
+	})
+}
+
+func (m *Manager) listOwnRecords() (records []origin.Announcement) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := time.Now()
 	for _, feed := range m.feeds {
-		if m.isOriginOf(feed) {
-			records = append(records, feed.record.makeAnnouncement(now))
+		if feed.isOrigin() {
+			records = append(records, feed.source.Record().MakeAnnouncement(now))
 		}
 	}
 	return records
 }
 
-// Acquire returns the feed of show for one viewer, and pulls the show if necessary. The show need not
-// have a host yet.
-func (m *Manager) Acquire(show string) *Feed {
+// Balancer returns the placement of this relay's viewers.
+func (m *Manager) Balancer() *placement.Balancer { return m.balancer }
+
+// FindOrigin implements placement.Feeds.
+func (m *Manager) FindOrigin(show string) control.RelayID {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	feed := m.getOrCreateFeed(time.Now(), feedKey{show: show})
-	feed.demand.joinCount++
-	m.viewerCount++
-	return m.holdFeed(feed, &feed.viewerCount)
-}
-
-// PlaceViewer decides whether a joining viewer should go to another relay. It creates no state, so it
-// may run before authentication. If no other relay has room, it does not redirect.
-func (m *Manager) PlaceViewer(show string, seed uint64) (target control.Relay, redirect bool) {
-	request := m.makePlacement(show, seed)
-	if member := request.pickRedirect(); member != nil {
-		return describeRelay(member), true
+	if feed := m.feeds[feedKey{show: show}]; feed != nil {
+		if record := feed.source.Record(); record.IsLive(time.Now()) && record.Origin.Region == m.self.Region {
+			return record.Origin.Relay
+		}
 	}
-	return control.Relay{}, false
+	return 0
 }
 
-// PickAlternates returns up to count other relays with room, in an order that depends on seed.
-func (m *Manager) PickAlternates(show string, seed uint64, count int) []control.Relay {
-	request := m.makePlacement(show, seed)
-	relays := make([]control.Relay, 0, count)
-	for _, member := range request.pickRelays(count) {
-		relays = append(relays, describeRelay(member))
-	}
-	return relays
-}
-
-func (m *Manager) makePlacement(show string, seed uint64) placement {
-	now := time.Now()
-	request := m.placer.makePlacement(now, show, seed)
-	request.self = m.self.Relay
+// PullAhead implements placement.Feeds.
+func (m *Manager) PullAhead(show string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if feed := m.feeds[feedKey{show: show}]; feed != nil && feed.record.isLive(now) && feed.record.Origin.Region == m.self.Region {
-		request.origin = feed.record.Origin.Relay
-	}
-	request.viewerCount, request.earlierViewerCount = m.viewerCount, int(m.smoothedViewerCount)
-	return request
-}
-
-func describeRelay(member *membership.Member) control.Relay {
-	return control.Relay{ID: member.ID, Addresses: member.MediaAddresses}
+	m.getOrCreateFeed(time.Now(), feedKey{show: show})
 }

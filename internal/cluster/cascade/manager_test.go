@@ -9,20 +9,21 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
 	"github.com/liverelay/liverelay/internal/media"
 )
 
 func TestColdShowStartsQuicklyOnTheDeepestRelay(t *testing.T) {
 	runFleet(t, 3, []int{30, 30}, func(t *testing.T, f *fleet) {
-		origin := f.regions[0][0]
-		publication := origin.startHost(testShow, false)
+		originNode := f.regions[0][0]
+		publication := originNode.startHost(testShow, false)
 		time.Sleep(time.Second)
 		local, remote := startObservers(rankNodes(f.regions[0][1:])[28]), startObservers(rankNodes(f.regions[1])[29])
 		time.Sleep(10 * time.Millisecond)
-		local.checkPlayback("origin's region", origin, 10*time.Millisecond)
+		local.checkPlayback("origin's region", originNode, 10*time.Millisecond)
 		time.Sleep(time.Second)
-		remote.checkPlayback("other region", origin, 4*simulatedBackboneDelay+10*time.Millisecond)
+		remote.checkPlayback("other region", originNode, 4*simulatedBackboneDelay+10*time.Millisecond)
 		f.checkTree("one viewer per region", treeShape{depth: 4, childCount: 1, copiesPerRegion: 1})
 
 		for _, viewer := range remote {
@@ -40,19 +41,19 @@ func TestWaitingViewersGetLateAndReconnectedHosts(t *testing.T) {
 		viewers := startObservers(slices.Concat(f.regions...)...)
 		const hostDelay, startLimit = 40 * time.Second, 450 * time.Millisecond
 		time.Sleep(hostDelay)
-		var previous *Publication
-		for index, origin := range []*node{f.regions[0][0], f.regions[0][0], f.regions[0][5], f.regions[1][7]} {
-			publication := origin.startHost(testShow, false)
+		var previous *origin.Publication
+		for index, originNode := range []*node{f.regions[0][0], f.regions[0][0], f.regions[0][5], f.regions[1][7]} {
+			publication := originNode.startHost(testShow, false)
 			time.Sleep(time.Second)
 			if previous == nil {
-				viewers.checkPlayback("late host", origin, hostDelay+startLimit)
+				viewers.checkPlayback("late host", originNode, hostDelay+startLimit)
 			} else {
-				if !previous.IsReplaced() || publication.IsReplaced() {
+				if !previous.State().IsFinal() || publication.State().IsFinal() {
 					t.Fatalf("host %d did not replace its predecessor", index)
 				}
 				previous.Close()
-				time.Sleep(2 * recordLifetime)
-				viewers.checkPlayback("reconnect at "+origin.member.Name, origin, startLimit)
+				time.Sleep(2 * origin.RecordLifetime)
+				viewers.checkPlayback("reconnect at "+originNode.member.Name, originNode, startLimit)
 			}
 			previous = publication
 		}
@@ -63,21 +64,21 @@ func TestDeadRelayOfEveryRankCostsItsSubtreeLittle(t *testing.T) {
 	for _, region := range []int{0, 1} {
 		for rank := range 9 {
 			runFleet(t, 3, []int{20, 20}, func(_ *testing.T, f *fleet) {
-				origin := rankNodes(f.regions[0])[19]
-				origin.startHost(testShow, false)
+				originNode := rankNodes(f.regions[0])[19]
+				originNode.startHost(testShow, false)
 				viewers := startObservers(f.regions[region]...)
 				time.Sleep(time.Second)
-				viewers.checkPlayback("start", origin, time.Second)
+				viewers.checkPlayback("start", originNode, time.Second)
 				rankNodes(f.regions[region])[rank].kill()
 				time.Sleep(3 * time.Second)
 				phase := fmt.Sprintf("region %d, rank %d dead", region, rank)
-				viewers.checkPlayback(phase, origin, 200*time.Millisecond)
+				viewers.checkPlayback(phase, originNode, 200*time.Millisecond)
 
 				for _, n := range f.regions[region] {
 					n.setMembers(rankNodes(f.regions[region]))
 				}
 				time.Sleep(3 * time.Second)
-				viewers.checkPlayback(phase+" and removed", origin, 2*frameInterval)
+				viewers.checkPlayback(phase+" and removed", originNode, 2*frameInterval)
 				f.checkTree(phase, treeShape{depth: 3, childCount: 3, copiesPerRegion: 2})
 			})
 		}
@@ -86,38 +87,38 @@ func TestDeadRelayOfEveryRankCostsItsSubtreeLittle(t *testing.T) {
 
 func TestBothRootsDead(t *testing.T) {
 	runFleet(t, 3, []int{1, 12}, func(_ *testing.T, f *fleet) {
-		origin := f.regions[0][0]
-		origin.startHost(testShow, false)
+		originNode := f.regions[0][0]
+		originNode.startHost(testShow, false)
 		viewers := startObservers(f.regions[1]...)
 		time.Sleep(time.Second)
 		for _, root := range rankNodes(f.regions[1])[:2] {
 			root.kill()
 		}
 		time.Sleep(5 * time.Second)
-		viewers.checkPlayback("both roots dead", origin, 1500*time.Millisecond)
+		viewers.checkPlayback("both roots dead", originNode, 1500*time.Millisecond)
 		f.checkTree("both roots dead", treeShape{depth: 3, childCount: 9, copiesPerRegion: 2})
 	})
 }
 
 func TestCutBackboneLinkIsBypassedThroughThirdRegion(t *testing.T) {
 	runFleet(t, 3, []int{5, 12, 5}, func(t *testing.T, f *fleet) {
-		origin := f.regions[0][0]
-		origin.startHost(testShow, false)
+		originNode := f.regions[0][0]
+		originNode.startHost(testShow, false)
 		viewers := startObservers(f.regions[1]...)
 		time.Sleep(time.Second)
 		f.isBlocked.Store(new(func(a, b *node) bool { return a.member.Region == "region-0" && b.member.Region == "region-1" }))
-		time.Sleep(2 * recordLifetime)
-		viewers.checkPlayback("link cut", origin, 1500*time.Millisecond)
+		time.Sleep(2 * origin.RecordLifetime)
+		viewers.checkPlayback("link cut", originNode, 1500*time.Millisecond)
 		f.checkTree("link cut", treeShape{depth: 5, childCount: 4, copiesPerRegion: 2})
 
-		origin = f.regions[0][1]
-		origin.startHost(testShow, false)
+		originNode = f.regions[0][1]
+		originNode.startHost(testShow, false)
 		time.Sleep(10 * time.Second)
-		viewers.checkPlayback("new host behind the cut", origin, 4*time.Second)
+		viewers.checkPlayback("new host behind the cut", originNode, 4*time.Second)
 
 		f.isBlocked.Store(nil)
 		time.Sleep(2 * lingerDuration)
-		viewers.checkPlayback("link repaired", origin, 2*frameInterval)
+		viewers.checkPlayback("link repaired", originNode, 2*frameInterval)
 		f.checkTree("link repaired", treeShape{depth: 3, childCount: 3, copiesPerRegion: 2})
 		if shows := rankNodes(f.regions[2])[0].ListShows(); len(shows) > 0 {
 			t.Errorf("the third region still has %+v", shows)
@@ -128,11 +129,11 @@ func TestCutBackboneLinkIsBypassedThroughThirdRegion(t *testing.T) {
 func TestIsCutOffOnlyWhileTheOriginLives(t *testing.T) {
 	runFleet(t, 20, []int{8}, func(t *testing.T, f *fleet) {
 		ranked := rankNodes(f.regions[0])
-		origin, isolated := ranked[7], ranked[0]
-		origin.startHost(testShow, false)
+		originNode, isolated := ranked[7], ranked[0]
+		originNode.startHost(testShow, false)
 		viewers := startObservers(ranked[:7]...)
 		time.Sleep(time.Second)
-		f.isBlocked.Store(new(func(a, b *node) bool { return a == origin && b == isolated }))
+		f.isBlocked.Store(new(func(a, b *node) bool { return a == originNode && b == isolated }))
 		time.Sleep(8 * time.Second)
 		for n, viewer := range viewers {
 			if viewer.IsCutOff() != (n == isolated) {
@@ -141,7 +142,7 @@ func TestIsCutOffOnlyWhileTheOriginLives(t *testing.T) {
 		}
 		f.isBlocked.Store(nil)
 		time.Sleep(2 * time.Second)
-		origin.kill()
+		originNode.kill()
 		for range 300 {
 			for n, viewer := range viewers {
 				if viewer.IsCutOff() {
@@ -173,11 +174,11 @@ func TestStandbyTakesOverAndYields(t *testing.T) {
 		publication.Close()
 		time.Sleep(5 * time.Second)
 		viewers.checkPlayback("host left", secondary, 500*time.Millisecond)
-		silent := secondary.Publish(testShow, false, time.Now())
+		silent := secondary.Publish(testShow, origin.Host{OfferTime: time.Now()})
 		time.Sleep(10 * time.Second)
 		viewers.checkPlayback("host without media", secondary, 4*time.Second)
-		if standby.IsReplaced() || !silent.IsReplaced() {
-			t.Errorf("IsReplaced = %v for the standby and %v for the silent host", standby.IsReplaced(), silent.IsReplaced())
+		if standby.State().IsFinal() || !silent.State().IsFinal() {
+			t.Errorf("IsReplaced = %v for the standby and %v for the silent host", standby.State().IsFinal(), silent.State().IsFinal())
 		}
 	})
 }
@@ -186,12 +187,12 @@ func TestOnlyLaterOfferReplacesHostPermanently(t *testing.T) {
 	runFleet(t, 3, []int{3, 3}, func(t *testing.T, f *fleet) {
 		for offset, expected := range map[time.Duration]bool{-time.Second: true, time.Second: false} {
 			offerTime := time.Now()
-			first := f.regions[0][0].Publish(testShow, false, offerTime)
+			first := f.regions[0][0].Publish(testShow, origin.Host{OfferTime: offerTime})
 			time.Sleep(2 * time.Second)
-			f.regions[1][0].Publish(testShow, false, offerTime.Add(offset))
+			f.regions[1][0].Publish(testShow, origin.Host{OfferTime: offerTime.Add(offset)})
 			time.Sleep(10 * time.Second)
-			if !first.IsReplaced() || first.MayReconnect() != expected {
-				t.Errorf("offer time offset %v: IsReplaced = %v, MayReconnect = %v; expected true, %v", offset, first.IsReplaced(), first.MayReconnect(), expected)
+			if !first.State().IsFinal() || (first.State() == origin.StateInterrupted) != expected {
+				t.Errorf("offer time offset %v: IsReplaced = %v, MayReconnect = %v; expected true, %v", offset, first.State().IsFinal(), (first.State() == origin.StateInterrupted), expected)
 			}
 		}
 	})
@@ -201,8 +202,8 @@ func TestNewHostExceedsGenerationOfOriginWithFastClock(t *testing.T) {
 	runFleet(t, 3, []int{6}, func(t *testing.T, f *fleet) {
 		first, second := f.regions[0][0], f.regions[0][1]
 		future := media.Position(time.Now().Add(10 * time.Minute).UnixMilli())
-		first.directory.sendToReplicas(testShow, membership.KindOriginAnnouncement, announcement{
-			originRecord: originRecord{Show: testShow, Generation: media.Generation(future), PositionLimit: future + 5000, Origin: first.self, Ended: true},
+		first.directory.Announce(origin.Announcement{
+			Record: origin.Record{Show: testShow, Generation: media.Generation(future), PositionLimit: future + 5000, Origin: first.self, Ended: true},
 		})
 		time.Sleep(time.Minute)
 		second.startHost(testShow, false)
@@ -214,7 +215,7 @@ func TestNewHostExceedsGenerationOfOriginWithFastClock(t *testing.T) {
 
 func TestSilentHostCausesNoReparentingAndIdleFeedsStop(t *testing.T) {
 	runFleet(t, 2, []int{12}, func(t *testing.T, f *fleet) {
-		publication := f.regions[0][0].Publish(testShow, false, time.Now())
+		publication := f.regions[0][0].Publish(testShow, origin.Host{OfferTime: time.Now()})
 		viewers := startObservers(f.regions[0][1:]...)
 		time.Sleep(time.Minute)
 		for n, viewer := range viewers {
@@ -269,7 +270,7 @@ func TestAdmitChildRefusals(t *testing.T) {
 
 // scrambleFleet gives every relay a different random view each round, blocks random pairs and moves
 // the origin. The fleet checks for a loop at every admission. It returns the last origin.
-func scrambleFleet(f *fleet, seed uint64, roundCount int) (origin *node) {
+func scrambleFleet(f *fleet, seed uint64, roundCount int) (originNode *node) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	nodes := rankNodes(slices.Concat(f.regions...))
 	for range roundCount {
@@ -278,8 +279,8 @@ func scrambleFleet(f *fleet, seed uint64, roundCount int) (origin *node) {
 				n.setMembers(slices.DeleteFunc(slices.Clone(region), func(other *node) bool { return other != n && random.IntN(2) == 0 }))
 			}
 		}
-		hash := showHash(random.Uint64())
-		f.isBlocked.Store(new(func(a, b *node) bool { return a != b && hash.getScore(a.member.ID^b.member.ID)%4 == 0 }))
+		hash := rendezvous.ShowHash(random.Uint64())
+		f.isBlocked.Store(new(func(a, b *node) bool { return a != b && hash.Score(a.member.ID^b.member.ID)%4 == 0 }))
 		nodes[random.IntN(len(nodes))].startHost(testShow, false)
 		time.Sleep(time.Duration(random.IntN(2000)) * time.Millisecond)
 	}
@@ -290,16 +291,16 @@ func scrambleFleet(f *fleet, seed uint64, roundCount int) (origin *node) {
 			n.setMembers(live)
 		}
 	}
-	time.Sleep(2 * remoteRefreshInterval)
+	time.Sleep(2 * origin.RemoteRefreshInterval)
 	for _, n := range nodes {
 		if slices.ContainsFunc(n.ListShows(), func(status ShowStatus) bool { return status.Show == testShow && status.IsOrigin }) {
-			origin = n
+			originNode = n
 		}
 	}
-	if origin == nil {
+	if originNode == nil {
 		f.t.Fatalf("seed %d: every host was replaced", seed)
 	}
-	return origin
+	return originNode
 }
 
 func TestDisagreementFormsNoLoopAndConverges(t *testing.T) {

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 )
 
@@ -27,9 +29,9 @@ const (
 
 // announceRequest carries all records of one origin to Region. A relay of another region forwards it once.
 type announceRequest struct {
-	Region    string         `json:"region"`
-	Forwarded bool           `json:"forwarded,omitempty"`
-	Records   []announcement `json:"records"`
+	Region    string                `json:"region"`
+	Forwarded bool                  `json:"forwarded,omitempty"`
+	Records   []origin.Announcement `json:"records"`
 }
 
 type transitRequest struct {
@@ -75,7 +77,7 @@ func (r *peerRegions) runAnnouncer(ctx context.Context, region string) {
 		case <-ctx.Done():
 			return
 		case <-r.changed[region]:
-		case <-time.After(remoteRefreshInterval):
+		case <-time.After(origin.RemoteRefreshInterval):
 		}
 		if records := r.manager.listOwnRecords(); len(records) > 0 {
 			r.manager.workers.Go(func() { r.deliverRecords(ctx, announceRequest{Region: region, Records: records}) })
@@ -112,22 +114,22 @@ func (r *peerRegions) handleAnnounce(ctx context.Context, request announceReques
 		return struct{}{}, r.callAnnounce(ctx, request.Region, request)
 	}
 	for _, record := range request.Records {
-		r.manager.directory.sendToReplicas(record.Show, membership.KindOriginAnnouncement, record)
+		r.manager.directory.Announce(record)
 	}
 	return struct{}{}, nil
 }
 
 func (r *peerRegions) handleTransit(_ context.Context, request transitRequest) (candidate, error) {
-	ranked := hashShow(request.Show).rankMembers(r.manager.members.GetSnapshot().Members, 1, isServingRelay)
+	ranked := rendezvous.HashShow(request.Show).RankMembers(r.manager.members.GetSnapshot().Members, 1, (*membership.Member).IsServingRelay)
 	if len(ranked) == 0 {
 		return candidate{}, errors.New("region has no serving relay")
 	}
 	relay := ranked[0]
-	return candidate{Node: nodeID{relay.Region, relay.ID}, Name: relay.Name, Address: getBackboneAddress(relay), Transit: true}, nil
+	return candidate{Node: identifyRelay(relay), Name: relay.Name, Address: relay.PickBackboneAddress(), Transit: true}, nil
 }
 
 // findTransitParents stores in result a relay of each of the third regions that answer first.
-func (r *peerRegions) findTransitParents(record *originRecord, result *atomic.Pointer[[]candidate]) {
+func (r *peerRegions) findTransitParents(record *origin.Record, result *atomic.Pointer[[]candidate]) {
 	answers := make(chan candidate, len(r.addresses))
 	for region, addresses := range r.addresses {
 		if region != record.Origin.Region {

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
 	"github.com/liverelay/liverelay/internal/media"
 )
 
@@ -16,8 +18,12 @@ const (
 )
 
 // startHost publishes 30 frames a second with a 2 s GOP. Each frame's data is the origin's name.
-func (n *node) startHost(show string, standby bool) *Publication {
-	publication := n.Publish(show, standby, time.Now())
+func (n *node) startHost(show string, standby bool) *origin.Publication {
+	return n.startHostAs(show, origin.Host{IsStandby: standby, OfferTime: time.Now()})
+}
+
+func (n *node) startHostAs(show string, host origin.Host) *origin.Publication {
+	publication := n.Publish(show, host)
 	n.fleet.workers.Go(func() {
 		for index := 0; n.ctx.Err() == nil; index++ {
 			publication.AppendFrame(&media.Frame{
@@ -78,8 +84,8 @@ func startObservers(nodes ...*node) observers {
 
 // checkPlayback requires that every live relay plays the host at origin, has missed no frame, and has
 // had no gap above gapLimit since the previous check.
-func (o observers) checkPlayback(phase string, origin *node, gapLimit time.Duration) {
-	t := origin.fleet.t
+func (o observers) checkPlayback(phase string, originNode *node, gapLimit time.Duration) {
+	t := originNode.fleet.t
 	t.Helper()
 	var longestGap time.Duration
 	for n, observer := range o {
@@ -90,9 +96,9 @@ func (o observers) checkPlayback(phase string, origin *node, gapLimit time.Durat
 		observer.mutex.Lock()
 		latest, missingCount, age := observer.latest, observer.missingCount, time.Since(observer.lastTime)
 		observer.mutex.Unlock()
-		if latest == nil || string(latest.Data) != origin.member.Name || missingCount > 0 || age > 2*frameInterval {
+		if latest == nil || string(latest.Data) != originNode.member.Name || missingCount > 0 || age > 2*frameInterval {
 			t.Fatalf("%s: %s misses %d frames, and its latest is %v old or not from %s: %+v",
-				phase, n.member.Name, missingCount, age, origin.member.Name, n.ListShows())
+				phase, n.member.Name, missingCount, age, originNode.member.Name, n.ListShows())
 		}
 	}
 	t.Logf("%s: longest gap %v", phase, longestGap.Round(time.Millisecond))
@@ -103,9 +109,9 @@ func (o observers) checkPlayback(phase string, origin *node, gapLimit time.Durat
 
 // rankNodes returns the live nodes by descending score for testShow.
 func rankNodes(nodes []*node) []*node {
-	hash := hashShow(testShow)
+	hash := rendezvous.HashShow(testShow)
 	ranked := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.ctx.Err() != nil })
-	slices.SortFunc(ranked, func(a, b *node) int { return cmp.Compare(hash.getScore(b.member.ID), hash.getScore(a.member.ID)) })
+	slices.SortFunc(ranked, func(a, b *node) int { return cmp.Compare(hash.Score(b.member.ID), hash.Score(a.member.ID)) })
 	return ranked
 }
 

@@ -46,6 +46,8 @@ type fleet struct {
 	nodesByAddress sync.Map
 	// isBlocked, if set, cuts the traffic between two nodes.
 	isBlocked atomic.Pointer[func(a, b *node) bool]
+	// endTime, if not 0, ends every show for the tokens issued up to then.
+	endTime atomic.Int64
 
 	mutex sync.Mutex
 	// sessions holds each upstream's admitted sessions.
@@ -61,6 +63,7 @@ type node struct {
 	snapshot atomic.Pointer[membership.Snapshot]
 	handlers [8]func([]byte)
 
+	isMarkedIsolated                atomic.Bool
 	sentMessageCount, sentByteCount atomic.Int64
 	// hostDelay is the time.Duration from capture to this node, and videoDelay that from this node to its children.
 	hostDelay, videoDelay atomic.Int64
@@ -74,9 +77,17 @@ type node struct {
 func runFleet(t *testing.T, fanOut int, regionSizes []int, test func(t *testing.T, f *fleet)) {
 	t.Helper()
 	keyring := authtest.New(t).Keyring
+	runFleetWithKeyring(t, func() *auth.Keyring { return keyring }, fanOut, regionSizes, test)
+}
+
+// runFleetWithKeyring calls loadKeyring in virtual time.
+func runFleetWithKeyring(
+	t *testing.T, loadKeyring func() *auth.Keyring, fanOut int, regionSizes []int, test func(t *testing.T, f *fleet),
+) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		f := &fleet{t: t, ctx: ctx, keyring: keyring, fanOut: fanOut, sessions: map[*upstream][]*simulatedSession{}}
+		f := &fleet{t: t, ctx: ctx, keyring: loadKeyring(), fanOut: fanOut, sessions: map[*upstream][]*simulatedSession{}}
 		f.regions = make([][]*node, len(regionSizes))
 		for regionIndex, size := range regionSizes {
 			members := makeMembers(regionIndex, size)
@@ -121,7 +132,12 @@ func (f *fleet) startNode(member membership.Member, snapshot *membership.Snapsho
 		}
 	}
 	delete(peers, member.Region)
-	n.Manager = newManager(Options{Members: n, Keyring: f.keyring, PeerRegions: peers, FanOut: f.fanOut, Logger: slog.New(slog.DiscardHandler)}, n)
+	n.Manager = newManager(Options{
+		Members: n, Keyring: f.keyring, PeerRegions: peers, FanOut: f.fanOut, Logger: slog.New(slog.DiscardHandler),
+		IsShowEnded: func(_ string, identity auth.Identity) bool {
+			return f.endTime.Load() != 0 && identity.IssuedAt <= f.endTime.Load()
+		},
+	}, n)
 	f.nodesByAddress.Store(member.NodeAddress, n)
 	f.workers.Go(func() { n.Run(n.ctx) })
 	return n
@@ -152,11 +168,7 @@ func (n *node) setMembers(nodes []*node) {
 	n.snapshot.Store(n.loads.ApplyCounts(membership.NewSnapshot(members, n.GetSnapshot().TopologyVersion+1)))
 }
 
-func (n *node) getViewerCount() int {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return n.viewerCount
-}
+func (n *node) getViewerCount() int { return n.balancer.ViewerCount() }
 
 // gossipLoads runs the rounds of membership.List.
 func (n *node) gossipLoads() {
@@ -197,7 +209,12 @@ func (n *node) sendDatagram(to control.RelayID, payload []byte, deliver func(rec
 	}
 }
 
-func (n *node) GetSelf() membership.Member                    { return n.member }
+func (n *node) GetSelf() membership.Member {
+	self := n.member
+	self.Isolated = n.isMarkedIsolated.Load()
+	return self
+}
+
 func (n *node) GetSnapshot() *membership.Snapshot             { return n.snapshot.Load() }
 func (n *node) HandleMessages(kind byte, handle func([]byte)) { n.handlers[kind] = handle }
 
@@ -244,7 +261,7 @@ func (n *node) driveUpstream(ctx context.Context, u *upstream) error {
 		case <-timer.C:
 		}
 		now := time.Now()
-		for _, link := range u.links {
+		for link := range u.allLinks {
 			if s, ok := link.session.(*simulatedSession); ok && now.Sub(s.openTime) >= 2*s.delay && n.canReach(s.parent) {
 				s.upstream, s.wake = u, wake
 				u.HandleDatagram(now, udpio.Path{Remote: link.parent.Address}, nil)

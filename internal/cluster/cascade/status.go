@@ -16,7 +16,7 @@ type ShowStatus struct {
 	Generation   media.Generation `json:"generation"`
 	OriginName   string           `json:"origin,omitempty"`
 	OriginRegion string           `json:"origin_region,omitempty"`
-	// IsOrigin is true if this relay is the source, and HasStandby if it holds a standby host.
+	// IsOrigin is true if this relay is the source, and HasStandby if it holds a standby or another waiting host.
 	IsOrigin   bool `json:"is_origin"`
 	HasStandby bool `json:"has_standby"`
 	// IsTransit marks a second feed of the show, for a region that cannot reach the origin.
@@ -48,11 +48,13 @@ func (m *Manager) ListShows() []ShowStatus {
 func (m *Manager) GetOpenedLinkCount() uint64 { return m.openedLinkCount.Load() }
 
 func (f *feedState) getStatus(now time.Time) ShowStatus {
+	record := f.source.Record()
 	status := ShowStatus{
-		Show: f.show, Live: f.record.isLive(now), Generation: f.record.Generation,
-		OriginName: f.record.OriginName, OriginRegion: f.record.Origin.Region,
-		IsOrigin: f.active != nil, HasStandby: f.standby != nil, IsTransit: f.transit, IsCutOff: f.isCutOff.Load(),
-		ViewerCount: f.viewerCount, ChildCount: f.childCount,
+		Show: f.show, Live: record.IsLive(now), Generation: record.Generation,
+		OriginName: record.OriginName, OriginRegion: record.Origin.Region,
+		IsOrigin: f.source.HasActiveHost(), HasStandby: f.source.HasStandby(),
+		IsTransit: f.transit, IsCutOff: f.isCutOff.Load() || f.manager.isIsolated.Load(),
+		ViewerCount: f.holderCounts[holderViewer], ChildCount: f.holderCounts[holderChild],
 	}
 	if upstream := f.upstream.Load(); upstream != nil {
 		if parent := upstream.parent.Load(); parent != nil {
@@ -60,7 +62,7 @@ func (f *feedState) getStatus(now time.Time) ShowStatus {
 		}
 	}
 	for track := range media.Track(media.TrackCount) {
-		status.Bitrate += f.stream.GetBitrate(track)
+		status.Bitrate += f.source.Stream.GetBitrate(track)
 	}
 	return status
 }

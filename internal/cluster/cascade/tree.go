@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
 )
 
 const (
@@ -25,7 +27,7 @@ const (
 
 // candidate is a relay from which a feed may be pulled.
 type candidate struct {
-	Node    nodeID         `json:"node"`
+	Node    origin.NodeID  `json:"node"`
 	Name    string         `json:"name"`
 	Address netip.AddrPort `json:"address"`
 	// Transit selects the relay's transit feed, which pulls straight from the origin.
@@ -39,18 +41,18 @@ type candidate struct {
 // The region's relays, by descending score, fill the levels of a tree, and each level is fanOut times
 // as wide as the one before. The first candidate is the parent in that tree. The second is another
 // relay of the parent's level, below another root. The region's highest ranks and the origin follow.
-func listCandidates(record *originRecord, self nodeID, members []membership.Member, fanOut int) []candidate {
+func listCandidates(record *origin.Record, self origin.NodeID, members []membership.Member, fanOut int) []candidate {
 	isOriginRegion := self.Region == record.Origin.Region
-	origin := candidate{Node: record.Origin, Name: record.OriginName, Address: record.BackboneAddress}
+	originCandidate := candidate{Node: record.Origin, Name: record.OriginName, Address: record.BackboneAddress}
 	levelSize := remoteRootCount
 	if isOriginRegion {
-		origin.Address, levelSize = record.MediaAddress, fanOut
+		originCandidate.Address, levelSize = record.MediaAddress, fanOut
 	}
-	hash := hashShow(record.Show)
-	ranked := hash.rankMembers(members, allRanks, func(member *membership.Member) bool {
-		return isServingRelay(member) && (nodeID{self.Region, member.ID}) != record.Origin
+	hash := rendezvous.HashShow(record.Show)
+	ranked := hash.RankMembers(members, rendezvous.AllRanks, func(member *membership.Member) bool {
+		return member.IsServingRelay() && identifyRelay(member) != record.Origin
 	})
-	rank := hash.findRank(ranked, self.Relay)
+	rank := hash.FindRank(ranked, self.Relay)
 
 	var candidates []candidate
 	addCandidate := func(added candidate) {
@@ -60,10 +62,10 @@ func listCandidates(record *originRecord, self nodeID, members []membership.Memb
 	}
 	addRank := func(parentRank int) {
 		member := ranked[parentRank]
-		addCandidate(candidate{Node: nodeID{self.Region, member.ID}, Name: member.Name, Address: getInternalAddress(member)})
+		addCandidate(candidate{Node: identifyRelay(member), Name: member.Name, Address: member.PickInternalAddress()})
 	}
 	if rank < levelSize {
-		addCandidate(origin)
+		addCandidate(originCandidate)
 	} else {
 		levelStart := 0
 		for rank >= levelStart+levelSize+levelSize*fanOut {
@@ -78,16 +80,16 @@ func listCandidates(record *originRecord, self nodeID, members []membership.Memb
 		addRank(parentRank)
 	}
 	if rank >= fallbackRankCount {
-		origin.minSilence = lastResortDelay
+		originCandidate.minSilence = lastResortDelay
 	} else if !isOriginRegion {
-		origin.minSilence = originFallbackDelay
+		originCandidate.minSilence = originFallbackDelay
 	}
-	addCandidate(origin)
+	addCandidate(originCandidate)
 	return candidates
 }
 
 // mayFeed is the loop-freedom rule for a parent and a child that hold the same record.
-func mayFeed(record *originRecord, parent, child nodeID) bool {
+func mayFeed(record *origin.Record, parent, child origin.NodeID) bool {
 	switch {
 	case child == record.Origin:
 		return false
@@ -96,6 +98,10 @@ func mayFeed(record *originRecord, parent, child nodeID) bool {
 	case parent.Region != child.Region:
 		return parent.Region == record.Origin.Region
 	}
-	hash := hashShow(record.Show)
-	return hash.getScore(parent.Relay) > hash.getScore(child.Relay)
+	hash := rendezvous.HashShow(record.Show)
+	return hash.Score(parent.Relay) > hash.Score(child.Relay)
+}
+
+func identifyRelay(member *membership.Member) origin.NodeID {
+	return origin.NodeID{Region: member.Region, Relay: member.ID}
 }

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
@@ -13,7 +15,7 @@ import (
 
 const (
 	// localSilenceTimeout is two missed heartbeats or keepalives, plus jitter.
-	localSilenceTimeout = 2*heartbeatInterval + 20*time.Millisecond
+	localSilenceTimeout = 2*origin.HeartbeatInterval + 20*time.Millisecond
 	// backboneSilenceTimeout also covers one round trip between any two regions.
 	backboneSilenceTimeout = 400 * time.Millisecond
 	// parentRecoveryTimeout is how long a parent that answers may have no frames. It covers the parent's
@@ -75,7 +77,7 @@ func (l *link) isDelivering(now time.Time) bool {
 type upstream struct {
 	manager *Manager
 	feed    *feedState
-	record  originRecord
+	record  origin.CachedRecord
 
 	// parent is the preferred delivering candidate, or nil.
 	parent         atomic.Pointer[candidate]
@@ -92,20 +94,50 @@ type upstream struct {
 	lateness               latenessDetector
 	isComparisonDue        bool
 	nextComparisonIndex    int
+
+	// outdatedLinks date from before keyRevision, and last at most until renewalEndTime.
+	outdatedLinks  []*link
+	keyRevision    int
+	renewalEndTime time.Time
 }
 
-// HandleDatagram passes a datagram to the link of its source.
+// newUpstream requires Manager.mutex.
+func newUpstream(now time.Time, feed *feedState) *upstream {
+	u := &upstream{manager: feed.manager, feed: feed, record: *feed.source.Record(), silenceStart: now}
+	score := rendezvous.HashShow(feed.show).Score(u.manager.self.Relay)
+	u.lateness.jitter = time.Duration(score % uint64(maxComparisonJitter))
+	return u
+}
+
+// HandleDatagram passes a datagram to the links of its source. Each session ignores those of another.
 func (u *upstream) HandleDatagram(now time.Time, path udpio.Path, data []byte) {
-	if link := u.findLink(path.Remote); link != nil && link.session.Err() == nil {
-		link.lastDatagramTime = now
-		link.session.HandleDatagram(now, path, data)
+	for link := range u.allLinks {
+		if link.parent.Address == path.Remote && link.session.Err() == nil {
+			link.lastDatagramTime = now
+			link.session.HandleDatagram(now, path, data)
+		}
+	}
+}
+
+// allLinks iterates over links and outdatedLinks.
+func (u *upstream) allLinks(yield func(*link) bool) {
+	for _, links := range [...][]*link{u.links, u.outdatedLinks} {
+		for _, link := range links {
+			if !yield(link) {
+				return
+			}
+		}
 	}
 }
 
 // Poll opens, polls and closes links, and returns the next deadline.
 func (u *upstream) Poll(now time.Time, output udpio.Output) time.Time {
 	u.updateCandidates()
+	u.renewLinks(now)
 	best, bestIndex := u.findBestLink(now)
+	if best != nil || !now.Before(u.renewalEndTime) {
+		u.closeOutdatedLinks(now, output)
+	}
 	u.closeLinks(now, output, func(link *link) bool {
 		return now.Sub(link.lastDatagramTime) >= linkRetryInterval ||
 			(best != nil && link != best && u.getPreference(link) >= bestIndex && now.After(link.comparisonEndTime))
@@ -118,7 +150,7 @@ func (u *upstream) Poll(now time.Time, output udpio.Output) time.Time {
 		deadline = best.lastFrameTime.Add(best.silenceTimeout)
 		u.parent.Store(&best.parent)
 		for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
-			if u.feed.stream.TakeKeyframeRequest(track) {
+			if u.feed.source.Stream.TakeKeyframeRequest(track) {
 				best.session.RequestKeyframe(track)
 			}
 		}
@@ -133,7 +165,7 @@ func (u *upstream) Poll(now time.Time, output udpio.Output) time.Time {
 			u.openNextLink(now, u.candidates[:bestIndex], &u.nextCandidateIndex)
 		}
 	}
-	for _, link := range u.links {
+	for link := range u.allLinks {
 		deadline = transport.PickEarlier(deadline, link.session.Poll(now, output))
 	}
 	return deadline
@@ -152,7 +184,7 @@ func (u *upstream) updateCandidates() {
 	if u.feed.transit {
 		members = nil // That leaves the origin as the only candidate.
 	}
-	u.candidates = listCandidates(&u.record, u.manager.self, members, u.manager.options.FanOut)
+	u.candidates = listCandidates(&u.record.Record, u.manager.self, members, u.manager.options.FanOut)
 	if transitParents != nil && u.isRoot() {
 		u.candidates = append(u.candidates, *transitParents...)
 	}
@@ -194,7 +226,7 @@ func (u *upstream) recoverFeed(now time.Time) {
 	isRemoteRoot := u.isRoot() && !u.feed.transit && u.record.Origin.Region != u.manager.self.Region
 	if isRemoteRoot && silence >= transitDelay && !now.Before(u.nextTransitRequestTime) {
 		u.nextTransitRequestTime = now.Add(transitRequestInterval)
-		go u.manager.regions.findTransitParents(&u.record, &u.transitParents)
+		go u.manager.regions.findTransitParents(&u.record.Record, &u.transitParents)
 	}
 	if len(u.links) > 0 {
 		newest := u.links[len(u.links)-1]
@@ -231,7 +263,8 @@ func (u *upstream) openLink(now time.Time, parent candidate) *link {
 		opened.silenceTimeout = backboneSilenceTimeout
 	}
 	opened.session = u.manager.network.openSession(now, sessionConfig{
-		address: parent.Address, show: u.record.Show, token: u.manager.makeChildToken(now, u, parent), stream: u.feed.stream,
+		address: parent.Address, show: u.record.Show, token: u.manager.makeChildToken(now, u, parent),
+		stream:  u.feed.source.Stream,
 		onFrame: func(now time.Time, frame *media.Frame) { u.handleFrame(now, opened, frame) },
 	})
 	u.links = append(u.links, opened)
@@ -243,10 +276,10 @@ func (u *upstream) handleFrame(now time.Time, source *link, frame *media.Frame) 
 	if u.feed.upstream.Load() != u {
 		return // The feed has a newer record, under which this link might close a loop.
 	}
-	if u.feed.stream.Append(frame) {
-		u.feed.recordArrival(now, frame)
+	if isAppended := u.feed.source.Stream.Append(frame); isAppended {
+		u.feed.source.RecordArrival(now, frame)
 		u.isComparisonDue = u.lateness.recordFrame(now, frame) || u.isComparisonDue
-	} else if latest := u.feed.stream.GetLatest(frame.Track); latest == nil {
+	} else if latest := u.feed.source.Stream.GetLatest(frame.Track); latest == nil {
 		return
 	} else if frame.Position+maxLinkLag < latest.Position {
 		if latest.CaptureTime-frame.CaptureTime > maxTrackLag.Microseconds() {
@@ -269,4 +302,5 @@ func (u *upstream) closeLinks(now time.Time, output udpio.Output, shouldClose fu
 
 func (u *upstream) closeAllLinks(now time.Time, output udpio.Output) {
 	u.closeLinks(now, output, func(*link) bool { return true })
+	u.closeOutdatedLinks(now, output)
 }

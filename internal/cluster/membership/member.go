@@ -55,6 +55,24 @@ type Member struct {
 	Fingerprint string `json:"fingerprint,omitempty"`
 }
 
+// IsActiveRelay reports whether the member is a relay that takes new sessions.
+func (m *Member) IsActiveRelay() bool {
+	return m.Role == RoleRelay && !m.Draining && !m.Isolated && len(m.MediaAddresses) > 0
+}
+
+// IsServingRelay reports whether the member takes viewers, and forwards shows of other origins.
+func (m *Member) IsServingRelay() bool { return m.IsActiveRelay() && !m.OriginOnly }
+
+// PickInternalAddress returns a relay's address for child relays in its region.
+func (m *Member) PickInternalAddress() netip.AddrPort {
+	return cmp.Or(m.InternalAddress, m.MediaAddresses[0])
+}
+
+// PickBackboneAddress returns a relay's address for child relays in other regions.
+func (m *Member) PickBackboneAddress() netip.AddrPort {
+	return cmp.Or(m.BackboneAddress, m.MediaAddresses[0])
+}
+
 func encodeMetadata(member *Member) ([]byte, error) {
 	metadata, err := json.Marshal(member)
 	if err == nil && len(metadata) > memberlist.MetaMaxSize {

@@ -87,7 +87,7 @@ func (c *Controller) hasRoom(request Request) bool {
 		return false
 	case request.Role == RoleChildRelay:
 		return true
-	case request.Role == RoleViewer && c.options.IsOriginOnly:
+	case request.Role == RoleViewer && (c.options.IsOriginOnly || c.options.Cascade.IsShowCutOff(request.Show)):
 		return false
 	case c.IsDraining() || !c.options.CanCheckAccess():
 		return false
@@ -118,12 +118,12 @@ func (c *Controller) IsDraining() bool { return c.isDraining.Load() }
 // PickAlternates returns other relays that can serve show. Each randomID, a session or transaction ID, gets its own
 // order of relays.
 func (c *Controller) PickAlternates(show string, randomID []byte) []control.Relay {
-	return c.options.Cascade.PickAlternates(show, deriveSeed(randomID), control.MaxAlternates)
+	return c.options.Cascade.Balancer().PickAlternates(show, deriveSeed(randomID), control.MaxAlternates)
 }
 
 // PlaceViewer returns a relay that should serve a new viewer of show instead of this one.
 func (c *Controller) PlaceViewer(show string, randomID []byte) (target control.Relay, shouldRedirect bool) {
-	return c.options.Cascade.PlaceViewer(show, deriveSeed(randomID))
+	return c.options.Cascade.Balancer().PlaceViewer(show, deriveSeed(randomID))
 }
 
 // deriveSeed skips the first byte, which may be a shard selector.

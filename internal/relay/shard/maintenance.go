@@ -30,6 +30,9 @@ func (s *Shard) runMaintenance(now time.Time) {
 func (s *Shard) closeUnauthorizedSessions(now time.Time) {
 	for session := range s.sessions {
 		if session.Kind == KindChildRelay {
+			if !session.feed.IsAuthorized() {
+				session.Close(now, control.StatusUnauthorized)
+			}
 			continue
 		}
 		status := s.group.Admission.CheckAccess(session.Identity, session.Show, session.Expiry)

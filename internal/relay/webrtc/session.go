@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/ingest"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/shard"
@@ -83,11 +84,10 @@ func (s *Server) openSession(
 
 func (s *session) startReceiving(now time.Time, request *signaling.CreateSessionRequest) *rtpmedia.Receiver {
 	s.host = ingest.NewHost(ingest.Options{
-		Cascade:   s.server.group.Cascade,
-		Show:      s.Show,
-		IsStandby: request.Standby,
-		OfferTime: now,
-		PostTask:  s.Shard().PostTask,
+		Cascade:  s.server.group.Cascade,
+		Show:     s.Show,
+		Host:     origin.Host{Identity: request.Identity, IsStandby: request.Standby, OfferTime: now},
+		PostTask: s.Shard().PostTask,
 	})
 	s.receiver = rtpmedia.NewReceiver(now, request.Parameters, s.host)
 	s.hostWarnings = &hostWarningState{}
@@ -183,7 +183,7 @@ func (s *session) Release(now time.Time, status control.Status) {
 	case hostErr != nil:
 		reason = hostErr.Error()
 		level = slog.LevelWarn
-		isFinal = !errors.Is(hostErr, ingest.ErrTemporaryTakeover)
+		isFinal = !errors.Is(hostErr, ingest.ErrShouldReconnect)
 	case s.transport.Err() != nil:
 		reason = s.transport.Err().Error()
 	case status == control.StatusOK:

@@ -1,4 +1,6 @@
-package cascade
+// Package placement picks the relay for each viewer and host: a Placer on a gateway, and a Balancer on a relay.
+// Both keep a small show on a few relays, and spread a large one over all in proportion to their spare capacity.
+package placement
 
 import (
 	"maps"
@@ -8,6 +10,8 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
@@ -16,7 +20,7 @@ const maxPickedRelays = 4
 
 // Placer picks relays on a gateway. It is safe for concurrent use.
 type Placer struct {
-	members      Membership
+	members      membership.Region
 	view         atomic.Pointer[regionView]
 	isViewFrozen atomic.Bool
 
@@ -29,20 +33,20 @@ type Placer struct {
 type showHint struct {
 	// largeTime is when a relay last said that the show is large.
 	largeTime time.Time
-	record    cachedRecord
+	record    origin.CachedRecord
 }
 
 // NewPlacer returns the Placer of a gateway. members is its *membership.List.
-func NewPlacer(members Membership) *Placer {
+func NewPlacer(members membership.Region) *Placer {
 	p := newPlacer(members)
-	handleMessages(members, membership.KindLargeShow, p.markLarge)
-	handleMessages(members, membership.KindOriginAnnouncement, func(now time.Time, received announcement) {
-		p.updateHint(now, received.Show, func(hint *showHint) { hint.record.mergeAnnouncement(now, received) })
+	membership.HandleJSON(members, membership.KindLargeShow, p.markLarge)
+	membership.HandleJSON(members, membership.KindOriginAnnouncement, func(now time.Time, received origin.Announcement) {
+		p.updateHint(now, received.Show, func(hint *showHint) { hint.record.MergeAnnouncement(now, received) })
 	})
 	return p
 }
 
-func newPlacer(members Membership) *Placer {
+func newPlacer(members membership.Region) *Placer {
 	return &Placer{members: members, hints: map[string]showHint{}}
 }
 
@@ -50,7 +54,7 @@ func newPlacer(members Membership) *Placer {
 // It returns none if the region is full. previous is the relay of the viewer's last session, which it may
 // be unable to reach. That relay yields to the next, unless the next is the origin or at its load limit.
 func (p *Placer) PickViewerRelays(show string, seed uint64, previous control.RelayID) []membership.Member {
-	request := p.makePlacement(time.Now(), show, seed)
+	request := p.makeDecision(time.Now(), show, seed)
 	relays := request.pickTargets(maxPickedRelays)
 	if len(relays) > 1 && relays[0].ID == previous && relays[1].ID != request.origin && request.isBelowLimit(relays[1]) {
 		relays[0], relays[1] = relays[1], relays[0]
@@ -62,9 +66,12 @@ func (p *Placer) PickViewerRelays(show string, seed uint64, previous control.Rel
 // same on every gateway, so a standby host that starts at the second gets another relay. Origin-only
 // relays come first, then the relays that the show's viewers need last.
 func (p *Placer) PickOrigins(show string) []membership.Member {
-	hash, members := hashShow(show), p.members.GetSnapshot().Members
-	origins := hash.rankMembers(members, maxPickedRelays, func(member *membership.Member) bool { return isActiveRelay(member) && member.OriginOnly })
-	serving := hash.rankMembers(members, allRanks, isServingRelay)
+	hash := rendezvous.HashShow(show)
+	members := p.members.GetSnapshot().Members
+	origins := hash.RankMembers(members, maxPickedRelays, func(member *membership.Member) bool {
+		return member.IsActiveRelay() && member.OriginOnly
+	})
+	serving := hash.RankMembers(members, rendezvous.AllRanks, (*membership.Member).IsServingRelay)
 	slices.Reverse(serving)
 	origins = append(origins, serving...)
 	return copyMembers(origins[:min(len(origins), maxPickedRelays)])
@@ -78,13 +85,7 @@ func copyMembers(members []*membership.Member) []membership.Member {
 	return copies
 }
 
-// setViewFrozen keeps the present relays while isFrozen, so that an isolated relay can still name alternates.
-func (p *Placer) setViewFrozen(isFrozen bool) {
-	p.getView()
-	p.isViewFrozen.Store(isFrozen)
-}
-
-func (p *Placer) getView() *regionView {
+func (p *Placer) loadView() *regionView {
 	view, snapshot := p.view.Load(), p.members.GetSnapshot()
 	if view == nil || (view.snapshot != snapshot && !p.isViewFrozen.Load()) {
 		view = newRegionView(snapshot)
@@ -93,25 +94,25 @@ func (p *Placer) getView() *regionView {
 	return view
 }
 
-func (p *Placer) makePlacement(now time.Time, show string, seed uint64) placement {
-	view := p.getView()
-	request := placement{view: view, hash: hashShow(show), isConcentrated: p.isConcentrated(now, view, show)}
+func (p *Placer) makeDecision(now time.Time, show string, seed uint64) decision {
+	view := p.loadView()
+	request := decision{view: view, hash: rendezvous.HashShow(show), isConcentrated: p.isConcentrated(now, view, show)}
 	request.random.Seed(seed, uint64(request.hash))
-	if record := p.getHint(show).record; record.isLive(now) {
+	if record := p.findHint(show).record; record.IsLive(now) {
 		request.origin = record.Origin.Relay
 	}
 	return request
 }
 
 func (p *Placer) isConcentrated(now time.Time, view *regionView, show string) bool {
-	return len(view.relays) > smallRegionSize && now.Sub(p.getHint(show).largeTime) >= largeLifetime
+	return len(view.relays) > smallRegionSize && now.Sub(p.findHint(show).largeTime) >= LargeLifetime
 }
 
 func (p *Placer) markLarge(now time.Time, notice largeShowNotice) {
 	p.updateHint(now, notice.Show, func(hint *showHint) { hint.largeTime = now })
 }
 
-func (p *Placer) getHint(show string) showHint {
+func (p *Placer) findHint(show string) showHint {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	return p.hints[show]
@@ -121,9 +122,9 @@ func (p *Placer) updateHint(now time.Time, show string, update func(*showHint)) 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if now.After(p.nextSweepTime) {
-		p.nextSweepTime = now.Add(largeLifetime)
+		p.nextSweepTime = now.Add(LargeLifetime)
 		maps.DeleteFunc(p.hints, func(_ string, hint showHint) bool {
-			return now.Sub(hint.largeTime) >= largeLifetime && now.After(hint.record.expiry)
+			return now.Sub(hint.largeTime) >= LargeLifetime && now.After(hint.record.Expiry)
 		})
 	}
 	hint := p.hints[show]

@@ -1,0 +1,170 @@
+package cascade
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/cluster/placement"
+)
+
+const (
+	// lingerDuration keeps an unused feed for viewers who return, and a large show's feed for the first ones.
+	lingerDuration = 15 * time.Second
+	// cutOffSilence exceeds the time in which a relay tries all its nearby candidates.
+	cutOffSilence = 3 * time.Second
+	// silentRefreshInterval is how often a feed that may be cut off asks whether the origin is alive.
+	silentRefreshInterval = 500 * time.Millisecond
+)
+
+type feedKey struct {
+	show string
+	// transit marks a feed that serves only roots of a region that cannot reach the origin.
+	transit bool
+}
+
+// feedState is a relay's state for one show. It is the origin.Observer of its source.
+type feedState struct {
+	feedKey
+	manager *Manager
+	source  *origin.Source
+	// firstAnswer is closed by the directory's first answer.
+	firstAnswer chan struct{}
+	upstream    atomic.Pointer[upstream]
+	isCutOff    atomic.Bool
+
+	// Manager.mutex guards the rest, and all methods require it.
+	stopUpstream              context.CancelFunc
+	holderCounts              [holderKindCount]int
+	demand                    placement.Demand
+	lastHeldTime, refreshTime time.Time
+	hasHadAnswer              bool
+	// unansweredWatchCount counts the watches since the directory's latest answer.
+	unansweredWatchCount int
+}
+
+// getOrCreateFeed requires mutex.
+func (m *Manager) getOrCreateFeed(now time.Time, key feedKey) *feedState {
+	feed := m.feeds[key]
+	if feed == nil {
+		feed = &feedState{feedKey: key, manager: m, firstAnswer: make(chan struct{})}
+		feed.source = origin.NewSource(now, &m.originRelay, key.show, feed)
+		m.feeds[key] = feed
+		feed.refreshSoftState(now)
+	}
+	feed.lastHeldTime = now
+	return feed
+}
+
+func (f *feedState) refreshSoftState(now time.Time) {
+	f.refreshTime = now
+	f.unansweredWatchCount++
+	f.manager.directory.Watch(f.show)
+	if f.isOrigin() {
+		f.announceInRegion(now)
+	}
+}
+
+func (f *feedState) isRefreshDue(now time.Time) bool {
+	switch age := now.Sub(f.refreshTime); {
+	case f.unansweredWatchCount > 0 && !f.source.Record().IsLive(now):
+		return true
+	case f.upstream.Load() != nil && f.source.MeasureSilence(now) > cutOffSilence:
+		return age >= silentRefreshInterval
+	default:
+		return age >= origin.RefreshInterval
+	}
+}
+
+func (f *feedState) handleAnswer(now time.Time, answer origin.Announcement) {
+	if record := f.source.Record(); answer.CompareVersion(&record.Record) < 0 {
+		// The replica is new or has restarted. Without this record, the next origin may start below its positions.
+		f.manager.directory.Announce(record.MakeAnnouncement(now))
+	}
+	f.source.ApplyAnnouncement(now, answer)
+	f.unansweredWatchCount = 0
+	if !f.hasHadAnswer {
+		f.hasHadAnswer = true
+		close(f.firstAnswer)
+	}
+}
+
+func (f *feedState) isOrigin() bool { return f.source.Record().Origin == f.manager.self && !f.transit }
+
+func (f *feedState) announceInRegion(now time.Time) {
+	announcement := f.source.Record().MakeAnnouncement(now)
+	f.manager.directory.Announce(announcement)
+	for _, gateway := range f.manager.balancer.ListGatewaysToInform(now, f.show) {
+		f.manager.members.SendMessage(gateway, membership.KindOriginAnnouncement, membership.EncodeJSON(announcement))
+	}
+}
+
+// AnnounceRecord implements origin.Observer.
+func (f *feedState) AnnounceRecord(now time.Time) {
+	f.announceInRegion(now)
+	f.manager.regions.notifyChange()
+}
+
+// HandleRecordChange implements origin.Observer.
+func (f *feedState) HandleRecordChange(now time.Time) { f.updateUpstream(now) }
+
+// updateUpstream makes the feed pull exactly if its record is live and from another origin.
+func (f *feedState) updateUpstream(now time.Time) {
+	m := f.manager
+	record := f.source.Record()
+	shouldPull := record.IsLive(now) && record.Origin != m.self && m.feeds[f.feedKey] == f
+	if current := f.upstream.Load(); current != nil {
+		if shouldPull && current.record.CompareVersion(&record.Record) == 0 {
+			return
+		}
+		f.upstream.Store(nil)
+		f.stopUpstream()
+	}
+	if !shouldPull {
+		return
+	}
+	next := newUpstream(now, f)
+	f.upstream.Store(next)
+	f.stopUpstream = m.startWorker(func(ctx context.Context) {
+		if err := m.network.driveUpstream(ctx, next); ctx.Err() == nil {
+			m.options.Logger.Error("upstream socket failed", "show", f.show, "error", err)
+			f.upstream.CompareAndSwap(next, nil) // The next tick starts another.
+		}
+	})
+}
+
+// maintain runs once per tick.
+func (f *feedState) maintain(now time.Time, hasTopologyChanged bool) {
+	if f.holderCounts != [holderKindCount]int{} {
+		f.lastHeldTime = now
+	} else if f.transit || now.Sub(f.lastHeldTime) >= lingerDuration {
+		// A transit feed does not linger, because it is an additional copy into its region.
+		delete(f.manager.feeds, f.feedKey)
+		f.updateUpstream(now)
+		return
+	}
+	if f.manager.isIsolated.Load() {
+		f.source.ReleaseHosts(now)
+	}
+	f.source.Maintain(now)
+	f.updateUpstream(now)
+	f.updateCutOff(now)
+	if hasTopologyChanged || f.isRefreshDue(now) {
+		f.refreshSoftState(now)
+	}
+	f.manager.balancer.UpdateDemand(now, f.show, &f.demand, f.holderCounts[holderViewer])
+}
+
+func (f *feedState) updateCutOff(now time.Time) {
+	record := f.source.Record()
+	originAliveTime := record.Expiry.Add(-origin.RecordLifetime)
+	lacksFrames := f.upstream.Load() != nil && f.source.MeasureSilence(originAliveTime) > cutOffSilence
+	lacksRecord := !record.IsLive(now) && time.Duration(f.unansweredWatchCount)*tickInterval > cutOffSilence
+	wasCutOff := f.isCutOff.Swap(lacksFrames || lacksRecord)
+	if !wasCutOff && (lacksFrames || lacksRecord) {
+		f.manager.options.Logger.Warn("relay cannot get a show, and sends its viewers elsewhere",
+			"show", f.show, "origin", record.OriginName, "is_directory_reachable", !lacksRecord)
+	}
+}

@@ -1,0 +1,171 @@
+package cascade
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/media"
+)
+
+func makeHost(token byte) origin.Host {
+	return origin.Host{Identity: auth.Identity{TokenHash: [32]byte{token}, IssuedAt: int64(token)}, OfferTime: time.Now()}
+}
+
+func checkState(t *testing.T, name string, publication *origin.Publication, expected origin.State) {
+	t.Helper()
+	if state := publication.State(); state != expected {
+		t.Errorf("%s: state = %d, expected %d", name, state, expected)
+	}
+}
+
+func (o observers) checkEmpty(t *testing.T, phase string) {
+	t.Helper()
+	for n, observer := range o {
+		if n.ctx.Err() == nil && observer.Stream.GetLatest(media.FirstVideoTrack) != nil {
+			t.Errorf("%s: %s still has frames", phase, n.member.Name)
+		}
+	}
+}
+
+func TestNoRelayKeepsFramesAfterTheHostHasGone(t *testing.T) {
+	runFleet(t, 3, []int{6, 6}, func(t *testing.T, f *fleet) {
+		originNode := f.regions[0][0]
+		viewers := startObservers(slices.Concat(f.regions...)...)
+		publication := originNode.startHost(testShow, false)
+		time.Sleep(3 * time.Second)
+		publication.Close()
+		time.Sleep(time.Millisecond)
+		startObservers(f.regions[0]...).checkEmpty(t, "viewers who join after the host has left")
+		time.Sleep(time.Second)
+		viewers.checkEmpty(t, "host left")
+
+		originNode.startHost(testShow, false)
+		time.Sleep(time.Second)
+		viewers.checkPlayback("next host", originNode, 2*time.Second)
+		originNode.kill()
+		time.Sleep(origin.RecordLifetime + time.Second)
+		viewers.checkEmpty(t, "origin dead")
+	})
+}
+
+// The host is never closed here, as at an origin that has not learned of the end.
+func TestEveryRelayEnforcesTheEndOfAShow(t *testing.T) {
+	runFleet(t, 3, []int{6, 6}, func(t *testing.T, f *fleet) {
+		viewers := startObservers(slices.Concat(f.regions...)...)
+		standby := makeHost(2)
+		standby.IsStandby = true
+		f.regions[0][0].startHostAs(testShow, makeHost(1))
+		f.regions[0][1].startHostAs(testShow, standby)
+		time.Sleep(3 * time.Second)
+		f.endTime.Store(2)
+		startObservers(f.regions[1]...).checkEmpty(t, "viewers who join after the end")
+		for range 50 {
+			time.Sleep(tickInterval)
+			viewers.checkEmpty(t, "show ended")
+		}
+		f.regions[0][2].startHostAs(testShow, makeHost(3))
+		time.Sleep(time.Second)
+		viewers.checkPlayback("host with a later token", f.regions[0][2], 6*time.Second)
+	})
+}
+
+func TestReplacedTokenWaitsUntilItsSuccessorStops(t *testing.T) {
+	for name, test := range map[string]struct {
+		secondToken byte
+		secondIndex int
+	}{"two tokens": {2, 0}, "one token": {1, 0}, "two origins": {2, 1}} {
+		runFleet(t, 3, []int{4}, func(t *testing.T, f *fleet) {
+			firstOrigin, secondOrigin := f.regions[0][0], f.regions[0][test.secondIndex]
+			viewers := startObservers(f.regions[0][3])
+			first := firstOrigin.startHostAs(testShow, makeHost(1))
+			time.Sleep(5 * time.Second)
+			second := secondOrigin.startHostAs(testShow, makeHost(test.secondToken))
+			time.Sleep(2 * time.Second)
+			reconnected := firstOrigin.startHostAs(testShow, makeHost(1))
+			time.Sleep(2 * time.Minute)
+			checkState(t, name+", first host", first, origin.StateReplaced)
+			checkState(t, name+", second host", second, origin.StateActive)
+			checkState(t, name+", reconnected host", reconnected, origin.StateWaiting)
+			second.Close()
+			time.Sleep(time.Second)
+			viewers.checkPlayback(name, firstOrigin, 200*time.Millisecond)
+		})
+	}
+}
+
+func TestReplacedTokenDoesNotWaitForASilentSuccessor(t *testing.T) {
+	runFleet(t, 3, []int{1}, func(t *testing.T, f *fleet) {
+		originNode := f.regions[0][0]
+		originNode.startHostAs(testShow, makeHost(1))
+		time.Sleep(time.Second)
+		originNode.Publish(testShow, makeHost(1))
+		time.Sleep(2 * time.Second)
+		checkState(t, "third connection", originNode.startHostAs(testShow, makeHost(1)), origin.StateActive)
+	})
+}
+
+// startHostWithFastClock starts a host whose generation is 10 minutes ahead.
+func (n *node) startHostWithFastClock() *origin.Publication {
+	future := media.Position(time.Now().Add(10 * time.Minute).UnixMilli())
+	n.directory.Announce(origin.Announcement{Record: origin.Record{
+		Show: testShow, Generation: media.Generation(future), PositionLimit: future + 1, Origin: n.self, Ended: true,
+	}})
+	time.Sleep(time.Millisecond)
+	return n.startHost(testShow, false)
+}
+
+func TestHostOfRestartedRegionExceedsPositionsThatAnotherRegionHolds(t *testing.T) {
+	runFleet(t, 3, []int{3, 4}, func(t *testing.T, f *fleet) {
+		f.regions[0][0].startHostWithFastClock()
+		viewers := startObservers(f.regions[1]...)
+		time.Sleep(3 * time.Second)
+		for index, n := range f.regions[0] {
+			n.kill()
+			f.regions[0][index] = f.startNode(n.member, n.GetSnapshot())
+		}
+		publication := f.regions[0][1].startHost(testShow, false)
+		time.Sleep(3 * time.Second)
+		viewers.checkPlayback("region restarted", f.regions[0][1], 700*time.Millisecond)
+		checkState(t, "new host", publication, origin.StateActive)
+	})
+}
+
+func TestLaterHostWinsOverFastClockAfterFailedLookup(t *testing.T) {
+	runFleet(t, 3, []int{6}, func(t *testing.T, f *fleet) {
+		ranked := rankNodes(f.regions[0])
+		first := ranked[4].startHostWithFastClock()
+		viewers := startObservers(ranked[:4]...)
+		time.Sleep(3 * time.Second)
+		f.isBlocked.Store(new(func(a, _ *node) bool { return a == ranked[5] }))
+		second := ranked[5].startHost(testShow, false)
+		f.isBlocked.Store(nil)
+		time.Sleep(2 * origin.RefreshInterval)
+		viewers.checkPlayback("later host", ranked[5], 200*time.Millisecond)
+		checkState(t, "first host", first, origin.StateReplaced)
+		checkState(t, "second host", second, origin.StateActive)
+	})
+}
+
+func TestOffersAreOrderedWithoutWallClocks(t *testing.T) {
+	for expected, test := range map[origin.State]struct{ offerLead, clockOffset time.Duration }{
+		origin.StateReplaced:    {time.Second, -time.Hour},
+		origin.StateInterrupted: {3 * time.Second, time.Hour},
+	} {
+		runFleet(t, 3, []int{2}, func(t *testing.T, f *fleet) {
+			first, second := f.regions[0][0], f.regions[0][1]
+			publication := first.startHost(testShow, false)
+			time.Sleep(2 * time.Second)
+			second.directory.Announce(origin.Announcement{Lifetime: origin.RecordLifetime, Record: origin.Record{
+				Show: testShow, Generation: first.ListShows()[0].Generation + 1,
+				Origin: second.self, MediaAddress: second.member.MediaAddresses[0],
+				OfferTime: time.Now().Add(test.clockOffset).UnixMicro(), Host: &origin.HostRecord{OfferLead: test.offerLead},
+			}})
+			time.Sleep(time.Second)
+			checkState(t, fmt.Sprint("clock offset ", test.clockOffset), publication, expected)
+		})
+	}
+}

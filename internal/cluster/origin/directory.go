@@ -1,0 +1,122 @@
+package origin
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+const (
+	directoryReplicaCount = 3
+	watchLifetime         = 3*RefreshInterval + time.Second
+	// recordRetention is how long a dead record remains, so that the next origin exceeds its generation
+	// even with a clock that is this far behind.
+	recordRetention = time.Hour
+)
+
+type watchRequest struct {
+	Show    string          `json:"show"`
+	Watcher control.RelayID `json:"watcher"`
+}
+
+// Directory is a relay's share of its region's origin records.
+type Directory struct {
+	members     membership.Region
+	self        membership.Member
+	reportNewer func(region string, newer Announcement)
+
+	mutex   sync.Mutex
+	entries map[string]*directoryEntry
+}
+
+type directoryEntry struct {
+	record        CachedRecord
+	watchExpiries map[control.RelayID]time.Time
+}
+
+// NewDirectory returns a Directory that already answers. It calls reportNewer when an origin of another region
+// announces a record that is superseded, which that origin cannot learn by watching its own region.
+func NewDirectory(members membership.Region, reportNewer func(region string, newer Announcement)) *Directory {
+	d := &Directory{
+		members: members, self: members.GetSelf(), reportNewer: reportNewer, entries: map[string]*directoryEntry{},
+	}
+	membership.HandleJSON(members, membership.KindOriginAnnouncement, d.handleAnnouncement)
+	membership.HandleJSON(members, membership.KindOriginWatch, d.handleWatch)
+	return d
+}
+
+// Announce sends a record to its replicas.
+func (d *Directory) Announce(announcement Announcement) {
+	d.sendToReplicas(announcement.Show, membership.KindOriginAnnouncement, announcement)
+}
+
+// Watch asks the replicas for the record of show and its changes, as messages of membership.KindOriginAnswer.
+func (d *Directory) Watch(show string) {
+	d.sendToReplicas(show, membership.KindOriginWatch, watchRequest{show, d.self.ID})
+}
+
+// sendToReplicas sends message to the relays that hold the record of show.
+func (d *Directory) sendToReplicas(show string, kind byte, message any) {
+	payload := membership.EncodeJSON(message)
+	replicas := rendezvous.HashShow(show).RankMembers(
+		d.members.GetSnapshot().Members, directoryReplicaCount, (*membership.Member).IsActiveRelay)
+	for _, replica := range replicas {
+		d.members.SendMessage(replica.ID, kind, payload)
+	}
+}
+
+func (d *Directory) getOrCreateEntry(show string) *directoryEntry {
+	entry := d.entries[show]
+	if entry == nil {
+		entry = &directoryEntry{watchExpiries: map[control.RelayID]time.Time{}}
+		entry.record.Show = show
+		d.entries[show] = entry
+	}
+	return entry
+}
+
+func (d *Directory) handleAnnouncement(now time.Time, received Announcement) {
+	newest := d.mergeAnnouncement(now, received)
+	isLive := !received.Ended && received.Lifetime > 0
+	if isLive && received.Origin.Region != d.self.Region && received.CompareVersion(&newest.Record) < 0 {
+		d.reportNewer(received.Origin.Region, newest)
+	}
+}
+
+func (d *Directory) mergeAnnouncement(now time.Time, received Announcement) (newest Announcement) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	entry := d.getOrCreateEntry(received.Show)
+	hasChanged := entry.record.MergeAnnouncement(now, received)
+	newest = entry.record.MakeAnnouncement(now)
+	if hasChanged {
+		payload := membership.EncodeJSON(newest)
+		for watcher := range entry.watchExpiries {
+			d.members.SendMessage(watcher, membership.KindOriginAnswer, payload)
+		}
+	}
+	return newest
+}
+
+func (d *Directory) handleWatch(now time.Time, request watchRequest) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	entry := d.getOrCreateEntry(request.Show)
+	entry.watchExpiries[request.Watcher] = now.Add(watchLifetime)
+	answer := membership.EncodeJSON(entry.record.MakeAnnouncement(now))
+	d.members.SendMessage(request.Watcher, membership.KindOriginAnswer, answer)
+}
+
+// RemoveExpired forgets old watches and records.
+func (d *Directory) RemoveExpired(now time.Time) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	maps.DeleteFunc(d.entries, func(_ string, entry *directoryEntry) bool {
+		maps.DeleteFunc(entry.watchExpiries, func(_ control.RelayID, expiry time.Time) bool { return now.After(expiry) })
+		return len(entry.watchExpiries) == 0 && now.Sub(entry.record.Expiry) > recordRetention
+	})
+}

@@ -1,0 +1,197 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
+)
+
+// HeartbeatInterval is the longest time for which an origin appends nothing.
+const HeartbeatInterval = 50 * time.Millisecond
+
+// State is the state of a Publication. Those from StateReplaced on are final.
+type State uint8
+
+const (
+	// StateWaiting caches the host's frames until the source fails.
+	StateWaiting State = iota
+	// StateActive is the show's source.
+	StateActive
+	// StateReplaced means that a later host has taken over.
+	StateReplaced
+	// StateInterrupted means that a standby or an earlier connection has taken over, so the host should return.
+	StateInterrupted
+	// StateReleased means that this relay cannot serve the show, so the host should connect to another.
+	StateReleased
+	// StateClosed follows Close, unless the publication was in a final state before.
+	StateClosed
+)
+
+// IsFinal reports whether the publication drops all further frames.
+func (s State) IsFinal() bool { return s >= StateReplaced }
+
+// Publication is one host connection at its origin. It is safe for concurrent use.
+type Publication struct {
+	source  *Source
+	host    Host
+	onClose func()
+
+	// Relay.Lock guards these. startTime and hostRecord date from the latest change to StateActive.
+	waitStartTime, startTime time.Time
+	hostRecord               *HostRecord
+
+	// mutex is taken after Relay.Lock and before a stream's. A change of state or waitingCache requires both locks.
+	mutex sync.Mutex
+	state State
+	// generation is valid in StateActive.
+	generation media.Generation
+	// waitingCache is set in StateWaiting, so that a takeover waits for no keyframe.
+	waitingCache   *media.Stream
+	lastAppendTime time.Time
+}
+
+// State returns the present state.
+func (p *Publication) State() State {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.state
+}
+
+// AppendFrame takes ownership of frame, and assigns its Generation and Position. It drops the frames of
+// a track before its first keyframe, and all frames in a final state.
+func (p *Publication) AppendFrame(frame *media.Frame) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch p.state {
+	case StateActive:
+		p.appendToStream(time.Now(), frame)
+	case StateWaiting:
+		appendAtNextPosition(p.waitingCache, 1, frame)
+		p.lastAppendTime = time.Now()
+	}
+}
+
+// TakeKeyframeRequest reports and clears a request from any viewer of the show.
+func (p *Publication) TakeKeyframeRequest(track media.Track) bool {
+	return p.State() == StateActive && p.source.Stream.TakeKeyframeRequest(track)
+}
+
+// Close ends the show's generation if this publication is still its source.
+func (p *Publication) Close() {
+	defer p.onClose()
+	p.source.relay.Lock.Lock()
+	defer p.source.relay.Lock.Unlock()
+	if !p.state.IsFinal() {
+		p.source.removeHost(time.Now(), p, StateClosed)
+	}
+}
+
+func (p *Publication) startWaiting(now time.Time) {
+	p.waitStartTime = now
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.state = StateWaiting
+	p.waitingCache = media.NewStream()
+	p.lastAppendTime = time.Time{}
+}
+
+func (p *Publication) startGeneration(now time.Time, generation media.Generation) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	// An active host who raises its generation has its frames in the stream.
+	startFrames := cmp.Or(p.waitingCache, p.source.Stream).ListStartFrames()
+	p.state = StateActive
+	p.waitingCache = nil
+	p.generation = generation
+	p.appendHeartbeat(now)
+	for _, frame := range startFrames {
+		p.appendToStream(now, frame.Clone()) // A cached frame is immutable, so its copy gets the new position.
+	}
+}
+
+func (p *Publication) finish(state State) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.state = state
+	p.waitingCache = nil
+}
+
+func appendAtNextPosition(stream *media.Stream, generation media.Generation, frame *media.Frame) bool {
+	frame.Generation = generation
+	frame.Position = media.Position(generation)
+	if latest := stream.GetLatest(frame.Track); latest != nil && latest.Generation == generation {
+		frame.Position = latest.Position + 1
+	}
+	return stream.Append(frame)
+}
+
+func (p *Publication) appendToStream(now time.Time, frame *media.Frame) {
+	if frame.ArrivalTime.IsZero() {
+		frame.ArrivalTime = now
+	}
+	if isAppended := appendAtNextPosition(p.source.Stream, p.generation, frame); isAppended {
+		p.lastAppendTime = now
+		p.source.RecordArrival(now, frame)
+	}
+}
+
+func (p *Publication) appendHeartbeat(now time.Time) {
+	p.appendToStream(now, &media.Frame{Track: media.HeartbeatTrack, Keyframe: true, CaptureTime: now.UnixMicro()})
+}
+
+// Run appends heartbeats, and takes over from a failed source, until ctx ends or the state is final.
+func (p *Publication) Run(ctx context.Context) {
+	lastPollTime := time.Now()
+	var takeoverTime time.Time
+	for timer := time.NewTimer(0); !p.State().IsFinal(); {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		}
+		now := time.Now()
+		if now.Sub(lastPollTime) > standbySilenceTimeout/2 {
+			// This process was paused, so the silence says nothing about the source.
+			takeoverTime = now.Add(standbySilenceTimeout)
+		}
+		lastPollTime = now
+		if !now.Before(takeoverTime) && p.isWaitingWithFrames(now) {
+			p.takeOverIfSourceFailed(now)
+		}
+		timer.Reset(p.pollHeartbeat(now))
+	}
+}
+
+// pollHeartbeat appends a heartbeat if one is due, and returns the time until the next may be.
+func (p *Publication) pollHeartbeat(now time.Time) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.state != StateActive {
+		return HeartbeatInterval
+	}
+	if silence := now.Sub(p.lastAppendTime); silence < HeartbeatInterval {
+		return HeartbeatInterval - silence
+	}
+	p.appendHeartbeat(now)
+	return HeartbeatInterval
+}
+
+func (p *Publication) isWaitingWithFrames(now time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.state == StateWaiting && now.Sub(p.lastAppendTime) < maxFrameInterval
+}
+
+func (p *Publication) takeOverIfSourceFailed(now time.Time) {
+	source := p.source
+	source.relay.Lock.Lock()
+	defer source.relay.Lock.Unlock()
+	if p.state == StateWaiting && source.shouldTakeOver(now, p) {
+		source.relay.Logger.Warn("standby feed takes over",
+			"show", source.record.Show, "previous_origin", source.record.OriginName)
+		source.activateHost(now, p)
+	}
+}

@@ -1,0 +1,101 @@
+package placement
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+// TickInterval is the time between two calls of SmoothViewerCount, and of UpdateDemand for one show.
+const TickInterval = 100 * time.Millisecond
+
+// Feeds is what a Balancer needs from the shows of its relay.
+type Feeds interface {
+	// FindOrigin returns the origin of show, or 0 if it is unknown or in another region.
+	FindOrigin(show string) control.RelayID
+	// PullAhead starts to pull a show that has just become large, ahead of its viewers.
+	PullAhead(show string)
+}
+
+// Balancer decides on a relay which viewers go to other relays. It is safe for concurrent use.
+type Balancer struct {
+	placer *Placer
+	self   control.RelayID
+	feeds  Feeds
+
+	viewerCount atomic.Int64
+	// earlierViewerCount lags viewerCount by about a second, as the gossiped counts of other relays do.
+	earlierViewerCount atomic.Int64
+	// smoothedViewerCount is earlierViewerCount before rounding. Only SmoothViewerCount uses it.
+	smoothedViewerCount float64
+}
+
+// NewBalancer returns the Balancer of the local relay of members.
+func NewBalancer(members membership.Region, feeds Feeds) *Balancer {
+	b := &Balancer{placer: newPlacer(members), self: members.GetSelf().ID, feeds: feeds}
+	membership.HandleJSON(members, membership.KindLargeShow, b.handleLargeShow)
+	return b
+}
+
+// AddViewers changes the relay's viewer count by delta.
+func (b *Balancer) AddViewers(delta int) { b.viewerCount.Add(int64(delta)) }
+
+// ViewerCount returns the sum of all calls of AddViewers.
+func (b *Balancer) ViewerCount() int { return int(b.viewerCount.Load()) }
+
+// SmoothViewerCount must be called by one goroutine, every TickInterval.
+func (b *Balancer) SmoothViewerCount() {
+	b.smoothedViewerCount += smoothingGain * (float64(b.ViewerCount()) - b.smoothedViewerCount)
+	b.earlierViewerCount.Store(int64(b.smoothedViewerCount))
+}
+
+// PlaceViewer decides whether a joining viewer should go to another relay. It creates no state, so it
+// may run before authentication. If no other relay has room, it does not redirect.
+func (b *Balancer) PlaceViewer(show string, seed uint64) (target control.Relay, redirect bool) {
+	request := b.makeDecision(show, seed)
+	if member := request.pickRedirect(); member != nil {
+		return describeRelay(member), true
+	}
+	return control.Relay{}, false
+}
+
+// PickAlternates returns up to count other relays with room, in an order that depends on seed.
+func (b *Balancer) PickAlternates(show string, seed uint64, count int) []control.Relay {
+	request := b.makeDecision(show, seed)
+	relays := make([]control.Relay, 0, count)
+	for _, member := range request.pickRelays(count) {
+		relays = append(relays, describeRelay(member))
+	}
+	return relays
+}
+
+// SetViewFrozen keeps the present relays while isFrozen, so that an isolated relay can still name alternates.
+func (b *Balancer) SetViewFrozen(isFrozen bool) {
+	b.placer.loadView()
+	b.placer.isViewFrozen.Store(isFrozen)
+}
+
+// ListGatewaysToInform returns the gateways that would send viewers of show to this relay, unless they learn that it
+// is the origin.
+func (b *Balancer) ListGatewaysToInform(now time.Time, show string) []control.RelayID {
+	view := b.placer.loadView()
+	if view.findRelay(b.self) == nil || b.placer.isConcentrated(now, view, show) {
+		return nil
+	}
+	return view.gateways
+}
+
+func (b *Balancer) makeDecision(show string, seed uint64) decision {
+	request := b.placer.makeDecision(time.Now(), show, seed)
+	request.self = b.self
+	request.origin = b.feeds.FindOrigin(show)
+	request.viewerCount = b.ViewerCount()
+	request.earlierViewerCount = int(b.earlierViewerCount.Load())
+	return request
+}
+
+func describeRelay(member *membership.Member) control.Relay {
+	return control.Relay{ID: member.ID, Addresses: member.MediaAddresses}
+}

@@ -1,0 +1,160 @@
+package placement
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+const (
+	// In a region of up to smallRegionSize relays every relay serves every show: the few feeds that
+	// concentration would save are not worth a round trip of most joins.
+	smallRegionSize = 16
+	// homeCount is the number of relays that take the new viewers of a small show.
+	homeCount = 2
+	// A relay redirects above maxLoadRatio times its share of the region's viewers.
+	maxLoadRatio = 1.15
+	// It may always exceed its share by minLoadSlack viewers, which covers random variation at low load.
+	minLoadSlack = 12
+	// The home of a small show may exceed its share by homeSlack. The next rank takes further viewers.
+	homeSlack = 32
+	// A burst of joins that other relays' counts do not show yet is at most a fortieth of the capacity, or
+	// minBurstSize. Every relay of a small region may exceed its share by that much.
+	burstDivisor = 40
+	minBurstSize = 100
+)
+
+// decision holds the inputs of the placement of one viewer.
+type decision struct {
+	view *regionView
+	hash rendezvous.ShowHash
+	// isConcentrated keeps the show on its highest-ranked relays.
+	isConcentrated bool
+	// self is the deciding relay, which is never picked, or 0 on a gateway.
+	self control.RelayID
+	// origin is the show's origin, which is picked last, or 0 if it is unknown or in another region.
+	origin control.RelayID
+	// viewerCount is the present count of self, and earlierViewerCount that of about a second ago.
+	viewerCount, earlierViewerCount int
+	random                          rand.PCG
+}
+
+// computeLoadLimit returns the viewer count from which relay takes no more viewers while others can.
+func (d *decision) computeLoadLimit(relay *membership.Member) int {
+	viewerCount, capacity := d.view.viewerCount, d.view.capacity
+	if d.origin != 0 {
+		if origin := d.view.findRelay(d.origin); origin != nil {
+			viewerCount, capacity = viewerCount-origin.ViewerCount, capacity-origin.Capacity
+		}
+	}
+	share := float64(viewerCount) * float64(relay.Capacity) / float64(max(1, capacity))
+	slack := minLoadSlack
+	if d.isConcentrated {
+		slack = homeSlack
+	} else if len(d.view.relays) <= smallRegionSize {
+		slack = computeBurstSize(relay)
+	}
+	return min(relay.Capacity, max(int(share*maxLoadRatio), int(share)+slack))
+}
+
+func computeBurstSize(relay *membership.Member) int {
+	return max(minBurstSize, relay.Capacity/burstDivisor)
+}
+
+func (d *decision) isBelowLimit(relay *membership.Member) bool {
+	return relay.ViewerCount < d.computeLoadLimit(relay)
+}
+
+// pickRedirect returns the relay to which self sends a new viewer, or nil.
+func (d *decision) pickRedirect() *membership.Member {
+	self := d.view.findRelay(d.self)
+	canAdmit := self != nil && d.self != d.origin && d.viewerCount < self.Capacity
+	if canAdmit && d.computeComparableCount(self) < d.computeLoadLimit(self) {
+		if !d.isConcentrated || d.hash.FindRank(d.rankHomes(homeCount), d.self) < homeCount {
+			return nil
+		}
+	}
+	targets := d.pickTargets(2)
+	if len(targets) == 0 || (canAdmit && (targets[0].ID == d.origin || !d.isBelowLimit(targets[0]))) {
+		return nil
+	}
+	return targets[0]
+}
+
+// computeComparableCount returns the count of self without its latest burst. The load limit comes from stale
+// counts, so by its present count every relay would seem overloaded during a storm. A small show's
+// burst is not discounted, because no other relay shares it.
+func (d *decision) computeComparableCount(self *membership.Member) int {
+	if d.isConcentrated {
+		return d.viewerCount
+	}
+	return min(d.viewerCount, max(d.earlierViewerCount, d.viewerCount-computeBurstSize(self)))
+}
+
+// rankHomes returns the highest-ranked other relays that are below their load limit.
+func (d *decision) rankHomes(count int) []*membership.Member {
+	return d.hash.RankMembers(d.view.snapshot.Members, count, func(member *membership.Member) bool {
+		return member.IsServingRelay() && member.ID != d.self && member.ID != d.origin && d.isBelowLimit(member)
+	})
+}
+
+// pickTargets returns up to count relays for a new viewer. For a spread show, the first is the less
+// loaded of two random ones: picking the least loaded of all would send a whole crowd to one relay.
+func (d *decision) pickTargets(count int) []*membership.Member {
+	picked := d.pickRelays(count)
+	if !d.isConcentrated && len(picked) > 1 && picked[1].ID != d.origin &&
+		picked[1].ViewerCount*picked[0].Capacity < picked[0].ViewerCount*picked[1].Capacity {
+		picked[0], picked[1] = picked[1], picked[0]
+	}
+	return picked
+}
+
+// pickRelays returns up to count other relays with room: first a small show's homes, then relays drawn
+// in proportion to their spare capacity, then the origin.
+func (d *decision) pickRelays(count int) []*membership.Member {
+	var picked []*membership.Member
+	if d.isConcentrated && count > 0 {
+		picked = d.rankHomes(count)
+		if len(picked) >= homeCount {
+			first := d.random.Uint64() % homeCount
+			picked[0], picked[first] = picked[first], picked[0]
+		}
+	}
+	picked = slices.Grow(picked, count-len(picked))
+	for len(picked) < count {
+		relay := d.drawRelay(picked)
+		if relay == nil {
+			if origin := d.view.findRelay(d.origin); origin != nil && d.origin != d.self && hasRoom(origin) {
+				picked = append(picked, origin)
+			}
+			break
+		}
+		picked = append(picked, relay)
+	}
+	return picked
+}
+
+// drawRelay returns a relay with room that is not self, the origin or in excluded, or nil.
+func (d *decision) drawRelay(excluded []*membership.Member) *membership.Member {
+	relays := d.view.relays
+	if len(relays) == 0 {
+		return nil
+	}
+	totalRoom := max(1, d.view.cumulativeRoom[len(relays)-1])
+	// Scanning alone would give an excluded relay's whole weight to its neighbour, so draws come first.
+	const drawCount = 8
+	index := 0
+	for attempt := range drawCount + len(relays) {
+		if index++; attempt < drawCount {
+			index, _ = slices.BinarySearch(d.view.cumulativeRoom, 1+int(d.random.Uint64()%uint64(totalRoom)))
+		}
+		relay := relays[index%len(relays)]
+		if hasRoom(relay) && relay.ID != d.self && relay.ID != d.origin && !slices.Contains(excluded, relay) {
+			return relay
+		}
+	}
+	return nil
+}

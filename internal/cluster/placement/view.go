@@ -1,0 +1,60 @@
+package placement
+
+import (
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+// regionView is an immutable index over one membership snapshot.
+type regionView struct {
+	snapshot *membership.Snapshot
+	// relays holds the serving relays, sorted by ID.
+	relays []*membership.Member
+	// cumulativeRoom[i] is the spare capacity of relays[0] to relays[i].
+	cumulativeRoom        []int
+	viewerCount, capacity int
+	gateways              []control.RelayID
+}
+
+func newRegionView(snapshot *membership.Snapshot) *regionView {
+	memberCount := len(snapshot.Members)
+	view := &regionView{
+		snapshot:       snapshot,
+		relays:         make([]*membership.Member, 0, memberCount),
+		cumulativeRoom: make([]int, 0, memberCount),
+	}
+	room := 0
+	for index := range snapshot.Members {
+		if member := &snapshot.Members[index]; member.IsServingRelay() {
+			room += max(0, member.Capacity-member.ViewerCount)
+			view.relays = append(view.relays, member)
+			view.cumulativeRoom = append(view.cumulativeRoom, room)
+			view.viewerCount += member.ViewerCount
+			view.capacity += member.Capacity
+		} else if member.Role == membership.RoleGateway {
+			view.gateways = append(view.gateways, member.ID)
+		}
+	}
+	return view
+}
+
+// findRelay returns nil unless id is a serving relay.
+func (v *regionView) findRelay(id control.RelayID) *membership.Member {
+	if member := v.snapshot.FindMember(id); member != nil && member.IsServingRelay() {
+		return member
+	}
+	return nil
+}
+
+func (v *regionView) findRank(hash rendezvous.ShowHash, id control.RelayID) (rank int) {
+	score := hash.Score(id)
+	for _, relay := range v.relays {
+		if hash.Score(relay.ID) > score {
+			rank++
+		}
+	}
+	return rank
+}
+
+func hasRoom(relay *membership.Member) bool { return relay.ViewerCount < relay.Capacity }
