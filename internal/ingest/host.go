@@ -32,7 +32,7 @@ type Options struct {
 type Host struct {
 	options     Options
 	publication *origin.Publication
-	// pendingFrames arrive while Publish blocks, which is at most 100 ms.
+	// pendingFrames arrive while AddHost blocks, which is at most 100 ms.
 	pendingFrames []*media.Frame
 	isClosed      bool
 }
@@ -53,7 +53,7 @@ func (h *Host) AppendFrame(frame *media.Frame) {
 }
 
 func (h *Host) startPublication() {
-	publication := h.options.Cascade.Publish(h.options.Show, h.options.Host)
+	publication := h.options.Cascade.AddHost(h.options.Show, h.options.Host)
 	h.options.PostTask(func(time.Time) {
 		if h.isClosed {
 			publication.Close()

@@ -143,7 +143,7 @@ func runSmallShows(t *testing.T, c *crowd, showCount, viewerCount int) {
 		show := fmt.Sprint("small-", index)
 		f.workers.Go(func() {
 			// The viewers stay, but the hosts leave after this phase: their frames are most of the simulation's cost.
-			time.AfterFunc(21*time.Second, f.pickOrigin(index%len(f.regions), show).Publish(show, origin.Host{OfferTime: time.Now()}).Close)
+			time.AfterFunc(21*time.Second, f.pickOrigin(index%len(f.regions), show).AddHost(show, origin.Host{OfferTime: time.Now()}).Close)
 		})
 	}
 	popularity := rand.NewZipf(c.random, 1.1, 1, uint64(showCount-1))
@@ -208,7 +208,7 @@ func TestCrowdThroughFourEntryRelaysIsBalanced(t *testing.T) {
 	runFleet(t, DefaultFanOut, []int{60}, func(_ *testing.T, f *fleet) {
 		f.startLoadGossip()
 		originNode := f.pickOrigin(0, testShow)
-		originNode.Publish(testShow, origin.Host{OfferTime: time.Now()})
+		originNode.AddHost(testShow, origin.Host{OfferTime: time.Now()})
 		c := &crowd{fleet: f, random: rand.New(rand.NewPCG(3, 4)), regionShares: []float64{1}, entryCount: 4}
 		f.t.Logf("%.1f%% redirected", c.addViewers(50_000, 10*time.Second, func() string { return testShow }))
 		f.checkBalance("four entry relays", originNode)

@@ -7,7 +7,7 @@ import (
 	"github.com/liverelay/liverelay/internal/media"
 )
 
-// lookupTimeout limits how long Publish waits for the previous host's record.
+// lookupTimeout limits how long AddHost waits for the previous host's record.
 const lookupTimeout = 100 * time.Millisecond
 
 // holderKind is who holds a Feed.
@@ -45,9 +45,9 @@ func (m *Manager) Acquire(show string) *Feed {
 	return feed.addHolder(now, holderViewer)
 }
 
-// Publish connects a host of show to this relay, under the rules of origin.Source.AddHost. It blocks for one
+// AddHost connects a host of show to this relay, under the rules of origin.Source.AddHost. It blocks for one
 // directory lookup, at most 100 ms.
-func (m *Manager) Publish(show string, host origin.Host) *origin.Publication {
+func (m *Manager) AddHost(show string, host origin.Host) *origin.Publication {
 	m.mutex.Lock()
 	feed := m.getOrCreateFeed(time.Now(), feedKey{show: show})
 	reference := feed.addHolder(time.Now(), holderHost)

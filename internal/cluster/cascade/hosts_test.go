@@ -102,7 +102,7 @@ func TestReplacedTokenDoesNotWaitForASilentSuccessor(t *testing.T) {
 		originNode := f.regions[0][0]
 		originNode.startHostAs(testShow, makeHost(1))
 		time.Sleep(time.Second)
-		originNode.Publish(testShow, makeHost(1))
+		originNode.AddHost(testShow, makeHost(1))
 		time.Sleep(2 * time.Second)
 		checkState(t, "third connection", originNode.startHostAs(testShow, makeHost(1)), origin.StateActive)
 	})

@@ -54,7 +54,7 @@ type network interface {
 	callTransit(ctx context.Context, address string, request transitRequest) (candidate, error)
 }
 
-// Manager owns a relay's feeds. It is safe for concurrent use, and only Publish and Run block.
+// Manager owns a relay's feeds. It is safe for concurrent use, and only AddHost and Run block.
 type Manager struct {
 	options   Options
 	members   Membership

@@ -174,7 +174,7 @@ func TestStandbyTakesOverAndYields(t *testing.T) {
 		publication.Close()
 		time.Sleep(5 * time.Second)
 		viewers.checkPlayback("host left", secondary, 500*time.Millisecond)
-		silent := secondary.Publish(testShow, origin.Host{OfferTime: time.Now()})
+		silent := secondary.AddHost(testShow, origin.Host{OfferTime: time.Now()})
 		time.Sleep(10 * time.Second)
 		viewers.checkPlayback("host without media", secondary, 4*time.Second)
 		if standby.State().IsFinal() || !silent.State().IsFinal() {
@@ -187,9 +187,9 @@ func TestOnlyLaterOfferReplacesHostPermanently(t *testing.T) {
 	runFleet(t, 3, []int{3, 3}, func(t *testing.T, f *fleet) {
 		for offset, expected := range map[time.Duration]bool{-time.Second: true, time.Second: false} {
 			offerTime := time.Now()
-			first := f.regions[0][0].Publish(testShow, origin.Host{OfferTime: offerTime})
+			first := f.regions[0][0].AddHost(testShow, origin.Host{OfferTime: offerTime})
 			time.Sleep(2 * time.Second)
-			f.regions[1][0].Publish(testShow, origin.Host{OfferTime: offerTime.Add(offset)})
+			f.regions[1][0].AddHost(testShow, origin.Host{OfferTime: offerTime.Add(offset)})
 			time.Sleep(10 * time.Second)
 			if !first.State().IsFinal() || (first.State() == origin.StateInterrupted) != expected {
 				t.Errorf("offer time offset %v: IsReplaced = %v, MayReconnect = %v; expected true, %v", offset, first.State().IsFinal(), (first.State() == origin.StateInterrupted), expected)
@@ -215,7 +215,7 @@ func TestNewHostExceedsGenerationOfOriginWithFastClock(t *testing.T) {
 
 func TestSilentHostCausesNoReparentingAndIdleFeedsStop(t *testing.T) {
 	runFleet(t, 2, []int{12}, func(t *testing.T, f *fleet) {
-		publication := f.regions[0][0].Publish(testShow, origin.Host{OfferTime: time.Now()})
+		publication := f.regions[0][0].AddHost(testShow, origin.Host{OfferTime: time.Now()})
 		viewers := startObservers(f.regions[0][1:]...)
 		time.Sleep(time.Minute)
 		for n, viewer := range viewers {

@@ -23,7 +23,7 @@ func (n *node) startHost(show string, standby bool) *origin.Publication {
 }
 
 func (n *node) startHostAs(show string, host origin.Host) *origin.Publication {
-	publication := n.Publish(show, host)
+	publication := n.AddHost(show, host)
 	n.fleet.workers.Go(func() {
 		for index := 0; n.ctx.Err() == nil; index++ {
 			publication.AppendFrame(&media.Frame{

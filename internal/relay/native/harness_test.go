@@ -10,7 +10,6 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
-	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
@@ -71,7 +70,7 @@ type harness struct {
 	output       *capturingConn
 	store        *memoryStore
 	deployment   *authtest.Deployment
-	publication  *origin.Publication
+	publication  *cascade.Publication
 	accessStatus control.Status
 	pathCount    uint32
 }
@@ -104,7 +103,7 @@ func newHarness(tb testing.TB, capacity int) *harness {
 		h.Handler = server.NewHandler(added)
 		return h.Handler
 	})
-	h.publication = manager.Publish(testShow, origin.Host{OfferTime: time.Now()})
+	h.publication = manager.Publish(testShow, false, time.Now())
 	h.now = time.Now()
 	tb.Cleanup(func() {
 		h.publication.Close()
