@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -50,6 +51,7 @@ func TestHistoryAndSnapshotShowEachAnswer(t *testing.T) {
 	cluster.StopReplica(0)
 
 	history, err := replica.ReadHistory(historyFile)
+	history = removeRetransmissions(history)
 	if err != nil || len(history) != 4 {
 		t.Fatalf("history = %+v, err = %v, expected 4 entries", history, err)
 	}
@@ -65,6 +67,17 @@ func TestHistoryAndSnapshotShowEachAnswer(t *testing.T) {
 	if actual, expected := snapshot.GetRecord(tickets[0].Session), (protocol.Record{RedeemedEpoch: 1, IssuedEpoch: 9, Expiry: tickets[0].Expiry.Unix()}); actual != expected {
 		t.Errorf("record = %+v, expected %+v", actual, expected)
 	}
+}
+
+// removeRetransmissions removes each entry that differs from an earlier one only in its time. A client repeats
+// its unanswered calls on each new connection, and the history records every answer.
+func removeRetransmissions(history []replica.HistoryEntry) []replica.HistoryEntry {
+	answerCounts := map[replica.HistoryEntry]int{}
+	return slices.DeleteFunc(history, func(entry replica.HistoryEntry) bool {
+		entry.Time = time.Time{}
+		answerCounts[entry]++
+		return answerCounts[entry] > 1
+	})
 }
 
 func TestDirectoryServesOneReplica(t *testing.T) {

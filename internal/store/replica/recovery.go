@@ -28,6 +28,8 @@ const (
 const (
 	peerPollTicks  = int(100 * time.Millisecond / TickInterval)
 	peerRetryTicks = int(500 * time.Millisecond / TickInterval)
+	// A merge copies whole tables, so the delay before a repeated one doubles up to maxMergeDelayTicks.
+	maxMergeDelayTicks = int(time.Second / TickInterval)
 )
 
 // peerProgress is the exchange with one peer in the current phase. One request is outstanding at a time.
@@ -43,6 +45,7 @@ type peerProgress struct {
 
 func (r *Replica) enterPhase(phase Phase) {
 	r.Phase = phase
+	r.mergeDelayTicks = 1
 	for offset := range r.peers {
 		r.resetPeer((r.Index+1+offset)%store.ReplicaCount, 0)
 	}
@@ -172,12 +175,12 @@ func (r *Replica) finishMerge(wallTime time.Time) {
 	}
 	if len(emptyIndexes) == 1 && r.State.Generation == 0 && r.peers[0].generation != r.peers[1].generation {
 		// The higher one may be void: its disk may have been erased since, and a slow clock then draws a lower one.
-		r.enterPhase(PhaseMerging)
+		r.repeatMerge(r.peers[0].index, r.peers[1].index)
 		return
 	}
 	if len(emptyIndexes) >= 2 {
 		if emptyIndexes[0] != r.Index {
-			r.resetPeer(emptyIndexes[0], 0)
+			r.repeatMerge(emptyIndexes[0])
 			return
 		}
 		latestGeneration = r.drawGeneration(wallTime, latestGeneration)
@@ -186,6 +189,14 @@ func (r *Replica) finishMerge(wallTime time.Time) {
 	r.startCompaction() // Makes the merged records durable, in the same commit as the generation.
 	r.continueCompaction(math.MaxInt)
 	r.enterPhase(PhaseVoting)
+}
+
+// repeatMerge reads the records of some peers again, after a delay.
+func (r *Replica) repeatMerge(peerIndexes ...int) {
+	for _, peerIndex := range peerIndexes {
+		r.resetPeer(peerIndex, r.mergeDelayTicks)
+	}
+	r.mergeDelayTicks = min(2*r.mergeDelayTicks, maxMergeDelayTicks)
 }
 
 // drawGeneration returns a generation above previous. The low half is random. The high half is at

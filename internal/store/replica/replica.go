@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// TickInterval is the period of replica.handleTick. One tick expires one bucket, so a pass over
+	// TickInterval is the period of Replica.HandleTick. One tick expires one bucket, so a pass over
 	// 1,024 buckets takes about 10 s.
 	TickInterval = 10 * time.Millisecond
 	// maxTicksPerWakeup leaves the interval between polls of a peer unchanged.
@@ -55,9 +55,10 @@ type Replica struct {
 	Config
 	*Ledger
 
-	startID uint64
-	Phase   Phase
-	peers   [store.ReplicaCount - 1]peerProgress
+	startID         uint64
+	Phase           Phase
+	peers           [store.ReplicaCount - 1]peerProgress
+	mergeDelayTicks int
 
 	next             Commit
 	committedState   protocol.ReplicaState

@@ -174,3 +174,32 @@ func TestCompactionBoundsTheLog(t *testing.T) {
 		t.Errorf("log has %d segments and the first has %d bytes, expected one of at most %d", len(segments), len(segments[0].data), 20*protocol.RecordSize)
 	}
 }
+
+func TestEmptyReplicaBacksOffWhileItsPeersCannotAgree(t *testing.T) {
+	const outage = time.Minute
+	for name, prepareFault := range map[string]func(scriptedCluster){
+		"different generations": func(c scriptedCluster) { c.replicas[0].core.State.Generation++ },
+		"second empty disk":     func(c scriptedCluster) { c.replaceDisk(0, &simulatedDisk{}, damageErased, damageErased) },
+	} {
+		c := startScriptedCluster(t)
+		c.partitionEnd[0][1] = c.now + outage
+		c.partitionEnd[1][0] = c.now + outage
+		prepareFault(c)
+		c.replaceDisk(2, &simulatedDisk{}, damageErased, damageErased)
+		c.advanceTime(time.Second)
+		empty, requestCount := c.replicas[2].core, 0
+		sendToPeer := empty.SendToPeer
+		empty.SendToPeer = func(peerIndex int, message []byte) {
+			requestCount++
+			sendToPeer(peerIndex, message)
+		}
+		c.advanceTime(outage - time.Second)
+		// One request a second to each peer, and a few more at first.
+		if maxCount := 2*int(outage/time.Second) + 20; requestCount == 0 || requestCount > maxCount {
+			t.Errorf("%s: %d merge requests in %v, expected 1 to %d", name, requestCount, outage, maxCount)
+		}
+		c.advanceTime(2 * time.Second)
+		c.killReplica(0)
+		c.requireRedemption(c.mustIssueTicket(control.SessionID{1}, time.Hour), nil)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
@@ -209,6 +210,15 @@ func (s *simulation) checkHealedStore() {
 		s.redeemTicket(ticket, false)
 	}
 	s.advanceTime(store.DefaultTimeout)
+}
+
+// TestMain collects garbage only at a fixed heap size. A seed allocates about 4 MB and keeps almost none of it, so
+// the default pacing stops all cores more than once per seed. See journal/store-simulation.md.
+func TestMain(m *testing.M) {
+	const heapSizePerCore = 64 << 20
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)) * heapSizePerCore)
+	m.Run()
 }
 
 func TestSimulation(t *testing.T) {
