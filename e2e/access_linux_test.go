@@ -25,7 +25,10 @@ func TestIdleConnectionsLeaveDescriptorsFree(t *testing.T) {
 		gateway.GetPID(): {gateway.Config.Gateway.Listen, "GET /v1/bootstrap HTTP/1.1\r\nHost: gateway\r\n\r\n"},
 		relay.GetPID():   {relay.Config.Relay.Listen, "\x00\x01\x00"},
 	} {
-		requireNoError(t, unix.Prlimit(pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: descriptorLimit, Max: descriptorLimit}, nil))
+		requireNoError(
+			t,
+			unix.Prlimit(pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: descriptorLimit, Max: descriptorLimit}, nil),
+		)
 		for range 2 * descriptorLimit {
 			dialNode(t, "tcp", target.address, []byte(target.request))
 		}

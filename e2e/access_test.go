@@ -26,7 +26,12 @@ func TestRevocationsIgnoreWrongClocks(t *testing.T) {
 	const clockStep = 10 * time.Minute
 	cluster, _ := startSingleRelay(t, nil)
 	playToken := func(subject string, issuerOffset time.Duration) *runningViewer {
-		claims := auth.Claims{Show: sdkShow, Role: auth.RoleViewer, Subject: subject, IssuedAt: time.Now().Add(issuerOffset)}
+		claims := auth.Claims{
+			Show:     sdkShow,
+			Role:     auth.RoleViewer,
+			Subject:  subject,
+			IssuedAt: time.Now().Add(issuerOffset),
+		}
 		token, err := cluster.Signer.SignToken(claims)
 		requireNoError(t, err)
 		viewer := cluster.runViewer(token)

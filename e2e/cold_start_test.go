@@ -3,12 +3,15 @@ package e2e
 import (
 	"errors"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/liverelay/liverelay/client"
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/node/config"
 )
 
 // restartNodes kills all nodes except runningNames, and starts them again except downNames.
@@ -55,5 +58,21 @@ func TestColdStartPlaysAndKeepsRevocations(t *testing.T) {
 				t.Errorf("the revoked token played %d frames, expected 0", frameCount)
 			}
 		})
+	}
+}
+
+func TestErasedStoresRecoverRevocationsFromRelays(t *testing.T) {
+	t.Parallel()
+	cluster := sdkCluster{Cluster: newMinimalCluster(t), t: t}
+	requireNoError(t, cluster.Start(newContext(t)))
+	cluster.callAdmin(http.MethodPost, "/v1/revocations", map[string]string{"subject": "revoked"})
+	stores := cluster.ListNodes(config.RoleStore, "")
+	for _, node := range stores {
+		node.Kill()
+		requireNoError(t, os.Truncate(filepath.Join(node.Config.Store.Directory, "revocations", "revocations.log"), 0))
+	}
+	cluster.restartNodes(nil, nil)
+	for _, node := range stores {
+		requireNoError(t, node.WaitForMetric(newContext(t), "liverelay_revocations", 1))
 	}
 }

@@ -42,6 +42,8 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [placement](placement.md): which relays admit a show's viewers
 - [keys](keys.md): keys, tokens and tickets
 - [revocation](revocation.md): a grow-only set on the stores' disks
+- [cold-start](cold-start.md): admitting viewers after a restart without the stores
+- [revocation-clocks](revocation-clocks.md): revocations and token keys when clocks and caches are wrong
 - [session-limit](session-limit.md): a cap on sessions per subject
 - [limits](limits.md): behaviour when a resource is full
 - [configuration](configuration.md): configuration and deployment

@@ -50,7 +50,6 @@ and one store alone may have been down at the confirmation. Running relays, and 
 A second test found that B could acknowledge and lose its disk before C had the entry, which left a confirmed entry on one disk.
 The ticket store uses incarnations for this. Revocations are rare and idempotent, so `Revoke` writes to a quorum twice: one more round trip, and no format change.
 
-## Limits
-Relays follow only their own region's stores. With all three down, a region keeps its known entries and learns no new ones.
-A relay that is cut off from all stores keeps serving with the entries that it has.
-Without a quorum, a starting relay inherits that gap if all of its synchronized sources were cut off.
+## Since then
+That cost proved too high. [cold-start](cold-start.md) replaces these rules for relays and gateways, and
+[revocation-clocks](revocation-clocks.md) removes the assumption that clocks agree.

@@ -21,8 +21,8 @@ A machine or rack failure can take a relay and a replica together, so 6,000 rede
 
 ```sh
 go test ./internal/store -run '^$' -bench Store
-go test ./experiments/raftstore -run '^$' -bench Store   # -election-timeout 30ms
-go build -o bin/ ./cmd/... ./experiments/raftstore/liverelay-raft
+go -C experiments test ./raftstore -run '^$' -bench Store   # -election-timeout 30ms
+make build && experiments/raftstore/build.sh bin/liverelay-raft
 bin/liverelay-load run scenarios/crash-herd.toml --scale cores32 --output-dir out \
     --liverelay "$PWD/bin/liverelay-raft"                # --node-env RAFT_ELECTION_TIMEOUT=30ms
 ```

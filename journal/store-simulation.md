@@ -35,3 +35,29 @@ The simulation covers the replica, log and quorum code, not the sockets and goro
 
 ## 100,000 seeds
 All pass, in 74 s on 32 cores, with 2.65 million redemptions. That run preceded the retention of redeemed records until the session expires.
+
+## Why one process timed out
+Seeds 12,000,001 to 12,100,000 had exceeded timeouts of 400 and 280 s as one process, with a variant of the workload, and passed in batches.
+
+**Wrong guesses:** a seed on which Porcupine's search explodes, or on which the merge loop spins. Timed one by one with the standard workload,
+the slowest seed of that range takes 24 ms.
+
+The cause is the garbage collector. A seed allocates about 4 MB and keeps almost nothing, so the heap goal stays at Go's minimum of 4 MB:
+300 seeds caused 401 collections. Each stops all cores, so more cores add little. The test now collects only at 64 MiB per core.
+One run each, on a 32-core VM:
+
+| Run | Default pacing | Fixed heap |
+|---|---|---|
+| 20,000 seeds, 32 cores | 56 s, 526 s of CPU | 7.9 s, 187 s of CPU |
+| That range, 8 cores, with the other 24 busy | Stopped at 240 s | 82 s, 644 s of CPU |
+| Seeds 1 to 100,000, 32 cores | Not run | 33 s, 829 s of CPU |
+
+Both ranges pass with the merge backoff. Without it, an empty replica whose peers could not reach each other sent 11,800 requests for
+their records in a minute. The test now allows 140.
+
+## A call that appears twice in a history
+`TestHistoryAndSnapshotShowEachAnswer` once found five entries for four calls. On a new connection the link discards its queue, and the client then
+repeats its unanswered calls. A batch that is flushed between those two steps goes out twice. A 50 ms pause there failed the test in 20 of 20 runs.
+
+The test was wrong. Calls are delivered at least once by design, a replica answers a repeated claim as before, and the audit counts distinct replicas.
+Closing that window would not stop repeats after a reconnection. The test now merges entries that differ only in their time, and passes 20 of 20 with the pause.

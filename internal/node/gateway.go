@@ -31,9 +31,10 @@ func startGateway(n *node) (service, error) {
 			return &n.gatewayCertificate.Load().Certificate, nil
 		}}
 	}
-	n.addGauge("liverelay_gateway_certificate_expiry_timestamp_seconds", "Expiry of the HTTPS certificate, in Unix time.",
-		n.gatewayCertificateExpiry)
-	return service{checkReadiness: n.checkGatewayReadiness, drain: server.Shutdown}, n.startHTTPServer("gateway.listen", n.config.Gateway.Listen, server)
+	n.addGauge("liverelay_gateway_certificate_expiry_timestamp_seconds",
+		"Expiry of the HTTPS certificate, in Unix time.", n.gatewayCertificateExpiry)
+	err := n.startHTTPServer("gateway.listen", n.config.Gateway.Listen, server)
+	return service{checkReadiness: n.checkGatewayReadiness, drain: server.Shutdown}, err
 }
 
 func (n *node) checkGatewayReadiness() error {

@@ -15,6 +15,10 @@ func (n *node) openRevocations() (err error) {
 	}
 	if n.role == config.RoleStore {
 		options.IsStore = true
+		// The peers of its own region restore the entries after a loss of several stores' disks.
+		for _, region := range n.config.Regions {
+			options.PeerRegions[region.Name] = region.Peers
+		}
 		options.Directory = filepath.Join(n.config.Store.Directory, "revocations")
 	} else {
 		options.Directory = filepath.Join(n.config.Node.StateDirectory, "revocations-"+n.config.Node.Name)
@@ -24,10 +28,12 @@ func (n *node) openRevocations() (err error) {
 		return err
 	}
 	n.revocations.RegisterHandlers(n.rpcMux)
-	n.addGauge("liverelay_revocations", "Revocations that this node holds.", func() float64 { return float64(n.revocations.GetEntryCount()) })
+	n.addGauge("liverelay_revocations", "Revocations that this node holds.",
+		func() float64 { return float64(n.revocations.GetEntryCount()) })
 	n.addGauge("liverelay_revocations_saved", "1 if this node keeps its revocations on disk.",
 		func() float64 { return countTrue(n.revocations.IsSaved()) })
-	n.addGauge("liverelay_clock_offset_seconds", "How far this node's clock is ahead of the median of the stores' clocks.",
+	n.addGauge("liverelay_clock_offset_seconds",
+		"How far this node's clock is ahead of the median of the stores' clocks.",
 		func() float64 { return n.revocations.ClockOffset().Seconds() })
 	return nil
 }

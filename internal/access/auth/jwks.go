@@ -114,7 +114,8 @@ func (c *jwksCache) run(ctx context.Context) {
 
 // IsAuthenticatedURL reports whether no other host can alter the response from target.
 func IsAuthenticatedURL(target *url.URL) bool {
-	return target.Host != "" && (target.Scheme == "https" || target.Scheme == "http" && IsLoopbackHost(target.Hostname()))
+	return target.Host != "" &&
+		(target.Scheme == "https" || target.Scheme == "http" && IsLoopbackHost(target.Hostname()))
 }
 
 // IsLoopbackHost reports whether host is localhost or a loopback IP address.
@@ -133,7 +134,10 @@ func checkJWKSRedirect(request *http.Request, previous []*http.Request) error {
 
 // FetchJWKS returns the supported signature keys of the JWK Set at jwksURL by key ID, and how long an HTTP
 // cache may have kept the set. A set without such a key is an error.
-func FetchJWKS(ctx context.Context, jwksURL string) (_ map[string]crypto.PublicKey, cacheLifetime time.Duration, _ error) {
+func FetchJWKS(
+	ctx context.Context,
+	jwksURL string,
+) (_ map[string]crypto.PublicKey, cacheLifetime time.Duration, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, jwksTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, jwksURL, nil)
@@ -176,7 +180,11 @@ func decodeJWKS(body io.Reader) (map[string]crypto.PublicKey, error) {
 	keys := map[string]crypto.PublicKey{}
 	for index, entry := range set.Keys {
 		// RFC 7517, section 5: keys that are not understood are ignored.
-		key, err := jwkset.NewJWKFromMarshal(entry, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{SkipAll: true})
+		key, err := jwkset.NewJWKFromMarshal(
+			entry,
+			jwkset.JWKMarshalOptions{},
+			jwkset.JWKValidateOptions{SkipAll: true},
+		)
 		if err != nil || entry.USE == jwkset.UseEnc {
 			continue
 		}

@@ -24,7 +24,7 @@ type Options struct {
 	Directory string
 	// StoreAddresses are the node RPC addresses of the region's stores, the local one included.
 	StoreAddresses []string
-	// PeerRegions maps each other region to the node RPC addresses of a few of its nodes.
+	// PeerRegions maps each other region, and on a store also its own, to the node RPC addresses of a few members.
 	PeerRegions map[string][]string
 	// ListMemberAddresses returns the node RPC addresses of the other live members. It is nil on stores.
 	ListMemberAddresses func() []string

@@ -135,7 +135,8 @@ func (l *List) followMembers(ctx context.Context) {
 		case l.IsSynchronized():
 		case l.hasFallbackSource(members.countSources(), canUseLogs):
 			l.markSynchronized()
-			l.options.Logger.Warn("no store quorum: using the revocations of the reachable nodes", "count", l.GetEntryCount())
+			l.options.Logger.Warn("no store quorum: using the revocations of the reachable nodes",
+				"count", l.GetEntryCount())
 		case round%warningRoundCount == 0:
 			l.options.Logger.Warn("viewers and hosts are refused", "error", ErrNotSynchronized)
 		}

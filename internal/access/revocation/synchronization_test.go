@@ -118,7 +118,11 @@ func TestRelaysWithoutAQuorumCloseTheirGaps(t *testing.T) {
 	for _, relay := range cutOff {
 		requireNoError(t, relay.addEntries([]Entry{entry}))
 	}
-	storetest.WaitUntil(t, "the entry at a relay that has lost its stores", func() bool { return running.IsRevoked(identity) })
+	storetest.WaitUntil(
+		t,
+		"the entry at a relay that has lost its stores",
+		func() bool { return running.IsRevoked(identity) },
+	)
 }
 
 func TestStoreRecoversADamagedLog(t *testing.T) {

@@ -90,7 +90,13 @@ func (q *SendQueue) GetDropCount() uint64 {
 }
 
 // ExchangeFrames runs a connection until it fails or ctx ends, and closes it. handleMessage owns its argument.
-func ExchangeFrames(ctx context.Context, conn *tls.Conn, tlsConfig *tls.Config, queue *SendQueue, handleMessage func([]byte) error) error {
+func ExchangeFrames(
+	ctx context.Context,
+	conn *tls.Conn,
+	tlsConfig *tls.Config,
+	queue *SendQueue,
+	handleMessage func([]byte) error,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return readFrames(conn, handleMessage) })
 	group.Go(func() error { return writeFrames(ctx, conn, queue) })

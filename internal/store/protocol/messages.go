@@ -11,17 +11,17 @@ import (
 	"github.com/liverelay/liverelay/internal/store"
 )
 
-// A message is protocolVersion, a kind, a fixed header and any number of fixed-size items.
+// A message is Version, a kind, a fixed header and any number of fixed-size items.
 // Integers are big-endian, and times are Unix seconds.
-const ProtocolVersion = 1
+const Version = 1
 
 type Kind byte
 
 const (
 	KindCalls       Kind = iota + 1 // Client to replica. Items: call.
-	KindResults                     // Header: replica index, replicaState. Items: call ID, Verdict.
-	KindPeerRequest                 // Header: peerRequest.
-	KindPeerReply                   // Header: peerReply. Items: Record.
+	KindResults                     // Header: replica index, ReplicaState. Items: call ID, Verdict.
+	KindPeerRequest                 // Header: PeerRequest.
+	KindPeerReply                   // Header: PeerReply. Items: Record.
 )
 
 // Encoded sizes in bytes.
@@ -156,7 +156,10 @@ func AppendState(dst []byte, state ReplicaState) []byte {
 }
 
 func DecodeState(data []byte) ReplicaState {
-	state := ReplicaState{Generation: binary.BigEndian.Uint64(data), Watermark: int64(binary.BigEndian.Uint64(data[8:]))}
+	state := ReplicaState{
+		Generation: binary.BigEndian.Uint64(data),
+		Watermark:  int64(binary.BigEndian.Uint64(data[8:])),
+	}
 	for index := range state.Incarnations {
 		state.Incarnations[index] = binary.BigEndian.Uint64(data[16+8*index:])
 	}
@@ -217,7 +220,7 @@ func DecodePeerReply(data []byte) PeerReply {
 }
 
 func StartMessage(kind Kind, bodyCapacity int) []byte {
-	return append(make([]byte, 0, PrefixSize+bodyCapacity), ProtocolVersion, byte(kind))
+	return append(make([]byte, 0, PrefixSize+bodyCapacity), Version, byte(kind))
 }
 
 // ParseMessage checks the version and the size, so that the decode functions cannot fail on body.
@@ -225,8 +228,8 @@ func ParseMessage(message []byte) (kind Kind, body []byte, err error) {
 	if len(message) < PrefixSize {
 		return 0, nil, fmt.Errorf("store message has %d bytes, expected at least %d", len(message), PrefixSize)
 	}
-	if message[0] != ProtocolVersion {
-		return 0, nil, fmt.Errorf("store message has protocol version %d, expected %d", message[0], ProtocolVersion)
+	if message[0] != Version {
+		return 0, nil, fmt.Errorf("store message has protocol version %d, expected %d", message[0], Version)
 	}
 	kind, body = Kind(message[1]), message[PrefixSize:]
 	hasLayout := func(headerSize, itemSize int) bool {
@@ -242,7 +245,7 @@ func ParseMessage(message []byte) (kind Kind, body []byte, err error) {
 	return 0, nil, fmt.Errorf("store message of kind %d has an invalid size of %d bytes", kind, len(message))
 }
 
-// ParseReply is parseMessage for a message that must have expectedKind and come from replicaIndex.
+// ParseReply is ParseMessage for a message that must have expectedKind and come from replicaIndex.
 func ParseReply(message []byte, expectedKind Kind, replicaIndex int) (body []byte, err error) {
 	kind, body, err := ParseMessage(message)
 	if err != nil {
@@ -252,7 +255,8 @@ func ParseReply(message []byte, expectedKind Kind, replicaIndex int) (body []byt
 		return nil, fmt.Errorf("store reply has kind %d, expected %d", kind, expectedKind)
 	}
 	if int(body[0]) != replicaIndex {
-		return nil, fmt.Errorf("store address at index %d belongs to the replica with index %d: every node must list the replicas in the same order", replicaIndex, body[0])
+		return nil, fmt.Errorf("store address at index %d belongs to the replica with index %d: "+
+			"every node must list the replicas in the same order", replicaIndex, body[0])
 	}
 	return body, nil
 }

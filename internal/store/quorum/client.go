@@ -28,7 +28,7 @@ type Client struct {
 
 	mutex       sync.Mutex
 	quorum      *Quorum
-	wakeTime    time.Time // When Run next calls handleTimeout. Zero if it waits only for wake.
+	wakeTime    time.Time // When Run next calls HandleTimeout. Zero if it waits only for wake.
 	isConnected [store.ReplicaCount]bool
 }
 
@@ -37,7 +37,8 @@ var _ store.TicketStore = (*Client)(nil)
 // NewClient returns a client that is not yet connected.
 func NewClient(options ClientOptions) *Client {
 	c := &Client{wake: link.NewWakeSignal()}
-	c.quorum = New(cmp.Or(options.Timeout, store.DefaultTimeout), protocol.NewRandomSource(), func(replicaIndex int, message []byte) {
+	timeout := cmp.Or(options.Timeout, store.DefaultTimeout)
+	c.quorum = New(timeout, protocol.NewRandomSource(), func(replicaIndex int, message []byte) {
 		c.links[replicaIndex].Queue.EnqueueMessage(message)
 	})
 	for replicaIndex, address := range options.Addresses {

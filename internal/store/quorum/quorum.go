@@ -48,7 +48,7 @@ type pendingCall struct {
 }
 
 // Quorum is the state machine of the client. It sends each call to all replicas, and completes it
-// on the first two grants that are consistent. The caller runs the callbacks in completions.
+// on the first two grants that are consistent. The caller runs the callbacks in Completions.
 type Quorum struct {
 	timeout       time.Duration
 	drawRandom    func() uint64
@@ -127,7 +127,10 @@ func (q *Quorum) SetReachable(now time.Time, replicaIndex int, isReachable bool)
 	q.isUnreachable[replicaIndex] = !isReachable
 	q.batches[replicaIndex] = q.batches[replicaIndex][:protocol.PrefixSize]
 	for id := q.firstID; id < q.nextID; id++ {
-		if pending := q.getCall(id); !pending.isComplete && pending.votes[replicaIndex].verdict == protocol.VerdictPending {
+		if pending := q.getCall(
+			id,
+		); !pending.isComplete &&
+			pending.votes[replicaIndex].verdict == protocol.VerdictPending {
 			q.enqueueCall(replicaIndex, pending, now)
 			q.countVotes(now, pending)
 		}
@@ -159,8 +162,10 @@ func (q *Quorum) countVotes(now time.Time, pending *pendingCall) {
 			continue
 		}
 		// Recovery rule 2: each grant must know the incarnation that made the other.
-		isConsistent := a.incarnations[first] == b.incarnations[first] && a.incarnations[second] == b.incarnations[second]
-		if isConsistent && a.generation == b.generation && (a.verdict == protocol.VerdictGranted || b.verdict == protocol.VerdictGranted) {
+		isConsistent := a.incarnations[first] == b.incarnations[first] &&
+			a.incarnations[second] == b.incarnations[second]
+		if isConsistent && a.generation == b.generation &&
+			(a.verdict == protocol.VerdictGranted || b.verdict == protocol.VerdictGranted) {
 			q.completeCall(pending, a.generation, nil)
 			return
 		}
@@ -191,7 +196,8 @@ func (q *Quorum) repeatStaleGrants(now time.Time, pending *pendingCall) {
 	for first := range pending.votes {
 		for second := range pending.votes {
 			a, b := &pending.votes[first], &pending.votes[second]
-			if a.verdict.IsGrant() && b.verdict.IsGrant() && a.incarnations[second] < b.incarnations[second] && !pending.isRepeated[first] {
+			if a.verdict.IsGrant() && b.verdict.IsGrant() && a.incarnations[second] < b.incarnations[second] &&
+				!pending.isRepeated[first] {
 				*a, pending.isRepeated[first] = vote{}, true
 				q.enqueueCall(first, pending, now)
 			}
@@ -222,7 +228,7 @@ func (q *Quorum) HandleTimeout(now time.Time) {
 	}
 }
 
-// NextTimeout returns when handleTimeout is due, or the zero time if nothing is pending.
+// NextTimeout returns when HandleTimeout is due, or the zero time if nothing is pending.
 func (q *Quorum) NextTimeout() time.Time {
 	if q.firstID < q.nextID {
 		if deadline := q.getCall(q.firstID).deadline; q.flushTime.IsZero() || deadline.Before(q.flushTime) {

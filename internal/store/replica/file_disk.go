@@ -55,7 +55,12 @@ func (d *FileDisk) ReadSegments() ([][]byte, error) {
 	var segments [][]byte
 	for _, file := range files {
 		var number uint64
-		if _, err := fmt.Sscanf(file.Name(), segmentNameFormat, &number); err != nil || file.Name() != fmt.Sprintf(segmentNameFormat, number) {
+		if _, err := fmt.Sscanf(
+			file.Name(),
+			segmentNameFormat,
+			&number,
+		); err != nil ||
+			file.Name() != fmt.Sprintf(segmentNameFormat, number) {
 			continue
 		}
 		data, err := os.ReadFile(d.getSegmentPath(number))

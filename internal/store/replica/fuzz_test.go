@@ -29,7 +29,7 @@ func FuzzMessages(f *testing.F) {
 }
 
 func FuzzHistory(f *testing.F) {
-	f.Add(bytes.Repeat([]byte{protocol.ProtocolVersion}, historyEntrySize+1))
+	f.Add(bytes.Repeat([]byte{protocol.Version}, historyEntrySize+1))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if entries, err := parseHistory(data); err == nil && len(entries) != len(data)/historyEntrySize {
 			t.Errorf("%d bytes gave %d entries", len(data), len(entries))

@@ -12,7 +12,7 @@ import (
 	"github.com/liverelay/liverelay/internal/store/protocol"
 )
 
-// A history entry is protocolVersion, the Unix time in nanoseconds, the call, the state and the verdict.
+// A history entry is Version, the Unix time in nanoseconds, the call, the state and the verdict.
 const historyEntrySize = 1 + 8 + protocol.CallSize + protocol.StateSize + 1
 
 // HistoryEntry is one call that a replica answered.
@@ -51,7 +51,13 @@ func writeHistory(output io.Writer, now time.Time, replies []pendingReply) error
 		calls, body := reply.request[protocol.PrefixSize:], reply.message[protocol.PrefixSize:]
 		state, results := body[1:protocol.ResultsHeaderSize], body[protocol.ResultsHeaderSize:]
 		for ; len(calls) > 0; calls, results = calls[protocol.CallSize:], results[protocol.ResultSize:] {
-			data = AppendHistoryEntry(data, now, calls[:protocol.CallSize], state, protocol.Verdict(results[protocol.ResultSize-1]))
+			data = AppendHistoryEntry(
+				data,
+				now,
+				calls[:protocol.CallSize],
+				state,
+				protocol.Verdict(results[protocol.ResultSize-1]),
+			)
 		}
 	}
 	if len(data) == 0 {
@@ -62,7 +68,7 @@ func writeHistory(output io.Writer, now time.Time, replies []pendingReply) error
 }
 
 func AppendHistoryEntry(dst []byte, now time.Time, call, state []byte, verdict protocol.Verdict) []byte {
-	dst = binary.BigEndian.AppendUint64(append(dst, protocol.ProtocolVersion), uint64(now.UnixNano()))
+	dst = binary.BigEndian.AppendUint64(append(dst, protocol.Version), uint64(now.UnixNano()))
 	return append(append(append(dst, call...), state...), byte(verdict))
 }
 
@@ -82,8 +88,13 @@ func ReadHistory(path string) ([]HistoryEntry, error) {
 func parseHistory(data []byte) ([]HistoryEntry, error) {
 	entries := make([]HistoryEntry, 0, len(data)/historyEntrySize)
 	for ; len(data) >= historyEntrySize; data = data[historyEntrySize:] {
-		if data[0] != protocol.ProtocolVersion {
-			return nil, fmt.Errorf("history entry %d has version %d, expected %d", len(entries), data[0], protocol.ProtocolVersion)
+		if data[0] != protocol.Version {
+			return nil, fmt.Errorf(
+				"history entry %d has version %d, expected %d",
+				len(entries),
+				data[0],
+				protocol.Version,
+			)
 		}
 		state := protocol.DecodeState(data[9+protocol.CallSize:])
 		entries = append(entries, HistoryEntry{

@@ -16,7 +16,11 @@ type Ledger struct {
 
 // NewLedger returns a ledger without records.
 func NewLedger(limits Limits, generation uint64) *Ledger {
-	return &Ledger{Table: newTable(limits.BucketCount), State: protocol.ReplicaState{Generation: generation}, Limits: limits}
+	return &Ledger{
+		Table:  newTable(limits.BucketCount),
+		State:  protocol.ReplicaState{Generation: generation},
+		Limits: limits,
+	}
 }
 
 // ApplyCall applies an issue or a redemption. It appends the changed record, if any, to records, which must

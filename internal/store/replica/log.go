@@ -119,7 +119,11 @@ func ReplayLog(source Disk, limits Limits) (DiskContents, error) {
 		// A torn write can leave zeros in place of the version.
 		if hasMagic && len(data) > 0 && data[0] != 0 {
 			if data[0] != formatVersion {
-				return DiskContents{}, fmt.Errorf("store segment has format version %d, expected %d", data[0], formatVersion)
+				return DiskContents{}, fmt.Errorf(
+					"store segment has format version %d, expected %d",
+					data[0],
+					formatVersion,
+				)
 			}
 			data = contents.applyBlocks(data[1:])
 		}

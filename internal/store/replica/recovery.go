@@ -83,7 +83,8 @@ func (r *Replica) sendPeerRequest(peer *peerProgress) {
 
 func (r *Replica) handlePeerRequest(request protocol.PeerRequest) ([]byte, error) {
 	if request.SenderIndex >= store.ReplicaCount || request.SenderIndex == r.Index {
-		return nil, fmt.Errorf("replica with index %d received a peer request from index %d: each replica needs its own index below %d", r.Index, request.SenderIndex, store.ReplicaCount)
+		return nil, fmt.Errorf("replica with index %d received a peer request from index %d: "+
+			"each replica needs its own index below %d", r.Index, request.SenderIndex, store.ReplicaCount)
 	}
 	reply := protocol.PeerReply{SenderIndex: r.Index, RequestID: request.Id, StartID: r.startID}
 	if request.Incarnation != 0 {

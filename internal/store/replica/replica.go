@@ -35,7 +35,7 @@ type Limits struct {
 
 var DefaultLimits = Limits{
 	BucketCount:        BucketCount,
-	MaxSessionCount:    10_000_000, // 10,000 joins/s with tickets of 10 minutes, plus maxResumedCount.
+	MaxSessionCount:    10_000_000, // 10,000 joins/s with tickets of 10 minutes, plus MaxResumedCount.
 	MaxResumedCount:    4_000_000,
 	PageSize:           512 << 10,
 	CompactionStepSize: 128 << 10,
@@ -104,7 +104,8 @@ func (r *Replica) HandleRequest(request []byte, send func(reply []byte)) error {
 }
 
 func (r *Replica) handleCalls(calls []byte) []byte {
-	reply := protocol.StartMessage(protocol.KindResults, protocol.ResultsHeaderSize+len(calls)/protocol.CallSize*protocol.ResultSize)
+	callCount := len(calls) / protocol.CallSize
+	reply := protocol.StartMessage(protocol.KindResults, protocol.ResultsHeaderSize+callCount*protocol.ResultSize)
 	reply = protocol.AppendState(append(reply, byte(r.Index)), r.State)
 	for item := range slices.Chunk(calls, protocol.CallSize) {
 		call := protocol.DecodeCall(item)
@@ -128,7 +129,8 @@ func (r *Replica) HandleTick(wallTime time.Time) {
 	r.ExpireBucket(r.expiryCursor, wallTime)
 
 	const maxLogToTableRatio = 3
-	if !r.isCompacting && r.logSize > max(r.Limits.MinCompactionSize, maxLogToTableRatio*protocol.RecordSize*r.Table.entryCount) {
+	if !r.isCompacting &&
+		r.logSize > max(r.Limits.MinCompactionSize, maxLogToTableRatio*protocol.RecordSize*r.Table.entryCount) {
 		r.startCompaction()
 	}
 	if r.isCompacting {
@@ -137,7 +139,7 @@ func (r *Replica) HandleTick(wallTime time.Time) {
 }
 
 // canBatchTicks reports whether ticks may run consecutively. Recovery and compaction need evenly spaced
-// ticks, and a batch must scan no more records than one tick does at maxSessionCount.
+// ticks, and a batch must scan no more records than one tick does at MaxSessionCount.
 func (r *Replica) canBatchTicks() bool {
 	return r.Phase == PhaseVoting && !r.isCompacting && r.Table.entryCount*maxTicksPerWakeup <= r.Limits.MaxSessionCount
 }
@@ -166,7 +168,8 @@ func (r *Replica) getStatus() ServerStatus {
 }
 
 func (r *Replica) HasPendingCommit() bool {
-	return len(r.next.replies) > 0 || len(r.next.Records) > 0 || r.next.StartsSegment || r.next.RemovesOldSegments || r.State != r.committedState
+	return len(r.next.replies) > 0 || len(r.next.Records) > 0 || r.next.StartsSegment || r.next.RemovesOldSegments ||
+		r.State != r.committedState
 }
 
 // TakeCommit returns all changes and replies since the previous call.

@@ -183,7 +183,12 @@ func (s *Server) newPeerLink(peerIndex int) *link.Link {
 }
 
 // AcceptConnections serves each connection in group, with a handler of its own, until the listener closes.
-func AcceptConnections(ctx context.Context, group *errgroup.Group, options *ServerOptions, newHandler func(replies *link.SendQueue) func(message []byte) error) error {
+func AcceptConnections(
+	ctx context.Context,
+	group *errgroup.Group,
+	options *ServerOptions,
+	newHandler func(replies *link.SendQueue) func(message []byte) error,
+) error {
 	listener := netutil.LimitListener(options.Listener, descriptors.CapConnections(maxConnectionCount))
 	for {
 		conn, err := listener.Accept()
@@ -205,14 +210,26 @@ func AcceptConnections(ctx context.Context, group *errgroup.Group, options *Serv
 	}
 }
 
-func serveConnection(ctx context.Context, conn net.Conn, options *ServerOptions, queue *link.SendQueue, handleMessage func([]byte) error) {
+func serveConnection(
+	ctx context.Context,
+	conn net.Conn,
+	options *ServerOptions,
+	queue *link.SendQueue,
+	handleMessage func([]byte) error,
+) {
 	level := slog.LevelDebug
-	err := link.ExchangeFrames(ctx, tls.Server(conn, options.ServerTLSConfig), options.ServerTLSConfig, queue, func(message []byte) (err error) {
-		if err = handleMessage(message); err != nil {
-			level = slog.LevelWarn
-		}
-		return err
-	})
+	err := link.ExchangeFrames(
+		ctx,
+		tls.Server(conn, options.ServerTLSConfig),
+		options.ServerTLSConfig,
+		queue,
+		func(message []byte) (err error) {
+			if err = handleMessage(message); err != nil {
+				level = slog.LevelWarn
+			}
+			return err
+		},
+	)
 	options.Logger.Log(ctx, level, "store connection closed", "remote_address", conn.RemoteAddr(), "error", err)
 }
 
@@ -266,7 +283,8 @@ func (s *Server) recordCommit(written *Commit, duration time.Duration, isVoting 
 		s.commitDuration += duration
 	}
 	if isVoting && !s.isVoting {
-		s.options.Logger.Info("store replica is voting", "incarnation", s.replica.State.Incarnations[s.options.Index], "sessions", s.replica.Table.entryCount)
+		s.options.Logger.Info("store replica is voting",
+			"incarnation", s.replica.State.Incarnations[s.options.Index], "sessions", s.replica.Table.entryCount)
 	}
 	s.isVoting = isVoting
 }
