@@ -58,7 +58,7 @@ func (v *Viewer) publishStatistics() {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.statistics = Statistics{
-		FirstFrameTime: source.FirstFrameTime, WatchTime: source.WatchTime,
+		FirstFrameTime: source.FirstFrameTime, WatchTime: source.Playout.WatchDuration,
 		FreezeTime: source.Playout.FreezeDuration, FreezeCount: int(source.Playout.FreezeCount),
 		VideoFrameCount: source.Playout.VideoFrameCount, ReceivedByteCount: source.Playout.ByteCount,
 		ReceivedPacketCount: source.Playout.PacketCount, LostPacketCount: source.Playout.LostPacketCount,

@@ -8,6 +8,7 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/source"
+	"github.com/liverelay/liverelay/internal/native/playout"
 )
 
 // playback stands for one tap's decoders, screen and audio device. Capture times and skips come from the
@@ -17,7 +18,6 @@ type playback struct {
 	// hasAudio is true if the host sends audio.
 	hasAudio      bool
 	audioVerifier source.AudioVerifier
-	audioQueue    *experience.QueuedDevice
 	// decoded is the decoder's latest frame, and shown the screen's.
 	decoded, shown picture
 }
@@ -40,27 +40,31 @@ func (v *viewer) startPlayback() {
 		scorer:        scorer,
 		hasAudio:      config.HasAudio,
 		audioVerifier: source.NewAudioVerifier(v.ShowNames[v.show-1]),
-		audioQueue:    experience.NewQueuedDevice(scorer),
 	}
 }
 
-// renderFrame takes a frame that the player delivers at its render time.
-func (v *viewer) renderFrame(now time.Time, frame *media.Frame) {
-	if frame.Track.IsVideo() {
-		if isDecoded := v.decodeVideo(frame); isDecoded {
-			v.showPicture(now)
-		}
-	} else if captureTime, isDecoded := v.decodeAudio(frame); isDecoded {
-		v.playback.audioQueue.EnqueuePacket(v.getOffset(now), captureTime, source.AudioPacketDuration)
+// presentVideo takes a frame that the player delivers ahead of its presentation time.
+func (v *viewer) presentVideo(_ time.Time, frame playout.VideoFrame) {
+	if isDecoded := v.decodeVideo(frame.Frame); isDecoded && !frame.IsDecodeOnly {
+		v.showPicture(frame.PresentationTime)
+	}
+}
+
+// playAudio takes a packet that the audio device has pulled.
+func (v *viewer) playAudio(heardTime time.Time, step playout.AudioStep) {
+	if captureTime, isDecoded := v.decodeAudio(step.Packet); isDecoded {
+		v.playback.scorer.PlayAudio(v.getOffset(heardTime), experience.AudioSpan{
+			SampleCount: step.SampleCount, CaptureTime: captureTime, MediaDuration: source.AudioPacketDuration,
+		})
 	}
 }
 
 // decodeAudio returns false for a corrupt packet, and after the tap's end.
-func (v *viewer) decodeAudio(frame *media.Frame) (captureTime time.Duration, isDecoded bool) {
+func (v *viewer) decodeAudio(packet []byte) (captureTime time.Duration, isDecoded bool) {
 	if v.tap == nil {
 		return 0, false
 	}
-	labelTime, err := v.playback.audioVerifier.VerifyPacket(frame.Data)
+	labelTime, err := v.playback.audioVerifier.VerifyPacket(packet)
 	if err != nil {
 		v.tap.CorruptFrameCount++
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/source"
+	"github.com/liverelay/liverelay/internal/native/playout"
 )
 
 func newCellularGroup(t *testing.T) *group {
@@ -37,10 +38,10 @@ func TestSkipsAndDecodingErrorsComeFromTheHostsLabels(t *testing.T) {
 	}
 	for _, frame := range []*media.Frame{
 		frames[0][0], frames[1][1], frames[0][1], frames[0][2], frames[1][3], frames[1][6],
-		{Track: media.AudioTrack, Data: make([]byte, 160)},
 	} {
-		v.renderFrame(frame.ArrivalTime, frame)
+		v.presentVideo(frame.ArrivalTime, playout.VideoFrame{Frame: frame, PresentationTime: frame.ArrivalTime})
 	}
+	v.decodeAudio(make([]byte, 160))
 	if v.tap.UndecodableFrameCount != 1 || v.tap.CorruptFrameCount != 1 || len(v.tap.Frames) != 5 {
 		t.Errorf("tap = %+v, expected 1 undecodable, 1 corrupt and 5 rendered frames", v.tap)
 	}

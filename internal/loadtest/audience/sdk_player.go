@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/loadtest/audiodevice"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/native/control"
 	sdk "github.com/liverelay/liverelay/internal/native/viewer"
@@ -23,6 +24,7 @@ type sdkPlayer struct {
 	ownTap *record.Tap
 	// engine is nil while a cold client fetches the bootstrap document.
 	engine   *sdk.Engine
+	speaker  *audiodevice.Device
 	requests httpRequests
 	attempts []sdkAttempt
 	// inputTime is the time of the datagram that the engine is handling.
@@ -89,10 +91,11 @@ func (p *sdkPlayer) startEngine(now time.Time) {
 		pinnedRelay := p.Relays[0][0]
 		p.isUnreachable = func(relay *Relay, _ uint32) bool { return relay != pinnedRelay && len(p.log.Accepted) == 0 }
 	}
+	p.speaker = audiodevice.New(now, p.playAudio)
 	p.engine = sdk.New(now, sdk.Config{
 		Regions: p.drawEntries(isPinned || (isFirstTap && p.contactsOneRelay && p.record.Region == 1)), KeepEntryOrder: true, SkipPlacement: isPinned,
 		Trust: p.trust, Show: p.ShowNames[p.show-1], Token: p.token, Seed: p.random.Uint64(),
-		OnFrame: p.renderFrame, OnEvent: p.handleEvent, OnKeys: p.recordKeys,
+		OnVideo: p.presentVideo, Audio: &p.speaker.Output, OnEvent: p.handleEvent, OnKeys: p.recordKeys,
 		OnPacket: func(connection control.ConnectionID) { p.recordAcceptedPacket(p.inputTime, connection) },
 	})
 	if p.reportedAttachment.index != 0 {
@@ -119,6 +122,7 @@ func (v *viewer) drawEntries(startsAtPinnedRelay bool) [][]netip.AddrPort {
 func (p *sdkPlayer) HandleDatagram(now time.Time, path udpio.Path, data []byte) {
 	if p.engine != nil {
 		p.inputTime = now
+		p.pullAudio(now)
 		p.engine.HandleDatagram(now, path, data)
 	}
 }
@@ -127,7 +131,14 @@ func (p *sdkPlayer) Poll(now time.Time, output udpio.Output) time.Time {
 	if p.engine == nil {
 		return time.Time{}
 	}
+	p.pullAudio(now)
 	return p.engine.Poll(now, output)
+}
+
+func (p *sdkPlayer) pullAudio(now time.Time) {
+	if p.playback.hasAudio && p.tap == p.ownTap {
+		p.speaker.Advance(now)
+	}
 }
 
 func (p *sdkPlayer) handleNetworkChange(now time.Time) {
@@ -144,6 +155,7 @@ func (p *sdkPlayer) stop(now time.Time, isSilent bool) {
 	if p.engine == nil {
 		return
 	}
+	p.pullAudio(now)
 	if err := p.engine.Err(); err != nil {
 		p.ownTap.Error = err.Error()
 	}

@@ -3,6 +3,7 @@ package audience
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
@@ -177,6 +178,8 @@ func (v *viewer) endTap(now time.Time, reason record.EndReason) {
 	} else {
 		v.playingCount.Add(-1)
 		tap.EndTime = min(tap.EndTime, max(v.getOffset(v.endTime), tap.Frames[0].RenderTime))
+		// The SDK delivers frames before their presentation times.
+		tap.Frames = slices.DeleteFunc(tap.Frames, func(f record.Frame) bool { return f.RenderTime > tap.EndTime })
 	}
 	tap.Experience = v.playback.scorer.Finish(tap.EndTime)
 }

@@ -183,7 +183,7 @@ func (p *whepPlayer) playFrame(now time.Time, frame *media.Frame) {
 
 // playAudio plays at real time. A late packet raises the delay, and one that would wait too long is dropped.
 func (p *whepPlayer) playAudio(now time.Time, frame *media.Frame) {
-	captureTime, isDecoded := p.decodeAudio(frame)
+	captureTime, isDecoded := p.decodeAudio(frame.Data)
 	if !isDecoded {
 		return
 	}

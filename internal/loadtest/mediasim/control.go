@@ -117,6 +117,7 @@ func (r *relayModel) poll() time.Duration {
 type viewerModel struct {
 	*simulation
 	receiver   *receiver.Receiver
+	playback   *playback
 	writer     packetWriter
 	connection int
 	rtt        time.Duration
@@ -189,7 +190,10 @@ func (v *viewerModel) sendRequest() {
 	m := message{kind: v.request, address: v.address, connection: v.connection, sendTime: v.now, rtt: v.rtt}
 	size, copyCount := smallRequestSize, 2
 	if v.request == kindRestart || v.request == kindResume {
-		size, copyCount, m.continuation = paddedRequestSize, 3, v.receiver.AppendContinuation(v.getWallTime(), nil)
+		size, copyCount = paddedRequestSize, 3
+	}
+	if v.request != kindCheck || v.relay.sender == nil {
+		m.continuation = v.receiver.AppendContinuation(v.getWallTime(), nil)
 	}
 	if v.request == kindResume {
 		m.connection++

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/loadtest/experience"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/chunk"
 	"github.com/liverelay/liverelay/internal/native/receiver"
@@ -17,10 +18,10 @@ const (
 	SettleTime = 5 * time.Second
 )
 
-// Render is one frame that reached OnFrame. Its times are show times.
+// Render is one frame that was seen or heard. Its times are show times.
 type Render struct {
 	chunk.FrameID
-	Time, CaptureTime, ArrivalTime time.Duration
+	Time, CaptureTime time.Duration
 }
 
 // Cost counts what a viewer costs its relay.
@@ -37,6 +38,7 @@ type Result struct {
 	Err           error
 	AdmissionTime time.Duration
 	Video, Audio  []Render
+	Experience    experience.Result
 	// StartCost covers the first SettleTime, and SteadyCost the rest.
 	StartCost, SteadyCost Cost
 	// OverflowCount counts the packets that the link's buffer dropped, and SilenceCount the silence timeouts.
@@ -46,6 +48,8 @@ type Result struct {
 	Receiver receiver.Statistics
 
 	lastPositions [media.TrackCount]media.Position
+	// The latest frames that were decoded.
+	lastVideo, lastAudio Render
 }
 
 func (r *Result) getCost(now time.Duration) *Cost {
@@ -55,18 +59,19 @@ func (r *Result) getCost(now time.Duration) *Cost {
 	return &r.SteadyCost
 }
 
-func (r *Result) recordFrame(now time.Duration, frame *media.Frame) {
+// recordFrame verifies a frame that is decoded.
+func (r *Result) recordFrame(now time.Duration, frame *media.Frame, isPresented bool) Render {
 	render := Render{
 		FrameID: chunk.FrameID{Track: frame.Track, Position: frame.Position},
-		Time:    now, CaptureTime: getOffset(time.UnixMicro(frame.CaptureTime)), ArrivalTime: getOffset(frame.ArrivalTime),
+		Time:    now, CaptureTime: getOffset(time.UnixMicro(frame.CaptureTime)),
 	}
-	renders := &r.Audio
+	renders, last := &r.Audio, &r.lastAudio
 	if frame.Track.IsVideo() {
-		renders = &r.Video
+		renders, last = &r.Video, &r.lastVideo
 	}
 	previous := Render{FrameID: chunk.FrameID{Track: frame.Track, Position: r.lastPositions[frame.Track]}}
-	if count := len(*renders); count > 0 && !r.AllTracks {
-		previous = (*renders)[count-1]
+	if last.Position != 0 && !r.AllTracks {
+		previous = *last
 	}
 	switch source := r.Show.frames[render.FrameID]; {
 	case source == nil || !bytes.Equal(frame.Data, source.Data) || frame.CaptureTime != source.CaptureTime ||
@@ -77,7 +82,12 @@ func (r *Result) recordFrame(now time.Duration, frame *media.Frame) {
 	case !frame.Keyframe && (previous.Track != frame.Track || previous.Position != frame.Position-1):
 		r.Err = fmt.Errorf("frame %+v is not decodable after %+v", render, previous)
 	}
-	*renders, r.lastPositions[frame.Track] = append(*renders, render), frame.Position
+	*last = render
+	r.lastPositions[frame.Track] = frame.Position
+	if isPresented {
+		*renders = append(*renders, render)
+	}
+	return render
 }
 
 // GetFirstFrameTime returns the time from the join to the first video frame, or Never.

@@ -15,6 +15,8 @@ const (
 	frameInterval  = time.Second / 30
 	audioInterval  = 20 * time.Millisecond
 	audioFrameSize = 160
+	// opusHeader announces one CELT frame of audioInterval.
+	opusHeader = 31 << 3
 )
 
 // origin is the wall time of offset 0.
@@ -56,11 +58,13 @@ type publication struct {
 type Show struct {
 	publications []publication
 	frames       map[chunk.FrameID]*media.Frame
+	// audioFrames is indexed by capture time.
+	audioFrames map[int64]*media.Frame
 }
 
 // NewShow generates the frames of generations, which must be in order.
 func NewShow(generations ...Generation) *Show {
-	show := &Show{frames: map[chunk.FrameID]*media.Frame{}}
+	show := &Show{frames: map[chunk.FrameID]*media.Frame{}, audioFrames: map[int64]*media.Frame{}}
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, generation := range generations {
 		number := media.Generation(origin.Add(generation.Start).UnixMilli())
@@ -69,6 +73,10 @@ func NewShow(generations ...Generation) *Show {
 				Track: track, Keyframe: keyframe, Generation: number, Position: media.Position(number) + media.Position(index),
 				CaptureTime: origin.Add(captureTime).UnixMicro(),
 				Data:        getRandomBytes()[random.IntN(media.MaxFrameSize):][:min(int(size), media.MaxFrameSize)],
+			}
+			if track == media.AudioTrack {
+				frame.Data = append([]byte{opusHeader}, frame.Data[1:]...)
+				show.audioFrames[frame.CaptureTime] = frame
 			}
 			show.publications = append(show.publications, publication{captureTime + delay, frame})
 			show.frames[chunk.FrameID{Track: track, Position: frame.Position}] = frame

@@ -11,6 +11,7 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/chunk"
+	"github.com/liverelay/liverelay/internal/native/playout"
 	"github.com/liverelay/liverelay/internal/native/receiver"
 	"github.com/liverelay/liverelay/internal/native/sender"
 	"github.com/liverelay/liverelay/internal/transport"
@@ -48,6 +49,10 @@ type Trial struct {
 	// JoinTime and EndTime are show times.
 	JoinTime, EndTime                         time.Duration
 	AllTracks, DisableParity, DisableBatching bool
+	// Policy defaults to playout.DefaultPolicy.
+	Policy playout.Policy
+	// UsesOnFrame models an app that takes Opus packets and queues them for its device.
+	UsesOnFrame bool
 	// LeaveAtFirstFrame ends the trial when the relay would learn that the viewer has left.
 	LeaveAtFirstFrame bool
 	Fault             Fault
@@ -66,6 +71,8 @@ type simulation struct {
 	viewer viewerModel
 	// address numbers the viewer's links.
 	address int
+	// hasLeft is true once the viewer has sent its last datagram.
+	hasLeft bool
 }
 
 // RunTrial simulates trial.
@@ -74,7 +81,10 @@ func RunTrial(trial Trial) *Result {
 	s.pipe = link.NewPipe[message](s.getWallTime(), trial.Link, trial.Seed)
 	s.relay = relayModel{simulation: s, deadline: Never, feed: feed{stream: media.NewStream(), remaining: trial.Show.publications}}
 	s.viewer = viewerModel{simulation: s, request: kindJoin, requestTime: s.now, resumeTime: Never, notifyTime: Never, deadline: Never}
-	s.viewer.receiver = receiver.New(s.getWallTime(), receiver.Config{AllTracks: trial.AllTracks, OnFrame: s.handleFrame})
+	s.viewer.playback = newPlayback(s.result, s.handlePicture)
+	s.viewer.receiver = receiver.New(s.getWallTime(), receiver.Config{
+		AllTracks: trial.AllTracks, Playout: s.viewer.playback.buildConfig(),
+	})
 	faultTime := Never
 	if trial.Fault.Time > 0 {
 		faultTime = trial.Fault.Time
@@ -84,6 +94,7 @@ func RunTrial(trial Trial) *Result {
 			faultTime = Never
 			s.startFault()
 		}
+		s.viewer.playback.device.Advance(s.getWallTime())
 		s.deliverPackets(s.getWallTime())
 		next := min(s.relay.poll(), s.viewer.poll(), faultTime, s.EndTime)
 		next = min(next, getOffset(s.pipe.GetNextDeliveryTime()))
@@ -93,6 +104,7 @@ func RunTrial(trial Trial) *Result {
 		// Relays and viewers run on timers of 1 ms.
 		s.now = (next + time.Millisecond - 1).Truncate(time.Millisecond)
 	}
+	s.result.Experience = s.viewer.playback.scorer.Finish(s.EndTime)
 	s.result.Receiver = s.viewer.receiver.Statistics()
 	if s.relay.sender != nil {
 		s.result.Sender = s.relay.sender.GetStatistics()
@@ -140,6 +152,9 @@ func (s *simulation) startFault() {
 }
 
 func (s *simulation) sendMessage(direction link.Direction, m message, data []byte) {
+	if s.hasLeft && direction == link.Uplink {
+		return
+	}
 	offline := s.now >= s.Fault.Time && s.now < s.Fault.Time+s.Fault.Gap+s.Fault.NotifyDelay
 	if m.address != s.address || offline && (direction == link.Uplink || !s.Fault.UplinkOnly) {
 		return
@@ -149,9 +164,9 @@ func (s *simulation) sendMessage(direction link.Direction, m message, data []byt
 	}
 }
 
-func (s *simulation) handleFrame(_ time.Time, frame *media.Frame) {
-	s.result.recordFrame(s.now, frame)
-	if s.LeaveAtFirstFrame && frame.Track.IsVideo() {
+func (s *simulation) handlePicture() {
+	if s.LeaveAtFirstFrame {
+		s.hasLeft = true
 		s.EndTime = min(s.EndTime, s.now+(s.Link.RTT+s.Link.Jitter)/2)
 	}
 }

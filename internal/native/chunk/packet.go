@@ -39,6 +39,9 @@ const (
 	TypeKeepalive uint8 = 99
 	// TypeIdleKeepalive is a keepalive that also announces IdleKeepaliveInterval.
 	TypeIdleKeepalive uint8 = 100
+	// TypeLiveEdge has no payload, and tells a starting viewer how long its backlog is. The timestamp is the
+	// capture time of the sender's newest frame, in milliseconds.
+	TypeLiveEdge uint8 = 101
 )
 
 // The longest intervals between two packets of each side.

@@ -1,182 +1,98 @@
 package playout
 
-import (
-	"time"
+import "time"
 
-	"github.com/liverelay/liverelay/internal/support/deque"
-)
-
-// journal/playout-buffer.md has the measurements behind these values.
 const (
-	// MaxDelay is the longest time from when a frame becomes decodable until it is rendered.
-	MaxDelay = 500 * time.Millisecond
-
-	minTargetDelay = 250 * time.Millisecond
-	maxTargetDelay = 470 * time.Millisecond
-	// delayTolerance is the deviation from the target that leaves the speed at 1.
-	delayTolerance = 20 * time.Millisecond
-	// maxDisplayTime limits how far slower playout extends one frame.
-	maxDisplayTime = 150 * time.Millisecond
-	// freezeThreshold is the gap between rendered video frames that counts as a freeze.
-	freezeThreshold = 200 * time.Millisecond
-	// maxStep is the longest frame interval that the speed scales. A skip of more plays as gapStep.
-	maxStep = 100 * time.Millisecond
-	gapStep = 33 * time.Millisecond
-
-	// Playout runs at refillSpeed below the target, and at lowLevelSpeed below 2/3 of it. With less than
-	// the reserve queued, it slows in proportion, down to minSpeed.
-	minSpeed      = 0.25
-	minReserve    = 100 * time.Millisecond
-	maxReserve    = 250 * time.Millisecond
-	lowLevelSpeed = 0.75
-	refillSpeed   = 0.9
-	// Above the target, the speed rises by 1 per speedUpRange of excess, up to maxSpeed.
-	speedUpRange = 200 * time.Millisecond
-	maxSpeed     = 1.5
-	// refillDelay is how long the delay must stay below the target, so that a keyframe or a repair does
-	// not change the speed.
-	refillDelay = 700 * time.Millisecond
+	// maxTrackSkew is how far a track may trail the other before it counts as ended.
+	maxTrackSkew = 2 * time.Second
+	// maxCaptureStep is the longest step of a track's capture times that the timeline keeps.
+	maxCaptureStep = time.Hour
+	// backlogStep is a gain on real time that jitter does not explain.
+	backlogStep = 100 * time.Millisecond
 )
 
-// renderQueue holds one kind's decodable frames.
-type renderQueue struct {
-	frames deque.Deque[*Frame]
-	// The times of the newest frame that was added.
-	queueTime, captureTime, readyTime time.Duration
-	// renderTime is when the latest frame was rendered, if started.
-	renderTime, renderedQueueTime time.Duration
-	started                       bool
-}
-
-func (q *renderQueue) getHead() *Frame {
-	if q.frames.Len() == 0 {
-		return nil
-	}
-	return *q.frames.At(0)
-}
-
-// getLevel returns the playing time from the head to the newest frame.
-func (q *renderQueue) getLevel() time.Duration {
-	if head := q.getHead(); head != nil {
-		return q.queueTime - head.queueTime
-	}
-	return 0
-}
-
-func (q *renderQueue) addFrame(a *Frame) {
-	captureTime := a.MediaTime().CaptureTime
-	step := max(captureTime-q.captureTime, 0)
-	if a.IsAfterGap && step > maxStep {
-		step = gapStep
-	}
-	q.queueTime, q.captureTime, q.readyTime = q.queueTime+step, captureTime, a.readyTime
-	a.queueTime = q.queueTime
-	q.frames.PushBack(a)
-}
-
-// buffer schedules audio and video on one clock, whose speed steers the delay to targetDelay.
+// buffer puts the audio and video of all the host's connections on one timeline.
 type buffer struct {
-	queues      [2]renderQueue
-	targetDelay time.Duration
-	// reserve is the playing time that outlasts one repair.
-	reserve time.Duration
-	// The clock showed anchor at anchorTime, if started.
-	started    bool
-	anchor     MediaTime
-	anchorTime time.Duration
-	speed      float64
-	// delay is how long the newest frame will have waited when it is rendered.
-	delay time.Duration
-	// refillTime is when a delay below the target starts to slow the clock.
-	refillTime time.Duration
+	tracks [KindCount]track
+	// At backlogTime, the frames had last gained backlogStep on real time, and reached backlogOffset.
+	backlogTime, backlogOffset time.Duration
 }
 
-// getClockTime returns when the clock reaches a. A gap before a is closed if afterGap is true.
-func (b *buffer) getClockTime(a *Frame, afterGap bool) time.Duration {
-	frameTime := a.MediaTime()
-	if !b.started || frameTime.IsBefore(b.anchor) {
-		return 0
+func (b *buffer) addFrame(now time.Duration, frame *Frame) {
+	t := &b.tracks[frame.kind()]
+	position, ok := b.findPosition(frame)
+	if !ok {
+		position = b.end()
 	}
-	step := frameTime.CaptureTime - b.anchor.CaptureTime
-	if frameTime.Generation != b.anchor.Generation || afterGap && step > maxStep {
-		step = gapStep
+	t.generation = frame.Generation
+	t.timelineOffset = position - frame.MediaTime().CaptureTime
+	frame.time = position
+	isFirst := !t.hasStarted
+	t.addFrame(now, frame)
+
+	offset := b.liveOffset(0)
+	if isFirst || offset >= b.backlogOffset+backlogStep {
+		b.backlogTime = now
+		b.backlogOffset = offset
 	}
-	scaled := min(step, maxStep)
-	return b.anchorTime + min(step-scaled+time.Duration(float64(scaled)/b.speed), max(step, maxDisplayTime))
+	b.backlogOffset = min(b.backlogOffset, offset)
 }
 
-// getVideoDeadline returns the latest render time of a, the head of the video queue. Audio that is late
-// or slowed must not add up to a freeze between two video frames that are close together.
-func (b *buffer) getVideoDeadline(a *Frame) time.Duration {
-	queue := &b.queues[Video]
-	if a.queueTime-queue.renderedQueueTime <= maxStep && a.MediaTime().CaptureTime-b.anchor.CaptureTime <= maxDisplayTime {
-		return min(max(a.readyTime, queue.renderTime+maxDisplayTime), a.readyTime+MaxDelay)
-	}
-	return a.readyTime + MaxDelay
-}
-
-// findNext returns the kind whose head is rendered next, and when. The time is never if both are empty.
-// While awaitingVideo is true, audio waits for the first picture.
-func (b *buffer) findNext(awaitingVideo bool) (kind Kind, dueTime time.Duration) {
-	audio, video := b.queues[Audio].getHead(), b.queues[Video].getHead()
-	dueTime = never
-	if video != nil {
-		if !b.queues[Video].started {
-			return Video, video.readyTime
-		}
-		dueTime = b.getVideoDeadline(video)
-	}
-	next, kind := video, Video
-	if audio != nil {
-		dueTime = min(dueTime, audio.readyTime+MaxDelay)
-		if video == nil || audio.MediaTime().IsBefore(video.MediaTime()) {
-			next, kind = audio, Audio
+// findPosition returns false if frame's capture time is not on the clock of any earlier frame.
+func (b *buffer) findPosition(frame *Frame) (position time.Duration, ok bool) {
+	for index := range b.tracks {
+		t := &b.tracks[index]
+		position = frame.MediaTime().CaptureTime + t.timelineOffset
+		if t.hasStarted && t.generation == frame.Generation && (position-t.newest).Abs() <= maxCaptureStep {
+			return position, true
 		}
 	}
-	if next == nil || awaitingVideo && !b.started {
-		return kind, dueTime
-	}
-	return kind, min(dueTime, max(b.getClockTime(next, next.IsAfterGap), next.readyTime))
+	return 0, false
 }
 
-// takeFrame removes the frame that findNext named and moves the clock to it.
-func (b *buffer) takeFrame(now time.Duration, kind Kind, dueTime time.Duration) *Frame {
-	queue, video := &b.queues[kind], &b.queues[Video]
-	a := queue.frames.PopFront()
-	leadsClock := kind == Video || !video.started || now-video.renderTime > freezeThreshold
-	// Late video leaves the clock to the audio. If nothing has moved the clock for MaxDelay, capture
-	// times have stepped back.
-	if frameTime := a.MediaTime(); !b.started || !frameTime.IsBefore(b.anchor) || dueTime-b.anchorTime > MaxDelay {
-		if !b.started || dueTime-b.anchorTime > freezeThreshold && dueTime == a.readyTime {
-			b.refillTime = now
-		}
-		b.started, b.anchor, b.anchorTime = true, frameTime, dueTime
+// activeTracks returns the tracks that have not ended. It returns one track twice if there is no other.
+func (b *buffer) activeTracks() (leading, trailing *track) {
+	leading, trailing = &b.tracks[Audio], &b.tracks[Video]
+	if !leading.hasStarted || trailing.hasStarted && trailing.end() > leading.end() {
+		leading, trailing = trailing, leading
 	}
-	queue.started, queue.renderTime, queue.renderedQueueTime = true, now, a.queueTime
-	if leadsClock {
-		b.updateSpeed(now, queue.queueTime-a.queueTime, now-queue.readyTime)
+	if !trailing.hasStarted || leading.end()-trailing.end() > maxTrackSkew {
+		return leading, leading
 	}
-	return a
+	return leading, trailing
 }
 
-// updateSpeed takes the playing time that is queued, and how long the newest frame has waited.
-func (b *buffer) updateSpeed(now, level, newestAge time.Duration) {
-	b.delay = level + newestAge
-	excess := b.delay - b.targetDelay
-	if excess >= -delayTolerance {
-		b.refillTime = now + refillDelay
+// end returns the position at which all tracks have run out.
+func (b *buffer) end() time.Duration {
+	leading, _ := b.activeTracks()
+	return leading.end()
+}
+
+// completeEnd returns the position at which the first active track runs out.
+func (b *buffer) completeEnd() time.Duration {
+	_, trailing := b.activeTracks()
+	return trailing.end()
+}
+
+// liveOffset returns the live offset of the track that arrives first, but at most maxAdvance more than that
+// of the other track.
+func (b *buffer) liveOffset(maxAdvance time.Duration) time.Duration {
+	leading, trailing := b.activeTracks()
+	first, second := leading.liveOffset(), trailing.liveOffset()
+	return min(max(first, second), min(first, second)+maxAdvance)
+}
+
+// recurringPause returns a pause between arrivals that has occurred twice of late: in the audio, or in the
+// video of a show without audio.
+func (b *buffer) recurringPause() time.Duration {
+	leading, trailing := b.activeTracks()
+	if trailing == &b.tracks[Audio] {
+		return findMedian(trailing.pauses)
 	}
-	switch {
-	case level < b.reserve:
-		// Audio that is ready keeps its pace.
-		b.speed = max(lowLevelSpeed*float64(min(max(level, b.queues[Audio].getLevel()), b.reserve))/float64(b.reserve), minSpeed)
-	case now >= b.refillTime && b.delay < b.targetDelay*2/3:
-		b.speed = lowLevelSpeed
-	case excess > delayTolerance:
-		b.speed = min(1+float64(excess)/float64(speedUpRange), maxSpeed)
-	case now >= b.refillTime:
-		b.speed = refillSpeed
-	default:
-		b.speed = 1
-	}
+	return findMedian(leading.pauses)
+}
+
+// findFirstFrom returns the position of the first queued frame at or after position, or never.
+func (b *buffer) findFirstFrom(position time.Duration) time.Duration {
+	return min(b.tracks[Audio].findFirstFrom(position), b.tracks[Video].findFirstFrom(position))
 }

@@ -35,9 +35,8 @@ type Frame struct {
 	// Storage owns the Frame and its Data. The Player releases it after use.
 	Storage interface{ Release() }
 
-	readyTime time.Duration
-	// queueTime is the playing time of the queue's frames up to this one, without the gaps.
-	queueTime time.Duration
+	// time is the frame's position on the Player's timeline.
+	time time.Duration
 }
 
 // MediaTime returns the frame's position on the host's timeline.
@@ -50,4 +49,13 @@ func (f *Frame) kind() Kind {
 		return Video
 	}
 	return Audio
+}
+
+// VideoFrame is a frame for the video decoder.
+type VideoFrame struct {
+	*media.Frame
+	// PresentationTime is when the frame replaces the picture on the screen.
+	PresentationTime time.Time
+	// IsDecodeOnly marks a frame that later frames depend on, and that is not displayed.
+	IsDecodeOnly bool
 }

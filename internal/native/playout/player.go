@@ -1,140 +1,195 @@
-// Package playout decides when a viewer's decodable frames are presented.
+// Package playout decides when a viewer's decodable frames are seen and heard. It does no I/O and touches
+// no samples. docs/playback.md describes the behaviour.
+//
+// A time is an offset from the Player's creation. A position is a point on the timeline, on which the
+// capture times of all the host's connections follow each other.
 package playout
 
 import (
+	"cmp"
 	"math"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/audio"
 )
 
 const (
 	never = time.Duration(math.MaxInt64)
-	// VideoGapTimeout is how long the picture stands still for a missing frame when a later keyframe is
-	// complete. It is below freezeThreshold.
+	// VideoGapTimeout is how long a Player that has run out waits for a missing frame when a later keyframe
+	// is complete. It is below freezeThreshold.
 	VideoGapTimeout = 170 * time.Millisecond
 	// repairMargin is how much longer than a round trip a repair may take.
 	repairMargin = 25 * time.Millisecond
+	// maxBufferedPause covers ffmpeg, which sends the audio of a show at 1 frame a second in bursts of 1 s.
+	maxBufferedPause = 1200 * time.Millisecond
+	// fullLinkDelay is the part of the target delay that the queue of a full link already takes.
+	fullLinkDelay = 200 * time.Millisecond
+	// timerMargin allows for a late Poll.
+	timerMargin = 5 * time.Millisecond
 )
 
-// Config configures a Player.
+// Config configures a Player. Poll calls the callbacks, and a frame is valid only during the call.
 type Config struct {
-	// OnFrame receives frames at their render time, from Poll. The frame is valid only during the call.
+	// Policy defaults to DefaultPolicy.
+	Policy Policy
+	// OnVideo receives each video frame up to VideoLead before its presentation time.
+	OnVideo func(now time.Time, frame VideoFrame)
+	// Audio, unless it is nil, receives the audio.
+	Audio *AudioOutput
+	// OnFrame replaces OnVideo and Audio. It receives both kinds of frame at their presentation times, and a
+	// show with audio then plays at exactly real time.
 	OnFrame func(now time.Time, frame *media.Frame)
 }
 
-// Statistics holds a Player's counters and current state.
-type Statistics struct {
-	VideoFrameCount, AudioFrameCount uint64
-	// SkipCount counts the jumps to a video keyframe, rendition switches included.
-	SkipCount uint64
-	// FreezeCount and FreezeDuration cover the gaps of over 200 ms between rendered video frames.
-	FreezeCount    uint64
-	FreezeDuration time.Duration
-	// BufferDelay is the current playout delay, and TargetDelay the one that the buffer steers to.
-	BufferDelay, TargetDelay time.Duration
-	// VideoTrack is the track of the latest video frame, or 0.
-	VideoTrack media.Track
-}
+// playState says what a Player's clock does.
+type playState uint8
 
-// Player schedules one viewer's frames. Its times are offsets from origin.
+const (
+	// stateEmpty has a stopped clock and nothing to play.
+	stateEmpty playState = iota
+	// stateJoining shows a keyframe that follows a gap, and collects the media behind it.
+	stateJoining
+	// stateRefilling collects the media that continues from where the clock stopped.
+	stateRefilling
+	statePlaying
+)
+
+// Player schedules one viewer's frames. One goroutine calls its methods.
 type Player struct {
-	config     Config
-	origin     time.Time
-	lastTime   time.Duration
-	rtt        time.Duration
-	buffer     buffer
-	statistics Statistics
+	config             Config
+	origin             time.Time
+	lastTime, pollTime time.Duration
+	rtt                time.Duration
+	buffer             buffer
+
+	state playState
+	// stateTime is when stateJoining or stateRefilling began.
+	stateTime time.Duration
+	// clock includes drift, the part of the AudioOutput's drift that has been applied.
+	clock clock
+	drift time.Duration
+	// The clock runs from startPosition. Except in statePlaying, it ends at stopPosition.
+	startPosition, stopPosition time.Duration
+	seekCount                   int
+	speeds                      speedController
+	// controlTime is when the speed is next chosen.
+	controlTime  time.Duration
+	announcement announcement
+	// isFetchUnfinished is true if the clock had to start before the announced backlog arrived.
+	isFetchUnfinished bool
+
+	// pictureTime is the presentation time of the latest displayed frame.
+	pictureTime time.Duration
+	// isSkipping is true if a frame has been left out since then, and wasJump if one was just before it.
+	isSkipping, wasJump bool
+	freezes             freezeMeter
+	statistics          Statistics
 }
 
 // New returns an empty Player.
 func New(now time.Time, config Config) *Player {
-	return &Player{config: config, origin: now, buffer: buffer{speed: 1}}
+	config.Policy = cmp.Or(config.Policy, DefaultPolicy())
+	return &Player{config: config, origin: now, clock: clock{speed: 1}, stopPosition: -never}
 }
 
+// advanceTime converts wallTime to a time that never decreases.
 func (p *Player) advanceTime(wallTime time.Time) time.Duration {
 	p.lastTime = max(p.lastTime, wallTime.Sub(p.origin))
 	return p.lastTime
 }
 
-// SetPath sets the round-trip time, and for how long a relay crash interrupts the media.
-func (p *Player) SetPath(rtt, crashDuration time.Duration) {
-	p.rtt = rtt
-	p.buffer.targetDelay = min(max(crashDuration, minTargetDelay), maxTargetDelay)
-	p.buffer.reserve = min(max(rtt, minReserve), maxReserve)
-}
+// SetRTT sets the round-trip time, which determines how long a repair takes.
+func (p *Player) SetRTT(rtt time.Duration) { p.rtt = rtt }
 
 // AddFrame takes ownership of the next frame of its kind.
 func (p *Player) AddFrame(now time.Time, frame *Frame) {
-	frame.readyTime = p.advanceTime(now)
-	p.buffer.queues[frame.kind()].addFrame(frame)
+	p.buffer.addFrame(p.advanceTime(now), frame)
+	if frame.kind() == Audio && p.config.Audio != nil {
+		p.config.Audio.addPacket(frame, p.buffer.tracks[Audio].frameDuration)
+	}
 }
 
 // BufferLevel returns the playing time that is left if no further frame arrives.
-func (p *Player) BufferLevel(time.Time) time.Duration {
-	if video := &p.buffer.queues[Video]; video.started {
-		return video.getLevel()
+func (p *Player) BufferLevel(now time.Time) time.Duration {
+	switch p.state {
+	case stateEmpty:
+		return 0
+	case statePlaying:
+		return max(p.clock.timeOf(p.buffer.completeEnd())-now.Sub(p.origin)-p.audioLead(), 0)
+	default:
+		return max(p.buffer.completeEnd()-p.stopPosition, 0)
 	}
-	return p.buffer.queues[Audio].getLevel()
-}
-
-// Statistics returns the counters since New.
-func (p *Player) Statistics() Statistics {
-	statistics := p.statistics
-	statistics.BufferDelay = min(p.buffer.delay, MaxDelay)
-	statistics.TargetDelay = p.buffer.targetDelay
-	return statistics
 }
 
 // SkipTime returns when to stop waiting for the missing frames before entryPoint, or the zero time.
 func (p *Player) SkipTime(entryPoint *Frame) time.Time {
-	queue := &p.buffer.queues[entryPoint.kind()]
-	arrivalTime := entryPoint.ArrivalTime.Sub(p.origin)
+	t := &p.buffer.tracks[entryPoint.kind()]
+	position, isOnTimeline := p.buffer.findPosition(entryPoint)
 	switch {
-	case queue.frames.Len() > 0:
-		return time.Time{}
-	case !queue.started:
+	case !t.hasStarted:
 		return p.origin
-	case entryPoint.kind() == Video:
-		// The loss was reported before entryPoint completed, so its first repair arrives within a round trip.
-		return p.origin.Add(max(queue.renderTime+VideoGapTimeout, arrivalTime+min(p.rtt+repairMargin, VideoGapTimeout)))
+	case p.state == statePlaying && isOnTimeline:
+		lead := p.videoLead()
+		if entryPoint.kind() == Audio {
+			// The entry point may hold a copy of the packet before it.
+			lead = p.audioLead() + audio.UsualPacketDuration
+		}
+		return p.origin.Add(p.clock.timeOf(position) - lead - timerMargin)
+	case t.frames.Len() > 0:
+		return time.Time{}
 	default:
-		return p.origin.Add(min(p.buffer.getClockTime(entryPoint, false), arrivalTime+p.buffer.targetDelay))
+		// The loss was reported before entryPoint completed, so its first repair arrives within a round trip.
+		progressTime := max(entryPoint.ArrivalTime.Sub(p.origin), t.arrivalTime)
+		return p.origin.Add(max(p.pictureTime+VideoGapTimeout, progressTime+p.rtt+repairMargin))
 	}
 }
 
-// Poll renders the frames that are due. It returns the next deadline, or the zero time.
+// Poll delivers the frames that are due, and returns the next deadline or the zero time. isVideoPending
+// says whether a part of a video frame has arrived.
 func (p *Player) Poll(wallTime time.Time, isVideoPending bool) time.Time {
 	now := p.advanceTime(wallTime)
-	video := &p.buffer.queues[Video]
-	for {
-		kind, dueTime := p.buffer.findNext(isVideoPending)
-		if dueTime == never {
-			return time.Time{}
-		}
-		if dueTime > now {
-			return p.origin.Add(dueTime)
-		}
-		if gap := now - video.renderTime; kind == Video && video.started && gap > freezeThreshold {
-			p.statistics.FreezeCount++
-			p.statistics.FreezeDuration += gap
-		}
-		p.deliverFrame(wallTime, p.buffer.takeFrame(now, kind, dueTime))
+	p.pollTime = now
+	p.freezes.advanceTime(now, p.buffer.tracks[Video].frameDuration)
+	p.followDevice()
+	deadline := never
+	if p.state == statePlaying {
+		deadline = p.steerClock(now)
 	}
+	if p.state != statePlaying {
+		deadline = p.pollStart(now, isVideoPending)
+	}
+	deadline = min(deadline, p.deliverVideo(now), p.deliverAudio(now))
+	if deadline == never {
+		return time.Time{}
+	}
+	return p.origin.Add(deadline)
 }
 
-func (p *Player) deliverFrame(wallTime time.Time, frame *Frame) {
-	if frame.kind() == Video {
-		if frame.IsAfterGap && p.statistics.VideoFrameCount > 0 {
-			p.statistics.SkipCount++
-		}
-		p.statistics.VideoFrameCount++
-		p.statistics.VideoTrack = frame.Track
-	} else {
-		p.statistics.AudioFrameCount++
+// policy returns the Policy for the present show.
+func (p *Player) policy() Policy {
+	if p.config.OnFrame != nil && p.buffer.tracks[Audio].hasStarted {
+		return p.config.Policy.withFixedSpeed()
 	}
-	if p.config.OnFrame != nil {
-		p.config.OnFrame(wallTime, &frame.Frame)
+	return p.config.Policy
+}
+
+// audioLead returns how long before a packet is heard it must have arrived.
+func (p *Player) audioLead() time.Duration {
+	if p.config.Audio == nil || !p.buffer.tracks[Audio].hasStarted {
+		return 0
 	}
-	frame.Storage.Release()
+	return time.Duration(p.config.Audio.lead.Load())
+}
+
+// isLinkFull reports whether the sender has recently left out video.
+func (p *Player) isLinkFull() bool { return p.lastTime < p.buffer.tracks[Video].incompleteEndTime }
+
+// targetDelay exceeds that of the Policy where the device or a bursty host would cause constant underruns.
+func (p *Player) targetDelay() time.Duration {
+	required := p.audioLead() + min(p.buffer.recurringPause(), maxBufferedPause) + MinTargetDelay
+	if p.isLinkFull() {
+		return max(p.config.Policy.TargetDelay-fullLinkDelay, required)
+	}
+	return max(p.config.Policy.TargetDelay, required)
 }

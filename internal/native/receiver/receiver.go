@@ -28,9 +28,8 @@ type Config struct {
 	AllTracks bool
 	// ContinueFrom, with AllTracks, is a cache whose latest frames count as already received. It may be nil.
 	ContinueFrom *media.Stream
-	// OnFrame receives whole decodable frames in order, at their render time, from Poll. The frame is valid
-	// only during the call. With AllTracks, it is also called from HandleRTP and owns the frame.
-	OnFrame func(now time.Time, frame *media.Frame)
+	// With AllTracks, only Playout.OnFrame is used. It is then also called from HandleRTP, and owns the frame.
+	Playout playout.Config
 }
 
 // Statistics holds a Receiver's counters and current state.
@@ -79,7 +78,7 @@ func New(now time.Time, config Config) *Receiver {
 	r := &Receiver{config: config, origin: now}
 	if !config.AllTracks {
 		r.sequencers = make([]sequencer, playout.KindCount)
-		r.player = playout.New(now, playout.Config{OnFrame: config.OnFrame})
+		r.player = playout.New(now, config.Playout)
 		return r
 	}
 	r.sequencers = make([]sequencer, media.TrackCount)
@@ -113,16 +112,17 @@ func (r *Receiver) ChangePath(now time.Time, rtt time.Duration) {
 }
 
 // AppendContinuation appends at most chunk.MaxContinuationSize bytes that let any relay continue from
-// the next missing chunk. It appends nothing if there is nothing to continue.
+// the next missing chunk. For a child relay with nothing to continue, it appends nothing.
 func (r *Receiver) AppendContinuation(_ time.Time, destination []byte) []byte {
 	continuation := chunk.Continuation{
+		AcceptsBacklog:   r.player != nil,
 		Path:             r.path,
 		VideoCaptureTime: r.sequencers[playout.Video].lastTime.CaptureTime.Microseconds(),
 	}
 	for index := range r.sequencers {
 		r.sequencers[index].describeProgress(&continuation)
 	}
-	if continuation.Next == [media.TrackCount]media.Position{} {
+	if !continuation.HasProgress() && !continuation.AcceptsBacklog {
 		return destination
 	}
 	return continuation.Append(destination)
@@ -161,6 +161,13 @@ func (r *Receiver) Statistics() Statistics {
 	statistics.RTT = r.path.RTT
 	statistics.Bitrate = r.path.Bitrate
 	return statistics
+}
+
+// RecordSuspension reports that the process has not run since the latest Poll.
+func (r *Receiver) RecordSuspension() {
+	if r.player != nil {
+		r.player.RecordSuspension()
+	}
 }
 
 // BufferLevel returns the playing time that is left if no further packet arrives. It is 0 with
@@ -207,6 +214,10 @@ func (r *Receiver) HandleRTP(wallTime time.Time, data []byte) {
 		r.handleChunks(wallTime, &packet)
 	case chunk.TypeSpliceChunk:
 		r.handleChunks(wallTime, &packet)
+	case chunk.TypeLiveEdge:
+		if r.player != nil {
+			r.player.SetLiveEdge(wallTime, packet.Timestamp)
+		}
 	}
 }
 
@@ -263,8 +274,8 @@ func (r *Receiver) releaseFrames(wallTime time.Time, index int, a *assembly) {
 
 // deliverFrame passes a copy of a's frame to a child relay.
 func (r *Receiver) deliverFrame(wallTime time.Time, a *assembly) {
-	if frame := &a.frame; r.config.OnFrame != nil {
-		r.config.OnFrame(wallTime, &media.Frame{
+	if frame := &a.frame; r.config.Playout.OnFrame != nil {
+		r.config.Playout.OnFrame(wallTime, &media.Frame{
 			Track: frame.Track, Keyframe: frame.Keyframe, Generation: frame.Generation, Position: frame.Position,
 			Timestamp: frame.Timestamp, CaptureTime: frame.CaptureTime, Data: bytes.Clone(frame.Data),
 			ArrivalTime: wallTime,
@@ -277,6 +288,8 @@ func (r *Receiver) deliverFrame(wallTime time.Time, a *assembly) {
 // The result does not include SilenceDeadline.
 func (r *Receiver) Poll(wallTime time.Time, writer transport.PacketWriter) time.Time {
 	now := r.advanceTime(wallTime)
+	// A skip can prevent an underrun, and each change of the player's state moves the next skip.
+	r.skipHoles(wallTime)
 	deadline := now
 	for deadline <= now {
 		deadline = min(r.renderFrames(), r.skipHoles(wallTime))
@@ -298,7 +311,7 @@ func (r *Receiver) renderFrames() time.Duration {
 	if r.player == nil {
 		return never
 	}
-	r.player.SetPath(r.path.RTT, r.silence.crashDuration(r.path.RTT))
+	r.player.SetRTT(r.path.RTT)
 	return r.convertDeadline(r.player.Poll(r.origin.Add(r.lastTime), len(r.sequencers[playout.Video].pending) > 0))
 }
 
@@ -337,7 +350,7 @@ func (r *Receiver) skipTime(entryPoint *assembly) time.Duration {
 func (r *Receiver) sendFeedback(now time.Duration, writer transport.PacketWriter) {
 	feedback := chunk.Feedback{SSRC: r.ssrc | 1, KeyframeRequests: r.keyframeRequests, LastVideo: r.sequencers[playout.Video].last}
 	// The repetition must leave time for 2 repair rounds.
-	repeatDelay := min(max(r.Statistics().BufferDelay-3*r.path.RTT, urgentRepeatDelay), chunk.FeedbackInterval)
+	repeatDelay := min(max(r.BufferLevel(r.origin.Add(now))-3*r.path.RTT, urgentRepeatDelay), chunk.FeedbackInterval)
 	r.reporter.writeReport(now, writer, feedback, repeatDelay)
 	r.keyframeRequests = 0
 	r.statistics.FeedbackCount++

@@ -30,7 +30,7 @@ type testPeer struct {
 
 func newTestPeer(config Config) *testPeer {
 	p := &testPeer{now: time.Unix(1, 0), sequenceNumber: math.MaxUint16 - 3}
-	config.OnFrame = func(_ time.Time, frame *media.Frame) { p.rendered = append(p.rendered, frame.Position) }
+	config.Playout.OnFrame = func(_ time.Time, frame *media.Frame) { p.rendered = append(p.rendered, frame.Position) }
 	p.receiver = New(p.now, config)
 	p.receiver.StartConnection(p.now, testSSRC, testRTT)
 	return p
@@ -91,20 +91,10 @@ func TestHoleBlocksUntilItsTimeoutAndAKeyframe(t *testing.T) {
 		peer.sendFrames(60, 62, 120, 121)
 		peer.pollFor(timeout - time.Millisecond)
 		peer.checkRendered(t, 60)
-		peer.pollFor(playout.MaxDelay)
+		peer.pollFor(playout.DefaultTargetDelay)
 		peer.sendFrames(61)
-		peer.pollFor(playout.MaxDelay)
+		peer.pollFor(playout.DefaultTargetDelay)
 		peer.checkRendered(t, 60, 120, 121)
-	}
-}
-
-func TestBurstIsRenderedWithinMaxDelay(t *testing.T) {
-	peer := newTestPeer(Config{})
-	for position := range media.Position(100) {
-		peer.sendFrames(60 + position)
-	}
-	if peer.pollFor(playout.MaxDelay); len(peer.rendered) != 100 {
-		t.Fatalf("rendered %d of 100 frames", len(peer.rendered))
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/native/chunk"
-	"github.com/liverelay/liverelay/internal/native/playout"
 )
 
 const (
@@ -65,13 +64,8 @@ func (d *silenceDetector) recordOverdueFeedback(now, rtt time.Duration) {
 }
 
 func (d *silenceDetector) timeout(rtt time.Duration) time.Duration {
-	timeout := min(max(playout.MaxDelay-crashMargin-crashRoundTrips*rtt, minSilenceTimeout), usualSilenceTimeout)
+	timeout := min(max(maxSilenceTimeout-crashMargin-crashRoundTrips*rtt, minSilenceTimeout), usualSilenceTimeout)
 	return min(max(d.longestGap*5/4-crashMargin, timeout), maxSilenceTimeout)
-}
-
-// crashDuration returns for how long a relay crash interrupts the media.
-func (d *silenceDetector) crashDuration(rtt time.Duration) time.Duration {
-	return d.timeout(rtt) + crashRoundTrips*rtt + crashMargin
 }
 
 func (d *silenceDetector) deadline(rtt time.Duration) time.Duration {

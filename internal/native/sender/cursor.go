@@ -23,6 +23,8 @@ type schedule interface {
 	takeVideo(now time.Duration) selection
 	// takeAudio also returns heartbeats.
 	takeAudio() selection
+	// takeLiveEdge returns the capture time for a chunk.TypeLiveEdge packet, if one is due.
+	takeLiveEdge() (captureTime time.Duration, ok bool)
 	// abandonVideo reports whether a newer keyframe can replace frame, and if so continues from one.
 	abandonVideo(frame *media.Frame) bool
 	// confirmVideo reports the peer's newest decodable video frame.

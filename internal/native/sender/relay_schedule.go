@@ -64,6 +64,8 @@ func (s *relaySchedule) takeAudio() selection {
 	return s.takeOldest(media.AudioTrack, media.HeartbeatTrack)
 }
 
+func (s *relaySchedule) takeLiveEdge() (time.Duration, bool) { return 0, false }
+
 func (s *relaySchedule) abandonVideo(frame *media.Frame) bool {
 	return s.cursors[frame.Track].abandonFrame(s.stream, frame)
 }

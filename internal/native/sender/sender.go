@@ -145,7 +145,8 @@ func (s *Sender) Restart(_ time.Time, continuation []byte) {
 // applyRestart forgets the path and rewinds to the continuation, unless the path is still validated and
 // had feedback recently. The packets in flight may then arrive, and feedback repairs the others.
 func (s *Sender) applyRestart(now time.Duration, validated bool) {
-	if !validated || len(s.restartContinuation) == 0 || now-s.feedbackTime > rewindTime || s.packets.Len() >= maxPacketsInFlight {
+	continuation, _ := chunk.ParseContinuation(s.restartContinuation) // startPath counts an error.
+	if !validated || !continuation.HasProgress() || now-s.feedbackTime > rewindTime || s.packets.Len() >= maxPacketsInFlight {
 		s.startPath(now, s.restartContinuation, 0)
 	}
 	s.restartPending, s.restartContinuation, s.feedbackTime, s.keepaliveTime, s.batchEndTime = false, nil, now, now, 0
@@ -173,7 +174,7 @@ func (s *Sender) startPath(now time.Duration, encodedContinuation []byte, rtt ti
 	} else {
 		s.schedule = newViewerSchedule(s.config.Stream, &continuation)
 	}
-	s.holdings, s.pathStartTime, s.unvalidated, s.isContinued = continuation.Holdings, now, false, err == nil
+	s.holdings, s.pathStartTime, s.unvalidated, s.isContinued = continuation.Holdings, now, false, continuation.HasProgress()
 	s.queues, s.packets, s.inFlightBytes, s.backlogged = [2]transferQueue{}, deque.Deque[sentPacket]{}, 0, false
 	s.packets.Reserve(128)
 	s.path, s.pacer = newPathEstimator(continuation.Path, s.config.AllTracks), Pacer{}
@@ -232,6 +233,7 @@ func (s *Sender) Poll(wallTime time.Time, writer transport.PacketWriter) time.Ti
 	}
 	// Below a gain of 1, the spacing of paced packets says nothing about the link.
 	s.backlogged = s.backlogged && deadline != never && s.path.gain >= 1
+	s.sendLiveEdge(now, writer)
 	if now >= s.keepaliveTime {
 		s.sendKeepalive(now, writer)
 	}

@@ -134,10 +134,23 @@ func (s *Sender) sendKeepalive(now time.Duration, writer transport.PacketWriter)
 	if now-s.mediaTime >= 2*idleTimeout && !s.config.AllTracks {
 		s.keepaliveTime = now + chunk.IdleKeepaliveInterval
 	}
+	s.sendHeader(now, writer, s.buildHeader(now, payloadType))
+}
+
+func (s *Sender) sendLiveEdge(now time.Duration, writer transport.PacketWriter) {
+	if captureTime, ok := s.schedule.takeLiveEdge(); ok {
+		header := s.buildHeader(now, chunk.TypeLiveEdge)
+		header.Timestamp = uint32(captureTime.Milliseconds())
+		s.sendHeader(now, writer, header)
+	}
+}
+
+// sendHeader sends a packet without payload.
+func (s *Sender) sendHeader(now time.Duration, writer transport.PacketWriter, header transport.RTPHeader) {
 	if writer.GetBudget() >= chunk.PacketOverhead && s.packets.Len() < maxPacketsInFlight {
 		s.statistics.KeepaliveCount++
 		backlogged := s.backlogged
-		s.recordPacket(writer.WriteRTP(s.buildHeader(now, payloadType), nil), sentPacket{sendTime: now, size: chunk.PacketOverhead})
+		s.recordPacket(writer.WriteRTP(header, nil), sentPacket{sendTime: now, size: chunk.PacketOverhead})
 		s.backlogged = backlogged
 	}
 }

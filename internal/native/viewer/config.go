@@ -8,6 +8,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/native/playout"
 )
 
 // Config describes one viewer of one show. Callbacks run inside the Engine's methods. They may call
@@ -32,8 +33,12 @@ type Config struct {
 	// Node makes the viewer a child relay.
 	Node *NodeOptions
 
-	// OnFrame follows playout.Config.OnFrame.
+	// OnFrame, OnVideo, Audio and Policy are those of playout.Config.
 	OnFrame func(now time.Time, frame *media.Frame)
+	OnVideo func(now time.Time, frame playout.VideoFrame)
+	Audio   *playout.AudioOutput
+	Policy  playout.Policy
+
 	OnEvent func(Event)
 	OnKeys  func(KeyLog)
 	// OnPacket reports each SRTP packet that is passed to playout.

@@ -30,6 +30,8 @@ type Engine struct {
 	err        error
 	startTime  time.Time
 	statistics Statistics
+	// deadline is the result of the latest Poll.
+	deadline time.Time
 	// replyKey signs joins and probes, and their answers.
 	replyKey control.Key
 
@@ -54,7 +56,7 @@ func New(now time.Time, config Config) *Engine {
 	e := &Engine{config: config, startTime: now, err: config.validate()}
 	e.random.Seed(config.Seed, 0)
 	cryptorand.Read(e.replyKey[:])
-	playoutConfig := receiver.Config{OnFrame: e.handleFrame}
+	playoutConfig := receiver.Config{Playout: e.buildPlayoutConfig()}
 	if config.Node != nil {
 		playoutConfig.AllTracks = true
 		playoutConfig.ContinueFrom = config.Node.Stream
@@ -168,6 +170,9 @@ func (e *Engine) Poll(now time.Time, output udpio.Output) time.Time {
 	if e.err != nil {
 		return time.Time{}
 	}
+	if !e.deadline.IsZero() && now.Sub(e.deadline) >= minSuspension {
+		e.playout.RecordSuspension()
+	}
 	var writer transport.PacketWriter
 	if c := e.current; c != nil {
 		c.sender.Output = output
@@ -190,7 +195,8 @@ func (e *Engine) Poll(now time.Time, output udpio.Output) time.Time {
 	if e.join != nil {
 		deadline = transport.PickEarlier(deadline, e.join.poll(now))
 	}
-	return transport.PickEarlier(deadline, e.transactions.poll(now, output))
+	e.deadline = transport.PickEarlier(deadline, e.transactions.poll(now, output))
+	return e.deadline
 }
 
 // adoptConnection makes c the source of media. From here on, packets of the previous connection have no

@@ -4,9 +4,13 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/native/playout"
 	"github.com/liverelay/liverelay/internal/native/receiver"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
+
+// minSuspension is how late a Poll must be to mean that the system had suspended the process.
+const minSuspension = time.Second
 
 // Statistics are an Engine's totals and present state.
 type Statistics struct {
@@ -14,9 +18,8 @@ type Statistics struct {
 	JoinCount, RestartCount, ResumeCount int
 	// DroppedDatagramCount counts datagrams that were malformed, forged, replayed or of an old epoch.
 	DroppedDatagramCount uint64
-	// FirstFrameTime is the time from New to the first video frame, and WatchTime the time from that
-	// frame to the latest.
-	FirstFrameTime, WatchTime time.Duration
+	// FirstFrameTime is the time from New to the first video frame.
+	FirstFrameTime time.Duration
 
 	// Path is the zero value while there is no connection.
 	Path        udpio.Path
@@ -37,30 +40,40 @@ func (e *Engine) GetStatistics() Statistics {
 	return statistics
 }
 
-func (e *Engine) handleFrame(now time.Time, frame *media.Frame) {
-	if e.err != nil {
-		return
-	}
-	if frame.Track.IsVideo() {
-		e.recordVideoFrame(now)
-	}
+// buildPlayoutConfig wraps the callbacks, to record the first frame and to end them when the Engine stops.
+func (e *Engine) buildPlayoutConfig() playout.Config {
 	if e.config.OnFrame != nil {
+		return playout.Config{Policy: e.config.Policy, OnFrame: e.handleFrame}
+	}
+	return playout.Config{Policy: e.config.Policy, OnVideo: e.handleVideo, Audio: e.config.Audio}
+}
+
+func (e *Engine) handleFrame(now time.Time, frame *media.Frame) {
+	e.recordFrame(now, frame)
+	if e.err == nil {
 		e.config.OnFrame(now, frame)
 	}
 }
 
-func (e *Engine) recordVideoFrame(now time.Time) {
-	statistics, elapsed := &e.statistics, now.Sub(e.startTime)
-	if statistics.FirstFrameTime == 0 {
-		statistics.FirstFrameTime = elapsed
-		if e.current != nil {
-			e.current.update.FirstFrameTime = elapsed
-			e.session.advanceRefresh(now.Add(firstFrameTicketDelay))
-		}
+func (e *Engine) handleVideo(now time.Time, frame playout.VideoFrame) {
+	e.recordFrame(now, frame.Frame)
+	if e.err == nil && e.config.OnVideo != nil {
+		e.config.OnVideo(now, frame)
 	}
-	statistics.WatchTime = elapsed - statistics.FirstFrameTime
+}
+
+func (e *Engine) recordFrame(now time.Time, frame *media.Frame) {
+	if e.statistics.FirstFrameTime != 0 || !frame.Track.IsVideo() {
+		return
+	}
+	e.statistics.FirstFrameTime = now.Sub(e.startTime)
+	if e.current != nil {
+		e.current.update.FirstFrameTime = e.statistics.FirstFrameTime
+		e.session.advanceRefresh(now.Add(firstFrameTicketDelay))
+	}
 }
 
 func (e *Engine) playbackTimes() (watchTime, freezeTime time.Duration) {
-	return e.statistics.WatchTime, e.playout.Statistics().FreezeDuration
+	statistics := e.playout.Statistics()
+	return statistics.WatchDuration, statistics.FreezeDuration
 }

@@ -1,0 +1,43 @@
+package playout
+
+import "time"
+
+// The range of Policy.TargetDelay.
+const (
+	MinTargetDelay     = 100 * time.Millisecond
+	DefaultTargetDelay = 800 * time.Millisecond
+	MaxTargetDelay     = 3 * time.Second
+)
+
+// Policy holds the choices that trade smoothness against delay. journal/playback.md compares other values
+// with those of DefaultPolicy.
+type Policy struct {
+	// TargetDelay is how long a frame that met no loss or queue waits until it is presented.
+	TargetDelay time.Duration
+	// MaxStretch is the largest deviation of the playback speed from 1.
+	MaxStretch float64
+	// MaxExcess is the most delay above the target that is left to the speed. More is skipped.
+	MaxExcess time.Duration
+	// MaxFetchWait is how long sound and motion may wait for the backlog behind the first picture, so that
+	// they start closer to live.
+	MaxFetchWait time.Duration
+}
+
+// DefaultPolicy returns the policy for an app that lets the SDK stretch its audio.
+func DefaultPolicy() Policy {
+	return Policy{
+		TargetDelay: DefaultTargetDelay,
+		// Rounding to whole samples must not take the speed beyond 10%.
+		MaxStretch: 0.095,
+		// A join into a GOP of 2 s needs no skip, and the picture stays less than 3 s old.
+		MaxExcess:    1900 * time.Millisecond,
+		MaxFetchWait: 400 * time.Millisecond,
+	}
+}
+
+// withFixedSpeed returns the policy for audio that cannot be stretched, where only a skip removes delay.
+func (p Policy) withFixedSpeed() Policy {
+	p.MaxStretch = 0
+	p.MaxExcess = largeExcess
+	return p
+}

@@ -1,0 +1,55 @@
+package playout
+
+import "time"
+
+const (
+	// delayTolerance is the deviation from the target delay that starts no correction.
+	delayTolerance = 30 * time.Millisecond
+	// Up to largeExcess above the target, the speed rises only by gentleStretch, which nobody notices.
+	largeExcess   = 150 * time.Millisecond
+	gentleStretch = 0.025
+	// maxAddedDelay is how far slow playback may exceed the target while the buffer drains.
+	maxAddedDelay = 100 * time.Millisecond
+	// swingInterval is the least time between two changes from slow to fast playback. Frequent changes are
+	// easier to notice than either speed.
+	swingInterval = 10 * time.Second
+)
+
+// speedController steers the delay to its target.
+type speedController struct {
+	// wasSlow is true if playback has been slow since it was last fast.
+	wasSlow       bool
+	gentleEndTime time.Duration
+}
+
+// bufferState is the input of a speedController.
+type bufferState struct {
+	// excess is the delay above target, and level the playing time that is left.
+	target, excess, level time.Duration
+}
+
+// chooseSpeed returns the speed that follows current. A correction continues until the target is reached.
+func (c *speedController) chooseSpeed(now time.Duration, state bufferState, current, maxStretch float64) float64 {
+	isBelowTarget := state.excess < -delayTolerance || current < 1 && state.excess < 0
+	// While media is held up, slow playback makes the rest last longer.
+	isDraining := state.level < state.target/2 && state.excess < maxAddedDelay
+	isFarAboveTarget := state.excess > largeExcess || current > 1+gentleStretch && state.excess > delayTolerance
+	isAboveTarget := state.excess > delayTolerance || current > 1 && state.excess > 0
+	switch {
+	case isBelowTarget || isDraining:
+		c.wasSlow = true
+		return 1 - maxStretch
+	case state.level < state.target*2/3:
+		return 1
+	case isFarAboveTarget && !c.wasSlow:
+		return 1 + maxStretch
+	case isFarAboveTarget && now >= c.gentleEndTime:
+		c.wasSlow = false
+		c.gentleEndTime = now + swingInterval
+		return 1 + maxStretch
+	case isAboveTarget:
+		return 1 + min(gentleStretch, maxStretch)
+	default:
+		return 1
+	}
+}

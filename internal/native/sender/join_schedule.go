@@ -1,0 +1,224 @@
+package sender
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/native/chunk"
+)
+
+// This file brings a viewer from the cached keyframe, or from its continuation, to live. The backlog leaves
+// as fast as the path allows, and the viewer decides what to play. journal/playback.md has the measurements.
+const (
+	// maxContinuationGap is the longest gap after which a viewer still gets every frame.
+	maxContinuationGap = 1800 * time.Millisecond
+	// maxBacklog is how far video may trail live if there is a newer keyframe. A join into a GOP of 2 s stays
+	// below it.
+	maxBacklog = 2600 * time.Millisecond
+	// maxLateness is how far video may trail the clock: a little more than a viewer's buffer hides.
+	maxLateness = 900 * time.Millisecond
+
+	// clockSpeed is the highest speed at which a viewer plays.
+	clockSpeed = 1.1
+	// maxClockLead is how far the clock runs ahead of the cache. That much audio passes without delay when
+	// the upstream link delivers it in a burst.
+	maxClockLead = 600 * time.Millisecond
+	// audioLead is how far a backlog's audio precedes its video, which leaves time for a repair.
+	audioLead = 200 * time.Millisecond
+	// maxAudioFrameDuration is the longest single Opus frame.
+	maxAudioFrameDuration = 60 * time.Millisecond
+	// On a link of less than minFetchSpeed times the bitrate, a viewer gains too little by waiting for its
+	// backlog, so it is not told the live edge.
+	minFetchSpeed = 4
+	// shortBacklog is how old the first audio is for a viewer without Continuation.AcceptsBacklog.
+	shortBacklog = 300 * time.Millisecond
+
+	// Up to maxHoldRTT, the frames after the first keyframe wait for its confirmation, for at most the RTT
+	// plus holdMargin. A viewer who leaves at the first frame then costs only that frame.
+	maxHoldRTT = 95 * time.Millisecond
+	holdMargin = 55 * time.Millisecond
+)
+
+// joinPhase is the progress of a start.
+type joinPhase uint8
+
+const (
+	phaseNoVideo joinPhase = iota
+	phaseSendingKeyframe
+	phaseAwaitingConfirmation
+	phasePlaying
+)
+
+// joinState is the part of a viewerSchedule that starts over with each connection of the host.
+type joinState struct {
+	phase joinPhase
+	// needsLiveEdge is true until the viewer has been told how long its backlog is.
+	needsLiveEdge bool
+	// isVideoIdle is true if the latest takeVideo found nothing to send.
+	isVideoIdle bool
+	// clock is the capture time that the viewer could have reached at clockTime. Sent video moves it too.
+	clock, clockTime time.Duration
+	// holdEndTime ends phaseAwaitingConfirmation.
+	holdEndTime time.Duration
+}
+
+func (s *viewerSchedule) newestCaptureTime() time.Duration {
+	newestTime, _ := getNewestCaptureTime(s.stream, media.AudioTrack, max(s.video.track, s.targetTrack))
+	return newestTime
+}
+
+func (s *viewerSchedule) advanceClock(now time.Duration) {
+	join := &s.join
+	if join.phase == phasePlaying {
+		step := time.Duration(float64(now-join.clockTime) * clockSpeed)
+		join.clock = min(join.clock+step, s.newestCaptureTime()+maxClockLead)
+	}
+	join.clockTime = now
+	join.isVideoIdle = false
+}
+
+func (s *viewerSchedule) takeVideo(now time.Duration) selection {
+	join := &s.join
+	if join.phase == phaseSendingKeyframe {
+		join.phase = phaseAwaitingConfirmation
+		if s.rtt <= maxHoldRTT {
+			join.holdEndTime = now + s.rtt + holdMargin
+		}
+	}
+	if join.phase == phaseAwaitingConfirmation {
+		if now < join.holdEndTime {
+			return selection{}
+		}
+		join.phase = phasePlaying
+	}
+	frame := s.findDueVideo()
+	join.isVideoIdle = frame == nil
+	if frame == nil {
+		return selection{}
+	}
+	return s.selectVideo(frame)
+}
+
+func (s *viewerSchedule) selectVideo(frame *media.Frame) selection {
+	s.lastCaptureTime = getCaptureTime(frame)
+	s.join.clock = max(s.join.clock, s.lastCaptureTime)
+	return s.video.selectFrame(frame)
+}
+
+func (s *viewerSchedule) findDueVideo() *media.Frame {
+	// The keyframe is read first: a frame that is appended in between must not look like a gap.
+	keyframe := s.findNewKeyframe()
+	frame := s.video.getNextFrame(s.stream)
+	if keyframe != nil && (frame == nil || s.shouldSkip(frame, keyframe)) {
+		s.jumpToKeyframe(keyframe)
+		return keyframe
+	}
+	if frame == nil {
+		return nil
+	}
+	if s.join.phase == phaseNoVideo {
+		s.startClock(phasePlaying, frame)
+	}
+	switch {
+	case keyframe != nil && keyframe.Track != frame.Track && keyframe.CaptureTime <= frame.CaptureTime:
+		return keyframe
+	case s.isAheadOfTarget(frame):
+		return nil
+	default:
+		return frame
+	}
+}
+
+// shouldSkip reports whether keyframe replaces frame and all between them.
+func (s *viewerSchedule) shouldSkip(frame, keyframe *media.Frame) bool {
+	if s.join.phase == phaseNoVideo {
+		return s.measureBacklog(frame) > maxContinuationGap
+	}
+	isDowngrade := keyframe.Track != frame.Track && s.exceedsLink(frame.Track)
+	return isDowngrade || s.isLate(frame) || s.measureBacklog(frame) > maxBacklog
+}
+
+func (s *viewerSchedule) measureBacklog(frame *media.Frame) time.Duration {
+	newestTime, _ := getNewestCaptureTime(s.stream, frame.Track, frame.Track)
+	return newestTime - getCaptureTime(frame)
+}
+
+func (s *viewerSchedule) isLate(frame *media.Frame) bool {
+	return s.join.clock-getCaptureTime(frame) > maxLateness && s.measureBacklog(frame) > maxLateness
+}
+
+func (s *viewerSchedule) exceedsLink(track media.Track) bool {
+	return s.videoBitrateLimit < s.stream.GetBitrate(track)
+}
+
+func (s *viewerSchedule) startClock(phase joinPhase, frame *media.Frame) {
+	s.join.phase = phase
+	s.join.clock = getCaptureTime(frame)
+	if !s.acceptsBacklog {
+		s.join.clock = max(s.join.clock, s.newestCaptureTime()-shortBacklog)
+	}
+}
+
+func (s *viewerSchedule) jumpToKeyframe(keyframe *media.Frame) {
+	if s.join.phase != phaseNoVideo {
+		s.audio.broken = s.audio.broken || getCaptureTime(keyframe) > s.join.clock+audioLead
+		return
+	}
+	s.startClock(phaseSendingKeyframe, keyframe)
+	s.join.needsLiveEdge = s.acceptsBacklog
+	s.audio.broken = true
+	s.video.broken = true
+}
+
+func (s *viewerSchedule) takeAudio() selection {
+	latest := s.audio.getNewKeyframe(s.stream)
+	if latest == nil || s.join.phase == phaseSendingKeyframe {
+		return selection{}
+	}
+	clock := getCaptureTime(latest)
+	if s.join.phase != phaseNoVideo {
+		clock = min(clock, s.join.clock)
+	}
+	frame := s.audio.getNextFrame(s.stream)
+	if frame == nil || clock-getCaptureTime(frame) > maxContinuationGap {
+		preroll := maxAudioFrameDuration
+		if s.join.phase == phaseNoVideo {
+			preroll = shortBacklog
+		}
+		s.audio.broken = true
+		frame = s.audio.findEarliestKeyframe(s.stream, latest, clock-preroll)
+	}
+	if getCaptureTime(frame) > clock+audioLead && !s.join.isVideoIdle {
+		return selection{}
+	}
+	return s.audio.selectFrame(frame)
+}
+
+func (s *viewerSchedule) takeLiveEdge() (captureTime time.Duration, ok bool) {
+	if !s.join.needsLiveEdge || s.join.phase == phaseSendingKeyframe {
+		return 0, false
+	}
+	s.join.needsLiveEdge = false
+	return s.newestCaptureTime(), s.videoBitrateLimit >= minFetchSpeed*s.stream.GetBitrate(s.video.track)
+}
+
+func (s *viewerSchedule) confirmVideo(id chunk.FrameID) {
+	if id.Track != s.video.track || s.video.next == 0 {
+		return
+	}
+	if s.join.phase == phaseAwaitingConfirmation && id.Position+1 >= s.video.next {
+		s.join.phase = phasePlaying
+	}
+	// The previous path or relay delivered more after the viewer wrote its continuation.
+	if frame := s.stream.GetFrame(id.Track, id.Position); frame != nil && id.Position >= s.video.next {
+		s.selectVideo(frame)
+	}
+}
+
+// finishPoll needs no deadline for audio, because audioLead exceeds the interval between keepalives.
+func (s *viewerSchedule) finishPoll() time.Duration {
+	if s.join.phase == phaseAwaitingConfirmation && s.join.clockTime < s.join.holdEndTime {
+		return s.join.holdEndTime
+	}
+	return never
+}
