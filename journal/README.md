@@ -39,6 +39,9 @@ Each entry records one decision: the problem, the options and what failed. Its f
 ## Fleet and operation
 
 - [cascade](cascade.md): trees, origin records and re-parenting
+- [isolation](isolation.md): a relay that cannot reach its region, and finding restarted nodes
+- [host-succession](host-succession.md): positions, replacements and the end of a show
+- [cache-memory](cache-memory.md): what the cache holds, and what it counts
 - [placement](placement.md): which relays admit a show's viewers
 - [keys](keys.md): keys, tokens and tickets
 - [revocation](revocation.md): a grow-only set on the stores' disks

@@ -28,6 +28,6 @@ spec:
           ports:
             - {name: admin, containerPort: 7812}
             - {name: media, containerPort: 7800, protocol: UDP}
-          resources: {requests: {cpu: "4", memory: 2Gi}} # No CPU limit: throttling delays every viewer.
+          resources: {requests: {cpu: "4", memory: 6Gi}} # No CPU limit: throttling delays every viewer.
           volumeMounts: [{name: state, mountPath: /var/lib/liverelay}]
       volumes: [{name: state, emptyDir: {}}] # The copy of the revocations. It outlasts a container's restart.

@@ -1,0 +1,26 @@
+# What the cache holds, and what it counts
+
+## Copies
+With `max_cache_mib` 128, 14 shows of 6 Mbit/s with a GOP of 10 s exhausted 512 MiB. The limit counted a frame's data. Its chunks, parity and RTP payloads
+add up to 2.4 times that, and Go's collector lets the heap grow to twice what is live.
+
+| Option | Result |
+|---|---|
+| Charge every frame for all copies that it could get | A relay with only SDK viewers would use about half of its limit. Not built. |
+| Count the copies, and evict frames | The 14 current GOPs reach 105 MB, and 210 MB with chunks, so shows would lose their keyframes. Not built. |
+| Set the runtime's memory limit | It frees nothing that is live, and costs CPU time near the limit. Not built. |
+| Count the copies, and release those older than 1 s before evicting frames (chosen) | See below. |
+
+Peak resident memory of the relay after 42 s of that load, in one run each on loopback:
+
+| Viewers of each show | 0.1.0 | Now |
+|---|---|---|
+| One SDK | 597 MiB | 310 MiB |
+| One SDK and one WHEP | 894 MiB | 319 MiB |
+
+A viewer who joins a relay at its limit has the older frames packetized again. That CPU time is not measured.
+
+## Audio
+Audio was kept for 4 s, and video for two GOPs. With x264's default GOP of 250 frames, a viewer started at a keyframe that was up to 8.3 s old, and was
+silent until its clock reached the cached audio. A fixed 10 s would only move the limit. Audio is now kept from the oldest cached video frame. A new child
+relay and a standby that takes over had the same gap, and now get audio from their first keyframe.
