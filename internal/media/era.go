@@ -1,5 +1,7 @@
 package media
 
+import "cmp"
+
 // Era raises all positions and generations that one viewer receives, in their 6 highest bits.
 //
 // A viewer discards positions that it has passed. A new origin continues above every position that any relay
@@ -39,3 +41,6 @@ func (f *Frame) InEra(era Era) *Frame {
 	}
 	return eraFrame
 }
+
+// Original is the inverse of InEra.
+func (f *Frame) Original() *Frame { return cmp.Or(f.original, f) }

@@ -1,7 +1,6 @@
 package media
 
 import (
-	"cmp"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -56,7 +55,7 @@ type copyAccount struct {
 
 // addCopy calls store and charges size bytes in one step.
 func (f *Frame) addCopy(size int, store func()) {
-	cached := cmp.Or(f.original, f)
+	cached := f.Original()
 	cached.copies.mutex.Lock()
 	defer cached.copies.mutex.Unlock()
 	store()

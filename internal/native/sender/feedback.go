@@ -72,6 +72,7 @@ func (s *Sender) HandleRTCP(wallTime time.Time, packet []byte) {
 		}
 	}
 	s.path.updateGain()
+	feedback.LastVideo.Position = s.translatePosition(feedback.LastVideo.Position)
 	s.schedule.confirmVideo(feedback.LastVideo)
 }
 

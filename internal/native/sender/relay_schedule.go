@@ -39,7 +39,14 @@ func (s *relaySchedule) findFrame(track media.Track) *media.Frame {
 	if track == media.HeartbeatTrack {
 		return keyframe
 	}
-	return c.findEarliestKeyframe(s.stream, keyframe, newestTime-relayHistory)
+	startTime := newestTime - relayHistory
+	// The child's viewers start at the latest video keyframe, however old, and need the audio from there.
+	for video := media.FirstVideoTrack; video <= media.LastVideoTrack && track == media.AudioTrack; video++ {
+		if videoKeyframe := s.stream.GetLatestKeyframe(video); videoKeyframe != nil {
+			startTime = min(startTime, getCaptureTime(videoKeyframe))
+		}
+	}
+	return c.findEarliestKeyframe(s.stream, keyframe, startTime)
 }
 
 // takeOldest selects the frame with the earliest capture time among tracks.

@@ -93,6 +93,9 @@ type Sender struct {
 	origin   time.Time
 	lastTime time.Duration
 	schedule schedule
+	// era raises the positions that the viewer sees. positionCheck is nil unless the viewer is ahead of the cache.
+	era           media.Era
+	positionCheck *positionCheck
 	// holdings is what the peer's continuation says it has.
 	holdings []chunk.Holding
 	queues   [2]transferQueue // Indexed by kindVideo and kindAudio.
@@ -172,6 +175,7 @@ func (s *Sender) startPath(now time.Duration, encodedContinuation []byte, rtt ti
 	if s.config.AllTracks {
 		s.schedule = newRelaySchedule(s.config.Stream, &continuation)
 	} else {
+		s.adoptEra(now, &continuation, encodedContinuation)
 		s.schedule = newViewerSchedule(s.config.Stream, &continuation)
 	}
 	s.holdings, s.pathStartTime, s.unvalidated, s.isContinued = continuation.Holdings, now, false, continuation.HasProgress()
@@ -201,6 +205,9 @@ func (s *Sender) Poll(wallTime time.Time, writer transport.PacketWriter) time.Ti
 	validated := writer.GetBudget() == math.MaxInt
 	if s.restartPending {
 		s.applyRestart(now, validated)
+	}
+	if s.positionCheck != nil {
+		s.checkPositions(now)
 	}
 	if s.unvalidated && validated {
 		s.handleValidation(now)
@@ -273,7 +280,7 @@ func (s *Sender) removeFinishedTransfers(now time.Duration) {
 		for t := queue.getOldest(); t != nil; t = queue.getOldest() {
 			if !t.isComplete() {
 				// A transfer without known loss is only waiting for the pacer or for feedback.
-				if now-t.startTime < timeout || !t.hasLoss || packetKind(kind) == kindVideo && !s.schedule.abandonVideo(t.frame) {
+				if now-t.startTime < timeout || !t.hasLoss || packetKind(kind) == kindVideo && !s.schedule.abandonVideo(t.frame.Original()) {
 					break
 				}
 				s.statistics.AbandonedCount++

@@ -81,9 +81,11 @@ func (s *Sender) startTransfers(now time.Duration, queue *transferQueue, next se
 		s.statistics.VideoTrack = next.frame.Track
 	}
 	layout := chunk.GetLayout(next.frame)
+	cachedFrame := next.frame
+	next.frame = cachedFrame.InEra(s.era)
 	for blockIndex := range layout.BlockCount {
 		block := layout.GetBlock(blockIndex)
-		held, whole := findHeldShards(s.holdings, next.frame, blockIndex)
+		held, whole := findHeldShards(s.holdings, cachedFrame, blockIndex)
 		if whole || held.Len() >= block.DataCount {
 			continue
 		}
