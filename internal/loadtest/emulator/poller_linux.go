@@ -16,6 +16,8 @@ const (
 	batchSize = 64
 	// maxBatchesPerTick keeps one flooded socket from starving the timers.
 	maxBatchesPerTick = 64
+	// maxSegmentCount datagrams of any size fit the 65,507 bytes of one UDP send.
+	maxSegmentCount = 65507 / udpio.MaxReceiveSize
 )
 
 // poller owns a worker's UDP sockets. Each socket is one port on every loopback address: IP_PKTINFO
@@ -33,6 +35,7 @@ type poller struct {
 
 	receiveBatch, sendBatch batch
 	receiveBuffers          [batchSize]*packet
+	sendVectors             [batchSize * maxSegmentCount]unix.Iovec
 }
 
 type socket struct {
@@ -57,11 +60,15 @@ type message struct {
 	addressHeader unix.Cmsghdr
 	local         unix.Inet4Pktinfo
 	_             [4]byte
+	segmentHeader unix.Cmsghdr
+	segmentSize   uint16
+	_             [6]byte
 	remote        [unix.SizeofSockaddrInet4]byte
 }
 
 var (
 	addressControlSize = unix.CmsgSpace(unix.SizeofInet4Pktinfo)
+	segmentControlSize = unix.CmsgSpace(2)
 	receiveControlSize = unix.CmsgSpace(int(unsafe.Sizeof(unix.Timespec{}))) + addressControlSize
 )
 
@@ -74,7 +81,8 @@ func (b *batch) initialize(getFirstControl func(*message) *unix.Cmsghdr) {
 		binary.NativeEndian.PutUint16(m.remote[:], unix.AF_INET)
 		m.addressHeader = unix.Cmsghdr{Level: unix.IPPROTO_IP, Type: unix.IP_PKTINFO}
 		m.addressHeader.SetLen(unix.CmsgLen(unix.SizeofInet4Pktinfo))
-		b.headers[index].SetControllen(addressControlSize)
+		m.segmentHeader = unix.Cmsghdr{Level: unix.IPPROTO_UDP, Type: unix.UDP_SEGMENT}
+		m.segmentHeader.SetLen(unix.CmsgLen(2))
 	}
 }
 
@@ -199,20 +207,18 @@ func (p *poller) sendPackets() {
 	for _, socketIndex := range p.sendingIndexes {
 		s := &p.sockets[socketIndex]
 		for queue := s.sendQueue; len(queue) > 0; {
-			count := min(len(queue), batchSize)
-			for index, queued := range queue[:count] {
-				m, key := &p.sendBatch.messages[index], &queued.mapping.key
-				m.vector.Base, m.local.Spec_dst = &queued.buffer[0], key.localAddress
-				m.vector.SetLen(queued.size)
-				binary.BigEndian.PutUint16(m.remote[2:], uint16(key.remotePort))
-				copy(m.remote[4:], key.remoteAddress[:])
+			sentCount, errno := p.sendBatch.invoke(unix.SYS_SENDMMSG, s.descriptor, p.fillSendBatch(queue))
+			// A failure is that of the first message.
+			packetCount := 0
+			for index := range max(sentCount, 1) {
+				packetCount += int(p.sendBatch.headers[index].Iovlen)
 			}
-			sentCount, errno := p.sendBatch.invoke(unix.SYS_SENDMMSG, s.descriptor, count)
-			statistics.PacketCount += int64(sentCount)
-			if errno != 0 {
-				statistics.DropCount++
+			if errno == 0 {
+				statistics.PacketCount += int64(packetCount)
+			} else {
+				statistics.DropCount += int64(packetCount)
 			}
-			queue = queue[max(sentCount, 1):]
+			queue = queue[packetCount:]
 		}
 		for _, queued := range s.sendQueue {
 			p.worker.releasePacket(queued)
@@ -220,6 +226,44 @@ func (p *poller) sendPackets() {
 		s.sendQueue = s.sendQueue[:0]
 	}
 	p.sendingIndexes = p.sendingIndexes[:0]
+}
+
+// fillSendBatch describes the first packets of queue, and returns the number of messages.
+func (p *poller) fillSendBatch(queue []*packet) (messageCount int) {
+	for vectors := p.sendVectors[:]; len(queue) > 0 && messageCount < batchSize; messageCount++ {
+		header, m := &p.sendBatch.headers[messageCount], &p.sendBatch.messages[messageCount]
+		key, segmentCount := &queue[0].mapping.key, countSegments(queue)
+		m.local.Spec_dst = key.localAddress
+		binary.BigEndian.PutUint16(m.remote[2:], uint16(key.remotePort))
+		copy(m.remote[4:], key.remoteAddress[:])
+		controlSize := addressControlSize
+		if segmentCount > 1 {
+			m.segmentSize = uint16(queue[0].size)
+			controlSize += segmentControlSize
+		}
+		for index, queued := range queue[:segmentCount] {
+			vectors[index].Base = &queued.buffer[0]
+			vectors[index].SetLen(queued.size)
+		}
+		header.Iov = &vectors[0]
+		header.SetIovlen(segmentCount)
+		header.SetControllen(controlSize)
+		vectors = vectors[segmentCount:]
+		queue = queue[segmentCount:]
+	}
+	return messageCount
+}
+
+// countSegments returns how many of the first packets one send with UDP_SEGMENT can carry: those of one flow
+// and one size, and then a shorter one. A forwarded video frame arrives as such a series.
+func countSegments(queue []*packet) int {
+	first, count := queue[0], 1
+	for ; count < min(len(queue), maxSegmentCount) && queue[count-1].size == first.size; count++ {
+		if next := queue[count]; next.mapping != first.mapping || next.size > first.size || next.size == 0 {
+			break
+		}
+	}
+	return count
 }
 
 // countKernelDrops returns how many datagrams found a receive buffer full.

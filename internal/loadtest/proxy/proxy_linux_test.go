@@ -1,12 +1,14 @@
 package proxy
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -74,28 +76,64 @@ func TestTCPProxyDelaysAndHoldsData(t *testing.T) {
 	checkDelayAndPartition(t, "tcp", address, &isBlocked, 2)
 }
 
-func TestUDPProxyDelaysAndDropsDatagrams(t *testing.T) {
-	t.Parallel()
+// startUDPEcho returns the address of a proxy to a server that echoes each datagram.
+func startUDPEcho(t *testing.T, isBlocked *atomic.Bool) netip.AddrPort {
 	server, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(anyLoopbackPort))
 	requireNoError(t, err)
-	defer server.Close()
+	t.Cleanup(func() { server.Close() })
 	worker, err := emulator.NewWorker()
 	requireNoError(t, err)
 	runErr := make(chan error)
 	go func() { runErr <- worker.Run(t.Context()) }()
 	t.Cleanup(func() { requireNoError(t, <-runErr) })
 	go func() {
-		buffer := make([]byte, 1)
-		for _, client, err := server.ReadFromUDPAddrPort(buffer); err == nil; _, client, err = server.ReadFromUDPAddrPort(buffer) {
-			_, _ = server.WriteToUDPAddrPort(buffer, client)
+		buffer := make([]byte, 1500)
+		for {
+			size, client, err := server.ReadFromUDPAddrPort(buffer)
+			if err != nil {
+				return
+			}
+			_, _ = server.WriteToUDPAddrPort(buffer[:size], client)
 		}
 	}()
-	var isBlocked atomic.Bool
 	address, err := ListenUDP(worker, server.LocalAddr().(*net.UDPAddr).AddrPort(), 1, func(netip.AddrPort) UDPPath {
 		return func(link.Direction) Conditions {
 			return Conditions{Delay: oneWayDelay, LossPercent: map[bool]float64{true: 100}[isBlocked.Load()]}
 		}
 	})
 	requireNoError(t, err)
-	checkDelayAndPartition(t, "udp", address, &isBlocked, 3)
+	return address
+}
+
+func TestUDPProxyDelaysAndDropsDatagrams(t *testing.T) {
+	t.Parallel()
+	var isBlocked atomic.Bool
+	checkDelayAndPartition(t, "udp", startUDPEcho(t, &isBlocked), &isBlocked, 3)
+}
+
+func TestUDPProxyKeepsTheBoundariesAndOrderOfEachFlowsBurst(t *testing.T) {
+	t.Parallel()
+	address := startUDPEcho(t, new(atomic.Bool))
+	sizes := append(slices.Repeat([]int{100}, 40), 60, 100, 100, 0, 0, 100, 200, 200)
+	var conns []net.Conn
+	for flow := range 2 {
+		conn, err := net.Dial("udp", address.String())
+		requireNoError(t, err)
+		t.Cleanup(func() { conn.Close() })
+		requireNoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
+		conns = append(conns, conn)
+		for index, size := range sizes {
+			_, err := conn.Write(bytes.Repeat([]byte{byte(flow), byte(index)}, size))
+			requireNoError(t, err)
+		}
+	}
+	buffer := make([]byte, 1500)
+	for flow, conn := range conns {
+		for index, size := range sizes {
+			actualSize, err := conn.Read(buffer)
+			if err != nil || !bytes.Equal(buffer[:actualSize], bytes.Repeat([]byte{byte(flow), byte(index)}, size)) {
+				t.Fatalf("flow %d, datagram %d: read %x, err = %v", flow, index, buffer[:actualSize], err)
+			}
+		}
+	}
 }
