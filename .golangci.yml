@@ -26,6 +26,7 @@ linters:
             - { pkg: github.com/liverelay/liverelay/internal/access/auth/authtest, desc: only for tests }
             - { pkg: github.com/liverelay/liverelay/internal/store/storesim, desc: only for tests }
             - { pkg: github.com/liverelay/liverelay/internal/store/storetest, desc: only for tests }
+            - { pkg: github.com/liverelay/liverelay/internal/support/metric/metrictest, desc: only for tests }
             - { pkg: github.com/liverelay/liverelay/internal/support/testtool, desc: only for tests }
     errcheck:
       exclude-functions:

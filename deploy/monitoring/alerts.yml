@@ -72,7 +72,25 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} drops over 0.1% of its outgoing datagrams. Check its link and its UDP buffers."
+          summary: "{{ $labels.instance }} drops over 0.1% of its outgoing datagrams. Check its link, its transmit queue (tc -s qdisc) and its UDP buffers."
+      - alert: LiverelayReceiveDrops
+        expr: rate(liverelay_receive_drops_total[5m]) / (rate(liverelay_received_datagrams_total[5m]) > 100) > 0.001
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} drops over 0.1% of its incoming datagrams. Check its CPU load and its UDP buffers."
+      - alert: LiverelayPacketLossHigh
+        expr: rate(liverelay_native_lost_packets_total[5m]) / (rate(liverelay_native_sent_packets_total[5m]) > 2000) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 5% of the packets from {{ $labels.instance }} to peers of kind {{ $labels.kind }} are lost. Check its network."
+      - alert: LiverelayHandshakesFailing
+        expr: (sum by (instance, kind) (rate(liverelay_handshake_failures_total[5m])) > 0.1) > 0.5 * sum by (instance, kind) (rate(liverelay_joins_total[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over a third of the {{ $labels.kind }} handshakes at {{ $labels.instance }} fail. Check that its replies reach clients."
       - alert: LiverelayMembershipDisagrees
         expr: max by (region) (liverelay_members) != min by (region) (liverelay_members)
         for: 5m

@@ -1,13 +1,14 @@
 package relay
 
 import (
-	"sync/atomic"
+	"log/slog"
 
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/support/metric"
+	"github.com/liverelay/liverelay/internal/transport/qdisc"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
@@ -17,27 +18,41 @@ func (r *Relay) registerMetrics() {
 		func() float64 { return float64(r.viewerCount()) })
 	capacity := factory.NewGauge("liverelay_viewer_capacity", "The configured viewer limit.")
 	capacity.Set(float64(r.members.GetSelf().Capacity))
+	registerSocketMetrics(factory, r.conns, r.group.Logger)
+}
 
-	addSocketCounter := func(name, help string, selectCounter func(*udpio.Counters) *atomic.Uint64) {
-		factory.AddCounterFunc(name, help, func() (total float64) {
-			for _, conn := range r.conns {
-				total += float64(selectCounter(&conn.Counters).Load())
+func registerSocketMetrics(factory metric.Factory, conns []*udpio.Conn, logger *slog.Logger) {
+	sumSockets := func(readCount func(*udpio.Conn) uint64) func() float64 {
+		return func() (total float64) {
+			for _, conn := range conns {
+				total += float64(readCount(conn))
 			}
 			return total
-		})
+		}
 	}
-	addSocketCounter("liverelay_sent_datagrams_total", "Datagrams sent on the media port.",
-		func(c *udpio.Counters) *atomic.Uint64 { return &c.SentDatagrams })
-	addSocketCounter("liverelay_sent_bytes_total", "Payload bytes sent on the media port.",
-		func(c *udpio.Counters) *atomic.Uint64 { return &c.SentBytes })
-	addSocketCounter("liverelay_sends_total", "Messages sent. With GSO each has several datagrams.",
-		func(c *udpio.Counters) *atomic.Uint64 { return &c.Sends })
-	addSocketCounter("liverelay_received_datagrams_total", "UDP datagrams received on the media port.",
-		func(c *udpio.Counters) *atomic.Uint64 { return &c.ReceivedDatagrams })
-	addSocketCounter("liverelay_send_drops_total", "Datagrams that the kernel or a full TCP queue refused.",
-		func(c *udpio.Counters) *atomic.Uint64 { return &c.SendDrops })
-	addSocketCounter("liverelay_receive_drops_total", "Datagrams that were too large or found a shard's inbox full.",
-		func(c *udpio.Counters) *atomic.Uint64 { return &c.ReceiveDrops })
+	factory.AddCounterFunc("liverelay_sent_datagrams_total", "Datagrams sent on the media port.",
+		sumSockets(func(c *udpio.Conn) uint64 { return c.Counters.SentDatagrams.Load() }))
+	factory.AddCounterFunc("liverelay_sent_bytes_total", "Payload bytes sent on the media port.",
+		sumSockets(func(c *udpio.Conn) uint64 { return c.Counters.SentBytes.Load() }))
+	factory.AddCounterFunc("liverelay_sends_total", "Messages sent. With GSO each has several datagrams.",
+		sumSockets(func(c *udpio.Conn) uint64 { return c.Counters.Sends.Load() }))
+	factory.AddCounterFunc("liverelay_received_datagrams_total", "UDP datagrams received on the media port.",
+		sumSockets(func(c *udpio.Conn) uint64 { return c.Counters.ReceivedDatagrams.Load() }))
+	factory.AddCounterFunc("liverelay_receive_drops_total",
+		"Datagrams that were too large, or found a socket's buffer or a shard's inbox full.",
+		sumSockets(func(c *udpio.Conn) uint64 { return c.Counters.ReceiveDrops.Load() + c.ReadKernelDrops() }))
+
+	var queueDrops qdisc.DropCounter
+	if _, err := queueDrops.Read(); err != nil {
+		logger.Warn("liverelay_send_drops_total omits the interface queues, which cannot be read", "error", err)
+	}
+	sumRefusals := sumSockets(func(c *udpio.Conn) uint64 { return c.Counters.SendDrops.Load() })
+	factory.AddCounterFunc("liverelay_send_drops_total",
+		"Datagrams that a socket or a TCP queue refused, and packets that the interfaces' transmit queues dropped.",
+		func() float64 {
+			queueDropCount, _ := queueDrops.Read() // The next successful read includes what this one misses.
+			return sumRefusals() + float64(queueDropCount)
+		})
 }
 
 // GetAdmissionCounts returns how many viewers have joined and resumed since the start.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
@@ -31,6 +33,7 @@ type simulatedRelay struct {
 	member membership.Member
 
 	process  *Relay // Nil while the process is down.
+	registry *prometheus.Registry
 	stream   *media.Stream
 	handlers map[byte]func([]byte)
 
@@ -54,10 +57,12 @@ func (s *simulation) findRelay(address netip.AddrPort) *simulatedRelay {
 func (r *simulatedRelay) startProcess() {
 	logger := slog.New(slog.DiscardHandler)
 	r.handlers = map[byte]func([]byte){}
+	r.registry = prometheus.NewRegistry()
 	r.process = must(newWithoutShards(Options{
 		SessionLifetime: r.sessionLifetime, TicketLifetime: r.ticketLifetime, Keyring: r.deployment.Keyring, Tokens: r.deployment.Verifier,
 		Store: r, Members: r, Cascade: cascade.NewManager(cascade.Options{Members: r, Logger: logger}), Logger: logger,
 		CanCheckAccess:  func() bool { return true },
+		Registerer:      r.registry,
 		GetAccessStatus: func(auth.Identity, string) control.Status { return control.StatusOK },
 		GetWallTime:     func() time.Time { return r.GetTime().Add(r.clockOffset) },
 	}, simulatedShardCount))

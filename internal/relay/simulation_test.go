@@ -157,11 +157,14 @@ func TestRecoveryFromOneFault(t *testing.T) {
 	}
 }
 
+// typicalShowOptions is a 2 Mbit/s show in a region with room.
+var typicalShowOptions = simulationOptions{
+	capacity: 100, sessionLifetime: time.Hour, ticketLifetime: 10 * time.Minute,
+	frameInterval: time.Second / 30, gopFrameCount: 60, keyframeSize: 60_000, deltaFrameSize: 7450,
+}
+
 func (f *simulationFixture) runOneFault(seed uint64, fault simulatedFault) (*simulatedViewer, time.Duration) {
-	s := f.startSimulation(scenario.NewRandom(seed, 0), simulationOptions{
-		capacity: 100, sessionLifetime: time.Hour, ticketLifetime: 10 * time.Minute,
-		frameInterval: time.Second / 30, gopFrameCount: 60, keyframeSize: 60_000, deltaFrameSize: 7450,
-	})
+	s := f.startSimulation(scenario.NewRandom(seed, 0), typicalShowOptions)
 	s.addViewer(s.drawLink())
 	s.AdvanceTime(8*time.Second + s.drawMilliseconds(0, 500))
 	v, start := s.viewers[0], s.GetTime()

@@ -11,6 +11,7 @@ import (
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/native/sender"
 	"github.com/liverelay/liverelay/internal/relay/shard"
+	"github.com/liverelay/liverelay/internal/support/metric"
 	"github.com/liverelay/liverelay/internal/support/prefetch"
 	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
@@ -73,6 +74,9 @@ type connection struct {
 	tickets      ticketState
 	epochReports reportSchedule
 	reported     playbackTotals
+
+	nextDeliveryReportTime time.Time
+	reportedDelivery       metric.ReportedTotals
 }
 
 func (c *connection) startMedia(now time.Time, feed *cascade.Feed, rtt time.Duration, continuation []byte) {
@@ -135,6 +139,9 @@ func (c *connection) Poll(now time.Time) time.Time {
 	if c.state != stateOpen || c.isUnfinishedResume() {
 		handshakeDeadline = c.attempt.arrivalTime.Add(handshakeTimeout)
 		if !now.Before(handshakeDeadline) {
+			if c.state != stateRejected {
+				c.CountHandshakeFailure(shard.FailureTimeout)
+			}
 			c.Close(now, control.StatusOK)
 			return time.Time{}
 		}
@@ -150,6 +157,9 @@ func (c *connection) pollOpen(now time.Time) time.Time {
 	switch {
 	case now.Sub(c.lastInputTime) < SlotTimeout && now.Sub(c.consentTime) < ConsentTimeout:
 		c.repeatEpochReport(now)
+		if !now.Before(c.nextDeliveryReportTime) {
+			c.reportDelivery(now)
+		}
 		return transport.PickEarlier(c.pollMedia(now), c.lastInputTime.Add(SlotTimeout))
 	case !c.IsMoving && c.Kind != shard.KindChildRelay:
 		// A silent child is closed instead: it never returns, and counts against the child limit.
@@ -203,7 +213,10 @@ func (c *connection) buildNotice(status control.Status) *control.Response {
 	return &control.Response{Transaction: transaction, Notice: true, Status: status, Connection: c.connectionID}
 }
 
-func (c *connection) Release(_ time.Time, reason control.Status) {
+func (c *connection) Release(now time.Time, reason control.Status) {
+	if c.state == stateOpen {
+		c.reportDelivery(now)
+	}
 	if reason != control.StatusOK && c.budget.IsValidated() {
 		for range maxReplyCopies {
 			c.sendOnPath(&c.binding.key, c.buildNotice(reason))

@@ -64,5 +64,6 @@ func (c *connection) adoptHandshake(dtls *dtls13.Conn, serverFlight []byte) erro
 // failHandshake ends a connection whose ClientHello was not acceptable, without an answer.
 func (c *connection) failHandshake(now time.Time) {
 	c.Shard().CountDrop(shard.DropHandshake)
+	c.CountHandshakeFailure(shard.FailureDTLS)
 	c.Close(now, control.StatusOK)
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
@@ -72,6 +74,7 @@ type harness struct {
 	deployment   *authtest.Deployment
 	publication  *cascade.Publication
 	accessStatus control.Status
+	registry     *prometheus.Registry
 	pathCount    uint32
 }
 
@@ -85,13 +88,14 @@ func newHarness(tb testing.TB, capacity int) *harness {
 	manager := cascade.NewManager(cascade.Options{Members: members, Keyring: h.deployment.Keyring, Logger: logger})
 	h.getWallTime = func() time.Time { return h.now }
 	getWallTime := func() time.Time { return h.getWallTime() }
+	h.registry = prometheus.NewRegistry()
 	group := shard.NewGroup(shard.Options{
 		Admission: admission.NewController(admission.Options{
 			MaxViewerCount: capacity, Cascade: manager, GetWallTime: getWallTime,
 			CanCheckAccess:  func() bool { return true },
 			GetAccessStatus: func(auth.Identity, string) control.Status { return h.accessStatus },
 		}),
-		RelayID: members.GetSelf().ID,
+		RelayID: members.GetSelf().ID, Registerer: h.registry,
 		Cascade: manager, SessionLifetime: time.Hour, GetWallTime: getWallTime, Logger: logger,
 	})
 	server := NewServer(group, Options{

@@ -6,6 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/native/sender"
+	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/support/metric"
 )
 
@@ -13,6 +15,7 @@ import (
 const maxReportedFirstFrameTime = time.Minute
 
 type metrics struct {
+	delivery                   map[shard.Kind]metric.CounterSet[sender.Statistics]
 	responses                  [control.StatusCount]prometheus.Counter
 	issueFailures              prometheus.Counter
 	watchTime, freezeTime      prometheus.Counter
@@ -36,6 +39,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		labeled := factory.WithLabel("status", control.Status(status).String())
 		m.responses[status] = labeled.NewCounter("liverelay_responses_total",
 			"Responses and notices to the SDK, including those to retransmissions.")
+	}
+	m.delivery = map[shard.Kind]metric.CounterSet[sender.Statistics]{}
+	for _, kind := range []shard.Kind{shard.KindSDK, shard.KindChildRelay} {
+		m.delivery[kind] = metric.NewCounterSet(factory.WithLabel("kind", kind.String()), deliveryCounters)
 	}
 	return m
 }

@@ -7,13 +7,12 @@ import (
 	"net/netip"
 	"sync/atomic"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/support/expiring"
+	"github.com/liverelay/liverelay/internal/support/metric"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 	"github.com/liverelay/liverelay/internal/webrtc/peer"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
@@ -39,7 +38,7 @@ type Server struct {
 	fingerprint peer.Fingerprint
 	pool        *peer.Pool
 	routes      routeTable
-	counters    [len(counterDefinitions)]prometheus.Counter
+	counters    metric.CounterSet[statistics]
 	// spentKeys holds the deferred answers that have started a session.
 	spentKeys expiring.Table[struct{}]
 	// endReasons holds the sessions whose client should not connect again. close_notify has no room for a reason.
@@ -61,7 +60,7 @@ func NewServer(group *shard.Group, options Options) (*Server, error) {
 		fingerprint: peer.GetFingerprint(certificate),
 		pool:        peer.NewPool(options.WorkerCount),
 		routes:      routeTable{byKey: map[string]*session{}, byPath: map[udpio.Path]pathRoute{}},
-		counters:    registerCounters(group.Registerer),
+		counters:    metric.NewCounterSet(metric.NewFactory(group.Registerer), counterDefinitions),
 	}, nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/liverelay/liverelay/internal/ingest"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/shard"
+	"github.com/liverelay/liverelay/internal/support/metric"
 	"github.com/liverelay/liverelay/internal/support/prefetch"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 	"github.com/liverelay/liverelay/internal/webrtc/peer"
@@ -41,7 +42,7 @@ type session struct {
 	hostWarnings *hostWarningState  // Only for WHIP.
 
 	nextReportTime time.Time
-	reportedTotals [len(counterDefinitions)]uint64
+	reportedTotals metric.ReportedTotals
 }
 
 // openSession starts an admitted session on owner. It returns nil if no slot is free.
@@ -186,6 +187,7 @@ func (s *session) Release(now time.Time, status control.Status) {
 		isFinal = !errors.Is(hostErr, ingest.ErrShouldReconnect)
 	case s.transport.Err() != nil:
 		reason = s.transport.Err().Error()
+		s.countTransportFailure()
 	case status == control.StatusOK:
 		reason = "deleted by the client"
 	}

@@ -2,6 +2,8 @@
 package metric
 
 import (
+	"maps"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -17,9 +19,11 @@ func NewFactory(registerer prometheus.Registerer) Factory {
 	return Factory{factory: promauto.With(registerer)}
 }
 
-// WithLabel returns a Factory whose metrics have exactly this one label.
+// WithLabel returns a Factory whose metrics have this label too.
 func (f Factory) WithLabel(name, value string) Factory {
-	return Factory{f.factory, prometheus.Labels{name: value}}
+	labels := prometheus.Labels{name: value}
+	maps.Copy(labels, f.labels)
+	return Factory{f.factory, labels}
 }
 
 // NewCounter returns a registered counter.

@@ -77,7 +77,10 @@ type Conn struct {
 }
 
 // Listen opens a client socket. A datagram for a TCP path dials that path's remote address.
+//
+// A client never uses GSO: Linux before 4.18, as on many phones, ignores the option and sends one merged datagram.
 func Listen(options Options) (*Conn, error) {
+	options.DisableGSO = true
 	conn, err := openConn(options, net.ListenConfig{}, false)
 	if err != nil {
 		return nil, err
@@ -152,6 +155,10 @@ func (c *Conn) ReadBatch(deadline time.Time) ([]Datagram, error) {
 	c.drainInbox()
 	return c.datagrams, nil
 }
+
+// ReadKernelDrops returns how many received datagrams the kernel has dropped, mostly for a full socket buffer. It
+// is 0 except on Linux. Any goroutine may call it.
+func (c *Conn) ReadKernelDrops() uint64 { return c.socket.readKernelDrops() }
 
 // SetWakeInterval replaces an Options.WakeInterval that was set.
 func (c *Conn) SetWakeInterval(interval time.Duration) { c.wakeInterval = interval }

@@ -88,6 +88,20 @@ func TestStalledTCPPeerBlocksNoOtherPeer(t *testing.T) {
 	requireExchange(t, server, client, Path{Remote: server.GetLocalAddress()})
 }
 
+func TestOnlyServersUseGSO(t *testing.T) {
+	const datagramCount = 3
+	server, client := openPair(t, "127.0.0.1:0")
+	for conn, expected := range map[*Conn]uint64{client: datagramCount, server: 1} {
+		for range datagramCount {
+			conn.AppendDatagram(Path{Remote: server.GetLocalAddress()}, 500)
+		}
+		conn.Flush()
+		if count := conn.Counters.Sends.Load(); count != expected {
+			t.Errorf("%d datagrams took %d sends, expected %d", datagramCount, count, expected)
+		}
+	}
+}
+
 func TestWakeEndsEveryRead(t *testing.T) {
 	server, _ := openPair(t, "127.0.0.1:0")
 	deadline := time.Now().Add(testTimeout)

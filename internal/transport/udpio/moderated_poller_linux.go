@@ -51,6 +51,9 @@ func (s *socket) moderateWakeups(udp *net.UDPConn, interval *time.Duration) (pol
 		return p.tryRead(uintptr(p.socket)) || unix.EpollCtl(int(epoll), unix.EPOLL_CTL_MOD, p.socket, &event) != nil
 	}
 	s.raw = p
+	s.controlConcurrently = func(operation func(fd uintptr)) error {
+		return p.raw.Control(func(uintptr) { operation(uintptr(p.socket)) })
+	}
 	return p, udp.Close()
 }
 

@@ -70,6 +70,8 @@ type socket struct {
 	buffers       [][MaxReceiveSize]byte
 	// usedCount is the number of receive headers that the kernel has modified.
 	usedCount int
+	// controlConcurrently is raw.Control for other goroutines than the one that uses the Conn.
+	controlConcurrently func(operation func(fd uintptr)) error
 }
 
 func newSocket(udp *net.UDPConn, options Options, needsLocalAddress bool, counters *Counters) (*socket, error) {
@@ -86,6 +88,7 @@ func newSocket(udp *net.UDPConn, options Options, needsLocalAddress bool, counte
 	for index := range s.buffers {
 		s.receive.storage[index].vector = unix.Iovec{Base: &s.buffers[index][0], Len: MaxReceiveSize}
 	}
+	s.controlConcurrently = raw.Control
 	s.isIPv6 = udp.LocalAddr().(*net.UDPAddr).IP.To4() == nil
 	if needsLocalAddress && s.isIPv6 {
 		err = enableOption(raw, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO)
@@ -108,6 +111,17 @@ func (s *socket) attachSteering(steering []bpf.Instruction) error {
 		program := unix.SockFprog{Len: uint16(len(filters)), Filter: &filters[0]}
 		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &program)
 	})
+}
+
+// readKernelDrops returns 0 for a closed socket.
+func (s *socket) readKernelDrops() uint64 {
+	var values [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(values))
+	_ = s.controlConcurrently(func(fd uintptr) {
+		_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_MEMINFO,
+			uintptr(unsafe.Pointer(&values)), uintptr(unsafe.Pointer(&size)), 0)
+	})
+	return uint64(values[unix.SK_MEMINFO_DROPS])
 }
 
 func (s *socket) receiveBatch(datagrams []Datagram, shouldWait bool) ([]Datagram, error) {

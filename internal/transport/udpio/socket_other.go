@@ -35,6 +35,8 @@ func (s *socket) moderateWakeups(udp *net.UDPConn, _ *time.Duration) (poller, er
 
 func (s *socket) attachSteering([]bpf.Instruction) error { return nil }
 
+func (s *socket) readKernelDrops() uint64 { return 0 }
+
 func (s *socket) receiveBatch(datagrams []Datagram, shouldWait bool) ([]Datagram, error) {
 	if !shouldWait {
 		if err := s.udp.SetReadDeadline(time.Now().Add(pollTimeout)); err != nil {

@@ -1,0 +1,30 @@
+package native
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/native/sender"
+	"github.com/liverelay/liverelay/internal/support/metric"
+)
+
+// deliveryReportInterval keeps the shared counters out of the per-packet path.
+const deliveryReportInterval = time.Second
+
+var deliveryCounters = []metric.CounterDefinition[sender.Statistics]{
+	metric.DefineCounter("liverelay_native_sent_packets_total", "SRTP packets sent to SDK viewers or child relays.",
+		func(s sender.Statistics) uint64 { return s.PacketCount }),
+	metric.DefineCounter("liverelay_native_lost_packets_total", "Sent packets that their receiver did not get.",
+		func(s sender.Statistics) uint64 { return s.LostPacketCount }),
+	metric.DefineCounter("liverelay_native_repair_packets_total", "Packets sent to repair a loss.",
+		func(s sender.Statistics) uint64 { return s.RepairPacketCount }),
+	metric.DefineCounter("liverelay_native_parity_packets_total", "Parity packets sent ahead of any loss.",
+		func(s sender.Statistics) uint64 { return s.ParityPacketCount }),
+	metric.DefineCounter("liverelay_native_abandoned_repairs_total", "Blocks of packets whose repair timed out.",
+		func(s sender.Statistics) uint64 { return s.AbandonedCount }),
+}
+
+// reportDelivery adds the growth of an open connection's totals to the relay's counters.
+func (c *connection) reportDelivery(now time.Time) {
+	c.nextDeliveryReportTime = now.Add(deliveryReportInterval)
+	c.server.metrics.delivery[c.Kind].AddGrowth(&c.reportedDelivery, c.sender.GetStatistics())
+}
