@@ -21,6 +21,11 @@ var (
 	errIndexReuse        = errors.New("P3: SRTP key and index reused")
 	errTwoSenders        = errors.New("P4: two senders in one epoch")
 	errOldEpochAccepted  = errors.New("P4: packet of an old epoch accepted")
+	errConcurrentEpochs  = errors.New("two epochs of a session keep playing")
+	errUnfinishedResume  = errors.New("unfinished resume outlasts its deadline")
+	errUncheckedAccess   = errors.New("media from a relay that cannot check access")
+	errIsolatedAdmission = errors.New("isolated relay admits a viewer")
+	errEndedShowServed   = errors.New("frame of an ended show served")
 	errUnboundAccepted   = errors.New("P5: unbound request accepted")
 	errUnanswered        = errors.New("P7: request not answered")
 	errMissingRetryAfter = errors.New("P7: refusal without retry-after")
@@ -63,6 +68,8 @@ type requestRecord struct {
 type connectionRecord struct {
 	sessionEpoch
 	requestTime, approvalTime, lastPacketTime time.Time
+	// grantTime is the first answer to a finished handshake. activeTime is the first packet after a pause of 1 s.
+	grantTime, activeTime time.Time
 	// rotatedSessions are the IDs that have replaced session, in order.
 	rotatedSessions []control.SessionID
 	// Runs are too short for a sequence number to wrap.
@@ -74,7 +81,10 @@ func (c *connectionRecord) listSessions() []control.SessionID {
 }
 
 func (c *connectionRecord) getLatestSession() control.SessionID {
-	return c.listSessions()[len(c.rotatedSessions)]
+	if count := len(c.rotatedSessions); count > 0 {
+		return c.rotatedSessions[count-1]
+	}
+	return c.session
 }
 
 // audit checks the promises from datagrams before loss, viewer callbacks and the store's results. It
@@ -145,15 +155,26 @@ func (a *audit) recordRelayOutput(relay *simulatedRelay, destination udpio.Path,
 			a.reportViolation(errUnboundAccepted, "relay %d", relay.index)
 		}
 	case isMedia:
-		connection := a.getConnection(relay, getPacketConnection(data))
-		connection.lastPacketTime = a.GetTime()
-		a.recordIndex(connection.rtpIndexes, uint32(binary.BigEndian.Uint16(data[2:])))
+		a.recordMediaPacket(relay, data)
 	default:
 		if response.Challenge != (control.Challenge{}) && !path.isValidated {
 			path.challenges = append(path.challenges, response.Challenge)
 		}
 		a.recordResponse(relay, a.defect.alterResponse(response))
 	}
+}
+
+func (a *audit) recordMediaPacket(relay *simulatedRelay, packet []byte) {
+	if !a.hasPassed(relay.accessUnknownEnd) {
+		a.reportViolation(errUncheckedAccess, "relay %d", relay.index)
+	}
+	connection := a.getConnection(relay, getPacketConnection(packet))
+	if a.GetTime().Sub(connection.lastPacketTime) > time.Second {
+		connection.activeTime = a.GetTime()
+	}
+	connection.lastPacketTime = a.GetTime()
+	a.recordIndex(connection.rtpIndexes, uint32(binary.BigEndian.Uint16(packet[2:])))
+	a.checkConcurrentEpochs(connection)
 }
 
 func (a *audit) recordResponse(relay *simulatedRelay, response control.Response) {
@@ -163,12 +184,20 @@ func (a *audit) recordResponse(relay *simulatedRelay, response control.Response)
 	}
 	request := a.requests[relayKey[control.TransactionID]{relay, response.Transaction}]
 	if request == nil {
+		connection := a.getConnection(relay, response.Connection)
+		if isGrant := len(response.DTLS) > 0; isGrant && connection.grantTime.IsZero() {
+			connection.grantTime = a.GetTime()
+		}
 		return
 	}
 	request.isAnswered = request.isAnswered || a.GetTime().Sub(pickLater(request.arrivalTime, relay.pauseEnd)) < answerTimeout
 	if response.Status == control.StatusOK && response.Connection != 0 && a.getConnection(relay, response.Connection) == nil {
 		if request.epoch > 0 && a.redeemers[request.sessionEpoch] != relay {
 			a.reportViolation(errUncheckedResume, "relay %d, epoch %d", relay.index, request.epoch)
+		}
+		if detectionTime := relay.isolationDetectionTime; !detectionTime.IsZero() &&
+			request.arrivalTime.After(detectionTime) {
+			a.reportViolation(errIsolatedAdmission, "relay %d, epoch %d", relay.index, request.epoch)
 		}
 		a.writeTrace("relay %d approves epoch %d of session %v", relay.index, request.epoch, request.session)
 		a.connections[relayKey[control.ConnectionID]{relay, response.Connection}] = &connectionRecord{

@@ -24,6 +24,13 @@ const (
 	defectAltersFrames       defect = "alters frames"
 	defectLendsWithoutProof  defect = "lends without a proof"
 	defectKeepsFeed          defect = "keeps a feed"
+
+	defectDropsEpochReports      defect = "relies on the client's previous relays"
+	defectIgnoresMissingFinished defect = "takes any check for a Finished"
+	defectIgnoresIsolation       defect = "admits viewers while isolated"
+	defectWaitsForStores         defect = "admits nobody until the stores are up"
+	defectAdmitsUnchecked        defect = "admits before it has the revocations"
+	defectKeepsEndedShow         defect = "keeps the frames of an ended show"
 )
 
 func (d defect) alterStoreError(responsible defect, ignored, err error) error {
@@ -69,6 +76,13 @@ func TestSimulationDetectsEachDefect(t *testing.T) {
 		defectAltersFrames:       {errWrongFrame},
 		defectLendsWithoutProof:  {errAmplification},
 		defectKeepsFeed:          {errLeak},
+
+		defectDropsEpochReports:      {errConcurrentEpochs},
+		defectIgnoresMissingFinished: {errUnfinishedResume},
+		defectIgnoresIsolation:       {errIsolatedAdmission},
+		defectWaitsForStores:         {errStranded},
+		defectAdmitsUnchecked:        {errUncheckedAccess},
+		defectKeepsEndedShow:         {errEndedShowServed},
 	} {
 		for _, expected := range violations {
 			seed := uint64(1)

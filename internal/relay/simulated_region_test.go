@@ -82,14 +82,18 @@ type simulation struct {
 	audit      *audit
 	violations map[error]error
 
-	relays   []*simulatedRelay
-	snapshot *membership.Snapshot
-	viewers  []*simulatedViewer
+	relays           []*simulatedRelay
+	snapshot         *membership.Snapshot
+	viewers          []*simulatedViewer
+	dishonestClients []*dishonestClient
 
 	// recentFrames starts at the latest keyframe.
 	recentFrames []*media.Frame
-	hasShowEnded bool
-	faultEnd     time.Time
+	// The show has no host from the end of a generation until the first keyframe after offAirEnd.
+	generation, endedGeneration media.Generation
+	offAirEnd                   time.Time
+	isFinishing                 bool
+	faultEnd                    time.Time
 	// lateDatagramEnd is when the last delayed datagram arrives. It extends no recovery limit.
 	lateDatagramEnd time.Time
 	badInputCount   uint16
@@ -127,8 +131,20 @@ func (s *simulation) getFrameData(position media.Position) []byte {
 }
 
 func (s *simulation) publishFrames(position media.Position) {
+	if s.generation == s.endedGeneration && s.isKeyframe(position) && s.hasPassed(s.offAirEnd) {
+		s.generation = media.Generation(position)
+	}
+	if s.generation != s.endedGeneration {
+		s.publishFrame(position)
+	}
+	if !s.isFinishing {
+		s.ScheduleEvent(s.frameInterval, func() { s.publishFrames(position + 1) })
+	}
+}
+
+func (s *simulation) publishFrame(position media.Position) {
 	frame := &media.Frame{
-		Track: media.FirstVideoTrack, Keyframe: s.isKeyframe(position), Generation: firstPosition, Position: position,
+		Track: media.FirstVideoTrack, Keyframe: s.isKeyframe(position), Generation: s.generation, Position: position,
 		CaptureTime: s.GetTime().UnixMicro(), ArrivalTime: s.GetTime(), Data: s.getFrameData(position),
 	}
 	if s.defect == defectAltersFrames {
@@ -139,18 +155,13 @@ func (s *simulation) publishFrames(position media.Position) {
 	}
 	s.recentFrames = append(s.recentFrames, frame)
 	for _, relay := range s.relays {
-		if relay.process != nil {
-			relay.stream.Append(frame)
-		}
-	}
-	if !s.hasShowEnded {
-		s.ScheduleEvent(s.frameInterval, func() { s.publishFrames(position + 1) })
+		relay.appendFrames(frame)
 	}
 }
 
 // finishRun makes each viewer leave, with or without notice, and checks the history and the relays.
 func (s *simulation) finishRun() {
-	s.hasShowEnded = true
+	s.isFinishing = true
 	for _, v := range s.viewers {
 		v.engine.Leave(s.GetTime(), pickRandom(s.random, &v.outbox, new(outbox)))
 		v.runStep()

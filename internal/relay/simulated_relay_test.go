@@ -39,7 +39,11 @@ type simulatedRelay struct {
 
 	clockOffset                     time.Duration
 	pauseStart, pauseEnd, gossipEnd time.Time
+	downtimeEnd, isolationEnd       time.Time
+	accessUnknownEnd                time.Time
 	partitionEnds                   [2]time.Time // By link.Direction.
+	// isolationDetectionTime is zero unless the relay knows that it is isolated.
+	isolationDetectionTime time.Time
 }
 
 func (s *simulation) addRelay() {
@@ -61,8 +65,8 @@ func (r *simulatedRelay) startProcess() {
 	r.process = must(newWithoutShards(Options{
 		SessionLifetime: r.sessionLifetime, TicketLifetime: r.ticketLifetime, Keyring: r.deployment.Keyring, Tokens: r.deployment.Verifier,
 		Store: r, Members: r, Cascade: cascade.NewManager(cascade.Options{Members: r, Logger: logger}), Logger: logger,
-		CanCheckAccess:  func() bool { return true },
 		Registerer:      r.registry,
+		CanCheckAccess:  r.canCheckAccess,
 		GetAccessStatus: func(auth.Identity, string) control.Status { return control.StatusOK },
 		GetWallTime:     func() time.Time { return r.GetTime().Add(r.clockOffset) },
 	}, simulatedShardCount))
@@ -72,9 +76,7 @@ func (r *simulatedRelay) startProcess() {
 		socket.timer = wakeTimer{simulation: r.simulation, run: socket.runStep}
 	}
 	r.stream = r.process.group.Cascade.Acquire(testShow).Stream
-	for _, frame := range r.recentFrames {
-		r.stream.Append(frame)
-	}
+	r.updateIsolation()
 }
 
 // killProcess stops the process without any message, and starts another after downtime.
@@ -82,7 +84,8 @@ func (r *simulatedRelay) killProcess(downtime time.Duration) {
 	if r.process != nil {
 		r.audit.recordKill(r)
 		r.process = nil
-		r.ScheduleEvent(r.registerFault(downtime), r.startProcess)
+		r.extendFault(&r.downtimeEnd, downtime)
+		r.ScheduleEvent(downtime, r.startProcess)
 	}
 }
 
@@ -104,9 +107,17 @@ func (r *simulatedRelay) HandleMessages(kind byte, handle func([]byte)) { r.hand
 
 // SendMessage drops the cascade's messages, whose handlers read the real clock.
 func (r *simulatedRelay) SendMessage(to control.RelayID, kind byte, payload []byte) {
+	isReport := kind == membership.KindEpochReport && r.defect != defectDropsEpochReports
+	if kind != membership.KindEpochStarted && !isReport {
+		return
+	}
 	for _, receiver := range r.relays {
-		if receiver.member.ID == to && kind == membership.KindEpochStarted && r.hasPassed(r.gossipEnd) && r.hasPassed(receiver.gossipEnd) {
-			r.ScheduleEvent(time.Millisecond, func() { receiver.handlers[kind](payload) })
+		if receiver.member.ID == to && r.hasPassed(r.gossipEnd) && r.hasPassed(receiver.gossipEnd) {
+			r.ScheduleEvent(time.Millisecond, func() {
+				if receiver.process != nil {
+					receiver.handlers[kind](payload)
+				}
+			})
 		}
 	}
 }
@@ -161,6 +172,8 @@ func (c *simulatedSocket) Flush() {
 			c.relay.audit.recordRelayOutput(c.relay, datagram.Path, datagram.Data)
 			if viewer := c.relay.findViewer(datagram.Path); viewer != nil {
 				viewer.sendDownlink(route{c.relay, datagram.Path}, datagram.Data)
+			} else if remote := datagram.Path.Remote; remote.Addr() == dishonestAddress {
+				c.relay.dishonestClients[remote.Port()].receiveDatagram(datagram.Data)
 			}
 		}
 	}

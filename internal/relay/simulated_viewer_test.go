@@ -42,6 +42,8 @@ type simulatedViewer struct {
 	relay        *simulatedRelay
 	lastPosition media.Position
 	frameTimes   []time.Time
+	// minGeneration is above each generation that had ended when the engine started.
+	minGeneration media.Generation
 }
 
 func (s *simulation) addViewer(parameters link.Parameters) {
@@ -50,6 +52,15 @@ func (s *simulation) addViewer(parameters link.Parameters) {
 		port: 1, unreachableEnds: map[*simulatedRelay]time.Time{}, relay: s.relays[0],
 	}
 	s.writeTrace("viewer %d link: %+v", v.index, parameters)
+	v.timer = wakeTimer{simulation: s, run: v.runStep}
+	s.viewers = append(s.viewers, v)
+	v.startEngine()
+}
+
+func (v *simulatedViewer) startEngine() {
+	s := v.simulation
+	v.lastPosition = 0
+	v.minGeneration = s.endedGeneration + 1
 	var entries []netip.AddrPort
 	for _, relay := range s.relays {
 		entries = append(entries, relay.member.MediaAddresses...)
@@ -60,9 +71,10 @@ func (s *simulation) addViewer(parameters link.Parameters) {
 		OnKeys:   func(keys viewer.KeyLog) { s.audit.recordKeys(keys) },
 		OnPacket: func(id control.ConnectionID) { s.audit.recordAcceptedPacket(v, id) },
 	})
-	v.timer = wakeTimer{simulation: s, run: v.runStep}
+	if v.lastLink > 0 {
+		v.engine.NotifyNetworkChange(s.GetTime(), v.lastLink) // An engine starts on link 0.
+	}
 	v.timer.requestRun(s.GetTime())
-	s.viewers = append(s.viewers, v)
 }
 
 // findViewer returns nil for the source of a bad input.
@@ -74,6 +86,9 @@ func (s *simulation) findViewer(source udpio.Path) *simulatedViewer {
 }
 
 func (v *simulatedViewer) recordFrame(now time.Time, frame *media.Frame) {
+	if frame.Generation < v.minGeneration {
+		v.reportViolation(errEndedShowServed, "viewer %d rendered position %d", v.index, frame.Position)
+	}
 	isDecodable := frame.Position == v.lastPosition+1 || frame.Keyframe && frame.Position > v.lastPosition
 	if !isDecodable || !bytes.Equal(frame.Data, v.getFrameData(frame.Position)) {
 		v.reportViolation(errWrongFrame, "viewer %d rendered position %d after %d", v.index, frame.Position, v.lastPosition)

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
 	"reflect"
@@ -58,6 +59,9 @@ func (f *simulationFixture) runRandomFaults(seed uint64, injected defect) *simul
 	if random.IntN(20) == 0 {
 		kinds = append(kinds, longOutage)
 	}
+	if random.IntN(2) == 0 {
+		kinds = append(kinds, pickRandom(random, regionFaults...), pickRandom(random, regionFaults...))
+	}
 	for range pickRandom(random, 4, 12, 36) {
 		s.ScheduleEvent(s.registerFault(s.drawMilliseconds(0, 10_000)), func() {
 			fault, v := pickRandom(random, kinds...), pickRandom(random, s.viewers...)
@@ -67,6 +71,12 @@ func (f *simulationFixture) runRandomFaults(seed uint64, injected defect) *simul
 	}
 	s.awaitFaultEnd()
 	s.awaitPlayback()
+	if random.IntN(4) == 0 {
+		fault := pickRandom(random, lastingFaults...)
+		s.writeTrace("FAULT %s", fault.name)
+		fault.inject(pickRandom(random, s.viewers...))
+		s.awaitRecovery(0)
+	}
 	s.finishRun()
 	return s
 }
@@ -81,11 +91,15 @@ func (s *simulation) awaitFaultEnd() {
 	s.writeTrace("all FAULTs have ended")
 }
 
-// awaitPlayback requires that each viewer begins 1 s without a freeze, and has a ticket, within the recovery limit.
-func (s *simulation) awaitPlayback() {
+// awaitPlayback requires that each viewer plays and has a ticket within the recovery limit.
+func (s *simulation) awaitPlayback() { s.awaitRecovery(1) }
+
+// awaitRecovery requires that each viewer begins 1 s without a freeze, and has minTicketCount tickets, within the
+// recovery limit.
+func (s *simulation) awaitRecovery(minTicketCount int) {
 	start := s.GetTime()
 	for _, v := range s.viewers {
-		for !v.hasRecovered(start) {
+		for !v.hasRecovered(start, minTicketCount) {
 			if s.hasPassed(start.Add(s.getRecoveryLimit() + time.Second)) {
 				s.reportViolation(errStranded, "viewer %d, %d tickets, engine error %v", v.index, v.engine.GetStatistics().TicketCount, v.engine.Err())
 				return
@@ -95,23 +109,35 @@ func (s *simulation) awaitPlayback() {
 	}
 }
 
-func (v *simulatedViewer) hasRecovered(start time.Time) bool {
+func (v *simulatedViewer) hasRecovered(start time.Time, minTicketCount int) bool {
 	_, isPlaying := v.measureRecovery(start)
-	return isPlaying && v.engine.GetStatistics().TicketCount > 0
+	return isPlaying && v.engine.GetStatistics().TicketCount >= minTicketCount
 }
 
 func TestSimulation(t *testing.T) {
-	fixture, totals := newSimulationFixture(t), map[string]int{}
+	totals := map[string]int{}
+	addEvidence := func(counts map[string]int) {
+		for name, count := range counts {
+			totals[name] += count
+		}
+	}
+	if *seedCount > seedsPerProcess {
+		runSeedsInProcesses(t, addEvidence)
+	} else {
+		runSeeds(t, addEvidence)
+	}
+	t.Logf("%d seeds, %s%s", *seedCount, evidencePrefix, must(json.Marshal(totals)))
+}
+
+func runSeeds(t *testing.T, addEvidence func(map[string]int)) {
+	fixture := newSimulationFixture(t)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		s := fixture.runRandomFaults(seed, defectNone)
 		if err := s.getError(); err != nil {
 			t.Errorf("seed %d (repeat with -first-seed %[1]d -seeds 1 -print-events): %v", seed, err)
 		}
-		for name, count := range s.audit.counts {
-			totals[name] += count
-		}
+		addEvidence(s.audit.counts)
 	}
-	t.Logf("%d seeds: %v", *seedCount, totals)
 }
 
 func TestSeedDeterminesRun(t *testing.T) {

@@ -13,6 +13,8 @@ type Request struct {
 	Datagram    []byte
 	Transaction control.TransactionID
 	Key         control.Key
+	// handshake is nil except for a resume.
+	handshake *dtls13.Client
 }
 
 func signRequest(request control.Request, key control.Key) Request {
@@ -23,10 +25,13 @@ func signRequest(request control.Request, key control.Key) Request {
 // BuildResume returns a resume of ticket at relay, bound to token.
 func BuildResume(ticket viewer.Ticket, relay control.RelayID, token string) Request {
 	key, psk := control.DeriveResumeKeys(ticket.Secret, control.HashToken(token), ticket.Epoch, relay)
-	return signRequest(control.Request{
-		Kind: control.KindResume, DTLS: dtls13.NewClient(psk[:]).GetHello(), SealedTickets: ticket.Sealed,
+	handshake := dtls13.NewClient(psk[:])
+	request := signRequest(control.Request{
+		Kind: control.KindResume, DTLS: handshake.GetHello(), SealedTickets: ticket.Sealed,
 		Epoch: ticket.Epoch, Target: relay,
 	}, key)
+	request.handshake = handshake
+	return request
 }
 
 // BuildRestart returns the restart that follows state, bound to token.

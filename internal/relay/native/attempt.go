@@ -18,7 +18,7 @@ const firstPacketBudget = udpio.MaxDatagramSize * 5 / 2
 // attempt is the part of a connection that lasts from the first request to the client's Finished. It is
 // also the reply cache for copies of that request.
 type attempt struct {
-	arrivalTime     time.Time
+	deadline        time.Time
 	key             control.Key
 	clientHello     []byte
 	serverFlight    []byte
@@ -38,7 +38,9 @@ func (h *Handler) beginAttempt(
 		transaction:   request.Transaction,
 		lastInputTime: now,
 		consentTime:   now,
-		attempt:       &attempt{arrivalTime: now, key: key, clientHello: bytes.Clone(request.DTLS), unansweredCount: 1},
+		attempt: &attempt{
+			deadline: now.Add(handshakeTimeout), key: key, clientHello: bytes.Clone(request.DTLS), unansweredCount: 1,
+		},
 	}
 	c.Initialize(h.shard, c, kind, show)
 	c.creditPath(now, request)

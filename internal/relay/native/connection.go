@@ -137,7 +137,7 @@ func (c *connection) handleFeedback(now time.Time, datagram *udpio.Datagram) {
 func (c *connection) Poll(now time.Time) time.Time {
 	var handshakeDeadline time.Time
 	if c.state != stateOpen || c.isUnfinishedResume() {
-		handshakeDeadline = c.attempt.arrivalTime.Add(handshakeTimeout)
+		handshakeDeadline = c.attempt.deadline
 		if !now.Before(handshakeDeadline) {
 			if c.state != stateRejected {
 				c.CountHandshakeFailure(shard.FailureTimeout)
@@ -174,6 +174,10 @@ func (c *connection) pollOpen(now time.Time) time.Time {
 
 func (c *connection) pollMedia(now time.Time) time.Time {
 	if c.isSuperseded && now.Sub(c.lastInputTime) >= supersededTimeout {
+		return time.Time{}
+	}
+	// After a pause of the process, queued requests get here before Poll closes the connection.
+	if c.isUnfinishedResume() && !now.Before(c.attempt.deadline) {
 		return time.Time{}
 	}
 	if c.Kind == shard.KindChildRelay {
