@@ -9,20 +9,18 @@ import (
 const (
 	// usualSilenceTimeout is shorter than some radio stalls, because a needless restart costs little.
 	usualSilenceTimeout = 150 * time.Millisecond
-	// The timeout falls to minSilenceTimeout, which allows for one lost keepalive, where the buffer would
-	// not outlast a crash otherwise.
+	// The timeout falls to minSilenceTimeout, which allows for one lost keepalive, from an RTT of longPathRTT,
+	// where a recovery takes most of the buffer.
+	longPathRTT       = 90 * time.Millisecond
 	minSilenceTimeout = 2*chunk.KeepaliveInterval + 10*time.Millisecond
 	maxSilenceTimeout = 500 * time.Millisecond
 	// A gap from minLearnedGap to maxLearnedGap that ends by itself raises the timeout.
 	minLearnedGap = 250 * time.Millisecond
 	maxLearnedGap = 600 * time.Millisecond
-	// crashMargin covers the ticket store, jitter and a frame that was being repaired.
-	crashMargin = 100 * time.Millisecond
+	// The learned timeout is 5/4 of the longest gap, less learnedGapDiscount.
+	learnedGapDiscount = 100 * time.Millisecond
 	// idleSilenceTimeout allows for 4 lost idle keepalives.
 	idleSilenceTimeout = 5*chunk.IdleKeepaliveInterval + chunk.KeepaliveInterval
-	// crashRoundTrips follow the silence timeout after a relay crash: the unanswered restart, the resume and
-	// the validation of the path.
-	crashRoundTrips = 3
 	// For herdDuration after a change of relay, the timeout is at least herdSilenceTimeout. The new relay may be
 	// serving the backlog of a whole herd, and moving again would add to that load. See journal/crash-herd.md.
 	herdDuration       = 3 * time.Second
@@ -64,8 +62,11 @@ func (d *silenceDetector) recordOverdueFeedback(now, rtt time.Duration) {
 }
 
 func (d *silenceDetector) timeout(rtt time.Duration) time.Duration {
-	timeout := min(max(maxSilenceTimeout-crashMargin-crashRoundTrips*rtt, minSilenceTimeout), usualSilenceTimeout)
-	return min(max(d.longestGap*5/4-crashMargin, timeout), maxSilenceTimeout)
+	timeout := usualSilenceTimeout
+	if rtt >= longPathRTT {
+		timeout = minSilenceTimeout
+	}
+	return min(max(d.longestGap*5/4-learnedGapDiscount, timeout), maxSilenceTimeout)
 }
 
 func (d *silenceDetector) deadline(rtt time.Duration) time.Duration {

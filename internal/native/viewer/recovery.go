@@ -46,7 +46,7 @@ const (
 //
 // Each round sends a restart to the current relay and probes to other relays. A dead link answers
 // neither, so it spends no ticket. An answered probe beside an unanswered restart shows that the relay
-// is at fault, and names a relay that is alive and has room.
+// is at fault, and names a relay that is alive and has room. planMove adapts this to the playout buffer.
 type recovery struct {
 	engine *Engine
 	// relay is the relay of the interrupted connection.
@@ -72,6 +72,11 @@ type recovery struct {
 	// candidates have offered room since the last decision, which is next due at decisionTime.
 	candidates   []target
 	decisionTime time.Time
+	// earliestMoveTime is until when a silent relay may return.
+	earliestMoveTime time.Time
+	// earliestRestartTime is when a speculative resume should have its answer. A restart before that could
+	// make two relays send the backlog over one link.
+	earliestRestartTime time.Time
 	// transportTime is when to change to TCP, unless UDP gets an answer first.
 	transportTime time.Time
 	// otherRegion is joined at otherRegionTime, unless the session's region offers room first.
@@ -86,6 +91,9 @@ func (e *Engine) beginRecovery(now time.Time, cause Cause) *recovery {
 		e.events.cause = cause
 		e.network.activityTime = now
 		e.events.emit(now, EventInterrupted, e.current.subject)
+		if cause == CauseSilence {
+			e.recovery.planMove(now)
+		}
 	}
 	return e.recovery
 }
@@ -181,7 +189,7 @@ func (r *recovery) poll(now time.Time) (deadline time.Time) {
 
 func (r *recovery) sendRound(now time.Time) {
 	e := r.engine
-	if r.needsRestart() {
+	if r.needsRestart() && !now.Before(r.earliestRestartTime) {
 		r.sendRestart(now)
 	}
 	if e.join != nil || e.config.Node != nil {
@@ -235,7 +243,7 @@ func (r *recovery) recordCandidate(now time.Time, relay target) {
 	if r.relayState != relayServing {
 		r.decisionTime = now
 	} else if r.decisionTime.IsZero() {
-		r.decisionTime = now.Add(r.answerMargin())
+		r.decisionTime = pickLater(now.Add(r.answerMargin()), r.earliestMoveTime)
 	}
 }
 
@@ -263,6 +271,9 @@ func (r *recovery) decideMove(now time.Time) {
 	e := r.engine
 	if e.join != nil || r.isRelayHeard(now) || r.awaitsFirstTickets(now) {
 		return
+	}
+	for _, relay := range r.candidates {
+		r.confirmSpeculativeResume(now, relay)
 	}
 	pendingCount := 0
 	var answerDeadline time.Time

@@ -25,7 +25,7 @@ const (
 
 func isResume(t *transaction) bool { return t.request.Kind == control.KindResume }
 
-func isPendingResume(t *transaction) bool { return isResume(t) && !t.isAnswered }
+func isPendingResume(t *transaction) bool { return isResume(t) && !t.isAnswered && !t.isSpeculative }
 
 // resumer redeems tickets. Its resumes can outlast the recovery that started them.
 type resumer struct {
@@ -37,7 +37,7 @@ type resumer struct {
 func (r *resumer) isActive() bool { return r.engine.transactions.find(isResume) != nil }
 
 // start spends the next ticket, which must exist, at relay.
-func (r *resumer) start(now time.Time, relay target) {
+func (r *resumer) start(now time.Time, relay target) *transaction {
 	e := r.engine
 	if !r.isActive() {
 		r.earlyPackets = nil
@@ -60,19 +60,23 @@ func (r *resumer) start(now time.Time, relay target) {
 	}
 	t.request.PreviousRelays = e.session.previousRelays
 	e.session.addPreviousRelay(relay.id)
-	e.transactions.start(now, t)
+	return e.transactions.start(now, t)
 }
 
 // followPath repeats the pending resumes on the present link and transport.
 func (r *resumer) followPath(now time.Time) {
-	network := &r.engine.network
 	for _, t := range r.engine.transactions.pending {
 		if isPendingResume(t) {
-			t.subject.Path = network.makePath(t.subject.Path.Remote, network.useTCP)
-			t.sendTime = now
-			t.interval = retransmitInterval
+			r.repeatOnPresentPath(now, t)
 		}
 	}
+}
+
+func (r *resumer) repeatOnPresentPath(now time.Time, t *transaction) {
+	network := &r.engine.network
+	t.subject.Path = network.makePath(t.subject.Path.Remote, network.useTCP)
+	t.sendTime = now
+	t.interval = retransmitInterval
 }
 
 // limitLifetimes gives the pending resumes a deadline once they are no longer needed. They are not removed
@@ -132,6 +136,13 @@ func (r *resumer) finish(now time.Time, t *transaction, response *control.Respon
 	c, err := openConnection(now, e, t, response)
 	if err != nil {
 		e.statistics.DroppedDatagramCount++
+		return
+	}
+	if t.isSpeculative && (e.recovery == nil || e.recovery.isRelayHeard(now)) {
+		// The silent relay has returned. The new one would send again what has just arrived.
+		e.transactions.remove(now, func(other *transaction) bool { return other == t })
+		c.leave(now)
+		e.events.emit(now, EventAbandoned, c.subject)
 		return
 	}
 	s := &e.session

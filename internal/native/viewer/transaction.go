@@ -42,6 +42,8 @@ type transaction struct {
 	// expiry is zero for a transaction that lasts until it is answered or removed.
 	expiry     time.Time
 	isAnswered bool
+	// isSpeculative marks a resume that is transmitted only once.
+	isSpeculative bool
 }
 
 func (t *transaction) hasTimestamp() bool { return t.handshake == nil }
@@ -161,8 +163,8 @@ func (table *transactionTable) transmit(now time.Time, output udpio.Output, t *t
 	t.copyCount = 1
 	t.sendTime = now.Add(table.network.stretchInterval(now, t.interval))
 	t.interval = max(t.interval, min(t.interval*3/2, retransmitInterval))
-	if t.request.Kind == control.KindProbe || t.request.Kind == control.KindRestart {
-		t.sendTime = time.Time{} // The recovery sends these together, in rounds.
+	if t.request.Kind == control.KindProbe || t.request.Kind == control.KindRestart || t.isSpeculative {
+		t.sendTime = time.Time{} // The recovery decides when to repeat these.
 	}
 }
 

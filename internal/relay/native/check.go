@@ -19,7 +19,8 @@ func (c *connection) handleCheck(now time.Time, request inboundRequest, key cont
 		c.validatePath(now, request.path)
 		c.binding.advanceCounter(request.Counter, key)
 		c.binding.confirmedCounter = request.Counter
-		if c.state == stateOpen && c.isUnfinishedResume() {
+		// A viewer who leaves an unfinished resume may continue its earlier epoch.
+		if c.state == stateOpen && c.isUnfinishedResume() && !update.Leave {
 			c.confirmResume(now, update.PreviousRelays)
 		}
 	}

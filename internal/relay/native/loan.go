@@ -112,7 +112,7 @@ func (c *connection) validatePath(now time.Time, path udpio.Path) {
 		entry = nil // Behind a shared address, the loan may have gone to someone else's port.
 	}
 	c.server.lender.ledger.RecordValidation(now, path.Remote.Addr(), entry)
-	c.loan = pathLoan{}
+	c.loan = pathLoan{state: loanNone}
 	c.path = path
 	c.budget.Validate()
 }

@@ -96,3 +96,18 @@ func TestProbeReportsTheShowsActivity(t *testing.T) {
 	h.advanceTime(time.Minute)
 	requireActivity(testShow, control.ShowIdle)
 }
+
+func TestDeclinedResumeSettlesItsLoanAndKeepsTheEarlierEpoch(t *testing.T) {
+	h := newHarness(t, 2)
+	v := h.joinViewerWithProof()
+	speculative := *v
+	speculative.path = h.newPath()
+	response, hasLoan := speculative.getsLoan(speculative.buildResume(1))
+	speculative.acceptFlight(response)
+	speculative.send(speculative.buildUpdate(control.Update{Leave: true}))
+	h.advanceTime(time.Second)
+	v.acceptGrant(v.send(v.buildUpdate(control.Update{})))
+	if loanCount, _ := h.server.lender.ledger.CountLoans(h.now); !hasLoan || loanCount != 0 || h.viewerCount() != 1 {
+		t.Errorf("loan = %t; %d loans and %d viewers remain, expected 0 and 1", hasLoan, loanCount, h.viewerCount())
+	}
+}
