@@ -12,6 +12,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
@@ -72,7 +73,7 @@ type harness struct {
 	output       *capturingConn
 	store        *memoryStore
 	deployment   *authtest.Deployment
-	publication  *cascade.Publication
+	publication  *origin.Publication
 	accessStatus control.Status
 	registry     *prometheus.Registry
 	pathCount    uint32
@@ -107,7 +108,7 @@ func newHarness(tb testing.TB, capacity int) *harness {
 		h.Handler = server.NewHandler(added)
 		return h.Handler
 	})
-	h.publication = manager.Publish(testShow, false, time.Now())
+	h.publication = manager.AddHost(testShow, origin.Host{OfferTime: time.Now()})
 	h.now = time.Now()
 	tb.Cleanup(func() {
 		h.publication.Close()
