@@ -37,22 +37,27 @@ type endpoint struct {
 
 func (e *endpoint) registerHandlers(mux *http.ServeMux) {
 	path := "/v1/shows/{show}/" + string(e.protocol)
-	for pattern, handle := range map[string]func(http.ResponseWriter, *http.Request) error{
+	for pattern, handle := range map[string]showHandler{
 		"POST " + path:                  e.handleOffer,
 		"GET " + path:                   handleGet,
 		"GET " + path + "/{session}":    handleGet,
 		"PATCH " + path + "/{session}":  e.handlePatch,
 		"DELETE " + path + "/{session}": e.handleDelete,
 	} {
-		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-			err := control.ValidateShowName(request.PathValue("show"))
-			if err == nil {
-				err = handle(writer, request)
-			}
-			if err != nil {
-				writeError(writer, err)
-			}
-		})
+		mux.Handle(pattern, handle)
+	}
+}
+
+// showHandler serves a path that names a valid show. Its error becomes the response.
+type showHandler func(http.ResponseWriter, *http.Request) error
+
+func (handle showHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	err := control.ValidateShowName(request.PathValue("show"))
+	if err == nil {
+		err = handle(writer, request)
+	}
+	if err != nil {
+		writeError(writer, err)
 	}
 }
 
@@ -75,10 +80,16 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 	default:
 		return newUnavailableError("the gateway is overloaded")
 	}
-	creation := signaling.CreateSessionRequest{Protocol: e.protocol, Show: request.PathValue("show")}
-	if creation.Identity, err = e.verifyToken(request); err != nil {
+	role := auth.RoleViewer
+	if e.protocol == signaling.WHIP {
+		role = auth.RolePublisher
+	}
+	token, err := e.verifyToken(request, role)
+	if err != nil {
 		return err
 	}
+	creation := signaling.CreateSessionRequest{Protocol: e.protocol, Show: request.PathValue("show")}
+	creation.Identity = token.Identity
 	query := request.URL.Query()
 	var isDeferred bool
 	for name, flag := range map[string]*bool{"standby": &creation.Standby, "deferred": &isDeferred} {
@@ -236,16 +247,12 @@ func getBearerToken(request *http.Request) (string, error) {
 	return fields[1], nil
 }
 
-func (e *endpoint) verifyToken(request *http.Request) (auth.Identity, error) {
+func (g *gateway) verifyToken(request *http.Request, role auth.Role) (auth.VerifiedToken, error) {
 	token, err := getBearerToken(request)
 	if err != nil {
-		return auth.Identity{}, err
+		return auth.VerifiedToken{}, err
 	}
-	role := auth.RoleViewer
-	if e.protocol == signaling.WHIP {
-		role = auth.RolePublisher
-	}
-	identity, err := e.Tokens.VerifyToken(token, request.PathValue("show"), role, e.GetWallTime())
+	verified, err := g.Tokens.VerifyClaims(token, request.PathValue("show"), role, g.GetWallTime())
 	switch {
 	case errors.Is(err, auth.ErrKeyPending):
 		err = newUnavailableError(err.Error())
@@ -254,7 +261,7 @@ func (e *endpoint) verifyToken(request *http.Request) (auth.Identity, error) {
 	case err != nil:
 		err = rpc.NewError(http.StatusUnauthorized, "%v", err)
 	}
-	return identity, err
+	return verified, err
 }
 
 func readBody(writer http.ResponseWriter, request *http.Request, expectedType string) (string, error) {

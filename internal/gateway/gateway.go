@@ -1,4 +1,4 @@
-// Package gateway serves WHIP, WHEP, the bootstrap document and the browser pages. It keeps no
+// Package gateway serves WHIP, WHEP, passes, the bootstrap document and the browser pages. It keeps no
 // session state: a session's URL names its relay, so any gateway of the region can serve it.
 package gateway
 
@@ -39,6 +39,10 @@ type Options struct {
 	RPCClient     *rpc.Client
 	// MaxConnectionCount limits the open HTTP connections.
 	MaxConnectionCount int
+	// GetAccessStatus returns StatusOK unless the identity is revoked, or the show has been ended.
+	GetAccessStatus func(identity auth.Identity, show string) control.Status
+	// PassLifetime is the greatest lifetime of a pass.
+	PassLifetime time.Duration
 	// GetWallTime is the clock for token expiry.
 	GetWallTime func() time.Time
 	Registerer  prometheus.Registerer
@@ -68,6 +72,7 @@ func NewServer(options Options) *http.Server {
 
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/bootstrap", g.serveBootstrap)
+	mux.Handle("POST /v1/shows/{show}/passes", showHandler(g.handlePassRequest))
 	for _, protocol := range []signaling.Protocol{signaling.WHIP, signaling.WHEP} {
 		(&endpoint{g, protocol}).registerHandlers(mux)
 	}

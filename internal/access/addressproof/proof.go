@@ -59,7 +59,7 @@ func Verify(keyring *auth.Keyring, proof Proof, source netip.Addr, wallTime time
 		return ResultAbsent
 	}
 	issueTime := binary.BigEndian.Uint32(proof[1:headerSize])
-	if age := wallTime.Sub(time.Unix(int64(issueTime), 0)); age > Lifetime || age < -maxClockSkew {
+	if !IsRecent(time.Unix(int64(issueTime), 0), wallTime) {
 		return ResultExpired
 	}
 	for _, key := range keyring.DerivedKeys(auth.PurposeAddressProof) {
@@ -68,6 +68,12 @@ func Verify(keyring *auth.Keyring, proof Proof, source netip.Addr, wallTime time
 		}
 	}
 	return ResultMismatch
+}
+
+// IsRecent reports whether an address that was seen at issueTime still counts as proven.
+func IsRecent(issueTime, wallTime time.Time) bool {
+	age := wallTime.Sub(issueTime)
+	return age <= Lifetime && age >= -maxClockSkew
 }
 
 func computeProof(key []byte, address netip.Addr, issueTime uint32) Proof {

@@ -20,11 +20,13 @@ type KeyPurpose int
 const (
 	PurposeGossip KeyPurpose = iota
 	PurposeAddressProof
+	PurposePass
 )
 
 var keyLabels = [...]string{
 	PurposeGossip:       "liverelay gossip v1",
 	PurposeAddressProof: "liverelay address proof v1",
+	PurposePass:         "liverelay pass v1",
 }
 
 // Keyring holds a region's keys and follows their rotation. It is safe for concurrent use, and

@@ -58,6 +58,8 @@ type jwtClaims struct {
 	jwt.RegisteredClaims
 	Show string `json:"show"`
 	Role Role   `json:"role"`
+	// IP may have any JSON type, because only a request for a pass reads it.
+	IP any `json:"ip,omitempty"`
 }
 
 func computeIdentity(token string, claims *jwtClaims) Identity {

@@ -21,6 +21,7 @@ type Claims struct {
 	ExpiresAt time.Time // Default: one hour after IssuedAt.
 	Issuer    string    // Optional.
 	Audience  string    // Optional.
+	IP        string    // Optional. The viewer's address, for a pass.
 }
 
 // TokenSigner signs session tokens. It is safe for concurrent use.
@@ -95,6 +96,9 @@ func (s *TokenSigner) SignToken(claims Claims) (string, error) {
 	}}
 	if claims.Audience != "" {
 		payload.Audience = jwt.ClaimStrings{claims.Audience}
+	}
+	if claims.IP != "" {
+		payload.IP = claims.IP
 	}
 	token := jwt.NewWithClaims(s.method, payload)
 	token.Header["kid"] = s.keyID

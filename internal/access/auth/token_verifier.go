@@ -88,33 +88,52 @@ func (v *TokenVerifier) HasKeys() bool {
 	return len(*v.staticKeys.Load()) > 0 || v.jwks != nil && len(*v.jwks.keys.Load()) > 0
 }
 
+// VerifiedToken is the content of an authentic token.
+type VerifiedToken struct {
+	Identity Identity
+	Expiry   time.Time
+	// IP is the ip claim, or empty. It need not be a valid address.
+	IP string
+}
+
 // VerifyToken checks that token grants role on show at the time now.
 func (v *TokenVerifier) VerifyToken(token, show string, role Role, now time.Time) (Identity, error) {
+	verified, err := v.VerifyClaims(token, show, role, now)
+	return verified.Identity, err
+}
+
+// VerifyClaims is like VerifyToken, and also returns the claims that a pass needs.
+func (v *TokenVerifier) VerifyClaims(token, show string, role Role, now time.Time) (VerifiedToken, error) {
 	if len(token) > MaxTokenSize {
-		return Identity{}, fmt.Errorf("%w: size %d exceeds the limit of %d bytes", ErrTokenInvalid, len(token), MaxTokenSize)
+		return VerifiedToken{}, fmt.Errorf("%w: size %d exceeds the limit of %d bytes",
+			ErrTokenInvalid, len(token), MaxTokenSize)
 	}
 	claims, err := v.verifySignature(token)
 	if err != nil {
-		return Identity{}, err
+		return VerifiedToken{}, err
 	}
 	if claims.ExpiresAt != nil && !now.Before(claims.ExpiresAt.Time) {
-		return Identity{}, ErrTokenExpired
+		return VerifiedToken{}, ErrTokenExpired
 	}
 	checks := []jwt.ParserOption{
 		jwt.WithTimeFunc(func() time.Time { return now }), jwt.WithLeeway(notBeforeLeeway),
 		jwt.WithExpirationRequired(), jwt.WithIssuer(v.options.Issuer),
 	}
 	if err := v.checkAudience(claims.Audience); err != nil {
-		return Identity{}, err
+		return VerifiedToken{}, err
 	}
 	if err := jwt.NewValidator(checks...).Validate(claims); err != nil {
-		return Identity{}, fmt.Errorf("%w: %w", ErrTokenInvalid, err)
+		return VerifiedToken{}, fmt.Errorf("%w: %w", ErrTokenInvalid, err)
 	}
 	if claims.Show != show || claims.Role != role {
-		return Identity{}, fmt.Errorf("%w: it has role %q and show %q, expected role %q and show %q",
+		return VerifiedToken{}, fmt.Errorf("%w: it has role %q and show %q, expected role %q and show %q",
 			ErrTokenScope, claims.Role, claims.Show, role, show)
 	}
-	return computeIdentity(token, claims), nil
+	verified := VerifiedToken{Identity: computeIdentity(token, claims), Expiry: claims.ExpiresAt.Time}
+	if claims.IP != nil {
+		verified.IP = fmt.Sprint(claims.IP)
+	}
+	return verified, nil
 }
 
 // checkAudience follows RFC 7519, section 4.1.3: a token with an aud claim is valid only for the services in it.

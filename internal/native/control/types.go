@@ -71,8 +71,8 @@ func DeriveRelayID(name string) RelayID {
 
 // Relay tells a viewer how to reach a relay. Each address serves UDP and ICE-TCP.
 type Relay struct {
-	ID        RelayID
-	Addresses []netip.AddrPort
+	ID        RelayID          `json:"id,string"`
+	Addresses []netip.AddrPort `json:"addresses"`
 }
 
 // ValidateShowName checks that name has 1 to 64 ASCII letters, digits, '-', '_' or '.', and does not

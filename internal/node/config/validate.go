@@ -105,6 +105,9 @@ func (c *Config) validateRegions(v *validator, role Role) {
 
 // validateMember checks the keys that relays and gateways share.
 func (c *Config) validateMember(v *validator) {
+	// It is also the lifetime of a gateway's passes.
+	v.require(c.Relay.TicketLifetime >= time.Second && c.Relay.TicketLifetime <= 24*time.Hour,
+		"relay.ticket_lifetime is %s, expected 1s to 24h", c.Relay.TicketLifetime)
 	v.require(len(c.Gossip.Seeds) > 0, "gossip.seeds is required: the gossip addresses of some relays of this region")
 	v.checkHostPorts("gossip.seeds", c.Gossip.Seeds)
 	v.checkAdvertised("gossip.advertise", c.Gossip.Advertise)
@@ -146,5 +149,4 @@ func (c *Config) validateRelay(v *validator) {
 	v.require(relay.DrainTimeout >= 0, "relay.drain_timeout is %s, expected at least 0s", relay.DrainTimeout)
 	v.require(relay.SessionLifetime >= time.Second, "relay.session_lifetime is %s, expected at least 1s", relay.SessionLifetime)
 	v.require(relay.SessionLifetime <= 8760*time.Hour, "relay.session_lifetime is %s, expected at most 8760h", relay.SessionLifetime)
-	v.require(relay.TicketLifetime >= time.Second && relay.TicketLifetime <= 24*time.Hour, "relay.ticket_lifetime is %s, expected 1s to 24h", relay.TicketLifetime)
 }

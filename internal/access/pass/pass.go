@@ -1,0 +1,149 @@
+// Package pass seals a verified viewer token into a form that fits in a viewer's first datagram. A pass lets a relay
+// send media before the handshake has finished. It resumes nothing, and is not single-use: see docs/protocol.md.
+package pass
+
+import (
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"net/netip"
+	"time"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"github.com/liverelay/liverelay/internal/access/addressproof"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+// A sealed pass is the version (1), the nonce (12), the ciphertext (52) and the tag (16). The show name is the
+// associated data. The nonce is the issue time and 8 random bytes, so only passes of the same second can collide:
+// once in 45,000 years at 5,000 passes a second.
+const (
+	version    = 1
+	headerSize = 1 + chacha20poly1305.NonceSize
+
+	// The offsets in the plaintext, which starts with the expiry.
+	tokenIDOffset  = 4
+	subjectOffset  = tokenIDOffset + 16
+	issuedAtOffset = subjectOffset + 16
+	networkOffset  = issuedAtOffset + 8
+	plaintextSize  = networkOffset + 8
+
+	// Size is the size of a sealed pass.
+	Size = headerSize + plaintextSize + chacha20poly1305.Overhead
+
+	// ipv4Marker precedes an IPv4 address. As the start of a /64 it is multicast, which is never a source.
+	ipv4Marker = 0xFFFF_FFFF
+)
+
+// The errors of Open.
+var (
+	ErrInvalid = errors.New("pass is malformed, or was not sealed by this region for this show")
+	ErrExpired = errors.New("pass has expired")
+)
+
+// Pass is the content of a sealed pass.
+type Pass struct {
+	Show string
+	// Identity holds what revocation needs. Its TokenHash is not sealed.
+	Identity auth.Identity
+	// IssueTime and Expiry are wall times, truncated to whole seconds.
+	IssueTime, Expiry time.Time
+	// Address is where the viewer receives. Only its addressproof.NetworkOf is sealed.
+	Address netip.Addr
+}
+
+// Seal encrypts p under the region's current key. sealed may travel in clear text. secret proves possession, and
+// may travel only inside TLS.
+func (p *Pass) Seal(keyring *auth.Keyring) (sealed []byte, secret control.Key) {
+	buffer := append(make([]byte, 0, Size), version)
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(p.IssueTime.Unix()))
+	rand.Read(buffer[len(buffer):headerSize])
+	buffer = binary.BigEndian.AppendUint32(buffer[:headerSize], uint32(p.Expiry.Unix()))
+	buffer = append(buffer, p.Identity.TokenIDHash[:]...)
+	buffer = append(buffer, p.Identity.SubjectHash[:]...)
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(p.Identity.IssuedAt))
+	buffer = appendNetwork(buffer, p.Address)
+	key := keyring.DerivedKeys(auth.PurposePass)[0]
+	sealed = newCipher(key).Seal(buffer[:headerSize], buffer[1:headerSize], buffer[headerSize:], []byte(p.Show))
+	return sealed, deriveKey(key, sealed)
+}
+
+// Open reverses Seal, and checks the expiry. The caller must still check that the viewer has secret, and that the
+// identity is not revoked.
+func Open(keyring *auth.Keyring, sealed []byte, show string, wallTime time.Time) (Pass, control.Key, error) {
+	if len(sealed) != Size || sealed[0] != version {
+		return Pass{}, control.Key{}, ErrInvalid
+	}
+	nonce := sealed[1:headerSize]
+	for _, key := range keyring.DerivedKeys(auth.PurposePass) {
+		plaintext, err := newCipher(key).Open(nil, nonce, sealed[headerSize:], []byte(show))
+		if err != nil {
+			continue
+		}
+		opened := Pass{
+			Show: show,
+			Identity: auth.Identity{
+				TokenIDHash: [16]byte(plaintext[tokenIDOffset:]),
+				SubjectHash: [16]byte(plaintext[subjectOffset:]),
+				IssuedAt:    int64(binary.BigEndian.Uint64(plaintext[issuedAtOffset:])),
+			},
+			IssueTime: parseTime(nonce),
+			Expiry:    parseTime(plaintext),
+			Address:   parseNetwork(plaintext[networkOffset:]),
+		}
+		if !wallTime.Before(opened.Expiry) {
+			return Pass{}, control.Key{}, ErrExpired
+		}
+		return opened, deriveKey(key, sealed), nil
+	}
+	return Pass{}, control.Key{}, ErrInvalid
+}
+
+// VerifyAddress treats the pass as an address proof for source.
+func (p *Pass) VerifyAddress(source netip.Addr, wallTime time.Time) addressproof.Result {
+	switch {
+	case !addressproof.IsRecent(p.IssueTime, wallTime):
+		return addressproof.ResultExpired
+	case addressproof.NetworkOf(source) != addressproof.NetworkOf(p.Address):
+		return addressproof.ResultMismatch
+	default:
+		return addressproof.ResultMatch
+	}
+}
+
+// deriveKey returns the encryption key if sealed is empty, and otherwise the secret of that pass.
+func deriveKey(regionKey, sealed []byte) control.Key {
+	mac := hmac.New(sha256.New, regionKey)
+	mac.Write(sealed)
+	return control.Key(mac.Sum(nil))
+}
+
+func newCipher(regionKey []byte) cipher.AEAD {
+	key := deriveKey(regionKey, nil)
+	aead, _ := chacha20poly1305.New(key[:]) // It fails only for a key of another size.
+	return aead
+}
+
+func parseTime(input []byte) time.Time { return time.Unix(int64(binary.BigEndian.Uint32(input)), 0) }
+
+func appendNetwork(output []byte, address netip.Addr) []byte {
+	if address.Unmap().Is4() {
+		return append(binary.BigEndian.AppendUint32(output, ipv4Marker), address.Unmap().AsSlice()...)
+	}
+	bytes := address.As16()
+	return append(output, bytes[:8]...)
+}
+
+func parseNetwork(input []byte) netip.Addr {
+	if binary.BigEndian.Uint32(input) == ipv4Marker {
+		return netip.AddrFrom4([4]byte(input[4:]))
+	}
+	var bytes [16]byte
+	copy(bytes[:], input)
+	return netip.AddrFrom16(bytes)
+}
