@@ -2,12 +2,15 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"net/netip"
 	"net/url"
 	"os"
 	"os/exec"
@@ -30,7 +33,7 @@ import (
 const ffmpegDefaults = "-re -f lavfi -i testsrc2=s=320x180:r=30 -re -f lavfi -i sine -bf 0 -ac 2"
 
 var (
-	udpCandidatePattern = regexp.MustCompile(`(a=candidate:\S+ 1 udp \d+ 127\.0\.0\.1) (\d+)`)
+	udpCandidatePattern = regexp.MustCompile(`(a=candidate:\S+ 1 udp \d+) 127\.0\.0\.1 (\d+)`)
 	tcpCandidatePattern = regexp.MustCompile(`a=candidate:.* tcptype .*\n`)
 )
 
@@ -40,6 +43,8 @@ type hostLink struct {
 	// countCopies, if set, returns how many copies of a datagram enter the link.
 	// Each session calls it from one goroutine.
 	countCopies func(direction link.Direction, datagram []byte) int
+	// listenAddress is where the host sends its media. The default is 127.0.0.1.
+	listenAddress netip.Addr
 }
 
 // startGatewayProxy returns a URL that stands for gatewayURL. The answers that it passes on route their
@@ -47,6 +52,7 @@ type hostLink struct {
 func (l hostLink) startGatewayProxy(t *testing.T, gatewayURL string) string {
 	target, err := url.Parse(gatewayURL)
 	requireNoError(t, err)
+	l.listenAddress = cmp.Or(l.listenAddress, netip.MustParseAddr("127.0.0.1"))
 	var sessionCount atomic.Uint64
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.ModifyResponse = func(response *http.Response) error {
@@ -59,7 +65,7 @@ func (l hostLink) startGatewayProxy(t *testing.T, gatewayURL string) string {
 			if err != nil {
 				return err
 			}
-			body = udpCandidatePattern.ReplaceAll(body, []byte("$1 "+strconv.Itoa(port)))
+			body = udpCandidatePattern.ReplaceAll(body, fmt.Appendf(nil, "$1 %s %d", l.listenAddress, port))
 			body = tcpCandidatePattern.ReplaceAll(body, nil)
 		}
 		response.Header.Set("Content-Length", strconv.Itoa(len(body)))
@@ -81,7 +87,7 @@ func (l hostLink) startForwarder(ctx context.Context, originAddress string, seed
 		return 0, err
 	}
 	context.AfterFunc(ctx, func() { originSide.Close() })
-	hostSide, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	hostSide, err := net.ListenUDP("udp4", &net.UDPAddr{IP: l.listenAddress.AsSlice()})
 	if err != nil {
 		cancel()
 		return 0, err

@@ -27,11 +27,15 @@ func skipUnlessRunnable(t *testing.T, program string, arguments ...string) {
 	}
 }
 
-func startGStreamerShow(t *testing.T, encoderOptions string) mediaShow {
+// startGStreamerShow publishes over uplink, or directly if that is nil.
+func startGStreamerShow(t *testing.T, encoderOptions string, uplink *hostLink) mediaShow {
 	const script = "testdata/gstreamer_whip.py"
 	skipUnlessRunnable(t, script)
 	show := startMediaShow(t)
 	url, token := show.getEndpoint(signaling.WHIP)
+	if gatewayURL := show.cluster.GetGatewayURL(); uplink != nil {
+		url = strings.Replace(url, gatewayURL, uplink.startGatewayProxy(t, gatewayURL), 1)
+	}
 	show.startProgram(script, url, token, "webrtcbin name=webrtc bundle-policy=max-bundle "+
 		"audiotestsrc is-live=true ! opusenc ! rtpopuspay pt=111 ! webrtc. "+
 		"videotestsrc is-live=true ! video/x-raw,format=I420 ! x264enc key-int-max=30 "+encoderOptions+" ! rtph264pay pt=96 ! webrtc.")
@@ -39,14 +43,20 @@ func startGStreamerShow(t *testing.T, encoderOptions string) mediaShow {
 }
 
 func TestGStreamerHost(t *testing.T) {
-	show := startGStreamerShow(t, "tune=zerolatency")
+	show := startGStreamerShow(t, "tune=zerolatency", nil)
 	listFrames := show.startViewer()
 	waitForFrames(t, listFrames, media.AudioTrack, 100)
 	requireDecodableFrames(t, waitForFrames(t, listFrames, media.FirstVideoTrack, 70))
 }
 
+func TestGStreamerPublishesOverLossyLink(t *testing.T) {
+	// libnice sends no UDP to a loopback address.
+	uplink := hostLink{parameters: lossyUplink.parameters, listenAddress: findNonLoopbackAddress(t)}
+	startGStreamerShow(t, "tune=zerolatency", &uplink).requireRepairedVideo(300)
+}
+
 func TestGStreamerHostWithBFramesIsRejected(t *testing.T) {
-	show := startGStreamerShow(t, "bframes=2 b-adapt=false rc-lookahead=2 threads=1 ! video/x-h264,profile=main")
+	show := startGStreamerShow(t, "bframes=2 b-adapt=false rc-lookahead=2 threads=1 ! video/x-h264,profile=main", nil)
 	waitUntil(t, func() error {
 		for _, relay := range show.cluster.ListNodes(config.RoleRelay, "") {
 			if strings.Contains(relay.ReadLogTail(30), "bframes=0") {

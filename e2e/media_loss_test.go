@@ -60,7 +60,7 @@ func TestPublishRetriesItsFirstHandshakeAndRepairsLoss(t *testing.T) {
 	show := startMediaShow(t)
 	var isBlocked atomic.Bool
 	isBlocked.Store(true)
-	uplink := hostLink{lossyUplink.parameters, func(link.Direction, []byte) int {
+	uplink := hostLink{parameters: lossyUplink.parameters, countCopies: func(link.Direction, []byte) int {
 		if isBlocked.Load() {
 			return 0
 		}
@@ -105,7 +105,8 @@ func TestFFmpegSurvivesHandshakeFaults(t *testing.T) {
 		// With a single keyframe, a host that starts badly cannot recover later.
 		const arguments = "-re -f lavfi -i color=s=64x64:r=30 -tune zerolatency -g 9999"
 		show := mediaShow{t, cluster, name}
-		hosts[show] = show.startFFmpegOverLink(arguments, hostLink{link.Parameters{RTT: 50 * time.Millisecond}, countCopies})
+		uplink := hostLink{parameters: link.Parameters{RTT: 50 * time.Millisecond}, countCopies: countCopies}
+		hosts[show] = show.startFFmpegOverLink(arguments, uplink)
 	}
 	for show, host := range hosts {
 		t.Log("waiting for the show", show.name)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -154,6 +155,29 @@ func TestFFmpegEncoderSettings(t *testing.T) {
 			if strings.Contains(arguments, x264) {
 				requireDecodableFrames(t, waitForFrames(t, listFrames, media.FirstVideoTrack, 70))
 			}
+		})
+	}
+}
+
+func TestOriginNamesUnsuitableEncoderSettings(t *testing.T) {
+	t.Parallel()
+	regions := []localcluster.Region{{Name: localcluster.DefaultRegion, RelayCount: 1, GatewayCount: 1}}
+	cluster := startCluster(t, localcluster.Options{Regions: regions})
+	origin := cluster.GetNode("relay-1")
+	for name, test := range map[string]struct{ arguments, expectedMetric, expectedSetting string }{
+		"intra-refresh": {"-readrate 8 -f lavfi -i testsrc2=s=160x90:r=30 -tune zerolatency -intra-refresh 1",
+			"liverelay_whip_refused_streams_total", "-intra-refresh 0"},
+		"long-gop": {"-re -f lavfi -i color=s=64x64:r=30 -tune zerolatency -b:v 12M -maxrate 12M -bufsize 1M -nal-hrd cbr",
+			"liverelay_whip_long_gops_total", "-g 60"},
+		"large-opus": {"-re -f lavfi -i sine -ac 2 -b:a 510k -vbr off -pkt_size 1450",
+			"liverelay_whip_oversized_audio_packets_total", "-b:a 128k"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			initialValue, err := origin.GetMetric(t.Context(), test.expectedMetric)
+			requireNoError(t, err)
+			mediaShow{t, cluster, name}.startFFmpeg(test.arguments)
+			waitForMetricRange(t, origin, test.expectedMetric, initialValue+1, math.MaxFloat64)
+			requireContains(t, origin.ReadLogTail(30), test.expectedSetting)
 		})
 	}
 }

@@ -56,14 +56,17 @@ type pionViewer struct {
 	frameCount atomic.Int64
 }
 
-func startPionViewer(t *testing.T, endpointURL, token string, network webrtc.NetworkType) *pionViewer {
+func startPionViewer(t *testing.T, endpointURL, token string, network webrtc.NetworkType,
+	options ...func(*webrtc.API),
+) *pionViewer {
 	var settings webrtc.SettingEngine
 	settings.SetNetworkTypes([]webrtc.NetworkType{network})
 	settings.SetIncludeLoopbackCandidate(true)
 	settings.SetIPFilter(net.IP.IsLoopback)
 	const multicastDNSDisabled = 1
 	settings.SetICEMulticastDNSMode(multicastDNSDisabled)
-	peer, err := webrtc.NewAPI(webrtc.WithSettingEngine(settings)).NewPeerConnection(webrtc.Configuration{})
+	options = append(options, webrtc.WithSettingEngine(settings))
+	peer, err := webrtc.NewAPI(options...).NewPeerConnection(webrtc.Configuration{})
 	requireNoError(t, err)
 	t.Cleanup(func() { peer.Close() })
 	viewer := &pionViewer{t: t}
@@ -119,6 +122,17 @@ func waitForMetricRange(t *testing.T, node *localcluster.Node, name string, minV
 		return err
 	})
 	return value
+}
+
+func TestWHEPOfferWithoutFormatParametersPlays(t *testing.T) {
+	t.Parallel()
+	c, endpointURL := startSingleRelay(t, nil)
+	var codecs webrtc.MediaEngine
+	requireNoError(t, codecs.RegisterCodec(webrtc.RTPCodecParameters{
+		RTPCodecCapability: webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeH264, ClockRate: 90_000}, PayloadType: 96,
+	}, webrtc.RTPCodecTypeVideo))
+	token := signToken(t, c.Cluster, sdkShow, auth.RoleViewer)
+	startPionViewer(t, endpointURL, token, webrtc.NetworkTypeUDP4, webrtc.WithMediaEngine(&codecs)).waitForFrames()
 }
 
 func TestWHEPSessionIsBoundToItsToken(t *testing.T) {

@@ -29,6 +29,8 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [webrtc-handshake](webrtc-handshake.md): ICE and DTLS under loss
 - [webrtc-egress](webrtc-egress.md): sending to stock WebRTC viewers
 - [whep-first-frame](whep-first-frame.md): the first frame on a new HTTPS connection
+- [real-publishers](real-publishers.md): ffmpeg under loss, slides, suspensions and intra refresh
+- [unreachable-relay](unreachable-relay.md): a relay with a wrong advertised address
 - [browser-recovery](browser-recovery.md): silence detection and deferred answers
 
 ## Ticket store

@@ -29,7 +29,7 @@ answering with an application record, and from then on blocking in `poll` before
 
 Hosts therefore get `AvoidDuplicateFlights`: one copy and a 1 s timer, since a needless retransmission would do the same. The cost
 is the first row's tail for a host on a lossy link. A network that duplicates that one datagram should still stall ffmpeg; we did
-not test it.
+not test it. [real-publishers](real-publishers.md) later did, and replaces this for ffmpeg.
 
 ## Address validation
 

@@ -13,6 +13,8 @@ from gi.repository import GLib, Gst, GstSdp, GstWebRTC
 
 
 def negotiate_session(webrtc):
+    for pad in webrtc.sinkpads:  # webrtcbin retransmits nothing by default.
+        pad.get_property("transceiver").set_property("do-nack", True)
     promise = Gst.Promise.new()
     webrtc.emit("create-offer", None, promise)
     promise.wait()

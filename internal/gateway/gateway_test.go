@@ -198,6 +198,18 @@ func TestUnreachableRelayIsTriedAfterAnAvoidedOne(t *testing.T) {
 	}
 }
 
+func TestDeleteDoesNotWaitForASilentRelay(t *testing.T) {
+	g := newTestGateway(t)
+	g.deletedKeys = make(chan string) // The relay's handler blocks until the test receives.
+	g.addRelay("first", admitSession)
+	sessionPath, startTime := g.requireSessionAt("", "first"), time.Now()
+	response := g.sendRequest("DELETE", sessionPath, "")
+	if elapsed := time.Since(startTime); response.Code != http.StatusServiceUnavailable || elapsed >= relayTimeout {
+		t.Errorf("status %d after %v, expected 503 before the relay's timeout", response.Code, elapsed)
+	}
+	<-g.deletedKeys
+}
+
 func TestTokenAsBasicPassword(t *testing.T) {
 	g := newTestGateway(t)
 	g.addRelay("first", admitSession)

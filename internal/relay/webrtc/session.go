@@ -150,11 +150,10 @@ func (s *session) Poll(now time.Time) time.Time {
 		s.server.group.Metrics.Joins[s.Kind].Inc()
 		s.logEvent(slog.LevelInfo, "session connected", "address", s.Path().Remote)
 	}
-	if !now.Before(s.nextReportTime) {
-		s.reportStatistics(now)
-	}
 	if s.transport.Err() != nil || s.hostErr() != nil {
 		s.Close(now, control.StatusOK)
+	} else if !now.Before(s.nextReportTime) {
+		s.reportStatistics(now)
 	}
 	return deadline
 }

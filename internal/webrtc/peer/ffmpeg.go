@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// The WHIP muxer of ffmpeg 8 and 9 deviates from DTLS in these ways (journal/real-publishers.md):
+// The WHIP muxer of ffmpeg 9 deviates from DTLS in these ways (journal/real-publishers.md):
 //
 //  1. As the server, it discards the first DTLS datagram. The ClientHello is therefore sent several times.
 //  2. As the server, it never retransmits its Finished. The keys are therefore installed without it, as in

@@ -51,8 +51,8 @@ type Config struct {
 	Certificate       *tls.Certificate
 	RemoteFingerprint Fingerprint
 	// AvoidDuplicateFlights sends each DTLS flight once and retransmits it only after 1 s. It is off
-	// because a lost flight then costs that second. Turn it on for hosts: after any DTLS record that
-	// follows its handshake, ffmpeg 9 blocks on every frame. See journal/webrtc-handshake.md.
+	// because a lost flight then costs that second. Turn it on for hosts, because a late record
+	// stalls ffmpeg, which an earlier gateway does not identify. See journal/webrtc-handshake.md.
 	AvoidDuplicateFlights bool
 	// RemoteIsFFmpeg applies the workarounds that ffmpeg.go lists.
 	RemoteIsFFmpeg bool

@@ -110,7 +110,7 @@ func rankIngestH264(f *format) int { return rankH264(f, "4d", "420", "42c", "42e
 // The current SPS cannot decide, because a host may start later or reconnect with another profile.
 // High 4:4:4 is last, because browsers decode it only in software.
 func rankPlaybackH264(f *format) int {
-	// An absent mode means 0 (RFC 6184 8.1), but clients that omit it, such as go2rtc, accept fragments.
+	// An absent mode means 0 (RFC 6184 8.1), but a library such as pion omits it and accepts fragments.
 	if mode := f.getParameter("packetization-mode"); mode != "1" && mode != "" {
 		return 0
 	}
