@@ -57,7 +57,9 @@ func (f *failureTable) moveFailedLast(relays []membership.Member, avoided contro
 }
 
 // partitionRelays keeps the order within each part.
-func partitionRelays(relays []membership.Member, isMatch func(control.RelayID) bool) (rest, matches []membership.Member) {
+func partitionRelays(
+	relays []membership.Member, isMatch func(control.RelayID) bool,
+) (rest, matches []membership.Member) {
 	for _, relay := range relays {
 		if isMatch(relay.ID) {
 			matches = append(matches, relay)

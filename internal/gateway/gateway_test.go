@@ -213,9 +213,11 @@ func TestDeleteDoesNotWaitForASilentRelay(t *testing.T) {
 func TestTokenAsBasicPassword(t *testing.T) {
 	g := newTestGateway(t)
 	g.addRelay("first", admitSession)
-	for password, expectedStatus := range map[string]int{g.SignToken("demo", auth.RolePublisher): 201, "x.y.z": 401, "": 401} {
+	token := g.SignToken("demo", auth.RolePublisher)
+	for password, expectedStatus := range map[string]int{token: 201, "x.y.z": 401, "": 401} {
 		header := "Basic " + base64.StdEncoding.EncodeToString([]byte("anyone:"+password))
-		if response := g.sendRequest("POST", whipPath, testOffer, "Authorization", header); response.Code != expectedStatus {
+		response := g.sendRequest("POST", whipPath, testOffer, "Authorization", header)
+		if response.Code != expectedStatus {
 			t.Errorf("password %q: status %d, expected %d", password, response.Code, expectedStatus)
 		}
 	}

@@ -130,7 +130,8 @@ func (m *ReachabilityMonitor) publishResults(results map[control.RelayID]relayRe
 		err := result.findFailure(routableFamilies)
 		switch {
 		case err != nil && !m.IsUnreachable(id):
-			m.logger.Warn("relay does not answer at its relay.advertise address, and is tried last", "relay", name, "error", err)
+			m.logger.Warn("relay does not answer at its relay.advertise address, and is tried last",
+				"relay", name, "error", err)
 		case err == nil && m.IsUnreachable(id):
 			m.logger.Info("relay is no longer tried last", "relay", name)
 		}

@@ -23,13 +23,15 @@ func TestRelayIsUnreachableOnlyIfAnotherAnswersInItsFamily(t *testing.T) {
 			relays = append(relays, membership.Member{
 				Name: name, ID: control.RelayID(port), Role: membership.RoleRelay, Fingerprint: name,
 				MediaAddresses: []netip.AddrPort{
-					netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), port), netip.AddrPortFrom(netip.IPv6Loopback(), port),
+					netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), port),
+					netip.AddrPortFrom(netip.IPv6Loopback(), port),
 				},
 			})
 		}
 		var silentPattern atomic.Value
 		silentPattern.Store("none")
-		monitor := NewReachabilityMonitor(func() []membership.Member { return relays }, nil, slog.New(slog.DiscardHandler))
+		getMembers := func() []membership.Member { return relays }
+		monitor := NewReachabilityMonitor(getMembers, nil, slog.New(slog.DiscardHandler))
 		monitor.identifyRelay = func(ctx context.Context, address string) (control.RelayID, error) {
 			if strings.Contains(address, silentPattern.Load().(string)) {
 				<-ctx.Done()
@@ -50,7 +52,8 @@ func TestRelayIsUnreachableOnlyIfAnotherAnswersInItsFamily(t *testing.T) {
 		} {
 			silentPattern.Store(step.silentPattern)
 			time.Sleep(2 * probeResultLifetime)
-			if actual := []bool{monitor.IsUnreachable(1), monitor.IsUnreachable(2)}; !slices.Equal(actual, step.expected) {
+			actual := []bool{monitor.IsUnreachable(1), monitor.IsUnreachable(2)}
+			if !slices.Equal(actual, step.expected) {
 				t.Errorf("silent %q: unreachable = %v, expected %v", step.silentPattern, actual, step.expected)
 			}
 		}

@@ -34,7 +34,8 @@ func TestReceiverRejectsVideoThatNoNewViewerCanStart(t *testing.T) {
 			layer.editFrame = func([]byte) []byte { return []byte(test.frame) }
 			i.sendFrames(layer, 30*test.gopSeconds-1, nil)
 		}
-		if count := i.GetStatistics().LongGOPCount; !errors.Is(i.Err(), test.expectedErr) || count != test.expectedLongGOPCount {
+		count := i.GetStatistics().LongGOPCount
+		if !errors.Is(i.Err(), test.expectedErr) || count != test.expectedLongGOPCount {
 			t.Errorf("%s: Err = %v with %d long GOPs, expected %v with %d",
 				name, i.Err(), count, test.expectedErr, test.expectedLongGOPCount)
 		}
