@@ -4,20 +4,11 @@ import (
 	"context"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/native/viewer"
 )
 
 var connectedKinds = map[control.Kind]EventKind{control.KindJoin: EventJoin, control.KindRestart: EventRestart, control.KindResume: EventResume}
-
-func (v *Viewer) handleFrame(_ time.Time, frame *media.Frame) {
-	if v.options.OnFrame != nil {
-		v.options.OnFrame(Frame{
-			IsVideo: frame.Track.IsVideo(), IsKeyframe: frame.Keyframe, CaptureTime: time.UnixMicro(frame.CaptureTime), Data: frame.Data,
-		})
-	}
-}
 
 func (v *Viewer) handleEvent(ctx context.Context, source viewer.Event) {
 	event := Event{Relay: source.Path.Remote, TCP: source.Path.TCP, Epoch: uint32(source.Epoch), Duration: source.Time.Sub(source.StartTime)}
@@ -57,7 +48,7 @@ func (v *Viewer) publishStatistics() {
 	source := v.engine.GetStatistics()
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.statistics = Statistics{
+	v.statistics = v.earlierStatistics.addTotalsTo(Statistics{
 		FirstFrameTime: source.FirstFrameTime, WatchTime: source.Playout.WatchDuration,
 		FreezeTime: source.Playout.FreezeDuration, FreezeCount: int(source.Playout.FreezeCount),
 		VideoFrameCount: source.Playout.VideoFrameCount, ReceivedByteCount: source.Playout.ByteCount,
@@ -65,5 +56,5 @@ func (v *Viewer) publishStatistics() {
 		BufferDelay: source.Playout.BufferDelay, LinkBitrate: source.Playout.Bitrate,
 		JoinCount: source.JoinCount, RestartCount: source.RestartCount, ResumeCount: source.ResumeCount,
 		Relay: source.Path.Remote, TCP: source.Path.TCP, RTT: source.RTT, TicketCount: source.TicketCount,
-	}
+	})
 }

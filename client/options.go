@@ -1,5 +1,5 @@
-// Package client is the viewer SDK. It joins a show and delivers whole H.264 and Opus frames in order
-// at their render times, through network changes, tunnels and relay failures.
+// Package client is the viewer SDK. It joins a show and gives the app H.264 frames with their presentation
+// times and PCM audio, through network changes, tunnels and relay failures.
 //
 // A viewer needs a token from the app's backend and the deployment's bootstrap document. The document is
 // public and may be days old: ship or cache it, so that a tap needs no HTTPS exchange.
@@ -15,7 +15,7 @@ import (
 	"github.com/liverelay/liverelay/internal/native/viewer"
 )
 
-// Options configures a Viewer. OnFrame and OnEvent run on the goroutine of Run. They may call any method
+// Options configures a Viewer. OnVideo, OnFrame and OnEvent run on the goroutine of Run. They may call any method
 // of the Viewer, and must return within a few milliseconds.
 type Options struct {
 	// Bootstrap is the JSON document from FetchBootstrap.
@@ -33,6 +33,14 @@ type Options struct {
 	// is nil, or no document has helped for 10 s, Run returns ErrUntrusted.
 	RefreshBootstrap func(ctx context.Context) ([]byte, error)
 
+	// TargetDelay is how long media is buffered, from 100 ms to 3 s. The default of 800 ms hides a relay crash
+	// and most network changes. A lower value is closer to live, and hides less.
+	TargetDelay time.Duration
+
+	// OnVideo receives video ahead of its presentation time. The app gets its audio from Viewer.ReadAudio.
+	OnVideo func(VideoFrame)
+	// OnFrame replaces OnVideo and ReadAudio in an app that records the show or decodes Opus itself. It receives
+	// both tracks at their presentation times. The speed is then fixed, so the Viewer corrects its delay by skips.
 	OnFrame func(Frame)
 	OnEvent func(Event)
 }
@@ -45,7 +53,7 @@ type Frame struct {
 	IsKeyframe bool
 	// CaptureTime is on one clock for audio and video. It can jump when the host reconnects.
 	CaptureTime time.Time
-	// Data is Annex B for video. It is valid only during the call of OnFrame.
+	// Data is Annex B for video. It is valid only during the callback.
 	Data []byte
 }
 
@@ -91,9 +99,10 @@ type Event struct {
 // Statistics are a Viewer's totals and present state.
 type Statistics struct {
 	// FirstFrameTime is the time from the first request to the first video frame, and WatchTime the time
-	// from that frame to the latest.
+	// since that frame, without pauses and suspensions.
 	FirstFrameTime, WatchTime time.Duration
-	// FreezeTime is the sum of the FreezeCount gaps over 200 ms between video frames.
+	// FreezeTime is the sum of the FreezeCount times that the picture stood for over 200 ms, or for
+	// longer in a show with a low frame rate. A freeze that has not ended counts after 1.5 s.
 	FreezeTime                         time.Duration
 	FreezeCount                        int
 	VideoFrameCount, ReceivedByteCount uint64
@@ -105,7 +114,7 @@ type Statistics struct {
 	Relay netip.AddrPort
 	TCP   bool
 	RTT   time.Duration
-	// BufferDelay is the playout delay, at most 500 ms.
+	// BufferDelay is the present playout delay.
 	BufferDelay time.Duration
 	// LinkBitrate is the estimated capacity of the downlink in bit/s.
 	LinkBitrate int

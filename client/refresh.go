@@ -78,6 +78,7 @@ func (v *Viewer) applyBootstrap(ctx context.Context, now time.Time, document []b
 		return err
 	}
 	v.engine.SetRegions(v.entries.listAddresses())
+	v.trust = trust
 	v.engine.SetTrust(now, trust)
 	v.startLookups(ctx)
 	return nil

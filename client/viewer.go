@@ -9,7 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/media/audio"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/native/playout"
 	"github.com/liverelay/liverelay/internal/native/viewer"
 	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
@@ -25,6 +27,10 @@ type Viewer struct {
 	socket     atomic.Pointer[socket]
 
 	hasRun, isNetworkChanged, needsKeyframe atomic.Bool
+	// Pause sets both. needsLeave stays set until the goroutine of Run has seen it.
+	isPaused, needsLeave atomic.Bool
+	resumeSignal         chan struct{}
+	audio                audioReader
 
 	mutex      sync.Mutex
 	tasks      []func(now time.Time)
@@ -32,8 +38,10 @@ type Viewer struct {
 
 	// The goroutine of Run owns the remaining fields.
 	entries entryTable
-	// engine is nil until the home region has an address.
+	// engine is nil until the home region has an address, and after a pause.
 	engine *viewer.Engine
+	// earlierStatistics holds the totals of the engines before the latest pause.
+	earlierStatistics Statistics
 	// lookupTime is when to resolve the DNS names next, and zero while the connection works.
 	lookupTime time.Time
 	// token is the latest token, which RefreshToken returned at tokenTime.
@@ -48,6 +56,9 @@ func New(options Options) (*Viewer, error) {
 	if err := control.ValidateShowName(options.Show); err != nil {
 		return nil, err
 	}
+	if err := options.validatePlayback(); err != nil {
+		return nil, err
+	}
 	bootstrap, err := control.ParseBootstrap(options.Bootstrap)
 	if err != nil {
 		return nil, err
@@ -57,6 +68,9 @@ func New(options Options) (*Viewer, error) {
 		return nil, err
 	}
 	v := &Viewer{options: options, token: options.Token, lookupHost: net.DefaultResolver.LookupNetIP, listen: listenUDP}
+	v.resumeSignal = make(chan struct{}, 1)
+	v.audio.renderer = audio.NewRenderer()
+	v.audio.output.Store(&playout.AudioOutput{})
 	if err := v.entries.addRegions(regions); err != nil {
 		return nil, err
 	}
@@ -80,9 +94,14 @@ func (v *Viewer) Run(ctx context.Context) error {
 	}
 	defer func() { _ = v.socket.Load().Close() }()
 	defer context.AfterFunc(ctx, v.wakeLoop)()
+	defer v.stopEngine()
 
 	v.lookupTime = time.Now()
 	for ctx.Err() == nil {
+		if v.needsLeave.Swap(false) {
+			v.waitForResume(ctx)
+			continue
+		}
 		deadline, err := v.pollEngine(ctx)
 		if err != nil {
 			return err
@@ -90,10 +109,6 @@ func (v *Viewer) Run(ctx context.Context) error {
 		if err := v.readDatagrams(deadline); err != nil {
 			return err
 		}
-	}
-	if v.engine != nil {
-		v.engine.Leave(time.Now(), v.socket.Load())
-		v.socket.Load().Flush()
 	}
 	return nil
 }
@@ -107,6 +122,7 @@ func (v *Viewer) pollEngine(ctx context.Context) (time.Time, error) {
 		v.lookupTime = time.Now() // The new network may use DNS64.
 	}
 	now := time.Now()
+	v.startEngine(ctx, now) // The tasks that were posted during a pause need it.
 	v.mutex.Lock()
 	tasks := v.tasks
 	v.tasks = nil
@@ -118,21 +134,9 @@ func (v *Viewer) pollEngine(ctx context.Context) (time.Time, error) {
 		v.startLookups(ctx)
 		v.lookupTime = now.Add(lookupInterval)
 	}
+	v.startEngine(ctx, now)
 	if v.engine == nil {
-		regions := v.entries.listAddresses()
-		if len(regions[0]) == 0 {
-			return v.lookupTime, nil
-		}
-		var trustRefreshTimeout time.Duration
-		if v.options.RefreshBootstrap != nil {
-			trustRefreshTimeout = bootstrapRefreshTimeout
-		}
-		v.engine = viewer.New(now, viewer.Config{
-			Regions: regions, Trust: v.trust, Show: v.options.Show, Token: v.options.Token, Seed: rand.Uint64(),
-			CanRefreshToken: v.options.RefreshToken != nil, TrustRefreshTimeout: trustRefreshTimeout,
-			OnFrame: v.handleFrame,
-			OnEvent: func(event viewer.Event) { v.handleEvent(ctx, event) },
-		})
+		return v.lookupTime, nil
 	}
 	if v.needsKeyframe.Swap(false) {
 		v.engine.RequestKeyframe(v.engine.GetStatistics().Playout.VideoTrack)
@@ -142,6 +146,28 @@ func (v *Viewer) pollEngine(ctx context.Context) (time.Time, error) {
 	socket.Flush()
 	v.publishStatistics()
 	return transport.PickEarlier(deadline, v.lookupTime), v.engine.Err()
+}
+
+// startEngine does nothing if there is an engine, or the home region has no address yet.
+func (v *Viewer) startEngine(ctx context.Context, now time.Time) {
+	if v.engine != nil {
+		return
+	}
+	regions := v.entries.listAddresses()
+	if len(regions[0]) == 0 {
+		return
+	}
+	var trustRefreshTimeout time.Duration
+	if v.options.RefreshBootstrap != nil {
+		trustRefreshTimeout = bootstrapRefreshTimeout
+	}
+	config := viewer.Config{
+		Regions: regions, Trust: v.trust, Show: v.options.Show, Token: v.token, Seed: rand.Uint64(),
+		CanRefreshToken: v.options.RefreshToken != nil, TrustRefreshTimeout: trustRefreshTimeout,
+		OnEvent: func(event viewer.Event) { v.handleEvent(ctx, event) },
+	}
+	v.configurePlayback(&config)
+	v.engine = viewer.New(now, config)
 }
 
 // NotifyNetworkChange moves the session to a new socket on the system's default network. Call it when

@@ -40,6 +40,8 @@ func TestNewRejectsBadOptions(t *testing.T) {
 	bootstrap := makeBootstrap(t, "relay.invalid:443")
 	for expected, options := range map[string]Options{
 		"show name":                      {Bootstrap: bootstrap, Show: "a/b"},
+		"expected 0 or 100ms to 3s":      {Show: "demo", TargetDelay: 800},
+		"both OnFrame and OnVideo":       {Show: "demo", OnFrame: func(Frame) {}, OnVideo: func(VideoFrame) {}},
 		"bootstrap document":             {Show: "demo"},
 		`expected one of ["far" "home"]`: {Bootstrap: bootstrap, Show: "demo", Region: "moon"},
 		"a port from 1 to 65535":         {Bootstrap: makeBootstrap(t, "relay.invalid:70000"), Show: "demo"},

@@ -58,6 +58,10 @@ type Options struct {
 	Bootstrap, Region, Show, Token string
 	TokenSource                    TokenSource
 	BootstrapSource                BootstrapSource
+	TargetDelayMillis              int64
+	// VideoSink, unless it is null, receives the video, and the audio comes from Player.ReadAudio. The Listener
+	// then receives no frames.
+	VideoSink VideoSink
 }
 
 // Statistics is a snapshot of client.Statistics.
@@ -86,17 +90,12 @@ func StartPlayer(options *Options, listener Listener) (*Player, error) {
 	}
 	clientOptions := client.Options{
 		Bootstrap: []byte(options.Bootstrap), Region: options.Region, Show: options.Show, Token: options.Token,
-		OnFrame: func(frame client.Frame) {
-			if frame.IsVideo {
-				listener.OnVideoFrame(frame.Data, frame.CaptureTime.UnixMicro(), frame.IsKeyframe)
-			} else {
-				listener.OnAudioFrame(frame.Data, frame.CaptureTime.UnixMicro())
-			}
-		},
+		TargetDelay: time.Duration(options.TargetDelayMillis) * time.Millisecond,
 		OnEvent: func(event client.Event) {
 			listener.OnEvent(string(event.Kind), event.Reason, event.Duration.Milliseconds())
 		},
 	}
+	connectMedia(&clientOptions, options.VideoSink, listener)
 	if source := options.TokenSource; source != nil {
 		clientOptions.RefreshToken = func(ctx context.Context) (string, error) {
 			return callSource(ctx, source.FetchToken)

@@ -9,10 +9,13 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/liverelay/liverelay/client"
+	"github.com/liverelay/liverelay/internal/native/playout"
 )
 
 const bootstrapTimeout = 10 * time.Second
@@ -23,7 +26,7 @@ type watchCommand struct {
 	Token    string        `required:"" placeholder:"JWT" help:"Viewer token for the show."`
 	Region   string        `placeholder:"NAME" help:"Home region. The default is the first in the bootstrap document."`
 	Duration time.Duration `placeholder:"10s" help:"Stop after this time. The default is to run until interrupted."`
-	Output   string        `placeholder:"FILE" help:"Write the video as Annex B H.264; - is standard output."`
+	Output   string        `placeholder:"FILE" help:"Write both tracks as MPEG-TS to FILE.ts, or else the video as Annex B H.264; - is standard output."`
 }
 
 func (watchCommand) Help() string {
@@ -43,23 +46,37 @@ func (c watchCommand) Run(ctx context.Context) (err error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sink := &watchSink{logger: slog.New(slog.NewTextHandler(os.Stderr, nil)), output: io.Discard, cancel: cancel, startTime: time.Now()}
+	sink := &watchSink{logger: slog.New(slog.NewTextHandler(os.Stderr, nil)), cancel: cancel, startTime: time.Now()}
+	isRecording := strings.EqualFold(filepath.Ext(c.Output), ".ts")
+	var targetDelay time.Duration
+	if isRecording {
+		targetDelay = playout.MaxTargetDelay // A recording must not drop audio to get closer to live.
+	}
 	viewer, err := client.New(client.Options{
 		Bootstrap: bootstrap, RefreshBootstrap: fetchBootstrap, Region: c.Region, Show: c.Show, Token: c.Token,
-		OnFrame: sink.writeFrame, OnEvent: sink.logEvent,
+		TargetDelay: targetDelay, OnFrame: sink.writeFrame, OnEvent: sink.logEvent,
 	})
 	if err != nil {
 		return err
 	}
+	output := io.Discard
 	if c.Output == "-" {
-		sink.output = os.Stdout
+		output = os.Stdout
 	} else if c.Output != "" {
 		file, createErr := os.Create(c.Output)
 		if createErr != nil {
 			return createErr
 		}
 		defer func() { err = errors.Join(err, file.Close()) }()
-		sink.output = file
+		output = file
+	}
+	sink.write = func(frame client.Frame) error { return writeAnnexB(output, frame) }
+	if isRecording {
+		recording, err := newRecording(output)
+		if err != nil {
+			return err
+		}
+		sink.write = recording.writeFrame
 	}
 	if c.Duration > 0 {
 		time.AfterFunc(c.Duration, cancel)
@@ -79,10 +96,10 @@ func (c watchCommand) Run(ctx context.Context) (err error) {
 	return sink.logSummary(c.Show, viewer.GetStatistics())
 }
 
-// watchSink writes a viewer's video and logs its events.
+// watchSink writes a viewer's frames and logs its events.
 type watchSink struct {
 	logger             *slog.Logger
-	output             io.Writer
+	write              func(client.Frame) error
 	cancel             context.CancelFunc
 	startTime          time.Time
 	hasFrame, hasVideo bool
@@ -91,16 +108,23 @@ type watchSink struct {
 
 func (s *watchSink) writeFrame(frame client.Frame) {
 	s.hasFrame = true
-	if !frame.IsVideo || s.writeErr != nil {
-		return
-	}
-	if !s.hasVideo {
+	if frame.IsVideo && !s.hasVideo {
 		s.hasVideo = true
 		s.logger.Info("first_frame", "duration", time.Since(s.startTime).Round(time.Microsecond))
 	}
-	if _, s.writeErr = s.output.Write(frame.Data); s.writeErr != nil {
+	if s.writeErr == nil {
+		s.writeErr = s.write(frame)
+	}
+	if s.writeErr != nil {
 		s.cancel()
 	}
+}
+
+func writeAnnexB(output io.Writer, frame client.Frame) (err error) {
+	if frame.IsVideo {
+		_, err = output.Write(frame.Data)
+	}
+	return err
 }
 
 func (s *watchSink) logEvent(event client.Event) {

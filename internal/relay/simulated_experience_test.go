@@ -73,6 +73,9 @@ func (v *scoredViewer) runDevice(device *audiodevice.Device) {
 }
 
 func (v *scoredViewer) playAudio(heardTime time.Time, step playout.AudioStep) {
+	if step.Packet == nil {
+		return
+	}
 	v.scorer.PlayAudio(sinceUnixEpoch(heardTime), experience.AudioSpan{
 		SampleCount: step.SampleCount, CaptureTime: time.Duration(step.CaptureTime) * time.Microsecond,
 		MediaDuration: step.MediaDuration,

@@ -50,8 +50,11 @@ func (v *viewer) presentVideo(_ time.Time, frame playout.VideoFrame) {
 	}
 }
 
-// playAudio takes a packet that the audio device has pulled.
+// playAudio takes a step that the audio device has pulled.
 func (v *viewer) playAudio(heardTime time.Time, step playout.AudioStep) {
+	if step.Packet == nil {
+		return
+	}
 	if captureTime, isDecoded := v.decodeAudio(step.Packet); isDecoded {
 		v.playback.scorer.PlayAudio(v.getOffset(heardTime), experience.AudioSpan{
 			SampleCount: step.SampleCount, CaptureTime: captureTime, MediaDuration: source.AudioPacketDuration,

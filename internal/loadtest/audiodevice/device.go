@@ -9,33 +9,36 @@ import (
 	"github.com/liverelay/liverelay/internal/native/playout"
 )
 
-// Latency is the time from a pull until its first sample is heard. It is usual for a phone's speaker.
-const Latency = 40 * time.Millisecond
+// These values are usual for a phone's speaker.
+const (
+	// PullInterval is the time between two callbacks.
+	PullInterval = 10 * time.Millisecond
+	// Latency is the time from a callback until its first sample is heard.
+	Latency = 40 * time.Millisecond
+)
 
 // Device needs no timer. Its owner calls Advance before each call into the Player, which gives the same
-// result as a pull at the start of each step.
+// result as punctual callbacks.
 type Device struct {
 	// Output is for playout.Config.Audio.
 	Output      playout.AudioOutput
 	startTime   time.Time
 	sampleCount int
-	onPacket    func(heardTime time.Time, step playout.AudioStep)
+	onStep      func(heardTime time.Time, step playout.AudioStep)
 }
 
-// New returns a Device that calls onPacket for each step that plays a packet.
-func New(startTime time.Time, onPacket func(heardTime time.Time, step playout.AudioStep)) *Device {
-	return &Device{startTime: startTime, onPacket: onPacket}
+// New returns a Device that calls onStep for each step.
+func New(startTime time.Time, onStep func(heardTime time.Time, step playout.AudioStep)) *Device {
+	return &Device{startTime: startTime, onStep: onStep}
 }
 
 // Advance makes the pulls up to now.
 func (d *Device) Advance(now time.Time) {
-	for elapsed := now.Sub(d.startTime); audio.SampleDuration(d.sampleCount) <= elapsed; {
-		pullTime := d.startTime.Add(audio.SampleDuration(d.sampleCount))
-		heardTime := pullTime.Add(Latency)
-		step := d.Output.NextStep(pullTime, heardTime)
+	end := now.Sub(d.startTime).Truncate(PullInterval) + PullInterval
+	for offset := audio.SampleDuration(d.sampleCount); offset < end; offset = audio.SampleDuration(d.sampleCount) {
+		heardTime := d.startTime.Add(offset + Latency)
+		step := d.Output.NextStep(d.startTime.Add(offset.Truncate(PullInterval)), heardTime)
 		d.sampleCount += step.SampleCount
-		if step.Packet != nil {
-			d.onPacket(heardTime, step)
-		}
+		d.onStep(heardTime, step)
 	}
 }

@@ -50,6 +50,9 @@ func (p *playback) handleFrame(now time.Time, frame *media.Frame) {
 }
 
 func (p *playback) handleVideo(_ time.Time, frame playout.VideoFrame) {
+	if p.result.OnVideo != nil {
+		p.result.OnVideo(frame)
+	}
 	earlier := p.result.Video
 	render := p.result.recordFrame(getOffset(frame.PresentationTime), frame.Frame, !frame.IsDecodeOnly)
 	if frame.IsDecodeOnly {
@@ -63,6 +66,12 @@ func (p *playback) handleVideo(_ time.Time, frame playout.VideoFrame) {
 }
 
 func (p *playback) handleAudio(heardTime time.Time, step playout.AudioStep) {
+	if p.result.OnAudio != nil {
+		p.result.OnAudio(heardTime, step)
+	}
+	if step.Packet == nil {
+		return
+	}
 	frame := &media.Frame{Track: media.AudioTrack, Keyframe: true, CaptureTime: step.CaptureTime, Data: step.Packet}
 	if source := p.result.Show.audioFrames[step.CaptureTime]; source != nil {
 		frame.Generation = source.Generation

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/source"
 	"github.com/liverelay/liverelay/internal/native/chunk"
 )
 
@@ -62,9 +63,36 @@ type Show struct {
 	audioFrames map[int64]*media.Frame
 }
 
+func newEmptyShow() *Show {
+	return &Show{frames: map[chunk.FrameID]*media.Frame{}, audioFrames: map[int64]*media.Frame{}}
+}
+
+func (s *Show) addFrame(publicationTime time.Duration, frame *media.Frame) {
+	s.publications = append(s.publications, publication{publicationTime, frame})
+	s.frames[chunk.FrameID{Track: frame.Track, Position: frame.Position}] = frame
+	if frame.Track == media.AudioTrack {
+		s.audioFrames[frame.CaptureTime] = frame
+	}
+}
+
+// RecordShow returns the first duration of encoder's output.
+func RecordShow(encoder source.Source, duration time.Duration) *Show {
+	show := newEmptyShow()
+	var frameCounts [media.TrackCount]media.Position
+	end := origin.Add(duration)
+	encoder.Restart(origin)
+	for frame, _ := encoder.ReadFrame(end); frame != nil; frame, _ = encoder.ReadFrame(end) {
+		frame.Generation = media.Generation(origin.UnixMilli())
+		frame.Position = media.Position(frame.Generation) + frameCounts[frame.Track]
+		frameCounts[frame.Track]++
+		show.addFrame(frame.ArrivalTime.Sub(origin), frame)
+	}
+	return show
+}
+
 // NewShow generates the frames of generations, which must be in order.
 func NewShow(generations ...Generation) *Show {
-	show := &Show{frames: map[chunk.FrameID]*media.Frame{}, audioFrames: map[int64]*media.Frame{}}
+	show := newEmptyShow()
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, generation := range generations {
 		number := media.Generation(origin.Add(generation.Start).UnixMilli())
@@ -76,10 +104,8 @@ func NewShow(generations ...Generation) *Show {
 			}
 			if track == media.AudioTrack {
 				frame.Data = append([]byte{opusHeader}, frame.Data[1:]...)
-				show.audioFrames[frame.CaptureTime] = frame
 			}
-			show.publications = append(show.publications, publication{captureTime + delay, frame})
-			show.frames[chunk.FrameID{Track: track, Position: frame.Position}] = frame
+			show.addFrame(captureTime+delay, frame)
 		}
 		for renditionIndex, rendition := range generation.Renditions {
 			track, end := media.FirstVideoTrack+media.Track(renditionIndex), cmp.Or(rendition.End, generation.End)

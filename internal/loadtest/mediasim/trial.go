@@ -58,6 +58,9 @@ type Trial struct {
 	Fault             Fault
 	// WakeInterval, unless it is 0, delays each Poll of the sender to its next multiple.
 	WakeInterval time.Duration
+	// OnVideo and OnAudio, unless they are nil, receive what goes to the decoders.
+	OnVideo func(playout.VideoFrame)
+	OnAudio func(heardTime time.Time, step playout.AudioStep)
 	// OnPoll, unless it is nil, is called after each Poll of the sender.
 	OnPoll func(now time.Duration, sender *sender.Sender, receiver *receiver.Receiver)
 }

@@ -44,17 +44,18 @@ func (s *stretcher) stretch(output, input []int16) {
 func (s *stretcher) stretchBlock(output, input []int16) {
 	s.samples = append(s.samples, input...)
 	outputCount := len(output) / ChannelCount
-	end := historySize + outputCount
+	unreadCount := len(s.samples)/ChannelCount - historySize
+	fadeCount := min(outputCount, unreadCount)
 	shift := 0
-	switch surplus := len(s.samples)/ChannelCount - end; {
+	switch surplus := unreadCount - outputCount; {
 	case surplus < 0:
-		shift = s.findBestShift(end, -maxSplice, -minSplice)
+		shift = s.findBestShift(historySize+fadeCount, -maxSplice, -minSplice)
 	case surplus >= maxSplice:
-		shift = s.findBestShift(end, minSplice, maxSplice)
+		shift = s.findBestShift(historySize+fadeCount, minSplice, maxSplice)
 	}
 	copy(output, s.samples[(historySize+shift)*ChannelCount:])
 	if shift != 0 {
-		crossfade(output, s.samples[historySize*ChannelCount:])
+		crossfade(output[:fadeCount*ChannelCount], s.samples[historySize*ChannelCount:])
 	}
 	s.advance(outputCount + shift)
 }

@@ -29,20 +29,22 @@ const (
 	demoGOPFrameCount = 60
 )
 
-// getDemoVideo returns the clip's access units. Each has one slice.
-var getDemoVideo = sync.OnceValue(func() (frames [][]byte) {
+var loadDemo = sync.OnceValue(func() *Demo { return NewClip(demoVideoFile, demoAudioFile) })
+
+// splitAccessUnits requires one slice in each access unit.
+func splitAccessUnits(annexB []byte) (frames [][]byte) {
 	var frame []byte
-	for unit := range h264.SplitNALUnits(demoVideoFile) {
+	for unit := range h264.SplitNALUnits(annexB) {
 		if frame = h264.AppendNALUnit(frame, unit); h264.GetNALType(unit).IsSlice() {
 			frames, frame = append(frames, frame), nil
 		}
 	}
 	return frames
-})
+}
 
-// getDemoAudio returns the clip's Opus packets. Each is one Ogg page.
-var getDemoAudio = sync.OnceValue(func() (packets [][]byte) {
-	reader, _, err := oggreader.NewWith(bytes.NewReader(demoAudioFile))
+// splitOpusPackets requires one packet in each Ogg page.
+func splitOpusPackets(ogg []byte) (packets [][]byte) {
+	reader, _, err := oggreader.NewWith(bytes.NewReader(ogg))
 	for err == nil && len(packets) < int(demoDuration/AudioPacketDuration) {
 		var page []byte
 		if page, _, err = reader.ParseNextPage(); !bytes.HasPrefix(page, []byte("OpusTags")) {
@@ -50,20 +52,26 @@ var getDemoAudio = sync.OnceValue(func() (packets [][]byte) {
 		}
 	}
 	if err != nil {
-		panic(fmt.Errorf("source: embedded clip/demo.ogg: %w", err))
+		panic(fmt.Errorf("source: Ogg file of a clip: %w", err))
 	}
 	return packets
-})
+}
 
 // Demo loops the embedded clip: 720p30 Constrained Baseline H.264 with a 2 s GOP, and Opus.
 type Demo struct {
+	video, audio [][]byte
 	// startTime is the capture time of index 0. The indexes keep counting across loops.
 	startTime              time.Time
 	videoIndex, audioIndex int
 }
 
 // NewDemo returns the demo clip at its first frame.
-func NewDemo() *Demo { return &Demo{} }
+func NewDemo() *Demo { return new(*loadDemo()) }
+
+// NewClip returns a Demo of other files, which must have the settings of clip/generate.sh.
+func NewClip(annexB, ogg []byte) *Demo {
+	return &Demo{video: splitAccessUnits(annexB), audio: splitOpusPackets(ogg)}
+}
 
 // Restart implements Source. It skips to the clip's next keyframe.
 func (d *Demo) Restart(now time.Time) {
@@ -78,9 +86,9 @@ func (d *Demo) getVideoOffset() time.Duration {
 
 // ReadFrame implements Source.
 func (d *Demo) ReadFrame(now time.Time) (*media.Frame, time.Time) {
-	track, index, frames, offset := media.FirstVideoTrack, &d.videoIndex, getDemoVideo(), d.getVideoOffset()
+	track, index, frames, offset := media.FirstVideoTrack, &d.videoIndex, d.video, d.getVideoOffset()
 	if audioOffset := time.Duration(d.audioIndex) * AudioPacketDuration; audioOffset < offset {
-		track, index, frames, offset = media.AudioTrack, &d.audioIndex, getDemoAudio(), audioOffset
+		track, index, frames, offset = media.AudioTrack, &d.audioIndex, d.audio, audioOffset
 	}
 	captureTime := d.startTime.Add(offset)
 	if captureTime.After(now) {

@@ -53,18 +53,6 @@ func (p *Player) deliverVideo(now time.Duration) time.Duration {
 	}
 }
 
-// displayNewestBefore delivers the video frames before position, and the last of them for display at now.
-func (p *Player) displayNewestBefore(now, position time.Duration) {
-	video := &p.buffer.tracks[Video]
-	for video.frames.Len() > 0 && video.frameAt(0).time < position {
-		if next := video.frameAt(1); next != nil && next.time < position {
-			p.skipVideo(now)
-		} else {
-			p.displayVideo(now, now)
-		}
-	}
-}
-
 // skipVideo delivers the oldest video frame for decoding only.
 func (p *Player) skipVideo(now time.Duration) {
 	p.isSkipping = true

@@ -43,6 +43,7 @@ func (p *Player) pollStart(now time.Duration, isVideoPending bool) time.Duration
 			return deadline
 		}
 	}
+	p.updatePreview(now)
 	p.seekClock(now, p.stopPosition)
 	return p.controlTime
 }
@@ -61,17 +62,26 @@ func (p *Player) fetchBacklog(now time.Duration) time.Duration {
 	if needsSkip && (isDone || isPreviewDue) {
 		p.stopPosition = reached
 	}
-	if isPreviewDue {
-		p.displayNewestBefore(now, p.stopPosition+defaultFrameInterval)
-	}
-	switch {
-	case isDone:
+	if isDone {
 		return now
-	case isPreviewDue:
-		return min(fetchEndTime, now+previewInterval)
-	default:
-		return min(fetchEndTime, p.pictureTime+previewInterval)
 	}
+	return min(fetchEndTime, p.updatePreview(now))
+}
+
+// updatePreview displays the frame at stopPosition if the picture has stood for previewInterval. It returns
+// when to do so again.
+func (p *Player) updatePreview(now time.Duration) time.Duration {
+	if dueTime := p.pictureTime + previewInterval; now < dueTime {
+		return dueTime
+	}
+	video := &p.buffer.tracks[Video]
+	for p.state == stateJoining && video.frames.Len() > 1 && video.frameAt(1).time <= p.stopPosition {
+		p.skipVideo(now)
+	}
+	if video.frames.Len() > 0 && video.frameAt(0).time < p.stopPosition+defaultFrameInterval {
+		p.displayVideo(now, now)
+	}
+	return now + previewInterval
 }
 
 // findStart moves stopPosition to the first frame that can be played. It displays that frame at once if it

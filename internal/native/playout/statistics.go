@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// A picture is frozen when it has stood for freezeThreshold, and for freezeMargin more than the show's
-	// frame interval at the lowest speed.
+	// A picture is frozen when it has stood for freezeThreshold, and for freezeMargin more than 1.5 times
+	// the show's frame interval.
 	freezeThreshold = 200 * time.Millisecond
 	freezeMargin    = 150 * time.Millisecond
 	// ongoingFreezeDelay is when a freeze that has not ended starts to count. Until then, the next frame may
@@ -46,7 +46,7 @@ type freezeMeter struct {
 }
 
 func computeFreezeThreshold(frameInterval time.Duration) time.Duration {
-	return max(freezeThreshold, frameInterval*10/9+freezeMargin)
+	return max(freezeThreshold, frameInterval*3/2+freezeMargin)
 }
 
 func (m *freezeMeter) advanceTime(now, frameInterval time.Duration) {

@@ -51,6 +51,7 @@ func (p *Player) steerClock(now time.Duration) time.Duration {
 	if now >= p.controlTime-controlInterval/2 {
 		p.updateSpeed(now)
 		p.removeExcess(now)
+		p.addMissingDelay(now)
 	}
 	end := p.buffer.end()
 	underrunTime := p.clock.timeOf(end) - p.audioLead()
@@ -92,6 +93,14 @@ func (p *Player) updateSpeed(now time.Duration) {
 		// The app already has the media up to changeTime.
 		changeTime := now + max(p.audioLead(), p.videoLead())
 		p.setClock(clock{anchorTime: changeTime, anchorPosition: p.clock.positionAt(changeTime), speed: speed})
+	}
+}
+
+// addMissingDelay pauses once if a fixed speed cannot build the buffer that the host's bursts require.
+func (p *Player) addMissingDelay(now time.Duration) {
+	delay := p.measureDelay(now)
+	if p.policy().MaxStretch == 0 && delay < min(p.buffer.recurringPause(), maxBufferedPause) {
+		p.setClock(p.clock.shiftedBy(delay - p.targetDelay()))
 	}
 }
 

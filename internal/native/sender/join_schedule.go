@@ -25,6 +25,8 @@ const (
 	maxClockLead = 600 * time.Millisecond
 	// audioLead is how far a backlog's audio precedes its video, which leaves time for a repair.
 	audioLead = 200 * time.Millisecond
+	// Audio bypasses the pacer, so its backlog takes at most audioBacklogShare of the link.
+	audioBacklogShare = 1.0 / 12
 	// maxAudioFrameDuration is the longest single Opus frame.
 	maxAudioFrameDuration = 60 * time.Millisecond
 	// On a link of less than minFetchSpeed times the bitrate, a viewer gains too little by waiting for its
@@ -34,7 +36,8 @@ const (
 	shortBacklog = 300 * time.Millisecond
 
 	// Up to maxHoldRTT, the frames after the first keyframe wait for its confirmation, for at most the RTT
-	// plus holdMargin. A viewer who leaves at the first frame then costs only that frame.
+	// plus holdMargin. A viewer who leaves at the first frame then costs only that frame. On a longer
+	// path, the viewer gets as much media as it plays during that wait.
 	maxHoldRTT = 95 * time.Millisecond
 	holdMargin = 55 * time.Millisecond
 )
@@ -51,15 +54,18 @@ const (
 
 // joinState is the part of a viewerSchedule that starts over with each connection of the host.
 type joinState struct {
-	phase joinPhase
+	phase            joinPhase
+	keyframePosition media.Position
 	// needsLiveEdge is true until the viewer has been told how long its backlog is.
 	needsLiveEdge bool
 	// isVideoIdle is true if the latest takeVideo found nothing to send.
 	isVideoIdle bool
 	// clock is the capture time that the viewer could have reached at clockTime. Sent video moves it too.
 	clock, clockTime time.Duration
-	// holdEndTime ends phaseAwaitingConfirmation.
-	holdEndTime time.Duration
+	// audioStart is the capture time from which the viewer needs audio. Audio is due up to audioClock.
+	audioStart, audioClock time.Duration
+	// holdEndTime ends phaseAwaitingConfirmation, in which video stops at the capture time holdLimit.
+	holdEndTime, holdLimit time.Duration
 }
 
 func (s *viewerSchedule) newestCaptureTime() time.Duration {
@@ -70,8 +76,14 @@ func (s *viewerSchedule) newestCaptureTime() time.Duration {
 func (s *viewerSchedule) advanceClock(now time.Duration) {
 	join := &s.join
 	if join.phase == phasePlaying {
-		step := time.Duration(float64(now-join.clockTime) * clockSpeed)
-		join.clock = min(join.clock+step, s.newestCaptureTime()+maxClockLead)
+		elapsed := float64(now - join.clockTime)
+		limit := s.newestCaptureTime() + maxClockLead
+		join.clock = min(join.clock+time.Duration(elapsed*clockSpeed), limit)
+		if !join.isVideoIdle {
+			limit = join.clock + audioLead
+		}
+		audioSpeed := audioBacklogShare * float64(s.videoBitrateLimit) / float64(s.stream.GetBitrate(media.AudioTrack)+1)
+		join.audioClock = min(join.audioClock+time.Duration(elapsed*max(audioSpeed, clockSpeed)), limit)
 	}
 	join.clockTime = now
 	join.isVideoIdle = false
@@ -81,15 +93,19 @@ func (s *viewerSchedule) takeVideo(now time.Duration) selection {
 	join := &s.join
 	if join.phase == phaseSendingKeyframe {
 		join.phase = phaseAwaitingConfirmation
-		if s.rtt <= maxHoldRTT {
-			join.holdEndTime = now + s.rtt + holdMargin
+		join.holdEndTime = now + s.rtt + holdMargin
+		join.holdLimit = s.lastCaptureTime
+		if s.rtt > maxHoldRTT {
+			join.holdLimit += s.rtt + holdMargin
+			join.audioClock += s.rtt
 		}
 	}
 	if join.phase == phaseAwaitingConfirmation {
-		if now < join.holdEndTime {
+		if now >= join.holdEndTime {
+			join.phase = phasePlaying
+		} else if s.lastCaptureTime >= join.holdLimit {
 			return selection{}
 		}
-		join.phase = phasePlaying
 	}
 	frame := s.findDueVideo()
 	join.isVideoIdle = frame == nil
@@ -157,14 +173,24 @@ func (s *viewerSchedule) startClock(phase joinPhase, frame *media.Frame) {
 	if !s.acceptsBacklog {
 		s.join.clock = max(s.join.clock, s.newestCaptureTime()-shortBacklog)
 	}
+	s.moveAudio(s.join.clock)
+}
+
+func (s *viewerSchedule) moveAudio(captureTime time.Duration) {
+	s.join.audioStart = captureTime - maxAudioFrameDuration
+	s.join.audioClock = captureTime + audioLead
 }
 
 func (s *viewerSchedule) jumpToKeyframe(keyframe *media.Frame) {
 	if s.join.phase != phaseNoVideo {
-		s.audio.broken = s.audio.broken || getCaptureTime(keyframe) > s.join.clock+audioLead
+		if captureTime := getCaptureTime(keyframe); captureTime > s.join.clock+audioLead {
+			s.audio.broken = true
+			s.moveAudio(captureTime)
+		}
 		return
 	}
 	s.startClock(phaseSendingKeyframe, keyframe)
+	s.join.keyframePosition = keyframe.Position
 	s.join.needsLiveEdge = s.acceptsBacklog
 	s.audio.broken = true
 	s.video.broken = true
@@ -175,20 +201,20 @@ func (s *viewerSchedule) takeAudio() selection {
 	if latest == nil || s.join.phase == phaseSendingKeyframe {
 		return selection{}
 	}
-	clock := getCaptureTime(latest)
-	if s.join.phase != phaseNoVideo {
-		clock = min(clock, s.join.clock)
+	switch newestTime := getCaptureTime(latest); {
+	case s.join.phase == phaseNoVideo:
+		s.moveAudio(newestTime - audioLead)
+	case s.join.isVideoIdle && newestTime-s.join.audioClock > maxBacklog:
+		// The video of a slide show is live long before the audio of its GOP would be.
+		s.audio.broken = true
+		s.moveAudio(newestTime - maxLateness)
 	}
 	frame := s.audio.getNextFrame(s.stream)
-	if frame == nil || clock-getCaptureTime(frame) > maxContinuationGap {
-		preroll := maxAudioFrameDuration
-		if s.join.phase == phaseNoVideo {
-			preroll = shortBacklog
-		}
+	if frame == nil || s.join.audioStart-getCaptureTime(frame) > maxContinuationGap {
 		s.audio.broken = true
-		frame = s.audio.findEarliestKeyframe(s.stream, latest, clock-preroll)
+		frame = s.audio.findEarliestKeyframe(s.stream, latest, s.join.audioStart)
 	}
-	if getCaptureTime(frame) > clock+audioLead && !s.join.isVideoIdle {
+	if getCaptureTime(frame) > s.join.audioClock {
 		return selection{}
 	}
 	return s.audio.selectFrame(frame)
@@ -206,11 +232,15 @@ func (s *viewerSchedule) confirmVideo(id chunk.FrameID) {
 	if id.Track != s.video.track || s.video.next == 0 {
 		return
 	}
-	if s.join.phase == phaseAwaitingConfirmation && id.Position+1 >= s.video.next {
+	frame := s.stream.GetFrame(id.Track, id.Position)
+	if frame == nil {
+		return
+	}
+	if s.join.phase == phaseAwaitingConfirmation && id.Position >= s.join.keyframePosition {
 		s.join.phase = phasePlaying
 	}
 	// The previous path or relay delivered more after the viewer wrote its continuation.
-	if frame := s.stream.GetFrame(id.Track, id.Position); frame != nil && id.Position >= s.video.next {
+	if id.Position >= s.video.next {
 		s.selectVideo(frame)
 	}
 }

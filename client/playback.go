@@ -1,0 +1,157 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/audio"
+	"github.com/liverelay/liverelay/internal/native/playout"
+	"github.com/liverelay/liverelay/internal/native/viewer"
+)
+
+// The format of the samples from ReadAudio.
+const (
+	SampleRate   = audio.SampleRate
+	ChannelCount = audio.ChannelCount
+)
+
+// maxOutputLatency is above that of any wireless speaker that can keep lip sync with a live show.
+const maxOutputLatency = 2 * time.Second
+
+// VideoFrame is one H.264 access unit. Every frame goes to the decoder, in order.
+type VideoFrame struct {
+	Frame
+	// PresentationTime is when to display the frame, up to 80 ms from now. It has a monotonic clock reading.
+	PresentationTime time.Time
+	// IsDecodeOnly marks a frame that must not be displayed.
+	IsDecodeOnly bool
+}
+
+// audioReader connects the app's audio thread to the current engine.
+type audioReader struct {
+	output atomic.Pointer[playout.AudioOutput]
+	// mutex guards renderer. Only ReadAudio takes it.
+	mutex    sync.Mutex
+	renderer *audio.Renderer
+}
+
+func (o *Options) validatePlayback() error {
+	if o.OnFrame != nil && o.OnVideo != nil {
+		return errors.New("both OnFrame and OnVideo are set, expected at most one")
+	}
+	if o.TargetDelay != 0 && (o.TargetDelay < playout.MinTargetDelay || o.TargetDelay > playout.MaxTargetDelay) {
+		return fmt.Errorf("TargetDelay is %s, expected 0 or %s to %s",
+			o.TargetDelay, playout.MinTargetDelay, playout.MaxTargetDelay)
+	}
+	return nil
+}
+
+// ReadAudio fills pcm with the next 16-bit samples, left and right in turn. Call it from the audio device's
+// callback: the picture follows the device's clock. outputLatency is the time until the first of these
+// samples is heard. The samples are silent while nothing plays, and with Options.OnFrame. ReadAudio never
+// waits for the network or for the goroutine of Run.
+func (v *Viewer) ReadAudio(pcm []int16, outputLatency time.Duration) {
+	v.audio.read(time.Now(), pcm, outputLatency)
+}
+
+func (r *audioReader) read(now time.Time, pcm []int16, outputLatency time.Duration) {
+	heardTime := now.Add(min(max(outputLatency, 0), maxOutputLatency))
+	// An incomplete pair of samples would swap the channels of the next call.
+	size := len(pcm) / ChannelCount * ChannelCount
+	clear(pcm[size:])
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	output := r.output.Load()
+	r.renderer.Render(pcm[:size], func(offset time.Duration) audio.Step {
+		return output.NextStep(now, heardTime.Add(offset)).Step
+	})
+}
+
+// Pause leaves the relay and stops all traffic, frames and sound, for example when the app goes into the
+// background. Run continues.
+func (v *Viewer) Pause() {
+	v.isPaused.Store(true)
+	v.needsLeave.Store(true)
+	v.wakeLoop()
+}
+
+// Resume ends a Pause with a new join near the live edge. The first video frame is then a keyframe, so the
+// app may have replaced its decoder.
+func (v *Viewer) Resume() {
+	v.isPaused.Store(false)
+	select {
+	case v.resumeSignal <- struct{}{}:
+	default:
+	}
+}
+
+// waitForResume ends the current engine, and blocks until Resume or the end of ctx.
+func (v *Viewer) waitForResume(ctx context.Context) {
+	v.stopEngine()
+	v.mutex.Lock()
+	v.statistics = v.statistics.addTotalsTo(Statistics{})
+	v.earlierStatistics = v.statistics
+	v.mutex.Unlock()
+	for v.isPaused.Load() && ctx.Err() == nil {
+		select {
+		case <-v.resumeSignal:
+		case <-ctx.Done():
+		}
+	}
+	// The system may have closed the socket or changed the network.
+	v.isNetworkChanged.Store(true)
+}
+
+// stopEngine tells the relay and silences the audio.
+func (v *Viewer) stopEngine() {
+	v.audio.output.Store(&playout.AudioOutput{})
+	if v.engine != nil {
+		v.engine.Leave(time.Now(), v.socket.Load())
+		v.socket.Load().Flush()
+		v.engine = nil
+	}
+}
+
+// configurePlayback connects a new engine to the app.
+func (v *Viewer) configurePlayback(config *viewer.Config) {
+	config.Policy = playout.DefaultPolicy()
+	config.Policy.TargetDelay = cmp.Or(v.options.TargetDelay, playout.DefaultTargetDelay)
+	config.Audio = v.audio.output.Load()
+	if onFrame := v.options.OnFrame; onFrame != nil {
+		config.OnFrame = func(_ time.Time, frame *media.Frame) { onFrame(convertFrame(frame)) }
+	}
+	if onVideo := v.options.OnVideo; onVideo != nil {
+		config.OnVideo = func(_ time.Time, frame playout.VideoFrame) {
+			onVideo(VideoFrame{convertFrame(frame.Frame), frame.PresentationTime, frame.IsDecodeOnly})
+		}
+	}
+}
+
+func convertFrame(frame *media.Frame) Frame {
+	return Frame{
+		IsVideo: frame.Track.IsVideo(), IsKeyframe: frame.Keyframe, CaptureTime: time.UnixMicro(frame.CaptureTime),
+		Data: frame.Data,
+	}
+}
+
+// addTotalsTo returns current, with the counters of s added.
+func (s Statistics) addTotalsTo(current Statistics) Statistics {
+	current.FirstFrameTime = cmp.Or(s.FirstFrameTime, current.FirstFrameTime)
+	current.WatchTime += s.WatchTime
+	current.FreezeTime += s.FreezeTime
+	current.FreezeCount += s.FreezeCount
+	current.VideoFrameCount += s.VideoFrameCount
+	current.ReceivedByteCount += s.ReceivedByteCount
+	current.ReceivedPacketCount += s.ReceivedPacketCount
+	current.LostPacketCount += s.LostPacketCount
+	current.JoinCount += s.JoinCount
+	current.RestartCount += s.RestartCount
+	current.ResumeCount += s.ResumeCount
+	return current
+}
