@@ -116,7 +116,12 @@ func (p *Player) BufferLevel(now time.Time) time.Duration {
 	case stateEmpty:
 		return 0
 	case statePlaying:
-		return max(p.clock.timeOf(p.buffer.completeEnd())-now.Sub(p.origin)-p.audioLead(), 0)
+		// Only the audio is needed before its time.
+		end := p.buffer.completeEnd()
+		if sound := &p.buffer.tracks[Audio]; sound.hasStarted && sound.end() >= end {
+			end = min(end, sound.end()-p.audioLead())
+		}
+		return max(p.clock.timeOf(end)-now.Sub(p.origin), 0)
 	default:
 		return max(p.buffer.completeEnd()-p.stopPosition, 0)
 	}
