@@ -19,6 +19,12 @@ type forwarder struct {
 	startFlow func(client netip.AddrPort) FlowShaper
 }
 
+// forwarderKey is the local end of a forwarder.
+type forwarderKey struct {
+	address     [4]byte
+	socketIndex uint32
+}
+
 // forwarding says where the datagrams that arrive at a mapping go.
 type forwarding struct {
 	output    *mapping
@@ -29,17 +35,33 @@ type forwarding struct {
 // Forward returns an address whose datagrams the worker passes to target, and back. startFlow is called on the
 // worker's goroutine for each new client. Forward is safe on any goroutine.
 func (w *Worker) Forward(target netip.AddrPort, startFlow func(netip.AddrPort) FlowShaper) (netip.AddrPort, error) {
-	if !isEmulatedDestination(target) {
+	if !w.hosts.canReach(target) {
 		return netip.AddrPort{}, fmt.Errorf("target = %v, expected an IPv4 loopback address", target)
 	}
 	address := allocateAddress()
-	w.forwarders.Store(address.As4(), &forwarder{target, startFlow})
+	w.forwarders.Store(forwarderKey{address.As4(), 0}, &forwarder{target, startFlow})
 	return netip.AddrPortFrom(address, w.poller.firstPort), nil
+}
+
+// ForwardAt is Forward at a given address, which other hosts can know beforehand. The worker must have no devices,
+// because their NATs would use its socket.
+func (w *Worker) ForwardAt(address, target netip.AddrPort, startFlow func(netip.AddrPort) FlowShaper) error {
+	descriptor, err := openBoundSocket(address, "")
+	if err != nil {
+		return fmt.Errorf("listen on UDP address %v: %w", address, err)
+	}
+	w.Post(func(time.Time) {
+		// The shared sockets have the lowest indexes.
+		w.fail(w.poller.openSockets(w.sharedSocketCount))
+		key := forwarderKey{address.Addr().As4(), w.poller.addSocket(descriptor)}
+		w.forwarders.Store(key, &forwarder{target, startFlow})
+	})
+	return nil
 }
 
 // acceptFlow returns the mapping for a new client of a forwarder, or nil if key addresses none.
 func (w *Worker) acceptFlow(key mappingKey) *mapping {
-	value, exists := w.forwarders.Load(key.localAddress)
+	value, exists := w.forwarders.Load(forwarderKey{key.localAddress, key.socketIndex})
 	if !exists {
 		return nil
 	}

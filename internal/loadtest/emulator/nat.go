@@ -27,7 +27,7 @@ type mapping struct {
 	isExpired bool
 	// forwarding is set for a mapping of a forwarder, which has only a key besides.
 	forwarding *forwarding
-	// pool and idleDeadline are set behind a carrier NAT.
+	// pool and idleDeadline are set behind a carrier NAT, and toward another host.
 	pool         *portPool
 	idleDeadline time.Time
 }
@@ -52,11 +52,6 @@ func (m *mapping) isOpen(now time.Time) bool {
 	return !m.isExpired && (m.pool == nil || now.Before(m.idleDeadline))
 }
 
-// isEmulatedDestination keeps all traffic on this machine, whatever address a server advertises.
-func isEmulatedDestination(remote netip.AddrPort) bool {
-	return remote.Addr().Is4() && remote.Addr().IsLoopback()
-}
-
 // getMapping returns the mapping for an uplink packet, or nil if remote is unreachable.
 func (i *Interface) getMapping(now time.Time, remote netip.AddrPort) *mapping {
 	for _, m := range slices.Backward(i.mappings) {
@@ -67,15 +62,19 @@ func (i *Interface) getMapping(now time.Time, remote netip.AddrPort) *mapping {
 			return m
 		}
 	}
-	if !isEmulatedDestination(remote) {
+	w := i.device.worker
+	if !w.hosts.canReach(remote) {
 		return nil
 	}
-	w := i.device.worker
 	m := &mapping{
 		owner: i, capturer: i.device.capturer, path: udpio.Path{Remote: remote, Link: i.index}, idleDeadline: now.Add(carrierIdleTimeout),
 		key: mappingKey{localAddress: i.address.As4(), remoteAddress: remote.Addr().As4(), remotePort: uint32(remote.Port())},
 	}
-	if i.isCarrierNAT {
+	crossesHosts := w.hosts.isOther(remote)
+	if crossesHosts {
+		m.key.localAddress = w.hosts.Own.As4()
+	}
+	if i.isCarrierNAT || crossesHosts {
 		if m.pool = w.portPools[m.key]; m.pool == nil {
 			m.pool = &portPool{}
 			w.portPools[m.key] = m.pool

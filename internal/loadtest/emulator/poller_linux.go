@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net/netip"
 	"time"
 	"unsafe"
 
@@ -118,18 +119,25 @@ func newPoller(worker *Worker) (*poller, error) {
 }
 
 // OpenSocket returns the descriptor of a non-blocking UDP socket with a worker's options.
-func OpenSocket() (int, error) {
+func OpenSocket() (int, error) { return openBoundSocket(anyAddress, loopbackDevice) }
+
+const loopbackDevice = "lo"
+
+var anyAddress = netip.AddrPortFrom(netip.IPv4Unspecified(), 0)
+
+// openBoundSocket takes an empty device for all network devices.
+func openBoundSocket(address netip.AddrPort, device string) (int, error) {
 	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return 0, err
 	}
 	err = errors.Join(
-		unix.BindToDevice(descriptor, "lo"),
+		unix.BindToDevice(descriptor, device),
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_PKTINFO, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, udpio.SocketBufferSize),
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, udpio.SocketBufferSize),
-		unix.Bind(descriptor, &unix.SockaddrInet4{}))
+		unix.Bind(descriptor, &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}))
 	if err != nil {
 		return 0, errors.Join(err, unix.Close(descriptor))
 	}
@@ -138,14 +146,24 @@ func OpenSocket() (int, error) {
 
 // openSockets opens sockets until there are count.
 func (p *poller) openSockets(count int) error {
+	device := loopbackDevice
+	if p.worker.hosts.Own.IsValid() {
+		device = ""
+	}
 	for len(p.sockets) < count {
-		descriptor, err := OpenSocket()
+		descriptor, err := openBoundSocket(anyAddress, device)
 		if err != nil {
 			return fmt.Errorf("open UDP socket %d of a worker: %w", len(p.sockets)+1, err)
 		}
-		p.sockets, p.events = append(p.sockets, socket{descriptor: descriptor}), append(p.events, unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN})
+		p.addSocket(descriptor)
 	}
 	return nil
+}
+
+func (p *poller) addSocket(descriptor int) (index uint32) {
+	p.sockets = append(p.sockets, socket{descriptor: descriptor})
+	p.events = append(p.events, unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN})
+	return uint32(len(p.sockets) - 1)
 }
 
 func (p *poller) replaceReceiveBuffer(index int) {

@@ -2,7 +2,10 @@
 
 package emulator
 
-import "errors"
+import (
+	"errors"
+	"net/netip"
+)
 
 // poller needs all of 127.0.0.0/8 on loopback, which only Linux provides.
 type poller struct {
@@ -19,3 +22,7 @@ func (*poller) queuePacket(*packet)      {}
 func (*poller) sendPackets()             {}
 func (*poller) countKernelDrops() int64  { return 0 }
 func (*poller) close()                   {}
+
+func (*poller) addSocket(int) uint32 { return 0 }
+
+func openBoundSocket(netip.AddrPort, string) (int, error) { return 0, errors.ErrUnsupported }

@@ -103,6 +103,9 @@ func (p *pump) resumeReading() {
 // dialServer stops the worker if the machine is out of descriptors or ports, which would otherwise look
 // like a fault of the server.
 func (w *Worker) dialServer(local netip.Addr, remote netip.AddrPort) (net.Conn, error) {
+	if w.hosts.isOther(remote) {
+		local = w.hosts.Own
+	}
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: local.AsSlice()}, KeepAlive: -1, Control: limitTCPWindow}
 	conn, err := dialer.Dial("tcp4", remote.String())
 	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRINUSE) {

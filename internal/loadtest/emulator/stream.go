@@ -66,7 +66,7 @@ func (i *Interface) getFramedStream(now time.Time, path udpio.Path) *stream {
 // goroutine. It returns at once, and the first write waits for the emulated handshake.
 func (i *Interface) DialContext(_ context.Context, _, address string) (net.Conn, error) {
 	remote, err := netip.ParseAddrPort(address)
-	if err != nil || !isEmulatedDestination(remote) {
+	if err != nil || !i.device.worker.hosts.canReach(remote) {
 		return nil, fmt.Errorf("address = %q, expected an IPv4 loopback address and a port", address)
 	}
 	applicationEnd, streamEnd := net.Pipe()
@@ -130,7 +130,7 @@ func (s *stream) writeSegment(direction link.Direction, segment []byte) {
 func (s *stream) run(now time.Time) {
 	route := s.owner.getRoute(link.Downlink, s.path)
 	route.Blocked = route.Blocked || s.owner.getRoute(link.Uplink, s.path).Blocked || s.owner.device.isSuspended ||
-		!isEmulatedDestination(s.path.Remote)
+		!s.owner.device.worker.hosts.canReach(s.path.Remote)
 	var deadline time.Time
 	for _, direction := range [...]link.Direction{link.Uplink, link.Downlink} {
 		for flow := s.flows[direction]; flow != nil && !s.isClosed; {

@@ -44,11 +44,12 @@ type Worker struct {
 	wheel      *timerwheel.Wheel[task]
 	deliveries deliveryQueue
 	poller     *poller
+	hosts      Hosts
 	// sharedSocketCount sockets take turns as the port of new interfaces. NATs open further ones.
 	sharedSocketCount, nextSocketIndex int
 	mappings                           map[mappingKey]*mapping
 	portPools                          map[mappingKey]*portPool
-	forwarders                         sync.Map // From a local [4]byte address to its *forwarder.
+	forwarders                         sync.Map // From a forwarderKey to its *forwarder.
 	freePackets                        []*packet
 	// dueDevices are polled at the end of the tick.
 	dueDevices []*Device
@@ -63,11 +64,14 @@ type Worker struct {
 	publishedStatistics Statistics
 }
 
-// NewWorker returns a worker without devices. Run releases its sockets.
-func NewWorker() (*Worker, error) {
+// NewWorker returns a worker without devices, for loopback. Run releases its sockets.
+func NewWorker() (*Worker, error) { return Hosts{}.NewWorker() }
+
+// NewWorker returns a worker whose devices also reach the hosts.
+func (h Hosts) NewWorker() (*Worker, error) {
 	now := time.Now()
 	w := &Worker{
-		wheel: timerwheel.New[task](now), deliveries: deliveryQueue{start: now},
+		wheel: timerwheel.New[task](now), deliveries: deliveryQueue{start: now}, hosts: h,
 		mappings: map[mappingKey]*mapping{}, portPools: map[mappingKey]*portPool{}, streams: map[*stream]struct{}{},
 	}
 	var err error

@@ -20,13 +20,18 @@ type UDPPath func(link.Direction) Conditions
 func ListenUDP(
 	worker *emulator.Worker, target netip.AddrPort, seed uint64, findPath func(client netip.AddrPort) UDPPath,
 ) (netip.AddrPort, error) {
+	return worker.Forward(target, ShapeFlows(seed, findPath))
+}
+
+// ShapeFlows returns the function with which an emulator's forwarder applies each client's conditions.
+func ShapeFlows(seed uint64, findPath func(client netip.AddrPort) UDPPath) func(netip.AddrPort) emulator.FlowShaper {
 	random := rand.New(rand.NewPCG(seed, 0))
-	return worker.Forward(target, func(client netip.AddrPort) emulator.FlowShaper {
+	return func(client netip.AddrPort) emulator.FlowShaper {
 		getConditions := findPath(client)
 		return func(now time.Time, direction link.Direction, size int) time.Time {
 			return getConditions(direction).scheduleDatagram(now, size, random)
 		}
-	})
+	}
 }
 
 // scheduleDatagram returns the zero time for a datagram that is dropped.
