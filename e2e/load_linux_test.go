@@ -71,7 +71,7 @@ func TestEveryClientPlaysInAnotherRegionOverUDPAndTCP(t *testing.T) {
 			t.Parallel()
 			_, run := runLoad(t, "testdata/two-regions.toml", "--client", client, "--max-runs", "1")
 			backboneDelay := scenario.FromMilliseconds(run.Scenario.Network.BackboneRTTMs[0]) / 2
-			servedGroups := map[[2]int]bool{}
+			servedGroups, soundCount := map[[2]int]bool{}, 0
 			for _, viewer := range run.Viewers {
 				tap, link := viewer.Taps[0], viewer.Links[0]
 				if len(tap.Frames) == 0 {
@@ -79,12 +79,19 @@ func TestEveryClientPlaysInAnotherRegionOverUDPAndTCP(t *testing.T) {
 					continue
 				}
 				servedGroups[[2]int{viewer.Region, link.Link}] = true
+				// The first impairment lasts until both the picture and the sound have started.
+				if tap.Experience.Impairments[0].End < tap.EndTime {
+					soundCount++
+				}
 				if elapsed := tap.Frames[0].RenderTime - tap.Time; int(elapsed/link.RTT) < minRoundTrips {
 					t.Errorf("viewer %d had a frame after %v, in fewer than %d round trips of %v", viewer.ID, elapsed, minRoundTrips, link.RTT)
 				}
 				if viewer.Region == 2 && slices.ContainsFunc(tap.Frames, func(f record.Frame) bool { return f.RenderTime-f.CaptureTime < backboneDelay }) {
 					t.Errorf("viewer %d had a frame sooner than the backbone's delay of %v", viewer.ID, backboneDelay)
 				}
+			}
+			if soundCount == 0 {
+				t.Error("no viewer heard the show")
 			}
 			if len(servedGroups) != 4 {
 				t.Errorf("served regions and links = %v, expected 2 of each", servedGroups)
