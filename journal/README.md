@@ -56,6 +56,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 ## Verification
 
 - [load-generator](load-generator.md): the emulated network
+- [experience-metrics](experience-metrics.md): scoring what viewers see and hear, and the figures of 0.1.0
 - [generator-speed](generator-speed.md): keeping the generator's delay out of the results
 - [failure-scenarios](failure-scenarios.md): fleet failures and operations under load
 - [audit](audit.md): showing that each audit check can fail
