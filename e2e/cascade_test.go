@@ -212,6 +212,7 @@ func (c *treeCluster) killRoot(region string) *localcluster.Node {
 }
 
 func TestSubtreeSurvivesPausedKilledAndDrainedParent(t *testing.T) {
+	t.Parallel()
 	c := startTreeCluster(t, 2, localcluster.Region{Name: "east", RelayCount: 8, OriginCount: 1, GatewayCount: 1})
 	c.startViewers()
 	c.startHost("host", "")
@@ -236,6 +237,7 @@ func TestSubtreeSurvivesPausedKilledAndDrainedParent(t *testing.T) {
 }
 
 func TestShowAndRevocationCrossRegions(t *testing.T) {
+	t.Parallel()
 	c := startTreeCluster(t, 2,
 		localcluster.Region{Name: "east", RelayCount: 1, OriginCount: 1, GatewayCount: 1},
 		localcluster.Region{Name: "west", RelayCount: 5, GatewayCount: 1})
@@ -277,6 +279,7 @@ func TestShowAndRevocationCrossRegions(t *testing.T) {
 }
 
 func TestStandbyReplacesKilledOrigin(t *testing.T) {
+	t.Parallel()
 	c := startTreeCluster(t, 2, localcluster.Region{Name: "east", RelayCount: 3, OriginCount: 2, GatewayCount: 1})
 	c.startViewers()
 	stopHost := c.startHost("host", "")

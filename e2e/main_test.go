@@ -1,5 +1,5 @@
 // Package e2e tests the liverelay binaries as separate processes on loopback. Tests that mostly wait run
-// in parallel. Those that drive a browser, forbid reconnections or set the environment run alone.
+// in parallel. Those that drive a browser or set the environment run alone.
 package e2e
 
 import (
