@@ -45,11 +45,14 @@ type node struct {
 	member      membership.Member
 	isIsolated  atomic.Bool
 	changeCount atomic.Int32
+	// schedulingDelay is the time.Duration that each GetSnapshot takes.
+	schedulingDelay atomic.Int64
 }
 
 func (n *node) GetSelf() membership.Member { return n.member }
 
 func (n *node) GetSnapshot() *membership.Snapshot {
+	time.Sleep(time.Duration(n.schedulingDelay.Load()))
 	members := slices.Clone(n.members)
 	if current := n.fault.Load(); current != nil && time.Since(current.startTime) >= removalDelay {
 		members = slices.DeleteFunc(members, func(other membership.Member) bool {
@@ -194,5 +197,17 @@ func TestRegionThatStartsWithoutStoresIsNotIsolated(t *testing.T) {
 		r.fault.Store(&fault{isBlocked: blockTraffic("r", "s x")})
 		time.Sleep(5 * time.Second)
 		checkIsolated(t, "after the start", relays, "", 0)
+	})
+}
+
+func TestLateRoundsDoNotCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, relays := startRegion(t, 3, &fault{isBlocked: blockTraffic("r1", "r g s x")})
+		relays[0].schedulingDelay.Store(int64(2 * maxRoundLateness))
+		time.Sleep(10 * time.Second)
+		checkIsolated(t, "short of CPU time", relays, "", 0)
+		relays[0].schedulingDelay.Store(0)
+		time.Sleep(roundCount * roundInterval)
+		checkIsolated(t, "with CPU time", relays, "r1", 1)
 	})
 }

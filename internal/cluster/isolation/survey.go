@@ -9,10 +9,12 @@ import (
 )
 
 const (
-	// A survey counts rounds and has no deadline, so a pause of this process costs it only one round. It fails
-	// after 1.2 s, in which a path with 10% loss drops all pings to one relay in 1 of 21,000 surveys.
+	// A survey fails after 1.2 s, in which a path with 10% loss drops all pings to one relay in 1 of 21,000 surveys.
 	roundCount    = 6
 	roundInterval = 200 * time.Millisecond
+	// A round that ends more than maxRoundLateness late does not count. This process was then paused or short of CPU
+	// time, and may have left answers unread. An isolated relay has no frames to send, so its load soon falls.
+	maxRoundLateness = roundInterval / 8
 	// Witnesses are called in these rounds. The first leaves 1 s for a TLS handshake with another region, and the
 	// second leaves time for witnessTimeout.
 	firstWitnessRound, secondWitnessRound = 1, 3
@@ -48,11 +50,11 @@ func (s *survey) run(ctx context.Context) verdict {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	startTime := time.Now()
-	// Each channel has room for all answers, so that a late one does not block its goroutine.
-	answers := make(chan *membership.Member, roundCount*len(s.unanswered))
-	reports := make(chan []string, roundCount*len(s.witnesses))
-	for round := 0; round < roundCount && !s.isDecided() && ctx.Err() == nil; round++ {
-		s.sendPings(answers)
+	answers := make(chan *membership.Member)
+	reports := make(chan []string)
+	for round := 0; round < roundCount && !s.isDecided() && ctx.Err() == nil; {
+		roundStartTime := time.Now()
+		s.sendPings(ctx, answers)
 		if round == firstWitnessRound || round == secondWitnessRound {
 			s.callWitnesses(ctx, time.Since(startTime), reports)
 		}
@@ -60,15 +62,25 @@ func (s *survey) run(ctx context.Context) verdict {
 		if s.needsContact && len(s.members.GetSnapshot().Members) > 1 {
 			s.hasWitness = true // A seed has answered.
 		}
+		if time.Since(roundStartTime) <= roundInterval+maxRoundLateness {
+			round++
+		}
 	}
-	return s.getVerdict()
+	return s.computeVerdict()
 }
 
-func (s *survey) sendPings(answers chan<- *membership.Member) {
+func sendUnlessDone[Value any](ctx context.Context, channel chan<- Value, value Value) {
+	select {
+	case channel <- value:
+	case <-ctx.Done():
+	}
+}
+
+func (s *survey) sendPings(ctx context.Context, answers chan<- *membership.Member) {
 	for _, relay := range s.unanswered {
 		go func() {
 			if s.members.Ping(relay) {
-				answers <- relay
+				sendUnlessDone(ctx, answers, relay)
 			}
 		}()
 	}
@@ -82,7 +94,7 @@ func (s *survey) callWitnesses(ctx context.Context, elapsed time.Duration, repor
 	for _, address := range s.witnesses {
 		go func() {
 			if connectedAddresses, ok := s.caller.CallWitness(ctx, address, request); ok {
-				reports <- connectedAddresses
+				sendUnlessDone(ctx, reports, connectedAddresses)
 			}
 		}()
 	}
@@ -110,7 +122,7 @@ func (s *survey) hasMajority() bool {
 	return !s.needsContact && (len(s.unanswered) == 0 || 2*len(s.unanswered) < s.referenceCount)
 }
 
-func (s *survey) getVerdict() verdict {
+func (s *survey) computeVerdict() verdict {
 	isConnected := func(relay *membership.Member) bool { return slices.Contains(s.connectedAddresses, relay.NodeAddress) }
 	switch {
 	case s.hasMajority():
