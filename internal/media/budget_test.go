@@ -27,7 +27,8 @@ func TestTrimStreamsEvictsFromTheLargestTracks(t *testing.T) {
 			t.Errorf("limit %d leaves %d bytes, expected %d", step.limit, size, step.expectedSize)
 		}
 		for index, stream := range streams {
-			if hasKeyframe := stream.GetLatestKeyframe(FirstVideoTrack) != nil; hasKeyframe != (index < step.expectedKeyframeCount) {
+			hasKeyframe := stream.GetLatestKeyframe(FirstVideoTrack) != nil
+			if hasKeyframe != (index < step.expectedKeyframeCount) {
 				t.Errorf("limit %d: stream %d has its keyframe = %t", step.limit, index, hasKeyframe)
 			}
 		}
@@ -61,8 +62,10 @@ func TestLimitCountsAllCopiesAndReleasesThemBeforeKeyframes(t *testing.T) {
 		countedSize = TrimStreams(streams, limit)
 	}
 	// The allocator rounds a size up by at most an eighth.
-	if heapSize := measureHeap() - baseSize; countedSize > limit || heapSize < countedSize || heapSize > countedSize*9/8 {
-		t.Errorf("the heap holds %d bytes and %d are counted, expected both near the limit %d", heapSize, countedSize, limit)
+	heapSize := measureHeap() - baseSize
+	if countedSize > limit || heapSize < countedSize || heapSize > countedSize*9/8 {
+		t.Errorf("the heap holds %d bytes and %d are counted, expected both near the limit %d",
+			heapSize, countedSize, limit)
 	}
 	for index, stream := range streams {
 		keyframe := stream.GetLatestKeyframe(FirstVideoTrack)

@@ -47,7 +47,8 @@ func (s *Stream) Append(frame *Frame) bool {
 			return false
 		}
 		cache = &trackCache{}
-	} else if latest := cache.latest.Load(); frame.Position <= latest.Position || frame.Position > latest.Position+1 && !frame.Keyframe {
+	} else if latest := cache.latest.Load(); frame.Position <= latest.Position ||
+		frame.Position > latest.Position+1 && !frame.Keyframe {
 		return false
 	}
 	cache.appendFrame(frame, s.findRetainedTime(frame.Track))

@@ -17,7 +17,8 @@ func (m *Manager) ShowActivity(now time.Time, show string) control.ShowActivity 
 		return control.ShowUnknown
 	}
 	for track := media.AudioTrack; track <= media.LastVideoTrack; track++ {
-		if frame := feed.source.Stream.GetLatest(track); frame != nil && now.Sub(frame.ArrivalTime) < control.ShowIdleTimeout {
+		frame := feed.source.Stream.GetLatest(track)
+		if frame != nil && now.Sub(frame.ArrivalTime) < control.ShowIdleTimeout {
 			return control.ShowActive
 		}
 	}

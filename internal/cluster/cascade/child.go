@@ -37,7 +37,8 @@ func (m *Manager) makeChildToken(now time.Time, u *upstream, parent candidate) s
 	m.mutex.Lock()
 	record.Expiry = u.feed.source.Record().Expiry
 	m.mutex.Unlock()
-	claims := string(membership.EncodeJSON(childClaims{parent.Node, m.self, parent.Transit, record.MakeAnnouncement(now)}))
+	claims := string(membership.EncodeJSON(
+		childClaims{parent.Node, m.self, parent.Transit, record.MakeAnnouncement(now)}))
 	tag := m.options.Keyring.SignNodeMessage([]byte(childTokenDomain + claims))
 	return hex.EncodeToString(tag[:]) + "." + claims
 }

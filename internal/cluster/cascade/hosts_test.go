@@ -12,7 +12,9 @@ import (
 )
 
 func makeHost(token byte) origin.Host {
-	return origin.Host{Identity: auth.Identity{TokenHash: [32]byte{token}, IssuedAt: int64(token)}, OfferTime: time.Now()}
+	return origin.Host{
+		Identity: auth.Identity{TokenHash: [32]byte{token}, IssuedAt: int64(token)}, OfferTime: time.Now(),
+	}
 }
 
 func checkState(t *testing.T, name string, publication *origin.Publication, expected origin.State) {
@@ -162,7 +164,8 @@ func TestOffersAreOrderedWithoutWallClocks(t *testing.T) {
 			second.directory.Announce(origin.Announcement{Lifetime: origin.RecordLifetime, Record: origin.Record{
 				Show: testShow, Generation: first.ListShows()[0].Generation + 1,
 				Origin: second.self, MediaAddress: second.member.MediaAddresses[0],
-				OfferTime: time.Now().Add(test.clockOffset).UnixMicro(), Host: &origin.HostRecord{OfferLead: test.offerLead},
+				OfferTime: time.Now().Add(test.clockOffset).UnixMicro(),
+				Host:      &origin.HostRecord{OfferLead: test.offerLead},
 			}})
 			time.Sleep(time.Second)
 			checkState(t, fmt.Sprint("clock offset ", test.clockOffset), publication, expected)

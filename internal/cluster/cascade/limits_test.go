@@ -37,7 +37,8 @@ func TestCacheLimitCoversStandbyHosts(t *testing.T) {
 		}
 		cacheSize := originNode.GetCacheSize()
 		if retainedSize != maxFrameCount*frameSize || cacheSize < retainedSize || cacheSize > maxCacheSize {
-			t.Errorf("%d bytes are retained and %d are counted, expected %d", retainedSize, cacheSize, maxFrameCount*frameSize)
+			t.Errorf("%d bytes are retained and %d are counted, expected %d",
+				retainedSize, cacheSize, maxFrameCount*frameSize)
 		}
 	})
 }

@@ -92,7 +92,9 @@ func (r *peerRegions) deliverRecords(ctx context.Context, request announceReques
 		return
 	}
 	r.manager.options.Logger.Warn("region is unreachable for origin records", "region", request.Region, "error", err)
-	detours := slices.DeleteFunc(slices.Collect(maps.Keys(r.addresses)), func(region string) bool { return region == request.Region })
+	detours := slices.DeleteFunc(slices.Collect(maps.Keys(r.addresses)), func(region string) bool {
+		return region == request.Region
+	})
 	for _, detour := range detours[:min(len(detours), detourCount)] {
 		if r.callAnnounce(ctx, detour, request) == nil {
 			return
@@ -120,7 +122,8 @@ func (r *peerRegions) handleAnnounce(ctx context.Context, request announceReques
 }
 
 func (r *peerRegions) handleTransit(_ context.Context, request transitRequest) (candidate, error) {
-	ranked := rendezvous.HashShow(request.Show).RankMembers(r.manager.members.GetSnapshot().Members, 1, (*membership.Member).IsServingRelay)
+	ranked := rendezvous.HashShow(request.Show).RankMembers(
+		r.manager.members.GetSnapshot().Members, 1, (*membership.Member).IsServingRelay)
 	if len(ranked) == 0 {
 		return candidate{}, errors.New("region has no serving relay")
 	}
@@ -134,7 +137,9 @@ func (r *peerRegions) findTransitParents(record *origin.Record, result *atomic.P
 	for region, addresses := range r.addresses {
 		if region != record.Origin.Region {
 			go func() {
-				if parent, err := callAny(r.manager.lifetime, addresses, transitRequest{record.Show}, r.manager.network.callTransit); err == nil {
+				parent, err := callAny(
+					r.manager.lifetime, addresses, transitRequest{record.Show}, r.manager.network.callTransit)
+				if err == nil {
 					parent.minSilence = transitDelay
 					answers <- parent
 				}

@@ -63,7 +63,8 @@ type link struct {
 }
 
 func (l *link) isDelivering(now time.Time) bool {
-	return now.Sub(l.lastFrameTime) < l.silenceTimeout && now.Sub(l.lastLateTime) >= latenessTimeout && l.session.Err() == nil
+	return now.Sub(l.lastFrameTime) < l.silenceTimeout && now.Sub(l.lastLateTime) >= latenessTimeout &&
+		l.session.Err() == nil
 }
 
 // upstream is the sans-I/O state machine that pulls one generation of a show into a feed.
@@ -176,7 +177,8 @@ func (*upstream) Err() error { return nil }
 
 func (u *upstream) updateCandidates() {
 	snapshot, transitParents := u.manager.members.GetSnapshot(), u.transitParents.Load()
-	if u.candidates != nil && snapshot.TopologyVersion == u.topologyVersion && transitParents == u.listedTransitParents {
+	if u.candidates != nil && snapshot.TopologyVersion == u.topologyVersion &&
+		transitParents == u.listedTransitParents {
 		return
 	}
 	u.topologyVersion, u.listedTransitParents = snapshot.TopologyVersion, transitParents
@@ -249,7 +251,8 @@ func (u *upstream) openComparisonLink(now time.Time) {
 func (u *upstream) openNextLink(now time.Time, candidates []candidate, nextIndex *int) *link {
 	for offset := range candidates {
 		index := (min(*nextIndex, len(candidates)) + offset) % len(candidates)
-		if parent := candidates[index]; u.findLink(parent.Address) == nil && now.Sub(u.silenceStart) >= parent.minSilence {
+		parent := candidates[index]
+		if u.findLink(parent.Address) == nil && now.Sub(u.silenceStart) >= parent.minSilence {
 			*nextIndex = index + 1
 			return u.openLink(now, parent)
 		}

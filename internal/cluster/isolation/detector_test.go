@@ -37,7 +37,8 @@ type fault struct {
 
 func (r *region) canCall(caller, callee string) bool {
 	current := r.fault.Load()
-	return current == nil || caller == callee || (!current.isBlocked(caller, callee) && !current.isBlocked(callee, caller))
+	return current == nil || caller == callee ||
+		(!current.isBlocked(caller, callee) && !current.isBlocked(callee, caller))
 }
 
 type node struct {

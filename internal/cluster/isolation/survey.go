@@ -105,7 +105,9 @@ func (s *survey) collectRound(answers <-chan *membership.Member, reports <-chan 
 	for timeout := time.After(roundInterval); !s.isDecided(); {
 		select {
 		case answered := <-answers:
-			s.unanswered = slices.DeleteFunc(s.unanswered, func(relay *membership.Member) bool { return relay == answered })
+			s.unanswered = slices.DeleteFunc(s.unanswered, func(relay *membership.Member) bool {
+				return relay == answered
+			})
 		case connectedAddresses := <-reports:
 			s.hasWitness = true
 			s.connectedAddresses = append(s.connectedAddresses, connectedAddresses...)

@@ -116,7 +116,9 @@ func (d *Directory) RemoveExpired(now time.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	maps.DeleteFunc(d.entries, func(_ string, entry *directoryEntry) bool {
-		maps.DeleteFunc(entry.watchExpiries, func(_ control.RelayID, expiry time.Time) bool { return now.After(expiry) })
+		maps.DeleteFunc(entry.watchExpiries, func(_ control.RelayID, expiry time.Time) bool {
+			return now.After(expiry)
+		})
 		return len(entry.watchExpiries) == 0 && now.Sub(entry.record.Expiry) > recordRetention
 	})
 }

@@ -64,7 +64,9 @@ func TestAlternatesFollowSpareCapacity(t *testing.T) {
 	for seed := range uint64(10_000) {
 		alternates := balancer.PickAlternates(testShow, seed, 6)
 		for _, expected := range members[4:] {
-			if len(alternates) != 4 || !slices.ContainsFunc(alternates, func(relay control.Relay) bool { return relay.ID == expected.ID }) {
+			if len(alternates) != 4 || !slices.ContainsFunc(alternates, func(relay control.Relay) bool {
+				return relay.ID == expected.ID
+			}) {
 				t.Fatalf("seed %d: alternates = %v, expected the 4 other relays with room", seed, alternates)
 			}
 		}
@@ -92,12 +94,16 @@ func TestPreviousRelayYieldsOnlyWithinPlacementRules(t *testing.T) {
 		placer := newPlacer(newIdleRegion(members))
 		if test.isOtherOrigin {
 			placer.updateHint(time.Now(), testShow, func(hint *showHint) {
-				hint.record.Origin.Relay, hint.record.Generation, hint.record.Expiry = members[1].ID, 1, time.Now().Add(time.Hour)
+				hint.record.Origin.Relay = members[1].ID
+				hint.record.Generation = 1
+				hint.record.Expiry = time.Now().Add(time.Hour)
 			})
 		}
 		for seed := range uint64(50) {
-			if first := placer.PickViewerRelays(testShow, seed, members[0].ID)[0]; first.ID != members[test.expectedIndex].ID {
-				t.Fatalf("%s, seed %d: first relay = %s, expected %s", name, seed, first.Name, members[test.expectedIndex].Name)
+			first := placer.PickViewerRelays(testShow, seed, members[0].ID)[0]
+			if first.ID != members[test.expectedIndex].ID {
+				t.Fatalf("%s, seed %d: first relay = %s, expected %s",
+					name, seed, first.Name, members[test.expectedIndex].Name)
 			}
 		}
 	}
@@ -116,7 +122,8 @@ func TestPlaceViewerInSmallRegion(t *testing.T) {
 	} {
 		members := makeMembers(2)
 		test.edit(&members[0], &members[1])
-		if target, redirect := newIdleBalancer(members).PlaceViewer(testShow, 1); redirect != test.expected || (redirect && target.ID != members[1].ID) {
+		target, redirect := newIdleBalancer(members).PlaceViewer(testShow, 1)
+		if redirect != test.expected || (redirect && target.ID != members[1].ID) {
 			t.Errorf("%s: redirect = %v to %v, expected %v", name, redirect, target, test.expected)
 		}
 	}

@@ -40,9 +40,10 @@ type showHint struct {
 func NewPlacer(members membership.Region) *Placer {
 	p := newPlacer(members)
 	membership.HandleJSON(members, membership.KindLargeShow, p.markLarge)
-	membership.HandleJSON(members, membership.KindOriginAnnouncement, func(now time.Time, received origin.Announcement) {
-		p.updateHint(now, received.Show, func(hint *showHint) { hint.record.MergeAnnouncement(now, received) })
-	})
+	membership.HandleJSON(
+		members, membership.KindOriginAnnouncement, func(now time.Time, received origin.Announcement) {
+			p.updateHint(now, received.Show, func(hint *showHint) { hint.record.MergeAnnouncement(now, received) })
+		})
 	return p
 }
 
@@ -56,7 +57,8 @@ func newPlacer(members membership.Region) *Placer {
 func (p *Placer) PickViewerRelays(show string, seed uint64, previous control.RelayID) []membership.Member {
 	request := p.makeDecision(time.Now(), show, seed)
 	relays := request.pickTargets(maxPickedRelays)
-	if len(relays) > 1 && relays[0].ID == previous && relays[1].ID != request.origin && request.isBelowLimit(relays[1]) {
+	if len(relays) > 1 && relays[0].ID == previous && relays[1].ID != request.origin &&
+		request.isBelowLimit(relays[1]) {
 		relays[0], relays[1] = relays[1], relays[0]
 	}
 	return copyMembers(relays)

@@ -47,7 +47,9 @@ func (s *Sender) adoptEra(now time.Duration, continuation *chunk.Continuation, e
 	for index := range continuation.Holdings {
 		continuation.Holdings[index].Position = s.translatePosition(continuation.Holdings[index].Position)
 	}
-	continuation.Holdings = slices.DeleteFunc(continuation.Holdings, func(h chunk.Holding) bool { return h.Position == 0 })
+	continuation.Holdings = slices.DeleteFunc(continuation.Holdings, func(h chunk.Holding) bool {
+		return h.Position == 0
+	})
 	s.positionCheck = nil
 	if continuation.Next != [media.TrackCount]media.Position{} && s.era < media.MaxEra {
 		s.positionCheck = &positionCheck{

@@ -65,7 +65,8 @@ func TestViewerAheadOfTheCache(t *testing.T) {
 			stream.Append(newVideoFrame(cachedCount + index))
 		}
 		if position := writer.positions[media.FirstVideoTrack]; position != test.expectedPosition {
-			t.Errorf("%s: first position within %v = %#x, expected %#x", name, test.maxDelay, position, test.expectedPosition)
+			t.Errorf("%s: first position within %v = %#x, expected %#x",
+				name, test.maxDelay, position, test.expectedPosition)
 		}
 	}
 }
