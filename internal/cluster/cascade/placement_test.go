@@ -52,3 +52,23 @@ func TestLargeShowIsPulledAheadAndConcentratesAgain(t *testing.T) {
 		}
 	})
 }
+
+// A gateway tries the first relay last for a standby.
+func TestGatewayPicksTheActualOriginFirst(t *testing.T) {
+	runFleet(t, 3, []int{20}, func(t *testing.T, f *fleet) {
+		gateway := &node{member: makeMembers(0, 21)[20], ctx: f.ctx}
+		gateway.member.Role = membership.RoleGateway
+		f.nodesByAddress.Store(gateway.member.NodeAddress, gateway)
+		for _, n := range f.regions[0] {
+			n.setMembers(append([]*node{gateway}, f.regions[0]...))
+		}
+		gateway.snapshot.Store(f.regions[0][0].GetSnapshot())
+		placer := placement.NewPlacer(gateway)
+		before := placer.PickOrigins(testShow)
+		f.findNode(before[1].NodeAddress).startHost(testShow, false)
+		time.Sleep(time.Millisecond)
+		if after := placer.PickOrigins(testShow); after[0].ID != before[1].ID || after[1].ID != before[0].ID {
+			t.Errorf("origins = %v, expected %s and then %s", after, before[1].Name, before[0].Name)
+		}
+	})
+}

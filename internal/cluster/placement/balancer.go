@@ -77,15 +77,8 @@ func (b *Balancer) SetViewFrozen(isFrozen bool) {
 	b.placer.isViewFrozen.Store(isFrozen)
 }
 
-// ListGatewaysToInform returns the gateways that would send viewers of show to this relay, unless they learn that it
-// is the origin.
-func (b *Balancer) ListGatewaysToInform(now time.Time, show string) []control.RelayID {
-	view := b.placer.loadView()
-	if view.findRelay(b.self) == nil || b.placer.isConcentrated(now, view, show) {
-		return nil
-	}
-	return view.gateways
-}
+// ListGateways returns the region's gateways, whose Placers need the origin of each show.
+func (b *Balancer) ListGateways() []control.RelayID { return b.placer.loadView().gateways }
 
 func (b *Balancer) makeDecision(show string, seed uint64) decision {
 	request := b.placer.makeDecision(time.Now(), show, seed)

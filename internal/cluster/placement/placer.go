@@ -65,8 +65,8 @@ func (p *Placer) PickViewerRelays(show string, seed uint64, previous control.Rel
 }
 
 // PickOrigins returns up to 4 relays for the host of show, in the order to try them. The order is the
-// same on every gateway, so a standby host that starts at the second gets another relay. Origin-only
-// relays come first, then the relays that the show's viewers need last.
+// same on every gateway, so a standby host that starts at the second gets another relay. The origin of the
+// show's regular host comes first, then origin-only relays, then the relays that the show's viewers need last.
 func (p *Placer) PickOrigins(show string) []membership.Member {
 	hash := rendezvous.HashShow(show)
 	members := p.members.GetSnapshot().Members
@@ -76,6 +76,13 @@ func (p *Placer) PickOrigins(show string) []membership.Member {
 	serving := hash.RankMembers(members, rendezvous.AllRanks, (*membership.Member).IsServingRelay)
 	slices.Reverse(serving)
 	origins = append(origins, serving...)
+	if record := p.findHint(show).record; record.IsLive(time.Now()) && !record.Standby {
+		// The host is at a later relay if the first was slow to answer.
+		isOrigin := func(relay *membership.Member) bool { return relay.ID == record.Origin.Relay }
+		if index := slices.IndexFunc(origins, isOrigin); index > 0 {
+			origins = slices.Concat(origins[index:index+1], origins[:index], origins[index+1:])
+		}
+	}
 	return copyMembers(origins[:min(len(origins), maxPickedRelays)])
 }
 
