@@ -24,3 +24,6 @@ A viewer who joins a relay at its limit has the older frames packetized again. T
 Audio was kept for 4 s, and video for two GOPs. With x264's default GOP of 250 frames, a viewer started at a keyframe that was up to 8.3 s old, and was
 silent until its clock reached the cached audio. A fixed 10 s would only move the limit. Audio is now kept from the oldest cached video frame. A new child
 relay and a standby that takes over had the same gap, and now get audio from their first keyframe.
+
+With ffmpeg's default GOP, 17 SDK joins 0.5 s apart got their first audio frame within 3,356 ms before, and within 423 ms after. That is one run each on
+loopback, and the second also includes the new join policy, so it is not the gain of the cache alone.

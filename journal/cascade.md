@@ -74,6 +74,28 @@ The comparison needs no clock: the link that is ahead fills the cache, and the o
 for a minute, no relay changed parent, none opened more than 2 additional links, and 2 copies entered the region throughout.
 A link with timely audio and late video, as behind a bandwidth limit, counts as late once any track is 500 ms behind the cache.
 
+## The check of commit 69db021
+That commit made three fault tests run alone, because CPU starvation can cause the reconnections that they forbid. This check is not by its author.
+
+**Verdict: it eased the tests, and is reverted.** It kept every assertion, but removed load after a failure, and kept no record of that failure. Its
+explanation is right: at 0.1.0, each of 15 pauses of a relay for 200 ms or more moved its viewer, and none of 3 pauses for 100 ms. But running in
+parallel does not starve them that much. Each cell is the failures of the three original tests, run together on 2 cores of an otherwise idle VM.
+
+| Busy loops on the same 2 cores | 0 | 2 | 8 | 32 |
+|---|---|---|---|---|
+| 0.1.0 | 0 of 30 | 0 of 30 | 1 of 30 | 1 of 30 |
+| With isolation and the new playback | 0 of 30 | 0 of 30 | 0 of 30 | 6 of 27 |
+| Also with moves timed by the buffer, and without late survey rounds | | 1 of 29 | 0 of 30 | 15 of 85 |
+
+The load exposed two faults that the tests hid when they ran alone:
+
+- A starved relay took itself for [isolated](isolation.md).
+- The failure with 2 loops: the first origin answered late, so the host went to the second. The gateway then sent the standby to the second too, where it
+  protected nothing. Gateways now learn every show's origin, and keep the standby away from it. The table predates this fix.
+
+At 32 loops the tests fail more often than at 0.1.0. In the last row, 14 of the 15 are missing frames that begin in the first check after the join,
+mostly without a reconnection. The new playback's skip to the live position is the likely cause, but that is not confirmed. A relay that stalls for 600 ms still loses its viewers, as it should.
+
 ## Not handled
 A region's first root has only the origin as a candidate, so it keeps a late backbone link. Its children move to the second root.
 A late link keeps carrying the show, because its frames are how the child sees it recover.

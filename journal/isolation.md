@@ -20,6 +20,8 @@ ends the show. Figures are from virtual time (`go test ./internal/cluster/isolat
   each other, the one that notices later still says yes, and the other withdraws needlessly.
 - **A survey counts six rounds and has no deadline.** After a pause of the process, a deadline would have expired with the answers unread. A false
   verdict is costly, because it closes the hosts.
+- **Late rounds do not count.** Counting rounds was assumed to cover CPU starvation too, and did not. In the [starved cascade tests](cascade.md#the-check-of-commit-69db021),
+  relays took themselves for isolated 18 times in 82 tests. Ignoring each round that ends over 25 ms late gave 0 in 85.
 - **An isolated relay keeps its last membership.** Once gossip had removed the others, it would be a region of one relay, and serve again. The same
   list supplies the alternates in its redirects, which SDK 0.1.0 follows like those of a drain.
 
