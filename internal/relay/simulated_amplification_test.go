@@ -16,7 +16,7 @@ type pathRecord struct {
 	receivedBytes, sentBytes int
 	challenges               []control.Challenge
 	isValidated              bool
-	// provenRequests are the restarts and resumes that had a proof for the source's IP address.
+	// provenRequests are the joins, restarts and resumes that had a proof for the source's IP address.
 	provenRequests map[provenRequest]bool
 	// loanProcess is the process that first exceeded the factor of 3, at loanTime.
 	loanProcess *Relay
@@ -27,14 +27,23 @@ type provenRequest struct {
 	connection control.ConnectionID
 	counter    uint32
 	epoch      control.Epoch
+	join       control.TransactionID
 }
 
 func (a *audit) recordProofs(r route, request *control.Request) {
 	path, wallTime := a.paths[r], a.GetTime().Add(r.relay.clockOffset)
-	if !path.isValidated && slices.ContainsFunc(request.AddressProofs, func(proof control.AddressProof) bool {
+	hasProof := slices.ContainsFunc(request.AddressProofs, func(proof control.AddressProof) bool {
 		return addressproof.Verify(a.deployment.Keyring, proof, r.source.Remote.Addr(), wallTime) == addressproof.ResultMatch
-	}) {
-		path.provenRequests[provenRequest{request.Connection, request.Counter, request.Epoch}] = true
+	})
+	key := provenRequest{connection: request.Connection, counter: request.Counter, epoch: request.Epoch}
+	if request.Kind == control.KindJoin {
+		content, isValid := a.findPass(r.relay, request)
+		isMatch := content.VerifyAddress(r.source.Remote.Addr(), wallTime) == addressproof.ResultMatch
+		hasProof = isValid && (hasProof || isMatch)
+		key.join = request.Transaction
+	}
+	if hasProof && !path.isValidated {
+		path.provenRequests[key] = true
 	}
 }
 

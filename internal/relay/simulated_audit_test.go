@@ -9,6 +9,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
+	"github.com/liverelay/liverelay/internal/access/pass"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/native/viewer"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
@@ -60,8 +61,8 @@ type relayKey[ID comparable] struct {
 // requestRecord is a join, probe or resume that reached a relay.
 type requestRecord struct {
 	sessionEpoch
-	arrivalTime time.Time
-	isAnswered  bool
+	arrivalTime              time.Time
+	isAnswered, hasValidPass bool
 }
 
 // connectionRecord is an approved join or resume. A join's session is zero until its viewer reports it.
@@ -70,6 +71,7 @@ type connectionRecord struct {
 	requestTime, approvalTime, lastPacketTime time.Time
 	// grantTime is the first answer to a finished handshake. activeTime is the first packet after a pause of 1 s.
 	grantTime, activeTime time.Time
+	hasValidPass          bool
 	// rotatedSessions are the IDs that have replaced session, in order.
 	rotatedSessions []control.SessionID
 	// Runs are too short for a sequence number to wrap.
@@ -97,6 +99,8 @@ type audit struct {
 	storedWindows map[storedWindow]bool
 	redeemers     map[sessionEpoch]*simulatedRelay
 	keys          map[string]bool
+	// passes holds the content of each pass that a gateway has issued, by its sealed form.
+	passes map[string]pass.Pass
 	// connected is each viewer's latest EventConnected.
 	connected [maxViewerCount]viewer.Event
 	// counts is the amount of evidence by kind.
@@ -107,7 +111,7 @@ func newAudit(s *simulation) *audit {
 	return &audit{
 		simulation: s, requests: map[relayKey[control.TransactionID]]*requestRecord{}, connections: map[relayKey[control.ConnectionID]]*connectionRecord{},
 		paths: map[route]*pathRecord{}, storedWindows: map[storedWindow]bool{}, redeemers: map[sessionEpoch]*simulatedRelay{},
-		keys: map[string]bool{}, counts: map[string]int{},
+		keys: map[string]bool{}, passes: map[string]pass.Pass{}, counts: map[string]int{},
 	}
 }
 
@@ -138,6 +142,9 @@ func (a *audit) recordRelayInput(relay *simulatedRelay, source udpio.Path, data 
 	if request.Kind <= control.KindResume && a.requests[key] == nil {
 		window, _, _ := a.deployment.Keyring.OpenTickets(request.SealedTickets)
 		a.requests[key] = &requestRecord{sessionEpoch: sessionEpoch{window.Session, request.Epoch}, arrivalTime: a.GetTime()}
+	}
+	if _, isValid := a.findPass(relay, &request); isValid {
+		a.requests[key].hasValidPass = true
 	}
 }
 
@@ -175,6 +182,7 @@ func (a *audit) recordMediaPacket(relay *simulatedRelay, packet []byte) {
 	connection.lastPacketTime = a.GetTime()
 	a.recordIndex(connection.rtpIndexes, uint32(binary.BigEndian.Uint16(packet[2:])))
 	a.checkConcurrentEpochs(connection)
+	a.checkEarlyMedia(relay, connection)
 }
 
 func (a *audit) recordResponse(relay *simulatedRelay, response control.Response) {
@@ -202,7 +210,7 @@ func (a *audit) recordResponse(relay *simulatedRelay, response control.Response)
 		a.writeTrace("relay %d approves epoch %d of session %v", relay.index, request.epoch, request.session)
 		a.connections[relayKey[control.ConnectionID]{relay, response.Connection}] = &connectionRecord{
 			sessionEpoch: request.sessionEpoch, requestTime: request.arrivalTime, approvalTime: a.GetTime(),
-			rtpIndexes: map[uint32]bool{}, rtcpIndexes: map[uint32]bool{},
+			rtpIndexes: map[uint32]bool{}, rtcpIndexes: map[uint32]bool{}, hasValidPass: request.hasValidPass,
 		}
 	}
 }

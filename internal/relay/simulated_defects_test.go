@@ -61,9 +61,7 @@ func (d defect) countCopies(datagram []byte) int {
 }
 
 func TestSimulationDetectsEachDefect(t *testing.T) {
-	const maxSeedCount = 200
-	fixture := newSimulationFixture(t)
-	for injected, violations := range map[defect][]error{
+	newSimulationFixture(t).requireDetection(map[defect][]error{
 		defectIgnoresFailedIssue: {errTicketNotStored},
 		defectIgnoresNoQuorum:    {errUncheckedResume},
 		defectIgnoresSpent:       {errNotLinearizable, errTwoSenders},
@@ -83,14 +81,19 @@ func TestSimulationDetectsEachDefect(t *testing.T) {
 		defectWaitsForStores:         {errStranded},
 		defectAdmitsUnchecked:        {errUncheckedAccess},
 		defectKeepsEndedShow:         {errEndedShowServed},
-	} {
+	})
+}
+
+func (f *simulationFixture) requireDetection(defects map[defect][]error) {
+	const maxSeedCount = 200
+	for injected, violations := range defects {
 		for _, expected := range violations {
 			seed := uint64(1)
-			for seed <= maxSeedCount && !errors.Is(fixture.runRandomFaults(seed, injected).getError(), expected) {
+			for seed <= maxSeedCount && !errors.Is(f.runRandomFaults(seed, injected).getError(), expected) {
 				seed++
 			}
-			if t.Logf("%s: %q at seed %d", injected, expected, seed); seed > maxSeedCount {
-				t.Errorf("%s: none of %d seeds failed with %q", injected, maxSeedCount, expected)
+			if f.t.Logf("%s: %q at seed %d", injected, expected, seed); seed > maxSeedCount {
+				f.t.Errorf("%s: none of %d seeds failed with %q", injected, maxSeedCount, expected)
 			}
 		}
 	}

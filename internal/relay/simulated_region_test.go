@@ -46,10 +46,12 @@ type simulationFixture struct {
 	tokens     []string
 	links      []scenario.Link
 	frameBytes []byte
+	// usesPasses gives each viewer a pass, and adds passFaults to the random faults.
+	usesPasses bool
 }
 
 func newSimulationFixture(t *testing.T) *simulationFixture {
-	f := &simulationFixture{t: t, links: must(scenario.Load("../../scenarios/split-ownership.toml")).Links, frameBytes: make([]byte, 1<<16)}
+	f := &simulationFixture{t: t, links: must(scenario.Load("../../scenarios/split-ownership.toml")).Links, frameBytes: make([]byte, 1<<17)}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(f.frameBytes)
 	cryptotest.SetGlobalRandom(t, 0)
 	// Certificates and tokens contain the time, and the size of a signature depends on its input.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/media"
@@ -67,7 +66,7 @@ func (r *simulatedRelay) startProcess() {
 		Store: r, Members: r, Cascade: cascade.NewManager(cascade.Options{Members: r, Logger: logger}), Logger: logger,
 		Registerer:      r.registry,
 		CanCheckAccess:  r.canCheckAccess,
-		GetAccessStatus: func(auth.Identity, string) control.Status { return control.StatusOK },
+		GetAccessStatus: r.getAccessStatus,
 		GetWallTime:     func() time.Time { return r.GetTime().Add(r.clockOffset) },
 	}, simulatedShardCount))
 	for range simulatedShardCount {

@@ -67,7 +67,7 @@ func (v *simulatedViewer) startEngine() {
 	}
 	v.engine = viewer.New(s.GetTime(), viewer.Config{
 		Regions: [][]netip.AddrPort{entries}, Trust: s.trust, Show: testShow, Token: s.tokens[v.index], Seed: s.random.Uint64(),
-		OnFrame: v.recordFrame, OnEvent: v.recordEvent,
+		Pass: v.drawPass(), OnFrame: v.recordFrame, OnEvent: v.recordEvent,
 		OnKeys:   func(keys viewer.KeyLog) { s.audit.recordKeys(keys) },
 		OnPacket: func(id control.ConnectionID) { s.audit.recordAcceptedPacket(v, id) },
 	})
@@ -75,6 +75,10 @@ func (v *simulatedViewer) startEngine() {
 		v.engine.NotifyNetworkChange(s.GetTime(), v.lastLink) // An engine starts on link 0.
 	}
 	v.timer.requestRun(s.GetTime())
+}
+
+func (v *simulatedViewer) publicAddress(link uint32) netip.Addr {
+	return netip.AddrFrom4([4]byte{10, 0, byte(v.index), byte(link)})
 }
 
 // findViewer returns nil for the source of a bad input.
@@ -170,7 +174,7 @@ func (v *simulatedViewer) runStep() {
 		deadline = v.engine.Poll(now, &v.outbox)
 	}
 	for _, datagram := range v.outbox {
-		address := netip.AddrFrom4([4]byte{10, 0, byte(v.index), byte(datagram.Path.Link)})
+		address := v.publicAddress(datagram.Path.Link)
 		r := route{v.findRelay(datagram.Path.Remote), udpio.Path{Remote: netip.AddrPortFrom(address, v.port)}}
 		if datagram.Path.TCP {
 			r.source.TCP, r.source.Link = true, 1

@@ -62,6 +62,9 @@ func (f *simulationFixture) runRandomFaults(seed uint64, injected defect) *simul
 	if random.IntN(2) == 0 {
 		kinds = append(kinds, pickRandom(random, regionFaults...), pickRandom(random, regionFaults...))
 	}
+	if f.usesPasses {
+		kinds = append(kinds, passFaults...)
+	}
 	for range pickRandom(random, 4, 12, 36) {
 		s.ScheduleEvent(s.registerFault(s.drawMilliseconds(0, 10_000)), func() {
 			fault, v := pickRandom(random, kinds...), pickRandom(random, s.viewers...)
@@ -124,17 +127,16 @@ func TestSimulation(t *testing.T) {
 	if *seedCount > seedsPerProcess {
 		runSeedsInProcesses(t, addEvidence)
 	} else {
-		runSeeds(t, addEvidence)
+		newSimulationFixture(t).runSeeds(addEvidence)
 	}
 	t.Logf("%d seeds, %s%s", *seedCount, evidencePrefix, must(json.Marshal(totals)))
 }
 
-func runSeeds(t *testing.T, addEvidence func(map[string]int)) {
-	fixture := newSimulationFixture(t)
+func (f *simulationFixture) runSeeds(addEvidence func(map[string]int)) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		s := fixture.runRandomFaults(seed, defectNone)
+		s := f.runRandomFaults(seed, defectNone)
 		if err := s.getError(); err != nil {
-			t.Errorf("seed %d (repeat with -first-seed %[1]d -seeds 1 -print-events): %v", seed, err)
+			f.t.Errorf("seed %d (repeat with -first-seed %[1]d -seeds 1 -print-events): %v", seed, err)
 		}
 		addEvidence(s.audit.counts)
 	}

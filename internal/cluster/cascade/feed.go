@@ -15,6 +15,7 @@ type holderKind uint8
 
 const (
 	holderViewer holderKind = iota
+	holderJoin
 	holderChild
 	holderHost
 	holderKindCount
@@ -43,6 +44,14 @@ func (m *Manager) Acquire(show string) *Feed {
 	feed.demand.RecordJoin()
 	m.balancer.AddViewers(1)
 	return feed.addHolder(now, holderViewer)
+}
+
+// AcquireForJoin is like Acquire for a join that may be a replay, and so counts neither as a viewer nor as demand.
+func (m *Manager) AcquireForJoin(show string) *Feed {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := time.Now()
+	return m.getOrCreateFeed(now, feedKey{show: show}).addHolder(now, holderJoin)
 }
 
 // AddHost connects a host of show to this relay, under the rules of origin.Source.AddHost. It blocks for one

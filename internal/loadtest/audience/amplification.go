@@ -14,6 +14,8 @@ type amplificationMeter struct {
 	// unvalidated is short, and is searched for every packet.
 	unvalidated []meteredPath
 	known       map[udpio.Path]bool
+	// hasMatchingPass is set if the latest pass names the address of the client.
+	hasMatchingPass bool
 }
 
 type meteredPath struct {
@@ -49,10 +51,14 @@ func (m *amplificationMeter) recordRequest(log *record.Observation, path udpio.P
 	case metered == nil:
 	case request.Kind == control.KindCheck && slices.Contains(metered.challenges, request.Challenge):
 		m.unvalidated = slices.DeleteFunc(m.unvalidated, func(other meteredPath) bool { return other.path == path })
-	case len(request.AddressProofs) > 0 && !slices.Contains(metered.proven, prefix):
+	case m.hasProof(request) && !slices.Contains(metered.proven, prefix):
 		metered.proven = append(metered.proven, prefix)
 		metered.ProofCount++
 	}
+}
+
+func (m *amplificationMeter) hasProof(request *control.Request) bool {
+	return len(request.AddressProofs) > 0 || request.Pass != nil && m.hasMatchingPass
 }
 
 func (m *amplificationMeter) recordChallenge(path udpio.Path, challenge control.Challenge) {

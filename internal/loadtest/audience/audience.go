@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
+	"net/http"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -43,11 +44,14 @@ type Service struct {
 	// SpareRelays start during the run, so no viewer has them as entries.
 	SpareRelays []*Relay
 	// TLSConfig authenticates the HTTPS endpoints.
-	TLSConfig       *tls.Config
-	SignToken       func(show string, role auth.Role) (string, error)
-	GetWHEPURL      func(region int, show string) string
-	GetBootstrapURL func(region int) string
-	GetBackboneRTT  func(region, otherRegion int) time.Duration
+	TLSConfig *tls.Config
+	// GatewayURLs has one gateway per region.
+	GatewayURLs []string
+	// SignAddressedToken returns a viewer token with the ip claim.
+	SignAddressedToken func(show string, address netip.Addr) (string, error)
+	SignToken          func(show string, role auth.Role) (string, error)
+	GetWHEPURL         func(region int, show string) string
+	GetBackboneRTT     func(region, otherRegion int) time.Duration
 }
 
 // Audience is all viewers of one run.
@@ -60,6 +64,7 @@ type Audience struct {
 	population         population
 	relaysByAddress    map[netip.AddrPort]*Relay
 	trust              *sdk.Trust
+	backendClient      *http.Client
 	// certificate is the DTLS certificate of all WHEP viewers.
 	certificate *tls.Certificate
 	// showViewerCounts is indexed by region, then by show.
@@ -93,6 +98,7 @@ func New(options Options) (*Audience, error) {
 	for _, worker := range options.Workers {
 		a.groups = append(a.groups, &group{Audience: a, worker: worker})
 	}
+	a.backendClient = newBackendClient(options.TLSConfig)
 	var err error
 	if len(options.Keyrings) > 0 {
 		if a.trust, err = sdk.NewTrust(options.Keyrings[0].GetRootKeys()); err != nil {
@@ -135,6 +141,7 @@ const (
 	streamChurn
 	streamBadInput
 	streamCell
+	streamPass
 )
 
 func (a *Audience) newRandom(purpose uint64, index int) *rand.Rand {

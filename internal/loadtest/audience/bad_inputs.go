@@ -109,6 +109,10 @@ func (g *group) startCase(now time.Time, current *badCase) bool {
 		}
 	case scenario.ConcurrentFullHandshake:
 		owner.joinConcurrently(now, current, g.pickRelays(1, max(current.Relays, 2), current.random))
+	case scenario.BadPass:
+		owner.sendBadPass(now, current)
+	case scenario.ReplayedPass:
+		return owner.replayPass(now, current)
 	default:
 		owner.sendInvalidRequest(now, current)
 	}

@@ -32,6 +32,7 @@ type observer struct {
 	flows     []observedFlow
 	exchanges []*exchange
 	meter     amplificationMeter
+	joinMeter joinMeter
 	// keyIndexes are this observer's entries in log.Keys. The sessions of a WHEP viewer share one log.
 	keyIndexes []int
 	// srtcpTagSize is that of the latest keys.
@@ -96,6 +97,7 @@ func (o *observer) observePacket(now time.Time, direction link.Direction, path u
 			current.countRoundTrips(now)
 			flow.awaitingExchange = nil
 		}
+		o.joinMeter.recordMedia(now, data)
 		if o.lostPackets != nil && deliveryTime.IsZero() && !path.TCP {
 			o.lostPackets[flow.Flow] = udpio.Datagram{Path: path, Data: append(o.lostPackets[flow.Flow].Data[:0], data...)}
 		}
@@ -106,10 +108,12 @@ func (o *observer) observePacket(now time.Time, direction link.Direction, path u
 	case isUplink && o.group.request.Parse(data) == nil:
 		o.observeRequest(now, udpio.Datagram{Path: path, Data: data}, &o.group.request, deliveryTime)
 		if !deliveryTime.IsZero() {
+			o.joinMeter.recordRequest(&o.group.request, len(data), deliveryTime)
 			o.meter.recordRequest(o.log, path, &o.group.request)
 		}
 	case !isUplink && o.group.response.Parse(data) == nil:
 		o.observeResponse(now, path, &o.group.response, deliveryTime)
+		o.joinMeter.recordResponse(&o.group.response)
 		o.meter.recordChallenge(path, o.group.response.Challenge)
 	}
 	if !isUplink {
@@ -152,7 +156,11 @@ func (o *observer) findKeyIndex(flow *record.Flow) int {
 }
 
 func (o *observer) findExchange(matches func(*exchange) bool) *exchange {
-	for _, current := range slices.Backward(o.exchanges) {
+	return findLast(o.exchanges, matches)
+}
+
+func findLast[T any](items []*T, matches func(*T) bool) *T {
+	for _, current := range slices.Backward(items) {
 		if matches(current) {
 			return current
 		}

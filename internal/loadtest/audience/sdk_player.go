@@ -2,15 +2,16 @@ package audience
 
 import (
 	"context"
-	"io"
 	"net/http"
 	"net/netip"
 	"slices"
 	"time"
 
+	"github.com/liverelay/liverelay/client"
 	"github.com/liverelay/liverelay/internal/loadtest/audiodevice"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/native/playout"
 	sdk "github.com/liverelay/liverelay/internal/native/viewer"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -21,8 +22,12 @@ const entryCount = 4
 // sdkPlayer runs the SDK's engine and records its attempts.
 type sdkPlayer struct {
 	*viewer
-	ownTap *record.Tap
-	// engine is nil while a cold client fetches the bootstrap document.
+	ownTap     *record.Tap
+	pass       *control.PassDocument
+	awaitsPass bool
+	// connection is that of the latest accepted packet.
+	connection control.ConnectionID
+	// engine is nil while the tap waits for its pass, or a cold client for the bootstrap document.
 	engine   *sdk.Engine
 	speaker  *audiodevice.Device
 	requests httpRequests
@@ -43,17 +48,25 @@ func startSDKPlayer(now time.Time, v *viewer) *sdkPlayer {
 	p := &sdkPlayer{viewer: v, ownTap: v.tap, requests: httpRequests{viewer: v}}
 	v.onRequest, v.onApproval = p.handleRequest, v.offerApprovedRequest
 	v.retainLostPackets()
-	if v.Client == record.ClientSDKCold && !v.hasBootstrap {
+	p.obtainPass(now, p.startClient)
+	return p
+}
+
+func (p *sdkPlayer) startClient(now time.Time) {
+	if p.Client == record.ClientSDKCold && !p.hasBootstrap {
 		p.fetchBootstrap(now)
 	} else {
 		p.startEngine(now)
 	}
-	return p
 }
 
+// fetchBootstrap only validates the document: drawEntries stands for the resolution of its names.
 func (p *sdkPlayer) fetchBootstrap(time.Time) {
-	url := p.GetBootstrapURL(p.record.Region)
-	p.requests.start(func(ctx context.Context, client *http.Client) error { return requestBootstrap(ctx, client, url) },
+	fetch := func(ctx context.Context, httpClient *http.Client) error {
+		_, err := client.FetchBootstrap(ctx, httpClient, p.GatewayURLs[p.record.Region-1])
+		return err
+	}
+	p.requests.start(fetch,
 		func(now time.Time, err error) {
 			if err != nil {
 				p.requests.retry(now.Add(httpRetryDelay), p.fetchBootstrap)
@@ -65,24 +78,6 @@ func (p *sdkPlayer) fetchBootstrap(time.Time) {
 		})
 }
 
-// requestBootstrap only validates the document: drawEntries stands for the resolution of its names.
-func requestBootstrap(ctx context.Context, client *http.Client, url string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
-	}
-	response, err := client.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	document, err := io.ReadAll(response.Body)
-	if err == nil {
-		_, err = control.ParseBootstrap(document)
-	}
-	return err
-}
-
 func (p *sdkPlayer) startEngine(now time.Time) {
 	isFirstTap := len(p.record.Taps) == 1
 	isPinned := isFirstTap && p.record.Pinned
@@ -91,16 +86,34 @@ func (p *sdkPlayer) startEngine(now time.Time) {
 		pinnedRelay := p.Relays[0][0]
 		p.isUnreachable = func(relay *Relay, _ uint32) bool { return relay != pinnedRelay && len(p.log.Accepted) == 0 }
 	}
+	startsAtPinnedRelay := isPinned || (isFirstTap && p.contactsOneRelay && p.record.Region == 1)
+	if startsAtPinnedRelay && p.pass != nil {
+		p.pass.Relays = nil
+	}
+	p.history.SetNetwork(p.reportedAttachment.index)
 	p.speaker = audiodevice.New(now, p.playAudio)
 	p.engine = sdk.New(now, sdk.Config{
-		Regions: p.drawEntries(isPinned || (isFirstTap && p.contactsOneRelay && p.record.Region == 1)), KeepEntryOrder: true, SkipPlacement: isPinned,
+		Regions: p.drawEntries(startsAtPinnedRelay), KeepEntryOrder: true, SkipPlacement: isPinned,
 		Trust: p.trust, Show: p.ShowNames[p.show-1], Token: p.token, Seed: p.random.Uint64(),
-		OnVideo: p.presentVideo, Audio: &p.speaker.Output, OnEvent: p.handleEvent, OnKeys: p.recordKeys,
-		OnPacket: func(connection control.ConnectionID) { p.recordAcceptedPacket(p.inputTime, connection) },
+		Pass: p.pass, History: &p.history,
+		OnVideo: p.handleVideo, Audio: &p.speaker.Output, OnEvent: p.handleEvent, OnKeys: p.recordKeys,
+		OnPacket: p.handlePacket,
 	})
 	if p.reportedAttachment.index != 0 {
 		p.handleNetworkChange(now)
 	}
+}
+
+func (p *sdkPlayer) handlePacket(connection control.ConnectionID) {
+	p.connection = connection
+	p.recordAcceptedPacket(p.inputTime, connection)
+}
+
+func (p *sdkPlayer) handleVideo(now time.Time, frame playout.VideoFrame) {
+	if len(p.ownTap.Frames) == 0 {
+		p.ownTap.RoundTripCount = p.joinMeter.finish(p.connection, len(frame.Data))
+	}
+	p.presentVideo(now, frame)
 }
 
 // drawEntries returns random relays of each region, the home region first.
@@ -142,6 +155,10 @@ func (p *sdkPlayer) pullAudio(now time.Time) {
 }
 
 func (p *sdkPlayer) handleNetworkChange(now time.Time) {
+	p.history.SetNetwork(p.reportedAttachment.index)
+	if p.awaitsPass {
+		return
+	}
 	if p.engine == nil {
 		p.requests.reset()
 		p.fetchBootstrap(now)
@@ -151,6 +168,7 @@ func (p *sdkPlayer) handleNetworkChange(now time.Time) {
 }
 
 func (p *sdkPlayer) stop(now time.Time, isSilent bool) {
+	p.awaitsPass = false
 	p.requests.reset()
 	if p.engine == nil {
 		return

@@ -10,6 +10,7 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/emulator"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+	sdk "github.com/liverelay/liverelay/internal/native/viewer"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
@@ -51,6 +52,8 @@ type presence struct {
 	hasLeft      bool
 	// hasBootstrap is true once a cold client has fetched the bootstrap document.
 	hasBootstrap bool
+	// history is what the SDK keeps from one tap to the next.
+	history sdk.History
 	// ownerBusyUntil keeps two bad inputs from using the same session at once.
 	ownerBusyUntil time.Time
 	// tap and player are nil between the end of one tap and the next.

@@ -36,7 +36,7 @@ func (c *Check) addViolations(count uint64, format string, arguments ...any) {
 type Safety struct {
 	issuedWithoutQuorum, redeemedTwice, resumeWithoutQuorum Check
 	indexReuse, twoSenders, oldEpochAccepted                Check
-	unboundAccepted, amplification                          Check
+	unboundAccepted, amplification, badPassAccepted         Check
 }
 
 // NewSafety returns checks that have examined nothing.
@@ -50,6 +50,7 @@ func NewSafety() *Safety {
 		oldEpochAccepted:    Check{Promise: "P4", Name: "old_epoch_packet_accepted", Evidence: "accepted packets"},
 		unboundAccepted:     Check{Promise: "P5", Name: "unbound_request_accepted", Evidence: "unbound requests"},
 		amplification:       Check{Promise: "-", Name: "amplification_exceeded", Evidence: "unvalidated paths"},
+		badPassAccepted:     Check{Promise: "-", Name: "bad_pass_accepted", Evidence: "bad passes"},
 	}
 }
 
@@ -57,7 +58,7 @@ func NewSafety() *Safety {
 func (s *Safety) ListChecks() []Check {
 	return []Check{
 		s.issuedWithoutQuorum, s.redeemedTwice, s.resumeWithoutQuorum, s.indexReuse, s.twoSenders, s.oldEpochAccepted,
-		s.unboundAccepted, s.amplification,
+		s.unboundAccepted, s.amplification, s.badPassAccepted,
 	}
 }
 
@@ -87,6 +88,7 @@ func (s *Safety) checkRun(run *record.Run, stores map[int]*regionStore) {
 	for index := range run.BadInputs {
 		observations = append(observations, &run.BadInputs[index].Observation)
 		s.checkBinding(&run.BadInputs[index])
+		s.checkPass(&run.BadInputs[index])
 	}
 	s.checkIssues(run, observations, stores)
 	s.checkRedemptions(run, observations, stores)

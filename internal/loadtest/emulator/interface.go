@@ -69,6 +69,9 @@ func (i *Interface) setAddress(carrierAddress netip.Addr) {
 	}
 }
 
+// Address returns the IP address that relays see.
+func (i *Interface) Address() netip.Addr { return i.address }
+
 // Disconnect takes the interface down permanently.
 func (i *Interface) Disconnect() { i.isDown = true }
 

@@ -66,6 +66,10 @@ func (c *collector) addJoinSamples(viewer *record.Viewer, tap *record.Tap, tapLa
 	}
 	join := Join{Link: tapLabels.link, TotalMs: getElapsedMs(tap.Time, firstFrameTime)}
 	c.addSample("first_frame_ms", tapLabels, join.TotalMs)
+	c.addShare("pass_failed_pct", tapLabels, tap.LacksPass)
+	if tap.RoundTripCount > 0 {
+		c.addSample("first_frame_round_trips", tapLabels, float64(tap.RoundTripCount))
+	}
 	if admission != nil {
 		c.addSample("admitted_first_frame_ms", tapLabels, getElapsedMs(min(admission.StartTime, firstFrameTime), firstFrameTime))
 	}

@@ -11,6 +11,7 @@ import (
 // rejectedKinds are the bad inputs of which no request may have any effect.
 var rejectedKinds = []string{
 	scenario.WrongSessionToken, scenario.MissingSessionToken, scenario.DamagedRequest, scenario.SpentTicket, scenario.DuplicateRequest,
+	scenario.BadPass, scenario.ReplayedPass,
 }
 
 // addStaleSendSamples measures from another relay's approval of a newer epoch, even if the viewer

@@ -64,7 +64,9 @@ type AcceptedRun struct {
 // BadInput is one case of a bad_input entry.
 type BadInput struct {
 	Kind string
-	Time time.Duration
+	// PassFlaw describes the pass of a bad_pass.
+	PassFlaw string
+	Time     time.Duration
 	// ViewerID names the owner, whose session the case was built from.
 	ViewerID int
 	// Session and Epoch name the ticket or the connection that the case used.

@@ -63,6 +63,10 @@ type Tap struct {
 	// WHEP viewer's latest POST.
 	Error    string
 	Attempts []Attempt
+	// LacksPass means that the backend asked for a pass, and had none in time.
+	LacksPass bool
+	// RoundTripCount is how many round trips an SDK viewer's first frame had to wait for, or 0.
+	RoundTripCount int
 	// Frames lists the rendered video frames that had the right content and were decodable.
 	Frames Frames
 	// Experience is what the screen and the audio device showed. It includes the host's silences.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"time"
@@ -149,7 +151,12 @@ func (e *execution) describeService(cluster *localcluster.Cluster) error {
 	e.service.SignToken = func(show string, role auth.Role) (string, error) {
 		return cluster.Signer.SignToken(auth.Claims{Show: show, Role: role, ExpiresAt: time.Now().Add(tokenLifetime)})
 	}
-	e.service.GetBootstrapURL = func(region int) string { return gatewayURLs[region-1] + "/v1/bootstrap" }
+	e.service.SignAddressedToken = func(show string, address netip.Addr) (string, error) {
+		return cluster.Signer.SignToken(auth.Claims{
+			Show: show, Role: auth.RoleViewer, IP: address.String(), ExpiresAt: time.Now().Add(tokenLifetime),
+		})
+	}
+	e.service.GatewayURLs = gatewayURLs
 	e.service.GetWHEPURL = func(region int, show string) string {
 		return signaling.BuildEndpointURL(gatewayURLs[region-1], show, signaling.WHEP)
 	}
@@ -161,5 +168,15 @@ func (e *execution) describeService(cluster *localcluster.Cluster) error {
 	if e.Client == record.ClientWHEP && e.scale.Relays[0] > 1 && (e.scale.PinnedViewers > 0 || isAimed) {
 		e.addUnemulated("pinned_viewers and first_contact, because the gateway picks a WHEP viewer's relay")
 	}
-	return nil
+	return e.prepareBadPasses()
+}
+
+func (e *execution) prepareBadPasses() error {
+	isBadPass := func(input scenario.BadInput) bool { return input.Kind == scenario.BadPass }
+	if !slices.ContainsFunc(e.Scenario.BadInputs, isBadPass) {
+		return nil
+	}
+	body := map[string]string{"subject": audience.RevokedSubject}
+	_, err := e.listNodes(config.RoleGateway, 1)[0].process.CallAdmin(e.ctx, http.MethodPost, "/v1/revocations", body)
+	return err
 }

@@ -69,6 +69,8 @@ const (
 	DuplicateRequest        = "duplicate_request"
 	LateOldEpochMedia       = "late_old_epoch_media"
 	DamagedRequest          = "damaged_request"
+	BadPass                 = "bad_pass"
+	ReplayedPass            = "replayed_pass"
 )
 
 // The values of the other enumerated fields.
@@ -107,11 +109,12 @@ var (
 	}
 	badInputKinds = []string{
 		ConcurrentRedeem, ConcurrentFullHandshake, SpentTicket, WrongSessionToken, MissingSessionToken,
-		OtherRegionTicket, DuplicateRequest, LateOldEpochMedia, DamagedRequest,
+		OtherRegionTicket, DuplicateRequest, LateOldEpochMedia, DamagedRequest, BadPass, ReplayedPass,
 	}
 	Violations = []string{
 		"ticket_issued_without_quorum", "ticket_redeemed_twice", "resume_without_quorum", "srtp_key_index_reuse",
 		"two_senders_in_epoch", "old_epoch_packet_accepted", "unbound_request_accepted", "amplification_exceeded",
+		"bad_pass_accepted",
 	}
 	Stats   = []string{"p50", "p95", "p99", "mean", "max", "count", "value"}
 	Metrics = []string{
@@ -121,6 +124,6 @@ var (
 		"stale_send_ms", "needless_resumes_per_viewer_hour", "egress_ratio", "idle_feed_pct",
 		"redirected_pct", "redirected_twice_pct", "load_ratio", "region_copies",
 		"settled_ms", "resettled_ms", "glitched_pct", "impaired_seconds_pct", "stall_ms_per_min",
-		"audio_damage_ms_per_min", "video_kbps", "bottleneck_load_ratio",
+		"audio_damage_ms_per_min", "video_kbps", "bottleneck_load_ratio", "first_frame_round_trips", "pass_failed_pct",
 	}
 )

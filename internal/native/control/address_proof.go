@@ -7,11 +7,7 @@ const MaxAddressProofs = 3
 // packets at some IP address. The zero value is no proof.
 type AddressProof = [16]byte
 
-// appendAddressProofs writes a list that ends a message. An empty list has no bytes, as in release 0.1.0.
 func appendAddressProofs(output []byte, proofs []AddressProof) []byte {
-	if len(proofs) == 0 {
-		return output
-	}
 	proofs = proofs[:min(len(proofs), MaxAddressProofs)]
 	output = append(output, byte(len(proofs)))
 	for _, proof := range proofs {

@@ -31,6 +31,9 @@ type Request struct {
 	RedirectCount uint8
 	// NodeProof is empty for a viewer. A child relay sends the 16-byte node signature of Transaction.
 	NodeProof []byte
+	// Pass is a join's sealed pass, or nil. Encode signs the request with PassSecret, which Parse leaves nil.
+	Pass       []byte
+	PassSecret *Key
 
 	// Resume.
 	SealedTickets []byte
@@ -44,7 +47,7 @@ type Request struct {
 	Connection ConnectionID
 	Counter    uint32
 
-	Continuation []byte // Resume and restart.
+	Continuation []byte // Resume, restart, and a join with a pass.
 	// AddressProofs, in a join, resume or restart, may name the source of the request.
 	AddressProofs []AddressProof
 }
@@ -72,8 +75,18 @@ func (r *Request) Encode(key Key, minimumSize int) []byte {
 		body = append(body, r.Challenge[:]...)
 		body = appendVector(body, r.Continuation)
 	}
-	body = appendAddressProofs(body, r.AddressProofs)
-	return encodeMessage(typeRequest, r.Transaction, body, r.DTLS, &key, minimumSize)
+	// Empty fields at the end have no bytes, as in release 0.1.0.
+	if len(r.AddressProofs) > 0 || r.Pass != nil {
+		body = appendAddressProofs(body, r.AddressProofs)
+	}
+	if r.Pass != nil {
+		body = appendVector(appendVector(body, r.Pass), r.Continuation)
+	}
+	message := beginMessage(typeRequest, r.Transaction, body, r.DTLS, minimumSize)
+	if r.PassSecret != nil {
+		message = appendAttribute(message, attributePassTag, passTagSize, computePassTag(*r.PassSecret, message))
+	}
+	return finishMessage(message, &key, minimumSize)
 }
 
 // Parse replaces r with the request in datagram. It does not verify integrity.
@@ -106,5 +119,9 @@ func (r *Request) Parse(datagram []byte) error {
 		return ErrMalformed
 	}
 	r.AddressProofs = body.readAddressProofs()
+	if r.Kind == KindJoin && !body.input.Empty() {
+		r.Pass = body.readVector()
+		r.Continuation = body.readVector()
+	}
 	return body.getError()
 }

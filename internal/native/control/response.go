@@ -107,7 +107,7 @@ func (r *Response) Encode(key *Key) []byte {
 	} else if r.Status == StatusOK {
 		messageType = typeSuccessResponse
 	}
-	return encodeMessage(messageType, r.Transaction, body, r.DTLS, key, r.PaddedSize)
+	return finishMessage(beginMessage(messageType, r.Transaction, body, r.DTLS, r.PaddedSize), key, r.PaddedSize)
 }
 
 // Parse replaces r with the response in datagram. It does not verify integrity.

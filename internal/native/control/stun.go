@@ -28,6 +28,8 @@ const (
 	stunHeaderSize      = 20
 	attributeHeaderSize = 4
 	integritySize       = attributeHeaderSize + sha1.Size
+	// maxFramingSize covers the header, and the attributes apart from the values of the body and of DTLS.
+	maxFramingSize = 84
 
 	// STUNSelectorOffset is the offset of the shard selector in a STUN message.
 	STUNSelectorOffset = 8
@@ -63,10 +65,9 @@ func computeIntegrity(key Key, signed []byte) []byte {
 	return mac.Sum(key[:0])
 }
 
-// encodeMessage pads the datagram to minimumSize, rounded down to a multiple of 4. A nil key omits
-// MESSAGE-INTEGRITY.
-func encodeMessage(messageType uint16, transaction TransactionID, body, dtls []byte, key *Key, minimumSize int) []byte {
-	message := make([]byte, stunHeaderSize, max(minimumSize, len(body)+len(dtls)+64))
+// beginMessage returns a message without its padding and integrity, in a buffer that has room for both.
+func beginMessage(messageType uint16, transaction TransactionID, body, dtls []byte, minimumSize int) []byte {
+	message := make([]byte, stunHeaderSize, max(minimumSize, len(body)+len(dtls)+maxFramingSize))
 	binary.BigEndian.PutUint16(message, messageType)
 	binary.BigEndian.PutUint32(message[4:], magicCookie)
 	copy(message[STUNSelectorOffset:], transaction[:])
@@ -74,6 +75,12 @@ func encodeMessage(messageType uint16, transaction TransactionID, body, dtls []b
 	if len(dtls) > 0 {
 		message = appendAttribute(message, attributeDTLS, len(dtls), dtls)
 	}
+	return message
+}
+
+// finishMessage pads the datagram to minimumSize, rounded down to a multiple of 4. A nil key omits
+// MESSAGE-INTEGRITY.
+func finishMessage(message []byte, key *Key, minimumSize int) []byte {
 	if paddingSize := minimumSize&^3 - len(message) - attributeHeaderSize - integritySize; paddingSize >= 0 {
 		message = appendAttribute(message, attributePadding, paddingSize, nil)
 	}
@@ -91,6 +98,8 @@ type envelope struct {
 	transaction TransactionID
 	// integrity is the value of MESSAGE-INTEGRITY if that is the last attribute, and signed is what precedes it.
 	signed, integrity []byte
+	// passTag is the value of attributePassTag, and tagged is what precedes it.
+	tagged, passTag []byte
 }
 
 // parseMessage returns a reader positioned behind the body's version, and the DTLS datagram.
@@ -110,6 +119,8 @@ func (e *envelope) parseMessage(datagram []byte) (body fieldReader, dtls []byte)
 			body.input = value
 		case attributeType == attributeDTLS && dtls == nil:
 			dtls = value
+		case attributeType == attributePassTag && dtls != nil:
+			e.tagged, e.passTag = datagram[:offset], value
 		case attributeType == attributeIntegrity && input.Empty():
 			e.signed, e.integrity = datagram[:offset], value
 		}

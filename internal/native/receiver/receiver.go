@@ -111,6 +111,9 @@ func (r *Receiver) ChangePath(now time.Time, rtt time.Duration) {
 	r.reporter.interval = firstReportInterval
 }
 
+// SetPathStatus sets the RTT and capacity that continuations report until a sender has its own estimates.
+func (r *Receiver) SetPathStatus(path chunk.PathStatus) { r.path = path }
+
 // AppendContinuation appends at most chunk.MaxContinuationSize bytes that let any relay continue from
 // the next missing chunk. For a child relay with nothing to continue, it appends nothing.
 func (r *Receiver) AppendContinuation(_ time.Time, destination []byte) []byte {

@@ -111,6 +111,7 @@ func (c *connection) finishCheck(now time.Time, t *transaction, response *contro
 	c.checkTime = now.Add(addJitter(&e.random, checkInterval))
 	e.directory.learnAlternates(response.Alternates)
 	e.proofs.record(grant.AddressProof, c.subject.Path)
+	e.saveHistory(now)
 	c.recordSessionID(now, grant.Session)
 	c.recordTickets(now, grant.Tickets)
 }

@@ -22,6 +22,10 @@ type Config struct {
 	SkipPlacement bool
 	Trust         *Trust
 	Show, Token   string
+	// Pass is for Token and the home region, or nil. With it, media starts one round trip earlier.
+	Pass *control.PassDocument
+	// History is shared with the app's other Engines, or nil.
+	History *History
 	// CanRefreshToken makes a join with an expired token emit EventTokenExpired and wait for SetToken,
 	// instead of stopping the Engine.
 	CanRefreshToken bool

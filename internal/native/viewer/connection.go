@@ -43,6 +43,8 @@ type connection struct {
 	counter, confirmedCounter uint32
 
 	helloParts [][]byte
+	// hasPass is set if the join carried a pass, and hasPlayout once the playout takes this connection's packets.
+	hasPass, hasPlayout bool
 	// isConfirmed is set once the relay has the client's Finished.
 	isConfirmed bool
 	// update is the content of the pending check.
@@ -67,7 +69,7 @@ func openConnection(now time.Time, e *Engine, t *transaction, response *control.
 	}
 	c := &connection{
 		engine: e, subject: t.subject, firstAttempt: t.subject.Attempt, relay: response.Relay, region: t.region,
-		dtls: dtls, challenge: response.Challenge, inputTime: now,
+		dtls: dtls, challenge: response.Challenge, inputTime: now, hasPass: t.request.Pass != nil,
 	}
 	c.subject.Connection = response.Connection
 	c.baseWatchTime, c.baseFreezeTime = e.playbackTimes()

@@ -67,6 +67,7 @@ func New(now time.Time, config Config) *Engine {
 	e.transactions = transactionTable{events: &e.events, network: &e.network, playout: e.playout, startTime: now}
 	e.resumer = resumer{engine: e}
 	e.stalls = stallDetector{engine: e, frameTime: now}
+	e.loadHistory(now)
 	if e.err == nil {
 		e.startJoin(now, nil)
 	}
@@ -105,14 +106,14 @@ func (e *Engine) handleSRTP(now time.Time, path udpio.Path, packet []byte) (isVa
 		c = e.join.pending
 	}
 	if c == nil || c.subject.Connection != id {
-		return e.resumer.bufferEarlyPacket(path, packet)
+		return e.transactions.bufferEarlyPacket(path, packet)
 	}
 	plaintext, _, err := c.receiver.OpenRTP(packet)
 	if err != nil {
 		return false
 	}
 	if c != e.current {
-		e.join.finish(now)
+		e.join.handlePacket(now)
 	}
 	c.recordPacket(now, path)
 	if e.config.OnPacket != nil {
@@ -174,7 +175,7 @@ func (e *Engine) Poll(now time.Time, output udpio.Output) time.Time {
 		e.playout.RecordSuspension()
 	}
 	var writer transport.PacketWriter
-	if c := e.current; c != nil {
+	if c := e.playingConnection(); c != nil {
 		c.sender.Output = output
 		c.sender.Path = c.subject.Path
 		writer = c.sender
@@ -208,8 +209,17 @@ func (e *Engine) adoptConnection(now time.Time, c *connection) {
 	e.current = c
 	e.directory.setRegion(c.region)
 	e.network.setTransport(now, c.subject.Path.TCP)
-	c.awaitsPacket = true
 	e.endRecovery(now)
+	if c.hasPlayout {
+		e.playout.ChangePath(now, e.network.rtt()) // Early media may have paused for the Hello, which is no silence.
+	} else {
+		e.startPlayout(now, c)
+	}
+}
+
+func (e *Engine) startPlayout(now time.Time, c *connection) {
+	c.hasPlayout = true
+	c.awaitsPacket = true
 	e.playout.StartConnection(now, uint32(c.subject.Connection), e.network.rtt())
 	e.events.emit(now, EventConnected, c.subject)
 }
@@ -266,6 +276,7 @@ func (e *Engine) Leave(now time.Time, output udpio.Output) {
 		return
 	}
 	e.err = ErrLeft
+	e.saveHistory(now)
 	if e.join != nil && e.join.pending != nil {
 		e.transactions.transmit(now, output, e.join.pending.makeLeave())
 	}

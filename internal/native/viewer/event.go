@@ -23,7 +23,8 @@ const (
 	EventHandshake EventKind = "handshake"
 	// EventAnswered is a probe's answer, or another attempt's refusal. It sets Status and RetryAfter.
 	EventAnswered EventKind = "answered"
-	// EventConnected means that a join was admitted, or that a restart or resume succeeded.
+	// EventConnected means that a join was admitted or has early media, or that a restart or resume succeeded.
+	// After early media, EventAnswered follows if the relay refuses the token.
 	EventConnected EventKind = "connected"
 	// EventAbandoned means that an unanswered attempt timed out or is no longer needed.
 	EventAbandoned EventKind = "abandoned"

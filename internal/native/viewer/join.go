@@ -76,6 +76,9 @@ func (e *Engine) startJoin(now time.Time, first *target) {
 		j.redirectCount = 1
 	}
 	j.targets = e.directory.appendEntries(j.targets, region)
+	if e.config.Pass != nil && first == nil {
+		j.addPassRelays(e.config.Pass)
+	}
 	e.join = j
 	e.network.activityTime = now
 }
@@ -114,7 +117,7 @@ func (j *join) poll(now time.Time) time.Time {
 	j.silentCount++
 	j.attemptCount++
 	network := &j.engine.network
-	delay := hedgeDelay
+	delay := max(hedgeDelay, network.answerTimeout(0, slowHedgeDelay))
 	if network.isRTTCurrent {
 		delay = network.measuredRTT*3/2 + hedgeDelay/2
 	}
@@ -175,6 +178,7 @@ func (j *join) startAttempt(now time.Time, relay target, useTCP bool) {
 		key: e.replyKey, subject: Event{Path: path}, region: relay.region, handshake: j.handshake, copyCount: 2,
 		expiry: now.Add(joinTimeout),
 	})
+	j.attachPass(t)
 	if node := e.config.Node; node != nil {
 		proof := node.SignJoin(t.request.Transaction[:])
 		t.request.NodeProof = proof[:]
@@ -197,6 +201,9 @@ func (j *join) finish(now time.Time) {
 			e.session.refreshTime = now
 		}
 	}
-	e.statistics.JoinCount++
+	if !c.hasPlayout {
+		e.statistics.JoinCount++
+	}
+	e.config.Pass = nil // Later joins are recoveries, in which a resume may take the playout.
 	e.adoptConnection(now, c)
 }

@@ -89,6 +89,7 @@ func (j *join) handleFlight(now time.Time, t *transaction, response *control.Res
 	j.postponeHedges(now)
 	c.startCheck(now, true)
 	e.events.emit(now, EventHandshake, c.subject)
+	e.handleEarlyPackets(now, t)
 }
 
 // handleUntrusted ends the attempt t, whose certificate failed with err.

@@ -1,13 +1,11 @@
 package viewer
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/crypto/dtls13"
 	"github.com/liverelay/liverelay/internal/native/control"
-	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 const (
@@ -19,8 +17,6 @@ const (
 	maxResumeCopyCount = 8
 	// resumeTimeout is how long resumes may stay unanswered on a working link.
 	resumeTimeout = time.Second
-	// maxEarlyPackets bounds the SRTP that waits for a server flight: the budget of 8 padded copies.
-	maxEarlyPackets = 24
 )
 
 func isResume(t *transaction) bool { return t.request.Kind == control.KindResume }
@@ -30,8 +26,6 @@ func isPendingResume(t *transaction) bool { return isResume(t) && !t.isAnswered 
 // resumer redeems tickets. Its resumes can outlast the recovery that started them.
 type resumer struct {
 	engine *Engine
-	// earlyPackets may belong to a resume whose server flight is late or lost.
-	earlyPackets []udpio.Datagram
 }
 
 func (r *resumer) isActive() bool { return r.engine.transactions.find(isResume) != nil }
@@ -39,9 +33,6 @@ func (r *resumer) isActive() bool { return r.engine.transactions.find(isResume) 
 // start spends the next ticket, which must exist, at relay.
 func (r *resumer) start(now time.Time, relay target) *transaction {
 	e := r.engine
-	if !r.isActive() {
-		r.earlyPackets = nil
-	}
 	ticket, _ := e.TakeTicket()
 	key, psk := control.DeriveResumeKeys(ticket.Secret, e.session.tokenHash, ticket.Epoch, relay.id)
 	handshake := dtls13.NewClient(psk[:])
@@ -92,17 +83,6 @@ func (r *resumer) limitLifetimes(now time.Time) {
 // abandon ends the resumes of a session that a join has replaced.
 func (r *resumer) abandon(now time.Time) {
 	r.engine.transactions.removeKind(now, control.KindResume)
-	r.earlyPackets = nil
-}
-
-// bufferEarlyPacket keeps packet if it comes from the relay of a resume, and reports whether it did.
-func (r *resumer) bufferEarlyPacket(path udpio.Path, packet []byte) bool {
-	isAtSender := func(t *transaction) bool { return isResume(t) && t.subject.Path.Remote == path.Remote }
-	if len(r.earlyPackets) == maxEarlyPackets || r.engine.transactions.find(isAtSender) == nil {
-		return false
-	}
-	r.earlyPackets = append(r.earlyPackets, udpio.Datagram{Path: path, Data: bytes.Clone(packet)})
-	return true
 }
 
 func (r *resumer) handleResponse(now time.Time, t *transaction, response *control.Response) {
@@ -161,10 +141,5 @@ func (r *resumer) finish(now time.Time, t *transaction, response *control.Respon
 	e.statistics.ResumeCount++
 	e.adoptConnection(now, c)
 	c.startCheck(now, true)
-
-	packets := r.earlyPackets
-	r.earlyPackets = nil
-	for _, packet := range packets {
-		e.HandleDatagram(now, packet.Path, packet.Data)
-	}
+	e.handleEarlyPackets(now, t)
 }

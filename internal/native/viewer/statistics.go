@@ -34,8 +34,8 @@ func (e *Engine) GetStatistics() Statistics {
 	statistics.RTT = e.network.measuredRTT
 	statistics.TicketCount = e.session.countTickets()
 	statistics.Playout = e.playout.Statistics()
-	if e.current != nil {
-		statistics.Path = e.current.subject.Path
+	if c := e.playingConnection(); c != nil {
+		statistics.Path = c.subject.Path
 	}
 	return statistics
 }
@@ -67,8 +67,8 @@ func (e *Engine) recordFrame(now time.Time, frame *media.Frame) {
 		return
 	}
 	e.statistics.FirstFrameTime = now.Sub(e.startTime)
-	if e.current != nil {
-		e.current.update.FirstFrameTime = e.statistics.FirstFrameTime
+	if c := e.playingConnection(); c != nil {
+		c.update.FirstFrameTime = e.statistics.FirstFrameTime
 		e.session.advanceRefresh(now.Add(firstFrameTicketDelay))
 	}
 }

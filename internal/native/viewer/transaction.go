@@ -33,6 +33,8 @@ type transaction struct {
 	region     int
 	handshake  *dtls13.Client // Join and resume.
 	connection *connection    // Check and restart.
+	// earlyPackets have arrived before the server flight.
+	earlyPackets []udpio.Datagram
 
 	// copyCount is how many copies the next transmission has.
 	copyCount int
@@ -140,6 +142,8 @@ func (table *transactionTable) transmit(now time.Time, output udpio.Output, t *t
 	switch t.request.Kind {
 	case control.KindResume, control.KindRestart:
 		minimumSize = control.PaddedRequestSize
+		t.request.Continuation = table.playout.AppendContinuation(now, t.request.Continuation[:0])
+	case control.KindJoin:
 		t.request.Continuation = table.playout.AppendContinuation(now, t.request.Continuation[:0])
 	case control.KindCheck:
 		minimumSize = 0

@@ -27,4 +27,7 @@ func (p *SlotPool) Release() { p.usedCount.Add(-1) }
 // UsedCount returns the number of slots in use.
 func (p *SlotPool) UsedCount() int { return int(p.usedCount.Load()) }
 
+// FreeCount returns the number of slots not in use.
+func (p *SlotPool) FreeCount() int { return int(p.capacity - p.usedCount.Load()) }
+
 func (p *SlotPool) hasFreeSlot() bool { return p.usedCount.Load() < p.capacity }

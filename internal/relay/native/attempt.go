@@ -25,6 +25,7 @@ type attempt struct {
 	unansweredCount int
 
 	hello  control.HelloAssembler // Only for handshakeJoin.
+	early  *earlyMedia            // Only for a handshakeJoin with an accepted pass.
 	resume resumeAttempt          // Only for handshakeResume.
 }
 
@@ -60,6 +61,10 @@ func (c *connection) acceptsAttemptCopy(request inboundRequest, key control.Key)
 func (c *connection) handleAttemptCopy(now time.Time, request inboundRequest, key control.Key) {
 	if !c.acceptsAttemptCopy(request, key) {
 		c.Shard().CountDrop(shard.DropReplay)
+		return
+	}
+	if c.attempt.early != nil {
+		c.handleEarlyCopy(now, request)
 		return
 	}
 	if hasRoom := c.recordInput(now); !hasRoom {

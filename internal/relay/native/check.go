@@ -63,7 +63,7 @@ func (c *connection) readRecords(now time.Time, datagram []byte) (update control
 	for _, record := range records {
 		switch {
 		case len(record) == 0:
-		case record[0] == control.RecordHello && c.state == stateAwaitingHello:
+		case record[0] == control.RecordHello && (c.state == stateAwaitingHello || c.state == stateSendingEarly):
 			c.handleHello(now, record)
 		case record[0] == control.RecordUpdate:
 			update, err = control.ParseUpdate(record)

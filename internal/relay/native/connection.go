@@ -38,6 +38,8 @@ const (
 	// stateQueued waits for public-key work or for the store. Nothing closes a connection meanwhile.
 	stateQueued connectionState = iota
 	stateAwaitingHello
+	// stateSendingEarly awaits the Hello too, and meanwhile sends the media that a pass has authorized.
+	stateSendingEarly
 	stateOpen
 	// stateRejected repeats the rejection to retransmissions.
 	stateRejected
@@ -80,17 +82,24 @@ type connection struct {
 }
 
 func (c *connection) startMedia(now time.Time, feed *cascade.Feed, rtt time.Duration, continuation []byte) {
+	hasSender := c.state == stateSendingEarly
 	c.state = stateOpen
+	c.Open(feed)
+	if !hasSender {
+		c.startSender(now, rtt, continuation)
+	}
+}
+
+func (c *connection) startSender(now time.Time, rtt time.Duration, continuation []byte) {
 	c.rewindTime = now
 	c.srtp.sender.Output = c.Shard().Conn()
 	c.sender = sender.NewSender(now, sender.Config{
-		Stream:       feed.Stream,
+		Stream:       c.Feed().Stream,
 		SSRC:         uint32(c.connectionID),
 		AllTracks:    c.Kind == shard.KindChildRelay,
 		RTT:          rtt,
 		Continuation: continuation,
 	})
-	c.Open(feed)
 	c.borrowBudget(now)
 }
 
@@ -146,10 +155,14 @@ func (c *connection) Poll(now time.Time) time.Time {
 			return time.Time{}
 		}
 	}
-	if c.state != stateOpen {
+	switch c.state {
+	case stateOpen:
+		return transport.PickEarlier(c.pollOpen(now), handshakeDeadline)
+	case stateSendingEarly:
+		return transport.PickEarlier(c.pollEarlyMedia(now), handshakeDeadline)
+	default:
 		return handshakeDeadline
 	}
-	return transport.PickEarlier(c.pollOpen(now), handshakeDeadline)
 }
 
 func (c *connection) pollOpen(now time.Time) time.Time {
@@ -218,7 +231,7 @@ func (c *connection) buildNotice(status control.Status) *control.Response {
 }
 
 func (c *connection) Release(now time.Time, reason control.Status) {
-	if c.state == stateOpen {
+	if c.sender != nil {
 		c.reportDelivery(now)
 	}
 	if reason != control.StatusOK && c.budget.IsValidated() {
@@ -230,7 +243,7 @@ func (c *connection) Release(now time.Time, reason control.Status) {
 	delete(c.handler.connections, c.connectionID)
 	switch {
 	case c.handshakeKind == handshakeJoin && c.state != stateOpen:
-		c.handler.unfinishedJoinCount--
+		c.handler.addUnfinishedJoins(-1)
 	case c.state == stateQueued: // The ticket has not reached the store.
 		c.server.usedTickets.Remove(formatTicketKey(c.ID, c.Epoch))
 	case reason == control.StatusSessionLimit:

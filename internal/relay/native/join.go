@@ -60,8 +60,17 @@ func (h *Handler) handleJoin(now time.Time, request inboundRequest) *control.Res
 }
 
 func (h *Handler) enqueueJoin(now time.Time, request inboundRequest, kind shard.Kind, priority admission.Priority) {
-	h.handshakes.Push(now, priority, h.beginAttempt(now, request, request.ReplyKey, kind, request.Show))
-	h.unfinishedJoinCount++
+	c := h.beginAttempt(now, request, request.ReplyKey, kind, request.Show)
+	h.handshakes.Push(now, priority, c)
+	h.addUnfinishedJoins(1)
+	if kind == shard.KindSDK && request.Pass != nil {
+		c.checkPass(request)
+	}
+}
+
+func (h *Handler) addUnfinishedJoins(count int) {
+	h.unfinishedJoinCount += count
+	h.server.unfinishedJoinCount.Add(int64(count))
 }
 
 // checkJoinAddress returns the challenge that the join must echo first, or nil.
@@ -87,8 +96,12 @@ func (c *connection) acceptJoin(now time.Time) {
 		c.failHandshake(now)
 		return
 	}
-	c.state = stateAwaitingHello
-	c.answerAttempt()
+	if c.attempt.early != nil {
+		c.startEarlyMedia(now)
+	} else {
+		c.state = stateAwaitingHello
+		c.answerAttempt()
+	}
 	c.RequestPoll()
 }
 
@@ -107,7 +120,7 @@ func (c *connection) handleHello(now time.Time, record []byte) {
 	}
 	switch feed, status := authorize(hello.Token); status {
 	case control.StatusOK:
-		c.handler.unfinishedJoinCount--
+		c.handler.addUnfinishedJoins(-1)
 		c.server.group.Metrics.Joins[c.Kind].Inc()
 		c.startMedia(now, feed, hello.RTT, hello.Continuation)
 	case control.StatusPending: // The viewer repeats its Hello.

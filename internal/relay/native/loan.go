@@ -63,16 +63,17 @@ func newLender(registerer prometheus.Registerer) *lender {
 	return l
 }
 
-// verifyProofs requests a loan for the connection's new path, if a proof in request names its source.
-func (c *connection) verifyProofs(request inboundRequest) {
+// verifyProofs requests a loan for the connection's new path, if a proof in request names its source. result is
+// that of the request's pass.
+func (c *connection) verifyProofs(request inboundRequest, result addressproof.Result) {
 	source := request.path.Remote.Addr()
-	result := addressproof.ResultAbsent
 	for _, proof := range request.AddressProofs {
-		result = addressproof.Verify(c.server.options.Keyring, proof, source, c.server.group.GetWallTime())
-		if result == addressproof.ResultMatch {
-			c.loan.state = loanRequested
-			break
+		if result != addressproof.ResultMatch {
+			result = addressproof.Verify(c.server.options.Keyring, proof, source, c.server.group.GetWallTime())
 		}
+	}
+	if result == addressproof.ResultMatch {
+		c.loan.state = loanRequested
 	}
 	c.server.lender.proofResults[result].Inc()
 }
@@ -110,6 +111,9 @@ func (c *connection) validatePath(now time.Time, path udpio.Path) {
 	entry := c.loan.entry
 	if path != c.path {
 		entry = nil // Behind a shared address, the loan may have gone to someone else's port.
+		if c.state == stateSendingEarly {
+			c.sender.Restart(now, c.attempt.early.continuation)
+		}
 	}
 	c.server.lender.ledger.RecordValidation(now, path.Remote.Addr(), entry)
 	c.loan = pathLoan{state: loanNone}

@@ -17,6 +17,7 @@ const maxReportedFirstFrameTime = time.Minute
 type metrics struct {
 	delivery                   map[shard.Kind]metric.CounterSet[sender.Statistics]
 	responses                  [control.StatusCount]prometheus.Counter
+	passResults                map[passResult]prometheus.Counter
 	issueFailures              prometheus.Counter
 	watchTime, freezeTime      prometheus.Counter
 	queueDelay, firstFrameTime prometheus.Histogram
@@ -39,6 +40,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		labeled := factory.WithLabel("status", control.Status(status).String())
 		m.responses[status] = labeled.NewCounter("liverelay_responses_total",
 			"Responses and notices to the SDK, including those to retransmissions.")
+	}
+	m.passResults = map[passResult]prometheus.Counter{}
+	for _, result := range []passResult{passAccepted, passInvalid, passExpired, passRevoked, passNoRoom} {
+		m.passResults[result] = factory.WithLabel("result", string(result)).NewCounter(
+			"liverelay_passes_total", "SDK joins with a pass, by its result.")
 	}
 	m.delivery = map[shard.Kind]metric.CounterSet[sender.Statistics]{}
 	for _, kind := range []shard.Kind{shard.KindSDK, shard.KindChildRelay} {

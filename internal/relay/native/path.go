@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/access/addressproof"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/transport"
@@ -38,9 +39,9 @@ func (c *connection) creditPath(now time.Time, request inboundRequest) (hasMoved
 		c.budget = transport.AmplificationBudget{}
 		c.pathChangeTime = now
 		c.loan = pathLoan{}
-		// A join gets no media before the check that validates its path.
+		// A join's proofs matter only with a pass, so checkPass verifies them.
 		if request.Kind != control.KindJoin {
-			c.verifyProofs(request)
+			c.verifyProofs(request, addressproof.ResultAbsent)
 		}
 	}
 	c.budget.RecordReceived(request.size)

@@ -55,6 +55,9 @@ func (h *Handler) HandleDatagram(now time.Time, datagram *udpio.Datagram) {
 
 func (h *Handler) handleFeedback(now time.Time, id control.ConnectionID, datagram *udpio.Datagram) {
 	connection := h.connections[id]
+	if connection != nil && connection.state == stateSendingEarly {
+		return // The Hello is late. Later feedback reports the same packets.
+	}
 	if connection == nil || connection.state != stateOpen {
 		h.shard.CountDrop(shard.DropUnknownConnection)
 		return

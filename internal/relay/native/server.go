@@ -12,6 +12,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"hash"
+	"sync/atomic"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
@@ -45,6 +46,8 @@ type Server struct {
 	usedNodeProofs  expiring.Table[bool] // By transaction ID.
 	// usedTickets holds the transaction of each resume that this relay has admitted lately, by formatTicketKey.
 	usedTickets expiring.Table[*control.TransactionID]
+	// unfinishedJoinCount is the sum over the Handlers.
+	unfinishedJoinCount atomic.Int64
 }
 
 // NewServer returns the Server for the shards of group.

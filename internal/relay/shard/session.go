@@ -135,15 +135,28 @@ func (s *Session) RotateID() {
 func (s *Session) Open(feed *cascade.Feed) {
 	group := s.shard.group
 	s.state = StateActive
-	s.feed = feed
 	s.StartTime = group.GetWallTime()
 	s.shard.sessions[s] = struct{}{}
 	group.Metrics.sessions[s.Kind].Inc()
 	group.index.addSession(s)
 	if feed != nil {
-		s.joinAudience()
+		s.AttachFeed(feed)
 	}
 	s.RequestPoll()
+}
+
+// AttachFeed makes the session take over feed in place of any earlier one, and be polled at its new frames.
+func (s *Session) AttachFeed(feed *cascade.Feed) {
+	s.releaseFeed()
+	s.feed = feed
+	s.joinAudience()
+}
+
+func (s *Session) releaseFeed() {
+	s.leaveAudience()
+	if s.feed != nil {
+		s.feed.Release()
+	}
 }
 
 // MarkSilent frees the slot of an open viewer who has stopped answering.
@@ -183,10 +196,7 @@ func (s *Session) Close(now time.Time, reason control.Status) {
 	s.peer.Release(now, reason)
 	s.timer.Cancel()
 	s.ReleaseSlot()
-	s.leaveAudience()
-	if s.feed != nil {
-		s.feed.Release()
-	}
+	s.releaseFeed()
 	if previousState != StatePending {
 		delete(s.shard.sessions, s)
 		s.shard.group.Metrics.sessions[s.Kind].Dec()
@@ -210,5 +220,5 @@ func (s *Session) ReleaseSlot() {
 	}
 }
 
-// Feed returns the feed of an open session.
+// Feed returns the feed of Open or AttachFeed.
 func (s *Session) Feed() *cascade.Feed { return s.feed }

@@ -1,0 +1,43 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+)
+
+// maxBootstrapSize also limits the smaller documents.
+const maxBootstrapSize = 1 << 20
+
+func newGatewayRequest(ctx context.Context, method, gatewayURL, path string) (*http.Request, error) {
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimRight(gatewayURL, "/")+path, nil)
+	if err != nil || request.URL.Host == "" {
+		return nil, fmt.Errorf("gateway URL is %q, expected https://HOST[:PORT] or http://HOST[:PORT]", gatewayURL)
+	}
+	return request, nil
+}
+
+// fetchDocument returns the body of the response to request, if parse accepts it.
+func fetchDocument[T any](
+	httpClient *http.Client, request *http.Request, parse func([]byte) (T, error),
+) ([]byte, error) {
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	document, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxBootstrapSize))
+	if response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s: %.200q", response.Status, bytes.TrimSpace(document))
+	}
+	if err == nil {
+		_, err = parse(document)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s %s: %w", request.Method, request.URL, err)
+	}
+	return document, nil
+}

@@ -1,0 +1,82 @@
+package audience
+
+import (
+	"context"
+	"crypto/tls"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"github.com/liverelay/liverelay/client"
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+const (
+	// After passTimeout, a tap goes on without a pass.
+	passTimeout = 100 * time.Millisecond
+	// backendTimeout is longer, because cancelling a request closes its connection.
+	backendTimeout = time.Second
+	// backendConnectionCount lets 5,000 requests a second take 12 ms each.
+	backendConnectionCount = 64
+)
+
+// mismatchedAddress is only ever named in a token. It is reserved for documentation (RFC 5737).
+var mismatchedAddress = netip.MustParseAddr("192.0.2.1")
+
+// newBackendClient returns the HTTP client of the app's backend, whose path to the gateways is not shaped.
+func newBackendClient(config *tls.Config) *http.Client {
+	return &http.Client{Timeout: backendTimeout, Transport: &http.Transport{
+		TLSClientConfig: config, MaxConnsPerHost: backendConnectionCount, MaxIdleConnsPerHost: backendConnectionCount,
+		DisableCompression: true,
+	}}
+}
+
+// fetchPass acts as the app's backend: it signs a token with the viewer's address, and exchanges it for a pass.
+func (a *Audience) fetchPass(region int, show string, address netip.Addr) (string, *control.PassDocument, error) {
+	token, err := a.SignAddressedToken(show, address)
+	if err != nil {
+		return "", nil, err
+	}
+	document, err := client.FetchPass(context.Background(), a.backendClient, a.GatewayURLs[region-1], show, token)
+	if err != nil {
+		return "", nil, err
+	}
+	pass, err := control.ParsePassDocument(document)
+	return token, pass, err
+}
+
+// obtainPass sets p.pass unless the tap gets none, and then calls proceed unless the player has stopped.
+func (p *sdkPlayer) obtainPass(now time.Time, proceed func(now time.Time)) {
+	const tapIndexShift = 32
+	random := p.newRandom(streamPass, len(p.record.Taps)<<tapIndexShift|p.record.ID)
+	if random.Float64() < p.Scenario.Audience.NoPassShare {
+		proceed(now)
+		return
+	}
+	address := p.reportedAttachment.Address()
+	if random.Float64() < p.Scenario.Network.AddressMismatchShare {
+		address = mismatchedAddress
+	}
+	p.meter.hasMatchingPass = address != mismatchedAddress
+	p.awaitsPass = true
+	endWait := func(now time.Time) {
+		if p.awaitsPass {
+			p.awaitsPass = false
+			p.ownTap.LacksPass = p.pass == nil
+			p.device.RequestPoll()
+			proceed(now)
+		}
+	}
+	p.worker.Schedule(now.Add(passTimeout), endWait)
+	region, show := p.record.Region, p.ShowNames[p.show-1]
+	go func() {
+		token, pass, err := p.fetchPass(region, show, address)
+		p.worker.Post(func(now time.Time) {
+			if err == nil && p.awaitsPass {
+				p.token = token
+				p.pass = pass
+			}
+			endWait(now)
+		})
+	}()
+}

@@ -1,0 +1,65 @@
+package viewer
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+// addPassRelays puts the pass's relays before the entries, alternately, because either list may be out of date.
+// The first has the address family that the pass proves.
+func (j *join) addPassRelays(pass *control.PassDocument) {
+	family := netip.IPv4Unspecified()
+	if pass.IPVersion == 6 {
+		family = netip.IPv6Unspecified()
+	}
+	relays := appendRelays(nil, pass.Relays, 0, netip.AddrPortFrom(family, 0))
+	j.targets = slices.DeleteFunc(j.targets, func(entry target) bool {
+		return slices.ContainsFunc(relays, entry.hasSameAddress)
+	})
+	for index, relay := range relays {
+		j.targets = slices.Insert(j.targets, min(2*index, len(j.targets)), relay)
+	}
+	// As among entries, a family that drops packets silently costs only one attempt.
+	isOtherFamily := func(t target) bool { return familyOf(t.address) != familyOf(j.targets[0].address) }
+	if index := slices.IndexFunc(j.targets, isOtherFamily); index > 1 {
+		j.targets[1], j.targets[index] = j.targets[index], j.targets[1]
+	}
+}
+
+// attachPass adds the pass to a new attempt, unless that is a hedge: each attempt with the pass draws a keyframe.
+func (j *join) attachPass(t *transaction) {
+	e := j.engine
+	pass := e.config.Pass
+	isHedge := e.transactions.find(func(other *transaction) bool {
+		hasFailed := other.isAnswered || e.directory.failedFamilies.contains(other.subject.Path.Remote)
+		return other.request.Pass != nil && !hasFailed
+	}) != nil
+	if pass == nil || t.region != 0 || isHedge || j.pending != nil {
+		return
+	}
+	t.request.Pass = pass.Sealed
+	t.request.PassSecret = (*control.Key)(pass.Secret)
+}
+
+// handlePacket handles an authentic SRTP packet of the pending connection. Without a pass, that shows the
+// admission. With one, the relay may not have the Hello yet, so the join continues beside the media.
+func (j *join) handlePacket(now time.Time) {
+	c := j.pending
+	if !c.hasPass {
+		j.finish(now)
+	} else if !c.hasPlayout {
+		j.engine.statistics.JoinCount++
+		j.engine.startPlayout(now, c)
+	}
+}
+
+// playingConnection returns the connection whose packets go to the playout, or nil.
+func (e *Engine) playingConnection() *connection {
+	if j := e.join; j != nil && j.pending != nil && j.pending.hasPlayout {
+		return j.pending
+	}
+	return e.current
+}

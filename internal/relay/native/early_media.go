@@ -1,0 +1,127 @@
+package native
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/access/pass"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/admission"
+	"github.com/liverelay/liverelay/internal/transport"
+)
+
+// Early media is the SRTP that follows the server flight of a join with a pass. The request can be a replay, so
+// the connection stays unfinished: it has no slot, session or ticket, its feedback is ignored, and it sends only
+// within the path's budget. See journal/passes.md.
+
+// flightRepeatInterval spaces the server flights among early media, so that one burst of loss does not take all.
+const flightRepeatInterval = 40 * time.Millisecond
+
+// passResult is what a join's pass achieves, and a metric's label. After every result but passAccepted, the join
+// continues as one without a pass.
+type passResult string
+
+const (
+	passAccepted passResult = "accepted"
+	// passInvalid is damaged, for another show or region, or presented without its secret.
+	passInvalid passResult = "invalid"
+	passExpired passResult = "expired"
+	passRevoked passResult = "revoked"
+	// passNoRoom is valid, but the relay may have no slot left by the time of the Hello.
+	passNoRoom passResult = "no_room"
+)
+
+// earlyMedia is what a join with an accepted pass keeps until its Hello.
+type earlyMedia struct {
+	continuation []byte
+	// flightTime is when the server flight was last sent.
+	flightTime       time.Time
+	isFlightRepeated bool
+}
+
+// checkPass prepares early media if the join's first request has a usable pass.
+func (c *connection) checkPass(request inboundRequest) {
+	opened, result := c.server.verifyPass(request)
+	c.server.metrics.passResults[result].Inc()
+	if result != passAccepted {
+		return
+	}
+	c.attempt.early = &earlyMedia{continuation: bytes.Clone(request.Continuation)}
+	c.verifyProofs(request, opened.VerifyAddress(request.path.Remote.Addr(), c.server.group.GetWallTime()))
+}
+
+func (s *Server) verifyPass(request inboundRequest) (pass.Pass, passResult) {
+	opened, secret, err := pass.Open(s.options.Keyring, request.Pass, request.Show, s.group.GetWallTime())
+	if errors.Is(err, pass.ErrExpired) {
+		return opened, passExpired
+	}
+	if err != nil || !request.VerifyPassTag(secret) {
+		return opened, passInvalid
+	}
+	controller := s.group.Admission
+	if controller.CheckAccess(opened.Identity, request.Show, time.Time{}) != control.StatusOK {
+		return opened, passRevoked
+	}
+	// A picture that is followed by a refusal would be worse than the refusal alone.
+	if int(s.unfinishedJoinCount.Load()) > controller.Slots(admission.RoleViewer).FreeCount() {
+		return opened, passNoRoom
+	}
+	return opened, passAccepted
+}
+
+// startEarlyMedia sends the server flight twice, and the first media behind it.
+func (c *connection) startEarlyMedia(now time.Time) {
+	c.state = stateSendingEarly
+	c.AttachFeed(c.server.group.Cascade.AcquireForJoin(c.Show))
+	c.startSender(now, 0, c.attempt.early.continuation)
+	c.sendFlight(now)
+	c.sendFlight(now)
+	c.pollMedia(now)
+}
+
+func (c *connection) sendFlight(now time.Time) {
+	c.attempt.early.flightTime = now
+	c.sendOnPath(&c.attempt.key, c.buildAnswer())
+}
+
+// handleEarlyCopy handles a copy of a request with an accepted pass. Unlike other copies it moves nothing, or a
+// replay from another address would divert the viewer's keyframe.
+func (c *connection) handleEarlyCopy(now time.Time, request inboundRequest) {
+	isOnPath := request.path == c.path
+	if isOnPath {
+		c.budget.RecordReceived(request.size)
+	}
+	switch {
+	case c.state != stateSendingEarly:
+	case isOnPath:
+		if now.Sub(c.attempt.early.flightTime) >= flightRepeatInterval {
+			c.attempt.early.isFlightRepeated = true
+			c.sendFlight(now)
+		}
+		c.borrowBudget(now)
+		c.RequestPoll()
+	default:
+		answer := c.buildAnswer()
+		answer.Challenge = c.handler.computeChallenge(request.path, uint64(c.connectionID))
+		c.handler.sendLimitedResponse(request.path, &c.attempt.key, answer, transport.AmplificationFactor*request.size)
+	}
+}
+
+func (c *connection) pollEarlyMedia(now time.Time) time.Time {
+	// A validated path has no limit, so further media waits for the token.
+	if c.budget.IsValidated() {
+		return time.Time{}
+	}
+	early := c.attempt.early
+	repeatTime := early.flightTime.Add(flightRepeatInterval)
+	switch {
+	case early.isFlightRepeated:
+	case now.Before(repeatTime):
+		return transport.PickEarlier(c.pollMedia(now), repeatTime)
+	default:
+		early.isFlightRepeated = true
+		c.sendFlight(now)
+	}
+	return c.pollMedia(now)
+}
