@@ -25,6 +25,9 @@ type Options struct {
 	Show   string
 	// Token is a viewer JWT for Show.
 	Token string
+	// Pass is the optional JSON document from FetchPass. With it, the first frame takes one round trip instead of two.
+	// A pass that has expired or is wrong in any way costs nothing: the Viewer joins with Token alone.
+	Pass []byte
 	// RefreshToken returns a new token when a join is refused because Token has expired. It runs on its own
 	// goroutine, and is called again a second after an error. If it is nil, Run returns ErrTokenExpired.
 	RefreshToken func(ctx context.Context) (string, error)
@@ -62,7 +65,7 @@ type EventKind string
 
 // The kinds of event.
 const (
-	// EventJoin is a completed full handshake, which starts a new session.
+	// EventJoin is a full handshake that a relay has accepted, which starts a new session.
 	EventJoin EventKind = "join"
 	// EventRestart means that the session continues on the same relay, usually from a new address.
 	EventRestart EventKind = "restart"
@@ -73,6 +76,8 @@ const (
 	// EventRefusal reports that a relay did not admit an attempt. Reason is its status, such as redirect,
 	// retry_after or no_quorum. The Viewer retries by itself.
 	EventRefusal EventKind = "refusal"
+	// EventPassIgnored reports in Reason that Options.Pass is malformed, or for another show or region.
+	EventPassIgnored EventKind = "pass_ignored"
 	// EventLookupFailure reports in Reason why a DNS name of the bootstrap document did not resolve.
 	EventLookupFailure EventKind = "lookup_failure"
 	// EventRefreshFailure reports in Reason why a call of RefreshToken or RefreshBootstrap did not help.

@@ -2,9 +2,13 @@ package client
 
 import (
 	"context"
+	"fmt"
+	"net"
 	"net/http"
+	"net/netip"
 
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/native/viewer"
 )
 
 // FetchPass exchanges a viewer token for a pass at the gateway at gatewayURL. The result is for Options.Pass, and is
@@ -19,4 +23,32 @@ func FetchPass(ctx context.Context, httpClient *http.Client, gatewayURL, show, t
 	}
 	request.Header.Set("Authorization", "Bearer "+token)
 	return fetchDocument(httpClient, request, control.ParsePassDocument)
+}
+
+// history lets each Viewer of the process start from what the earlier ones have measured.
+var history viewer.History
+
+// loadPass sets v.pass, or reports why the Viewer joins without Options.Pass.
+func (v *Viewer) loadPass() {
+	if len(v.options.Pass) == 0 {
+		return
+	}
+	pass, err := control.ParsePassDocument(v.options.Pass)
+	if err == nil && (pass.Show != v.options.Show || pass.Region != v.homeRegion) {
+		err = fmt.Errorf("pass is for show %q in region %q, expected show %q in region %q",
+			pass.Show, pass.Region, v.options.Show, v.homeRegion)
+	}
+	if err != nil {
+		v.emitEvent(Event{Kind: EventPassIgnored, Reason: err.Error()})
+		return
+	}
+	v.pass = pass
+}
+
+// identifyNetwork tells history the local address from which the system reaches relay. It sends nothing.
+func identifyNetwork(relay netip.AddrPort) {
+	if conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(relay)); err == nil {
+		history.SetNetwork(conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr())
+		_ = conn.Close()
+	}
 }

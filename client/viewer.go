@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,7 @@ import (
 // Viewer plays one show. Its methods are safe for concurrent use, and only Run blocks.
 type Viewer struct {
 	options    Options
+	homeRegion string
 	trust      *viewer.Trust
 	lookupHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	listen     func(udpio.Options) (datagramConn, error)
@@ -38,6 +40,8 @@ type Viewer struct {
 
 	// The goroutine of Run owns the remaining fields.
 	entries entryTable
+	// pass is nil unless Options.Pass is usable.
+	pass *control.PassDocument
 	// engine is nil until the home region has an address, and after a pause.
 	engine *viewer.Engine
 	// earlierStatistics holds the totals of the engines before the latest pause.
@@ -68,6 +72,7 @@ func New(options Options) (*Viewer, error) {
 		return nil, err
 	}
 	v := &Viewer{options: options, token: options.Token, lookupHost: net.DefaultResolver.LookupNetIP, listen: listenUDP}
+	v.homeRegion = regions[0].Name
 	v.resumeSignal = make(chan struct{}, 1)
 	v.audio.renderer = audio.NewRenderer()
 	v.audio.output.Store(&playout.AudioOutput{})
@@ -96,6 +101,7 @@ func (v *Viewer) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, v.wakeLoop)()
 	defer v.stopEngine()
 
+	v.loadPass()
 	v.lookupTime = time.Now()
 	for ctx.Err() == nil {
 		if v.needsLeave.Swap(false) {
@@ -120,6 +126,7 @@ func (v *Viewer) pollEngine(ctx context.Context) (time.Time, error) {
 			return time.Time{}, err
 		}
 		v.lookupTime = time.Now() // The new network may use DNS64.
+		history.SetNetwork(nil)
 	}
 	now := time.Now()
 	v.startEngine(ctx, now) // The tasks that were posted during a pause need it.
@@ -154,9 +161,11 @@ func (v *Viewer) startEngine(ctx context.Context, now time.Time) {
 		return
 	}
 	regions := v.entries.listAddresses()
-	if len(regions[0]) == 0 {
+	addresses := slices.Concat(v.pass.ListAddresses(), regions[0])
+	if len(addresses) == 0 {
 		return
 	}
+	identifyNetwork(addresses[0])
 	var trustRefreshTimeout time.Duration
 	if v.options.RefreshBootstrap != nil {
 		trustRefreshTimeout = bootstrapRefreshTimeout
@@ -164,6 +173,7 @@ func (v *Viewer) startEngine(ctx context.Context, now time.Time) {
 	config := viewer.Config{
 		Regions: regions, Trust: v.trust, Show: v.options.Show, Token: v.token, Seed: rand.Uint64(),
 		CanRefreshToken: v.options.RefreshToken != nil, TrustRefreshTimeout: trustRefreshTimeout,
+		Pass: v.pass, History: &history,
 		OnEvent: func(event viewer.Event) { v.handleEvent(ctx, event) },
 	}
 	v.configurePlayback(&config)

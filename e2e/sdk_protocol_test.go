@@ -48,16 +48,20 @@ func openSocket(t *testing.T, link uint32) *udpio.Conn {
 }
 
 // newViewer returns a viewer of the named relay that has sent nothing yet.
-func (c sdkCluster) newViewer(relayName string) *socketViewer {
+func (c sdkCluster) newViewer(relayName string, modifiers ...func(*viewer.Config)) *socketViewer {
 	bootstrap, err := control.ParseBootstrap(c.fetchBootstrap())
 	requireNoError(c.t, err)
 	trust, err := viewer.NewTrust(bootstrap.RootKeys)
 	requireNoError(c.t, err)
 	v := &socketViewer{cluster: c, conn: openSocket(c.t, 0), token: signToken(c.t, c.Cluster, sdkShow, auth.RoleViewer)}
-	v.Engine = viewer.New(time.Now(), viewer.Config{
+	config := viewer.Config{
 		Regions: [][]netip.AddrPort{{c.GetNode(relayName).Config.Relay.Listen.AddrPort}}, SkipPlacement: true,
 		Trust: trust, Show: sdkShow, Token: v.token, OnEvent: func(event viewer.Event) { v.events = append(v.events, event) },
-	})
+	}
+	for _, modify := range modifiers {
+		modify(&config)
+	}
+	v.Engine = viewer.New(time.Now(), config)
 	return v
 }
 

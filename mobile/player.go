@@ -56,6 +56,7 @@ type BootstrapSource interface {
 // Options configures a Player. The fields are those of client.Options, and the sources may be null.
 type Options struct {
 	Bootstrap, Region, Show, Token string
+	Pass                           string
 	TokenSource                    TokenSource
 	BootstrapSource                BootstrapSource
 	TargetDelayMillis              int64
@@ -83,6 +84,13 @@ func FetchBootstrap(gatewayURL string) (string, error) {
 	return string(document), err
 }
 
+// FetchPass exchanges a viewer token for a pass. It blocks for up to 10 s, so call it before the tap.
+func FetchPass(gatewayURL, show, token string) (string, error) {
+	httpClient := &http.Client{Timeout: fetchTimeout}
+	document, err := client.FetchPass(context.Background(), httpClient, gatewayURL, show, token)
+	return string(document), err
+}
+
 // StartPlayer joins a show in the background.
 func StartPlayer(options *Options, listener Listener) (*Player, error) {
 	if options == nil || listener == nil {
@@ -90,6 +98,7 @@ func StartPlayer(options *Options, listener Listener) (*Player, error) {
 	}
 	clientOptions := client.Options{
 		Bootstrap: []byte(options.Bootstrap), Region: options.Region, Show: options.Show, Token: options.Token,
+		Pass:        []byte(options.Pass),
 		TargetDelay: time.Duration(options.TargetDelayMillis) * time.Millisecond,
 		OnEvent: func(event client.Event) {
 			listener.OnEvent(string(event.Kind), event.Reason, event.Duration.Milliseconds())

@@ -18,10 +18,14 @@ import (
 	"github.com/liverelay/liverelay/internal/native/playout"
 )
 
-const bootstrapTimeout = 10 * time.Second
+const (
+	bootstrapTimeout = 10 * time.Second
+	// passTimeout is short, because the connection is open and the join needs no pass.
+	passTimeout = time.Second
+)
 
 type watchCommand struct {
-	Gateway  string        `required:"" placeholder:"URL" help:"Gateway that serves the bootstrap document."`
+	Gateway  string        `required:"" placeholder:"URL" help:"Gateway that serves the bootstrap document and the pass."`
 	Show     string        `required:"" placeholder:"NAME" help:"Show to watch."`
 	Token    string        `required:"" placeholder:"JWT" help:"Viewer token for the show."`
 	Region   string        `placeholder:"NAME" help:"Home region. The default is the first in the bootstrap document."`
@@ -44,9 +48,14 @@ func (c watchCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	pass, err := client.FetchPass(ctx, &http.Client{Timeout: passTimeout}, c.Gateway, c.Show, c.Token)
+	if err != nil {
+		logger.Info("no_pass", "reason", err)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sink := &watchSink{logger: slog.New(slog.NewTextHandler(os.Stderr, nil)), cancel: cancel, startTime: time.Now()}
+	sink := &watchSink{logger: logger, cancel: cancel, startTime: time.Now()}
 	isRecording := strings.EqualFold(filepath.Ext(c.Output), ".ts")
 	var targetDelay time.Duration
 	if isRecording {
@@ -54,7 +63,7 @@ func (c watchCommand) Run(ctx context.Context) (err error) {
 	}
 	viewer, err := client.New(client.Options{
 		Bootstrap: bootstrap, RefreshBootstrap: fetchBootstrap, Region: c.Region, Show: c.Show, Token: c.Token,
-		TargetDelay: targetDelay, OnFrame: sink.writeFrame, OnEvent: sink.logEvent,
+		Pass: pass, TargetDelay: targetDelay, OnFrame: sink.writeFrame, OnEvent: sink.logEvent,
 	})
 	if err != nil {
 		return err

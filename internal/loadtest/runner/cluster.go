@@ -66,7 +66,10 @@ func (e *execution) startCluster() error {
 	e.printProgress("Starting %d nodes in %s", len(e.nodes), filepath.Join(e.Directory, ClusterDirectoryName))
 	ctx, cancel := context.WithTimeout(e.ctx, startTimeout)
 	defer cancel()
-	return cluster.Start(ctx)
+	if err := cluster.Start(ctx); err != nil {
+		return err
+	}
+	return e.prepareBadPasses()
 }
 
 func (e *execution) addNodes(cluster *localcluster.Cluster, regions []localcluster.Region) {
@@ -168,7 +171,7 @@ func (e *execution) describeService(cluster *localcluster.Cluster) error {
 	if e.Client == record.ClientWHEP && e.scale.Relays[0] > 1 && (e.scale.PinnedViewers > 0 || isAimed) {
 		e.addUnemulated("pinned_viewers and first_contact, because the gateway picks a WHEP viewer's relay")
 	}
-	return e.prepareBadPasses()
+	return nil
 }
 
 func (e *execution) prepareBadPasses() error {

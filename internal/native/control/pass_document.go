@@ -2,8 +2,11 @@ package control
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
+	"net/netip"
+	"slices"
 )
 
 // PassDocument is a gateway's answer to POST /v1/shows/{show}/passes. It is a credential, like the token.
@@ -22,6 +25,16 @@ type PassDocument struct {
 	Relays []Relay `json:"relays"`
 }
 
+// ListAddresses returns the addresses of the pass's relays. p may be nil.
+func (p *PassDocument) ListAddresses() (addresses []netip.AddrPort) {
+	if p != nil {
+		for _, relay := range p.Relays {
+			addresses = append(addresses, relay.Addresses...)
+		}
+	}
+	return addresses
+}
+
 // ParsePassDocument parses and validates a pass document.
 func ParsePassDocument(document []byte) (*PassDocument, error) {
 	var pass PassDocument
@@ -34,6 +47,8 @@ func ParsePassDocument(document []byte) (*PassDocument, error) {
 		return nil, fmt.Errorf("pass document: pass has %d bytes, expected 1 to %d", len(pass.Sealed), math.MaxUint8)
 	case len(pass.Secret) != len(Key{}):
 		return nil, fmt.Errorf("pass document: secret has %d bytes, expected %d", len(pass.Secret), len(Key{}))
+	case slices.Contains(pass.ListAddresses(), netip.AddrPort{}):
+		return nil, errors.New("pass document: a relay has an empty address")
 	}
 	return &pass, nil
 }

@@ -59,7 +59,7 @@ type NodeOptions struct {
 
 func (c *Config) validate() error {
 	switch {
-	case len(c.Regions) == 0 || len(c.Regions[0]) == 0:
+	case len(c.Regions) == 0 || len(c.Regions[0])+len(c.Pass.ListAddresses()) == 0:
 		return errors.New("the home region has no entry address")
 	case c.Trust == nil:
 		return errors.New("no root key is configured")

@@ -204,6 +204,5 @@ func (j *join) finish(now time.Time) {
 	if !c.hasPlayout {
 		e.statistics.JoinCount++
 	}
-	e.config.Pass = nil // Later joins are recoveries, in which a resume may take the playout.
 	e.adoptConnection(now, c)
 }

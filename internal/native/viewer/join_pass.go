@@ -30,6 +30,7 @@ func (j *join) addPassRelays(pass *control.PassDocument) {
 }
 
 // attachPass adds the pass to a new attempt, unless that is a hedge: each attempt with the pass draws a keyframe.
+// A join that recovers a session has no pass either, because another connection may have the playout.
 func (j *join) attachPass(t *transaction) {
 	e := j.engine
 	pass := e.config.Pass
@@ -37,7 +38,7 @@ func (j *join) attachPass(t *transaction) {
 		hasFailed := other.isAnswered || e.directory.failedFamilies.contains(other.subject.Path.Remote)
 		return other.request.Pass != nil && !hasFailed
 	}) != nil
-	if pass == nil || t.region != 0 || isHedge || j.pending != nil {
+	if pass == nil || t.region != 0 || isHedge || j.pending != nil || e.session.tokenHash != [32]byte{} {
 		return
 	}
 	t.request.Pass = pass.Sealed
