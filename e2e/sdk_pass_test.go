@@ -12,6 +12,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/native/viewer"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
 )
 
 // startExampleBackend returns the URL at which examples/backend answers for the show.
@@ -64,16 +65,8 @@ func TestFirstFrameTakesOneRoundTrip(t *testing.T) {
 
 func TestWatchJoinsWithAPass(t *testing.T) {
 	t.Parallel()
-	cluster := startSDKCluster(t, nil)
-	requireNoError(t, cluster.GetNode("relay-2").Stop(newContext(t)))
-	requireNoError(t, cluster.GetNode("relay-3").Stop(newContext(t)))
-	waitUntil(t, func() error {
-		bootstrap, err := control.ParseBootstrap(cluster.fetchBootstrap())
-		if err == nil && len(bootstrap.Regions[0].Entries) > 1 {
-			err = errors.New("the gateway still lists a stopped relay")
-		}
-		return err
-	})
+	region := localcluster.Region{Name: localcluster.DefaultRegion, RelayCount: 1, GatewayCount: 1}
+	cluster := sdkCluster{startCluster(t, localcluster.Options{Regions: []localcluster.Region{region}}), t}
 	cluster.startClient("watch", auth.RoleViewer)
 	const metric = `liverelay_passes_total{result="accepted"}`
 	requireNoError(t, cluster.GetNode("relay-1").WaitForMetric(newContext(t), metric, 1))
