@@ -62,8 +62,9 @@ type List struct {
 	sendQueue chan outgoingMessage
 	counters  counters
 	// exchanges is the set of addresses with which a state exchange is in progress.
-	exchanges sync.Map
-	isStopped atomic.Bool
+	exchanges  sync.Map
+	comparison viewComparison
+	isStopped  atomic.Bool
 
 	metadataChanged chan struct{}
 	stop            context.CancelFunc
@@ -98,6 +99,7 @@ func Join(options Options) (*List, error) {
 		logger: cmp.Or(options.Logger, slog.Default()), selfID: self.ID, self: self, metadata: metadata,
 		peers: map[control.RelayID]peer{}, loads: NewLoadTable(self.ID),
 		sendQueue: make(chan outgoingMessage, sendQueueSize), metadataChanged: make(chan struct{}, 1),
+		comparison: viewComparison{changed: make(chan struct{}, 1)},
 	}
 	l.loads.SetViewerCount(self.ViewerCount)
 	l.snapshot.Store(NewSnapshot([]Member{self}, 1))
@@ -115,10 +117,12 @@ func Join(options Options) (*List, error) {
 	l.publishTopology()
 	l.mutex.Unlock()
 	l.HandleMessages(kindGreeting, l.handleGreeting)
+	l.HandleMessages(kindViewDigest, l.handleViewDigest)
 
 	ctx, stop := context.WithCancel(context.Background())
 	l.stop = stop
 	l.workers.Go(func() { l.sendMessages(ctx) })
+	l.workers.Go(func() { l.compareViews(ctx) })
 	l.workers.Go(func() { runPeriodically(ctx, LoadGossipInterval, l.gossipLoads) })
 	l.workers.Go(func() {
 		runPeriodically(ctx, keyReloadInterval, func() {
@@ -227,17 +231,24 @@ func (l *List) gossipLoads() {
 	}
 	payloads := l.loads.TakeRound()
 	l.mutex.Unlock()
+	if target, exists := l.pickOtherMember(); exists {
+		for _, payload := range payloads {
+			l.SendMessage(target, kindLoad, payload)
+		}
+	}
+}
+
+// pickOtherMember returns a random member.
+func (l *List) pickOtherMember() (id control.RelayID, exists bool) {
 	members := l.GetMembers()
 	if len(members) == 1 {
-		return
+		return 0, false
 	}
 	target := members[rand.IntN(len(members)-1)].ID
 	if target == l.selfID {
 		target = members[len(members)-1].ID
 	}
-	for _, payload := range payloads {
-		l.SendMessage(target, kindLoad, payload)
-	}
+	return target, true
 }
 
 func (l *List) mergeLoads(payload []byte) {

@@ -18,6 +18,7 @@ const (
 	KindSessionEviction
 	KindEpochReport
 	kindGreeting
+	kindViewDigest
 )
 
 const (
