@@ -40,5 +40,10 @@ func (c *auditCommand) Run() error {
 	if len(violated) > 0 {
 		return fmt.Errorf("the run violates %s", strings.Join(slices.Compact(violated), ", "))
 	}
+	for _, host := range result.Runs[0].Hosts {
+		if len(host.Problems) > 0 {
+			return fmt.Errorf("the audit is incomplete: host %d %s", host.Index, host.Problems[0])
+		}
+	}
 	return nil
 }

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime/debug"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/loadtest/multihost"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/report"
 	"github.com/liverelay/liverelay/internal/loadtest/runner"
@@ -34,7 +36,9 @@ type runCommand struct {
 	Liverelay  string         `placeholder:"FILE" help:"The liverelay binary. The default is the one beside this program."`
 	NodeEnv    []string       `sep:"none" placeholder:"NAME=VALUE" help:"Environment variable for every node, such as LIVERELAY_RELAY_GSO=false."`
 
-	WHIPURL   string `group:"External server" name:"whip-url" and:"external" placeholder:"URL" help:"WHIP endpoint of a server on 127.0.0.1, to use instead of a new cluster. {show} stands for the show's name."`
+	SeveralHosts hostFlags `embed:"" group:"Several hosts"`
+
+	WHIPURL   string `group:"External server" name:"whip-url" and:"external" xor:"server" placeholder:"URL" help:"WHIP endpoint of a server on 127.0.0.1, to use instead of a new cluster. {show} stands for the show's name."`
 	WHEPURL   string `group:"External server" name:"whep-url" and:"external" placeholder:"URL" help:"Its WHEP endpoint. Needs --client whep."`
 	ServerPID []int  `group:"External server" name:"server-pid" placeholder:"PID" help:"Its processes, for CPU time and memory."`
 	Token     string `group:"External server" help:"Its bearer token."`
@@ -50,6 +54,9 @@ func (c *runCommand) Run(ctx context.Context) error {
 		return err
 	}
 	debug.SetGCPercent(gcPercent)
+	if options.HostPlan != nil {
+		return runOwnShare(ctx, options, c.OutputDir)
+	}
 	for index := 0; ; index++ {
 		options.Directory = record.GetRunDirectory(c.OutputDir, index)
 		fmt.Fprintf(os.Stderr, "Running %s at scale %s with seed %d\n", options.Scenario.Name, c.Scale, options.Seed)
@@ -61,16 +68,16 @@ func (c *runCommand) Run(ctx context.Context) error {
 			return err
 		}
 		if !result.NeedsMoreSamples || result.Status != report.StatusPartial || index+1 >= c.MaxRuns {
-			return c.showResult(result)
+			return showResult(result, c.OutputDir)
 		}
 		fmt.Fprintln(os.Stderr, "A required percentile has too few samples: pooling another run")
 		options.Seed++
 	}
 }
 
-func (c *runCommand) showResult(result *report.Report) error {
+func showResult(result *report.Report, outputDirectory string) error {
 	result.WriteSummary(os.Stdout)
-	fmt.Printf("Report: %s\n", filepath.Join(c.OutputDir, "report.html"))
+	fmt.Printf("Report: %s\n", filepath.Join(outputDirectory, "report.html"))
 	if result.Status != report.StatusPass {
 		return fmt.Errorf("status is %s", result.Status)
 	}
@@ -100,6 +107,9 @@ func (c *runCommand) buildOptions() (options runner.Options, err error) {
 	if options.Seed = options.Scenario.Seed; c.Seed != nil {
 		options.Seed = *c.Seed
 	}
+	if options.HostPlan, err = c.SeveralHosts.buildPlan(); err != nil {
+		return options, err
+	}
 	if c.WHIPURL != "" {
 		options.External = &runner.ExternalServer{WHIPURL: c.WHIPURL, WHEPURL: c.WHEPURL, Token: c.Token, CAFile: c.CAFile, ProcessIDs: c.ServerPID}
 		return options, nil
@@ -127,6 +137,10 @@ func findLiverelay(path string) (string, error) {
 // as this one's. It deletes only what a run writes.
 func removeEarlierResults(outputDirectory string) error {
 	paths := []string{filepath.Join(outputDirectory, "report.json"), filepath.Join(outputDirectory, "report.html")}
+	results, _ := fs.Glob(os.DirFS(outputDirectory), multihost.ResultPattern) // Fails only on a bad pattern.
+	for _, name := range results {
+		paths = append(paths, filepath.Join(outputDirectory, name))
+	}
 	for index := 0; ; index++ {
 		runDirectory := record.GetRunDirectory(outputDirectory, index)
 		if _, err := os.Stat(runDirectory); err != nil {

@@ -32,6 +32,8 @@ type Options struct {
 	Client    string
 	Workers   []*emulator.Worker
 	ShowNames []string
+	// HostShare is nil for a run on one machine.
+	HostShare *HostShare
 	Service
 }
 
@@ -142,6 +144,7 @@ const (
 	streamBadInput
 	streamCell
 	streamPass
+	streamLocality
 )
 
 func (a *Audience) newRandom(purpose uint64, index int) *rand.Rand {
@@ -176,12 +179,18 @@ func (a *Audience) IsWatched(region, show int) bool {
 // WaitForOutcomes follows the scored time. Playing viewers keep their load on the system until every
 // waiting tap has had its first frame or given up, and every bad input has ended.
 func (a *Audience) WaitForOutcomes(ctx context.Context) {
-	const defaultTimeout, pollInterval = 10 * time.Second, 20 * time.Millisecond
-	ctx, cancel := context.WithTimeout(ctx, max(defaultTimeout, scenario.FromSeconds(a.Scenario.Audience.GiveUpS[1])))
+	const pollInterval = 20 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, a.OutcomeTimeout())
 	defer cancel()
 	for (a.waitingCount.Load() > 0 || !a.badInputs.isFinished()) && ctx.Err() == nil {
 		time.Sleep(pollInterval)
 	}
+}
+
+// OutcomeTimeout returns the longest that WaitForOutcomes takes.
+func (a *Audience) OutcomeTimeout() time.Duration {
+	const minTimeout = 10 * time.Second
+	return max(minTimeout, scenario.FromSeconds(a.Scenario.Audience.GiveUpS[1]))
 }
 
 // Finish adds the audience's records to run. The workers must have stopped.

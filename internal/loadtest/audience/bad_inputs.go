@@ -47,7 +47,7 @@ func (b *badInputs) isFinished() bool {
 }
 
 func (a *Audience) scheduleBadInputs() {
-	if a.Client == record.ClientWHEP {
+	if a.Client == record.ClientWHEP || !a.hasPinnedRelay() {
 		return
 	}
 	inputs := &a.badInputs
@@ -172,6 +172,9 @@ func (a *Audience) beginCase(now time.Time, current *badCase, viewerID int, tick
 func (a *Audience) finishBadInputs(run *record.Run) {
 	if a.Client == record.ClientWHEP && len(a.Scenario.BadInputs) > 0 {
 		run.Unemulated = append(run.Unemulated, "bad_input, which needs SDK viewers")
+		return
+	}
+	if !a.hasPinnedRelay() {
 		return
 	}
 	runCounts := map[*scenario.BadInput]int{}

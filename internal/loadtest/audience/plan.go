@@ -96,14 +96,21 @@ func (a *Audience) planViewers() error {
 	}
 	slices.SortStableFunc(a.viewers, func(x, y *viewer) int { return cmp.Compare(x.firstTapTime, y.firstTapTime) })
 	for id, v := range a.viewers {
-		v.record.ID, v.group = id, a.groups[id%len(a.groups)]
+		v.record.ID = id
+		v.group = a.groups[0]
+		v.drawTraits()
+	}
+	if a.HostShare != nil {
+		a.viewers = a.selectOwnViewers(a.viewers)
+	}
+	for index, v := range a.viewers {
+		v.group = a.groups[index%len(a.groups)]
 		v.planned = append(v.planned, v)
 	}
 	var signers errgroup.Group
 	for _, g := range a.groups {
 		signers.Go(func() (err error) {
 			for _, v := range g.planned {
-				v.drawTraits()
 				if v.token, err = a.SignToken(a.ShowNames[v.show-1], auth.RoleViewer); err != nil {
 					break
 				}
@@ -130,7 +137,9 @@ func (v *viewer) drawTraits() {
 // spreadInitialTaps leaves the last quarter of the warm-up for the viewers to reach a steady state. The
 // pinned viewers tap first, while their relay has room.
 func (a *Audience) spreadInitialTaps(warmUp time.Duration) {
-	for index, v := range a.viewers[:a.Scale.InitialViewers] {
-		v.firstTapTime = -warmUp + warmUp*3/4*time.Duration(index)/time.Duration(a.Scale.InitialViewers)
+	for _, v := range a.viewers {
+		if v.record.Initial {
+			v.firstTapTime = -warmUp + warmUp*3/4*time.Duration(v.record.ID)/time.Duration(a.Scale.InitialViewers)
+		}
 	}
 }

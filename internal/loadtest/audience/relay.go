@@ -18,6 +18,8 @@ type Relay struct {
 	ID      control.RelayID
 	Region  int
 	Address netip.AddrPort
+	// Host is the index of the relay's machine.
+	Host int
 	// UplinkBlockCount is the number of faults that now drop the viewers' packets to the relay.
 	UplinkBlockCount atomic.Int32
 	// EgressLimit is the queue that the relay's packets to viewers now share, or nil.

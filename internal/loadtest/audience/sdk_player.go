@@ -92,13 +92,15 @@ func (p *sdkPlayer) startEngine(now time.Time) {
 	}
 	p.history.SetNetwork(p.reportedAttachment.index)
 	p.speaker = audiodevice.New(now, p.playAudio)
-	p.engine = sdk.New(now, sdk.Config{
+	config := sdk.Config{
 		Regions: p.drawEntries(startsAtPinnedRelay), KeepEntryOrder: true, SkipPlacement: isPinned,
 		Trust: p.trust, Show: p.ShowNames[p.show-1], Token: p.token, Seed: p.random.Uint64(),
 		Pass: p.pass, History: &p.history,
 		OnVideo: p.handleVideo, Audio: &p.speaker.Output, OnEvent: p.handleEvent, OnKeys: p.recordKeys,
 		OnPacket: p.handlePacket,
-	})
+	}
+	p.keepOnOwnHost(&config)
+	p.engine = sdk.New(now, config)
 	if p.reportedAttachment.index != 0 {
 		p.handleNetworkChange(now)
 	}

@@ -37,6 +37,7 @@ type viewer struct {
 	show                       int
 	token                      string
 	contactsOneRelay, isSwiper bool
+	locality
 	// presence is nil before the first tap and after the device has closed.
 	*presence
 }

@@ -6,6 +6,7 @@ package audit
 import (
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 
 	"github.com/liverelay/liverelay/internal/loadtest/record"
@@ -72,6 +73,13 @@ func (e sessionEpoch) String() string { return fmt.Sprintf("session %v epoch %d"
 
 // AddRun audits the run that was read from runDirectory.
 func (s *Safety) AddRun(runDirectory string, run *record.Run) error {
+	lacksStore := slices.ContainsFunc(run.Nodes, func(node record.Node) bool {
+		return node.Replica > 0 && len(run.Hosts) > 0 && run.Hosts[node.Host].IsMissing
+	})
+	if lacksStore {
+		s.checkRun(run, nil)
+		return nil
+	}
 	stores, err := readStores(runDirectory, run)
 	if err != nil {
 		return err
@@ -80,6 +88,7 @@ func (s *Safety) AddRun(runDirectory string, run *record.Run) error {
 	return nil
 }
 
+// checkRun leaves P1 and P2 unchecked if stores is nil.
 func (s *Safety) checkRun(run *record.Run, stores map[int]*regionStore) {
 	var observations []*record.Observation
 	for _, viewer := range run.Viewers {
@@ -90,8 +99,10 @@ func (s *Safety) checkRun(run *record.Run, stores map[int]*regionStore) {
 		s.checkBinding(&run.BadInputs[index])
 		s.checkPass(&run.BadInputs[index])
 	}
-	s.checkIssues(run, observations, stores)
-	s.checkRedemptions(run, observations, stores)
+	if stores != nil {
+		s.checkIssues(run, observations, stores)
+		s.checkRedemptions(run, observations, stores)
+	}
 	s.checkIndexes(observations)
 	s.checkSenders(observations)
 	s.checkAcceptedEpochs(observations)

@@ -119,3 +119,28 @@ func TestMissingHistoryIsAnError(t *testing.T) {
 		t.Error("a run without its store's history was audited")
 	}
 }
+
+func TestOrderIsCheckedOnEachReplicasOwnClock(t *testing.T) {
+	offsets := [...]time.Duration{time.Hour, -time.Hour, 0}
+	// The issue and the redemption each precede their observation by 1 s.
+	for advance, expectedCount := range map[time.Duration]uint64{time.Second: 0, time.Second + time.Millisecond: 1} {
+		e, safety := newEvidence(t), NewSafety()
+		e.Host = 1
+		e.run.Hosts = make([]record.Host, 2)
+		for replicaIndex, offset := range offsets {
+			e.run.Hosts[1].StoreClocks[replicaIndex] = e.run.StartTime.Add(offset)
+		}
+		for _, granted := range e.grants {
+			granted.Time = granted.Time.Add(offsets[granted.replicaIndex])
+		}
+		e.Tickets[0].Time -= advance
+		e.Approvals[0].Time -= advance
+		e.region.grants = map[control.SessionID][]grant{testSession: e.grants}
+		safety.checkRun(e.run, map[int]*regionStore{1: e.region})
+		for _, check := range []Check{safety.issuedWithoutQuorum, safety.resumeWithoutQuorum} {
+			if check.ViolationCount != expectedCount {
+				t.Errorf("%v earlier: %s = %d, expected %d", advance, check.Name, check.ViolationCount, expectedCount)
+			}
+		}
+	}
+}

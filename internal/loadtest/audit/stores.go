@@ -24,6 +24,18 @@ type grant struct {
 	replicaIndex int
 }
 
+// deadline is a time on an observer's clock.
+type deadline struct {
+	clocks record.StoreClocks
+	time   time.Duration
+}
+
+// isCertainlyAfter reports whether the grant came after limit, for any offset that the clocks can have had.
+func (g grant) isCertainlyAfter(limit deadline) bool {
+	timeZero := limit.clocks[g.replicaIndex]
+	return !timeZero.IsZero() && g.Time.After(timeZero.Add(limit.time))
+}
+
 // regionStore is the evidence from one region's replicas.
 type regionStore struct {
 	grants    map[control.SessionID][]grant
@@ -65,12 +77,12 @@ func readStores(runDirectory string, run *record.Run) (map[int]*regionStore, err
 	return stores, nil
 }
 
-// hasIssueQuorum reports whether two replicas stored window by deadline.
-func (r *regionStore) hasIssueQuorum(window record.TicketWindow, deadline time.Time) bool {
+// hasIssueQuorum reports whether two replicas stored window by limit.
+func (r *regionStore) hasIssueQuorum(window record.TicketWindow, limit deadline) bool {
 	var matches []grant
 	for _, candidate := range r.grants[window.Session] {
 		if candidate.ThroughEpoch < window.LastEpoch || candidate.Expiry < window.Expiry.Unix() ||
-			candidate.ReplicaGeneration != window.StoreGeneration || candidate.Time.After(deadline) {
+			candidate.ReplicaGeneration != window.StoreGeneration || candidate.isCertainlyAfter(limit) {
 			continue
 		}
 		if slices.ContainsFunc(matches, func(match grant) bool { return match.replicaIndex != candidate.replicaIndex }) {
@@ -81,12 +93,13 @@ func (r *regionStore) hasIssueQuorum(window record.TicketWindow, deadline time.T
 	return false
 }
 
-// findRedemptionQuorums returns, for each claim that won the ticket, the grant that completed its
-// earliest quorum.
-func (r *regionStore) findRedemptionQuorums(ticket sessionEpoch) map[uint64]*replica.HistoryEntry {
+// findRedemptionQuorums returns, for each claim that won the ticket by limit, a grant of its quorum. The zero
+// deadline is no limit.
+func (r *regionStore) findRedemptionQuorums(ticket sessionEpoch, limit deadline) map[uint64]*replica.HistoryEntry {
 	quorums := map[uint64]*replica.HistoryEntry{}
-	grants := slices.DeleteFunc(slices.Clone(r.grants[ticket.session]), func(g grant) bool { return !g.IsRedemption() || g.Epoch != ticket.epoch })
-	slices.SortFunc(grants, func(a, b grant) int { return a.Time.Compare(b.Time) })
+	grants := slices.DeleteFunc(slices.Clone(r.grants[ticket.session]), func(g grant) bool {
+		return !g.IsRedemption() || g.Epoch != ticket.epoch || g.isCertainlyAfter(limit)
+	})
 	for index, second := range grants {
 		for _, first := range grants[:index] {
 			isConsistent := first.Incarnations[first.replicaIndex] == second.Incarnations[first.replicaIndex] &&

@@ -2,14 +2,13 @@ package audit
 
 import (
 	"slices"
-	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/store/protocol"
 )
 
 // checkIssues requires that each window was durable on two replicas before the viewer had it, and
-// still is at the end. The stores and the generator must share a clock.
+// still is at the end.
 func (s *Safety) checkIssues(run *record.Run, observations []*record.Observation, stores map[int]*regionStore) {
 	check := &s.issuedWithoutQuorum
 	for _, observation := range observations {
@@ -17,7 +16,7 @@ func (s *Safety) checkIssues(run *record.Run, observations []*record.Observation
 			check.CheckedCount++
 			var hasQuorum, isOnDisks bool
 			for _, region := range stores {
-				if region.hasIssueQuorum(window, run.StartTime.Add(window.Time)) {
+				if region.hasIssueQuorum(window, deadline{run.FindStoreClocks(observation.Host), window.Time}) {
 					expected := protocol.Record{IssuedEpoch: window.LastEpoch, Expiry: window.Expiry.Unix()}
 					hasQuorum, isOnDisks = true, region.isOnQuorumOfDisks(window.Session, window.StoreGeneration, expected)
 				}
@@ -34,12 +33,12 @@ func (s *Safety) checkIssues(run *record.Run, observations []*record.Observation
 // checkRedemptions requires at most one approving connection and one winning claim for each ticket,
 // and a durable quorum in the relay's own region before each approval.
 func (s *Safety) checkRedemptions(run *record.Run, observations []*record.Observation, stores map[int]*regionStore) {
-	approvals := groupApprovals(observations)
+	approvals := groupApprovals(run, observations)
 	for _, region := range stores {
 		for session, grants := range region.grants {
 			for _, granted := range grants {
 				if ticket := (sessionEpoch{session, granted.Epoch}); granted.IsRedemption() && approvals[ticket] == nil {
-					approvals[ticket] = []record.Approval{}
+					approvals[ticket] = []timedApproval{}
 				}
 			}
 		}
@@ -47,7 +46,7 @@ func (s *Safety) checkRedemptions(run *record.Run, observations []*record.Observ
 	for ticket, connections := range approvals {
 		claimCount := 0
 		for _, region := range stores {
-			claimCount += len(region.findRedemptionQuorums(ticket))
+			claimCount += len(region.findRedemptionQuorums(ticket, deadline{}))
 		}
 		redemptionCount := uint64(max(len(connections), claimCount))
 		s.redeemedTwice.CheckedCount += min(redemptionCount, 1)
@@ -59,21 +58,28 @@ func (s *Safety) checkRedemptions(run *record.Run, observations []*record.Observ
 			if approval.Relay != record.UnknownNode {
 				region = stores[run.Nodes[approval.Relay].Region]
 			}
-			s.checkApproval(approval, run.StartTime.Add(approval.Time), region)
+			s.checkApproval(approval, region)
 		}
 	}
 }
 
+// timedApproval is an approval with the clocks of its observer.
+type timedApproval struct {
+	record.Approval
+	clocks record.StoreClocks
+}
+
 // groupApprovals returns, for each ticket, the earliest approval of each connection.
-func groupApprovals(observations []*record.Observation) map[sessionEpoch][]record.Approval {
-	approvals := map[sessionEpoch][]record.Approval{}
+func groupApprovals(run *record.Run, observations []*record.Observation) map[sessionEpoch][]timedApproval {
+	approvals := map[sessionEpoch][]timedApproval{}
 	for _, observation := range observations {
-		for _, approval := range observation.Approvals {
+		for _, observed := range observation.Approvals {
+			approval := timedApproval{observed, run.FindStoreClocks(observation.Host)}
 			if approval.Kind != record.AttemptResume {
 				continue
 			}
 			ticket := sessionEpoch{approval.Session, approval.Epoch}
-			index := slices.IndexFunc(approvals[ticket], func(other record.Approval) bool {
+			index := slices.IndexFunc(approvals[ticket], func(other timedApproval) bool {
 				return other.Relay == approval.Relay && other.Connection == approval.Connection
 			})
 			if index < 0 {
@@ -86,14 +92,11 @@ func groupApprovals(observations []*record.Observation) map[sessionEpoch][]recor
 	return approvals
 }
 
-func (s *Safety) checkApproval(approval record.Approval, approvalTime time.Time, region *regionStore) {
+func (s *Safety) checkApproval(approval timedApproval, region *regionStore) {
 	check, ticket := &s.resumeWithoutQuorum, sessionEpoch{approval.Session, approval.Epoch}
 	check.CheckedCount++
 	if region != nil {
-		for _, granted := range region.findRedemptionQuorums(ticket) {
-			if granted.Time.After(approvalTime) {
-				continue
-			}
+		for _, granted := range region.findRedemptionQuorums(ticket, deadline{approval.clocks, approval.Time}) {
 			if !region.isOnQuorumOfDisks(ticket.session, granted.Generation, protocol.Record{RedeemedEpoch: ticket.epoch, Expiry: granted.SessionExpiry}) {
 				check.addViolations(1, "the redemption of %v is on fewer than two disks", ticket)
 			}

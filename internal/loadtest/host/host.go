@@ -26,6 +26,7 @@ const (
 
 // Options describes one host.
 type Options struct {
+	// Worker is nil if another machine publishes the show. The Host then only describes it.
 	Worker     *emulator.Worker
 	Show       string
 	Encoder    *scenario.Encoder
@@ -45,6 +46,7 @@ type Host struct {
 	publisher publisher.Options
 	record    record.Show
 	totalKbps float64
+	audioKbps float64
 	// client is nil between connections. connectionCount identifies the latest connection.
 	client          *publisher.Client
 	connectionCount int
@@ -68,6 +70,11 @@ func Start(ctx context.Context, options Options) (*Host, error) {
 	}
 	if err := h.createSources(liveTime); err != nil {
 		return nil, fmt.Errorf("encoder %q: %w", encoder.Name, err)
+	}
+	if options.Worker == nil {
+		liveDuration := min(options.EndTime.Sub(options.StartTime), options.EndTime.Sub(liveTime))
+		h.record.FrameBytes = int64((h.record.Kbps + h.audioKbps) * 1000 / 8 * liveDuration.Seconds())
+		return h, nil
 	}
 	if liveTime.Equal(options.LiveTime) {
 		h.startErr.Store(new(publisher.ErrOriginSilent))
@@ -147,6 +154,9 @@ func (h *Host) disconnect(now time.Time, lingerTime time.Duration) {
 
 // Reconnect opens a new connection at once, unless the host is silent or relies on a standby feed.
 func (h *Host) Reconnect() {
+	if h.options.Worker == nil {
+		return
+	}
 	h.options.Worker.Post(func(now time.Time) {
 		if !h.isSilent && !h.options.Encoder.Standby {
 			h.disconnect(now, 0)

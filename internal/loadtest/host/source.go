@@ -38,9 +38,9 @@ func (h *Host) createSources(liveTime time.Time) error {
 		h.totalKbps += options.Kbps
 		h.publisher.Sources = append(h.publisher.Sources, video)
 		if index == 0 && !encoder.AudioKbps.IsZero() {
-			audioKbps := encoder.AudioKbps.Draw(h.options.Random)
-			h.totalKbps += audioKbps
-			h.publisher.Sources[0], err = source.NewSyntheticAudio(video, audioKbps)
+			h.audioKbps = encoder.AudioKbps.Draw(h.options.Random)
+			h.totalKbps += h.audioKbps
+			h.publisher.Sources[0], err = source.NewSyntheticAudio(video, h.audioKbps)
 			if err != nil {
 				return err
 			}

@@ -8,7 +8,10 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 )
 
-const answerTimeout = 3 * time.Second
+const (
+	answerTimeout = 3 * time.Second
+	retryMetric   = "retry_peak_ratio"
+)
 
 // The keys of Set.Excluded for admitted resumes without a resume_round_trips sample.
 const (
@@ -34,7 +37,7 @@ func (c *collector) addAttemptSamples(viewer *record.Viewer, tap *record.Tap, ta
 			c.addSample("refusal_without_retry_after", attemptLabels, 1)
 		}
 		if isRetry(tap, index) {
-			c.addSample("retry_peak_ratio", attemptLabels, getElapsedMs(0, attempt.StartTime))
+			c.addSample(retryMetric, attemptLabels, getElapsedMs(0, attempt.StartTime))
 		}
 		deadline := attempt.StartTime + answerTimeout
 		switch {

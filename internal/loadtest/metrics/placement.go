@@ -34,9 +34,13 @@ func (c *collector) listConnections() (connections []connection) {
 
 // addRedirectSamples counts the sequential redirects before a tap's first admission. Redirects of
 // concurrent hedged attempts count once.
-func (c *collector) addRedirectSamples(tap *record.Tap, tapLabels *labels) {
+func (c *collector) addRedirectSamples(viewer *record.Viewer, tap *record.Tap, tapLabels *labels) {
 	admission := findAdmission(tap)
 	if tap.Time < 0 || admission == nil {
+		return
+	}
+	if viewer.IsAssigned {
+		c.Excluded["redirected_pct_assigned_by_generator"]++
 		return
 	}
 	redirectCount, redirectTime := 0, tap.Time

@@ -49,6 +49,13 @@ type Set struct {
 	samplers map[string][]sampler
 	watches  []*watch
 	joins    []Join
+	// digested holds the hosts' parts of the viewers' metrics, instead of the fields above.
+	digested map[Query][]Distribution
+	Totals
+}
+
+// Totals are the sums over a set's viewers that are no samples.
+type Totals struct {
 	// Excluded counts, by reason, the cases that a metric's definition leaves out.
 	Excluded map[string]int
 	// PlayedTime is the viewers' total time with moving video, from time 0 to duration_s.
@@ -57,7 +64,10 @@ type Set struct {
 
 // NewSet returns an empty set.
 func NewSet() *Set {
-	return &Set{samples: map[string][]sample{}, samplers: map[string][]sampler{}, Excluded: map[string]int{}}
+	return &Set{
+		samples: map[string][]sample{}, samplers: map[string][]sampler{}, digested: map[Query][]Distribution{},
+		Totals: Totals{Excluded: map[string]int{}},
+	}
 }
 
 // collector adds one run's samples to a Set.
@@ -70,7 +80,18 @@ type collector struct {
 
 // AddRun pools a run into the set. Each run needs its own runIndex.
 func (s *Set) AddRun(runIndex int, run *record.Run) {
-	c := &collector{Set: s, run: run, runIndex: runIndex, duration: scenario.FromSeconds(run.Scenario.DurationS)}
+	c := s.newCollector(runIndex, run)
+	c.addViewerSamples()
+	c.addSystemSamples()
+}
+
+func (s *Set) newCollector(runIndex int, run *record.Run) *collector {
+	return &collector{Set: s, run: run, runIndex: runIndex, duration: scenario.FromSeconds(run.Scenario.DurationS)}
+}
+
+// addViewerSamples adds the samples that each depend on one viewer.
+func (c *collector) addViewerSamples() {
+	run := c.run
 	badInputs := map[int][]*record.BadInput{}
 	for index := range run.BadInputs {
 		input := &run.BadInputs[index]
@@ -87,7 +108,7 @@ func (s *Set) AddRun(runIndex int, run *record.Run) {
 		for _, tap := range viewer.Taps {
 			tapLabels := c.labelTap(viewer, tap)
 			c.addJoinSamples(viewer, tap, tapLabels)
-			c.addRedirectSamples(tap, tapLabels)
+			c.addRedirectSamples(viewer, tap, tapLabels)
 			c.addAttemptSamples(viewer, tap, tapLabels, incidents)
 			c.addPlaybackSamples(tap, tapLabels, incidents)
 			c.addExperienceSamples(viewer, tap, tapLabels)
@@ -95,6 +116,10 @@ func (s *Set) AddRun(runIndex int, run *record.Run) {
 		c.addStaleSendSamples(viewer, incidents)
 		c.addOwnerSamples(viewer, badInputs[viewer.ID], incidents)
 	}
+}
+
+// addSystemSamples adds the samples of relays, regions and bottlenecks.
+func (c *collector) addSystemSamples() {
 	c.addSlotSamples()
 	c.addFeedSamples()
 	c.addLoadSamples()

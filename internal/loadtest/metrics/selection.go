@@ -11,7 +11,6 @@ var reducers = map[string]func([]sample) []sample{
 	"reconnect_pct":      keepWorstPerViewer,
 	"stranded_pct":       keepWorstPerViewer,
 	"owner_disrupted":    keepWorstPerViewer,
-	"retry_peak_ratio":   computePeakRatios,
 }
 
 // sampler measures one tap's watch time within any window.

@@ -34,9 +34,12 @@ type Statistics map[string]Number
 
 var quantiles = map[string]float64{"p50": 0.5, "p95": 0.95, "p99": 0.99, "max": 1}
 
-// GetSortedValues returns the distribution of a metric.
-func (s *Set) GetSortedValues(metric string, filter scenario.Filter) []float64 {
-	return sortRatios(s.selectSamples(metric, filter))
+// Distribution returns the samples of metric that pass filter.
+func (s *Set) Distribution(metric string, filter scenario.Filter) Distribution {
+	if parts := s.digested[Query{metric, filter}]; parts != nil {
+		return mergeDistributions(parts)
+	}
+	return newDistribution(s.selectSamples(metric, filter))
 }
 
 func sortRatios(samples []sample) []float64 {
@@ -52,54 +55,45 @@ func sortRatios(samples []sample) []float64 {
 
 // GetQuantile returns the nearest-rank quantile of sortedValues, which must not be empty.
 func GetQuantile(sortedValues []float64, quantile float64) float64 {
-	const roundingError = 1e-9
-	return sortedValues[max(0, int(math.Ceil(quantile*float64(len(sortedValues))-roundingError))-1)]
+	return sortedValues[findRank(len(sortedValues), quantile)]
+}
+
+// roundingError keeps a product such as 0.07 times 100 from being rounded up to the next integer.
+const roundingError = 1e-9
+
+// findRank returns the index of the nearest-rank quantile among count sorted values.
+func findRank(count int, quantile float64) int {
+	return max(0, int(math.Ceil(quantile*float64(count)-roundingError))-1)
 }
 
 // GetStatistics summarizes the samples of metric that pass filter.
 func (s *Set) GetStatistics(metric string, filter scenario.Filter) Statistics {
-	samples := s.selectSamples(metric, filter)
+	distribution := s.Distribution(metric, filter)
+	statistics := distribution.summarize()
 	switch metric {
 	case "refusal_without_retry_after", "owner_disrupted": // Each sample is one occurrence.
-		statistics := Statistics{}
 		for _, stat := range scenario.Stats {
-			statistics[stat] = Number(len(samples))
+			statistics[stat] = statistics["count"]
 		}
-		return statistics
 	case "idle_feed_pct":
-		if len(samples) == 0 {
-			return Statistics{"count": 0, "value": 0} // No pair was idle, so none was fed while idle.
+		if statistics["count"] == 0 {
+			statistics["value"] = 0 // No pair was idle, so none was fed while idle.
 		}
 	case "slot_use_pct":
-		statistics := summarizeSamples(samples)
-		if len(samples) > 0 {
-			statistics["value"] = summarizeSamples(keepLatest(samples))["value"]
+		if statistics["count"] > 0 {
+			statistics["value"] = summarizeSamples(keepLatest(s.selectSamples(metric, filter)))["value"]
 		}
-		return statistics
+	case retryMetric:
+		return summarizeSamples(computePeakRatios(append(s.selectSamples(metric, filter), s.listDigestedRetries(filter)...)))
 	case bottleneckMetric:
-		return summarizeWorstKind(samples)
+		return summarizeWorstKind(s.selectSamples(metric, filter))
 	}
-	return summarizeSamples(samples)
+	return statistics
 }
 
 func summarizeSamples(samples []sample) Statistics {
-	values := sortRatios(samples)
-	statistics := Statistics{"count": Number(len(values))}
-	if len(values) == 0 {
-		return statistics
-	}
-	for stat, quantile := range quantiles {
-		statistics[stat] = Number(GetQuantile(values, quantile))
-	}
-	var valueSum, amountSum, weightSum float64
-	for _, value := range values {
-		valueSum += value
-	}
-	for _, selected := range samples {
-		amountSum, weightSum = amountSum+selected.amount, weightSum+selected.weight
-	}
-	statistics["mean"], statistics["value"] = Number(valueSum/float64(len(values))), Number(amountSum/weightSum)
-	return statistics
+	distribution := newDistribution(samples)
+	return distribution.summarize()
 }
 
 func keepWorstPerViewer(samples []sample) []sample {

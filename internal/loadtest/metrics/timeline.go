@@ -89,3 +89,32 @@ func CountPeakViewers(run *record.Run) (peakCount int) {
 	}
 	return peakCount
 }
+
+// AddTimelines adds the timeline of one host to sum, which may be nil, and returns the result.
+func AddTimelines(sum, added []Second) []Second {
+	if sum == nil {
+		sum = make([]Second, len(added))
+	}
+	for index, second := range added {
+		total := &sum[index]
+		total.Playing += second.Playing
+		total.Frozen += second.Frozen
+		total.Impaired += second.Impaired
+		total.Taps += second.Taps
+		total.Joins += second.Joins
+		total.Resumes += second.Resumes
+		total.Restarts += second.Restarts
+		total.Refusals += second.Refusals
+	}
+	return sum
+}
+
+// CountFrames returns the number of frames that the viewers verified and rendered.
+func CountFrames(run *record.Run) (frameCount int) {
+	for _, viewer := range run.Viewers {
+		for _, tap := range viewer.Taps {
+			frameCount += len(tap.Frames)
+		}
+	}
+	return frameCount
+}

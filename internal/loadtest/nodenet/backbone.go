@@ -88,7 +88,7 @@ func (n *Network) proxyPeerAddress(node *endpoint) (err error) {
 	addresses := map[int]netip.AddrPort{}
 	for _, process := range n.cluster.Nodes {
 		client, peers := n.endpoints[process], process.Config.Regions[node.region-1].Peers
-		if client.region == node.region || !slices.Contains(peers, node.Config.RPC.Advertise.String()) {
+		if client.IsRemote || client.region == node.region || !slices.Contains(peers, node.Config.RPC.Advertise.String()) {
 			continue
 		}
 		if !addresses[client.region].IsValid() {

@@ -30,6 +30,9 @@ type Options struct {
 	CanIsolate bool
 	// WorkerCount is the most threads that forward UDP. The default is 1.
 	WorkerCount int
+	// Hosts is set for a cluster across several hosts, which excludes CanIsolate. Each host's relays must belong to
+	// one region.
+	Hosts emulator.Hosts
 }
 
 // Network is the proxies of one cluster. Its methods are safe for concurrent use.
@@ -122,6 +125,9 @@ func (e *endpoint) isCutFromStore() bool { return e.storeBlockCount.Load() > 0 |
 
 // proxyStoreAddresses puts proxies between client and both listeners of each replica of its region.
 func (n *Network) proxyStoreAddresses(client *endpoint) error {
+	if client.IsRemote {
+		return nil
+	}
 	for index, node := range n.cluster.ListNodes(config.RoleStore, client.Region) {
 		replica := n.endpoints[node]
 		if replica == client {

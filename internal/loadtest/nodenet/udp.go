@@ -14,8 +14,14 @@ import (
 var loopback = netip.MustParseAddr("127.0.0.1")
 
 // assignSourceAddress gives node an IP address of its own, from 127.0.1.0 on, by which the proxies recognize the
-// links that it opens.
+// links that it opens. Across hosts, a relay keeps its host's address, which tells its region.
 func (n *Network) assignSourceAddress(node *endpoint) error {
+	if node.ProxyAddress.IsValid() {
+		if node.Role == config.RoleRelay {
+			n.udpSources[netip.AddrPortFrom(node.ProxyAddress.Addr(), 0)] = node
+		}
+		return nil
+	}
 	number := 1<<8 + slices.Index(n.cluster.Nodes, node.Node)
 	address := netip.AddrFrom4([4]byte{127, 0, byte(number >> 8), byte(number)})
 	n.udpSources[netip.AddrPortFrom(address, 0)] = node
@@ -48,11 +54,14 @@ func (n *Network) proxyMediaAddress(node *endpoint) error {
 
 // listenUDP starts a proxy to an address of server.
 func (n *Network) listenUDP(server *endpoint, target netip.AddrPort) (netip.AddrPort, error) {
+	if server.IsRemote {
+		return server.ProxyAddress, nil
+	}
 	worker, err := n.pickWorker()
 	if err != nil {
 		return netip.AddrPort{}, err
 	}
-	return proxy.ListenUDP(worker, target, n.seeds.Uint64(), func(source netip.AddrPort) proxy.UDPPath {
+	findPath := func(source netip.AddrPort) proxy.UDPPath {
 		client := cmp.Or(n.udpSources[source], n.udpSources[netip.AddrPortFrom(source.Addr(), 0)], server)
 		return func(direction link.Direction) proxy.Conditions {
 			sender, receiver := server, client
@@ -63,7 +72,11 @@ func (n *Network) listenUDP(server *endpoint, target netip.AddrPort) (netip.Addr
 			conditions.Blocked = conditions.Blocked || client.isIsolated() || server.isIsolated()
 			return conditions
 		}
-	})
+	}
+	if address := server.ProxyAddress; address.IsValid() {
+		return address, worker.ForwardAt(address, target, proxy.ShapeFlows(n.seeds.Uint64(), findPath))
+	}
+	return proxy.ListenUDP(worker, target, n.seeds.Uint64(), findPath)
 }
 
 // pickWorker returns the workers in turn, and starts each at its first use.
@@ -71,7 +84,7 @@ func (n *Network) pickWorker() (*emulator.Worker, error) {
 	index := n.udpCount % max(n.options.WorkerCount, 1)
 	n.udpCount++
 	if index == len(n.workers) {
-		worker, err := emulator.NewWorker()
+		worker, err := n.options.Hosts.NewWorker()
 		if err != nil {
 			return nil, err
 		}

@@ -8,6 +8,9 @@ import (
 
 // Observation is the evidence for the safety checks that one client's link and key log gave.
 type Observation struct {
+	// Host is the index into Run.Hosts of the machine whose clock gave the times. A merge sets it.
+	Host int
+
 	Keys      []KeyLog
 	Tickets   []TicketWindow
 	Flows     []*Flow

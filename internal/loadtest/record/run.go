@@ -47,6 +47,11 @@ type Run struct {
 	EndTime time.Duration
 	// Unemulated lists the fields that the runner could not emulate. They make the run partial.
 	Unemulated []string
+	// Hosts is empty for a run on one machine. Otherwise the records cover the nodes and viewers of the host with
+	// HostIndex, until a merge, and RemoteShare of the viewers were free to join at another host.
+	Hosts       []Host
+	HostIndex   int
+	RemoteShare float64
 
 	Nodes       []Node
 	Shows       []Show // Shows[0] is show 1.
@@ -69,7 +74,9 @@ type Node struct {
 	// Role is "gateway", "relay" or "store".
 	Role   string
 	Region int
-	// Ingest marks the extra relay that hosts publish to.
+	// Host is an index into Run.Hosts.
+	Host int
+	// Ingest marks an extra relay that hosts publish to.
 	Ingest bool
 	// Replica is 1 to 3 for a store.
 	Replica int

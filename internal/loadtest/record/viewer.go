@@ -14,6 +14,8 @@ type Viewer struct {
 	// Initial viewers tap during the warm-up. Probes leave at their first frame. A viewer that
 	// Abandons vanishes after its first handshake message and is not scored.
 	Initial, Pinned, Probe, Abandons, Impatient bool
+	// IsAssigned is true if the generator chose the viewer's relay, to keep it on its host.
+	IsAssigned bool
 	// Links has the viewer's first link, then one entry per new link or carrier NAT address.
 	Links []LinkUse
 	// Taps has one entry per show that the viewer asked for. An impatient viewer's repeated joins

@@ -100,14 +100,14 @@ func (r *Report) newDistributionChart(metric string) *chart {
 	const stepCount = 400
 	result := &chart{Title: metric + ": cumulative % by link", XLabel: "ms", maxX: 1, maxY: 100}
 	for linkIndex, link := range r.linkNames {
-		values := r.samples.GetSortedValues(metric, scenario.Filter{Link: link})
-		if len(values) == 0 {
+		distribution := r.samples.Distribution(metric, scenario.Filter{Link: link})
+		if distribution.Count() == 0 {
 			continue
 		}
 		var points []point
 		for step := range stepCount - 1 {
 			quantile := float64(step) / stepCount
-			if value := metrics.GetQuantile(values, quantile); !math.IsInf(value, 1) {
+			if value := distribution.Quantile(quantile); !math.IsInf(value, 1) {
 				points, result.maxX = append(points, point{value, 100 * quantile}), max(result.maxX, value)
 			}
 		}

@@ -40,7 +40,9 @@ func (r *Report) writeHTML(output io.Writer) error {
 			newTimelineChart(run, "Recoveries per second", []string{"resumes", "restarts"}, func(s metrics.Second) []float64 { return []float64{s.Resumes, s.Restarts} }),
 		}})
 	}
-	sections = append(sections, section{Title: "Details", Tables: []table{r.tabulateMetrics(), r.tabulateRecovery(), r.tabulateExclusions(), r.tabulateRuns()}})
+	sections = append(sections, section{Title: "Details", Tables: []table{
+		r.tabulateMetrics(), r.tabulateRecovery(), r.tabulateExclusions(), r.tabulateRuns(), r.tabulateHosts(),
+	}})
 	return pageTemplate.Execute(output, struct {
 		*Report
 		Sections []section

@@ -5,13 +5,14 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
 
 	"github.com/liverelay/liverelay/internal/loadtest/audit"
-	"github.com/liverelay/liverelay/internal/loadtest/experience"
 	"github.com/liverelay/liverelay/internal/loadtest/metrics"
+	"github.com/liverelay/liverelay/internal/loadtest/multihost"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 )
@@ -71,28 +72,21 @@ func Generate(outputDirectory string) (*Report, error) {
 	)
 }
 
-// Build measures and audits the runs in outputDirectory, and writes nothing.
+// Build measures and audits the runs, or the hosts' results, in outputDirectory. It writes nothing there.
 func Build(outputDirectory string) (*Report, error) {
-	runDirectories, err := record.ListRunDirectories(outputDirectory)
+	resultPaths, err := multihost.ListResults(outputDirectory)
 	if err != nil {
 		return nil, err
 	}
-	report, safety := &Report{samples: metrics.NewSet()}, audit.NewSafety()
+	report, safety := &Report{}, audit.NewSafety()
 	var definition *scenario.Scenario
-	for runIndex, runDirectory := range runDirectories {
-		run, err := record.Read(runDirectory)
-		if err != nil {
-			return nil, err
-		}
-		if err := safety.AddRun(runDirectory, run); err != nil {
-			return nil, err
-		}
-		report.samples.AddRun(runIndex, run)
-		report.Runs = append(report.Runs, summarizeRun(run))
-		report.ScaleName, report.Scale, report.ShrinkFactor, report.Client = run.ScaleName, run.Scale, run.ShrinkFactor, run.Client
-		report.PeakViewers = max(report.PeakViewers, report.Runs[runIndex].PeakViewers)
-		report.ProbeShare = run.Scale.ProbeShare
-		definition = run.Scenario
+	if len(resultPaths) > 0 {
+		definition, err = report.addHostResults(resultPaths, safety)
+	} else {
+		definition, err = report.addRuns(outputDirectory, safety)
+	}
+	if err != nil {
+		return nil, err
 	}
 	report.Scenario, report.Summary = definition.Name, definition.Summary
 	report.Audit, report.Violations = safety.ListChecks(), map[string]uint64{}
@@ -105,6 +99,38 @@ func Build(outputDirectory string) (*Report, error) {
 	return report, nil
 }
 
+func (r *Report) addRuns(outputDirectory string, safety *audit.Safety) (definition *scenario.Scenario, err error) {
+	runDirectories, err := record.ListRunDirectories(outputDirectory)
+	if err != nil {
+		return nil, err
+	}
+	r.samples = metrics.NewSet()
+	for runIndex, runDirectory := range runDirectories {
+		run, err := record.Read(runDirectory)
+		if err != nil {
+			return nil, err
+		}
+		if len(run.Hosts) > 0 {
+			return nil, fmt.Errorf("%s has the records of one host, expected %s of each", runDirectory, multihost.ResultPattern)
+		}
+		if err := safety.AddRun(runDirectory, run); err != nil {
+			return nil, err
+		}
+		r.samples.AddRun(runIndex, run)
+		r.addSummary(run, summarizeLocalRun(run))
+		definition = run.Scenario
+	}
+	return definition, nil
+}
+
+func (r *Report) addSummary(run *record.Run, summary RunSummary) {
+	r.Runs = append(r.Runs, summary)
+	r.ScaleName, r.Scale, r.ShrinkFactor = run.ScaleName, run.Scale, run.ShrinkFactor
+	r.Client = run.Client
+	r.PeakViewers = max(r.PeakViewers, summary.PeakViewers)
+	r.ProbeShare = run.Scale.ProbeShare
+}
+
 func (r *Report) addStatistics(definition *scenario.Scenario) {
 	for _, criterion := range definition.Pass {
 		r.Criteria = append(r.Criteria, r.samples.EvaluateCriterion(criterion, r.Client))
@@ -114,16 +140,9 @@ func (r *Report) addStatistics(definition *scenario.Scenario) {
 		r.linkNames = append(r.linkNames, link.Name)
 		r.MetricsByLink[link.Name] = r.summarizeMetrics(scenario.Filter{Link: link.Name})
 	}
-	causes := []string{scenario.HostStart}
-	for _, churn := range definition.Churn {
-		causes = append(causes, churn.Kind)
-	}
-	for _, fault := range definition.Faults {
-		causes = append(causes, fault.Kind)
-	}
 	r.RecoveryByCause = map[string]metrics.Statistics{}
 	r.MetricsByCause = map[string]metricSummary{}
-	for _, cause := range causes {
+	for _, cause := range metrics.ListCauses(definition) {
 		summary := r.summarizeMetrics(scenario.Filter{Cause: cause})
 		if summary["glitched_pct"]["count"] > 0 {
 			r.MetricsByCause[cause] = summary
@@ -133,11 +152,8 @@ func (r *Report) addStatistics(definition *scenario.Scenario) {
 		}
 	}
 	r.SlowestFirstFrames, r.Excluded = groupSlowestJoins(r.samples, r.linkNames), r.samples.Excluded
-	for _, firstFrameMs := range r.samples.GetSortedValues("first_frame_ms", scenario.Filter{}) {
-		if math.IsInf(firstFrameMs, 1) {
-			r.NeverServedCount++
-		}
-	}
+	firstFrames := r.samples.Distribution("first_frame_ms", scenario.Filter{})
+	r.NeverServedCount = firstFrames.CountFrom(math.Inf(1))
 	var cpuSeconds float64
 	for _, run := range r.Runs {
 		for _, process := range run.Processes {
@@ -153,11 +169,7 @@ func (r *Report) addStatistics(definition *scenario.Scenario) {
 
 func (r *Report) summarizeMetrics(filter scenario.Filter) map[string]metrics.Statistics {
 	summary := map[string]metrics.Statistics{}
-	for _, metric := range scenario.Metrics {
-		summary[metric] = r.samples.GetStatistics(metric, filter)
-	}
-	for cause := range experience.CauseCount {
-		metric := metrics.FormatImpairmentMetric(cause)
+	for _, metric := range metrics.ListMetrics() {
 		summary[metric] = r.samples.GetStatistics(metric, filter)
 	}
 	return summary

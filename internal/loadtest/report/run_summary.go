@@ -23,6 +23,9 @@ type RunSummary struct {
 	Processes             []ProcessSummary `json:"processes"`
 	Faults                []FaultSummary   `json:"faults,omitempty"`
 	Timeline              []metrics.Second `json:"timeline"`
+	// Hosts and RemoteShare are set for a run across several machines. Generator is then that of the worst.
+	Hosts       []HostSummary `json:"hosts,omitempty"`
+	RemoteShare float64       `json:"remote_share,omitempty"`
 }
 
 // GeneratorSummary says whether the load generator kept up.
@@ -40,6 +43,7 @@ type GeneratorSummary struct {
 type ProcessSummary struct {
 	Name            string  `json:"name"`
 	Role            string  `json:"role"`
+	Host            int     `json:"host"`
 	CPUSeconds      float64 `json:"cpu_seconds"`
 	MeanCores       float64 `json:"mean_cores"`
 	PeakResidentMiB float64 `json:"peak_resident_mib"`
@@ -54,21 +58,43 @@ type FaultSummary struct {
 	Nodes  []string `json:"nodes,omitempty"`
 }
 
+func convertToMs(duration time.Duration) metrics.Number {
+	return metrics.Number(duration.Seconds() * 1000)
+}
+
+func summarizeGenerator(generator *record.Generator) GeneratorSummary {
+	return GeneratorSummary{
+		IsValid: generator.IsValid(), CPUCount: generator.CPUCount,
+		PacketCount: generator.PacketCount, DropCount: generator.DropCount,
+		LagP50Ms: convertToMs(generator.LagP50), LagP99Ms: convertToMs(generator.LagP99),
+		LagMaxMs: convertToMs(generator.LagMax),
+	}
+}
+
+func (s *RunSummary) addGeneratorProcess(run *record.Run, hostIndex int, generator *record.Generator) {
+	process := record.Node{Name: "generator", Role: "generator", Host: hostIndex, Samples: generator.Samples}
+	s.Processes = append(s.Processes, summarizeProcess(process, scenario.FromSeconds(run.Scenario.DurationS)))
+}
+
+// summarizeLocalRun is for a run on one machine.
+func summarizeLocalRun(run *record.Run) RunSummary {
+	summary := summarizeRun(run)
+	summary.VerifiedFrameCount = metrics.CountFrames(run)
+	summary.Timeline = metrics.ComputeTimeline(run)
+	summary.Generator = summarizeGenerator(&run.Generator)
+	summary.addGeneratorProcess(run, 0, &run.Generator)
+	return summary
+}
+
+// summarizeRun leaves out the generator, and what needs every frame.
 func summarizeRun(run *record.Run) RunSummary {
-	generator, duration := &run.Generator, scenario.FromSeconds(run.Scenario.DurationS)
-	convertToMs := func(lag time.Duration) metrics.Number { return metrics.Number(lag.Seconds() * 1000) }
+	duration := scenario.FromSeconds(run.Scenario.DurationS)
 	summary := RunSummary{
 		Seed: run.Seed, StartTime: run.StartTime, ViewerCount: len(run.Viewers), Unemulated: run.Unemulated,
-		ClientErrors: map[string]int{}, Timeline: metrics.ComputeTimeline(run),
-		PeakViewers: metrics.CountPeakViewers(run),
-		Generator: GeneratorSummary{
-			IsValid: generator.IsValid(), CPUCount: generator.CPUCount, PacketCount: generator.PacketCount, DropCount: generator.DropCount,
-			LagP50Ms: convertToMs(generator.LagP50), LagP99Ms: convertToMs(generator.LagP99), LagMaxMs: convertToMs(generator.LagMax),
-		},
+		ClientErrors: map[string]int{}, PeakViewers: metrics.CountPeakViewers(run),
 	}
 	for _, viewer := range run.Viewers {
 		for _, tap := range viewer.Taps {
-			summary.VerifiedFrameCount += len(tap.Frames)
 			summary.CorruptFrameCount += tap.CorruptFrameCount
 			summary.UndecodableFrameCount += tap.UndecodableFrameCount
 			if tap.Error != "" {
@@ -79,7 +105,6 @@ func summarizeRun(run *record.Run) RunSummary {
 	for _, node := range run.Nodes {
 		summary.Processes = append(summary.Processes, summarizeProcess(node, duration))
 	}
-	summary.Processes = append(summary.Processes, summarizeProcess(record.Node{Name: "generator", Role: "generator", Samples: generator.Samples}, duration))
 	for _, fault := range run.Faults {
 		executed := FaultSummary{Kind: fault.Kind, StartS: fault.Start.Seconds(), EndS: max(fault.Start, min(fault.End, duration)).Seconds()}
 		for _, nodeIndex := range fault.Nodes {
@@ -91,7 +116,7 @@ func summarizeRun(run *record.Run) RunSummary {
 }
 
 func summarizeProcess(node record.Node, duration time.Duration) ProcessSummary {
-	summary := ProcessSummary{Name: node.Name, Role: node.Role, CrashCount: len(node.CrashTimes)}
+	summary := ProcessSummary{Name: node.Name, Role: node.Role, Host: node.Host, CrashCount: len(node.CrashTimes)}
 	if len(node.Samples) == 0 {
 		return summary
 	}

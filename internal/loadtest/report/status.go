@@ -36,6 +36,11 @@ func (r *Report) decideStatus() {
 		}
 	}
 	for _, run := range r.Runs {
+		for _, host := range run.Hosts {
+			for _, problem := range host.Problems {
+				r.addReason(StatusInvalid, "host %d %s", host.Index, problem)
+			}
+		}
 		if generator := run.Generator; !generator.IsValid {
 			r.addReason(StatusInvalid, "seed %d: the generator had a p99 lag of %v ms (limit %v) and dropped %d of %d packets (limit %g%%): use --shrink",
 				run.Seed, generator.LagP99Ms, record.MaxLagP99, generator.DropCount, generator.PacketCount+generator.DropCount, 100*record.MaxDropShare)

@@ -12,7 +12,9 @@ import (
 // WriteSummary prints the main figures. The status comes last.
 func (r *Report) WriteSummary(output io.Writer) {
 	aligned := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	tables := []table{r.tabulateRuns(), r.tabulateByLink("first_frame_ms"), r.tabulateTail(), r.tabulateRecovery()}
+	tables := []table{
+		r.tabulateRuns(), r.tabulateHosts(), r.tabulateByLink("first_frame_ms"), r.tabulateTail(), r.tabulateRecovery(),
+	}
 	tables = append(tables, r.tabulateExperience()...)
 	for _, figures := range append(tables, r.tabulateExclusions()) {
 		if len(figures.Rows) == 0 {

@@ -35,38 +35,58 @@ const (
 
 func getRegionName(region int) string { return fmt.Sprintf("region%d", region) }
 
-func (e *execution) startCluster() error {
+func (e *execution) planCluster() error {
 	var regions []localcluster.Region
 	nodeCount := 1 + e.scale.SpareRelays
 	for index, relayCount := range e.scale.Relays {
 		regions = append(regions, localcluster.Region{Name: getRegionName(index + 1), RelayCount: relayCount, GatewayCount: 1})
 		nodeCount += relayCount + config.StoreReplicaCount + 1
 	}
-	if nodeCount > maxNodesPerCore*len(e.cpus) {
-		return fmt.Errorf("scale %s needs %d processes, expected at most %d on %d cores", e.ScaleName, nodeCount, maxNodesPerCore*len(e.cpus), len(e.cpus))
+	if e.HostPlan == nil && nodeCount > maxNodesPerCore*len(e.cpus) {
+		return fmt.Errorf("scale %s needs %d processes, expected at most %d on %d cores: use --hosts",
+			e.ScaleName, nodeCount, maxNodesPerCore*len(e.cpus), len(e.cpus))
 	}
 	regions[0].OriginCount = 1
 	regions[0].RelayCount += e.scale.SpareRelays
-	cluster, err := localcluster.New(localcluster.Options{Executable: e.Executable, Directory: filepath.Join(e.Directory, ClusterDirectoryName), Regions: regions})
+	options := localcluster.Options{
+		Executable: e.Executable, Directory: filepath.Join(e.Directory, ClusterDirectoryName), Regions: regions,
+	}
+	if e.HostPlan != nil {
+		if err := e.planHosts(&options); err != nil {
+			return err
+		}
+	}
+	cluster, err := localcluster.New(options)
 	if err != nil {
 		return err
 	}
-	e.closeCluster, e.keys = cluster.Close, cluster.Keys
+	e.cluster = cluster
 	e.addNodes(cluster, regions)
 	for _, step := range []func() error{
 		e.pinRelays,
 		func() error { return e.enableGatewayTLS(cluster) },
 		func() error { return e.startNetwork(cluster) },
-		func() error { return e.describeService(cluster) },
 	} {
 		if err := step(); err != nil {
 			return err
 		}
 	}
-	e.printProgress("Starting %d nodes in %s", len(e.nodes), filepath.Join(e.Directory, ClusterDirectoryName))
+	return e.describeService(cluster)
+}
+
+// startCluster waits until the nodes are ready.
+func (e *execution) startCluster() error {
+	if e.External != nil {
+		return nil
+	}
+	e.printProgress("Starting %d nodes in %s", len(e.listOwnNodes()), filepath.Join(e.Directory, ClusterDirectoryName))
+	if e.HostPlan != nil {
+		e.startSharedCluster()
+		return e.prepareBadPasses()
+	}
 	ctx, cancel := context.WithTimeout(e.ctx, startTimeout)
 	defer cancel()
-	if err := cluster.Start(ctx); err != nil {
+	if err := e.cluster.Start(ctx); err != nil {
 		return err
 	}
 	return e.prepareBadPasses()
@@ -80,15 +100,23 @@ func (e *execution) addNodes(cluster *localcluster.Cluster, regions []localclust
 		settings := process.Config
 		n := &node{
 			index: record.NodeIndex(index), process: process,
-			record: record.Node{Name: process.Name, Role: string(process.Role), Region: region, Ingest: settings.Relay.OriginOnly},
+			record: record.Node{
+				Name: process.Name, Role: string(process.Role), Region: region, Host: process.Host,
+				Ingest: settings.Relay.OriginOnly,
+			},
 		}
 		e.nodes = append(e.nodes, n)
 		process.Environment, settings.Testing, settings.Relay.Capacity = e.NodeEnvironment, &config.Testing{}, e.scale.RelayCapacity
 		if n.isRelay() {
 			settings.Relay.TicketLifetime = cmp.Or(scenario.FromSeconds(e.Scenario.Config.TicketLifetimeS), settings.Relay.TicketLifetime)
 			settings.Relay.DrainTimeout = cmp.Or(scenario.FromSeconds(e.Scenario.Config.DrainTimeoutS), settings.Relay.DrainTimeout)
-			n.relay = &audience.Relay{Index: n.index, ID: control.DeriveRelayID(process.Name), Region: region, Address: settings.Relay.Listen.AddrPort}
-			if !n.record.Ingest {
+			n.relay = &audience.Relay{
+				Index: n.index, ID: control.DeriveRelayID(process.Name), Region: region,
+				Address: settings.Relay.Listen.AddrPort, Host: process.Host,
+			}
+			if n.record.Ingest {
+				e.ingestRelays = append(e.ingestRelays, n.relay)
+			} else {
 				process.Niceness = relayNiceness
 				e.addServingRelay(n)
 			}
@@ -120,12 +148,18 @@ func (e *execution) listNodes(role config.Role, region int) []*node {
 	return slices.DeleteFunc(slices.Clone(e.nodes), func(n *node) bool { return n.record.Role != string(role) || n.record.Region != region })
 }
 
+// listOwnNodes returns the nodes of this host.
+func (e *execution) listOwnNodes() []*node {
+	return slices.DeleteFunc(slices.Clone(e.nodes), (*node).isRemote)
+}
+
 // pinRelays gives each relay that takes viewers its own cores, and confines everything else to the rest.
 func (e *execution) pinRelays() error {
 	coreCount, relays := e.scale.RelayCores, append(slices.Concat(e.service.Relays...), e.service.SpareRelays...)
 	if coreCount == 0 {
 		return nil
 	}
+	relays = slices.DeleteFunc(relays, func(relay *audience.Relay) bool { return e.nodes[relay.Index].isRemote() })
 	sharedCount := len(e.cpus) - coreCount*len(relays)
 	if sharedCount < 1 {
 		e.addUnemulated("relay_cores = %d for %d relays leaves none of the %d cores for the generator", coreCount, len(relays), len(e.cpus))
@@ -149,7 +183,9 @@ func (e *execution) describeService(cluster *localcluster.Cluster) error {
 			return err
 		}
 		e.service.Keyrings = append(e.service.Keyrings, keyring)
-		gatewayURLs = append(gatewayURLs, e.listNodes(config.RoleGateway, region)[0].process.GetGatewayURL())
+		gateways := e.listNodes(config.RoleGateway, region)
+		ownIndex := slices.IndexFunc(gateways, func(n *node) bool { return !n.isRemote() })
+		gatewayURLs = append(gatewayURLs, gateways[max(ownIndex, 0)].process.GetGatewayURL())
 	}
 	e.service.SignToken = func(show string, role auth.Role) (string, error) {
 		return cluster.Signer.SignToken(auth.Claims{Show: show, Role: role, ExpiresAt: time.Now().Add(tokenLifetime)})

@@ -57,6 +57,9 @@ func (f *activeFault) describeEvent() audience.NodeFault {
 // instantKinds are the faults that do not last to the end of the run without for_s.
 var instantKinds = []string{scenario.HostReconnect, scenario.CGNATReset, scenario.Raid, scenario.RelayAdd, scenario.RollingRestart, scenario.KeyRotation}
 
+// adminAPIKinds are the faults that are calls of a node's admin API, which only its own host makes.
+var adminAPIKinds = []string{scenario.RelayDrain, scenario.ClockStep, scenario.StoreSlowDisk}
+
 // faultSchedule is the state that one fault leaves for the next.
 type faultSchedule struct {
 	*execution
@@ -99,6 +102,10 @@ func (s *faultSchedule) resolveFault(fault *activeFault) error {
 		return fmt.Errorf("show = %d, and the scale has %d", max(fault.Show, fault.ToShow), s.scale.Shows)
 	case s.External != nil && !slices.Contains(scenario.ClientFaultKinds, fault.Kind):
 		return errors.New("the server is external")
+	case s.HostPlan != nil:
+		if err := checkSharedFault(fault.Fault); err != nil {
+			return err
+		}
 	}
 	if err := s.resolveNodes(fault); err != nil {
 		return err
@@ -199,9 +206,11 @@ func (s *faultSchedule) findSupplier(relay *node, target string) *node {
 func (s *faultSchedule) startFault(fault *activeFault) {
 	s.markViewers(fault, s.feeds)
 	for _, n := range fault.nodes {
-		if slices.Contains(scenario.StoreFaultKinds, fault.Kind) {
+		switch {
+		case n.isRemote() && slices.Contains(adminAPIKinds, fault.Kind):
+		case slices.Contains(scenario.StoreFaultKinds, fault.Kind):
 			s.startStoreFault(fault, n)
-		} else {
+		default:
 			s.startNodeFault(fault, n)
 		}
 	}

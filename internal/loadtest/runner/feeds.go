@@ -26,32 +26,69 @@ type feed struct {
 // feedTree holds the feeds that have a parent.
 type feedTree map[feedKey]feed
 
-// fetchFeeds asks each relay for its feeds, and leaves out those that do not answer within timeout.
+// fetchFeeds asks this host's relays for their feeds, and then their ancestors on other hosts. It leaves out those
+// that do not answer within timeout.
 func (e *execution) fetchFeeds(timeout time.Duration) feedTree {
 	ctx, cancel := context.WithTimeout(e.ctx, timeout)
 	defer cancel()
-	answers := make([]struct{ Feeds []cascade.ShowStatus }, len(e.nodes))
-	var requests sync.WaitGroup
+	query := feedQuery{tree: feedTree{}}
 	for _, n := range e.nodes {
-		if n.relay != nil && n.isUp() {
-			requests.Go(func() {
-				if body, err := n.process.CallAdmin(ctx, http.MethodGet, "/v1/nodes/"+n.record.Name+"/feeds", nil); err == nil {
-					e.check(json.Unmarshal(body, &answers[n.index]))
-				}
-			})
-		}
+		query.fetchers = append(query.fetchers, sync.OnceValue(func() feedTree { return e.fetchRelayFeeds(ctx, n) }))
 	}
-	requests.Wait()
-	tree := feedTree{}
-	for index, answer := range answers {
-		for _, status := range answer.Feeds {
-			parentIndex := slices.IndexFunc(e.nodes, func(n *node) bool { return n.record.Name == status.ParentName })
-			if parentIndex >= 0 && !status.IsTransit {
-				tree[feedKey{record.NodeIndex(index), slices.Index(e.showNames, status.Show) + 1}] = feed{e.nodes[parentIndex], status.ChildCount}
+	for _, n := range e.listOwnNodes() {
+		query.requests.Go(func() {
+			for key := range query.fetchers[n.index]() {
+				query.requests.Go(func() { query.addChain(key) })
 			}
+		})
+	}
+	query.requests.Wait()
+	return query.tree
+}
+
+// feedQuery is the state of one call of fetchFeeds.
+type feedQuery struct {
+	// fetchers is indexed by node. Each asks its relay at most once.
+	fetchers []func() feedTree
+	requests sync.WaitGroup
+	mutex    sync.Mutex
+	tree     feedTree
+}
+
+// addChain adds the feed and those above it, up to the first that the tree has.
+func (q *feedQuery) addChain(key feedKey) {
+	current, exists := q.fetchers[key.relay]()[key]
+	if !exists {
+		return
+	}
+	q.mutex.Lock()
+	_, isKnown := q.tree[key]
+	q.tree[key] = current
+	q.mutex.Unlock()
+	if !isKnown && !current.parent.record.Ingest {
+		q.addChain(feedKey{current.parent.index, key.show})
+	}
+}
+
+func (e *execution) fetchRelayFeeds(ctx context.Context, relay *node) feedTree {
+	if relay.relay == nil || !relay.isUp() {
+		return nil
+	}
+	body, err := relay.process.CallAdmin(ctx, http.MethodGet, "/v1/nodes/"+relay.record.Name+"/feeds", nil)
+	if err != nil {
+		return nil
+	}
+	var answer struct{ Feeds []cascade.ShowStatus }
+	e.check(json.Unmarshal(body, &answer))
+	feeds := feedTree{}
+	for _, status := range answer.Feeds {
+		parentIndex := slices.IndexFunc(e.nodes, func(n *node) bool { return n.record.Name == status.ParentName })
+		if parentIndex >= 0 && !status.IsTransit {
+			key := feedKey{relay.index, slices.Index(e.showNames, status.Show) + 1}
+			feeds[key] = feed{e.nodes[parentIndex], status.ChildCount}
 		}
 	}
-	return tree
+	return feeds
 }
 
 // findOrigin returns the node at the top of the feed's chain of parents, or nil if it has no parent or

@@ -32,7 +32,7 @@ func (e *execution) monitor() {
 	finishProfiles := func() {}
 	duration := e.getOffset(e.endTime)
 	for offset := -e.WarmUp.Truncate(sampleInterval); e.sleepUntil(e.startTime.Add(offset)); offset = min(offset+sampleInterval, duration) {
-		for _, n := range e.nodes {
+		for _, n := range e.listOwnNodes() {
 			if n.sampleUsage(offset) {
 				e.printProgress("%6.1f s  %s exited without a fault", offset.Seconds(), n.record.Name)
 			}
@@ -69,6 +69,9 @@ func (e *execution) monitor() {
 // saveFinalState records the relays' feeds. It also saves each node's metrics, which no result uses.
 func (e *execution) saveFinalState() {
 	for key, current := range e.fetchFeeds(finalQueryTimeout) {
+		if e.nodes[key.relay].isRemote() {
+			continue
+		}
 		relay := &e.nodes[key.relay].record
 		relay.Feeds = append(relay.Feeds, record.Feed{Show: key.show, ChildCount: current.childCount, CrossesRegions: current.parent.record.Region != relay.Region})
 	}

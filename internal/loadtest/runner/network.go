@@ -19,17 +19,18 @@ const (
 )
 
 func (e *execution) countProxyWorkers() int {
-	return 1 + e.scale.Shows*(len(e.scale.Relays)-1)/flowsPerProxyWorker
+	return 1 + e.scale.Shows*(len(e.scale.Relays)-1)/e.countHosts()/flowsPerProxyWorker
 }
 
 func (e *execution) startNetwork(cluster *localcluster.Cluster) (err error) {
 	settings := &e.Scenario.Network
 	isolatesNode := func(fault scenario.Fault) bool { return fault.Drops == scenario.DropsNodes }
 	e.network, err = nodenet.Attach(cluster, nodenet.Options{
-		Seed:         e.newRandom(streamProxy, 0).Uint64(),
+		Seed:         e.newRandom(streamProxy, e.result.HostIndex).Uint64(),
 		DrawStoreRTT: settings.StoreRTTMs.DrawMilliseconds,
-		CanIsolate:   slices.ContainsFunc(e.Scenario.Faults, isolatesNode),
+		CanIsolate:   e.HostPlan == nil && slices.ContainsFunc(e.Scenario.Faults, isolatesNode),
 		WorkerCount:  e.countProxyWorkers(),
+		Hosts:        e.reachableHosts,
 	})
 	if err != nil {
 		return err

@@ -31,7 +31,10 @@ type node struct {
 
 func (n *node) isRelay() bool { return n.record.Role == string(config.RoleRelay) }
 
-// pause stops the process until resume is called. A signal fails only if the process has exited, which
+// isRemote reports whether another host runs the node. Faults change its state here too, but not its process.
+func (n *node) isRemote() bool { return n.process != nil && n.process.IsRemote }
+
+// pause stops the process until resume is called. A signal fails only if the node is remote, or has exited, which
 // sampleUsage reports.
 func (n *node) pause() (resume func()) {
 	n.mutex.Lock()
@@ -64,11 +67,11 @@ func (n *node) restart() error {
 	return n.process.Start()
 }
 
-// isResponsive reports whether the process is neither down nor paused.
+// isResponsive reports whether the process runs on this host, and is neither down nor paused.
 func (n *node) isResponsive() bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return n.process != nil && !n.isDown && n.pauseCount == 0
+	return n.process != nil && !n.isRemote() && !n.isDown && n.pauseCount == 0
 }
 
 func (n *node) isUp() bool {

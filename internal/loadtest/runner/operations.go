@@ -67,11 +67,11 @@ func (e *execution) restartNode(ctx context.Context, fault *activeFault, n *node
 
 // startKeyRotation applies one phase to the keys of all regions, and checks that every running node loads them.
 func (e *execution) startKeyRotation(fault *activeFault) {
-	_, err := e.keys.RotateKeys(auth.RotationPhase(fault.Phase), auth.RotationScope{})
+	_, err := e.cluster.Keys.RotateKeys(auth.RotationPhase(fault.Phase), auth.RotationScope{})
 	e.check(err)
 	// The audience opens tickets with these keyrings, for the audit.
 	for index, keyring := range e.service.Keyrings {
-		_, err := keyring.Reload(e.keys.GetRegionPath(getRegionName(index + 1)))
+		_, err := keyring.Reload(e.cluster.Keys.GetRegionPath(getRegionName(index + 1)))
 		e.check(err)
 	}
 	revision := float64(e.service.Keyrings[0].GetRevision())

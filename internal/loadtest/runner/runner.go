@@ -19,10 +19,12 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/audience"
 	"github.com/liverelay/liverelay/internal/loadtest/emulator"
 	"github.com/liverelay/liverelay/internal/loadtest/host"
+	"github.com/liverelay/liverelay/internal/loadtest/multihost"
 	"github.com/liverelay/liverelay/internal/loadtest/nodenet"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 	"github.com/liverelay/liverelay/internal/loadtest/system"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
 )
 
 const (
@@ -50,6 +52,8 @@ type Options struct {
 	Executable      string
 	NodeEnvironment []string
 	External        *ExternalServer
+	// HostPlan is set for a run across several hosts.
+	HostPlan *multihost.Plan
 	// WorkerCount of 0 selects one per core that no relay is pinned to.
 	WorkerCount int
 	// WarmUp of 0 selects the scale's. Any other than that makes the run partial.
@@ -80,18 +84,23 @@ type execution struct {
 	// cpus are the cores that no relay is pinned to.
 	cpus []int
 
-	service    audience.Service
-	getWHIPURL func(show string) string
-	nodes      []*node
+	service      audience.Service
+	getWHIPURL   func(show string) string
+	nodes        []*node
+	ingestRelays []*audience.Relay
 	// network is nil for an external server.
 	network *nodenet.Network
-	keys    auth.KeyDirectory
-	// closeCluster kills the nodes. It is nil until they exist.
-	closeCluster func()
-	workers      []*emulator.Worker
-	hosts        []*host.Host
-	showNames    []string
-	audience     *audience.Audience
+	// cluster is nil until the nodes are planned, and for an external server.
+	cluster *localcluster.Cluster
+	// reachableHosts and clocks are set with HostPlan.
+	reachableHosts emulator.Hosts
+	clocks         *multihost.ClockMonitor
+	workers        []*emulator.Worker
+	hosts          []*host.Host
+	showNames      []string
+	audience       *audience.Audience
+	// connectTime is when the shows' hosts connect. Without HostPlan it is zero, and they connect at once.
+	connectTime time.Time
 	// startTime is time 0, and endTime is duration_s later.
 	startTime, endTime time.Time
 
@@ -124,14 +133,18 @@ func Run(ctx context.Context, options Options) (err error) {
 		e.addUnemulated("the warm-up lasted %v instead of %v", e.WarmUp, e.scale.WarmUp())
 	}
 
-	defer system.ReserveHeap(heapBytesPerViewer * e.estimatePeakViewers())()
+	defer system.ReserveHeap(heapBytesPerViewer * e.estimatePeakViewers() / e.countHosts())()
 	errFinished := errors.New("the run has finished")
 	e.ctx, e.abort = context.WithCancelCause(ctx)
 	e.check(e.execute())
 	e.abort(errFinished)
 	e.tasks.Wait()
-	if e.closeCluster != nil {
-		e.closeCluster()
+	if e.clocks != nil {
+		e.clocks.Stop()
+		e.clocks.Describe(&e.result.Hosts[e.HostPlan.OwnIndex], e.startTime)
+	}
+	if e.cluster != nil {
+		e.cluster.Close()
 	}
 	if e.network != nil {
 		if err := e.network.Close(); err != nil {
@@ -157,6 +170,13 @@ func (e *execution) estimatePeakViewers() int {
 	return e.scale.InitialViewers + max(int(e.scale.JoinsPerS), min(int(stayingCount), capacity-e.scale.InitialViewers))
 }
 
+func (e *execution) countHosts() int {
+	if e.HostPlan == nil {
+		return 1
+	}
+	return len(e.HostPlan.Hosts)
+}
+
 // check aborts the run if err is not nil.
 func (e *execution) check(err error) {
 	if err != nil {
@@ -165,11 +185,11 @@ func (e *execution) check(err error) {
 }
 
 func (e *execution) execute() error {
-	startServer := e.startCluster
+	planServer := e.planCluster
 	if e.External != nil {
-		startServer = e.attachExternalServer
+		planServer = e.attachExternalServer
 	}
-	for _, step := range []func() error{startServer, e.planAudience, e.startHosts} {
+	for _, step := range []func() error{planServer, e.planAudience, e.startCluster, e.startHosts} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -178,13 +198,16 @@ func (e *execution) execute() error {
 	e.tasks.Go(e.runFaults)
 	e.monitor()
 	e.audience.WaitForOutcomes(e.ctx)
+	if e.HostPlan != nil {
+		e.sleepUntil(e.endTime.Add(e.findSharedLingerTime()))
+	}
 	e.result.EndTime = e.getOffset(time.Now())
 	return nil
 }
 
 func (e *execution) startWorkers(count int) ([]*emulator.Worker, error) {
 	for range count {
-		worker, err := emulator.NewWorker()
+		worker, err := e.reachableHosts.NewWorker()
 		if err != nil {
 			return nil, err
 		}
@@ -205,10 +228,11 @@ func (e *execution) planAudience() error {
 		return err
 	}
 	for rank := 1; rank <= e.scale.Shows; rank++ {
-		e.showNames = append(e.showNames, fmt.Sprintf("show-%d", rank))
+		e.showNames = append(e.showNames, e.nameShow(rank))
 	}
 	e.audience, err = audience.New(audience.Options{
-		Scenario: e.Scenario, Scale: e.scale, Seed: e.Seed, Client: e.Client, Workers: workers, ShowNames: e.showNames, Service: e.service,
+		Scenario: e.Scenario, Scale: e.scale, Seed: e.Seed, Client: e.Client, Workers: workers, ShowNames: e.showNames,
+		HostShare: e.describeHostShare(), Service: e.service,
 	})
 	return err
 }
@@ -219,7 +243,7 @@ func (e *execution) startHosts() error {
 	if err != nil {
 		return err
 	}
-	liveTime := time.Now().Add(host.ConnectTime)
+	liveTime := cmp.Or(e.connectTime, time.Now()).Add(host.ConnectTime)
 	e.startTime = liveTime.Add(hostSpread + e.WarmUp)
 	e.endTime = e.startTime.Add(scenario.FromSeconds(e.Scenario.DurationS))
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: e.service.TLSConfig, DisableKeepAlives: true}}
@@ -233,6 +257,9 @@ func (e *execution) startHosts() error {
 			Worker: workers[index%len(workers)], Show: show, Encoder: e.Scenario.FindEncoder(index + 1), Random: random,
 			URL: e.getWHIPURL(show), Token: token, HTTPClient: httpClient,
 			StartTime: e.startTime, EndTime: e.endTime, LiveTime: liveTime.Add(time.Duration(random.Int64N(int64(hostSpread)))),
+		}
+		if e.HostPlan != nil && e.findIngest(index+1).Host != e.HostPlan.OwnIndex {
+			options.Worker = nil
 		}
 		started, err := host.Start(e.ctx, options)
 		if err == nil && options.Encoder.Standby {

@@ -34,6 +34,9 @@ type Config struct {
 	TrustRefreshTimeout time.Duration
 	// Seed drives jitter and the order of entries. Keys always come from crypto/rand.
 	Seed uint64
+	// ReplaceAlternates, if set, edits each list of other relays that a relay names. A load test across several
+	// machines keeps its viewers on their own with it.
+	ReplaceAlternates func([]control.Relay) []control.Relay
 	// Node makes the viewer a child relay.
 	Node *NodeOptions
 

@@ -134,6 +134,9 @@ func (e *Engine) handleControl(now time.Time, path udpio.Path, datagram []byte) 
 	if err := response.Parse(datagram); err != nil {
 		return false
 	}
+	if replace := e.config.ReplaceAlternates; replace != nil {
+		response.Alternates = replace(response.Alternates)
+	}
 	if response.Notice {
 		return e.current != nil && e.current.handleNotice(now, response)
 	}

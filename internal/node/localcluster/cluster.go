@@ -1,4 +1,4 @@
-// Package localcluster runs a cluster of liverelay processes on loopback. It serves
+// Package localcluster runs a cluster of liverelay processes on loopback, or one host's part of it. It serves
 // `liverelay dev`, the end-to-end tests and the load runner.
 package localcluster
 
@@ -40,6 +40,8 @@ type Options struct {
 	// addresses are assigned. Entries, peers and seeds that it leaves empty are then derived from the
 	// edited advertised addresses.
 	Configure func(*Node)
+	// Hosts is nil for a cluster on loopback.
+	Hosts *Hosts
 	// OnExit, if set, is called when a node's process exits.
 	OnExit func(node *Node, err error)
 }
@@ -108,7 +110,9 @@ func (c *Cluster) loadKeys() (err error) {
 	for _, region := range c.options.Regions {
 		regionNames = append(regionNames, region.Name)
 	}
-	if _, err = c.Keys.GenerateKeys(regionNames); err != nil {
+	if c.options.Hosts != nil {
+		c.Keys = c.options.Hosts.Keys
+	} else if _, err = c.Keys.GenerateKeys(regionNames); err != nil {
 		return err
 	}
 	if c.Signer, err = auth.LoadTokenSigner(c.Keys.GetTokenKeyPath()); err != nil {

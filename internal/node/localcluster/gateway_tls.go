@@ -15,14 +15,18 @@ import (
 	"github.com/liverelay/liverelay/internal/node/config"
 )
 
-// EnableGatewayTLS gives the gateways a self-signed certificate for loopback, and returns the path of
+// EnableGatewayTLS gives the gateways a self-signed certificate for their address, and returns the path of
 // its PEM file. Call it before Start.
 func (c *Cluster) EnableGatewayTLS() (path string, err error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return "", err
 	}
-	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().AddDate(0, 1, 0)}
+	address := loopback
+	if hosts := c.options.Hosts; hosts != nil {
+		address = hosts.Addresses[hosts.OwnIndex]
+	}
+	template := &x509.Certificate{IPAddresses: []net.IP{address.AsSlice()}, NotAfter: time.Now().AddDate(0, 1, 0)}
 	certificate, certificateErr := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	encodedKey, keyErr := x509.MarshalPKCS8PrivateKey(key)
 	text := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})...)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -36,6 +37,11 @@ type Node struct {
 	Environment []string
 	// IsSpare keeps Cluster.Start from starting the node.
 	IsSpare bool
+	// Host is an index into Hosts.Addresses. A node on another host IsRemote, and starting it does nothing.
+	Host     int
+	IsRemote bool
+	// ProxyAddress is free for a proxy in front of the node, and known to all hosts. It is set only with Hosts.
+	ProxyAddress netip.AddrPort
 
 	cluster    *Cluster
 	startMutex sync.Mutex
@@ -77,6 +83,9 @@ func (n *Node) ReadLogTail(lineCount int) string {
 
 // Start writes the configuration and starts the process, without waiting for readiness.
 func (n *Node) Start() error {
+	if n.IsRemote {
+		return nil
+	}
 	n.startMutex.Lock()
 	defer n.startMutex.Unlock()
 	if n.IsRunning() {

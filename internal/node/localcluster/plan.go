@@ -53,22 +53,33 @@ func (c *Cluster) addRegion(region Region) error {
 				name = region.Name + "-" + name
 			}
 			node := &Node{Name: name, Role: group.role, Region: region.Name, Directory: filepath.Join(c.options.Directory, name), cluster: c}
+			node.Config = config.New()
+			node.Config.Relay.OriginOnly = group.name == "origin"
 			if err := c.addNode(node, index); err != nil {
 				return err
 			}
-			node.Config.Relay.OriginOnly = group.name == "origin"
 		}
 	}
 	return nil
 }
 
-func (c *Cluster) addNode(node *Node, index int) error {
+func (c *Cluster) assignPorts(node *Node, index int) (portBlock, error) {
+	if c.options.Hosts != nil {
+		return c.placeNode(node, index)
+	}
 	ports, err := reservePortBlock()
+	if err == nil {
+		c.locks = append(c.locks, ports.lock)
+	}
+	return ports, err
+}
+
+func (c *Cluster) addNode(node *Node, index int) error {
+	ports, err := c.assignPorts(node, index)
 	if err != nil {
 		return err
 	}
-	c.locks, c.Nodes = append(c.locks, ports.lock), append(c.Nodes, node)
-	node.Config = config.New()
+	c.Nodes = append(c.Nodes, node)
 	node.Config.Node = config.Node{Name: node.Name, Region: node.Region, KeyFile: c.Keys.GetRegionPath(node.Region)}
 	node.Config.Tokens.PublicKeyFile = c.Keys.GetTokenPublicKeyPath()
 	node.Config.Gossip = config.Gossip{Listen: ports.gossip, Advertise: ports.gossip}
@@ -87,7 +98,7 @@ func (c *Cluster) addNode(node *Node, index int) error {
 	for _, region := range c.options.Regions {
 		node.Config.Regions = append(node.Config.Regions, config.Region{Name: region.Name})
 	}
-	return node.Config.Node.IP.UnmarshalText([]byte(loopback.String()))
+	return node.Config.Node.IP.UnmarshalText(ports.service.Addr().AppendTo(nil))
 }
 
 // deriveContacts fills each empty list of entries, peers and seeds with the first relays of its region.

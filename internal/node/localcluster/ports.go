@@ -36,13 +36,24 @@ func reservePortBlock() (block portBlock, err error) {
 	return block, fmt.Errorf("no free block of loopback ports after %d attempts: %w", maxPortAttempts, err)
 }
 
+func newPortBlock(first netip.AddrPort) (block portBlock) {
+	for index, address := range block.listAddresses() {
+		address.AddrPort = netip.AddrPortFrom(first.Addr(), first.Port()+1+uint16(index))
+	}
+	return block
+}
+
+func (b *portBlock) listAddresses() []*config.Address {
+	return []*config.Address{&b.service, &b.gossip, &b.rpc, &b.admin}
+}
+
 func lockPortBlock(port uint16) (block portBlock, err error) {
-	if block.lock, err = net.Listen("tcp", netip.AddrPortFrom(loopback, port).String()); err != nil {
+	first := netip.AddrPortFrom(loopback, port)
+	block = newPortBlock(first)
+	if block.lock, err = net.Listen("tcp", first.String()); err != nil {
 		return block, err
 	}
-	for _, address := range []*config.Address{&block.service, &block.gossip, &block.rpc, &block.admin} {
-		port++
-		address.AddrPort = netip.AddrPortFrom(loopback, port)
+	for _, address := range block.listAddresses() {
 		if err := checkPortIsFree(address.String()); err != nil {
 			block.lock.Close()
 			return block, err

@@ -15,7 +15,7 @@ const (
 	failureLogLineCount   = 20
 )
 
-// WaitUntilReady waits until every node is ready, and every relay and gateway knows all the
+// WaitUntilReady waits until every node of this host is ready, and every relay and gateway knows all the
 // members of its region. All nodes but the spares must be running.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	nodes := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *Node) bool { return node.IsSpare && !node.IsRunning() })
@@ -24,6 +24,9 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 		if node.Role != config.RoleStore {
 			memberCounts[node.Region]++
 		}
+	}
+	nodes = slices.DeleteFunc(nodes, func(node *Node) bool { return node.IsRemote })
+	for _, node := range nodes {
 		if err := node.WaitUntilReady(ctx); err != nil {
 			return err
 		}

@@ -1,0 +1,141 @@
+package multihost
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/record"
+	"github.com/liverelay/liverelay/internal/store"
+)
+
+const (
+	// clockPort is the last port below the nodes' ports.
+	clockPort          = 8999
+	clockProbeInterval = 250 * time.Millisecond
+	// clockWindow is the time in which a clock's offset counts as constant. A drift of 20 ppm adds 0.1 ms in it.
+	clockWindow = 5 * time.Second
+	// maxClockError is the most by which a host's arrivals and faults may be early or late.
+	maxClockError = 250 * time.Millisecond
+	// A probe is the sender's elapsed time and then the receiver's Unix time, which is 0 in a request.
+	clockProbeSize = 8 + 8
+)
+
+// clockSample is one reading of another host's clock, which was taken between sendTime and receiveTime.
+type clockSample struct{ sendTime, receiveTime, remoteTime time.Time }
+
+// ClockMonitor reads the clocks of the stores' hosts, so that the audit can order their events against this
+// host's. It also answers the other hosts' readings.
+type ClockMonitor struct {
+	plan      *Plan
+	conn      *net.UDPConn
+	startTime time.Time
+	stop      chan struct{}
+	tasks     sync.WaitGroup
+	samples   map[int][]clockSample // By host.
+}
+
+// StartClockMonitor listens at the own host's address. The caller must call Stop.
+func StartClockMonitor(plan *Plan) (*ClockMonitor, error) {
+	address := netip.AddrPortFrom(plan.Hosts[plan.OwnIndex].Address, clockPort)
+	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(address))
+	if err != nil {
+		return nil, fmt.Errorf("use the address of host %d: %w", plan.OwnIndex, err)
+	}
+	m := &ClockMonitor{
+		plan: plan, conn: conn, startTime: time.Now(), stop: make(chan struct{}), samples: map[int][]clockSample{},
+	}
+	m.tasks.Go(m.sendProbes)
+	m.tasks.Go(m.receiveProbes)
+	return m, nil
+}
+
+// Stop ends the readings.
+func (m *ClockMonitor) Stop() {
+	close(m.stop)
+	m.conn.Close()
+	m.tasks.Wait()
+}
+
+func (m *ClockMonitor) sendProbes() {
+	for ticks := time.Tick(clockProbeInterval); ; {
+		for _, host := range m.plan.Hosts[:min(len(m.plan.Hosts), store.ReplicaCount)] {
+			var probe [clockProbeSize]byte
+			binary.BigEndian.PutUint64(probe[:], uint64(time.Since(m.startTime)))
+			// A failed send is a lost probe.
+			_, _ = m.conn.WriteToUDPAddrPort(probe[:], netip.AddrPortFrom(host.Address, clockPort))
+		}
+		select {
+		case <-m.stop:
+			return
+		case <-ticks:
+		}
+	}
+}
+
+func (m *ClockMonitor) receiveProbes() {
+	addresses := m.plan.ListAddresses()
+	var probe [clockProbeSize]byte
+	for {
+		size, source, err := m.conn.ReadFromUDPAddrPort(probe[:])
+		if err != nil {
+			return
+		}
+		now := time.Now()
+		hostIndex := slices.Index(addresses, source.Addr())
+		remoteTime := int64(binary.BigEndian.Uint64(probe[8:]))
+		switch {
+		case size != clockProbeSize || hostIndex < 0:
+		case remoteTime == 0:
+			binary.BigEndian.PutUint64(probe[8:], uint64(now.UnixNano()))
+			_, _ = m.conn.WriteToUDPAddrPort(probe[:], source)
+		default:
+			sendTime := m.startTime.Add(time.Duration(binary.BigEndian.Uint64(probe[:])))
+			m.samples[hostIndex] = append(m.samples[hostIndex], clockSample{sendTime, now, time.Unix(0, remoteTime)})
+		}
+	}
+}
+
+// Describe adds the readings to host, after Stop. timeZero is the run's time 0 on this host.
+func (m *ClockMonitor) Describe(host *record.Host, timeZero time.Time) {
+	var roundTrips []time.Duration
+	for replicaIndex := range host.StoreClocks {
+		storeHost := m.plan.StoreHost(replicaIndex)
+		samples := m.samples[storeHost]
+		if len(samples) == 0 {
+			host.AddProblem("has no reading of the clock of host %d", storeHost)
+			continue
+		}
+		host.StoreClocks[replicaIndex] = findLatestRemoteTime(samples, timeZero)
+		offset := host.StoreClocks[replicaIndex].Sub(timeZero)
+		host.ClockError = max(host.ClockError, offset.Abs())
+		for _, sample := range samples {
+			roundTrips = append(roundTrips, sample.receiveTime.Sub(sample.sendTime))
+		}
+	}
+	if host.ClockError > maxClockError {
+		host.AddProblem("has a clock error of %v, expected at most %v", host.ClockError, maxClockError)
+	}
+	if slices.Sort(roundTrips); len(roundTrips) > 0 {
+		host.RoundTripP99 = roundTrips[len(roundTrips)*99/100]
+	}
+}
+
+// findLatestRemoteTime returns an upper bound of the remote clock at moment. A reading cannot precede its request,
+// so each sample gives a bound. The result is the highest of the tightest bounds of each window.
+func findLatestRemoteTime(samples []clockSample, moment time.Time) time.Time {
+	bounds := map[time.Duration]time.Time{}
+	for _, sample := range samples {
+		window := sample.sendTime.Sub(samples[0].sendTime).Truncate(clockWindow)
+		bound := sample.remoteTime.Add(moment.Sub(sample.sendTime))
+		if tightest, exists := bounds[window]; !exists || bound.Before(tightest) {
+			bounds[window] = bound
+		}
+	}
+	return slices.MaxFunc(slices.Collect(maps.Values(bounds)), time.Time.Compare)
+}

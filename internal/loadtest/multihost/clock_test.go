@@ -1,0 +1,58 @@
+package multihost
+
+import (
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/record"
+)
+
+// sampleClock returns 20 s of readings. Each fourth request takes 1 ms, and the others 30 ms.
+func sampleClock(start time.Time, getOffset func(elapsed time.Duration) time.Duration) (samples []clockSample) {
+	for index := range 80 {
+		elapsed, delay := time.Duration(index)*clockProbeInterval, 30*time.Millisecond
+		if index%4 == 1 {
+			delay = time.Millisecond
+		}
+		sendTime := start.Add(elapsed)
+		samples = append(samples, clockSample{sendTime, sendTime.Add(2 * delay), sendTime.Add(delay + getOffset(elapsed))})
+	}
+	return samples
+}
+
+func TestStoreClockIsATightUpperBound(t *testing.T) {
+	const ms = time.Millisecond
+	start := time.Unix(1000, 0)
+	for name, test := range map[string]struct {
+		firstOffset, laterOffset, expected time.Duration
+		expectedProblemCount               int
+	}{
+		"behind":        {-40 * ms, -40 * ms, -39 * ms, 0},
+		"stepped ahead": {0, 90 * ms, 91 * ms, 0},
+		"stepped back":  {90 * ms, 0, 91 * ms, 0},
+		"far behind":    {-time.Second, -time.Second, -999 * ms, 1},
+	} {
+		samples := sampleClock(start, func(elapsed time.Duration) time.Duration {
+			if elapsed < 10*time.Second {
+				return test.firstOffset
+			}
+			return test.laterOffset
+		})
+		monitor := ClockMonitor{plan: &Plan{Hosts: make([]Host, 1)}, samples: map[int][]clockSample{0: samples}}
+		var host record.Host
+		monitor.Describe(&host, start)
+		offset := host.StoreClocks[2].Sub(start)
+		if offset != test.expected || len(host.Problems) != test.expectedProblemCount {
+			t.Errorf("%s: offset = %v with problems %q, expected %v", name, offset, host.Problems, test.expected)
+		}
+	}
+}
+
+func TestUnreadClockIsAProblem(t *testing.T) {
+	monitor := ClockMonitor{plan: &Plan{Hosts: make([]Host, 3)}}
+	var host record.Host
+	monitor.Describe(&host, time.Now())
+	if len(host.Problems) != 3 {
+		t.Errorf("problems = %q, expected one for each store's host", host.Problems)
+	}
+}
