@@ -5,17 +5,19 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/support/timerwheel"
 )
 
 // audience is the sessions of one shard that read one stream. A new frame costs one task per audience.
 type audience struct {
+	wheel       *timerwheel.Wheel[*Session]
 	sessions    []*Session
 	unsubscribe func()
 	isNotified  atomic.Bool
 }
 
 func (s *Shard) addAudience(stream *media.Stream) *audience {
-	added := &audience{}
+	added := &audience{wheel: s.wheel}
 	s.audiences[stream] = added
 	requestPolls := added.requestPolls // A method value allocates, so it is made once.
 	added.unsubscribe = stream.Subscribe(func() {
@@ -57,7 +59,8 @@ func (a *audience) requestPolls(now time.Time) {
 	a.isNotified.Store(false)
 	for _, session := range a.sessions {
 		if !now.Before(session.HoldEndTime) {
-			session.RequestPoll()
+			// RequestPoll would read a second cache line of each session.
+			a.wheel.Expire(&session.timer)
 		}
 	}
 }
