@@ -15,6 +15,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 ## Media delivery
 
 - [relay-architecture](relay-architecture.md): frames instead of packets, and the relay's other early choices
+- [relay-packages](relay-packages.md): splitting the relay package, and its cost
 - [ingest](ingest.md): from a host's RTP to whole frames
 - [catch-up](catch-up.md): from a cached keyframe to the live edge
 - [playout-buffer](playout-buffer.md): the SDK's buffer and silence detection
@@ -50,6 +51,8 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [cold-start](cold-start.md): admitting viewers after a restart without the stores
 - [revocation-clocks](revocation-clocks.md): revocations and token keys when clocks and caches are wrong
 - [session-limit](session-limit.md): a cap on sessions per subject
+- [epoch-ownership](epoch-ownership.md): one connection per session, without the client's help
+- [drop-metrics](drop-metrics.md): counting the kernel's drops
 - [limits](limits.md): behaviour when a resource is full
 - [configuration](configuration.md): configuration and deployment
 

@@ -116,3 +116,26 @@ and 763 ms, and raises handshakes per healthy join from 1.05 to 1.09, 1.16 and 1
 
 ## 100,000 seeds after the fixes
 Seeds 1 to 100,000 all pass at the commit "Lengthen the retry-after faster in a deep overload".
+
+## Faults of a whole region, and dishonest clients
+The simulation had passed 100,000 seeds while real nodes failed on isolation, cold starts, ended shows and [shared sessions](epoch-ownership.md), because it had none of those
+faults. Half of the seeds now mix in two of five new kinds. A quarter end with an isolation or a cold start that lasts, during which every viewer must play.
+
+| New check | Defect that makes it fail |
+|---|---|
+| No lower epoch keeps sending beside a finished higher one. | Epoch reports are dropped. |
+| An unfinished resume gets nothing after 5 s. | Any check counts as a Finished. |
+| An isolated relay approves nobody. | The relay is not told. |
+| Viewers play while the stores stay down. | Relays wait for the stores. |
+| A relay sends nothing before it can check access. | It admits at once. |
+| A new viewer renders no frame of an ended show. | The cache keeps the generation. |
+
+The simulation supplies the results of the isolation detector, of the revocation exchange and of the origin's record of an ended show. Those run on
+real clocks and have their own tests, so a seed only tests how relays and viewers react.
+
+It found one bug: after a pause of the process, a queued request drew media for an unfinished resume before the poll that closes it. Our first dishonest
+client sent only checks. The relay soon stops sending without feedback, so the deadline check could not fail; the client now also sends restarts. Our first
+isolation check, that viewers recover, could not fail either, since the SDK leaves a relay that has no frames by itself.
+
+Seeds 1 to 8,000 pass, with 4,499 cold starts, 4,084 isolations, 3,237 ended shows and 6,340 dishonest resumes. A range above 200 seeds runs in one child
+process per core, and 1,000 seeds took 47 s of CPU time on a busy machine.

@@ -23,7 +23,9 @@ type CounterSet[Statistics any] struct {
 type ReportedTotals struct{ totals []uint64 }
 
 // NewCounterSet registers a counter for each of definitions.
-func NewCounterSet[Statistics any](factory Factory, definitions []CounterDefinition[Statistics]) CounterSet[Statistics] {
+func NewCounterSet[Statistics any](
+	factory Factory, definitions []CounterDefinition[Statistics],
+) CounterSet[Statistics] {
 	set := CounterSet[Statistics]{definitions: definitions}
 	for _, definition := range definitions {
 		set.counters = append(set.counters, factory.NewCounter(definition.name, definition.help))
