@@ -1,0 +1,3 @@
+// The part of Android's logging that gobind's JNI code uses.
+#include <stdio.h>
+#define __android_log_print(priority, tag, ...) fprintf(stderr, __VA_ARGS__)
