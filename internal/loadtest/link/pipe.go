@@ -28,7 +28,14 @@ func NewPipe[Address any](now time.Time, parameters Parameters, seed uint64) *Pi
 
 // Send passes a copy of data to the link.
 func (p *Pipe[Address]) Send(now time.Time, direction Direction, address Address, data []byte) Verdict {
-	verdict := p.shaper.SchedulePacket(now, direction, len(data))
+	return p.SendRouted(now, direction, address, data, Route{})
+}
+
+// SendRouted is Send for a packet that also crosses route.
+func (p *Pipe[Address]) SendRouted(
+	now time.Time, direction Direction, address Address, data []byte, route Route,
+) Verdict {
+	verdict := p.shaper.ScheduleRoutedPacket(now, direction, len(data), route)
 	if verdict.Drop == NotDropped {
 		p.insertPacket(Packet[Address]{direction, address, bytes.Clone(data), verdict.DeliveryTime})
 	}

@@ -3,6 +3,7 @@
 package mediasim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -41,11 +42,18 @@ type Fault struct {
 	DropsInFlight bool
 }
 
+// Uplink is the relay's own bottleneck, from the show time Start to End. The zero value is none.
+type Uplink struct {
+	Bottleneck *link.Bottleneck
+	Start, End time.Duration
+}
+
 // Trial describes one viewer.
 type Trial struct {
-	Seed uint64
-	Show *Show
-	Link link.Parameters
+	Seed   uint64
+	Show   *Show
+	Link   link.Parameters
+	Uplink Uplink
 	// JoinTime and EndTime are show times.
 	JoinTime, EndTime                         time.Duration
 	AllTracks, DisableParity, DisableBatching bool
@@ -67,11 +75,11 @@ type Trial struct {
 
 type simulation struct {
 	Trial
-	now    time.Duration
-	pipe   *link.Pipe[message]
-	result *Result
-	relay  relayModel
-	viewer viewerModel
+	now, faultTime time.Duration
+	pipe           *link.Pipe[message]
+	result         *Result
+	relay          relayModel
+	viewer         viewerModel
 	// address numbers the viewer's links.
 	address int
 	// hasLeft is true once the viewer has sent its last datagram.
@@ -79,7 +87,9 @@ type simulation struct {
 }
 
 // RunTrial simulates trial.
-func RunTrial(trial Trial) *Result {
+func RunTrial(trial Trial) *Result { return RunGroup([]Trial{trial})[0] }
+
+func newSimulation(trial Trial) *simulation {
 	s := &simulation{Trial: trial, now: trial.JoinTime, result: &Result{Trial: trial, AdmissionTime: Never}}
 	s.pipe = link.NewPipe[message](s.getWallTime(), trial.Link, trial.Seed)
 	s.relay = relayModel{simulation: s, deadline: Never, feed: feed{stream: media.NewStream(), remaining: trial.Show.publications}}
@@ -88,32 +98,41 @@ func RunTrial(trial Trial) *Result {
 	s.viewer.receiver = receiver.New(s.getWallTime(), receiver.Config{
 		AllTracks: trial.AllTracks, Playout: s.viewer.playback.buildConfig(),
 	})
-	faultTime := Never
-	if trial.Fault.Time > 0 {
-		faultTime = trial.Fault.Time
+	s.faultTime = cmp.Or(trial.Fault.Time, Never)
+	return s
+}
+
+// step runs all that is due at now, and returns the time of the next step, or Never.
+func (s *simulation) step(now time.Duration) time.Duration {
+	if now >= s.EndTime || s.result.Err != nil {
+		return Never
 	}
-	for s.now < s.EndTime && s.result.Err == nil {
-		if s.now >= faultTime {
-			faultTime = Never
-			s.startFault()
-		}
-		s.viewer.playback.device.Advance(s.getWallTime())
-		s.deliverPackets(s.getWallTime())
-		next := min(s.relay.poll(), s.viewer.poll(), faultTime, s.EndTime)
-		next = min(next, getOffset(s.pipe.GetNextDeliveryTime()))
-		if next <= s.now && s.now < s.EndTime {
-			s.result.Err = fmt.Errorf("deadline %v is not after the current time %v", next, s.now)
-		}
-		// Relays and viewers run on timers of 1 ms.
-		s.now = (next + time.Millisecond - 1).Truncate(time.Millisecond)
+	s.now = now
+	if now >= s.faultTime {
+		s.faultTime = Never
+		s.startFault()
 	}
+	s.viewer.playback.device.Advance(s.getWallTime())
+	s.deliverPackets(s.getWallTime())
+	next := min(s.relay.poll(), s.viewer.poll(), s.faultTime, s.EndTime)
+	next = min(next, getOffset(s.pipe.GetNextDeliveryTime()))
+	if next <= now && now < s.EndTime {
+		s.result.Err = fmt.Errorf("deadline %v is not after the current time %v", next, now)
+	}
+	// Relays and viewers run on timers of 1 ms.
+	return (next + time.Millisecond - 1).Truncate(time.Millisecond)
+}
+
+func (s *simulation) finish() {
 	s.result.Experience = s.viewer.playback.scorer.Finish(s.EndTime)
 	s.result.Receiver = s.viewer.receiver.Statistics()
 	if s.relay.sender != nil {
 		s.result.Sender = s.relay.sender.GetStatistics()
 	}
-	return s.result
 }
+
+// WallTime returns the wall time of a show time.
+func WallTime(showTime time.Duration) time.Time { return origin.Add(showTime) }
 
 func (s *simulation) getWallTime() time.Time { return origin.Add(s.now) }
 
@@ -162,7 +181,11 @@ func (s *simulation) sendMessage(direction link.Direction, m message, data []byt
 	if m.address != s.address || offline && (direction == link.Uplink || !s.Fault.UplinkOnly) {
 		return
 	}
-	if s.pipe.Send(s.getWallTime(), direction, m, data).Drop == link.DropBufferFull {
+	var route link.Route
+	if s.now >= s.Uplink.Start && s.now < s.Uplink.End {
+		route.Bottleneck = s.Uplink.Bottleneck
+	}
+	if s.pipe.SendRouted(s.getWallTime(), direction, m, data, route).Drop == link.DropBufferFull {
 		s.result.OverflowCount++
 	}
 }

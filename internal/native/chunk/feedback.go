@@ -2,6 +2,7 @@ package chunk
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
@@ -15,11 +16,13 @@ const (
 	// MaxReportedAges is the number of arrival times that one feedback packet can hold.
 	MaxReportedAges = 255
 	// MaxFeedbackSize is the size of the largest plaintext feedback packet.
-	MaxFeedbackSize = (feedbackHeaderSize + MaxReportedPackets/8 + 2*MaxReportedAges + 3) &^ 3
+	MaxFeedbackSize = (feedbackHeaderSize + MaxReportedPackets/8 + 2*MaxReportedAges + feedbackTrailerSize + 3) &^ 3
 
 	feedbackHeaderSize = 28
-	rtcpTypeApp        = 204
-	feedbackName       = "LRFB"
+	// The trailer is longer than any padding, so its absence is unambiguous.
+	feedbackTrailerSize = 4
+	rtcpTypeApp         = 204
+	feedbackName        = "LRFB"
 )
 
 // Feedback is a receiver's report. An offset counts packets backwards from SequenceNumber.
@@ -37,6 +40,8 @@ type Feedback struct {
 	Bitmap []byte
 	// Ages holds, for each offset from 0, the ticks from arrival to ReportTime in 2 bytes.
 	Ages []byte
+	// MaxBitrate caps the video rendition, in bits per second. 0 is no cap.
+	MaxBitrate int
 }
 
 // IsReceived reports whether the packet at offset is known to have arrived.
@@ -55,6 +60,10 @@ func (f *Feedback) GetAge(offset int) (age time.Duration, ok bool) {
 // Append appends the feedback as an RTCP APP packet.
 func (f *Feedback) Append(destination []byte) []byte {
 	size := feedbackHeaderSize + len(f.Bitmap) + len(f.Ages)
+	trailer := f.encodeTrailer()
+	if trailer != 0 {
+		size += feedbackTrailerSize
+	}
 	wordCount := divideRoundingUp(size, 4)
 	destination = binary.BigEndian.AppendUint16(append(destination, 0x80|Version, rtcpTypeApp), uint16(wordCount-1))
 	destination = append(binary.BigEndian.AppendUint32(destination, f.SSRC), feedbackName...)
@@ -63,10 +72,17 @@ func (f *Feedback) Append(destination []byte) []byte {
 	destination = appendPosition(append(destination, f.KeyframeRequests, byte(f.LastVideo.Track)), f.LastVideo.Position)
 	destination = append(destination, byte(len(f.Bitmap)), byte(len(f.Ages)/2))
 	destination = append(append(destination, f.Bitmap...), f.Ages...)
+	if trailer != 0 {
+		destination = binary.BigEndian.AppendUint32(destination, trailer)
+	}
 	return append(destination, "\x00\x00\x00"[:4*wordCount-size]...)
 }
 
-// ParseFeedback parses an RTCP APP packet. Bitmap and Ages alias packet. Bytes after Ages are ignored.
+func (f *Feedback) encodeTrailer() uint32 {
+	return uint32(divideRoundingUp(min(f.MaxBitrate, math.MaxUint16*bitrateUnit), bitrateUnit)) << 16
+}
+
+// ParseFeedback parses an RTCP APP packet. Bitmap and Ages alias packet. Bytes after the trailer are ignored.
 func ParseFeedback(packet []byte) (Feedback, error) {
 	if len(packet) < feedbackHeaderSize || packet[1] != rtcpTypeApp || string(packet[8:12]) != feedbackName {
 		return Feedback{}, ErrMalformed
@@ -78,7 +94,12 @@ func ParseFeedback(packet []byte) (Feedback, error) {
 	if bitmapSize > MaxReportedPackets/8 || bitmapSize+agesSize > len(rest) {
 		return Feedback{}, ErrMalformed
 	}
+	var trailer [feedbackTrailerSize]byte
+	if len(rest) >= bitmapSize+agesSize+feedbackTrailerSize {
+		copy(trailer[:], rest[bitmapSize+agesSize:])
+	}
 	return Feedback{
+		MaxBitrate:       int(binary.BigEndian.Uint16(trailer[:])) * bitrateUnit,
 		SSRC:             binary.BigEndian.Uint32(packet[4:]),
 		ReportTime:       binary.BigEndian.Uint32(packet[12:]),
 		SequenceNumber:   binary.BigEndian.Uint16(packet[16:]),

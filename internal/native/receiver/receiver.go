@@ -63,6 +63,7 @@ type Receiver struct {
 	ssrc             uint32
 	path             chunk.PathStatus
 	keyframeRequests uint8
+	maxBitrate       int
 	silence          silenceDetector
 	sequencers       []sequencer
 	// player is nil with Config.AllTracks.
@@ -154,6 +155,10 @@ func (r *Receiver) RequestKeyframe(track media.Track) {
 		r.reporter.scheduleReport(r.reporter.reportTime + minReportInterval)
 	}
 }
+
+// SetMaxBitrate caps the video rendition from the sender's next keyframe. The lowest rendition is sent if all
+// exceed bitsPerSecond. 0 removes the cap. The cap outlives connections.
+func (r *Receiver) SetMaxBitrate(bitsPerSecond int) { r.maxBitrate = max(bitsPerSecond, 0) }
 
 // Statistics returns the counters since New.
 func (r *Receiver) Statistics() Statistics {
@@ -351,7 +356,10 @@ func (r *Receiver) skipTime(entryPoint *assembly) time.Duration {
 }
 
 func (r *Receiver) sendFeedback(now time.Duration, writer transport.PacketWriter) {
-	feedback := chunk.Feedback{SSRC: r.ssrc | 1, KeyframeRequests: r.keyframeRequests, LastVideo: r.sequencers[playout.Video].last}
+	feedback := chunk.Feedback{
+		SSRC: r.ssrc | 1, KeyframeRequests: r.keyframeRequests, LastVideo: r.sequencers[playout.Video].last,
+		MaxBitrate: r.maxBitrate,
+	}
 	// The repetition must leave time for 2 repair rounds.
 	repeatDelay := min(max(r.BufferLevel(r.origin.Add(now))-3*r.path.RTT, urgentRepeatDelay), chunk.FeedbackInterval)
 	r.reporter.writeReport(now, writer, feedback, repeatDelay)

@@ -23,7 +23,7 @@ func (s *Sender) startBatch(now time.Duration) {
 	if s.config.AllTracks || s.config.DisableBatching || s.unvalidated || now < s.lowBufferEndTime {
 		return
 	}
-	if s.path.rtt <= maxBatchRTT && s.path.capacity >= s.egressRate && s.path.burstPackets >= shallowBurstPackets {
+	if s.path.RTT() <= maxBatchRTT && s.path.Capacity() >= s.egressRate && !s.path.HasShallowBuffer() {
 		s.batchEndTime, s.keepaliveTime = now+batchInterval, now+chunk.BatchKeepaliveInterval
 	}
 }

@@ -3,6 +3,7 @@ package sender
 import (
 	"time"
 
+	"github.com/liverelay/liverelay/internal/congestion"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/chunk"
 )
@@ -18,7 +19,7 @@ type selection struct {
 type schedule interface {
 	// advanceTime runs before the take methods in each Poll. It returns true if the peer's playback
 	// starts over.
-	advanceTime(now time.Duration, path *pathEstimator) (restarted bool)
+	advanceTime(now time.Duration, path *congestion.Estimator, maxBitrate int) (restarted bool)
 	// takeVideo is called only when all earlier video has been sent.
 	takeVideo(now time.Duration) selection
 	// takeAudio also returns heartbeats.
@@ -89,7 +90,7 @@ func (c *cursor) abandonFrame(stream *media.Stream, frame *media.Frame) bool {
 func (c *cursor) findEarliestKeyframe(stream *media.Stream, keyframe *media.Frame, captureTime time.Duration) *media.Frame {
 	for position := keyframe.Position; position > c.next; position-- {
 		frame := stream.GetFrame(c.track, position-1)
-		if frame == nil || getCaptureTime(frame) < captureTime {
+		if frame == nil || frame.CaptureOffset() < captureTime {
 			break
 		}
 		if frame.Keyframe {

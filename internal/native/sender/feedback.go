@@ -3,6 +3,7 @@ package sender
 import (
 	"time"
 
+	"github.com/liverelay/liverelay/internal/congestion"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/chunk"
 )
@@ -51,27 +52,29 @@ func (s *Sender) HandleRTCP(wallTime time.Time, packet []byte) {
 		return
 	}
 	s.feedbackTime = now
+	s.maxBitrate = feedback.MaxBitrate
 	s.reportTime += time.Duration(int32(feedback.ReportTime-s.reportTicks)) * chunk.FeedbackTick
 	s.reportTicks = feedback.ReportTime
 	for offset := s.packets.Len() - newerCount - 1; offset >= 0; offset-- {
 		sent := s.packets.PopFront()
 		s.inFlightBytes -= int(sent.size)
+		reported := congestion.Packet{SendTime: sent.sendTime, Size: sent.size, Backlogged: sent.backlogged}
 		received := feedback.IsReceived(offset)
 		if !received {
 			s.statistics.LostPacketCount++
-			s.path.recordLoss(&sent)
+			s.path.RecordLoss(reported)
 		} else if age, ok := feedback.GetAge(offset); ok {
-			s.path.recordArrival(now, &sent, s.reportTime-age)
-			s.path.addRTTSample(now, now-sent.sendTime-age)
+			s.path.RecordArrival(now, reported, s.reportTime-age)
+			s.path.AddRTTSample(now, now-sent.sendTime-age)
 		} else {
-			s.path.endTrain()
+			s.path.RecordUntimed()
 		}
 		for range sent.transferCount {
 			s.resolveShard(now, &sent, received)
 			sent.transferID++
 		}
 	}
-	s.path.updateGain()
+	s.path.FinishReport()
 	feedback.LastVideo.Position = s.translatePosition(feedback.LastVideo.Position)
 	s.schedule.confirmVideo(feedback.LastVideo)
 }

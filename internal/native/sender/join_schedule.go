@@ -69,7 +69,7 @@ type joinState struct {
 }
 
 func (s *viewerSchedule) newestCaptureTime() time.Duration {
-	newestTime, _ := getNewestCaptureTime(s.stream, media.AudioTrack, max(s.video.track, s.targetTrack))
+	newestTime, _ := s.stream.NewestCaptureOffset(media.AudioTrack, max(s.video.track, s.targetTrack))
 	return newestTime
 }
 
@@ -116,7 +116,7 @@ func (s *viewerSchedule) takeVideo(now time.Duration) selection {
 }
 
 func (s *viewerSchedule) selectVideo(frame *media.Frame) selection {
-	s.lastCaptureTime = getCaptureTime(frame)
+	s.lastCaptureTime = frame.CaptureOffset()
 	s.join.clock = max(s.join.clock, s.lastCaptureTime)
 	return s.video.selectFrame(frame)
 }
@@ -155,12 +155,12 @@ func (s *viewerSchedule) shouldSkip(frame, keyframe *media.Frame) bool {
 }
 
 func (s *viewerSchedule) measureBacklog(frame *media.Frame) time.Duration {
-	newestTime, _ := getNewestCaptureTime(s.stream, frame.Track, frame.Track)
-	return newestTime - getCaptureTime(frame)
+	newestTime, _ := s.stream.NewestCaptureOffset(frame.Track, frame.Track)
+	return newestTime - frame.CaptureOffset()
 }
 
 func (s *viewerSchedule) isLate(frame *media.Frame) bool {
-	return s.join.clock-getCaptureTime(frame) > maxLateness && s.measureBacklog(frame) > maxLateness
+	return s.join.clock-frame.CaptureOffset() > maxLateness && s.measureBacklog(frame) > maxLateness
 }
 
 func (s *viewerSchedule) exceedsLink(track media.Track) bool {
@@ -169,7 +169,7 @@ func (s *viewerSchedule) exceedsLink(track media.Track) bool {
 
 func (s *viewerSchedule) startClock(phase joinPhase, frame *media.Frame) {
 	s.join.phase = phase
-	s.join.clock = getCaptureTime(frame)
+	s.join.clock = frame.CaptureOffset()
 	if !s.acceptsBacklog {
 		s.join.clock = max(s.join.clock, s.newestCaptureTime()-shortBacklog)
 	}
@@ -183,7 +183,7 @@ func (s *viewerSchedule) moveAudio(captureTime time.Duration) {
 
 func (s *viewerSchedule) jumpToKeyframe(keyframe *media.Frame) {
 	if s.join.phase != phaseNoVideo {
-		if captureTime := getCaptureTime(keyframe); captureTime > s.join.clock+audioLead {
+		if captureTime := keyframe.CaptureOffset(); captureTime > s.join.clock+audioLead {
 			s.audio.broken = true
 			s.moveAudio(captureTime)
 		}
@@ -201,7 +201,7 @@ func (s *viewerSchedule) takeAudio() selection {
 	if latest == nil || s.join.phase == phaseSendingKeyframe {
 		return selection{}
 	}
-	switch newestTime := getCaptureTime(latest); {
+	switch newestTime := latest.CaptureOffset(); {
 	case s.join.phase == phaseNoVideo:
 		s.moveAudio(newestTime - audioLead)
 	case s.join.isVideoIdle && newestTime-s.join.audioClock > maxBacklog:
@@ -210,11 +210,11 @@ func (s *viewerSchedule) takeAudio() selection {
 		s.moveAudio(newestTime - maxLateness)
 	}
 	frame := s.audio.getNextFrame(s.stream)
-	if frame == nil || s.join.audioStart-getCaptureTime(frame) > maxContinuationGap {
+	if frame == nil || s.join.audioStart-frame.CaptureOffset() > maxContinuationGap {
 		s.audio.broken = true
 		frame = s.audio.findEarliestKeyframe(s.stream, latest, s.join.audioStart)
 	}
-	if getCaptureTime(frame) > s.join.audioClock {
+	if frame.CaptureOffset() > s.join.audioClock {
 		return selection{}
 	}
 	return s.audio.selectFrame(frame)

@@ -22,7 +22,7 @@ const (
 	repairOverhead = 40 * time.Millisecond
 	// maxProtectedLossRate keeps congestion loss from raising the redundancy.
 	maxProtectedLossRate = 0.1
-	// assumedLossRate applies until lossWindow/4 packets have been reported.
+	// assumedLossRate applies until the loss rate is measured.
 	assumedLossRate = 0.05
 	// For extraParityDuration after a continuation, the buffer is at its lowest and repairs wait behind the
 	// backlog, so video that has parity gets one more shard. See journal/sdk-recovery.md.
@@ -38,13 +38,13 @@ func (s *Sender) countRepairRounds(now, age time.Duration) int {
 	if now < s.lowBufferEndTime {
 		slack = lowBufferSlack
 	}
-	return int((slack - age) / (s.path.rtt + repairOverhead))
+	return int((slack - age) / (s.path.RTT() + repairOverhead))
 }
 
 // countInitialParity returns the number of parity shards to send with t's data.
 func (s *Sender) countInitialParity(now time.Duration, t *transfer) int {
 	if t.payloadType == chunk.TypeStartChunk && t.frame.Track.IsVideo() {
-		share := min(max(s.path.rtt.Seconds(), minStartParityShare), maxStartParityShare)
+		share := min(max(s.path.RTT().Seconds(), minStartParityShare), maxStartParityShare)
 		return int(math.Ceil(share * float64(t.getDeficit())))
 	}
 	// A skip means that the viewer was behind, so its buffer may be low.
@@ -64,7 +64,7 @@ func (s *Sender) countInitialParity(now time.Duration, t *transfer) int {
 
 // canProtectHeavyLoss reports whether the link has heavy random loss and the capacity for parity.
 func (s *Sender) canProtectHeavyLoss() bool {
-	return s.path.randomLoss.rate > heavyLossRate && s.path.capacity >= s.egressRate
+	return s.path.RandomLossRate() > heavyLossRate && s.path.Capacity() >= s.egressRate
 }
 
 // countRepairParity returns the number of shards to send beyond t's deficit.
@@ -81,8 +81,9 @@ func (s *Sender) countRepairParity(now time.Duration, t *transfer) int {
 
 // countLikelyLosses returns the mean plus 2 standard deviations of the losses among shardCount packets.
 func (s *Sender) countLikelyLosses(shardCount int) int {
-	lossRate := min(s.path.loss.rate, maxProtectedLossRate)
-	if s.path.loss.sampleCount < lossWindow/4 {
+	lossRate, isMeasured := s.path.LossRate()
+	lossRate = min(lossRate, maxProtectedLossRate)
+	if !isMeasured {
 		lossRate = max(lossRate, assumedLossRate)
 	}
 	mean := lossRate * float64(shardCount)

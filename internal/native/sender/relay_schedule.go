@@ -3,6 +3,7 @@ package sender
 import (
 	"time"
 
+	"github.com/liverelay/liverelay/internal/congestion"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/chunk"
 )
@@ -35,7 +36,7 @@ func (s *relaySchedule) findFrame(track media.Track) *media.Frame {
 	if keyframe == nil || c.broken {
 		return keyframe
 	}
-	newestTime, _ := getNewestCaptureTime(s.stream, track, track)
+	newestTime, _ := s.stream.NewestCaptureOffset(track, track)
 	if track == media.HeartbeatTrack {
 		return keyframe
 	}
@@ -43,7 +44,7 @@ func (s *relaySchedule) findFrame(track media.Track) *media.Frame {
 	// The child's viewers start at the latest video keyframe, however old, and need the audio from there.
 	for video := media.FirstVideoTrack; video <= media.LastVideoTrack && track == media.AudioTrack; video++ {
 		if videoKeyframe := s.stream.GetLatestKeyframe(video); videoKeyframe != nil {
-			startTime = min(startTime, getCaptureTime(videoKeyframe))
+			startTime = min(startTime, videoKeyframe.CaptureOffset())
 		}
 	}
 	return c.findEarliestKeyframe(s.stream, keyframe, startTime)
@@ -77,6 +78,6 @@ func (s *relaySchedule) abandonVideo(frame *media.Frame) bool {
 	return s.cursors[frame.Track].abandonFrame(s.stream, frame)
 }
 
-func (*relaySchedule) advanceTime(time.Duration, *pathEstimator) bool { return false }
-func (*relaySchedule) confirmVideo(chunk.FrameID)                     {}
-func (*relaySchedule) finishPoll() time.Duration                      { return never }
+func (*relaySchedule) advanceTime(time.Duration, *congestion.Estimator, int) bool { return false }
+func (*relaySchedule) confirmVideo(chunk.FrameID)                                 {}
+func (*relaySchedule) finishPoll() time.Duration                                  { return never }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/congestion"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/chunk"
 	"github.com/liverelay/liverelay/internal/support/deque"
@@ -14,6 +15,7 @@ import (
 )
 
 const (
+	never = time.Duration(math.MaxInt64)
 	// FeedbackTimeout is the time without feedback after which a Sender stops until feedback or a Restart.
 	FeedbackTimeout = 2 * time.Second
 	// feedbackOverdueTime is the time without feedback after which packets ask for it.
@@ -32,7 +34,7 @@ const (
 	// Whatever its feedback and continuations claim, a peer gets at most egressFactor times the show's
 	// bitrate (minEgressRate bytes per second at least), after a burst of egressBurstDuration at that rate.
 	egressFactor        = 2
-	minEgressRate       = 1 * megabit
+	minEgressRate       = 1e6 / 8
 	egressBurstDuration = 2 * time.Second
 	egressRateInterval  = 100 * time.Millisecond
 
@@ -111,10 +113,12 @@ type Sender struct {
 	// isContinued is true if the path began with a continuation.
 	isContinued bool
 
-	path                pathEstimator
-	pacer, egressBudget Pacer
+	path                congestion.Estimator
+	pacer, egressBudget congestion.Pacer
 	egressRate          float64
-	egressRateTime      time.Duration
+	// maxBitrate is the peer's chunk.Feedback.MaxBitrate.
+	maxBitrate     int
+	egressRateTime time.Duration
 
 	feedbackTime, keepaliveTime time.Duration
 	mediaTime, videoTime        time.Duration // When the latest chunk, and video chunk, was sent.
@@ -158,7 +162,7 @@ func (s *Sender) applyRestart(now time.Duration, validated bool) {
 // handleValidation takes the duration of the validation as the new path's RTT, because a continuation
 // describes the old path.
 func (s *Sender) handleValidation(now time.Duration) {
-	s.path.addRTTSample(now, now-s.pathStartTime)
+	s.path.AddRTTSample(now, now-s.pathStartTime)
 	if t, _ := s.queues[kindVideo].findDue(); t != nil && t.getDeficit() > 0 {
 		t.scheduleShards(s.countInitialParity(now, t))
 	}
@@ -181,7 +185,10 @@ func (s *Sender) startPath(now time.Duration, encodedContinuation []byte, rtt ti
 	s.holdings, s.pathStartTime, s.unvalidated, s.isContinued = continuation.Holdings, now, false, continuation.HasProgress()
 	s.queues, s.packets, s.inFlightBytes, s.backlogged = [2]transferQueue{}, deque.Deque[sentPacket]{}, 0, false
 	s.packets.Reserve(128)
-	s.path, s.pacer = newPathEstimator(continuation.Path, s.config.AllTracks), Pacer{}
+	s.path = congestion.NewEstimator(congestion.Path{
+		RTT: continuation.Path.RTT, Bitrate: continuation.Path.Bitrate, IsBackbone: s.config.AllTracks,
+	})
+	s.pacer = congestion.Pacer{}
 	s.feedbackTime, s.keepaliveTime, s.mediaTime, s.egressRateTime = now, now, now, now
 	s.videoTime, s.lowBufferEndTime = now-time.Second, now+lowBufferDuration
 }
@@ -189,7 +196,7 @@ func (s *Sender) startPath(now time.Duration, encodedContinuation []byte, rtt ti
 // GetStatistics returns the counters since NewSender.
 func (s *Sender) GetStatistics() Statistics {
 	statistics := s.statistics
-	statistics.RTT, statistics.Bitrate = s.path.rtt, s.path.getBitrate()
+	statistics.RTT, statistics.Bitrate = s.path.RTT(), s.path.Bitrate()
 	return statistics
 }
 
@@ -219,13 +226,13 @@ func (s *Sender) Poll(wallTime time.Time, writer transport.PacketWriter) time.Ti
 	if now < s.batchEndTime {
 		return wallTime.Add(s.keepaliveTime - now)
 	}
-	if s.schedule.advanceTime(now, &s.path) {
+	if s.schedule.advanceTime(now, &s.path, s.maxBitrate) {
 		s.lowBufferEndTime, s.egressRateTime = now+lowBufferDuration, now
 	}
 	if now >= s.egressRateTime {
 		s.updateEgressRate(now)
 	}
-	if s.pacer.Advance(now, s.path.getPacingRate()) {
+	if s.pacer.Advance(now, s.path.PacingRate()) {
 		s.backlogged = false
 	}
 	s.egressBudget.Advance(now, s.egressRate)
@@ -239,7 +246,7 @@ func (s *Sender) Poll(wallTime time.Time, writer transport.PacketWriter) time.Ti
 		s.sendAudio(now, writer)
 	}
 	// Below a gain of 1, the spacing of paced packets says nothing about the link.
-	s.backlogged = s.backlogged && deadline != never && s.path.gain >= 1
+	s.backlogged = s.backlogged && deadline != never && s.path.PacingRate() >= s.path.Capacity()
 	s.sendLiveEdge(now, writer)
 	if now >= s.keepaliveTime {
 		s.sendKeepalive(now, writer)
@@ -253,7 +260,7 @@ func (s *Sender) Poll(wallTime time.Time, writer transport.PacketWriter) time.Ti
 func (s *Sender) updateEgressRate(now time.Duration) {
 	videoBitrate := 0
 	for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
-		if bitrate := estimateBitrate(s.config.Stream, track); s.config.AllTracks {
+		if bitrate := congestion.EstimateBitrate(s.config.Stream, track); s.config.AllTracks {
 			videoBitrate += bitrate
 		} else {
 			videoBitrate = max(videoBitrate, bitrate)
@@ -261,9 +268,9 @@ func (s *Sender) updateEgressRate(now time.Duration) {
 	}
 	s.egressRate = max(egressFactor*float64(videoBitrate+s.config.Stream.GetBitrate(media.AudioTrack))/8, minEgressRate)
 	if s.config.AllTracks {
-		s.egressRate = max(s.egressRate, initialBackboneCapacity)
+		s.egressRate = max(s.egressRate, congestion.InitialBackboneCapacity)
 	}
-	s.path.probeLimit = min(s.egressRate, maxCapacity)
+	s.path.SetProbeLimit(s.egressRate)
 	s.egressRateTime = now + egressRateInterval
 	if now > s.lowBufferEndTime+maxContinuationGap {
 		s.holdings = nil
@@ -271,7 +278,7 @@ func (s *Sender) updateEgressRate(now time.Duration) {
 }
 
 func (s *Sender) removeFinishedTransfers(now time.Duration) {
-	timeout := viewerRepairTimeout + s.path.rtt
+	timeout := viewerRepairTimeout + s.path.RTT()
 	if s.config.AllTracks {
 		timeout = relayRepairTimeout
 	}

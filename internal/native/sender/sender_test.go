@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/congestion"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/chunk"
 	"github.com/liverelay/liverelay/internal/transport"
@@ -164,7 +165,7 @@ func TestFalseFeedbackHasBoundedCost(t *testing.T) {
 		}
 		// Each restart also earns one keepalive, and the cache's bitrate varies by a few percent.
 		limit := int(1.1 * egressFactor * testByteRate * (duration + egressBurstDuration).Seconds())
-		if peer.byteCount > limit || peer.sender.packets.Len() > maxPacketsInFlight+maxBurstPackets {
+		if peer.byteCount > limit || peer.sender.packets.Len() > maxPacketsInFlight+congestion.MaxBurstPackets {
 			t.Errorf("%s: %d bytes (limit %d) and %d packets in flight", name, peer.byteCount, limit, peer.sender.packets.Len())
 		}
 	}
@@ -172,7 +173,7 @@ func TestFalseFeedbackHasBoundedCost(t *testing.T) {
 
 func TestPickRendition(t *testing.T) {
 	stream := media.NewStream()
-	if _, ok := PickRendition(stream, math.MaxInt); ok {
+	if _, ok := congestion.PickRendition(stream, math.MaxInt); ok {
 		t.Error("an empty stream has a rendition")
 	}
 	for index := range 90 {
@@ -185,7 +186,7 @@ func TestPickRendition(t *testing.T) {
 		}
 	}
 	for limit, expected := range map[int]media.Track{0: 2, 900_000: 2, 1_000_000: 1, 2_000_000: 3, math.MaxInt: 3} {
-		if actual, _ := PickRendition(stream, limit); actual != expected {
+		if actual, _ := congestion.PickRendition(stream, limit); actual != expected {
 			t.Errorf("limit %d: track = %d, expected %d", limit, actual, expected)
 		}
 	}

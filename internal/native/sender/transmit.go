@@ -12,7 +12,7 @@ func (s *Sender) getByteLimit(writer transport.PacketWriter) int {
 	if s.packets.Len() >= maxPacketsInFlight {
 		return 0
 	}
-	return min(writer.GetBudget()-keepaliveReserve, s.egressBudget.GetAllowance(int(s.egressRate*egressBurstDuration.Seconds())))
+	return min(writer.GetBudget()-keepaliveReserve, s.egressBudget.Allowance(int(s.egressRate*egressBurstDuration.Seconds())))
 }
 
 // sendVideo returns when the pacer allows the next burst, or never if the pacer is not the limit.
@@ -21,17 +21,17 @@ func (s *Sender) sendVideo(now time.Duration, writer transport.PacketWriter) tim
 	if t == nil {
 		return never
 	}
-	burstSize := s.path.getBurstSize()
+	burstSize := s.path.BurstSize()
 	for ; t != nil; t, id = s.findDueTransfer(now, kindVideo) {
 		// Waiting for a whole burst, and not for one packet, saves sends and timer wake-ups.
 		size := max(int(t.datagramSize), s.paddedSize)
-		limit := min(s.getByteLimit(writer), s.path.getWindow(t.payloadType == chunk.TypeStartChunk)-s.inFlightBytes)
+		limit := min(s.getByteLimit(writer), s.path.Window(t.payloadType == chunk.TypeStartChunk)-s.inFlightBytes)
 		count := min(int(t.dueCount), min(burstSize, limit)/size)
 		if count <= 0 {
 			return never
 		}
-		if count*size > s.pacer.GetAllowance(burstSize) {
-			if sendTime := s.pacer.GetSendTime(count*size, burstSize, s.path.getPacingRate()); sendTime > now+timerResolution {
+		if count*size > s.pacer.Allowance(burstSize) {
+			if sendTime := s.pacer.SendTime(count*size, burstSize, s.path.PacingRate()); sendTime > now+timerResolution {
 				s.pacer.MarkWaiting(burstSize)
 				return sendTime - timerResolution
 			}
@@ -161,7 +161,7 @@ func (s *Sender) buildHeader(now time.Duration, payloadType uint8) transport.RTP
 	return transport.RTPHeader{
 		SSRC:        s.config.SSRC,
 		PayloadType: payloadType,
-		Timestamp:   chunk.PathStatus{RTT: s.path.rtt, Bitrate: s.path.getBitrate()}.Encode(),
+		Timestamp:   chunk.PathStatus{RTT: s.path.RTT(), Bitrate: s.path.Bitrate()}.Encode(),
 		Marker:      now-s.feedbackTime > feedbackOverdueTime,
 	}
 }

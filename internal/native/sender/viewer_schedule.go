@@ -3,6 +3,7 @@ package sender
 import (
 	"time"
 
+	"github.com/liverelay/liverelay/internal/congestion"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/chunk"
 )
@@ -52,8 +53,8 @@ func newViewerSchedule(stream *media.Stream, continuation *chunk.Continuation) *
 	return s
 }
 
-func (s *viewerSchedule) advanceTime(now time.Duration, path *pathEstimator) (restarted bool) {
-	s.rtt = path.rtt
+func (s *viewerSchedule) advanceTime(now time.Duration, path *congestion.Estimator, maxBitrate int) (restarted bool) {
+	s.rtt = path.RTT()
 	if generation := s.stream.GetGeneration(); generation != s.generation {
 		s.generation = generation
 		s.join = joinState{}
@@ -67,18 +68,18 @@ func (s *viewerSchedule) advanceTime(now time.Duration, path *pathEstimator) (re
 		}
 	}
 	if now >= s.renditionTime || s.targetTrack == 0 {
-		s.videoBitrateLimit = path.getBitrate() - s.stream.GetBitrate(media.AudioTrack)
-		s.updateTargetTrack(now)
+		s.videoBitrateLimit = path.Bitrate() - s.stream.GetBitrate(media.AudioTrack)
+		s.updateTargetTrack(now, maxBitrate)
 	}
 	s.advanceClock(now)
 	return restarted
 }
 
-func (s *viewerSchedule) updateTargetTrack(now time.Duration) {
+func (s *viewerSchedule) updateTargetTrack(now time.Duration, maxBitrate int) {
 	s.renditionTime = now + renditionInterval
 	limit, currentBitrate := int(keepShare*float64(s.videoBitrateLimit)), 0
 	if s.video.next != 0 {
-		currentBitrate = estimateBitrate(s.stream, s.video.track)
+		currentBitrate = congestion.EstimateBitrate(s.stream, s.video.track)
 	}
 	if currentBitrate > 0 && currentBitrate <= limit {
 		// The margin covers a change of the bitrate before PickRendition reads it.
@@ -87,7 +88,10 @@ func (s *viewerSchedule) updateTargetTrack(now time.Duration) {
 			limit = max(limit, int(upgradeShare*float64(s.videoBitrateLimit)))
 		}
 	}
-	track, ok := PickRendition(s.stream, limit)
+	if maxBitrate > 0 {
+		limit = min(limit, maxBitrate)
+	}
+	track, ok := congestion.PickRendition(s.stream, limit)
 	if !ok {
 		// A GOP that exceeds the cache leaves frames without their keyframe.
 		for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
@@ -96,7 +100,7 @@ func (s *viewerSchedule) updateTargetTrack(now time.Duration) {
 			}
 		}
 		track = s.video.track
-	} else if track != s.targetTrack && track != s.video.track && estimateBitrate(s.stream, track) < currentBitrate {
+	} else if track != s.targetTrack && track != s.video.track && congestion.EstimateBitrate(s.stream, track) < currentBitrate {
 		s.stream.RequestKeyframe(track)
 		s.upgradeTime, s.upgradeDelay = now+s.upgradeDelay, min(2*s.upgradeDelay, maxUpgradeDelay)
 	}
@@ -110,7 +114,7 @@ func (s *viewerSchedule) findNewKeyframe() *media.Frame {
 	}
 	if s.targetTrack != s.video.track {
 		keyframe := s.stream.GetLatestKeyframe(s.targetTrack)
-		if s.video.next == 0 || keyframe != nil && getCaptureTime(keyframe) > s.lastCaptureTime {
+		if s.video.next == 0 || keyframe != nil && keyframe.CaptureOffset() > s.lastCaptureTime {
 			return keyframe
 		}
 	}
@@ -126,9 +130,9 @@ func (s *viewerSchedule) isAheadOfTarget(frame *media.Frame) bool {
 	if frame.Track == s.targetTrack {
 		return false
 	}
-	targetTime, _ := getNewestCaptureTime(s.stream, s.targetTrack, s.targetTrack)
-	newestTime, _ := getNewestCaptureTime(s.stream, frame.Track, frame.Track)
-	return targetTime < getCaptureTime(frame) && newestTime-getCaptureTime(frame) < maxRenditionSkew
+	targetTime, _ := s.stream.NewestCaptureOffset(s.targetTrack, s.targetTrack)
+	newestTime, _ := s.stream.NewestCaptureOffset(frame.Track, frame.Track)
+	return targetTime < frame.CaptureOffset() && newestTime-frame.CaptureOffset() < maxRenditionSkew
 }
 
 func (s *viewerSchedule) abandonVideo(frame *media.Frame) bool {

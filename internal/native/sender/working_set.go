@@ -1,12 +1,15 @@
 package sender
 
-import "github.com/liverelay/liverelay/internal/support/prefetch"
+import (
+	"github.com/liverelay/liverelay/internal/congestion"
+	"github.com/liverelay/liverelay/internal/support/prefetch"
+)
 
 // AddPollState adds the memory that the next Poll is likely to use.
 func (s *Sender) AddPollState(set *prefetch.WorkingSet) {
 	set.Add(s)
 	set.Add(s.schedule)
-	s.packets.AddRange(set, s.packets.Len(), maxBurstPackets)
+	s.packets.AddRange(set, s.packets.Len(), congestion.MaxBurstPackets)
 	for kind := range s.queues {
 		transfers := &s.queues[kind].transfers
 		transfers.AddRange(set, 0, 1)

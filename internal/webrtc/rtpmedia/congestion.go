@@ -3,7 +3,7 @@ package rtpmedia
 import (
 	"time"
 
-	"github.com/liverelay/liverelay/internal/native/sender"
+	"github.com/liverelay/liverelay/internal/congestion"
 	"github.com/liverelay/liverelay/internal/support/deque"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -32,7 +32,7 @@ const (
 )
 
 type unacknowledgedPacket struct {
-	sender.SentPacket
+	congestion.Packet
 	// videoSequence is the RTP sequence number of a video packet, and -1 for any other.
 	videoSequence int32
 }
@@ -40,8 +40,8 @@ type unacknowledgedPacket struct {
 // congestionController paces one peer's packets, from transport-cc feedback once that has arrived, and
 // from receiver reports until then.
 type congestionController struct {
-	path  sender.RateController
-	pacer sender.Pacer
+	path  congestion.Estimator
+	pacer congestion.Pacer
 	probe capacityProbe
 	// streamRate is the rate of the show's largest rendition. minRate is a host's floor.
 	streamRate, minRate float64
@@ -63,7 +63,7 @@ type congestionController struct {
 // resetPath forgets the estimates and the packets in flight.
 func (c *congestionController) resetPath() {
 	*c = congestionController{
-		path: sender.NewRateController(0), streamRate: c.streamRate, minRate: c.minRate, nextSequence: c.nextSequence, lastReportTime: noDeadline,
+		path: congestion.NewEstimator(congestion.Path{}), streamRate: c.streamRate, minRate: c.minRate, nextSequence: c.nextSequence, lastReportTime: noDeadline,
 	}
 }
 
@@ -78,11 +78,11 @@ func (c *congestionController) getFeedbackSilence(now time.Duration) time.Durati
 func (c *congestionController) getCapacity() float64 {
 	switch {
 	case c.hasFeedback:
-		return c.path.GetCapacity()
+		return c.path.Capacity()
 	case c.reportRate > 0:
 		return c.reportRate
 	default:
-		return max(c.path.GetCapacity(), streamRateHeadroom*c.streamRate)
+		return max(c.path.Capacity(), streamRateHeadroom*c.streamRate)
 	}
 }
 
@@ -91,9 +91,9 @@ func (c *congestionController) getPacingRate() float64 {
 	case c.minRate > 0:
 		return max(c.minRate, streamRateHeadroom*c.streamRate)
 	case c.probe.remainingCount > 0:
-		return probeGain * c.path.GetPacingRate()
+		return probeGain * c.path.PacingRate()
 	case c.hasFeedback:
-		return c.path.GetPacingRate()
+		return c.path.PacingRate()
 	default:
 		return c.getCapacity()
 	}
@@ -102,13 +102,13 @@ func (c *congestionController) getPacingRate() float64 {
 func (c *congestionController) getBurstSize() int {
 	const minBurstDuration, maxBurstDuration = 5 * time.Millisecond, 25 * time.Millisecond
 	rate := c.getPacingRate()
-	return max(min(c.path.GetBurstSize(), maxBurstSize, int(rate*maxBurstDuration.Seconds())), int(rate*minBurstDuration.Seconds()), 2*udpio.MaxDatagramSize)
+	return max(min(c.path.BurstSize(), maxBurstSize, int(rate*maxBurstDuration.Seconds())), int(rate*minBurstDuration.Seconds()), 2*udpio.MaxDatagramSize)
 }
 
 // getSendTime returns when byteCount bytes, at most getBurstSize, may be sent.
 func (c *congestionController) getSendTime(byteCount int) time.Duration {
 	rate := c.getPacingRate()
-	sendTime := c.pacer.GetSendTime(byteCount, c.getBurstSize(), rate)
+	sendTime := c.pacer.SendTime(byteCount, c.getBurstSize(), rate)
 	if c.isWindowFull() {
 		c.isBacklogged = false
 		return max(sendTime, c.lastSendTime+fullWindowInterval)
@@ -128,7 +128,7 @@ func (c *congestionController) isWindowFull() bool {
 	if !c.hasFeedback || c.unacknowledged.Len() < minWindowPackets {
 		return false
 	}
-	roundTrip := c.path.GetRTT() + maxFeedbackDelay
+	roundTrip := c.path.RTT() + maxFeedbackDelay
 	return float64(c.inFlightBytes) >= max(c.getPacingRate(), c.getCapacity())*roundTrip.Seconds() ||
 		c.lastSendTime-c.unacknowledged.At(minWindowPackets-1).SendTime >= 2*roundTrip
 }
@@ -143,7 +143,7 @@ func (c *congestionController) recordPacket(now time.Duration, size int, isTrack
 	if c.unacknowledged.Len() == maxUnacknowledgedPackets {
 		c.popPacket()
 	}
-	c.unacknowledged.PushBack(unacknowledgedPacket{sender.SentPacket{SendTime: now, Size: uint16(size), Backlogged: c.isBacklogged}, videoSequence})
+	c.unacknowledged.PushBack(unacknowledgedPacket{congestion.Packet{SendTime: now, Size: uint16(size), Backlogged: c.isBacklogged}, videoSequence})
 	c.nextSequence++
 	c.inFlightBytes += size
 	// A pacer that is draining a queue runs below the capacity, so its spacing says nothing about it.
@@ -167,7 +167,7 @@ func (c *congestionController) handleFeedback(now time.Duration, feedback transp
 		if packet := c.popPacket(); !c.hasFeedback && feedback.feedbackCount == 0 && packet.videoSequence >= 0 {
 			requestRepair(uint16(packet.videoSequence))
 		}
-		c.path.RecordMissingFeedback()
+		c.path.RecordUntimed()
 	}
 	newestSendTime := noDeadline
 	for ; c.unacknowledged.Len() > 0; offset++ {
@@ -177,15 +177,19 @@ func (c *congestionController) handleFeedback(now time.Duration, feedback transp
 		}
 		if offset >= 0 {
 			packet := c.popPacket()
-			if c.path.RecordFeedback(now, packet.SentPacket, isReceived, feedback.arrivalTime); isReceived {
+			if isReceived {
+				c.path.RecordArrival(now, packet.Packet, feedback.arrivalTime)
 				newestSendTime = packet.SendTime
+			} else {
+				c.path.RecordLoss(packet.Packet)
 			}
 		}
 	}
 	if newestSendTime != noDeadline {
 		c.hasFeedback, c.lastFeedbackTime = true, now
 		c.path.AddRTTSample(now, now-newestSendTime)
-		c.path.FinishFeedback(c.streamRate)
+		c.path.SetProbeLimit(3 * c.streamRate)
+		c.path.FinishReport()
 	}
 }
 

@@ -40,15 +40,15 @@ func (d *playoutDelay) observeArrival(previous, frame *media.Frame) {
 	}
 }
 
-func (d *playoutDelay) addFrame(now time.Duration, frame *media.Frame, congestion *congestionController) {
+func (d *playoutDelay) addFrame(now time.Duration, frame *media.Frame, controller *congestionController) {
 	isFirstFrame := d.keyframeSize == 0
 	if frame.Keyframe {
 		d.keyframeSize = len(frame.Data)
 	}
-	target := time.Duration(float64(d.keyframeSize) / congestion.getCapacity() * float64(time.Second))
+	target := time.Duration(float64(d.keyframeSize) / controller.getCapacity() * float64(time.Second))
 	target += d.upstreamStall
 	if now < d.repairExpiry {
-		target += congestion.path.GetRTT() * 3 / 2
+		target += controller.path.RTT() * 3 / 2
 	}
 	if !isFirstFrame {
 		d.current = min(max(target, d.current-playoutDelayFall), d.current+playoutDelayRise, maxPlayoutDelay)

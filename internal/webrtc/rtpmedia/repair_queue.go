@@ -3,8 +3,8 @@ package rtpmedia
 import (
 	"time"
 
+	"github.com/liverelay/liverelay/internal/congestion"
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/native/sender"
 	"github.com/liverelay/liverelay/internal/support/deque"
 )
 
@@ -34,7 +34,7 @@ type repairQueue struct {
 	history      deque.Deque[videoPacket]
 	lastSequence uint16
 	requests     deque.Deque[uint16]
-	budget       sender.Pacer
+	budget       congestion.Pacer
 }
 
 func (q *repairQueue) recordPacket(sequenceNumber uint16, packet videoPacket) {

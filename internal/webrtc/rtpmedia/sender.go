@@ -5,10 +5,10 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/congestion"
 	"github.com/liverelay/liverelay/internal/crypto/srtp"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/h264"
-	"github.com/liverelay/liverelay/internal/native/sender"
 	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -132,7 +132,7 @@ func newSender(now time.Time, parameters Parameters, stream *media.Stream, rid s
 	rtxIDs.RID = videoIDs.RepairedRID
 	return &Sender{
 		stream: stream, startTime: now, hasAudio: audio.Enabled, hasVideo: video.Enabled, cursor: videoCursor{stream: stream}, reportDeadline: noDeadline,
-		congestion: congestionController{path: sender.NewRateController(0)},
+		congestion: congestionController{path: congestion.NewEstimator(congestion.Path{})},
 		audio: outboundStream{
 			ssrc: audio.SSRC, payloadType: audio.PayloadType, track: media.AudioTrack, timestampBase: rand.Uint32(), extensions: newHeaderExtensions(audioIDs, audio, ""),
 		},
@@ -146,13 +146,13 @@ func newSender(now time.Time, parameters Parameters, stream *media.Stream, rid s
 // GetStatistics returns the totals so far.
 func (s *Sender) GetStatistics() SenderStatistics {
 	statistics := s.statistics
-	statistics.RTT, statistics.Bitrate = s.congestion.path.GetRTT(), int(8*s.congestion.getCapacity())
+	statistics.RTT, statistics.Bitrate = s.congestion.path.RTT(), int(8*s.congestion.getCapacity())
 	return statistics
 }
 
 // SetInitialRTT implements transport.RTTObserver.
 func (s *Sender) SetInitialRTT(rtt time.Duration) {
-	s.congestion.path, s.repeatsFirstKeyframe = sender.NewRateController(rtt), rtt >= minRepeatRTT
+	s.congestion.path, s.repeatsFirstKeyframe = congestion.NewEstimator(congestion.Path{RTT: rtt}), rtt >= minRepeatRTT
 }
 
 // HandlePathChange implements transport.PathObserver.

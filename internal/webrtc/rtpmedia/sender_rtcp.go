@@ -11,7 +11,7 @@ import (
 // HandleRTCP implements transport.Endpoint.
 func (s *Sender) HandleRTCP(wallTime time.Time, compound []byte) {
 	now := wallTime.Sub(s.startTime)
-	requestRepair := func(sequenceNumber uint16) { s.repairs.addRequest(now, s.congestion.path.GetRTT(), sequenceNumber) }
+	requestRepair := func(sequenceNumber uint16) { s.repairs.addRequest(now, s.congestion.path.RTT(), sequenceNumber) }
 	for packet := range splitRTCP(compound) {
 		mediaSSRC, information := packet.splitFeedback()
 		isTransportFeedback := packet.packetType == rtcp.TypeTransportSpecificFeedback

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/congestion"
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/native/sender"
 	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -65,7 +65,7 @@ func (s *Sender) startNextFrame(now time.Duration) time.Duration {
 		// in a show without audio only video packets reveal that it is back.
 		s.cursor.minLag = noDeadline
 	}
-	frame, dueTime := s.cursor.pickFrame(now, s.congestion.path.GetRTT(), int(8*s.congestion.getCapacity())-s.stream.GetBitrate(media.AudioTrack))
+	frame, dueTime := s.cursor.pickFrame(now, s.congestion.path.RTT(), int(8*s.congestion.getCapacity())-s.stream.GetBitrate(media.AudioTrack))
 	if frame == nil {
 		return noDeadline
 	}
@@ -107,7 +107,7 @@ func (s *Sender) queueRepeatedPacket(now time.Duration) bool {
 	if s.repeatCount == 0 {
 		return false
 	}
-	s.repairs.addRequest(now, s.congestion.path.GetRTT(), s.repeatSequence)
+	s.repairs.addRequest(now, s.congestion.path.RTT(), s.repeatSequence)
 	s.repeatSequence--
 	s.repeatCount--
 	return true
@@ -131,7 +131,7 @@ func (s *Sender) needsProbe() bool {
 	if !c.hasFeedback || s.repairs.history.Len() < probePacketCount || c.streamRate <= upgradeShare*c.getCapacity() || s.cursor.isWaitingForKeyframe {
 		return false
 	}
-	largest, ok := sender.PickRendition(s.stream, math.MaxInt)
+	largest, ok := congestion.PickRendition(s.stream, math.MaxInt)
 	return ok && largest != s.cursor.last.Track
 }
 
@@ -196,7 +196,7 @@ func (s *Sender) writeRepairs(now time.Duration, writer transport.PacketWriter) 
 	for packet := s.repairs.peekRequest(now); packet != nil; packet = s.repairs.peekRequest(now) {
 		budgetRate := repairShare * min(max(float64(s.stream.GetBitrate(packet.frame.Track))/8, minReportRate), s.congestion.getCapacity())
 		s.repairs.budget.Advance(now, budgetRate)
-		if sendTime := s.repairs.budget.GetSendTime(udpio.MaxDatagramSize, repairBurstSize, budgetRate); sendTime > now+timerResolution {
+		if sendTime := s.repairs.budget.SendTime(udpio.MaxDatagramSize, repairBurstSize, budgetRate); sendTime > now+timerResolution {
 			return sendTime, false
 		}
 		if sendTime := s.congestion.getSendTime(udpio.MaxDatagramSize); sendTime > now+timerResolution {

@@ -3,8 +3,8 @@ package rtpmedia
 import (
 	"time"
 
+	"github.com/liverelay/liverelay/internal/congestion"
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/native/sender"
 )
 
 const (
@@ -53,7 +53,7 @@ type videoCursor struct {
 
 // pickFrame returns the next frame and when it is due, or nil. capacity is in bits per second.
 func (c *videoCursor) pickFrame(now, rtt time.Duration, capacity int) (*media.Frame, time.Duration) {
-	target, ok := sender.PickRendition(c.stream, int(upgradeShare*float64(capacity)))
+	target, ok := congestion.PickRendition(c.stream, int(upgradeShare*float64(capacity)))
 	if c.last == nil || c.last.Generation != c.stream.GetGeneration() {
 		if !ok {
 			c.requestEvictedKeyframes()
@@ -89,7 +89,7 @@ func (c *videoCursor) requestEvictedKeyframes() {
 
 func (c *videoCursor) shouldSwitch(now time.Duration, target media.Track, capacity int) bool {
 	bitrate := c.stream.GetBitrate(c.last.Track)
-	if active, _ := sender.PickRendition(c.stream, bitrate); active != c.last.Track && c.stream.GetBitrate(active) != bitrate {
+	if active, _ := congestion.PickRendition(c.stream, bitrate); active != c.last.Track && c.stream.GetBitrate(active) != bitrate {
 		return true // The current rendition has stopped.
 	}
 	if c.stream.GetBitrate(target) > bitrate {

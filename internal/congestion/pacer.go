@@ -1,4 +1,4 @@
-package sender
+package congestion
 
 import "time"
 
@@ -22,13 +22,13 @@ func (p *Pacer) Advance(now time.Duration, byteRate float64) (hasOverflowed bool
 // See journal/wake-interval.md.
 func (p *Pacer) MarkWaiting(burstSize int) { p.maxCredit = float64(burstSize) / 2 }
 
-// GetAllowance returns how many bytes may be sent now, given a bucket of burstSize bytes.
-func (p *Pacer) GetAllowance(burstSize int) int { return burstSize - int(p.debt) }
+// Allowance returns how many bytes may be sent now, given a bucket of burstSize bytes.
+func (p *Pacer) Allowance(burstSize int) int { return burstSize - int(p.debt) }
 
 // Consume records that byteCount bytes were sent. It may exceed the allowance.
 func (p *Pacer) Consume(byteCount int) { p.debt += float64(byteCount) }
 
-// GetSendTime returns when the allowance reaches byteCount, which must not exceed burstSize.
-func (p *Pacer) GetSendTime(byteCount, burstSize int, byteRate float64) time.Duration {
+// SendTime returns when the allowance reaches byteCount, which must not exceed burstSize.
+func (p *Pacer) SendTime(byteCount, burstSize int, byteRate float64) time.Duration {
 	return p.updateTime + time.Duration(max(0, p.debt-float64(burstSize-byteCount))/byteRate*1e9)
 }

@@ -1,17 +1,18 @@
-package sender
+// Package congestion decides how fast a peer is sent to, and which rendition it gets. It knows no wire format: the
+// native and the WebRTC sender both report each packet's fate to it. Times are offsets from any fixed origin.
+package congestion
 
 import (
-	"math"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/native/chunk"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // Rates are in bytes per second. journal/rate-control.md has the measurements behind the values.
 const (
 	megabit = 1e6 / 8
-	never   = time.Duration(math.MaxInt64)
+	// MaxReportInterval is the longest time between two reports, of the SDK and of libwebrtc.
+	MaxReportInterval = 250 * time.Millisecond
 
 	defaultRTT = 100 * time.Millisecond
 	maxRTT     = 2 * time.Second
@@ -23,7 +24,7 @@ const (
 	minCapacity        = 0.1 * megabit
 	maxCapacity        = 400 * megabit
 	// A child relay is on a backbone, where a slow sample means a busy process and not a slow link.
-	initialBackboneCapacity = 50 * megabit
+	InitialBackboneCapacity = 50 * megabit
 	minBackboneCapacity     = 10 * megabit
 
 	// The pacing rate is the capacity times a gain, which falls linearly from maxPacingGain at
@@ -39,7 +40,7 @@ const (
 	// A burst is burstDuration at the pacing rate, within these packet counts.
 	burstDuration   = 25 * time.Millisecond
 	minBurstPackets = 2
-	maxBurstPackets = 16
+	MaxBurstPackets = 16
 	// A sample indicates a buffer overflow if its loss exceeds twice the random loss by overflowLossShare.
 	overflowLossShare = 0.1
 	// Overflows reduce the burst size. Below shallowBurstPackets they also limit the gain.
@@ -76,8 +77,8 @@ func (t *train) getByteRate() float64 {
 	return float64(t.byteCount) / max(duration, time.Millisecond).Seconds()
 }
 
-// pathEstimator derives the pacing rate, the burst size, the RTT and the loss rate from feedback.
-type pathEstimator struct {
+// Estimator derives the pacing rate, the burst size, the RTT and the loss rate from feedback.
+type Estimator struct {
 	capacity, capacityFloor float64
 	// probeLimit is the capacity up to which short trains raise the estimate.
 	probeLimit   float64
@@ -100,14 +101,31 @@ type pathEstimator struct {
 	train, shortTrains train
 }
 
-func newPathEstimator(known chunk.PathStatus, backbone bool) pathEstimator {
-	e := pathEstimator{rtt: min(known.RTT, maxRTT), gain: maxPacingGain, burstPackets: maxBurstPackets, capacityFloor: minCapacity}
+// Packet describes a packet that a report covers.
+type Packet struct {
+	SendTime time.Duration
+	Size     uint16
+	// Backlogged is true if only the pacer separated this packet from the one before it.
+	Backlogged bool
+}
+
+// Path is what is known about a path before its first report. 0 means unknown.
+type Path struct {
+	RTT time.Duration
+	// Bitrate is an earlier estimate of the capacity, in bits per second.
+	Bitrate    int
+	IsBackbone bool
+}
+
+// NewEstimator returns the Estimator of a new path.
+func NewEstimator(known Path) Estimator {
+	e := Estimator{rtt: min(known.RTT, maxRTT), gain: maxPacingGain, burstPackets: MaxBurstPackets, capacityFloor: minCapacity}
 	if e.rtt <= 0 {
 		e.rtt = defaultRTT
 	}
 	e.capacity = getInitialCapacity(e.rtt)
-	if backbone {
-		e.capacity, e.capacityFloor, e.hasSample = initialBackboneCapacity, minBackboneCapacity, true
+	if known.IsBackbone {
+		e.capacity, e.capacityFloor, e.hasSample = InitialBackboneCapacity, minBackboneCapacity, true
 	} else if known.Bitrate > 0 {
 		e.capacity = max(min(e.capacity, float64(known.Bitrate)/8), minCapacity)
 	}
@@ -118,67 +136,71 @@ func getInitialCapacity(rtt time.Duration) float64 {
 	return min(max(initialWindow/rtt.Seconds(), minInitialCapacity), maxInitialCapacity)
 }
 
-func (e *pathEstimator) getPacingRate() float64 { return e.capacity * e.gain }
+// PacingRate returns the rate at which to send now.
+func (e *Estimator) PacingRate() float64 { return e.capacity * e.gain }
 
-func (e *pathEstimator) getBitrate() int { return int(8 * e.capacity) }
+// Bitrate returns the capacity in bits per second.
+func (e *Estimator) Bitrate() int { return int(8 * e.capacity) }
 
-// getBurstSize returns bytes. It covers 2 ms at least, because timers have a resolution of 1 ms.
-func (e *pathEstimator) getBurstSize() int {
-	rate := e.getPacingRate()
+// BurstSize returns bytes. It covers 2 ms at least, because timers have a resolution of 1 ms.
+func (e *Estimator) BurstSize() int {
+	rate := e.PacingRate()
 	size := min(rate*burstDuration.Seconds(), e.burstPackets*udpio.MaxDatagramSize)
 	return int(max(size, minBurstPackets*udpio.MaxDatagramSize, rate*0.002))
 }
 
-// getWindow returns the limit of unacknowledged bytes. It allows for one lost feedback packet. Before the
+// Window returns the limit of unacknowledged bytes. It allows for one lost feedback packet. Before the
 // first capacity sample, only the first keyframe may exceed initialWindow.
-func (e *pathEstimator) getWindow(firstKeyframe bool) int {
+func (e *Estimator) Window(firstKeyframe bool) int {
 	if !e.hasSample && !firstKeyframe && e.loss.sampleCount < initialWindow/udpio.MaxDatagramSize {
 		return max(initialWindow, int(e.probeLimit*e.rtt.Seconds()))
 	}
-	return int(maxPacingGain*e.capacity*(e.rtt+2*chunk.FeedbackInterval).Seconds()) + 4*udpio.MaxDatagramSize
+	return int(maxPacingGain*e.capacity*(e.rtt+2*MaxReportInterval).Seconds()) + 4*udpio.MaxDatagramSize
 }
 
-func (e *pathEstimator) addRTTSample(now, sample time.Duration) {
+// AddRTTSample records one round trip.
+func (e *Estimator) AddRTTSample(now, sample time.Duration) {
 	e.rtt = e.minRTT.addSample(now, min(max(sample, time.Millisecond), maxRTT))
 	if !e.hasSample {
 		e.capacity = min(e.capacity, getInitialCapacity(e.rtt))
 	}
 }
 
-func (e *pathEstimator) addLossSample(packet *sentPacket, sample float64) {
+func (e *Estimator) addLossSample(packet Packet, sample float64) {
 	e.loss.addSample(sample)
-	if packet.sendTime-e.lastSendTime >= burstDuration/2 {
+	if packet.SendTime-e.lastSendTime >= burstDuration/2 {
 		e.burstIndex = 0
 	}
-	e.lastSendTime = packet.sendTime
+	e.lastSendTime = packet.SendTime
 	if e.burstIndex++; e.burstIndex <= minBurstPackets {
 		e.randomLoss.addSample(sample)
 	}
 }
 
-func (e *pathEstimator) recordLoss(packet *sentPacket) {
+// RecordLoss records a packet that did not arrive.
+func (e *Estimator) RecordLoss(packet Packet) {
 	e.addLossSample(packet, 1)
-	if !packet.backlogged && e.queueDelay < busyQueueDelay {
+	if !packet.Backlogged && e.queueDelay < busyQueueDelay {
 		e.endTrain()
 	}
 	e.train.lostCount++
 }
 
-// recordArrival takes packets in the order in which they were sent.
-func (e *pathEstimator) recordArrival(now time.Duration, packet *sentPacket, arrivalTime time.Duration) {
+// RecordArrival takes packets in the order in which they were sent.
+func (e *Estimator) RecordArrival(now time.Duration, packet Packet, arrivalTime time.Duration) {
 	e.addLossSample(packet, 0)
 	gap := e.addDelaySample(now, packet, arrivalTime)
 	if e.queueDelay < emptyQueueDelay {
 		e.emptyCapacity = e.capacity
 	}
-	if !e.trainOpen || !packet.backlogged && e.queueDelay-gap < busyQueueDelay {
+	if !e.trainOpen || !packet.Backlogged && e.queueDelay-gap < busyQueueDelay {
 		e.endTrain()
 		e.trainOpen = true
 		return
 	}
 	t := &e.train
 	t.packetCount++
-	t.byteCount += int(packet.size)
+	t.byteCount += int(packet.Size)
 	t.duration += gap
 	t.longestGap = max(t.longestGap, gap)
 	if busy := t.duration - t.longestGap; t.packetCount >= 24 && busy >= 40*time.Millisecond || t.packetCount >= 5 && busy >= 100*time.Millisecond {
@@ -188,7 +210,7 @@ func (e *pathEstimator) recordArrival(now time.Duration, packet *sentPacket, arr
 
 // endTrain pools the trains that are too short for a sample. Jitter distorts those, so they only raise
 // an estimate that is too low for the show, or lower one that overflows the buffer.
-func (e *pathEstimator) endTrain() {
+func (e *Estimator) endTrain() {
 	e.trainOpen = false
 	if e.train.packetCount >= 20 {
 		e.applyTrain()
@@ -211,7 +233,7 @@ func (e *pathEstimator) endTrain() {
 	}
 }
 
-func (e *pathEstimator) applyTrain() {
+func (e *Estimator) applyTrain() {
 	sample := min(e.train.getByteRate(), 2*e.capacity)
 	if e.hasSample {
 		sample = (sample + e.capacity) / 2
@@ -222,19 +244,20 @@ func (e *pathEstimator) applyTrain() {
 }
 
 // isOverflow ignores a single loss, which exceeds overflowLossShare in the short trains of a low pacing rate.
-func (e *pathEstimator) isOverflow(t *train) bool {
+func (e *Estimator) isOverflow(t *train) bool {
 	return t.lostCount > 1 && float64(t.lostCount) > (2*e.randomLoss.rate+overflowLossShare)*float64(t.packetCount+t.lostCount)
 }
 
-func (e *pathEstimator) adaptBurstSize(t *train) {
+func (e *Estimator) adaptBurstSize(t *train) {
 	if e.isOverflow(t) {
 		e.burstPackets = max(0.75*e.burstPackets, minBurstPackets)
 	} else {
-		e.burstPackets = min(1.01*e.burstPackets, maxBurstPackets)
+		e.burstPackets = min(1.01*e.burstPackets, MaxBurstPackets)
 	}
 }
 
-func (e *pathEstimator) updateGain() {
+// FinishReport follows the packets of one report.
+func (e *Estimator) FinishReport() {
 	if e.updateDrain() {
 		e.capacity, e.minRTT = max(e.capacity, e.emptyCapacity), windowedMinimum{}
 	}
@@ -248,3 +271,26 @@ func (e *pathEstimator) updateGain() {
 		e.gain = min(e.gain, shallowPacingGain+e.randomLoss.rate)
 	}
 }
+
+// RecordUntimed records a packet whose arrival time no report gives.
+func (e *Estimator) RecordUntimed() { e.endTrain() }
+
+// SetProbeLimit sets the highest rate that the sender has a use for.
+func (e *Estimator) SetProbeLimit(rate float64) { e.probeLimit = min(rate, maxCapacity) }
+
+// RTT returns the recent minimum.
+func (e *Estimator) RTT() time.Duration { return e.rtt }
+
+// Capacity returns the estimated rate of the path.
+func (e *Estimator) Capacity() float64 { return e.capacity }
+
+// HasShallowBuffer reports whether full bursts have overflowed the path's buffer.
+func (e *Estimator) HasShallowBuffer() bool { return e.burstPackets < shallowBurstPackets }
+
+// LossRate returns the share of recent packets that was lost, and whether enough were reported to tell.
+func (e *Estimator) LossRate() (rate float64, isMeasured bool) {
+	return e.loss.rate, e.loss.sampleCount >= lossWindow/4
+}
+
+// RandomLossRate returns the loss rate of the packets that start a burst.
+func (e *Estimator) RandomLossRate() float64 { return e.randomLoss.rate }

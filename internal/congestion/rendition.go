@@ -1,4 +1,4 @@
-package sender
+package congestion
 
 import (
 	"time"
@@ -16,14 +16,14 @@ const (
 // PickRendition returns the active rendition with the highest bitrate of at most maxBitrate, in bits
 // per second, or else the one with the lowest. ok is false if no rendition has a cached keyframe.
 func PickRendition(stream *media.Stream, maxBitrate int) (track media.Track, ok bool) {
-	newestTime, _ := getNewestCaptureTime(stream, media.FirstVideoTrack, media.LastVideoTrack)
+	newestTime, _ := stream.NewestCaptureOffset(media.FirstVideoTrack, media.LastVideoTrack)
 	bestBitrate := 0
 	for candidate := media.FirstVideoTrack; candidate <= media.LastVideoTrack; candidate++ {
 		latest := stream.GetLatest(candidate)
-		if latest == nil || stream.GetLatestKeyframe(candidate) == nil || newestTime-getCaptureTime(latest) > renditionTimeout {
+		if latest == nil || stream.GetLatestKeyframe(candidate) == nil || newestTime-latest.CaptureOffset() > renditionTimeout {
 			continue
 		}
-		bitrate := estimateBitrate(stream, candidate)
+		bitrate := EstimateBitrate(stream, candidate)
 		if !ok || bitrate > bestBitrate && bitrate <= maxBitrate || bitrate < bestBitrate && bestBitrate > maxBitrate {
 			track, bestBitrate, ok = candidate, bitrate, true
 		}
@@ -31,7 +31,7 @@ func PickRendition(stream *media.Stream, maxBitrate int) (track media.Track, ok 
 	return track, ok
 }
 
-func estimateBitrate(stream *media.Stream, track media.Track) int {
+func EstimateBitrate(stream *media.Stream, track media.Track) int {
 	if bitrate := stream.GetBitrate(track); bitrate > 0 {
 		return bitrate
 	}
@@ -39,18 +39,4 @@ func estimateBitrate(stream *media.Stream, track media.Track) int {
 		return 8 * len(keyframe.Data) * keyframesPerSecondOfData
 	}
 	return 0
-}
-
-// getNewestCaptureTime covers the tracks from first to last inclusive. ok is false if all are empty.
-func getNewestCaptureTime(stream *media.Stream, first, last media.Track) (newest time.Duration, ok bool) {
-	for track := first; track <= last; track++ {
-		if latest := stream.GetLatest(track); latest != nil && (!ok || getCaptureTime(latest) > newest) {
-			newest, ok = getCaptureTime(latest), true
-		}
-	}
-	return newest, ok
-}
-
-func getCaptureTime(frame *media.Frame) time.Duration {
-	return time.Duration(frame.CaptureTime) * time.Microsecond
 }

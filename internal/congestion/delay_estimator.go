@@ -1,4 +1,4 @@
-package sender
+package congestion
 
 import "time"
 
@@ -57,21 +57,21 @@ type delayEstimator struct {
 }
 
 // addDelaySample returns the time since the previous arrival, or 0 if packet overtook it.
-func (d *delayEstimator) addDelaySample(now time.Duration, packet *sentPacket, arrivalTime time.Duration) (gap time.Duration) {
-	delay := arrivalTime - packet.sendTime
+func (d *delayEstimator) addDelaySample(now time.Duration, packet Packet, arrivalTime time.Duration) (gap time.Duration) {
+	delay := arrivalTime - packet.SendTime
 	if d.minDelay.expiry == 0 {
 		d.arrivalTime = arrivalTime
 	}
 	gap = max(arrivalTime-d.arrivalTime, 0)
 	d.check.duration += gap
-	d.check.byteCount += int(packet.size)
-	if packet.sendTime == d.sendTime {
+	d.check.byteCount += int(packet.Size)
+	if packet.SendTime == d.sendTime {
 		d.check.burstDuration += gap
-		d.check.burstByteCount += int(packet.size)
+		d.check.burstByteCount += int(packet.Size)
 	}
-	d.sendTime, d.arrivalTime, d.queueDelay = packet.sendTime, d.arrivalTime+gap, delay-d.minDelay.addSample(now, delay)
+	d.sendTime, d.arrivalTime, d.queueDelay = packet.SendTime, d.arrivalTime+gap, delay-d.minDelay.addSample(now, delay)
 	if d.queueDelay < emptyQueueDelay {
-		d.emptyTime, d.draining = packet.sendTime, false
+		d.emptyTime, d.draining = packet.SendTime, false
 	}
 	return gap
 }

@@ -1,0 +1,68 @@
+package mediasim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/link"
+)
+
+// downloadSegmentSize is close to the size of a media datagram, so that equal packet rates are equal byte rates.
+const downloadSegmentSize = 1200
+
+// Download is a TCP flow that always has data to send.
+type Download struct {
+	Link               link.Parameters
+	StartTime, EndTime time.Duration
+	// ByteCount is set by RunGroup.
+	ByteCount int
+	flow      *link.TCPFlow
+}
+
+// Kbps returns the mean goodput.
+func (d *Download) Kbps() float64 {
+	return float64(d.ByteCount) / 125 / (d.EndTime - d.StartTime).Seconds()
+}
+
+func (d *Download) step(now time.Duration) time.Duration {
+	if now >= d.EndTime {
+		return Never
+	}
+	wallTime := origin.Add(now)
+	if d.flow == nil {
+		d.flow = link.NewTCPFlow(link.NewShaper(wallTime, d.Link, 1), link.Downlink)
+	}
+	for data, ok := d.flow.ReadSegment(wallTime); ok; data, ok = d.flow.ReadSegment(wallTime) {
+		d.ByteCount += len(data)
+	}
+	for d.flow.Poll(wallTime, link.Route{}); d.flow.CountUnsentSegments() == 0; d.flow.Poll(wallTime, link.Route{}) {
+		d.flow.WriteSegment(padding[:downloadSegmentSize])
+	}
+	return now + time.Millisecond
+}
+
+// RunGroup simulates trials and downloads on one clock, so that their links can share a link.Bottleneck.
+func RunGroup(trials []Trial, downloads ...*Download) []*Result {
+	var results []*Result
+	var steps []func(now time.Duration) (next time.Duration)
+	var deadlines []time.Duration
+	for _, trial := range trials {
+		s := newSimulation(trial)
+		defer s.finish()
+		results = append(results, s.result)
+		steps = append(steps, s.step)
+		deadlines = append(deadlines, trial.JoinTime)
+	}
+	for _, download := range downloads {
+		steps = append(steps, download.step)
+		deadlines = append(deadlines, download.StartTime)
+	}
+	for now := slices.Min(deadlines); now != Never; now = slices.Min(deadlines) {
+		for index, deadline := range deadlines {
+			if deadline == now {
+				deadlines[index] = steps[index](now)
+			}
+		}
+	}
+	return results
+}
