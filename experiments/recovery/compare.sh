@@ -9,6 +9,7 @@ viewer=internal/native/viewer
 declare -A variants=(
   [no-loan]="internal/relay/native/loan.go s/c.loan.state = loanRequested//"
   [no-wait]="$viewer/move_timing.go s/maxRelayPause = 450/maxRelayPause = 0/"
+  [short-wait]="$viewer/move_timing.go s/maxRelayPause = 450/maxRelayPause = 340/"
   [no-speculation]="$viewer/move_timing.go s/r.startSpeculativeResume(now)//"
   [always-speculate]="$viewer/move_timing.go s/if bufferLevel > 0 .*/if true {/"
   [restart-at-once]="$viewer/move_timing.go /r.earliestRestartTime =/d"
