@@ -51,6 +51,14 @@ func (f *simulationFixture) startScoredViewer(seed uint64, linkIndex int) *score
 	s.AdvanceTime(2 * time.Second)
 	s.addViewer(s.links[linkIndex].DrawParameters(s.random))
 	v := &scoredViewer{simulatedViewer: s.viewers[0], linkIndex: linkIndex}
+	v.tap(viewer.Config{Seed: seed})
+	return v
+}
+
+// tap completes config, and replaces the viewer's engine and scorer.
+func (v *scoredViewer) tap(config viewer.Config) {
+	s := v.simulation
+	v.lastPosition = 0
 	v.scorer = experience.NewScorer(experience.Config{
 		TapTime: sinceUnixEpoch(s.GetTime()), FrameInterval: s.frameInterval, HasAudio: true,
 	})
@@ -61,10 +69,11 @@ func (f *simulationFixture) startScoredViewer(seed uint64, linkIndex int) *score
 		entries = append(entries, relay.member.MediaAddresses...)
 	}
 	v.engine = viewer.New(s.GetTime(), viewer.Config{
-		Regions: [][]netip.AddrPort{entries}, Trust: s.trust, Show: testShow, Token: s.tokens[0], Seed: seed,
+		Regions: [][]netip.AddrPort{entries}, Trust: s.trust, Show: testShow, Token: s.tokens[0],
+		Seed: config.Seed, Pass: config.Pass, History: config.History, OnKeys: config.OnKeys,
 		Audio: &device.Output, OnVideo: v.showFrame, OnEvent: v.countEvent,
 	})
-	return v
+	v.timer.requestRun(s.GetTime())
 }
 
 func (v *scoredViewer) runDevice(device *audiodevice.Device) {

@@ -72,6 +72,7 @@ type simulationOptions struct {
 	sessionLifetime, ticketLifetime             time.Duration
 	frameInterval                               time.Duration
 	gopFrameCount, keyframeSize, deltaFrameSize int
+	hasLowRendition                             bool
 }
 
 // simulation is one region in virtual time: real relay shards, viewer engines and store cores. It uses
@@ -138,6 +139,9 @@ func (s *simulation) publishFrames(position media.Position) {
 	}
 	if s.generation != s.endedGeneration {
 		s.publishFrame(position)
+	}
+	if s.hasLowRendition {
+		s.publishLowRendition(position)
 	}
 	if !s.isFinishing {
 		s.ScheduleEvent(s.frameInterval, func() { s.publishFrames(position + 1) })

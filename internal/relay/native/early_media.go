@@ -120,8 +120,9 @@ func (c *connection) pollEarlyMedia(now time.Time) time.Time {
 	case now.Before(repeatTime):
 		return transport.PickEarlier(c.pollMedia(now), repeatTime)
 	default:
+		// The budget may not cover this one, so it must not suppress the answer to the next copy.
 		early.isFlightRepeated = true
-		c.sendFlight(now)
+		c.sendOnPath(&c.attempt.key, c.buildAnswer())
 	}
 	return c.pollMedia(now)
 }
