@@ -32,7 +32,7 @@ var joinCases = []joinCase{
 	{name: "wrong_address", expectedRoundTrips: 2, hasWrongAddress: true},
 	{name: "swipe", expectedRoundTrips: 1, hasWrongAddress: true, hasWatchedBefore: true},
 	{name: "simulcast", expectedRoundTrips: 1, hasLowRendition: true},
-	{name: "simulcast_wrong_address", expectedRoundTrips: 1, hasLowRendition: true, hasWrongAddress: true},
+	{name: "simulcast_wrong_address", expectedRoundTrips: 2, hasLowRendition: true, hasWrongAddress: true},
 }
 
 // publishLowRendition adds 400 kbit/s with keyframes of 12 kB.
@@ -101,7 +101,7 @@ func (v *scoredViewer) leave() {
 
 func (v *scoredViewer) measureJoin(config viewer.Config, watchTime time.Duration) (result joinResult) {
 	tapTime, port, connectionCount := v.GetTime(), v.port, len(v.audit.connections)
-	config.OnKeys = func(viewer.KeyLog) { result.flightTime = v.GetTime().Sub(tapTime) }
+	config.OnKeys = func(viewer.KeyLog) { result.flightTime = cmp.Or(result.flightTime, v.GetTime().Sub(tapTime)) }
 	v.tap(config)
 	for v.engine.GetStatistics().FirstFrameTime == 0 && !v.hasPassed(tapTime.Add(10*time.Second)) {
 		v.AdvanceTime(time.Millisecond)

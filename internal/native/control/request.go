@@ -15,6 +15,8 @@ const (
 	KindResume
 	KindCheck
 	KindRestart
+	// KindPadding has no fields and no answer. It adds to the budget of the join with the same transaction ID.
+	KindPadding
 )
 
 // Request is a message from a viewer to a relay. After parsing, its slices alias the datagram.
@@ -74,6 +76,7 @@ func (r *Request) Encode(key Key, minimumSize int) []byte {
 		body = binary.BigEndian.AppendUint32(body, r.Counter)
 		body = append(body, r.Challenge[:]...)
 		body = appendVector(body, r.Continuation)
+	case KindPadding:
 	}
 	// Empty fields at the end have no bytes, as in release 0.1.0.
 	if len(r.AddressProofs) > 0 || r.Pass != nil {
@@ -115,6 +118,7 @@ func (r *Request) Parse(datagram []byte) error {
 		r.Counter = body.readUint32()
 		body.readArray(r.Challenge[:])
 		r.Continuation = body.readVector()
+	case KindPadding:
 	default:
 		return ErrMalformed
 	}

@@ -8,6 +8,10 @@ import (
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
+// passPaddingCount datagrams follow a first join, in case its pass names another address. With the two
+// copies they earn 21 kB: the server flights, and a keyframe of 12 kB with its parity.
+const passPaddingCount = 5
+
 // addPassRelays puts the pass's relays before the entries, alternately, because either list may be out of date.
 // The first has the address family that the pass proves.
 func (j *join) addPassRelays(pass *control.PassDocument) {
@@ -43,6 +47,10 @@ func (j *join) attachPass(t *transaction) {
 	}
 	t.request.Pass = pass.Sealed
 	t.request.PassSecret = (*control.Key)(pass.Secret)
+	// An earlier join's proof probably names this address.
+	if len(e.proofs.list) == 0 && !t.subject.Path.TCP {
+		t.paddingCount = passPaddingCount
+	}
 }
 
 // handlePacket handles an authentic SRTP packet of the pending connection. Without a pass, that shows the

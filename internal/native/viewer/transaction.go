@@ -36,9 +36,9 @@ type transaction struct {
 	// earlyPackets have arrived before the server flight.
 	earlyPackets []udpio.Datagram
 
-	// copyCount is how many copies the next transmission has.
-	copyCount int
-	interval  time.Duration
+	// copyCount is how many copies the next transmission has. paddingCount datagrams of padding follow them.
+	copyCount, paddingCount int
+	interval                time.Duration
 	// sendTime is the next transmission, and zero while the transaction only waits for an answer.
 	sendTime time.Time
 	// expiry is zero for a transaction that lasts until it is answered or removed.
@@ -155,20 +155,28 @@ func (table *transactionTable) transmit(now time.Time, output udpio.Output, t *t
 	}
 	for _, payload := range payloads {
 		t.request.DTLS = payload
-		datagram := t.request.Encode(t.key, minimumSize)
-		for range max(t.copyCount, 1) {
-			udpio.WriteDatagram(output, t.subject.Path, datagram)
-		}
+		writeCopies(output, t.subject.Path, t.request.Encode(t.key, minimumSize), max(t.copyCount, 1))
+	}
+	if t.paddingCount > 0 {
+		padding := control.Request{Kind: control.KindPadding, Transaction: t.request.Transaction}
+		writeCopies(output, t.subject.Path, padding.Encode(t.key, control.PaddedRequestSize), t.paddingCount)
 	}
 
 	if t.subject.Path.TCP {
 		t.interval = max(t.interval, tcpRetransmitInterval)
 	}
 	t.copyCount = 1
+	t.paddingCount = 0
 	t.sendTime = now.Add(table.network.stretchInterval(now, t.interval))
 	t.interval = max(t.interval, min(t.interval*3/2, retransmitInterval))
 	if t.request.Kind == control.KindProbe || t.request.Kind == control.KindRestart || t.isSpeculative {
 		t.sendTime = time.Time{} // The recovery decides when to repeat these.
+	}
+}
+
+func writeCopies(output udpio.Output, path udpio.Path, datagram []byte, count int) {
+	for range count {
+		udpio.WriteDatagram(output, path, datagram)
 	}
 }
 

@@ -108,6 +108,18 @@ func (c *connection) handleEarlyCopy(now time.Time, request inboundRequest) {
 	}
 }
 
+// handlePadding verifies no integrity, because a join's key is public: any bytes from the path earn their budget.
+func (h *Handler) handlePadding(request inboundRequest) {
+	c := h.attempts[request.Transaction]
+	if c == nil || c.attempt == nil || c.attempt.early == nil || request.path != c.path {
+		return
+	}
+	c.budget.RecordReceived(request.size)
+	if c.state == stateSendingEarly && c.loan.state != loanOutstanding {
+		c.RequestPoll()
+	}
+}
+
 func (c *connection) pollEarlyMedia(now time.Time) time.Time {
 	// A validated path has no limit, so further media waits for the token.
 	if c.budget.IsValidated() {

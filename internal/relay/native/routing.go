@@ -82,6 +82,8 @@ func (h *Handler) handleRequest(now time.Time, datagram *udpio.Datagram) {
 	switch request.Kind {
 	case control.KindJoin, control.KindProbe:
 		h.handleFirstContact(now, request)
+	case control.KindPadding:
+		h.handlePadding(request)
 	case control.KindResume:
 		h.handleResume(now, request)
 	case control.KindCheck, control.KindRestart:
