@@ -43,7 +43,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 	m.passResults = map[passResult]prometheus.Counter{}
 	for _, result := range []passResult{passAccepted, passInvalid, passExpired, passRevoked, passNoRoom} {
-		m.passResults[result] = metric.NewFactory(nil).WithLabel("result", string(result)).NewCounter(
+		m.passResults[result] = factory.WithLabel("result", string(result)).NewCounter(
 			"liverelay_passes_total", "SDK joins with a pass, by its result.")
 	}
 	m.delivery = map[shard.Kind]metric.CounterSet[sender.Statistics]{}
