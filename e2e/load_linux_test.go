@@ -65,8 +65,8 @@ func TestFaultScenarioKeepsEverySafetyPromise(t *testing.T) {
 }
 
 func TestEveryClientPlaysInAnotherRegionOverUDPAndTCP(t *testing.T) {
-	// TCP, TLS and HTTP take 3 round trips before the SDK's 2, and before ICE and DTLS.
-	for client, minRoundTrips := range map[string]int{record.ClientSDK: 2, record.ClientSDKCold: 5, record.ClientWHEP: 5} {
+	// TCP, TLS and HTTP take 3 round trips before the SDK's 1 with a pass, and before ICE and DTLS.
+	for client, minRoundTrips := range map[string]int{record.ClientSDK: 1, record.ClientSDKCold: 4, record.ClientWHEP: 5} {
 		t.Run(client, func(t *testing.T) {
 			t.Parallel()
 			_, run := runLoad(t, "testdata/two-regions.toml", "--client", client, "--max-runs", "1")
