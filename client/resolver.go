@@ -42,7 +42,7 @@ type entryTable []regionEntries
 func (t *entryTable) addRegions(regions []control.Region) error {
 	knownCount := len(*t)
 	for _, region := range regions {
-		index := slices.IndexFunc((*t)[:knownCount], func(known regionEntries) bool { return known.name == region.Name })
+		index := slices.IndexFunc((*t)[:knownCount], func(r regionEntries) bool { return r.name == region.Name })
 		if index < 0 {
 			index = len(*t)
 			*t = append(*t, regionEntries{name: region.Name})

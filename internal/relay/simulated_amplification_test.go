@@ -33,7 +33,8 @@ type provenRequest struct {
 func (a *audit) recordProofs(r route, request *control.Request) {
 	path, wallTime := a.paths[r], a.GetTime().Add(r.relay.clockOffset)
 	hasProof := slices.ContainsFunc(request.AddressProofs, func(proof control.AddressProof) bool {
-		return addressproof.Verify(a.deployment.Keyring, proof, r.source.Remote.Addr(), wallTime) == addressproof.ResultMatch
+		result := addressproof.Verify(a.deployment.Keyring, proof, r.source.Remote.Addr(), wallTime)
+		return result == addressproof.ResultMatch
 	})
 	key := provenRequest{connection: request.Connection, counter: request.Counter, epoch: request.Epoch}
 	if request.Kind == control.KindJoin {

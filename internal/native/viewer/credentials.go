@@ -43,7 +43,8 @@ func (e *Engine) ExportSession() (state SessionState, ok bool) {
 // PeekTicket returns the ticket that the next resume will spend.
 func (e *Engine) PeekTicket() (ticket Ticket, ok bool) {
 	s := &e.session
-	return Ticket{Session: s.id, Epoch: s.nextEpoch, Sealed: s.tickets.Sealed, Secret: s.tickets.Secret}, s.countTickets() > 0
+	ticket = Ticket{Session: s.id, Epoch: s.nextEpoch, Sealed: s.tickets.Sealed, Secret: s.tickets.Secret}
+	return ticket, s.countTickets() > 0
 }
 
 // TakeTicket removes the next ticket from the window and returns it.

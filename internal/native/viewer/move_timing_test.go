@@ -47,7 +47,8 @@ func TestLongPathResumesWithoutWaitingForProbes(t *testing.T) {
 	s.runFor(3 * time.Second)
 	s.requirePlaying(1, 1)
 	s.requireResumeAttempts(1)
-	s.requireFirstPacketBy(control.KindResume, s.listEvents(EventInterrupted, control.KindJoin)[0].Time.Add(longRTT+slack))
+	detectionTime := s.listEvents(EventInterrupted, control.KindJoin)[0].Time
+	s.requireFirstPacketBy(control.KindResume, detectionTime.Add(longRTT+slack))
 }
 
 func TestSpeculativeResumeAtADeadRelayDelaysNothing(t *testing.T) {

@@ -181,7 +181,8 @@ func (r *recovery) poll(now time.Time) (deadline time.Time) {
 			r.sendRestart(now)
 		}
 	}
-	for _, timer := range []time.Time{r.roundTime, r.restartCopyTime, r.decisionTime, r.transportTime, r.otherRegionTime} {
+	timers := []time.Time{r.roundTime, r.restartCopyTime, r.decisionTime, r.transportTime, r.otherRegionTime}
+	for _, timer := range timers {
 		deadline = transport.PickEarlier(deadline, timer)
 	}
 	return deadline

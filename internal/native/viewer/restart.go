@@ -27,7 +27,9 @@ func (r *recovery) sendRestart(now time.Time) {
 		return
 	}
 	// The previous transaction stays, because its last copy may still be answered.
-	e.transactions.remove(now, func(t *transaction) bool { return t.request.Kind == control.KindRestart && t != previous })
+	e.transactions.remove(now, func(t *transaction) bool {
+		return t.request.Kind == control.KindRestart && t != previous
+	})
 	copyCount := 1
 	if previous == nil {
 		copyCount = paddedCopyCount

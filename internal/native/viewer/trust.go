@@ -52,7 +52,8 @@ func (t *Trust) verifyCertificate(now time.Time, der []byte) (*ecdsa.PublicKey, 
 	}
 	certificate := value.(*x509.Certificate)
 	if now.After(certificate.NotAfter) {
-		return nil, fmt.Errorf("%w: it expired at %v, and the local time is %v", ErrUntrusted, certificate.NotAfter, now.UTC())
+		return nil, fmt.Errorf("%w: it expired at %v, and the local time is %v",
+			ErrUntrusted, certificate.NotAfter, now.UTC())
 	}
 	return certificate.PublicKey.(*ecdsa.PublicKey), nil
 }

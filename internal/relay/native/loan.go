@@ -44,7 +44,8 @@ func newLender(registerer prometheus.Registerer) *lender {
 	factory := metric.NewFactory(registerer)
 	l := &lender{
 		proofResults: map[addressproof.Result]prometheus.Counter{},
-		loans:        factory.NewCounter("liverelay_address_loans_total", "Budgets lent to paths with a matching proof."),
+		loans: factory.NewCounter("liverelay_address_loans_total",
+			"Budgets lent to paths with a matching proof."),
 	}
 	for _, result := range []addressproof.Result{
 		addressproof.ResultMatch, addressproof.ResultAbsent, addressproof.ResultExpired, addressproof.ResultMismatch,
@@ -52,7 +53,7 @@ func newLender(registerer prometheus.Registerer) *lender {
 		l.proofResults[result] = factory.WithLabel("result", string(result)).NewCounter(
 			"liverelay_address_proofs_total", "New paths, by the result of their address proofs.")
 	}
-	factory.AddGaugeFunc("liverelay_address_loans_outstanding", "Loans whose path is not validated yet.", func() float64 {
+	factory.AddGaugeFunc("liverelay_address_loans_outstanding", "Loans that await validation.", func() float64 {
 		outstandingCount, _ := l.ledger.CountLoans(time.Now())
 		return float64(outstandingCount)
 	})
