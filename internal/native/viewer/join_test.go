@@ -188,7 +188,7 @@ func TestFirstTicketRequestIsRetransmittedEarly(t *testing.T) {
 		checkCount++
 		return checkCount <= 3
 	}
-	s.runFor(3*retransmitInterval + 2*cleanRTT)
+	s.runFor(firstFrameTicketDelay + 3*retransmitInterval + 2*cleanRTT)
 	if count := s.engine.GetStatistics().TicketCount; count != modelWindowSize || checkCount != 4 {
 		s.failf("%d tickets after %d checks, expected %d after 4", count, checkCount, modelWindowSize)
 	}

@@ -8,9 +8,11 @@ import (
 )
 
 const (
-	// Tickets are requested at the first frame, or admissionTicketDelay after admission.
-	admissionTicketDelay = time.Second
-	ticketRetryInterval  = time.Second
+	// Tickets are requested firstFrameTicketDelay after the first frame or admissionTicketDelay after
+	// admission, so that a viewer who swipes past a show costs the store nothing.
+	firstFrameTicketDelay = 50 * time.Millisecond
+	admissionTicketDelay  = time.Second
+	ticketRetryInterval   = time.Second
 )
 
 // session is the state that lasts from one join to the next.

@@ -69,7 +69,7 @@ func (e *Engine) recordFrame(now time.Time, frame *media.Frame) {
 	e.statistics.FirstFrameTime = now.Sub(e.startTime)
 	if c := e.playingConnection(); c != nil {
 		c.update.FirstFrameTime = e.statistics.FirstFrameTime
-		e.session.advanceRefresh(now)
+		e.session.advanceRefresh(now.Add(firstFrameTicketDelay))
 	}
 }
 
