@@ -233,6 +233,9 @@ func (e *Engine) NotifyNetworkChange(now time.Time, link uint32) {
 	if e.err != nil {
 		return
 	}
+	if e.join.isPlaying() {
+		e.join.finish(now)
+	}
 	e.network.link = link
 	e.directory.failedFamilies = 0
 	e.changePath(now, false, CauseNetworkChange)

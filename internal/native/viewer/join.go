@@ -113,6 +113,10 @@ func (j *join) poll(now time.Time) time.Time {
 	if !isDue(now, j.attemptTime) {
 		return j.attemptTime
 	}
+	if j.isPlaying() {
+		j.finish(now)
+		return now
+	}
 	j.startHedges(now)
 	j.silentCount++
 	j.attemptCount++

@@ -65,10 +65,14 @@ func (j *join) handlePacket(now time.Time) {
 	}
 }
 
+// isPlaying reports whether the pending connection has early media. j may be nil. Its Hello has left before that
+// media arrived, so after a fault of the path the join counts as admitted: a recovery joins again if it was not.
+func (j *join) isPlaying() bool { return j != nil && j.pending != nil && j.pending.hasPlayout }
+
 // playingConnection returns the connection whose packets go to the playout, or nil.
 func (e *Engine) playingConnection() *connection {
-	if j := e.join; j != nil && j.pending != nil && j.pending.hasPlayout {
-		return j.pending
+	if e.join.isPlaying() {
+		return e.join.pending
 	}
 	return e.current
 }

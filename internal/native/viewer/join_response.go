@@ -114,6 +114,11 @@ func (j *join) handleAdmissionStatus(now time.Time, t *transaction, response *co
 		j.postponeHedges(now)
 		return
 	}
+	if response.Status == control.StatusPathChanged && j.isPlaying() {
+		j.finish(now)
+		t.connection.handleStatus(now, response)
+		return
+	}
 	j.pending = nil
 	t.connection.removeCheck(now)
 	if response.Status == control.StatusUnknownConnection {
