@@ -20,7 +20,7 @@ const (
 
 	// clockSpeed is the highest speed at which a viewer plays.
 	clockSpeed = 1.1
-	// maxClockLead is how far the clock runs ahead of the cache. That much audio passes without delay when
+	// maxClockLead is how far audioClock runs ahead of the cache. That much audio passes without delay when
 	// the upstream link delivers it in a burst.
 	maxClockLead = 600 * time.Millisecond
 	// audioLead is how far a backlog's audio precedes its video, which leaves time for a repair.
@@ -76,9 +76,11 @@ func (s *viewerSchedule) newestCaptureTime() time.Duration {
 func (s *viewerSchedule) advanceClock(now time.Duration) {
 	join := &s.join
 	if join.phase == phasePlaying {
-		elapsed := float64(now - join.clockTime)
-		limit := s.newestCaptureTime() + maxClockLead
-		join.clock = min(join.clock+time.Duration(elapsed*clockSpeed), limit)
+		// A longer time between polls means that this relay was stalled, and the viewer waits for its media.
+		elapsed := float64(min(now-join.clockTime, chunk.IdleKeepaliveInterval))
+		newestTime := s.newestCaptureTime()
+		join.clock = min(join.clock+time.Duration(elapsed*clockSpeed), newestTime)
+		limit := newestTime + maxClockLead
 		if !join.isVideoIdle {
 			limit = join.clock + audioLead
 		}
