@@ -39,6 +39,8 @@ type Options struct {
 	// TargetDelay is how long media is buffered, from 100 ms to 3 s. The default of 800 ms hides a relay crash
 	// and most network changes. A lower value is closer to live, and hides less.
 	TargetDelay time.Duration
+	// MaxBitrate is the initial value for Viewer.SetMaxBitrate.
+	MaxBitrate int
 
 	// OnVideo receives video ahead of its presentation time. The app gets its audio from Viewer.ReadAudio.
 	OnVideo func(VideoFrame)

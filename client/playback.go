@@ -73,6 +73,13 @@ func (r *audioReader) read(now time.Time, pcm []int16, outputLatency time.Durati
 	})
 }
 
+// SetMaxBitrate limits the video to the best rendition of at most bitsPerSecond, or to the lowest if there is
+// none. A value of 0 or less removes the limit.
+func (v *Viewer) SetMaxBitrate(bitsPerSecond int) {
+	v.maxBitrate.Store(int64(bitsPerSecond))
+	v.wakeLoop()
+}
+
 // Pause leaves the relay and stops all traffic, frames and sound, for example when the app goes into the
 // background. Run continues.
 func (v *Viewer) Pause() {

@@ -31,6 +31,7 @@ type Viewer struct {
 	hasRun, isNetworkChanged, needsKeyframe atomic.Bool
 	// Pause sets both. needsLeave stays set until the goroutine of Run has seen it.
 	isPaused, needsLeave atomic.Bool
+	maxBitrate           atomic.Int64
 	resumeSignal         chan struct{}
 	audio                audioReader
 
@@ -73,6 +74,7 @@ func New(options Options) (*Viewer, error) {
 	}
 	v := &Viewer{options: options, token: options.Token, lookupHost: net.DefaultResolver.LookupNetIP, listen: listenUDP}
 	v.homeRegion = regions[0].Name
+	v.maxBitrate.Store(int64(options.MaxBitrate))
 	v.resumeSignal = make(chan struct{}, 1)
 	v.audio.renderer = audio.NewRenderer()
 	v.audio.output.Store(&playout.AudioOutput{})
@@ -145,6 +147,7 @@ func (v *Viewer) pollEngine(ctx context.Context) (time.Time, error) {
 	if v.engine == nil {
 		return v.lookupTime, nil
 	}
+	v.engine.SetMaxBitrate(int(v.maxBitrate.Load()))
 	if v.needsKeyframe.Swap(false) {
 		v.engine.RequestKeyframe(v.engine.GetStatistics().Playout.VideoTrack)
 	}

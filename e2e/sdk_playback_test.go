@@ -21,6 +21,7 @@ import (
 	"github.com/liverelay/liverelay/internal/media/source"
 	"github.com/liverelay/liverelay/internal/native/playout"
 	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
 	"github.com/liverelay/liverelay/internal/webrtc/publisher"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 	"github.com/liverelay/liverelay/mobile"
@@ -166,15 +167,40 @@ func TestWatchRecordsBothTracks(t *testing.T) {
 
 // videoSink is a mobile.VideoSink.
 type videoSink struct {
-	frameCount         atomic.Int64
-	startsWithKeyframe atomic.Bool
+	frameCount, latestSize atomic.Int64
+	startsWithKeyframe     atomic.Bool
 }
 
-func (s *videoSink) OnVideo(_ []byte, _, _ int64, isKeyframe, _ bool) {
+func (s *videoSink) OnVideo(data []byte, _, _ int64, isKeyframe, _ bool) {
 	if s.frameCount.Load() == 0 {
 		s.startsWithKeyframe.Store(isKeyframe)
 	}
+	if !isKeyframe {
+		s.latestSize.Store(int64(len(data)))
+	}
 	s.frameCount.Add(1)
+}
+
+func TestMobilePlayerLimitsTheRendition(t *testing.T) {
+	t.Parallel()
+	cluster := sdkCluster{startCluster(t, localcluster.Options{}), t}
+	cluster.startClient("publish", auth.RolePublisher, "--kbps", "1500,200", "--gop", "1s")
+	sink := &videoSink{}
+	player, err := mobile.StartPlayer(&mobile.Options{
+		Bootstrap: string(cluster.fetchBootstrap()), Show: sdkShow, VideoSink: sink,
+		Token: signToken(t, cluster.Cluster, sdkShow, auth.RoleViewer),
+	}, &mobileApp{})
+	requireNoError(t, err)
+	defer player.Stop()
+	for _, maxBitrate := range []int{0, 500_000} {
+		player.SetMaxBitrate(maxBitrate)
+		waitUntil(t, func() error {
+			if size := sink.latestSize.Load(); (size > 2000) != (maxBitrate == 0) {
+				return fmt.Errorf("a frame has %d bytes with maxBitrate %d", size, maxBitrate)
+			}
+			return nil
+		})
+	}
 }
 
 func TestMobilePlayerPausesAndResumes(t *testing.T) {

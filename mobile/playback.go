@@ -48,6 +48,9 @@ func (p *Player) ReadAudio(sampleCount int, outputLatencyMicros int64) []byte {
 	return data
 }
 
+// SetMaxBitrate limits the rendition. 0 removes the limit.
+func (p *Player) SetMaxBitrate(bitsPerSecond int) { p.viewer.SetMaxBitrate(bitsPerSecond) }
+
 // Pause stops all traffic, frames and sound, for example when the app goes into the background.
 func (p *Player) Pause() { p.viewer.Pause() }
 

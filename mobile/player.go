@@ -59,6 +59,7 @@ type Options struct {
 	Pass                           string
 	TokenSource                    TokenSource
 	BootstrapSource                BootstrapSource
+	MaxBitrate                     int
 	TargetDelayMillis              int64
 	// VideoSink, unless it is null, receives the video, and the audio comes from Player.ReadAudio. The Listener
 	// then receives no frames.
@@ -99,6 +100,7 @@ func StartPlayer(options *Options, listener Listener) (*Player, error) {
 	clientOptions := client.Options{
 		Bootstrap: []byte(options.Bootstrap), Region: options.Region, Show: options.Show, Token: options.Token,
 		Pass:        []byte(options.Pass),
+		MaxBitrate:  options.MaxBitrate,
 		TargetDelay: time.Duration(options.TargetDelayMillis) * time.Millisecond,
 		OnEvent: func(event client.Event) {
 			listener.OnEvent(string(event.Kind), event.Reason, event.Duration.Milliseconds())

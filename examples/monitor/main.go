@@ -1,5 +1,6 @@
 // Command monitor plays a show and prints its events and statistics. It reads the token file again when
-// the token has expired, and treats each line on standard input as a network change.
+// the token has expired, and takes commands on standard input: pause, resume, or any other line for a
+// network change.
 //
 //	go run ./examples/monitor GATEWAY_URL SHOW TOKEN_FILE
 package main
@@ -51,7 +52,14 @@ func monitorShow(gatewayURL, show, tokenPath string) error {
 	}
 	go func() {
 		for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
-			viewer.NotifyNetworkChange()
+			switch strings.TrimSpace(lines.Text()) {
+			case "pause":
+				viewer.Pause()
+			case "resume":
+				viewer.Resume()
+			default:
+				viewer.NotifyNetworkChange()
+			}
 		}
 	}()
 	go func() {

@@ -281,6 +281,9 @@ func (e *Engine) SetToken(token string) {
 	}
 }
 
+// SetMaxBitrate limits the rendition. 0 removes the limit.
+func (e *Engine) SetMaxBitrate(bitsPerSecond int) { e.playout.SetMaxBitrate(bitsPerSecond) }
+
 // RequestKeyframe asks for a keyframe of track, for example after a decoder error.
 func (e *Engine) RequestKeyframe(track media.Track) { e.playout.RequestKeyframe(track) }
 
