@@ -227,36 +227,6 @@ func receivesFrame(t *testing.T, session *signaling.Session, timeout time.Durati
 	return errors.Is(udpio.Drive(ctx, conn, peer), context.Canceled)
 }
 
-func TestDeferredAnswerStartsOneSessionForItsOwner(t *testing.T) {
-	t.Parallel()
-	c, endpointURL := startSingleRelay(t, nil)
-	relay, token, revokedToken := c.GetNode("relay-1"), signToken(t, c.Cluster, sdkShow, auth.RoleViewer), signToken(t, c.Cluster, sdkShow, auth.RoleViewer)
-	deferOffer := func(token string) *signaling.Session { return postViewerOffer(t, endpointURL+"?deferred=true", token) }
-	spent, copied, revoked, expired, valid := deferOffer(token), deferOffer(token), deferOffer(revokedToken), deferOffer(token), deferOffer(token)
-	waitForMetricRange(t, relay, "liverelay_viewers", 0, 0)
-	if !receivesFrame(t, spent, waitTimeout) {
-		t.Fatal("the deferred answer started no session")
-	}
-	requireNoError(t, spent.Delete(t.Context()))
-	copied.PeerConfig.Certificate = spent.PeerConfig.Certificate
-	openSession := postViewerOffer(t, endpointURL, revokedToken)
-	c.callAdmin("POST", "/v1/revocations", map[string]string{"token": revokedToken})
-	waitForMetricRange(t, relay, "liverelay_viewers", 0, 0)
-	requireResponse(t, http.StatusGone, "DELETE", openSession.URL, revokedToken, "")
-	requireResponse(t, http.StatusForbidden, "POST", endpointURL, revokedToken, buildOffer(signaling.WHEP))
-	for name, session := range map[string]*signaling.Session{"spent": spent, "used with another certificate": copied, "revoked": revoked} {
-		if receivesFrame(t, session, time.Second) {
-			t.Errorf("an answer that is %s gave media", name)
-		}
-	}
-	if !receivesFrame(t, valid, waitTimeout) {
-		t.Error("a valid answer gave no media")
-	}
-	if requireNoError(t, relay.StepClock(t.Context(), signaling.DeferredLifetime)); receivesFrame(t, expired, time.Second) {
-		t.Error("an expired answer gave media")
-	}
-}
-
 func TestAbandonedWebRTCSessionsAreReleased(t *testing.T) {
 	t.Parallel()
 	const sessionCount, connectedCount = 1000, 20

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/liverelay/liverelay/internal/loadtest/browser"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
@@ -11,16 +12,17 @@ import (
 
 type browserCommand struct {
 	Scenario  string   `arg:"" help:"Scenario file (TOML). Only its links are used."`
-	Measure   []string `default:"join-cold,join-warm,join-prepared,crash,network-change" enum:"join-cold,join-warm,join-prepared,crash,crash-https,network-change" help:"Any of ${enum}."`
+	Measure   []string `default:"join-cold,join-warm,join-prepared,crash,drain,network-change" enum:"join-cold,join-warm,join-prepared,crash,crash-https,drain,network-change" help:"Any of ${enum}."`
 	Trials    int      `default:"20" help:"Links to draw. Each gets every measurement."`
+	Parallel  int      `default:"1" help:"Browsers that run at once, each with its own cluster. Allow 4 cores for each."`
 	Seed      uint64   `default:"1" help:"Seed of the links."`
 	Chromium  string   `default:"chromium" placeholder:"FILE" help:"The browser. The default is chromium on PATH."`
 	Liverelay string   `placeholder:"FILE" help:"The liverelay binary. The default is the one beside this program."`
 }
 
 func (c *browserCommand) Run(ctx context.Context) error {
-	if c.Trials < 1 {
-		return fmt.Errorf("--trials = %d, expected at least 1", c.Trials)
+	if min(c.Trials, c.Parallel) < 1 {
+		return fmt.Errorf("--trials = %d and --parallel = %d, expected at least 1 each", c.Trials, c.Parallel)
 	}
 	loaded, err := scenario.Load(c.Scenario)
 	if err != nil {
@@ -35,10 +37,14 @@ func (c *browserCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	testbed, err := browser.StartTestbed(ctx, liverelay, c.Chromium, directory)
-	if err != nil {
-		return err
+	testbeds := make([]*browser.Testbed, c.Parallel)
+	for index := range testbeds {
+		testbeds[index], err = browser.StartTestbed(ctx, liverelay, c.Chromium, filepath.Join(directory, fmt.Sprint(index)))
+		if err != nil {
+			return err
+		}
+		defer testbeds[index].Close()
 	}
-	defer testbed.Close()
-	return browser.RunBenchmark(ctx, testbed, browser.BenchmarkOptions{Links: loaded.Links, Measurements: c.Measure, TrialCount: c.Trials, Seed: c.Seed}, os.Stdout)
+	options := browser.BenchmarkOptions{Links: loaded.Links, Measurements: c.Measure, TrialCount: c.Trials, Seed: c.Seed}
+	return browser.RunBenchmark(ctx, testbeds, options, os.Stdout)
 }

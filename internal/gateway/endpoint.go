@@ -17,7 +17,6 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/native/control"
-	"github.com/liverelay/liverelay/internal/webrtc/peer"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
@@ -97,17 +96,17 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 			return fmt.Errorf("parameter %s is %.40q, expected true or false", name, query.Get(name))
 		}
 	}
+	if isDeferred {
+		// A session that the client does not connect would hold a slot, and count toward the session limit.
+		return signaling.UnsupportedError("deferred answers are not supported: request a pass, or omit deferred")
+	}
 	offer, err := signaling.ParseOffer(body, e.protocol)
 	if err != nil {
 		return err
 	}
 	creation.Negotiation = offer.Negotiation
 	avoidedRelay, _ := parseSessionName(query.Get("avoid"))
-	createSession := e.createSession
-	if isDeferred {
-		createSession = e.deferSession
-	}
-	session, err := createSession(e.pickRelays(&creation, avoidedRelay), &creation)
+	session, err := e.createSession(e.pickRelays(&creation, avoidedRelay), &creation)
 	if err != nil {
 		return err
 	}
@@ -118,23 +117,6 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 	writer.Header().Set("Accept-Patch", signaling.FragmentMediaType)
 	writeDescription(writer, http.StatusCreated, signaling.SDPMediaType, session.Local, offer.BuildAnswer)
 	return nil
-}
-
-// deferSession seals the request into the credentials of the first relay, without calling it.
-func (g *gateway) deferSession(relays []membership.Member, request *signaling.CreateSessionRequest) (creationResult, error) {
-	for _, relay := range relays {
-		if relay.Fingerprint == "" {
-			continue // The relay is still starting.
-		}
-		fingerprint := peer.Fingerprint(relay.Fingerprint)
-		credentials, err := signaling.SealDeferredRequest(g.Keyring, fingerprint, *request, g.GetWallTime().Add(signaling.DeferredLifetime))
-		if err != nil {
-			return creationResult{}, err
-		}
-		local := signaling.Transport{Credentials: credentials, Fingerprint: fingerprint, Addresses: relay.MediaAddresses}
-		return creationResult{SessionState: signaling.SessionState{Key: credentials.Ufrag[:signaling.SessionKeySize], Local: local}, relay: relay}, nil
-	}
-	return creationResult{}, errRegionFull
 }
 
 func (e *endpoint) pickRelays(creation *signaling.CreateSessionRequest, avoidedRelay control.RelayID) []membership.Member {

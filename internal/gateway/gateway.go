@@ -57,6 +57,7 @@ type gateway struct {
 	failovers  prometheus.Counter
 	// previousRelays is only a hint: any gateway can serve any offer.
 	previousRelays previousRelayCache
+	certificates   signaling.RegionalCertificates
 }
 
 // NewServer returns the gateway's HTTP server. The caller sets TLSConfig and starts it.

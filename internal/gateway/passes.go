@@ -11,6 +11,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/pass"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/webrtc/peer"
 )
 
 // handlePassRequest exchanges a viewer's token for a pass. It calls no other node.
@@ -34,6 +35,10 @@ func (g *gateway) handlePassRequest(writer http.ResponseWriter, request *http.Re
 		Show: show, Identity: token.Identity, IssueTime: now, Expiry: now.Add(lifetime), Address: address,
 	}
 	sealed, secret := content.Seal(g.Keyring)
+	certificate, err := g.certificates.FindCertificate(g.Keyring, sealed, secret)
+	if err != nil {
+		return newUnavailableError(err.Error())
+	}
 	document := control.PassDocument{
 		Version:         control.Version,
 		Show:            show,
@@ -42,6 +47,7 @@ func (g *gateway) handlePassRequest(writer http.ResponseWriter, request *http.Re
 		Secret:          secret[:],
 		LifetimeSeconds: int(lifetime / time.Second),
 		IPVersion:       6,
+		Fingerprint:     string(peer.GetFingerprint(certificate)),
 		Relays:          g.pickPassRelays(show),
 	}
 	if address.Unmap().Is4() {

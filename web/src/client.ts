@@ -1,16 +1,11 @@
 /** Connection supervision that the player and the publisher share. */
 
-import { Connection, StatusError, sleep } from "./connection.js";
+import { type Connection, StatusError, isFinalError, sleep } from "./connection.js";
+import { SignaledConnection } from "./signaled-connection.js";
 
 /** Browsers cache statistics for 50 ms. */
-const POLL_INTERVAL_MS = 60;
+export const POLL_INTERVAL_MS = 60;
 const CONNECT_TIMEOUT_MS = 8000;
-/**
- * A relay must answer an ICE check within MIN_ICE_TIMEOUT_MS or ICE_ROUND_TRIPS, whichever is longer. The round
- * trips cover a TCP handshake, a check and one retransmission. Each timeout in a row doubles the next.
- */
-const MIN_ICE_TIMEOUT_MS = 600;
-const ICE_ROUND_TRIPS = 3;
 const MIN_RETRY_DELAY_MS = 200;
 const MAX_RETRY_DELAY_MS = 2000;
 
@@ -35,11 +30,6 @@ export interface Statistics {
   roundTripTimeMs: number;
 }
 
-/** Reports whether a retry of the same request would fail again. */
-export function isFinalError(error: unknown): boolean {
-  return error instanceof StatusError && error.status < 500 && error.status !== 408 && error.status !== 429;
-}
-
 export abstract class Client<Options extends ClientOptions> {
   #state: State = "idle";
   #lifetime = new AbortController();
@@ -47,8 +37,10 @@ export abstract class Client<Options extends ClientOptions> {
   #attempt?: AbortController;
   #restartTime = -Infinity;
   #iceTimeoutCount = 0;
+  /** A connection whose POST has failed. The next one reuses it, because Chromium allows a page about 500. */
+  #unusedConnection?: SignaledConnection;
   /** The latest session that connected or timed out. The next offer avoids its relay. */
-  #previousSession = "";
+  protected previousSession = "";
   protected connection?: Connection;
 
   /** An idle relay sends a keepalive every 100 ms, so `silenceTimeoutMs` without input means a fault. */
@@ -87,7 +79,8 @@ export abstract class Client<Options extends ClientOptions> {
     };
     network?.addEventListener("change", handleChange, { signal });
     addEventListener("online", () => this.notifyNetworkChange(), { signal });
-    addEventListener("pagehide", () => this.stop(), { signal });
+    addEventListener("pagehide", (event) => this.#handlePageHide(event), { signal });
+    addEventListener("pageshow", (event) => event.persisted && this.#restartAttempt(), { signal });
     this.#setState("connecting");
     void this.#replaceConnection();
     this.#monitorConnection().catch((error: Error) => this.stop(error));
@@ -96,22 +89,17 @@ export abstract class Client<Options extends ClientOptions> {
   /** Ends the session. A stopped client cannot start again. */
   stop(error?: Error): void {
     this.#lifetime.abort();
-    this.#attempt?.abort();
-    void this.connection?.close();
-    this.connection = undefined;
+    this.#disconnect();
     this.#setState("stopped", error);
   }
 
-  /** Restarts ICE. The browser's own network events call it too. */
+  /** Moves to the current network. The browser's own network events call it too. */
   notifyNetworkChange(): void {
     this.#restartTime = performance.now();
     // After a failed restart, silence leads to a new session.
-    this.connection?.restartIce().catch(() => (this.#restartTime = -Infinity));
-    if (this.#attempt) {
-      // Its candidates belong to the previous network.
-      this.#attempt.abort();
-      void this.#replaceConnection();
-    }
+    this.connection?.followNetworkChange().catch(() => (this.#restartTime = -Infinity));
+    // The candidates of a running attempt belong to the previous network.
+    if (this.#attempt || this.connection?.isOnPreviousNetwork) this.#restartAttempt();
   }
 
   /** Describes the largest video stream of the current session. */
@@ -128,19 +116,31 @@ export abstract class Client<Options extends ClientOptions> {
     return statistics;
   }
 
+  /** Returns the URL of one of the show's endpoints at the gateway. */
+  protected buildShowUrl(endpoint: string): URL {
+    const { gateway, show } = this.options;
+    return new URL(`${gateway.replace(/\/+$/, "")}/v1/shows/${encodeURIComponent(show)}/${endpoint}`, location.href);
+  }
+
+  protected async getToken(): Promise<string> {
+    const { token } = this.options;
+    return typeof token === "string" ? token : token();
+  }
+
   /** Posts an offer, with `parameters` in the query, for a relay other than the previous one. */
   protected async negotiate(parameters: Record<string, string> = {}): Promise<Connection> {
-    const { gateway, show, token } = this.options;
-    const endpoint = new URL(`${gateway.replace(/\/+$/, "")}/v1/shows/${encodeURIComponent(show)}/${this.protocol}`, location.href);
-    endpoint.search = String(new URLSearchParams(parameters));
-    if (this.#previousSession) endpoint.searchParams.set("avoid", this.#previousSession);
-    const connection = new Connection();
+    const url = this.buildShowUrl(this.protocol);
+    url.search = String(new URLSearchParams(parameters));
+    if (this.previousSession) url.searchParams.set("avoid", this.previousSession);
+    const connection = this.#unusedConnection ?? new SignaledConnection();
+    this.#unusedConnection = undefined;
     try {
-      this.addTransceivers(connection.peer);
-      await connection.negotiate(endpoint, typeof token === "string" ? token : await token());
+      if (connection.peer.getTransceivers().length === 0) this.addTransceivers(connection.peer);
+      await connection.negotiate({ url, token: await this.getToken() });
       return connection;
     } catch (error) {
-      void connection.close();
+      if (this.#unusedConnection || this.#state === "stopped") void connection.close();
+      else this.#unusedConnection = connection;
       throw error;
     }
   }
@@ -148,7 +148,6 @@ export abstract class Client<Options extends ClientOptions> {
   /** Resolves when `connection` has its keys. Otherwise it closes the connection and rejects. */
   protected async establish(connection: Connection, signal: AbortSignal): Promise<Connection> {
     const { peer } = connection;
-    const firstIceTimeoutMs = Math.max(MIN_ICE_TIMEOUT_MS, ICE_ROUND_TRIPS * connection.signalingTimeMs);
     try {
       signal.throwIfAborted();
       await new Promise<void>((resolve, reject) => {
@@ -160,12 +159,13 @@ export abstract class Client<Options extends ClientOptions> {
         signal.addEventListener("abort", fail);
         setTimeout(fail, CONNECT_TIMEOUT_MS);
         const checkIce = () => {
-          if (peer.iceConnectionState !== "new" && peer.iceConnectionState !== "checking") return;
+          if (!connection.isWaitingForIce) return;
           this.#iceTimeoutCount++;
-          this.#previousSession = connection.name;
+          this.previousSession = connection.name;
           fail();
         };
-        connection.connect().then(() => setTimeout(checkIce, firstIceTimeoutMs * 2 ** this.#iceTimeoutCount), reject);
+        const iceTimeoutMs = connection.getIceTimeoutMs(this.#iceTimeoutCount);
+        connection.connect().then(() => setTimeout(checkIce, iceTimeoutMs), reject);
       });
       return connection;
     } catch (error) {
@@ -180,6 +180,26 @@ export abstract class Client<Options extends ClientOptions> {
     this.options.onStateChange?.(state, error);
   }
 
+  #disconnect(): void {
+    this.#attempt?.abort();
+    void this.connection?.close();
+    void this.#unusedConnection?.close();
+    this.connection = undefined;
+    this.#unusedConnection = undefined;
+  }
+
+  /** A viewer connects again if Back restores the page. A host must not go live unasked. */
+  #handlePageHide(event: PageTransitionEvent): void {
+    if (!event.persisted || this.protocol === "whip") return this.stop();
+    this.#disconnect();
+    this.#setState("recovering");
+  }
+
+  #restartAttempt(): void {
+    this.#attempt?.abort();
+    void this.#replaceConnection();
+  }
+
   /** Retries until a new session connects. The old one stays open, because it may recover first. */
   async #replaceConnection(): Promise<void> {
     const attempt = (this.#attempt = new AbortController());
@@ -190,7 +210,7 @@ export abstract class Client<Options extends ClientOptions> {
         this.adoptConnection(connection);
         void this.connection?.close();
         this.connection = connection;
-        this.#previousSession = connection.name;
+        this.previousSession = connection.name;
         return this.#endAttempt();
       } catch (error) {
         if (attempt.signal.aborted) return;
@@ -224,7 +244,8 @@ export abstract class Client<Options extends ClientOptions> {
         if (finalError) return this.stop(finalError);
         if (this.connection) continue;
       } else if (silenceMs === 0) {
-        this.#endAttempt();
+        if (!connection.isAskedToMove && !connection.isOnPreviousNetwork) this.#endAttempt();
+        else if (!this.#attempt) void this.#replaceConnection();
         continue;
       } else if (Math.min(silenceMs, (performance.now() - this.#restartTime) / 2) < this.silenceTimeoutMs) {
         continue; // A restart gets twice the timeout, because it includes an HTTP exchange.

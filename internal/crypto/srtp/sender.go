@@ -19,6 +19,7 @@ const (
 	// RFC 5764, section 4.1.2, allows 2^31 packets over all streams of an AES-CM key.
 	cmPacketLimit  = 1 << 31
 	rtcpIndexLimit = 1 << 31
+	csrcSize       = 4
 )
 
 // ErrKeyExhausted means that the key has protected all the packets that its profile allows.
@@ -32,6 +33,8 @@ type Sender struct {
 	// Budget is the number of UDP payload bytes that Path still accepts. Each packet reduces it,
 	// unless it is math.MaxInt. A packet that exceeds it is dropped.
 	Budget int
+	// CSRC, if not 0, is added to each RTP packet that then still fits in a datagram.
+	CSRC uint32
 	// PacketCount and ByteCount count the SRTP and SRTCP datagrams written to Output.
 	PacketCount, ByteCount uint64
 	// DropCount counts the packets that exceeded Budget or that were refused with Err.
@@ -69,14 +72,23 @@ func (s *Sender) GetBudget() int { return s.Budget }
 func (s *Sender) WriteRTP(header transport.RTPHeader, payload []byte) transport.PacketIndex {
 	index := s.takeIndex(header.SSRC)
 	headerSize := RTPHeaderSize + len(header.Extension)
-	packet := s.appendDatagram(headerSize + len(payload) + s.master.profile.getTagSize())
+	bodySize := len(payload) + s.master.profile.getTagSize()
+	hasCSRC := s.CSRC != 0 && headerSize+csrcSize+bodySize <= udpio.MaxDatagramSize
+	if hasCSRC {
+		headerSize += csrcSize
+	}
+	packet := s.appendDatagram(headerSize + bodySize)
 	if packet == nil {
 		return index
 	}
 	packet[0] = version2
+	if hasCSRC {
+		packet[0] |= 1 // The CSRC count.
+		binary.BigEndian.PutUint32(packet[RTPHeaderSize:], s.CSRC)
+	}
 	if len(header.Extension) > 0 {
 		packet[0] |= extensionFlag
-		copy(packet[RTPHeaderSize:], header.Extension)
+		copy(packet[headerSize-len(header.Extension):], header.Extension)
 	}
 	packet[1] = header.PayloadType &^ markerFlag
 	if header.Marker {

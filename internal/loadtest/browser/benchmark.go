@@ -7,6 +7,8 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sync"
+	"syscall"
 	"text/tabwriter"
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
@@ -17,7 +19,6 @@ import (
 // trial is one measurement on one drawn link.
 type trial struct {
 	*Testbed
-	ctx        context.Context
 	parameters link.Parameters
 	seed       uint64
 }
@@ -26,11 +27,14 @@ type trial struct {
 var measurements = map[string]func(trial) (float64, error){
 	"join-cold":      func(t trial) (float64, error) { return t.measureJoin(false, "") },
 	"join-warm":      func(t trial) (float64, error) { return t.measureJoin(false, `fetch("/v1/shows/demo/whep")`) },
-	"join-prepared":  func(t trial) (float64, error) { return t.measureJoin(false, "probe.player.prepare()") },
+	"join-prepared":  func(t trial) (float64, error) { return t.measureJoin(false, prepareScript) },
 	"crash":          func(t trial) (float64, error) { return t.measureRecovery(true, t.killRelay) },
 	"crash-https":    func(t trial) (float64, error) { return t.measureRecovery(false, t.killRelay) },
+	"drain":          func(t trial) (float64, error) { return t.measureRecovery(true, t.drainRelay) },
 	"network-change": func(t trial) (float64, error) { return t.measureRecovery(true, t.changeNetwork) },
 }
+
+const prepareScript = "probe.player.prepare()"
 
 func (t trial) measureJoin(preparesRecovery bool, setupScript string) (float64, error) {
 	if err := t.CreatePlayer(preparesRecovery); err != nil {
@@ -38,37 +42,27 @@ func (t trial) measureJoin(preparesRecovery bool, setupScript string) (float64, 
 	}
 	t.Bridge.SwitchNetwork(t.parameters, t.seed)
 	// The delay spreads the joins over the keyframe interval.
-	if err := errors.Join(t.Page.Run(setupScript), t.Page.Run(fmt.Sprintf("probe.sleep(%d)", 50+t.seed%2000))); err != nil {
+	delayScript := fmt.Sprintf("probe.sleep(%d)", 50+t.seed%2000)
+	if err := errors.Join(t.Page.Run(setupScript), t.Page.Run(delayScript)); err != nil {
 		return 0, err
 	}
 	return Evaluate[float64](t.Page, "probe.measureFirstFrame()")
 }
 
 func (t trial) measureRecovery(preparesRecovery bool, injectFault func() error) (float64, error) {
-	if _, err := t.measureJoin(preparesRecovery, ""); err != nil {
+	var setupScript string
+	if preparesRecovery {
+		setupScript = prepareScript
+	}
+	if _, err := t.measureJoin(preparesRecovery, setupScript); err != nil {
 		return 0, err
 	}
-	if err := t.Page.Run(fmt.Sprintf("probe.markFault(%t)", preparesRecovery)); err != nil {
-		return 0, err
-	}
-	if err := injectFault(); err != nil {
-		return 0, err
-	}
-	return Evaluate[float64](t.Page, "probe.measureFreeze()")
+	return t.MeasureFreeze(preparesRecovery, injectFault)
 }
 
-func (t trial) killRelay() error {
-	relay, err := t.FindPlayerRelay()
-	if err == nil {
-		relay.Kill()
-	}
-	return err
-}
-
-func (t trial) changeNetwork() error {
-	t.Bridge.SwitchNetwork(t.parameters, ^t.seed)
-	return t.Page.Run("probe.player.notifyNetworkChange()")
-}
+func (t trial) killRelay() error     { return t.SignalPlayerRelay(syscall.SIGKILL) }
+func (t trial) drainRelay() error    { return t.SignalPlayerRelay(syscall.SIGTERM) }
+func (t trial) changeNetwork() error { return t.ChangeNetwork(t.parameters, ^t.seed) }
 
 // BenchmarkOptions selects what RunBenchmark measures.
 type BenchmarkOptions struct {
@@ -79,36 +73,79 @@ type BenchmarkOptions struct {
 	Seed         uint64
 }
 
-// RunBenchmark writes each result and then the percentiles. A failed trial counts as infinitely slow.
-func RunBenchmark(ctx context.Context, testbed *Testbed, options BenchmarkOptions, output io.Writer) error {
+// benchmark collects the results of all testbeds.
+type benchmark struct {
+	BenchmarkOptions
+	// mutex guards output and results.
+	mutex   sync.Mutex
+	output  io.Writer
+	results map[string][]float64
+}
+
+// RunBenchmark divides the trials among testbeds, and writes each result and then the percentiles. A failed trial
+// counts as infinitely slow.
+func RunBenchmark(ctx context.Context, testbeds []*Testbed, options BenchmarkOptions, output io.Writer) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	go func() { cancel(testbed.PublishDemo(ctx)) }()
-	results := map[string][]float64{}
-	for index := range options.TrialCount {
-		class, random := selectLink(options.Links, (float64(index)+0.5)/float64(options.TrialCount)), scenario.NewRandom(options.Seed, uint64(index))
-		current := trial{testbed, ctx, class.DrawParameters(random), random.Uint64()}
-		for _, name := range options.Measurements {
-			milliseconds, err := measurements[name](current)
-			if ctx.Err() != nil {
-				return context.Cause(ctx)
+	b := &benchmark{BenchmarkOptions: options, output: output, results: map[string][]float64{}}
+	var running sync.WaitGroup
+	for firstIndex, testbed := range testbeds {
+		go func() { cancel(testbed.PublishDemo(ctx)) }()
+		running.Go(func() {
+			// The show must be live before the first trial.
+			_, err := trial{Testbed: testbed}.measureJoin(false, "")
+			for index := firstIndex; index < options.TrialCount && err == nil; index += len(testbeds) {
+				err = b.runTrial(ctx, testbed, index)
 			}
 			if err != nil {
-				milliseconds = math.Inf(1)
-				fmt.Fprintf(output, "failed: %.200s\n", err)
+				cancel(err)
 			}
-			results[name] = append(results[name], milliseconds)
-			fmt.Fprintf(output, "trial %3d  %-16s RTT %3d ms  %-15s %6.0f ms\n", index+1, class.Name, current.parameters.RTT.Milliseconds(), name, milliseconds)
-			if err := errors.Join(testbed.Page.Run("probe.player.stop(), probe.sleep(300)"), testbed.Cluster.Start(ctx)); err != nil {
-				return err
-			}
+		})
+	}
+	running.Wait()
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return b.writePercentiles()
+}
+
+func (b *benchmark) runTrial(ctx context.Context, testbed *Testbed, index int) error {
+	class := selectLink(b.Links, (float64(index)+0.5)/float64(b.TrialCount))
+	random := scenario.NewRandom(b.Seed, uint64(index))
+	current := trial{testbed, class.DrawParameters(random), random.Uint64()}
+	for _, name := range b.Measurements {
+		milliseconds, measurementErr := measurements[name](current)
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		detail, err := Evaluate[string](testbed.Page, "probe.describePhases()")
+		if measurementErr != nil {
+			milliseconds = math.Inf(1)
+			detail = "failed: " + measurementErr.Error()
+		}
+		b.mutex.Lock()
+		b.results[name] = append(b.results[name], milliseconds)
+		fmt.Fprintf(b.output, "trial %3d  %-16s RTT %3d ms  %-15s %6.0f ms  %.200s\n",
+			index+1, class.Name, current.parameters.RTT.Milliseconds(), name, milliseconds, detail)
+		b.mutex.Unlock()
+		err = errors.Join(err, testbed.Page.Run("probe.player.stop(), probe.sleep(300)"), testbed.Cluster.Start(ctx))
+		if err != nil {
+			return err
 		}
 	}
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nmeasurement\ttrials\tp50 ms\tp90 ms\tmax ms")
-	for _, name := range options.Measurements {
-		values := slices.Sorted(slices.Values(results[name]))
-		fmt.Fprintf(table, "%s\t%d\t%.0f\t%.0f\t%.0f\n", name, len(values), metrics.GetQuantile(values, 0.5), metrics.GetQuantile(values, 0.9), slices.Max(values))
+	return nil
+}
+
+func (b *benchmark) writePercentiles() error {
+	table := tabwriter.NewWriter(b.output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nmeasurement\ttrials\tp50 ms\tp90 ms\tp99 ms\tmax ms")
+	for _, name := range b.Measurements {
+		values := slices.Sorted(slices.Values(b.results[name]))
+		fmt.Fprintf(table, "%s\t%d", name, len(values))
+		for _, quantile := range []float64{0.5, 0.9, 0.99, 1} {
+			fmt.Fprintf(table, "\t%.0f", metrics.GetQuantile(values, quantile))
+		}
+		fmt.Fprintln(table)
 	}
 	return table.Flush()
 }

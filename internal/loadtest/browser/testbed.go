@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"syscall"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/media/source"
 	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/node/localcluster"
@@ -123,4 +125,33 @@ func (t *Testbed) FindPlayerRelay() (*localcluster.Node, error) {
 		}
 	}
 	return nil, fmt.Errorf("no relay advertises port %d", port)
+}
+
+// MeasureFreeze waits for steady playback, calls injectFault, and returns the longest time without a new frame in
+// milliseconds. With needsPass, it also waits until the player has one.
+func (t *Testbed) MeasureFreeze(needsPass bool, injectFault func() error) (float64, error) {
+	if err := t.Page.Run(fmt.Sprintf("probe.markFault(%t)", needsPass)); err != nil {
+		return 0, err
+	}
+	if err := injectFault(); err != nil {
+		return 0, err
+	}
+	return Evaluate[float64](t.Page, "probe.measureFreeze()")
+}
+
+// SignalPlayerRelay sends signal to the player's relay, waits until the player has another session, and then makes
+// sure that the relay has exited.
+func (t *Testbed) SignalPlayerRelay(signal syscall.Signal) error {
+	relay, err := t.FindPlayerRelay()
+	if err != nil {
+		return err
+	}
+	defer relay.Kill()
+	return errors.Join(relay.Signal(signal), t.Page.Run("probe.waitForNewSession()"))
+}
+
+// ChangeNetwork cuts off the browser's sockets, and notifies the player.
+func (t *Testbed) ChangeNetwork(parameters link.Parameters, seed uint64) error {
+	t.Bridge.SwitchNetwork(parameters, seed)
+	return t.Page.Run("probe.player.notifyNetworkChange()")
 }

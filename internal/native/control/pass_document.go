@@ -21,6 +21,8 @@ type PassDocument struct {
 	LifetimeSeconds int `json:"lifetime_s"`
 	// IPVersion is 4 or 6: the family of the address that the pass proves.
 	IPVersion int `json:"ip_version"`
+	// Fingerprint identifies the DTLS certificate that relays present to a browser with this pass, as in SDP.
+	Fingerprint string `json:"fingerprint"`
 	// Relays are in the order to try them. There are none while the region is full.
 	Relays []Relay `json:"relays"`
 }

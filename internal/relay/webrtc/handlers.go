@@ -13,8 +13,11 @@ import (
 )
 
 var (
-	errNoRoom    = &rpc.Error{Status: http.StatusServiceUnavailable, Message: "the relay has no room for the session"}
-	errShowEnded = &rpc.Error{Status: http.StatusGone, Message: "the show has ended"}
+	errNoRoom     = &rpc.Error{Status: http.StatusServiceUnavailable, Message: "the relay has no room for the session"}
+	errShowEnded  = &rpc.Error{Status: http.StatusGone, Message: "the show has ended"}
+	errPinnedPath = &rpc.Error{
+		Status: http.StatusUnprocessableEntity, Message: "a session that joined with a pass has one path: join again",
+	}
 	errStaleETag = &rpc.Error{
 		Status: http.StatusPreconditionFailed, Message: "If-Match does not name the current ICE session",
 	}
@@ -44,7 +47,8 @@ func toRPCError(status control.Status) error {
 func (s *Server) createSession(
 	ctx context.Context, request signaling.CreateSessionRequest,
 ) (signaling.SessionState, error) {
-	if err := toRPCError(s.admitSession(&request)); err != nil {
+	status := s.admitSession(toSessionKind(request.Protocol), request.Show, &request.Identity)
+	if err := toRPCError(status); err != nil {
 		return signaling.SessionState{}, err
 	}
 	shards := s.group.Shards()
@@ -72,6 +76,9 @@ func (s *Server) updateSession(
 	ctx context.Context, request signaling.UpdateSessionRequest,
 ) (signaling.SessionState, error) {
 	update := func(now time.Time, session *session) (signaling.SessionState, error) {
+		if session.passJoin != nil {
+			return signaling.SessionState{}, errPinnedPath
+		}
 		if request.ETag != "" && request.ETag != signaling.FormatETag(session.local) {
 			return signaling.SessionState{}, errStaleETag
 		}

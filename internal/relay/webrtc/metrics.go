@@ -4,6 +4,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/support/metric"
 	"github.com/liverelay/liverelay/internal/webrtc/peer"
@@ -52,6 +54,15 @@ var counterDefinitions = []metric.CounterDefinition[statistics]{
 		func(s statistics) uint64 { return s.refusalCount }),
 }
 
+func newPassResultCounters(factory metric.Factory) map[passResult]prometheus.Counter {
+	counters := map[passResult]prometheus.Counter{}
+	for _, result := range allPassResults {
+		counters[result] = factory.WithLabel("result", string(result)).NewCounter(
+			"liverelay_whep_passes_total", "ICE checks that ask for a session with a pass, by result.")
+	}
+	return counters
+}
+
 // reportStatistics adds the growth of the session's totals to the relay's counters.
 func (s *session) reportStatistics(now time.Time) {
 	s.nextReportTime = now.Add(reportInterval)
@@ -62,7 +73,7 @@ func (s *session) reportStatistics(now time.Time) {
 		if s.receiver.Err() != nil {
 			current.refusalCount = 1
 		}
-	} else {
+	} else if s.sender != nil {
 		current.viewer = s.sender.GetStatistics()
 	}
 	s.server.counters.AddGrowth(&s.reportedTotals, current)

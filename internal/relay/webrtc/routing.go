@@ -10,8 +10,6 @@ import (
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
-func extractSessionKey(ufrag string) string { return ufrag[:min(len(ufrag), signaling.SessionKeySize)] }
-
 // pathRoute names the sessions that use one path. A source address can be forged, so a claimant
 // replaces the owner only after it has validated the path, and gets only STUN responses until then.
 type pathRoute struct{ owner, claimant *session }
@@ -40,10 +38,15 @@ func (r *routeTable) findByPath(path udpio.Path, isSTUN bool) *session {
 	return route.owner
 }
 
-func (r *routeTable) addKey(session *session) {
+// addKey returns false if another session has the key.
+func (r *routeTable) addKey(session *session) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.byKey[session.key] != nil {
+		return false
+	}
 	r.byKey[session.key] = session
+	return true
 }
 
 func (r *routeTable) removeKey(session *session) {
@@ -79,9 +82,9 @@ func (r *routeTable) updatePath(session *session, path udpio.Path, state peer.Pa
 func (s *Server) HandleDatagram(now time.Time, current *shard.Shard, datagram *udpio.Datagram) {
 	var session *session
 	if check := peer.ParseCheck(datagram.Data); check != nil {
-		session = s.routes.findByKey(extractSessionKey(check.LocalUfrag))
+		session = s.routes.findByKey(signaling.DeriveSessionKey(check.LocalUfrag))
 		if session == nil {
-			session = s.openDeferredSession(now, current, check)
+			session = s.startPassJoin(now, current, check)
 		}
 	} else {
 		session = s.routes.findByPath(datagram.Path, peer.IsSTUN(datagram.Data))

@@ -7,7 +7,10 @@ import (
 	"net/netip"
 	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/access/pass"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/shard"
@@ -39,8 +42,13 @@ type Server struct {
 	pool        *peer.Pool
 	routes      routeTable
 	counters    metric.CounterSet[statistics]
-	// spentKeys holds the deferred answers that have started a session.
-	spentKeys expiring.Table[struct{}]
+
+	regionalCertificates signaling.RegionalCertificates
+	pendingJoins         pendingJoinCounter
+	passResults          map[passResult]prometheus.Counter
+	// spentKeys holds the joins with a pass that have recently ended.
+	spentKeys expiring.Table[bool]
+
 	// endReasons holds the sessions whose client should not connect again. close_notify has no room for a reason.
 	endReasons expiring.Table[string]
 	// creationCount assigns sessions to shards in turn.
@@ -54,13 +62,15 @@ func NewServer(group *shard.Group, options Options) (*Server, error) {
 		return nil, err
 	}
 	return &Server{
-		options:     options,
-		group:       group,
-		certificate: certificate,
-		fingerprint: peer.GetFingerprint(certificate),
-		pool:        peer.NewPool(options.WorkerCount),
-		routes:      routeTable{byKey: map[string]*session{}, byPath: map[udpio.Path]pathRoute{}},
-		counters:    metric.NewCounterSet(metric.NewFactory(group.Registerer), counterDefinitions),
+		options:      options,
+		group:        group,
+		certificate:  certificate,
+		fingerprint:  peer.GetFingerprint(certificate),
+		pool:         peer.NewPool(options.WorkerCount),
+		routes:       routeTable{byKey: map[string]*session{}, byPath: map[udpio.Path]pathRoute{}},
+		counters:     metric.NewCounterSet(metric.NewFactory(group.Registerer), counterDefinitions),
+		pendingJoins: pendingJoinCounter{countsByPass: map[[pass.Size]byte]int{}},
+		passResults:  newPassResultCounters(metric.NewFactory(group.Registerer)),
 	}, nil
 }
 
@@ -68,13 +78,13 @@ func NewServer(group *shard.Group, options Options) (*Server, error) {
 func (s *Server) Fingerprint() peer.Fingerprint { return s.fingerprint }
 
 // admitSession runs before any public-key work.
-func (s *Server) admitSession(request *signaling.CreateSessionRequest) control.Status {
-	role := toSessionKind(request.Protocol).Role()
+func (s *Server) admitSession(kind shard.Kind, show string, identity *auth.Identity) control.Status {
+	role := kind.Role()
 	isQueueFull := s.pool.GetQueueLength() >= maxQueuedStepsPerWorker*s.options.WorkerCount
 	return s.group.Admission.Admit(admission.Request{
 		Role:        role,
-		Show:        request.Show,
-		Identity:    &request.Identity,
+		Show:        show,
+		Identity:    identity,
 		IsQueueFull: isQueueFull && role == admission.RoleViewer, // A join storm must not keep a host out.
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/support/metric"
 	"github.com/liverelay/liverelay/internal/support/prefetch"
+	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 	"github.com/liverelay/liverelay/internal/webrtc/peer"
 	"github.com/liverelay/liverelay/internal/webrtc/rtpmedia"
@@ -35,6 +36,12 @@ type session struct {
 	local, remote peer.Credentials
 	transport     *peer.Peer
 	hasConnected  bool
+	// moveDeadline is when a moving session is closed.
+	moveDeadline time.Time
+
+	// passJoin is nil unless the viewer has joined with a pass. Its sender is nil until mediaStartDeadline at most.
+	passJoin           *signaling.PassJoin
+	mediaStartDeadline time.Time
 
 	sender       *rtpmedia.Sender   // Only for WHEP.
 	receiver     *rtpmedia.Receiver // Only for WHIP.
@@ -45,38 +52,51 @@ type session struct {
 	reportedTotals metric.ReportedTotals
 }
 
+// newSession returns a pending session without a transport.
+func (s *Server) newSession(owner *shard.Shard, kind shard.Kind, show string, local peer.Credentials) *session {
+	created := &session{server: s, key: signaling.DeriveSessionKey(local.Ufrag), local: local}
+	created.Initialize(owner, created, kind, show)
+	return created
+}
+
+// newPeerConfig returns the fields that all sessions have in common.
+func (s *session) newPeerConfig() peer.Config {
+	owner := s.Shard()
+	return peer.Config{
+		Local:             s.local,
+		Remote:            s.remote,
+		Pool:              s.server.pool,
+		KeepaliveInterval: keepaliveInterval,
+
+		Wake:   func() { owner.PostTask(func(time.Time) { s.RequestPoll() }) },
+		OnPath: func(path udpio.Path, state peer.PathState) { s.server.routes.updatePath(s, path, state) },
+		OnDrop: func() { owner.CountDrop(shard.DropAuthentication) },
+	}
+}
+
 // openSession starts an admitted session on owner. It returns nil if no slot is free.
 func (s *Server) openSession(
 	now time.Time, owner *shard.Shard, request *signaling.CreateSessionRequest, local peer.Credentials,
 ) *session {
-	opened := &session{server: s, key: extractSessionKey(local.Ufrag), local: local, remote: request.Remote.Credentials}
-	opened.Initialize(owner, opened, toSessionKind(request.Protocol), request.Show)
+	opened := s.newSession(owner, toSessionKind(request.Protocol), request.Show, local)
 	if hasSlot := opened.AcquireSlot(); !hasSlot {
 		return nil
 	}
 	opened.AssignIdentity(request.Identity)
-	isHost := opened.Kind == shard.KindWHIP
-	config := peer.Config{
-		Local:                 opened.local,
-		Remote:                opened.remote,
-		DTLSClient:            request.DTLSClient,
-		RemoteFingerprint:     request.Remote.Fingerprint,
-		Certificate:           s.certificate,
-		Pool:                  s.pool,
-		ChecksConsent:         !isHost,
-		AvoidDuplicateFlights: isHost,
-		RemoteIsFFmpeg:        request.IsFFmpeg,
-		KeepDTLS:              isHost,
-		KeepaliveInterval:     keepaliveInterval,
-
-		Wake:   func() { owner.PostTask(func(time.Time) { opened.RequestPoll() }) },
-		OnPath: func(path udpio.Path, state peer.PathState) { s.routes.updatePath(opened, path, state) },
-		OnDrop: func() { owner.CountDrop(shard.DropAuthentication) },
-	}
-	if isHost {
+	opened.remote = request.Remote.Credentials
+	config := opened.newPeerConfig()
+	config.DTLSClient = request.DTLSClient
+	config.Certificate = s.certificate
+	config.RemoteFingerprint = request.Remote.Fingerprint
+	if opened.Kind == shard.KindWHIP {
+		config.AvoidDuplicateFlights = true
+		config.RemoteIsFFmpeg = request.IsFFmpeg
+		config.KeepDTLS = true
 		config.Endpoint = opened.startReceiving(now, request)
 	} else {
-		config.Endpoint = opened.startSending(now, request)
+		opened.Open(s.group.Cascade.Acquire(request.Show))
+		config.ChecksConsent = true
+		config.Endpoint = opened.startSending(now, request.Parameters)
 	}
 	opened.transport = peer.New(now, config)
 	s.routes.addKey(opened)
@@ -96,10 +116,8 @@ func (s *session) startReceiving(now time.Time, request *signaling.CreateSession
 	return s.receiver
 }
 
-func (s *session) startSending(now time.Time, request *signaling.CreateSessionRequest) *rtpmedia.Sender {
-	feed := s.server.group.Cascade.Acquire(s.Show)
-	s.sender = rtpmedia.NewSender(now, request.Parameters, feed.Stream)
-	s.Open(feed)
+func (s *session) startSending(now time.Time, parameters rtpmedia.Parameters) *rtpmedia.Sender {
+	s.sender = rtpmedia.NewSender(now, parameters, s.Feed().Stream)
 	return s.sender
 }
 
@@ -144,11 +162,16 @@ func (s *session) Poll(now time.Time) time.Time {
 		s.Close(now, control.StatusRetryAfter)
 		return time.Time{}
 	}
+	if s.IsMoving && !now.Before(s.moveDeadline) {
+		s.Close(now, control.StatusRedirect)
+		return time.Time{}
+	}
 	deadline := s.transport.Poll(now, s.Shard().Conn())
-	if !s.hasConnected && s.transport.IsConnected() {
-		s.hasConnected = true
-		s.server.group.Metrics.Joins[s.Kind].Inc()
-		s.logEvent(slog.LevelInfo, "session connected", "address", s.Path().Remote)
+	switch {
+	case s.passJoin != nil && s.sender == nil:
+		deadline = transport.PickEarlier(deadline, s.pollPassJoin(now))
+	case !s.hasConnected && s.transport.IsConnected():
+		s.recordConnection()
 	}
 	if s.transport.Err() != nil || s.hostErr() != nil {
 		s.Close(now, control.StatusOK)
@@ -158,21 +181,18 @@ func (s *session) Poll(now time.Time) time.Time {
 	return deadline
 }
 
+func (s *session) recordConnection() {
+	s.hasConnected = true
+	s.server.group.Metrics.Joins[s.Kind].Inc()
+	s.logEvent(slog.LevelInfo, "session connected", "address", s.Path().Remote)
+}
+
 // hostErr returns why a host must be disconnected. It is nil for a viewer.
 func (s *session) hostErr() error {
 	if s.Kind != shard.KindWHIP {
 		return nil
 	}
 	return cmp.Or(s.host.Err(), s.receiver.Err())
-}
-
-// RequestMove closes the session if another relay has room, because WHEP has no redirect for an
-// open session. The close_notify makes a player post a new offer.
-func (s *session) RequestMove(now time.Time) {
-	s.IsMoving = len(s.server.group.Admission.PickAlternates(s.Show, s.ID[:])) > 0
-	if s.IsMoving {
-		s.Close(now, control.StatusRedirect)
-	}
 }
 
 func (s *session) Release(now time.Time, status control.Status) {
@@ -196,6 +216,9 @@ func (s *session) Release(now time.Time, status control.Status) {
 	s.logEvent(level, "session ended", "reason", reason)
 	s.reportStatistics(now)
 	s.transport.Close(now, s.Shard().Conn())
+	if s.passJoin != nil {
+		s.releasePassJoin(now)
+	}
 	s.server.routes.removeKey(s)
 	if s.Kind == shard.KindWHIP {
 		s.host.Close()
@@ -205,7 +228,7 @@ func (s *session) Release(now time.Time, status control.Status) {
 func (s *session) Path() udpio.Path { return s.transport.GetPath() }
 
 func (s *session) AddPollState(set *prefetch.WorkingSet) {
-	if s.Kind == shard.KindWHEP {
+	if s.sender != nil {
 		set.Add(s)
 		s.transport.AddPollState(set)
 		s.sender.AddPollState(set)

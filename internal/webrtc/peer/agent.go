@@ -51,6 +51,7 @@ type candidatePair struct {
 	nextCheckTime time.Time
 	checkInterval time.Duration
 	// firstRTT is the time from firstCheckTime to the first response, or 0. It includes retransmissions.
+	// On a pinned path, the first DTLS flight takes the place of the check.
 	firstCheckTime time.Time
 	firstRTT       time.Duration
 }
@@ -67,6 +68,7 @@ type pendingResponse struct {
 // holder of the ICE password could otherwise direct media at a forged source address.
 type agent struct {
 	isControlling bool
+	pinsPath      bool
 	onPath        func(udpio.Path, PathState)
 	current       credentialPair
 	// previous stays valid after a restart until the remote nominates with the current credentials,
@@ -86,7 +88,12 @@ type agent struct {
 }
 
 func newAgent(now time.Time, config Config) agent {
-	a := agent{isControlling: config.Controlling, onPath: config.OnPath, current: credentialPair{config.Local, config.Remote}}
+	a := agent{
+		isControlling: config.Controlling,
+		pinsPath:      config.PinsPath,
+		onPath:        config.OnPath,
+		current:       credentialPair{config.Local, config.Remote},
+	}
 	if a.isControlling {
 		for _, path := range config.RemoteCandidates[:min(len(config.RemoteCandidates), maxPairCount)] {
 			a.ensurePair(now, path)
@@ -142,7 +149,7 @@ func (a *agent) ensurePair(now time.Time, path udpio.Path) *candidatePair {
 		a.evictPair()
 	}
 	pair := &candidatePair{path: path, lastInputTime: now, transactionID: stun.NewTransactionID()}
-	if len(a.pairs) == 0 {
+	if len(a.pairs) == 0 && !a.pinsPath {
 		pair.budget.Grant(signalingCredit)
 	}
 	a.pairs = append(a.pairs, pair)
@@ -175,15 +182,21 @@ func (a *agent) selectPairs(pair *candidatePair) {
 }
 
 // recordDTLS accounts for a DTLS datagram of size bytes, which is not yet authenticated.
-func (a *agent) recordDTLS(pair *candidatePair, size int) {
+func (a *agent) recordDTLS(now time.Time, pair *candidatePair, size int) {
 	pair.budget.RecordReceived(size)
+	if a.pinsPath && pair.firstRTT == 0 && a.firstFlightPair != nil {
+		pair.firstRTT = now.Sub(pair.firstCheckTime)
+	}
 	if !a.isHandshakeComplete {
 		a.handshakePair = pair
 		a.selectPairs(pair)
 	}
 }
 
-func (a *agent) writeDTLS(output udpio.Output, datagram []byte) {
+func (a *agent) writeDTLS(now time.Time, output udpio.Output, datagram []byte) {
+	if a.pinsPath && a.firstFlightPair == nil {
+		a.handshakePair.firstCheckTime = now
+	}
 	if a.firstFlightPair == nil {
 		a.firstFlightPair = a.handshakePair
 	}

@@ -45,6 +45,9 @@ func (a *agent) handleCheck(now time.Time, path udpio.Path, check *Check) bool {
 	if check.LocalUfrag != local.Ufrag || len(a.responses) == maxPendingResponses || !check.VerifyIntegrity(local.Password) {
 		return false
 	}
+	if a.pinsPath && len(a.pairs) > 0 && a.pairs[0].path != path {
+		return true // Without a response, the remote never selects this path.
+	}
 	pair := a.ensurePair(now, path)
 	if now.Sub(pair.lastInputTime) >= ConsentTimeout && !a.isControlling {
 		pair.budget = transport.AmplificationBudget{} // The address may have a new owner.
@@ -52,7 +55,9 @@ func (a *agent) handleCheck(now time.Time, path udpio.Path, check *Check) bool {
 			a.mediaPair = nil
 		}
 	}
-	pair.lastInputTime = now
+	if !a.pinsPath {
+		pair.lastInputTime = now
+	}
 	pair.budget.RecordReceived(len(request.Raw))
 	address := &stun.XORMappedAddress{IP: path.Remote.Addr().Unmap().AsSlice(), Port: int(path.Remote.Port())}
 	response, err := stun.Build(stun.NewTransactionIDSetter(request.TransactionID), stun.BindingSuccess, address, stun.NewShortTermIntegrity(local.Password), stun.Fingerprint)
@@ -63,7 +68,7 @@ func (a *agent) handleCheck(now time.Time, path udpio.Path, check *Check) bool {
 	if a.isControlling {
 		return true
 	}
-	if !pair.budget.IsValidated() {
+	if !pair.budget.IsValidated() && !a.pinsPath {
 		pair.nextCheckTime, pair.checkInterval = now, 2*firstCheckInterval
 	}
 	if check.hasNomination() {

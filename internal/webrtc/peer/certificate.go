@@ -14,6 +14,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math/big"
 	"strings"
 	"time"
 )
@@ -24,9 +25,35 @@ func GenerateCertificate() (*tls.Certificate, error) {
 	if err != nil {
 		return nil, fmt.Errorf("generate WebRTC key: %w", err)
 	}
-	now := time.Now()
-	template := &x509.Certificate{Subject: pkix.Name{CommonName: "liverelay"}, NotBefore: now.AddDate(0, 0, -1), NotAfter: now.AddDate(10, 0, 0)}
-	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	return signCertificate(key)
+}
+
+// DeriveCertificate returns a self-signed ECDSA P-256 certificate whose bytes depend only on the secret seed.
+func DeriveCertificate(seed [sha256.Size]byte) (*tls.Certificate, error) {
+	for {
+		// One seed in 2^32 exceeds the order of the curve.
+		if key, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), seed[:]); err == nil {
+			return signCertificate(key)
+		}
+		seed = sha256.Sum256(seed[:])
+	}
+}
+
+// signCertificate is deterministic (RFC 6979). The validity is constant, because peers trust only the fingerprint.
+func signCertificate(key *ecdsa.PrivateKey) (*tls.Certificate, error) {
+	publicKey, err := key.PublicKey.Bytes()
+	if err != nil {
+		return nil, fmt.Errorf("encode WebRTC key: %w", err)
+	}
+	const serialNumberSize = 16
+	template := &x509.Certificate{
+		// NSS rejects two different certificates with the same issuer and serial number.
+		SerialNumber: new(big.Int).SetBytes(publicKey[:serialNumberSize]),
+		Subject:      pkix.Name{CommonName: "liverelay"},
+		NotBefore:    time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC),
+		NotAfter:     time.Date(2120, time.January, 1, 0, 0, 0, 0, time.UTC),
+	}
+	encoded, err := x509.CreateCertificate(nil, template, template, key.Public(), key)
 	if err != nil {
 		return nil, fmt.Errorf("create WebRTC certificate: %w", err)
 	}

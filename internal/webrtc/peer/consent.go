@@ -23,7 +23,7 @@ func (p *Peer) IsRemoteSilent(now time.Time) bool {
 		return false
 	}
 	timeout := mediaSilenceTimeout
-	if p.config.ChecksConsent && pair.firstRTT > 0 {
+	if p.config.PinsPath || p.config.ChecksConsent && pair.firstRTT > 0 {
 		timeout = checkedSilenceTimeout
 	}
 	return now.Sub(pair.lastInputTime) >= timeout

@@ -29,6 +29,8 @@ const (
 	// flightCopyCount is how many times each DTLS datagram is sent. A copy costs under 1 KB, and a
 	// lost final flight costs the keyframe that follows it.
 	flightCopyCount = 2
+	// pinnedFlightCopyCount applies with Config.PinsPath, where the handshake is most of the time to the first frame.
+	pinnedFlightCopyCount = 3
 )
 
 // The reasons for which a Peer ends, besides a failed DTLS handshake.
@@ -68,7 +70,11 @@ type Config struct {
 	// ChecksConsent makes a lite agent send checks to a silent remote, so that media pauses after 5 s instead
 	// of 12 s. It is off because a host gets no media. Turn it on for viewers. See journal/webrtc-handshake.md.
 	ChecksConsent bool
-	// Endpoint is first polled when media can flow.
+	// PinsPath is for a lite agent that has had no signaling, and so lacks Remote and can send no checks. It uses
+	// only the path of the first check, which DTLS validates. Only SRTP and SRTCP renew consent, because a check can
+	// be a replay.
+	PinsPath bool
+	// Endpoint is first polled when media can flow. It may be nil until SetEndpoint.
 	Endpoint transport.Endpoint
 	// FirstSequenceNumbers, by SSRC, replaces the random starts of the streams that this side sends.
 	FirstSequenceNumbers map[uint32]uint16
@@ -92,12 +98,13 @@ type Peer struct {
 	err             error
 
 	// handshake is nil before the first authenticated path and after the release.
-	handshake     *handshake
-	ffmpegFlights ffmpegFlightFilter
-	lastDTLSTime  time.Time
-	remoteHasKeys bool
-	closeNotify   []byte
-	keepaliveTime time.Time
+	handshake         *handshake
+	ffmpegFlights     ffmpegFlightFilter
+	lastDTLSTime      time.Time
+	remoteHasKeys     bool
+	hasPolledEndpoint bool
+	closeNotify       []byte
+	keepaliveTime     time.Time
 	// keepaliveReport is an RTCP receiver report without report blocks, from a random SSRC.
 	keepaliveReport []byte
 	sender          *srtp.Sender
@@ -112,11 +119,30 @@ func New(now time.Time, config Config) *Peer {
 	if config.OnPath == nil {
 		config.OnPath = func(udpio.Path, PathState) {}
 	}
+	if config.Endpoint == nil {
+		config.Endpoint = idleEndpoint{}
+	}
 	if config.RemoteIsFFmpeg {
 		config.KeepaliveInterval = 0
 	}
 	return &Peer{config: config, agent: newAgent(now, config), connectDeadline: now.Add(ConnectTimeout)}
 }
+
+// idleEndpoint sends nothing and discards its input.
+type idleEndpoint struct{}
+
+func (idleEndpoint) HandleRTP(time.Time, []byte)                      {}
+func (idleEndpoint) HandleRTCP(time.Time, []byte)                     {}
+func (idleEndpoint) Poll(time.Time, transport.PacketWriter) time.Time { return time.Time{} }
+
+// SetEndpoint supplies the Endpoint that Config lacked.
+func (p *Peer) SetEndpoint(endpoint transport.Endpoint) {
+	p.config.Endpoint = endpoint
+	p.hasPolledEndpoint = false
+}
+
+// SetCSRC adds csrc to each further RTP packet that has room for it. The Peer must have connected.
+func (p *Peer) SetCSRC(csrc uint32) { p.sender.CSRC = csrc }
 
 // Err returns why the connection ended, or nil while it is alive.
 func (p *Peer) Err() error { return p.err }
@@ -158,7 +184,7 @@ func (p *Peer) demultiplexDatagram(now time.Time, path udpio.Path, datagram []by
 		return false
 	}
 	if datagram[0] >= 20 && datagram[0] < 64 {
-		p.agent.recordDTLS(pair, len(datagram))
+		p.agent.recordDTLS(now, pair, len(datagram))
 		p.lastDTLSTime = now
 		if p.config.RemoteIsFFmpeg && datagram[0] == contentTypeApplicationData {
 			p.config.KeepaliveInterval = ffmpegBlockedKeepaliveInterval
@@ -219,19 +245,30 @@ func (p *Peer) Poll(now time.Time, output udpio.Output) time.Time {
 		next = transport.PickEarlier(next, p.agent.writeConsentCheck(now, output))
 	}
 	if isSendable && !p.IsRemoteSilent(now) {
-		if observer, ok := p.config.Endpoint.(transport.PathObserver); ok && p.sender.Output != nil && p.sender.Path != p.agent.mediaPair.path {
-			observer.HandlePathChange(now)
-		}
-		if observer, ok := p.config.Endpoint.(transport.RTTObserver); ok && p.sender.Output == nil && p.agent.mediaPair.firstRTT > 0 {
-			observer.SetInitialRTT(p.agent.mediaPair.firstRTT)
-		}
+		p.notifyObservers(now)
 		p.sender.Output, p.sender.Path = output, p.agent.mediaPair.path
 		next = transport.PickEarlier(next, p.pollEndpoint(now))
 	}
 	return transport.PickEarlier(next, deadline)
 }
 
+// notifyObservers tells the Endpoint about the path that the next poll uses.
+func (p *Peer) notifyObservers(now time.Time) {
+	pair := p.agent.mediaPair
+	switch {
+	case !p.hasPolledEndpoint:
+		if observer, ok := p.config.Endpoint.(transport.RTTObserver); ok && pair.firstRTT > 0 {
+			observer.SetInitialRTT(pair.firstRTT)
+		}
+	case p.sender.Path != pair.path:
+		if observer, ok := p.config.Endpoint.(transport.PathObserver); ok {
+			observer.HandlePathChange(now)
+		}
+	}
+}
+
 func (p *Peer) pollEndpoint(now time.Time) time.Time {
+	p.hasPolledEndpoint = true
 	previousCount := p.sender.PacketCount
 	next := p.config.Endpoint.Poll(now, p.sender)
 	if err := p.sender.Err(); err != nil {
@@ -276,11 +313,13 @@ func (p *Peer) pollHandshake(now time.Time, output udpio.Output) time.Time {
 	result := p.handshake.takeResult()
 	if p.config.RemoteIsFFmpeg {
 		result.datagrams = p.ffmpegFlights.filterFlight(now, result.datagrams)
+	} else if p.config.PinsPath {
+		result.datagrams = slices.Repeat(result.datagrams, pinnedFlightCopyCount)
 	} else if !p.config.AvoidDuplicateFlights && !p.config.SendsSingleCopies {
 		result.datagrams = slices.Repeat(result.datagrams, flightCopyCount)
 	}
 	for _, datagram := range result.datagrams {
-		p.agent.writeDTLS(output, datagram)
+		p.agent.writeDTLS(now, output, datagram)
 	}
 	if result.keys != nil && result.err == nil {
 		result.err = p.installKeys(now, result.keys)
@@ -317,6 +356,9 @@ func (p *Peer) installKeys(now time.Time, keys *sessionKeys) error {
 		p.config.OnKeys(keys.local, keys.remote)
 	}
 	p.agent.completeHandshake()
+	if p.config.PinsPath {
+		p.agent.mediaPair.lastInputTime = now
+	}
 	for _, packet := range p.handshake.heldPackets {
 		p.HandleDatagram(now, packet.path, packet.data)
 	}

@@ -1,6 +1,8 @@
 package signaling
 
 import (
+	"crypto/rand"
+
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/webrtc/peer"
 )
@@ -11,6 +13,13 @@ const (
 	UpdateSessionPath = "/v1/webrtc/update"
 	DeleteSessionPath = "/v1/webrtc/delete"
 )
+
+// SessionKeySize is the length of a generated session key: 80 random bits in base32. Each ufrag that the relay
+// generates for the session starts with it.
+const SessionKeySize = 16
+
+// GenerateSessionKey returns a random session key.
+func GenerateSessionKey() string { return rand.Text()[:SessionKeySize] }
 
 // CreateSessionRequest starts a session whose token the gateway has verified. Its response is a SessionState.
 type CreateSessionRequest struct {

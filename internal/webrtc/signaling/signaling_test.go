@@ -9,12 +9,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/pion/stun/v4"
-
-	"github.com/liverelay/liverelay/internal/access/auth"
-	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 	"github.com/liverelay/liverelay/internal/webrtc/peer"
 )
 
@@ -105,37 +100,6 @@ func TestBothSidesAgreeOnParameters(t *testing.T) {
 				t.Errorf("%s %+v: client has %+v and %v, relay has %+v", protocol, tracks, answer.parameters, answer.candidates, offer.Parameters)
 			}
 		}
-	}
-}
-
-func TestDeferredRequest(t *testing.T) {
-	keyring, relay, expiry := authtest.New(t).Keyring, peer.FormatFingerprint([32]byte{1}), time.Unix(2_000_000_000, 0)
-	offer, err := ParseOffer(BuildOffer(WHEP, testTransport, NewOfferParameters()), WHEP)
-	requireNoError(t, err)
-	identity := auth.Identity{TokenHash: [32]byte{1}, SubjectHash: [16]byte{2}, TokenIDHash: [16]byte{3}, IssuedAt: 4}
-	request := CreateSessionRequest{Protocol: WHEP, Show: strings.Repeat("s", 40), Identity: identity, Negotiation: offer.Negotiation}
-	request.Parameters.Audio.MID, request.Parameters.Video.MID = "", "" // A viewer's packets carry no MID.
-	local, err := SealDeferredRequest(keyring, relay, request, expiry)
-	requireNoError(t, errors.Join(err, local.Validate()))
-	buildCheck := func(ufrag, password string) *peer.Check {
-		return peer.ParseCheck(stun.MustBuild(stun.BindingRequest, stun.NewUsername(ufrag+":ufrag"), stun.NewShortTermIntegrity(password)).Raw)
-	}
-	valid := buildCheck(local.Ufrag, local.Password)
-	if opened, expected := OpenDeferredRequest(keyring, relay, valid), (&DeferredRequest{request, local, expiry}); !reflect.DeepEqual(opened, expected) {
-		t.Errorf("opened %+v, expected %+v", opened, expected)
-	}
-	if OpenDeferredRequest(keyring, relay, buildCheck(local.Ufrag, "other")) != nil ||
-		OpenDeferredRequest(keyring, testTransport.Fingerprint, valid) != nil || OpenDeferredRequest(authtest.New(t).Keyring, relay, valid) != nil {
-		t.Error("the request opened with another password, relay process or deployment")
-	}
-	for index := range local.Ufrag {
-		if changed := local.Ufrag[:index] + "A" + local.Ufrag[index+1:]; changed != local.Ufrag && OpenDeferredRequest(keyring, relay, buildCheck(changed, local.Password)) != nil {
-			t.Errorf("the request opened with a change at index %d", index)
-		}
-	}
-	request.Show += "s"
-	if _, err := SealDeferredRequest(keyring, relay, request, expiry); err == nil {
-		t.Error("a request that exceeds the ufrag was sealed")
 	}
 }
 

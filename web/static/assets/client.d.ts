@@ -1,5 +1,7 @@
 /** Connection supervision that the player and the publisher share. */
-import { Connection } from "./connection.js";
+import { type Connection } from "./connection.js";
+/** Browsers cache statistics for 50 ms. */
+export declare const POLL_INTERVAL_MS = 60;
 export type State = "idle" | "connecting" | "connected" | "recovering" | "stopped";
 export interface ClientOptions {
     /** The gateway's base URL, such as `https://live.example.com`. */
@@ -18,13 +20,13 @@ export interface Statistics {
     byteCount: number;
     roundTripTimeMs: number;
 }
-/** Reports whether a retry of the same request would fail again. */
-export declare function isFinalError(error: unknown): boolean;
 export declare abstract class Client<Options extends ClientOptions> {
     #private;
     protected readonly options: Options;
     private readonly protocol;
     private readonly silenceTimeoutMs;
+    /** The latest session that connected or timed out. The next offer avoids its relay. */
+    protected previousSession: string;
     protected connection?: Connection;
     /** An idle relay sends a keepalive every 100 ms, so `silenceTimeoutMs` without input means a fault. */
     protected constructor(options: Options, protocol: "whip" | "whep", silenceTimeoutMs: number);
@@ -41,10 +43,13 @@ export declare abstract class Client<Options extends ClientOptions> {
     start(): void;
     /** Ends the session. A stopped client cannot start again. */
     stop(error?: Error): void;
-    /** Restarts ICE. The browser's own network events call it too. */
+    /** Moves to the current network. The browser's own network events call it too. */
     notifyNetworkChange(): void;
     /** Describes the largest video stream of the current session. */
     getStatistics(): Promise<Statistics>;
+    /** Returns the URL of one of the show's endpoints at the gateway. */
+    protected buildShowUrl(endpoint: string): URL;
+    protected getToken(): Promise<string>;
     /** Posts an offer, with `parameters` in the query, for a relay other than the previous one. */
     protected negotiate(parameters?: Record<string, string>): Promise<Connection>;
     /** Resolves when `connection` has its keys. Otherwise it closes the connection and rejects. */

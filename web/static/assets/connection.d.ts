@@ -1,26 +1,44 @@
-/** One WHIP or WHEP session: an RTCPeerConnection and its HTTP resource. */
+/** One session at a relay: an RTCPeerConnection and its HTTP resource. */
 /** An HTTP response whose status is not 2xx. */
 export declare class StatusError extends Error {
     readonly status: number;
     readonly retryAfterMs: number;
     constructor(status: number, message: string, retryAfterMs?: number);
 }
+/** Reports whether a retry of the same request would fail again. */
+export declare function isFinalError(error: unknown): boolean;
 export declare function sleep(durationMs: number): Promise<void>;
-export declare class Connection {
+/** Rejects with a StatusError unless the response's status is 2xx. */
+export declare function sendRequest(method: string, { url, token }: Resource, headers?: Record<string, string>, body?: string): Promise<Response>;
+/** Chromium decodes Opus as mono unless its own description has `stereo=1` (RFC 7587 6.1). */
+export declare function enableStereo({ type, sdp }: RTCSessionDescriptionInit): RTCSessionDescriptionInit;
+/** A gateway's URL, and the bearer token that it requires. */
+export interface Resource {
+    url: URL;
+    token: string;
+}
+export declare abstract class Connection {
     #private;
     readonly peer: RTCPeerConnection;
-    /** The duration of the POST, which is at least one round trip. */
-    signalingTimeMs: number;
+    /** Set once the network has changed under a connection that cannot follow it. */
+    isOnPreviousNetwork: boolean;
+    /** The session's resource, once it is known. */
+    protected resource?: Resource;
+    constructor(certificates?: RTCCertificate[]);
+    /** Starts ICE and DTLS. Candidates are gathered now, on the current network. */
+    abstract connect(): Promise<void>;
+    /** Moves the session to the current network, or sets `isOnPreviousNetwork`. */
+    abstract followNetworkChange(): Promise<void>;
+    /** Returns how long the relay has to answer a check, after `timeoutCount` such timeouts in a row. */
+    abstract getIceTimeoutMs(timeoutCount: number): number;
     /** The last segment of the session's URL, which also names its relay. */
     get name(): string;
+    /** True until the relay answers a check, or the connection closes. */
+    get isWaitingForIce(): boolean;
     /** True after the relay's DTLS close_notify. */
     get isClosedByRelay(): boolean;
-    /** Exchanges the offer for an answer. No packet goes to the relay until `connect`. */
-    negotiate(endpoint: URL, token: string): Promise<void>;
-    /** Starts ICE and DTLS. Candidates are gathered now, on the current network. */
-    connect(): Promise<void>;
-    /** Restarts ICE with a PATCH (RFC 9725 4.3.3). DTLS, SRTP and the decoder continue. */
-    restartIce(): Promise<void>;
+    /** True if the relay is draining, and will close the session in a few seconds. */
+    get isAskedToMove(): boolean;
     /** Returns the time since a call last saw new input, in milliseconds. */
     measureSilence(): Promise<number>;
     /** Ends the session. Resolves to the relay's reason if it had ended the session for good. */

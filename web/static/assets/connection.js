@@ -1,5 +1,7 @@
-/** One WHIP or WHEP session: an RTCPeerConnection and its HTTP resource. */
+/** One session at a relay: an RTCPeerConnection and its HTTP resource. */
 const REQUEST_TIMEOUT_MS = 5000;
+/** A draining relay adds this CSRC, "MOVE" in ASCII, to its packets. */
+const MOVE_CSRC = 0x4d4f5645;
 /** An HTTP response whose status is not 2xx. */
 export class StatusError extends Error {
     status;
@@ -10,64 +12,61 @@ export class StatusError extends Error {
         this.retryAfterMs = retryAfterMs;
     }
 }
+/** Reports whether a retry of the same request would fail again. */
+export function isFinalError(error) {
+    return error instanceof StatusError && error.status < 500 && error.status !== 408 && error.status !== 429;
+}
 export function sleep(durationMs) {
     return new Promise((resolve) => setTimeout(resolve, durationMs));
 }
+/** Rejects with a StatusError unless the response's status is 2xx. */
+export async function sendRequest(method, { url, token }, headers = {}, body) {
+    const response = await fetch(url, {
+        method,
+        body,
+        headers: { ...headers, Authorization: `Bearer ${token}` },
+        keepalive: method === "DELETE",
+        signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    });
+    if (response.ok)
+        return response;
+    const retryAfterMs = 1000 * (Number(response.headers.get("Retry-After")) || 0);
+    throw new StatusError(response.status, await response.text(), retryAfterMs);
+}
+/** Chromium decodes Opus as mono unless its own description has `stereo=1` (RFC 7587 6.1). */
+export function enableStereo({ type, sdp = "" }) {
+    const payloadType = sdp.match(/^a=rtpmap:(\d+) opus\//im)?.[1];
+    const monoFormat = new RegExp(`^a=fmtp:${payloadType} (?!(.*;)?stereo=).*`, "m");
+    return { type, sdp: sdp.replace(monoFormat, "$&;stereo=1") };
+}
 export class Connection {
-    peer = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
-    /** The duration of the POST, which is at least one round trip. */
-    signalingTimeMs = 0;
-    #token = "";
-    #name = "";
-    #url;
-    #offer;
-    #answer = "";
-    #isRestarting = false;
+    peer;
+    /** Set once the network has changed under a connection that cannot follow it. */
+    isOnPreviousNetwork = false;
+    /** The session's resource, once it is known. */
+    resource;
+    #isClosed = false;
     #receivedBytes = 0;
     #lastInputTime = 0;
+    constructor(certificates) {
+        this.peer = new RTCPeerConnection({ bundlePolicy: "max-bundle", certificates });
+    }
     /** The last segment of the session's URL, which also names its relay. */
     get name() {
-        return this.#name;
+        return this.resource?.url.pathname.split("/").pop() ?? "";
+    }
+    /** True until the relay answers a check, or the connection closes. */
+    get isWaitingForIce() {
+        return this.peer.iceConnectionState === "new" || this.peer.iceConnectionState === "checking";
     }
     /** True after the relay's DTLS close_notify. */
     get isClosedByRelay() {
         return this.peer.getReceivers()[0]?.transport?.state === "closed";
     }
-    /** Exchanges the offer for an answer. No packet goes to the relay until `connect`. */
-    async negotiate(endpoint, token) {
-        this.#token = token;
-        this.#offer = await this.#createOffer();
-        const startTime = performance.now();
-        const response = await this.#sendRequest("POST", endpoint, { "Content-Type": "application/sdp" }, this.#offer.sdp);
-        this.#url = new URL(response.headers.get("Location") ?? "", response.url);
-        this.#name = this.#url.pathname.split("/").pop() ?? "";
-        this.#answer = await response.text();
-        this.signalingTimeMs = performance.now() - startTime;
-    }
-    /** Starts ICE and DTLS. Candidates are gathered now, on the current network. */
-    async connect() {
-        await Promise.all([this.peer.setLocalDescription(this.#offer), this.peer.setRemoteDescription({ type: "answer", sdp: this.#answer })]);
-    }
-    /** Restarts ICE with a PATCH (RFC 9725 4.3.3). DTLS, SRTP and the decoder continue. */
-    async restartIce() {
-        if (!this.#url || this.#isRestarting)
-            return;
-        this.#isRestarting = true;
-        try {
-            // The offer is applied only after the relay has accepted it, so a failure changes nothing.
-            const offer = await this.#createOffer({ iceRestart: true });
-            const credentials = [/^a=ice-ufrag:.*/gm, /^a=ice-pwd:.*/gm];
-            const fragment = [/^m=.*/m, /^a=mid:.*/m, ...credentials].map((line) => `${offer.sdp?.match(line)?.[0]}\r\n`).join("");
-            const headers = { "Content-Type": "application/trickle-ice-sdpfrag", "If-Match": "*" };
-            const reply = await (await this.#sendRequest("PATCH", this.#url, headers, fragment)).text();
-            for (const line of credentials)
-                this.#answer = this.#answer.replace(line, reply.match(line)?.[0] ?? "");
-            this.#offer = offer;
-            await this.connect();
-        }
-        finally {
-            this.#isRestarting = false;
-        }
+    /** True if the relay is draining, and will close the session in a few seconds. */
+    get isAskedToMove() {
+        const sources = this.peer.getReceivers().flatMap((receiver) => receiver.getContributingSources());
+        return sources.some(({ source }) => source === MOVE_CSRC);
     }
     /** Returns the time since a call last saw new input, in milliseconds. */
     async measureSilence() {
@@ -85,30 +84,12 @@ export class Connection {
     }
     /** Ends the session. Resolves to the relay's reason if it had ended the session for good. */
     async close() {
-        const url = this.#url;
-        this.#url = undefined;
-        const deletion = url && this.#sendRequest("DELETE", url, {});
+        if (this.#isClosed)
+            return undefined;
+        this.#isClosed = true;
+        const deletion = this.resource && sendRequest("DELETE", this.resource);
         this.peer.close();
         const error = await deletion?.catch((error) => error);
         return error instanceof StatusError && error.status === 410 ? error : undefined;
-    }
-    /** Chromium decodes Opus as mono unless its own description has `stereo=1` (RFC 7587 6.1). */
-    async #createOffer(options) {
-        const { sdp = "" } = await this.peer.createOffer(options);
-        const payloadType = sdp.match(/^a=rtpmap:(\d+) opus\//im)?.[1];
-        const monoFormat = new RegExp(`^a=fmtp:${payloadType} (?!(.*;)?stereo=).*`, "m");
-        return { type: "offer", sdp: sdp.replace(monoFormat, "$&;stereo=1") };
-    }
-    async #sendRequest(method, url, headers, body) {
-        const response = await fetch(url, {
-            method,
-            body,
-            headers: { ...headers, Authorization: `Bearer ${this.#token}` },
-            keepalive: method === "DELETE",
-            signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-        });
-        if (response.ok)
-            return response;
-        throw new StatusError(response.status, await response.text(), 1000 * (Number(response.headers.get("Retry-After")) || 0));
     }
 }

@@ -1,15 +1,21 @@
-/** The embeddable WHEP player. docs/browsers.md describes its use. */
+/** The embeddable player. docs/browsers.md describes its use. */
 import { Client, type ClientOptions } from "./client.js";
 import { type Connection } from "./connection.js";
+import { type PassDocument } from "./pass-store.js";
 export type { State, Statistics } from "./client.js";
 export { StatusError } from "./connection.js";
+export type { PassDocument } from "./pass-store.js";
 export interface PlayerOptions extends ClientOptions {
     /** Give it the attributes `autoplay`, `muted` and `playsinline`. */
     video: HTMLVideoElement;
-    /** Keeps a deferred answer from a second relay, so that recovery needs no gateway. Default: true. */
+    /** A new pass from the app's backend, as an object or as JSON. With it, `start` needs no HTTP exchange. */
+    pass?: PassDocument | string;
+    /** Keeps a current pass while playing, so that recovery needs no gateway. Default: true. */
     prepareRecovery?: boolean;
     /** Receives the time from `start` to the first frame on screen. */
     onFirstFrame?: (elapsedMs: number) => void;
+    /** Runs if the browser refuses to play without a tap. Call `video.play()` from the handler of one. */
+    onPlaybackBlocked?: () => void;
 }
 export declare class Player extends Client<PlayerOptions> {
     #private;
@@ -17,8 +23,8 @@ export declare class Player extends Client<PlayerOptions> {
     /** True while the next connection needs no HTTP exchange. */
     get isPrepared(): boolean;
     /**
-     * Does the HTTP exchange ahead of `start`, for example when a show's tile becomes visible. The
-     * result lasts almost 5 minutes and uses no capacity at any relay.
+     * Fetches a pass ahead of `start`, for example when a show's tile becomes visible, and renews it until `stop`.
+     * It uses no capacity at any relay.
      */
     prepare(): Promise<void>;
     start(): void;

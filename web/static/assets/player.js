@@ -1,37 +1,41 @@
-/** The embeddable WHEP player. docs/browsers.md describes its use. */
-import { Client, isFinalError } from "./client.js";
-import { sleep } from "./connection.js";
+/** The embeddable player. docs/browsers.md describes its use. */
+import { Client, POLL_INTERVAL_MS } from "./client.js";
+import { StatusError, isFinalError, sendRequest, sleep } from "./connection.js";
+import { PassConnection } from "./pass-connection.js";
+import { StartMode, loadBrowserProfile } from "./pass-offer.js";
+import { PassStore } from "./pass-store.js";
+import { VideoOutput, countMedia } from "./video-output.js";
 export { StatusError } from "./connection.js";
 const SILENCE_TIMEOUT_MS = 350;
-/** How long a deferred answer's relay has to answer a check before an ordinary offer is posted too. */
-const DEFERRED_HEDGE_DELAY_MS = 300;
-/** The gateway's deferred answers last 300 s. */
-const DEFERRED_LIFETIME_MS = 280_000;
-const DEFERRED_RETRY_DELAY_MS = 20_000;
-/** Keeps the request away from the first frames, and spreads the requests of a crowd. */
-const FIRST_REFRESH_DELAY_MS = 3000;
+/** How long a pass's relay has to answer a check before the player also tries TCP and posts an offer. */
+const HEDGE_DELAY_MS = 300;
+/** Keeps the request for a pass away from the first frames, and spreads the requests of a crowd. */
+const FIRST_RENEWAL_DELAY_MS = 3000;
+/** A new session takes over from a playing one after this many frames, or audio packets if the show has no video. */
+const HANDOVER_FRAME_COUNT = 10;
 export class Player extends Client {
-    /** A session with a deferred answer. Its relay knows nothing of it yet. */
-    #spare;
-    #refreshTimer;
+    #passes;
+    #output;
+    /** Resolves once the `pass` option has been read. */
+    #initialization;
     constructor(options) {
         super(options, "whep", SILENCE_TIMEOUT_MS);
+        this.#output = new VideoOutput(options.video, options.onPlaybackBlocked);
+        this.#passes = new PassStore(options.show, async () => sendRequest("POST", { url: this.buildShowUrl("passes"), token: await this.getToken() }));
+        if (options.pass) {
+            this.#initialization = Promise.all([this.#passes.setPass(options.pass), loadBrowserProfile()]).catch((error) => console.warn(`liverelay: the pass option is unusable (${error.name}), so joins take longer`));
+        }
     }
     /** True while the next connection needs no HTTP exchange. */
     get isPrepared() {
-        return this.#spare !== undefined && Date.now() < this.#spare.expiry;
+        return this.state !== "stopped" && this.#passes.pass !== undefined;
     }
     /**
-     * Does the HTTP exchange ahead of `start`, for example when a show's tile becomes visible. The
-     * result lasts almost 5 minutes and uses no capacity at any relay.
+     * Fetches a pass ahead of `start`, for example when a show's tile becomes visible, and renews it until `stop`.
+     * It uses no capacity at any relay.
      */
     async prepare() {
-        const expiry = Date.now() + DEFERRED_LIFETIME_MS;
-        const connection = await this.negotiate({ deferred: "true" });
-        this.#discardSpare();
-        this.#spare = { connection, expiry };
-        if (this.state === "stopped")
-            this.#discardSpare();
+        await Promise.all([this.#passes.fetchPass(), loadBrowserProfile()]);
     }
     start() {
         if (this.state !== "idle")
@@ -41,11 +45,12 @@ export class Player extends Client {
             if (this.state !== "stopped")
                 this.options.onFirstFrame?.(performance.now() - startTime);
         });
+        if (this.options.prepareRecovery === false)
+            this.#passes.stopRenewal();
         super.start();
     }
     stop(error) {
-        clearTimeout(this.#refreshTimer);
-        this.#discardSpare();
+        this.#passes.stopRenewal();
         super.stop(error);
     }
     addTransceivers(peer) {
@@ -53,43 +58,74 @@ export class Player extends Client {
             peer.addTransceiver(kind, { direction: "recvonly" });
     }
     async openConnection(signal) {
-        const postOffer = async () => this.establish(await this.negotiate(), signal);
-        const spare = this.isPrepared && this.#spare?.connection;
-        if (!spare)
-            return postOffer();
-        this.#spare = undefined;
-        this.#scheduleRefresh(DEFERRED_RETRY_DELAY_MS); // For the case that the old session recovers.
-        const direct = this.establish(spare, signal);
-        // A dead or full relay does not answer the checks of a deferred answer.
-        const hedge = sleep(DEFERRED_HEDGE_DELAY_MS).then(() => (signal.aborted || spare.peer.iceConnectionState === "connected" ? direct : postOffer()));
-        const winner = await Promise.any([direct, hedge]).catch(() => hedge);
-        for (const attempt of [direct, hedge])
-            attempt.then((other) => (other === winner ? undefined : other.close())).catch(() => { });
-        return winner;
+        const previous = this.connection;
+        if (!previous?.isOnPreviousNetwork)
+            this.#passes.recordFailure(this.previousSession.split("-")[0]);
+        const isPlaying = () => this.state === "connected" && previous?.isAskedToMove === true;
+        const connection = await this.#joinShow(isPlaying() ? StartMode.NextKeyframe : StartMode.CachedKeyframe, signal);
+        while (isPlaying() && !signal.aborted) {
+            const { audioPacketCount, videoPacketCount, decodedFrameCount } = await countMedia(connection.peer);
+            if ((videoPacketCount > 0 ? decodedFrameCount : audioPacketCount) >= HANDOVER_FRAME_COUNT)
+                break;
+            await sleep(POLL_INTERVAL_MS);
+        }
+        return connection;
     }
     adoptConnection(connection) {
-        this.#keepLastFrame();
-        this.options.video.srcObject = new MediaStream(connection.peer.getReceivers().map((receiver) => receiver.track));
-        this.#scheduleRefresh(FIRST_REFRESH_DELAY_MS);
+        this.#output.attachPeer(connection.peer);
+        // After any other way to connect, the pass is missing or may name a relay that has failed.
+        const isPassCurrent = this.state === "connecting" && connection instanceof PassConnection;
+        this.#passes.scheduleRenewal(isPassCurrent ? undefined : FIRST_RENEWAL_DELAY_MS);
     }
-    /** Shows the current frame as the poster until the next source has a frame. */
-    #keepLastFrame() {
-        const { video } = this.options;
-        if (video.videoWidth === 0)
-            return;
-        const canvas = Object.assign(document.createElement("canvas"), { width: video.videoWidth, height: video.videoHeight });
-        canvas.getContext("2d")?.drawImage(video, 0, 0);
-        video.poster = canvas.toDataURL("image/jpeg");
+    async #postOffer(signal) {
+        signal.throwIfAborted();
+        return this.establish(await this.negotiate(), signal);
     }
-    #scheduleRefresh(maxDelayMs) {
-        clearTimeout(this.#refreshTimer);
-        if (this.state === "stopped" || this.options.prepareRecovery === false)
-            return;
-        const refresh = () => this.prepare().then(() => this.#scheduleRefresh(DEFERRED_LIFETIME_MS), (error) => isFinalError(error) || this.#scheduleRefresh(DEFERRED_RETRY_DELAY_MS));
-        this.#refreshTimer = setTimeout(refresh, (maxDelayMs * (1 + Math.random())) / 2);
+    /** Connects with the pass if there is one, and otherwise with a POST. */
+    async #joinShow(start, signal) {
+        await this.#initialization;
+        const { pass } = this.#passes;
+        const browser = pass && (await loadBrowserProfile().catch(() => undefined));
+        if (!pass || !browser)
+            return this.#postOffer(signal);
+        const relay = this.#passes.pickRelay(pass);
+        const direct = new PassConnection({ pass, relay, browser, start, endpoint: this.buildShowUrl("whep") });
+        try {
+            return await this.#hedgeWithOffer(direct, signal);
+        }
+        finally {
+            if (direct.peer.connectionState !== "connected")
+                this.#passes.recordFailure(relay.id);
+        }
     }
-    #discardSpare() {
-        this.#spare?.connection.peer.close();
-        this.#spare = undefined;
+    /** Connects `direct`. A dead or refusing relay answers no check, so after silence or a failure a POST races it. */
+    async #hedgeWithOffer(direct, signal) {
+        const race = new AbortController();
+        const endRace = () => race.abort();
+        signal.addEventListener("abort", endRace, { signal: race.signal });
+        if (signal.aborted)
+            endRace();
+        const directAttempt = this.establish(direct, race.signal);
+        const silence = new Promise((_resolve, reject) => {
+            const checkSilence = () => {
+                if (direct.isWaitingForIce)
+                    direct.addTcpCandidates().then(reject, reject);
+            };
+            const startTimer = () => setTimeout(checkSilence, HEDGE_DELAY_MS);
+            direct.peer.addEventListener("icegatheringstatechange", startTimer, { once: true });
+        });
+        const hedge = Promise.race([directAttempt, silence]).catch(() => this.#postOffer(race.signal));
+        hedge.catch((error) => {
+            const isRefusal = isFinalError(error) || (error instanceof StatusError && error.retryAfterMs > 0);
+            if (isRefusal && direct.isWaitingForIce)
+                endRace();
+        });
+        const winner = await Promise.any([directAttempt, hedge])
+            .catch(() => hedge)
+            .finally(endRace);
+        for (const attempt of [directAttempt, hedge]) {
+            attempt.then((other) => (other === winner ? undefined : other.close())).catch(() => { });
+        }
+        return winner;
     }
 }

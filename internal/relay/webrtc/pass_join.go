@@ -1,0 +1,175 @@
+package webrtc
+
+import (
+	"crypto/sha256"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/access/pass"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/admission"
+	"github.com/liverelay/liverelay/internal/relay/shard"
+	"github.com/liverelay/liverelay/internal/webrtc/peer"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
+)
+
+// A browser's first ICE check can be a replay. So a join with a pass stays pending until DTLS has proved the
+// certificate that its ufrag names: it has no slot, gets no media and does not count toward the session limit.
+// A refusal is silent, because scripts cannot read STUN errors. The player's POST then gets the reason (P7).
+
+const (
+	// maxPendingJoinCount limits the DTLS state of pending joins to about 100 MB.
+	maxPendingJoinCount = 2048
+	// maxPendingJoinsPerPass keeps one viewer from using up that limit.
+	maxPendingJoinsPerPass = 4
+)
+
+// passResult is the outcome of a check that starts a join, and a metric's label.
+type passResult string
+
+const (
+	passAccepted passResult = "accepted"
+	// passInvalid is damaged, for another show or region, or presented without its secret.
+	passInvalid passResult = "invalid"
+	passExpired passResult = "expired"
+	// passRevoked also covers a show that has ended.
+	passRevoked passResult = "revoked"
+	passNoRoom  passResult = "no_room"
+	// passReplayed repeats the ufrag of another session.
+	passReplayed passResult = "replayed"
+)
+
+var allPassResults = []passResult{passAccepted, passInvalid, passExpired, passRevoked, passNoRoom, passReplayed}
+
+// pendingJoinCounter enforces the limits on pending joins. It is safe for concurrent use.
+type pendingJoinCounter struct {
+	mutex        sync.Mutex
+	totalCount   int
+	countsByPass map[[pass.Size]byte]int
+}
+
+// addJoin returns false at a limit.
+func (c *pendingJoinCounter) addJoin(join *signaling.PassJoin) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.totalCount == maxPendingJoinCount || c.countsByPass[join.Pass] == maxPendingJoinsPerPass {
+		return false
+	}
+	c.totalCount++
+	c.countsByPass[join.Pass]++
+	return true
+}
+
+func (c *pendingJoinCounter) removeJoin(join *signaling.PassJoin) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.totalCount--
+	c.countsByPass[join.Pass]--
+	if c.countsByPass[join.Pass] == 0 {
+		delete(c.countsByPass, join.Pass)
+	}
+}
+
+// startPassJoin returns a pending session on owner, or nil unless check carries a usable pass.
+func (s *Server) startPassJoin(now time.Time, owner *shard.Shard, check *peer.Check) *session {
+	join := signaling.ParsePassJoin(check.LocalUfrag)
+	if join == nil {
+		return nil
+	}
+	pending, result := s.admitPassJoin(now, owner, check, join)
+	s.passResults[result].Inc()
+	return pending
+}
+
+func (s *Server) admitPassJoin(
+	now time.Time, owner *shard.Shard, check *peer.Check, join *signaling.PassJoin,
+) (*session, passResult) {
+	opened, secret, err := pass.Open(s.options.Keyring, join.Pass[:], join.Show, s.group.GetWallTime())
+	if errors.Is(err, pass.ErrExpired) {
+		return nil, passExpired
+	}
+	local := signaling.DerivePassCredentials(secret, check.LocalUfrag)
+	if err != nil || !check.VerifyIntegrity(local.Password) {
+		return nil, passInvalid
+	}
+	if isSpent := s.spentKeys.Lookup(signaling.DeriveSessionKey(local.Ufrag)); isSpent {
+		return nil, passReplayed
+	}
+	switch s.admitSession(shard.KindWHEP, join.Show, &opened.Identity) {
+	case control.StatusOK:
+	case control.StatusRetryAfter:
+		return nil, passNoRoom
+	default:
+		return nil, passRevoked
+	}
+	certificate, err := s.regionalCertificates.FindCertificate(s.options.Keyring, join.Pass[:], secret)
+	if err != nil {
+		return nil, passInvalid
+	}
+	if hasRoom := s.pendingJoins.addJoin(join); !hasRoom {
+		return nil, passNoRoom
+	}
+	pending := s.newSession(owner, shard.KindWHEP, join.Show, local)
+	if isFirst := s.routes.addKey(pending); !isFirst { // Another shard has just received the same ufrag.
+		s.pendingJoins.removeJoin(join)
+		return nil, passReplayed
+	}
+	pending.passJoin = join
+	// The ICE password stands for the token, which the relay never sees (P5).
+	opened.Identity.TokenHash = sha256.Sum256([]byte(local.Password))
+	pending.AssignIdentity(opened.Identity)
+	config := pending.newPeerConfig()
+	config.DTLSClient = true
+	config.Certificate = certificate
+	config.RemoteFingerprint = peer.FormatFingerprint(join.CertificateDigest)
+	config.PinsPath = true
+	pending.transport = peer.New(now, config)
+	pending.AttachFeed(s.group.Cascade.AcquireForJoin(join.Show))
+	return pending, passAccepted
+}
+
+// finishPassJoin opens a pending session whose handshake is complete, or closes it.
+func (s *session) finishPassJoin(now time.Time) {
+	group := s.server.group
+	status := group.Admission.Admit(admission.Request{Role: admission.RoleViewer, Show: s.Show, Identity: &s.Identity})
+	if status != control.StatusOK {
+		s.Close(now, status)
+		return
+	}
+	if hasSlot := s.AcquireSlot(); !hasSlot {
+		s.Close(now, control.StatusRetryAfter)
+		return
+	}
+	s.server.pendingJoins.removeJoin(s.passJoin)
+	s.Open(group.Cascade.Acquire(s.Show))
+	s.recordConnection()
+	s.mediaStartDeadline = now
+	if s.passJoin.Start == signaling.StartAtNextKeyframe {
+		s.mediaStartDeadline = now.Add(maxKeyframeWait)
+	}
+}
+
+// pollPassJoin advances a session that has no sender yet, and returns when to call it again.
+func (s *session) pollPassJoin(now time.Time) time.Time {
+	if s.State() == shard.StatePending && s.transport.IsConnected() {
+		s.finishPassJoin(now)
+	}
+	if !s.hasConnected {
+		return time.Time{}
+	}
+	if now.Before(s.mediaStartDeadline) && !hasLiveKeyframe(now, s.Feed().Stream) {
+		return s.mediaStartDeadline
+	}
+	s.transport.SetEndpoint(s.startSending(now, signaling.NewPassParameters()))
+	return s.transport.Poll(now, s.Shard().Conn())
+}
+
+// releasePassJoin runs when the session ends. A browser's checks go on until its consent expires, and must not
+// start the session again.
+func (s *session) releasePassJoin(now time.Time) {
+	if !s.hasConnected {
+		s.server.pendingJoins.removeJoin(s.passJoin)
+	}
+	s.server.spentKeys.Add(now, s.key, true, now.Add(peer.ConsentTimeout))
+}

@@ -1,0 +1,58 @@
+/** A session that starts with a WHIP or WHEP offer. */
+
+import { Connection, type Resource, enableStereo, sendRequest } from "./connection.js";
+
+/**
+ * A relay must answer an ICE check within MIN_ICE_TIMEOUT_MS or ICE_ROUND_TRIPS, whichever is longer. The round
+ * trips cover a TCP handshake, a check and one retransmission. Each timeout in a row doubles the next.
+ */
+const MIN_ICE_TIMEOUT_MS = 600;
+const ICE_ROUND_TRIPS = 3;
+
+export class SignaledConnection extends Connection {
+  /** The duration of the POST, which is at least one round trip. */
+  #signalingTimeMs = 0;
+  #offer?: RTCSessionDescriptionInit;
+  #answer = "";
+  #isRestarting = false;
+
+  /** Exchanges the offer for an answer. No packet goes to the relay until `connect`. A failed call may be repeated. */
+  async negotiate(endpoint: Resource): Promise<void> {
+    this.#offer = enableStereo(await this.peer.createOffer());
+    const startTime = performance.now();
+    const response = await sendRequest("POST", endpoint, { "Content-Type": "application/sdp" }, this.#offer.sdp);
+    this.resource = { url: new URL(response.headers.get("Location") ?? "", response.url), token: endpoint.token };
+    this.#answer = await response.text();
+    this.#signalingTimeMs = performance.now() - startTime;
+  }
+
+  override async connect(): Promise<void> {
+    await Promise.all([
+      this.peer.setLocalDescription(this.#offer),
+      this.peer.setRemoteDescription({ type: "answer", sdp: this.#answer }),
+    ]);
+  }
+
+  override getIceTimeoutMs(timeoutCount: number): number {
+    return Math.max(MIN_ICE_TIMEOUT_MS, ICE_ROUND_TRIPS * this.#signalingTimeMs) * 2 ** timeoutCount;
+  }
+
+  /** Restarts ICE with a PATCH (RFC 9725 4.3.3). DTLS, SRTP and the decoder continue. */
+  override async followNetworkChange(): Promise<void> {
+    if (!this.resource || this.#isRestarting) return;
+    this.#isRestarting = true;
+    try {
+      // The offer is applied only after the relay has accepted it, so a failure changes nothing.
+      const offer = enableStereo(await this.peer.createOffer({ iceRestart: true }));
+      const credentials = [/^a=ice-ufrag:.*/gm, /^a=ice-pwd:.*/gm];
+      const lines = [/^m=.*/m, /^a=mid:.*/m, ...credentials].map((line) => `${offer.sdp?.match(line)?.[0]}\r\n`);
+      const headers = { "Content-Type": "application/trickle-ice-sdpfrag", "If-Match": "*" };
+      const reply = await (await sendRequest("PATCH", this.resource, headers, lines.join(""))).text();
+      for (const line of credentials) this.#answer = this.#answer.replace(line, reply.match(line)?.[0] ?? "");
+      this.#offer = offer;
+      await this.connect();
+    } finally {
+      this.#isRestarting = false;
+    }
+  }
+}

@@ -1,0 +1,21 @@
+/** A viewer's session that starts without an HTTP exchange. */
+import { Connection } from "./connection.js";
+import { type BrowserProfile, type StartMode } from "./pass-offer.js";
+import type { Pass, Relay } from "./pass-store.js";
+export interface PassJoin {
+    pass: Pass;
+    relay: Relay;
+    browser: BrowserProfile;
+    start: StartMode;
+    /** The show's WHEP endpoint, below which the session can be deleted. */
+    endpoint: URL;
+}
+export declare class PassConnection extends Connection {
+    #private;
+    constructor(join: PassJoin);
+    connect(): Promise<void>;
+    /** TCP comes later than UDP, because the session stays on the path of the first check that arrives. */
+    addTcpCandidates(): Promise<void>;
+    getIceTimeoutMs(): number;
+    followNetworkChange(): Promise<void>;
+}

@@ -1,0 +1,46 @@
+/** Holds a player's pass, renews it, and chooses among its relays. */
+/** A gateway's answer to `POST /v1/shows/{show}/passes`. */
+export interface PassDocument {
+    version: number;
+    show: string;
+    pass: string;
+    secret: string;
+    lifetime_s: number;
+    fingerprint: string;
+    relays: {
+        id: string;
+        addresses: string[];
+    }[];
+}
+export interface Relay {
+    /** 16 hexadecimal digits, as in a session's name. */
+    id: string;
+    addresses: string[];
+}
+export interface Pass {
+    show: string;
+    sealed: Uint8Array;
+    secret: CryptoKey;
+    fingerprint: string;
+    relays: Relay[];
+    /** On the clock of `Date.now`, which also runs while the device sleeps. */
+    expiry: number;
+}
+export declare class PassStore {
+    #private;
+    private readonly show;
+    private readonly requestPass;
+    constructor(show: string, requestPass: () => Promise<Response>);
+    /** The pass, unless it has expired or names no relay. */
+    get pass(): Pass | undefined;
+    /** Rejects if `source` is not a pass for the show. */
+    setPass(source: PassDocument | string): Promise<void>;
+    /** Fetches a pass now, and then before each expiry. */
+    fetchPass(): Promise<void>;
+    /** Fetches a pass after a random delay, from half of `maxDelayMs` up to it. */
+    scheduleRenewal(maxDelayMs?: number): void;
+    stopRenewal(): void;
+    recordFailure(relayId: string): void;
+    /** Returns the first relay of `pass` that has not failed, or else the one that failed longest ago. */
+    pickRelay(pass: Pass): Relay;
+}

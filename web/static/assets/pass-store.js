@@ -1,0 +1,87 @@
+/** Holds a player's pass, renews it, and chooses among its relays. */
+import { StatusError, isFinalError } from "./connection.js";
+/** A pass is renewed at half of its lifetime, and this often at least, so that its relays are current. */
+const MAX_RENEWAL_DELAY_MS = 280_000;
+/** Also the least time between renewals, because a pass cannot outlive its token. */
+const RETRY_DELAY_MS = 20_000;
+function decodeBase64(text) {
+    return Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
+}
+async function parsePass(source, show) {
+    const document = typeof source === "string" ? JSON.parse(source) : source;
+    if (document.version !== 1)
+        throw new Error(`the pass has version ${document.version}, expected 1`);
+    if (document.show !== show)
+        throw new Error(`the pass is for the show ${document.show}, expected ${show}`);
+    const algorithm = { name: "HMAC", hash: "SHA-256" };
+    return {
+        show,
+        expiry: Date.now() + 1000 * document.lifetime_s,
+        sealed: decodeBase64(document.pass),
+        secret: await crypto.subtle.importKey("raw", decodeBase64(document.secret), algorithm, false, ["sign"]),
+        fingerprint: document.fingerprint,
+        relays: document.relays.map(({ id, addresses }) => ({ id: BigInt(id).toString(16).padStart(16, "0"), addresses })),
+    };
+}
+export class PassStore {
+    show;
+    requestPass;
+    #pass;
+    #renewalTimer;
+    #isStopped = false;
+    /** When each relay last failed or asked this viewer to move. */
+    #failureTimes = new Map();
+    constructor(show, requestPass) {
+        this.show = show;
+        this.requestPass = requestPass;
+    }
+    /** The pass, unless it has expired or names no relay. */
+    get pass() {
+        const pass = this.#pass;
+        return pass && Date.now() < pass.expiry && pass.relays.length > 0 ? pass : undefined;
+    }
+    /** Rejects if `source` is not a pass for the show. */
+    async setPass(source) {
+        this.#pass = await parsePass(source, this.show);
+    }
+    /** Fetches a pass now, and then before each expiry. */
+    async fetchPass() {
+        if (!isSecureContext)
+            return; // The page has no Web Crypto API.
+        try {
+            await this.setPass(await (await this.requestPass()).text());
+            this.scheduleRenewal();
+        }
+        catch (error) {
+            if (!isFinalError(error))
+                this.scheduleRenewal(RETRY_DELAY_MS);
+            const gatewayLacksPasses = error instanceof StatusError && error.status === 404;
+            if (!gatewayLacksPasses)
+                throw error;
+        }
+    }
+    /** Fetches a pass after a random delay, from half of `maxDelayMs` up to it. */
+    scheduleRenewal(maxDelayMs = this.#computeRenewalDelay()) {
+        clearTimeout(this.#renewalTimer);
+        if (this.#isStopped)
+            return;
+        // After a failure the player connects with a POST, which reports the cause.
+        this.#renewalTimer = setTimeout(() => this.fetchPass().catch(() => { }), (maxDelayMs * (1 + Math.random())) / 2);
+    }
+    stopRenewal() {
+        this.#isStopped = true;
+        clearTimeout(this.#renewalTimer);
+    }
+    recordFailure(relayId) {
+        this.#failureTimes.set(relayId, performance.now());
+    }
+    /** Returns the first relay of `pass` that has not failed, or else the one that failed longest ago. */
+    pickRelay(pass) {
+        const getFailureTime = (relay) => this.#failureTimes.get(relay.id) ?? 0;
+        return pass.relays.reduce((best, relay) => (getFailureTime(relay) < getFailureTime(best) ? relay : best));
+    }
+    #computeRenewalDelay() {
+        const remainingMs = (this.pass?.expiry ?? 0) - Date.now();
+        return Math.min(Math.max(remainingMs / 2, RETRY_DELAY_MS), MAX_RENEWAL_DELAY_MS);
+    }
+}

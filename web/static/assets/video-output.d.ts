@@ -1,0 +1,15 @@
+/** Plays a connection's tracks in a video element. */
+export interface MediaCounts {
+    audioPacketCount: number;
+    videoPacketCount: number;
+    decodedFrameCount: number;
+}
+export declare function countMedia(peer: RTCPeerConnection): Promise<MediaCounts>;
+export declare class VideoOutput {
+    #private;
+    private readonly video;
+    private readonly onPlaybackBlocked?;
+    constructor(video: HTMLVideoElement, onPlaybackBlocked?: (() => void) | undefined);
+    /** Replaces the element's source with the tracks of `peer`. */
+    attachPeer(peer: RTCPeerConnection): void;
+}
