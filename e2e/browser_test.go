@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -177,7 +178,9 @@ func TestPlayerRecoversOverEmulatedLink(t *testing.T) {
 		t.Error("the ICE restart changed the relay")
 	}
 	requireNoError(t, testbed.Page.Run("probe.player.silenceTimeoutMs /= 1000"))
-	survive("drain", func(relay *localcluster.Node) error { return relay.Signal(syscall.SIGTERM) })
+	survive("drain", func(relay *localcluster.Node) error {
+		return errors.Join(relay.Signal(syscall.SIGTERM), testbed.Page.Run("probe.waitForNewSession()"))
+	})
 	parameters.BlockUDP = true
 	survive("change to a network without UDP", changeNetwork)
 	survive("crash of the relay and the only gateway", func(relay *localcluster.Node) error {

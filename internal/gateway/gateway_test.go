@@ -122,6 +122,7 @@ func TestResponses(t *testing.T) {
 		{"POST", "/v1/shows/demo/whep", testOffer, nil, 403, `role "viewer"`},
 		{"POST", "/v1/shows/%3Cb%3E/whip", testOffer, nil, 400, "Content-Type: text/plain"},
 		{"POST", whipPath + "?standby=maybe", testOffer, nil, 400, "parameter standby"},
+		{"POST", whipPath + "?deferred=true", testOffer, nil, 422, "request a pass"},
 		{"POST", whipPath, "hello", nil, 400, "malformed SDP"},
 		{"POST", whipPath, testOffer, fragmentType, 415, "expected application/sdp"},
 		{"POST", whipPath, strings.Repeat("a", signaling.MaxSDPSize+1), nil, 413, "65536"},
