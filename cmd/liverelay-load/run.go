@@ -31,6 +31,7 @@ type runCommand struct {
 
 	MaxRuns    int            `default:"10" help:"Most runs to pool when a percentile has too few samples."`
 	Workers    uint           `placeholder:"N" help:"Generator threads. The default is one per core."`
+	GRO        bool           `name:"gro" help:"Receive with UDP_GRO, to fit more viewers on a host. The viewers per core are then not comparable."`
 	WarmUp     *time.Duration `help:"Replaces the scale's warm-up. The status is then at best partial."`
 	CPUProfile bool           `name:"cpu-profile" help:"Save cpu.pprof of the generator in DIR/run-N, and of each node in DIR/run-N/cluster/NODE."`
 	Liverelay  string         `placeholder:"FILE" help:"The liverelay binary. The default is the one beside this program."`
@@ -87,7 +88,7 @@ func showResult(result *report.Report, outputDirectory string) error {
 func (c *runCommand) buildOptions() (options runner.Options, err error) {
 	options = runner.Options{
 		ScaleName: c.Scale, ShrinkFactor: c.Shrink, Client: c.Client, NodeEnvironment: c.NodeEnv,
-		WorkerCount: int(c.Workers), SaveProfiles: c.CPUProfile, Progress: os.Stderr,
+		WorkerCount: int(c.Workers), GRO: c.GRO, SaveProfiles: c.CPUProfile, Progress: os.Stderr,
 	}
 	if c.WarmUp != nil {
 		options.WarmUp = *c.WarmUp

@@ -119,7 +119,16 @@ func (a *Audience) Start(startTime time.Time, warmUp time.Duration) {
 	a.spreadInitialTaps(warmUp)
 	a.scheduleBadInputs()
 	for _, g := range a.groups {
-		g.worker.Post(g.startDueViewers)
+		g.worker.Post(func(now time.Time) {
+			g.worker.Schedule(a.endTime, g.catchUpDevices)
+			g.startDueViewers(now)
+		})
+	}
+}
+
+func (g *group) catchUpDevices(now time.Time) {
+	for _, v := range slices.Clone(g.present) {
+		v.device.CatchUp(now)
 	}
 }
 
@@ -156,7 +165,7 @@ func (a *Audience) visitViewers(visit func(now time.Time, v *viewer)) {
 	for _, g := range a.groups {
 		g.worker.Post(func(now time.Time) {
 			for _, v := range slices.Clone(g.present) {
-				visit(now, v)
+				v.runAction(now, func(now time.Time) { visit(now, v) })
 			}
 		})
 	}

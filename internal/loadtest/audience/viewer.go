@@ -70,6 +70,7 @@ func (v *viewer) start(now time.Time) {
 	v.presence = &presence{presentIndex: len(v.present), observer: observer{group: v.group, log: &v.record.Observation}}
 	v.present = append(v.present, v)
 	v.device = v.worker.NewDevice(v)
+	v.device.EnableLookahead()
 	v.attachLink(now, v.population.links.drawIndex(v.random), v.random)
 	v.beginTap(now, v.firstTapTime)
 
@@ -98,11 +99,17 @@ func (v *viewer) drawWatchTime() time.Duration {
 
 // schedule runs action at deadline, unless the viewer has left by then.
 func (v *viewer) schedule(deadline time.Time, action func(now time.Time)) {
-	v.worker.Schedule(deadline, func(now time.Time) {
-		if v.isPresent() {
-			action(now)
-		}
-	})
+	v.worker.Schedule(deadline, func(now time.Time) { v.runAction(now, action) })
+}
+
+// runAction runs action after the device's earlier events, unless the viewer has left by then.
+func (v *viewer) runAction(now time.Time, action func(now time.Time)) {
+	if v.isPresent() {
+		v.device.CatchUp(now)
+	}
+	if v.isPresent() {
+		action(now)
+	}
 }
 
 // scheduleScored is schedule for events that do not begin after duration_s.

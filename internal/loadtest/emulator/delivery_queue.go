@@ -13,8 +13,8 @@ const (
 	prefetchDistance = 3
 )
 
-// deliveryQueue holds the packets that are inside a link, in one slice per tick. A packet has left the CPU
-// cache by the time that it is due, and a slice, unlike the lists of a timer wheel, allows prefetching.
+// deliveryQueue holds the packets that are inside an uplink or a forwarder, in one slice per tick. A packet has
+// left the CPU cache by the time that it is due, and a slice, unlike the lists of a timer wheel, allows prefetching.
 type deliveryQueue struct {
 	start time.Time
 	// tick is the first tick that is not exhausted, and index the next packet in its slot.
@@ -28,6 +28,15 @@ func (q *deliveryQueue) getTick(deliveryTime time.Time) int64 {
 	return int64((deliveryTime.Sub(q.start) + timerwheel.Resolution - 1) / timerwheel.Resolution)
 }
 
+// getLastTick returns the last tick that is not after now.
+func (q *deliveryQueue) getLastTick(now time.Time) int64 {
+	return int64(now.Sub(q.start) / timerwheel.Resolution)
+}
+
+func (q *deliveryQueue) getTime(tick int64) time.Time {
+	return q.start.Add(time.Duration(tick) * timerwheel.Resolution)
+}
+
 func (q *deliveryQueue) pushPacket(p *packet, tick int64) {
 	p.tick = tick
 	slot := &q.slots[max(tick, q.tick)%deliverySlotCount]
@@ -36,7 +45,7 @@ func (q *deliveryQueue) pushPacket(p *packet, tick int64) {
 
 // popDue returns the next packet that is due at now, or nil.
 func (q *deliveryQueue) popDue(now time.Time) *packet {
-	for lastTick := int64(now.Sub(q.start) / timerwheel.Resolution); q.tick <= lastTick; q.tick++ {
+	for lastTick := q.getLastTick(now); q.tick <= lastTick; q.tick++ {
 		slot := q.slots[q.tick%deliverySlotCount]
 		for q.index < len(slot) {
 			if q.index+prefetchDistance < len(slot) {

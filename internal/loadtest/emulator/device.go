@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/support/deque"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
@@ -33,11 +34,20 @@ type Device struct {
 	client     Client
 	capturer   Capturer
 	interfaces []*Interface
-	pollTimer  Timer
-	firstTick  int64
+
+	timer Timer
+	// clock is the time that the client sees. It trails real time by at most lookahead.
+	clock     time.Time
+	lookahead time.Duration
+	// realTimeEndTime suspends the lookahead.
+	realTimeEndTime time.Time
+	// pollTime is the client's deadline, or the zero time.
+	pollTime time.Time
+	arrivals deque.Deque[arrival]
+
 	// blockCounts holds the number of outages in progress per direction.
-	blockCounts                  [2]int
-	isDue, isSuspended, isClosed bool
+	blockCounts                                [2]int
+	isDue, isCatchingUp, isSuspended, isClosed bool
 	// output holds the datagrams that the client has written since the last poll.
 	output []outputDatagram
 }
@@ -49,15 +59,15 @@ type outputDatagram struct {
 
 // NewDevice returns a device without interfaces.
 func (w *Worker) NewDevice(client Client) *Device {
-	d := &Device{worker: w, client: client, capturer: client, firstTick: w.deliveries.tick}
-	d.pollTimer.Value = d
+	d := &Device{worker: w, client: client, capturer: client}
+	d.timer.Value = d
 	return d
 }
 
 // StartSession makes further datagrams use new ports and TCP connections, which capturer observes. The
 // earlier ones keep their Capturer, and deliver nothing more to the client.
 func (d *Device) StartSession(capturer Capturer) {
-	d.sendOutput(time.Now())
+	d.sendOutput()
 	d.capturer = capturer
 	for _, networkInterface := range d.interfaces {
 		if len(networkInterface.mappings) > 0 {
@@ -66,18 +76,16 @@ func (d *Device) StartSession(capturer Capturer) {
 	}
 }
 
-func (d *Device) run(time.Time) { d.RequestPoll() }
-
 // RequestPoll polls the client at the end of the tick.
 func (d *Device) RequestPoll() {
-	if !d.isDue {
+	if !d.isDue && !d.isCatchingUp {
 		d.isDue = true
 		d.worker.dueDevices = append(d.worker.dueDevices, d)
 	}
 }
 
 // Wake is RequestPoll for other goroutines.
-func (d *Device) Wake() { d.worker.Post(d.run) }
+func (d *Device) Wake() { d.worker.Post(func(time.Time) { d.RequestPoll() }) }
 
 // AppendDatagram implements udpio.Output.
 func (d *Device) AppendDatagram(path udpio.Path, size int) []byte {
@@ -90,18 +98,13 @@ func (d *Device) AppendDatagram(path udpio.Path, size int) []byte {
 
 func (d *Device) isRunning() bool { return !d.isSuspended && !d.isClosed }
 
-func (d *Device) poll(now time.Time) {
-	if d.isRunning() {
-		d.worker.wheel.Schedule(&d.pollTimer, d.client.Poll(now, d))
+func (d *Device) sendOutput() {
+	if !d.isCatchingUp {
+		d.advanceClock(time.Now())
 	}
-	d.sendOutput(now)
-	d.isDue = false
-}
-
-func (d *Device) sendOutput(now time.Time) {
 	for _, datagram := range d.output {
 		if d.isRunning() {
-			d.interfaces[datagram.path.Link].sendDatagram(now, datagram.path, datagram.packet)
+			d.interfaces[datagram.path.Link].sendDatagram(d.clock, datagram.path, datagram.packet)
 		} else {
 			d.worker.releasePacket(datagram.packet)
 		}
@@ -136,7 +139,6 @@ func (d *Device) InjectPacket(now, deliveryTime time.Time, direction link.Direct
 // Close releases the device's ports and connections. Datagrams on its uplink still arrive.
 func (d *Device) Close() {
 	d.isClosed = true
-	d.pollTimer.Cancel()
 	for _, networkInterface := range d.interfaces {
 		networkInterface.close()
 	}

@@ -59,6 +59,7 @@ func (d *Device) AddInterface(now time.Time, parameters link.Parameters, seed ui
 		socketIndex: w.pickSharedSocket(),
 	}
 	added.setAddress(carrierAddress)
+	d.limitLookahead(parameters.RTT)
 	d.interfaces = append(d.interfaces, added)
 	return added, added.index
 }
@@ -78,7 +79,7 @@ func (i *Interface) Disconnect() { i.isDown = true }
 // ChangePort closes the interface's UDP ports, after the datagrams that the client has already written.
 // Further datagrams leave from new ports.
 func (i *Interface) ChangePort() {
-	i.device.sendOutput(time.Now())
+	i.device.sendOutput()
 	i.socketIndex++
 	for _, m := range i.mappings {
 		m.isExpired = true
@@ -112,6 +113,7 @@ func (i *Interface) getRoute(direction link.Direction, path udpio.Path) link.Rou
 func (i *Interface) sendDatagram(now time.Time, path udpio.Path, p *packet) {
 	w := i.device.worker
 	if path.TCP {
+		i.device.realTimeEndTime = now.Add(realTimeDuration)
 		i.getFramedStream(now, path).sendDatagram(now, p.getData())
 	} else if p.mapping, p.direction = i.getMapping(now, path.Remote), link.Uplink; p.mapping != nil {
 		w.shapePacket(now, p)

@@ -8,14 +8,7 @@ import (
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
-// Once a device is coalescingAgeTicks old, it gets its packets every coalescingTicks, as from a radio that
-// aggregates them. That shares the cache misses on its state, only ever adds delay, and counts as lag.
-const (
-	coalescingTicks    = 4
-	coalescingAgeTicks = 2000
-)
-
-// packet is a pooled UDP datagram. The kernel and the client use its buffer directly.
+// packet is a pooled UDP datagram.
 type packet struct {
 	mapping      *mapping
 	deliveryTime time.Time
@@ -42,22 +35,33 @@ func (w *Worker) releasePacket(p *packet) {
 	w.freePackets = append(w.freePackets, p)
 }
 
-// handleReceived takes a datagram that the kernel received at arrivalTime.
-func (w *Worker) handleReceived(arrivalTime time.Time, key mappingKey, p *packet) {
-	w.statistics.PacketCount++
-	p.mapping = w.mappings[key]
-	p.direction = link.Downlink
-	if p.mapping == nil {
-		p.mapping = w.acceptFlow(key)
+// handleReceived takes the datagrams of one flow that the kernel received together at arrivalTime. All but the last
+// have segmentSize bytes.
+func (w *Worker) handleReceived(arrivalTime time.Time, key mappingKey, data []byte, segmentSize int) {
+	m := w.mappings[key]
+	if m == nil {
+		m = w.acceptFlow(key)
 	}
-	switch {
-	case p.mapping == nil:
-		w.releasePacket(p)
-	case p.mapping.forwarding != nil:
-		w.forwardPacket(arrivalTime, p)
-	default:
-		w.shapePacket(arrivalTime, p)
+	for offset := 0; offset == 0 || offset < len(data); offset += segmentSize { // A datagram may be empty.
+		w.statistics.PacketCount++
+		if m == nil {
+			continue
+		}
+		p := w.copyPacket(link.Downlink, m, data[offset:min(offset+segmentSize, len(data))])
+		if m.forwarding != nil {
+			w.forwardPacket(arrivalTime, p)
+		} else {
+			w.shapePacket(arrivalTime, p)
+		}
 	}
+}
+
+func (w *Worker) copyPacket(direction link.Direction, m *mapping, data []byte) *packet {
+	p := w.allocatePacket()
+	p.mapping = m
+	p.direction = direction
+	p.size = copy(p.buffer[:], data)
+	return p
 }
 
 // shapePacket takes a packet as it enters its link.
@@ -79,36 +83,26 @@ func (w *Worker) shapePacket(now time.Time, p *packet) {
 }
 
 func (w *Worker) scheduleCopy(deliveryTime time.Time, direction link.Direction, m *mapping, data []byte) {
-	p := w.allocatePacket()
-	p.mapping, p.direction, p.deliveryTime, p.size = m, direction, deliveryTime, copy(p.buffer[:], data)
+	p := w.copyPacket(direction, m, data)
+	p.deliveryTime = deliveryTime
 	w.schedulePacket(p)
 }
 
 func (w *Worker) schedulePacket(p *packet) {
 	tick := w.deliveries.getTick(p.deliveryTime)
-	if age := tick - p.mapping.owner.device.firstTick; age > coalescingAgeTicks && p.direction == link.Downlink {
-		tick += coalescingTicks - 1 - (age-1)%coalescingTicks
+	if p.direction == link.Downlink {
+		p.mapping.owner.device.addArrival(arrival{tick, p})
+	} else {
+		w.deliveries.pushPacket(p, tick)
 	}
-	w.deliveries.pushPacket(p, tick)
 }
 
-// deliverPacket takes a packet as it leaves its link or forwarder.
+// deliverPacket takes a packet as it leaves its uplink or forwarder.
 func (w *Worker) deliverPacket(now time.Time, p *packet) {
 	w.statistics.AddLag(now.Sub(p.deliveryTime))
-	if p.mapping.forwarding != nil {
+	if p.mapping.forwarding == nil && p.mapping.owner.isBlocked(link.Uplink) {
+		w.releasePacket(p)
+	} else {
 		w.poller.queuePacket(p)
-		return
 	}
-	owner := p.mapping.owner
-	device := owner.device
-	switch {
-	case owner.isBlocked(p.direction):
-	case p.direction == link.Uplink:
-		w.poller.queuePacket(p)
-		return
-	case device.isRunning():
-		device.client.HandleDatagram(now, p.mapping.path, p.getData())
-		device.RequestPoll()
-	}
-	w.releasePacket(p)
 }

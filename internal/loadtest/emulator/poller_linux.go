@@ -19,6 +19,8 @@ const (
 	maxBatchesPerTick = 64
 	// maxSegmentCount datagrams of any size fit the 65,507 bytes of one UDP send.
 	maxSegmentCount = 65507 / udpio.MaxReceiveSize
+	// messageBufferSize holds any segmented send. At a power of 2, all buffers would start in the same cache sets.
+	messageBufferSize = 1<<16 + 1280
 )
 
 // poller owns a worker's UDP sockets. Each socket is one port on every loopback address: IP_PKTINFO
@@ -35,8 +37,8 @@ type poller struct {
 	firstPort uint16
 
 	receiveBatch, sendBatch batch
-	receiveBuffers          [batchSize]*packet
 	sendVectors             [batchSize * maxSegmentCount]unix.Iovec
+	receiveBuffers          [batchSize][messageBufferSize]byte
 }
 
 type socket struct {
@@ -53,37 +55,43 @@ type batch struct {
 	messages [batchSize]message
 }
 
-// message is the memory to which a header points. The control messages are in the kernel's order.
+// message is the memory to which a header points.
 type message struct {
-	vector        unix.Iovec
-	timeHeader    unix.Cmsghdr
-	time          unix.Timespec
-	addressHeader unix.Cmsghdr
-	local         unix.Inet4Pktinfo
-	_             [4]byte
-	segmentHeader unix.Cmsghdr
-	segmentSize   uint16
-	_             [6]byte
-	remote        [unix.SizeofSockaddrInet4]byte
+	vector unix.Iovec
+	// The control messages are in the kernel's order. A message of one datagram has no segmentSize: a received
+	// one has its local in that position, and a sent one starts at local.
+	time        controlMessage[unix.Timespec]
+	segmentSize controlMessage[int32]
+	local       controlMessage[unix.Inet4Pktinfo]
+	remote      [unix.SizeofSockaddrInet4]byte
 }
 
-var (
-	addressControlSize = unix.CmsgSpace(unix.SizeofInet4Pktinfo)
-	segmentControlSize = unix.CmsgSpace(2)
-	receiveControlSize = unix.CmsgSpace(int(unsafe.Sizeof(unix.Timespec{}))) + addressControlSize
-)
+// controlMessage has the size and alignment of cmsg(3).
+type controlMessage[T any] struct {
+	unix.Cmsghdr
+	value T
+}
 
-func (b *batch) initialize(getFirstControl func(*message) *unix.Cmsghdr) {
+func newControlMessage[T any](level, messageType int32, value T) controlMessage[T] {
+	m := controlMessage[T]{unix.Cmsghdr{Level: level, Type: messageType}, value}
+	m.SetLen(unix.CmsgLen(int(unsafe.Sizeof(value))))
+	return m
+}
+
+// setControl makes the control messages of message index start at first.
+func (b *batch) setControl(index int, first *unix.Cmsghdr) {
+	start := unsafe.Pointer(first)
+	b.headers[index].Control = (*byte)(start)
+	b.headers[index].SetControllen(int(uintptr(unsafe.Pointer(&b.messages[index].remote)) - uintptr(start)))
+}
+
+func (b *batch) initialize() {
 	for index := range b.headers {
 		m := &b.messages[index]
 		b.headers[index].Msghdr = unix.Msghdr{
-			Name: &m.remote[0], Namelen: unix.SizeofSockaddrInet4, Iov: &m.vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(getFirstControl(m))),
+			Name: &m.remote[0], Namelen: unix.SizeofSockaddrInet4, Iov: &m.vector, Iovlen: 1,
 		}
 		binary.NativeEndian.PutUint16(m.remote[:], unix.AF_INET)
-		m.addressHeader = unix.Cmsghdr{Level: unix.IPPROTO_IP, Type: unix.IP_PKTINFO}
-		m.addressHeader.SetLen(unix.CmsgLen(unix.SizeofInet4Pktinfo))
-		m.segmentHeader = unix.Cmsghdr{Level: unix.IPPROTO_UDP, Type: unix.UDP_SEGMENT}
-		m.segmentHeader.SetLen(unix.CmsgLen(2))
 	}
 }
 
@@ -97,10 +105,12 @@ func (b *batch) invoke(trap uintptr, descriptor, count int) (int, unix.Errno) {
 
 func newPoller(worker *Worker) (*poller, error) {
 	p := &poller{worker: worker}
-	p.sendBatch.initialize(func(m *message) *unix.Cmsghdr { return &m.addressHeader })
-	p.receiveBatch.initialize(func(m *message) *unix.Cmsghdr { return &m.timeHeader })
+	p.sendBatch.initialize()
+	p.receiveBatch.initialize()
 	for index := range batchSize {
-		p.replaceReceiveBuffer(index)
+		m := &p.receiveBatch.messages[index]
+		m.vector = unix.Iovec{Base: &p.receiveBuffers[index][0], Len: messageBufferSize}
+		p.receiveBatch.setControl(index, &m.time.Cmsghdr)
 	}
 	err := p.openSockets(1)
 	if err == nil {
@@ -156,6 +166,11 @@ func (p *poller) openSockets(count int) error {
 			return fmt.Errorf("open UDP socket %d of a worker: %w", len(p.sockets)+1, err)
 		}
 		p.addSocket(descriptor)
+		if p.worker.usesGRO {
+			if err := unix.SetsockoptInt(descriptor, unix.IPPROTO_UDP, unix.UDP_GRO, 1); err != nil {
+				return fmt.Errorf("setsockopt UDP_GRO: %w", err)
+			}
+		}
 	}
 	return nil
 }
@@ -164,13 +179,6 @@ func (p *poller) addSocket(descriptor int) (index uint32) {
 	p.sockets = append(p.sockets, socket{descriptor: descriptor})
 	p.events = append(p.events, unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN})
 	return uint32(len(p.sockets) - 1)
-}
-
-func (p *poller) replaceReceiveBuffer(index int) {
-	buffer := p.worker.allocatePacket()
-	p.receiveBuffers[index] = buffer
-	p.receiveBatch.messages[index].vector = unix.Iovec{Base: &buffer.buffer[0], Len: udpio.MaxReceiveSize}
-	p.receiveBatch.headers[index].SetControllen(receiveControlSize)
 }
 
 // receivePackets passes the datagrams of all sockets to the worker, without waiting.
@@ -199,14 +207,21 @@ func (p *poller) dispatchBatch(socketIndex uint32, count int) {
 	now := time.Now()
 	wallTime := now.UnixNano()
 	for index := range count {
-		m, received := &p.receiveBatch.messages[index], p.receiveBuffers[index]
-		received.size = int(p.receiveBatch.headers[index].length)
+		m := &p.receiveBatch.messages[index]
+		local := &m.local
+		segmentSize := int(m.segmentSize.value)
+		if m.segmentSize.Level != unix.IPPROTO_UDP {
+			local = (*controlMessage[unix.Inet4Pktinfo])(unsafe.Pointer(&m.segmentSize))
+			segmentSize = messageBufferSize
+		}
 		key := mappingKey{
-			localAddress: m.local.Addr, socketIndex: socketIndex,
+			localAddress: local.value.Addr, socketIndex: socketIndex,
 			remoteAddress: [4]byte(m.remote[4:]), remotePort: uint32(binary.BigEndian.Uint16(m.remote[2:])),
 		}
-		p.worker.handleReceived(now.Add(time.Duration(min(m.time.Nano()-wallTime, 0))), key, received)
-		p.replaceReceiveBuffer(index)
+		arrivalTime := now.Add(time.Duration(min(m.time.value.Nano()-wallTime, 0)))
+		data := p.receiveBuffers[index][:p.receiveBatch.headers[index].length]
+		p.worker.handleReceived(arrivalTime, key, data, segmentSize)
+		p.receiveBatch.setControl(index, &m.time.Cmsghdr)
 	}
 }
 
@@ -251,13 +266,15 @@ func (p *poller) fillSendBatch(queue []*packet) (messageCount int) {
 	for vectors := p.sendVectors[:]; len(queue) > 0 && messageCount < batchSize; messageCount++ {
 		header, m := &p.sendBatch.headers[messageCount], &p.sendBatch.messages[messageCount]
 		key, segmentCount := &queue[0].mapping.key, countSegments(queue)
-		m.local.Spec_dst = key.localAddress
+		m.local = newControlMessage(unix.IPPROTO_IP, unix.IP_PKTINFO, unix.Inet4Pktinfo{Spec_dst: key.localAddress})
 		binary.BigEndian.PutUint16(m.remote[2:], uint16(key.remotePort))
 		copy(m.remote[4:], key.remoteAddress[:])
-		controlSize := addressControlSize
+		p.sendBatch.setControl(messageCount, &m.local.Cmsghdr)
 		if segmentCount > 1 {
-			m.segmentSize = uint16(queue[0].size)
-			controlSize += segmentControlSize
+			// UDP_GRO gives 32 bits, and UDP_SEGMENT takes 16.
+			segmentSize := (*controlMessage[uint16])(unsafe.Pointer(&m.segmentSize))
+			*segmentSize = newControlMessage(unix.IPPROTO_UDP, unix.UDP_SEGMENT, uint16(queue[0].size))
+			p.sendBatch.setControl(messageCount, &segmentSize.Cmsghdr)
 		}
 		for index, queued := range queue[:segmentCount] {
 			vectors[index].Base = &queued.buffer[0]
@@ -265,7 +282,6 @@ func (p *poller) fillSendBatch(queue []*packet) (messageCount int) {
 		}
 		header.Iov = &vectors[0]
 		header.SetIovlen(segmentCount)
-		header.SetControllen(controlSize)
 		vectors = vectors[segmentCount:]
 		queue = queue[segmentCount:]
 	}

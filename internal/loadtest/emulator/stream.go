@@ -128,6 +128,7 @@ func (s *stream) writeSegment(direction link.Direction, segment []byte) {
 
 // run advances both flows. Either needs both directions, because it waits for acknowledgements.
 func (s *stream) run(now time.Time) {
+	s.owner.device.CatchUp(now)
 	route := s.owner.getRoute(link.Downlink, s.path)
 	route.Blocked = route.Blocked || s.owner.getRoute(link.Uplink, s.path).Blocked || s.owner.device.isSuspended ||
 		!s.owner.device.worker.hosts.canReach(s.path.Remote)

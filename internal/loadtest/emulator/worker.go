@@ -20,11 +20,9 @@ const (
 	// receiveBufferBytes is the total for a worker's shared sockets: about 100 ms at 150,000 packets/s.
 	receiveBufferBytes   = 32 << 20
 	maxSharedSocketCount = 128
-	// clockReadPeriod is how many packet deliveries share one reading of the clock.
-	clockReadPeriod = 16
 	// flushPeriod is how many timers of a backlog run before the devices are polled and their packets sent.
 	// Feedback and leave notices reduce the load, so they must not wait for the whole backlog.
-	flushPeriod = 512
+	flushPeriod = 64
 	// statisticsInterval is the largest age of the result of GetStatistics, while the worker keeps up.
 	statisticsInterval = 100 * time.Millisecond
 )
@@ -45,6 +43,7 @@ type Worker struct {
 	deliveries deliveryQueue
 	poller     *poller
 	hosts      Hosts
+	usesGRO    bool
 	// sharedSocketCount sockets take turns as the port of new interfaces. NATs open further ones.
 	sharedSocketCount, nextSocketIndex int
 	mappings                           map[mappingKey]*mapping
@@ -64,14 +63,24 @@ type Worker struct {
 	publishedStatistics Statistics
 }
 
-// NewWorker returns a worker without devices, for loopback. Run releases its sockets.
-func NewWorker() (*Worker, error) { return Hosts{}.NewWorker() }
+// Options configures a Worker.
+type Options struct {
+	// Hosts are reachable besides loopback.
+	Hosts Hosts
+	// GRO receives each segmented send in one piece (UDP_GRO). That saves the generator and, on loopback, the
+	// sender much of their CPU time. It is off because the sender's cost is then comparable with no other run's. Turn
+	// it on for a run that only has to reach a size. See journal/generator-speed.md.
+	GRO bool
+}
 
-// NewWorker returns a worker whose devices also reach the hosts.
-func (h Hosts) NewWorker() (*Worker, error) {
+// NewWorker returns a worker for loopback.
+func NewWorker() (*Worker, error) { return Options{}.NewWorker() }
+
+// NewWorker returns a worker without devices. Run releases its sockets.
+func (o Options) NewWorker() (*Worker, error) {
 	now := time.Now()
 	w := &Worker{
-		wheel: timerwheel.New[task](now), deliveries: deliveryQueue{start: now}, hosts: h,
+		wheel: timerwheel.New[task](now), deliveries: deliveryQueue{start: now}, hosts: o.Hosts, usesGRO: o.GRO,
 		mappings: map[mappingKey]*mapping{}, portPools: map[mappingKey]*portPool{}, streams: map[*stream]struct{}{},
 	}
 	var err error
@@ -108,11 +117,8 @@ func (w *Worker) runTick() {
 	}
 
 	tickTime := time.Now()
-	now := tickTime
 	for count := 1; ; count++ {
-		if count%clockReadPeriod == 0 {
-			now = time.Now()
-		}
+		now := tickTime.Add(time.Since(tickTime)) // Reads one clock, where time.Now reads two.
 		if p := w.deliveries.popDue(tickTime); p != nil {
 			w.deliverPacket(now, p)
 		} else if timer := w.wheel.PopExpired(tickTime); timer != nil {
@@ -129,7 +135,7 @@ func (w *Worker) runTick() {
 
 func (w *Worker) flushDevices() {
 	for index := 0; index < len(w.dueDevices); index++ {
-		w.dueDevices[index].poll(time.Now())
+		w.dueDevices[index].runRequestedPoll(time.Now())
 	}
 	clear(w.dueDevices)
 	w.dueDevices = w.dueDevices[:0]

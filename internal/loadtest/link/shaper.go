@@ -138,7 +138,7 @@ func NewShaper(now time.Time, parameters Parameters, seed uint64) *Shaper {
 }
 
 // SchedulePacket passes a UDP datagram with payloadSize bytes to the link. Within a direction,
-// now must not decrease.
+// now must not decrease. The uplink's may trail the downlink's by half of the RTT.
 func (s *Shaper) SchedulePacket(now time.Time, direction Direction, payloadSize int) Verdict {
 	return s.ScheduleRoutedPacket(now, direction, payloadSize, Route{})
 }
@@ -207,10 +207,11 @@ func (s *Shaper) crossAccessLink(
 	if now-s.lastPacketTime >= IdleTimeout {
 		s.wakeTime = now + s.parameters.WakeDelay
 	}
-	s.lastPacketTime = now
-	s.burst.discardBefore(now)
-	s.stall.discardBefore(now)
-	s.dip.discardBefore(now)
+	s.lastPacketTime = max(s.lastPacketTime, now)
+	earliestUplinkTime := now - s.parameters.RTT/2
+	s.burst.discardBefore(earliestUplinkTime)
+	s.stall.discardBefore(earliestUplinkTime)
+	s.dip.discardBefore(earliestUplinkTime)
 
 	q := &s.queues[direction]
 	q.rateWalk.discardBefore(now)

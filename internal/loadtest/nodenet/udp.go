@@ -84,7 +84,7 @@ func (n *Network) pickWorker() (*emulator.Worker, error) {
 	index := n.udpCount % max(n.options.WorkerCount, 1)
 	n.udpCount++
 	if index == len(n.workers) {
-		worker, err := n.options.Hosts.NewWorker()
+		worker, err := emulator.Options{Hosts: n.options.Hosts}.NewWorker()
 		if err != nil {
 			return nil, err
 		}

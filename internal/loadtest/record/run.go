@@ -149,6 +149,8 @@ type Fault struct {
 // Generator reports whether the load generator kept up from time 0 on.
 type Generator struct {
 	WorkerCount, CPUCount int
+	// GRO is true if the viewers' sockets had UDP_GRO, which lowers the CPU time of relays on loopback.
+	GRO bool
 	GeneratorLoad
 	Samples []ProcessSample
 }

@@ -32,6 +32,7 @@ type RunSummary struct {
 type GeneratorSummary struct {
 	IsValid     bool           `json:"valid"`
 	CPUCount    int            `json:"cpu_count"`
+	UDPGRO      bool           `json:"udp_gro"`
 	LagP50Ms    metrics.Number `json:"lag_p50_ms"`
 	LagP99Ms    metrics.Number `json:"lag_p99_ms"`
 	LagMaxMs    metrics.Number `json:"lag_max_ms"`
@@ -64,7 +65,7 @@ func convertToMs(duration time.Duration) metrics.Number {
 
 func summarizeGenerator(generator *record.Generator) GeneratorSummary {
 	return GeneratorSummary{
-		IsValid: generator.IsValid(), CPUCount: generator.CPUCount,
+		IsValid: generator.IsValid(), CPUCount: generator.CPUCount, UDPGRO: generator.GRO,
 		PacketCount: generator.PacketCount, DropCount: generator.DropCount,
 		LagP50Ms: convertToMs(generator.LagP50), LagP99Ms: convertToMs(generator.LagP99),
 		LagMaxMs: convertToMs(generator.LagMax),

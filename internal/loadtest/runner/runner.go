@@ -56,6 +56,8 @@ type Options struct {
 	HostPlan *multihost.Plan
 	// WorkerCount of 0 selects one per core that no relay is pinned to.
 	WorkerCount int
+	// GRO is emulator.Options.GRO for the viewers.
+	GRO bool
 	// WarmUp of 0 selects the scale's. Any other than that makes the run partial.
 	WarmUp time.Duration
 	// SaveProfiles writes CPU profiles of the relays and the generator.
@@ -128,6 +130,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		Seed: options.Seed, Client: options.Client, ExternalServer: options.External != nil,
 	}
 	e.result.Generator.CPUCount = len(allCPUs)
+	e.result.Generator.GRO = options.GRO
 	e.WarmUp = cmp.Or(e.WarmUp, e.scale.WarmUp())
 	if e.WarmUp != e.scale.WarmUp() {
 		e.addUnemulated("the warm-up lasted %v instead of %v", e.WarmUp, e.scale.WarmUp())
@@ -207,7 +210,7 @@ func (e *execution) execute() error {
 
 func (e *execution) startWorkers(count int) ([]*emulator.Worker, error) {
 	for range count {
-		worker, err := e.reachableHosts.NewWorker()
+		worker, err := emulator.Options{Hosts: e.reachableHosts, GRO: e.GRO}.NewWorker()
 		if err != nil {
 			return nil, err
 		}
