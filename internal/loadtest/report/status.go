@@ -61,6 +61,9 @@ func (r *Report) decideStatus() {
 		for _, field := range run.Unemulated {
 			r.addReason(StatusPartial, "not emulated: %s", field)
 		}
+		if run.Generator.UDPGRO {
+			r.addReason(StatusPass, "the viewers received with UDP_GRO, which overstates the viewers per core")
+		}
 	}
 	if r.ShrinkFactor != 1 {
 		r.addReason(StatusPartial, "shrunk by a factor of %g, which is no pass at scale %s", r.ShrinkFactor, r.ScaleName)
