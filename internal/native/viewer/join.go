@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/crypto/dtls13"
@@ -85,7 +86,8 @@ func (e *Engine) startJoin(now time.Time, first *target) {
 
 func (e *Engine) endJoin(now time.Time) {
 	if e.join != nil {
-		e.join.abandonAttempts(now)
+		e.join.abandonPending(now)
+		e.transactions.removeKind(now, control.KindJoin)
 		e.join = nil
 	}
 }
@@ -96,13 +98,12 @@ func (j *join) addEntries() {
 	j.targets = j.engine.directory.appendEntries(j.targets, j.preferredRegion())
 }
 
-func (j *join) abandonAttempts(now time.Time) {
+func (j *join) abandonPending(now time.Time) {
 	if c := j.pending; c != nil {
 		j.pending = nil
 		c.leave(now)
 		j.engine.events.emit(now, EventAbandoned, c.subject)
 	}
-	j.engine.transactions.removeKind(now, control.KindJoin)
 }
 
 // poll starts the next hedged attempts when the earlier ones have been silent for too long.
@@ -169,6 +170,7 @@ func (j *join) startAttempt(now time.Time, relay target, useTCP bool) {
 	})
 	if unanswered != nil {
 		unanswered.expiry = now.Add(joinTimeout)
+		unanswered.sendTime = cmp.Or(unanswered.sendTime, now)
 		return
 	}
 	if j.handshake == nil {

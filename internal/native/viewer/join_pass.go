@@ -53,6 +53,17 @@ func (j *join) attachPass(t *transaction) {
 	}
 }
 
+// abandonRequests ends the attempts after a server flight. One with the pass still waits for its own flight: its
+// keyframe may be on the way, and an unanswered loan counts against everyone behind this IP address.
+func (j *join) abandonRequests(now time.Time) {
+	table := &j.engine.transactions
+	kept := table.find(func(t *transaction) bool { return t.request.Pass != nil && !t.isAnswered })
+	table.remove(now, func(t *transaction) bool { return t.request.Kind == control.KindJoin && t != kept })
+	if kept != nil && len(kept.earlyPackets) == 0 {
+		kept.sendTime = time.Time{} // Another copy could draw a second keyframe.
+	}
+}
+
 // handlePacket handles an authentic SRTP packet of the pending connection. Without a pass, that shows the
 // admission. With one, the relay may not have the Hello yet, so the join continues beside the media.
 func (j *join) handlePacket(now time.Time) {

@@ -27,10 +27,11 @@ func (j *join) handleResponse(now time.Time, t *transaction, response *control.R
 			return
 		}
 	}
-	switch response.Status {
-	case control.StatusOK:
+	switch {
+	case response.Status == control.StatusOK:
 		j.handleFlight(now, t, response)
-	case control.StatusChallenge:
+	case j.pending != nil: // A hedge has overtaken the attempt with the pass.
+	case response.Status == control.StatusChallenge:
 		if t.request.Challenge != response.Challenge && !t.isAnswered {
 			j.recordAnswer(now, t)
 			t.request.Challenge = response.Challenge
@@ -78,7 +79,8 @@ func (j *join) handleFlight(now time.Time, t *transaction, response *control.Res
 		return
 	}
 	j.recordAnswer(now, t)
-	j.abandonAttempts(now)
+	j.abandonPending(now)
+	j.abandonRequests(now)
 	hello := control.Hello{
 		Token: e.config.Token, RTT: e.network.measuredRTT, Continuation: e.playout.AppendContinuation(now, nil),
 	}
