@@ -21,6 +21,7 @@ type commandLine struct {
 	Gateway  nodeCommand     `cmd:"" help:"Run a gateway: WHIP, WHEP and the player over HTTPS."`
 	Relay    nodeCommand     `cmd:"" help:"Run a relay."`
 	Store    nodeCommand     `cmd:"" help:"Run a ticket store replica."`
+	Ingest   ingestCommand   `cmd:"" help:"Accept RTMP, RTMPS and SRT, and transcode with ffmpeg."`
 	Token    tokenCommand    `cmd:"" help:"Print a session token (JWT)."`
 	Publish  publishCommand  `cmd:"" help:"Publish the demo clip or a synthetic stream over WHIP."`
 	Watch    watchCommand    `cmd:"" help:"Watch a show with the SDK."`

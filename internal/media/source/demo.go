@@ -94,7 +94,7 @@ func (d *Demo) ReadFrame(now time.Time) (*media.Frame, time.Time) {
 	if captureTime.After(now) {
 		return nil, captureTime
 	}
-	frame := newFrame(track, captureTime, track == media.AudioTrack || *index%demoGOPFrameCount == 0, frames[*index%len(frames)])
+	frame := NewFrame(track, captureTime, track == media.AudioTrack || *index%demoGOPFrameCount == 0, frames[*index%len(frames)])
 	*index++
 	return frame, captureTime
 }

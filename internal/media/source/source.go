@@ -22,7 +22,8 @@ type Source interface {
 	HasAudio() bool
 }
 
-func newFrame(track media.Track, captureTime time.Time, isKeyframe bool, data []byte) *media.Frame {
+// NewFrame returns a frame as a Source delivers it.
+func NewFrame(track media.Track, captureTime time.Time, isKeyframe bool, data []byte) *media.Frame {
 	return &media.Frame{
 		Track: track, Keyframe: isKeyframe, Data: data, ArrivalTime: captureTime,
 		CaptureTime: captureTime.UnixMicro(), Timestamp: uint32(track.ConvertToTicks(captureTime.UnixMicro())),

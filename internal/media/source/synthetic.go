@@ -124,7 +124,7 @@ func (s *Synthetic) ReadFrame(now time.Time) (*media.Frame, time.Time) {
 	s.remainingBytes -= float64(len(data)) / factor
 	s.frameIndex++
 	s.frameNumber++
-	return newFrame(media.FirstVideoTrack, captureTime, isKeyframe, data), captureTime
+	return NewFrame(media.FirstVideoTrack, captureTime, isKeyframe, data), captureTime
 }
 
 // RequestKeyframe implements Source.

@@ -34,6 +34,7 @@ type environment struct {
 	Options
 	cluster   *localcluster.Cluster
 	statusURL string
+	rtmpURL   string     // Empty without ffmpeg.
 	fileMutex sync.Mutex // Orders the writes of cluster.json.
 	// demo is published by this process, and live is left for the user's encoder.
 	demo, live show
@@ -92,6 +93,9 @@ func (e *environment) start(ctx context.Context, tasks *sync.WaitGroup) error {
 		}
 	})
 	if err := e.waitForDemoFrame(startContext); err != nil {
+		return err
+	}
+	if err := e.startIngest(ctx, tasks); err != nil {
 		return err
 	}
 	if err := e.startStatusServer(ctx, tasks); err != nil {

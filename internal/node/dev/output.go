@@ -15,6 +15,7 @@ type ClusterFile struct {
 	GatewayURL string      `json:"gateway_url"`
 	PlayerURL  string      `json:"player_url"`
 	StatusURL  string      `json:"status_url"`
+	RTMPURL    string      `json:"rtmp_url,omitempty"`
 	Nodes      []NodeEntry `json:"nodes"`
 }
 
@@ -29,7 +30,9 @@ type NodeEntry struct {
 }
 
 func (e *environment) describeCluster() ClusterFile {
-	file := ClusterFile{GatewayURL: e.cluster.GetGatewayURL(), PlayerURL: e.demo.playerURL, StatusURL: e.statusURL}
+	file := ClusterFile{
+		GatewayURL: e.cluster.GetGatewayURL(), PlayerURL: e.demo.playerURL, StatusURL: e.statusURL, RTMPURL: e.rtmpURL,
+	}
 	for _, node := range e.cluster.Nodes {
 		file.Nodes = append(file.Nodes, NodeEntry{node.Name, node.Role, node.GetPID(), node.GetAdminURL(), node.IsRunning(), node.Config.Relay.Listen.Port()})
 	}
@@ -59,6 +62,9 @@ Play the demo show:
 Publish the show "live" with ffmpeg 8 or later:
   ffmpeg -re -f lavfi -i testsrc2=s=1280x720:r=30 -f lavfi -i sine=r=48000 -c:v libx264 -profile:v baseline -pix_fmt yuv420p -preset ultrafast -tune zerolatency -bf 0 -g 60 -b:v 2M -c:a libopus -ar 48000 -ac 2 -f whip -authorization %s %s
 
+Or from OBS:
+  %s
+
 Or from a camera:
   %s
 
@@ -78,7 +84,8 @@ func (e *environment) printInstructions() error {
 	}
 	gatewayURL := e.cluster.GetGatewayURL()
 	fmt.Fprintf(&text, instructionsFormat, gatewayURL, e.StateDirectory, e.demo.playerURL, e.live.publisherToken, e.getWHIPURL(e.live),
-		gateway.BuildPublishURL(gatewayURL, e.live.name, e.live.publisherToken), e.live.playerURL, e.statusURL)
+		e.describeIngest(), gateway.BuildPublishURL(gatewayURL, e.live.name, e.live.publisherToken),
+		e.live.playerURL, e.statusURL)
 	_, err := text.WriteTo(e.Output)
 	return err
 }

@@ -1,4 +1,4 @@
-// Package publisher is a WHIP client that publishes the built-in sources. Publish runs it on a socket
+// Package publisher is a WHIP client that publishes any source.Source. Publish runs it on a socket
 // and reconnects; Connect returns one connection as a sans-I/O state machine.
 package publisher
 
@@ -59,6 +59,8 @@ type Options struct {
 	Wake func()
 	// OnKeys, if set, receives the SRTP keys.
 	OnKeys func(local, remote srtp.Keys)
+	// OnAccepted, if set, is called by Publish whenever the server has accepted an offer.
+	OnAccepted func()
 	// Logger, if set, receives the connections and failures of Publish.
 	Logger *slog.Logger
 }

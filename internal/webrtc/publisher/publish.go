@@ -90,6 +90,9 @@ func runConnection(ctx context.Context, options Options) (*Client, error) {
 		return nil, err
 	}
 	options.Logger.Info("WHIP session created", "origin", client.session.PeerConfig.RemoteCandidates[0].Remote)
+	if options.OnAccepted != nil {
+		options.OnAccepted()
+	}
 	err = udpio.Drive(ctx, conn, client)
 	client.Close(time.Now(), conn)
 	conn.Flush()

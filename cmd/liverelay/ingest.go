@@ -1,0 +1,111 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"runtime"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/liverelay/liverelay/internal/ingest/bridge"
+)
+
+// coresPerShow leaves room for a 1080p host. See docs/ingest.md.
+const coresPerShow = 2
+
+type ingestCommand struct {
+	Gateway            url.URL `required:"" placeholder:"URL" help:"Gateway to publish to."`
+	RTMP               string  `placeholder:":1935" help:"TCP address for RTMP, which sends tokens in clear text."`
+	RTMPS              string  `placeholder:":443" help:"TCP address for RTMP over TLS."`
+	TLSCertificateFile string  `placeholder:"FILE" help:"PEM certificate chain for RTMPS."`
+	TLSKeyFile         string  `placeholder:"FILE" help:"PEM private key for RTMPS."`
+	SRT                string  `placeholder:":8890" help:"UDP address for SRT, which sends tokens in clear text."`
+	SRTPassphrase      string  `env:"SRT_PASSPHRASE" placeholder:"TEXT" help:"Passphrase that SRT hosts must encrypt with."`
+	MaxShows           uint16  `placeholder:"N" help:"Refuse further shows. The default is one for every two cores."`
+	Admin              string  `placeholder:"127.0.0.1:7842" help:"TCP address for /metrics and /readyz."`
+	FFmpeg             string  `name:"ffmpeg" default:"ffmpeg" help:"ffmpeg 5.1 or later, with libx264 and libopus."`
+}
+
+func (c ingestCommand) Run(ctx context.Context) error {
+	if c.Gateway.Scheme != "http" && c.Gateway.Scheme != "https" {
+		return fmt.Errorf("--gateway is %q, expected an http or https URL", c.Gateway.Redacted())
+	}
+	if c.RTMP == "" && c.RTMPS == "" && c.SRT == "" {
+		return errors.New("give at least one of --rtmp, --rtmps and --srt")
+	}
+	ffmpegPath, err := exec.LookPath(c.FFmpeg)
+	if err != nil {
+		return fmt.Errorf("install ffmpeg, or name it with --ffmpeg: %w", err)
+	}
+	options := bridge.Options{
+		GatewayURL:   c.Gateway.String(),
+		FFmpegPath:   ffmpegPath,
+		MaxShowCount: cmp.Or(int(c.MaxShows), runtime.GOMAXPROCS(0)/coresPerShow, 1),
+		Registerer:   prometheus.DefaultRegisterer,
+		Logger:       slog.New(slog.NewTextHandler(os.Stderr, nil)),
+	}
+	server := bridge.NewServer(options)
+	group, ctx := errgroup.WithContext(ctx)
+	serveTCP := func(flag, address string, serve func(net.Listener) error) {
+		if address == "" {
+			return
+		}
+		group.Go(func() error {
+			listener, err := net.Listen("tcp", address)
+			if err != nil {
+				return fmt.Errorf("%s: %w", flag, err)
+			}
+			return serve(listener)
+		})
+	}
+	serveTCP("--rtmp", c.RTMP, func(listener net.Listener) error { return server.ServeRTMP(ctx, listener) })
+	serveTCP("--rtmps", c.RTMPS, func(listener net.Listener) error {
+		if _, err := c.loadCertificate(nil); err != nil {
+			return err
+		}
+		return server.ServeRTMP(ctx, tls.NewListener(listener, &tls.Config{GetCertificate: c.loadCertificate}))
+	})
+	serveTCP("--admin", c.Admin, func(listener net.Listener) error { return serveIngestAdmin(ctx, listener, server) })
+	if c.SRT != "" {
+		group.Go(func() error { return server.ServeSRT(ctx, c.SRT, c.SRTPassphrase) })
+	}
+	options.Logger.Info("ingest starts", "rtmp", c.RTMP, "rtmps", c.RTMPS, "srt", c.SRT, "max_shows", options.MaxShowCount)
+	return group.Wait()
+}
+
+// loadCertificate reads the files for each connection, so a renewal needs no restart.
+func (c ingestCommand) loadCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	certificate, err := tls.LoadX509KeyPair(c.TLSCertificateFile, c.TLSKeyFile)
+	if err != nil {
+		return nil, fmt.Errorf("--rtmps needs --tls-certificate-file and --tls-key-file: %w", err)
+	}
+	return &certificate, nil
+}
+
+func serveIngestAdmin(ctx context.Context, listener net.Listener, server *bridge.Server) error {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.Handler())
+	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
+		if err := server.CheckReadiness(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		}
+	})
+	admin := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	context.AfterFunc(ctx, func() { admin.Close() })
+	if err := admin.Serve(listener); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,208 @@
+package bridge
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
+
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/source"
+	"github.com/liverelay/liverelay/internal/support/testtool"
+)
+
+type scriptedHost func(destination io.Writer) error
+
+func (scriptedHost) refuse(error) {}
+
+func (h scriptedHost) copyMedia(_ context.Context, destination io.Writer) error {
+	return h(destination)
+}
+
+func requireNoError(tb testing.TB, err error) {
+	tb.Helper()
+	if err != nil {
+		tb.Fatal(err)
+	}
+}
+
+// encodeClip returns MPEG-TS with the defaults of OBS: High profile, B-frames, AAC and a GOP of 250 frames.
+func encodeClip(tb testing.TB, inputs string) []byte {
+	arguments := strings.Fields(inputs + " -c:v libx264 -preset veryfast -c:a aac -pes_payload_size 0 -f mpegts -")
+	clip, err := exec.Command(testtool.FindProgram(tb, "ffmpeg"), arguments...).Output()
+	requireNoError(tb, err)
+	return clip
+}
+
+func writeAtOnce(clip []byte) scriptedHost {
+	return func(destination io.Writer) error {
+		_, err := destination.Write(clip)
+		return err
+	}
+}
+
+type transcodedShow struct {
+	video [len(renditions)][]*media.Frame
+	audio []*media.Frame
+}
+
+func transcodeShow(tb testing.TB, host scriptedHost) (show transcodedShow, err error) {
+	var queues renditionQueues
+	ffmpegPath := testtool.FindProgram(tb, "ffmpeg")
+	result := make(chan error, 1)
+	go func() { result <- transcode(tb.Context(), ffmpegPath, host, &queues) }()
+	for hasEnded := false; !hasEnded; time.Sleep(pollInterval) {
+		hasEnded = len(result) > 0
+		for index, queue := range queues.listSources() {
+			for frame, _ := queue.ReadFrame(time.Now()); frame != nil; frame, _ = queue.ReadFrame(time.Now()) {
+				if frame.Track.IsVideo() {
+					show.video[index] = append(show.video[index], frame)
+				} else {
+					show.audio = append(show.audio, frame)
+				}
+			}
+		}
+	}
+	return show, <-result
+}
+
+func describeSPS(t *testing.T, keyframe *media.Frame) string {
+	var units h264.AnnexB
+	requireNoError(t, units.Unmarshal(keyframe.Data))
+	var sps h264.SPS
+	requireNoError(t, sps.Unmarshal(units[0]))
+	return fmt.Sprintf("%dx%d profile %d", sps.Width(), sps.Height(), sps.ProfileIdc)
+}
+
+func TestTranscodeGivesOpusAndAlignedRenditions(t *testing.T) {
+	for inputs, expectedSizes := range map[string][3]string{
+		"-f lavfi -i testsrc2=s=720x1280:r=60 -f lavfi -i sine": {"720x1280", "480x854", "240x426"},
+		"-f lavfi -i testsrc2=s=640x360:r=30 -pix_fmt yuv444p":  {"640x360", "640x360", "426x240"},
+	} {
+		show, err := transcodeShow(t, writeAtOnce(encodeClip(t, inputs+" -t 2.5")))
+		requireNoError(t, err)
+		for index, frames := range show.video {
+			if len(frames) != 75 {
+				t.Fatalf("%s: rendition %d has %d frames, expected 75", inputs, index, len(frames))
+			}
+			if format := describeSPS(t, frames[0]); format != expectedSizes[index]+" profile 66" {
+				t.Errorf("%s: rendition %d is %s, expected %s in Baseline", inputs, index, format, expectedSizes[index])
+			}
+			for number, frame := range frames {
+				if frame.Keyframe != (number%30 == 0) || frame.CaptureTime != show.video[0][number].CaptureTime {
+					t.Errorf("%s: frame %d of rendition %d is not aligned", inputs, number, index)
+				}
+			}
+		}
+		if hasAudio := len(show.audio) >= 125; hasAudio != strings.Contains(inputs, "sine") {
+			t.Errorf("%s: %d Opus packets", inputs, len(show.audio))
+		}
+	}
+}
+
+func TestTranscodeReportsInputThatIsNotMedia(t *testing.T) {
+	if _, err := transcodeShow(t, writeAtOnce(make([]byte, 1<<20))); !strings.Contains(fmt.Sprint(err), "ffmpeg: ") {
+		t.Errorf("err = %v, expected ffmpeg's message", err)
+	}
+}
+
+func TestUnreadQueueIsBoundedAndRestartsAtItsLatestKeyframe(t *testing.T) {
+	var queue frameQueue
+	for number := range int64(3010) {
+		queue.addFrame(source.NewFrame(media.FirstVideoTrack, time.UnixMicro(number), number%30 == 0, nil))
+	}
+	for range 2 {
+		queue.Restart(time.Now())
+		if frame, _ := queue.ReadFrame(time.Now()); frame.CaptureTime != 3000 || len(queue.frames) > maxQueueLength {
+			t.Errorf("read frame %d with %d queued, expected frame 3000", frame.CaptureTime, len(queue.frames))
+		}
+	}
+}
+
+func TestParseStreamKey(t *testing.T) {
+	for key, expected := range map[string]string{
+		"/live/sale?token=a.b.c": "sale a.b.c",
+		" sale?token=a.b.c\r\n":  "sale a.b.c",
+		"/live/a.b.c?":           " ",
+		"/live/..?token=a.b.c":   " ",
+		"?token=a.b.c":           " ",
+	} {
+		if show, token, err := parseStreamKey(key); show+" "+token != expected || (err == nil) != (token != "") {
+			t.Errorf("parseStreamKey(%q) = %q, %q, %v, expected %q", key, show, token, err, expected)
+		}
+	}
+}
+
+// writeInRealTime sends each frame at its decoding time, and records when each video frame was sent.
+func writeInRealTime(clip []byte, sendTimes *[]time.Time) scriptedHost {
+	return func(destination io.Writer) error {
+		reader := &mpegts.Reader{R: bytes.NewReader(clip)}
+		if err := reader.Initialize(); err != nil {
+			return err
+		}
+		tracks := reader.Tracks()
+		buffered := bufio.NewWriter(destination)
+		writer := &mpegts.Writer{W: buffered, Tracks: tracks}
+		if err := writer.Initialize(); err != nil {
+			return err
+		}
+		startTime := time.Now()
+		reader.OnDataH264(tracks[0], func(pts, dts int64, units [][]byte) error {
+			sendTime := startTime.Add(time.Duration(dts) * time.Millisecond / 90)
+			*sendTimes = append(*sendTimes, sendTime)
+			time.Sleep(time.Until(sendTime))
+			return writer.WriteH264(tracks[0], pts, dts, units)
+		})
+		reader.OnDataMPEG4Audio(tracks[1], func(pts int64, units [][]byte) error {
+			return writer.WriteMPEG4Audio(tracks[1], pts, units)
+		})
+		for reader.Read() == nil && buffered.Flush() == nil {
+		}
+		return nil
+	}
+}
+
+// BenchmarkShow reports the delay from a frame's arrival to each rendition, and the cores that a show uses.
+func BenchmarkShow(b *testing.B) {
+	const seconds, warmUpFrameCount = 15, 90
+	measureCPUSeconds := func() (sum float64) {
+		for _, who := range []int{syscall.RUSAGE_SELF, syscall.RUSAGE_CHILDREN} {
+			var usage syscall.Rusage
+			requireNoError(b, syscall.Getrusage(who, &usage))
+			sum += time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+		}
+		return sum
+	}
+	for size, bitrate := range map[string]string{"1280x720": "2500k", "1920x1080": "6000k"} {
+		b.Run(size, func(b *testing.B) {
+			clip := encodeClip(b, fmt.Sprintf("-f lavfi -i testsrc2=s=%s:r=30,noise=alls=12:allf=t "+
+				"-f lavfi -i sine -b:v %s -t %d", size, bitrate, seconds))
+			for b.Loop() {
+				var sendTimes []time.Time
+				initialCPUSeconds := measureCPUSeconds()
+				show, err := transcodeShow(b, writeInRealTime(clip, &sendTimes))
+				requireNoError(b, err)
+				var delays []time.Duration
+				for _, frames := range show.video {
+					for index := warmUpFrameCount; index < len(sendTimes); index++ {
+						delays = append(delays, frames[index].ArrivalTime.Sub(sendTimes[index]))
+					}
+				}
+				slices.Sort(delays)
+				b.ReportMetric(float64(delays[len(delays)/2].Milliseconds()), "p50-ms")
+				b.ReportMetric(float64(delays[len(delays)*99/100].Milliseconds()), "p99-ms")
+				b.ReportMetric((measureCPUSeconds()-initialCPUSeconds)/seconds, "cores")
+			}
+		})
+	}
+}
