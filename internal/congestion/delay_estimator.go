@@ -14,7 +14,13 @@ const (
 	// the link is busy for less than maxIdleUtilization of the time.
 	drainCheckInterval = 200 * time.Millisecond
 	drainTolerance     = 25 * time.Millisecond
-	maxIdleUtilization = 0.8
+	maxIdleUtilization = 0.65
+	// A queue that exceeds standingQueueDelay after standingQueueDuration has outlasted a radio stall and the sender's
+	// draining, so others fill it too. It signals congestion once per standingQueueInterval. A threshold under 200 ms
+	// would leave most of a link to TCP.
+	standingQueueDelay    = 200 * time.Millisecond
+	standingQueueDuration = 500 * time.Millisecond
+	standingQueueInterval = 300 * time.Millisecond
 )
 
 // windowedMinimum is the minimum of the samples of the last 1 to 2 minimumWindow.
@@ -74,6 +80,10 @@ func (d *delayEstimator) addDelaySample(now time.Duration, packet Packet, arriva
 		d.emptyTime, d.draining = packet.SendTime, false
 	}
 	return gap
+}
+
+func (d *delayEstimator) hasStandingQueue() bool {
+	return d.queueDelay > standingQueueDelay && d.sendTime-d.emptyTime > standingQueueDuration
 }
 
 // updateDrain runs after each report. It returns true if the queue delay turned out to be a longer route.

@@ -48,6 +48,25 @@ const (
 	shallowPacingGain   = 1.05
 	// lossWindow is the number of packets over which the loss rate is averaged.
 	lossWindow = 256
+	// minBurstDuration is twice the resolution of timers.
+	minBurstDuration = 2 * time.Millisecond
+	// An overflow multiplies the burst size by overflowFactor. It takes 30 other samples to undo that.
+	overflowFactor    = 0.75
+	burstGrowthFactor = 1.01
+
+	// A train is a sample once it outlasts the 30 ms of jitter of a mobile link: barely with many packets, or three
+	// times with few.
+	fastTrainPackets  = 24
+	fastTrainDuration = 40 * time.Millisecond
+	slowTrainPackets  = 5
+	slowTrainDuration = 100 * time.Millisecond
+	// A train that ends earlier is a sample from endedTrainPackets, which is more than one burst. Shorter ones are
+	// pooled up to two bursts, with half of a sample's weight.
+	endedTrainPackets  = MaxBurstPackets * 5 / 4
+	pooledTrainPackets = 2 * MaxBurstPackets
+	pooledSampleWeight = 0.25
+	// maxSampleGain limits a sample relative to the estimate, because the end of a stall releases packets at once.
+	maxSampleGain = 2
 )
 
 // lossAverage is the share of the last lossWindow packets that was lost.
@@ -68,8 +87,14 @@ type train struct {
 	duration, longestGap              time.Duration
 }
 
-// getByteRate leaves out a gap that is most of the duration, which is a stall or an outage.
-func (t *train) getByteRate() float64 {
+func (t *train) isComplete() bool {
+	busyDuration := t.duration - t.longestGap
+	return t.packetCount >= fastTrainPackets && busyDuration >= fastTrainDuration ||
+		t.packetCount >= slowTrainPackets && busyDuration >= slowTrainDuration
+}
+
+// byteRate leaves out a gap that is most of the duration, which is a stall or an outage.
+func (t *train) byteRate() float64 {
 	duration := t.duration
 	if t.longestGap > duration/2 {
 		duration -= t.longestGap
@@ -97,6 +122,8 @@ type Estimator struct {
 	// emptyCapacity is the estimate from when the queue was last empty.
 	emptyCapacity float64
 
+	limit rateLimit
+
 	trainOpen          bool
 	train, shortTrains train
 }
@@ -119,7 +146,10 @@ type Path struct {
 
 // NewEstimator returns the Estimator of a new path.
 func NewEstimator(known Path) Estimator {
-	e := Estimator{rtt: min(known.RTT, maxRTT), gain: maxPacingGain, burstPackets: MaxBurstPackets, capacityFloor: minCapacity}
+	e := Estimator{
+		rtt: min(known.RTT, maxRTT), gain: maxPacingGain, burstPackets: MaxBurstPackets,
+		capacityFloor: minCapacity, limit: newRateLimit(),
+	}
 	if e.rtt <= 0 {
 		e.rtt = defaultRTT
 	}
@@ -137,16 +167,16 @@ func getInitialCapacity(rtt time.Duration) float64 {
 }
 
 // PacingRate returns the rate at which to send now.
-func (e *Estimator) PacingRate() float64 { return e.capacity * e.gain }
+func (e *Estimator) PacingRate() float64 { return min(e.capacity*e.gain, e.limit.rate) }
 
 // Bitrate returns the capacity in bits per second.
-func (e *Estimator) Bitrate() int { return int(8 * e.capacity) }
+func (e *Estimator) Bitrate() int { return int(8 * e.Capacity()) }
 
-// BurstSize returns bytes. It covers 2 ms at least, because timers have a resolution of 1 ms.
+// BurstSize returns bytes.
 func (e *Estimator) BurstSize() int {
 	rate := e.PacingRate()
 	size := min(rate*burstDuration.Seconds(), e.burstPackets*udpio.MaxDatagramSize)
-	return int(max(size, minBurstPackets*udpio.MaxDatagramSize, rate*0.002))
+	return int(max(size, minBurstPackets*udpio.MaxDatagramSize, rate*minBurstDuration.Seconds()))
 }
 
 // Window returns the limit of unacknowledged bytes. It allows for one lost feedback packet. Before the
@@ -155,7 +185,7 @@ func (e *Estimator) Window(firstKeyframe bool) int {
 	if !e.hasSample && !firstKeyframe && e.loss.sampleCount < initialWindow/udpio.MaxDatagramSize {
 		return max(initialWindow, int(e.probeLimit*e.rtt.Seconds()))
 	}
-	return int(maxPacingGain*e.capacity*(e.rtt+2*MaxReportInterval).Seconds()) + 4*udpio.MaxDatagramSize
+	return int(maxPacingGain*e.Capacity()*(e.rtt+2*MaxReportInterval).Seconds()) + 4*udpio.MaxDatagramSize
 }
 
 // AddRTTSample records one round trip.
@@ -180,6 +210,7 @@ func (e *Estimator) addLossSample(packet Packet, sample float64) {
 // RecordLoss records a packet that did not arrive.
 func (e *Estimator) RecordLoss(packet Packet) {
 	e.addLossSample(packet, 1)
+	e.limit.recordLoss(packet, e.queueDelay >= emptyQueueDelay)
 	if !packet.Backlogged && e.queueDelay < busyQueueDelay {
 		e.endTrain()
 	}
@@ -189,6 +220,7 @@ func (e *Estimator) RecordLoss(packet Packet) {
 // RecordArrival takes packets in the order in which they were sent.
 func (e *Estimator) RecordArrival(now time.Duration, packet Packet, arrivalTime time.Duration) {
 	e.addLossSample(packet, 0)
+	e.limit.recordArrival(packet, e.queueDelay >= emptyQueueDelay)
 	gap := e.addDelaySample(now, packet, arrivalTime)
 	if e.queueDelay < emptyQueueDelay {
 		e.emptyCapacity = e.capacity
@@ -203,7 +235,7 @@ func (e *Estimator) RecordArrival(now time.Duration, packet Packet, arrivalTime 
 	t.byteCount += int(packet.Size)
 	t.duration += gap
 	t.longestGap = max(t.longestGap, gap)
-	if busy := t.duration - t.longestGap; t.packetCount >= 24 && busy >= 40*time.Millisecond || t.packetCount >= 5 && busy >= 100*time.Millisecond {
+	if t.isComplete() {
 		e.applyTrain()
 	}
 }
@@ -212,7 +244,7 @@ func (e *Estimator) RecordArrival(now time.Duration, packet Packet, arrivalTime 
 // an estimate that is too low for the show, or lower one that overflows the buffer.
 func (e *Estimator) endTrain() {
 	e.trainOpen = false
-	if e.train.packetCount >= 20 {
+	if e.train.packetCount >= endedTrainPackets {
 		e.applyTrain()
 		return
 	}
@@ -222,11 +254,11 @@ func (e *Estimator) endTrain() {
 	pool.byteCount += e.train.byteCount
 	pool.duration += e.train.duration
 	e.train = train{}
-	if pool.packetCount >= 32 {
+	if pool.packetCount >= pooledTrainPackets {
 		if e.isOverflow(pool) {
-			e.capacity = min(e.capacity, max((e.capacity+pool.getByteRate())/2, 0.75*e.probeLimit))
-		} else if sample := min(pool.getByteRate(), e.probeLimit); sample > e.capacity {
-			e.capacity += (min(sample, 2*e.capacity) - e.capacity) / 4
+			e.capacity = min(e.capacity, max((e.capacity+pool.byteRate())/2, overflowFactor*e.probeLimit))
+		} else if sample := min(pool.byteRate(), e.probeLimit); sample > e.capacity {
+			e.capacity += (min(sample, maxSampleGain*e.capacity) - e.capacity) * pooledSampleWeight
 		}
 		e.adaptBurstSize(pool)
 		*pool = train{}
@@ -234,7 +266,7 @@ func (e *Estimator) endTrain() {
 }
 
 func (e *Estimator) applyTrain() {
-	sample := min(e.train.getByteRate(), 2*e.capacity)
+	sample := min(e.train.byteRate(), maxSampleGain*e.capacity)
 	if e.hasSample {
 		sample = (sample + e.capacity) / 2
 	}
@@ -250,14 +282,18 @@ func (e *Estimator) isOverflow(t *train) bool {
 
 func (e *Estimator) adaptBurstSize(t *train) {
 	if e.isOverflow(t) {
-		e.burstPackets = max(0.75*e.burstPackets, minBurstPackets)
+		e.burstPackets = max(overflowFactor*e.burstPackets, minBurstPackets)
 	} else {
-		e.burstPackets = min(1.01*e.burstPackets, MaxBurstPackets)
+		e.burstPackets = min(burstGrowthFactor*e.burstPackets, MaxBurstPackets)
 	}
 }
 
 // FinishReport follows the packets of one report.
-func (e *Estimator) FinishReport() {
+func (e *Estimator) FinishReport(now time.Duration) {
+	if e.hasStandingQueue() && e.sendTime-e.limit.decreaseTime > standingQueueInterval {
+		e.limit.isSignalled = true
+	}
+	e.limit.finishReport(now, maxPacingGain*e.capacity, e.capacityFloor)
 	if e.updateDrain() {
 		e.capacity, e.minRTT = max(e.capacity, e.emptyCapacity), windowedMinimum{}
 	}
@@ -281,8 +317,11 @@ func (e *Estimator) SetProbeLimit(rate float64) { e.probeLimit = min(rate, maxCa
 // RTT returns the recent minimum.
 func (e *Estimator) RTT() time.Duration { return e.rtt }
 
-// Capacity returns the estimated rate of the path.
-func (e *Estimator) Capacity() float64 { return e.capacity }
+// Capacity returns the estimated rate of the path, or the sender's share of it.
+func (e *Estimator) Capacity() float64 { return min(e.capacity, e.limit.rate) }
+
+// QueueDelay returns how long the newest reported packet waited in queues.
+func (e *Estimator) QueueDelay() time.Duration { return e.queueDelay }
 
 // HasShallowBuffer reports whether full bursts have overflowed the path's buffer.
 func (e *Estimator) HasShallowBuffer() bool { return e.burstPackets < shallowBurstPackets }
@@ -294,3 +333,8 @@ func (e *Estimator) LossRate() (rate float64, isMeasured bool) {
 
 // RandomLossRate returns the loss rate of the packets that start a burst.
 func (e *Estimator) RandomLossRate() float64 { return e.randomLoss.rate }
+
+// IsCongested reports whether the path has recently signalled congestion.
+func (e *Estimator) IsCongested(now time.Duration) bool {
+	return e.limit.state == stateCongested && now-e.limit.decreaseTime < congestionMemory
+}

@@ -16,6 +16,13 @@ func (r *Relay) registerMetrics() {
 	factory := metric.NewFactory(r.group.Registerer)
 	factory.AddGaugeFunc("liverelay_viewers", "Viewers that hold a slot. Child relays are not counted.",
 		func() float64 { return float64(r.viewerCount()) })
+	factory.AddGaugeFunc("liverelay_uplink_full", "1 while the relay refuses viewers because its uplink is congested.",
+		func() float64 {
+			if r.group.Admission.Uplink.IsFull() {
+				return 1
+			}
+			return 0
+		})
 	capacity := factory.NewGauge("liverelay_viewer_capacity", "The configured viewer limit.")
 	capacity.Set(float64(r.members.GetSelf().Capacity))
 	registerSocketMetrics(factory, r.conns, r.group.Logger)

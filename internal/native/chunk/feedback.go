@@ -20,9 +20,10 @@ const (
 
 	feedbackHeaderSize = 28
 	// The trailer is longer than any padding, so its absence is unambiguous.
-	feedbackTrailerSize = 4
-	rtcpTypeApp         = 204
-	feedbackName        = "LRFB"
+	feedbackTrailerSize  = 4
+	acceptsFragmentsFlag = 0x01
+	rtcpTypeApp          = 204
+	feedbackName         = "LRFB"
 )
 
 // Feedback is a receiver's report. An offset counts packets backwards from SequenceNumber.
@@ -42,6 +43,8 @@ type Feedback struct {
 	Ages []byte
 	// MaxBitrate caps the video rendition, in bits per second. 0 is no cap.
 	MaxBitrate int
+	// AcceptsFragments says that the receiver knows TypeTail.
+	AcceptsFragments bool
 }
 
 // IsReceived reports whether the packet at offset is known to have arrived.
@@ -79,7 +82,11 @@ func (f *Feedback) Append(destination []byte) []byte {
 }
 
 func (f *Feedback) encodeTrailer() uint32 {
-	return uint32(divideRoundingUp(min(f.MaxBitrate, math.MaxUint16*bitrateUnit), bitrateUnit)) << 16
+	trailer := uint32(divideRoundingUp(min(f.MaxBitrate, math.MaxUint16*bitrateUnit), bitrateUnit)) << 16
+	if f.AcceptsFragments {
+		trailer |= acceptsFragmentsFlag
+	}
+	return trailer
 }
 
 // ParseFeedback parses an RTCP APP packet. Bitmap and Ages alias packet. Bytes after the trailer are ignored.
@@ -100,6 +107,7 @@ func ParseFeedback(packet []byte) (Feedback, error) {
 	}
 	return Feedback{
 		MaxBitrate:       int(binary.BigEndian.Uint16(trailer[:])) * bitrateUnit,
+		AcceptsFragments: trailer[3]&acceptsFragmentsFlag != 0,
 		SSRC:             binary.BigEndian.Uint32(packet[4:]),
 		ReportTime:       binary.BigEndian.Uint32(packet[12:]),
 		SequenceNumber:   binary.BigEndian.Uint16(packet[16:]),

@@ -42,6 +42,10 @@ const (
 	// TypeLiveEdge has no payload, and tells a starting viewer how long its backlog is. The timestamp is the
 	// capture time of the sender's newest frame, in milliseconds.
 	TypeLiveEdge uint8 = 101
+	// TypeTail is the second fragment of a chunk. The first is in the packet before it, whose type is the chunk's
+	// plus HeadTypeOffset.
+	TypeTail       uint8 = 123
+	HeadTypeOffset uint8 = 24
 )
 
 // The longest intervals between two packets of each side.
@@ -61,6 +65,11 @@ type Packet struct {
 	SequenceNumber  uint16
 	Timestamp, SSRC uint32
 	Payload         []byte
+}
+
+// IsHead reports whether the payload is the first fragment of a chunk.
+func (p *Packet) IsHead() bool {
+	return p.Type >= TypeChunk+HeadTypeOffset && p.Type <= TypeStartChunk+HeadTypeOffset
 }
 
 // ParsePacket parses an RTP packet without padding, extension or CSRCs. Payload aliases data.

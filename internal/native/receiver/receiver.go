@@ -63,6 +63,7 @@ type Receiver struct {
 	ssrc             uint32
 	path             chunk.PathStatus
 	keyframeRequests uint8
+	fragments        fragmentTable
 	maxBitrate       int
 	silence          silenceDetector
 	sequencers       []sequencer
@@ -76,7 +77,7 @@ var _ transport.Endpoint = (*Receiver)(nil)
 
 // New returns a Receiver that ignores packets until StartConnection.
 func New(now time.Time, config Config) *Receiver {
-	r := &Receiver{config: config, origin: now}
+	r := &Receiver{config: config, origin: now, fragments: fragmentTable{}}
 	if !config.AllTracks {
 		r.sequencers = make([]sequencer, playout.KindCount)
 		r.player = playout.New(now, config.Playout)
@@ -109,7 +110,7 @@ func (r *Receiver) ChangePath(now time.Time, rtt time.Duration) {
 		r.path.RTT = rtt
 	}
 	r.silence.startPath(r.advanceTime(now), r.path.RTT)
-	r.reporter.interval = firstReportInterval
+	r.reporter.startPath()
 }
 
 // SetPathStatus sets the RTT and capacity that continuations report until a sender has its own estimates.
@@ -147,6 +148,9 @@ func (r *Receiver) ChunkTime() time.Time { return r.origin.Add(r.chunkTime) }
 
 // FrameTime returns when a frame last became decodable, or the time of New.
 func (r *Receiver) FrameTime() time.Time { return r.origin.Add(r.frameTime) }
+
+// IsFeedbackOverdue reports whether the latest packet said that the sender lacks feedback.
+func (r *Receiver) IsFeedbackOverdue() bool { return r.silence.feedbackOverdue }
 
 // RequestKeyframe asks the host, through the next feedback, for a keyframe of a video track.
 func (r *Receiver) RequestKeyframe(track media.Track) {
@@ -210,9 +214,16 @@ func (r *Receiver) HandleRTP(wallTime time.Time, data []byte) {
 	r.statistics.LostPacketCount = uint64(max(int64(r.statistics.LostPacketCount)+int64(missingCount), 0))
 	if packet.FeedbackOverdue {
 		r.silence.recordOverdueFeedback(now, r.path.RTT)
-		r.reporter.scheduleReport(r.reporter.reportTime + firstReportInterval)
+		r.reporter.scheduleEarlyReport(r.reporter.reportTime + firstReportInterval)
 	} else {
 		r.silence.recordPacket(now, packet.Type == chunk.TypeIdleKeepalive)
+	}
+	if packet.IsHead() || packet.Type == chunk.TypeTail {
+		whole, ok := r.fragments.addFragment(packet)
+		if !ok {
+			return
+		}
+		packet = whole
 	}
 	switch packet.Type {
 	case chunk.TypeKeepalive, chunk.TypeIdleKeepalive:
@@ -358,7 +369,7 @@ func (r *Receiver) skipTime(entryPoint *assembly) time.Duration {
 func (r *Receiver) sendFeedback(now time.Duration, writer transport.PacketWriter) {
 	feedback := chunk.Feedback{
 		SSRC: r.ssrc | 1, KeyframeRequests: r.keyframeRequests, LastVideo: r.sequencers[playout.Video].last,
-		MaxBitrate: r.maxBitrate,
+		MaxBitrate: r.maxBitrate, AcceptsFragments: true,
 	}
 	// The repetition must leave time for 2 repair rounds.
 	repeatDelay := min(max(r.BufferLevel(r.origin.Add(now))-3*r.path.RTT, urgentRepeatDelay), chunk.FeedbackInterval)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/congestion"
 	"github.com/liverelay/liverelay/internal/native/chunk"
 	"github.com/liverelay/liverelay/internal/transport"
 )
@@ -20,6 +21,12 @@ const (
 	maxUnreportedPackets = chunk.MaxReportedPackets / 4
 	// maxReorderWindow limits how long a missing packet may be awaited before it is reported.
 	maxReorderWindow = 40 * time.Millisecond
+	// Early reports stop while all reports together exceed reportByteRate, after a burst of reportBurstSize bytes.
+	// That is 13 reports a second. With the ages of a 2 Mbit/s show, they fill 80% of a 24 kbit/s uplink.
+	reportByteRate  = 1800
+	reportBurstSize = 2500
+	// ipOverhead is the size of the IPv4 and UDP headers.
+	ipOverhead = 28
 	// srtcpOverhead is the size of the SRTCP index and tag.
 	srtcpOverhead = 20
 )
@@ -34,6 +41,7 @@ type reporter struct {
 	// reorderWindow is 0 until a packet arrives out of order.
 	reorderWindow time.Duration
 
+	budget              congestion.Pacer
 	interval            time.Duration
 	reportTime, dueTime time.Duration
 }
@@ -49,6 +57,11 @@ var feedbackPool = sync.Pool{New: func() any { return new(feedbackBuffers) }}
 
 func convertToTicks(now time.Duration) uint32 { return max(uint32(now/chunk.FeedbackTick), 1) }
 
+func (r *reporter) startPath() {
+	r.interval = firstReportInterval
+	r.budget = congestion.Pacer{}
+}
+
 func (r *reporter) slot(sequenceNumber uint16) *uint32 {
 	return &r.arrivalTicks[sequenceNumber%chunk.MaxReportedPackets]
 }
@@ -62,6 +75,11 @@ func (r *reporter) gapAge(now time.Duration, sequenceNumber uint16) time.Duratio
 }
 
 func (r *reporter) scheduleReport(dueTime time.Duration) { r.dueTime = min(r.dueTime, dueTime) }
+
+// scheduleEarlyReport is scheduleReport within the budget.
+func (r *reporter) scheduleEarlyReport(dueTime time.Duration) {
+	r.scheduleReport(max(dueTime, r.budget.SendTime(0, reportBurstSize, reportByteRate)))
+}
 
 // recordPacket returns by how much the number of missing packets changes.
 func (r *reporter) recordPacket(now time.Duration, sequenceNumber uint16) (missingCount int) {
@@ -86,7 +104,7 @@ func (r *reporter) recordPacket(now time.Duration, sequenceNumber uint16) (missi
 		r.reported = r.highest - chunk.MaxReportedPackets + 1
 	}
 	if distance > 1 || r.highest-r.reported >= maxUnreportedPackets {
-		r.scheduleReport(max(now+r.reorderWindow, r.reportTime+minReportInterval))
+		r.scheduleEarlyReport(max(now+r.reorderWindow, r.reportTime+minReportInterval))
 	}
 	if r.highest-r.reported >= chunk.MaxReportedAges {
 		r.scheduleReport(now)
@@ -105,10 +123,10 @@ func (r *reporter) writeReport(now time.Duration, writer transport.PacketWriter,
 		missing := *r.slot(r.reported + 1) == 0
 		if missing && !inGap {
 			if age := r.gapAge(now, r.reported+1); age+chunk.FeedbackTick < r.reorderWindow {
-				r.scheduleReport(now + max(r.reorderWindow-age, minReportInterval))
+				r.scheduleEarlyReport(now + max(r.reorderWindow-age, minReportInterval))
 				break
 			}
-			r.scheduleReport(now + repeatDelay)
+			r.scheduleEarlyReport(now + repeatDelay)
 		}
 		inGap = missing
 	}
@@ -129,5 +147,8 @@ func (r *reporter) writeReport(now time.Duration, writer transport.PacketWriter,
 	}
 	if packet := feedback.Append(buffers.packet[:0]); len(packet)+srtcpOverhead <= writer.GetBudget() {
 		writer.WriteRTCP(packet)
+		// Ages are free: each packet has one however often it is reported, and they grow with the show's bitrate.
+		r.budget.Advance(now, reportByteRate)
+		r.budget.Consume(len(packet) - len(feedback.Ages) + srtcpOverhead + ipOverhead)
 	}
 }

@@ -14,6 +14,8 @@ type packetKind uint8
 const (
 	kindVideo packetKind = iota
 	kindAudio
+	// kindHead is the first fragment of a chunk. Its tail stands for the transfer.
+	kindHead
 )
 
 // sentPacket is a packet that no feedback has covered yet.
@@ -52,6 +54,8 @@ func (s *Sender) HandleRTCP(wallTime time.Time, packet []byte) {
 		return
 	}
 	s.feedbackTime = now
+	s.mtu.acceptsFragments = feedback.AcceptsFragments
+	wasBlackHole := s.mtu.isBlackHole()
 	s.maxBitrate = feedback.MaxBitrate
 	s.reportTime += time.Duration(int32(feedback.ReportTime-s.reportTicks)) * chunk.FeedbackTick
 	s.reportTicks = feedback.ReportTime
@@ -69,12 +73,17 @@ func (s *Sender) HandleRTCP(wallTime time.Time, packet []byte) {
 		} else {
 			s.path.RecordUntimed()
 		}
+		isDelivered := s.mtu.recordPacket(&sent, received)
 		for range sent.transferCount {
-			s.resolveShard(now, &sent, received)
+			s.resolveShard(now, &sent, isDelivered)
 			sent.transferID++
 		}
 	}
-	s.path.FinishReport()
+	if !wasBlackHole && s.mtu.isBlackHole() && !s.mtu.hasLargeArrival {
+		// The losses so far say nothing about the path's rate.
+		s.path = congestion.NewEstimator(congestion.Path{RTT: s.path.RTT(), IsBackbone: s.config.AllTracks})
+	}
+	s.path.FinishReport(now)
 	feedback.LastVideo.Position = s.translatePosition(feedback.LastVideo.Position)
 	s.schedule.confirmVideo(feedback.LastVideo)
 }

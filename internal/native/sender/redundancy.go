@@ -47,6 +47,9 @@ func (s *Sender) countInitialParity(now time.Duration, t *transfer) int {
 		share := min(max(s.path.RTT().Seconds(), minStartParityShare), maxStartParityShare)
 		return int(math.Ceil(share * float64(t.getDeficit())))
 	}
+	if t.frame.Track.IsVideo() && s.path.IsCongested(now) {
+		return 0
+	}
 	// A skip means that the viewer was behind, so its buffer may be low.
 	skipped := t.payloadType == chunk.TypeSpliceChunk
 	requiredRounds := 1
@@ -69,7 +72,7 @@ func (s *Sender) canProtectHeavyLoss() bool {
 
 // countRepairParity returns the number of shards to send beyond t's deficit.
 func (s *Sender) countRepairParity(now time.Duration, t *transfer) int {
-	if s.countRepairRounds(now, now-t.startTime) >= 2 {
+	if s.countRepairRounds(now, now-t.startTime) >= 2 || t.frame.Track.IsVideo() && s.path.IsCongested(now) {
 		return 0
 	}
 	minCount := 1

@@ -32,7 +32,8 @@ const (
 	relayRepairTimeout  = 2 * time.Second
 
 	// Whatever its feedback and continuations claim, a peer gets at most egressFactor times the show's
-	// bitrate (minEgressRate bytes per second at least), after a burst of egressBurstDuration at that rate.
+	// bitrate (minEgressRate bytes per second at least), after a burst of egressBurstDuration at that rate, or of
+	// egressFactor keyframes if that is more.
 	egressFactor        = 2
 	minEgressRate       = 1e6 / 8
 	egressBurstDuration = 2 * time.Second
@@ -116,6 +117,8 @@ type Sender struct {
 	path                congestion.Estimator
 	pacer, egressBudget congestion.Pacer
 	egressRate          float64
+	mtu                 mtuDetector
+	egressBurstSize     int
 	// maxBitrate is the peer's chunk.Feedback.MaxBitrate.
 	maxBitrate     int
 	egressRateTime time.Duration
@@ -189,6 +192,7 @@ func (s *Sender) startPath(now time.Duration, encodedContinuation []byte, rtt ti
 		RTT: continuation.Path.RTT, Bitrate: continuation.Path.Bitrate, IsBackbone: s.config.AllTracks,
 	})
 	s.pacer = congestion.Pacer{}
+	s.mtu = mtuDetector{}
 	s.feedbackTime, s.keepaliveTime, s.mediaTime, s.egressRateTime = now, now, now, now
 	s.videoTime, s.lowBufferEndTime = now-time.Second, now+lowBufferDuration
 }
@@ -199,6 +203,9 @@ func (s *Sender) GetStatistics() Statistics {
 	statistics.RTT, statistics.Bitrate = s.path.RTT(), s.path.Bitrate()
 	return statistics
 }
+
+// IsCongested reports whether the path has recently made the Sender back off.
+func (s *Sender) IsCongested(now time.Time) bool { return s.path.IsCongested(now.Sub(s.origin)) }
 
 // getOffset converts wallTime to an offset that never decreases.
 func (s *Sender) getOffset(wallTime time.Time) time.Duration {
@@ -258,18 +265,22 @@ func (s *Sender) Poll(wallTime time.Time, writer transport.PacketWriter) time.Ti
 }
 
 func (s *Sender) updateEgressRate(now time.Duration) {
-	videoBitrate := 0
+	videoBitrate, keyframeSize := 0, 0
 	for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
 		if bitrate := congestion.EstimateBitrate(s.config.Stream, track); s.config.AllTracks {
 			videoBitrate += bitrate
 		} else {
 			videoBitrate = max(videoBitrate, bitrate)
 		}
+		if keyframe := s.config.Stream.GetLatestKeyframe(track); keyframe != nil {
+			keyframeSize = max(keyframeSize, len(keyframe.Data))
+		}
 	}
 	s.egressRate = max(egressFactor*float64(videoBitrate+s.config.Stream.GetBitrate(media.AudioTrack))/8, minEgressRate)
 	if s.config.AllTracks {
 		s.egressRate = max(s.egressRate, congestion.InitialBackboneCapacity)
 	}
+	s.egressBurstSize = max(int(s.egressRate*egressBurstDuration.Seconds()), egressFactor*keyframeSize)
 	s.path.SetProbeLimit(s.egressRate)
 	s.egressRateTime = now + egressRateInterval
 	if now > s.lowBufferEndTime+maxContinuationGap {

@@ -12,7 +12,7 @@ func (s *Sender) getByteLimit(writer transport.PacketWriter) int {
 	if s.packets.Len() >= maxPacketsInFlight {
 		return 0
 	}
-	return min(writer.GetBudget()-keepaliveReserve, s.egressBudget.Allowance(int(s.egressRate*egressBurstDuration.Seconds())))
+	return min(writer.GetBudget()-keepaliveReserve, s.egressBudget.Allowance(s.egressBurstSize))
 }
 
 // sendVideo returns when the pacer allows the next burst, or never if the pacer is not the limit.
@@ -112,7 +112,13 @@ func (s *Sender) sendShards(now time.Duration, writer transport.PacketWriter, ki
 		index, payload := s.takeShard(now, t)
 		payload = chunk.PadChunk(payload, s.paddedSize-chunk.PacketOverhead)
 		size := uint16(chunk.PacketOverhead + len(payload))
-		s.recordPacket(writer.WriteRTP(header, payload), sentPacket{sendTime: now, transferID: id, size: size, shardIndex: uint8(index), transferCount: 1, kind: kind})
+		packet := sentPacket{sendTime: now, transferID: id, size: size, shardIndex: uint8(index), transferCount: 1, kind: kind}
+		// An unvalidated path's budget has no room for the second header.
+		if !s.unvalidated && s.mtu.shouldSplit(size) {
+			s.sendFragments(writer, header, payload, packet)
+		} else {
+			s.recordPacket(writer.WriteRTP(header, payload), packet)
+		}
 	}
 }
 

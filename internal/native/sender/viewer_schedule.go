@@ -11,13 +11,6 @@ import (
 // journal/catch-up.md has the measurements behind these values.
 const (
 	renditionInterval = 100 * time.Millisecond
-	// A viewer keeps a rendition up to keepShare of the link's capacity, and takes a higher one up to
-	// upgradeShare.
-	keepShare    = 0.92
-	upgradeShare = 0.75
-	// After a downgrade, upgrades wait for a delay that doubles each time.
-	minUpgradeDelay = 2 * time.Second
-	maxUpgradeDelay = 16 * time.Second
 	// maxRenditionSkew is how long a frame waits for the target rendition to reach its capture time.
 	maxRenditionSkew = 200 * time.Millisecond
 )
@@ -34,15 +27,15 @@ type viewerSchedule struct {
 	join           joinState
 	acceptsBacklog bool
 
-	rtt                        time.Duration
-	videoBitrateLimit          int
-	targetTrack                media.Track // 0 while the show has no video.
-	renditionTime, upgradeTime time.Duration
-	upgradeDelay               time.Duration
+	rtt               time.Duration
+	videoBitrateLimit int
+	targetTrack       media.Track // 0 while the show has no video.
+	renditionTime     time.Duration
+	policy            congestion.RenditionPolicy
 }
 
 func newViewerSchedule(stream *media.Stream, continuation *chunk.Continuation) *viewerSchedule {
-	s := &viewerSchedule{stream: stream, upgradeDelay: minUpgradeDelay, acceptsBacklog: continuation.AcceptsBacklog}
+	s := &viewerSchedule{stream: stream, acceptsBacklog: continuation.AcceptsBacklog}
 	s.audio.next = continuation.Next[media.AudioTrack]
 	for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
 		if next := continuation.Next[track]; next != 0 {
@@ -69,29 +62,25 @@ func (s *viewerSchedule) advanceTime(now time.Duration, path *congestion.Estimat
 	}
 	if now >= s.renditionTime || s.targetTrack == 0 {
 		s.videoBitrateLimit = path.Bitrate() - s.stream.GetBitrate(media.AudioTrack)
-		s.updateTargetTrack(now, maxBitrate)
+		s.updateTargetTrack(now, path, maxBitrate)
 	}
 	s.advanceClock(now)
 	return restarted
 }
 
-func (s *viewerSchedule) updateTargetTrack(now time.Duration, maxBitrate int) {
+func (s *viewerSchedule) updateTargetTrack(now time.Duration, path *congestion.Estimator, maxBitrate int) {
 	s.renditionTime = now + renditionInterval
-	limit, currentBitrate := int(keepShare*float64(s.videoBitrateLimit)), 0
+	viewer := congestion.Viewer{AvailableBitrate: s.videoBitrateLimit, MaxBitrate: maxBitrate}
+	currentBitrate := 0
 	if s.video.next != 0 {
+		viewer.Track = s.video.track
+		viewer.Lag = path.QueueDelay()
+		if frame := s.video.getNextFrame(s.stream); frame != nil {
+			viewer.Lag += s.measureBacklog(frame)
+		}
 		currentBitrate = congestion.EstimateBitrate(s.stream, s.video.track)
 	}
-	if currentBitrate > 0 && currentBitrate <= limit {
-		// The margin covers a change of the bitrate before PickRendition reads it.
-		limit = currentBitrate + currentBitrate/8
-		if now >= s.upgradeTime {
-			limit = max(limit, int(upgradeShare*float64(s.videoBitrateLimit)))
-		}
-	}
-	if maxBitrate > 0 {
-		limit = min(limit, maxBitrate)
-	}
-	track, ok := congestion.PickRendition(s.stream, limit)
+	track, ok := s.policy.PickTarget(now, s.stream, viewer)
 	if !ok {
 		// A GOP that exceeds the cache leaves frames without their keyframe.
 		for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
@@ -102,7 +91,6 @@ func (s *viewerSchedule) updateTargetTrack(now time.Duration, maxBitrate int) {
 		track = s.video.track
 	} else if track != s.targetTrack && track != s.video.track && congestion.EstimateBitrate(s.stream, track) < currentBitrate {
 		s.stream.RequestKeyframe(track)
-		s.upgradeTime, s.upgradeDelay = now+s.upgradeDelay, min(2*s.upgradeDelay, maxUpgradeDelay)
 	}
 	s.targetTrack = track
 }

@@ -153,6 +153,10 @@ func (c *connection) poll(now time.Time) time.Time {
 		return time.Time{}
 	}
 	deadline := e.playout.SilenceDeadline()
+	if e.playout.IsFeedbackOverdue() {
+		// The feedback may be queued behind requests, and a restart would add to those.
+		deadline = pickLater(deadline, e.network.uplinkIdleTime)
+	}
 	if isDue(now, deadline) {
 		e.beginRecovery(now, CauseSilence).requireRestart(now)
 		return time.Time{}

@@ -155,11 +155,11 @@ func (table *transactionTable) transmit(now time.Time, output udpio.Output, t *t
 	}
 	for _, payload := range payloads {
 		t.request.DTLS = payload
-		writeCopies(output, t.subject.Path, t.request.Encode(t.key, minimumSize), max(t.copyCount, 1))
+		table.writeCopies(now, output, t.subject.Path, t.request.Encode(t.key, minimumSize), max(t.copyCount, 1))
 	}
 	if t.paddingCount > 0 {
 		padding := control.Request{Kind: control.KindPadding, Transaction: t.request.Transaction}
-		writeCopies(output, t.subject.Path, padding.Encode(t.key, control.PaddedRequestSize), t.paddingCount)
+		table.writeCopies(now, output, t.subject.Path, padding.Encode(t.key, control.PaddedRequestSize), t.paddingCount)
 	}
 
 	if t.subject.Path.TCP {
@@ -174,7 +174,10 @@ func (table *transactionTable) transmit(now time.Time, output udpio.Output, t *t
 	}
 }
 
-func writeCopies(output udpio.Output, path udpio.Path, datagram []byte, count int) {
+func (table *transactionTable) writeCopies(
+	now time.Time, output udpio.Output, path udpio.Path, datagram []byte, count int,
+) {
+	table.network.recordRequest(now, count*len(datagram))
 	for range count {
 		udpio.WriteDatagram(output, path, datagram)
 	}

@@ -39,6 +39,8 @@ type Options struct {
 
 // Controller holds a relay's limits. It is safe for concurrent use.
 type Controller struct {
+	// Uplink refuses viewers while it is full.
+	Uplink     Uplink
 	options    Options
 	slots      [roleCount]SlotPool
 	isDraining atomic.Bool
@@ -87,6 +89,8 @@ func (c *Controller) hasRoom(request Request) bool {
 		return false
 	case request.Role == RoleChildRelay:
 		return true
+	case request.Role == RoleViewer && c.Uplink.IsFull():
+		return false
 	case request.Role == RoleViewer && (c.options.IsOriginOnly || c.options.Cascade.IsShowCutOff(request.Show)):
 		return false
 	case c.IsDraining() || !c.options.CanCheckAccess():

@@ -215,6 +215,11 @@ func (c *connection) pollMedia(now time.Time) time.Time {
 	return transport.PickEarlier(deadline, c.nextNoticeTime)
 }
 
+// IsCongested implements shard.CongestionReporter.
+func (c *connection) IsCongested(now time.Time) bool {
+	return c.sender != nil && c.sender.IsCongested(now)
+}
+
 func (c *connection) RequestMove(now time.Time) {
 	c.nextNoticeTime = now.Add(noticeInterval)
 	c.IsMoving = c.MustMove()

@@ -19,6 +19,7 @@ func (s *Shard) runMaintenance(now time.Time) {
 	if !now.Before(s.nextAccessCheckTime) {
 		s.nextAccessCheckTime = now.Add(accessCheckInterval)
 		s.closeUnauthorizedSessions(now)
+		s.checkUplink(now)
 	}
 	if s.hasHighBitrateStream() {
 		s.ShortenWakeInterval(now)
@@ -42,14 +43,21 @@ func (s *Shard) closeUnauthorizedSessions(now time.Time) {
 	}
 }
 
-// MustMove reports whether the relay is draining or cannot get the session's show.
-func (s *Session) MustMove() bool { return s.shard.group.Admission.IsDraining() || s.feed.IsCutOff() }
+// MustMove reports whether the session should continue at another relay.
+func (s *Session) MustMove() bool {
+	return s.mustAudienceMove() || s.IsMoving && s.shard.group.Admission.Uplink.IsFull()
+}
+
+// mustAudienceMove reports whether the relay is draining or cannot get the session's show.
+func (s *Session) mustAudienceMove() bool {
+	return s.shard.group.Admission.IsDraining() || s.feed.IsCutOff()
+}
 
 // moveViewers asks viewers to use another relay, at a limited rate. Child relays follow the membership.
 func (s *Shard) moveViewers(now time.Time) {
 	remainingCount := movesPerInterval / len(s.group.shards)
 	for _, audience := range s.audiences {
-		if !audience.sessions[0].MustMove() {
+		if !audience.sessions[0].mustAudienceMove() {
 			continue
 		}
 		// Closing a session replaces it with the last one, which a descending index has already visited.

@@ -6,6 +6,9 @@ import "net/netip"
 // MaxDatagramSize is the largest UDP payload that liverelay sends: IPv6 at an MTU of 1,280 bytes.
 const MaxDatagramSize = 1232
 
+// SafeDatagramSize is the UDP payload that every usable path carries, IPv4 tunnels included (RFC 9000, section 14).
+const SafeDatagramSize = 1200
+
 // Path identifies the route of a datagram. It is comparable, and a reply uses the request's Path.
 type Path struct {
 	Remote netip.AddrPort

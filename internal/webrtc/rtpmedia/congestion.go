@@ -15,9 +15,7 @@ const (
 	// minWindowPackets are always allowed in flight.
 	minWindowPackets = 8
 	// maxBurstSize holds a typical frame, and fills half of a 20-packet queue.
-	maxBurstSize = 9 * udpio.MaxDatagramSize
-	// maxFeedbackDelay is libwebrtc's longest transport-cc interval.
-	maxFeedbackDelay = 250 * time.Millisecond
+	maxBurstSize = 9 * udpio.SafeDatagramSize
 	// fullWindowInterval spaces the packets that elicit feedback while the window is full.
 	fullWindowInterval = 100 * time.Millisecond
 
@@ -102,7 +100,12 @@ func (c *congestionController) getPacingRate() float64 {
 func (c *congestionController) getBurstSize() int {
 	const minBurstDuration, maxBurstDuration = 5 * time.Millisecond, 25 * time.Millisecond
 	rate := c.getPacingRate()
-	return max(min(c.path.BurstSize(), maxBurstSize, int(rate*maxBurstDuration.Seconds())), int(rate*minBurstDuration.Seconds()), 2*udpio.MaxDatagramSize)
+	size := min(c.path.BurstSize(), maxBurstSize, int(rate*maxBurstDuration.Seconds()))
+	if !c.hasFeedback {
+		// The rate is a guess, which may fill the queue by itself.
+		size = min(size, maxBurstSize-udpio.SafeDatagramSize)
+	}
+	return max(size, int(rate*minBurstDuration.Seconds()), 2*udpio.SafeDatagramSize)
 }
 
 // getSendTime returns when byteCount bytes, at most getBurstSize, may be sent.
@@ -128,8 +131,8 @@ func (c *congestionController) isWindowFull() bool {
 	if !c.hasFeedback || c.unacknowledged.Len() < minWindowPackets {
 		return false
 	}
-	roundTrip := c.path.RTT() + maxFeedbackDelay
-	return float64(c.inFlightBytes) >= max(c.getPacingRate(), c.getCapacity())*roundTrip.Seconds() ||
+	roundTrip := c.path.RTT() + congestion.MaxReportInterval
+	return c.inFlightBytes >= max(c.path.Window(true), int(c.minRate*roundTrip.Seconds())) ||
 		c.lastSendTime-c.unacknowledged.At(minWindowPackets-1).SendTime >= 2*roundTrip
 }
 
@@ -189,7 +192,7 @@ func (c *congestionController) handleFeedback(now time.Duration, feedback transp
 		c.hasFeedback, c.lastFeedbackTime = true, now
 		c.path.AddRTTSample(now, now-newestSendTime)
 		c.path.SetProbeLimit(3 * c.streamRate)
-		c.path.FinishReport()
+		c.path.FinishReport(now)
 	}
 }
 
@@ -198,7 +201,7 @@ func (c *congestionController) handleLossReport(now time.Duration, lossShare flo
 		c.lastReportTime, c.bytesSinceReport = now, 0
 	}
 	interval := now - c.lastReportTime
-	if interval < maxFeedbackDelay {
+	if interval < congestion.MaxReportInterval {
 		return
 	}
 	if sendRate := float64(c.bytesSinceReport) / interval.Seconds(); lossShare > highLossShare {

@@ -18,7 +18,7 @@ const (
 	CNAME = "liverelay"
 	// maxTagSize is the SRTP tag of AES-GCM.
 	maxTagSize    = 16
-	maxPacketSize = udpio.MaxDatagramSize - maxTagSize
+	maxPacketSize = udpio.SafeDatagramSize - maxTagSize
 	// MinHostPacketSize and MaxHostPacketSize bound HostOptions.MaxPacketSize. The minimum keeps a
 	// frame below 2^16 packets, and the maximum fits RTX in IPv4 at an MTU of 1,500 bytes.
 	MinHostPacketSize = 200
@@ -148,6 +148,11 @@ func (s *Sender) GetStatistics() SenderStatistics {
 	statistics := s.statistics
 	statistics.RTT, statistics.Bitrate = s.congestion.path.RTT(), int(8*s.congestion.getCapacity())
 	return statistics
+}
+
+// IsCongested reports whether the path has recently made the Sender back off.
+func (s *Sender) IsCongested(now time.Time) bool {
+	return s.congestion.path.IsCongested(now.Sub(s.startTime))
 }
 
 // SetInitialRTT implements transport.RTTObserver.

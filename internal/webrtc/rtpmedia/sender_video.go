@@ -60,7 +60,7 @@ func (s *Sender) writeVideo(now time.Duration, writer transport.PacketWriter) ti
 func (s *Sender) startNextFrame(now time.Duration) time.Duration {
 	if s.cursor.last == nil {
 		s.updateStreamRate()
-	} else if s.congestion.getFeedbackSilence(now) > maxFeedbackDelay || 8*s.congestion.getCapacity()*upgradeShare > float64(s.stream.GetBitrate(s.cursor.last.Track)) {
+	} else if s.congestion.getFeedbackSilence(now) > congestion.MaxReportInterval || 8*s.congestion.getCapacity()*congestion.UpgradeShare > float64(s.stream.GetBitrate(s.cursor.last.Track)) {
 		// Lag from an outage or a stall does not pause the video: the link can catch up afterwards, and
 		// in a show without audio only video packets reveal that it is back.
 		s.cursor.minLag = noDeadline
@@ -116,7 +116,7 @@ func (s *Sender) queueRepeatedPacket(now time.Duration) bool {
 // queueProbePacket fills the pacer's idle time during a probe with a repeat of a recent packet.
 func (s *Sender) queueProbePacket(now time.Duration) bool {
 	probe := &s.congestion.probe
-	if probe.remainingCount == 0 && (!s.needsProbe() || !probe.tryStart(now, s.congestion.getCapacity())) {
+	if probe.remainingCount == 0 && (!s.needsProbe(now) || !probe.tryStart(now, s.congestion.getCapacity())) {
 		return false
 	}
 	probe.remainingCount--
@@ -126,13 +126,13 @@ func (s *Sender) queueProbePacket(now time.Duration) bool {
 
 // needsProbe reports whether a larger rendition exceeds the estimated capacity. The frames of a small
 // rendition are too short to show that the link has become faster.
-func (s *Sender) needsProbe() bool {
+func (s *Sender) needsProbe(now time.Duration) bool {
 	c := &s.congestion
-	if !c.hasFeedback || s.repairs.history.Len() < probePacketCount || c.streamRate <= upgradeShare*c.getCapacity() || s.cursor.isWaitingForKeyframe {
+	if !c.hasFeedback || s.repairs.history.Len() < probePacketCount || c.streamRate <= congestion.UpgradeShare*c.getCapacity() || s.cursor.isWaitingForKeyframe {
 		return false
 	}
 	largest, ok := congestion.PickRendition(s.stream, math.MaxInt)
-	return ok && largest != s.cursor.last.Track
+	return ok && largest != s.cursor.last.Track && !c.path.IsCongested(now)
 }
 
 // restartAfterOutage returns a viewer to the cached keyframe if its link was down for longer than
@@ -196,10 +196,10 @@ func (s *Sender) writeRepairs(now time.Duration, writer transport.PacketWriter) 
 	for packet := s.repairs.peekRequest(now); packet != nil; packet = s.repairs.peekRequest(now) {
 		budgetRate := repairShare * min(max(float64(s.stream.GetBitrate(packet.frame.Track))/8, minReportRate), s.congestion.getCapacity())
 		s.repairs.budget.Advance(now, budgetRate)
-		if sendTime := s.repairs.budget.SendTime(udpio.MaxDatagramSize, repairBurstSize, budgetRate); sendTime > now+timerResolution {
+		if sendTime := s.repairs.budget.SendTime(udpio.SafeDatagramSize, repairBurstSize, budgetRate); sendTime > now+timerResolution {
 			return sendTime, false
 		}
-		if sendTime := s.congestion.getSendTime(udpio.MaxDatagramSize); sendTime > now+timerResolution {
+		if sendTime := s.congestion.getSendTime(udpio.SafeDatagramSize); sendTime > now+timerResolution {
 			return sendTime, true
 		}
 		payloads := packet.frame.RTPPayloads.GetPayloads(packet.frame, s.packetize)

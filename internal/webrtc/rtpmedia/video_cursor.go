@@ -27,10 +27,6 @@ const (
 	maxBacklogBytes = 4 << 20
 	// maxSwitchOverlap is how far a rendition switch may go back, for a layer that arrives late.
 	maxSwitchOverlap = 300 * time.Millisecond
-	// A viewer moves up to a rendition that needs at most upgradeShare of the capacity, no sooner than
-	// upgradeInterval after the last switch. It moves down once its rendition exceeds the capacity.
-	upgradeShare    = 0.7
-	upgradeInterval = 4 * time.Second
 )
 
 // videoCursor chooses the video frames of one viewer, so that each is decodable after those before it.
@@ -45,15 +41,15 @@ type videoCursor struct {
 	lastPresentationTime, lastSendTime               time.Duration
 	isFirstFrame, isCatchingUp, isWaitingForKeyframe bool
 	// minLag is the least distance to the newest frame since the last jump.
-	minLag         time.Duration
-	lastSwitchTime time.Duration
+	minLag time.Duration
+	policy congestion.RenditionPolicy
 	// startTime is when the last packet of the first keyframe was sent.
 	startTime time.Duration
 }
 
 // pickFrame returns the next frame and when it is due, or nil. capacity is in bits per second.
 func (c *videoCursor) pickFrame(now, rtt time.Duration, capacity int) (*media.Frame, time.Duration) {
-	target, ok := congestion.PickRendition(c.stream, int(upgradeShare*float64(capacity)))
+	target, ok := c.pickTarget(now, capacity)
 	if c.last == nil || c.last.Generation != c.stream.GetGeneration() {
 		if !ok {
 			c.requestEvictedKeyframes()
@@ -62,7 +58,7 @@ func (c *videoCursor) pickFrame(now, rtt time.Duration, capacity int) (*media.Fr
 		return c.stream.GetLatestKeyframe(target), now
 	}
 	next := c.pickFrameOfTrack()
-	if ok && target != c.last.Track && c.shouldSwitch(now, target, capacity) {
+	if ok && target != c.last.Track {
 		keyframe := c.stream.GetLatestKeyframe(target)
 		if keyframe == nil || getCaptureInterval(keyframe, c.last) > maxSwitchOverlap {
 			c.stream.RequestKeyframe(target)
@@ -87,15 +83,18 @@ func (c *videoCursor) requestEvictedKeyframes() {
 	}
 }
 
-func (c *videoCursor) shouldSwitch(now time.Duration, target media.Track, capacity int) bool {
-	bitrate := c.stream.GetBitrate(c.last.Track)
-	if active, _ := congestion.PickRendition(c.stream, bitrate); active != c.last.Track && c.stream.GetBitrate(active) != bitrate {
-		return true // The current rendition has stopped.
+// pickTarget returns the rendition that the viewer should get.
+func (c *videoCursor) pickTarget(now time.Duration, capacity int) (track media.Track, ok bool) {
+	viewer := congestion.Viewer{AvailableBitrate: capacity}
+	if c.last != nil && c.last.Generation == c.stream.GetGeneration() {
+		viewer.Track = c.last.Track
+		next, latest := c.stream.GetFrame(c.last.Track, c.last.Position+1), c.stream.GetLatest(c.last.Track)
+		if next != nil && latest != nil {
+			// The lag that a viewer started with says nothing about its link.
+			viewer.Lag = max(getCaptureInterval(next, latest)-c.minLag, 0)
+		}
 	}
-	if c.stream.GetBitrate(target) > bitrate {
-		return now-c.lastSwitchTime >= upgradeInterval && !c.isCatchingUp
-	}
-	return bitrate > capacity || c.isWaitingForKeyframe
+	return c.policy.PickTarget(now, c.stream, viewer)
 }
 
 // pickFrameOfTrack returns the next frame of the current rendition, or a newer keyframe, or nil.
@@ -136,11 +135,6 @@ func (c *videoCursor) startFrame(now time.Duration, frame *media.Frame, liveTime
 	c.isFirstFrame = c.last == nil
 	switch {
 	case !c.isSuccessor(frame):
-		if c.last == nil {
-			c.lastSwitchTime = distantPast
-		} else if frame.Track != c.last.Track {
-			c.lastSwitchTime = now
-		}
 		earliestTime, c.minLag = now, noDeadline
 	case c.isCatchingUp && frame == c.stream.GetLatest(frame.Track):
 		// No backlog is left to gain time with, so shorter steps remove the remaining offset.

@@ -5,7 +5,7 @@ import (
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
-const typicalFramePackets = maxBurstSize / udpio.MaxDatagramSize
+const typicalFramePackets = maxBurstSize / udpio.SafeDatagramSize
 
 // AddPollState adds the memory that the next Poll or HandleRTCP is likely to use.
 func (s *Sender) AddPollState(set *prefetch.WorkingSet) {

@@ -1,0 +1,145 @@
+package congestion
+
+import "time"
+
+// journal/congestion-control.md has the measurements behind these values.
+const (
+	// Congestion is signalled when the score, a cumulative sum of the losses beyond a tolerated rate, reaches
+	// minSignalScore plus signalScorePerLossRate times the background loss rate. The tolerated rate is twice the
+	// background plus minToleratedLossRate, which is about what a TCP flow causes at 1 Mbit/s and 80 ms.
+	minSignalScore         = 3
+	signalScorePerLossRate = 50
+	minToleratedLossRate   = 0.02
+	// maxBackgroundLossRate keeps the drops of a policer, which come without a queue, from passing as background.
+	maxBackgroundLossRate = 0.1
+	// A new path is assumed to lose as much as the edge of a cell.
+	initialBackgroundLossRate = 0.05
+	// A radio fade loses a run of packets. maxScoredRunLength is below minSignalScore, so one run is no signal.
+	maxScoredRunLength = 2
+	// emptyQueueLossScore is the score of a loss without a queue delay. Other losses score 1.
+	emptyQueueLossScore = 0.5
+
+	// decreaseFactor is the inverse of maxPacingGain, so a single signal only ends the probing.
+	decreaseFactor = 0.8
+	// Congestion also limits the rate to deliveryHeadroom times what arrives, which a keyframe needs. A sender
+	// that paces far above its mean rate would otherwise take ten round trips to reach it.
+	deliveryHeadroom = 1.5
+	deliveryInterval = 400 * time.Millisecond
+	// startDuration covers a keyframe and a backlog.
+	startDuration = 3 * time.Second
+	// congestionMemory spans two GOPs of 2 s. A show's keyframes reach all viewers at once and so test the limit.
+	congestionMemory = 4500 * time.Millisecond
+	// Each second the limit grows by additiveIncrease while the path is congested, which makes shares converge, and
+	// afterwards by the share multiplicativeIncrease.
+	additiveIncrease       = 0.1 * megabit
+	multiplicativeIncrease = 0.3
+)
+
+// limitState is what the signals of the last congestionMemory say about the path.
+type limitState uint8
+
+const (
+	stateClear limitState = iota
+	// stateOvershot follows a single signal within startDuration, which the first guess of the capacity explains.
+	stateOvershot
+	stateCongested
+)
+
+// rateLimit is a sender's share of a congested path: additive increase, multiplicative decrease. The capacity
+// estimate cannot serve for that, because each of many senders on a fast link measures the whole link.
+type rateLimit struct {
+	rate                          float64
+	age, decreaseTime, updateTime time.Duration
+	// background covers the packets that met no queue.
+	background lossAverage
+	score      float64
+	// deliveredBytes arrived in deliveryDuration, which is the last deliveryInterval at most.
+	deliveredBytes   float64
+	deliveryDuration time.Duration
+	runLength        uint8
+	state            limitState
+	isSignalled      bool
+}
+
+func newRateLimit() rateLimit {
+	return rateLimit{
+		rate:       maxPacingGain * maxCapacity,
+		background: lossAverage{rate: initialBackgroundLossRate, sampleCount: lossWindow / 8},
+	}
+}
+
+func (l *rateLimit) recordArrival(packet Packet, metQueue bool) {
+	l.runLength = 0
+	l.deliveredBytes += float64(packet.Size)
+	if !metQueue {
+		l.background.addSample(0)
+	}
+	if l.score > 0 {
+		l.addScore(packet, 0)
+	}
+}
+
+func (l *rateLimit) recordLoss(packet Packet, metQueue bool) {
+	if l.runLength == maxScoredRunLength {
+		return
+	}
+	l.runLength++
+	if metQueue {
+		l.addScore(packet, 1)
+	} else {
+		l.background.addSample(1)
+		l.addScore(packet, emptyQueueLossScore)
+	}
+}
+
+// addScore ignores a packet from before the latest decrease, so there is at most one for each round trip.
+func (l *rateLimit) addScore(packet Packet, score float64) {
+	if packet.SendTime < l.decreaseTime {
+		return
+	}
+	background := min(l.background.rate, maxBackgroundLossRate)
+	l.score = max(l.score+score-2*background-minToleratedLossRate, 0)
+	if l.score >= minSignalScore+signalScorePerLossRate*background {
+		l.isSignalled = true
+	}
+}
+
+// finishReport applies the signal, if there is one. pacingRate is what the sender would use without the limit.
+func (l *rateLimit) finishReport(now time.Duration, pacingRate, minRate float64) {
+	elapsed := min(now-l.updateTime, deliveryInterval)
+	l.updateTime = now
+	l.age += elapsed
+	l.deliveryDuration = max(l.deliveryDuration+elapsed, time.Millisecond)
+	if now-l.decreaseTime >= congestionMemory {
+		l.state = stateClear
+	}
+	switch {
+	case l.isSignalled:
+		l.decreaseRate(now, pacingRate, minRate)
+	case l.state == stateCongested:
+		l.rate += additiveIncrease * elapsed.Seconds()
+	default:
+		increase := max(additiveIncrease, multiplicativeIncrease*l.rate)
+		l.rate = min(l.rate+increase*elapsed.Seconds(), maxPacingGain*maxCapacity)
+	}
+	if l.deliveryDuration > deliveryInterval {
+		l.deliveredBytes *= float64(deliveryInterval) / float64(l.deliveryDuration)
+		l.deliveryDuration = deliveryInterval
+	}
+}
+
+func (l *rateLimit) decreaseRate(now time.Duration, pacingRate, minRate float64) {
+	if l.state == stateClear && l.age < startDuration {
+		l.state = stateOvershot
+	} else {
+		l.state = stateCongested
+	}
+	rate := decreaseFactor * min(l.rate, pacingRate)
+	if l.state == stateCongested {
+		rate = min(rate, deliveryHeadroom*l.deliveredBytes/l.deliveryDuration.Seconds())
+	}
+	l.rate = max(rate, minRate)
+	l.decreaseTime = now
+	l.score = 0
+	l.isSignalled = false
+}
