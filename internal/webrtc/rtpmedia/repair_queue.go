@@ -13,6 +13,9 @@ const (
 	maxRepairAge = 2 * time.Second
 	// maxRepairCount limits the retransmissions of one packet.
 	maxRepairCount = 6
+	// From minDoubleRepairRTT on, three rounds take half a second, and the next keyframe often overtakes them. A packet
+	// that is requested again then gets two copies.
+	minDoubleRepairRTT = 150 * time.Millisecond
 	// Repairs may use repairShare of the lower of the stream's rate and the capacity, after a burst of
 	// repairBurstSize bytes, which is a whole keyframe.
 	repairShare     = 0.5
@@ -58,6 +61,9 @@ func (q *repairQueue) addRequest(now, rtt time.Duration, sequenceNumber uint16) 
 	if packet != nil && !packet.isQueued && packet.repairCount < maxRepairCount && (packet.repairCount == 0 || now-packet.lastSendTime >= rtt) {
 		packet.isQueued = true
 		q.requests.PushBack(sequenceNumber)
+		if packet.repairCount > 0 && rtt >= minDoubleRepairRTT {
+			q.requests.PushBack(sequenceNumber)
+		}
 	}
 }
 
