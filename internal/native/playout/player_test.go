@@ -199,6 +199,20 @@ func TestOnFrameGetsAudioAtExactlyRealTime(t *testing.T) {
 	h.checkSteady(t, DefaultTargetDelay)
 }
 
+func TestSenderSkipIsNoFreeze(t *testing.T) {
+	h := newHarness(false, DefaultTargetDelay)
+	h.runFor(10 * second)
+	h.interruptLink(600 * millisecond)
+	h.inFlight = h.inFlight[len(h.inFlight)-3:]
+	for _, frame := range h.inFlight[:2] {
+		frame.IsAfterGap = true
+	}
+	h.runFor(8 * second)
+	checkBetween(t, "freezes", h.player.Statistics().FreezeCount, 0, 0)
+	checkBetween(t, "skips", h.player.Statistics().SkipCount, 1, 1)
+	h.checkSteady(t, DefaultTargetDelay)
+}
+
 func TestNewHostConnectionPlaysWithAnyClock(t *testing.T) {
 	for _, clockStep := range []time.Duration{-24 * time.Hour, -second, 0, time.Minute} {
 		h := newHarness(false, DefaultTargetDelay)

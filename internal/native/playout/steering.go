@@ -49,6 +49,10 @@ func (p *Player) stopClock(position time.Duration) {
 func (p *Player) steerClock(now time.Duration) time.Duration {
 	// A Poll for a frame or packet in the second half of the interval saves a timer.
 	if now >= p.controlTime-controlInterval/2 {
+		if p.isBeforeGap(now) {
+			p.stopClock(p.clock.positionAt(now + p.audioLead()))
+			return never
+		}
 		p.updateSpeed(now)
 		p.removeExcess(now)
 		p.addMissingDelay(now)
@@ -104,20 +108,24 @@ func (p *Player) addMissingDelay(now time.Duration) {
 	}
 }
 
-// removeExcess skips a gap in the media, or a delay that is too large for the speed to remove.
+// isBeforeGap reports whether nothing is left to play for a while, and the wait is not needed to keep the
+// delay: the sender has skipped, or the delay is too large.
+func (p *Player) isBeforeGap(now time.Duration) bool {
+	video := &p.buffer.tracks[Video]
+	next := p.buffer.findFirstFrom(p.clock.positionAt(now))
+	if next == never || p.clock.timeOf(next)-now-p.audioLead() <= computeFreezeThreshold(video.frameDuration) {
+		return false
+	}
+	return video.frames.Len() > 0 && video.frameAt(0).IsAfterGap || p.measureDelay(now)-p.targetDelay() > largeExcess
+}
+
+// removeExcess skips a delay that is too large for the speed to remove.
 func (p *Player) removeExcess(now time.Duration) {
 	excess := p.measureDelay(now) - p.targetDelay()
-	isLive := now-p.buffer.backlogTime >= backlogTimeout
-	if excess <= largeExcess {
+	destination := p.clock.positionAt(now+p.audioLead()) + excess
+	if now-p.buffer.backlogTime < backlogTimeout || destination+p.startLevel()/2 > p.playableEnd() {
 		return
 	}
-	position := p.clock.positionAt(now + p.audioLead())
-	next := p.buffer.findFirstFrom(p.clock.positionAt(now))
-	if next != never && next-position > computeFreezeThreshold(p.buffer.tracks[Video].frameDuration) {
-		p.stopClock(position)
-		return
-	}
-	isBuffered := position+excess+p.startLevel()/2 <= p.playableEnd()
 	maxExcess := p.policy().MaxExcess
 	if p.isLinkFull() {
 		// The picture is jumping anyway.
@@ -125,8 +133,8 @@ func (p *Player) removeExcess(now time.Duration) {
 	} else if p.isFetchUnfinished {
 		maxExcess = min(maxExcess, maxStartExcess)
 	}
-	if excess > maxExcess && isBuffered && isLive {
-		p.seekClock(now, position+excess)
+	p.isFetchUnfinished = false
+	if excess > maxExcess {
+		p.seekClock(now, destination)
 	}
-	p.isFetchUnfinished = p.isFetchUnfinished && (!isLive || !isBuffered)
 }
