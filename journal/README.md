@@ -21,6 +21,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [rtmp-and-srt](rtmp-and-srt.md): the ingest server
 - [ingest](ingest.md): from a host's RTP to whole frames
 - [catch-up](catch-up.md): from a cached keyframe to the live edge
+- [playback](playback.md): the audio device as the clock, the 800 ms buffer and the join
 - [playout-buffer](playout-buffer.md): the SDK's buffer and silence detection
 - [rate-control](rate-control.md): rate control for SDK viewers
 - [send-batching](send-batching.md): fewer sends per viewer
