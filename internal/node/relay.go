@@ -6,6 +6,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/relaylink"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/node/admin"
 	"github.com/liverelay/liverelay/internal/relay"
@@ -15,7 +16,7 @@ import (
 func startRelay(n *node) (service, error) {
 	settings := &n.config.Relay
 	self := membership.Member{
-		Capacity: settings.Capacity, OriginOnly: settings.OriginOnly,
+		Capacity: settings.Capacity, OriginOnly: settings.OriginOnly, LinkVersion: relaylink.Version,
 		InternalAddress: settings.InternalAdvertise.AddrPort, BackboneAddress: settings.BackboneAdvertise.AddrPort,
 	}
 	for _, address := range settings.Advertise {
@@ -24,11 +25,14 @@ func startRelay(n *node) (service, error) {
 	if err := n.joinGossip(self); err != nil {
 		return service{}, err
 	}
-	manager := cascade.NewManager(cascade.Options{
+	manager, err := cascade.NewManager(cascade.Options{
 		Members: n.members, Keyring: n.Keyring, LocalAddress: n.config.Node.IP.Addr(), PeerRegions: n.config.GetPeerRegions(),
 		RPCClient: n.rpcClient, FanOut: settings.FanOut, MaxShowCount: settings.MaxShows, MaxCacheSize: settings.MaxCacheMiB << 20,
 		IsShowEnded: n.revocations.IsShowEnded, Logger: n.logger,
 	})
+	if err != nil {
+		return service{}, err
+	}
 	server, err := relay.New(relay.Options{
 		ListenAddress: settings.Listen.AddrPort, ShardCount: settings.ShardCount, DisableGSO: !settings.GSO, MaxHostCount: settings.MaxHosts,
 		SessionLifetime: settings.SessionLifetime, TicketLifetime: settings.TicketLifetime,
@@ -47,6 +51,7 @@ func startRelay(n *node) (service, error) {
 		func() float64 { return float64(manager.GetCacheSize()) })
 	n.startIsolationDetector()
 	n.startLoop(manager.Run)
+	n.startTask("links to parents", manager.RunLinks)
 	n.startTask("relay", server.Run)
 	listSessions := func(ctx context.Context) ([]admin.Session, error) { return n.listSessions(ctx, server) }
 	return service{

@@ -1,5 +1,5 @@
 // Package relay assembles a node's media server from its subpackages: shard runs the sessions, admission decides
-// who gets one, and native and webrtc speak the two protocols.
+// who gets one, native and webrtc speak the viewers' two protocols, and children serves other relays.
 package relay
 
 import (
@@ -20,8 +20,10 @@ import (
 	"github.com/liverelay/liverelay/internal/access/sessionlimit"
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/relaylink"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
+	"github.com/liverelay/liverelay/internal/relay/children"
 	"github.com/liverelay/liverelay/internal/relay/native"
 	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/relay/webrtc"
@@ -76,12 +78,13 @@ type Options struct {
 
 // Relay is safe for concurrent use.
 type Relay struct {
-	members Membership
-	conns   []*udpio.Conn
-	group   *shard.Group
-	native  *native.Server
-	webrtc  *webrtc.Server
-	limiter *sessionlimit.Limiter
+	members  Membership
+	conns    []*udpio.Conn
+	group    *shard.Group
+	native   *native.Server
+	webrtc   *webrtc.Server
+	children *children.Server
+	limiter  *sessionlimit.Limiter
 }
 
 // New opens the relay's sockets. Run serves them and closes them.
@@ -97,7 +100,8 @@ func New(options Options) (*Relay, error) {
 		DisableGSO:   options.DisableGSO,
 		WakeInterval: shard.ShortWakeInterval,
 	}
-	relay.conns, err = udpio.ListenGroup(socketOptions, shardCount, native.BuildSteeringProgram(shardCount))
+	steering := relaylink.BuildSteeringProgram(shardCount, native.BuildSteeringProgram(shardCount))
+	relay.conns, err = udpio.ListenGroup(socketOptions, shardCount, steering)
 	if err != nil {
 		return nil, fmt.Errorf("listen on media address %s: %w", options.ListenAddress, err)
 	}
@@ -147,6 +151,7 @@ func newWithoutShards(options Options, shardCount int) (*Relay, error) {
 	}
 	options.Members.UpdateSelf(func(self *membership.Member) { self.Fingerprint = string(webrtcServer.Fingerprint()) })
 	relay := &Relay{members: options.Members, group: group, webrtc: webrtcServer}
+	relay.children = children.NewServer(group, options.Keyring)
 	relay.limiter = sessionlimit.New(sessionlimit.Options{
 		Limit: options.MaxSessionsPerSubject, Members: options.Members, EvictSession: relay.evictSession,
 	})
@@ -181,6 +186,7 @@ func (r *Relay) Run(ctx context.Context) error {
 		return nil
 	})
 	err := group.Wait()
+	r.children.Close(time.Now())
 	for _, conn := range r.conns {
 		err = errors.Join(err, conn.Close())
 	}

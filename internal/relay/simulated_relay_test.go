@@ -63,7 +63,7 @@ func (r *simulatedRelay) startProcess() {
 	r.registry = prometheus.NewRegistry()
 	r.process = must(newWithoutShards(Options{
 		SessionLifetime: r.sessionLifetime, TicketLifetime: r.ticketLifetime, Keyring: r.deployment.Keyring, Tokens: r.deployment.Verifier,
-		Store: r, Members: r, Cascade: cascade.NewManager(cascade.Options{Members: r, Logger: logger}), Logger: logger,
+		Store: r, Members: r, Cascade: cascade.NewManagerWithoutParents(cascade.Options{Members: r, Logger: logger}), Logger: logger,
 		Registerer:      r.registry,
 		CanCheckAccess:  r.canCheckAccess,
 		GetAccessStatus: r.getAccessStatus,

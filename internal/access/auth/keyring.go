@@ -203,6 +203,15 @@ func (k *Keyring) VerifyNodeMessage(message []byte, tag [16]byte) bool {
 	})
 }
 
+// DeriveNodeKeys returns a 32-byte key for each accepted node secret, which all regions share. The first is the current
+// key. Each label gives other keys, and no result of SignNodeMessage reveals any part of them.
+func (k *Keyring) DeriveNodeKeys(label string) (keys [][]byte) {
+	for _, secret := range k.snapshot.Load().nodeKeys {
+		keys = append(keys, computeHMAC([]byte(label), secret)) // HKDF-Extract (RFC 5869) with label as the salt.
+	}
+	return keys
+}
+
 // GetServerTLSConfig returns a mutual TLS configuration that accepts any node of the deployment.
 // Each handshake uses the keys that are current at that time.
 func (k *Keyring) GetServerTLSConfig() *tls.Config {

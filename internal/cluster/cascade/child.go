@@ -65,7 +65,7 @@ func (f *Feed) IsAuthorized() bool {
 	if f.kind != holderChild {
 		return true
 	}
-	_, ok := f.state.manager.openChildToken(f.childToken)
+	_, ok := f.state.manager.openChildToken(f.child.token)
 	return ok
 }
 
@@ -87,7 +87,9 @@ func (m *Manager) AdmitChild(show, token string) (*Feed, error) {
 		return nil, ErrChildLimit
 	}
 	reference := feed.addHolder(now, holderChild)
-	reference.childToken = token
+	reference.child = &childState{token: token, node: claims.Child}
+	feed.children = append(feed.children, reference)
+	feed.updateAudiences()
 	return reference, nil
 }
 

@@ -3,8 +3,8 @@
 // # Trees
 //
 // Every relay computes its own parents from the record and its own view of the region (tree.go), and
-// pulls as a viewer with node credentials. When frames stop it adds links to further candidates, and
-// keeps the best link that delivers (upstream.go).
+// subscribes over the link to that parent (package relaylink). When frames stop it subscribes to further
+// candidates, and keeps the best one that delivers (upstream.go).
 //
 // # Loop freedom
 //
@@ -12,5 +12,5 @@
 // origin, transit feeds, the origin's region and other regions. No part of that key depends on
 // membership. A child's token carries its record, the parent adopts it if it is newer, and admits
 // the child only if the child's key is lower. A feed's key rises only with a newer record, and it then
-// drops all its links. So frames flow only from a higher key to a lower one.
+// drops all its subscriptions. So frames flow only from a higher key to a lower one.
 package cascade

@@ -28,8 +28,8 @@ type Feed struct {
 
 	state *feedState
 	kind  holderKind
-	// childToken is the node token of a holderChild.
-	childToken string
+	// child is set for a holderChild.
+	child *childState
 	// Manager.mutex guards isReleased.
 	isReleased bool
 }
@@ -77,6 +77,7 @@ func (m *Manager) AddHost(show string, host origin.Host) *origin.Publication {
 func (f *feedState) addHolder(now time.Time, kind holderKind) *Feed {
 	f.source.RemoveEndedFrames(now)
 	f.holderCounts[kind]++
+	f.updateSubtreeViewerCount()
 	return &Feed{Stream: f.source.Stream, state: f, kind: kind}
 }
 

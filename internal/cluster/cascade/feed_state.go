@@ -34,10 +34,13 @@ type feedState struct {
 	firstAnswer chan struct{}
 	upstream    atomic.Pointer[upstream]
 	isCutOff    atomic.Bool
+	// subtreeViewerCount is the audience on this relay and below it.
+	subtreeViewerCount atomic.Int64
 
 	// Manager.mutex guards the rest, and all methods require it.
 	stopUpstream              context.CancelFunc
 	holderCounts              [holderKindCount]int
+	children                  []*Feed
 	demand                    placement.Demand
 	lastHeldTime, refreshTime time.Time
 	hasHadAnswer              bool
@@ -127,12 +130,7 @@ func (f *feedState) updateUpstream(now time.Time) {
 	}
 	next := newUpstream(now, f)
 	f.upstream.Store(next)
-	f.stopUpstream = m.startWorker(func(ctx context.Context) {
-		if err := m.network.driveUpstream(ctx, next); ctx.Err() == nil {
-			m.options.Logger.Error("upstream socket failed", "show", f.show, "error", err)
-			f.upstream.CompareAndSwap(next, nil) // The next tick starts another.
-		}
-	})
+	f.stopUpstream = m.startWorker(next.run)
 }
 
 // maintain runs once per tick.
@@ -151,6 +149,7 @@ func (f *feedState) maintain(now time.Time, hasTopologyChanged bool) {
 	f.source.Maintain(now)
 	f.updateUpstream(now)
 	f.updateCutOff(now)
+	f.updateAudiences()
 	if hasTopologyChanged || f.isRefreshDue(now) {
 		f.refreshSoftState(now)
 	}

@@ -38,6 +38,11 @@ func (d *latenessDetector) recordFrame(now time.Time, frame *media.Frame) bool {
 	if delay-d.minDelays[frame.Track] < maxFrameDelay {
 		return false
 	}
+	return d.recordLateness(now)
+}
+
+// recordLateness takes a late frame or a suspension of the video, and reports whether a comparison starts.
+func (d *latenessDetector) recordLateness(now time.Time) bool {
 	if now.Sub(d.lastLateTime) >= latenessTimeout {
 		d.startTime = now
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/placement"
+	"github.com/liverelay/liverelay/internal/cluster/relaylink"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
@@ -47,9 +48,10 @@ type Options struct {
 
 // network is a Manager's I/O other than gossip. The simulation replaces it.
 type network interface {
-	openSession(now time.Time, config sessionConfig) parentSession
-	// driveUpstream runs u until ctx ends, and then closes its links.
-	driveUpstream(ctx context.Context, u *upstream) error
+	// openSession subscribes to a parent that has announced linkVersion. It does not call the subscriber itself.
+	openSession(linkVersion int, request relaylink.Request) parentSession
+	// runLinks serves the sessions until ctx ends or a socket fails.
+	runLinks(ctx context.Context) error
 	callAnnounce(ctx context.Context, address string, request announceRequest) (struct{}, error)
 	callTransit(ctx context.Context, address string, request transitRequest) (candidate, error)
 }
@@ -108,7 +110,7 @@ func newManager(options Options, network network) *Manager {
 	return m
 }
 
-// Run maintains the feeds until ctx ends, and then closes all upstream links.
+// Run maintains the feeds until ctx ends, and then closes all subscriptions.
 func (m *Manager) Run(ctx context.Context) {
 	for region := range m.regions.addresses {
 		m.workers.Go(func() { m.regions.runAnnouncer(m.lifetime, region) })
@@ -128,6 +130,9 @@ func (m *Manager) Run(ctx context.Context) {
 	m.mutex.Unlock()
 	m.workers.Wait()
 }
+
+// RunLinks receives from the relay's parents until ctx ends or the socket fails.
+func (m *Manager) RunLinks(ctx context.Context) error { return m.network.runLinks(ctx) }
 
 // startWorker requires mutex, which orders it against the end of Run.
 func (m *Manager) startWorker(work func(context.Context)) context.CancelFunc {

@@ -2,42 +2,74 @@ package cascade
 
 import (
 	"context"
-	"math/rand/v2"
+	"fmt"
 	"net/netip"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/cluster/relaylink"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
-	"github.com/liverelay/liverelay/internal/native/viewer"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
-// NewManager returns a Manager that already answers other relays' messages. Call Run next.
-func NewManager(options Options) *Manager { return newManager(options, &socketNetwork{options}) }
+const (
+	// linkWakeInterval is the least time between two wake-ups of a busy link socket.
+	linkWakeInterval = 2 * time.Millisecond
+	// linkBatchSize takes one GSO send of a parent in one system call.
+	linkBatchSize = 64
+)
 
-// socketNetwork gives each upstream a goroutine and a UDP socket, which its links share.
-type socketNetwork struct{ options Options }
-
-func (n *socketNetwork) openSession(now time.Time, config sessionConfig) parentSession {
-	// The keyring has validated its root keys. With a nil Trust the Engine would stop with an error.
-	trust, _ := viewer.NewTrust(n.options.Keyring.GetRootKeys())
-	return viewer.New(now, viewer.Config{
-		Regions: [][]netip.AddrPort{{config.address}}, Trust: trust, Show: config.show, Token: config.token,
-		Seed: rand.Uint64(), OnFrame: config.onFrame,
-		Node: &viewer.NodeOptions{SignJoin: n.options.Keyring.SignNodeMessage, Stream: config.stream},
+// NewManager opens the socket for the links to all parents, and returns a Manager that already answers other relays'
+// messages. Call Run and RunLinks next.
+func NewManager(options Options) (*Manager, error) {
+	conn, err := udpio.Listen(udpio.Options{
+		Address: netip.AddrPortFrom(options.LocalAddress, 0), BatchSize: linkBatchSize, WakeInterval: linkWakeInterval,
 	})
+	if err != nil {
+		return nil, fmt.Errorf("open the socket for parent relays on %s: %w", options.LocalAddress, err)
+	}
+	client := relaylink.NewClient(relaylink.ClientOptions{
+		Keyring: options.Keyring, Output: conn, Wake: conn.Wake, Logger: options.Logger,
+	})
+	return newManager(options, &socketNetwork{options, conn, client}), nil
 }
 
-func (n *socketNetwork) driveUpstream(ctx context.Context, u *upstream) error {
-	conn, err := udpio.Listen(udpio.Options{Address: netip.AddrPortFrom(n.options.LocalAddress, 0)})
-	if err != nil {
-		return err
+// NewManagerWithoutParents returns a Manager without a socket, for a simulation in which each relay is the origin of
+// its own shows.
+func NewManagerWithoutParents(options Options) *Manager { return newManager(options, nil) }
+
+// socketNetwork pulls all shows from all parents on one socket and goroutine. See journal/relay-links.md.
+type socketNetwork struct {
+	options Options
+	conn    *udpio.Conn
+	client  *relaylink.Client
+}
+
+func (n *socketNetwork) openSession(linkVersion int, request relaylink.Request) parentSession {
+	if linkVersion < relaylink.Version {
+		return startReleasedSession(&n.options, request)
 	}
-	defer conn.Close()
-	err = udpio.Drive(ctx, conn, u)
-	u.closeAllLinks(time.Now(), conn)
-	conn.Flush()
+	return n.client.Subscribe(request)
+}
+
+func (n *socketNetwork) runLinks(ctx context.Context) error {
+	defer n.conn.Close()
+	err := udpio.Drive(ctx, n.conn, n)
+	n.client.Close(time.Now())
+	n.conn.Flush()
+	if ctx.Err() != nil {
+		return nil
+	}
 	return err
 }
+
+// HandleDatagram, Poll and Err implement udpio.Machine.
+func (n *socketNetwork) HandleDatagram(now time.Time, _ udpio.Path, data []byte) {
+	n.client.HandleDatagram(now, data)
+}
+
+func (n *socketNetwork) Poll(now time.Time, _ udpio.Output) time.Time { return n.client.Poll(now) }
+
+func (*socketNetwork) Err() error { return nil }
 
 func (n *socketNetwork) callAnnounce(ctx context.Context, address string, request announceRequest) (struct{}, error) {
 	return rpc.Call[announceRequest, struct{}](ctx, n.options.RPCClient, address, announcePath, request)

@@ -127,8 +127,9 @@ func (r *peerRegions) handleTransit(_ context.Context, request transitRequest) (
 	if len(ranked) == 0 {
 		return candidate{}, errors.New("region has no serving relay")
 	}
-	relay := ranked[0]
-	return candidate{Node: identifyRelay(relay), Name: relay.Name, Address: relay.PickBackboneAddress(), Transit: true}, nil
+	parent := makeCandidate(ranked[0], ranked[0].PickBackboneAddress())
+	parent.Transit = true
+	return parent, nil
 }
 
 // findTransitParents stores in result a relay of each of the third regions that answer first.

@@ -17,20 +17,21 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/relaylink"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/transport"
-	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // This file runs real Managers and load tables in virtual time. It models the rest: datagram delay,
 // media sessions, and the moment at which each node learns of a failure.
 
 const (
-	simulatedLocalDelay    = 250 * time.Microsecond
-	simulatedBackboneDelay = 75 * time.Millisecond
-	simulatedCapacity      = 6000
-	simulatedPeerCount     = 3
+	simulatedLocalDelay        = 250 * time.Microsecond
+	simulatedBackboneDelay     = 75 * time.Millisecond
+	simulatedKeepaliveInterval = 50 * time.Millisecond
+	simulatedCapacity          = 6000
+	simulatedPeerCount         = 3
 )
 
 var errUnreachable = errors.New("unreachable")
@@ -242,42 +243,31 @@ func (n *node) callTransit(ctx context.Context, address string, request transitR
 	return callNode(ctx, n, address, func(callee *node) (candidate, error) { return callee.regions.handleTransit(ctx, request) })
 }
 
-func (n *node) openSession(now time.Time, config sessionConfig) parentSession {
-	s := &simulatedSession{config: config, child: n, parent: n.fleet.findNode(config.address.String()), openTime: now, delay: simulatedLocalDelay}
+func (n *node) openSession(_ int, request relaylink.Request) parentSession {
+	s := &simulatedSession{
+		request: request, child: n, parent: n.fleet.findNode(request.Parent.String()),
+		upstream: request.Subscriber.(*subscription).upstream, wake: make(chan struct{}, 1),
+		openTime: time.Now(), delay: simulatedLocalDelay,
+	}
 	if s.parent.member.Region != n.member.Region {
 		s.delay = simulatedBackboneDelay
 	}
+	var ctx context.Context
+	ctx, s.cancel = context.WithCancel(n.ctx)
+	go s.run(ctx)
 	return s
 }
 
-func (n *node) driveUpstream(ctx context.Context, u *upstream) error {
-	defer func() { u.closeAllLinks(time.Now(), nil) }()
-	wake := make(chan struct{}, 1)
-	for timer := time.NewTimer(0); ; {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-wake:
-		case <-timer.C:
-		}
-		now := time.Now()
-		for link := range u.allLinks {
-			if s, ok := link.session.(*simulatedSession); ok && now.Sub(s.openTime) >= 2*s.delay && n.canReach(s.parent) {
-				s.upstream, s.wake = u, wake
-				u.HandleDatagram(now, udpio.Path{Remote: link.parent.Address}, nil)
-			}
-		}
-		timer.Reset(u.Poll(now, nil).Sub(now))
-	}
-}
+func (*node) runLinks(context.Context) error { return errors.ErrUnsupported }
 
 // simulatedSession takes two round trips to its first frame, and then copies frames from the parent's
-// cache after the one-way delay. Each HandleDatagram stands for all that has arrived by then.
+// cache after the one-way delay.
 type simulatedSession struct {
-	config        sessionConfig
+	request       relaylink.Request
 	child, parent *node
 	upstream      *upstream
 	wake          chan struct{}
+	cancel        context.CancelFunc
 	openTime      time.Time
 	nextFrameTime time.Time
 	delay         time.Duration
@@ -287,7 +277,25 @@ type simulatedSession struct {
 	err           error
 }
 
-func (s *simulatedSession) HandleDatagram(now time.Time, _ udpio.Path, _ []byte) {
+func (s *simulatedSession) run(ctx context.Context) {
+	defer s.leaveParent()
+	for timer := time.NewTimer(0); s.err == nil; timer.Reset(time.Until(s.findDeadline(time.Now()))) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.wake:
+		case <-timer.C:
+		}
+		if now := time.Now(); now.Sub(s.openTime) >= 2*s.delay && s.child.canReach(s.parent) {
+			s.request.Subscriber.HandleKeepalive(now)
+			s.receiveFrames(now)
+		}
+	}
+	s.request.Subscriber.HandleEnd(time.Now())
+}
+
+// receiveFrames delivers all that has arrived by now.
+func (s *simulatedSession) receiveFrames(now time.Time) {
 	if s.feed == nil && now.Sub(s.openTime) >= 3*s.delay {
 		s.requestAdmission()
 	}
@@ -306,7 +314,7 @@ func (s *simulatedSession) HandleDatagram(now time.Time, _ udpio.Path, _ []byte)
 				break
 			}
 			s.positions[track] = frame.Position
-			s.config.onFrame(now, &media.Frame{
+			s.request.Subscriber.HandleFrame(now, &media.Frame{
 				Track: track, Keyframe: frame.Keyframe, Generation: frame.Generation, Position: frame.Position,
 				CaptureTime: frame.CaptureTime, Data: frame.Data, ArrivalTime: now,
 			})
@@ -331,11 +339,11 @@ func (s *simulatedSession) findNextFrame(track media.Track) *media.Frame {
 }
 
 func (s *simulatedSession) requestAdmission() {
-	if s.feed, s.err = s.parent.AdmitChild(s.config.show, s.config.token); s.err != nil {
+	if s.feed, s.err = s.parent.AdmitChild(s.request.Show, s.request.Token); s.err != nil {
 		return
 	}
 	for track := range media.Track(media.TrackCount) {
-		if latest := s.config.stream.GetLatest(track); latest != nil {
+		if latest := s.request.Stream.GetLatest(track); latest != nil {
 			s.positions[track] = latest.Position
 		}
 	}
@@ -363,17 +371,17 @@ func (f *fleet) isDownstream(u, ancestor *upstream) bool {
 	})
 }
 
-func (s *simulatedSession) Poll(now time.Time, _ udpio.Output) time.Time {
+func (s *simulatedSession) findDeadline(now time.Time) time.Time {
 	if elapsed := now.Sub(s.openTime); elapsed < 4*s.delay {
 		return now.Add(s.delay - elapsed%s.delay)
 	}
 	if s.nextFrameTime.After(now) {
 		return s.nextFrameTime
 	}
-	return time.Time{}
+	return now.Add(simulatedKeepaliveInterval)
 }
 
-func (s *simulatedSession) Leave(time.Time, udpio.Output) {
+func (s *simulatedSession) leaveParent() {
 	if s.feed == nil {
 		return
 	}
@@ -386,4 +394,4 @@ func (s *simulatedSession) Leave(time.Time, udpio.Output) {
 }
 
 func (s *simulatedSession) RequestKeyframe(track media.Track) { s.feed.Stream.RequestKeyframe(track) }
-func (s *simulatedSession) Err() error                        { return s.err }
+func (s *simulatedSession) Close()                            { s.cancel() }

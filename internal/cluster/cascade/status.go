@@ -22,6 +22,8 @@ type ShowStatus struct {
 	// IsTransit marks a second feed of the show, for a region that cannot reach the origin.
 	IsTransit bool `json:"is_transit"`
 	IsCutOff  bool `json:"is_cut_off"`
+	// IsSuspended means that a congested link above this relay carries only the show's audio.
+	IsSuspended bool `json:"is_suspended"`
 	// ParentName and ParentRegion are empty while no parent delivers.
 	ParentName   string `json:"parent,omitempty"`
 	ParentRegion string `json:"parent_region,omitempty"`
@@ -44,7 +46,7 @@ func (m *Manager) ListShows() []ShowStatus {
 	return statuses
 }
 
-// GetOpenedLinkCount returns how many sessions this relay has started with parents.
+// GetOpenedLinkCount returns how many subscriptions this relay has sent to parents.
 func (m *Manager) GetOpenedLinkCount() uint64 { return m.openedLinkCount.Load() }
 
 func (f *feedState) getStatus(now time.Time) ShowStatus {
@@ -57,6 +59,7 @@ func (f *feedState) getStatus(now time.Time) ShowStatus {
 		ViewerCount: f.holderCounts[holderViewer], ChildCount: f.holderCounts[holderChild],
 	}
 	if upstream := f.upstream.Load(); upstream != nil {
+		status.IsSuspended = upstream.isSuspended.Load()
 		if parent := upstream.parent.Load(); parent != nil {
 			status.ParentName, status.ParentRegion = parent.Name, parent.Node.Region
 		}

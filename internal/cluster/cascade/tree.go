@@ -32,6 +32,8 @@ type candidate struct {
 	Address netip.AddrPort `json:"address"`
 	// Transit selects the relay's transit feed, which pulls straight from the origin.
 	Transit bool `json:"transit,omitempty"`
+	// LinkVersion is that of membership.Member.
+	LinkVersion int `json:"link,omitempty"`
 	// minSilence is how long the feed must have had no frame before this candidate is tried.
 	minSilence time.Duration
 }
@@ -43,7 +45,9 @@ type candidate struct {
 // relay of the parent's level, below another root. The region's highest ranks and the origin follow.
 func listCandidates(record *origin.Record, self origin.NodeID, members []membership.Member, fanOut int) []candidate {
 	isOriginRegion := self.Region == record.Origin.Region
-	originCandidate := candidate{Node: record.Origin, Name: record.OriginName, Address: record.BackboneAddress}
+	originCandidate := candidate{
+		Node: record.Origin, Name: record.OriginName, Address: record.BackboneAddress, LinkVersion: record.LinkVersion,
+	}
 	levelSize := remoteRootCount
 	if isOriginRegion {
 		originCandidate.Address, levelSize = record.MediaAddress, fanOut
@@ -62,7 +66,7 @@ func listCandidates(record *origin.Record, self origin.NodeID, members []members
 	}
 	addRank := func(parentRank int) {
 		member := ranked[parentRank]
-		addCandidate(candidate{Node: identifyRelay(member), Name: member.Name, Address: member.PickInternalAddress()})
+		addCandidate(makeCandidate(member, member.PickInternalAddress()))
 	}
 	if rank < levelSize {
 		addCandidate(originCandidate)
@@ -100,6 +104,10 @@ func mayFeed(record *origin.Record, parent, child origin.NodeID) bool {
 	}
 	hash := rendezvous.HashShow(record.Show)
 	return hash.Score(parent.Relay) > hash.Score(child.Relay)
+}
+
+func makeCandidate(member *membership.Member, address netip.AddrPort) candidate {
+	return candidate{Node: identifyRelay(member), Name: member.Name, Address: address, LinkVersion: member.LinkVersion}
 }
 
 func identifyRelay(member *membership.Member) origin.NodeID {

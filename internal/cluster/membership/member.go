@@ -42,6 +42,8 @@ type Member struct {
 	InternalAddress netip.AddrPort `json:"lan,omitzero"`
 	// BackboneAddress is for child relays in other regions. If unset, they use the first media address.
 	BackboneAddress netip.AddrPort `json:"backbone,omitzero"`
+	// LinkVersion is a relay's relaylink.Version. It is 0 for version 0.1.0, which needs one session for each show.
+	LinkVersion int `json:"link,omitempty"`
 	// NodeAddress is the host:port of the node RPC server.
 	NodeAddress string `json:"rpc,omitempty"`
 	// Capacity is the viewer limit.

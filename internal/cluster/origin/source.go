@@ -73,6 +73,15 @@ func (s *Source) RecordArrival(now time.Time, frame *media.Frame) {
 	}
 }
 
+// RecordSuspension notes that the origin is alive, although congestion keeps its video away. The host counts as
+// sending too, so that no standby takes over, unless heartbeats say otherwise. It needs no lock.
+func (s *Source) RecordSuspension(now time.Time) {
+	heartbeat := s.Stream.GetLatest(media.HeartbeatTrack)
+	if heartbeat == nil || now.Sub(heartbeat.ArrivalTime) > standbySilenceTimeout/2 {
+		s.RecordArrival(now, &media.Frame{Track: media.FirstVideoTrack})
+	}
+}
+
 // MeasureSilence returns for how long before now the present record has brought neither a frame nor a heartbeat.
 func (s *Source) MeasureSilence(now time.Time) time.Duration {
 	return min(s.measureAge(now, &s.lastFrameOffset), now.Sub(s.changeTime))

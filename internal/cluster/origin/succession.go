@@ -154,6 +154,7 @@ func (s *Source) startGeneration(now time.Time, publication *Publication) {
 		OriginName:      self.Name,
 		MediaAddress:    self.PickInternalAddress(),
 		BackboneAddress: self.PickBackboneAddress(),
+		LinkVersion:     self.LinkVersion,
 		Standby:         publication.host.IsStandby,
 		OfferTime:       publication.host.OfferTime.UnixMicro(),
 		Host:            publication.hostRecord,

@@ -10,7 +10,13 @@ import (
 	"github.com/liverelay/liverelay/internal/relay/shard"
 )
 
+// This file serves child relays of version 0.1.0, which open one session for each show. Package children serves the
+// others.
+
 const (
+	// releasedChildViewerCount stands for the audience of such a child, which reports none.
+	releasedChildViewerCount = 10
+
 	nodeProofSize = 16
 	// nodeProofRetention is how long a relay refuses a used NodeProof, which has no expiry of its own.
 	nodeProofRetention = 24 * time.Hour
@@ -55,6 +61,7 @@ func (c *connection) authorizeChild(token string) (*cascade.Feed, control.Status
 		group.Logger.Debug("refused a child relay", "show", c.Show, "address", c.path.Remote, "error", err)
 		return nil, control.StatusUnauthorized
 	}
+	feed.SetViewerCount(releasedChildViewerCount)
 	c.AcquireSlot() // The slots of child relays are unlimited.
 	c.AssignIdentity(auth.Identity{TokenHash: control.HashToken(token)})
 	return feed, control.StatusOK

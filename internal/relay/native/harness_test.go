@@ -86,7 +86,7 @@ func newHarness(tb testing.TB, capacity int) *harness {
 		Self:        membership.Member{Name: "relay", Role: membership.RoleRelay, Region: authtest.DefaultRegion, Capacity: capacity, MediaAddresses: []netip.AddrPort{anyPort}},
 		BindAddress: anyPort, GetKeys: h.deployment.Keyring.GetGossipKeys, Logger: logger,
 	}))
-	manager := cascade.NewManager(cascade.Options{Members: members, Keyring: h.deployment.Keyring, Logger: logger})
+	manager := cascade.NewManagerWithoutParents(cascade.Options{Members: members, Keyring: h.deployment.Keyring, Logger: logger})
 	h.getWallTime = func() time.Time { return h.now }
 	getWallTime := func() time.Time { return h.getWallTime() }
 	h.registry = prometheus.NewRegistry()

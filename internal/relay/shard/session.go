@@ -133,16 +133,22 @@ func (s *Session) RotateID() {
 
 // Open activates an authorized session that holds a slot. The session takes over feed, which is nil for a host.
 func (s *Session) Open(feed *cascade.Feed) {
-	group := s.shard.group
-	s.state = StateActive
-	s.StartTime = group.GetWallTime()
-	s.shard.sessions[s] = struct{}{}
-	group.Metrics.sessions[s.Kind].Inc()
-	group.index.addSession(s)
+	s.OpenWithoutPolling(s.feed)
 	if feed != nil {
 		s.AttachFeed(feed)
 	}
 	s.RequestPoll()
+}
+
+// OpenWithoutPolling is Open for a session whose frames another Peer sends.
+func (s *Session) OpenWithoutPolling(feed *cascade.Feed) {
+	group := s.shard.group
+	s.state = StateActive
+	s.feed = feed
+	s.StartTime = group.GetWallTime()
+	s.shard.sessions[s] = struct{}{}
+	group.Metrics.sessions[s.Kind].Inc()
+	group.index.addSession(s)
 }
 
 // AttachFeed makes the session take over feed in place of any earlier one, and be polled at its new frames.

@@ -1,0 +1,73 @@
+package cascade
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/cluster/relaylink"
+)
+
+// childState is a parent's view of one child relay's subscription.
+type childState struct {
+	token string
+	node  origin.NodeID
+	// viewerCount is what the child reports. dependentCount is the audience of the children that it makes redundant.
+	viewerCount, dependentCount atomic.Int64
+	isRedundant                 atomic.Bool
+}
+
+// SetViewerCount stores the audience of the child relay that holds the feed, with all relays below it.
+func (f *Feed) SetViewerCount(count int) {
+	previousCount := f.child.viewerCount.Swap(int64(count))
+	// A feed that this child has just started subscribes before the next tick.
+	f.state.subtreeViewerCount.Add(max(int64(count)-previousCount, 0))
+}
+
+// Demand returns what depends on the feed of a child relay.
+func (f *Feed) Demand() relaylink.Demand {
+	return relaylink.Demand{
+		ViewerCount: int(f.child.viewerCount.Load() + f.child.dependentCount.Load()),
+		IsRedundant: f.child.isRedundant.Load(),
+	}
+}
+
+// IsSuspended reports whether a congested link above this relay keeps the show's video away.
+func (f *Feed) IsSuspended() bool {
+	upstream := f.state.upstream.Load()
+	return upstream != nil && upstream.isSuspended.Load()
+}
+
+// updateAudiences removes released children, and finds the redundant copies that leave the region.
+func (f *feedState) updateAudiences() {
+	f.children = slices.DeleteFunc(f.children, func(child *Feed) bool { return child.isReleased })
+	f.updateSubtreeViewerCount()
+	record := &f.source.Record().Record
+	for _, holder := range f.children {
+		child := holder.child
+		if child.node.Region == f.manager.self.Region {
+			continue
+		}
+		isRedundant := false
+		var dependentCount int64
+		for _, other := range f.children {
+			switch sibling := other.child; {
+			case sibling.node.Region != child.node.Region:
+			case mayFeed(record, sibling.node, child.node):
+				isRedundant = true
+			case mayFeed(record, child.node, sibling.node):
+				dependentCount += sibling.viewerCount.Load()
+			}
+		}
+		child.isRedundant.Store(isRedundant)
+		child.dependentCount.Store(dependentCount)
+	}
+}
+
+func (f *feedState) updateSubtreeViewerCount() {
+	count := int64(f.holderCounts[holderViewer])
+	for _, holder := range f.children {
+		count += holder.child.viewerCount.Load()
+	}
+	f.subtreeViewerCount.Store(count)
+}

@@ -1,0 +1,114 @@
+package cascade
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
+)
+
+// parentSession is a *relaylink.Subscription, or a releasedSession. Any goroutine may call its methods.
+type parentSession interface {
+	RequestKeyframe(track media.Track)
+	Close()
+}
+
+// subscription is an upstream's state for one parent. It implements relaylink.Subscriber, and upstream.mutex guards it.
+type subscription struct {
+	upstream       *upstream
+	parent         candidate
+	session        parentSession
+	silenceTimeout time.Duration
+	// hasEnded is set when either relay ends the subscription. Later events are ignored.
+	hasEnded bool
+
+	openTime, lastDatagramTime                       time.Time
+	lastFrameTime, lastVideoTime, lastSuspensionTime time.Time
+	// lastLateTime is when a track was last more than maxTrackLag behind the cache.
+	lastLateTime time.Time
+	// comparisonEndTime keeps the subscription open beside a more preferred one that delivers.
+	comparisonEndTime time.Time
+}
+
+func (s *subscription) isDelivering(now time.Time) bool {
+	return now.Sub(s.lastFrameTime) < s.silenceTimeout && now.Sub(s.lastLateTime) >= latenessTimeout && !s.hasEnded
+}
+
+func (s *subscription) close() {
+	s.hasEnded = true
+	s.session.Close()
+}
+
+// handleEvent calls apply under the mutex, and then polls the upstream.
+func (s *subscription) handleEvent(now time.Time, apply func()) {
+	u := s.upstream
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	// Under a newer record of the feed, this subscription might close a loop.
+	if !s.hasEnded && u.feed.upstream.Load() == u {
+		apply()
+		u.poll(now)
+	}
+}
+
+// HandleFrame implements relaylink.Subscriber.
+func (s *subscription) HandleFrame(now time.Time, frame *media.Frame) {
+	s.handleEvent(now, func() {
+		s.appendFrame(now, frame)
+		for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
+			if s.upstream.feed.source.Stream.TakeKeyframeRequest(track) {
+				s.session.RequestKeyframe(track)
+			}
+		}
+	})
+}
+
+func (s *subscription) appendFrame(now time.Time, frame *media.Frame) {
+	u := s.upstream
+	if isAppended := u.feed.source.Stream.Append(frame); isAppended {
+		u.feed.source.RecordArrival(now, frame)
+		u.isComparisonDue = u.lateness.recordFrame(now, frame) || u.isComparisonDue
+	} else if latest := u.feed.source.Stream.GetLatest(frame.Track); latest == nil {
+		return
+	} else if frame.Position+maxSubscriptionLag < latest.Position {
+		if latest.CaptureTime-frame.CaptureTime > maxTrackLag.Microseconds() {
+			s.lastLateTime = now
+		}
+		return
+	}
+	s.lastFrameTime = now
+	u.silenceStart = now
+	if frame.Track.IsVideo() {
+		s.lastVideoTime = now
+		u.lastVideoTime = now
+	}
+}
+
+// HandleSuspension implements relaylink.Subscriber. A suspension counts as a frame, or else a show without audio
+// would make the relay open more subscriptions across the same congested path, and send its viewers away.
+func (s *subscription) HandleSuspension(now time.Time) {
+	s.handleEvent(now, func() {
+		u := s.upstream
+		u.feed.source.RecordSuspension(now)
+		u.isComparisonDue = u.lateness.recordLateness(now) || u.isComparisonDue
+		u.silenceStart = now
+		s.lastFrameTime = now
+		s.lastSuspensionTime = now
+		hasOtherVideo := now.Sub(u.lastVideoTime) < maxTrackLag && u.lastVideoTime.Sub(s.lastVideoTime) > maxTrackLag
+		if hasOtherVideo {
+			s.lastLateTime = now
+		}
+	})
+}
+
+// HandleKeepalive implements relaylink.Subscriber.
+func (s *subscription) HandleKeepalive(now time.Time) {
+	s.upstream.mutex.Lock()
+	defer s.upstream.mutex.Unlock()
+	s.lastDatagramTime = now
+}
+
+// HandleEnd implements relaylink.Subscriber.
+func (s *subscription) HandleEnd(now time.Time) { s.handleEvent(now, func() { s.hasEnded = true }) }
+
+// ViewerCount implements relaylink.Subscriber.
+func (s *subscription) ViewerCount() int { return int(s.upstream.feed.subtreeViewerCount.Load()) }

@@ -1,0 +1,89 @@
+package relaylink
+
+import "time"
+
+// Rates are in bytes per second.
+const (
+	// An uncongested link sends at burstGain times its demand, for keyframes and the history of new subscriptions, and
+	// at least at minUncongestedRate, which takes 10 ms for a keyframe.
+	burstGain          = 3
+	minUncongestedRate = 50e6 / 8
+	// A congested link spreads its keyframes instead, so that they do not look like an overload.
+	congestedGain    = 1.5
+	minCongestedRate = 4e6 / 8
+	// overloadGain times the delivered rate loses a fifth of the packets, which exceeds overloadLossRatio. So an
+	// overload stays visible to all links for as long as the demand exceeds the capacity.
+	overloadGain = 1.25
+	// minOverloadRate carries the audio of a few shows.
+	minOverloadRate = 0.5e6 / 8
+	// rateRecoveryGain raises the limit of the rate in each interval without an overload.
+	rateRecoveryGain = 1.25
+)
+
+// Speeds are in units of priority per second.
+const (
+	// riseSpeed overshoots by one unit at a feedback delay of a third of a second.
+	riseSpeed = 3.0
+	// fallAcceleration lowers minPriority by one unit in the first 2 s without a signal, and by four in 4 s.
+	fallAcceleration = 0.5
+	// referencePriority is the minPriority at which fallAcceleration applies. A higher one falls faster, so that the
+	// links of one bottleneck converge.
+	referencePriority = 3.0
+	// For queueSignalLifetime after an overload, a queue raises minPriority to at most queueSignalMargin above the
+	// overload's. Both limit the harm of a longer route, which looks like a queue.
+	queueSignalLifetime = 15 * time.Second
+	queueSignalMargin   = 0.5
+)
+
+// congestionController decides which shows a link carries, and how fast it sends.
+//
+// Live video has a fixed rate, so a fair share for each link would starve all shows alike. Instead the controller
+// raises minPriority while the path is congested, and lowers it otherwise, at speeds that depend only on time. All
+// links through one bottleneck see the same signals, and so suspend the same audiences without any coordination.
+type congestionController struct {
+	detector congestionDetector
+	// minPriority is the priority below which video is suspended.
+	minPriority float64
+	// rateLimit applies while the link is congested.
+	rateLimit float64
+
+	// overloadPriority is minPriority at overloadTime. signalTime is the time of the latest signal of any kind.
+	overloadPriority         float64
+	overloadTime, signalTime time.Time
+}
+
+// isCongested is false after a single interval of overload, such as a pause of either relay causes.
+func (c *congestionController) isCongested() bool { return c.minPriority > expendablePriority }
+
+func (c *congestionController) chooseRate(demandRate float64) float64 {
+	if c.isCongested() {
+		return min(c.rateLimit, max(congestedGain*demandRate, minCongestedRate))
+	}
+	return max(burstGain*demandRate, minUncongestedRate)
+}
+
+func (c *congestionController) advance(now time.Time) {
+	measured, ok := c.detector.takeMeasurement(now)
+	if !ok {
+		return
+	}
+	rise := riseSpeed * min(measured.duration, maxMeasurementWeight).Seconds()
+	switch {
+	case measured.signal == signalOverload:
+		c.minPriority = min(c.minPriority+rise, maxPriority)
+		c.rateLimit = max(overloadGain*measured.deliveredRate, minOverloadRate)
+		c.signalTime = now
+		if c.isCongested() {
+			c.overloadPriority = c.minPriority
+			c.overloadTime = now
+		}
+	case measured.signal == signalQueue && now.Sub(c.overloadTime) < queueSignalLifetime:
+		c.minPriority = max(c.minPriority, min(c.minPriority+rise, c.overloadPriority+queueSignalMargin))
+		c.rateLimit *= rateRecoveryGain
+		c.signalTime = now
+	default:
+		speed := fallAcceleration * now.Sub(c.signalTime).Seconds() * (1 + c.minPriority/referencePriority) / 2
+		c.minPriority = max(c.minPriority-speed*measured.duration.Seconds(), 0)
+		c.rateLimit *= rateRecoveryGain
+	}
+}

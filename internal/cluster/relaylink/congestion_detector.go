@@ -1,0 +1,115 @@
+package relaylink
+
+import "time"
+
+const (
+	// measurementInterval holds two acknowledgements.
+	measurementInterval = 2 * keepaliveInterval
+	// maxMeasurementWeight keeps one interval, however long, from making a link congested.
+	maxMeasurementWeight = 3 * keepaliveInterval
+	// overloadLossRatio separates random loss from an overload. Retransmissions add to a full bottleneck's load, so
+	// there the loss grows until it passes any threshold.
+	overloadLossRatio = 0.15
+	// minExcessLoss is the number of losses beyond that ratio which random loss of 10% reaches once in 10,000 tries.
+	minExcessLoss = 8
+	// overloadDelay is the queueing delay from which a growing queue is an overload, where buffers are deep.
+	overloadDelay = 200 * time.Millisecond
+	// queueDelay and queueLossRatio are the early signs of an overload. queueDelay exceeds the wake intervals of both
+	// relays, and the ratio counts from minQueueLossCount losses.
+	queueDelay        = 30 * time.Millisecond
+	queueLossRatio    = 0.05
+	minQueueLossCount = 3
+	// baseRTTLifetime is how long the lowest round trip counts as that of an empty queue.
+	baseRTTLifetime = 10 * time.Second
+)
+
+// signal is what one interval says about the path.
+type signal uint8
+
+const (
+	signalNone signal = iota
+	// signalQueue is a standing queue or moderate loss. A longer route or random loss gives it too.
+	signalQueue
+	// signalOverload means that the path does not carry what the links send.
+	signalOverload
+)
+
+type measurement struct {
+	signal   signal
+	duration time.Duration
+	// deliveredRate is in bytes per second.
+	deliveredRate float64
+}
+
+// intervalTotals describes the packets that were resolved in one interval.
+type intervalTotals struct {
+	packetCount, lostCount, deliveredSize int
+	minRTT                                time.Duration
+	hasRTT                                bool
+}
+
+// congestionDetector turns round trips and losses into one signal per measurementInterval.
+type congestionDetector struct {
+	startTime time.Time
+	totals    intervalTotals
+
+	baseRTT     time.Duration
+	baseRTTTime time.Time
+	// peakDelay is the highest queueing delay since it was last below overloadDelay.
+	peakDelay time.Duration
+	// excessLoss is the cumulative sum (CUSUM) of the losses beyond overloadLossRatio.
+	excessLoss float64
+}
+
+func (d *congestionDetector) recordRTT(rtt time.Duration) {
+	if !d.totals.hasRTT || rtt < d.totals.minRTT {
+		d.totals.minRTT = rtt
+		d.totals.hasRTT = true
+	}
+}
+
+func (d *congestionDetector) recordPacket(size int, isDelivered bool) {
+	d.totals.packetCount++
+	if isDelivered {
+		d.totals.deliveredSize += size
+	} else {
+		d.totals.lostCount++
+	}
+}
+
+// takeMeasurement ends the interval if it is long enough. Without acknowledgements it goes on.
+func (d *congestionDetector) takeMeasurement(now time.Time) (measurement, bool) {
+	totals := d.totals
+	duration := now.Sub(d.startTime)
+	if duration < measurementInterval || !totals.hasRTT {
+		return measurement{}, false
+	}
+	d.startTime = now
+	d.totals = intervalTotals{}
+	return measurement{d.classifyInterval(now, totals), duration, float64(totals.deliveredSize) / duration.Seconds()}, true
+}
+
+func (d *congestionDetector) classifyInterval(now time.Time, totals intervalTotals) signal {
+	if totals.minRTT <= d.baseRTT || now.Sub(d.baseRTTTime) >= baseRTTLifetime {
+		d.baseRTT = totals.minRTT
+	}
+	delay := totals.minRTT - d.baseRTT
+	if delay < queueDelay/2 {
+		d.baseRTTTime = now
+	}
+	isQueueGrowing := delay > overloadDelay && delay > d.peakDelay
+	if isQueueGrowing || delay <= overloadDelay {
+		d.peakDelay = delay
+	}
+	lostCount, packetCount := float64(totals.lostCount), float64(totals.packetCount)
+	excessLoss := lostCount - overloadLossRatio*packetCount
+	d.excessLoss = min(max(d.excessLoss+excessLoss, 0), 2*minExcessLoss)
+	switch {
+	case isQueueGrowing || (excessLoss > 0 && d.excessLoss >= minExcessLoss):
+		return signalOverload
+	case delay > queueDelay || lostCount >= max(queueLossRatio*packetCount, minQueueLossCount):
+		return signalQueue
+	default:
+		return signalNone
+	}
+}

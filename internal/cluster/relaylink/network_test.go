@@ -1,0 +1,298 @@
+package relaylink
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/access/auth/authtest"
+	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+)
+
+// This file runs real Clients and Servers in virtual time, in steps of a millisecond.
+
+const (
+	step               = time.Millisecond
+	videoFrameInterval = 33 * step
+	audioFrameInterval = 20 * step
+	gopFrameCount      = 60
+	keyframeSize       = 45_000
+	deltaFrameSize     = 5_500
+	audioFrameSize     = 120
+	// showKbps is the sum of those tracks.
+	showKbps   = 1540
+	udpHeaders = 28
+	validToken = "token"
+	// viewerBuffer is how much later than the path's delay a frame may arrive and still play.
+	viewerBuffer = 600 * time.Millisecond
+)
+
+var (
+	startTime = time.Unix(1_800_000_000, 0)
+	// frameContent is the source of all frames' data. Each frame starts at an offset that depends on its position.
+	frameContent = func() []byte {
+		content := make([]byte, media.MaxFrameSize+256)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+		return content
+	}()
+)
+
+type network struct {
+	t       testing.TB
+	now     time.Time
+	random  *rand.Rand
+	keyring *auth.Keyring
+	pairs   []*pair
+	shows   []*show
+	// arrivals holds the deliveries of each step.
+	arrivals map[time.Duration][]func()
+	// bottleneck, if set, is shared by all packets from parents.
+	bottleneck *link.Bottleneck
+}
+
+func newNetwork(t testing.TB, seed uint64) *network {
+	return newNetworkWithKeyring(t, seed, authtest.New(t).Keyring)
+}
+
+func newNetworkWithKeyring(t testing.TB, seed uint64, keyring *auth.Keyring) *network {
+	return &network{
+		t: t, now: startTime, random: rand.New(rand.NewPCG(seed, 0)), keyring: keyring,
+		arrivals: map[time.Duration][]func(){},
+	}
+}
+
+func (n *network) run(duration time.Duration) {
+	for range duration / step {
+		n.now = n.now.Add(step)
+		elapsed := n.now.Sub(startTime)
+		for _, deliver := range n.arrivals[elapsed] {
+			deliver()
+		}
+		delete(n.arrivals, elapsed)
+		for _, show := range n.shows {
+			show.captureFrames(n.now)
+		}
+		for _, pair := range n.pairs {
+			pair.poll()
+		}
+	}
+}
+
+// datagramQueue is a udpio.Output.
+type datagramQueue struct{ datagrams [][]byte }
+
+func (q *datagramQueue) AppendDatagram(_ udpio.Path, size int) []byte {
+	q.datagrams = append(q.datagrams, make([]byte, size))
+	return q.datagrams[len(q.datagrams)-1]
+}
+
+// pair is a parent, a child and the path between them.
+type pair struct {
+	*network
+	server                    *Server
+	client                    *Client
+	parentOutput, childOutput datagramQueue
+	serverDeadline            time.Time
+
+	rtt, jitter                 time.Duration
+	lossRatio, duplicationRatio float64
+	// observe, if set, sees each datagram that is sent.
+	observe func(sender side, datagram []byte)
+}
+
+func (n *network) addPair(rtt time.Duration) *pair {
+	p := &pair{network: n, rtt: rtt}
+	p.startServer(n.keyring)
+	p.startClient(n.keyring)
+	n.pairs = append(n.pairs, p)
+	return p
+}
+
+func (p *pair) startServer(keyring *auth.Keyring) {
+	p.server = NewServer(ServerOptions{
+		Keyring: keyring, Output: &p.parentOutput, OpenSource: p.openSource, Metrics: NewMetrics(nil),
+	})
+}
+
+func (p *pair) startClient(keyring *auth.Keyring) {
+	p.client = NewClient(ClientOptions{
+		Keyring: keyring, Output: &p.childOutput, Wake: func() {}, Logger: slog.New(slog.DiscardHandler),
+	})
+}
+
+func (p *pair) openSource(_ udpio.Path, name, token string) (Source, error) {
+	for _, show := range p.shows {
+		if show.name == name && token == validToken {
+			show.openSourceCount++
+			return show, nil
+		}
+	}
+	return nil, errors.New("refused")
+}
+
+func (p *pair) poll() {
+	p.client.Poll(p.now)
+	if !p.serverDeadline.IsZero() && !p.now.Before(p.serverDeadline) {
+		p.serverDeadline = p.server.Poll(p.now)
+	}
+	p.transmit(sideParent, &p.parentOutput, func(datagram []byte) { p.client.HandleDatagram(p.now, datagram) })
+	p.transmit(sideChild, &p.childOutput, func(datagram []byte) { _ = p.deliverToServer(udpio.Path{}, datagram) })
+}
+
+func (p *pair) deliverToServer(path udpio.Path, datagram []byte) error {
+	needsPoll, err := p.server.HandleDatagram(p.now, &udpio.Datagram{Path: path, Data: datagram})
+	if needsPoll {
+		p.serverDeadline = p.now
+	}
+	return err
+}
+
+func (p *pair) transmit(sender side, queue *datagramQueue, deliver func([]byte)) {
+	for _, datagram := range queue.datagrams {
+		if len(datagram) > udpio.MaxDatagramSize || !IsDatagram(datagram) {
+			p.t.Fatalf("datagram of %d bytes starts with %x, expected a link datagram", len(datagram), datagram[:2])
+		}
+		if p.observe != nil {
+			p.observe(sender, datagram)
+		}
+		departureTime, isAccepted := p.now, true
+		if sender == sideParent && p.bottleneck != nil {
+			departureTime, isAccepted = p.bottleneck.SchedulePacket(p.now, len(datagram)+udpHeaders)
+		}
+		if !isAccepted || p.random.Float64() < p.lossRatio {
+			continue
+		}
+		if p.random.Float64() < p.duplicationRatio {
+			p.scheduleArrival(departureTime, deliver, bytes.Clone(datagram))
+		}
+		p.scheduleArrival(departureTime, deliver, datagram)
+	}
+	queue.datagrams = queue.datagrams[:0]
+}
+
+func (p *pair) scheduleArrival(departureTime time.Time, deliver func([]byte), datagram []byte) {
+	delay := p.rtt/2 + time.Duration(p.random.Float64()*float64(p.jitter))
+	elapsed := (departureTime.Sub(startTime) + max(delay, step)).Truncate(step)
+	p.arrivals[elapsed] = append(p.arrivals[elapsed], func() { deliver(datagram) })
+}
+
+// show is both the parent's Source and the child's Subscriber of one show.
+type show struct {
+	pair                      *pair
+	name                      string
+	parentStream, childStream *media.Stream
+	subscription              *Subscription
+	// phase is the show's time at startTime.
+	phase time.Duration
+
+	demand                               Demand
+	reportedViewerCount, openSourceCount int
+	isClosed, isSuspendedAbove, hasEnded bool
+
+	suspensionCount, gapCount int
+	firstFrameTime            time.Time
+	// timelyCounts holds, for audio and for video, the frames captured in each second that arrived in time to play.
+	timelyCounts [trackClassCount]map[int]int
+}
+
+// addShow starts a host at the parent.
+func (p *pair) addShow(viewerCount int) *show {
+	s := &show{
+		pair: p, name: fmt.Sprint("show-", len(p.shows)), parentStream: media.NewStream(), childStream: media.NewStream(),
+		demand:       Demand{ViewerCount: viewerCount},
+		phase:        time.Duration(p.random.IntN(2000)) * step,
+		timelyCounts: [trackClassCount]map[int]int{{}, {}},
+	}
+	s.appendFrame(p.now, media.FirstVideoTrack, keyframeSize)
+	p.shows = append(p.shows, s)
+	return s
+}
+
+func (s *show) subscribe(token string) *show {
+	s.hasEnded = false
+	s.subscription = s.pair.client.Subscribe(Request{
+		Parent: netip.MustParseAddrPort("192.0.2.1:1"), Show: s.name, Token: token, Stream: s.childStream, Subscriber: s,
+	})
+	return s
+}
+
+func (s *show) captureFrames(now time.Time) {
+	elapsed := now.Sub(startTime) + s.phase
+	if elapsed%audioFrameInterval == 0 {
+		s.appendFrame(now, media.AudioTrack, audioFrameSize)
+	}
+	if elapsed%(gopFrameCount*videoFrameInterval) == 0 {
+		s.appendFrame(now, media.FirstVideoTrack, keyframeSize)
+	} else if elapsed%videoFrameInterval == 0 {
+		s.appendFrame(now, media.FirstVideoTrack, deltaFrameSize)
+	}
+}
+
+func (s *show) appendFrame(now time.Time, track media.Track, size int) {
+	position := media.Position(1)
+	if latest := s.parentStream.GetLatest(track); latest != nil {
+		position = latest.Position + 1
+	}
+	s.parentStream.Append(&media.Frame{
+		Track: track, Keyframe: size != deltaFrameSize, Generation: 1, Position: position, Timestamp: uint32(3 * position),
+		CaptureTime: now.UnixMicro(), Data: frameContent[position%256:][:size], ArrivalTime: now,
+	})
+}
+
+func (s *show) HandleFrame(now time.Time, frame *media.Frame) {
+	t := s.pair.t
+	if !bytes.Equal(frame.Data, frameContent[frame.Position%256:][:len(frame.Data)]) ||
+		frame.Timestamp != uint32(3*frame.Position) {
+		t.Fatalf("%s: frame %d of track %d differs from the one sent", s.name, frame.Position, frame.Track)
+	}
+	if latest := s.childStream.GetLatest(frame.Track); latest != nil && frame.Position != latest.Position+1 {
+		s.gapCount++
+	}
+	if isAppended := s.childStream.Append(frame); !isAppended {
+		t.Fatalf("%s: frame %d of track %d is repeated or cannot be decoded", s.name, frame.Position, frame.Track)
+	}
+	if s.firstFrameTime.IsZero() && frame.Track.IsVideo() {
+		s.firstFrameTime = now
+	}
+	if captureTime := time.UnixMicro(frame.CaptureTime); now.Sub(captureTime) < s.pair.rtt/2+viewerBuffer {
+		s.timelyCounts[classifyTrack(frame.Track)][int(captureTime.Sub(startTime)/time.Second)]++
+	}
+}
+
+// countImpairedSeconds counts the seconds from first up to end in which a frame of class was missing or late.
+func (s *show) countImpairedSeconds(class trackClass, first, end int) (count int) {
+	interval := [...]time.Duration{classAudio: audioFrameInterval, classVideo: videoFrameInterval}[class]
+	for second := first; second < end; second++ {
+		if s.timelyCounts[class][second] < int(time.Second/interval) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *show) HandleKeepalive(time.Time)  {}
+func (s *show) HandleSuspension(time.Time) { s.suspensionCount++ }
+func (s *show) HandleEnd(time.Time)        { s.hasEnded = true }
+func (s *show) ViewerCount() int           { return s.demand.ViewerCount }
+func (s *show) Stream() *media.Stream      { return s.parentStream }
+func (s *show) SetViewerCount(count int)   { s.reportedViewerCount = count }
+func (s *show) Demand() Demand             { return Demand{s.reportedViewerCount, s.demand.IsRedundant} }
+func (s *show) IsSuspended() bool          { return s.isSuspendedAbove }
+func (s *show) IsClosed() bool             { return s.isClosed }
+func (s *show) Close(time.Time)            { s.openSourceCount-- }
+
+func requireAtMost[T int | float64 | time.Duration](t testing.TB, name string, value, limit T) {
+	t.Helper()
+	t.Logf("%s = %v", name, value)
+	if value > limit {
+		t.Errorf("%s = %v, expected at most %v", name, value, limit)
+	}
+}

@@ -1,0 +1,134 @@
+package relaylink
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/support/deque"
+)
+
+type sentPacket struct {
+	sendTime            time.Time
+	size, fragmentCount uint16
+	isAcknowledged      bool
+}
+
+type sentFragment struct {
+	fragment
+	queue *fragmentQueue
+}
+
+// packetSender fills a parent's packets, and returns the fragments of lost packets to their queues. A packet is lost
+// only once a later one is acknowledged. Keepalives ensure that, so there is no retransmission timer.
+type packetSender struct {
+	channel    *channel
+	metrics    *Metrics
+	congestion congestionController
+	pacer      pacer
+	reordering reorderWindow
+
+	// pollTime is the time of the present poll, and sendTime that of the latest packet.
+	pollTime, sendTime time.Time
+	// inFlight ends before nextIndex. fragments holds their fragments in order, and then those of the next packet.
+	inFlight          deque.Deque[sentPacket]
+	nextIndex         uint64
+	fragments         deque.Deque[sentFragment]
+	nextFragmentCount uint16
+
+	// acknowledgedEnd is the index after the highest acknowledged packet, and latestRTT that packet's round trip.
+	acknowledgedEnd uint64
+	latestRTT       time.Duration
+}
+
+func (p *packetSender) firstIndex() uint64 { return p.nextIndex - uint64(p.inFlight.Len()) }
+
+func (p *packetSender) handleAcknowledgement(now time.Time, received *acknowledgement) {
+	p.reordering.detectSpuriousLoss(received)
+	firstIndex := p.firstIndex()
+	if received.end <= firstIndex || received.end > p.nextIndex {
+		return
+	}
+	if received.end > p.acknowledgedEnd {
+		p.acknowledgedEnd = received.end
+		p.latestRTT = max(now.Sub(p.inFlight.At(int(received.end-1-firstIndex)).sendTime)-received.delay, 0)
+		p.congestion.detector.recordRTT(p.latestRTT)
+	}
+	for indexes := range received.spans {
+		for index := max(indexes.start, firstIndex); index < indexes.end; index++ {
+			p.inFlight.At(int(index - firstIndex)).isAcknowledged = true
+		}
+		if indexes.start <= firstIndex {
+			break
+		}
+	}
+}
+
+// startPoll resolves the oldest packets as delivered or lost, and updates the congestion controller.
+func (p *packetSender) startPoll(now time.Time) {
+	p.pollTime = now
+	lossTimeout := p.latestRTT + p.reordering.duration(p.latestRTT)
+	for p.firstIndex() < p.acknowledgedEnd {
+		if oldest := p.inFlight.At(0); !oldest.isAcknowledged && now.Sub(oldest.sendTime) < lossTimeout {
+			break
+		}
+		p.resolvePacket(p.inFlight.PopFront())
+	}
+	p.congestion.advance(now)
+}
+
+func (p *packetSender) resolvePacket(packet sentPacket) {
+	p.congestion.detector.recordPacket(int(packet.size), packet.isAcknowledged)
+	if !packet.isAcknowledged {
+		p.metrics.lostPackets.Inc()
+		p.reordering.recordLoss(p.firstIndex() - 1)
+	}
+	for range packet.fragmentCount {
+		if sent := p.fragments.PopFront(); !packet.isAcknowledged {
+			sent.queue.lost.PushBack(sent.fragment)
+		}
+	}
+}
+
+func (p *packetSender) canSend() bool {
+	return p.pacer.budget > 0 && p.inFlight.Len() < maxPacketsInFlight
+}
+
+// reserveSpace sends the present packet unless it has size bytes free.
+func (p *packetSender) reserveSpace(size int) {
+	if p.channel.freeSize() < size {
+		p.channel.padPacket()
+		p.sendPacket()
+	}
+}
+
+// writeNotice writes a record without a body. The pacer does not delay it.
+func (p *packetSender) writeNotice(kind recordKind, id subscriptionID) {
+	p.reserveSpace(recordHeaderSize)
+	p.channel.payload = appendRecordHeader(p.channel.payload, kind, id, 0)
+}
+
+// writeFragment writes as much of the next fragment of queue as one packet takes.
+func (p *packetSender) writeFragment(id subscriptionID, queue *fragmentQueue) {
+	overhead := queue.peekFragment().overhead()
+	p.reserveSpace(overhead + 1)
+	taken := queue.takeFragment(p.channel.freeSize() - overhead)
+	p.channel.payload = taken.appendRecord(p.channel.payload, id)
+	p.fragments.PushBack(sentFragment{taken, queue})
+	p.nextFragmentCount++
+}
+
+// finishPoll sends the last packet, even if it is empty and needsKeepalive.
+func (p *packetSender) finishPoll(needsKeepalive bool) {
+	if needsKeepalive || len(p.channel.payload) > 0 {
+		p.sendPacket()
+	}
+}
+
+func (p *packetSender) sendPacket() {
+	size := len(p.channel.payload)
+	p.inFlight.PushBack(sentPacket{sendTime: p.pollTime, size: uint16(size), fragmentCount: p.nextFragmentCount})
+	p.nextIndex = uint64(p.channel.sendPacket()) + 1
+	p.nextFragmentCount = 0
+	p.sendTime = p.pollTime
+	p.pacer.budget -= float64(size)
+	p.metrics.sentPackets.Inc()
+}

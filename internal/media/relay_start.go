@@ -1,0 +1,41 @@
+package media
+
+import "time"
+
+// relayHistory is how far back a new child relay's cache may start. With a GOP of 2 s it then covers at least
+// the last second, so that a viewer who resumes on the child misses no frame.
+const relayHistory = 3 * time.Second
+
+// FindFrameForRelay returns the frame that a child relay needs next, or nil. next is the position after the child's
+// newest frame of track, or 0. If that position is no longer cached, the result is a later keyframe.
+func (s *Stream) FindFrameForRelay(track Track, next Position) *Frame {
+	// The keyframe is read first: a frame that is appended in between must not look like a gap.
+	keyframe := s.GetLatestKeyframe(track)
+	if frame := s.GetFrame(track, next); frame != nil {
+		return frame
+	}
+	latest := s.GetLatest(track)
+	if keyframe == nil || latest == nil || keyframe.Position < next {
+		return nil
+	}
+	if track != AudioTrack && !track.IsVideo() {
+		return keyframe
+	}
+	startTime := latest.CaptureTime - relayHistory.Microseconds()
+	// The child's viewers start at the latest video keyframe, however old, and need the audio from there.
+	for video := FirstVideoTrack; video <= LastVideoTrack && track == AudioTrack; video++ {
+		if videoKeyframe := s.GetLatestKeyframe(video); videoKeyframe != nil {
+			startTime = min(startTime, videoKeyframe.CaptureTime)
+		}
+	}
+	for position := keyframe.Position; position > next; position-- {
+		frame := s.GetFrame(track, position-1)
+		if frame == nil || frame.CaptureTime < startTime {
+			break
+		}
+		if frame.Keyframe {
+			keyframe = frame
+		}
+	}
+	return keyframe
+}
