@@ -111,6 +111,9 @@ func buildOffer(options Options) rtpmedia.Parameters {
 	offer.Audio.Enabled = options.Sources[0].HasAudio()
 	offer.Video.SSRC = cmp.Or(options.SSRC, offer.Video.SSRC)
 	offer.Video.RTXSSRC, offer.Audio.SSRC = offer.Video.SSRC+1, offer.Video.SSRC+ssrcsPerLayer*uint32(maxLayerCount)
+	offer.Audio.NACK = true
+	offer.Audio.RTXPayloadType = offer.Audio.PayloadType + 1
+	offer.Audio.RTXSSRC = offer.Audio.SSRC + 1
 	if len(options.Sources) > 1 {
 		for index := range options.Sources {
 			offer.RIDs = append(offer.RIDs, strconv.Itoa(index))

@@ -26,13 +26,17 @@ type layer struct {
 type layerSet struct {
 	options    Options
 	parameters rtpmedia.Parameters
-	// layers is empty until the first Poll.
+	// layers is empty, and audio nil, until the first Poll.
 	layers []layer
+	audio  *rtpmedia.AudioRepairer
 }
 
 func (*layerSet) HandleRTP(time.Time, []byte) {}
 
 func (s *layerSet) HandleRTCP(now time.Time, packet []byte) {
+	if s.audio != nil {
+		s.audio.HandleRTCP(packet)
+	}
 	for _, layer := range s.layers {
 		layer.sender.HandleRTCP(now, packet)
 	}
@@ -42,14 +46,16 @@ func (s *layerSet) Poll(now time.Time, writer transport.PacketWriter) (deadline 
 	if len(s.layers) == 0 {
 		s.startLayers(now)
 	}
+	s.audio.StartPoll(writer)
 	for _, layer := range s.layers {
 		deadline = transport.PickEarlier(deadline, layer.captureFrames(now))
-		deadline = transport.PickEarlier(deadline, layer.sender.Poll(now, writer))
+		deadline = transport.PickEarlier(deadline, layer.sender.Poll(now, s.audio))
 	}
 	return deadline
 }
 
 func (s *layerSet) startLayers(now time.Time) {
+	s.audio = rtpmedia.NewAudioRepairer(s.parameters.Audio)
 	parameters, rids := s.parameters, s.parameters.RIDs
 	if len(rids) == 0 {
 		rids = []string{""}

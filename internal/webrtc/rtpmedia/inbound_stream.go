@@ -20,6 +20,9 @@ const (
 // maxStallBeforeSkip is the time without a frame after which a new keyframe is worth more than repairs.
 const maxStallBeforeSkip = time.Second
 
+// maxAudioRepairTimeout is how long a missing audio packet delays those behind it: less than half of a viewer's buffer.
+const maxAudioRepairTimeout = 300 * time.Millisecond
+
 // maxOpusPacketSize fits a WHEP viewer's datagram behind the RTP header and the transport-cc extension.
 const maxOpusPacketSize = maxPacketSize - srtp.RTPHeaderSize - 8
 
@@ -136,17 +139,16 @@ func (s *inboundStream) getGapTimeout(now time.Duration) time.Duration {
 	switch {
 	case hasLaterKeyframe && (s.assembler.needsKeyframe() || now-s.lastFrameTime > maxStallBeforeSkip):
 		return 0
-	case !s.usesNACK():
+	case !s.parameters.NACK:
 		return reorderTimeout
+	case !s.track.IsVideo():
+		return min(3*(s.receiver.rtt.value+nackMargin), maxAudioRepairTimeout)
 	case hasLaterKeyframe:
 		return min(3*(s.receiver.rtt.value+nackMargin), repairTimeout)
 	default:
 		return repairTimeout
 	}
 }
-
-// usesNACK is false for audio: concealing one packet is better than delaying all for a round trip.
-func (s *inboundStream) usesNACK() bool { return s.track.IsVideo() && s.parameters.NACK }
 
 func (s *inboundStream) consumeSlot() {
 	if slot := s.buffer.popSlot(); slot.isReceived {

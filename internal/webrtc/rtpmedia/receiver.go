@@ -133,7 +133,7 @@ func (r *Receiver) HandleRTP(wallTime time.Time, data []byte) {
 
 	sequenceNumber, payload := header.SequenceNumber, r.packet.Payload
 	video, audio := &r.parameters.Video, &r.parameters.Audio
-	isRTX := video.RTXPayloadType != 0 && header.PayloadType == video.RTXPayloadType
+	isRTX := video.isRTX(header) || audio.isRTX(header)
 	var stream *inboundStream
 	switch {
 	case isRTX && len(payload) < rtxHeaderSize:
@@ -167,7 +167,17 @@ func (r *Receiver) findMediaStream(now time.Duration, streams []*inboundStream, 
 	return stream
 }
 
+func (p *TrackParameters) isRTX(header *rtp.Header) bool {
+	return p.Enabled && p.RTXPayloadType != 0 && header.PayloadType == p.RTXPayloadType
+}
+
 func (r *Receiver) findRTXStream(header *rtp.Header) *inboundStream {
+	if r.parameters.Audio.isRTX(header) {
+		if audio := r.streams[0]; audio.isStarted {
+			return audio
+		}
+		return nil
+	}
 	for _, stream := range r.videoStreams {
 		if stream.rtxSSRC == header.SSRC && stream.ssrc != 0 {
 			return stream

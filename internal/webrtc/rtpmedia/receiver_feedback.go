@@ -59,7 +59,7 @@ func (r *Receiver) Poll(wallTime time.Time, writer transport.PacketWriter) time.
 }
 
 func (r *Receiver) writeNACKs(now time.Duration, stream *inboundStream, writer transport.PacketWriter) time.Duration {
-	if !stream.usesNACK() {
+	if !stream.parameters.NACK {
 		return noDeadline
 	}
 	sequenceNumbers, retries := stream.buffer.takeDueNACKs(now, r.rtt.value)

@@ -45,7 +45,7 @@ func ParseOffer(text string, protocol Protocol) (*Offer, error) {
 // selectServedParameters removes the offered feedback types and extensions that a relay would not act on.
 func selectServedParameters(parameters rtpmedia.Parameters, protocol Protocol) rtpmedia.Parameters {
 	audio, video, extensions := &parameters.Audio, &parameters.Video, &parameters.Extensions
-	audio.NACK, audio.PLI, audio.REMB, video.REMB = false, false, false, false
+	audio.PLI, audio.REMB, video.REMB = false, false, false
 	extensions.AbsSendTime = 0
 	if extensions.TransportCC == 0 || !video.TransportCC && !audio.TransportCC {
 		video.TransportCC, audio.TransportCC = false, false
@@ -55,6 +55,8 @@ func selectServedParameters(parameters rtpmedia.Parameters, protocol Protocol) r
 		extensions.PlayoutDelay = 0
 		return parameters
 	}
+	audio.NACK = false
+	audio.RTXPayloadType = 0
 	// Without RTX, a retransmission would repeat an SRTP index.
 	video.NACK = video.NACK && video.RTXPayloadType != 0
 	extensions.MID, extensions.RID, extensions.RepairedRID = 0, 0, 0 // The answer names the SSRCs.

@@ -50,6 +50,7 @@ func parseAnswer(text string, protocol Protocol, offered rtpmedia.Parameters) (*
 	agreed := &answer.parameters
 	if answer.audio != nil {
 		agreed.Audio.SSRC = offered.Audio.SSRC
+		agreed.Audio.RTXSSRC = offered.Audio.RTXSSRC
 	}
 	if answer.video == nil {
 		return answer, nil

@@ -179,7 +179,8 @@ func (d *description) parseTrack(s *section, track *rtpmedia.TrackParameters, co
 		*feedback.value = slices.Contains(selected.feedback, feedback.name)
 	}
 	for _, repair := range formats {
-		if repair.encoding == "rtx/90000" && repair.getParameter("apt") == strconv.Itoa(int(selected.payloadType)) {
+		isRTX := strings.HasPrefix(repair.encoding, "rtx/")
+		if isRTX && repair.getParameter("apt") == strconv.Itoa(int(selected.payloadType)) {
 			track.RTXPayloadType = repair.payloadType
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strings"
 
+	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/webrtc/rtpmedia"
 )
 
@@ -36,7 +37,7 @@ func (d *localDescription) writeTrack(kind string, isOffered func(uri string) bo
 		track, extensions = d.parameters.Audio, extensions[:audioExtensionCount]
 	}
 	payloadTypes := fmt.Sprint(track.PayloadType)
-	if kind == "video" && track.RTXPayloadType != 0 {
+	if track.RTXPayloadType != 0 {
 		payloadTypes = fmt.Sprint(track.PayloadType, track.RTXPayloadType)
 	}
 	d.writeLine("m=%s 9 UDP/TLS/RTP/SAVPF %s", kind, payloadTypes)
@@ -60,6 +61,7 @@ func (d *localDescription) writeTrack(kind string, isOffered func(uri string) bo
 	if kind == "audio" {
 		d.writeLine("a=rtpmap:%d opus/48000/2", track.PayloadType)
 		d.writeLine("a=fmtp:%d minptime=10;useinbandfec=1;stereo=1;sprop-stereo=1", track.PayloadType)
+		d.writeRTXFormat(track, media.AudioTrack.GetClockRate())
 	} else {
 		d.writeVideoFormats(track)
 	}
@@ -88,15 +90,19 @@ func (d *localDescription) writeVideoFormats(track rtpmedia.TrackParameters) {
 		}
 	}
 	d.writeLine("a=fmtp:%d %s", track.PayloadType, parameters)
-	if track.RTXPayloadType != 0 {
-		d.writeLine("a=rtpmap:%d rtx/90000", track.RTXPayloadType)
-		d.writeLine("a=fmtp:%d apt=%d", track.RTXPayloadType, track.PayloadType)
-	}
+	d.writeRTXFormat(track, media.FirstVideoTrack.GetClockRate())
 	for _, rid := range d.parameters.RIDs {
 		d.writeLine("a=rid:%s %s", rid, direction)
 	}
 	if len(d.parameters.RIDs) > 0 {
 		d.writeLine("a=simulcast:%s %s", direction, strings.Join(d.parameters.RIDs, ";"))
+	}
+}
+
+func (d *localDescription) writeRTXFormat(track rtpmedia.TrackParameters, clockRate int64) {
+	if track.RTXPayloadType != 0 {
+		d.writeLine("a=rtpmap:%d rtx/%d", track.RTXPayloadType, clockRate)
+		d.writeLine("a=fmtp:%d apt=%d", track.RTXPayloadType, track.PayloadType)
 	}
 }
 
