@@ -46,7 +46,8 @@ func startRelay(n *node) (service, error) {
 	}
 	manager.RegisterHandlers(n.rpcMux)
 	server.RegisterHandlers(n.rpcMux)
-	n.addCounter("liverelay_upstream_links_opened_total", "Links opened to parent relays.", manager.GetOpenedLinkCount)
+	n.addCounter("liverelay_upstream_links_opened_total", "Subscriptions sent to parent relays.",
+		manager.GetOpenedLinkCount)
 	n.addGauge("liverelay_cache_bytes", "Memory of the caches of all shows, with all copies of their frames.",
 		func() float64 { return float64(manager.GetCacheSize()) })
 	n.startIsolationDetector()

@@ -8,11 +8,7 @@ import (
 	"github.com/liverelay/liverelay/internal/native/chunk"
 )
 
-// relayHistory is how far back a new child's cache may start. With a GOP of 2 s it then covers at least
-// the last second, so that a viewer who resumes on the child misses no frame.
-const relayHistory = 3 * time.Second
-
-// relaySchedule sends every frame of every track to a child relay as soon as it is cached.
+// relaySchedule sends every frame of every track to a child relay of version 0.1.0 as soon as it is cached.
 type relaySchedule struct {
 	stream  *media.Stream
 	cursors [media.TrackCount]cursor
@@ -28,26 +24,10 @@ func newRelaySchedule(stream *media.Stream, continuation *chunk.Continuation) *r
 
 func (s *relaySchedule) findFrame(track media.Track) *media.Frame {
 	c := &s.cursors[track]
-	// The keyframe is read first: a frame that is appended in between must not look like a gap.
-	keyframe := c.getNewKeyframe(s.stream)
-	if frame := c.getNextFrame(s.stream); frame != nil {
-		return frame
+	if c.broken {
+		return c.getNewKeyframe(s.stream)
 	}
-	if keyframe == nil || c.broken {
-		return keyframe
-	}
-	newestTime, _ := s.stream.NewestCaptureOffset(track, track)
-	if track == media.HeartbeatTrack {
-		return keyframe
-	}
-	startTime := newestTime - relayHistory
-	// The child's viewers start at the latest video keyframe, however old, and need the audio from there.
-	for video := media.FirstVideoTrack; video <= media.LastVideoTrack && track == media.AudioTrack; video++ {
-		if videoKeyframe := s.stream.GetLatestKeyframe(video); videoKeyframe != nil {
-			startTime = min(startTime, videoKeyframe.CaptureOffset())
-		}
-	}
-	return c.findEarliestKeyframe(s.stream, keyframe, startTime)
+	return s.stream.FindFrameForRelay(track, c.next)
 }
 
 // takeOldest selects the frame with the earliest capture time among tracks.

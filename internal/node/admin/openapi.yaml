@@ -224,6 +224,7 @@ components:
         has_standby: {type: boolean}
         is_transit: {type: boolean, description: A copy for a region that cannot reach the origin.}
         is_cut_off: {type: boolean, description: The show is live but no parent delivers it.}
+        is_suspended: {type: boolean, description: A congested link above the relay carries only the audio of the show.}
         parent: {type: string}
         parent_region: {type: string}
         viewer_count: {type: integer}
