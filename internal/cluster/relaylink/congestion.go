@@ -11,9 +11,10 @@ const (
 	// A congested link spreads its keyframes instead, so that they do not look like an overload.
 	congestedGain    = 1.5
 	minCongestedRate = 4e6 / 8
-	// overloadGain times the delivered rate loses a fifth of the packets, which exceeds overloadLossRatio. So an
-	// overload stays visible to all links for as long as the demand exceeds the capacity.
-	overloadGain = 1.25
+	// In an overload, a link sends this multiple of its delivered rate. That still loses more than overloadLossRatio,
+	// or lengthens the queue, so all links see the overload for as long as the demand exceeds the capacity.
+	heavyLossGain = 1.25
+	longQueueGain = 1.05
 	// minOverloadRate carries the audio of a few shows.
 	minOverloadRate = 0.5e6 / 8
 	// rateRecoveryGain raises the limit of the rate in each interval without an overload.
@@ -22,8 +23,10 @@ const (
 
 // Speeds are in units of priority per second.
 const (
-	// riseSpeed overshoots by one unit at a feedback delay of a third of a second.
-	riseSpeed = 3.0
+	// riseSpeed overshoots by one unit at a feedback delay of 400 ms.
+	riseSpeed = 2.5
+	// queueRiseSpeed undoes a probe, which exceeds the capacity only slightly.
+	queueRiseSpeed = 1.2
 	// fallAcceleration lowers minPriority by one unit in the first 2 s without a signal, and by four in 4 s.
 	fallAcceleration = 0.5
 	// referencePriority is the minPriority at which fallAcceleration applies. A higher one falls faster, so that the
@@ -32,7 +35,7 @@ const (
 	// For queueSignalLifetime after an overload, a queue raises minPriority to at most queueSignalMargin above the
 	// overload's. Both limit the harm of a longer route, which looks like a queue.
 	queueSignalLifetime = 15 * time.Second
-	queueSignalMargin   = 0.5
+	queueSignalMargin   = 1.5
 )
 
 // congestionController decides which shows a link carries, and how fast it sends.
@@ -44,8 +47,9 @@ type congestionController struct {
 	detector congestionDetector
 	// minPriority is the priority below which video is suspended.
 	minPriority float64
-	// rateLimit applies while the link is congested.
-	rateLimit float64
+	// rateLimit applies while the link is congested, and from the first signalLongQueue.
+	rateLimit    float64
+	latestSignal signal
 
 	// overloadPriority is minPriority at overloadTime. signalTime is the time of the latest signal of any kind.
 	overloadPriority         float64
@@ -56,7 +60,7 @@ type congestionController struct {
 func (c *congestionController) isCongested() bool { return c.minPriority > expendablePriority }
 
 func (c *congestionController) chooseRate(demandRate float64) float64 {
-	if c.isCongested() {
+	if c.isCongested() || c.latestSignal == signalLongQueue {
 		return min(c.rateLimit, max(congestedGain*demandRate, minCongestedRate))
 	}
 	return max(burstGain*demandRate, minUncongestedRate)
@@ -67,23 +71,31 @@ func (c *congestionController) advance(now time.Time) {
 	if !ok {
 		return
 	}
-	rise := riseSpeed * min(measured.duration, maxMeasurementWeight).Seconds()
+	c.latestSignal = measured.signal
+	c.rateLimit *= rateRecoveryGain
+	weight := min(measured.duration, maxMeasurementWeight).Seconds()
 	switch {
-	case measured.signal == signalOverload:
-		c.minPriority = min(c.minPriority+rise, maxPriority)
-		c.rateLimit = max(overloadGain*measured.deliveredRate, minOverloadRate)
-		c.signalTime = now
-		if c.isCongested() {
-			c.overloadPriority = c.minPriority
-			c.overloadTime = now
-		}
-	case measured.signal == signalQueue && now.Sub(c.overloadTime) < queueSignalLifetime:
-		c.minPriority = max(c.minPriority, min(c.minPriority+rise, c.overloadPriority+queueSignalMargin))
-		c.rateLimit *= rateRecoveryGain
-		c.signalTime = now
-	default:
+	case measured.signal == signalHeavyLoss:
+		c.handleOverload(now, weight, heavyLossGain*measured.deliveredRate)
+	case measured.signal == signalLongQueue:
+		c.handleOverload(now, weight, longQueueGain*measured.deliveredRate)
+	case measured.signal == signalNone || now.Sub(c.overloadTime) >= queueSignalLifetime:
 		speed := fallAcceleration * now.Sub(c.signalTime).Seconds() * (1 + c.minPriority/referencePriority) / 2
 		c.minPriority = max(c.minPriority-speed*measured.duration.Seconds(), 0)
-		c.rateLimit *= rateRecoveryGain
+	case measured.signal == signalQueue:
+		c.minPriority = min(c.minPriority+queueRiseSpeed*weight, c.overloadPriority+queueSignalMargin)
+		c.signalTime = now
+	case measured.signal == signalDrain:
+		c.signalTime = now
+	}
+}
+
+func (c *congestionController) handleOverload(now time.Time, seconds, rateLimit float64) {
+	c.minPriority = min(c.minPriority+riseSpeed*seconds, maxPriority)
+	c.rateLimit = max(rateLimit, minOverloadRate)
+	c.signalTime = now
+	if c.isCongested() {
+		c.overloadPriority = c.minPriority
+		c.overloadTime = now
 	}
 }

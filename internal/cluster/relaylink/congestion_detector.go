@@ -13,12 +13,14 @@ const (
 	// minExcessLoss is the number of losses beyond that ratio which random loss of 10% reaches once in 10,000 tries.
 	minExcessLoss = 8
 	// overloadDelay is the queueing delay from which a growing queue is an overload, where buffers are deep.
-	overloadDelay = 200 * time.Millisecond
+	overloadDelay = 120 * time.Millisecond
 	// queueDelay and queueLossRatio are the early signs of an overload. queueDelay exceeds the wake intervals of both
 	// relays, and the ratio counts from minQueueLossCount losses.
 	queueDelay        = 30 * time.Millisecond
 	queueLossRatio    = 0.05
 	minQueueLossCount = 3
+	// minDrain is the decrease of the queueing delay in one interval that counts as a drain: 5% of the capacity.
+	minDrain = measurementInterval / 20
 	// baseRTTLifetime is how long the lowest round trip counts as that of an empty queue.
 	baseRTTLifetime = 10 * time.Second
 )
@@ -30,8 +32,11 @@ const (
 	signalNone signal = iota
 	// signalQueue is a standing queue or moderate loss. A longer route or random loss gives it too.
 	signalQueue
-	// signalOverload means that the path does not carry what the links send.
-	signalOverload
+	// signalDrain is a queue that has become shorter.
+	signalDrain
+	// signalLongQueue and signalHeavyLoss are an overload: the path does not carry what the links send.
+	signalLongQueue
+	signalHeavyLoss
 )
 
 type measurement struct {
@@ -56,7 +61,7 @@ type congestionDetector struct {
 	baseRTT     time.Duration
 	baseRTTTime time.Time
 	// peakDelay is the highest queueing delay since it was last below overloadDelay.
-	peakDelay time.Duration
+	peakDelay, previousDelay time.Duration
 	// excessLoss is the cumulative sum (CUSUM) of the losses beyond overloadLossRatio.
 	excessLoss float64
 }
@@ -101,12 +106,18 @@ func (d *congestionDetector) classifyInterval(now time.Time, totals intervalTota
 	if isQueueGrowing || delay <= overloadDelay {
 		d.peakDelay = delay
 	}
+	isQueueDraining := delay < d.previousDelay-minDrain
+	d.previousDelay = delay
 	lostCount, packetCount := float64(totals.lostCount), float64(totals.packetCount)
 	excessLoss := lostCount - overloadLossRatio*packetCount
 	d.excessLoss = min(max(d.excessLoss+excessLoss, 0), 2*minExcessLoss)
 	switch {
-	case isQueueGrowing || (excessLoss > 0 && d.excessLoss >= minExcessLoss):
-		return signalOverload
+	case isQueueGrowing:
+		return signalLongQueue
+	case excessLoss > 0 && d.excessLoss >= minExcessLoss:
+		return signalHeavyLoss
+	case delay > queueDelay && isQueueDraining:
+		return signalDrain
 	case delay > queueDelay || lostCount >= max(queueLossRatio*packetCount, minQueueLossCount):
 		return signalQueue
 	default:

@@ -14,8 +14,9 @@ import "time"
 const Version = 1
 
 const (
-	// sendInterval is how long a parent collects frames for one send. See journal/relay-links.md.
-	sendInterval = 10 * time.Millisecond
+	// sendInterval is the mean time for which a parent collects frames for one send. See journal/relay-links.md.
+	sendInterval    = 10 * time.Millisecond
+	maxSendInterval = sendInterval * 3 / 2
 	// shortInterval replaces sendInterval while frames wait for the pacer, or a viewer waits for a first frame.
 	shortInterval = 2 * time.Millisecond
 	// keepaliveInterval is the longest time between two packets of either side, and the time after which a control

@@ -119,6 +119,7 @@ func (n *network) addPair(rtt time.Duration) *pair {
 func (p *pair) startServer(keyring *auth.Keyring) {
 	p.server = NewServer(ServerOptions{
 		Keyring: keyring, Output: &p.parentOutput, OpenSource: p.openSource, Metrics: NewMetrics(nil),
+		Seed: p.random.Uint64(),
 	})
 }
 

@@ -2,8 +2,8 @@ package relaylink
 
 import "time"
 
-// maxBurstDuration is sendInterval plus the longest wake interval of a shard.
-const maxBurstDuration = sendInterval + 6*time.Millisecond
+// maxBurstDuration is maxSendInterval plus the longest wake interval of a shard.
+const maxBurstDuration = maxSendInterval + 6*time.Millisecond
 
 // pacer is a token bucket that holds maxBurstDuration of the rate.
 type pacer struct {

@@ -2,6 +2,7 @@ package relaylink
 
 import (
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
@@ -47,6 +48,8 @@ type ServerOptions struct {
 	// OpenSource checks the node token of a child at path. An error refuses the subscription.
 	OpenSource func(path udpio.Path, show, token string) (Source, error)
 	Metrics    *Metrics
+	// Seed varies the times of the sends.
+	Seed uint64
 }
 
 // Server holds the connections of child relays to one shard. One goroutine calls all methods.
@@ -55,11 +58,15 @@ type Server struct {
 	connections map[connectionID]*serverConnection
 	// nextSendTime is shared by all connections, so that they need one wake-up and one system call.
 	nextSendTime time.Time
+	random       *rand.Rand
 }
 
 // NewServer returns a Server without connections.
 func NewServer(options ServerOptions) *Server {
-	return &Server{options: options, connections: map[connectionID]*serverConnection{}}
+	return &Server{
+		options: options, connections: map[connectionID]*serverConnection{},
+		random: rand.New(rand.NewPCG(options.Seed, 0)),
+	}
 }
 
 // HandleDatagram takes a datagram that IsDatagram accepts, may modify it, and does not retain it. It reports whether
@@ -113,7 +120,8 @@ func (s *Server) acceptConnection(now time.Time, id connectionID, hello *udpio.D
 // Poll sends what is due, and returns the next deadline or the zero time.
 func (s *Server) Poll(now time.Time) (deadline time.Time) {
 	if !now.Before(s.nextSendTime) {
-		s.nextSendTime = now.Add(sendInterval)
+		// With a fixed interval, the parent that sends first would have a full bottleneck's free space, and no loss.
+		s.nextSendTime = now.Add(sendInterval/2 + time.Duration(s.random.Int64N(int64(sendInterval))))
 	}
 	for _, connection := range s.connections {
 		if !now.Before(connection.deadline) {

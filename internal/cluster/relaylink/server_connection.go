@@ -110,7 +110,7 @@ func (c *serverConnection) poll(now time.Time) {
 	hadSubscriptions := c.openCount > 0
 	c.packets.startPoll(now)
 	if !now.Before(c.nextReviewTime) {
-		c.nextReviewTime = now.Add(keepaliveInterval - sendInterval)
+		c.nextReviewTime = now.Add(keepaliveInterval - maxSendInterval)
 		c.reviewSubscriptions(now)
 	}
 	c.packets.pacer.advance(now, c.packets.congestion.chooseRate(c.demandRate))
@@ -120,7 +120,7 @@ func (c *serverConnection) poll(now time.Time) {
 	}
 	// The child lengthens its timeout at the first packet after its last subscription.
 	hasBecomeIdle := hadSubscriptions && c.openCount == 0
-	keepaliveTimeout := chooseKeepaliveInterval(c.openCount) - sendInterval
+	keepaliveTimeout := chooseKeepaliveInterval(c.openCount) - maxSendInterval
 	c.packets.finishPoll(hasBecomeIdle || now.Sub(c.packets.sendTime) >= keepaliveTimeout)
 	switch {
 	case isUrgent:

@@ -3,6 +3,7 @@ package children
 
 import (
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
@@ -46,6 +47,7 @@ func (s *Server) NewHandler(owner *shard.Shard) *Handler {
 	handler.Initialize(owner, handler, shard.KindChildRelay, "")
 	handler.links = relaylink.NewServer(relaylink.ServerOptions{
 		Keyring: s.keyring, Output: owner.Conn(), OpenSource: handler.openSubscription, Metrics: s.metrics,
+		Seed: rand.Uint64(),
 	})
 	s.handlers = append(s.handlers, handler)
 	return handler
