@@ -38,6 +38,10 @@ const (
 	queueSignalMargin   = 1.5
 )
 
+// firstQueueRise makes a link congested at the third growth of its queue. A longer route gives two, one for each
+// direction.
+const firstQueueRise = expendablePriority * 0.45
+
 // congestionController decides which shows a link carries, and how fast it sends.
 //
 // Live video has a fixed rate, so a fair share for each link would starve all shows alike. Instead the controller
@@ -67,7 +71,12 @@ func (c *congestionController) chooseRate(demandRate float64) float64 {
 }
 
 func (c *congestionController) advance(now time.Time) {
-	measured, ok := c.detector.takeMeasurement(now)
+	// On a route that has become longer, jitter must not pass for a growing queue.
+	minGrowth := queueDelay
+	if c.isCongested() {
+		minGrowth = 0
+	}
+	measured, ok := c.detector.takeMeasurement(now, minGrowth)
 	if !ok {
 		return
 	}
@@ -76,9 +85,11 @@ func (c *congestionController) advance(now time.Time) {
 	weight := min(measured.duration, maxMeasurementWeight).Seconds()
 	switch {
 	case measured.signal == signalHeavyLoss:
-		c.handleOverload(now, weight, heavyLossGain*measured.deliveredRate)
+		c.handleOverload(now, riseSpeed*weight, heavyLossGain*measured.deliveredRate)
+	case measured.signal == signalLongQueue && !c.isCongested():
+		c.handleOverload(now, firstQueueRise, longQueueGain*measured.deliveredRate)
 	case measured.signal == signalLongQueue:
-		c.handleOverload(now, weight, longQueueGain*measured.deliveredRate)
+		c.handleOverload(now, riseSpeed*weight, longQueueGain*measured.deliveredRate)
 	case measured.signal == signalNone || now.Sub(c.overloadTime) >= queueSignalLifetime:
 		speed := fallAcceleration * now.Sub(c.signalTime).Seconds() * (1 + c.minPriority/referencePriority) / 2
 		c.minPriority = max(c.minPriority-speed*measured.duration.Seconds(), 0)
@@ -90,8 +101,8 @@ func (c *congestionController) advance(now time.Time) {
 	}
 }
 
-func (c *congestionController) handleOverload(now time.Time, seconds, rateLimit float64) {
-	c.minPriority = min(c.minPriority+riseSpeed*seconds, maxPriority)
+func (c *congestionController) handleOverload(now time.Time, rise, rateLimit float64) {
+	c.minPriority = min(c.minPriority+rise, maxPriority)
 	c.rateLimit = max(rateLimit, minOverloadRate)
 	c.signalTime = now
 	if c.isCongested() {

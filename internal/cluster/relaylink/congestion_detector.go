@@ -82,8 +82,9 @@ func (d *congestionDetector) recordPacket(size int, isDelivered bool) {
 	}
 }
 
-// takeMeasurement ends the interval if it is long enough. Without acknowledgements it goes on.
-func (d *congestionDetector) takeMeasurement(now time.Time) (measurement, bool) {
+// takeMeasurement ends the interval if it is long enough. Without acknowledgements it goes on. A long queue is
+// an overload each time that it has grown by more than minGrowth.
+func (d *congestionDetector) takeMeasurement(now time.Time, minGrowth time.Duration) (measurement, bool) {
 	totals := d.totals
 	duration := now.Sub(d.startTime)
 	if duration < measurementInterval || !totals.hasRTT {
@@ -91,10 +92,11 @@ func (d *congestionDetector) takeMeasurement(now time.Time) (measurement, bool) 
 	}
 	d.startTime = now
 	d.totals = intervalTotals{}
-	return measurement{d.classifyInterval(now, totals), duration, float64(totals.deliveredSize) / duration.Seconds()}, true
+	deliveredRate := float64(totals.deliveredSize) / duration.Seconds()
+	return measurement{d.classifyInterval(now, totals, minGrowth), duration, deliveredRate}, true
 }
 
-func (d *congestionDetector) classifyInterval(now time.Time, totals intervalTotals) signal {
+func (d *congestionDetector) classifyInterval(now time.Time, totals intervalTotals, minGrowth time.Duration) signal {
 	if totals.minRTT <= d.baseRTT || now.Sub(d.baseRTTTime) >= baseRTTLifetime {
 		d.baseRTT = totals.minRTT
 	}
@@ -102,7 +104,7 @@ func (d *congestionDetector) classifyInterval(now time.Time, totals intervalTota
 	if delay < queueDelay/2 {
 		d.baseRTTTime = now
 	}
-	isQueueGrowing := delay > overloadDelay && delay > d.peakDelay
+	isQueueGrowing := delay > overloadDelay && delay > d.peakDelay+minGrowth
 	if isQueueGrowing || delay <= overloadDelay {
 		d.peakDelay = delay
 	}

@@ -62,12 +62,12 @@ func TestFramesOfEverySizeSurviveLossReorderingAndDuplication(t *testing.T) {
 
 func TestOnlyTheFirstShowNeedsAHandshake(t *testing.T) {
 	p := newNetwork(t, 1).addPair(backboneRTT)
-	for _, roundTripCount := range []time.Duration{2, 1} {
+	for _, expectedDelay := range []time.Duration{2 * backboneRTT, backboneRTT} {
 		subscribeTime := p.now
 		show := p.addShow(1).subscribe(validToken)
 		p.run(time.Second)
 		show.requireLive(t)
-		requireAtMost(t, "first frame", show.firstFrameTime.Sub(subscribeTime), roundTripCount*backboneRTT+5*step)
+		requireAtMost(t, "first frame", show.firstFrameTime.Sub(subscribeTime), expectedDelay+5*step)
 		show.subscription.Close()
 		p.run(time.Minute)
 		show.requireEnded(t)
