@@ -1,10 +1,10 @@
 package mediasim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/loadtest/virtualtime"
 )
 
 // downloadSegmentSize is close to the size of a media datagram, so that equal packet rates are equal byte rates.
@@ -25,6 +25,9 @@ func (d *Download) Kbps() float64 {
 }
 
 func (d *Download) step(now time.Duration) time.Duration {
+	if now < d.StartTime {
+		return d.StartTime
+	}
 	if now >= d.EndTime {
 		return Never
 	}
@@ -44,25 +47,16 @@ func (d *Download) step(now time.Duration) time.Duration {
 // RunGroup simulates trials and downloads on one clock, so that their links can share a link.Bottleneck.
 func RunGroup(trials []Trial, downloads ...*Download) []*Result {
 	var results []*Result
-	var steps []func(now time.Duration) (next time.Duration)
-	var deadlines []time.Duration
+	var steps []virtualtime.Step
 	for _, trial := range trials {
 		s := newSimulation(trial)
 		defer s.finish()
 		results = append(results, s.result)
 		steps = append(steps, s.step)
-		deadlines = append(deadlines, trial.JoinTime)
 	}
 	for _, download := range downloads {
 		steps = append(steps, download.step)
-		deadlines = append(deadlines, download.StartTime)
 	}
-	for now := slices.Min(deadlines); now != Never; now = slices.Min(deadlines) {
-		for index, deadline := range deadlines {
-			if deadline == now {
-				deadlines[index] = steps[index](now)
-			}
-		}
-	}
+	virtualtime.New(origin).RunSteps(Never, steps...)
 	return results
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/loadtest/virtualtime"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/chunk"
 	"github.com/liverelay/liverelay/internal/native/playout"
@@ -19,7 +20,7 @@ import (
 )
 
 // Never is the time of an event that did not happen.
-const Never = time.Duration(math.MaxInt64)
+const Never = virtualtime.Never
 
 // Fault is one interruption. The zero value is none.
 type Fault struct {
@@ -104,6 +105,9 @@ func newSimulation(trial Trial) *simulation {
 
 // step runs all that is due at now, and returns the time of the next step, or Never.
 func (s *simulation) step(now time.Duration) time.Duration {
+	if now < s.JoinTime {
+		return s.JoinTime
+	}
 	if now >= s.EndTime || s.result.Err != nil {
 		return Never
 	}

@@ -24,10 +24,10 @@ func TestJoinWithoutIPv6(t *testing.T) {
 	for reportsErrors, delay := range map[bool]time.Duration{true: 0, false: hedgeDelay} {
 		for seed := range uint64(6) {
 			s := newIPv4OnlySimulation(t, seed)
-			deadline := s.now.Add(delay + 2*cleanRTT + slack)
+			deadline := s.Now().Add(delay + 2*cleanRTT + slack)
 			s.runFor(time.Millisecond)
 			if path := s.events[0].Path; reportsErrors && path.Remote.Addr().Is6() {
-				s.engine.HandleSendError(s.now, path)
+				s.engine.HandleSendError(s.Now(), path)
 			}
 			s.runFor(time.Second)
 			s.requireFirstPacketBy(control.KindJoin, deadline)
@@ -37,7 +37,7 @@ func TestJoinWithoutIPv6(t *testing.T) {
 
 func TestTransientSendErrorExcludesNoFamily(t *testing.T) {
 	s := startPlaying(t)
-	s.engine.HandleSendError(s.now, s.connected.Path)
+	s.engine.HandleSendError(s.Now(), s.connected.Path)
 	s.relays[0].isUnreachable = true
 	s.runFor(2 * time.Second)
 	s.requirePlaying(1, 1)

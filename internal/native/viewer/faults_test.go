@@ -36,7 +36,7 @@ func drawMilliseconds(random *rand.Rand, low, high float64) time.Duration {
 }
 
 func (s *simulation) runUntilResume() {
-	for endTime := s.now.Add(3 * time.Second); !s.engine.resumer.isActive() && s.now.Before(endTime); {
+	for endTime := s.Now().Add(3 * time.Second); !s.engine.resumer.isActive() && s.Now().Before(endTime); {
 		s.runFor(time.Millisecond)
 	}
 }
@@ -52,7 +52,7 @@ func (s *simulation) switchNetwork(notifyDelay time.Duration) {
 	next := s.engine.network.link + 1
 	s.ports = map[uint32]uint16{next: s.ports[s.engine.network.link] + 1}
 	s.runFor(notifyDelay)
-	s.engine.NotifyNetworkChange(s.now, next)
+	s.engine.NotifyNetworkChange(s.Now(), next)
 }
 
 // faults are the churn and fault kinds of the scenario format. inject returns when recovery time starts.
@@ -62,22 +62,22 @@ var faults = []struct {
 }{
 	{"relay_kill", func(s *simulation, _ *rand.Rand) time.Time {
 		s.getCurrentRelay().isUnreachable, s.getCurrentRelay().connections = true, nil
-		return s.now
+		return s.Now()
 	}},
 	{"nat_rebind", func(s *simulation, _ *rand.Rand) time.Time {
 		s.ports[s.engine.network.link]++
-		return s.now
+		return s.Now()
 	}},
 	{"switch_network", func(s *simulation, random *rand.Rand) time.Time {
 		s.runOffline(drawMilliseconds(random, 50, 1000))
-		returnTime := s.now
+		returnTime := s.Now()
 		s.switchNetwork(drawMilliseconds(random, 0, 300))
 		return returnTime
 	}},
 	{"outage", func(s *simulation, random *rand.Rand) time.Time {
 		s.runOffline(drawMilliseconds(random, 500, 60_000))
 		s.ports[s.engine.network.link] += uint16(random.IntN(2))
-		return s.now
+		return s.Now()
 	}},
 	{"flap", func(s *simulation, random *rand.Rand) time.Time {
 		s.dropDatagram = func(d queuedDatagram) bool { return uint32(d.relay.id)%2 == d.source.Link%2 }
@@ -87,23 +87,23 @@ var faults = []struct {
 		}
 		s.dropDatagram = nil
 		s.switchNetwork(0)
-		return s.now
+		return s.Now()
 	}},
 	{"lost_reply", func(s *simulation, random *rand.Rand) time.Time {
 		injectLostReply(s, drawMilliseconds(random, 200, 2000))
-		return s.now
+		return s.Now()
 	}},
 	{"uplink_outage", func(s *simulation, random *rand.Rand) time.Time {
 		s.dropDatagram = func(d queuedDatagram) bool { return d.direction == link.Uplink }
 		s.runFor(drawMilliseconds(random, 500, 10_000))
 		s.dropDatagram = nil
-		return s.now
+		return s.Now()
 	}},
 	{"app_suspend", func(s *simulation, random *rand.Rand) time.Time {
 		s.isSuspended = true
 		s.runFor(drawMilliseconds(random, 500, 60_000))
 		s.isSuspended = false
-		return s.now
+		return s.Now()
 	}},
 }
 
@@ -182,7 +182,7 @@ func BenchmarkRecovery(b *testing.B) {
 				s.runFor(8 * time.Second)
 				startTime := fault.inject(s, rand.New(rand.NewPCG(seed, 1)))
 				s.runFor(3 * time.Second)
-				s.frames = append(s.frames, renderedFrame{time: s.now})
+				s.frames = append(s.frames, renderedFrame{time: s.Now()})
 				samples = append(samples, max(s.findFreezeEnd().Sub(startTime), 0))
 				rejoinCount += s.engine.GetStatistics().JoinCount - 1
 				ticketCount += len(s.listEvents(EventAttemptStarted, control.KindResume))

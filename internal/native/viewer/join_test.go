@@ -42,7 +42,7 @@ func TestJoin(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSimulation(t, cleanLink, 1)
 			test.prepare(s)
-			deadline := s.now.Add(test.expectedDelay + slack)
+			deadline := s.Now().Add(test.expectedDelay + slack)
 			s.runFor(3 * time.Second)
 			s.requirePlaying(1, 0)
 			s.requireFirstPacketBy(control.KindJoin, deadline)
@@ -60,7 +60,7 @@ func TestJoinLosesNoTimeToOneLostDatagram(t *testing.T) {
 			index++
 			return index == lostIndex
 		}
-		deadline := s.now.Add(2*cleanRTT + slack)
+		deadline := s.Now().Add(2*cleanRTT + slack)
 		s.runFor(time.Second)
 		s.requireFirstPacketBy(control.KindJoin, deadline)
 	}
@@ -137,7 +137,7 @@ func TestExpiredSessionRejoinsWithRefreshedToken(t *testing.T) {
 
 func TestLeaveClosesTheConnection(t *testing.T) {
 	s := startPlaying(t)
-	s.engine.Leave(s.now, s)
+	s.engine.Leave(s.Now(), s)
 	s.runFor(cleanRTT)
 	if !s.relays[0].connections[0].isClosed || !errors.Is(s.engine.Err(), ErrLeft) {
 		s.failf("the connection is open; err = %v", s.engine.Err())

@@ -24,10 +24,10 @@ func TestFaultsThatTheViewerDoesNotSee(t *testing.T) {
 		"NAT rebinding": {func(s *simulation) { s.ports[0]++ }, 1, 0},
 		"network change": {func(s *simulation) {
 			s.ports = map[uint32]uint16{1: 2}
-			s.engine.NotifyNetworkChange(s.now, 1)
+			s.engine.NotifyNetworkChange(s.Now(), 1)
 		}, 1, 0},
 		"new network is reported before it works": {func(s *simulation) {
-			s.engine.NotifyNetworkChange(s.now, 1)
+			s.engine.NotifyNetworkChange(s.Now(), 1)
 			s.runFor(3 * time.Second)
 			s.ports[1] = 2
 			s.runFor(returnDelay + cleanRTT)
@@ -93,7 +93,7 @@ func TestRegionFailureWithOneLostProbe(t *testing.T) {
 		udpCount++
 		return udpCount == 1
 	}
-	deadline := s.now.Add(2200 * time.Millisecond)
+	deadline := s.Now().Add(2200 * time.Millisecond)
 	s.runFor(8 * time.Second)
 	s.requirePlaying(2, 0)
 	s.requireFirstPacketBy(control.KindJoin, deadline)
@@ -105,7 +105,7 @@ func TestTunnelNeedsNoFullHandshake(t *testing.T) {
 			s := startPlaying(t)
 			s.runOffline(duration)
 			s.ports[0] += portOffset
-			deadline := s.now.Add(returnDelay)
+			deadline := s.Now().Add(returnDelay)
 			s.runFor(2 * time.Second)
 			s.requirePlaying(1, resumeCount)
 			s.requireFirstPacketBy(s.connected.Request, deadline)
@@ -130,7 +130,7 @@ func TestSuspendedApp(t *testing.T) {
 func TestLostReplySpendsOneTicket(t *testing.T) {
 	s := startPlaying(t)
 	injectLostReply(s, 2*time.Second)
-	deadline := s.now.Add(returnDelay)
+	deadline := s.Now().Add(returnDelay)
 	s.runFor(2 * time.Second)
 	s.requirePlaying(1, 1)
 	if s.connected.Epoch != 1 || s.connected.Time.After(deadline) {
@@ -190,7 +190,7 @@ func TestTransportFollowsTheNetwork(t *testing.T) {
 		}
 	}
 	s.ports, s.dropDatagram = map[uint32]uint16{1: 2}, dropUDP
-	s.engine.NotifyNetworkChange(s.now, 1)
+	s.engine.NotifyNetworkChange(s.Now(), 1)
 	s.runFor(time.Second)
 	requireTransport(0, true)
 	s.relays[0].isUnreachable = true
@@ -240,7 +240,7 @@ func TestOldEpochIsDiscarded(t *testing.T) {
 	s.runFor(2 * time.Second)
 	before := s.engine.GetStatistics()
 	for _, d := range held {
-		s.engine.HandleDatagram(s.now, udpio.Path{Remote: d.relay.address}, d.data)
+		s.engine.HandleDatagram(s.Now(), udpio.Path{Remote: d.relay.address}, d.data)
 	}
 	after := s.engine.GetStatistics()
 	if s.connected.Epoch != 2 || after.Playout != before.Playout || after.DroppedDatagramCount == before.DroppedDatagramCount {
@@ -251,8 +251,8 @@ func TestOldEpochIsDiscarded(t *testing.T) {
 func TestOnlyAuthenticNoticesCount(t *testing.T) {
 	s := startPlaying(t)
 	forged := control.Response{Notice: true, Status: control.StatusRevoked, Connection: s.connected.Connection}
-	s.engine.HandleDatagram(s.now, s.connected.Path, forged.Encode(nil))
-	s.engine.HandleDatagram(s.now, s.connected.Path, forged.Encode(&s.engine.replyKey))
+	s.engine.HandleDatagram(s.Now(), s.connected.Path, forged.Encode(nil))
+	s.engine.HandleDatagram(s.Now(), s.connected.Path, forged.Encode(&s.engine.replyKey))
 	s.requireNoError(s.engine.Err())
 	s.relays[0].sendNotice(control.StatusRevoked)
 	s.runFor(cleanRTT)
@@ -270,11 +270,11 @@ func FuzzJoinResponse(f *testing.F) {
 		s := newSimulation(t, cleanLink, 1)
 		s.runFor(time.Millisecond)
 		join := s.engine.transactions.pending[0]
-		s.engine.HandleDatagram(s.now, join.subject.Path, bytes.Clone(datagram))
+		s.engine.HandleDatagram(s.Now(), join.subject.Path, bytes.Clone(datagram))
 		var response control.Response
 		if response.Parse(datagram) == nil {
 			response.Transaction = join.request.Transaction
-			s.engine.HandleDatagram(s.now, join.subject.Path, response.Encode(&join.key))
+			s.engine.HandleDatagram(s.Now(), join.subject.Path, response.Encode(&join.key))
 		}
 		if s.engine.Err() != nil || s.engine.join.pending != nil {
 			t.Fatalf("an unauthenticated response ended the join: err = %v", s.engine.Err())
@@ -300,7 +300,7 @@ func TestRestoredLinkIsUsedWithinHalfARound(t *testing.T) {
 	for index := range 12 {
 		s := startPlaying(t)
 		s.runOffline(3*time.Second + time.Duration(index)*retransmitInterval/12)
-		deadline := s.now.Add(retransmitInterval*9/16 + cleanRTT + slack)
+		deadline := s.Now().Add(retransmitInterval*9/16 + cleanRTT + slack)
 		s.runFor(time.Second)
 		s.requireFirstPacketBy(control.KindRestart, deadline)
 	}
@@ -310,8 +310,8 @@ func TestResumeCopyCountFollowsRTT(t *testing.T) {
 	for rtt, expected := range map[time.Duration]int{cleanRTT: paddedCopyCount, 200 * time.Millisecond: 5, time.Second: maxResumeCopyCount} {
 		s := startPlaying(t)
 		s.engine.network.measuredRTT = rtt
-		s.engine.resumer.start(s.now, target{address: s.relays[1].address, id: s.relays[1].id})
-		s.engine.transactions.poll(s.now, s)
+		s.engine.resumer.start(s.Now(), target{address: s.relays[1].address, id: s.relays[1].id})
+		s.engine.transactions.poll(s.Now(), s)
 		if len(s.outbox) != expected {
 			s.failf("RTT %v: %d copies, expected %d", rtt, len(s.outbox), expected)
 		}

@@ -128,7 +128,7 @@ func (r *modelRelay) sendNotice(status control.Status) {
 
 func (r *modelRelay) findConnection(matches func(*modelConnection) bool) *modelConnection {
 	for _, c := range r.connections {
-		if !c.isClosed && r.simulation.now.Sub(c.inputTime) < 30*time.Second && matches(c) {
+		if !c.isClosed && r.simulation.Now().Sub(c.inputTime) < 30*time.Second && matches(c) {
 			return c
 		}
 	}

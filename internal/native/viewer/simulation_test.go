@@ -10,6 +10,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/loadtest/virtualtime"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/transport"
@@ -48,8 +49,8 @@ type queuedDatagram struct {
 // simulation runs one Engine against 4 home relays and 1 relay of a second region, in virtual time. It
 // fails the test whenever a packet of an old epoch reaches playout or an epoch is named twice.
 type simulation struct {
-	t      testing.TB
-	now    time.Time
+	t testing.TB
+	*virtualtime.Scheduler
 	config Config
 	engine *Engine
 	relays []*modelRelay
@@ -87,7 +88,8 @@ type renderedFrame struct {
 func newSimulation(t testing.TB, parameters link.Parameters, seed uint64) *simulation {
 	now := time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
 	s := &simulation{
-		t: t, now: now, pipe: link.NewPipe[route](now, parameters, seed), ports: map[uint32]uint16{0: 1},
+		t: t, Scheduler: virtualtime.New(now),
+		pipe: link.NewPipe[route](now, parameters, seed), ports: map[uint32]uint16{0: 1},
 		frameTime:      now.Add(-3*time.Second - time.Duration(seed*617%2000)*time.Millisecond),
 		redeemedEpochs: map[control.SessionID]control.Epoch{}, tokenStatuses: map[string]control.Status{},
 	}
@@ -132,7 +134,7 @@ func (s *simulation) failf(format string, arguments ...any) {
 		s.t.Logf("%s %s attempt=%d request=%d path=%v epoch=%d status=%v", event.Time.Format("04:05.000"), event.Kind,
 			event.Attempt, event.Request, event.Path, event.Epoch, event.Status)
 	}
-	s.t.Fatalf("seed %d at %s: %s", s.config.Seed, s.now.Format("04:05.000"), fmt.Sprintf(format, arguments...))
+	s.t.Fatalf("seed %d at %s: %s", s.config.Seed, s.Now().Format("04:05.000"), fmt.Sprintf(format, arguments...))
 }
 
 func (s *simulation) requireNoError(err error) {
@@ -171,7 +173,7 @@ func (s *simulation) redeemTicket(window *auth.TicketWindow, epoch control.Epoch
 	if s.isStoreDown {
 		return control.StatusNoQuorum
 	}
-	if epoch <= s.redeemedEpochs[window.Session] || s.now.After(window.Expiry) {
+	if epoch <= s.redeemedEpochs[window.Session] || s.Now().After(window.Expiry) {
 		return control.StatusSpent
 	}
 	s.redeemedEpochs[window.Session] = epoch
@@ -201,32 +203,34 @@ func (s *simulation) isRouteUp(r route) bool {
 
 func (s *simulation) runFor(duration time.Duration) {
 	if s.engine == nil {
-		s.engine = New(s.now, s.config)
+		s.engine = New(s.Now(), s.config)
 	}
-	for endTime := s.now.Add(duration); s.now.Before(endTime); {
+	endTime := s.Now().Add(duration)
+	s.RunSteps(duration, func(elapsed time.Duration) time.Duration {
 		s.publishFrames()
 		s.deliverDatagrams()
 		deadline := transport.PickEarlier(endTime, s.frameTime)
 		if !s.isSuspended {
-			next := s.engine.Poll(s.now, s)
-			if isDue(s.now, next) {
+			next := s.engine.Poll(s.Now(), s)
+			if isDue(s.Now(), next) {
 				s.failf("Poll returned the deadline %v, which is not in the future", next)
 			}
 			deadline = transport.PickEarlier(deadline, next)
 		}
 		for _, relay := range s.relays {
-			deadline = transport.PickEarlier(deadline, relay.pollSenders(s.now))
+			deadline = transport.PickEarlier(deadline, relay.pollSenders(s.Now()))
 		}
 		s.flushOutbox()
 		if len(s.resumes) > 0 {
 			deadline = transport.PickEarlier(deadline, s.resumes[0].dueTime)
 		}
-		s.now = pickLater(transport.PickEarlier(deadline, s.pipe.GetNextDeliveryTime()), s.now.Add(500*time.Microsecond))
-	}
+		deadline = transport.PickEarlier(deadline, s.pipe.GetNextDeliveryTime())
+		return elapsed + max(deadline.Sub(s.Now()), 500*time.Microsecond)
+	})
 }
 
 func (s *simulation) publishFrames() {
-	for ; !s.frameTime.After(s.now); s.frameTime = s.frameTime.Add(frameInterval) {
+	for ; !s.frameTime.After(s.Now()); s.frameTime = s.frameTime.Add(frameInterval) {
 		frame := &media.Frame{
 			Track: media.FirstVideoTrack, Keyframe: s.position%gopFrameCount == 0, Generation: firstGeneration,
 			Position: firstGeneration + s.position, CaptureTime: s.frameTime.UnixMicro(), ArrivalTime: s.frameTime, Data: frameData,
@@ -249,7 +253,7 @@ func (s *simulation) flushOutbox() {
 			s.failf("datagram has %d bytes", len(datagram.data))
 		}
 		if s.isRouteUp(datagram.route) && (s.dropDatagram == nil || !s.dropDatagram(datagram)) {
-			s.pipe.Send(s.now, datagram.direction, datagram.route, datagram.data)
+			s.pipe.Send(s.Now(), datagram.direction, datagram.route, datagram.data)
 		}
 	}
 	s.outbox = s.outbox[:0]
@@ -261,19 +265,19 @@ func isRequest(data []byte, kind control.Kind) bool {
 }
 
 func (s *simulation) deliverDatagrams() {
-	for ; len(s.resumes) > 0 && isDue(s.now, s.resumes[0].dueTime); s.resumes = s.resumes[1:] {
-		s.resumes[0].relay.handleDatagram(s.now, s.resumes[0].source, s.resumes[0].data)
+	for ; len(s.resumes) > 0 && isDue(s.Now(), s.resumes[0].dueTime); s.resumes = s.resumes[1:] {
+		s.resumes[0].relay.handleDatagram(s.Now(), s.resumes[0].source, s.resumes[0].data)
 	}
-	for packet, ok := s.pipe.Receive(s.now); ok; packet, ok = s.pipe.Receive(s.now) {
+	for packet, ok := s.pipe.Receive(s.Now()); ok; packet, ok = s.pipe.Receive(s.Now()) {
 		relay, source := packet.Address.relay, packet.Address.source
 		switch {
 		case !s.isRouteUp(packet.Address):
 		case isRequest(packet.Data, control.KindResume):
-			s.resumes = append(s.resumes, queuedDatagram{route: packet.Address, data: packet.Data, dueTime: s.now.Add(modelStoreDelay)})
+			s.resumes = append(s.resumes, queuedDatagram{route: packet.Address, data: packet.Data, dueTime: s.Now().Add(modelStoreDelay)})
 		case packet.Direction == link.Uplink:
-			relay.handleDatagram(s.now, source, packet.Data)
+			relay.handleDatagram(s.Now(), source, packet.Data)
 		case !s.isSuspended:
-			s.engine.HandleDatagram(s.now, udpio.Path{Remote: relay.address, Link: source.Link, TCP: source.TCP}, packet.Data)
+			s.engine.HandleDatagram(s.Now(), udpio.Path{Remote: relay.address, Link: source.Link, TCP: source.TCP}, packet.Data)
 		}
 	}
 }
@@ -297,7 +301,7 @@ func (s *simulation) requirePlaying(joinCount, resumeCount int) {
 }
 
 func (s *simulation) isPlaying() bool {
-	return len(s.frames) > 0 && s.now.Sub(s.frames[len(s.frames)-1].time) < 500*time.Millisecond
+	return len(s.frames) > 0 && s.Now().Sub(s.frames[len(s.frames)-1].time) < 500*time.Millisecond
 }
 
 // findFreezeEnd returns the end of the last gap over 200 ms between frames, or the zero time.

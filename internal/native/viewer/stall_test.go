@@ -141,8 +141,8 @@ func TestRejoinAfterRootKeyRotation(t *testing.T) {
 	}
 
 	s, trust := startRejoin(refreshTimeout)
-	s.engine.SetTrust(s.now, trust)
-	deadline := s.now.Add(2*cleanRTT + slack)
+	s.engine.SetTrust(s.Now(), trust)
+	deadline := s.Now().Add(2*cleanRTT + slack)
 	s.runFor(2 * time.Second)
 	s.requirePlaying(2, 0)
 	s.requireFirstPacketBy(control.KindJoin, deadline)

@@ -8,7 +8,7 @@ import (
 func TestSuspensionIsNeitherWatchedNorFrozen(t *testing.T) {
 	s := startPlaying(t)
 	before := s.engine.GetStatistics().Playout
-	s.now = s.now.Add(12 * time.Second)
+	s.AdvanceTime(12 * time.Second)
 	s.runFor(5 * time.Second)
 	after := s.engine.GetStatistics().Playout
 	if !s.isPlaying() || after.FreezeDuration != before.FreezeDuration || after.WatchDuration-before.WatchDuration > 5*time.Second {

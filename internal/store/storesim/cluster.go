@@ -1,13 +1,12 @@
 package storesim
 
 import (
-	"container/heap"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/loadtest/virtualtime"
 	"github.com/liverelay/liverelay/internal/store"
 	"github.com/liverelay/liverelay/internal/store/protocol"
 	"github.com/liverelay/liverelay/internal/store/quorum"
@@ -16,7 +15,6 @@ import (
 
 const (
 	simulatedClientCount = 3
-	maxPendingEventCount = 100_000
 	simulatedNodeCount   = store.ReplicaCount + simulatedClientCount
 )
 
@@ -24,19 +22,6 @@ var (
 	simulationStart  = time.Unix(1_800_000_000, 0)
 	simulationLimits = replica.Limits{BucketCount: 4, MaxResumedCount: replica.DefaultLimits.MaxResumedCount, MaxSessionCount: 1000, PageSize: 12 * protocol.RecordSize, CompactionStepSize: protocol.RecordSize, MinCompactionSize: 8 * protocol.RecordSize}
 )
-
-type event struct {
-	time time.Duration
-	run  func()
-}
-
-type eventQueue []event
-
-func (q eventQueue) Len() int           { return len(q) }
-func (q eventQueue) Less(a, b int) bool { return q[a].time < q[b].time }
-func (q eventQueue) Swap(a, b int)      { q[a], q[b] = q[b], q[a] }
-func (q *eventQueue) Push(value any)    { *q = append(*q, value.(event)) }
-func (q *eventQueue) Pop() any          { *q = (*q)[:len(*q)-1]; return nil }
 
 // networkFaults are probabilities per message.
 type networkFaults struct{ loss, duplication, longDelay float64 }
@@ -66,9 +51,8 @@ type simulatedReplica struct {
 type cluster struct {
 	random *rand.Rand
 	defect defect
-	now    time.Duration
-	events eventQueue
-	err    error
+	*virtualtime.Scheduler
+	err error
 
 	replicas     [store.ReplicaCount]simulatedReplica
 	clients      [simulatedClientCount]*quorum.Quorum
@@ -82,6 +66,7 @@ type cluster struct {
 
 func newCluster(random *rand.Rand, injected defect, timeout time.Duration) *cluster {
 	c := &cluster{random: random, defect: injected, maxFsyncDuration: time.Millisecond}
+	c.Scheduler = virtualtime.New(simulationStart)
 	for index := range c.replicas {
 		c.replicas[index].disk = &simulatedDisk{}
 		c.startReplica(index)
@@ -89,7 +74,7 @@ func newCluster(random *rand.Rand, injected defect, timeout time.Duration) *clus
 	for clientIndex := range c.clients {
 		c.clients[clientIndex] = quorum.New(timeout, random.Uint64, func(replicaIndex int, message []byte) {
 			c.sendRequest(store.ReplicaCount+clientIndex, replicaIndex, message, func(reply []byte) {
-				c.updateClient(clientIndex, func(client *quorum.Quorum) { c.recordError(client.HandleResults(c.getTime(), replicaIndex, reply)) })
+				c.updateClient(clientIndex, func(client *quorum.Quorum) { c.recordError(client.HandleResults(c.Now(), replicaIndex, reply)) })
 			})
 		})
 	}
@@ -102,21 +87,15 @@ func (c *cluster) recordError(err error) {
 	}
 }
 
-func (c *cluster) getTime() time.Time { return simulationStart.Add(c.now) }
-
 func (c *cluster) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(c.random.Int64N(int64(limit)))
 }
 
-func (c *cluster) scheduleEvent(delay time.Duration, run func()) {
-	heap.Push(&c.events, event{c.now + delay, run})
-}
-
 // scheduleOnNode postpones run while the node is paused.
 func (c *cluster) scheduleOnNode(node int, delay time.Duration, run func()) {
-	c.scheduleEvent(delay, func() {
-		if c.now < c.pauseEnds[node] {
-			c.scheduleOnNode(node, c.pauseEnds[node]-c.now, run)
+	c.ScheduleEvent(delay, func() {
+		if c.Elapsed() < c.pauseEnds[node] {
+			c.scheduleOnNode(node, c.pauseEnds[node]-c.Elapsed(), run)
 		} else {
 			run()
 		}
@@ -124,19 +103,8 @@ func (c *cluster) scheduleOnNode(node int, delay time.Duration, run func()) {
 }
 
 func (c *cluster) advanceTime(duration time.Duration) {
-	end := c.now + duration
-	for len(c.events) > 0 && c.events[0].time <= end {
-		if len(c.events) > maxPendingEventCount {
-			c.recordError(fmt.Errorf("over %d events are pending at %v: messages multiply without bound", maxPendingEventCount, c.now))
-			c.events = nil
-			break
-		}
-		next := c.events[0]
-		heap.Pop(&c.events)
-		c.now = next.time
-		next.run()
-	}
-	c.now = end
+	c.AdvanceTime(duration)
+	c.recordError(c.Err())
 }
 
 func (c *cluster) transmitMessage(sender, receiver int, message []byte, deliver func([]byte)) {
@@ -150,7 +118,7 @@ func (c *cluster) transmitMessage(sender, receiver int, message []byte, deliver 
 		if c.random.Float64() < faults.longDelay {
 			delay = c.drawDuration(maxMessageDelay >> c.random.IntN(4))
 		}
-		if c.random.Float64() >= faults.loss && c.now >= c.partitionEnd[sender][receiver] {
+		if c.random.Float64() >= faults.loss && c.Elapsed() >= c.partitionEnd[sender][receiver] {
 			c.scheduleOnNode(receiver, delay, func() { deliver(message) })
 		}
 	}
@@ -171,8 +139,8 @@ func (c *cluster) updateClient(clientIndex int, update func(*quorum.Quorum)) {
 	previousTimeout := client.NextTimeout()
 	update(client)
 	if next := client.NextTimeout(); !next.IsZero() && !next.Equal(previousTimeout) {
-		c.scheduleOnNode(store.ReplicaCount+clientIndex, max(0, next.Sub(c.getTime())), func() {
-			c.updateClient(clientIndex, func(client *quorum.Quorum) { client.HandleTimeout(c.getTime()) })
+		c.scheduleOnNode(store.ReplicaCount+clientIndex, max(0, next.Sub(c.Now())), func() {
+			c.updateClient(clientIndex, func(client *quorum.Quorum) { client.HandleTimeout(c.Now()) })
 		})
 	}
 	completions := client.Completions
@@ -189,7 +157,7 @@ func (c *cluster) startReplica(index int) {
 		c.sendRequest(index, peerIndex, message, func(reply []byte) {
 			if node.core != nil {
 				wasVoting := node.core.Phase == replica.PhaseVoting
-				c.recordError(node.core.HandlePeerReply(c.getTime().Add(node.clockOffset), peerIndex, reply))
+				c.recordError(node.core.HandlePeerReply(c.Now().Add(node.clockOffset), peerIndex, reply))
 				if c.defect == defectCopiesClaims && !wasVoting {
 					copyClaims(node.core, c.replicas[peerIndex].core)
 				}
@@ -201,7 +169,7 @@ func (c *cluster) startReplica(index int) {
 	var runTick func()
 	runTick = func() {
 		if node.core == core {
-			core.HandleTick(c.getTime().Add(node.clockOffset))
+			core.HandleTick(c.Now().Add(node.clockOffset))
 			if c.defect == defectNoWatermark {
 				core.State.Watermark = 0
 			}
@@ -260,6 +228,6 @@ func (c *cluster) killReplica(index int) {
 func (c *cluster) restartReplica(index int) {
 	if c.replicas[index].core != nil {
 		c.killReplica(index)
-		c.scheduleEvent(c.drawDuration(400*time.Millisecond>>c.random.IntN(6)), func() { c.startReplica(index) })
+		c.ScheduleEvent(c.drawDuration(400*time.Millisecond>>c.random.IntN(6)), func() { c.startReplica(index) })
 	}
 }

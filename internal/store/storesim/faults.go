@@ -21,9 +21,9 @@ func (c *cluster) injectFault(kind string) bool {
 	node := &c.replicas[index]
 	switch kind {
 	case "pause":
-		c.pauseEnds[anyNode] = c.now + c.drawDuration(time.Second)
+		c.pauseEnds[anyNode] = c.Elapsed() + c.drawDuration(time.Second)
 	case "partition":
-		end := c.now + c.drawDuration(time.Second)
+		end := c.Elapsed() + c.drawDuration(time.Second)
 		for other := range simulatedNodeCount {
 			c.partitionEnd[anyNode][other], c.partitionEnd[other][anyNode] = pickRandom(c.random, 0, end), pickRandom(c.random, 0, end)
 		}
@@ -31,10 +31,10 @@ func (c *cluster) injectFault(kind string) bool {
 		node.clockOffset = c.drawDuration(20*time.Second) - 10*time.Second
 	case "reconnection":
 		setReachable := func(isReachable bool) {
-			c.updateClient(anyNode%simulatedClientCount, func(client *quorum.Quorum) { client.SetReachable(c.getTime(), index, isReachable) })
+			c.updateClient(anyNode%simulatedClientCount, func(client *quorum.Quorum) { client.SetReachable(c.Now(), index, isReachable) })
 		}
 		setReachable(false)
-		c.scheduleEvent(c.drawDuration(100*time.Millisecond), func() { setReachable(true) })
+		c.ScheduleEvent(c.drawDuration(100*time.Millisecond), func() { setReachable(true) })
 	case "full disk":
 		node.disk.failingOperation = 1 + c.random.IntN(4)
 	case "restart":
@@ -56,7 +56,7 @@ func (c *cluster) injectFault(kind string) bool {
 	case "empty disk":
 		return c.replaceDisk(index, &simulatedDisk{}, damageErased, damageNone)
 	case "two empty disks":
-		c.scheduleEvent(c.drawDuration(100*time.Millisecond), func() {
+		c.ScheduleEvent(c.drawDuration(100*time.Millisecond), func() {
 			c.replaceDisk((index+1+c.random.IntN(2))%store.ReplicaCount, &simulatedDisk{}, damageErased, damageErased)
 		})
 		return c.replaceDisk(index, &simulatedDisk{}, damageErased, damageErased)

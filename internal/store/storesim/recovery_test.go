@@ -26,10 +26,10 @@ func startScriptedCluster(t *testing.T) scriptedCluster {
 }
 
 func (c scriptedCluster) issueTicket(session control.SessionID, lifetime time.Duration) (ticket store.RedeemRequest, err error) {
-	expiry := c.getTime().Add(lifetime)
+	expiry := c.Now().Add(lifetime)
 	ticket = store.RedeemRequest{Session: session, Epoch: 1, SessionExpiry: expiry, ThroughEpoch: 9, Expiry: expiry}
 	c.updateClient(0, func(client *quorum.Quorum) {
-		client.StartIssue(c.getTime(), store.IssueRequest{Session: session, ThroughEpoch: 8, Expiry: expiry}, func(generation uint64, result error) { ticket.Generation, err = generation, result })
+		client.StartIssue(c.Now(), store.IssueRequest{Session: session, ThroughEpoch: 8, Expiry: expiry}, func(generation uint64, result error) { ticket.Generation, err = generation, result })
 	})
 	c.advanceTime(store.DefaultTimeout)
 	return ticket, err
@@ -46,9 +46,9 @@ func (c scriptedCluster) mustIssueTicket(session control.SessionID, lifetime tim
 
 func (c scriptedCluster) requireRedemption(ticket store.RedeemRequest, expected error) (latency time.Duration) {
 	c.t.Helper()
-	startTime, results := c.now, []error{}
+	startTime, results := c.Elapsed(), []error{}
 	c.updateClient(0, func(client *quorum.Quorum) {
-		client.StartRedemption(c.getTime(), ticket, func(err error) { latency, results = c.now-startTime, append(results, err) })
+		client.StartRedemption(c.Now(), ticket, func(err error) { latency, results = c.Elapsed()-startTime, append(results, err) })
 	})
 	c.advanceTime(store.DefaultTimeout)
 	if len(results) != 1 || !errors.Is(results[0], expected) {
@@ -91,7 +91,7 @@ func TestTwoEmptyDisksVoidAllTickets(t *testing.T) {
 func TestThreeEmptyDisksVoidAllTicketsWhileClockIsSlow(t *testing.T) {
 	c := startScriptedCluster(t)
 	ticket := c.mustIssueTicket(control.SessionID{1}, time.Hour)
-	c.partitionEnd[store.ReplicaCount][2] = c.now + store.DefaultTimeout
+	c.partitionEnd[store.ReplicaCount][2] = c.Elapsed() + store.DefaultTimeout
 	c.requireRedemption(ticket, nil)
 
 	c.replaceDisk(1, &simulatedDisk{}, damageErased, damageErased)
@@ -99,10 +99,10 @@ func TestThreeEmptyDisksVoidAllTicketsWhileClockIsSlow(t *testing.T) {
 		c.advanceTime(100 * time.Microsecond)
 	}
 	c.replaceDisk(0, &simulatedDisk{}, damageErased, damageErased)
-	c.replicas[0].clockOffset, c.pauseEnds[0] = -time.Hour, c.now+2*time.Second
+	c.replicas[0].clockOffset, c.pauseEnds[0] = -time.Hour, c.Elapsed()+2*time.Second
 	c.advanceTime(time.Second)
 	c.replaceDisk(2, &simulatedDisk{}, damageErased, damageErased)
-	c.partitionEnd[2][1] = c.now + 3*time.Second
+	c.partitionEnd[2][1] = c.Elapsed() + 3*time.Second
 	c.advanceTime(5 * time.Second)
 
 	c.requireRedemption(ticket, store.ErrSpent)
@@ -146,8 +146,8 @@ func TestPausedReplicaAddsNoLatency(t *testing.T) {
 func TestCallFailsAtOnceWithoutTwoReachableReplicas(t *testing.T) {
 	c := startScriptedCluster(t)
 	ticket := c.mustIssueTicket(control.SessionID{1}, time.Hour)
-	c.clients[0].SetReachable(c.getTime(), 0, false)
-	c.clients[0].SetReachable(c.getTime(), 2, false)
+	c.clients[0].SetReachable(c.Now(), 0, false)
+	c.clients[0].SetReachable(c.Now(), 2, false)
 	if latency := c.requireRedemption(ticket, store.ErrNoQuorum); latency != 0 {
 		t.Errorf("virtual latency = %v, expected 0", latency)
 	}
@@ -182,8 +182,8 @@ func TestEmptyReplicaBacksOffWhileItsPeersCannotAgree(t *testing.T) {
 		"second empty disk":     func(c scriptedCluster) { c.replaceDisk(0, &simulatedDisk{}, damageErased, damageErased) },
 	} {
 		c := startScriptedCluster(t)
-		c.partitionEnd[0][1] = c.now + outage
-		c.partitionEnd[1][0] = c.now + outage
+		c.partitionEnd[0][1] = c.Elapsed() + outage
+		c.partitionEnd[1][0] = c.Elapsed() + outage
 		prepareFault(c)
 		c.replaceDisk(2, &simulatedDisk{}, damageErased, damageErased)
 		c.advanceTime(time.Second)

@@ -84,7 +84,7 @@ func runSimulation(seed uint64, injected defect) *simulation {
 		}
 	}
 	for range 150 {
-		s.scheduleEvent(s.drawDuration(faultDuration), s.startRandomOperation)
+		s.ScheduleEvent(s.drawDuration(faultDuration), s.startRandomOperation)
 	}
 	// A few kinds per seed reach deeper states than all kinds at once, which mostly keep the store down.
 	kinds := []string{"empty disk"}
@@ -92,7 +92,7 @@ func runSimulation(seed uint64, injected defect) *simulation {
 		kinds = append(kinds, pickRandom(random, faultKinds...))
 	}
 	for range pickRandom(random, 4, 16, 48) {
-		s.scheduleEvent(s.drawDuration(faultDuration), func() {
+		s.ScheduleEvent(s.drawDuration(faultDuration), func() {
 			if kind := pickRandom(random, kinds...); s.injectFault(kind) {
 				s.eventCounts[kind]++
 			}
@@ -119,7 +119,7 @@ func (s *simulation) drawSession() (session control.SessionID) {
 }
 
 func (s *simulation) drawExpiry() time.Time {
-	return s.getTime().Add(pickRandom(s.random, time.Second, 2*time.Second, time.Minute)).Truncate(time.Second)
+	return s.Now().Add(pickRandom(s.random, time.Second, 2*time.Second, time.Minute)).Truncate(time.Second)
 }
 
 func (s *simulation) startRandomOperation() {
@@ -142,7 +142,7 @@ func (s *simulation) startRandomOperation() {
 			ticket.Epoch += pickRandom[control.Epoch](s.random, 0, 0, 0, 1)
 			s.presented = append(s.presented, ticket)
 			attempt, skew := ticket, pickRandom(s.random, 0, s.drawDuration(500*time.Millisecond))
-			s.scheduleEvent(skew, func() { s.redeemTicket(attempt, false) })
+			s.ScheduleEvent(skew, func() { s.redeemTicket(attempt, false) })
 		}
 	default:
 		s.issueWindow(store.IssueRequest{Session: s.drawSession(), ThroughEpoch: 8, Expiry: s.drawExpiry()}, &s.unused)
@@ -156,8 +156,8 @@ func (s *simulation) runOnRandomClient(start func(*quorum.Quorum)) {
 
 func (s *simulation) issueWindow(request store.IssueRequest, tickets *[]store.RedeemRequest) {
 	s.runOnRandomClient(func(client *quorum.Quorum) {
-		startTime, disks := s.now, s.listIntactDisks()
-		client.StartIssue(s.getTime(), request, func(generation uint64, err error) {
+		startTime, disks := s.Elapsed(), s.listIntactDisks()
+		client.StartIssue(s.Now(), request, func(generation uint64, err error) {
 			if err == nil {
 				s.eventCounts["issue"]++
 				call := acknowledgedCall{Session: request.Session, Generation: generation, ThroughEpoch: request.ThroughEpoch, Expiry: request.Expiry}
@@ -170,8 +170,8 @@ func (s *simulation) issueWindow(request store.IssueRequest, tickets *[]store.Re
 func (s *simulation) redeemTicket(ticket store.RedeemRequest, mustSucceed bool) {
 	ticket.ThroughEpoch, ticket.Expiry = ticket.Epoch+8, s.drawExpiry()
 	s.runOnRandomClient(func(client *quorum.Quorum) {
-		startTime, disks := s.now, s.listIntactDisks()
-		client.StartRedemption(s.getTime(), ticket, func(err error) {
+		startTime, disks := s.Elapsed(), s.listIntactDisks()
+		client.StartRedemption(s.Now(), ticket, func(err error) {
 			if err == nil {
 				s.eventCounts["redemption"]++
 				s.unused = append(s.unused, s.recordSuccess(ticket, startTime, disks))
@@ -185,7 +185,7 @@ func (s *simulation) redeemTicket(ticket store.RedeemRequest, mustSucceed bool) 
 // recordSuccess checks that call is durable on two disks, counting those damaged since startTime, and
 // returns the first ticket of the window that it issued.
 func (s *simulation) recordSuccess(call acknowledgedCall, startTime time.Duration, initialDisks [store.ReplicaCount]*simulatedDisk) store.RedeemRequest {
-	s.history = append(s.history, porcupine.Operation{Input: call, Call: int64(startTime), Return: int64(s.now)})
+	s.history = append(s.history, porcupine.Operation{Input: call, Call: int64(startTime), Return: int64(s.Elapsed())})
 	s.checkDurability(call, initialDisks)
 	if s.sessionExpiries[call.Session].IsZero() {
 		s.sessionExpiries[call.Session] = call.Expiry

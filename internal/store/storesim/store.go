@@ -25,11 +25,11 @@ func New(random *rand.Rand) Simulated {
 }
 
 // GetTime returns the virtual time.
-func (s Simulated) GetTime() time.Time { return s.cluster.getTime() }
+func (s Simulated) GetTime() time.Time { return s.cluster.Now() }
 
 // ScheduleEvent calls run after delay. Events of one instant run in an arbitrary but repeatable order.
 func (s Simulated) ScheduleEvent(delay time.Duration, run func()) {
-	s.cluster.scheduleEvent(delay, run)
+	s.cluster.ScheduleEvent(delay, run)
 }
 
 // AdvanceTime runs the events of the next duration.
@@ -57,7 +57,7 @@ func (s Simulated) IsolateClient(index int, duration time.Duration) {
 func (s Simulated) Issue(clientIndex int, request store.IssueRequest, done func(uint64, error)) {
 	c, disks := s.cluster, s.cluster.listIntactDisks()
 	c.updateClient(clientIndex, func(client *quorum.Quorum) {
-		client.StartIssue(c.getTime(), request, func(generation uint64, err error) {
+		client.StartIssue(c.Now(), request, func(generation uint64, err error) {
 			if err == nil {
 				c.checkDurability(store.RedeemRequest{Session: request.Session, ThroughEpoch: request.ThroughEpoch, Expiry: request.Expiry}, disks)
 			}
@@ -70,7 +70,7 @@ func (s Simulated) Issue(clientIndex int, request store.IssueRequest, done func(
 func (s Simulated) Redeem(clientIndex int, request store.RedeemRequest, done func(error)) {
 	c, disks := s.cluster, s.cluster.listIntactDisks()
 	c.updateClient(clientIndex, func(client *quorum.Quorum) {
-		client.StartRedemption(c.getTime(), request, func(err error) {
+		client.StartRedemption(c.Now(), request, func(err error) {
 			if err == nil {
 				c.checkDurability(request, disks)
 			}
@@ -81,7 +81,7 @@ func (s Simulated) Redeem(clientIndex int, request store.RedeemRequest, done fun
 
 func (c *cluster) isolateNode(node int, duration time.Duration) {
 	for other := range simulatedNodeCount {
-		c.partitionEnd[node][other], c.partitionEnd[other][node] = c.now+duration, c.now+duration
+		c.partitionEnd[node][other], c.partitionEnd[other][node] = c.Elapsed()+duration, c.Elapsed()+duration
 	}
 }
 

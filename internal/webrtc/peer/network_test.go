@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/crypto/srtp"
+	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -65,9 +66,11 @@ type testNetwork struct {
 	// clientPath is the source address of the client's datagrams.
 	clientPath udpio.Path
 	shouldDrop func(*testPacket) bool
-	packets    []*testPacket
-	wakeups    chan struct{}
-	startTime  time.Time
+	pipe       *link.Pipe[*testPacket]
+	// packets lists all that were sent.
+	packets   []*testPacket
+	wakeups   chan struct{}
+	startTime time.Time
 }
 
 type testOutput struct {
@@ -85,6 +88,8 @@ func (o testOutput) AppendDatagram(path udpio.Path, size int) []byte {
 	}
 	if o.isFromRelay || path.Remote == relayPath.Remote {
 		o.network.packets = append(o.network.packets, packet)
+		// Both directions have the same delay, and the sender fills packet.data later.
+		o.network.pipe.Send(time.Now(), link.Downlink, packet, nil)
 	}
 	return packet.data
 }
@@ -94,6 +99,7 @@ func runNetwork(t *testing.T, configure func(relay, client *Config), test func(*
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		n := &testNetwork{t: t, clientPath: firstClientPath, wakeups: make(chan struct{}, 1024), startTime: time.Now()}
+		n.pipe = link.NewPipe[*testPacket](n.startTime, link.Parameters{RTT: roundTripTime}, 0)
 		relay := Config{DTLSClient: true, Endpoint: &n.relayEndpoint}
 		client := Config{Controlling: true, RemoteCandidates: []udpio.Path{relayPath}, Endpoint: &n.clientEndpoint}
 		for config, remote := range map[*Config]*Config{&relay: &client, &client: &relay} {
@@ -119,8 +125,8 @@ func runNetwork(t *testing.T, configure func(relay, client *Config), test func(*
 func (n *testNetwork) runUntil(timeout time.Duration, isDone func() bool) bool {
 	for endTime := time.Now().Add(timeout); time.Now().Before(endTime); {
 		now := time.Now()
-		for ; len(n.packets) > 0 && !n.packets[0].deliveryTime.After(now); n.packets = n.packets[1:] {
-			switch packet := n.packets[0]; {
+		for arrival, ok := n.pipe.Receive(now); ok; arrival, ok = n.pipe.Receive(now) {
+			switch packet := arrival.Address; {
 			case n.shouldDrop != nil && n.shouldDrop(packet):
 			case packet.isFromRelay && packet.clientPath == n.clientPath:
 				n.client.HandleDatagram(now, relayPath, bytes.Clone(packet.data))
@@ -132,9 +138,7 @@ func (n *testNetwork) runUntil(timeout time.Duration, isDone func() bool) bool {
 		if isDone() {
 			return true
 		}
-		if len(n.packets) > 0 {
-			deadline = transport.PickEarlier(deadline, n.packets[0].deliveryTime)
-		}
+		deadline = transport.PickEarlier(deadline, n.pipe.GetNextDeliveryTime())
 		select {
 		case <-n.wakeups:
 		case <-time.After(transport.PickEarlier(deadline, endTime).Sub(now)):

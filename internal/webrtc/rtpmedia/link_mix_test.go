@@ -33,7 +33,7 @@ func TestLinkMix(t *testing.T) {
 			for seed := range uint64(viewerCount) {
 				s := newSimulation(t, standardShow)
 				s.runFor(2*time.Second + time.Duration(seed)*2*time.Second/time.Duration(viewerCount))
-				joinTime := s.now
+				joinTime := s.Now()
 				s.joinViewer(parameters, class.Parameters, seed)
 				s.runFor(5 * time.Second)
 				startFrameCount, startByteCount := len(s.verifyVideo()), s.sender.GetStatistics().ByteCount

@@ -40,7 +40,7 @@ func newParametersWithoutTransportCC() Parameters {
 func TestViewerStartsAtCachedKeyframeAndCatchesUp(t *testing.T) {
 	s := newSimulation(t, source.SyntheticOptions{GOP: 10 * time.Second})
 	s.runFor(time.Second)
-	joinTime := s.now
+	joinTime := s.Now()
 	s.joinViewer(newTestParameters(), cleanLink, 1)
 	s.runFor(3 * time.Second)
 	frames := s.verifyVideo()
@@ -66,7 +66,7 @@ func TestLargeBacklogWaitsForTheNextKeyframe(t *testing.T) {
 
 func TestFirstViewerOfARelayGetsRealTimeTimestamps(t *testing.T) {
 	s := newSimulation(t, source.SyntheticOptions{GOP: 10 * time.Second})
-	s.now = s.now.Add(3 * time.Second) // The parent then delivers 3 s of frames in a burst.
+	s.AdvanceTime(3 * time.Second) // The parent then delivers 3 s of frames in a burst.
 	s.joinViewer(newTestParameters(), cleanLink, 1)
 	s.runFor(5 * time.Second)
 	frames := s.verifyVideo()
@@ -102,7 +102,8 @@ func TestHostReconnectKeepsTheViewersTimeline(t *testing.T) {
 		s.joinViewer(newTestParameters(), cleanLink, 1)
 		s.runFor(time.Second)
 		frameCount := len(s.verifyVideo())
-		s.now, s.clockOffset = s.now.Add(2*time.Second), clockOffset
+		s.AdvanceTime(2 * time.Second)
+		s.clockOffset = clockOffset
 		s.startGeneration()
 		s.runFor(3 * time.Second)
 		frames := s.verifyVideo()
@@ -137,13 +138,13 @@ func TestViewerRecoversFromAnOutageWithoutANewKeyframe(t *testing.T) {
 			s.runFor(time.Second)
 			s.shouldDrop = func([]byte) bool { return true }
 			s.runFor(outage)
-			frameCount, returnTime := len(s.verifyVideo()), s.now
+			frameCount, returnTime := len(s.verifyVideo()), s.Now()
 			if s.shouldDrop = nil; variant == "new path" {
-				s.sender.HandlePathChange(s.now)
+				s.sender.HandlePathChange(s.Now())
 			}
 			s.runFor(4 * time.Second)
 			frames := s.verifyVideo()
-			requireBetween(t, "live delay after an outage of "+outage.String(), s.now.Sub(getLast(frames).info.CaptureTime), 0, 100*millisecond)
+			requireBetween(t, "live delay after an outage of "+outage.String(), s.Now().Sub(getLast(frames).info.CaptureTime), 0, 100*millisecond)
 			requireBetween(t, "recovery after an outage of "+outage.String(), frames[min(frameCount, len(frames)-1)].ArrivalTime.Sub(returnTime), 0, 250*millisecond)
 		}
 	}
@@ -207,7 +208,7 @@ func TestRenditionFollowsTheLink(t *testing.T) {
 		kbps         float64
 		expectedShow string
 	}{{30_000, "high"}, {800, "low"}, {30_000, "high"}} {
-		s.pipe = link.NewPipe[struct{}](s.now, link.Parameters{RTT: 40 * millisecond, DownKbps: phase.kbps, BufferBytes: 100_000}, 1)
+		s.pipe = link.NewPipe[struct{}](s.Now(), link.Parameters{RTT: 40 * millisecond, DownKbps: phase.kbps, BufferBytes: 100_000}, 1)
 		s.runFor(10 * time.Second)
 		frameCount := len(s.verifyVideo())
 		s.runFor(10 * time.Second)
@@ -242,10 +243,10 @@ func TestNACKStormStaysWithinTheBudget(t *testing.T) {
 	s.shouldDrop = func(data []byte) bool {
 		if packet := new(rtp.Packet); !isRTCP(data) && packet.Unmarshal(data) == nil && packet.SSRC == rtxSSRC {
 			sequenceNumber := binary.BigEndian.Uint16(packet.Payload)
-			if interval := s.now.Sub(repairTimes[sequenceNumber]); interval < 100*millisecond {
+			if interval := s.Now().Sub(repairTimes[sequenceNumber]); interval < 100*millisecond {
 				t.Fatalf("packet %d was repaired twice in %v", sequenceNumber, interval)
 			}
-			repairBytes, repairTimes[sequenceNumber] = repairBytes+len(packet.Payload), s.now
+			repairBytes, repairTimes[sequenceNumber] = repairBytes+len(packet.Payload), s.Now()
 		}
 		return false
 	}
@@ -254,7 +255,7 @@ func TestNACKStormStaysWithinTheBudget(t *testing.T) {
 		for index := range sequenceNumbers {
 			sequenceNumbers[index] = s.sender.GetStatistics().NextSequenceNumber - 100 + uint16(index)
 		}
-		s.sender.HandleRTCP(s.now, marshalRTCP(t, &rtcp.TransportLayerNack{MediaSSRC: videoSSRC, Nacks: rtcp.NackPairsFromSequenceNumbers(sequenceNumbers)}))
+		s.sender.HandleRTCP(s.Now(), marshalRTCP(t, &rtcp.TransportLayerNack{MediaSSRC: videoSSRC, Nacks: rtcp.NackPairsFromSequenceNumbers(sequenceNumbers)}))
 		s.runFor(20 * millisecond)
 	}
 	requireBetween(t, "repair bytes", repairBytes, 1, repairBurstSize+200_000)
@@ -290,7 +291,7 @@ func TestViewerPLIBecomesOneKeyframeRequest(t *testing.T) {
 	s.joinViewer(newTestParameters(), cleanLink, 1)
 	s.runFor(time.Second)
 	for range 100 {
-		s.sender.HandleRTCP(s.now, marshalRTCP(t, &rtcp.PictureLossIndication{MediaSSRC: videoSSRC}))
+		s.sender.HandleRTCP(s.Now(), marshalRTCP(t, &rtcp.PictureLossIndication{MediaSSRC: videoSSRC}))
 	}
 	if first, second := s.stream.TakeKeyframeRequest(media.FirstVideoTrack), s.stream.TakeKeyframeRequest(media.FirstVideoTrack); !first || second {
 		t.Errorf("TakeKeyframeRequest = %v, then %v; expected true, then false", first, second)
@@ -311,9 +312,9 @@ func TestSenderDoesNotAllocatePerPacket(t *testing.T) {
 	nack := marshalRTCP(t, &rtcp.TransportLayerNack{MediaSSRC: videoSSRC, Nacks: []rtcp.NackPair{{PacketID: before.NextSequenceNumber - 1}}})
 	s.downlink.sendPacket = func([]byte) {}
 	allocationCount := testing.AllocsPerRun(10, func() {
-		s.now = s.now.Add(5 * millisecond)
-		s.sender.HandleRTCP(s.now, nack)
-		s.sender.Poll(s.now, s.downlink)
+		s.AdvanceTime(5 * millisecond)
+		s.sender.HandleRTCP(s.Now(), nack)
+		s.sender.Poll(s.Now(), s.downlink)
 	})
 	requireBetween(t, "allocations per Poll", allocationCount, 0, 0)
 	requireBetween(t, "packet count", s.sender.GetStatistics().PacketCount-before.PacketCount, 60, 200)
@@ -328,7 +329,7 @@ func FuzzSenderRTCP(f *testing.F) {
 		s.joinViewer(newTestParameters(), cleanLink, 1)
 		for range 8 {
 			s.runFor(40 * millisecond)
-			s.sender.HandleRTCP(s.now, compound)
+			s.sender.HandleRTCP(s.Now(), compound)
 		}
 		s.verifyVideo()
 	})

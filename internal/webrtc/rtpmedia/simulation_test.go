@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/loadtest/virtualtime"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/source"
 	"github.com/liverelay/liverelay/internal/transport"
@@ -91,8 +92,8 @@ type simulatedTrack struct {
 // simulation is a cache, a Sender, a link and a Receiver in virtual time. It polls the endpoints only
 // at their deadlines and after input, as their owners do.
 type simulation struct {
-	t          testing.TB
-	now        time.Time
+	t testing.TB
+	*virtualtime.Scheduler
 	stream     *media.Stream
 	generation media.Generation
 	tracks     []*simulatedTrack
@@ -111,7 +112,8 @@ type simulation struct {
 
 // newSimulation starts a show with the demo's audio, and one rendition per entry of renditions.
 func newSimulation(t testing.TB, renditions ...source.SyntheticOptions) *simulation {
-	s := &simulation{t: t, now: testStartTime, stream: media.NewStream(), tracks: []*simulatedTrack{{track: media.AudioTrack, source: source.NewDemo()}}}
+	s := &simulation{t: t, Scheduler: virtualtime.New(testStartTime), stream: media.NewStream()}
+	s.tracks = []*simulatedTrack{{track: media.AudioTrack, source: source.NewDemo()}}
 	for index, options := range renditions {
 		synthetic, err := source.NewSynthetic(options)
 		if err != nil {
@@ -119,32 +121,32 @@ func newSimulation(t testing.TB, renditions ...source.SyntheticOptions) *simulat
 		}
 		s.tracks = append(s.tracks, &simulatedTrack{track: media.FirstVideoTrack + media.Track(index), source: synthetic})
 	}
-	s.stream.Subscribe(func() { s.senderDeadline = s.now })
+	s.stream.Subscribe(func() { s.senderDeadline = s.Now() })
 	s.startGeneration()
 	return s
 }
 
 func (s *simulation) startGeneration() {
-	s.generation = media.Generation(s.now.UnixMilli())
+	s.generation = media.Generation(s.Now().UnixMilli())
 	for _, track := range s.tracks {
-		track.source.Restart(s.now)
+		track.source.Restart(s.Now())
 	}
 }
 
 func (s *simulation) joinViewer(parameters Parameters, linkParameters link.Parameters, seed uint64) {
-	s.pipe = link.NewPipe[struct{}](s.now, linkParameters, seed)
+	s.pipe = link.NewPipe[struct{}](s.Now(), linkParameters, seed)
 	s.downlink = newPlaintextWriter(s.t, func(packet []byte) {
 		if s.shouldDrop == nil || !s.shouldDrop(packet) {
-			s.pipe.Send(s.now, link.Downlink, struct{}{}, append(packet, make([]byte, maxTagSize)...))
+			s.pipe.Send(s.Now(), link.Downlink, struct{}{}, append(packet, make([]byte, maxTagSize)...))
 		}
 	})
-	s.uplink = newPlaintextWriter(s.t, func(packet []byte) { s.pipe.Send(s.now, link.Uplink, struct{}{}, packet) })
-	s.sender, s.receiver = NewSender(s.now, parameters, s.stream), NewReceiver(s.now, parameters, &s.received)
-	s.senderDeadline, s.receiverDeadline = s.now, s.now
+	s.uplink = newPlaintextWriter(s.t, func(packet []byte) { s.pipe.Send(s.Now(), link.Uplink, struct{}{}, packet) })
+	s.sender, s.receiver = NewSender(s.Now(), parameters, s.stream), NewReceiver(s.Now(), parameters, &s.received)
+	s.senderDeadline, s.receiverDeadline = s.Now(), s.Now()
 }
 
 func (s *simulation) runFor(duration time.Duration) {
-	for endTime := s.now.Add(duration); s.now.Before(endTime); s.now = s.now.Add(time.Millisecond) {
+	s.RunSteps(duration, func(elapsed time.Duration) time.Duration {
 		for _, track := range s.tracks {
 			s.captureFrames(track)
 		}
@@ -152,7 +154,8 @@ func (s *simulation) runFor(duration time.Duration) {
 			s.deliverPackets()
 			s.pollEndpoints()
 		}
-	}
+		return elapsed + time.Millisecond
+	})
 }
 
 // captureFrames appends at most one frame, so that a track whose delay falls arrives as a burst.
@@ -160,11 +163,11 @@ func (s *simulation) captureFrames(track *simulatedTrack) {
 	if s.stream.TakeKeyframeRequest(track.track) {
 		track.source.RequestKeyframe()
 	}
-	frame, _ := track.source.ReadFrame(s.now.Add(-track.delay))
+	frame, _ := track.source.ReadFrame(s.Now().Add(-track.delay))
 	if frame == nil || track.isSilent || frame.Track.IsVideo() != track.track.IsVideo() {
 		return
 	}
-	frame.Track, frame.Generation, frame.Position, frame.ArrivalTime = track.track, s.generation, media.Position(s.generation), s.now
+	frame.Track, frame.Generation, frame.Position, frame.ArrivalTime = track.track, s.generation, media.Position(s.generation), s.Now()
 	if frame.Track == media.AudioTrack {
 		frame.Data = binary.BigEndian.AppendUint64(slices.Clone(frame.Data), uint64(frame.CaptureTime))
 	}
@@ -176,32 +179,32 @@ func (s *simulation) captureFrames(track *simulatedTrack) {
 }
 
 func (s *simulation) deliverPackets() {
-	for packet, ok := s.pipe.Receive(s.now); ok; packet, ok = s.pipe.Receive(s.now) {
+	for packet, ok := s.pipe.Receive(s.Now()); ok; packet, ok = s.pipe.Receive(s.Now()) {
 		if packet.Direction == link.Uplink {
-			s.sender.HandleRTCP(s.now, packet.Data)
-			s.senderDeadline = s.now
+			s.sender.HandleRTCP(s.Now(), packet.Data)
+			s.senderDeadline = s.Now()
 			continue
 		}
 		if data := packet.Data[:len(packet.Data)-maxTagSize]; isRTCP(data) {
-			s.receiver.HandleRTCP(s.now, data)
+			s.receiver.HandleRTCP(s.Now(), data)
 		} else {
-			s.receiver.HandleRTP(s.now, data)
+			s.receiver.HandleRTP(s.Now(), data)
 		}
-		s.receiverDeadline = s.now
+		s.receiverDeadline = s.Now()
 	}
 }
 
 func isRTCP(packet []byte) bool { return packet[1] >= 192 && packet[1] <= 223 }
 
 func (s *simulation) pollEndpoints() {
-	if !s.isSenderPaused && !s.senderDeadline.IsZero() && !s.senderDeadline.After(s.now) {
-		s.senderDeadline = s.sender.Poll(s.now, s.downlink)
-		if !s.senderDeadline.IsZero() && !s.senderDeadline.After(s.now) {
-			s.t.Fatalf("Sender.Poll returned a deadline %v in the past", s.now.Sub(s.senderDeadline))
+	if !s.isSenderPaused && !s.senderDeadline.IsZero() && !s.senderDeadline.After(s.Now()) {
+		s.senderDeadline = s.sender.Poll(s.Now(), s.downlink)
+		if !s.senderDeadline.IsZero() && !s.senderDeadline.After(s.Now()) {
+			s.t.Fatalf("Sender.Poll returned a deadline %v in the past", s.Now().Sub(s.senderDeadline))
 		}
 	}
-	if !s.receiverDeadline.After(s.now) {
-		s.receiverDeadline = s.receiver.Poll(s.now, s.uplink)
+	if !s.receiverDeadline.After(s.Now()) {
+		s.receiverDeadline = s.receiver.Poll(s.Now(), s.uplink)
 	}
 }
 

@@ -15,7 +15,7 @@ func TestAudioThatArrivesWithEachSlideIsSent(t *testing.T) {
 	s.joinViewer(newTestParameters(), cleanLink, 1)
 	s.runFor(2 * time.Second)
 	for range 10 {
-		s.now = s.now.Add(800 * millisecond)
+		s.AdvanceTime(800 * millisecond)
 		for range 100 { // The whole burst precedes the next Poll.
 			s.captureFrames(s.tracks[media.AudioTrack])
 		}
@@ -38,7 +38,7 @@ func TestTimestampsFollowRealTimeAfterTheHostWasSuspended(t *testing.T) {
 	s := newSimulation(t, lowRendition)
 	s.joinViewer(newTestParameters(), cleanLink, 1)
 	s.runFor(2 * time.Second)
-	s.now = s.now.Add(suspension)
+	s.AdvanceTime(suspension)
 	audioCount := len(s.received.tracks[media.AudioTrack])
 	for delay := suspension; delay > suspension/2; delay -= millisecond {
 		s.tracks[0].delay, s.tracks[1].delay = delay, delay
