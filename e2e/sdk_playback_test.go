@@ -98,7 +98,8 @@ func TestFlashClipAcrossARealRelayCrash(t *testing.T) {
 	goroutines.Go(func() { _ = publisher.Publish(ctx, host) }) // A failure leaves the viewers without frames.
 	startViewer := func(onVideo func(client.VideoFrame)) *client.Viewer {
 		viewer, err := client.New(client.Options{
-			Bootstrap: cluster.fetchBootstrap(), Show: show, Token: signToken(t, cluster.Cluster, show, auth.RoleViewer),
+			Bootstrap: cluster.fetchBootstrap(), Show: show,
+			Token:       signToken(t, cluster.Cluster, show, auth.RoleViewer),
 			TargetDelay: playout.MaxTargetDelay, OnVideo: onVideo,
 		})
 		requireNoError(t, err)
@@ -120,7 +121,8 @@ func TestFlashClipAcrossARealRelayCrash(t *testing.T) {
 	output := presentation{soundTime: time.Now().Add(deviceBuffer)}
 	viewer := startViewer(func(frame client.VideoFrame) {
 		// A frame that a stall of this process has delayed is dropped, as a display would do.
-		output.addVideo(frame.Data, frame.PresentationTime, !frame.IsDecodeOnly && time.Until(frame.PresentationTime) > 0)
+		isInTime := time.Until(frame.PresentationTime) > 0
+		output.addVideo(frame.Data, frame.PresentationTime, !frame.IsDecodeOnly && isInTime)
 	})
 	goroutines.Go(func() {
 		pcm := make([]int16, audio.CountSamples(pullInterval)*client.ChannelCount)
@@ -237,7 +239,8 @@ func TestMobilePlayerPausesAndResumes(t *testing.T) {
 	}
 	player.Resume()
 	waitForPlayback(true)
-	if statistics := player.GetStatistics(); !sink.startsWithKeyframe.Load() || statistics.JoinCount <= paused.JoinCount {
+	statistics := player.GetStatistics()
+	if !sink.startsWithKeyframe.Load() || statistics.JoinCount <= paused.JoinCount {
 		t.Errorf("statistics = %+v, expected another join that starts with a keyframe", statistics)
 	}
 }

@@ -137,7 +137,7 @@ func (o *options) printSummary(results []*mediasim.Result) {
 		}
 		if o.Trace {
 			fmt.Println("seed", r.Seed, "rtt", r.Link.RTT, "join", r.JoinTime, "first", r.GetFirstFrameTime(),
-				"settled", settleTimes[len(settleTimes)-1].Milliseconds(), "fault", r.Fault.Time.Round(time.Millisecond),
+				"settled", settleTimes[len(settleTimes)-1].Milliseconds(), "fault", r.Fault.Time,
 				(r.Fault.Gap + r.Fault.NotifyDelay).Milliseconds(), r.Experience.Impairments)
 		}
 	}

@@ -143,7 +143,8 @@ func FuzzRenderer(f *testing.F) {
 	f.Add([]byte{}, []byte{0x1b, 63}, int8(127))
 	f.Fuzz(func(_ *testing.T, first, second []byte, stretch int8) {
 		buildStep := func(packet []byte) Step {
-			return Step{Packet: packet, SampleCount: CountSamples(PacketDuration(packet)) * (1000 + int(stretch)) / 1000}
+			sampleCount := CountSamples(PacketDuration(packet))
+			return Step{Packet: packet, SampleCount: sampleCount * (1000 + int(stretch)) / 1000}
 		}
 		gap := Step{NextPacket: second, SampleCount: packetSize}
 		renderSteps([]Step{buildStep(first), gap, buildStep(second), buildStep(first), {SampleCount: 7 * 480}})

@@ -71,7 +71,8 @@ type AudioOutput struct {
 func (o *AudioOutput) addPacket(frame *Frame, duration time.Duration) {
 	index := o.packetCount.Load()
 	o.packets[index%maxQueuedFrames].Store(&audioPacket{
-		index: index, time: frame.time, duration: duration, captureTime: frame.CaptureTime, data: bytes.Clone(frame.Data),
+		index: index, time: frame.time, duration: duration,
+		captureTime: frame.CaptureTime, data: bytes.Clone(frame.Data),
 	})
 	o.packetCount.Store(index + 1)
 }

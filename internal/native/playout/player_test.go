@@ -44,7 +44,9 @@ func newHarness(usesOnFrame bool, targetDelay time.Duration) *harness {
 	config := Config{Policy: DefaultPolicy()}
 	config.Policy.TargetDelay = targetDelay
 	if usesOnFrame {
-		config.OnFrame = func(now time.Time, frame *media.Frame) { h.addOutput(Kind(frame.Track), now, frame.CaptureTime) }
+		config.OnFrame = func(now time.Time, frame *media.Frame) {
+			h.addOutput(Kind(frame.Track), now, frame.CaptureTime)
+		}
 	} else {
 		config.Audio = &h.device
 		config.OnVideo = func(_ time.Time, frame VideoFrame) {
@@ -60,7 +62,8 @@ func newHarness(usesOnFrame bool, targetDelay time.Duration) *harness {
 func (h *harness) Release() { h.heldCount-- }
 
 func (h *harness) addOutput(kind Kind, moment time.Time, captureTime int64) {
-	h.outputs[kind] = append(h.outputs[kind], output{moment.Sub(testOrigin), time.UnixMicro(captureTime).Sub(testOrigin)})
+	h.outputs[kind] = append(h.outputs[kind],
+		output{moment.Sub(testOrigin), time.UnixMicro(captureTime).Sub(testOrigin)})
 }
 
 func (h *harness) runFor(duration time.Duration) {

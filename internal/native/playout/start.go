@@ -103,7 +103,9 @@ func (p *Player) findStart(now time.Duration) {
 	if !p.freezes.hasPicture || keyframe.time >= first && keyframe.time <= first+maxAudioPreroll {
 		p.state = stateJoining
 		p.stateTime = now
-		p.stopPosition = keyframe.time + min(p.buffer.tracks[Video].frameDuration, defaultFrameInterval) - maxTimestampJitter
+		// Motion starts with the frame after the keyframe.
+		step := min(p.buffer.tracks[Video].frameDuration, defaultFrameInterval)
+		p.stopPosition = keyframe.time + step - maxTimestampJitter
 		p.displayVideo(now, now)
 	}
 }

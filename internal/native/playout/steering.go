@@ -24,7 +24,9 @@ func (p *Player) followDevice() {
 func (p *Player) setClock(next clock) {
 	p.clock = next
 	if p.config.Audio != nil {
-		p.config.Audio.schedule.Store(&schedule{clock: next.shiftedBy(-p.drift), origin: p.origin, seekCount: p.seekCount})
+		p.config.Audio.schedule.Store(&schedule{
+			clock: next.shiftedBy(-p.drift), origin: p.origin, seekCount: p.seekCount,
+		})
 	}
 }
 

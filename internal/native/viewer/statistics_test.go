@@ -11,7 +11,8 @@ func TestSuspensionIsNeitherWatchedNorFrozen(t *testing.T) {
 	s.AdvanceTime(12 * time.Second)
 	s.runFor(5 * time.Second)
 	after := s.engine.GetStatistics().Playout
-	if !s.isPlaying() || after.FreezeDuration != before.FreezeDuration || after.WatchDuration-before.WatchDuration > 5*time.Second {
+	if !s.isPlaying() || after.FreezeDuration != before.FreezeDuration ||
+		after.WatchDuration-before.WatchDuration > 5*time.Second {
 		t.Errorf("statistics changed from %+v to %+v", before.Statistics, after.Statistics)
 	}
 }
