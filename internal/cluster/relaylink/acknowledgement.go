@@ -22,13 +22,16 @@ const (
 // receivedPackets is a child's record of the parent's recent packets.
 type receivedPackets struct {
 	indexes rangeSet
-	// highestTime is when the highest index arrived.
-	highestTime time.Time
+	// firstTime is when the first packet arrived, and highestTime when the highest index did.
+	firstTime, highestTime time.Time
 }
 
 // addPacket reports whether index opens or fills a gap, which the parent should learn at once.
 func (r *receivedPackets) addPacket(now time.Time, index transport.PacketIndex) (isOutOfOrder bool) {
 	expectedIndex := r.indexes.end()
+	if expectedIndex == 0 {
+		r.firstTime = now
+	}
 	if uint64(index) >= expectedIndex {
 		r.highestTime = now
 	}
@@ -39,11 +42,12 @@ func (r *receivedPackets) addPacket(now time.Time, index transport.PacketIndex) 
 	return uint64(index) != expectedIndex
 }
 
-// appendAcknowledgement appends the body of a recordAcknowledgement: the index after the highest, the microseconds
-// since that packet arrived, and for each span from the highest down the gap above it and its length.
+// appendAcknowledgement appends the body of a recordAcknowledgement: the index after the highest, that packet's
+// arrival time and age in microseconds, and for each span from the highest down the gap above it and its length.
 func (r *receivedPackets) appendAcknowledgement(body []byte, now time.Time) []byte {
 	previousStart := r.indexes.end()
 	body = binary.BigEndian.AppendUint64(body, previousStart)
+	body = binary.BigEndian.AppendUint64(body, uint64(r.highestTime.Sub(r.firstTime).Microseconds()))
 	body = binary.BigEndian.AppendUint32(body, uint32(min(now.Sub(r.highestTime).Microseconds(), math.MaxUint32)))
 	for _, received := range slices.Backward(r.indexes) {
 		length := min(received.end-received.start, math.MaxUint16)
@@ -56,16 +60,18 @@ func (r *receivedPackets) appendAcknowledgement(body []byte, now time.Time) []by
 
 // acknowledgement is a parsed recordAcknowledgement.
 type acknowledgement struct {
-	// end is the index after the highest, which arrived delay before the child sent the record.
-	end          uint64
-	delay        time.Duration
-	encodedSpans []byte
+	// end is the index after the highest, which arrived at arrivalTime on the child's clock, delay before the record.
+	end                uint64
+	arrivalTime, delay time.Duration
+	encodedSpans       []byte
 }
 
 func parseAcknowledgement(body cryptobyte.String) (parsed acknowledgement, ok bool) {
-	var microseconds uint32
-	ok = body.ReadUint64(&parsed.end) && body.ReadUint32(&microseconds)
-	parsed.delay = time.Duration(microseconds) * time.Microsecond
+	var arrivalMicroseconds uint64
+	var delayMicroseconds uint32
+	ok = body.ReadUint64(&parsed.end) && body.ReadUint64(&arrivalMicroseconds) && body.ReadUint32(&delayMicroseconds)
+	parsed.arrivalTime = time.Duration(arrivalMicroseconds) * time.Microsecond
+	parsed.delay = time.Duration(delayMicroseconds) * time.Microsecond
 	parsed.encodedSpans = body
 	return parsed, ok
 }

@@ -38,9 +38,9 @@ const (
 	queueSignalMargin   = 1.5
 )
 
-// firstQueueRise makes a link congested at the third growth of its queue. A longer route gives two, one for each
-// direction.
-const firstQueueRise = expendablePriority * 0.45
+// unconfirmedRise makes a link congested at its third overload without a clear interval in between. A pause of either
+// relay, an outage or a longer route gives at most two.
+const unconfirmedRise = expendablePriority * 0.45
 
 // congestionController decides which shows a link carries, and how fast it sends.
 //
@@ -60,7 +60,6 @@ type congestionController struct {
 	overloadTime, signalTime time.Time
 }
 
-// isCongested is false after a single interval of overload, such as a pause of either relay causes.
 func (c *congestionController) isCongested() bool { return c.minPriority > expendablePriority }
 
 func (c *congestionController) chooseRate(demandRate float64) float64 {
@@ -86,10 +85,10 @@ func (c *congestionController) advance(now time.Time) {
 	switch {
 	case measured.signal == signalHeavyLoss:
 		c.handleOverload(now, riseSpeed*weight, heavyLossGain*measured.deliveredRate)
-	case measured.signal == signalLongQueue && !c.isCongested():
-		c.handleOverload(now, firstQueueRise, longQueueGain*measured.deliveredRate)
 	case measured.signal == signalLongQueue:
 		c.handleOverload(now, riseSpeed*weight, longQueueGain*measured.deliveredRate)
+	case measured.signal == signalNone && !c.isCongested():
+		c.minPriority = 0
 	case measured.signal == signalNone || now.Sub(c.overloadTime) >= queueSignalLifetime:
 		speed := fallAcceleration * now.Sub(c.signalTime).Seconds() * (1 + c.minPriority/referencePriority) / 2
 		c.minPriority = max(c.minPriority-speed*measured.duration.Seconds(), 0)
@@ -102,6 +101,9 @@ func (c *congestionController) advance(now time.Time) {
 }
 
 func (c *congestionController) handleOverload(now time.Time, rise, rateLimit float64) {
+	if !c.isCongested() {
+		rise = unconfirmedRise
+	}
 	c.minPriority = min(c.minPriority+rise, maxPriority)
 	c.rateLimit = max(rateLimit, minOverloadRate)
 	c.signalTime = now

@@ -21,8 +21,8 @@ const (
 	minQueueLossCount = 3
 	// minDrain is the decrease of the queueing delay in one interval that counts as a drain: 5% of the capacity.
 	minDrain = measurementInterval / 20
-	// baseRTTLifetime is how long the lowest round trip counts as that of an empty queue.
-	baseRTTLifetime = 10 * time.Second
+	// baseTransitLifetime is how long the lowest transit time counts as that of an empty queue.
+	baseTransitLifetime = 10 * time.Second
 )
 
 // signal is what one interval says about the path.
@@ -49,27 +49,29 @@ type measurement struct {
 // intervalTotals describes the packets that were resolved in one interval.
 type intervalTotals struct {
 	packetCount, lostCount, deliveredSize int
-	minRTT                                time.Duration
-	hasRTT                                bool
+	minTransit                            time.Duration
+	hasTransit                            bool
 }
 
-// congestionDetector turns round trips and losses into one signal per measurementInterval.
+// congestionDetector turns transit times and losses into one signal per measurementInterval.
 type congestionDetector struct {
 	startTime time.Time
 	totals    intervalTotals
 
-	baseRTT     time.Duration
-	baseRTTTime time.Time
+	baseTransit     time.Duration
+	baseTransitTime time.Time
 	// peakDelay is the highest queueing delay since it was last below overloadDelay.
 	peakDelay, previousDelay time.Duration
 	// excessLoss is the cumulative sum (CUSUM) of the losses beyond overloadLossRatio.
 	excessLoss float64
 }
 
-func (d *congestionDetector) recordRTT(rtt time.Duration) {
-	if !d.totals.hasRTT || rtt < d.totals.minRTT {
-		d.totals.minRTT = rtt
-		d.totals.hasRTT = true
+// recordTransit takes a packet's one-way delay plus the offset between the two clocks. A round trip would also grow
+// when a busy parent reads its acknowledgements late.
+func (d *congestionDetector) recordTransit(transit time.Duration) {
+	if !d.totals.hasTransit || transit < d.totals.minTransit {
+		d.totals.minTransit = transit
+		d.totals.hasTransit = true
 	}
 }
 
@@ -87,7 +89,7 @@ func (d *congestionDetector) recordPacket(size int, isDelivered bool) {
 func (d *congestionDetector) takeMeasurement(now time.Time, minGrowth time.Duration) (measurement, bool) {
 	totals := d.totals
 	duration := now.Sub(d.startTime)
-	if duration < measurementInterval || !totals.hasRTT {
+	if duration < measurementInterval || !totals.hasTransit {
 		return measurement{}, false
 	}
 	d.startTime = now
@@ -97,12 +99,12 @@ func (d *congestionDetector) takeMeasurement(now time.Time, minGrowth time.Durat
 }
 
 func (d *congestionDetector) classifyInterval(now time.Time, totals intervalTotals, minGrowth time.Duration) signal {
-	if totals.minRTT <= d.baseRTT || now.Sub(d.baseRTTTime) >= baseRTTLifetime {
-		d.baseRTT = totals.minRTT
+	if totals.minTransit <= d.baseTransit || now.Sub(d.baseTransitTime) >= baseTransitLifetime {
+		d.baseTransit = totals.minTransit
 	}
-	delay := totals.minRTT - d.baseRTT
+	delay := totals.minTransit - d.baseTransit
 	if delay < queueDelay/2 {
-		d.baseRTTTime = now
+		d.baseTransitTime = now
 	}
 	isQueueGrowing := delay > overloadDelay && delay > d.peakDelay+minGrowth
 	if isQueueGrowing || delay <= overloadDelay {

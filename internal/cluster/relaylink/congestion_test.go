@@ -92,12 +92,22 @@ func runBottleneck(t *testing.T, seed uint64, test bottleneckCase) {
 	requireAtMost(t, "impaired seconds after the recovery", unrecoveredSeconds, 0)
 }
 
-func TestLossDelayAndOutagesSuspendNothing(t *testing.T) {
+// pauseRepeatedly stops a relay for ever longer times, as an overloaded host does.
+func (p *pair) pauseRepeatedly(paused side) {
+	for duration := 200 * time.Millisecond; duration < 800*time.Millisecond; duration += 100 * time.Millisecond {
+		p.pauseEndTimes[paused] = p.now.Add(duration)
+		p.run(duration + 20*time.Millisecond)
+	}
+}
+
+func TestLossDelayPausesAndOutagesSuspendNothing(t *testing.T) {
 	for name, degrade := range map[string]func(*pair){
 		"8% loss":                func(p *pair) { p.lossRatio = 0.08 },
 		"longer route":           func(p *pair) { p.rtt += 300 * time.Millisecond },
 		"longer route with loss": func(p *pair) { p.rtt, p.lossRatio = 160*time.Millisecond, 0.03 },
 		"reordering within 4 ms": func(p *pair) { p.jitter = 4 * time.Millisecond },
+		"parent pauses":          func(p *pair) { p.pauseRepeatedly(sideParent) },
+		"child pauses":           func(p *pair) { p.pauseRepeatedly(sideChild) },
 		"outage of 700 ms": func(p *pair) {
 			p.lossRatio = 1
 			p.run(700 * time.Millisecond)

@@ -104,6 +104,9 @@ type pair struct {
 
 	rtt, jitter                 time.Duration
 	lossRatio, duplicationRatio float64
+	// pauseEndTimes says for each side when it runs again. Its socket keeps the datagrams until then.
+	pauseEndTimes [2]time.Time
+	inputs        [2][][]byte
 	// observe, if set, sees each datagram that is sent.
 	observe func(sender side, datagram []byte)
 }
@@ -140,12 +143,28 @@ func (p *pair) openSource(_ udpio.Path, name, token string) (Source, error) {
 }
 
 func (p *pair) poll() {
-	p.client.Poll(p.now)
-	if !p.serverDeadline.IsZero() && !p.now.Before(p.serverDeadline) {
-		p.serverDeadline = p.server.Poll(p.now)
+	if !p.now.Before(p.pauseEndTimes[sideChild]) {
+		for _, datagram := range p.takeInput(sideChild) {
+			p.client.HandleDatagram(p.now, datagram)
+		}
+		p.client.Poll(p.now)
 	}
-	p.transmit(sideParent, &p.parentOutput, func(datagram []byte) { p.client.HandleDatagram(p.now, datagram) })
-	p.transmit(sideChild, &p.childOutput, func(datagram []byte) { _ = p.deliverToServer(udpio.Path{}, datagram) })
+	if !p.now.Before(p.pauseEndTimes[sideParent]) {
+		for _, datagram := range p.takeInput(sideParent) {
+			_ = p.deliverToServer(udpio.Path{}, datagram)
+		}
+		if !p.serverDeadline.IsZero() && !p.now.Before(p.serverDeadline) {
+			p.serverDeadline = p.server.Poll(p.now)
+		}
+	}
+	p.transmit(sideParent, &p.parentOutput, sideChild)
+	p.transmit(sideChild, &p.childOutput, sideParent)
+}
+
+func (p *pair) takeInput(receiver side) [][]byte {
+	datagrams := p.inputs[receiver]
+	p.inputs[receiver] = nil
+	return datagrams
 }
 
 func (p *pair) deliverToServer(path udpio.Path, datagram []byte) error {
@@ -156,7 +175,7 @@ func (p *pair) deliverToServer(path udpio.Path, datagram []byte) error {
 	return err
 }
 
-func (p *pair) transmit(sender side, queue *datagramQueue, deliver func([]byte)) {
+func (p *pair) transmit(sender side, queue *datagramQueue, receiver side) {
 	for _, datagram := range queue.datagrams {
 		if len(datagram) > udpio.MaxDatagramSize || !IsDatagram(datagram) {
 			p.t.Fatalf("datagram of %d bytes starts with %x, expected a link datagram", len(datagram), datagram[:2])
@@ -172,17 +191,17 @@ func (p *pair) transmit(sender side, queue *datagramQueue, deliver func([]byte))
 			continue
 		}
 		if p.random.Float64() < p.duplicationRatio {
-			p.scheduleArrival(departureTime, deliver, bytes.Clone(datagram))
+			p.scheduleArrival(departureTime, receiver, bytes.Clone(datagram))
 		}
-		p.scheduleArrival(departureTime, deliver, datagram)
+		p.scheduleArrival(departureTime, receiver, datagram)
 	}
 	queue.datagrams = queue.datagrams[:0]
 }
 
-func (p *pair) scheduleArrival(departureTime time.Time, deliver func([]byte), datagram []byte) {
+func (p *pair) scheduleArrival(departureTime time.Time, receiver side, datagram []byte) {
 	delay := p.rtt/2 + time.Duration(p.random.Float64()*float64(p.jitter))
 	elapsed := (departureTime.Sub(startTime) + max(delay, step)).Truncate(step)
-	p.arrivals[elapsed] = append(p.arrivals[elapsed], func() { deliver(datagram) })
+	p.arrivals[elapsed] = append(p.arrivals[elapsed], func() { p.inputs[receiver] = append(p.inputs[receiver], datagram) })
 }
 
 // show is both the parent's Source and the child's Subscriber of one show.

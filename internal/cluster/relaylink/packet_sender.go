@@ -26,8 +26,8 @@ type packetSender struct {
 	pacer      pacer
 	reordering reorderWindow
 
-	// pollTime is the time of the present poll, and sendTime that of the latest packet.
-	pollTime, sendTime time.Time
+	// These are the times of the connection's start, of the present poll, and of the latest packet.
+	startTime, pollTime, sendTime time.Time
 	// inFlight ends before nextIndex. fragments holds their fragments in order, and then those of the next packet.
 	inFlight          deque.Deque[sentPacket]
 	nextIndex         uint64
@@ -49,8 +49,9 @@ func (p *packetSender) handleAcknowledgement(now time.Time, received *acknowledg
 	}
 	if received.end > p.acknowledgedEnd {
 		p.acknowledgedEnd = received.end
-		p.latestRTT = max(now.Sub(p.inFlight.At(int(received.end-1-firstIndex)).sendTime)-received.delay, 0)
-		p.congestion.detector.recordRTT(p.latestRTT)
+		sendTime := p.inFlight.At(int(received.end - 1 - firstIndex)).sendTime
+		p.latestRTT = max(now.Sub(sendTime)-received.delay, 0)
+		p.congestion.detector.recordTransit(received.arrivalTime - sendTime.Sub(p.startTime))
 	}
 	for indexes := range received.spans {
 		for index := max(indexes.start, firstIndex); index < indexes.end; index++ {

@@ -106,7 +106,7 @@ func (s *Server) acceptConnection(now time.Time, id connectionID, hello *udpio.D
 			server:        s,
 			key:           connectionKey{id: id, psk: psk},
 			serverFlight:  buildHandshakeDatagram(id, serverFlight),
-			packets:       packetSender{channel: channel, metrics: s.options.Metrics},
+			packets:       packetSender{channel: channel, metrics: s.options.Metrics, startTime: now},
 			subscriptions: map[subscriptionID]*servedSubscription{},
 			receiveTime:   now,
 		}
