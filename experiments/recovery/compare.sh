@@ -8,8 +8,8 @@ viewer=internal/native/viewer
 # Each variant is a file and a sed expression.
 declare -A variants=(
   [no-loan]="internal/relay/native/loan.go s/c.loan.state = loanRequested//"
-  [no-wait]="$viewer/move_timing.go s/maxRelayPause = 450/maxRelayPause = 0/"
-  [short-wait]="$viewer/move_timing.go s/maxRelayPause = 450/maxRelayPause = 340/"
+  [no-wait]="$viewer/move_timing.go s/maxRelayPause = 340/maxRelayPause = 0/"
+  [long-wait]="$viewer/move_timing.go s/maxRelayPause = 340/maxRelayPause = 450/"
   [no-speculation]="$viewer/move_timing.go s/r.startSpeculativeResume(now)//"
   [always-speculate]="$viewer/move_timing.go s/if bufferLevel > 0 .*/if true {/"
   [restart-at-once]="$viewer/move_timing.go /r.earliestRestartTime =/d"

@@ -9,8 +9,9 @@ import (
 // journal/recovery-timing.md has the measurements behind these values.
 const (
 	// maxRelayPause is the longest silence that a viewer tolerates while other relays answer. It covers a pause
-	// of 200 ms, a batch of 2 frames before it, and the relay's backlog after it.
-	maxRelayPause = 450 * time.Millisecond
+	// of 200 ms, a batch of 2 frames before it, and the relay's backlog after it. Any more is taken from the time
+	// that other relays have for the herd of a crash.
+	maxRelayPause = 340 * time.Millisecond
 	// A resume brings the next frame after one round trip and resumeMargin, for the store and the frame's transfer.
 	resumeMargin = 100 * time.Millisecond
 	// A viewer waits for a silent relay only while its buffer also covers repairRoundTrips after the resume.
