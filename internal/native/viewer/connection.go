@@ -155,7 +155,7 @@ func (c *connection) poll(now time.Time) time.Time {
 	deadline := e.playout.SilenceDeadline()
 	if e.playout.IsFeedbackOverdue() {
 		// The feedback may be queued behind requests, and a restart would add to those.
-		deadline = pickLater(deadline, e.network.uplinkIdleTime)
+		deadline = pickLater(deadline, e.network.uplink.idleTime)
 	}
 	if isDue(now, deadline) {
 		e.beginRecovery(now, CauseSilence).requireRestart(now)

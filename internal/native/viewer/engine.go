@@ -150,6 +150,11 @@ func (e *Engine) handleControl(now time.Time, path udpio.Path, datagram []byte) 
 	}
 	e.network.activityTime = now
 	e.directory.failedFamilies &^= familyOf(t.subject.Path.Remote)
+	if t.hasTimestamp() {
+		// A timestamp is rounded down to a millisecond.
+		elapsed := e.transactions.measureRTT(now, response.Transaction) + time.Millisecond
+		e.network.uplink.recordAnswer(now, now.Add(-elapsed))
+	}
 	if t.measuresRTT() && t.region == e.directory.region && e.network.carriesPath(path) {
 		e.network.recordRTT(e.transactions.measureRTT(now, response.Transaction))
 	}
@@ -237,6 +242,7 @@ func (e *Engine) NotifyNetworkChange(now time.Time, link uint32) {
 		e.join.finish(now)
 	}
 	e.network.link = link
+	e.network.uplink = uplinkQueue{}
 	e.directory.failedFamilies = 0
 	e.changePath(now, false, CauseNetworkChange)
 	if e.join != nil {

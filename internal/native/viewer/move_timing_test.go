@@ -80,3 +80,12 @@ func TestSpeculativeResumeIsDeclinedWhenTheRelayReturns(t *testing.T) {
 		s.failf("expected the viewer to leave the speculative connection, once")
 	}
 }
+
+func TestDeadUplinkIsNoticedJustAfterARestart(t *testing.T) {
+	s := startPlaying(t)
+	s.switchNetwork(0)
+	s.runFor(4 * cleanRTT)
+	s.dropDatagram = func(d queuedDatagram) bool { return d.relay == s.relays[0] && d.direction == link.Uplink }
+	s.runFor(1200 * time.Millisecond)
+	s.requirePlaying(1, 1)
+}

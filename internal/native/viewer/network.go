@@ -31,20 +31,7 @@ type network struct {
 	isRTTCurrent bool
 	// activityTime is the latest answer from any relay, or the start of the latest join or recovery.
 	activityTime time.Time
-	// uplinkIdleTime is when the slowest supported uplink has sent all requests.
-	uplinkIdleTime time.Time
-}
-
-const (
-	// slowUplinkByteTime is the transmission time of a byte at 24 kbit/s, of which feedback and headers take half.
-	slowUplinkByteTime = time.Second / 1500
-	// maxUplinkBacklog is the time that such an uplink needs for the requests of one recovery.
-	maxUplinkBacklog = 6 * time.Second
-)
-
-func (n *network) recordRequest(now time.Time, size int) {
-	backlog := max(n.uplinkIdleTime.Sub(now), 0) + time.Duration(size)*slowUplinkByteTime
-	n.uplinkIdleTime = now.Add(min(backlog, maxUplinkBacklog))
+	uplink       uplinkQueue
 }
 
 func (n *network) setTransport(now time.Time, useTCP bool) {

@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"testing/cryptotest"
+	"testing/synctest"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
@@ -84,6 +86,23 @@ type renderedFrame struct {
 	position media.Position
 }
 
+// newDeployment seeds crypto/rand for a test, because the size of a signature changes its transmission time.
+// Certificates also contain the time of their creation.
+func newDeployment(tb testing.TB, now time.Time, seed uint64) (deployment *authtest.Deployment) {
+	t, isTest := tb.(*testing.T)
+	if !isTest {
+		return authtest.New(tb)
+	}
+	cryptotest.SetGlobalRandom(t, seed)
+	synctest.Test(t, func(*testing.T) {
+		time.Sleep(time.Until(now))
+		deployment = authtest.New(t)
+		deployment.GetKeyring("region-0")
+		deployment.GetKeyring("region-1")
+	})
+	return deployment
+}
+
 // newSimulation creates the Engine at the first call of runFor, so that a test can edit config first.
 func newSimulation(t testing.TB, parameters link.Parameters, seed uint64) *simulation {
 	now := time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -93,7 +112,7 @@ func newSimulation(t testing.TB, parameters link.Parameters, seed uint64) *simul
 		frameTime:      now.Add(-3*time.Second - time.Duration(seed*617%2000)*time.Millisecond),
 		redeemedEpochs: map[control.SessionID]control.Epoch{}, tokenStatuses: map[string]control.Status{},
 	}
-	deployment := authtest.New(t)
+	deployment := newDeployment(t, now, seed)
 	trust, err := NewTrust(deployment.Keyring.GetRootKeys())
 	s.requireNoError(err)
 	s.config = Config{

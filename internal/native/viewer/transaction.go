@@ -177,7 +177,7 @@ func (table *transactionTable) transmit(now time.Time, output udpio.Output, t *t
 func (table *transactionTable) writeCopies(
 	now time.Time, output udpio.Output, path udpio.Path, datagram []byte, count int,
 ) {
-	table.network.recordRequest(now, count*len(datagram))
+	table.network.uplink.recordRequest(now, count*len(datagram))
 	for range count {
 		udpio.WriteDatagram(output, path, datagram)
 	}
