@@ -40,6 +40,26 @@ Concentration trades a round trip for feeds. In a region of up to 16 relays it i
 - Alternates were drawn by spare capacity, and a draw that hit an excluded relay took the next one. That neighbour inherited the
   whole weight: a relay with 25% of the room got 53% of a herd. Drawing again brought every share within 1.5 points.
 
+## No redirect before the first frame
+Concentration cost 99% of a small show's joins a round trip in a region of 400 relays. `TestFewJoinsAreRedirectedBeforeTheirFirstFrame
+-full-scale` has 4,000 joins of 401 Zipf-distributed shows in 30 s, then 150,000 joins of one show in 30 s. One seed; handshakes cost nothing.
+
+| | Small shows: redirected, moved later, feeds | Large show: redirected, moved later | Fullest relay over the mean |
+|---|---|---|---|
+| Neither | 99.4%, 0, 637 | 2.1%, 0 | 1.15 |
+| The pass names the show's relays | 13.9%, 0, 615 | 0.5%, 0 | 1.03 |
+| The entry admits, and moves after 2 s | 0, 99.4%, 2,373 | 0, 1.9% | 1.15 |
+| The same through 4 entries | 0, 99.5%, 1,543 | 0, 99.3% | 1.16 |
+| Both (chosen) | 0, 26.3%, 622 | 0, 0.3% | 1.04 |
+
+- I expected passes alone to suffice, and at 30 relays they do (0.0%). At 400 a relay often disagrees with the gateway, probably because
+  gossiped counts are older there.
+- Without passes, deferral costs a resume per join and 3.7 times the feeds, because an entry keeps each show for 15 s after its viewer has left.
+- The first version still redirected at once from the show's origin. With the origin among 4 entries, that was 24.9% of the joins.
+- A small region keeps its immediate redirects. They come only from the origin or an overloaded relay.
+
+On 17 real relays, four of six viewers were moved, and none froze.
+
 ## Cost
 `BenchmarkPlacement`, 400 relays, one run on a busy machine: `PlaceViewer` takes 0.4 µs for a large show, and 9 µs for a small one,
 for which it ranks the region. `PickAlternates` takes 0.7 and 6 µs.

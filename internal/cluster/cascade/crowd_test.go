@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,6 +26,11 @@ type crowd struct {
 	regionShares             []float64
 	entryCount               int
 	joinCount, redirectCount int
+	// gateway, if set, starts each join at the relay that its pass would name.
+	gateway *placement.Placer
+	// defersPlacement admits at the entry where the relay can, and moves the viewer later.
+	defersPlacement bool
+	moveCount       atomic.Int64
 }
 
 func (c *crowd) addViewer(show string) {
@@ -38,6 +44,13 @@ func (c *crowd) addViewer(show string) {
 	}
 	relay := entries[c.random.IntN(len(entries))]
 	c.joinCount++
+	if c.gateway != nil {
+		relay = c.fleet.findNode(c.gateway.PickViewerRelays(show, c.random.Uint64(), 0)[0].NodeAddress)
+	}
+	if c.defersPlacement && relay.balancer.CanDeferPlacement() {
+		c.admitAndPlaceLater(relay, show, c.random.Uint64())
+		return
+	}
 	if target, redirect := relay.balancer.PlaceViewer(show, c.random.Uint64()); redirect {
 		c.redirectCount++
 		relay = c.fleet.findNode(target.Addresses[0].String())

@@ -11,6 +11,10 @@ import (
 // TickInterval is the time between two calls of SmoothViewerCount, and of UpdateDemand for one show.
 const TickInterval = 100 * time.Millisecond
 
+// DeferralTime is how long a viewer plays at its entry relay before it may be moved. By then it has its tickets
+// and the backlog. See journal/placement.md.
+const DeferralTime = 2 * time.Second
+
 // Feeds is what a Balancer needs from the shows of its relay.
 type Feeds interface {
 	// FindOrigin returns the origin of show, or 0 if it is unknown or in another region.
@@ -59,6 +63,17 @@ func (b *Balancer) PlaceViewer(show string, seed uint64) (target control.Relay, 
 		return describeRelay(member), true
 	}
 	return control.Relay{}, false
+}
+
+// CanDeferPlacement reports whether the relay may admit a viewer now, and call PlaceViewer after DeferralTime. That
+// keeps a redirect's round trip out of the first frame. A small region redirects only from an overloaded relay.
+func (b *Balancer) CanDeferPlacement() bool {
+	view := b.placer.loadView()
+	self := view.findRelay(b.self)
+	if len(view.relays) <= smallRegionSize || self == nil {
+		return false
+	}
+	return b.ViewerCount() < self.Capacity-self.Capacity/resumeReserveDivisor
 }
 
 // PickAlternates returns up to count other relays with room, in an order that depends on seed.

@@ -25,6 +25,8 @@ const (
 	// minBurstSize. Every relay of a small region may exceed its share by that much.
 	burstDivisor = 40
 	minBurstSize = 100
+	// Viewers who await their placement leave a quarter of the capacity to those of a failed relay.
+	resumeReserveDivisor = 4
 )
 
 // decision holds the inputs of the placement of one viewer.

@@ -77,6 +77,7 @@ type connection struct {
 	epochReports reportSchedule
 	reported     playbackTotals
 
+	placement              deferredPlacement
 	nextDeliveryReportTime time.Time
 	reportedDelivery       metric.ReportedTotals
 }
@@ -170,6 +171,7 @@ func (c *connection) pollOpen(now time.Time) time.Time {
 	switch {
 	case now.Sub(c.lastInputTime) < SlotTimeout && now.Sub(c.consentTime) < ConsentTimeout:
 		c.repeatEpochReport(now)
+		c.checkPlacement(now)
 		if !now.Before(c.nextDeliveryReportTime) {
 			c.reportDelivery(now)
 		}
@@ -223,9 +225,15 @@ func (c *connection) IsCongested(now time.Time) bool {
 func (c *connection) RequestMove(now time.Time) {
 	c.nextNoticeTime = now.Add(noticeInterval)
 	c.IsMoving = c.MustMove()
+	if c.IsMoving {
+		c.sendRedirectNotice()
+	}
+}
+
+func (c *connection) sendRedirectNotice() {
 	notice := c.buildNotice(control.StatusRedirect)
 	notice.Alternates = c.server.group.Admission.PickAlternates(c.Show, c.ID[:])
-	if c.IsMoving && c.budget.IsValidated() && len(notice.Alternates) > 0 {
+	if c.budget.IsValidated() && len(notice.Alternates) > 0 {
 		c.sendOnPath(&c.binding.key, notice)
 	}
 }

@@ -63,6 +63,9 @@ func (h *Handler) enqueueJoin(now time.Time, request inboundRequest, kind shard.
 	c := h.beginAttempt(now, request, request.ReplyKey, kind, request.Show)
 	h.handshakes.Push(now, priority, c)
 	h.addUnfinishedJoins(1)
+	if kind == shard.KindSDK && request.RedirectCount == 0 && h.canDeferPlacement() {
+		c.placement = newDeferredPlacement(now)
+	}
 	if kind == shard.KindSDK && request.Pass != nil {
 		c.checkPass(request)
 	}

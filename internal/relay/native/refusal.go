@@ -56,12 +56,18 @@ func (h *Handler) refuseOrRedirectJoin(now time.Time, request inboundRequest) *c
 	return response
 }
 
+func (h *Handler) canDeferPlacement() bool {
+	return h.server.group.Cascade.Balancer().CanDeferPlacement()
+}
+
 // redirectAdmissibleJoin returns nil unless another relay would answer sooner, or suits the show better.
 func (h *Handler) redirectAdmissibleJoin(now time.Time, request inboundRequest) *control.Response {
 	controller := h.server.group.Admission
 	var targets []control.Relay
 	if h.handshakes.Delay(now, admission.PriorityJoin) > admission.RedirectQueueDelay {
 		targets = controller.PickAlternates(request.Show, request.Transaction[:])
+	} else if h.canDeferPlacement() {
+		return nil
 	} else if target, shouldRedirect := controller.PlaceViewer(request.Show, request.Transaction[:]); shouldRedirect {
 		targets = []control.Relay{target}
 	}
