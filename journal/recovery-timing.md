@@ -6,7 +6,8 @@ viewers noticed a crash even with a buffer of 760 ms. It was too fast on Wi-Fi, 
 
 ## Changes
 - **Loan.** An [address proof](address-proofs.md) removes the wait for validation.
-- **Wait.** A viewer gives a silent relay 450 ms, as long as its buffer still covers the resume and two repairs.
+- **Wait.** A viewer gives a silent relay 340 ms, as long as its buffer still covers the resume and two repairs. Up to
+  [the length of the wait](#the-length-of-the-wait), the figures below are for 450 ms, the variant `long-wait`.
 - **Speculation.** A viewer whose buffer would not outlast the probes sends one resume at once.
 
 ## Each change by itself
@@ -52,3 +53,22 @@ Commit eb138c1 at `cores8`, with four runs side by side on 32 cores. "Before" is
 | `crash-herd`: recovery p99, ms | 923; 0; 1,877 | 0; 1,253; 0 |
 
 All of these runs passed.
+
+`split-ownership` passed at seed 4. At seed 5, it met every limit but had too few samples for one. Its advisory `stale_send_ms` had a p99 of 11.0 and 6.7 s.
+That metric counts from the approval of a resume, so it includes viewers who decline one and rightly stay. We did not check how much of the figure that explains.
+
+## The length of the wait
+The wait looked free in virtual time, where a relay has no other viewers. In a herd, it comes out of the time that the other relays have for 1,000 resumes.
+These are alternating runs of `crash-herd` at commit 029b9c0, four seeds three times each.
+
+| Wait | Valid runs, all passed | Notice the crash, %: median (range) | Worst recovery p99, ms |
+|---|---|---|---|
+| 450 ms | 9 of 12. In the others the generator lagged, and 44 to 75% noticed. | 26.6 (10.6 to 51.6) | 1,299 |
+| **340 ms** | 12 of 12 | 15.4 (4.7 to 24.3) | 1,123 |
+
+The three earlier runs without any wait had a median of 7.5%, so the wait probably still costs a herd something. At 340 ms, a pause of 200 ms starts resumes only on the
+200 ms link. That holds in virtual time (4.1% of all viewers), and in one shortened real run at half size, where that link had 8 of the 73 affected viewers resume.
+
+## Open: a declined loan under the new rate controller
+At commit 432503c, with 30 to 40 seeds, 60% of the viewers on the 200 ms link notice a pause and 20% a crash. Without loans, none notices a pause and 57% a crash.
+A smaller loan for a speculative resume, or a way to cancel it before its answer, might get both. Neither was tried.
