@@ -9,6 +9,13 @@ func (s *Sender) AddRTPState(set *prefetch.WorkingSet) {
 	addCipher(set, s.master.rtp)
 }
 
+// AddRTPState adds the memory that OpenRTP uses.
+func (r *Receiver) AddRTPState(set *prefetch.WorkingSet) {
+	set.Add(r)
+	prefetch.AddSlice(set, r.rtpWindows)
+	addCipher(set, r.master.rtp)
+}
+
 // AddRTCPState adds the memory that OpenRTCP uses.
 func (r *Receiver) AddRTCPState(set *prefetch.WorkingSet) {
 	set.Add(r)

@@ -27,12 +27,14 @@ const (
 
 // observer turns one client's packets and key log into a record.Observation.
 type observer struct {
-	group     *group
-	log       *record.Observation
-	flows     []observedFlow
-	exchanges []*exchange
-	meter     amplificationMeter
-	joinMeter joinMeter
+	group *group
+	log   *record.Observation
+	flows []observedFlow
+	// latestFlow is that of the latest SRTP packet, or nil.
+	latestFlow *record.Flow
+	exchanges  []*exchange
+	meter      amplificationMeter
+	joinMeter  joinMeter
 	// keyIndexes are this observer's entries in log.Keys. The sessions of a WHEP viewer share one log.
 	keyIndexes []int
 	// srtcpTagSize is that of the latest keys.
@@ -90,6 +92,7 @@ func (o *observer) observePacket(now time.Time, direction link.Direction, path u
 	switch {
 	case srtp.IsRTP(data):
 		flow := o.getFlow(flowKey{path.Remote, binary.BigEndian.Uint32(data[8:]), false, isUplink})
+		o.latestFlow = flow.Flow
 		flow.AddSequenceNumber(o.group.getOffset(now), binary.BigEndian.Uint16(data[2:]))
 		if current := flow.awaitingExchange; current != nil && len(data) == chunk.PacketOverhead {
 			current.startsIdle = current.startsIdle || len(current.followUpTimes) == 0 || now.Before(current.followUpTimes[0])

@@ -30,6 +30,8 @@ type player interface {
 // viewer is one person's behaviour and device. It is an emulator.Client.
 type viewer struct {
 	*group
+	// presence is nil before the first tap and after the device has closed.
+	*presence
 	record       record.Viewer
 	random       *rand.Rand
 	firstTapTime time.Duration
@@ -38,8 +40,6 @@ type viewer struct {
 	token                      string
 	contactsOneRelay, isSwiper bool
 	locality
-	// presence is nil before the first tap and after the device has closed.
-	*presence
 }
 
 // presence is the state that a viewer needs only while its device exists.

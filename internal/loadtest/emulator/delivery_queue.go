@@ -43,6 +43,16 @@ func (q *deliveryQueue) pushPacket(p *packet, tick int64) {
 	*slot = append(*slot, p)
 }
 
+// findNextTick returns the first tick that may have a packet, or limit if that is earlier.
+func (q *deliveryQueue) findNextTick(limit int64) int64 {
+	for tick := q.tick; tick < limit; tick++ {
+		if len(q.slots[tick%deliverySlotCount]) > 0 {
+			return tick
+		}
+	}
+	return limit
+}
+
 // popDue returns the next packet that is due at now, or nil.
 func (q *deliveryQueue) popDue(now time.Time) *packet {
 	for lastTick := q.getLastTick(now); q.tick <= lastTick; q.tick++ {

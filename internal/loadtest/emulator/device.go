@@ -50,6 +50,11 @@ type Device struct {
 	isDue, isCatchingUp, isSuspended, isClosed bool
 	// output holds the datagrams that the client has written since the last poll.
 	output []outputDatagram
+
+	// lister is the client or nil. latestMapping is that of the latest delivery.
+	lister        StateLister
+	latestMapping *mapping
+	state         ClientState
 }
 
 type outputDatagram struct {
@@ -61,6 +66,7 @@ type outputDatagram struct {
 func (w *Worker) NewDevice(client Client) *Device {
 	d := &Device{worker: w, client: client, capturer: client}
 	d.timer.Value = d
+	d.lister, _ = client.(StateLister)
 	return d
 }
 

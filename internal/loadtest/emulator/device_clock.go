@@ -27,13 +27,11 @@ type arrival struct {
 	packet *packet
 }
 
-// EnableLookahead is for a client that does no I/O of its own and reads no clock. Its owner must then call CatchUp
-// before it changes the client or the device from outside the client's methods.
+// EnableLookahead is for a client that does no I/O of its own and reads no clock, and must precede AddInterface. The
+// owner must then call CatchUp before it changes the client or the device from outside the client's methods.
 func (d *Device) EnableLookahead() {
 	d.lookahead = maxLookahead
-	for _, networkInterface := range d.interfaces {
-		d.limitLookahead(networkInterface.rtt)
-	}
+	d.worker.hasLookahead = true
 }
 
 func (d *Device) limitLookahead(rtt time.Duration) {
@@ -62,11 +60,12 @@ func (d *Device) nextEventTime() time.Time {
 }
 
 func (d *Device) scheduleTimer() {
-	if eventTime := d.nextEventTime(); eventTime.IsZero() {
-		d.timer.Cancel()
-	} else {
-		d.worker.wheel.Schedule(&d.timer, eventTime.Add(d.currentLookahead()))
+	deadline := d.nextEventTime()
+	if lookahead := d.currentLookahead(); !deadline.IsZero() && lookahead >= coarseInterval {
+		ticks := &d.worker.deliveries
+		deadline = ticks.getTime(roundDownToCoarse(ticks.getLastTick(deadline.Add(lookahead))))
 	}
+	d.worker.wheel.Schedule(&d.timer, deadline)
 }
 
 // addArrival keeps the arrivals ordered by tick.
@@ -101,6 +100,7 @@ func (d *Device) CatchUp(now time.Time) {
 	}
 	d.advanceClock(now)
 	d.isCatchingUp = false
+	d.listState()
 	d.scheduleTimer()
 }
 
@@ -120,6 +120,7 @@ func (d *Device) deliverArrivals() {
 			prefetch.Load(d.arrivals.At(prefetchDistance).packet)
 		}
 		p := d.arrivals.PopFront().packet
+		d.latestMapping = p.mapping
 		w.statistics.AddLag(d.clock.Sub(p.deliveryTime))
 		if d.isRunning() && !p.mapping.owner.isBlocked(link.Downlink) {
 			d.client.HandleDatagram(d.clock, p.mapping.path, p.getData())

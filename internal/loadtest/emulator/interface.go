@@ -60,6 +60,7 @@ func (d *Device) AddInterface(now time.Time, parameters link.Parameters, seed ui
 	}
 	added.setAddress(carrierAddress)
 	d.limitLookahead(parameters.RTT)
+	w.hasShortLink = w.hasShortLink || parameters.RTT < minCoarseRTT
 	d.interfaces = append(d.interfaces, added)
 	return added, added.index
 }

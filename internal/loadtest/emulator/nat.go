@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/support/prefetch"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
@@ -30,6 +31,7 @@ type mapping struct {
 	// pool and idleDeadline are set behind a carrier NAT, and toward another host.
 	pool         *portPool
 	idleDeadline time.Time
+	captureState prefetch.WorkingSet
 }
 
 // portPool allocates the ports of one carrier NAT address toward one destination.

@@ -35,13 +35,18 @@ func (w *Worker) releasePacket(p *packet) {
 	w.freePackets = append(w.freePackets, p)
 }
 
-// handleReceived takes the datagrams of one flow that the kernel received together at arrivalTime. All but the last
-// have segmentSize bytes.
-func (w *Worker) handleReceived(arrivalTime time.Time, key mappingKey, data []byte, segmentSize int) {
-	m := w.mappings[key]
-	if m == nil {
-		m = w.acceptFlow(key)
+// findMapping returns nil for an unknown flow.
+func (w *Worker) findMapping(key mappingKey) *mapping {
+	if m := w.mappings[key]; m != nil {
+		prefetch.Load(m)
+		return m
 	}
+	return w.acceptFlow(key)
+}
+
+// handleReceived takes the datagrams of one flow that the kernel received together at arrivalTime. All but the last
+// have segmentSize bytes. m is nil for an unknown flow.
+func (w *Worker) handleReceived(arrivalTime time.Time, m *mapping, data []byte, segmentSize int) {
 	for offset := 0; offset == 0 || offset < len(data); offset += segmentSize { // A datagram may be empty.
 		w.statistics.PacketCount++
 		if m == nil {
@@ -53,6 +58,9 @@ func (w *Worker) handleReceived(arrivalTime time.Time, key mappingKey, data []by
 		} else {
 			w.shapePacket(arrivalTime, p)
 		}
+	}
+	if m != nil && m.forwarding == nil {
+		m.listCaptureState()
 	}
 }
 
@@ -90,9 +98,12 @@ func (w *Worker) scheduleCopy(deliveryTime time.Time, direction link.Direction, 
 
 func (w *Worker) schedulePacket(p *packet) {
 	tick := w.deliveries.getTick(p.deliveryTime)
-	if p.direction == link.Downlink {
-		p.mapping.owner.device.addArrival(arrival{tick, p})
-	} else {
+	switch device := p.mapping.owner.device; {
+	case p.direction == link.Downlink:
+		device.addArrival(arrival{tick, p})
+	case device.currentLookahead() > 0:
+		w.deliveries.pushPacket(p, roundDownToCoarse(tick+coarseTickCount-1))
+	default:
 		w.deliveries.pushPacket(p, tick)
 	}
 }

@@ -203,25 +203,42 @@ func (p *poller) receivePackets() error {
 	return nil
 }
 
+// parseControl returns the flow of a received message, and the size of its datagrams.
+func (m *message) parseControl(socketIndex uint32) (key mappingKey, segmentSize int) {
+	local := &m.local
+	segmentSize = int(m.segmentSize.value)
+	if m.segmentSize.Level != unix.IPPROTO_UDP {
+		local = (*controlMessage[unix.Inet4Pktinfo])(unsafe.Pointer(&m.segmentSize))
+		segmentSize = messageBufferSize
+	}
+	return mappingKey{
+		localAddress: local.value.Addr, socketIndex: socketIndex,
+		remoteAddress: [4]byte(m.remote[4:]), remotePort: uint32(binary.BigEndian.Uint16(m.remote[2:])),
+	}, segmentSize
+}
+
+// dispatchBatch looks up all mappings first, so that their cache misses overlap.
 func (p *poller) dispatchBatch(socketIndex uint32, count int) {
+	var mappings [batchSize]*mapping
+	var segmentSizes [batchSize]int
+	for index := range count {
+		key, segmentSize := p.receiveBatch.messages[index].parseControl(socketIndex)
+		mappings[index] = p.worker.findMapping(key)
+		segmentSizes[index] = segmentSize
+	}
+	for index, m := range mappings[:count] {
+		if m != nil && (index == 0 || m != mappings[index-1]) {
+			m.captureState.Load()
+		}
+	}
 	now := time.Now()
 	wallTime := now.UnixNano()
-	for index := range count {
-		m := &p.receiveBatch.messages[index]
-		local := &m.local
-		segmentSize := int(m.segmentSize.value)
-		if m.segmentSize.Level != unix.IPPROTO_UDP {
-			local = (*controlMessage[unix.Inet4Pktinfo])(unsafe.Pointer(&m.segmentSize))
-			segmentSize = messageBufferSize
-		}
-		key := mappingKey{
-			localAddress: local.value.Addr, socketIndex: socketIndex,
-			remoteAddress: [4]byte(m.remote[4:]), remotePort: uint32(binary.BigEndian.Uint16(m.remote[2:])),
-		}
-		arrivalTime := now.Add(time.Duration(min(m.time.value.Nano()-wallTime, 0)))
+	for index, m := range mappings[:count] {
+		received := &p.receiveBatch.messages[index]
+		arrivalTime := now.Add(time.Duration(min(received.time.value.Nano()-wallTime, 0)))
 		data := p.receiveBuffers[index][:p.receiveBatch.headers[index].length]
-		p.worker.handleReceived(arrivalTime, key, data, segmentSize)
-		p.receiveBatch.setControl(index, &m.time.Cmsghdr)
+		p.worker.handleReceived(arrivalTime, m, data, segmentSizes[index])
+		p.receiveBatch.setControl(index, &received.time.Cmsghdr)
 	}
 }
 

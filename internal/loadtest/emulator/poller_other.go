@@ -5,6 +5,7 @@ package emulator
 import (
 	"errors"
 	"net/netip"
+	"time"
 )
 
 // poller needs all of 127.0.0.0/8 on loopback, which only Linux provides.
@@ -26,3 +27,8 @@ func (*poller) close()                   {}
 func (*poller) addSocket(int) uint32 { return 0 }
 
 func openBoundSocket(netip.AddrPort, string) (int, error) { return 0, errors.ErrUnsupported }
+
+type sleeper struct{}
+
+func (*sleeper) sleepUntil(time.Time) {}
+func (*sleeper) wake()                {}

@@ -1,7 +1,7 @@
 // Package emulator runs many emulated devices over real loopback sockets. Each device has its own
 // addresses, NAT and access links, and hosts one sans-I/O client.
 //
-// A Worker owns its devices, sockets and timers. Once per millisecond it reads every socket, passes
+// A Worker owns its devices, sockets and timers. In each tick it reads every socket, passes
 // each datagram to its link's shaper at the kernel's arrival time, runs the deliveries and timers that
 // are due, polls the devices that had input, and sends. It never waits on a socket, so a relay's send
 // pays for no wake-up. Only Post, Forward, GetStatistics and Device.Wake are safe on other goroutines.
@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/loadtest/system"
 	"github.com/liverelay/liverelay/internal/support/timerwheel"
+	"github.com/liverelay/liverelay/internal/transport"
 )
 
 const (
@@ -23,6 +23,12 @@ const (
 	// flushPeriod is how many timers of a backlog run before the devices are polled and their packets sent.
 	// Feedback and leave notices reduce the load, so they must not wait for the whole backlog.
 	flushPeriod = 64
+	// Devices with a lookahead run, send and receive only at every coarseTickCount-th tick, so that they share wake-ups
+	// and system calls. That delays their uplink packets, and counts as lag.
+	coarseTickCount = 4
+	coarseInterval  = coarseTickCount * timerwheel.Resolution
+	// minCoarseRTT leaves a packet at least half of its way when it is read.
+	minCoarseRTT = 4 * coarseInterval
 	// statisticsInterval is the largest age of the result of GetStatistics, while the worker keeps up.
 	statisticsInterval = 100 * time.Millisecond
 )
@@ -44,6 +50,11 @@ type Worker struct {
 	poller     *poller
 	hosts      Hosts
 	usesGRO    bool
+	sleeper    sleeper
+	// receiveTick is when the sockets are read next.
+	receiveTick int64
+	// hasLookahead and hasShortLink are set if they have applied to any device.
+	hasLookahead, hasShortLink bool
 	// sharedSocketCount sockets take turns as the port of new interfaces. NATs open further ones.
 	sharedSocketCount, nextSocketIndex int
 	mappings                           map[mappingKey]*mapping
@@ -95,18 +106,32 @@ func (o Options) NewWorker() (*Worker, error) {
 func (w *Worker) Run(ctx context.Context) error {
 	defer w.close()
 	w.publishStatistics(time.Now())
-	// The timer gives the start of the wheel's next tick.
-	tickTimer := Timer{Value: functionTask(func(time.Time) {})}
 	for ctx.Err() == nil && w.err == nil {
 		w.runTick()
-		w.wheel.Schedule(&tickTimer, time.Now())
-		system.SleepUntil(w.wheel.GetNextDeadline())
+		deadline := w.deliveries.getTime(w.deliveries.findNextTick(w.receiveTick))
+		w.sleeper.sleepUntil(transport.PickEarlier(deadline, w.wheel.GetNextDeadline()))
 	}
 	return w.err
 }
 
-func (w *Worker) runTick() {
+func roundDownToCoarse(tick int64) int64 { return tick - tick%coarseTickCount }
+
+// receivePackets reads the sockets if that is due. The kernel records the arrival times, so a read only has to precede
+// the delivery.
+func (w *Worker) receivePackets() {
+	tick := w.deliveries.getLastTick(time.Now())
+	if tick < w.receiveTick {
+		return
+	}
+	w.receiveTick = tick + 1
+	if w.hasLookahead && !w.hasShortLink {
+		w.receiveTick = roundDownToCoarse(tick + coarseTickCount)
+	}
 	w.fail(w.poller.receivePackets())
+}
+
+func (w *Worker) runTick() {
+	w.receivePackets()
 
 	w.mutex.Lock()
 	posted := w.posted
@@ -122,6 +147,7 @@ func (w *Worker) runTick() {
 		if p := w.deliveries.popDue(tickTime); p != nil {
 			w.deliverPacket(now, p)
 		} else if timer := w.wheel.PopExpired(tickTime); timer != nil {
+			w.prefetchDueDevices()
 			timer.Value.run(now)
 		} else {
 			break
@@ -165,8 +191,9 @@ func (w *Worker) close() {
 // Post runs function on the worker's goroutine in the next tick.
 func (w *Worker) Post(function func(now time.Time)) {
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
 	w.posted = append(w.posted, function)
+	w.mutex.Unlock()
+	w.sleeper.wake()
 }
 
 // Schedule runs function at deadline, and counts its lag.

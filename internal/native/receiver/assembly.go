@@ -14,10 +14,10 @@ import (
 type assembly struct {
 	// frame has its Track, Position and Keyframe from the start, and the other fields once complete.
 	frame             playout.Frame
-	layout            chunk.Layout
 	body              []byte
-	blocks            []blockAssembly
 	missingBlockCount int
+	layout            chunk.Layout
+	blocks            []blockAssembly
 
 	// payloadType and predecessorTag say which frame a keyframe follows.
 	payloadType    uint8
@@ -55,6 +55,9 @@ func newAssembly(chunk *chunk.Chunk) *assembly {
 		layout: layout, body: a.body[:size], missingBlockCount: layout.BlockCount,
 		blocks: slices.Grow(a.blocks[:0], layout.BlockCount)[:layout.BlockCount],
 	}
+	for index := range a.blocks {
+		a.blocks[index] = blockAssembly{parity: a.blocks[index].parity}
+	}
 	a.frame.Track = chunk.Track
 	a.frame.Position = chunk.Position
 	a.frame.Keyframe = chunk.Keyframe
@@ -64,9 +67,11 @@ func newAssembly(chunk *chunk.Chunk) *assembly {
 
 // Release returns a to its pool.
 func (a *assembly) Release() {
-	for index := range a.blocks {
-		a.blocks[index].releaseParity()
-		a.blocks[index].received = chunk.ShardSet{}
+	// A complete frame has no parity, and its blocks have left the CPU cache.
+	if !a.isComplete() {
+		for index := range a.blocks {
+			a.blocks[index].releaseParity()
+		}
 	}
 	class, _ := findSizeClass(len(a.body))
 	assemblyPools[class].Put(a)

@@ -33,9 +33,7 @@ const (
 
 // reporter records the arrival of one connection's packets and decides when to send feedback.
 type reporter struct {
-	// arrivalTicks is indexed by sequence number. 0 marks a missing packet.
-	arrivalTicks [chunk.MaxReportedPackets]uint32
-	started      bool
+	started bool
 	// highest is the newest sequence number, and reported the newest in a report.
 	highest, reported uint16
 	// reorderWindow is 0 until a packet arrives out of order.
@@ -44,6 +42,9 @@ type reporter struct {
 	budget              congestion.Pacer
 	interval            time.Duration
 	reportTime, dueTime time.Duration
+
+	// arrivalTicks is indexed by sequence number. 0 marks a missing packet. AddState needs it to be the last field.
+	arrivalTicks [chunk.MaxReportedPackets]uint32
 }
 
 // feedbackBuffers is the scratch memory for one report.

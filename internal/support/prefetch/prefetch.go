@@ -40,9 +40,12 @@ type WorkingSet struct {
 func (w *WorkingSet) Reset() { w.count = 0 }
 
 // Add adds the value to which pointer points. It ignores nil and anything but a pointer.
-func (w *WorkingSet) Add(pointer any) {
+func (w *WorkingSet) Add(pointer any) { w.AddPrefix(pointer, maxRegionSize) }
+
+// AddPrefix is Add for the first size bytes of the value.
+func (w *WorkingSet) AddPrefix(pointer any, size uintptr) {
 	if value := reflect.ValueOf(pointer); value.Kind() == reflect.Pointer && !value.IsNil() {
-		w.addRegion(value.Pointer(), value.Type().Elem().Size())
+		w.addRegion(value.Pointer(), min(value.Type().Elem().Size(), size))
 	}
 }
 
@@ -52,6 +55,9 @@ func AddSlice[T any](set *WorkingSet, values []T) {
 		set.addRegion(uintptr(unsafe.Pointer(&values[0])), uintptr(len(values))*unsafe.Sizeof(values[0]))
 	}
 }
+
+// AddLast adds the last element of values, if there is one.
+func AddLast[T any](set *WorkingSet, values []T) { AddSlice(set, values[max(len(values)-1, 0):]) }
 
 func (w *WorkingSet) addRegion(address, size uintptr) {
 	if w.count < maxRegions && size > 0 {
