@@ -7,7 +7,7 @@ import (
 
 // AddState implements emulator.StateLister.
 func (v *viewer) AddState(state *emulator.ClientState) {
-	if v.presence == nil || v.tap == nil {
+	if v.presence == nil || v.tap == nil || v.playback.scorer == nil {
 		return
 	}
 	set, playbackSet := &state[0], &state[1]
