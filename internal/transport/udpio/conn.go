@@ -137,16 +137,7 @@ func (c *Conn) ReadBatch(deadline time.Time) ([]Datagram, error) {
 	if len(c.retries) > 0 && (deadline.IsZero() || time.Until(deadline) > retryInterval) {
 		deadline = time.Now().Add(retryInterval)
 	}
-	shouldWait := len(c.inbox) == 0 && (deadline.IsZero() || time.Until(deadline) > 0)
-	if shouldWait {
-		// The deadline is set before isWoken is read, so that it cannot overwrite a concurrent Wake.
-		if err := c.poller.SetReadDeadline(deadline); err != nil {
-			return nil, err
-		}
-		shouldWait = !c.isWoken.Load()
-	}
-	var err error
-	c.datagrams, err = c.socket.receiveBatch(c.datagrams[:0], shouldWait)
+	err := c.receiveDatagrams(deadline)
 	c.isWoken.Store(false)
 	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		return nil, err
@@ -154,6 +145,29 @@ func (c *Conn) ReadBatch(deadline time.Time) ([]Datagram, error) {
 	c.Counters.ReceivedDatagrams.Add(uint64(len(c.datagrams)))
 	c.drainInbox()
 	return c.datagrams, nil
+}
+
+func (c *Conn) mayWait(deadline time.Time) bool {
+	return len(c.inbox) == 0 && !c.isWoken.Load() && (deadline.IsZero() || time.Until(deadline) > 0)
+}
+
+// receiveDatagrams sets c.datagrams.
+func (c *Conn) receiveDatagrams(deadline time.Time) (err error) {
+	mayWait := c.mayWait(deadline)
+	hasSlept := mayWait && c.socket.sleepIfBusy()
+	if hasSlept || !mayWait {
+		// A busy socket needs no read deadline, whose timer would wake a thread during the next sleep.
+		c.datagrams, err = c.socket.receiveBatch(c.datagrams[:0], false)
+		if err != nil || len(c.datagrams) > 0 || !c.mayWait(deadline) {
+			return err
+		}
+	}
+	// The deadline is set before isWoken is read, so that it cannot overwrite a concurrent Wake.
+	if err := c.poller.SetReadDeadline(deadline); err != nil {
+		return err
+	}
+	c.datagrams, err = c.socket.receiveBatch(c.datagrams[:0], !c.isWoken.Load())
+	return err
 }
 
 // ReadKernelDrops returns how many received datagrams the kernel has dropped, mostly for a full socket buffer. It

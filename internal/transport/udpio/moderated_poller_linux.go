@@ -17,6 +17,7 @@ type moderatedPoller struct {
 	*os.File // The epoll instance. Its reference count also keeps Close from releasing a socket in use.
 	raw      syscall.RawConn
 	socket   int
+	timer    *kernelTimer
 
 	interval     *time.Duration
 	lastWakeTime time.Time
@@ -29,12 +30,16 @@ type moderatedPoller struct {
 
 // moderateWakeups moves the socket to a moderatedPoller, and closes udp.
 func (s *socket) moderateWakeups(udp *net.UDPConn, interval *time.Duration) (poller, error) {
-	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	timer, err := newKernelTimer()
 	if err != nil {
 		return nil, err
 	}
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, errors.Join(err, timer.Close())
+	}
 	err = unix.SetNonblock(epoll, true)
-	p := &moderatedPoller{File: os.NewFile(uintptr(epoll), "epoll"), socket: -1, interval: interval}
+	p := &moderatedPoller{File: os.NewFile(uintptr(epoll), "epoll"), socket: -1, timer: timer, interval: interval}
 	p.raw, _ = p.SyscallConn() // Fails only for a nil file.
 	err = errors.Join(err, controlSocket(s.raw, func(fd int) (err error) {
 		if p.socket, err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0); err != nil {
@@ -51,6 +56,7 @@ func (s *socket) moderateWakeups(udp *net.UDPConn, interval *time.Duration) (pol
 		return p.tryRead(uintptr(p.socket)) || unix.EpollCtl(int(epoll), unix.EPOLL_CTL_MOD, p.socket, &event) != nil
 	}
 	s.raw = p
+	s.moderated = p
 	s.controlConcurrently = func(operation func(fd uintptr)) error {
 		return p.raw.Control(func(uintptr) { operation(uintptr(p.socket)) })
 	}
@@ -63,12 +69,21 @@ func (p *moderatedPoller) Control(operation func(fd uintptr)) error {
 	return p.raw.Control(p.runOperation)
 }
 
-// Read calls tryRead until it returns true or the deadline passes. While wake-ups are frequent, it first
-// sleeps for the rest of the interval.
-func (p *moderatedPoller) Read(tryRead func(fd uintptr) bool) error {
-	if p.isBusy {
-		time.Sleep(*p.interval - time.Since(p.lastWakeTime))
+// sleepIfBusy sleeps for the rest of the wake interval while wake-ups are frequent, and reports whether they are.
+func (s *socket) sleepIfBusy() bool {
+	p := s.moderated
+	if p == nil || !p.isBusy {
+		return false
 	}
+	if delay := *p.interval - time.Since(p.lastWakeTime); delay > 0 {
+		p.timer.sleep(delay)
+	}
+	p.lastWakeTime = time.Now()
+	return true
+}
+
+// Read calls tryRead until it returns true or the deadline passes.
+func (p *moderatedPoller) Read(tryRead func(fd uintptr) bool) error {
 	p.tryRead = tryRead
 	waitStartTime := time.Now()
 	err := p.raw.Read(p.readOrArm)
@@ -82,5 +97,5 @@ func (p *moderatedPoller) Close() error {
 	if err := p.File.Close(); err != nil {
 		return err
 	}
-	return unix.Close(p.socket)
+	return errors.Join(p.timer.Close(), unix.Close(p.socket))
 }

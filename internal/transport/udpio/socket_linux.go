@@ -68,6 +68,8 @@ type socket struct {
 	counters      *Counters
 	receive, send *batchCall
 	buffers       [][MaxReceiveSize]byte
+	// moderated is nil without Options.WakeInterval.
+	moderated *moderatedPoller
 	// usedCount is the number of receive headers that the kernel has modified.
 	usedCount int
 	// controlConcurrently is raw.Control for other goroutines than the one that uses the Conn.

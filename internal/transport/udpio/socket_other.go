@@ -33,6 +33,8 @@ func newSocket(udp *net.UDPConn, options Options, _ bool, counters *Counters) (*
 
 func (s *socket) moderateWakeups(udp *net.UDPConn, _ *time.Duration) (poller, error) { return udp, nil }
 
+func (s *socket) sleepIfBusy() bool { return false }
+
 func (s *socket) attachSteering([]bpf.Instruction) error { return nil }
 
 func (s *socket) readKernelDrops() uint64 { return 0 }
