@@ -12,6 +12,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/liverelay/liverelay/internal/node/version"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 // commandLine lists the commands. A Run method may take a context.Context, which ends at the
@@ -39,6 +40,7 @@ func (versionCommand) Run() error {
 }
 
 func main() {
+	periodic.RandomizePhase()
 	command := kong.Parse(&commandLine{},
 		kong.Name("liverelay"),
 		kong.Description("A relay network for live video."),

@@ -13,6 +13,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 // Polling also notices the symbolic link swap by which Kubernetes updates a mounted Secret.
@@ -73,12 +74,7 @@ func (n *node) startKeyTasks() {
 	})
 	n.startLoop(func(ctx context.Context) {
 		var previousErr error
-		for ticks := time.Tick(keyReloadInterval); ; {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticks:
-			}
+		periodic.Run(ctx, keyReloadInterval, func() {
 			err := n.reloadKeys()
 			if err != nil {
 				failures.Inc()
@@ -87,7 +83,7 @@ func (n *node) startKeyTasks() {
 				}
 			}
 			previousErr = err
-		}
+		})
 	})
 }
 

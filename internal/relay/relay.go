@@ -28,6 +28,7 @@ import (
 	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/relay/webrtc"
 	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
@@ -194,14 +195,7 @@ func (r *Relay) Run(ctx context.Context) error {
 }
 
 func (r *Relay) publishLoad(ctx context.Context) {
-	ticker := time.NewTicker(membership.LoadGossipInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			r.members.UpdateSelf(func(self *membership.Member) { self.ViewerCount = r.viewerCount() })
-		}
-	}
+	periodic.Run(ctx, membership.LoadGossipInterval, func() {
+		r.members.UpdateSelf(func(self *membership.Member) { self.ViewerCount = r.viewerCount() })
+	})
 }

@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 const peerCheckInterval = time.Second
@@ -12,11 +14,11 @@ const peerCheckInterval = time.Second
 // CloseWhenUntrusted closes conn once config.VerifyConnection rejects its peer, as a Keyring's does after the
 // retirement of the peer's root key. It blocks until then, or until ctx ends.
 func CloseWhenUntrusted(ctx context.Context, conn *tls.Conn, config *tls.Config) {
-	for ticks := time.Tick(peerCheckInterval); ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticks:
+		case <-periodic.After(peerCheckInterval):
 		}
 		if state := conn.ConnectionState(); state.HandshakeComplete {
 			if err := config.VerifyConnection(state); err != nil {

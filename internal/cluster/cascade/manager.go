@@ -17,6 +17,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/relaylink"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 // tickInterval is the period of feed maintenance, and the retransmission timeout of a watch.
@@ -115,16 +116,12 @@ func (m *Manager) Run(ctx context.Context) {
 	for region := range m.regions.addresses {
 		m.workers.Go(func() { m.regions.runAnnouncer(m.lifetime, region) })
 	}
-	for ticks := time.Tick(tickInterval); ctx.Err() == nil; {
-		select {
-		case <-ctx.Done():
-		case <-ticks:
-			m.SetIsolated(m.members.GetSelf().Isolated)
-			m.maintainFeeds()
-			m.balancer.SmoothViewerCount()
-			m.trimCaches()
-		}
-	}
+	periodic.Run(ctx, tickInterval, func() {
+		m.SetIsolated(m.members.GetSelf().Isolated)
+		m.maintainFeeds()
+		m.balancer.SmoothViewerCount()
+		m.trimCaches()
+	})
 	m.mutex.Lock()
 	m.endLifetime()
 	m.mutex.Unlock()

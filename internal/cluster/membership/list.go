@@ -20,6 +20,7 @@ import (
 	"github.com/hashicorp/memberlist"
 
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 	// authenticated in every packet, so that a wrong seed cannot merge two regions.
 	gossipLabel       = "lr1/"
 	broadcastTimeout  = time.Second
-	keyReloadInterval = 250 * time.Millisecond
+	keyReloadInterval = 200 * time.Millisecond
 	gossipInterval    = 100 * time.Millisecond
 )
 
@@ -123,9 +124,9 @@ func Join(options Options) (*List, error) {
 	l.stop = stop
 	l.workers.Go(func() { l.sendMessages(ctx) })
 	l.workers.Go(func() { l.compareViews(ctx) })
-	l.workers.Go(func() { runPeriodically(ctx, LoadGossipInterval, l.gossipLoads) })
+	l.workers.Go(func() { periodic.Run(ctx, LoadGossipInterval, l.gossipLoads) })
 	l.workers.Go(func() {
-		runPeriodically(ctx, keyReloadInterval, func() {
+		periodic.Run(ctx, keyReloadInterval, func() {
 			if err := installKeys(config.Keyring, options.GetKeys()); err != nil {
 				l.logger.Error("gossip keys were not rotated", "error", err)
 			}
@@ -197,17 +198,6 @@ func installKeys(keyring *memberlist.Keyring, keys [][]byte) error {
 		}
 	}
 	return err
-}
-
-func runPeriodically(ctx context.Context, interval time.Duration, run func()) {
-	for ticks := time.Tick(interval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-			run()
-		}
-	}
 }
 
 func (l *List) broadcastMetadata(ctx context.Context) {

@@ -10,9 +10,21 @@ const (
 	// MaintenanceInterval separates a shard's periodic work.
 	MaintenanceInterval = 100 * time.Millisecond
 	accessCheckInterval = 500 * time.Millisecond
+	// After idleDelay without peers, which outlasts the overload and full-uplink states of admission, a shard changes
+	// to idleMaintenanceInterval.
+	idleDelay               = 15 * time.Second
+	idleMaintenanceInterval = 10 * time.Second
 	// movesPerInterval moves 2,000 viewers a second off a relay: less than one core of resumes elsewhere.
 	movesPerInterval = 200
 )
+
+// maintenanceDeadline returns when to wake for maintenance. Any earlier step runs it too, if it is due.
+func (s *Shard) maintenanceDeadline() time.Time {
+	if s.nextMaintenanceTime.After(s.idleTime) {
+		return s.nextMaintenanceTime.Add(idleMaintenanceInterval - MaintenanceInterval)
+	}
+	return s.nextMaintenanceTime
+}
 
 func (s *Shard) runMaintenance(now time.Time) {
 	s.nextMaintenanceTime = now.Add(MaintenanceInterval)

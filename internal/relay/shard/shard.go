@@ -60,7 +60,9 @@ type Shard struct {
 	nextMaintenanceTime time.Time
 	nextAccessCheckTime time.Time
 	shortWakeEndTime    time.Time
-	readCount           uint
+	// idleTime is when the shard stops waking for maintenance, unless it has a datagram or a peer before.
+	idleTime  time.Time
+	readCount uint
 
 	taskMutex         sync.Mutex
 	tasks, spareTasks []func(now time.Time)
@@ -93,6 +95,9 @@ func (s *Shard) RunStep(now time.Time, datagrams []udpio.Datagram) time.Time {
 		s.handler.HandleDatagram(now, &datagrams[index])
 	}
 	s.runTasks(now)
+	if len(datagrams) > 0 || len(s.sessions) > 0 || !s.handler.IsIdle() {
+		s.idleTime = now.Add(idleDelay)
+	}
 	if !now.Before(s.nextMaintenanceTime) {
 		s.runMaintenance(now)
 	}
@@ -109,7 +114,7 @@ func (s *Shard) RunStep(now time.Time, datagrams []udpio.Datagram) time.Time {
 	if hasWorked := s.handler.RunHandshakes(now); hasWorked {
 		return now
 	}
-	return transport.PickEarlier(s.wheel.GetNextDeadline(), s.nextMaintenanceTime)
+	return transport.PickEarlier(s.wheel.GetNextDeadline(), s.maintenanceDeadline())
 }
 
 // pollSessions reports whether more sessions may be due.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/store/protocol"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 // A connection carries frames over mutual TLS: a 4-byte size and a message. An empty frame is a keepalive.
@@ -134,14 +135,14 @@ func readFrames(conn net.Conn, handleMessage func([]byte) error) error {
 }
 
 func writeFrames(ctx context.Context, conn net.Conn, queue *SendQueue) error {
-	keepalive := time.NewTicker(KeepaliveInterval)
-	defer keepalive.Stop()
+	keepalive := periodic.After(KeepaliveInterval)
 	var frames []byte
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-keepalive.C:
+		case <-keepalive:
+			keepalive = periodic.After(KeepaliveInterval)
 			queue.EnqueueMessage(nil)
 		case <-queue.wake:
 			frames = queue.takeFrames(frames)
