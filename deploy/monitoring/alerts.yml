@@ -25,6 +25,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot reach the other nodes of its region, and serves nobody."
+      - alert: LiverelayLinkFull
+        expr: avg_over_time(liverelay_child_link_suspended_shows[1m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} withholds video from a child relay, because the path to it is full."
       - alert: LiverelayStoreQuorumLost
         expr: (sum by (region) (liverelay_store_voting) or 0 * count by (region) (up{job="liverelay"})) < 2
         for: 1m

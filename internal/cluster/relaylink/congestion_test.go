@@ -65,7 +65,7 @@ func runBottleneck(t *testing.T, seed uint64, test bottleneckCase) {
 	}
 	n.run(limitStart * time.Second)
 	kbps := test.factor * showKbps * float64(len(audiences))
-	bottleneck := link.NewBottleneck(n.now, kbps, int(kbps*1000/8*test.queueTime.Seconds()))
+	bottleneck := link.NewBottleneck(n.Now(), kbps, int(kbps*1000/8*test.queueTime.Seconds()))
 	n.bottleneck = bottleneck
 	n.run((limitEnd - limitStart) * time.Second)
 	n.bottleneck = nil
@@ -95,7 +95,7 @@ func runBottleneck(t *testing.T, seed uint64, test bottleneckCase) {
 // pauseRepeatedly stops a relay for ever longer times, as an overloaded host does.
 func (p *pair) pauseRepeatedly(paused side) {
 	for duration := 200 * time.Millisecond; duration < 800*time.Millisecond; duration += 100 * time.Millisecond {
-		p.pauseEndTimes[paused] = p.now.Add(duration)
+		p.pauseEndTimes[paused] = p.Now().Add(duration)
 		p.run(duration + 20*time.Millisecond)
 	}
 }

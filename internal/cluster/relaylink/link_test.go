@@ -24,7 +24,7 @@ func (s *show) requireLive(t *testing.T) {
 	t.Helper()
 	for _, track := range []media.Track{media.AudioTrack, media.FirstVideoTrack} {
 		latest := s.childStream.GetLatest(track)
-		if s.hasEnded || latest == nil || s.pair.now.Sub(time.UnixMicro(latest.CaptureTime)) > 2*backboneRTT {
+		if s.hasEnded || latest == nil || s.pair.Now().Sub(time.UnixMicro(latest.CaptureTime)) > 2*backboneRTT {
 			t.Fatalf("%s: track %d has no recent frame, and hasEnded = %v", s.name, track, s.hasEnded)
 		}
 	}
@@ -47,10 +47,10 @@ func TestFramesOfEverySizeSurviveLossReorderingAndDuplication(t *testing.T) {
 		p.run(time.Second)
 		const track, sizeCount = media.LastVideoTrack, 2 * maxPayloadSize
 		for size := range sizeCount {
-			show.appendFrame(p.now, track, size)
+			show.appendFrame(p.Now(), track, size)
 			p.run(2 * step)
 		}
-		show.appendFrame(p.now, track, media.MaxFrameSize)
+		show.appendFrame(p.Now(), track, media.MaxFrameSize)
 		p.run(3 * time.Second)
 		latest := show.childStream.GetLatest(track)
 		if show.gapCount != 0 || latest.Position != sizeCount+1 || len(latest.Data) != media.MaxFrameSize {
@@ -63,7 +63,7 @@ func TestFramesOfEverySizeSurviveLossReorderingAndDuplication(t *testing.T) {
 func TestOnlyTheFirstShowNeedsAHandshake(t *testing.T) {
 	p := newNetwork(t, 1).addPair(backboneRTT)
 	for _, expectedDelay := range []time.Duration{2 * backboneRTT, backboneRTT} {
-		subscribeTime := p.now
+		subscribeTime := p.Now()
 		show := p.addShow(1).subscribe(validToken)
 		p.run(time.Second)
 		show.requireLive(t)
@@ -179,7 +179,7 @@ func TestOnlyNodesOfTheDeploymentGetMedia(t *testing.T) {
 	show.subscribe(validToken)
 	p.run(time.Second)
 	show.requireLive(t)
-	p.client.Close(p.now)
+	p.client.Close(p.Now())
 	p.run(time.Second)
 
 	// A replay of that whole connection draws only server flights.
@@ -289,7 +289,7 @@ func FuzzRecords(f *testing.F) {
 			child.channel.sendPacket()
 		}
 		p.run(2 * keepaliveInterval)
-		p.server.Close(p.now)
+		p.server.Close(p.Now())
 		if show.openSourceCount != 0 {
 			t.Errorf("%d sources are open after Close", show.openSourceCount)
 		}

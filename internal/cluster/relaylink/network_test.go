@@ -13,6 +13,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/loadtest/virtualtime"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -46,14 +47,12 @@ var (
 )
 
 type network struct {
+	*virtualtime.Scheduler
 	t       testing.TB
-	now     time.Time
 	random  *rand.Rand
 	keyring *auth.Keyring
 	pairs   []*pair
 	shows   []*show
-	// arrivals holds the deliveries of each step.
-	arrivals map[time.Duration][]func()
 	// bottleneck, if set, is shared by all packets from parents.
 	bottleneck *link.Bottleneck
 }
@@ -64,21 +63,15 @@ func newNetwork(t testing.TB, seed uint64) *network {
 
 func newNetworkWithKeyring(t testing.TB, seed uint64, keyring *auth.Keyring) *network {
 	return &network{
-		t: t, now: startTime, random: rand.New(rand.NewPCG(seed, 0)), keyring: keyring,
-		arrivals: map[time.Duration][]func(){},
+		t: t, Scheduler: virtualtime.New(startTime), random: rand.New(rand.NewPCG(seed, 0)), keyring: keyring,
 	}
 }
 
 func (n *network) run(duration time.Duration) {
 	for range duration / step {
-		n.now = n.now.Add(step)
-		elapsed := n.now.Sub(startTime)
-		for _, deliver := range n.arrivals[elapsed] {
-			deliver()
-		}
-		delete(n.arrivals, elapsed)
+		n.AdvanceTime(step)
 		for _, show := range n.shows {
-			show.captureFrames(n.now)
+			show.captureFrames(n.Now())
 		}
 		for _, pair := range n.pairs {
 			pair.poll()
@@ -143,18 +136,18 @@ func (p *pair) openSource(_ udpio.Path, name, token string) (Source, error) {
 }
 
 func (p *pair) poll() {
-	if !p.now.Before(p.pauseEndTimes[sideChild]) {
+	if !p.Now().Before(p.pauseEndTimes[sideChild]) {
 		for _, datagram := range p.takeInput(sideChild) {
-			p.client.HandleDatagram(p.now, datagram)
+			p.client.HandleDatagram(p.Now(), datagram)
 		}
-		p.client.Poll(p.now)
+		p.client.Poll(p.Now())
 	}
-	if !p.now.Before(p.pauseEndTimes[sideParent]) {
+	if !p.Now().Before(p.pauseEndTimes[sideParent]) {
 		for _, datagram := range p.takeInput(sideParent) {
 			_ = p.deliverToServer(udpio.Path{}, datagram)
 		}
-		if !p.serverDeadline.IsZero() && !p.now.Before(p.serverDeadline) {
-			p.serverDeadline = p.server.Poll(p.now)
+		if !p.serverDeadline.IsZero() && !p.Now().Before(p.serverDeadline) {
+			p.serverDeadline = p.server.Poll(p.Now())
 		}
 	}
 	p.transmit(sideParent, &p.parentOutput, sideChild)
@@ -168,24 +161,25 @@ func (p *pair) takeInput(receiver side) [][]byte {
 }
 
 func (p *pair) deliverToServer(path udpio.Path, datagram []byte) error {
-	needsPoll, err := p.server.HandleDatagram(p.now, &udpio.Datagram{Path: path, Data: datagram})
+	needsPoll, err := p.server.HandleDatagram(p.Now(), &udpio.Datagram{Path: path, Data: datagram})
 	if needsPoll {
-		p.serverDeadline = p.now
+		p.serverDeadline = p.Now()
 	}
 	return err
 }
 
 func (p *pair) transmit(sender side, queue *datagramQueue, receiver side) {
-	for _, datagram := range queue.datagrams {
+	for index, datagram := range queue.datagrams {
 		if len(datagram) > udpio.MaxDatagramSize || !IsDatagram(datagram) {
 			p.t.Fatalf("datagram of %d bytes starts with %x, expected a link datagram", len(datagram), datagram[:2])
 		}
 		if p.observe != nil {
 			p.observe(sender, datagram)
 		}
-		departureTime, isAccepted := p.now, true
+		// Events of one instant run in any order, so the datagrams of a burst leave a nanosecond apart.
+		departureTime, isAccepted := p.Now().Add(time.Duration(index)), true
 		if sender == sideParent && p.bottleneck != nil {
-			departureTime, isAccepted = p.bottleneck.SchedulePacket(p.now, len(datagram)+udpHeaders)
+			departureTime, isAccepted = p.bottleneck.SchedulePacket(p.Now(), len(datagram)+udpHeaders)
 		}
 		if !isAccepted || p.random.Float64() < p.lossRatio {
 			continue
@@ -200,8 +194,7 @@ func (p *pair) transmit(sender side, queue *datagramQueue, receiver side) {
 
 func (p *pair) scheduleArrival(departureTime time.Time, receiver side, datagram []byte) {
 	delay := p.rtt/2 + time.Duration(p.random.Float64()*float64(p.jitter))
-	elapsed := (departureTime.Sub(startTime) + max(delay, step)).Truncate(step)
-	p.arrivals[elapsed] = append(p.arrivals[elapsed], func() { p.inputs[receiver] = append(p.inputs[receiver], datagram) })
+	p.ScheduleEvent(departureTime.Sub(p.Now())+delay, func() { p.inputs[receiver] = append(p.inputs[receiver], datagram) })
 }
 
 // show is both the parent's Source and the child's Subscriber of one show.
@@ -231,7 +224,7 @@ func (p *pair) addShow(viewerCount int) *show {
 		phase:        time.Duration(p.random.IntN(2000)) * step,
 		timelyCounts: [trackClassCount]map[int]int{{}, {}},
 	}
-	s.appendFrame(p.now, media.FirstVideoTrack, keyframeSize)
+	s.appendFrame(p.Now(), media.FirstVideoTrack, keyframeSize)
 	p.shows = append(p.shows, s)
 	return s
 }
