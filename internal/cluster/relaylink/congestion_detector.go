@@ -13,7 +13,7 @@ const (
 	// minExcessLoss is the number of losses beyond that ratio which random loss of 10% reaches once in 10,000 tries.
 	minExcessLoss = 8
 	// overloadDelay is the queueing delay from which a growing queue is an overload, where buffers are deep.
-	overloadDelay = 120 * time.Millisecond
+	overloadDelay = 2 * queueDelay
 	// queueDelay and queueLossRatio are the early signs of an overload. queueDelay exceeds the wake intervals of both
 	// relays, and the ratio counts from minQueueLossCount losses.
 	queueDelay        = 30 * time.Millisecond

@@ -65,7 +65,7 @@ func TestOneTicketTakesOneSlotAndOneRedemption(t *testing.T) {
 	h := newHarness(t, 10)
 	v := h.joinViewer()
 	for range 20 {
-		h.HandleDatagram(h.now, &udpio.Datagram{Path: h.newPath(), Data: v.buildResume(1)})
+		h.HandleDatagram(h.Now(), &udpio.Datagram{Path: h.newPath(), Data: v.buildResume(1)})
 	}
 	queuedCount := h.viewerCount() - 1
 	h.advanceTime(10 * time.Millisecond)
@@ -77,8 +77,8 @@ func TestOneTicketTakesOneSlotAndOneRedemption(t *testing.T) {
 func TestResumeThatEndsInTheQueueKeepsItsTicket(t *testing.T) {
 	h := newHarness(t, 10)
 	v := h.joinViewer()
-	h.HandleDatagram(h.now, &udpio.Datagram{Path: v.path, Data: v.buildResume(1)})
-	h.RefuseOverdueHandshakes(h.now.Add(time.Second))
+	h.HandleDatagram(h.Now(), &udpio.Datagram{Path: v.path, Data: v.buildResume(1)})
+	h.RefuseOverdueHandshakes(h.Now().Add(time.Second))
 	v.send(v.buildResume(1, func(psk []byte) { psk[0]++ }))
 	h.requireStatus(v.send(v.buildResume(1)), control.StatusOK)
 }
@@ -93,7 +93,7 @@ func TestEvictedSessionDoesNotResume(t *testing.T) {
 			h.store.err = store.ErrNoQuorum
 			h.server.options.Store = h.store
 		}
-		h.connections[evicted.connection].Close(h.now, control.StatusSessionLimit)
+		h.connections[evicted.connection].Close(h.Now(), control.StatusSessionLimit)
 		h.advanceTime(storeDowntime)
 		h.server.options.Store = realStore
 		h.advanceTime(storeDowntime / 2)

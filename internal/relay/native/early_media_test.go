@@ -20,7 +20,7 @@ var otherNetworkAddress = netip.MustParseAddrPort("127.2.0.1:9")
 func (v *scriptedViewer) buildPassJoin() []byte {
 	content := pass.Pass{
 		Show: testShow, Identity: must(auth.ParseIdentity(v.token)),
-		IssueTime: v.h.now, Expiry: v.h.now.Add(time.Minute), Address: v.path.Remote.Addr(),
+		IssueTime: v.h.Now(), Expiry: v.h.Now().Add(time.Minute), Address: v.path.Remote.Addr(),
 	}
 	sealed, secret := content.Seal(v.h.deployment.Keyring)
 	v.handshake = dtls13.NewClient(nil)

@@ -13,6 +13,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/loadtest/virtualtime"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
@@ -68,8 +69,8 @@ func (m *memoryStore) Redeem(request store.RedeemRequest, done func(error)) {
 type harness struct {
 	testing.TB
 	*Handler
+	*virtualtime.Scheduler
 	getWallTime  func() time.Time
-	now          time.Time
 	output       *capturingConn
 	store        *memoryStore
 	deployment   *authtest.Deployment
@@ -87,7 +88,8 @@ func newHarness(tb testing.TB, capacity int) *harness {
 		BindAddress: anyPort, GetKeys: h.deployment.Keyring.GetGossipKeys, Logger: logger,
 	}))
 	manager := cascade.NewManagerWithoutParents(cascade.Options{Members: members, Keyring: h.deployment.Keyring, Logger: logger})
-	h.getWallTime = func() time.Time { return h.now }
+	h.Scheduler = virtualtime.New(time.Now())
+	h.getWallTime = h.Now
 	getWallTime := func() time.Time { return h.getWallTime() }
 	h.registry = prometheus.NewRegistry()
 	group := shard.NewGroup(shard.Options{
@@ -109,7 +111,6 @@ func newHarness(tb testing.TB, capacity int) *harness {
 		return h.Handler
 	})
 	h.publication = manager.AddHost(testShow, origin.Host{OfferTime: time.Now()})
-	h.now = time.Now()
 	tb.Cleanup(func() {
 		h.publication.Close()
 		_ = members.Leave()
@@ -119,7 +120,7 @@ func newHarness(tb testing.TB, capacity int) *harness {
 
 func (h *harness) publishKeyframe() {
 	h.publication.AppendFrame(&media.Frame{
-		Track: media.FirstVideoTrack, Keyframe: true, Data: make([]byte, 60_000), CaptureTime: h.now.UnixMicro(), ArrivalTime: h.now,
+		Track: media.FirstVideoTrack, Keyframe: true, Data: make([]byte, 60_000), CaptureTime: h.Now().UnixMicro(), ArrivalTime: h.Now(),
 	})
 }
 
@@ -129,9 +130,9 @@ func (h *harness) newPath() udpio.Path {
 }
 
 func (h *harness) advanceTime(duration time.Duration) {
-	for end := h.now.Add(duration); h.now.Before(end); {
-		if next := h.shard.RunStep(h.now, nil); next.After(h.now) {
-			h.now = h.now.Add(min(next.Sub(h.now), end.Sub(h.now)))
+	for end := h.Now().Add(duration); h.Now().Before(end); {
+		if next := h.shard.RunStep(h.Now(), nil); next.After(h.Now()) {
+			h.AdvanceTime(min(next.Sub(h.Now()), end.Sub(h.Now())))
 		}
 	}
 }
@@ -139,8 +140,8 @@ func (h *harness) advanceTime(duration time.Duration) {
 // sendDatagram delivers datagram from path, and returns the last response to that path, or nil.
 func (h *harness) sendDatagram(path udpio.Path, datagram []byte) (last *control.Response) {
 	previousCount := len(h.output.sent[path])
-	h.shard.RunStep(h.now, []udpio.Datagram{{Path: path, Data: datagram}})
-	for !h.shard.RunStep(h.now, nil).After(h.now) || h.shard.HasTasks() {
+	h.shard.RunStep(h.Now(), []udpio.Datagram{{Path: path, Data: datagram}})
+	for !h.shard.RunStep(h.Now(), nil).After(h.Now()) || h.shard.HasTasks() {
 		continue
 	}
 	for _, reply := range h.output.sent[path][previousCount:] {

@@ -107,7 +107,7 @@ func TestDeclinedResumeSettlesItsLoanAndKeepsTheEarlierEpoch(t *testing.T) {
 	speculative.send(speculative.buildUpdate(control.Update{Leave: true}))
 	h.advanceTime(time.Second)
 	v.acceptGrant(v.send(v.buildUpdate(control.Update{})))
-	if loanCount, _ := h.server.lender.ledger.CountLoans(h.now); !hasLoan || loanCount != 0 || h.viewerCount() != 1 {
+	if loanCount, _ := h.server.lender.ledger.CountLoans(h.Now()); !hasLoan || loanCount != 0 || h.viewerCount() != 1 {
 		t.Errorf("loan = %t; %d loans and %d viewers remain, expected 0 and 1", hasLoan, loanCount, h.viewerCount())
 	}
 }

@@ -170,8 +170,8 @@ func TestUnfinishedJoinsCauseAChallengeAndAllStateExpires(t *testing.T) {
 func TestOverdueJoinIsRefusedWithRetryAfter(t *testing.T) {
 	h := newHarness(t, 10)
 	v := h.newViewer()
-	h.HandleDatagram(h.now, &udpio.Datagram{Path: v.path, Data: v.buildJoin()})
-	h.now = h.now.Add(time.Second)
+	h.HandleDatagram(h.Now(), &udpio.Datagram{Path: v.path, Data: v.buildJoin()})
+	h.AdvanceTime(time.Second)
 	refusal := h.requireStatus(v.send(v.buildJoin()), control.StatusRetryAfter)
 	if len(h.output.sent[v.path]) != 2 || refusal.RetryAfter < admission.MinRetryAfter || len(h.attempts) > 0 {
 		t.Fatalf("%d answers, retry-after %v, %d attempts remain", len(h.output.sent[v.path]), refusal.RetryAfter, len(h.attempts))
@@ -257,7 +257,7 @@ func TestQueuedCopiesAreNotAnsweredAtAnotherAddress(t *testing.T) {
 	request := control.Request{Kind: control.KindJoin, Transaction: control.NewTransactionID(0), Show: testShow, DTLS: dtls13.NewClient(nil).GetHello()}
 	datagram, firstPath, secondPath := request.Encode(request.ReplyKey, control.MinJoinSize), h.newPath(), h.newPath()
 	for range maxReplyCopies {
-		h.HandleDatagram(h.now, &udpio.Datagram{Path: firstPath, Data: bytes.Clone(datagram)})
+		h.HandleDatagram(h.Now(), &udpio.Datagram{Path: firstPath, Data: bytes.Clone(datagram)})
 	}
 	flight := h.requireStatus(h.sendDatagram(secondPath, datagram), control.StatusOK)
 	if count := len(h.output.sent[secondPath]); count != 1 {
@@ -274,10 +274,10 @@ func TestQueuedCopiesAreNotAnsweredAtAnotherAddress(t *testing.T) {
 func TestRetryAfterGrowsWithOverload(t *testing.T) {
 	h := newHarness(t, 10)
 	v := h.newViewer()
-	h.HandleDatagram(h.now, &udpio.Datagram{Path: v.path, Data: v.buildJoin()})
+	h.HandleDatagram(h.Now(), &udpio.Datagram{Path: v.path, Data: v.buildJoin()})
 	request := v.buildJoin()
 	for range 1000 {
-		h.HandleDatagram(h.now.Add(2*admission.MaxJoinQueueDelay), &udpio.Datagram{Path: v.path, Data: request})
+		h.HandleDatagram(h.Now().Add(2*admission.MaxJoinQueueDelay), &udpio.Datagram{Path: v.path, Data: request})
 	}
 	var first, last control.Response
 	if first.Parse(h.output.sent[v.path][0]) != nil || last.Parse(h.output.sent[v.path][999]) != nil || last.RetryAfter < 5*first.RetryAfter {
@@ -293,7 +293,7 @@ func TestFirstMediaPacketDirectlyFollowsFirstResumeReply(t *testing.T) {
 	for copyCount := 1; copyCount <= maxReplyCopies; copyCount++ {
 		v := h.joinViewer()
 		v.path = h.newPath()
-		h.shard.RunStep(h.now, slices.Repeat([]udpio.Datagram{{Path: v.path, Data: v.buildResume(1)}}, copyCount))
+		h.shard.RunStep(h.Now(), slices.Repeat([]udpio.Datagram{{Path: v.path, Data: v.buildResume(1)}}, copyCount))
 		h.advanceTime(time.Millisecond)
 		sent := h.output.sent[v.path]
 		if !control.IsControl(sent[0]) || len(sent[0]) != udpio.MaxDatagramSize || control.IsControl(sent[1]) {

@@ -48,7 +48,7 @@ func joinAndSpendFirstEpoch(t *testing.T) (*harness, *scriptedViewer) {
 	h.server.options.Store = newExpiringStore(h, 1)
 	v := h.joinViewer()
 	h.requireStatus(h.sendDatagram(h.newPath(), v.buildResume(1)), control.StatusOK)
-	h.getWallTime = func() time.Time { return h.now.Add(2 * h.server.options.TicketLifetime) }
+	h.getWallTime = func() time.Time { return h.Now().Add(2 * h.server.options.TicketLifetime) }
 	return h, v
 }
 

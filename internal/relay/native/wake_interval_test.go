@@ -28,9 +28,9 @@ func TestWakeIntervalIsShortOnlyWhileNeeded(t *testing.T) {
 		}},
 	} {
 		h.advanceTime(shard.ShortWakeDuration)
-		before := h.shard.WakeInterval(h.now)
+		before := h.shard.WakeInterval(h.Now())
 		cause.run()
-		if after := h.shard.WakeInterval(h.now); before != shard.LongWakeInterval || after != shard.ShortWakeInterval {
+		if after := h.shard.WakeInterval(h.Now()); before != shard.LongWakeInterval || after != shard.ShortWakeInterval {
 			t.Errorf("%s: the interval went from %v to %v, expected %v to %v", cause.name, before, after, shard.LongWakeInterval, shard.ShortWakeInterval)
 		}
 	}
@@ -46,10 +46,10 @@ func TestLongWakeIntervalNeedsAStreamThatFitsTheSmallestBurst(t *testing.T) {
 		for range 4 * frameRate {
 			h.advanceTime(time.Second / frameRate)
 			h.publication.AppendFrame(&media.Frame{
-				Track: media.FirstVideoTrack, Data: make([]byte, bitrate/8/frameRate), CaptureTime: h.now.UnixMicro(), ArrivalTime: h.now,
+				Track: media.FirstVideoTrack, Data: make([]byte, bitrate/8/frameRate), CaptureTime: h.Now().UnixMicro(), ArrivalTime: h.Now(),
 			})
 		}
-		if actual := h.shard.WakeInterval(h.now); actual != expected {
+		if actual := h.shard.WakeInterval(h.Now()); actual != expected {
 			t.Errorf("the interval at %d bit/s is %v, expected %v", bitrate, actual, expected)
 		}
 	}
