@@ -54,11 +54,12 @@ func (r *recording) writeFrame(frame client.Frame) (err error) {
 	return r.buffer.Flush()
 }
 
-// convertTime returns the timestamp of track's next frame at 90 kHz. It never decreases.
+// convertTime returns the timestamp of track's next frame at 90 kHz. It always increases, also for the two
+// renditions of one picture with which a join can begin.
 func (r *recording) convertTime(track *recordedTrack, captureTime time.Time) int64 {
 	if r.origin.IsZero() || captureTime.Sub(r.origin) < track.lastTimestamp {
 		r.origin = captureTime.Add(-track.lastTimestamp - recordingMargin)
 	}
-	track.lastTimestamp = captureTime.Sub(r.origin)
+	track.lastTimestamp = max(captureTime.Sub(r.origin), track.lastTimestamp+time.Millisecond)
 	return media.FirstVideoTrack.ConvertToTicks(track.lastTimestamp.Microseconds())
 }

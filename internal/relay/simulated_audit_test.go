@@ -63,6 +63,8 @@ type requestRecord struct {
 	sessionEpoch
 	arrivalTime              time.Time
 	isAnswered, hasValidPass bool
+	// reviewPass is nil unless the request has a pass.
+	reviewPass func()
 }
 
 // connectionRecord is an approved join or resume. A join's session is zero until its viewer reports it.
@@ -143,8 +145,8 @@ func (a *audit) recordRelayInput(relay *simulatedRelay, source udpio.Path, data 
 		window, _, _ := a.deployment.Keyring.OpenTickets(request.SealedTickets)
 		a.requests[key] = &requestRecord{sessionEpoch: sessionEpoch{window.Session, request.Epoch}, arrivalTime: a.GetTime()}
 	}
-	if _, isValid := a.findPass(relay, &request); isValid {
-		a.requests[key].hasValidPass = true
+	if request.Pass != nil {
+		a.recordPass(route{relay, source}, a.requests[key], slices.Clone(data))
 	}
 }
 
@@ -206,6 +208,9 @@ func (a *audit) recordResponse(relay *simulatedRelay, response control.Response)
 		if detectionTime := relay.isolationDetectionTime; !detectionTime.IsZero() &&
 			request.arrivalTime.After(detectionTime) {
 			a.reportViolation(errIsolatedAdmission, "relay %d, epoch %d", relay.index, request.epoch)
+		}
+		if request.reviewPass != nil {
+			request.reviewPass()
 		}
 		a.writeTrace("relay %d approves epoch %d of session %v", relay.index, request.epoch, request.session)
 		a.connections[relayKey[control.ConnectionID]{relay, response.Connection}] = &connectionRecord{

@@ -8,7 +8,8 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 )
 
-// A viewer who has early media, and loses its path before the Grant, has been admitted and needs only a restart.
+// A viewer who has early media, and loses its path before the Grant, needs only a restart. With odd seeds,
+// its Hello is lost too.
 func TestFaultDuringEarlyMediaNeedsNoSecondJoin(t *testing.T) {
 	for name, inject := range map[string]func(*simulatedViewer){
 		"switch_network": func(v *simulatedViewer) { v.switchNetwork(0) },
@@ -16,10 +17,14 @@ func TestFaultDuringEarlyMediaNeedsNoSecondJoin(t *testing.T) {
 		"outage":         func(v *simulatedViewer) { v.dropTraffic(v.drawMilliseconds(1000, 3000)) },
 	} {
 		fixture := newPassFixture(t)
-		for seed := range uint64(5) {
+		for seed := range uint64(10) {
 			s := fixture.startSimulation(scenario.NewRandom(seed, 0), typicalShowOptions)
 			s.addViewer(link.Parameters{RTT: 100 * time.Millisecond})
-			s.AdvanceTime(120 * time.Millisecond)
+			s.AdvanceTime(90 * time.Millisecond)
+			if seed%2 == 1 {
+				s.extendFault(&s.viewers[0].outageEnds[link.Uplink], 30*time.Millisecond)
+			}
+			s.AdvanceTime(30 * time.Millisecond)
 			inject(s.viewers[0])
 			s.awaitFaultEnd()
 			s.awaitPlayback()

@@ -32,7 +32,7 @@ var joinCases = []joinCase{
 	{name: "wrong_address", expectedRoundTrips: 2, hasWrongAddress: true},
 	{name: "swipe", expectedRoundTrips: 1, hasWrongAddress: true, hasWatchedBefore: true},
 	{name: "simulcast", expectedRoundTrips: 1, hasLowRendition: true},
-	{name: "simulcast_wrong_address", expectedRoundTrips: 2, hasLowRendition: true, hasWrongAddress: true},
+	{name: "simulcast_wrong_address", expectedRoundTrips: 1, hasLowRendition: true, hasWrongAddress: true},
 }
 
 // publishLowRendition adds 400 kbit/s with keyframes of 12 kB.
@@ -51,7 +51,7 @@ func (s *simulation) publishLowRendition(position media.Position) {
 
 // joinResult is one tap. Its times count from the tap.
 type joinResult struct {
-	flightTime, firstFrameTime, settleTime, topRenditionTime time.Duration
+	flightTime, firstFrameTime, settleTime, topRenditionTime, bufferDelay time.Duration
 	// sentSize counts the bytes from all relays, and receivedSize those to them.
 	sentSize, receivedSize, handshakeCount, unvalidatedLoanCount int
 	weight                                                       float64
@@ -112,6 +112,7 @@ func (v *scoredViewer) measureJoin(config viewer.Config, watchTime time.Duration
 			result.topRenditionTime = v.GetTime().Sub(tapTime)
 		}
 	}
+	result.bufferDelay = v.engine.GetStatistics().Playout.BufferDelay
 	score := v.scorer.Finish(sinceUnixEpoch(v.GetTime()))
 	result.settleTime = min(score.FindSettleTime(sinceUnixEpoch(tapTime))-sinceUnixEpoch(tapTime), watchTime)
 	v.leave()
@@ -157,12 +158,13 @@ func (results joinResults) computeQuantiles(value func(joinResult) time.Duration
 }
 
 func (results joinResults) String() string {
-	return fmt.Sprintf("flight %v, first frame %v, settled %v, top rendition %v, "+
+	return fmt.Sprintf("flight %v, first frame %v, settled %v, top rendition %v, buffer %v, "+
 		"%.1f kB down, %.1f kB up, %.3f handshakes, %.3f%% unvalidated loans",
 		results.computeQuantiles(func(r joinResult) time.Duration { return r.flightTime }, 0.5, 0.99),
 		results.computeQuantiles(func(r joinResult) time.Duration { return r.firstFrameTime }, 0.5, 0.8, 0.99, 0.999),
 		results.computeQuantiles(func(r joinResult) time.Duration { return r.settleTime }, 0.5, 0.95),
 		results.computeQuantiles(func(r joinResult) time.Duration { return r.topRenditionTime }, 0.5, 0.95),
+		results.computeQuantiles(func(r joinResult) time.Duration { return r.bufferDelay }, 0.5, 0.95),
 		results.computeMean(func(r joinResult) int { return r.sentSize })/1000,
 		results.computeMean(func(r joinResult) int { return r.receivedSize })/1000,
 		results.computeMean(func(r joinResult) int { return r.handshakeCount }),
@@ -201,6 +203,20 @@ func TestRoundTripsToFirstFrame(t *testing.T) {
 		if int(result.firstFrameTime/rtt) != test.expectedRoundTrips || result.handshakeCount != 1 {
 			t.Errorf("%s: first frame after %v and %d handshakes, expected %d round trips and 1 handshake",
 				test.name, result.firstFrameTime, result.handshakeCount, test.expectedRoundTrips)
+		}
+	}
+}
+
+func TestSimulcastStartsLowAndMovesUpAtOnce(t *testing.T) {
+	fixture := newSimulationFixture(t)
+	fixture.links = []scenario.Link{{RTTMs: scenario.Range{50, 50}, DownKbps: scenario.Range{15_000, 15_000}}}
+	for seed := range uint64(5) {
+		result := fixture.runJoin(seed, 0, joinCase{hasLowRendition: true}, 3*time.Second)
+		// The small keyframe takes 8 ms, and the large one at least 27.
+		transferTime := result.firstFrameTime % (50 * time.Millisecond)
+		if transferTime > 20*time.Millisecond || max(result.topRenditionTime, result.settleTime) > time.Second/2 {
+			t.Errorf("seed %d: first frame %v, top rendition %v, settled %v",
+				seed, result.firstFrameTime, result.topRenditionTime, result.settleTime)
 		}
 	}
 }

@@ -91,7 +91,12 @@ func (v *simulatedViewer) sendBadPass() {
 		content.Identity.SubjectHash = revokedSubject
 	}
 	v.audit.counts["bad passes"]++
-	v.sendBadInput(relay, replayAddress, forge.BuildPassJoin(v.deployment.Keyring, content, flaw, v.random).Datagram)
+	datagram := forge.BuildPassJoin(v.deployment.Keyring, content, flaw, v.random).Datagram
+	if request := new(control.Request); flaw == forge.PassExpired && request.Parse(datagram) == nil {
+		content.Expiry = content.IssueTime.Add(-time.Second)
+		v.audit.passes[string(request.Pass)] = content
+	}
+	v.sendBadInput(relay, replayAddress, datagram)
 }
 
 // replayJoins delivers valid joins that an observer has recorded, more than all others can complete meanwhile.
@@ -123,6 +128,20 @@ func (v *simulatedViewer) replayJoins() {
 func (a *audit) findPass(relay *simulatedRelay, request *control.Request) (pass.Pass, bool) {
 	content := a.passes[string(request.Pass)]
 	return content, a.GetTime().Add(relay.clockOffset).Before(content.Expiry)
+}
+
+// recordPass judges a join's pass by the relay's clock at its arrival, and again at its approval. The clock can
+// step while the datagram waits for a paused relay.
+func (a *audit) recordPass(r route, record *requestRecord, datagram []byte) {
+	var request control.Request
+	_ = request.Parse(datagram) // The caller has parsed it.
+	record.reviewPass = func() {
+		if _, isValid := a.findPass(r.relay, &request); isValid {
+			record.hasValidPass = true
+			a.recordProofs(r, &request)
+		}
+	}
+	record.reviewPass()
 }
 
 // checkEarlyMedia runs at each packet. A join without a valid pass gets its first Grant before any media.

@@ -35,9 +35,9 @@ const (
 	// shortBacklog is how old the first audio is for a viewer without Continuation.AcceptsBacklog.
 	shortBacklog = 300 * time.Millisecond
 
-	// Up to maxHoldRTT, the frames after the first keyframe wait for its confirmation, for at most the RTT
-	// plus holdMargin. A viewer who leaves at the first frame then costs only that frame. On a longer
-	// path, the viewer gets as much media as it plays during that wait.
+	// The backlog waits for the first keyframe's confirmation, for at most the RTT plus holdMargin, so that a repair
+	// does not queue behind it. Meanwhile the viewer gets as much media as it plays during that wait.
+	// Without a pass and up to maxHoldRTT, it gets only the keyframe.
 	maxHoldRTT = 95 * time.Millisecond
 	holdMargin = 55 * time.Millisecond
 )
@@ -93,11 +93,18 @@ func (s *viewerSchedule) advanceClock(now time.Duration) {
 
 func (s *viewerSchedule) takeVideo(now time.Duration) selection {
 	join := &s.join
+	switch keyframe := s.findReplacement(); {
+	case keyframe != nil && s.canFetchBacklog(keyframe.Track):
+		join.keyframePosition = keyframe.Position
+		return s.selectVideo(keyframe)
+	case keyframe != nil && now < s.estimateDeadline:
+		return selection{} // After one more frame, the replacement would lie in the viewer's past.
+	}
 	if join.phase == phaseSendingKeyframe {
 		join.phase = phaseAwaitingConfirmation
 		join.holdEndTime = now + s.rtt + holdMargin
 		join.holdLimit = s.lastCaptureTime
-		if s.rtt > maxHoldRTT {
+		if s.rtt > maxHoldRTT || s.hasPass {
 			join.holdLimit += s.rtt + holdMargin
 			join.audioClock += s.rtt
 		}
@@ -128,6 +135,9 @@ func (s *viewerSchedule) findDueVideo() *media.Frame {
 	keyframe := s.findNewKeyframe()
 	frame := s.video.getNextFrame(s.stream)
 	if keyframe != nil && (frame == nil || s.shouldSkip(frame, keyframe)) {
+		if s.hasPass && s.video.next == 0 && s.lastCaptureTime == 0 {
+			keyframe = s.pickFirstKeyframe(keyframe)
+		}
 		s.jumpToKeyframe(keyframe)
 		return keyframe
 	}
@@ -227,7 +237,7 @@ func (s *viewerSchedule) takeLiveEdge() (captureTime time.Duration, ok bool) {
 		return 0, false
 	}
 	s.join.needsLiveEdge = false
-	return s.newestCaptureTime(), s.videoBitrateLimit >= minFetchSpeed*s.stream.GetBitrate(s.video.track)
+	return s.newestCaptureTime(), s.canFetchBacklog(s.video.track)
 }
 
 func (s *viewerSchedule) confirmVideo(id chunk.FrameID) {

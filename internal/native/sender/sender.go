@@ -54,6 +54,8 @@ type Config struct {
 	SSRC   uint32
 	// AllTracks sends every track without delay, for a child relay.
 	AllTracks bool
+	// HasPass marks a viewer who joins with a pass.
+	HasPass bool
 	// RTT is 0 if unknown.
 	RTT time.Duration
 	// Continuation is from the peer's playout.Receiver. If it is empty or invalid, the peer starts from
@@ -113,6 +115,7 @@ type Sender struct {
 	pathStartTime               time.Duration
 	// isContinued is true if the path began with a continuation.
 	isContinued bool
+	firstFlight firstFlightPhase
 
 	path                congestion.Estimator
 	pacer, egressBudget congestion.Pacer
@@ -183,7 +186,9 @@ func (s *Sender) startPath(now time.Duration, encodedContinuation []byte, rtt ti
 		s.schedule = newRelaySchedule(s.config.Stream, &continuation)
 	} else {
 		s.adoptEra(now, &continuation, encodedContinuation)
-		s.schedule = newViewerSchedule(s.config.Stream, &continuation)
+		schedule := newViewerSchedule(s.config.Stream, &continuation)
+		schedule.hasPass = s.config.HasPass
+		s.schedule = schedule
 	}
 	s.holdings, s.pathStartTime, s.unvalidated, s.isContinued = continuation.Holdings, now, false, continuation.HasProgress()
 	s.queues, s.packets, s.inFlightBytes, s.backlogged = [2]transferQueue{}, deque.Deque[sentPacket]{}, 0, false
@@ -193,6 +198,10 @@ func (s *Sender) startPath(now time.Duration, encodedContinuation []byte, rtt ti
 	})
 	s.pacer = congestion.Pacer{}
 	s.mtu = mtuDetector{}
+	s.firstFlight = firstFlightNone
+	if continuation.Path == (chunk.PathStatus{}) && !s.isContinued {
+		s.beginFirstFlight(now)
+	}
 	s.feedbackTime, s.keepaliveTime, s.mediaTime, s.egressRateTime = now, now, now, now
 	s.videoTime, s.lowBufferEndTime = now-time.Second, now+lowBufferDuration
 }
@@ -223,6 +232,9 @@ func (s *Sender) Poll(wallTime time.Time, writer transport.PacketWriter) time.Ti
 	if s.positionCheck != nil {
 		s.checkPositions(now)
 	}
+	if validated && s.firstFlight != firstFlightNone {
+		s.endFirstFlight(now)
+	}
 	if s.unvalidated && validated {
 		s.handleValidation(now)
 	}
@@ -239,7 +251,7 @@ func (s *Sender) Poll(wallTime time.Time, writer transport.PacketWriter) time.Ti
 	if now >= s.egressRateTime {
 		s.updateEgressRate(now)
 	}
-	if s.pacer.Advance(now, s.path.PacingRate()) {
+	if s.pacer.Advance(now, s.pacingRate()) {
 		s.backlogged = false
 	}
 	s.egressBudget.Advance(now, s.egressRate)
@@ -253,7 +265,7 @@ func (s *Sender) Poll(wallTime time.Time, writer transport.PacketWriter) time.Ti
 		s.sendAudio(now, writer)
 	}
 	// Below a gain of 1, the spacing of paced packets says nothing about the link.
-	s.backlogged = s.backlogged && deadline != never && s.path.PacingRate() >= s.path.Capacity()
+	s.backlogged = s.backlogged && deadline != never && s.pacingRate() >= s.path.Capacity()
 	s.sendLiveEdge(now, writer)
 	if now >= s.keepaliveTime {
 		s.sendKeepalive(now, writer)

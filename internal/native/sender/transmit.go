@@ -21,17 +21,18 @@ func (s *Sender) sendVideo(now time.Duration, writer transport.PacketWriter) tim
 	if t == nil {
 		return never
 	}
-	burstSize := s.path.BurstSize()
 	for ; t != nil; t, id = s.findDueTransfer(now, kindVideo) {
+		dueCount := s.countBurstShards(t)
+		burstSize := s.burstSize()
 		// Waiting for a whole burst, and not for one packet, saves sends and timer wake-ups.
 		size := max(int(t.datagramSize), s.paddedSize)
 		limit := min(s.getByteLimit(writer), s.path.Window(t.payloadType == chunk.TypeStartChunk)-s.inFlightBytes)
-		count := min(int(t.dueCount), min(burstSize, limit)/size)
+		count := min(dueCount, min(burstSize, limit)/size)
 		if count <= 0 {
 			return never
 		}
 		if count*size > s.pacer.Allowance(burstSize) {
-			if sendTime := s.pacer.SendTime(count*size, burstSize, s.path.PacingRate()); sendTime > now+timerResolution {
+			if sendTime := s.pacer.SendTime(count*size, burstSize, s.pacingRate()); sendTime > now+timerResolution {
 				s.pacer.MarkWaiting(burstSize)
 				return sendTime - timerResolution
 			}
@@ -98,7 +99,7 @@ func (s *Sender) startTransfers(now time.Duration, queue *transferQueue, next se
 			dataCount: uint8(block.DataCount), shardCount: uint8(block.DataCount + block.ParityCount),
 			datagramSize: uint16(chunk.PacketOverhead + chunk.ChunkHeaderSize + layout.ShardSize),
 		}
-		t.scheduleShards(s.countInitialParity(now, &t))
+		t.scheduleShards(s.countFirstParity(now, &t))
 		queue.transfers.PushBack(t)
 	}
 }
@@ -146,6 +147,9 @@ func (s *Sender) sendKeepalive(now time.Duration, writer transport.PacketWriter)
 }
 
 func (s *Sender) sendLiveEdge(now time.Duration, writer transport.PacketWriter) {
+	if s.firstFlight != firstFlightNone {
+		return // The decision needs an estimate of the capacity.
+	}
 	if captureTime, ok := s.schedule.takeLiveEdge(); ok {
 		header := s.buildHeader(now, chunk.TypeLiveEdge)
 		header.Timestamp = uint32(captureTime.Milliseconds())

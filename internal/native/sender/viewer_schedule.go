@@ -26,6 +26,9 @@ type viewerSchedule struct {
 
 	join           joinState
 	acceptsBacklog bool
+	hasPass        bool
+	// estimateDeadline is 0 unless the path has no estimate of its own yet.
+	estimateDeadline time.Duration
 
 	rtt               time.Duration
 	videoBitrateLimit int

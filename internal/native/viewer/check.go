@@ -106,6 +106,7 @@ func (c *connection) finishCheck(now time.Time, t *transaction, response *contro
 		e.session.previousRelays = nil
 	}
 	c.isConfirmed = true
+	c.helloParts = nil
 	c.confirmedCounter = t.request.Counter
 	c.update.PreviousRelays = nil
 	c.checkTime = now.Add(addJitter(&e.random, checkInterval))

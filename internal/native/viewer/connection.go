@@ -42,6 +42,7 @@ type connection struct {
 	// has answered.
 	counter, confirmedCounter uint32
 
+	// helloParts is nil from the first Grant on.
 	helloParts [][]byte
 	// hasPass is set if the join carried a pass, and hasPlayout once the playout takes this connection's packets.
 	hasPass, hasPlayout bool

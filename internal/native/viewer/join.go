@@ -198,7 +198,6 @@ func (j *join) finish(now time.Time) {
 	c := j.pending
 	j.pending = nil
 	c.state = connectionOpen
-	c.helloParts = nil
 	e.resumer.abandon(now)
 	e.session = session{tokenHash: c.tokenHash}
 	if e.config.Node == nil {

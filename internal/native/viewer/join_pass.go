@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // passPaddingCount datagrams follow a first join, in case its pass names another address. With the two
@@ -77,8 +78,22 @@ func (j *join) handlePacket(now time.Time) {
 }
 
 // isPlaying reports whether the pending connection has early media. j may be nil. Its Hello has left before that
-// media arrived, so after a fault of the path the join counts as admitted: a recovery joins again if it was not.
+// media arrived, so after a fault of the path the join counts as admitted.
 func (j *join) isPlaying() bool { return j != nil && j.pending != nil && j.pending.hasPlayout }
+
+// repeatHello precedes a restart, which a relay accepts only after the Hello. The answer is not needed.
+func (c *connection) repeatHello(output udpio.Output, path udpio.Path) {
+	id := c.subject.Connection
+	for _, part := range c.helloParts {
+		check := control.Request{
+			Kind: control.KindCheck, Transaction: control.NewTransactionID(id), Connection: id, Challenge: c.challenge,
+			DTLS: c.dtls.AppendRecord(c.dtls.AppendFinished(nil), part),
+		}
+		for range 2 {
+			udpio.WriteDatagram(output, path, check.Encode(c.deriveKey(0), 0))
+		}
+	}
+}
 
 // playingConnection returns the connection whose packets go to the playout, or nil.
 func (e *Engine) playingConnection() *connection {

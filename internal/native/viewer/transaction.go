@@ -150,6 +150,9 @@ func (table *transactionTable) transmit(now time.Time, output udpio.Output, t *t
 		payloads = t.connection.sealCheck()
 	default:
 	}
+	if t.request.Kind == control.KindRestart {
+		t.connection.repeatHello(output, t.subject.Path)
+	}
 	if t.hasTimestamp() {
 		binary.BigEndian.PutUint16(t.request.Transaction[timestampOffset:], table.timestamp(now))
 	}

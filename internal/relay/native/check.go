@@ -10,7 +10,8 @@ import (
 // handleCheck returns the error response, or nil if the check has another answer or none.
 func (c *connection) handleCheck(now time.Time, request inboundRequest, key control.Key) *control.Response {
 	pathError := c.checkPath(request)
-	if pathError != nil && c.state != stateOpen {
+	// A viewer with early media may have changed its address. Its Hello counts, and the path stays unvalidated.
+	if pathError != nil && c.state != stateOpen && c.state != stateSendingEarly {
 		return pathError
 	}
 	update, isFresh, err := c.readRecords(now, request.DTLS)

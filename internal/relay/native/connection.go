@@ -98,6 +98,7 @@ func (c *connection) startSender(now time.Time, rtt time.Duration, continuation 
 		Stream:       c.Feed().Stream,
 		SSRC:         uint32(c.connectionID),
 		AllTracks:    c.Kind == shard.KindChildRelay,
+		HasPass:      c.state == stateSendingEarly,
 		RTT:          rtt,
 		Continuation: continuation,
 	})
