@@ -47,6 +47,8 @@ type fleet struct {
 	nodesByAddress sync.Map
 	// isBlocked, if set, cuts the traffic between two nodes.
 	isBlocked atomic.Pointer[func(a, b *node) bool]
+	// isCongested, if set, makes a parent suspend the video of a child, or end its subscription if that is redundant.
+	isCongested atomic.Pointer[func(parent, child *node, demand relaylink.Demand) bool]
 	// endTime, if not 0, ends every show for the tokens issued up to then.
 	endTime atomic.Int64
 
@@ -303,7 +305,20 @@ func (s *simulatedSession) receiveFrames(now time.Time) {
 		return
 	}
 	s.nextFrameTime = time.Time{}
+	s.feed.SetViewerCount(s.request.Subscriber.ViewerCount())
+	isCongested := s.child.fleet.isCongested.Load()
+	isSuspended := isCongested != nil && (*isCongested)(s.parent, s.child, s.feed.Demand())
+	if isSuspended && s.feed.Demand().IsRedundant {
+		s.err = errors.New("redundant")
+		return
+	}
+	if isSuspended || s.feed.IsSuspended() {
+		s.request.Subscriber.HandleSuspension(now)
+	}
 	for track := range media.Track(media.TrackCount) {
+		if isSuspended && track.IsVideo() {
+			continue
+		}
 		for frame := s.findNextFrame(track); frame != nil; frame = s.findNextFrame(track) {
 			arrivalTime := frame.ArrivalTime.Add(s.delay)
 			if track.IsVideo() {

@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
@@ -31,6 +32,10 @@ type subscription struct {
 
 func (s *subscription) isDelivering(now time.Time) bool {
 	return now.Sub(s.lastFrameTime) < s.silenceTimeout && now.Sub(s.lastLateTime) >= latenessTimeout && !s.hasEnded
+}
+
+func (s *subscription) hasVideo(now time.Time) bool {
+	return s.isDelivering(now) && s.lastVideoTime.After(s.lastSuspensionTime)
 }
 
 func (s *subscription) close() {
@@ -79,7 +84,6 @@ func (s *subscription) appendFrame(now time.Time, frame *media.Frame) {
 	u.silenceStart = now
 	if frame.Track.IsVideo() {
 		s.lastVideoTime = now
-		u.lastVideoTime = now
 	}
 }
 
@@ -93,8 +97,7 @@ func (s *subscription) HandleSuspension(now time.Time) {
 		u.silenceStart = now
 		s.lastFrameTime = now
 		s.lastSuspensionTime = now
-		hasOtherVideo := now.Sub(u.lastVideoTime) < maxTrackLag && u.lastVideoTime.Sub(s.lastVideoTime) > maxTrackLag
-		if hasOtherVideo {
+		if slices.ContainsFunc(u.subscriptions, func(other *subscription) bool { return other.hasVideo(now) }) {
 			s.lastLateTime = now
 		}
 	})

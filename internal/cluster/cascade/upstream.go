@@ -63,7 +63,6 @@ type upstream struct {
 	subscriptions          []*subscription
 	nextCandidateIndex     int
 	silenceStart           time.Time
-	lastVideoTime          time.Time
 	nextProbeTime          time.Time
 	nextTransitRequestTime time.Time
 	lateness               latenessDetector
