@@ -26,18 +26,18 @@ const (
 	joinDuration  = 15 * time.Second
 	endTime       = 80 * time.Second
 	// The row "uplink" limits the relay's egress to uplinkFactor times the top rendition for each viewer.
-	uplinkFactor = 0.7
-	uplinkStart  = 30 * time.Second
-	uplinkEnd    = 55 * time.Second
-	uplinkQueue  = 50 * time.Millisecond
+	uplinkFactor   = 0.7
+	uplinkDuration = 25 * time.Second
+	uplinkQueue    = 50 * time.Millisecond
 )
 
 type options struct {
-	Scenario string `default:"../scenarios/cellular.toml"`
-	Row      string `help:"Run only this link class, or uplink."`
-	Viewers  int    `default:"100" help:"Viewers per row."`
-	Seed     uint64 `default:"1"`
-	Trace    int    `default:"-1" help:"Print the estimates and impairments of the viewer with this index."`
+	Scenario    string        `default:"../scenarios/cellular.toml"`
+	Row         string        `help:"Run only this link class, or uplink."`
+	Viewers     int           `default:"100" help:"Viewers per row."`
+	Seed        uint64        `default:"1"`
+	UplinkStart time.Duration `default:"30s" help:"When the limit of the row uplink begins."`
+	Trace       int           `default:"-1" help:"Print the estimates and impairments of the viewer with this index."`
 }
 
 // row is the viewers of one line of output. Those of a group share a bottleneck, unless the group has only one.
@@ -100,13 +100,13 @@ func (o *options) buildRows(file *scenario.Scenario) (rows []row) {
 		}
 	}
 	kbps := uplinkFactor * file.Encoders[0].Kbps[0] * float64(len(mix))
-	uplink := link.NewBottleneck(mediasim.WallTime(uplinkStart), kbps, int(125*kbps*uplinkQueue.Seconds()))
+	uplink := link.NewBottleneck(mediasim.WallTime(o.UplinkStart), kbps, int(125*kbps*uplinkQueue.Seconds()))
 	for index := range mix {
-		mix[index].Uplink = mediasim.Uplink{Bottleneck: uplink, Start: uplinkStart, End: uplinkEnd}
+		mix[index].Uplink = mediasim.Uplink{Bottleneck: uplink, Start: o.UplinkStart, End: o.UplinkStart + uplinkDuration}
 	}
 	return append(rows, row{
 		name: "uplink", groups: [][]mediasim.Trial{mix}, bottlenecks: []*link.Bottleneck{uplink},
-		window: experience.Interval{Start: uplinkStart, End: endTime},
+		window: experience.Interval{Start: o.UplinkStart, End: endTime},
 	})
 }
 

@@ -291,7 +291,7 @@ func (e *Estimator) adaptBurstSize(t *train) {
 // FinishReport follows the packets of one report.
 func (e *Estimator) FinishReport(now time.Duration) {
 	if e.hasStandingQueue() && e.sendTime-e.limit.decreaseTime > standingQueueInterval {
-		e.limit.isSignalled = true
+		e.limit.signal = signalStandingQueue
 	}
 	e.limit.finishReport(now, maxPacingGain*e.capacity, e.capacityFloor)
 	if e.updateDrain() {

@@ -21,10 +21,12 @@ const (
 
 	// decreaseFactor is the inverse of maxPacingGain, so a single signal only ends the probing.
 	decreaseFactor = 0.8
-	// Congestion also limits the rate to deliveryHeadroom times what arrives, which a keyframe needs. A sender
-	// that paces far above its mean rate would otherwise take ten round trips to reach it.
-	deliveryHeadroom = 1.5
-	deliveryInterval = 400 * time.Millisecond
+	// An overload also limits the rate to deliveryHeadroom times what arrives, which a sender that paces far above its
+	// mean would take ten round trips to reach. It is a standing queue, or more lost bytes for each delivered one than
+	// TCP flows sustain. After milder signals, that limit would keep a viewer on a low rendition.
+	overloadLossRatio = 0.08
+	deliveryHeadroom  = maxPacingGain
+	deliveryInterval  = 400 * time.Millisecond
 	// startDuration covers a keyframe and a backlog.
 	startDuration = 3 * time.Second
 	// congestionMemory spans two GOPs of 2 s. A show's keyframes reach all viewers at once and so test the limit.
@@ -45,6 +47,15 @@ const (
 	stateCongested
 )
 
+// signal is the evidence of congestion in one report.
+type signal uint8
+
+const (
+	signalNone signal = iota
+	signalLoss
+	signalStandingQueue
+)
+
 // rateLimit is a sender's share of a congested path: additive increase, multiplicative decrease. The capacity
 // estimate cannot serve for that, because each of many senders on a fast link measures the whole link.
 type rateLimit struct {
@@ -53,12 +64,12 @@ type rateLimit struct {
 	// background covers the packets that met no queue.
 	background lossAverage
 	score      float64
-	// deliveredBytes arrived in deliveryDuration, which is the last deliveryInterval at most.
-	deliveredBytes   float64
-	deliveryDuration time.Duration
-	runLength        uint8
-	state            limitState
-	isSignalled      bool
+	// deliveredBytes and lostBytes cover deliveryDuration, which is the last deliveryInterval at most.
+	deliveredBytes, lostBytes float64
+	deliveryDuration          time.Duration
+	runLength                 uint8
+	state                     limitState
+	signal                    signal
 }
 
 func newRateLimit() rateLimit {
@@ -80,6 +91,7 @@ func (l *rateLimit) recordArrival(packet Packet, metQueue bool) {
 }
 
 func (l *rateLimit) recordLoss(packet Packet, metQueue bool) {
+	l.lostBytes += float64(packet.Size)
 	if l.runLength == maxScoredRunLength {
 		return
 	}
@@ -100,7 +112,7 @@ func (l *rateLimit) addScore(packet Packet, score float64) {
 	background := min(l.background.rate, maxBackgroundLossRate)
 	l.score = max(l.score+score-2*background-minToleratedLossRate, 0)
 	if l.score >= minSignalScore+signalScorePerLossRate*background {
-		l.isSignalled = true
+		l.signal = signalLoss
 	}
 }
 
@@ -114,7 +126,7 @@ func (l *rateLimit) finishReport(now time.Duration, pacingRate, minRate float64)
 		l.state = stateClear
 	}
 	switch {
-	case l.isSignalled:
+	case l.signal != signalNone:
 		l.decreaseRate(now, pacingRate, minRate)
 	case l.state == stateCongested:
 		l.rate += additiveIncrease * elapsed.Seconds()
@@ -123,7 +135,9 @@ func (l *rateLimit) finishReport(now time.Duration, pacingRate, minRate float64)
 		l.rate = min(l.rate+increase*elapsed.Seconds(), maxPacingGain*maxCapacity)
 	}
 	if l.deliveryDuration > deliveryInterval {
-		l.deliveredBytes *= float64(deliveryInterval) / float64(l.deliveryDuration)
+		decay := float64(deliveryInterval) / float64(l.deliveryDuration)
+		l.deliveredBytes *= decay
+		l.lostBytes *= decay
 		l.deliveryDuration = deliveryInterval
 	}
 }
@@ -135,11 +149,12 @@ func (l *rateLimit) decreaseRate(now time.Duration, pacingRate, minRate float64)
 		l.state = stateCongested
 	}
 	rate := decreaseFactor * min(l.rate, pacingRate)
-	if l.state == stateCongested {
+	isOverloaded := l.signal == signalStandingQueue || l.lostBytes > overloadLossRatio*l.deliveredBytes
+	if l.state == stateCongested && isOverloaded {
 		rate = min(rate, deliveryHeadroom*l.deliveredBytes/l.deliveryDuration.Seconds())
 	}
 	l.rate = max(rate, minRate)
 	l.decreaseTime = now
 	l.score = 0
-	l.isSignalled = false
+	l.signal = signalNone
 }
