@@ -62,7 +62,11 @@ func TestLoadGeneratorDecidesAsReadAudioDoes(t *testing.T) {
 	})
 
 	var steps []audio.Step
-	device := audiodevice.New(start, func(_ time.Time, step playout.AudioStep) { steps = append(steps, step.Step) })
+	device := audiodevice.New(start, func(_ time.Time, step playout.AudioStep) {
+		step.Packet = slices.Clone(step.Packet)
+		step.NextPacket = slices.Clone(step.NextPacket)
+		steps = append(steps, step.Step)
+	})
 	actualTimes := playDemo(start, end, &device.Output, device.Advance)
 	actualPCM := make([]int16, len(expectedPCM))
 	audio.NewRenderer().Render(actualPCM, func(time.Duration) audio.Step {

@@ -1,11 +1,11 @@
 package playout
 
 import (
-	"bytes"
 	"sync/atomic"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media/audio"
+	"github.com/liverelay/liverelay/internal/support/deque"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 	leadDecay = 100 * time.Microsecond
 )
 
-// audioPacket is immutable.
+// audioPacket is immutable until the device has released it.
 type audioPacket struct {
 	index          uint64
 	time, duration time.Duration
@@ -57,9 +57,14 @@ type AudioOutput struct {
 	packetCount atomic.Uint64
 	schedule    atomic.Pointer[schedule]
 
+	// lentPackets holds the latest packets for reuse. Only the Player uses it.
+	lentPackets deque.Deque[*audioPacket]
+
 	// The device's thread writes these. drift is by how much the device has gained on the schedule, and
 	// lead is how long before a sample is heard the device may ask for it.
 	drift, lead atomic.Int64
+	// The device no longer uses the packets with an index below releasedCount.
+	releasedCount atomic.Uint64
 
 	// Only the device's thread uses the remaining fields.
 	nextIndex uint64
@@ -70,11 +75,25 @@ type AudioOutput struct {
 
 func (o *AudioOutput) addPacket(frame *Frame, duration time.Duration) {
 	index := o.packetCount.Load()
-	o.packets[index%maxQueuedFrames].Store(&audioPacket{
-		index: index, time: frame.time, duration: duration,
-		captureTime: frame.CaptureTime, data: bytes.Clone(frame.Data),
-	})
+	packet := o.allocatePacket()
+	*packet = audioPacket{
+		index: index, time: frame.time, duration: duration, captureTime: frame.CaptureTime,
+		data: append(packet.data[:0], frame.Data...),
+	}
+	o.lentPackets.PushBack(packet)
+	o.packets[index%maxQueuedFrames].Store(packet)
 	o.packetCount.Store(index + 1)
+}
+
+func (o *AudioOutput) allocatePacket() *audioPacket {
+	oldestIndex := o.packetCount.Load() - uint64(o.lentPackets.Len())
+	if oldestIndex < o.releasedCount.Load() {
+		return o.lentPackets.PopFront()
+	}
+	if o.lentPackets.Len() == maxQueuedFrames {
+		o.lentPackets.PopFront()
+	}
+	return &audioPacket{}
 }
 
 // peekPacket returns the oldest packet that is neither consumed nor overwritten, or nil.
@@ -94,8 +113,10 @@ func (o *AudioOutput) consumePacket(packet *audioPacket) {
 	o.nextIndex++
 }
 
-// NextStep returns what the device plays from heardTime on. Only one goroutine at a time may call it.
+// NextStep returns what the device plays from heardTime on. Only one goroutine at a time may call it. The
+// step's packets are valid until the next call.
 func (o *AudioOutput) NextStep(now, heardTime time.Time) AudioStep {
+	o.releasedCount.Store(max(o.nextIndex, 1) - 1) // previous stays in use.
 	o.lead.Store(max(int64(heardTime.Sub(now)), o.lead.Load()-int64(leadDecay)))
 	current := o.schedule.Load()
 	if current == nil {

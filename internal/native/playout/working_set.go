@@ -24,6 +24,10 @@ func (o *AudioOutput) AddState(set *prefetch.WorkingSet) {
 	set.Add(&o.seekCount)
 	set.Add(o.schedule.Load())
 	set.Add(o.previous)
+	if o.lentPackets.Len() > 0 {
+		o.lentPackets.AddRange(set, 0, 1)
+		set.Add(*o.lentPackets.At(0))
+	}
 	set.Add(&o.packets[o.packetCount.Load()%maxQueuedFrames])
 	set.Add(&o.packets[o.nextIndex%maxQueuedFrames])
 	for offset := range uint64(nextFrameCount) {
