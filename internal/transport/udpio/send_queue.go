@@ -11,10 +11,11 @@ import (
 
 const (
 	// maxSegments and maxMessageSize are the kernel's limits for one GSO send.
-	maxSegments    = 64
-	maxMessageSize = 65_000
-	// bufferSizePerMessage keeps a relay's send buffer, at 64 messages, within the L2 cache.
+	maxSegments          = 64
+	maxMessageSize       = 65_000
 	bufferSizePerMessage = 4096
+	// maxBufferSize keeps a relay's send buffer in the L2 cache. A quarter of it holds a burst of 16 packets.
+	maxBufferSize = 80 << 10
 
 	maxRetries    = 256
 	retryInterval = time.Millisecond
@@ -52,7 +53,7 @@ type sendQueue struct {
 func newSendQueue(sender batchSender, counters *Counters, batchSize int, useGSO bool) sendQueue {
 	return sendQueue{
 		sender: sender, counters: counters, useGSO: useGSO,
-		buffer:      make([]byte, 0, batchSize*bufferSizePerMessage),
+		buffer:      make([]byte, 0, min(batchSize*bufferSizePerMessage, maxBufferSize)),
 		udpMessages: make([]message, 0, batchSize),
 	}
 }
