@@ -48,8 +48,10 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-func startWorker(t *testing.T) *Worker {
-	worker, err := NewWorker()
+func startWorker(t *testing.T) *Worker { return startWorkerWith(t, Options{}) }
+
+func startWorkerWith(t *testing.T, options Options) *Worker {
+	worker, err := options.NewWorker()
 	requireNoError(t, err)
 	finished := make(chan error)
 	go func() { finished <- worker.Run(t.Context()) }()
@@ -235,5 +237,30 @@ func TestHTTPSRequestTakesThreeRoundTrips(t *testing.T) {
 	}
 	if _, err := client.attachment.DialContext(context.Background(), "tcp", "no port"); err == nil {
 		t.Error("an address without a port was accepted")
+	}
+}
+
+func TestSegmentedSendArrivesAsSeparateDatagramsWithAndWithoutGRO(t *testing.T) {
+	for _, usesGRO := range []bool{false, true} {
+		client := startClient(t, startWorkerWith(t, Options{GRO: usesGRO}), link.Parameters{}, netip.Addr{})
+		servers, err := udpio.ListenGroup(udpio.Options{Address: netip.MustParseAddrPort("127.0.0.1:0")}, 1, nil)
+		requireNoError(t, err)
+		server := servers[0]
+		t.Cleanup(func() { server.Close() })
+		runOnWorker(client.worker, func(time.Time) {
+			udpio.WriteDatagram(client.device, udpio.Path{Remote: server.GetLocalAddress()}, []byte("request"))
+		})
+		requests, err := server.ReadBatch(time.Now().Add(testTimeout))
+		requireNoError(t, err)
+		// The first three share one send.
+		texts := []string{"first", "again", "end", "a send of its own"}
+		for _, text := range texts {
+			udpio.WriteDatagram(server, requests[0].Path, []byte(text))
+		}
+		server.Flush()
+		for _, text := range texts {
+			requireNext(t, client.captured, text)
+			requireNext(t, client.delivered, text)
+		}
 	}
 }

@@ -338,3 +338,9 @@ func (p *poller) close() {
 	}
 	p.sockets = nil
 }
+
+func readDescriptorLimit() int {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // Fails only for an unknown resource.
+	return int(limit.Cur)
+}

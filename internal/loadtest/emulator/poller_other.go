@@ -32,3 +32,5 @@ type sleeper struct{}
 
 func (*sleeper) sleepUntil(time.Time) {}
 func (*sleeper) wake()                {}
+
+func readDescriptorLimit() int { return 0 }

@@ -32,12 +32,15 @@ type pump struct {
 	unsent []byte
 }
 
+// opener returns a pump's connection. canceled closes with the pump.
+type opener func(canceled <-chan struct{}) (net.Conn, error)
+
 // startPump calls open, then handleRead for each read. The last call has no data.
-func startPump(open func() (net.Conn, error), handleRead func(data []byte)) *pump {
+func startPump(open opener, handleRead func(data []byte)) *pump {
 	p := &pump{mayRead: make(chan struct{}, 1), hasWrites: make(chan struct{}, 1), closed: make(chan struct{})}
 	p.close = sync.OnceFunc(func() { close(p.closed) })
 	go func() {
-		conn, err := open()
+		conn, err := open(p.closed)
 		if err != nil {
 			handleRead(nil)
 			return

@@ -13,6 +13,8 @@ type Statistics struct {
 	// PacketCount counts the datagrams that were received or sent. DropCount counts those that a
 	// full receive buffer or a failed send lost.
 	PacketCount, DropCount int64
+	// DelayedConnectionCount counts the TCP connections that waited for a file descriptor.
+	DelayedConnectionCount int64
 	lagCounts              [lagBucketCount]int64
 }
 
@@ -25,6 +27,7 @@ func (s *Statistics) AddLag(lag time.Duration) {
 func (s *Statistics) Add(other *Statistics, sign int64) {
 	s.PacketCount += sign * other.PacketCount
 	s.DropCount += sign * other.DropCount
+	s.DelayedConnectionCount += sign * other.DelayedConnectionCount
 	for index := range s.lagCounts {
 		s.lagCounts[index] += sign * other.lagCounts[index]
 	}

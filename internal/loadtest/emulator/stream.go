@@ -72,7 +72,7 @@ func (i *Interface) DialContext(_ context.Context, _, address string) (net.Conn,
 	applicationEnd, streamEnd := net.Pipe()
 	i.device.worker.Post(func(now time.Time) {
 		s := i.openStream(now, udpio.Path{Remote: remote, Link: i.index, TCP: true})
-		s.startSender(link.Uplink, func() (net.Conn, error) { return streamEnd, nil })
+		s.startSender(link.Uplink, func(<-chan struct{}) (net.Conn, error) { return streamEnd, nil })
 		if i.device.isClosed {
 			s.close()
 		}
@@ -82,7 +82,7 @@ func (i *Interface) DialContext(_ context.Context, _, address string) (net.Conn,
 
 func (s *stream) isFramed() bool { return s.senders[link.Uplink] == nil }
 
-func (s *stream) startSender(direction link.Direction, open func() (net.Conn, error)) {
+func (s *stream) startSender(direction link.Direction, open opener) {
 	s.senders[direction] = startPump(open, func(data []byte) {
 		s.owner.device.worker.Post(func(now time.Time) { s.handleRead(now, direction, data) })
 	})
@@ -168,7 +168,10 @@ func (s *stream) handleSegment(now time.Time, direction link.Direction, segment 
 	case isUplink && s.flows[link.Downlink] == nil:
 		s.isUnmapped, s.flows[link.Downlink] = false, link.NewTCPFlow(s.owner.shaper, link.Downlink)
 		localAddress := s.owner.address
-		s.startSender(link.Downlink, func() (net.Conn, error) { return device.worker.dialServer(localAddress, s.path.Remote) })
+		dial := func() (net.Conn, error) { return device.worker.dialServer(localAddress, s.path.Remote) }
+		s.startSender(link.Downlink, func(canceled <-chan struct{}) (net.Conn, error) {
+			return device.worker.dialWithinLimit(canceled, dial)
+		})
 	case !isUplink && !s.isEstablished:
 		for _, held := range s.held {
 			s.flows[link.Uplink].WriteSegment(held)

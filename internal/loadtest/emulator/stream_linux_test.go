@@ -87,3 +87,33 @@ func TestEarlierSessionsConnectionIsCapturedAndDropped(t *testing.T) {
 	}
 	requireNext(t, client.delivered, "new")
 }
+
+func TestConnectionBeyondTheDescriptorLimitWaitsAndIsCounted(t *testing.T) {
+	listener, path := listenTCP(t)
+	worker := startWorker(t)
+	runOnWorker(worker, func(time.Time) { worker.connectionSlots = make(chan struct{}, 1) })
+	connect := func() *testClient {
+		client := startClient(t, worker, link.Parameters{}, netip.Addr{})
+		runOnWorker(worker, func(time.Time) { udpio.WriteDatagram(client.device, path, []byte("request")) })
+		return client
+	}
+	requireConnection := func(client *testClient) {
+		conn, err := listener.Accept()
+		requireNoError(t, err)
+		t.Cleanup(func() { conn.Close() })
+		if source := conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(); source != client.attachment.Address() {
+			t.Fatalf("source = %v, expected %v", source, client.attachment.Address())
+		}
+	}
+	first := connect()
+	requireConnection(first)
+	second := connect()
+	for deadline := time.Now().Add(testTimeout); worker.GetStatistics().DelayedConnectionCount != 1; {
+		if time.Now().After(deadline) {
+			t.Fatalf("DelayedConnectionCount = %d, expected 1", worker.GetStatistics().DelayedConnectionCount)
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	runOnWorker(worker, func(time.Time) { first.device.Close() })
+	requireConnection(second)
+}

@@ -62,9 +62,10 @@ type Worker struct {
 	forwarders                         sync.Map // From a forwarderKey to its *forwarder.
 	freePackets                        []*packet
 	// dueDevices are polled at the end of the tick.
-	dueDevices []*Device
-	streams    map[*stream]struct{}
-	err        error
+	dueDevices      []*Device
+	streams         map[*stream]struct{}
+	connectionSlots chan struct{}
+	err             error
 
 	statistics Statistics
 
@@ -92,7 +93,8 @@ func (o Options) NewWorker() (*Worker, error) {
 	now := time.Now()
 	w := &Worker{
 		wheel: timerwheel.New[task](now), deliveries: deliveryQueue{start: now}, hosts: o.Hosts, usesGRO: o.GRO,
-		mappings: map[mappingKey]*mapping{}, portPools: map[mappingKey]*portPool{}, streams: map[*stream]struct{}{},
+		connectionSlots: connectionSlots,
+		mappings:        map[mappingKey]*mapping{}, portPools: map[mappingKey]*portPool{}, streams: map[*stream]struct{}{},
 	}
 	var err error
 	if w.poller, err = newPoller(w); err != nil {

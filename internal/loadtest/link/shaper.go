@@ -204,7 +204,7 @@ func (s *Shaper) crossAccessLink(
 	if size > s.parameters.MTU {
 		return 0, DropOverMTU
 	}
-	if now-s.lastPacketTime >= IdleTimeout {
+	if s.parameters.WakeDelay > 0 && now-s.lastPacketTime >= IdleTimeout {
 		s.wakeTime = now + s.parameters.WakeDelay
 	}
 	s.lastPacketTime = max(s.lastPacketTime, now)

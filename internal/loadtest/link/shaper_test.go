@@ -172,3 +172,25 @@ func BenchmarkSchedulePacket(b *testing.B) {
 		shaper.SchedulePacket(now, Downlink, 1200)
 	}
 }
+
+func TestTrailingUplinkMeetsTheSameBursts(t *testing.T) {
+	parameters := Parameters{
+		RTT:   100 * time.Millisecond,
+		Burst: Events{PerMinute: 120, MinDuration: 20 * time.Millisecond, MaxDuration: 40 * time.Millisecond},
+	}
+	punctual, trailing := NewShaper(origin, parameters, 1), NewShaper(origin, parameters, 1)
+	dropCount := 0
+	for now := origin; now.Sub(origin) < 10*time.Second; now = now.Add(5 * time.Millisecond) {
+		trailing.SchedulePacket(now.Add(parameters.RTT/2), Downlink, payloadSize)
+		expected := punctual.SchedulePacket(now, Uplink, payloadSize)
+		if actual := trailing.SchedulePacket(now, Uplink, payloadSize); actual != expected {
+			t.Fatalf("verdict at %v = %+v, expected %+v", now.Sub(origin), actual, expected)
+		}
+		if expected.Drop == DropBurst {
+			dropCount++
+		}
+	}
+	if dropCount == 0 {
+		t.Error("no packet met a burst")
+	}
+}

@@ -20,6 +20,14 @@ func (e *execution) takeGeneratorSnapshot() generatorSnapshot {
 	return append(generatorSnapshot{devices}, e.network.ListStatistics()...)
 }
 
+func (e *execution) recordGeneratorLoad(scoredStart generatorSnapshot) {
+	snapshot := e.takeGeneratorSnapshot()
+	e.result.Generator.GeneratorLoad = snapshot.measureSince(scoredStart)
+	if count := snapshot[0].DelayedConnectionCount; count > 0 {
+		e.addUnemulated("%d TCP connections waited for a file descriptor: raise ulimit -n", count)
+	}
+}
+
 // measureSince takes the lag, and the drops, of the part that is worst at each. In a sum, the viewers' packets
 // would hide a proxy, each of whose few packets feeds many viewers.
 func (s generatorSnapshot) measureSince(earlier generatorSnapshot) (worst record.GeneratorLoad) {

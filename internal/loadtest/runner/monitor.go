@@ -61,7 +61,7 @@ func (e *execution) monitor() {
 			break
 		}
 	}
-	e.result.Generator.GeneratorLoad = e.takeGeneratorSnapshot().measureSince(scoredStart)
+	e.recordGeneratorLoad(scoredStart)
 	finishProfiles()
 	e.saveFinalState()
 }

@@ -21,8 +21,9 @@ func ReserveHeap(size int) (release func()) {
 	for offset := 0; offset < size; offset += os.Getpagesize() {
 		region[offset] = 1
 	}
-	// The ballast is never written, so it uses no memory.
+	// The ballast uses no memory, once the pages that the allocator may have cleared are returned.
 	ballast := make([]byte, 2*size)
+	_ = unix.Madvise(ballast, unix.MADV_DONTNEED) // Fails only for an empty slice.
 	runtime.KeepAlive(region)
 	runtime.GC()
 	return func() { runtime.KeepAlive(ballast) }
