@@ -38,6 +38,9 @@ func TestDevStatusPageKillsAndRestartsNodes(t *testing.T) {
 		clickButton(t, page, name+"/kill")
 	}
 	waitForPageText(t, page, `(?s)`+relay+`\s+stopped.*Lost, 1 of 3`)
+	waitForPageText(t, page, `(?s)3 nodes down: `+relay+`, store-1, store-2.*Video still plays.*`+relay+`\s+down since`)
+	dev.watchShow("demo")
+	waitForPageText(t, page, `(?s)First frame, p99 \d+ ms.*Stalled watch time [\d.]+%`)
 	waitForPageText(t, page, `sends this video`)
 	waitForMovingVideo(t, page)
 	checkLayout(t, page, "status-dev")
@@ -45,14 +48,16 @@ func TestDevStatusPageKillsAndRestartsNodes(t *testing.T) {
 		clickButton(t, page, name+"/start")
 	}
 	clickButton(t, page, "gateway-1/kill")
-	waitForPageText(t, page, `(?s)gateway-1\s+stopped.*Ready relays\s+3.*Yes, 3 of 3`)
+	waitForPageText(t, page, `(?s)gateway-1\s+stopped.*1 node down: gateway-1.*Ready relays\s+3.*Yes, 3 of 3`)
 }
 
 func TestStatusPageNeedsTheTokenAndShowsOtherRegions(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{Regions: []localcluster.Region{{Name: "east", RelayCount: 1}, {Name: "west", RelayCount: 1}}})
 	adminURL := cluster.GetNode("east-relay-1").GetAdminURL()
 	requireResponse(t, http.StatusNotFound, "POST", adminURL+"/v1/dev/nodes/east-relay-1/kill", cluster.AdminToken, "")
-	page := openPage(t, adminURL+"/#token=wrong")
+	page := openPage(t, adminURL)
+	waitForPageText(t, page, `Status\s+Admin token\s+Sign in\s*$`)
+	requireNoError(t, page.Navigate(adminURL+"/#token=wrong"))
 	waitForPageText(t, page, `(?s)admin\.token_file.*Sign in\s*$`)
 	requireNoError(t, page.Run(fmt.Sprintf(`document.getElementById("token").value = %q; document.forms[0].requestSubmit()`, cluster.AdminToken)))
 	waitForPageText(t, page, `east-relay-1\s+ready`)
@@ -105,5 +110,5 @@ func TestStatusPageShows400Relays(t *testing.T) {
 	waitForPageText(t, page, `(?s)Tree of show-7.*relay-0 · origin.*relay-19 · 2,000\s+`+markupName+`.*relay-398 `)
 	checkLayout(t, page, "status-400")
 	requireNoError(t, page.Run(`const filter = document.getElementById("node-filter"); filter.value = "Y-398"; filter.dispatchEvent(new Event("input", {bubbles: true}))`))
-	waitForPageText(t, page, `Resumes/s\s+relay-398\s+ready\s+2,500\s+12\s+1\s+Shows`)
+	waitForPageText(t, page, `Resumes/s\s+relay-398\s+ready\s+2,500 of 6,000\s+12\s+1\s+Shows`)
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"net/http"
 	"time"
 
@@ -27,7 +28,10 @@ func (n *node) registerAdminHandlers() {
 		region := &admin.Region{
 			Name: n.config.Node.Region, PeerRegions: n.config.GetPeerRegions(), GetMembers: n.members.GetMembers,
 			StoreAddresses: n.config.Store.RPCAddresses, RPCClient: n.rpcClient, Revoke: n.revocations.Revoke,
-			GetTime: n.revocations.RegionTime,
+			GetTime: n.revocations.RegionTime, ListDepartures: n.members.ListDepartures,
+		}
+		for _, address := range region.StoreAddresses {
+			n.startLoop(func(ctx context.Context) { region.LearnStoreName(ctx, address) })
 		}
 		region.RegisterHandlers(n.rpcMux)
 		n.getAdminRouter().RegisterRegion(region)
@@ -56,6 +60,7 @@ func (n *node) getStatus() admin.NodeStatus {
 	}
 	if n.service.getAdmissionCounts != nil {
 		status.JoinCount, status.ResumeCount = n.service.getAdmissionCounts()
+		status.Playback = admin.ReadPlayback(n.metrics)
 	}
 	return status
 }

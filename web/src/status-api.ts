@@ -12,6 +12,14 @@ export interface NodeStatus {
   capacity: number;
   join_count: number;
   resume_count: number;
+  playback?: Playback;
+}
+
+export interface Playback {
+  watch_seconds: number;
+  freeze_seconds: number;
+  first_frame_count: number;
+  first_frame_buckets: { max_seconds: number; count: number }[];
 }
 
 export interface Show {
@@ -37,6 +45,7 @@ export interface Feed {
 export interface Overview {
   nodes: NodeStatus[];
   unreachable: { node: string; message: string }[];
+  down?: { name: string; role: string; time: string }[];
   shows: Show[];
   feeds: Feed[];
 }
@@ -50,6 +59,10 @@ export class AdminError extends Error {
 /** Keeps the admin token until the tab closes. */
 export function storeToken(token: string): void {
   sessionStorage.setItem("admin-token", token.trim());
+}
+
+export function hasToken(): boolean {
+  return Boolean(sessionStorage.getItem("admin-token"));
 }
 
 export async function callAdmin<Result>(path: string, method = "GET"): Promise<Result> {

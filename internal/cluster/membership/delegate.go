@@ -46,6 +46,7 @@ func (d delegate) NotifyUpdate(node *memberlist.Node) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.peers[member.ID] = peer{member, new(*node)} // memberlist modifies node later.
+	d.pruneDepartures(member.Name)
 	d.loads.AddMember(member.ID)
 	d.publishTopology()
 }
@@ -59,6 +60,7 @@ func (d delegate) NotifyLeave(node *memberlist.Node) {
 	d.counters.departures.Add(1)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.recordDeparture(d.peers[id].member)
 	delete(d.peers, id)
 	d.loads.RemoveMember(id)
 	d.publishTopology()

@@ -79,6 +79,7 @@ type List struct {
 	peers        map[control.RelayID]peer
 	loads        *LoadTable
 	loadsChanged bool
+	departures   []Departure
 }
 
 type peer struct {

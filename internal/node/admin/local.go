@@ -33,6 +33,7 @@ type NodeStatus struct {
 	Capacity       int       `json:"capacity"`
 	JoinCount      uint64    `json:"join_count"`
 	ResumeCount    uint64    `json:"resume_count"`
+	Playback       *Playback `json:"playback,omitempty"` // Only on a relay.
 }
 
 // Session describes one connection of a relay. Hashes are hexadecimal.

@@ -21,7 +21,7 @@ func (r *Region) listNodes(request *http.Request) (any, error) {
 func (r *Region) fetchNodes(ctx context.Context) nodeList {
 	members := slices.Clone(r.GetMembers())
 	for _, address := range r.StoreAddresses {
-		members = append(members, membership.Member{Name: "store@" + address, NodeAddress: address})
+		members = append(members, membership.Member{Name: r.findStoreName(address), NodeAddress: address})
 	}
 	list := nodeList{Nodes: []NodeStatus{}}
 	list.partialResult = callMembers(ctx, r.RPCClient, members, statusPath, struct{}{}, func(_ string, status NodeStatus) {

@@ -164,6 +164,10 @@ components:
         unreachable: {$ref: "#/components/schemas/Unreachable"}
         shows: {type: array, items: {$ref: "#/components/schemas/Show"}}
         feeds: {type: array, items: {$ref: "#/components/schemas/Feed"}}
+        down:
+          type: array
+          description: Relays and gateways that left gossip without draining in the last hour, and have not returned.
+          items: {type: object, properties: {name: {type: string}, role: {type: string}, time: {type: string, format: date-time}}}
     NodeList:
       type: object
       properties:
@@ -184,6 +188,17 @@ components:
         capacity: {type: integer}
         join_count: {type: integer, format: int64, description: Viewers admitted by a full handshake since the process started.}
         resume_count: {type: integer, format: int64, description: Tickets redeemed since the process started.}
+        playback:
+          type: object
+          description: On a relay, what SDK viewers have reported since the process started.
+          properties:
+            watch_seconds: {type: number}
+            freeze_seconds: {type: number}
+            first_frame_count: {type: integer, format: int64}
+            first_frame_buckets:
+              type: array
+              description: A cumulative histogram.
+              items: {type: object, properties: {max_seconds: {type: number}, count: {type: integer, format: int64}}}
     ShowList:
       type: object
       properties:

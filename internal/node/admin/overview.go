@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 )
 
@@ -21,8 +22,9 @@ type regionList struct {
 // overview is what the status page shows of one region.
 type overview struct {
 	nodeList
-	Shows []showSummary `json:"shows"`
-	Feeds []feed        `json:"feeds"`
+	Down  []membership.Departure `json:"down,omitempty"`
+	Shows []showSummary          `json:"shows"`
+	Feeds []feed                 `json:"feeds"`
 }
 
 // RegisterHandlers serves the region's overview to other regions on the node RPC server.
@@ -61,5 +63,6 @@ func (r *Region) fetchOverview(ctx context.Context, show string) (result overvie
 	feeds, _ := r.fetchFeeds(ctx, "")
 	result.Shows, result.Feeds = summarizeShows(feeds), append([]feed{}, feeds[show]...)
 	query.Wait()
+	result.Down = r.ListDepartures()
 	return result
 }

@@ -29,6 +29,9 @@ type Region struct {
 	RPCClient      *rpc.Client
 	Revoke         func(context.Context, revocation.Entry) error
 	GetTime        func() time.Time // Dates revocations.
+	ListDepartures func() []membership.Departure
+
+	storeNames sync.Map // By address.
 }
 
 func (r *Region) listEndpoints() map[string]func(*http.Request) (any, error) {

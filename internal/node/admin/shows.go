@@ -54,7 +54,9 @@ func summarizeFeeds(feeds []feed) showSummary {
 	summary := showSummary{Show: feeds[0].Show, FeedCount: len(feeds)}
 	for _, feed := range feeds {
 		summary.ViewerCount += feed.ViewerCount
-		summary.Bitrate = max(summary.Bitrate, feed.Bitrate)
+		if feed.Live {
+			summary.Bitrate = max(summary.Bitrate, feed.Bitrate)
+		}
 		if feed.Live && (feed.IsOrigin || !summary.Live) {
 			summary.Live, summary.Origin, summary.OriginRegion = true, feed.OriginName, feed.OriginRegion
 		}

@@ -9,6 +9,16 @@ export interface NodeStatus {
     capacity: number;
     join_count: number;
     resume_count: number;
+    playback?: Playback;
+}
+export interface Playback {
+    watch_seconds: number;
+    freeze_seconds: number;
+    first_frame_count: number;
+    first_frame_buckets: {
+        max_seconds: number;
+        count: number;
+    }[];
 }
 export interface Show {
     show: string;
@@ -34,6 +44,11 @@ export interface Overview {
         node: string;
         message: string;
     }[];
+    down?: {
+        name: string;
+        role: string;
+        time: string;
+    }[];
     shows: Show[];
     feeds: Feed[];
 }
@@ -43,4 +58,5 @@ export declare class AdminError extends Error {
 }
 /** Keeps the admin token until the tab closes. */
 export declare function storeToken(token: string): void;
+export declare function hasToken(): boolean;
 export declare function callAdmin<Result>(path: string, method?: string): Promise<Result>;

@@ -11,6 +11,9 @@ export class AdminError extends Error {
 export function storeToken(token) {
     sessionStorage.setItem("admin-token", token.trim());
 }
+export function hasToken() {
+    return Boolean(sessionStorage.getItem("admin-token"));
+}
 export async function callAdmin(path, method = "GET") {
     const token = sessionStorage.getItem("admin-token") ?? "";
     if (/[^ -~]/.test(token))

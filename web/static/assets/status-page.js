@@ -1,6 +1,6 @@
 /** Runs the status page. The URL's fragment may hold the admin token: `#token=TOKEN`. */
 import { getElement, handleButtons } from "./dom.js";
-import { AdminError, callAdmin, storeToken } from "./status-api.js";
+import { AdminError, callAdmin, hasToken, storeToken } from "./status-api.js";
 import { startDevPanel } from "./status-dev.js";
 import { Region } from "./status-region.js";
 import { renderStatus } from "./status-view.js";
@@ -46,4 +46,9 @@ if (token) {
     history.replaceState(null, "", location.pathname);
 }
 const findOrigin = (name) => regions[0]?.overview?.shows.find(({ show }) => show === name)?.origin;
-startDevPanel(findOrigin, showError).then(startPolling).catch(showError);
+if (hasToken()) {
+    startDevPanel(findOrigin, showError).then(startPolling).catch(showError);
+}
+else {
+    form.hidden = false;
+}

@@ -1,11 +1,14 @@
 /** The latest overview of one region, and the rates between its last two. */
 import { type NodeStatus, type Overview } from "./status-api.js";
+import { type Sample } from "./status-history.js";
 export declare class Region {
     #private;
     readonly name: string;
     overview?: Overview;
     /** The reason why the latest request failed. */
     error?: Error;
+    /** Oldest first. */
+    history: Sample[];
     constructor(name: string);
     /** The selected show if it still exists, and otherwise the one with the most viewers. */
     get show(): string;

@@ -1,5 +1,6 @@
 /** The latest overview of one region, and the rates between its last two. */
 import { callAdmin } from "./status-api.js";
+import { HISTORY_MS, sumPlayback } from "./status-history.js";
 // Each overview queries every node, so large and unselected regions are polled less often.
 const SELECTED_INTERVAL_MS = 1000;
 const INTERVAL_PER_NODE_MS = 10;
@@ -9,6 +10,8 @@ export class Region {
     overview;
     /** The reason why the latest request failed. */
     error;
+    /** Oldest first. */
+    history = [];
     #selectedShow = "";
     #requestedShow = "";
     #previousNodes = new Map();
@@ -38,12 +41,26 @@ export class Region {
             overview.shows.sort((a, b) => b.viewer_count - a.viewer_count);
             this.#previousNodes = new Map(this.overview?.nodes.map((node) => [node.name, node]));
             [this.overview, this.error] = [overview, undefined];
+            this.#recordSample(overview);
         }
         catch (error) {
             this.error = error;
         }
         [this.#isFetching, this.#responseTime] = [false, performance.now()];
         return true;
+    }
+    #recordSample({ nodes }) {
+        const terms = nodes.flatMap(({ name, playback }) => {
+            const previous = this.#previousNodes.get(name)?.playback;
+            if (!playback || !previous)
+                return [];
+            const hasRestarted = playback.watch_seconds < previous.watch_seconds;
+            return hasRestarted ? [] : [[sumPlayback([[playback, 1], [previous, -1]]), 1]];
+        });
+        const time = performance.now();
+        this.history = this.history.filter((sample) => time - sample.time < HISTORY_MS);
+        if (terms.length > 0)
+            this.history.push({ time, ...sumPlayback(terms) });
     }
     /** Returns a counter's increase per second, summed over those `nodes` that have two samples, or NaN if none has. */
     getRate(nodes, counter) {

@@ -1,13 +1,18 @@
 /** Renders regions, nodes, shows and one show's tree. */
 import { createElement, getElement, updateChildren } from "./dom.js";
+import { renderHistory } from "./status-history.js";
 const STORE_REPLICA_COUNT = 3;
 const MAX_ROW_COUNT = 100;
+const MAX_ALERT_NAME_COUNT = 5;
 const numberFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 1 });
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 const formatNumber = (value) => (Number.isNaN(value) ? "–" : numberFormat.format(value < 100 ? value : Math.round(value)));
 const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 const markProblem = (text, title = "") => createElement("span", { class: "problem", title }, text);
 const countViewers = ({ nodes }) => nodes.reduce((sum, node) => sum + node.viewer_count, 0);
+const countVotes = ({ nodes }) => nodes.filter((node) => node.role === "store" && node.ready).length;
+const hasQuorum = (overview) => countVotes(overview) > STORE_REPLICA_COUNT / 2;
+const listMissingNodes = ({ down = [], unreachable }) => [...new Set([...down.map(({ name }) => name), ...unreachable.map(({ node }) => node)])].sort(compareNames);
 export function renderStatus(regions, selected) {
     const main = document.querySelector("main");
     const overview = selected.overview ?? { nodes: [], unreachable: [], shows: [], feeds: [] };
@@ -15,29 +20,46 @@ export function renderStatus(regions, selected) {
     main.classList.toggle("stale", selected.error !== undefined);
     updateChildren(getElement("regions"), regions.map((region) => createRegionButton(region, region === selected)));
     updateChildren(getElement("totals"), selected.overview ? createTotals(selected, overview) : []);
+    const alerts = selected.overview ? listAlerts(overview) : [];
+    updateChildren(getElement("alerts"), alerts.map((text) => createElement("li", {}, text)));
+    renderHistory(selected.history);
     renderNodes(selected, overview);
     renderShows(selected, overview);
     const feeds = overview.feeds.filter(({ show }) => show === selected.show);
     updateChildren(getElement("tree"), feeds.length > 0 ? createTree(selected, feeds) : []);
 }
+/** Says what is down, what follows from it, and what to do. */
+function listAlerts(overview) {
+    const alerts = [];
+    const names = listMissingNodes(overview);
+    if (names.length > 0) {
+        const list = names.slice(0, MAX_ALERT_NAME_COUNT).join(", ") + (names.length > MAX_ALERT_NAME_COUNT ? ", …" : "");
+        alerts.push(`${formatCount(names.length, "node")} down: ${list}. Check their processes and their network.`);
+    }
+    if (!hasQuorum(overview)) {
+        alerts.push("The ticket store needs two replicas. Video still plays, but a viewer who changes relay needs a full " +
+            "handshake, and you cannot revoke tokens or end shows. Start the stopped stores.");
+    }
+    return alerts;
+}
 function createRegionButton({ name, overview, error }, isSelected) {
     const summary = [error ? markProblem("unreachable") : overview ? formatCount(countViewers(overview), "viewer") : "loading"];
-    const problemCount = overview && !error ? overview.unreachable.length + overview.nodes.filter((node) => !node.ready).length : 0;
+    const problemCount = overview && !error ? listMissingNodes(overview).length +
+        overview.nodes.filter((node) => !node.ready).length : 0;
     if (problemCount > 0)
         summary.push(", ", markProblem(`${formatCount(problemCount, "node")} not ready`));
     return createElement("button", { value: name, "aria-pressed": String(isSelected) }, name, createElement("small", {}, ...summary));
 }
 function createTotals(region, overview) {
     const relays = overview.nodes.filter((node) => node.role === "relay");
-    const votingCount = overview.nodes.filter((node) => node.role === "store" && node.ready).length;
-    const votes = `${votingCount} of ${STORE_REPLICA_COUNT} voting`;
+    const votes = `${countVotes(overview)} of ${STORE_REPLICA_COUNT} voting`;
     return Object.entries({
         Viewers: formatNumber(countViewers(overview)),
         "Joins/s": formatNumber(region.getRate(relays, "join_count")),
         "Resumes/s": formatNumber(region.getRate(relays, "resume_count")),
         "Ready relays": formatNumber(relays.filter((node) => node.ready).length),
         "Live shows": formatNumber(overview.shows.filter((show) => show.live).length),
-        "Store quorum": votingCount > STORE_REPLICA_COUNT / 2 ? `Yes, ${votes}` : markProblem(`Lost, ${votes}`),
+        "Store quorum": hasQuorum(overview) ? `Yes, ${votes}` : markProblem(`Lost, ${votes}`),
     }).map(([label, value]) => createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value)));
 }
 /** Shows the first rows whose first two cells contain the text of the input `filterID`. */
@@ -53,14 +75,16 @@ function renderTable(id, filterID, headings, rows) {
         createElement("tbody", {}, ...matches.slice(0, MAX_ROW_COUNT).map((cells) => createRow("td", cells))),
     ]);
 }
-function renderNodes(region, { nodes, unreachable }) {
+function renderNodes(region, { nodes, unreachable, down = [] }) {
     const createLoadCells = (node) => [
-        createElement("span", { title: `Capacity: ${formatNumber(node.capacity)}`, class: node.viewer_count >= node.capacity ? "problem" : "" }, formatNumber(node.viewer_count)),
+        createElement("span", { class: node.viewer_count >= node.capacity ? "problem" : "" }, formatNumber(node.viewer_count), createElement("small", {}, ` of ${formatNumber(node.capacity)}`)),
         formatNumber(region.getRate([node], "join_count")),
         formatNumber(region.getRate([node], "resume_count")),
     ];
-    const sorted = [...nodes].sort((a, b) => Number(a.ready) - Number(b.ready) || compareNames(a.name, b.name));
+    const getLoad = (node) => (node.role === "relay" ? node.viewer_count / node.capacity : -1);
+    const sorted = [...nodes].sort((a, b) => Number(a.ready) - Number(b.ready) || getLoad(b) - getLoad(a) || compareNames(a.name, b.name));
     renderTable("nodes", "node-filter", ["Name", "State", "Viewers", "Joins/s", "Resumes/s"], [
+        ...down.map(({ name, time }) => [name, markProblem(`down since ${new Date(time).toLocaleTimeString()}`)]),
         ...unreachable.map(({ node, message }) => [node, markProblem("no answer", message)]),
         ...sorted.map((node) => [node.name, node.ready ? "ready" : markProblem(node.not_ready_reason), ...(node.role === "relay" ? createLoadCells(node) : [])]),
     ]);
