@@ -28,6 +28,7 @@ type runCommand struct {
 	Seed      *uint64 `placeholder:"N" help:"Replaces the scenario's seed."`
 	Shrink    float64 `default:"1" placeholder:"FACTOR" help:"Shrinks viewers, rates and capacity: both 4 and 0.25 leave a quarter. The status is then at best partial."`
 	Client    string  `default:"sdk" enum:"sdk,sdk-cold,whep" help:"One of ${enum}."`
+	HTTP3     bool    `name:"http3" help:"Viewers reach the gateway over HTTP/3, as browsers do if it has a DNS HTTPS record."`
 
 	MaxRuns    int            `default:"10" help:"Most runs to pool when a percentile has too few samples."`
 	Workers    uint           `placeholder:"N" help:"Generator threads. The default is one per core."`
@@ -88,7 +89,7 @@ func showResult(result *report.Report, outputDirectory string) error {
 func (c *runCommand) buildOptions() (options runner.Options, err error) {
 	options = runner.Options{
 		ScaleName: c.Scale, ShrinkFactor: c.Shrink, Client: c.Client, NodeEnvironment: c.NodeEnv,
-		WorkerCount: int(c.Workers), GRO: c.GRO, SaveProfiles: c.CPUProfile, Progress: os.Stderr,
+		WorkerCount: int(c.Workers), GRO: c.GRO, SaveProfiles: c.CPUProfile, Progress: os.Stderr, UsesHTTP3: c.HTTP3,
 	}
 	if c.WarmUp != nil {
 		options.WarmUp = *c.WarmUp

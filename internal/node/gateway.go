@@ -1,8 +1,11 @@
 package node
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
+	"net"
 	"slices"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
@@ -27,15 +30,26 @@ func startGateway(n *node) (service, error) {
 		options.Regions = append(options.Regions, control.Region{Name: region.Name, Entries: region.Entries})
 	}
 	server := gateway.NewServer(options)
+	drain := server.Shutdown
 	if !n.config.Gateway.PlainHTTP {
 		server.TLSConfig = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 			return &n.gatewayCertificate.Load().Certificate, nil
 		}}
+		conn, err := net.ListenPacket("udp", n.config.Gateway.Listen.String())
+		if err != nil {
+			return service{}, fmt.Errorf("gateway.listen: %w", err)
+		}
+		http3Server := gateway.NewHTTP3Server(conn, server, options)
+		n.startTask("gateway.listen", http3Server.Serve)
+		drain = func(ctx context.Context) error {
+			defer http3Server.Drain(ctx)
+			return server.Shutdown(ctx)
+		}
 	}
 	n.addGauge("liverelay_gateway_certificate_expiry_timestamp_seconds",
 		"Expiry of the HTTPS certificate, in Unix time.", n.gatewayCertificateExpiry)
 	err := n.startHTTPServer("gateway.listen", n.config.Gateway.Listen, server)
-	return service{checkReadiness: n.checkGatewayReadiness, drain: server.Shutdown}, err
+	return service{checkReadiness: n.checkGatewayReadiness, drain: drain}, err
 }
 
 func (n *node) checkGatewayReadiness() error {

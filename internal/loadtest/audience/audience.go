@@ -29,7 +29,9 @@ type Options struct {
 	Scale    scenario.Scale
 	Seed     uint64
 	// Client is one of the record.Client constants.
-	Client    string
+	Client string
+	// UsesHTTP3 sends the viewers' HTTP requests over QUIC.
+	UsesHTTP3 bool
 	Workers   []*emulator.Worker
 	ShowNames []string
 	// HostShare is nil for a run on one machine.

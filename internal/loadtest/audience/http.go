@@ -13,8 +13,8 @@ const httpRetryDelay = 250 * time.Millisecond
 // httpRequests runs a player's HTTP requests over the viewer's link, and returns their results to
 // the worker.
 type httpRequests struct {
-	viewer    *viewer
-	transport atomic.Pointer[http.Transport]
+	viewer *viewer
+	client atomic.Pointer[http.Client]
 	// ctx is nil until the first request after a reset.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -22,15 +22,15 @@ type httpRequests struct {
 
 // RoundTrip implements http.RoundTripper, so that a session's client follows a reset.
 func (h *httpRequests) RoundTrip(request *http.Request) (*http.Response, error) {
-	return h.transport.Load().RoundTrip(request)
+	return h.client.Load().Transport.RoundTrip(request)
 }
 
 // start calls perform on another goroutine, then finish on the worker, unless reset comes first.
 func (h *httpRequests) start(perform func(context.Context, *http.Client) error, finish func(now time.Time, err error)) {
 	v := h.viewer
 	if h.ctx == nil {
-		h.transport.Store(&http.Transport{DialContext: v.reportedAttachment.DialContext, TLSClientConfig: v.TLSConfig})
 		h.ctx, h.cancel = context.WithCancel(context.Background())
+		h.client.Store(v.newHTTPClient(h.ctx))
 	}
 	ctx, device := h.ctx, v.device
 	go func() {
@@ -58,7 +58,7 @@ func (h *httpRequests) retry(deadline time.Time, action func(now time.Time)) {
 func (h *httpRequests) reset() {
 	if h.ctx != nil {
 		h.cancel()
-		go h.transport.Load().CloseIdleConnections() // The TLS close_notify waits for this worker.
+		go h.client.Load().CloseIdleConnections() // The TLS close_notify waits for this worker.
 		h.ctx = nil
 	}
 }

@@ -48,6 +48,7 @@ type Interface struct {
 	socketIndex int
 	mappings    []*mapping
 	streams     []*stream
+	sockets     map[netip.AddrPort]*packetConn
 }
 
 // AddInterface attaches the device to a network, and returns the interface with its Path.Link. The

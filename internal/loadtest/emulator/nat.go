@@ -26,6 +26,8 @@ type mapping struct {
 	path      udpio.Path
 	key       mappingKey
 	isExpired bool
+	// hasSocket is set if one of the interface's sockets receives the datagrams.
+	hasSocket bool
 	// forwarding is set for a mapping of a forwarder, which has only a key besides.
 	forwarding *forwarding
 	// pool and idleDeadline are set behind a carrier NAT, and toward another host.
@@ -72,6 +74,7 @@ func (i *Interface) getMapping(now time.Time, remote netip.AddrPort) *mapping {
 		owner: i, capturer: i.device.capturer, path: udpio.Path{Remote: remote, Link: i.index}, idleDeadline: now.Add(carrierIdleTimeout),
 		key: mappingKey{localAddress: i.address.As4(), remoteAddress: remote.Addr().As4(), remotePort: uint32(remote.Port())},
 	}
+	m.hasSocket = i.sockets[remote] != nil
 	crossesHosts := w.hosts.isOther(remote)
 	if crossesHosts {
 		m.key.localAddress = w.hosts.Own.As4()

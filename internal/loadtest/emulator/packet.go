@@ -78,7 +78,9 @@ func (w *Worker) shapePacket(now time.Time, p *packet) {
 	route := m.owner.getRoute(p.direction, m.path)
 	route.Blocked = route.Blocked || !m.isOpen(now)
 	verdict := m.owner.shaper.ScheduleRoutedPacket(now, p.direction, p.size, route)
-	m.capturer.CapturePacket(now, p.direction, m.path, p.getData(), verdict.DeliveryTime)
+	if !m.hasSocket {
+		m.capturer.CapturePacket(now, p.direction, m.path, p.getData(), verdict.DeliveryTime)
+	}
 	if verdict.DeliveryTime.IsZero() {
 		w.releasePacket(p)
 		return

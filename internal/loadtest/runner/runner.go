@@ -44,7 +44,8 @@ type Options struct {
 	ShrinkFactor float64
 	Seed         uint64
 	// Client is one of the record.Client constants.
-	Client string
+	Client    string
+	UsesHTTP3 bool
 	// Directory receives the records, and the cluster's keys, logs and data.
 	Directory string
 	// Executable is the liverelay binary, and NodeEnvironment holds NAME=value variables for its
@@ -235,6 +236,7 @@ func (e *execution) planAudience() error {
 	}
 	e.audience, err = audience.New(audience.Options{
 		Scenario: e.Scenario, Scale: e.scale, Seed: e.Seed, Client: e.Client, Workers: workers, ShowNames: e.showNames,
+		UsesHTTP3: e.UsesHTTP3,
 		HostShare: e.describeHostShare(), Service: e.service,
 	})
 	return err
