@@ -13,6 +13,7 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
 	"github.com/liverelay/liverelay/internal/support/testtool"
 	"github.com/liverelay/liverelay/internal/webrtc/peer"
 )
@@ -113,4 +114,24 @@ func TestPlayerWithAPassObeysCapacityAndTheSessionLimit(t *testing.T) {
 	startPlayerWithPass(t, page, token, pass)
 	waitForValue(t, page, "states[1]", "connecting 503")
 	waitForPassResult(t, relay, "no_room")
+}
+
+// The session has only SRTCP for consent, which the browser must also send while it gets no media.
+func TestPlayerWaitsForAHostWhoSendsOnlyAudio(t *testing.T) {
+	show := mediaShow{t, startCluster(t, localcluster.Options{}), sdkShow}
+	token := signToken(t, show.cluster, sdkShow, auth.RoleViewer)
+	page := openPage(t, show.cluster.GetGatewayURL()+"/player/")
+	c := sdkCluster{t: t, Cluster: show.cluster}
+	startPlayerWithPass(t, page, token, c.fetchPass(sdkShow, token))
+	requireNoError(t, page.Run("player.silenceTimeoutMs *= 1000"))
+	waitForValue(t, page, "player.state", "connected")
+	const keepaliveCount = `player.peerConnection.getStats().then((reports) =>
+		[...reports.values()].find((report) => report.type === "transport").packetsReceived`
+	waitForValue(t, page, keepaliveCount+" > 70)", "true") // They would pause after 5 s without consent.
+
+	show.startFFmpeg("-re -f lavfi -i sine=r=48000 -ac 2")
+	const video = `document.querySelector("video")`
+	waitForValue(t, page, video+".readyState === HTMLMediaElement.HAVE_ENOUGH_DATA && !"+video+".paused", "true")
+	c.startClient("publish", auth.RolePublisher)
+	waitForMovingVideo(t, page)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/pion/rtp"
@@ -154,6 +155,26 @@ func TestPionDecryptsSenderAcrossRollover(t *testing.T) {
 			plaintext, err := f.pion.DecryptRTCP(nil, f.sealRTCP(), nil)
 			if err != nil || !bytes.Equal(plaintext, testRTCPPacket) {
 				t.Fatalf("RTCP = %x, %v", plaintext, err)
+			}
+		}
+	})
+}
+
+func TestCSRCIsAddedOnlyWhereItFits(t *testing.T) {
+	runForProfiles(t, func(t *testing.T, f *fixture) {
+		f.CSRC = 7
+		header := transport.RTPHeader{Extension: []byte{0xbe, 0xde, 0, 1, 0x51, 7, 8, 0}}
+		f.WriteRTP(header, nil)
+		maxPayloadSize := udpio.MaxDatagramSize - len(f.output.datagram)
+		for size, expected := range map[int][]uint32{maxPayloadSize: {7}, maxPayloadSize + 1: nil} {
+			f.WriteRTP(header, make([]byte, size))
+			requireNoError(t, f.openCopy(f.output.datagram))
+			plaintext, err := f.pion.DecryptRTP(nil, f.output.datagram, nil)
+			requireNoError(t, err)
+			var packet rtp.Packet
+			requireNoError(t, packet.Unmarshal(plaintext))
+			if !slices.Equal(packet.CSRC, expected) || len(packet.Payload) != size || len(packet.GetExtension(5)) != 2 {
+				t.Errorf("packet = %v, expected the CSRCs %v and %d bytes", packet, expected, size)
 			}
 		}
 	})
