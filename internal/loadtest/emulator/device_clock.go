@@ -122,7 +122,11 @@ func (d *Device) deliverArrivals() {
 		p := d.arrivals.PopFront().packet
 		d.latestMapping = p.mapping
 		w.statistics.AddLag(d.clock.Sub(p.deliveryTime))
-		if d.isRunning() && !p.mapping.owner.isBlocked(link.Downlink) {
+		switch owner := p.mapping.owner; {
+		case !d.isRunning() || owner.isBlocked(link.Downlink):
+		case p.mapping.hasSocket:
+			_, _ = owner.sockets[p.mapping.path.Remote].Write(p.getData(), nil) // A failure is a lost packet.
+		default:
 			d.client.HandleDatagram(d.clock, p.mapping.path, p.getData())
 		}
 		w.releasePacket(p)
