@@ -32,15 +32,16 @@ func (s *Sender) HandleRTCP(wallTime time.Time, compound []byte) {
 				requestRepair(sequenceNumber)
 			}
 		case packet.packetType == rtcp.TypePayloadSpecificFeedback && (packet.count == rtcp.FormatPLI || packet.count == rtcp.FormatFIR):
-			s.handleKeyframeRequest()
+			s.handleKeyframeRequest(now)
 		}
 	}
 }
 
 // handleKeyframeRequest ignores a viewer whose video is paused for congestion: more keyframes would
 // cost every viewer bandwidth, and would not help that one.
-func (s *Sender) handleKeyframeRequest() {
+func (s *Sender) handleKeyframeRequest(now time.Duration) {
 	s.statistics.PLICount++
+	s.repeatFirstPackets(now)
 	if s.cursor.last != nil && !s.cursor.isWaitingForKeyframe {
 		s.stream.RequestKeyframe(s.cursor.last.Track)
 	}

@@ -364,3 +364,29 @@ func TestShortLosslessPathGetsNoRTXInTheFirst200Milliseconds(t *testing.T) {
 	s.runFor(100 * millisecond)
 	requireBetween(t, "RTX packet count after 300 ms", rtxCount, 1, 1)
 }
+
+func TestEarlyPLIRepeatsTheFirstPacketsInOrder(t *testing.T) {
+	for delay, expected := range map[time.Duration][]uint16{
+		100 * millisecond: {65_500, 65_501, 65_502, 65_503},
+		3 * time.Second:   nil,
+	} {
+		s := newSimulation(t, standardShow)
+		s.runFor(time.Second)
+		s.joinViewer(newTestParameters(), cleanLink, 1)
+		s.runFor(delay)
+		var repeated []uint16
+		s.shouldDrop = func(data []byte) bool {
+			var packet rtp.Packet
+			if !isRTCP(data) && packet.Unmarshal(data) == nil && packet.SSRC == rtxSSRC {
+				repeated = append(repeated, binary.BigEndian.Uint16(packet.Payload))
+			}
+			return false
+		}
+		request, _ := (&rtcp.PictureLossIndication{MediaSSRC: videoSSRC}).Marshal()
+		s.sender.HandleRTCP(s.Now(), request)
+		s.runFor(80 * millisecond)
+		if !slices.Equal(repeated, expected) {
+			t.Errorf("a PLI after %v repeated %v, expected %v", delay, repeated, expected)
+		}
+	}
+}

@@ -170,6 +170,17 @@ func (s *Sender) measureBurst() (packetCount, byteCount int) {
 // viewer never starts its track if it handles that RTX copy before the original.
 const firstCopyDelay = 200 * time.Millisecond
 
+// firstPacketCount covers the parameter sets, an SEI message and the start of the first slice.
+const firstPacketCount = 4
+
+// repeatFirstPackets answers a PLI while the session's first packets are still in the history. Chromium discards the
+// start of a slice that arrives before its parameter sets, and then sends a PLI instead of a NACK.
+func (s *Sender) repeatFirstPackets(now time.Duration) {
+	for offset := range uint16(firstPacketCount) {
+		s.repairs.addRequest(now, 0, s.firstSequence+offset)
+	}
+}
+
 func (s *Sender) writeVideoPacket(now time.Duration, writer transport.PacketWriter) {
 	header := transport.RTPHeader{Timestamp: s.videoTimestamp, Marker: s.payloadIndex == len(s.payloads)-1}
 	sequenceNumber := s.writePacket(now, writer, &s.video, header, s.payloads[s.payloadIndex])
