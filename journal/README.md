@@ -36,6 +36,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [whep-first-frame](whep-first-frame.md): the first frame on a new HTTPS connection
 - [real-publishers](real-publishers.md): ffmpeg under loss, slides, suspensions and intra refresh
 - [unreachable-relay](unreachable-relay.md): a relay with a wrong advertised address
+- [browser-passes](browser-passes.md): joining without HTTPS, moving off a draining relay, and the lost first packet
 - [browser-recovery](browser-recovery.md): silence detection and deferred answers
 
 ## Ticket store

@@ -3,6 +3,8 @@
 **Problem.** A browser cannot resume, and reports a dead relay only after seconds. The goal is a freeze under 1.5 s after a crash.
 A new session also needs HTTPS, which is slow on a lossy link and impossible while the gateways are down.
 
+Passes have since replaced the deferred answers of this entry: see [browser-passes.md](browser-passes.md).
+
 ## Detection
 
 The player reads the candidate pairs' byte counters every 60 ms. Frames cannot be the signal, because a silent host would then make

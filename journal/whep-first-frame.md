@@ -30,7 +30,7 @@ and WHEP misses that goal with 58%. One more pair of WHEP runs was invalid, with
 | `sdk-cold` | 23 / 7 | 2,152 | 616 |
 
 HTTPS takes about 800 ms on cell_edge without loss. About 3% of all joins lose a SYN or SYN-ACK, which costs the
-kernel's 1 s timeout. Only an open connection or HTTP/3 would avoid that, and neither was tried.
+kernel's 1 s timeout. Only an open connection or HTTP/3 would avoid that.
 
 ## Changes
 
@@ -50,6 +50,19 @@ It adds 4% to 5% to the bytes of the first 3 s.
 
 The chosen design is in bold: it repeats only from an RTT of 100 ms. Below that the median gains nothing, and a 24 kB buffer
 at 5 Mbit/s and 25 ms went from 144 to 249 ms. The same buffer at 2.5 Mbit/s and 150 ms still pays: 443 / 707 became 457 / 823 ms.
+
+## HTTP/3
+
+`showtime.toml --scale cores8 --shrink 8 --client whep`, on 8 otherwise idle cores, one run of about 5,050 joins each:
+
+| | p50 ms | p99 ms | `unanswered_pct`, limit 0.1 |
+|---|---|---|---|
+| TCP | 436 | 2,378 | 0.119 |
+| `--http3`, with quic-go on both sides | 375 | 1,829 | 0 |
+
+So gateways serve it. It still misses 1.5 s, and helps only a client that knows of it before its first request. For the others we found no
+remedy at the server: two lost SYN or SYN-ACK packets cost 2 to 3 s, and by calculation that happens to about 0.08% of joins on this mix.
+0-RTT data stays off, because a replayed offer would take a slot. The first packets have 1,200 bytes, because the library's 1,280 exceed cell_weak's MTU.
 
 ## The measuring client
 

@@ -28,7 +28,7 @@ type runCommand struct {
 	Seed      *uint64 `placeholder:"N" help:"Replaces the scenario's seed."`
 	Shrink    float64 `default:"1" placeholder:"FACTOR" help:"Shrinks viewers, rates and capacity: both 4 and 0.25 leave a quarter. The status is then at best partial."`
 	Client    string  `default:"sdk" enum:"sdk,sdk-cold,whep" help:"One of ${enum}."`
-	HTTP3     bool    `name:"http3" help:"Viewers reach the gateway over HTTP/3, as browsers do if it has a DNS HTTPS record."`
+	HTTP3     bool    `name:"http3" help:"Viewers reach the gateway over HTTP/3."`
 
 	MaxRuns    int            `default:"10" help:"Most runs to pool when a percentile has too few samples."`
 	Workers    uint           `placeholder:"N" help:"Generator threads. The default is one per core."`

@@ -41,7 +41,7 @@ func TestHTTP3IsAdvertisedAndServesOffersUpToTheConnectionLimit(t *testing.T) {
 	})
 	for host, expected := range map[string]string{"example.com": `h3=":443"`, "[::1]:8443": `h3=":8443"`} {
 		recorder := httptest.NewRecorder()
-		tcpServer.Handler.ServeHTTP(recorder, httptest.NewRequest("GET", "https://"+host+whipPath, nil))
+		tcpServer.Handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "https://"+host+whipPath, nil))
 		if actual := recorder.Header().Get("Alt-Svc"); actual != expected {
 			t.Errorf("Alt-Svc of %s = %s, expected %s", host, actual, expected)
 		}
@@ -51,7 +51,8 @@ func TestHTTP3IsAdvertisedAndServesOffersUpToTheConnectionLimit(t *testing.T) {
 		transport := &http3.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}
 		t.Cleanup(func() { transport.Close() })
 		url := "https://:" + g.SignToken("demo", auth.RolePublisher) + "@" + conn.LocalAddr().String() + whipPath
-		response, err := (&http.Client{Transport: transport}).Post(url, signaling.SDPMediaType, strings.NewReader(testOffer))
+		client := http.Client{Transport: transport}
+		response, err := client.Post(url, signaling.SDPMediaType, strings.NewReader(testOffer))
 		if err == nil && (response.Body.Close() != nil || response.StatusCode != http.StatusCreated) {
 			t.Errorf("status = %d, expected 201", response.StatusCode)
 		}

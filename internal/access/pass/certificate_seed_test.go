@@ -38,7 +38,8 @@ func TestNodesAgreeOnARotatingCertificateSeed(t *testing.T) {
 
 	original := loadKeyring()
 	seed := agreeOnSeed(original, original, 0)
-	if agreeOnSeed(original, original, time.Minute) != seed || agreeOnSeed(original, original, CertificatePeriod) == seed {
+	if agreeOnSeed(original, original, time.Minute) != seed ||
+		agreeOnSeed(original, original, CertificatePeriod) == seed {
 		t.Error("the seed does not change once a period")
 	}
 	previous := original

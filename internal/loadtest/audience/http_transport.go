@@ -18,16 +18,21 @@ import (
 func (v *viewer) newHTTPClient(ctx context.Context) *http.Client {
 	networkInterface := v.reportedAttachment.Interface
 	if !v.UsesHTTP3 {
-		return &http.Client{Transport: &http.Transport{DialContext: networkInterface.DialContext, TLSClientConfig: v.TLSConfig}}
+		transport := &http.Transport{DialContext: networkInterface.DialContext, TLSClientConfig: v.TLSConfig}
+		return &http.Client{Transport: transport}
 	}
-	dial := func(dialCtx context.Context, address string, tlsConfig *tls.Config, config *quic.Config) (*quic.Conn, error) {
+	dial := func(
+		dialCtx context.Context, address string, tlsConfig *tls.Config, config *quic.Config,
+	) (*quic.Conn, error) {
 		remote, err := netip.ParseAddrPort(address)
 		if err != nil {
 			return nil, err
 		}
-		conn, err := quic.Dial(dialCtx, networkInterface.OpenSocket(remote), net.UDPAddrFromAddrPort(remote), tlsConfig, config)
+		socket := networkInterface.OpenSocket(remote)
+		conn, err := quic.Dial(dialCtx, socket, net.UDPAddrFromAddrPort(remote), tlsConfig, config)
 		if err == nil {
-			context.AfterFunc(ctx, func() { _ = conn.CloseWithError(quic.ApplicationErrorCode(http3.ErrCodeNoError), "") })
+			const noError = quic.ApplicationErrorCode(http3.ErrCodeNoError)
+			context.AfterFunc(ctx, func() { _ = conn.CloseWithError(noError, "") })
 		}
 		return conn, err
 	}

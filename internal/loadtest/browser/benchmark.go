@@ -14,6 +14,7 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/loadtest/metrics"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+	"github.com/liverelay/liverelay/internal/media/source"
 )
 
 // trial is one measurement on one drawn link.
@@ -71,6 +72,8 @@ type BenchmarkOptions struct {
 	Measurements []string
 	TrialCount   int
 	Seed         uint64
+	// Clip is the show. Each testbed plays its own copy.
+	Clip *source.Demo
 }
 
 // benchmark collects the results of all testbeds.
@@ -90,7 +93,7 @@ func RunBenchmark(ctx context.Context, testbeds []*Testbed, options BenchmarkOpt
 	b := &benchmark{BenchmarkOptions: options, output: output, results: map[string][]float64{}}
 	var running sync.WaitGroup
 	for firstIndex, testbed := range testbeds {
-		go func() { cancel(testbed.PublishDemo(ctx)) }()
+		go func() { cancel(testbed.publishClip(ctx, new(*options.Clip))) }()
 		running.Go(func() {
 			// The show must be live before the first trial.
 			_, err := trial{Testbed: testbed}.measureJoin(false, "")

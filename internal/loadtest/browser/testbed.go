@@ -90,7 +90,9 @@ func (t *Testbed) Close() {
 }
 
 // PublishDemo publishes the demo clip, without shaping, until ctx ends.
-func (t *Testbed) PublishDemo(ctx context.Context) error {
+func (t *Testbed) PublishDemo(ctx context.Context) error { return t.publishClip(ctx, source.NewDemo()) }
+
+func (t *Testbed) publishClip(ctx context.Context, clip source.Source) error {
 	token, tokenErr := t.Cluster.Signer.SignToken(auth.Claims{Show: Show, Role: auth.RolePublisher})
 	certificate, readErr := os.ReadFile(t.Cluster.GetNode("gateway-1").Config.Gateway.TLSCertificateFile)
 	if err := errors.Join(tokenErr, readErr); err != nil {
@@ -99,7 +101,8 @@ func (t *Testbed) PublishDemo(ctx context.Context) error {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(certificate)
 	return publisher.Publish(ctx, publisher.Options{
-		URL: signaling.BuildEndpointURL(t.Cluster.GetGatewayURL(), Show, signaling.WHIP), Token: token, Sources: []source.Source{source.NewDemo()},
+		URL: signaling.BuildEndpointURL(t.Cluster.GetGatewayURL(), Show, signaling.WHIP), Token: token,
+		Sources:    []source.Source{clip},
 		HTTPClient: &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}},
 	})
 }

@@ -21,7 +21,8 @@ type packetConn struct {
 // OpenSocket returns a UDP socket that exchanges datagrams with remote over the interface, in place of any earlier
 // one. It is safe on any goroutine.
 func (i *Interface) OpenSocket(remote netip.AddrPort) net.PacketConn {
-	opened := &packetConn{Buffer: packetio.NewBuffer(), device: i.device, path: udpio.Path{Remote: remote, Link: i.index}}
+	path := udpio.Path{Remote: remote, Link: i.index}
+	opened := &packetConn{Buffer: packetio.NewBuffer(), device: i.device, path: path}
 	i.device.worker.Post(func(time.Time) {
 		if i.sockets == nil {
 			i.sockets = map[netip.AddrPort]*packetConn{}
