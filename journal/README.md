@@ -24,6 +24,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [playback](playback.md): the audio device as the clock, the 800 ms buffer and the join
 - [playout-buffer](playout-buffer.md): the SDK's buffer and silence detection
 - [rate-control](rate-control.md): rate control for SDK viewers
+- [congestion-control](congestion-control.md): backing off on shared bottlenecks, and the rendition policy
 - [send-batching](send-batching.md): fewer sends per viewer
 - [srtp](srtp.md): an SRTP sender that owns its indexes
 - [vector-aes-gcm](vector-aes-gcm.md): AES-GCM with VAES

@@ -39,5 +39,5 @@ The first row was measured together with not rewinding at a restart on a validat
   hides, and exactly the seeds with such a drop failed. The model now delivers them; the limits are unchanged.
 
 ## Limits
-Competition with TCP flows was not simulated. Random loss near 20% cancels the gain of 1.25; at 8% to 20% the egress is 1.2 times the stream.
+[congestion-control](congestion-control.md) covers shared links and TCP flows. Random loss near 20% cancels the gain of 1.25; at 8% to 20% the egress is 1.2 times the stream.
 ICE-TCP viewers get the same control, and parity that they do not need.

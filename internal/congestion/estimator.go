@@ -277,7 +277,8 @@ func (e *Estimator) applyTrain() {
 
 // isOverflow ignores a single loss, which exceeds overflowLossShare in the short trains of a low pacing rate.
 func (e *Estimator) isOverflow(t *train) bool {
-	return t.lostCount > 1 && float64(t.lostCount) > (2*e.randomLoss.rate+overflowLossShare)*float64(t.packetCount+t.lostCount)
+	return t.lostCount > 1 &&
+		float64(t.lostCount) > (2*e.randomLoss.rate+overflowLossShare)*float64(t.packetCount+t.lostCount)
 }
 
 func (e *Estimator) adaptBurstSize(t *train) {

@@ -17,7 +17,8 @@ func (t fragmentTable) addFragment(fragment chunk.Packet) (whole chunk.Packet, o
 	if fragment.Type == chunk.TypeTail {
 		head, tail = t[(fragment.SequenceNumber-1)%chunk.MaxReportedPackets], fragment
 	}
-	if !head.IsHead() || tail.Type != chunk.TypeTail || head.SequenceNumber+1 != tail.SequenceNumber || head.SSRC != tail.SSRC {
+	if !head.IsHead() || tail.Type != chunk.TypeTail || head.SequenceNumber+1 != tail.SequenceNumber ||
+		head.SSRC != tail.SSRC {
 		fragment.Payload = bytes.Clone(fragment.Payload)
 		t[fragment.SequenceNumber%chunk.MaxReportedPackets] = fragment
 		return chunk.Packet{}, false

@@ -55,7 +55,9 @@ func (d *mtuDetector) shouldSplit(datagramSize uint16) bool {
 }
 
 // sendFragments sends payload, the chunk that tail describes, in two packets.
-func (s *Sender) sendFragments(writer transport.PacketWriter, header transport.RTPHeader, payload []byte, tail sentPacket) {
+func (s *Sender) sendFragments(
+	writer transport.PacketWriter, header transport.RTPHeader, payload []byte, tail sentPacket,
+) {
 	headSize := (len(payload) + 1) / 2
 	head := sentPacket{sendTime: tail.sendTime, size: uint16(chunk.PacketOverhead + headSize), kind: kindHead}
 	headHeader := header
