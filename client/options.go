@@ -56,7 +56,8 @@ type Frame struct {
 	// IsKeyframe marks an IDR with its SPS and PPS, and every audio frame. The resolution can change at any
 	// video keyframe.
 	IsKeyframe bool
-	// CaptureTime is on one clock for audio and video. It can jump when the host reconnects.
+	// CaptureTime is on one clock for audio and video. It can jump when the host reconnects. With simulcast,
+	// the first two video frames can have the same time.
 	CaptureTime time.Time
 	// Data is Annex B for video. It is valid only during the callback.
 	Data []byte

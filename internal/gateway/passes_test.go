@@ -28,11 +28,15 @@ func getTestAccessStatus(identity auth.Identity, _ string) control.Status {
 
 func newPassGateway(t *testing.T) *testGateway {
 	g := newTestGateway(t)
-	g.handler = NewServer(Options{
+	g.handler = g.newPassHandler()
+	return g
+}
+
+func (g *testGateway) newPassHandler() http.Handler {
+	return NewServer(Options{
 		Keyring: g.Keyring, Tokens: g.Verifier, Placer: g, IsUnreachable: g.isUnreachable, GetWallTime: time.Now,
 		GetAccessStatus: getTestAccessStatus, PassLifetime: testPassLifetime, Logger: slog.New(slog.DiscardHandler),
 	}).Handler
-	return g
 }
 
 func (g *testGateway) signViewerToken(claims auth.Claims) string {
