@@ -69,6 +69,9 @@ experience.toml at `cores8`, just before the new rate controller (with passes an
 | 6 | 205 / 814 | 0.16% | 2.5% | 24% | 965 |
 | 7 | 233 / 973 | 0.16% | 1.5% | 27% | 988 |
 
+Seeds 6 to 8 with the new rate controller were invalid: the host withheld a third of the CPU time, and the generator's p99 lag was 36 to 56 ms. They had 1.6% to 4.3% impaired
+seconds, and all three missed the limit on resettling after the partition. In virtual time, that controller changes the chosen design's figures to 300 / 830 and 0.04%.
+
 ## Failures found
 - A change of speed at "now" moved frames that the app already had, and a quarter of the viewers of a show without audio noticed a crash by its jerk. It now
   takes effect after the delivered frames: 6%.
