@@ -12,7 +12,7 @@ const (
 	MaxContinuationSize = 128
 
 	continuationHeaderSize = 14
-	holdingHeaderSize      = 3
+	rangeHeaderSize        = 3
 	// acceptsBacklogFlag shares a byte with the bits of the tracks.
 	acceptsBacklogFlag = 1 << 7
 )
@@ -27,13 +27,13 @@ type Continuation struct {
 	// Next is, for each track, the position after the newest decodable frame, or 0 if the receiver is
 	// not playing the track.
 	Next [media.TrackCount]media.Position
-	// Holdings lists what has arrived at or beyond Next.
-	Holdings []Holding
+	// Received lists what has arrived at or beyond Next.
+	Received []ReceivedRange
 }
 
-// Holding is either a run of FrameCount whole frames from FrameID or, if FrameCount is 0, the
+// ReceivedRange is either a run of FrameCount whole frames from FrameID or, if FrameCount is 0, the
 // non-empty set Shards of one block of that frame.
-type Holding struct {
+type ReceivedRange struct {
 	FrameID
 	FrameCount, BlockIndex uint8
 	Shards                 ShardSet
@@ -42,7 +42,7 @@ type Holding struct {
 // HasProgress reports whether the receiver is playing any track.
 func (c *Continuation) HasProgress() bool { return c.Next != [media.TrackCount]media.Position{} }
 
-// Append appends at most MaxContinuationSize bytes. It omits the holdings that do not fit or are more
+// Append appends at most MaxContinuationSize bytes. It omits the received ranges that do not fit or are more
 // than 255 frames beyond Next, so the sender repeats those.
 func (c *Continuation) Append(destination []byte) []byte {
 	start := len(destination)
@@ -57,19 +57,19 @@ func (c *Continuation) Append(destination []byte) []byte {
 			destination = appendPosition(destination, position)
 		}
 	}
-	for _, holding := range c.Holdings {
-		bitmapSize, argument := 0, holding.FrameCount
-		if holding.FrameCount == 0 {
-			bitmapSize, argument = holding.Shards.getByteCount(), holding.BlockIndex
+	for _, received := range c.Received {
+		bitmapSize, argument := 0, received.FrameCount
+		if received.FrameCount == 0 {
+			bitmapSize, argument = received.Shards.getByteCount(), received.BlockIndex
 		}
-		next := c.Next[holding.Track]
-		offset := holding.Position - next
-		if next == 0 || offset > math.MaxUint8 || len(destination)-start+holdingHeaderSize+bitmapSize > MaxContinuationSize {
+		next := c.Next[received.Track]
+		offset := received.Position - next
+		if next == 0 || offset > math.MaxUint8 || len(destination)-start+rangeHeaderSize+bitmapSize > MaxContinuationSize {
 			continue
 		}
-		destination = append(destination, byte(holding.Track)<<5|byte(bitmapSize), byte(offset), argument)
+		destination = append(destination, byte(received.Track)<<5|byte(bitmapSize), byte(offset), argument)
 		for index := range bitmapSize {
-			destination = append(destination, byte(holding.Shards[index/8]>>(index%8*8)))
+			destination = append(destination, byte(received.Shards[index/8]>>(index%8*8)))
 		}
 	}
 	return destination
@@ -97,22 +97,22 @@ func ParseContinuation(data []byte) (Continuation, error) {
 	}
 	for len(rest) > 0 {
 		track, bitmapSize := media.Track(rest[0]>>5), int(rest[0]&0x1f)
-		if track >= media.TrackCount || c.Next[track] == 0 || bitmapSize > 8*len(ShardSet{}) || len(rest) < holdingHeaderSize+bitmapSize {
+		if track >= media.TrackCount || c.Next[track] == 0 || bitmapSize > 8*len(ShardSet{}) || len(rest) < rangeHeaderSize+bitmapSize {
 			return Continuation{}, ErrMalformed
 		}
-		holding := Holding{FrameID: FrameID{track, c.Next[track] + media.Position(rest[1])}}
+		received := ReceivedRange{FrameID: FrameID{track, c.Next[track] + media.Position(rest[1])}}
 		if bitmapSize == 0 {
-			holding.FrameCount = rest[2]
+			received.FrameCount = rest[2]
 		} else {
-			holding.BlockIndex = rest[2]
+			received.BlockIndex = rest[2]
 		}
-		for index, value := range rest[holdingHeaderSize:][:bitmapSize] {
-			holding.Shards[index/8] |= uint64(value) << (index % 8 * 8)
+		for index, value := range rest[rangeHeaderSize:][:bitmapSize] {
+			received.Shards[index/8] |= uint64(value) << (index % 8 * 8)
 		}
-		if holding.FrameCount == 0 && holding.Shards.Len() == 0 {
+		if received.FrameCount == 0 && received.Shards.Len() == 0 {
 			return Continuation{}, ErrMalformed
 		}
-		c.Holdings, rest = append(c.Holdings, holding), rest[holdingHeaderSize+bitmapSize:]
+		c.Received, rest = append(c.Received, received), rest[rangeHeaderSize+bitmapSize:]
 	}
 	return c, nil
 }

@@ -100,7 +100,7 @@ var (
 	}
 	exampleContinuation = Continuation{
 		Path: PathStatus{RTT: 50 * time.Millisecond, Bitrate: 4_096_000}, VideoCaptureTime: 0x200, Next: [media.TrackCount]media.Position{1: 0x106},
-		Holdings: []Holding{{FrameID: FrameID{1, 0x106}, Shards: ShardSet{0x7b}}, {FrameID: FrameID{1, 0x107}, FrameCount: 3}},
+		Received: []ReceivedRange{{FrameID: FrameID{1, 0x106}, Shards: ShardSet{0x7b}}, {FrameID: FrameID{1, 0x107}, FrameCount: 3}},
 	}
 )
 
@@ -132,14 +132,14 @@ func TestOtherVersionsAreRejected(t *testing.T) {
 	}
 }
 
-func TestContinuationKeepsTheEarliestHoldingsThatFit(t *testing.T) {
+func TestContinuationKeepsTheEarliestRangesThatFit(t *testing.T) {
 	continuation := Continuation{Next: [media.TrackCount]media.Position{1, 1, 1, 1, 1, 1}}
 	for position := range media.Position(300) {
-		continuation.Holdings = append(continuation.Holdings, Holding{FrameID: FrameID{1, position + 1}, Shards: ShardSet{1, 2, 3}})
+		continuation.Received = append(continuation.Received, ReceivedRange{FrameID: FrameID{1, position + 1}, Shards: ShardSet{1, 2, 3}})
 	}
 	actual, err := ParseContinuation(continuation.Append([]byte("prefix"))[len("prefix"):])
-	if count := len(actual.Holdings); err != nil || count != 3 || !slices.Equal(actual.Holdings, continuation.Holdings[:count]) {
-		t.Fatalf("holdings = %+v, error %v", actual.Holdings, err)
+	if count := len(actual.Received); err != nil || count != 3 || !slices.Equal(actual.Received, continuation.Received[:count]) {
+		t.Fatalf("receivedRanges = %+v, error %v", actual.Received, err)
 	}
 }
 

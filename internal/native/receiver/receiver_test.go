@@ -161,12 +161,12 @@ func TestContinuationListsWhatHasArrived(t *testing.T) {
 	peer.sendPackets(chunk.TypeChunk, chunk.GetChunks(newFrame(62, 3000))[1], chunk.GetParity(newFrame(62, 3000))[0])
 	peer.checkRendered(t, 61)
 	continuation, err := chunk.ParseContinuation(peer.receiver.AppendContinuation(peer.now, nil))
-	expected := []chunk.Holding{
+	expected := []chunk.ReceivedRange{
 		{FrameID: chunk.FrameID{Track: 1, Position: 62}, Shards: chunk.ShardSet{0b1010}},
 		{FrameID: chunk.FrameID{Track: 1, Position: 63}, FrameCount: 1},
 		{FrameID: chunk.FrameID{Track: 1, Position: 65}, FrameCount: 2},
 	}
-	if err != nil || continuation.Next != [media.TrackCount]media.Position{1: 62} || !slices.Equal(continuation.Holdings, expected) {
+	if err != nil || continuation.Next != [media.TrackCount]media.Position{1: 62} || !slices.Equal(continuation.Received, expected) {
 		t.Fatalf("continuation = %+v, error %v", continuation, err)
 	}
 }

@@ -120,7 +120,7 @@ func (s *sequencer) advanceTo(now time.Duration, a *assembly) {
 	}
 }
 
-// describeProgress adds the sequencer's position and holdings to continuation.
+// describeProgress adds the sequencer's position and received ranges to continuation.
 func (s *sequencer) describeProgress(continuation *chunk.Continuation) {
 	next, known := chunk.FrameID{Track: s.last.Track, Position: s.last.Position + 1}, s.started
 	// An unfinished start is continued, and not repeated.
@@ -138,23 +138,23 @@ func (s *sequencer) describeProgress(continuation *chunk.Continuation) {
 	slices.SortFunc(s.pending, func(first, second *assembly) int {
 		return cmp.Compare(first.frame.Position, second.frame.Position)
 	})
-	holdings := continuation.Holdings
+	receivedRanges := continuation.Received
 	for _, a := range s.pending {
 		if !a.isComplete() {
 			for index := range a.blocks {
 				if shards := a.blocks[index].received; shards.Len() > 0 {
-					holdings = append(holdings, chunk.Holding{FrameID: a.id(), BlockIndex: uint8(index), Shards: shards})
+					receivedRanges = append(receivedRanges, chunk.ReceivedRange{FrameID: a.id(), BlockIndex: uint8(index), Shards: shards})
 				}
 			}
-		} else if count := len(holdings); count > 0 && canExtendRun(&holdings[count-1], a.id()) {
-			holdings[count-1].FrameCount++
+		} else if count := len(receivedRanges); count > 0 && canExtendRun(&receivedRanges[count-1], a.id()) {
+			receivedRanges[count-1].FrameCount++
 		} else {
-			holdings = append(holdings, chunk.Holding{FrameID: a.id(), FrameCount: 1})
+			receivedRanges = append(receivedRanges, chunk.ReceivedRange{FrameID: a.id(), FrameCount: 1})
 		}
 	}
-	continuation.Holdings = holdings
+	continuation.Received = receivedRanges
 }
 
-func canExtendRun(run *chunk.Holding, id chunk.FrameID) bool {
+func canExtendRun(run *chunk.ReceivedRange, id chunk.FrameID) bool {
 	return run.FrameCount < math.MaxUint8 && run.Track == id.Track && run.Position+media.Position(run.FrameCount) == id.Position
 }

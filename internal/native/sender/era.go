@@ -44,10 +44,10 @@ func (s *Sender) adoptEra(now time.Duration, continuation *chunk.Continuation, e
 	for track, position := range continuation.Next {
 		continuation.Next[track] = s.translatePosition(position)
 	}
-	for index := range continuation.Holdings {
-		continuation.Holdings[index].Position = s.translatePosition(continuation.Holdings[index].Position)
+	for index := range continuation.Received {
+		continuation.Received[index].Position = s.translatePosition(continuation.Received[index].Position)
 	}
-	continuation.Holdings = slices.DeleteFunc(continuation.Holdings, func(h chunk.Holding) bool {
+	continuation.Received = slices.DeleteFunc(continuation.Received, func(h chunk.ReceivedRange) bool {
 		return h.Position == 0
 	})
 	s.positionCheck = nil

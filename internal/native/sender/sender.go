@@ -101,9 +101,9 @@ type Sender struct {
 	// era raises the positions that the viewer sees. positionCheck is nil unless the viewer is ahead of the cache.
 	era           media.Era
 	positionCheck *positionCheck
-	// holdings is what the peer's continuation says it has.
-	holdings []chunk.Holding
-	queues   [2]transferQueue // Indexed by kindVideo and kindAudio.
+	// receivedRanges is what the peer's continuation says it has.
+	receivedRanges []chunk.ReceivedRange
+	queues         [2]transferQueue // Indexed by kindVideo and kindAudio.
 
 	packets            deque.Deque[sentPacket] // Consecutive, up to lastSequenceNumber.
 	lastSequenceNumber uint16
@@ -190,7 +190,7 @@ func (s *Sender) startPath(now time.Duration, encodedContinuation []byte, rtt ti
 		schedule.hasPass = s.config.HasPass
 		s.schedule = schedule
 	}
-	s.holdings, s.pathStartTime, s.unvalidated, s.isContinued = continuation.Holdings, now, false, continuation.HasProgress()
+	s.receivedRanges, s.pathStartTime, s.unvalidated, s.isContinued = continuation.Received, now, false, continuation.HasProgress()
 	s.queues, s.packets, s.inFlightBytes, s.backlogged = [2]transferQueue{}, deque.Deque[sentPacket]{}, 0, false
 	s.packets.Reserve(128)
 	s.path = congestion.NewEstimator(congestion.Path{
@@ -296,7 +296,7 @@ func (s *Sender) updateEgressRate(now time.Duration) {
 	s.path.SetProbeLimit(s.egressRate)
 	s.egressRateTime = now + egressRateInterval
 	if now > s.lowBufferEndTime+maxContinuationGap {
-		s.holdings = nil
+		s.receivedRanges = nil
 	}
 }
 

@@ -125,7 +125,7 @@ func TestSenderStopsWithoutFeedback(t *testing.T) {
 
 func TestContinuationSendsOnlyMissingChunks(t *testing.T) {
 	next := chunk.FrameID{Track: 1, Position: testGeneration + 27}
-	continuation := chunk.Continuation{Next: [media.TrackCount]media.Position{1: next.Position}, Holdings: []chunk.Holding{
+	continuation := chunk.Continuation{Next: [media.TrackCount]media.Position{1: next.Position}, Received: []chunk.ReceivedRange{
 		{FrameID: next, Shards: chunk.ShardSet{0b1101011}},
 		{FrameID: chunk.FrameID{Track: 1, Position: next.Position + 1}, FrameCount: 1},
 	}}
@@ -250,7 +250,7 @@ func BenchmarkSteadySending(b *testing.B) {
 func FuzzSender(f *testing.F) {
 	continuation := chunk.Continuation{
 		Next:     [media.TrackCount]media.Position{testGeneration + 3, testGeneration + 20},
-		Holdings: []chunk.Holding{{FrameID: chunk.FrameID{Track: 1, Position: testGeneration + 20}, Shards: chunk.ShardSet{0x305}}},
+		Received: []chunk.ReceivedRange{{FrameID: chunk.FrameID{Track: 1, Position: testGeneration + 20}, Shards: chunk.ShardSet{0x305}}},
 	}
 	feedback := chunk.Feedback{Bitmap: []byte{0x55, 0xf0, 0xff}, Ages: bytes.Repeat([]byte{0, 1, 0, 200}, 40), ReportTime: 100}
 	f.Add(continuation.Append(nil), feedback.Append(nil), false)

@@ -81,19 +81,19 @@ func (q *transferQueue) removeOldest() {
 	q.dueIndex = max(q.dueIndex-1, 0)
 }
 
-// findHeldShards returns what holdings say about a block of frame. whole is true if the receiver has
+// findHeldShards returns what receivedRanges say about a block of frame. whole is true if the receiver has
 // the entire frame.
-func findHeldShards(holdings []chunk.Holding, frame *media.Frame, blockIndex int) (shards chunk.ShardSet, whole bool) {
-	for index := range holdings {
-		holding := &holdings[index]
-		if holding.Track != frame.Track {
+func findHeldShards(receivedRanges []chunk.ReceivedRange, frame *media.Frame, blockIndex int) (shards chunk.ShardSet, whole bool) {
+	for index := range receivedRanges {
+		received := &receivedRanges[index]
+		if received.Track != frame.Track {
 			continue
 		}
-		if frame.Position-holding.Position < media.Position(holding.FrameCount) {
+		if frame.Position-received.Position < media.Position(received.FrameCount) {
 			return shards, true
 		}
-		if frame.Position == holding.Position && blockIndex == int(holding.BlockIndex) {
-			shards = holding.Shards
+		if frame.Position == received.Position && blockIndex == int(received.BlockIndex) {
+			shards = received.Shards
 		}
 	}
 	return shards, false

@@ -86,7 +86,7 @@ func (s *Sender) startTransfers(now time.Duration, queue *transferQueue, next se
 	next.frame = cachedFrame.InEra(s.era)
 	for blockIndex := range layout.BlockCount {
 		block := layout.GetBlock(blockIndex)
-		held, whole := findHeldShards(s.holdings, cachedFrame, blockIndex)
+		held, whole := findHeldShards(s.receivedRanges, cachedFrame, blockIndex)
 		if whole || held.Len() >= block.DataCount {
 			continue
 		}
