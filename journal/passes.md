@@ -98,3 +98,18 @@ Real processes on 32 vCPUs, `showtime.toml` at `cores32` cut to 11 s of arrivals
 |---|---|---|---|---|---|
 | Nodes of 0.1.0 | 182 / 696 | 101 | 15, for 404s | 141 | 10.2 million |
 | With passes | 111 / 450 | 101 | 27 | 150 | 11.9 million |
+
+That is 8% more CPU time on a machine that the generator already nearly fills. The whole scenario, one run each:
+
+| Scenario and options | Status | First frame p50 / p99 | Generator lag p99, ms |
+|---|---|---|---|
+| `showtime.toml`, twice | invalid | 294 / 5,994 and 955 / 7,930 | 1,260 and 1,645 |
+| With `--node-env GOMAXPROCS=3` and a faster generator | invalid in its last 5 s of arrivals | 157 / 2,473 | 511 |
+| With `--gro --node-env GOMAXPROCS=2` | pass | 110 / 452 | 5 |
+| `join-storm.toml` | invalid from 10,000 joins/s on | | 673 |
+
+In the valid run, 155,612 of 156,359 matching proofs got a loan, and 23 loans were never validated. In the storm, 61% of taps had no
+pass within 100 ms, and the backend still made their calls. It now drops those; the storm was not run again.
+
+`go test ./internal/gateway -run '^$' -bench PassRequest -cpu 1` takes 168, 171 and 209 µs per pass on one core, the HTTPS client's
+work included.

@@ -69,6 +69,8 @@ type Audience struct {
 	relaysByAddress    map[netip.AddrPort]*Relay
 	trust              *sdk.Trust
 	backendClient      *http.Client
+	// backendSlots has one item for each request for a pass in progress.
+	backendSlots chan struct{}
 	// certificate is the DTLS certificate of all WHEP viewers.
 	certificate *tls.Certificate
 	// showViewerCounts is indexed by region, then by show.
@@ -102,6 +104,7 @@ func New(options Options) (*Audience, error) {
 	for _, worker := range options.Workers {
 		a.groups = append(a.groups, &group{Audience: a, worker: worker})
 	}
+	a.backendSlots = make(chan struct{}, backendConnectionCount)
 	a.backendClient = newBackendClient(options.TLSConfig)
 	var err error
 	if len(options.Keyrings) > 0 {

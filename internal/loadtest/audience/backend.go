@@ -33,6 +33,13 @@ func newBackendClient(config *tls.Config) *http.Client {
 
 // fetchPass acts as the app's backend: it signs a token with the viewer's address, and exchanges it for a pass.
 func (a *Audience) fetchPass(region int, show string, address netip.Addr) (string, *control.PassDocument, error) {
+	// An overloaded backend must not work for taps that have gone on without a pass.
+	select {
+	case a.backendSlots <- struct{}{}:
+		defer func() { <-a.backendSlots }()
+	case <-time.After(passTimeout):
+		return "", nil, context.DeadlineExceeded
+	}
 	token, err := a.SignAddressedToken(show, address)
 	if err != nil {
 		return "", nil, err
