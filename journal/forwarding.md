@@ -80,3 +80,26 @@ that costs a quarter more per packet, probably because the generator evicts the 
 The first three rows, 42%, do not exist on a network card with segmentation offload. io_uring and AF_XDP were no cheaper: see
 [send-path](send-path.md). Not built: datagrams above 1,232 bytes where the path allows them, which would save about a tenth of the packets
 but needs a second chunk layout; and huge pages, which can save at most part of the 5%.
+
+## Relays with 267 viewers and audio
+Seven relays with 286 viewers each on 8 vCPUs, with UDP_GRO on the viewers ([generator-speed](generator-speed.md) has the method). One run each.
+
+| Machine | Variant | Viewers per core |
+|---|---|---|
+| A | Eight shards, the default for a capacity of 2,000 | 942 |
+| A | One shard | 1,150 |
+| A | `GOMAXPROCS=1`, which also gives one shard | 1,342, 1,334 |
+| B | `GOMAXPROCS=1` | 1,855, 1,937 |
+| B | The same with the new links between relays, and no read deadline while busy | 1,833 |
+| B | The same, sleeping on a timerfd (kept) | 2,031 |
+| B | That build with eight shards | 1,212 |
+
+Sending and encrypting take 326 µs per viewer-second on A, so the roofline there is about 3,050. Audio already shares the video's sends. The
+gap is wake-ups: eight shards of 36 viewers each wake for nearly every report, and the runtime wakes a second thread for each.
+With a capacity of 1,500 in `steady`, the timerfd gave 1,441 against 1,414, and three shards instead of six 1,528.
+
+Not built: one goroutine that steps all lightly loaded shards. It could gain the 22% of one shard, but adds up to a wake interval to each
+join, and saves CPU time only on a machine that is nearly idle. Relays that share a machine get the whole gain from a CPU limit.
+
+In `steady`, 71% of a relay's time is `sendmmsg`, and with WHEP 59%. A gain of a quarter would have to remove two thirds of
+everything else, encryption included, or send fewer packets. Longer batches would come too near to the SDK's silence timeout of 150 ms.

@@ -26,3 +26,40 @@ was still 35 to 180 ms elsewhere.
 
 ## Still open
 A run at `cores32` is invalid whenever the host takes much time from the machine. Lag also feeds on itself: late joins dial TCP.
+
+## 2,000 viewers and 7 relays on 8 cores
+
+### Problem
+A host of the full-size run has that load, with audio and churn. The generator collapsed on it. All figures are from 12 s of
+`full-size.toml` without joins or faults, four variants at a time on 8 vCPUs each of one AMD EPYC machine. Machines of that type differ
+by half, so compare only within one. Each row is one run.
+
+| Machine | Change, added to the rows above | Generator cores | Relay cores | Lag p99, ms |
+|---|---|---|---|---|
+| A | Before | 3.85, with 38% dropped | 3.38 | 748 |
+| A | Lookahead in place of deliveries every 4 ms | 4.02, with 7% dropped | 2.89 | 444 |
+| A | `--gro` | 3.49 | 2.12 | 5.8 |
+| A | `GOMAXPROCS=1` for the nodes | 3.68 | 1.49 | 11.5 |
+| A | Not kept: 4 workers instead of 8 | 3.23 | 1.50 | 22.5 |
+| B | As the fourth row | 2.47 | 1.08 | 1.8 |
+| B | Prefetched device state, and one shared tick in 4 (not timed apart) | 1.93, 2.20, 1.85 | 1.03, 1.09, 0.98 | 3.5, 5.3, 3.0 |
+
+**Lookahead.** What a device sends spends half a round trip on its uplink, so its clock may trail real time by that much unseen. It
+then handles several packets and timers per visit, each at its own time. That is more exact than the 4 ms aggregation was, and
+a stall of the generator below the lookahead reaches no viewer. Lag remains the delay that a viewer sees. Joins and TCP stay in real time, so
+first frames are measured as before. The shaper keeps each burst and stall until the trailing uplink has passed it.
+
+**GRO** is a switch, because it also removes the relay's segmentation from its CPU time.
+
+### Roofline
+A viewer-second has 260 packets and 270 kB. On machine B, the system calls take about 180 µs of it, five passes over bytes that have left
+the cache 150, and decryption 30. That allows about 2,800 viewers per core before any decision of the SDK. The rest is spread over a hundred
+functions, of which none has 3%.
+
+### Descriptors
+UDP viewers share sockets, but each TCP connection needs a descriptor, and running out ended the run. A connection now waits for one of
+three quarters of the limit. The wait is too rare to move the lag's p99, so it is counted by itself and makes the run `partial`.
+
+### Wrong guess
+Lookahead alone was expected to halve the cost, by visiting a device a quarter as often. The host was still overloaded:
+each remaining visit followed some thirty pointers, one cache miss after another.

@@ -23,3 +23,12 @@ incarnation is superseded starts its recovery up to 100 ms later.
 The gateway uses 0.9 to 1.1% at about 230 wake-ups a second. Its frequent timers are membership gossip and load gossip, each every 100 ms,
 which set how fast failures and viewer counts spread. They are unchanged. Revocation polling was a wrong guess: it is one long poll per
 store every 5 s.
+
+## Relays
+An execution trace of an idle relay showed four timers of 100 ms at different phases, slower ones for each connection, and one per shard.
+All but memberlist's and the isolation survey's now share a phase, and a shard without peers sleeps for 10 s. Each process draws its own
+phase, because gossip in step would spread half as fast.
+
+The runtime's monitor thread makes 360 of the 630 remaining wake-ups a second. It wakes when a timer is due, and then polls until
+the polling thread, whose timeout has whole milliseconds, has run that timer. Gossip alone is about 35 events a second, so 0.3% of a core needs
+gossip that slows down while nothing changes. That is not built.

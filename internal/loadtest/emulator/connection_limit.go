@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// connectionSlots holds one element for each TCP connection of the process's devices. A quarter of the descriptors
+// connectionSlots holds one element per TCP connection of all workers. A quarter of the descriptors
 // stays free for UDP sockets, proxies and files.
 var connectionSlots = make(chan struct{}, readDescriptorLimit()/4*3)
 

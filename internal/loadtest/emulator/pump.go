@@ -103,7 +103,7 @@ func (p *pump) resumeReading() {
 	}
 }
 
-// dialServer stops the worker if the machine is out of descriptors or ports, which would otherwise look
+// dialServer stops the worker if the machine is still out of descriptors or ports, which would otherwise look
 // like a fault of the server.
 func (w *Worker) dialServer(local netip.Addr, remote netip.AddrPort) (net.Conn, error) {
 	if w.hosts.isOther(remote) {
