@@ -15,7 +15,7 @@ import (
 	"github.com/liverelay/liverelay/internal/native/viewer"
 )
 
-// Options configures a Viewer. OnVideo, OnFrame and OnEvent run on the goroutine of Run. They may call any method
+// Options configures a Viewer. The callbacks named On... run on the goroutine of Run. They may call any method
 // of the Viewer, and must return within a few milliseconds.
 type Options struct {
 	// Bootstrap is the JSON document from FetchBootstrap.
@@ -48,6 +48,10 @@ type Options struct {
 	// both tracks at their presentation times. The speed is then fixed, so the Viewer corrects its delay by skips.
 	OnFrame func(Frame)
 	OnEvent func(Event)
+	// OnShowStateChange receives the show's first known state, and each change.
+	OnShowStateChange func(ShowState)
+	// OnCue receives each cue once, right after OnVideo or OnFrame has received its frame.
+	OnCue func(Cue)
 }
 
 // Frame is one H.264 access unit or one Opus packet.

@@ -131,12 +131,17 @@ func (v *Viewer) configurePlayback(config *viewer.Config) {
 	config.Policy.TargetDelay = cmp.Or(v.options.TargetDelay, playout.DefaultTargetDelay)
 	config.Audio = v.audio.output.Load()
 	if onFrame := v.options.OnFrame; onFrame != nil {
-		config.OnFrame = func(_ time.Time, frame *media.Frame) { onFrame(convertFrame(frame)) }
+		config.OnFrame = func(now time.Time, frame *media.Frame) {
+			onFrame(convertFrame(frame))
+			v.fireCues(frame, now)
+		}
+		return
 	}
-	if onVideo := v.options.OnVideo; onVideo != nil {
-		config.OnVideo = func(_ time.Time, frame playout.VideoFrame) {
+	config.OnVideo = func(_ time.Time, frame playout.VideoFrame) {
+		if onVideo := v.options.OnVideo; onVideo != nil {
 			onVideo(VideoFrame{convertFrame(frame.Frame), frame.PresentationTime, frame.IsDecodeOnly})
 		}
+		v.fireCues(frame.Frame, frame.PresentationTime)
 	}
 }
 

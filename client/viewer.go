@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media/audio"
+	"github.com/liverelay/liverelay/internal/media/cue"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/native/playout"
 	"github.com/liverelay/liverelay/internal/native/viewer"
@@ -54,6 +55,9 @@ type Viewer struct {
 	tokenTime time.Time
 	// nextBootstrapTime is the earliest next call of RefreshBootstrap.
 	nextBootstrapTime time.Time
+	// showState is what OnShowStateChange last received.
+	showState control.ShowState
+	cues      cue.Reader
 }
 
 // New validates options. It does no I/O.
@@ -155,6 +159,7 @@ func (v *Viewer) pollEngine(ctx context.Context) (time.Time, error) {
 	deadline := v.engine.Poll(now, socket)
 	socket.Flush()
 	v.publishStatistics()
+	v.publishShowState()
 	return transport.PickEarlier(deadline, v.lookupTime), v.engine.Err()
 }
 

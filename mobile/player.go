@@ -64,6 +64,8 @@ type Options struct {
 	// VideoSink, unless it is null, receives the video, and the audio comes from Player.ReadAudio. The Listener
 	// then receives no frames.
 	VideoSink VideoSink
+	// ShowListener may be null.
+	ShowListener ShowListener
 }
 
 // Statistics is a snapshot of client.Statistics.
@@ -107,6 +109,7 @@ func StartPlayer(options *Options, listener Listener) (*Player, error) {
 		},
 	}
 	connectMedia(&clientOptions, options.VideoSink, listener)
+	connectShowListener(&clientOptions, options.ShowListener)
 	if source := options.TokenSource; source != nil {
 		clientOptions.RefreshToken = func(ctx context.Context) (string, error) {
 			return callSource(ctx, source.FetchToken)

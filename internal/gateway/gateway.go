@@ -3,6 +3,7 @@
 package gateway
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"net/url"
@@ -16,6 +17,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/support/expiring"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 	"github.com/liverelay/liverelay/web"
 )
@@ -41,6 +43,8 @@ type Options struct {
 	MaxConnectionCount int
 	// GetAccessStatus returns StatusOK unless the identity is revoked, or the show has been ended.
 	GetAccessStatus func(identity auth.Identity, show string) control.Status
+	// FetchShowState asks the region's directory, and has its own timeout.
+	FetchShowState func(ctx context.Context, show string) (control.ShowState, error)
 	// PassLifetime is the greatest lifetime of a pass.
 	PassLifetime time.Duration
 	// GetWallTime is the clock for token expiry.
@@ -58,6 +62,7 @@ type gateway struct {
 	// previousRelays is only a hint: any gateway can serve any offer.
 	previousRelays previousRelayCache
 	certificates   signaling.RegionalCertificates
+	stateLookups   expiring.Table[stateLookup]
 }
 
 // NewServer returns the gateway's HTTP server. The caller sets TLSConfig and starts it.
@@ -74,6 +79,7 @@ func NewServer(options Options) *http.Server {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/bootstrap", g.serveBootstrap)
 	mux.Handle("POST /v1/shows/{show}/passes", showHandler(g.handlePassRequest))
+	mux.Handle("GET /v1/shows/{show}/state", showHandler(g.handleStateRequest))
 	for _, protocol := range []signaling.Protocol{signaling.WHIP, signaling.WHEP} {
 		(&endpoint{g, protocol}).registerHandlers(mux)
 	}

@@ -2,14 +2,18 @@
 
 import { Client, type ClientOptions, POLL_INTERVAL_MS } from "./client.js";
 import { type Connection, StatusError, isFinalError, sendRequest, sleep } from "./connection.js";
+import { type Cue, CueReader } from "./cues.js";
 import { PassConnection } from "./pass-connection.js";
 import { StartMode, loadBrowserProfile } from "./pass-offer.js";
 import { type PassDocument, PassStore } from "./pass-store.js";
+import { type ShowState, ShowStateMonitor } from "./show-state.js";
 import { VideoOutput, countMedia } from "./video-output.js";
 
 export type { State, Statistics } from "./client.js";
 export { StatusError } from "./connection.js";
+export type { Cue } from "./cues.js";
 export type { PassDocument } from "./pass-store.js";
+export type { ShowState } from "./show-state.js";
 
 const SILENCE_TIMEOUT_MS = 350;
 /** How long a pass's relay has to answer a check before the player also tries TCP and posts an offer. */
@@ -30,11 +34,17 @@ export interface PlayerOptions extends ClientOptions {
   onFirstFrame?: (elapsedMs: number) => void;
   /** Runs if the browser refuses to play without a tap. Call `video.play()` from the handler of one. */
   onPlaybackBlocked?: () => void;
+  /** Receives the show's first known state, and each change. */
+  onShowStateChange?: (state: ShowState) => void;
+  /** Receives each cue once, when its frame is on screen. */
+  onCue?: (cue: Cue) => void;
 }
 
 export class Player extends Client<PlayerOptions> {
   readonly #passes: PassStore;
   readonly #output: VideoOutput;
+  readonly #showState?: ShowStateMonitor;
+  readonly #cues?: CueReader;
   /** Resolves once the `pass` option has been read. */
   readonly #initialization?: Promise<unknown>;
 
@@ -44,6 +54,14 @@ export class Player extends Client<PlayerOptions> {
     this.#passes = new PassStore(options.show, async () =>
       sendRequest("POST", { url: this.buildShowUrl("passes"), token: await this.getToken() }),
     );
+    if (options.onCue) this.#cues = new CueReader(options.video, options.onCue);
+    if (options.onShowStateChange) {
+      this.#showState = new ShowStateMonitor({
+        getPeer: () => (this.state === "connected" ? this.peerConnection : undefined),
+        fetchState: () => this.#fetchShowState(),
+        onChange: options.onShowStateChange,
+      });
+    }
     if (options.pass) {
       this.#initialization = Promise.all([this.#passes.setPass(options.pass), loadBrowserProfile()]).catch(
         (error: Error) => console.warn(`liverelay: the pass option is unusable (${error.name}), so joins take longer`),
@@ -72,15 +90,19 @@ export class Player extends Client<PlayerOptions> {
     });
     if (this.options.prepareRecovery === false) this.#passes.stopRenewal();
     super.start();
+    void this.#showState?.run();
   }
 
   override stop(error?: Error): void {
     this.#passes.stopRenewal();
+    this.#showState?.stop(error);
+    this.#cues?.stop();
     super.stop(error);
   }
 
   protected override addTransceivers(peer: RTCPeerConnection): void {
     for (const kind of ["video", "audio"]) peer.addTransceiver(kind, { direction: "recvonly" });
+    this.#cues?.attachPeer(peer);
   }
 
   protected override async openConnection(signal: AbortSignal): Promise<Connection> {
@@ -103,6 +125,11 @@ export class Player extends Client<PlayerOptions> {
     this.#passes.scheduleRenewal(isPassCurrent ? undefined : FIRST_RENEWAL_DELAY_MS);
   }
 
+  async #fetchShowState(): Promise<ShowState> {
+    const response = await sendRequest("GET", { url: this.buildShowUrl("state"), token: await this.getToken() });
+    return ((await response.json()) as { state: ShowState }).state;
+  }
+
   async #postOffer(signal: AbortSignal): Promise<Connection> {
     signal.throwIfAborted();
     return this.establish(await this.negotiate(), signal);
@@ -111,11 +138,13 @@ export class Player extends Client<PlayerOptions> {
   /** Connects with the pass if there is one, and otherwise with a POST. */
   async #joinShow(start: StartMode, signal: AbortSignal): Promise<Connection> {
     await this.#initialization;
+    await this.#cues?.initialization;
     const { pass } = this.#passes;
     const browser = pass && (await loadBrowserProfile().catch(() => undefined));
     if (!pass || !browser) return this.#postOffer(signal);
     const relay = this.#passes.pickRelay(pass);
     const direct = new PassConnection({ pass, relay, browser, start, endpoint: this.buildShowUrl("whep") });
+    this.#cues?.attachPeer(direct.peer);
     try {
       return await this.#hedgeWithOffer(direct, signal);
     } finally {

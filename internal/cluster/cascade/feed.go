@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"context"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/origin"
@@ -70,6 +71,10 @@ func (m *Manager) AddHost(show string, host origin.Host) *origin.Publication {
 	defer m.mutex.Unlock()
 	publication := feed.source.AddHost(time.Now(), host, reference.Release)
 	m.startWorker(publication.Run)
+	if client := m.options.RPCClient; client != nil {
+		directory := origin.DirectoryClient{Members: m.members, RPCClient: client}
+		m.startWorker(func(ctx context.Context) { publication.SynchronizeCues(ctx, directory, show) })
+	}
 	return publication
 }
 

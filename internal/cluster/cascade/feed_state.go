@@ -34,6 +34,8 @@ type feedState struct {
 	firstAnswer chan struct{}
 	upstream    atomic.Pointer[upstream]
 	isCutOff    atomic.Bool
+	// showState holds a control.ShowState.
+	showState atomic.Uint32
 	// subtreeViewerCount is the audience on this relay and below it.
 	subtreeViewerCount atomic.Int64
 
@@ -64,7 +66,7 @@ func (m *Manager) getOrCreateFeed(now time.Time, key feedKey) *feedState {
 func (f *feedState) refreshSoftState(now time.Time) {
 	f.refreshTime = now
 	f.unansweredWatchCount++
-	f.manager.directory.Watch(f.show)
+	origin.WatchRecord(f.manager.members, f.show)
 	if f.isOrigin() {
 		f.announceInRegion(now)
 	}
@@ -92,6 +94,7 @@ func (f *feedState) handleAnswer(now time.Time, answer origin.Announcement) {
 		f.hasHadAnswer = true
 		close(f.firstAnswer)
 	}
+	f.updateShowState(now)
 }
 
 func (f *feedState) isOrigin() bool { return f.source.Record().Origin == f.manager.self && !f.transit }
@@ -149,6 +152,7 @@ func (f *feedState) maintain(now time.Time, hasTopologyChanged bool) {
 	f.source.Maintain(now)
 	f.updateUpstream(now)
 	f.updateCutOff(now)
+	f.updateShowState(now)
 	f.updateAudiences()
 	if hasTopologyChanged || f.isRefreshDue(now) {
 		f.refreshSoftState(now)

@@ -35,7 +35,7 @@ type Options struct {
 	LocalAddress netip.Addr
 	// PeerRegions maps each other region to the node RPC addresses of a few of its relays.
 	PeerRegions map[string][]string
-	// RPCClient is required if there are PeerRegions.
+	// RPCClient is required for PeerRegions and for cues.
 	RPCClient *rpc.Client
 	// FanOut is the number of children per relay and show in a converged tree. It defaults to
 	// DefaultFanOut, and should be the same on all relays of a region.

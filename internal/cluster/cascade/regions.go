@@ -54,9 +54,10 @@ func newPeerRegions(manager *Manager) *peerRegions {
 	return r
 }
 
-// RegisterHandlers serves the calls of other regions' relays on the node RPC server.
+// RegisterHandlers serves the calls of other nodes on the node RPC server.
 func (m *Manager) RegisterHandlers(mux *http.ServeMux) {
 	rpc.Handle(mux, announcePath, m.regions.handleAnnounce)
+	rpc.Handle(mux, origin.ExchangePath, m.handleExchange)
 	rpc.Handle(mux, transitPath, m.regions.handleTransit)
 }
 

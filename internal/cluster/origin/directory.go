@@ -7,6 +7,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
+	"github.com/liverelay/liverelay/internal/media/cue"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
@@ -35,6 +36,7 @@ type Directory struct {
 
 type directoryEntry struct {
 	record        CachedRecord
+	cues          []cue.Cue
 	watchExpiries map[control.RelayID]time.Time
 }
 
@@ -51,21 +53,24 @@ func NewDirectory(members membership.Region, reportNewer func(region string, new
 
 // Announce sends a record to its replicas.
 func (d *Directory) Announce(announcement Announcement) {
-	d.sendToReplicas(announcement.Show, membership.KindOriginAnnouncement, announcement)
+	sendToReplicas(d.members, announcement.Show, membership.KindOriginAnnouncement, announcement)
 }
 
-// Watch asks the replicas for the record of show and its changes, as messages of membership.KindOriginAnswer.
-func (d *Directory) Watch(show string) {
-	d.sendToReplicas(show, membership.KindOriginWatch, watchRequest{show, d.self.ID})
+// WatchRecord asks the replicas for the record of show and its changes, as messages of membership.KindOriginAnswer.
+func WatchRecord(members membership.Region, show string) {
+	sendToReplicas(members, show, membership.KindOriginWatch, watchRequest{show, members.GetSelf().ID})
 }
 
-// sendToReplicas sends message to the relays that hold the record of show.
-func (d *Directory) sendToReplicas(show string, kind byte, message any) {
+// listReplicas returns the relays that hold the record of show.
+func listReplicas(members membership.Region, show string) []*membership.Member {
+	return rendezvous.HashShow(show).RankMembers(
+		members.GetSnapshot().Members, directoryReplicaCount, (*membership.Member).IsActiveRelay)
+}
+
+func sendToReplicas(members membership.Region, show string, kind byte, message any) {
 	payload := membership.EncodeJSON(message)
-	replicas := rendezvous.HashShow(show).RankMembers(
-		d.members.GetSnapshot().Members, directoryReplicaCount, (*membership.Member).IsActiveRelay)
-	for _, replica := range replicas {
-		d.members.SendMessage(replica.ID, kind, payload)
+	for _, replica := range listReplicas(members, show) {
+		members.SendMessage(replica.ID, kind, payload)
 	}
 }
 
@@ -119,6 +124,7 @@ func (d *Directory) RemoveExpired(now time.Time) {
 		maps.DeleteFunc(entry.watchExpiries, func(_ control.RelayID, expiry time.Time) bool {
 			return now.After(expiry)
 		})
-		return len(entry.watchExpiries) == 0 && now.Sub(entry.record.Expiry) > recordRetention
+		entry.cues = cue.Merge(now, entry.cues, nil)
+		return len(entry.watchExpiries) == 0 && len(entry.cues) == 0 && now.Sub(entry.record.Expiry) > recordRetention
 	})
 }

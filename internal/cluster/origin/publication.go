@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/cue"
 )
 
 // HeartbeatInterval is the longest time for which an origin appends nothing.
@@ -51,6 +52,7 @@ type Publication struct {
 	// waitingCache is set in StateWaiting, so that a takeover waits for no keyframe.
 	waitingCache   *media.Stream
 	lastAppendTime time.Time
+	cues           cue.Writer
 }
 
 // State returns the present state.
@@ -132,6 +134,7 @@ func (p *Publication) appendToStream(now time.Time, frame *media.Frame) {
 	if frame.ArrivalTime.IsZero() {
 		frame.ArrivalTime = now
 	}
+	p.cues.WriteCues(now, frame)
 	if isAppended := appendAtNextPosition(p.source.Stream, p.generation, frame); isAppended {
 		p.lastAppendTime = now
 		p.source.RecordArrival(now, frame)

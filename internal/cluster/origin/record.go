@@ -78,6 +78,8 @@ func (r *Record) CompareVersion(other *Record) int {
 type Announcement struct {
 	Record
 	Lifetime time.Duration `json:"lifetime_ns"`
+	// ExpiredDuration is the time since the record expired, by which a relay tells how long the host has been absent.
+	ExpiredDuration time.Duration `json:"expired_ns,omitempty"`
 	// Age is the time since the host became the source. It is valid if Host is set.
 	Age time.Duration `json:"age_ns,omitempty"`
 }
@@ -97,6 +99,9 @@ func (c *CachedRecord) IsLive(now time.Time) bool { return !c.Ended && now.Befor
 // MakeAnnouncement returns the record with its times relative to now.
 func (c *CachedRecord) MakeAnnouncement(now time.Time) Announcement {
 	announcement := Announcement{Record: c.Record, Lifetime: max(0, c.Expiry.Sub(now))}
+	if c.Generation != 0 {
+		announcement.ExpiredDuration = max(0, now.Sub(c.Expiry))
+	}
 	if c.Host != nil {
 		announcement.Age = now.Sub(c.StartTime)
 	}
@@ -106,7 +111,8 @@ func (c *CachedRecord) MakeAnnouncement(now time.Time) Announcement {
 // MergeAnnouncement reports whether the version or the liveness changed. The end of an older
 // version changes nothing, so a replaced publisher cannot remove its successor.
 func (c *CachedRecord) MergeAnnouncement(now time.Time, announcement Announcement) bool {
-	received := CachedRecord{announcement.Record, now.Add(announcement.Lifetime), now.Add(-announcement.Age)}
+	expiry := now.Add(announcement.Lifetime - announcement.ExpiredDuration)
+	received := CachedRecord{announcement.Record, expiry, now.Add(-announcement.Age)}
 	if order := received.CompareVersion(&c.Record); order != 0 {
 		if order > 0 {
 			*c = received

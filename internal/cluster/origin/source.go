@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/media"
 )
@@ -19,9 +18,8 @@ type Relay struct {
 	ID      NodeID
 	Members membership.Region
 	// Lock guards all Sources. Their owner holds it during every call, unless the method's comment says otherwise.
-	Lock sync.Locker
-	// IsShowEnded reports whether an operator has ended show for the host with identity. It must not block.
-	IsShowEnded func(show string, identity auth.Identity) bool
+	Lock        sync.Locker
+	IsShowEnded EndCheck
 	Logger      *slog.Logger
 }
 
@@ -151,8 +149,7 @@ func (s *Source) clearUnlessLive(now time.Time) {
 
 // enforceShowEnd does not wait for the origin, which may be dead or may not have learned of the end.
 func (s *Source) enforceShowEnd() {
-	host := s.record.Host
-	if host != nil && s.relay.IsShowEnded(s.record.Show, auth.Identity{IssuedAt: host.TokenIssuedAt}) {
+	if s.record.IsEndedByOperator(s.relay.IsShowEnded) {
 		s.Stream.EndGeneration(s.record.Generation)
 	}
 }

@@ -76,7 +76,9 @@ type Response struct {
 	Alternates []Relay
 	// Activity is set in the answer to a probe.
 	Activity ShowActivity
-	DTLS     []byte
+	// ShowState is set in the answer to a check.
+	ShowState ShowState
+	DTLS      []byte
 	// PaddedSize is the size to which Encode pads the datagram. Parse leaves it 0.
 	PaddedSize int
 }
@@ -98,7 +100,9 @@ func (r *Response) Encode(key *Key) []byte {
 			body = binary.BigEndian.AppendUint16(appendVector(body, address.Addr().AsSlice()), address.Port())
 		}
 	}
-	if r.Activity != ShowUnknown {
+	if r.ShowState != ShowStateUnknown {
+		body = append(body, byte(r.Activity), byte(r.ShowState))
+	} else if r.Activity != ShowUnknown {
 		body = append(body, byte(r.Activity))
 	}
 	messageType := uint16(typeErrorResponse)
@@ -133,6 +137,9 @@ func (r *Response) Parse(datagram []byte) error {
 	}
 	if !body.input.Empty() {
 		r.Activity = ShowActivity(body.readUint8())
+	}
+	if !body.input.Empty() {
+		r.ShowState = ShowState(body.readUint8())
 	}
 	return body.getError()
 }

@@ -110,6 +110,7 @@ func (c *connection) finishCheck(now time.Time, t *transaction, response *contro
 	c.confirmedCounter = t.request.Counter
 	c.update.PreviousRelays = nil
 	c.checkTime = now.Add(addJitter(&e.random, checkInterval))
+	c.recordShowState(now, response.ShowState)
 	e.directory.learnAlternates(response.Alternates)
 	e.proofs.record(grant.AddressProof, c.subject.Path)
 	e.saveHistory(now)

@@ -43,6 +43,7 @@ type Engine struct {
 	resumer      resumer
 	proofs       addressProofs
 	stalls       stallDetector
+	stateReport  stateReport
 
 	// current is the only connection whose SRTP keys are in use, or nil.
 	current *connection

@@ -96,6 +96,7 @@ func (c *connection) sendGrant(transaction control.TransactionID, tickets contro
 		Transaction: transaction,
 		Connection:  c.connectionID,
 		Alternates:  c.server.group.Admission.PickAlternates(c.Show, c.ID[:]),
+		ShowState:   c.Feed().ShowState(),
 		DTLS:        c.dtls.AppendRecord(c.dtls.AppendAck(nil), grant.Encode()),
 	})
 }

@@ -1,10 +1,14 @@
 /** The embeddable player. docs/browsers.md describes its use. */
 import { Client, type ClientOptions } from "./client.js";
 import { type Connection } from "./connection.js";
+import { type Cue } from "./cues.js";
 import { type PassDocument } from "./pass-store.js";
+import { type ShowState } from "./show-state.js";
 export type { State, Statistics } from "./client.js";
 export { StatusError } from "./connection.js";
+export type { Cue } from "./cues.js";
 export type { PassDocument } from "./pass-store.js";
+export type { ShowState } from "./show-state.js";
 export interface PlayerOptions extends ClientOptions {
     /** Give it the attributes `autoplay`, `muted` and `playsinline`. */
     video: HTMLVideoElement;
@@ -16,6 +20,10 @@ export interface PlayerOptions extends ClientOptions {
     onFirstFrame?: (elapsedMs: number) => void;
     /** Runs if the browser refuses to play without a tap. Call `video.play()` from the handler of one. */
     onPlaybackBlocked?: () => void;
+    /** Receives the show's first known state, and each change. */
+    onShowStateChange?: (state: ShowState) => void;
+    /** Receives each cue once, when its frame is on screen. */
+    onCue?: (cue: Cue) => void;
 }
 export declare class Player extends Client<PlayerOptions> {
     #private;

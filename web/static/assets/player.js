@@ -1,9 +1,11 @@
 /** The embeddable player. docs/browsers.md describes its use. */
 import { Client, POLL_INTERVAL_MS } from "./client.js";
 import { StatusError, isFinalError, sendRequest, sleep } from "./connection.js";
+import { CueReader } from "./cues.js";
 import { PassConnection } from "./pass-connection.js";
 import { StartMode, loadBrowserProfile } from "./pass-offer.js";
 import { PassStore } from "./pass-store.js";
+import { ShowStateMonitor } from "./show-state.js";
 import { VideoOutput, countMedia } from "./video-output.js";
 export { StatusError } from "./connection.js";
 const SILENCE_TIMEOUT_MS = 350;
@@ -16,12 +18,23 @@ const HANDOVER_FRAME_COUNT = 10;
 export class Player extends Client {
     #passes;
     #output;
+    #showState;
+    #cues;
     /** Resolves once the `pass` option has been read. */
     #initialization;
     constructor(options) {
         super(options, "whep", SILENCE_TIMEOUT_MS);
         this.#output = new VideoOutput(options.video, options.onPlaybackBlocked);
         this.#passes = new PassStore(options.show, async () => sendRequest("POST", { url: this.buildShowUrl("passes"), token: await this.getToken() }));
+        if (options.onCue)
+            this.#cues = new CueReader(options.video, options.onCue);
+        if (options.onShowStateChange) {
+            this.#showState = new ShowStateMonitor({
+                getPeer: () => (this.state === "connected" ? this.peerConnection : undefined),
+                fetchState: () => this.#fetchShowState(),
+                onChange: options.onShowStateChange,
+            });
+        }
         if (options.pass) {
             this.#initialization = Promise.all([this.#passes.setPass(options.pass), loadBrowserProfile()]).catch((error) => console.warn(`liverelay: the pass option is unusable (${error.name}), so joins take longer`));
         }
@@ -48,14 +61,18 @@ export class Player extends Client {
         if (this.options.prepareRecovery === false)
             this.#passes.stopRenewal();
         super.start();
+        void this.#showState?.run();
     }
     stop(error) {
         this.#passes.stopRenewal();
+        this.#showState?.stop(error);
+        this.#cues?.stop();
         super.stop(error);
     }
     addTransceivers(peer) {
         for (const kind of ["video", "audio"])
             peer.addTransceiver(kind, { direction: "recvonly" });
+        this.#cues?.attachPeer(peer);
     }
     async openConnection(signal) {
         const previous = this.connection;
@@ -77,6 +94,10 @@ export class Player extends Client {
         const isPassCurrent = this.state === "connecting" && connection instanceof PassConnection;
         this.#passes.scheduleRenewal(isPassCurrent ? undefined : FIRST_RENEWAL_DELAY_MS);
     }
+    async #fetchShowState() {
+        const response = await sendRequest("GET", { url: this.buildShowUrl("state"), token: await this.getToken() });
+        return (await response.json()).state;
+    }
     async #postOffer(signal) {
         signal.throwIfAborted();
         return this.establish(await this.negotiate(), signal);
@@ -84,12 +105,14 @@ export class Player extends Client {
     /** Connects with the pass if there is one, and otherwise with a POST. */
     async #joinShow(start, signal) {
         await this.#initialization;
+        await this.#cues?.initialization;
         const { pass } = this.#passes;
         const browser = pass && (await loadBrowserProfile().catch(() => undefined));
         if (!pass || !browser)
             return this.#postOffer(signal);
         const relay = this.#passes.pickRelay(pass);
         const direct = new PassConnection({ pass, relay, browser, start, endpoint: this.buildShowUrl("whep") });
+        this.#cues?.attachPeer(direct.peer);
         try {
             return await this.#hedgeWithOffer(direct, signal);
         }

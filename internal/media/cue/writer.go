@@ -1,0 +1,57 @@
+package cue
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
+)
+
+// renditionSkew exceeds the difference between the renditions' capture times of one picture. It is half of a frame
+// interval at 60 frames a second.
+const renditionSkew = 8 * time.Millisecond
+
+// Writer adds cues to the frames of one host. Its zero value has no cues.
+type Writer struct {
+	cues []Cue
+	// startTimes maps each cue's ID to the capture time after which frames carry it.
+	startTimes       map[string]int64
+	lastCaptureTimes [media.TrackCount]int64
+}
+
+// AddCues schedules the unknown cues for the first picture that no rendition has delivered, and returns all cues.
+func (w *Writer) AddCues(now time.Time, cues []Cue) []Cue {
+	w.cues = Merge(now, w.cues, cues)
+	nextTime := slices.Max(w.lastCaptureTimes[:]) + renditionSkew.Microseconds()
+	startTimes := map[string]int64{}
+	for _, cue := range w.cues {
+		startTimes[cue.ID] = cmp.Or(w.startTimes[cue.ID], nextTime)
+	}
+	w.startTimes = startTimes
+	return w.cues
+}
+
+// WriteCues replaces the Data of a frame that must carry cues. It disables the cues that a host has sent itself.
+func (w *Writer) WriteCues(now time.Time, frame *media.Frame) {
+	if !frame.Track.IsVideo() {
+		return
+	}
+	frame.Data = disableMessages(frame.Data)
+	previousTime := w.lastCaptureTimes[frame.Track]
+	w.lastCaptureTimes[frame.Track] = frame.CaptureTime
+	isDue := frame.Keyframe
+	var messages []Message
+	for _, cue := range w.cues {
+		if startTime := w.startTimes[cue.ID]; startTime < frame.CaptureTime && now.UnixMilli() < cue.Expiry {
+			messages = append(messages, Message{cue.ID, cue.Data, max(0, now.UnixMilli()-cue.PostTime)})
+			isDue = isDue || previousTime <= startTime
+		}
+	}
+	if !isDue || len(messages) == 0 {
+		return
+	}
+	if data := insertMessages(frame.Data, messages); len(data) <= media.MaxFrameSize {
+		frame.Data = data
+	}
+}

@@ -1,0 +1,43 @@
+package viewer
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+// stateRetryDelay lets a relay that has just opened the show's feed report its state before stallTimeout.
+const stateRetryDelay = stallTimeout / 2
+
+// stateReport is the show's state in the latest answer to a check.
+type stateReport struct {
+	state       control.ShowState
+	receiveTime time.Time
+}
+
+// ShowState returns control.ShowStateUnknown while the viewer cannot tell, as during its own outage.
+func (e *Engine) ShowState() control.ShowState {
+	frameTime := e.playout.FrameTime()
+	report := e.stateReport
+	hasNoHost := report.state == control.ShowStateNotStarted || report.state == control.ShowStateEnded
+	switch stall := e.stalls.stall; {
+	case stall == nil && !frameTime.IsZero():
+		return control.ShowStateLive
+	case hasNoHost && report.receiveTime.After(frameTime):
+		return report.state
+	case stall == nil || stall.roundCount == 0: // A round starts only on a connection that works.
+		return control.ShowStateUnknown
+	case frameTime.IsZero() && report.state == control.ShowStateUnknown:
+		return control.ShowStateNotStarted
+	default:
+		return control.ShowStateHostReconnecting
+	}
+}
+
+func (c *connection) recordShowState(now time.Time, state control.ShowState) {
+	e := c.engine
+	if state == control.ShowStateUnknown && e.stateReport.receiveTime.IsZero() && e.playout.FrameTime().IsZero() {
+		c.checkTime = now.Add(stateRetryDelay)
+	}
+	e.stateReport = stateReport{state, now}
+}

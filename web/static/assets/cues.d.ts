@@ -1,0 +1,21 @@
+/** Reads the cues in a show's encoded video, and fires each when its frame is on screen. See internal/media/cue. */
+/** A message that the app's backend has posted to the show. */
+export interface Cue {
+    id: string;
+    data: unknown;
+    /** How far the video is past the post. It is near 0 unless the player joined later or was offline. */
+    ageMs: number;
+    /** The RTP timestamp of the frame that carried the cue, as in `requestVideoFrameCallback`. */
+    rtpTimestamp: number;
+}
+export declare class CueReader {
+    #private;
+    private readonly video;
+    private readonly onCue;
+    /** Resolves once the worker runs, or has failed. Video through a worker that does not run would stay black. */
+    readonly initialization: Promise<void>;
+    constructor(video: HTMLVideoElement, onCue: (cue: Cue) => void);
+    /** Chromium bypasses a transform unless it is set in the task that creates the receiver. */
+    attachPeer(peer: RTCPeerConnection): void;
+    stop(): void;
+}

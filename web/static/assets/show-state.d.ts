@@ -1,0 +1,16 @@
+/** Derives the show's state from the arrival of media. It asks a gateway only while there is none. */
+export type ShowState = "not_started" | "live" | "host_reconnecting" | "ended";
+export interface ShowStateSource {
+    /** Returns the connection while it works. */
+    getPeer: () => RTCPeerConnection | undefined;
+    fetchState: () => Promise<ShowState>;
+    onChange: (state: ShowState) => void;
+}
+export declare class ShowStateMonitor {
+    #private;
+    private readonly source;
+    constructor(source: ShowStateSource);
+    run(): Promise<void>;
+    /** `error` is why the player stops. */
+    stop(error?: Error): void;
+}

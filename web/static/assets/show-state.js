@@ -1,0 +1,76 @@
+/** Derives the show's state from the arrival of media. It asks a gateway only while there is none. */
+import { sleep } from "./connection.js";
+import { countMedia } from "./video-output.js";
+const SAMPLE_INTERVAL_MS = 250;
+/** 2 s, which exceeds the frame interval of a host that sends 1 frame a second. */
+const STALL_SAMPLE_COUNT = 8;
+/** At least 0.5 s, by which a live show has usually delivered its first packets. */
+const FIRST_QUERY_SAMPLE_COUNT = 3;
+/** A show ends a minute after its host has left, so an absence costs about 3 queries. */
+const QUERY_INTERVAL_MS = 25_000;
+export class ShowStateMonitor {
+    source;
+    #state;
+    #isStopped = false;
+    #queryTime = 0;
+    #idleSampleCount = 0;
+    constructor(source) {
+        this.source = source;
+    }
+    async run() {
+        let previousCount = 0;
+        for (; !this.#isStopped; await sleep(SAMPLE_INTERVAL_MS)) {
+            const peer = this.source.getPeer();
+            const counts = peer && (await countMedia(peer).catch(() => undefined));
+            if (!counts) {
+                this.#idleSampleCount = 0; // The viewer's own outage says nothing about the host.
+                continue;
+            }
+            const count = counts.audioPacketCount + counts.decodedFrameCount;
+            if (count > 0 && count !== previousCount)
+                this.#handleMedia();
+            else
+                this.#handleSilence();
+            previousCount = count;
+        }
+    }
+    /** `error` is why the player stops. */
+    stop(error) {
+        if (error?.message.includes("show_ended"))
+            this.#setState("ended");
+        this.#isStopped = true;
+    }
+    #handleMedia() {
+        this.#idleSampleCount = 0;
+        this.#postponeQuery();
+        this.#setState("live");
+    }
+    #handleSilence() {
+        this.#idleSampleCount++;
+        if (this.#state === "not_started" || this.#state === "ended")
+            return; // Only media ends these states.
+        if (this.#state === "live" && this.#idleSampleCount >= STALL_SAMPLE_COUNT)
+            this.#setState("host_reconnecting");
+        if (this.#idleSampleCount >= FIRST_QUERY_SAMPLE_COUNT && performance.now() >= this.#queryTime) {
+            this.#postponeQuery();
+            this.#queryState().catch(() => { }); // The next query is the retry.
+        }
+    }
+    async #queryState() {
+        const state = await this.source.fetchState();
+        if (state === "live")
+            await sleep(STALL_SAMPLE_COUNT * SAMPLE_INTERVAL_MS);
+        if (this.#idleSampleCount > 0 && this.#state !== "live") {
+            this.#setState(state === "live" ? "host_reconnecting" : state);
+        }
+    }
+    #postponeQuery() {
+        this.#queryTime = performance.now() + QUERY_INTERVAL_MS * (0.5 + Math.random());
+    }
+    #setState(state) {
+        if (this.#isStopped || state === this.#state)
+            return;
+        this.#state = state;
+        queueMicrotask(() => this.source.onChange(state)); // An exception in the app must not end `run`.
+    }
+}
