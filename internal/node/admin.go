@@ -11,7 +11,7 @@ import (
 )
 
 func (n *node) getAdminRouter() admin.Router {
-	return admin.Router{Mux: n.adminMux, Token: n.AdminToken, Logger: n.logger}
+	return admin.Router{Mux: n.adminMux, Token: n.AdminToken, ReadToken: n.readToken, Logger: n.logger}
 }
 
 func (n *node) registerAdminHandlers() {
@@ -28,6 +28,7 @@ func (n *node) registerAdminHandlers() {
 		region := &admin.Region{
 			Name: n.config.Node.Region, PeerRegions: n.config.GetPeerRegions(), GetMembers: n.members.GetMembers,
 			StoreAddresses: n.config.Store.RPCAddresses, RPCClient: n.rpcClient, Revoke: n.revocations.Revoke,
+			Directory: n.directoryClient(), FetchShowState: n.fetchShowState,
 			GetTime: n.revocations.RegionTime, ListDepartures: n.members.ListDepartures,
 		}
 		for _, address := range region.StoreAddresses {

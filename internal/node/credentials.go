@@ -14,6 +14,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/support/periodic"
+	"github.com/liverelay/liverelay/internal/webhook"
 )
 
 // Polling also notices the symbolic link swap by which Kubernetes updates a mounted Secret.
@@ -25,6 +26,8 @@ type Credentials struct {
 	Verifier   *auth.TokenVerifier // nil on a store.
 	AdminToken string              // Empty if the admin API is disabled.
 
+	readToken          string
+	webhookSecrets     webhook.Secrets
 	gatewayCertificate atomic.Pointer[certificateChain] // nil except on a gateway with TLS.
 }
 
@@ -40,6 +43,19 @@ func LoadCredentials(role config.Role, configuration *config.Config, logger *slo
 	if path := configuration.Admin.TokenFile; path != "" {
 		if credentials.AdminToken, err = auth.LoadAdminToken(path); err != nil {
 			return nil, fmt.Errorf("admin.token_file: %w", err)
+		}
+	}
+	if path := configuration.Admin.ReadTokenFile; path != "" {
+		if credentials.readToken, err = auth.LoadAdminToken(path); err != nil {
+			return nil, fmt.Errorf("admin.read_token_file: %w", err)
+		}
+		if credentials.readToken == credentials.AdminToken {
+			return nil, errors.New("admin.read_token_file has the token of admin.token_file, expected another")
+		}
+	}
+	if path := configuration.Gateway.WebhookSecretFile; role == config.RoleGateway && path != "" {
+		if credentials.webhookSecrets, err = webhook.LoadSecrets(path); err != nil {
+			return nil, fmt.Errorf("gateway.webhook_secret_file: %w", err)
 		}
 	}
 	if role != config.RoleStore {

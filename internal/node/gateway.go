@@ -18,6 +18,7 @@ func startGateway(n *node) (service, error) {
 	if err := n.joinGossip(membership.Member{}); err != nil {
 		return service{}, err
 	}
+	n.startWebhooks()
 	reachability := gateway.NewReachabilityMonitor(n.members.GetMembers, n.metrics, n.logger)
 	n.startLoop(reachability.Run)
 	options := gateway.Options{

@@ -19,6 +19,7 @@ const (
 	KindEpochReport
 	kindGreeting
 	kindViewDigest
+	KindWebhookDelivery
 )
 
 const (
@@ -46,10 +47,18 @@ func (l *List) SendMessage(to control.RelayID, kind byte, payload []byte) {
 	l.counters.droppedMessages.Add(1)
 }
 
-// HandleMessages sets the handler of kind. It may be called concurrently, must not block, and must
+// HandleMessages adds a handler of kind. It may be called concurrently, must not block, and must
 // not retain payload.
 func (l *List) HandleMessages(kind byte, handle func(payload []byte)) {
-	l.handlers[kind].Store(&handle)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	previous := l.handlers[kind].Load()
+	l.handlers[kind].Store(new(func(payload []byte) {
+		if previous != nil {
+			(*previous)(payload)
+		}
+		handle(payload)
+	}))
 }
 
 func (l *List) sendMessages(ctx context.Context) {

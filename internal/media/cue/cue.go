@@ -33,8 +33,8 @@ type Cue struct {
 	Expiry   int64           `json:"expiry_ms"`
 }
 
-// New validates id and data, and returns a cue that sorts after all of earlier, whatever clocks dated those.
-func New(now time.Time, id string, data json.RawMessage, lifetime time.Duration, earlier []Cue) (Cue, error) {
+// New validates id and data.
+func New(now time.Time, id string, data json.RawMessage, lifetime time.Duration) (Cue, error) {
 	if !idPattern.MatchString(id) {
 		return Cue{}, fmt.Errorf("id is %.80q, expected 1 to 64 letters, digits, '_', '.', ':' or '-'", id)
 	}
@@ -45,11 +45,15 @@ func New(now time.Time, id string, data json.RawMessage, lifetime time.Duration,
 	if len(encoded) > MaxDataSize {
 		return Cue{}, fmt.Errorf("data has %d bytes as JSON, expected at most %d", len(encoded), MaxDataSize)
 	}
-	postTime := now.UnixMilli()
-	for _, other := range earlier {
-		postTime = max(postTime, other.PostTime+1)
+	return Cue{ID: id, Data: encoded, PostTime: now.UnixMilli(), Expiry: now.Add(lifetime).UnixMilli()}, nil
+}
+
+// Append makes added the latest of cues, whatever clocks have dated the others.
+func Append(cues []Cue, added Cue) []Cue {
+	for _, other := range cues {
+		added.PostTime = max(added.PostTime, other.PostTime+1)
 	}
-	return Cue{ID: id, Data: encoded, PostTime: postTime, Expiry: postTime + lifetime.Milliseconds()}, nil
+	return append(cues, added)
 }
 
 // Merge returns the latest MaxCount unexpired cues of both lists, oldest first. The earliest post of an ID counts.

@@ -81,11 +81,11 @@ func TestMergeKeepsTheLatestCues(t *testing.T) {
 	var cues []Cue
 	for index := range MaxCount + 2 {
 		// Each post is dated by a clock that is further behind.
-		next, err := New(startTime.Add(-time.Duration(index)*time.Second), fmt.Sprint(index), nil, time.Hour, cues)
+		next, err := New(startTime.Add(-time.Duration(index)*time.Second), fmt.Sprint(index), nil, time.Hour)
 		if err != nil {
 			t.Fatal(err)
 		}
-		cues = Merge(startTime, []Cue{next}, cues)
+		cues = Merge(startTime, Append(cues, next), cues)
 	}
 	if len(cues) != MaxCount || cues[0].ID != "2" {
 		t.Errorf("cues = %v, expected 2 to 9", cues)
@@ -98,7 +98,7 @@ func TestMergeKeepsTheLatestCues(t *testing.T) {
 func TestNewRefusesInvalidCues(t *testing.T) {
 	largeData := `"` + strings.Repeat("x", MaxDataSize) + `"`
 	for _, input := range [][2]string{{"", "1"}, {"a b", "1"}, {"id", "{"}, {"id", "\"\xff\""}, {"id", largeData}} {
-		if _, err := New(startTime, input[0], json.RawMessage(input[1]), time.Hour, nil); err == nil {
+		if _, err := New(startTime, input[0], json.RawMessage(input[1]), time.Hour); err == nil {
 			t.Errorf("New accepted %.40q", input)
 		}
 	}

@@ -17,26 +17,27 @@ type stateReport struct {
 
 // ShowState returns control.ShowStateUnknown while the viewer cannot tell, as during its own outage.
 func (e *Engine) ShowState() control.ShowState {
-	frameTime := e.playout.FrameTime()
 	report := e.stateReport
 	hasNoHost := report.state == control.ShowStateNotStarted || report.state == control.ShowStateEnded
 	switch stall := e.stalls.stall; {
-	case stall == nil && !frameTime.IsZero():
+	case stall == nil && e.hasHadFrames():
 		return control.ShowStateLive
-	case hasNoHost && report.receiveTime.After(frameTime):
+	case hasNoHost && report.receiveTime.After(e.playout.FrameTime()):
 		return report.state
 	case stall == nil || stall.roundCount == 0: // A round starts only on a connection that works.
 		return control.ShowStateUnknown
-	case frameTime.IsZero() && report.state == control.ShowStateUnknown:
+	case !e.hasHadFrames() && report.state == control.ShowStateUnknown:
 		return control.ShowStateNotStarted
 	default:
 		return control.ShowStateHostReconnecting
 	}
 }
 
+func (e *Engine) hasHadFrames() bool { return e.playout.FrameTime().After(e.startTime) }
+
 func (c *connection) recordShowState(now time.Time, state control.ShowState) {
 	e := c.engine
-	if state == control.ShowStateUnknown && e.stateReport.receiveTime.IsZero() && e.playout.FrameTime().IsZero() {
+	if state == control.ShowStateUnknown && e.stateReport.receiveTime.IsZero() && !e.hasHadFrames() {
 		c.checkTime = now.Add(stateRetryDelay)
 	}
 	e.stateReport = stateReport{state, now}

@@ -41,6 +41,7 @@ func TestOpenAPIDocumentMatchesTheCode(t *testing.T) {
 	checkSameItems("endpoints", patterns, slices.Collect(maps.Keys(new(Region).listEndpoints())))
 	for name, value := range map[string]any{
 		"Node": NodeStatus{}, "NodeList": nodeList{}, "NodeFailure": nodeFailure{}, "Show": showSummary{}, "ShowList": showList{},
+		"Audience": audience{}, "RegionAudience": regionAudience{}, "Cue": cueRequest{},
 		"RegionList": regionList{}, "Overview": overview{},
 		"Feed": feed{}, "FeedList": feedList{}, "Session": Session{}, "SessionList": sessionList{}, "Revocation": revocationRequest{},
 	} {

@@ -9,15 +9,17 @@ import (
 	"strings"
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 const maxRequestSize = 16 << 10 // A revocation holds at most one token of 4,096 bytes.
 
 // Router adds authenticated JSON endpoints to the admin listener.
 type Router struct {
-	Mux    *http.ServeMux
-	Token  string // If empty, every request is refused.
-	Logger *slog.Logger
+	Mux *http.ServeMux
+	// Token allows every request, and ReadToken only GET. An empty one allows nothing.
+	Token, ReadToken string
+	Logger           *slog.Logger
 }
 
 // Handle registers an endpoint. A nil result gives status 204; a *rpc.Error sets the status.
@@ -38,12 +40,20 @@ func (r Router) Handle(pattern string, handler func(*http.Request) (any, error))
 }
 
 func (r Router) authenticate(request *http.Request) error {
-	if r.Token == "" {
+	if r.Token == "" && r.ReadToken == "" {
 		return rpc.NewError(http.StatusUnauthorized, "the admin API is disabled because admin.token_file is not set")
 	}
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(token), []byte(r.Token)) != 1 {
+	matchesToken := func(expected string) bool {
+		isEqual := subtle.ConstantTimeCompare([]byte(token), []byte(expected)) == 1
+		return isEqual && expected != "" && strings.EqualFold(scheme, "Bearer")
+	}
+	switch {
+	case matchesToken(r.Token):
+	case !matchesToken(r.ReadToken):
 		return rpc.NewError(http.StatusUnauthorized, "expected the content of admin.token_file as a bearer token")
+	case request.Method != http.MethodGet:
+		return rpc.NewError(http.StatusForbidden, "the token of admin.read_token_file allows only GET requests")
 	}
 	return nil
 }
@@ -60,6 +70,14 @@ func writeResult(writer http.ResponseWriter, result any, err error) {
 		return
 	}
 	rpc.WriteJSON(writer, status, result)
+}
+
+func parseShowName(request *http.Request) (string, error) {
+	show := request.PathValue("show")
+	if err := control.ValidateShowName(show); err != nil {
+		return "", rpc.NewError(http.StatusBadRequest, "%v", err)
+	}
+	return show, nil
 }
 
 func decodeBody(request *http.Request, target any) error {

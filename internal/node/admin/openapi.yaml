@@ -93,6 +93,29 @@ paths:
       responses:
         "204": {$ref: "#/components/responses/Stored"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/shows/{show}/audience:
+    get:
+      operationId: getAudience
+      summary: Return a show's state and its viewer count in all regions.
+      parameters:
+        - $ref: "#/components/parameters/Show"
+      responses:
+        "200":
+          description: The audience, including the viewers who wait for the host.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Audience"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/shows/{show}/cues:
+    post:
+      operationId: createCue
+      summary: Make every player of a show fire a cue at the next video frame.
+      parameters:
+        - $ref: "#/components/parameters/Show"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Cue"}}}
+      responses:
+        "204": {description: "The cue is stored, and the show's origin has it if there is one."}
+        default: {$ref: "#/components/responses/Error"}
   /v1/sessions:
     get:
       operationId: listSessions
@@ -128,7 +151,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
-    adminToken: {type: http, scheme: bearer, description: The content of admin.token_file.}
+    adminToken: {type: http, scheme: bearer, description: "The content of admin.token_file, or for GET that of admin.read_token_file."}
   parameters:
     Show: {name: show, in: path, required: true, schema: {type: string, maxLength: 64}}
   responses:
@@ -136,7 +159,8 @@ components:
       description: The revocation is durable on two of the region's store replicas.
     Error:
       description: >-
-        400 for an invalid request, 401 for a wrong token, 404 for an unknown name, 409 for a session
+        400 for an invalid request, 401 for a wrong token, 403 for a change with the read-only token,
+        404 for an unknown name, 409 for a session
         without a token, and 503 if a required node did not answer. Every request can be repeated.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
@@ -153,6 +177,25 @@ components:
       properties:
         node: {type: string}
         message: {type: string}
+    Audience:
+      type: object
+      properties:
+        state: {type: string, enum: [not_started, live, host_reconnecting, ended, unknown]}
+        viewer_count: {type: integer}
+        is_complete: {type: boolean, description: False if a relay or a region did not answer.}
+        regions: {type: object, additionalProperties: {$ref: "#/components/schemas/RegionAudience"}}
+    RegionAudience:
+      type: object
+      properties:
+        viewer_count: {type: integer}
+        is_complete: {type: boolean}
+    Cue:
+      type: object
+      required: [id]
+      properties:
+        id: {type: string, pattern: '^[\w.:-]{1,64}$', description: A player fires each ID once.}
+        data: {description: Any JSON value of at most 512 bytes.}
+        ttl_seconds: {type: integer, minimum: 1, maximum: 43200, default: 600}
     RegionList:
       type: object
       properties:

@@ -2,11 +2,7 @@ package admin
 
 import (
 	"context"
-	"errors"
-	"maps"
-	"math/rand/v2"
 	"net/http"
-	"slices"
 	"sync"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
@@ -27,13 +23,15 @@ type overview struct {
 	Feeds []feed                 `json:"feeds"`
 }
 
-// RegisterHandlers serves the region's overview to other regions on the node RPC server.
+// RegisterHandlers serves the calls of other regions on the node RPC server.
 func (r *Region) RegisterHandlers(mux *http.ServeMux) {
+	rpc.Handle(mux, audiencePath, r.countViewers)
+	rpc.Handle(mux, cuesPath, r.storeCues)
 	rpc.Handle(mux, overviewPath, func(ctx context.Context, show string) (overview, error) { return r.fetchOverview(ctx, show), nil })
 }
 
 func (r *Region) listRegions(*http.Request) (any, error) {
-	return regionList{append([]string{r.Name}, slices.Sorted(maps.Keys(r.PeerRegions))...)}, nil
+	return regionList{r.listRegionNames()}, nil
 }
 
 func (r *Region) getOverview(request *http.Request) (any, error) {
@@ -41,19 +39,10 @@ func (r *Region) getOverview(request *http.Request) (any, error) {
 	if name == r.Name {
 		return r.fetchOverview(request.Context(), show), nil
 	}
-	addresses, isKnown := r.PeerRegions[name]
-	if !isKnown {
+	if _, isKnown := r.PeerRegions[name]; !isKnown {
 		return nil, rpc.NewError(http.StatusNotFound, "region %q was not found in the configuration", name)
 	}
-	failure := errors.New("no peer of the region answers")
-	for _, index := range rand.Perm(len(addresses)) {
-		result, err := rpc.Call[string, overview](request.Context(), r.RPCClient, addresses[index], overviewPath, show)
-		if err == nil {
-			return result, nil
-		}
-		failure = errors.Join(failure, err)
-	}
-	return nil, failure
+	return callPeerRegion[overview](request.Context(), r, name, overviewPath, show)
 }
 
 // fetchOverview includes the feeds of show. Its two queries run concurrently, so a silent node delays it once.

@@ -11,7 +11,9 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/revocation"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 // nodeTimeout bounds the delay that a silent node adds to a region-wide request.
@@ -28,7 +30,9 @@ type Region struct {
 	StoreAddresses []string // Node RPC addresses. Stores are not gossip members.
 	RPCClient      *rpc.Client
 	Revoke         func(context.Context, revocation.Entry) error
-	GetTime        func() time.Time // Dates revocations.
+	GetTime        func() time.Time // Dates revocations and cues.
+	Directory      origin.DirectoryClient
+	FetchShowState func(ctx context.Context, show string) (control.ShowState, error)
 	ListDepartures func() []membership.Departure
 
 	storeNames sync.Map // By address.
@@ -36,17 +40,19 @@ type Region struct {
 
 func (r *Region) listEndpoints() map[string]func(*http.Request) (any, error) {
 	return map[string]func(*http.Request) (any, error){
-		"GET /v1/regions":             r.listRegions,
-		"GET /v1/regions/{name}":      r.getOverview,
-		"GET /v1/nodes":               r.listNodes,
-		"POST /v1/nodes/{name}/drain": r.drainNode,
-		"GET /v1/nodes/{name}/feeds":  r.listFeeds,
-		"GET /v1/shows":               r.listShows,
-		"GET /v1/shows/{show}":        r.getShow,
-		"POST /v1/shows/{show}/end":   r.endShow,
-		"GET /v1/sessions":            r.listSessions,
-		"DELETE /v1/sessions/{id}":    r.revokeSession,
-		"POST /v1/revocations":        r.createRevocation,
+		"GET /v1/regions":               r.listRegions,
+		"GET /v1/regions/{name}":        r.getOverview,
+		"GET /v1/nodes":                 r.listNodes,
+		"POST /v1/nodes/{name}/drain":   r.drainNode,
+		"GET /v1/nodes/{name}/feeds":    r.listFeeds,
+		"GET /v1/shows":                 r.listShows,
+		"GET /v1/shows/{show}":          r.getShow,
+		"POST /v1/shows/{show}/end":     r.endShow,
+		"GET /v1/shows/{show}/audience": r.getAudience,
+		"POST /v1/shows/{show}/cues":    r.createCue,
+		"GET /v1/sessions":              r.listSessions,
+		"DELETE /v1/sessions/{id}":      r.revokeSession,
+		"POST /v1/revocations":          r.createRevocation,
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/access/revocation"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
-	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 const maxRevocationSeconds = 10 * 365 * 24 * 60 * 60
@@ -52,9 +51,9 @@ func (r *Region) createRevocation(request *http.Request) (any, error) {
 }
 
 func (r *Region) endShow(request *http.Request) (any, error) {
-	show := request.PathValue("show")
-	if err := control.ValidateShowName(show); err != nil {
-		return nil, rpc.NewError(http.StatusBadRequest, "%v", err)
+	show, err := parseShowName(request)
+	if err != nil {
+		return nil, err
 	}
 	entry := revocation.NewEntry(revocation.KindShow, auth.HashClaim(show), r.GetTime(), revocation.DefaultLifetime)
 	return nil, r.Revoke(request.Context(), entry)

@@ -84,6 +84,8 @@ type Admin struct {
 	Listen Address `yaml:"listen"`
 	// TokenFile enables the admin API.
 	TokenFile string `yaml:"token_file"`
+	// ReadTokenFile holds a second token, which allows only GET requests.
+	ReadTokenFile string `yaml:"read_token_file,omitempty"`
 	// Pprof serves Go profiles without authentication. It is off because a profile costs CPU time
 	// and shows internal state; turn it on to investigate performance. See journal/configuration.md.
 	Pprof bool `yaml:"pprof"`
@@ -98,6 +100,9 @@ type Gateway struct {
 	// proxy that terminates TLS, or on loopback. See journal/configuration.md.
 	PlainHTTP      bool `yaml:"plain_http"`
 	MaxConnections int  `yaml:"max_connections"`
+	// WebhookURL receives the changes of each show's state, signed with the secrets in WebhookSecretFile.
+	WebhookURL        string `yaml:"webhook_url,omitempty"`
+	WebhookSecretFile string `yaml:"webhook_secret_file,omitempty"`
 }
 
 // Relay configures the relay role.

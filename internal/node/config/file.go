@@ -69,6 +69,7 @@ func (c *Config) resolvePaths(directory string) {
 	paths := []*string{
 		&c.Node.KeyFile, &c.Node.StateDirectory, &c.Tokens.PublicKeyFile, &c.Admin.TokenFile,
 		&c.Gateway.TLSCertificateFile, &c.Gateway.TLSKeyFile, &c.Store.Directory,
+		&c.Admin.ReadTokenFile, &c.Gateway.WebhookSecretFile,
 	}
 	if c.Testing != nil {
 		paths = append(paths, &c.Testing.HistoryFile)

@@ -123,6 +123,10 @@ func isAuthenticatedURL(text string) bool {
 func (c *Config) validateGateway(v *validator) {
 	gateway := &c.Gateway
 	v.require(gateway.MaxConnections >= 1, "gateway.max_connections is %d, expected at least 1", gateway.MaxConnections)
+	v.require((gateway.WebhookURL == "") == (gateway.WebhookSecretFile == ""),
+		"gateway.webhook_url and gateway.webhook_secret_file must be set together")
+	v.require(gateway.WebhookURL == "" || isAuthenticatedURL(gateway.WebhookURL),
+		"gateway.webhook_url is invalid, expected an https URL, or http on loopback")
 	if gateway.PlainHTTP {
 		v.require(gateway.TLSCertificateFile == "" && gateway.TLSKeyFile == "", "gateway.plain_http excludes gateway.tls_certificate_file and gateway.tls_key_file")
 		return

@@ -1,0 +1,189 @@
+package webhook
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+const originID = 3
+
+var allMembers = []membership.Member{
+	{ID: 1, Region: "eu", Role: membership.RoleGateway},
+	{ID: 2, Region: "eu", Role: membership.RoleGateway},
+	{ID: originID, Region: "eu", Role: membership.RoleRelay},
+}
+
+// testRegion is two gateways and the backend.
+type testRegion struct {
+	t                          *testing.T
+	gateways                   map[control.RelayID]*testGateway
+	isBackendDown, isShowEnded atomic.Bool
+	events                     chan string
+}
+
+type testGateway struct {
+	region   *testRegion
+	self     membership.Member
+	snapshot atomic.Pointer[membership.Snapshot]
+	handlers sync.Map
+	stop     context.CancelFunc
+}
+
+func (g *testGateway) GetSelf() membership.Member                    { return g.self }
+func (g *testGateway) GetSnapshot() *membership.Snapshot             { return g.snapshot.Load() }
+func (g *testGateway) HandleMessages(kind byte, handle func([]byte)) { g.handlers.Store(kind, handle) }
+
+func (g *testGateway) SendMessage(to control.RelayID, kind byte, payload []byte) {
+	if receiver := g.region.gateways[to]; receiver != nil {
+		handle, _ := receiver.handlers.Load(kind)
+		handle.(func([]byte))(payload)
+	}
+}
+
+func (r *testRegion) RoundTrip(request *http.Request) (*http.Response, error) {
+	if r.isBackendDown.Load() || request.Context().Err() != nil {
+		return &http.Response{StatusCode: http.StatusFound, Body: http.NoBody}, nil
+	}
+	var body struct {
+		Type string
+		Data Event
+	}
+	err := json.NewDecoder(request.Body).Decode(&body)
+	r.events <- strings.TrimSpace(fmt.Sprintln(body.Data.Sequence, body.Type, body.Data.Reason))
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, err
+}
+
+func (r *testRegion) setMembers(members []membership.Member) {
+	for _, gateway := range r.gateways {
+		gateway.snapshot.Store(membership.NewSnapshot(slices.Clone(members), 1))
+	}
+}
+
+func (r *testRegion) announceHost(generation media.Generation, region string) {
+	record := origin.Record{Show: "shop", Generation: generation, Host: &origin.HostRecord{}}
+	record.Origin = origin.NodeID{Region: region, Relay: originID}
+	payload := membership.EncodeJSON(origin.Announcement{Record: record, Lifetime: origin.RecordLifetime})
+	for id, gateway := range r.gateways {
+		gateway.SendMessage(id, membership.KindOriginAnnouncement, payload)
+	}
+}
+
+func (r *testRegion) requireEvents(duration time.Duration, expected ...string) {
+	r.t.Helper()
+	time.Sleep(duration)
+	var events []string
+	for len(r.events) > 0 {
+		events = append(events, <-r.events)
+	}
+	slices.Sort(events)
+	if !slices.Equal(events, expected) {
+		r.t.Fatalf("events = %q, expected %q", events, expected)
+	}
+}
+
+func runWithLiveShow(t *testing.T, test func(*testRegion)) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &testRegion{t: t, gateways: map[control.RelayID]*testGateway{}, events: make(chan string, 100)}
+		for _, member := range allMembers[:2] {
+			r.gateways[member.ID] = &testGateway{region: r, self: member}
+		}
+		r.setMembers(allMembers)
+		for _, gateway := range r.gateways {
+			ctx, cancel := context.WithCancel(t.Context())
+			gateway.stop = cancel
+			sender := NewSender(Endpoint{URL: "http://127.0.0.1/"}, gateway, slog.New(slog.DiscardHandler))
+			sender.transport = r
+			isShowEnded := func(string, auth.Identity) bool { return r.isShowEnded.Load() }
+			go NewTracker(gateway, isShowEnded, func(event Event) { sender.StartDelivery(ctx, event) }).Run(ctx)
+		}
+		r.announceHost(1, "eu")
+		r.requireEvents(5*time.Second, "1000 show.live")
+		test(r)
+	})
+}
+
+func TestDeadOriginIsReportedByEitherGateway(t *testing.T) {
+	for _, stopped := range allMembers[:2] {
+		runWithLiveShow(t, func(r *testRegion) {
+			r.gateways[stopped.ID].stop()
+			r.setMembers(allMembers[:2])
+			r.requireEvents(50*time.Second, "1001 show.host_reconnecting")
+			r.requireEvents(time.Hour, "1002 show.ended host_absent")
+		})
+	}
+}
+
+func TestPausedOriginReturnsWithAHigherSequence(t *testing.T) {
+	runWithLiveShow(t, func(r *testRegion) {
+		r.setMembers(allMembers[:2])
+		r.requireEvents(3*time.Second, "1001 show.host_reconnecting")
+		r.setMembers(allMembers)
+		r.requireEvents(time.Second, "1003 show.live")
+		r.isShowEnded.Store(true)
+		r.requireEvents(time.Hour, "1998 show.ended operator")
+	})
+}
+
+func TestEventsOutlastAnOutageOfTheBackend(t *testing.T) {
+	runWithLiveShow(t, func(r *testRegion) {
+		r.isBackendDown.Store(true)
+		r.announceHost(2, "eu")
+		r.requireEvents(time.Hour)
+		r.isBackendDown.Store(false)
+		r.requireEvents(time.Hour, "1001 show.host_reconnecting", "2000 show.live",
+			"2001 show.host_reconnecting", "2002 show.ended host_absent")
+	})
+}
+
+func TestHostInAnotherRegionDoesNotEndTheShow(t *testing.T) {
+	runWithLiveShow(t, func(r *testRegion) {
+		r.announceHost(2, "us")
+		r.requireEvents(time.Hour, "1001 show.host_reconnecting")
+	})
+}
+
+func TestIsolatedGatewayReportsNothing(t *testing.T) {
+	runWithLiveShow(t, func(r *testRegion) {
+		r.gateways[1].snapshot.Store(membership.NewSnapshot(allMembers[:1], 2))
+		r.requireEvents(10 * time.Second)
+	})
+}
+
+// The secret, message and signature are the test vector of the Standard Webhooks libraries.
+func TestSecretFilesAndSignature(t *testing.T) {
+	loadText := func(text string) (Secrets, error) {
+		path := filepath.Join(t.TempDir(), "secret")
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return LoadSecrets(path)
+	}
+	secrets, err := loadText("\ufeffwhsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw\r\n\r\n")
+	signature := secrets.signMessage("msg_p5jXN8AQM9LWM0D4loKWxJek", "1614265330", []byte(`{"test": 2432232314}`))
+	if expected := "v1,g0hM9SsE+OTPJTGt/tmIKtSyZlE3uFJELVlNIOLJ1OE="; err != nil || signature != expected {
+		t.Errorf("signature = %q, %v, expected %q", signature, err, expected)
+	}
+	for _, text := range []string{"\n", "whsec_c2hvcnQ=", "whsec_???"} {
+		if _, err := loadText(text); err == nil {
+			t.Errorf("LoadSecrets accepted %q", text)
+		}
+	}
+}

@@ -1,0 +1,44 @@
+# A show's state, webhooks and cues
+
+A marketplace needs to tell viewers why there is no picture, to hear of the same in its backend, and to start a flash sale at one moment
+of the video. The constraints were 400,000 viewers, no new cost per packet, and released SDKs and relays that must keep working. The
+options below were compared by reasoning; only the chosen ones were built, and none of this was measured under load.
+
+## Cues
+
+| Option | Outcome |
+|---|---|
+| Players poll a gateway | 400,000 requests a second at one poll a second, and a browser's RTP timestamps differ per session, so it cannot find the frame. |
+| A CSRC announces the cue, and the player fetches it | The same herd, once per cue, within the playout delay. |
+| A cue track, and a data channel for browsers | Needs SCTP on relays, delivery state per viewer, and a way around released relays. |
+| **An SEI message in the video** | Chosen. The frame is the clock, and relays, repair and caches need no change. |
+
+The origin writes the recent cues into the next picture of every rendition, and into every keyframe. Each join, skip and change of
+rendition starts at a keyframe, so one rule covers all viewers who missed the frame. A player tells "missed while offline" from "posted
+before I joined" by the cue's age. The price is at most 5 KB on each keyframe, and no cues without video. The origin disables the marker
+in a host's own frames: a seller who restreams a recording would otherwise repeat its sales.
+
+Cues first looked like a field of the origin's record, but a record must fit a gossip datagram of 1,120 bytes. They use one RPC to the
+same three directory relays instead. A new origin reads them there, and an origin with cues writes them back every 2 s.
+
+A browser reads the SEI in an encoded transform, only if the app has set `onCue`. The player waits until the worker runs, because a
+transform whose worker a page's policy has blocked would pass no video.
+
+## State
+
+Media means live. The SDK already sends a check every 8 s, so one appended byte in the answer gives it the other states. A browser
+gets no RTP while the host is absent, which rules out a CSRC. It asks a gateway once if it starts without media, and about every 25 s
+during an absence, which ends after 60 s. A gateway makes one directory lookup a second for all viewers of a show.
+
+The first version reported `live` and then `not_started` to a waiting SDK viewer, because the receiver's frame time starts at its
+creation and not at zero. The test on real processes found that.
+
+## Webhooks
+
+An origin cannot report its own death. Directory relays could, but then 1,500 relays would need the secret and a route to the backend.
+Gateways are few, and already get their region's announcements. Each derives the same ID and sequence from the record's generation, so
+they need no leader: they wait 3 s per rank, and the one that delivers tells the others.
+
+A host can return before gossip finds its origin dead, so a new generation always closes the previous one with `host_reconnecting`. A
+paused origin returns in the same generation, so the sequence also counts such returns. A WHIP `DELETE` does not mean `ended`, because
+clients also send it when they reconnect. Pending events are not on disk; a second gateway and the state in `/audience` cover that.
