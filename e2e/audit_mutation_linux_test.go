@@ -13,7 +13,7 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/report"
 )
 
-var runsEachMutation = flag.Bool("each-mutation", false, "run each mutation of TestAuditDetectsMutations alone, instead of in two builds")
+var runsEachMutation = flag.Bool("each-mutation", false, "run each mutation of TestAuditDetectsMutations alone, instead of in three builds")
 
 // mutation breaks one safety mechanism in a copy of the source, so that the product needs no such switch.
 type mutation struct {
@@ -52,7 +52,9 @@ func TestAuditDetectsMutations(t *testing.T) {
 		name := "others"
 		// An unchecked resume also redeems twice. In the same build, it would hide an audit that
 		// misses the double redemptions of a defective store.
-		if *runsEachMutation || current.violations[0] == "resume_without_quorum" {
+		// Repeated SRTP indexes stop all playback, which the other mutations need.
+		needsOwnBuild := slices.Contains([]string{"resume_without_quorum", "srtp_key_index_reuse"}, current.violations[0])
+		if *runsEachMutation || needsOwnBuild {
 			name = current.violations[0]
 		}
 		groups[name] = append(groups[name], current)
