@@ -4,6 +4,7 @@
 package multihost
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"net/netip"
@@ -81,7 +82,7 @@ func (p *Plan) ListAddresses() (addresses []netip.Addr) {
 // StoreHost returns the host of the replica with replicaIndex, in every region.
 func (p *Plan) StoreHost(replicaIndex int) int { return replicaIndex % len(p.Hosts) }
 
-// Region is the place of one region's nodes. Its numbers are indexes into Plan.Hosts.
+// Region lists the hosts of one region's nodes. Its numbers are indexes into Plan.Hosts.
 type Region struct {
 	// Hosts serve no other region. Each has at least one relay, and a gateway.
 	Hosts []int
@@ -90,8 +91,9 @@ type Region struct {
 }
 
 // AssignRegions divides the hosts among the regions by their shares of the viewers, and each region's relays
-// among its hosts by weight.
-func (p *Plan) AssignRegions(scale scenario.Scale) ([]Region, error) {
+// among its hosts by weight. listTargets returns the indexes of the relays that faults hit in a region. They go to
+// different hosts, because most of their viewers can only move to the rest of the same host.
+func (p *Plan) AssignRegions(scale scenario.Scale, listTargets func(region int) []int) ([]Region, error) {
 	regions := make([]Region, len(scale.Relays))
 	regionWeights := make([]float64, len(regions))
 	for hostIndex, host := range p.Hosts {
@@ -107,32 +109,40 @@ func (p *Plan) AssignRegions(scale scenario.Scale) ([]Region, error) {
 			return nil, fmt.Errorf("region %d gets %d hosts with a weight above 0, expected 1 to %d, its relay count",
 				index+1, len(region.Hosts), relayCount)
 		}
-		region.RelayHosts = p.assignRelays(region.Hosts, relayCount)
+		region.RelayHosts = p.assignRelays(region.Hosts, relayCount, listTargets(index+1))
 	}
 	return regions, nil
 }
 
-func (p *Plan) assignRelays(hostIndexes []int, relayCount int) (relayHosts []int) {
+func (p *Plan) assignRelays(hostIndexes []int, relayCount int, targets []int) []int {
 	var weights []float64
 	for _, hostIndex := range hostIndexes {
 		weights = append(weights, p.Hosts[hostIndex].Weight)
 	}
 	relayCounts := make([]float64, len(weights))
-	for range relayCount {
-		index := findLeastServed(relayCounts, weights)
-		relayCounts[index]++
-		relayHosts = append(relayHosts, hostIndexes[index])
+	relayHosts := make([]int, relayCount)
+	for _, isTarget := range []bool{true, false} {
+		for relayIndex := range relayHosts {
+			if slices.Contains(targets, relayIndex) == isTarget {
+				index := findLeastServed(relayCounts, weights)
+				relayCounts[index]++
+				relayHosts[relayIndex] = hostIndexes[index]
+			}
+		}
 	}
 	return relayHosts
 }
 
-// findLeastServed returns the first index with the lowest ratio of amount to share.
+// findLeastServed returns the index with the lowest ratio of amount to share. Of those, it prefers the lowest
+// amount, and then the highest share.
 func findLeastServed(amounts, shares []float64) (best int) {
 	for index := range amounts {
-		if amounts[index] == 0 {
-			return index
-		}
-		if amounts[index]*shares[best] < amounts[best]*shares[index] {
+		order := cmp.Or(
+			cmp.Compare(amounts[index]*shares[best], amounts[best]*shares[index]),
+			cmp.Compare(amounts[index], amounts[best]),
+			cmp.Compare(shares[best], shares[index]),
+		)
+		if order < 0 {
 			best = index
 		}
 	}

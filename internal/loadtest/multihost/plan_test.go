@@ -37,7 +37,7 @@ func FuzzParseHosts(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		hosts, _ := ParseHosts(text)
 		plan := Plan{Hosts: hosts}
-		regions, err := plan.AssignRegions(scenario.Scale{RegionShares: []float64{1}, Relays: []int{5}})
+		regions, err := plan.AssignRegions(scenario.Scale{RegionShares: []float64{1}, Relays: []int{5}}, listNoTargets)
 		if err == nil && len(regions[0].RelayHosts) != 5 {
 			t.Errorf("relay hosts = %v, expected 5", regions[0].RelayHosts)
 		}
@@ -47,17 +47,28 @@ func FuzzParseHosts(f *testing.F) {
 func TestHostsAreAssignedByShareAndWeight(t *testing.T) {
 	plan := Plan{Hosts: []Host{{Weight: 0}, {Weight: 1}, {Weight: 1}, {Weight: 2}}}
 	scale := scenario.Scale{RegionShares: []float64{0.75, 0.25}, Relays: []int{6, 1}}
-	regions, err := plan.AssignRegions(scale)
-	expected := []Region{{[]int{1, 3}, []int{1, 3, 3, 1, 3, 3}}, {[]int{2}, []int{2}}}
+	regions, err := plan.AssignRegions(scale, listNoTargets)
+	expected := []Region{{[]int{1, 3}, []int{3, 1, 3, 1, 3, 3}}, {[]int{2}, []int{2}}}
 	if err != nil || !reflect.DeepEqual(regions, expected) {
 		t.Errorf("regions = %v, err = %v, expected %v", regions, err, expected)
 	}
 	scale.Relays[0] = 1
-	if _, err := plan.AssignRegions(scale); err == nil {
+	if _, err := plan.AssignRegions(scale, listNoTargets); err == nil {
 		t.Error("a host without a relay was accepted")
 	}
 	plan.Hosts = plan.Hosts[:2]
-	if _, err := plan.AssignRegions(scale); err == nil {
+	if _, err := plan.AssignRegions(scale, listNoTargets); err == nil {
 		t.Error("a region without a host was accepted")
+	}
+}
+
+func listNoTargets(int) []int { return nil }
+
+func TestFaultTargetsGoToDifferentHosts(t *testing.T) {
+	plan := Plan{Hosts: []Host{{Weight: 1}, {Weight: 1}, {Weight: 1}}}
+	scale := scenario.Scale{RegionShares: []float64{1}, Relays: []int{6}}
+	regions, err := plan.AssignRegions(scale, func(int) []int { return []int{4, 1} })
+	if expected := []int{2, 0, 0, 1, 1, 2}; err != nil || !slices.Equal(regions[0].RelayHosts, expected) {
+		t.Errorf("regions = %v, err = %v, expected the relay hosts %v", regions, err, expected)
 	}
 }

@@ -148,14 +148,19 @@ func (s *faultSchedule) resolveNodes(fault *activeFault) error {
 func (s *faultSchedule) findTargets(fault *activeFault) []*node {
 	relays := slices.DeleteFunc(s.listNodes(config.RoleRelay, fault.region), func(n *node) bool { return n.record.Ingest || !n.isUp() })
 	if fault.Target == scenario.TargetRandom && len(relays) > 0 {
-		fault.random.Shuffle(len(relays), func(a, b int) { relays[a], relays[b] = relays[b], relays[a] })
-		const roundingError = 1e-9 // 0.07 times 100 is above 7 in floating point.
-		return relays[:max(1, int(math.Ceil(fault.RelayShare*float64(len(relays))-roundingError)))]
+		return drawShare(relays, fault.RelayShare, fault.random)
 	}
 	if target := s.findTarget(fault, relays); target != nil {
 		return []*node{target}
 	}
 	return nil
+}
+
+// drawShare shuffles relays, and returns share of them, rounded up to at least one.
+func drawShare[Relay any](relays []Relay, share float64, random *rand.Rand) []Relay {
+	random.Shuffle(len(relays), func(a, b int) { relays[a], relays[b] = relays[b], relays[a] })
+	const roundingError = 1e-9 // 0.07 times 100 is above 7 in floating point.
+	return relays[:max(1, int(math.Ceil(share*float64(len(relays))-roundingError)))]
 }
 
 // findTarget returns nil if no relay matches.

@@ -25,7 +25,7 @@ func (e *execution) planHosts(options *localcluster.Options) error {
 	if !plan.StartTime.After(time.Now()) {
 		return fmt.Errorf("start time = %s, expected a time in the future", plan.StartTime.Format(time.RFC3339))
 	}
-	regions, err := plan.AssignRegions(e.scale)
+	regions, err := plan.AssignRegions(e.scale, e.predictRandomTargets)
 	if err != nil {
 		return err
 	}
@@ -56,6 +56,22 @@ func (e *execution) planHosts(options *localcluster.Options) error {
 	}
 	e.clocks, err = multihost.StartClockMonitor(plan)
 	return err
+}
+
+// predictRandomTargets returns the indexes among a region's relays of those that its random faults hit, unless an
+// earlier fault keeps a relay down.
+func (e *execution) predictRandomTargets(region int) (targets []int) {
+	for index, fault := range e.Scenario.Faults {
+		if fault.Target != scenario.TargetRandom || max(fault.Region, 1) != region {
+			continue
+		}
+		relays := make([]int, e.scale.Relays[region-1])
+		for relayIndex := range relays {
+			relays[relayIndex] = relayIndex
+		}
+		targets = append(targets, drawShare(relays, fault.RelayShare, e.newRandom(streamFault, index))...)
+	}
+	return targets
 }
 
 func (e *execution) describeHostShare() *audience.HostShare {
