@@ -195,7 +195,7 @@ const showScript = `(async () => {
 	const gateway = %q, show = %q, token = %q;
 	const { Player } = await import(gateway + "/assets/player.js");
 	window.logs = [];
-	for (const usesPass of [false, true]) {
+	window.startPlayer = async (usesPass) => {
 		const log = { states: [], cues: [], offsetsMs: [] }, timestamps = [];
 		logs.push(log);
 		const video = Object.assign(document.createElement("video"), { autoplay: true, muted: true });
@@ -214,7 +214,9 @@ const showScript = `(async () => {
 		const player = new Player({ gateway, show, token, video, onCue, onShowStateChange });
 		if (usesPass) await player.prepare();
 		player.start();
-	}
+	};
+	await startPlayer(false);
+	await startPlayer(true);
 })()`
 
 func TestShoppingShowFromStartToEnd(t *testing.T) {
@@ -274,10 +276,12 @@ func TestShoppingShowFromStartToEnd(t *testing.T) {
 	player, err := mobile.StartPlayer(options, &mobileApp{})
 	requireNoError(t, err)
 	defer player.Stop()
-	waitForPattern(t, `cup="7€"`, &lateJoiner.cues)
+	requireNoError(t, page.Run("startPlayer(true)"))
+	lateCues := []fmt.Stringer{&lateJoiner.cues, watchExpression(page, "logs[2].cues")}
+	waitForPattern(t, `cup="7€"`, lateCues...)
 	postCue("sale", 8)
 	waitForPattern(t, earlierCues+`,sale="8€"`, cues...)
-	waitForPattern(t, `cup="7€",sale="8€"`, &lateJoiner.cues)
+	waitForPattern(t, `cup="7€",sale="8€"`, lateCues...)
 	offsets, err := browser.Evaluate[[][2]float64](page, "logs.map((log) => log.offsetsMs.at(-1))")
 	requireNoError(t, err)
 	t.Logf("ms from the cue's frame to Chromium's previous and current frame: %v; states: %v", offsets, states)
@@ -293,11 +297,27 @@ func TestShoppingShowFromStartToEnd(t *testing.T) {
 		_, text := requireResponse(t, http.StatusOK, http.MethodGet, showURL+"/audience", readToken, "")
 		return text
 	})
-	waitForPattern(t, `{"viewer_count":4,"is_complete":true,"state":"live",.*"us":{"viewer_count":1,.*\n`, audience)
+	waitForPattern(t, `{"viewer_count":5,"is_complete":true,"state":"live",.*"us":{"viewer_count":1,.*\n`, audience)
 	_, err = remoteGateway.CallAdmin(newContext(t), http.MethodPost, showPath+"/end", nil)
 	requireNoError(t, err)
 	waitForPattern(t, livePattern+",ended", states...)
 	waitForPattern(t, "live(,host_reconnecting,live)*,ended", &lateJoiner.states)
+	requireNoError(t, page.Run("startPlayer(false)"))
+	waitForPattern(t, "ended", watchExpression(page, "logs[3].states"))
 	waitForPattern(t, recoveryPattern+",show.ended", webhooks)
 	waitForPattern(t, earlierCues+`,sale="8€"`, cues...)
+}
+
+func TestPlayerPlaysIfThePageForbidsTheCueWorker(t *testing.T) {
+	show := startMediaShow(t)
+	show.startFFmpeg(ffmpegDefaults)
+	page := openPage(t, show.cluster.GetGatewayURL()+"/player/")
+	requireNoError(t, page.Run(fmt.Sprintf(`(async () => {
+		const { Player } = await import("/assets/player.js");
+		window.events = [];
+		console.warn = () => events.push("warning");
+		const video = document.querySelector("video"), onFirstFrame = () => events.push("frame");
+		new Player({ gateway: location.origin, show: %q, token: %q, video, onFirstFrame, onCue() {} }).start();
+	})()`, show.name, signToken(t, show.cluster, show.name, auth.RoleViewer))))
+	waitForValue(t, page, "events", "warning,frame")
 }

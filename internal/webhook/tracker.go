@@ -21,8 +21,8 @@ const (
 	tickInterval = 500 * time.Millisecond
 	// absenceDelay lets an operator's end of the show arrive, which may be why the origin has closed the host.
 	absenceDelay = time.Second
-	// showRetention exceeds origin.AbsenceTimeout, and the time for which an origin repeats an ended record.
-	showRetention = 2 * origin.AbsenceTimeout
+	// showRetention exceeds the time for which an origin repeats an ended record.
+	showRetention = time.Minute
 	// sequencesPerGeneration keeps a sequence below 2^53, so that JavaScript reads it exactly.
 	sequencesPerGeneration = 1000
 	// statesPerCycle counts live, host_reconnecting and ended.
@@ -69,8 +69,11 @@ type trackedShow struct {
 	// state is that of the latest event.
 	state control.ShowState
 	// cycle counts the generation's returns to live, as after a pause of its origin.
-	cycle               uint64
-	liveTime, watchTime time.Time
+	cycle uint64
+	// absenceTime is when the host's absence was confirmed, or zero. Silence confirms nothing, because this gateway
+	// may be the node that is cut off or paused.
+	absenceTime            time.Time
+	messageTime, watchTime time.Time
 }
 
 // NewTracker returns a Tracker that already calls emitEvent, which must not block.
@@ -95,51 +98,66 @@ func (t *Tracker) handleAnnouncement(now time.Time, received origin.Announcement
 			// The host has returned before gossip found its origin dead.
 			t.setState(show, control.ShowStateHostReconnecting, "")
 		}
-		show = &trackedShow{liveTime: now}
+		show = &trackedShow{}
 		t.shows[received.Show] = show
 	}
 	show.record.MergeAnnouncement(now, received)
-	t.updateShow(now, show)
+	show.messageTime = now
+	t.updateShow(now, show, true)
 }
 
 func (t *Tracker) updateShows(now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.hasSeenOtherGateway = t.hasSeenOtherGateway || len(rankGateways(t.members, "")) > 1
-	if t.hasSeenOtherGateway && len(t.members.GetSnapshot().Members) == 1 {
-		return
-	}
+	gatewayCount := len(rankGateways(t.members, ""))
+	t.hasSeenOtherGateway = t.hasSeenOtherGateway || gatewayCount > 1
+	isCutOff := t.hasSeenOtherGateway && gatewayCount == 1
+	areAllRelaysDown := gatewayCount == len(t.members.GetSnapshot().Members) && !isCutOff
 	for name, show := range t.shows {
-		t.updateShow(now, show)
-		if now.Sub(show.liveTime) > showRetention {
+		t.updateShow(now, show, areAllRelaysDown)
+		isIdle := show.state == control.ShowStateUnknown || show.state == control.ShowStateEnded
+		if isIdle && now.Sub(show.messageTime) > showRetention {
 			delete(t.shows, name)
 		}
 	}
 }
 
-func (t *Tracker) updateShow(now time.Time, show *trackedShow) {
+// updateShow takes an absence as confirmed if isCurrent, which means that no relay has newer information.
+func (t *Tracker) updateShow(now time.Time, show *trackedShow, isCurrent bool) {
 	record := &show.record
 	isLive := record.IsLive(now) && t.members.GetSnapshot().FindMember(record.Origin.Relay) != nil
-	switch absence := now.Sub(show.liveTime); {
+	switch {
 	case record.Origin.Region != t.members.GetSelf().Region: // That region's gateways report it.
 	case show.state == control.ShowStateUnknown && !isLive:
 	case record.IsEndedByOperator(t.isShowEnded):
 		show.cycle = maxCycle
 		t.setState(show, control.ShowStateEnded, ReasonOperator)
 	case isLive:
-		show.liveTime = now
+		show.absenceTime = time.Time{}
 		if show.state > control.ShowStateLive {
 			show.cycle = min(show.cycle+1, maxCycle)
 		}
 		t.setState(show, control.ShowStateLive, "")
+	case show.state != control.ShowStateEnded:
+		if isCurrent && show.absenceTime.IsZero() {
+			show.absenceTime = now
+		}
+		t.reportAbsence(now, show)
+	}
+}
+
+func (t *Tracker) reportAbsence(now time.Time, show *trackedShow) {
+	if now.Sub(show.watchTime) >= origin.RefreshInterval {
+		show.watchTime = now
+		// The answer confirms the absence, or names a new origin in another region.
+		origin.WatchRecord(t.members, show.record.Show)
+	}
+	switch absence := now.Sub(show.absenceTime); {
+	case show.absenceTime.IsZero():
 	case absence >= origin.AbsenceTimeout:
 		t.setState(show, control.ShowStateEnded, ReasonHostAbsent)
 	case absence >= absenceDelay:
 		t.setState(show, control.ShowStateHostReconnecting, "")
-		if now.Sub(show.watchTime) >= origin.RefreshInterval {
-			show.watchTime = now
-			origin.WatchRecord(t.members, record.Show) // The host may return in another region.
-		}
 	}
 }
 

@@ -146,6 +146,7 @@ func TestEventsOutlastAnOutageOfTheBackend(t *testing.T) {
 	runWithLiveShow(t, func(r *testRegion) {
 		r.isBackendDown.Store(true)
 		r.announceHost(2, "eu")
+		r.setMembers(allMembers[:2])
 		r.requireEvents(time.Hour)
 		r.isBackendDown.Store(false)
 		r.requireEvents(time.Hour, "1001 show.host_reconnecting", "2000 show.live",
@@ -163,6 +164,11 @@ func TestHostInAnotherRegionDoesNotEndTheShow(t *testing.T) {
 func TestIsolatedGatewayReportsNothing(t *testing.T) {
 	runWithLiveShow(t, func(r *testRegion) {
 		r.gateways[1].snapshot.Store(membership.NewSnapshot(allMembers[:1], 2))
+		// The other gateway has not noticed yet that no relay answers.
+		r.requireEvents(time.Hour)
+		r.setMembers(allMembers)
+		r.requireEvents(2 * time.Second)
+		r.announceHost(1, "eu")
 		r.requireEvents(10 * time.Second)
 	})
 }

@@ -46,7 +46,7 @@ export class ShowStateMonitor {
 
   /** `error` is why the player stops. */
   stop(error?: Error): void {
-    if (error?.message.includes("show_ended")) this.#setState("ended");
+    if (error && /show_ended|show has ended/.test(error.message)) this.#setState("ended");
     this.#isStopped = true;
   }
 

@@ -296,5 +296,5 @@ func (r *modelRelay) handleRecords(now time.Time, c *modelConnection, datagram [
 		c.window.Expiry, c.window.SessionExpiry = now.Add(modelTicketLifetime), now.Add(time.Hour)
 		tickets.Sealed, tickets.Secret = r.keyring.SealTickets(c.window)
 	}
-	return &control.Response{DTLS: c.dtls.AppendRecord(c.dtls.AppendAck(nil), grant.Encode())}
+	return &control.Response{ShowState: s.showState, DTLS: c.dtls.AppendRecord(c.dtls.AppendAck(nil), grant.Encode())}
 }

@@ -71,6 +71,7 @@ type simulation struct {
 	isStoreDown    bool
 	isGossipStale  bool // Relays name full relays as alternates.
 	omitsActivity  bool // Relays answer probes with ShowUnknown.
+	showState      control.ShowState
 	redeemedEpochs map[control.SessionID]control.Epoch
 	tokenStatuses  map[string]control.Status
 

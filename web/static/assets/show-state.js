@@ -36,7 +36,7 @@ export class ShowStateMonitor {
     }
     /** `error` is why the player stops. */
     stop(error) {
-        if (error?.message.includes("show_ended"))
+        if (error && /show_ended|show has ended/.test(error.message))
             this.#setState("ended");
         this.#isStopped = true;
     }
