@@ -12,6 +12,8 @@ import (
 type childState struct {
 	token string
 	node  origin.NodeID
+	// hasOtherParents is false if all higher ranks of the child's region are draining or gone.
+	hasOtherParents bool
 	// viewerCount is what the child reports. dependentCount is the audience of the children that it makes redundant.
 	viewerCount, dependentCount atomic.Int64
 	isRedundant                 atomic.Bool
@@ -54,7 +56,7 @@ func (f *feedState) updateAudiences() {
 			switch sibling := other.child; {
 			case sibling.node.Region != child.node.Region:
 			case mayFeed(record, sibling.node, child.node):
-				isRedundant = true
+				isRedundant = child.hasOtherParents
 			case mayFeed(record, child.node, sibling.node):
 				dependentCount += sibling.viewerCount.Load()
 			}

@@ -24,6 +24,8 @@ type childClaims struct {
 	Child   origin.NodeID       `json:"child"`
 	Transit bool                `json:"transit,omitempty"`
 	Record  origin.Announcement `json:"record"`
+	// IsOnlyParent means that the child knows no relay in its region from which it could pull instead.
+	IsOnlyParent bool `json:"only,omitempty"`
 }
 
 // childTokenDomain separates node tokens from other signed node messages, and versions them.
@@ -38,7 +40,7 @@ func (m *Manager) makeChildToken(now time.Time, u *upstream, parent candidate) s
 	record.Expiry = u.feed.source.Record().Expiry
 	m.mutex.Unlock()
 	claims := string(membership.EncodeJSON(
-		childClaims{parent.Node, m.self, parent.Transit, record.MakeAnnouncement(now)}))
+		childClaims{parent.Node, m.self, parent.Transit, record.MakeAnnouncement(now), parent.isOnlyParent}))
 	tag := m.options.Keyring.SignNodeMessage([]byte(childTokenDomain + claims))
 	return hex.EncodeToString(tag[:]) + "." + claims
 }
@@ -87,7 +89,7 @@ func (m *Manager) AdmitChild(show, token string) (*Feed, error) {
 		return nil, ErrChildLimit
 	}
 	reference := feed.addHolder(now, holderChild)
-	reference.child = &childState{token: token, node: claims.Child}
+	reference.child = &childState{token: token, node: claims.Child, hasOtherParents: !claims.IsOnlyParent}
 	feed.children = append(feed.children, reference)
 	feed.updateAudiences()
 	return reference, nil

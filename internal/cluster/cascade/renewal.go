@@ -2,10 +2,12 @@ package cascade
 
 import "time"
 
-// A subscription is authenticated once, by the keys of its time. So that none outlives a retired key, a child opens all its
-// subscriptions again whenever its keys change, and a parent closes those whose token no longer verifies (Feed.IsAuthorized).
+// A subscription is authenticated once, by the keys of its time. So that none outlives a retired key, a child opens
+// them all again whenever its keys change, and a parent closes those whose token no longer verifies
+// (Feed.IsAuthorized).
 
-// renewalTimeout is how long an outdated subscription may deliver while its successor starts: several backbone round trips.
+// renewalTimeout is how long an outdated subscription may deliver while its successor starts: several backbone
+// round trips.
 const renewalTimeout = 2 * time.Second
 
 // renewSubscriptions opens a successor for each delivering subscription after a change of keys.

@@ -31,6 +31,22 @@ func TestFullBackboneDropsTheSecondCopyWithoutAGap(t *testing.T) {
 	})
 }
 
+func TestCopyOfADepartedRelayMakesNoOtherRedundant(t *testing.T) {
+	runFleet(t, 3, []int{1, 3}, func(t *testing.T, f *fleet) {
+		originNode, ranked := f.regions[0][0], rankNodes(f.regions[1])
+		originNode.startHost(testShow, false)
+		viewers := startObservers(ranked...)
+		time.Sleep(time.Second)
+		// The first root still pulls, as it does while it drains.
+		for _, n := range ranked[1:] {
+			n.setMembers(ranked[1:])
+		}
+		f.isCongested.Store(new(func(_, _ *node, demand relaylink.Demand) bool { return demand.IsRedundant }))
+		time.Sleep(5 * time.Second)
+		viewers.checkPlayback("full backbone", originNode, subscriptionRetryInterval+backboneSilenceTimeout)
+	})
+}
+
 func TestSuspendedShowWithoutAudioKeepsItsTreeViewersAndHost(t *testing.T) {
 	runFleet(t, 3, []int{2, 8, 3}, func(t *testing.T, f *fleet) {
 		originNode, remote := f.regions[0][0], f.regions[1]

@@ -36,6 +36,8 @@ type candidate struct {
 	LinkVersion int `json:"link,omitempty"`
 	// minSilence is how long the feed must have had no frame before this candidate is tried.
 	minSilence time.Duration
+	// isOnlyParent marks the origin in the list of a relay that ranks highest in its region.
+	isOnlyParent bool
 }
 
 // listCandidates returns the parents of self in order of preference.
@@ -68,6 +70,7 @@ func listCandidates(record *origin.Record, self origin.NodeID, members []members
 		member := ranked[parentRank]
 		addCandidate(makeCandidate(member, member.PickInternalAddress()))
 	}
+	originCandidate.isOnlyParent = rank == 0
 	if rank < levelSize {
 		addCandidate(originCandidate)
 	} else {

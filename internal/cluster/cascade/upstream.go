@@ -170,7 +170,8 @@ func (u *upstream) getPreference(subscription *subscription) int {
 
 func (u *upstream) findBestSubscription(now time.Time) (best *subscription, bestIndex int) {
 	for _, subscription := range u.subscriptions {
-		if index := u.getPreference(subscription); subscription.isDelivering(now) && (best == nil || index < bestIndex) {
+		index := u.getPreference(subscription)
+		if subscription.isDelivering(now) && (best == nil || index < bestIndex) {
 			best, bestIndex = subscription, index
 		}
 	}

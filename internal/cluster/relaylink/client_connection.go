@@ -154,7 +154,8 @@ func (c *clientConnection) poll(now time.Time) {
 		c.close(now)
 		return
 	}
-	c.deadline = transport.PickEarlier(now.Add(chooseKeepaliveInterval(len(c.subscriptions)+len(c.closedIDs))), c.expiry)
+	interval := chooseKeepaliveInterval(len(c.subscriptions) + len(c.closedIDs))
+	c.deadline = transport.PickEarlier(now.Add(interval), c.expiry)
 	if c.handshake != nil {
 		udpio.WriteDatagram(c.client.options.Output, c.path, buildHandshakeDatagram(c.key.id, c.handshake.GetHello()))
 		return

@@ -99,7 +99,8 @@ func TestShowsShareFullPacketsUnderDistinctIndexes(t *testing.T) {
 	}
 	unusedSize := udpio.MaxDatagramSize - byteCounts[sideParent]/packetCounts[sideParent]
 	requireAtMost(t, "unused bytes per packet", unusedSize, 30)
-	requireAtMost(t, "bytes sent per byte of media", float64(byteCounts[sideParent])/(showCount*seconds*showKbps*125), 1.1)
+	const mediaSize = showCount * seconds * showKbps * 1000 / 8
+	requireAtMost(t, "bytes sent per byte of media", float64(byteCounts[sideParent])/mediaSize, 1.1)
 	requireAtMost(t, "child's packets per second", packetCounts[sideChild]/seconds, 80)
 }
 
@@ -274,7 +275,8 @@ func FuzzRecords(f *testing.F) {
 	} {
 		f.Add(append(appendRecordHeader(nil, kind, 1, len(body)), body...))
 	}
-	f.Add((&fragment{frame: &media.Frame{Track: media.LastVideoTrack, Data: []byte{1, 2}}, end: 1}).appendRecord(nil, 1))
+	firstByte := fragment{frame: &media.Frame{Track: media.LastVideoTrack, Data: []byte{1, 2}}, end: 1}
+	f.Add(firstByte.appendRecord(nil, 1))
 	keyring := authtest.New(f).Keyring
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		p := newNetworkWithKeyring(t, 1, keyring).addPair(2 * step)

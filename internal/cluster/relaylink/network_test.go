@@ -194,7 +194,9 @@ func (p *pair) transmit(sender side, queue *datagramQueue, receiver side) {
 
 func (p *pair) scheduleArrival(departureTime time.Time, receiver side, datagram []byte) {
 	delay := p.rtt/2 + time.Duration(p.random.Float64()*float64(p.jitter))
-	p.ScheduleEvent(departureTime.Sub(p.Now())+delay, func() { p.inputs[receiver] = append(p.inputs[receiver], datagram) })
+	p.ScheduleEvent(departureTime.Sub(p.Now())+delay, func() {
+		p.inputs[receiver] = append(p.inputs[receiver], datagram)
+	})
 }
 
 // show is both the parent's Source and the child's Subscriber of one show.
@@ -219,7 +221,8 @@ type show struct {
 // addShow starts a host at the parent.
 func (p *pair) addShow(viewerCount int) *show {
 	s := &show{
-		pair: p, name: fmt.Sprint("show-", len(p.shows)), parentStream: media.NewStream(), childStream: media.NewStream(),
+		pair: p, name: fmt.Sprint("show-", len(p.shows)),
+		parentStream: media.NewStream(), childStream: media.NewStream(),
 		demand:       Demand{ViewerCount: viewerCount},
 		phase:        time.Duration(p.random.IntN(2000)) * step,
 		timelyCounts: [trackClassCount]map[int]int{{}, {}},
@@ -232,7 +235,8 @@ func (p *pair) addShow(viewerCount int) *show {
 func (s *show) subscribe(token string) *show {
 	s.hasEnded = false
 	s.subscription = s.pair.client.Subscribe(Request{
-		Parent: netip.MustParseAddrPort("192.0.2.1:1"), Show: s.name, Token: token, Stream: s.childStream, Subscriber: s,
+		Parent: netip.MustParseAddrPort("192.0.2.1:1"), Show: s.name, Token: token,
+		Stream: s.childStream, Subscriber: s,
 	})
 	return s
 }
@@ -255,7 +259,8 @@ func (s *show) appendFrame(now time.Time, track media.Track, size int) {
 		position = latest.Position + 1
 	}
 	s.parentStream.Append(&media.Frame{
-		Track: track, Keyframe: size != deltaFrameSize, Generation: 1, Position: position, Timestamp: uint32(3 * position),
+		Track: track, Keyframe: size != deltaFrameSize, Generation: 1, Position: position,
+		Timestamp:   uint32(3 * position),
 		CaptureTime: now.UnixMicro(), Data: frameContent[position%256:][:size], ArrivalTime: now,
 	})
 }
