@@ -116,7 +116,7 @@ func TestCameraPageReachesEmbeddedPlayer(t *testing.T) {
 	c := sdkCluster{t: t, Cluster: startCluster(t, localcluster.Options{})}
 	host := openPage(t, gateway.BuildPublishURL(c.GetGatewayURL(), sdkShow, "<b>invalid</b>"))
 	requireNoError(t, host.Run("document.forms[0].requestSubmit()"))
-	waitForPageText(t, host, `(?s)Stopped.*invalid token`)
+	waitForPageText(t, host, `(?s)Stopped.*token is not valid`)
 	checkLayout(t, host, "publish-error")
 	requireNoError(t, host.Run(fmt.Sprintf("document.forms[0].token.value = %q, document.forms[0].requestSubmit()", signToken(t, c.Cluster, sdkShow, auth.RolePublisher))))
 	waitForPageText(t, host, `(?s)Live.*fps`)

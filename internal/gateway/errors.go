@@ -15,6 +15,7 @@ const maxRetryAfterSeconds = 3
 
 var (
 	errRegionFull  = newUnavailableError("no relay of this region has room for the session")
+	errNoRelay     = newUnavailableError("no relay of this region answers")
 	errRelaySilent = newUnavailableError("the session's relay does not answer")
 )
 

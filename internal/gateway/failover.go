@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -81,6 +82,11 @@ type creationResult struct {
 func (g *gateway) createSession(relays []membership.Member, request *signaling.CreateSessionRequest) (creationResult, error) {
 	results, done := make(chan creationResult), make(chan struct{})
 	defer close(done)
+	failure := errNoRelay
+	isServing := func(member membership.Member) bool { return member.IsServingRelay() }
+	if len(relays) == 0 && slices.ContainsFunc(g.GetMembers(), isServing) {
+		failure = errRegionFull
+	}
 	for startedCount, pendingCount := 0, 0; startedCount < len(relays) || pendingCount > 0; {
 		if startedCount < len(relays) {
 			if startedCount > 0 {
@@ -95,11 +101,14 @@ func (g *gateway) createSession(relays []membership.Member, request *signaling.C
 			if result.err == nil || isClientError(result.err) {
 				return result, result.err
 			}
+			if _, isRefusal := errors.AsType[*rpc.Error](result.err); isRefusal {
+				failure = errRegionFull
+			}
 			pendingCount--
 		case <-time.After(hedgeDelay):
 		}
 	}
-	return creationResult{}, errRegionFull
+	return creationResult{}, failure
 }
 
 // offerToRelay sends its result to results. Once done is closed, it deletes the session instead.

@@ -1,6 +1,47 @@
-import { runPage, setText, video } from "./page.js";
-import { Player } from "./player.js";
+import { getElement } from "./dom.js";
+import { readFragment, runPage, setActivity, setText, video } from "./page.js";
+import { Player, type ShowState } from "./player.js";
 
-const onFirstFrame = (elapsedMs: number) => setText("first-frame", `${Math.round(elapsedMs)} ms`);
+const ACTIVITIES: Record<ShowState, [label: string, notice: string]> = {
+  not_started: ["Not started", "The show has not started. It will play here by itself."],
+  live: ["Live", ""],
+  host_reconnecting: ["Host is away", "The host is not sending. If they return, the show continues here by itself."],
+  ended: ["Ended", "The host has ended the show."],
+};
 
-runPage(async (options) => new Player({ ...options, video, onFirstFrame }), true);
+const soundButton = getElement("sound");
+let isPlaybackBlocked = false;
+
+function updateSoundButton(): void {
+  soundButton.hidden = !isPlaybackBlocked && (video.paused || video.readyState === video.HAVE_NOTHING || !video.muted);
+  soundButton.textContent = isPlaybackBlocked ? "Tap to play" : "The sound is off. Tap to turn it on";
+}
+
+function onPlaybackBlocked(): void {
+  isPlaybackBlocked = true;
+  updateSoundButton();
+}
+
+soundButton.onclick = () => {
+  isPlaybackBlocked = false;
+  video.muted = false;
+  video.play().catch(onPlaybackBlocked);
+};
+for (const name of ["playing", "volumechange"]) video.addEventListener(name, updateSoundButton);
+
+const form = runPage(readFragment(), async (options) => {
+  let hasWaitedForHost = false;
+  return new Player({
+    ...options,
+    video,
+    onPlaybackBlocked,
+    onShowStateChange(state) {
+      hasWaitedForHost ||= state !== "live";
+      setActivity(...ACTIVITIES[state]);
+    },
+    onFirstFrame(elapsedMs) {
+      setText("first-frame", hasWaitedForHost ? "Waited for the host" : `${Math.round(elapsedMs)} ms`);
+    },
+  });
+});
+if (form.checkValidity()) form.requestSubmit();

@@ -17,14 +17,15 @@ type Page struct {
 }
 
 // Launch starts executable with a fake camera. The process ends with ctx at the latest.
-func Launch(ctx context.Context, executable string) (*Page, error) {
-	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:],
+func Launch(ctx context.Context, executable string, overrides ...chromedp.ExecAllocatorOption) (*Page, error) {
+	options := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(executable), chromedp.DisableGPU, chromedp.Flag("no-sandbox", os.Geteuid() == 0),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		// Local clusters are on loopback, and their gateways have self-signed certificates.
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.IgnoreCertErrors,
 		chromedp.Flag("use-fake-device-for-media-stream", true), chromedp.Flag("use-fake-ui-for-media-stream", true),
-	)...)
+	)
+	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, append(options, overrides...)...)
 	ctx, cancelTab := chromedp.NewContext(ctx)
 	page := &Page{ctx: ctx, Close: func() {
 		cancelTab()

@@ -84,7 +84,8 @@ func (e *environment) printInstructions() error {
 	}
 	gatewayURL := e.cluster.GetGatewayURL()
 	fmt.Fprintf(&text, instructionsFormat, gatewayURL, e.StateDirectory, e.demo.playerURL, e.live.publisherToken, e.getWHIPURL(e.live),
-		e.describeIngest(), gateway.BuildPublishURL(gatewayURL, e.live.name, e.live.publisherToken),
+		e.describeIngest(), gateway.BuildPublishURL(gatewayURL, e.live.name, e.live.publisherToken)+
+			"&viewer_token="+e.live.viewerToken,
 		e.live.playerURL, e.statusURL)
 	_, err := text.WriteTo(e.Output)
 	return err
