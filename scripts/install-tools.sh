@@ -32,6 +32,8 @@ install_lint_tools() {
 install_test_tools() {
   install_debian_packages cc gcc libc6-dev
   install_debian_packages chromium chromium
+  install_debian_packages ip iproute2
+  install_debian_packages nft nftables
   # Debian 12's ffmpeg has no WHIP muxer, and its NSS has no DTLS 1.3.
   if [ -x "$tools_directory/media/bin/ffmpeg" ]; then
     return
