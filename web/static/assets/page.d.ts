@@ -1,6 +1,9 @@
 /** The form, status line and statistics that both pages share. */
 import type { Client, ClientOptions } from "./client.js";
 export declare const video: HTMLVideoElement;
+export declare function readFragment(): URLSearchParams;
 export declare function setText(id: string, text: string): void;
-/** Runs the page. The URL's fragment may fill the form: `#show=NAME&token=JWT`. */
-export declare function runPage(createClient: (options: ClientOptions) => Promise<Client<ClientOptions>>, startsAtOnce: boolean): void;
+/** Sets what the page says while it is connected. */
+export declare function setActivity(label: string, notice: string): void;
+/** Runs the page, and returns its form, which the `show` and `token` of `parameters` fill. */
+export declare function runPage(parameters: URLSearchParams, createClient: (options: ClientOptions, signal: AbortSignal) => Promise<Client<ClientOptions>>): HTMLFormElement;

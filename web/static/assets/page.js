@@ -1,17 +1,36 @@
 /** The form, status line and statistics that both pages share. */
+import { describeError } from "./messages.js";
 const STATISTICS_INTERVAL_MS = 1000;
 const STATE_LABELS = { idle: "Ready", connecting: "Connecting", connected: "Connected", recovering: "Reconnecting", stopped: "Stopped" };
 export const video = document.querySelector("video");
+export function readFragment() {
+    return new URLSearchParams(location.hash.slice(1));
+}
 export function setText(id, text) {
     document.getElementById(id).textContent = text;
 }
-function showState(state, error) {
-    document.body.dataset.state = state;
-    setText("state", STATE_LABELS[state]);
-    setText("error", error?.message ?? "");
+let currentState = "idle";
+let activity = { label: STATE_LABELS.connected, notice: "" };
+/** Sets what the page says while it is connected. */
+export function setActivity(label, notice) {
+    activity = { label, notice };
+    renderState();
 }
-/** Runs the page. The URL's fragment may fill the form: `#show=NAME&token=JWT`. */
-export function runPage(createClient, startsAtOnce) {
+function renderState() {
+    const isConnected = currentState === "connected";
+    document.body.dataset.state = isConnected && activity.notice ? "waiting" : currentState;
+    setText("state", isConnected ? activity.label : STATE_LABELS[currentState]);
+    setText("notice", isConnected ? activity.notice : "");
+}
+function showState(state, error) {
+    currentState = state;
+    renderState();
+    setText("error", error ? describeError(error) : "");
+    if (error)
+        console.warn("liverelay:", error.message);
+}
+/** Runs the page, and returns its form, which the `show` and `token` of `parameters` fill. */
+export function runPage(parameters, createClient) {
     const form = document.querySelector("form");
     const getInput = (name) => form.elements.namedItem(name);
     let client;
@@ -27,10 +46,11 @@ export function runPage(createClient, startsAtOnce) {
                 showState(state, error);
         };
         showState("connecting");
+        setActivity(STATE_LABELS.connected, "");
         const [show, token] = [getInput("show").value.trim(), getInput("token").value.trim()];
         setText("title", show);
         try {
-            const created = await createClient({ gateway: location.origin, show, token, onStateChange });
+            const created = await createClient({ gateway: location.origin, show, token, onStateChange }, signal);
             if (signal.aborted)
                 return created.stop();
             signal.addEventListener("abort", () => created.stop());
@@ -53,15 +73,15 @@ export function runPage(createClient, startsAtOnce) {
         const { width, height, framesPerSecond, byteCount, roundTripTimeMs } = await client.getStatistics();
         const kilobitsPerSecond = (8 * Math.max(0, byteCount - previousByteCount)) / STATISTICS_INTERVAL_MS;
         previousByteCount = byteCount;
-        if (client.state === "connected")
-            setText("state", framesPerSecond > 0 || kilobitsPerSecond > 0 ? "Live" : "Waiting for video");
         setText("format", width ? `${width}×${height}, ${Math.round(framesPerSecond)} fps` : "–");
         setText("bitrate", width ? `${Math.round(kilobitsPerSecond)} kbit/s` : "–");
         setText("round-trip", width ? `${Math.round(roundTripTimeMs)} ms` : "–");
     }, STATISTICS_INTERVAL_MS);
-    const parameters = new URLSearchParams(location.hash.slice(1));
     for (const name of ["show", "token"])
         getInput(name).value = parameters.get(name) ?? "";
-    if (startsAtOnce && form.checkValidity())
-        form.requestSubmit();
+    if (!form.checkValidity()) {
+        setText("state", "Link incomplete");
+        setText("notice", "This link lacks the show or the token. Ask for the full link, or enter both below.");
+    }
+    return form;
 }

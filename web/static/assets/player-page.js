@@ -1,4 +1,43 @@
-import { runPage, setText, video } from "./page.js";
+import { getElement } from "./dom.js";
+import { readFragment, runPage, setActivity, setText, video } from "./page.js";
 import { Player } from "./player.js";
-const onFirstFrame = (elapsedMs) => setText("first-frame", `${Math.round(elapsedMs)} ms`);
-runPage(async (options) => new Player({ ...options, video, onFirstFrame }), true);
+const ACTIVITIES = {
+    not_started: ["Not started", "The show has not started. It will play here by itself."],
+    live: ["Live", ""],
+    host_reconnecting: ["Host is away", "The host is not sending. If they return, the show continues here by itself."],
+    ended: ["Ended", "The host has ended the show."],
+};
+const soundButton = getElement("sound");
+let isPlaybackBlocked = false;
+function updateSoundButton() {
+    soundButton.hidden = !isPlaybackBlocked && (video.paused || video.readyState === video.HAVE_NOTHING || !video.muted);
+    soundButton.textContent = isPlaybackBlocked ? "Tap to play" : "The sound is off. Tap to turn it on";
+}
+function onPlaybackBlocked() {
+    isPlaybackBlocked = true;
+    updateSoundButton();
+}
+soundButton.onclick = () => {
+    isPlaybackBlocked = false;
+    video.muted = false;
+    video.play().catch(onPlaybackBlocked);
+};
+for (const name of ["playing", "volumechange"])
+    video.addEventListener(name, updateSoundButton);
+const form = runPage(readFragment(), async (options) => {
+    let hasWaitedForHost = false;
+    return new Player({
+        ...options,
+        video,
+        onPlaybackBlocked,
+        onShowStateChange(state) {
+            hasWaitedForHost ||= state !== "live";
+            setActivity(...ACTIVITIES[state]);
+        },
+        onFirstFrame(elapsedMs) {
+            setText("first-frame", hasWaitedForHost ? "Waited for the host" : `${Math.round(elapsedMs)} ms`);
+        },
+    });
+});
+if (form.checkValidity())
+    form.requestSubmit();
