@@ -80,8 +80,8 @@ func TestViewersPlayWhereOnlyTCPPort443IsOpen(t *testing.T) {
 		t.Errorf("statistics = %+v, expected TCP port 443", statistics)
 	}
 
-	resolveGateway := chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 192.0.2.2")
-	page, err := browser.Launch(t.Context(), testtool.FindProgram(t, "chromium"), resolveGateway)
+	allowPublicAddresses := chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 192.0.2.*")
+	page, err := browser.Launch(t.Context(), testtool.FindProgram(t, "chromium"), allowPublicAddresses)
 	requireNoError(t, err)
 	t.Cleanup(page.Close)
 	token := signToken(t, cluster.Cluster, sdkShow, auth.RoleViewer)

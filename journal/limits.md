@@ -51,3 +51,19 @@ The first column comes from an earlier form of the benchmark, which subtracted t
 It reported 11 repeated SRTCP indexes in 3,050,724 packets, all from SSRC 1. Every session's keepalives used that SSRC, and the audit
 assigns a client's flow of one relay and SSRC to one key. The three flows examined belong to viewers with several sessions, under
 different keys, at that relay. Keepalives now use a random SSRC, and the audit is unchanged. The soak has not been repeated.
+
+## The soak runs before 0.1.0
+The SDK run had about 24,800 taps, and a run with `--client whep --shrink 3` about 8,100. Both shared a busy 8-core AMD EPYC.
+Each cell is the mean per node in minutes 10 to 15, after the first tickets have expired, and in minutes 25 to 30.
+
+| Client | Node | Heap goal, MiB | RSS, MiB | Goroutines | Descriptors | Sessions |
+|---|---|---|---|---|---|---|
+| SDK | Relay | 16.0 → 15.8 | 41.4 → 41.2 | 82 → 87 | 40 → 43 | 57 → 58 |
+| SDK | Origin | 18.1 → 18.2 | 41.4 → 41.7 | 85 → 85 | 37 → 37 | 24 → 24 |
+| SDK | Store | 4.8 → 5.1 | 27.9 → 28.7 | 73 → 73 | 35 → 35 | 6,537 → 6,998 |
+| WHEP | Relay | 11.7 → 11.5 | 38.0 → 38.1 | 83 → 82 | 33 → 33 | 23 → 21 |
+| WHEP | Gateway | 5.5 → 5.4 | 29.9 → 30.2 | 89 → 84 | 68 → 63 | |
+
+Each TCP viewer has a descriptor and two goroutines. A store keeps a resumed session's record for `relay.session_lifetime`, so its
+record count rises for that long. Neither run had a safety violation. The SDK run missed its limit on `unanswered_pct`, with 0.17% against 0.1%,
+with a load generator that counted TCP requests that never reached the relay. It has not been repeated with the corrected one.
