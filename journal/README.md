@@ -50,6 +50,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 ## Fleet and operation
 
 - [cascade](cascade.md): trees, origin records and re-parenting
+- [relay-links](relay-links.md): one link for all shows, priorities on a full backbone, and the cost of marketplace traffic
 - [isolation](isolation.md): a relay that cannot reach its region, and finding restarted nodes
 - [host-succession](host-succession.md): positions, replacements and the end of a show
 - [cache-memory](cache-memory.md): what the cache holds, and what it counts

@@ -43,3 +43,5 @@ None of these was built.
 | The origin's scheduler | 14–25% | In part, a host's session on the shard that receives its packets |
 | The pulling relay's scheduler | 7–16% | Upstreams that share a socket and a goroutine. A minimum wake interval is simpler, but adds latency at each hop. |
 | Send and receive system calls | 24–33% of the origin | |
+
+Upstreams have since moved to one socket and goroutine: see [relay-links.md](relay-links.md).

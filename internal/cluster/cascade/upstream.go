@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/relaylink"
 	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
@@ -29,6 +30,9 @@ const (
 	maxSubscriptionLag = 3
 	// maxTrackLag is how far one track of a subscription may be behind the cache while its other tracks count.
 	maxTrackLag = 500 * time.Millisecond
+	// topologySettleTime exceeds the gaps in which gossip removes relays that died together. Each removal shifts the
+	// ranks, and would otherwise move most feeds once more.
+	topologySettleTime = 1500 * time.Millisecond
 	// transitDelay is the silence after which a root asks other regions for a route to the origin.
 	transitDelay           = 500 * time.Millisecond
 	transitRequestInterval = 5 * time.Second
@@ -106,7 +110,7 @@ func (u *upstream) run(ctx context.Context) {
 
 // poll opens and closes subscriptions, and sets the timer.
 func (u *upstream) poll(now time.Time) {
-	u.updateCandidates()
+	u.updateCandidates(now)
 	u.renewSubscriptions(now)
 	best, bestIndex := u.findBestSubscription(now)
 	if best != nil || !now.Before(u.renewalEndTime) {
@@ -139,13 +143,14 @@ func (u *upstream) poll(now time.Time) {
 	u.timer.Reset(deadline.Sub(now))
 }
 
-func (u *upstream) updateCandidates() {
+func (u *upstream) updateCandidates(now time.Time) {
 	snapshot, transitParents := u.manager.members.GetSnapshot(), u.transitParents.Load()
 	if u.candidates != nil && snapshot.TopologyVersion == u.topologyVersion &&
 		transitParents == u.listedTransitParents {
 		return
 	}
 	u.topologyVersion, u.listedTransitParents = snapshot.TopologyVersion, transitParents
+	u.deferProbes(now, snapshot)
 	members := snapshot.Members
 	if u.feed.transit {
 		members = nil // That leaves the origin as the only candidate.
@@ -153,6 +158,18 @@ func (u *upstream) updateCandidates() {
 	u.candidates = listCandidates(&u.record.Record, u.manager.self, members, u.manager.options.FanOut)
 	if transitParents != nil && u.isRoot() {
 		u.candidates = append(u.candidates, *transitParents...)
+	}
+}
+
+// deferProbes keeps a parent that still serves until the topology has settled.
+func (u *upstream) deferProbes(now time.Time, snapshot *membership.Snapshot) {
+	u.nextProbeTime = now
+	parent := u.parent.Load()
+	if parent == nil || parent.Node.Region != u.manager.self.Region {
+		return
+	}
+	if member := snapshot.FindMember(parent.Node.Relay); member != nil && member.IsServingRelay() {
+		u.nextProbeTime = now.Add(topologySettleTime)
 	}
 }
 
