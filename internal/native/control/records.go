@@ -102,7 +102,7 @@ func (u *Update) Encode() []byte {
 	return appendDuration(appendDuration(appendDuration(record, u.FirstFrameTime), u.WatchTime), u.FreezeTime)
 }
 
-// ParseUpdate parses a record of type RecordUpdate.
+// ParseUpdate parses a record of type RecordUpdate. With an error, the Update is zero, so no flag takes effect.
 func ParseUpdate(record []byte) (Update, error) {
 	fields := fieldReader{input: record}
 	fields.require(fields.readUint8() == RecordUpdate)
@@ -110,7 +110,10 @@ func ParseUpdate(record []byte) (Update, error) {
 	update := Update{RequestTickets: flags&flagRequestTickets != 0, Leave: flags&flagLeave != 0}
 	update.NextEpoch, update.PreviousRelays = Epoch(fields.readUint32()), fields.readPreviousRelays()
 	update.FirstFrameTime, update.WatchTime, update.FreezeTime = fields.readDuration(), fields.readDuration(), fields.readDuration()
-	return update, fields.getError()
+	if err := fields.getError(); err != nil {
+		return Update{}, err
+	}
+	return update, nil
 }
 
 // Tickets is a window of tickets: one for each epoch from FirstEpoch to LastEpoch.

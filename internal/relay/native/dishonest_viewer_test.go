@@ -103,3 +103,15 @@ func TestEvictedSessionDoesNotResume(t *testing.T) {
 		h.requireStatus(bystander.send(bystander.buildResume(1)), control.StatusOK)
 	}
 }
+
+func TestMalformedUpdateWithTheLeaveFlagKeepsOnlyOneEpoch(t *testing.T) {
+	h := newHarness(t, 10)
+	earlier := h.joinViewer()
+	resumed := *earlier
+	resumed.path = h.newPath()
+	resumed.acceptFlight(resumed.send(resumed.buildResume(1)))
+	update := (&control.Update{Leave: true}).Encode()
+	resumed.send(resumed.buildCheck(update[:2]))
+	h.advanceTime(time.Second)
+	h.requireStatus(earlier.send(earlier.buildUpdate(control.Update{})), control.StatusUnknownConnection)
+}
