@@ -271,7 +271,8 @@ func TestShoppingShowFromStartToEnd(t *testing.T) {
 
 	lateJoiner := &showRecorder{}
 	options := &mobile.Options{
-		Bootstrap: string(cluster.fetchBootstrap()), Region: "us", Show: sdkShow, Token: token, ShowListener: lateJoiner,
+		Bootstrap: string(cluster.fetchBootstrap()), Region: "us", Show: sdkShow, Token: token,
+		ShowListener: lateJoiner,
 	}
 	player, err := mobile.StartPlayer(options, &mobileApp{})
 	requireNoError(t, err)

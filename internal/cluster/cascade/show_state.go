@@ -23,7 +23,7 @@ func (m *Manager) handleExchange(_ context.Context, list origin.CueList) (origin
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if feed := m.feeds[feedKey{show: list.Show}]; feed != nil {
-		feed.source.AddCues(now, response.Cues)
+		feed.source.AddCues(now, list.Cues)
 	}
 	return response, nil
 }
