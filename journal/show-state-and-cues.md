@@ -24,6 +24,10 @@ same three directory relays instead. A new origin reads them there, and an origi
 A browser reads the SEI in an encoded transform, only if the app has set `onCue`. The player waits until the worker runs, because a
 transform whose worker a page's policy has blocked would pass no video.
 
+In `TestShoppingShowFromStartToEnd` on loopback, Chromium fired at the cue's own frame in 8 of 8 cases. With the race detector it dropped
+frames, and fired at most one frame (33 ms) later. The test at first passed even if a new origin discarded the directory's answer, because
+in a small region the origin is a replica and received its own request. An origin now takes only the cues that a request carries.
+
 ## State
 
 Media means live. The SDK already sends a check every 8 s, so one appended byte in the answer gives it the other states. A browser
