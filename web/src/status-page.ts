@@ -12,8 +12,9 @@ const form = document.querySelector("form")!;
 let regions: Region[] = [];
 
 function showError(error?: Error): void {
-  getElement("error").textContent = error?.message ?? "";
-  form.hidden = !(error instanceof AdminError && error.status === 401);
+  const needsToken = error instanceof AdminError && error.status === 401;
+  getElement("error").textContent = needsToken && !hasToken() ? "" : (error?.message ?? "");
+  form.hidden = !needsToken;
 }
 
 async function startPolling(): Promise<void> {
@@ -51,8 +52,4 @@ if (token) {
   history.replaceState(null, "", location.pathname);
 }
 const findOrigin = (name: string) => regions[0]?.overview?.shows.find(({ show }) => show === name)?.origin;
-if (hasToken()) {
-  startDevPanel(findOrigin, showError).then(startPolling).catch(showError);
-} else {
-  form.hidden = false;
-}
+startDevPanel(findOrigin, showError).then(startPolling).catch(showError);

@@ -8,8 +8,9 @@ const TICK_INTERVAL_MS = 200;
 const form = document.querySelector("form");
 let regions = [];
 function showError(error) {
-    getElement("error").textContent = error?.message ?? "";
-    form.hidden = !(error instanceof AdminError && error.status === 401);
+    const needsToken = error instanceof AdminError && error.status === 401;
+    getElement("error").textContent = needsToken && !hasToken() ? "" : (error?.message ?? "");
+    form.hidden = !needsToken;
 }
 async function startPolling() {
     regions = (await callAdmin("regions")).regions.map((name) => new Region(name));
@@ -46,9 +47,4 @@ if (token) {
     history.replaceState(null, "", location.pathname);
 }
 const findOrigin = (name) => regions[0]?.overview?.shows.find(({ show }) => show === name)?.origin;
-if (hasToken()) {
-    startDevPanel(findOrigin, showError).then(startPolling).catch(showError);
-}
-else {
-    form.hidden = false;
-}
+startDevPanel(findOrigin, showError).then(startPolling).catch(showError);
