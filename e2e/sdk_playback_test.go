@@ -61,6 +61,8 @@ func TestFlashClipAcrossCatchUpAndCrash(t *testing.T) {
 					if step.Packet != nil {
 						gain += step.MediaDuration - audio.SampleDuration(step.SampleCount)
 					}
+					step.Packet = slices.Clone(step.Packet)
+					step.NextPacket = slices.Clone(step.NextPacket)
 					steps = append(steps, step.Step)
 				},
 			})
