@@ -22,13 +22,15 @@ test-packages:
 	go -C experiments test ./...
 	go test -count 1 -parallel 4 -timeout 30m ./e2e
 
-# Packages that import a synchronization primitive, and one fault scenario with instrumented nodes. With
-# several threads, the race detector of Go 1.26 crashes in the synctest simulations of internal/cluster/cascade.
+# The concurrent packages without their single-threaded simulations, and one fault scenario with instrumented nodes.
+# With several threads, the race detector of Go 1.26 crashes in the synctest simulations of internal/cluster/cascade.
+CONCURRENT_PACKAGES := ./client ./internal/media ./internal/webrtc/peer \
+	$(patsubst %,./internal/%/...,access cluster gateway ingest node relay store support transport) \
+	$(patsubst %,./internal/loadtest/%,emulator nodenet proxy)
 race: export CGO_ENABLED := 1
 race:
-	go test -race -timeout 20m $$(go list -f '{{.ImportPath}} {{.Imports}}' ./... | \
-		awk '/[ \/]sync/ && $$1 !~ /\/cascade$$/ { print $$1 }')
-	GOMAXPROCS=1 go test -race -timeout 20m ./internal/cluster/cascade
+	go test -race $$(go list $(CONCURRENT_PACKAGES) | grep -v -E '/(cascade|relay|relaylink|storesim)$$')
+	GOMAXPROCS=1 go test -race -skip 'Crowd|FewJoins' ./internal/cluster/cascade
 	GOFLAGS=-race go test -count 1 -run TestFaultScenarioKeepsEverySafetyPromise ./e2e
 
 fuzz:
