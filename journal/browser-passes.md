@@ -42,6 +42,13 @@ answers an early PLI with the first four packets, in order.
 | Before, two runs | 1,026 and 939 | 3,474 and 1,753 |
 | After | 246 | 539 |
 
+## With the scenario's keyframes
+
+We then noticed that the demo clip's keyframes have 17 to 29 kB, and showtime's 50 to 70. With the fix above, a 2 Mbit/s clip with keyframes of 55 to 60 kB,
+another seed and 8 browsers on 32 cores, 400 joins gave 215 / 491 / 908 ms, and 1,386 at most. The 8 slowest were all on cell_edge, where the
+handshake takes 515 ms on average and the keyframe 357.
+
 ## Limits of the measurement
 
+The freezes in docs/benchmarks.md were measured before that fix. Their one outlier, 1,937 ms, also followed a normal handshake.
 The bridge gives each UDP socket its own instance of the link, so the two sessions of a move do not compete for capacity as they would on a phone.
