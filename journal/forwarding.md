@@ -103,3 +103,11 @@ join, and saves CPU time only on a machine that is nearly idle. Relays that shar
 
 In `steady`, 71% of a relay's time is `sendmmsg`, and with WHEP 59%. A gain of a quarter would have to remove two thirds of
 everything else, encryption included, or send fewer packets. Longer batches would come too near to the SDK's silence timeout of 150 ms.
+
+| Viewers per core at `cores8`, three rounds side by side, without GRO | b3634df | 2343f11, with the timerfd and an 80 kB send buffer |
+|---|---|---|
+| `steady`, 1,500 SDK viewers | 1,271 (21 ms of generator lag), 1,245, 1,312 | 1,224, 1,215, 1,275 |
+| 500 WHEP viewers | 742, 723, 747 | 771, 728, 772 |
+
+SDK viewers cost 3% more than in the release. The same packets leave in 7.5% more sends, counted with the warm-up. They already did
+before the new congestion controller and the changes above. The cause is not found.

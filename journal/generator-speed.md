@@ -43,6 +43,11 @@ by half, so compare only within one. Each row is one run.
 | A | Not kept: 4 workers instead of 8 | 3.23 | 1.50 | 22.5 |
 | B | As the fourth row | 2.47 | 1.08 | 1.8 |
 | B | Prefetched device state, and one shared tick in 4 (not timed apart) | 1.93, 2.20, 1.85 | 1.03, 1.09, 0.98 | 3.5, 5.3, 3.0 |
+| C | As the row above | 2.62 | 1.37 | 4.3 |
+| C | The SDK reuses its audio packets: 1,597 MiB resident instead of 2,033 | 2.51 | 1.35 | 3.8 |
+
+That is 800 to 1,080 viewers per generator core, so the goal of 1,500 is missed. Without GRO, the 1,500 viewers of `steady` took 3.00 cores
+before, and 2.14 to 2.27 after, on C.
 
 **Lookahead.** What a device sends spends half a round trip on its uplink, so its clock may trail real time by that much unseen. It
 then handles several packets and timers per visit, each at its own time. That is more exact than the 4 ms aggregation was, and
@@ -52,9 +57,9 @@ first frames are measured as before. The shaper keeps each burst and stall until
 **GRO** is a switch, because it also removes the relay's segmentation from its CPU time.
 
 ### Roofline
-A viewer-second has 260 packets and 270 kB. On machine B, the system calls take about 180 µs of it, five passes over bytes that have left
+A viewer-second has 260 packets and 270 kB. By a rough estimate from the profiles, the system calls take 180 µs of it, five passes over bytes that have left
 the cache 150, and decryption 30. That allows about 2,800 viewers per core before any decision of the SDK. The rest is spread over a hundred
-functions, of which none has 3%.
+functions.
 
 ### Descriptors
 UDP viewers share sockets, but each TCP connection needs a descriptor, and running out ended the run. A connection now waits for one of

@@ -29,6 +29,14 @@ An execution trace of an idle relay showed four timers of 100 ms at different ph
 All but memberlist's and the isolation survey's now share a phase, and a shard without peers sleeps for 10 s. Each process draws its own
 phase, because gossip in step would spread half as fast.
 
-The runtime's monitor thread makes 360 of the 630 remaining wake-ups a second. It wakes when a timer is due, and then polls until
+| `liverelay dev`, % of a core, one run each at the same time | Idle relays | The origin | Stores |
+|---|---|---|---|
+| b3634df | 2.2–2.3 | 4.8 | 2.7–2.8 |
+| With isolation surveys and the exchange of revocations | 2.6–2.8 | 5.1 | 2.8–3.0 |
+| Also these changes, the timerfd and the new links between relays | 2.8–3.0 | 6.7 | 2.3–2.4 |
+
+So only the stores show a gain. The last row's three changes were not timed apart, and the origin's rise is unexplained.
+
+In another run, the runtime's monitor thread made 360 of a relay's 630 wake-ups a second. It probably wakes when a timer is due, and then polls until
 the polling thread, whose timeout has whole milliseconds, has run that timer. Gossip alone is about 35 events a second, so 0.3% of a core needs
 gossip that slows down while nothing changes. That is not built.
