@@ -21,18 +21,21 @@ func startAndSynchronize(t *testing.T, nodes ...*testNode) {
 }
 
 func TestStoreWithLostEntriesIsNotCountedBeforeRecovery(t *testing.T) {
-	for name, isRestored := range map[string]bool{"empty disk": false, "old disk": true} {
+	for name, test := range map[string]struct{ isRestored, hasRelayCopy bool }{
+		"empty disk":                  {},
+		"old disk":                    {isRestored: true},
+		"old disk and a relay's copy": {isRestored: true, hasRelayCopy: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			nodes := newRegion(t, authtest.New(t).Keyring)
 			stale, damaged, intact, relay := nodes[0], nodes[1], nodes[2], nodes[3]
-			if isRestored {
-				// Nothing distinguishes an old disk from a current one, so only the relay's copy has the entry.
+			if test.hasRelayCopy {
 				relay.options.Directory = t.TempDir()
 			}
 			startAndSynchronize(t, nodes...)
 			replacementDirectory := t.TempDir()
-			if isRestored {
+			if test.isRestored {
 				requireNoError(t, os.CopyFS(replacementDirectory, os.DirFS(damaged.options.Directory)))
 			}
 			stale.stop()
@@ -43,14 +46,29 @@ func TestStoreWithLostEntriesIsNotCountedBeforeRecovery(t *testing.T) {
 			}
 
 			damaged.options.Directory = replacementDirectory
+			startTime := time.Now()
 			for _, n := range []*testNode{stale, damaged, relay} {
 				n.start(t)
 			}
-			time.Sleep(coldStartWait)
-			if relay.IsSynchronized() && !relay.IsRevoked(identity) {
-				t.Fatalf("the relay is synchronized with %d entries, expected it to wait for the intact store", relay.GetEntryCount())
+			// Nothing distinguishes an old disk from a current one, so two stores with logs suffice after
+			// coldStartDelay. Without a copy, the relay is safe only if the intact store starts before then.
+			hasDeadline := test.isRestored && !test.hasRelayCopy
+			if hasDeadline {
+				time.Sleep(2 * fallbackDelay)
+			} else {
+				time.Sleep(coldStartWait)
 			}
+			if stale.IsSynchronized() || damaged.IsSynchronized() {
+				t.Fatal("a store is synchronized, expected it to wait for the intact store")
+			}
+			lacksEntry := relay.IsSynchronized() && !relay.IsRevoked(identity)
 			intact.start(t)
+			if elapsed := time.Since(startTime); hasDeadline && elapsed > coldStartDelay-maxRetryDelay {
+				t.Skipf("the intact store started after %v, too late for this case", elapsed)
+			}
+			if lacksEntry {
+				t.Fatal("the relay was synchronized without the entry, expected it to wait for the intact store")
+			}
 			for index, n := range nodes {
 				if n.waitUntilSynchronized(t); !n.IsRevoked(identity) {
 					t.Errorf("node %d is synchronized without the confirmed entry", index)

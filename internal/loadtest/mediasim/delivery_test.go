@@ -96,6 +96,22 @@ func checkLiveDelay(t *testing.T, renders []Render, start, limit time.Duration) 
 	checkAtMost(t, "live delay", delay, limit)
 }
 
+// checkCatchUp is for a link without room for the backlog. From start, the delay must be at most 1 s, or have fallen
+// from the first frame's at almost the 10% by which audio may be stretched.
+func checkCatchUp(t *testing.T, r *Result, start time.Duration) {
+	t.Helper()
+	const gainPercent = 9
+	const maxStartWait = 500 * millisecond // From the first picture to motion.
+	first := r.Video[0]
+	var excess time.Duration
+	for _, render := range listRendersFrom(t, r.Video, start) {
+		limit := first.Time - first.CaptureTime + maxStartWait - (render.Time-first.Time)*gainPercent/100
+		excess = max(excess, render.Time-render.CaptureTime-max(limit, second))
+	}
+	checkAtMost(t, "delay above the catch-up limit", excess, 0)
+	checkLiveDelay(t, r.Video, r.JoinTime+catchUpTime, second)
+}
+
 func TestViewerStartsAndReachesLiveWithoutFreeze(t *testing.T) {
 	t.Parallel()
 	for name, edit := range map[string]func(*Generation){
@@ -114,11 +130,11 @@ func TestViewerStartsAndReachesLiveWithoutFreeze(t *testing.T) {
 				checkAtMost(t, "freeze percent", r.GetFreezePercent(r.Video), 0)
 				checkAtMost(t, "silence timeouts", r.SilenceCount, 0)
 				checkAtMost(t, "skips", r.Receiver.SkipCount, 2)
-				liveTime := 12 * second
 				if name == "surge" || name == "8 Mbit/s" {
-					liveTime = r.JoinTime + catchUpTime
+					checkCatchUp(t, r, 12*second)
+				} else {
+					checkLiveDelay(t, r.Video, 12*second, second)
 				}
-				checkLiveDelay(t, r.Video, liveTime, second)
 			})
 		})
 	}
@@ -165,7 +181,11 @@ func TestDifficultLinksPlayAtBoundedCost(t *testing.T) {
 				checkAtMost(t, "freeze percent", r.GetFreezePercent(listRendersFrom(t, r.Video, start)), 0)
 				checkAtMost(t, "egress ratio", float64(r.SteadyCost.ByteCount)/float64(r.Show.CountBytes(start, r.EndTime)), 1.15)
 				checkAtMost(t, "missing frames", countMissingFrames(listRendersFrom(t, r.Video, start)), 0)
-				checkLiveDelay(t, r.Video, r.JoinTime+catchUpTime, second)
+				if name == "reordering" || name == "stalls" || name == "loopback" {
+					checkLiveDelay(t, r.Video, start, second)
+				} else {
+					checkCatchUp(t, r, start)
+				}
 			})
 		})
 	}
