@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/access/pass"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
@@ -17,6 +18,9 @@ import (
 
 // flightRepeatInterval spaces the server flights among early media, so that one burst of loss does not take all.
 const flightRepeatInterval = 40 * time.Millisecond
+
+// passCheckInterval is the time between two checks of an unfinished join's revocations. The shard checks only sessions.
+const passCheckInterval = 250 * time.Millisecond
 
 // passResult is what a join's pass achieves, and a metric's label. After every result but passAccepted, the join
 // continues as one without a pass.
@@ -35,6 +39,9 @@ const (
 // earlyMedia is what a join with an accepted pass keeps until its Hello.
 type earlyMedia struct {
 	continuation []byte
+	// identity is that of the pass, and checkTime is when its revocations were last checked.
+	identity  auth.Identity
+	checkTime time.Time
 	// flightTime is when the server flight was last sent.
 	flightTime       time.Time
 	isFlightRepeated bool
@@ -47,7 +54,7 @@ func (c *connection) checkPass(request inboundRequest) {
 	if result != passAccepted {
 		return
 	}
-	c.attempt.early = &earlyMedia{continuation: bytes.Clone(request.Continuation)}
+	c.attempt.early = &earlyMedia{continuation: bytes.Clone(request.Continuation), identity: opened.Identity}
 	c.verifyProofs(request, opened.VerifyAddress(request.path.Remote.Addr(), c.server.group.GetWallTime()))
 }
 
@@ -73,6 +80,7 @@ func (s *Server) verifyPass(request inboundRequest) (pass.Pass, passResult) {
 // startEarlyMedia sends the server flight twice, and the first media behind it.
 func (c *connection) startEarlyMedia(now time.Time) {
 	c.state = stateSendingEarly
+	c.attempt.early.checkTime = now
 	c.AttachFeed(c.server.group.Cascade.AcquireForJoin(c.Show))
 	c.startSender(now, 0, c.attempt.early.continuation)
 	c.sendFlight(now)
@@ -126,6 +134,14 @@ func (c *connection) pollEarlyMedia(now time.Time) time.Time {
 		return time.Time{}
 	}
 	early := c.attempt.early
+	if now.Sub(early.checkTime) >= passCheckInterval {
+		early.checkTime = now
+		status := c.server.group.Admission.CheckAccess(early.identity, c.Show, time.Time{})
+		if status != control.StatusOK {
+			c.reject(status)
+			return time.Time{}
+		}
+	}
 	repeatTime := early.flightTime.Add(flightRepeatInterval)
 	switch {
 	case early.isFlightRepeated:

@@ -94,3 +94,17 @@ func TestMediaEndsWithoutAValidToken(t *testing.T) {
 		}
 	}
 }
+
+func TestRevocationEndsEarlyMedia(t *testing.T) {
+	h := newHarness(t, 1)
+	v := h.newViewer()
+	v.acceptFlight(v.send(v.buildPassJoin()))
+	h.accessStatus = control.StatusRevoked
+	h.advanceTime(time.Second)
+	h.takeOutput(v.path)
+	h.publishKeyframe()
+	if size := v.countBytes(); size > 0 {
+		t.Errorf("%d bytes were sent 1 s after the revocation, expected none", size)
+	}
+	h.requireStatus(v.send(v.buildHello()), control.StatusRevoked)
+}
