@@ -27,6 +27,8 @@ type AccessUnit struct {
 	HasSPS bool
 	// LacksParameterSets is true if a slice refers to a PPS or SPS that was never seen.
 	LacksParameterSets bool
+	// HasUnsupportedPixelFormat is true for an IDR whose SPS is not 8-bit 4:2:0, the only format that phones decode.
+	HasUnsupportedPixelFormat bool
 }
 
 // Inspector follows one H.264 stream, and remembers its parameter sets so that every IDR can be made
@@ -36,8 +38,9 @@ type Inspector struct {
 }
 
 type parameterSet struct {
-	id, spsID uint32
-	unit      []byte
+	id, spsID                 uint32
+	unit                      []byte
+	hasUnsupportedPixelFormat bool
 }
 
 type parameterSets []parameterSet
@@ -56,8 +59,10 @@ func (i *Inspector) AddParameterSet(unit []byte) {
 	var sets *parameterSets
 	switch GetNALType(unit) {
 	case NALSPS:
-		reader.readBits(24) // profile_idc, constraint flags and level_idc
+		profile := reader.readBits(8)
+		reader.readBits(16) // Constraint flags and level_idc.
 		set.id = reader.readExpGolomb()
+		set.hasUnsupportedPixelFormat = !isYUV420P(profile, reader)
 		set.spsID, sets = set.id, &i.sequenceSets
 	case NALPPS:
 		set.id = reader.readExpGolomb()
@@ -88,7 +93,11 @@ func (i *Inspector) InspectAccessUnit(annexB []byte) AccessUnit {
 			result.HasPicture = true
 			result.IsIDR = result.IsIDR || GetNALType(unit) == NALIDR
 			result.HasBSlice = result.HasBSlice || header.isBSlice()
-			result.LacksParameterSets = result.LacksParameterSets || !i.hasParameterSets(header.ppsID)
+			if sps := i.findSPS(header.ppsID); sps == nil {
+				result.LacksParameterSets = true
+			} else if result.IsIDR && sps.hasUnsupportedPixelFormat {
+				result.HasUnsupportedPixelFormat = true
+			}
 		}
 	}
 	if result.IsIDR {
@@ -97,9 +106,33 @@ func (i *Inspector) InspectAccessUnit(annexB []byte) AccessUnit {
 	return result
 }
 
-func (i *Inspector) hasParameterSets(ppsID uint32) bool {
-	index := i.pictureSets.findIndex(ppsID)
-	return index >= 0 && i.sequenceSets.findIndex(i.pictureSets[index].spsID) >= 0
+// findSPS returns the SPS of the PPS ppsID, or nil if either is unknown.
+func (i *Inspector) findSPS(ppsID uint32) *parameterSet {
+	ppsIndex := i.pictureSets.findIndex(ppsID)
+	if ppsIndex < 0 {
+		return nil
+	}
+	spsIndex := i.sequenceSets.findIndex(i.pictureSets[ppsIndex].spsID)
+	if spsIndex < 0 {
+		return nil
+	}
+	return &i.sequenceSets[spsIndex]
+}
+
+// isYUV420P reports whether an SPS describes 8-bit 4:2:0 video (H.264 section 7.3.2.1.1). reader is
+// positioned after seq_parameter_set_id.
+func isYUV420P(profile uint32, reader bitReader) bool {
+	const baselineProfile, mainProfile, extendedProfile = 66, 77, 88
+	if profile == baselineProfile || profile == mainProfile || profile == extendedProfile {
+		return true
+	}
+	const chromaFormat420 = 1
+	if reader.readExpGolomb() != chromaFormat420 {
+		return false
+	}
+	extraLumaBits := reader.readExpGolomb()
+	extraChromaBits := reader.readExpGolomb()
+	return extraLumaBits == 0 && extraChromaBits == 0
 }
 
 // replaceParameterSets includes the sets that the IDR does not use, because later frames may. It

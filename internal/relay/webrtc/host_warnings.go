@@ -25,6 +25,9 @@ var hostWarnings = [...]struct {
 	{"the host's Opus packets are too large for WHEP viewers: lower the audio bitrate or the packet duration " +
 		"(ffmpeg: -b:a 128k -frame_duration 20)",
 		func(s rtpmedia.ReceiverStatistics) uint64 { return s.OversizedAudioCount }},
+	{"the host's H.264 video is not 8-bit 4:2:0, so phones cannot decode it: set the pixel format " +
+		"(ffmpeg: -pix_fmt yuv420p; GStreamer: video/x-raw,format=I420; OBS: Color Format NV12)",
+		func(s rtpmedia.ReceiverStatistics) uint64 { return s.UnsupportedKeyframeCount }},
 }
 
 // hostWarningState holds the last log line of each entry of hostWarnings.

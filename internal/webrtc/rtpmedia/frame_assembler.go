@@ -74,6 +74,9 @@ func (a *frameAssembler) finishFrame() {
 		// A lost SPS may differ from the stored one: browsers change resolution at any keyframe.
 		mayHaveLostSPS := a.followsLoss && a.hasInBandSPS && !unit.HasSPS
 		a.isDecodable, a.hasInBandSPS = !mayHaveLostSPS, unit.HasSPS
+		if unit.HasUnsupportedPixelFormat {
+			a.statistics.UnsupportedKeyframeCount++
+		}
 	}
 	a.isOpen, a.followsLoss = false, false
 	if !unit.HasPicture {

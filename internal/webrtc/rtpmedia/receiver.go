@@ -45,6 +45,8 @@ type ReceiverStatistics struct {
 	LongGOPCount uint64
 	// OversizedAudioCount counts Opus packets that are too large for WHEP viewers.
 	OversizedAudioCount uint64
+	// UnsupportedKeyframeCount counts keyframes that are not 8-bit 4:2:0. They are still emitted.
+	UnsupportedKeyframeCount uint64
 }
 
 // Receiver reassembles a peer's RTP packets into decodable frames, and sends the feedback that the

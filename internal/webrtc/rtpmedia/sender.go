@@ -43,6 +43,8 @@ type SenderStatistics struct {
 	ReportedLossCount uint64
 	// OversizedAudioCount counts Opus packets that were dropped because they exceed a datagram.
 	OversizedAudioCount uint64
+	// LateAudioCount counts Opus packets that were skipped to keep the audio live.
+	LateAudioCount uint64
 	// NextSequenceNumber belongs to the video SSRC. It is 0 before the first packet.
 	NextSequenceNumber uint16
 	RTT                time.Duration
@@ -207,11 +209,11 @@ func (s *Sender) writeAudio(now time.Duration, writer transport.PacketWriter) {
 	if latest == nil {
 		return
 	}
-	position := latest.Position
+	var position media.Position
 	if next := s.findNextAudio(); next != nil && getCaptureInterval(next, latest) < maxAudioBacklog+s.timeline.interleaveDelay {
 		position = next.Position
-	} else if now-latest.ArrivalTime.Sub(s.startTime) > maxFirstAudioAge {
-		position++
+	} else {
+		position = s.skipLateAudio(now, latest)
 	}
 	for s.lastAudio = latest; position <= latest.Position; position++ {
 		frame := s.stream.GetFrame(media.AudioTrack, position)
@@ -221,8 +223,10 @@ func (s *Sender) writeAudio(now time.Duration, writer transport.PacketWriter) {
 		audioTime := s.timeline.convertToAudioTime(s.timeline.getPresentationTime(frame))
 		switch step := audioTime - s.lastAudioTime; {
 		case s.audio.packetCount > 0 && step <= 0: // The timeline moved.
+			s.statistics.LateAudioCount++
 		case s.audio.packetCount > 0 && step <= s.timeline.excessAudio:
 			s.timeline.dropAudio(step)
+			s.statistics.LateAudioCount++
 		case srtp.RTPHeaderSize+len(s.audio.extensions.block)+len(frame.Data) > maxPacketSize:
 			s.statistics.OversizedAudioCount++
 		default:
@@ -230,6 +234,18 @@ func (s *Sender) writeAudio(now time.Duration, writer transport.PacketWriter) {
 			s.writePacket(now, writer, &s.audio, transport.RTPHeader{Timestamp: s.audio.convertToTimestamp(s.lastAudioTime)}, frame.Data)
 		}
 	}
+}
+
+// skipLateAudio returns the position at which audio starts or resumes, and counts the unsent frames before it.
+func (s *Sender) skipLateAudio(now time.Duration, latest *media.Frame) media.Position {
+	position := latest.Position
+	if now-latest.ArrivalTime.Sub(s.startTime) > maxFirstAudioAge {
+		position++
+	}
+	if last := s.lastAudio; last != nil && last.Generation == latest.Generation && position > last.Position {
+		s.statistics.LateAudioCount += uint64(position - last.Position - 1)
+	}
+	return position
 }
 
 // findNextAudio returns the successor of the last audio frame, or nil.

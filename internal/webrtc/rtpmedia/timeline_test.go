@@ -72,3 +72,22 @@ func TestPlayoutDelayCoversRepairsAtTheOrigin(t *testing.T) {
 	s.runFor(time.Minute)
 	requireBetween(t, "playout delay a minute later", s.sender.playoutDelay.current, 0, 40*millisecond)
 }
+
+func TestSkippedAudioIsCounted(t *testing.T) {
+	s := newSimulation(t, lowRendition)
+	s.runFor(time.Second)
+	s.joinViewer(newTestParameters(), cleanLink, 1)
+	s.runFor(2 * time.Second)
+	requireBetween(t, "LateAudioCount after the join", int(s.sender.GetStatistics().LateAudioCount), 0, 0)
+	countUnsentFrames := func() int {
+		return int(s.stream.GetLatest(media.AudioTrack).Position) - int(s.sender.audio.packetCount)
+	}
+	initialCount := countUnsentFrames()
+	s.isSenderPaused = true
+	s.runFor(2 * time.Second)
+	s.isSenderPaused = false
+	s.runFor(time.Second)
+	skippedCount := countUnsentFrames() - initialCount
+	requireBetween(t, "skipped audio frames", skippedCount, 95, 105)
+	requireBetween(t, "LateAudioCount", int(s.sender.GetStatistics().LateAudioCount), skippedCount, skippedCount)
+}
