@@ -246,6 +246,18 @@ func (g *gateway) verifyToken(request *http.Request, role auth.Role) (auth.Verif
 	return verified, err
 }
 
+// authorizeViewer verifies the request's viewer token, and refuses it if it is revoked or its show has ended.
+func (g *gateway) authorizeViewer(request *http.Request) (auth.VerifiedToken, error) {
+	token, err := g.verifyToken(request, auth.RoleViewer)
+	if err != nil {
+		return token, err
+	}
+	if status := g.GetAccessStatus(token.Identity, request.PathValue("show")); status != control.StatusOK {
+		return token, rpc.NewError(http.StatusForbidden, "%s", status)
+	}
+	return token, nil
+}
+
 func readBody(writer http.ResponseWriter, request *http.Request, expectedType string) (string, error) {
 	if mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")); mediaType != expectedType {
 		return "", rpc.NewError(http.StatusUnsupportedMediaType, "Content-Type is %.60q, expected %s", mediaType, expectedType)

@@ -17,13 +17,10 @@ import (
 // handlePassRequest exchanges a viewer's token for a pass. It calls no other node.
 func (g *gateway) handlePassRequest(writer http.ResponseWriter, request *http.Request) error {
 	show := request.PathValue("show")
-	token, err := g.verifyToken(request, auth.RoleViewer)
+	// Relays check revocations again at each use of the pass.
+	token, err := g.authorizeViewer(request)
 	if err != nil {
 		return err
-	}
-	// Relays check this again at each use of the pass.
-	if status := g.GetAccessStatus(token.Identity, show); status != control.StatusOK {
-		return rpc.NewError(http.StatusForbidden, "%s", status)
 	}
 	address, err := findViewerAddress(request, token)
 	if err != nil {

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
@@ -18,12 +17,8 @@ type stateLookup func() (control.ShowState, error)
 // handleStateRequest tells a browser that gets no media why. All viewers of a show share one lookup a second.
 func (g *gateway) handleStateRequest(writer http.ResponseWriter, request *http.Request) error {
 	show := request.PathValue("show")
-	token, err := g.verifyToken(request, auth.RoleViewer)
-	if err != nil {
+	if _, err := g.authorizeViewer(request); err != nil {
 		return err
-	}
-	if status := g.GetAccessStatus(token.Identity, show); status != control.StatusOK {
-		return rpc.NewError(http.StatusForbidden, "%s", status)
 	}
 	now := time.Now()
 	key := fmt.Sprint(show, "/", now.Unix())

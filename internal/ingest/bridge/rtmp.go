@@ -15,32 +15,22 @@ import (
 	"github.com/bluenviron/gortmplib/pkg/message"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
 	tscodecs "github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/codecs"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/liverelay/liverelay/internal/media"
 )
 
 // ServeRTMP serves hosts until ctx ends, and closes listener. A TLS listener makes it RTMPS.
 func (s *Server) ServeRTMP(ctx context.Context, listener net.Listener) error {
-	var connections errgroup.Group
-	connections.SetLimit(s.options.MaxShowCount + maxHandshakeCount)
 	context.AfterFunc(ctx, func() { listener.Close() })
-	for {
-		conn, err := listener.Accept()
-		if ctx.Err() != nil {
-			return connections.Wait()
-		} else if err != nil {
-			return fmt.Errorf("accept an RTMP connection: %w", err)
-		}
-		hasStarted := connections.TryGo(func() error {
-			s.serveRTMPConnection(ctx, conn)
-			return nil
-		})
-		if !hasStarted {
-			s.refusals.WithLabelValues(string(refusalFull)).Inc()
-			conn.Close()
-		}
+	refuseConnection := func(conn net.Conn) {
+		s.refusals.WithLabelValues(string(refusalFull)).Inc()
+		conn.Close()
 	}
+	err := acceptConnections(ctx, s.options.MaxShowCount, listener.Accept, s.serveRTMPConnection, refuseConnection)
+	if err != nil {
+		return fmt.Errorf("accept an RTMP connection: %w", err)
+	}
+	return nil
 }
 
 func (s *Server) serveRTMPConnection(ctx context.Context, conn net.Conn) {

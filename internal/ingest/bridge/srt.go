@@ -6,7 +6,6 @@ import (
 	"io"
 
 	srt "github.com/datarhei/gosrt"
-	"golang.org/x/sync/errgroup"
 )
 
 var srtRejections = map[refusalKind]srt.RejectionReason{
@@ -24,24 +23,16 @@ func (s *Server) ServeSRT(ctx context.Context, address, passphrase string) error
 	if err != nil {
 		return fmt.Errorf("listen for SRT on %s: %w", address, err)
 	}
-	var connections errgroup.Group
-	connections.SetLimit(s.options.MaxShowCount + maxHandshakeCount)
 	context.AfterFunc(ctx, listener.Close)
-	for {
-		request, err := listener.Accept2()
-		if ctx.Err() != nil {
-			return connections.Wait()
-		} else if err != nil {
-			return fmt.Errorf("accept an SRT connection: %w", err)
-		}
-		hasStarted := connections.TryGo(func() error {
+	err = acceptConnections(ctx, s.options.MaxShowCount, listener.Accept2,
+		func(ctx context.Context, request srt.ConnRequest) {
 			s.serveSRTRequest(ctx, srtHost{request}, passphrase)
-			return nil
-		})
-		if !hasStarted {
-			s.refuseHost(srtHost{request}, s.options.Logger, errFull)
-		}
+		},
+		func(request srt.ConnRequest) { s.refuseHost(srtHost{request}, s.options.Logger, errFull) })
+	if err != nil {
+		return fmt.Errorf("accept an SRT connection: %w", err)
 	}
+	return nil
 }
 
 func (s *Server) serveSRTRequest(ctx context.Context, host srtHost, passphrase string) {

@@ -22,20 +22,6 @@ const flightRepeatInterval = 40 * time.Millisecond
 // passCheckInterval is the time between two checks of an unfinished join's revocations. The shard checks only sessions.
 const passCheckInterval = 250 * time.Millisecond
 
-// passResult is what a join's pass achieves, and a metric's label. After every result but passAccepted, the join
-// continues as one without a pass.
-type passResult string
-
-const (
-	passAccepted passResult = "accepted"
-	// passInvalid is damaged, for another show or region, or presented without its secret.
-	passInvalid passResult = "invalid"
-	passExpired passResult = "expired"
-	passRevoked passResult = "revoked"
-	// passNoRoom is valid, but the relay may have no slot left by the time of the Hello.
-	passNoRoom passResult = "no_room"
-)
-
 // earlyMedia is what a join with an accepted pass keeps until its Hello.
 type earlyMedia struct {
 	continuation []byte
@@ -47,34 +33,35 @@ type earlyMedia struct {
 	isFlightRepeated bool
 }
 
-// checkPass prepares early media if the join's first request has a usable pass.
+// checkPass prepares early media if the join's first request has a usable pass. Otherwise the join continues as one
+// without a pass.
 func (c *connection) checkPass(request inboundRequest) {
 	opened, result := c.server.verifyPass(request)
 	c.server.metrics.passResults[result].Inc()
-	if result != passAccepted {
+	if result != pass.ResultAccepted {
 		return
 	}
 	c.attempt.early = &earlyMedia{continuation: bytes.Clone(request.Continuation), identity: opened.Identity}
 	c.verifyProofs(request, opened.VerifyAddress(request.path.Remote.Addr(), c.server.group.GetWallTime()))
 }
 
-func (s *Server) verifyPass(request inboundRequest) (pass.Pass, passResult) {
+func (s *Server) verifyPass(request inboundRequest) (pass.Pass, pass.Result) {
 	opened, secret, err := pass.Open(s.options.Keyring, request.Pass, request.Show, s.group.GetWallTime())
 	if errors.Is(err, pass.ErrExpired) {
-		return opened, passExpired
+		return opened, pass.ResultExpired
 	}
 	if err != nil || !request.VerifyPassTag(secret) {
-		return opened, passInvalid
+		return opened, pass.ResultInvalid
 	}
 	controller := s.group.Admission
 	if controller.CheckAccess(opened.Identity, request.Show, time.Time{}) != control.StatusOK {
-		return opened, passRevoked
+		return opened, pass.ResultRevoked
 	}
 	// A picture that is followed by a refusal would be worse than the refusal alone.
 	if int(s.unfinishedJoinCount.Load()) > controller.Slots(admission.RoleViewer).FreeCount() {
-		return opened, passNoRoom
+		return opened, pass.ResultNoRoom
 	}
-	return opened, passAccepted
+	return opened, pass.ResultAccepted
 }
 
 // startEarlyMedia sends the server flight twice, and the first media behind it.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/liverelay/liverelay/internal/access/pass"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/native/sender"
 	"github.com/liverelay/liverelay/internal/relay/shard"
@@ -17,7 +18,7 @@ const maxReportedFirstFrameTime = time.Minute
 type metrics struct {
 	delivery                   map[shard.Kind]metric.CounterSet[sender.Statistics]
 	responses                  [control.StatusCount]prometheus.Counter
-	passResults                map[passResult]prometheus.Counter
+	passResults                map[pass.Result]prometheus.Counter
 	issueFailures              prometheus.Counter
 	watchTime, freezeTime      prometheus.Counter
 	queueDelay, firstFrameTime prometheus.Histogram
@@ -41,8 +42,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		m.responses[status] = labeled.NewCounter("liverelay_responses_total",
 			"Responses and notices to the SDK, including those to retransmissions.")
 	}
-	m.passResults = map[passResult]prometheus.Counter{}
-	for _, result := range []passResult{passAccepted, passInvalid, passExpired, passRevoked, passNoRoom} {
+	m.passResults = map[pass.Result]prometheus.Counter{}
+	for _, result := range []pass.Result{
+		pass.ResultAccepted, pass.ResultInvalid, pass.ResultExpired, pass.ResultRevoked, pass.ResultNoRoom,
+	} {
 		m.passResults[result] = factory.WithLabel("result", string(result)).NewCounter(
 			"liverelay_passes_total", "SDK joins with a pass, by its result.")
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/liverelay/liverelay/internal/access/pass"
 	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/support/metric"
 	"github.com/liverelay/liverelay/internal/webrtc/peer"
@@ -60,8 +61,8 @@ var counterDefinitions = []metric.CounterDefinition[statistics]{
 		func(s statistics) uint64 { return s.refusalCount }),
 }
 
-func newPassResultCounters(factory metric.Factory) map[passResult]prometheus.Counter {
-	counters := map[passResult]prometheus.Counter{}
+func newPassResultCounters(factory metric.Factory) map[pass.Result]prometheus.Counter {
+	counters := map[pass.Result]prometheus.Counter{}
 	for _, result := range allPassResults {
 		counters[result] = factory.WithLabel("result", string(result)).NewCounter(
 			"liverelay_whep_passes_total", "ICE checks that ask for a session with a pass, by result.")

@@ -25,22 +25,9 @@ const (
 	maxPendingJoinsPerPass = 4
 )
 
-// passResult is the outcome of a check that starts a join, and a metric's label.
-type passResult string
-
-const (
-	passAccepted passResult = "accepted"
-	// passInvalid is damaged, for another show or region, or presented without its secret.
-	passInvalid passResult = "invalid"
-	passExpired passResult = "expired"
-	// passRevoked also covers a show that has ended.
-	passRevoked passResult = "revoked"
-	passNoRoom  passResult = "no_room"
-	// passReplayed repeats the ufrag of another session.
-	passReplayed passResult = "replayed"
-)
-
-var allPassResults = []passResult{passAccepted, passInvalid, passExpired, passRevoked, passNoRoom, passReplayed}
+var allPassResults = []pass.Result{
+	pass.ResultAccepted, pass.ResultInvalid, pass.ResultExpired, pass.ResultRevoked, pass.ResultNoRoom, pass.ResultReplayed,
+}
 
 // pendingJoinCounter enforces the limits on pending joins. It is safe for concurrent use.
 type pendingJoinCounter struct {
@@ -84,36 +71,36 @@ func (s *Server) startPassJoin(now time.Time, owner *shard.Shard, check *peer.Ch
 
 func (s *Server) admitPassJoin(
 	now time.Time, owner *shard.Shard, check *peer.Check, join *signaling.PassJoin,
-) (*session, passResult) {
+) (*session, pass.Result) {
 	opened, secret, err := pass.Open(s.options.Keyring, join.Pass[:], join.Show, s.group.GetWallTime())
 	if errors.Is(err, pass.ErrExpired) {
-		return nil, passExpired
+		return nil, pass.ResultExpired
 	}
 	local := signaling.DerivePassCredentials(secret, check.LocalUfrag)
 	if err != nil || !check.VerifyIntegrity(local.Password) {
-		return nil, passInvalid
+		return nil, pass.ResultInvalid
 	}
 	if isSpent := s.spentKeys.Lookup(signaling.DeriveSessionKey(local.Ufrag)); isSpent {
-		return nil, passReplayed
+		return nil, pass.ResultReplayed
 	}
 	switch s.admitSession(shard.KindWHEP, join.Show, &opened.Identity) {
 	case control.StatusOK:
 	case control.StatusRetryAfter:
-		return nil, passNoRoom
+		return nil, pass.ResultNoRoom
 	default:
-		return nil, passRevoked
+		return nil, pass.ResultRevoked
 	}
 	certificate, err := s.regionalCertificates.FindCertificate(s.options.Keyring, join.Pass[:], secret)
 	if err != nil {
-		return nil, passInvalid
+		return nil, pass.ResultInvalid
 	}
 	if hasRoom := s.pendingJoins.addJoin(join); !hasRoom {
-		return nil, passNoRoom
+		return nil, pass.ResultNoRoom
 	}
 	pending := s.newSession(owner, shard.KindWHEP, join.Show, local)
 	if isFirst := s.routes.addKey(pending); !isFirst { // Another shard has just received the same ufrag.
 		s.pendingJoins.removeJoin(join)
-		return nil, passReplayed
+		return nil, pass.ResultReplayed
 	}
 	pending.passJoin = join
 	// The ICE password stands for the token, which the relay never sees (P5).
@@ -126,7 +113,7 @@ func (s *Server) admitPassJoin(
 	config.PinsPath = true
 	pending.transport = peer.New(now, config)
 	pending.AttachFeed(s.group.Cascade.AcquireForJoin(join.Show))
-	return pending, passAccepted
+	return pending, pass.ResultAccepted
 }
 
 // finishPassJoin opens a pending session whose handshake is complete, or closes it.

@@ -45,7 +45,7 @@ type Server struct {
 
 	regionalCertificates signaling.RegionalCertificates
 	pendingJoins         pendingJoinCounter
-	passResults          map[passResult]prometheus.Counter
+	passResults          map[pass.Result]prometheus.Counter
 	// spentKeys holds the joins with a pass that have recently ended.
 	spentKeys expiring.Table[bool]
 

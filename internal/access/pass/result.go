@@ -1,0 +1,18 @@
+package pass
+
+// Result is the outcome of presenting a pass to a relay, and a metric's label.
+type Result string
+
+// The values of Result.
+const (
+	ResultAccepted Result = "accepted"
+	// ResultInvalid means damaged, for another show or region, or presented without its secret.
+	ResultInvalid Result = "invalid"
+	ResultExpired Result = "expired"
+	// ResultRevoked also covers a show that has ended.
+	ResultRevoked Result = "revoked"
+	// ResultNoRoom means that the pass is valid, but the relay may have no slot left after the handshake.
+	ResultNoRoom Result = "no_room"
+	// ResultReplayed means that a browser's join repeats the ufrag of another session.
+	ResultReplayed Result = "replayed"
+)
