@@ -225,3 +225,66 @@ The session simulation passed 10,800 seeds, from 2,100,001 and 2,200,001. The st
 | Store recovery | All 343 combinations of empty, running and restarted replicas in three generations recovered within 710 ms of virtual time, on 20 seeds each. | If the two peers disagree and are partitioned from each other, there is no quorum until they reconnect, and the empty replica repeats its merge without a delay. Before the fix, it voted. |
 | Host replacement | All 14 host faults had the expected result. | An older relay drops the offer time from the records that it forwards. The new `publish` then exited in 5 of 8 origin pauses, 2 of them with both origins upgraded. The older command survived 6 of 6, so all relays must be upgraded first. |
 | Late timers | SDK freeze over 10 stress links, with 60 viewers each, moved by under 0.02 points at wake intervals of 2 and 6 ms. | WHEP viewers on 1.2 Mbit/s with an 8 kB buffer get 5% fewer frames at those intervals, and twice as many at 20 ms (30 seeds). Five other links moved by under 1% at 2 and 6 ms. |
+
+## Repeat with passes, loans and relay links
+A fifth model that wrote none of the code read the new access code, and wrote a new recorder and checker. Reading found two violations, and the recordings none.
+
+| Finding | Fix | Test, which failed before |
+|---|---|---|
+| A truncated Update with the leave flag validated a resume's path, but neither confirmed nor closed it. A session then had two connections without a byte limit, for up to 5 s per ticket. | `ParseUpdate` returns no flags with an error. | `TestMalformedUpdateWithTheLeaveFlagKeepsOnlyOneEpoch` |
+| A join with a pass that withheld its Hello got media for up to 5 s after a revocation, because the shard checks only open sessions. | Early media checks the pass's revocations every 250 ms. | `TestRevocationEndsEarlyMedia` |
+
+By design, modified clients can share one pass and repeat unfinished joins, outside the session limit. The guarantees now say so.
+
+### Method
+Real processes run in a private network namespace: 4 relays of capacity 90 with 2 shards, an origin, a gateway, and 3 replicas that lose unsynced writes. A packet socket
+captures every UDP datagram, those between relays included, and the checker has its own parser. The recorder uses `loadtest/forge` to build requests and `loadtest/nodenet`
+for partitions, but neither the audit nor any counter. For 100 s, 160 SDK engines watch a 200 kbit/s show, with 2% loss, 2% of datagrams up to 3 s late, and network switches.
+Three quarters have a pass. Short joins, browser-style pass joins, bad passes, revoked viewers, and clients that race tickets and keep every epoch alive run throughout.
+
+Faults, in order: relay kill; an empty disk with a relay pause; an isolated relay; an old disk with a partitioned replica; two replicas paused; origin kill; a revocation while a
+relay is down, then a cold start without stores; a cold start without one store; two empty disks; 250 excess viewers; relay kill.
+
+### Results
+| Promise | Evidence | cc3311d | 8e036dd |
+|---|---|---|---|
+| P1 | Ticket windows, each on two disks at receipt (one, within 0.5 s of an erasure) | 1,612 | 1,593 |
+| P2 | Tickets redeemed, each once | 353 | 349 |
+| | Resumes answered without a quorum, none approved | 758 | 727 |
+| P3 | SDK packets with distinct indexes, under distinct keys | 706,173 | 712,658 |
+| | The same in browser-style pass joins | 30,323 | 31,284 |
+| | Relay link packets with distinct indexes, counted on both sides of a proxy. No two links shared a hello's random. | 38,114 | 38,841 |
+| P4 | Session epochs, each with one sender | 1,956 | 1,950 |
+| | Packets delivered after a higher epoch, none accepted | 172 | 169 |
+| P5 | Unbound resumes and restarts, none approved | 332 | 332 |
+| P7 | Joins during the overload, each answered within 85 ms | 755 | 826 |
+| | Refusals, each with a retry-after | 6,084 | 6,191 |
+| Highest epoch | Longest time for which two epochs answered checks | 3.7 s | 3.5 s |
+| Passes | Damaged, expired, for another show, without the secret or with another certificate; no media | 885 | 885 |
+| Loans | Datagrams to unvalidated paths, each within the budget | 30,641 | 30,660 |
+| | Loans to 24 joins from one address that never validate, 2 at each relay | 8 | 8 |
+| Revocation | Last media after the call returned | 306 ms | 398 ms |
+| | Later joins and resumes, through both cold starts, none admitted | 2,826 | 2,826 |
+| Ended show | Packets to viewers with fresh tokens, none with a frame | 2,788 | 2,716 |
+| Cold start | Until all 160 viewers had new video, without stores and with two | 4.1, 2.8 s | 2.6, 2.9 s |
+| Playback | Frames, all intact, in order and decodable; all 160 engines playing at the end | 496,869 | 506,959 |
+
+The datagram size limit and the absence of secrets in logs held. Every kind of check fails on a corrupted record. An earlier run on e3b388b had no violation either, after
+a fix of the checker, which had taken the proxies' gossip for viewers' packets. The session simulations passed 500 new seeds from 5,100,001.
+
+In the last run, 220 of 223 resumed paths had media without a further round trip. The other 3 waited over 245 ms for the store during the old disk's recovery, and were not traced further.
+Not checked: P6 at 5,000 joins/s, several regions, TCP, WHEP with signalling, a real browser, clock steps, key rotation, prepared shows, and the relay links' keys themselves.
+
+### Changed tests
+The scenario files that came with the design are unchanged.
+
+| Change | As strict? | Action |
+|---|---|---|
+| The 1 s delay limit applied from 18 s instead of 5 or 12 s. | No. The design allows one skip, so it does not require this. A skip in the player (`MaxExcess` 450 ms) still misses the old limit on 6 seeds, and fails 3 other tests. A skip in the sender misses the goal for settled playback ([playback](playback.md#join)). | The 3 links with room have the old limit again. On the others, each frame's delay must have fallen by 9% of the time since the first. Open: that is still weaker, with up to 2 s of delay at 5 s. |
+| The checks of the 500 ms buffer cap are gone. | The design replaces that cap with a buffer of 800 ms. | None. |
+| In the test of an old store disk, the relay had its own copy, so the stores did not matter. | No. But the old rule, to wait for the third store without a limit, contradicts a cold start on two non-empty stores. | The old case is back: a relay without a copy waits for a store that is 500 ms late. Neither store may count itself as synchronized. The guarantees name the remaining case. |
+| A Finished with the leave flag keeps the earlier epoch. | Only if the new connection always closes. It did not. | The first finding above. |
+| The amplification checks allow one loan per matching proof, and joins take one round trip fewer. | Both follow from the design. | None. |
+| The session simulation's seeds have new workloads. | Its recovery limit is unchanged, and its faults are a superset. | The new seeds above. |
+| The SRTP allocation test covers only GCM. | No, but it tests no fault. | Open: nothing bounds the allocations of AES-CM. |
+| The browser's drain test first waits for the new session. | It had no time limit, and still requires video afterwards. | None. |
