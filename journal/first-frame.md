@@ -43,3 +43,11 @@ matrix. Solving only for the missing shards with the library's kernels takes 12.
 
 ## Real processes
 One run of showtime shrunk by 16, on an overloaded 8-core machine with a 6 s warm-up: p50 187 ms and p99 700 ms over 2,500 taps.
+
+## Figures of version 0.1.0
+`sweep join --seed 100000 --trials 3000` and `sweep watch --seed 100000`, before passes and the shared congestion controller. Times are in milliseconds.
+
+| | wifi | cell_good | cell_weak | cell_edge | Mix |
+|---|---|---|---|---|---|
+| First frame, p50 / p99 | 84 / 92 | 170 / 189 | 374 / 410 | 652 / 901 | 169 / 674 |
+| Steady egress over frame bytes | 1.066 | 1.071 | 1.073 | 1.145 | 1.074 |

@@ -75,3 +75,11 @@ Dropping all 5% was not built: it would cut the sound every 400 ms. We did not l
 Starting at a recovery point was not built: WebRTC players wait for an IDR frame, and a relay cannot make one without decoding. The
 origin refuses the host after 10 s, which lets an encoder that answers PLI stay. Any GOP that outgrows the cache has the same effect, so
 that is refused too, but only 30 s later, because x264's default GOP exceeds 4 MiB from 4 Mbit/s on.
+
+## Pixel formats
+
+x264 keeps the pixel format of its input, so an RGB screen capture becomes 4:4:4 video, which phones cannot decode. Version 0.1.0 relayed
+that, 4:2:2 and 10-bit video without a message. The origin now reads the format from the SPS of each keyframe, logs `-pix_fmt yuv420p` and
+counts the keyframe. It does not refuse the host. Unlike intra refresh, such video plays in software decoders, so a refusal would end shows
+that work today, and take the sound from phones too. It would tell the host nothing either: ffmpeg does not notice a refusal, and the
+reason goes to the same log. We did not test a phone.

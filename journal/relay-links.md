@@ -18,6 +18,9 @@ A 32-core AMD EPYC virtual machine ran four `cores8` runs side by side, each on 
 | Links (kept) | 261, 297, 304 | 0.54, 0.49, 0.47 | 1.54, 1.35, 1.27 |
 | Links, and one shard on every relay | 350, 392, 414 | 0.31, 0.29, 0.27 | 1.24, 1.10, 1.01 |
 
+Behind the full backbone, the release impaired 91, 88 and 92% of the seconds of the two largest shows, and 95, 93 and 93% of the others. It offered
+35, 42 and 38 times the capacity. Its invalid runs had a generator lag of 22 and 44 ms.
+
 One more round, with seed 9 and one run each:
 
 | | Viewers per core |
