@@ -60,6 +60,12 @@ seconds impaired (45% before). Renditions are up to three times apart, which lim
 in video, and TCP over half. I expected TCP to starve the earlier controller, and it did not. Eight WHEP viewers behind one cell offered 1.32 times its
 capacity in the worst second before, and 0.94 with the limit.
 
+## Real processes
+`cellular.toml` at `cores8`, shrunk to 0.15 on a shared 8-core machine and before the last change to the cut, met every required limit with seed 7:
+1.47% impaired, 1,783 kbit/s and a load p95 of 1.14. Half of the limited relay's viewers moved. Seeds 8 and 9, shrunk to 0.3 and run together, failed with
+16 to 18% impaired and load p95s of 1.11 and 1.15. In both, the generator's lag rose to 66 to 267 ms at the same moment and the packet rate then halved, so
+the likely cause is the machine. That is not confirmed.
+
 ## Failures found
 - The first uplink runs all began on a keyframe. Other phases put the keyframe into the overload's second second, and showed a load of 1.19.
 - A limit that follows the sender's own delivery rate traps it: on a low rendition, each mild loss cuts it below the next one.
