@@ -35,9 +35,9 @@ import (
 const (
 	// maxShardCount keeps the one-byte shard selector evenly spread.
 	maxShardCount = 64
-	// viewersPerShard use a fifth of a core at 2 Mbit/s, which leaves room for keyframes and joins. Further
+	// viewersPerShard use under a third of a core at 2 Mbit/s, which leaves room for keyframes and joins. Further
 	// shards cost CPU time. See journal/forwarding.md.
-	viewersPerShard = 250
+	viewersPerShard = 375
 )
 
 // Membership is a *membership.List, or a simulation's replacement.

@@ -15,7 +15,7 @@ const (
 	batchInterval  = 58 * time.Millisecond
 	maxBatchFrames = 4
 	// maxBatchRTT leaves the playout buffer enough time to hide a relay crash.
-	maxBatchRTT = 80 * time.Millisecond
+	maxBatchRTT = 150 * time.Millisecond
 )
 
 // startBatch holds new frames for batchInterval if the viewer's buffer and link can absorb that.
