@@ -13,6 +13,11 @@ var connectedKinds = map[control.Kind]EventKind{control.KindJoin: EventJoin, con
 func (v *Viewer) handleEvent(ctx context.Context, source viewer.Event) {
 	event := Event{Relay: source.Path.Remote, TCP: source.Path.TCP, Epoch: uint32(source.Epoch), Duration: source.Time.Sub(source.StartTime)}
 	switch {
+	case source.Kind == viewer.EventConnected && v.isPreparing:
+		v.lookupTime = time.Time{}
+		return
+	case source.Kind == viewer.EventPrepared:
+		event = Event{Kind: EventPrepared}
 	case source.Kind == viewer.EventConnected:
 		event.Kind, v.lookupTime = connectedKinds[source.Request], time.Time{}
 	case source.Kind == viewer.EventInterrupted:

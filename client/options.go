@@ -93,6 +93,10 @@ const (
 	// because of a fault. The Viewer keeps trying, and reports EventStallEnd with the next frame.
 	EventStall    EventKind = "stall"
 	EventStallEnd EventKind = "stall_end"
+	// EventPrepared means that Prepare has got a keyframe. EventPrepareEnd means that it has reached a limit or
+	// found no relay, and holds none. Play works in either case.
+	EventPrepared   EventKind = "prepared"
+	EventPrepareEnd EventKind = "prepare_end"
 )
 
 // Event reports a change of the connection.

@@ -101,10 +101,7 @@ func (v *Viewer) Resume() {
 // waitForResume ends the current engine, and blocks until Resume or the end of ctx.
 func (v *Viewer) waitForResume(ctx context.Context) {
 	v.stopEngine()
-	v.mutex.Lock()
-	v.statistics = v.statistics.addTotalsTo(Statistics{})
-	v.earlierStatistics = v.statistics
-	v.mutex.Unlock()
+	v.carryOverStatistics()
 	for v.isPaused.Load() && ctx.Err() == nil {
 		select {
 		case <-v.resumeSignal:
@@ -113,6 +110,14 @@ func (v *Viewer) waitForResume(ctx context.Context) {
 	}
 	// The system may have closed the socket or changed the network.
 	v.isNetworkChanged.Store(true)
+}
+
+// carryOverStatistics keeps the totals of an engine that has stopped.
+func (v *Viewer) carryOverStatistics() {
+	v.mutex.Lock()
+	v.statistics = v.statistics.addTotalsTo(Statistics{})
+	v.earlierStatistics = v.statistics
+	v.mutex.Unlock()
 }
 
 // stopEngine tells the relay and silences the audio.

@@ -35,6 +35,8 @@ type Viewer struct {
 	maxBitrate           atomic.Int64
 	resumeSignal         chan struct{}
 	audio                audioReader
+	// Prepare sets both. needsPreparation stays set until the goroutine of Run has seen it.
+	awaitsPlay, needsPreparation atomic.Bool
 
 	mutex      sync.Mutex
 	tasks      []func(now time.Time)
@@ -46,7 +48,9 @@ type Viewer struct {
 	pass *control.PassDocument
 	// engine is nil until the home region has an address, and after a pause.
 	engine *viewer.Engine
-	// earlierStatistics holds the totals of the engines before the latest pause.
+	// isPreparing selects the kind of engine. hasPreparationEnded is set once the app has had its EventPrepareEnd.
+	isPreparing, hasPreparationEnded bool
+	// earlierStatistics holds the totals of the earlier engines.
 	earlierStatistics Statistics
 	// lookupTime is when to resolve the DNS names next, and zero while the connection works.
 	lookupTime time.Time
@@ -135,6 +139,7 @@ func (v *Viewer) pollEngine(ctx context.Context) (time.Time, error) {
 		history.SetNetwork(nil)
 	}
 	now := time.Now()
+	v.applyPreparation(now)
 	v.startEngine(ctx, now) // The tasks that were posted during a pause need it.
 	v.mutex.Lock()
 	tasks := v.tasks
@@ -160,7 +165,8 @@ func (v *Viewer) pollEngine(ctx context.Context) (time.Time, error) {
 	socket.Flush()
 	v.publishStatistics()
 	v.publishShowState()
-	return transport.PickEarlier(deadline, v.lookupTime), v.engine.Err()
+	err := v.checkEngine()
+	return transport.PickEarlier(deadline, v.lookupTime), err
 }
 
 // startEngine does nothing if there is an engine, or the home region has no address yet.
@@ -181,11 +187,15 @@ func (v *Viewer) startEngine(ctx context.Context, now time.Time) {
 	config := viewer.Config{
 		Regions: regions, Trust: v.trust, Show: v.options.Show, Token: v.token, Seed: rand.Uint64(),
 		CanRefreshToken: v.options.RefreshToken != nil, TrustRefreshTimeout: trustRefreshTimeout,
-		Pass: v.pass, History: &history,
+		Pass: v.pass, History: &history, IsPreparation: v.isPreparing,
 		OnEvent: func(event viewer.Event) { v.handleEvent(ctx, event) },
 	}
 	v.configurePlayback(&config)
 	v.engine = viewer.New(now, config)
+	v.hasPreparationEnded = false
+	if link := v.socket.Load().link; link != 0 {
+		v.engine.NotifyNetworkChange(now, link) // An engine starts on link 0.
+	}
 }
 
 // NotifyNetworkChange moves the session to a new socket on the system's default network. Call it when

@@ -69,18 +69,20 @@ func (a *mobileApp) FetchToken() (string, error) {
 
 func (a *mobileApp) FetchBootstrap() (string, error) { return a.bootstrap, nil }
 
+func (a *mobileApp) waitForCallback(t *testing.T, name string) {
+	t.Helper()
+	waitUntil(t, func() error {
+		if _, ok := a.callbacks.Load(name); !ok {
+			return fmt.Errorf("no %s callback", name)
+		}
+		return nil
+	})
+}
+
 func TestMobilePlayer(t *testing.T) {
 	t.Parallel()
 	cluster := startSDKCluster(t, nil)
 	app := &mobileApp{token: signToken(t, cluster.Cluster, sdkShow, auth.RoleViewer)}
-	waitForCallback := func(name string) {
-		waitUntil(t, func() error {
-			if _, ok := app.callbacks.Load(name); !ok {
-				return fmt.Errorf("no %s callback", name)
-			}
-			return nil
-		})
-	}
 	expiredToken, err := cluster.Signer.SignToken(auth.Claims{Show: sdkShow, Role: auth.RoleViewer, IssuedAt: time.Now().Add(-2 * time.Hour)})
 	requireNoError(t, err)
 	options := &mobile.Options{
@@ -90,12 +92,12 @@ func TestMobilePlayer(t *testing.T) {
 	player, err := mobile.StartPlayer(options, app)
 	requireNoError(t, err)
 	defer player.Stop()
-	waitForCallback("video")
-	waitForCallback("audio")
+	app.waitForCallback(t, "video")
+	app.waitForCallback(t, "audio")
 	player.NotifyNetworkChange()
-	waitForCallback("restart")
+	app.waitForCallback(t, "restart")
 	player.Stop()
-	waitForCallback(mobile.StopRequested)
+	app.waitForCallback(t, mobile.StopRequested)
 	if statistics := player.GetStatistics(); statistics.JoinCount != 1 || statistics.VideoFrameCount == 0 || app.fetchCount.Load() != 2 {
 		t.Errorf("statistics = %+v after %d token fetches", statistics, app.fetchCount.Load())
 	}
@@ -113,10 +115,10 @@ func TestMobilePlayer(t *testing.T) {
 	}, app)
 	requireNoError(t, err)
 	defer player.Stop()
-	waitForCallback("video")
+	app.waitForCallback(t, "video")
 
 	options.Token = "not a JWT"
 	_, err = mobile.StartPlayer(options, app)
 	requireNoError(t, err)
-	waitForCallback(mobile.StopUnauthorized)
+	app.waitForCallback(t, mobile.StopUnauthorized)
 }

@@ -56,3 +56,9 @@ func (p *Player) Pause() { p.viewer.Pause() }
 
 // Resume ends a Pause. Playback starts again near the live edge, with a keyframe.
 func (p *Player) Resume() { p.viewer.Resume() }
+
+// Prepare stops playing and holds the show's newest keyframe, or renews a preparation that has ended.
+func (p *Player) Prepare() { p.viewer.Prepare() }
+
+// Play ends a preparation. It delivers the held keyframe, if there is one, and joins the show.
+func (p *Player) Play() { p.viewer.Play() }

@@ -96,6 +96,25 @@ func FetchPass(gatewayURL, show, token string) (string, error) {
 
 // StartPlayer joins a show in the background.
 func StartPlayer(options *Options, listener Listener) (*Player, error) {
+	viewer, err := newViewer(options, listener)
+	if err != nil {
+		return nil, err
+	}
+	return runViewer(viewer, listener), nil
+}
+
+// PreparePlayer holds a show's newest keyframe in the background, until Player.Play. client.Viewer.Prepare has
+// the limits.
+func PreparePlayer(options *Options, listener Listener) (*Player, error) {
+	viewer, err := newViewer(options, listener)
+	if err != nil {
+		return nil, err
+	}
+	viewer.Prepare()
+	return runViewer(viewer, listener), nil
+}
+
+func newViewer(options *Options, listener Listener) (*client.Viewer, error) {
 	if options == nil || listener == nil {
 		return nil, errors.New("options and listener must not be null")
 	}
@@ -121,13 +140,13 @@ func StartPlayer(options *Options, listener Listener) (*Player, error) {
 			return []byte(document), err
 		}
 	}
-	viewer, err := client.New(clientOptions)
-	if err != nil {
-		return nil, err
-	}
+	return client.New(clientOptions)
+}
+
+func runViewer(viewer *client.Viewer, listener Listener) *Player {
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() { listener.OnStop(describeStop(viewer.Run(ctx))) }()
-	return &Player{viewer: viewer, cancel: cancel}, nil
+	return &Player{viewer: viewer, cancel: cancel}
 }
 
 // callSource stops waiting for fetch when ctx ends, so that a source that blocks cannot withhold OnStop.

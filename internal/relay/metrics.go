@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/support/metric"
 	"github.com/liverelay/liverelay/internal/transport/qdisc"
@@ -16,6 +17,8 @@ func (r *Relay) registerMetrics() {
 	factory := metric.NewFactory(r.group.Registerer)
 	factory.AddGaugeFunc("liverelay_viewers", "Viewers that hold a slot. Child relays are not counted.",
 		func() float64 { return float64(r.viewerCount()) })
+	factory.AddGaugeFunc("liverelay_prepared_connections", "SDK connections that hold a keyframe and do not play.",
+		func() float64 { return float64(r.group.Admission.Slots(admission.RolePrepared).UsedCount()) })
 	factory.AddGaugeFunc("liverelay_uplink_full", "1 while the relay refuses viewers because its uplink is congested.",
 		func() float64 {
 			if r.group.Admission.Uplink.IsFull() {

@@ -71,7 +71,7 @@ func (v *scoredViewer) tap(config viewer.Config) {
 	v.engine = viewer.New(s.GetTime(), viewer.Config{
 		Regions: [][]netip.AddrPort{entries}, Trust: s.trust, Show: testShow, Token: s.tokens[0],
 		Seed: config.Seed, Pass: config.Pass, History: config.History, OnKeys: config.OnKeys,
-		Audio: &device.Output, OnVideo: v.showFrame, OnEvent: v.countEvent,
+		Audio: &device.Output, OnVideo: v.showFrame, OnEvent: v.countEvent, IsPreparation: config.IsPreparation,
 	})
 	v.timer.requestRun(s.GetTime())
 }

@@ -159,6 +159,7 @@ const (
 	streamCell
 	streamPass
 	streamLocality
+	streamPreparation
 )
 
 func (a *Audience) newRandom(purpose uint64, index int) *rand.Rand {

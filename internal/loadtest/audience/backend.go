@@ -3,6 +3,7 @@ package audience
 import (
 	"context"
 	"crypto/tls"
+	"math/rand/v2"
 	"net/http"
 	"net/netip"
 	"time"
@@ -52,19 +53,34 @@ func (a *Audience) fetchPass(region int, show string, address netip.Addr) (strin
 	return token, pass, err
 }
 
+// newTapRandom returns a random stream for the viewer's tap with tapNumber, which counts from 1.
+func (v *viewer) newTapRandom(stream uint64, tapNumber int) *rand.Rand {
+	const tapNumberShift = 32
+	return v.newRandom(stream, tapNumber<<tapNumberShift|v.record.ID)
+}
+
+// drawPassAddress returns the address that the backend names in the token of a tap.
+func (v *viewer) drawPassAddress(tapNumber int) (address netip.Addr, getsPass bool) {
+	random := v.newTapRandom(streamPass, tapNumber)
+	if random.Float64() < v.Scenario.Audience.NoPassShare {
+		return address, false
+	}
+	if random.Float64() < v.Scenario.Network.AddressMismatchShare {
+		return mismatchedAddress, true
+	}
+	return v.reportedAttachment.Address(), true
+}
+
 // obtainPass sets p.pass unless the tap gets none, and then calls proceed unless the player has stopped.
 func (p *sdkPlayer) obtainPass(now time.Time, proceed func(now time.Time)) {
-	const tapIndexShift = 32
-	random := p.newRandom(streamPass, len(p.record.Taps)<<tapIndexShift|p.record.ID)
-	if random.Float64() < p.Scenario.Audience.NoPassShare {
+	address, getsPass := p.drawPassAddress(len(p.record.Taps))
+	if getsPass {
+		p.meter.hasMatchingPass = address != mismatchedAddress
+	}
+	if !getsPass || p.pass != nil {
 		proceed(now)
 		return
 	}
-	address := p.reportedAttachment.Address()
-	if random.Float64() < p.Scenario.Network.AddressMismatchShare {
-		address = mismatchedAddress
-	}
-	p.meter.hasMatchingPass = address != mismatchedAddress
 	p.awaitsPass = true
 	endWait := func(now time.Time) {
 		if p.awaitsPass {

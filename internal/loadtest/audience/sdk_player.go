@@ -25,6 +25,8 @@ type sdkPlayer struct {
 	ownTap     *record.Tap
 	pass       *control.PassDocument
 	awaitsPass bool
+	// hasVideo is set by the join's first frame, which a prepared keyframe may precede.
+	hasVideo bool
 	// connection is that of the latest accepted packet.
 	connection control.ConnectionID
 	// engine is nil while the tap waits for its pass, or a cold client for the bootstrap document.
@@ -48,6 +50,7 @@ func startSDKPlayer(now time.Time, v *viewer) *sdkPlayer {
 	p := &sdkPlayer{viewer: v, ownTap: v.tap, requests: httpRequests{viewer: v}}
 	v.onRequest, v.onApproval = p.handleRequest, v.offerApprovedRequest
 	v.retainLostPackets()
+	p.playPreparation(now)
 	p.obtainPass(now, p.startClient)
 	return p
 }
@@ -112,7 +115,8 @@ func (p *sdkPlayer) handlePacket(connection control.ConnectionID) {
 }
 
 func (p *sdkPlayer) handleVideo(now time.Time, frame playout.VideoFrame) {
-	if len(p.ownTap.Frames) == 0 {
+	if !p.hasVideo {
+		p.hasVideo = true
 		p.ownTap.RoundTripCount = p.joinMeter.finish(p.connection, len(frame.Data))
 	}
 	p.presentVideo(now, frame)
@@ -158,6 +162,9 @@ func (p *sdkPlayer) pullAudio(now time.Time) {
 
 func (p *sdkPlayer) handleNetworkChange(now time.Time) {
 	p.history.SetNetwork(p.reportedAttachment.index)
+	if p.preparation.isRunning() {
+		p.preparation.engine.NotifyNetworkChange(now, p.reportedAttachment.index)
+	}
 	if p.awaitsPass {
 		return
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 	sdk "github.com/liverelay/liverelay/internal/native/viewer"
+	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
@@ -60,6 +61,8 @@ type presence struct {
 	// tap and player are nil between the end of one tap and the next.
 	tap    *record.Tap
 	player player
+	// preparation is nil except shortly before a prepared swipe.
+	preparation *preparation
 	// relay last admitted the viewer, or is nil.
 	relay *Relay
 	// playback belongs to tap.
@@ -197,19 +200,32 @@ func (v *viewer) endTap(now time.Time, reason record.EndReason) {
 
 func (v *viewer) scheduleSwipe(tapTime time.Time) {
 	swipeTime := tapTime.Add(v.Scenario.Audience.SwipeAfterS.DrawSeconds(v.random))
+	show := 0
+	if v.drawsPreparation() && swipeTime.Before(v.endTime) {
+		v.schedule(swipeTime.Add(-min(preparationLead, swipeTime.Sub(tapTime))), func(now time.Time) {
+			show = v.drawNextShow()
+			v.prepareShow(now, show)
+		})
+	}
 	v.scheduleScored(swipeTime, func(now time.Time) {
-		// A show that has all the popularity is followed by the next in rank.
-		const maxDrawCount = 1000
-		show := v.show%v.Scale.Shows + 1
-		for range maxDrawCount {
-			if drawn := v.population.shows.drawIndex(v.random) + 1; drawn != v.show {
-				show = drawn
-				break
-			}
+		// A raid may have brought the viewer to the prepared show.
+		if show == 0 || show == v.show {
+			show = v.drawNextShow()
 		}
 		v.switchShow(now, swipeTime, show)
 		v.scheduleSwipe(swipeTime)
 	})
+}
+
+func (v *viewer) drawNextShow() int {
+	const maxDrawCount = 1000
+	for range maxDrawCount {
+		if drawn := v.population.shows.drawIndex(v.random) + 1; drawn != v.show {
+			return drawn
+		}
+	}
+	// A show that has all the popularity is followed by the next in rank.
+	return v.show%v.Scale.Shows + 1
 }
 
 func (v *viewer) switchShow(now, tapTime time.Time, show int) {
@@ -244,6 +260,9 @@ func (v *viewer) closeWhenSilent(now time.Time) {
 
 // HandleDatagram implements emulator.Client.
 func (v *viewer) HandleDatagram(now time.Time, path udpio.Path, data []byte) {
+	if v.preparation.isRunning() {
+		v.preparation.engine.HandleDatagram(now, path, data) // An engine modifies only its own datagrams.
+	}
 	if v.player != nil {
 		v.player.HandleDatagram(now, path, data)
 	}
@@ -253,6 +272,9 @@ func (v *viewer) HandleDatagram(now time.Time, path udpio.Path, data []byte) {
 func (v *viewer) Poll(now time.Time, output udpio.Output) time.Time {
 	if v.player == nil {
 		return time.Time{}
+	}
+	if v.preparation.isRunning() {
+		return transport.PickEarlier(v.preparation.engine.Poll(now, output), v.player.Poll(now, output))
 	}
 	return v.player.Poll(now, output)
 }

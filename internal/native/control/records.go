@@ -12,6 +12,8 @@ const (
 	RecordHello byte = iota + 1
 	RecordUpdate
 	RecordGrant
+	// RecordPrepare is a Hello that asks for a prepared connection. Relays of release 0.1.0 ignore it.
+	RecordPrepare
 )
 
 const (
@@ -28,14 +30,20 @@ type Hello struct {
 	RTT time.Duration
 	// Continuation is empty unless the viewer has played the show in an earlier session.
 	Continuation []byte
+	// IsPreparation selects RecordPrepare.
+	IsPreparation bool
 }
 
 // EncodeParts returns the records that carry h, each of which fits in one check.
 func (h *Hello) EncodeParts() [][]byte {
 	content := append(appendVector(appendDuration(nil, h.RTT), h.Continuation), h.Token...)
 	parts := slices.Collect(slices.Chunk(content, helloPartSize))
+	recordType := RecordHello
+	if h.IsPreparation {
+		recordType = RecordPrepare
+	}
 	for index, part := range parts {
-		parts[index] = append([]byte{RecordHello, byte(index), byte(len(parts))}, part...)
+		parts[index] = append([]byte{recordType, byte(index), byte(len(parts))}, part...)
 	}
 	return parts
 }
@@ -46,7 +54,8 @@ type HelloAssembler struct{ parts [][]byte }
 // AddPart returns the Hello whenever all its parts have been added, and otherwise nil.
 func (a *HelloAssembler) AddPart(record []byte) (*Hello, error) {
 	header := fieldReader{input: record}
-	header.require(header.readUint8() == RecordHello)
+	recordType := header.readUint8()
+	header.require(recordType == RecordHello || recordType == RecordPrepare)
 	index, count := int(header.readUint8()), header.readCount(maxHelloParts)
 	header.require(index < count && !header.input.Empty() && (a.parts == nil || len(a.parts) == count))
 	if header.failed {
@@ -65,6 +74,7 @@ func (a *HelloAssembler) AddPart(record []byte) (*Hello, error) {
 		return nil, ErrMalformed
 	}
 	hello.Token = string(content.input)
+	hello.IsPreparation = recordType == RecordPrepare
 	return hello, nil
 }
 

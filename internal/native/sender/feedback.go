@@ -46,7 +46,7 @@ func (s *Sender) HandleRTCP(wallTime time.Time, packet []byte) {
 	now := s.getOffset(wallTime)
 	s.statistics.FeedbackCount++
 	for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
-		if feedback.KeyframeRequests&(1<<track) != 0 {
+		if feedback.KeyframeRequests&(1<<track) != 0 && !s.config.KeyframesOnly {
 			s.config.Stream.RequestKeyframe(track)
 		}
 	}

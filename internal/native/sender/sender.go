@@ -54,6 +54,8 @@ type Config struct {
 	SSRC   uint32
 	// AllTracks sends every track without delay, for a child relay.
 	AllTracks bool
+	// KeyframesOnly is for a prepared connection. Its peer cannot request keyframes from the host.
+	KeyframesOnly bool
 	// HasPass marks a viewer who joins with a pass.
 	HasPass bool
 	// RTT is 0 if unknown.
@@ -182,9 +184,12 @@ func (s *Sender) startPath(now time.Duration, encodedContinuation []byte, rtt ti
 	if rtt > 0 {
 		continuation.Path.RTT = rtt
 	}
-	if s.config.AllTracks {
+	switch {
+	case s.config.AllTracks:
 		s.schedule = newRelaySchedule(s.config.Stream, &continuation)
-	} else {
+	case s.config.KeyframesOnly:
+		s.schedule = &keyframeSchedule{stream: s.config.Stream}
+	default:
 		s.adoptEra(now, &continuation, encodedContinuation)
 		schedule := newViewerSchedule(s.config.Stream, &continuation)
 		schedule.hasPass = s.config.HasPass

@@ -37,6 +37,9 @@ type Config struct {
 	// ReplaceAlternates, if set, edits each list of other relays that a relay names. A load test across several
 	// machines keeps its viewers on their own with it.
 	ReplaceAlternates func([]control.Relay) []control.Relay
+	// IsPreparation makes the Engine hold the show's newest keyframe for HeldKeyframe, and never play. It stops with
+	// ErrPreparationEnded after at most control.PreparedLifetime.
+	IsPreparation bool
 	// Node makes the viewer a child relay.
 	Node *NodeOptions
 

@@ -186,6 +186,8 @@ func (c *connection) handleNotice(now time.Time, notice *control.Response) (isVa
 func (c *connection) handleStatus(now time.Time, response *control.Response) {
 	e := c.engine
 	switch {
+	case e.preparation != nil:
+		e.preparation.handleStatus(now, response.Status)
 	case response.Status == control.StatusPathChanged:
 		if e.recovery == nil || e.recovery.path == pathConfirmed {
 			e.beginRecovery(now, CausePathChange).requireRestart(now)

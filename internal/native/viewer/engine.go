@@ -50,6 +50,8 @@ type Engine struct {
 	// join and recovery are nil while the viewer plays undisturbed.
 	join     *join
 	recovery *recovery
+	// preparation is nil without Config.IsPreparation.
+	preparation *preparation
 }
 
 // New returns an Engine that starts its join at the first Poll. Err reports an invalid config.
@@ -61,6 +63,11 @@ func New(now time.Time, config Config) *Engine {
 	if config.Node != nil {
 		playoutConfig.AllTracks = true
 		playoutConfig.ContinueFrom = config.Node.Stream
+	}
+	if config.IsPreparation {
+		e.preparation = newPreparation(now, e)
+		playoutConfig.AllTracks = true
+		playoutConfig.Playout.OnFrame = e.preparation.holdKeyframe
 	}
 	e.playout = receiver.New(now, playoutConfig)
 	e.events = eventEmitter{onEvent: config.OnEvent}
@@ -77,6 +84,9 @@ func New(now time.Time, config Config) *Engine {
 
 // Err returns why the Engine has stopped, or nil. Network failures never stop a viewer.
 func (e *Engine) Err() error { return e.err }
+
+// isPlayer is false for a child relay and for a preparation.
+func (e *Engine) isPlayer() bool { return e.config.Node == nil && e.preparation == nil }
 
 func (e *Engine) stop(err error) {
 	if e.err == nil {
@@ -190,13 +200,16 @@ func (e *Engine) Poll(now time.Time, output udpio.Output) time.Time {
 		writer = c.sender
 	}
 	deadline := e.playout.Poll(now, writer)
+	if e.preparation != nil {
+		deadline = transport.PickEarlier(deadline, e.preparation.poll(now, output))
+	}
 	if e.err != nil {
 		return time.Time{}
 	}
-	if e.current != nil {
+	if e.current != nil && e.preparation == nil {
 		deadline = transport.PickEarlier(deadline, e.current.poll(now))
 	}
-	if e.config.Node == nil {
+	if e.isPlayer() {
 		deadline = transport.PickEarlier(deadline, e.stalls.poll(now))
 	}
 	if e.recovery != nil {
@@ -241,6 +254,10 @@ func (e *Engine) NotifyNetworkChange(now time.Time, link uint32) {
 	}
 	if e.join.isPlaying() {
 		e.join.finish(now)
+	}
+	if e.preparation != nil && e.current != nil {
+		e.current.subject.Path.Link = link // The Leave needs a link that works.
+		e.preparation.reconnect(now)
 	}
 	e.network.link = link
 	e.network.uplink = uplinkQueue{}

@@ -46,6 +46,8 @@ const (
 	// with the next frame. Neither belongs to an attempt.
 	EventStalled    EventKind = "stalled"
 	EventStallEnded EventKind = "stall_ended"
+	// EventPrepared reports the first keyframe of a preparation.
+	EventPrepared EventKind = "prepared"
 )
 
 // Cause is the reason for a recovery.

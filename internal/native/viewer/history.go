@@ -55,6 +55,9 @@ func (e *Engine) saveHistory(now time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.proofs = e.proofs
+	if e.preparation != nil {
+		return // Single keyframes measure the capacity worse than the show that plays meanwhile.
+	}
 	h.path = chunk.PathStatus{RTT: e.network.measuredRTT, Bitrate: e.playout.Statistics().Bitrate}
 	h.pathTime = now
 }

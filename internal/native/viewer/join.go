@@ -200,13 +200,13 @@ func (j *join) finish(now time.Time) {
 	c.state = connectionOpen
 	e.resumer.abandon(now)
 	e.session = session{tokenHash: c.tokenHash}
-	if e.config.Node == nil {
+	if e.isPlayer() {
 		e.session.refreshTime = now.Add(admissionTicketDelay)
 		if e.statistics.FirstFrameTime > 0 {
 			e.session.refreshTime = now
 		}
 	}
-	if !c.hasPlayout {
+	if !c.hasPlayout && e.preparation == nil {
 		e.statistics.JoinCount++
 	}
 	e.adoptConnection(now, c)

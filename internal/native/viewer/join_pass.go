@@ -38,6 +38,9 @@ func (j *join) addPassRelays(pass *control.PassDocument) {
 // A join that recovers a session has no pass either, because another connection may have the playout.
 func (j *join) attachPass(t *transaction) {
 	e := j.engine
+	if e.preparation != nil {
+		return // Early media would be more than a keyframe.
+	}
 	pass := e.config.Pass
 	isHedge := e.transactions.find(func(other *transaction) bool {
 		hasFailed := other.isAnswered || e.directory.failedFamilies.contains(other.subject.Path.Remote)

@@ -83,6 +83,7 @@ func (j *join) handleFlight(now time.Time, t *transaction, response *control.Res
 	j.abandonRequests(now)
 	hello := control.Hello{
 		Token: e.config.Token, RTT: e.network.measuredRTT, Continuation: e.playout.AppendContinuation(now, nil),
+		IsPreparation: e.config.IsPreparation,
 	}
 	c.helloParts = hello.EncodeParts()
 	c.tokenHash = control.HashToken(hello.Token)

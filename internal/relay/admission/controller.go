@@ -23,6 +23,8 @@ const (
 	RoleHost
 	// RoleChildRelay serves many viewers, so only the handshake queue and the cascade limit it.
 	RoleChildRelay
+	// RolePrepared names the slots of prepared connections. Admit takes their requests as those of viewers.
+	RolePrepared
 	roleCount
 )
 
@@ -50,6 +52,7 @@ type Controller struct {
 func NewController(options Options) *Controller {
 	controller := &Controller{options: options}
 	controller.slots[RoleViewer].capacity = int64(options.MaxViewerCount)
+	controller.slots[RolePrepared].capacity = int64(options.MaxViewerCount)
 	controller.slots[RoleHost].capacity = int64(options.MaxHostCount)
 	controller.slots[RoleChildRelay].capacity = math.MaxInt64
 	return controller

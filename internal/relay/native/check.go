@@ -11,7 +11,7 @@ import (
 func (c *connection) handleCheck(now time.Time, request inboundRequest, key control.Key) *control.Response {
 	pathError := c.checkPath(request)
 	// A viewer with early media may have changed its address. Its Hello counts, and the path stays unvalidated.
-	if pathError != nil && c.state != stateOpen && c.state != stateSendingEarly {
+	if pathError != nil && !c.isAdmitted() && c.state != stateSendingEarly {
 		return pathError
 	}
 	update, isFresh, err := c.readRecords(now, request.DTLS)
@@ -44,7 +44,7 @@ func (c *connection) handleCheck(now time.Time, request inboundRequest, key cont
 		return c.server.buildRefusal(c.Show, request.Transaction)
 	case c.state == stateRejected:
 		return &control.Response{Status: c.rejection}
-	case c.state != stateOpen || !c.dtls.IsEstablished():
+	case !c.isAdmitted() || !c.dtls.IsEstablished():
 		return &control.Response{Status: control.StatusPending}
 	case c.State() == shard.StateSilent: // Only a fresh check regains the slot.
 		c.Shard().CountDrop(shard.DropReplay)
@@ -65,6 +65,8 @@ func (c *connection) readRecords(now time.Time, datagram []byte) (update control
 		switch {
 		case len(record) == 0:
 		case record[0] == control.RecordHello && (c.state == stateAwaitingHello || c.state == stateSendingEarly):
+			c.handleHello(now, record)
+		case record[0] == control.RecordPrepare && c.state == stateAwaitingHello && c.Kind == shard.KindSDK:
 			c.handleHello(now, record)
 		case record[0] == control.RecordUpdate:
 			update, err = control.ParseUpdate(record)

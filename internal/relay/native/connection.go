@@ -41,6 +41,8 @@ const (
 	// stateSendingEarly awaits the Hello too, and meanwhile sends the media that a pass has authorized.
 	stateSendingEarly
 	stateOpen
+	// statePrepared sends only occasional keyframes, and never becomes stateOpen.
+	statePrepared
 	// stateRejected repeats the rejection to retransmissions.
 	stateRejected
 )
@@ -72,6 +74,7 @@ type connection struct {
 	dtls         *dtls13.Conn
 	binding      tokenBinding
 	loan         pathLoan
+	preparation  *preparation
 
 	tickets      ticketState
 	epochReports reportSchedule
@@ -95,15 +98,18 @@ func (c *connection) startSender(now time.Time, rtt time.Duration, continuation 
 	c.rewindTime = now
 	c.srtp.sender.Output = c.Shard().Conn()
 	c.sender = sender.NewSender(now, sender.Config{
-		Stream:       c.Feed().Stream,
-		SSRC:         uint32(c.connectionID),
-		AllTracks:    c.Kind == shard.KindChildRelay,
-		HasPass:      c.state == stateSendingEarly,
-		RTT:          rtt,
-		Continuation: continuation,
+		Stream:        c.Feed().Stream,
+		SSRC:          uint32(c.connectionID),
+		AllTracks:     c.Kind == shard.KindChildRelay,
+		HasPass:       c.state == stateSendingEarly,
+		KeyframesOnly: c.state == statePrepared,
+		RTT:           rtt,
+		Continuation:  continuation,
 	})
 	c.borrowBudget(now)
 }
+
+func (c *connection) isAdmitted() bool { return c.state == stateOpen || c.state == statePrepared }
 
 func (c *connection) reject(status control.Status) {
 	c.state = stateRejected
@@ -146,6 +152,9 @@ func (c *connection) handleFeedback(now time.Time, datagram *udpio.Datagram) {
 }
 
 func (c *connection) Poll(now time.Time) time.Time {
+	if c.state == statePrepared {
+		return c.pollPrepared(now)
+	}
 	var handshakeDeadline time.Time
 	if c.state != stateOpen || c.isUnfinishedResume() {
 		handshakeDeadline = c.attempt.deadline
@@ -256,6 +265,8 @@ func (c *connection) Release(now time.Time, reason control.Status) {
 	delete(c.handler.attempts, c.transaction)
 	delete(c.handler.connections, c.connectionID)
 	switch {
+	case c.state == statePrepared:
+		c.server.preparedSlots().Release()
 	case c.handshakeKind == handshakeJoin && c.state != stateOpen:
 		c.handler.addUnfinishedJoins(-1)
 	case c.state == stateQueued: // The ticket has not reached the store.

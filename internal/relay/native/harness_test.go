@@ -106,7 +106,7 @@ func newHarness(tb testing.TB, capacity int) *harness {
 		Store: h.store, Members: members, OnResume: func(shard.Descriptor) {},
 	})
 	h.output = &capturingConn{sent: map[udpio.Path][][]byte{}}
-	group.AddShard(time.Now(), h.output, func(added *shard.Shard) shard.Handler {
+	group.AddShard(h.Now(), h.output, func(added *shard.Shard) shard.Handler {
 		h.Handler = server.NewHandler(added)
 		return h.Handler
 	})

@@ -117,34 +117,52 @@ func (c *connection) handleHello(now time.Time, record []byte) {
 	if hello == nil {
 		return
 	}
-	authorize := c.authorizeViewer
-	if c.Kind == shard.KindChildRelay {
-		authorize = c.authorizeChild
+	start := c.startSession
+	if hello.IsPreparation {
+		start = c.startPreparation
 	}
-	switch feed, status := authorize(hello.Token); status {
+	switch status := start(now, hello); status {
 	case control.StatusOK:
 		c.handler.addUnfinishedJoins(-1)
-		c.server.group.Metrics.Joins[c.Kind].Inc()
-		c.startMedia(now, feed, hello.RTT, hello.Continuation)
 	case control.StatusPending: // The viewer repeats its Hello.
 	default:
 		c.reject(status)
 	}
 }
 
-func (c *connection) authorizeViewer(token string) (*cascade.Feed, control.Status) {
+// startSession opens the connection, or returns why not.
+func (c *connection) startSession(now time.Time, hello *control.Hello) control.Status {
+	authorize := c.authorizeViewer
+	if c.Kind == shard.KindChildRelay {
+		authorize = c.authorizeChild
+	}
+	feed, status := authorize(hello.Token)
+	if status == control.StatusOK {
+		c.server.group.Metrics.Joins[c.Kind].Inc()
+		c.startMedia(now, feed, hello.RTT, hello.Continuation)
+	}
+	return status
+}
+
+// admitToken verifies a viewer's token and its access to the show. It takes no slot.
+func (c *connection) admitToken(token string) (auth.Identity, control.Status) {
 	group := c.server.group
 	identity, err := c.server.options.Tokens.VerifyToken(token, c.Show, auth.RoleViewer, group.GetWallTime())
 	switch {
 	case errors.Is(err, auth.ErrKeyPending):
-		return nil, control.StatusPending
+		return identity, control.StatusPending
 	case errors.Is(err, auth.ErrTokenExpired):
-		return nil, control.StatusTokenExpired
+		return identity, control.StatusTokenExpired
 	case err != nil:
 		group.Logger.Debug("refused a token", "show", c.Show, "address", c.path.Remote, "error", err)
-		return nil, control.StatusUnauthorized
+		return identity, control.StatusUnauthorized
 	}
 	status := group.Admission.Admit(admission.Request{Role: admission.RoleViewer, Show: c.Show, Identity: &identity})
+	return identity, status
+}
+
+func (c *connection) authorizeViewer(token string) (*cascade.Feed, control.Status) {
+	identity, status := c.admitToken(token)
 	if status != control.StatusOK {
 		return nil, status
 	}
@@ -152,5 +170,5 @@ func (c *connection) authorizeViewer(token string) (*cascade.Feed, control.Statu
 		return nil, control.StatusRetryAfter
 	}
 	c.AssignIdentity(identity)
-	return group.Cascade.Acquire(c.Show), control.StatusOK
+	return c.server.group.Cascade.Acquire(c.Show), control.StatusOK
 }

@@ -58,7 +58,7 @@ func (h *Handler) handleFeedback(now time.Time, id control.ConnectionID, datagra
 	if connection != nil && connection.state == stateSendingEarly {
 		return // The Hello is late. Later feedback reports the same packets.
 	}
-	if connection == nil || connection.state != stateOpen {
+	if connection == nil || !connection.isAdmitted() {
 		h.shard.CountDrop(shard.DropUnknownConnection)
 		return
 	}

@@ -9,7 +9,8 @@ import (
 const (
 	// MaintenanceInterval separates a shard's periodic work.
 	MaintenanceInterval = 100 * time.Millisecond
-	accessCheckInterval = 500 * time.Millisecond
+	// AccessCheckInterval is how long a revoked session can continue.
+	AccessCheckInterval = 500 * time.Millisecond
 	// After idleDelay without peers, which outlasts the overload and full-uplink states of admission, a shard changes
 	// to idleMaintenanceInterval.
 	idleDelay               = 15 * time.Second
@@ -29,7 +30,7 @@ func (s *Shard) maintenanceDeadline() time.Time {
 func (s *Shard) runMaintenance(now time.Time) {
 	s.nextMaintenanceTime = now.Add(MaintenanceInterval)
 	if !now.Before(s.nextAccessCheckTime) {
-		s.nextAccessCheckTime = now.Add(accessCheckInterval)
+		s.nextAccessCheckTime = now.Add(AccessCheckInterval)
 		s.closeUnauthorizedSessions(now)
 		s.checkUplink(now)
 	}
