@@ -7,6 +7,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 
 - [sdk-join](sdk-join.md): copies, timers and hedging in the SDK's join
 - [passes](passes.md): joining in one round trip
+- [prepare](prepare.md): holding the next show's keyframe for a swipe
 - [first-frame](first-frame.md): sending the first keyframe
 - [sdk-recovery](sdk-recovery.md): telling a stall from a dead relay
 - [sdk-stalls](sdk-stalls.md): states in which the SDK looked healthy and played nothing
