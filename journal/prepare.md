@@ -53,7 +53,8 @@ not gather in the second before a swipe. A run on a quiet machine has yet to con
 ## What failed
 
 After a network change, the Leave went to the old socket, so the prepared slot stayed taken for 5 s. The test with a relay of
-capacity 1 found it. The Leave now uses the new network, and the relay accepts it from there.
+capacity 1 found it. The Leave now uses the new network, and the relay accepts it from there. It was also
+lost when `Play` followed the change at once.
 
 ## What remains
 

@@ -318,6 +318,9 @@ func (e *Engine) Leave(now time.Time, output udpio.Output) {
 	}
 	e.err = ErrLeft
 	e.saveHistory(now)
+	if e.preparation != nil {
+		e.preparation.flushLeaves(now, output)
+	}
 	if e.join != nil && e.join.pending != nil {
 		e.transactions.transmit(now, output, e.join.pending.makeLeave())
 	}

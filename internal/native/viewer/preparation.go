@@ -88,6 +88,16 @@ func (p *preparation) reconnect(now time.Time) {
 	e.startJoin(now, nil)
 }
 
+// flushLeaves sends the Leave of each earlier connection, which no Poll may have sent yet.
+func (p *preparation) flushLeaves(now time.Time, output udpio.Output) {
+	table := &p.engine.transactions
+	for _, t := range table.pending {
+		if t.connection != nil && t.connection.state == connectionLeft {
+			table.transmit(now, output, t)
+		}
+	}
+}
+
 // handleStatus acts on a notice or an error response of the current connection.
 func (p *preparation) handleStatus(now time.Time, status control.Status) {
 	switch {
