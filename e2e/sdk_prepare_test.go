@@ -61,6 +61,7 @@ func TestMobilePlayerPrepares(t *testing.T) {
 	first.Pause()
 
 	second := cluster.prepareFeedItem()
+	first.sink.frameCount.Store(0) // Only new frames show that the first player has the slot again.
 	first.Resume()
 	first.waitForPlayback(t)
 	second.app.callbacks.Delete("refusal")
