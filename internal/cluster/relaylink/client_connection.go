@@ -1,8 +1,10 @@
 package relaylink
 
 import (
+	"maps"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/crypto/dtls13"
@@ -172,7 +174,9 @@ func (c *clientConnection) writeSubscriptionRecords(now time.Time) {
 	}
 	clear(c.closedIDs)
 	requestCount := 0
-	for _, subscription := range c.subscriptions {
+	// IDs ascend, so the parent serves requests in the order of their Subscribe calls.
+	for _, id := range slices.Sorted(maps.Keys(c.subscriptions)) {
+		subscription := c.subscriptions[id]
 		due, err := subscription.takeDueRecord(now)
 		if err != nil {
 			c.client.options.Logger.Error("show and node token do not fit a packet",
