@@ -208,6 +208,9 @@ func FuzzDatagramDisturbsNoViewer(f *testing.F) {
 	}
 	path := h.newPath()
 	f.Fuzz(func(t *testing.T, datagram []byte) {
+		if !IsNativeDatagram(datagram) {
+			return // The relay passes it to another handler.
+		}
 		h.sendDatagram(path, bytes.Clone(datagram))
 		h.takeOutput(path)
 		if connection := h.connections[owner.connection]; connection == nil || connection.path != owner.path {
