@@ -19,6 +19,8 @@ import (
 	"github.com/liverelay/liverelay/internal/media"
 )
 
+var errMalformedRTMP = errors.New("the RTMP media is malformed, or has changed its codec")
+
 // ServeRTMP serves hosts until ctx ends, and closes listener. A TLS listener makes it RTMPS.
 func (s *Server) ServeRTMP(ctx context.Context, listener net.Listener) error {
 	context.AfterFunc(ctx, func() { listener.Close() })
@@ -74,7 +76,13 @@ func (h rtmpHost) refuse(reason error) {
 	})
 }
 
-func (h rtmpHost) copyMedia(ctx context.Context, destination io.Writer) error {
+func (h rtmpHost) copyMedia(ctx context.Context, destination io.Writer) (err error) {
+	// gortmplib panics on an H.265 configuration in an H.264 track. One host's input must not end the other shows.
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("%w: %v", errMalformedRTMP, value)
+		}
+	}()
 	defer context.AfterFunc(ctx, func() { h.conn.Close() })()
 	h.extendDeadline()
 	reader := &gortmplib.Reader{Conn: h.session}
