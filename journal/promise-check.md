@@ -288,3 +288,21 @@ The scenario files that came with the design are unchanged.
 | The session simulation's seeds have new workloads. | Its recovery limit is unchanged, and its faults are a superset. | The new seeds above. |
 | The SRTP allocation test covers only GCM. | No, but it tests no fault. | Open: nothing bounds the allocations of AES-CM. |
 | The browser's drain test first waits for the new session. | It had no time limit, and still requires video afterwards. | None. |
+
+## Review of three test changes, Prepare, deferred placement and the ingest bridge
+A sixth model that wrote none of these changes read them. It made no recording.
+
+| Change | As strict? |
+|---|---|
+| The cascade's simulated session has its own goroutine and keepalives (61bb8c1). | Yes. No limit, fault or assertion changed. The first frame still takes two round trips, the 50 ms interval is the real link's, and an unreachable parent delivers no keepalive. |
+| The old store disk (cc3311d). | Yes, against b3634df: the relay has no copy and must wait the same 500 ms, and the stores are now checked too. One exception: the case is skipped if starting its nodes takes over 1 s, that wait included. |
+| `checkCatchUp` (cc3311d). | Stricter than the test that it replaced, but **weaker than b3634df**. On the links that use it, the 1 s limit is unconditional only from 18 s after the join, instead of from 5 or 12 s. The earlier limit also rises with the first frame's age. This remains open. |
+
+| Code | Result |
+|---|---|
+| Prepared connections | No way was found around a revocation, a show's end or the capacity. They cannot restart, get tickets or become sessions. They are outside the session limit, so one token can get every keyframe of the lowest rendition, and fill a relay's prepared slots. The guarantees now say so. |
+| Deferred placement | It only sends a redirect notice to an open session. The move is an ordinary resume, with all its checks. |
+| Ingest bridge | It admits nothing itself, and stops when the gateway refuses a reconnection's token. But a host with a valid token could end the process, and so all its shows: an H.265 configuration in an H.264 track made the RTMP library panic. That now ends only its connection (`TestRTMPCodecChangeReturnsAnError`). |
+
+`TestReplayFromAnotherAddressDivertsNothing` once hung. Its harness started the shard's timer wheel at the real time, later than the virtual clock, so timers before that start
+expired at once. A delay of 50 ms between the two reproduces the hang, and none occurs since cf1e573 gave both the same start. A relay has one monotonic clock, and was not affected.

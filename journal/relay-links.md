@@ -69,3 +69,6 @@ without video, over 3 or 4 seeds. The capacity is 80% of one copy unless it says
 - On an overloaded machine, an origin that had stalled for 3 s suspended 55 subscriptions on loopback. Late reading of acknowledgements inflates round trips, so the controller
   now uses one-way delay and needs three overloads in a row. That run was not repeated.
 - When gossip removed 40 of 400 relays over 4 s, each feed changed parent about 7 times. A feed now keeps a serving parent until the topology has been constant for 1.5 s.
+- The bottleneck test was not deterministic, because the child wrote its requests in map order. Seed 0 once gave 40.1% at a third of the demand. Requests now go out in the order of their IDs,
+  and 5 runs gave identical figures. That does not improve the controller: seeds 0 to 9 give 30.8 to 40.0%, with a mean of 36.6%, so the limit has no margin.
+  Four smaller constants were tried on those seeds, and each failed at least one: `heavyLossGain` 1.1 (mean 39.0%), `queueSignalMargin` 0.75 (38.1%), `riseSpeed` 2 (37.7%) and `queueRiseSpeed` 0.8 (37.5%).
