@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -19,8 +20,10 @@ import (
 	"github.com/MicahParks/jwkset"
 )
 
-// jwksIssuer is an in-memory JWKS endpoint. Tests access it only after synctest.Wait.
+// jwksIssuer is an in-memory JWKS endpoint.
 type jwksIssuer struct {
+	// mutex orders setResponse before a fetch that a timer starts.
+	mutex         sync.Mutex
 	signers       []*TokenSigner
 	status        int
 	header        http.Header
@@ -28,7 +31,16 @@ type jwksIssuer struct {
 	fetchCount    atomic.Int64
 }
 
+func (i *jwksIssuer) setResponse(status int, signers ...*TokenSigner) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.status = status
+	i.signers = signers
+}
+
 func (i *jwksIssuer) RoundTrip(request *http.Request) (*http.Response, error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
 	i.requestHeader = request.Header
 	i.fetchCount.Add(1)
 	set := jwkset.JWKSMarshal{Keys: []jwkset.JWKMarshal{{KTY: "unsupported"}}}
@@ -63,7 +75,7 @@ func TestJWKSRotation(t *testing.T) {
 		advanceTime(time.Minute)
 		checkToken(oldSigner, nil)
 
-		issuer.signers = append(issuer.signers, newSigner)
+		issuer.setResponse(http.StatusOK, oldSigner, newSigner)
 		checkToken(newSigner, ErrKeyPending)
 		checkToken(newSigner, nil)
 
@@ -77,14 +89,12 @@ func TestJWKSRotation(t *testing.T) {
 		}
 		advanceTime(time.Minute)
 		checkToken(unknownSigner, ErrKeyPending) // Starts the first fetch after missingKeyTimeout.
-		issuer.status = http.StatusBadGateway
+		issuer.setResponse(http.StatusBadGateway, oldSigner, newSigner)
 		checkToken(unknownSigner, ErrTokenInvalid)
 		advanceTime(2 * jwksRefreshInterval)
 		checkToken(oldSigner, nil)
 
-		verifier.jwks.mutex.Lock() // Orders the write before the next timer-driven fetch.
-		issuer.status, issuer.signers = http.StatusOK, []*TokenSigner{newSigner}
-		verifier.jwks.mutex.Unlock()
+		issuer.setResponse(http.StatusOK, newSigner)
 		advanceTime(jwksMinInterval)
 		checkToken(oldSigner, ErrKeyPending)
 		advanceTime(missingKeyTimeout)
