@@ -306,3 +306,7 @@ A sixth model that wrote none of these changes read them. It made no recording.
 
 `TestReplayFromAnotherAddressDivertsNothing` once hung. Its harness started the shard's timer wheel at the real time, later than the virtual clock, so timers before that start
 expired at once. A delay of 50 ms between the two reproduces the hang, and none occurs since cf1e573 gave both the same start. A relay has one monotonic clock, and was not affected.
+
+The audit once reported every resume, and half of the tickets, as granted before their quorum. The machine's wall clock was gaining 5 ms per second on its monotonic clock,
+and the audit compared the stores' wall times with the viewers' monotonic offsets. The runner now samples that drift every 100 ms, and the audit applies the larger of
+the two samples around each observation. With a constant drift, the check is unchanged. Nobody else has reviewed this change.

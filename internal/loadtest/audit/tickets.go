@@ -16,7 +16,7 @@ func (s *Safety) checkIssues(run *record.Run, observations []*record.Observation
 			check.CheckedCount++
 			var hasQuorum, isOnDisks bool
 			for _, region := range stores {
-				if region.hasIssueQuorum(window, deadline{run.FindStoreClocks(observation.Host), window.Time}) {
+				if region.hasIssueQuorum(window, deadline{run.FindStoreClocks(observation.Host, window.Time), window.Time}) {
 					expected := protocol.Record{IssuedEpoch: window.LastEpoch, Expiry: window.Expiry.Unix()}
 					hasQuorum, isOnDisks = true, region.isOnQuorumOfDisks(window.Session, window.StoreGeneration, expected)
 				}
@@ -74,7 +74,7 @@ func groupApprovals(run *record.Run, observations []*record.Observation) map[ses
 	approvals := map[sessionEpoch][]timedApproval{}
 	for _, observation := range observations {
 		for _, observed := range observation.Approvals {
-			approval := timedApproval{observed, run.FindStoreClocks(observation.Host)}
+			approval := timedApproval{observed, run.FindStoreClocks(observation.Host, observed.Time)}
 			if approval.Kind != record.AttemptResume {
 				continue
 			}

@@ -32,10 +32,11 @@ func (h *Host) AddProblem(format string, arguments ...any) {
 	h.Problems = append(h.Problems, fmt.Sprintf(format, arguments...))
 }
 
-// FindStoreClocks returns the StoreClocks of the host with hostIndex.
-func (r *Run) FindStoreClocks(hostIndex int) StoreClocks {
+// FindStoreClocks returns the StoreClocks of the host with hostIndex, for an observation at offset.
+func (r *Run) FindStoreClocks(hostIndex int, offset time.Duration) StoreClocks {
 	if len(r.Hosts) == 0 {
-		return StoreClocks{r.StartTime, r.StartTime, r.StartTime}
+		timeZero := r.findLatestWallTime(offset).Add(-offset)
+		return StoreClocks{timeZero, timeZero, timeZero}
 	}
 	return r.Hosts[hostIndex].StoreClocks
 }

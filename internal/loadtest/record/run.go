@@ -42,6 +42,8 @@ type Run struct {
 	ExternalServer bool
 	// StartTime is the wall time of time 0.
 	StartTime time.Time
+	// WallClockSamples ascend by Time. A run across hosts uses Host.StoreClocks instead.
+	WallClockSamples []WallClockSample
 	// EndTime is when observation ended. It is at least duration_s: taps that have no frame by then
 	// are followed until their first frame or until they give up.
 	EndTime time.Duration

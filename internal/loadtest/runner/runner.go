@@ -251,6 +251,7 @@ func (e *execution) startHosts() error {
 	liveTime := cmp.Or(e.connectTime, time.Now()).Add(host.ConnectTime)
 	e.startTime = liveTime.Add(hostSpread + e.WarmUp)
 	e.endTime = e.startTime.Add(scenario.FromSeconds(e.Scenario.DurationS))
+	e.tasks.Go(e.sampleWallClock)
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: e.service.TLSConfig, DisableKeepAlives: true}}
 	for index, show := range e.showNames {
 		token, err := e.service.SignToken(show, auth.RolePublisher)
