@@ -185,8 +185,9 @@ func BenchmarkShow(b *testing.B) {
 	}
 	for size, bitrate := range map[string]string{"1280x720": "2500k", "1920x1080": "6000k"} {
 		b.Run(size, func(b *testing.B) {
+			// Without -maxrate, the first audio frame may lie beyond the 1 MiB that mpegts.Reader searches.
 			clip := encodeClip(b, fmt.Sprintf("-f lavfi -i testsrc2=s=%s:r=30,noise=alls=12:allf=t "+
-				"-f lavfi -i sine -b:v %s -t %d", size, bitrate, seconds))
+				"-f lavfi -i sine -b:v %[2]s -maxrate %[2]s -bufsize %[2]s -t %d", size, bitrate, seconds))
 			for b.Loop() {
 				var sendTimes []time.Time
 				initialCPUSeconds := measureCPUSeconds()
