@@ -55,7 +55,7 @@ Commit eb138c1 at `cores8`, with four runs side by side on 32 cores. "Before" is
 All of these runs passed.
 
 `split-ownership` passed at seed 4. At seed 5, it met every limit but had too few samples for one. Its advisory `stale_send_ms` had a p99 of 11.0 and 6.7 s.
-That metric counts from the approval of a resume, so it includes viewers who decline one and rightly stay. We did not check how much of the figure that explains.
+That metric counts from the approval of a resume, so it includes viewers who decline one and rightly stay. They [explain the long samples](results.md#stale-sends).
 
 ## The length of the wait
 The wait looked free in virtual time, where a relay has no other viewers. In a herd, it comes out of the time that the other relays have for 1,000 resumes.

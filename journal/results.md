@@ -73,3 +73,44 @@ Three more rounds on another machine, with seeds 211, 311 and 411:
 | crash-herd | cores32 | pass 3 times | Herds of 5,947 to 5,981. Recovery p99 1,191, 1,080 and 1,348 ms. |
 
 SRS 8.0 reset the HTTPS connection of the host's offer, so it has no figures. That was not investigated.
+
+## After release 0.1.0
+
+All runs above led to release 0.1.0 (b3634df). Below, "flags" means `--gro --node-env GOMAXPROCS=2`, lag is the generator's p99 in ms, and
+a pair is the first frame's p50 / p99 in ms. Each commit ran on another machine. The seed is the file's unless one is named.
+[passes.md](passes.md) has five earlier runs at `cores32`, of which one was valid: 110 / 452.
+
+| Commit | Scenario | Scale | Status | Note |
+|---|---|---|---|---|
+| 943c41d | showtime, join-storm | cores8 | invalid, invalid | Lag 140 and 53, with 47 s of steal time. |
+| | crash-herd | cores8 | pass | Recovery p99 1,242 ms. |
+| | split-ownership, one run | cores8 | partial | 275 samples are too few for the recovery's p99. |
+| | experience, seed 8; untuned-commute; untuned-sports | cores8 | pass 3 times | The untuned files have only advisory limits. |
+| | join-storm with flags | cores8 | pass | `answer_ms` p99 530 misses its goal of 500. |
+| | showtime with flags | cores32 | invalid | Lag 254 with only 5 s of steal time: 115 / 2,232. |
+| 45a74f5 | split-ownership, two runs pooled | cores8 | pass | Recovery p99 1,280 ms. |
+| | showtime, without and with flags | cores8 | pass, pass | 111 / 453 and 110 / 453. Live delay p95 1,004 misses its goal. |
+| | wrong-address-10, wrong-address-20, simulcast, with flags | cores8 | pass 3 times | Simulcast settles in 2,190 ms at p95, against 790. That was not investigated. |
+| | no-pass with flags | cores8 | partial | `resume_round_trips` had no sample. |
+| | showtime with flags | cores32 | pass | 112 / 478, lag 4, 4 s of steal time. A first frame took 1.07 round trips on average. |
+| bb9eadd | showtime with flags, seeds 1, 2, 3 | cores32 | invalid 3 times | Lag 272, 271 and 798, with 39, 28 and 88 s of steal time. The first had `GOMAXPROCS=3`. |
+| | showtime of 0.1.0, between those | cores32 | unknown 3 times | A summary script failed on the old report format, and the reports were not kept. |
+| 09d7f57 | experience, seeds 6, 7, 8 | cores8 | pass 3 times | |
+| | cellular, seeds 7, 8, 9 | cores8 | pass 3 times | |
+| | steady, seeds 1, 2, 3, alternating with the nodes of 0.1.0 | cores8 | pass 6 times | 1,409, 1,305 and 1,309 viewers per core, against 1,264, 1,297 and 1,224. |
+| | showtime, marketplace | cores8 | pass, pass | 115 / 459. Marketplace had 253 viewers per core. |
+| | join-storm | cores8 | invalid | Lag 21. |
+| | crash-herd | cores32 | **fail** | Recovery p99 2,472 ms against 2,000, at a lag of 6.75. |
+
+### The generator's memory
+
+In showtime at `cores32`, the generator grows to 18 GB before its first collection, and touches only 3 GB before the run. From 45a74f5 on, we
+wrote to 48 GB of each new virtual machine first, so that its host would not fault pages in during a run. The next run was valid, and we
+took that for the cause. The three after it were invalid, so it is at most one of the causes.
+
+### Stale sends
+
+`stale_send_ms` p99 in split-ownership was 9.8 and 14.8 s, against 0.5 s in 0.1.0. We read the records of a run with `--shrink 3`. Apart from the
+paused relay's flows, 3 of 352 samples exceeded 1 s: 14, 33 and 53 s. In each, the new relay stopped within 0.3 s of its approval, and the viewer went on accepting
+the old relay's packets until at most 1.9 s before the last one. These are declined speculative resumes, so the long samples are not
+wasted egress. The metric is unchanged, and its p99 no longer shows how soon a superseded relay stops.
