@@ -15,3 +15,7 @@ first frame, and no two relays had ever run on separate kernels. These grow only
 - anything rare. A fault that hits one viewer in 100,000 never shows among 7,600.
 
 The steps are the scales of `full-size.toml`. Each gets a prediction from the one before. [multi-host](multi-host.md) describes the set-up.
+
+## Prediction for `real`
+Written before the run, from `region` and the ten-region trial: 253 hosts of 1,590 viewers need 370 cores for relays, 590 for the generator,
+12 for gateways and 4 for stores. A host needs at most 3.5 GiB, and sends 60 Mbit/s to others, or up to 250 with an ingest relay.
