@@ -17,8 +17,8 @@ const (
 	minHomeCount         = 2
 	viewersPerHome       = 32
 	largeViewersPerRelay = 4
-	// remoteResumeFactor times HostShare.RemoteShare of the viewers keep the alternates that relays name. Only a
-	// failure moves them, so they can be more than those that join anywhere.
+	// remoteResumeFactor times HostShare.RemoteShare of the viewers of a fault's target keep the alternates that it
+	// names. The viewers of other relays do not: one stall of their host would move them all, and overload its link.
 	remoteResumeFactor = 10
 )
 
@@ -108,7 +108,7 @@ func (v *viewer) drawLocality(assigned *Relay, ownRelays []*Relay) {
 		return
 	}
 	v.record.IsAssigned = true
-	v.keepsNamedAlternates = draw < remoteResumeFactor*v.HostShare.RemoteShare
+	v.keepsNamedAlternates = assigned.IsRandomTarget && draw < remoteResumeFactor*v.HostShare.RemoteShare
 	v.localRelays = []*Relay{assigned}
 	for _, index := range random.Perm(len(ownRelays)) {
 		if ownRelays[index] != assigned {

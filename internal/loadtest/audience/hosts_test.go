@@ -19,7 +19,9 @@ func selectTestViewers(hostIndex int) []*viewer {
 	}}
 	a.Relays = make([][]*Relay, 1)
 	for index := range 6 {
-		a.Relays[0] = append(a.Relays[0], &Relay{Index: record.NodeIndex(index), ID: control.RelayID(index), Host: index / 4})
+		a.Relays[0] = append(a.Relays[0], &Relay{
+			Index: record.NodeIndex(index), ID: control.RelayID(index), Host: index / 4, IsRandomTarget: index == 5,
+		})
 	}
 	var viewers []*viewer
 	for id := range 3000 {
@@ -64,7 +66,7 @@ func TestOnlyASampleOfViewersLeavesItsHost(t *testing.T) {
 			t.Fatalf("alternates of relay %d = %v, expected the other relay of its host", v.relay.ID, alternates)
 		}
 	}
-	if remoteJoinCount < 20 || remoteJoinCount > 60 || remoteResumeCount < 340 || remoteResumeCount > 460 {
-		t.Errorf("%d viewers may join and %d resume anywhere, expected about 40 and 400", remoteJoinCount, remoteResumeCount)
+	if remoteJoinCount < 20 || remoteJoinCount > 60 || remoteResumeCount < 180 || remoteResumeCount > 260 {
+		t.Errorf("%d viewers may join and %d resume anywhere, expected about 40 and 220", remoteJoinCount, remoteResumeCount)
 	}
 }

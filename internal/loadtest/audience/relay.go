@@ -20,6 +20,8 @@ type Relay struct {
 	Address netip.AddrPort
 	// Host is the index of the relay's machine.
 	Host int
+	// IsRandomTarget is true if a fault with a random target is going to hit the relay.
+	IsRandomTarget bool
 	// UplinkBlockCount is the number of faults that now drop the viewers' packets to the relay.
 	UplinkBlockCount atomic.Int32
 	// EgressLimit is the queue that the relay's packets to viewers now share, or nil.

@@ -136,6 +136,7 @@ func (e *execution) addNodes(cluster *localcluster.Cluster, regions []localclust
 // addServingRelay makes each relay beyond its region's count a spare.
 func (e *execution) addServingRelay(n *node) {
 	if index := n.record.Region - 1; len(e.service.Relays[index]) < e.scale.Relays[index] {
+		n.relay.IsRandomTarget = slices.Contains(e.predictRandomTargets(n.record.Region), len(e.service.Relays[index]))
 		e.service.Relays[index] = append(e.service.Relays[index], n.relay)
 		return
 	}
