@@ -19,3 +19,50 @@ The steps are the scales of `full-size.toml`. Each gets a prediction from the on
 ## Prediction for `real`
 Written before the run, from `region` and the ten-region trial: 253 hosts of 1,590 viewers need 370 cores for relays, 590 for the generator,
 12 for gateways and 4 for stores. A host needs at most 3.5 GiB, and sends 60 Mbit/s to others, or up to 250 with an ingest relay.
+
+## Every run
+Hosts with viewers have 8 cores. Every audit was clean, though run 1 lacked a store's history. Only `real` had its prediction written down in
+advance; the earlier steps were sized from the viewers per host that the step before had carried.
+
+| | Scale, hosts with viewers | What changed | Status | Worst lag p99, ms | First frame p99, ms | Impaired | Cores: relays, generator |
+|---|---|---|---|---|---|---|---|
+| 1 | `cores32`, 4 | One host got its command after the start time. | invalid | 4.5 | never | 41% | |
+| 2 | `cores32`, 4 | 4 workers a host | invalid | 105 | 510 | 0.18% | 5.9, 11.2 |
+| 3 | `rehearsal`, 14 | 6 to 8 workers | invalid | 1,362 | 9,300 | 13% | 24, 47 |
+| 4 | `region` shrunk 16 times, 14 | A cheap test of 400 relays | invalid | 187 | 640 | 2.0% | 36, 29 |
+| 5 | `rehearsal`, 13 | The [cheaper generator](generator-speed.md), `--gro`, [shared links](relay-links.md), weights | invalid | 26 | 467 | 0.38% | 17, 31 |
+| 6 | `region`, 128 | At most one killed relay per host, remote share 0.4% | **pass** | 9.3 | 462 | 0.20% | 139, 232 |
+| 7 | `cores32`, 4 | Weights from the scenario itself, remote share 0.3% | **pass** | 4.8 | 454 | 0.19% | 4.4, 8.3 |
+| 8 | `rehearsal`, 13 | The same | **pass** | 4.8 | 461 | 0.17% | 16, 31 |
+| 9 | 24,000 viewers in ten regions, 15 | The same | **pass** | 7.5 | 465 | 0.19% | 20, 36 |
+| 10 | `real`, 253 | The same | invalid | 121 | 573 | 0.80% | 349, 592 |
+| 11 | `real`, 253 | Flatter weights, memory touched beforehand, one thread per relay in region 1 too, remote resumes only from killed relays | invalid | 734 | 592 | 2.26% | 331, 592 |
+
+Each run used the newest build, so no change was timed by itself.
+
+## The answer
+For one region, yes. In run 6, 16,320 viewers resumed within one second on two replicas, each in one round trip, and 3.5% of those hit noticed.
+A replica used 0.4 cores and 150 MiB for 160,000 sessions, and a relay 0.34 cores and 93 MiB. The only missed goal was the p95 of live delay, at 1,020 ms.
+
+For the whole target, safety held and the rest is not shown. The prediction of the means was right within 12%, except for the stores' 5.2 cores.
+The mistake was to plan by the mean: the median host lagged 4 ms and had 0.21% impaired seconds, as in run 6, but 17 and then 22 hosts fell behind.
+Many of those lost 20 to 40% of their time to other tenants for a while. A relay that then stalls sends its viewers to its neighbours on the same
+cores, and their handshakes and backlogs keep the host overloaded. 2,048 cores were the most available. At the 1,250 viewers per host of run 6, the
+target needs 2,600.
+
+## What broke
+- **Nodes that start together missed each other.** With 8 members, one still lacked another after 4 s. memberlist repairs that only in its periodic
+  exchange. Nodes now compare a digest of their views once these stop changing. With the periodic exchange off, in one process and one run each, 100
+  members converged in 3.0 s instead of 6.8, and 300 in 6.9 s instead of 27. Before, 1 of 6 runs with 24 members had not converged after a minute.
+  The 578 members of run 6 were ready in 11 s.
+- **Trees reshuffled at every removal.** Gossip removed the 40 dead relays of run 6 one by one, and each removal shifted the ranks. The run opened
+  29,000 subscriptions, and 600 viewers resumed needlessly at that moment. A feed now keeps a serving parent until the topology has been constant for 1.5 s.
+- **Traffic between hosts doubled for 15 s after the crash.** The likely cause is the set-up: a small show's viewers resumed at a low-ranked relay of
+  their host, which took the show for a large one, so every relay pulled it ahead.
+
+## Still open
+- **Two slow roots starve their region.** In run 11, both roots of the large show in region 10 were on one overloaded host. The region's seven other hosts
+  had 28 to 37% impaired seconds, two of them with a generator that kept up. Roots that are slow but alive are not replaced.
+- **15 of 128,281 resumes at `real` took two round trips.** None followed the crash, and the 11 of run 10 were all on overloaded hosts. The reduced results do not
+  show why. A relay's thread may have been preempted between its answer and its first packet.
+- The changes before run 11 were a wrong guess, or were lost in the difference between two sets of machines.

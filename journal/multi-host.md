@@ -2,7 +2,7 @@
 
 ## Problem
 The target needs about 250 machines of 8 cores. Those at hand exchange packets through user-space tunnels, which carry a few hundred
-Mbit/s at an MTU of 1,500 and cost a core for that. A host's 1,600 viewers receive 3.8 Gbit/s. Clocks differ by up to 33 ms, and all
+Mbit/s at an MTU of 1,500 and cost a core for that. A host's 1,600 viewers receive 3.8 Gbit/s. Clocks differ by up to 53 ms, and all
 results together may take 64 MiB per download. [full-size](full-size.md) has the runs.
 
 ## What may cross hosts
@@ -21,7 +21,7 @@ crowd goes to the show's two home relays, which would fill their hosts' links, a
 
 The first version let 10% of the viewers keep their alternates. That fed on itself. One stall of a host moved them all to other hosts for
 good, the tunnel then took another core, and the host stalled again: 220 Mbit/s arrived at a host that had lost no relay. The large
-runs use 3 to 4%.
+runs use 3 to 4%, and since the first run at `real` only on the relays that a fault kills.
 
 A random tenth of the relays also took two of one host's five, and their 520 viewers overloaded the rest, although a real region would spread
 them over all survivors. The seed fixes the targets, so the plan now puts them on different hosts. Which relays die is unchanged.
@@ -35,7 +35,7 @@ P1 and P2 say that a quorum came *before* a ticket or an approval, with a margin
 
 | Option | Result |
 |---|---|
-| Trust the wall clocks | An error of 33 ms gives false violations, or hides real ones. |
+| Trust the wall clocks | An error of 53 ms gives false violations, or hides real ones. |
 | Check only that a quorum exists | A relay that answers first and stores later passes. |
 | Bound the offset by causality, since no grant precedes its request | Needs no traffic. But the bound is as wide as the fastest whole redemption, which is the very lead to detect. |
 | Read each store's clock four times a second (chosen) | The bound is one one-way delay wide, about 1 ms. The audit reports only what holds at every offset within it. |
@@ -57,4 +57,5 @@ The slowest host decides whether a run is valid, so hosts have weights.
 | Its own busy time per viewer, stolen time included, 40 s earlier | 0.90 |
 
 The synthetic loop was a wrong guess, perhaps because its cores never sleep, while the generator's wake a thousand times a second.
-Later weights come from 10 s of the scenario itself on each host alone.
+Later weights come from 10 to 20 s of the scenario itself on each host alone. That was still too weak for 253 hosts: minutes later, hosts with
+the same result differed in their busy share by a standard deviation of 14 points, at a mean of 56%.
