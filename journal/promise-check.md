@@ -309,4 +309,4 @@ expired at once. A delay of 50 ms between the two reproduces the hang, and none 
 
 The audit once reported every resume, and half of the tickets, as granted before their quorum. The machine's wall clock was gaining 5 ms per second on its monotonic clock,
 and the audit compared the stores' wall times with the viewers' monotonic offsets. The runner now samples that drift every 100 ms, and the audit applies the larger of
-the two samples around each observation. With a constant drift, the check is unchanged. Nobody else has reviewed this change.
+the two samples around each observation. With a constant drift, the check is unchanged. A second reader found it as strict, to within the drift of one sample interval.
