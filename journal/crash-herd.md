@@ -45,3 +45,16 @@ rest of the media. That costs one more send per resume. Padding all copies would
 | Padded copy first | 3 | 0, 0, 0 | | 0 |
 
 Without GSO the reply and the packet are still two sends.
+
+## Open: the herd of 6,000 is slower than in 0.1.0
+One valid run at `cores32` (commit 09d7f57) had a recovery p99 of 2,472 ms, over the limit of 2,000. Its records show that the other relays lacked
+CPU time: they admitted at most 1,850 resumes per 200 ms, refused 1,034 because of their queues, and many viewers resumed twice.
+Four changes since 0.1.0 can each contribute, and none was measured alone at this size:
+
+- A viewer waits up to 340 ms before it resumes ([recovery-timing](recovery-timing.md)).
+- A loan sends the backlog at once, and due media precedes all handshakes, so the first resumes delay the rest.
+- A resume costs about 30% more with the standard library's HMAC ([hand-written-cryptography](hand-written-cryptography.md)).
+- A relay of 6,000 has 16 shards instead of 24 ([forwarding](forwarding.md)).
+
+`experiments/recovery/resumes-between-batches.patch` addresses the second. We ran it with 16 and 24 shards beside the unchanged code, on a machine
+with 20% steal time. All three runs were invalid, with a generator lag of 217 to 293 ms, so the patch is not applied.

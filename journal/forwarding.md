@@ -111,3 +111,12 @@ everything else, encryption included, or send fewer packets. Longer batches woul
 
 SDK viewers cost 3% more than in the release. The same packets leave in 7.5% more sends, counted with the warm-up. They already did
 before the new congestion controller and the changes above. The cause is not found.
+
+## Regaining the speed of 0.1.0
+With the new playback and rate control, `steady.toml` served 1,215 to 1,275 viewers per core, against 1,245 to 1,312 for 0.1.0. We did not find the
+cause, and made two other savings:
+
+- Frames are batched up to an RTT of 150 ms instead of 80, for which the longer buffer has room. Simulated sends fall from 24.9 to 23.9 a second.
+- A shard is for 375 viewers instead of 250. Halving the shards had gained 6%, but 500 per shard once failed ([crash-herd](crash-herd.md)).
+
+Together they gave 1,409, 1,305 and 1,309, alternating with 1,264, 1,297 and 1,224.

@@ -18,7 +18,7 @@ Three alternating runs on an otherwise idle AMD EPYC virtual machine, `-cpu 1`. 
 ## Decisions
 - **HMAC and HKDF: the standard library.** It costs about 20 µs per handshake in isolation, and 40 to 95 µs in the relay's benchmarks, whose
   process also collects the client's garbage. A join costs a real relay about 610 µs ([join-cost](join-cost.md)), so 5,000 joins/s need 0.1 to
-  0.5 more cores in a whole region. No viewer can notice that, and every session's keys depend on this code.
+  0.5 more cores in a whole region. It may matter in a [crash herd](crash-herd.md), but every session's keys depend on this code.
 - **Counter mode: the standard library.** We had assumed that avoiding `cipher.NewCTR`'s allocation was a gain. It was a loss of a third: the
   library pipelines eight blocks. Only WebRTC clients without GCM use this profile, and the test for zero allocations now covers GCM alone.
 - **The AES-GCM assembly stays**, at 2.5 times the library's speed ([vector-aes-gcm](vector-aes-gcm.md)). The machine above lacked its
