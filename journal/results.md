@@ -1,6 +1,6 @@
 # Scenario runs at full scale
 
-In order, on 32-vCPU virtual machines with other tenants. `cores8` ran on 8 of the vCPUs, up to four at a time. No run here had a safety
+In order, on 32-vCPU virtual machines with other tenants. `cores8` ran on 8 of the vCPUs, up to four at a time. No run up to release 0.1.0 had a safety
 violation. "Invalid" means generator lag over 20 ms. generator-speed.md, forwarding.md, join-storm.md, crash-herd.md and
 baseline.md have the runs that compared variants.
 
@@ -101,6 +101,19 @@ a pair is the first frame's p50 / p99 in ms. Each commit ran on another machine.
 | | showtime, marketplace | cores8 | pass, pass | 115 / 459. Marketplace had 253 viewers per core. |
 | | join-storm | cores8 | invalid | Lag 21. |
 | | crash-herd | cores32 | **fail** | Recovery p99 2,472 ms against 2,000, at a lag of 6.75. |
+| fafc294 | showtime with flags, seeds 1, 2 | cores32 | **fail, fail** | `amplification_exceeded` 46 and 29. Lag 2,000 or more, with 792 and 597 s of steal time. |
+| | showtime with flags, seed 3 | cores32 | pass | 112 / 606, lag 4.5. A first frame took 1.10 round trips, and no tap lacked a pass. |
+| | showtime of 0.1.0 with its own generator, after each of those | cores32 | aborted, pass, pass | The first ran out of descriptors at a lag of 1,639. Then 182 / 702 and 181 / 697. |
+
+### Open failures
+
+- **Amplification.** The two failed runs' records were lost with their machine. We do not know whether a relay exceeded the limit, or the
+  overloaded generator miscounted. No other run in this table had a violation, at lags of up to 798 ms. One candidate is
+  `amplificationMeter`, which counts a proof once, although a relay may lend again for a copy that arrives seconds later. That is untested.
+- **The herd.** crash-herd at `cores32` failed in a valid run, where 0.1.0 had a recovery p99 of 980 to 1,348 ms.
+- **Extra round trips.** The valid showtime runs at `cores32` had 1.00, 1.07 and 1.10 round trips per first frame, and a p99 of 452, 478 and
+  606 ms. In the last two the tail grew on every link. At `cores8` the mean stayed at 1.00.
+- **Three alternating runs** against 0.1.0 at `cores32` were tried twice, and gave one valid run of today's code.
 
 ### The generator's memory
 
