@@ -104,6 +104,7 @@ a pair is the first frame's p50 / p99 in ms. Each commit ran on another machine.
 | fafc294 | showtime with flags, seeds 1, 2 | cores32 | **fail, fail** | `amplification_exceeded` 46 and 29. Lag 2,000 or more, with 792 and 597 s of steal time. |
 | | showtime with flags, seed 3 | cores32 | pass | 112 / 606, lag 4.5. A first frame took 1.10 round trips, and no tap lacked a pass. |
 | | showtime of 0.1.0 with its own generator, after each of those | cores32 | aborted, pass, pass | The first ran out of descriptors at a lag of 1,639. Then 182 / 702 and 181 / 697. |
+| | showtime with flags, on another machine | cores32 | pass | 111 / 459, lag 3.25. A first frame took 1.03 round trips. |
 
 ### Open failures
 
@@ -112,7 +113,9 @@ a pair is the first frame's p50 / p99 in ms. Each commit ran on another machine.
   `amplificationMeter`, which counts a proof once, although a relay may lend again for a copy that arrives seconds later. That is untested.
 - **The herd.** crash-herd at `cores32` failed in a valid run, where 0.1.0 had a recovery p99 of 980 to 1,348 ms.
 - **Extra round trips.** The valid showtime runs at `cores32` had 1.00, 1.07 and 1.10 round trips per first frame, and a p99 of 452, 478 and
-  606 ms. In the last two the tail grew on every link. At `cores8` the mean stayed at 1.00.
+  606 ms. In the last two the tail grew on every link. At `cores8` the mean stayed at 1.00. In a fourth run, with 1.03, the extra round trips
+  were mostly redirects: relays sent 10,721, and 2.3% of taps got one. All refusals in its timeline fell in seconds 26 to 30, when the audience nears its peak.
+  We did not find which admission limit caused them.
 - **Three alternating runs** against 0.1.0 at `cores32` were tried twice, and gave one valid run of today's code.
 
 ### The generator's memory
