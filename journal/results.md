@@ -130,3 +130,20 @@ took that for the cause. The three after it were invalid, so it is at most one o
 paused relay's flows, 3 of 352 samples exceeded 1 s: 14, 33 and 53 s. In each, the new relay stopped within 0.3 s of its approval, and the viewer went on accepting
 the old relay's packets until at most 1.9 s before the last one. These are declined speculative resumes, so the long samples are not
 wasted egress. The metric is unchanged, and its p99 no longer shows how soon a superseded relay stops.
+
+### The last runs
+
+| Commit | Run | Result |
+|---|---|---|
+| ba51292 | Session simulation, 100,000 seeds | Pass, in 142 s on 32 cores |
+| ba51292's store code | Store simulation, 100,000 seeds | Pass |
+| 943dbf5 | The independent recording and check of [promise-check](promise-check.md) | No violation |
+| 943dbf5 | showtime, `cores32`, with both flags, alternating | Seed 1: invalid (lag 116 ms), 119 and 870 ms. 0.1.0: pass, 183 and 700 ms. Seed 2: invalid (lag 2 s), with a clean audit. We stopped the series. |
+| e4fd8b6 | join-storm, `cores8`, no flags, on an idle 8-core machine | Invalid (lag 1.8 s) |
+| e4fd8b6 | operations.toml with only its rolling restart. The nodes started as 0.1.0, and restarted as today's binary. | Pass with 521 viewers: no full handshake, and a longest recovery of 15 ms |
+| e8997f1 | soak, 30 minutes, 17,987 viewers, on a busy machine | **Fail**, see below |
+
+The soak's audit found 13,077 tickets and 758 resumes before their quorum, from minute 10 on. The machine's wall clock gained about 50 s on its
+monotonic clock, and that build did not yet record the drift. Both counts are 0 with an allowance of 80 s, so every ticket and resume had its quorum, but
+this run cannot show their order. The other checks and both limits passed. Between minutes 10 to 15 and 25 to 30, a relay went from 44.9 to 45.3 MiB,
+from 117 to 109 goroutines, and from 46 to 43 descriptors.
