@@ -35,7 +35,7 @@ func readDatagramCount(t *testing.T, conn *Conn, count int) (datagrams []Datagra
 			t.Fatalf("received %d of %d datagrams, error %v", len(datagrams), count, err)
 		}
 		for _, datagram := range batch {
-			datagrams = append(datagrams, Datagram{datagram.Path, bytes.Clone(datagram.Data)})
+			datagrams = append(datagrams, Datagram{datagram.Path, bytes.Clone(datagram.Data), datagram.ReceiveTime})
 		}
 	}
 	return datagrams

@@ -7,7 +7,8 @@ import (
 
 // Machine is a sans-I/O state machine with a socket of its own.
 type Machine interface {
-	HandleDatagram(now time.Time, path Path, data []byte)
+	// HandleDatagram gets Datagram.ReceiveTime. With Options.WakeInterval, that can precede the latest Poll.
+	HandleDatagram(receiveTime time.Time, path Path, data []byte)
 	// Poll writes the datagrams that are due and returns the next deadline, or the zero time.
 	Poll(now time.Time, output Output) time.Time
 	// Err is not nil once the machine has stopped.
@@ -28,9 +29,8 @@ func Drive(ctx context.Context, conn *Conn, machine Machine) error {
 		if err != nil {
 			return err
 		}
-		now := time.Now()
 		for _, datagram := range datagrams {
-			machine.HandleDatagram(now, datagram.Path, datagram.Data)
+			machine.HandleDatagram(datagram.ReceiveTime, datagram.Path, datagram.Data)
 		}
 	}
 	return ctx.Err()

@@ -208,7 +208,7 @@ func readDatagrams(ctx context.Context, conn net.Conn, path Path, receiver *Conn
 		deadline = time.Now().Add(idleTimeout)
 		// Blocking here applies TCP flow control to the sender instead of dropping its datagram.
 		select {
-		case receiver.inbox <- Datagram{Path: path, Data: copyToInboxBuffer(datagram)}:
+		case receiver.inbox <- Datagram{Path: path, Data: copyToInboxBuffer(datagram), ReceiveTime: time.Now()}:
 			receiver.Wake()
 		case <-ctx.Done():
 		}
