@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/media/audio"
 	"github.com/liverelay/liverelay/internal/media/cue"
 	"github.com/liverelay/liverelay/internal/native/control"
@@ -66,7 +67,7 @@ type Viewer struct {
 
 // New validates options. It does no I/O.
 func New(options Options) (*Viewer, error) {
-	if err := control.ValidateShowName(options.Show); err != nil {
+	if err := ids.ValidateShowName(options.Show); err != nil {
 		return nil, err
 	}
 	if err := options.validatePlayback(); err != nil {

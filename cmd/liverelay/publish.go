@@ -7,8 +7,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/media/source"
-	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/webrtc/publisher"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
@@ -30,7 +30,7 @@ type publishCommand struct {
 }
 
 func (c publishCommand) Run(ctx context.Context) error {
-	if err := control.ValidateShowName(c.Show); err != nil {
+	if err := ids.ValidateShowName(c.Show); err != nil {
 		return err
 	}
 	if c.Duration < 0 {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 type tokenCommand struct {
@@ -19,7 +19,7 @@ type tokenCommand struct {
 }
 
 func (c *tokenCommand) Run() error {
-	if err := control.ValidateShowName(c.Show); err != nil {
+	if err := ids.ValidateShowName(c.Show); err != nil {
 		return err
 	}
 	if c.TTL <= 0 {

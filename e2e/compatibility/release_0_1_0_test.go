@@ -13,7 +13,8 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
-	"github.com/liverelay/liverelay/internal/access/revocation"
+	"github.com/liverelay/liverelay/internal/cluster/revocation"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/store/replica"
 )
@@ -21,7 +22,7 @@ import (
 const releaseDirectory = "testdata/0.1.0/"
 
 var (
-	sessionID    = control.SessionID{1}
+	sessionID    = ids.SessionID{1}
 	integrityKey = control.Key{3}
 )
 
@@ -96,7 +97,7 @@ func TestSealedTicketsAuthenticateTheirResume(t *testing.T) {
 		requireEqual(t, resume.SealedTickets, grant.Tickets.Sealed)
 		requireEqual(t, resume.Epoch, 2)
 		requireEqual(t, resume.Target, 7)
-		requireEqual(t, resume.PreviousRelays, []control.RelayID{6})
+		requireEqual(t, resume.PreviousRelays, []ids.RelayID{6})
 		requireEqual(t, string(resume.Continuation), "continuation")
 	})
 }
@@ -127,7 +128,7 @@ func TestMessagesParse(t *testing.T) {
 	requireEqual(t, must(control.ParseUpdate(readFile("update.bin"))), control.Update{
 		RequestTickets: true,
 		NextEpoch:      3,
-		PreviousRelays: []control.RelayID{6},
+		PreviousRelays: []ids.RelayID{6},
 		WatchTime:      time.Minute,
 		FreezeTime:     time.Second,
 	})

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/store"
 	"github.com/liverelay/liverelay/internal/store/storetest"
 )
@@ -31,7 +31,7 @@ var (
 const concurrency = 256
 
 type ticket struct {
-	Session    control.SessionID
+	Session    ids.SessionID
 	Generation uint64
 	Expiry     int64
 }
@@ -47,7 +47,7 @@ func issueTicket(client store.TicketStore) (ticket, error) {
 	return issued, err
 }
 
-func redeemTicket(client store.TicketStore, issued ticket, epoch control.Epoch) error {
+func redeemTicket(client store.TicketStore, issued ticket, epoch ids.Epoch) error {
 	expiry, result := time.Unix(issued.Expiry, 0), make(chan error, 1)
 	client.Redeem(store.RedeemRequest{
 		Session: issued.Session, Epoch: epoch, Generation: issued.Generation, SessionExpiry: expiry, ThroughEpoch: epoch + 1, Expiry: expiry,

@@ -16,6 +16,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
@@ -51,7 +52,7 @@ func (e *endpoint) registerHandlers(mux *http.ServeMux) {
 type showHandler func(http.ResponseWriter, *http.Request) error
 
 func (handle showHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	err := control.ValidateShowName(request.PathValue("show"))
+	err := ids.ValidateShowName(request.PathValue("show"))
 	if err == nil {
 		err = handle(writer, request)
 	}
@@ -119,7 +120,7 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 	return nil
 }
 
-func (e *endpoint) pickRelays(creation *signaling.CreateSessionRequest, avoidedRelay control.RelayID) []membership.Member {
+func (e *endpoint) pickRelays(creation *signaling.CreateSessionRequest, avoidedRelay ids.RelayID) []membership.Member {
 	var relays []membership.Member
 	if e.protocol == signaling.WHEP {
 		relays = e.Placer.PickViewerRelays(creation.Show, rand.Uint64(), e.previousRelays.getRelay(creation))
@@ -205,15 +206,15 @@ func (e *endpoint) findSession(request *http.Request) (relay membership.Member, 
 	return relay, reference, rpc.NewError(http.StatusNotFound, "the session's relay is not in this region's membership")
 }
 
-func formatSessionName(relay control.RelayID, key string) string {
+func formatSessionName(relay ids.RelayID, key string) string {
 	return fmt.Sprintf("%016x-%s", uint64(relay), key)
 }
 
 // parseSessionName returns an ID that no relay has if name is malformed.
-func parseSessionName(name string) (relay control.RelayID, key string) {
+func parseSessionName(name string) (relay ids.RelayID, key string) {
 	text, key, _ := strings.Cut(name, "-")
 	id, _ := strconv.ParseUint(text, 16, 64)
-	return control.RelayID(id), key
+	return ids.RelayID(id), key
 }
 
 // getBearerToken also accepts the Basic password, which is how a client sends https://:TOKEN@host/.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
@@ -26,11 +26,11 @@ const (
 // failureTable remembers the relays that have recently not answered.
 type failureTable struct {
 	mutex sync.Mutex
-	times map[control.RelayID]time.Time
+	times map[ids.RelayID]time.Time
 }
 
 // recordCall reports whether the call is the first failure since the relay last answered.
-func (f *failureTable) recordCall(relay control.RelayID, hasFailed bool) bool {
+func (f *failureTable) recordCall(relay ids.RelayID, hasFailed bool) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if !hasFailed {
@@ -38,7 +38,7 @@ func (f *failureTable) recordCall(relay control.RelayID, hasFailed bool) bool {
 		return false
 	}
 	if f.times == nil {
-		f.times = map[control.RelayID]time.Time{}
+		f.times = map[ids.RelayID]time.Time{}
 	}
 	_, isKnown := f.times[relay]
 	f.times[relay] = time.Now()
@@ -46,11 +46,11 @@ func (f *failureTable) recordCall(relay control.RelayID, hasFailed bool) bool {
 }
 
 // moveFailedLast returns relays with the failed ones and avoided at the end.
-func (f *failureTable) moveFailedLast(relays []membership.Member, avoided control.RelayID) []membership.Member {
+func (f *failureTable) moveFailedLast(relays []membership.Member, avoided ids.RelayID) []membership.Member {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	maps.DeleteFunc(f.times, func(_ control.RelayID, failureTime time.Time) bool { return time.Since(failureTime) > failureLifetime })
-	healthy, failed := partitionRelays(relays, func(id control.RelayID) bool {
+	maps.DeleteFunc(f.times, func(_ ids.RelayID, failureTime time.Time) bool { return time.Since(failureTime) > failureLifetime })
+	healthy, failed := partitionRelays(relays, func(id ids.RelayID) bool {
 		_, hasFailed := f.times[id]
 		return hasFailed || id == avoided
 	})
@@ -59,7 +59,7 @@ func (f *failureTable) moveFailedLast(relays []membership.Member, avoided contro
 
 // partitionRelays keeps the order within each part.
 func partitionRelays(
-	relays []membership.Member, isMatch func(control.RelayID) bool,
+	relays []membership.Member, isMatch func(ids.RelayID) bool,
 ) (rest, matches []membership.Member) {
 	for _, relay := range relays {
 		if isMatch(relay.ID) {

@@ -16,6 +16,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/support/expiring"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
@@ -24,7 +25,7 @@ import (
 
 // Placer orders the relays to try for a new session. *placement.Placer implements it.
 type Placer interface {
-	PickViewerRelays(show string, seed uint64, previous control.RelayID) []membership.Member
+	PickViewerRelays(show string, seed uint64, previous ids.RelayID) []membership.Member
 	PickOrigins(show string) []membership.Member
 }
 
@@ -37,7 +38,7 @@ type Options struct {
 	GetMembers func() []membership.Member
 	Placer     Placer
 	// IsUnreachable is the method of a ReachabilityMonitor.
-	IsUnreachable func(control.RelayID) bool
+	IsUnreachable func(ids.RelayID) bool
 	RPCClient     *rpc.Client
 	// MaxConnectionCount limits the open HTTP connections.
 	MaxConnectionCount int

@@ -16,6 +16,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/webrtc/peer"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
@@ -40,12 +41,12 @@ type testGateway struct {
 func (g *testGateway) getMembers() []membership.Member        { return g.relays }
 func (g *testGateway) PickOrigins(string) []membership.Member { return g.relays }
 
-func (g *testGateway) PickViewerRelays(_ string, _ uint64, previous control.RelayID) []membership.Member {
+func (g *testGateway) PickViewerRelays(_ string, _ uint64, previous ids.RelayID) []membership.Member {
 	return new(failureTable).moveFailedLast(g.relays, previous)
 }
 
-func (*testGateway) isUnreachable(id control.RelayID) bool {
-	return id == control.DeriveRelayID("unreachable")
+func (*testGateway) isUnreachable(id ids.RelayID) bool {
+	return id == ids.DeriveRelayID("unreachable")
 }
 
 func newTestGateway(t *testing.T, regions ...control.Region) *testGateway {
@@ -75,7 +76,7 @@ func (g *testGateway) addRelay(key string, admit func() error) *httptest.Server 
 	server.StartTLS()
 	g.t.Cleanup(server.Close)
 	g.relays = append(g.relays, membership.Member{
-		Name: key, ID: control.DeriveRelayID(key), Role: membership.RoleRelay, NodeAddress: server.Listener.Addr().String(),
+		Name: key, ID: ids.DeriveRelayID(key), Role: membership.RoleRelay, NodeAddress: server.Listener.Addr().String(),
 		MediaAddresses: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7000")},
 	})
 	return server

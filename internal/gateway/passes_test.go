@@ -10,6 +10,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/access/pass"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
@@ -81,7 +82,7 @@ func TestPassHoldsTheTokenAndTheViewerAddress(t *testing.T) {
 		if lifetime := time.Until(content.Expiry); lifetime > test.maxLifetime {
 			t.Errorf("%+v: lifetime = %v", test, lifetime)
 		}
-		if document.IPVersion != test.expectedIPVersion || document.Relays[0].ID != control.DeriveRelayID("healthy") {
+		if document.IPVersion != test.expectedIPVersion || document.Relays[0].ID != ids.DeriveRelayID("healthy") {
 			t.Errorf("%+v: IP version %d, relays %v", test, document.IPVersion, document.Relays)
 		}
 		if value := response.Header().Get("Cache-Control"); value != "no-store" {

@@ -4,7 +4,7 @@ import (
 	"hash/maphash"
 	"sync/atomic"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
@@ -21,12 +21,12 @@ func hashViewer(request *signaling.CreateSessionRequest) uint64 {
 	return maphash.Comparable(viewerHashSeed, request.Identity.TokenHash) ^ maphash.String(viewerHashSeed, request.Show)
 }
 
-func (c *previousRelayCache) getRelay(request *signaling.CreateSessionRequest) control.RelayID {
+func (c *previousRelayCache) getRelay(request *signaling.CreateSessionRequest) ids.RelayID {
 	hash := hashViewer(request)
-	return control.RelayID(c[hash%previousRelaySlotCount].Load() ^ hash)
+	return ids.RelayID(c[hash%previousRelaySlotCount].Load() ^ hash)
 }
 
-func (c *previousRelayCache) setRelay(request *signaling.CreateSessionRequest, relay control.RelayID) {
+func (c *previousRelayCache) setRelay(request *signaling.CreateSessionRequest, relay ids.RelayID) {
 	hash := hashViewer(request)
 	c[hash%previousRelaySlotCount].Store(uint64(relay) ^ hash)
 }

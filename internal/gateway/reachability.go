@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/probe"
 )
 
@@ -46,12 +46,12 @@ type relayResult struct {
 // relay is unreachable only if it is silent in an address family in which another relay answers.
 type ReachabilityMonitor struct {
 	getMembers    func() []membership.Member
-	identifyRelay func(ctx context.Context, address string) (control.RelayID, error)
+	identifyRelay func(ctx context.Context, address string) (ids.RelayID, error)
 	logger        *slog.Logger
 	gauge         *prometheus.GaugeVec
 	// unreachable is replaced after each round, and read by any goroutine.
-	unreachable atomic.Pointer[map[control.RelayID]bool]
-	results     map[control.RelayID]relayResult
+	unreachable atomic.Pointer[map[ids.RelayID]bool]
+	results     map[ids.RelayID]relayResult
 }
 
 // NewReachabilityMonitor returns a monitor for which every relay is reachable until Run finds otherwise.
@@ -62,12 +62,12 @@ func NewReachabilityMonitor(
 	m.gauge = promauto.With(registerer).NewGaugeVec(prometheus.GaugeOpts{
 		Name: "liverelay_gateway_relay_unreachable", Help: "1 if the relay does not answer at its advertised address.",
 	}, []string{"relay"})
-	m.unreachable.Store(&map[control.RelayID]bool{})
+	m.unreachable.Store(&map[ids.RelayID]bool{})
 	return m
 }
 
 // IsUnreachable reports the result of the last round.
-func (m *ReachabilityMonitor) IsUnreachable(id control.RelayID) bool {
+func (m *ReachabilityMonitor) IsUnreachable(id ids.RelayID) bool {
 	return (*m.unreachable.Load())[id]
 }
 
@@ -88,11 +88,11 @@ func (m *ReachabilityMonitor) Run(ctx context.Context) {
 }
 
 // probeRelays returns a result for each relay that has started, and reuses those that are still valid.
-func (m *ReachabilityMonitor) probeRelays(ctx context.Context) map[control.RelayID]relayResult {
+func (m *ReachabilityMonitor) probeRelays(ctx context.Context) map[ids.RelayID]relayResult {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var probes sync.WaitGroup
-	results := map[control.RelayID]relayResult{}
+	results := map[ids.RelayID]relayResult{}
 	for _, relay := range m.getMembers() {
 		if relay.Role != membership.RoleRelay || relay.Fingerprint == "" || relay.Draining {
 			continue
@@ -119,12 +119,12 @@ func (m *ReachabilityMonitor) probeRelays(ctx context.Context) map[control.Relay
 	return results
 }
 
-func (m *ReachabilityMonitor) publishResults(results map[control.RelayID]relayResult) {
+func (m *ReachabilityMonitor) publishResults(results map[ids.RelayID]relayResult) {
 	routableFamilies := addressFamilies{}
 	for _, result := range results {
 		routableFamilies.addAnswered(result)
 	}
-	unreachable := map[control.RelayID]bool{}
+	unreachable := map[ids.RelayID]bool{}
 	for id, result := range results {
 		name := result.relay.Name
 		err := result.findFailure(routableFamilies)

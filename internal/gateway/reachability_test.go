@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 func TestRelayIsUnreachableOnlyIfAnotherAnswersInItsFamily(t *testing.T) {
@@ -21,7 +21,7 @@ func TestRelayIsUnreachableOnlyIfAnotherAnswersInItsFamily(t *testing.T) {
 		for index, name := range []string{"a", "b"} {
 			port := uint16(index + 1)
 			relays = append(relays, membership.Member{
-				Name: name, ID: control.RelayID(port), Role: membership.RoleRelay, Fingerprint: name,
+				Name: name, ID: ids.RelayID(port), Role: membership.RoleRelay, Fingerprint: name,
 				MediaAddresses: []netip.AddrPort{
 					netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), port),
 					netip.AddrPortFrom(netip.IPv6Loopback(), port),
@@ -32,12 +32,12 @@ func TestRelayIsUnreachableOnlyIfAnotherAnswersInItsFamily(t *testing.T) {
 		silentPattern.Store("none")
 		getMembers := func() []membership.Member { return relays }
 		monitor := NewReachabilityMonitor(getMembers, nil, slog.New(slog.DiscardHandler))
-		monitor.identifyRelay = func(ctx context.Context, address string) (control.RelayID, error) {
+		monitor.identifyRelay = func(ctx context.Context, address string) (ids.RelayID, error) {
 			if strings.Contains(address, silentPattern.Load().(string)) {
 				<-ctx.Done()
 				return 0, ctx.Err()
 			}
-			return control.RelayID(netip.MustParseAddrPort(address).Port()), nil
+			return ids.RelayID(netip.MustParseAddrPort(address).Port()), nil
 		}
 		go monitor.Run(t.Context())
 		for _, step := range []struct {

@@ -3,7 +3,7 @@ package node
 import (
 	"path/filepath"
 
-	"github.com/liverelay/liverelay/internal/access/revocation"
+	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/node/config"
 )
 

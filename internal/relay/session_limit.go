@@ -4,14 +4,15 @@ import (
 	"context"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/access/sessionlimit"
+	"github.com/liverelay/liverelay/internal/cluster/sessionlimit"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/shard"
 )
 
 // evictSession closes all epochs of a session at this relay, and tells the viewer why. It does not block.
-func (r *Relay) evictSession(id control.SessionID) {
+func (r *Relay) evictSession(id ids.SessionID) {
 	r.group.VisitEpochs(id, func(now time.Time, session *shard.Session) {
 		session.Close(now, control.StatusSessionLimit)
 	})

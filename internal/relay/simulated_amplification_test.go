@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/addressproof"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 	"github.com/liverelay/liverelay/internal/native/control"
@@ -26,7 +27,7 @@ type pathRecord struct {
 type provenRequest struct {
 	connection control.ConnectionID
 	counter    uint32
-	epoch      control.Epoch
+	epoch      ids.Epoch
 	join       control.TransactionID
 }
 

@@ -11,8 +11,8 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/store"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
@@ -49,7 +49,7 @@ func (s *simulation) addRelay() {
 	index := len(s.relays)
 	name, address := fmt.Sprint("relay-", index), netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(index)}), 443)
 	s.relays = append(s.relays, &simulatedRelay{simulation: s, index: index, member: membership.Member{
-		Name: name, ID: control.DeriveRelayID(name), Role: membership.RoleRelay, Capacity: s.capacity, MediaAddresses: []netip.AddrPort{address},
+		Name: name, ID: ids.DeriveRelayID(name), Role: membership.RoleRelay, Capacity: s.capacity, MediaAddresses: []netip.AddrPort{address},
 	}})
 }
 
@@ -105,7 +105,7 @@ func (r *simulatedRelay) GetSnapshot() *membership.Snapshot             { return
 func (r *simulatedRelay) HandleMessages(kind byte, handle func([]byte)) { r.handlers[kind] = handle }
 
 // SendMessage drops the cascade's messages, whose handlers read the real clock.
-func (r *simulatedRelay) SendMessage(to control.RelayID, kind byte, payload []byte) {
+func (r *simulatedRelay) SendMessage(to ids.RelayID, kind byte, payload []byte) {
 	isReport := kind == membership.KindEpochReport && r.defect != defectDropsEpochReports
 	if kind != membership.KindEpochStarted && !isReport {
 		return

@@ -10,7 +10,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 // ReplicaCount is the number of replicas in a region. Any two form a quorum.
@@ -30,18 +30,18 @@ var (
 
 // IssueRequest records that a session holds tickets up to ThroughEpoch, valid until Expiry.
 type IssueRequest struct {
-	Session      control.SessionID
-	ThroughEpoch control.Epoch
+	Session      ids.SessionID
+	ThroughEpoch ids.Epoch
 	Expiry       time.Time // Whole seconds, equal to the expiry sealed in the tickets.
 }
 
 // RedeemRequest spends the ticket for Epoch, and issues the session's next window.
 type RedeemRequest struct {
-	Session       control.SessionID
-	Epoch         control.Epoch
+	Session       ids.SessionID
+	Epoch         ids.Epoch
 	Generation    uint64    // The store generation sealed in the ticket. The next window has the same one.
 	SessionExpiry time.Time // Equal in all tickets of the session. The store retains the redemption until then.
-	ThroughEpoch  control.Epoch
+	ThroughEpoch  ids.Epoch
 	Expiry        time.Time // The expiry of the next window.
 }
 

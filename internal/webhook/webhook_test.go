@@ -19,8 +19,8 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 const originID = 3
@@ -34,7 +34,7 @@ var allMembers = []membership.Member{
 // testRegion is two gateways and the backend.
 type testRegion struct {
 	t                          *testing.T
-	gateways                   map[control.RelayID]*testGateway
+	gateways                   map[ids.RelayID]*testGateway
 	isBackendDown, isShowEnded atomic.Bool
 	events                     chan string
 }
@@ -51,7 +51,7 @@ func (g *testGateway) GetSelf() membership.Member                    { return g.
 func (g *testGateway) GetSnapshot() *membership.Snapshot             { return g.snapshot.Load() }
 func (g *testGateway) HandleMessages(kind byte, handle func([]byte)) { g.handlers.Store(kind, handle) }
 
-func (g *testGateway) SendMessage(to control.RelayID, kind byte, payload []byte) {
+func (g *testGateway) SendMessage(to ids.RelayID, kind byte, payload []byte) {
 	if receiver := g.region.gateways[to]; receiver != nil {
 		handle, _ := receiver.handlers.Load(kind)
 		handle.(func([]byte))(payload)
@@ -101,7 +101,7 @@ func (r *testRegion) requireEvents(duration time.Duration, expected ...string) {
 
 func runWithLiveShow(t *testing.T, test func(*testRegion)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &testRegion{t: t, gateways: map[control.RelayID]*testGateway{}, events: make(chan string, 100)}
+		r := &testRegion{t: t, gateways: map[ids.RelayID]*testGateway{}, events: make(chan string, 100)}
 		for _, member := range allMembers[:2] {
 			r.gateways[member.ID] = &testGateway{region: r, self: member}
 		}

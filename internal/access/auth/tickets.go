@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 // ErrTicketInvalid means that no accepted key of this region sealed the ticket window.
@@ -18,8 +18,8 @@ var ErrTicketInvalid = errors.New("ticket is malformed or was not sealed by this
 
 // TicketWindow describes the tickets for epochs FirstEpoch to LastEpoch of one session.
 type TicketWindow struct {
-	Session               control.SessionID
-	FirstEpoch, LastEpoch control.Epoch
+	Session               ids.SessionID
+	FirstEpoch, LastEpoch ids.Epoch
 	StoreGeneration       uint64
 	Expiry, SessionExpiry time.Time // Truncated to whole seconds.
 	Identity              Identity
@@ -89,9 +89,9 @@ func (k *Keyring) OpenTickets(sealed []byte) (window TicketWindow, secret [32]by
 			continue
 		}
 		return TicketWindow{
-			Session:         control.SessionID(plaintext[:16]),
-			FirstEpoch:      control.Epoch(binary.BigEndian.Uint32(plaintext[16:])),
-			LastEpoch:       control.Epoch(binary.BigEndian.Uint32(plaintext[20:])),
+			Session:         ids.SessionID(plaintext[:16]),
+			FirstEpoch:      ids.Epoch(binary.BigEndian.Uint32(plaintext[16:])),
+			LastEpoch:       ids.Epoch(binary.BigEndian.Uint32(plaintext[20:])),
 			StoreGeneration: binary.BigEndian.Uint64(plaintext[24:]),
 			Expiry:          time.Unix(int64(binary.BigEndian.Uint32(plaintext[32:])), 0),
 			SessionExpiry:   time.Unix(int64(binary.BigEndian.Uint32(plaintext[36:])), 0),

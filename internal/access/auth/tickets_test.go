@@ -7,14 +7,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 var testWindow = TicketWindow{
-	Session: control.SessionID{1, 15: 2}, FirstEpoch: 3, LastEpoch: 10, StoreGeneration: 1<<63 + 5,
+	Session: ids.SessionID{1, 15: 2}, FirstEpoch: 3, LastEpoch: 10, StoreGeneration: 1<<63 + 5,
 	Expiry: testTime, SessionExpiry: testTime.Add(time.Hour),
 	Identity: Identity{[32]byte{6, 31: 7}, [16]byte{8, 15: 9}, [16]byte{10, 15: 11}, 12},
-	Show:     strings.Repeat("s", control.MaxShowNameSize),
+	Show:     strings.Repeat("s", ids.MaxShowNameSize),
 }
 
 func TestSealedTickets(t *testing.T) {

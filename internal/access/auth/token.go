@@ -8,11 +8,11 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 // MaxTokenSize is the size limit of a session token, in bytes.
-const MaxTokenSize = control.MaxTokenSize
+const MaxTokenSize = ids.MaxTokenSize
 
 // Role is the action that a token permits on its show.
 type Role string

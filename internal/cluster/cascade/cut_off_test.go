@@ -21,10 +21,10 @@ func TestIsolatedRelayReleasesViewersAndHosts(t *testing.T) {
 			time.Sleep(2 * tickInterval)
 			relay.setMembers([]*node{relay})
 			hasAlternates := len(relay.balancer.PickAlternates(testShow, 1, 2)) == 2
-			if feed.IsCutOff() != isIsolated || relay.HasRoomForShow(testShow) == isIsolated ||
+			if feed.IsCutOff() != isIsolated || relay.HasCapacityForShow(testShow) == isIsolated ||
 				hasAlternates != isIsolated {
 				t.Errorf("isolated = %t: cut off = %t, room = %t, former members are alternates = %t",
-					isIsolated, feed.IsCutOff(), relay.HasRoomForShow(testShow), hasAlternates)
+					isIsolated, feed.IsCutOff(), relay.HasCapacityForShow(testShow), hasAlternates)
 			}
 		}
 		checkState(t, "host", host, origin.StateReleased)

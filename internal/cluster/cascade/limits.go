@@ -10,9 +10,9 @@ func (m *Manager) SetIsolated(isIsolated bool) {
 	}
 }
 
-// HasRoomForShow reports whether the relay has a feed of show, or fewer than Options.MaxShowCount feeds.
+// HasCapacityForShow reports whether the relay has a feed of show, or fewer than Options.MaxShowCount feeds.
 // An isolated relay has no room.
-func (m *Manager) HasRoomForShow(show string) bool {
+func (m *Manager) HasCapacityForShow(show string) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return !m.isIsolated.Load() && (len(m.feeds) < m.options.MaxShowCount || m.feeds[feedKey{show: show}] != nil)

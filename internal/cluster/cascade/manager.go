@@ -16,7 +16,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/placement"
 	"github.com/liverelay/liverelay/internal/cluster/relaylink"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
@@ -40,7 +40,7 @@ type Options struct {
 	// FanOut is the number of children per relay and show in a converged tree. It defaults to
 	// DefaultFanOut, and should be the same on all relays of a region.
 	FanOut int
-	// MaxShowCount is the limit of HasRoomForShow, and MaxCacheSize that of GetCacheSize. 0 is unlimited.
+	// MaxShowCount is the limit of HasCapacityForShow, and MaxCacheSize that of GetCacheSize. 0 is unlimited.
 	MaxShowCount, MaxCacheSize int
 	// IsShowEnded is that of origin.Relay. By default no show has ended.
 	IsShowEnded func(show string, identity auth.Identity) bool
@@ -193,7 +193,7 @@ func (m *Manager) listOwnRecords() (records []origin.Announcement) {
 func (m *Manager) Balancer() *placement.Balancer { return m.balancer }
 
 // FindOrigin implements placement.Feeds.
-func (m *Manager) FindOrigin(show string) control.RelayID {
+func (m *Manager) FindOrigin(show string) ids.RelayID {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if feed := m.feeds[feedKey{show: show}]; feed != nil {

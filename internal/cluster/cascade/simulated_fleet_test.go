@@ -18,8 +18,8 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/relaylink"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/transport"
 )
 
@@ -114,7 +114,7 @@ func makeMembers(regionIndex, count int) []membership.Member {
 		name := fmt.Sprintf("relay-%d-%d", regionIndex, index)
 		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(regionIndex)}), uint16(1+index))
 		members[index] = membership.Member{
-			Name: name, ID: control.DeriveRelayID(name), Role: membership.RoleRelay, Region: fmt.Sprint("region-", regionIndex),
+			Name: name, ID: ids.DeriveRelayID(name), Role: membership.RoleRelay, Region: fmt.Sprint("region-", regionIndex),
 			MediaAddresses: []netip.AddrPort{address}, NodeAddress: address.String(), Capacity: simulatedCapacity,
 		}
 	}
@@ -198,7 +198,7 @@ func (n *node) gossipLoads() {
 	}
 }
 
-func (n *node) sendDatagram(to control.RelayID, payload []byte, deliver func(receiver *node)) {
+func (n *node) sendDatagram(to ids.RelayID, payload []byte, deliver func(receiver *node)) {
 	n.sentMessageCount.Add(1)
 	n.sentByteCount.Add(int64(len(payload)))
 	members := n.GetSnapshot().Members
@@ -221,7 +221,7 @@ func (n *node) GetSelf() membership.Member {
 func (n *node) GetSnapshot() *membership.Snapshot             { return n.snapshot.Load() }
 func (n *node) HandleMessages(kind byte, handle func([]byte)) { n.handlers[kind] = handle }
 
-func (n *node) SendMessage(to control.RelayID, kind byte, payload []byte) {
+func (n *node) SendMessage(to ids.RelayID, kind byte, payload []byte) {
 	n.sendDatagram(to, payload, func(receiver *node) { receiver.handlers[kind](payload) })
 }
 

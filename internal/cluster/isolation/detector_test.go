@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 const (
@@ -95,7 +95,7 @@ func startRegion(t *testing.T, relayCount int, initialFault *fault) (r *region, 
 	r.members = []membership.Member{{Name: "g1", NodeAddress: "g1", Role: membership.RoleGateway}}
 	for index := 1; index <= relayCount; index++ {
 		name := fmt.Sprint("r", index)
-		member := membership.Member{Name: name, NodeAddress: name, ID: control.RelayID(index), Role: membership.RoleRelay}
+		member := membership.Member{Name: name, NodeAddress: name, ID: ids.RelayID(index), Role: membership.RoleRelay}
 		relay := &node{region: r, member: member}
 		relays = append(relays, relay)
 		r.members = append(r.members, member)

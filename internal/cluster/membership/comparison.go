@@ -9,7 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 // Nodes that start together gossip to the few members that they know so far, so some miss a description for good.
@@ -73,7 +73,7 @@ func (l *List) sendDigest() {
 	}
 }
 
-func hashDescription(id control.RelayID, metadata []byte) uint64 {
+func hashDescription(id ids.RelayID, metadata []byte) uint64 {
 	return uint64(id) ^ xxhash.Sum64(metadata)
 }
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/hashicorp/memberlist"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 // delegate receives memberlist's callbacks.
@@ -35,7 +35,7 @@ func (d delegate) MergeRemoteState(state []byte, _ bool) { d.mergeLoads(state) }
 func (d delegate) NotifyJoin(node *memberlist.Node) { d.NotifyUpdate(node) }
 
 func (d delegate) NotifyUpdate(node *memberlist.Node) {
-	member := Member{Name: node.Name, ID: control.DeriveRelayID(node.Name), GossipAddress: getGossipAddress(node)}
+	member := Member{Name: node.Name, ID: ids.DeriveRelayID(node.Name), GossipAddress: getGossipAddress(node)}
 	if member.ID == d.selfID {
 		return
 	}
@@ -52,7 +52,7 @@ func (d delegate) NotifyUpdate(node *memberlist.Node) {
 }
 
 func (d delegate) NotifyLeave(node *memberlist.Node) {
-	id := control.DeriveRelayID(node.Name)
+	id := ids.DeriveRelayID(node.Name)
 	if id == d.selfID {
 		return
 	}

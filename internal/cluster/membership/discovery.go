@@ -13,7 +13,7 @@ import (
 
 	"github.com/hashicorp/memberlist"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 // This file finds the nodes that memberlist does not know, or knows only from before their restart. memberlist
@@ -73,7 +73,7 @@ func (l *List) contactAddresses(addresses []netip.AddrPort) {
 	if sameFamily := slices.DeleteFunc(slices.Clone(addresses), isOtherFamily); len(sameFamily) > 0 {
 		addresses = sameFamily
 	}
-	memberIDs := map[netip.AddrPort]control.RelayID{}
+	memberIDs := map[netip.AddrPort]ids.RelayID{}
 	for _, member := range l.GetMembers() {
 		memberIDs[member.GossipAddress] = member.ID
 	}
@@ -107,7 +107,7 @@ func (l *List) hasMemberAt(address netip.AddrPort) bool {
 func (d delegate) NotifyAlive(node *memberlist.Node) error {
 	var described Member
 	if json.Unmarshal(node.Meta, &described) == nil {
-		described.ID = control.DeriveRelayID(node.Name)
+		described.ID = ids.DeriveRelayID(node.Name)
 		described.GossipAddress = getGossipAddress(node)
 		d.checkInstance(&described)
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 const (
@@ -22,8 +22,8 @@ const (
 // LoadTable holds each member's latest known viewer count. It does no I/O, and is not safe for
 // concurrent use.
 type LoadTable struct {
-	selfID  control.RelayID
-	entries map[control.RelayID]*loadEntry
+	selfID  ids.RelayID
+	entries map[ids.RelayID]*loadEntry
 }
 
 type loadEntry struct {
@@ -32,19 +32,19 @@ type loadEntry struct {
 }
 
 // NewLoadTable returns the table of the node selfID.
-func NewLoadTable(selfID control.RelayID) *LoadTable {
-	return &LoadTable{selfID: selfID, entries: map[control.RelayID]*loadEntry{selfID: {}}}
+func NewLoadTable(selfID ids.RelayID) *LoadTable {
+	return &LoadTable{selfID: selfID, entries: map[ids.RelayID]*loadEntry{selfID: {}}}
 }
 
 // AddMember makes the table accept entries for id.
-func (t *LoadTable) AddMember(id control.RelayID) {
+func (t *LoadTable) AddMember(id ids.RelayID) {
 	if t.entries[id] == nil {
 		t.entries[id] = &loadEntry{}
 	}
 }
 
 // RemoveMember forgets another member.
-func (t *LoadTable) RemoveMember(id control.RelayID) { delete(t.entries, id) }
+func (t *LoadTable) RemoveMember(id ids.RelayID) { delete(t.entries, id) }
 
 // SetViewerCount sets the local node's count, and reports whether it changed.
 func (t *LoadTable) SetViewerCount(viewerCount int) bool {
@@ -86,7 +86,7 @@ func (t *LoadTable) encodeAll() (encoded []byte) {
 	return encoded
 }
 
-func appendLoadEntry(dst []byte, id control.RelayID, entry *loadEntry) []byte {
+func appendLoadEntry(dst []byte, id ids.RelayID, entry *loadEntry) []byte {
 	dst = binary.BigEndian.AppendUint64(dst, uint64(id))
 	dst = binary.BigEndian.AppendUint32(dst, entry.version)
 	return binary.BigEndian.AppendUint32(dst, entry.viewerCount)
@@ -95,7 +95,7 @@ func appendLoadEntry(dst []byte, id control.RelayID, entry *loadEntry) []byte {
 // MergePayload takes the newer entries of payload, and reports whether there were any.
 func (t *LoadTable) MergePayload(payload []byte) (changed bool) {
 	for ; len(payload) >= loadEntrySize; payload = payload[loadEntrySize:] {
-		id := control.RelayID(binary.BigEndian.Uint64(payload))
+		id := ids.RelayID(binary.BigEndian.Uint64(payload))
 		received := loadEntry{binary.BigEndian.Uint32(payload[8:]), binary.BigEndian.Uint32(payload[12:]), loadRoundCount}
 		switch entry := t.entries[id]; {
 		case entry == nil || received.version < entry.version:

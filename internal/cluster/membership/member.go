@@ -13,7 +13,7 @@ import (
 
 	"github.com/hashicorp/memberlist"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 // Role is the kind of a node.
@@ -29,10 +29,10 @@ const (
 // Member describes a node. Its JSON form is the gossip metadata, which is limited to 512 bytes.
 type Member struct {
 	Name string `json:"-"`
-	// ID is control.DeriveRelayID(Name). Join sets it.
-	ID     control.RelayID `json:"-"`
-	Role   Role            `json:"role"`
-	Region string          `json:"region"`
+	// ID is ids.DeriveRelayID(Name). Join sets it.
+	ID     ids.RelayID `json:"-"`
+	Role   Role        `json:"role"`
+	Region string      `json:"region"`
 	// GossipAddress is the advertised gossip address, and Instance a random number of the process. Join sets both.
 	GossipAddress netip.AddrPort `json:"-"`
 	Instance      uint32         `json:"run,omitempty"`
@@ -98,7 +98,7 @@ func NewSnapshot(members []Member, topologyVersion uint64) *Snapshot {
 }
 
 // FindMember returns the member with id, or nil.
-func (s *Snapshot) FindMember(id control.RelayID) *Member {
+func (s *Snapshot) FindMember(id ids.RelayID) *Member {
 	index, found := sort.Find(len(s.Members), func(index int) int { return cmp.Compare(id, s.Members[index].ID) })
 	if !found {
 		return nil

@@ -4,14 +4,14 @@ import (
 	"encoding/json"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 // Region is the part of *List through which a component sees and addresses the other nodes. Simulations replace it.
 type Region interface {
 	GetSelf() Member
 	GetSnapshot() *Snapshot
-	SendMessage(to control.RelayID, kind byte, payload []byte)
+	SendMessage(to ids.RelayID, kind byte, payload []byte)
 	HandleMessages(kind byte, handle func(payload []byte))
 }
 

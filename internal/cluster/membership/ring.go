@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 // FindSuccessorRelay returns the first relay at or after position on the ring of relay IDs, for consistent hashing.
 // It returns false if the region has no relay.
-func (s *Snapshot) FindSuccessorRelay(position control.RelayID) (control.RelayID, bool) {
-	firstIndex, _ := slices.BinarySearchFunc(s.Members, position, func(member Member, position control.RelayID) int {
+func (s *Snapshot) FindSuccessorRelay(position ids.RelayID) (ids.RelayID, bool) {
+	firstIndex, _ := slices.BinarySearchFunc(s.Members, position, func(member Member, position ids.RelayID) int {
 		return cmp.Compare(member.ID, position)
 	})
 	for offset := range s.Members {

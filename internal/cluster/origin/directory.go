@@ -7,8 +7,8 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/media/cue"
-	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 const (
@@ -20,8 +20,8 @@ const (
 )
 
 type watchRequest struct {
-	Show    string          `json:"show"`
-	Watcher control.RelayID `json:"watcher"`
+	Show    string      `json:"show"`
+	Watcher ids.RelayID `json:"watcher"`
 }
 
 // Directory is a relay's share of its region's origin records.
@@ -37,7 +37,7 @@ type Directory struct {
 type directoryEntry struct {
 	record        CachedRecord
 	cues          []cue.Cue
-	watchExpiries map[control.RelayID]time.Time
+	watchExpiries map[ids.RelayID]time.Time
 }
 
 // NewDirectory returns a Directory that already answers. It calls reportNewer when an origin of another region
@@ -77,7 +77,7 @@ func sendToReplicas(members membership.Region, show string, kind byte, message a
 func (d *Directory) getOrCreateEntry(show string) *directoryEntry {
 	entry := d.entries[show]
 	if entry == nil {
-		entry = &directoryEntry{watchExpiries: map[control.RelayID]time.Time{}}
+		entry = &directoryEntry{watchExpiries: map[ids.RelayID]time.Time{}}
 		entry.record.Show = show
 		d.entries[show] = entry
 	}
@@ -121,7 +121,7 @@ func (d *Directory) RemoveExpired(now time.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	maps.DeleteFunc(d.entries, func(_ string, entry *directoryEntry) bool {
-		maps.DeleteFunc(entry.watchExpiries, func(_ control.RelayID, expiry time.Time) bool {
+		maps.DeleteFunc(entry.watchExpiries, func(_ ids.RelayID, expiry time.Time) bool {
 			return now.After(expiry)
 		})
 		entry.cues = cue.Merge(now, entry.cues, nil)

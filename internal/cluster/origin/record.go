@@ -15,8 +15,8 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 const (
@@ -30,8 +30,8 @@ const (
 
 // NodeID identifies a relay in the whole deployment. Node names are unique only within a region.
 type NodeID struct {
-	Region string          `json:"region"`
-	Relay  control.RelayID `json:"relay"`
+	Region string      `json:"region"`
+	Relay  ids.RelayID `json:"relay"`
 }
 
 // Record says where one generation of a show is published. Generation 0 means unknown.

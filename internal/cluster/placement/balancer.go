@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
@@ -18,7 +19,7 @@ const DeferralTime = 2 * time.Second
 // Feeds is what a Balancer needs from the shows of its relay.
 type Feeds interface {
 	// FindOrigin returns the origin of show, or 0 if it is unknown or in another region.
-	FindOrigin(show string) control.RelayID
+	FindOrigin(show string) ids.RelayID
 	// PullAhead starts to pull a show that has just become large, ahead of its viewers.
 	PullAhead(show string)
 }
@@ -26,7 +27,7 @@ type Feeds interface {
 // Balancer decides on a relay which viewers go to other relays. It is safe for concurrent use.
 type Balancer struct {
 	placer *Placer
-	self   control.RelayID
+	self   ids.RelayID
 	feeds  Feeds
 
 	viewerCount atomic.Int64
@@ -93,7 +94,7 @@ func (b *Balancer) SetViewFrozen(isFrozen bool) {
 }
 
 // ListGateways returns the region's gateways, whose Placers need the origin of each show.
-func (b *Balancer) ListGateways() []control.RelayID { return b.placer.loadView().gateways }
+func (b *Balancer) ListGateways() []ids.RelayID { return b.placer.loadView().gateways }
 
 func (b *Balancer) makeDecision(show string, seed uint64) decision {
 	request := b.placer.makeDecision(time.Now(), show, seed)

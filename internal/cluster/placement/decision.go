@@ -6,7 +6,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 const (
@@ -36,9 +36,9 @@ type decision struct {
 	// isConcentrated keeps the show on its highest-ranked relays.
 	isConcentrated bool
 	// self is the deciding relay, which is never picked, or 0 on a gateway.
-	self control.RelayID
+	self ids.RelayID
 	// origin is the show's origin, which is picked last, or 0 if it is unknown or in another region.
-	origin control.RelayID
+	origin ids.RelayID
 	// viewerCount is the present count of self, and earlierViewerCount that of about a second ago.
 	viewerCount, earlierViewerCount int
 	random                          rand.PCG
@@ -129,7 +129,7 @@ func (d *decision) pickRelays(count int) []*membership.Member {
 	for len(picked) < count {
 		relay := d.drawRelay(picked)
 		if relay == nil {
-			if origin := d.view.findRelay(d.origin); origin != nil && d.origin != d.self && hasRoom(origin) {
+			if origin := d.view.findRelay(d.origin); origin != nil && d.origin != d.self && hasCapacity(origin) {
 				picked = append(picked, origin)
 			}
 			break
@@ -154,7 +154,7 @@ func (d *decision) drawRelay(excluded []*membership.Member) *membership.Member {
 			index, _ = slices.BinarySearch(d.view.cumulativeRoom, 1+int(d.random.Uint64()%uint64(totalRoom)))
 		}
 		relay := relays[index%len(relays)]
-		if hasRoom(relay) && relay.ID != d.self && relay.ID != d.origin && !slices.Contains(excluded, relay) {
+		if hasCapacity(relay) && relay.ID != d.self && relay.ID != d.origin && !slices.Contains(excluded, relay) {
 			return relay
 		}
 	}

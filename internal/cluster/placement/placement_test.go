@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
@@ -27,12 +28,12 @@ func newIdleRegion(members []membership.Member) idleRegion {
 	return idleRegion{members[0], membership.NewSnapshot(slices.Clone(members), 1)}
 }
 
-func (r idleRegion) GetSelf() membership.Member              { return r.self }
-func (r idleRegion) GetSnapshot() *membership.Snapshot       { return r.snapshot }
-func (idleRegion) SendMessage(control.RelayID, byte, []byte) {}
-func (idleRegion) HandleMessages(byte, func([]byte))         {}
-func (idleRegion) FindOrigin(string) control.RelayID         { return 0 }
-func (idleRegion) PullAhead(string)                          {}
+func (r idleRegion) GetSelf() membership.Member          { return r.self }
+func (r idleRegion) GetSnapshot() *membership.Snapshot   { return r.snapshot }
+func (idleRegion) SendMessage(ids.RelayID, byte, []byte) {}
+func (idleRegion) HandleMessages(byte, func([]byte))     {}
+func (idleRegion) FindOrigin(string) ids.RelayID         { return 0 }
+func (idleRegion) PullAhead(string)                      {}
 
 // newIdleBalancer returns the Balancer of members[0].
 func newIdleBalancer(members []membership.Member) *Balancer {
@@ -45,7 +46,7 @@ func makeMembers(count int) []membership.Member {
 	for index := range members {
 		name := fmt.Sprint("relay-0-", index)
 		members[index] = membership.Member{
-			Name: name, ID: control.DeriveRelayID(name), Role: membership.RoleRelay,
+			Name: name, ID: ids.DeriveRelayID(name), Role: membership.RoleRelay,
 			MediaAddresses: make([]netip.AddrPort, 1), Capacity: simulatedCapacity,
 		}
 	}
@@ -60,7 +61,7 @@ func TestAlternatesFollowSpareCapacity(t *testing.T) {
 		members[index].ViewerCount = simulatedCapacity - room
 	}
 	balancer := newIdleBalancer(members)
-	firstCounts := map[control.RelayID]int{}
+	firstCounts := map[ids.RelayID]int{}
 	for seed := range uint64(10_000) {
 		alternates := balancer.PickAlternates(testShow, seed, 6)
 		for _, expected := range members[4:] {

@@ -12,7 +12,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 // maxPickedRelays is how many relays a gateway is given to try.
@@ -54,7 +54,7 @@ func newPlacer(members membership.Region) *Placer {
 // PickViewerRelays returns up to 4 relays with room for a viewer of show, in the order to try them.
 // It returns none if the region is full. previous is the relay of the viewer's last session, which it may
 // be unable to reach. That relay yields to the next, unless the next is the origin or at its load limit.
-func (p *Placer) PickViewerRelays(show string, seed uint64, previous control.RelayID) []membership.Member {
+func (p *Placer) PickViewerRelays(show string, seed uint64, previous ids.RelayID) []membership.Member {
 	request := p.makeDecision(time.Now(), show, seed)
 	relays := request.pickTargets(maxPickedRelays)
 	if len(relays) > 1 && relays[0].ID == previous && relays[1].ID != request.origin &&

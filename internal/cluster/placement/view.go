@@ -3,7 +3,7 @@ package placement
 import (
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 // regionView is an immutable index over one membership snapshot.
@@ -14,7 +14,7 @@ type regionView struct {
 	// cumulativeRoom[i] is the spare capacity of relays[0] to relays[i].
 	cumulativeRoom        []int
 	viewerCount, capacity int
-	gateways              []control.RelayID
+	gateways              []ids.RelayID
 }
 
 func newRegionView(snapshot *membership.Snapshot) *regionView {
@@ -40,14 +40,14 @@ func newRegionView(snapshot *membership.Snapshot) *regionView {
 }
 
 // findRelay returns nil unless id is a serving relay.
-func (v *regionView) findRelay(id control.RelayID) *membership.Member {
+func (v *regionView) findRelay(id ids.RelayID) *membership.Member {
 	if member := v.snapshot.FindMember(id); member != nil && member.IsServingRelay() {
 		return member
 	}
 	return nil
 }
 
-func (v *regionView) findRank(hash rendezvous.ShowHash, id control.RelayID) (rank int) {
+func (v *regionView) findRank(hash rendezvous.ShowHash, id ids.RelayID) (rank int) {
 	score := hash.Score(id)
 	for _, relay := range v.relays {
 		if hash.Score(relay.ID) > score {
@@ -57,4 +57,4 @@ func (v *regionView) findRank(hash rendezvous.ShowHash, id control.RelayID) (ran
 	return rank
 }
 
-func hasRoom(relay *membership.Member) bool { return relay.ViewerCount < relay.Capacity }
+func hasCapacity(relay *membership.Member) bool { return relay.ViewerCount < relay.Capacity }

@@ -9,7 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 // ShowHash is the rendezvous hashing key of a show.
@@ -18,7 +18,7 @@ type ShowHash uint64
 func HashShow(show string) ShowHash { return ShowHash(xxhash.Sum64String(show)) }
 
 // Score is the SplitMix64 finalizer. It is a bijection, so two relays never have equal scores.
-func (h ShowHash) Score(id control.RelayID) uint64 {
+func (h ShowHash) Score(id ids.RelayID) uint64 {
 	score := uint64(h) ^ uint64(id)
 	score = (score ^ score>>30) * 0xbf58476d1ce4e5b9
 	score = (score ^ score>>27) * 0x94d049bb133111eb
@@ -50,7 +50,7 @@ func (h ShowHash) RankMembers(
 }
 
 // FindRank returns how many of ranked have a higher score than id.
-func (h ShowHash) FindRank(ranked []*membership.Member, id control.RelayID) int {
+func (h ShowHash) FindRank(ranked []*membership.Member, id ids.RelayID) int {
 	rank, _ := slices.BinarySearchFunc(ranked, h.Score(id), func(member *membership.Member, score uint64) int {
 		return cmp.Compare(score, h.Score(member.ID))
 	})

@@ -16,7 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/webrtc/publisher"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
@@ -98,7 +98,7 @@ func parseStreamKey(streamKey string) (show, token string, err error) {
 	values, _ := url.ParseQuery(query) // Only the token has to parse.
 	show = strings.TrimSpace(path.Base(showPath))
 	token = strings.TrimSpace(values.Get("token"))
-	if token == "" || control.ValidateShowName(show) != nil {
+	if token == "" || ids.ValidateShowName(show) != nil {
 		return "", "", errBadStreamKey
 	}
 	return show, token, nil

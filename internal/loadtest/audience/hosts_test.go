@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/native/control"
 	sdk "github.com/liverelay/liverelay/internal/native/viewer"
@@ -20,7 +21,7 @@ func selectTestViewers(hostIndex int) []*viewer {
 	a.Relays = make([][]*Relay, 1)
 	for index := range 6 {
 		a.Relays[0] = append(a.Relays[0], &Relay{
-			Index: record.NodeIndex(index), ID: control.RelayID(index), Host: index / 4, IsRandomTarget: index == 5,
+			Index: record.NodeIndex(index), ID: ids.RelayID(index), Host: index / 4, IsRandomTarget: index == 5,
 		})
 	}
 	var viewers []*viewer
@@ -35,7 +36,7 @@ func selectTestViewers(hostIndex int) []*viewer {
 
 func TestViewersAreDividedByWeightAndSmallShowsStayConcentrated(t *testing.T) {
 	first, second := selectTestViewers(0), selectTestViewers(1)
-	ids, homes := map[int]bool{}, map[control.RelayID]bool{}
+	ids, homes := map[int]bool{}, map[ids.RelayID]bool{}
 	for _, v := range slices.Concat(first, second) {
 		ids[v.record.ID] = true
 		if v.show == 2 && v.record.IsAssigned {

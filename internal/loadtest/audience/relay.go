@@ -7,15 +7,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
-	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 // Relay is one relay as its viewers see it.
 type Relay struct {
 	Index   record.NodeIndex
-	ID      control.RelayID
+	ID      ids.RelayID
 	Region  int
 	Address netip.AddrPort
 	// Host is the index of the relay's machine.

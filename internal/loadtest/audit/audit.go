@@ -9,8 +9,8 @@ import (
 	"slices"
 	"text/tabwriter"
 
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
-	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 const maxExampleCount = 5
@@ -65,8 +65,8 @@ func (s *Safety) ListChecks() []Check {
 
 // sessionEpoch names one epoch of a session, and so also the ticket for it.
 type sessionEpoch struct {
-	session control.SessionID
-	epoch   control.Epoch
+	session ids.SessionID
+	epoch   ids.Epoch
 }
 
 func (e sessionEpoch) String() string { return fmt.Sprintf("session %v epoch %d", e.session, e.epoch) }

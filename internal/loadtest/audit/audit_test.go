@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/record/recordtest"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
-	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/store/protocol"
 	"github.com/liverelay/liverelay/internal/store/replica"
 )
@@ -22,7 +22,7 @@ type evidence struct {
 	grants []grant // The issue at replicas 0 and 1, then the redemption at both.
 }
 
-var testSession = control.SessionID{1}
+var testSession = ids.SessionID{1}
 
 func newEvidence(t *testing.T) *evidence {
 	run := recordtest.NewRun(t, "")
@@ -30,11 +30,11 @@ func newEvidence(t *testing.T) *evidence {
 	run.BadInputs = []record.BadInput{{Kind: scenario.WrongSessionToken, Requests: make([]record.BadRequest, 1)}}
 	e := &evidence{Observation: &recordtest.AddViewer(run, 0).Observation, run: run, region: &regionStore{wasErased: [...]bool{true, true, true}}}
 	for index := range 2 {
-		e.Keys = append(e.Keys, record.KeyLog{Session: testSession, Epoch: control.Epoch(index), ServerKey: record.KeyFingerprint{byte(index)}})
+		e.Keys = append(e.Keys, record.KeyLog{Session: testSession, Epoch: ids.Epoch(index), ServerKey: record.KeyFingerprint{byte(index)}})
 		e.Flows = append(e.Flows, &record.Flow{Relay: record.NodeIndex(index), KeyIndex: index, Ranges: []record.IndexRange{{First: 5, Last: 9}}})
 		e.Accepted = append(e.Accepted, record.AcceptedRun{KeyIndex: index, PacketCount: 5})
 		for replicaIndex := range 2 {
-			call := protocol.Call{Session: testSession, Epoch: control.Epoch(index), ThroughEpoch: 8, SessionExpiry: 2000, Expiry: 2000, Claim: uint64(index)}
+			call := protocol.Call{Session: testSession, Epoch: ids.Epoch(index), ThroughEpoch: 8, SessionExpiry: 2000, Expiry: 2000, Claim: uint64(index)}
 			e.grants = append(e.grants, grant{&replica.HistoryEntry{Call: call, Time: time.Unix(int64(1001+2*index), 0), Verdict: protocol.VerdictGranted}, replicaIndex})
 		}
 	}
@@ -98,7 +98,7 @@ func TestEachViolationIsReportedUnderItsName(t *testing.T) {
 	} {
 		e, safety := newEvidence(t), NewSafety()
 		test.edit(e)
-		e.region.grants = map[control.SessionID][]grant{testSession: e.grants}
+		e.region.grants = map[ids.SessionID][]grant{testSession: e.grants}
 		safety.checkRun(e.run, map[int]*regionStore{1: e.region})
 		var actual []string
 		for _, check := range safety.ListChecks() {
@@ -135,7 +135,7 @@ func TestOrderIsCheckedOnEachReplicasOwnClock(t *testing.T) {
 		}
 		e.Tickets[0].Time -= advance
 		e.Approvals[0].Time -= advance
-		e.region.grants = map[control.SessionID][]grant{testSession: e.grants}
+		e.region.grants = map[ids.SessionID][]grant{testSession: e.grants}
 		safety.checkRun(e.run, map[int]*regionStore{1: e.region})
 		for _, check := range []Check{safety.issuedWithoutQuorum, safety.resumeWithoutQuorum} {
 			if check.ViolationCount != expectedCount {

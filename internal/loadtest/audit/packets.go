@@ -3,8 +3,8 @@ package audit
 import (
 	"slices"
 
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
-	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 // checkIndexes looks for a repeated (key, SSRC, index) across all clients, relays and directions. A
@@ -62,7 +62,7 @@ func (s *Safety) checkSenders(observations []*record.Observation) {
 // checkAcceptedEpochs requires that a client accepts no packet after one of a higher epoch.
 func (s *Safety) checkAcceptedEpochs(observations []*record.Observation) {
 	for _, observation := range observations {
-		highestEpochs := map[control.SessionID]control.Epoch{}
+		highestEpochs := map[ids.SessionID]ids.Epoch{}
 		for _, accepted := range observation.Accepted {
 			if accepted.KeyIndex == record.UnknownKey {
 				continue

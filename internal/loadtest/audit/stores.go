@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
-	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/store"
 	"github.com/liverelay/liverelay/internal/store/protocol"
 	"github.com/liverelay/liverelay/internal/store/replica"
@@ -38,7 +38,7 @@ func (g grant) isCertainlyAfter(limit deadline) bool {
 
 // regionStore is the evidence from one region's replicas.
 type regionStore struct {
-	grants    map[control.SessionID][]grant
+	grants    map[ids.SessionID][]grant
 	disks     [store.ReplicaCount]*replica.Snapshot // Nil if the directory does not exist.
 	wasErased [store.ReplicaCount]bool
 }
@@ -54,7 +54,7 @@ func readStores(runDirectory string, run *record.Run) (map[int]*regionStore, err
 			return nil, fmt.Errorf("node %s is replica %d, expected 1 to %d", node.Name, node.Replica, store.ReplicaCount)
 		}
 		if stores[node.Region] == nil {
-			stores[node.Region] = &regionStore{grants: map[control.SessionID][]grant{}}
+			stores[node.Region] = &regionStore{grants: map[ids.SessionID][]grant{}}
 		}
 		region, replicaIndex := stores[node.Region], node.Replica-1
 		history, err := replica.ReadHistory(filepath.Join(runDirectory, node.HistoryFile))
@@ -115,7 +115,7 @@ func (r *regionStore) findRedemptionQuorums(ticket sessionEpoch, limit deadline)
 
 // isOnQuorumOfDisks reports whether two final disks hold at least expected, or a watermark that
 // covers it. An erased disk is excused unless it has recovered into the same generation.
-func (r *regionStore) isOnQuorumOfDisks(session control.SessionID, generation uint64, expected protocol.Record) bool {
+func (r *regionStore) isOnQuorumOfDisks(session ids.SessionID, generation uint64, expected protocol.Record) bool {
 	diskCount := 0
 	for replicaIndex, disk := range r.disks {
 		if r.wasErased[replicaIndex] && (disk == nil || disk.GetGeneration() != generation) {

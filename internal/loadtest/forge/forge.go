@@ -4,6 +4,7 @@ package forge
 
 import (
 	"github.com/liverelay/liverelay/internal/crypto/dtls13"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/native/viewer"
 )
@@ -23,7 +24,7 @@ func signRequest(request control.Request, key control.Key) Request {
 }
 
 // BuildResume returns a resume of ticket at relay, bound to token.
-func BuildResume(ticket viewer.Ticket, relay control.RelayID, token string) Request {
+func BuildResume(ticket viewer.Ticket, relay ids.RelayID, token string) Request {
 	key, psk := control.DeriveResumeKeys(ticket.Secret, control.HashToken(token), ticket.Epoch, relay)
 	handshake := dtls13.NewClient(psk[:])
 	request := signRequest(control.Request{

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/record/recordtest"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
@@ -267,7 +268,7 @@ func TestLiveDelayAndEgress(t *testing.T) {
 }
 
 func TestStaleSendLeavesOutPausedTime(t *testing.T) {
-	f, session := newFixture(t), control.SessionID{1}
+	f, session := newFixture(t), ids.SessionID{1}
 	f.addViewer(-5).Observation = record.Observation{
 		Keys:      []record.KeyLog{{Session: session}},
 		Flows:     []*record.Flow{{LastTime: fromSeconds(15.25)}},

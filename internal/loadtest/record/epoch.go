@@ -1,12 +1,12 @@
 package record
 
-import "github.com/liverelay/liverelay/internal/native/control"
+import "github.com/liverelay/liverelay/internal/ids"
 
 // FindEpoch returns the session and epoch of a downlink flow: from its keys, or else from the
 // approval of a resume whose reply the client never received.
-func (o *Observation) FindEpoch(flow *Flow) (session control.SessionID, epoch control.Epoch, isKnown bool) {
+func (o *Observation) FindEpoch(flow *Flow) (session ids.SessionID, epoch ids.Epoch, isKnown bool) {
 	if flow.KeyIndex != UnknownKey {
-		if key := o.Keys[flow.KeyIndex]; key.Session != (control.SessionID{}) {
+		if key := o.Keys[flow.KeyIndex]; key.Session != (ids.SessionID{}) {
 			return key.Session, key.Epoch, true
 		}
 	}
@@ -15,5 +15,5 @@ func (o *Observation) FindEpoch(flow *Flow) (session control.SessionID, epoch co
 			return approval.Session, approval.Epoch, true
 		}
 	}
-	return control.SessionID{}, 0, false
+	return ids.SessionID{}, 0, false
 }

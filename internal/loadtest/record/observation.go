@@ -3,6 +3,7 @@ package record
 import (
 	"time"
 
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
@@ -29,8 +30,8 @@ type KeyLog struct {
 	Relay      NodeIndex
 	Connection control.ConnectionID
 	// Session is zero if the client never learned it, as in a join that it did not finish.
-	Session              control.SessionID
-	Epoch                control.Epoch
+	Session              ids.SessionID
+	Epoch                ids.Epoch
 	ClientKey, ServerKey KeyFingerprint
 }
 
@@ -38,8 +39,8 @@ type KeyLog struct {
 type TicketWindow struct {
 	// Time is when the viewer had them.
 	Time                  time.Duration
-	Session               control.SessionID
-	FirstEpoch, LastEpoch control.Epoch
+	Session               ids.SessionID
+	FirstEpoch, LastEpoch ids.Epoch
 	StoreGeneration       uint64
 	Expiry                time.Time
 }
@@ -52,8 +53,8 @@ type Approval struct {
 	Relay      NodeIndex
 	Connection control.ConnectionID
 	// Session and Epoch name the ticket of a resume.
-	Session control.SessionID
-	Epoch   control.Epoch
+	Session ids.SessionID
+	Epoch   ids.Epoch
 }
 
 // AcceptedRun is a series of consecutive media packets that the client accepted under one key.
@@ -73,8 +74,8 @@ type BadInput struct {
 	// ViewerID names the owner, whose session the case was built from.
 	ViewerID int
 	// Session and Epoch name the ticket or the connection that the case used.
-	Session control.SessionID
-	Epoch   control.Epoch
+	Session ids.SessionID
+	Epoch   ids.Epoch
 	// Requests is empty for late_old_epoch_media, and for a duplicate_request from the owner's address.
 	// The owner's Observation shows their result.
 	Requests []BadRequest

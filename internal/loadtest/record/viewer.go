@@ -3,6 +3,7 @@ package record
 import (
 	"time"
 
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/loadtest/experience"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
@@ -139,8 +140,8 @@ type Attempt struct {
 	// Connection is 0 until a relay has named it.
 	Connection control.ConnectionID
 	// Session and Epoch name the ticket of a resume.
-	Session control.SessionID
-	Epoch   control.Epoch
+	Session ids.SessionID
+	Epoch   ids.Epoch
 	// RoundTripCount is the longest chain of request and reply from the first request to the first
 	// media packet of a resume or restart. It is 0 if the relay sent none. Keepalives do not count.
 	RoundTripCount int

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 // ErrMalformed reports a message that is truncated or has a value outside its range.
@@ -80,7 +82,7 @@ func appendDuration(destination []byte, value time.Duration) []byte {
 	return binary.BigEndian.AppendUint32(destination, uint32(min(milliseconds, math.MaxUint32)))
 }
 
-func appendPreviousRelays(output []byte, relays []RelayID) []byte {
+func appendPreviousRelays(output []byte, relays []ids.RelayID) []byte {
 	relays = relays[:min(len(relays), MaxPreviousRelays)]
 	output = append(output, byte(len(relays)))
 	for _, relay := range relays {
@@ -89,9 +91,9 @@ func appendPreviousRelays(output []byte, relays []RelayID) []byte {
 	return output
 }
 
-func (r *fieldReader) readPreviousRelays() (relays []RelayID) {
+func (r *fieldReader) readPreviousRelays() (relays []ids.RelayID) {
 	for range r.readCount(MaxPreviousRelays) {
-		relays = append(relays, RelayID(r.readUint64()))
+		relays = append(relays, ids.RelayID(r.readUint64()))
 	}
 	return relays
 }

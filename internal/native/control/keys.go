@@ -4,6 +4,8 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 const (
@@ -20,7 +22,7 @@ type Key = [32]byte
 func HashToken(token string) [32]byte { return sha256.Sum256([]byte(token)) }
 
 // DeriveResumeKeys returns the STUN key and the PSK for redeeming one epoch at one relay.
-func DeriveResumeKeys(windowSecret Key, tokenHash [32]byte, epoch Epoch, target RelayID) (stunKey, psk Key) {
+func DeriveResumeKeys(windowSecret Key, tokenHash [32]byte, epoch ids.Epoch, target ids.RelayID) (stunKey, psk Key) {
 	return deriveKey(windowSecret, "resume stun", tokenHash, uint32(epoch), target),
 		deriveKey(windowSecret, "resume psk", tokenHash, uint32(epoch), target)
 }
@@ -34,7 +36,7 @@ func DeriveConnectionKey(connectionSecret Key, tokenHash [32]byte, counter uint3
 	return deriveKey(connectionSecret, "connection", tokenHash, counter, 0)
 }
 
-func deriveKey(secret Key, label string, tokenHash [32]byte, counter uint32, target RelayID) Key {
+func deriveKey(secret Key, label string, tokenHash [32]byte, counter uint32, target ids.RelayID) Key {
 	message := append(make([]byte, 0, 80), "liverelay 1 "...)
 	message = append(append(message, label...), 0)
 	message = append(message, tokenHash[:]...)

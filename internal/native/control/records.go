@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 // The first byte of each DTLS application record.
@@ -82,11 +84,11 @@ func (a *HelloAssembler) AddPart(record []byte) (*Hello, error) {
 type Update struct {
 	RequestTickets bool
 	// NextEpoch is above every epoch that the viewer has tried, or 0.
-	NextEpoch Epoch
+	NextEpoch ids.Epoch
 	// Leave closes this connection. The session's tickets stay valid.
 	Leave bool
 	// PreviousRelays may still hold earlier epochs of the session.
-	PreviousRelays []RelayID
+	PreviousRelays []ids.RelayID
 	// FirstFrameTime is the time from tap to first frame, if that frame came on this connection.
 	FirstFrameTime time.Duration
 	// WatchTime and FreezeTime are totals since this connection began, so that a repeat counts once.
@@ -118,7 +120,7 @@ func ParseUpdate(record []byte) (Update, error) {
 	fields.require(fields.readUint8() == RecordUpdate)
 	flags := fields.readUint8()
 	update := Update{RequestTickets: flags&flagRequestTickets != 0, Leave: flags&flagLeave != 0}
-	update.NextEpoch, update.PreviousRelays = Epoch(fields.readUint32()), fields.readPreviousRelays()
+	update.NextEpoch, update.PreviousRelays = ids.Epoch(fields.readUint32()), fields.readPreviousRelays()
 	update.FirstFrameTime, update.WatchTime, update.FreezeTime = fields.readDuration(), fields.readDuration(), fields.readDuration()
 	if err := fields.getError(); err != nil {
 		return Update{}, err
@@ -131,15 +133,15 @@ type Tickets struct {
 	// Sealed is opaque to the viewer, and empty if there are no tickets.
 	Sealed                []byte
 	Secret                Key
-	FirstEpoch, LastEpoch Epoch
+	FirstEpoch, LastEpoch ids.Epoch
 	// Lifetime counts from receipt, so that the viewer needs no wall clock.
 	Lifetime time.Duration
 }
 
 // Grant is what a relay tells an admitted viewer in answer to a check.
 type Grant struct {
-	Session SessionID
-	Epoch   Epoch
+	Session ids.SessionID
+	Epoch   ids.Epoch
 	Tickets Tickets
 	// AddressProof names the address that the check came from. Relays of release 0.1.0 send none.
 	AddressProof AddressProof
@@ -164,11 +166,11 @@ func ParseGrant(record []byte) (Grant, error) {
 	fields := fieldReader{input: record}
 	fields.require(fields.readUint8() == RecordGrant)
 	fields.readArray(grant.Session[:])
-	grant.Epoch = Epoch(fields.readUint32())
+	grant.Epoch = ids.Epoch(fields.readUint32())
 	grant.Tickets.Sealed = bytes.Clone(fields.readVector())
 	if grant.Tickets.Sealed != nil {
 		fields.readArray(grant.Tickets.Secret[:])
-		grant.Tickets.FirstEpoch, grant.Tickets.LastEpoch = Epoch(fields.readUint32()), Epoch(fields.readUint32())
+		grant.Tickets.FirstEpoch, grant.Tickets.LastEpoch = ids.Epoch(fields.readUint32()), ids.Epoch(fields.readUint32())
 		grant.Tickets.Lifetime = fields.readDuration()
 	}
 	if !fields.input.Empty() {

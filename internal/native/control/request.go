@@ -3,6 +3,8 @@ package control
 import (
 	"encoding/binary"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 // Kind selects the fields of a Request.
@@ -39,11 +41,11 @@ type Request struct {
 
 	// Resume.
 	SealedTickets []byte
-	Epoch         Epoch
-	Target        RelayID
+	Epoch         ids.Epoch
+	Target        ids.RelayID
 	RTT           time.Duration
 	// PreviousRelays may hold earlier epochs of the session.
-	PreviousRelays []RelayID
+	PreviousRelays []ids.RelayID
 
 	// Check and restart.
 	Connection ConnectionID
@@ -101,15 +103,15 @@ func (r *Request) Parse(datagram []byte) error {
 	switch r.Kind {
 	case KindJoin, KindProbe:
 		r.Show = string(body.readVector())
-		body.require(ValidateShowName(r.Show) == nil)
+		body.require(ids.ValidateShowName(r.Show) == nil)
 		body.readArray(r.ReplyKey[:])
 		body.readArray(r.Challenge[:])
 		r.RedirectCount = body.readUint8()
 		r.NodeProof = body.readVector()
 	case KindResume:
 		r.SealedTickets = body.readVector()
-		r.Epoch = Epoch(body.readUint32())
-		r.Target = RelayID(body.readUint64())
+		r.Epoch = ids.Epoch(body.readUint32())
+		r.Target = ids.RelayID(body.readUint64())
 		r.RTT = body.readDuration()
 		r.PreviousRelays = body.readPreviousRelays()
 		r.Continuation = body.readVector()

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/netip"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 // Status is the outcome of a request, or the reason for a notice.
@@ -69,7 +71,7 @@ type Response struct {
 	// Notice marks a message that answers no request.
 	Notice     bool
 	Status     Status
-	Relay      RelayID
+	Relay      ids.RelayID
 	Connection ConnectionID
 	Challenge  Challenge
 	RetryAfter time.Duration
@@ -121,12 +123,12 @@ func (r *Response) Parse(datagram []byte) error {
 	body.require(r.messageType != typeRequest)
 	r.Transaction, r.DTLS, r.Notice = r.transaction, dtls, r.messageType == typeIndication
 	r.Status = Status(body.readUint8())
-	r.Relay = RelayID(body.readUint64())
+	r.Relay = ids.RelayID(body.readUint64())
 	r.Connection = ConnectionID(body.readUint32())
 	body.readArray(r.Challenge[:])
 	r.RetryAfter = body.readDuration()
 	for range body.readCount(MaxAlternates) {
-		alternate := Relay{ID: RelayID(body.readUint64())}
+		alternate := Relay{ID: ids.RelayID(body.readUint64())}
 		for range body.readCount(MaxRelayAddresses) {
 			address, ok := netip.AddrFromSlice(body.readVector())
 			var port uint16

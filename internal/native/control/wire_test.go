@@ -8,13 +8,15 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 var (
 	testKey      = Key{1, 2, 3}
 	testRequests = []Request{
 		{Kind: KindJoin, Transaction: TransactionID{9}, Show: "demo", ReplyKey: testKey, Challenge: Challenge{4}, RedirectCount: 1, NodeProof: []byte{5}, DTLS: []byte{22, 1, 2}},
-		{Kind: KindResume, SealedTickets: []byte{6, 7}, Epoch: 3, Target: 8, PreviousRelays: []RelayID{4}, RTT: 55 * time.Millisecond, Continuation: []byte{1}, DTLS: []byte{22}},
+		{Kind: KindResume, SealedTickets: []byte{6, 7}, Epoch: 3, Target: 8, PreviousRelays: []ids.RelayID{4}, RTT: 55 * time.Millisecond, Continuation: []byte{1}, DTLS: []byte{22}},
 		{Kind: KindRestart, Connection: 10, Counter: 2, Continuation: []byte{1, 2}},
 		{Kind: KindRestart, Connection: 10, Counter: 2, AddressProofs: []AddressProof{{1}, {2}, {3}}},
 	}
@@ -23,8 +25,8 @@ var (
 		Activity:   ShowActive,
 		Alternates: []Relay{{ID: 5, Addresses: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:1"), netip.MustParseAddrPort("[::1]:2")}}},
 	}
-	testUpdate = Update{RequestTickets: true, PreviousRelays: []RelayID{1, 2}, FirstFrameTime: time.Second, WatchTime: time.Hour, FreezeTime: time.Millisecond}
-	testGrant  = Grant{Session: SessionID{1}, Epoch: 2, AddressProof: AddressProof{7}, Tickets: Tickets{Sealed: []byte{3}, Secret: testKey, FirstEpoch: 3, LastEpoch: 10, Lifetime: time.Minute}}
+	testUpdate = Update{RequestTickets: true, PreviousRelays: []ids.RelayID{1, 2}, FirstFrameTime: time.Second, WatchTime: time.Hour, FreezeTime: time.Millisecond}
+	testGrant  = Grant{Session: ids.SessionID{1}, Epoch: 2, AddressProof: AddressProof{7}, Tickets: Tickets{Sealed: []byte{3}, Secret: testKey, FirstEpoch: 3, LastEpoch: 10, Lifetime: time.Minute}}
 )
 
 func requireEqual(t *testing.T, actual, expected any, err error) {
@@ -82,7 +84,7 @@ func TestEveryDamagedRequestIsRejected(t *testing.T) {
 }
 
 func TestLargestHelloAssemblesInAnyOrder(t *testing.T) {
-	expected := &Hello{Token: strings.Repeat("t", MaxTokenSize), RTT: time.Second, Continuation: make([]byte, 255)}
+	expected := &Hello{Token: strings.Repeat("t", ids.MaxTokenSize), RTT: time.Second, Continuation: make([]byte, 255)}
 	var assembler HelloAssembler
 	for index, part := range slices.Backward(expected.EncodeParts()) {
 		if hello, err := assembler.AddPart(part); index == 0 {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -17,7 +18,7 @@ const retransmissionInterval = 250 * time.Millisecond
 
 // IdentifyRelay returns the ID of the relay that answers at address before ctx ends. It sends a check for a
 // connection that does not exist, which every relay answers without state and without counting a refusal.
-func IdentifyRelay(ctx context.Context, address string) (control.RelayID, error) {
+func IdentifyRelay(ctx context.Context, address string) (ids.RelayID, error) {
 	conn, err := new(net.Dialer).DialContext(ctx, "udp", address)
 	if err != nil {
 		return 0, err

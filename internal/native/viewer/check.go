@@ -3,6 +3,7 @@ package viewer
 import (
 	"time"
 
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/transport"
 )
@@ -118,14 +119,14 @@ func (c *connection) finishCheck(now time.Time, t *transaction, response *contro
 	c.recordTickets(now, grant.Tickets)
 }
 
-func (c *connection) recordSessionID(now time.Time, id control.SessionID) {
+func (c *connection) recordSessionID(now time.Time, id ids.SessionID) {
 	e := c.engine
 	previousID := e.session.id
 	e.session.id = id
 	c.subject.Session = id
 	switch previousID {
 	case id:
-	case control.SessionID{}:
+	case ids.SessionID{}:
 		event := c.subject
 		event.Attempt = c.firstAttempt
 		event.Request = control.KindJoin

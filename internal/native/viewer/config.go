@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/native/playout"
@@ -69,8 +70,8 @@ func (c *Config) validate() error {
 		return errors.New("the home region has no entry address")
 	case c.Trust == nil:
 		return errors.New("no root key is configured")
-	case len(c.Token) > control.MaxTokenSize:
-		return fmt.Errorf("token has %d bytes, expected at most %d", len(c.Token), control.MaxTokenSize)
+	case len(c.Token) > ids.MaxTokenSize:
+		return fmt.Errorf("token has %d bytes, expected at most %d", len(c.Token), ids.MaxTokenSize)
 	}
-	return control.ValidateShowName(c.Show)
+	return ids.ValidateShowName(c.Show)
 }

@@ -1,24 +1,25 @@
 package viewer
 
 import (
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // Ticket is what a resume of one epoch is built from.
 type Ticket struct {
-	Session control.SessionID
-	Epoch   control.Epoch
+	Session ids.SessionID
+	Epoch   ids.Epoch
 	Sealed  []byte
 	Secret  control.Key
 }
 
 // SessionState is a snapshot of the current connection, with what a restart is built from.
 type SessionState struct {
-	Session    control.SessionID
-	Epoch      control.Epoch
+	Session    ids.SessionID
+	Epoch      ids.Epoch
 	Region     int
-	Relay      control.RelayID
+	Relay      ids.RelayID
 	Path       udpio.Path
 	Alternates []control.Relay
 	Connection control.ConnectionID

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
@@ -15,7 +16,7 @@ const maxAlternates = control.MaxAlternates + 2
 type target struct {
 	address netip.AddrPort
 	region  int
-	id      control.RelayID
+	id      ids.RelayID
 }
 
 func (t target) hasSameAddress(other target) bool { return t.address == other.address }

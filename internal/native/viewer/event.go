@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/crypto/srtp"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -78,14 +79,14 @@ type Event struct {
 	// Cause is the reason for the latest recovery, and empty before the first.
 	Cause Cause
 	// Session is zero in a join's events before EventSession.
-	Session    control.SessionID
-	Epoch      control.Epoch
+	Session    ids.SessionID
+	Epoch      ids.Epoch
 	Connection control.ConnectionID
 
 	Status     control.Status
 	RetryAfter time.Duration
 
-	FirstEpoch, LastEpoch control.Epoch
+	FirstEpoch, LastEpoch ids.Epoch
 	Expiry                time.Time
 	SealedTickets         []byte
 }
@@ -94,8 +95,8 @@ type Event struct {
 // EventSession of the same Attempt reports it.
 type KeyLog struct {
 	Attempt        int
-	Session        control.SessionID
-	Epoch          control.Epoch
+	Session        ids.SessionID
+	Epoch          ids.Epoch
 	Connection     control.ConnectionID
 	Path           udpio.Path
 	Client, Server srtp.Keys

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
@@ -22,7 +23,7 @@ func TestJoin(t *testing.T) {
 		expectedDelay time.Duration
 	}{
 		"direct":                      {func(*simulation) {}, 0, 2 * cleanRTT},
-		"largest token":               {func(s *simulation) { s.config.Token = strings.Repeat("x", control.MaxTokenSize) }, 0, 2 * cleanRTT},
+		"largest token":               {func(s *simulation) { s.config.Token = strings.Repeat("x", ids.MaxTokenSize) }, 0, 2 * cleanRTT},
 		"challenge":                   {func(s *simulation) { s.relays[0].demandsChallenge = true }, 0, 3 * cleanRTT},
 		"redirect":                    {func(s *simulation) { s.relays[0].redirectTarget = s.relays[2] }, 2, 3 * cleanRTT},
 		"full entry":                  {func(s *simulation) { s.relays[0].isFull = true }, 1, 3 * cleanRTT},

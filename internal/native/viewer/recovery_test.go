@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/crypto/srtp"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
@@ -285,7 +286,7 @@ func FuzzJoinResponse(f *testing.F) {
 func TestResumeAfterSessionRotation(t *testing.T) {
 	s := startPlaying(t)
 	rotatedID := &s.relays[0].connections[0].window.Session
-	rotatedID[control.SessionPrefixSize]++
+	rotatedID[ids.SessionPrefixSize]++
 	s.runFor(2 * checkInterval)
 	s.relays[0].isUnreachable = true
 	s.runFor(time.Second)

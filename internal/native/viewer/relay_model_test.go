@@ -8,6 +8,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/crypto/dtls13"
 	"github.com/liverelay/liverelay/internal/crypto/srtp"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/native/sender"
@@ -26,7 +27,7 @@ const (
 // egress code. The tests in e2e cover the real relay.
 type modelRelay struct {
 	simulation *simulation
-	id         control.RelayID
+	id         ids.RelayID
 	address    netip.AddrPort
 	region     int
 	// stream gets no frames while isCutOff is set.
@@ -43,7 +44,7 @@ type modelConnection struct {
 	id                    control.ConnectionID
 	transaction           control.TransactionID
 	window                auth.TicketWindow
-	epoch                 control.Epoch
+	epoch                 ids.Epoch
 	status                control.Status
 	dtls                  *dtls13.Conn
 	flight                []byte
@@ -274,7 +275,7 @@ func (r *modelRelay) handleRecords(now time.Time, c *modelConnection, datagram [
 			s.requireNoError(err)
 		} else if hello, _ := c.hello.AddPart(record); hello != nil && c.sender == nil {
 			if c.status = s.tokenStatuses[hello.Token]; c.status == control.StatusOK {
-				c.window = auth.TicketWindow{Session: control.SessionID{byte(c.id)}, Identity: auth.Identity{TokenHash: control.HashToken(hello.Token)}, Show: "demo"}
+				c.window = auth.TicketWindow{Session: ids.SessionID{byte(c.id)}, Identity: auth.Identity{TokenHash: control.HashToken(hello.Token)}, Show: "demo"}
 				r.startSender(now, c, hello.RTT, hello.Continuation)
 			}
 		}

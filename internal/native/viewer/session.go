@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
@@ -17,18 +18,18 @@ const (
 
 // session is the state that lasts from one join to the next.
 type session struct {
-	id        control.SessionID
+	id        ids.SessionID
 	tokenHash [32]byte
 	tickets   control.Tickets
 	expiry    time.Time
 	// nextEpoch is above every epoch that a request has named.
-	nextEpoch control.Epoch
+	nextEpoch ids.Epoch
 	// refillEpoch is nextEpoch at the latest request to replace spent tickets.
-	refillEpoch control.Epoch
+	refillEpoch ids.Epoch
 	// refreshTime is when to request tickets, and zero for a child relay.
 	refreshTime time.Time
 	// previousRelays may hold an earlier epoch, latest first.
-	previousRelays []control.RelayID
+	previousRelays []ids.RelayID
 }
 
 func (s *session) countTickets() int {
@@ -54,9 +55,9 @@ func (s *session) refillTickets(now time.Time) {
 	}
 }
 
-func (s *session) addPreviousRelay(relay control.RelayID) {
+func (s *session) addPreviousRelay(relay ids.RelayID) {
 	if !slices.Contains(s.previousRelays, relay) {
 		kept := s.previousRelays[:min(len(s.previousRelays), control.MaxPreviousRelays-1)]
-		s.previousRelays = append([]control.RelayID{relay}, kept...)
+		s.previousRelays = append([]ids.RelayID{relay}, kept...)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/loadtest/virtualtime"
 	"github.com/liverelay/liverelay/internal/media"
@@ -72,11 +73,11 @@ type simulation struct {
 	isGossipStale  bool // Relays name full relays as alternates.
 	omitsActivity  bool // Relays answer probes with ShowUnknown.
 	showState      control.ShowState
-	redeemedEpochs map[control.SessionID]control.Epoch
+	redeemedEpochs map[ids.SessionID]ids.Epoch
 	tokenStatuses  map[string]control.Status
 
 	handshakeCount int
-	previousRelays []control.RelayID
+	previousRelays []ids.RelayID
 	events         []Event
 	connected      Event
 	frames         []renderedFrame
@@ -111,7 +112,7 @@ func newSimulation(t testing.TB, parameters link.Parameters, seed uint64) *simul
 		t: t, Scheduler: virtualtime.New(now),
 		pipe: link.NewPipe[route](now, parameters, seed), ports: map[uint32]uint16{0: 1},
 		frameTime:      now.Add(-3*time.Second - time.Duration(seed*617%2000)*time.Millisecond),
-		redeemedEpochs: map[control.SessionID]control.Epoch{}, tokenStatuses: map[string]control.Status{},
+		redeemedEpochs: map[ids.SessionID]ids.Epoch{}, tokenStatuses: map[string]control.Status{},
 	}
 	deployment := newDeployment(t, now, seed)
 	trust, err := NewTrust(deployment.Keyring.GetRootKeys())
@@ -130,7 +131,7 @@ func newSimulation(t testing.TB, parameters link.Parameters, seed uint64) *simul
 	}
 	for index := range homeRelayCount + 1 {
 		relay := &modelRelay{
-			simulation: s, id: control.RelayID(index + 1), region: index / homeRelayCount, stream: media.NewStream(),
+			simulation: s, id: ids.RelayID(index + 1), region: index / homeRelayCount, stream: media.NewStream(),
 			address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(index)}), 443),
 		}
 		relay.keyring = deployment.GetKeyring(fmt.Sprint("region-", relay.region))
@@ -189,7 +190,7 @@ func (s *simulation) listEvents(kind EventKind, request control.Kind) (events []
 	return events
 }
 
-func (s *simulation) redeemTicket(window *auth.TicketWindow, epoch control.Epoch) control.Status {
+func (s *simulation) redeemTicket(window *auth.TicketWindow, epoch ids.Epoch) control.Status {
 	if s.isStoreDown {
 		return control.StatusNoQuorum
 	}

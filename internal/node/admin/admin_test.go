@@ -14,8 +14,8 @@ import (
 
 	"github.com/getkin/kin-openapi/openapi3"
 
-	"github.com/liverelay/liverelay/internal/access/revocation"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/revocation"
 )
 
 func TestOpenAPIDocumentMatchesTheCode(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 const maxRequestSize = 16 << 10 // A revocation holds at most one token of 4,096 bytes.
@@ -74,7 +74,7 @@ func writeResult(writer http.ResponseWriter, result any, err error) {
 
 func parseShowName(request *http.Request) (string, error) {
 	show := request.PathValue("show")
-	if err := control.ValidateShowName(show); err != nil {
+	if err := ids.ValidateShowName(show); err != nil {
 		return "", rpc.NewError(http.StatusBadRequest, "%v", err)
 	}
 	return show, nil

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/access/revocation"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/native/control"
 )

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
-	"github.com/liverelay/liverelay/internal/access/revocation"
+	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 )
 

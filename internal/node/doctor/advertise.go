@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/probe"
 	"github.com/liverelay/liverelay/internal/node/admin"
 	"github.com/liverelay/liverelay/internal/node/config"
@@ -86,7 +86,7 @@ func (l *checklist) checkOwnRPCAddress(ctx context.Context, address string) erro
 
 func (l *checklist) checkOwnUDPAddress(ctx context.Context, address string) error {
 	id, err := probe.IdentifyRelay(ctx, address)
-	if err == nil && id != control.DeriveRelayID(l.config.Node.Name) {
+	if err == nil && id != ids.DeriveRelayID(l.config.Node.Name) {
 		return fmt.Errorf("answered by a relay other than %s", l.config.Node.Name)
 	}
 	return err

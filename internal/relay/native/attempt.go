@@ -67,7 +67,7 @@ func (c *connection) handleAttemptCopy(now time.Time, request inboundRequest, ke
 		c.handleEarlyCopy(now, request)
 		return
 	}
-	if hasRoom := c.recordInput(now); !hasRoom {
+	if hasCapacity := c.recordInput(now); !hasCapacity {
 		c.handler.sendResponse(request.path, &key, c.server.buildRefusal(c.Show, request.Transaction))
 		return
 	}

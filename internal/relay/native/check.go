@@ -35,12 +35,12 @@ func (c *connection) handleCheck(now time.Time, request inboundRequest, key cont
 	case pathError != nil:
 		return pathError
 	}
-	hasRoom := c.rejection != control.StatusRetryAfter
-	if hasRoom && isFresh {
-		hasRoom = c.recordInput(now)
+	hasCapacity := c.rejection != control.StatusRetryAfter
+	if hasCapacity && isFresh {
+		hasCapacity = c.recordInput(now)
 	}
 	switch {
-	case !hasRoom:
+	case !hasCapacity:
 		return c.server.buildRefusal(c.Show, request.Transaction)
 	case c.state == stateRejected:
 		return &control.Response{Status: c.rejection}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/store"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
@@ -42,7 +43,7 @@ func TestResumeWithoutFinishedStaysUnvalidatedAndEndsAtItsDeadline(t *testing.T)
 func TestSessionHasAtMostOneUnfinishedResume(t *testing.T) {
 	h := newHarness(t, 10)
 	v := h.joinViewer()
-	for epoch := range control.Epoch(ticketWindowSize) {
+	for epoch := range ids.Epoch(ticketWindowSize) {
 		h.requireStatus(h.sendDatagram(h.newPath(), v.buildResume(epoch+1)), control.StatusOK)
 	}
 	if count := h.viewerCount(); count != 2 {
@@ -97,7 +98,7 @@ func TestEvictedSessionDoesNotResume(t *testing.T) {
 		h.advanceTime(storeDowntime)
 		h.server.options.Store = realStore
 		h.advanceTime(storeDowntime / 2)
-		for _, epoch := range []control.Epoch{1, ticketWindowSize} {
+		for _, epoch := range []ids.Epoch{1, ticketWindowSize} {
 			h.requireStatus(evicted.send(evicted.buildResume(epoch)), control.StatusSpent)
 		}
 		h.requireStatus(bystander.send(bystander.buildResume(1)), control.StatusOK)

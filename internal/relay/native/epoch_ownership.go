@@ -6,6 +6,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/shard"
 )
@@ -24,8 +25,8 @@ const (
 
 // epochAnnouncement is the payload of membership.KindEpochStarted, in big-endian order.
 type epochAnnouncement struct {
-	Session control.SessionID
-	Epoch   control.Epoch
+	Session ids.SessionID
+	Epoch   ids.Epoch
 	Stage   epochStage
 }
 
@@ -39,13 +40,13 @@ type epochOwnership struct {
 
 func newEpochOwnership(group *shard.Group, members cascade.Membership) *epochOwnership {
 	ownership := &epochOwnership{group: group, members: members}
-	ownership.registry.records = map[control.SessionID]epochRecord{}
+	ownership.registry.records = map[ids.SessionID]epochRecord{}
 	members.HandleMessages(membership.KindEpochStarted, ownership.handleAnnouncement)
 	members.HandleMessages(membership.KindEpochReport, ownership.handleReport)
 	return ownership
 }
 
-func (o *epochOwnership) sendAnnouncement(announcement epochAnnouncement, relays ...control.RelayID) {
+func (o *epochOwnership) sendAnnouncement(announcement epochAnnouncement, relays ...ids.RelayID) {
 	payload, _ := binary.Append(nil, binary.BigEndian, announcement) // The type has a fixed size.
 	for _, relay := range relays {
 		o.members.SendMessage(relay, membership.KindEpochStarted, payload)

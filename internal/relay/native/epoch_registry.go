@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 const (
@@ -21,7 +21,7 @@ const (
 type epochReport struct {
 	Announcement epochAnnouncement
 	// Relay holds the epoch. It is 0 in the zero value, which stands for no report.
-	Relay control.RelayID
+	Relay ids.RelayID
 }
 
 // epochRecord holds a session's highest reported epoch of each stage.
@@ -33,7 +33,7 @@ type epochRecord [epochStageCount]epochReport
 type epochRegistry struct {
 	mutex sync.Mutex
 	// records has the sessions that were reported since rotationTime, and previousRecords those of the period before.
-	records, previousRecords map[control.SessionID]epochRecord
+	records, previousRecords map[ids.SessionID]epochRecord
 	rotationTime             time.Time
 }
 
@@ -44,12 +44,12 @@ func (r *epochRegistry) expireRecords(now time.Time) {
 	if now.Sub(r.rotationTime) >= reportLifetime {
 		r.rotationTime = now
 		r.previousRecords = r.records
-		r.records = map[control.SessionID]epochRecord{}
+		r.records = map[ids.SessionID]epochRecord{}
 	}
 }
 
 // addReport calls announce for each relay that holds the lower of the reported epoch and a recorded one.
-func (r *epochRegistry) addReport(report epochReport, announce func(epochAnnouncement, ...control.RelayID)) {
+func (r *epochRegistry) addReport(report epochReport, announce func(epochAnnouncement, ...ids.RelayID)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	reported := report.Announcement
@@ -76,7 +76,7 @@ type reportSchedule struct {
 }
 
 // announceEpoch tells this relay, the session's home relay and previousRelays that the resume has reached a new stage.
-func (c *connection) announceEpoch(now time.Time, previousRelays []control.RelayID) {
+func (c *connection) announceEpoch(now time.Time, previousRelays []ids.RelayID) {
 	announcement := c.describeEpoch()
 	c.server.ownership.stopEarlierEpochs(announcement)
 	c.server.ownership.sendAnnouncement(announcement, previousRelays...)

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/store"
 )
 
@@ -25,7 +25,7 @@ func (c *connection) cancelTickets() {
 	if window == nil {
 		return
 	}
-	retryCount := control.Epoch(c.server.options.TicketLifetime / cancellationRetryInterval)
+	retryCount := ids.Epoch(c.server.options.TicketLifetime / cancellationRetryInterval)
 	c.handler.sendCancellation(store.RedeemRequest{
 		Session:       window.Session,
 		Epoch:         math.MaxUint32 - retryCount,

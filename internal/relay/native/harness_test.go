@@ -13,6 +13,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/loadtest/virtualtime"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/control"
@@ -48,7 +49,7 @@ func (*capturingConn) Deliver(udpio.Datagram) { panic("a relay with one shard fo
 
 // memoryStore answers at once, and fails every call while err is set.
 type memoryStore struct {
-	redeemedEpochs map[control.SessionID]control.Epoch
+	redeemedEpochs map[ids.SessionID]ids.Epoch
 	redeemCount    int
 	err            error
 }
@@ -81,7 +82,7 @@ type harness struct {
 }
 
 func newHarness(tb testing.TB, capacity int) *harness {
-	h := &harness{TB: tb, deployment: authtest.New(tb), store: &memoryStore{redeemedEpochs: map[control.SessionID]control.Epoch{}}}
+	h := &harness{TB: tb, deployment: authtest.New(tb), store: &memoryStore{redeemedEpochs: map[ids.SessionID]ids.Epoch{}}}
 	logger, anyPort := slog.New(slog.DiscardHandler), netip.MustParseAddrPort("127.0.0.1:0")
 	members := must(membership.Join(membership.Options{
 		Self:        membership.Member{Name: "relay", Role: membership.RoleRelay, Region: authtest.DefaultRegion, Capacity: capacity, MediaAddresses: []netip.AddrPort{anyPort}},

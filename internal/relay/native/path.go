@@ -87,7 +87,7 @@ func (c *connection) handleRestart(now time.Time, request inboundRequest, key co
 		c.Shard().CountDrop(shard.DropReplay)
 		return
 	}
-	if hasRoom := c.recordInput(now); !hasRoom {
+	if hasCapacity := c.recordInput(now); !hasCapacity {
 		c.handler.sendResponse(request.path, &key, c.server.buildRefusal(c.Show, request.Transaction))
 		return
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/crypto/dtls13"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/store"
@@ -231,7 +232,7 @@ func TestCopyOfTicketRequestGetsTheTickets(t *testing.T) {
 
 func TestViewerWithoutUnusedTicketsGetsLaterWindow(t *testing.T) {
 	v := newHarness(t, 10).joinViewer()
-	for _, step := range [][2]control.Epoch{{3, 1}, {8, 8}, {9, 8}, {1 << 31, maxSkippedEpochs + 1}} {
+	for _, step := range [][2]ids.Epoch{{3, 1}, {8, 8}, {9, 8}, {1 << 31, maxSkippedEpochs + 1}} {
 		nextEpoch, expected := step[0], step[1]
 		if v.acceptGrant(v.send(v.buildUpdate(control.Update{RequestTickets: true, NextEpoch: nextEpoch}))); v.grant.Tickets.FirstEpoch != expected {
 			t.Fatalf("NextEpoch %d: FirstEpoch = %d, expected %d", nextEpoch, v.grant.Tickets.FirstEpoch, expected)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/crypto/dtls13"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/shard"
@@ -19,7 +20,7 @@ type resumeAttempt struct {
 	boundResume
 	rtt            time.Duration
 	continuation   []byte
-	previousRelays []control.RelayID
+	previousRelays []ids.RelayID
 }
 
 // handleResume runs the steps that precede public-key work: integrity and target, the reply cache,
@@ -56,7 +57,7 @@ func (h *Handler) handleResume(now time.Time, request inboundRequest) {
 	h.handshakes.Push(now, admission.PriorityResume, c)
 }
 
-func formatTicketKey(session control.SessionID, epoch control.Epoch) string {
+func formatTicketKey(session ids.SessionID, epoch ids.Epoch) string {
 	return string(binary.BigEndian.AppendUint32(session[:], uint32(epoch)))
 }
 
@@ -145,7 +146,7 @@ func (c *connection) isUnfinishedResume() bool {
 }
 
 // confirmResume ends the attempt of an unfinished resume, and closes the session's earlier epochs.
-func (c *connection) confirmResume(now time.Time, previousRelays []control.RelayID) {
+func (c *connection) confirmResume(now time.Time, previousRelays []ids.RelayID) {
 	c.attempt = nil
 	c.announceEpoch(now, previousRelays)
 }

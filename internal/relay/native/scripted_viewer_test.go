@@ -6,6 +6,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/crypto/dtls13"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -50,7 +51,7 @@ func (v *scriptedViewer) buildJoin() []byte {
 	return request.Encode(request.ReplyKey, requestSize)
 }
 
-func (v *scriptedViewer) buildResume(epoch control.Epoch, modifyPSK ...func(psk []byte)) []byte {
+func (v *scriptedViewer) buildResume(epoch ids.Epoch, modifyPSK ...func(psk []byte)) []byte {
 	key, psk := control.DeriveResumeKeys(v.grant.Tickets.Secret, control.HashToken(v.token), epoch, v.h.server.group.RelayID)
 	for _, modify := range modifyPSK {
 		modify(psk[:])

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/store"
@@ -25,7 +26,7 @@ type ticketState struct {
 	// isRequested is from the latest Update. It also applies to copies of that check, whose records DTLS skips.
 	isRequested bool
 	// skippedEpochs counts the tickets that the viewer has spent on resumes that it then did not need.
-	skippedEpochs control.Epoch
+	skippedEpochs ids.Epoch
 }
 
 func (c *connection) recordTicketRequest(update *control.Update) {

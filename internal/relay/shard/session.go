@@ -5,6 +5,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/support/prefetch"
@@ -69,8 +70,8 @@ type Peer interface {
 // Descriptor identifies one epoch of a session. Once the session is open, only RotateID changes it.
 type Descriptor struct {
 	Kind     Kind
-	ID       control.SessionID
-	Epoch    control.Epoch
+	ID       ids.SessionID
+	Epoch    ids.Epoch
 	Show     string
 	Identity auth.Identity
 	// StartTime and Expiry are wall times.
@@ -127,7 +128,7 @@ func (s *Session) AssignIdentity(identity auth.Identity) {
 // RotateID gives an open session an ID under which no epoch has been used. Identity and expiry stay.
 func (s *Session) RotateID() {
 	s.shard.group.index.removeSession(s)
-	s.generateID(control.SessionPrefixSize)
+	s.generateID(ids.SessionPrefixSize)
 	s.shard.group.index.addSession(s)
 }
 

@@ -4,7 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 // homeOffset is where a session ID holds the high 32 bits of the ID of the relay that drew it. The 12 bytes before
@@ -19,6 +19,6 @@ func (s *Session) generateID(offset int) {
 
 // HomePosition returns the position on the ring of relay IDs whose successor is the session's home relay. That is
 // the relay that drew id, as long as it is a member.
-func HomePosition(id control.SessionID) control.RelayID {
-	return control.RelayID(binary.BigEndian.Uint32(id[homeOffset:])) << 32
+func HomePosition(id ids.SessionID) ids.RelayID {
+	return ids.RelayID(binary.BigEndian.Uint32(id[homeOffset:])) << 32
 }

@@ -5,20 +5,20 @@ import (
 	"sync"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 // sessionIndex finds the open epochs of a session on all shards.
 type sessionIndex struct {
 	mutex    sync.Mutex
-	sessions map[control.SessionID][]*Session
+	sessions map[ids.SessionID][]*Session
 }
 
 func (x *sessionIndex) addSession(added *Session) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.sessions == nil {
-		x.sessions = map[control.SessionID][]*Session{}
+		x.sessions = map[ids.SessionID][]*Session{}
 	}
 	x.sessions[added.ID] = append(x.sessions[added.ID], added)
 }
@@ -35,7 +35,7 @@ func (x *sessionIndex) removeSession(removed *Session) {
 }
 
 // VisitEpochs posts a call of visit to the shard of each open epoch of session id. It does not block.
-func (g *Group) VisitEpochs(id control.SessionID, visit func(now time.Time, session *Session)) {
+func (g *Group) VisitEpochs(id ids.SessionID, visit func(now time.Time, session *Session)) {
 	g.index.mutex.Lock()
 	defer g.index.mutex.Unlock()
 	for _, session := range g.index.sessions[id] {

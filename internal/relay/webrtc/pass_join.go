@@ -94,7 +94,7 @@ func (s *Server) admitPassJoin(
 	if err != nil {
 		return nil, pass.ResultInvalid
 	}
-	if hasRoom := s.pendingJoins.addJoin(join); !hasRoom {
+	if hasCapacity := s.pendingJoins.addJoin(join); !hasCapacity {
 		return nil, pass.ResultNoRoom
 	}
 	pending := s.newSession(owner, shard.KindWHEP, join.Show, local)

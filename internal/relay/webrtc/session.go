@@ -158,7 +158,7 @@ func (s *session) updateSlot(now time.Time) bool {
 }
 
 func (s *session) Poll(now time.Time) time.Time {
-	if hasRoom := s.updateSlot(now); !hasRoom {
+	if hasCapacity := s.updateSlot(now); !hasCapacity {
 		s.Close(now, control.StatusRetryAfter)
 		return time.Time{}
 	}

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/store"
 )
 
@@ -65,9 +65,9 @@ func (v Verdict) IsGrant() bool { return v == VerdictGranted || v == VerdictUnco
 // Call is an issue or a redemption, as replicas receive it.
 type Call struct {
 	ID            uint64 // Unique within one client.
-	Session       control.SessionID
-	Epoch         control.Epoch
-	ThroughEpoch  control.Epoch
+	Session       ids.SessionID
+	Epoch         ids.Epoch
+	ThroughEpoch  ids.Epoch
 	Generation    uint64
 	SessionExpiry int64
 	Expiry        int64
@@ -106,9 +106,9 @@ func AppendCall(dst []byte, call *Call) []byte {
 func DecodeCall(data []byte) Call {
 	return Call{
 		ID:            binary.BigEndian.Uint64(data),
-		Session:       control.SessionID(data[8:24]),
-		Epoch:         control.Epoch(binary.BigEndian.Uint32(data[24:])),
-		ThroughEpoch:  control.Epoch(binary.BigEndian.Uint32(data[28:])),
+		Session:       ids.SessionID(data[8:24]),
+		Epoch:         ids.Epoch(binary.BigEndian.Uint32(data[24:])),
+		ThroughEpoch:  ids.Epoch(binary.BigEndian.Uint32(data[28:])),
 		Generation:    binary.BigEndian.Uint64(data[32:]),
 		SessionExpiry: int64(binary.BigEndian.Uint64(data[40:])),
 		Expiry:        int64(binary.BigEndian.Uint64(data[48:])),
@@ -119,22 +119,22 @@ func DecodeCall(data []byte) Call {
 // Record is what a replica stores for one session. Records merge by the maximum of each field, so
 // the log and the peers' pages can be applied in any order and any number of times.
 type Record struct {
-	RedeemedEpoch control.Epoch
-	IssuedEpoch   control.Epoch
+	RedeemedEpoch ids.Epoch
+	IssuedEpoch   ids.Epoch
 	Expiry        int64 // Unix seconds.
 }
 
-func AppendRecord(dst []byte, session control.SessionID, record Record) []byte {
+func AppendRecord(dst []byte, session ids.SessionID, record Record) []byte {
 	dst = append(dst, session[:]...)
 	dst = binary.BigEndian.AppendUint32(dst, uint32(record.RedeemedEpoch))
 	dst = binary.BigEndian.AppendUint32(dst, uint32(record.IssuedEpoch))
 	return binary.BigEndian.AppendUint64(dst, uint64(record.Expiry))
 }
 
-func DecodeRecord(data []byte) (control.SessionID, Record) {
-	return control.SessionID(data[:16]), Record{
-		RedeemedEpoch: control.Epoch(binary.BigEndian.Uint32(data[16:])),
-		IssuedEpoch:   control.Epoch(binary.BigEndian.Uint32(data[20:])),
+func DecodeRecord(data []byte) (ids.SessionID, Record) {
+	return ids.SessionID(data[:16]), Record{
+		RedeemedEpoch: ids.Epoch(binary.BigEndian.Uint32(data[16:])),
+		IssuedEpoch:   ids.Epoch(binary.BigEndian.Uint32(data[20:])),
 		Expiry:        int64(binary.BigEndian.Uint64(data[24:])),
 	}
 }

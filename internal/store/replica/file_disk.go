@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/store/protocol"
 )
 
@@ -149,7 +149,7 @@ func ReadSnapshot(directory string) (*Snapshot, error) {
 }
 
 // GetRecord returns the zero Record for an unknown session.
-func (s *Snapshot) GetRecord(session control.SessionID) protocol.Record {
+func (s *Snapshot) GetRecord(session ids.SessionID) protocol.Record {
 	value, _ := s.contents.Table.FindEntry(session)
 	return value.Record
 }

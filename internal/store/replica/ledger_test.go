@@ -4,16 +4,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/store/protocol"
 )
 
 func TestExcessResumedSessionsAreDroppedOldestFirstAndStaySpent(t *testing.T) {
 	ledger := NewLedger(Limits{BucketCount: 1, MaxSessionCount: 10, MaxResumedCount: 2}, 1)
 	var claim uint64
-	refreshAndRedeem := func(number byte, epoch control.Epoch, expected protocol.Verdict) {
+	refreshAndRedeem := func(number byte, epoch ids.Epoch, expected protocol.Verdict) {
 		t.Helper()
-		call := protocol.Call{Session: control.SessionID{number}, ThroughEpoch: 8, Expiry: 100}
+		call := protocol.Call{Session: ids.SessionID{number}, ThroughEpoch: 8, Expiry: 100}
 		ledger.ApplyCall(nil, &call)
 		claim++
 		call.Epoch, call.Generation, call.SessionExpiry, call.Claim = epoch, 1, 1000+int64(number), claim
@@ -24,7 +24,7 @@ func TestExcessResumedSessionsAreDroppedOldestFirstAndStaySpent(t *testing.T) {
 	for number := range byte(4) {
 		refreshAndRedeem(number, 1, protocol.VerdictGranted)
 	}
-	ledger.ApplyCall(nil, &protocol.Call{Session: control.SessionID{9}, ThroughEpoch: 8, Expiry: 100})
+	ledger.ApplyCall(nil, &protocol.Call{Session: ids.SessionID{9}, ThroughEpoch: 8, Expiry: 100})
 	ledger.ExpireBucket(0, time.Unix(50, 0))
 	if count := ledger.Table.Len(); count != 3 {
 		t.Fatalf("session count = %d, expected 2 resumed sessions and 1 other", count)

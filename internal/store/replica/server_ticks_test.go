@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/store/protocol"
 )
 
@@ -20,7 +20,7 @@ func TestTicksAreBatchedOnlyWithoutBackgroundWork(t *testing.T) {
 	} {
 		r := New(Config{DrawRandom: protocol.NewRandomSource(), SendToPeer: func(int, []byte) {}}, NewLedger(DefaultLimits, 0))
 		for index := range byte(100) {
-			r.Table.PutEntry(control.SessionID{15: index}, Entry{Record: protocol.Record{Expiry: time.Now().Add(time.Hour).Unix()}})
+			r.Table.PutEntry(ids.SessionID{15: index}, Entry{Record: protocol.Record{Expiry: time.Now().Add(time.Hour).Unix()}})
 		}
 		r.enterPhase(PhaseVoting)
 		test.modifyReplica(r)

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/store/protocol"
 )
 
@@ -32,7 +32,7 @@ const BucketCount = 1024
 // Table holds the entries in buckets. Expiry, compaction and catch-up each visit a few buckets at a
 // time, so none of them delays calls by a scan of the whole table.
 type Table struct {
-	buckets []map[control.SessionID]Entry
+	buckets []map[ids.SessionID]Entry
 	// dropCounts holds each bucket's deletions since its map was allocated.
 	dropCounts []int
 	entryCount int
@@ -40,14 +40,14 @@ type Table struct {
 }
 
 type resumedSession struct {
-	session control.SessionID
+	session ids.SessionID
 	expiry  int64
 }
 
 func newTable(bucketCount int) *Table {
-	t := &Table{buckets: make([]map[control.SessionID]Entry, bucketCount), dropCounts: make([]int, bucketCount)}
+	t := &Table{buckets: make([]map[ids.SessionID]Entry, bucketCount), dropCounts: make([]int, bucketCount)}
 	for index := range t.buckets {
-		t.buckets[index] = map[control.SessionID]Entry{}
+		t.buckets[index] = map[ids.SessionID]Entry{}
 	}
 	return t
 }
@@ -55,18 +55,18 @@ func newTable(bucketCount int) *Table {
 // Len returns the number of entries.
 func (t *Table) Len() int { return t.entryCount }
 
-func (t *Table) getBucket(session control.SessionID) map[control.SessionID]Entry {
+func (t *Table) getBucket(session ids.SessionID) map[ids.SessionID]Entry {
 	const fibonacciMultiplier = 0x9e3779b97f4a7c15
 	hash := (binary.BigEndian.Uint64(session[:]) ^ binary.BigEndian.Uint64(session[8:])) * fibonacciMultiplier >> 32
 	return t.buckets[hash*uint64(len(t.buckets))>>32]
 }
 
-func (t *Table) FindEntry(session control.SessionID) (Entry, bool) {
+func (t *Table) FindEntry(session ids.SessionID) (Entry, bool) {
 	value, exists := t.getBucket(session)[session]
 	return value, exists
 }
 
-func (t *Table) PutEntry(session control.SessionID, value Entry) {
+func (t *Table) PutEntry(session ids.SessionID, value Entry) {
 	bucket := t.getBucket(session)
 	previousCount := len(bucket)
 	bucket[session] = value
@@ -103,7 +103,7 @@ func (t *Table) AppendPage(dst []byte, cursor uint32, minSize int) (page []byte,
 // redemption in excess of maxResumedCount. It returns the latest expiry that it removed.
 func (t *Table) dropExpired(bucketIndex int, limit int64, maxResumedCount int) (latestExpiry int64) {
 	bucket := t.buckets[bucketIndex]
-	dropEntry := func(session control.SessionID, expiry int64) {
+	dropEntry := func(session ids.SessionID, expiry int64) {
 		latestExpiry = max(latestExpiry, expiry)
 		delete(bucket, session)
 		t.entryCount--
@@ -130,7 +130,7 @@ func (t *Table) dropExpired(bucketIndex int, limit int64, maxResumedCount int) (
 	}
 	// A Go map never shrinks, and deleted slots make it grow at a constant length. See journal/limits.md.
 	if t.dropCounts[bucketIndex] > len(bucket) {
-		t.buckets[bucketIndex], t.dropCounts[bucketIndex] = make(map[control.SessionID]Entry, len(bucket)), 0
+		t.buckets[bucketIndex], t.dropCounts[bucketIndex] = make(map[ids.SessionID]Entry, len(bucket)), 0
 		maps.Copy(t.buckets[bucketIndex], bucket)
 	}
 	return latestExpiry

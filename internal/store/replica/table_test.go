@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/store/protocol"
 )
 
@@ -15,7 +15,7 @@ func BenchmarkTableChurn(b *testing.B) {
 	sessions, random := newTable(BucketCount), rand.NewChaCha8([32]byte{})
 	for second := 0; b.Loop(); second++ {
 		for range 300 {
-			var session control.SessionID
+			var session ids.SessionID
 			_, _ = random.Read(session[:])
 			sessions.PutEntry(session, Entry{Record: protocol.Record{Expiry: int64(second + 600)}})
 		}

@@ -5,7 +5,7 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/store/protocol"
 	"github.com/liverelay/liverelay/internal/store/replica"
 )
@@ -19,7 +19,7 @@ func FuzzLog(f *testing.F) {
 		}
 		return target
 	}
-	f.Add(rewriteLog(f, protocol.AppendRecord(nil, control.SessionID{1}, protocol.Record{RedeemedEpoch: 1, IssuedEpoch: 9, Expiry: 100}), protocol.ReplicaState{Generation: 1}).segments[0].data)
+	f.Add(rewriteLog(f, protocol.AppendRecord(nil, ids.SessionID{1}, protocol.Record{RedeemedEpoch: 1, IssuedEpoch: 9, Expiry: 100}), protocol.ReplicaState{Generation: 1}).segments[0].data)
 	f.Fuzz(func(t *testing.T, segment []byte) {
 		expected, err := replica.ReplayLog(&simulatedDisk{segments: []simulatedSegment{{data: segment}}}, simulationLimits)
 		if err != nil {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/store"
 	"github.com/liverelay/liverelay/internal/store/protocol"
 	"github.com/liverelay/liverelay/internal/store/quorum"
@@ -25,7 +25,7 @@ func startScriptedCluster(t *testing.T) scriptedCluster {
 	return c
 }
 
-func (c scriptedCluster) issueTicket(session control.SessionID, lifetime time.Duration) (ticket store.RedeemRequest, err error) {
+func (c scriptedCluster) issueTicket(session ids.SessionID, lifetime time.Duration) (ticket store.RedeemRequest, err error) {
 	expiry := c.Now().Add(lifetime)
 	ticket = store.RedeemRequest{Session: session, Epoch: 1, SessionExpiry: expiry, ThroughEpoch: 9, Expiry: expiry}
 	c.updateClient(0, func(client *quorum.Quorum) {
@@ -35,7 +35,7 @@ func (c scriptedCluster) issueTicket(session control.SessionID, lifetime time.Du
 	return ticket, err
 }
 
-func (c scriptedCluster) mustIssueTicket(session control.SessionID, lifetime time.Duration) store.RedeemRequest {
+func (c scriptedCluster) mustIssueTicket(session ids.SessionID, lifetime time.Duration) store.RedeemRequest {
 	c.t.Helper()
 	ticket, err := c.issueTicket(session, lifetime)
 	if err != nil {
@@ -59,7 +59,7 @@ func (c scriptedCluster) requireRedemption(ticket store.RedeemRequest, expected 
 
 func TestWatermarkOutlivesEveryDiskWhileClocksAreSlow(t *testing.T) {
 	c := startScriptedCluster(t)
-	ticket := c.mustIssueTicket(control.SessionID{1}, 2*time.Second)
+	ticket := c.mustIssueTicket(ids.SessionID{1}, 2*time.Second)
 	c.requireRedemption(ticket, nil)
 	c.advanceTime(4 * time.Second)
 	for index := range c.replicas {
@@ -77,20 +77,20 @@ func TestWatermarkOutlivesEveryDiskWhileClocksAreSlow(t *testing.T) {
 func TestTwoEmptyDisksVoidAllTickets(t *testing.T) {
 	for survivor := range store.ReplicaCount {
 		c := startScriptedCluster(t)
-		ticket := c.mustIssueTicket(control.SessionID{1}, time.Hour)
+		ticket := c.mustIssueTicket(ids.SessionID{1}, time.Hour)
 		c.replaceDisk((survivor+1)%store.ReplicaCount, &simulatedDisk{}, damageErased, damageErased)
 		c.replaceDisk((survivor+2)%store.ReplicaCount, &simulatedDisk{}, damageErased, damageErased)
 		c.advanceTime(2 * time.Second)
 		c.killReplica((survivor + 1) % store.ReplicaCount)
 		c.requireRedemption(ticket, store.ErrSpent)
-		c.requireRedemption(c.mustIssueTicket(control.SessionID{2}, time.Hour), nil)
+		c.requireRedemption(c.mustIssueTicket(ids.SessionID{2}, time.Hour), nil)
 	}
 }
 
 // Replica 1 reads the old generation from replica 2, which lacks the redemption and is then erased too.
 func TestThreeEmptyDisksVoidAllTicketsWhileClockIsSlow(t *testing.T) {
 	c := startScriptedCluster(t)
-	ticket := c.mustIssueTicket(control.SessionID{1}, time.Hour)
+	ticket := c.mustIssueTicket(ids.SessionID{1}, time.Hour)
 	c.partitionEnd[store.ReplicaCount][2] = c.Elapsed() + store.DefaultTimeout
 	c.requireRedemption(ticket, nil)
 
@@ -107,12 +107,12 @@ func TestThreeEmptyDisksVoidAllTicketsWhileClockIsSlow(t *testing.T) {
 
 	c.requireRedemption(ticket, store.ErrSpent)
 	c.killReplica(0)
-	c.requireRedemption(c.mustIssueTicket(control.SessionID{2}, time.Hour), nil)
+	c.requireRedemption(c.mustIssueTicket(ids.SessionID{2}, time.Hour), nil)
 }
 
 func TestRestartedReplicaWaitsForBothPeers(t *testing.T) {
 	c := startScriptedCluster(t)
-	ticket := c.mustIssueTicket(control.SessionID{1}, time.Hour)
+	ticket := c.mustIssueTicket(ids.SessionID{1}, time.Hour)
 	c.killReplica(0)
 	c.restartReplica(1)
 	c.advanceTime(2 * time.Second)
@@ -131,21 +131,21 @@ func TestSupersededIncarnationRecoversAgain(t *testing.T) {
 		t.Errorf("incarnation = %d, expected 8", incarnation)
 	}
 	c.killReplica(2)
-	c.requireRedemption(c.mustIssueTicket(control.SessionID{1}, time.Hour), nil)
+	c.requireRedemption(c.mustIssueTicket(ids.SessionID{1}, time.Hour), nil)
 }
 
 func TestPausedReplicaAddsNoLatency(t *testing.T) {
 	c := startScriptedCluster(t)
 	c.pauseEnds[1] = time.Hour
 	const roundTripAndFsync = 5 * time.Millisecond
-	if latency := c.requireRedemption(c.mustIssueTicket(control.SessionID{1}, time.Hour), nil); latency > roundTripAndFsync {
+	if latency := c.requireRedemption(c.mustIssueTicket(ids.SessionID{1}, time.Hour), nil); latency > roundTripAndFsync {
 		t.Errorf("virtual latency = %v, expected at most %v", latency, roundTripAndFsync)
 	}
 }
 
 func TestCallFailsAtOnceWithoutTwoReachableReplicas(t *testing.T) {
 	c := startScriptedCluster(t)
-	ticket := c.mustIssueTicket(control.SessionID{1}, time.Hour)
+	ticket := c.mustIssueTicket(ids.SessionID{1}, time.Hour)
 	c.clients[0].SetReachable(c.Now(), 0, false)
 	c.clients[0].SetReachable(c.Now(), 2, false)
 	if latency := c.requireRedemption(ticket, store.ErrNoQuorum); latency != 0 {
@@ -155,11 +155,11 @@ func TestCallFailsAtOnceWithoutTwoReachableReplicas(t *testing.T) {
 
 func TestSessionLimitRefusesOnlyNewSessions(t *testing.T) {
 	c := startScriptedCluster(t)
-	ticket := c.mustIssueTicket(control.SessionID{1}, time.Hour)
+	ticket := c.mustIssueTicket(ids.SessionID{1}, time.Hour)
 	for _, node := range c.replicas {
 		node.core.Limits.MaxSessionCount = 1
 	}
-	if _, err := c.issueTicket(control.SessionID{2}, time.Hour); !errors.Is(err, store.ErrNoQuorum) {
+	if _, err := c.issueTicket(ids.SessionID{2}, time.Hour); !errors.Is(err, store.ErrNoQuorum) {
 		t.Errorf("err = %v, expected %v", err, store.ErrNoQuorum)
 	}
 	c.requireRedemption(ticket, nil)
@@ -168,7 +168,7 @@ func TestSessionLimitRefusesOnlyNewSessions(t *testing.T) {
 func TestCompactionBoundsTheLog(t *testing.T) {
 	c := startScriptedCluster(t)
 	for range 200 {
-		c.mustIssueTicket(control.SessionID{1}, time.Hour)
+		c.mustIssueTicket(ids.SessionID{1}, time.Hour)
 	}
 	if segments := c.replicas[0].disk.segments; len(segments) != 1 || len(segments[0].data) > 20*protocol.RecordSize {
 		t.Errorf("log has %d segments and the first has %d bytes, expected one of at most %d", len(segments), len(segments[0].data), 20*protocol.RecordSize)
@@ -200,6 +200,6 @@ func TestEmptyReplicaBacksOffWhileItsPeersCannotAgree(t *testing.T) {
 		}
 		c.advanceTime(2 * time.Second)
 		c.killReplica(0)
-		c.requireRedemption(c.mustIssueTicket(control.SessionID{1}, time.Hour), nil)
+		c.requireRedemption(c.mustIssueTicket(ids.SessionID{1}, time.Hour), nil)
 	}
 }

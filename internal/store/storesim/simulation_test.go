@@ -18,7 +18,7 @@ import (
 	"github.com/anishathalye/porcupine"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/store"
 	"github.com/liverelay/liverelay/internal/store/quorum"
 )
@@ -63,7 +63,7 @@ type simulation struct {
 	reserved    []store.RedeemRequest // Long-lived tickets of sessions that only the final check uses.
 	eventCounts map[string]int
 	// sessionExpiries holds the expiry of each session's first window, so that refreshes outlive records.
-	sessionExpiries map[control.SessionID]time.Time
+	sessionExpiries map[ids.SessionID]time.Time
 }
 
 // runSimulation draws the fault rates from the seed, runs a workload under them, and then checks
@@ -72,7 +72,7 @@ func runSimulation(seed uint64, injected defect) *simulation {
 	const faultDuration = 4 * time.Second
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := &simulation{cluster: newCluster(random, injected, pickRandom(random, store.DefaultTimeout, 3*time.Second)), eventCounts: map[string]int{}}
-	s.sessionExpiries = map[control.SessionID]time.Time{}
+	s.sessionExpiries = map[ids.SessionID]time.Time{}
 	s.clientFaults = networkFaults{pickRandom(random, 0, 0.05, 0.3), pickRandom(random, 0, 0.1, 0.5), pickRandom(random, 0, 0.1, 0.4)}
 	s.peerFaults = networkFaults{pickRandom(random, 0, 0, 0.05), pickRandom(random, 0, 0.5), pickRandom(random, 0, 0, 0.1)}
 	s.maxFsyncDuration = pickRandom(random, time.Millisecond, 5*time.Millisecond, 30*time.Millisecond)
@@ -113,7 +113,7 @@ func runSimulation(seed uint64, injected defect) *simulation {
 	return s
 }
 
-func (s *simulation) drawSession() (session control.SessionID) {
+func (s *simulation) drawSession() (session ids.SessionID) {
 	binary.BigEndian.PutUint64(session[:], s.random.Uint64())
 	return session
 }
@@ -139,7 +139,7 @@ func (s *simulation) startRandomOperation() {
 		ticket := s.unused[len(s.unused)-1]
 		s.unused = s.unused[:len(s.unused)-1]
 		for range 1 + s.random.IntN(3) {
-			ticket.Epoch += pickRandom[control.Epoch](s.random, 0, 0, 0, 1)
+			ticket.Epoch += pickRandom[ids.Epoch](s.random, 0, 0, 0, 1)
 			s.presented = append(s.presented, ticket)
 			attempt, skew := ticket, pickRandom(s.random, 0, s.drawDuration(500*time.Millisecond))
 			s.ScheduleEvent(skew, func() { s.redeemTicket(attempt, false) })

@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 
 	"github.com/liverelay/liverelay/internal/access/pass"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/webrtc/peer"
 	"github.com/liverelay/liverelay/internal/webrtc/rtpmedia"
@@ -65,7 +66,7 @@ func ParsePassJoin(ufrag string) *PassJoin {
 	var join PassJoin
 	headerSize, err := binary.Decode(data[1:], binary.BigEndian, &join.PassJoinHeader)
 	join.Show = string(data[1+headerSize:])
-	if err != nil || join.Start > StartAtNextKeyframe || control.ValidateShowName(join.Show) != nil {
+	if err != nil || join.Start > StartAtNextKeyframe || ids.ValidateShowName(join.Show) != nil {
 		return nil
 	}
 	return &join

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
@@ -18,7 +19,7 @@ func newTestPassJoin(show string) *PassJoin {
 }
 
 func TestEveryShowNameFitsInAPassUfrag(t *testing.T) {
-	for size := 1; size <= control.MaxShowNameSize; size++ {
+	for size := 1; size <= ids.MaxShowNameSize; size++ {
 		join := newTestPassJoin(strings.Repeat("s", size))
 		credentials := DerivePassCredentials(control.Key{}, join.FormatUfrag())
 		requireNoError(t, credentials.Validate())
@@ -50,7 +51,7 @@ func FuzzParsePassJoin(f *testing.F) {
 		if join == nil {
 			return
 		}
-		requireNoError(t, control.ValidateShowName(join.Show))
+		requireNoError(t, ids.ValidateShowName(join.Show))
 		if formatted := join.FormatUfrag(); formatted != ufrag || len(key) <= SessionKeySize {
 			t.Errorf("ufrag %q is formatted as %q, with the session key %q", ufrag, formatted, key)
 		}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 // Session is one viewer's session.
 type Session struct {
 	Subject [16]byte
-	ID      control.SessionID
+	ID      ids.SessionID
 	// Expiry is the end of the session's lifetime in Unix seconds. It orders sessions by age, and does
 	// not change at a resume.
 	Expiry int64
@@ -64,7 +64,7 @@ func (s Session) isNewerThan(other Session) bool {
 	if s.Expiry != other.Expiry {
 		return s.Expiry > other.Expiry
 	}
-	return string(s.ID[:control.SessionPrefixSize]) > string(other.ID[:control.SessionPrefixSize])
+	return string(s.ID[:ids.SessionPrefixSize]) > string(other.ID[:ids.SessionPrefixSize])
 }
 
 func (t *table) removeExpired(now time.Time) {

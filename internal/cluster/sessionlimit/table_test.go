@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 func TestTableEvictsOnlyTheOldestOfConcurrentSessions(t *testing.T) {
@@ -24,7 +24,7 @@ func TestTableEvictsOnlyTheOldestOfConcurrentSessions(t *testing.T) {
 		for second := int64(0); second < 100; second += 2 {
 			for index, interval := range test.sessions {
 				isPlaying := second >= interval.start && second <= interval.end
-				if isPlaying && sessions.addReport(time.Unix(second, 0), Session{ID: control.SessionID{byte(index)}, Expiry: interval.start}) {
+				if isPlaying && sessions.addReport(time.Unix(second, 0), Session{ID: ids.SessionID{byte(index)}, Expiry: interval.start}) {
 					evicted[index] = true
 				}
 			}
@@ -39,7 +39,7 @@ func TestTableEvictsOnlyTheOldestOfConcurrentSessions(t *testing.T) {
 func TestRotatedSessionCountsOnce(t *testing.T) {
 	sessions := table{limit: 1, subjects: map[[16]byte][]entry{}}
 	for second := range int64(60) {
-		id := control.SessionID{control.SessionPrefixSize: []byte{2, 1, 3}[second/20]}
+		id := ids.SessionID{ids.SessionPrefixSize: []byte{2, 1, 3}[second/20]}
 		if sessions.addReport(time.Unix(second, 0), Session{ID: id}) {
 			t.Fatalf("session %v is over the limit at second %d", id, second)
 		}

@@ -12,21 +12,21 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 // A report is the sender's RelayID followed by sessions. An eviction is a list of session IDs.
 const (
 	reportHeaderSize = 8
 	sessionSize      = 40
-	sessionIDSize    = len(control.SessionID{})
+	sessionIDSize    = len(ids.SessionID{})
 )
 
 // Membership is a *membership.List, or a simulation's replacement.
 type Membership interface {
 	GetSelf() membership.Member
 	GetSnapshot() *membership.Snapshot
-	SendMessage(to control.RelayID, kind byte, payload []byte)
+	SendMessage(to ids.RelayID, kind byte, payload []byte)
 	HandleMessages(kind byte, handle func(payload []byte))
 }
 
@@ -36,7 +36,7 @@ type Options struct {
 	Limit   int
 	Members Membership
 	// EvictSession must not block.
-	EvictSession func(control.SessionID)
+	EvictSession func(ids.SessionID)
 }
 
 // Limiter is one relay's part of the limit. It is safe for concurrent use.
@@ -84,9 +84,9 @@ func (l *Limiter) ReportSessions(sessions ...Session) {
 		return
 	}
 	snapshot := l.options.Members.GetSnapshot()
-	sessionsByCounter := map[control.RelayID][]Session{}
+	sessionsByCounter := map[ids.RelayID][]Session{}
 	for _, session := range sessions {
-		counter, ok := snapshot.FindSuccessorRelay(control.RelayID(binary.BigEndian.Uint64(session.Subject[:])))
+		counter, ok := snapshot.FindSuccessorRelay(ids.RelayID(binary.BigEndian.Uint64(session.Subject[:])))
 		if ok && session.Subject != [16]byte{} {
 			sessionsByCounter[counter] = append(sessionsByCounter[counter], session)
 		}
@@ -118,13 +118,13 @@ func (l *Limiter) handleReport(report []byte) {
 	}
 	l.mutex.Unlock()
 	if eviction != nil {
-		reporter := control.RelayID(binary.BigEndian.Uint64(report))
+		reporter := ids.RelayID(binary.BigEndian.Uint64(report))
 		l.options.Members.SendMessage(reporter, membership.KindSessionEviction, eviction)
 	}
 }
 
 func (l *Limiter) handleEviction(eviction []byte) {
 	for ; len(eviction) >= sessionIDSize; eviction = eviction[sessionIDSize:] {
-		l.options.EvictSession(control.SessionID(eviction))
+		l.options.EvictSession(ids.SessionID(eviction))
 	}
 }
