@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/replicated"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
@@ -144,7 +145,7 @@ func TestTicketLogKeepsItsRedemption(t *testing.T) {
 
 func TestRevocationLogKeepsEachKind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		options := revocation.Options{IsStore: true, Directory: copyDirectory(t, "store")}
+		options := replicated.Options{IsStore: true, Directory: copyDirectory(t, "store")}
 		// The second pass opens whatever the first has migrated.
 		for range 2 {
 			list := must(revocation.Open(options))

@@ -3,13 +3,14 @@ package node
 import (
 	"path/filepath"
 
+	"github.com/liverelay/liverelay/internal/cluster/replicated"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/node/config"
 )
 
-// openRevocations sets n.revocations. Its Run must start after the role has set n.members.
-func (n *node) openRevocations() (err error) {
-	options := revocation.Options{
+// makeLogOptions returns the options of the replicated log that is kept in a directory called name.
+func (n *node) makeLogOptions(name string) replicated.Options {
+	options := replicated.Options{
 		StoreAddresses: n.config.Store.RPCAddresses, PeerRegions: n.config.GetPeerRegions(),
 		RPCClient: n.rpcClient, Logger: n.logger, GetWallTime: n.getWallTime,
 	}
@@ -19,12 +20,17 @@ func (n *node) openRevocations() (err error) {
 		for _, region := range n.config.Regions {
 			options.PeerRegions[region.Name] = region.Peers
 		}
-		options.Directory = filepath.Join(n.config.Store.Directory, "revocations")
+		options.Directory = filepath.Join(n.config.Store.Directory, name)
 	} else {
-		options.Directory = filepath.Join(n.config.Node.StateDirectory, "revocations-"+n.config.Node.Name)
+		options.Directory = filepath.Join(n.config.Node.StateDirectory, name+"-"+n.config.Node.Name)
 		options.ListMemberAddresses = n.listMemberAddresses
 	}
-	if n.revocations, err = revocation.Open(options); err != nil {
+	return options
+}
+
+// openRevocations sets n.revocations. Its Run must start after the role has set n.members.
+func (n *node) openRevocations() (err error) {
+	if n.revocations, err = revocation.Open(n.makeLogOptions("revocations")); err != nil {
 		return err
 	}
 	n.revocations.RegisterHandlers(n.rpcMux)

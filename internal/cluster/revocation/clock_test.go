@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
-	"github.com/liverelay/liverelay/internal/access/auth/authtest"
+	"github.com/liverelay/liverelay/internal/cluster/replicated"
 	"github.com/liverelay/liverelay/internal/store/storetest"
 )
 
@@ -30,7 +30,7 @@ func revokeName(t *testing.T) (deliver func(*List)) {
 		requireNoError(t, err)
 		var decoded []Entry
 		requireNoError(t, json.Unmarshal(encoded, &decoded))
-		requireNoError(t, list.addEntries(decoded))
+		requireNoError(t, list.AddEntries(decoded))
 	}
 }
 
@@ -47,7 +47,7 @@ func TestRevocationSeparatesEarlierFromLaterTokensAtAnyIssuerOffset(t *testing.T
 		for _, deliveryDelay := range []time.Duration{0, 10 * time.Minute} {
 			t.Run(offset.String()+" delivered after "+deliveryDelay.String(), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
-					list := openList(t, Options{})
+					list := openList(t, replicated.Options{})
 					playing := issueToken(offset)
 					requireCovered(t, list, playing, false)
 					time.Sleep(3 * time.Second)
@@ -76,7 +76,7 @@ func TestRevocationSeparatesEarlierFromLaterTokensAtAnyIssuerOffset(t *testing.T
 func TestPostdatedTokenOfAnUnknownSubjectStaysOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const offset = 5 * time.Second
-		list, postdated := openList(t, Options{}), issueToken(offset)
+		list, postdated := openList(t, replicated.Options{}), issueToken(offset)
 		revokeName(t)(list)
 		requireCovered(t, list, postdated, true)
 		time.Sleep(2 * offset)
@@ -86,8 +86,7 @@ func TestPostdatedTokenOfAnUnknownSubjectStaysOut(t *testing.T) {
 }
 
 func TestCorrectionReachesARelayThatNeverSawTheToken(t *testing.T) {
-	stores, relays := newRegionWithRelays(t, 2)
-	startAndSynchronize(t, append(stores, relays...)...)
+	relays := startRegion(t)
 	identity := issueToken(time.Hour)
 	if relays[0].IsRevoked(identity) {
 		t.Fatal("the token is revoked before the revocation")
@@ -95,28 +94,7 @@ func TestCorrectionReachesARelayThatNeverSawTheToken(t *testing.T) {
 	entry := NewEntry(KindSubject, nameHash, time.Now(), time.Hour)
 	requireNoError(t, relays[1].Revoke(t.Context(), entry))
 	storetest.WaitUntil(t, "the corrected entry", func() bool {
-		known, _ := relays[1].findEntry(entry.getKey())
+		known, _ := relays[1].FindEntry(entry.Key())
 		return known.RevokedAt >= identity.IssuedAt
 	})
-}
-
-func TestOneFastClockNeitherDatesNorExpiresEntries(t *testing.T) {
-	const offset = 2 * DefaultLifetime
-	for _, fastIndex := range []int{0, 3} {
-		nodes := newRegion(t, authtest.New(t).Keyring)
-		nodes[fastIndex].options.GetWallTime = func() time.Time { return time.Now().Round(0).Add(offset) }
-		startAndSynchronize(t, nodes...)
-		for index, n := range nodes {
-			var expected time.Duration
-			if index == fastIndex {
-				expected = offset
-			}
-			if actual := n.ClockOffset().Round(time.Hour); actual != expected {
-				t.Errorf("node %d: offset = %v, expected %v", index, actual, expected)
-			}
-			if time.Until(n.RegionTime()).Abs() > time.Hour || time.Until(n.earliestTime()) > time.Hour {
-				t.Errorf("node %d dates at %v and expires at %v, expected now", index, n.RegionTime(), n.earliestTime())
-			}
-		}
-	}
 }

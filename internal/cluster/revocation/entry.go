@@ -1,8 +1,4 @@
 // Package revocation replicates the set of revoked tokens, subjects and shows to every node.
-//
-// Entries only accumulate until they expire, so lists merge in any order and need no leader. Every
-// node keeps them on disk and long-polls its region's stores, and the stores also long-poll nodes of the
-// other regions. Relays and gateways without a store quorum copy each other and the other regions.
 package revocation
 
 import (
@@ -69,7 +65,29 @@ func (e *Entry) UnmarshalJSON(data []byte) error {
 	return err
 }
 
-func (e Entry) computeDigest() uint64 {
+func (e Entry) stripCreateTime() Entry {
+	e.createTime = time.Time{}
+	return e
+}
+
+// Merge returns the highest RevokedAt and Expiry of both entries.
+func (e Entry) Merge(known Entry) Entry {
+	if known.RevokedAt > e.RevokedAt {
+		e.RevokedAt = known.RevokedAt
+		e.createTime = known.createTime
+	}
+	e.Expiry = max(e.Expiry, known.Expiry)
+	return e
+}
+
+// expiryMargin keeps entries past their expiry, so that none is dropped early if all clocks are this far ahead.
+const expiryMargin = 24 * time.Hour
+
+// IsRemovable implements replicated.Entry.
+func (e Entry) IsRemovable(now time.Time) bool { return e.Expiry < now.Add(-expiryMargin).Unix() }
+
+// ComputeDigest implements replicated.Entry.
+func (e Entry) ComputeDigest() uint64 {
 	content := append([]byte(e.Kind), e.Hash...)
 	content = binary.BigEndian.AppendUint64(content, uint64(e.RevokedAt))
 	digest := sha256.Sum256(binary.BigEndian.AppendUint64(content, uint64(e.Expiry)))
@@ -87,9 +105,11 @@ type entryKey struct {
 	hash [16]byte
 }
 
-func (e Entry) getKey() entryKey { return entryKey{e.Kind, [16]byte(e.Hash)} }
+// Key implements replicated.Entry.
+func (e Entry) Key() entryKey { return entryKey{e.Kind, [16]byte(e.Hash)} }
 
-func (e Entry) validate() error {
+// Validate implements replicated.Entry.
+func (e Entry) Validate() error {
 	if e.Kind != KindToken && e.Kind != KindSubject && e.Kind != KindShow {
 		return fmt.Errorf("revocation kind is %q, expected token, subject or show", e.Kind)
 	}

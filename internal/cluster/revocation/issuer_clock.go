@@ -1,10 +1,10 @@
 package revocation
 
 import (
-	"context"
-	"maps"
 	"sync"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/replicated"
 )
 
 // An entry for a subject or show compares RevokedAt with iat claims, which come from the issuer's clock. The
@@ -50,52 +50,30 @@ func (c *issuerClocks) readClock(key entryKey, instant time.Time) int64 {
 func (l *List) coversToken(key entryKey, issuedAt int64) bool {
 	now := time.Now()
 	l.issuerClocks.recordToken(now, key, issuedAt)
-	entry, found := l.findEntry(key)
+	entry, found := l.FindEntry(key)
 	if !found || issuedAt <= entry.RevokedAt {
 		return found
 	}
 	age := now.Sub(entry.createTime)
 	// RevokedAt was rounded down by up to a second.
-	if age > postdatingWindow || float64(issuedAt-entry.RevokedAt) <= (age+clockTolerance+time.Second).Seconds() {
+	if age > postdatingWindow ||
+		float64(issuedAt-entry.RevokedAt) <= (age+replicated.ClockTolerance+time.Second).Seconds() {
 		return false
 	}
 	entry.RevokedAt = issuedAt
-	l.mutex.Lock()
-	l.corrections[key] = struct{}{}
-	l.mergeEntries([]Entry{entry})
-	l.mutex.Unlock()
-	l.notifySubscribers()
+	l.PublishEntry(entry)
 	return true
 }
 
-// correctEntry raises the entry to the issuer's clock. It requires mutex.
-func (l *List) correctEntry(entry Entry) Entry {
-	if entry.Kind == KindToken || entry.createTime.IsZero() {
-		return entry
+// correctEntry raises the entry to the issuer's clock.
+func (l *List) correctEntry(entry Entry, isNew bool) (corrected Entry, isCorrected bool) {
+	// A second revocation within one second looks like the first, but must cover later tokens.
+	isCandidate := isNew || time.Since(entry.createTime) <= postdatingWindow
+	if !isCandidate || entry.Kind == KindToken || entry.createTime.IsZero() {
+		return entry, false
 	}
-	known, _ := l.findEntry(entry.getKey())
-	issuerTime := l.issuerClocks.readClock(entry.getKey(), entry.createTime)
-	if issuerTime > max(entry.RevokedAt, known.RevokedAt) {
-		entry.RevokedAt = issuerTime
-		l.corrections[entry.getKey()] = struct{}{}
-	}
-	return entry
-}
-
-// publishCorrections writes the corrected entries to the stores, and reports whether all are stored.
-func (l *List) publishCorrections(ctx context.Context) bool {
-	l.mutex.Lock()
-	keys := l.corrections
-	l.corrections = map[entryKey]struct{}{}
-	l.mutex.Unlock()
-	for key := range keys {
-		if entry, found := l.findEntry(key); found && l.writeToStores(ctx, entry) != nil {
-			break
-		}
-		delete(keys, key)
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	maps.Copy(l.corrections, keys)
-	return len(keys) == 0
+	known, _ := l.FindEntry(entry.Key())
+	corrected = entry
+	corrected.RevokedAt = l.issuerClocks.readClock(entry.Key(), entry.createTime)
+	return corrected, corrected.RevokedAt > max(entry.RevokedAt, known.RevokedAt)
 }

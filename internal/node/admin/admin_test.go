@@ -15,6 +15,7 @@ import (
 	"github.com/getkin/kin-openapi/openapi3"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/replicated"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
 )
 
@@ -59,7 +60,7 @@ func serveRequest(configuredToken, token, pattern, body string) *httptest.Respon
 	router := Router{Mux: http.NewServeMux(), Token: configuredToken, Logger: slog.New(slog.DiscardHandler)}
 	router.RegisterRegion(&Region{
 		GetMembers: func() []membership.Member { return nil },
-		Revoke:     func(context.Context, revocation.Entry) error { return revocation.ErrNoQuorum },
+		Revoke:     func(context.Context, revocation.Entry) error { return replicated.ErrNoQuorum },
 		GetTime:    time.Now,
 	})
 	method, target, _ := strings.Cut(pattern, " ")

@@ -1,4 +1,4 @@
-package revocation
+package replicated
 
 import (
 	"context"
@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	addPath  = "/v1/revocations/add"
-	pollPath = "/v1/revocations/poll"
 	// A poll without news returns after pollDuration. callTimeout later, the caller treats the peer as lost.
 	pollDuration  = 5 * time.Second
 	callTimeout   = 3 * time.Second
@@ -22,7 +20,7 @@ const (
 	maxRetryDelay = 500 * time.Millisecond
 	// taskRetryDelay limits the attempts to rewrite a log of up to 100 MB on a full disk.
 	taskRetryDelay = 5 * time.Second
-	// maxPageSize is the most entries in one response: about 1 MB.
+	// maxPageSize is the most entries in one response: about 1 MB of revocations.
 	maxPageSize = 10_000
 )
 
@@ -40,22 +38,33 @@ type pollRequest struct {
 	IsImmediate bool `json:"is_immediate"`
 }
 
-type page struct {
-	Entries []Entry `json:"entries"`
-	Next    cursor  `json:"next"`
+type page[E any] struct {
+	Entries []E    `json:"entries"`
+	Next    cursor `json:"next"`
 	// IsLast means that Next is the end of the log.
 	IsLast bool `json:"is_last"`
 	sourceState
 }
 
 // RegisterHandlers serves the list to other nodes on the node RPC server.
-func (l *List) RegisterHandlers(mux *http.ServeMux) {
-	rpc.Handle(mux, pollPath, l.handlePoll)
-	rpc.Handle(mux, addPath, l.handleAdd)
+func (l *Log[K, E]) RegisterHandlers(mux *http.ServeMux) {
+	rpc.Handle(mux, l.makePath("poll"), l.handlePoll)
+	rpc.Handle(mux, l.makePath("add"), l.handleAdd)
+}
+
+func (l *Log[K, E]) makePath(operation string) string {
+	return "/v1/" + l.schema.Name + "/" + operation
 }
 
 // Run follows the other nodes' lists until ctx ends.
-func (l *List) Run(ctx context.Context) {
+func (l *Log[K, E]) Run(ctx context.Context) {
+	if l.options.FollowsOnDemand {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.polled:
+		}
+	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	for _, address := range l.options.StoreAddresses {
@@ -63,25 +72,25 @@ func (l *List) Run(ctx context.Context) {
 	}
 	if l.options.IsStore {
 		for _, address := range l.listPeerAddresses() {
-			tasks.Go(func() { l.followNode(ctx, address, func(page, error) {}) })
+			tasks.Go(func() { l.followNode(ctx, address, func(page[E], error) {}) })
 		}
 	} else {
 		tasks.Go(func() { l.followMembers(ctx) })
 		tasks.Go(func() { l.runOnChange(ctx, func() bool { return l.saveCopy(false) }) })
-		tasks.Go(func() { l.runOnChange(ctx, func() bool { return l.publishCorrections(ctx) }) })
+		tasks.Go(func() { l.runOnChange(ctx, func() bool { return l.writeUnpublished(ctx) }) })
 	}
 	for waitForDuration(ctx, time.Minute); ctx.Err() == nil; waitForDuration(ctx, time.Hour) {
-		if len(l.listStoreTimes()) < l.quorumSize() {
+		if len(l.listStoreTimes()) < l.QuorumSize() {
 			continue
 		}
-		if err := l.removeExpired(l.earliestTime()); err != nil {
-			l.options.Logger.Error("revocation log was not compacted", "error", err)
+		if err := l.RemoveExpired(l.earliestTime()); err != nil {
+			l.options.Logger.Error("log was not compacted", "error", err)
 		}
 	}
 }
 
 // runOnChange calls task after each batch of new entries, and taskRetryDelay after it has failed.
-func (l *List) runOnChange(ctx context.Context, task func() (ok bool)) {
+func (l *Log[K, E]) runOnChange(ctx context.Context, task func() (ok bool)) {
 	for ctx.Err() == nil {
 		l.mutex.Lock()
 		appended := l.appended
@@ -97,12 +106,12 @@ func (l *List) runOnChange(ctx context.Context, task func() (ok bool)) {
 	}
 }
 
-func (l *List) listPeerAddresses() []string {
+func (l *Log[K, E]) listPeerAddresses() []string {
 	return slices.Concat(slices.Collect(maps.Values(l.options.PeerRegions))...)
 }
 
 // followNode copies a node's entries as they appear, and passes the result of each poll to onResult.
-func (l *List) followNode(ctx context.Context, address string, onResult func(page, error)) {
+func (l *Log[K, E]) followNode(ctx context.Context, address string, onResult func(page[E], error)) {
 	var position cursor
 	for retryDelay := minRetryDelay; ctx.Err() == nil; {
 		response, err := l.copyPage(ctx, address, pollRequest{cursor: position}, pollDuration+callTimeout)
@@ -110,7 +119,7 @@ func (l *List) followNode(ctx context.Context, address string, onResult func(pag
 		if err != nil {
 			// One warning per outage, after the retries that a start-up race needs.
 			if retryDelay < maxRetryDelay && 2*retryDelay >= maxRetryDelay {
-				l.options.Logger.Warn("cannot follow the revocations of a node", "address", address, "error", err)
+				l.options.Logger.Warn("cannot follow the log of a node", "address", address, "error", err)
 			}
 			waitForDuration(ctx, retryDelay)
 			retryDelay = min(2*retryDelay, maxRetryDelay)
@@ -121,18 +130,20 @@ func (l *List) followNode(ctx context.Context, address string, onResult func(pag
 	}
 }
 
-func (l *List) copyPage(ctx context.Context, address string, request pollRequest, timeout time.Duration) (page, error) {
+func (l *Log[K, E]) copyPage(
+	ctx context.Context, address string, request pollRequest, timeout time.Duration,
+) (page[E], error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	l.mutex.Lock()
 	request.Digest = l.digest
 	l.mutex.Unlock()
-	response, err := rpc.Call[pollRequest, page](ctx, l.options.RPCClient, address, pollPath, request)
+	response, err := rpc.Call[pollRequest, page[E]](ctx, l.options.RPCClient, address, l.makePath("poll"), request)
 	if err != nil {
 		return response, err
 	}
 	response.receiveTime = time.Now()
-	return response, l.addEntries(response.Entries)
+	return response, l.AddEntries(response.Entries)
 }
 
 func waitForDuration(ctx context.Context, duration time.Duration) {
@@ -142,7 +153,8 @@ func waitForDuration(ctx context.Context, duration time.Duration) {
 	}
 }
 
-func (l *List) handlePoll(ctx context.Context, request pollRequest) (page, error) {
+func (l *Log[K, E]) handlePoll(ctx context.Context, request pollRequest) (page[E], error) {
+	l.markPolled()
 	response, appended := l.readPage(request)
 	if response.Next == request.cursor && !request.IsImmediate {
 		select {
@@ -155,13 +167,13 @@ func (l *List) handlePoll(ctx context.Context, request pollRequest) (page, error
 	return response, nil
 }
 
-func (l *List) readPage(request pollRequest) (response page, appended <-chan struct{}) {
+func (l *Log[K, E]) readPage(request pollRequest) (response page[E], appended <-chan struct{}) {
 	if request.Instance != l.instance {
 		request.Sequence = 0
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	response = page{Next: cursor{l.instance, l.lastSequence}, IsLast: true, sourceState: l.sourceState()}
+	response = page[E]{Next: cursor{l.instance, l.lastSequence}, IsLast: true, sourceState: l.sourceState()}
 	if request.Digest == l.digest {
 		return response, l.appended
 	}

@@ -1,8 +1,7 @@
-package revocation
+package replicated
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -31,28 +30,24 @@ const (
 	warningRoundCount = 40
 )
 
-// ErrNotSynchronized tells the operator of a relay or gateway what to do while IsSynchronized is false.
-var ErrNotSynchronized = errors.New("fetching revocations: this node has no copy and reaches no node with one; " +
-	"start the replicas in store.rpc_addresses, and give one that has lost its disk an empty store.directory")
-
-// IsSynchronized reports whether the list holds the revocations from before this process started. Until then
-// IsRevoked and IsShowEnded can miss entries. It needs Run, and becomes true on the first of these:
+// IsSynchronized reports whether the list holds the entries from before this process started.
+// It needs Run, and becomes true on the first of these:
 //
 //  1. The node has copied all stores, or a majority that are themselves synchronized. A store has only this
 //     rule, because it cannot tell whether its disk is old.
 //  2. It has asked all members and other regions, and has copied a synchronized node.
 //  3. It has asked them after coldStartDelay, and has the complete log of a member, which may be its own,
 //     or those of a majority of the stores.
-func (l *List) IsSynchronized() bool { return l.isSynchronized.Load() }
+func (l *Log[K, E]) IsSynchronized() bool { return l.isSynchronized.Load() }
 
-func (l *List) markSynchronized() {
+func (l *Log[K, E]) markSynchronized() {
 	if l.IsSynchronized() {
 		return
 	}
 	l.saveCopy(false)
 	if l.IsSaved() {
 		if err := l.file.markComplete(); err != nil {
-			l.options.Logger.Error("revocation log stays marked as incomplete", "error", err)
+			l.options.Logger.Error("log stays marked as incomplete", "error", err)
 		}
 	}
 	l.isSynchronized.Store(true)
@@ -68,7 +63,7 @@ type sourceState struct {
 	receiveTime time.Time
 }
 
-func (l *List) sourceState() sourceState {
+func (l *Log[K, E]) sourceState() sourceState {
 	return sourceState{
 		IsSynchronized: l.IsSynchronized(),
 		HasCompleteLog: l.file != nil && l.file.wasComplete,
@@ -96,13 +91,13 @@ func (t *sourceTable) countSources() (counts sourceCounts) {
 }
 
 // hasStoreQuorum reports whether the stores that the node follows now hold every confirmed entry.
-func (l *List) hasStoreQuorum() bool {
+func (l *Log[K, E]) hasStoreQuorum() bool {
 	stores := l.stores.countSources()
-	return stores.copied == len(l.options.StoreAddresses) || stores.synchronized >= l.quorumSize()
+	return stores.copied == len(l.options.StoreAddresses) || stores.synchronized >= l.QuorumSize()
 }
 
-func (l *List) followStore(ctx context.Context, address string) {
-	l.followNode(ctx, address, func(response page, err error) {
+func (l *Log[K, E]) followStore(ctx context.Context, address string) {
+	l.followNode(ctx, address, func(response page[E], err error) {
 		if err != nil {
 			l.stores.states.Delete(address)
 		} else if response.IsLast {
@@ -115,7 +110,7 @@ func (l *List) followStore(ctx context.Context, address string) {
 }
 
 // followMembers synchronizes the list and keeps it current whenever the node has no store quorum.
-func (l *List) followMembers(ctx context.Context) {
+func (l *Log[K, E]) followMembers(ctx context.Context) {
 	var positions map[string]*cursor
 	var members sourceTable
 	startTime := time.Now()
@@ -135,23 +130,25 @@ func (l *List) followMembers(ctx context.Context) {
 		case l.IsSynchronized():
 		case l.hasFallbackSource(members.countSources(), canUseLogs):
 			l.markSynchronized()
-			l.options.Logger.Warn("no store quorum: using the revocations of the reachable nodes",
+			l.options.Logger.Warn("no store quorum: using the entries of the reachable nodes",
 				"count", l.GetEntryCount())
 		case round%warningRoundCount == 0:
-			l.options.Logger.Warn("viewers and hosts are refused", "error", ErrNotSynchronized)
+			l.options.Logger.Warn("log is not synchronized: start the replicas in store.rpc_addresses")
 		}
 	}
 }
 
 // hasFallbackSource applies rules 2 and 3 of IsSynchronized.
-func (l *List) hasFallbackSource(members sourceCounts, canUseLogs bool) bool {
+func (l *Log[K, E]) hasFallbackSource(members sourceCounts, canUseLogs bool) bool {
 	stores := l.stores.countSources()
-	hasLog := l.sourceState().HasCompleteLog || members.completeLog > 0 || stores.completeLog >= l.quorumSize()
+	hasLog := l.sourceState().HasCompleteLog || members.completeLog > 0 || stores.completeLog >= l.QuorumSize()
 	return members.synchronized+stores.synchronized > 0 || canUseLogs && hasLog
 }
 
 // copyMembers runs one round from the previous positions, and returns those of the current sources.
-func (l *List) copyMembers(ctx context.Context, previous map[string]*cursor, copied *sourceTable) map[string]*cursor {
+func (l *Log[K, E]) copyMembers(
+	ctx context.Context, previous map[string]*cursor, copied *sourceTable,
+) map[string]*cursor {
 	addresses := slices.Concat(l.options.ListMemberAddresses(), l.listPeerAddresses())
 	rand.Shuffle(len(addresses), func(a, b int) { addresses[a], addresses[b] = addresses[b], addresses[a] })
 	positions := make(map[string]*cursor, len(addresses))
@@ -181,7 +178,7 @@ func (l *List) copyMembers(ctx context.Context, previous map[string]*cursor, cop
 }
 
 // copyList adds a node's entries after position, and advances position.
-func (l *List) copyList(ctx context.Context, address string, position *cursor) (sourceState, error) {
+func (l *Log[K, E]) copyList(ctx context.Context, address string, position *cursor) (sourceState, error) {
 	for {
 		response, err := l.copyPage(ctx, address, pollRequest{cursor: *position, IsImmediate: true}, memberCallTimeout)
 		if err != nil {

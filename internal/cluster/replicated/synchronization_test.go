@@ -1,4 +1,4 @@
-package revocation
+package replicated
 
 import (
 	"net/http"
@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 	"github.com/liverelay/liverelay/internal/store/storetest"
 )
@@ -34,13 +33,13 @@ func stopNodes(nodes ...*testNode) {
 	}
 }
 
-func (n *testNode) revokeToken(t *testing.T) auth.Identity {
+func (n *testNode) revokeToken(t *testing.T) string {
 	identity, entry := makeToken("stolen")
-	requireNoError(t, n.Revoke(t.Context(), entry))
+	requireNoError(t, n.WriteToRegion(t.Context(), entry))
 	return identity
 }
 
-func (n *testNode) requireRevoked(t *testing.T, identity auth.Identity) {
+func (n *testNode) requireRevoked(t *testing.T, identity string) {
 	t.Helper()
 	n.waitUntilSynchronized(t)
 	if !n.IsRevoked(identity) {
@@ -112,11 +111,11 @@ func TestRelaysWithoutAQuorumCloseTheirGaps(t *testing.T) {
 	}
 	running.mux.Store(http.NewServeMux())
 	identity, entry := makeToken("stolen")
-	requireNoError(t, current.addEntries([]Entry{entry}))
+	requireNoError(t, current.AddEntries([]testEntry{entry}))
 	starting.start(t)
 	starting.requireRevoked(t, identity)
 	for _, relay := range cutOff {
-		requireNoError(t, relay.addEntries([]Entry{entry}))
+		requireNoError(t, relay.AddEntries([]testEntry{entry}))
 	}
 	storetest.WaitUntil(
 		t,

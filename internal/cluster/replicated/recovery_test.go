@@ -1,4 +1,4 @@
-package revocation
+package replicated
 
 import (
 	"net/http"
@@ -40,7 +40,7 @@ func TestStoreWithLostEntriesIsNotCountedBeforeRecovery(t *testing.T) {
 			}
 			stale.stop()
 			identity, entry := makeToken("stolen")
-			requireNoError(t, relay.Revoke(t.Context(), entry))
+			requireNoError(t, relay.WriteToRegion(t.Context(), entry))
 			for _, n := range nodes {
 				n.stop()
 			}
@@ -93,7 +93,7 @@ func TestAcknowledgementOfAnErasedStoreDoesNotConfirm(t *testing.T) {
 	})
 	identity, entry := makeToken("stolen")
 	result := make(chan error)
-	go func() { result <- relay.Revoke(t.Context(), entry) }()
+	go func() { result <- relay.WriteToRegion(t.Context(), entry) }()
 	storetest.WaitUntil(t, "the first acknowledgement", func() bool { return erased.IsRevoked(identity) })
 	erased.options.Directory = t.TempDir()
 	erased.serveList(t)

@@ -1,4 +1,4 @@
-package revocation
+package replicated
 
 import (
 	"bytes"
@@ -14,30 +14,30 @@ import (
 	"github.com/liverelay/liverelay/internal/support/fileio"
 )
 
-const (
-	logFileName = "revocations.log"
-	logHeader   = "liverelay revocations 1"
-	// incompleteFileName exists from the creation or repair of the log until the list is next synchronized.
-	incompleteFileName = "incomplete"
-)
+// incompleteFileName exists from the creation or repair of the log until the list is next synchronized.
+const incompleteFileName = "incomplete"
 
-var anyVersionHeader = regexp.MustCompile(`^liverelay revocations \d+$`)
+var anyVersionHeader = regexp.MustCompile(`^liverelay (\w+) \d+$`)
 
 // logFile is a header line and one JSON entry per line. Each write starts and ends with a line break,
 // so that a torn write damages no entry before or after it.
-type logFile struct {
+type logFile[K comparable, E Entry[K, E]] struct {
+	schema               Schema[E]
 	path, incompletePath string
 	// wasComplete means that the log, when opened, was undamaged and came from a synchronized list.
 	wasComplete bool
 }
 
 // openLogFile creates a missing log, and rewrites a damaged one with its readable entries.
-func openLogFile(directory string, logger *slog.Logger) (*logFile, []Entry, error) {
+func openLogFile[K comparable, E Entry[K, E]](
+	schema Schema[E], directory string, logger *slog.Logger,
+) (*logFile[K, E], []E, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, nil, err
 	}
-	file := &logFile{
-		path:           filepath.Join(directory, logFileName),
+	file := &logFile[K, E]{
+		schema:         schema,
+		path:           filepath.Join(directory, schema.Name+".log"),
 		incompletePath: filepath.Join(directory, incompleteFileName),
 	}
 	content, err := os.ReadFile(file.path)
@@ -45,7 +45,7 @@ func openLogFile(directory string, logger *slog.Logger) (*logFile, []Entry, erro
 	if err != nil && !isMissing {
 		return nil, nil, err
 	}
-	entries, isIntact, err := parseLog(content)
+	entries, isIntact, err := file.parseLog(content)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", file.path, err)
 	}
@@ -55,7 +55,7 @@ func openLogFile(directory string, logger *slog.Logger) (*logFile, []Entry, erro
 		return file, entries, nil
 	}
 	if !isMissing {
-		logger.Warn("revocation log is damaged; recovering from other nodes", "path", file.path, "kept", len(entries))
+		logger.Warn("log is damaged; recovering from other nodes", "path", file.path, "kept", len(entries))
 	}
 	if err := fileio.WriteAtomically(file.incompletePath, nil, 0o600); err != nil {
 		return nil, nil, err
@@ -63,17 +63,19 @@ func openLogFile(directory string, logger *slog.Logger) (*logFile, []Entry, erro
 	return file, entries, file.replaceEntries(entries)
 }
 
+func (f *logFile[K, E]) header() string { return "liverelay " + f.schema.Name + " 1" }
+
 // parseLog returns the readable entries. It fails only for another version of the format.
-func parseLog(content []byte) (entries []Entry, isIntact bool, err error) {
+func (f *logFile[K, E]) parseLog(content []byte) (entries []E, isIntact bool, err error) {
 	header, body, _ := bytes.Cut(content, []byte("\n"))
 	header = bytes.TrimSpace(header)
-	isIntact = string(header) == logHeader
-	if !isIntact && anyVersionHeader.Match(header) {
-		return nil, false, fmt.Errorf("header is %.40q, expected %q", header, logHeader)
+	isIntact = string(header) == f.header()
+	if match := anyVersionHeader.FindSubmatch(header); !isIntact && match != nil && string(match[1]) == f.schema.Name {
+		return nil, false, fmt.Errorf("header is %.40q, expected %q", header, f.header())
 	}
 	for line := range bytes.FieldsFuncSeq(body, func(c rune) bool { return c == '\n' || c == '\r' }) {
-		var entry Entry
-		if json.Unmarshal(line, (*storedEntry)(&entry)) != nil || entry.validate() != nil {
+		var entry E
+		if json.Unmarshal(line, &entry) != nil || entry.Validate() != nil {
 			isIntact = false
 			continue
 		}
@@ -82,25 +84,28 @@ func parseLog(content []byte) (entries []Entry, isIntact bool, err error) {
 	return entries, isIntact, nil
 }
 
-func (f *logFile) markComplete() error { return os.RemoveAll(f.incompletePath) }
+func (f *logFile[K, E]) markComplete() error { return os.RemoveAll(f.incompletePath) }
 
-func (f *logFile) appendEntries(entries []Entry) error {
+func (f *logFile[K, E]) appendEntries(entries []E) error {
 	file, err := os.OpenFile(f.path, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(appendLines(nil, entries))
+	_, err = file.Write(f.appendLines(nil, entries))
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-func (f *logFile) replaceEntries(entries []Entry) error {
-	return fileio.WriteAtomically(f.path, appendLines([]byte(logHeader), entries), 0o600)
+func (f *logFile[K, E]) replaceEntries(entries []E) error {
+	return fileio.WriteAtomically(f.path, f.appendLines([]byte(f.header()), entries), 0o600)
 }
 
-func appendLines(dst []byte, entries []Entry) []byte {
+func (f *logFile[K, E]) appendLines(dst []byte, entries []E) []byte {
 	dst = append(dst, '\n')
 	for _, entry := range entries {
-		line, _ := json.Marshal(storedEntry(entry)) // Entry is always encodable.
+		if f.schema.StripEntry != nil {
+			entry = f.schema.StripEntry(entry)
+		}
+		line, _ := json.Marshal(entry) // An entry is always encodable.
 		dst = append(append(dst, line...), '\n')
 	}
 	return dst

@@ -1,4 +1,4 @@
-package revocation
+package replicated
 
 import (
 	"sync"
@@ -14,11 +14,11 @@ type memberCopy struct {
 }
 
 // IsSaved reports whether the node keeps its list on disk. If not, it needs another node after a restart.
-func (l *List) IsSaved() bool { return l.file != nil && !l.copy.hasFailed.Load() }
+func (l *Log[K, E]) IsSaved() bool { return l.file != nil && !l.copy.hasFailed.Load() }
 
 // saveCopy appends a member's unsaved entries to its log or, with mustRewrite, replaces the log.
 // It returns false after a disk error.
-func (l *List) saveCopy(mustRewrite bool) bool {
+func (l *Log[K, E]) saveCopy(mustRewrite bool) bool {
 	if l.options.IsStore || l.file == nil {
 		return true
 	}
@@ -26,7 +26,7 @@ func (l *List) saveCopy(mustRewrite bool) bool {
 	defer l.copy.mutex.Unlock()
 	var err error
 	if mustRewrite || l.copy.hasFailed.Load() {
-		var entries []Entry
+		var entries []E
 		entries, l.copy.savedSequence = l.readUnsaved(0)
 		err = l.file.replaceEntries(entries)
 	} else if entries, sequence := l.readUnsaved(l.copy.savedSequence); len(entries) > 0 {
@@ -40,9 +40,9 @@ func (l *List) saveCopy(mustRewrite bool) bool {
 	return err == nil
 }
 
-const notSavedMessage = "cannot keep a copy of the revocations: set node.state_directory to a writable directory"
+const notSavedMessage = "cannot keep a copy of the log: set node.state_directory to a writable directory"
 
-func (l *List) readUnsaved(savedSequence uint64) (entries []Entry, lastSequence uint64) {
+func (l *Log[K, E]) readUnsaved(savedSequence uint64) (entries []E, lastSequence uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return stripSequences(l.sliceLog(savedSequence)), l.lastSequence

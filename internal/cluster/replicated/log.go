@@ -1,0 +1,256 @@
+// Package replicated copies a set of entries to the disks of the stores of all regions, and to their members.
+//
+// Entries only grow until they expire, so copies merge in any order and need no leader. A node long-polls its region's
+// stores, and the stores also long-poll members of the other regions. Members without a store quorum copy each other
+// and the other regions. The revocations and the show log are such sets.
+package replicated
+
+import (
+	"cmp"
+	"crypto/rand"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+)
+
+// Entry is one version of the value of a key. It is immutable, and encodable as JSON.
+type Entry[K comparable, E any] interface {
+	Key() K
+	Validate() error
+	// Merge returns the least version that covers both. It is commutative, associative and idempotent.
+	Merge(known E) E
+	// ComputeDigest returns a hash that differs between any two versions.
+	ComputeDigest() uint64
+	// IsRemovable reports whether a log may drop the entry at now.
+	IsRemovable(now time.Time) bool
+}
+
+// Schema describes one set. Its functions are optional, run under the Log's mutex, and may call only FindEntry.
+type Schema[E any] struct {
+	// Name appears in the RPC paths, the file's name and the file's header.
+	Name string
+	// CorrectEntry may return a higher version of a received entry, which the Log then publishes.
+	CorrectEntry func(received E, isNew bool) (corrected E, isCorrected bool)
+	// StripEntry removes what is valid only in transit, before an entry goes to disk.
+	StripEntry func(E) E
+	// OnMerge receives each key's new version, and OnRemove its last.
+	OnMerge, OnRemove func(E)
+}
+
+// Options describes the node of a Log.
+type Options struct {
+	// IsStore is false on relays and gateways, which this package calls members.
+	IsStore bool
+	// Directory holds the log's file. A member also runs if it is unusable.
+	Directory string
+	// StoreAddresses are the node RPC addresses of the region's stores, the local one included.
+	StoreAddresses []string
+	// PeerRegions maps each other region, and on a store also its own, to the node RPC addresses of a few members.
+	PeerRegions map[string][]string
+	// ListMemberAddresses returns the node RPC addresses of the other live members with a copy. It is nil on stores.
+	ListMemberAddresses func() []string
+	// FollowsOnDemand makes Run wait for another node's poll. It is for a member that needs a copy only as a peer.
+	FollowsOnDemand bool
+	RPCClient       *rpc.Client
+	Logger          *slog.Logger
+	// GetWallTime defaults to time.Now.
+	GetWallTime func() time.Time
+}
+
+// Log is a node's copy of a set. It is safe for concurrent use.
+type Log[K comparable, E Entry[K, E]] struct {
+	schema  Schema[E]
+	options Options
+	// instance names this process's sequence numbers.
+	instance string
+	// merged maps each key to its highest version.
+	merged         sync.Map
+	isSynchronized atomic.Bool
+	stores         sourceTable    // The stores whose latest poll succeeded.
+	file           *logFile[K, E] // nil on a member without a usable directory.
+	copy           memberCopy
+	// markPolled closes polled.
+	polled     chan struct{}
+	markPolled func()
+
+	mutex sync.Mutex
+	// digest is the XOR of the digests of the entries in merged, so equal sets have equal digests.
+	digest       uint64
+	log          []sequencedEntry[E]
+	lastSequence uint64
+	// appended is closed and replaced when log grows.
+	appended    chan struct{}
+	subscribers []func()
+	// unpublishedKeys belong to the entries that this node has raised and not yet stored.
+	unpublishedKeys map[K]struct{}
+}
+
+type sequencedEntry[E any] struct {
+	entry    E
+	sequence uint64
+}
+
+// Open returns a Log with the entries in options.Directory. Call Run next.
+func Open[K comparable, E Entry[K, E]](schema Schema[E], options Options) (*Log[K, E], error) {
+	options.Logger = cmp.Or(options.Logger, slog.Default()).With("log", schema.Name)
+	if options.ListMemberAddresses == nil {
+		options.ListMemberAddresses = func() []string { return nil }
+	}
+	if options.GetWallTime == nil {
+		options.GetWallTime = time.Now
+	}
+	l := &Log[K, E]{
+		schema: schema, options: options, instance: rand.Text(), polled: make(chan struct{}),
+		appended: make(chan struct{}), unpublishedKeys: map[K]struct{}{},
+	}
+	l.markPolled = sync.OnceFunc(func() { close(l.polled) })
+	file, entries, err := openLogFile[K](schema, options.Directory, options.Logger)
+	switch {
+	case err == nil:
+		l.file = file
+	case options.IsStore:
+		return nil, err
+	default:
+		options.Logger.Error(notSavedMessage, "error", err)
+	}
+	l.mergeEntries(entries)
+	l.copy.savedSequence = l.lastSequence
+	return l, nil
+}
+
+// FindEntry returns the highest version of key. It takes no lock.
+func (l *Log[K, E]) FindEntry(key K) (E, bool) {
+	value, _ := l.merged.Load(key)
+	entry, found := value.(E)
+	return entry, found
+}
+
+// Subscribe calls notify after each batch of new entries. notify must not block or add entries.
+func (l *Log[K, E]) Subscribe(notify func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.subscribers = append(l.subscribers, notify)
+}
+
+// GetEntryCount returns the number of versions held.
+func (l *Log[K, E]) GetEntryCount() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.log)
+}
+
+// AddEntries adds, to this copy only, the entries that it does not cover yet. On a store they become visible only
+// after they are durable, so holding an entry is enough to acknowledge it.
+func (l *Log[K, E]) AddEntries(entries []E) (err error) {
+	for _, entry := range entries {
+		if err := entry.Validate(); err != nil {
+			return err
+		}
+	}
+	l.mutex.Lock()
+	added := l.selectNewEntries(entries)
+	if len(added) > 0 && l.options.IsStore {
+		err = l.file.appendEntries(added)
+	}
+	if len(added) == 0 || err != nil {
+		l.mutex.Unlock()
+		return err
+	}
+	l.mergeEntries(added)
+	l.mutex.Unlock()
+	l.notifySubscribers()
+	return nil
+}
+
+// selectNewEntries returns the entries that, once corrected, extend the set. It requires mutex.
+func (l *Log[K, E]) selectNewEntries(entries []E) (added []E) {
+	for _, entry := range entries {
+		isNew := l.isNewVersion(entry)
+		if l.schema.CorrectEntry != nil {
+			if corrected, isCorrected := l.schema.CorrectEntry(entry, isNew); isCorrected {
+				entry, isNew = corrected, true
+				l.unpublishedKeys[entry.Key()] = struct{}{}
+			}
+		}
+		if isNew {
+			added = append(added, entry)
+		}
+	}
+	return added
+}
+
+func (l *Log[K, E]) isNewVersion(entry E) bool {
+	known, found := l.FindEntry(entry.Key())
+	return !found || entry.Merge(known).ComputeDigest() != known.ComputeDigest()
+}
+
+// mergeEntries requires mutex.
+func (l *Log[K, E]) mergeEntries(entries []E) {
+	for _, entry := range entries {
+		if known, found := l.FindEntry(entry.Key()); found {
+			entry = entry.Merge(known)
+			l.digest ^= known.ComputeDigest()
+		}
+		l.digest ^= entry.ComputeDigest()
+		l.merged.Store(entry.Key(), entry)
+		l.lastSequence++
+		l.log = append(l.log, sequencedEntry[E]{entry, l.lastSequence})
+		if l.schema.OnMerge != nil {
+			l.schema.OnMerge(entry)
+		}
+	}
+	close(l.appended)
+	l.appended = make(chan struct{})
+}
+
+func (l *Log[K, E]) notifySubscribers() {
+	l.mutex.Lock()
+	subscribers := l.subscribers
+	l.mutex.Unlock()
+	for _, notify := range subscribers {
+		notify()
+	}
+}
+
+// sliceLog returns the entries after sequence. It requires mutex.
+func (l *Log[K, E]) sliceLog(sequence uint64) []sequencedEntry[E] {
+	start, _ := slices.BinarySearchFunc(l.log, sequence+1, func(entry sequencedEntry[E], sequence uint64) int {
+		return cmp.Compare(entry.sequence, sequence)
+	})
+	return l.log[start:]
+}
+
+// RemoveExpired drops the entries that are removable at now from memory and disk. Run calls it every hour.
+func (l *Log[K, E]) RemoveExpired(now time.Time) (err error) {
+	l.mutex.Lock()
+	previousCount := len(l.log)
+	l.log = slices.DeleteFunc(l.log, func(version sequencedEntry[E]) bool {
+		if known, found := l.FindEntry(version.entry.Key()); found && known.IsRemovable(now) {
+			l.merged.Delete(known.Key())
+			l.digest ^= known.ComputeDigest()
+			if l.schema.OnRemove != nil {
+				l.schema.OnRemove(known)
+			}
+		}
+		return version.entry.IsRemovable(now)
+	})
+	hasShrunk := len(l.log) < previousCount
+	if hasShrunk && l.options.IsStore {
+		err = l.file.replaceEntries(stripSequences(l.log))
+	}
+	l.mutex.Unlock()
+	l.saveCopy(hasShrunk)
+	return err
+}
+
+func stripSequences[E any](log []sequencedEntry[E]) []E {
+	entries := make([]E, len(log))
+	for index := range log {
+		entries[index] = log[index].entry
+	}
+	return entries
+}

@@ -1,0 +1,110 @@
+package replicated
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+)
+
+// ErrNoQuorum means that fewer than a majority of the stores confirmed an entry. It may still spread.
+var ErrNoQuorum = errors.New("no majority of the region's stores has confirmed the request")
+
+// WriteToRegion is WriteToStores, and then waits until every member that answers within memberCallTimeout has
+// saved entry.
+func (l *Log[K, E]) WriteToRegion(ctx context.Context, entry E) error {
+	if err := l.WriteToStores(ctx, entry); err != nil {
+		return err
+	}
+	// The members also follow the stores, but all nodes may stop before that, and restart without the stores.
+	ctx, cancel := context.WithTimeout(ctx, memberCallTimeout)
+	defer cancel()
+	addresses := l.options.ListMemberAddresses()
+	results := l.sendEntry(ctx, addresses, entry)
+	_, err := l.handleAdd(ctx, entry)
+	for range addresses {
+		if err := <-results; err != nil {
+			l.options.Logger.Debug("a member did not save an entry", "error", err)
+		}
+	}
+	return err
+}
+
+// PublishEntry adds entry to a member's copy at once. Run writes it to the stores, and retries until they have it.
+func (l *Log[K, E]) PublishEntry(entry E) {
+	l.mutex.Lock()
+	l.unpublishedKeys[entry.Key()] = struct{}{}
+	l.mergeEntries([]E{entry})
+	l.mutex.Unlock()
+	l.notifySubscribers()
+}
+
+// writeUnpublished writes the entries of unpublishedKeys to the stores, and reports whether all are stored.
+func (l *Log[K, E]) writeUnpublished(ctx context.Context) bool {
+	l.mutex.Lock()
+	keys := l.unpublishedKeys
+	l.unpublishedKeys = map[K]struct{}{}
+	l.mutex.Unlock()
+	for key := range keys {
+		if entry, found := l.FindEntry(key); found && l.WriteToStores(ctx, entry) != nil {
+			break
+		}
+		delete(keys, key)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	maps.Copy(l.unpublishedKeys, keys)
+	return len(keys) == 0
+}
+
+func (l *Log[K, E]) handleAdd(_ context.Context, entry E) (struct{}, error) {
+	err := l.AddEntries([]E{entry})
+	l.saveCopy(false)
+	return struct{}{}, err
+}
+
+// WriteToStores writes to a quorum twice. A store can acknowledge, lose its disk and recover before the other
+// store of the quorum has the entry. The second round replaces that copy. A store that loses its disk later
+// recovers the first round's other copy.
+func (l *Log[K, E]) WriteToStores(ctx context.Context, entry E) error {
+	if err := l.writeToQuorum(ctx, entry); err != nil {
+		return err
+	}
+	return l.writeToQuorum(ctx, entry)
+}
+
+// QuorumSize returns the number of stores in a majority.
+func (l *Log[K, E]) QuorumSize() int { return len(l.options.StoreAddresses)/2 + 1 }
+
+func (l *Log[K, E]) writeToQuorum(ctx context.Context, entry E) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	results := l.sendEntry(ctx, l.options.StoreAddresses, entry)
+	failure := ErrNoQuorum
+	confirmedCount := 0
+	for range l.options.StoreAddresses {
+		if err := <-results; err != nil {
+			failure = fmt.Errorf("%w; %w", failure, err)
+			continue
+		}
+		confirmedCount++
+		if confirmedCount == l.QuorumSize() {
+			return nil
+		}
+	}
+	return failure
+}
+
+// sendEntry calls all addresses concurrently. The channel receives one result for each.
+func (l *Log[K, E]) sendEntry(ctx context.Context, addresses []string, entry E) <-chan error {
+	results := make(chan error, len(addresses))
+	for _, address := range addresses {
+		go func() {
+			_, err := rpc.Call[E, struct{}](ctx, l.options.RPCClient, address, l.makePath("add"), entry)
+			results <- err
+		}()
+	}
+	return results
+}
