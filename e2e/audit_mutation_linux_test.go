@@ -27,7 +27,7 @@ var mutations = []mutation{
 	{[]string{"ticket_redeemed_twice", "two_senders_in_epoch"}, "internal/store/replica/ledger.go", "call.Epoch <= value.RedeemedEpoch", "call.Epoch < value.RedeemedEpoch"},
 	{[]string{"resume_without_quorum", "ticket_redeemed_twice", "two_senders_in_epoch"}, "internal/relay/native/resume.go", "case redeemErr == nil:", "case !errors.Is(redeemErr, store.ErrSpent):"},
 	{[]string{"srtp_key_index_reuse"}, "internal/crypto/srtp/sender.go", "nextIndex: index + 1}", "nextIndex: index}"},
-	{[]string{"amplification_exceeded"}, "internal/relay/native/path.go", "c.loan = pathLoan{}", "c.loan = pathLoan{state: loanRequested}"},
+	{[]string{"amplification_exceeded"}, "internal/relay/native/path.go", "p.state = pathUnproven", "p.state = pathProven"},
 	{[]string{"bad_pass_accepted"}, "internal/relay/native/early_media.go", "result != pass.ResultAccepted", "false"},
 	{[]string{"unbound_request_accepted"}, "internal/native/control/keys.go", "message = append(message, tokenHash[:]...)", ""},
 	{[]string{"old_epoch_packet_accepted"}, "internal/native/viewer/engine.go", "type Engine struct {", "type Engine struct {\nretained map[control.ConnectionID]*connection"},

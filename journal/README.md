@@ -12,7 +12,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [sdk-recovery](sdk-recovery.md): telling a stall from a dead relay
 - [sdk-stalls](sdk-stalls.md): states in which the SDK looked healthy and played nothing
 - [recovery-timing](recovery-timing.md): waiting for a silent relay, or resuming at once, by the buffer
-- [address-proofs](address-proofs.md): lending a budget to an unvalidated path
+- [address-proofs](address-proofs.md): a credit for an unvalidated path
 - [hand-written-cryptography](hand-written-cryptography.md): what each hand-written primitive gains by itself
 - [dtls13](dtls13.md): why the SDK path has its own DTLS 1.3
 

@@ -1,24 +1,24 @@
-# Address proofs and loans
+# Address proofs and credits
 
 ## Problem
 A relay sends a new path at most 3 times what it received, until the path echoes a challenge. Five padded copies of a resume earn 18 kB, and the rest of the
 backlog waits a round trip. On the 200 ms link, that wait was enough to make 47% of the viewers notice a NAT rebinding.
 
 ## Design
-Each Grant carries a proof of the viewer's IP address, and a restart or resume with a matching proof borrows a keyframe's worth of budget.
-docs/protocol.md has the limits. [recovery-timing](recovery-timing.md) has the gain of loans by themselves.
+Each Grant carries a proof of the viewer's IP address, and a restart or resume with a matching proof is credited a keyframe's worth of budget.
+docs/protocol.md has the limits. [recovery-timing](recovery-timing.md) has the gain of credits by themselves.
 
 - **A request carries up to three proofs.** A phone does not know its public address, and gets a new link number when it returns to an earlier network.
   The request is padded anyway. Our scenarios give each switch a new address, so this gain is not measured.
 - **The relay asks the ledger when media can start, and again at each copy of the request.** A refused or rejected resume then costs its address nothing, and
   a viewer behind a busy carrier NAT gets a second chance once its neighbours' validations have raised the limit.
-- **Only the borrowing path settles a loan.** Otherwise a viewer behind a carrier NAT could direct loans at a neighbour's port and settle them from its own.
-- **The SDK still sends its padded copies.** It cannot know whether the relay will lend, or is of version 0.1.0.
+- **Only the credited path settles a credit.** Otherwise a viewer behind a carrier NAT could direct credits at a neighbour's port and settle them from its own.
+- **The SDK still sends its padded copies.** It cannot know whether the relay will grant a credit, or is of version 0.1.0.
 
 ## On real processes
 These are the relays' counters at the end of three runs each at `cores8`. Half of the viewers share 16 IP addresses. Nearly all mismatches are network switches.
 
-| Scenario | Matching proofs | Mismatches | Loans | Never validated |
+| Scenario | Matching proofs | Mismatches | Credits | Never validated |
 |---|---|---|---|---|
 | `experience` | 1,933 | 568 | 1,896 | 1 |
 | `crash-herd` | 3,200 | 111 | 2,914 | 15 |
@@ -26,6 +26,6 @@ These are the relays' counters at the end of three runs each at `cores8`. Half o
 ## Checks of the bound
 | Check | Shown to fail by |
 |---|---|
-| The session simulation allows a path 3 times its bytes, plus one loan for each request whose proof names the path's IP address. | `defectLendsWithoutProof` |
-| It also limits the loans that one IP address leaves unvalidated. `TestSpoofedPortsGetFewLoans` tries 12 ports. | A ledger that always lends: 10 unvalidated loans, against a limit of 4 |
-| The audit of a load run has `amplification_exceeded`. It sees neither public addresses nor NAT rebindings, so it checks only the first bound, with the largest loan. | A relay that lends without a proof, in `TestAuditDetectsMutations`: 44 of 462 paths |
+| The session simulation allows a path 3 times its bytes, plus one credit for each request whose proof names the path's IP address. | `defectCreditsWithoutProof` |
+| It also limits the credits that one IP address leaves unvalidated. `TestSpoofedPortsGetFewCredits` tries 12 ports. | A ledger that always grants: 10 unvalidated credits, against a limit of 4 |
+| The audit of a load run has `amplification_exceeded`. It sees neither public addresses nor NAT rebindings, so it checks only the first bound, with the largest credit. | A relay that grants credits without a proof, in `TestAuditDetectsMutations`: 44 of 462 paths |

@@ -52,7 +52,7 @@ CPU time: they admitted at most 1,850 resumes per 200 ms, refused 1,034 because 
 Four changes since 0.1.0 can each contribute, and none was measured alone at this size:
 
 - A viewer waits up to 340 ms before it resumes ([recovery-timing](recovery-timing.md)).
-- A loan sends the backlog at once, and due media precedes all handshakes, so the first resumes delay the rest.
+- A credit sends the backlog at once, and due media precedes all handshakes, so the first resumes delay the rest.
 - A resume costs about 30% more with the standard library's HMAC ([hand-written-cryptography](hand-written-cryptography.md)).
 - A relay of 6,000 has 16 shards instead of 24 ([forwarding](forwarding.md)).
 

@@ -25,7 +25,7 @@ names some relay as its home, which works for every epoch but 0. The home relay 
 A redemption cannot close the finished epoch below it: an honest viewer whose reply is lost goes back to that epoch. A deadline alone was
 our first plan, and is not enough, because one connection can get 72 tickets, and each would play until its deadline. So there are three rules:
 
-- Only a check with the Finished validates the path. Before, an unfinished resume got 347,818 bytes for 7,540 in 5 s; now at most 3 times its input, beside an address proof's loan.
+- Only a check with the Finished validates the path. Before, an unfinished resume got 347,818 bytes for 7,540 in 5 s; now at most 3 times its input, beside an address proof's credit.
 - A higher redemption closes a lower unfinished resume.
 - It ends 5 s after its first request.
 

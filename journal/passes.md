@@ -77,12 +77,12 @@ On four other seeds, 10 of their checks failed against 5 without the changes, so
 three of the 10 were fairness on a shared bottleneck, against none: a viewer who starts low behind a full queue may stay low. That is
 open, and `mediasim` does not model passes.
 
-## Loans behind carrier NATs
-In a real run of 5,000 joins/s for 11 s, with 16 carrier addresses and 97% probes, 55,902 of 55,906 matching proofs got their loan.
-7 loans were never validated. A probe's Hello leaves before its first frame, so probes do no harm. In three runs with an overloaded
-generator, 4,200 to 6,000 loans went unvalidated, and 17% to 35% of matching proofs got none.
+## Credits behind carrier NATs
+In a real run of 5,000 joins/s for 11 s, with 16 carrier addresses and 97% probes, 55,902 of 55,906 matching proofs got their credit.
+7 credits were never validated. A probe's Hello leaves before its first frame, so probes do no harm. In three runs with an overloaded
+generator, 4,200 to 6,000 credits went unvalidated, and 17% to 35% of matching proofs got none.
 
-A hedge that overtook the attempt with the pass left that loan unvalidated (1 of 400 taps on lte_driving). The SDK now keeps waiting
+A hedge that overtook the attempt with the pass left that credit unvalidated (1 of 400 taps on lte_driving). The SDK now keeps waiting
 for that attempt's flight.
 
 ## What failed
@@ -108,7 +108,7 @@ That is 8% more CPU time on a machine that the generator already nearly fills. T
 | With `--gro --node-env GOMAXPROCS=2` | pass | 110 / 452 | 5 |
 | `join-storm.toml` | invalid from 10,000 joins/s on | | 673 |
 
-In the valid run, 155,612 of 156,359 matching proofs got a loan, and 23 loans were never validated. In the storm, 61% of taps had no
+In the valid run, 155,612 of 156,359 matching proofs got a credit, and 23 credits were never validated. In the storm, 61% of taps had no
 pass within 100 ms, and the backend still made their calls. It now drops those; the storm was not run again.
 
 `go test ./internal/gateway -run '^$' -bench PassRequest -cpu 1` takes 168, 171 and 209 µs per pass on one core, the HTTPS client's

@@ -226,7 +226,7 @@ The session simulation passed 10,800 seeds, from 2,100,001 and 2,200,001. The st
 | Host replacement | All 14 host faults had the expected result. | An older relay drops the offer time from the records that it forwards. The new `publish` then exited in 5 of 8 origin pauses, 2 of them with both origins upgraded. The older command survived 6 of 6, so all relays must be upgraded first. |
 | Late timers | SDK freeze over 10 stress links, with 60 viewers each, moved by under 0.02 points at wake intervals of 2 and 6 ms. | WHEP viewers on 1.2 Mbit/s with an 8 kB buffer get 5% fewer frames at those intervals, and twice as many at 20 ms (30 seeds). Five other links moved by under 1% at 2 and 6 ms. |
 
-## Repeat with passes, loans and relay links
+## Repeat with passes, credits and relay links
 A fifth model that wrote none of the code read the new access code, and wrote a new recorder and checker. Reading found two violations, and the recordings none.
 
 | Finding | Fix | Test, which failed before |
@@ -261,8 +261,8 @@ relay is down, then a cold start without stores; a cold start without one store;
 | | Refusals, each with a retry-after | 6,084 | 6,191 |
 | Highest epoch | Longest time for which two epochs answered checks | 3.7 s | 3.5 s |
 | Passes | Damaged, expired, for another show, without the secret or with another certificate; no media | 885 | 885 |
-| Loans | Datagrams to unvalidated paths, each within the budget | 30,641 | 30,660 |
-| | Loans to 24 joins from one address that never validate, 2 at each relay | 8 | 8 |
+| Credits | Datagrams to unvalidated paths, each within the budget | 30,641 | 30,660 |
+| | Credits to 24 joins from one address that never validate, 2 at each relay | 8 | 8 |
 | Revocation | Last media after the call returned | 306 ms | 398 ms |
 | | Later joins and resumes, through both cold starts, none admitted | 2,826 | 2,826 |
 | Ended show | Packets to viewers with fresh tokens, none with a frame | 2,788 | 2,716 |
@@ -284,7 +284,7 @@ The scenario files that came with the design are unchanged.
 | The checks of the 500 ms buffer cap are gone. | The design replaces that cap with a buffer of 800 ms. | None. |
 | In the test of an old store disk, the relay had its own copy, so the stores did not matter. | No. But the old rule, to wait for the third store without a limit, contradicts a cold start on two non-empty stores. | The old case is back: a relay without a copy waits for a store that is 500 ms late. Neither store may count itself as synchronized. The guarantees name the remaining case. |
 | A Finished with the leave flag keeps the earlier epoch. | Only if the new connection always closes. It did not. | The first finding above. |
-| The amplification checks allow one loan per matching proof, and joins take one round trip fewer. | Both follow from the design. | None. |
+| The amplification checks allow one credit per matching proof, and joins take one round trip fewer. | Both follow from the design. | None. |
 | The session simulation's seeds have new workloads. | Its recovery limit is unchanged, and its faults are a superset. | The new seeds above. |
 | The SRTP allocation test covers only GCM. | No, but it tests no fault. | Open: nothing bounds the allocations of AES-CM. |
 | The browser's drain test first waits for the new session. | It had no time limit, and still requires video afterwards. | None. |

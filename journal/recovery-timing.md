@@ -5,7 +5,7 @@ After a crash, the SDK spent its silence timeout and then three round trips: pro
 viewers noticed a crash even with a buffer of 760 ms. It was too fast on Wi-Fi, where 88% left a relay that had paused for 200 ms. No one timeout suits both.
 
 ## Changes
-- **Loan.** An [address proof](address-proofs.md) removes the wait for validation.
+- **Credit.** An [address proof](address-proofs.md) removes the wait for validation.
 - **Wait.** A viewer gives a silent relay 340 ms, as long as its buffer still covers the resume and two repairs. Up to
   [the length of the wait](#the-length-of-the-wait), the figures below are for 450 ms, the variant `long-wait`.
 - **Speculation.** A viewer whose buffer would not outlast the probes sends one resume at once.
@@ -18,7 +18,7 @@ noticed a crash, a rebinding or a pause in any variant.
 | Variant | Notice a crash | Notice a NAT rebinding | Notice a 200 ms pause | Start a resume in that pause |
 |---|---|---|---|---|
 | None of the changes | 4.8 (95.5) | 2.4 (47.5) | 0 (0) | 31.1 (0) |
-| Loan alone | 4.3 (85.5) | 0.4 (7.0) | 0 (0) | 31.1 (0) |
+| Credit alone | 4.3 (85.5) | 0.4 (7.0) | 0 (0) | 31.1 (0) |
 | Wait alone | 4.8 (95.5) | 2.4 (47.5) | 0 (0) | 0 (0) |
 | Speculation alone | 2.2 (44.5) | 1.9 (37.5) | 0.1 (1.5) | 35.9 (86.5) |
 | **All three** | 0.6 (11.0) | 0.4 (8.0) | 1.2 (23.5) | 4.8 (87.0) |
@@ -33,7 +33,7 @@ The design was to send the speculative resume *beside* the restart, and to follo
 send the backlog over a link with 30% of spare capacity. So the restart now waits one round trip, and a viewer who hears its old relay again leaves the new connection.
 The relay had to change for that: a Finished that comes with a leave no longer closes the earlier epoch.
 
-Speculation still has a price on the 200 ms link. The loan that a declined resume wastes makes 23% of those viewers notice a pause, against none before, while those who
+Speculation still has a price on the 200 ms link. The credit that a declined resume wastes makes 23% of those viewers notice a pause, against none before, while those who
 notice a crash fall from 95% to 11%. A fleet whose relays pause over 3.6 times as often as they crash would be better off without it.
 
 ## Network switches
@@ -69,6 +69,6 @@ These are alternating runs of `crash-herd` at commit 029b9c0, four seeds three t
 The three earlier runs without any wait had a median of 7.5%, so the wait probably still costs a herd something. At 340 ms, a pause of 200 ms starts resumes only on the
 200 ms link. That holds in virtual time (4.1% of all viewers), and in one shortened real run at half size, where that link had 8 of the 73 affected viewers resume.
 
-## Open: a declined loan under the new rate controller
-At commit 432503c, with 30 to 40 seeds, 60% of the viewers on the 200 ms link notice a pause and 20% a crash. Without loans, none notices a pause and 57% a crash.
-A smaller loan for a speculative resume, or a way to cancel it before its answer, might get both. Neither was tried.
+## Open: a declined credit under the new rate controller
+At commit 432503c, with 30 to 40 seeds, 60% of the viewers on the 200 ms link notice a pause and 20% a crash. Without credits, none notices a pause and 57% a crash.
+A smaller credit for a speculative resume, or a way to cancel it before its answer, might get both. Neither was tried.

@@ -110,7 +110,7 @@ a pair is the first frame's p50 / p99 in ms. Each commit ran on another machine.
 
 - **Amplification.** The two failed runs' records were lost with their machine. We do not know whether a relay exceeded the limit, or the
   overloaded generator miscounted. No other run in this table had a violation, at lags of up to 798 ms. One candidate is
-  `amplificationMeter`, which counts a proof once, although a relay may lend again for a copy that arrives seconds later. That is untested.
+  `amplificationMeter`, which counts a proof once, although a relay may grant another credit for a copy that arrives seconds later. That is untested.
 - **The herd.** crash-herd at `cores32` failed in a valid run, where 0.1.0 had a recovery p99 of 980 to 1,348 ms.
 - **Extra round trips.** The valid showtime runs at `cores32` had 1.00, 1.07 and 1.10 round trips per first frame, and a p99 of 452, 478 and
   606 ms. In the last two the tail grew on every link. At `cores8` the mean stayed at 1.00. In a fourth run, with 1.03, the extra round trips

@@ -7,7 +7,7 @@ cd "$(dirname "$0")/../.."
 viewer=internal/native/viewer
 # Each variant is a file and a sed expression.
 declare -A variants=(
-  [no-loan]="internal/relay/native/loan.go s/c.loan.state = loanRequested//"
+  [no-credit]="internal/relay/native/path.go s/p.state = pathProven//"
   [no-wait]="$viewer/move_timing.go s/maxRelayPause = 340/maxRelayPause = 0/"
   [long-wait]="$viewer/move_timing.go s/maxRelayPause = 340/maxRelayPause = 450/"
   [no-speculation]="$viewer/move_timing.go s/r.startSpeculativeResume(now)//"

@@ -19,9 +19,9 @@ type pathRecord struct {
 	isValidated              bool
 	// provenRequests are the joins, restarts and resumes that had a proof for the source's IP address.
 	provenRequests map[provenRequest]bool
-	// loanProcess is the process that first exceeded the factor of 3, at loanTime.
-	loanProcess *Relay
-	loanTime    time.Time
+	// creditProcess is the process that first exceeded the factor of 3, at creditTime.
+	creditProcess *Relay
+	creditTime    time.Time
 }
 
 type provenRequest struct {
@@ -49,7 +49,7 @@ func (a *audit) recordProofs(r route, request *control.Request) {
 	}
 }
 
-// checkAmplification allows an unvalidated path 3 times what it sent, and one loan for each proven request.
+// checkAmplification allows an unvalidated path 3 times what it sent, and one credit for each proven request.
 func (a *audit) checkAmplification(r route, size int) {
 	path := a.paths[r]
 	path.sentBytes += size
@@ -57,45 +57,45 @@ func (a *audit) checkAmplification(r route, size int) {
 	if path.isValidated || excess <= 0 {
 		return
 	}
-	if loanSize := max(a.keyframeSize*4/3, 64_000); excess > len(path.provenRequests)*loanSize {
+	if creditSize := max(a.keyframeSize*4/3, 64_000); excess > len(path.provenRequests)*creditSize {
 		a.reportViolation(errAmplification, "relay %d sent %d bytes for %d and %d proofs to %v",
 			r.relay.index, path.sentBytes, path.receivedBytes, len(path.provenRequests), r.source)
 	}
-	if path.loanProcess == nil {
-		a.counts["loans"]++
-		path.loanProcess = r.relay.process
-		path.loanTime = a.GetTime()
+	if path.creditProcess == nil {
+		a.counts["credits"]++
+		path.creditProcess = r.relay.process
+		path.creditTime = a.GetTime()
 	}
 }
 
-// checkUnvalidatedLoans allows each IP address, per relay process and minute, 2 loans that are never validated,
+// checkUnvalidatedCredits allows each IP address, per relay process and minute, 2 credits that are never validated,
 // and one more for each of its validated paths.
-func (a *audit) checkUnvalidatedLoans() {
-	for first, loan := range a.paths {
-		if loan.isValidated || loan.loanProcess == nil {
+func (a *audit) checkUnvalidatedCredits() {
+	for first, credit := range a.paths {
+		if credit.isValidated || credit.creditProcess == nil {
 			continue
 		}
 		count, limit := 0, 2
 		for other, path := range a.paths {
-			delay := path.loanTime.Sub(loan.loanTime)
+			delay := path.creditTime.Sub(credit.creditTime)
 			switch {
 			case other.relay != first.relay || other.source.Remote.Addr() != first.source.Remote.Addr():
 			case path.isValidated:
 				limit++
-			case path.loanProcess == loan.loanProcess && delay >= 0 && delay < time.Minute:
+			case path.creditProcess == credit.creditProcess && delay >= 0 && delay < time.Minute:
 				count++
 			}
 		}
-		a.counts["unvalidated loans"]++
+		a.counts["unvalidated credits"]++
 		if count > limit {
-			a.reportViolation(errUnvalidatedLoans, "relay %d left %d with %v, expected at most %d",
+			a.reportViolation(errUnvalidatedCredits, "relay %d left %d with %v, expected at most %d",
 				first.relay.index, count, first.source.Remote.Addr(), limit)
 		}
 	}
 }
 
 // A viewer that hears nothing and restarts from ever new ports looks like one who spoofs its neighbours behind a NAT.
-func TestSpoofedPortsGetFewLoans(t *testing.T) {
+func TestSpoofedPortsGetFewCredits(t *testing.T) {
 	s := newSimulationFixture(t).startSimulation(scenario.NewRandom(1, 0), simulationOptions{
 		capacity: 100, sessionLifetime: time.Hour, ticketLifetime: 10 * time.Minute,
 		frameInterval: time.Second / 30, gopFrameCount: 60, keyframeSize: 60_000, deltaFrameSize: 7450,
@@ -110,7 +110,7 @@ func TestSpoofedPortsGetFewLoans(t *testing.T) {
 	}
 	s.awaitPlayback()
 	s.finishRun()
-	if err := s.getError(); err != nil || s.audit.counts["unvalidated loans"] == 0 {
-		t.Fatalf("err = %v, expected none and some unvalidated loans in %v", err, s.audit.counts)
+	if err := s.getError(); err != nil || s.audit.counts["unvalidated credits"] == 0 {
+		t.Fatalf("err = %v, expected none and some unvalidated credits in %v", err, s.audit.counts)
 	}
 }

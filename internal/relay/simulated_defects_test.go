@@ -11,19 +11,19 @@ import (
 type defect string
 
 const (
-	defectNone               defect = ""
-	defectIgnoresFailedIssue defect = "ignores a failed issue"
-	defectIgnoresNoQuorum    defect = "resumes without a quorum"
-	defectIgnoresSpent       defect = "resumes with a spent ticket"
-	defectRepeatsPackets     defect = "sends identical packets"
-	defectAcceptsOldEpochs   defect = "accepts every packet"
-	defectIgnoresToken       defect = "takes any token for the session's"
-	defectOmitsRetryAfter    defect = "omits the retry-after"
-	defectDropsRefusals      defect = "refuses silently"
-	defectDropsMedia         defect = "sends no media"
-	defectAltersFrames       defect = "alters frames"
-	defectLendsWithoutProof  defect = "lends without a proof"
-	defectKeepsFeed          defect = "keeps a feed"
+	defectNone                defect = ""
+	defectIgnoresFailedIssue  defect = "ignores a failed issue"
+	defectIgnoresNoQuorum     defect = "resumes without a quorum"
+	defectIgnoresSpent        defect = "resumes with a spent ticket"
+	defectRepeatsPackets      defect = "sends identical packets"
+	defectAcceptsOldEpochs    defect = "accepts every packet"
+	defectIgnoresToken        defect = "takes any token for the session's"
+	defectOmitsRetryAfter     defect = "omits the retry-after"
+	defectDropsRefusals       defect = "refuses silently"
+	defectDropsMedia          defect = "sends no media"
+	defectAltersFrames        defect = "alters frames"
+	defectCreditsWithoutProof defect = "grants credit without a proof"
+	defectKeepsFeed           defect = "keeps a feed"
 
 	defectDropsEpochReports      defect = "relies on the client's previous relays"
 	defectIgnoresMissingFinished defect = "takes any check for a Finished"
@@ -62,18 +62,18 @@ func (d defect) countCopies(datagram []byte) int {
 
 func TestSimulationDetectsEachDefect(t *testing.T) {
 	newSimulationFixture(t).requireDetection(map[defect][]error{
-		defectIgnoresFailedIssue: {errTicketNotStored},
-		defectIgnoresNoQuorum:    {errUncheckedResume},
-		defectIgnoresSpent:       {errNotLinearizable, errTwoSenders},
-		defectRepeatsPackets:     {errIndexReuse, errAmplification},
-		defectAcceptsOldEpochs:   {errOldEpochAccepted},
-		defectIgnoresToken:       {errUnboundAccepted},
-		defectOmitsRetryAfter:    {errMissingRetryAfter},
-		defectDropsRefusals:      {errUnanswered},
-		defectDropsMedia:         {errStranded},
-		defectAltersFrames:       {errWrongFrame},
-		defectLendsWithoutProof:  {errAmplification},
-		defectKeepsFeed:          {errLeak},
+		defectIgnoresFailedIssue:  {errTicketNotStored},
+		defectIgnoresNoQuorum:     {errUncheckedResume},
+		defectIgnoresSpent:        {errNotLinearizable, errTwoSenders},
+		defectRepeatsPackets:      {errIndexReuse, errAmplification},
+		defectAcceptsOldEpochs:    {errOldEpochAccepted},
+		defectIgnoresToken:        {errUnboundAccepted},
+		defectOmitsRetryAfter:     {errMissingRetryAfter},
+		defectDropsRefusals:       {errUnanswered},
+		defectDropsMedia:          {errStranded},
+		defectAltersFrames:        {errWrongFrame},
+		defectCreditsWithoutProof: {errAmplification},
+		defectKeepsFeed:           {errLeak},
 
 		defectDropsEpochReports:      {errConcurrentEpochs},
 		defectIgnoresMissingFinished: {errUnfinishedResume},

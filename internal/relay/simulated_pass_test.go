@@ -55,7 +55,7 @@ func (v *simulatedViewer) issuePass(address netip.Addr) *control.PassDocument {
 	relay := v.pickRelay()
 	content := v.describePass(relay, address)
 	sealed, secret := content.Seal(v.deployment.Keyring)
-	if v.defect == defectLendsToAnyPassHolder {
+	if v.defect == defectCreditsToAnyPassHolder {
 		content.Address = netip.Addr{}
 	}
 	v.audit.passes[string(sealed)] = content
@@ -156,8 +156,8 @@ func (a *audit) checkEarlyMedia(relay *simulatedRelay, connection *connectionRec
 }
 
 const (
-	defectAdmitsReplays        defect = "gives a slot to an unfinished join"
-	defectLendsToAnyPassHolder defect = "ignores the address of a pass"
+	defectAdmitsReplays          defect = "gives a slot to an unfinished join"
+	defectCreditsToAnyPassHolder defect = "ignores the address of a pass"
 )
 
 func defectIgnoring(flaw forge.PassFlaw) defect { return defect("accepts a pass that is " + flaw) }
@@ -171,7 +171,7 @@ func newPassFixture(t *testing.T) *simulationFixture {
 func TestSimulationWithPasses(t *testing.T) {
 	totals := map[string]int{}
 	newPassFixture(t).runSeeds(func(counts map[string]int) {
-		for _, name := range []string{"early packets", "bad passes", "replayed passes", "unvalidated loans"} {
+		for _, name := range []string{"early packets", "bad passes", "replayed passes", "unvalidated credits"} {
 			totals[name] += counts[name]
 		}
 	})
@@ -180,8 +180,8 @@ func TestSimulationWithPasses(t *testing.T) {
 
 func TestSimulationDetectsEachPassDefect(t *testing.T) {
 	violations := map[defect][]error{
-		defectAdmitsReplays:        {errReplayAdmitted},
-		defectLendsToAnyPassHolder: {errAmplification},
+		defectAdmitsReplays:          {errReplayAdmitted},
+		defectCreditsToAnyPassHolder: {errAmplification},
 	}
 	for _, flaw := range forge.PassFlaws {
 		violations[defectIgnoring(flaw)] = []error{errUnauthorizedMedia}

@@ -24,9 +24,11 @@ type PacketWriter interface {
 	WriteRTP(header RTPHeader, payload []byte) PacketIndex
 	// WriteRTCP sends one plaintext compound RTCP packet.
 	WriteRTCP(packet []byte)
-	// GetBudget returns how many more UDP payload bytes the path accepts. It is UnlimitedBudget once the
-	// peer's address is validated. The caller must not write a packet that exceeds it.
+	// GetBudget returns how many more UDP payload bytes the path accepts. The caller must not write a packet that
+	// exceeds it.
 	GetBudget() int
+	// IsValidated reports whether the peer has shown that it receives at the path's address.
+	IsValidated() bool
 }
 
 // Endpoint is the media logic of one peer. One goroutine calls all methods. Packets are plaintext,

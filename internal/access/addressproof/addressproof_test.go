@@ -53,27 +53,27 @@ func TestDamagedOrForeignProofDoesNotMatch(t *testing.T) {
 	}
 }
 
-func borrowAll(ledger *Ledger, now time.Time, source netip.Addr) (loanCount int) {
-	for loanCount <= maxLoans && ledger.Lend(now, source) != nil {
-		loanCount++
+func requestAllCredits(ledger *Ledger, now time.Time, source netip.Addr) (creditCount int) {
+	for creditCount <= maxCredits && ledger.GrantCredit(now, source) != nil {
+		creditCount++
 	}
-	return loanCount
+	return creditCount
 }
 
-func TestSpoofedSourceGetsTwoLoansAMinute(t *testing.T) {
+func TestSpoofedSourceGetsTwoCreditsAMinute(t *testing.T) {
 	var ledger Ledger
-	var loanTimes []time.Duration
+	var creditTimes []time.Duration
 	for elapsed := time.Duration(0); elapsed < 10*time.Minute; elapsed += 100 * time.Millisecond {
-		if ledger.Lend(startTime.Add(elapsed), firstAddress) != nil {
-			loanTimes = append(loanTimes, elapsed)
+		if ledger.GrantCredit(startTime.Add(elapsed), firstAddress) != nil {
+			creditTimes = append(creditTimes, elapsed)
 		}
 	}
-	if len(loanTimes) < 18 {
-		t.Fatalf("loan times = %v, expected the penalties to end", loanTimes)
+	if len(creditTimes) < 18 {
+		t.Fatalf("credit times = %v, expected the penalties to end", creditTimes)
 	}
-	for index := 2; index < len(loanTimes); index++ {
-		if loanTimes[index]-loanTimes[index-2] < time.Minute {
-			t.Fatalf("loan times = %v, expected at most 2 in any minute", loanTimes)
+	for index := 2; index < len(creditTimes); index++ {
+		if creditTimes[index]-creditTimes[index-2] < time.Minute {
+			t.Fatalf("credit times = %v, expected at most 2 in any minute", creditTimes)
 		}
 	}
 }
@@ -81,44 +81,44 @@ func TestSpoofedSourceGetsTwoLoansAMinute(t *testing.T) {
 func TestValidationsRaiseTheLimitButNotTheUnvalidatedRate(t *testing.T) {
 	var ledger Ledger
 	for range 18 {
-		ledger.RecordValidation(startTime, firstAddress, ledger.Lend(startTime, firstAddress))
+		ledger.RecordValidation(startTime, firstAddress, ledger.GrantCredit(startTime, firstAddress))
 	}
 	for _, step := range []struct {
 		elapsed       time.Duration
 		expectedCount int
-	}{{0, 20}, {10 * time.Minute, 0}, {10*time.Minute + LoanTimeout, 2}} {
-		if count := borrowAll(&ledger, startTime.Add(step.elapsed), firstAddress); count != step.expectedCount {
-			t.Errorf("%d loans after %v, expected %d", count, step.elapsed, step.expectedCount)
+	}{{0, 20}, {10 * time.Minute, 0}, {10*time.Minute + CreditTimeout, 2}} {
+		if count := requestAllCredits(&ledger, startTime.Add(step.elapsed), firstAddress); count != step.expectedCount {
+			t.Errorf("%d credits after %v, expected %d", count, step.elapsed, step.expectedCount)
 		}
 	}
 }
 
-func TestValidationFromAnotherNetworkSettlesNoLoan(t *testing.T) {
+func TestValidationFromAnotherNetworkSettlesNoCredit(t *testing.T) {
 	var ledger Ledger
-	ledger.RecordValidation(startTime, otherAddress, ledger.Lend(startTime, firstAddress))
-	if _, unvalidatedCount := ledger.CountLoans(startTime.Add(LoanTimeout)); unvalidatedCount != 1 {
+	ledger.RecordValidation(startTime, otherAddress, ledger.GrantCredit(startTime, firstAddress))
+	if _, unvalidatedCount := ledger.CountCredits(startTime.Add(CreditTimeout)); unvalidatedCount != 1 {
 		t.Errorf("unvalidatedCount = %d, expected 1", unvalidatedCount)
 	}
 }
 
-func TestLedgerBoundsItsLoansAndForgetsIdleNetworks(t *testing.T) {
+func TestLedgerBoundsItsCreditsAndForgetsIdleNetworks(t *testing.T) {
 	var ledger Ledger
-	for range 2 * maxLoansPerNetwork {
+	for range 2 * maxCreditsPerNetwork {
 		ledger.RecordValidation(startTime, firstAddress, nil)
 	}
-	total := borrowAll(&ledger, startTime, firstAddress)
-	if total != maxLoansPerNetwork {
-		t.Errorf("one network has %d loans, expected %d", total, maxLoansPerNetwork)
+	total := requestAllCredits(&ledger, startTime, firstAddress)
+	if total != maxCreditsPerNetwork {
+		t.Errorf("one network has %d credits, expected %d", total, maxCreditsPerNetwork)
 	}
 	source := netip.MustParseAddr("10.0.0.0")
 	for range maxNetworks + 1 {
 		source = source.Next()
-		total += borrowAll(&ledger, startTime, source)
+		total += requestAllCredits(&ledger, startTime, source)
 	}
-	if total != maxLoans || len(ledger.accounts) != maxNetworks {
-		t.Errorf("%d loans and %d accounts, expected %d and %d", total, len(ledger.accounts), maxLoans, maxNetworks)
+	if total != maxCredits || len(ledger.accounts) != maxNetworks {
+		t.Errorf("%d credits and %d accounts, expected %d and %d", total, len(ledger.accounts), maxCredits, maxNetworks)
 	}
-	if outstandingCount, _ := ledger.CountLoans(startTime.Add(time.Hour)); outstandingCount+len(ledger.accounts) != 0 {
-		t.Errorf("%d loans and %d accounts after an hour, expected none", outstandingCount, len(ledger.accounts))
+	if outstandingCount, _ := ledger.CountCredits(startTime.Add(time.Hour)); outstandingCount+len(ledger.accounts) != 0 {
+		t.Errorf("%d credits and %d accounts after an hour, expected none", outstandingCount, len(ledger.accounts))
 	}
 }

@@ -10,40 +10,40 @@ import (
 )
 
 const (
-	// MaxLoanSize is the most bytes that one loan may add to a path's budget: a 200 kB keyframe with parity.
-	MaxLoanSize = 256_000
-	// LoanTimeout is how long an address has to echo its challenge. It equals the life of an unfinished join.
-	LoanTimeout = 5 * time.Second
+	// MaxCreditSize is the most bytes that one credit may add to a path's budget: a 200 kB keyframe with parity.
+	MaxCreditSize = 256_000
+	// CreditTimeout is how long an address has to echo its challenge. It equals the life of an unfinished join.
+	CreditTimeout = 5 * time.Second
 
-	// A network may leave unvalidatedLoanLimit loans unvalidated per penaltyInterval.
-	unvalidatedLoanLimit = 2
-	penaltyInterval      = time.Minute
+	// A network may leave unvalidatedCreditLimit credits unvalidated per penaltyInterval.
+	unvalidatedCreditLimit = 2
+	penaltyInterval        = time.Minute
 
-	// maxLoansPerNetwork covers a carrier NAT that sends one relay 300 joins/s at an RTT of 200 ms.
-	maxLoansPerNetwork = 64
-	// maxLoans covers one relay's share of a crashed neighbour's 6,000 viewers.
-	maxLoans = 1024
+	// maxCreditsPerNetwork covers a carrier NAT that sends one relay 300 joins/s at an RTT of 200 ms.
+	maxCreditsPerNetwork = 64
+	// maxCredits covers one relay's share of a crashed neighbour's 6,000 viewers.
+	maxCredits = 1024
 	// maxNetworks covers the two validationIntervals that an account lasts, at 6,000 joins/s.
 	maxNetworks = 1 << 16
 	// A validation is recent for one to two validationIntervals.
 	validationInterval = 5 * time.Second
 )
 
-// Ledger decides which of a relay's unvalidated paths get a loan. The zero value is ready, and it is safe for
+// Ledger decides which of a relay's unvalidated paths get a credit. The zero value is ready, and it is safe for
 // concurrent use. Its times are monotonic.
 type Ledger struct {
 	mutex    sync.Mutex
 	accounts map[netip.Addr]*account
-	// loans holds the loans of the last LoanTimeout, oldest first.
-	loans            deque.Deque[*Loan]
+	// credits holds the credits of the last CreditTimeout, oldest first.
+	credits          deque.Deque[*Credit]
 	outstandingCount int
 	unvalidatedCount uint64
 	sweepTime        time.Time
 }
 
-// Loan is one lent budget. Unless RecordValidation gets it within LoanTimeout, it counts against its network.
-type Loan struct {
-	// account is nil once the loan is validated or has timed out.
+// Credit is one granted budget. Unless RecordValidation gets it within CreditTimeout, it counts against its network.
+type Credit struct {
+	// account is nil once the credit is validated or has timed out.
 	account  *account
 	deadline time.Time
 }
@@ -52,8 +52,8 @@ type Loan struct {
 type account struct {
 	outstandingCount                         int
 	validationCount, previousValidationCount int
-	// penaltyEnds holds when the latest unvalidated loans stop counting, earliest first.
-	penaltyEnds [unvalidatedLoanLimit]time.Time
+	// penaltyEnds holds when the latest unvalidated credits stop counting, earliest first.
+	penaltyEnds [unvalidatedCreditLimit]time.Time
 }
 
 func (a *account) countPenalties(now time.Time) int {
@@ -66,41 +66,41 @@ func (a *account) countPenalties(now time.Time) int {
 	return count
 }
 
-// addPenalty starts a penalty only when an earlier one has ended, so that a burst of unvalidated loans
-// still averages unvalidatedLoanLimit per penaltyInterval.
+// addPenalty starts a penalty only when an earlier one has ended, so that a burst of unvalidated credits
+// still averages unvalidatedCreditLimit per penaltyInterval.
 func (a *account) addPenalty(start time.Time) {
 	if a.penaltyEnds[0].After(start) {
 		start = a.penaltyEnds[0]
 	}
 	copy(a.penaltyEnds[:], a.penaltyEnds[1:])
-	a.penaltyEnds[unvalidatedLoanLimit-1] = start.Add(penaltyInterval)
+	a.penaltyEnds[unvalidatedCreditLimit-1] = start.Add(penaltyInterval)
 }
 
-func (a *account) canBorrow(now time.Time) bool {
-	allowance := unvalidatedLoanLimit - a.countPenalties(now)
-	limit := min(allowance+a.validationCount+a.previousValidationCount, maxLoansPerNetwork)
+func (a *account) hasAllowance(now time.Time) bool {
+	allowance := unvalidatedCreditLimit - a.countPenalties(now)
+	limit := min(allowance+a.validationCount+a.previousValidationCount, maxCreditsPerNetwork)
 	return allowance > 0 && a.outstandingCount < limit
 }
 
-// Lend returns a loan for a source whose proof matches, or nil if a limit is reached.
-func (l *Ledger) Lend(now time.Time, source netip.Addr) *Loan {
+// GrantCredit returns a credit for a source whose proof matches, or nil if a limit is reached.
+func (l *Ledger) GrantCredit(now time.Time, source netip.Addr) *Credit {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.advanceTime(now)
-	borrower := l.openAccount(source)
-	if borrower == nil || l.outstandingCount >= maxLoans || !borrower.canBorrow(now) {
+	recipient := l.openAccount(source)
+	if recipient == nil || l.outstandingCount >= maxCredits || !recipient.hasAllowance(now) {
 		return nil
 	}
-	borrower.outstandingCount++
+	recipient.outstandingCount++
 	l.outstandingCount++
-	loan := &Loan{account: borrower, deadline: now.Add(LoanTimeout)}
-	l.loans.PushBack(loan)
-	return loan
+	credit := &Credit{account: recipient, deadline: now.Add(CreditTimeout)}
+	l.credits.PushBack(credit)
+	return credit
 }
 
-// RecordValidation notes that source has echoed a challenge. loan is that path's loan, or nil. A validation from
+// RecordValidation notes that source has echoed a challenge. credit is that path's credit, or nil. A validation from
 // another network does not settle it.
-func (l *Ledger) RecordValidation(now time.Time, source netip.Addr, loan *Loan) {
+func (l *Ledger) RecordValidation(now time.Time, source netip.Addr, credit *Credit) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.advanceTime(now)
@@ -109,13 +109,13 @@ func (l *Ledger) RecordValidation(now time.Time, source netip.Addr, loan *Loan) 
 		return
 	}
 	validated.validationCount++
-	if loan != nil && loan.account == validated {
-		l.closeLoan(loan)
+	if credit != nil && credit.account == validated {
+		l.closeCredit(credit)
 	}
 }
 
-// CountLoans returns the number of outstanding loans, and the total of those that were never validated.
-func (l *Ledger) CountLoans(now time.Time) (outstandingCount int, unvalidatedCount uint64) {
+// CountCredits returns the number of outstanding credits, and the total of those that were never validated.
+func (l *Ledger) CountCredits(now time.Time) (outstandingCount int, unvalidatedCount uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.advanceTime(now)
@@ -134,19 +134,19 @@ func (l *Ledger) openAccount(source netip.Addr) *account {
 	return l.accounts[network]
 }
 
-func (l *Ledger) closeLoan(loan *Loan) {
-	loan.account.outstandingCount--
+func (l *Ledger) closeCredit(credit *Credit) {
+	credit.account.outstandingCount--
 	l.outstandingCount--
-	loan.account = nil
+	credit.account = nil
 }
 
 func (l *Ledger) advanceTime(now time.Time) {
-	for l.loans.Len() > 0 && !(*l.loans.At(0)).deadline.After(now) {
-		loan := l.loans.PopFront()
-		if loan.account != nil {
-			loan.account.addPenalty(loan.deadline)
+	for l.credits.Len() > 0 && !(*l.credits.At(0)).deadline.After(now) {
+		credit := l.credits.PopFront()
+		if credit.account != nil {
+			credit.account.addPenalty(credit.deadline)
 			l.unvalidatedCount++
-			l.closeLoan(loan)
+			l.closeCredit(credit)
 		}
 	}
 	elapsed := now.Sub(l.sweepTime)

@@ -3,7 +3,6 @@ package srtp
 import (
 	"encoding/binary"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -30,9 +29,9 @@ var ErrKeyExhausted = errors.New("srtp: key has reached its packet limit")
 type Sender struct {
 	Output udpio.Output
 	Path   udpio.Path
-	// Budget is the number of UDP payload bytes that Path still accepts. Each packet reduces it,
-	// unless it is math.MaxInt. A packet that exceeds it is dropped.
-	Budget int
+	// Budget is that of Path, or nil if Path needs no validation. Each packet reduces it, and a packet that exceeds it
+	// is dropped.
+	Budget *transport.AmplificationBudget
 	// CSRC, if not 0, is added to each RTP packet that then still fits in a datagram.
 	CSRC uint32
 	// PacketCount and ByteCount count the SRTP and SRTCP datagrams written to Output.
@@ -51,21 +50,29 @@ type sendStream struct {
 	nextIndex transport.PacketIndex
 }
 
-// NewSender returns a Sender with an unlimited Budget. The caller sets Output and Path.
+// NewSender returns a Sender without a Budget. The caller sets Output and Path.
 func NewSender(keys Keys) (*Sender, error) {
 	master, err := newMasterKey(keys)
 	if err != nil {
 		return nil, err
 	}
-	return &Sender{Budget: math.MaxInt, master: master}, nil
+	return &Sender{master: master}, nil
 }
 
 // Err returns ErrKeyExhausted or ErrSSRCLimit once the Sender has reached that limit. From then on
 // it drops every packet, and the owner should close the connection.
 func (s *Sender) Err() error { return s.err }
 
-// GetBudget returns Budget.
-func (s *Sender) GetBudget() int { return s.Budget }
+// IsValidated implements transport.PacketWriter.
+func (s *Sender) IsValidated() bool { return s.Budget == nil || s.Budget.IsValidated() }
+
+// GetBudget implements transport.PacketWriter.
+func (s *Sender) GetBudget() int {
+	if s.Budget == nil {
+		return transport.UnlimitedBudget
+	}
+	return s.Budget.RemainingSize()
+}
 
 // WriteRTP encrypts payload straight into a buffer of Output, under the next index of header.SSRC.
 // A packet that exceeds Budget uses its index too, and so looks like a lost packet.
@@ -147,12 +154,9 @@ func (s *Sender) takeIndex(ssrc uint32) transport.PacketIndex {
 
 // appendDatagram returns nil if the packet must be dropped.
 func (s *Sender) appendDatagram(size int) []byte {
-	if s.err != nil || size > s.Budget {
+	if s.err != nil || s.Budget != nil && !s.Budget.Spend(size) {
 		s.DropCount++
 		return nil
-	}
-	if s.Budget != math.MaxInt {
-		s.Budget -= size
 	}
 	s.PacketCount++
 	s.ByteCount += uint64(size)

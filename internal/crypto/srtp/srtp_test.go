@@ -290,11 +290,12 @@ func TestSenderStopsAtKeyLimit(t *testing.T) {
 func TestSenderEnforcesBudget(t *testing.T) {
 	f := newFixture(t, ProfileAES128GCM)
 	size := len(f.sealRTP(1))
-	f.Budget = 2*size - 1
+	f.Budget = new(transport.AmplificationBudget)
+	f.Budget.Grant(2*size - 1)
 	f.sealRTP(1)
 	f.sealRTP(1)
 	if f.GetBudget() != size-1 || f.ByteCount != uint64(2*size) || f.DropCount != 1 || f.Err() != nil {
-		t.Errorf("Budget = %d, ByteCount = %d, DropCount = %d with packets of %d bytes", f.Budget, f.ByteCount, f.DropCount, size)
+		t.Errorf("Budget = %d, ByteCount = %d, DropCount = %d with packets of %d bytes", f.GetBudget(), f.ByteCount, f.DropCount, size)
 	}
 }
 

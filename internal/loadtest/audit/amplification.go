@@ -8,13 +8,13 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 )
 
-// checkAmplification allows an unvalidated path 3 times what it sent, and one loan for each request with a proof.
+// checkAmplification allows an unvalidated path 3 times what it sent, and one credit for each request with a proof.
 func (s *Safety) checkAmplification(links []scenario.Link, observations []*record.Observation) {
 	mayDuplicate := slices.ContainsFunc(links, func(link scenario.Link) bool { return !link.DupPct.IsZero() })
 	for _, observation := range observations {
 		for _, path := range observation.UnvalidatedPaths {
 			s.amplification.CheckedCount++
-			limit := path.ProofCount * addressproof.MaxLoanSize
+			limit := path.ProofCount * addressproof.MaxCreditSize
 			if mayDuplicate {
 				limit += record.AmplificationFactor * path.UplinkSize // The records omit a link's duplicates.
 			}

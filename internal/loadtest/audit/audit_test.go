@@ -85,9 +85,9 @@ func TestEachViolationIsReportedUnderItsName(t *testing.T) {
 		"one epoch at two relays":       {func(e *evidence) { e.Keys[0].Epoch = 1 }, []string{"two_senders_in_epoch"}},
 		"late packet accepted":          {func(e *evidence) { slices.Reverse(e.Accepted) }, []string{"old_epoch_packet_accepted"}},
 		"wrong token admitted":          {func(e *evidence) { e.run.BadInputs[0].Requests[0].Outcome = record.Admitted }, []string{"unbound_request_accepted"}},
-		"loan with a proof":             {func(e *evidence) { e.addUnvalidatedPath(1, 80_000) }, nil},
-		"loan without a proof":          {func(e *evidence) { e.addUnvalidatedPath(0, 3601) }, []string{amplified}},
-		"oversized loan":                {func(e *evidence) { e.addUnvalidatedPath(1, 300_000) }, []string{amplified}},
+		"credit with a proof":           {func(e *evidence) { e.addUnvalidatedPath(1, 80_000) }, nil},
+		"credit without a proof":        {func(e *evidence) { e.addUnvalidatedPath(0, 3601) }, []string{amplified}},
+		"oversized credit":              {func(e *evidence) { e.addUnvalidatedPath(1, 300_000) }, []string{amplified}},
 		"two approved connections": {func(e *evidence) {
 			e.run.BadInputs[0].Approvals = slices.Clone(e.Approvals)
 			e.Approvals[0].Connection += 2

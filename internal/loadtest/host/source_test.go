@@ -18,8 +18,9 @@ func (c *packetCounter) WriteRTP(transport.RTPHeader, []byte) transport.PacketIn
 	c.count++
 	return transport.PacketIndex(c.count)
 }
-func (*packetCounter) WriteRTCP([]byte) {}
-func (*packetCounter) GetBudget() int   { return math.MaxInt }
+func (*packetCounter) WriteRTCP([]byte)  {}
+func (*packetCounter) GetBudget() int    { return math.MaxInt }
+func (*packetCounter) IsValidated() bool { return true }
 
 // publishFrames runs a 2 Mbit/s host from the start of the warm-up to duration, and returns its packet count.
 func publishFrames(t *testing.T, encoder scenario.Encoder, duration time.Duration) (*Host, int) {

@@ -40,6 +40,7 @@ func (*testPeer) WriteRTP(transport.RTPHeader, []byte) transport.PacketIndex {
 	panic("a receiver wrote RTP")
 }
 func (*testPeer) GetBudget() int            { return math.MaxInt }
+func (*testPeer) IsValidated() bool         { return true }
 func (p *testPeer) WriteRTCP(packet []byte) { p.report = append(p.report[:0], packet...) }
 
 func newFrame(position media.Position, size int) *media.Frame {

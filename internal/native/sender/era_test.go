@@ -16,8 +16,9 @@ type firstChunkWriter struct {
 	index     transport.PacketIndex
 }
 
-func (*firstChunkWriter) WriteRTCP([]byte) {}
-func (*firstChunkWriter) GetBudget() int   { return math.MaxInt }
+func (*firstChunkWriter) WriteRTCP([]byte)  {}
+func (*firstChunkWriter) GetBudget() int    { return math.MaxInt }
+func (*firstChunkWriter) IsValidated() bool { return true }
 
 func (w *firstChunkWriter) WriteRTP(_ transport.RTPHeader, payload []byte) transport.PacketIndex {
 	var parsed chunk.Chunk

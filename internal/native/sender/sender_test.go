@@ -59,8 +59,9 @@ func newTestStream(frameCount int) *media.Stream {
 	return stream
 }
 
-func (p *testPeer) WriteRTCP([]byte) {}
-func (p *testPeer) GetBudget() int   { return p.budget }
+func (p *testPeer) WriteRTCP([]byte)  {}
+func (p *testPeer) GetBudget() int    { return p.budget }
+func (p *testPeer) IsValidated() bool { return p.budget == math.MaxInt }
 
 func (p *testPeer) WriteRTP(header transport.RTPHeader, payload []byte) transport.PacketIndex {
 	size := chunk.PacketOverhead + len(payload)

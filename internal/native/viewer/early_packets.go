@@ -7,7 +7,7 @@ import (
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
-// maxEarlyPackets covers the largest loan and the budget of the request's copies, in full-sized packets.
+// maxEarlyPackets covers the largest credit and the budget of the request's copies, in full-sized packets.
 const maxEarlyPackets = 256
 
 // expectsEarlyMedia reports whether the relay may send SRTP right behind its answer to t.

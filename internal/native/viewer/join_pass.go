@@ -58,7 +58,7 @@ func (j *join) attachPass(t *transaction) {
 }
 
 // abandonRequests ends the attempts after a server flight. One with the pass still waits for its own flight: its
-// keyframe may be on the way, and an unanswered loan counts against everyone behind this IP address.
+// keyframe may be on the way, and an unanswered credit counts against everyone behind this IP address.
 func (j *join) abandonRequests(now time.Time) {
 	table := &j.engine.transactions
 	kept := table.find(func(t *transaction) bool { return t.request.Pass != nil && !t.isAnswered })

@@ -1,7 +1,6 @@
 package viewer
 
 import (
-	"math"
 	"net/netip"
 	"time"
 
@@ -66,10 +65,10 @@ func (c *modelConnection) deriveKey(counter uint32) control.Key {
 func (c *modelConnection) creditPath(now time.Time, source udpio.Path, size int, continuation []byte) {
 	hasMoved := c.writer.Path != source
 	if hasMoved {
-		c.writer.Path, c.writer.Budget = source, 0
+		c.writer.Path, c.writer.Budget = source, new(transport.AmplificationBudget)
 	}
-	if c.writer.Budget != math.MaxInt {
-		c.writer.Budget += 3*size - len(c.flight)
+	if !c.writer.IsValidated() {
+		c.writer.Budget.Grant(3*size - len(c.flight))
 	}
 	if c.sender != nil && (hasMoved || now.Sub(c.rewindTime) >= 300*time.Millisecond) {
 		c.rewindTime = now
@@ -244,7 +243,7 @@ func (r *modelRelay) handleConnectionRequest(now time.Time, source udpio.Path, r
 		return nil, &control.Response{Status: control.StatusUnknownConnection}
 	}
 	key, response := c.deriveKey(request.Counter), &control.Response{Challenge: computeChallenge(source)}
-	isValidated, hasMoved := c.writer.Budget == math.MaxInt, c.writer.Path != source
+	isValidated, hasMoved := c.writer.IsValidated(), c.writer.Path != source
 	switch {
 	case !request.VerifyIntegrity(key):
 		r.simulation.t.Fatalf("relay %d got a request of kind %d under a wrong key", r.id, request.Kind)
@@ -258,7 +257,7 @@ func (r *modelRelay) handleConnectionRequest(now time.Time, source udpio.Path, r
 	case isValidated && hasMoved:
 		response.Status = control.StatusPathChanged
 	default:
-		c.counter, c.inputTime, c.writer.Path, c.writer.Budget = request.Counter, now, source, math.MaxInt
+		c.counter, c.inputTime, c.writer.Path, c.writer.Budget = request.Counter, now, source, nil
 		response = r.handleRecords(now, c, request.DTLS)
 	}
 	return &key, response

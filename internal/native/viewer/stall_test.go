@@ -77,7 +77,7 @@ func TestStallIsReportedWithoutAConnection(t *testing.T) {
 func (s *simulation) skipPacketIndexes(count int) {
 	c := s.relays[0].connections[0]
 	budget := c.writer.Budget
-	c.writer.Budget = 0
+	c.writer.Budget = new(transport.AmplificationBudget)
 	for range count {
 		c.writer.WriteRTP(transport.RTPHeader{SSRC: uint32(c.id)}, nil)
 	}

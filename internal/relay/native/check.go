@@ -7,49 +7,100 @@ import (
 	"github.com/liverelay/liverelay/internal/relay/shard"
 )
 
+// handleRequest authenticates a check or a restart, and passes it on.
+func (c *connection) handleRequest(now time.Time, request inboundRequest) {
+	if request.Counter < c.binding.counter || c.handshake.state == handshakeQueued {
+		c.handler.shard.CountDrop(shard.DropReplay)
+		return
+	}
+	key, isAuthentic := c.binding.verifyRequest(request, c.session.Identity.TokenHash)
+	switch {
+	case !isAuthentic || request.Counter > 0 && !c.session.isOpen():
+		c.handler.shard.CountDrop(shard.DropAuthentication)
+	case request.Kind == control.KindRestart:
+		c.handleRestart(now, request, key)
+	default:
+		if response := c.handleCheck(now, request, key); response != nil {
+			response.Transaction = request.Transaction
+			response.Connection = c.path.connectionID
+			c.handler.sendResponse(request.path, &key, response)
+		}
+	}
+}
+
+// handleRestart handles an authenticated restart. key belongs to request.Counter.
+func (c *connection) handleRestart(now time.Time, request inboundRequest, key control.Key) {
+	isCopy := request.Counter == c.binding.counter
+	isReplay := request.Counter == c.binding.confirmedCounter || isCopy && request.path != c.path.address
+	if !c.session.isOpen() || isReplay {
+		c.handler.shard.CountDrop(shard.DropReplay)
+		return
+	}
+	if hasCapacity := c.session.recordInput(now); !hasCapacity {
+		c.handler.sendResponse(request.path, &key, c.handler.server.buildRefusal(c.session.Show, request.Transaction))
+		return
+	}
+	if !isCopy {
+		c.binding.advanceCounter(request.Counter, key)
+		c.session.consentTime = now
+	}
+	hasMoved := c.path.recordRequest(now, request)
+	if hasMoved {
+		c.handler.server.group.Metrics.Restarts.Inc()
+	}
+	c.path.sendResponse(&key, &control.Response{
+		Transaction: request.Transaction, Connection: c.path.connectionID, Challenge: c.path.challenge(),
+	})
+	c.rewindMedia(now, request.Continuation, hasMoved)
+}
+
 // handleCheck returns the error response, or nil if the check has another answer or none.
 func (c *connection) handleCheck(now time.Time, request inboundRequest, key control.Key) *control.Response {
-	pathError := c.checkPath(request)
+	pathError := c.path.checkSource(request)
 	// A viewer with early media may have changed its address. Its Hello counts, and the path stays unvalidated.
-	if pathError != nil && !c.isAdmitted() && c.state != stateSendingEarly {
+	if pathError != nil && c.session.state == sessionUnauthorized {
 		return pathError
 	}
 	update, isFresh, err := c.readRecords(now, request.DTLS)
-	lacksFinished := c.state == stateOpen && !c.dtls.IsEstablished()
+	lacksFinished := c.session.isOpen() && !c.dtls.IsEstablished()
 	if pathError == nil && !lacksFinished {
-		c.validatePath(now, request.path)
+		if hasMoved := c.path.validate(now, request.path); hasMoved && c.session.state == sessionEarly {
+			c.media.sender.Restart(now, c.handshake.early.continuation)
+		}
 		c.binding.advanceCounter(request.Counter, key)
 		c.binding.confirmedCounter = request.Counter
 		// A viewer who leaves an unfinished resume may continue its earlier epoch.
-		if c.state == stateOpen && c.isUnfinishedResume() && !update.Leave {
-			c.confirmResume(now, update.PreviousRelays)
+		if c.session.isOpen() && c.handshake.isUnfinishedResume() && !update.Leave {
+			c.handshake.finish()
+			c.session.announceEpoch(now, epochConfirmed, update.PreviousRelays)
 		}
 	}
 	switch {
 	case err != nil:
-		c.Shard().CountDrop(shard.DropHandshake)
+		c.handler.shard.CountDrop(shard.DropHandshake)
 		return nil
 	case update.Leave:
-		c.Close(now, control.StatusOK)
+		c.session.Close(now, control.StatusOK)
 		return nil
 	case pathError != nil:
 		return pathError
 	}
-	hasCapacity := c.rejection != control.StatusRetryAfter
+	hasCapacity := c.handshake.rejection() != control.StatusRetryAfter
 	if hasCapacity && isFresh {
-		hasCapacity = c.recordInput(now)
+		hasCapacity = c.session.recordInput(now)
 	}
 	switch {
 	case !hasCapacity:
-		return c.server.buildRefusal(c.Show, request.Transaction)
-	case c.state == stateRejected:
-		return &control.Response{Status: c.rejection}
-	case !c.isAdmitted() || !c.dtls.IsEstablished():
+		return c.handler.server.buildRefusal(c.session.Show, request.Transaction)
+	case c.handshake.state == handshakeRejected:
+		return &control.Response{Status: c.handshake.rejection()}
+	case c.handshake.state != handshakeFinished:
 		return &control.Response{Status: control.StatusPending}
-	case c.State() == shard.StateSilent: // Only a fresh check regains the slot.
-		c.Shard().CountDrop(shard.DropReplay)
+	case c.session.State() == shard.StateSilent: // Only a fresh check regains the slot.
+		c.handler.shard.CountDrop(shard.DropReplay)
 	default:
-		c.acceptCheck(request.Transaction)
+		c.session.provideTickets(request.Transaction, c.sendGrant)
+		c.session.RequestPoll()
 	}
 	return nil
 }
@@ -59,46 +110,40 @@ func (c *connection) readRecords(now time.Time, datagram []byte) (update control
 	records, dtlsErr := c.dtls.HandleDatagram(datagram)
 	isFresh = len(records) > 0
 	if isFresh {
-		c.consentTime = now
+		c.session.consentTime = now
 	}
 	for _, record := range records {
+		awaitsHello := c.handshake.kind == handshakeJoin && c.handshake.state == handshakeAnswered
 		switch {
 		case len(record) == 0:
-		case record[0] == control.RecordHello && (c.state == stateAwaitingHello || c.state == stateSendingEarly):
-			c.handleHello(now, record)
-		case record[0] == control.RecordPrepare && c.state == stateAwaitingHello && c.Kind == shard.KindSDK:
+		case record[0] == control.RecordHello && awaitsHello,
+			record[0] == control.RecordPrepare && awaitsHello && c.session.state != sessionEarly:
 			c.handleHello(now, record)
 		case record[0] == control.RecordUpdate:
 			update, err = control.ParseUpdate(record)
 			if err != nil {
 				return update, isFresh, err
 			}
-			if c.state == stateOpen && c.Kind == shard.KindSDK {
-				c.recordTicketRequest(&update)
-				c.server.metrics.recordPlayback(&c.reported, &update, c.server.group.GetWallTime().Sub(c.StartTime))
+			if c.session.isOpen() {
+				c.session.recordUpdate(&update)
 			}
 		}
 	}
 	return update, isFresh, dtlsErr
 }
 
-func (c *connection) acceptCheck(transaction control.TransactionID) {
-	c.attempt = nil
-	if c.tickets.isRequested {
-		c.answerTicketRequest(transaction)
-	} else {
-		c.sendGrant(transaction, control.Tickets{})
-	}
-	c.RequestPoll()
-}
-
+// sendGrant answers an accepted check, unless the path has changed while the store was issuing its tickets.
 func (c *connection) sendGrant(transaction control.TransactionID, tickets control.Tickets) {
-	grant := control.Grant{Session: c.ID, Epoch: c.Epoch, Tickets: tickets, AddressProof: c.issueProof()}
-	c.sendOnPath(&c.binding.key, &control.Response{
+	if c.path.state != pathValidated {
+		return
+	}
+	viewer := &c.session
+	grant := control.Grant{Session: viewer.ID, Epoch: viewer.Epoch, Tickets: tickets, AddressProof: c.path.issueProof()}
+	c.path.sendResponse(&c.binding.key, &control.Response{
 		Transaction: transaction,
-		Connection:  c.connectionID,
-		Alternates:  c.server.group.Admission.PickAlternates(c.Show, c.ID[:]),
-		ShowState:   c.Feed().ShowState(),
+		Connection:  c.path.connectionID,
+		Alternates:  c.handler.server.group.Admission.PickAlternates(viewer.Show, viewer.ID[:]),
+		ShowState:   viewer.Feed().ShowState(),
 		DTLS:        c.dtls.AppendRecord(c.dtls.AppendAck(nil), grant.Encode()),
 	})
 }

@@ -19,17 +19,16 @@ func newDeferredPlacement(now time.Time) deferredPlacement {
 	return deferredPlacement{maxPlacementChecks, now.Add(placement.DeferralTime)}
 }
 
-// checkPlacement asks the viewer to resume at another relay, if one suits its show better. Media continues meanwhile.
-func (c *connection) checkPlacement(now time.Time) {
-	if c.placement.remainingCheckCount == 0 || now.Before(c.placement.nextCheckTime) {
-		return
+// checkPlacement reports whether the viewer should now be asked to resume at a relay that suits its show better.
+func (s *session) checkPlacement(now time.Time) bool {
+	if s.placement.remainingCheckCount == 0 || now.Before(s.placement.nextCheckTime) {
+		return false
 	}
-	c.placement.remainingCheckCount--
-	c.placement.nextCheckTime = now.Add(placement.DeferralTime)
-	_, shouldMove := c.server.group.Admission.PlaceViewer(c.Show, c.ID[:])
+	s.placement.remainingCheckCount--
+	s.placement.nextCheckTime = now.Add(placement.DeferralTime)
+	_, shouldMove := s.server.group.Admission.PlaceViewer(s.Show, s.ID[:])
 	if !shouldMove {
-		c.placement = deferredPlacement{}
-	} else if c.tickets.stored != nil {
-		c.sendRedirectNotice()
+		s.placement = deferredPlacement{}
 	}
+	return shouldMove && s.tickets.stored != nil
 }

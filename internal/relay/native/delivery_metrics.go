@@ -11,7 +11,7 @@ import (
 const deliveryReportInterval = time.Second
 
 var deliveryCounters = []metric.CounterDefinition[sender.Statistics]{
-	metric.DefineCounter("liverelay_native_sent_packets_total", "SRTP packets sent to SDK viewers or child relays.",
+	metric.DefineCounter("liverelay_native_sent_packets_total", "SRTP packets sent to SDK viewers.",
 		func(s sender.Statistics) uint64 { return s.PacketCount }),
 	metric.DefineCounter("liverelay_native_lost_packets_total", "Sent packets that their receiver did not get.",
 		func(s sender.Statistics) uint64 { return s.LostPacketCount }),
@@ -23,8 +23,8 @@ var deliveryCounters = []metric.CounterDefinition[sender.Statistics]{
 		func(s sender.Statistics) uint64 { return s.AbandonedCount }),
 }
 
-// reportDelivery adds the growth of an open connection's totals to the relay's counters.
-func (c *connection) reportDelivery(now time.Time) {
-	c.nextDeliveryReportTime = now.Add(deliveryReportInterval)
-	c.server.metrics.delivery[c.Kind].AddGrowth(&c.reportedDelivery, c.sender.GetStatistics())
+// reportDelivery adds the growth of the sender's totals to the relay's counters.
+func (m *mediaOutput) reportDelivery(now time.Time, relayMetrics *metrics) {
+	m.nextReportTime = now.Add(deliveryReportInterval)
+	relayMetrics.delivery.AddGrowth(&m.reported, m.sender.GetStatistics())
 }

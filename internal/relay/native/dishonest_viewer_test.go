@@ -94,7 +94,7 @@ func TestEvictedSessionDoesNotResume(t *testing.T) {
 			h.store.err = store.ErrNoQuorum
 			h.server.options.Store = h.store
 		}
-		h.connections[evicted.connection].Close(h.Now(), control.StatusSessionLimit)
+		h.connections[evicted.connection].session.Close(h.Now(), control.StatusSessionLimit)
 		h.advanceTime(storeDowntime)
 		h.server.options.Store = realStore
 		h.advanceTime(storeDowntime / 2)

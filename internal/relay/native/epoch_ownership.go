@@ -81,11 +81,11 @@ func (o *epochOwnership) stopEarlierEpochs(announcement epochAnnouncement) {
 	o.group.VisitEpochs(announcement.Session, func(now time.Time, session *shard.Session) {
 		earlier, isNative := session.Peer().(*connection)
 		switch {
-		case !isNative || earlier.Epoch >= announcement.Epoch:
-		case announcement.Stage == epochConfirmed || earlier.isUnfinishedResume():
-			earlier.Close(now, control.StatusOK)
+		case !isNative || session.Epoch >= announcement.Epoch:
+		case announcement.Stage == epochConfirmed || earlier.handshake.isUnfinishedResume():
+			session.Close(now, control.StatusOK)
 		default:
-			earlier.isSuperseded = true
+			earlier.session.state = sessionSuperseded
 		}
 	})
 }

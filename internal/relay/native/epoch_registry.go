@@ -69,34 +69,28 @@ func (r *epochRegistry) addReport(report epochReport, announce func(epochAnnounc
 	r.records[reported.Session] = record
 }
 
-// reportSchedule times the repeats of a connection's epochReport.
+// reportSchedule times the repeats of a resumed session's epochReport. The zero value has none.
 type reportSchedule struct {
 	nextTime time.Time
 	interval time.Duration
+	stage    epochStage
 }
 
 // announceEpoch tells this relay, the session's home relay and previousRelays that the resume has reached a new stage.
-func (c *connection) announceEpoch(now time.Time, previousRelays []ids.RelayID) {
-	announcement := c.describeEpoch()
-	c.server.ownership.stopEarlierEpochs(announcement)
-	c.server.ownership.sendAnnouncement(announcement, previousRelays...)
-	c.server.ownership.sendReport(announcement)
-	c.epochReports = reportSchedule{nextTime: now.Add(firstReportInterval), interval: firstReportInterval}
+func (s *session) announceEpoch(now time.Time, stage epochStage, previousRelays []ids.RelayID) {
+	announcement := epochAnnouncement{s.ID, s.Epoch, stage}
+	s.server.ownership.stopEarlierEpochs(announcement)
+	s.server.ownership.sendAnnouncement(announcement, previousRelays...)
+	s.server.ownership.sendReport(announcement)
+	s.epochReports = reportSchedule{nextTime: now.Add(firstReportInterval), interval: firstReportInterval, stage: stage}
 }
 
 // repeatEpochReport sends the report of a resumed connection again if that is due.
-func (c *connection) repeatEpochReport(now time.Time) {
-	schedule := &c.epochReports
-	if c.handshakeKind == handshakeResume && !now.Before(schedule.nextTime) {
-		c.server.ownership.sendReport(c.describeEpoch())
+func (s *session) repeatEpochReport(now time.Time) {
+	schedule := &s.epochReports
+	if schedule.interval > 0 && !now.Before(schedule.nextTime) {
+		s.server.ownership.sendReport(epochAnnouncement{s.ID, s.Epoch, schedule.stage})
 		schedule.interval = min(2*schedule.interval, maxReportInterval)
 		schedule.nextTime = now.Add(schedule.interval)
 	}
-}
-
-func (c *connection) describeEpoch() epochAnnouncement {
-	if c.isUnfinishedResume() {
-		return epochAnnouncement{c.ID, c.Epoch, epochRedeemed}
-	}
-	return epochAnnouncement{c.ID, c.Epoch, epochConfirmed}
 }

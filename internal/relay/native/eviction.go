@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/store"
 )
@@ -19,14 +20,13 @@ type ticketCancellation struct {
 	retryTime time.Time
 }
 
-// cancelTickets starts the cancellation of the session's tickets, if it has any.
-func (c *connection) cancelTickets() {
-	window := c.tickets.stored
+// cancelTickets starts the cancellation of a session's tickets. window is its latest, or nil.
+func (h *Handler) cancelTickets(window *auth.TicketWindow) {
 	if window == nil {
 		return
 	}
-	retryCount := ids.Epoch(c.server.options.TicketLifetime / cancellationRetryInterval)
-	c.handler.sendCancellation(store.RedeemRequest{
+	retryCount := ids.Epoch(h.server.options.TicketLifetime / cancellationRetryInterval)
+	h.sendCancellation(store.RedeemRequest{
 		Session:       window.Session,
 		Epoch:         math.MaxUint32 - retryCount,
 		Generation:    window.StoreGeneration,

@@ -16,7 +16,7 @@ import (
 const maxReportedFirstFrameTime = time.Minute
 
 type metrics struct {
-	delivery                   map[shard.Kind]metric.CounterSet[sender.Statistics]
+	delivery                   metric.CounterSet[sender.Statistics]
 	responses                  [control.StatusCount]prometheus.Counter
 	passResults                map[pass.Result]prometheus.Counter
 	issueFailures              prometheus.Counter
@@ -49,10 +49,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		m.passResults[result] = factory.WithLabel("result", string(result)).NewCounter(
 			"liverelay_passes_total", "SDK joins with a pass, by its result.")
 	}
-	m.delivery = map[shard.Kind]metric.CounterSet[sender.Statistics]{}
-	for _, kind := range []shard.Kind{shard.KindSDK, shard.KindChildRelay} {
-		m.delivery[kind] = metric.NewCounterSet(factory.WithLabel("kind", kind.String()), deliveryCounters)
-	}
+	m.delivery = metric.NewCounterSet(factory.WithLabel("kind", shard.KindSDK.String()), deliveryCounters)
 	return m
 }
 

@@ -2,107 +2,146 @@ package native
 
 import (
 	"encoding/binary"
+	"net/netip"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/addressproof"
+	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/control"
-	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
-// minRewindInterval exceeds the round trip of a slow link, so that a retransmission that crossed the
-// first packets does not cause them to be sent again.
-const minRewindInterval = 300 * time.Millisecond
+// pathSettleTime is how long feedback may still arrive from the previous address.
+const pathSettleTime = time.Second
 
-// computeChallenge returns a value that only a receiver at path learns. scope is a connection ID or a
+type pathState uint8
+
+const (
+	// pathUnproven gets only the budget that its datagrams earn.
+	pathUnproven pathState = iota
+	// pathProven has a matching address proof. The ledger is asked for a credit at each request that media follows.
+	pathProven
+	// pathCredited has a credit in its budget. See journal/address-proofs.md.
+	pathCredited
+	// pathValidated has echoed its challenge, and has no limit.
+	pathValidated
+)
+
+// path is where a connection sends, and how much it may send there.
+type path struct {
+	state   pathState
+	address udpio.Path
+	budget  transport.AmplificationBudget
+	// credit is nil unless the state is pathCredited.
+	credit     *addressproof.Credit
+	changeTime time.Time
+	// connectionID is the scope of the challenges. It is 0 until the server flight exists.
+	connectionID control.ConnectionID
+	handler      *Handler
+}
+
+// computeChallenge returns a value that only a receiver at address learns. scope is a connection ID or a
 // time interval.
-func (h *Handler) computeChallenge(path udpio.Path, scope uint64) control.Challenge {
-	address := path.Remote.Addr().As16()
-	input := append(h.challengeBuffer[:0], address[:]...)
-	input = binary.BigEndian.AppendUint16(input, path.Remote.Port())
-	input = binary.BigEndian.AppendUint32(input, path.Link)
+func (h *Handler) computeChallenge(address udpio.Path, scope uint64) control.Challenge {
+	ipAddress := address.Remote.Addr().As16()
+	input := append(h.challengeBuffer[:0], ipAddress[:]...)
+	input = binary.BigEndian.AppendUint16(input, address.Remote.Port())
+	input = binary.BigEndian.AppendUint32(input, address.Link)
 	input = binary.BigEndian.AppendUint64(input, scope)
 	h.challengeMAC.Reset()
 	h.challengeMAC.Write(input)
 	return control.Challenge(h.challengeMAC.Sum(h.challengeBuffer[:0]))
 }
 
-func (c *connection) Path() udpio.Path { return c.path }
+func (p *path) challenge() control.Challenge {
+	return p.handler.computeChallenge(p.address, uint64(p.connectionID))
+}
 
-// creditPath moves the connection to the request's source and adds the request to that path's budget.
-func (c *connection) creditPath(now time.Time, request inboundRequest) (hasMoved bool) {
-	c.Shard().ShortenWakeInterval(now)
-	hasMoved = c.path != request.path
+// recordRequest moves the path to the request's source, and adds the request to the budget.
+func (p *path) recordRequest(now time.Time, request inboundRequest) (hasMoved bool) {
+	p.handler.shard.ShortenWakeInterval(now)
+	hasMoved = p.address != request.path
 	if hasMoved {
-		c.path = request.path
-		c.budget = transport.AmplificationBudget{}
-		c.pathChangeTime = now
-		c.loan = pathLoan{}
+		p.state = pathUnproven
+		p.address, p.changeTime = request.path, now
+		p.budget, p.credit = transport.AmplificationBudget{}, nil
 		// A join's proofs matter only with a pass, so checkPass verifies them.
 		if request.Kind != control.KindJoin {
-			c.verifyProofs(request, addressproof.ResultAbsent)
+			p.verifyProofs(request, addressproof.ResultAbsent)
 		}
 	}
-	c.budget.RecordReceived(request.size)
+	p.budget.RecordReceived(request.size)
 	return hasMoved
 }
 
-// checkPath returns nil if a check comes from the validated path, or there is none and it echoes its own path's
-// challenge.
-func (c *connection) checkPath(request inboundRequest) *control.Response {
-	if c.budget.IsValidated() {
-		if request.path != c.path {
+// verifyProofs makes a new path proven, if a proof in request names its source. result is that of the request's pass.
+func (p *path) verifyProofs(request inboundRequest, result addressproof.Result) {
+	server := p.handler.server
+	for _, proof := range request.AddressProofs {
+		if result != addressproof.ResultMatch {
+			result = addressproof.Verify(server.options.Keyring, proof, p.ipAddress(), server.group.GetWallTime())
+		}
+	}
+	if result == addressproof.ResultMatch {
+		p.state = pathProven
+	}
+	server.credits.proofResults[result].Inc()
+}
+
+// requestCredit adds a credit for stream to the budget of a proven path, unless the ledger is at a limit.
+func (p *path) requestCredit(now time.Time, stream *media.Stream) {
+	if p.state != pathProven {
+		return
+	}
+	credits := p.handler.server.credits
+	if p.credit = credits.ledger.GrantCredit(now, p.ipAddress()); p.credit != nil {
+		p.state = pathCredited
+		p.budget.Grant(computeCreditSize(stream))
+		credits.grants.Inc()
+	}
+}
+
+// checkSource returns nil if a check comes from the validated address, or there is none and it echoes the challenge of
+// its own source.
+func (p *path) checkSource(request inboundRequest) *control.Response {
+	if p.state == pathValidated {
+		if request.path != p.address {
 			return &control.Response{Status: control.StatusPathChanged}
 		}
 		return nil
 	}
-	challenge := c.handler.computeChallenge(request.path, uint64(c.connectionID))
+	challenge := p.handler.computeChallenge(request.path, uint64(p.connectionID))
 	if request.Challenge != challenge {
 		return &control.Response{Status: control.StatusChallenge, Challenge: challenge}
 	}
 	return nil
 }
 
-// sendOnPath drops a response that exceeds the budget. The viewer's retransmission adds to the budget.
-func (c *connection) sendOnPath(key *control.Key, response *control.Response) {
-	sentSize := c.handler.sendLimitedResponse(c.path, key, response, c.budget.RemainingSize())
-	c.budget.Spend(sentSize)
-}
-
-func (c *connection) rewindMedia(now time.Time, continuation []byte, hasMoved bool) {
-	if hasMoved || now.Sub(c.rewindTime) >= minRewindInterval {
-		c.rewindTime = now
-		c.sender.Restart(now, continuation)
+// validate moves the path to source, which has echoed its challenge, and settles the credit of that address.
+func (p *path) validate(now time.Time, source udpio.Path) (hasMoved bool) {
+	if p.state == pathValidated {
+		return false
 	}
-	c.borrowBudget(now)
-	c.pollMedia(now)
-	c.RequestPoll()
-}
-
-// handleRestart handles an authenticated restart. key belongs to request.Counter.
-func (c *connection) handleRestart(now time.Time, request inboundRequest, key control.Key) {
-	isCopy := request.Counter == c.binding.counter
-	if c.state != stateOpen || request.Counter == c.binding.confirmedCounter || isCopy && request.path != c.path {
-		c.Shard().CountDrop(shard.DropReplay)
-		return
-	}
-	if hasCapacity := c.recordInput(now); !hasCapacity {
-		c.handler.sendResponse(request.path, &key, c.server.buildRefusal(c.Show, request.Transaction))
-		return
-	}
-	if !isCopy {
-		c.binding.advanceCounter(request.Counter, key)
-		c.consentTime = now
-	}
-	hasMoved := c.creditPath(now, request)
+	hasMoved = source != p.address
 	if hasMoved {
-		c.server.group.Metrics.Restarts.Inc()
+		p.credit = nil // Behind a shared IP address, the credit may have gone to someone else's port.
 	}
-	c.sendOnPath(&key, &control.Response{
-		Transaction: request.Transaction,
-		Connection:  c.connectionID,
-		Challenge:   c.handler.computeChallenge(c.path, uint64(c.connectionID)),
-	})
-	c.rewindMedia(now, request.Continuation, hasMoved)
+	p.handler.server.credits.ledger.RecordValidation(now, source.Remote.Addr(), p.credit)
+	p.state, p.address, p.credit = pathValidated, source, nil
+	p.budget.Validate()
+	return hasMoved
+}
+
+// issueProof returns a proof for the validated address.
+func (p *path) issueProof() addressproof.Proof {
+	server := p.handler.server
+	return addressproof.Issue(server.options.Keyring, p.ipAddress(), server.group.GetWallTime())
+}
+
+func (p *path) ipAddress() netip.Addr { return p.address.Remote.Addr() }
+
+// sendResponse drops a response that exceeds the budget. The viewer's retransmission adds to the budget.
+func (p *path) sendResponse(key *control.Key, response *control.Response) {
+	p.budget.Spend(p.handler.sendLimitedResponse(p.address, key, response, p.budget.RemainingSize()))
 }

@@ -3,10 +3,10 @@ package native
 import (
 	"time"
 
+	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/shard"
-	"github.com/liverelay/liverelay/internal/transport"
 )
 
 // A prepared connection gets only occasional keyframes. Its shard.Session stays pending, so it has no viewer slot,
@@ -14,23 +14,18 @@ import (
 // join. See journal/prepare.md.
 
 // startPreparation admits a prepared connection, or returns why not.
-func (c *connection) startPreparation(now time.Time, hello *control.Hello) control.Status {
-	identity, status := c.admitToken(hello.Token)
-	if status != control.StatusOK {
-		return status
-	}
-	if hasSlot := c.server.preparedSlots().Acquire(); !hasSlot {
+func (s *session) startPreparation(now time.Time, identity auth.Identity) control.Status {
+	if hasSlot := s.server.preparedSlots().Acquire(); !hasSlot {
 		return control.StatusRetryAfter
 	}
-	c.state = statePrepared
-	c.Identity = identity
-	c.preparation = &preparation{endTime: now.Add(control.PreparedLifetime)}
-	c.AttachFeed(c.server.group.Cascade.AcquireForJoin(c.Show))
-	c.startSender(now, hello.RTT, nil)
+	s.state = sessionPrepared
+	s.Identity = identity
+	s.preparation = &preparation{endTime: now.Add(control.PreparedLifetime)}
+	s.AttachFeed(s.server.group.Cascade.AcquireForJoin(s.Show))
 	return control.StatusOK
 }
 
-// preparation is the state of a connection in statePrepared.
+// preparation is the state of a connection in sessionPrepared.
 type preparation struct {
 	endTime, accessCheckTime time.Time
 }
@@ -39,25 +34,17 @@ func (s *Server) preparedSlots() *admission.SlotPool {
 	return s.group.Admission.Slots(admission.RolePrepared)
 }
 
-func (c *connection) pollPrepared(now time.Time) time.Time {
-	if status := c.checkPreparation(now); status != control.StatusOK {
-		c.Close(now, status)
-		return time.Time{}
-	}
-	return transport.PickEarlier(c.pollMedia(now), c.preparation.accessCheckTime)
-}
-
 // checkPreparation returns StatusOK, or the reason to close the connection.
-func (c *connection) checkPreparation(now time.Time) control.Status {
+func (s *session) checkPreparation(now time.Time, sentByteCount uint64) control.Status {
 	switch {
-	case !now.Before(c.preparation.endTime) || c.srtp.sender.ByteCount >= control.MaxPreparedByteCount:
+	case !now.Before(s.preparation.endTime) || sentByteCount >= control.MaxPreparedByteCount:
 		return control.StatusSessionExpired
-	case now.Sub(c.lastInputTime) >= SlotTimeout || c.IsMoving:
+	case now.Sub(s.lastInputTime) >= SlotTimeout || s.IsMoving:
 		return control.StatusUnknownConnection
-	case now.Before(c.preparation.accessCheckTime):
+	case now.Before(s.preparation.accessCheckTime):
 		return control.StatusOK
 	default:
-		c.preparation.accessCheckTime = now.Add(shard.AccessCheckInterval)
-		return c.server.group.Admission.CheckAccess(c.Identity, c.Show, time.Time{})
+		s.preparation.accessCheckTime = now.Add(shard.AccessCheckInterval)
+		return s.server.group.Admission.CheckAccess(s.Identity, s.Show, time.Time{})
 	}
 }

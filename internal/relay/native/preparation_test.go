@@ -110,7 +110,7 @@ func TestRelayLimitsAPreparedConnection(t *testing.T) {
 			h.takeOutput(uplink.Path)
 		}
 		v.requireClosure(control.StatusSessionExpired)
-		totals := c.sender.GetStatistics()
+		totals := c.media.sender.GetStatistics()
 		if totals.FrameCount != expectedCount || totals.ByteCount > control.MaxPreparedByteCount+maxBurstSize {
 			t.Errorf("size %d: statistics = %+v, expected %d frames", size, totals, expectedCount)
 		}

@@ -87,7 +87,7 @@ func TestRepeatedResumeIsAnsweredFromTheCache(t *testing.T) {
 	if len(h.shard.ListSessions()) != 1 || v.grant.Tickets.FirstEpoch != 2 {
 		t.Fatalf("%d sessions are open and the next ticket is %d, expected 1 and 2", len(h.shard.ListSessions()), v.grant.Tickets.FirstEpoch)
 	}
-	if h.sendDatagram(h.newPath(), request) != nil || h.connections[v.connection].path != v.path {
+	if h.sendDatagram(h.newPath(), request) != nil || h.connections[v.connection].Path() != v.path {
 		t.Fatal("a replay of a finished resume had an effect")
 	}
 	h.requireStatus(v.send(otherAttempt), control.StatusSpent)
@@ -114,7 +114,7 @@ func TestReplayedOrUnboundRestartMovesNothing(t *testing.T) {
 	thief := *v
 	thief.token = h.deployment.SignToken(testShow, auth.RoleViewer)
 	requireIgnored := func(name string, datagram []byte) {
-		if h.sendDatagram(h.newPath(), datagram) != nil || h.connections[v.connection].path != v.path {
+		if h.sendDatagram(h.newPath(), datagram) != nil || h.connections[v.connection].Path() != v.path {
 			t.Fatalf("%s: the restart had an effect", name)
 		}
 	}
@@ -214,7 +214,7 @@ func FuzzDatagramDisturbsNoViewer(f *testing.F) {
 		}
 		h.sendDatagram(path, bytes.Clone(datagram))
 		h.takeOutput(path)
-		if connection := h.connections[owner.connection]; connection == nil || connection.path != owner.path {
+		if connection := h.connections[owner.connection]; connection == nil || connection.Path() != owner.path {
 			t.Fatal("the owner's connection was closed or moved")
 		}
 	})
@@ -268,7 +268,7 @@ func TestQueuedCopiesAreNotAnsweredAtAnotherAddress(t *testing.T) {
 		t.Errorf("reply count = %d, expected 1", count)
 	}
 	for range maxReplyCopies {
-		h.connections[flight.Connection].sendOnPath(&request.ReplyKey, flight)
+		h.connections[flight.Connection].path.sendResponse(&request.ReplyKey, flight)
 	}
 	if byteCount, _ := h.takeOutput(secondPath); byteCount > 3*len(datagram) {
 		t.Errorf("sent %d bytes for %d", byteCount, len(datagram))

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/crypto/dtls13"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
@@ -43,21 +42,4 @@ func TestReplayedRequestDoesNotExtendConsent(t *testing.T) {
 			t.Errorf("%s: %d slots and %d sessions remain, expected none", name, count, len(h.shard.ListSessions()))
 		}
 	}
-}
-
-func TestNodeProofStartsOneHandshake(t *testing.T) {
-	h := newHarness(t, 1)
-	buildChildJoin := func() []byte {
-		request := control.Request{Kind: control.KindJoin, Transaction: control.NewTransactionID(0), Show: testShow, DTLS: dtls13.NewClient(nil).GetHello()}
-		proof := h.deployment.Keyring.SignNodeMessage(request.Transaction[:])
-		request.NodeProof = proof[:]
-		return request.Encode(request.ReplyKey, requestSize)
-	}
-	path, join := h.newPath(), buildChildJoin()
-	for range 2 { // A retransmission gets the cached server flight.
-		h.requireStatus(h.sendDatagram(path, bytes.Clone(join)), control.StatusOK)
-	}
-	h.advanceTime(handshakeTimeout + time.Second)
-	h.requireStatus(h.sendDatagram(h.newPath(), join), control.StatusRetryAfter)
-	h.requireStatus(h.sendDatagram(path, buildChildJoin()), control.StatusOK)
 }

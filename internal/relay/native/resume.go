@@ -13,7 +13,11 @@ import (
 	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/store"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
+
+// firstPacketBudget covers a padded reply, one full-sized media packet and keepalives.
+const firstPacketBudget = udpio.MaxDatagramSize * 5 / 2
 
 // resumeAttempt is what a connection keeps of its resume request until the client's Finished.
 type resumeAttempt struct {
@@ -41,19 +45,19 @@ func (h *Handler) handleResume(now time.Time, request inboundRequest) {
 		h.sendResponse(request.path, &resume.key, refusal)
 		return
 	}
-	c := h.beginAttempt(now, request, resume.key, shard.KindSDK, tickets.Show)
-	c.handshakeKind = handshakeResume
-	c.ID = tickets.Session
-	c.Epoch = request.Epoch
-	c.Identity = tickets.Identity
-	c.Expiry = tickets.SessionExpiry
-	c.attempt.resume = resumeAttempt{resume, request.RTT, bytes.Clone(request.Continuation), request.PreviousRelays}
-	if hasSlot := c.AcquireSlot(); !hasSlot {
+	c := h.addConnection(now, handshakeResume, request, resume.key, tickets.Show)
+	c.session.ID = tickets.Session
+	c.session.Epoch = request.Epoch
+	c.session.Identity = tickets.Identity
+	c.session.Expiry = tickets.SessionExpiry
+	c.handshake.resume = &resumeAttempt{resume, request.RTT, bytes.Clone(request.Continuation), request.PreviousRelays}
+	if hasSlot := c.session.AcquireSlot(); !hasSlot {
 		c.refuseAttempt(now)
 		return
 	}
 	// Otherwise one ticket could occupy any number of slots and queue entries, ahead of all joins.
-	h.server.usedTickets.Add(now, formatTicketKey(c.ID, c.Epoch), new(c.transaction), now.Add(ConsentTimeout))
+	ticketKey := formatTicketKey(tickets.Session, request.Epoch)
+	h.server.usedTickets.Add(now, ticketKey, new(request.Transaction), now.Add(ConsentTimeout))
 	h.handshakes.Push(now, admission.PriorityResume, c)
 }
 
@@ -90,7 +94,7 @@ func (h *Handler) refuseResume(now time.Time, request inboundRequest, tickets *a
 // acceptResume does the public-key work of a queued resume, and holds the server flight until the
 // store answers.
 func (c *connection) acceptResume(now time.Time) {
-	dtls, flight, err := dtls13.AcceptPSK(c.attempt.clientHello, c.attempt.resume.psk[:])
+	dtls, flight, err := dtls13.AcceptPSK(c.handshake.clientHello, c.handshake.resume.psk[:])
 	if err == nil {
 		err = c.adoptHandshake(dtls, flight)
 	}
@@ -98,21 +102,21 @@ func (c *connection) acceptResume(now time.Time) {
 		c.failHandshake(now)
 		return
 	}
-	tickets := &c.attempt.resume.tickets
-	nextWindow := c.planTickets()
+	tickets := &c.handshake.resume.tickets
+	nextWindow := c.session.planTickets()
 	nextWindow.StoreGeneration = tickets.StoreGeneration
 	request := store.RedeemRequest{
-		Session:       c.ID,
-		Epoch:         c.Epoch,
+		Session:       c.session.ID,
+		Epoch:         c.session.Epoch,
 		Generation:    tickets.StoreGeneration,
 		SessionExpiry: tickets.SessionExpiry,
 		ThroughEpoch:  nextWindow.LastEpoch,
 		Expiry:        nextWindow.Expiry,
 	}
-	c.server.options.Store.Redeem(request, func(err error) {
-		c.Shard().PostTask(func(now time.Time) {
+	c.handler.server.options.Store.Redeem(request, func(err error) {
+		c.handler.shard.PostTask(func(now time.Time) {
 			if err == nil {
-				c.tickets.stored = &nextWindow
+				c.session.tickets.stored = &nextWindow
 			}
 			c.finishResume(now, err)
 		})
@@ -120,33 +124,40 @@ func (c *connection) acceptResume(now time.Time) {
 }
 
 func (c *connection) finishResume(now time.Time, redeemErr error) {
-	resume := &c.attempt.resume
+	resume := c.handshake.resume
 	switch {
 	case redeemErr == nil:
-		c.server.group.Metrics.Resumes.Inc()
-		c.startMedia(now, c.server.group.Cascade.Acquire(c.Show), resume.rtt, resume.continuation)
+		c.handler.server.group.Metrics.Resumes.Inc()
+		c.handshake.state = handshakeAnswered
+		c.session.startPlaying()
+		c.startSender(now, resume.rtt, resume.continuation)
 		c.answerWithFirstPacket(now)
-		c.announceEpoch(now, resume.previousRelays)
-		c.server.options.OnResume(c.Descriptor)
+		c.session.announceEpoch(now, epochRedeemed, resume.previousRelays)
+		c.handler.server.options.OnResume(c.session.Descriptor)
 	case errors.Is(redeemErr, store.ErrSpent):
 		c.reject(control.StatusSpent)
 	default:
 		c.reject(control.StatusNoQuorum)
 	}
-	c.answerAttempt()
-	if c.state == stateOpen {
+	c.handshake.answerCopies(&c.path, c.handshake.buildAnswer(c.path.challenge()))
+	if c.session.isOpen() {
 		c.pollMedia(now) // The first packets follow the flight, however many sessions are due.
 	}
 }
 
-// isUnfinishedResume reports whether the connection is a resume that still lacks a check with the client's Finished.
-// Its path stays unvalidated, and it ends handshakeTimeout after its first request, whatever arrives meanwhile.
-func (c *connection) isUnfinishedResume() bool {
-	return c.handshakeKind == handshakeResume && c.attempt != nil
-}
-
-// confirmResume ends the attempt of an unfinished resume, and closes the session's earlier epochs.
-func (c *connection) confirmResume(now time.Time, previousRelays []ids.RelayID) {
-	c.attempt = nil
-	c.announceEpoch(now, previousRelays)
+// answerWithFirstPacket answers one copy at the full size, so that the answer shares a GSO send with the
+// first media packet and a preempted thread cannot send one without the other. The rest of the budget
+// stays for the other copies. See journal/crash-herd.md.
+func (c *connection) answerWithFirstPacket(now time.Time) {
+	reservedSize := c.path.budget.RemainingSize() - firstPacketBudget
+	if reservedSize < 0 {
+		return
+	}
+	response := c.handshake.buildAnswer(c.path.challenge())
+	response.PaddedSize = udpio.MaxDatagramSize
+	c.path.budget.Spend(reservedSize)
+	c.path.sendResponse(&c.handshake.key, response)
+	c.pollMedia(now)
+	c.path.budget.Grant(reservedSize)
+	c.handshake.unansweredCount = min(c.handshake.unansweredCount, maxReplyCopies) - 1
 }

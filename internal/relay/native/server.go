@@ -1,4 +1,4 @@
-// Package native serves the SDK's protocol to viewers and child relays.
+// Package native serves the SDK's protocol to viewers.
 //
 //   - tickets.go issues a ticket only after a store quorum has it (P1).
 //   - resume.go starts a resumed epoch only after the store has redeemed its ticket (P2), in one round trip (P6).
@@ -41,9 +41,8 @@ type Server struct {
 	group           *shard.Group
 	challengeSecret [32]byte
 	metrics         *metrics
-	lender          *lender
+	credits         *creditIssuer
 	ownership       *epochOwnership
-	usedNodeProofs  expiring.Table[bool] // By transaction ID.
 	// usedTickets holds the transaction of each resume that this relay has admitted lately, by formatTicketKey.
 	usedTickets expiring.Table[*control.TransactionID]
 	// unfinishedJoinCount is the sum over the Handlers.
@@ -56,7 +55,7 @@ func NewServer(group *shard.Group, options Options) *Server {
 		options:   options,
 		group:     group,
 		metrics:   newMetrics(group.Registerer),
-		lender:    newLender(group.Registerer),
+		credits:   newCreditIssuer(group.Registerer),
 		ownership: newEpochOwnership(group, options.Members),
 	}
 	rand.Read(server.challengeSecret[:])

@@ -29,92 +29,99 @@ type ticketState struct {
 	skippedEpochs ids.Epoch
 }
 
-func (c *connection) recordTicketRequest(update *control.Update) {
-	c.tickets.isRequested = update.RequestTickets
-	if update.RequestTickets && update.NextEpoch > c.Epoch {
-		c.tickets.skippedEpochs = min(update.NextEpoch-c.Epoch-1, maxSkippedEpochs)
+func (s *session) recordTicketRequest(update *control.Update) {
+	s.tickets.isRequested = update.RequestTickets
+	if update.RequestTickets && update.NextEpoch > s.Epoch {
+		s.tickets.skippedEpochs = min(update.NextEpoch-s.Epoch-1, maxSkippedEpochs)
 	}
 }
 
 // planTickets returns the window that follows the viewer's latest attempt, without a store generation.
-func (c *connection) planTickets() auth.TicketWindow {
-	usedEpoch := c.Epoch + c.tickets.skippedEpochs
+func (s *session) planTickets() auth.TicketWindow {
+	usedEpoch := s.Epoch + s.tickets.skippedEpochs
 	return auth.TicketWindow{
-		Session:       c.ID,
+		Session:       s.ID,
 		FirstEpoch:    usedEpoch + 1,
 		LastEpoch:     usedEpoch + ticketWindowSize,
-		Expiry:        c.server.group.GetWallTime().Add(c.server.options.TicketLifetime).Truncate(time.Second),
-		SessionExpiry: c.Expiry,
-		Identity:      c.Identity,
-		Show:          c.Show,
+		Expiry:        s.server.group.GetWallTime().Add(s.server.options.TicketLifetime).Truncate(time.Second),
+		SessionExpiry: s.Expiry,
+		Identity:      s.Identity,
+		Show:          s.Show,
 	}
 }
 
 // canReuseStoredWindow reports whether the stored window has enough tickets and is in the first quarter of its
 // lifetime. Such a window is sent again, so that a viewer causes few writes to the store.
-func (c *connection) canReuseStoredWindow() bool {
-	stored := c.tickets.stored
-	if stored == nil || stored.LastEpoch < c.Epoch+c.tickets.skippedEpochs+control.MinTicketCount {
+func (s *session) canReuseStoredWindow() bool {
+	stored := s.tickets.stored
+	if stored == nil || stored.LastEpoch < s.Epoch+s.tickets.skippedEpochs+control.MinTicketCount {
 		return false
 	}
-	return stored.Expiry.Sub(c.server.group.GetWallTime()) > c.server.options.TicketLifetime*3/4
+	return stored.Expiry.Sub(s.server.group.GetWallTime()) > s.server.options.TicketLifetime*3/4
 }
 
-// answerTicketRequest answers a check that requests tickets.
-func (c *connection) answerTicketRequest(transaction control.TransactionID) {
-	if c.canReuseStoredWindow() {
-		c.sendGrant(transaction, c.sealTickets())
-		return
-	}
-	c.tickets.transaction = transaction
-	if !c.tickets.isIssuing {
-		c.startIssue()
+// grantSender answers the check with the given transaction ID.
+type grantSender func(control.TransactionID, control.Tickets)
+
+// provideTickets calls sendGrant with the tickets that the viewer has requested, if any. If they must first be stored,
+// only the latest check is answered.
+func (s *session) provideTickets(transaction control.TransactionID, sendGrant grantSender) {
+	switch {
+	case !s.tickets.isRequested:
+		sendGrant(transaction, control.Tickets{})
+	case s.canReuseStoredWindow():
+		sendGrant(transaction, s.sealTickets())
+	default:
+		s.tickets.transaction = transaction
+		if !s.tickets.isIssuing {
+			s.startIssue(sendGrant)
+		}
 	}
 }
 
-func (c *connection) startIssue() {
-	c.tickets.isIssuing = true
-	window := c.planTickets()
-	request := store.IssueRequest{Session: c.ID, ThroughEpoch: window.LastEpoch, Expiry: window.Expiry}
-	c.server.options.Store.Issue(request, func(generation uint64, err error) {
+func (s *session) startIssue(sendGrant grantSender) {
+	s.tickets.isIssuing = true
+	window := s.planTickets()
+	request := store.IssueRequest{Session: s.ID, ThroughEpoch: window.LastEpoch, Expiry: window.Expiry}
+	s.server.options.Store.Issue(request, func(generation uint64, err error) {
 		window.StoreGeneration = generation
-		c.Shard().PostTask(func(time.Time) { c.finishIssue(&window, err) })
+		s.Shard().PostTask(func(time.Time) { s.finishIssue(&window, err, sendGrant) })
 	})
 }
 
-func (c *connection) finishIssue(window *auth.TicketWindow, issueErr error) {
-	c.tickets.isIssuing = false
-	isClosed := c.State() == shard.StateClosed
-	stored := c.tickets.stored
+func (s *session) finishIssue(window *auth.TicketWindow, issueErr error, sendGrant grantSender) {
+	s.tickets.isIssuing = false
+	isClosed := s.State() == shard.StateClosed
+	stored := s.tickets.stored
 	if issueErr == nil && stored != nil && stored.StoreGeneration != window.StoreGeneration {
-		// The store has lost the redemptions of c.ID, so a new ticket for that ID could repeat an epoch (P4).
+		// The store has lost the redemptions of s.ID, so a new ticket for that ID could repeat an epoch (P4).
 		if !isClosed {
-			c.RotateID()
-			c.tickets.stored = nil
-			c.startIssue()
+			s.RotateID()
+			s.tickets.stored = nil
+			s.startIssue(sendGrant)
 		}
 		return
 	}
 	var tickets control.Tickets
 	if issueErr == nil {
-		c.tickets.stored = window
-		tickets = c.sealTickets()
+		s.tickets.stored = window
+		tickets = s.sealTickets()
 	} else {
-		c.server.metrics.issueFailures.Inc()
+		s.server.metrics.issueFailures.Inc()
 	}
-	if !isClosed && c.budget.IsValidated() {
-		c.sendGrant(c.tickets.transaction, tickets)
+	if !isClosed {
+		sendGrant(s.tickets.transaction, tickets)
 	}
 }
 
-func (c *connection) sealTickets() control.Tickets {
-	window := c.tickets.stored
-	sealed, secret := c.server.options.Keyring.SealTickets(*window)
+func (s *session) sealTickets() control.Tickets {
+	window := s.tickets.stored
+	sealed, secret := s.server.options.Keyring.SealTickets(*window)
 	return control.Tickets{
 		Sealed:     sealed,
 		Secret:     secret,
 		FirstEpoch: window.FirstEpoch,
 		LastEpoch:  window.LastEpoch,
-		Lifetime:   min(window.Expiry.Sub(c.server.group.GetWallTime()), c.server.options.TicketLifetime),
+		Lifetime:   min(window.Expiry.Sub(s.server.group.GetWallTime()), s.server.options.TicketLifetime),
 	}
 }

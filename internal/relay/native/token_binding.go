@@ -1,12 +1,9 @@
 package native
 
 import (
-	"time"
-
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/crypto/dtls13"
 	"github.com/liverelay/liverelay/internal/native/control"
-	"github.com/liverelay/liverelay/internal/relay/shard"
 )
 
 // tokenBinding authenticates a connection's checks and restarts. Every key after a join's first derives from the
@@ -43,27 +40,6 @@ func (b *tokenBinding) verifyRequest(request inboundRequest, tokenHash [32]byte)
 func (b *tokenBinding) advanceCounter(counter uint32, key control.Key) {
 	b.counter = counter
 	b.key = key
-}
-
-// handleRequest authenticates a check or a restart, and passes it on.
-func (c *connection) handleRequest(now time.Time, request inboundRequest) {
-	if request.Counter < c.binding.counter || c.state == stateQueued {
-		c.Shard().CountDrop(shard.DropReplay)
-		return
-	}
-	key, isAuthentic := c.binding.verifyRequest(request, c.Identity.TokenHash)
-	switch {
-	case !isAuthentic || request.Counter > 0 && c.state != stateOpen:
-		c.Shard().CountDrop(shard.DropAuthentication)
-	case request.Kind == control.KindRestart:
-		c.handleRestart(now, request, key)
-	default:
-		if response := c.handleCheck(now, request, key); response != nil {
-			response.Transaction = request.Transaction
-			response.Connection = c.connectionID
-			c.handler.sendResponse(request.path, &key, response)
-		}
-	}
 }
 
 // boundResume is the content of a resume whose sender has both a ticket and the session token (P5).

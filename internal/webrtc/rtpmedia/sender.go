@@ -1,7 +1,6 @@
 package rtpmedia
 
 import (
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -173,7 +172,7 @@ func (*Sender) HandleRTP(time.Time, []byte) {}
 
 // Poll implements transport.Endpoint. Audio goes first and is never delayed, then repairs, then video.
 func (s *Sender) Poll(wallTime time.Time, writer transport.PacketWriter) time.Time {
-	if writer.GetBudget() != math.MaxInt {
+	if !writer.IsValidated() {
 		return time.Time{}
 	}
 	now, deadline := wallTime.Sub(s.startTime), noDeadline

@@ -67,7 +67,8 @@ func (w *plaintextWriter) WriteRTCP(packet []byte) {
 	w.sendPacket(packet)
 }
 
-func (*plaintextWriter) GetBudget() int { return math.MaxInt }
+func (*plaintextWriter) GetBudget() int    { return math.MaxInt }
+func (*plaintextWriter) IsValidated() bool { return true }
 
 // frameRecorder is a Sink.
 type frameRecorder struct {

@@ -10,8 +10,8 @@ import (
 	"github.com/liverelay/liverelay/internal/transport"
 )
 
-// getsLoan sends request, and reports whether the path then gets more than the request has earned.
-func (v *scriptedViewer) getsLoan(request []byte) (*control.Response, bool) {
+// getsCredit sends request, and reports whether the path then gets more than the request has earned.
+func (v *scriptedViewer) getsCredit(request []byte) (*control.Response, bool) {
 	const earnedSize = transport.AmplificationFactor * requestSize
 	v.h.publishKeyframe()
 	response := v.h.requireStatus(v.send(request), control.StatusOK)
@@ -23,12 +23,12 @@ func (v *scriptedViewer) getsLoan(request []byte) (*control.Response, bool) {
 	return response, byteCount > earnedSize
 }
 
-// restartsWithLoan restarts from a new port of the same IP address.
-func (v *scriptedViewer) restartsWithLoan() bool {
+// restartsWithCredit restarts from a new port of the same IP address.
+func (v *scriptedViewer) restartsWithCredit() bool {
 	v.path = v.h.newPath()
-	response, hasLoan := v.getsLoan(v.buildRestart())
+	response, hasCredit := v.getsCredit(v.buildRestart())
 	v.challenge = response.Challenge
-	return hasLoan
+	return hasCredit
 }
 
 func (h *harness) joinViewerWithProof() *scriptedViewer {
@@ -37,7 +37,7 @@ func (h *harness) joinViewerWithProof() *scriptedViewer {
 	return v
 }
 
-func TestOnlyAMatchingProofGetsALoan(t *testing.T) {
+func TestOnlyAMatchingProofGetsACredit(t *testing.T) {
 	for name, test := range map[string]struct {
 		prepare  func(*scriptedViewer)
 		expected bool
@@ -52,30 +52,30 @@ func TestOnlyAMatchingProofGetsALoan(t *testing.T) {
 			v := h.joinViewerWithProof()
 			v.path = h.newPath()
 			test.prepare(v)
-			if _, hasLoan := v.getsLoan(v.buildResume(1)); hasLoan != test.expected {
-				t.Errorf("loan = %t, expected %t", hasLoan, test.expected)
+			if _, hasCredit := v.getsCredit(v.buildResume(1)); hasCredit != test.expected {
+				t.Errorf("credit = %t, expected %t", hasCredit, test.expected)
 			}
 		})
 	}
 }
 
-func TestUnvalidatedLoansAreLimitedPerAddress(t *testing.T) {
+func TestUnvalidatedCreditsAreLimitedPerAddress(t *testing.T) {
 	const restartCount, unvalidatedLimit = 6, 2
 	for validates, expected := range map[bool]int{true: restartCount, false: unvalidatedLimit} {
 		h := newHarness(t, 2)
 		v := h.joinViewerWithProof()
-		loanCount := 0
+		creditCount := 0
 		for range restartCount {
-			if v.restartsWithLoan() {
-				loanCount++
+			if v.restartsWithCredit() {
+				creditCount++
 			}
 			if validates {
 				v.acceptGrant(v.send(v.buildUpdate(control.Update{})))
 			}
-			h.advanceTime(addressproof.LoanTimeout)
+			h.advanceTime(addressproof.CreditTimeout)
 		}
-		if loanCount != expected {
-			t.Errorf("validates = %t: %d loans, expected %d", validates, loanCount, expected)
+		if creditCount != expected {
+			t.Errorf("validates = %t: %d credits, expected %d", validates, creditCount, expected)
 		}
 	}
 }
@@ -97,17 +97,17 @@ func TestProbeReportsTheShowsActivity(t *testing.T) {
 	requireActivity(testShow, control.ShowIdle)
 }
 
-func TestDeclinedResumeSettlesItsLoanAndKeepsTheEarlierEpoch(t *testing.T) {
+func TestDeclinedResumeSettlesItsCreditAndKeepsTheEarlierEpoch(t *testing.T) {
 	h := newHarness(t, 2)
 	v := h.joinViewerWithProof()
 	speculative := *v
 	speculative.path = h.newPath()
-	response, hasLoan := speculative.getsLoan(speculative.buildResume(1))
+	response, hasCredit := speculative.getsCredit(speculative.buildResume(1))
 	speculative.acceptFlight(response)
 	speculative.send(speculative.buildUpdate(control.Update{Leave: true}))
 	h.advanceTime(time.Second)
 	v.acceptGrant(v.send(v.buildUpdate(control.Update{})))
-	if loanCount, _ := h.server.lender.ledger.CountLoans(h.Now()); !hasLoan || loanCount != 0 || h.viewerCount() != 1 {
-		t.Errorf("loan = %t; %d loans and %d viewers remain, expected 0 and 1", hasLoan, loanCount, h.viewerCount())
+	if creditCount, _ := h.server.credits.ledger.CountCredits(h.Now()); !hasCredit || creditCount != 0 || h.viewerCount() != 1 {
+		t.Errorf("credit = %t; %d credits and %d viewers remain, expected 0 and 1", hasCredit, creditCount, h.viewerCount())
 	}
 }

@@ -1,0 +1,73 @@
+package native
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/native/sender"
+	"github.com/liverelay/liverelay/internal/support/metric"
+	"github.com/liverelay/liverelay/internal/transport"
+)
+
+// minRewindInterval exceeds the round trip of a slow link, so that a retransmission that crossed the
+// first packets does not cause them to be sent again.
+const minRewindInterval = 300 * time.Millisecond
+
+// mediaOutput is a connection's media sender with its SRTP keys.
+type mediaOutput struct {
+	// sender is nil until the session is authorized.
+	sender     *sender.Sender
+	srtp       srtpContexts
+	rewindTime time.Time
+
+	nextReportTime time.Time
+	reported       metric.ReportedTotals
+}
+
+// startSender starts the media that the session's state authorizes.
+func (c *connection) startSender(now time.Time, rtt time.Duration, continuation []byte) {
+	stream := c.session.Feed().Stream
+	c.media.rewindTime = now
+	c.media.srtp.sender.Output = c.handler.shard.Conn()
+	c.media.srtp.sender.Budget = &c.path.budget
+	c.media.sender = sender.NewSender(now, sender.Config{
+		Stream:        stream,
+		SSRC:          uint32(c.path.connectionID),
+		HasPass:       c.session.state == sessionEarly,
+		KeyframesOnly: c.session.state == sessionPrepared,
+		RTT:           rtt,
+		Continuation:  continuation,
+	})
+	c.path.requestCredit(now, stream)
+}
+
+func (c *connection) rewindMedia(now time.Time, continuation []byte, hasMoved bool) {
+	if hasMoved || now.Sub(c.media.rewindTime) >= minRewindInterval {
+		c.media.rewindTime = now
+		c.media.sender.Restart(now, continuation)
+	}
+	c.path.requestCredit(now, c.session.Feed().Stream)
+	c.pollMedia(now)
+	c.session.RequestPoll()
+}
+
+func (c *connection) pollMedia(now time.Time) time.Time {
+	// After a pause of the process, queued requests get here before Poll closes a connection that has timed out.
+	if c.session.isSuspended(now) || c.handshake.hasTimedOut(now) {
+		return time.Time{}
+	}
+	writer := c.media.srtp.sender
+	writer.Path = c.path.address
+	deadline := c.media.sender.Poll(now, writer)
+	c.session.HoldEndTime = c.media.sender.GetHoldEndTime()
+	if writer.Err() != nil {
+		c.session.Close(now, control.StatusUnknownConnection)
+	}
+	if !c.session.IsMoving {
+		return deadline
+	}
+	if !now.Before(c.nextNoticeTime) {
+		c.RequestMove(now)
+	}
+	return transport.PickEarlier(deadline, c.nextNoticeTime)
+}
