@@ -15,71 +15,98 @@ import (
 	"github.com/liverelay/liverelay/internal/node/localcluster"
 )
 
-// releasedCommit is version 0.1.0.
-const releasedCommit = "b3634df"
+const (
+	firstReleaseCommit    = "b3634df" // Version 0.1.0.
+	previousReleaseCommit = "cc618db" // Version 0.2.0.
+)
 
 // buildRelease builds liverelay from the repository's history, and returns its path.
-func buildRelease(t *testing.T) string {
-	source, err := exec.CommandContext(t.Context(), "git", "-C", "..", "archive", releasedCommit).Output()
+func buildRelease(t *testing.T, commit string) string {
+	source, err := exec.CommandContext(t.Context(), "git", "-C", "..", "archive", commit).Output()
 	if err != nil {
-		t.Skipf("this checkout lacks commit %s: %v", releasedCommit, err)
+		t.Skipf("this checkout lacks commit %s: %v", commit, err)
 	}
 	build := exec.CommandContext(t.Context(), "sh", "-c", "tar -x && go build ./cmd/liverelay")
 	build.Dir = t.TempDir()
 	build.Stdin = bytes.NewReader(source)
 	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("build commit %s: %v\n%s", releasedCommit, err, output)
+		t.Fatalf("build commit %s: %v\n%s", commit, err, output)
 	}
 	return filepath.Join(build.Dir, "liverelay")
 }
 
-// A released cluster with a released host is upgraded one node at a time, under a released and a current viewer.
+// A cluster of the previous release is upgraded one node at a time, under a viewer of each release and a current one.
 func TestRollingUpgradeFromTheRelease(t *testing.T) {
 	t.Parallel()
-	released := buildRelease(t)
+	first, previous := buildRelease(t, firstReleaseCommit), buildRelease(t, previousReleaseCommit)
 	for _, order := range []string{"stores first", "gateway first"} {
 		t.Run(order, func(t *testing.T) {
 			t.Parallel()
 			cluster := sdkCluster{startCluster(t, localcluster.Options{
 				Regions:   []localcluster.Region{{Name: "local", RelayCount: 3, OriginCount: 2, GatewayCount: 1}},
-				Configure: func(node *localcluster.Node) { node.Executable = released },
+				Configure: func(node *localcluster.Node) { node.Executable = previous },
 			}), t}
 			nodes := slices.Clone(cluster.Nodes)
+			releases := []string{first, previous}
 			if order == "gateway first" {
 				slices.Reverse(nodes)
+				slices.Reverse(releases)
 			}
-			checkRollingUpgrade(t, cluster, released, nodes)
+			checkRollingUpgrade(t, cluster, releases, nodes)
 		})
 	}
 }
 
-func checkRollingUpgrade(t *testing.T, cluster sdkCluster, released string, nodes []*localcluster.Node) {
-	startReleased := func(role auth.Role, arguments ...string) (readLog func() []byte) {
-		token := signToken(t, cluster.Cluster, sdkShow, role)
-		arguments = append(arguments, "--gateway", cluster.GetGatewayURL(), "--show", sdkShow, "--token", token)
-		_, readLog = startProcess(t, released, arguments...)
-		return readLog
+// startExecutable runs a client command of executable, and returns a function that reads its log.
+func (c sdkCluster) startExecutable(t *testing.T, executable string, role auth.Role, arguments ...string) func() []byte {
+	token := signToken(t, c.Cluster, sdkShow, role)
+	arguments = append(arguments, "--gateway", c.GetGatewayURL(), "--show", sdkShow, "--token", token)
+	_, readLog := startProcess(t, executable, arguments...)
+	return readLog
+}
+
+// watchProcess is `liverelay watch` of a release.
+type watchProcess struct {
+	executable, outputPath string
+	readLog                func() []byte
+}
+
+func (w watchProcess) countFrames() int {
+	output, _ := os.ReadFile(w.outputPath)
+	_, frameCount := appendSlices(nil, output)
+	return frameCount
+}
+
+func waitForWatchedFrames(t *testing.T, watches []watchProcess) {
+	var expectedCounts []int
+	for _, watch := range watches {
+		expectedCounts = append(expectedCounts, watch.countFrames()+45) // More than any playout buffer holds.
 	}
-	outputPath := filepath.Join(t.TempDir(), "output.h264")
-	countWatchedFrames := func() int {
-		output, _ := os.ReadFile(outputPath)
-		_, frameCount := appendSlices(nil, output)
-		return frameCount
-	}
-	startReleased(auth.RolePublisher, "publish")
-	readWatchLog := startReleased(auth.RoleViewer, "watch", "--output", outputPath)
-	current := cluster.playAsSubject("current")
-	waitForBothViewers := func() {
-		expectedCount := countWatchedFrames() + 45 // More than either playout buffer holds.
-		waitUntil(t, func() error {
-			if frameCount := countWatchedFrames(); frameCount < expectedCount {
-				return fmt.Errorf("the released watch wrote %d frames, expected %d", frameCount, expectedCount)
+	waitUntil(t, func() error {
+		for index, watch := range watches {
+			if count := watch.countFrames(); count < expectedCounts[index] {
+				return fmt.Errorf("%s wrote %d frames, expected %d", watch.executable, count, expectedCounts[index])
 			}
-			return nil
-		})
+		}
+		return nil
+	})
+}
+
+// checkRollingUpgrade publishes with the first of releases, and watches with each.
+func checkRollingUpgrade(t *testing.T, cluster sdkCluster, releases []string, nodes []*localcluster.Node) {
+	cluster.startExecutable(t, releases[0], auth.RolePublisher, "publish")
+	var watches []watchProcess
+	for _, executable := range releases {
+		outputPath := filepath.Join(t.TempDir(), "output.h264")
+		readLog := cluster.startExecutable(t, executable, auth.RoleViewer, "watch", "--output", outputPath)
+		watches = append(watches, watchProcess{executable, outputPath, readLog})
+	}
+	current := cluster.playAsSubject("current")
+	waitForAllViewers := func() {
+		waitForWatchedFrames(t, watches)
 		current.waitForFrames()
 	}
-	waitForBothViewers()
+	waitForAllViewers()
 	revokedToken := signToken(t, cluster.Cluster, sdkShow, auth.RoleViewer)
 	cluster.callAdmin(http.MethodPost, "/v1/revocations", map[string]string{"token": revokedToken})
 
@@ -89,20 +116,24 @@ func checkRollingUpgrade(t *testing.T, cluster sdkCluster, released string, node
 		node.Executable = ""
 		requireNoError(t, node.Start())
 		requireNoError(t, node.WaitUntilReady(newContext(t)))
-		waitForBothViewers()
+		waitForAllViewers()
 	}
 
-	// Stopping each relay once more makes both viewers resume between upgraded relays.
+	// Stopping each relay once more makes all viewers resume between upgraded relays.
 	requireNoError(t, cluster.GetNode("relay-1").Stop(newContext(t)))
 	requireNoError(t, cluster.Start(newContext(t)))
 	for _, name := range []string{"relay-2", "relay-3"} {
-		waitForBothViewers()
+		waitForAllViewers()
 		requireNoError(t, cluster.GetNode(name).Stop(newContext(t)))
 	}
-	waitForBothViewers()
-	releasedJoinCount := bytes.Count(readWatchLog(), []byte("msg=join"))
-	if joinCount := current.GetStatistics().JoinCount; joinCount != 1 || releasedJoinCount != 1 {
-		t.Errorf("the current SDK joined %d times and the released one %d, expected once each", joinCount, releasedJoinCount)
+	waitForAllViewers()
+	if joinCount := current.GetStatistics().JoinCount; joinCount != 1 {
+		t.Errorf("the current SDK joined %d times, expected once", joinCount)
+	}
+	for _, watch := range watches {
+		if joinCount := bytes.Count(watch.readLog(), []byte("msg=join")); joinCount != 1 {
+			t.Errorf("%s joined %d times, expected once", watch.executable, joinCount)
+		}
 	}
 	cluster.runViewer(revokedToken).waitForError(client.ErrRevoked)
 }

@@ -49,8 +49,8 @@ type Options struct {
 
 // network is a Manager's I/O other than gossip. The simulation replaces it.
 type network interface {
-	// openSession subscribes to a parent that has announced linkVersion. It does not call the subscriber itself.
-	openSession(linkVersion int, request relaylink.Request) parentSession
+	// openSession subscribes to a parent. It does not call the subscriber itself.
+	openSession(request relaylink.Request) parentSession
 	// runLinks serves the sessions until ctx ends or a socket fails.
 	runLinks(ctx context.Context) error
 	callAnnounce(ctx context.Context, address string, request announceRequest) (struct{}, error)

@@ -44,10 +44,7 @@ type socketNetwork struct {
 	client  *relaylink.Client
 }
 
-func (n *socketNetwork) openSession(linkVersion int, request relaylink.Request) parentSession {
-	if linkVersion < relaylink.Version {
-		return startReleasedSession(&n.options, request)
-	}
+func (n *socketNetwork) openSession(request relaylink.Request) parentSession {
 	return n.client.Subscribe(request)
 }
 

@@ -245,7 +245,7 @@ func (n *node) callTransit(ctx context.Context, address string, request transitR
 	return callNode(ctx, n, address, func(callee *node) (candidate, error) { return callee.regions.handleTransit(ctx, request) })
 }
 
-func (n *node) openSession(_ int, request relaylink.Request) parentSession {
+func (n *node) openSession(request relaylink.Request) parentSession {
 	s := &simulatedSession{
 		request: request, child: n, parent: n.fleet.findNode(request.Parent.String()),
 		upstream: request.Subscriber.(*subscription).upstream, wake: make(chan struct{}, 1),

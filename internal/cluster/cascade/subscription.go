@@ -7,7 +7,7 @@ import (
 	"github.com/liverelay/liverelay/internal/media"
 )
 
-// parentSession is a *relaylink.Subscription, or a releasedSession. Any goroutine may call its methods.
+// parentSession is a *relaylink.Subscription, which the simulation replaces. Any goroutine may call its methods.
 type parentSession interface {
 	RequestKeyframe(track media.Track)
 	Close()

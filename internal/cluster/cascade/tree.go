@@ -32,7 +32,7 @@ type candidate struct {
 	Address netip.AddrPort `json:"address"`
 	// Transit selects the relay's transit feed, which pulls straight from the origin.
 	Transit bool `json:"transit,omitempty"`
-	// LinkVersion is that of membership.Member.
+	// LinkVersion is that of membership.Member, for a relay of version 0.2.0 that asks for a transit parent.
 	LinkVersion int `json:"link,omitempty"`
 	// minSilence is how long the feed must have had no frame before this candidate is tried.
 	minSilence time.Duration
@@ -47,9 +47,7 @@ type candidate struct {
 // relay of the parent's level, below another root. The region's highest ranks and the origin follow.
 func listCandidates(record *origin.Record, self origin.NodeID, members []membership.Member, fanOut int) []candidate {
 	isOriginRegion := self.Region == record.Origin.Region
-	originCandidate := candidate{
-		Node: record.Origin, Name: record.OriginName, Address: record.BackboneAddress, LinkVersion: record.LinkVersion,
-	}
+	originCandidate := candidate{Node: record.Origin, Name: record.OriginName, Address: record.BackboneAddress}
 	levelSize := remoteRootCount
 	if isOriginRegion {
 		originCandidate.Address, levelSize = record.MediaAddress, fanOut

@@ -249,7 +249,7 @@ func (u *upstream) openSubscription(now time.Time, parent candidate) *subscripti
 	if parent.Node.Region != u.manager.self.Region {
 		opened.silenceTimeout = backboneSilenceTimeout
 	}
-	opened.session = u.manager.network.openSession(parent.LinkVersion, relaylink.Request{
+	opened.session = u.manager.network.openSession(relaylink.Request{
 		Parent: parent.Address, Show: u.record.Show, Token: u.manager.makeChildToken(now, u, parent),
 		Stream: u.feed.source.Stream, Subscriber: opened,
 	})

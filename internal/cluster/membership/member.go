@@ -42,7 +42,7 @@ type Member struct {
 	InternalAddress netip.AddrPort `json:"lan,omitzero"`
 	// BackboneAddress is for child relays in other regions. If unset, they use the first media address.
 	BackboneAddress netip.AddrPort `json:"backbone,omitzero"`
-	// LinkVersion is a relay's relaylink.Version. It is 0 for version 0.1.0, which needs one session for each show.
+	// LinkVersion is a relay's relaylink.Version. A relay of version 0.2.0 opens no link to a parent without it.
 	LinkVersion int `json:"link,omitempty"`
 	// NodeAddress is the host:port of the node RPC server.
 	NodeAddress string `json:"rpc,omitempty"`

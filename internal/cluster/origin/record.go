@@ -46,7 +46,7 @@ type Record struct {
 	BackboneAddress netip.AddrPort `json:"backbone_address"`
 	Ended           bool           `json:"ended,omitempty"`
 	Standby         bool           `json:"standby,omitempty"`
-	// LinkVersion is the origin's, or 0 if the record has passed through a node of version 0.1.0.
+	// LinkVersion is that of the origin's membership.Member.
 	LinkVersion int `json:"link,omitempty"`
 	// OfferTime is in Unix microseconds. It orders hosts only where Host is nil.
 	OfferTime int64 `json:"offer_time_us,omitempty"`
