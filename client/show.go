@@ -50,7 +50,7 @@ func (v *Viewer) fireCues(frame *media.Frame, presentationTime time.Time) {
 	if v.options.OnCue == nil || !frame.Track.IsVideo() {
 		return
 	}
-	for _, message := range v.cues.ReadCues(time.Now(), frame.Data) {
+	for _, message := range v.cues.ReadCues(frame.Data) {
 		v.options.OnCue(Cue{
 			ID: message.ID, Data: message.Data, Age: time.Duration(message.AgeMillis) * time.Millisecond,
 			CaptureTime: time.UnixMicro(frame.CaptureTime), PresentationTime: presentationTime,

@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,11 +58,13 @@ type showRecorder struct{ states, cues eventLog }
 func (r *showRecorder) OnShowStateChange(state string)    { r.states.addEvent(state) }
 func (r *showRecorder) OnCue(id, data string, _, _ int64) { r.cues.addEvent(id + "=" + data) }
 
-// webhookReceiver verifies signatures, and fails the first attempt of each event.
+// webhookReceiver verifies signatures and that repetitions are equal, and fails the first attempt of each event.
 type webhookReceiver struct {
 	t               *testing.T
 	mutex           sync.Mutex
-	attemptCounts   map[string]int
+	isDown          atomic.Bool
+	attemptedTypes  eventLog
+	bodiesByID      map[string]string
 	typesBySequence map[uint64]string
 }
 
@@ -83,8 +86,13 @@ func (r *webhookReceiver) ServeHTTP(writer http.ResponseWriter, request *http.Re
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.attemptCounts[id]++
-	if r.attemptCounts[id] == 1 {
+	r.attemptedTypes.addEvent(event.Type)
+	previousBody, isRepeated := r.bodiesByID[id]
+	r.bodiesByID[id] = string(body)
+	if isRepeated && previousBody != string(body) {
+		r.t.Errorf("webhook %s was repeated as %s", previousBody, body)
+	}
+	if !isRepeated || r.isDown.Load() {
 		writer.WriteHeader(http.StatusServiceUnavailable)
 		return
 	}
@@ -139,7 +147,7 @@ func waitForPattern(t *testing.T, pattern string, values ...fmt.Stringer) {
 
 // startShoppingCluster starts the hosts' region, and a second region for a remote viewer and backend.
 func startShoppingCluster(t *testing.T) (sdkCluster, *webhookReceiver) {
-	webhooks := &webhookReceiver{t: t, attemptCounts: map[string]int{}, typesBySequence: map[uint64]string{}}
+	webhooks := &webhookReceiver{t: t, bodiesByID: map[string]string{}, typesBySequence: map[uint64]string{}}
 	backend := httptest.NewServer(webhooks)
 	t.Cleanup(backend.Close)
 	writeSecret := func(text string) string {
@@ -223,11 +231,10 @@ func TestShoppingShowFromStartToEnd(t *testing.T) {
 	cluster, webhooks := startShoppingCluster(t)
 	ingest := cluster.startIngest()
 	remoteGateway := cluster.GetNode("us-gateway-1")
-	const showPath = "/v1/shows/" + sdkShow
 	postCue := func(id string, price int) {
 		waitUntil(t, func() error {
 			request := map[string]any{"id": id, "data": fmt.Sprint(price, "€")}
-			_, err := remoteGateway.CallAdmin(newContext(t), http.MethodPost, showPath+"/cues", request)
+			_, err := remoteGateway.CallAdmin(newContext(t), http.MethodPost, sdkShowPath+"/cues", request)
 			return err
 		})
 	}
@@ -260,7 +267,7 @@ func TestShoppingShowFromStartToEnd(t *testing.T) {
 	const earlierCues = `hat="5€",bag="6€",cup="7€"`
 	waitForPattern(t, earlierCues, cues[1:]...)
 	var show adminResponse
-	body, err := cluster.GetNode("eu-gateway-1").CallAdmin(newContext(t), http.MethodGet, showPath, nil)
+	body, err := cluster.GetNode("eu-gateway-1").CallAdmin(newContext(t), http.MethodGet, sdkShowPath, nil)
 	requireNoError(t, err)
 	requireNoError(t, json.Unmarshal(body, &show))
 	cluster.GetNode(show.Origin).Kill()
@@ -279,10 +286,10 @@ func TestShoppingShowFromStartToEnd(t *testing.T) {
 	defer player.Stop()
 	requireNoError(t, page.Run("startPlayer(true)"))
 	lateCues := []fmt.Stringer{&lateJoiner.cues, watchExpression(page, "logs[2].cues")}
-	waitForPattern(t, `cup="7€"`, lateCues...)
+	waitForPattern(t, earlierCues, lateCues...)
 	postCue("sale", 8)
 	waitForPattern(t, earlierCues+`,sale="8€"`, cues...)
-	waitForPattern(t, `cup="7€",sale="8€"`, lateCues...)
+	waitForPattern(t, earlierCues+`,sale="8€"`, lateCues...)
 	offsets, err := browser.Evaluate[[][2]float64](page, "logs.map((log) => log.offsetsMs.at(-1))")
 	requireNoError(t, err)
 	t.Logf("ms from the cue's frame to Chromium's previous and current frame: %v; states: %v", offsets, states)
@@ -292,14 +299,14 @@ func TestShoppingShowFromStartToEnd(t *testing.T) {
 		}
 	}
 
-	showURL := remoteGateway.GetAdminURL() + showPath
+	showURL := remoteGateway.GetAdminURL() + sdkShowPath
 	requireResponse(t, http.StatusForbidden, http.MethodPost, showURL+"/end", readToken, "")
 	audience := textSource(func() string {
 		_, text := requireResponse(t, http.StatusOK, http.MethodGet, showURL+"/audience", readToken, "")
 		return text
 	})
 	waitForPattern(t, `{"viewer_count":5,"is_complete":true,"state":"live",.*"us":{"viewer_count":1,.*\n`, audience)
-	_, err = remoteGateway.CallAdmin(newContext(t), http.MethodPost, showPath+"/end", nil)
+	_, err = remoteGateway.CallAdmin(newContext(t), http.MethodPost, sdkShowPath+"/end", nil)
 	requireNoError(t, err)
 	waitForPattern(t, livePattern+",ended", states...)
 	waitForPattern(t, "live(,host_reconnecting,live)*,ended", &lateJoiner.states)

@@ -28,7 +28,7 @@ func (n *node) registerAdminHandlers() {
 		region := &admin.Region{
 			Name: n.config.Node.Region, PeerRegions: n.config.GetPeerRegions(), GetMembers: n.members.GetMembers,
 			StoreAddresses: n.config.Store.RPCAddresses, RPCClient: n.rpcClient, Revoke: n.revocations.Revoke,
-			Directory: n.directoryClient(), FetchShowState: n.fetchShowState,
+			ShowLog: n.showLog, Directory: n.directoryClient(), FetchShowState: n.fetchShowState,
 			GetTime: n.revocations.RegionTime, ListDepartures: n.members.ListDepartures,
 		}
 		for _, address := range region.StoreAddresses {

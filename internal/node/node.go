@@ -19,6 +19,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/cluster/showlog"
 	"github.com/liverelay/liverelay/internal/node/admin"
 	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/node/version"
@@ -55,6 +56,7 @@ type node struct {
 	adminMux    *http.ServeMux
 	members     *membership.List // Set by joinGossip.
 	revocations *revocation.List
+	showLog     *showlog.Log
 	service     service
 
 	tasks       *errgroup.Group
@@ -104,10 +106,14 @@ func (n *node) start() (err error) {
 	if err := n.openRevocations(); err != nil {
 		return err
 	}
+	if err := n.openShowLog(); err != nil {
+		return err
+	}
 	if n.service, err = startRole(n); err != nil {
 		return err
 	}
 	n.startLoop(n.revocations.Run)
+	n.startLoop(n.showLog.Run)
 	n.registerAdminHandlers()
 	rpcServer := rpc.NewServer(n.Keyring.GetServerTLSConfig(), n.rpcMux)
 	if err := n.startHTTPServer("rpc.listen", n.config.RPC.Listen, rpcServer); err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/relaylink"
+	"github.com/liverelay/liverelay/internal/cluster/showlog"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/node/admin"
 	"github.com/liverelay/liverelay/internal/relay"
@@ -25,10 +26,12 @@ func startRelay(n *node) (service, error) {
 	if err := n.joinGossip(self); err != nil {
 		return service{}, err
 	}
+	cues := showlog.NewCueFollower(n.showLog)
+	n.startLoop(cues.Run)
 	manager, err := cascade.NewManager(cascade.Options{
 		Members: n.members, Keyring: n.Keyring, LocalAddress: n.config.Node.IP.Addr(), PeerRegions: n.config.GetPeerRegions(),
 		RPCClient: n.rpcClient, FanOut: settings.FanOut, MaxShowCount: settings.MaxShows, MaxCacheSize: settings.MaxCacheMiB << 20,
-		IsShowEnded: n.revocations.IsShowEnded, Logger: n.logger,
+		IsShowEnded: n.revocations.IsShowEnded, FollowCues: cues.FollowCues, Logger: n.logger,
 	})
 	if err != nil {
 		return service{}, err

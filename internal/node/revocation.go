@@ -3,13 +3,14 @@ package node
 import (
 	"path/filepath"
 
+	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/replicated"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/node/config"
 )
 
 // makeLogOptions returns the options of the replicated log that is kept in a directory called name.
-func (n *node) makeLogOptions(name string) replicated.Options {
+func (n *node) makeLogOptions(name string, hasCopy func(*membership.Member) bool) replicated.Options {
 	options := replicated.Options{
 		StoreAddresses: n.config.Store.RPCAddresses, PeerRegions: n.config.GetPeerRegions(),
 		RPCClient: n.rpcClient, Logger: n.logger, GetWallTime: n.getWallTime,
@@ -23,14 +24,15 @@ func (n *node) makeLogOptions(name string) replicated.Options {
 		options.Directory = filepath.Join(n.config.Store.Directory, name)
 	} else {
 		options.Directory = filepath.Join(n.config.Node.StateDirectory, name+"-"+n.config.Node.Name)
-		options.ListMemberAddresses = n.listMemberAddresses
+		options.ListMemberAddresses = func() []string { return n.listMemberAddresses(hasCopy) }
 	}
 	return options
 }
 
 // openRevocations sets n.revocations. Its Run must start after the role has set n.members.
 func (n *node) openRevocations() (err error) {
-	if n.revocations, err = revocation.Open(n.makeLogOptions("revocations")); err != nil {
+	options := n.makeLogOptions("revocations", func(*membership.Member) bool { return true })
+	if n.revocations, err = revocation.Open(options); err != nil {
 		return err
 	}
 	n.revocations.RegisterHandlers(n.rpcMux)
@@ -44,9 +46,9 @@ func (n *node) openRevocations() (err error) {
 	return nil
 }
 
-func (n *node) listMemberAddresses() (addresses []string) {
+func (n *node) listMemberAddresses(matches func(*membership.Member) bool) (addresses []string) {
 	for _, member := range n.members.GetMembers() {
-		if member.Name != n.config.Node.Name {
+		if member.Name != n.config.Node.Name && matches(&member) {
 			addresses = append(addresses, member.NodeAddress)
 		}
 	}

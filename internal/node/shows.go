@@ -4,30 +4,67 @@ import (
 	"context"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/cluster/showlog"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/node/admin"
+	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/webhook"
 )
+
+// showLogTimeout is how long a gateway waits for a current show log before it relies on its own copy.
+const showLogTimeout = 3 * time.Second
+
+// openShowLog sets n.showLog. Its Run must start after the role has set n.members.
+func (n *node) openShowLog() (err error) {
+	options := n.makeLogOptions("shows", func(m *membership.Member) bool { return m.Role == membership.RoleGateway })
+	sendsWebhooks := n.role == config.RoleGateway && n.config.Gateway.WebhookURL != ""
+	options.FollowsOnDemand = !options.IsStore && !sendsWebhooks
+	if n.showLog, err = showlog.Open(options); err != nil {
+		return err
+	}
+	n.showLog.RegisterHandlers(n.rpcMux)
+	return nil
+}
 
 func (n *node) directoryClient() origin.DirectoryClient {
 	return origin.DirectoryClient{Members: n.members, RPCClient: n.rpcClient}
 }
 
 func (n *node) fetchShowState(ctx context.Context, show string) (control.ShowState, error) {
-	entry, err := n.directoryClient().FetchEntry(ctx, show)
+	record, err := n.directoryClient().FetchRecord(ctx, show)
 	if err != nil {
 		return control.ShowStateUnknown, err
 	}
-	return entry.Record.ShowState(time.Now(), n.revocations.IsShowEnded), nil
+	return record.ShowState(time.Now(), n.revocations.IsShowEnded), nil
 }
 
 func (n *node) startWebhooks() {
-	endpoint := webhook.Endpoint{URL: n.config.Gateway.WebhookURL, Secrets: n.webhookSecrets}
-	sender := webhook.NewSender(endpoint, n.members, n.logger)
 	n.addGauge("liverelay_gateway_pending_webhooks", "Events that the backend has not confirmed.",
-		func() float64 { return float64(sender.PendingCount()) })
-	if endpoint.URL != "" {
-		startDelivery := func(event webhook.Event) { sender.StartDelivery(n.taskContext, event) }
-		n.startLoop(webhook.NewTracker(n.members, n.revocations.IsShowEnded, startDelivery).Run)
+		func() float64 { return float64(len(n.showLog.ListUndeliveredEvents(time.Now()))) })
+	if n.config.Gateway.WebhookURL != "" {
+		n.startLoop(n.runWebhooks)
 	}
+}
+
+func (n *node) runWebhooks(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-n.showLog.Synchronized():
+	case <-time.After(showLogTimeout):
+	}
+	probe := &webhook.RegionProbe{
+		PeerRegions: n.config.GetPeerRegions(),
+		ProbePeer: func(ctx context.Context, address string) error {
+			_, err := admin.FetchNodeStatus(ctx, n.rpcClient, address)
+			return err
+		},
+	}
+	n.startLoop(probe.Run)
+	n.startLoop(webhook.NewTracker(webhook.TrackerOptions{
+		Members: n.members, Log: n.showLog, IsShowEnded: n.revocations.IsShowEnded, IsRegionIsolated: probe.IsIsolated,
+	}).Run)
+	endpoint := webhook.Endpoint{URL: n.config.Gateway.WebhookURL, Secrets: n.webhookSecrets}
+	webhook.NewSender(endpoint, n.members, n.showLog, n.logger).Run(ctx)
 }

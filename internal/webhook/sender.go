@@ -4,31 +4,36 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
-	"sync/atomic"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
-	"github.com/liverelay/liverelay/internal/support/expiring"
+	"github.com/liverelay/liverelay/internal/cluster/showlog"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 const (
 	requestTimeout = 15 * time.Second
 	minRetryDelay  = time.Second
 	maxRetryDelay  = time.Minute
-	// deliveryTimeout outlasts a night's outage of the backend.
-	deliveryTimeout = 24 * time.Hour
 	// takeoverDelay is how long a gateway waits for each gateway that ranks higher for the show.
 	takeoverDelay = 3 * time.Second
-	// deliveryRetention exceeds each wait before an attempt, so that every gateway sees another's delivery.
-	deliveryRetention = 5 * maxRetryDelay
-	// maxPendingCount bounds the waiting goroutines to about 200 MB.
-	maxPendingCount = 20_000
+	// storeTimeout bounds the delay that silent stores add to an event's first attempt.
+	storeTimeout = time.Second
+	// maxActiveCount bounds the waiting goroutines to about 200 MB. Further events wait in the log.
+	maxActiveCount = 20_000
+	// maxConnectionCount delivers the 2,500 events of a dead origin in 16 s to a backend that answers in 100 ms.
+	maxConnectionCount = 16
 )
 
 // Endpoint is the backend's receiver.
@@ -37,79 +42,126 @@ type Endpoint struct {
 	Secrets Secrets
 }
 
-// Sender delivers events at least once, and tells the other gateways so that they need not.
+// Sender delivers the events of the show log at least once, and records each delivery there.
 type Sender struct {
-	endpoint     Endpoint
-	members      membership.Region
-	logger       *slog.Logger
-	transport    http.RoundTripper
-	pendingCount atomic.Int64
-	deliveredIDs expiring.Table[bool]
+	endpoint  Endpoint
+	members   membership.Region
+	log       *showlog.Log
+	logger    *slog.Logger
+	transport http.RoundTripper
+	// connections has maxConnectionCount units.
+	connections *semaphore.Weighted
 }
 
-// NewSender returns a Sender that already learns of other gateways' deliveries.
-func NewSender(endpoint Endpoint, members membership.Region, logger *slog.Logger) *Sender {
-	s := &Sender{endpoint: endpoint, members: members, logger: logger, transport: http.DefaultTransport}
-	membership.HandleJSON(members, membership.KindWebhookDelivery, func(now time.Time, id string) {
-		s.deliveredIDs.Add(now, id, true, now.Add(deliveryRetention))
-	})
-	return s
+// NewSender returns a Sender. Call Run next.
+func NewSender(endpoint Endpoint, members membership.Region, log *showlog.Log, logger *slog.Logger) *Sender {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxConnsPerHost = maxConnectionCount
+	transport.MaxIdleConnsPerHost = maxConnectionCount
+	return &Sender{endpoint, members, log, logger, transport, semaphore.NewWeighted(maxConnectionCount)}
 }
 
-// PendingCount returns the number of events that the backend has not confirmed.
-func (s *Sender) PendingCount() int { return int(s.pendingCount.Load()) }
-
-// StartDelivery sends event in the background, until it is confirmed or ctx ends.
-func (s *Sender) StartDelivery(ctx context.Context, event Event) {
-	logger := s.logger.With("show", event.Show, "state", event.State.String(), "id", event.ID())
-	if s.PendingCount() >= maxPendingCount {
-		logger.Error("webhook dropped: too many are pending", "limit", maxPendingCount)
-		return
-	}
-	s.pendingCount.Add(1)
-	go func() {
-		defer s.pendingCount.Add(-1)
-		if err := s.deliverEvent(ctx, event, logger); err != nil {
-			logger.Error("webhook was not delivered by this gateway", "error", err)
+// Run delivers events until ctx ends.
+func (s *Sender) Run(ctx context.Context) {
+	var activeKeys sync.Map
+	var deliveries errgroup.Group
+	deliveries.SetLimit(maxActiveCount)
+	periodic.Run(ctx, tickInterval/2, func() {
+		for _, entry := range s.log.ListUndeliveredEvents(time.Now()) {
+			if _, isActive := activeKeys.LoadOrStore(entry.Key(), true); isActive {
+				continue
+			}
+			isStarted := deliveries.TryGo(func() error {
+				defer activeKeys.Delete(entry.Key())
+				s.deliverEvent(ctx, entry)
+				return nil
+			})
+			if !isStarted {
+				activeKeys.Delete(entry.Key())
+				return
+			}
 		}
-	}()
+	})
+	_ = deliveries.Wait() // No delivery returns an error.
 }
 
-func (s *Sender) deliverEvent(ctx context.Context, event Event, logger *slog.Logger) error {
-	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
-	defer cancel()
-	body, err := json.Marshal(map[string]any{
-		"type": "show." + event.State.String(), "timestamp": time.Now().UTC(), "data": event,
-	})
-	if err != nil {
-		return err
+// deliverEvent returns when any gateway has delivered the event, it has expired, or ctx ends.
+func (s *Sender) deliverEvent(ctx context.Context, entry showlog.Entry) {
+	logger := s.logger.With("show", entry.Show, "state", entry.Event.State.String(), "id", makeMessageID(entry))
+	delay := time.Duration(findOwnRank(s.members, entry.Show)) * takeoverDelay
+	firstRetryDelay := minRetryDelay
+	if entry.Event.ReporterRegion != s.members.GetSelf().Region {
+		delay += remoteDelay + rand.N(remoteDelay)
+		firstRetryDelay = maxRetryDelay
 	}
-	rank := rendezvous.HashShow(event.Show).FindRank(rankGateways(s.members, event.Show), s.members.GetSelf().ID)
-	delay := time.Duration(rank) * takeoverDelay
-	for retryDelay := minRetryDelay; ; retryDelay = min(2*retryDelay, maxRetryDelay) {
+	for retryDelay, hasFailed := firstRetryDelay, false; ; retryDelay = min(2*retryDelay, maxRetryDelay) {
 		select {
 		case <-ctx.Done():
+			return
 		case <-time.After(delay):
 		}
-		if s.deliveredIDs.Lookup(event.ID()) {
-			return nil
-		}
-		err := s.postMessage(ctx, event.ID(), body)
-		if err == nil {
-			break
-		}
-		if ctx.Err() != nil {
-			return err
-		}
-		if retryDelay == minRetryDelay {
+		switch err := s.attemptDelivery(ctx, entry.Key()); {
+		case err == nil || ctx.Err() != nil:
+			return
+		case errors.Is(err, errExpired):
+			logger.Error("webhook was not delivered", "error", err)
+			return
+		case !hasFailed:
+			hasFailed = true
 			logger.Warn("webhook failed, and will be retried", "error", err)
 		}
 		delay = retryDelay/2 + rand.N(retryDelay)
 	}
-	for _, gateway := range rankGateways(s.members, event.Show) {
-		s.members.SendMessage(gateway.ID, membership.KindWebhookDelivery, membership.EncodeJSON(event.ID()))
+}
+
+var errExpired = fmt.Errorf("the backend has not confirmed the event within %s", eventLifetime)
+
+// attemptDelivery returns nil if the event needs no further attempt.
+func (s *Sender) attemptDelivery(ctx context.Context, key showlog.Key) error {
+	if err := s.connections.Acquire(ctx, 1); err != nil {
+		return err
 	}
+	defer s.connections.Release(1)
+	entry, found := s.log.FindEntry(key)
+	switch {
+	case found && entry.Event.Stage == showlog.StageDelivered:
+		return nil
+	case !found || entry.Event.IsExpired(time.Now()):
+		return errExpired
+	case entry.Event.Stage == showlog.StageDerived:
+		s.recordAttempt(ctx, entry)
+	}
+	if err := s.postMessage(ctx, makeMessageID(entry), encodeMessage(entry)); err != nil {
+		return err
+	}
+	s.log.PublishEntry(entry.WithStage(showlog.StageDelivered))
 	return nil
+}
+
+// recordAttempt makes all gateways use the timestamp that this one is about to send.
+func (s *Sender) recordAttempt(ctx context.Context, entry showlog.Entry) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	entry = entry.WithStage(showlog.StageAttempted)
+	s.log.PublishEntry(entry)
+	_ = s.log.WriteToStores(ctx, entry) // Webhooks also work without stores, and the log repeats the write.
+}
+
+// makeMessageID omits the show's name, because a webhook-id must not contain a full stop.
+func makeMessageID(entry showlog.Entry) string {
+	return fmt.Sprintf("msg_%016x_%d", rendezvous.HashShow(entry.Show), entry.Event.Sequence)
+}
+
+func encodeMessage(entry showlog.Entry) []byte {
+	event := entry.Event
+	data := map[string]any{"show": entry.Show, "sequence": event.Sequence}
+	if event.Reason != "" {
+		data["reason"] = event.Reason
+	}
+	body, _ := json.Marshal(map[string]any{ // These values are always encodable.
+		"type": "show." + event.State.String(), "timestamp": time.UnixMilli(event.Time).UTC(), "data": data,
+	})
+	return body
 }
 
 // postMessage uses no http.Client, which would turn a redirect into a GET, and put the URL's query in its errors.
@@ -119,6 +171,10 @@ func (s *Sender) postMessage(ctx context.Context, id string, body []byte) error 
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.endpoint.URL, bytes.NewReader(body))
 	if err != nil {
 		return err
+	}
+	if user := request.URL.User; user != nil {
+		password, _ := user.Password()
+		request.SetBasicAuth(user.Username(), password)
 	}
 	timestamp := strconv.FormatInt(time.Now().Unix(), 10)
 	request.Header.Set("Content-Type", "application/json")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,6 +20,8 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/cluster/replicated"
+	"github.com/liverelay/liverelay/internal/cluster/showlog"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/media"
 )
@@ -28,43 +31,90 @@ const originID = 3
 var allMembers = []membership.Member{
 	{ID: 1, Region: "eu", Role: membership.RoleGateway},
 	{ID: 2, Region: "eu", Role: membership.RoleGateway},
-	{ID: originID, Region: "eu", Role: membership.RoleRelay},
+	{ID: originID, Region: "eu", Role: membership.RoleRelay, MediaAddresses: make([]netip.AddrPort, 1)},
 }
 
-// testRegion is two gateways and the backend.
+// testRegion is two gateways, one copy of the show log and the backend.
 type testRegion struct {
 	t                          *testing.T
 	gateways                   map[ids.RelayID]*testGateway
 	isBackendDown, isShowEnded atomic.Bool
+	isRegionIsolated           atomic.Bool
 	events                     chan string
+	log                        *showlog.Log
+	onRequest                  atomic.Pointer[func(*http.Request)]
+	// directoryRecord is the answer to watches. There is none while it is nil.
+	directoryRecord atomic.Pointer[origin.CachedRecord]
 }
 
 type testGateway struct {
 	region   *testRegion
-	self     membership.Member
+	id       ids.RelayID
+	self     atomic.Pointer[membership.Member]
 	snapshot atomic.Pointer[membership.Snapshot]
 	handlers sync.Map
 	stop     context.CancelFunc
 }
 
-func (g *testGateway) GetSelf() membership.Member                    { return g.self }
+func (g *testGateway) GetSelf() membership.Member                    { return *g.self.Load() }
 func (g *testGateway) GetSnapshot() *membership.Snapshot             { return g.snapshot.Load() }
 func (g *testGateway) HandleMessages(kind byte, handle func([]byte)) { g.handlers.Store(kind, handle) }
 
 func (g *testGateway) SendMessage(to ids.RelayID, kind byte, payload []byte) {
+	if record := g.region.directoryRecord.Load(); record != nil && kind == membership.KindOriginWatch {
+		go g.SendMessage(g.id, membership.KindOriginAnswer, membership.EncodeJSON(record.MakeAnnouncement(time.Now())))
+	}
 	if receiver := g.region.gateways[to]; receiver != nil {
-		handle, _ := receiver.handlers.Load(kind)
-		handle.(func([]byte))(payload)
+		if handle, isRunning := receiver.handlers.Load(kind); isRunning {
+			handle.(func([]byte))(payload)
+		}
 	}
 }
 
+func (g *testGateway) start(region string) {
+	r := g.region
+	g.self.Store(&membership.Member{ID: g.id, Region: region})
+	ctx, cancel := context.WithCancel(r.t.Context())
+	g.stop = func() {
+		cancel()
+		g.handlers.Clear()
+	}
+	sender := NewSender(Endpoint{URL: "http://shop:p%40ss@127.0.0.1/"}, g, r.log, slog.New(slog.DiscardHandler))
+	sender.transport = r
+	go sender.Run(ctx)
+	probe := &RegionProbe{PeerRegions: map[string][]string{"a": {"a"}, "b": {"b"}}, ProbePeer: r.probePeer}
+	go probe.Run(ctx)
+	go NewTracker(TrackerOptions{
+		Members: g, Log: r.log, IsRegionIsolated: probe.IsIsolated,
+		IsShowEnded: func(string, auth.Identity) bool { return r.isShowEnded.Load() },
+	}).Run(ctx)
+}
+
+// probePeer never reaches region a.
+func (r *testRegion) probePeer(_ context.Context, address string) error {
+	if address == "a" || r.isRegionIsolated.Load() {
+		return os.ErrDeadlineExceeded
+	}
+	return nil
+}
+
+func (r *testRegion) setDirectoryRecord(generation media.Generation, hasHostLeft bool) {
+	r.directoryRecord.Store(&origin.CachedRecord{Expiry: time.Now().Add(origin.RecordLifetime), Record: origin.Record{
+		Show: "shop", Generation: generation, Origin: origin.NodeID{Region: "eu", Relay: originID}, Ended: hasHostLeft,
+		Host: &origin.HostRecord{},
+	}})
+}
+
 func (r *testRegion) RoundTrip(request *http.Request) (*http.Response, error) {
+	if onRequest := r.onRequest.Load(); onRequest != nil {
+		(*onRequest)(request)
+	}
 	if r.isBackendDown.Load() || request.Context().Err() != nil {
 		return &http.Response{StatusCode: http.StatusFound, Body: http.NoBody}, nil
 	}
 	var body struct {
 		Type string
-		Data Event
+		Data showlog.Event
 	}
 	err := json.NewDecoder(request.Body).Decode(&body)
 	r.events <- strings.TrimSpace(fmt.Sprintln(body.Data.Sequence, body.Type, body.Data.Reason))
@@ -101,18 +151,17 @@ func (r *testRegion) requireEvents(duration time.Duration, expected ...string) {
 
 func runWithLiveShow(t *testing.T, test func(*testRegion)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &testRegion{t: t, gateways: map[ids.RelayID]*testGateway{}, events: make(chan string, 100)}
+		r := &testRegion{t: t, gateways: map[ids.RelayID]*testGateway{}, events: make(chan string, 1000)}
+		var err error
+		if r.log, err = showlog.Open(replicated.Options{Logger: slog.New(slog.DiscardHandler)}); err != nil {
+			t.Fatal(err)
+		}
 		for _, member := range allMembers[:2] {
-			r.gateways[member.ID] = &testGateway{region: r, self: member}
+			r.gateways[member.ID] = &testGateway{region: r, id: member.ID}
 		}
 		r.setMembers(allMembers)
 		for _, gateway := range r.gateways {
-			ctx, cancel := context.WithCancel(t.Context())
-			gateway.stop = cancel
-			sender := NewSender(Endpoint{URL: "http://127.0.0.1/"}, gateway, slog.New(slog.DiscardHandler))
-			sender.transport = r
-			isShowEnded := func(string, auth.Identity) bool { return r.isShowEnded.Load() }
-			go NewTracker(gateway, isShowEnded, func(event Event) { sender.StartDelivery(ctx, event) }).Run(ctx)
+			gateway.start("eu")
 		}
 		r.announceHost(1, "eu")
 		r.requireEvents(5*time.Second, "1000 show.live")

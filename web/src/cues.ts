@@ -60,7 +60,6 @@ export class CueReader {
   readonly #knownIds = new Set<string>();
   #worker?: Worker;
   #isStopped = false;
-  #firstFrameTime = Infinity;
   /** The cues whose frames are not on screen yet, oldest first. */
   #pendingCues: Cue[] = [];
 
@@ -103,9 +102,8 @@ export class CueReader {
   }
 
   #scheduleCues({ rtpTimestamp, messages }: CueFrame): void {
-    for (const [index, { id, data, age_ms: ageMs }] of messages.entries()) {
-      const isCurrent = index === messages.length - 1;
-      if (!this.#knownIds.has(id) && (isCurrent || ageMs < Date.now() - this.#firstFrameTime)) {
+    for (const { id, data, age_ms: ageMs } of messages) {
+      if (!this.#knownIds.has(id)) {
         const cue = { id, data, ageMs, rtpTimestamp };
         this.#pendingCues.push(cue);
         setTimeout(() => this.#fireCuesThrough(cue), PRESENTATION_TIMEOUT_MS);
@@ -117,7 +115,6 @@ export class CueReader {
   readonly #handlePresentation: VideoFrameRequestCallback = (_now, { rtpTimestamp }) => {
     if (this.#isStopped) return;
     this.video.requestVideoFrameCallback(this.#handlePresentation);
-    this.#firstFrameTime = Math.min(this.#firstFrameTime, Date.now());
     // The conversion to 32 bits handles the timestamp's wraparound.
     const isDue = (cue: Cue) => rtpTimestamp === undefined || ((rtpTimestamp - cue.rtpTimestamp) | 0) >= 0;
     for (const cue of this.#pendingCues.filter(isDue)) this.#fireCuesThrough(cue);

@@ -70,11 +70,13 @@ func (m *Manager) AddHost(show string, host origin.Host) *origin.Publication {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	publication := feed.source.AddHost(time.Now(), host, reference.Release)
-	m.startWorker(publication.Run)
-	if client := m.options.RPCClient; client != nil {
-		directory := origin.DirectoryClient{Members: m.members, RPCClient: client}
-		m.startWorker(func(ctx context.Context) { publication.SynchronizeCues(ctx, directory, show) })
-	}
+	m.startWorker(func(ctx context.Context) {
+		if m.options.FollowCues != nil {
+			stop := m.options.FollowCues(show, publication.AddCues)
+			defer stop()
+		}
+		publication.Run(ctx)
+	})
 	return publication
 }
 

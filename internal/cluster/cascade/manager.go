@@ -17,6 +17,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/relaylink"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/ids"
+	"github.com/liverelay/liverelay/internal/media/cue"
 	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
@@ -35,8 +36,10 @@ type Options struct {
 	LocalAddress netip.Addr
 	// PeerRegions maps each other region to the node RPC addresses of a few of its relays.
 	PeerRegions map[string][]string
-	// RPCClient is required for PeerRegions and for cues.
+	// RPCClient is required for PeerRegions.
 	RPCClient *rpc.Client
+	// FollowCues is that of showlog.CueFollower. Without it, a host gets only the cues that are sent to its origin.
+	FollowCues func(show string, addCues func([]cue.Cue)) (stop func())
 	// FanOut is the number of children per relay and show in a converged tree. It defaults to
 	// DefaultFanOut, and should be the same on all relays of a region.
 	FanOut int

@@ -18,12 +18,11 @@ func (f *feedState) updateShowState(now time.Time) {
 }
 
 func (m *Manager) handleExchange(_ context.Context, list origin.CueList) (origin.ExchangeResponse, error) {
-	now := time.Now()
-	response := m.directory.AddCues(now, list)
+	response := origin.ExchangeResponse{Record: m.directory.FindRecord(time.Now(), list.Show)}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if feed := m.feeds[feedKey{show: list.Show}]; feed != nil {
-		feed.source.AddCues(now, list.Cues)
+		feed.source.AddCues(list.Cues)
 	}
 	return response, nil
 }

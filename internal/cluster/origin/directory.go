@@ -8,7 +8,6 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
 	"github.com/liverelay/liverelay/internal/ids"
-	"github.com/liverelay/liverelay/internal/media/cue"
 )
 
 const (
@@ -36,7 +35,6 @@ type Directory struct {
 
 type directoryEntry struct {
 	record        CachedRecord
-	cues          []cue.Cue
 	watchExpiries map[ids.RelayID]time.Time
 }
 
@@ -116,6 +114,13 @@ func (d *Directory) handleWatch(now time.Time, request watchRequest) {
 	d.members.SendMessage(request.Watcher, membership.KindOriginAnswer, answer)
 }
 
+// FindRecord returns the record of show, which has generation 0 if there is none.
+func (d *Directory) FindRecord(now time.Time, show string) Announcement {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.getOrCreateEntry(show).record.MakeAnnouncement(now)
+}
+
 // RemoveExpired forgets old watches and records.
 func (d *Directory) RemoveExpired(now time.Time) {
 	d.mutex.Lock()
@@ -124,7 +129,6 @@ func (d *Directory) RemoveExpired(now time.Time) {
 		maps.DeleteFunc(entry.watchExpiries, func(_ ids.RelayID, expiry time.Time) bool {
 			return now.After(expiry)
 		})
-		entry.cues = cue.Merge(now, entry.cues, nil)
-		return len(entry.watchExpiries) == 0 && len(entry.cues) == 0 && now.Sub(entry.record.Expiry) > recordRetention
+		return len(entry.watchExpiries) == 0 && now.Sub(entry.record.Expiry) > recordRetention
 	})
 }

@@ -12,8 +12,7 @@ import (
 )
 
 const (
-	// ExchangePath is the node RPC that takes a CueList and returns an ExchangeResponse. Cues exceed a datagram, so
-	// they do not travel with announcements.
+	// ExchangePath is the node RPC that passes a CueList to a relay's hosts, and returns an ExchangeResponse.
 	ExchangePath = "/v1/origin/exchange"
 	// exchangeTimeout is about the time in which gossip removes a dead relay.
 	exchangeTimeout = 2 * time.Second
@@ -29,13 +28,6 @@ type CueList struct {
 // ExchangeResponse is one relay's directory entry of a show.
 type ExchangeResponse struct {
 	Record Announcement `json:"record"`
-	Cues   []cue.Cue    `json:"cues"`
-}
-
-// Entry is what a region's directory holds of a show.
-type Entry struct {
-	Record CachedRecord
-	Cues   []cue.Cue
 }
 
 // DirectoryClient calls the directory of its region, from a relay or a gateway.
@@ -44,18 +36,12 @@ type DirectoryClient struct {
 	RPCClient *rpc.Client
 }
 
-// FetchEntry returns the record and the cues of show.
-func (c DirectoryClient) FetchEntry(ctx context.Context, show string) (Entry, error) {
-	return c.exchangeCues(ctx, CueList{Show: show})
-}
-
-// StoreCues stores list on the replicas, and then passes it to the show's origin if that is in this region.
-func (c DirectoryClient) StoreCues(ctx context.Context, list CueList) error {
-	entry, err := c.exchangeCues(ctx, list)
+// SendCues passes list to the show's origin if that is in this region.
+func (c DirectoryClient) SendCues(ctx context.Context, list CueList) error {
+	record, err := c.FetchRecord(ctx, list.Show)
 	if err != nil {
 		return err
 	}
-	record := &entry.Record
 	member := c.Members.GetSnapshot().FindMember(record.Origin.Relay)
 	if member == nil || member.Region != record.Origin.Region || !record.IsLive(time.Now()) {
 		return nil
@@ -64,21 +50,21 @@ func (c DirectoryClient) StoreCues(ctx context.Context, list CueList) error {
 	return err
 }
 
-// exchangeCues sends list to the replicas. It merges the answers of a quorum, or else of all that answer.
-func (c DirectoryClient) exchangeCues(ctx context.Context, list CueList) (entry Entry, err error) {
+// FetchRecord merges the records of a quorum of the replicas, or else of all that answer.
+func (c DirectoryClient) FetchRecord(ctx context.Context, show string) (record CachedRecord, err error) {
 	type result struct {
 		response ExchangeResponse
 		err      error
 	}
-	replicas := listReplicas(c.Members, list.Show)
+	replicas := listReplicas(c.Members, show)
 	results := make(chan result, len(replicas))
 	for _, replica := range replicas {
 		go func() {
-			response, err := c.callRelay(context.WithoutCancel(ctx), replica, list)
+			response, err := c.callRelay(ctx, replica, CueList{Show: show})
 			results <- result{response, err}
 		}()
 	}
-	failure := fmt.Errorf("none of the %d directory relays of show %q answered", len(replicas), list.Show)
+	failure := fmt.Errorf("none of the %d directory relays of show %q answered", len(replicas), show)
 	answerCount := 0
 	for index := 0; index < len(replicas) && answerCount < exchangeQuorum; index++ {
 		next := <-results
@@ -87,13 +73,12 @@ func (c DirectoryClient) exchangeCues(ctx context.Context, list CueList) (entry 
 			continue
 		}
 		answerCount++
-		entry.Record.MergeAnnouncement(time.Now(), next.response.Record)
-		entry.Cues = cue.Merge(time.Now(), entry.Cues, next.response.Cues)
+		record.MergeAnnouncement(time.Now(), next.response.Record)
 	}
 	if answerCount == 0 {
-		return entry, failure
+		return record, failure
 	}
-	return entry, nil
+	return record, nil
 }
 
 func (c DirectoryClient) callRelay(

@@ -70,6 +70,7 @@ type Log[K comparable, E Entry[K, E]] struct {
 	// merged maps each key to its highest version.
 	merged         sync.Map
 	isSynchronized atomic.Bool
+	synchronized   chan struct{}
 	stores         sourceTable    // The stores whose latest poll succeeded.
 	file           *logFile[K, E] // nil on a member without a usable directory.
 	copy           memberCopy
@@ -105,7 +106,7 @@ func Open[K comparable, E Entry[K, E]](schema Schema[E], options Options) (*Log[
 	}
 	l := &Log[K, E]{
 		schema: schema, options: options, instance: rand.Text(), polled: make(chan struct{}),
-		appended: make(chan struct{}), unpublishedKeys: map[K]struct{}{},
+		synchronized: make(chan struct{}), appended: make(chan struct{}), unpublishedKeys: map[K]struct{}{},
 	}
 	l.markPolled = sync.OnceFunc(func() { close(l.polled) })
 	file, entries, err := openLogFile[K](schema, options.Directory, options.Logger)

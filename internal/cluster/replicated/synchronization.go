@@ -50,8 +50,13 @@ func (l *Log[K, E]) markSynchronized() {
 			l.options.Logger.Error("log stays marked as incomplete", "error", err)
 		}
 	}
-	l.isSynchronized.Store(true)
+	if !l.isSynchronized.Swap(true) {
+		close(l.synchronized)
+	}
 }
+
+// Synchronized returns a channel that is closed once IsSynchronized is true.
+func (l *Log[K, E]) Synchronized() <-chan struct{} { return l.synchronized }
 
 // sourceState is what a node reports about its own list.
 type sourceState struct {

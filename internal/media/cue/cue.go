@@ -1,14 +1,16 @@
 // Package cue carries a backend's messages to all players inside a show's video, so that each fires at one frame.
 //
-// The origin writes the recent cues into an H.264 SEI message of the next frame, and of every keyframe. Each join,
+// The origin writes the unexpired cues into an H.264 SEI message of the next frame, and of every keyframe. Each join,
 // skip and change of rendition starts at a keyframe, so no viewer can pass a cue without reading it.
 // journal/show-state-and-cues.md gives the reasons.
 package cue
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"regexp"
 	"slices"
 	"time"
@@ -16,11 +18,12 @@ import (
 )
 
 const (
-	// MaxDataSize and MaxCount keep the cues within 5 packets of a keyframe, on which each join waits.
 	MaxDataSize = 512
-	MaxCount    = 8
-	// supersededLifetime is how long a cue outlasts the post of the next, for viewers who were offline.
-	supersededLifetime = 2 * time.Minute
+	MaxLifetime = 12 * time.Hour
+	// MaxTotalSize keeps a show's unexpired cues within about 5 packets of a keyframe, on which each join waits.
+	MaxTotalSize = 6000
+	// messageOverhead is the size of a Message in a JSON array, without its ID and data.
+	messageOverhead = len(`{"id":"","data":,"age_ms":43200000},`)
 )
 
 var idPattern = regexp.MustCompile(`^[\w.:-]{1,64}$`)
@@ -48,31 +51,64 @@ func New(now time.Time, id string, data json.RawMessage, lifetime time.Duration)
 	return Cue{ID: id, Data: encoded, PostTime: now.UnixMilli(), Expiry: now.Add(lifetime).UnixMilli()}, nil
 }
 
-// Append makes added the latest of cues, whatever clocks have dated the others.
+// IsExpired reports whether frames no longer carry the cue.
+func (c Cue) IsExpired(now time.Time) bool { return c.Expiry <= now.UnixMilli() }
+
+// HasSameContent compares the lifetimes and the data, in which the order of an object's keys does not count.
+func (c Cue) HasSameContent(other Cue) bool {
+	return c.Expiry-c.PostTime == other.Expiry-other.PostTime && reflect.DeepEqual(c.decodeData(), other.decodeData())
+}
+
+func (c Cue) decodeData() (value any) {
+	decoder := json.NewDecoder(bytes.NewReader(c.Data))
+	decoder.UseNumber()
+	_ = decoder.Decode(&value) // New has validated Data.
+	return value
+}
+
+// Compare orders cues by their posts.
+func Compare(a, b Cue) int {
+	return cmp.Or(cmp.Compare(a.PostTime, b.PostTime), cmp.Compare(a.ID, b.ID), cmp.Compare(b.Expiry, a.Expiry),
+		bytes.Compare(a.Data, b.Data))
+}
+
+// Append makes added the latest of cues, whatever clocks have dated the others. If cues has its ID, that cue moves to
+// the end instead, with its times.
 func Append(cues []Cue, added Cue) []Cue {
-	for _, other := range cues {
-		added.PostTime = max(added.PostTime, other.PostTime+1)
+	for index, other := range cues {
+		if other.ID == added.ID {
+			return append(slices.Delete(cues, index, index+1), other)
+		}
+		delay := max(0, other.PostTime+1-added.PostTime)
+		added.PostTime += delay
+		added.Expiry += delay
 	}
 	return append(cues, added)
 }
 
-// Merge returns the latest MaxCount unexpired cues of both lists, oldest first. The earliest post of an ID counts.
-func Merge(now time.Time, first, second []Cue) (merged []Cue) {
+// Merge returns the unexpired cues of both lists, oldest first. The earliest post of an ID counts.
+func Merge(now time.Time, first, second []Cue) []Cue {
 	all := slices.Concat(first, second)
-	slices.SortFunc(all, func(a, b Cue) int {
-		return cmp.Or(cmp.Compare(a.PostTime, b.PostTime), cmp.Compare(a.ID, b.ID), cmp.Compare(a.Expiry, b.Expiry))
+	slices.SortFunc(all, Compare)
+	knownIDs := map[string]bool{}
+	return slices.DeleteFunc(all, func(c Cue) bool {
+		if c.IsExpired(now) || knownIDs[c.ID] {
+			return true
+		}
+		knownIDs[c.ID] = true
+		return false
 	})
-	for _, next := range all {
-		if slices.ContainsFunc(merged, func(other Cue) bool { return other.ID == next.ID }) {
-			continue
-		}
-		// No cue outlasts a later one, because it would then be the current cue again.
-		for index := range merged {
-			merged[index].Expiry = min(
-				merged[index].Expiry, next.Expiry, next.PostTime+supersededLifetime.Milliseconds())
-		}
-		merged = append(merged, next)
+}
+
+// CheckTotalSize returns an error if cues exceed MaxTotalSize in a frame.
+func CheckTotalSize(cues []Cue) error {
+	size := 0
+	for _, c := range cues {
+		size += messageOverhead + len(c.ID) + len(c.Data)
 	}
-	merged = slices.DeleteFunc(merged, func(c Cue) bool { return c.Expiry <= now.UnixMilli() })
-	return merged[max(0, len(merged)-MaxCount):]
+	if size > MaxTotalSize {
+		return fmt.Errorf("the show's unexpired cues would have %d bytes, expected at most %d; "+
+			"wait until one expires, and give cues a shorter ttl_seconds", size, MaxTotalSize)
+	}
+	return nil
 }

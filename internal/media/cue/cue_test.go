@@ -30,14 +30,14 @@ func writeFrame(writer *Writer, track media.Track, offset time.Duration, isKeyfr
 	return frame.Data
 }
 
-func requireFired(t *testing.T, reader *Reader, offset time.Duration, data []byte, expected ...string) {
+func requireFired(t *testing.T, reader *Reader, data []byte, expected ...string) {
 	t.Helper()
 	var ids []string
-	for _, message := range reader.ReadCues(startTime.Add(offset), data) {
+	for _, message := range reader.ReadCues(data) {
 		ids = append(ids, message.ID)
 	}
 	if !slices.Equal(ids, expected) {
-		t.Errorf("fired %v at %s, expected %v", ids, offset, expected)
+		t.Errorf("fired %v, expected %v", ids, expected)
 	}
 }
 
@@ -47,39 +47,35 @@ func TestAllRenditionsCarryACueAtTheSamePicture(t *testing.T) {
 	writeFrame(&writer, 2, 0, true)
 	writeFrame(&writer, 1, interval, true)
 	writer.AddCues(startTime, makeCue("sale", 0, time.Hour))
-	requireFired(t, &Reader{}, 0, writeFrame(&writer, 2, interval+time.Millisecond, true))
+	requireFired(t, &Reader{}, writeFrame(&writer, 2, interval+time.Millisecond, true))
 	for track := range media.Track(2) {
-		requireFired(t, &Reader{}, 0, writeFrame(&writer, track+1, 2*interval, false), "sale")
+		requireFired(t, &Reader{}, writeFrame(&writer, track+1, 2*interval, false), "sale")
 		writer.AddCues(startTime, makeCue("sale", time.Second, time.Hour))
-		requireFired(t, &Reader{}, 0, writeFrame(&writer, track+1, 3*interval, false))
+		requireFired(t, &Reader{}, writeFrame(&writer, track+1, 3*interval, false))
 	}
 }
 
-func TestReturningViewerGetsEveryCueOnceAndLateJoinerTheCurrentOne(t *testing.T) {
+func TestEveryViewerGetsEachUnexpiredCueOnce(t *testing.T) {
 	var writer Writer
-	var returning, late Reader
-	requireFired(t, &returning, 0, writeFrame(&writer, 1, 0, true))
-	writer.AddCues(startTime, makeCue("second", 2*time.Second, time.Minute))
-	writer.AddCues(startTime, makeCue("first", time.Second, time.Hour))
-	keyframe := writeFrame(&writer, 1, 10*time.Second, true)
-	requireFired(t, &returning, 10*time.Second, keyframe, "first", "second")
-	requireFired(t, &late, 10*time.Second, keyframe, "second")
-	keyframe = writeFrame(&writer, 1, 30*time.Second, true)
-	requireFired(t, &returning, 30*time.Second, keyframe)
-	requireFired(t, &late, 30*time.Second, keyframe)
-	requireFired(t, &Reader{}, 0, writeFrame(&writer, 1, 63*time.Second, true))
+	var reader Reader
+	writer.AddCues(startTime, makeCue("short", 2*time.Second, 6*time.Second))
+	writer.AddCues(startTime, makeCue("sale", time.Second, 300*time.Second))
+	requireFired(t, &reader, writeFrame(&writer, 1, 5*time.Second, true), "sale", "short")
+	requireFired(t, &reader, writeFrame(&writer, 1, 7*time.Second, true))
+	requireFired(t, &Reader{}, writeFrame(&writer, 1, 300*time.Second, true), "sale")
+	requireFired(t, &Reader{}, writeFrame(&writer, 1, 301*time.Second, true))
 }
 
 func TestHostCannotSendCues(t *testing.T) {
 	frame := &media.Frame{Track: 1, Data: insertMessages(accessUnit, []Message{{ID: "recorded"}})}
-	requireFired(t, &Reader{}, 0, frame.Data, "recorded")
+	requireFired(t, &Reader{}, frame.Data, "recorded")
 	new(Writer).WriteCues(startTime, frame)
-	requireFired(t, &Reader{}, 0, frame.Data)
+	requireFired(t, &Reader{}, frame.Data)
 }
 
-func TestMergeKeepsTheLatestCues(t *testing.T) {
+func TestMergeKeepsAllCuesInTheOrderOfTheirPosts(t *testing.T) {
 	var cues []Cue
-	for index := range MaxCount + 2 {
+	for index := range 12 {
 		// Each post is dated by a clock that is further behind.
 		next, err := New(startTime.Add(-time.Duration(index)*time.Second), fmt.Sprint(index), nil, time.Hour)
 		if err != nil {
@@ -87,11 +83,18 @@ func TestMergeKeepsTheLatestCues(t *testing.T) {
 		}
 		cues = Merge(startTime, Append(cues, next), cues)
 	}
-	if len(cues) != MaxCount || cues[0].ID != "2" {
-		t.Errorf("cues = %v, expected 2 to 9", cues)
-	}
-	if cues = Merge(startTime.Add(2*supersededLifetime), cues, nil); len(cues) != 1 || cues[0].ID != "9" {
-		t.Errorf("cues = %v, expected only 9", cues)
+	var writer Writer
+	writer.AddCues(startTime, cues)
+	requireFired(t, &Reader{}, writeFrame(&writer, 1, 59*time.Minute, true), strings.Fields("0 1 2 3 4 5 6 7 8 9 10 11")...)
+}
+
+// Players of 0.2.0 read exactly these bytes.
+func TestReleasedFormat(t *testing.T) {
+	var writer Writer
+	writer.AddCues(startTime, makeCue("sale", 0, time.Hour))
+	expected := "\x06\x05\x40liverelay-cues-1" + `[{"id":"sale","data":{"price":5},"age_ms":1000}]` + "\x80"
+	if data := writeFrame(&writer, 1, time.Second, true); !strings.Contains(string(data), expected) {
+		t.Errorf("frame is %q, expected it to contain %q", data, expected)
 	}
 }
 
@@ -112,7 +115,7 @@ func TestMessagesOfEverySizeFormOneNALUnit(t *testing.T) {
 		if len(units) != 4 || h264.GetNALType(units[2]) != h264.NALSEI || bytes.Contains(units[2], []byte{0, 0}) {
 			t.Fatalf("size %d: units = %x", size, units)
 		}
-		requireFired(t, &Reader{}, 0, data, id)
+		requireFired(t, &Reader{}, data, id)
 	}
 }
 

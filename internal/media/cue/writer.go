@@ -20,8 +20,8 @@ type Writer struct {
 	lastCaptureTimes [media.TrackCount]int64
 }
 
-// AddCues schedules the unknown cues for the first picture that no rendition has delivered, and returns all cues.
-func (w *Writer) AddCues(now time.Time, cues []Cue) []Cue {
+// AddCues schedules the unknown cues for the first picture that no rendition has delivered.
+func (w *Writer) AddCues(now time.Time, cues []Cue) {
 	w.cues = Merge(now, w.cues, cues)
 	nextTime := slices.Max(w.lastCaptureTimes[:]) + renditionSkew.Microseconds()
 	startTimes := map[string]int64{}
@@ -29,7 +29,6 @@ func (w *Writer) AddCues(now time.Time, cues []Cue) []Cue {
 		startTimes[cue.ID] = cmp.Or(w.startTimes[cue.ID], nextTime)
 	}
 	w.startTimes = startTimes
-	return w.cues
 }
 
 // WriteCues replaces the Data of a frame that must carry cues. It disables the cues that a host has sent itself.
@@ -43,7 +42,7 @@ func (w *Writer) WriteCues(now time.Time, frame *media.Frame) {
 	isDue := frame.Keyframe
 	var messages []Message
 	for _, cue := range w.cues {
-		if startTime := w.startTimes[cue.ID]; startTime < frame.CaptureTime && now.UnixMilli() < cue.Expiry {
+		if startTime := w.startTimes[cue.ID]; startTime < frame.CaptureTime && !cue.IsExpired(now) {
 			messages = append(messages, Message{cue.ID, cue.Data, max(0, now.UnixMilli()-cue.PostTime)})
 			isDue = isDue || previousTime <= startTime
 		}

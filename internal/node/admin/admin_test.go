@@ -42,7 +42,7 @@ func TestOpenAPIDocumentMatchesTheCode(t *testing.T) {
 	checkSameItems("endpoints", patterns, slices.Collect(maps.Keys(new(Region).listEndpoints())))
 	for name, value := range map[string]any{
 		"Node": NodeStatus{}, "NodeList": nodeList{}, "NodeFailure": nodeFailure{}, "Show": showSummary{}, "ShowList": showList{},
-		"Audience": audience{}, "RegionAudience": regionAudience{}, "Cue": cueRequest{},
+		"Audience": audience{}, "RegionAudience": regionAudience{}, "Cue": cueRequest{}, "CueReceipt": cueReceipt{},
 		"RegionList": regionList{}, "Overview": overview{},
 		"Feed": feed{}, "FeedList": feedList{}, "Session": Session{}, "SessionList": sessionList{}, "Revocation": revocationRequest{},
 	} {
@@ -94,6 +94,7 @@ func TestErrorResponses(t *testing.T) {
 		{"POST /v1/revocations", `{"token": "a"}`, 400, "invalid token"},
 		{"POST /v1/revocations", `{"subject": "a", "ttl_seconds": 0}`, 400, "ttl_seconds"},
 		{"POST /v1/revocations", `{"subject": "` + strings.Repeat("a", maxRequestSize) + `"}`, 400, "too large"},
+		{"POST /v1/shows/a/end", "", 503, "outcome is unknown"},
 		{"POST /v1/shows/a%20b/end", "", 400, "show name"},
 		{"GET /v1/sessions?limit=1001", "", 400, "limit"},
 		{"GET /v1/sessions?shwo=a", "", 400, "shwo"},

@@ -3,19 +3,21 @@ package admin
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/cluster/showlog"
 	"github.com/liverelay/liverelay/internal/media/cue"
 )
 
 const (
 	cuesPath          = "/v1/admin/cues"
 	defaultCueSeconds = 10 * 60
-	maxCueSeconds     = 12 * 60 * 60
+	maxCueSeconds     = int64(cue.MaxLifetime / time.Second)
 )
 
 type cueRequest struct {
@@ -24,10 +26,21 @@ type cueRequest struct {
 	TTLSeconds int64           `json:"ttl_seconds"`
 }
 
-// createCue stores the cue in every region, because the host may return in any. Only this region and the origin's
-// have to answer.
+// cueReceipt is the answer for a stored cue that some regions have not confirmed.
+type cueReceipt struct {
+	UnconfirmedRegions []regionFailure `json:"unconfirmed_regions"`
+}
+
+type regionFailure struct {
+	Region  string `json:"region"`
+	Message string `json:"message"`
+}
+
+// createCue stores the cue in this region, from where it reaches every origin by itself. The calls to all regions
+// only make that immediate.
 func (r *Region) createCue(request *http.Request) (any, error) {
-	ctx := request.Context()
+	ctx, cancel := context.WithTimeout(request.Context(), allRegionsTimeout)
+	defer cancel()
 	show, err := parseShowName(request)
 	if err != nil {
 		return nil, err
@@ -36,15 +49,22 @@ func (r *Region) createCue(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	entry, err := r.Directory.FetchEntry(ctx, show)
-	if err != nil {
+	cues, err := r.ShowLog.PostCue(ctx, show, added)
+	if showlog.IsRefusal(err) {
 		return nil, err
 	}
-	list := origin.CueList{Show: show, Cues: cue.Append(entry.Cues, added)}
-	for _, result := range callAllRegions(ctx, r, cuesPath, list, r.storeCues) {
-		if result.err != nil && (result.name == r.Name || result.name == entry.Record.Origin.Region) {
-			return nil, fmt.Errorf("region %q did not confirm the cue: %w", result.name, result.err)
+	if err != nil {
+		return nil, markOutcomeUnknown(err)
+	}
+	var receipt cueReceipt
+	for _, result := range callAllRegions(ctx, r, cuesPath, origin.CueList{Show: show, Cues: cues}, r.sendCues) {
+		if result.err != nil {
+			failure := regionFailure{result.name, result.err.Error()}
+			receipt.UnconfirmedRegions = append(receipt.UnconfirmedRegions, failure)
 		}
+	}
+	if len(receipt.UnconfirmedRegions) > 0 {
+		return acceptedResult{receipt}, nil
 	}
 	return nil, nil
 }
@@ -65,6 +85,19 @@ func parseCue(request *http.Request, now time.Time) (cue.Cue, error) {
 	return parsed, nil
 }
 
+func (r *Region) sendCues(ctx context.Context, list origin.CueList) (struct{}, error) {
+	return struct{}{}, r.Directory.SendCues(ctx, list)
+}
+
+// storeCues serves another region's createCue. The last cue of list is the new one.
 func (r *Region) storeCues(ctx context.Context, list origin.CueList) (struct{}, error) {
-	return struct{}{}, r.Directory.StoreCues(ctx, list)
+	if len(list.Cues) == 0 {
+		return struct{}{}, nil
+	}
+	var calls errgroup.Group
+	calls.Go(func() error { return r.Directory.SendCues(ctx, list) })
+	calls.Go(func() error {
+		return r.ShowLog.WriteToStores(ctx, showlog.Entry{Show: list.Show, Cue: &list.Cues[len(list.Cues)-1]})
+	})
+	return struct{}{}, calls.Wait()
 }

@@ -58,8 +58,21 @@ func (r Router) authenticate(request *http.Request) error {
 	return nil
 }
 
+// acceptedResult gives status 202.
+type acceptedResult struct{ body any }
+
+// markOutcomeUnknown converts the error of a write that may have reached a node. It hides the status of that node's
+// answer, which says nothing about the request as a whole.
+func markOutcomeUnknown(err error) error {
+	return rpc.NewError(http.StatusServiceUnavailable,
+		"the outcome is unknown: the request may still take effect, and a retry is safe: %v", err)
+}
+
 func writeResult(writer http.ResponseWriter, result any, err error) {
 	status := http.StatusOK
+	if accepted, ok := result.(acceptedResult); ok {
+		status, result = http.StatusAccepted, accepted.body
+	}
 	switch {
 	case err != nil:
 		apiError := &rpc.Error{Status: http.StatusServiceUnavailable, Message: err.Error()}

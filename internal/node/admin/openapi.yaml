@@ -114,7 +114,10 @@ paths:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Cue"}}}
       responses:
-        "204": {description: "The cue is stored, and the show's origin has it if there is one."}
+        "204": {description: "The cue is on two stores of every region, and the show's origin has it if there is one."}
+        "202":
+          description: The cue is on two stores of this region. The named regions copy it once they can.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CueReceipt"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/sessions:
     get:
@@ -160,8 +163,9 @@ components:
     Error:
       description: >-
         400 for an invalid request, 401 for a wrong token, 403 for a change with the read-only token,
-        404 for an unknown name, 409 for a session
-        without a token, and 503 if a required node did not answer. Every request can be repeated.
+        404 for an unknown name, 409 for a cue ID in use or a session without a token, and 429 beyond a limit. Such a
+        request has changed nothing. 503 means that a required node did not answer: a change may still take effect.
+        Every request can be repeated.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
     Error:
@@ -169,7 +173,7 @@ components:
       properties:
         message: {type: string}
     Unreachable:
-      description: The nodes that did not answer within 3 s. The result lacks their data.
+      description: The nodes that did not answer within 3 s, or 0.5 s for an audience. The result lacks their data.
       type: array
       items: {$ref: "#/components/schemas/NodeFailure"}
     NodeFailure:
@@ -183,12 +187,20 @@ components:
         state: {type: string, enum: [not_started, live, host_reconnecting, ended, unknown]}
         viewer_count: {type: integer}
         is_complete: {type: boolean, description: False if a relay or a region did not answer.}
+        unreachable: {$ref: "#/components/schemas/Unreachable"}
         regions: {type: object, additionalProperties: {$ref: "#/components/schemas/RegionAudience"}}
     RegionAudience:
       type: object
       properties:
         viewer_count: {type: integer}
         is_complete: {type: boolean}
+        unreachable: {$ref: "#/components/schemas/Unreachable"}
+    CueReceipt:
+      type: object
+      properties:
+        unconfirmed_regions:
+          type: array
+          items: {type: object, properties: {region: {type: string}, message: {type: string}}}
     Cue:
       type: object
       required: [id]

@@ -42,7 +42,7 @@ func (r *Region) getOverview(request *http.Request) (any, error) {
 	if _, isKnown := r.PeerRegions[name]; !isKnown {
 		return nil, rpc.NewError(http.StatusNotFound, "region %q was not found in the configuration", name)
 	}
-	return callPeerRegion[overview](request.Context(), r, name, overviewPath, show)
+	return callPeerRegion[overview](request.Context(), r, name, overviewPath, show, nodeTimeout)
 }
 
 // fetchOverview includes the feeds of show. Its two queries run concurrently, so a silent node delays it once.

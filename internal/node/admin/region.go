@@ -13,6 +13,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/cluster/showlog"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
@@ -31,6 +32,7 @@ type Region struct {
 	RPCClient      *rpc.Client
 	Revoke         func(context.Context, revocation.Entry) error
 	GetTime        func() time.Time // Dates revocations and cues.
+	ShowLog        *showlog.Log
 	Directory      origin.DirectoryClient
 	FetchShowState func(ctx context.Context, show string) (control.ShowState, error)
 	ListDepartures func() []membership.Departure

@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"context"
 	"encoding/hex"
+	"errors"
 	"net/http"
 	"time"
 
@@ -47,7 +49,7 @@ func (r *Region) createRevocation(request *http.Request) (any, error) {
 	if len(entries) != 1 {
 		return nil, rpc.NewError(http.StatusBadRequest, "expected exactly one of token, token_id and subject")
 	}
-	return nil, r.Revoke(request.Context(), entries[0])
+	return nil, r.storeRevocation(request.Context(), entries[0])
 }
 
 func (r *Region) endShow(request *http.Request) (any, error) {
@@ -56,7 +58,7 @@ func (r *Region) endShow(request *http.Request) (any, error) {
 		return nil, err
 	}
 	entry := revocation.NewEntry(revocation.KindShow, auth.HashClaim(show), r.GetTime(), revocation.DefaultLifetime)
-	return nil, r.Revoke(request.Context(), entry)
+	return nil, r.storeRevocation(request.Context(), entry)
 }
 
 // revokeSession revokes the session's token, because a client whose session only closes rejoins at once.
@@ -71,5 +73,16 @@ func (r *Region) revokeSession(request *http.Request) (any, error) {
 		return nil, rpc.NewError(http.StatusConflict, "session %s has kind %q and no token to revoke", id, list.Sessions[0].Kind)
 	}
 	entry := revocation.NewEntry(revocation.KindToken, [16]byte(hash), r.GetTime(), revocation.DefaultLifetime)
-	return nil, r.Revoke(request.Context(), entry)
+	return nil, r.storeRevocation(request.Context(), entry)
+}
+
+func (r *Region) storeRevocation(ctx context.Context, entry revocation.Entry) error {
+	switch err := r.Revoke(ctx, entry); {
+	case err == nil:
+		return nil
+	case errors.Is(err, revocation.ErrFull):
+		return rpc.NewError(http.StatusTooManyRequests, "%v", err)
+	default:
+		return markOutcomeUnknown(err)
+	}
 }

@@ -50,7 +50,6 @@ export class CueReader {
     #knownIds = new Set();
     #worker;
     #isStopped = false;
-    #firstFrameTime = Infinity;
     /** The cues whose frames are not on screen yet, oldest first. */
     #pendingCues = [];
     constructor(video, onCue) {
@@ -87,9 +86,8 @@ export class CueReader {
         this.#worker = worker;
     }
     #scheduleCues({ rtpTimestamp, messages }) {
-        for (const [index, { id, data, age_ms: ageMs }] of messages.entries()) {
-            const isCurrent = index === messages.length - 1;
-            if (!this.#knownIds.has(id) && (isCurrent || ageMs < Date.now() - this.#firstFrameTime)) {
+        for (const { id, data, age_ms: ageMs } of messages) {
+            if (!this.#knownIds.has(id)) {
                 const cue = { id, data, ageMs, rtpTimestamp };
                 this.#pendingCues.push(cue);
                 setTimeout(() => this.#fireCuesThrough(cue), PRESENTATION_TIMEOUT_MS);
@@ -101,7 +99,6 @@ export class CueReader {
         if (this.#isStopped)
             return;
         this.video.requestVideoFrameCallback(this.#handlePresentation);
-        this.#firstFrameTime = Math.min(this.#firstFrameTime, Date.now());
         // The conversion to 32 bits handles the timestamp's wraparound.
         const isDue = (cue) => rtpTimestamp === undefined || ((rtpTimestamp - cue.rtpTimestamp) | 0) >= 0;
         for (const cue of this.#pendingCues.filter(isDue))

@@ -1,0 +1,121 @@
+// Package showlog keeps what the backend has been promised about each show: its events and its cues.
+//
+// It is a replicated.Log like the revocations. Stores and the gateways that send webhooks hold a copy, and so do the
+// peers through which other regions' stores read it. Other nodes call the stores. journal/show-log.md gives the
+// reasons.
+package showlog
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/replicated"
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/media/cue"
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+// Log is a node's copy of the show log, with an index by show. It is safe for concurrent use.
+type Log struct {
+	*replicated.Log[Key, Entry]
+	storeAddresses []string
+	rpcClient      *rpc.Client
+
+	// mutex is taken after that of the replicated.Log.
+	mutex sync.Mutex
+	// latestEvents maps each show to its event with the highest sequence. openShows omits the shows that have ended.
+	latestEvents, openShows map[string]*Event
+	undeliveredEvents       map[Key]Entry
+	// cues maps each show to its cues, oldest first. Each addition removes the expired ones.
+	cues map[string][]cue.Cue
+	// reservations maps each show to the cues that this store has allowed and does not hold yet.
+	reservations  map[string][]reservation
+	nextSweepTime time.Time
+}
+
+// Open returns a Log with the entries in options.Directory. Call Run next.
+func Open(options replicated.Options) (l *Log, err error) {
+	l = &Log{
+		storeAddresses: options.StoreAddresses, rpcClient: options.RPCClient,
+		latestEvents: map[string]*Event{}, openShows: map[string]*Event{}, undeliveredEvents: map[Key]Entry{},
+		cues: map[string][]cue.Cue{}, reservations: map[string][]reservation{},
+	}
+	schema := replicated.Schema[Entry]{Name: "shows", OnMerge: l.addToIndex, OnRemove: l.removeFromIndex}
+	if l.Log, err = replicated.Open(schema, options); err != nil {
+		return nil, err
+	}
+	return l, nil
+}
+
+// RegisterHandlers serves the log to other nodes on the node RPC server.
+func (l *Log) RegisterHandlers(mux *http.ServeMux) {
+	l.Log.RegisterHandlers(mux)
+	rpc.Handle(mux, reservePath, l.handleReserve)
+	rpc.Handle(mux, listCuesPath, l.handleListCues)
+}
+
+func (l *Log) addToIndex(entry Entry) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	show, event := entry.Show, entry.Event
+	if entry.Cue != nil {
+		l.cues[show] = cue.Merge(time.Now(), l.cues[show], []cue.Cue{*entry.Cue})
+		return
+	}
+	l.undeliveredEvents[entry.Key()] = entry
+	if event.Stage == StageDelivered {
+		delete(l.undeliveredEvents, entry.Key())
+	}
+	if latest := l.latestEvents[show]; latest == nil || event.Sequence >= latest.Sequence {
+		l.latestEvents[show] = event
+		l.openShows[show] = event
+		if event.State == control.ShowStateEnded {
+			delete(l.openShows, show)
+		}
+	}
+}
+
+func (l *Log) removeFromIndex(entry Entry) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	show := entry.Show
+	if entry.Cue != nil {
+		if len(cue.Merge(time.Now(), l.cues[show], nil)) == 0 {
+			delete(l.cues, show)
+		}
+		return
+	}
+	delete(l.undeliveredEvents, entry.Key())
+	if l.latestEvents[show] == entry.Event {
+		delete(l.latestEvents, show)
+		delete(l.openShows, show)
+	}
+}
+
+// FindLatestEvent returns the event of show with the highest sequence, or nil if there is none or it has expired.
+func (l *Log) FindLatestEvent(now time.Time, show string) *Event {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if event := l.latestEvents[show]; event != nil && !event.IsExpired(now) {
+		return event
+	}
+	return nil
+}
+
+// ListOpenShows returns the shows whose latest event is not an end.
+func (l *Log) ListOpenShows() []string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Collect(maps.Keys(l.openShows))
+}
+
+// ListUndeliveredEvents returns the unexpired events that the backend has not confirmed.
+func (l *Log) ListUndeliveredEvents(now time.Time) []Entry {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	entries := slices.Collect(maps.Values(l.undeliveredEvents))
+	return slices.DeleteFunc(entries, func(entry Entry) bool { return entry.Event.IsExpired(now) })
+}

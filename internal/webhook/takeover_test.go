@@ -1,0 +1,95 @@
+package webhook
+
+import (
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
+)
+
+// restartGateways replaces one gateway after the other with one in region that has only the log.
+func (r *testRegion) restartGateways(region string) {
+	for _, gateway := range r.gateways {
+		gateway.stop()
+		time.Sleep(time.Second)
+		gateway.start(region)
+	}
+}
+
+// keepHostAlive refreshes the directory's record for duration, without an announcement to the gateways.
+func (r *testRegion) keepHostAlive(generation media.Generation, duration time.Duration) {
+	for range duration / time.Second {
+		r.setDirectoryRecord(generation, false)
+		time.Sleep(time.Second)
+	}
+}
+
+func TestRestartedGatewaysEndTheShowOnTime(t *testing.T) {
+	runWithLiveShow(t, func(r *testRegion) {
+		r.setDirectoryRecord(1, true)
+		r.setMembers(allMembers[:2])
+		r.requireEvents(30*time.Second, "1001 show.host_reconnecting")
+		r.setMembers(allMembers)
+		r.gateways[1].stop()
+		r.gateways[2].stop()
+		r.restartGateways("eu")
+		r.requireEvents(25 * time.Second)
+		r.requireEvents(10*time.Second, "1002 show.ended host_absent")
+	})
+}
+
+func TestHostReturnsAndLeavesWhileNoGatewayRuns(t *testing.T) {
+	runWithLiveShow(t, func(r *testRegion) {
+		r.setDirectoryRecord(2, true)
+		r.restartGateways("eu")
+		r.requireEvents(5*time.Minute,
+			"1001 show.host_reconnecting", "2001 show.host_reconnecting", "2002 show.ended host_absent")
+	})
+}
+
+func TestOtherRegionEndsTheShowOfADeadRegion(t *testing.T) {
+	runWithLiveShow(t, func(r *testRegion) {
+		r.restartGateways("us")
+		r.keepHostAlive(1, 5*time.Minute)
+		r.requireEvents(0)
+		r.requireEvents(40*time.Second, "1001 show.host_reconnecting")
+		r.requireEvents(time.Minute, "1002 show.ended host_absent")
+	})
+}
+
+func TestOtherRegionRetractsItsReportOfAnAbsence(t *testing.T) {
+	runWithLiveShow(t, func(r *testRegion) {
+		r.restartGateways("us")
+		r.keepHostAlive(1, time.Second)
+		r.requireEvents(40*time.Second, "1001 show.host_reconnecting")
+		r.keepHostAlive(1, 5*time.Minute)
+		r.requireEvents(0, "1003 show.live")
+	})
+}
+
+func TestOriginsRegionRetractsAnEndAfterAPartition(t *testing.T) {
+	runWithLiveShow(t, func(r *testRegion) {
+		r.restartGateways("us")
+		r.keepHostAlive(1, time.Second)
+		r.requireEvents(5*time.Minute, "1001 show.host_reconnecting", "1002 show.ended host_absent")
+		r.restartGateways("eu")
+		for range 2 {
+			r.announceHost(1, "eu")
+			time.Sleep(time.Second)
+		}
+		r.requireEvents(5*time.Second, "1003 show.live")
+	})
+}
+
+func TestIsolatedRegionEndsNoShowOfAnother(t *testing.T) {
+	runWithLiveShow(t, func(r *testRegion) {
+		r.isRegionIsolated.Store(true)
+		r.restartGateways("us")
+		r.keepHostAlive(1, time.Second)
+		r.requireEvents(5 * time.Minute)
+		r.isRegionIsolated.Store(false)
+		r.requireEvents(5 * time.Second) // The next announcement between regions may take this long.
+		r.keepHostAlive(1, time.Minute)
+		r.requireEvents(0)
+	})
+}
