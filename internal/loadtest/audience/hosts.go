@@ -117,10 +117,11 @@ func (v *viewer) drawLocality(assigned *Relay, ownRelays []*Relay) {
 	}
 }
 
-// listLocalRelays returns up to count running relays of the viewer's host, other than its present one.
+// listLocalRelays returns up to count relays of the viewer's host, other than its present one. They include dead
+// ones, which a phone could not tell apart.
 func (v *viewer) listLocalRelays(count int) (relays []control.Relay) {
 	for _, relay := range v.localRelays {
-		if len(relays) < count && relay != v.relay && relay.UplinkBlockCount.Load() == 0 {
+		if len(relays) < count && relay != v.relay {
 			relays = append(relays, control.Relay{ID: relay.ID, Addresses: []netip.AddrPort{relay.Address}})
 		}
 	}

@@ -41,6 +41,8 @@ type observer struct {
 	srtcpTagSize int
 	// onRequest is called for each copy of a join, resume or restart, and onApproval for its first StatusOK.
 	onRequest, onApproval func(now time.Time, current *exchange)
+	// watchSocketDrops is emulator.Device.WatchSocketDrops, or nil.
+	watchSocketDrops func(udpio.Path) (hasDropped func() bool)
 	// lostPackets holds, per flow, an SRTP packet that the link dropped. It is nil unless the scenario has
 	// late_old_epoch_media.
 	lostPackets map[*record.Flow]udpio.Datagram
@@ -79,6 +81,10 @@ type exchange struct {
 	roundTripCount int
 	// startsIdle means that a keepalive preceded both media and the first follow-up request.
 	startsIdle bool
+	// hasSocketDropped is nil except for a resume. hasCaptureGap is its result at the first media packet, if that
+	// followed a second request.
+	hasSocketDropped func() bool
+	hasCaptureGap    bool
 	// isDelivered means that the link has passed a copy, and hasReply that the relay has sent any reply.
 	isDelivered, hasReply bool
 }
@@ -199,6 +205,9 @@ func (o *observer) observeRequest(now time.Time, datagram udpio.Datagram, reques
 		if kind == record.AttemptResume {
 			window, secret := o.group.openTickets(request.SealedTickets)
 			current.ticket = sdk.Ticket{Session: window.Session, Epoch: request.Epoch, Sealed: bytes.Clone(request.SealedTickets), Secret: secret}
+			if o.watchSocketDrops != nil {
+				current.hasSocketDropped = o.watchSocketDrops(datagram.Path)
+			}
 		}
 		o.exchanges = append(o.exchanges, current)
 	}
@@ -253,6 +262,7 @@ func (o *observer) observeResponse(now time.Time, path udpio.Path, response *con
 // countRoundTrips adds one for each follow-up request that the relay had before it sent media.
 func (e *exchange) countRoundTrips(mediaTime time.Time) {
 	e.roundTripCount = 1 + len(slices.DeleteFunc(e.followUpTimes, mediaTime.Before))
+	e.hasCaptureGap = e.roundTripCount > 1 && e.hasSocketDropped != nil && e.hasSocketDropped()
 }
 
 // openTickets returns the zero window for tickets that no region sealed.

@@ -104,6 +104,7 @@ func (s *Safety) checkRun(run *record.Run, stores map[int]*regionStore) {
 		s.checkRedemptions(run, observations, stores)
 	}
 	s.checkIndexes(observations)
+	s.checkKeys(observations)
 	s.checkSenders(observations)
 	s.checkAcceptedEpochs(observations)
 	s.checkAmplification(run.Scenario.Links, observations)

@@ -30,7 +30,10 @@ func newEvidence(t *testing.T) *evidence {
 	run.BadInputs = []record.BadInput{{Kind: scenario.WrongSessionToken, Requests: make([]record.BadRequest, 1)}}
 	e := &evidence{Observation: &recordtest.AddViewer(run, 0).Observation, run: run, region: &regionStore{wasErased: [...]bool{true, true, true}}}
 	for index := range 2 {
-		e.Keys = append(e.Keys, record.KeyLog{Session: testSession, Epoch: ids.Epoch(index), ServerKey: record.KeyFingerprint{byte(index)}})
+		e.Keys = append(e.Keys, record.KeyLog{
+			Session: testSession, Epoch: ids.Epoch(index),
+			ServerKey: record.KeyFingerprint{byte(index)}, ClientKey: record.KeyFingerprint{byte(index), 1},
+		})
 		e.Flows = append(e.Flows, &record.Flow{Relay: record.NodeIndex(index), KeyIndex: index, Ranges: []record.IndexRange{{First: 5, Last: 9}}})
 		e.Accepted = append(e.Accepted, record.AcceptedRun{KeyIndex: index, PacketCount: 5})
 		for replicaIndex := range 2 {
@@ -88,6 +91,16 @@ func TestEachViolationIsReportedUnderItsName(t *testing.T) {
 		"credit with a proof":           {func(e *evidence) { e.addUnvalidatedPath(1, 80_000) }, nil},
 		"credit without a proof":        {func(e *evidence) { e.addUnvalidatedPath(0, 3601) }, []string{amplified}},
 		"oversized credit":              {func(e *evidence) { e.addUnvalidatedPath(1, 300_000) }, []string{amplified}},
+		"one key under two SSRCs": {func(e *evidence) {
+			e.Keys[1].ServerKey, e.Flows[1].SSRC = e.Keys[0].ServerKey, 2
+		}, []string{"srtp_key_index_reuse"}},
+		"one key in both directions": {func(e *evidence) {
+			e.Keys[1].ClientKey = e.Keys[1].ServerKey
+		}, []string{"srtp_key_index_reuse"}},
+		"one key for two viewers": {func(e *evidence) {
+			keys := record.KeyLog{ServerKey: e.Keys[1].ServerKey, ClientKey: record.KeyFingerprint{9}}
+			recordtest.AddViewer(e.run, 0).Keys = []record.KeyLog{keys}
+		}, []string{"srtp_key_index_reuse"}},
 		"two approved connections": {func(e *evidence) {
 			e.run.BadInputs[0].Approvals = slices.Clone(e.Approvals)
 			e.Approvals[0].Connection += 2
@@ -128,7 +141,11 @@ func TestOrderIsCheckedOnEachReplicasOwnClock(t *testing.T) {
 		e.Host = 1
 		e.run.Hosts = make([]record.Host, 2)
 		for replicaIndex, offset := range offsets {
-			e.run.Hosts[1].StoreClocks[replicaIndex] = e.run.StartTime.Add(offset)
+			e.run.Hosts[1].ClockBounds[replicaIndex] = []record.ClockBound{
+				{Start: -time.Minute, Latest: e.run.StartTime.Add(offset + time.Second)},
+				{Latest: e.run.StartTime.Add(offset)},
+				{Start: 10 * time.Second, Latest: e.run.StartTime.Add(offset + time.Second)},
+			}
 		}
 		for _, granted := range e.grants {
 			granted.Time = granted.Time.Add(offsets[granted.replicaIndex])

@@ -41,6 +41,23 @@ func (s *Safety) checkIndexes(observations []*record.Observation) {
 	}
 }
 
+// checkKeys requires that each key serves one direction of one handshake. Different SSRCs hide a shared key from
+// checkIndexes.
+func (s *Safety) checkKeys(observations []*record.Observation) {
+	useCounts := map[record.KeyFingerprint]uint64{}
+	for _, observation := range observations {
+		for _, keys := range observation.Keys {
+			useCounts[keys.ClientKey]++
+			useCounts[keys.ServerKey]++
+		}
+	}
+	for key, useCount := range useCounts {
+		if useCount > 1 {
+			s.indexReuse.addViolations(useCount-1, "key fingerprint %x serves %d connections or directions", key, useCount)
+		}
+	}
+}
+
 func (s *Safety) checkSenders(observations []*record.Observation) {
 	senders := map[sessionEpoch][]record.NodeIndex{}
 	for _, observation := range observations {

@@ -6,9 +6,12 @@ import (
 	"time"
 )
 
-// connectionSlots holds one element per TCP connection of all workers. A quarter of the descriptors
-// stays free for UDP sockets, proxies and files.
-var connectionSlots = make(chan struct{}, readDescriptorLimit()/4*3)
+// Across all workers, connectionSlots holds one element per TCP connection, and natSocketSlots one per UDP socket
+// beyond the shared ones. A quarter of the descriptors stays free for the shared sockets, proxies and files.
+var (
+	connectionSlots = make(chan struct{}, readDescriptorLimit()/2)
+	natSocketSlots  = make(chan struct{}, readDescriptorLimit()/4)
+)
 
 // limitedConn holds one of the connectionSlots.
 type limitedConn struct {

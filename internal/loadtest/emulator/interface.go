@@ -124,9 +124,9 @@ func (i *Interface) sendDatagram(now time.Time, path udpio.Path, p *packet) {
 	w.releasePacket(p)
 }
 
-func (i *Interface) close() {
+func (i *Interface) close(capturer LateCapturer) {
 	for _, m := range i.mappings {
-		i.device.worker.removeMapping(m)
+		i.device.worker.removeMapping(m, capturer)
 	}
 	for _, s := range slices.Clone(i.streams) {
 		s.close()

@@ -33,6 +33,8 @@ type mapping struct {
 	// pool and idleDeadline are set behind a carrier NAT, and toward another host.
 	pool         *portPool
 	idleDeadline time.Time
+	// formerOwners have used the port before. While it is free, its mapping has only this field.
+	formerOwners *formerOwner
 	captureState prefetch.WorkingSet
 }
 
@@ -43,20 +45,30 @@ type portPool struct {
 	nextIndex   uint32
 }
 
-func (p *portPool) allocateIndex() (index uint32) {
-	if len(p.freeIndexes) == 0 {
-		p.nextIndex++
-		return p.nextIndex - 1
+// allocatePort returns false if the port needs a new socket, and the NATs have used their share of the descriptors.
+func (w *Worker) allocatePort(pool *portPool) (index uint32, ok bool) {
+	if len(pool.freeIndexes) > 0 {
+		index, pool.freeIndexes = pool.freeIndexes[0], pool.freeIndexes[1:]
+		return index, true
 	}
-	index, p.freeIndexes = p.freeIndexes[0], p.freeIndexes[1:]
-	return index
+	if int(pool.nextIndex) == w.sharedSocketCount+w.natSocketCount {
+		select {
+		case w.natSocketSlots <- struct{}{}:
+			w.natSocketCount++
+		default:
+			w.statistics.PortExhaustionCount++
+			return 0, false
+		}
+	}
+	pool.nextIndex++
+	return pool.nextIndex - 1, true
 }
 
 func (m *mapping) isOpen(now time.Time) bool {
 	return !m.isExpired && (m.pool == nil || now.Before(m.idleDeadline))
 }
 
-// getMapping returns the mapping for an uplink packet, or nil if remote is unreachable.
+// getMapping returns the mapping for an uplink packet, or nil if remote is unreachable or no port is free.
 func (i *Interface) getMapping(now time.Time, remote netip.AddrPort) *mapping {
 	for _, m := range slices.Backward(i.mappings) {
 		if m.path.Remote == remote && m.isOpen(now) {
@@ -84,7 +96,10 @@ func (i *Interface) getMapping(now time.Time, remote netip.AddrPort) *mapping {
 			m.pool = &portPool{}
 			w.portPools[m.key] = m.pool
 		}
-		m.key.socketIndex = m.pool.allocateIndex()
+		var ok bool
+		if m.key.socketIndex, ok = w.allocatePort(m.pool); !ok {
+			return nil
+		}
 	} else {
 		m.key.socketIndex = uint32(i.socketIndex)
 	}
@@ -92,13 +107,36 @@ func (i *Interface) getMapping(now time.Time, remote netip.AddrPort) *mapping {
 		w.fail(err)
 		return nil
 	}
+	if free := w.mappings[m.key]; free != nil {
+		m.formerOwners = free.formerOwners
+	}
 	w.mappings[m.key], i.mappings = m, append(i.mappings, m)
 	return m
 }
 
-func (w *Worker) removeMapping(m *mapping) {
-	delete(w.mappings, m.key)
-	if m.pool != nil {
-		m.pool.freeIndexes = append(m.pool.freeIndexes, m.key.socketIndex)
+// removeMapping takes the LateCapturer of the closing device, or nil.
+func (w *Worker) removeMapping(m *mapping, capturer LateCapturer) {
+	if m.pool == nil {
+		delete(w.mappings, m.key)
+		return
 	}
+	m.pool.freeIndexes = append(m.pool.freeIndexes, m.key.socketIndex)
+	free := &mapping{formerOwners: m.formerOwners}
+	if capturer != nil {
+		free.formerOwners = &formerOwner{capturer: capturer, path: m.path, previous: m.formerOwners}
+	}
+	w.mappings[m.key] = free
+}
+
+// WatchSocketDrops returns a function that reports whether the kernel has since dropped a datagram, of any device, at
+// the UDP socket of path.
+func (d *Device) WatchSocketDrops(path udpio.Path) (hasDropped func() bool) {
+	for _, m := range slices.Backward(d.interfaces[path.Link].mappings) {
+		if m.path == path {
+			sockets, index := d.worker.poller, int(m.key.socketIndex)
+			initialCount := sockets.countSocketDrops(index)
+			return func() bool { return sockets.countSocketDrops(index) != initialCount }
+		}
+	}
+	return func() bool { return false }
 }

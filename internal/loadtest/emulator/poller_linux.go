@@ -319,17 +319,21 @@ func countSegments(queue []*packet) int {
 
 // countKernelDrops returns how many datagrams found a receive buffer full.
 func (p *poller) countKernelDrops() (dropCount int64) {
-	for _, s := range p.sockets {
-		var memory [unix.SK_MEMINFO_VARS]uint32
-		size := uint32(unsafe.Sizeof(memory))
-		_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO,
-			uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&size)), 0)
-		if errno != 0 {
-			p.worker.fail(fmt.Errorf("getsockopt SO_MEMINFO: %w", errno))
-		}
-		dropCount += int64(memory[unix.SK_MEMINFO_DROPS])
+	for index := range p.sockets {
+		dropCount += p.countSocketDrops(index)
 	}
 	return dropCount
+}
+
+func (p *poller) countSocketDrops(index int) int64 {
+	var memory [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(memory))
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(p.sockets[index].descriptor),
+		unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&size)), 0)
+	if errno != 0 {
+		p.worker.fail(fmt.Errorf("getsockopt SO_MEMINFO: %w", errno))
+	}
+	return int64(memory[unix.SK_MEMINFO_DROPS])
 }
 
 func (p *poller) close() {

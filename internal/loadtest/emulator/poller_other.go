@@ -16,13 +16,14 @@ type poller struct {
 
 var errUnsupported = errors.New("the load generator requires Linux")
 
-func newPoller(*Worker) (*poller, error) { return nil, errUnsupported }
-func (*poller) openSockets(int) error    { return errUnsupported }
-func (*poller) receivePackets() error    { return errUnsupported }
-func (*poller) queuePacket(*packet)      {}
-func (*poller) sendPackets()             {}
-func (*poller) countKernelDrops() int64  { return 0 }
-func (*poller) close()                   {}
+func newPoller(*Worker) (*poller, error)   { return nil, errUnsupported }
+func (*poller) openSockets(int) error      { return errUnsupported }
+func (*poller) receivePackets() error      { return errUnsupported }
+func (*poller) queuePacket(*packet)        {}
+func (*poller) sendPackets()               {}
+func (*poller) countKernelDrops() int64    { return 0 }
+func (*poller) countSocketDrops(int) int64 { return 0 }
+func (*poller) close()                     {}
 
 func (*poller) addSocket(int) uint32 { return 0 }
 

@@ -15,7 +15,9 @@ type Statistics struct {
 	PacketCount, DropCount int64
 	// DelayedConnectionCount counts the TCP connections that waited for a file descriptor.
 	DelayedConnectionCount int64
-	lagCounts              [lagBucketCount]int64
+	// PortExhaustionCount counts the datagrams that a NAT dropped for lack of a file descriptor.
+	PortExhaustionCount int64
+	lagCounts           [lagBucketCount]int64
 }
 
 // AddLag records one delay from a due time to its execution.
@@ -28,6 +30,7 @@ func (s *Statistics) Add(other *Statistics, sign int64) {
 	s.PacketCount += sign * other.PacketCount
 	s.DropCount += sign * other.DropCount
 	s.DelayedConnectionCount += sign * other.DelayedConnectionCount
+	s.PortExhaustionCount += sign * other.PortExhaustionCount
 	for index := range s.lagCounts {
 		s.lagCounts[index] += sign * other.lagCounts[index]
 	}

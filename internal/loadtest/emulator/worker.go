@@ -57,6 +57,8 @@ type Worker struct {
 	hasLookahead, hasShortLink bool
 	// sharedSocketCount sockets take turns as the port of new interfaces. NATs open further ones.
 	sharedSocketCount, nextSocketIndex int
+	natSocketCount                     int
+	natSocketSlots                     chan struct{}
 	mappings                           map[mappingKey]*mapping
 	portPools                          map[mappingKey]*portPool
 	forwarders                         sync.Map // From a forwarderKey to its *forwarder.
@@ -93,8 +95,8 @@ func (o Options) NewWorker() (*Worker, error) {
 	now := time.Now()
 	w := &Worker{
 		wheel: timerwheel.New[task](now), deliveries: deliveryQueue{start: now}, hosts: o.Hosts, usesGRO: o.GRO,
-		connectionSlots: connectionSlots,
-		mappings:        map[mappingKey]*mapping{}, portPools: map[mappingKey]*portPool{}, streams: map[*stream]struct{}{},
+		connectionSlots: connectionSlots, natSocketSlots: natSocketSlots,
+		mappings: map[mappingKey]*mapping{}, portPools: map[mappingKey]*portPool{}, streams: map[*stream]struct{}{},
 	}
 	var err error
 	if w.poller, err = newPoller(w); err != nil {
@@ -188,6 +190,9 @@ func (w *Worker) close() {
 	}
 	w.publishStatistics(time.Now())
 	w.poller.close()
+	for range w.natSocketCount {
+		<-w.natSocketSlots
+	}
 }
 
 // Post runs function on the worker's goroutine in the next tick.

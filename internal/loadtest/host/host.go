@@ -50,7 +50,6 @@ type Host struct {
 	// client is nil between connections. connectionCount identifies the latest connection.
 	client          *publisher.Client
 	connectionCount int
-	isSilent        bool
 	// startErr is why no connection has been established yet, and nil after the first.
 	startErr atomic.Pointer[error]
 }
@@ -83,7 +82,7 @@ func Start(ctx context.Context, options Options) (*Host, error) {
 		RTT: encoder.UplinkRTTMs.DrawMilliseconds(random), LossPercent: encoder.UplinkLossPct.Draw(random), MTU: udpio.MaxReceiveSize,
 	}
 	options.Worker.Post(func(now time.Time) {
-		h.device, h.isSilent = options.Worker.NewDevice(h), true
+		h.device = options.Worker.NewDevice(h)
 		h.uplink, _ = h.device.AddInterface(now, uplink, random.Uint64(), netip.Addr{})
 		h.publisher.Wake = h.device.Wake
 		h.scheduleConnection(liveTime.Add(-ConnectTime))
@@ -111,7 +110,6 @@ func (h *Host) scheduleConnection(deadline time.Time) {
 			return
 		}
 		options := h.publisher
-		h.isSilent = false
 		go func() {
 			client, err := publisher.Connect(h.ctx, options)
 			worker.Post(func(now time.Time) {
@@ -152,19 +150,6 @@ func (h *Host) disconnect(now time.Time, lingerTime time.Duration) {
 	time.AfterFunc(lingerTime, func() { _ = client.Delete(h.ctx) })
 }
 
-// Reconnect opens a new connection at once, unless the host is silent or relies on a standby feed.
-func (h *Host) Reconnect() {
-	if h.options.Worker == nil {
-		return
-	}
-	h.options.Worker.Post(func(now time.Time) {
-		if !h.isSilent && !h.options.Encoder.Standby {
-			h.disconnect(now, 0)
-			h.scheduleConnection(now)
-		}
-	})
-}
-
 // Interrupt runs a host_reconnect fault that lasts until returnTime.
 func (h *Host) Interrupt(fault *scenario.Fault, returnTime time.Time) {
 	h.options.Worker.Post(func(now time.Time) {
@@ -176,7 +161,6 @@ func (h *Host) Interrupt(fault *scenario.Fault, returnTime time.Time) {
 		h.publisher.SSRC = fault.SSRC.Resolve(h.publisher.SSRC, h.options.Random)
 		h.publisher.FirstSequenceNumber = new(uint16(fault.RTPSeq.Resolve(uint32(nextSequenceNumber), h.options.Random)))
 		h.record.Silences = append(h.record.Silences, record.Interval{Start: now.Sub(h.options.StartTime), End: returnTime.Sub(h.options.StartTime)})
-		h.isSilent = true
 		h.scheduleConnection(returnTime)
 	})
 }

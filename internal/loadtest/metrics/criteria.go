@@ -59,7 +59,8 @@ func (s *Set) hasRecoveredWithoutResumes(filter scenario.Filter) bool {
 			return false
 		}
 	}
-	return s.Excluded[excludedResumesWithoutMedia]+s.Excluded[excludedIdleResumes] == 0
+	return s.Excluded[excludedResumesWithoutMedia]+s.Excluded[excludedIdleResumes]+
+		s.Excluded[excludedUncapturedResumes] == 0
 }
 
 // IsRequired reports whether the result decides the run's status.

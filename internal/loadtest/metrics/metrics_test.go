@@ -326,3 +326,29 @@ func TestFilters(t *testing.T) {
 		f.checkStat("freeze_pct", "count", expected)
 	}
 }
+
+func TestOnlyFullyCapturedResumesCountTheirRoundTrips(t *testing.T) {
+	f := newFixture(t)
+	addResume := func(roundTripCount int) *record.Attempt {
+		resume := f.addViewer(-5).addAttempt(record.AttemptResume, 10, record.Admitted)
+		resume.RoundTripCount = roundTripCount
+		return resume
+	}
+	addResume(1)
+	addResume(2).HasCaptureGap = true
+	addResume(2).StartsIdle = true
+	f.checkStat("resume_round_trips", "max", 1)
+	f.checkStat("resume_without_media_pct", "value", 50)
+	addResume(2)
+	f.checkStat("resume_round_trips", "max", 2)
+}
+
+func TestResumeRateCountsAdmittedResumesAndRejoins(t *testing.T) {
+	f := newFixture(t)
+	viewer := f.addViewer(-5)
+	viewer.addAttempt(record.AttemptResume, 5, record.Admitted)
+	viewer.addAttempt(record.AttemptRestart, 10, record.Admitted)
+	viewer.addAttempt(record.AttemptResume, 15, record.Refused)
+	viewer.addAttempt(record.AttemptJoin, 20, record.Admitted)
+	f.checkStat("resumes_per_viewer_min", "value", 3)
+}

@@ -17,9 +17,9 @@ import (
 const (
 	// clockPort is the last port below the nodes' ports.
 	clockPort          = 8999
-	clockProbeInterval = 250 * time.Millisecond
-	// clockWindow is the time in which a clock's offset counts as constant. A drift of 20 ppm adds 0.1 ms in it.
-	clockWindow = 5 * time.Second
+	clockProbeInterval = 125 * time.Millisecond
+	// clockWindow is the time in which a clock's offset counts as constant. A drift of 20 ppm adds 0.04 ms in it.
+	clockWindow = 2 * time.Second
 	// maxClockError is the most by which a host's arrivals and faults may be early or late.
 	maxClockError = 250 * time.Millisecond
 	// A probe is the sender's elapsed time and then the receiver's Unix time, which is 0 in a request.
@@ -104,16 +104,17 @@ func (m *ClockMonitor) receiveProbes() {
 // Describe adds the readings to host, after Stop. timeZero is the run's time 0 on this host.
 func (m *ClockMonitor) Describe(host *record.Host, timeZero time.Time) {
 	var roundTrips []time.Duration
-	for replicaIndex := range host.StoreClocks {
+	for replicaIndex := range host.ClockBounds {
 		storeHost := m.plan.StoreHost(replicaIndex)
 		samples := m.samples[storeHost]
 		if len(samples) == 0 {
 			host.AddProblem("has no reading of the clock of host %d", storeHost)
 			continue
 		}
-		host.StoreClocks[replicaIndex] = findLatestRemoteTime(samples, timeZero)
-		offset := host.StoreClocks[replicaIndex].Sub(timeZero)
-		host.ClockError = max(host.ClockError, offset.Abs())
+		host.ClockBounds[replicaIndex] = listClockBounds(samples, timeZero)
+		for _, bound := range host.ClockBounds[replicaIndex] {
+			host.ClockError = max(host.ClockError, bound.Latest.Sub(timeZero).Abs())
+		}
 		for _, sample := range samples {
 			roundTrips = append(roundTrips, sample.receiveTime.Sub(sample.sendTime))
 		}
@@ -126,16 +127,31 @@ func (m *ClockMonitor) Describe(host *record.Host, timeZero time.Time) {
 	}
 }
 
-// findLatestRemoteTime returns an upper bound of the remote clock at moment. A reading cannot precede its request,
-// so each sample gives a bound. The result is the highest of the tightest bounds of each window.
-func findLatestRemoteTime(samples []clockSample, moment time.Time) time.Time {
-	bounds := map[time.Duration]time.Time{}
+// listClockBounds returns one bound for each clockWindow with samples. A reading lies between its request and its
+// answer, so each sample bounds the offset on both sides. The clock can have stepped within a window, so each result
+// also covers the windows before and after it.
+func listClockBounds(samples []clockSample, timeZero time.Time) (bounds []record.ClockBound) {
+	type offsetRange struct{ lowest, highest time.Duration }
+	ranges := map[time.Duration]offsetRange{}
+	firstTime := samples[0].sendTime
 	for _, sample := range samples {
-		window := sample.sendTime.Sub(samples[0].sendTime).Truncate(clockWindow)
-		bound := sample.remoteTime.Add(moment.Sub(sample.sendTime))
-		if tightest, exists := bounds[window]; !exists || bound.Before(tightest) {
-			bounds[window] = bound
+		start := firstTime.Sub(timeZero) + sample.sendTime.Sub(firstTime).Truncate(clockWindow)
+		remoteOffset := sample.remoteTime.Sub(timeZero)
+		offsets := offsetRange{remoteOffset - sample.receiveTime.Sub(timeZero), remoteOffset - sample.sendTime.Sub(timeZero)}
+		if earlier, exists := ranges[start]; exists {
+			offsets = offsetRange{max(offsets.lowest, earlier.lowest), min(offsets.highest, earlier.highest)}
 		}
+		ranges[start] = offsets
 	}
-	return slices.MaxFunc(slices.Collect(maps.Values(bounds)), time.Time.Compare)
+	starts := slices.Sorted(maps.Keys(ranges))
+	for index, start := range starts {
+		union := ranges[start]
+		for _, neighbor := range starts[max(index-1, 0):min(index+2, len(starts))] {
+			union = offsetRange{min(union.lowest, ranges[neighbor].lowest), max(union.highest, ranges[neighbor].highest)}
+		}
+		bounds = append(bounds, record.ClockBound{
+			Start: start, Latest: timeZero.Round(0).Add(union.highest), Width: union.highest - union.lowest,
+		})
+	}
+	return bounds
 }

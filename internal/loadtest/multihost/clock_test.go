@@ -9,7 +9,7 @@ import (
 
 // sampleClock returns 20 s of readings. Each fourth request takes 1 ms, and the others 30 ms.
 func sampleClock(start time.Time, getOffset func(elapsed time.Duration) time.Duration) (samples []clockSample) {
-	for index := range 80 {
+	for index := range int(20 * time.Second / clockProbeInterval) {
 		elapsed, delay := time.Duration(index)*clockProbeInterval, 30*time.Millisecond
 		if index%4 == 1 {
 			delay = time.Millisecond
@@ -41,7 +41,7 @@ func TestStoreClockIsATightUpperBound(t *testing.T) {
 		monitor := ClockMonitor{plan: &Plan{Hosts: make([]Host, 1)}, samples: map[int][]clockSample{0: samples}}
 		var host record.Host
 		monitor.Describe(&host, start)
-		offset := host.StoreClocks[2].Sub(start)
+		offset := (&record.Run{Hosts: []record.Host{host}}).FindStoreClocks(0, 10*time.Second)[2].Sub(start)
 		if offset != test.expected || len(host.Problems) != test.expectedProblemCount {
 			t.Errorf("%s: offset = %v with problems %q, expected %v", name, offset, host.Problems, test.expected)
 		}
@@ -54,5 +54,22 @@ func TestUnreadClockIsAProblem(t *testing.T) {
 	monitor.Describe(&host, time.Now())
 	if len(host.Problems) != 3 {
 		t.Errorf("problems = %q, expected one for each store's host", host.Problems)
+	}
+}
+
+func TestClockStepWidensOnlyTheBoundsAroundIt(t *testing.T) {
+	const ms, stepTime = time.Millisecond, 11 * time.Second
+	start := time.Unix(1000, 0)
+	getOffset := func(elapsed time.Duration) time.Duration { return min(elapsed/stepTime, 1) * 50 * ms }
+	bounds := listClockBounds(sampleClock(start, getOffset), start)
+	if len(bounds) != 10 {
+		t.Fatalf("%d bounds, expected 10", len(bounds))
+	}
+	for _, bound := range bounds {
+		slack := bound.Latest.Sub(start) - getOffset(bound.Start+clockWindow)
+		isNearStep := (bound.Start - stepTime).Abs() < 2*clockWindow
+		if slack < 0 || slack > bound.Width || !isNearStep && bound.Width != 2*ms {
+			t.Errorf("bound from %v: %v above the offset, width = %v", bound.Start, slack, bound.Width)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package record
 import (
 	"fmt"
 	"net/netip"
+	"sort"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/store"
@@ -18,10 +19,17 @@ type Host struct {
 	// Problems make the run invalid. Each continues a sentence that starts with the host's name.
 	Problems  []string
 	Generator Generator
-	// StoreClocks has zero for a replica whose clock the host could not read.
-	StoreClocks StoreClocks
+	// ClockBounds ascend by Start for each replica. They are empty for one whose clock the host could not read.
+	ClockBounds [store.ReplicaCount][]ClockBound
 	// ClockError is the largest difference from the clock of a store's host, and RoundTripP99 is to those hosts.
 	ClockError, RoundTripP99 time.Duration
+}
+
+// ClockBound describes a replica's clock from Start until the next bound. Extrapolated from there, the clock showed at
+// most Latest at the host's time 0, and at least Width less.
+type ClockBound struct {
+	Start, Width time.Duration
+	Latest       time.Time
 }
 
 // StoreClocks has, for each replica, the latest time that its clock can have shown at an observer's time 0.
@@ -38,5 +46,12 @@ func (r *Run) FindStoreClocks(hostIndex int, offset time.Duration) StoreClocks {
 		timeZero := r.findLatestWallTime(offset).Add(-offset)
 		return StoreClocks{timeZero, timeZero, timeZero}
 	}
-	return r.Hosts[hostIndex].StoreClocks
+	var clocks StoreClocks
+	for replicaIndex, bounds := range r.Hosts[hostIndex].ClockBounds {
+		if len(bounds) > 0 {
+			nextIndex := sort.Search(len(bounds), func(index int) bool { return bounds[index].Start > offset })
+			clocks[replicaIndex] = bounds[max(nextIndex-1, 0)].Latest
+		}
+	}
+	return clocks
 }

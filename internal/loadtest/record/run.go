@@ -42,7 +42,7 @@ type Run struct {
 	ExternalServer bool
 	// StartTime is the wall time of time 0.
 	StartTime time.Time
-	// WallClockSamples ascend by Time. A run across hosts uses Host.StoreClocks instead.
+	// WallClockSamples ascend by Time. A run across hosts uses Host.ClockBounds instead.
 	WallClockSamples []WallClockSample
 	// EndTime is when observation ended. It is at least duration_s: taps that have no frame by then
 	// are followed until their first frame or until they give up.
@@ -90,6 +90,15 @@ type Node struct {
 	Feeds []Feed
 	// CrashTimes lists when the process exited without a fault that explains it.
 	CrashTimes []time.Duration
+	CPULimits  []CPULimit
+	// RefusalCounts is a relay's own count by reason at the end of the run, since its latest start.
+	RefusalCounts map[string]int
+}
+
+// CPULimit is a relay's mean CPU use before its first relay_cpu_limit, and during the one from Start.
+type CPULimit struct {
+	Start                    time.Duration
+	BaselineCores, UsedCores float64
 }
 
 // ProcessSample is a process's resource use, as the kernel reports it.
@@ -154,7 +163,9 @@ type Generator struct {
 	// GRO is true if the viewers' sockets had UDP_GRO, which lowers the CPU time of relays on loopback.
 	GRO bool
 	GeneratorLoad
-	Samples []ProcessSample
+	// BusyTime and StealTime are those of all the machine's cores. BusyTime excludes StealTime.
+	BusyTime, StealTime time.Duration
+	Samples             []ProcessSample
 }
 
 // GeneratorLoad describes the generator's worst part: its viewers and hosts, or one of its proxy threads.

@@ -147,6 +147,9 @@ type Attempt struct {
 	RoundTripCount int
 	// StartsIdle means that the relay began with a keepalive in the first round trip.
 	StartsIdle bool
+	// HasCaptureGap means that RoundTripCount is only an upper bound, because the generator's socket dropped datagrams
+	// between the request and the first media packet that it captured.
+	HasCaptureGap bool
 }
 
 // Disruption is a churn event or a fault that hit one viewer: its link, its relay or its show's host.

@@ -6,10 +6,12 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/audit"
 	"github.com/liverelay/liverelay/internal/loadtest/metrics"
 	"github.com/liverelay/liverelay/internal/loadtest/multihost"
+	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 )
 
@@ -18,14 +20,16 @@ const maxHostRowCount = 10
 
 // HostSummary holds the figures of one machine of a run across several.
 type HostSummary struct {
-	Index          int              `json:"index"`
-	ViewerCount    int              `json:"viewer_count"`
-	Problems       []string         `json:"problems,omitempty"`
-	Generator      GeneratorSummary `json:"generator"`
-	ClockErrorMs   metrics.Number   `json:"clock_error_ms"`
-	RoundTripP99Ms metrics.Number   `json:"round_trip_p99_ms"`
-	FirstFrameP99  metrics.Number   `json:"first_frame_p99_ms"`
-	ImpairedPct    metrics.Number   `json:"impaired_seconds_pct"`
+	Index           int              `json:"index"`
+	ViewerCount     int              `json:"viewer_count"`
+	Problems        []string         `json:"problems,omitempty"`
+	Generator       GeneratorSummary `json:"generator"`
+	ClockErrorMs    metrics.Number   `json:"clock_error_ms"`
+	ClockBoundP50Ms metrics.Number   `json:"clock_bound_p50_ms"`
+	ClockBoundMaxMs metrics.Number   `json:"clock_bound_max_ms"`
+	RoundTripP99Ms  metrics.Number   `json:"round_trip_p99_ms"`
+	FirstFrameP99   metrics.Number   `json:"first_frame_p99_ms"`
+	ImpairedPct     metrics.Number   `json:"impaired_seconds_pct"`
 }
 
 // addHostResults is addRuns for the results of one run across several hosts.
@@ -54,6 +58,11 @@ func summarizeHosts(merged *multihost.Merged) RunSummary {
 			Index: index, Problems: host.Problems, Generator: summarizeGenerator(&host.Generator),
 			ClockErrorMs: convertToMs(host.ClockError), RoundTripP99Ms: convertToMs(host.RoundTripP99),
 		}
+		if widths := listClockBoundWidths(&host); len(widths) > 0 {
+			hostSummary.ClockBoundP50Ms = convertToMs(widths[len(widths)/2])
+			hostSummary.ClockBoundMaxMs = convertToMs(widths[len(widths)-1])
+			summary.ClockBoundMaxMs = max(summary.ClockBoundMaxMs, hostSummary.ClockBoundMaxMs)
+		}
 		if digest := merged.Digests[index]; digest != nil {
 			hostSummary.ViewerCount = digest.ViewerCount
 			hostSummary.FirstFrameP99 = digest.Statistics("first_frame_ms")["p99"]
@@ -66,6 +75,15 @@ func summarizeHosts(merged *multihost.Merged) RunSummary {
 	}
 	summary.Generator = sortWorstFirst(summary.Hosts)[0].Generator
 	return summary
+}
+
+// listClockBoundWidths returns the widths in ascending order.
+func listClockBoundWidths(host *record.Host) (widths []time.Duration) {
+	for _, bound := range slices.Concat(host.ClockBounds[:]...) {
+		widths = append(widths, bound.Width)
+	}
+	slices.Sort(widths)
+	return widths
 }
 
 // sortWorstFirst returns the hosts with an invalid generator, then the others, each by descending lag.
@@ -88,13 +106,14 @@ func (r *Report) tabulateHosts() table {
 		Title: fmt.Sprintf("Slowest of %d hosts", len(hosts)),
 		Header: []string{
 			"", "viewers", "lag p99 ms", "dropped packets", "round trip p99 ms", "clock error ms",
-			"first frame p99 ms", "impaired %",
+			"clock bound ms", "steal %", "first frame p99 ms", "impaired %",
 		},
 	}
 	for _, host := range hosts[:min(len(hosts), maxHostRowCount)] {
 		result.Rows = append(result.Rows, []string{
 			fmt.Sprintf("host %d", host.Index), strconv.Itoa(host.ViewerCount), host.Generator.LagP99Ms.String(),
 			strconv.FormatInt(host.Generator.DropCount, 10), host.RoundTripP99Ms.String(), host.ClockErrorMs.String(),
+			host.ClockBoundMaxMs.String(), host.Generator.StealPct.String(),
 			host.FirstFrameP99.String(), host.ImpairedPct.String(),
 		})
 	}

@@ -10,22 +10,26 @@ import (
 
 // RunSummary holds the figures of one seed that are not pooled.
 type RunSummary struct {
-	Seed                  uint64           `json:"seed"`
-	StartTime             time.Time        `json:"start_time"`
-	ViewerCount           int              `json:"viewer_count"`
-	PeakViewers           int              `json:"peak_viewers"`
-	VerifiedFrameCount    int              `json:"verified_frame_count"`
-	CorruptFrameCount     int              `json:"corrupt_frame_count"`
-	UndecodableFrameCount int              `json:"undecodable_frame_count"`
-	ClientErrors          map[string]int   `json:"client_errors"`
-	Unemulated            []string         `json:"unemulated,omitempty"`
-	Generator             GeneratorSummary `json:"generator"`
-	Processes             []ProcessSummary `json:"processes"`
-	Faults                []FaultSummary   `json:"faults,omitempty"`
-	Timeline              []metrics.Second `json:"timeline"`
+	Seed                  uint64            `json:"seed"`
+	StartTime             time.Time         `json:"start_time"`
+	ViewerCount           int               `json:"viewer_count"`
+	PeakViewers           int               `json:"peak_viewers"`
+	VerifiedFrameCount    int               `json:"verified_frame_count"`
+	CorruptFrameCount     int               `json:"corrupt_frame_count"`
+	UndecodableFrameCount int               `json:"undecodable_frame_count"`
+	ClientErrors          map[string]int    `json:"client_errors"`
+	Unemulated            []string          `json:"unemulated,omitempty"`
+	Generator             GeneratorSummary  `json:"generator"`
+	Processes             []ProcessSummary  `json:"processes"`
+	Faults                []FaultSummary    `json:"faults,omitempty"`
+	CPULimits             []CPULimitSummary `json:"cpu_limits,omitempty"`
+	RefusalsByReason      map[string]int    `json:"refusals_by_reason"`
+	Timeline              []metrics.Second  `json:"timeline"`
 	// Hosts and RemoteShare are set for a run across several machines. Generator is then that of the worst.
 	Hosts       []HostSummary `json:"hosts,omitempty"`
 	RemoteShare float64       `json:"remote_share,omitempty"`
+	// ClockBoundMaxMs is the most by which a ticket or an approval can have been early without a violation.
+	ClockBoundMaxMs metrics.Number `json:"clock_bound_max_ms,omitempty"`
 }
 
 // GeneratorSummary says whether the load generator kept up.
@@ -38,6 +42,17 @@ type GeneratorSummary struct {
 	LagMaxMs    metrics.Number `json:"lag_max_ms"`
 	PacketCount int64          `json:"packet_count"`
 	DropCount   int64          `json:"drop_count"`
+	// StealSeconds is the CPU time that the hypervisor withheld from the machine. StealPct relates it to the busy time.
+	StealSeconds float64        `json:"steal_seconds"`
+	StealPct     metrics.Number `json:"steal_pct"`
+}
+
+// CPULimitSummary is one relay's CPU use around one relay_cpu_limit.
+type CPULimitSummary struct {
+	Relay       string  `json:"relay"`
+	StartS      float64 `json:"start_s"`
+	CoresBefore float64 `json:"cores_before"`
+	CoresDuring float64 `json:"cores_during"`
 }
 
 // ProcessSummary is the resource use of a node or the generator from time 0 to duration_s.
@@ -68,7 +83,8 @@ func summarizeGenerator(generator *record.Generator) GeneratorSummary {
 		IsValid: generator.IsValid(), CPUCount: generator.CPUCount, UDPGRO: generator.GRO,
 		PacketCount: generator.PacketCount, DropCount: generator.DropCount,
 		LagP50Ms: convertToMs(generator.LagP50), LagP99Ms: convertToMs(generator.LagP99),
-		LagMaxMs: convertToMs(generator.LagMax),
+		LagMaxMs: convertToMs(generator.LagMax), StealSeconds: generator.StealTime.Seconds(),
+		StealPct: metrics.Number(100 * float64(generator.StealTime) / float64(max(generator.BusyTime, 1))),
 	}
 }
 
@@ -92,7 +108,7 @@ func summarizeRun(run *record.Run) RunSummary {
 	duration := scenario.FromSeconds(run.Scenario.DurationS)
 	summary := RunSummary{
 		Seed: run.Seed, StartTime: run.StartTime, ViewerCount: len(run.Viewers), Unemulated: run.Unemulated,
-		ClientErrors: map[string]int{}, PeakViewers: metrics.CountPeakViewers(run),
+		ClientErrors: map[string]int{}, RefusalsByReason: map[string]int{}, PeakViewers: metrics.CountPeakViewers(run),
 	}
 	for _, viewer := range run.Viewers {
 		for _, tap := range viewer.Taps {
@@ -105,6 +121,14 @@ func summarizeRun(run *record.Run) RunSummary {
 	}
 	for _, node := range run.Nodes {
 		summary.Processes = append(summary.Processes, summarizeProcess(node, duration))
+		for reason, count := range node.RefusalCounts {
+			summary.RefusalsByReason[reason] += count
+		}
+		for _, limit := range node.CPULimits {
+			summary.CPULimits = append(summary.CPULimits, CPULimitSummary{
+				Relay: node.Name, StartS: limit.Start.Seconds(), CoresBefore: limit.BaselineCores, CoresDuring: limit.UsedCores,
+			})
+		}
 	}
 	for _, fault := range run.Faults {
 		executed := FaultSummary{Kind: fault.Kind, StartS: fault.Start.Seconds(), EndS: max(fault.Start, min(fault.End, duration)).Seconds()}

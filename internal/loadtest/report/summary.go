@@ -33,6 +33,10 @@ func (r *Report) WriteSummary(output io.Writer) {
 	aligned.Flush()
 	audit.WriteChecks(output, r.Audit)
 	fmt.Fprintf(output, "\n%d viewers at the peak, probe share %g\n", r.PeakViewers, r.ProbeShare)
+	for _, run := range r.Runs {
+		fmt.Fprintf(output, "seed %d: valid generator %t, steal time %v%% of the busy time, refusals %v\n",
+			run.Seed, run.Generator.IsValid, run.Generator.StealPct, run.RefusalsByReason)
+	}
 	fmt.Fprintf(output, "%s at %s with client %s: %s, %v viewers per core\n",
 		r.Scenario, r.ScaleName, r.Client, r.Status, r.ViewersPerCore)
 	for _, reason := range r.Reasons {

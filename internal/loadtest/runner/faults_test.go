@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -36,7 +37,7 @@ func TestTargetsResolveInOrder(t *testing.T) {
 	}{
 		{scenario.TargetFeeder, 1, 2}, {scenario.TargetFeeder, 2, 4}, {scenario.TargetPrevious, 1, 4},
 		{scenario.TargetPinned, 1, 0}, {scenario.TargetFullest, 1, 1}, {scenario.TargetEmptiest, 2, 3},
-		{scenario.TargetParent, 2, 4}, {scenario.TargetOrigin, 2, 2},
+		{scenario.TargetParent, 2, 4}, {scenario.TargetOrigin, 2, 2}, {scenario.TargetRoots, 2, 4},
 	} {
 		fault := &activeFault{Fault: &scenario.Fault{Kind: scenario.RelayKill, Target: test.target}, region: test.region, random: scenario.NewRandom(1, 1)}
 		if err := s.resolveFault(fault); err != nil || fault.nodes[0].index != test.expected {
@@ -101,5 +102,29 @@ func TestSlowOrLossyProxyInvalidatesARunHoweverFewItsPackets(t *testing.T) {
 		if generator := (record.Generator{GeneratorLoad: load}); generator.IsValid() != expected {
 			t.Errorf("load = %+v, expected validity %v", load, expected)
 		}
+	}
+}
+
+func TestFirstFaultOfAnUnderfilledPinnedRelayMakesTheRunPartial(t *testing.T) {
+	for pinnedViewers, expectedCount := range map[int]int{0: 0, 100: 1} {
+		s := newTestSchedule()
+		s.scale.PinnedViewers = pinnedViewers
+		for range 2 {
+			s.checkPinnedViewers(&activeFault{Fault: &scenario.Fault{Target: scenario.TargetPinned}})
+		}
+		if len(s.result.Unemulated) != expectedCount {
+			t.Errorf("%d pinned viewers: reasons = %q, expected %d", pinnedViewers, s.result.Unemulated, expectedCount)
+		}
+	}
+}
+
+func TestRefusalsAreSummedByReason(t *testing.T) {
+	actual := parseRefusalCounts(`liverelay_refusals_total{kind="join",reason="full"} 1e+06
+liverelay_refusals_total{kind="resume",reason="full"} 2
+liverelay_refusals_total{reason="draining"} 0
+liverelay_drops_total{reason="full"} 5
+`)
+	if expected := map[string]int{"full": 1_000_002}; !maps.Equal(actual, expected) {
+		t.Errorf("counts = %v, expected %v", actual, expected)
 	}
 }

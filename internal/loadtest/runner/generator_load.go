@@ -26,6 +26,9 @@ func (e *execution) recordGeneratorLoad(scoredStart generatorSnapshot) {
 	if count := snapshot[0].DelayedConnectionCount; count > 0 {
 		e.addUnemulated("%d TCP connections waited for a file descriptor: raise ulimit -n", count)
 	}
+	if count := snapshot[0].PortExhaustionCount; count > 0 {
+		e.addUnemulated("NATs dropped %d datagrams for lack of a file descriptor: raise ulimit -n", count)
+	}
 }
 
 // measureSince takes the lag, and the drops, of the part that is worst at each. In a sum, the viewers' packets

@@ -8,16 +8,20 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime/pprof"
+	"strconv"
 	"sync"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/record"
+	"github.com/liverelay/liverelay/internal/loadtest/system"
 )
 
 const (
 	// ProfileFileName is the name of a CPU profile.
 	ProfileFileName  = "cpu.pprof"
+	metricsFileName  = "metrics.txt"
 	sampleInterval   = time.Second
 	progressInterval = 5 * time.Second
 	// finalQueryTimeout bounds the requests to the nodes at the end of a run.
@@ -29,7 +33,7 @@ func (e *execution) monitor() {
 	var generatorUsage usageCounter
 	intervalStart := e.takeGeneratorSnapshot()
 	scoredStart := intervalStart
-	finishProfiles := func() {}
+	finishProfiles, finishMachineTimes := func() {}, func() {}
 	duration := e.getOffset(e.endTime)
 	for offset := -e.WarmUp.Truncate(sampleInterval); e.sleepUntil(e.startTime.Add(offset)); offset = min(offset+sampleInterval, duration) {
 		for _, n := range e.listOwnNodes() {
@@ -50,6 +54,7 @@ func (e *execution) monitor() {
 		}
 		if offset == 0 {
 			scoredStart = intervalStart
+			finishMachineTimes = e.measureMachineTimes()
 			for _, started := range e.hosts {
 				e.check(started.CheckStarted())
 			}
@@ -62,11 +67,23 @@ func (e *execution) monitor() {
 		}
 	}
 	e.recordGeneratorLoad(scoredStart)
+	finishMachineTimes()
 	finishProfiles()
 	e.saveFinalState()
 }
 
-// saveFinalState records the relays' feeds. It also saves each node's metrics, which no result uses.
+// measureMachineTimes records the machine's busy and steal time until finish is called.
+func (e *execution) measureMachineTimes() (finish func()) {
+	initialBusyTime, initialStealTime, initialErr := system.ReadMachineTimes()
+	return func() {
+		busyTime, stealTime, err := system.ReadMachineTimes()
+		e.check(errors.Join(initialErr, err))
+		e.result.Generator.BusyTime = busyTime - initialBusyTime
+		e.result.Generator.StealTime = stealTime - initialStealTime
+	}
+}
+
+// saveFinalState records the relays' feeds and refusals, and saves each node's metrics.
 func (e *execution) saveFinalState() {
 	for key, current := range e.fetchFeeds(finalQueryTimeout) {
 		if e.nodes[key.relay].isRemote() {
@@ -75,7 +92,27 @@ func (e *execution) saveFinalState() {
 		relay := &e.nodes[key.relay].record
 		relay.Feeds = append(relay.Feeds, record.Feed{Show: key.show, ChildCount: current.childCount, CrossesRegions: current.parent.record.Region != relay.Region})
 	}
-	e.startDownloads("/metrics", "metrics.txt", time.Now().Add(finalQueryTimeout)).Wait()
+	e.startDownloads("/metrics", metricsFileName, time.Now().Add(finalQueryTimeout)).Wait()
+	for _, n := range e.nodes {
+		if n.isResponsive() {
+			// startDownloads has shown why a file is missing.
+			text, _ := os.ReadFile(filepath.Join(n.process.Directory, metricsFileName))
+			n.record.RefusalCounts = parseRefusalCounts(string(text))
+		}
+	}
+}
+
+var refusalSeriesPattern = regexp.MustCompile(`(?m)^liverelay_refusals_total\{.*\breason="([^"]*)".*\} (\S+)$`)
+
+// parseRefusalCounts sums the nonzero series of liverelay_refusals_total by reason.
+func parseRefusalCounts(metricsText string) map[string]int {
+	counts := map[string]int{}
+	for _, match := range refusalSeriesPattern.FindAllStringSubmatch(metricsText, -1) {
+		if count, err := strconv.ParseFloat(match[2], 64); err == nil && count > 0 {
+			counts[match[1]] += int(count)
+		}
+	}
+	return counts
 }
 
 // startProfiles writes cpu.pprof for the scored time to the run's directory and to each node's.
