@@ -15,6 +15,13 @@ docs/protocol.md has the limits. [recovery-timing](recovery-timing.md) has the g
 - **Only the credited path settles a credit.** Otherwise a viewer behind a carrier NAT could direct credits at a neighbour's port and settle them from its own.
 - **The SDK still sends its padded copies.** It cannot know whether the relay will grant a credit, or is of version 0.1.0.
 
+## The allowance grows with validations
+In 0.2.0 every address could leave two credits a minute unvalidated, however many viewers it had. Two abandoned joins, or a relay that paused for 2 s, cost a
+carrier's address its joins in one round trip for 65 s, and eight cost it 244 s. Now each validation cancels one penalty, or is saved for a later one.
+
+A spoofer causes no validation, so it still reflects two credits a minute. A client behind the same NAT can buy one credit to a neighbour's port with each
+validation. We considered a lower exchange rate, but a validated client can already draw a whole stream to that address.
+
 ## On real processes
 These are the relays' counters at the end of three runs each at `cores8`. Half of the viewers share 16 IP addresses. Nearly all mismatches are network switches.
 

@@ -22,9 +22,8 @@ func toLimitedSession(session shard.Descriptor) sessionlimit.Session {
 	return sessionlimit.Session{Subject: session.Identity.SubjectHash, ID: session.ID, Expiry: session.Expiry.Unix()}
 }
 
-// reportResume counts a session that moves between relays too often for the periodic reports to see it.
-func (r *Relay) reportResume(session shard.Descriptor) {
-	r.limiter.ReportSessions(toLimitedSession(session))
+func (r *Relay) reportStart(session shard.Descriptor, backlog time.Duration) {
+	r.limiter.ReportStart(toLimitedSession(session), session.Show, backlog)
 }
 
 func (r *Relay) listPlayingSessions(ctx context.Context) (playing []sessionlimit.Session) {

@@ -21,6 +21,13 @@ func (b *AmplificationBudget) RecordReceived(size int) { b.Grant(AmplificationFa
 // Grant adds size bytes that no datagram has earned. The caller must bound the sum of its grants.
 func (b *AmplificationBudget) Grant(size int) { b.remainingSize += size }
 
+// ReduceTo leaves an unvalidated path at most maxSize bytes, and returns the number that it has subtracted.
+func (b *AmplificationBudget) ReduceTo(maxSize int) int {
+	excess := max(b.remainingSize-maxSize, 0)
+	b.remainingSize -= excess
+	return excess
+}
+
 // Validate removes the limit.
 func (b *AmplificationBudget) Validate() { b.isValidated = true }
 

@@ -78,17 +78,35 @@ func TestSpoofedSourceGetsTwoCreditsAMinute(t *testing.T) {
 	}
 }
 
-func TestValidationsRaiseTheLimitButNotTheUnvalidatedRate(t *testing.T) {
+func TestEachValidationAllowsOneMoreUnvalidatedCredit(t *testing.T) {
 	var ledger Ledger
-	for range 18 {
-		ledger.RecordValidation(startTime, firstAddress, ledger.GrantCredit(startTime, firstAddress))
-	}
 	for _, step := range []struct {
-		elapsed       time.Duration
-		expectedCount int
-	}{{0, 20}, {10 * time.Minute, 0}, {10*time.Minute + CreditTimeout, 2}} {
-		if count := requestAllCredits(&ledger, startTime.Add(step.elapsed), firstAddress); count != step.expectedCount {
+		elapsed                        time.Duration
+		validationCount, expectedCount int
+	}{
+		{0, 18, 20}, {time.Second, 3, 3}, {10 * time.Second, 0, 0}, {20 * time.Second, 1, 1}, {30 * time.Second, 8, 8},
+		{time.Minute, 0, 0}, {2 * time.Minute, 0, 2},
+	} {
+		now := startTime.Add(step.elapsed)
+		for range step.validationCount {
+			ledger.RecordValidation(now, firstAddress, ledger.GrantCredit(now, firstAddress))
+		}
+		if count := requestAllCredits(&ledger, now, firstAddress); count != step.expectedCount {
 			t.Errorf("%d credits after %v, expected %d", count, step.elapsed, step.expectedCount)
+		}
+	}
+}
+
+func TestAbandonedJoinsCostABusyAddressNoCredit(t *testing.T) {
+	var ledger Ledger
+	for index := range 600 {
+		now := startTime.Add(time.Duration(index) * time.Second / 2)
+		credit := ledger.GrantCredit(now, firstAddress)
+		if credit == nil {
+			t.Fatalf("join %d got no credit", index)
+		}
+		if isAbandoned := index%40 >= 32; !isAbandoned {
+			ledger.RecordValidation(now, firstAddress, credit)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package addressproof
 import (
 	"maps"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +16,8 @@ const (
 	// CreditTimeout is how long an address has to echo its challenge. It equals the life of an unfinished join.
 	CreditTimeout = 5 * time.Second
 
-	// A network may leave unvalidatedCreditLimit credits unvalidated per penaltyInterval.
+	// A network may leave unvalidatedCreditLimit credits unvalidated per penaltyInterval, and one more for each
+	// validation. A spoofer causes no validation, and a client that causes one can draw a whole stream to that network.
 	unvalidatedCreditLimit = 2
 	penaltyInterval        = time.Minute
 
@@ -23,10 +25,10 @@ const (
 	maxCreditsPerNetwork = 64
 	// maxCredits covers one relay's share of a crashed neighbour's 6,000 viewers.
 	maxCredits = 1024
-	// maxNetworks covers the two validationIntervals that an account lasts, at 6,000 joins/s.
+	// maxNetworks covers the two sweepIntervals that an account lasts, at 6,000 joins/s.
 	maxNetworks = 1 << 16
-	// A validation is recent for one to two validationIntervals.
-	validationInterval = 5 * time.Second
+	// An account without credits or penalties lasts one to two sweepIntervals after its latest validation.
+	sweepInterval = 5 * time.Second
 )
 
 // Ledger decides which of a relay's unvalidated paths get a credit. The zero value is ready, and it is safe for
@@ -50,8 +52,10 @@ type Credit struct {
 
 // account is the state of one network.
 type account struct {
-	outstandingCount                         int
-	validationCount, previousValidationCount int
+	outstandingCount int
+	// earnedCount is the number of validations that no unvalidated credit has used up.
+	earnedCount    int
+	validationTime time.Time
 	// penaltyEnds holds when the latest unvalidated credits stop counting, earliest first.
 	penaltyEnds [unvalidatedCreditLimit]time.Time
 }
@@ -66,9 +70,13 @@ func (a *account) countPenalties(now time.Time) int {
 	return count
 }
 
-// addPenalty starts a penalty only when an earlier one has ended, so that a burst of unvalidated credits
-// still averages unvalidatedCreditLimit per penaltyInterval.
+// addPenalty uses up a validation, or else starts a penalty. That starts only when an earlier one has ended, so that a
+// burst of unvalidated credits still averages unvalidatedCreditLimit per penaltyInterval.
 func (a *account) addPenalty(start time.Time) {
+	if a.earnedCount > 0 {
+		a.earnedCount--
+		return
+	}
 	if a.penaltyEnds[0].After(start) {
 		start = a.penaltyEnds[0]
 	}
@@ -76,10 +84,20 @@ func (a *account) addPenalty(start time.Time) {
 	a.penaltyEnds[unvalidatedCreditLimit-1] = start.Add(penaltyInterval)
 }
 
+// addValidation cancels the latest penalty, or else a future one.
+func (a *account) addValidation(now time.Time) {
+	a.validationTime = now
+	if a.countPenalties(now) == 0 {
+		a.earnedCount = min(a.earnedCount+1, maxCreditsPerNetwork)
+		return
+	}
+	latest := &a.penaltyEnds[unvalidatedCreditLimit-1]
+	*latest = latest.Add(-penaltyInterval)
+	slices.SortFunc(a.penaltyEnds[:], time.Time.Compare)
+}
+
 func (a *account) hasAllowance(now time.Time) bool {
-	allowance := unvalidatedCreditLimit - a.countPenalties(now)
-	limit := min(allowance+a.validationCount+a.previousValidationCount, maxCreditsPerNetwork)
-	return allowance > 0 && a.outstandingCount < limit
+	return a.outstandingCount < min(unvalidatedCreditLimit-a.countPenalties(now)+a.earnedCount, maxCreditsPerNetwork)
 }
 
 // GrantCredit returns a credit for a source whose proof matches, or nil if a limit is reached.
@@ -108,7 +126,7 @@ func (l *Ledger) RecordValidation(now time.Time, source netip.Addr, credit *Cred
 	if validated == nil {
 		return
 	}
-	validated.validationCount++
+	validated.addValidation(now)
 	if credit != nil && credit.account == validated {
 		l.closeCredit(credit)
 	}
@@ -149,19 +167,12 @@ func (l *Ledger) advanceTime(now time.Time) {
 			l.closeCredit(credit)
 		}
 	}
-	elapsed := now.Sub(l.sweepTime)
-	if elapsed < validationInterval {
+	if now.Sub(l.sweepTime) < sweepInterval {
 		return
 	}
 	l.sweepTime = now
-	for _, current := range l.accounts {
-		current.previousValidationCount = 0
-		if elapsed < 2*validationInterval {
-			current.previousValidationCount = current.validationCount
-		}
-		current.validationCount = 0
-	}
 	maps.DeleteFunc(l.accounts, func(_ netip.Addr, current *account) bool {
-		return current.outstandingCount == 0 && current.previousValidationCount == 0 && current.countPenalties(now) == 0
+		isIdle := current.outstandingCount == 0 && now.Sub(current.validationTime) >= sweepInterval
+		return isIdle && current.countPenalties(now) == 0
 	})
 }

@@ -11,11 +11,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/ids"
 )
 
-// A report is the sender's RelayID followed by sessions. An eviction is a list of session IDs.
+// A report is the sender's RelayID followed by sessions, or by one session and its start. A start is shorter than a
+// session, so relays of version 0.2.0 ignore it. An eviction is a list of session IDs.
 const (
 	reportHeaderSize = 8
 	sessionSize      = 40
@@ -48,7 +50,7 @@ type Limiter struct {
 
 // New returns a Limiter that answers the reports of the region's relays.
 func New(options Options) *Limiter {
-	l := &Limiter{options: options, table: table{limit: options.Limit, subjects: map[[16]byte][]entry{}}}
+	l := &Limiter{options: options, table: newTable(options.Limit)}
 	if l.isEnabled() {
 		options.Members.HandleMessages(membership.KindSubjectSession, l.handleReport)
 		options.Members.HandleMessages(membership.KindSessionEviction, l.handleEviction)
@@ -70,7 +72,7 @@ func (l *Limiter) Run(ctx context.Context, listPlayingSessions func(context.Cont
 		case <-ctx.Done():
 			return
 		case now := <-ticker.C:
-			l.ReportSessions(listPlayingSessions(ctx)...)
+			l.reportSessions(listPlayingSessions(ctx), nil)
 			l.mutex.Lock()
 			l.table.removeExpired(now)
 			l.mutex.Unlock()
@@ -78,11 +80,17 @@ func (l *Limiter) Run(ctx context.Context, listPlayingSessions func(context.Cont
 	}
 }
 
-// ReportSessions sends each session that has a subject to the relay that counts it. It does not block.
-func (l *Limiter) ReportSessions(sessions ...Session) {
-	if !l.isEnabled() {
-		return
+// ReportStart counts a join or a resume, which may end before any periodic report. backlog is the duration of the
+// cached media that a resume gets. It does not block.
+func (l *Limiter) ReportStart(session Session, show string, backlog time.Duration) {
+	if l.isEnabled() {
+		suffix, _ := binary.Append(nil, binary.BigEndian, start{auth.HashClaim(show), backlog}) // The size is fixed.
+		l.reportSessions([]Session{session}, suffix)
 	}
+}
+
+// reportSessions sends each session that has a subject to the relay that counts it.
+func (l *Limiter) reportSessions(sessions []Session, suffix []byte) {
 	snapshot := l.options.Members.GetSnapshot()
 	sessionsByCounter := map[ids.RelayID][]Session{}
 	for _, session := range sessions {
@@ -96,7 +104,7 @@ func (l *Limiter) ReportSessions(sessions ...Session) {
 		for batch := range slices.Chunk(sessions, (membership.MaxPayloadSize-reportHeaderSize)/sessionSize) {
 			header := binary.BigEndian.AppendUint64(nil, selfID)
 			report, _ := binary.Append(header, binary.BigEndian, batch) // Session has a fixed size.
-			l.options.Members.SendMessage(counter, membership.KindSubjectSession, report)
+			l.options.Members.SendMessage(counter, membership.KindSubjectSession, append(report, suffix...))
 		}
 	}
 }
@@ -109,10 +117,12 @@ func (l *Limiter) handleReport(report []byte) {
 	if _, err := binary.Decode(report[reportHeaderSize:], binary.BigEndian, sessions); err != nil {
 		return
 	}
+	var started start
+	_, _ = binary.Decode(report[reportHeaderSize+len(sessions)*sessionSize:], binary.BigEndian, &started) // Optional.
 	var eviction []byte
 	l.mutex.Lock()
 	for _, session := range sessions {
-		if isOverLimit := l.table.addReport(time.Now(), session); isOverLimit {
+		if isOverLimit := l.table.addReport(time.Now(), session, started); isOverLimit {
 			eviction = append(eviction, session.ID[:]...)
 		}
 	}

@@ -1,19 +1,35 @@
 package sessionlimit
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/ids"
 )
 
+// journal/session-limit.md derives these values.
 const (
 	reportInterval = 2 * time.Second
 	// reportLifetime is how long a session counts after its latest report.
 	reportLifetime = 3 * time.Second
+	// entryLifetime is how long a session is remembered after its latest report.
+	entryLifetime = 10 * time.Second
 	// gracePeriod is how long a new session does not count. A session that ends without notice is reported
 	// for 5 s more and counts for reportLifetime after that, so it never counts together with its replacement.
 	gracePeriod = 8 * time.Second
+
+	// maxExcess is the media time that a subject may get beyond its limit before its sessions have no gracePeriod.
+	maxExcess = 3 * gracePeriod
+	// allowedSpeed is the media time per second and allowed session that adds no excess. The part above 1 pays for
+	// backlogs, and restores a used gracePeriod within a minute.
+	allowedSpeed = 1.15
+	// rejoinUsage is the media time of a further join of one show that reports miss: the cached GOP, and half a
+	// reportInterval at its end.
+	rejoinUsage = 3 * time.Second
+	// minResumeUsage is about what an unfinished resume gets beside its session's earlier epoch.
+	minResumeUsage = 250 * time.Millisecond
 )
 
 // Session is one viewer's session.
@@ -25,54 +41,100 @@ type Session struct {
 	Expiry int64
 }
 
+// start describes a join or a resume. The zero value stands for a periodic report.
+type start struct {
+	ShowHash [16]byte
+	// Backlog is the cached media time that a resume gets.
+	Backlog time.Duration
+}
+
 type entry struct {
 	Session
+	// showHash is zero if the report of the session's start was lost.
+	showHash                        [16]byte
 	firstReportTime, lastReportTime time.Time
 }
 
-// table holds the newest sessions of each subject that one relay counts, newest first.
+// account is the state of one subject.
+type account struct {
+	// entries are ordered newest first.
+	entries []entry
+	// usage is the media time that the subject had got at updateTime, less what its limit allows.
+	usage      time.Duration
+	updateTime time.Time
+}
+
+// table holds the subjects that one relay counts.
 type table struct {
 	limit    int
-	subjects map[[16]byte][]entry
+	subjects map[[16]byte]*account
 }
 
-// addReport records a playing session and reports whether its subject has too many newer ones.
-func (t *table) addReport(now time.Time, session Session) (isOverLimit bool) {
-	entries := t.subjects[session.Subject]
-	var index, newerCount int
-	for ; index < len(entries) && entries[index].isNewerThan(session); index++ {
-		if entries[index].isCounted(now) {
+func newTable(limit int) table { return table{limit: limit, subjects: map[[16]byte]*account{}} }
+
+// addReport records a playing session and reports whether it must be closed.
+func (t *table) addReport(now time.Time, session Session, started start) (isOverLimit bool) {
+	subject := t.subjects[session.Subject]
+	if subject == nil {
+		subject = &account{updateTime: now}
+		t.subjects[session.Subject] = subject
+	}
+	subject.advanceTime(now, t.limit)
+	// All allowed sessions may start, or be reported, at the same time.
+	maxUsage := maxExcess + time.Duration(t.limit)*rejoinUsage
+	hasGrace := subject.usage < maxUsage
+	index, isKnown := slices.BinarySearchFunc(subject.entries, session, compareAge)
+	var usage time.Duration
+	switch {
+	case started == start{}:
+	case isKnown:
+		usage = max(started.Backlog, minResumeUsage)
+	case slices.ContainsFunc(subject.entries, func(e entry) bool { return e.showHash == started.ShowHash }):
+		usage = rejoinUsage
+	}
+	if usage > 0 && !hasGrace {
+		return true // Closing only older sessions would let viewers take turns, each with a backlog.
+	}
+	if !isKnown {
+		subject.entries = slices.Insert(subject.entries, index, entry{session, started.ShowHash, now, now})
+	}
+	reported := &subject.entries[index]
+	usage += min(now.Sub(reported.lastReportTime), reportInterval)
+	reported.lastReportTime = now
+	subject.usage = min(subject.usage+usage, maxUsage+rejoinUsage)
+	newerCount := 0
+	for _, newer := range subject.entries[:index] {
+		if newer.isCounted(now, hasGrace) {
 			newerCount++
 		}
-		if newerCount == t.limit {
-			return true
-		}
 	}
-	if index == len(entries) || entries[index].ID.GetPrefix() != session.ID.GetPrefix() {
-		entries = slices.Insert(entries, index, entry{Session: session, firstReportTime: now})
-		t.subjects[session.Subject] = entries
-	}
-	entries[index].lastReportTime = now
-	return false
+	return newerCount >= t.limit
 }
 
-func (e *entry) isCounted(now time.Time) bool {
-	return now.Sub(e.firstReportTime) >= gracePeriod && now.Sub(e.lastReportTime) <= reportLifetime
+func (a *account) advanceTime(now time.Time, limit int) {
+	allowed := float64(now.Sub(a.updateTime)) * allowedSpeed * float64(limit)
+	a.usage = time.Duration(max(float64(a.usage)-allowed, 0))
+	a.updateTime = now
 }
 
-func (s Session) isNewerThan(other Session) bool {
-	if s.Expiry != other.Expiry {
-		return s.Expiry > other.Expiry
-	}
-	return string(s.ID[:ids.SessionPrefixSize]) > string(other.ID[:ids.SessionPrefixSize])
+func (e *entry) isCounted(now time.Time, hasGrace bool) bool {
+	isInGracePeriod := hasGrace && now.Sub(e.firstReportTime) < gracePeriod
+	return !isInGracePeriod && now.Sub(e.lastReportTime) <= reportLifetime
+}
+
+// compareAge is negative if e is newer than session, and 0 if it is the same session under any of its IDs.
+func compareAge(e entry, session Session) int {
+	return cmp.Or(cmp.Compare(session.Expiry, e.Expiry),
+		bytes.Compare(session.ID[:ids.SessionPrefixSize], e.ID[:ids.SessionPrefixSize]))
 }
 
 func (t *table) removeExpired(now time.Time) {
-	isExpired := func(e entry) bool { return now.Sub(e.lastReportTime) > 2*reportLifetime }
-	for subject, entries := range t.subjects {
-		t.subjects[subject] = slices.DeleteFunc(entries, isExpired)
-		if len(t.subjects[subject]) == 0 {
-			delete(t.subjects, subject)
+	isExpired := func(e entry) bool { return now.Sub(e.lastReportTime) > entryLifetime }
+	for hash, subject := range t.subjects {
+		subject.advanceTime(now, t.limit)
+		subject.entries = slices.DeleteFunc(subject.entries, isExpired)
+		if len(subject.entries) == 0 && subject.usage == 0 {
+			delete(t.subjects, hash)
 		}
 	}
 }

@@ -19,12 +19,12 @@ func TestTableEvictsOnlyTheOldestOfConcurrentSessions(t *testing.T) {
 		"above the limit":                    {[]interval{{10, 60}, {0, 60}, {20, 60}}, []int{1}},
 		"silent session and its replacement": {[]interval{{0, 60}, {2, 24}, {20, 60}}, nil},
 	} {
-		sessions := table{limit: 2, subjects: map[[16]byte][]entry{}}
+		sessions := newTable(2)
 		evicted := map[int]bool{}
 		for second := int64(0); second < 100; second += 2 {
 			for index, interval := range test.sessions {
 				isPlaying := second >= interval.start && second <= interval.end
-				if isPlaying && sessions.addReport(time.Unix(second, 0), Session{ID: ids.SessionID{byte(index)}, Expiry: interval.start}) {
+				if isPlaying && sessions.addReport(time.Unix(second, 0), Session{ID: ids.SessionID{byte(index)}, Expiry: interval.start}, start{}) {
 					evicted[index] = true
 				}
 			}
@@ -37,10 +37,10 @@ func TestTableEvictsOnlyTheOldestOfConcurrentSessions(t *testing.T) {
 }
 
 func TestRotatedSessionCountsOnce(t *testing.T) {
-	sessions := table{limit: 1, subjects: map[[16]byte][]entry{}}
+	sessions := newTable(1)
 	for second := range int64(60) {
 		id := ids.SessionID{ids.SessionPrefixSize: []byte{2, 1, 3}[second/20]}
-		if sessions.addReport(time.Unix(second, 0), Session{ID: id}) {
+		if sessions.addReport(time.Unix(second, 0), Session{ID: id}, start{}) {
 			t.Fatalf("session %v is over the limit at second %d", id, second)
 		}
 	}

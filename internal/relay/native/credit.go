@@ -55,3 +55,6 @@ func computeCreditSize(stream *media.Stream) int {
 	}
 	return min(size, addressproof.MaxCreditSize)
 }
+
+// computeUnfinishedSize returns the most media bytes of an unfinished handshake: a keyframe with all its parity.
+func computeUnfinishedSize(stream *media.Stream) int { return computeCreditSize(stream) * 9 / 8 }

@@ -60,7 +60,7 @@ func TestOnlyAMatchingProofGetsACredit(t *testing.T) {
 }
 
 func TestUnvalidatedCreditsAreLimitedPerAddress(t *testing.T) {
-	const restartCount, unvalidatedLimit = 6, 2
+	const restartCount, unvalidatedLimit = 6, 2 + 1 // The join is one validation.
 	for validates, expected := range map[bool]int{true: restartCount, false: unvalidatedLimit} {
 		h := newHarness(t, 2)
 		v := h.joinViewerWithProof()

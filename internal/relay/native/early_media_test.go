@@ -17,16 +17,24 @@ const keyframeSize = 60_000
 
 var otherNetworkAddress = netip.MustParseAddrPort("127.2.0.1:9")
 
-func (v *scriptedViewer) buildPassJoin() []byte {
+func (v *scriptedViewer) sealPass() ([]byte, control.Key) {
 	content := pass.Pass{
 		Show: testShow, Identity: must(auth.ParseIdentity(v.token)),
 		IssueTime: v.h.Now(), Expiry: v.h.Now().Add(time.Minute), Address: v.path.Remote.Addr(),
 	}
-	sealed, secret := content.Seal(v.h.deployment.Keyring)
+	return content.Seal(v.h.deployment.Keyring)
+}
+
+func (v *scriptedViewer) buildPassJoin() []byte {
+	sealed, secret := v.sealPass()
+	return v.buildJoinWithPass(sealed, secret, nil)
+}
+
+func (v *scriptedViewer) buildJoinWithPass(sealed []byte, secret control.Key, continuation []byte) []byte {
 	v.handshake = dtls13.NewClient(nil)
 	request := control.Request{
 		Kind: control.KindJoin, Transaction: control.NewTransactionID(0), Show: testShow, DTLS: v.handshake.GetHello(),
-		Pass: sealed, PassSecret: &secret,
+		Pass: sealed, PassSecret: &secret, Continuation: continuation,
 	}
 	return request.Encode(request.ReplyKey, requestSize)
 }

@@ -104,7 +104,7 @@ func newHarness(tb testing.TB, capacity int) *harness {
 	})
 	server := NewServer(group, Options{
 		TicketLifetime: 10 * time.Minute, Keyring: h.deployment.Keyring, Tokens: h.deployment.Verifier,
-		Store: h.store, Members: members, OnResume: func(shard.Descriptor) {},
+		Store: h.store, Members: members, OnResume: func(shard.Descriptor, time.Duration) {},
 	})
 	h.output = &capturingConn{sent: map[udpio.Path][][]byte{}}
 	group.AddShard(h.Now(), h.output, func(added *shard.Shard) shard.Handler {

@@ -3,6 +3,7 @@ package native
 import (
 	"time"
 
+	"github.com/liverelay/liverelay/internal/native/chunk"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/native/sender"
 	"github.com/liverelay/liverelay/internal/support/metric"
@@ -58,6 +59,11 @@ func (c *connection) pollMedia(now time.Time) time.Time {
 	}
 	writer := c.media.srtp.sender
 	writer.Path = c.path.address
+	if c.handshake.state != handshakeFinished {
+		// Otherwise padding would buy a stream that no limit counts. Keepalives continue.
+		maxSize := max(computeUnfinishedSize(c.session.Feed().Stream)-int(writer.ByteCount), chunk.PacketOverhead)
+		defer c.path.budget.Grant(c.path.budget.ReduceTo(maxSize))
+	}
 	deadline := c.media.sender.Poll(now, writer)
 	c.session.HoldEndTime = c.media.sender.GetHoldEndTime()
 	if writer.Err() != nil {

@@ -45,6 +45,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	m.passResults = map[pass.Result]prometheus.Counter{}
 	for _, result := range []pass.Result{
 		pass.ResultAccepted, pass.ResultInvalid, pass.ResultExpired, pass.ResultRevoked, pass.ResultNoRoom,
+		pass.ResultLimited,
 	} {
 		m.passResults[result] = factory.WithLabel("result", string(result)).NewCounter(
 			"liverelay_passes_total", "SDK joins with a pass, by its result.")

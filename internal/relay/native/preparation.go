@@ -15,6 +15,9 @@ import (
 
 // startPreparation admits a prepared connection, or returns why not.
 func (s *session) startPreparation(now time.Time, identity auth.Identity) control.Status {
+	if !s.server.preparationQuota.acquireForSubject(now, identity, s.Show, s.server.options.MaxSessionsPerSubject) {
+		return control.StatusRetryAfter
+	}
 	if hasSlot := s.server.preparedSlots().Acquire(); !hasSlot {
 		return control.StatusRetryAfter
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/liverelay/liverelay/internal/crypto/dtls13"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/native/sender"
 	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/store"
@@ -133,7 +134,8 @@ func (c *connection) finishResume(now time.Time, redeemErr error) {
 		c.startSender(now, resume.rtt, resume.continuation)
 		c.answerWithFirstPacket(now)
 		c.session.announceEpoch(now, epochRedeemed, resume.previousRelays)
-		c.handler.server.options.OnResume(c.session.Descriptor)
+		backlog := sender.EstimateBacklog(c.session.Feed().Stream, resume.continuation)
+		c.handler.server.options.OnResume(c.session.Descriptor, backlog)
 	case errors.Is(redeemErr, store.ErrSpent):
 		c.reject(control.StatusSpent)
 	default:
@@ -149,13 +151,12 @@ func (c *connection) finishResume(now time.Time, redeemErr error) {
 // first media packet and a preempted thread cannot send one without the other. The rest of the budget
 // stays for the other copies. See journal/crash-herd.md.
 func (c *connection) answerWithFirstPacket(now time.Time) {
-	reservedSize := c.path.budget.RemainingSize() - firstPacketBudget
-	if reservedSize < 0 {
+	if c.path.budget.RemainingSize() < firstPacketBudget {
 		return
 	}
 	response := c.handshake.buildAnswer(c.path.challenge())
 	response.PaddedSize = udpio.MaxDatagramSize
-	c.path.budget.Spend(reservedSize)
+	reservedSize := c.path.budget.ReduceTo(firstPacketBudget)
 	c.path.sendResponse(&c.handshake.key, response)
 	c.pollMedia(now)
 	c.path.budget.Grant(reservedSize)

@@ -31,8 +31,10 @@ type Options struct {
 	Tokens         *auth.TokenVerifier
 	Store          store.TicketStore
 	Members        cascade.Membership
-	// OnResume runs on a shard when a resume has opened there. It must not block.
-	OnResume func(shard.Descriptor)
+	// OnResume runs on a shard when a resume has opened there, and gets backlog from the cache. It must not block.
+	OnResume func(session shard.Descriptor, backlog time.Duration)
+
+	MaxSessionsPerSubject int
 }
 
 // Server is what the Handlers of all shards share. It is safe for concurrent use.
@@ -45,6 +47,8 @@ type Server struct {
 	ownership       *epochOwnership
 	// usedTickets holds the transaction of each resume that this relay has admitted lately, by formatTicketKey.
 	usedTickets expiring.Table[*control.TransactionID]
+	// passQuota counts the unfinished joins of each pass. The other two count by subject and show.
+	passQuota, earlyMediaQuota, preparationQuota keyframeQuota
 	// unfinishedJoinCount is the sum over the Handlers.
 	unfinishedJoinCount atomic.Int64
 }

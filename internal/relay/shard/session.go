@@ -150,6 +150,9 @@ func (s *Session) OpenWithoutPolling(feed *cascade.Feed) {
 	s.shard.sessions[s] = struct{}{}
 	group.Metrics.sessions[s.Kind].Inc()
 	group.index.addSession(s)
+	if group.OnViewerJoin != nil && s.Epoch == 0 && s.Kind.Role() == admission.RoleViewer {
+		group.OnViewerJoin(s.Descriptor)
+	}
 }
 
 // AttachFeed makes the session take over feed in place of any earlier one, and be polled at its new frames.
