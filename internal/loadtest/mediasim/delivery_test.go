@@ -320,22 +320,6 @@ func TestSimulcastFollowsTheLink(t *testing.T) {
 	}
 }
 
-func TestChildRelayGetsEveryFrameOfEveryTrack(t *testing.T) {
-	t.Parallel()
-	trial := Trial{
-		Show: NewShow(newGeneration(addRenditions)), AllTracks: true, Fault: Fault{Time: 10 * second, Crash: true, CacheLag: 20 * millisecond},
-		Link: link.Parameters{RTT: 150 * millisecond, LossPercent: 3},
-	}
-	runSeeds(t, trial, func(t *testing.T, r *Result) {
-		checkAtMost(t, "missing frames", countMissingFrames(r.Video)+countMissingFrames(r.Audio), 0)
-		checkAtMost(t, "time from admission to the first frame", listRendersFrom(t, r.Video, 0)[0].Time-r.AdmissionTime, 100*millisecond)
-		checkLiveDelay(t, r.Video, 15*second, 600*millisecond)
-		if count := len(listRendersFrom(t, r.Video, 15*second)); count < 3*290 {
-			t.Errorf("%d video frames in 10 s, expected 3 renditions", count)
-		}
-	})
-}
-
 func TestQueueOfASlowLinkDoesNotGrow(t *testing.T) {
 	t.Parallel()
 	const end = 3 * time.Minute

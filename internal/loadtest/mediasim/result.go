@@ -70,7 +70,7 @@ func (r *Result) recordFrame(now time.Duration, frame *media.Frame, isPresented 
 		renders, last = &r.Video, &r.lastVideo
 	}
 	previous := Render{FrameID: chunk.FrameID{Track: frame.Track, Position: r.lastPositions[frame.Track]}}
-	if last.Position != 0 && !r.AllTracks {
+	if last.Position != 0 {
 		previous = *last
 	}
 	switch source := r.Show.frames[render.FrameID]; {

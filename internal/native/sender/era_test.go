@@ -71,23 +71,3 @@ func TestViewerAheadOfTheCache(t *testing.T) {
 		}
 	}
 }
-
-func TestNewChildGetsAudioFromItsFirstKeyframe(t *testing.T) {
-	stream := media.NewStream()
-	for index := range 240 {
-		video := newVideoFrame(index)
-		video.Keyframe = index == 0
-		stream.Append(video)
-		audio := video.Clone()
-		audio.Track = media.AudioTrack
-		audio.Keyframe = true
-		audio.Data = frameData[:100]
-		stream.Append(audio)
-	}
-	var writer firstChunkWriter
-	now := time.Unix(1, 0)
-	NewSender(now, Config{Stream: stream, AllTracks: true}).Poll(now, &writer)
-	if position := writer.positions[media.AudioTrack]; position != testGeneration {
-		t.Errorf("first audio position = %d, expected %d", position, testGeneration)
-	}
-}

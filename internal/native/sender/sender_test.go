@@ -139,7 +139,7 @@ func TestContinuationSendsOnlyMissingChunks(t *testing.T) {
 
 func TestKeyframeRequestReachesTheStream(t *testing.T) {
 	stream := newTestStream(1)
-	peer := newTestPeer(Config{Stream: stream, AllTracks: true})
+	peer := newTestPeer(Config{Stream: stream})
 	peer.pollFor(t, 0)
 	peer.sendFeedback(chunk.Feedback{KeyframeRequests: 1 << 2})
 	if stream.TakeKeyframeRequest(1) || !stream.TakeKeyframeRequest(2) {
@@ -262,8 +262,8 @@ func FuzzSender(f *testing.F) {
 			Keyframe: true, Generation: testGeneration, Position: media.Position(testGeneration + index), CaptureTime: 20_000 * int64(index), Data: frameData[:20*index],
 		})
 	}
-	f.Fuzz(func(t *testing.T, continuation, packet []byte, allTracks bool) {
-		peer := newTestPeer(Config{Stream: stream, Continuation: continuation, AllTracks: allTracks})
+	f.Fuzz(func(t *testing.T, continuation, packet []byte, keyframesOnly bool) {
+		peer := newTestPeer(Config{Stream: stream, Continuation: continuation, KeyframesOnly: keyframesOnly})
 		peer.budget = 9000
 		for round := range uint32(30) {
 			if peer.pollFor(t, 70*time.Millisecond); peer.byteCount == 0 || peer.budget < 0 {

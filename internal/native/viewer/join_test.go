@@ -145,27 +145,6 @@ func TestLeaveClosesTheConnection(t *testing.T) {
 	}
 }
 
-func TestChildRelayUsesOnlyItsParent(t *testing.T) {
-	s := newSimulation(t, cleanLink, 1)
-	s.config.Regions[0], s.config.Regions = s.config.Regions[0][:1], s.config.Regions[:1]
-	s.config.Node = &NodeOptions{SignJoin: s.relays[0].keyring.SignNodeMessage}
-	s.dropDatagram = func(d queuedDatagram) bool {
-		if d.relay != s.relays[0] || d.source.TCP || isRequest(d.data, control.KindProbe) {
-			s.failf("sent to relay %d from %v", d.relay.id, d.source)
-		}
-		return false
-	}
-	s.runFor(2 * time.Second)
-	s.runOffline(time.Second)
-	s.runFor(time.Second)
-	s.requirePlaying(1, 0)
-	s.relays[0].connections = nil
-	s.runFor(time.Second)
-	if !errors.Is(s.engine.Err(), StatusError{control.StatusUnknownConnection}) || s.engine.GetStatistics().TicketCount != 0 {
-		s.failf("err = %v, statistics = %+v", s.engine.Err(), s.engine.GetStatistics())
-	}
-}
-
 func TestRefusedJoinReachesEveryAlternate(t *testing.T) {
 	s := newSimulation(t, cleanLink, 1)
 	s.config.Regions, s.isGossipStale = s.config.Regions[:1], true

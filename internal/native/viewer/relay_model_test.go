@@ -233,7 +233,7 @@ func (r *modelRelay) acceptHandshake(request *control.Request, psk []byte) *mode
 
 func (r *modelRelay) startSender(now time.Time, c *modelConnection, rtt time.Duration, continuation []byte) {
 	c.sender = sender.NewSender(now, sender.Config{
-		Stream: r.stream, SSRC: uint32(c.id), AllTracks: r.simulation.config.Node != nil, RTT: rtt, Continuation: continuation,
+		Stream: r.stream, SSRC: uint32(c.id), RTT: rtt, Continuation: continuation,
 	})
 }
 

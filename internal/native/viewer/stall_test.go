@@ -96,17 +96,6 @@ func TestLostRolloverCounterEndsWithAResume(t *testing.T) {
 	}
 }
 
-func TestLostRolloverCounterStopsAChildRelay(t *testing.T) {
-	s := newSimulation(t, cleanLink, 1)
-	s.config.Node = &NodeOptions{SignJoin: s.relays[0].keyring.SignNodeMessage}
-	s.runFor(time.Second)
-	s.skipPacketIndexes(1<<16 + 100)
-	s.runFor(2 * time.Second)
-	if !errors.Is(s.engine.Err(), errUndecryptable) {
-		s.failf("err = %v, expected errUndecryptable", s.engine.Err())
-	}
-}
-
 // rotateRootKey gives the relays certificates of a new root key, and returns the Trust for them.
 func (s *simulation) rotateRootKey() *Trust {
 	keyring := authtest.New(s.t).Keyring
