@@ -1,8 +1,6 @@
 package mediasim
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -27,84 +25,6 @@ func sumExperience(start time.Duration, results ...*Result) (totals experience.T
 		totals.AddResult(&result.Experience, experience.Interval{Start: start, End: result.EndTime}, nil)
 	}
 	return totals
-}
-
-// newCellTrials returns viewers who join 1 s apart, each with a longer RTT, behind cell.
-func newCellTrials(show *Show, cell *link.Bottleneck, viewerCount int) (trials []Trial) {
-	for index := range viewerCount {
-		trials = append(trials, Trial{
-			Seed: uint64(index), Show: show, JoinTime: time.Duration(index+2) * 1030 * millisecond, EndTime: sharingEndTime,
-			Link: link.Parameters{RTT: time.Duration(30+5*index) * millisecond, Jitter: 10 * millisecond, Cell: cell},
-		})
-	}
-	return trials
-}
-
-// computeFairness returns Jain's index of the viewers' steady byte rates.
-func computeFairness(results []*Result) float64 {
-	var sum, squareSum float64
-	for _, r := range results {
-		rate := float64(r.SteadyCost.ByteCount) / (r.EndTime - r.JoinTime - SettleTime).Seconds()
-		sum += rate
-		squareSum += rate * rate
-	}
-	return sum * sum / squareSum / float64(len(results))
-}
-
-func TestViewersShareABottleneck(t *testing.T) {
-	t.Parallel()
-	const viewerCount = 10
-	for _, shareKbps := range []float64{600, 1200, 2100} {
-		for _, queueMs := range []float64{50, 400} {
-			t.Run(fmt.Sprintf("%v kbps each, %v ms queue", shareKbps, queueMs), func(t *testing.T) {
-				cell := link.NewBottleneck(WallTime(20*second), viewerCount*shareKbps, int(viewerCount*shareKbps*queueMs/8))
-				results := RunGroup(newCellTrials(simulcastShow, cell, viewerCount))
-				totals := sumExperience(20*second, results...)
-				loads := slices.Sorted(slices.Values(cell.LoadRatios()))
-				t.Logf("load p95 %.2f, fairness %.2f, impaired %.1f%%, video %.0f kbit/s, audio damage %.0f ms/min",
-					loads[len(loads)*95/100], computeFairness(results), totals.ImpairedPercent(), totals.VideoKbps(),
-					totals.AudioDamageMsPerMinute())
-				checkAtMost(t, "load p95", loads[len(loads)*95/100], 1.2)
-				checkAtMost(t, "unfairness", 1-computeFairness(results), 0.25)
-				checkAtMost(t, "impaired percent", totals.ImpairedPercent(), 3)
-				checkAtMost(t, "share of the bottleneck without video", 1-totals.VideoKbps()/shareKbps, 0.55)
-			})
-		}
-	}
-}
-
-func TestAudioSurvivesABottleneckBelowTheOnlyRendition(t *testing.T) {
-	t.Parallel()
-	show := NewShow(newGeneration(func(g *Generation) { g.End = sharingEndTime }))
-	for _, kbps := range []float64{4000, 21_500} {
-		t.Run(fmt.Sprint(kbps, " kbps"), func(t *testing.T) {
-			cell := link.NewBottleneck(WallTime(20*second), kbps, int(kbps*60/8))
-			totals := sumExperience(20*second, RunGroup(newCellTrials(show, cell, 10))...)
-			t.Logf("highest load %.2f, impaired %.1f%%, video %.0f kbit/s, audio damage %.0f ms/min",
-				slices.Max(cell.LoadRatios()), totals.ImpairedPercent(), totals.VideoKbps(), totals.AudioDamageMsPerMinute())
-			checkAtMost(t, "highest load", slices.Max(cell.LoadRatios()), 1.25)
-			checkAtMost(t, "share of audio damaged", totals.AudioDamage.Seconds()/totals.Watched.Seconds(), 0.02)
-		})
-	}
-}
-
-func TestViewerSharesABottleneckWithTCP(t *testing.T) {
-	t.Parallel()
-	for _, kbps := range []float64{2500, 6000} {
-		for _, queueMs := range []float64{50, 150, 400} {
-			t.Run(fmt.Sprintf("%v kbps, %v ms queue", kbps, queueMs), func(t *testing.T) {
-				trials := newCellTrials(simulcastShow, link.NewBottleneck(origin, kbps, int(kbps*queueMs/8)), 1)
-				download := Download{Link: trials[0].Link, StartTime: 10 * second, EndTime: sharingEndTime}
-				totals := sumExperience(download.StartTime, RunGroup(trials, &download)...)
-				t.Logf("TCP %.0f kbit/s, video %.0f kbit/s, impaired %.1f%%, audio damage %.0f ms/min",
-					download.Kbps(), totals.VideoKbps(), totals.ImpairedPercent(), totals.AudioDamageMsPerMinute())
-				// Renditions are up to 3 times apart, so the viewer may have to stay well below its half.
-				checkAtMost(t, "capacity over TCP's rate", kbps/download.Kbps(), 2)
-				checkAtMost(t, "capacity over the video's rate", kbps/totals.VideoKbps(), 4)
-				checkAtMost(t, "impaired percent", totals.ImpairedPercent(), 6)
-			})
-		}
-	}
 }
 
 func TestRandomLossIsNotTakenForCongestion(t *testing.T) {

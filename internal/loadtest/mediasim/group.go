@@ -12,6 +12,7 @@ const downloadSegmentSize = 1200
 
 // Download is a TCP flow that always has data to send.
 type Download struct {
+	Seed               uint64
 	Link               link.Parameters
 	StartTime, EndTime time.Duration
 	// ByteCount is set by RunGroup.
@@ -33,7 +34,7 @@ func (d *Download) step(now time.Duration) time.Duration {
 	}
 	wallTime := origin.Add(now)
 	if d.flow == nil {
-		d.flow = link.NewTCPFlow(link.NewShaper(wallTime, d.Link, 1), link.Downlink)
+		d.flow = link.NewTCPFlow(link.NewShaper(wallTime, d.Link, d.Seed), link.Downlink)
 	}
 	for data, ok := d.flow.ReadSegment(wallTime); ok; data, ok = d.flow.ReadSegment(wallTime) {
 		d.ByteCount += len(data)
