@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/support/processors"
 )
 
 // RunProcess is Run for a node that owns its process: it reads configPath and the environment, and sets the default logger.
@@ -25,6 +26,9 @@ func RunProcess(ctx context.Context, role config.Role, configPath string, exitOn
 			_, _ = io.Copy(io.Discard, os.Stdin)
 			os.Exit(1)
 		}()
+	}
+	if role == config.RoleRelay {
+		go processors.ScaleWithLoad(ctx)
 	}
 	return Run(ctx, role, configuration, slog.Default())
 }

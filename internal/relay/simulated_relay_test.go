@@ -155,6 +155,8 @@ func (c *simulatedSocket) AppendDatagram(path udpio.Path, size int) []byte {
 	return c.outbox.AppendDatagram(path, size)
 }
 
+func (*simulatedSocket) RequestPreciseWake(_, _ time.Time) {}
+
 func (c *simulatedSocket) Wake() { c.timer.requestRun(c.relay.GetTime()) }
 
 func (c *simulatedSocket) Deliver(datagram udpio.Datagram) {

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// linkWakeInterval is the least time between two wake-ups of a busy link socket.
-	linkWakeInterval = 2 * time.Millisecond
 	// linkBatchSize takes one GSO send of a parent in one system call.
 	linkBatchSize = 64
 )
@@ -22,7 +20,7 @@ const (
 // messages. Call Run and RunLinks next.
 func NewManager(options Options) (*Manager, error) {
 	conn, err := udpio.Listen(udpio.Options{
-		Address: netip.AddrPortFrom(options.LocalAddress, 0), BatchSize: linkBatchSize, WakeInterval: linkWakeInterval,
+		Address: netip.AddrPortFrom(options.LocalAddress, 0), BatchSize: linkBatchSize, ModerateWakeups: true,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the socket for parent relays on %s: %w", options.LocalAddress, err)

@@ -83,4 +83,10 @@ func classifyDrop(err error) shard.DropReason {
 }
 
 // Poll implements shard.Peer.
-func (h *Handler) Poll(now time.Time) time.Time { return h.links.Poll(now) }
+func (h *Handler) Poll(now time.Time) time.Time {
+	deadline := h.links.Poll(now)
+	if deadline.Sub(now) <= udpio.ShortWakeInterval { // A first frame or a backlog waits.
+		h.RequestPreciseWake(now, deadline)
+	}
+	return deadline
+}

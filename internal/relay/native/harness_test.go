@@ -34,7 +34,8 @@ func must[T any](value T, err error) T {
 
 // capturingConn keeps what the shard sends.
 type capturingConn struct {
-	sent map[udpio.Path][][]byte
+	sent             map[udpio.Path][][]byte
+	preciseWakeCount int
 }
 
 func (c *capturingConn) AppendDatagram(path udpio.Path, size int) []byte {
@@ -42,6 +43,8 @@ func (c *capturingConn) AppendDatagram(path udpio.Path, size int) []byte {
 	c.sent[path] = append(c.sent[path], datagram)
 	return datagram
 }
+
+func (c *capturingConn) RequestPreciseWake(_, _ time.Time) { c.preciseWakeCount++ }
 
 func (*capturingConn) Flush()                 {}
 func (*capturingConn) Wake()                  {}

@@ -66,6 +66,9 @@ func (c *connection) pollMedia(now time.Time) time.Time {
 	}
 	deadline := c.media.sender.Poll(now, writer)
 	c.session.HoldEndTime = c.media.sender.GetHoldEndTime()
+	if c.media.sender.NeedsPreciseTimers() {
+		c.session.RequestPreciseWake(now, deadline)
+	}
 	if writer.Err() != nil {
 		c.session.Close(now, control.StatusUnknownConnection)
 	}

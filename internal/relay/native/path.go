@@ -60,7 +60,6 @@ func (p *path) challenge() control.Challenge {
 
 // recordRequest moves the path to the request's source, and adds the request to the budget.
 func (p *path) recordRequest(now time.Time, request inboundRequest) (hasMoved bool) {
-	p.handler.shard.ShortenWakeInterval(now)
 	hasMoved = p.address != request.path
 	if hasMoved {
 		p.state = pathUnproven

@@ -184,7 +184,8 @@ func TestKernelSteersToTheOwningShard(t *testing.T) {
 		t.Skip("only Linux steers")
 	}
 	const shardCount = 3
-	conns := must(udpio.ListenGroup(udpio.Options{Address: netip.MustParseAddrPort("127.0.0.1:0")}, shardCount, BuildSteeringProgram(shardCount)))
+	options := udpio.Options{Address: netip.MustParseAddrPort("127.0.0.1:0"), ModerateWakeups: true}
+	conns := must(udpio.ListenGroup(options, shardCount, BuildSteeringProgram(shardCount)))
 	client := must(udpio.Listen(udpio.Options{}))
 	for _, conn := range append(conns, client) {
 		t.Cleanup(func() { _ = conn.Close() })

@@ -23,6 +23,8 @@ import (
 const (
 	// keepaliveInterval gives the browser player three packets within its silence timeout.
 	keepaliveInterval = 100 * time.Millisecond
+	// maxArrivalAge is twice udpio.LongWakeInterval.
+	maxArrivalAge = 32 * time.Millisecond
 	// endReasonLifetime is how long a client can ask why its session has ended.
 	endReasonLifetime = time.Minute
 )
@@ -138,8 +140,9 @@ func (s *session) restartICE(now time.Time, remote peer.Credentials) {
 
 func (s *session) handleDatagram(now time.Time, datagram *udpio.Datagram) {
 	s.PrefetchForFeedback()
-	if !s.hasConnected || s.Kind == shard.KindWHIP {
-		s.Shard().ShortenWakeInterval(now)
+	if s.Kind == shard.KindWHIP && s.hasConnected {
+		// A host's congestion control sees the arrival times. The limit keeps a backlog from looking like its silence.
+		now = now.Add(-min(now.Sub(datagram.GetReceiveTime(now)), maxArrivalAge))
 	}
 	s.transport.HandleDatagram(now, datagram.Path, datagram.Data)
 	s.RequestPoll()
@@ -172,6 +175,9 @@ func (s *session) Poll(now time.Time) time.Time {
 		deadline = transport.PickEarlier(deadline, s.pollPassJoin(now))
 	case !s.hasConnected && s.transport.IsConnected():
 		s.recordConnection()
+	}
+	if s.sender != nil && s.sender.NeedsPreciseTimers() {
+		s.RequestPreciseWake(now, deadline)
 	}
 	if s.transport.Err() != nil || s.hostErr() != nil {
 		s.Close(now, control.StatusOK)

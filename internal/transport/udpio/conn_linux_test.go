@@ -16,7 +16,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 func openPair(t *testing.T, serverAddress string) (server, client *Conn) {
 	t.Helper()
-	servers, err := ListenGroup(Options{Address: netip.MustParseAddrPort(serverAddress), WakeInterval: 100 * time.Microsecond}, 1, nil)
+	servers, err := ListenGroup(Options{Address: netip.MustParseAddrPort(serverAddress), ModerateWakeups: true}, 1, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

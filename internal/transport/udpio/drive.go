@@ -7,7 +7,7 @@ import (
 
 // Machine is a sans-I/O state machine with a socket of its own.
 type Machine interface {
-	// HandleDatagram gets Datagram.ReceiveTime. With Options.WakeInterval, that can precede the latest Poll.
+	// HandleDatagram gets Datagram.ReceiveTime. With Options.ModerateWakeups, that can precede the latest Poll.
 	HandleDatagram(receiveTime time.Time, path Path, data []byte)
 	// Poll writes the datagrams that are due and returns the next deadline, or the zero time.
 	Poll(now time.Time, output Output) time.Time

@@ -5,14 +5,18 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"syscall"
 
 	"golang.org/x/net/bpf"
 )
 
-// ListenGroup opens count server sockets on one UDP port, and an ICE-TCP listener on the same port
-// number. On Linux the kernel runs steering on each UDP payload: a result below count selects that
-// socket, and any other selects one by the source address. Each Conn can send on every TCP path.
+// ListenGroup opens count server Conns on one UDP port, and an ICE-TCP listener on the same port number. Each Conn can
+// send on every TCP path.
+//
+// On Linux with Options.ModerateWakeups, the kernel runs steering on each UDP payload: bpf.RetA selects the Conn with
+// that index, and bpf.RetConstant selects one by the source port. STUN and DTLS are urgent: they have a second
+// socket, so that they neither wait for LongWakeInterval nor displace other datagrams.
 func ListenGroup(options Options, count int, steering []bpf.Instruction) ([]*Conn, error) {
 	for attempt := 1; ; attempt++ {
 		conns, err := openGroup(options, count, steering)
@@ -33,20 +37,8 @@ func openGroup(options Options, count int, steering []bpf.Instruction) ([]*Conn,
 		return nil, err
 	}
 	options.Address = netip.AddrPortFrom(options.Address.Addr(), listener.Addr().(*net.TCPAddr).AddrPort().Port())
-	var conns []*Conn
-	for len(conns) < count && err == nil {
-		var conn *Conn
-		if conn, err = openConn(options, net.ListenConfig{Control: enablePortReuse}, true); err == nil {
-			conns = append(conns, conn)
-		}
-	}
-	if err == nil && count > 1 && len(steering) > 0 {
-		err = conns[0].socket.attachSteering(steering)
-	}
+	conns, err := openConns(options, count, steering)
 	if err != nil {
-		for _, conn := range conns {
-			err = errors.Join(err, conn.poller.Close())
-		}
 		return nil, errors.Join(err, listener.Close())
 	}
 	links := newTCPAcceptor(listener, conns)
@@ -54,4 +46,48 @@ func openGroup(options Options, count int, steering []bpf.Instruction) ([]*Conn,
 		conn.tcp = links
 	}
 	return conns, nil
+}
+
+func openConns(options Options, count int, steering []bpf.Instruction) (conns []*Conn, err error) {
+	socketCount := count
+	if options.usesGrid() {
+		socketCount *= maxSocketCount
+	}
+	socketsByConn := make([][]*socket, count)
+	defer func() {
+		if err != nil {
+			closeGroup(conns, socketsByConn[len(conns):])
+		}
+	}()
+	// The kernel numbers the sockets in the order of their binds.
+	for index := range socketCount {
+		opened, err := openSocket(options, net.ListenConfig{Control: enablePortReuse}, true)
+		if err != nil {
+			return nil, err
+		}
+		socketsByConn[index%count] = append(socketsByConn[index%count], opened)
+	}
+	if options.usesGrid() {
+		if err := socketsByConn[0][mainSocket].attachSteering(buildSocketSelector(count, steering)); err != nil {
+			return nil, err
+		}
+	}
+	for _, sockets := range socketsByConn {
+		conn, err := newConn(options, sockets...)
+		if err != nil {
+			return conns, err
+		}
+		conns = append(conns, conn)
+	}
+	return conns, nil
+}
+
+// closeGroup releases an incomplete group, some of whose sockets may be closed already.
+func closeGroup(conns []*Conn, remainingSockets [][]*socket) {
+	for _, conn := range conns {
+		_ = conn.closeSockets()
+	}
+	for _, s := range slices.Concat(remainingSockets...) {
+		_ = s.udp.Close()
+	}
 }

@@ -9,13 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// rawConn is the part of syscall.RawConn that this package uses.
-type rawConn interface {
-	Control(operation func(fd uintptr)) error
-	Read(tryRead func(fd uintptr) bool) error
-}
-
-func controlSocket(raw rawConn, operation func(fd int) error) error {
+func controlSocket(raw syscall.RawConn, operation func(fd int) error) error {
 	var operationErr error
 	err := raw.Control(func(fd uintptr) { operationErr = operation(int(fd)) })
 	return errors.Join(err, operationErr)

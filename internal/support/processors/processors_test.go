@@ -1,0 +1,53 @@
+package processors
+
+import (
+	"context"
+	"runtime"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestProcessorCountFollowsTheLoad(t *testing.T) {
+	policy := newPolicy(8)
+	for _, step := range []struct {
+		name                       string
+		usedCores                  float64
+		sampleCount, expectedCount int
+	}{
+		{"start", 0.1, windowSampleCount, 8},
+		{"light load", 0.1, 1, 1},
+		{"keyframe", 0.8, 1, 1},
+		{"above the target", 0.42, 200, 2},
+		{"just below the target", 0.38, 200, 2},
+		{"saturation", 1.9, 1, 8},
+		{"heavy load", 6, 200, 8},
+		{"medium load", 0.9, 200, 3},
+	} {
+		for range step.sampleCount {
+			policy.addSample(step.usedCores, false)
+		}
+		if policy.count != step.expectedCount {
+			t.Errorf("%s: count = %d, expected %d", step.name, policy.count, step.expectedCount)
+		}
+	}
+}
+
+func TestLagRestoresAllProcessorsBeforeTheNextSample(t *testing.T) {
+	const maxCount = 4
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(maxCount))
+	synctest.Test(t, func(t *testing.T) {
+		lagSignal = make(chan struct{}, 1) // Virtual time waits only on the channels of its bubble.
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go ScaleWithLoad(ctx)
+		time.Sleep(time.Minute + sampleInterval/2)
+		synctest.Wait()
+		idleCount := runtime.GOMAXPROCS(0)
+		ReportLag()
+		synctest.Wait()
+		if count := runtime.GOMAXPROCS(0); idleCount != 1 || count != maxCount {
+			t.Errorf("GOMAXPROCS went from %d to %d, expected 1 to %d", idleCount, count, maxCount)
+		}
+	})
+}
