@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 // Call it before Run for the next show of a feed, or later for a show that the user has swiped away.
 //
 // A prepared Viewer delivers no frames and does not count as a viewer. It receives one keyframe of the lowest
-// rendition at most every 4 s. After 30 s or 1 MB it drops the keyframe, stops all traffic and reports
+// rendition at most every 4 s. After 30 s or 1 MB it drops the keyframe, closes its socket and reports
 // EventPrepareEnd. Another call then prepares again.
 func (v *Viewer) Prepare() {
 	v.awaitsPlay.Store(true)
@@ -55,7 +56,7 @@ func (v *Viewer) deliverKeyframe(now time.Time, keyframe *media.Frame) {
 	}
 }
 
-// checkEngine returns the error that ends Run, or nil. The engine of an ended preparation stays, and sends nothing.
+// checkEngine returns the error that ends Run, or nil.
 func (v *Viewer) checkEngine() error {
 	if err := v.engine.Err(); !errors.Is(err, viewer.ErrPreparationEnded) {
 		return err
@@ -66,4 +67,20 @@ func (v *Viewer) checkEngine() error {
 		v.emitEvent(Event{Kind: EventPrepareEnd})
 	}
 	return nil
+}
+
+// waitWithoutSocket follows the end of a preparation. It blocks until Prepare, Play, Pause or the end of ctx.
+func (v *Viewer) waitWithoutSocket(ctx context.Context) error {
+	v.stopEngine()
+	v.carryOverStatistics()
+	_ = v.socket.Load().Close()
+	for v.awaitsPlay.Load() && !v.needsPreparation.Load() && !v.needsLeave.Load() {
+		select {
+		case <-v.resumeSignal:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	v.lookupTime = time.Now().Add(lookupInterval)
+	return v.replaceSocket(ctx)
 }

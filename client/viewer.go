@@ -123,7 +123,12 @@ func (v *Viewer) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := v.readDatagrams(deadline); err != nil {
+		if v.hasPreparationEnded && v.engine != nil {
+			err = v.waitWithoutSocket(ctx)
+		} else {
+			err = v.readDatagrams(deadline)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -229,6 +234,10 @@ func (v *Viewer) postTask(task func(now time.Time)) {
 }
 
 func (v *Viewer) wakeLoop() {
+	select {
+	case v.resumeSignal <- struct{}{}:
+	default:
+	}
 	if socket := v.socket.Load(); socket != nil {
 		socket.Wake()
 	}
