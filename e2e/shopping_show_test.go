@@ -319,13 +319,19 @@ func TestShoppingShowFromStartToEnd(t *testing.T) {
 func TestPlayerPlaysIfThePageForbidsTheCueWorker(t *testing.T) {
 	show := startMediaShow(t)
 	show.startFFmpeg(ffmpegDefaults)
-	page := openPage(t, show.cluster.GetGatewayURL()+"/player/")
+	shop := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Security-Policy", "worker-src 'self'")
+		_, _ = io.WriteString(writer, "<!doctype html><video autoplay muted></video>")
+	}))
+	t.Cleanup(shop.Close)
+	page := openPage(t, shop.URL)
 	requireNoError(t, page.Run(fmt.Sprintf(`(async () => {
-		const { Player } = await import("/assets/player.js");
+		const gateway = %q;
+		const { Player } = await import(gateway + "/assets/player.js");
 		window.events = [];
 		console.warn = () => events.push("warning");
 		const video = document.querySelector("video"), onFirstFrame = () => events.push("frame");
-		new Player({ gateway: location.origin, show: %q, token: %q, video, onFirstFrame, onCue() {} }).start();
-	})()`, show.name, signToken(t, show.cluster, show.name, auth.RoleViewer))))
+		new Player({ gateway, show: %q, token: %q, video, onFirstFrame, onCue() {} }).start();
+	})()`, show.cluster.GetGatewayURL(), show.name, signToken(t, show.cluster, show.name, auth.RoleViewer))))
 	waitForValue(t, page, "events", "warning,frame")
 }

@@ -38,7 +38,7 @@ func TestDevStatusPageKillsAndRestartsNodes(t *testing.T) {
 		clickButton(t, page, name+"/kill")
 	}
 	waitForPageText(t, page, `(?s)`+relay+`\s+stopped.*Lost, 1 of 3`)
-	waitForPageText(t, page, `(?s)3 nodes down: `+relay+`, store-1, store-2.*Video still plays.*`+relay+`\s+down since`)
+	waitForPageText(t, page, `(?s)Video still plays.*3 nodes down: `+relay+`, store-1, store-2.*`+relay+`\s+down since`)
 	dev.watchShow("demo")
 	waitForPageText(t, page, `(?s)First frame, p99 \d+ ms.*Stalled watch time [\d.]+%`)
 	waitForPageText(t, page, `sends this video`)
@@ -48,7 +48,8 @@ func TestDevStatusPageKillsAndRestartsNodes(t *testing.T) {
 		clickButton(t, page, name+"/start")
 	}
 	clickButton(t, page, "gateway-1/kill")
-	waitForPageText(t, page, `(?s)gateway-1\s+stopped.*1 node down: gateway-1.*Ready relays\s+3.*Yes, 3 of 3`)
+	waitForPageText(t, page, `(?s)No gateway is running.*1 node down: gateway-1.*gateway-1\s+stopped.*`+
+		`Ready relays\s+3.*Yes, 3 of 3`)
 }
 
 func TestStatusPageNeedsTheTokenAndShowsOtherRegions(t *testing.T) {
@@ -111,4 +112,19 @@ func TestStatusPageShows400Relays(t *testing.T) {
 	checkLayout(t, page, "status-400")
 	requireNoError(t, page.Run(`const filter = document.getElementById("node-filter"); filter.value = "Y-398"; filter.dispatchEvent(new Event("input", {bubbles: true}))`))
 	waitForPageText(t, page, `Resumes/s\s+relay-398\s+ready\s+2,500 of 6,000\s+12\s+1\s+Shows`)
+}
+
+func TestStatusPageSaysWhatEachLossMeansForViewers(t *testing.T) {
+	cluster := startMediaShow(t).cluster
+	page := openPage(t, cluster.GetNode("gateway-1").GetAdminURL()+"/#token="+cluster.AdminToken)
+	const severities = `[...document.querySelectorAll("#alerts li")].map((item) => item.className)`
+	cluster.GetNode("store-1").Kill()
+	waitForPageText(t, page, `Status\s+1 node down: .*Viewers do not notice`)
+	waitForValue(t, page, severities, "minor")
+	// The two origins keep running, and serve no viewers.
+	cluster.GetNode("store-2").Kill()
+	cluster.GetNode("relay-1").Kill()
+	waitForPageText(t, page, `(?s)Status\s+Outage: no relay serves viewers.*no quorum\. You cannot post cues`)
+	waitForValue(t, page, severities, "outage,degraded,minor")
+	checkLayout(t, page, "status-outage")
 }

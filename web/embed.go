@@ -11,7 +11,8 @@ import (
 //go:embed static
 var files embed.FS
 
-const contentSecurityPolicy = "default-src 'self'; img-src 'self' data:; base-uri 'none'"
+// contentSecurityPolicy allows blob: for the worker that reads cues.
+const contentSecurityPolicy = "default-src 'self'; img-src 'self' data:; worker-src blob:; base-uri 'none'"
 
 // RegisterHandlers serves a gateway's pages at /player/ and /publish/.
 func RegisterHandlers(mux *http.ServeMux) {

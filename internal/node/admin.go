@@ -58,6 +58,7 @@ func (n *node) getStatus() admin.NodeStatus {
 	if n.members != nil {
 		self := n.members.GetSelf()
 		status.ViewerCount, status.Capacity = self.ViewerCount, self.Capacity
+		status.OriginOnly = self.OriginOnly
 	}
 	if n.service.getAdmissionCounts != nil {
 		status.JoinCount, status.ResumeCount = n.service.getAdmissionCounts()

@@ -31,6 +31,8 @@ export async function sendRequest(
   headers: Record<string, string> = {},
   body?: string,
 ): Promise<Response> {
+  // `fetch` would reject such a header with the same TypeError as a network failure.
+  if (/[^!-~]/.test(String(token).trim())) throw new StatusError(401, "the token has a character that no JWT has");
   const response = await fetch(url, {
     method,
     body,

@@ -8,18 +8,25 @@ const CAMERA_MESSAGES: Record<string, string> = {
   NotReadableError: "The camera does not start. Close other apps that use it, and try again.",
 };
 
+const SHOW_END_PATTERN = /show.(has )?ended/;
+
 /** The first pattern that matches the gateway's answer applies. */
 const GATEWAY_MESSAGES: [RegExp, string][] = [
   [/token has expired/, "This link has expired. Ask for a new one."],
   [/does not grant/, "This link is for another show or another role. Check the show's name, or ask for a new link."],
   [/HTTP 401/, "This link's token is not valid. Check that you copied all of it, or ask for a new link."],
-  [/show.(has )?ended/, "The show has ended. A later show needs a new link."],
+  [SHOW_END_PATTERN, "The show has ended. A later show needs a new link."],
   [/revoked/, "This link has been withdrawn. Ask for a new one."],
   [/session.limit/, "This account is watching on too many devices. Close one, and try again."],
   [/later host/, "A later host has taken over this show. Stop that one before you go live here."],
   [/has room/, "The video servers are full. Trying again…"],
   [/HTTP 5\d\d/, "The video servers do not answer. Trying again…"],
 ];
+
+/** Reports whether `error` is the normal end of a show. */
+export function isShowEnd(error: Error): boolean {
+  return error instanceof StatusError && SHOW_END_PATTERN.test(error.message);
+}
 
 export function describeError(error: Error): string {
   if (error instanceof StatusError) {

@@ -1,7 +1,7 @@
 /** The form, status line and statistics that both pages share. */
 
 import type { Client, ClientOptions, State } from "./client.js";
-import { describeError } from "./messages.js";
+import { describeError, isShowEnd } from "./messages.js";
 
 const STATISTICS_INTERVAL_MS = 1000;
 const STATE_LABELS: Record<State, string> = { idle: "Ready", connecting: "Connecting", connected: "Connected", recovering: "Reconnecting", stopped: "Stopped" };
@@ -22,7 +22,7 @@ let activity = { label: STATE_LABELS.connected, notice: "" };
 /** Sets what the page says while it is connected. */
 export function setActivity(label: string, notice: string): void {
   activity = { label, notice };
-  renderState();
+  if (currentState === "connected") renderState();
 }
 
 function renderState(): void {
@@ -35,6 +35,12 @@ function renderState(): void {
 function showState(state: State, error?: Error): void {
   currentState = state;
   renderState();
+  if (error && isShowEnd(error)) {
+    setText("state", "Ended");
+    setText("notice", describeError(error));
+    setText("error", "");
+    return;
+  }
   setText("error", error ? describeError(error) : "");
   if (error) console.warn("liverelay:", error.message);
 }

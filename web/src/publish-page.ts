@@ -1,3 +1,4 @@
+import { isFinalError, sendRequest } from "./connection.js";
 import { getElement } from "./dom.js";
 import { describeError } from "./messages.js";
 import { readFragment, runPage, setActivity, setText, video } from "./page.js";
@@ -6,6 +7,9 @@ import { Publisher } from "./publisher.js";
 const CAMERA_CONSTRAINTS = { width: 1280, height: 720, frameRate: 30 };
 const STORAGE_KEY = "publish-parameters";
 
+const previewButton = getElement<HTMLButtonElement>("preview");
+const viewerLink = getElement<HTMLInputElement>("viewer-link");
+const viewerTokenInput = getElement<HTMLInputElement>("viewer-token");
 let camera: Promise<MediaStream> | undefined;
 let publisher: Publisher | undefined;
 
@@ -27,7 +31,7 @@ async function requestCamera(): Promise<MediaStream> {
   setText("devices", hasMicrophone ? "" : "No microphone was found, so viewers hear nothing. Connect one, and reload.");
   for (const track of stream.getTracks()) track.onended = () => handleLostDevice(stream, track);
   video.srcObject = stream;
-  getElement("preview").hidden = true;
+  previewButton.disabled = true;
   return stream;
 }
 
@@ -43,7 +47,7 @@ function openCamera(): Promise<MediaStream> {
 function closeCamera(stream: MediaStream): void {
   for (const track of stream.getTracks()) track.stop();
   camera = undefined;
-  getElement("preview").hidden = false;
+  previewButton.disabled = false;
 }
 
 function handleLostDevice(stream: MediaStream, { kind }: MediaStreamTrack): void {
@@ -53,19 +57,29 @@ function handleLostDevice(stream: MediaStream, { kind }: MediaStreamTrack): void
   setText("error", error.message);
 }
 
-function showViewerLink(show: string, token: string | null): void {
-  const fragment = new URLSearchParams(token ? { show, token } : { show });
-  getElement<HTMLInputElement>("viewer-link").value = String(new URL(`../player/#${fragment}`, location.href));
-  setText("viewer-link-note", token ? "" : "(they also need a viewer token)");
+/** Offers no link that the gateway refuses: the token may be for another show, or may have expired. */
+async function showViewerLink(show: string, token: string, signal: AbortSignal): Promise<void> {
+  const renderLink = (link: string, note: string) => {
+    viewerLink.value = link;
+    viewerLink.parentElement!.hidden = !link;
+    setText("viewer-link-note", note);
+  };
+  renderLink("", "");
+  const url = new URL(`../v1/shows/${encodeURIComponent(show)}/state`, location.href);
+  const isRefused = !token || (await sendRequest("GET", { url, token }).then(() => false, isFinalError));
+  if (signal.aborted) return;
+  if (isRefused) renderLink("", "A link for viewers needs a valid viewer token for this show. Stop to enter one.");
+  else renderLink(String(new URL(`../player/#${new URLSearchParams({ show, token })}`, location.href)), "");
 }
 
 const parameters = takeParameters();
+viewerTokenInput.value = parameters.get("viewer_token") ?? "";
 runPage(parameters, async (options, signal) => {
   const stream = await openCamera();
   // A later Go live may be waiting for the same stream.
   if (document.body.dataset.state === "stopped") closeCamera(stream);
   signal.throwIfAborted();
-  showViewerLink(options.show, parameters.get("viewer_token"));
+  void showViewerLink(options.show, viewerTokenInput.value.trim(), signal);
   setActivity("Live", "");
   publisher = new Publisher({
     ...options,
@@ -77,9 +91,13 @@ runPage(parameters, async (options, signal) => {
   });
   return publisher;
 });
-getElement("preview").onclick = () =>
+previewButton.onclick = () =>
   openCamera().then(() => setText("error", ""), (error: Error) => setText("error", describeError(error)));
-getElement("viewer-link").onfocus = () => getElement<HTMLInputElement>("viewer-link").select();
+// The first click of a double click may have hit another button, which this one has then replaced.
+getElement("start").onclick = (event) => {
+  if (event.detail > 1) event.preventDefault();
+};
+viewerLink.onfocus = () => viewerLink.select();
 addEventListener("beforeunload", (event) => {
   if (publisher && publisher.state !== "stopped") event.preventDefault();
 });

@@ -10,6 +10,7 @@ export interface NodeStatus {
   not_ready_reason?: string;
   viewer_count: number;
   capacity: number;
+  origin_only?: boolean;
   join_count: number;
   resume_count: number;
   playback?: Playback;

@@ -31,6 +31,7 @@ type NodeStatus struct {
 	KeyRevision    int       `json:"key_revision"`
 	ViewerCount    int       `json:"viewer_count"`
 	Capacity       int       `json:"capacity"`
+	OriginOnly     bool      `json:"origin_only,omitempty"`
 	JoinCount      uint64    `json:"join_count"`
 	ResumeCount    uint64    `json:"resume_count"`
 	Playback       *Playback `json:"playback,omitempty"` // Only on a relay.

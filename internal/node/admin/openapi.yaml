@@ -241,6 +241,7 @@ components:
         key_revision: {type: integer}
         viewer_count: {type: integer}
         capacity: {type: integer}
+        origin_only: {type: boolean, description: The relay takes hosts and no viewers.}
         join_count: {type: integer, format: int64, description: Viewers admitted by a full handshake since the process started.}
         resume_count: {type: integer, format: int64, description: Tickets redeemed since the process started.}
         playback:

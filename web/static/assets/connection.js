@@ -21,6 +21,9 @@ export function sleep(durationMs) {
 }
 /** Rejects with a StatusError unless the response's status is 2xx. */
 export async function sendRequest(method, { url, token }, headers = {}, body) {
+    // `fetch` would reject such a header with the same TypeError as a network failure.
+    if (/[^!-~]/.test(String(token).trim()))
+        throw new StatusError(401, "the token has a character that no JWT has");
     const response = await fetch(url, {
         method,
         body,

@@ -1,5 +1,5 @@
 /** The form, status line and statistics that both pages share. */
-import { describeError } from "./messages.js";
+import { describeError, isShowEnd } from "./messages.js";
 const STATISTICS_INTERVAL_MS = 1000;
 const STATE_LABELS = { idle: "Ready", connecting: "Connecting", connected: "Connected", recovering: "Reconnecting", stopped: "Stopped" };
 export const video = document.querySelector("video");
@@ -14,7 +14,8 @@ let activity = { label: STATE_LABELS.connected, notice: "" };
 /** Sets what the page says while it is connected. */
 export function setActivity(label, notice) {
     activity = { label, notice };
-    renderState();
+    if (currentState === "connected")
+        renderState();
 }
 function renderState() {
     const isConnected = currentState === "connected";
@@ -25,6 +26,12 @@ function renderState() {
 function showState(state, error) {
     currentState = state;
     renderState();
+    if (error && isShowEnd(error)) {
+        setText("state", "Ended");
+        setText("notice", describeError(error));
+        setText("error", "");
+        return;
+    }
     setText("error", error ? describeError(error) : "");
     if (error)
         console.warn("liverelay:", error.message);

@@ -1,4 +1,6 @@
+import { CueList } from "./cue-list.js";
 import { getElement } from "./dom.js";
+import { showMessagesInFullScreen } from "./full-screen-caption.js";
 import { readFragment, runPage, setActivity, setText, video } from "./page.js";
 import { Player } from "./player.js";
 const ACTIVITIES = {
@@ -24,12 +26,19 @@ soundButton.onclick = () => {
 };
 for (const name of ["playing", "volumechange"])
     video.addEventListener(name, updateSoundButton);
+showMessagesInFullScreen(video, ["error", "connection", "notice", "new-cue"].map((id) => getElement(id)));
 const form = runPage(readFragment(), async (options) => {
     let hasWaitedForHost = false;
+    const cues = new CueList(getElement("cues"), getElement("new-cue"));
     return new Player({
         ...options,
         video,
         onPlaybackBlocked,
+        onCue: (cue) => cues.addCue(cue),
+        onStateChange(state, error) {
+            setText("connection", state === "recovering" ? "Reconnecting…" : "");
+            options.onStateChange?.(state, error);
+        },
         onShowStateChange(state) {
             hasWaitedForHost ||= state !== "live";
             setActivity(...ACTIVITIES[state]);

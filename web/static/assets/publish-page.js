@@ -1,9 +1,13 @@
+import { isFinalError, sendRequest } from "./connection.js";
 import { getElement } from "./dom.js";
 import { describeError } from "./messages.js";
 import { readFragment, runPage, setActivity, setText, video } from "./page.js";
 import { Publisher } from "./publisher.js";
 const CAMERA_CONSTRAINTS = { width: 1280, height: 720, frameRate: 30 };
 const STORAGE_KEY = "publish-parameters";
+const previewButton = getElement("preview");
+const viewerLink = getElement("viewer-link");
+const viewerTokenInput = getElement("viewer-token");
 let camera;
 let publisher;
 /** Moves the fragment into this tab's storage: a host who shares the address must not give away the show. */
@@ -27,7 +31,7 @@ async function requestCamera() {
     for (const track of stream.getTracks())
         track.onended = () => handleLostDevice(stream, track);
     video.srcObject = stream;
-    getElement("preview").hidden = true;
+    previewButton.disabled = true;
     return stream;
 }
 /** The preview and the show share one stream. */
@@ -42,7 +46,7 @@ function closeCamera(stream) {
     for (const track of stream.getTracks())
         track.stop();
     camera = undefined;
-    getElement("preview").hidden = false;
+    previewButton.disabled = false;
 }
 function handleLostDevice(stream, { kind }) {
     const error = new Error(`The ${kind === "video" ? "camera" : "microphone"} has stopped. Check it, and go live again.`);
@@ -50,19 +54,32 @@ function handleLostDevice(stream, { kind }) {
     closeCamera(stream);
     setText("error", error.message);
 }
-function showViewerLink(show, token) {
-    const fragment = new URLSearchParams(token ? { show, token } : { show });
-    getElement("viewer-link").value = String(new URL(`../player/#${fragment}`, location.href));
-    setText("viewer-link-note", token ? "" : "(they also need a viewer token)");
+/** Offers no link that the gateway refuses: the token may be for another show, or may have expired. */
+async function showViewerLink(show, token, signal) {
+    const renderLink = (link, note) => {
+        viewerLink.value = link;
+        viewerLink.parentElement.hidden = !link;
+        setText("viewer-link-note", note);
+    };
+    renderLink("", "");
+    const url = new URL(`../v1/shows/${encodeURIComponent(show)}/state`, location.href);
+    const isRefused = !token || (await sendRequest("GET", { url, token }).then(() => false, isFinalError));
+    if (signal.aborted)
+        return;
+    if (isRefused)
+        renderLink("", "A link for viewers needs a valid viewer token for this show. Stop to enter one.");
+    else
+        renderLink(String(new URL(`../player/#${new URLSearchParams({ show, token })}`, location.href)), "");
 }
 const parameters = takeParameters();
+viewerTokenInput.value = parameters.get("viewer_token") ?? "";
 runPage(parameters, async (options, signal) => {
     const stream = await openCamera();
     // A later Go live may be waiting for the same stream.
     if (document.body.dataset.state === "stopped")
         closeCamera(stream);
     signal.throwIfAborted();
-    showViewerLink(options.show, parameters.get("viewer_token"));
+    void showViewerLink(options.show, viewerTokenInput.value.trim(), signal);
     setActivity("Live", "");
     publisher = new Publisher({
         ...options,
@@ -75,8 +92,13 @@ runPage(parameters, async (options, signal) => {
     });
     return publisher;
 });
-getElement("preview").onclick = () => openCamera().then(() => setText("error", ""), (error) => setText("error", describeError(error)));
-getElement("viewer-link").onfocus = () => getElement("viewer-link").select();
+previewButton.onclick = () => openCamera().then(() => setText("error", ""), (error) => setText("error", describeError(error)));
+// The first click of a double click may have hit another button, which this one has then replaced.
+getElement("start").onclick = (event) => {
+    if (event.detail > 1)
+        event.preventDefault();
+};
+viewerLink.onfocus = () => viewerLink.select();
 addEventListener("beforeunload", (event) => {
     if (publisher && publisher.state !== "stopped")
         event.preventDefault();

@@ -9,7 +9,8 @@ const form = document.querySelector("form");
 let regions = [];
 function showError(error) {
     const needsToken = error instanceof AdminError && error.status === 401;
-    getElement("error").textContent = needsToken && !hasToken() ? "" : (error?.message ?? "");
+    const context = needsToken ? "" : "No current status, so this page cannot tell whether video plays: ";
+    getElement("error").textContent = !error || (needsToken && !hasToken()) ? "" : context + error.message;
     form.hidden = !needsToken;
 }
 async function startPolling() {

@@ -1,18 +1,13 @@
 /** Renders regions, nodes, shows and one show's tree. */
 import { createElement, getElement, updateChildren } from "./dom.js";
+import { STORE_REPLICA_COUNT, compareNames, countVotes, hasQuorum, listAlerts, listMissingNodes, } from "./status-alerts.js";
 import { renderHistory } from "./status-history.js";
-const STORE_REPLICA_COUNT = 3;
 const MAX_ROW_COUNT = 100;
-const MAX_ALERT_NAME_COUNT = 5;
 const numberFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 1 });
-const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 const formatNumber = (value) => (Number.isNaN(value) ? "–" : numberFormat.format(value < 100 ? value : Math.round(value)));
 const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 const markProblem = (text, title = "") => createElement("span", { class: "problem", title }, text);
 const countViewers = ({ nodes }) => nodes.reduce((sum, node) => sum + node.viewer_count, 0);
-const countVotes = ({ nodes }) => nodes.filter((node) => node.role === "store" && node.ready).length;
-const hasQuorum = (overview) => countVotes(overview) > STORE_REPLICA_COUNT / 2;
-const listMissingNodes = ({ down = [], unreachable }) => [...new Set([...down.map(({ name }) => name), ...unreachable.map(({ node }) => node)])].sort(compareNames);
 export function renderStatus(regions, selected) {
     const main = document.querySelector("main");
     const overview = selected.overview ?? { nodes: [], unreachable: [], shows: [], feeds: [] };
@@ -20,27 +15,13 @@ export function renderStatus(regions, selected) {
     main.classList.toggle("stale", selected.error !== undefined);
     updateChildren(getElement("regions"), regions.map((region) => createRegionButton(region, region === selected)));
     updateChildren(getElement("totals"), selected.overview ? createTotals(selected, overview) : []);
-    const alerts = selected.overview ? listAlerts(overview) : [];
-    updateChildren(getElement("alerts"), alerts.map((text) => createElement("li", {}, text)));
+    const alerts = selected.overview && !selected.error ? listAlerts(overview) : [];
+    updateChildren(getElement("alerts"), alerts.map(({ severity, title, text }) => createElement("li", { class: severity }, createElement("strong", {}, title), ` ${text}`)));
     renderHistory(selected.history);
     renderNodes(selected, overview);
     renderShows(selected, overview);
     const feeds = overview.feeds.filter(({ show }) => show === selected.show);
     updateChildren(getElement("tree"), feeds.length > 0 ? createTree(selected, feeds) : []);
-}
-/** Says what is down, what follows from it, and what to do. */
-function listAlerts(overview) {
-    const alerts = [];
-    const names = listMissingNodes(overview);
-    if (names.length > 0) {
-        const list = names.slice(0, MAX_ALERT_NAME_COUNT).join(", ") + (names.length > MAX_ALERT_NAME_COUNT ? ", …" : "");
-        alerts.push(`${formatCount(names.length, "node")} down: ${list}. Check their processes and their network.`);
-    }
-    if (!hasQuorum(overview)) {
-        alerts.push("The ticket store needs two replicas. Video still plays, but a viewer who changes relay needs a full " +
-            "handshake, and you cannot revoke tokens or end shows. Start the stopped stores.");
-    }
-    return alerts;
 }
 function createRegionButton({ name, overview, error }, isSelected) {
     const summary = [error ? markProblem("unreachable") : overview ? formatCount(countViewers(overview), "viewer") : "loading"];

@@ -1,0 +1,58 @@
+/** Says what is down, what that means for viewers, and what to do. */
+
+import type { Overview } from "./status-api.js";
+
+export const STORE_REPLICA_COUNT = 3;
+const MAX_NAME_COUNT = 5;
+
+export interface Alert {
+  /** An outage stops viewers. A degraded region plays, but lacks a function. */
+  severity: "outage" | "degraded" | "minor";
+  title: string;
+  text: string;
+}
+
+export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+export const countVotes = ({ nodes }: Overview) => nodes.filter((node) => node.role === "store" && node.ready).length;
+export const hasQuorum = (overview: Overview) => countVotes(overview) > STORE_REPLICA_COUNT / 2;
+export const listMissingNodes = ({ down = [], unreachable }: Overview) =>
+  [...new Set([...down.map(({ name }) => name), ...unreachable.map(({ node }) => node)])].sort(compareNames);
+
+/** Returns the alerts, the most severe first. */
+export function listAlerts(overview: Overview): Alert[] {
+  const relays = overview.nodes.filter((node) => node.role === "relay" && !node.origin_only);
+  const readyRelays = relays.filter((node) => node.ready);
+  const canPlay = readyRelays.length > 0;
+  const hasFreeSlot = readyRelays.some((node) => node.viewer_count < node.capacity);
+  const hasGateway = overview.nodes.some((node) => node.role === "gateway");
+  const isDown = (role: string) => overview.down?.some((node) => node.role === role);
+  const alerts: Alert[] = [];
+  const addAlert = (severity: Alert["severity"], title: string, ...sentences: (string | false | undefined)[]) =>
+    alerts.push({ severity, title, text: sentences.filter(Boolean).join(" ") });
+
+  if (!canPlay) {
+    addAlert("outage", relays.length === 0 ? "Outage: no relay serves viewers." : "Outage: no relay is ready.",
+      "Viewers get video only if another region takes them. Start the relays, or see their states below.");
+  } else if (!hasFreeSlot) {
+    addAlert("degraded", "All relays are full.", "New viewers cannot join in this region. Add relays.");
+  }
+  if (!hasGateway && isDown("gateway")) {
+    addAlert("degraded", "No gateway is running.", canPlay && "Running video continues, and apps can join.",
+      "New browser viewers and hosts cannot connect in this region. Start a gateway.");
+  }
+  if (!hasQuorum(overview)) {
+    addAlert("degraded", "The store has no quorum.",
+      canPlay && "Video still plays, but a viewer who changes relay needs a full handshake.",
+      "You cannot post cues, revoke tokens or end shows here. Start the stopped stores.");
+  }
+  const names = listMissingNodes(overview);
+  if (names.length > 0) {
+    const list = names.slice(0, MAX_NAME_COUNT).join(", ") + (names.length > MAX_NAME_COUNT ? ", …" : "");
+    addAlert("minor", `${names.length} node${names.length === 1 ? "" : "s"} down: ${list}.`,
+      hasFreeSlot && isDown("relay") && "A lost relay's viewers and hosts move to the others, after a short freeze.",
+      hasGateway && isDown("gateway") && "The other gateways take new viewers.",
+      countVotes(overview) === STORE_REPLICA_COUNT - 1 && "Viewers do not notice one lost store.",
+      "Check the processes and their network.");
+  }
+  return alerts;
+}
