@@ -14,6 +14,7 @@ type childState struct {
 	node  origin.NodeID
 	// hasOtherParents is false if all higher ranks of the child's region are draining or gone.
 	hasOtherParents bool
+	isTransit       bool
 	// viewerCount is what the child reports. dependentCount is the audience of the children that it makes redundant.
 	viewerCount, dependentCount atomic.Int64
 	isRedundant                 atomic.Bool
@@ -55,15 +56,27 @@ func (f *feedState) updateAudiences() {
 		for _, other := range f.children {
 			switch sibling := other.child; {
 			case sibling.node.Region != child.node.Region:
-			case mayFeed(record, sibling.node, child.node):
+			case sibling.canReplace(record, child):
 				isRedundant = child.hasOtherParents
-			case mayFeed(record, child.node, sibling.node):
+			case child.canReplace(record, sibling):
 				dependentCount += sibling.viewerCount.Load()
 			}
 		}
 		child.isRedundant.Store(isRedundant)
 		child.dependentCount.Store(dependentCount)
 	}
+}
+
+// canReplace reports whether the audience of other, a copy into the same region, could be served from this copy.
+func (c *childState) canReplace(record *origin.Record, other *childState) bool {
+	return !c.isTransit && (other.isTransit || mayFeed(record, c.node, other.node))
+}
+
+// isLocalTransit reports whether the feed is a transit feed that serves no other region.
+func (f *feedState) isLocalTransit() bool {
+	return f.transit && !slices.ContainsFunc(f.children, func(holder *Feed) bool {
+		return holder.child.node.Region != f.manager.self.Region
+	})
 }
 
 func (f *feedState) updateSubtreeViewerCount() {

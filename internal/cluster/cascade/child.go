@@ -26,6 +26,8 @@ type childClaims struct {
 	Record  origin.Announcement `json:"record"`
 	// IsOnlyParent means that the child knows no relay in its region from which it could pull instead.
 	IsOnlyParent bool `json:"only,omitempty"`
+	// IsForTransit means that the subscription fills the child's transit feed.
+	IsForTransit bool `json:"for_transit,omitempty"`
 }
 
 // childTokenDomain separates node tokens from other signed node messages, and versions them.
@@ -38,9 +40,12 @@ func (m *Manager) makeChildToken(now time.Time, u *upstream, parent candidate) s
 	record := u.record
 	m.mutex.Lock()
 	record.Expiry = u.feed.source.Record().Expiry
+	isOnlyParent := parent.isOnlyParent && !u.feed.isLocalTransit()
 	m.mutex.Unlock()
-	claims := string(membership.EncodeJSON(
-		childClaims{parent.Node, m.self, parent.Transit, record.MakeAnnouncement(now), parent.isOnlyParent}))
+	claims := string(membership.EncodeJSON(childClaims{
+		Parent: parent.Node, Child: m.self, Transit: parent.Transit, Record: record.MakeAnnouncement(now),
+		IsOnlyParent: isOnlyParent, IsForTransit: u.feed.transit,
+	}))
 	tag := m.options.Keyring.SignNodeMessage([]byte(childTokenDomain + claims))
 	return hex.EncodeToString(tag[:]) + "." + claims
 }
@@ -89,7 +94,9 @@ func (m *Manager) AdmitChild(show, token string) (*Feed, error) {
 		return nil, ErrChildLimit
 	}
 	reference := feed.addHolder(now, holderChild)
-	reference.child = &childState{token: token, node: claims.Child, hasOtherParents: !claims.IsOnlyParent}
+	reference.child = &childState{
+		token: token, node: claims.Child, hasOtherParents: !claims.IsOnlyParent, isTransit: claims.IsForTransit,
+	}
 	feed.children = append(feed.children, reference)
 	feed.updateAudiences()
 	return reference, nil

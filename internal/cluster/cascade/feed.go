@@ -104,5 +104,5 @@ func (f *Feed) Release() {
 }
 
 // IsCutOff reports whether viewers would do better on another relay: this one is isolated, cannot reach the show's
-// directory, or gets no frames from a live origin. A dead origin leaves it false.
+// directory, or gets the frames of a live origin too late or not at all. A dead origin or a late host leaves it false.
 func (f *Feed) IsCutOff() bool { return f.state.isCutOff.Load() || f.state.manager.isIsolated.Load() }

@@ -41,9 +41,13 @@ func (d *latenessDetector) recordFrame(now time.Time, frame *media.Frame) bool {
 	return d.recordLateness(now)
 }
 
+func (d *latenessDetector) isLate(now time.Time) bool {
+	return now.Sub(d.lastLateTime) < latenessTimeout
+}
+
 // recordLateness takes a late frame or a suspension of the video, and reports whether a comparison starts.
 func (d *latenessDetector) recordLateness(now time.Time) bool {
-	if now.Sub(d.lastLateTime) >= latenessTimeout {
+	if !d.isLate(now) {
 		d.startTime = now
 	}
 	d.lastLateTime = now

@@ -58,8 +58,8 @@ func (n *socketNetwork) runLinks(ctx context.Context) error {
 }
 
 // HandleDatagram, Poll and Err implement udpio.Machine.
-func (n *socketNetwork) HandleDatagram(_ time.Time, _ udpio.Path, data []byte) {
-	n.client.HandleDatagram(time.Now(), data)
+func (n *socketNetwork) HandleDatagram(receiveTime time.Time, _ udpio.Path, data []byte) {
+	n.client.HandleDatagram(time.Now(), receiveTime, data)
 }
 
 func (n *socketNetwork) Poll(now time.Time, _ udpio.Output) time.Time { return n.client.Poll(now) }

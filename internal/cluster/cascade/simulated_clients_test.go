@@ -143,7 +143,8 @@ func (f *fleet) measureTree() (shape treeShape) {
 	}
 	for name := range parents {
 		depth := 0
-		for ; parents[name] != ""; name = parents[name] {
+		// Two roots can be each other's parent, one of them through its transit feed.
+		for ; parents[name] != "" && depth <= len(parents); name = parents[name] {
 			depth++
 		}
 		shape.depth = max(shape.depth, depth)

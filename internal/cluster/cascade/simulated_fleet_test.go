@@ -31,6 +31,7 @@ const (
 	simulatedBackboneDelay     = 75 * time.Millisecond
 	simulatedKeepaliveInterval = 50 * time.Millisecond
 	simulatedCapacity          = 6000
+	stutterPeriod              = 600 * time.Millisecond
 	simulatedPeerCount         = 3
 )
 
@@ -49,6 +50,9 @@ type fleet struct {
 	isBlocked atomic.Pointer[func(a, b *node) bool]
 	// isCongested, if set, makes a parent suspend the video of a child, or end its subscription if that is redundant.
 	isCongested atomic.Pointer[func(parent, child *node, demand relaylink.Demand) bool]
+	// isStuttering, if set, makes a parent send to a child only in the first simulatedKeepaliveInterval of each
+	// stutterPeriod.
+	isStuttering atomic.Pointer[func(parent, child *node) bool]
 	// endTime, if not 0, ends every show for the tokens issued up to then.
 	endTime atomic.Int64
 
@@ -271,6 +275,7 @@ type simulatedSession struct {
 	wake          chan struct{}
 	cancel        context.CancelFunc
 	openTime      time.Time
+	admissionTime time.Time
 	nextFrameTime time.Time
 	delay         time.Duration
 	feed          *Feed
@@ -288,12 +293,18 @@ func (s *simulatedSession) run(ctx context.Context) {
 		case <-s.wake:
 		case <-timer.C:
 		}
-		if now := time.Now(); now.Sub(s.openTime) >= 2*s.delay && s.child.canReach(s.parent) {
+		if now := time.Now(); now.Sub(s.openTime) >= 2*s.delay && s.child.canReach(s.parent) && !s.isPaused(now) {
 			s.request.Subscriber.HandleKeepalive(now)
 			s.receiveFrames(now)
 		}
 	}
 	s.request.Subscriber.HandleEnd(time.Now())
+}
+
+func (s *simulatedSession) isPaused(now time.Time) bool {
+	isStuttering := s.child.fleet.isStuttering.Load()
+	phase := time.Duration((uint64(now.UnixNano()) + uint64(s.parent.member.ID)>>1) % uint64(stutterPeriod))
+	return isStuttering != nil && (*isStuttering)(s.parent, s.child) && phase >= simulatedKeepaliveInterval
 }
 
 // receiveFrames delivers all that has arrived by now.
@@ -327,6 +338,9 @@ func (s *simulatedSession) receiveFrames(now time.Time) {
 			if arrivalTime.After(now) {
 				s.nextFrameTime = transport.PickEarlier(s.nextFrameTime, arrivalTime)
 				break
+			}
+			if min(now.Sub(frame.ArrivalTime), now.Sub(s.admissionTime)) > relaylink.MaxHopDelay+3*s.delay {
+				s.request.Subscriber.HandleLateness(now)
 			}
 			s.positions[track] = frame.Position
 			s.request.Subscriber.HandleFrame(now, &media.Frame{
@@ -362,6 +376,7 @@ func (s *simulatedSession) requestAdmission() {
 			s.positions[track] = latest.Position
 		}
 	}
+	s.admissionTime = time.Now()
 	wake := s.wake
 	s.unsubscribe = s.feed.Stream.Subscribe(func() {
 		select {

@@ -19,7 +19,7 @@ type ShowStatus struct {
 	// IsOrigin is true if this relay is the source, and HasStandby if it holds a standby or another waiting host.
 	IsOrigin   bool `json:"is_origin"`
 	HasStandby bool `json:"has_standby"`
-	// IsTransit marks a second feed of the show, for a region that cannot reach the origin.
+	// IsTransit marks a second feed of the show, for a root whose own path to the origin is cut or late.
 	IsTransit bool `json:"is_transit"`
 	IsCutOff  bool `json:"is_cut_off"`
 	// IsSuspended means that a congested link above this relay carries only the show's audio.

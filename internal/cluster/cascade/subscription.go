@@ -24,6 +24,8 @@ type subscription struct {
 
 	openTime, lastDatagramTime                       time.Time
 	lastFrameTime, lastVideoTime, lastSuspensionTime time.Time
+	// deliveryStartTime is the end of the latest time in which the subscription did not deliver.
+	deliveryStartTime time.Time
 	// lastLateTime is when a track was last more than maxTrackLag behind the cache.
 	lastLateTime time.Time
 	// comparisonEndTime keeps the subscription open beside a more preferred one that delivers.
@@ -80,11 +82,31 @@ func (s *subscription) appendFrame(now time.Time, frame *media.Frame) {
 		}
 		return
 	}
-	s.lastFrameTime = now
-	u.silenceStart = now
+	s.recordDelivery(now)
 	if frame.Track.IsVideo() {
 		s.lastVideoTime = now
 	}
+}
+
+// recordDelivery ends the feed's silence, unless the parent is late.
+func (s *subscription) recordDelivery(now time.Time) {
+	u := s.upstream
+	if !s.isDelivering(now) {
+		s.deliveryStartTime = now
+	}
+	s.lastFrameTime = now
+	if s.isLate() {
+		u.lateParents.recordDelivery(now, &s.parent, s.deliveryStartTime)
+	} else {
+		u.silenceStart = now
+	}
+}
+
+func (s *subscription) isLate() bool { return s.upstream.lateParents.contains(&s.parent) }
+
+// HandleLateness implements relaylink.Subscriber.
+func (s *subscription) HandleLateness(now time.Time) {
+	s.handleEvent(now, func() { s.upstream.lateParents.recordReport(now, &s.parent) })
 }
 
 // HandleSuspension implements relaylink.Subscriber. A suspension counts as a frame, or else a show without audio
@@ -94,8 +116,7 @@ func (s *subscription) HandleSuspension(now time.Time) {
 		u := s.upstream
 		u.feed.source.RecordSuspension(now)
 		u.isComparisonDue = u.lateness.recordLateness(now) || u.isComparisonDue
-		u.silenceStart = now
-		s.lastFrameTime = now
+		s.recordDelivery(now)
 		s.lastSuspensionTime = now
 		if slices.ContainsFunc(u.subscriptions, func(other *subscription) bool { return other.hasVideo(now) }) {
 			s.lastLateTime = now

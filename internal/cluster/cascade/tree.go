@@ -23,6 +23,9 @@ const (
 	// lastResortDelay is the same for all other relays. They would overload the origin's child limit,
 	// so they first give gossip time to remove the dead.
 	lastResortDelay = 8 * time.Second
+	// otherRootDelay is the silence after which the first root pulls from the second. A retry and third regions come
+	// before, because silence more often means that the whole backbone path is cut.
+	otherRootDelay = 2 * subscriptionRetryInterval
 )
 
 // candidate is a relay from which a feed may be pulled.
@@ -90,6 +93,12 @@ func listCandidates(record *origin.Record, self origin.NodeID, members []members
 		originCandidate.minSilence = originFallbackDelay
 	}
 	addCandidate(originCandidate)
+	if rank == 0 && !isOriginRegion && len(ranked) > 1 {
+		// The second root's own feed may come from this relay, but its transit feed never does.
+		otherRoot := makeCandidate(ranked[1], ranked[1].PickInternalAddress())
+		otherRoot.Transit, otherRoot.minSilence = true, otherRootDelay
+		addCandidate(otherRoot)
+	}
 	return candidates
 }
 

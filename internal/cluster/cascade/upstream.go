@@ -44,6 +44,8 @@ const (
 // silence does not say which relay above has failed. Once one delivers, it closes the less preferred
 // ones and keeps trying the more preferred, so a tree converges without a gap.
 //
+// The frames of a parent that reports lateness enter the cache, but count as silence (late_parents.go).
+//
 // While frames are late or video is suspended, it briefly opens one more subscription. If that one is ahead, the
 // late one falls behind the cache and no longer counts as delivering.
 type upstream struct {
@@ -56,6 +58,8 @@ type upstream struct {
 	transitParents atomic.Pointer[[]candidate]
 	// isSuspended means that parent sends no video because of congestion.
 	isSuspended atomic.Bool
+	// isTooLate means that for cutOffSilence only late parents have delivered, and that viewers cannot hide the delay.
+	isTooLate atomic.Bool
 
 	// mutex guards the rest, and all methods but run require it. It is taken before Manager.mutex.
 	mutex sync.Mutex
@@ -70,6 +74,7 @@ type upstream struct {
 	nextProbeTime          time.Time
 	nextTransitRequestTime time.Time
 	lateness               latenessDetector
+	lateParents            lateParents
 	isComparisonDue        bool
 	nextComparisonIndex    int
 
@@ -84,6 +89,7 @@ func newUpstream(now time.Time, feed *feedState) *upstream {
 	u := &upstream{manager: feed.manager, feed: feed, record: *feed.source.Record(), silenceStart: now}
 	score := rendezvous.HashShow(feed.show).Score(u.manager.self.Relay)
 	u.lateness.jitter = time.Duration(score % uint64(maxComparisonJitter))
+	u.lateParents.reportTimes = map[netip.AddrPort]time.Time{}
 	return u
 }
 
@@ -116,31 +122,67 @@ func (u *upstream) poll(now time.Time) {
 	if best != nil || !now.Before(u.renewalEndTime) {
 		u.closeOutdatedSubscriptions()
 	}
+	isTimely := best != nil && !best.isLate()
 	u.closeSubscriptions(func(subscription *subscription) bool {
-		isSuperseded := best != nil && subscription != best && u.getPreference(subscription) >= bestIndex
 		return now.Sub(subscription.lastDatagramTime) >= subscriptionRetryInterval ||
-			(isSuperseded && now.After(subscription.comparisonEndTime))
+			(isTimely && subscription != best && u.isSuperseded(now, subscription, bestIndex))
 	})
+	u.publishState(now, best)
+	if !isTimely {
+		u.recoverFeed(now)
+		u.timer.Reset(upstreamPollInterval)
+		return
+	}
+	if u.isComparisonDue {
+		u.isComparisonDue = false
+		u.openComparisonSubscription(now)
+	}
+	u.probePreferredParents(now, bestIndex)
+	u.timer.Reset(best.lastFrameTime.Add(best.silenceTimeout).Sub(now))
+}
+
+// isSuperseded reports whether the timely delivery of the candidate at bestIndex makes subscription useless.
+func (u *upstream) isSuperseded(now time.Time, subscription *subscription, bestIndex int) bool {
+	return u.lateParents.hasReportedSince(&subscription.parent, subscription.openTime) ||
+		(u.getPreference(subscription) >= bestIndex && now.After(subscription.comparisonEndTime))
+}
+
+// publishState stores what other goroutines read. best may be nil.
+func (u *upstream) publishState(now time.Time, best *subscription) {
 	u.isSuspended.Store(best != nil && now.Sub(best.lastSuspensionTime) < best.silenceTimeout)
-	deadline := now.Add(upstreamPollInterval)
+	u.isTooLate.Store(now.Sub(u.silenceStart) > cutOffSilence && u.lateness.isLate(now))
 	if best == nil {
 		u.parent.Store(nil)
-		u.recoverFeed(now)
 	} else {
-		deadline = best.lastFrameTime.Add(best.silenceTimeout)
 		u.parent.Store(&best.parent)
-		if u.isComparisonDue {
-			u.isComparisonDue = false
-			u.openComparisonSubscription(now)
-		}
-		if bestIndex == 0 {
-			u.nextCandidateIndex = 0
-		} else if !now.Before(u.nextProbeTime) {
-			u.nextProbeTime = now.Add(parentRecoveryTimeout)
-			u.openNextSubscription(now, u.candidates[:bestIndex], &u.nextCandidateIndex)
-		}
 	}
-	u.timer.Reset(deadline.Sub(now))
+}
+
+func (u *upstream) probePreferredParents(now time.Time, bestIndex int) {
+	if bestIndex == 0 {
+		u.nextCandidateIndex = 0
+	} else if !now.Before(u.nextProbeTime) &&
+		u.openNextSubscription(now, bestIndex, &u.nextCandidateIndex, u.mayProbe) != nil {
+		u.nextProbeTime = now.Add(parentRecoveryTimeout)
+	}
+}
+
+// mayRecoverFrom reports whether the feed's silence justifies the candidate at index. Only the last resort has to wait
+// when all candidates before it are late.
+func (u *upstream) mayRecoverFrom(now time.Time, index int) bool {
+	minSilence := u.candidates[index].minSilence
+	isNotLate := func(parent candidate) bool { return !u.lateParents.contains(&parent) }
+	return now.Sub(u.silenceStart) >= minSilence ||
+		(minSilence < lastResortDelay && !slices.ContainsFunc(u.candidates[:index], isNotLate))
+}
+
+// mayProbe reports whether a feed with a timely parent may also subscribe to the candidate at index.
+func (u *upstream) mayProbe(now time.Time, index int) bool {
+	parent, retryDelay := &u.candidates[index], localRetryDelay
+	if parent.Node.Region != u.manager.self.Region {
+		retryDelay = backboneRetryDelay
+	}
+	return u.mayRecoverFrom(now, index) && !u.lateParents.hasReportedSince(parent, now.Add(-retryDelay))
 }
 
 func (u *upstream) updateCandidates(now time.Time) {
@@ -185,10 +227,14 @@ func (u *upstream) getPreference(subscription *subscription) int {
 	return len(u.candidates)
 }
 
+// findBestSubscription returns the most preferred one that delivers. It is late only if all of those are.
 func (u *upstream) findBestSubscription(now time.Time) (best *subscription, bestIndex int) {
 	for _, subscription := range u.subscriptions {
-		index := u.getPreference(subscription)
-		if subscription.isDelivering(now) && (best == nil || index < bestIndex) {
+		if !subscription.isDelivering(now) {
+			continue
+		}
+		index, isLate := u.getPreference(subscription), subscription.isLate()
+		if best == nil || (best.isLate() && !isLate) || (best.isLate() == isLate && index < bestIndex) {
 			best, bestIndex = subscription, index
 		}
 	}
@@ -215,26 +261,28 @@ func (u *upstream) recoverFeed(now time.Time) {
 	if len(u.subscriptions) > 0 {
 		newest := u.subscriptions[len(u.subscriptions)-1]
 		isResponsive := !newest.hasEnded && now.Sub(newest.lastDatagramTime) < newest.silenceTimeout
-		if isResponsive && min(silence, now.Sub(newest.openTime)) < parentRecoveryTimeout {
+		if isResponsive && !newest.isLate() && min(silence, now.Sub(newest.openTime)) < parentRecoveryTimeout {
 			return
 		}
 	}
-	u.openNextSubscription(now, u.candidates, &u.nextCandidateIndex)
+	u.openNextSubscription(now, len(u.candidates), &u.nextCandidateIndex, u.mayRecoverFrom)
 }
 
 func (u *upstream) openComparisonSubscription(now time.Time) {
-	if opened := u.openNextSubscription(now, u.candidates, &u.nextComparisonIndex); opened != nil {
+	if opened := u.openNextSubscription(now, len(u.candidates), &u.nextComparisonIndex, u.mayProbe); opened != nil {
 		opened.comparisonEndTime = now.Add(comparisonDuration)
 	}
 }
 
-// openNextSubscription subscribes to the next of candidates, in round-robin order, that has no subscription. It
-// returns nil if there is no such candidate.
-func (u *upstream) openNextSubscription(now time.Time, candidates []candidate, nextIndex *int) *subscription {
-	for offset := range candidates {
-		index := (min(*nextIndex, len(candidates)) + offset) % len(candidates)
-		parent := candidates[index]
-		if u.findSubscription(parent.Address) == nil && now.Sub(u.silenceStart) >= parent.minSilence {
+// openNextSubscription subscribes to the next of the first candidateCount candidates, in round-robin order, that is
+// eligible and has no subscription. It returns nil if there is no such candidate.
+func (u *upstream) openNextSubscription(
+	now time.Time, candidateCount int, nextIndex *int, isEligible func(now time.Time, index int) bool,
+) *subscription {
+	for offset := range candidateCount {
+		index := (min(*nextIndex, candidateCount) + offset) % candidateCount
+		parent := u.candidates[index]
+		if u.findSubscription(parent.Address) == nil && isEligible(now, index) {
 			*nextIndex = index + 1
 			return u.openSubscription(now, parent)
 		}

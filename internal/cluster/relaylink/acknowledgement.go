@@ -27,13 +27,13 @@ type receivedPackets struct {
 }
 
 // addPacket reports whether index opens or fills a gap, which the parent should learn at once.
-func (r *receivedPackets) addPacket(now time.Time, index transport.PacketIndex) (isOutOfOrder bool) {
+func (r *receivedPackets) addPacket(receiveTime time.Time, index transport.PacketIndex) (isOutOfOrder bool) {
 	expectedIndex := r.indexes.end()
 	if expectedIndex == 0 {
-		r.firstTime = now
+		r.firstTime = receiveTime
 	}
 	if uint64(index) >= expectedIndex {
-		r.highestTime = now
+		r.highestTime = receiveTime
 	}
 	r.indexes.add(span{uint64(index), uint64(index) + 1})
 	for len(r.indexes) > maxAcknowledgedSpans || r.indexes.end()-r.indexes[0].end > maxPacketsInFlight {

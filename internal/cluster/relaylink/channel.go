@@ -106,11 +106,13 @@ func (c *channel) padPacket() {
 }
 
 // sendPacket sends the collected records, or a keepalive if there are none.
-func (c *channel) sendPacket() transport.PacketIndex {
-	index := c.sender.WriteRTP(c.header, c.payload)
+func (c *channel) sendPacket() {
+	c.sendCopy()
 	c.payload = c.payload[:0]
-	return index
 }
+
+// sendCopy sends the collected records under a new packet index, and keeps them.
+func (c *channel) sendCopy() transport.PacketIndex { return c.sender.WriteRTP(c.header, c.payload) }
 
 // sendClose tells the peer that the connection has ended.
 func (c *channel) sendClose() {

@@ -55,8 +55,9 @@ func (c *Client) enqueueSubscription(subscription *Subscription) {
 	c.options.Wake()
 }
 
-// HandleDatagram may modify datagram, and does not retain it.
-func (c *Client) HandleDatagram(now time.Time, datagram []byte) {
+// HandleDatagram may modify datagram, and does not retain it. receiveTime is the kernel's, so that the time in the
+// socket's buffer does not look like a queue on the path.
+func (c *Client) HandleDatagram(now, receiveTime time.Time, datagram []byte) {
 	if !IsDatagram(datagram) {
 		return
 	}
@@ -66,7 +67,7 @@ func (c *Client) HandleDatagram(now time.Time, datagram []byte) {
 	case payloadType == typeHandshake:
 		connection.handleServerFlight(now, datagram)
 	default:
-		connection.handlePacket(now, datagram)
+		connection.handlePacket(now, receiveTime, datagram)
 	}
 }
 

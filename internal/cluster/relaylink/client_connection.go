@@ -96,7 +96,7 @@ func (c *clientConnection) recordActivity(now time.Time) {
 	}
 }
 
-func (c *clientConnection) handlePacket(now time.Time, datagram []byte) {
+func (c *clientConnection) handlePacket(now, receiveTime time.Time, datagram []byte) {
 	if c.channel == nil {
 		return
 	}
@@ -104,7 +104,7 @@ func (c *clientConnection) handlePacket(now time.Time, datagram []byte) {
 	if err != nil {
 		return
 	}
-	if isOutOfOrder := c.received.addPacket(now, index); isOutOfOrder {
+	if isOutOfOrder := c.received.addPacket(receiveTime, index); isOutOfOrder {
 		c.deadline = now
 	}
 	for received := range parseRecords(payload) {
@@ -112,12 +112,12 @@ func (c *clientConnection) handlePacket(now time.Time, datagram []byte) {
 			c.close(now)
 			return
 		}
-		c.handleRecord(now, received)
+		c.handleRecord(now, receiveTime, received)
 	}
 	c.recordActivity(now)
 }
 
-func (c *clientConnection) handleRecord(now time.Time, received record) {
+func (c *clientConnection) handleRecord(now, receiveTime time.Time, received record) {
 	subscription := c.subscriptions[received.id]
 	if subscription == nil {
 		c.closedIDs[received.id] = struct{}{}
@@ -126,9 +126,11 @@ func (c *clientConnection) handleRecord(now time.Time, received record) {
 	subscription.isAnswered = true
 	switch received.kind {
 	case recordFragment:
-		subscription.handleFragment(now, received.body)
+		subscription.handleFragment(now, receiveTime, received.body)
 	case recordSuspended:
 		subscription.request.Subscriber.HandleSuspension(now)
+	case recordLate:
+		subscription.request.Subscriber.HandleLateness(now)
 	case recordEnded:
 		c.endSubscription(now, subscription)
 	default:

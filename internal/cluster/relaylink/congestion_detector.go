@@ -7,11 +7,18 @@ const (
 	measurementInterval = 2 * keepaliveInterval
 	// maxMeasurementWeight keeps one interval, however long, from making a link congested.
 	maxMeasurementWeight = 3 * keepaliveInterval
-	// overloadLossRatio separates random loss from an overload. Retransmissions add to a full bottleneck's load, so
-	// there the loss grows until it passes any threshold.
-	overloadLossRatio = 0.15
-	// minExcessLoss is the number of losses beyond that ratio which random loss of 10% reaches once in 10,000 tries.
+	// overloadLossRatio is the loss from which a path with a queue is overloaded. A full buffer delays every packet that
+	// it does not drop, so loss without minFullBufferDelay is random.
+	overloadLossRatio  = 0.15
+	minFullBufferDelay = 8 * time.Millisecond
+	// maxRandomLossRatio is the loss from which a path without a queue is overloaded too, as behind a policer.
+	// Retransmissions add to a full bottleneck's load, so there the loss grows until it passes any threshold.
+	maxRandomLossRatio = 0.55
+	// minExcessLoss is the number of losses beyond overloadLossRatio which random loss of 10% reaches once in 10,000
+	// tries.
 	minExcessLoss = 8
+	// lossRatioWindow is the number of packets over which lossRatio is a mean: one second of one show.
+	lossRatioWindow = 200
 	// overloadDelay is the queueing delay from which a growing queue is an overload, where buffers are deep.
 	overloadDelay = 2 * queueDelay
 	// queueDelay and queueLossRatio are the early signs of an overload. queueDelay exceeds the wake intervals of both
@@ -62,8 +69,14 @@ type congestionDetector struct {
 	baseTransitTime time.Time
 	// peakDelay is the highest queueing delay since it was last below overloadDelay.
 	peakDelay, previousDelay time.Duration
-	// excessLoss is the cumulative sum (CUSUM) of the losses beyond overloadLossRatio.
+	// excessLoss is the cumulative sum (CUSUM) of the losses beyond the ratio that means an overload.
 	excessLoss float64
+	lossRatio  float64
+}
+
+// hasRandomLoss reports whether the path loses many packets although it has no queue.
+func (d *congestionDetector) hasRandomLoss() bool {
+	return d.lossRatio > queueLossRatio && d.previousDelay < minFullBufferDelay
 }
 
 // recordTransit takes a packet's one-way delay plus the offset between the two clocks. A round trip would also grow
@@ -77,10 +90,12 @@ func (d *congestionDetector) recordTransit(transit time.Duration) {
 
 func (d *congestionDetector) recordPacket(size int, isDelivered bool) {
 	d.totals.packetCount++
+	d.lossRatio -= d.lossRatio / lossRatioWindow
 	if isDelivered {
 		d.totals.deliveredSize += size
 	} else {
 		d.totals.lostCount++
+		d.lossRatio += 1.0 / lossRatioWindow
 	}
 }
 
@@ -113,7 +128,10 @@ func (d *congestionDetector) classifyInterval(now time.Time, totals intervalTota
 	isQueueDraining := delay < d.previousDelay-minDrain
 	d.previousDelay = delay
 	lostCount, packetCount := float64(totals.lostCount), float64(totals.packetCount)
-	excessLoss := lostCount - overloadLossRatio*packetCount
+	excessLoss := lostCount - maxRandomLossRatio*packetCount
+	if delay >= minFullBufferDelay {
+		excessLoss = lostCount - overloadLossRatio*packetCount
+	}
 	d.excessLoss = min(max(d.excessLoss+excessLoss, 0), 2*minExcessLoss)
 	switch {
 	case isQueueGrowing:

@@ -45,14 +45,22 @@ func TestFullBackboneKeepsTheLargestAudiencesPlaying(t *testing.T) {
 		for seed := range *seedCount {
 			t.Run(fmt.Sprint(test.name, ", seed ", seed), func(t *testing.T) {
 				t.Parallel()
-				runBottleneck(t, seed, test)
+				runBottleneck(t, newNetwork(t, seed), test)
 			})
 		}
 	}
 }
 
-func runBottleneck(t *testing.T, seed uint64, test bottleneckCase) {
-	n := newNetwork(t, seed)
+func TestPolicerIsNotTakenForRandomLoss(t *testing.T) {
+	t.Parallel()
+	for seed := range *seedCount {
+		n := newNetwork(t, seed)
+		n.isPolicer = true
+		runBottleneck(t, n, bottleneckCase{"policer", 6, 0.8, 100 * time.Millisecond, 25})
+	}
+}
+
+func runBottleneck(t *testing.T, n *network, test bottleneckCase) {
 	for range test.linkCount {
 		n.addPair(time.Duration(40+n.random.IntN(110)) * time.Millisecond).lossRatio = 0.001
 	}

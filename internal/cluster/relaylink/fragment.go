@@ -25,6 +25,8 @@ type fragment struct {
 	frame      *media.Frame
 	number     frameNumber
 	start, end int
+	// lossCount is how often these bytes were lost.
+	lossCount int
 }
 
 // overhead returns the size of the fragment's record without the data.

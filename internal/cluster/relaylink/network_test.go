@@ -55,6 +55,8 @@ type network struct {
 	shows   []*show
 	// bottleneck, if set, is shared by all packets from parents.
 	bottleneck *link.Bottleneck
+	// isPolicer makes the bottleneck a token bucket, which drops the same packets but delays none.
+	isPolicer bool
 }
 
 func newNetwork(t testing.TB, seed uint64) *network {
@@ -99,7 +101,9 @@ type pair struct {
 	lossRatio, duplicationRatio float64
 	// pauseEndTimes says for each side when it runs again. Its socket keeps the datagrams until then.
 	pauseEndTimes [2]time.Time
-	inputs        [2][][]byte
+	inputs        [2][]udpio.Datagram
+	// readDelays is how long each side leaves a datagram in its socket.
+	readDelays [2]time.Duration
 	// observe, if set, sees each datagram that is sent.
 	observe func(sender side, datagram []byte)
 }
@@ -138,13 +142,13 @@ func (p *pair) openSource(_ udpio.Path, name, token string) (Source, error) {
 func (p *pair) poll() {
 	if !p.Now().Before(p.pauseEndTimes[sideChild]) {
 		for _, datagram := range p.takeInput(sideChild) {
-			p.client.HandleDatagram(p.Now(), datagram)
+			p.client.HandleDatagram(p.Now(), datagram.ReceiveTime, datagram.Data)
 		}
 		p.client.Poll(p.Now())
 	}
 	if !p.Now().Before(p.pauseEndTimes[sideParent]) {
 		for _, datagram := range p.takeInput(sideParent) {
-			_ = p.deliverToServer(udpio.Path{}, datagram)
+			_ = p.handleAtServer(&datagram)
 		}
 		if !p.serverDeadline.IsZero() && !p.Now().Before(p.serverDeadline) {
 			p.serverDeadline = p.server.Poll(p.Now())
@@ -154,14 +158,21 @@ func (p *pair) poll() {
 	p.transmit(sideChild, &p.childOutput, sideParent)
 }
 
-func (p *pair) takeInput(receiver side) [][]byte {
-	datagrams := p.inputs[receiver]
-	p.inputs[receiver] = nil
-	return datagrams
+func (p *pair) takeInput(receiver side) []udpio.Datagram {
+	datagrams, count := p.inputs[receiver], 0
+	for count < len(datagrams) && p.Now().Sub(datagrams[count].ReceiveTime) >= p.readDelays[receiver] {
+		count++
+	}
+	p.inputs[receiver] = datagrams[count:]
+	return datagrams[:count]
 }
 
 func (p *pair) deliverToServer(path udpio.Path, datagram []byte) error {
-	needsPoll, err := p.server.HandleDatagram(p.Now(), &udpio.Datagram{Path: path, Data: datagram})
+	return p.handleAtServer(&udpio.Datagram{Path: path, Data: datagram})
+}
+
+func (p *pair) handleAtServer(datagram *udpio.Datagram) error {
+	needsPoll, err := p.server.HandleDatagram(p.Now(), datagram)
 	if needsPoll {
 		p.serverDeadline = p.Now()
 	}
@@ -180,6 +191,9 @@ func (p *pair) transmit(sender side, queue *datagramQueue, receiver side) {
 		departureTime, isAccepted := p.Now().Add(time.Duration(index)), true
 		if sender == sideParent && p.bottleneck != nil {
 			departureTime, isAccepted = p.bottleneck.SchedulePacket(p.Now(), len(datagram)+udpHeaders)
+			if p.isPolicer {
+				departureTime = p.Now().Add(time.Duration(index))
+			}
 		}
 		if !isAccepted || p.random.Float64() < p.lossRatio {
 			continue
@@ -195,7 +209,7 @@ func (p *pair) transmit(sender side, queue *datagramQueue, receiver side) {
 func (p *pair) scheduleArrival(departureTime time.Time, receiver side, datagram []byte) {
 	delay := p.rtt/2 + time.Duration(p.random.Float64()*float64(p.jitter))
 	p.ScheduleEvent(departureTime.Sub(p.Now())+delay, func() {
-		p.inputs[receiver] = append(p.inputs[receiver], datagram)
+		p.inputs[receiver] = append(p.inputs[receiver], udpio.Datagram{Data: datagram, ReceiveTime: p.Now()})
 	})
 }
 
@@ -212,8 +226,8 @@ type show struct {
 	reportedViewerCount, openSourceCount int
 	isClosed, isSuspendedAbove, hasEnded bool
 
-	suspensionCount, gapCount int
-	firstFrameTime            time.Time
+	suspensionCount, latenessCount, gapCount int
+	firstFrameTime                           time.Time
 	// timelyCounts holds, for audio and for video, the frames captured in each second that arrived in time to play.
 	timelyCounts [trackClassCount]map[int]int
 }
@@ -298,6 +312,7 @@ func (s *show) countImpairedSeconds(class trackClass, first, end int) (count int
 
 func (s *show) HandleKeepalive(time.Time)  {}
 func (s *show) HandleSuspension(time.Time) { s.suspensionCount++ }
+func (s *show) HandleLateness(time.Time)   { s.latenessCount++ }
 func (s *show) HandleEnd(time.Time)        { s.hasEnded = true }
 func (s *show) ViewerCount() int           { return s.demand.ViewerCount }
 func (s *show) Stream() *media.Stream      { return s.parentStream }

@@ -6,10 +6,16 @@ import (
 	"github.com/liverelay/liverelay/internal/support/deque"
 )
 
+// repairCopyCounts is how often a path with random loss gets a packet, by the lossCount of its fragments. Each repair
+// takes a round trip. At 20% loss, these counts cost 45% more packets, and 1 fragment in 2 million needs a third repair.
+var repairCopyCounts = [...]int{1, 2, 6}
+
 type sentPacket struct {
 	sendTime            time.Time
 	size, fragmentCount uint16
 	isAcknowledged      bool
+	// isRepeated means that the next packet has the same payload. Only the last copy has a fragmentCount.
+	isRepeated bool
 }
 
 type sentFragment struct {
@@ -33,6 +39,10 @@ type packetSender struct {
 	nextIndex         uint64
 	fragments         deque.Deque[sentFragment]
 	nextFragmentCount uint16
+	// nextLossCount is the highest lossCount in the next packet.
+	nextLossCount int
+	// isCopyAcknowledged means that an earlier copy of the oldest packet in flight has arrived.
+	isCopyAcknowledged bool
 
 	// acknowledgedEnd is the index after the highest acknowledged packet, and latestRTT that packet's round trip.
 	acknowledgedEnd uint64
@@ -41,7 +51,7 @@ type packetSender struct {
 
 func (p *packetSender) firstIndex() uint64 { return p.nextIndex - uint64(p.inFlight.Len()) }
 
-func (p *packetSender) handleAcknowledgement(now time.Time, received *acknowledgement) {
+func (p *packetSender) handleAcknowledgement(receiveTime time.Time, received *acknowledgement) {
 	p.reordering.detectSpuriousLoss(received)
 	firstIndex := p.firstIndex()
 	if received.end <= firstIndex || received.end > p.nextIndex {
@@ -50,7 +60,7 @@ func (p *packetSender) handleAcknowledgement(now time.Time, received *acknowledg
 	if received.end > p.acknowledgedEnd {
 		p.acknowledgedEnd = received.end
 		sendTime := p.inFlight.At(int(received.end - 1 - firstIndex)).sendTime
-		p.latestRTT = max(now.Sub(sendTime)-received.delay, 0)
+		p.latestRTT = max(receiveTime.Sub(sendTime)-received.delay, 0)
 		p.congestion.detector.recordTransit(received.arrivalTime - sendTime.Sub(p.startTime))
 	}
 	for indexes := range received.spans {
@@ -82,8 +92,11 @@ func (p *packetSender) resolvePacket(packet sentPacket) {
 		p.metrics.lostPackets.Inc()
 		p.reordering.recordLoss(p.firstIndex() - 1)
 	}
+	isDelivered := packet.isAcknowledged || p.isCopyAcknowledged
+	p.isCopyAcknowledged = isDelivered && packet.isRepeated
 	for range packet.fragmentCount {
-		if sent := p.fragments.PopFront(); !packet.isAcknowledged {
+		if sent := p.fragments.PopFront(); !isDelivered {
+			sent.lossCount++
 			sent.queue.lost.PushBack(sent.fragment)
 		}
 	}
@@ -115,6 +128,7 @@ func (p *packetSender) writeFragment(id subscriptionID, queue *fragmentQueue) {
 	p.channel.payload = taken.appendRecord(p.channel.payload, id)
 	p.fragments.PushBack(sentFragment{taken, queue})
 	p.nextFragmentCount++
+	p.nextLossCount = max(p.nextLossCount, taken.lossCount)
 }
 
 // finishPoll sends the last packet, even if it is empty and needsKeepalive.
@@ -125,11 +139,21 @@ func (p *packetSender) finishPoll(needsKeepalive bool) {
 }
 
 func (p *packetSender) sendPacket() {
-	size := len(p.channel.payload)
-	p.inFlight.PushBack(sentPacket{sendTime: p.pollTime, size: uint16(size), fragmentCount: p.nextFragmentCount})
-	p.nextIndex = uint64(p.channel.sendPacket()) + 1
-	p.nextFragmentCount = 0
+	if p.congestion.detector.hasRandomLoss() && !p.congestion.mayBeFull(p.pollTime) {
+		for range repairCopyCounts[min(p.nextLossCount, len(repairCopyCounts)-1)] - 1 {
+			p.sendCopy(sentPacket{isRepeated: true})
+		}
+	}
+	p.sendCopy(sentPacket{fragmentCount: p.nextFragmentCount})
+	p.channel.payload = p.channel.payload[:0]
+	p.nextFragmentCount, p.nextLossCount = 0, 0
 	p.sendTime = p.pollTime
-	p.pacer.budget -= float64(size)
+}
+
+func (p *packetSender) sendCopy(packet sentPacket) {
+	packet.sendTime, packet.size = p.pollTime, uint16(len(p.channel.payload))
+	p.inFlight.PushBack(packet)
+	p.nextIndex = uint64(p.channel.sendCopy()) + 1
+	p.pacer.budget -= float64(packet.size)
 	p.metrics.sentPackets.Inc()
 }

@@ -28,6 +28,7 @@ const (
 	recordAccepted
 	recordSuspended
 	recordEnded
+	recordLate
 )
 
 // recordHeaderSize covers the kind, the subscription ID and the size of the body.

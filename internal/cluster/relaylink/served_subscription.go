@@ -52,6 +52,7 @@ type servedSubscription struct {
 	startTime, expiry time.Time
 	needsAnswer       bool
 	hasSentVideo      bool
+	hopDelay          hopDelayMeter
 
 	tieBreaker, priority float64
 	// isSuspended means that this link starts no video frame of the show.
@@ -67,6 +68,7 @@ func (s *servedSubscription) activate(now time.Time, source Source, request *sub
 	s.source = source
 	s.stream = source.Stream()
 	s.startTime = now
+	s.hopDelay.backlogEndTime = now.Add(maxBacklogDuration)
 	s.tieBreaker = computeTieBreaker(request.show)
 	s.nextPositions = request.nextPositions
 	source.SetViewerCount(int(request.viewerCount))

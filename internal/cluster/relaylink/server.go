@@ -86,7 +86,7 @@ func (s *Server) HandleDatagram(now time.Time, datagram *udpio.Datagram) (needsP
 	case payloadType == typeHandshake:
 		connection.sendServerFlight(len(datagram.Data))
 	default:
-		err = connection.handlePacket(now, datagram.Data)
+		err = connection.handlePacket(now, datagram.GetReceiveTime(now), datagram.Data)
 	}
 	return !now.Before(connection.deadline), err
 }

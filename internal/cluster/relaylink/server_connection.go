@@ -37,7 +37,7 @@ func (c *serverConnection) sendServerFlight(helloSize int) {
 	}
 }
 
-func (c *serverConnection) handlePacket(now time.Time, datagram []byte) error {
+func (c *serverConnection) handlePacket(now, receiveTime time.Time, datagram []byte) error {
 	payload, _, err := c.packets.channel.openPacket(datagram)
 	if err != nil {
 		return err
@@ -51,7 +51,7 @@ func (c *serverConnection) handlePacket(now time.Time, datagram []byte) error {
 			return nil
 		case recordAcknowledgement:
 			if parsed, ok := parseAcknowledgement(received.body); ok {
-				c.packets.handleAcknowledgement(now, &parsed)
+				c.packets.handleAcknowledgement(receiveTime, &parsed)
 			}
 		case recordSubscribe, recordUpdate, recordUnsubscribe:
 			c.handleSubscriptionRecord(now, received)
@@ -148,6 +148,9 @@ func (c *serverConnection) reviewSubscriptions(now time.Time) {
 		if kind, ok := subscription.takeNotice(); ok {
 			c.packets.writeNotice(kind, id)
 		}
+		if c.isLate(now, subscription.hopDelay.takeMaximum()) {
+			c.packets.writeNotice(recordLate, id)
+		}
 	}
 	c.active = slices.DeleteFunc(c.active, func(s *servedSubscription) bool { return s.state != stateActive })
 	slices.SortStableFunc(c.active, func(a, b *servedSubscription) int { return cmp.Compare(b.priority, a.priority) })
@@ -160,6 +163,11 @@ func (c *serverConnection) reviewSubscriptions(now time.Time) {
 		}
 	}
 	c.setSuspendedCount(suspendedCount)
+}
+
+// isLate is false on a full path, to which the child's search for another parent would add further copies.
+func (c *serverConnection) isLate(now time.Time, hopDelay time.Duration) bool {
+	return hopDelay > MaxHopDelay+c.packets.latestRTT && !c.packets.congestion.mayBeFull(now)
 }
 
 func (c *serverConnection) setSuspendedCount(count int) {
@@ -184,9 +192,13 @@ func (c *serverConnection) writeFrames(now time.Time) (isUrgent bool) {
 				if !c.packets.canSend() {
 					return true
 				}
+				subscription.hopDelay.recordSend(now, queue.peekFragment().frame)
 				c.packets.writeFragment(subscription.id, queue)
 			}
-			isUrgent = isUrgent || (class == classVideo && subscription.awaitsFirstVideo(now))
+			if class == classVideo {
+				subscription.hopDelay.endBacklog(now)
+				isUrgent = isUrgent || subscription.awaitsFirstVideo(now)
+			}
 		}
 	}
 	return isUrgent

@@ -17,6 +17,9 @@ type Subscriber interface {
 	// HandleSuspension says that the show is alive, but that congestion on this link or above it keeps its video away.
 	// It is repeated every 50 ms.
 	HandleSuspension(now time.Time)
+	// HandleLateness says that this hop has delayed a frame: the parent is slow, or the path needed several repairs.
+	// A late host, a late hop above the parent and a congested link do not cause it.
+	HandleLateness(now time.Time)
 	// HandleEnd says that the parent has refused or ended the subscription, or is unreachable. No call follows.
 	HandleEnd(now time.Time)
 	// ViewerCount returns the show's audience on this relay and below it.
@@ -52,7 +55,7 @@ func (s *Subscription) Close() { s.isClosed.Store(true) }
 // RequestKeyframe passes a request toward the show's host.
 func (s *Subscription) RequestKeyframe(track media.Track) { s.keyframeRequests.Or(1 << track) }
 
-func (s *Subscription) handleFragment(now time.Time, body []byte) {
+func (s *Subscription) handleFragment(now, receiveTime time.Time, body []byte) {
 	fragment, ok := parseFragment(body)
 	if !ok {
 		return
@@ -60,7 +63,7 @@ func (s *Subscription) handleFragment(now time.Time, body []byte) {
 	assembler := &s.assemblers[fragment.track]
 	assembler.addFragment(&fragment)
 	for frame := assembler.takeFrame(); frame != nil; frame = assembler.takeFrame() {
-		frame.ArrivalTime = now
+		frame.ArrivalTime = receiveTime
 		s.request.Subscriber.HandleFrame(now, frame)
 	}
 }
