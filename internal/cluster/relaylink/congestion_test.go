@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/media"
 )
 
 var seedCount = flag.Uint64("seeds", 1, "the number of seeds of each bottleneck test")
@@ -57,6 +58,30 @@ func TestPolicerIsNotTakenForRandomLoss(t *testing.T) {
 		n := newNetwork(t, seed)
 		n.isPolicer = true
 		runBottleneck(t, n, bottleneckCase{"policer", 6, 0.8, 100 * time.Millisecond, 25})
+	}
+}
+
+func TestFullBackboneCarriesLowerRenditions(t *testing.T) {
+	// Three renditions have 1.43 times showKbps.
+	for _, test := range []bottleneckCase{
+		{"80% of the demand", 6, 1.14, 100 * time.Millisecond, 5},
+		{"a third of the demand", 6, 0.48, 100 * time.Millisecond, 15},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range *seedCount {
+				n := newNetwork(t, seed)
+				n.lowerRenditionCount = 2
+				runBottleneck(t, n, test)
+				n.run(restoreDelay)
+				for _, show := range n.shows {
+					age := n.Now().Sub(show.childStream.GetLatest(media.FirstVideoTrack).ArrivalTime)
+					if !show.demand.IsRedundant && age > viewerBuffer {
+						t.Errorf("the highest rendition of %s is %v old, expected it to be restored", show.name, age)
+					}
+				}
+			}
+		})
 	}
 }
 

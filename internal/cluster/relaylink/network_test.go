@@ -57,6 +57,8 @@ type network struct {
 	bottleneck *link.Bottleneck
 	// isPolicer makes the bottleneck a token bucket, which drops the same packets but delays none.
 	isPolicer bool
+	// lowerRenditionCount is the number of each show's further video tracks.
+	lowerRenditionCount int
 }
 
 func newNetwork(t testing.TB, seed uint64) *network {
@@ -228,8 +230,13 @@ type show struct {
 
 	suspensionCount, latenessCount, gapCount int
 	firstFrameTime                           time.Time
-	// timelyCounts holds, for audio and for video, the frames captured in each second that arrived in time to play.
-	timelyCounts [trackClassCount]map[int]int
+	// timelyCounts holds, for each track, the frames captured in each second that arrived in time to play.
+	timelyCounts map[trackSecond]int
+}
+
+type trackSecond struct {
+	track  media.Track
+	second int
 }
 
 // addShow starts a host at the parent.
@@ -239,7 +246,7 @@ func (p *pair) addShow(viewerCount int) *show {
 		parentStream: media.NewStream(), childStream: media.NewStream(),
 		demand:       Demand{ViewerCount: viewerCount},
 		phase:        time.Duration(p.random.IntN(2000)) * step,
-		timelyCounts: [trackClassCount]map[int]int{{}, {}},
+		timelyCounts: map[trackSecond]int{},
 	}
 	s.appendFrame(p.Now(), media.FirstVideoTrack, keyframeSize)
 	p.shows = append(p.shows, s)
@@ -261,9 +268,18 @@ func (s *show) captureFrames(now time.Time) {
 		s.appendFrame(now, media.AudioTrack, audioFrameSize)
 	}
 	if elapsed%(gopFrameCount*videoFrameInterval) == 0 {
-		s.appendFrame(now, media.FirstVideoTrack, keyframeSize)
+		s.appendVideo(now, keyframeSize)
 	} else if elapsed%videoFrameInterval == 0 {
-		s.appendFrame(now, media.FirstVideoTrack, deltaFrameSize)
+		s.appendVideo(now, deltaFrameSize)
+	}
+}
+
+var renditionDivisors = [media.TrackCount]int{1, 1, 3, 9, 27, 1}
+
+func (s *show) appendVideo(now time.Time, size int) {
+	for offset := range media.Track(s.pair.lowerRenditionCount + 1) {
+		track := media.FirstVideoTrack + offset
+		s.appendFrame(now, track, size/renditionDivisors[track])
 	}
 }
 
@@ -273,7 +289,7 @@ func (s *show) appendFrame(now time.Time, track media.Track, size int) {
 		position = latest.Position + 1
 	}
 	s.parentStream.Append(&media.Frame{
-		Track: track, Keyframe: size != deltaFrameSize, Generation: 1, Position: position,
+		Track: track, Keyframe: size != deltaFrameSize/renditionDivisors[track], Generation: 1, Position: position,
 		Timestamp:   uint32(3 * position),
 		CaptureTime: now.UnixMicro(), Data: frameContent[position%256:][:size], ArrivalTime: now,
 	})
@@ -295,15 +311,21 @@ func (s *show) HandleFrame(now time.Time, frame *media.Frame) {
 		s.firstFrameTime = now
 	}
 	if captureTime := time.UnixMicro(frame.CaptureTime); now.Sub(captureTime) < s.pair.rtt/2+viewerBuffer {
-		s.timelyCounts[classifyTrack(frame.Track)][int(captureTime.Sub(startTime)/time.Second)]++
+		s.timelyCounts[trackSecond{frame.Track, int(captureTime.Sub(startTime) / time.Second)}]++
 	}
 }
 
-// countImpairedSeconds counts the seconds from first up to end in which a frame of class was missing or late.
+// countImpairedSeconds counts the seconds from first up to end in which no track of class was complete and in time.
 func (s *show) countImpairedSeconds(class trackClass, first, end int) (count int) {
 	interval := [...]time.Duration{classAudio: audioFrameInterval, classVideo: videoFrameInterval}[class]
 	for second := first; second < end; second++ {
-		if s.timelyCounts[class][second] < int(time.Second/interval) {
+		timelyCount := 0
+		for track := range media.Track(media.TrackCount) {
+			if classifyTrack(track) == class {
+				timelyCount = max(timelyCount, s.timelyCounts[trackSecond{track, second}])
+			}
+		}
+		if timelyCount < int(time.Second/interval) {
 			count++
 		}
 	}

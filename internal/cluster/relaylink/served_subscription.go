@@ -57,6 +57,7 @@ type servedSubscription struct {
 	tieBreaker, priority float64
 	// isSuspended means that this link starts no video frame of the show.
 	isSuspended bool
+	renditions  renditionFilter
 
 	nextPositions [media.TrackCount]media.Position
 	nextNumbers   [media.TrackCount]frameNumber
@@ -94,8 +95,8 @@ func (s *servedSubscription) handleUpdate(body []byte) {
 	}
 }
 
-// updateState suspends the video if its priority is below minPriority. A redundant subscription ends instead, so that
-// the child turns to the other copy.
+// updateState withholds renditions, or suspends the video, if its priority is below minPriority. A redundant
+// subscription ends instead, so that the child turns to the other copy.
 func (s *servedSubscription) updateState(now time.Time, minPriority float64) {
 	if s.state != stateActive {
 		return
@@ -103,6 +104,9 @@ func (s *servedSubscription) updateState(now time.Time, minPriority float64) {
 	demand := s.source.Demand()
 	s.priority = computePriority(demand, s.tieBreaker)
 	s.isSuspended = s.priority < minPriority
+	if isDropped := s.isSuspended && s.priority == expendablePriority; !isDropped {
+		s.isSuspended = s.renditions.update(now, s.stream, minPriority-s.priority, &s.nextPositions)
+	}
 	if s.source.IsClosed() || (s.isSuspended && demand.IsRedundant) {
 		s.end(now)
 	}
@@ -122,11 +126,15 @@ func (s *servedSubscription) takeNotice() (kind recordKind, ok bool) {
 	}
 }
 
-// byteRate returns the bytes per second of the tracks that are not suspended.
+func (s *servedSubscription) isCarried(track media.Track) bool {
+	return !track.IsVideo() || (!s.isSuspended && !s.renditions.isWithheld(track))
+}
+
+// byteRate returns the bytes per second of the tracks that the link carries.
 func (s *servedSubscription) byteRate() float64 {
 	bitrate := 0
 	for track := range media.Track(media.TrackCount) {
-		if !s.isSuspended || !track.IsVideo() {
+		if s.isCarried(track) {
 			bitrate += s.stream.GetBitrate(track)
 		}
 	}
@@ -141,12 +149,12 @@ func (s *servedSubscription) awaitsFirstVideo(now time.Time) bool {
 // It returns that queue.
 func (s *servedSubscription) fillQueue(class trackClass, minVideoTime time.Time) *fragmentQueue {
 	queue := &s.queues[class]
-	if queue.hasFragment() || (class == classVideo && s.isSuspended) {
+	if queue.hasFragment() {
 		return queue
 	}
 	var oldest *media.Frame
 	for track := range media.Track(media.TrackCount) {
-		if classifyTrack(track) != class {
+		if classifyTrack(track) != class || !s.isCarried(track) {
 			continue
 		}
 		frame := s.findFrame(track, minVideoTime)
