@@ -22,5 +22,8 @@ func (m *Manager) ShowActivity(now time.Time, show string) control.ShowActivity 
 			return control.ShowActive
 		}
 	}
+	if feed.isSuspended() {
+		return control.ShowSuspended
+	}
 	return control.ShowIdle
 }

@@ -36,8 +36,11 @@ func (f *Feed) Demand() relaylink.Demand {
 }
 
 // IsSuspended reports whether a congested link above this relay keeps the show's video away.
-func (f *Feed) IsSuspended() bool {
-	upstream := f.state.upstream.Load()
+func (f *Feed) IsSuspended() bool { return f.state.isSuspended() }
+
+// isSuspended needs no lock.
+func (f *feedState) isSuspended() bool {
+	upstream := f.upstream.Load()
 	return upstream != nil && upstream.isSuspended.Load()
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/relaylink"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 func TestFullBackboneDropsTheSecondCopyWithoutAGap(t *testing.T) {
@@ -64,6 +65,9 @@ func TestSuspendedShowWithoutAudioKeepsItsTreeViewersAndHost(t *testing.T) {
 				status := n.ListShows()[0]
 				if viewer.IsCutOff() || !status.IsSuspended || status.OriginName != originNode.member.Name {
 					t.Fatalf("%s has %+v, expected a suspended feed of the first host", n.member.Name, status)
+				}
+				if n.ShowActivity(time.Now(), testShow) == control.ShowIdle {
+					t.Fatalf("%s reports ShowIdle, for which the SDK moves to the origin's region", n.member.Name)
 				}
 			}
 			for _, n := range f.regions[2] {

@@ -117,7 +117,11 @@ func runBottleneck(t *testing.T, n *network, test bottleneckCase) {
 	loadRatios := bottleneck.LoadRatios()
 	t.Logf("load ratios = %.2f", loadRatios)
 	slices.Sort(loadRatios)
-	requireAtMost(t, "median load ratio", loadRatios[len(loadRatios)/2], 1.05)
+	maxLoadRatio := 1.05
+	if n.isPolicer {
+		maxLoadRatio = 1.15 // A policer gives no signal below its capacity.
+	}
+	requireAtMost(t, "median load ratio", loadRatios[len(loadRatios)/2], maxLoadRatio)
 	requireAtMost(t, "impaired seconds of the largest show",
 		shows[0].countImpairedSeconds(classVideo, limitStart, limitEnd), 2)
 	requireAtMost(t, "impaired video, %", 100*float64(impairedSeconds)/float64(viewerSeconds), test.maxImpairedPercent)

@@ -26,7 +26,7 @@ const (
 
 // Hello completes a join.
 type Hello struct {
-	// Token is the session token, or a child relay's node token.
+	// Token is the session token.
 	Token string
 	// RTT is the viewer's measurement of the first round trip, or 0.
 	RTT time.Duration

@@ -33,8 +33,6 @@ type Request struct {
 	Show          string
 	ReplyKey      Key
 	RedirectCount uint8
-	// NodeProof is empty for a viewer. A child relay sends the 16-byte node signature of Transaction.
-	NodeProof []byte
 	// Pass is a join's sealed pass, or nil. Encode signs the request with PassSecret, which Parse leaves nil.
 	Pass       []byte
 	PassSecret *Key
@@ -65,7 +63,7 @@ func (r *Request) Encode(key Key, minimumSize int) []byte {
 		body = append(body, r.ReplyKey[:]...)
 		body = append(body, r.Challenge[:]...)
 		body = append(body, r.RedirectCount)
-		body = appendVector(body, r.NodeProof)
+		body = appendVector(body, nil) // Reserved.
 	case KindResume:
 		body = appendVector(body, r.SealedTickets)
 		body = binary.BigEndian.AppendUint32(body, uint32(r.Epoch))
@@ -107,7 +105,7 @@ func (r *Request) Parse(datagram []byte) error {
 		body.readArray(r.ReplyKey[:])
 		body.readArray(r.Challenge[:])
 		r.RedirectCount = body.readUint8()
-		r.NodeProof = body.readVector()
+		body.readVector() // Reserved.
 	case KindResume:
 		r.SealedTickets = body.readVector()
 		r.Epoch = ids.Epoch(body.readUint32())

@@ -59,6 +59,8 @@ const (
 	// ShowIdle means that the relay carries the show, and has had no media for ShowIdleTimeout.
 	ShowIdle
 	ShowActive
+	// ShowSuspended replaces ShowIdle while a full link above the relay keeps the show's video away.
+	ShowSuspended
 )
 
 // ShowIdleTimeout separates ShowActive from ShowIdle.

@@ -87,7 +87,8 @@ func (p *testPeer) checkRendered(t *testing.T, expected ...media.Position) {
 }
 
 func TestHoleBlocksUntilItsTimeoutAndAKeyframe(t *testing.T) {
-	for timeout, config := range map[time.Duration]Config{playout.VideoGapTimeout: {}, relayHoleTimeout: {AllTracks: true}} {
+	configs := map[time.Duration]Config{playout.VideoGapTimeout: {}, holeTimeout: {AllTracks: true}}
+	for timeout, config := range configs {
 		peer := newTestPeer(config)
 		peer.sendFrames(60, 62, 120, 121)
 		peer.pollFor(timeout - time.Millisecond)
@@ -152,15 +153,13 @@ func TestSilenceDeadline(t *testing.T) {
 }
 
 func TestContinuationListsWhatHasArrived(t *testing.T) {
-	cache := media.NewStream()
-	if encoded := newTestPeer(Config{AllTracks: true, ContinueFrom: cache}).receiver.AppendContinuation(time.Time{}, nil); len(encoded) != 0 {
-		t.Fatalf("continuation of an empty cache = %x", encoded)
+	peer := newTestPeer(Config{AllTracks: true})
+	if encoded := peer.receiver.AppendContinuation(time.Time{}, nil); len(encoded) != 0 {
+		t.Fatalf("continuation before the first frame = %x", encoded)
 	}
-	cache.Append(newFrame(60, 10))
-	peer := newTestPeer(Config{AllTracks: true, ContinueFrom: cache})
 	peer.sendFrames(60, 61, 65, 63, 66)
 	peer.sendPackets(chunk.TypeChunk, chunk.GetChunks(newFrame(62, 3000))[1], chunk.GetParity(newFrame(62, 3000))[0])
-	peer.checkRendered(t, 61)
+	peer.checkRendered(t, 60, 61)
 	continuation, err := chunk.ParseContinuation(peer.receiver.AppendContinuation(peer.now, nil))
 	expected := []chunk.ReceivedRange{
 		{FrameID: chunk.FrameID{Track: 1, Position: 62}, Shards: chunk.ShardSet{0b1010}},

@@ -18,7 +18,7 @@ const (
 )
 
 // sequencer puts frames into decoding order. A viewer has one sequencer for audio and one for all renditions. A
-// child relay has one per track.
+// preparation has one per track.
 type sequencer struct {
 	// pending holds the frames that are incomplete or wait for an earlier one, in order of arrival.
 	pending      []*assembly
@@ -115,7 +115,7 @@ func (s *sequencer) advanceTo(now time.Duration, a *assembly) {
 			if other.frame.Track == a.frame.Track {
 				return other.frame.Position < a.frame.Position
 			}
-			return now-other.updateTime > relayHoleTimeout
+			return now-other.updateTime > holeTimeout
 		})
 	}
 }

@@ -41,8 +41,6 @@ type Config struct {
 	// IsPreparation makes the Engine hold the show's newest keyframe for HeldKeyframe, and never play. It stops with
 	// ErrPreparationEnded after at most control.PreparedLifetime.
 	IsPreparation bool
-	// Node makes the viewer a child relay.
-	Node *NodeOptions
 
 	// OnFrame, OnVideo, Audio and Policy are those of playout.Config.
 	OnFrame func(now time.Time, frame *media.Frame)
@@ -54,14 +52,6 @@ type Config struct {
 	OnKeys  func(KeyLog)
 	// OnPacket reports each SRTP packet that is passed to playout.
 	OnPacket func(control.ConnectionID)
-}
-
-// NodeOptions configures a child relay. It receives all tracks without playout delay from the one
-// address in Config.Regions, uses neither tickets nor TCP, and stops at any refusal.
-type NodeOptions struct {
-	SignJoin func(message []byte) [16]byte
-	// Stream is the child's cache, or nil. The parent continues after its latest frames.
-	Stream *media.Stream
 }
 
 func (c *Config) validate() error {

@@ -1,5 +1,5 @@
-// Package viewer is the SDK's protocol as a sans-I/O state machine. The public client, the load generator
-// and child relays drive it. docs/protocol.md specifies the behaviour.
+// Package viewer is the SDK's protocol as a sans-I/O state machine. The public client and the load generator
+// drive it. docs/protocol.md specifies the behaviour.
 //
 // Engine routes datagrams and deadlines to its parts: a join opens a session, a connection carries one epoch
 // of it, a recovery chooses between restart, resume and join after an interruption, and the resumer redeems
@@ -60,10 +60,6 @@ func New(now time.Time, config Config) *Engine {
 	e.random.Seed(config.Seed, 0)
 	cryptorand.Read(e.replyKey[:])
 	playoutConfig := receiver.Config{Playout: e.buildPlayoutConfig()}
-	if config.Node != nil {
-		playoutConfig.AllTracks = true
-		playoutConfig.ContinueFrom = config.Node.Stream
-	}
 	if config.IsPreparation {
 		e.preparation = newPreparation(now, e)
 		playoutConfig.AllTracks = true
@@ -85,8 +81,8 @@ func New(now time.Time, config Config) *Engine {
 // Err returns why the Engine has stopped, or nil. Network failures never stop a viewer.
 func (e *Engine) Err() error { return e.err }
 
-// isPlayer is false for a child relay and for a preparation.
-func (e *Engine) isPlayer() bool { return e.config.Node == nil && e.preparation == nil }
+// isPlayer is false for a preparation.
+func (e *Engine) isPlayer() bool { return e.preparation == nil }
 
 func (e *Engine) stop(err error) {
 	if e.err == nil {

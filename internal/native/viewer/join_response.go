@@ -147,7 +147,7 @@ func (j *join) handleRefusal(now time.Time, t *transaction, response *control.Re
 			j.state = joinAwaitingToken
 			e.events.emit(now, EventTokenExpired, t.subject)
 		}
-	case isFinal || (e.config.Node != nil && response.Status != control.StatusPathChanged):
+	case isFinal:
 		e.stop(StatusError{response.Status})
 	default:
 		j.followAlternates(now, target{address: t.subject.Path.Remote, region: t.region}, response)

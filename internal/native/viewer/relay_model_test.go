@@ -90,6 +90,8 @@ func (r *modelRelay) describeActivity(now time.Time) control.ShowActivity {
 		return control.ShowUnknown
 	case now.Sub(latest.ArrivalTime) < control.ShowIdleTimeout:
 		return control.ShowActive
+	case r.simulation.isBackboneFull:
+		return control.ShowSuspended
 	default:
 		return control.ShowIdle
 	}

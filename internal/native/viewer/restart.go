@@ -1,7 +1,6 @@
 package viewer
 
 import (
-	"errors"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/native/control"
@@ -15,8 +14,6 @@ const (
 	// help: a viewer who has missed 2^15 packets estimates the wrong rollover counter (RFC 3711, section 3.3.1).
 	maxEmptyRestarts = 2
 )
-
-var errUndecryptable = errors.New("the parent answers restarts, but none of its packets decrypts")
 
 // sendRestart sends one round of the current connection's restart.
 func (r *recovery) sendRestart(now time.Time) {
@@ -66,9 +63,6 @@ func (r *recovery) handleRestartResponse(now time.Time, t *transaction, response
 	r.restart = nil
 	if c.emptyRestartCount >= maxEmptyRestarts && r.relayState == relayServing {
 		r.requireMove(now, relayStalled)
-		if e.config.Node != nil {
-			e.stop(errUndecryptable) // A child relay has no tickets. Its owner joins again.
-		}
 	}
 	c.emptyRestartCount++
 	r.endIfRecovered(now)

@@ -26,7 +26,7 @@ type session struct {
 	nextEpoch ids.Epoch
 	// refillEpoch is nextEpoch at the latest request to replace spent tickets.
 	refillEpoch ids.Epoch
-	// refreshTime is when to request tickets, and zero for a child relay.
+	// refreshTime is when to request tickets, and zero for a preparation.
 	refreshTime time.Time
 	// previousRelays may hold an earlier epoch, latest first.
 	previousRelays []ids.RelayID

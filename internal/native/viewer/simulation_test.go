@@ -71,6 +71,7 @@ type simulation struct {
 
 	isStoreDown    bool
 	isGossipStale  bool // Relays name full relays as alternates.
+	isBackboneFull bool // Relays without media answer probes with ShowSuspended.
 	omitsActivity  bool // Relays answer probes with ShowUnknown.
 	showState      control.ShowState
 	redeemedEpochs map[ids.SessionID]ids.Epoch

@@ -46,6 +46,10 @@ type stall struct {
 	wasInterrupted bool
 	// isIdleElsewhere is set once another relay has the show, and no media either.
 	isIdleElsewhere bool
+	// isSuspended means that the viewer's relay lacks the video because the link into its region is full.
+	isSuspended bool
+	// hasProbedOwnRelay is set in a round that has asked for isSuspended.
+	hasProbedOwnRelay bool
 	// active has media, and untested does not carry the show. Each has room, or is nil.
 	active, untested *target
 }
@@ -109,7 +113,7 @@ func (d *stallDetector) startRound(now time.Time) {
 			e.startProbe(now, entry, e.network.useTCP)
 		}
 	}
-	s.active, s.untested = nil, nil
+	s.active, s.untested, s.hasProbedOwnRelay = nil, nil, false
 	s.roundCount++
 	s.roundInterval = min(2*s.roundInterval, checkInterval)
 	s.roundTime = now.Add(addJitter(&e.random, s.roundInterval))
@@ -120,8 +124,11 @@ func (d *stallDetector) recordProbeAnswer(relay target, response *control.Respon
 	s := d.stall
 	isInRegion := relay.region == d.engine.directory.region
 	switch {
-	case s == nil || response.Status != control.StatusOK:
-	case response.Activity == control.ShowIdle:
+	case s == nil:
+	case d.engine.current != nil && relay.hasSameAddress(d.engine.current.target()):
+		s.isSuspended = response.Activity == control.ShowSuspended
+	case response.Status != control.StatusOK:
+	case response.Activity == control.ShowIdle || response.Activity == control.ShowSuspended:
 		s.isIdleElsewhere = true
 	case response.Activity == control.ShowActive && (isInRegion || s.active == nil):
 		s.active = &relay
@@ -131,12 +138,18 @@ func (d *stallDetector) recordProbeAnswer(relay target, response *control.Respon
 }
 
 func (d *stallDetector) decideMove(now time.Time) {
-	s := d.stall
+	e, s := d.engine, d.stall
 	s.decisionTime = time.Time{}
+	isOnlyActiveRemotely := s.active != nil && s.active.region != e.directory.region
 	allowsTrial := !s.isIdleElsewhere && s.roundCount > 1 && s.trialMoveCount < maxTrialMoves &&
 		now.Sub(d.trialMoveTime) >= trialMoveInterval
 	switch {
 	case !d.getsOnlyKeepalives(now):
+	case isOnlyActiveRemotely && !s.hasProbedOwnRelay:
+		s.hasProbedOwnRelay = true
+		e.startProbe(now, e.current.target(), e.network.useTCP)
+		s.decisionTime = now.Add(e.network.rtt() + stallDecisionDelay)
+	case isOnlyActiveRemotely && s.isSuspended:
 	case s.active != nil:
 		d.startMove(now, *s.active)
 	case s.untested != nil && allowsTrial:

@@ -46,6 +46,18 @@ func TestViewerLeavesARelayThatSendsOnlyKeepalives(t *testing.T) {
 	}
 }
 
+func TestViewerOfASuspendedShowStaysInItsRegion(t *testing.T) {
+	for cutOffCount, resumeCount := range map[int]int{homeRelayCount: 0, 1: 1} {
+		s := startPlaying(t)
+		s.isBackboneFull = true
+		s.cutOffRelays(cutOffCount)
+		s.runFor(20 * time.Second)
+		s.cutOffRelays(0)
+		s.runFor(4 * time.Second)
+		s.requirePlaying(1, resumeCount)
+	}
+}
+
 func TestSilentHostCausesFewMoves(t *testing.T) {
 	const silence = 3 * time.Minute
 	for omitsActivity, expectedMoves := range map[bool]int{false: 0, true: maxTrialMoves} {

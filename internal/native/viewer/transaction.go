@@ -15,7 +15,7 @@ import (
 const (
 	// retransmitInterval bounds how long a link that returns unannounced stays unused.
 	retransmitInterval = 120 * time.Millisecond
-	// minRetransmitInterval applies on links with a short round trip, and to a child relay's join.
+	// minRetransmitInterval applies on links with a short round trip.
 	minRetransmitInterval = 30 * time.Millisecond
 	// tcpRetransmitInterval only covers a failed dial, because TCP repairs loss.
 	tcpRetransmitInterval = 500 * time.Millisecond
