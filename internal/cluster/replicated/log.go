@@ -74,6 +74,7 @@ type Log[K comparable, E Entry[K, E]] struct {
 	stores         sourceTable    // The stores whose latest poll succeeded.
 	file           *logFile[K, E] // nil on a member without a usable directory.
 	copy           memberCopy
+	batches        batchQueue[E]
 	// markPolled closes polled.
 	polled     chan struct{}
 	markPolled func()
@@ -146,25 +147,35 @@ func (l *Log[K, E]) GetEntryCount() int {
 
 // AddEntries adds, to this copy only, the entries that it does not cover yet. On a store they become visible only
 // after they are durable, so holding an entry is enough to acknowledge it.
-func (l *Log[K, E]) AddEntries(entries []E) (err error) {
+func (l *Log[K, E]) AddEntries(entries []E) error {
 	for _, entry := range entries {
 		if err := entry.Validate(); err != nil {
 			return err
 		}
 	}
-	l.mutex.Lock()
-	added := l.selectNewEntries(entries)
-	if len(added) > 0 && l.options.IsStore {
-		err = l.file.appendEntries(added)
+	hasGrown, err := l.commitBatch(l.batches.joinBatch(entries))
+	if hasGrown {
+		l.notifySubscribers()
 	}
-	if len(added) == 0 || err != nil {
-		l.mutex.Unlock()
-		return err
+	return err
+}
+
+// commitBatch adds the entries of joined, unless another call has done so.
+func (l *Log[K, E]) commitBatch(joined *batch[E]) (hasGrown bool, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.batches.takeBatch(joined) {
+		return false, joined.err
+	}
+	added := l.selectNewEntries(joined.entries)
+	if len(added) > 0 && l.options.IsStore {
+		joined.err = l.file.appendEntries(added)
+	}
+	if len(added) == 0 || joined.err != nil {
+		return false, joined.err
 	}
 	l.mergeEntries(added)
-	l.mutex.Unlock()
-	l.notifySubscribers()
-	return nil
+	return true, nil
 }
 
 // selectNewEntries returns the entries that, once corrected, extend the set. It requires mutex.

@@ -19,7 +19,7 @@ const (
 	reservePath = "/v1/shows/reserve-cue"
 	// sizeReservationLifetime exceeds the time from a reservation to its write. The ID stays reserved until the cue
 	// expires, because a store that is down may hold the cue.
-	sizeReservationLifetime = 2 * time.Second
+	sizeReservationLifetime = 10 * time.Second
 	// maxEntryCount bounds a log of the largest cues to about 1 GB.
 	maxEntryCount = 1_000_000
 )
