@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/liverelay/liverelay/client"
 	"github.com/liverelay/liverelay/internal/access/auth"
@@ -152,10 +153,18 @@ func TestJoinerGetsEveryUnexpiredCueAfterTheOriginsDeath(t *testing.T) {
 	waitForPattern(t, "sale", playing)
 	origin := cluster.GetNode(cluster.callAdmin(http.MethodGet, sdkShowPath, nil).Origin)
 	cluster.requireCueStored(gateway, "greeting", "0", 1)
+	time.Sleep(time.Second) // The later cue expires.
 	cluster.requireCueStored(gateway, "stock", "3", 200)
 	origin.Kill()
+	waitUntil(t, func() error {
+		if shows := cluster.callAdmin(http.MethodGet, "/v1/shows", nil).Shows; len(shows) == 0 ||
+			shows[0].Origin == "" || shows[0].Origin == origin.Name {
+			return fmt.Errorf("shows = %+v, expected a new origin", shows)
+		}
+		return nil
+	})
 	waitForPattern(t, "(greeting,)?sale,stock", playing)
-	waitForPattern(t, "(greeting,)?sale,stock", cluster.recordCueIDs())
+	waitForPattern(t, "sale,stock", cluster.recordCueIDs())
 }
 
 func TestWritesWithoutAStoreQuorumReportAnUnknownOutcome(t *testing.T) {

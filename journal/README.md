@@ -22,6 +22,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [relay-packages](relay-packages.md): splitting the relay package, and its cost
 - [rtmp-and-srt](rtmp-and-srt.md): the ingest server
 - [show-state-and-cues](show-state-and-cues.md): a show's state, webhooks and cues
+- [show-log](show-log.md): events and cues on the stores' replication
 - [ingest](ingest.md): from a host's RTP to whole frames
 - [catch-up](catch-up.md): from a cached keyframe to the live edge
 - [playback](playback.md): the audio device as the clock, the 800 ms buffer and the join

@@ -3,6 +3,7 @@
 A marketplace needs to tell viewers why there is no picture, to hear of the same in its backend, and to start a flash sale at one moment
 of the video. The constraints were 400,000 viewers, no new cost per packet, and released SDKs and relays that must keep working. The
 options below were compared by reasoning; only the chosen ones were built, and none of this was measured under load.
+[show-log](show-log.md) has since replaced the storage of cues and of pending events.
 
 ## Cues
 

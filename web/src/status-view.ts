@@ -48,7 +48,7 @@ function createTotals(region: Region, overview: Overview): HTMLElement[] {
     Viewers: formatNumber(countViewers(overview)),
     "Joins/s": formatNumber(region.getRate(relays, "join_count")),
     "Resumes/s": formatNumber(region.getRate(relays, "resume_count")),
-    "Ready relays": formatNumber(relays.filter((node) => node.ready).length),
+    "Ready relays": formatNumber(relays.filter((node) => node.ready && !node.origin_only).length),
     "Live shows": formatNumber(overview.shows.filter((show) => show.live).length),
     "Store quorum": hasQuorum(overview) ? `Yes, ${votes}` : markProblem(`Lost, ${votes}`),
   }).map(([label, value]) => createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value)));
