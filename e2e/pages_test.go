@@ -32,7 +32,9 @@ func TestPlayerPageExplainsEachState(t *testing.T) {
 	waitForPageText(t, page, `(?s)Link incomplete.*Ask for the full link`)
 	token := signToken(t, show.cluster, show.name, auth.RoleViewer)
 	for _, step := range [][2]string{
-		{token[:len(token)-4], "copied all of it"}, {token[:40] + "…", "copied all of it"}, {token, "has not started"},
+		{token[:len(token)-4], "copied all of it"},
+		{token[:40] + "…", "copied all of it"},
+		{token, "has not started"},
 	} {
 		requireNoError(t, page.Navigate("about:blank"))
 		requireNoError(t, page.Navigate(buildURL(step[0])))

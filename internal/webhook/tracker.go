@@ -168,12 +168,12 @@ func (t *Tracker) updateShow(now time.Time, show *trackedShow, isCurrent bool) {
 
 func (t *Tracker) reportHost(now time.Time, show *trackedShow) {
 	// Another region only retracts the absence that a region other than the origin's has reported.
-	isOriginRegionsDecision := show.state == control.ShowStateUnknown || show.reporterRegion == show.record.Origin.Region
+	isLeftToOrigin := show.state == control.ShowStateUnknown || show.reporterRegion == show.record.Origin.Region
 	switch {
 	case show.state == control.ShowStateLive:
 		show.clearAbsence()
 		t.renewEvent(now, show)
-	case t.isRemote(show) && isOriginRegionsDecision:
+	case t.isRemote(show) && isLeftToOrigin:
 		show.absenceTime, show.confirmTime = time.Time{}, time.Time{}
 	default:
 		show.clearAbsence()

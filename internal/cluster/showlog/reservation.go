@@ -101,7 +101,7 @@ func (l *Log) handleReserve(_ context.Context, request reserveRequest) ([]cue.Cu
 		return cues, checkRepetition(now, *stored.Cue, added)
 	}
 	if entryCount >= maxEntryCount {
-		return nil, rpc.NewError(http.StatusTooManyRequests, "the show log is at its limit of %d entries", maxEntryCount)
+		return nil, rpc.NewError(http.StatusTooManyRequests, "the show log has reached %d entries", maxEntryCount)
 	}
 	unwritten := []cue.Cue{added}
 	for _, other := range l.reservations[show] {

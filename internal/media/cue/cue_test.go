@@ -85,7 +85,8 @@ func TestMergeKeepsAllCuesInTheOrderOfTheirPosts(t *testing.T) {
 	}
 	var writer Writer
 	writer.AddCues(startTime, cues)
-	requireFired(t, &Reader{}, writeFrame(&writer, 1, 59*time.Minute, true), strings.Fields("0 1 2 3 4 5 6 7 8 9 10 11")...)
+	keyframe := writeFrame(&writer, 1, 59*time.Minute, true)
+	requireFired(t, &Reader{}, keyframe, strings.Fields("0 1 2 3 4 5 6 7 8 9 10 11")...)
 }
 
 // Players of 0.2.0 read exactly these bytes.

@@ -38,7 +38,8 @@ func (r *Region) getAudience(request *http.Request) (any, error) {
 	defer cancel()
 	states := make(chan control.ShowState, 1)
 	go func() {
-		state, _ := r.FetchShowState(ctx, show) // After an error the state is "unknown", and the counts are still valid.
+		// After an error the state is "unknown", and the counts are still valid.
+		state, _ := r.FetchShowState(ctx, show)
 		states <- state
 	}()
 	total := audience{regionAudience: regionAudience{IsComplete: true}, Regions: map[string]regionAudience{}}
