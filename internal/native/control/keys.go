@@ -1,10 +1,10 @@
 package control
 
 import (
-	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
 
+	"github.com/liverelay/liverelay/internal/crypto/mac"
 	"github.com/liverelay/liverelay/internal/ids"
 )
 
@@ -42,7 +42,5 @@ func deriveKey(secret Key, label string, tokenHash [32]byte, counter uint32, tar
 	message = append(message, tokenHash[:]...)
 	message = binary.BigEndian.AppendUint32(message, counter)
 	message = binary.BigEndian.AppendUint64(message, uint64(target))
-	mac := hmac.New(sha256.New, secret[:])
-	mac.Write(message)
-	return Key(mac.Sum(message[:0]))
+	return mac.SumSHA256(secret, message)
 }

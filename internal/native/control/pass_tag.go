@@ -2,7 +2,8 @@ package control
 
 import (
 	"crypto/hmac"
-	"crypto/sha256"
+
+	"github.com/liverelay/liverelay/internal/crypto/mac"
 )
 
 // A join's MESSAGE-INTEGRITY has the reply key, which every relay can verify. The pass's secret signs a separate
@@ -16,9 +17,8 @@ const (
 
 // computePassTag returns the tag of message, which ends before the tag's attribute.
 func computePassTag(secret Key, message []byte) []byte {
-	mac := hmac.New(sha256.New, secret[:])
-	mac.Write(message[passTagStart:])
-	return mac.Sum(secret[:0])[:passTagSize]
+	sum := mac.SumSHA256(secret, message[passTagStart:])
+	return sum[:passTagSize]
 }
 
 // VerifyPassTag reports whether the holder of secret wrote the parsed request's transaction ID, body and

@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 
 	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/liverelay/liverelay/internal/crypto/mac"
 )
 
 // The Binding message types of RFC 8489. This package frames STUN itself because the SDK imports it, and
@@ -60,9 +62,8 @@ func appendAttribute(message []byte, attributeType uint16, size int, value []byt
 }
 
 func computeIntegrity(key Key, signed []byte) []byte {
-	mac := hmac.New(sha1.New, key[:])
-	mac.Write(signed)
-	return mac.Sum(key[:0])
+	sum := mac.SumSHA1(key, signed)
+	return sum[:]
 }
 
 // beginMessage returns a message without its padding and integrity, in a buffer that has room for both.

@@ -1,0 +1,53 @@
+// Package mac computes the HMAC (RFC 2104) of one message without allocating. Each call of crypto/hmac allocates about
+// 500 bytes, and a handshake makes about 50 on each side.
+package mac
+
+import (
+	"crypto/sha1"
+	"crypto/sha256"
+)
+
+const (
+	// KeySize is below blockSize, so a key is never hashed.
+	KeySize = 32
+	// blockSize is that of both SHA-1 and SHA-256.
+	blockSize = 64
+	innerPad  = 0x36
+	outerPad  = 0x5c
+)
+
+func padKey(key *[KeySize]byte, pad byte) (block [blockSize]byte) {
+	copy(block[:], key[:])
+	for index := range block {
+		block[index] ^= pad
+	}
+	return block
+}
+
+// The two functions below share no code, because a hash that is passed to a function moves to the heap.
+
+// SumSHA256 returns the HMAC-SHA-256 of message.
+func SumSHA256(key [KeySize]byte, message []byte) (sum [sha256.Size]byte) {
+	hash := sha256.New()
+	for _, pad := range [...]byte{innerPad, outerPad} {
+		block := padKey(&key, pad)
+		hash.Reset()
+		hash.Write(block[:])
+		hash.Write(message)
+		message = hash.Sum(sum[:0])
+	}
+	return sum
+}
+
+// SumSHA1 returns the HMAC-SHA-1 of message.
+func SumSHA1(key [KeySize]byte, message []byte) (sum [sha1.Size]byte) {
+	hash := sha1.New()
+	for _, pad := range [...]byte{innerPad, outerPad} {
+		block := padKey(&key, pad)
+		hash.Reset()
+		hash.Write(block[:])
+		hash.Write(message)
+		message = hash.Sum(sum[:0])
+	}
+	return sum
+}
