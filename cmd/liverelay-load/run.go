@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime/debug"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/multihost"
@@ -17,9 +16,6 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/runner"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 )
-
-// gcPercent trades memory for fewer collections, each of which delays the workers.
-const gcPercent = 300
 
 type runCommand struct {
 	Scenario  string  `arg:"" help:"Scenario file (TOML)."`
@@ -55,7 +51,6 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err := removeEarlierResults(c.OutputDir); err != nil {
 		return err
 	}
-	debug.SetGCPercent(gcPercent)
 	if options.HostPlan != nil {
 		return runOwnShare(ctx, options, c.OutputDir)
 	}

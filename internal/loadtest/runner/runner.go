@@ -33,7 +33,7 @@ const (
 	// hostsPerWorker at 2 Mbit/s each use about a quarter of a core.
 	hostsPerWorker = 100
 	// heapBytesPerViewer is reserved for each viewer at the peak.
-	heapBytesPerViewer = 512 << 10
+	heapBytesPerViewer = 1 << 20
 )
 
 // Options describes one run.

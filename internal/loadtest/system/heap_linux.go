@@ -3,26 +3,39 @@ package system
 import (
 	"os"
 	"runtime"
+	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
 
-// maxReservedBytesPerCore keeps the reservation far below the memory of a machine.
-const maxReservedBytesPerCore = 256 << 20
+const (
+	// maxReservedBytesPerCore keeps the reservation far below the memory of a machine.
+	maxReservedBytesPerCore = 512 << 20
+	// touchSize is how much of the reservation one goroutine makes resident.
+	touchSize = 64 << 20
+)
 
-// ReserveHeap backs the next size bytes of the heap with resident huge pages, and lets several times that much garbage
-// accumulate between collections until release is called. Page faults and TLB misses otherwise stall
-// the generator, most of all in a virtual machine. See journal/generator-speed.md.
+// ReserveHeap backs the next size bytes of the heap with resident huge pages. Until release is called, half that much
+// garbage may accumulate between collections, besides the usual share of the live heap. So the heap stays in those
+// pages: in a virtual machine, the first use of a page stalls the generator for longer than a collection. See
+// journal/generator-speed.md.
 func ReserveHeap(size int) (release func()) {
 	size = min(size, maxReservedBytesPerCore*runtime.NumCPU())
 	// The allocator reuses the lowest free addresses first, and the heap may grow into the rest.
-	region := make([]byte, 5*size)
+	region := make([]byte, 3*size)
 	_ = unix.Madvise(region, unix.MADV_HUGEPAGE) // Fails only on a kernel without transparent huge pages.
-	for offset := 0; offset < size; offset += os.Getpagesize() {
-		region[offset] = 1
+	var tasks sync.WaitGroup
+	for part := range slices.Chunk(region[:size], touchSize) {
+		tasks.Go(func() {
+			for offset := 0; offset < len(part); offset += os.Getpagesize() {
+				part[offset] = 1
+			}
+		})
 	}
+	tasks.Wait()
 	// The ballast uses no memory, once the pages that the allocator may have cleared are returned.
-	ballast := make([]byte, 2*size)
+	ballast := make([]byte, size/2)
 	_ = unix.Madvise(ballast, unix.MADV_DONTNEED) // Fails only for an empty slice.
 	runtime.KeepAlive(region)
 	runtime.GC()
