@@ -34,6 +34,8 @@ type runCommand struct {
 	Liverelay  string         `placeholder:"FILE" help:"The liverelay binary. The default is the one beside this program."`
 	NodeEnv    []string       `sep:"none" placeholder:"NAME=VALUE" help:"Environment variable for every node, such as LIVERELAY_RELAY_GSO=false."`
 
+	BackgroundViewers bool `help:"Most viewers whom no event hits only acknowledge their media after their join."`
+
 	SeveralHosts hostFlags `embed:"" group:"Several hosts"`
 
 	WHIPURL   string `group:"External server" name:"whip-url" and:"external" xor:"server" placeholder:"URL" help:"WHIP endpoint of a server on 127.0.0.1, to use instead of a new cluster. {show} stands for the show's name."`
@@ -85,6 +87,7 @@ func (c *runCommand) buildOptions() (options runner.Options, err error) {
 	options = runner.Options{
 		ScaleName: c.Scale, ShrinkFactor: c.Shrink, Client: c.Client, NodeEnvironment: c.NodeEnv,
 		WorkerCount: int(c.Workers), GRO: c.GRO, SaveProfiles: c.CPUProfile, Progress: os.Stderr, UsesHTTP3: c.HTTP3,
+		HasBackgroundViewers: c.BackgroundViewers,
 	}
 	if c.WarmUp != nil {
 		options.WarmUp = *c.WarmUp

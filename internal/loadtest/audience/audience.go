@@ -34,6 +34,8 @@ type Options struct {
 	UsesHTTP3 bool
 	Workers   []*emulator.Worker
 	ShowNames []string
+	// HasBackgroundViewers needs an SDK client, and calls of AllowBackground.
+	HasBackgroundViewers bool
 	// HostShare is nil for a run on one machine.
 	HostShare *HostShare
 	Service
@@ -77,6 +79,7 @@ type Audience struct {
 	showViewerCounts [][]atomic.Int32
 	badInputs        badInputs
 	cellTable        cellTable
+	isFeedUnaffected atomic.Pointer[FeedPredicate]
 
 	tapCount, waitingCount, playingCount atomic.Int64
 }
@@ -160,6 +163,7 @@ const (
 	streamPass
 	streamLocality
 	streamPreparation
+	streamBackground
 )
 
 func (a *Audience) newRandom(purpose uint64, index int) *rand.Rand {

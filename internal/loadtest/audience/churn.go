@@ -26,6 +26,8 @@ type churnState struct {
 	// rateFactor is the viewer's event rate over the mean.
 	rateFactor float64
 	busyUntil  time.Time
+	// hasEvent is true if an event has been scheduled within duration_s.
+	hasEvent bool
 	// onContact, if set, is called when the viewer sends a resume or join.
 	onContact func(now time.Time, relay *Relay)
 }
@@ -50,6 +52,7 @@ func (v *viewer) startChurn(start time.Time) {
 func (v *viewer) scheduleChurn(previousTime time.Time, churn *scenario.Churn) {
 	eventsPerSecond := churn.PctPerMin / 100 / 60 * v.churn.rateFactor
 	eventTime := previousTime.Add(scenario.FromSeconds(min(v.churn.random.ExpFloat64()/eventsPerSecond, v.Scenario.DurationS)))
+	v.churn.hasEvent = v.churn.hasEvent || eventTime.Before(v.endTime)
 	v.scheduleScored(eventTime, func(now time.Time) {
 		v.scheduleChurn(eventTime, churn)
 		v.runChurn(now, churn)

@@ -1,6 +1,7 @@
 package audience
 
 import (
+	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/experience"
@@ -41,6 +42,12 @@ func (v *viewer) startPlayback() {
 		hasAudio:      config.HasAudio,
 		audioVerifier: source.NewAudioVerifier(v.ShowNames[v.show-1]),
 	}
+}
+
+func (v *viewer) finishPlayback(tap *record.Tap, endTime time.Duration) {
+	// The SDK delivers frames before their presentation times.
+	tap.Frames = slices.DeleteFunc(tap.Frames, func(f record.Frame) bool { return f.RenderTime > endTime })
+	tap.Experience = v.playback.scorer.Finish(endTime)
 }
 
 // presentVideo takes a frame that the player delivers ahead of its presentation time.

@@ -23,8 +23,18 @@ const (
 
 // arrival is a downlink packet and the tick at which it leaves the link.
 type arrival struct {
-	tick   int64
-	packet *packet
+	tick    int64
+	mapping *mapping
+	// packet is nil if a HeaderClient needs only the header. A deferred header is no event.
+	packet     *packet
+	header     [HeaderSize]byte
+	isDeferred bool
+}
+
+func (a *arrival) prefetchPacket() {
+	if a.packet != nil {
+		prefetch.Load(a.packet)
+	}
 }
 
 // EnableLookahead is for a client that does no I/O of its own and reads no clock, and must precede AddInterface. The
@@ -53,10 +63,12 @@ func (d *Device) advanceClock(now time.Time) {
 
 // nextEventTime returns the zero time if the device has no packet and no deadline.
 func (d *Device) nextEventTime() time.Time {
-	if d.arrivals.Len() == 0 {
-		return d.pollTime
+	for index := range d.arrivals.Len() {
+		if next := d.arrivals.At(index); !next.isDeferred {
+			return transport.PickEarlier(d.pollTime, d.worker.deliveries.getTime(next.tick))
+		}
 	}
-	return transport.PickEarlier(d.pollTime, d.worker.deliveries.getTime(d.arrivals.At(0).tick))
+	return d.pollTime
 }
 
 func (d *Device) scheduleTimer() {
@@ -76,7 +88,7 @@ func (d *Device) addArrival(added arrival) {
 		*d.arrivals.At(index) = *d.arrivals.At(index - 1)
 	}
 	*d.arrivals.At(index) = added
-	if index == 0 {
+	if !added.isDeferred && (index == 0 || d.headerClient != nil) {
 		d.scheduleTimer()
 	}
 }
@@ -90,7 +102,7 @@ func (d *Device) CatchUp(now time.Time) {
 	}
 	d.isCatchingUp = true
 	for index := range min(d.arrivals.Len(), prefetchDistance) {
-		prefetch.Load(d.arrivals.At(index).packet)
+		d.arrivals.At(index).prefetchPacket()
 	}
 	for eventTime := d.nextEventTime(); !eventTime.IsZero() && !eventTime.After(now); eventTime = d.nextEventTime() {
 		d.advanceClock(now.Add(-d.currentLookahead()))
@@ -117,10 +129,15 @@ func (d *Device) deliverArrivals() {
 	w := d.worker
 	for lastTick := w.deliveries.getLastTick(d.clock); d.arrivals.Len() > 0 && d.arrivals.At(0).tick <= lastTick; {
 		if d.arrivals.Len() > prefetchDistance {
-			prefetch.Load(d.arrivals.At(prefetchDistance).packet)
+			d.arrivals.At(prefetchDistance).prefetchPacket()
+		}
+		d.latestMapping = d.arrivals.At(0).mapping
+		if next := d.arrivals.At(0); next.packet == nil {
+			d.deliverHeader(next)
+			d.arrivals.PopFront()
+			continue
 		}
 		p := d.arrivals.PopFront().packet
-		d.latestMapping = p.mapping
 		w.statistics.AddLag(d.clock.Sub(p.deliveryTime))
 		switch owner := p.mapping.owner; {
 		case !d.isRunning() || owner.isBlocked(link.Downlink):

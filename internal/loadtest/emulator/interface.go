@@ -118,7 +118,7 @@ func (i *Interface) sendDatagram(now time.Time, path udpio.Path, p *packet) {
 		i.device.realTimeEndTime = now.Add(realTimeDuration)
 		i.getFramedStream(now, path).sendDatagram(now, p.getData())
 	} else if p.mapping, p.direction = i.getMapping(now, path.Remote), link.Uplink; p.mapping != nil {
-		w.shapePacket(now, p)
+		w.sendPacket(now, p)
 		return
 	}
 	w.releasePacket(p)

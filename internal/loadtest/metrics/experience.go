@@ -64,7 +64,7 @@ func (c *collector) addExperienceSamples(viewer *record.Viewer, tap *record.Tap,
 		scoredTime: record.Interval{End: c.duration},
 	}
 	current.scoredTotals = current.sumWindow(current.scoredTime)
-	if current.scoredTotals.Watched > 0 {
+	if current.scoredTotals.Watched > 0 && !viewer.IsBackground {
 		c.watches = append(c.watches, current)
 	}
 	switch {

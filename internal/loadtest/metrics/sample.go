@@ -101,6 +101,10 @@ func (c *collector) addViewerSamples() {
 		if viewer.Abandons {
 			continue
 		}
+		if viewer.IsBackground {
+			c.addBackgroundSamples(viewer, badInputs[viewer.ID])
+			continue
+		}
 		incidents := c.analyzeDisruptions(viewer)
 		for index := range incidents {
 			c.addIncidentSamples(viewer, &incidents[index])

@@ -15,11 +15,13 @@ type Second struct {
 	Playing  float64 `json:"playing"`
 	Frozen   float64 `json:"frozen"`
 	Impaired float64 `json:"impaired"`
-	Taps     float64 `json:"taps"`
-	Joins    float64 `json:"joins"`
-	Resumes  float64 `json:"resumes"`
-	Restarts float64 `json:"restarts"`
-	Refusals float64 `json:"refusals"`
+	// Background counts the viewers who have had their first frame, and are or will be background viewers.
+	Background float64 `json:"background"`
+	Taps       float64 `json:"taps"`
+	Joins      float64 `json:"joins"`
+	Resumes    float64 `json:"resumes"`
+	Restarts   float64 `json:"restarts"`
+	Refusals   float64 `json:"refusals"`
 }
 
 // ComputeTimeline returns one entry for each second from time 0 to duration_s.
@@ -42,10 +44,15 @@ func ComputeTimeline(run *record.Run) []Second {
 			for index := range timeline {
 				secondStart := time.Duration(index) * time.Second
 				second := record.Interval{Start: secondStart, End: secondStart + time.Second}
+				served := second.Intersect(record.Interval{Start: getFirstFrameTime(tap), End: tap.EndTime})
+				if viewer.IsBackground {
+					timeline[index].Background += served.Duration().Seconds()
+					continue
+				}
 				var totals experience.Totals
 				totals.AddResult(result, second, viewer.OfflinePeriods)
 				timeline[index].Impaired += totals.Impaired.Seconds()
-				if start, end := max(secondStart, getFirstFrameTime(tap)), min(second.End, tap.EndTime); start < end {
+				if start, end := served.Start, served.End; start < end {
 					frozenTime := measureCoverage(freezes, start, end)
 					timeline[index].Frozen += frozenTime.Seconds()
 					timeline[index].Playing += (end - start - frozenTime).Seconds()
@@ -100,6 +107,7 @@ func AddTimelines(sum, added []Second) []Second {
 		total.Playing += second.Playing
 		total.Frozen += second.Frozen
 		total.Impaired += second.Impaired
+		total.Background += second.Background
 		total.Taps += second.Taps
 		total.Joins += second.Joins
 		total.Resumes += second.Resumes

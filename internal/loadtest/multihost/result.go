@@ -67,7 +67,8 @@ func Reduce(run *record.Run, runDirectory, outputDirectory string) (path string,
 // and first frame. The Digest has the rest.
 func reduceViewer(viewer *record.Viewer) *record.Viewer {
 	reduced := &record.Viewer{
-		ID: viewer.ID, Region: viewer.Region, Initial: viewer.Initial, Observation: viewer.Observation,
+		ID: viewer.ID, Region: viewer.Region, Initial: viewer.Initial, IsBackground: viewer.IsBackground,
+		Observation: viewer.Observation,
 	}
 	for _, tap := range viewer.Taps {
 		reducedTap := &record.Tap{

@@ -17,6 +17,9 @@ type Viewer struct {
 	Initial, Pinned, Probe, Abandons, Impatient bool
 	// IsAssigned is true if the generator chose the viewer's relay, to keep it on its host.
 	IsAssigned bool
+	// IsBackground is true if the viewer stopped playing after its join, and only acknowledged its media. The Frames
+	// and the Experience of its one tap end there.
+	IsBackground bool
 	// Links has the viewer's first link, then one entry per new link or carrier NAT address.
 	Links []LinkUse
 	// Taps has one entry per show that the viewer asked for. An impatient viewer's repeated joins

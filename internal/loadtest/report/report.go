@@ -35,6 +35,8 @@ type Report struct {
 	PeakViewers int `json:"peak_viewers"`
 	// ProbeShare of the arrivals left at their first frame.
 	ProbeShare float64 `json:"probe_share"`
+	// BackgroundShare of the viewers were not scored after their join. It is that of the run with the most.
+	BackgroundShare float64 `json:"background_share"`
 
 	Criteria   []metrics.CriterionResult `json:"criteria"`
 	Violations map[string]uint64         `json:"violations"`
@@ -129,6 +131,7 @@ func (r *Report) addSummary(run *record.Run, summary RunSummary) {
 	r.Client = run.Client
 	r.PeakViewers = max(r.PeakViewers, summary.PeakViewers)
 	r.ProbeShare = run.Scale.ProbeShare
+	r.BackgroundShare = max(r.BackgroundShare, float64(summary.BackgroundViewerCount)/float64(max(summary.ViewerCount, 1)))
 }
 
 func (r *Report) addStatistics(definition *scenario.Scenario) {

@@ -14,6 +14,7 @@ type RunSummary struct {
 	StartTime             time.Time         `json:"start_time"`
 	ViewerCount           int               `json:"viewer_count"`
 	PeakViewers           int               `json:"peak_viewers"`
+	BackgroundViewerCount int               `json:"background_viewer_count"`
 	VerifiedFrameCount    int               `json:"verified_frame_count"`
 	CorruptFrameCount     int               `json:"corrupt_frame_count"`
 	UndecodableFrameCount int               `json:"undecodable_frame_count"`
@@ -111,6 +112,9 @@ func summarizeRun(run *record.Run) RunSummary {
 		ClientErrors: map[string]int{}, RefusalsByReason: map[string]int{}, PeakViewers: metrics.CountPeakViewers(run),
 	}
 	for _, viewer := range run.Viewers {
+		if viewer.IsBackground {
+			summary.BackgroundViewerCount++
+		}
 		for _, tap := range viewer.Taps {
 			summary.CorruptFrameCount += tap.CorruptFrameCount
 			summary.UndecodableFrameCount += tap.UndecodableFrameCount

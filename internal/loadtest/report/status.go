@@ -16,6 +16,9 @@ const (
 	StatusPartial = "partial"
 )
 
+// maxBackgroundEventRatio allows for the background viewers whose relay or tree changes before a fault.
+const maxBackgroundEventRatio = 0.05
+
 // decideStatus takes the status of the first reason. A wrong answer fails even an invalid run, but a
 // missed limit does not, because an overloaded generator may be its cause.
 func (r *Report) decideStatus() {
@@ -65,6 +68,14 @@ func (r *Report) decideStatus() {
 		if run.Generator.UDPGRO {
 			r.addReason(StatusPass, "the viewers received with UDP_GRO, which overstates the viewers per core")
 		}
+	}
+	missedCount := float64(r.Excluded[metrics.ExcludedBackgroundEvents])
+	if scoredCount := float64(r.Metrics["glitched_pct"]["count"]); missedCount > maxBackgroundEventRatio*scoredCount {
+		r.addReason(StatusPartial, "%g events hit background viewers, beside %g that were scored", missedCount, scoredCount)
+	}
+	if r.BackgroundShare > 0 {
+		r.addReason(StatusPass, "%.0f%% of the viewers were background viewers, whose playback is not scored",
+			100*r.BackgroundShare)
 	}
 	if r.ShrinkFactor != 1 {
 		r.addReason(StatusPartial, "shrunk by a factor of %g, which is no pass at scale %s", r.ShrinkFactor, r.ScaleName)

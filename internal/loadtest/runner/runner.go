@@ -59,6 +59,9 @@ type Options struct {
 	WorkerCount int
 	// GRO is emulator.Options.GRO for the viewers.
 	GRO bool
+	// HasBackgroundViewers saves about a third of the generator's CPU time. It is off because most viewers' playback is
+	// then not scored. Turn it on for a run that only has to reach a size. See journal/generator-speed.md.
+	HasBackgroundViewers bool
 	// WarmUp of 0 selects the scale's. Any other than that makes the run partial.
 	WarmUp time.Duration
 	// SaveProfiles writes CPU profiles of the relays and the generator.
@@ -193,13 +196,17 @@ func (e *execution) execute() error {
 	if e.External != nil {
 		planServer = e.attachExternalServer
 	}
-	for _, step := range []func() error{planServer, e.planAudience, e.startCluster, e.startHosts} {
+	steps := []func() error{e.checkBackgroundViewers, planServer, e.planAudience, e.startCluster, e.startHosts}
+	for _, step := range steps {
 		if err := step(); err != nil {
 			return err
 		}
 	}
 	e.audience.Start(e.startTime, e.WarmUp)
 	e.tasks.Go(e.runFaults)
+	if e.HasBackgroundViewers {
+		e.tasks.Go(e.trackUnaffectedFeeds)
+	}
 	e.monitor()
 	e.audience.WaitForOutcomes(e.ctx)
 	if e.HostPlan != nil {
@@ -236,7 +243,7 @@ func (e *execution) planAudience() error {
 	}
 	e.audience, err = audience.New(audience.Options{
 		Scenario: e.Scenario, Scale: e.scale, Seed: e.Seed, Client: e.Client, Workers: workers, ShowNames: e.showNames,
-		UsesHTTP3: e.UsesHTTP3,
+		UsesHTTP3: e.UsesHTTP3, HasBackgroundViewers: e.HasBackgroundViewers,
 		HostShare: e.describeHostShare(), Service: e.service,
 	})
 	return err

@@ -122,9 +122,15 @@ func (e *Engine) handleSRTP(now time.Time, path udpio.Path, packet []byte) (isVa
 	if c != e.current {
 		e.join.handlePacket(now)
 	}
+	e.acceptPacket(now, c, path, plaintext)
+	return true
+}
+
+// acceptPacket passes a plaintext packet of c to the playout.
+func (e *Engine) acceptPacket(now time.Time, c *connection, path udpio.Path, plaintext []byte) {
 	c.recordPacket(now, path)
 	if e.config.OnPacket != nil {
-		e.config.OnPacket(id)
+		e.config.OnPacket(c.subject.Connection)
 	}
 	silenceDeadline := e.playout.SilenceDeadline()
 	e.playout.HandleRTP(now, plaintext)
@@ -132,7 +138,6 @@ func (e *Engine) handleSRTP(now time.Time, path udpio.Path, packet []byte) (isVa
 	if e.recovery != nil && path.Link == e.network.link && e.playout.SilenceDeadline().After(silenceDeadline) {
 		e.recovery.relayInputTime = now
 	}
-	return true
 }
 
 // handleControl authenticates a STUN message and passes it to the part that waits for it.

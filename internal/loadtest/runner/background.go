@@ -1,0 +1,47 @@
+package runner
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/record"
+	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+)
+
+// backgroundQueryInterval is the largest age of the trees by which viewers become background viewers.
+const backgroundQueryInterval = 4 * time.Second
+
+// checkBackgroundViewers requires that the viewers whom each fault hits are known beforehand.
+func (e *execution) checkBackgroundViewers() error {
+	if !e.HasBackgroundViewers {
+		return nil
+	}
+	if e.Client == record.ClientWHEP {
+		return errors.New("background viewers need an SDK client")
+	}
+	for index, fault := range e.Scenario.Faults {
+		if fault.Target != scenario.TargetRandom && !slices.Contains(scenario.StoreFaultKinds, fault.Kind) {
+			return fmt.Errorf("fault[%d] (%s) would hit background viewers, expected a store fault or target = %q",
+				index+1, fault.Kind, scenario.TargetRandom)
+		}
+	}
+	return nil
+}
+
+// trackUnaffectedFeeds tells the audience which feeds reach their origin through no target of a fault.
+func (e *execution) trackUnaffectedFeeds() {
+	isNoTarget := func(n *node) bool { return n.relay == nil || !n.relay.IsRandomTarget }
+	targets := slices.DeleteFunc(slices.Clone(e.nodes), isNoTarget)
+	for e.sleepUntil(time.Now().Add(backgroundQueryInterval)) {
+		feeds := e.fetchFeeds(backgroundQueryInterval)
+		isUnaffected := map[feedKey]bool{}
+		for key := range feeds {
+			origin := feeds.findOrigin(key)
+			isOnPath := func(target *node) bool { return target.index == key.relay || feeds.hasAncestor(key, target) }
+			isUnaffected[key] = origin != nil && origin.record.Ingest && !slices.ContainsFunc(targets, isOnPath)
+		}
+		e.audience.AllowBackground(func(relay record.NodeIndex, show int) bool { return isUnaffected[feedKey{relay, show}] })
+	}
+}
