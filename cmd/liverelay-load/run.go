@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/multihost"
@@ -16,6 +17,9 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/runner"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 )
+
+// gcPercent trades memory for fewer collections, each of which delays the workers.
+const gcPercent = 300
 
 type runCommand struct {
 	Scenario  string  `arg:"" help:"Scenario file (TOML)."`
@@ -53,6 +57,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err := removeEarlierResults(c.OutputDir); err != nil {
 		return err
 	}
+	debug.SetGCPercent(gcPercent)
 	if options.HostPlan != nil {
 		return runOwnShare(ctx, options, c.OutputDir)
 	}

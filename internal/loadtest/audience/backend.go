@@ -32,8 +32,11 @@ func newBackendClient(config *tls.Config) *http.Client {
 	}}
 }
 
-// fetchPass acts as the app's backend: it signs a token with the viewer's address, and exchanges it for a pass.
-func (a *Audience) fetchPass(region int, show string, address netip.Addr) (string, *control.PassDocument, error) {
+// fetchPass acts as the app's backend: it exchanges a token with the viewer's address for a pass. If token is
+// empty, it signs one.
+func (a *Audience) fetchPass(
+	region int, show string, address netip.Addr, token string,
+) (string, *control.PassDocument, error) {
 	// An overloaded backend must not work for taps that have gone on without a pass.
 	select {
 	case a.backendSlots <- struct{}{}:
@@ -41,9 +44,11 @@ func (a *Audience) fetchPass(region int, show string, address netip.Addr) (strin
 	case <-time.After(passTimeout):
 		return "", nil, context.DeadlineExceeded
 	}
-	token, err := a.SignAddressedToken(show, address)
-	if err != nil {
-		return "", nil, err
+	if token == "" {
+		var err error
+		if token, err = a.SignAddressedToken(show, address); err != nil {
+			return "", nil, err
+		}
 	}
 	document, err := client.FetchPass(context.Background(), a.backendClient, a.GatewayURLs[region-1], show, token)
 	if err != nil {
@@ -60,7 +65,7 @@ func (v *viewer) newTapRandom(stream uint64, tapNumber int) *rand.Rand {
 }
 
 // drawPassAddress returns the address that the backend names in the token of a tap.
-func (v *viewer) drawPassAddress(tapNumber int) (address netip.Addr, getsPass bool) {
+func (v *viewer) drawPassAddress(tapNumber int, ownAddress netip.Addr) (address netip.Addr, getsPass bool) {
 	random := v.newTapRandom(streamPass, tapNumber)
 	if random.Float64() < v.Scenario.Audience.NoPassShare {
 		return address, false
@@ -68,12 +73,12 @@ func (v *viewer) drawPassAddress(tapNumber int) (address netip.Addr, getsPass bo
 	if random.Float64() < v.Scenario.Network.AddressMismatchShare {
 		return mismatchedAddress, true
 	}
-	return v.reportedAttachment.Address(), true
+	return ownAddress, true
 }
 
 // obtainPass sets p.pass unless the tap gets none, and then calls proceed unless the player has stopped.
 func (p *sdkPlayer) obtainPass(now time.Time, proceed func(now time.Time)) {
-	address, getsPass := p.drawPassAddress(len(p.record.Taps))
+	address, getsPass := p.drawPassAddress(len(p.record.Taps), p.reportedAttachment.Address())
 	if getsPass {
 		p.meter.hasMatchingPass = address != mismatchedAddress
 	}
@@ -92,8 +97,10 @@ func (p *sdkPlayer) obtainPass(now time.Time, proceed func(now time.Time)) {
 	}
 	p.worker.Schedule(now.Add(passTimeout), endWait)
 	region, show := p.record.Region, p.ShowNames[p.show-1]
+	signedToken := p.firstPassToken
+	p.firstPassToken = ""
 	go func() {
-		token, pass, err := p.fetchPass(region, show, address)
+		token, pass, err := p.fetchPass(region, show, address, signedToken)
 		p.worker.Post(func(now time.Time) {
 			if err == nil && p.awaitsPass {
 				p.token = token

@@ -146,7 +146,7 @@ func (v *viewer) switchNetwork(now time.Time, churn *scenario.Churn) (upTime tim
 	v.postponeChurn(notifyTime)
 	v.schedule(downTime, func(time.Time) { previous.Disconnect() })
 	v.schedule(upTime, func(time.Time) {
-		v.attachLink(upTime, classIndex, random)
+		v.attachLink(upTime, v.drawLink(classIndex, random))
 		v.schedule(notifyTime, func(now time.Time) {
 			v.reportedAttachment = v.attachment
 			v.player.handleNetworkChange(now)

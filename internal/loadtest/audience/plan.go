@@ -111,7 +111,7 @@ func (a *Audience) planViewers() error {
 	for _, g := range a.groups {
 		signers.Go(func() (err error) {
 			for _, v := range g.planned {
-				if v.token, err = a.SignToken(a.ShowNames[v.show-1], auth.RoleViewer); err != nil {
+				if err = v.planFirstTap(); err != nil {
 					break
 				}
 			}
@@ -119,6 +119,19 @@ func (a *Audience) planViewers() error {
 		})
 	}
 	return signers.Wait()
+}
+
+// planFirstTap draws the first link and signs the first tokens, which would otherwise cost CPU time during the run.
+func (v *viewer) planFirstTap() (err error) {
+	show := v.ShowNames[v.show-1]
+	v.firstLink = v.drawLink(v.population.links.drawIndex(v.random), v.random)
+	if v.token, err = v.SignToken(show, auth.RoleViewer); err != nil || v.Client == record.ClientWHEP {
+		return err
+	}
+	if address, getsPass := v.drawPassAddress(1, v.firstLink.address); getsPass {
+		v.firstPassToken, err = v.SignAddressedToken(show, address)
+	}
+	return err
 }
 
 func (v *viewer) drawTraits() {

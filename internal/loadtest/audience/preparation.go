@@ -35,14 +35,14 @@ func (v *viewer) prepareShow(now time.Time, show int) {
 	}
 	next := &preparation{show: show}
 	v.preparation = next
-	address, getsPass := v.drawPassAddress(len(v.record.Taps) + 1)
+	address, getsPass := v.drawPassAddress(len(v.record.Taps)+1, v.reportedAttachment.Address())
 	if !getsPass {
 		v.startPreparation(now)
 		return
 	}
 	region := v.record.Region
 	go func() {
-		token, pass, err := v.fetchPass(region, v.ShowNames[show-1], address)
+		token, pass, err := v.fetchPass(region, v.ShowNames[show-1], address, "")
 		v.worker.Post(func(now time.Time) {
 			if err == nil {
 				next.token = token

@@ -38,7 +38,7 @@ func (w *Worker) Forward(target netip.AddrPort, startFlow func(netip.AddrPort) F
 	if !w.hosts.canReach(target) {
 		return netip.AddrPort{}, fmt.Errorf("target = %v, expected an IPv4 loopback address", target)
 	}
-	address := allocateAddress()
+	address := AllocateAddress()
 	w.forwarders.Store(forwarderKey{address.As4(), 0}, &forwarder{target, startFlow})
 	return netip.AddrPortFrom(address, w.poller.firstPort), nil
 }
@@ -72,7 +72,7 @@ func (w *Worker) acceptFlow(key mappingKey) *mapping {
 	}
 	clientSide := &mapping{key: key}
 	targetSide := &mapping{key: mappingKey{
-		localAddress:  allocateAddress().As4(),
+		localAddress:  AllocateAddress().As4(),
 		socketIndex:   uint32(socketIndex),
 		remoteAddress: listener.target.Addr().As4(),
 		remotePort:    uint32(listener.target.Port()),

@@ -23,7 +23,8 @@ var ownAddressCounter atomic.Uint32
 // GetCarrierAddress returns the carrier NAT address with the given index.
 func GetCarrierAddress(index int) netip.Addr { return makeAddress(firstCarrierAddress + uint32(index)) }
 
-func allocateAddress() netip.Addr {
+// AllocateAddress returns an address for one interface. It is safe on any goroutine.
+func AllocateAddress() netip.Addr {
 	return makeAddress(firstOwnAddress + ownAddressCounter.Add(1)%ownAddressCount)
 }
 
@@ -52,24 +53,25 @@ type Interface struct {
 }
 
 // AddInterface attaches the device to a network, and returns the interface with its Path.Link. The
-// interface is behind carrierAddress, or has an address of its own if that is the zero value.
-func (d *Device) AddInterface(now time.Time, parameters link.Parameters, seed uint64, carrierAddress netip.Addr) (*Interface, uint32) {
+// address is from GetCarrierAddress or AllocateAddress. The zero value allocates one.
+func (d *Device) AddInterface(now time.Time, parameters link.Parameters, seed uint64, address netip.Addr) (*Interface, uint32) {
 	w := d.worker
 	added := &Interface{
 		device: d, index: uint32(len(d.interfaces)), shaper: link.NewShaper(now, parameters, seed), rtt: parameters.RTT,
 		socketIndex: w.pickSharedSocket(),
 	}
-	added.setAddress(carrierAddress)
+	added.setAddress(address)
 	d.limitLookahead(parameters.RTT)
 	w.hasShortLink = w.hasShortLink || parameters.RTT < minCoarseRTT
 	d.interfaces = append(d.interfaces, added)
 	return added, added.index
 }
 
-func (i *Interface) setAddress(carrierAddress netip.Addr) {
-	if i.address, i.isCarrierNAT = carrierAddress, carrierAddress.IsValid(); !i.isCarrierNAT {
-		i.address = allocateAddress()
+func (i *Interface) setAddress(address netip.Addr) {
+	if i.address = address; !address.IsValid() {
+		i.address = AllocateAddress()
 	}
+	i.isCarrierNAT = i.address.Less(makeAddress(firstOwnAddress))
 }
 
 // Address returns the IP address that relays see.
@@ -97,9 +99,9 @@ func (i *Interface) Rebind() {
 }
 
 // ChangeAddress is Rebind with a new address, chosen as in AddInterface.
-func (i *Interface) ChangeAddress(carrierAddress netip.Addr) {
+func (i *Interface) ChangeAddress(address netip.Addr) {
 	i.Rebind()
-	i.setAddress(carrierAddress)
+	i.setAddress(address)
 }
 
 func (i *Interface) isBlocked(direction link.Direction) bool {

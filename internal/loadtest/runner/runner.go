@@ -33,7 +33,9 @@ const (
 	// hostsPerWorker at 2 Mbit/s each use about a quarter of a core.
 	hostsPerWorker = 100
 	// heapBytesPerViewer is reserved for each viewer at the peak.
-	heapBytesPerViewer = 1 << 20
+	heapBytesPerViewer = 512 << 10
+	// heapBytesPerJoin is the garbage of one join.
+	heapBytesPerJoin = 64 << 10
 )
 
 // Options describes one run.
@@ -140,7 +142,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		e.addUnemulated("the warm-up lasted %v instead of %v", e.WarmUp, e.scale.WarmUp())
 	}
 
-	defer system.ReserveHeap(heapBytesPerViewer * e.estimatePeakViewers() / e.countHosts())()
+	defer system.ReserveHeap(e.estimateHeapSize() / e.countHosts())()
 	errFinished := errors.New("the run has finished")
 	e.ctx, e.abort = context.WithCancelCause(ctx)
 	e.check(e.execute())
@@ -164,17 +166,19 @@ func Run(ctx context.Context, options Options) (err error) {
 	return e.writeRecords()
 }
 
-// estimatePeakViewers adds to the initial viewers the joins of one second or, if they are more, the
-// arrivals that stay and fit.
-func (e *execution) estimatePeakViewers() int {
-	stayingCount, capacity := 0.0, 0
+// estimateHeapSize counts the garbage of all joins, and the viewers at the peak: the initial ones, and the joins of one
+// second or, if they are more, the arrivals that stay and fit.
+func (e *execution) estimateHeapSize() int {
+	joinCount, capacity := 0.0, 0
 	for _, arrival := range e.Scenario.Arrivals {
-		stayingCount += (arrival.WindowS[1] - arrival.WindowS[0]) * arrival.Rate * e.scale.JoinsPerS * (1 - e.scale.ProbeShare)
+		joinCount += (arrival.WindowS[1] - arrival.WindowS[0]) * arrival.Rate * e.scale.JoinsPerS
 	}
 	for _, relayCount := range e.scale.Relays {
 		capacity += relayCount * e.scale.RelayCapacity
 	}
-	return e.scale.InitialViewers + max(int(e.scale.JoinsPerS), min(int(stayingCount), capacity-e.scale.InitialViewers))
+	stayingCount := min(int(joinCount*(1-e.scale.ProbeShare)), capacity-e.scale.InitialViewers)
+	peakCount := e.scale.InitialViewers + max(int(e.scale.JoinsPerS), stayingCount)
+	return peakCount*heapBytesPerViewer + int(joinCount)*heapBytesPerJoin
 }
 
 func (e *execution) countHosts() int {

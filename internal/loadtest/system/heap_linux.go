@@ -16,10 +16,9 @@ const (
 	touchSize = 64 << 20
 )
 
-// ReserveHeap backs the next size bytes of the heap with resident huge pages. Until release is called, half that much
-// garbage may accumulate between collections, besides the usual share of the live heap. So the heap stays in those
-// pages: in a virtual machine, the first use of a page stalls the generator for longer than a collection. See
-// journal/generator-speed.md.
+// ReserveHeap backs the next size bytes of the heap with resident huge pages, and lets several times that much garbage
+// accumulate between collections until release is called. Page faults and TLB misses otherwise stall the generator,
+// most of all in a virtual machine, and a collection stalls the relays beside it. See journal/generator-speed.md.
 func ReserveHeap(size int) (release func()) {
 	size = min(size, maxReservedBytesPerCore*runtime.NumCPU())
 	// The allocator reuses the lowest free addresses first, and the heap may grow into the rest.
@@ -35,7 +34,7 @@ func ReserveHeap(size int) (release func()) {
 	}
 	tasks.Wait()
 	// The ballast uses no memory, once the pages that the allocator may have cleared are returned.
-	ballast := make([]byte, size/2)
+	ballast := make([]byte, size)
 	_ = unix.Madvise(ballast, unix.MADV_DONTNEED) // Fails only for an empty slice.
 	runtime.KeepAlive(region)
 	runtime.GC()
