@@ -29,7 +29,7 @@ func (*poller) addSocket(int) uint32 { return 0 }
 
 func openBoundSocket(netip.AddrPort, string) (int, error) { return 0, errors.ErrUnsupported }
 
-type sleeper struct{}
+type sleeper struct{ ownsProcessor bool }
 
 func (*sleeper) sleepUntil(time.Time) {}
 func (*sleeper) wake()                {}

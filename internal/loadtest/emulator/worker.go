@@ -85,6 +85,9 @@ type Options struct {
 	// sender much of their CPU time. It is off because the sender's cost is then comparable with no other run's. Turn
 	// it on for a run that only has to reach a size. See journal/generator-speed.md.
 	GRO bool
+	// OwnsProcessor hides the worker's sleeps from the Go scheduler, whose monitor thread would otherwise keep taking
+	// its processor away. GOMAXPROCS must then exceed the number of such workers.
+	OwnsProcessor bool
 }
 
 // NewWorker returns a worker for loopback.
@@ -95,7 +98,7 @@ func (o Options) NewWorker() (*Worker, error) {
 	now := time.Now()
 	w := &Worker{
 		wheel: timerwheel.New[task](now), deliveries: deliveryQueue{start: now}, hosts: o.Hosts, usesGRO: o.GRO,
-		connectionSlots: connectionSlots, natSocketSlots: natSocketSlots,
+		connectionSlots: connectionSlots, natSocketSlots: natSocketSlots, sleeper: sleeper{ownsProcessor: o.OwnsProcessor},
 		mappings: map[mappingKey]*mapping{}, portPools: map[mappingKey]*portPool{}, streams: map[*stream]struct{}{},
 	}
 	var err error

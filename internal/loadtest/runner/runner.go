@@ -222,7 +222,7 @@ func (e *execution) execute() error {
 
 func (e *execution) startWorkers(count int) ([]*emulator.Worker, error) {
 	for range count {
-		worker, err := emulator.Options{Hosts: e.reachableHosts, GRO: e.GRO}.NewWorker()
+		worker, err := emulator.Options{Hosts: e.reachableHosts, GRO: e.GRO, OwnsProcessor: true}.NewWorker()
 		if err != nil {
 			return nil, err
 		}
@@ -237,7 +237,7 @@ func (e *execution) planAudience() error {
 		e.WorkerCount = len(e.cpus)
 	}
 	// A sleeping worker keeps its processor, so the hosts, the proxies and the collector need their own.
-	runtime.GOMAXPROCS(e.WorkerCount + e.countProxyWorkers() + max(len(e.cpus)/2, 2))
+	runtime.GOMAXPROCS(e.WorkerCount + e.countHostWorkers() + e.countProxyWorkers() + max(len(e.cpus)/2, 2))
 	workers, err := e.startWorkers(e.WorkerCount)
 	if err != nil {
 		return err
@@ -253,9 +253,14 @@ func (e *execution) planAudience() error {
 	return err
 }
 
+func (e *execution) countHostWorkers() int {
+	ownShowCount := e.scale.Shows / max(len(e.ingestRelays), 1)
+	return max((ownShowCount+hostsPerWorker-1)/hostsPerWorker, 1)
+}
+
 // startHosts fixes time 0. Hosts have workers of their own, so that a busy audience does not delay them.
 func (e *execution) startHosts() error {
-	workers, err := e.startWorkers((e.scale.Shows + hostsPerWorker - 1) / hostsPerWorker)
+	workers, err := e.startWorkers(e.countHostWorkers())
 	if err != nil {
 		return err
 	}
