@@ -126,3 +126,24 @@ func TestNeverServedCountIsNotLimitedToTheSlowestPercent(t *testing.T) {
 		t.Errorf("NeverServedCount = %d, expected 5", report.NeverServedCount)
 	}
 }
+
+func TestBackgroundViewerIsAuditedAndOnlyItsJoinIsScored(t *testing.T) {
+	run := newRun(t, metLimit, 60)
+	for _, viewer := range run.Viewers[:45] {
+		viewer.IsBackground = true
+	}
+	report, _ := generateReport(t, run)
+	watchCount := report.Metrics["impaired_seconds_pct"]["count"]
+	if report.Status != StatusPass || report.BackgroundShare != 0.75 || watchCount != 15 {
+		t.Errorf("status = %s, BackgroundShare = %g, %v watches, expected pass, 0.75 and 15",
+			report.Status, report.BackgroundShare, watchCount)
+	}
+	run.Viewers[0].Disruptions = []record.Disruption{{Cause: scenario.RelayKill}}
+	if report, _ := generateReport(t, run); report.Status != StatusPartial {
+		t.Errorf("status = %s after an unscored event, expected partial", report.Status)
+	}
+	run.Viewers[0].Flows = []*record.Flow{{KeyIndex: record.UnknownKey, Ranges: make([]record.IndexRange, 2)}}
+	if report, _ := generateReport(t, run); report.Status != StatusFail {
+		t.Errorf("status = %s after a repeated index, expected fail", report.Status)
+	}
+}

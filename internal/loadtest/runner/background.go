@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/loadtest/audience"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 )
@@ -30,18 +31,21 @@ func (e *execution) checkBackgroundViewers() error {
 	return nil
 }
 
-// trackUnaffectedFeeds tells the audience which feeds reach their origin through no target of a fault.
 func (e *execution) trackUnaffectedFeeds() {
+	for e.sleepUntil(time.Now().Add(backgroundQueryInterval)) {
+		e.audience.AllowBackground(e.selectUnaffectedFeeds(e.fetchFeeds(backgroundQueryInterval)))
+	}
+}
+
+// selectUnaffectedFeeds selects the feeds that are known to reach their origin through no target of a fault.
+func (e *execution) selectUnaffectedFeeds(feeds feedTree) audience.FeedPredicate {
 	isNoTarget := func(n *node) bool { return n.relay == nil || !n.relay.IsRandomTarget }
 	targets := slices.DeleteFunc(slices.Clone(e.nodes), isNoTarget)
-	for e.sleepUntil(time.Now().Add(backgroundQueryInterval)) {
-		feeds := e.fetchFeeds(backgroundQueryInterval)
-		isUnaffected := map[feedKey]bool{}
-		for key := range feeds {
-			origin := feeds.findOrigin(key)
-			isOnPath := func(target *node) bool { return target.index == key.relay || feeds.hasAncestor(key, target) }
-			isUnaffected[key] = origin != nil && origin.record.Ingest && !slices.ContainsFunc(targets, isOnPath)
-		}
-		e.audience.AllowBackground(func(relay record.NodeIndex, show int) bool { return isUnaffected[feedKey{relay, show}] })
+	isUnaffected := map[feedKey]bool{}
+	for key := range feeds {
+		origin := feeds.findOrigin(key)
+		isOnPath := func(target *node) bool { return target.index == key.relay || feeds.hasAncestor(key, target) }
+		isUnaffected[key] = origin != nil && origin.record.Ingest && !slices.ContainsFunc(targets, isOnPath)
 	}
+	return func(relay record.NodeIndex, show int) bool { return isUnaffected[feedKey{relay, show}] }
 }

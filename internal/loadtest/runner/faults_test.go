@@ -128,3 +128,16 @@ liverelay_drops_total{reason="full"} 5
 		t.Errorf("counts = %v, expected %v", actual, expected)
 	}
 }
+
+func TestViewersBelowATargetOrAnUnknownParentStayFull(t *testing.T) {
+	s := newTestSchedule()
+	s.nodes[4].relay.IsRandomTarget = true
+	s.feeds[feedKey{3, 1}] = feed{parent: s.nodes[1]}
+	delete(s.feeds, feedKey{1, 1})
+	isUnaffected := s.selectUnaffectedFeeds(s.feeds)
+	for _, n := range s.nodes {
+		if actual := isUnaffected(n.index, 1); actual != (n.index == 0) {
+			t.Errorf("relay %d: isUnaffected = %t, expected true only for relay 0", n.index, actual)
+		}
+	}
+}

@@ -1,0 +1,38 @@
+package receiver
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/native/chunk"
+)
+
+func TestBackgroundReceiverReportsTheSamePacketsFromHeaders(t *testing.T) {
+	full, background := newTestPeer(Config{}), newTestPeer(Config{})
+	full.sendFrames(60)
+	background.sendFrames(60)
+	background.receiver.EnterBackground(background.now)
+	for position := media.Position(61); position < 119; position++ {
+		if position%20 == 0 {
+			full.sequenceNumber++
+			background.sequenceNumber++
+		}
+		full.sendFrames(position)
+		background.sendPackets(chunk.TypeChunk, nil, nil, nil)
+		var reports [2]chunk.Feedback
+		for index, peer := range []*testPeer{full, background} {
+			peer.pollFor(33 * time.Millisecond)
+			reports[index], _ = chunk.ParseFeedback(peer.report) // Fails before the first report.
+			reports[index].LastVideo = chunk.FrameID{}
+		}
+		if !reflect.DeepEqual(reports[0], reports[1]) || position > 70 && reports[1].SequenceNumber == 0 {
+			t.Fatalf("position %d: report = %+v, expected %+v", position, reports[1], reports[0])
+		}
+	}
+	background.checkRendered(t)
+	if actual, expected := background.receiver.FrameTime(), full.receiver.FrameTime(); !actual.Equal(expected) {
+		t.Errorf("FrameTime = %v, expected %v", actual, expected)
+	}
+}
