@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/client"
+	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
@@ -110,3 +111,5 @@ func (p *sdkPlayer) obtainPass(now time.Time, proceed func(now time.Time)) {
 		})
 	}()
 }
+
+func (a *Audience) usesPasses() bool { return a.Client != record.ClientWHEP && len(a.GatewayURLs) > 0 }

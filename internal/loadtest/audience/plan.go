@@ -125,7 +125,7 @@ func (a *Audience) planViewers() error {
 func (v *viewer) planFirstTap() (err error) {
 	show := v.ShowNames[v.show-1]
 	v.firstLink = v.drawLink(v.population.links.drawIndex(v.random), v.random)
-	if v.token, err = v.SignToken(show, auth.RoleViewer); err != nil || v.Client == record.ClientWHEP {
+	if v.token, err = v.SignToken(show, auth.RoleViewer); err != nil || !v.usesPasses() {
 		return err
 	}
 	if address, getsPass := v.drawPassAddress(1, v.firstLink.address); getsPass {
