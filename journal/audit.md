@@ -68,3 +68,34 @@ was not repeated. Two rules keep the metrics as strict, and a separate model rev
 
 Those two links alone give 0.09% of all attempts, so a run on new HTTPS connections misses 0.1% by chance. Two lost SYNs already take 3 s, and
 smaller flights barely help. The failed run's own record was not read.
+
+
+## False violations, and checks that were too weak
+An independent packet capture found no amplification in 24,486 connections, where the audit had reported some.
+
+**NAT ports.** A port went to a new viewer 1 s after the last had left. A paused relay then answered the old viewer's join, and the new one was charged
+its keyframe.
+
+| Option | Result |
+|---|---|
+| Keep a port for 30 s, as a real NAT does | Not built. Each port is a socket, so 5,000 joins/s need some 5,000 more, and a longer pause fails again. |
+| Ignore bytes of unknown connections | Not built. It would hide a relay that sends to an address that never asked. |
+| Match a datagram to the port's former owners by its transaction or connection (chosen) | Their own limit applies to it. What nobody owns is still charged to the present owner. |
+
+With five relay pauses of 4 s and all cellular viewers behind four addresses, one run each against the same relay: 7 violations in 1,173 paths before,
+and 0 in 1,207 after.
+
+**Second round trips.** If the generator's socket dropped a resume's first media, the first that it saw followed the check. A gap in the sequence
+numbers cannot show that, because a stream starts at a random index, and a relay could fake one. The kernel's drop counter of that one socket is now read at the
+request and at a late first packet. Such resumes are counted in `excluded`. Loss between two hosts is still not visible.
+`resume_without_media_pct` reports the resumes that began with only keepalives, which no figure had shown.
+
+**Descriptors.** Only TCP connections had a limit, but each waiting viewer behind a busy carrier address also holds a UDP socket. Both now have a share.
+
+**Shared keys.** One key for all viewers gave no violation, because their SSRCs differ. Each key may now appear once in all key logs.
+
+**Clocks.** One bound for the whole run meant that a host's worst 5 s widened it for every resume, and 50 ms hides them all. A bound now covers 2 s and
+its two neighbours, from eight readings a second.
+
+**Knowledge of faults.** Across hosts, viewers were never offered a dead relay, and publishers reconnected at the moment that an origin was killed.
+Both now find out by their timeouts, so recovery figures from before this change are optimistic.

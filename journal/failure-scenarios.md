@@ -36,3 +36,26 @@ file on 32 cores; [scaling.md](../docs/scaling.md#scenarios) has the table.
 - With about 23 viewers each, relays serve 180 viewers per core, against 509 with 8 relays. We did not profile the difference.
 
 Not covered: both roots dying together, a parent that is late but never silent, WHEP viewers, and a rotation of the root key under load.
+
+## Release 0.2.0 on the overload scenarios
+cc618db with only the new scenario fields added, at `cores8`. One run each, four at a time on 8 vCPUs each of a 32-vCPU AMD EPYC machine, with steal time at 3.6% of the busy
+time. All four were valid, with clean audits.
+
+| Scenario | Status | Figure | Measured | Limit |
+|---|---|---|---|---|
+| brownout | fail | Impaired seconds at 60% of the CPU, % | 90.9 | 35 |
+| | | Audio damage then, ms/min | 38,307 | 3,000 |
+| | | Simulcast joins admitted then, % | 40 | 80 |
+| | | Unanswered attempts, % | 15.8 | 0.1 |
+| | | Impaired seconds from 7 s after, % | 0.28 | 3 |
+| gray-failures | fail | Resumes per viewer-minute beside a slow relay | 0.82 | 0.6 |
+| | | Impaired seconds under slow roots, % | 2.1 | 8 |
+| | | The same with 40% loss on a root's link | 19.7 | 8 |
+| | | The same with 20% loss on the backbone | 74 | 15 |
+| | | Stranded, % | 31.6 | 0.5 |
+| sale-peak | fail | First frame p99 during the faults, ms | 1,594 | 1,500 |
+| | | Viewers who noticed the kill, % | 0.8 | 10 |
+| fleet, on one machine | partial: 198 recovery samples | First frame p99, ms | 297 | 1,500 |
+| | | Redirected, %; highest load over the mean | 0; 1.08 | 10; 1.25 |
+
+The CPU quota was accurate: brownout's relays used 0.213 and 0.196 cores of 0.212 and 0.196.

@@ -27,3 +27,8 @@ Three alternating runs on an otherwise idle AMD EPYC virtual machine, `-cpu 1`. 
 - **A ticket's secret stays `SHA-256(key || nonce)`.** It is part of ticket version 1, and its input has a fixed length.
 
 Fixed vectors from OpenSSL's `TLS13-KDF` now pin the key schedule, beside the handshakes with pion and NSS.
+
+## HMAC without allocation, again
+Garbage collection later turned out to be a fifth of a resume's cost in a herd, and `crypto/hmac`'s set-up alone took 3.2% of the load generator's samples in showtime, and 5.8%
+in join-storm. So `crypto/mac` now computes one-shot HMACs over the library's hashes, in 25 lines, and the key schedule expands with it. A test compares it with
+`crypto/hmac` for every message size up to 1,500 bytes, and the vectors above still pin the schedule.

@@ -11,10 +11,16 @@ import (
 
 func TestBackgroundReceiverReportsTheSamePacketsFromHeaders(t *testing.T) {
 	full, background := newTestPeer(Config{}), newTestPeer(Config{})
-	full.sendFrames(60)
-	background.sendFrames(60)
+	// The feedback depends on the buffer level, which must have settled.
+	for position := media.Position(60); position < 600; position++ {
+		for _, peer := range []*testPeer{full, background} {
+			peer.sendFrames(position)
+			peer.pollFor(33 * time.Millisecond)
+		}
+	}
 	background.receiver.EnterBackground(background.now)
-	for position := media.Position(61); position < 119; position++ {
+	background.rendered = nil
+	for position := media.Position(600); position < 700; position++ {
 		if position%20 == 0 {
 			full.sequenceNumber++
 			background.sequenceNumber++
@@ -24,10 +30,10 @@ func TestBackgroundReceiverReportsTheSamePacketsFromHeaders(t *testing.T) {
 		var reports [2]chunk.Feedback
 		for index, peer := range []*testPeer{full, background} {
 			peer.pollFor(33 * time.Millisecond)
-			reports[index], _ = chunk.ParseFeedback(peer.report) // Fails before the first report.
+			reports[index], _ = chunk.ParseFeedback(peer.report) // An error leaves SequenceNumber 0.
 			reports[index].LastVideo = chunk.FrameID{}
 		}
-		if !reflect.DeepEqual(reports[0], reports[1]) || position > 70 && reports[1].SequenceNumber == 0 {
+		if !reflect.DeepEqual(reports[0], reports[1]) || reports[1].SequenceNumber == 0 {
 			t.Fatalf("position %d: report = %+v, expected %+v", position, reports[1], reports[0])
 		}
 	}
