@@ -16,7 +16,7 @@ func (n *node) getAdminRouter() admin.Router {
 
 func (n *node) registerAdminHandlers() {
 	admin.RegisterMonitoring(n.adminMux, n.metrics, n.checkReadiness)
-	n.registerWitness()
+	n.registerIndirectProbe()
 	if n.config.Admin.Pprof {
 		admin.RegisterProfiles(n.adminMux)
 	}

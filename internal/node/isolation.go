@@ -11,9 +11,9 @@ import (
 
 var errIsolated = errors.New("isolated: the relay cannot reach the other nodes of its region")
 
-// registerWitness makes a node of any role answer the relays that suspect their isolation.
-func (n *node) registerWitness() {
-	isolation.RegisterWitness(n.rpcMux, isolation.RPCCaller{Client: n.rpcClient})
+// registerIndirectProbe makes a node of any role answer the relays that suspect their isolation.
+func (n *node) registerIndirectProbe() {
+	isolation.RegisterIndirectProbe(n.rpcMux, isolation.RPCCaller{Client: n.rpcClient})
 }
 
 // startIsolationDetector makes a relay maintain its Member.Isolated.

@@ -1,9 +1,11 @@
 // Package isolation decides whether a relay is cut off from its region, so that its clients should use another.
 //
-// Gossip needs 5 to 10 s to remove a member, and then cannot say on which side the fault lies. So each relay pings
-// the region's reference relays, and is connected while most of them answer. Otherwise it calls witnesses: stores,
-// gateways and relays of other regions. It is isolated if no witness answers, or if a witness reaches a connected
-// relay that it cannot reach itself. In every other case no relay is known to be better, and it keeps serving.
+// Gossip needs 5 to 10 s to remove a member, and then cannot say on which side the fault lies. So a relay is
+// connected while most of the region's reference relays answer its pings. It asks them only if a random sample of
+// relays does not answer in full, which spreads the pings of a healthy region evenly. Without a majority it sends
+// indirect probes through stores, gateways and relays of other regions. It is isolated if none of those answers, or if
+// one reaches a connected relay that it cannot reach itself. In every other case no relay is known to be better, and it
+// keeps serving.
 package isolation
 
 import (
@@ -15,15 +17,19 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 const (
 	// surveyInterval plus the duration of a failed survey is the longest detection time: 1.7 s.
 	surveyInterval = 500 * time.Millisecond
-	// referenceCount lets any two relays fail before their region calls witnesses.
+	// referenceCount lets any two relays fail before their region sends indirect probes.
 	referenceCount = 5
-	// sampledWitnessCount is how many gateways, and how many relays of other regions, a survey calls.
-	sampledWitnessCount = 3
+	// sampleSize always exposes a partition of up to that many relays. A relay in a part with the share f of its region
+	// needs a further survey with a probability below f^sampleSize.
+	sampleSize = 4
+	// sampledProberCount is how many gateways, and how many relays of other regions, a survey calls.
+	sampledProberCount = 3
 )
 
 // Membership is the part of *membership.List that a Detector uses.
@@ -47,7 +53,7 @@ type Options struct {
 // Detector watches one relay's contact with the other nodes.
 type Detector struct {
 	options Options
-	// majorityTime is the start of the latest survey that most reference relays answered, or nil.
+	// majorityTime is the start of the latest survey with verdictMajority, or nil.
 	majorityTime atomic.Pointer[time.Time]
 
 	// Only Run uses the rest.
@@ -63,7 +69,8 @@ func NewDetector(options Options) *Detector { return &Detector{options: options}
 
 // Run surveys the region until ctx ends.
 func (d *Detector) Run(ctx context.Context) {
-	for ticks := time.Tick(surveyInterval); ; {
+	for {
+		nextSurvey := periodic.After(surveyInterval)
 		d.updatePeers()
 		startTime := time.Now()
 		result := d.makeSurvey().run(ctx)
@@ -74,7 +81,7 @@ func (d *Detector) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticks:
+		case <-nextSurvey:
 		}
 	}
 }
@@ -99,26 +106,35 @@ func (d *Detector) makeSurvey() *survey {
 	s := &survey{members: d.options.Members, caller: d.options.Caller, needsContact: !d.hasHadContact}
 	selfID := d.options.Members.GetSelf().ID
 	var gateways []string
-	// The references have the lowest IDs. All relays pick the same, so only one side of a partition has a majority.
+	relays := make([]*membership.Member, 0, len(d.peers.Members))
 	for index := range d.peers.Members {
 		switch member := &d.peers.Members[index]; {
 		case member.Role == membership.RoleGateway:
 			gateways = append(gateways, member.NodeAddress)
-		case member.Role == membership.RoleRelay && !member.Draining && s.referenceCount < referenceCount:
-			s.referenceCount++
-			if member.ID != selfID {
-				s.unanswered = append(s.unanswered, member)
-			}
+		case member.Role == membership.RoleRelay && !member.Draining:
+			relays = append(relays, member)
 		}
 	}
-	s.witnesses = slices.Concat(
-		d.options.StoreAddresses, sampleWitnesses(gateways), sampleWitnesses(d.options.RemoteAddresses))
+	s.proberAddresses = slices.Concat(d.options.StoreAddresses,
+		drawSample(gateways, sampledProberCount), drawSample(d.options.RemoteAddresses, sampledProberCount))
+	// The references have the lowest IDs. All relays pick the same, so only one side of a partition has a majority.
+	isSelf := func(member *membership.Member) bool { return member.ID == selfID }
+	s.referenceCount = min(len(relays), referenceCount)
+	s.unanswered = slices.DeleteFunc(slices.Clone(relays[:s.referenceCount]), isSelf)
+	switch isReference := len(s.unanswered) < s.referenceCount; {
+	case d.isIsolated: // Only a majority ends an isolation.
+	case isReference:
+		// Indirect probes rely on a reference's majority, so its sample makes one with itself.
+		s.sample = drawSample(s.unanswered, s.referenceCount/2)
+	default:
+		s.sample = drawSample(slices.DeleteFunc(relays, isSelf), sampleSize)
+	}
 	return s
 }
 
-func sampleWitnesses(addresses []string) (sample []string) {
-	for _, index := range rand.Perm(len(addresses))[:min(len(addresses), sampledWitnessCount)] {
-		sample = append(sample, addresses[index])
+func drawSample[Element any](elements []Element, maxCount int) (sample []Element) {
+	for _, index := range rand.Perm(len(elements))[:min(len(elements), maxCount)] {
+		sample = append(sample, elements[index])
 	}
 	return sample
 }

@@ -28,6 +28,8 @@ type region struct {
 	members   []membership.Member
 	detectors map[string]*Detector
 	fault     atomic.Pointer[fault]
+	// pingCounts holds the pings that each relay got, by its ID.
+	pingCounts []atomic.Int64
 }
 
 type fault struct {
@@ -64,6 +66,7 @@ func (n *node) GetSnapshot() *membership.Snapshot {
 }
 
 func (n *node) Ping(peer *membership.Member) bool {
+	n.pingCounts[peer.ID].Add(1)
 	ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
 	defer cancel()
 	return n.waitForAnswer(ctx, peer.Name)
@@ -78,7 +81,7 @@ func (n *node) waitForAnswer(ctx context.Context, address string) bool {
 	return true
 }
 
-func (n *node) CallWitness(ctx context.Context, address string, request Request) ([]string, bool) {
+func (n *node) ProbeIndirectly(ctx context.Context, address string, request Request) ([]string, bool) {
 	if !n.waitForAnswer(ctx, address) {
 		return nil, false
 	}
@@ -90,7 +93,7 @@ func (n *node) CallRelay(ctx context.Context, address string, maxAge time.Durati
 }
 
 func startRegion(t *testing.T, relayCount int, initialFault *fault) (r *region, relays []*node) {
-	r = &region{detectors: map[string]*Detector{}}
+	r = &region{detectors: map[string]*Detector{}, pingCounts: make([]atomic.Int64, relayCount+1)}
 	r.fault.Store(initialFault)
 	r.members = []membership.Member{{Name: "g1", NodeAddress: "g1", Role: membership.RoleGateway}}
 	for index := 1; index <= relayCount; index++ {
@@ -179,6 +182,27 @@ func TestPartitions(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLargeRegionSpreadsItsPingsAndDetectsALargePartition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const relayCount, secondCount, maxPingRate = 100, 10, 16
+		r, relays := startRegion(t, relayCount, nil)
+		time.Sleep(secondCount * time.Second)
+		for id := range r.pingCounts {
+			if rate := r.pingCounts[id].Load() / secondCount; rate > maxPingRate {
+				t.Errorf("relay %d gets %d pings a second, expected at most %d", id, rate, maxPingRate)
+			}
+		}
+		const minority = "r70 r71 r72 r73 r74 r75 r76 r77 r78 r79"
+		r.fault.Store(&fault{func(from, to string) bool {
+			names := strings.Fields(minority)
+			return slices.Contains(names, from) && !slices.Contains(names, to) && to[0] == 'r'
+		}, time.Now()})
+		// One of the ten needs a second survey in 1 of 3,000 runs, and a third in 1 of 90 million.
+		time.Sleep(1700*time.Millisecond + surveyInterval)
+		checkIsolated(t, "after 2.2 s", relays, minority, 1)
+	})
 }
 
 func TestRelayThatStartsCutOffIsIsolated(t *testing.T) {

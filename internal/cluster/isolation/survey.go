@@ -12,37 +12,42 @@ const (
 	// A survey fails after 1.2 s, in which a path with 10% loss drops all pings to one relay in 1 of 21,000 surveys.
 	roundCount    = 6
 	roundInterval = 200 * time.Millisecond
+	// sampleTimeout is many round trips within a region. It is part of the first round.
+	sampleTimeout = roundInterval / 4
 	// A round that ends more than maxRoundLateness late does not count. This process was then paused or short of CPU
 	// time, and may have left answers unread. An isolated relay has no frames to send, so its load soon falls.
 	maxRoundLateness = roundInterval / 8
-	// Witnesses are called in these rounds. The first leaves 1 s for a TLS handshake with another region, and the
-	// second leaves time for witnessTimeout.
-	firstWitnessRound, secondWitnessRound = 1, 3
+	// Indirect probes start in these rounds. The first leaves 1 s for a TLS handshake with another region, and the
+	// second leaves time for indirectProbeTimeout.
+	firstIndirectRound, secondIndirectRound = 1, 3
 )
 
 // verdict is the result of a survey, as the log states it.
 type verdict string
 
 const (
-	verdictMajority    verdict = "most reference relays answer"
-	verdictWitnessed   verdict = "a witness answers, and reaches no connected relay that this relay cannot reach"
-	verdictPartitioned verdict = "a witness reaches connected relays that this relay cannot reach"
-	verdictNoContact   verdict = "no majority of relays, no store, no gateway and no other region answers"
+	verdictMajority        verdict = "most reference relays, or all sampled relays, answer"
+	verdictIndirectContact verdict = "indirect probes find no connected relay that this relay cannot reach"
+	verdictPartitioned     verdict = "indirect probes find connected relays that this relay cannot reach"
+	verdictNoContact       verdict = "no majority of relays, no store, no gateway and no other region answers"
 )
 
 // survey is one attempt to reach the region. Every answer needs a round trip, so a one-way partition fails it too.
 type survey struct {
-	members   Membership
-	caller    Caller
-	witnesses []string
+	members Membership
+	caller  Caller
+	// proberAddresses belong to the nodes that probe relays on this one's behalf.
+	proberAddresses []string
+	// sample holds the relays whose answers make further pings unnecessary. It may be empty.
+	sample []*membership.Member
 	// referenceCount includes this relay if it is a reference, and unanswered never does.
 	referenceCount int
 	unanswered     []*membership.Member
 	// needsContact is true if this relay has never reached another node, and so knows no reference.
 	needsContact bool
 
-	hasWitness bool
-	// connectedAddresses holds the relays that witnesses found connected since the survey began.
+	hasIndirectContact bool
+	// connectedAddresses holds the relays that indirect probes found connected since the survey began.
 	connectedAddresses []string
 }
 
@@ -50,23 +55,43 @@ func (s *survey) run(ctx context.Context) verdict {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	startTime := time.Now()
+	if s.pingSample(ctx) {
+		return verdictMajority
+	}
 	answers := make(chan *membership.Member)
 	reports := make(chan []string)
+	roundStartTime := startTime
 	for round := 0; round < roundCount && !s.isDecided() && ctx.Err() == nil; {
-		roundStartTime := time.Now()
-		s.sendPings(ctx, answers)
-		if round == firstWitnessRound || round == secondWitnessRound {
-			s.callWitnesses(ctx, time.Since(startTime), reports)
+		s.sendPings(ctx, s.unanswered, answers)
+		if round == firstIndirectRound || round == secondIndirectRound {
+			s.sendIndirectProbes(ctx, time.Since(startTime), reports)
 		}
-		s.collectRound(answers, reports)
+		s.collectRound(roundStartTime.Add(roundInterval), answers, reports)
 		if s.needsContact && len(s.members.GetSnapshot().Members) > 1 {
-			s.hasWitness = true // A seed has answered.
+			s.hasIndirectContact = true // A seed has answered.
 		}
 		if time.Since(roundStartTime) <= roundInterval+maxRoundLateness {
 			round++
 		}
+		roundStartTime = time.Now()
 	}
 	return s.computeVerdict()
+}
+
+// pingSample reports whether there is a sample, and all of it answers within sampleTimeout.
+func (s *survey) pingSample(ctx context.Context) bool {
+	answers := make(chan *membership.Member, len(s.sample))
+	s.sendPings(ctx, s.sample, answers)
+	timeout := time.NewTimer(sampleTimeout)
+	defer timeout.Stop()
+	for range s.sample {
+		select {
+		case <-answers:
+		case <-timeout.C:
+			return false
+		}
+	}
+	return len(s.sample) > 0
 }
 
 func sendUnlessDone[Value any](ctx context.Context, channel chan<- Value, value Value) {
@@ -76,8 +101,8 @@ func sendUnlessDone[Value any](ctx context.Context, channel chan<- Value, value 
 	}
 }
 
-func (s *survey) sendPings(ctx context.Context, answers chan<- *membership.Member) {
-	for _, relay := range s.unanswered {
+func (s *survey) sendPings(ctx context.Context, relays []*membership.Member, answers chan<- *membership.Member) {
+	for _, relay := range relays {
 		go func() {
 			if s.members.Ping(relay) {
 				sendUnlessDone(ctx, answers, relay)
@@ -86,30 +111,30 @@ func (s *survey) sendPings(ctx context.Context, answers chan<- *membership.Membe
 	}
 }
 
-func (s *survey) callWitnesses(ctx context.Context, elapsed time.Duration, reports chan<- []string) {
+func (s *survey) sendIndirectProbes(ctx context.Context, elapsed time.Duration, reports chan<- []string) {
 	request := Request{MaxAge: elapsed}
 	for _, relay := range s.unanswered {
 		request.Addresses = append(request.Addresses, relay.NodeAddress)
 	}
-	for _, address := range s.witnesses {
+	for _, address := range s.proberAddresses {
 		go func() {
-			if connectedAddresses, ok := s.caller.CallWitness(ctx, address, request); ok {
+			if connectedAddresses, ok := s.caller.ProbeIndirectly(ctx, address, request); ok {
 				sendUnlessDone(ctx, reports, connectedAddresses)
 			}
 		}()
 	}
 }
 
-// collectRound takes answers, from this round or an earlier one, for roundInterval or until they decide the survey.
-func (s *survey) collectRound(answers <-chan *membership.Member, reports <-chan []string) {
-	for timeout := time.After(roundInterval); !s.isDecided(); {
+// collectRound takes answers, from this round or an earlier one, until deadline or until they decide the survey.
+func (s *survey) collectRound(deadline time.Time, answers <-chan *membership.Member, reports <-chan []string) {
+	for timeout := time.After(time.Until(deadline)); !s.isDecided(); {
 		select {
 		case answered := <-answers:
 			s.unanswered = slices.DeleteFunc(s.unanswered, func(relay *membership.Member) bool {
 				return relay == answered
 			})
 		case connectedAddresses := <-reports:
-			s.hasWitness = true
+			s.hasIndirectContact = true
 			s.connectedAddresses = append(s.connectedAddresses, connectedAddresses...)
 		case <-timeout:
 			return
@@ -118,7 +143,7 @@ func (s *survey) collectRound(answers <-chan *membership.Member, reports <-chan 
 }
 
 // isDecided reports whether no further answer can change the verdict.
-func (s *survey) isDecided() bool { return s.hasMajority() || (s.needsContact && s.hasWitness) }
+func (s *survey) isDecided() bool { return s.hasMajority() || (s.needsContact && s.hasIndirectContact) }
 
 func (s *survey) hasMajority() bool {
 	return !s.needsContact && (len(s.unanswered) == 0 || 2*len(s.unanswered) < s.referenceCount)
@@ -129,11 +154,11 @@ func (s *survey) computeVerdict() verdict {
 	switch {
 	case s.hasMajority():
 		return verdictMajority
-	case !s.hasWitness:
+	case !s.hasIndirectContact:
 		return verdictNoContact
 	case slices.ContainsFunc(s.unanswered, isConnected):
 		return verdictPartitioned
 	default:
-		return verdictWitnessed
+		return verdictIndirectContact
 	}
 }

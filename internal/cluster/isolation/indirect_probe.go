@@ -11,13 +11,14 @@ import (
 )
 
 const (
-	witnessPath  = "/v1/isolation/witness"
-	majorityPath = "/v1/isolation/majority"
-	// witnessTimeout is how long a witness waits for a relay of its region: a TLS handshake and one retransmission.
-	witnessTimeout = 300 * time.Millisecond
+	// indirectProbePath is the path that nodes of version 0.2.0 serve.
+	indirectProbePath = "/v1/isolation/witness"
+	majorityPath      = "/v1/isolation/majority"
+	// indirectProbeTimeout is how long an indirect probe waits for a relay: a TLS handshake and one retransmission.
+	indirectProbeTimeout = 300 * time.Millisecond
 )
 
-// Request asks a witness which of some relays are connected.
+// Request is an indirect probe: it asks another node which of some relays are connected.
 type Request struct {
 	// Addresses are the relays' node RPC addresses.
 	Addresses []string `json:"addresses"`
@@ -27,8 +28,8 @@ type Request struct {
 
 // Caller carries the calls between nodes. Both methods return when ctx ends.
 type Caller interface {
-	// CallWitness returns the connected ones of the request's addresses. ok is false without an answer.
-	CallWitness(ctx context.Context, address string, request Request) (connectedAddresses []string, ok bool)
+	// ProbeIndirectly returns the connected ones of the request's addresses. ok is false without an answer.
+	ProbeIndirectly(ctx context.Context, address string, request Request) (connectedAddresses []string, ok bool)
 	// CallRelay reports whether the relay answers, and has reached most reference relays within maxAge.
 	CallRelay(ctx context.Context, address string, maxAge time.Duration) bool
 }
@@ -36,9 +37,9 @@ type Caller interface {
 // RPCCaller is the Caller of a real node.
 type RPCCaller struct{ Client *rpc.Client }
 
-// CallWitness implements Caller. A node of version 0.1.0 answers with status 404, which proves contact too.
-func (c RPCCaller) CallWitness(ctx context.Context, address string, request Request) ([]string, bool) {
-	connectedAddresses, err := rpc.Call[Request, []string](ctx, c.Client, address, witnessPath, request)
+// ProbeIndirectly implements Caller. An error status proves contact too.
+func (c RPCCaller) ProbeIndirectly(ctx context.Context, address string, request Request) ([]string, bool) {
+	connectedAddresses, err := rpc.Call[Request, []string](ctx, c.Client, address, indirectProbePath, request)
 	_, isRefusal := errors.AsType[*rpc.Error](err)
 	return connectedAddresses, err == nil || isRefusal
 }
@@ -49,15 +50,15 @@ func (c RPCCaller) CallRelay(ctx context.Context, address string, maxAge time.Du
 	return err == nil && hadMajority
 }
 
-// RegisterWitness makes a node of any role answer the surveys of relays.
-func RegisterWitness(mux *http.ServeMux, caller Caller) {
-	rpc.Handle(mux, witnessPath, func(ctx context.Context, request Request) ([]string, error) {
+// RegisterIndirectProbe makes a node of any role answer the surveys of relays.
+func RegisterIndirectProbe(mux *http.ServeMux, caller Caller) {
+	rpc.Handle(mux, indirectProbePath, func(ctx context.Context, request Request) ([]string, error) {
 		return listConnected(ctx, caller, request), nil
 	})
 }
 
 func listConnected(ctx context.Context, caller Caller, request Request) (connectedAddresses []string) {
-	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+	ctx, cancel := context.WithTimeout(ctx, indirectProbeTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
@@ -74,7 +75,7 @@ func listConnected(ctx context.Context, caller Caller, request Request) (connect
 	return connectedAddresses
 }
 
-// RegisterHandlers makes the relay answer witnesses.
+// RegisterHandlers makes the relay answer indirect probes.
 func (d *Detector) RegisterHandlers(mux *http.ServeMux) {
 	rpc.Handle(mux, majorityPath, func(_ context.Context, maxAge time.Duration) (bool, error) {
 		return d.hadMajority(maxAge), nil
