@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/liverelay/liverelay/internal/support/descriptors"
+	"github.com/liverelay/liverelay/internal/support/processors"
 )
 
 // connectionLimiter keeps an HTTP server at maxCount connections, or fewer if the descriptor limit is lower, by
@@ -27,6 +28,7 @@ func newConnectionLimiter(maxCount int) *connectionLimiter {
 
 // recordState is an http.Server's ConnState.
 func (l *connectionLimiter) recordState(conn net.Conn, state http.ConnState) {
+	processors.CheckSaturation()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	element, isOpen := l.open[conn]

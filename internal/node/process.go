@@ -27,7 +27,8 @@ func RunProcess(ctx context.Context, role config.Role, configPath string, exitOn
 			os.Exit(1)
 		}()
 	}
-	if role == config.RoleRelay {
+	// A store's fsync blocks its processor until the runtime's monitor thread notices.
+	if role != config.RoleStore {
 		go processors.ScaleWithLoad(ctx)
 	}
 	return Run(ctx, role, configuration, slog.Default())

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// linkBatchSize takes one GSO send of a parent in one system call.
-	linkBatchSize = 64
+	// linkBatchSize needs 2 MB of buffers with GRO.
+	linkBatchSize = 32
 )
 
 // NewManager opens the socket for the links to all parents, and returns a Manager that already answers other relays'
@@ -21,6 +21,7 @@ const (
 func NewManager(options Options) (*Manager, error) {
 	conn, err := udpio.Listen(udpio.Options{
 		Address: netip.AddrPortFrom(options.LocalAddress, 0), BatchSize: linkBatchSize, ModerateWakeups: true,
+		EnableGRO: true,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the socket for parent relays on %s: %w", options.LocalAddress, err)

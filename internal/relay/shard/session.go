@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
@@ -85,6 +86,8 @@ type Session struct {
 	HoldEndTime time.Time
 	peer        Peer
 	shard       *Shard
+	// owner is shard, for other goroutines.
+	owner atomic.Pointer[Shard]
 
 	state     State
 	holdsSlot bool
@@ -102,15 +105,18 @@ type Session struct {
 
 // Initialize attaches a pending session to shard.
 func (s *Session) Initialize(shard *Shard, peer Peer, kind Kind, show string) {
-	s.shard = shard
 	s.peer = peer
 	s.Kind = kind
 	s.Show = show
 	s.timer.Value = s
+	s.bindToShard(shard)
+	s.owner.Store(shard)
 }
 
-// Shard returns the shard that owns the session. Any goroutine may call it.
-func (s *Session) Shard() *Shard { return s.shard }
+// bindToShard sets the fields that refer to the session's shard.
+func (s *Session) bindToShard(shard *Shard) {
+	s.shard = shard
+}
 
 // Peer returns the session's protocol-specific part.
 func (s *Session) Peer() Peer { return s.peer }

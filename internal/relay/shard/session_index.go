@@ -39,7 +39,7 @@ func (g *Group) VisitEpochs(id ids.SessionID, visit func(now time.Time, session 
 	g.index.mutex.Lock()
 	defer g.index.mutex.Unlock()
 	for _, session := range g.index.sessions[id] {
-		session.shard.PostTask(func(now time.Time) { visit(now, session) })
+		session.PostTask(func(now time.Time) { visit(now, session) })
 	}
 }
 

@@ -96,5 +96,15 @@ func (s *Server) HandleDatagram(now time.Time, current *shard.Shard, datagram *u
 		session.Shard().Conn().Deliver(*datagram)
 	default:
 		session.handleDatagram(now, datagram)
+		session.followDatagram(datagram)
+	}
+}
+
+// followDatagram transfers a connected session to the shard at which the kernel delivers its selected path. That path
+// was unknown when the session was created.
+func (s *session) followDatagram(datagram *udpio.Datagram) {
+	// A move to another relay belongs to the shard that requested it.
+	if s.hasConnected && s.moveDeadline.IsZero() && s.Shard().Conn() != datagram.Receiver && datagram.Path == s.Path() {
+		s.TransferTo(datagram.Receiver)
 	}
 }

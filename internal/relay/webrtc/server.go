@@ -51,7 +51,7 @@ type Server struct {
 
 	// endReasons holds the sessions whose client should not connect again. close_notify has no room for a reason.
 	endReasons expiring.Table[string]
-	// creationCount assigns sessions to shards in turn.
+	// creationCount assigns sessions to shards in turn, until they connect.
 	creationCount atomic.Uint32
 }
 

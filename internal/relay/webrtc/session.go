@@ -63,16 +63,15 @@ func (s *Server) newSession(owner *shard.Shard, kind shard.Kind, show string, lo
 
 // newPeerConfig returns the fields that all sessions have in common.
 func (s *session) newPeerConfig() peer.Config {
-	owner := s.Shard()
 	return peer.Config{
 		Local:             s.local,
 		Remote:            s.remote,
 		Pool:              s.server.pool,
 		KeepaliveInterval: keepaliveInterval,
 
-		Wake:   func() { owner.PostTask(func(time.Time) { s.RequestPoll() }) },
+		Wake:   func() { s.PostTask(func(time.Time) { s.RequestPoll() }) },
 		OnPath: func(path udpio.Path, state peer.PathState) { s.server.routes.updatePath(s, path, state) },
-		OnDrop: func() { owner.CountDrop(shard.DropAuthentication) },
+		OnDrop: func() { s.Shard().CountDrop(shard.DropAuthentication) },
 	}
 }
 
@@ -110,7 +109,7 @@ func (s *session) startReceiving(now time.Time, request *signaling.CreateSession
 		Cascade:  s.server.group.Cascade,
 		Show:     s.Show,
 		Host:     origin.Host{Identity: request.Identity, IsStandby: request.Standby, OfferTime: now},
-		PostTask: s.Shard().PostTask,
+		PostTask: s.PostTask,
 	})
 	s.receiver = rtpmedia.NewReceiver(now, request.Parameters, s.host)
 	s.hostWarnings = &hostWarningState{}

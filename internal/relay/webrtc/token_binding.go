@@ -31,7 +31,7 @@ func (s *Server) callBoundSession(
 	if session == nil {
 		return signaling.SessionState{}, errUnknownSession
 	}
-	return shard.Call(ctx, session.Shard(), func(now time.Time) (signaling.SessionState, error) {
+	return shard.Call(ctx, session, func(now time.Time) (signaling.SessionState, error) {
 		isSameResource := session.Show == reference.Show && session.Kind == toSessionKind(reference.Protocol)
 		switch {
 		case session.State() == shard.StateClosed || !isSameResource:

@@ -35,7 +35,8 @@ func readDatagramCount(t *testing.T, conn *Conn, count int) (datagrams []Datagra
 			t.Fatalf("received %d of %d datagrams, error %v", len(datagrams), count, err)
 		}
 		for _, datagram := range batch {
-			datagrams = append(datagrams, Datagram{datagram.Path, bytes.Clone(datagram.Data), datagram.ReceiveTime})
+			datagram.Data = bytes.Clone(datagram.Data)
+			datagrams = append(datagrams, datagram)
 		}
 	}
 	return datagrams
@@ -160,4 +161,38 @@ func TestSendErrorReportsItsPath(t *testing.T) {
 	if len(failed) != 1 || failed[0] != otherFamily {
 		t.Fatalf("failed paths = %v, expected only %v", failed, otherFamily)
 	}
+}
+
+func TestGROReturnsTheSentDatagrams(t *testing.T) {
+	server, _ := openPair(t, "127.0.0.1:0")
+	client, err := Listen(Options{EnableGRO: true, ModerateWakeups: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	clientPath := Path{Remote: netip.AddrPortFrom(server.GetLocalAddress().Addr(), client.GetLocalAddress().Port())}
+	server.AppendDatagram(clientPath, MaxReceiveSize+1)
+	server.Flush()
+	requireExchange(t, server, client, Path{Remote: server.GetLocalAddress()})
+	if count := client.Counters.ReceiveDrops.Load(); count != 1 {
+		t.Errorf("%d receive drops, expected 1 for the datagram above MaxReceiveSize", count)
+	}
+}
+
+func TestFullBatchIsFollowedByNoWait(t *testing.T) {
+	server, client := openPair(t, "127.0.0.1:0")
+	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); {
+		for range defaultBatchSize {
+			WriteDatagram(client, Path{Remote: server.GetLocalAddress()}, []byte{firstMediaByte})
+		}
+		client.Flush()
+		if datagrams, _ := server.ReadBatch(deadline); len(datagrams) == defaultBatchSize {
+			wakeTime := server.WakeTime()
+			if _, err := server.ReadBatch(deadline); err != nil || !server.WakeTime().Equal(wakeTime) {
+				t.Errorf("ReadBatch waited after a full batch; err = %v", err)
+			}
+			return
+		}
+	}
+	t.Fatal("no batch was full")
 }

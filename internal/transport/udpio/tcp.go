@@ -206,9 +206,10 @@ func readDatagrams(ctx context.Context, conn net.Conn, path Path, receiver *Conn
 	deadline := time.Now().Add(min(tcpFirstReadTimeout, idleTimeout))
 	deliver := func(datagram []byte) {
 		deadline = time.Now().Add(idleTimeout)
+		received := Datagram{Path: path, Data: copyToInboxBuffer(datagram), ReceiveTime: time.Now(), Receiver: receiver}
 		// Blocking here applies TCP flow control to the sender instead of dropping its datagram.
 		select {
-		case receiver.inbox <- Datagram{Path: path, Data: copyToInboxBuffer(datagram), ReceiveTime: time.Now()}:
+		case receiver.inbox <- received:
 			receiver.Wake()
 		case <-ctx.Done():
 		}

@@ -20,8 +20,8 @@ const (
 	PreciseWakeHorizon = 32 * time.Millisecond
 	// idleIntervalCount is the number of wake intervals without a datagram after which a socket is no longer polled.
 	idleIntervalCount = 3
-	// maxDatagramsPerWake is a third of the 1,232-byte datagrams that fit in a socket at Linux's default rmem_max.
-	maxDatagramsPerWake = 64
+	// bufferSizePerWakeDatagram is three times what Linux charges a socket's buffer for a full datagram.
+	bufferSizePerWakeDatagram = 3 * 2304
 	// doublingDelay is how long a shortened interval outlasts the datagrams that need it.
 	doublingDelay = 100 * time.Millisecond
 )
@@ -64,9 +64,9 @@ type wakeSchedule struct {
 	activities [maxSocketCount]socketActivity
 	// datagramCounts are the datagrams that were read since the previous wait.
 	datagramCounts [maxSocketCount]int
-	// halvingCount shortens the main socket's interval, so that its buffer does not overflow.
-	halvingCount int
-	doublingTime gridTime
+	// halvingCount shortens the main socket's interval, so that it seldom holds more than maxDatagramsPerWake.
+	halvingCount, maxDatagramsPerWake int
+	doublingTime                      gridTime
 	// Bit i of preciseTicks requests a wake-up at (firstTick + i) * ShortWakeInterval.
 	preciseTicks uint64
 	firstTick    int64
@@ -112,10 +112,10 @@ func (s *wakeSchedule) updateActivities(readTime gridTime) {
 		}
 	}
 	switch count := s.datagramCounts[mainSocket]; {
-	case count > maxDatagramsPerWake && LongWakeInterval>>s.halvingCount > ShortWakeInterval:
+	case count > s.maxDatagramsPerWake && LongWakeInterval>>s.halvingCount > ShortWakeInterval:
 		s.halvingCount++
 		s.doublingTime = readTime + doublingDelay
-	case count > maxDatagramsPerWake/2:
+	case count > s.maxDatagramsPerWake/2:
 		s.doublingTime = readTime + doublingDelay
 	case s.halvingCount > 0 && readTime >= s.doublingTime:
 		s.halvingCount--

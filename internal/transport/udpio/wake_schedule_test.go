@@ -16,7 +16,7 @@ func planAfterRead(schedule *wakeSchedule, readTime gridTime, socketIndex, count
 
 func TestBusySocketIsPolledOnTheGridUntilItIsIdle(t *testing.T) {
 	for index, interval := range []time.Duration{mainSocket: LongWakeInterval, urgentSocket: ShortWakeInterval} {
-		var schedule wakeSchedule
+		schedule := wakeSchedule{maxDatagramsPerWake: 64}
 		actual := []gridTime{
 			planAfterRead(&schedule, interval/4, index, 1),
 			planAfterRead(&schedule, interval/2, index, 1),
@@ -30,7 +30,7 @@ func TestBusySocketIsPolledOnTheGridUntilItIsIdle(t *testing.T) {
 }
 
 func TestOnlyPreciseDeadlinesLeaveTheGrid(t *testing.T) {
-	var schedule wakeSchedule
+	schedule := wakeSchedule{maxDatagramsPerWake: 64}
 	planAfterRead(&schedule, 0, mainSocket, 1)
 	planAfterRead(&schedule, 0, mainSocket, 1)
 	for _, deadline := range []gridTime{21 * millisecond, 5 * millisecond, PreciseWakeHorizon + 3*millisecond} {
@@ -46,7 +46,7 @@ func TestOnlyPreciseDeadlinesLeaveTheGrid(t *testing.T) {
 }
 
 func TestFastSocketIsPolledBeforeItsBufferOverflows(t *testing.T) {
-	var schedule wakeSchedule
+	schedule := wakeSchedule{maxDatagramsPerWake: 64}
 	now, interval := gridTime(0), millisecond
 	for _, phase := range []struct {
 		datagramsPerMillisecond int
