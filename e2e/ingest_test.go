@@ -31,10 +31,11 @@ type ingestProcess struct {
 	// addresses is indexed by the flag's name.
 	addresses map[string]string
 	readLog   func() []byte
+	command   *exec.Cmd
 }
 
-// startIngest runs `liverelay ingest` with every listener, and room for one show.
-func (c sdkCluster) startIngest() ingestProcess {
+// startIngest runs `liverelay ingest` with every listener, and by default the capacity for one show.
+func (c sdkCluster) startIngest(extraArguments ...string) ingestProcess {
 	// A cluster that never starts reserves the ports, and has the certificate.
 	spare := newCluster(c.t, localcluster.Options{})
 	certificatePath, err := spare.EnableGatewayTLS()
@@ -48,7 +49,7 @@ func (c sdkCluster) startIngest() ingestProcess {
 		ingest.addresses[flag] = spare.Nodes[index].Config.Gossip.Listen.String()
 		arguments = append(arguments, "--"+flag, ingest.addresses[flag])
 	}
-	_, ingest.readLog = startProcess(c.t, getBinaryPath("liverelay"), arguments...)
+	ingest.command, ingest.readLog = startProcess(c.t, getBinaryPath("liverelay"), append(arguments, extraArguments...)...)
 	for _, flag := range []string{"rtmp", "rtmps", "admin"} {
 		waitUntil(c.t, func() error {
 			conn, err := net.Dial("tcp", ingest.addresses[flag])

@@ -167,6 +167,9 @@ func TestOriginNamesUnsuitableEncoderSettings(t *testing.T) {
 	for name, test := range map[string]struct{ arguments, expectedMetric, expectedSetting string }{
 		"intra-refresh": {"-readrate 8 -f lavfi -i testsrc2=s=160x90:r=30 -tune zerolatency -intra-refresh 1",
 			"liverelay_whip_refused_streams_total", "-intra-refresh 0"},
+		"no-idr": {"-readrate 8 -f lavfi -i testsrc2=s=160x90:r=30 -tune zerolatency -intra-refresh 1 " +
+			"-x264-params repeat-headers=1 -bsf:v noise=drop=not(n)",
+			"liverelay_whip_refused_streams_total", "-intra-refresh 0"},
 		"long-gop": {"-re -f lavfi -i color=s=64x64:r=30 -tune zerolatency -b:v 12M -maxrate 12M -bufsize 1M -nal-hrd cbr",
 			"liverelay_whip_long_gops_total", "-g 60"},
 		"large-opus": {"-re -f lavfi -i sine -ac 2 -b:a 510k -vbr off -pkt_size 1450",

@@ -12,7 +12,8 @@ func TestMonitoringFilesAndManualMatchTheMetrics(t *testing.T) {
 	t.Parallel()
 	cluster := startSDKCluster(t, nil)
 	cluster.playAsSubject("user")
-	var metrics string
+	_, metrics := requireResponse(t, http.StatusOK, http.MethodGet,
+		"http://"+cluster.startIngest().addresses["admin"]+"/metrics", "", "")
 	for _, name := range []string{"gateway-1", "relay-1", "store-1"} {
 		body, err := cluster.GetNode(name).CallAdmin(t.Context(), http.MethodGet, "/metrics", nil)
 		requireNoError(t, err)

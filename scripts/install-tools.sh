@@ -34,6 +34,8 @@ install_test_tools() {
   install_debian_packages chromium chromium
   install_debian_packages ip iproute2
   install_debian_packages nft nftables
+  # Ingest is also tested with the ffmpeg that the container image has.
+  install_debian_packages /usr/bin/ffmpeg ffmpeg
   # Debian 12's ffmpeg has no WHIP muxer, and its NSS has no DTLS 1.3.
   if [ -x "$tools_directory/media/bin/ffmpeg" ]; then
     return

@@ -36,27 +36,53 @@ type ingestCommand struct {
 	MaxShows           uint16  `placeholder:"N" help:"Refuse further shows. The default is one for every two cores."`
 	Admin              string  `placeholder:"127.0.0.1:7842" help:"TCP address for /metrics and /readyz."`
 	FFmpeg             string  `name:"ffmpeg" default:"ffmpeg" help:"ffmpeg 5.1 or later, with libx264 and libopus."`
+
+	Renditions   bridge.Renditions `placeholder:"1280:2000,854:800,426:250" help:"Longer side:kbit/s of each rendition."`
+	DrainTimeout time.Duration     `default:"30s" help:"How long shows may continue after SIGTERM."`
 }
 
-func (c ingestCommand) Run(ctx context.Context) error {
+func (c ingestCommand) Run(signalContext context.Context) error {
 	if c.Gateway.Scheme != "http" && c.Gateway.Scheme != "https" {
 		return fmt.Errorf("--gateway is %q, expected an http or https URL", c.Gateway.Redacted())
 	}
 	if c.RTMP == "" && c.RTMPS == "" && c.SRT == "" {
 		return errors.New("give at least one of --rtmp, --rtmps and --srt")
 	}
+	if c.DrainTimeout < 0 {
+		return fmt.Errorf("--drain-timeout is %v, expected at least 0s", c.DrainTimeout)
+	}
+	if err := bridge.ValidateSRTPassphrase(c.SRTPassphrase); err != nil {
+		return fmt.Errorf("--srt-passphrase: %w", err)
+	}
 	ffmpegPath, err := exec.LookPath(c.FFmpeg)
 	if err != nil {
 		return fmt.Errorf("install ffmpeg, or name it with --ffmpeg: %w", err)
+	}
+	if err := bridge.CheckFFmpeg(signalContext, ffmpegPath); err != nil {
+		return fmt.Errorf("--ffmpeg: %w", err)
 	}
 	options := bridge.Options{
 		GatewayURL:   c.Gateway.String(),
 		FFmpegPath:   ffmpegPath,
 		MaxShowCount: cmp.Or(int(c.MaxShows), runtime.GOMAXPROCS(0)/coresPerShow, 1),
+		Renditions:   c.Renditions,
 		Registerer:   prometheus.DefaultRegisterer,
 		Logger:       slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}
 	server := bridge.NewServer(options)
+	ctx, stopServing := context.WithCancel(context.WithoutCancel(signalContext))
+	defer stopServing()
+	defer context.AfterFunc(signalContext, func() {
+		drainContext, cancel := context.WithTimeout(ctx, c.DrainTimeout)
+		defer cancel()
+		server.Drain(drainContext)
+		stopServing()
+	})()
+	options.Logger.Info("ingest starts", "rtmp", c.RTMP, "rtmps", c.RTMPS, "srt", c.SRT, "max_shows", options.MaxShowCount)
+	return c.serveListeners(ctx, server)
+}
+
+func (c ingestCommand) serveListeners(ctx context.Context, server *bridge.Server) error {
 	group, ctx := errgroup.WithContext(ctx)
 	serveTCP := func(flag, address string, serve func(net.Listener) error) {
 		if address == "" {
@@ -81,7 +107,6 @@ func (c ingestCommand) Run(ctx context.Context) error {
 	if c.SRT != "" {
 		group.Go(func() error { return server.ServeSRT(ctx, c.SRT, c.SRTPassphrase) })
 	}
-	options.Logger.Info("ingest starts", "rtmp", c.RTMP, "rtmps", c.RTMPS, "srt", c.SRT, "max_shows", options.MaxShowCount)
 	return group.Wait()
 }
 

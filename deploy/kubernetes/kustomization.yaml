@@ -3,7 +3,7 @@
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: liverelay
-resources: [store.yaml, relay.yaml, gateway.yaml]
+resources: [store.yaml, relay.yaml, gateway.yaml] # For RTMPS, add ingest.yaml.
 configMapGenerator:
   - name: liverelay
     files: [liverelay.yaml]
@@ -11,6 +11,9 @@ images:
   - name: liverelay
     newName: registry.example.com/liverelay
     newTag: "0.1.0"
+  - name: liverelay-ingest
+    newName: registry.example.com/liverelay-ingest
+    newTag: "0.1.0"
 patches:
   - path: pod-patch.yaml
-    target: {group: apps}
+    target: {group: apps, name: "store|relay|gateway"}

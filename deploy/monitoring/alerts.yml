@@ -133,3 +133,20 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The certificate of {{ $labels.region }} expires within 30 days. Rotate the keys."
+  - name: liverelay-ingest
+    rules:
+      - alert: LiverelayIngestOverloaded
+        expr: increase(liverelay_ingest_overloads_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} lacks the CPU for its shows, whose viewers get freezes and a lower quality. Add CPU or lower --max-shows."
+      - alert: LiverelayIngestRefusingHosts
+        expr: increase(liverelay_ingest_refusals_total{reason=~"full|unavailable"}[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Sellers cannot go live at {{ $labels.instance }} ({{ $labels.reason }}). Add an ingest server, or check the gateway."
+      - alert: LiverelayIngestShowsFailing
+        expr: increase(liverelay_ingest_failures_total[10m]) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "Shows at {{ $labels.instance }} keep ending with errors. Its log has the reasons."

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -80,11 +79,13 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 	default:
 		return newUnavailableError("the gateway is overloaded")
 	}
-	role := auth.RoleViewer
+	var token auth.VerifiedToken
+	var admission string
 	if e.protocol == signaling.WHIP {
-		role = auth.RolePublisher
+		token, admission, err = e.verifyHost(request)
+	} else {
+		token, err = e.verifyToken(request, auth.RoleViewer, e.GetWallTime())
 	}
-	token, err := e.verifyToken(request, role)
 	if err != nil {
 		return err
 	}
@@ -113,6 +114,8 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 	}
 	if e.protocol == signaling.WHEP {
 		e.previousRelays.setRelay(&creation, session.relay.ID)
+	} else {
+		writer.Header().Set(signaling.AdmissionHeader, admission)
 	}
 	writer.Header().Set("Location", request.URL.Path+"/"+formatSessionName(session.relay.ID, session.Key))
 	writer.Header().Set("Accept-Patch", signaling.FragmentMediaType)
@@ -200,7 +203,7 @@ func (e *endpoint) findSession(request *http.Request) (relay membership.Member, 
 	relayID, key := parseSessionName(request.PathValue("session"))
 	for _, member := range e.GetMembers() {
 		if member.ID == relayID && member.Role == membership.RoleRelay {
-			return member, signaling.SessionReference{Protocol: e.protocol, Show: request.PathValue("show"), Key: key, TokenHash: sha256.Sum256([]byte(token))}, nil
+			return member, signaling.SessionReference{Protocol: e.protocol, Show: request.PathValue("show"), Key: key, TokenHash: auth.HashToken(token)}, nil
 		}
 	}
 	return relay, reference, rpc.NewError(http.StatusNotFound, "the session's relay is not in this region's membership")
@@ -230,12 +233,17 @@ func getBearerToken(request *http.Request) (string, error) {
 	return fields[1], nil
 }
 
-func (g *gateway) verifyToken(request *http.Request, role auth.Role) (auth.VerifiedToken, error) {
+func (g *gateway) verifyToken(request *http.Request, role auth.Role, now time.Time) (auth.VerifiedToken, error) {
 	token, err := getBearerToken(request)
 	if err != nil {
 		return auth.VerifiedToken{}, err
 	}
-	verified, err := g.Tokens.VerifyClaims(token, request.PathValue("show"), role, g.GetWallTime())
+	var verified auth.VerifiedToken
+	if role == auth.RolePublisher && auth.IsCompactToken(token) {
+		verified, err = g.Keyring.VerifyCompactToken(token, request.PathValue("show"), now)
+	} else {
+		verified, err = g.Tokens.VerifyClaims(token, request.PathValue("show"), role, now)
+	}
 	switch {
 	case errors.Is(err, auth.ErrKeyPending):
 		err = newUnavailableError(err.Error())
@@ -249,7 +257,7 @@ func (g *gateway) verifyToken(request *http.Request, role auth.Role) (auth.Verif
 
 // authorizeViewer verifies the request's viewer token, and refuses it if it is revoked or its show has ended.
 func (g *gateway) authorizeViewer(request *http.Request) (auth.VerifiedToken, error) {
-	token, err := g.verifyToken(request, auth.RoleViewer)
+	token, err := g.verifyToken(request, auth.RoleViewer, g.GetWallTime())
 	if err != nil {
 		return token, err
 	}

@@ -80,6 +80,7 @@ func NewServer(options Options) *http.Server {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/bootstrap", g.serveBootstrap)
 	mux.Handle("POST /v1/shows/{show}/passes", showHandler(g.handlePassRequest))
+	mux.Handle("POST /v1/shows/{show}/stream-keys", showHandler(g.handleStreamKeyRequest))
 	mux.Handle("GET /v1/shows/{show}/state", showHandler(g.handleStateRequest))
 	for _, protocol := range []signaling.Protocol{signaling.WHIP, signaling.WHEP} {
 		(&endpoint{g, protocol}).registerHandlers(mux)

@@ -1,11 +1,10 @@
 package bridge
 
 import (
-	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
-	"io"
 	"os/exec"
 	"slices"
 	"strings"
@@ -14,19 +13,18 @@ import (
 	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
 
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/source"
 	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
-type scriptedHost func(destination io.Writer) error
+type scriptedHost func(onPacket func(packet) error) error
 
 func (scriptedHost) refuse(error) {}
 
-func (h scriptedHost) copyMedia(_ context.Context, destination io.Writer) error {
-	return h(destination)
+func (h scriptedHost) readMedia(_ context.Context, onPacket func(packet) error) error {
+	return h(onPacket)
 }
 
 func requireNoError(tb testing.TB, err error) {
@@ -45,22 +43,24 @@ func encodeClip(tb testing.TB, inputs string) []byte {
 }
 
 func writeAtOnce(clip []byte) scriptedHost {
-	return func(destination io.Writer) error {
-		_, err := destination.Write(clip)
-		return err
-	}
+	return func(onPacket func(packet) error) error { return readTransportStream(bytes.NewReader(clip), onPacket) }
 }
 
 type transcodedShow struct {
-	video [len(renditions)][]*media.Frame
+	video [3][]*media.Frame
 	audio []*media.Frame
 }
 
 func transcodeShow(tb testing.TB, host scriptedHost) (show transcodedShow, err error) {
-	var queues renditionQueues
-	ffmpegPath := testtool.FindProgram(tb, "ffmpeg")
+	return transcodeWithOptions(tb, transcodeOptions{
+		ffmpegPath: testtool.FindProgram(tb, "ffmpeg"), renditions: defaultRenditions, onOverload: func(int) {},
+	}, host)
+}
+
+func transcodeWithOptions(tb testing.TB, options transcodeOptions, host scriptedHost) (show transcodedShow, err error) {
+	queues := make(renditionQueues, len(options.renditions))
 	result := make(chan error, 1)
-	go func() { result <- transcode(tb.Context(), ffmpegPath, host, &queues) }()
+	go func() { result <- transcode(tb.Context(), options, host, queues) }()
 	for hasEnded := false; !hasEnded; time.Sleep(pollInterval) {
 		hasEnded = len(result) > 0
 		for index, queue := range queues.listSources() {
@@ -111,7 +111,13 @@ func TestTranscodeGivesOpusAndAlignedRenditions(t *testing.T) {
 }
 
 func TestTranscodeReportsInputThatIsNotMedia(t *testing.T) {
-	if _, err := transcodeShow(t, writeAtOnce(make([]byte, 1<<20))); !strings.Contains(fmt.Sprint(err), "ffmpeg: ") {
+	if _, err := transcodeShow(t, writeAtOnce(make([]byte, 1<<20))); !errors.Is(err, errNoProgram) {
+		t.Errorf("err = %v, expected errNoProgram", err)
+	}
+	_, err := transcodeShow(t, func(onPacket func(packet) error) error {
+		return onPacket(packet{stream: aacStream, data: make([]byte, 1000)})
+	})
+	if !strings.Contains(fmt.Sprint(err), "ffmpeg: ") {
 		t.Errorf("err = %v, expected ffmpeg's message", err)
 	}
 }
@@ -137,38 +143,26 @@ func TestParseStreamKey(t *testing.T) {
 		"/live/..?token=a.b.c":   " ",
 		"?token=a.b.c":           " ",
 	} {
-		if show, token, err := parseStreamKey(key); show+" "+token != expected || (err == nil) != (token != "") {
-			t.Errorf("parseStreamKey(%q) = %q, %q, %v, expected %q", key, show, token, err, expected)
+		if feed, token, err := parseStreamKey(key); feed.show+" "+token != expected || (err == nil) != (token != "") {
+			t.Errorf("parseStreamKey(%q) = %q, %q, %v, expected %q", key, feed.show, token, err, expected)
 		}
 	}
 }
 
 // writeInRealTime sends each frame at its decoding time, and records when each video frame was sent.
 func writeInRealTime(clip []byte, sendTimes *[]time.Time) scriptedHost {
-	return func(destination io.Writer) error {
-		reader := &mpegts.Reader{R: bytes.NewReader(clip)}
-		if err := reader.Initialize(); err != nil {
-			return err
-		}
-		tracks := reader.Tracks()
-		buffered := bufio.NewWriter(destination)
-		writer := &mpegts.Writer{W: buffered, Tracks: tracks}
-		if err := writer.Initialize(); err != nil {
-			return err
-		}
-		startTime := time.Now()
-		reader.OnDataH264(tracks[0], func(pts, dts int64, units [][]byte) error {
-			sendTime := startTime.Add(time.Duration(dts) * time.Millisecond / 90)
-			*sendTimes = append(*sendTimes, sendTime)
-			time.Sleep(time.Until(sendTime))
-			return writer.WriteH264(tracks[0], pts, dts, units)
+	return func(onPacket func(packet) error) error {
+		var startTime time.Time
+		return writeAtOnce(clip)(func(next packet) error {
+			if startTime.IsZero() {
+				startTime = time.Now().Add(-next.dts)
+			}
+			if isVideoStream(next.stream) {
+				*sendTimes = append(*sendTimes, startTime.Add(next.dts))
+				time.Sleep(time.Until(startTime.Add(next.dts)))
+			}
+			return onPacket(next)
 		})
-		reader.OnDataMPEG4Audio(tracks[1], func(pts int64, units [][]byte) error {
-			return writer.WriteMPEG4Audio(tracks[1], pts, units)
-		})
-		for reader.Read() == nil && buffered.Flush() == nil {
-		}
-		return nil
 	}
 }
 

@@ -3,98 +3,76 @@ package bridge
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"os/exec"
 	"strings"
-	"sync"
-	"syscall"
 	"time"
 )
 
-// renditions gives the longer side in pixels, so that portrait and landscape get the same quality.
-var renditions = [...]struct{ longSide, kbps int }{{1280, 2000}, {854, 800}, {426, 250}}
-
 const (
-	// The probe reads 0.5 s instead of 5 s. Frame threads would add a frame of delay each. 4K has 8.3 million pixels.
-	inputArguments = "-v error -protocol_whitelist pipe -f mpegts -analyzeduration 500000 -thread_type slice " +
-		"-max_pixels 9000000 -i pipe:0"
+	// The probe ends at the first frames. Frame threads would add a frame of delay each. 4K has 8.3 million pixels.
+	// With -copyts, ffmpeg does not close gaps.
+	inputArguments = "-v error -protocol_whitelist pipe -copyts -f mpegts -analyzeduration 1 -fpsprobesize 0 " +
+		"-scan_all_pmts 0 -thread_type slice -threads 2 -max_pixels 9000000 -i pipe:0 " +
+		"-max_error_rate 1 -filter_threads 1 -filter_complex_threads 1"
+	// Frames keep their times, and force-cfr=0 makes the rate control follow them. CRF spends less on a still scene.
 	// Equal keyframe times let viewers change rendition. One second is also the most that a reconnection repeats.
-	videoArguments = "-c:v libx264 -preset veryfast -tune zerolatency -profile:v baseline -threads 2 " +
-		"-force_key_frames expr:gte(t,n_forced) -sc_threshold 0"
-	audioArguments  = "-map 0:a:0? -af aresample=48000:async=1 -ac 2 -c:a libopus -b:a 96k"
-	outputArguments = "-f mpegts -muxdelay 0 -pes_payload_size 0 -omit_video_pes_length 0 " +
+	videoArguments = "-fps_mode passthrough -enc_time_base 1:90000 -c:v libx264 -tune zerolatency -profile:v baseline " +
+		"-threads 2 -crf 23 -x264-params force-cfr=0:fps=30 -sc_threshold 0 " +
+		"-force_key_frames expr:if(n_forced,gte(t,prev_forced_t+0.99),1)"
+	// Gaps and overlaps beyond min_hard_comp seconds are filled or cut. Smaller ones change the speed by up to 0.5%.
+	audioArguments = "-map 0:a:0 -af aresample=48000:async=240:min_comp=0.02:min_hard_comp=0.06 " +
+		"-ac 2 -c:a libopus -b:a 96k"
+	outputArguments = "-f mpegts -mpegts_copyts 1 -muxdelay 0 -pes_payload_size 0 -omit_video_pes_length 0 " +
 		"-max_interleave_delta 1 -flush_packets 1 pipe:1"
 
-	// outputTimeout covers the probe and a wait for the host's next keyframe.
-	outputTimeout = 2 * hostTimeout
-	maxLogSize    = 1000
+	checkTimeout = 30 * time.Second
 )
 
-var errNoOutput = fmt.Errorf("the host has sent no decodable media for %v", outputTimeout)
+// effortLevels lists ever cheaper encodings, for a server that lacks CPU.
+var effortLevels = [...]struct {
+	preset                    string
+	maxFrameRate, sizeDivisor int
+}{{"veryfast", 30, 1}, {"ultrafast", 30, 1}, {"ultrafast", 15, 1}, {"ultrafast", 15, 2}}
 
-func buildFFmpegArguments() []string {
-	filters := "[0:v:0]fps='if(between(source_fps,10,30),source_fps,30)'"
+// buildVideoArguments encodes the frames from startTime on, which is on ffmpeg's clock.
+func buildVideoArguments(renditions Renditions, bitrates []int, effortIndex int, startTime time.Duration) string {
+	effort := effortLevels[effortIndex]
+	// Variable 0 is when the next frame is due. A frame may be early by less than an interval of 60 fps.
+	filters := fmt.Sprintf("[0:v:0]select='if(gte(t,max(%f,ld(0)-0.015)),st(0,max(ld(0),t)+1/%d))'",
+		startTime.Seconds(), effort.maxFrameRate)
 	var outputs string
 	for index, rendition := range renditions {
-		// Each rendition is scaled from the previous one, and never enlarged.
-		filters += fmt.Sprintf(",scale='min(iw,%d)':'min(ih,%[1]d)':force_original_aspect_ratio=decrease:"+
-			"force_divisible_by=2,format=yuv420p", rendition.longSide)
+		// Each rendition is scaled from the previous one, and never enlarged. -2 is the nearest even size that keeps
+		// the aspect ratio.
+		filters += fmt.Sprintf(",scale='if(gte(iw,ih),trunc(min(iw,%d)/2)*2,-2)':"+
+			"'if(gte(iw,ih),-2,trunc(min(ih,%[1]d)/2)*2)',format=yuv420p", rendition.LongSide/effort.sizeDivisor)
 		if index < len(renditions)-1 {
 			filters += ",split"
 		}
 		filters += fmt.Sprintf("[v%d]", index)
-		outputs += fmt.Sprintf(" -map [v%d] -b:v:%[1]d %[2]dk -maxrate:v:%[1]d %[2]dk -bufsize:v:%[1]d %[3]dk",
-			index, rendition.kbps, rendition.kbps/2)
+		outputs += fmt.Sprintf(" -map [v%d] -maxrate:v:%[1]d %[2]dk -bufsize:v:%[1]d %[3]dk",
+			index, bitrates[index], bitrates[index]/2)
 	}
-	groups := []string{inputArguments, "-filter_complex", filters, outputs, videoArguments, audioArguments, outputArguments}
-	return strings.Fields(strings.Join(groups, " "))
+	return "-filter_complex " + filters + outputs + " -preset " + effort.preset + " " + videoArguments
 }
 
-// transcode passes a host's media through ffmpeg into queues. It returns nil if the host has simply left.
-func transcode(ctx context.Context, ffmpegPath string, host hostConnection, queues *renditionQueues) error {
-	var copying sync.WaitGroup
-	defer copying.Wait()
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-
+// CheckFFmpeg returns an error unless the program at ffmpegPath encodes a test picture and tone as it would a show.
+func CheckFFmpeg(ctx context.Context, ffmpegPath string) error {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	arguments := "-v error -f lavfi -i color=s=64x64:d=0.1[out0];sine=d=0.1[out1] " +
+		buildVideoArguments(defaultRenditions[:1], []int{minKbps}, 0, 0) + " " + audioArguments + " " + outputArguments
 	var log logTail
-	command := exec.CommandContext(ctx, ffmpegPath, buildFFmpegArguments()...)
+	command := exec.CommandContext(ctx, ffmpegPath, strings.Fields(arguments)...)
 	command.Stderr = &log
-	input, inputErr := command.StdinPipe()
-	output, outputErr := command.StdoutPipe()
-	if err := errors.Join(inputErr, outputErr); err != nil {
-		return err
+	output, err := command.Output()
+	if err == nil && !bytes.HasPrefix(output, []byte{syncByte}) {
+		err = fmt.Errorf("its output of %d bytes is not MPEG-TS", len(output))
 	}
-	if err := command.Start(); err != nil {
-		return err
+	if err != nil {
+		return fmt.Errorf("%s is not ffmpeg 5.1 or later with libx264 and libopus: %w: %s",
+			ffmpegPath, err, bytes.TrimSpace(log))
 	}
-	copying.Go(func() {
-		defer input.Close()
-		err := host.copyMedia(ctx, input)
-		// After EPIPE, ffmpeg's exit has the reason.
-		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EPIPE) {
-			stop(err)
-		}
-	})
-	watchdog := time.AfterFunc(outputTimeout, func() { stop(errNoOutput) })
-	defer watchdog.Stop()
-	readErr := queues.readTransportStream(ctx, output, func() { watchdog.Reset(outputTimeout) })
-	output.Close()
-	if err := command.Wait(); ctx.Err() != nil {
-		return context.Cause(ctx)
-	} else if err != nil {
-		return fmt.Errorf("ffmpeg: %w: %s", err, bytes.TrimSpace(log))
-	}
-	return readErr
-}
-
-// logTail keeps the last maxLogSize bytes that were written.
-type logTail []byte
-
-func (l *logTail) Write(data []byte) (int, error) {
-	*l = append(*l, data...)
-	*l = (*l)[max(0, len(*l)-maxLogSize):]
-	return len(data), nil
+	return nil
 }

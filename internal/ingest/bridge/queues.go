@@ -1,18 +1,9 @@
 package bridge
 
 import (
-	"bufio"
-	"context"
-	"errors"
-	"fmt"
-	"io"
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
-	tscodecs "github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/codecs"
 
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/source"
@@ -21,75 +12,18 @@ import (
 const (
 	// pollInterval is the most that a frame waits in its queue.
 	pollInterval = 4 * time.Millisecond
-	// maxLead slows a host that sends faster than real time, such as ffmpeg without -re. It exceeds the burst
-	// after the probes.
-	maxLead = 5 * time.Second
 	// maxQueueLength holds a GOP with its audio several times.
 	maxQueueLength = 512
 )
 
 // renditionQueues carries ffmpeg's output to the publisher. The first queue also has the audio.
-type renditionQueues struct {
-	queues [len(renditions)]frameQueue
-	// origin is the capture time of timestamp 0, or zero before the first frame.
-	origin            time.Time
-	latestCaptureTime time.Time
-}
+type renditionQueues []frameQueue
 
-func (r *renditionQueues) listSources() (sources []source.Source) {
-	for index := range r.queues {
-		sources = append(sources, &r.queues[index])
+func (r renditionQueues) listSources() (sources []source.Source) {
+	for index := range r {
+		sources = append(sources, &r[index])
 	}
 	return sources
-}
-
-// readTransportStream queues frames until input or ctx ends, and calls onProgress after each.
-func (r *renditionQueues) readTransportStream(ctx context.Context, input io.Reader, onProgress func()) error {
-	reader := &mpegts.Reader{R: bufio.NewReader(input)}
-	if err := reader.Initialize(); err != nil {
-		return fmt.Errorf("read the tracks of ffmpeg's output: %w", err)
-	}
-	for index, track := range reader.Tracks() {
-		if _, isAudio := track.Codec.(*tscodecs.Opus); isAudio {
-			reader.OnDataOpus(track, r.addAudio)
-			continue
-		}
-		reader.OnDataH264(track, func(pts, _ int64, units [][]byte) error {
-			data, err := h264.AnnexB(units).Marshal()
-			r.queues[index].addFrame(source.NewFrame(media.FirstVideoTrack, r.mapTime(pts), h264.IsRandomAccess(units), data))
-			return err
-		})
-	}
-	for {
-		if err := reader.Read(); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("read ffmpeg's output: %w", err)
-		}
-		onProgress()
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(time.Until(r.latestCaptureTime.Add(-maxLead))):
-		}
-	}
-}
-
-func (r *renditionQueues) addAudio(pts int64, packets [][]byte) error {
-	for index, packet := range packets {
-		captureTime := r.mapTime(pts).Add(time.Duration(index) * source.AudioPacketDuration)
-		r.queues[0].addFrame(source.NewFrame(media.AudioTrack, captureTime, true, packet))
-	}
-	return nil
-}
-
-func (r *renditionQueues) mapTime(pts int64) time.Time {
-	offset := time.Duration(pts) * time.Millisecond / 90
-	if r.origin.IsZero() {
-		r.origin = time.Now().Add(-offset)
-	}
-	r.latestCaptureTime = r.origin.Add(offset)
-	return r.latestCaptureTime
 }
 
 // frameQueue is a source.Source that another goroutine fills. It retains the frames since the latest video

@@ -1,41 +1,26 @@
 package bridge
 
 import (
-	"bufio"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"net"
 	"time"
 
 	"github.com/bluenviron/gortmplib"
 	"github.com/bluenviron/gortmplib/pkg/amf0"
-	rtmpcodecs "github.com/bluenviron/gortmplib/pkg/codecs"
 	"github.com/bluenviron/gortmplib/pkg/message"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
-	tscodecs "github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/codecs"
-
-	"github.com/liverelay/liverelay/internal/media"
 )
-
-var errMalformedRTMP = errors.New("the RTMP media is malformed, or has changed its codec")
 
 // ServeRTMP serves hosts until ctx ends, and closes listener. A TLS listener makes it RTMPS.
 func (s *Server) ServeRTMP(ctx context.Context, listener net.Listener) error {
 	context.AfterFunc(ctx, func() { listener.Close() })
-	refuseConnection := func(conn net.Conn) {
-		s.refusals.WithLabelValues(string(refusalFull)).Inc()
-		conn.Close()
-	}
-	err := acceptConnections(ctx, s.options.MaxShowCount, listener.Accept, s.serveRTMPConnection, refuseConnection)
-	if err != nil {
+	if err := acceptConnections(ctx, listener.Accept, s.serveRTMPConnection); err != nil {
 		return fmt.Errorf("accept an RTMP connection: %w", err)
 	}
 	return nil
 }
 
-func (s *Server) serveRTMPConnection(ctx context.Context, conn net.Conn) {
+func (s *Server) serveRTMPConnection(ctx context.Context, conn net.Conn, endHandshake func()) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	host := rtmpHost{conn: conn, session: &gortmplib.ServerConn{RW: conn}}
@@ -46,10 +31,10 @@ func (s *Server) serveRTMPConnection(ctx context.Context, conn net.Conn) {
 		return
 	}
 	if !host.session.Publish {
-		s.refuseHost(host, s.options.Logger, fmt.Errorf("this server does not play shows; %w", errBadStreamKey))
+		s.refuseHost(host, s.options.Logger, errNotPublisher)
 		return
 	}
-	s.serveHost(ctx, host.session.URL.Path+"?"+host.session.URL.RawQuery, host)
+	s.serveHost(ctx, host.session.URL.Path+"?"+host.session.URL.RawQuery, host, endHandshake)
 }
 
 type rtmpHost struct {
@@ -76,63 +61,23 @@ func (h rtmpHost) refuse(reason error) {
 	})
 }
 
-func (h rtmpHost) copyMedia(ctx context.Context, destination io.Writer) (err error) {
-	// gortmplib panics on an H.265 configuration in an H.264 track. One host's input must not end the other shows.
-	defer func() {
-		if value := recover(); value != nil {
-			err = fmt.Errorf("%w: %v", errMalformedRTMP, value)
-		}
-	}()
+func (h rtmpHost) readMedia(ctx context.Context, onPacket func(packet) error) error {
 	defer context.AfterFunc(ctx, func() { h.conn.Close() })()
-	h.extendDeadline()
-	reader := &gortmplib.Reader{Conn: h.session}
-	if err := reader.Initialize(); err != nil {
-		return fmt.Errorf("read the RTMP tracks: %w", err)
+	_ = h.conn.SetDeadline(time.Time{}) // outputTimeout applies from here on.
+	demuxer := rtmpDemuxer{onPacket: onPacket}
+	err := h.session.AcceptAction()
+	for err == nil {
+		var received message.Message
+		if received, err = h.session.Read(); err == nil {
+			err = demuxer.handleMessage(received)
+		} else if isEmptyMessageError(err) {
+			err = nil
+		}
 	}
-	buffered := bufio.NewWriter(destination)
-	remuxer := rtmpRemuxer{reader: reader, writer: &mpegts.Writer{W: buffered}}
-	for _, track := range reader.Tracks() {
-		remuxer.addTrack(track)
-	}
-	remuxer.keepError(remuxer.writer.Initialize())
-	for remuxer.err == nil {
-		h.extendDeadline()
-		remuxer.keepError(reader.Read())
-		remuxer.keepError(buffered.Flush())
-	}
-	return remuxer.err
+	return err
 }
 
-// rtmpRemuxer writes each frame that reader reads to writer.
-type rtmpRemuxer struct {
-	reader *gortmplib.Reader
-	writer *mpegts.Writer
-	err    error
-}
-
-func (r *rtmpRemuxer) keepError(err error) { r.err = errors.Join(r.err, err) }
-
-func (r *rtmpRemuxer) addTrack(input *gortmplib.Track) {
-	output := &mpegts.Track{}
-	switch codec := input.Codec.(type) {
-	case *rtmpcodecs.H264:
-		output.Codec = &tscodecs.H264{}
-		r.reader.OnDataH264(input, func(pts, dts time.Duration, units [][]byte) {
-			r.keepError(r.writer.WriteH264(output, convertToTicks(pts), convertToTicks(dts), units))
-		})
-	case *rtmpcodecs.MPEG4Audio:
-		output.Codec = &tscodecs.MPEG4Audio{Config: *codec.Config}
-		r.reader.OnDataMPEG4Audio(input, func(pts time.Duration, unit []byte) {
-			r.keepError(r.writer.WriteMPEG4Audio(output, convertToTicks(pts), [][]byte{unit}))
-		})
-	default:
-		r.keepError(fmt.Errorf("an RTMP track has the codec %T; set the encoder to H.264 and AAC", codec))
-		return
-	}
-	r.writer.Tracks = append(r.writer.Tracks, output)
-}
-
-// convertToTicks returns a time on the 90 kHz clock of MPEG-TS, which video tracks use too.
-func convertToTicks(offset time.Duration) int64 {
-	return media.FirstVideoTrack.ConvertToTicks(offset.Microseconds())
+// isEmptyMessageError reports whether gortmplib has consumed a message without a payload. It exports no such error.
+func isEmptyMessageError(err error) bool {
+	return err.Error() == "not enough bytes" || err.Error() == "invalid body size"
 }

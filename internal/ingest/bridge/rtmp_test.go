@@ -3,7 +3,6 @@ package bridge
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
 	"net/url"
 	"testing"
@@ -14,7 +13,7 @@ import (
 	"github.com/bluenviron/gortmplib/pkg/message"
 )
 
-// publishCodecChange sends an H.265 configuration on an H.264 track, after the 2 s in which the reader detects tracks.
+// publishCodecChange sends an H.265 configuration on an H.264 track.
 func publishCodecChange(ctx context.Context, client *gortmplib.Client) error {
 	if err := client.Initialize(ctx); err != nil {
 		return err
@@ -53,8 +52,8 @@ func TestRTMPCodecChangeReturnsAnError(t *testing.T) {
 	host.extendDeadline()
 	requireNoError(t, host.session.Initialize())
 	requireNoError(t, host.session.AcceptConn())
-	if err := host.copyMedia(t.Context(), io.Discard); !errors.Is(err, errMalformedRTMP) {
-		t.Errorf("copyMedia returned %v, expected errMalformedRTMP", err)
+	if err := host.readMedia(t.Context(), func(packet) error { return nil }); !errors.Is(err, errRTMPCodec) {
+		t.Errorf("readMedia returned %v, expected errRTMPCodec", err)
 	}
 	requireNoError(t, <-clientResult)
 	client.Close()

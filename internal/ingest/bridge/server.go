@@ -5,71 +5,80 @@ package bridge
 import (
 	"context"
 	"errors"
-	"io"
 	"log/slog"
-	"net/url"
-	"path"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/webrtc/publisher"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 const (
-	// hostTimeout bounds a host's handshake, and its silence afterwards.
+	// hostTimeout bounds a host's handshake, and the silence of an SRT connection, which has keepalives.
 	hostTimeout = 10 * time.Second
-	// maxHandshakeCount is how many connections a listener keeps beyond MaxShowCount.
-	maxHandshakeCount = 256
+	// overloadDuration is how long the server refuses new shows after one has lacked CPU.
+	overloadDuration  = time.Minute
+	drainPollInterval = 100 * time.Millisecond
 )
 
 var (
-	errBadStreamKey = errors.New("the stream key must be SHOW?token=JWT")
-	errFull         = errors.New("this ingest server has no room for another show; try again or use another")
-	errUnavailable  = errors.New("the gateway has not accepted the show in time; try again")
-	errReplaced     = errors.New("a later connection publishes this show")
+	errOverloaded  = errors.New("this ingest server lacks the CPU for its shows; try again or use another")
+	errDraining    = errors.New("this ingest server is stopping; try again or use another")
+	errFull        = errors.New("this ingest server has no room for another show; try again or use another")
+	errUnavailable = errors.New("the gateway has not accepted the show in time; try again")
+	errReplaced    = errors.New("a later connection publishes this show")
 )
 
-// Options configures a Server. Every field but Registerer is required.
+// Options configures a Server. Every field but Renditions and Registerer is required.
 type Options struct {
 	GatewayURL   string
 	FFmpegPath   string
 	MaxShowCount int
+	Renditions   Renditions
 	Registerer   prometheus.Registerer
 	Logger       *slog.Logger
 }
 
 // Server publishes the hosts of any number of listeners.
 type Server struct {
-	options  Options
-	refusals *prometheus.CounterVec
-	failures prometheus.Counter
+	options             Options
+	refusals            *prometheus.CounterVec
+	failures, overloads prometheus.Counter
 
 	mutex sync.Mutex
 	// shows holds the function that stops each show's connection.
-	shows map[string]*context.CancelCauseFunc
+	shows            map[feedID]*context.CancelCauseFunc
+	lastOverloadTime time.Time
+	isDraining       bool
 }
 
 // hostConnection is a host that has sent its stream key and awaits the answer.
 type hostConnection interface {
 	// refuse reports reason to the host, as far as its protocol can.
 	refuse(reason error)
-	// copyMedia accepts the host, and writes its media as MPEG-TS until the host leaves or ctx ends.
-	copyMedia(ctx context.Context, destination io.Writer) error
+	// readMedia accepts the host, and passes on its media until the host leaves, ctx ends or onPacket fails.
+	readMedia(ctx context.Context, onPacket func(packet) error) error
 }
 
 // NewServer returns a Server without listeners.
 func NewServer(options Options) *Server {
-	s := &Server{options: options, shows: map[string]*context.CancelCauseFunc{}}
+	if options.Renditions == nil {
+		options.Renditions = defaultRenditions
+	}
+	s := &Server{options: options, shows: map[feedID]*context.CancelCauseFunc{}}
 	metrics := promauto.With(options.Registerer)
 	s.refusals = metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "liverelay_ingest_refusals_total", Help: "Hosts that were refused.",
 	}, []string{"reason"})
+	for kind := range srtRejections {
+		s.refusals.WithLabelValues(string(kind)) // An alert on the increase needs the initial zero.
+	}
+	s.overloads = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "liverelay_ingest_overloads_total", Help: "Times that a show's video was skipped for lack of CPU.",
+	})
 	s.failures = metrics.NewCounter(prometheus.CounterOpts{
 		Name: "liverelay_ingest_failures_total", Help: "Shows that ended with an error.",
 	})
@@ -86,29 +95,52 @@ func (s *Server) countShows() int {
 
 // CheckReadiness returns an error while the server would refuse a new show.
 func (s *Server) CheckReadiness() error {
-	if s.countShows() >= s.options.MaxShowCount {
-		return errFull
-	}
-	return nil
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.checkCapacity()
 }
 
-// parseStreamKey accepts any path before the show. Its errors never quote the key, which may be a bare token.
-func parseStreamKey(streamKey string) (show, token string, err error) {
-	showPath, query, _ := strings.Cut(streamKey, "?")
-	values, _ := url.ParseQuery(query) // Only the token has to parse.
-	show = strings.TrimSpace(path.Base(showPath))
-	token = strings.TrimSpace(values.Get("token"))
-	if token == "" || ids.ValidateShowName(show) != nil {
-		return "", "", errBadStreamKey
+// checkCapacity requires the mutex.
+func (s *Server) checkCapacity() error {
+	switch {
+	case s.isDraining:
+		return errDraining
+	case len(s.shows) >= s.options.MaxShowCount:
+		return errFull
+	case len(s.shows) > 0 && time.Since(s.lastOverloadTime) < overloadDuration:
+		return errOverloaded
+	default:
+		return nil
 	}
-	return show, token, nil
+}
+
+// Drain refuses new shows from now on, and returns when the last show or ctx has ended.
+func (s *Server) Drain(ctx context.Context) {
+	s.mutex.Lock()
+	s.isDraining = true
+	s.mutex.Unlock()
+	s.options.Logger.Info("ingest drains", "shows", s.countShows())
+	for s.countShows() > 0 && ctx.Err() == nil {
+		time.Sleep(drainPollInterval)
+	}
+}
+
+func (s *Server) recordOverload(logger *slog.Logger, effortIndex int) {
+	s.mutex.Lock()
+	s.lastOverloadTime = time.Now()
+	s.mutex.Unlock()
+	s.overloads.Inc()
+	effort := effortLevels[effortIndex]
+	logger.Warn("transcoding is slower than real time, so video is skipped and its quality lowered: "+
+		"add CPU, or lower --max-shows or --renditions",
+		"preset", effort.preset, "max_fps", effort.maxFrameRate, "size_divisor", effort.sizeDivisor)
 }
 
 // serveHost publishes one connection's show until either side ends it. ffmpeg starts only after the gateway has
 // accepted the token.
-func (s *Server) serveHost(ctx context.Context, streamKey string, host hostConnection) {
-	show, token, err := parseStreamKey(streamKey)
-	logger := s.options.Logger.With("show", show)
+func (s *Server) serveHost(ctx context.Context, streamKey string, host hostConnection, endHandshake func()) {
+	feed, token, err := parseStreamKey(streamKey)
+	logger := s.options.Logger.With("show", feed.show, "standby", feed.isStandby)
 	if err != nil {
 		s.refuseHost(host, logger, err)
 		return
@@ -118,11 +150,15 @@ func (s *Server) serveHost(ctx context.Context, streamKey string, host hostConne
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 
-	queues := &renditionQueues{}
+	endpointURL := signaling.BuildEndpointURL(s.options.GatewayURL, feed.show, signaling.WHIP)
+	if feed.isStandby {
+		endpointURL += "?standby=true"
+	}
+	queues := make(renditionQueues, len(s.options.Renditions))
 	accepted := make(chan struct{})
 	tasks.Go(func() {
 		stop(publisher.Publish(ctx, publisher.Options{
-			URL:        signaling.BuildEndpointURL(s.options.GatewayURL, show, signaling.WHIP),
+			URL:        endpointURL,
 			Token:      token,
 			Sources:    queues.listSources(),
 			OnAccepted: sync.OnceFunc(func() { close(accepted) }),
@@ -131,7 +167,8 @@ func (s *Server) serveHost(ctx context.Context, streamKey string, host hostConne
 	})
 	select {
 	case <-accepted:
-		err = s.addShow(show, &stop)
+		endHandshake()
+		err = s.addShow(feed, &stop)
 	case <-ctx.Done():
 		err = context.Cause(ctx)
 	case <-time.After(hostTimeout):
@@ -141,10 +178,14 @@ func (s *Server) serveHost(ctx context.Context, streamKey string, host hostConne
 		s.refuseHost(host, logger, err)
 		return
 	}
-	defer s.removeShow(show, &stop)
+	defer s.removeShow(feed, &stop)
 
 	logger.Info("host connected")
-	stop(transcode(ctx, s.options.FFmpegPath, host, queues))
+	stop(transcode(ctx, transcodeOptions{
+		ffmpegPath: s.options.FFmpegPath,
+		renditions: s.options.Renditions,
+		onOverload: func(effortIndex int) { s.recordOverload(logger, effortIndex) },
+	}, host, queues))
 	err = context.Cause(ctx)
 	if errors.Is(err, context.Canceled) || errors.Is(err, errReplaced) {
 		logger.Info("host disconnected")
@@ -172,8 +213,10 @@ func classifyRefusal(reason error) (kind refusalKind, message string) {
 		return refusalForbidden, status.Message
 	case errors.Is(reason, errBadStreamKey):
 		return refusalBadKey, reason.Error()
-	case errors.Is(reason, errFull):
+	case errors.Is(reason, errFull), errors.Is(reason, errOverloaded):
 		return refusalFull, reason.Error()
+	case errors.Is(reason, errDraining):
+		return refusalUnavailable, reason.Error()
 	default:
 		return refusalUnavailable, errUnavailable.Error()
 	}
@@ -187,22 +230,22 @@ func (s *Server) refuseHost(host hostConnection, logger *slog.Logger, reason err
 }
 
 // addShow lets a host that reconnects take the slot of its half-open connection.
-func (s *Server) addShow(show string, stop *context.CancelCauseFunc) error {
+func (s *Server) addShow(feed feedID, stop *context.CancelCauseFunc) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if stopPrevious := s.shows[show]; stopPrevious != nil {
+	if stopPrevious := s.shows[feed]; stopPrevious != nil {
 		(*stopPrevious)(errReplaced)
-	} else if len(s.shows) >= s.options.MaxShowCount {
-		return errFull
+	} else if err := s.checkCapacity(); err != nil {
+		return err
 	}
-	s.shows[show] = stop
+	s.shows[feed] = stop
 	return nil
 }
 
-func (s *Server) removeShow(show string, stop *context.CancelCauseFunc) {
+func (s *Server) removeShow(feed feedID, stop *context.CancelCauseFunc) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.shows[show] == stop {
-		delete(s.shows, show)
+	if s.shows[feed] == stop {
+		delete(s.shows, feed)
 	}
 }

@@ -3,9 +3,11 @@ package bridge
 import (
 	"context"
 	"fmt"
-	"io"
+	"log/slog"
+	"time"
 
 	srt "github.com/datarhei/gosrt"
+	"golang.org/x/time/rate"
 )
 
 var srtRejections = map[refusalKind]srt.RejectionReason{
@@ -15,27 +17,35 @@ var srtRejections = map[refusalKind]srt.RejectionReason{
 	refusalUnavailable: srt.REJX_DOWN,
 }
 
+// ValidateSRTPassphrase returns an error for a passphrase that no encoder could use.
+func ValidateSRTPassphrase(passphrase string) error {
+	if size := len(passphrase); size > 0 && size < srt.MIN_PASSPHRASE_SIZE || size > srt.MAX_PASSPHRASE_SIZE {
+		return fmt.Errorf("the SRT passphrase has %d bytes, expected %d to %d",
+			size, srt.MIN_PASSPHRASE_SIZE, srt.MAX_PASSPHRASE_SIZE)
+	}
+	return nil
+}
+
 // ServeSRT serves hosts at a UDP address until ctx ends. Unless passphrase is empty, they must encrypt with it.
 func (s *Server) ServeSRT(ctx context.Context, address, passphrase string) error {
 	config := srt.DefaultConfig()
 	config.PeerIdleTimeout = hostTimeout
+	config.Logger = &srtLogger{logger: s.options.Logger, limiter: rate.Sometimes{First: 10, Interval: time.Second}}
 	listener, err := srt.Listen("srt", address, config)
 	if err != nil {
 		return fmt.Errorf("listen for SRT on %s: %w", address, err)
 	}
 	context.AfterFunc(ctx, listener.Close)
-	err = acceptConnections(ctx, s.options.MaxShowCount, listener.Accept2,
-		func(ctx context.Context, request srt.ConnRequest) {
-			s.serveSRTRequest(ctx, srtHost{request}, passphrase)
-		},
-		func(request srt.ConnRequest) { s.refuseHost(srtHost{request}, s.options.Logger, errFull) })
+	err = acceptConnections(ctx, listener.Accept2, func(ctx context.Context, request srt.ConnRequest, end func()) {
+		s.serveSRTRequest(ctx, srtHost{request}, passphrase, end)
+	})
 	if err != nil {
 		return fmt.Errorf("accept an SRT connection: %w", err)
 	}
 	return nil
 }
 
-func (s *Server) serveSRTRequest(ctx context.Context, host srtHost, passphrase string) {
+func (s *Server) serveSRTRequest(ctx context.Context, host srtHost, passphrase string, endHandshake func()) {
 	isEncrypted := host.request.IsEncrypted()
 	if isEncrypted != (passphrase != "") || isEncrypted && host.request.SetPassphrase(passphrase) != nil {
 		s.refusals.WithLabelValues(string(refusalForbidden)).Inc()
@@ -43,7 +53,12 @@ func (s *Server) serveSRTRequest(ctx context.Context, host srtHost, passphrase s
 		host.request.Reject(srt.REJ_BADSECRET)
 		return
 	}
-	s.serveHost(ctx, host.request.StreamId(), host)
+	streamKey, err := parseStreamID(host.request.StreamId())
+	if err != nil {
+		s.refuseHost(host, s.options.Logger, err)
+		return
+	}
+	s.serveHost(ctx, streamKey, host, endHandshake)
 }
 
 type srtHost struct{ request srt.ConnRequest }
@@ -53,13 +68,30 @@ func (h srtHost) refuse(reason error) {
 	h.request.Reject(srtRejections[kind])
 }
 
-func (h srtHost) copyMedia(ctx context.Context, destination io.Writer) error {
+func (h srtHost) readMedia(ctx context.Context, onPacket func(packet) error) error {
 	conn, err := h.request.Accept()
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	_, err = io.Copy(destination, conn)
-	return err
+	return readTransportStream(conn, onPacket)
 }
+
+// srtLogger is an srt.Logger for the handshakes that gosrt refuses by itself.
+type srtLogger struct {
+	logger  *slog.Logger
+	limiter rate.Sometimes
+}
+
+func (*srtLogger) HasTopic(topic string) bool { return topic == "handshake:recv:error" }
+
+func (l *srtLogger) Print(topic string, _ uint32, _ int, getMessage func() string) {
+	if l.HasTopic(topic) {
+		l.limiter.Do(func() { l.logger.Warn("refused an SRT handshake", "error", getMessage()) })
+	}
+}
+
+func (*srtLogger) Listen() <-chan srt.Log { return nil }
+
+func (*srtLogger) Close() {}

@@ -111,7 +111,7 @@ func (s *session) startReceiving(now time.Time, request *signaling.CreateSession
 		Host:     origin.Host{Identity: request.Identity, IsStandby: request.Standby, OfferTime: now},
 		PostTask: s.PostTask,
 	})
-	s.receiver = rtpmedia.NewReceiver(now, request.Parameters, s.host)
+	s.receiver = rtpmedia.NewHostReceiver(now, request.Parameters, s.host)
 	s.hostWarnings = &hostWarningState{}
 	s.Open(nil)
 	return s.receiver

@@ -63,6 +63,9 @@ type Options struct {
 	OnAccepted func()
 	// Logger, if set, receives the connections and failures of Publish.
 	Logger *slog.Logger
+
+	// admission lets Publish reconnect after Token has expired.
+	admission string
 }
 
 // Client is one WHIP connection, and a udpio.Machine. To end it, call Close and then Delete. Close with
@@ -88,7 +91,8 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 		return nil, fmt.Errorf("%w: %d layers, expected 1 to %d", ErrInvalidOptions, len(options.Sources), maxLayerCount)
 	}
 	session, err := signaling.Connect(ctx, signaling.ClientOptions{
-		Protocol: signaling.WHIP, URL: options.URL, Token: options.Token, HTTPClient: options.HTTPClient, Parameters: buildOffer(options),
+		Protocol: signaling.WHIP, URL: options.URL, Token: options.Token, Admission: options.admission,
+		HTTPClient: options.HTTPClient, Parameters: buildOffer(options),
 	})
 	if err != nil {
 		return nil, err

@@ -27,7 +27,7 @@ const (
 )
 
 // Publish publishes until ctx ends, and then deletes the session. Once the server has accepted an offer,
-// it reconnects after every failure except a refusal that a retry cannot fix, such as an expired token,
+// it reconnects after every failure except a refusal that a retry cannot fix, such as a revoked token,
 // and its replacement by a later host. Before that, it retries only when the server says that it is unavailable.
 // When ctx ends it returns nil, unless every handshake so far has failed.
 func Publish(ctx context.Context, options Options) error {
@@ -41,6 +41,7 @@ func Publish(ctx context.Context, options Options) error {
 		client, err := runConnection(ctx, options)
 		if client != nil {
 			hasSignaled = true
+			options.admission = cmp.Or(client.session.Admission, options.admission)
 			hasPublished = hasPublished || len(client.layers.layers) > 0
 			deletion := make(chan error, 1)
 			deletions.Go(func() { deletion <- deleteSession(ctx, client, options.Logger) })

@@ -4,8 +4,8 @@ import "github.com/liverelay/liverelay/internal/media"
 
 // Times in this file are in microseconds.
 const (
-	// A timestamp step is a discontinuity if it is below -maxBackwardStep, or exceeds the time between
-	// the arrivals by maxForwardStep.
+	// A timestamp step is a discontinuity if it is below -maxBackwardStep, or exceeds by maxForwardStep the time
+	// between the arrivals plus the previous frame's lateness. An encoder may hold that frame throughout a pause.
 	maxBackwardStep = 500_000
 	maxForwardStep  = 3_000_000
 	// minCorrection is above the noise of sender reports, and below a noticeable lip sync error.
@@ -41,10 +41,11 @@ func (c *captureClock) mapTimestamp(timestamp uint32) int64 {
 func (c *captureClock) addFrame(timestamp uint32, arrivalTime int64) int64 {
 	tickCount := int64(int32(timestamp - c.lastTimestamp))
 	step, arrivalStep := c.track.ConvertToMicroseconds(tickCount), max(arrivalTime-c.lastArrivalTime, 0)
+	lateness := max(c.lastArrivalTime-c.lastCaptureTime, 0)
 	switch {
 	case !c.isStarted:
 		c.isStarted, c.anchorTime, c.tickCount, c.pendingCorrection = true, max(arrivalTime, c.lastCaptureTime), 0, 0
-	case step < -maxBackwardStep || step > arrivalStep+maxForwardStep:
+	case step < -maxBackwardStep || step > arrivalStep+lateness+maxForwardStep:
 		c.anchorTime, c.tickCount, c.pendingCorrection = c.lastCaptureTime+arrivalStep, 0, 0
 	default:
 		limit := max(step/2, 0)

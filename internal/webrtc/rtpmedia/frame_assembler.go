@@ -3,6 +3,7 @@ package rtpmedia
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/h264"
@@ -12,10 +13,24 @@ import (
 var ErrBFrames = errors.New("the H.264 stream has B-frames, which WebRTC players cannot reorder: " +
 	"set B-frames to 0 (ffmpeg: -bf 0; x264 and GStreamer x264enc: bframes=0; OBS: Max B-frames 0) or use the Baseline profile")
 
+// markerUse says what a host's marker bit ends. RFC 6184 section 5.1 forbids a receiver to rely on it.
+type markerUse uint8
+
+const (
+	markerEndsFrame markerUse = iota
+	markerEndsSlice
+	markerUnknown
+)
+
+// sliceTimeouts is how long a frame waits for another slice after a marker bit, unless the next frame starts.
+var sliceTimeouts = [...]time.Duration{markerUnknown: 30 * time.Millisecond, markerEndsSlice: 200 * time.Millisecond}
+
 // frameAssembler builds decodable access units from one video stream's packets in sequence order.
 type frameAssembler struct {
 	// emitFrame receives a frame's first packet, with the whole frame as a payload that it then owns.
-	emitFrame  func(packet mediaPacket, unit h264.AccessUnit)
+	emitFrame func(packet mediaPacket, unit h264.AccessUnit)
+	// dropFrame receives each complete frame that is not decodable.
+	dropFrame  func(packet mediaPacket, unit h264.AccessUnit)
 	statistics *ReceiverStatistics
 	inspector  h264.Inspector
 	// isDecodable is true while every frame since the last keyframe was emitted.
@@ -23,6 +38,11 @@ type frameAssembler struct {
 	// hasInBandSPS is true if the last IDR came with an SPS.
 	hasInBandSPS bool
 	hasBFrames   bool
+	markerUse    markerUse
+	// followsMarker is true if the last packet, which arrived at lastArrivalTime, had the marker bit.
+	followsMarker   bool
+	lastArrivalTime time.Duration
+	lastTimestamp   uint32
 
 	// The access unit in progress.
 	isOpen       bool
@@ -36,9 +56,12 @@ type frameAssembler struct {
 func (a *frameAssembler) needsKeyframe() bool { return !a.isDecodable && !a.isOpen }
 
 func (a *frameAssembler) addPacket(packet mediaPacket) {
-	if a.isOpen && packet.timestamp != a.firstPacket.timestamp {
-		a.finishFrame() // RFC 6184 section 5.1: a receiver must not rely on the marker bit.
+	if a.followsMarker {
+		a.checkMarker(packet)
+	} else if a.isOpen && packet.timestamp != a.lastTimestamp {
+		a.finishFrame()
 	}
+	a.lastTimestamp, a.lastArrivalTime = packet.timestamp, packet.arrivalTime
 	if !a.isOpen {
 		if _, startsPicture := h264.InspectPayload(packet.payload); !startsPicture && !a.isDecodable {
 			return
@@ -51,9 +74,41 @@ func (a *frameAssembler) addPacket(packet mediaPacket) {
 		a.discardFrame()
 	} else if len(a.data) > media.MaxFrameSize {
 		a.discardFrame()
-	} else if packet.marker {
+	} else if a.followsMarker = packet.marker; packet.marker && a.markerUse == markerEndsFrame {
 		a.finishFrame()
 	}
+}
+
+// checkMarker learns from the packet after a marker bit whether that bit ended a frame.
+func (a *frameAssembler) checkMarker(packet mediaPacket) {
+	a.followsMarker = false
+	nalType, startsPicture := h264.InspectPayload(packet.payload)
+	switch {
+	case nalType.IsSlice() && !startsPicture:
+		if a.markerUse = markerEndsSlice; !a.isOpen {
+			a.statistics.DroppedFrameCount++
+			a.discardFrame() // The last frame was emitted without this slice.
+		}
+	case startsPicture || packet.timestamp != a.lastTimestamp:
+		if a.isOpen {
+			a.finishFrame()
+		}
+		if a.markerUse == markerUnknown && a.isDecodable {
+			a.markerUse = markerEndsFrame
+		}
+	}
+}
+
+// flushFrame finishes a frame to which no slice was added in time, and otherwise returns that deadline.
+func (a *frameAssembler) flushFrame(now time.Duration) time.Duration {
+	if !a.isOpen || !a.followsMarker {
+		return noDeadline
+	}
+	if deadline := a.lastArrivalTime + sliceTimeouts[a.markerUse]; now < deadline {
+		return deadline
+	}
+	a.finishFrame()
+	return noDeadline
 }
 
 // discardFrame drops the access unit in progress, and so all frames up to the next keyframe.
@@ -61,7 +116,7 @@ func (a *frameAssembler) discardFrame() {
 	if a.isOpen {
 		a.statistics.DroppedFrameCount++
 	}
-	a.isOpen, a.isDecodable, a.followsLoss = false, false, true
+	a.isOpen, a.isDecodable, a.followsMarker, a.followsLoss = false, false, false, true
 }
 
 func (a *frameAssembler) finishFrame() {
@@ -86,6 +141,7 @@ func (a *frameAssembler) finishFrame() {
 	if !a.isDecodable || a.hasBFrames || unit.LacksParameterSets || len(unit.Data) > media.MaxFrameSize {
 		a.isDecodable = false
 		a.statistics.DroppedFrameCount++
+		a.dropFrame(a.firstPacket, unit)
 		return
 	}
 	if a.firstPacket.payload = unit.Data; !unit.IsIDR {

@@ -42,15 +42,16 @@ type inboundStream struct {
 	clock     captureClock
 	reception receptionCounter
 	// keyframeSequence is the highest sequence number of a packet that starts with an SPS.
-	keyframeSequence    int64
-	isKeyframeRequested bool
-	lastPLITime         time.Duration
-	gop                 gopMonitor
+	keyframeSequence     int64
+	isKeyframeRequested  bool
+	lastPLITime          time.Duration
+	gop                  gopMonitor
+	lastDroppedTimestamp uint32
 }
 
 func newInboundStream(receiver *Receiver, parameters *TrackParameters, track media.Track) *inboundStream {
 	s := &inboundStream{receiver: receiver, parameters: parameters, track: track, lastMediaTime: distantPast, lastPLITime: distantPast}
-	s.assembler = frameAssembler{emitFrame: s.emitVideoFrame, statistics: &receiver.statistics}
+	s.assembler = frameAssembler{emitFrame: s.emitVideoFrame, dropFrame: s.dropVideoFrame, statistics: &receiver.statistics}
 	s.clock.track = track
 	for _, unit := range receiver.parameters.ParameterSets {
 		s.assembler.inspector.AddParameterSet(unit)
@@ -131,7 +132,7 @@ func (s *inboundStream) drainBuffer(now time.Duration) time.Duration {
 		}
 		s.consumeSlot()
 	}
-	return noDeadline
+	return s.assembler.flushFrame(now)
 }
 
 func (s *inboundStream) getGapTimeout(now time.Duration) time.Duration {
@@ -194,6 +195,16 @@ func (s *inboundStream) emitVideoFrame(packet mediaPacket, unit h264.AccessUnit)
 	s.gop.addFrame(interval, len(packet.payload), unit.HasRecoveryPoint)
 	if wasJoinable && !s.gop.isJoinable() {
 		s.receiver.statistics.LongGOPCount++
+	}
+}
+
+// dropVideoFrame lets the GOP's limits apply to a host that has never sent an IDR, or sends recovery points instead.
+func (s *inboundStream) dropVideoFrame(packet mediaPacket, unit h264.AccessUnit) {
+	tickCount := max(int64(int32(packet.timestamp-s.lastDroppedTimestamp)), 0)
+	s.lastDroppedTimestamp = packet.timestamp
+	if !s.clock.isStarted || unit.HasRecoveryPoint || s.gop.hasRecoveryPoint {
+		interval := time.Duration(s.track.ConvertToMicroseconds(tickCount)) * time.Microsecond
+		s.gop.addFrame(interval, len(unit.Data), unit.HasRecoveryPoint)
 	}
 }
 

@@ -101,6 +101,16 @@ func NewReceiver(now time.Time, parameters Parameters, sink Sink) *Receiver {
 	return r
 }
 
+// NewHostReceiver is NewReceiver for an unknown encoder. It holds each layer's first frame until it knows whether a
+// marker bit ends a frame or only a slice, because a host that ignores PLI would not replace a truncated keyframe.
+func NewHostReceiver(now time.Time, parameters Parameters, sink Sink) *Receiver {
+	r := NewReceiver(now, parameters, sink)
+	for _, stream := range r.videoStreams {
+		stream.assembler.markerUse = markerUnknown
+	}
+	return r
+}
+
 // GetStatistics returns the totals so far.
 func (r *Receiver) GetStatistics() ReceiverStatistics { return r.statistics }
 

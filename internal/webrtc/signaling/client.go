@@ -19,6 +19,10 @@ import (
 // requestTimeout limits each HTTP exchange of a client.
 const requestTimeout = 15 * time.Second
 
+// AdmissionHeader carries a proof in the answer to a WHIP offer. A host that repeats it in a later offer is admitted
+// although its token has expired since.
+const AdmissionHeader = "Liverelay-Admission"
+
 // BuildEndpointURL returns the WHIP or WHEP endpoint of a show on a liverelay gateway.
 func BuildEndpointURL(gatewayURL, show string, protocol Protocol) string {
 	return strings.TrimRight(gatewayURL, "/") + "/v1/shows/" + url.PathEscape(show) + "/" + string(protocol)
@@ -42,6 +46,8 @@ type ClientOptions struct {
 	URL string
 	// Token is the bearer token, or empty.
 	Token string
+	// Admission is that of the host's previous Session, or empty.
+	Admission string
 	// HTTPClient is http.DefaultClient if nil.
 	HTTPClient *http.Client
 	// Certificate is generated if nil. Sessions may share one.
@@ -57,8 +63,10 @@ type Session struct {
 	// Parameters is the result of the negotiation.
 	Parameters rtpmedia.Parameters
 	// URL is the session's resource, for PATCH and DELETE.
-	URL     string
-	options ClientOptions
+	URL string
+	// Admission is the value of AdmissionHeader, or empty.
+	Admission string
+	options   ClientOptions
 }
 
 // Connect posts an offer and parses the answer. A refusal wraps *StatusError.
@@ -70,7 +78,12 @@ func Connect(ctx context.Context, options ClientOptions) (session *Session, err 
 	}
 	local := Transport{Credentials: peer.GenerateCredentials(), Fingerprint: peer.GetFingerprint(options.Certificate)}
 	session = &Session{URL: options.URL, options: options}
-	response, body, err := session.sendRequest(ctx, http.MethodPost, http.Header{"Content-Type": {SDPMediaType}}, BuildOffer(options.Protocol, local, options.Parameters))
+	header := http.Header{"Content-Type": {SDPMediaType}}
+	if options.Admission != "" {
+		header.Set(AdmissionHeader, options.Admission)
+	}
+	offer := BuildOffer(options.Protocol, local, options.Parameters)
+	response, body, err := session.sendRequest(ctx, http.MethodPost, header, offer)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +91,7 @@ func Connect(ctx context.Context, options ClientOptions) (session *Session, err 
 	if err != nil {
 		return nil, fmt.Errorf("%s response: %w", options.Protocol, err)
 	}
-	session.URL = location.String()
+	session.URL, session.Admission = location.String(), response.Header.Get(AdmissionHeader)
 	answer, err := parseAnswer(body, options.Protocol, options.Parameters)
 	if err != nil {
 		return nil, fmt.Errorf("%s answer: %w", options.Protocol, err)

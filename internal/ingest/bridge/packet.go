@@ -1,0 +1,78 @@
+package bridge
+
+import (
+	"time"
+
+	"github.com/asticode/go-astits"
+	avc "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+
+	"github.com/liverelay/liverelay/internal/media/h264"
+)
+
+// packet is one video frame or some audio frames, as the payload of a PES packet of MPEG-TS.
+type packet struct {
+	// stream names the codec.
+	stream   *astits.PMTElementaryStream
+	dts, pts time.Duration
+	data     []byte
+	// isStale marks a packet that is too late to be played.
+	isStale bool
+}
+
+// sequenceHeaders identifies, for each video codec, the byte after the start code of the header with the picture size.
+var sequenceHeaders = map[astits.StreamType]struct{ mask, value byte }{
+	astits.StreamTypeH264Video:  {0x1f, 7},
+	astits.StreamTypeH265Video:  {0x7e, 33 << 1},
+	astits.StreamTypeMPEG1Video: {0xff, 0xb3},
+	astits.StreamTypeMPEG2Video: {0xff, 0xb3},
+	astits.StreamTypeMPEG4Video: {0xf0, 0x20},
+}
+
+func isVideoStream(stream *astits.PMTElementaryStream) bool {
+	_, isVideo := sequenceHeaders[stream.StreamType]
+	return isVideo
+}
+
+// findSequenceHeader returns "" unless a video decoder can start at the packet.
+func (p packet) findSequenceHeader() string {
+	header := sequenceHeaders[p.stream.StreamType]
+	for unit := range h264.SplitNALUnits(p.data) {
+		if unit[0]&header.mask == header.value {
+			return string(unit)
+		}
+	}
+	return ""
+}
+
+// computeDuration returns 0 for any codec but AAC.
+func (p packet) computeDuration() (duration time.Duration) {
+	var frames mpeg4audio.ADTSPackets
+	if p.stream.StreamType != astits.StreamTypeAACAudio || frames.Unmarshal(p.data) != nil {
+		return 0
+	}
+	for _, frame := range frames {
+		duration += mpeg4audio.SamplesPerAccessUnit * time.Second / time.Duration(frame.SampleRate)
+	}
+	return duration
+}
+
+// parseLongSide returns the picture's longer side in pixels, or maxLongSide unless header is an SPS.
+func parseLongSide(codec astits.StreamType, header []byte) int {
+	var sps interface {
+		Unmarshal([]byte) error
+		Width() int
+		Height() int
+	}
+	switch codec {
+	case astits.StreamTypeH264Video:
+		sps = &avc.SPS{}
+	case astits.StreamTypeH265Video:
+		sps = &h265.SPS{}
+	}
+	if sps == nil || sps.Unmarshal(header) != nil {
+		return maxLongSide
+	}
+	return max(sps.Width(), sps.Height(), minLongSide)
+}

@@ -1,0 +1,73 @@
+package bridge
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/liverelay/liverelay/internal/media"
+)
+
+const (
+	maxRenditionCount        = int(media.LastVideoTrack - media.FirstVideoTrack + 1)
+	minLongSide, maxLongSide = 64, 3840
+	minKbps, maxKbps         = 50, 10_000
+	// sizeExponent follows the rule that equal quality takes a bitrate proportional to the pixel count^0.75.
+	sizeExponent = 1.5
+	// minBitrateShare keeps a still scene legible. Its source may have one keyframe where a rendition has ten.
+	minBitrateShare = 0.1
+)
+
+// Rendition holds the upper limits of one video output.
+type Rendition struct {
+	// LongSide is in pixels, so that portrait and landscape get the same quality.
+	LongSide int
+	Kbps     int
+}
+
+// Renditions is ordered from the largest to the smallest.
+type Renditions []Rendition
+
+var defaultRenditions = Renditions{{1280, 2000}, {854, 800}, {426, 250}}
+
+// UnmarshalText parses a list such as 1280:2000,854:800, in any order.
+func (r *Renditions) UnmarshalText(text []byte) error {
+	var parsed Renditions
+	for item := range strings.SplitSeq(string(text), ",") {
+		longSideText, kbpsText, _ := strings.Cut(item, ":")
+		longSide, _ := strconv.Atoi(strings.TrimSpace(longSideText)) // The result of an error is out of range.
+		kbps, _ := strconv.Atoi(strings.TrimSpace(kbpsText))
+		if longSide < minLongSide || longSide > maxLongSide || kbps < minKbps || kbps > maxKbps {
+			return fmt.Errorf("rendition is %.40q, expected PIXELS:KBPS with a longer side of %d to %d pixels "+
+				"and %d to %d kbit/s", item, minLongSide, maxLongSide, minKbps, maxKbps)
+		}
+		parsed = append(parsed, Rendition{longSide, kbps})
+	}
+	if len(parsed) > maxRenditionCount {
+		return fmt.Errorf("%d renditions, expected at most %d", len(parsed), maxRenditionCount)
+	}
+	slices.SortFunc(parsed, func(a, b Rendition) int { return b.Kbps - a.Kbps })
+	if !slices.IsSortedFunc(parsed, func(a, b Rendition) int { return b.LongSide - a.LongSide }) {
+		return fmt.Errorf("renditions are %q, expected a higher bitrate for each larger size", text)
+	}
+	*r = parsed
+	return nil
+}
+
+// computeBitrates returns each rendition's kbit/s for a source of longSide pixels. The first is at most limitKbps,
+// unless that is below minBitrateShare.
+func (r Renditions) computeBitrates(longSide int, limitKbps float64) (bitrates []int) {
+	for index, rendition := range r {
+		kbps := float64(rendition.Kbps) * math.Pow(min(float64(longSide)/float64(rendition.LongSide), 1), sizeExponent)
+		if index == 0 {
+			kbps = min(kbps, max(limitKbps, minBitrateShare*kbps))
+		} else {
+			// The renditions move closer together, and stay distinct.
+			kbps = min(kbps, float64(bitrates[index-1])*math.Sqrt(float64(rendition.Kbps)/float64(r[index-1].Kbps)))
+		}
+		bitrates = append(bitrates, max(int(kbps), minKbps/(index+1)))
+	}
+	return bitrates
+}

@@ -1,0 +1,116 @@
+package bridge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/liverelay/liverelay/internal/ingest/timeline"
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/source"
+)
+
+const (
+	// outputTimeout lets both tracks pause for a short phone call.
+	outputTimeout = 30 * time.Second
+	// maxLead slows a host that sends faster than real time, such as ffmpeg without -re. A clock that is fast by
+	// less than one part in clockErrorDivisor is never slowed.
+	maxLead           = 5 * time.Second
+	clockErrorDivisor = 1000
+	// maxReorderDelay bounds the difference between a frame's presentation and decoding times.
+	maxReorderDelay = 5 * time.Second
+)
+
+var (
+	errNoOutput       = fmt.Errorf("the host has sent no decodable media for %v", outputTimeout)
+	errMalformedMedia = errors.New("the host's media is malformed")
+)
+
+type transcodeOptions struct {
+	ffmpegPath string
+	renditions Renditions
+	// onOverload is called when video is skipped for lack of CPU, with the new index in effortLevels.
+	onOverload func(effortIndex int)
+}
+
+// transcode passes a host's media through ffmpeg into queues. Each track has its own processes, so that neither
+// waits for the other. It returns nil if the host has simply left.
+func transcode(ctx context.Context, options transcodeOptions, host hostConnection, queues renditionQueues) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	watchdog := time.AfterFunc(outputTimeout, func() { stop(errNoOutput) })
+	defer watchdog.Stop()
+	startTime := time.Now()
+	emitFrame := func(track media.Track, frame encodedFrame) {
+		watchdog.Reset(outputTimeout)
+		queues[frame.renditionIndex].addFrame(source.NewFrame(track, startTime.Add(frame.pts), frame.isKeyframe, frame.data))
+	}
+	audio := newAudioTranscoder(options.ffmpegPath, emitFrame, stop)
+	video := newVideoTranscoder(options, emitFrame, stop)
+
+	// A wait for ffmpeg must neither delay the other track nor distort the arrival times.
+	var tracks errgroup.Group
+	startTrack := func(processes *processChain, addPacket func(packet)) chan<- packet {
+		packets := make(chan packet, inputQueueLength)
+		tracks.Go(func() error {
+			for next := range packets {
+				if err := catchPanic(func() error { addPacket(next); return nil }); err != nil {
+					stop(err)
+				}
+			}
+			return processes.finishProcesses()
+		})
+		return packets
+	}
+	audioPackets := startTrack(&audio.processChain, func(next packet) { audio.addPacket(ctx, next) })
+	videoPackets := startTrack(&video.processChain, func(next packet) { video.addPacket(ctx, time.Since(startTime), next) })
+
+	var showTimeline timeline.Timeline
+	routePacket := func(next packet) error {
+		now := time.Since(startTime)
+		if next = mapPacket(&showTimeline, now, next); isVideoStream(next.stream) {
+			videoPackets <- next
+		} else if !next.isStale {
+			audioPackets <- next
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(next.dts - next.dts/clockErrorDivisor - maxLead - now):
+		}
+		return ctx.Err()
+	}
+	if err := catchPanic(func() error { return host.readMedia(ctx, routePacket) }); err != nil && !errors.Is(err, io.EOF) {
+		stop(err)
+	}
+	close(audioPackets)
+	close(videoPackets)
+	err := tracks.Wait()
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+func mapPacket(showTimeline *timeline.Timeline, now time.Duration, next packet) packet {
+	reorderDelay := next.pts - next.dts
+	if reorderDelay.Abs() > maxReorderDelay {
+		reorderDelay = 0
+	}
+	next.dts, next.isStale = showTimeline.MapPacket(timeline.Packet{
+		IsVideo: isVideoStream(next.stream), Timestamp: next.dts, Duration: next.computeDuration(), ArrivalTime: now,
+	})
+	next.pts = next.dts + reorderDelay
+	return next
+}
+
+// catchPanic converts a parsing library's panic to an error. One host's input must not end the other shows.
+func catchPanic(parse func() error) (err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("%w: %v", errMalformedMedia, value)
+		}
+	}()
+	return parse()
+}

@@ -1,0 +1,133 @@
+package bridge
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/support/testtool"
+)
+
+// runWithEachFFmpeg runs test with the ffmpeg on PATH and with Debian's.
+func runWithEachFFmpeg(t *testing.T, test func(*testing.T, transcodeOptions)) {
+	t.Parallel()
+	for name, program := range map[string]string{"latest": "ffmpeg", "debian": "/usr/bin/ffmpeg"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, transcodeOptions{testtool.FindProgram(t, program), Renditions{{320, 1000}}, func(int) {}})
+		})
+	}
+}
+
+func measureKbps(frames []*media.Frame) int {
+	var byteCount int
+	for _, frame := range frames {
+		byteCount += len(frame.Data)
+	}
+	return byteCount * 8 * 30 / len(frames) / 1000
+}
+
+func TestTranscodeAcceptsEachCodecOfMPEGTS(t *testing.T) {
+	runWithEachFFmpeg(t, func(t *testing.T, options transcodeOptions) {
+		for _, codecs := range []string{
+			"-c:v libx264 -c:a aac -muxrate 1M", "-c:v libx265 -c:a ac3", "-c:v mpeg2video -c:a mp2", "-c:v mpeg4 -c:a libopus",
+		} {
+			arguments := "-f lavfi -i testsrc2=s=160x96:r=30 -f lavfi -i sine -t 1 " + codecs + " -f mpegts -"
+			clip, err := exec.Command(options.ffmpegPath, strings.Fields(arguments)...).Output()
+			requireNoError(t, err)
+			show, err := transcodeWithOptions(t, options, writeAtOnce(clip))
+			if len(show.video[0]) != 30 || len(show.audio) < 50 || err != nil {
+				t.Fatalf("%s: %d pictures, %d Opus packets and err = %v, expected 30, 50 and nil",
+					codecs, len(show.video[0]), len(show.audio), err)
+			}
+			if offset := show.video[0][0].CaptureOffset() - show.audio[0].CaptureOffset(); offset.Abs() > 40*time.Millisecond {
+				t.Errorf("%s: video starts %v after audio", codecs, offset)
+			}
+		}
+	})
+}
+
+func TestShowContinuesBeyondTheRangeOfMPEGTSTimestamps(t *testing.T) {
+	runWithEachFFmpeg(t, func(t *testing.T, options transcodeOptions) {
+		const lastOffset = 27 * time.Hour
+		var frameCounts [media.TrackCount]int
+		emitFrame := func(track media.Track, frame encodedFrame) {
+			if frame.pts > lastOffset && frame.pts < lastOffset+5*time.Second {
+				frameCounts[track]++
+			}
+		}
+		onFailure := func(err error) { t.Error(err) }
+		audio := newAudioTranscoder(options.ffmpegPath, emitFrame, onFailure)
+		video := newVideoTranscoder(options, emitFrame, onFailure)
+		sendClip := writeAtOnce(encodeClip(t, "-f lavfi -i testsrc2=s=64x64:r=30 -f lavfi -i sine -t 2"))
+		for _, offset := range []time.Duration{0, lastOffset / 2, lastOffset} {
+			_ = sendClip(func(next packet) error { // It ends with io.EOF.
+				next.dts, next.pts = next.dts+offset, next.pts+offset
+				if !isVideoStream(next.stream) {
+					audio.addPacket(t.Context(), next)
+				} else {
+					video.addPacket(t.Context(), 0, next)
+				}
+				return nil
+			})
+		}
+		requireNoError(t, errors.Join(audio.finishProcesses(), video.finishProcesses()))
+		if frameCounts[media.AudioTrack] < 100 || frameCounts[media.FirstVideoTrack] < 30 {
+			t.Errorf("frame counts by track after %v are %v, expected at least 100 and 30", lastOffset, frameCounts)
+		}
+	})
+}
+
+func TestBitrateFollowsTheSourceAndTheScene(t *testing.T) {
+	runWithEachFFmpeg(t, func(t *testing.T, options transcodeOptions) {
+		for inputs, expectedKbps := range map[string][2]int{
+			"testsrc2=s=320x180:r=30,noise=alls=30:allf=t -b:v 200k -maxrate 200k -bufsize 200k": {100, 200},
+			"smptebars=s=320x180:r=30 -b:v 2M -maxrate 2M -bufsize 2M -nal-hrd cbr":              {1, 100},
+		} {
+			show, err := transcodeWithOptions(t, options, writeAtOnce(encodeClip(t, "-f lavfi -i "+inputs+" -t 5")))
+			requireNoError(t, err)
+			frames := show.video[0]
+			if len(frames) != 150 {
+				t.Fatalf("%s: %d frames, expected 150 across the change of bitrate", inputs, len(frames))
+			}
+			if kbps := measureKbps(frames[90:]); kbps < expectedKbps[0] || kbps > expectedKbps[1] {
+				t.Errorf("%s: %d kbit/s, expected %v", inputs, kbps, expectedKbps)
+			}
+		}
+	})
+}
+
+func TestOverloadSkipsVideoAndLowersTheEffort(t *testing.T) {
+	t.Parallel()
+	ffmpegPath := filepath.Join(t.TempDir(), "ffmpeg")
+	script := fmt.Sprintf("#!/bin/sh\ncase \"$*\" in *%s*) exec sleep 60;; esac\nexec %s \"$@\"\n",
+		effortLevels[0].preset, testtool.FindProgram(t, "ffmpeg"))
+	requireNoError(t, os.WriteFile(ffmpegPath, []byte(script), 0o700))
+	var effortIndexes []int
+	options := transcodeOptions{ffmpegPath, defaultRenditions, func(index int) { effortIndexes = append(effortIndexes, index) }}
+	clip := encodeClip(t, "-f lavfi -i testsrc2=s=64x64:r=30 -f lavfi -i sine -g 30 -t 7")
+	show, err := transcodeWithOptions(t, options, writeInRealTime(clip, new([]time.Time)))
+	requireNoError(t, err)
+	if count := len(show.video[0]); !slices.Equal(effortIndexes, []int{1}) || count == 0 || count > 60 || len(show.audio) < 350 {
+		t.Errorf("effortIndexes = %v with %d pictures and %d Opus packets, expected [1], 1 to 60 and 350",
+			effortIndexes, count, len(show.audio))
+	}
+}
+
+func TestEndlessPESPacketIsRefused(t *testing.T) {
+	var input []byte
+	for counter := range maxIncompletePacketCount + 2 {
+		input = append(append(input, syncByte, 1, 0, 0x10|byte(counter%16)), make([]byte, 184)...)
+	}
+	if err := readTransportStream(bytes.NewReader(input), nil); !errors.Is(err, errOversizedPES) {
+		t.Errorf("err = %v, expected errOversizedPES", err)
+	}
+}

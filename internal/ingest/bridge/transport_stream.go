@@ -1,0 +1,166 @@
+package bridge
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/asticode/go-astits"
+
+	"github.com/liverelay/liverelay/internal/media"
+)
+
+const (
+	syncByte          = 0x47
+	timestampBitCount = 33
+	// maxIncompletePacketCount bounds the demuxer's memory at 12 MB of payload.
+	maxIncompletePacketCount = 1 << 16
+)
+
+var (
+	errNoProgram    = errors.New("the input is not MPEG-TS with a supported audio or video codec")
+	errOversizedPES = fmt.Errorf("incomplete PES packets exceed %d MPEG-TS packets", maxIncompletePacketCount)
+)
+
+// readTransportStream passes on the first video and the first audio stream of the first program, until input ends.
+// Unlike mpegts.Reader, it follows changes of the program, and does not wait for a declared stream's data.
+func readTransportStream(input io.Reader, onPacket func(packet) error) error {
+	reader := &alignedReader{input: bufio.NewReader(input), incompleteCounts: map[uint16]int{}}
+	demuxer := astits.NewDemuxer(context.Background(), reader,
+		astits.DemuxerOptPacketSize(astits.MpegTsPacketSize), astits.DemuxerOptPacketSkipper(reader.shouldSkipPacket))
+	var programNumber uint16
+	var streams map[uint16]*astits.PMTElementaryStream
+	lastPackets := map[bool]packet{} // The key is the result of isVideoStream.
+	for {
+		data, err := demuxer.NextData()
+		switch {
+		case err != nil && errors.Is(reader.err, io.EOF) && len(streams) == 0:
+			return errNoProgram
+		case err != nil && reader.err != nil:
+			return reader.err
+		case err != nil: // SRT drops the packets that it cannot repair in time.
+		case data.PMT != nil && (len(streams) == 0 || data.PMT.ProgramNumber == programNumber):
+			programNumber, streams = data.PMT.ProgramNumber, selectStreams(data.PMT.ElementaryStreams)
+		case data.PES != nil && streams[data.PID] != nil && len(data.PES.Data) > 0:
+			stream := streams[data.PID]
+			next := lastPackets[isVideoStream(stream)] // A PES packet without timestamps continues its predecessor.
+			next.stream, next.data = stream, data.PES.Data
+			if header := data.PES.Header.OptionalHeader; header != nil && header.PTS != nil {
+				const shift = 64 - timestampBitCount // Only one of the two timestamps may have wrapped.
+				dts := cmp.Or(header.DTS, header.PTS).Base
+				next.dts, next.pts = convertFromTicks(dts), convertFromTicks(dts+(header.PTS.Base-dts)<<shift>>shift)
+			}
+			lastPackets[isVideoStream(stream)] = next
+			if err := onPacket(next); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// selectStreams returns a map by PID.
+func selectStreams(streams []*astits.PMTElementaryStream) map[uint16]*astits.PMTElementaryStream {
+	selected := map[uint16]*astits.PMTElementaryStream{}
+	for _, index := range []int{slices.IndexFunc(streams, isVideoStream), slices.IndexFunc(streams, isAudioStream)} {
+		if index >= 0 {
+			selected[streams[index].ElementaryPID] = streams[index]
+		}
+	}
+	return selected
+}
+
+func isAudioStream(stream *astits.PMTElementaryStream) bool {
+	const opusIdentifier, smpte302MIdentifier = 0x4f707573, 0x42535344 // "Opus" and "BSSD".
+	return stream.StreamType.IsAudio() ||
+		slices.ContainsFunc(stream.ElementaryStreamDescriptors, func(descriptor *astits.Descriptor) bool {
+			if registration := descriptor.Registration; registration != nil {
+				return registration.FormatIdentifier == opusIdentifier || registration.FormatIdentifier == smpte302MIdentifier
+			}
+			return descriptor.AC3 != nil || descriptor.EnhancedAC3 != nil
+		})
+}
+
+// alignedReader returns one MPEG-TS packet per Read. It retains its error, which the demuxer's errors do not
+// distinguish from damaged data.
+type alignedReader struct {
+	input *bufio.Reader
+	err   error
+	// incompleteCounts has each PID's packets since the start of its payload unit, and incompleteCount their sum.
+	incompleteCounts map[uint16]int
+	incompleteCount  int
+}
+
+func (r *alignedReader) Read(buffer []byte) (int, error) {
+	for r.err == nil {
+		if buffer[0], r.err = r.input.ReadByte(); r.err != nil || buffer[0] != syncByte {
+			continue
+		}
+		if _, r.err = io.ReadFull(r.input, buffer[1:]); r.err == nil {
+			return len(buffer), nil
+		}
+	}
+	return 0, r.err
+}
+
+// shouldSkipPacket skips padding, which the demuxer would retain forever.
+func (r *alignedReader) shouldSkipPacket(next *astits.Packet) bool {
+	pid := next.Header.PID
+	if pid == astits.PIDNull || !next.Header.HasPayload {
+		return true
+	}
+	if next.Header.PayloadUnitStartIndicator {
+		r.incompleteCount -= r.incompleteCounts[pid]
+		r.incompleteCounts[pid] = 0
+	}
+	r.incompleteCounts[pid]++
+	if r.incompleteCount++; r.incompleteCount > maxIncompletePacketCount {
+		r.err = errOversizedPES
+	}
+	return false
+}
+
+// writeTransportStream writes packets of one stream, with timeOffset added, until the channel is closed.
+func writeTransportStream(
+	output io.Writer, stream astits.PMTElementaryStream, timeOffset time.Duration, packets <-chan packet,
+) error {
+	// With the stream ID 0xe0, the muxer would omit each length, and ffmpeg would wait for the next frame.
+	const pid, audioStreamID, videoStreamID = 256, 0xc0, 0xe1
+	buffered := bufio.NewWriter(output)
+	muxer := astits.NewMuxer(context.Background(), buffered)
+	stream.ElementaryPID = pid
+	if err := muxer.AddElementaryStream(stream); err != nil {
+		return err
+	}
+	muxer.SetPCRPID(pid)
+	streamID := uint8(audioStreamID)
+	if isVideoStream(&stream) {
+		streamID = videoStreamID
+	}
+	for next := range packets {
+		header := &astits.PESHeader{StreamID: streamID, OptionalHeader: &astits.PESOptionalHeader{
+			MarkerBits:      2,
+			PTSDTSIndicator: astits.PTSDTSIndicatorBothPresent,
+			DTS:             &astits.ClockReference{Base: convertToTicks(next.dts + timeOffset)},
+			PTS:             &astits.ClockReference{Base: convertToTicks(next.pts + timeOffset)},
+		}}
+		_, err := muxer.WriteData(&astits.MuxerData{PID: pid, PES: &astits.PESData{Header: header, Data: next.data}})
+		if err := errors.Join(err, buffered.Flush()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// convertToTicks returns a time on the 90 kHz clock of MPEG-TS, which video tracks use too.
+func convertToTicks(offset time.Duration) int64 {
+	return media.FirstVideoTrack.ConvertToTicks(offset.Microseconds())
+}
+
+func convertFromTicks(tickCount int64) time.Duration {
+	return time.Duration(media.FirstVideoTrack.ConvertToMicroseconds(tickCount)) * time.Microsecond
+}

@@ -1,0 +1,192 @@
+package bridge
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/asticode/go-astits"
+
+	"github.com/liverelay/liverelay/internal/ingest/timeline"
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/h264"
+)
+
+const (
+	// A new process first decodes the GOP so far. Beyond these limits, it waits for the next keyframe instead.
+	maxCachedFrameCount = 90
+	maxCachedByteCount  = 16 << 20
+	// handoverDelay is how long a process continues while its successor starts.
+	handoverDelay = time.Second
+	// timeMargin exceeds the rounding of a timestamp, so that no frame belongs to both processes or to neither.
+	timeMargin = 500 * time.Microsecond
+
+	// The first rendition gets targetSourceShare of the source's bitrate. It is set again if it exceeds
+	// maxSourceShare or could be minBitrateGain times higher, at most once per minBitrateDuration.
+	targetSourceShare  = 0.8
+	maxSourceShare     = 0.95
+	minBitrateGain     = 1.25
+	minBitrateDuration = 2 * time.Second
+
+	// maxVideoDelay is the wait for ffmpeg at which the server counts as overloaded.
+	maxVideoDelay = 2 * time.Second
+	// startupTimeout is how long a process may take to load and catch up. To replace it sooner would not help.
+	startupTimeout = 5 * time.Second
+	// effortRecoveryDelay is the time without overload after which a show tries the next better effort level.
+	effortRecoveryDelay = 5 * time.Minute
+)
+
+// videoTranscoder starts a new process whenever the format, the bitrate or the effort level must change, because
+// ffmpeg cannot reconfigure a running encoder.
+type videoTranscoder struct {
+	processChain
+	options   transcodeOptions
+	inspector h264.Inspector
+	bitrate   bitrateMeter
+	backlog   backlog
+
+	sequenceHeader string
+	longSide       int
+	// gop has the packets since the last keyframe, or is nil if they exceed the limits.
+	gop          []packet
+	gopByteCount int
+
+	lastDTS, lastInterval time.Duration
+	// minOutputTime is the time.Duration before which frames are stale.
+	minOutputTime atomic.Int64
+
+	// The current process was started at replacementDTS.
+	replacementDTS time.Duration
+	// It encodes from startTime on, with topKbps for the first rendition.
+	startTime        time.Duration
+	topKbps          int
+	effortIndex      int
+	effortChangeTime time.Duration
+}
+
+func newVideoTranscoder(
+	options transcodeOptions, emitFrame func(media.Track, encodedFrame), onFailure func(error),
+) *videoTranscoder {
+	v := &videoTranscoder{options: options}
+	v.minOutputTime.Store(math.MinInt64)
+	needsKeyframe := make([]bool, len(options.renditions))
+	v.processChain = processChain{ffmpegPath: options.ffmpegPath, onFailure: onFailure, onFrame: func(frame encodedFrame) {
+		v.backlog.removeFrames(frame.pts)
+		isDropped := &needsKeyframe[frame.renditionIndex]
+		*isDropped = frame.pts < time.Duration(v.minOutputTime.Load()) || *isDropped && !frame.isKeyframe
+		if !*isDropped {
+			emitFrame(media.FirstVideoTrack, frame)
+		}
+	}}
+	return v
+}
+
+// addPacket takes now and the packet's times on the show's timeline.
+func (v *videoTranscoder) addPacket(ctx context.Context, now time.Duration, next packet) {
+	if next.stream.StreamType == astits.StreamTypeH264Video {
+		unit := v.inspector.InspectAccessUnit(next.data)
+		if unit.HasSPS && !unit.HasPicture {
+			return // The inspector adds the parameter sets to each IDR.
+		}
+		next.data = unit.Data
+	}
+	v.recordTiming(next)
+	hasNewFormat := v.cachePacket(next)
+	delay := v.backlog.measureDelay(now)
+	canHandOver := v.gop != nil && delay < handoverDelay/2
+	switch {
+	case hasNewFormat:
+		v.current.closeInput()
+		v.bitrate = bitrateMeter{}
+		v.replaceProcess(ctx, next.pts)
+	case v.current == nil:
+		return
+	case v.gop != nil && next.dts-v.replacementDTS > startupTimeout && delay > maxVideoDelay:
+		v.skipBacklog(now)
+		v.replaceProcess(ctx, next.pts)
+	case canHandOver && v.effortIndex > 0 && now-v.effortChangeTime > effortRecoveryDelay:
+		v.effortIndex, v.effortChangeTime = v.effortIndex-1, now
+		v.replaceProcess(ctx, next.dts+handoverDelay)
+	case canHandOver && (v.current.hasExpired(next.dts) || v.needsNewBitrate(next.dts)):
+		v.replaceProcess(ctx, next.dts+handoverDelay)
+	default:
+		v.current.writePacket(next)
+	}
+	if next.dts >= v.startTime {
+		v.previous.closeInput()
+	} else if v.previous != nil && !v.previous.isInputClosed.Load() {
+		v.previous.writePacket(next)
+	}
+	v.backlog.addFrame(next.dts, max(now, next.dts))
+}
+
+func (v *videoTranscoder) recordTiming(next packet) {
+	interval := next.dts - v.lastDTS
+	if next.isStale {
+		v.minOutputTime.Store(int64(next.pts + timeMargin))
+	} else if interval > timeline.StaleAge+2*v.lastInterval {
+		// ffmpeg still holds the last frames from before the pause.
+		v.minOutputTime.Store(int64(min(next.dts, next.pts) - timeMargin))
+	}
+	v.bitrate.addFrame(min(interval, 2*v.lastInterval), len(next.data)) // A pause is not a lower bitrate.
+	v.lastDTS, v.lastInterval = next.dts, interval
+}
+
+// cachePacket reports whether the packet starts a new format.
+func (v *videoTranscoder) cachePacket(next packet) bool {
+	header := next.findSequenceHeader()
+	switch v.gopByteCount += len(next.data); {
+	case header != "":
+		v.gop, v.gopByteCount = []packet{next}, len(next.data)
+	case v.gop != nil && len(v.gop) < maxCachedFrameCount && v.gopByteCount <= maxCachedByteCount:
+		v.gop = append(v.gop, next)
+	default:
+		v.gop = nil
+	}
+	if header == "" || header == v.sequenceHeader {
+		return false
+	}
+	v.sequenceHeader, v.longSide = header, parseLongSide(next.stream.StreamType, []byte(header))
+	return true
+}
+
+func (v *videoTranscoder) computeBitrates() []int {
+	return v.options.renditions.computeBitrates(v.longSide, targetSourceShare*v.bitrate.getKbps())
+}
+
+func (v *videoTranscoder) needsNewBitrate(dts time.Duration) bool {
+	if dts-v.replacementDTS < minBitrateDuration {
+		return false
+	}
+	currentKbps, targetKbps := float64(v.topKbps), float64(v.computeBitrates()[0])
+	return currentKbps > targetKbps*maxSourceShare/targetSourceShare || targetKbps > minBitrateGain*currentKbps
+}
+
+// skipBacklog discards the frames that wait for ffmpeg, and selects a cheaper encoding.
+func (v *videoTranscoder) skipBacklog(now time.Duration) {
+	for _, running := range []*process{v.oldest, v.previous, v.current} {
+		if running != nil {
+			running.closeInput()
+			running.kill()
+		}
+	}
+	v.backlog.removeFrames(math.MaxInt64)
+	v.effortIndex, v.effortChangeTime = min(v.effortIndex+1, len(effortLevels)-1), now
+	v.options.onOverload(v.effortIndex)
+}
+
+// replaceProcess starts a process that decodes the cached GOP, and encodes the frames from startTime on.
+func (v *videoTranscoder) replaceProcess(ctx context.Context, startTime time.Duration) {
+	bitrates := v.computeBitrates()
+	v.replacementDTS, v.startTime, v.topKbps = v.lastDTS, startTime-timeMargin, bitrates[0]
+	if v.current != nil {
+		v.current.endTime.Store(int64(v.startTime))
+	}
+	next := newProcess(v.gop[0])
+	arguments := buildVideoArguments(v.options.renditions, bitrates, v.effortIndex, v.startTime+next.timeOffset)
+	v.startProcess(ctx, next, arguments)
+	for _, cached := range v.gop {
+		next.writePacket(cached)
+	}
+}

@@ -1,0 +1,217 @@
+// Package timeline puts a host's audio and video on one continuous timeline, although either track may start late,
+// pause or jump. It trusts the host's timestamps, which carry the exact sync, until arrival times contradict them.
+// A network stall delays both tracks alike, and so changes nothing. See journal/ingest-timeline.md.
+package timeline
+
+import "time"
+
+const (
+	// tolerance exceeds the jitter between two tracks of one connection. A smaller jump counts as dropped frames.
+	tolerance = 300 * time.Millisecond
+	// startTolerance replaces tolerance until the skew is measured. MPEG-TS sends video up to 1 s ahead of audio.
+	startTolerance = 1500 * time.Millisecond
+	// estimateError is about the error of a time that is estimated from arrivals.
+	estimateError = 30 * time.Millisecond
+	// catchUpTimeout is how long a late track may fail to catch up before its clock counts as having stopped.
+	catchUpTimeout = 200 * time.Millisecond
+	// revertTimeout is how long a burst may still show that an inserted pause was a delay.
+	revertTimeout = 2 * time.Second
+	// StaleAge is the lateness beyond which no viewer's buffer could still play a packet.
+	StaleAge = time.Second
+	// windowDuration is the interval over which a minimum of the lag removes the network's jitter.
+	windowDuration = time.Second
+	// minStep keeps a track's times increasing.
+	minStep = time.Millisecond
+)
+
+// Packet describes one video frame, or consecutive audio frames.
+type Packet struct {
+	IsVideo bool
+	// Timestamp is the decoding time on the host's clock.
+	Timestamp time.Duration
+	// Duration is 0 if it is unknown.
+	Duration time.Duration
+	// ArrivalTime is on a monotonic clock. The timeline starts at that of the first packet.
+	ArrivalTime time.Duration
+}
+
+type track struct {
+	isStarted bool
+	// offset converts the host's timestamps to the timeline.
+	offset time.Duration
+	// correction is the last change of offset, if the other track has not followed it.
+	correction, correctionTime time.Duration
+
+	// These describe the last packet. interval is its Duration, or else its distance from its predecessor.
+	startTime, endTime, interval, arrivalTime time.Duration
+	// outputTime is startTime, raised if necessary above that of all earlier packets.
+	outputTime time.Duration
+	// otherEndTime is the other track's endTime when that packet arrived.
+	otherEndTime time.Duration
+
+	// lag is the least arrivalTime - endTime in the track's latest window.
+	lag       time.Duration
+	hasSample bool
+	// skew is lag minus the other track's lag, in the last window that had both.
+	skew time.Duration
+
+	// lateness is positive while the track is behind after a pause. It was catchUpLateness at catchUpTime.
+	lateness, catchUpLateness, catchUpTime time.Duration
+	// insertedPause is what was then added to offset. isReverting is true once a burst has contradicted it.
+	insertedPause time.Duration
+	isReverting   bool
+}
+
+// Timeline is a sans-I/O state machine. The zero value is ready to use.
+type Timeline struct {
+	audio, video  track
+	windowEndTime time.Duration
+}
+
+// MapPacket returns the packet's decoding time on the timeline, which increases within each track. A stale packet
+// must not be played.
+func (t *Timeline) MapPacket(packet Packet) (decodingTime time.Duration, isStale bool) {
+	own, other := &t.audio, &t.video
+	if packet.IsVideo {
+		own, other = other, own
+	}
+	t.advanceWindow(packet.ArrivalTime)
+	if own.isStarted {
+		own.removeJump(packet, other)
+		own.revertPause(packet, other)
+		own.insertPause(packet, other)
+	} else {
+		own.initializeOffset(packet, other)
+	}
+	own.recordPacket(packet, other)
+	return own.outputTime, own.lateness > StaleAge
+}
+
+func (t *Timeline) advanceWindow(now time.Duration) {
+	if now < t.windowEndTime {
+		return
+	}
+	if t.audio.hasSample && t.video.hasSample && (t.audio.arrivalTime-t.video.arrivalTime).Abs() < tolerance {
+		change := t.audio.lag - t.video.lag - t.audio.skew
+		if change.Abs() < 2*estimateError && t.audio.skew != 0 {
+			change /= 3 // Average the jitter.
+		}
+		t.audio.skew += change
+		t.video.skew = -t.audio.skew
+	}
+	t.audio.hasSample, t.video.hasSample = false, false
+	t.windowEndTime = now + windowDuration
+}
+
+// estimateTime returns the decoding time that the packet's arrival implies.
+func (t *track) estimateTime(packet Packet, other *track) time.Duration {
+	if t.isStarted && (!other.isStarted || other.lateness > 0 || t.arrivalTime-other.arrivalTime > tolerance) {
+		return packet.ArrivalTime - t.lag - packet.Duration
+	}
+	otherTime := packet.ArrivalTime - other.lag
+	if silence := packet.ArrivalTime - other.arrivalTime; silence < tolerance {
+		// In the burst after a network stall, the other track's progress is the better clock.
+		otherTime = min(otherTime, other.endTime+other.interval+silence+estimateError)
+	}
+	return otherTime - t.skew - packet.Duration
+}
+
+func (t *track) initializeOffset(packet Packet, other *track) {
+	t.offset = packet.ArrivalTime - packet.Timestamp
+	if !other.isStarted {
+		return
+	}
+	t.offset = t.estimateTime(packet, other) - packet.Timestamp
+	if (t.offset - other.offset).Abs() <= startTolerance {
+		t.offset = other.offset
+	}
+}
+
+func (t *track) hasRecentCorrection(now time.Duration) bool {
+	return t.correction != 0 && now-t.correctionTime < windowDuration
+}
+
+// removeJump makes a packet follow its predecessor if its timestamp goes back, or is ahead of its arrival.
+func (t *track) removeJump(packet Packet, other *track) {
+	mappedTime, nextTime := packet.Timestamp+t.offset, t.startTime+t.interval
+	estimatedTime := max(nextTime, t.estimateTime(packet, other))
+	threshold, hasOtherJumped := tolerance, other.hasRecentCorrection(packet.ArrivalTime)
+	if hasOtherJumped {
+		threshold /= 2 // A jump of both tracks by about tolerance must not move only one.
+	}
+	latestTime := max(estimatedTime, packet.ArrivalTime-t.lag-packet.Duration)
+	if mappedTime >= t.endTime-threshold && mappedTime <= latestTime+threshold {
+		return
+	}
+	isPlausible := func(offset, margin time.Duration) bool {
+		return packet.Timestamp+offset >= nextTime-margin && packet.Timestamp+offset <= estimatedTime+margin
+	}
+	// The first two cases keep the host's exact sync.
+	switch t.correction, t.insertedPause = 0, 0; {
+	case hasOtherJumped && isPlausible(t.offset+other.correction, tolerance):
+		t.offset += other.correction
+		other.correction = 0
+	case other.isStarted && isPlausible(other.offset, estimateError), hasOtherJumped && isPlausible(other.offset, tolerance):
+		t.offset = other.offset
+	default:
+		t.correction, t.correctionTime = nextTime-mappedTime, packet.ArrivalTime
+		t.offset += t.correction
+	}
+}
+
+// insertPause moves a track forward if its clock stood still while the other track continued. Such a track stays
+// late, whereas a delayed one catches up in a burst.
+func (t *track) insertPause(packet Packet, other *track) {
+	mappedTime := packet.Timestamp + t.offset
+	step, lateness := mappedTime-t.endTime, t.estimateTime(packet, other)-mappedTime
+	switch {
+	case lateness <= tolerance:
+		t.lateness = 0
+	case other.endTime-t.otherEndTime > step+packet.Duration+other.interval+tolerance,
+		t.lateness > 0 && (lateness-t.catchUpLateness).Abs() > catchUpTimeout/2:
+		t.lateness, t.catchUpLateness, t.catchUpTime = lateness, lateness, packet.ArrivalTime
+	case step > tolerance && t.interval < step/2:
+		t.lateness = 0 // The frame rate has fallen, and with it the encoder's delay has risen.
+	case packet.ArrivalTime-t.catchUpTime < catchUpTimeout:
+		t.lateness = min(t.lateness, lateness)
+	case t.lateness > 0:
+		t.insertedPause, t.isReverting, t.lateness = min(t.lateness, lateness), false, 0
+		t.offset += t.insertedPause
+	}
+}
+
+// revertPause removes an inserted pause as far as a resumed burst puts the track ahead of the other.
+func (t *track) revertPause(packet Packet, other *track) {
+	if packet.ArrivalTime-t.catchUpTime > revertTimeout {
+		t.insertedPause = 0
+	}
+	lead := packet.Timestamp + t.offset - t.estimateTime(packet, other)
+	if t.insertedPause == 0 || lead <= 0 || lead <= tolerance && !t.isReverting {
+		return
+	}
+	if lead > t.insertedPause-2*estimateError {
+		lead = t.insertedPause
+	}
+	t.offset -= lead
+	t.insertedPause -= lead
+	t.isReverting, t.catchUpTime, t.hasSample = true, packet.ArrivalTime, false
+}
+
+func (t *track) recordPacket(packet Packet, other *track) {
+	startTime := packet.Timestamp + t.offset
+	if t.isStarted {
+		t.outputTime = max(startTime, t.outputTime+minStep)
+		// One pause is not a new frame rate.
+		t.interval = min(max(startTime-t.startTime, 0), 2*t.interval+tolerance/3)
+	} else {
+		t.outputTime = startTime
+	}
+	if packet.Duration > 0 {
+		t.interval = packet.Duration
+	}
+	t.isStarted, t.startTime, t.endTime = true, startTime, startTime+packet.Duration
+	t.arrivalTime, t.otherEndTime = packet.ArrivalTime, other.endTime
+	if lag := t.arrivalTime - t.endTime; t.lateness == 0 && (!t.hasSample || lag < t.lag) {
+		t.lag, t.hasSample = lag, true
+	}
+}
