@@ -37,6 +37,9 @@ type options struct {
 	MaxStretch   float64       `default:"${MaxStretch}"`
 	MaxExcess    time.Duration `default:"${MaxExcess}"`
 	MaxFetchWait time.Duration `default:"${MaxFetchWait}"`
+	HerdDelay    time.Duration `help:"Longest time after a crash for which the next relay answers no resume."`
+	HerdWake     time.Duration `help:"Time between two polls of a sender while its relay serves the herd."`
+	HostPause    time.Duration `help:"Replace the faults with a host that reconnects after this time."`
 	Trace        bool          `help:"Print each viewer's impairments."`
 }
 
@@ -54,10 +57,15 @@ func (o *options) runTrials() error {
 	if err != nil {
 		return err
 	}
-	show := mediasim.NewShow(mediasim.Generation{
+	generations := []mediasim.Generation{{
 		End: 2 * time.Minute, GOPs: []time.Duration{o.GOP}, Audio: !o.NoAudio,
 		Renditions: []mediasim.Rendition{{Kbps: o.Kbps, KeyframeBytes: 1000 * o.KeyframeKB}},
-	})
+	}}
+	if o.HostPause > 0 {
+		generations = append(generations, generations[0])
+		generations[0].End, generations[1].Start = o.hostReturnTime()-o.HostPause, o.hostReturnTime()
+	}
+	show := mediasim.NewShow(generations...)
 	results := make([]*mediasim.Result, o.Trials)
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -73,6 +81,8 @@ func (o *options) runTrials() error {
 	o.printSummary(results)
 	return nil
 }
+
+func (o *options) hostReturnTime() time.Duration { return 3*o.GOP + quietDuration + o.HostPause }
 
 // drawClass draws by share among the classes that are eligible.
 func drawClass(random *rand.Rand, classes []scenario.Link, isEligible func(*scenario.Link) bool) *scenario.Link {
@@ -99,7 +109,7 @@ func (o *options) drawTrial(seed uint64, show *mediasim.Show, classes []scenario
 			TargetDelay: o.TargetDelay, MaxStretch: o.MaxStretch, MaxExcess: o.MaxExcess, MaxFetchWait: o.MaxFetchWait,
 		},
 	}
-	if seed%2 == 0 {
+	if seed%2 == 0 && o.HerdDelay == 0 {
 		other := drawClass(random, classes, func(c *scenario.Link) bool { return c.Access != class.Access })
 		trial.Fault = mediasim.Fault{
 			Gap:         scenario.Range{50, 1000}.DrawMilliseconds(random),
@@ -108,19 +118,30 @@ func (o *options) drawTrial(seed uint64, show *mediasim.Show, classes []scenario
 		}
 	}
 	trial.Fault.Time = trial.JoinTime + quietDuration + time.Duration(random.Int64N(int64(o.GOP)))
+	trial.Fault.HerdDelay = time.Duration(random.Float64() * float64(o.HerdDelay))
+	if o.HerdDelay > 0 {
+		trial.CreditSize = 1000 * o.KeyframeKB * 4 / 3
+		trial.Fault.HerdWakeInterval = o.HerdWake
+	}
+	if o.HostPause > 0 {
+		trial.Fault = mediasim.Fault{Time: o.hostReturnTime()}
+	}
 	trial.EndTime = trial.Fault.Time + faultDuration
 	return trial
 }
 
 func (o *options) printSummary(results []*mediasim.Result) {
-	var firstFrames, settleTimes, startDelays, delays, recoveries []time.Duration
+	var firstFrames, settleTimes, startDelays, delays, recoveries, resettleTimes []time.Duration
 	var totals experience.Totals
 	var freezePercent float64
-	glitchPercents := map[bool]float64{}
+	glitchCounts, faultCounts := map[bool]float64{}, map[bool]float64{}
 	for _, r := range results {
 		firstFrames = append(firstFrames, r.GetFirstFrameTime())
 		settleTimes = append(settleTimes, min(r.Experience.FindSettleTime(r.JoinTime), r.EndTime)-r.JoinTime)
 		recoveries = append(recoveries, r.GetRecoveryTime(r.Fault.Time+r.Fault.Gap))
+		returnTime := r.Fault.Time + r.Fault.Gap
+		resettleTimes = append(resettleTimes, min(r.Experience.FindResettleTime(returnTime), r.EndTime)-returnTime)
+		faultCounts[r.Fault.Crash]++
 		freezePercent += r.GetFreezePercent(r.Video) / float64(len(results))
 		totals.AddResult(&r.Experience, experience.Interval{End: r.Fault.Time}, nil)
 		for moment, delay := range r.Experience.SampleLiveDelays(experience.Interval{End: r.Fault.Time}) {
@@ -133,7 +154,7 @@ func (o *options) printSummary(results []*mediasim.Result) {
 		}
 		event := experience.Interval{Start: r.Fault.Time, End: r.Fault.Time + r.Fault.Gap + experience.EventWindow}
 		if r.Experience.FindImpairedInstant(event) != experience.Never {
-			glitchPercents[r.Fault.Crash] += 200 / float64(len(results))
+			glitchCounts[r.Fault.Crash]++
 		}
 		if o.Trace {
 			fmt.Println("seed", r.Seed, "rtt", r.Link.RTT, "join", r.JoinTime, "first", r.GetFirstFrameTime(),
@@ -143,8 +164,9 @@ func (o *options) printSummary(results []*mediasim.Result) {
 	}
 	fmt.Printf("first %s settled %s delay_5s %s delay_20s %s ", formatQuantiles(firstFrames, 50, 99),
 		formatQuantiles(settleTimes, 50, 95), formatQuantiles(startDelays, 50, 80, 95), formatQuantiles(delays, 50, 95))
-	fmt.Printf("impaired %.2f%% crash %.1f%% switch %.1f%% freeze %.2f%% recovery %s\n", totals.ImpairedPercent(),
-		glitchPercents[true], glitchPercents[false], freezePercent, formatQuantiles(recoveries, 95, 99))
+	fmt.Printf("impaired %.2f%% crash %.1f%% switch %.1f%% freeze %.2f%% recovery %s resettled %s\n",
+		totals.ImpairedPercent(), 100*glitchCounts[true]/faultCounts[true], 100*glitchCounts[false]/faultCounts[false],
+		freezePercent, formatQuantiles(recoveries, 95, 99), formatQuantiles(resettleTimes, 50, 95))
 }
 
 // formatQuantiles returns milliseconds.

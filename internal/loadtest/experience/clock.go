@@ -9,9 +9,9 @@ import (
 // The speed is measured as the difference between played and elapsed time over speedWindow.
 const (
 	speedWindow = 200 * time.Millisecond
-	// roundingMargin, about five samples, keeps a speed of exactly 0.9 or 1.1 within its limit.
+	// roundingMargin, about five samples, keeps a speed of exactly 0.945 or 1.055 within its limit.
 	roundingMargin = 100 * time.Microsecond
-	maxDeviation   = speedWindow*10/100 + roundingMargin
+	maxDeviation   = speedWindow*55/1000 + roundingMargin
 	swingDeviation = speedWindow*3/100 + roundingMargin
 )
 

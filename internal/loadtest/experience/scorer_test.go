@@ -83,10 +83,10 @@ func TestEachRuleHoldsOnlyBeyondItsLimit(t *testing.T) {
 		defect   func(time.Duration) tick
 		expected []Cause
 	}{
-		"speed 0.9":          {time.Second, repeatTick(tick{speedChange: -0.1}), nil},
-		"speed 1.1":          {time.Second, repeatTick(tick{speedChange: 0.1}), nil},
-		"speed 0.89":         {time.Second, repeatTick(tick{speedChange: -0.11}), []Cause{WrongSpeed}},
-		"speed 1.11":         {time.Second, repeatTick(tick{speedChange: 0.11}), []Cause{WrongSpeed}},
+		"speed 0.945":        {time.Second, repeatTick(tick{speedChange: -0.055}), nil},
+		"speed 1.055":        {time.Second, repeatTick(tick{speedChange: 0.055}), nil},
+		"speed 0.94":         {time.Second, repeatTick(tick{speedChange: -0.06}), []Cause{WrongSpeed}},
+		"speed 1.06":         {time.Second, repeatTick(tick{speedChange: 0.06}), []Cause{WrongSpeed}},
 		"picture for 160 ms": {120 * millisecond, repeatTick(tick{isFrozen: true}), []Cause{VideoSkipped}},
 		"picture for 200 ms": {160 * millisecond, repeatTick(tick{isFrozen: true}), []Cause{Frozen, VideoSkipped}},
 		"concealed packet":   {packetTime, repeatTick(tick{isMuted: true}), []Cause{AudioDamaged}},
@@ -96,8 +96,8 @@ func TestEachRuleHoldsOnlyBeyondItsLimit(t *testing.T) {
 		"sound leads 91 ms":  {time.Hour, delayPicture(91 * millisecond), []Cause{OutOfSync}},
 		"sound lags 185 ms":  {time.Hour, delayPicture(-185 * millisecond), nil},
 		"sound lags 186 ms":  {time.Hour, delayPicture(-186 * millisecond), []Cause{OutOfSync}},
-		"delay 2.9 s":        {24 * time.Second, repeatTick(tick{speedChange: -0.1}), nil},
-		"delay 3.1 s":        {26 * time.Second, repeatTick(tick{speedChange: -0.1}), []Cause{Stale}},
+		"delay 2.9 s":        {48 * time.Second, repeatTick(tick{speedChange: -0.05}), nil},
+		"delay 3.1 s":        {52 * time.Second, repeatTick(tick{speedChange: -0.05}), []Cause{Stale}},
 		"two swings":         {3 * time.Second, alternateTicks(time.Second, slow, fast), nil},
 		"three swings":       {4 * time.Second, alternateTicks(time.Second, slow, fast), []Cause{SpeedSwings}},
 		"rare swings":        {time.Hour, alternateTicks(6*time.Second, slow, fast), nil},
@@ -185,7 +185,7 @@ func TestOutageCountsOnceAndOnlyOutsideOfflineTime(t *testing.T) {
 
 func TestQueuedDevicePlaysOnlyAtRealTime(t *testing.T) {
 	for speed, expected := range map[float64][]Cause{
-		1: nil, 0.92: {AudioDamaged}, 1.5: {WrongSpeed, AudioDamaged, OutOfSync},
+		1: nil, 0.95: {AudioDamaged}, 1.5: {WrongSpeed, AudioDamaged, OutOfSync},
 	} {
 		scorer := NewScorer(Config{FrameInterval: packetTime, HasAudio: true})
 		device := NewQueuedDevice(scorer)

@@ -13,9 +13,6 @@ import (
 const (
 	millisecond = time.Millisecond
 	second      = time.Second
-	// catchUpTime is how long a link without room for the backlog may take to reach a delay of 1 s. Its viewer
-	// starts up to 2.5 s behind, skips nothing, and gains 95 ms a second.
-	catchUpTime = 18 * second
 )
 
 var (
@@ -45,7 +42,7 @@ func runSeeds(t *testing.T, trial Trial, check func(*testing.T, *Result)) {
 		trial.EndTime = 25 * second
 	}
 	for seed := range 10 {
-		trial.Seed, trial.JoinTime = uint64(seed), 2*second+time.Duration(seed)*207*millisecond
+		trial.Seed, trial.JoinTime = deriveSeed(*seedOffset, seed), 2*second+time.Duration(seed)*207*millisecond
 		if trial.Fault.Time > 0 {
 			trial.Fault.Time += 193 * millisecond
 		}
@@ -54,7 +51,9 @@ func runSeeds(t *testing.T, trial Trial, check func(*testing.T, *Result)) {
 			if result.Err != nil {
 				t.Fatal(result.Err)
 			}
-			check(t, result)
+			if check(t, result); t.Failed() {
+				t.Logf("join at %v, fault at %v: %v", trial.JoinTime, trial.Fault.Time, result.Experience.Impairments)
+			}
 		})
 	}
 }
@@ -96,22 +95,6 @@ func checkLiveDelay(t *testing.T, renders []Render, start, limit time.Duration) 
 	checkAtMost(t, "live delay", delay, limit)
 }
 
-// checkCatchUp is for a link without room for the backlog. From start, the delay must be at most 1 s, or have fallen
-// from the first frame's at almost the 10% by which audio may be stretched.
-func checkCatchUp(t *testing.T, r *Result, start time.Duration) {
-	t.Helper()
-	const gainPercent = 9
-	const maxStartWait = 500 * millisecond // From the first picture to motion.
-	first := r.Video[0]
-	var excess time.Duration
-	for _, render := range listRendersFrom(t, r.Video, start) {
-		limit := first.Time - first.CaptureTime + maxStartWait - (render.Time-first.Time)*gainPercent/100
-		excess = max(excess, render.Time-render.CaptureTime-max(limit, second))
-	}
-	checkAtMost(t, "delay above the catch-up limit", excess, 0)
-	checkLiveDelay(t, r.Video, r.JoinTime+catchUpTime, second)
-}
-
 func TestViewerStartsAndReachesLiveWithoutFreeze(t *testing.T) {
 	t.Parallel()
 	for name, edit := range map[string]func(*Generation){
@@ -130,11 +113,13 @@ func TestViewerStartsAndReachesLiveWithoutFreeze(t *testing.T) {
 				checkAtMost(t, "freeze percent", r.GetFreezePercent(r.Video), 0)
 				checkAtMost(t, "silence timeouts", r.SilenceCount, 0)
 				checkAtMost(t, "skips", r.Receiver.SkipCount, 2)
-				if name == "surge" || name == "8 Mbit/s" {
-					checkCatchUp(t, r, 12*second)
-				} else {
-					checkLiveDelay(t, r.Video, 12*second, second)
+				checkLiveDelay(t, r.Video, r.JoinTime+SettleTime, second)
+				var readyTime, longestHold time.Duration
+				for _, render := range r.Video {
+					readyTime = max(readyTime, render.ArrivalTime)
+					longestHold = max(longestHold, render.Time-readyTime)
 				}
+				checkAtMost(t, "time in the buffer", longestHold, second)
 			})
 		})
 	}
@@ -181,11 +166,7 @@ func TestDifficultLinksPlayAtBoundedCost(t *testing.T) {
 				checkAtMost(t, "freeze percent", r.GetFreezePercent(listRendersFrom(t, r.Video, start)), 0)
 				checkAtMost(t, "egress ratio", float64(r.SteadyCost.ByteCount)/float64(r.Show.CountBytes(start, r.EndTime)), 1.15)
 				checkAtMost(t, "missing frames", countMissingFrames(listRendersFrom(t, r.Video, start)), 0)
-				if name == "reordering" || name == "stalls" || name == "loopback" {
-					checkLiveDelay(t, r.Video, start, second)
-				} else {
-					checkCatchUp(t, r, start)
-				}
+				checkLiveDelay(t, r.Video, start, second)
 			})
 		})
 	}

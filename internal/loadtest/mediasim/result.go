@@ -22,6 +22,8 @@ const (
 type Render struct {
 	chunk.FrameID
 	Time, CaptureTime time.Duration
+	// ArrivalTime is when a video frame was complete.
+	ArrivalTime time.Duration
 }
 
 // Cost counts what a viewer costs its relay.
@@ -64,6 +66,7 @@ func (r *Result) recordFrame(now time.Duration, frame *media.Frame, isPresented 
 	render := Render{
 		FrameID: chunk.FrameID{Track: frame.Track, Position: frame.Position},
 		Time:    now, CaptureTime: getOffset(time.UnixMicro(frame.CaptureTime)),
+		ArrivalTime: getOffset(frame.ArrivalTime),
 	}
 	renders, last := &r.Audio, &r.lastAudio
 	if frame.Track.IsVideo() {

@@ -23,6 +23,7 @@ func (b *buffer) addFrame(now time.Duration, frame *Frame) {
 	position, ok := b.findPosition(frame)
 	if !ok {
 		position = b.end()
+		b.resetLiveOffsets()
 	}
 	t.generation = frame.Generation
 	t.timelineOffset = position - frame.MediaTime().CaptureTime
@@ -36,6 +37,13 @@ func (b *buffer) addFrame(now time.Duration, frame *Frame) {
 		b.backlogOffset = offset
 	}
 	b.backlogOffset = min(b.backlogOffset, offset)
+}
+
+// resetLiveOffsets applies where the timeline may have stood still, which would look like a backlog.
+func (b *buffer) resetLiveOffsets() {
+	for index := range b.tracks {
+		b.tracks[index].hasLiveOffset = false
+	}
 }
 
 // findPosition returns false if frame's capture time is not on the clock of any earlier frame.

@@ -67,7 +67,7 @@ func (p *Player) displayVideo(now, presentationTime time.Duration) {
 	if isJump && !p.wasJump {
 		p.statistics.SkipCount++
 	}
-	p.wasJump = isJump
+	p.wasJump = isJump || p.wasJump && p.state == stateJoining
 	p.isSkipping = false
 	p.pictureTime = presentationTime
 	p.freezes.addPicture(presentationTime, video.frameDuration)

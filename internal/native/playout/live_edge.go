@@ -2,6 +2,9 @@ package playout
 
 import "time"
 
+// announcementLifetime covers the rest of a backlog on a link with little spare capacity.
+const announcementLifetime = 3 * time.Second
+
 // announcement is the sender's statement of its live edge.
 type announcement struct {
 	captureMilliseconds uint32
@@ -12,7 +15,7 @@ type announcement struct {
 // SetLiveEdge takes the low 32 bits of the capture time, in milliseconds, of the sender's newest frame.
 func (p *Player) SetLiveEdge(wallTime time.Time, captureMilliseconds uint32) {
 	now := p.advanceTime(wallTime)
-	p.announcement = announcement{captureMilliseconds, now, now + backlogTimeout}
+	p.announcement = announcement{captureMilliseconds, now, now + announcementLifetime}
 }
 
 // liveOffset returns the live edge's position minus the time, according to the frames that have arrived.

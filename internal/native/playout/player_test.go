@@ -13,6 +13,8 @@ import (
 const (
 	millisecond = time.Millisecond
 	second      = time.Second
+	// fillDuration is how long a speed difference of 5% takes to add or remove DefaultTargetDelay.
+	fillDuration = 20 * DefaultTargetDelay
 )
 
 var testOrigin = time.Unix(1_800_000_000, 0)
@@ -112,12 +114,12 @@ func (h *harness) delay(kind Kind) time.Duration {
 	return latest.time - latest.captureTime + h.clockStep
 }
 
-// countInterruptions counts the skips, and the steps at a speed outside 0.9 to 1.1, from start on.
+// countInterruptions counts the skips, and the steps at a speed outside 0.945 to 1.055, from start on.
 func (h *harness) countInterruptions(kind Kind, start time.Duration) (count int) {
 	for index, current := range h.outputs[kind][1:] {
 		previous := h.outputs[kind][index]
 		speed := float64(h.intervals[kind]) / float64(current.time-previous.time)
-		isSmooth := current.captureTime-previous.captureTime == h.intervals[kind] && speed >= 0.9 && speed <= 1.1
+		isSmooth := current.captureTime-previous.captureTime == h.intervals[kind] && speed >= 0.945 && speed <= 1.055
 		if previous.time >= start && !isSmooth {
 			count++
 		}
@@ -154,10 +156,10 @@ func TestPictureFollowsTheAudioDevice(t *testing.T) {
 
 func TestVideoPlaysWhileTheDeviceIsOff(t *testing.T) {
 	h := newHarness(false, DefaultTargetDelay)
-	h.runFor(10 * second)
+	h.runFor(fillDuration)
 	h.deviceSpeed = 0
 	h.runFor(time.Minute)
-	checkBetween(t, "interruptions", h.countInterruptions(Video, 10*second), 0, 0)
+	checkBetween(t, "interruptions", h.countInterruptions(Video, fillDuration), 0, 0)
 	checkBetween(t, "held frames", h.heldCount, 1, 70)
 	h.deviceSpeed = 1
 	h.latency = 200 * millisecond
@@ -168,10 +170,10 @@ func TestVideoPlaysWhileTheDeviceIsOff(t *testing.T) {
 func TestOutageLosesNoMedia(t *testing.T) {
 	for outage, interruptionCount := range map[time.Duration]int{700 * millisecond: 0, 1500 * millisecond: 1} {
 		h := newHarness(false, DefaultTargetDelay)
-		h.runFor(10 * second)
+		h.runFor(fillDuration)
 		checkBetween(t, "level", h.player.BufferLevel(testOrigin.Add(h.now)), 740*millisecond, 820*millisecond)
 		h.interruptLink(outage)
-		h.runFor(12 * second)
+		h.runFor(fillDuration)
 		h.checkSteady(t, DefaultTargetDelay)
 		checkBetween(t, "interruptions", h.countInterruptions(Audio, 0), interruptionCount, interruptionCount)
 		heard := h.outputs[Audio]
@@ -204,13 +206,13 @@ func TestOnFrameGetsAudioAtExactlyRealTime(t *testing.T) {
 
 func TestSenderSkipIsNoFreeze(t *testing.T) {
 	h := newHarness(false, DefaultTargetDelay)
-	h.runFor(10 * second)
+	h.runFor(fillDuration)
 	h.interruptLink(600 * millisecond)
 	h.inFlight = h.inFlight[len(h.inFlight)-3:]
 	for _, frame := range h.inFlight[:2] {
 		frame.IsAfterGap = true
 	}
-	h.runFor(8 * second)
+	h.runFor(fillDuration)
 	checkBetween(t, "freezes", h.player.Statistics().FreezeCount, 0, 0)
 	checkBetween(t, "skips", h.player.Statistics().SkipCount, 1, 1)
 	h.checkSteady(t, DefaultTargetDelay)
@@ -219,7 +221,7 @@ func TestSenderSkipIsNoFreeze(t *testing.T) {
 func TestNewHostConnectionPlaysWithAnyClock(t *testing.T) {
 	for _, clockStep := range []time.Duration{-24 * time.Hour, -second, 0, time.Minute} {
 		h := newHarness(false, DefaultTargetDelay)
-		h.runFor(10 * second)
+		h.runFor(fillDuration)
 		h.generation++
 		h.clockStep = clockStep
 		h.runFor(5 * second)
@@ -231,11 +233,12 @@ func TestNewHostConnectionPlaysWithAnyClock(t *testing.T) {
 func TestOneTrackContinuesWhenTheOtherEnds(t *testing.T) {
 	for ended, remaining := range map[Kind]Kind{Audio: Video, Video: Audio} {
 		h := newHarness(false, DefaultTargetDelay)
-		h.runFor(10 * second)
+		h.runFor(fillDuration)
 		h.intervals[ended] = 0
 		h.runFor(15 * second)
-		checkBetween(t, "interruptions", h.countInterruptions(remaining, 12*second), 0, 0)
-		checkBetween(t, "outputs", len(h.outputs[remaining]), int(24*second/h.intervals[remaining]), 1250)
+		checkBetween(t, "interruptions", h.countInterruptions(remaining, fillDuration+2*second), 0, 0)
+		interval := h.intervals[remaining]
+		checkBetween(t, "outputs", len(h.outputs[remaining]), int((h.now-second)/interval), int(h.now/interval))
 		checkBetween(t, "delay", h.delay(remaining), 750*millisecond, 850*millisecond)
 	}
 }
@@ -245,22 +248,22 @@ func TestSlidesAreNoFreezeAndKeepAllAudio(t *testing.T) {
 	for _, usesOnFrame := range []bool{false, true} {
 		h := newHarness(usesOnFrame, DefaultTargetDelay)
 		h.intervals[Video] = second
-		h.runFor(10 * second)
+		h.runFor(fillDuration)
 		checkBetween(t, "freezes", h.player.Statistics().FreezeCount, 0, 0)
 		h.isLinkUp = func() bool { return h.now%second == 0 }
 		h.runFor(30 * second)
-		checkBetween(t, "interruptions", h.countInterruptions(Audio, 13*second), 0, 0)
+		checkBetween(t, "interruptions", h.countInterruptions(Audio, fillDuration+3*second), 0, 0)
 		checkBetween(t, "freezes", h.player.Statistics().FreezeCount, 0, 1)
 	}
 }
 
 func TestFreezeCountsBeforeItEnds(t *testing.T) {
 	h := newHarness(false, DefaultTargetDelay)
-	h.runFor(10 * second)
+	h.runFor(fillDuration)
 	h.interruptLink(10 * second)
 	ongoing := h.player.Statistics()
 	checkBetween(t, "freeze duration", ongoing.FreezeDuration, 9*second, 10*second)
-	checkBetween(t, "watch duration", ongoing.WatchDuration, 19*second, 20*second)
+	checkBetween(t, "watch duration", ongoing.WatchDuration, fillDuration+9*second, fillDuration+10*second)
 	h.runFor(10 * second)
 	ended := h.player.Statistics()
 	checkBetween(t, "freeze duration", ended.FreezeDuration, ongoing.FreezeDuration, 10*second)
@@ -281,7 +284,7 @@ func TestQueuesAreBounded(t *testing.T) {
 func TestDeviceDoesNotWaitForThePlayer(t *testing.T) {
 	h := newHarness(false, DefaultTargetDelay)
 	h.deviceSpeed = 0
-	h.runFor(10 * second)
+	h.runFor(fillDuration)
 	pullTime := testOrigin.Add(h.now)
 	var captureTimes []int64
 	pullSteps := func() {

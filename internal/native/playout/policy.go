@@ -16,7 +16,7 @@ type Policy struct {
 	TargetDelay time.Duration
 	// MaxStretch is the largest deviation of the playback speed from 1.
 	MaxStretch float64
-	// MaxExcess is the most delay above the target that is left to the speed. More is skipped.
+	// MaxExcess is the most delay above the target that an interruption leaves to the speed. More is skipped.
 	MaxExcess time.Duration
 	// MaxFetchWait is how long sound and motion may wait for the backlog behind the first picture, so that
 	// they start closer to live.
@@ -27,10 +27,10 @@ type Policy struct {
 func DefaultPolicy() Policy {
 	return Policy{
 		TargetDelay: DefaultTargetDelay,
-		// Rounding to whole samples must not take the speed beyond 10%.
-		MaxStretch: 0.095,
-		// A join into a GOP of 2 s needs no skip, and the picture stays less than 3 s old.
-		MaxExcess:    1900 * time.Millisecond,
+		// Rounding to whole samples must not take the speed beyond 5%.
+		MaxStretch: 0.0495,
+		// The speed removes this in 20 s. It is what the longest outage adds after which a sender repeats all frames.
+		MaxExcess:    time.Second,
 		MaxFetchWait: 400 * time.Millisecond,
 	}
 }

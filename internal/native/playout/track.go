@@ -33,13 +33,15 @@ type track struct {
 	newest, frameDuration, arrivalTime time.Duration
 	// steps holds the latest intervals between video frames. They are 0 until two frames have arrived.
 	steps [3]time.Duration
-	// Until incompleteEndTime, the sender is assumed to leave out video.
-	incompleteEndTime time.Duration
+	// Until incompleteEndTime, the sender is assumed to leave out video. It last skipped to the position skipEnd.
+	incompleteEndTime, skipEnd time.Duration
 
 	// liveOffsets holds the maximum of position minus arrival time, for the arrivalWindow that ends at
 	// windowEndTime and for the one before it.
 	liveOffsets   [2]time.Duration
 	windowEndTime time.Duration
+	// hasLiveOffset is false if the next frame replaces liveOffsets.
+	hasLiveOffset bool
 	// pauses holds the longest pause between arrivals, for the same windows and one more.
 	pauses [3]time.Duration
 }
@@ -64,8 +66,11 @@ func (t *track) isOverfull() bool {
 
 func (t *track) addFrame(now time.Duration, frame *Frame) {
 	offset := frame.time - now
+	if !t.hasLiveOffset {
+		t.liveOffsets = [2]time.Duration{offset, offset}
+		t.hasLiveOffset = true
+	}
 	if !t.hasStarted {
-		t.liveOffsets[0] = offset
 		t.frameDuration = defaultFrameInterval
 		t.arrivalTime = now
 	}
@@ -83,6 +88,7 @@ func (t *track) addFrame(now time.Duration, frame *Frame) {
 		t.addStep(frame.time - t.newest)
 	} else if t.hasStarted && frame.time-t.end() > freezeThreshold {
 		t.incompleteEndTime = now + incompleteDuration
+		t.skipEnd = frame.time
 	}
 	t.hasStarted = true
 	t.newest = frame.time
@@ -108,6 +114,14 @@ func (t *track) releaseOldest() {
 	frame := t.frames.PopFront()
 	t.byteCount -= len(frame.Data)
 	frame.Storage.Release()
+}
+
+// findSkipEnd returns the position to which the sender last skipped, or -never if that frame is no longer queued.
+func (t *track) findSkipEnd() time.Duration {
+	if t.incompleteEndTime == 0 || t.findFirstFrom(-never) > t.skipEnd {
+		return -never
+	}
+	return t.skipEnd
 }
 
 // findFirstFrom returns the position of the first queued frame at or after position, or never.

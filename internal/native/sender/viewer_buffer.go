@@ -1,0 +1,45 @@
+package sender
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/native/chunk"
+)
+
+// This file protects a viewer's buffer while it fills. journal/playback.md has the measurements.
+const (
+	// At minViewerSpeed, a viewer gains half a second of buffer in maxFillDuration.
+	minViewerSpeed  = 0.95
+	maxFillDuration = 10 * time.Second
+	// maxLatePollCredit, in bytes, and one burst fit a link buffer of 48 kB.
+	maxLatePollCredit = 30_000
+)
+
+// markEmptyBuffer records that the viewer may have nothing to play before next.
+func (j *joinState) markEmptyBuffer(next *media.Frame) {
+	j.emptyTime, j.emptyCaptureTime = j.clockTime, next.CaptureOffset()
+}
+
+// extendLowBuffer keeps the protection of a start until the backlog and slow playback have given the viewer time for
+// two repairs.
+func (s *Sender) extendLowBuffer(now time.Duration) {
+	schedule, isViewer := s.schedule.(*viewerSchedule)
+	if !isViewer || schedule.join.phase != phasePlaying || now-schedule.join.emptyTime > maxFillDuration {
+		return
+	}
+	played := time.Duration(float64(now-schedule.join.emptyTime) * minViewerSpeed)
+	if schedule.lastCaptureTime-schedule.join.emptyCaptureTime-played < 2*(s.path.RTT()+repairOverhead) {
+		s.lowBufferEndTime = max(s.lowBufferEndTime, now+chunk.FeedbackInterval)
+	}
+}
+
+// latePollCredit returns how many bytes beyond a burst a late Poll may send. With half a burst, a relay that is busy
+// with a herd would send less than the show's bitrate to slow links, whose bursts are small.
+func (s *Sender) latePollCredit(now time.Duration) int {
+	isRefilling := s.isContinued && now-s.pathStartTime < maxFillDuration
+	if !isRefilling || s.path.HasShallowBuffer() || s.path.IsCongested(now) {
+		return s.burstSize() / 2
+	}
+	return max(maxLatePollCredit, s.burstSize()/2)
+}
