@@ -36,6 +36,8 @@ type Member struct {
 	// GossipAddress is the advertised gossip address, and Instance a random number of the process. Join sets both.
 	GossipAddress netip.AddrPort `json:"-"`
 	Instance      uint32         `json:"run,omitempty"`
+	// ReadsBundles is false for a node of version 0.2.0. Join sets it.
+	ReadsBundles bool `json:"bundles,omitempty"`
 	// MediaAddresses are for viewers.
 	MediaAddresses []netip.AddrPort `json:"media,omitempty"`
 	// InternalAddress is for child relays in the region. If unset, they use the first media address.

@@ -91,6 +91,7 @@ func (s *session) repeatEpochReport(now time.Time) {
 	if schedule.interval > 0 && !now.Before(schedule.nextTime) {
 		s.server.ownership.sendReport(epochAnnouncement{s.ID, s.Epoch, schedule.stage})
 		schedule.interval = min(2*schedule.interval, maxReportInterval)
-		schedule.nextTime = now.Add(schedule.interval)
+		// All repeats fall on whole seconds, so that they share datagrams.
+		schedule.nextTime = now.Add(schedule.interval - time.Duration(now.Nanosecond()))
 	}
 }

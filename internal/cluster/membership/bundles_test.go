@@ -1,0 +1,52 @@
+package membership
+
+import (
+	"bytes"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/ids"
+)
+
+func TestBundlesCarryEveryMessageInOrderAndInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const messageCount, memberCount, spacing = 1000, 2, 200 * time.Microsecond
+		buildPayload := func(index int) []byte { return bytes.Repeat([]byte{byte(index)}, index%40) }
+		startTime, datagramCount := time.Now(), 0
+		nextIndexes := [memberCount]int{0, 1}
+		bundles := bundler{sendBundle: func(to ids.RelayID, bundle []byte) {
+			datagramCount++
+			splitBundle(bundle[:min(len(bundle), MaxPayloadSize)], func(message []byte) {
+				index := nextIndexes[to]
+				nextIndexes[to] += memberCount
+				delay := time.Since(startTime) - time.Duration(index)*spacing
+				if !bytes.Equal(message[1:], buildPayload(index)) || delay > bundleInterval || index == 0 && delay > 0 {
+					t.Errorf("message %d = %v after %v", index, message, delay)
+				}
+			})
+		}}
+		for index := range messageCount {
+			bundles.addMessage(ids.RelayID(index%memberCount), KindEpochReport, buildPayload(index))
+			time.Sleep(spacing)
+		}
+		time.Sleep(3 * bundleInterval)
+		bundles.mutex.Lock()
+		defer bundles.mutex.Unlock()
+		if nextIndexes != [...]int{messageCount, messageCount + 1} || datagramCount > 30 || bundles.payloads != nil {
+			t.Errorf("nextIndexes = %v after %d datagrams, payloads = %v", nextIndexes, datagramCount, bundles.payloads)
+		}
+	})
+}
+
+func TestOnlyMembersThatReadBundlesGetThem(t *testing.T) {
+	list := &List{sendQueue: make(chan outgoingMessage, 1)}
+	list.bundles.sendBundle = list.sendBundle
+	list.snapshot.Store(NewSnapshot([]Member{{ID: 1}, {ID: 2, ReadsBundles: true}}, 1))
+	for to, expected := range map[ids.RelayID]byte{1: KindEpochReport, 2: kindBundle} {
+		list.SendMessage(to, KindEpochReport, nil)
+		if kind := (<-list.sendQueue).data[0]; kind != expected {
+			t.Errorf("member %d got kind %d, expected %d", to, kind, expected)
+		}
+	}
+}
