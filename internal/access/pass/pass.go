@@ -104,6 +104,15 @@ func Open(keyring *auth.Keyring, sealed []byte, show string, wallTime time.Time)
 	return Pass{}, control.Key{}, ErrInvalid
 }
 
+// MatchToken returns the identity of token if the pass is unexpired and was issued for a token with that identity. It
+// checks no signature: the issuer has, and the pass itself states the show, the role and all that a session keeps.
+func (p *Pass) MatchToken(token string, wallTime time.Time) (auth.Identity, bool) {
+	identity, err := auth.ParseIdentity(token)
+	expected := p.Identity
+	expected.TokenHash = identity.TokenHash
+	return identity, err == nil && identity == expected && wallTime.Before(p.Expiry)
+}
+
 // VerifyAddress treats the pass as an address proof for source.
 func (p *Pass) VerifyAddress(source netip.Addr, wallTime time.Time) addressproof.Result {
 	switch {

@@ -2,7 +2,9 @@ package native
 
 import (
 	"bytes"
+	"encoding/base64"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -115,4 +117,30 @@ func TestRevocationEndsEarlyMedia(t *testing.T) {
 		t.Errorf("%d bytes were sent 1 s after the revocation, expected none", size)
 	}
 	h.requireStatus(v.send(v.buildHello()), control.StatusRevoked)
+}
+
+func TestPassVouchesOnlyForItsOwnIdentity(t *testing.T) {
+	for name, test := range map[string]struct {
+		original, replacement string
+		delay                 time.Duration
+		expected              control.Status
+	}{
+		"same claims":      {expected: control.StatusOK},
+		"expired pass":     {delay: time.Minute, expected: control.StatusUnauthorized},
+		"other subject":    {original: `"sub":"`, replacement: `"sub":"x`, expected: control.StatusUnauthorized},
+		"other token ID":   {original: `"jti":"`, replacement: `"jti":"x`, expected: control.StatusUnauthorized},
+		"other issue time": {original: `"iat":`, replacement: `"iat":1`, expected: control.StatusUnauthorized},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 1)
+			v := h.newViewerOf("user")
+			v.acceptFlight(v.send(v.buildPassJoin()))
+			parts := strings.Split(v.token, ".")
+			claims := string(must(base64.RawURLEncoding.DecodeString(parts[1])))
+			claims = strings.Replace(claims, test.original, test.replacement, 1)
+			v.token = parts[0] + "." + base64.RawURLEncoding.EncodeToString([]byte(claims)) + ".AAAA"
+			h.getWallTime = func() time.Time { return h.Now().Add(test.delay) }
+			h.requireStatus(v.send(v.buildHello()), test.expected)
+		})
+	}
 }

@@ -54,10 +54,21 @@ type session struct {
 // isOpen reports whether the viewer has a session ID, and may get tickets.
 func (s *session) isOpen() bool { return s.state == sessionPlaying || s.state == sessionSuperseded }
 
+// verifyToken saves the verification of the signature if the join's pass vouches for token. early may be nil.
+func (s *session) verifyToken(token string, early *earlyMedia) (auth.Identity, error) {
+	wallTime := s.server.group.GetWallTime()
+	if early != nil {
+		if identity, isMatch := early.pass.MatchToken(token, wallTime); isMatch {
+			return identity, nil
+		}
+	}
+	return s.server.options.Tokens.VerifyToken(token, s.Show, auth.RoleViewer, wallTime)
+}
+
 // admitToken verifies a viewer's token and its access to the show. It takes no slot.
-func (s *session) admitToken(token string) (auth.Identity, control.Status) {
+func (s *session) admitToken(token string, early *earlyMedia) (auth.Identity, control.Status) {
 	group := s.server.group
-	identity, err := s.server.options.Tokens.VerifyToken(token, s.Show, auth.RoleViewer, group.GetWallTime())
+	identity, err := s.verifyToken(token, early)
 	switch {
 	case errors.Is(err, auth.ErrKeyPending):
 		return identity, control.StatusPending
