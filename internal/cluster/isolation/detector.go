@@ -37,6 +37,7 @@ type Membership interface {
 	GetSelf() membership.Member
 	GetSnapshot() *membership.Snapshot
 	Ping(peer *membership.Member) bool
+	HasInputBacklog() bool
 }
 
 // Options configures a Detector. Every field is required.

@@ -50,7 +50,10 @@ type node struct {
 	changeCount atomic.Int32
 	// schedulingDelay is the time.Duration that each GetSnapshot takes.
 	schedulingDelay atomic.Int64
+	hasInputBacklog atomic.Bool
 }
+
+func (n *node) HasInputBacklog() bool { return n.hasInputBacklog.Load() }
 
 func (n *node) GetSelf() membership.Member { return n.member }
 
@@ -234,5 +237,17 @@ func TestLateRoundsDoNotCount(t *testing.T) {
 		relays[0].schedulingDelay.Store(0)
 		time.Sleep(roundCount * roundInterval)
 		checkIsolated(t, "with CPU time", relays, "r1", 1)
+	})
+}
+
+func TestRoundsWithUnreadInputDoNotCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, relays := startRegion(t, 3, &fault{isBlocked: blockTraffic("r1", "r g s x")})
+		relays[0].hasInputBacklog.Store(true)
+		time.Sleep(10 * time.Second)
+		checkIsolated(t, "with a backlog", relays, "", 0)
+		relays[0].hasInputBacklog.Store(false)
+		time.Sleep(roundCount * roundInterval)
+		checkIsolated(t, "without a backlog", relays, "r1", 1)
 	})
 }

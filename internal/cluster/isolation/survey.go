@@ -14,8 +14,8 @@ const (
 	roundInterval = 200 * time.Millisecond
 	// sampleTimeout is many round trips within a region. It is part of the first round.
 	sampleTimeout = roundInterval / 4
-	// A round that ends more than maxRoundLateness late does not count. This process was then paused or short of CPU
-	// time, and may have left answers unread. An isolated relay has no frames to send, so its load soon falls.
+	// A round that ends more than maxRoundLateness late, or with unread input, does not count. This process was then
+	// paused or short of CPU time. An isolated relay has no frames to send, so its load soon falls.
 	maxRoundLateness = roundInterval / 8
 	// Indirect probes start in these rounds. The first leaves 1 s for a TLS handshake with another region, and the
 	// second leaves time for indirectProbeTimeout.
@@ -70,7 +70,7 @@ func (s *survey) run(ctx context.Context) verdict {
 		if s.needsContact && len(s.members.GetSnapshot().Members) > 1 {
 			s.hasIndirectContact = true // A seed has answered.
 		}
-		if time.Since(roundStartTime) <= roundInterval+maxRoundLateness {
+		if time.Since(roundStartTime) <= roundInterval+maxRoundLateness && !s.members.HasInputBacklog() {
 			round++
 		}
 		roundStartTime = time.Now()

@@ -14,6 +14,7 @@ import (
 	"github.com/hashicorp/memberlist"
 
 	"github.com/liverelay/liverelay/internal/ids"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 // This file finds the nodes that memberlist does not know, or knows only from before their restart. memberlist
@@ -44,7 +45,7 @@ func (l *List) contactSeed(ctx context.Context, resolver Resolver, seed string) 
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(time.Duration(len(l.GetMembers())) * seedIntervalPerMember):
+		case <-periodic.After((time.Duration(len(l.GetMembers())) * seedIntervalPerMember).Truncate(gossipInterval)):
 		}
 	}
 }
@@ -140,6 +141,9 @@ func (l *List) Ping(peer *Member) bool {
 	}
 	return isMember
 }
+
+// HasInputBacklog reports whether received datagrams, which may answer a Ping, are waiting to be handled.
+func (l *List) HasInputBacklog() bool { return l.transport.isDelivering.Load() }
 
 // startExchange exchanges the whole state with the node at address, unless such an exchange is in progress.
 func (l *List) startExchange(address netip.AddrPort) {

@@ -2,9 +2,6 @@ package membership
 
 import (
 	"sync/atomic"
-	"time"
-
-	"github.com/hashicorp/memberlist"
 )
 
 // Statistics holds a List's counters.
@@ -27,15 +24,4 @@ func (l *List) GetStatistics() Statistics {
 	return Statistics{
 		c.sentPackets.Load(), c.sentBytes.Load(), c.droppedMessages.Load(), c.departures.Load(), c.exchanges.Load(),
 	}
-}
-
-type countingTransport struct {
-	*memberlist.NetTransport
-	counters *counters
-}
-
-func (t countingTransport) WriteToAddress(packet []byte, address memberlist.Address) (time.Time, error) {
-	t.counters.sentPackets.Add(1)
-	t.counters.sentBytes.Add(uint64(len(packet)))
-	return t.NetTransport.WriteToAddress(packet, address)
 }
