@@ -99,3 +99,24 @@ func TestRelayLeavesAParentThatAloneSuspendsItsVideo(t *testing.T) {
 		}
 	})
 }
+
+func TestFirstRootWhoseLinkAloneIsFullPullsFromTheSecond(t *testing.T) {
+	runFleet(t, 3, []int{1, 4}, func(t *testing.T, f *fleet) {
+		originNode, ranked := f.regions[0][0], rankNodes(f.regions[1])
+		originNode.startHost(testShow, false)
+		viewer := startObservers(ranked...)[ranked[0]]
+		time.Sleep(time.Second)
+		f.isCongested.Store(new(func(parent, child *node, _ relaylink.Demand) bool {
+			return parent == originNode && child == ranked[0]
+		}))
+		time.Sleep(minLateDuration + maxComparisonJitter + time.Second)
+		viewer.takeLongestGap()
+		time.Sleep(10 * time.Second)
+		if gap := viewer.takeLongestGap(); gap > 2*frameInterval {
+			t.Errorf("longest gap = %v with %+v, expected video from the second root", gap, ranked[0].ListShows())
+		}
+		f.isCongested.Store(nil)
+		time.Sleep(3 * time.Second)
+		f.checkTree("free link", treeShape{depth: 2, childCount: 1, copiesPerRegion: 2})
+	})
+}

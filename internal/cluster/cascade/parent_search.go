@@ -1,0 +1,80 @@
+package cascade
+
+import (
+	"slices"
+	"time"
+)
+
+// This file decides when an upstream subscribes to a further candidate, and to which.
+
+// recoverFeed opens another subscription, unless the newest one may still start to deliver.
+func (u *upstream) recoverFeed(now time.Time) {
+	silence := now.Sub(u.silenceStart)
+	isRemoteRoot := u.isRoot() && !u.feed.transit && u.record.Origin.Region != u.manager.self.Region
+	if isRemoteRoot && silence >= transitDelay && !now.Before(u.nextTransitRequestTime) {
+		u.nextTransitRequestTime = now.Add(transitRequestInterval)
+		go u.manager.regions.findTransitParents(&u.record.Record, &u.transitParents)
+	}
+	if len(u.subscriptions) > 0 {
+		newest := u.subscriptions[len(u.subscriptions)-1]
+		isResponsive := !newest.hasEnded && now.Sub(newest.lastDatagramTime) < newest.silenceTimeout
+		if isResponsive && !newest.isLate() && min(silence, now.Sub(newest.openTime)) < parentRecoveryTimeout {
+			return
+		}
+	}
+	u.openNextSubscription(now, len(u.candidates), &u.nextCandidateIndex, u.mayRecoverFrom)
+}
+
+func (u *upstream) probePreferredParents(now time.Time, bestIndex int) {
+	if bestIndex == 0 {
+		u.nextCandidateIndex = 0
+	} else if !now.Before(u.nextProbeTime) &&
+		u.openNextSubscription(now, bestIndex, &u.nextCandidateIndex, u.mayProbe) != nil {
+		u.nextProbeTime = now.Add(parentRecoveryTimeout)
+	}
+}
+
+func (u *upstream) openComparisonSubscription(now time.Time) {
+	if opened := u.openNextSubscription(now, len(u.candidates), &u.nextComparisonIndex, u.mayCompare); opened != nil {
+		opened.comparisonEndTime = now.Add(comparisonDuration)
+	}
+}
+
+// mayRecoverFrom reports whether the feed's silence justifies the candidate at index. Only the last resort has to wait
+// when all candidates before it are late.
+func (u *upstream) mayRecoverFrom(now time.Time, index int) bool {
+	minSilence := u.candidates[index].minSilence
+	isNotLate := func(parent candidate) bool { return !u.lateParents.contains(&parent) }
+	return now.Sub(u.silenceStart) >= minSilence ||
+		(minSilence < lastResortDelay && !slices.ContainsFunc(u.candidates[:index], isNotLate))
+}
+
+// mayProbe reports whether a feed with a timely parent may also subscribe to the candidate at index.
+func (u *upstream) mayProbe(now time.Time, index int) bool {
+	parent, retryDelay := &u.candidates[index], localRetryDelay
+	if parent.Node.Region != u.manager.self.Region {
+		retryDelay = backboneRetryDelay
+	}
+	return u.mayRecoverFrom(now, index) && !u.lateParents.hasReportedSince(parent, now.Add(-retryDelay))
+}
+
+// mayCompare also lets a first root without video try the second root, whose link may not be full.
+func (u *upstream) mayCompare(now time.Time, index int) bool {
+	return u.mayProbe(now, index) || (u.isSuspended.Load() && u.candidates[index].Node.Region == u.manager.self.Region)
+}
+
+// openNextSubscription subscribes to the next of the first candidateCount candidates, in round-robin order, that is
+// eligible and has no subscription. It returns nil if there is no such candidate.
+func (u *upstream) openNextSubscription(
+	now time.Time, candidateCount int, nextIndex *int, isEligible func(now time.Time, index int) bool,
+) *subscription {
+	for offset := range candidateCount {
+		index := (min(*nextIndex, candidateCount) + offset) % candidateCount
+		parent := u.candidates[index]
+		if u.findSubscription(parent.Address) == nil && isEligible(now, index) {
+			*nextIndex = index + 1
+			return u.openSubscription(now, parent)
+		}
+	}
+	return nil
+}
