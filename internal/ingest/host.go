@@ -82,7 +82,7 @@ func (h *Host) Err() error {
 		return ErrReplaced
 	case origin.StateInterrupted:
 		return fmt.Errorf("a standby host or an earlier connection has taken over: %w", ErrShouldReconnect)
-	case origin.StateReleased:
+	case origin.StateEvicted:
 		return fmt.Errorf("the relay is isolated: %w", ErrShouldReconnect)
 	default:
 		return nil

@@ -10,7 +10,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 )
 
-func TestIsolatedRelayReleasesViewersAndHosts(t *testing.T) {
+func TestIsolatedRelayEvictsViewersAndHosts(t *testing.T) {
 	runFleet(t, 3, []int{3}, func(t *testing.T, f *fleet) {
 		relay := f.regions[0][0]
 		host := relay.startHost(testShow, false)
@@ -27,8 +27,8 @@ func TestIsolatedRelayReleasesViewersAndHosts(t *testing.T) {
 					isIsolated, feed.IsCutOff(), relay.HasCapacityForShow(testShow), hasAlternates)
 			}
 		}
-		checkState(t, "host", host, origin.StateReleased)
-		checkState(t, "standby", standby, origin.StateReleased)
+		checkState(t, "host", host, origin.StateEvicted)
+		checkState(t, "standby", standby, origin.StateEvicted)
 	})
 }
 

@@ -3,7 +3,7 @@ package cascade
 import "github.com/liverelay/liverelay/internal/media"
 
 // SetIsolated tells the Manager whether its relay is cut off from the region. An isolated relay admits nobody, all
-// its feeds are cut off, and Run releases its hosts. Run also calls this with Member.Isolated.
+// its feeds are cut off, and Run evicts its hosts. Run also calls this with Member.Isolated.
 func (m *Manager) SetIsolated(isIsolated bool) {
 	if wasIsolated := m.isIsolated.Swap(isIsolated); wasIsolated != isIsolated {
 		m.balancer.SetViewFrozen(isIsolated)

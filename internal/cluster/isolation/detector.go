@@ -151,7 +151,7 @@ func (d *Detector) applyVerdict(startTime time.Time, result verdict) {
 	}
 	d.isIsolated = isIsolated
 	if isIsolated {
-		d.options.Logger.Error("relay is isolated, and releases its viewers and hosts", "reason", string(result))
+		d.options.Logger.Error("relay is isolated, and evicts its viewers and hosts", "reason", string(result))
 	} else {
 		d.options.Logger.Info("relay is no longer isolated", "reason", string(result))
 	}

@@ -25,8 +25,8 @@ const (
 	StateReplaced
 	// StateInterrupted means that a standby or an earlier connection has taken over, so the host should return.
 	StateInterrupted
-	// StateReleased means that this relay cannot serve the show, so the host should connect to another.
-	StateReleased
+	// StateEvicted means that this relay cannot serve the show, so the host should connect to another.
+	StateEvicted
 	// StateClosed follows Close, unless the publication was in a final state before.
 	StateClosed
 )

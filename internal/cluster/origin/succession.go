@@ -88,10 +88,10 @@ func (s *Source) AppendCaches(streams []*media.Stream) []*media.Stream {
 	return append(streams, s.Stream)
 }
 
-// ReleaseHosts tells all hosts to connect again.
-func (s *Source) ReleaseHosts(now time.Time) {
+// EvictHosts tells all hosts to connect again.
+func (s *Source) EvictHosts(now time.Time) {
 	for len(s.publications) > 0 {
-		s.removeHost(now, s.publications[0], StateReleased)
+		s.removeHost(now, s.publications[0], StateEvicted)
 	}
 }
 
