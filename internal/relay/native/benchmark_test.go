@@ -36,6 +36,22 @@ func BenchmarkJoin(b *testing.B) {
 	})
 }
 
+// BenchmarkPassJoin sends each request twice, as the SDK does, and leaves after the first burst of the keyframe.
+func BenchmarkPassJoin(b *testing.B) {
+	measureRelayTime(b, 2, func(timer *relayTimer, v *scriptedViewer) {
+		if timer.total == 0 {
+			v.h.publishKeyframe()
+		}
+		sendTwice := func(datagram []byte) *control.Response {
+			defer timer.send(v, datagram)
+			return timer.send(v, datagram)
+		}
+		v.acceptFlight(sendTwice(v.buildPassJoin()))
+		v.acceptGrant(sendTwice(v.buildHello()))
+		sendTwice(v.buildUpdate(control.Update{Leave: true}))
+	})
+}
+
 func BenchmarkResume(b *testing.B) {
 	measureRelayTime(b, 2, func(timer *relayTimer, v *scriptedViewer) {
 		v.acceptFlight(timer.send(v, v.buildResume(v.grant.Tickets.FirstEpoch)))
