@@ -5,12 +5,12 @@ package addressproof
 
 import (
 	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/binary"
 	"net/netip"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/crypto/mac"
 )
 
 const (
@@ -77,10 +77,8 @@ func IsRecent(issueTime, wallTime time.Time) bool {
 }
 
 func computeProof(key []byte, address netip.Addr, issueTime uint32) Proof {
-	header := binary.BigEndian.AppendUint32([]byte{version}, issueTime)
+	message := binary.BigEndian.AppendUint32(append(make([]byte, 0, headerSize+16), version), issueTime)
 	network := NetworkOf(address).As16()
-	mac := hmac.New(sha256.New, key)
-	mac.Write(header)
-	mac.Write(network[:])
-	return Proof(mac.Sum(header))
+	sum := mac.SumSHA256([mac.KeySize]byte(key), append(message, network[:]...))
+	return Proof(append(message, sum[:Size-headerSize]...))
 }

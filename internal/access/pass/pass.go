@@ -4,9 +4,7 @@ package pass
 
 import (
 	"crypto/cipher"
-	"crypto/hmac"
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"net/netip"
@@ -16,6 +14,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/addressproof"
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/crypto/mac"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
@@ -127,9 +126,7 @@ func (p *Pass) VerifyAddress(source netip.Addr, wallTime time.Time) addressproof
 
 // deriveKey returns the encryption key if sealed is empty, and otherwise the secret of that pass.
 func deriveKey(regionKey, sealed []byte) control.Key {
-	mac := hmac.New(sha256.New, regionKey)
-	mac.Write(sealed)
-	return control.Key(mac.Sum(nil))
+	return mac.SumSHA256([mac.KeySize]byte(regionKey), sealed)
 }
 
 func newCipher(regionKey []byte) cipher.AEAD {

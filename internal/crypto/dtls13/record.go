@@ -90,8 +90,7 @@ func readEncryptedRecord(input *cryptobyte.String) (encryptedRecord, error) {
 	return record, nil
 }
 
-// trafficKeys protects one direction of one epoch. It keeps raw keys and expands them for each record:
-// a session exchanges a few records a minute, and expanded keys take 1.3 KB per direction.
+// trafficKeys protects one direction of one epoch.
 type trafficKeys struct {
 	key, sequenceKey [16]byte
 	iv               [nonceSize]byte
@@ -100,6 +99,8 @@ type trafficKeys struct {
 	nextSequence uint64
 	// Bit i of openedMask is set if record nextSequence-1-i was opened.
 	openedMask uint64
+	// ciphers is nil until a record needs it.
+	ciphers *recordCiphers
 }
 
 func deriveTrafficKeys(trafficSecret *digest, epoch uint8) trafficKeys {
@@ -110,12 +111,21 @@ func deriveTrafficKeys(trafficSecret *digest, epoch uint8) trafficKeys {
 	return keys
 }
 
+// recordCiphers holds expanded keys, which take 1.8 kB.
+type recordCiphers struct {
+	aead           cipher.AEAD
+	sequenceCipher cipher.Block
+}
+
 // expandKeys ignores errors that only a wrong key size causes.
 func (k *trafficKeys) expandKeys() (aead cipher.AEAD, sequenceCipher cipher.Block) {
-	block, _ := aes.NewCipher(k.key[:])
-	aead, _ = cipher.NewGCM(block)
-	sequenceCipher, _ = aes.NewCipher(k.sequenceKey[:])
-	return aead, sequenceCipher
+	if k.ciphers == nil {
+		block, _ := aes.NewCipher(k.key[:])
+		aead, _ = cipher.NewGCM(block)
+		sequenceCipher, _ = aes.NewCipher(k.sequenceKey[:])
+		k.ciphers = &recordCiphers{aead, sequenceCipher}
+	}
+	return k.ciphers.aead, k.ciphers.sequenceCipher
 }
 
 func (k *trafficKeys) appendNonce(dst []byte, sequence uint64) []byte {

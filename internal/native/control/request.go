@@ -85,7 +85,7 @@ func (r *Request) Encode(key Key, minimumSize int) []byte {
 	if r.Pass != nil {
 		body = appendVector(appendVector(body, r.Pass), r.Continuation)
 	}
-	message := beginMessage(typeRequest, r.Transaction, body, r.DTLS, minimumSize)
+	message := beginMessage(nil, typeRequest, r.Transaction, body, r.DTLS, minimumSize)
 	if r.PassSecret != nil {
 		message = appendAttribute(message, attributePassTag, passTagSize, computePassTag(*r.PassSecret, message))
 	}

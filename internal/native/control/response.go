@@ -89,7 +89,10 @@ type Response struct {
 
 // Encode returns the response as a datagram, signed unless key is nil. It writes at most MaxAlternates
 // alternates with MaxRelayAddresses addresses each.
-func (r *Response) Encode(key *Key) []byte {
+func (r *Response) Encode(key *Key) []byte { return r.EncodeInto(nil, key) }
+
+// EncodeInto is like Encode, and overwrites buffer if that has the capacity.
+func (r *Response) EncodeInto(buffer []byte, key *Key) []byte {
 	body := append(make([]byte, 0, 96), Version, byte(r.Status))
 	body = binary.BigEndian.AppendUint64(body, uint64(r.Relay))
 	body = binary.BigEndian.AppendUint32(body, uint32(r.Connection))
@@ -115,7 +118,7 @@ func (r *Response) Encode(key *Key) []byte {
 	} else if r.Status == StatusOK {
 		messageType = typeSuccessResponse
 	}
-	return finishMessage(beginMessage(messageType, r.Transaction, body, r.DTLS, r.PaddedSize), key, r.PaddedSize)
+	return finishMessage(beginMessage(buffer, messageType, r.Transaction, body, r.DTLS, r.PaddedSize), key, r.PaddedSize)
 }
 
 // Parse replaces r with the response in datagram. It does not verify integrity.

@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha1"
 	"encoding/binary"
+	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -66,9 +67,11 @@ func computeIntegrity(key Key, signed []byte) []byte {
 	return sum[:]
 }
 
-// beginMessage returns a message without its padding and integrity, in a buffer that has room for both.
-func beginMessage(messageType uint16, transaction TransactionID, body, dtls []byte, minimumSize int) []byte {
-	message := make([]byte, stunHeaderSize, max(minimumSize, len(body)+len(dtls)+maxFramingSize))
+// beginMessage returns a message without its padding and integrity, with the capacity for both. It reuses buffer.
+func beginMessage(
+	buffer []byte, messageType uint16, transaction TransactionID, body, dtls []byte, minimumSize int,
+) []byte {
+	message := slices.Grow(buffer[:0], max(minimumSize, len(body)+len(dtls)+maxFramingSize))[:stunHeaderSize]
 	binary.BigEndian.PutUint16(message, messageType)
 	binary.BigEndian.PutUint32(message[4:], magicCookie)
 	copy(message[STUNSelectorOffset:], transaction[:])

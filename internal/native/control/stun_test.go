@@ -16,7 +16,7 @@ func TestFramingMatchesPion(t *testing.T) {
 		expected := stun.MustBuild(stun.NewType(stun.MethodBinding, class), stun.NewTransactionIDSetter(transaction),
 			stun.RawAttribute{Type: attributeBody, Value: body}, stun.RawAttribute{Type: attributeDTLS, Value: dtls},
 			stun.RawAttribute{Type: stun.AttrPadding, Value: make([]byte, 32)}, stun.MessageIntegrity(key[:])).Raw
-		actual := finishMessage(beginMessage(messageType, transaction, body, dtls, 0), &key, len(expected))
+		actual := finishMessage(beginMessage(nil, messageType, transaction, body, dtls, 0), &key, len(expected))
 		if !bytes.Equal(actual, expected) {
 			t.Errorf("message is %x, expected %x", actual, expected)
 		}

@@ -107,6 +107,7 @@ func (c *connection) finishCheck(now time.Time, t *transaction, response *contro
 		e.session.previousRelays = nil
 	}
 	c.isConfirmed = true
+	c.dtls.ReleaseCiphers()
 	c.helloParts = nil
 	c.confirmedCounter = t.request.Counter
 	c.update.PreviousRelays = nil

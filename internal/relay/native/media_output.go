@@ -29,6 +29,7 @@ type mediaOutput struct {
 func (c *connection) startSender(now time.Time, rtt time.Duration, continuation []byte) {
 	stream := c.session.Feed().Stream
 	c.media.rewindTime = now
+	c.media.nextReportTime = now.Add(deliveryReportInterval)
 	c.media.srtp.sender.Output = c.handler.shard.Conn()
 	c.media.srtp.sender.Budget = &c.path.budget
 	c.media.sender = sender.NewSender(now, sender.Config{

@@ -28,17 +28,24 @@ type resumeAttempt struct {
 	previousRelays []ids.RelayID
 }
 
-// handleResume runs the steps that precede public-key work: integrity and target, the reply cache,
+// handleResume runs the steps that precede public-key work: the reply cache, integrity and target,
 // expiry and access, and admission. acceptResume then checks the PSK binder and calls the store. A
 // request that fails before that call spends no ticket.
 func (h *Handler) handleResume(now time.Time, request inboundRequest) {
+	if c := h.attempts[request.Transaction]; c != nil {
+		switch {
+		case !c.handshake.isUnfinishedResume():
+			h.shard.CountDrop(shard.DropReplay)
+		case !request.VerifyIntegrity(c.handshake.key):
+			h.shard.CountDrop(shard.DropAuthentication)
+		default:
+			c.handleAttemptCopy(now, request, c.handshake.key)
+		}
+		return
+	}
 	resume, isAuthentic := h.server.verifyResume(request)
 	if !isAuthentic {
 		h.shard.CountDrop(shard.DropAuthentication)
-		return
-	}
-	if connection := h.attempts[request.Transaction]; connection != nil {
-		connection.handleAttemptCopy(now, request, resume.key)
 		return
 	}
 	tickets := &resume.tickets

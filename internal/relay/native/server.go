@@ -22,6 +22,7 @@ import (
 	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/store"
 	"github.com/liverelay/liverelay/internal/support/expiring"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // Options configures a Server. relay.Options describes the fields.
@@ -79,8 +80,9 @@ type Handler struct {
 	unfinishedJoinCount int
 	// cancellations wait for their retry, oldest first.
 	cancellations []ticketCancellation
-	// request is reused for parsing.
-	request control.Request
+	// request is reused for parsing, and responseBuffer for encoding.
+	request        control.Request
+	responseBuffer [udpio.MaxDatagramSize]byte
 	// challengeMAC has the key challengeSecret. challengeBuffer holds its input and then its output.
 	challengeMAC    hash.Hash
 	challengeBuffer [sha256.Size]byte
