@@ -59,6 +59,7 @@ func TestMobilePlayerPrepares(t *testing.T) {
 	first.Play()
 	first.waitForPlayback(t)
 	first.Pause()
+	requireNoError(t, relay.WaitForMetric(newContext(t), "liverelay_viewers", 0))
 
 	second := cluster.prepareFeedItem()
 	first.sink.frameCount.Store(0) // Only new frames show that the first player has the slot again.

@@ -68,6 +68,7 @@ func (r *Result) recordFrame(now time.Duration, frame *media.Frame, isPresented 
 		Time:    now, CaptureTime: getOffset(time.UnixMicro(frame.CaptureTime)),
 		ArrivalTime: getOffset(frame.ArrivalTime),
 	}
+	render.CaptureTime -= r.Show.timestampErrors[render.FrameID]
 	renders, last := &r.Audio, &r.lastAudio
 	if frame.Track.IsVideo() {
 		renders, last = &r.Video, &r.lastVideo

@@ -61,13 +61,19 @@ type Show struct {
 	frames       map[chunk.FrameID]*media.Frame
 	// audioFrames is indexed by capture time.
 	audioFrames map[int64]*media.Frame
+	// timestampErrors holds what WithDefects has added to capture times.
+	timestampErrors map[chunk.FrameID]time.Duration
 }
 
 func newEmptyShow() *Show {
-	return &Show{frames: map[chunk.FrameID]*media.Frame{}, audioFrames: map[int64]*media.Frame{}}
+	return &Show{
+		frames: map[chunk.FrameID]*media.Frame{}, audioFrames: map[int64]*media.Frame{},
+		timestampErrors: map[chunk.FrameID]time.Duration{},
+	}
 }
 
 func (s *Show) addFrame(publicationTime time.Duration, frame *media.Frame) {
+	frame.ArrivalTime = origin.Add(publicationTime)
 	s.publications = append(s.publications, publication{publicationTime, frame})
 	s.frames[chunk.FrameID{Track: frame.Track, Position: frame.Position}] = frame
 	if frame.Track == media.AudioTrack {

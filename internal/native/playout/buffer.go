@@ -48,8 +48,9 @@ func (b *buffer) resetLiveOffsets() {
 
 // findPosition returns false if frame's capture time is not on the clock of any earlier frame.
 func (b *buffer) findPosition(frame *Frame) (position time.Duration, ok bool) {
-	for index := range b.tracks {
-		t := &b.tracks[index]
+	// The frame's own track comes first, because alignTracks may have moved it.
+	for index := range KindCount {
+		t := &b.tracks[(frame.kind()+index)%KindCount]
 		position = frame.MediaTime().CaptureTime + t.timelineOffset
 		if t.hasStarted && t.generation == frame.Generation && (position-t.newest).Abs() <= maxCaptureStep {
 			return position, true
@@ -98,6 +99,13 @@ func (b *buffer) recurringPause() time.Duration {
 		return findMedian(trailing.pauses)
 	}
 	return findMedian(leading.pauses)
+}
+
+// isAtSkipOfBothTracks reports whether the sender skipped to the next video frame, and left out the audio before it.
+func (b *buffer) isAtSkipOfBothTracks() bool {
+	skipEnd := b.tracks[Video].findSkipEnd()
+	return skipEnd == b.tracks[Video].findFirstFrom(-never) &&
+		b.tracks[Audio].findFirstFrom(skipEnd-2*maxAudioPreroll) >= skipEnd-maxAudioPreroll
 }
 
 // findFirstFrom returns the position of the first queued frame at or after position, or never.

@@ -12,6 +12,10 @@ const (
 	// At minViewerSpeed, a viewer gains half a second of buffer in maxFillDuration.
 	minViewerSpeed  = 0.95
 	maxFillDuration = 10 * time.Second
+	// Copies of the audio need this loss rate, and a capacity of this share of the egress rate. On a slower link they
+	// would delay the video.
+	minAudioCopyLossRate      = 0.01
+	minAudioCopyCapacityShare = 0.85
 	// maxLatePollCredit, in bytes, and one burst fit a link buffer of 48 kB.
 	maxLatePollCredit = 30_000
 )
@@ -32,6 +36,13 @@ func (s *Sender) extendLowBuffer(now time.Duration) {
 	if schedule.lastCaptureTime-schedule.join.emptyCaptureTime-played < 2*(s.path.RTT()+repairOverhead) {
 		s.lowBufferEndTime = max(s.lowBufferEndTime, now+chunk.FeedbackInterval)
 	}
+}
+
+// shouldCopyAudio reports whether audio for which a repair would be too late is sent twice.
+func (s *Sender) shouldCopyAudio(now time.Duration) bool {
+	lossRate, isMeasured := s.path.LossRate()
+	return now < s.lowBufferEndTime && isMeasured && lossRate >= minAudioCopyLossRate &&
+		s.path.Capacity() >= minAudioCopyCapacityShare*s.egressRate && !s.path.IsCongested(now)
 }
 
 // latePollCredit returns how many bytes beyond a burst a late Poll may send. With half a burst, a relay that is busy

@@ -12,10 +12,14 @@ func TestSlowLossyUplinkPlays(t *testing.T) {
 		s := newSimulation(t, link.Parameters{
 			RTT: 60 * time.Millisecond, DownKbps: 8000, UpKbps: 24, LossPercent: 3, BufferBytes: bufferBytes,
 		}, uint64(seed))
-		// The join's requests alone occupy this uplink for several seconds.
-		s.runFor(15 * time.Second)
-		s.frames = nil
-		s.runFor(30 * time.Second)
+		// The join's requests occupy this uplink for up to maxUplinkBacklog, and the repairs wait behind them.
+		s.runFor(maxUplinkBacklog)
+		if len(s.frames) == 0 {
+			s.failf("no frame after %v, expected the first one", maxUplinkBacklog)
+		}
+		s.runFor(2 * gopFrameCount * frameInterval)
+		s.frames = s.frames[len(s.frames)-1:] // A freeze that is in progress counts.
+		s.runFor(35 * time.Second)
 		s.requirePlaying(1, 0)
 		s.requireSeamless()
 	}
