@@ -78,8 +78,9 @@ type Response struct {
 	Challenge  Challenge
 	RetryAfter time.Duration
 	Alternates []Relay
-	// Activity is set in the answer to a probe.
-	Activity ShowActivity
+	// Activity and NewestVideoTime are set in the answer to a probe. The latter is a capture time, or 0 if unknown.
+	Activity        ShowActivity
+	NewestVideoTime time.Duration
 	// ShowState is set in the answer to a check.
 	ShowState ShowState
 	DTLS      []byte
@@ -107,7 +108,10 @@ func (r *Response) EncodeInto(buffer []byte, key *Key) []byte {
 			body = binary.BigEndian.AppendUint16(appendVector(body, address.Addr().AsSlice()), address.Port())
 		}
 	}
-	if r.ShowState != ShowStateUnknown {
+	if r.NewestVideoTime != 0 {
+		body = append(body, byte(r.Activity), byte(r.ShowState))
+		body = binary.BigEndian.AppendUint64(body, uint64(r.NewestVideoTime))
+	} else if r.ShowState != ShowStateUnknown {
 		body = append(body, byte(r.Activity), byte(r.ShowState))
 	} else if r.Activity != ShowUnknown {
 		body = append(body, byte(r.Activity))
@@ -147,6 +151,9 @@ func (r *Response) Parse(datagram []byte) error {
 	}
 	if !body.input.Empty() {
 		r.ShowState = ShowState(body.readUint8())
+	}
+	if len(body.input) >= 8 {
+		r.NewestVideoTime = time.Duration(body.readUint64())
 	}
 	return body.getError()
 }

@@ -189,7 +189,8 @@ func (r *modelRelay) handleAttempt(now time.Time, source udpio.Path, request *co
 	case r.isFull:
 		return &key, &control.Response{Status: control.StatusRetryAfter}
 	case request.Kind == control.KindProbe:
-		return &key, &control.Response{Activity: r.describeActivity(now)}
+		newestTime, _ := r.stream.NewestCaptureOffset(media.FirstVideoTrack, media.LastVideoTrack)
+		return &key, &control.Response{Activity: r.describeActivity(now), NewestVideoTime: newestTime}
 	case isJoin && r.redirectTarget != nil && request.RedirectCount == 0:
 		return &key, &control.Response{Status: control.StatusRedirect, Alternates: []control.Relay{r.redirectTarget.describeRelay()}}
 	case isJoin && r.demandsChallenge && request.Challenge != computeChallenge(source):

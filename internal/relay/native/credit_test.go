@@ -97,6 +97,16 @@ func TestProbeReportsTheShowsActivity(t *testing.T) {
 	requireActivity(testShow, control.ShowIdle)
 }
 
+func TestProbeReportsTheNewestVideo(t *testing.T) {
+	h := newHarness(t, 1)
+	h.publishKeyframe()
+	probe := control.Request{Kind: control.KindProbe, Transaction: control.NewTransactionID(0), Show: testShow}
+	response := h.sendDatagram(h.newPath(), probe.Encode(probe.ReplyKey, control.MinJoinSize))
+	if actual, expected := response.NewestVideoTime.Microseconds(), h.Now().UnixMicro(); actual != expected {
+		t.Errorf("NewestVideoTime = %d µs, expected %d", actual, expected)
+	}
+}
+
 func TestDeclinedResumeSettlesItsCreditAndKeepsTheEarlierEpoch(t *testing.T) {
 	h := newHarness(t, 2)
 	v := h.joinViewerWithProof()
