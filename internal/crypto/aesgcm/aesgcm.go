@@ -1,5 +1,5 @@
-// Package aesgcm provides AES-128-GCM for SRTP. On amd64 with AVX-512, VAES and VPCLMULQDQ it processes
-// four blocks per instruction, where the standard library processes one. See journal/vector-aes-gcm.md.
+// Package aesgcm provides AES-128-GCM for SRTP. On amd64 with VAES and VPCLMULQDQ it processes two blocks per
+// instruction, or four with AVX-512, where the standard library processes one. See journal/vector-aes-gcm.md.
 package aesgcm
 
 import (

@@ -20,7 +20,9 @@ const (
 )
 
 var (
-	hasVectorInstructions = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VAES && cpu.X86.HasAVX512VPCLMULQDQ && cpu.X86.HasBMI2
+	// hasAVX2 and hasAVX512 include VAES and VPCLMULQDQ.
+	hasAVX2   = cpu.X86.HasAVX2 && cpu.X86.HasAES && cpu.X86.HasVPCLMULQDQ && hasVAES()
+	hasAVX512 = hasAVX2 && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasBMI2
 
 	errAuthentication = errors.New("aesgcm: authentication failed")
 )
@@ -56,24 +58,44 @@ func hashBlocks(powers *[powerCount + 3]fieldElement, state *fieldElement, data 
 
 // New returns AES-128-GCM with a 12-byte nonce and a 16-byte tag.
 func New(key *[KeySize]byte) (cipher.AEAD, error) {
-	if !hasVectorInstructions {
+	if !hasAVX2 {
 		return newStandard(key)
 	}
 	g := &vectorGCM{}
 	expandKey(key, &g.roundKeys)
 	var hashKey, zero block
 	// The tag of an empty message is the key stream block of firstCounter.
-	cryptAndHash(g, &[nonceSize]byte{}, 0, true, &fieldElement{}, &hashKey, nil, nil, 0)
+	g.cryptMessage(&[nonceSize]byte{}, 0, true, &hashKey, nil, nil, nil)
 	// POLYVAL's key is the byte-reversed GHASH key times x. The mask keeps this constant-time.
 	high, low := binary.BigEndian.Uint64(hashKey[:]), binary.BigEndian.Uint64(hashKey[8:])
 	carryMask := -(high >> 63)
 	power := fieldElement{low: low<<1 ^ carryMask&1, high: (high<<1 | low>>63) ^ carryMask&0xC200000000000000}
 	for index := powerCount - 1; index >= 0; index-- {
 		g.powers[index] = power
-		hashBlocks(&g.powers, &power, zero[:])
+		g.hashData(&power, zero[:])
 	}
 	g.highestPower = power
 	return g, nil
+}
+
+func (g *vectorGCM) hashData(state *fieldElement, data []byte) {
+	if hasAVX512 {
+		hashBlocks(&g.powers, state, data)
+	} else {
+		g.hashBlocksAVX2(state, data)
+	}
+}
+
+func (g *vectorGCM) cryptMessage(
+	nonce *[nonceSize]byte, firstCounter uint32, isSealing bool, tag *block, destination, source, additionalData []byte,
+) {
+	var state fieldElement
+	g.hashData(&state, additionalData)
+	if hasAVX512 {
+		cryptAndHash(g, nonce, firstCounter, isSealing, &state, tag, destination, source, len(additionalData))
+	} else {
+		cryptAndHashAVX2(g, nonce, firstCounter, isSealing, &state, tag, destination, source, len(additionalData))
+	}
 }
 
 func (*vectorGCM) NonceSize() int { return nonceSize }
@@ -82,9 +104,8 @@ func (*vectorGCM) Overhead() int { return tagSize }
 
 func (g *vectorGCM) Seal(destination, nonce, plaintext, additionalData []byte) []byte {
 	result, output := extendSlice(destination, len(plaintext)+tagSize)
-	var state fieldElement
-	hashBlocks(&g.powers, &state, additionalData)
-	cryptAndHash(g, (*[nonceSize]byte)(nonce), 1, true, &state, (*block)(output[len(plaintext):]), output, plaintext, len(additionalData))
+	tag := (*block)(output[len(plaintext):])
+	g.cryptMessage((*[nonceSize]byte)(nonce), 1, true, tag, output, plaintext, additionalData)
 	return result
 }
 
@@ -95,9 +116,7 @@ func (g *vectorGCM) Open(destination, nonce, sealed, additionalData []byte) ([]b
 	}
 	received, expected := block(sealed[size:]), block{}
 	result, plaintext := extendSlice(destination, size)
-	var state fieldElement
-	hashBlocks(&g.powers, &state, additionalData)
-	cryptAndHash(g, (*[nonceSize]byte)(nonce), 1, false, &state, &expected, plaintext, sealed[:size], len(additionalData))
+	g.cryptMessage((*[nonceSize]byte)(nonce), 1, false, &expected, plaintext, sealed[:size], additionalData)
 	if subtle.ConstantTimeCompare(received[:], expected[:]) != 1 {
 		clear(plaintext)
 		return nil, errAuthentication

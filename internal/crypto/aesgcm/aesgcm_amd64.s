@@ -22,7 +22,8 @@ GLOBL laneCounters<>(SB), RODATA|NOPTR, $64
 	VPSLLDQ $4, X0, X2 \
 	VPXOR X2, X0, X0 \
 	VPSLLDQ $8, X0, X2 \
-	VPTERNLOGD $0x96, X1, X2, X0 \
+	VPXOR X2, X0, X0 \
+	VPXOR X1, X0, X0 \
 	VMOVDQU X0, offset(BX)
 
 // func expandKey(key *[16]byte, roundKeys *[11]block)

@@ -13,7 +13,7 @@ func requireStandardResults(t *testing.T, key *[KeySize]byte, nonce, plaintext, 
 	aead, _ := New(key)
 	standard, _ := newStandard(key)
 	if reflect.TypeOf(aead) == reflect.TypeOf(standard) {
-		t.Skip("the assembly does not run here: it needs amd64 with AVX-512, VAES and VPCLMULQDQ")
+		t.Skip("the assembly does not run here: it needs amd64 with VAES and VPCLMULQDQ")
 	}
 	expected := standard.Seal(nil, nonce, plaintext, additionalData)
 	guard := bytes.Repeat([]byte{0xA5}, 300)

@@ -1,0 +1,182 @@
+//go:build !purego
+
+#include "go_asm.h"
+#include "textflag.h"
+
+// This is aesgcm_amd64.s with two blocks per instruction and without masks. No branch or address depends on a key or
+// on data.
+
+DATA byteReversal<>+0(SB)/8, $0x08090a0b0c0d0e0f
+DATA byteReversal<>+8(SB)/8, $0x0001020304050607
+GLOBL byteReversal<>(SB), RODATA|NOPTR, $16
+
+DATA laneCounters<>+0(SB)/8, $1
+DATA laneCounters<>+16(SB)/8, $2
+GLOBL laneCounters<>(SB), RODATA|NOPTR, $32
+
+DATA counterSteps<>+0(SB)/8, $2
+DATA counterSteps<>+16(SB)/8, $2
+GLOBL counterSteps<>(SB), RODATA|NOPTR, $32
+
+DATA polynomial<>+0(SB)/8, $0xC200000000000000
+DATA polynomial<>+16(SB)/8, $0xC200000000000000
+GLOBL polynomial<>(SB), RODATA|NOPTR, $32
+
+// func hasVAES() bool
+TEXT ·hasVAES(SB), NOSPLIT, $0-1
+	MOVL $7, AX
+	XORL CX, CX
+	CPUID
+	BTL $9, CX
+	SETCS ret+0(FP)
+	RET
+
+// NEXT_COUNTERS takes two counter blocks from Y4, which holds them byte-reversed.
+#define NEXT_COUNTERS(vector) \
+	VPSHUFB Y5, Y4, vector \
+	VPADDD counterSteps<>(SB), Y4, Y4
+
+// The round keys are at AX.
+#define APPLY_TO_1(instruction, offset) \
+	VBROADCASTI128 offset(AX), Y6 \
+	instruction Y6, Y0, Y0
+
+#define APPLY_TO_4(instruction, offset) \
+	APPLY_TO_1(instruction, offset) \
+	instruction Y6, Y1, Y1 \
+	instruction Y6, Y2, Y2 \
+	instruction Y6, Y3, Y3
+
+#define ENCRYPT(apply) \
+	apply(VPXOR, 0); apply(VAESENC, 16); apply(VAESENC, 32); apply(VAESENC, 48); \
+	apply(VAESENC, 64); apply(VAESENC, 80); apply(VAESENC, 96); apply(VAESENC, 112); \
+	apply(VAESENC, 128); apply(VAESENC, 144); apply(VAESENCLAST, 160)
+
+// The hash state is in X11, and the low, middle and high sums of a group's products in Y12, Y13 and Y14.
+#define CLEAR_SUMS \
+	VPXOR X12, X12, X12 \
+	VPXOR X13, X13, X13 \
+	VPXOR X14, X14, X14
+
+// MULTIPLY adds the products of the two byte-reversed blocks in Y7 and the powers at offset(R9) to the sums.
+#define MULTIPLY(offset) \
+	VMOVDQU offset(R9), Y8 \
+	VPCLMULQDQ $0x00, Y8, Y7, Y9 \
+	VPXOR Y9, Y12, Y12 \
+	VPCLMULQDQ $0x01, Y8, Y7, Y9 \
+	VPXOR Y9, Y13, Y13 \
+	VPCLMULQDQ $0x10, Y8, Y7, Y9 \
+	VPXOR Y9, Y13, Y13 \
+	VPCLMULQDQ $0x11, Y8, Y7, Y9 \
+	VPXOR Y9, Y14, Y14
+
+// FOLD is one 64-bit step of Montgomery reduction.
+#define FOLD(lower, upper) \
+	VPCLMULQDQ $0x00, polynomial<>(SB), lower, Y9 \
+	VPSHUFD $0x4e, lower, lower \
+	VPXOR lower, upper, upper \
+	VPXOR Y9, upper, upper
+
+// REDUCE sets the state to the total of the sums.
+#define REDUCE \
+	FOLD(Y12, Y13) \
+	FOLD(Y13, Y14) \
+	VEXTRACTI128 $1, Y14, X12 \
+	VPXOR X12, X14, X11
+
+// func hashGroupAVX2(powers *fieldElement, state *fieldElement, group *paddedGroup, size int)
+TEXT ·hashGroupAVX2(SB), NOSPLIT, $0-32
+	MOVQ powers+0(FP), R9
+	MOVQ state+8(FP), DI
+	MOVQ group+16(FP), SI
+	MOVQ size+24(FP), CX
+	VBROADCASTI128 byteReversal<>(SB), Y5
+	VMOVDQU (DI), X11
+	CLEAR_SUMS
+
+pair:
+	VMOVDQU (SI), Y7
+	VPSHUFB Y5, Y7, Y7
+	VPXOR Y11, Y7, Y7
+	VPXOR X11, X11, X11
+	MULTIPLY(0)
+	ADDQ $32, SI
+	ADDQ $32, R9
+	SUBQ $32, CX
+	JGT pair
+	REDUCE
+	VMOVDQU X11, (DI)
+	VZEROUPPER
+	RET
+
+// XOR_PAIR applies a key stream vector to 32 bytes, and sets Y7 to their byte-reversed ciphertext. That is the
+// output if Y10 is all ones, and the input if Y10 is zero.
+#define XOR_PAIR(keyStream, offset) \
+	VMOVDQU offset(SI), Y7 \
+	VPXOR keyStream, Y7, Y9 \
+	VMOVDQU Y9, offset(DI) \
+	VPAND keyStream, Y10, Y9 \
+	VPXOR Y9, Y7, Y7 \
+	VPSHUFB Y5, Y7, Y7
+
+// func cryptGroupsAVX2(gcm *vectorGCM, nonce *[12]byte, firstCounter uint32, isSealing bool, state *fieldElement, unused *keyStream, destination, source []byte)
+TEXT ·cryptGroupsAVX2(SB), NOSPLIT, $0-88
+	VBROADCASTI128 byteReversal<>(SB), Y5
+	MOVQ nonce+8(FP), AX
+	MOVL firstCounter+16(FP), BX
+	BSWAPL BX
+	VMOVD (AX), X0
+	VPINSRD $1, 4(AX), X0, X0
+	VPINSRD $2, 8(AX), X0, X0
+	VPINSRD $3, BX, X0, X0
+	VINSERTI128 $1, X0, Y0, Y4
+	VPSHUFB Y5, Y4, Y4
+	VPADDD laneCounters<>(SB), Y4, Y4
+
+	MOVQ gcm+0(FP), AX
+	MOVQ unused+32(FP), R8
+	ENCRYPT(APPLY_TO_1)
+	VMOVDQU X0, keyStream_tag(R8)
+
+	MOVBLZX isSealing+20(FP), BX
+	NEGL BX
+	VMOVD BX, X10
+	VPBROADCASTD X10, Y10
+	MOVQ state+24(FP), DX
+	VMOVDQU (DX), X11
+	LEAQ vectorGCM_powers+128(AX), R9 // H^8
+	MOVQ destination_base+40(FP), DI
+	MOVQ source_base+64(FP), SI
+	MOVQ source_len+72(FP), CX
+
+group:
+	NEXT_COUNTERS(Y0)
+	NEXT_COUNTERS(Y1)
+	NEXT_COUNTERS(Y2)
+	NEXT_COUNTERS(Y3)
+	ENCRYPT(APPLY_TO_4)
+	SUBQ $const_groupSize, CX
+	JLT done
+	CLEAR_SUMS
+	XOR_PAIR(Y1, 32)
+	MULTIPLY(32)
+	XOR_PAIR(Y2, 64)
+	MULTIPLY(64)
+	XOR_PAIR(Y3, 96)
+	MULTIPLY(96)
+	XOR_PAIR(Y0, 0)
+	VPXOR Y11, Y7, Y7
+	MULTIPLY(0)
+	REDUCE
+	ADDQ $const_groupSize, SI
+	ADDQ $const_groupSize, DI
+	JMP group
+
+done:
+	VMOVDQU X11, (DX)
+	VMOVDQU Y0, keyStream_group+0(R8)
+	VMOVDQU Y1, keyStream_group+32(R8)
+	VMOVDQU Y2, keyStream_group+64(R8)
+	VMOVDQU Y3, keyStream_group+96(R8)
+	VZEROUPPER
+	RET
