@@ -15,20 +15,21 @@ func TestProcessorCountFollowsTheLoad(t *testing.T) {
 		usedCores                  float64
 		sampleCount, expectedCount int
 	}{
-		{"start", 0.1, windowSampleCount, 8},
+		{"start", 0, 0, 8},
 		{"light load", 0.1, 1, 1},
 		{"keyframe", 0.8, 1, 1},
-		{"above the target", 0.42, 200, 2},
-		{"just below the target", 0.38, 200, 2},
+		{"above the target", 0.62, 200, 2},
+		{"just below the target", 0.58, 200, 2},
 		{"saturation", 1.9, 1, 8},
-		{"heavy load", 6, 200, 8},
-		{"medium load", 0.9, 200, 3},
+		{"end of the saturation", 0.58, lagSampleCount, 2},
+		{"heavy load", 1.3, 200, 8},
+		{"medium load", 0.9, 200, 2},
 	} {
 		for range step.sampleCount {
 			policy.addSample(step.usedCores, false)
 		}
-		if policy.count != step.expectedCount {
-			t.Errorf("%s: count = %d, expected %d", step.name, policy.count, step.expectedCount)
+		if count := policy.processorCount(); count != step.expectedCount {
+			t.Errorf("%s: count = %d, expected %d", step.name, count, step.expectedCount)
 		}
 	}
 }

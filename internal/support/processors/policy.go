@@ -1,0 +1,61 @@
+package processors
+
+import "math"
+
+const (
+	// targetUtilization is the share of each processor that the mean load may use.
+	targetUtilization = 0.6
+	// saturatedUtilization is the share of the processors above which one sample counts as a lag.
+	saturatedUtilization = 0.9
+	// decreaseMargin keeps a load near a threshold from changing the count back and forth.
+	decreaseMargin = 1.2
+	// A load that needs more than maxReducedCount processors gets all. It would save little, and each change stops
+	// the world and first waits for a running garbage collection.
+	maxReducedCount = 2
+	// windowSampleCount covers one GOP of 2 s, so that keyframes do not move the mean.
+	windowSampleCount = 20
+	// lagSampleCount is the number of samples for which a lag keeps all processors.
+	lagSampleCount = 3
+)
+
+func isSaturated(usedCores float64, processorCount int) bool {
+	return usedCores > saturatedUtilization*float64(processorCount)
+}
+
+// policy chooses the processor count.
+type policy struct {
+	maxCount int
+	// baseCount is what meanUsedCores needs.
+	baseCount     int
+	meanUsedCores float64
+	// holdSampleCount is the number of samples for which maxCount still applies.
+	holdSampleCount int
+}
+
+func newPolicy(maxCount int) *policy { return &policy{maxCount: maxCount, baseCount: maxCount} }
+
+func (p *policy) processorCount() int {
+	if p.holdSampleCount > 0 {
+		return p.maxCount
+	}
+	return p.baseCount
+}
+
+func (p *policy) useAllProcessors() { p.holdSampleCount = lagSampleCount }
+
+func (p *policy) addSample(usedCores float64, hasLagged bool) {
+	p.meanUsedCores += (usedCores - p.meanUsedCores) / windowSampleCount
+	p.baseCount = min(p.baseCount, p.countProcessors(decreaseMargin*p.meanUsedCores))
+	p.baseCount = max(p.baseCount, p.countProcessors(p.meanUsedCores))
+	p.holdSampleCount = max(p.holdSampleCount-1, 0)
+	if hasLagged || isSaturated(usedCores, p.baseCount) {
+		p.useAllProcessors()
+	}
+}
+
+func (p *policy) countProcessors(usedCores float64) int {
+	if count := max(int(math.Ceil(usedCores/targetUtilization)), 1); count <= maxReducedCount {
+		return min(count, p.maxCount)
+	}
+	return p.maxCount
+}
