@@ -61,5 +61,6 @@ func (v *Viewer) publishStatistics() {
 		BufferDelay: source.Playout.BufferDelay, LinkBitrate: source.Playout.Bitrate,
 		JoinCount: source.JoinCount, RestartCount: source.RestartCount, ResumeCount: source.ResumeCount,
 		Relay: source.Path.Remote, TCP: source.Path.TCP, RTT: source.RTT, TicketCount: source.TicketCount,
+		IsVideoSuspended: v.engine.IsVideoSuspended(time.Now()),
 	})
 }

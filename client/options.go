@@ -136,6 +136,8 @@ type Statistics struct {
 	LinkBitrate int
 	// TicketCount is how many resumes the Viewer can attempt without a full handshake.
 	TicketCount int
+	// IsVideoSuspended means that the relay is overloaded, and sends this Viewer only audio for now.
+	IsVideoSuspended bool
 }
 
 // The errors with which Run ends. Test for them with errors.Is. A network failure never ends Run.

@@ -73,6 +73,7 @@ type Statistics struct {
 	FirstFrameMillis, WatchMillis, FreezeMillis, RoundTripMillis int64
 	VideoFrameCount, ReceivedByteCount                           int64
 	FreezeCount, JoinCount, RestartCount, ResumeCount            int
+	IsVideoSuspended                                             bool
 }
 
 // Player plays one show. Any thread may call its methods, and none blocks.
@@ -195,5 +196,6 @@ func (p *Player) GetStatistics() *Statistics {
 		FreezeMillis: source.FreezeTime.Milliseconds(), RoundTripMillis: source.RTT.Milliseconds(),
 		VideoFrameCount: int64(source.VideoFrameCount), ReceivedByteCount: int64(source.ReceivedByteCount),
 		FreezeCount: source.FreezeCount, JoinCount: source.JoinCount, RestartCount: source.RestartCount, ResumeCount: source.ResumeCount,
+		IsVideoSuspended: source.IsVideoSuspended,
 	}
 }

@@ -50,11 +50,23 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write to node.state_directory, and would need another node to restart."
       - alert: LiverelayRegionNearCapacity
-        expr: sum by (region) (liverelay_viewers) / sum by (region) (liverelay_viewer_capacity * liverelay_ready) > 0.8
+        expr: sum by (region) (liverelay_viewers) / sum by (region) (liverelay_viewer_capacity * liverelay_ready) > 0.8 or avg by (region) (liverelay_utilization_ratio unless on (instance) liverelay_availability{reason="origin_only"}) > 0.8
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.region }} uses over 80% of its viewer capacity. Add relays."
+          summary: "{{ $labels.region }} uses over 80% of its capacity. Add relays."
+      - alert: LiverelayRelayOverloaded
+        expr: max_over_time(liverelay_overload_step[1m]) >= 2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} moves or degrades viewers. If other relays have spare capacity, check its CPU quota, stolen time and link. Otherwise add relays."
+      - alert: LiverelayVideoSuspended
+        expr: sum by (region) (liverelay_degraded_viewers{service="audio_only"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} viewers in {{ $labels.region }} get only sound, because the relays lack CPU time. Add relays."
       - alert: LiverelayJoinsRefused
         expr: sum by (region) (rate(liverelay_responses_total{status="retry_after"}[1m])) > 1
         for: 2m

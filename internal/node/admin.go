@@ -62,6 +62,10 @@ func (n *node) getStatus() admin.NodeStatus {
 	}
 	if n.service.getAdmissionCounts != nil {
 		status.JoinCount, status.ResumeCount = n.service.getAdmissionCounts()
+		value, spareCapacity := n.service.getAvailability()
+		status.Availability = &admin.Availability{
+			State: value.State.String(), Reason: value.Reason.String(), SpareCapacity: spareCapacity,
+		}
 		status.Playback = admin.ReadPlayback(n.metrics)
 	}
 	return status

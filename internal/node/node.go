@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
@@ -41,6 +42,7 @@ type service struct {
 	drain func(ctx context.Context) error
 	// The others serve the admin API on a relay.
 	getAdmissionCounts func() (joinCount, resumeCount uint64)
+	getAvailability    func() (value availability.Value, spareCapacity int)
 	listShows          func() []cascade.ShowStatus
 	listSessions       func(context.Context) ([]admin.Session, error)
 }

@@ -59,7 +59,7 @@ func startRelay(n *node) (service, error) {
 	n.startTask("relay", server.Run)
 	listSessions := func(ctx context.Context) ([]admin.Session, error) { return n.listSessions(ctx, server) }
 	return service{
-		checkReadiness: n.checkIsolation, drain: server.Drain,
+		checkReadiness: n.checkIsolation, drain: server.Drain, getAvailability: server.Availability,
 		listShows: manager.ListShows, listSessions: listSessions, getAdmissionCounts: server.GetAdmissionCounts,
 	}, nil
 }

@@ -19,13 +19,7 @@ func (r *Relay) registerMetrics() {
 		func() float64 { return float64(r.viewerCount()) })
 	factory.AddGaugeFunc("liverelay_prepared_connections", "SDK connections that hold a keyframe and do not play.",
 		func() float64 { return float64(r.group.Admission.Slots(admission.RolePrepared).UsedCount()) })
-	factory.AddGaugeFunc("liverelay_uplink_full", "1 while the relay refuses viewers because its uplink is congested.",
-		func() float64 {
-			if r.group.Admission.Uplink.IsFull() {
-				return 1
-			}
-			return 0
-		})
+	r.registerAvailabilityMetrics(factory)
 	capacity := factory.NewGauge("liverelay_viewer_capacity", "The configured viewer limit.")
 	capacity.Set(float64(r.members.GetSelf().Capacity))
 	registerSocketMetrics(factory, r.conns, r.group.Logger)

@@ -159,12 +159,12 @@ func TestRestartedNodeSupersedesItsOldLoad(t *testing.T) {
 }
 
 func FuzzLoadPayload(f *testing.F) {
-	f.Add(appendLoadEntry(nil, 1, &loadEntry{version: 9, viewerCount: 9}))
+	f.Add(appendLoadEntry(nil, 1, &loadEntry{version: 9, value: 9}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		table := NewLoadTable(1)
 		table.AddMember(2)
 		table.MergePayload(payload)
-		if table.MergePayload(payload) || len(table.entries) != 2 || table.entries[1].viewerCount != 0 {
+		if table.MergePayload(payload) || len(table.entries) != 2*int(loadFieldCount) || table.entries[1].value != 0 {
 			t.Errorf("payload %x is not idempotent, adds a member or changes the local count", payload)
 		}
 	})

@@ -1,6 +1,6 @@
 // Package membership tells the nodes of one region about each other. hashicorp/memberlist detects
-// failures and spreads each node's description, and a separate table spreads viewer counts. All
-// traffic is encrypted under the region's gossip keys.
+// failures and spreads each node's description, and a separate table spreads viewer counts and
+// availability. All traffic is encrypted under the region's gossip keys.
 package membership
 
 import (
@@ -13,6 +13,7 @@ import (
 
 	"github.com/hashicorp/memberlist"
 
+	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/ids"
 )
 
@@ -53,6 +54,9 @@ type Member struct {
 	ViewerCount int  `json:"-"`
 	OriginOnly  bool `json:"origin_only,omitempty"`
 	Draining    bool `json:"draining,omitempty"`
+	// Availability is the zero value for a relay without ReportsAvailability, as before version 0.3.0.
+	Availability        availability.Value `json:"-"`
+	ReportsAvailability bool               `json:"availability,omitempty"`
 	// Isolated marks a relay that has found itself cut off from its region.
 	Isolated bool `json:"isolated,omitempty"`
 	// Fingerprint identifies the relay's WebRTC certificate, as in SDP.
@@ -89,7 +93,7 @@ func encodeMetadata(member *Member) ([]byte, error) {
 type Snapshot struct {
 	// Members is sorted by ID, and includes the local node.
 	Members []Member
-	// TopologyVersion changes with everything except viewer counts.
+	// TopologyVersion changes with everything except viewer counts and availability.
 	TopologyVersion uint64
 }
 

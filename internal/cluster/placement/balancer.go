@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
@@ -57,7 +58,7 @@ func (b *Balancer) SmoothViewerCount() {
 }
 
 // PlaceViewer decides whether a joining viewer should go to another relay. It creates no state, so it
-// may run before authentication. If no other relay has room, it does not redirect.
+// may run before authentication. If no other relay is open, it does not redirect.
 func (b *Balancer) PlaceViewer(show string, seed uint64) (target control.Relay, redirect bool) {
 	request := b.makeDecision(show, seed)
 	if member := request.pickRedirect(); member != nil {
@@ -74,14 +75,25 @@ func (b *Balancer) CanDeferPlacement() bool {
 	if len(view.relays) <= smallRegionSize || self == nil {
 		return false
 	}
-	return b.ViewerCount() < self.Capacity-self.Capacity/resumeReserveDivisor
+	capacity := usableCapacity(self)
+	return b.ViewerCount() < capacity-capacity/resumeReserveDivisor
 }
 
-// PickAlternates returns up to count other relays with room, in an order that depends on seed.
+// PickAlternates returns up to count other relays that take resumes: the open ones first, in an order that depends on
+// seed.
 func (b *Balancer) PickAlternates(show string, seed uint64, count int) []control.Relay {
+	return b.pickRelays(show, seed, count, availability.ResumesOnly)
+}
+
+// PickOpenRelays is PickAlternates for only the relays with spare capacity.
+func (b *Balancer) PickOpenRelays(show string, seed uint64, count int) []control.Relay {
+	return b.pickRelays(show, seed, count, availability.Open)
+}
+
+func (b *Balancer) pickRelays(show string, seed uint64, count int, worstState availability.State) []control.Relay {
 	request := b.makeDecision(show, seed)
 	relays := make([]control.Relay, 0, count)
-	for _, member := range request.pickRelays(count) {
+	for _, member := range request.pickRelays(count, worstState) {
 		relays = append(relays, describeRelay(member))
 	}
 	return relays

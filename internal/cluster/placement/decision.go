@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
 	"github.com/liverelay/liverelay/internal/ids"
@@ -33,6 +34,7 @@ const (
 type decision struct {
 	view *regionView
 	hash rendezvous.ShowHash
+	show availability.ShowFilter
 	// isConcentrated keeps the show on its highest-ranked relays.
 	isConcentrated bool
 	// self is the deciding relay, which is never picked, or 0 on a gateway.
@@ -59,15 +61,29 @@ func (d *decision) computeLoadLimit(relay *membership.Member) int {
 	} else if len(d.view.relays) <= smallRegionSize {
 		slack = computeBurstSize(relay)
 	}
-	return min(relay.Capacity, max(int(share*maxLoadRatio), int(share)+slack))
+	return min(usableCapacity(relay), max(int(share*maxLoadRatio), int(share)+slack))
 }
 
 func computeBurstSize(relay *membership.Member) int {
 	return max(minBurstSize, relay.Capacity/burstDivisor)
 }
 
+// findState returns the availability of relay for the decision's show. The viewer count may be newer than the state.
+func (d *decision) findState(relay *membership.Member) availability.State {
+	switch state := relay.Availability.State; {
+	case relay.Availability.CutOffShows.Contains(d.show):
+		return availability.Evacuating
+	case relay.ViewerCount >= relay.Capacity:
+		return max(state, availability.Closed)
+	case relay.ViewerCount >= usableCapacity(relay):
+		return max(state, availability.ResumesOnly)
+	default:
+		return state
+	}
+}
+
 func (d *decision) isBelowLimit(relay *membership.Member) bool {
-	return relay.ViewerCount < d.computeLoadLimit(relay)
+	return d.findState(relay) == availability.Open && relay.ViewerCount < d.computeLoadLimit(relay)
 }
 
 // pickRedirect returns the relay to which self sends a new viewer, or nil.
@@ -79,7 +95,7 @@ func (d *decision) pickRedirect() *membership.Member {
 			return nil
 		}
 	}
-	targets := d.pickTargets(2)
+	targets := d.pickTargets(2, availability.Open)
 	if len(targets) == 0 || (canAdmit && (targets[0].ID == d.origin || !d.isBelowLimit(targets[0]))) {
 		return nil
 	}
@@ -105,18 +121,19 @@ func (d *decision) rankHomes(count int) []*membership.Member {
 
 // pickTargets returns up to count relays for a new viewer. For a spread show, the first is the less
 // loaded of two random ones: picking the least loaded of all would send a whole crowd to one relay.
-func (d *decision) pickTargets(count int) []*membership.Member {
-	picked := d.pickRelays(count)
+func (d *decision) pickTargets(count int, worstState availability.State) []*membership.Member {
+	picked := d.pickRelays(count, worstState)
 	if !d.isConcentrated && len(picked) > 1 && picked[1].ID != d.origin &&
-		picked[1].ViewerCount*picked[0].Capacity < picked[0].ViewerCount*picked[1].Capacity {
+		d.findState(picked[1]) == d.findState(picked[0]) &&
+		picked[1].ViewerCount*usableCapacity(picked[0]) < picked[0].ViewerCount*usableCapacity(picked[1]) {
 		picked[0], picked[1] = picked[1], picked[0]
 	}
 	return picked
 }
 
-// pickRelays returns up to count other relays with room: first a small show's homes, then relays drawn
-// in proportion to their spare capacity, then the origin.
-func (d *decision) pickRelays(count int) []*membership.Member {
+// pickRelays returns up to count other relays: first a small show's homes, then open relays drawn in proportion to
+// their spare capacity, then the origin. The relays of each further state follow, up to worstState.
+func (d *decision) pickRelays(count int, worstState availability.State) []*membership.Member {
 	var picked []*membership.Member
 	if d.isConcentrated && count > 0 {
 		picked = d.rankHomes(count)
@@ -126,35 +143,36 @@ func (d *decision) pickRelays(count int) []*membership.Member {
 		}
 	}
 	picked = slices.Grow(picked, count-len(picked))
-	for len(picked) < count {
-		relay := d.drawRelay(picked)
-		if relay == nil {
-			if origin := d.view.findRelay(d.origin); origin != nil && d.origin != d.self && hasCapacity(origin) {
-				picked = append(picked, origin)
-			}
-			break
+	for state := availability.Open; state <= worstState && len(picked) < count; {
+		if relay := d.drawRelay(state, picked); relay != nil {
+			picked = append(picked, relay)
+			continue
 		}
-		picked = append(picked, relay)
+		if origin := d.view.findRelay(d.origin); origin != nil && d.origin != d.self && d.findState(origin) == state {
+			picked = append(picked, origin)
+		}
+		state++
 	}
 	return picked
 }
 
-// drawRelay returns a relay with room that is not self, the origin or in excluded, or nil.
-func (d *decision) drawRelay(excluded []*membership.Member) *membership.Member {
+// drawRelay returns a relay in state that is not self, the origin or in excluded, or nil.
+func (d *decision) drawRelay(state availability.State, excluded []*membership.Member) *membership.Member {
 	relays := d.view.relays
 	if len(relays) == 0 {
 		return nil
 	}
-	totalRoom := max(1, d.view.cumulativeRoom[len(relays)-1])
+	totalSpare := max(1, d.view.cumulativeSpare[len(relays)-1])
 	// Scanning alone would give an excluded relay's whole weight to its neighbour, so draws come first.
 	const drawCount = 8
 	index := 0
 	for attempt := range drawCount + len(relays) {
 		if index++; attempt < drawCount {
-			index, _ = slices.BinarySearch(d.view.cumulativeRoom, 1+int(d.random.Uint64()%uint64(totalRoom)))
+			index, _ = slices.BinarySearch(d.view.cumulativeSpare, 1+int(d.random.Uint64()%uint64(totalSpare)))
 		}
 		relay := relays[index%len(relays)]
-		if hasCapacity(relay) && relay.ID != d.self && relay.ID != d.origin && !slices.Contains(excluded, relay) {
+		if d.findState(relay) == state && relay.ID != d.self && relay.ID != d.origin &&
+			!slices.Contains(excluded, relay) {
 			return relay
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
@@ -51,12 +52,17 @@ func newPlacer(members membership.Region) *Placer {
 	return &Placer{members: members, hints: map[string]showHint{}}
 }
 
-// PickViewerRelays returns up to 4 relays with room for a viewer of show, in the order to try them.
+// PickViewerRelays returns up to 4 relays with a free slot for a viewer of show, in the order to try them.
 // It returns none if the region is full. previous is the relay of the viewer's last session, which it may
 // be unable to reach. That relay yields to the next, unless the next is the origin or at its load limit.
 func (p *Placer) PickViewerRelays(show string, seed uint64, previous ids.RelayID) []membership.Member {
 	request := p.makeDecision(time.Now(), show, seed)
-	relays := request.pickTargets(maxPickedRelays)
+	relays := request.pickTargets(maxPickedRelays, availability.ResumesOnly)
+	if len(relays) == 0 {
+		// The gossip may be outdated, or a filter may hold another show. The relays then decide.
+		relays = slices.DeleteFunc(request.pickTargets(maxPickedRelays, availability.Evacuating),
+			func(relay *membership.Member) bool { return relay.ViewerCount >= relay.Capacity })
+	}
 	if len(relays) > 1 && relays[0].ID == previous && relays[1].ID != request.origin &&
 		request.isBelowLimit(relays[1]) {
 		relays[0], relays[1] = relays[1], relays[0]
@@ -105,7 +111,10 @@ func (p *Placer) loadView() *regionView {
 
 func (p *Placer) makeDecision(now time.Time, show string, seed uint64) decision {
 	view := p.loadView()
-	request := decision{view: view, hash: rendezvous.HashShow(show), isConcentrated: p.isConcentrated(now, view, show)}
+	request := decision{
+		view: view, hash: rendezvous.HashShow(show), show: availability.NewShowFilter(show),
+		isConcentrated: p.isConcentrated(now, view, show),
+	}
 	request.random.Seed(seed, uint64(request.hash))
 	if record := p.findHint(show).record; record.IsLive(now) {
 		request.origin = record.Origin.Relay

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
 	"github.com/liverelay/liverelay/internal/ids"
@@ -11,8 +12,8 @@ type regionView struct {
 	snapshot *membership.Snapshot
 	// relays holds the serving relays, sorted by ID.
 	relays []*membership.Member
-	// cumulativeRoom[i] is the spare capacity of relays[0] to relays[i].
-	cumulativeRoom        []int
+	// cumulativeSpare[i] is the spare capacity of relays[0] to relays[i].
+	cumulativeSpare       []int
 	viewerCount, capacity int
 	gateways              []ids.RelayID
 }
@@ -20,18 +21,21 @@ type regionView struct {
 func newRegionView(snapshot *membership.Snapshot) *regionView {
 	memberCount := len(snapshot.Members)
 	view := &regionView{
-		snapshot:       snapshot,
-		relays:         make([]*membership.Member, 0, memberCount),
-		cumulativeRoom: make([]int, 0, memberCount),
+		snapshot:        snapshot,
+		relays:          make([]*membership.Member, 0, memberCount),
+		cumulativeSpare: make([]int, 0, memberCount),
 	}
-	room := 0
+	spare := 0
 	for index := range snapshot.Members {
 		if member := &snapshot.Members[index]; member.IsServingRelay() {
-			room += max(0, member.Capacity-member.ViewerCount)
+			spare += member.Availability.SpareCapacity(member.Capacity, member.ViewerCount)
 			view.relays = append(view.relays, member)
-			view.cumulativeRoom = append(view.cumulativeRoom, room)
-			view.viewerCount += member.ViewerCount
-			view.capacity += member.Capacity
+			view.cumulativeSpare = append(view.cumulativeSpare, spare)
+			// A relay that refuses viewers although it has free slots would lower the share of all others.
+			if member.Availability.State == availability.Open || member.ViewerCount >= member.Capacity {
+				view.viewerCount += member.ViewerCount
+				view.capacity += member.Capacity
+			}
 		} else if member.Role == membership.RoleGateway {
 			view.gateways = append(view.gateways, member.ID)
 		}
@@ -57,4 +61,7 @@ func (v *regionView) findRank(hash rendezvous.ShowHash, id ids.RelayID) (rank in
 	return rank
 }
 
-func hasCapacity(relay *membership.Member) bool { return relay.ViewerCount < relay.Capacity }
+// usableCapacity returns how many viewers relay serves without degrading any.
+func usableCapacity(relay *membership.Member) int {
+	return relay.Availability.LimitCapacity(relay.Capacity)
+}

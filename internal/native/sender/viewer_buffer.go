@@ -49,8 +49,12 @@ func (s *Sender) shouldCopyAudio(now time.Duration) bool {
 // with a herd would send less than the show's bitrate to slow links, whose bursts are small.
 func (s *Sender) latePollCredit(now time.Duration) int {
 	isRefilling := s.isContinued && now-s.pathStartTime < maxFillDuration
-	if !isRefilling || s.path.HasShallowBuffer() || s.path.IsCongested(now) {
-		return s.burstSize() / 2
+	switch {
+	case s.path.HasShallowBuffer() || s.path.IsCongested(now):
+	case s.usesLargeBatches():
+		return max(maxLatePollCredit+s.path.BurstSize()/2-s.burstSize(), 0) // The larger burst is part of the credit.
+	case isRefilling:
+		return max(maxLatePollCredit, s.burstSize()/2)
 	}
-	return max(maxLatePollCredit, s.burstSize()/2)
+	return s.burstSize() / 2
 }

@@ -21,20 +21,28 @@ const (
 
 // NodeStatus describes one node.
 type NodeStatus struct {
-	Name           string    `json:"name"`
-	Role           string    `json:"role"`
-	Region         string    `json:"region"`
-	Version        string    `json:"version"`
-	Time           time.Time `json:"time"`
-	Ready          bool      `json:"ready"`
-	NotReadyReason string    `json:"not_ready_reason,omitempty"`
-	KeyRevision    int       `json:"key_revision"`
-	ViewerCount    int       `json:"viewer_count"`
-	Capacity       int       `json:"capacity"`
-	OriginOnly     bool      `json:"origin_only,omitempty"`
-	JoinCount      uint64    `json:"join_count"`
-	ResumeCount    uint64    `json:"resume_count"`
-	Playback       *Playback `json:"playback,omitempty"` // Only on a relay.
+	Name           string        `json:"name"`
+	Role           string        `json:"role"`
+	Region         string        `json:"region"`
+	Version        string        `json:"version"`
+	Time           time.Time     `json:"time"`
+	Ready          bool          `json:"ready"`
+	NotReadyReason string        `json:"not_ready_reason,omitempty"`
+	KeyRevision    int           `json:"key_revision"`
+	ViewerCount    int           `json:"viewer_count"`
+	Capacity       int           `json:"capacity"`
+	OriginOnly     bool          `json:"origin_only,omitempty"`
+	JoinCount      uint64        `json:"join_count"`
+	ResumeCount    uint64        `json:"resume_count"`
+	Playback       *Playback     `json:"playback,omitempty"`     // Only on a relay.
+	Availability   *Availability `json:"availability,omitempty"` // Only on a relay.
+}
+
+// Availability says whom a relay serves, why, and how many more viewers it invites.
+type Availability struct {
+	State         string `json:"state"`
+	Reason        string `json:"reason"`
+	SpareCapacity int    `json:"spare_capacity"`
 }
 
 // Session describes one connection of a relay. Hashes are hexadecimal.

@@ -242,6 +242,13 @@ components:
         viewer_count: {type: integer}
         capacity: {type: integer}
         origin_only: {type: boolean, description: The relay takes hosts and no viewers.}
+        availability:
+          type: object
+          description: On a relay, whom it serves and why.
+          properties:
+            state: {type: string, enum: [open, resumes_only, closed, evacuating]}
+            reason: {type: string, description: "none, cpu, uplink, slots, draining, isolated, origin_only or access_unknown."}
+            spare_capacity: {type: integer, description: Further viewers that the relay invites.}
         join_count: {type: integer, format: int64, description: Viewers admitted by a full handshake since the process started.}
         resume_count: {type: integer, format: int64, description: Tickets redeemed since the process started.}
         playback:

@@ -19,12 +19,12 @@ type passivePeer struct {
 	path udpio.Path
 }
 
-func (p *passivePeer) Path() udpio.Path                    { return p.path }
-func (*passivePeer) Poll(time.Time) time.Time              { return time.Time{} }
-func (*passivePeer) RequestMove(time.Time)                 {}
-func (*passivePeer) Release(time.Time, control.Status)     {}
-func (*passivePeer) AddPollState(*prefetch.WorkingSet)     {}
-func (*passivePeer) AddFeedbackState(*prefetch.WorkingSet) {}
+func (p *passivePeer) Path() udpio.Path                     { return p.path }
+func (*passivePeer) Poll(time.Time) time.Time               { return time.Time{} }
+func (*passivePeer) RequestMove(time.Time, shard.Move) bool { return false }
+func (*passivePeer) Release(time.Time, control.Status)      {}
+func (*passivePeer) AddPollState(*prefetch.WorkingSet)      {}
+func (*passivePeer) AddFeedbackState(*prefetch.WorkingSet)  {}
 
 // subscription is the relaylink.Source of one show for one child. As a session it is listed, counted, checked for
 // a retired key, and awaited by a drain.

@@ -7,7 +7,6 @@ import (
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/native/sender"
 	"github.com/liverelay/liverelay/internal/support/metric"
-	"github.com/liverelay/liverelay/internal/transport"
 )
 
 // minRewindInterval exceeds the round trip of a slow link, so that a retransmission that crossed the
@@ -73,11 +72,5 @@ func (c *connection) pollMedia(now time.Time) time.Time {
 	if writer.Err() != nil {
 		c.session.Close(now, control.StatusUnknownConnection)
 	}
-	if !c.session.IsMoving {
-		return deadline
-	}
-	if !now.Before(c.nextNoticeTime) {
-		c.RequestMove(now)
-	}
-	return transport.PickEarlier(deadline, c.nextNoticeTime)
+	return deadline
 }

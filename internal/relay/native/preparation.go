@@ -42,7 +42,7 @@ func (s *session) checkPreparation(now time.Time, sentByteCount uint64) control.
 	switch {
 	case !now.Before(s.preparation.endTime) || sentByteCount >= control.MaxPreparedByteCount:
 		return control.StatusSessionExpired
-	case now.Sub(s.lastInputTime) >= SlotTimeout || s.IsMoving:
+	case now.Sub(s.lastInputTime) >= SlotTimeout || s.IsEvacuating():
 		return control.StatusUnknownConnection
 	case now.Before(s.preparation.accessCheckTime):
 		return control.StatusOK

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/crypto/dtls13"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
@@ -79,6 +80,7 @@ func (h *Handler) refuseResume(now time.Time, request inboundRequest, tickets *a
 	group := h.server.group
 	status := group.Admission.Admit(admission.Request{
 		Role:          admission.RoleViewer,
+		Need:          admission.NeedResume,
 		Show:          tickets.Show,
 		Identity:      &tickets.Identity,
 		SessionExpiry: tickets.SessionExpiry,
@@ -91,8 +93,11 @@ func (h *Handler) refuseResume(now time.Time, request inboundRequest, tickets *a
 		return &control.Response{Transaction: transaction, Status: status}
 	case !group.GetWallTime().Before(tickets.Expiry) || isUsed && *firstUse != transaction:
 		return &control.Response{Transaction: transaction, Status: control.StatusSpent}
-	case status == control.StatusRetryAfter || isUsed:
+	case status == control.StatusRetryAfter:
+		return h.server.buildRefusal(tickets.Show, transaction)
+	case isUsed:
 		// A late copy of a closed resume must not get StatusSpent, which would make the viewer drop its other tickets.
+		group.Admission.CountRefusal(availability.ReasonTicketInUse)
 		return h.server.buildRefusal(tickets.Show, transaction)
 	default:
 		return nil

@@ -43,7 +43,6 @@ type session struct {
 	consentTime time.Time
 
 	epochReports reportSchedule
-	placement    deferredPlacement
 	tickets      ticketState
 	reported     playbackTotals
 	// preparation is nil unless the state is sessionPrepared.
@@ -66,9 +65,9 @@ func (s *session) verifyToken(token string, early *earlyMedia) (auth.Identity, e
 }
 
 // admitToken verifies a viewer's token and its access to the show. It takes no slot.
-func (s *session) admitToken(token string, early *earlyMedia) (auth.Identity, control.Status) {
+func (s *session) admitToken(hello *control.Hello, early *earlyMedia) (auth.Identity, control.Status) {
 	group := s.server.group
-	identity, err := s.verifyToken(token, early)
+	identity, err := s.verifyToken(hello.Token, early)
 	switch {
 	case errors.Is(err, auth.ErrKeyPending):
 		return identity, control.StatusPending
@@ -78,8 +77,11 @@ func (s *session) admitToken(token string, early *earlyMedia) (auth.Identity, co
 		group.Logger.Debug("refused a token", "show", s.Show, "address", s.Peer().Path().Remote, "error", err)
 		return identity, control.StatusUnauthorized
 	}
-	status := group.Admission.Admit(admission.Request{Role: admission.RoleViewer, Show: s.Show, Identity: &identity})
-	return identity, status
+	request := admission.Request{Role: admission.RoleViewer, Show: s.Show, Identity: &identity}
+	if hello.IsPreparation {
+		request.Need = admission.NeedOptional
+	}
+	return identity, group.Admission.Admit(request)
 }
 
 // join opens a new session for an admitted identity, or returns why not.
@@ -130,7 +132,7 @@ func (s *session) isSuspended(now time.Time) bool {
 
 // pollSilent frees the slot of an unresponsive viewer, and closes the session when its consent ends.
 func (s *session) pollSilent(now time.Time) (deadline time.Time) {
-	if !s.IsMoving {
+	if !s.IsEvacuating() {
 		s.MarkSilent()
 		deadline = s.consentTime.Add(ConsentTimeout)
 	}

@@ -5,19 +5,19 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/support/timerwheel"
 )
 
 // audience is the sessions of one shard that read one stream. A new frame costs one task per audience.
 type audience struct {
-	wheel       *timerwheel.Wheel[*Session]
 	sessions    []*Session
 	unsubscribe func()
 	isNotified  atomic.Bool
+	// evacuationStartTime is zero unless the relay is evacuating the audience.
+	evacuationStartTime time.Time
 }
 
 func (s *Shard) addAudience(stream *media.Stream) *audience {
-	added := &audience{wheel: s.wheel}
+	added := &audience{}
 	s.audiences[stream] = added
 	requestPolls := added.requestPolls // A method value allocates, so it is made once.
 	added.unsubscribe = stream.Subscribe(func() {
@@ -60,7 +60,7 @@ func (a *audience) requestPolls(now time.Time) {
 	for _, session := range a.sessions {
 		if !now.Before(session.HoldEndTime) {
 			// RequestPoll would read a second cache line of each session.
-			a.wheel.Expire(&session.timer)
+			session.wheel.Expire(&session.timer)
 		}
 	}
 }

@@ -12,11 +12,11 @@ import (
 
 type inactiveHandler struct{ hasPeer bool }
 
-func (*inactiveHandler) HandleDatagram(time.Time, *udpio.Datagram) {}
-func (*inactiveHandler) RefuseOverdueHandshakes(time.Time)         {}
-func (*inactiveHandler) RunHandshakes(time.Time) bool              { return false }
-func (*inactiveHandler) RunMaintenance(time.Time)                  {}
-func (h *inactiveHandler) IsIdle() bool                            { return !h.hasPeer }
+func (*inactiveHandler) HandleDatagram(time.Time, *udpio.Datagram)              {}
+func (*inactiveHandler) RefuseOverdueHandshakes(time.Time)                      {}
+func (*inactiveHandler) RunHandshakes(time.Time, admission.HandshakeQuota) bool { return false }
+func (*inactiveHandler) RunMaintenance(time.Time)                               {}
+func (h *inactiveHandler) IsIdle() bool                                         { return !h.hasPeer }
 
 func TestOnlyAShardWithoutRecentPeersSleepsThroughMaintenance(t *testing.T) {
 	now := time.Unix(1_800_000_000, 0)

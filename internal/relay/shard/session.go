@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
+	"github.com/liverelay/liverelay/internal/relay/overload"
 	"github.com/liverelay/liverelay/internal/support/prefetch"
 	"github.com/liverelay/liverelay/internal/support/timerwheel"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
@@ -58,8 +60,9 @@ const (
 type Peer interface {
 	// Poll sends what is due and returns the next deadline. It may close the session.
 	Poll(now time.Time) time.Time
-	// RequestMove asks the remote side to use another relay. It may clear IsMoving or close the session.
-	RequestMove(now time.Time)
+	// RequestMove asks the remote side to use another relay. It may close the session, and
+	// returns false if it could not ask.
+	RequestMove(now time.Time, move Move) bool
 	// Release frees the peer's state. Unless reason is StatusOK, it tells the remote side.
 	Release(now time.Time, reason control.Status)
 	Path() udpio.Path
@@ -84,21 +87,25 @@ type Session struct {
 	timer timerwheel.Timer[*Session]
 	// HoldEndTime is the time before which a new frame needs no poll.
 	HoldEndTime time.Time
-	peer        Peer
-	shard       *Shard
+	// wheel belongs to the session's urgency.
+	wheel *timerwheel.Wheel[*Session]
+	peer  Peer
+	shard *Shard
 	// owner is shard, for other goroutines.
 	owner atomic.Pointer[Shard]
 
 	state     State
 	holdsSlot bool
-	// IsMoving is set while the remote side is being asked to use another relay.
-	IsMoving bool
 
 	workingSets workingSets
 
 	feed          *cascade.Feed
 	audience      *audience
 	audienceIndex int
+
+	firstPollTime time.Time
+	move          moveState
+	loadHistory   overload.ViewerHistory
 
 	Descriptor
 }
@@ -116,6 +123,7 @@ func (s *Session) Initialize(shard *Shard, peer Peer, kind Kind, show string) {
 // bindToShard sets the fields that refer to the session's shard.
 func (s *Session) bindToShard(shard *Shard) {
 	s.shard = shard
+	s.wheel = shard.scheduler[s.findUrgency(s.firstPollTime, time.Time{})]
 }
 
 // Peer returns the session's protocol-specific part.
@@ -190,6 +198,8 @@ func (s *Session) Reactivate() bool {
 	hasSlot := s.AcquireSlot()
 	if hasSlot {
 		s.state = StateActive
+		s.move.isEvacuating = false
+		s.shard.load.hasLimits = true // The limits from before the silence must be replaced.
 		s.joinAudience()
 	}
 	return hasSlot
@@ -198,7 +208,7 @@ func (s *Session) Reactivate() bool {
 // RequestPoll makes the shard poll the session as soon as it can.
 func (s *Session) RequestPoll() {
 	if s.state != StateClosed {
-		s.shard.wheel.Expire(&s.timer)
+		s.wheel.Expire(&s.timer)
 	}
 }
 
@@ -224,6 +234,9 @@ func (s *Session) Close(now time.Time, reason control.Status) {
 func (s *Session) AcquireSlot() bool {
 	if !s.holdsSlot {
 		s.holdsSlot = s.shard.group.Admission.Slots(s.Kind.Role()).Acquire()
+	}
+	if !s.holdsSlot {
+		s.shard.group.Admission.CountRefusal(availability.ReasonSlots)
 	}
 	return s.holdsSlot
 }

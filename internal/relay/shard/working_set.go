@@ -1,6 +1,9 @@
 package shard
 
-import "github.com/liverelay/liverelay/internal/support/prefetch"
+import (
+	"github.com/liverelay/liverelay/internal/support/prefetch"
+	"github.com/liverelay/liverelay/internal/support/timerwheel"
+)
 
 // workingSets lists the memory that a session's next poll and next feedback will use.
 type workingSets struct {
@@ -30,8 +33,8 @@ func (s *Session) updateWorkingSets() {
 }
 
 // prefetchDueSessions loads the working set of the session that is due next, and the list of the one after it.
-func (s *Shard) prefetchDueSessions() {
-	first, second := s.wheel.PeekExpired()
+func prefetchDueSessions(wheel *timerwheel.Wheel[*Session]) {
+	first, second := wheel.PeekExpired()
 	if first != nil {
 		first.Value.workingSets.poll.Load()
 	}

@@ -38,7 +38,8 @@ type session struct {
 	local, remote peer.Credentials
 	transport     *peer.Peer
 	hasConnected  bool
-	// moveDeadline is when a moving session is closed.
+	holdsFrames   bool
+	// moveDeadline is when a moving session is closed, or zero.
 	moveDeadline time.Time
 
 	// passJoin is nil unless the viewer has joined with a pass. Its sender is nil until mediaStartDeadline at most.
@@ -164,11 +165,12 @@ func (s *session) Poll(now time.Time) time.Time {
 		s.Close(now, control.StatusRetryAfter)
 		return time.Time{}
 	}
-	if s.IsMoving && !now.Before(s.moveDeadline) {
+	if !s.moveDeadline.IsZero() && !now.Before(s.moveDeadline) {
 		s.Close(now, control.StatusRedirect)
 		return time.Time{}
 	}
 	deadline := s.transport.Poll(now, s.Shard().Conn())
+	s.startBatch(now)
 	switch {
 	case s.passJoin != nil && s.sender == nil:
 		deadline = transport.PickEarlier(deadline, s.pollPassJoin(now))

@@ -10,20 +10,21 @@ import (
 
 // Factory creates and registers metrics. It panics on a duplicate.
 type Factory struct {
-	factory promauto.Factory
-	labels  prometheus.Labels
+	registerer prometheus.Registerer
+	factory    promauto.Factory
+	labels     prometheus.Labels
 }
 
 // NewFactory returns a Factory that registers with registerer, or nowhere if that is nil.
 func NewFactory(registerer prometheus.Registerer) Factory {
-	return Factory{factory: promauto.With(registerer)}
+	return Factory{registerer: registerer, factory: promauto.With(registerer)}
 }
 
 // WithLabel returns a Factory whose metrics have this label too.
 func (f Factory) WithLabel(name, value string) Factory {
 	labels := prometheus.Labels{name: value}
 	maps.Copy(labels, f.labels)
-	return Factory{f.factory, labels}
+	return Factory{f.registerer, f.factory, labels}
 }
 
 // NewCounter returns a registered counter.

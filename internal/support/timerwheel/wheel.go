@@ -104,6 +104,16 @@ func (w *Wheel[T]) PeekExpired() (first, second *Timer[T]) {
 	return first, first.next
 }
 
+// LongestWait returns how long the next result of PopExpired had been due at the latest Advance, or false if no timer
+// was due.
+func (w *Wheel[T]) LongestWait() (time.Duration, bool) {
+	timer := w.expired.next
+	if timer == &w.expired {
+		return 0, false
+	}
+	return time.Duration(w.tick-timer.tick) * Resolution, true
+}
+
 // Advance queues the timers that are due at now.
 func (w *Wheel[T]) Advance(now time.Time) {
 	for target := int64(now.Sub(w.start) / Resolution); w.tick < target; {

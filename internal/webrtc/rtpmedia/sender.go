@@ -151,11 +151,6 @@ func (s *Sender) GetStatistics() SenderStatistics {
 	return statistics
 }
 
-// IsCongested reports whether the path has recently made the Sender back off.
-func (s *Sender) IsCongested(now time.Time) bool {
-	return s.congestion.path.IsCongested(now.Sub(s.startTime))
-}
-
 // SetInitialRTT implements transport.RTTObserver.
 func (s *Sender) SetInitialRTT(rtt time.Duration) {
 	s.congestion.path, s.repeatsFirstKeyframe = congestion.NewEstimator(congestion.Path{RTT: rtt}), rtt >= minRepeatRTT

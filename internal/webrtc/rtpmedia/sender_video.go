@@ -66,7 +66,7 @@ func (s *Sender) startNextFrame(now time.Duration) time.Duration {
 		s.cursor.minLag = noDeadline
 	}
 	frame, dueTime := s.cursor.pickFrame(now, s.congestion.path.RTT(), int(8*s.congestion.getCapacity())-s.stream.GetBitrate(media.AudioTrack))
-	if frame == nil {
+	if frame == nil || s.cursor.suspendVideo(frame) {
 		return noDeadline
 	}
 	if dueTime > now+timerResolution {
@@ -132,7 +132,7 @@ func (s *Sender) needsProbe(now time.Duration) bool {
 		return false
 	}
 	largest, ok := congestion.PickRendition(s.stream, math.MaxInt)
-	return ok && largest != s.cursor.last.Track && !c.path.IsCongested(now)
+	return ok && largest != s.cursor.last.Track && !c.path.IsCongested(now) && !s.cursor.limits.UsesLargeBatches
 }
 
 // restartAfterOutage returns a viewer to the cached keyframe if its link was down for longer than

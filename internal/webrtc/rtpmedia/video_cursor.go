@@ -43,6 +43,7 @@ type videoCursor struct {
 	// minLag is the least distance to the newest frame since the last jump.
 	minLag time.Duration
 	policy congestion.RenditionPolicy
+	limits congestion.ServiceLimits
 	// startTime is when the last packet of the first keyframe was sent.
 	startTime time.Duration
 }
@@ -85,7 +86,7 @@ func (c *videoCursor) requestEvictedKeyframes() {
 
 // pickTarget returns the rendition that the viewer should get.
 func (c *videoCursor) pickTarget(now time.Duration, capacity int) (track media.Track, ok bool) {
-	viewer := congestion.Viewer{AvailableBitrate: capacity}
+	viewer := congestion.Viewer{AvailableBitrate: capacity, MaxBitrate: c.limits.MaxBitrate}
 	if c.last != nil && c.last.Generation == c.stream.GetGeneration() {
 		viewer.Track = c.last.Track
 		next, latest := c.stream.GetFrame(c.last.Track, c.last.Position+1), c.stream.GetLatest(c.last.Track)

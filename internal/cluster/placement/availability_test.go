@@ -1,0 +1,49 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/liverelay/liverelay/internal/cluster/availability"
+)
+
+func TestRelayThatIsNotOpenAttractsNoViewers(t *testing.T) {
+	for name, test := range map[string]struct {
+		value        availability.Value
+		takesResumes bool
+	}{
+		"short of CPU":             {availability.Value{State: availability.ResumesOnly}, true},
+		"at its measured capacity": {availability.Value{MeasuredCapacity: 800}, true},
+		"closed":                   {availability.Value{State: availability.Closed}, false},
+		"cut off from the show":    {availability.Value{CutOffShows: availability.NewShowFilter(testShow)}, false},
+	} {
+		members := makeMembers(3)
+		members[0].ViewerCount, members[1].ViewerCount, members[2].ViewerCount = 1400, 1400, 800
+		members[2].Availability = test.value
+		balancer := newIdleBalancer(members)
+		balancer.AddViewers(1400)
+		for range 100 {
+			balancer.SmoothViewerCount()
+		}
+		for seed := range uint64(50) {
+			if target, isRedirected := balancer.PlaceViewer(testShow, seed); isRedirected {
+				t.Fatalf("%s, seed %d: a join was redirected to %v", name, seed, target)
+			}
+			if balancer.placer.PickViewerRelays(testShow, seed, 0)[0].ID == members[2].ID {
+				t.Fatalf("%s, seed %d: the relay is first in a pass", name, seed)
+			}
+			open, alternates := balancer.PickOpenRelays(testShow, seed, 4), balancer.PickAlternates(testShow, seed, 4)
+			if len(open) != 1 || alternates[0].ID != members[1].ID || (len(alternates) == 2) != test.takesResumes {
+				t.Fatalf("%s, seed %d: open relays = %v, alternates = %v", name, seed, open, alternates)
+			}
+		}
+	}
+}
+
+func TestGatewayTriesRelaysWhoseGossipMayBeOutdated(t *testing.T) {
+	members := makeMembers(2)
+	members[0].Availability.State, members[1].ViewerCount = availability.Closed, simulatedCapacity
+	relays := newPlacer(newIdleRegion(members)).PickViewerRelays(testShow, 1, 0)
+	if len(relays) != 1 || relays[0].ID != members[0].ID {
+		t.Errorf("relays = %v, expected only the one with a free slot", relays)
+	}
+}

@@ -1,0 +1,42 @@
+package chunk
+
+import "time"
+
+// The bounds that a receiver applies to an OverloadHint.
+const (
+	MaxHintedSilenceTimeout = 700 * time.Millisecond
+	MaxHintLifetime         = 4 * time.Second
+)
+
+const (
+	hintFieldBits      = 12
+	hintFieldMask      = 1<<hintFieldBits - 1
+	videoSuspendedFlag = 1 << (2 * hintFieldBits)
+)
+
+// OverloadHint says that the relay is alive but short of CPU time.
+type OverloadHint struct {
+	// SilenceTimeout is the least silence timeout for the next Lifetime.
+	SilenceTimeout, Lifetime time.Duration
+	// IsVideoSuspended means that this viewer gets only audio.
+	IsVideoSuspended bool
+}
+
+// Encode returns the flags in the high 8 bits, then Lifetime and SilenceTimeout in milliseconds, in 12 bits each.
+func (h OverloadHint) Encode() uint32 {
+	value := uint32(min(h.Lifetime, MaxHintLifetime).Milliseconds())<<hintFieldBits |
+		uint32(min(h.SilenceTimeout, MaxHintedSilenceTimeout).Milliseconds())
+	if h.IsVideoSuspended {
+		value |= videoSuspendedFlag
+	}
+	return value
+}
+
+// DecodeOverloadHint is the inverse of OverloadHint.Encode. It applies the bounds, and ignores unknown flags.
+func DecodeOverloadHint(value uint32) OverloadHint {
+	return OverloadHint{
+		SilenceTimeout:   min(time.Duration(value&hintFieldMask)*time.Millisecond, MaxHintedSilenceTimeout),
+		Lifetime:         min(time.Duration(value>>hintFieldBits&hintFieldMask)*time.Millisecond, MaxHintLifetime),
+		IsVideoSuspended: value&videoSuspendedFlag != 0,
+	}
+}

@@ -1,0 +1,89 @@
+package sender
+
+import (
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/congestion"
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/native/chunk"
+)
+
+const lowTrack = media.FirstVideoTrack + 1
+
+// simulcastPeer plays a show with a second rendition of a tenth of the bitrate.
+type simulcastPeer struct {
+	*testPeer
+	t            *testing.T
+	frameCount   int
+	acceptsHints bool
+}
+
+func newSimulcastPeer(t *testing.T, acceptsHints bool) *simulcastPeer {
+	config := Config{Stream: media.NewStream(), RTT: 20 * time.Millisecond}
+	peer := &simulcastPeer{testPeer: newTestPeer(config), t: t, acceptsHints: acceptsHints}
+	peer.playFrames(370) // Beyond maxFillDuration, and 10 frames after a keyframe.
+	return peer
+}
+
+// playFrames returns how many of the frame intervals had video.
+func (p *simulcastPeer) playFrames(count int) (sendCount int) {
+	for range count {
+		low := newVideoFrame(p.frameCount)
+		low.Track, low.Data = lowTrack, low.Data[:len(low.Data)/10]
+		p.sender.config.Stream.Append(newVideoFrame(p.frameCount))
+		p.sender.config.Stream.Append(low)
+		p.frameCount++
+		previousTime := p.sender.videoTime
+		if p.pollFor(p.t, testFrameInterval); p.sender.videoTime != previousTime {
+			sendCount++
+		}
+		p.sendFeedback(chunk.Feedback{Bitmap: allReceived, AcceptsHints: p.acceptsHints})
+	}
+	return sendCount
+}
+
+func (p *simulcastPeer) requireVideo(expectedTrack media.Track, expectsSuspension bool) {
+	p.t.Helper()
+	if load, _ := p.sender.MeasureLoad(p.now); load.Track != expectedTrack || load.IsSuspended != expectsSuspension {
+		p.t.Fatalf("frame %d: load = %+v, expected track %d and suspension %v",
+			p.frameCount, load, expectedTrack, expectsSuspension)
+	}
+}
+
+func TestSuspensionBridgesTheTimeToALowerRendition(t *testing.T) {
+	peer := newSimulcastPeer(t, true)
+	peer.sender.SetServiceLimits(congestion.ServiceLimits{MaxBitrate: 1, SuspensionBitrate: 500_000})
+	if sendCount := peer.playFrames(50); sendCount > 0 {
+		t.Fatalf("%d sends of suspended video, expected 0", sendCount)
+	}
+	peer.requireVideo(media.FirstVideoTrack, true)
+	peer.playFrames(2)
+	peer.requireVideo(lowTrack, false)
+	peer.sender.SetServiceLimits(congestion.ServiceLimits{})
+	peer.playFrames(62)
+	peer.requireVideo(media.FirstVideoTrack, false)
+}
+
+func TestLargeBatchesFollowAHintThatThePeerUnderstands(t *testing.T) {
+	for acceptsHints, hintType := range map[bool]uint8{true: chunk.TypeOverloadHint, false: chunk.TypeIdleKeepalive} {
+		peer := newSimulcastPeer(t, acceptsHints)
+		peer.sender.SetServiceLimits(congestion.ServiceLimits{UsesLargeBatches: true})
+		unhintedCount := peer.playFrames(16)
+		hint := chunk.OverloadHint{SilenceTimeout: 350 * time.Millisecond, Lifetime: 3 * time.Second}
+		if peer.sender.AnnounceOverload(peer.now, peer, hint); peer.lastHeader.PayloadType != hintType {
+			t.Fatalf("the hint has type %d, expected %d", peer.lastHeader.PayloadType, hintType)
+		}
+		hintedCount := 0
+		for range 16 {
+			hintedCount += peer.playFrames(1)
+			if !acceptsHints && peer.lastHeader.PayloadType != hintType {
+				t.Fatalf("a send ended with type %d, expected an idle keepalive", peer.lastHeader.PayloadType)
+			}
+		}
+		if unhintedCount < 8 || hintedCount > 5 {
+			t.Errorf("16 frames took %d sends before the hint and %d after, expected at least 8 and at most 5",
+				unhintedCount, hintedCount)
+		}
+	}
+}

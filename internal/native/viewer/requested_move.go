@@ -1,0 +1,56 @@
+package viewer
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+// A relay that evacuates repeats its redirect notice every 100 ms. One that only suggests a move sends a single notice.
+const (
+	// moveRequestLifetime is how long a notice applies. It covers the wait for the session's first tickets.
+	moveRequestLifetime = ticketRetryInterval + 500*time.Millisecond
+	// Notices that continue for evacuationDelay make the move mandatory.
+	evacuationDelay = 800 * time.Millisecond
+)
+
+// handleMoveRequest starts or prolongs the move that a redirect notice asks for.
+func (r *recovery) handleMoveRequest(now time.Time) {
+	r.requireMove(now, relayDraining)
+	r.moveExpiry = now.Add(moveRequestLifetime)
+	if len(r.candidates) > 0 {
+		r.decisionTime = now
+	}
+}
+
+// isMoveRequested reports whether the viewer moves only because its working relay has asked for that.
+func (r *recovery) isMoveRequested() bool {
+	return r.relayState == relayDraining && r.path == pathConfirmed
+}
+
+// isMoveOptional reports whether the relay has not yet insisted on a requested move. Such a move needs a target with
+// spare capacity, and stays in the region.
+func (r *recovery) isMoveOptional() bool {
+	return r.isMoveRequested() && r.moveExpiry.Sub(r.startTime) < moveRequestLifetime+evacuationDelay
+}
+
+// expireMoveRequest lets the viewer stay. It may end the recovery.
+func (r *recovery) expireMoveRequest(now time.Time) {
+	r.moveExpiry = time.Time{}
+	if r.relayState == relayDraining {
+		r.relayState = relayServing
+		r.endIfRecovered(now)
+	}
+}
+
+// chooseProbeKind returns control.ProbeForSpareCapacity if the viewer can stay where it is.
+func (e *Engine) chooseProbeKind(now time.Time) uint8 {
+	canStay := e.IsVideoSuspended(now)
+	if e.recovery != nil {
+		canStay = e.recovery.isMoveOptional()
+	}
+	if canStay {
+		return control.ProbeForSpareCapacity
+	}
+	return control.ProbeForResume
+}

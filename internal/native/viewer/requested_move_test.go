@@ -1,0 +1,54 @@
+package viewer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+// startBesideFullRelays returns a viewer whose alternates all refuse it.
+func startBesideFullRelays(t *testing.T) *simulation {
+	s := startPlaying(t)
+	s.isGossipStale = true
+	for _, relay := range s.relays[1:homeRelayCount] {
+		relay.isFull = true
+	}
+	return s
+}
+
+func (s *simulation) evacuateFor(duration time.Duration) {
+	const noticeInterval = 100 * time.Millisecond
+	for range duration / noticeInterval {
+		s.relays[0].sendNotice(control.StatusRedirect)
+		s.runFor(noticeInterval)
+	}
+}
+
+func TestOptionalMoveExpiresAndStaysInTheRegion(t *testing.T) {
+	s := startBesideFullRelays(t)
+	s.relays[0].sendNotice(control.StatusRedirect)
+	s.runFor(moveRequestLifetime + cleanRTT)
+	if s.engine.recovery != nil {
+		s.failf("the recovery has outlasted moveRequestLifetime = %v", moveRequestLifetime)
+	}
+	s.runFor(5 * time.Second)
+	s.requirePlaying(1, 0)
+}
+
+func TestEvacuationMayLeaveTheRegion(t *testing.T) {
+	s := startBesideFullRelays(t)
+	s.evacuateFor(4 * time.Second)
+	s.requirePlaying(2, 0)
+}
+
+func TestViewerStaysOnceAnEvacuationEnds(t *testing.T) {
+	s := startBesideFullRelays(t)
+	s.relays[homeRelayCount].isUnreachable = true
+	s.evacuateFor(2 * time.Second)
+	for _, relay := range s.relays {
+		relay.isFull = false
+	}
+	s.runFor(3 * time.Second)
+	s.requirePlaying(1, 0)
+}

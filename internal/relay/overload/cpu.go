@@ -1,0 +1,190 @@
+package overload
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+const (
+	// Video is late from lateThreshold, which exceeds a large batch and a keyframe's transfer. From criticalThreshold,
+	// a playout buffer of 800 ms does not last until a lower rendition's keyframe.
+	lateThreshold     = 260 * time.Millisecond
+	criticalThreshold = 420 * time.Millisecond
+	// A keyframe saturates a relay with spare capacity for fewer than sustainedSampleCount samples.
+	sustainedSampleCount = 4
+	// minSampleCount samples cover two large batches, so their mean load is a measurement.
+	minSampleCount = 3
+
+	// A pause is at least minPause. Its backlog is no overload, unless the relay was already saturated, or the
+	// previous pause was within pauseMemory.
+	minPause    = 150 * time.Millisecond
+	pauseMemory = 2 * time.Second
+
+	// An episode of overload ends after episodeGap without late video.
+	episodeGap = time.Second
+	// While herdShare of the viewers are starting, their handshakes and backlogs hide the capacity. The playout buffers
+	// absorb that, so the first herdDuration of such an episode degrades nobody.
+	herdShare    = 0.3
+	herdDuration = 2 * time.Second
+
+	// smoothingDuration averages over the keyframes of a usual GOP.
+	smoothingDuration = 1500 * time.Millisecond
+	// saturatedLoadGain averages the load over about a second of saturation.
+	saturatedLoadGain = 0.1
+	// usableShare of the load at saturation is the capacity. The rest clears the backlog, and each keyframe's.
+	usableShare = 0.85
+	// Video is suspended only beyond suspensionShare of that load.
+	suspensionShare = 0.9
+	// If video is still late renditionDelay after a decrease, the capacity falls to persistentDecrease of the load.
+	renditionDelay     = 3 * time.Second
+	persistentDecrease = 0.9
+
+	// The capacity grows after an episode, by slowProbeRate a second. Idle time raises
+	// that rate, up to fastProbeRate. Under a CPU quota it proves little, and throttledProbeRate is the limit.
+	slowProbeRate      = 0.015
+	throttledProbeRate = 0.06
+	fastProbeRate      = 0.7
+	// Above maxProbingBusyShare, more load would only make video late again.
+	maxProbingBusyShare = 0.93
+	// throttleMemory spans the time between two keyframes, at which a generous quota still throttles.
+	throttleMemory = 2200 * time.Millisecond
+	// A quota that has stopped throttling may still exist. For quotaMemory, the capacity grows fast only to
+	// quotaHeadroom times the demand, so that the relay restores its viewers but is not refilled.
+	quotaMemory   = time.Minute
+	quotaHeadroom = 1.1
+	// maxCapacity exceeds the load of any relay. An estimate that reaches it is forgotten.
+	maxCapacity = 1e12
+)
+
+// growCapacity returns 0, which is no limit, from maxCapacity on.
+func growCapacity(capacity, ratePerSecond float64, elapsed time.Duration) float64 {
+	if capacity *= math.Exp(ratePerSecond * min(elapsed, time.Minute).Seconds()); capacity >= maxCapacity {
+		return 0
+	}
+	return capacity
+}
+
+// severity says which steps the latest sample justifies.
+type severity uint8
+
+const (
+	severityNone severity = iota
+	// severityLate justifies lower renditions.
+	severityLate
+	// severityCritical means that those come too late or do not suffice.
+	severityCritical
+)
+
+// cpuEstimator measures the load that the relay's CPU time allows: what it carried when video last ran late, raised by
+// probing.
+type cpuEstimator struct {
+	// capacity is a load, or 0 until video has run late.
+	capacity                float64
+	meanBusyShare, meanLoad float64
+
+	// saturatedCount is the number of consecutive saturated samples.
+	saturatedCount int
+	// saturatedLoad is the smoothed load of loadSampleCount saturated samples, the latest at saturationTime.
+	saturatedLoad   float64
+	loadSampleCount int
+	saturationTime  time.Time
+	// lateness is 0 unless the relay is saturated and its video is late.
+	lateness time.Duration
+	severity severity
+
+	// maxEpisodeCapacity bounds the capacity from episodeStartTime to lateTime. It was set at decreaseTime.
+	maxEpisodeCapacity                       float64
+	episodeStartTime, decreaseTime, lateTime time.Time
+	// throttleTime is when the shards last waited for a CPU, as under a quota.
+	throttleTime               time.Time
+	pauseTime, pauseExcuseTime time.Time
+}
+
+func (e *cpuEstimator) update(now time.Time, total *Sample) {
+	e.severity = severityNone
+	weight := 1 - math.Exp(-float64(total.Duration)/float64(smoothingDuration))
+	e.meanLoad += weight * (total.carriedLoad() - e.meanLoad)
+	if e.isAfterSinglePause(now, total.Pause) {
+		e.saturatedCount, e.lateness = 0, 0
+		return
+	}
+	e.meanBusyShare += weight * (total.BusyShare - e.meanBusyShare)
+	e.recordSaturation(now, total)
+	switch {
+	case e.lateness > 0:
+		e.lowerCapacity(now, total)
+	case now.Sub(e.lateTime) >= episodeGap:
+		e.capacity = growCapacity(e.capacity, e.chooseProbeRate(now, total), max(total.Duration-total.Pause, 0))
+	}
+}
+
+// isAfterSinglePause gives the backlog of a pause twice its duration, which suffices up to two thirds of the capacity.
+func (e *cpuEstimator) isAfterSinglePause(now time.Time, pause time.Duration) bool {
+	if pause >= minPause {
+		e.pauseExcuseTime = now
+		if now.Sub(e.pauseTime)-pause > pauseMemory && e.saturatedCount < minSampleCount {
+			e.pauseExcuseTime = now.Add(min(2*pause, pauseMemory))
+		}
+		e.pauseTime = now
+	}
+	return now.Before(e.pauseExcuseTime)
+}
+
+func (e *cpuEstimator) recordSaturation(now time.Time, total *Sample) {
+	e.lateness = 0
+	if !total.IsSaturated {
+		e.saturatedCount = 0
+		return
+	}
+	e.saturatedCount++
+	if now.Sub(e.saturationTime)-total.Duration > episodeGap {
+		e.loadSampleCount = 0
+	}
+	e.loadSampleCount++
+	e.saturationTime = now
+	e.saturatedLoad += max(saturatedLoadGain, 1/float64(e.loadSampleCount)) * (total.carriedLoad() - e.saturatedLoad)
+	if lateness := total.lateness(); e.saturatedCount >= minSampleCount && lateness >= lateThreshold {
+		e.lateness = lateness
+	}
+}
+
+func (e *cpuEstimator) lowerCapacity(now time.Time, total *Sample) {
+	if now.Sub(e.lateTime)-total.Duration > episodeGap {
+		e.episodeStartTime, e.decreaseTime, e.maxEpisodeCapacity = now, now, cmp.Or(e.capacity, maxCapacity)
+	}
+	e.lateTime = now
+	startingCount := total.viewerCount - total.paths.count
+	if float64(startingCount) > herdShare*float64(total.viewerCount) && now.Sub(e.episodeStartTime) < herdDuration {
+		return
+	}
+	if now.Sub(e.decreaseTime) >= renditionDelay && e.capacity > 0 {
+		e.decreaseTime = now
+		e.maxEpisodeCapacity = persistentDecrease * min(e.capacity, float64(total.unsuspendedLoad))
+	}
+	// No step saves the base load, and a lower estimate would only lengthen the recovery.
+	minCapacity := usableShare * baseLoad * float64(total.viewerCount)
+	e.capacity = max(min(usableShare*e.saturatedLoad, e.maxEpisodeCapacity), minCapacity)
+	e.severity = severityLate
+	if e.lateness >= criticalThreshold || now.Sub(e.episodeStartTime) >= renditionDelay {
+		e.severity = severityCritical
+	}
+}
+
+func (e *cpuEstimator) chooseProbeRate(now time.Time, total *Sample) float64 {
+	hasIdleTime := e.capacity*e.meanBusyShare < usableShare*e.meanLoad && !total.IsSaturated
+	isRestored := e.capacity > quotaHeadroom*float64(total.demand)
+	hasFewViewers := total.viewerCount < minViewerCount
+	switch {
+	case e.meanBusyShare > maxProbingBusyShare:
+		return 0
+	case !hasIdleTime && !hasFewViewers:
+		return slowProbeRate
+	case now.Sub(e.throttleTime) < throttleMemory:
+		return throttledProbeRate
+	case isRestored && (hasFewViewers || now.Sub(e.throttleTime) < quotaMemory):
+		return throttledProbeRate
+	default:
+		return fastProbeRate
+	}
+}

@@ -1,0 +1,120 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/congestion"
+	"github.com/liverelay/liverelay/internal/native/chunk"
+	"github.com/liverelay/liverelay/internal/relay/overload"
+)
+
+const (
+	// A maintenance interval is saturated from saturatedBusyShare.
+	saturatedBusyShare = 0.9
+	// calmSampleInterval separates the samples of a shard that is neither saturated nor degrades anyone.
+	calmSampleInterval = 500 * time.Millisecond
+
+	// The hinted silence timeout covers a large batch, a radio stall and a usual wait, and grows in steps with twice
+	// the measured wait.
+	minHintedTimeout  = 350 * time.Millisecond
+	hintedTimeoutStep = 100 * time.Millisecond
+	hintLifetime      = 3 * time.Second
+	// A shard whose playing viewers wait hintWait warns them by itself, ahead of the relay's Plan. That hint is brief,
+	// because it also delays the detection of a crash.
+	hintWait          = 40 * time.Millisecond
+	briefHintLifetime = 600 * time.Millisecond
+)
+
+// DegradablePeer is a Peer that sends video to a viewer, and whose work an overloaded relay can reduce.
+type DegradablePeer interface {
+	// MeasureLoad returns false while nothing is being sent.
+	MeasureLoad(now time.Time) (congestion.ViewerLoad, bool)
+	// LimitService applies limits. Unless hint is the zero value, the remote side must have it before further media.
+	LimitService(now time.Time, limits congestion.ServiceLimits, hint chunk.OverloadHint)
+}
+
+// loadState connects a shard to the relay's overload.Controller.
+type loadState struct {
+	// busyDuration is the sum from sampleTime to intervalEndTime, the latest maintenance.
+	sampleTime, intervalEndTime time.Time
+	busyDuration                time.Duration
+	// pause is the longest step or late wake-up in the latest maintenance interval.
+	pause time.Duration
+	// limitTime is when the viewers last got their limits, and hasLimits whether those reduce anything.
+	limitTime time.Time
+	hasLimits bool
+}
+
+// rank uses a byte that is random and that RotateID keeps.
+func (s *Session) rank() overload.Rank { return overload.NewRank(s.ID[0]) }
+
+// controlLoad runs in each maintenance.
+func (s *Shard) controlLoad(now time.Time) {
+	state, controller := &s.load, &s.group.Admission.Overload
+	busyDuration, pause := s.busy.takeDurations()
+	isSaturated := float64(busyDuration) > saturatedBusyShare*float64(now.Sub(state.intervalEndTime))
+	state.busyDuration += busyDuration
+	state.intervalEndTime, state.pause = now, pause
+
+	duration := now.Sub(state.sampleTime)
+	if isSaturated || state.hasLimits || pause >= MaintenanceInterval || duration >= calmSampleInterval {
+		sample := overload.Sample{
+			Duration: duration, BusyShare: min(float64(state.busyDuration)/float64(duration), 1),
+			IsSaturated: isSaturated, Pause: pause,
+		}
+		s.addViewers(now, controller.Plan(), &sample)
+		controller.RecordSample(now, slices.Index(s.group.shards, s), &sample)
+		state.sampleTime, state.busyDuration = now, 0
+	}
+	if state.hasLimits || controller.Plan().IsShortOfCPU {
+		s.limitViewers(now)
+	}
+}
+
+func (s *Shard) addViewers(now time.Time, plan *overload.Plan, sample *overload.Sample) {
+	for stream, audience := range s.audiences {
+		ladder := overload.NewLadder(stream)
+		for _, session := range audience.sessions {
+			peer, isDegradable := session.peer.(DegradablePeer)
+			if !isDegradable || session.state != StateActive {
+				continue
+			}
+			if load, isSending := peer.MeasureLoad(now); isSending {
+				sample.AddViewer(now, plan, &overload.Viewer{
+					ViewerLoad: load, Rank: session.rank(), Ladder: &ladder,
+					Address: session.peer.Path().Remote.Addr(), History: &session.loadHistory,
+				})
+			}
+		}
+	}
+}
+
+// warnWaitingViewers runs before each batch of polls.
+func (s *Shard) warnWaitingViewers(now time.Time) {
+	if s.scheduler.playingWait() >= hintWait && now.Sub(s.load.limitTime) >= MaintenanceInterval {
+		s.limitViewers(now)
+	}
+}
+
+// limitViewers applies the relay's Plan to all viewers, and sends the hints that are due.
+func (s *Shard) limitViewers(now time.Time) {
+	plan, wait := s.group.Admission.Overload.Plan(), s.scheduler.playingWait()
+	var hint chunk.OverloadHint
+	switch {
+	case plan.IsShortOfCPU:
+		extension := (2 * max(wait, s.load.pause)).Truncate(hintedTimeoutStep)
+		timeout := min(minHintedTimeout+extension, chunk.MaxHintedSilenceTimeout)
+		hint = chunk.OverloadHint{SilenceTimeout: timeout, Lifetime: hintLifetime}
+	case wait >= hintWait:
+		hint = chunk.OverloadHint{SilenceTimeout: minHintedTimeout, Lifetime: briefHintLifetime}
+	}
+	s.load.limitTime, s.load.hasLimits = now, plan.IsShortOfCPU
+	for _, audience := range s.audiences {
+		for _, session := range audience.sessions {
+			if peer, isDegradable := session.peer.(DegradablePeer); isDegradable && session.state == StateActive {
+				peer.LimitService(now, plan.Limits(session.rank()), hint)
+			}
+		}
+	}
+}

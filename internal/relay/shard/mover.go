@@ -1,0 +1,195 @@
+package shard
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/availability"
+	"github.com/liverelay/liverelay/internal/cluster/placement"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/support/deque"
+)
+
+const (
+	// movesPerInterval moves 2,000 viewers a second off a relay: less than one core of resumes elsewhere.
+	movesPerInterval = 200
+	// maxLeavingShare of the viewers may be in an optional move at once. Their targets then have the time to close.
+	maxLeavingShare = 0.2
+	// An optional move takes up to sdkMoveDuration or WHEPMoveDuration. A viewer who stays is asked again after twice
+	// that time.
+	sdkMoveDuration = time.Second
+	// WHEPMoveDuration covers a handshake, the wait for a keyframe and its transfer. It must not exceed the 5 s for
+	// which the session limit lets a session and its replacement overlap.
+	WHEPMoveDuration = 5 * time.Second
+	// minStayDuration spares a viewer who has resumed here another optional move.
+	minStayDuration = 30 * time.Second
+	// whepMoveDelay is how long the reason for a WHEP viewer's move must last, because that viewer cannot stay if no
+	// relay takes it. By then gossip has shown whether the other relays have the same trouble.
+	whepMoveDelay = 1500 * time.Millisecond
+	// maxPlacementChecks covers a lost notice and late tickets, and stops asking a viewer who cannot move.
+	maxPlacementChecks = 3
+)
+
+// Move asks a viewer to continue at another relay.
+type Move struct {
+	// Targets is not empty.
+	Targets []control.Relay
+	// IsOptional is false for an evacuation, whose request repeats in each MaintenanceInterval.
+	IsOptional bool
+}
+
+// moveState is the mover's part of a Session.
+type moveState struct {
+	// requestTime is the latest request for an optional move.
+	requestTime time.Time
+	// isEvacuating is set from the session's turn in an evacuation until that ends.
+	isEvacuating bool
+}
+
+// IsEvacuating reports whether the viewer has to leave the relay.
+func (s *Session) IsEvacuating() bool { return s.move.isEvacuating }
+
+type placementCheck struct {
+	session        *Session
+	dueTime        time.Time
+	remainingCount int
+}
+
+// mover is the only part of a relay that asks viewers to use another one. In order of priority, it evacuates, sheds
+// the viewers beyond the measured capacity, and completes deferred placements.
+type mover struct {
+	// remainingCount is how many more moves may start in this MaintenanceInterval.
+	remainingCount int
+	// sheddingStartTime is zero while the relay has no viewers in excess.
+	sheddingStartTime time.Time
+	placementChecks   deque.Deque[placementCheck]
+}
+
+// DeferPlacement moves the viewer after placement.DeferralTime, if another relay then suits its show better.
+func (s *Session) DeferPlacement(now time.Time) {
+	s.shard.mover.placementChecks.PushBack(placementCheck{s, now.Add(placement.DeferralTime), maxPlacementChecks})
+}
+
+func (s *Shard) moveViewers(now time.Time) {
+	s.mover.remainingCount = movesPerInterval / len(s.group.shards)
+	for _, audience := range s.audiences {
+		s.evacuateAudience(now, audience)
+	}
+	s.shedViewers(now)
+	s.checkPlacements(now)
+}
+
+// evacuateAudience moves only viewers. Child relays follow the membership.
+func (s *Shard) evacuateAudience(now time.Time, audience *audience) {
+	controller, show := s.group.Admission, audience.sessions[0].Show
+	value := controller.ShowAvailability(show)
+	if value.State != availability.Evacuating {
+		audience.endEvacuation()
+		return
+	}
+	audience.evacuationStartTime = cmp.Or(audience.evacuationStartTime, now)
+	delaysWHEP := value.Reason == availability.ReasonShowCutOff && now.Sub(audience.evacuationStartTime) < whepMoveDelay
+	// Closing a session replaces it with the last one, which a descending index has already visited.
+	for index := len(audience.sessions) - 1; index >= 0; index-- {
+		session := audience.sessions[index]
+		if !session.move.isEvacuating {
+			if s.mover.remainingCount == 0 || session.Kind == KindChildRelay || session.Kind == KindWHEP && delaysWHEP {
+				continue
+			}
+			session.move.isEvacuating = true
+			s.mover.remainingCount--
+		}
+		if targets := controller.PickAlternates(show, session.ID[:]); len(targets) > 0 {
+			session.peer.RequestMove(now, Move{Targets: targets})
+		}
+	}
+}
+
+func (a *audience) endEvacuation() {
+	if a.evacuationStartTime.IsZero() {
+		return
+	}
+	a.evacuationStartTime = time.Time{}
+	for _, session := range a.sessions {
+		session.move.isEvacuating = false
+	}
+}
+
+// shedViewers moves SDK viewers before WHEP viewers, and the most degraded first.
+func (s *Shard) shedViewers(now time.Time) {
+	share := min(s.group.Admission.Overload.Plan().MoveShare, maxLeavingShare)
+	if share == 0 {
+		s.mover.sheddingStartTime = time.Time{}
+		return
+	}
+	s.mover.sheddingStartTime = cmp.Or(s.mover.sheddingStartTime, now)
+	candidates, viewerCount, leavingCount := s.listMoveCandidates(now)
+	slices.SortFunc(candidates, func(a, b *Session) int {
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.rank(), b.rank()), slices.Compare(a.ID[:], b.ID[:]))
+	})
+	excessCount := int(math.Ceil(share * float64(viewerCount)))
+	for _, session := range candidates {
+		isDelayed := session.Kind == KindWHEP && now.Sub(s.mover.sheddingStartTime) < whepMoveDelay
+		if leavingCount >= excessCount || s.mover.remainingCount == 0 || isDelayed {
+			return
+		}
+		if s.suggestMove(now, session) {
+			leavingCount++
+		}
+	}
+}
+
+func (s *Shard) listMoveCandidates(now time.Time) (candidates []*Session, viewerCount, leavingCount int) {
+	for _, audience := range s.audiences {
+		first := audience.sessions[0]
+		hasTarget := len(s.group.Admission.PickOpenRelays(first.Show, first.ID[:])) > 0
+		for _, session := range audience.sessions {
+			if session.state != StateActive || session.Kind == KindChildRelay {
+				continue
+			}
+			viewerCount++
+			duration := sdkMoveDuration
+			if session.Kind == KindWHEP {
+				duration = WHEPMoveDuration
+			}
+			mustStay := session.Epoch > 0 && now.Sub(session.firstPollTime) < minStayDuration
+			switch elapsed := now.Sub(session.move.requestTime); {
+			case elapsed < duration:
+				leavingCount++
+			case hasTarget && elapsed >= 2*duration && !mustStay && !session.isStarting(now):
+				candidates = append(candidates, session)
+			}
+		}
+	}
+	return candidates, viewerCount, leavingCount
+}
+
+func (s *Shard) checkPlacements(now time.Time) {
+	checks := &s.mover.placementChecks
+	for checks.Len() > 0 && !now.Before(checks.At(0).dueTime) && s.mover.remainingCount > 0 {
+		check := checks.PopFront()
+		session := check.session
+		if session.state == StateActive {
+			if _, shouldMove := s.group.Admission.PlaceViewer(session.Show, session.ID[:]); !shouldMove {
+				continue
+			}
+			s.suggestMove(now, session)
+		}
+		if session.state != StateClosed && check.remainingCount > 1 {
+			checks.PushBack(placementCheck{session, now.Add(placement.DeferralTime), check.remainingCount - 1})
+		}
+	}
+}
+
+// suggestMove asks for an optional move if an open relay exists, and reports whether it has asked.
+func (s *Shard) suggestMove(now time.Time, session *Session) bool {
+	targets := s.group.Admission.PickOpenRelays(session.Show, session.ID[:])
+	if len(targets) == 0 || !session.peer.RequestMove(now, Move{Targets: targets, IsOptional: true}) {
+		return false
+	}
+	session.move.requestTime = now
+	s.mover.remainingCount--
+	return true
+}

@@ -1,0 +1,49 @@
+package rtpmedia
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/congestion"
+	"github.com/liverelay/liverelay/internal/media"
+)
+
+// maxSettledFeedbackSilence allows for two lost reports.
+const maxSettledFeedbackSilence = 3 * congestion.MaxReportInterval
+
+// SetServiceLimits takes effect at the next frame.
+func (s *Sender) SetServiceLimits(limits congestion.ServiceLimits) {
+	if limits.RaisesCap(s.cursor.limits) {
+		s.cursor.policy = congestion.RenditionPolicy{}
+	}
+	s.cursor.limits = limits
+}
+
+// suspendVideo reports whether the limits forbid frame, and if so makes the video continue at a keyframe. The first
+// frame is always sent, which gives a viewer a picture.
+func (c *videoCursor) suspendVideo(frame *media.Frame) bool {
+	isSuspended := c.last != nil && c.limits.SuspendsTrack(c.stream, frame.Track)
+	c.isWaitingForKeyframe = c.isWaitingForKeyframe || isSuspended
+	return isSuspended
+}
+
+// MeasureLoad returns false before the first video frame.
+func (s *Sender) MeasureLoad(wallTime time.Time) (congestion.ViewerLoad, bool) {
+	now, last := wallTime.Sub(s.startTime), s.cursor.last
+	if last == nil {
+		return congestion.ViewerLoad{}, false
+	}
+	load := congestion.ViewerLoad{
+		SentByteCount: s.statistics.ByteCount,
+		Track:         last.Track,
+		MaxBitrate:    int(8 * s.congestion.getCapacity()),
+		IsSettled:     s.congestion.getFeedbackSilence(now) <= maxSettledFeedbackSilence,
+		IsCongested:   s.congestion.path.IsCongested(now),
+		IsSuspended:   s.cursor.limits.SuspendsTrack(s.stream, last.Track),
+	}
+	next, latest := s.stream.GetFrame(last.Track, last.Position+1), s.stream.GetLatest(last.Track)
+	if next != nil && latest != nil {
+		// The lag that a viewer started with says nothing about the relay.
+		load.Lateness = max(getCaptureInterval(next, latest)-s.cursor.minLag, 0)
+	}
+	return load, true
+}
