@@ -45,23 +45,35 @@ type portPool struct {
 	nextIndex   uint32
 }
 
-// allocatePort returns false if the port needs a new socket, and the NATs have used their share of the descriptors.
+// allocatePort returns false if the port needs a new socket, and none is available.
 func (w *Worker) allocatePort(pool *portPool) (index uint32, ok bool) {
 	if len(pool.freeIndexes) > 0 {
 		index, pool.freeIndexes = pool.freeIndexes[0], pool.freeIndexes[1:]
 		return index, true
 	}
-	if int(pool.nextIndex) == w.sharedSocketCount+w.natSocketCount {
-		select {
-		case w.natSocketSlots <- struct{}{}:
-			w.natSocketCount++
-		default:
-			w.statistics.PortExhaustionCount++
-			return 0, false
-		}
+	if int(pool.nextIndex) == w.sharedSocketCount+w.natSocketCount && !w.openNATSocket() {
+		w.statistics.PortExhaustionCount++
+		return 0, false
 	}
 	pool.nextIndex++
 	return pool.nextIndex - 1, true
+}
+
+// openNATSocket returns false if the NATs have used their share of the descriptors, or the machine its ports.
+func (w *Worker) openNATSocket() bool {
+	select {
+	case w.natSocketSlots <- struct{}{}:
+	default:
+		return false
+	}
+	err := w.poller.openSockets(w.sharedSocketCount + w.natSocketCount + 1)
+	if isExhaustion(err) {
+		<-w.natSocketSlots
+		return false
+	}
+	w.fail(err)
+	w.natSocketCount++
+	return err == nil
 }
 
 func (m *mapping) isOpen(now time.Time) bool {

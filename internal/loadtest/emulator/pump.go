@@ -3,7 +3,6 @@ package emulator
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"net"
 	"net/netip"
 	"sync"
@@ -16,6 +15,8 @@ const (
 	// tcpReceiveBufferSize is small, so that a backlog on the link reaches the server's socket.
 	tcpReceiveBufferSize = 32 << 10
 	tcpSegmentSize       = 1448
+	// bindAddressNoPort is IP_BIND_ADDRESS_NO_PORT. Without it, a closed connection holds its port for a minute.
+	bindAddressNoPort = 24
 	// pumpDrainTimeout bounds the writes that remain when a pump closes.
 	pumpDrainTimeout = time.Second
 )
@@ -103,25 +104,30 @@ func (p *pump) resumeReading() {
 	}
 }
 
-// dialServer stops the worker if the machine is still out of descriptors or ports, which would otherwise look
-// like a fault of the server.
+// isExhaustion reports whether the machine is out of descriptors or ports.
+func isExhaustion(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, syscall.EADDRNOTAVAIL)
+}
+
+// dialServer counts an exhaustion, which would otherwise look like a fault of the server.
 func (w *Worker) dialServer(local netip.Addr, remote netip.AddrPort) (net.Conn, error) {
 	if w.hosts.isOther(remote) {
 		local = w.hosts.Own
 	}
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: local.AsSlice()}, KeepAlive: -1, Control: limitTCPWindow}
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: local.AsSlice()}, KeepAlive: -1, Control: configureTCPSocket}
 	conn, err := dialer.Dial("tcp4", remote.String())
-	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRINUSE) {
-		w.Post(func(time.Time) { w.fail(fmt.Errorf("open a viewer's TCP connection: %w", err)) })
+	if isExhaustion(err) {
+		w.Post(func(time.Time) { w.statistics.PortExhaustionCount++ })
 	}
 	return conn, err
 }
 
-// limitTCPWindow also lowers the segment size: loopback's 64 KB segments would stall in a small window.
-func limitTCPWindow(_, _ string, raw syscall.RawConn) error {
+// configureTCPSocket also lowers the segment size: loopback's 64 KB segments would stall in a small window.
+func configureTCPSocket(_, _ string, raw syscall.RawConn) error {
 	var optionErr error
 	err := raw.Control(func(descriptor uintptr) {
 		optionErr = errors.Join(
+			syscall.SetsockoptInt(int(descriptor), syscall.IPPROTO_IP, bindAddressNoPort, 1),
 			syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, tcpReceiveBufferSize),
 			syscall.SetsockoptInt(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, tcpSegmentSize))
 	})

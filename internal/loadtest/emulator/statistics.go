@@ -15,7 +15,7 @@ type Statistics struct {
 	PacketCount, DropCount int64
 	// DelayedConnectionCount counts the TCP connections that waited for a file descriptor.
 	DelayedConnectionCount int64
-	// PortExhaustionCount counts the datagrams that a NAT dropped for lack of a file descriptor.
+	// PortExhaustionCount counts the datagrams and TCP connections that failed for lack of a port or a descriptor.
 	PortExhaustionCount int64
 	lagCounts           [lagBucketCount]int64
 }

@@ -27,7 +27,7 @@ func (e *execution) recordGeneratorLoad(scoredStart generatorSnapshot) {
 		e.addUnemulated("%d TCP connections waited for a file descriptor: raise ulimit -n", count)
 	}
 	if count := snapshot[0].PortExhaustionCount; count > 0 {
-		e.addUnemulated("NATs dropped %d datagrams for lack of a file descriptor: raise ulimit -n", count)
+		e.addUnemulated("%d datagrams or connections found no free socket: raise ulimit -n or ip_local_port_range", count)
 	}
 }
 
