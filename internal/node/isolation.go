@@ -31,12 +31,5 @@ func (n *node) startIsolationDetector() {
 	detector.RegisterHandlers(n.rpcMux)
 	n.startLoop(detector.Run)
 	n.addGauge("liverelay_isolated", "1 while the relay is cut off from the other nodes of its region.",
-		func() float64 { return countTrue(n.checkIsolation() != nil) })
-}
-
-func (n *node) checkIsolation() error {
-	if n.members.GetSelf().Isolated {
-		return errIsolated
-	}
-	return nil
+		func() float64 { return countTrue(n.members.GetSelf().Isolated) })
 }

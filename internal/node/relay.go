@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"errors"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/relaylink"
@@ -59,9 +61,22 @@ func startRelay(n *node) (service, error) {
 	n.startTask("relay", server.Run)
 	listSessions := func(ctx context.Context) ([]admin.Session, error) { return n.listSessions(ctx, server) }
 	return service{
-		checkReadiness: n.checkIsolation, drain: server.Drain, getAvailability: server.Availability,
+		checkReadiness: func() error { return checkAvailability(server) },
+		drain:          server.Drain, getAvailability: server.Availability,
 		listShows: manager.ListShows, listSessions: listSessions, getAdmissionCounts: server.GetAdmissionCounts,
 	}, nil
+}
+
+// checkAvailability leaves a full or overloaded relay ready, because the other relays cannot spare it.
+func checkAvailability(server *relay.Relay) error {
+	switch value, _ := server.Availability(); {
+	case value.Reason == availability.ReasonIsolated:
+		return errIsolated
+	case value.State == availability.Evacuating:
+		return errors.New(value.Reason.String())
+	default:
+		return nil
+	}
 }
 
 func (n *node) listSessions(ctx context.Context, server *relay.Relay) (sessions []admin.Session, err error) {

@@ -132,7 +132,7 @@ func (s *Sample) AddViewer(now time.Time, plan *Plan, viewer *Viewer) {
 		s.latenessCounts[min(max(int(viewer.Lateness/latenessResolution), 0), latenessBucketCount-1)]++
 	}
 	if viewer.IsSettled {
-		s.paths.addViewer(now, viewer, viewer.Ladder[viewer.Track] == topBitrate)
+		s.paths.addViewer(now, viewer, viewer.Ladder[viewer.Track] == topBitrate && viewer.MaxBitrate >= topBitrate)
 	}
 }
 

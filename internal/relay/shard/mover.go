@@ -49,7 +49,9 @@ type moveState struct {
 }
 
 // IsEvacuating reports whether the viewer has to leave the relay.
-func (s *Session) IsEvacuating() bool { return s.move.isEvacuating }
+func (s *Session) IsEvacuating() bool {
+	return s.audience != nil && !s.audience.evacuationStartTime.IsZero()
+}
 
 type placementCheck struct {
 	session        *Session
@@ -94,16 +96,19 @@ func (s *Shard) evacuateAudience(now time.Time, audience *audience) {
 	// Closing a session replaces it with the last one, which a descending index has already visited.
 	for index := len(audience.sessions) - 1; index >= 0; index-- {
 		session := audience.sessions[index]
+		hasTurn := session.move.isEvacuating || s.mover.remainingCount > 0
+		if !hasTurn || session.Kind == KindChildRelay || session.Kind == KindWHEP && delaysWHEP {
+			continue
+		}
+		targets := controller.PickAlternates(show, session.ID[:])
+		if len(targets) == 0 {
+			return
+		}
 		if !session.move.isEvacuating {
-			if s.mover.remainingCount == 0 || session.Kind == KindChildRelay || session.Kind == KindWHEP && delaysWHEP {
-				continue
-			}
 			session.move.isEvacuating = true
 			s.mover.remainingCount--
 		}
-		if targets := controller.PickAlternates(show, session.ID[:]); len(targets) > 0 {
-			session.peer.RequestMove(now, Move{Targets: targets})
-		}
+		session.peer.RequestMove(now, Move{Targets: targets})
 	}
 }
 
