@@ -15,6 +15,8 @@ const (
 	arrivalWindow = 2 * time.Second
 	// incompleteDuration spans the interval between two skips on a link that is too slow for the show.
 	incompleteDuration = 5 * time.Second
+	// singleSkipDuration is shorter, because a join or a timestamp jump also causes one skip.
+	singleSkipDuration = 1500 * time.Millisecond
 	// Past either limit, a track's oldest frames are not presented.
 	maxQueuedFrames = 1024
 	maxQueuedBytes  = 32 << 20
@@ -35,6 +37,8 @@ type track struct {
 	steps [3]time.Duration
 	// Until incompleteEndTime, the sender is assumed to leave out video. It last skipped to the position skipEnd.
 	incompleteEndTime, skipEnd time.Duration
+	// Until slowEndTime, the skips show that the link may delay the video by seconds.
+	slowEndTime time.Duration
 
 	// liveOffsets holds the maximum of position minus arrival time, for the arrivalWindow that ends at
 	// windowEndTime and for the one before it.
@@ -87,6 +91,10 @@ func (t *track) addFrame(now time.Duration, frame *Frame) {
 	} else if t.hasStarted && !frame.IsAfterGap {
 		t.addStep(frame.time - t.newest)
 	} else if t.hasStarted && frame.time-t.end() > freezeThreshold {
+		t.slowEndTime = now + singleSkipDuration
+		if now < t.incompleteEndTime {
+			t.slowEndTime = now + incompleteDuration
+		}
 		t.incompleteEndTime = now + incompleteDuration
 		t.skipEnd = frame.time
 	}
