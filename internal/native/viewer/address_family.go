@@ -63,15 +63,11 @@ func (e *Engine) HandleSendError(now time.Time, path udpio.Path) {
 		return
 	}
 	e.directory.failedFamilies |= familyOf(path.Remote)
-	if j := e.join; j != nil {
-		j.addEntries()
-		j.targetIndex = 0
-		if j.silentCount > 0 {
-			j.attemptTime = now
-		}
+	if e.join != nil {
+		e.join.addEntries()
+		e.join.rewindTargets(now)
 	}
-	if r := e.recovery; r != nil {
-		r.probeIndex = 0
-		r.roundTime = now
+	if e.recovery != nil {
+		e.recovery.rewindProbes(now)
 	}
 }

@@ -104,7 +104,7 @@ func (c *connection) finishCheck(now time.Time, t *transaction, response *contro
 	}
 	c.removeCheck(now)
 	if c.update.PreviousRelays != nil && !e.resumer.isActive() {
-		e.session.previousRelays = nil
+		e.session.clearPreviousRelays()
 	}
 	c.isConfirmed = true
 	c.dtls.ReleaseCiphers()
@@ -122,8 +122,7 @@ func (c *connection) finishCheck(now time.Time, t *transaction, response *contro
 
 func (c *connection) recordSessionID(now time.Time, id ids.SessionID) {
 	e := c.engine
-	previousID := e.session.id
-	e.session.id = id
+	previousID := e.session.replaceID(id)
 	c.subject.Session = id
 	switch previousID {
 	case id:
@@ -133,8 +132,8 @@ func (c *connection) recordSessionID(now time.Time, id ids.SessionID) {
 		event.Request = control.KindJoin
 		e.events.emit(now, EventSession, event)
 	default:
-		e.session.tickets = control.Tickets{}
-		e.session.refreshTime = now
+		e.session.discardTickets()
+		e.session.scheduleRefresh(now)
 		e.transactions.removeKind(now, control.KindResume)
 		e.events.emit(now, EventSessionRotated, c.subject)
 	}
@@ -145,15 +144,13 @@ func (c *connection) recordTickets(now time.Time, tickets control.Tickets) {
 	s := &e.session
 	if tickets.Sealed == nil {
 		if c.update.RequestTickets {
-			s.refreshTime = now.Add(addJitter(&e.random, ticketRetryInterval))
+			s.scheduleRefresh(now.Add(addJitter(&e.random, ticketRetryInterval)))
 		}
 		return
 	}
-	s.tickets = tickets
-	s.expiry = now.Add(tickets.Lifetime)
-	s.nextEpoch = max(s.nextEpoch, tickets.FirstEpoch)
+	s.storeTickets(now, tickets)
 	// With jitter, the refresh comes before half of the lifetime.
-	s.refreshTime = now.Add(addJitter(&e.random, max(tickets.Lifetime*4/9, ticketRetryInterval)))
+	s.scheduleRefresh(now.Add(addJitter(&e.random, max(tickets.Lifetime*4/9, ticketRetryInterval))))
 	event := c.subject
 	event.FirstEpoch = tickets.FirstEpoch
 	event.LastEpoch = tickets.LastEpoch

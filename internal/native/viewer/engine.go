@@ -229,6 +229,7 @@ func (e *Engine) adoptConnection(now time.Time, c *connection) {
 	if e.current != nil {
 		e.current.leave(now)
 	}
+	c.state = connectionOpen
 	e.current = c
 	e.directory.setRegion(c.region)
 	e.network.setTransport(now, c.subject.Path.TCP)
@@ -239,6 +240,9 @@ func (e *Engine) adoptConnection(now time.Time, c *connection) {
 		e.startPlayout(now, c)
 	}
 }
+
+// dropConnection leaves the Engine without a source of media.
+func (e *Engine) dropConnection() { e.current = nil }
 
 func (e *Engine) startPlayout(now time.Time, c *connection) {
 	c.hasPlayout = true
@@ -281,8 +285,7 @@ func (e *Engine) SetRegions(regions [][]netip.AddrPort) {
 	j.addEntries()
 	// All earlier targets are in a family that has failed.
 	if j.targets[0] != first && j.silentCount > 0 {
-		j.targetIndex = 0
-		j.attemptTime = e.startTime
+		j.rewindTargets(e.startTime)
 	}
 }
 
@@ -313,11 +316,13 @@ func (e *Engine) SetMaxBitrate(bitsPerSecond int) { e.playout.SetMaxBitrate(bits
 func (e *Engine) RequestKeyframe(track media.Track) { e.playout.RequestKeyframe(track) }
 
 // Leave tells the relay to stop sending, and stops the Engine with ErrLeft.
-func (e *Engine) Leave(now time.Time, output udpio.Output) {
+func (e *Engine) Leave(now time.Time, output udpio.Output) { e.leaveWithError(now, output, ErrLeft) }
+
+func (e *Engine) leaveWithError(now time.Time, output udpio.Output, err error) {
 	if e.err != nil {
 		return
 	}
-	e.err = ErrLeft
+	e.err = err
 	e.saveHistory(now)
 	if e.preparation != nil {
 		e.preparation.flushLeaves(now, output)

@@ -85,8 +85,7 @@ func (j *join) handleFlight(now time.Time, t *transaction, response *control.Res
 		Token: e.config.Token, RTT: e.network.measuredRTT, Continuation: e.playout.AppendContinuation(now, nil),
 		IsPreparation: e.config.IsPreparation,
 	}
-	c.helloParts = hello.EncodeParts()
-	c.tokenHash = control.HashToken(hello.Token)
+	c.setHello(&hello)
 	j.pending = c
 	j.handshake = nil
 	j.postponeHedges(now)

@@ -39,6 +39,15 @@ func (n *network) setTransport(now time.Time, useTCP bool) {
 	n.udpProbeTime = now.Add(firstUDPProbeDelay)
 }
 
+// takeUDPProbe reports whether a viewer on TCP should test UDP now.
+func (n *network) takeUDPProbe(now time.Time) bool {
+	if !isDue(now, n.udpProbeTime) {
+		return false
+	}
+	n.udpProbeTime = now.Add(udpProbeInterval)
+	return true
+}
+
 func (n *network) makePath(address netip.AddrPort, useTCP bool) udpio.Path {
 	return udpio.Path{Remote: address, Link: n.link, TCP: useTCP}
 }

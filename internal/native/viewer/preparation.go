@@ -72,8 +72,7 @@ func (p *preparation) poll(now time.Time, output udpio.Output) time.Time {
 	deadline = transport.PickEarlier(deadline, p.endTime)
 	isOverBudget := e.playout.Statistics().ByteCount >= control.MaxPreparedByteCount
 	if isDue(now, deadline) || isOverBudget || p.reconnectionCount > maxPreparedReconnections {
-		e.Leave(now, output)
-		e.err = ErrPreparationEnded
+		e.leaveWithError(now, output, ErrPreparationEnded)
 		p.keyframe = nil
 	}
 	return deadline
@@ -82,7 +81,7 @@ func (p *preparation) poll(now time.Time, output udpio.Output) time.Time {
 func (p *preparation) reconnect(now time.Time) {
 	e := p.engine
 	e.current.leave(now)
-	e.current = nil
+	e.dropConnection()
 	p.reconnectionCount++
 	p.joinDeadline = now.Add(preparedJoinTimeout)
 	e.startJoin(now, nil)

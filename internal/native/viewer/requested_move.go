@@ -34,15 +34,6 @@ func (r *recovery) isMoveOptional() bool {
 	return r.isMoveRequested() && r.moveExpiry.Sub(r.startTime) < moveRequestLifetime+evacuationDelay
 }
 
-// expireMoveRequest lets the viewer stay. It may end the recovery.
-func (r *recovery) expireMoveRequest(now time.Time) {
-	r.moveExpiry = time.Time{}
-	if r.relayState == relayDraining {
-		r.relayState = relayServing
-		r.endIfRecovered(now)
-	}
-}
-
 // chooseProbeKind returns control.ProbeForSpareCapacity if the viewer can stay where it is.
 func (e *Engine) chooseProbeKind(now time.Time) uint8 {
 	canStay := e.IsVideoSuspended(now)

@@ -35,8 +35,7 @@ func (r *recovery) sendRestart(now time.Time) {
 		}
 	}
 	c := e.current
-	c.counter++
-	t := c.makeTransaction(control.KindRestart, copyCount)
+	t := c.makeRestart(copyCount)
 	t.request.AddressProofs = e.proofs.list
 	t.subject.Path = e.network.makePath(c.subject.Path.Remote, e.network.useTCP)
 	r.restart = e.transactions.start(now, t)
@@ -54,17 +53,12 @@ func (r *recovery) handleRestartResponse(now time.Time, t *transaction, response
 	}
 	t.isAnswered = true
 	e.transactions.removeKind(now, control.KindRestart)
-	c.subject = t.subject
-	c.challenge = response.Challenge
-	c.confirmedCounter = t.request.Counter
-	c.inputTime = now
-	c.awaitsPacket = true
+	c.confirmRestart(now, t, response.Challenge)
 	r.path = pathConfirmed
 	r.restart = nil
-	if c.emptyRestartCount >= maxEmptyRestarts && r.relayState == relayServing {
+	if c.emptyRestartCount > maxEmptyRestarts && r.relayState == relayServing {
 		r.requireMove(now, relayStalled)
 	}
-	c.emptyRestartCount++
 	r.endIfRecovered(now)
 	e.statistics.RestartCount++
 	e.playout.ChangePath(now, e.network.rtt())

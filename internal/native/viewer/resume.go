@@ -1,7 +1,6 @@
 package viewer
 
 import (
-	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/crypto/dtls13"
@@ -104,8 +103,7 @@ func (r *resumer) handleResponse(now time.Time, t *transaction, response *contro
 	case response.Status == control.StatusRetryAfter || response.Status == control.StatusRedirect:
 		// The ticket is not reused: the relay may admit a later copy of this request.
 		e.directory.learnAlternates(response.Alternates)
-		e.recovery.refusals.record(now, t.subject.Path.Remote, response)
-		e.recovery.roundTime = now
+		e.recovery.handleRefusedResume(now, t.subject.Path.Remote, response)
 	case e.transactions.find(isLater) == nil:
 		e.startJoin(now, &target{address: t.subject.Path.Remote, region: t.region, id: t.request.Target})
 	}
@@ -129,10 +127,8 @@ func (r *resumer) finish(now time.Time, t *transaction, response *control.Respon
 	if e.current != nil {
 		s.addPreviousRelay(e.current.relay)
 	}
-	c.state = connectionOpen
-	c.tokenHash = s.tokenHash
-	c.update.PreviousRelays = slices.Clone(s.previousRelays)
-	s.refreshTime = now
+	c.continueSession(s)
+	s.scheduleRefresh(now)
 	// No epoch at or below this one can become current again (P4).
 	e.transactions.remove(now, func(other *transaction) bool {
 		return isResume(other) && other.request.Epoch <= t.request.Epoch

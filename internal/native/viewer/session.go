@@ -32,6 +32,34 @@ type session struct {
 	previousRelays []ids.RelayID
 }
 
+// startSession replaces the session after a join.
+func (e *Engine) startSession(now time.Time, tokenHash [32]byte) {
+	e.session = session{tokenHash: tokenHash}
+	switch {
+	case !e.isPlayer():
+	case e.statistics.FirstFrameTime > 0:
+		e.session.scheduleRefresh(now)
+	default:
+		e.session.scheduleRefresh(now.Add(admissionTicketDelay))
+	}
+}
+
+// replaceID returns the previous ID.
+func (s *session) replaceID(id ids.SessionID) (previousID ids.SessionID) {
+	previousID, s.id = s.id, id
+	return previousID
+}
+
+func (s *session) storeTickets(now time.Time, tickets control.Tickets) {
+	s.tickets = tickets
+	s.expiry = now.Add(tickets.Lifetime)
+	s.nextEpoch = max(s.nextEpoch, tickets.FirstEpoch)
+}
+
+func (s *session) discardTickets()                    { s.tickets = control.Tickets{} }
+func (s *session) scheduleRefresh(deadline time.Time) { s.refreshTime = deadline }
+func (s *session) clearPreviousRelays()               { s.previousRelays = nil }
+
 func (s *session) countTickets() int {
 	if s.tickets.Sealed == nil {
 		return 0

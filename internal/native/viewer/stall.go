@@ -79,9 +79,8 @@ func (d *stallDetector) poll(now time.Time) time.Time {
 
 func (d *stallDetector) endStall(now time.Time) {
 	e := d.engine
-	if r := e.recovery; r != nil && r.relayState == relayStalled {
-		r.relayState = relayServing
-		r.endIfRecovered(now)
+	if e.recovery != nil {
+		e.recovery.cancelMove(now, relayStalled)
 	}
 	if d.stall != nil {
 		d.stall = nil
