@@ -68,7 +68,8 @@ func TestIngestSurvivesEncoderFaults(t *testing.T) {
 	regions := []localcluster.Region{{Name: localcluster.DefaultRegion, RelayCount: 1, GatewayCount: 1}}
 	cluster := sdkCluster{startCluster(t, localcluster.Options{Regions: regions}), t}
 	startIngest := func(ffmpeg string) ingestProcess {
-		return cluster.startIngest("--max-shows", "100", "--renditions", "160:300", "--ffmpeg", testtool.FindProgram(t, ffmpeg))
+		return cluster.startIngest("--max-shows", "100", "--renditions", "160:300",
+			"--ffmpeg", testtool.FindProgram(t, ffmpeg))
 	}
 	latest, debian := startIngest("ffmpeg"), startIngest("/usr/bin/ffmpeg")
 	// The shows play together. The test's own encoding and decoding precede and follow them.
@@ -76,8 +77,11 @@ func TestIngestSurvivesEncoderFaults(t *testing.T) {
 	addShow := func(name string, connect func(*testing.T, string) func(hostFrame), script hostScript) {
 		shows = append(shows, &scriptedShow{name: name, connect: connect, script: script})
 	}
-	newFault := func(kind timelinetest.Kind, tracks timelinetest.Tracks, startSecond, seconds time.Duration) timelinetest.Fault {
-		return timelinetest.Fault{Kind: kind, Tracks: tracks, StartTime: startSecond * time.Second, Duration: seconds * time.Second}
+	newFault := func(kind timelinetest.Kind, tracks timelinetest.Tracks, startSecond, seconds int) timelinetest.Fault {
+		return timelinetest.Fault{
+			Kind: kind, Tracks: tracks,
+			StartTime: time.Duration(startSecond) * time.Second, Duration: time.Duration(seconds) * time.Second,
+		}
 	}
 
 	addShow("phone-call", debian.connectRTMP,
@@ -212,15 +216,15 @@ func decodeTones(t *testing.T, played []playedFrame) (audio []playedFrame) {
 // beyond minDelay. The packets of one tone are spread evenly over it.
 func locateTones(audio []playedFrame) {
 	const minDelay = maxIngestDelay - (toneCount-1)*toneDuration
-	var packetIndex time.Duration
+	var toneOffset time.Duration
 	for index := range audio {
 		frame := &audio[index]
-		if packetIndex++; index == 0 || frame.toneIndex != audio[index-1].toneIndex {
-			packetIndex = 0
+		if toneOffset += source.AudioPacketDuration; index == 0 || frame.toneIndex != audio[index-1].toneIndex {
+			toneOffset = 0
 		}
 		latestTime := (frame.playTime - minDelay).Truncate(toneDuration)
 		stepCount := (getToneIndex(latestTime) - frame.toneIndex + toneCount) % toneCount
-		frame.contentTime = latestTime - time.Duration(stepCount)*toneDuration + packetIndex*source.AudioPacketDuration
+		frame.contentTime = latestTime - time.Duration(stepCount)*toneDuration + toneOffset
 		if frame.toneIndex == 0 {
 			frame.contentTime = -1 // Silence.
 		}
@@ -244,7 +248,9 @@ func measureInterval(frames []playedFrame, startTime, endTime time.Duration) (co
 
 // isSettled ignores the faults of the other track.
 func (s hostScript) isSettled(otherTrack timelinetest.Tracks, startTime, endTime time.Duration) bool {
-	faults := slices.DeleteFunc(slices.Clone(s.faults), func(fault timelinetest.Fault) bool { return fault.Tracks == otherTrack })
+	faults := slices.DeleteFunc(slices.Clone(s.faults), func(fault timelinetest.Fault) bool {
+		return fault.Tracks == otherTrack
+	})
 	return faults.IsSettled(startTime, ingestLeadTime+endTime-startTime, ingestSettleTime)
 }
 

@@ -62,7 +62,8 @@ type hostFrame struct {
 }
 
 func runFFmpegFilter(t *testing.T, input []byte, arguments string) []byte {
-	command := exec.CommandContext(t.Context(), testtool.FindProgram(t, "ffmpeg"), strings.Fields("-v error "+arguments)...)
+	command := exec.CommandContext(t.Context(), testtool.FindProgram(t, "ffmpeg"),
+		strings.Fields("-v error "+arguments)...)
 	var log bytes.Buffer
 	command.Stdin, command.Stderr = bytes.NewReader(input), &log
 	output, err := command.Output()
@@ -75,10 +76,14 @@ func runFFmpegFilter(t *testing.T, input []byte, arguments string) []byte {
 func encodeBarcodes(t *testing.T, format videoFormat, startTime, endTime time.Duration) (frames []hostFrame) {
 	var pictures []byte
 	interval := time.Second / time.Duration(format.frameRate)
-	for captureTime := startTime; captureTime < endTime; captureTime += interval {
+	// The last picture's barcode must differ from that of endTime.
+	for captureTime := startTime; captureTime < endTime.Truncate(barcodeUnit); captureTime += interval {
 		for bit := range barCount {
 			pictures = append(pictures, byte(captureTime/barcodeUnit>>bit&1)*math.MaxUint8)
 		}
+	}
+	if len(pictures) == 0 {
+		return nil
 	}
 	reader := &mpegts.Reader{R: bytes.NewReader(runFFmpegFilter(t, pictures, fmt.Sprintf(
 		"-f rawvideo -pix_fmt gray -s %dx1 -r %d -i - -vf scale=%d:%d:flags=neighbor,setsar=1 -pix_fmt yuv420p "+
@@ -116,7 +121,8 @@ func encodeTones(t *testing.T, format audioFormat, startTime, endTime time.Durat
 	}
 	for index, packet := range packets[1:] { // The first is the encoder's delay.
 		captureTime := convertTime(index * mpeg4audio.SamplesPerAccessUnit)
-		frames = append(frames, hostFrame{dts: captureTime, pts: captureTime, units: [][]byte{packet.AU}, audioConfig: config})
+		frames = append(frames,
+			hostFrame{dts: captureTime, pts: captureTime, units: [][]byte{packet.AU}, audioConfig: config})
 	}
 	return frames
 }

@@ -85,7 +85,8 @@ func TestIngestServesAStandbyBesideSilentConnectionsAndDrains(t *testing.T) {
 		t.Fatal("the standby or the drain has disconnected a host")
 	}
 	requireNoError(t, mainHost.Process.Kill())
-	waitForLogCount(t, func() []byte { return []byte(cluster.GetNode("relay-1").ReadLogTail(30)) }, "standby feed takes over", 1)
+	waitForLogCount(t, func() []byte { return []byte(cluster.GetNode("relay-1").ReadLogTail(30)) },
+		"standby feed takes over", 1)
 	requireNoError(t, standbyHost.Process.Kill())
 	requireNoError(t, ingest.command.Wait())
 }
@@ -98,7 +99,8 @@ func TestIngestRefusesToStartWithUnusableSettings(t *testing.T) {
 		"--srt-passphrase secret": "has 6 bytes, expected 10 to 80",
 		"--renditions 720p":       "expected PIXELS:KBPS",
 	} {
-		_, stderr, err := runCommand(t, strings.Fields("ingest --gateway http://gateway.invalid --srt 127.0.0.1:0 "+arguments)...)
+		_, stderr, err := runCommand(t,
+			strings.Fields("ingest --gateway http://gateway.invalid --srt 127.0.0.1:0 "+arguments)...)
 		if err == nil || !strings.Contains(stderr, expectedMessage) {
 			t.Errorf("%s: err = %v with %q, expected a failure with %q", arguments, err, stderr, expectedMessage)
 		}

@@ -21,6 +21,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [relay-architecture](relay-architecture.md): frames instead of packets, and the relay's other early choices
 - [relay-packages](relay-packages.md): splitting the relay package, and its cost
 - [rtmp-and-srt](rtmp-and-srt.md): the ingest server
+- [ingest-timeline](ingest-timeline.md): pauses, jumps and format changes of a seller's tracks
 - [show-state-and-cues](show-state-and-cues.md): a show's state, webhooks and cues
 - [show-log](show-log.md): events and cues on the stores' replication
 - [ingest](ingest.md): from a host's RTP to whole frames

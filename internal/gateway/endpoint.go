@@ -203,7 +203,9 @@ func (e *endpoint) findSession(request *http.Request) (relay membership.Member, 
 	relayID, key := parseSessionName(request.PathValue("session"))
 	for _, member := range e.GetMembers() {
 		if member.ID == relayID && member.Role == membership.RoleRelay {
-			return member, signaling.SessionReference{Protocol: e.protocol, Show: request.PathValue("show"), Key: key, TokenHash: auth.HashToken(token)}, nil
+			return member, signaling.SessionReference{
+				Protocol: e.protocol, Show: request.PathValue("show"), Key: key, TokenHash: auth.HashToken(token),
+			}, nil
 		}
 	}
 	return relay, reference, rpc.NewError(http.StatusNotFound, "the session's relay is not in this region's membership")

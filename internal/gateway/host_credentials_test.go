@@ -47,7 +47,8 @@ func TestHostCredentials(t *testing.T) {
 			"Authorization", "Bearer "+test.token, signaling.AdmissionHeader, test.admission)
 		hasAdmission := response.Header().Get(signaling.AdmissionHeader) != ""
 		if response.Code != test.expectedStatus || hasAdmission != (response.Code == http.StatusCreated) {
-			t.Errorf("%s: status %d, hasAdmission = %v, expected %d", name, response.Code, hasAdmission, test.expectedStatus)
+			t.Errorf("%s: status %d, hasAdmission = %v, expected %d",
+				name, response.Code, hasAdmission, test.expectedStatus)
 		}
 	}
 	response := g.sendRequest("POST", "/v1/shows/demo/whep", testOffer, "Authorization", "Bearer "+compact)

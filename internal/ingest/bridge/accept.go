@@ -60,7 +60,9 @@ func (l *handshakeList) addHandshake(added *handshake) (removeHandshake func()) 
 			counts[pending.address]++
 			maxCount = max(maxCount, counts[pending.address])
 		}
-		index := slices.IndexFunc(l.handshakes, func(pending *handshake) bool { return counts[pending.address] == maxCount })
+		index := slices.IndexFunc(l.handshakes, func(pending *handshake) bool {
+			return counts[pending.address] == maxCount
+		})
 		l.handshakes[index].cancel()
 		l.handshakes = slices.Delete(l.handshakes, index, index+1)
 	}

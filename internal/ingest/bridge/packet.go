@@ -17,6 +17,8 @@ type packet struct {
 	stream   *astits.PMTElementaryStream
 	dts, pts time.Duration
 	data     []byte
+	// frameInterval is set for a video frame that is complete only when the next one starts.
+	frameInterval time.Duration
 	// isStale marks a packet that is too late to be played.
 	isStale bool
 }
@@ -46,11 +48,11 @@ func (p packet) findSequenceHeader() string {
 	return ""
 }
 
-// computeDuration returns 0 for any codec but AAC.
+// computeDuration returns 0 if the duration is unknown.
 func (p packet) computeDuration() (duration time.Duration) {
 	var frames mpeg4audio.ADTSPackets
 	if p.stream.StreamType != astits.StreamTypeAACAudio || frames.Unmarshal(p.data) != nil {
-		return 0
+		return p.frameInterval
 	}
 	for _, frame := range frames {
 		duration += mpeg4audio.SamplesPerAccessUnit * time.Second / time.Duration(frame.SampleRate)

@@ -91,7 +91,8 @@ func TestComputeBitrates(t *testing.T) {
 		{1280, 400, []int{400, 252, 140}},
 		{1280, 10, []int{200, 126, 70}},
 	} {
-		if bitrates := defaultRenditions.computeBitrates(test.longSide, test.limitKbps); !slices.Equal(bitrates, test.expected) {
+		bitrates := defaultRenditions.computeBitrates(test.longSide, test.limitKbps)
+		if !slices.Equal(bitrates, test.expected) {
 			t.Errorf("%+v: bitrates = %v", test, bitrates)
 		}
 	}

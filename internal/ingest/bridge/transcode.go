@@ -48,7 +48,8 @@ func transcode(ctx context.Context, options transcodeOptions, host hostConnectio
 	startTime := time.Now()
 	emitFrame := func(track media.Track, frame encodedFrame) {
 		watchdog.Reset(outputTimeout)
-		queues[frame.renditionIndex].addFrame(source.NewFrame(track, startTime.Add(frame.pts), frame.isKeyframe, frame.data))
+		captureTime := startTime.Add(frame.pts)
+		queues[frame.renditionIndex].addFrame(source.NewFrame(track, captureTime, frame.isKeyframe, frame.data))
 	}
 	audio := newAudioTranscoder(options.ffmpegPath, emitFrame, stop)
 	video := newVideoTranscoder(options, emitFrame, stop)
@@ -68,7 +69,9 @@ func transcode(ctx context.Context, options transcodeOptions, host hostConnectio
 		return packets
 	}
 	audioPackets := startTrack(&audio.processChain, func(next packet) { audio.addPacket(ctx, next) })
-	videoPackets := startTrack(&video.processChain, func(next packet) { video.addPacket(ctx, time.Since(startTime), next) })
+	videoPackets := startTrack(&video.processChain, func(next packet) {
+		video.addPacket(ctx, time.Since(startTime), next)
+	})
 
 	var showTimeline timeline.Timeline
 	routePacket := func(next packet) error {

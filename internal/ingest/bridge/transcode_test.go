@@ -38,7 +38,8 @@ func measureKbps(frames []*media.Frame) int {
 func TestTranscodeAcceptsEachCodecOfMPEGTS(t *testing.T) {
 	runWithEachFFmpeg(t, func(t *testing.T, options transcodeOptions) {
 		for _, codecs := range []string{
-			"-c:v libx264 -c:a aac -muxrate 1M", "-c:v libx265 -c:a ac3", "-c:v mpeg2video -c:a mp2", "-c:v mpeg4 -c:a libopus",
+			"-c:v libx264 -c:a aac -muxrate 1M", "-c:v libx265 -c:a ac3",
+			"-c:v mpeg2video -c:a mp2", "-c:v mpeg4 -c:a libopus",
 		} {
 			arguments := "-f lavfi -i testsrc2=s=160x96:r=30 -f lavfi -i sine -t 1 " + codecs + " -f mpegts -"
 			clip, err := exec.Command(options.ffmpegPath, strings.Fields(arguments)...).Output()
@@ -48,9 +49,50 @@ func TestTranscodeAcceptsEachCodecOfMPEGTS(t *testing.T) {
 				t.Fatalf("%s: %d pictures, %d Opus packets and err = %v, expected 30, 50 and nil",
 					codecs, len(show.video[0]), len(show.audio), err)
 			}
-			if offset := show.video[0][0].CaptureOffset() - show.audio[0].CaptureOffset(); offset.Abs() > 40*time.Millisecond {
+			offset := show.video[0][0].CaptureOffset() - show.audio[0].CaptureOffset()
+			if offset.Abs() > 40*time.Millisecond {
 				t.Errorf("%s: video starts %v after audio", codecs, offset)
 			}
+		}
+	})
+}
+
+func TestVideoMayStartWithoutAKeyframe(t *testing.T) {
+	runWithEachFFmpeg(t, func(t *testing.T, options transcodeOptions) {
+		// The parameter sets then precede a P frame, as when an RTMP encoder connects in the middle of a GOP.
+		sendClip := writeAtOnce(encodeClip(t, "-f lavfi -i testsrc2=s=64x64:r=30 -g 30 -bf 0 -t 2"))
+		var parameterSets []byte
+		show, err := transcodeWithOptions(t, options, func(onPacket func(packet) error) error {
+			return sendClip(func(next packet) error {
+				if parameterSets == nil {
+					parameterSets, _, _ = bytes.Cut(next.data, []byte("\x00\x00\x01\x65"))
+					return nil
+				}
+				next.data = slices.Concat(parameterSets, next.data)
+				return onPacket(next)
+			})
+		})
+		if len(show.video[0]) < 30 || err != nil {
+			t.Errorf("%d pictures and err = %v, expected the second GOP's 30 and nil", len(show.video[0]), err)
+		}
+	})
+}
+
+func TestAudioMayStartWithADamagedPacket(t *testing.T) {
+	runWithEachFFmpeg(t, func(t *testing.T, options transcodeOptions) {
+		sendClip := writeAtOnce(encodeClip(t, "-f lavfi -i sine -t 1"))
+		var packetCount int
+		show, err := transcodeWithOptions(t, options, func(onPacket func(packet) error) error {
+			return sendClip(func(next packet) error {
+				if packetCount++; packetCount <= 4 {
+					const adtsHeaderSize = 7
+					copy(next.data[adtsHeaderSize:], bytes.Repeat([]byte{0x55}, len(next.data)))
+				}
+				return onPacket(next)
+			})
+		})
+		if len(show.audio) < 40 || err != nil {
+			t.Errorf("%d Opus packets and err = %v, expected at least 40 and nil", len(show.audio), err)
 		}
 	})
 }
@@ -112,11 +154,14 @@ func TestOverloadSkipsVideoAndLowersTheEffort(t *testing.T) {
 		effortLevels[0].preset, testtool.FindProgram(t, "ffmpeg"))
 	requireNoError(t, os.WriteFile(ffmpegPath, []byte(script), 0o700))
 	var effortIndexes []int
-	options := transcodeOptions{ffmpegPath, defaultRenditions, func(index int) { effortIndexes = append(effortIndexes, index) }}
+	options := transcodeOptions{ffmpegPath, defaultRenditions, func(index int) {
+		effortIndexes = append(effortIndexes, index)
+	}}
 	clip := encodeClip(t, "-f lavfi -i testsrc2=s=64x64:r=30 -f lavfi -i sine -g 30 -t 7")
 	show, err := transcodeWithOptions(t, options, writeInRealTime(clip, new([]time.Time)))
 	requireNoError(t, err)
-	if count := len(show.video[0]); !slices.Equal(effortIndexes, []int{1}) || count == 0 || count > 60 || len(show.audio) < 350 {
+	count := len(show.video[0])
+	if !slices.Equal(effortIndexes, []int{1}) || count == 0 || count > 60 || len(show.audio) < 350 {
 		t.Errorf("effortIndexes = %v with %d pictures and %d Opus packets, expected [1], 1 to 60 and 350",
 			effortIndexes, count, len(show.audio))
 	}

@@ -18,6 +18,8 @@ import (
 const (
 	syncByte          = 0x47
 	timestampBitCount = 33
+	// maxFrameInterval separates a frame interval from a pause or a jump.
+	maxFrameInterval = 125 * time.Millisecond
 	// maxIncompletePacketCount bounds the demuxer's memory at 12 MB of payload.
 	maxIncompletePacketCount = 1 << 16
 )
@@ -48,19 +50,30 @@ func readTransportStream(input io.Reader, onPacket func(packet) error) error {
 			programNumber, streams = data.PMT.ProgramNumber, selectStreams(data.PMT.ElementaryStreams)
 		case data.PES != nil && streams[data.PID] != nil && len(data.PES.Data) > 0:
 			stream := streams[data.PID]
-			next := lastPackets[isVideoStream(stream)] // A PES packet without timestamps continues its predecessor.
-			next.stream, next.data = stream, data.PES.Data
-			if header := data.PES.Header.OptionalHeader; header != nil && header.PTS != nil {
-				const shift = 64 - timestampBitCount // Only one of the two timestamps may have wrapped.
-				dts := cmp.Or(header.DTS, header.PTS).Base
-				next.dts, next.pts = convertFromTicks(dts), convertFromTicks(dts+(header.PTS.Base-dts)<<shift>>shift)
-			}
+			next := convertPES(data.PES, stream, lastPackets[isVideoStream(stream)])
 			lastPackets[isVideoStream(stream)] = next
 			if err := onPacket(next); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+// convertPES gives a PES packet without timestamps those of its predecessor.
+func convertPES(pes *astits.PESData, stream *astits.PMTElementaryStream, previous packet) packet {
+	next := packet{stream: stream, dts: previous.dts, pts: previous.pts, data: pes.Data}
+	if header := pes.Header.OptionalHeader; header != nil && header.PTS != nil {
+		const shift = 64 - timestampBitCount // Only one of the two timestamps may have wrapped.
+		dts := cmp.Or(header.DTS, header.PTS).Base
+		next.dts, next.pts = convertFromTicks(dts), convertFromTicks(dts+(header.PTS.Base-dts)<<shift>>shift)
+	}
+	if pes.Header.PacketLength == 0 {
+		next.frameInterval = next.dts - previous.dts
+		if next.frameInterval <= 0 || next.frameInterval > maxFrameInterval {
+			next.frameInterval = previous.frameInterval
+		}
+	}
+	return next
 }
 
 // selectStreams returns a map by PID.
@@ -79,7 +92,8 @@ func isAudioStream(stream *astits.PMTElementaryStream) bool {
 	return stream.StreamType.IsAudio() ||
 		slices.ContainsFunc(stream.ElementaryStreamDescriptors, func(descriptor *astits.Descriptor) bool {
 			if registration := descriptor.Registration; registration != nil {
-				return registration.FormatIdentifier == opusIdentifier || registration.FormatIdentifier == smpte302MIdentifier
+				return registration.FormatIdentifier == opusIdentifier ||
+					registration.FormatIdentifier == smpte302MIdentifier
 			}
 			return descriptor.AC3 != nil || descriptor.EnhancedAC3 != nil
 		})

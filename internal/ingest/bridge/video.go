@@ -15,7 +15,7 @@ import (
 
 const (
 	// A new process first decodes the GOP so far. Beyond these limits, it waits for the next keyframe instead.
-	maxCachedFrameCount = 90
+	maxCachedFrameCount = 128
 	maxCachedByteCount  = 16 << 20
 	// handoverDelay is how long a process continues while its successor starts.
 	handoverDelay = time.Second

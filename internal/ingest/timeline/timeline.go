@@ -20,6 +20,8 @@ const (
 	StaleAge = time.Second
 	// windowDuration is the interval over which a minimum of the lag removes the network's jitter.
 	windowDuration = time.Second
+	// verificationWindowCount windows contain a whole one after a change of offset.
+	verificationWindowCount = 2
 	// minStep keeps a track's times increasing.
 	minStep = time.Millisecond
 )
@@ -41,6 +43,8 @@ type track struct {
 	offset time.Duration
 	// correction is the last change of offset, if the other track has not followed it.
 	correction, correctionTime time.Duration
+	// unverifiedWindowCount is positive until an estimated offset has been compared with the skew.
+	unverifiedWindowCount int
 
 	// These describe the last packet. interval is its Duration, or else its distance from its predecessor.
 	startTime, endTime, interval, arrivalTime time.Duration
@@ -92,15 +96,34 @@ func (t *Timeline) advanceWindow(now time.Duration) {
 		return
 	}
 	if t.audio.hasSample && t.video.hasSample && (t.audio.arrivalTime-t.video.arrivalTime).Abs() < tolerance {
-		change := t.audio.lag - t.video.lag - t.audio.skew
-		if change.Abs() < 2*estimateError && t.audio.skew != 0 {
-			change /= 3 // Average the jitter.
-		}
-		t.audio.skew += change
-		t.video.skew = -t.audio.skew
+		t.updateSkew()
 	}
 	t.audio.hasSample, t.video.hasSample = false, false
 	t.windowEndTime = now + windowDuration
+}
+
+// updateSkew attributes a change of the skew to a track's estimated offset if it has one, and else to the encoder.
+func (t *Timeline) updateSkew() {
+	own, other := &t.audio, &t.video
+	if other.unverifiedWindowCount > own.unverifiedWindowCount {
+		own, other = other, own
+	}
+	other.unverifiedWindowCount = 0
+	change := own.lag - other.lag - own.skew
+	if own.unverifiedWindowCount > 0 {
+		own.unverifiedWindowCount--
+		if own.unverifiedWindowCount == 0 && own.offset != other.offset &&
+			change.Abs() > estimateError && change.Abs() < tolerance/2 {
+			own.offset += change
+			own.lag -= change
+		}
+		return
+	}
+	if change.Abs() < 2*estimateError && own.skew != 0 {
+		change /= 3 // Average the jitter.
+	}
+	own.skew += change
+	other.skew = -own.skew
 }
 
 // estimateTime returns the decoding time that the packet's arrival implies.
@@ -150,12 +173,14 @@ func (t *track) removeJump(packet Packet, other *track) {
 	switch t.correction, t.insertedPause = 0, 0; {
 	case hasOtherJumped && isPlausible(t.offset+other.correction, tolerance):
 		t.offset += other.correction
-		other.correction = 0
-	case other.isStarted && isPlausible(other.offset, estimateError), hasOtherJumped && isPlausible(other.offset, tolerance):
+		other.correction, other.unverifiedWindowCount = 0, 0
+	case other.isStarted && isPlausible(other.offset, estimateError),
+		hasOtherJumped && isPlausible(other.offset, tolerance):
 		t.offset = other.offset
 	default:
 		t.correction, t.correctionTime = nextTime-mappedTime, packet.ArrivalTime
 		t.offset += t.correction
+		t.unverifiedWindowCount = verificationWindowCount
 	}
 }
 
@@ -177,6 +202,7 @@ func (t *track) insertPause(packet Packet, other *track) {
 	case t.lateness > 0:
 		t.insertedPause, t.isReverting, t.lateness = min(t.lateness, lateness), false, 0
 		t.offset += t.insertedPause
+		t.unverifiedWindowCount = verificationWindowCount
 	}
 }
 

@@ -92,8 +92,9 @@ func TestRandomFaultsKeepTracksContinuousAndInSync(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		faults := timelinetest.GenerateFaults(random, 5, 20*time.Second, 3*time.Second)
 		tracks := []trackModel{
-			{true, time.Second / []time.Duration{10, 25, 30, 60}[random.IntN(4)], time.Duration(random.IntN(200)) * time.Millisecond},
-			{false, 1024 * time.Second / 44100 * []time.Duration{1, 1, 3, 8}[random.IntN(4)], 0},
+			{true, time.Second / []time.Duration{10, 25, 30, 60}[random.IntN(4)],
+				time.Duration(random.IntN(200)) * time.Millisecond},
+			{false, 1024 * time.Second / 44100 * time.Duration([]int{1, 1, 3, 8}[random.IntN(4)]), 0},
 		}[:min(1+random.IntN(8), 2)]
 		if err := checkTimeline(simulateHost(random, faults, tracks...), faults, maxJitter); err != nil {
 			t.Errorf("seed %d, tracks %v, faults %v: %v", seed, tracks, faults, err)

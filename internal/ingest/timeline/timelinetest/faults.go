@@ -64,7 +64,7 @@ func GenerateFaults(random *rand.Rand, faultCount int, maxPause, minInterval tim
 			Duration:  pickDuration(700*time.Millisecond, maxPause),
 		}
 		if fault.Kind == Jump {
-			fault.Duration *= []time.Duration{1, -1, 1000, -1000}[random.IntN(4)]
+			fault.Duration *= time.Duration([]int{1, -1, 1000, -1000}[random.IntN(4)])
 		} else if index == 0 && fault.Kind == Pause {
 			fault.StartTime = 0
 		}
