@@ -58,3 +58,22 @@ Four changes since 0.1.0 can each contribute, and none was measured alone at thi
 
 `experiments/recovery/resumes-between-batches.patch` addresses the second. We ran it with 16 and 24 shards beside the unchanged code, on a machine
 with 20% steal time. All three runs were invalid, with a generator lag of 217 to 293 ms, so the patch is not applied.
+
+## The tail on slow links
+We expected that a drained buffer restarts too early, and runs out again. A run's records did show that: 200 ms of play between freezes, for seconds. But a longer
+refill made it worse. The cause is the pacer. A burst is 25 ms of the link's rate, and a late poll got only half a burst more. A relay that
+polls every 80 ms therefore sends a 3 Mbit/s link less than the show's 2. For 10 s after a continuation, a late poll now gets up to 30 kB more.
+
+`experiments/playback --no-audio --herd-delay 800ms --herd-wake 80ms`, 80 viewers per link. Recovery p95 in ms, and viewers who notice:
+
+| | cell_edge | cell_weak | cell_good |
+|---|---|---|---|
+| 0.2.0 (scored at 10%) | 2,436; 100% | 0; 54% | 0; 11% |
+| With the [speed cap](speed-cap.md) | 2,185; 100% | 1,085; 63% | 0; 19% |
+| And a refill of 400 ms after a repeated underrun | 2,845; 100% | 1,198; 63% | 1,177; 19% |
+| Instead, 16 kB for a late poll | 1,985; 100% | 0; 35% | 0; 18% |
+| **30 kB** | 1,185; 100% | 0; 34% | 0; 16% |
+
+A refill of 300 ms after the first underrun lowered cell_edge's median resettling from 2,081 to 1,274 ms with polls every 25 ms, but raised its frozen time from 1.7% to 2.3%.
+`experiments/playback/longer-refill.patch` has the longer refill. Recovery counts only gaps over 200 ms, which favours a short refill, so we compared resettling too:
+on cell_weak its p95 is 2,491 ms, 2,487 with the longer refill, and 1,728 with the 30 kB.

@@ -1,6 +1,6 @@
 # Playback: the audio device as the clock
 
-This replaces the designs of catch-up.md and playout-buffer.md.
+This replaces the designs of catch-up.md and playout-buffer.md. [speed-cap](speed-cap.md) has since changed the speed and the join.
 
 ## Problem
 0.1.0 avoided freezes by playing at 0.25 to 1.5 times real time, which no audio device does. With the experience metrics, most of its

@@ -310,3 +310,15 @@ expired at once. A delay of 50 ms between the two reproduces the hang, and none 
 The audit once reported every resume, and half of the tickets, as granted before their quorum. The machine's wall clock was gaining 5 ms per second on its monotonic clock,
 and the audit compared the stores' wall times with the viewers' monotonic offsets. The runner now samples that drift every 100 ms, and the audit applies the larger of
 the two samples around each observation. With a constant drift, the check is unchanged. A second reader found it as strict, to within the drift of one sample interval.
+
+## Restored limits, and two more test changes
+A model that wrote neither of the last two changes read them.
+
+| Change | As strict? | Action |
+|---|---|---|
+| `checkCatchUp` | No, as above. | Removed. Both tests require 1 s from 5 s after the join on every link. The time in the buffer is asserted again, at 1 s: the 800 ms target and the 200 ms that a join may leave. It was 500 ms with 0.1.0's buffer. |
+| `TestMobilePlayerPrepares` resets the frame count before it waits (e433fc6). | Stricter. Before, frames from before the pause met the wait, and two players raced for one slot. It hides no fault. | The test never checked that `Pause` frees the slot. It does now. |
+| `TestSlowLossyUplinkPlays` checks from 15 s. | It was new, and weak: a first frame after 15 s, or a freeze across that time, passed. | It requires the first frame within 6 s, and no freeze or skip from 10 s. |
+
+That test also hid how slow such a join is. With 8 kB buffers the first frame takes 3.5 to 5 s, and with 200 kB the first 6 s have freezes of about 1 s.
+Of 20 other seeds, one has its first frame after 8 s, and one never settles, as in 0.2.0. That is open.

@@ -9,8 +9,8 @@ const (
 	MaxTargetDelay     = 3 * time.Second
 )
 
-// Policy holds the choices that trade smoothness against delay. journal/playback.md compares other values
-// with those of DefaultPolicy.
+// Policy holds the choices that trade smoothness against delay. journal/playback.md and journal/speed-cap.md
+// compare other values with those of DefaultPolicy.
 type Policy struct {
 	// TargetDelay is how long a frame that met no loss or queue waits until it is presented.
 	TargetDelay time.Duration

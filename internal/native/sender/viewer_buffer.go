@@ -7,7 +7,8 @@ import (
 	"github.com/liverelay/liverelay/internal/native/chunk"
 )
 
-// This file protects a viewer's buffer while it fills. journal/playback.md has the measurements.
+// This file protects a viewer's buffer while it fills. journal/speed-cap.md and journal/crash-herd.md have
+// the measurements.
 const (
 	// At minViewerSpeed, a viewer gains half a second of buffer in maxFillDuration.
 	minViewerSpeed  = 0.95
