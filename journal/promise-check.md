@@ -321,4 +321,4 @@ A model that wrote neither of the last two changes read them.
 | `TestSlowLossyUplinkPlays` checks from 15 s. | It was new, and weak: a first frame after 15 s, or a freeze across that time, passed. | It requires the first frame within 6 s, and no freeze or skip from 10 s. |
 
 That test also hid how slow such a join is. With 8 kB buffers the first frame takes 3.5 to 5 s, and with 200 kB the first 6 s have freezes of about 1 s.
-Of 20 other seeds, one has its first frame after 8 s, and one never settles, as in 0.2.0. That is open.
+Of 20 other seeds, one has its first frame after 8 s, and one never settles, as in 0.2.0: its restarts and probes keep the uplink full. That is open.

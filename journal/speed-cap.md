@@ -52,7 +52,24 @@ tracks, and use arrival times beyond 1.5 s. Only the trailing track moves, and o
 Video that a slow link delays looks the same. The first version realigned it, and audio damage behind a 400 kbit/s share rose from at most 45 to 2,395 ms/min.
 Requiring two windows without a gap did not help, and neither did requiring frames throughout a window. Late video now counts only after a step, and not soon after a skip.
 
+## Real processes
+At `cores8`, four runs side by side on 32 cores, with 5% steal time. All nine runs were valid, and passed.
+
+| | Settled p50 | Settled p95 | Other |
+|---|---|---|---|
+| experience.toml, seeds 6, 7, 8 | 313; 343; 323 | 1,333; 1,681; 1,554 | 2.5%, 0.5% and 1.9% notice the crash. Resettled p95 after the partition: 3,856; 3,257; 3,563, against a limit of 4,000. |
+| cellular.toml, seeds 7, 8, 9 | | At most 1,289 | 1.6%, 1.7% and 1.6% impaired. |
+
+| experience.toml's 500 viewers, host pauses of 1.5 and 3 s, one run each | Resettled p95 | Viewers who start a resume |
+|---|---|---|
+| 0.2.0 | 2,947 | 5.2% |
+| Now | 638 | 2.6% |
+
+Only 4 of the remaining resumes began during a pause. The others were speculative ones in the next 5 s, when a radio stall or a network switch met a buffer that was still
+low. None moved its viewer.
+
 ## Failures found
+- After a long gap, a viewer on a weak link waits 400 ms for a backlog that cannot arrive. Starting at once resettled later: 854 against 693 ms at the median, on 100 viewers.
 - A sender that skipped on fast links too left joiners with an empty buffer, where the backlog would have filled it.
 - A route that grew by 500 ms passed for a standing queue, and the rate stayed at 1.5 Mbit/s for 6 s.
 - A burst of 18 loss reports queued for 830 ms on a 24 kbit/s uplink, which is longer than the buffer. After a path's start, the burst is now 8 reports.
@@ -60,4 +77,5 @@ Requiring two windows without a gap did not help, and neither did requiring fram
 ## Not solved
 - On 12 other seed sets, single viewers still miss these limits of mediasim's tests: overflows during a first keyframe (11 of 240), 1.5 s of delay on a link that is too
   slow (4 of 120, at most 1.6 s), a freeze at a join's skip (3 of 960), a switch to a weak link (3 of 120), and 2 each in three more tests. `rates_test.go` bounds rates instead.
+- An app that uses `OnFrame` cannot refill its buffer after the sender's skip. On cell_weak, 20% of its viewers notice a crash, against 8%. Impaired seconds fall from 2.3% to 1.1%.
 - cell_edge settles in about 1,800 / 4,600, and all its viewers notice a crash.
