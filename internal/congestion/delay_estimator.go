@@ -39,16 +39,30 @@ func (m *windowedMinimum) addSample(now, sample time.Duration) time.Duration {
 	return min(m.current, m.previous)
 }
 
-// drainCheck accumulates the packets of one drainCheckInterval.
-type drainCheck struct {
-	startSendTime, startDelay time.Duration
+// linkUsage compares a sender's rate with the link's.
+type linkUsage struct {
 	// The burst fields cover the packets that left together with the one before, so the link spaced them.
 	duration, burstDuration   time.Duration
 	byteCount, burstByteCount int
 }
 
-func (c *drainCheck) wasLinkIdle() bool {
-	return float64(c.burstDuration)*float64(c.byteCount) < maxIdleUtilization*float64(c.duration)*float64(c.burstByteCount)
+func (u *linkUsage) addPacket(size int, gap time.Duration, isInBurst bool) {
+	u.duration += gap
+	u.byteCount += size
+	if isInBurst {
+		u.burstDuration += gap
+		u.burstByteCount += size
+	}
+}
+
+func (u *linkUsage) wasLinkIdle() bool {
+	return float64(u.burstDuration)*float64(u.byteCount) < maxIdleUtilization*float64(u.duration)*float64(u.burstByteCount)
+}
+
+// drainCheck accumulates the packets of one drainCheckInterval.
+type drainCheck struct {
+	startSendTime, startDelay time.Duration
+	linkUsage
 }
 
 // delayEstimator separates the queue delay from the route's one-way delay and the peer's clock offset.
@@ -60,6 +74,7 @@ type delayEstimator struct {
 	emptyTime time.Duration
 	draining  bool
 	check     drainCheck
+	shared    sharedQueue
 }
 
 // addDelaySample returns the time since the previous arrival, or 0 if packet overtook it.
@@ -69,13 +84,10 @@ func (d *delayEstimator) addDelaySample(now time.Duration, packet Packet, arriva
 		d.arrivalTime = arrivalTime
 	}
 	gap = max(arrivalTime-d.arrivalTime, 0)
-	d.check.duration += gap
-	d.check.byteCount += int(packet.Size)
-	if packet.SendTime == d.sendTime {
-		d.check.burstDuration += gap
-		d.check.burstByteCount += int(packet.Size)
-	}
+	d.check.addPacket(int(packet.Size), gap, packet.SendTime == d.sendTime)
+	d.shared.usage.addPacket(int(packet.Size), gap, packet.SendTime == d.sendTime)
 	d.sendTime, d.arrivalTime, d.queueDelay = packet.SendTime, d.arrivalTime+gap, delay-d.minDelay.addSample(now, delay)
+	d.shared.addSample(packet.SendTime, d.queueDelay)
 	if d.queueDelay < emptyQueueDelay {
 		d.emptyTime, d.draining = packet.SendTime, false
 	}
@@ -86,6 +98,11 @@ func (d *delayEstimator) hasStandingQueue() bool {
 	return d.queueDelay > standingQueueDelay && d.sendTime-d.emptyTime > standingQueueDuration
 }
 
+// hasKeyframeQueue reports whether the queue comes and goes with each GOP, so that its plateau is no longer route.
+func (d *delayEstimator) hasKeyframeQueue() bool {
+	return d.sendTime-d.emptyTime < sharedQueueWindow && d.shared.hadKeyframeQueue()
+}
+
 // updateDrain runs after each report. It returns true if the queue delay turned out to be a longer route.
 func (d *delayEstimator) updateDrain() (routeChanged bool) {
 	switch {
@@ -93,8 +110,8 @@ func (d *delayEstimator) updateDrain() (routeChanged bool) {
 		d.draining = d.sendTime-d.emptyTime >= drainInterval || d.queueDelay > targetQueueDelay
 	case d.sendTime < d.check.startSendTime+drainCheckInterval:
 		return false
-	case (d.queueDelay-d.check.startDelay).Abs() < drainTolerance && d.check.wasLinkIdle():
-		*d = delayEstimator{}
+	case (d.queueDelay-d.check.startDelay).Abs() < drainTolerance && d.check.wasLinkIdle() && !d.hasKeyframeQueue():
+		*d = delayEstimator{shared: d.shared}
 		return true
 	}
 	d.check = drainCheck{startSendTime: d.sendTime, startDelay: d.queueDelay}

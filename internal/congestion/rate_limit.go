@@ -27,6 +27,15 @@ const (
 	overloadLossRatio = 0.08
 	deliveryHeadroom  = maxPacingGain
 	deliveryInterval  = 400 * time.Millisecond
+	// sustainedInterval is one usual GOP. Losses of under mildLossRate bytes a second in it come from the keyframe's
+	// burst: they flatten the pacing, but do not take the rendition away. journal/sharing.md has the measurements.
+	sustainedInterval = 2 * time.Second
+	mildLossRate      = 0.05 * megabit
+	// Above heavyLossRatio a path is congested whatever its background. A sender that starts behind a full queue takes
+	// that queue for the route, and its drops for the background.
+	heavyLossRatio = 0.18
+	// A route change undoes the signals that its delay has caused, unless there is more loss than routeChangeLossRatio.
+	routeChangeLossRatio = 0.01
 	// startDuration covers a keyframe and a backlog.
 	startDuration = 3 * time.Second
 	// congestionMemory spans two GOPs of 2 s. A show's keyframes reach all viewers at once and so test the limit.
@@ -64,12 +73,11 @@ type rateLimit struct {
 	// background covers the packets that met no queue.
 	background lossAverage
 	score      float64
-	// deliveredBytes and lostBytes cover deliveryDuration, which is the last deliveryInterval at most.
-	deliveredBytes, lostBytes float64
-	deliveryDuration          time.Duration
-	runLength                 uint8
-	state                     limitState
-	signal                    signal
+	// recent covers deliveryInterval. sustained covers sustainedInterval, and only the scored losses.
+	recent, sustained deliveryWindow
+	runLength         uint8
+	state             limitState
+	signal            signal
 }
 
 func newRateLimit() rateLimit {
@@ -81,7 +89,8 @@ func newRateLimit() rateLimit {
 
 func (l *rateLimit) recordArrival(packet Packet, metQueue bool) {
 	l.runLength = 0
-	l.deliveredBytes += float64(packet.Size)
+	l.recent.deliveredBytes += float64(packet.Size)
+	l.sustained.deliveredBytes += float64(packet.Size)
 	if !metQueue {
 		l.background.addSample(0)
 	}
@@ -91,11 +100,12 @@ func (l *rateLimit) recordArrival(packet Packet, metQueue bool) {
 }
 
 func (l *rateLimit) recordLoss(packet Packet, metQueue bool) {
-	l.lostBytes += float64(packet.Size)
+	l.recent.lostBytes += float64(packet.Size)
 	if l.runLength == maxScoredRunLength {
 		return
 	}
 	l.runLength++
+	l.sustained.lostBytes += float64(packet.Size)
 	if metQueue {
 		l.addScore(packet, 1)
 	} else {
@@ -121,25 +131,29 @@ func (l *rateLimit) finishReport(now time.Duration, pacingRate, minRate float64)
 	elapsed := min(now-l.updateTime, deliveryInterval)
 	l.updateTime = now
 	l.age += elapsed
-	l.deliveryDuration = max(l.deliveryDuration+elapsed, time.Millisecond)
+	l.recent.duration += elapsed
+	l.sustained.duration += elapsed
 	if now-l.decreaseTime >= congestionMemory {
 		l.state = stateClear
 	}
 	switch {
 	case l.signal != signalNone:
 		l.decreaseRate(now, pacingRate, minRate)
+	case l.age > sustainedInterval/2 && l.sustained.hasLossRatioAbove(heavyLossRatio) &&
+		now-l.decreaseTime > deliveryInterval:
+		l.rate, l.state, l.decreaseTime = max(l.sustainedLimit(), minRate), stateCongested, now
 	case l.state == stateCongested:
 		l.rate += additiveIncrease * elapsed.Seconds()
 	default:
 		increase := max(additiveIncrease, multiplicativeIncrease*l.rate)
 		l.rate = min(l.rate+increase*elapsed.Seconds(), maxPacingGain*maxCapacity)
 	}
-	if l.deliveryDuration > deliveryInterval {
-		decay := float64(deliveryInterval) / float64(l.deliveryDuration)
-		l.deliveredBytes *= decay
-		l.lostBytes *= decay
-		l.deliveryDuration = deliveryInterval
-	}
+	l.recent.shorten(deliveryInterval)
+	l.sustained.shorten(sustainedInterval)
+}
+
+func (l *rateLimit) sustainedLimit() float64 {
+	return min(l.rate, deliveryHeadroom*l.sustained.deliveryRate())
 }
 
 func (l *rateLimit) decreaseRate(now time.Duration, pacingRate, minRate float64) {
@@ -149,9 +163,12 @@ func (l *rateLimit) decreaseRate(now time.Duration, pacingRate, minRate float64)
 		l.state = stateCongested
 	}
 	rate := decreaseFactor * min(l.rate, pacingRate)
-	isOverloaded := l.signal == signalStandingQueue || l.lostBytes > overloadLossRatio*l.deliveredBytes
+	isOverloaded := l.signal == signalStandingQueue || l.recent.hasLossRatioAbove(overloadLossRatio)
 	if l.state == stateCongested && isOverloaded {
-		rate = min(rate, deliveryHeadroom*l.deliveredBytes/l.deliveryDuration.Seconds())
+		rate = min(rate, deliveryHeadroom*l.recent.deliveryRate())
+	}
+	if l.signal == signalLoss && l.sustained.lostBytes < mildLossRate*l.sustained.duration.Seconds() {
+		rate = max(rate, l.sustainedLimit())
 	}
 	l.rate = max(rate, minRate)
 	l.decreaseTime = now

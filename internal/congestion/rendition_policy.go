@@ -1,6 +1,7 @@
 package congestion
 
 import (
+	"math"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
@@ -8,8 +9,6 @@ import (
 
 // journal/congestion-control.md plots picture quality against impairment for these values.
 const (
-	// A viewer keeps a rendition up to keepShare of the available bitrate: headers and repairs take the rest.
-	keepShare = 0.92
 	// UpgradeShare is the part of the available bitrate that a higher rendition may need. The rest clears the backlog
 	// of a keyframe within a second.
 	UpgradeShare = 0.7
@@ -27,8 +26,8 @@ const (
 
 // RenditionPolicy chooses one viewer's video rendition. The zero value is ready to use.
 type RenditionPolicy struct {
-	sustainedBitrate                      float64
-	updateTime, upgradeTime, trialEndTime time.Duration
+	sustainedBitrate                                  float64
+	updateTime, changeTime, upgradeTime, trialEndTime time.Duration
 	// upgradeDelay is 0 until the first downgrade.
 	upgradeDelay time.Duration
 	track        media.Track
@@ -44,6 +43,8 @@ type Viewer struct {
 	MaxBitrate int
 	// Lag is how long video waits at the sender and in the path's queues.
 	Lag time.Duration
+	// Path is required.
+	Path *Estimator
 }
 
 // PickTarget returns the rendition to send from its next keyframe, or false if none has a cached keyframe.
@@ -55,16 +56,23 @@ func (p *RenditionPolicy) PickTarget(now time.Duration, stream *media.Stream, vi
 	p.updateSustainedBitrate(now, available)
 	available *= 1 - min(float64(max(viewer.Lag, 0))/float64(catchUpDuration), maxCatchUpShare)
 
-	limit, currentBitrate := int(keepShare*available), 0
+	limit, currentBitrate := int(available), 0
 	if viewer.Track != 0 {
 		currentBitrate = EstimateBitrate(stream, viewer.Track)
 	}
-	if currentBitrate > 0 && currentBitrate <= limit {
+	keepBitrate, upgradeBitrate := viewer.Path.shared.computeLimits()
+	if now < p.changeTime+2*sharedQueueWindow {
+		keepBitrate = math.Inf(1) // The windows still cover the previous rendition.
+	}
+	if currentBitrate > 0 && currentBitrate <= limit && float64(currentBitrate) <= keepBitrate {
 		// The margin covers a change of the bitrate before PickRendition reads it.
 		limit = currentBitrate + currentBitrate/8
 		if now >= p.upgradeTime {
-			limit = max(limit, int(UpgradeShare*min(p.sustainedBitrate, available)))
+			limit = max(limit, int(min(UpgradeShare*min(p.sustainedBitrate, available), upgradeBitrate)))
 		}
+	} else if currentBitrate > 0 {
+		// A downgrade skips the video that waits, so the lag does not make it deeper.
+		limit = min(viewer.AvailableBitrate, currentBitrate-currentBitrate/8)
 	}
 	if viewer.MaxBitrate > 0 {
 		limit = min(limit, viewer.MaxBitrate)
@@ -84,7 +92,7 @@ func (p *RenditionPolicy) updateSustainedBitrate(now time.Duration, available fl
 
 func (p *RenditionPolicy) recordChange(now time.Duration, stream *media.Stream, track media.Track) {
 	previous := p.track
-	p.track = track
+	p.track, p.changeTime = track, now
 	switch {
 	case previous == 0 || track == 0:
 		return

@@ -26,8 +26,9 @@ type schedule interface {
 	takeAudio() selection
 	// takeLiveEdge returns the capture time for a chunk.TypeLiveEdge packet, if one is due.
 	takeLiveEdge() (captureTime time.Duration, ok bool)
-	// abandonVideo reports whether a newer keyframe can replace frame, and if so continues from one.
-	abandonVideo(frame *media.Frame) bool
+	// abandonVideo reports whether a newer keyframe replaces frame, which has lost packets, and if so continues from
+	// that keyframe. hasTimedOut is true once the time for repairs has passed.
+	abandonVideo(frame *media.Frame, hasTimedOut bool) bool
 	// confirmVideo reports the peer's newest decodable video frame.
 	confirmVideo(id chunk.FrameID)
 	// finishPoll runs after the take methods. It returns when a cached frame becomes due, or never.

@@ -33,7 +33,9 @@ func (s *keyframeSchedule) takeVideo(now time.Duration) selection {
 	return selection{frame: keyframe, payloadType: chunk.TypeStartChunk}
 }
 
-func (s *keyframeSchedule) abandonVideo(frame *media.Frame) bool { return frame != s.selected }
+func (s *keyframeSchedule) abandonVideo(frame *media.Frame, hasTimedOut bool) bool {
+	return hasTimedOut && frame != s.selected
+}
 
 func (*keyframeSchedule) advanceTime(time.Duration, *congestion.Estimator, int) bool { return false }
 func (*keyframeSchedule) takeAudio() selection                                       { return selection{} }

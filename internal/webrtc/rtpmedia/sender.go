@@ -131,8 +131,8 @@ func newSender(now time.Time, parameters Parameters, stream *media.Stream, rid s
 	audio, video, videoIDs := &parameters.Audio, &parameters.Video, parameters.Extensions
 	audioIDs, rtxIDs := ExtensionIDs{TransportCC: videoIDs.TransportCC}, videoIDs
 	rtxIDs.RID = videoIDs.RepairedRID
-	return &Sender{
-		stream: stream, startTime: now, hasAudio: audio.Enabled, hasVideo: video.Enabled, cursor: videoCursor{stream: stream}, reportDeadline: noDeadline,
+	sender := &Sender{
+		stream: stream, startTime: now, hasAudio: audio.Enabled, hasVideo: video.Enabled, reportDeadline: noDeadline,
 		congestion: congestionController{path: congestion.NewEstimator(congestion.Path{})},
 		audio: outboundStream{
 			ssrc: audio.SSRC, payloadType: audio.PayloadType, track: media.AudioTrack, timestampBase: rand.Uint32(), extensions: newHeaderExtensions(audioIDs, audio, ""),
@@ -142,6 +142,8 @@ func newSender(now time.Time, parameters Parameters, stream *media.Stream, rid s
 		},
 		rtx: outboundStream{ssrc: video.RTXSSRC, payloadType: video.RTXPayloadType, extensions: newHeaderExtensions(rtxIDs, video, rid)},
 	}
+	sender.cursor = videoCursor{stream: stream, path: &sender.congestion.path}
+	return sender
 }
 
 // GetStatistics returns the totals so far.

@@ -35,6 +35,7 @@ const (
 // presentation time is the time when it is sent. A player then sees a live stream with a higher frame
 // rate, and builds up neither delay nor a jitter estimate (journal/webrtc-egress.md).
 type videoCursor struct {
+	path   *congestion.Estimator
 	stream *media.Stream
 	// last is the latest frame that was started, or nil.
 	last                                             *media.Frame
@@ -86,7 +87,7 @@ func (c *videoCursor) requestEvictedKeyframes() {
 
 // pickTarget returns the rendition that the viewer should get.
 func (c *videoCursor) pickTarget(now time.Duration, capacity int) (track media.Track, ok bool) {
-	viewer := congestion.Viewer{AvailableBitrate: capacity, MaxBitrate: c.limits.MaxBitrate}
+	viewer := congestion.Viewer{AvailableBitrate: capacity, MaxBitrate: c.limits.MaxBitrate, Path: c.path}
 	if c.last != nil && c.last.Generation == c.stream.GetGeneration() {
 		viewer.Track = c.last.Track
 		next, latest := c.stream.GetFrame(c.last.Track, c.last.Position+1), c.stream.GetLatest(c.last.Track)
