@@ -12,6 +12,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [sdk-recovery](sdk-recovery.md): telling a stall from a dead relay
 - [sdk-stalls](sdk-stalls.md): states in which the SDK looked healthy and played nothing
 - [recovery-timing](recovery-timing.md): waiting for a silent relay, or resuming at once, by the buffer
+- [trailing-feeds](trailing-feeds.md): resuming at a relay that is behind the viewer
 - [address-proofs](address-proofs.md): a credit for an unvalidated path
 - [hand-written-cryptography](hand-written-cryptography.md): what each hand-written primitive gains by itself
 - [dtls13](dtls13.md): why the SDK path has its own DTLS 1.3
@@ -90,6 +91,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [wake-interval](wake-interval.md): which streams allow fewer wake-ups, and what late timers do to rate control
 - [send-path](send-path.md): io_uring, zero-copy and AF_XDP against `sendmmsg`
 - [join-cost](join-cost.md): joins, resumes and refusals, and the distance to their rooflines
+- [resume-cost](resume-cost.md): a resume's gossip and allocation
 - [store-cost](store-cost.md): the same for the ticket store
 - [idle-cost](idle-cost.md): wake-ups of idle nodes
 - [show-cost](show-cost.md): allocations and CPU time of ingest and of pulling a show

@@ -66,8 +66,62 @@ those viewers included; a saturated core needs 0.61 ms. Generator lag of 23 to 4
 So half of a join is its handshake, and most of the other half is sending about 90 packets. [send-path](send-path.md) found no cheaper
 way to send them.
 
+## A join with a pass
+In 0.2.0 a core served about 1,100 joins a second, against 1,400 in 0.1.0. The goal was twice 0.2.0. We reached 1.35 times.
+
+### Roofline
+A profile of `core1_joins1000` on a quiet 32-vCPU EPYC, after the changes to packets and tokens below and before those to allocation:
+
+| µs per join | Measured | Least with this protocol and these libraries |
+|---|---|---|
+| X25519 and the ECDSA signature | 131 | 98, each alone in a loop |
+| `sendmmsg` over loopback, at 1.6 µs a datagram | 207 | 141: 52 packets of the keyframe, 2 replies, and 35 for the scenario's 100 steady viewers |
+| Encryption | 19 | 13 |
+| Receiving 15 datagrams | 22 | 6 |
+| Key schedule, STUN, pacing, the token's JSON, allocation and garbage collection | 226 | |
+| All | 605 | 258 |
+
+0.2.0 needed 767 µs beside it. Twice its rate therefore leaves 125 µs for all of the last row, and for every parity packet, copy and frame after the keyframe.
+
+### Packets
+A viewer who leaves at its first frame got 111 datagrams: 52 of the keyframe, 16 of parity, 35 of later frames and audio, 6 replies and 2 others. It sent 14.
+In virtual time, with 40 taps per link of `showtime.toml` for the counts, 200 for the first frame and 80 for settling:
+
+| | Datagrams | Sends | First frame p50 / p99, ms | Settled p50 / p95, ms | p99 on `other-links` |
+|---|---|---|---|---|---|
+| Before | 111 | 17.9 | 103 / 444 | 230 / 620 | 428 |
+| Cancel the unsent parity when the path is validated | 110 | 17.6 | 103 / 444 | 220 / 600 | 428 |
+| **Also hold the later frames on a short path until the keyframe is confirmed** | 94 | 15.6 | Unchanged in 80 taps | 230 / 600 | |
+| Also send 6% parity at once, and the rest after 70 ms | 88 | 13.8 | Unchanged in 80 taps | 230 / 620 | 626, without the hold |
+
+We expected the first change to save 7 packets, but the backlog took their place in the congestion window. It made settling 10 to 30 ms faster instead, which pays for the
+hold. The last row is slower behind shallow buffers, and is in `experiments/first-flight/late-parity.patch`. The remaining 23 packets of later frames are what a viewer who stays plays first.
+
+### Each change
+Relay CPU seconds for 15,000 joins, with the four builds side by side, three times:
+
+| Build | CPU seconds |
+|---|---|
+| All changes | 10.8, 12.8, 11.4 |
+| The relay verifies the token's signature again | 12.4, 13.9, 12.9 |
+| Without the hold | 11.0, 13.2, 12.2 |
+| Without a heap ballast of 16 MiB | 10.7, 12.4, 11.1 |
+
+The ballast gained nothing, in the gateway either, and was removed. A join allocated 77 kB in a relay. `BenchmarkPassJoin` allocates 40 kB with the allocation-free HMAC,
+and 27 kB with DTLS keys that stay expanded during an exchange and one buffer for responses. Those were not timed by themselves.
+
+Skipping the signature is safe because a session keeps only the token's `jti`, `sub`, `iat` and hash. The pass states the first three, with the show and an expiry no later than
+the token's, and its secret signs the ClientHello. As for browsers, a removed signing key now stops a pass's holder only when the pass expires. A revocation acts at once.
+
+| Joins a second on one core, three alternating runs | 1,500 offered | 2,000 | 3,000 |
+|---|---|---|---|
+| 0.2.0 | 1,108; 1,092; 966 | 984; 1,096; 1,131 | 1,240; 1,008; 1,149 |
+| With these changes and the wake grid | 1,470; 1,174; 1,482 | 1,454; 1,210; 1,497 | 1,473; 897; 1,371 |
+
+The second new run had 33% steal time at 1,500 and 2,000. Its 897 had none, and is unexplained.
+
 ## Options not taken
-None was built. Each bound is the work's whole share of one relay profile.
+These date from 0.1.0, and none was built then. Each bound is the work's whole share of one relay profile.
 
 | Option | Gain at most | Why not |
 |---|---|---|

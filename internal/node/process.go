@@ -5,15 +5,10 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"runtime"
 
 	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/support/processors"
 )
-
-// ballastSize is the least allocation between two garbage collections. The heap of a gateway or a quiet relay has a few
-// megabytes, and would be collected many times a second in a surge. The ballast's own pages are never touched.
-const ballastSize = 16 << 20
 
 // RunProcess is Run for a node that owns its process: it reads configPath and the environment, and sets the default logger.
 func RunProcess(ctx context.Context, role config.Role, configPath string, exitOnStdinClose bool) error {
@@ -36,8 +31,6 @@ func RunProcess(ctx context.Context, role config.Role, configPath string, exitOn
 	if role != config.RoleStore {
 		go processors.ScaleWithLoad(ctx)
 	}
-	ballast := make([]byte, ballastSize)
-	defer runtime.KeepAlive(ballast)
 	return Run(ctx, role, configuration, slog.Default())
 }
 
