@@ -136,7 +136,8 @@ func TestLedgerBoundsItsCreditsAndForgetsIdleNetworks(t *testing.T) {
 	if total != maxCredits || len(ledger.accounts) != maxNetworks {
 		t.Errorf("%d credits and %d accounts, expected %d and %d", total, len(ledger.accounts), maxCredits, maxNetworks)
 	}
-	if outstandingCount, _ := ledger.CountCredits(startTime.Add(time.Hour)); outstandingCount+len(ledger.accounts) != 0 {
+	outstandingCount, _ := ledger.CountCredits(startTime.Add(time.Hour))
+	if outstandingCount+len(ledger.accounts) != 0 {
 		t.Errorf("%d credits and %d accounts after an hour, expected none", outstandingCount, len(ledger.accounts))
 	}
 }

@@ -21,7 +21,7 @@ type bundler struct {
 	sendBundle func(to ids.RelayID, payload []byte)
 
 	mutex sync.Mutex
-	// payloads is nil unless a flush is scheduled. A payload is a sequence of messages, each after its size in one byte.
+	// payloads is nil unless a flush is scheduled. A payload is a sequence of messages, each after its one-byte size.
 	payloads map[ids.RelayID][]byte
 }
 

@@ -24,7 +24,8 @@ func TestTableEvictsOnlyTheOldestOfConcurrentSessions(t *testing.T) {
 		for second := int64(0); second < 100; second += 2 {
 			for index, interval := range test.sessions {
 				isPlaying := second >= interval.start && second <= interval.end
-				if isPlaying && sessions.addReport(time.Unix(second, 0), Session{ID: ids.SessionID{byte(index)}, Expiry: interval.start}, start{}) {
+				session := Session{ID: ids.SessionID{byte(index)}, Expiry: interval.start}
+				if isPlaying && sessions.addReport(time.Unix(second, 0), session, start{}) {
 					evicted[index] = true
 				}
 			}

@@ -127,7 +127,8 @@ func (d *stallDetector) recordProbeAnswer(relay target, response *control.Respon
 	case d.engine.current != nil && relay.hasSameAddress(d.engine.current.target()):
 		s.isSuspended = response.Activity == control.ShowSuspended
 	case response.Status != control.StatusOK:
-	case response.Activity == control.ShowIdle, response.Activity == control.ShowSuspended, d.engine.isTrailing(response):
+	case response.Activity == control.ShowIdle, response.Activity == control.ShowSuspended,
+		d.engine.isTrailing(response):
 		s.isIdleElsewhere = true
 	case response.Activity == control.ShowActive && (isInRegion || s.active == nil):
 		s.active = &relay

@@ -117,7 +117,9 @@ func TestDeclinedResumeSettlesItsCreditAndKeepsTheEarlierEpoch(t *testing.T) {
 	speculative.send(speculative.buildUpdate(control.Update{Leave: true}))
 	h.advanceTime(time.Second)
 	v.acceptGrant(v.send(v.buildUpdate(control.Update{})))
-	if creditCount, _ := h.server.credits.ledger.CountCredits(h.Now()); !hasCredit || creditCount != 0 || h.viewerCount() != 1 {
-		t.Errorf("credit = %t; %d credits and %d viewers remain, expected 0 and 1", hasCredit, creditCount, h.viewerCount())
+	creditCount, _ := h.server.credits.ledger.CountCredits(h.Now())
+	if !hasCredit || creditCount != 0 || h.viewerCount() != 1 {
+		t.Errorf("credit = %t; %d credits and %d viewers remain, expected 0 and 1",
+			hasCredit, creditCount, h.viewerCount())
 	}
 }
