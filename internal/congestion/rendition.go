@@ -20,7 +20,8 @@ func PickRendition(stream *media.Stream, maxBitrate int) (track media.Track, ok 
 	bestBitrate := 0
 	for candidate := media.FirstVideoTrack; candidate <= media.LastVideoTrack; candidate++ {
 		latest := stream.GetLatest(candidate)
-		if latest == nil || stream.GetLatestKeyframe(candidate) == nil || newestTime-latest.CaptureOffset() > renditionTimeout {
+		if latest == nil || stream.GetLatestKeyframe(candidate) == nil || stream.IsWithdrawn(candidate) ||
+			newestTime-latest.CaptureOffset() > renditionTimeout {
 			continue
 		}
 		bitrate := EstimateBitrate(stream, candidate)

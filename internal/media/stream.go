@@ -157,6 +157,17 @@ func (s *Stream) GetLatestKeyframe(track Track) *Frame { return s.getTrack(track
 // GetBitrate returns the track's recent mean in bits per second, or 0 while it is unknown.
 func (s *Stream) GetBitrate(track Track) int { return int(s.getTrack(track).bitrate.Load()) }
 
+// WithdrawRendition announces that track is ending, so that its viewers change to another rendition before their
+// buffers drain. The track's next keyframe undoes it.
+func (s *Stream) WithdrawRendition(track Track) {
+	if cache := s.tracks[track].Load(); cache != nil {
+		cache.isWithdrawn.Store(true)
+	}
+}
+
+// IsWithdrawn reports whether WithdrawRendition was called since the track's latest keyframe.
+func (s *Stream) IsWithdrawn(track Track) bool { return s.getTrack(track).isWithdrawn.Load() }
+
 // Subscribe calls notify after each new frame, on the writer's goroutine, until cancel is called.
 // notify must not block, or call Append, Subscribe or cancel.
 func (s *Stream) Subscribe(notify func()) (cancel func()) {

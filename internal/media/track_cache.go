@@ -18,10 +18,11 @@ const (
 
 // trackCache is the ring of one track's frames in one generation.
 type trackCache struct {
-	slots    [maxCachedFrames]atomic.Pointer[Frame]
-	latest   atomic.Pointer[Frame]
-	keyframe atomic.Pointer[Frame]
-	bitrate  atomic.Int64
+	slots       [maxCachedFrames]atomic.Pointer[Frame]
+	latest      atomic.Pointer[Frame]
+	keyframe    atomic.Pointer[Frame]
+	bitrate     atomic.Int64
+	isWithdrawn atomic.Bool
 	// memorySize is the bytes of the queued frames with all their copies.
 	memorySize atomic.Int64
 
@@ -46,6 +47,7 @@ func (c *trackCache) appendFrame(frame *Frame, retainedTime int64) {
 	c.latest.Store(frame)
 	if frame.Keyframe {
 		c.keyframe.Store(frame)
+		c.isWithdrawn.Store(false)
 	}
 	if interval := getCaptureInterval(c.queue[0], frame); interval >= minBitrateInterval {
 		c.bitrate.Store(int64(float64(8*(c.byteCount-len(c.queue[0].Data))) / interval.Seconds()))

@@ -124,6 +124,15 @@ func (s *subscription) HandleSuspension(now time.Time) {
 	})
 }
 
+// HandleWithdrawal implements relaylink.Subscriber.
+func (s *subscription) HandleWithdrawal(now time.Time, track media.Track) {
+	s.handleEvent(now, func() {
+		if u := s.upstream; u.parent.Load() == &s.parent {
+			u.feed.source.Stream.WithdrawRendition(track)
+		}
+	})
+}
+
 // HandleKeepalive implements relaylink.Subscriber.
 func (s *subscription) HandleKeepalive(now time.Time) {
 	s.upstream.mutex.Lock()

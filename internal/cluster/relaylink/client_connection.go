@@ -131,6 +131,8 @@ func (c *clientConnection) handleRecord(now, receiveTime time.Time, received rec
 		subscription.request.Subscriber.HandleSuspension(now)
 	case recordLate:
 		subscription.request.Subscriber.HandleLateness(now)
+	case recordWithdrawn:
+		subscription.handleWithdrawal(now, received.body)
 	case recordEnded:
 		c.endSubscription(now, subscription)
 	default:

@@ -332,6 +332,10 @@ func (s *show) countImpairedSeconds(class trackClass, first, end int) (count int
 	return count
 }
 
+func (s *show) HandleWithdrawal(_ time.Time, track media.Track) {
+	s.childStream.WithdrawRendition(track)
+}
+
 func (s *show) HandleKeepalive(time.Time)  {}
 func (s *show) HandleSuspension(time.Time) { s.suspensionCount++ }
 func (s *show) HandleLateness(time.Time)   { s.latenessCount++ }

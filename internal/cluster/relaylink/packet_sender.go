@@ -114,10 +114,10 @@ func (p *packetSender) reserveSpace(size int) {
 	}
 }
 
-// writeNotice writes a record without a body. The pacer does not delay it.
-func (p *packetSender) writeNotice(kind recordKind, id subscriptionID) {
-	p.reserveSpace(recordHeaderSize)
-	p.channel.payload = appendRecordHeader(p.channel.payload, kind, id, 0)
+// writeNotice writes a record that is not retransmitted. The pacer does not delay it.
+func (p *packetSender) writeNotice(kind recordKind, id subscriptionID, body ...byte) {
+	p.reserveSpace(recordHeaderSize + len(body))
+	p.channel.payload = append(appendRecordHeader(p.channel.payload, kind, id, len(body)), body...)
 }
 
 // writeFragment writes as much of the next fragment of queue as one packet takes.

@@ -29,6 +29,7 @@ const (
 	recordSuspended
 	recordEnded
 	recordLate
+	recordWithdrawn
 )
 
 // recordHeaderSize covers the kind, the subscription ID and the size of the body.

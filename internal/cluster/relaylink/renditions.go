@@ -4,81 +4,88 @@ import (
 	"math"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/congestion"
 	"github.com/liverelay/liverelay/internal/media"
 )
 
 const (
-	// restoreDelay is how long a rendition's priority must suffice before it is sent again. Its viewers freeze each time
-	// that it ends, and the threshold of a full link oscillates with a period of about 5 s.
+	// restoreDelay is how long a show's priority must suffice before its higher renditions return. The threshold of a
+	// full link oscillates with a period of about 5 s.
 	restoreDelay = 10 * time.Second
-	// renditionTimeout is how far a rendition may trail the newest one before it counts as inactive.
-	renditionTimeout = time.Second
+	// maxHandoverDuration is how long higher renditions continue while the host answers a keyframe request.
+	maxHandoverDuration = 400 * time.Millisecond
 )
 
-// renditionFilter selects the video tracks of one show that a link carries. The highest rendition has the show's
-// priority, and each halving of the bitrate adds one unit, because it serves the same audience with half the bytes.
+// renditionFilter reduces a show to its lowest rendition on a full link. See journal/late-trees.md.
 type renditionFilter struct {
-	// withheldTimes holds, for each withheld track, when its priority was last too low. It is zero for the others.
-	withheldTimes [media.TrackCount]time.Time
+	isWithheld [media.TrackCount]bool
+	// lowestTrack is the rendition that remains. deficitTime is when the show's priority was last too low.
+	lowestTrack media.Track
+	deficitTime time.Time
+	// Withheld tracks end before the first keyframe of lowestTrack after handoverStart, so that their viewers miss no
+	// frame, and at the latest before handoverEnd. Both are capture offsets.
+	handoverStart, handoverEnd time.Duration
 }
 
-func (f *renditionFilter) isWithheld(track media.Track) bool { return !f.withheldTimes[track].IsZero() }
-
-// update withholds the renditions that do not make up for deficit, the amount by which the show's priority is below the
-// link's threshold. It never withholds the lowest, and reports whether that one has to be suspended. A restored
-// rendition continues at a new keyframe, to which update moves nextPositions.
-func (f *renditionFilter) update(
-	now time.Time, stream *media.Stream, deficit float64, nextPositions *[media.TrackCount]media.Position,
-) (isSuspended bool) {
-	if deficit <= 0 && *f == (renditionFilter{}) {
+// update takes the amount by which the show's priority is below the link's threshold, and reports whether the lowest
+// rendition has to be suspended too. Each halving of the bitrate makes up for one unit, because the same audience then
+// needs half the bytes.
+func (f *renditionFilter) update(now time.Time, stream *media.Stream, deficit float64) (isSuspended bool) {
+	isReduced := f.isWithheld != [media.TrackCount]bool{}
+	if deficit <= 0 && !isReduced {
 		return false
 	}
-	// The stream's writer changes the bitrates concurrently, so each is read once.
-	var bitrates trackBitrates
-	for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
-		bitrates[track] = stream.GetBitrate(track)
+	f.lowestTrack, _ = congestion.PickRendition(stream, 0)
+	lowestBitrate := stream.GetBitrate(f.lowestTrack)
+	if deficit <= 0 || !f.lowestTrack.IsVideo() || lowestBitrate == 0 {
+		return deficit > 0
 	}
-	lowestBitrate, highestBitrate := bitrates.findRange(stream)
-	maxBitrate := float64(highestBitrate) / math.Exp2(deficit)
+	f.deficitTime = now
+	totalBitrate := lowestBitrate
 	for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
-		bitrate, keyframe := bitrates[track], stream.GetLatestKeyframe(track)
-		switch isLowest := bitrate <= lowestBitrate; {
-		case !isLowest && float64(bitrate) > maxBitrate:
-			if !f.isWithheld(track) {
-				requestLowerKeyframes(stream, bitrate)
-			}
-			f.withheldTimes[track] = now
-		case !f.isWithheld(track) || keyframe == nil || now.Sub(keyframe.ArrivalTime) > MaxHopDelay:
-		case isLowest || now.Sub(f.withheldTimes[track]) >= restoreDelay:
-			f.withheldTimes[track] = time.Time{}
+		if track != f.lowestTrack && stream.GetLatest(track) != nil {
+			totalBitrate += stream.GetBitrate(track)
+			f.isWithheld[track] = true
+		}
+	}
+	if !isReduced && totalBitrate > lowestBitrate {
+		f.handoverStart, _ = stream.NewestCaptureOffset(media.FirstVideoTrack, media.LastVideoTrack)
+		f.handoverEnd = f.handoverStart + maxHandoverDuration
+		stream.RequestKeyframe(f.lowestTrack)
+	}
+	return deficit > math.Log2(float64(totalBitrate)/float64(lowestBitrate))
+}
+
+// restoreTracks continues each track that may return at a new keyframe, to which it moves nextPositions.
+func (f *renditionFilter) restoreTracks(now time.Time, stream *media.Stream, nextPositions []media.Position) {
+	for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
+		if !f.isWithheld[track] || (track != f.lowestTrack && now.Sub(f.deficitTime) < restoreDelay) {
+			continue
+		}
+		if keyframe := stream.GetLatestKeyframe(track); keyframe != nil && now.Sub(keyframe.ArrivalTime) < MaxHopDelay {
+			f.isWithheld[track] = false
 			nextPositions[track] = max(nextPositions[track], keyframe.Position)
 		}
 	}
-	return deficit > 0 && float64(lowestBitrate) >= maxBitrate
 }
 
-type trackBitrates [media.TrackCount]int
-
-// findRange returns the lowest bitrate of the active renditions, and the highest of all, which a link above
-// may withhold. Both are 0 without video.
-func (b *trackBitrates) findRange(stream *media.Stream) (lowest, highest int) {
-	newestOffset, _ := stream.NewestCaptureOffset(media.FirstVideoTrack, media.LastVideoTrack)
-	for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
-		bitrate, latest := b[track], stream.GetLatest(track)
-		highest = max(highest, bitrate)
-		isActive := bitrate > 0 && latest != nil && newestOffset-latest.CaptureOffset() <= renditionTimeout
-		if isActive && (lowest == 0 || bitrate < lowest) {
-			lowest = bitrate
-		}
+// admitsFrame takes the next frame of a track, which is at position next unless it follows a gap.
+func (f *renditionFilter) admitsFrame(stream *media.Stream, frame *media.Frame, next media.Position) bool {
+	if !f.isWithheld[frame.Track] {
+		return true
 	}
-	return lowest, highest
+	if start := stream.GetLatestKeyframe(f.lowestTrack); start != nil && start.CaptureOffset() > f.handoverStart {
+		f.handoverEnd = min(f.handoverEnd, start.CaptureOffset())
+	}
+	return frame.Position == next && frame.CaptureOffset() < f.handoverEnd
 }
 
-// requestLowerKeyframes lets the viewers of the rendition with bitrate change to a lower one before its GOP ends.
-func requestLowerKeyframes(stream *media.Stream, bitrate int) {
+// encodeWithdrawnTracks returns bit 1<<track for each rendition that this link or one above it withholds.
+func (f *renditionFilter) encodeWithdrawnTracks(stream *media.Stream) (trackBits uint8) {
 	for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
-		if other := stream.GetBitrate(track); other > 0 && other < bitrate {
-			stream.RequestKeyframe(track)
+		if f.isWithheld[track] || stream.IsWithdrawn(track) {
+			trackBits |= 1 << track
 		}
 	}
+	return trackBits
 }

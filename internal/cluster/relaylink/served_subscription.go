@@ -105,7 +105,8 @@ func (s *servedSubscription) updateState(now time.Time, minPriority float64) {
 	s.priority = computePriority(demand, s.tieBreaker)
 	s.isSuspended = s.priority < minPriority
 	if isDropped := s.isSuspended && s.priority == expendablePriority; !isDropped {
-		s.isSuspended = s.renditions.update(now, s.stream, minPriority-s.priority, &s.nextPositions)
+		s.isSuspended = s.renditions.update(now, s.stream, minPriority-s.priority)
+		s.renditions.restoreTracks(now, s.stream, s.nextPositions[:])
 	}
 	if s.source.IsClosed() || (s.isSuspended && demand.IsRedundant) {
 		s.end(now)
@@ -126,15 +127,11 @@ func (s *servedSubscription) takeNotice() (kind recordKind, ok bool) {
 	}
 }
 
-func (s *servedSubscription) isCarried(track media.Track) bool {
-	return !track.IsVideo() || (!s.isSuspended && !s.renditions.isWithheld(track))
-}
-
 // byteRate returns the bytes per second of the tracks that the link carries.
 func (s *servedSubscription) byteRate() float64 {
 	bitrate := 0
 	for track := range media.Track(media.TrackCount) {
-		if s.isCarried(track) {
+		if !track.IsVideo() || (!s.isSuspended && !s.renditions.isWithheld[track]) {
 			bitrate += s.stream.GetBitrate(track)
 		}
 	}
@@ -149,16 +146,19 @@ func (s *servedSubscription) awaitsFirstVideo(now time.Time) bool {
 // It returns that queue.
 func (s *servedSubscription) fillQueue(class trackClass, minVideoTime time.Time) *fragmentQueue {
 	queue := &s.queues[class]
-	if queue.hasFragment() {
+	if queue.hasFragment() || (class == classVideo && s.isSuspended) {
 		return queue
 	}
 	var oldest *media.Frame
 	for track := range media.Track(media.TrackCount) {
-		if classifyTrack(track) != class || !s.isCarried(track) {
+		if classifyTrack(track) != class {
 			continue
 		}
 		frame := s.findFrame(track, minVideoTime)
-		if frame != nil && (oldest == nil || frame.CaptureTime < oldest.CaptureTime) {
+		if frame == nil || !s.renditions.admitsFrame(s.stream, frame, s.nextPositions[track]) {
+			continue
+		}
+		if oldest == nil || frame.CaptureTime < oldest.CaptureTime {
 			oldest = frame
 		}
 	}

@@ -158,6 +158,9 @@ func (c *serverConnection) reviewSubscriptions(now time.Time) {
 	suspendedCount := 0
 	for _, subscription := range c.active {
 		c.demandRate += subscription.byteRate()
+		if trackBits := subscription.renditions.encodeWithdrawnTracks(subscription.stream); trackBits != 0 {
+			c.packets.writeNotice(recordWithdrawn, subscription.id, trackBits)
+		}
 		if subscription.isSuspended {
 			suspendedCount++
 		}

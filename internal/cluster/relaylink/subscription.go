@@ -17,6 +17,8 @@ type Subscriber interface {
 	// HandleSuspension says that the show is alive, but that congestion on this link or above it keeps its video away.
 	// It is repeated every 50 ms.
 	HandleSuspension(now time.Time)
+	// HandleWithdrawal says that such congestion ends a higher rendition. It is repeated until the track continues.
+	HandleWithdrawal(now time.Time, track media.Track)
 	// HandleLateness says that this hop has delayed a frame: the parent is slow, or the path needed several repairs.
 	// A late host, a late hop above the parent and a congested link do not cause it.
 	HandleLateness(now time.Time)
@@ -65,6 +67,14 @@ func (s *Subscription) handleFragment(now, receiveTime time.Time, body []byte) {
 	for frame := assembler.takeFrame(); frame != nil; frame = assembler.takeFrame() {
 		frame.ArrivalTime = receiveTime
 		s.request.Subscriber.HandleFrame(now, frame)
+	}
+}
+
+func (s *Subscription) handleWithdrawal(now time.Time, body []byte) {
+	for track := media.FirstVideoTrack; track <= media.LastVideoTrack && len(body) > 0; track++ {
+		if body[0]&(1<<track) != 0 {
+			s.request.Subscriber.HandleWithdrawal(now, track)
+		}
 	}
 }
 
