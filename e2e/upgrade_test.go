@@ -58,7 +58,9 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 }
 
 // startExecutable runs a client command of executable, and returns a function that reads its log.
-func (c sdkCluster) startExecutable(t *testing.T, executable string, role auth.Role, arguments ...string) func() []byte {
+func (c sdkCluster) startExecutable(
+	t *testing.T, executable string, role auth.Role, arguments ...string,
+) func() []byte {
 	token := signToken(t, c.Cluster, sdkShow, role)
 	arguments = append(arguments, "--gateway", c.GetGatewayURL(), "--show", sdkShow, "--token", token)
 	_, readLog := startProcess(t, executable, arguments...)

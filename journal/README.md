@@ -56,6 +56,8 @@ Each entry records one decision: the problem, the options and what failed. Its f
 
 - [cascade](cascade.md): trees, origin records and re-parenting
 - [relay-links](relay-links.md): one link for all shows, priorities on a full backbone, and the cost of marketplace traffic
+- [late-trees](late-trees.md): leaving late parents, random loss against full links, and lower renditions on a full backbone
+- [isolation-under-load](isolation-under-load.md): false isolation of a slow relay, sampled pings, and an idle relay's gossip
 - [isolation](isolation.md): a relay that cannot reach its region, and finding restarted nodes
 - [host-succession](host-succession.md): positions, replacements and the end of a show
 - [cache-memory](cache-memory.md): what the cache holds, and what it counts

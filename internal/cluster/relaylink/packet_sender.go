@@ -7,7 +7,7 @@ import (
 )
 
 // repairCopyCounts is how often a path with random loss gets a packet, by the lossCount of its fragments. Each repair
-// takes a round trip. At 20% loss, these counts cost 45% more packets, and 1 fragment in 2 million needs a third repair.
+// takes a round trip. At 20% loss, they cost 45% more packets, and 1 fragment in 2 million needs a third repair.
 var repairCopyCounts = [...]int{1, 2, 6}
 
 type sentPacket struct {
