@@ -18,7 +18,7 @@ Trying that after 1 s of silence delayed the retry of an ended subscription, and
 |---|---|---|---|---|---|
 | Lateness and repairs | 11, 12 | 7.0, 7.3 | 0.4, 0.3 | 0.3, 0.3 | 1,181, 1,204 |
 | Also [no false isolation](isolation-under-load.md), with 4% stolen time | 11, 13 | 4.0, 3.5 | 0.5, 0.2 | 0.4, 0.3 | 1,122, 1,047 |
-@ROW@
+
 Every run ended with 2 copies. These four runs had no overload control yet, and failed region 1's limit on resumes.
 
 ## Random loss
@@ -41,17 +41,25 @@ The simulation is `-run LowerRenditions -seeds 8`, at 80% and a third of the dem
 |---|---|---|---|
 | Suspend the show (0.2.0) | 10.9, 31.9 | 19.8 | 0.5 |
 | End one rendition after another | 3.9, 15.2 | **27.2** | 2.2 |
-| Announce, request a keyframe, hand over to the lowest (kept) | @C6@ |
+| Announce, request a keyframe, hand over to the lowest | 4.2, 14.0 | | |
+| Also the two changes of the next section (kept) | 3.5, 11.2 | | |
 
 The first design improved the simulation and harmed the viewers. It touched nearly twice as many of them, and each froze until its relay had waited 1 s for the missing rendition.
 Holding a reduction for 10 s leaves about a third of the simulated backbone unused.
+
+## One link locked another out
+With the wake grid, a relay's shards send at the same instants in a fixed order. In three shrunk runs, the two largest shows had 22 to 27% impaired seconds behind a full backbone,
+against 0.3% with 0.2.0. A trace showed one link filling the queue, and the other at its minimum rate of 0.5 Mbit/s. An overloaded link now skips two of three polls at random, which gave 0.3% in one run.
+
+That raised the simulation at a third of the demand from 38.5 to 42.2%, because its fixed order had favoured the link with the largest show. No variant below repaired that.
+The threshold overshot because links kept repairing the frames of shows that they had already suspended. Those repairs now wait, which gives 34.7% over 8 seeds. Two of them still exceed 40%.
 
 ## The controller at a third of the demand
 The test's limit of 40% impaired has no margin: with 30 seeds, the links of 0.2.0 have a mean of 38.5% and fail 10 times.
 
 | Variant | Mean, % | Failures |
 |---|---|---|
-| Today's | 37.9 | 7 |
+| Before the two changes above | 37.9 | 7 |
 | `LAG=600`: skip video after 0.6 s instead of 1 s | 37.3 | 8 |
 | `FULL=2`: on a congested link, a standing queue is an overload | 36.7 | 4 |
 | `SLOW=4`: a high threshold rises more slowly | 37.3 | 13 |

@@ -55,7 +55,8 @@ type servedSubscription struct {
 	hopDelay          hopDelayMeter
 
 	tieBreaker, priority float64
-	// isSuspended means that this link starts no video frame of the show.
+	// isSuspended means that this link sends none of the show's video. Repairs wait too: those of an overload's
+	// first second would fill the path for several more.
 	isSuspended bool
 	renditions  renditionFilter
 
@@ -146,7 +147,7 @@ func (s *servedSubscription) awaitsFirstVideo(now time.Time) bool {
 // It returns that queue.
 func (s *servedSubscription) fillQueue(class trackClass, minVideoTime time.Time) *fragmentQueue {
 	queue := &s.queues[class]
-	if queue.hasFragment() || (class == classVideo && s.isSuspended) {
+	if queue.hasFragment() {
 		return queue
 	}
 	var oldest *media.Frame

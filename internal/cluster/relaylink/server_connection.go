@@ -9,6 +9,9 @@ import (
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
+// meanPollsPerSend lets an overloaded link send every 6 ms on average, and rarely less often than maxBurstDuration.
+const meanPollsPerSend = 3
+
 // serverConnection is a parent's side of a connection.
 type serverConnection struct {
 	server *Server
@@ -114,10 +117,7 @@ func (c *serverConnection) poll(now time.Time) {
 		c.reviewSubscriptions(now)
 	}
 	c.packets.pacer.advance(now, c.packets.congestion.chooseRate(c.demandRate))
-	isUrgent := false
-	if silence < silenceTimeout {
-		isUrgent = c.writeFrames(now)
-	}
+	isUrgent := silence < silenceTimeout && (c.defersFrames() || c.writeFrames(now))
 	// The child lengthens its timeout at the first packet after its last subscription.
 	hasBecomeIdle := hadSubscriptions && c.openCount == 0
 	keepaliveTimeout := chooseKeepaliveInterval(c.openCount) - maxSendInterval
@@ -178,6 +178,12 @@ func (c *serverConnection) setSuspendedCount(count int) {
 	c.suspendedCount = count
 }
 
+// defersFrames makes an overloaded link skip polls at random. A relay's shards wake together and in a fixed order, so
+// the first link would otherwise take all the free space of a full bottleneck, and the last lose nearly every packet.
+func (c *serverConnection) defersFrames() bool {
+	return c.packets.congestion.minPriority > 0 && c.server.random.IntN(meanPollsPerSend) != 0
+}
+
 // writeFrames sends the audio of all shows, and then the video of one show after another, as far as the pacer allows.
 // It reports whether the next poll should not wait for sendInterval.
 func (c *serverConnection) writeFrames(now time.Time) (isUrgent bool) {
@@ -187,7 +193,7 @@ func (c *serverConnection) writeFrames(now time.Time) (isUrgent bool) {
 	}
 	for class := range trackClassCount {
 		for _, subscription := range c.active {
-			for {
+			for class != classVideo || !subscription.isSuspended {
 				queue := subscription.fillQueue(class, minVideoTime)
 				if !queue.hasFragment() {
 					break
