@@ -34,6 +34,9 @@ const (
 	// Above heavyLossRatio a path is congested whatever its background. A sender that starts behind a full queue takes
 	// that queue for the route, and its drops for the background.
 	heavyLossRatio = 0.18
+	// A minimum RTT above longRTT probably contains such a queue, so longRTTLossRatio suffices.
+	longRTT          = 320 * time.Millisecond
+	longRTTLossRatio = 0.05
 	// A route change undoes the signals that its delay has caused, unless there is more loss than routeChangeLossRatio.
 	routeChangeLossRatio = 0.01
 	// startDuration covers a keyframe and a backlog.
@@ -127,7 +130,7 @@ func (l *rateLimit) addScore(packet Packet, score float64) {
 }
 
 // finishReport applies the signal, if there is one. pacingRate is what the sender would use without the limit.
-func (l *rateLimit) finishReport(now time.Duration, pacingRate, minRate float64) {
+func (l *rateLimit) finishReport(now, rtt time.Duration, pacingRate, minRate float64) {
 	elapsed := min(now-l.updateTime, deliveryInterval)
 	l.updateTime = now
 	l.age += elapsed
@@ -139,8 +142,7 @@ func (l *rateLimit) finishReport(now time.Duration, pacingRate, minRate float64)
 	switch {
 	case l.signal != signalNone:
 		l.decreaseRate(now, pacingRate, minRate)
-	case l.age > sustainedInterval/2 && l.sustained.hasLossRatioAbove(heavyLossRatio) &&
-		now-l.decreaseTime > deliveryInterval:
+	case l.hasHeavyLoss(rtt) && now-l.decreaseTime > deliveryInterval:
 		l.rate, l.state, l.decreaseTime = max(l.sustainedLimit(), minRate), stateCongested, now
 	case l.state == stateCongested:
 		l.rate += additiveIncrease * elapsed.Seconds()
@@ -150,6 +152,14 @@ func (l *rateLimit) finishReport(now time.Duration, pacingRate, minRate float64)
 	}
 	l.recent.shorten(deliveryInterval)
 	l.sustained.shorten(sustainedInterval)
+}
+
+func (l *rateLimit) hasHeavyLoss(rtt time.Duration) bool {
+	ratio := heavyLossRatio
+	if rtt > longRTT {
+		ratio = longRTTLossRatio
+	}
+	return l.age > sustainedInterval/2 && l.sustained.hasLossRatioAbove(ratio)
 }
 
 func (l *rateLimit) sustainedLimit() float64 {
