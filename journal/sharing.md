@@ -38,6 +38,7 @@ Each row includes the kept rows above it. With 10 sets, a difference of two is n
 | The price applies only if the viewer alone leaves the link idle, and two windows agree | 1 of 20 | 3 of 20 | Yes |
 | Small changes of five constants; first use of sets 7,001 to 7,020 | 0 of 20 | 5 of 20 | Yes |
 | Above 320 ms of minimum RTT, 5% loss suffices (deep buffers only, sets 7,001 to 7,030) | 0 of 30 | 2 of 30 | Yes |
+| **The final code on unused sets, 9,001 to 9,040** | **1 of 40** | **1 of 40** | |
 
 `experiments/congestion/sharing-variants.patch` has the removed parts, each behind a variable, for commit 688853b.
 
