@@ -204,7 +204,8 @@ func (e *endpoint) findSession(request *http.Request) (relay membership.Member, 
 	for _, member := range e.GetMembers() {
 		if member.ID == relayID && member.Role == membership.RoleRelay {
 			return member, signaling.SessionReference{
-				Protocol: e.protocol, Show: request.PathValue("show"), Key: key, TokenHash: auth.HashToken(token),
+				Protocol: e.protocol, Show: request.PathValue("show"), Key: key,
+				TokenHash: e.Keyring.HashToken(token, request.PathValue("show")),
 			}, nil
 		}
 	}

@@ -60,7 +60,10 @@ func TestHostCredentials(t *testing.T) {
 	if response.Code != http.StatusForbidden {
 		t.Errorf("stream key for a viewer: status %d, expected 403", response.Code)
 	}
-	if hash := auth.HashToken(compact); hash != valid.Identity.TokenHash {
+	if g.Keyring.HashToken(compact[:len(compact)-4]+"AAAA", "demo") == valid.Identity.TokenHash {
+		t.Error("a compact token with a wrong tag stands for the JWT")
+	}
+	if hash := g.Keyring.HashToken(compact, "demo"); hash != valid.Identity.TokenHash {
 		t.Errorf("HashToken = %x, expected the JWT's hash", hash)
 	}
 }

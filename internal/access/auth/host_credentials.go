@@ -43,10 +43,11 @@ func (k *Keyring) VerifyCompactToken(token, show string, now time.Time) (Verifie
 	return VerifiedToken{Identity: payload.Identity, Expiry: time.Unix(payload.Expiry, 0)}, nil
 }
 
-// HashToken returns Identity.TokenHash of a JWT or a compact token, without verifying it.
-func HashToken(token string) [32]byte {
+// HashToken returns Identity.TokenHash of a JWT or a compact token, whatever its expiry. It checks a compact token's
+// tag, because anyone who knows a hash could otherwise encode it as one.
+func (k *Keyring) HashToken(token, show string) [32]byte {
 	var payload compactPayload
-	if _, _, ok := decodeCredential(compactTokenPrefix, token, &payload); ok {
+	if k.verifyCredential(compactTokenPrefix, token, show, &payload) {
 		return payload.Identity.TokenHash
 	}
 	return sha256.Sum256([]byte(token))
