@@ -36,6 +36,11 @@ func NewManager(options Options) (*Manager, error) {
 // its own shows.
 func NewManagerWithoutParents(options Options) *Manager { return newManager(options, nil) }
 
+// NewManagerWithLinks returns a Manager for a simulation, which drives links itself in place of RunLinks.
+func NewManagerWithLinks(options Options, links *relaylink.Client) *Manager {
+	return newManager(options, &socketNetwork{options: options, client: links})
+}
+
 // socketNetwork pulls all shows from all parents on one socket and goroutine. See journal/relay-links.md.
 type socketNetwork struct {
 	options Options

@@ -143,7 +143,7 @@ func (l *List) Ping(peer *Member) bool {
 }
 
 // HasInputBacklog reports whether received datagrams, which may answer a Ping, are waiting to be handled.
-func (l *List) HasInputBacklog() bool { return l.transport.isDelivering.Load() }
+func (l *List) HasInputBacklog() bool { return l.transport != nil && l.transport.isDelivering.Load() }
 
 // startExchange exchanges the whole state with the node at address, unless such an exchange is in progress.
 func (l *List) startExchange(address netip.AddrPort) {

@@ -23,7 +23,7 @@ const (
 
 // Client holds one connection per peer. It is safe for concurrent use.
 type Client struct {
-	transport *http.Transport
+	transport http.RoundTripper
 }
 
 // NewClient returns a client that authenticates with tlsConfig.
@@ -42,8 +42,11 @@ func NewClient(tlsConfig *tls.Config) *Client {
 	}}
 }
 
+// NewClientWithTransport returns a client on a simulated network. It authenticates nobody.
+func NewClientWithTransport(transport http.RoundTripper) *Client { return &Client{transport} }
+
 // Close closes the connections that carry no call.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
+func (c *Client) Close() { (&http.Client{Transport: c.transport}).CloseIdleConnections() }
 
 // Call sends request to the handler at path on the node at address (host:port).
 func Call[Request, Response any](ctx context.Context, client *Client, address, path string, request Request) (Response, error) {

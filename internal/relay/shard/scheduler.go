@@ -33,10 +33,9 @@ const (
 	hintedPlayingSlack = 80 * time.Millisecond
 )
 
-// A step takes about a millisecond for each of its parts: one socket batch, pollBatchSize polls, and its handshakes.
+// A step takes about a millisecond for each of its parts: one socket batch, as many polls, and its handshakes.
 // So requests get at most two thirds of the time while sessions are due, and media never starves a resume.
 const (
-	pollBatchSize = 64
 	// idleHandshakeCount applies while no session is due, and busyHandshakeCount otherwise.
 	idleHandshakeCount = 4
 	busyHandshakeCount = 3
@@ -107,7 +106,7 @@ func (s *Session) findUrgency(now, deadline time.Time) urgency {
 
 // pollSessions reports whether more sessions are due.
 func (s *Shard) pollSessions(now time.Time) bool {
-	for range pollBatchSize {
+	for range s.group.BatchSize {
 		wheel := s.scheduler.findDueWheel(s.playingSlack())
 		if wheel == nil {
 			return false
