@@ -1,0 +1,34 @@
+package playout
+
+import (
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/experience"
+	"github.com/liverelay/liverelay/internal/media/audio"
+)
+
+func TestTwoUnderrunsCauseNoThirdSwingWithin10Seconds(t *testing.T) {
+	const duration = 20 * time.Second
+	scorer := experience.NewScorer(experience.Config{HasAudio: true})
+	var controller speedController
+	var position time.Duration
+	speed := 1.0
+	for now := time.Duration(0); now < duration; now += controlInterval {
+		state := bufferState{target: DefaultTargetDelay, excess: 2 * largeExcess, level: DefaultTargetDelay}
+		if second := now / time.Second; second == 0 || second == 3 {
+			state.excess, state.level = 0, 0
+		}
+		speed = controller.chooseSpeed(now, state, speed, DefaultPolicy().MaxStretch)
+		played := time.Duration(speed * float64(controlInterval))
+		scorer.PlayAudio(now, experience.AudioSpan{
+			SampleCount: audio.CountSamples(controlInterval), CaptureTime: position, MediaDuration: played,
+		})
+		position += played
+	}
+	for _, impairment := range scorer.Finish(duration).Impairments {
+		if impairment.Cause == experience.SpeedSwings {
+			t.Errorf("third swing at %v", impairment.Start)
+		}
+	}
+}
