@@ -21,11 +21,13 @@ type demultiplexer struct {
 }
 
 func (r *Relay) addShard(now time.Time, conn shard.Conn) *shard.Shard {
-	return r.group.AddShard(now, conn, func(added *shard.Shard) shard.Handler {
-		return &demultiplexer{
-			Handler: r.native.NewHandler(added), webrtc: r.webrtc, children: r.children.NewHandler(added), shard: added,
-		}
-	})
+	return r.group.AddShard(now, conn, r.newHandler)
+}
+
+func (r *Relay) newHandler(added *shard.Shard) shard.Handler {
+	return &demultiplexer{
+		Handler: r.native.NewHandler(added), webrtc: r.webrtc, children: r.children.NewHandler(added), shard: added,
+	}
 }
 
 func (d *demultiplexer) HandleDatagram(now time.Time, datagram *udpio.Datagram) {

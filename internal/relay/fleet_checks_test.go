@@ -45,8 +45,9 @@ type usageMonitor struct {
 	maxStep                 overload.Step
 	// idleTime is the latest time without work, and busyTime the latest at which a limit was exceeded.
 	idleTime, busyTime time.Time
-	// usedCores belongs to the previous usageInterval.
-	usedCores float64
+	// usedCores is the mean of the previous two intervals, which cover a GOP. The later one used previousUsedTime.
+	usedCores        float64
+	previousUsedTime time.Duration
 	// hidesLimits is a defect: the monitor sees a whole core with idle time.
 	hidesLimits bool
 }
@@ -88,7 +89,8 @@ func (r *fleetRelay) checkUsage() {
 			"plan", *r.process.group.Admission.Overload.Plan())
 	}
 	usage.usedTime, usage.availableTime, usage.maxStep = r.cpu.usedTime, r.cpu.availableTime, overload.StepNone
-	usage.usedCores = float64(usedTime) / float64(usageInterval)
+	usage.usedCores = float64(usedTime+usage.previousUsedTime) / float64(2*usageInterval)
+	usage.previousUsedTime = usedTime
 }
 
 // checkRecovery must be called when the last fault ends. It ends the run, and returns all violations.

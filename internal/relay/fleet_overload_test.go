@@ -63,7 +63,8 @@ func TestFleetPlaysThroughBrownout(t *testing.T) {
 		}
 		t.Logf("%.2f cores per relay before; %s", usedCores, f.describeExperience(start, duration))
 		totals := f.sumExperience(start, duration)
-		if totals.ImpairedPercent() > maxImpairedPercent || totals.AudioDamageMsPerMinute() > maxAudioDamageMsPerMinute {
+		if totals.ImpairedPercent() > maxImpairedPercent ||
+			totals.AudioDamageMsPerMinute() > maxAudioDamageMsPerMinute {
 			t.Errorf("expected at most %d%% impaired, and %d ms of audio damaged per minute",
 				maxImpairedPercent, maxAudioDamageMsPerMinute)
 		}

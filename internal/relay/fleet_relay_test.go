@@ -14,6 +14,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/relaylink"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/overload"
 	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/store"
@@ -52,8 +53,6 @@ type relayProcess struct {
 
 	// isInStep lasts until the work of the shard's latest step is paid for.
 	isInStep bool
-	// knownConnections have been charged for their handshakes.
-	knownConnections map[control.ConnectionID]bool
 
 	publishTime, hostSampleTime time.Time
 	hostSampleUsedTime          time.Duration
@@ -65,8 +64,7 @@ func (r *fleetRelay) startProcess() {
 	ctx, stop := context.WithCancel(r.ctx)
 	p := &relayProcess{
 		node: r, endpoint: r.network.addEndpoint(r.address()), stop: stop,
-		knownConnections: map[control.ConnectionID]bool{},
-		hostSampleTime:   r.Now(), hostSampleUsedTime: r.cpu.usedTime,
+		hostSampleTime: r.Now(), hostSampleUsedTime: r.cpu.usedTime,
 	}
 	r.joinGossip(ctx, r.region, r.member, p.endpoint, func(members *membership.List) { p.startRelay(ctx, members) })
 }
@@ -100,7 +98,9 @@ func (p *relayProcess) startRelay(ctx context.Context, members *membership.List)
 		CanCheckAccess:  func() bool { return true }, GetWallTime: time.Now,
 	}, 1))
 	p.group.BatchSize = p.shardSocket.batchSize
-	p.shard = p.addShard(r.Now(), &p.shardSocket)
+	p.shard = p.group.AddShard(r.Now(), &p.shardSocket, func(added *shard.Shard) shard.Handler {
+		return &scaledHandler{Handler: p.newHandler(added), cpu: &r.cpu}
+	})
 	p.shardSocket.Wake()
 	r.process = p
 }
@@ -196,7 +196,6 @@ func (p *relayProcess) sendDatagrams(sourcePort uint16, datagrams []udpio.Datagr
 			p.chargeWork(path.Remote, sendCost)
 		}
 		if isViewerAddress(path.Remote) {
-			p.chargeHandshake(datagram)
 			p.node.findViewer(path.Remote).sendDownlink(udpio.Path{Remote: source, TCP: path.TCP}, datagram.Data)
 		} else {
 			p.node.sendToRelay(source, path.Remote, bytes.Clone(datagram.Data))
@@ -204,16 +203,23 @@ func (p *relayProcess) sendDatagrams(sourcePort uint16, datagrams []udpio.Datagr
 	}
 }
 
-// chargeHandshake recognizes a key exchange by the first server flight of its connection.
-func (p *relayProcess) chargeHandshake(datagram udpio.Datagram) {
-	if !control.IsControl(datagram.Data) {
-		return
+// scaledHandler makes each handshake take as many steps, and as much time, as viewerScale real ones.
+type scaledHandler struct {
+	shard.Handler
+	cpu *simulatedCPU
+	// remainingCount real handshakes are not charged yet.
+	remainingCount int
+}
+
+func (h *scaledHandler) RunHandshakes(now time.Time, quota admission.HandshakeQuota) bool {
+	singleQuota := admission.HandshakeQuota{TotalCount: 1, JoinCount: min(quota.JoinCount, 1)}
+	if h.remainingCount == 0 && h.Handler.RunHandshakes(now, singleQuota) {
+		h.remainingCount = viewerScale
 	}
-	var response control.Response
-	if response.Parse(datagram.Data) == nil && len(response.DTLS) > 0 && !p.knownConnections[response.Connection] {
-		p.knownConnections[response.Connection] = true
-		p.chargeWork(datagram.Path.Remote, handshakeCost)
-	}
+	count := min(h.remainingCount, quota.TotalCount)
+	h.remainingCount -= count
+	h.cpu.pendingWork += time.Duration(count) * handshakeCost
+	return count > 0
 }
 
 func (f *fleet) sendToRelay(source, destination netip.AddrPort, data []byte) {

@@ -149,7 +149,9 @@ func (v *fleetViewer) runStep(now time.Time) {
 			v.engine.HandleDatagram(packet.DeliveryTime, packet.Address, packet.Data)
 		} else if receiver := v.findRelay(packet.Address.Remote).process; receiver != nil {
 			path := udpio.Path{Remote: v.address, TCP: packet.Address.TCP}
-			receiver.shardSocket.Deliver(udpio.Datagram{Path: path, Data: packet.Data, ReceiveTime: packet.DeliveryTime})
+			receiver.shardSocket.Deliver(udpio.Datagram{
+				Path: path, Data: packet.Data, ReceiveTime: packet.DeliveryTime,
+			})
 		}
 	}
 	deadline := v.engine.Poll(now, &v.viewerOutbox)

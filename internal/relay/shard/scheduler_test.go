@@ -7,7 +7,7 @@ import (
 
 func TestPollsFollowTheirDeadlines(t *testing.T) {
 	h := newHarness()
-	playing := h.addPeers(KindSDK, 10*pollBatchSize)
+	playing := h.addPeers(KindSDK, 10*SocketBatchSize)
 	h.runFor(2 * time.Second)
 	h.scheduler.advance(h.now)
 	for _, peer := range playing {
