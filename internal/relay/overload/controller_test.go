@@ -203,6 +203,23 @@ func TestThrottledRelayInvitesViewersBackSlowly(t *testing.T) {
 	}
 }
 
+func TestThrottledRelayThatNeverSaturatesRestoresItsViewers(t *testing.T) {
+	r := newFluidRelay(1, 200, 1)
+	r.setCapacityShare(0.6)
+	r.runFor(6 * time.Second)
+	if step := r.Plan().Step; step != StepRenditions {
+		t.Fatalf("step = %d at 60%% of the needed capacity, expected lower renditions", step)
+	}
+	r.setCapacityShare(2)
+	for range 5 {
+		r.RecordHostSample(HostSample{UsedCores: 0.1})
+		r.runFor(time.Second)
+	}
+	if plan := r.Plan(); plan.Step >= StepRenditions {
+		t.Errorf("plan = %+v after 5 s at twice the needed capacity, expected no degradation", plan)
+	}
+}
+
 func TestUplinkIsFullOnlyWithEvidenceBeyondSlowLinks(t *testing.T) {
 	for name, test := range map[string]struct {
 		congestedCount, addressCount int

@@ -45,6 +45,8 @@ const (
 	slowProbeRate      = 0.015
 	throttledProbeRate = 0.06
 	fastProbeRate      = 0.7
+	// unsaturatedProbeRate applies under a quota once no keyframe saturates the relay for minSampleCount samples.
+	unsaturatedProbeRate = 0.2
 	// Above maxProbingBusyShare, more load would only make video late again.
 	maxProbingBusyShare = 0.93
 	// throttleMemory spans the time between two keyframes, at which a generous quota still throttles.
@@ -83,8 +85,9 @@ type cpuEstimator struct {
 	capacity                float64
 	meanBusyShare, meanLoad float64
 
-	// saturatedCount is the number of consecutive saturated samples.
+	// saturatedCount is the number of consecutive saturated samples. It last had minSampleCount at sustainedTime.
 	saturatedCount int
+	sustainedTime  time.Time
 	// saturatedLoad is the smoothed load of loadSampleCount saturated samples, the latest at saturationTime.
 	saturatedLoad   float64
 	loadSampleCount int
@@ -137,7 +140,9 @@ func (e *cpuEstimator) recordSaturation(now time.Time, total *Sample) {
 		e.saturatedCount = 0
 		return
 	}
-	e.saturatedCount++
+	if e.saturatedCount++; e.saturatedCount >= minSampleCount {
+		e.sustainedTime = now
+	}
 	if now.Sub(e.saturationTime)-total.Duration > episodeGap {
 		e.loadSampleCount = 0
 	}
@@ -180,11 +185,13 @@ func (e *cpuEstimator) chooseProbeRate(now time.Time, total *Sample) float64 {
 		return 0
 	case !hasIdleTime && !hasFewViewers:
 		return slowProbeRate
-	case now.Sub(e.throttleTime) < throttleMemory:
-		return throttledProbeRate
 	case isRestored && (hasFewViewers || now.Sub(e.throttleTime) < quotaMemory):
 		return throttledProbeRate
-	default:
+	case now.Sub(e.throttleTime) >= throttleMemory:
 		return fastProbeRate
+	case now.Sub(e.sustainedTime) >= throttleMemory:
+		return unsaturatedProbeRate
+	default:
+		return throttledProbeRate
 	}
 }
