@@ -58,7 +58,7 @@ At `cores8`, four runs side by side on 32 cores, with 5% steal time. All nine ru
 | | Settled p50 | Settled p95 | Other |
 |---|---|---|---|
 | experience.toml, seeds 6, 7, 8 | 313; 343; 323 | 1,333; 1,681; 1,554 | 2.5%, 0.5% and 1.9% notice the crash. Resettled p95 after the partition: 3,856; 3,257; 3,563, against a limit of 4,000. |
-| cellular.toml, seeds 7, 8, 9 | | At most 1,289 | 1.6%, 1.7% and 1.6% impaired. |
+| cellular.toml, seeds 7, 8, 9 | 273 with seed 7 | 912; 889; 1,289 | 1.6%, 1.7% and 1.6% impaired. |
 
 | experience.toml's 500 viewers, host pauses of 1.5 and 3 s, one run each | Resettled p95 | Viewers who start a resume |
 |---|---|---|
