@@ -45,6 +45,7 @@ type Controller struct {
 	busySeconds, hostSampleSeconds float64
 	updateTime                     time.Time
 	batchingEndTime                time.Time
+	renditionHold                  renditionHold
 	cpu                            cpuEstimator
 	uplink                         uplinkEstimator
 }
@@ -120,7 +121,7 @@ func (c *Controller) makePlan(now time.Time, total *Sample) *Plan {
 		Utilization: c.cpu.meanBusyShare / usableShare,
 	}
 	if c.cpu.capacity > 0 {
-		c.planDegradation(plan, total)
+		c.planDegradation(now, plan, total)
 		plan.applyCapacity(availability.ReasonCPU, c.cpu.capacity, total.demand, total.viewerCount)
 	}
 	if c.uplink.capacity > 0 {
@@ -144,16 +145,20 @@ func (c *Controller) makePlan(now time.Time, total *Sample) *Plan {
 // planDegradation fits the load into the CPU capacity. A level rises only while video is late, so an outdated
 // estimate degrades nobody. Suspension works from the present renditions: it bridges the time until the lower ones
 // begin at their keyframes, and then ends by itself.
-func (c *Controller) planDegradation(plan *Plan, total *Sample) {
+func (c *Controller) planDegradation(now time.Time, plan *Plan, total *Sample) {
 	previous, capacity := c.Plan(), c.cpu.capacity
 	renditionLevel, remainingExcess := total.renditionSavings.findLevel(float64(total.demand) - capacity)
 	maxUnsuspendedLoad := capacity * suspensionShare / usableShare
 	suspensionLevel, _ := total.suspensionSavings.findLevel(float64(total.unsuspendedLoad) - maxUnsuspendedLoad)
-	if c.cpu.severity == severityNone {
-		renditionLevel = min(renditionLevel, previous.renditionLevel)
-	} else {
+	switch {
+	case c.cpu.severity != severityNone:
 		renditionLevel = max(renditionLevel, previous.renditionLevel)
+	case c.renditionHold.isActive(now) && c.cpu.isNearLimit(now):
+		renditionLevel = previous.renditionLevel
+	default:
+		renditionLevel = min(renditionLevel, previous.renditionLevel)
 	}
+	c.renditionHold.recordLevel(now, previous.renditionLevel, renditionLevel)
 	if c.cpu.severity != severityCritical {
 		suspensionLevel = min(suspensionLevel, previous.suspensionLevel)
 	}

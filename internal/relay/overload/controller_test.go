@@ -250,3 +250,17 @@ func TestUplinkIsFullOnlyWithEvidenceBeyondSlowLinks(t *testing.T) {
 		}
 	}
 }
+
+func TestFailedRestorationHoldsTheRenditions(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	var hold renditionHold
+	if hold.recordLevel(now, 0, 40); hold.isActive(now) {
+		t.Fatal("the first overload started a hold")
+	}
+	hold.recordLevel(now.Add(3*time.Second), 40, 0)
+	now = now.Add(6 * time.Second)
+	hold.recordLevel(now, 0, 40)
+	if !hold.isActive(now.Add(10*time.Second)) || hold.isActive(now.Add(renditionHoldDuration)) {
+		t.Errorf("the hold lasts %v, expected %v", hold.endTime.Sub(now), renditionHoldDuration)
+	}
+}

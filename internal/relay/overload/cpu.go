@@ -154,6 +154,12 @@ func (e *cpuEstimator) recordSaturation(now time.Time, total *Sample) {
 	}
 }
 
+// isNearLimit reports whether keyframes still saturate a relay that is throttled or mostly busy.
+func (e *cpuEstimator) isNearLimit(now time.Time) bool {
+	return now.Sub(e.saturationTime) < throttleMemory &&
+		(now.Sub(e.throttleTime) < throttleMemory || e.meanBusyShare > batchingBusyShare)
+}
+
 func (e *cpuEstimator) lowerCapacity(now time.Time, total *Sample) {
 	if now.Sub(e.lateTime)-total.Duration > episodeGap {
 		e.episodeStartTime, e.decreaseTime, e.maxEpisodeCapacity = now, now, cmp.Or(e.capacity, maxCapacity)

@@ -39,6 +39,8 @@ const (
 	// idleHandshakeCount applies while no session is due, and busyHandshakeCount otherwise.
 	idleHandshakeCount = 4
 	busyHandshakeCount = 3
+	// One join in lateStepsPerJoin steps takes about a tenth of the time, with its first keyframe.
+	lateStepsPerJoin = 6
 )
 
 // scheduler orders a shard's sessions by the deadlines of their polls.
@@ -130,14 +132,15 @@ func (s *Shard) pollSessions(now time.Time) bool {
 	return s.scheduler.findDueWheel(0) != nil
 }
 
-// chooseHandshakeQuota lets a join pass due polls only until those reach their deadlines, because each join adds many
+// chooseHandshakeQuota lets few joins pass polls that have reached their deadlines, because each join adds many
 // polls. No join passes a backlog in the socket, which is a queue that admission cannot see.
 func (s *Shard) chooseHandshakeQuota(hasDueSessions, hasBacklog bool) admission.HandshakeQuota {
 	if !hasDueSessions && !hasBacklog {
 		return admission.HandshakeQuota{TotalCount: idleHandshakeCount, JoinCount: idleHandshakeCount}
 	}
 	quota := admission.HandshakeQuota{TotalCount: busyHandshakeCount}
-	if !hasBacklog && s.scheduler.playingWait() < s.playingSlack() {
+	s.busyStepCount++
+	if !hasBacklog && (s.scheduler.playingWait() < s.playingSlack() || s.busyStepCount%lateStepsPerJoin == 0) {
 		quota.JoinCount = 1
 	}
 	return quota

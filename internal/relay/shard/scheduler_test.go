@@ -3,6 +3,8 @@ package shard
 import (
 	"testing"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/relay/admission"
 )
 
 func TestPollsFollowTheirDeadlines(t *testing.T) {
@@ -24,8 +26,14 @@ func TestPollsFollowTheirDeadlines(t *testing.T) {
 	if h.runOneStep(); h.polled[0] != child || h.polled[1] == starting {
 		t.Error("expected the child, and then the playing viewers whose deadlines have passed")
 	}
-	if h.quota.JoinCount != 0 || h.quota.TotalCount == 0 {
-		t.Errorf("quota = %+v, expected only resumes", h.quota)
+	var total admission.HandshakeQuota
+	for range lateStepsPerJoin {
+		h.runOneStep()
+		total.TotalCount += h.quota.TotalCount
+		total.JoinCount += h.quota.JoinCount
+	}
+	if total.JoinCount != 1 || total.TotalCount < lateStepsPerJoin {
+		t.Errorf("the quotas of %d steps sum to %+v, expected resumes in each and one join", lateStepsPerJoin, total)
 	}
 	for index, peer := range playing {
 		if peer.hint.Lifetime != briefHintLifetime {
