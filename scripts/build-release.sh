@@ -10,7 +10,7 @@ for platform in "$@"; do
   name=liverelay-$version-${platform/\//-}
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath \
     -ldflags "-s -w -X $(go list -m)/internal/node/version.release=$version" -o "dist/$name/" ./cmd/...
-  cp -R LICENSE README.md CHANGELOG.md deploy docs scenarios "dist/$name/"
+  tar -cf - -T scripts/release-files.txt | tar -C "dist/$name" -xf -
   tar -C dist -czf "dist/$name.tar.gz" "$name"
   rm -r "dist/$name"
 done
