@@ -45,6 +45,9 @@ func (e *endpoint) registerHandlers(mux *http.ServeMux) {
 	} {
 		mux.Handle(pattern, handle)
 	}
+	if e.protocol == signaling.WHEP {
+		mux.Handle("POST "+path+"/{session}", showHandler(e.handleReport))
+	}
 }
 
 // showHandler serves a path that names a valid show. Its error becomes the response.
@@ -175,10 +178,14 @@ func (e *endpoint) handleDelete(writer http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
+	deletion := signaling.ReportRequest{SessionReference: reference}
+	if e.protocol == signaling.WHEP {
+		deletion.Report, _ = readReport(writer, request) // The session ends with or without a valid report.
+	}
 	// The call outlives the request, because a page that is closing does not wait for the response.
 	ctx, result := context.WithoutCancel(request.Context()), make(chan error, 1)
 	go func() {
-		_, err := callSessionRelay[struct{}](ctx, e.gateway, relay, signaling.DeleteSessionPath, reference)
+		_, err := callSessionRelay[struct{}](ctx, e.gateway, relay, signaling.DeleteSessionPath, deletion)
 		result <- err
 	}()
 	select {

@@ -133,6 +133,8 @@ func TestResponses(t *testing.T) {
 		{"OPTIONS", sessionPath, "", []string{"Authorization", ""}, 204, "Allow-Headers: Authorization, Content-Type, If-Match"},
 		{"PATCH", sessionPath, "", fragmentType, 428, "If-Match"},
 		{"PATCH", sessionPath, "a=ice-ufrag:abcd", fragmentType, 400, "ice-pwd"},
+		{"POST", strings.Replace(sessionPath, "/whip/", "/whep/", 1), `{"stall_ms":-1}`,
+			[]string{"Content-Type", "application/json"}, 400, "stall_ms"},
 		{"DELETE", whipPath + "/unknown", "", nil, 404, "relay"},
 		{"DELETE", sessionPath, "", nil, 200, "session ended"},
 		{"GET", "/assets/player.js", "", nil, 200, "Content-Type: text/javascript"},

@@ -39,7 +39,7 @@ func (n *node) registerAdminHandlers() {
 		web.RegisterStatusPage(n.adminMux, "")
 	}
 	admin.LocalNode{
-		GetStatus: n.getStatus, ListShows: n.service.listShows, ListSessions: n.service.listSessions,
+		GetStatus: n.getStatus, ListShows: n.service.listShows, VisitSessions: n.service.visitSessions,
 		StartDrain: func() {
 			n.isDraining.Store(true)
 			go n.drain()

@@ -44,7 +44,7 @@ type service struct {
 	getAdmissionCounts func() (joinCount, resumeCount uint64)
 	getAvailability    func() (value availability.Value, spareCapacity int)
 	listShows          func() []cascade.ShowStatus
-	listSessions       func(context.Context) ([]admin.Session, error)
+	visitSessions      admin.SessionSource
 }
 
 type node struct {

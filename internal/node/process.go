@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/support/logwriter"
 	"github.com/liverelay/liverelay/internal/support/processors"
 )
 
@@ -16,7 +17,11 @@ func RunProcess(ctx context.Context, role config.Role, configPath string, exitOn
 	if err != nil {
 		return err
 	}
-	logger, err := newLogger(configuration.Log)
+	output := logwriter.Start(os.Stderr, func(lineCount int) {
+		slog.Warn("dropped log lines, because standard error is read too slowly", "count", lineCount)
+	})
+	defer output.Close()
+	logger, err := newLogger(configuration.Log, output)
 	if err != nil {
 		return err
 	}
@@ -34,14 +39,14 @@ func RunProcess(ctx context.Context, role config.Role, configPath string, exitOn
 	return Run(ctx, role, configuration, slog.Default())
 }
 
-func newLogger(settings config.Log) (*slog.Logger, error) {
+func newLogger(settings config.Log, output io.Writer) (*slog.Logger, error) {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(settings.Level)); err != nil {
 		return nil, err
 	}
 	options := &slog.HandlerOptions{Level: level}
 	if settings.Format == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
+		return slog.New(slog.NewJSONHandler(output, options)), nil
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
+	return slog.New(slog.NewTextHandler(output, options)), nil
 }

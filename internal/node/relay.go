@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"errors"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
@@ -11,9 +10,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/relaylink"
 	"github.com/liverelay/liverelay/internal/cluster/showlog"
 	"github.com/liverelay/liverelay/internal/native/control"
-	"github.com/liverelay/liverelay/internal/node/admin"
 	"github.com/liverelay/liverelay/internal/relay"
-	"github.com/liverelay/liverelay/internal/relay/shard"
 )
 
 func startRelay(n *node) (service, error) {
@@ -59,11 +56,11 @@ func startRelay(n *node) (service, error) {
 	n.startLoop(manager.Run)
 	n.startTask("links to parents", manager.RunLinks)
 	n.startTask("relay", server.Run)
-	listSessions := func(ctx context.Context) ([]admin.Session, error) { return n.listSessions(ctx, server) }
 	return service{
 		checkReadiness: func() error { return checkAvailability(server) },
 		drain:          server.Drain, getAvailability: server.Availability,
-		listShows: manager.ListShows, listSessions: listSessions, getAdmissionCounts: server.GetAdmissionCounts,
+		listShows: manager.ListShows, visitSessions: server.VisitSessionRecords,
+		getAdmissionCounts: server.GetAdmissionCounts,
 	}, nil
 }
 
@@ -77,18 +74,6 @@ func checkAvailability(server *relay.Relay) error {
 	default:
 		return nil
 	}
-}
-
-func (n *node) listSessions(ctx context.Context, server *relay.Relay) (sessions []admin.Session, err error) {
-	infos, err := server.ListSessions(ctx)
-	for _, info := range infos {
-		sessions = append(sessions, admin.Session{
-			ID: info.ID.String(), Epoch: uint32(info.Epoch), Node: n.config.Node.Name, Kind: info.Kind.String(), Show: info.Show,
-			SubjectHash: admin.FormatHash(info.Identity.SubjectHash), TokenIDHash: admin.FormatHash(info.Identity.TokenIDHash),
-			Address: info.Path.Remote, TCP: info.Path.TCP, StartTime: info.StartTime, IsSilent: info.State == shard.StateSilent,
-		})
-	}
-	return sessions, err
 }
 
 func (n *node) getAccessStatus(identity auth.Identity, show string) control.Status {

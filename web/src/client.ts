@@ -56,6 +56,8 @@ export abstract class Client<Options extends ClientOptions> {
   protected abstract addTransceivers(peer: RTCPeerConnection): void;
   /** Runs when `connection` replaces the current one, which is still open. */
   protected adoptConnection(_connection: Connection): void {}
+  /** Runs every POLL_INTERVAL_MS, after the statistics of the current connection, if any, have been read. */
+  protected handlePoll(): void {}
 
   get state(): State {
     return this.#state;
@@ -235,9 +237,9 @@ export abstract class Client<Options extends ClientOptions> {
   async #monitorConnection(): Promise<void> {
     for (; !this.#lifetime.signal.aborted; await sleep(POLL_INTERVAL_MS)) {
       const connection = this.connection;
-      if (!connection) continue;
-      const silenceMs = await connection.measureSilence();
-      if (connection !== this.connection) continue;
+      const silenceMs = (await connection?.measureSilence()) ?? 0;
+      this.handlePoll();
+      if (!connection || connection !== this.connection) continue;
       if (connection.isClosedByRelay) {
         this.connection = undefined;
         const finalError = await connection.close();

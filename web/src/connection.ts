@@ -58,10 +58,22 @@ export interface Resource {
   token: string;
 }
 
+/** A player's totals for one session. docs/browsers.md describes the fields. */
+export interface PlaybackReport {
+  first_frame_ms: number;
+  watch_ms: number;
+  stall_ms: number;
+  stall_count: number;
+}
+
 export abstract class Connection {
   readonly peer: RTCPeerConnection;
   /** Set once the network has changed under a connection that cannot follow it. */
   isOnPreviousNetwork = false;
+  /** The count at the latest `measureSilence`. */
+  decodedFrameCount = 0;
+  /** Returns the session's report, and a function to call once the relay has it. */
+  prepareReport?: () => { report: PlaybackReport; confirm: () => void };
   /** The session's resource, once it is known. */
   protected resource?: Resource;
   #isClosed = false;
@@ -106,6 +118,7 @@ export abstract class Connection {
     let receivedBytes = 0;
     for (const report of (await this.peer.getStats()).values()) {
       if (report.type === "candidate-pair") receivedBytes += report.bytesReceived ?? 0;
+      if (report.type === "inbound-rtp" && report.framesDecoded) this.decodedFrameCount = report.framesDecoded;
     }
     // The sum falls when the browser prunes a pair.
     if (receivedBytes > this.#receivedBytes || this.#lastInputTime === 0) this.#lastInputTime = performance.now();
@@ -117,9 +130,28 @@ export abstract class Connection {
   async close(): Promise<StatusError | undefined> {
     if (this.#isClosed) return undefined;
     this.#isClosed = true;
-    const deletion = this.resource && sendRequest("DELETE", this.resource);
+    const deletion = this.sendReport("DELETE");
     this.peer.close();
-    const error = await deletion?.catch((error: unknown) => error);
-    return error instanceof StatusError && error.status === 410 ? error : undefined;
+    return deletion;
+  }
+
+  /**
+   * Sends a request with the session's report, if it has one, and resolves to the error of a 410. It ignores other
+   * failures, because the next report repeats the totals.
+   */
+  async sendReport(method: "POST" | "DELETE" = "POST"): Promise<StatusError | undefined> {
+    if (!this.resource || (this.#isClosed && method === "POST")) return undefined;
+    const { report, confirm } = this.prepareReport?.() ?? {};
+    try {
+      const headers = report && { "Content-Type": "application/json" };
+      await sendRequest(method, this.resource, headers, JSON.stringify(report));
+      confirm?.();
+    } catch (error) {
+      if (!(error instanceof StatusError)) return undefined;
+      if (error.status === 410) return error;
+      // A relay also takes the report of a session that it has just closed.
+      if (error.status === 404 && method === "DELETE") confirm?.();
+    }
+    return undefined;
   }
 }

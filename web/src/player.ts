@@ -6,6 +6,7 @@ import { type Cue, CueReader } from "./cues.js";
 import { PassConnection } from "./pass-connection.js";
 import { StartMode, loadBrowserProfile } from "./pass-offer.js";
 import { type PassDocument, PassStore } from "./pass-store.js";
+import { PlaybackReporter } from "./playback-reporter.js";
 import { type ShowState, ShowStateMonitor } from "./show-state.js";
 import { VideoOutput, countMedia } from "./video-output.js";
 
@@ -43,6 +44,7 @@ export interface PlayerOptions extends ClientOptions {
 export class Player extends Client<PlayerOptions> {
   readonly #passes: PassStore;
   readonly #output: VideoOutput;
+  readonly #reporter = new PlaybackReporter();
   readonly #showState?: ShowStateMonitor;
   readonly #cues?: CueReader;
   /** Resolves once the `pass` option has been read. */
@@ -85,8 +87,11 @@ export class Player extends Client<PlayerOptions> {
   override start(): void {
     if (this.state !== "idle") return;
     const startTime = performance.now();
+    const isVisibleAtStart = !document.hidden; // A hidden page shows its first frame only once it is visible.
     this.options.video.requestVideoFrameCallback(() => {
-      if (this.state !== "stopped") this.options.onFirstFrame?.(performance.now() - startTime);
+      const elapsedMs = performance.now() - startTime;
+      if (isVisibleAtStart) this.#reporter.recordFirstFrame(elapsedMs);
+      if (this.state !== "stopped") this.options.onFirstFrame?.(elapsedMs);
     });
     if (this.options.prepareRecovery === false) this.#passes.stopRenewal();
     super.start();
@@ -120,9 +125,14 @@ export class Player extends Client<PlayerOptions> {
 
   protected override adoptConnection(connection: Connection): void {
     this.#output.attachPeer(connection.peer);
+    this.#reporter.attachConnection(connection);
     // After any other way to connect, the pass is missing or may name a relay that has failed.
     const isPassCurrent = this.state === "connecting" && connection instanceof PassConnection;
     this.#passes.scheduleRenewal(isPassCurrent ? undefined : FIRST_RENEWAL_DELAY_MS);
+  }
+
+  protected override handlePoll(): void {
+    this.#reporter.takeSample();
   }
 
   async #fetchShowState(): Promise<ShowState> {

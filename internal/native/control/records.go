@@ -87,17 +87,22 @@ type Update struct {
 	NextEpoch ids.Epoch
 	// Leave closes this connection. The session's tickets stay valid.
 	Leave bool
+	// IsReplaced marks the Leave of a viewer who continues on another connection.
+	IsReplaced bool
 	// PreviousRelays may still hold earlier epochs of the session.
 	PreviousRelays []ids.RelayID
 	// FirstFrameTime is the time from tap to first frame, if that frame came on this connection.
 	FirstFrameTime time.Duration
 	// WatchTime and FreezeTime are totals since this connection began, so that a repeat counts once.
 	WatchTime, FreezeTime time.Duration
+	// FreezeCount is a total too. SDKs up to 0.2.0 omit it.
+	FreezeCount uint32
 }
 
 const (
 	flagRequestTickets = 1 << iota
 	flagLeave
+	flagReplaced
 )
 
 // Encode returns the record that carries u. It writes at most MaxPreviousRelays relays.
@@ -109,9 +114,13 @@ func (u *Update) Encode() []byte {
 	if u.Leave {
 		flags |= flagLeave
 	}
+	if u.IsReplaced {
+		flags |= flagReplaced
+	}
 	record := binary.BigEndian.AppendUint32(append(make([]byte, 0, 32), RecordUpdate, flags), uint32(u.NextEpoch))
 	record = appendPreviousRelays(record, u.PreviousRelays)
-	return appendDuration(appendDuration(appendDuration(record, u.FirstFrameTime), u.WatchTime), u.FreezeTime)
+	record = appendDuration(appendDuration(appendDuration(record, u.FirstFrameTime), u.WatchTime), u.FreezeTime)
+	return binary.BigEndian.AppendUint32(record, u.FreezeCount)
 }
 
 // ParseUpdate parses a record of type RecordUpdate. With an error, the Update is zero, so no flag takes effect.
@@ -120,8 +129,13 @@ func ParseUpdate(record []byte) (Update, error) {
 	fields.require(fields.readUint8() == RecordUpdate)
 	flags := fields.readUint8()
 	update := Update{RequestTickets: flags&flagRequestTickets != 0, Leave: flags&flagLeave != 0}
+	update.IsReplaced = flags&flagReplaced != 0
 	update.NextEpoch, update.PreviousRelays = ids.Epoch(fields.readUint32()), fields.readPreviousRelays()
-	update.FirstFrameTime, update.WatchTime, update.FreezeTime = fields.readDuration(), fields.readDuration(), fields.readDuration()
+	update.FirstFrameTime = fields.readDuration()
+	update.WatchTime, update.FreezeTime = fields.readDuration(), fields.readDuration()
+	if !fields.input.Empty() {
+		update.FreezeCount = fields.readUint32()
+	}
 	if err := fields.getError(); err != nil {
 		return Update{}, err
 	}

@@ -25,8 +25,12 @@ var (
 		Activity:   ShowActive,
 		Alternates: []Relay{{ID: 5, Addresses: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:1"), netip.MustParseAddrPort("[::1]:2")}}},
 	}
-	testUpdate = Update{RequestTickets: true, PreviousRelays: []ids.RelayID{1, 2}, FirstFrameTime: time.Second, WatchTime: time.Hour, FreezeTime: time.Millisecond}
-	testGrant  = Grant{Session: ids.SessionID{1}, Epoch: 2, AddressProof: AddressProof{7}, Tickets: Tickets{Sealed: []byte{3}, Secret: testKey, FirstEpoch: 3, LastEpoch: 10, Lifetime: time.Minute}}
+	testUpdate = Update{
+		RequestTickets: true, PreviousRelays: []ids.RelayID{1, 2},
+		FirstFrameTime: time.Second, WatchTime: time.Hour, FreezeTime: time.Millisecond,
+		FreezeCount: 19, IsReplaced: true,
+	}
+	testGrant = Grant{Session: ids.SessionID{1}, Epoch: 2, AddressProof: AddressProof{7}, Tickets: Tickets{Sealed: []byte{3}, Secret: testKey, FirstEpoch: 3, LastEpoch: 10, Lifetime: time.Minute}}
 )
 
 func requireEqual(t *testing.T, actual, expected any, err error) {

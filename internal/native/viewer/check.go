@@ -57,9 +57,7 @@ func (c *connection) removeCheck(now time.Time) {
 func (c *connection) sealCheck() [][]byte {
 	records := c.helloParts
 	if c.state != connectionAwaitingAdmission {
-		watchTime, freezeTime := c.engine.playbackTimes()
-		c.update.WatchTime = watchTime - c.baseWatchTime
-		c.update.FreezeTime = freezeTime - c.baseFreezeTime
+		c.updatePlaybackTotals()
 		records = [][]byte{c.update.Encode()}
 	}
 	datagrams := make([][]byte, len(records))
@@ -105,6 +103,9 @@ func (c *connection) finishCheck(now time.Time, t *transaction, response *contro
 	c.removeCheck(now)
 	if c.update.PreviousRelays != nil && !e.resumer.isActive() {
 		e.session.clearPreviousRelays()
+	}
+	if c == e.current {
+		e.reporter.confirmReport()
 	}
 	c.isConfirmed = true
 	c.dtls.ReleaseCiphers()

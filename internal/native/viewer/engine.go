@@ -30,6 +30,7 @@ type Engine struct {
 	err        error
 	startTime  time.Time
 	statistics Statistics
+	reporter   playbackReporter
 	// deadline is the result of the latest Poll.
 	deadline time.Time
 	// replyKey signs joins and probes, and their answers.
@@ -189,6 +190,7 @@ func (e *Engine) handleControl(now time.Time, path udpio.Path, datagram []byte) 
 // zero time once the Engine has stopped.
 func (e *Engine) Poll(now time.Time, output udpio.Output) time.Time {
 	if e.err != nil {
+		e.sendFinalReport(now, output)
 		return time.Time{}
 	}
 	if !e.deadline.IsZero() && now.Sub(e.deadline) >= minSuspension {
@@ -227,8 +229,9 @@ func (e *Engine) Poll(now time.Time, output udpio.Output) time.Time {
 // key and are dropped (P4).
 func (e *Engine) adoptConnection(now time.Time, c *connection) {
 	if e.current != nil {
-		e.current.leave(now)
+		e.current.leaveAsReplaced(now)
 	}
+	e.reporter.startConnection()
 	c.state = connectionOpen
 	e.current = c
 	e.directory.setRegion(c.region)

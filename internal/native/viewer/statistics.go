@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"errors"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
@@ -73,7 +74,47 @@ func (e *Engine) recordFrame(now time.Time, frame *media.Frame) {
 	}
 }
 
-func (e *Engine) playbackTimes() (watchTime, freezeTime time.Duration) {
-	statistics := e.playout.Statistics()
-	return statistics.WatchDuration, statistics.FreezeDuration
+// playbackTotals is the part of an Engine's totals that it reports to relays.
+type playbackTotals struct {
+	watchTime, freezeTime time.Duration
+	freezeCount           uint64
+}
+
+// playbackReporter divides the totals among the Engine's connections. Each reports what no earlier relay has
+// confirmed, so that the freezes before a relay's crash are not lost with it.
+type playbackReporter struct {
+	// base is what the current connection leaves out. sent is the content of its latest check.
+	base, sent, confirmed playbackTotals
+}
+
+func (r *playbackReporter) startConnection() { r.base, r.sent = r.confirmed, r.confirmed }
+func (r *playbackReporter) confirmReport()   { r.confirmed = r.sent }
+
+// buildReport returns the current connection's part of statistics.
+func (r *playbackReporter) buildReport(statistics receiver.Statistics) playbackTotals {
+	r.sent = playbackTotals{statistics.WatchDuration, statistics.FreezeDuration, statistics.FreezeCount}
+	return playbackTotals{
+		watchTime:   r.sent.watchTime - r.base.watchTime,
+		freezeTime:  r.sent.freezeTime - r.base.freezeTime,
+		freezeCount: r.sent.freezeCount - min(r.base.freezeCount, r.sent.freezeCount),
+	}
+}
+
+// updatePlaybackTotals prepares c.update for a transmission. Only the current connection reports.
+func (c *connection) updatePlaybackTotals() {
+	var totals playbackTotals
+	if e := c.engine; c == e.current {
+		totals = e.reporter.buildReport(e.playout.Statistics())
+	}
+	c.update.WatchTime = totals.watchTime
+	c.update.FreezeTime = totals.freezeTime
+	c.update.FreezeCount = uint32(totals.freezeCount)
+}
+
+// sendFinalReport answers the relay's end of the session with one Leave, which completes the session's record.
+func (e *Engine) sendFinalReport(now time.Time, output udpio.Output) {
+	_, isEndedByRelay := errors.AsType[StatusError](e.err)
+	if c := e.current; isEndedByRelay && e.isPlayer() && c != nil && c.state == connectionOpen {
+		e.transactions.transmit(now, output, c.makeLeave())
+	}
 }

@@ -97,6 +97,7 @@ func TestErrorResponses(t *testing.T) {
 		{"POST /v1/shows/a/end", "", 503, "outcome is unknown"},
 		{"POST /v1/shows/a%20b/end", "", 400, "show name"},
 		{"GET /v1/sessions?limit=1001", "", 400, "limit"},
+		{"GET /v1/sessions?state=closed", "", 400, "expected open, ended or all"},
 		{"GET /v1/sessions?shwo=a", "", 400, "shwo"},
 		{"GET /v1/sessions?node=a", "", 404, "not found"},
 		{"GET /v1/regions/a", "", 404, "not found"},

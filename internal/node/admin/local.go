@@ -3,12 +3,12 @@ package admin
 import (
 	"context"
 	"net/http"
-	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/relay/sessionlog"
 )
 
 // Node RPC paths.
@@ -45,50 +45,16 @@ type Availability struct {
 	SpareCapacity int    `json:"spare_capacity"`
 }
 
-// Session describes one connection of a relay. Hashes are hexadecimal.
-type Session struct {
-	ID          string         `json:"id"`
-	Epoch       uint32         `json:"epoch"`
-	Node        string         `json:"node"`
-	Kind        string         `json:"kind"`
-	Show        string         `json:"show"`
-	SubjectHash string         `json:"subject_hash"`
-	TokenIDHash string         `json:"token_id_hash"`
-	Address     netip.AddrPort `json:"address"`
-	TCP         bool           `json:"tcp"`
-	StartTime   time.Time      `json:"start_time"`
-	IsSilent    bool           `json:"is_silent"`
-}
+// SessionSource calls visit with a relay's open sessions and, if includesEnded is set, its ended ones.
+type SessionSource func(ctx context.Context, includesEnded bool, visit func(*sessionlog.Record)) error
 
 // LocalNode is what a node contributes to the admin API of its region.
 type LocalNode struct {
 	GetStatus  func() NodeStatus
 	StartDrain func()
-	// ListShows and ListSessions are nil except on a relay.
-	ListShows    func() []cascade.ShowStatus
-	ListSessions func(context.Context) ([]Session, error)
-}
-
-// sessionFilter selects sessions. An empty string matches every value.
-type sessionFilter struct {
-	ID, Show, SubjectHash string
-	Limit                 int
-}
-
-func (f sessionFilter) excludes(session Session) bool {
-	return f.ID != "" && f.ID != session.ID || f.Show != "" && f.Show != session.Show ||
-		f.SubjectHash != "" && f.SubjectHash != session.SubjectHash
-}
-
-type sessionPage struct {
-	Sessions   []Session `json:"sessions"`
-	TotalCount int       `json:"total_count"`
-}
-
-// truncate keeps the oldest limit sessions.
-func (p *sessionPage) truncate(limit int) {
-	slices.SortFunc(p.Sessions, func(a, b Session) int { return a.StartTime.Compare(b.StartTime) })
-	p.Sessions = p.Sessions[:min(len(p.Sessions), max(limit, 0))]
+	// ListShows and VisitSessions are nil except on a relay.
+	ListShows     func() []cascade.ShowStatus
+	VisitSessions SessionSource
 }
 
 // RegisterHandlers serves the node's part on the node RPC server.
@@ -104,13 +70,7 @@ func (l LocalNode) RegisterHandlers(mux *http.ServeMux) {
 	rpc.Handle(mux, showsPath, func(_ context.Context, show string) ([]cascade.ShowStatus, error) {
 		return slices.DeleteFunc(l.ListShows(), func(status cascade.ShowStatus) bool { return show != "" && status.Show != show }), nil
 	})
-	rpc.Handle(mux, sessionsPath, func(ctx context.Context, filter sessionFilter) (sessionPage, error) {
-		sessions, err := l.ListSessions(ctx)
-		sessions = slices.DeleteFunc(sessions, filter.excludes)
-		page := sessionPage{sessions, len(sessions)}
-		page.truncate(filter.Limit)
-		return page, err
-	})
+	rpc.Handle(mux, sessionsPath, l.findSessions)
 }
 
 // FetchNodeStatus returns the status of the node with the given node RPC address.

@@ -2,13 +2,14 @@ package admin
 
 import (
 	"context"
-	"encoding/hex"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/relay/sessionlog"
 )
 
 const (
@@ -21,21 +22,60 @@ type sessionList struct {
 	partialResult
 }
 
-// FormatHash returns a claim's hash as Session holds it: empty for an absent claim.
-func FormatHash(hash [16]byte) string {
-	if hash == [16]byte{} {
-		return ""
+// sessionFilter selects sessions. An empty string matches every value.
+type sessionFilter struct {
+	ID, Show, SubjectHash string
+	Limit                 int
+	// A relay of 0.2.0 ignores IncludesEnded and ExcludesOpen.
+	IncludesEnded, ExcludesOpen bool
+}
+
+func (f sessionFilter) excludes(record *sessionlog.Record) bool {
+	return f.ExcludesOpen && record.EndTime.IsZero() || f.Show != "" && f.Show != record.Show ||
+		f.ID != "" && f.ID != record.ID.String() ||
+		f.SubjectHash != "" && f.SubjectHash != sessionlog.FormatHash(record.SubjectHash)
+}
+
+type sessionPage struct {
+	Sessions   []Session `json:"sessions"`
+	TotalCount int       `json:"total_count"`
+}
+
+// truncate keeps filter.Limit sessions: the newest if filter includes ended ones, and otherwise the oldest.
+func (p *sessionPage) truncate(filter sessionFilter) {
+	slices.SortFunc(p.Sessions, func(a, b Session) int { return a.StartTime.Compare(b.StartTime) })
+	if filter.IncludesEnded {
+		slices.Reverse(p.Sessions)
 	}
-	return hex.EncodeToString(hash[:])
+	p.Sessions = p.Sessions[:min(len(p.Sessions), max(filter.Limit, 0))]
+}
+
+func (l LocalNode) findSessions(ctx context.Context, filter sessionFilter) (page sessionPage, err error) {
+	name := l.GetStatus().Name
+	err = l.VisitSessions(ctx, filter.IncludesEnded, func(record *sessionlog.Record) {
+		if filter.excludes(record) {
+			return
+		}
+		page.TotalCount++
+		page.Sessions = append(page.Sessions, describeSession(name, record))
+		if len(page.Sessions) == 2*maxSessionLimit {
+			page.truncate(filter)
+		}
+	})
+	page.truncate(filter)
+	return page, err
 }
 
 func (r *Region) fetchSessions(ctx context.Context, relays []membership.Member, filter sessionFilter) sessionList {
 	list := sessionList{sessionPage: sessionPage{Sessions: []Session{}}}
 	list.partialResult = callMembers(ctx, r.RPCClient, relays, sessionsPath, filter, func(_ string, page sessionPage) {
+		if filter.ExcludesOpen && len(page.Sessions) > 0 && page.Sessions[0].EndTime.IsZero() {
+			return // A relay of 0.2.0 has only open sessions.
+		}
 		list.Sessions = append(list.Sessions, page.Sessions...)
 		list.TotalCount += page.TotalCount
 	})
-	list.truncate(filter.Limit)
+	list.truncate(filter)
 	return list
 }
 
@@ -46,7 +86,12 @@ func (r *Region) listSessions(request *http.Request) (any, error) {
 		case "show":
 			filter.Show = value
 		case "subject":
-			filter.SubjectHash = FormatHash(auth.HashClaim(value))
+			filter.SubjectHash = sessionlog.FormatHash(auth.HashClaim(value))
+		case "state":
+			if value != "open" && value != "ended" && value != "all" {
+				return nil, rpc.NewError(http.StatusBadRequest, "state is %q, expected open, ended or all", value)
+			}
+			filter.IncludesEnded, filter.ExcludesOpen = value != "open", value == "ended"
 		case "node":
 			relay, err := findMember(relays, "relay", value)
 			if err != nil {
@@ -59,7 +104,8 @@ func (r *Region) listSessions(request *http.Request) (any, error) {
 				return nil, rpc.NewError(http.StatusBadRequest, "limit is %q, expected 0 to %d", value, maxSessionLimit)
 			}
 		default:
-			return nil, rpc.NewError(http.StatusBadRequest, "unknown query parameter %q, expected show, subject, node or limit", name)
+			return nil, rpc.NewError(http.StatusBadRequest,
+				"unknown query parameter %q, expected show, subject, state, node or limit", name)
 		}
 	}
 	return r.fetchSessions(request.Context(), relays, filter), nil

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/sessionlog"
 	"github.com/liverelay/liverelay/internal/relay/shard"
 )
 
@@ -46,7 +47,7 @@ func (c *connection) handleRestart(now time.Time, request inboundRequest, key co
 	}
 	hasMoved := c.path.recordRequest(now, request)
 	if hasMoved {
-		c.handler.server.group.Metrics.Restarts.Inc()
+		c.session.RecordRestart()
 	}
 	c.path.sendResponse(&key, &control.Response{
 		Transaction: request.Transaction, Connection: c.path.connectionID, Challenge: c.path.challenge(),
@@ -79,8 +80,11 @@ func (c *connection) handleCheck(now time.Time, request inboundRequest, key cont
 	case err != nil:
 		c.handler.shard.CountDrop(shard.DropHandshake)
 		return nil
+	case update.Leave && update.IsReplaced:
+		c.session.CloseSilently(now, sessionlog.EndMoved)
+		return nil
 	case update.Leave:
-		c.session.Close(now, control.StatusOK)
+		c.session.CloseSilently(now, sessionlog.EndLeft)
 		return nil
 	case pathError != nil:
 		return pathError

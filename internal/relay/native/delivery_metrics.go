@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/native/sender"
+	"github.com/liverelay/liverelay/internal/relay/sessionlog"
 	"github.com/liverelay/liverelay/internal/support/metric"
 )
 
@@ -27,4 +28,16 @@ var deliveryCounters = []metric.CounterDefinition[sender.Statistics]{
 func (m *mediaOutput) reportDelivery(now time.Time, relayMetrics *metrics) {
 	m.nextReportTime = now.Add(deliveryReportInterval)
 	relayMetrics.delivery.AddGrowth(&m.reported, m.sender.GetStatistics())
+}
+
+// MeasureDelivery implements shard.MeasuredPeer.
+func (c *connection) MeasureDelivery() sessionlog.Delivery {
+	if c.media.sender == nil {
+		return sessionlog.Delivery{}
+	}
+	statistics := c.media.sender.GetStatistics()
+	return sessionlog.Delivery{
+		SentPacketCount: statistics.PacketCount, LostPacketCount: statistics.LostPacketCount,
+		RTT: statistics.RTT, LinkBitrate: statistics.Bitrate,
+	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/ids"
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/sessionlog"
 	"github.com/liverelay/liverelay/internal/relay/shard"
 )
 
@@ -83,7 +83,7 @@ func (o *epochOwnership) stopEarlierEpochs(announcement epochAnnouncement) {
 		switch {
 		case !isNative || session.Epoch >= announcement.Epoch:
 		case announcement.Stage == epochConfirmed || earlier.handshake.isUnfinishedResume():
-			session.Close(now, control.StatusOK)
+			session.CloseSilently(now, sessionlog.EndMoved)
 		default:
 			earlier.session.state = sessionSuperseded
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/liverelay/liverelay/internal/native/chunk"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/native/sender"
+	"github.com/liverelay/liverelay/internal/relay/sessionlog"
 	"github.com/liverelay/liverelay/internal/support/metric"
 )
 
@@ -70,6 +71,7 @@ func (c *connection) pollMedia(now time.Time) time.Time {
 		c.session.RequestPreciseWake(now, deadline)
 	}
 	if writer.Err() != nil {
+		c.session.Activity.EndReason = sessionlog.EndTransportError
 		c.session.Close(now, control.StatusUnknownConnection)
 	}
 	return deadline

@@ -75,6 +75,8 @@ type Handler struct {
 	connections map[control.ConnectionID]*connection
 	attempts    map[control.TransactionID]*connection
 
+	closedConnections map[control.ConnectionID]closedConnection
+
 	handshakes admission.HandshakeQueue[*connection]
 	// unfinishedJoinCount counts the joins that are queued or wait for their token.
 	unfinishedJoinCount int
@@ -96,6 +98,8 @@ func (s *Server) NewHandler(owner *shard.Shard) *Handler {
 		challengeMAC: hmac.New(sha256.New, s.challengeSecret[:]),
 		connections:  map[control.ConnectionID]*connection{},
 		attempts:     map[control.TransactionID]*connection{},
+
+		closedConnections: map[control.ConnectionID]closedConnection{},
 	}
 }
 
@@ -103,11 +107,12 @@ func (s *Server) NewHandler(owner *shard.Shard) *Handler {
 func (h *Handler) RunMaintenance(now time.Time) {
 	h.handshakes.DecayOverload()
 	h.retryCancellations(now)
+	h.expireClosedConnections(now)
 	h.server.ownership.registry.expireRecords(now)
 }
 
 // IsIdle implements shard.Handler.
 func (h *Handler) IsIdle() bool {
 	return len(h.connections) == 0 && len(h.attempts) == 0 && h.handshakes.Len() == 0 && h.unfinishedJoinCount == 0 &&
-		len(h.cancellations) == 0
+		len(h.cancellations) == 0 && len(h.closedConnections) == 0
 }

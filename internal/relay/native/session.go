@@ -44,7 +44,6 @@ type session struct {
 
 	epochReports reportSchedule
 	tickets      ticketState
-	reported     playbackTotals
 	// preparation is nil unless the state is sessionPrepared.
 	preparation *preparation
 	server      *Server
@@ -118,7 +117,7 @@ func (s *session) recordInput(now time.Time) bool {
 // recordUpdate takes the ticket request and the playback totals of an open session's Update.
 func (s *session) recordUpdate(update *control.Update) {
 	s.recordTicketRequest(update)
-	s.server.metrics.recordPlayback(&s.reported, update, s.server.group.GetWallTime().Sub(s.StartTime))
+	s.RecordPlayback(toPlaybackReport(update))
 }
 
 func (s *session) isResponsive(now time.Time) bool {

@@ -108,6 +108,7 @@ func (s *Shard) evacuateAudience(now time.Time, audience *audience) {
 			session.move.isEvacuating = true
 			s.mover.remainingCount--
 		}
+		session.Activity.MoveReason = value.Reason.String()
 		session.peer.RequestMove(now, Move{Targets: targets})
 	}
 }
@@ -140,7 +141,7 @@ func (s *Shard) shedViewers(now time.Time) {
 		if leavingCount >= excessCount || s.mover.remainingCount == 0 || isDelayed {
 			return
 		}
-		if s.suggestMove(now, session) {
+		if s.suggestMove(now, session, "overload") {
 			leavingCount++
 		}
 	}
@@ -180,7 +181,7 @@ func (s *Shard) checkPlacements(now time.Time) {
 			if _, shouldMove := s.group.Admission.PlaceViewer(session.Show, session.ID[:]); !shouldMove {
 				continue
 			}
-			s.suggestMove(now, session)
+			s.suggestMove(now, session, "placement")
 		}
 		if session.state != StateClosed && check.remainingCount > 1 {
 			checks.PushBack(placementCheck{session, now.Add(placement.DeferralTime), check.remainingCount - 1})
@@ -189,12 +190,13 @@ func (s *Shard) checkPlacements(now time.Time) {
 }
 
 // suggestMove asks for an optional move if an open relay exists, and reports whether it has asked.
-func (s *Shard) suggestMove(now time.Time, session *Session) bool {
+func (s *Shard) suggestMove(now time.Time, session *Session, reason string) bool {
 	targets := s.group.Admission.PickOpenRelays(session.Show, session.ID[:])
 	if len(targets) == 0 || !session.peer.RequestMove(now, Move{Targets: targets, IsOptional: true}) {
 		return false
 	}
 	session.move.requestTime = now
+	session.Activity.MoveReason = reason
 	s.mover.remainingCount--
 	return true
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/overload"
+	"github.com/liverelay/liverelay/internal/relay/sessionlog"
 	"github.com/liverelay/liverelay/internal/support/prefetch"
 	"github.com/liverelay/liverelay/internal/support/timerwheel"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
@@ -108,6 +109,8 @@ type Session struct {
 	loadHistory   overload.ViewerHistory
 
 	Descriptor
+	Activity sessionlog.Activity
+	logEntry *sessionlog.Entry
 }
 
 // Initialize attaches a pending session to shard.
@@ -218,6 +221,7 @@ func (s *Session) Close(now time.Time, reason control.Status) {
 	if previousState == StateClosed {
 		return
 	}
+	s.recordEnd(now, reason)
 	s.state = StateClosed
 	s.peer.Release(now, reason)
 	s.timer.Cancel()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/sessionlog"
 	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/webrtc/peer"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
@@ -28,6 +29,7 @@ func (s *Server) RegisterHandlers(mux *http.ServeMux) {
 	rpc.Handle(mux, signaling.CreateSessionPath, s.createSession)
 	rpc.Handle(mux, signaling.UpdateSessionPath, s.updateSession)
 	rpc.Handle(mux, signaling.DeleteSessionPath, s.deleteSession)
+	rpc.Handle(mux, signaling.ReportPlaybackPath, s.reportPlayback)
 }
 
 // toRPCError converts an admission status. It returns nil for StatusOK.
@@ -93,10 +95,8 @@ func (s *Server) updateSession(
 	return s.callBoundSession(ctx, request.SessionReference, update)
 }
 
-func (s *Server) deleteSession(ctx context.Context, reference signaling.SessionReference) (struct{}, error) {
-	_, err := s.callBoundSession(ctx, reference, func(now time.Time, session *session) (signaling.SessionState, error) {
-		session.Close(now, control.StatusOK)
-		return signaling.SessionState{}, nil
+func (s *Server) deleteSession(ctx context.Context, request signaling.ReportRequest) (struct{}, error) {
+	return struct{}{}, s.callWithReport(ctx, request, func(now time.Time, session *session) {
+		session.CloseSilently(now, sessionlog.EndLeft)
 	})
-	return struct{}{}, err
 }

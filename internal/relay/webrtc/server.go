@@ -51,6 +51,8 @@ type Server struct {
 
 	// endReasons holds the sessions whose client should not connect again. close_notify has no room for a reason.
 	endReasons expiring.Table[string]
+	// closedViewers is indexed by session key.
+	closedViewers expiring.Table[closedViewer]
 	// creationCount assigns sessions to shards in turn, until they connect.
 	creationCount atomic.Uint32
 }

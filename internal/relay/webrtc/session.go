@@ -135,7 +135,7 @@ func (s *session) restartICE(now time.Time, remote peer.Credentials) {
 	s.remote = remote
 	s.transport.RestartICE(now, s.local, s.remote)
 	s.RequestPoll()
-	s.server.group.Metrics.Restarts.Inc()
+	s.RecordRestart()
 }
 
 func (s *session) handleDatagram(now time.Time, datagram *udpio.Datagram) {
@@ -181,9 +181,10 @@ func (s *session) Poll(now time.Time) time.Time {
 		s.RequestPreciseWake(now, deadline)
 	}
 	if s.transport.Err() != nil || s.hostErr() != nil {
-		s.Close(now, control.StatusOK)
+		s.CloseSilently(now, toEndReason(s.transport.Err()))
 	} else if !now.Before(s.nextReportTime) {
 		s.reportStatistics(now)
+		s.sampleRendition()
 	}
 	return deadline
 }
@@ -217,6 +218,7 @@ func (s *session) Release(now time.Time, status control.Status) {
 	case status == control.StatusOK:
 		reason = "deleted by the client"
 	}
+	s.awaitFinalReport(now)
 	if isFinal {
 		s.server.endReasons.Add(now, s.key, reason, now.Add(endReasonLifetime))
 	}

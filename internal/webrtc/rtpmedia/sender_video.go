@@ -223,3 +223,11 @@ func (s *Sender) writeRepairs(now time.Duration, writer transport.PacketWriter) 
 	}
 	return noDeadline, false
 }
+
+// VideoTrack returns the track of the latest video frame, or 0.
+func (s *Sender) VideoTrack() media.Track {
+	if s.cursor.last == nil {
+		return 0
+	}
+	return s.cursor.last.Track
+}

@@ -9,9 +9,10 @@ import (
 
 // The paths of a relay's handlers for gateways. A handler's error status is passed on to the client.
 const (
-	CreateSessionPath = "/v1/webrtc/create"
-	UpdateSessionPath = "/v1/webrtc/update"
-	DeleteSessionPath = "/v1/webrtc/delete"
+	CreateSessionPath  = "/v1/webrtc/create"
+	UpdateSessionPath  = "/v1/webrtc/update"
+	DeleteSessionPath  = "/v1/webrtc/delete"
+	ReportPlaybackPath = "/v1/webrtc/report"
 )
 
 // SessionKeySize is the length of a generated session key: 80 random bits in base32. Each ufrag that the relay
@@ -43,8 +44,7 @@ type SessionState struct {
 // FormatETag returns the entity tag of the ICE session in which the relay has the credentials local.
 func FormatETag(local peer.Credentials) string { return `"` + local.Ufrag + `"` }
 
-// SessionReference names a session and proves possession of the token that created it. It is the
-// request of DeleteSessionPath, whose response is empty.
+// SessionReference names a session and proves possession of the token that created it.
 type SessionReference struct {
 	Protocol  Protocol
 	Show      string
@@ -59,4 +59,18 @@ type UpdateSessionRequest struct {
 	ETag string
 	// Credentials restart ICE, unless they are zero or the client's current ones.
 	Credentials peer.Credentials
+}
+
+// PlaybackReport is a WHEP player's totals for one session. The relay does not trust them.
+type PlaybackReport struct {
+	FirstFrameMillis uint32 `json:"first_frame_ms"`
+	WatchMillis      uint32 `json:"watch_ms"`
+	StallMillis      uint32 `json:"stall_ms"`
+	StallCount       uint32 `json:"stall_count"`
+}
+
+// ReportRequest is the request of ReportPlaybackPath and of DeleteSessionPath, whose responses are empty.
+type ReportRequest struct {
+	SessionReference
+	Report PlaybackReport `json:",omitzero"`
 }

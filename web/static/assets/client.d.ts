@@ -36,6 +36,8 @@ export declare abstract class Client<Options extends ClientOptions> {
     protected abstract addTransceivers(peer: RTCPeerConnection): void;
     /** Runs when `connection` replaces the current one, which is still open. */
     protected adoptConnection(_connection: Connection): void;
+    /** Runs every POLL_INTERVAL_MS, after the statistics of the current connection, if any, have been read. */
+    protected handlePoll(): void;
     get state(): State;
     /** The current session's connection, for `getStats`. Each change of relay replaces it. */
     get peerConnection(): RTCPeerConnection | undefined;

@@ -29,6 +29,8 @@ export class Client {
     }
     /** Runs when `connection` replaces the current one, which is still open. */
     adoptConnection(_connection) { }
+    /** Runs every POLL_INTERVAL_MS, after the statistics of the current connection, if any, have been read. */
+    handlePoll() { }
     get state() {
         return this.#state;
     }
@@ -212,10 +214,9 @@ export class Client {
     async #monitorConnection() {
         for (; !this.#lifetime.signal.aborted; await sleep(POLL_INTERVAL_MS)) {
             const connection = this.connection;
-            if (!connection)
-                continue;
-            const silenceMs = await connection.measureSilence();
-            if (connection !== this.connection)
+            const silenceMs = (await connection?.measureSilence()) ?? 0;
+            this.handlePoll();
+            if (!connection || connection !== this.connection)
                 continue;
             if (connection.isClosedByRelay) {
                 this.connection = undefined;

@@ -17,11 +17,25 @@ export interface Resource {
     url: URL;
     token: string;
 }
+/** A player's totals for one session. docs/browsers.md describes the fields. */
+export interface PlaybackReport {
+    first_frame_ms: number;
+    watch_ms: number;
+    stall_ms: number;
+    stall_count: number;
+}
 export declare abstract class Connection {
     #private;
     readonly peer: RTCPeerConnection;
     /** Set once the network has changed under a connection that cannot follow it. */
     isOnPreviousNetwork: boolean;
+    /** The count at the latest `measureSilence`. */
+    decodedFrameCount: number;
+    /** Returns the session's report, and a function to call once the relay has it. */
+    prepareReport?: () => {
+        report: PlaybackReport;
+        confirm: () => void;
+    };
     /** The session's resource, once it is known. */
     protected resource?: Resource;
     constructor(certificates?: RTCCertificate[]);
@@ -43,4 +57,9 @@ export declare abstract class Connection {
     measureSilence(): Promise<number>;
     /** Ends the session. Resolves to the relay's reason if it had ended the session for good. */
     close(): Promise<StatusError | undefined>;
+    /**
+     * Sends a request with the session's report, if it has one, and resolves to the error of a 410. It ignores other
+     * failures, because the next report repeats the totals.
+     */
+    sendReport(method?: "POST" | "DELETE"): Promise<StatusError | undefined>;
 }

@@ -40,4 +40,5 @@ export declare class Player extends Client<PlayerOptions> {
     protected addTransceivers(peer: RTCPeerConnection): void;
     protected openConnection(signal: AbortSignal): Promise<Connection>;
     protected adoptConnection(connection: Connection): void;
+    protected handlePoll(): void;
 }

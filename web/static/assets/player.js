@@ -5,6 +5,7 @@ import { CueReader } from "./cues.js";
 import { PassConnection } from "./pass-connection.js";
 import { StartMode, loadBrowserProfile } from "./pass-offer.js";
 import { PassStore } from "./pass-store.js";
+import { PlaybackReporter } from "./playback-reporter.js";
 import { ShowStateMonitor } from "./show-state.js";
 import { VideoOutput, countMedia } from "./video-output.js";
 export { StatusError } from "./connection.js";
@@ -18,6 +19,7 @@ const HANDOVER_FRAME_COUNT = 10;
 export class Player extends Client {
     #passes;
     #output;
+    #reporter = new PlaybackReporter();
     #showState;
     #cues;
     /** Resolves once the `pass` option has been read. */
@@ -54,9 +56,13 @@ export class Player extends Client {
         if (this.state !== "idle")
             return;
         const startTime = performance.now();
+        const isVisibleAtStart = !document.hidden; // A hidden page shows its first frame only once it is visible.
         this.options.video.requestVideoFrameCallback(() => {
+            const elapsedMs = performance.now() - startTime;
+            if (isVisibleAtStart)
+                this.#reporter.recordFirstFrame(elapsedMs);
             if (this.state !== "stopped")
-                this.options.onFirstFrame?.(performance.now() - startTime);
+                this.options.onFirstFrame?.(elapsedMs);
         });
         if (this.options.prepareRecovery === false)
             this.#passes.stopRenewal();
@@ -90,9 +96,13 @@ export class Player extends Client {
     }
     adoptConnection(connection) {
         this.#output.attachPeer(connection.peer);
+        this.#reporter.attachConnection(connection);
         // After any other way to connect, the pass is missing or may name a relay that has failed.
         const isPassCurrent = this.state === "connecting" && connection instanceof PassConnection;
         this.#passes.scheduleRenewal(isPassCurrent ? undefined : FIRST_RENEWAL_DELAY_MS);
+    }
+    handlePoll() {
+        this.#reporter.takeSample();
     }
     async #fetchShowState() {
         const response = await sendRequest("GET", { url: this.buildShowUrl("state"), token: await this.getToken() });

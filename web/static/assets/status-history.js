@@ -44,7 +44,7 @@ function createChart(title, unit, windows, measure) {
         dot.setAttribute("r", "2");
     }
     const latest = points.at(-1);
-    const summary = latest?.time === endTime ? formatValue(latest.value) : "no SDK viewer has reported in 10 s";
+    const summary = latest?.time === endTime ? formatValue(latest.value) : "no viewer has reported in 10 s";
     const scale = `0 to ${formatValue(maxValue)}, last ${Math.round(spanMs / 60_000)} min`;
     return createElement("figure", { class: "panel" }, createElement("h2", {}, `${title} `, createElement("small", {}, summary)), svg, createElement("small", {}, scale));
 }

@@ -1,0 +1,57 @@
+package sessionlog
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/liverelay/liverelay/internal/support/metric"
+)
+
+const (
+	// maxFirstFrameTime limits what one viewer adds to the histogram's sum.
+	maxFirstFrameTime = time.Minute
+	// minFreezeTime is half of the shortest freeze that a player counts.
+	minFreezeTime = 100 * time.Millisecond
+)
+
+// Playback is what a viewer reports about one connection. Its values are totals, so a repeated report counts once.
+type Playback struct {
+	// FirstFrameTime is the time from tap to first frame, or 0 unless that frame came on this connection.
+	FirstFrameTime        time.Duration
+	WatchTime, FreezeTime time.Duration
+	FreezeCount           uint32
+}
+
+type playbackMetrics struct {
+	watchTime, freezeTime prometheus.Counter
+	firstFrameTime        prometheus.Histogram
+}
+
+func newPlaybackMetrics(factory metric.Factory) playbackMetrics {
+	return playbackMetrics{
+		watchTime:  factory.NewCounter("liverelay_viewer_watch_seconds_total", "Watch time that viewers report."),
+		freezeTime: factory.NewCounter("liverelay_viewer_freeze_seconds_total", "Freeze time that viewers report."),
+		firstFrameTime: factory.NewHistogram("liverelay_viewer_first_frame_seconds",
+			"Time from tap to first frame that viewers report.",
+			[]float64{0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 0.75, 1, 1.5, 3, 10}),
+	}
+}
+
+// MergeReport raises totals to an untrusted report, and adds the increase to the metrics. No total decreases, and no
+// time exceeds age, the age of the connection.
+func (l *Log) MergeReport(totals *Playback, report Playback, age time.Duration) {
+	if report.FirstFrameTime > 0 && totals.FirstFrameTime == 0 {
+		totals.FirstFrameTime = min(report.FirstFrameTime, maxFirstFrameTime)
+		l.metrics.firstFrameTime.Observe(totals.FirstFrameTime.Seconds())
+	}
+	addIncrease := func(counter prometheus.Counter, total *time.Duration, reported time.Duration) {
+		if increase := min(reported, age) - *total; increase > 0 {
+			*total += increase
+			counter.Add(increase.Seconds())
+		}
+	}
+	addIncrease(l.metrics.watchTime, &totals.WatchTime, report.WatchTime)
+	addIncrease(l.metrics.freezeTime, &totals.FreezeTime, report.FreezeTime)
+	totals.FreezeCount = max(totals.FreezeCount, min(report.FreezeCount, uint32(totals.FreezeTime/minFreezeTime)))
+}

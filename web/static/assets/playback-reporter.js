@@ -1,0 +1,100 @@
+/** Measures the first frame and the stalls, and reports them to the relay for its session records and metrics. */
+/** Each interval is random in this range, which spreads the reports of a crowd. */
+const MIN_REPORT_INTERVAL_MS = 8000;
+const MAX_REPORT_INTERVAL_MS = 10_000;
+/** A picture stalls once it has stood for MIN_STALL_MS, and for STALL_FRAME_COUNT of the show's frame intervals. */
+const MIN_STALL_MS = 200;
+const STALL_FRAME_COUNT = 2;
+/** The frame interval is the median of this many gaps between pictures. */
+const GAP_COUNT = 15;
+/** A longer frame interval is a series of stalls. */
+const MAX_FRAME_INTERVAL_MS = 1000;
+/** A longer time between samples means that the page was suspended. Timers of a hidden page fire once a second. */
+const MIN_SUSPENSION_MS = 3000;
+export class PlaybackReporter {
+    #totals = { watch_ms: 0, stall_ms: 0, stall_count: 0 };
+    /** The part of the totals that a relay has confirmed. The next connection reports the rest. */
+    #confirmedTotals = { ...this.#totals };
+    /** 0 before the first frame, and once a relay has confirmed it. */
+    #firstFrameMs = 0;
+    #connection;
+    #reportTime = Infinity;
+    #decodedFrameCount = 0;
+    #sampleTime = 0;
+    /** The age of the current picture. Undefined before the first one. */
+    #pictureAgeMs;
+    #isStalled = false;
+    #recentGapsMs = [];
+    recordFirstFrame(elapsedMs) {
+        this.#firstFrameMs = Math.ceil(elapsedMs);
+    }
+    /** Sends all further reports to the relay of `connection`. */
+    attachConnection(connection) {
+        if (this.#connection)
+            this.#connection.prepareReport = undefined;
+        this.#connection = connection;
+        this.#decodedFrameCount = 0;
+        this.#scheduleReport();
+        const base = this.#confirmedTotals;
+        connection.prepareReport = () => {
+            const totals = { ...this.#totals };
+            const report = {
+                first_frame_ms: this.#firstFrameMs,
+                watch_ms: Math.round(totals.watch_ms - base.watch_ms),
+                stall_ms: Math.round(totals.stall_ms - base.stall_ms),
+                stall_count: totals.stall_count - base.stall_count,
+            };
+            const confirm = () => {
+                if (connection !== this.#connection)
+                    return;
+                this.#confirmedTotals = totals;
+                if (report.first_frame_ms > 0)
+                    this.#firstFrameMs = 0;
+            };
+            return { report, confirm };
+        };
+    }
+    /** Runs after each poll of the connection's statistics, and at the same rate while there is no connection. */
+    takeSample() {
+        const now = performance.now();
+        const elapsedMs = now - this.#sampleTime < MIN_SUSPENSION_MS ? now - this.#sampleTime : 0;
+        const decodedFrameCount = this.#connection?.decodedFrameCount ?? 0;
+        const hasNewPicture = decodedFrameCount > this.#decodedFrameCount;
+        this.#sampleTime = now;
+        this.#decodedFrameCount = decodedFrameCount;
+        this.#advanceTime(elapsedMs, hasNewPicture);
+        if (hasNewPicture) {
+            this.#pictureAgeMs = 0;
+            this.#isStalled = false;
+        }
+        if (now < this.#reportTime)
+            return;
+        this.#scheduleReport();
+        void this.#connection?.sendReport();
+    }
+    #advanceTime(elapsedMs, hasNewPicture) {
+        if (this.#pictureAgeMs === undefined)
+            return;
+        this.#pictureAgeMs += elapsedMs;
+        this.#totals.watch_ms += elapsedMs;
+        if (this.#isStalled) {
+            this.#totals.stall_ms += elapsedMs;
+        }
+        else if (!hasNewPicture && this.#pictureAgeMs >= this.#computeStallThresholdMs()) {
+            this.#isStalled = true;
+            this.#totals.stall_count++;
+            this.#totals.stall_ms += this.#pictureAgeMs;
+        }
+        if (hasNewPicture)
+            this.#recentGapsMs = [...this.#recentGapsMs, this.#pictureAgeMs].slice(-GAP_COUNT);
+    }
+    #computeStallThresholdMs() {
+        const gapsMs = [...this.#recentGapsMs].sort((a, b) => a - b);
+        const frameIntervalMs = Math.min(gapsMs[(gapsMs.length - 1) >> 1] ?? 0, MAX_FRAME_INTERVAL_MS);
+        return Math.max(MIN_STALL_MS, STALL_FRAME_COUNT * frameIntervalMs);
+    }
+    #scheduleReport() {
+        const jitterMs = Math.random() * (MAX_REPORT_INTERVAL_MS - MIN_REPORT_INTERVAL_MS);
+        this.#reportTime = performance.now() + MIN_REPORT_INTERVAL_MS + jitterMs;
+    }
+}
