@@ -132,7 +132,7 @@ func TestGatewayAvoidsARelayWithAWrongAddress(t *testing.T) {
 	gatewayNode := cluster.GetNode("gateway-1")
 	waitForMetricRange(t, gatewayNode, `liverelay_gateway_relay_unreachable{relay="relay-2"}`, 1, 1)
 	waitForMetricRange(t, gatewayNode, "liverelay_gateway_relay_unreachable", 1, 1)
-	requireContains(t, gatewayNode.ReadLogTail(100), "relay.advertise")
+	waitForLogTail(t, gatewayNode, 100, "relay.advertise")
 	wrongCandidate := fmt.Sprintf(" %d typ", cluster.GetNode("relay-2").Config.Relay.Advertise[0].Port())
 	for index := range 15 {
 		for _, protocol := range []signaling.Protocol{signaling.WHIP, signaling.WHEP} {

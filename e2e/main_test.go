@@ -145,3 +145,9 @@ func waitUntil(t *testing.T, check func() error) {
 		time.Sleep(20 * time.Millisecond)
 	}
 }
+
+// waitForLogTail waits until text is in the last lineCount lines of a node's log, which is written asynchronously.
+func waitForLogTail(t *testing.T, node *localcluster.Node, lineCount int, text string) {
+	t.Helper()
+	waitForLogCount(t, func() []byte { return []byte(node.ReadLogTail(lineCount)) }, text, 1)
+}

@@ -180,7 +180,7 @@ func TestOriginNamesUnsuitableEncoderSettings(t *testing.T) {
 			requireNoError(t, err)
 			mediaShow{t, cluster, name}.startFFmpeg(test.arguments)
 			waitForMetricRange(t, origin, test.expectedMetric, initialValue+1, math.MaxFloat64)
-			requireContains(t, origin.ReadLogTail(30), test.expectedSetting)
+			waitForLogTail(t, origin, 30, test.expectedSetting)
 		})
 	}
 }

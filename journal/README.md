@@ -96,6 +96,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [join-cost](join-cost.md): joins, resumes and refusals, and the distance to their rooflines
 - [resume-cost](resume-cost.md): a resume's gossip and allocation
 - [store-cost](store-cost.md): the same for the ticket store
+- [session-records](session-records.md): a record of each ended session, at 5,000 a second
 - [idle-cost](idle-cost.md): wake-ups of idle nodes
 - [show-cost](show-cost.md): allocations and CPU time of ingest and of pulling a show
 - [join-storm](join-storm.md): keeping throughput at twice the capacity

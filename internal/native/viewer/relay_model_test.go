@@ -55,6 +55,8 @@ type modelConnection struct {
 	sender                *sender.Sender
 	inputTime, rewindTime time.Time
 	isClosed              bool
+	// freezeCount is the greatest reported total.
+	freezeCount uint32
 }
 
 func (c *modelConnection) deriveKey(counter uint32) control.Key {
@@ -282,6 +284,7 @@ func (r *modelRelay) handleRecords(now time.Time, c *modelConnection, datagram [
 			}
 		}
 	}
+	c.freezeCount = max(c.freezeCount, update.FreezeCount)
 	s.previousRelays = append(s.previousRelays, update.PreviousRelays...)
 	switch {
 	case update.Leave:

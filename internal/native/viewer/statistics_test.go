@@ -3,6 +3,8 @@ package viewer
 import (
 	"testing"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 func TestSuspensionIsNeitherWatchedNorFrozen(t *testing.T) {
@@ -22,5 +24,27 @@ func TestPictureThatStandsForGoodIsAFreeze(t *testing.T) {
 	s.runOffline(10 * time.Second)
 	if statistics := s.engine.GetStatistics().Playout; statistics.FreezeDuration < 8*time.Second {
 		t.Errorf("statistics = %+v, expected a freeze of over 8 s", statistics.Statistics)
+	}
+}
+
+func TestEachFreezeIsReportedOnceAcrossACrashAndTheEndOfTheShow(t *testing.T) {
+	s := startPlaying(t)
+	for range 2 {
+		s.getCurrentRelay().isUnreachable = true
+		s.runOffline(2 * time.Second)
+		s.runFor(3 * time.Second)
+	}
+	s.cutOffRelays(len(s.relays))
+	s.runFor(3 * time.Second) // After the buffer has drained, a freeze that continues counts from 1.5 s on.
+	s.getCurrentRelay().sendNotice(control.StatusShowEnded)
+	s.runFor(time.Second)
+	var reportedCount uint64
+	for _, relay := range s.relays {
+		for _, connection := range relay.connections {
+			reportedCount += uint64(connection.freezeCount)
+		}
+	}
+	if expected := s.engine.GetStatistics().Playout.FreezeCount; reportedCount != expected || expected < 3 {
+		t.Errorf("%d of %d freezes were reported, expected all of at least 3", reportedCount, expected)
 	}
 }

@@ -122,10 +122,14 @@ paths:
   /v1/sessions:
     get:
       operationId: listSessions
-      summary: List the region's sessions, oldest first.
+      summary: List the region's sessions. Open ones are listed oldest first, and the other states newest first.
       parameters:
         - {name: show, in: query, schema: {type: string}}
         - {name: subject, in: query, description: The token's sub claim., schema: {type: string}}
+        - name: state
+          in: query
+          description: Each relay keeps a bounded history of its viewers' ended sessions.
+          schema: {type: string, enum: [open, ended, all], default: open}
         - {name: node, in: query, description: A relay's name., schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000, default: 100}}
       responses:
@@ -328,6 +332,27 @@ components:
         tcp: {type: boolean}
         start_time: {type: string, format: date-time}
         is_silent: {type: boolean, description: The client has stopped answering and receives no media.}
+        end_time: {type: string, format: date-time, description: Absent while the session is open.}
+        end_reason:
+          type: string
+          description: >-
+            left, moved, timeout, no_capacity, relay_stopped, transport_error, show_ended, revoked, session_limit or
+            session_expired.
+        first_frame_ms: {type: integer, description: Reported time from tap to first frame. 0 if it came elsewhere.}
+        watch_ms: {type: integer, description: Reported watch time. 0 until the viewer reports.}
+        stall_count: {type: integer, description: Reported times that the picture stood for over 200 ms.}
+        stall_ms: {type: integer, description: Reported duration of the stalls.}
+        sent_packet_count: {type: integer}
+        lost_packet_count: {type: integer, description: Loss before repair.}
+        rtt_ms: {type: integer}
+        link_kbps: {type: integer, description: The latest estimate of the link's capacity.}
+        renditions:
+          type: array
+          description: The renditions that were sent.
+          items: {type: object, properties: {kbps: {type: integer}, seconds: {type: integer}}}
+        rendition_switch_count: {type: integer}
+        restart_count: {type: integer, description: Changes of the client's address.}
+        move_reason: {type: string, description: Why the relay last asked the viewer to use another relay.}
     Revocation:
       description: Exactly one of token, token_id and subject is required.
       type: object

@@ -2,7 +2,7 @@ package admin
 
 import "github.com/prometheus/client_golang/prometheus"
 
-// Playback holds what SDK viewers have reported to a relay since its start.
+// Playback holds what viewers have reported to a relay since its start.
 type Playback struct {
 	WatchSeconds    float64 `json:"watch_seconds"`
 	FreezeSeconds   float64 `json:"freeze_seconds"`

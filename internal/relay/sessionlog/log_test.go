@@ -97,7 +97,7 @@ func TestBlockedLoggerBlocksNoCaller(t *testing.T) {
 		for range maxPendingCount + 7 {
 			log.AddRecord(time.Now(), Record{})
 		}
-		if count := metrictest.ReadCounter(t, registry, "liverelay_dropped_session_records_total", ""); count != 7 {
+		if count := metrictest.ReadCounter(t, registry, "liverelay_dropped_session_records_total"); count != 7 {
 			t.Errorf("%d records were dropped, expected 7", count)
 		}
 	})

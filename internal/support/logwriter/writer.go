@@ -25,7 +25,7 @@ type Writer struct {
 	isClosed     bool
 }
 
-// Start returns a Writer for output. Once output takes lines again after a loss, it calls onDrop, which may log.
+// Start returns a Writer for output. After a loss, it calls onDrop, which may log, before its next write.
 func Start(output io.Writer, onDrop func(lineCount int)) *Writer {
 	w := &Writer{hasLines: make(chan struct{}, 1), done: make(chan struct{})}
 	go w.copyLines(output, onDrop)
