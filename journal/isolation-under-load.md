@@ -22,7 +22,7 @@ The price is that a sample can lie wholly inside a partition. That is impossible
 | % of a core (thread wake-ups/s) | 8 cores | 2 cores, 4% stolen time |
 |---|---|---|
 | 0.2.0 | 2.7, 2.8 (509, 513) | 2.9, 2.8 (474, 485) |
-| With [the wake grid and fewer processors](wake-grid.md), and two pings per survey of a reference | 1.2, 1.0 (127, 98) | 1.7, 1.3 (168, 140) |
+| With [the wake grid and fewer processors](wake-interval.md), and two pings per survey of a reference | 1.2, 1.0 (127, 98) | 1.7, 1.3 (168, 140) |
 | Also the reused buffer, and memberlist's tickers and the seed contacts on the shared phase | | 1.1, 1.2 (120, 137) |
 
 **The goal of 0.5% is missed**, and the last step is close to the noise. A wake-up costs about 90 µs on that machine. About 35 events a second remain: the 100 ms tick, pings,

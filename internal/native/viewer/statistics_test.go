@@ -36,7 +36,9 @@ func TestEachFreezeIsReportedOnceAcrossACrashAndTheEndOfTheShow(t *testing.T) {
 	}
 	s.cutOffRelays(len(s.relays))
 	s.runFor(3 * time.Second) // After the buffer has drained, a freeze that continues counts from 1.5 s on.
-	s.getCurrentRelay().sendNotice(control.StatusShowEnded)
+	last := s.getCurrentRelay()
+	last.sendNotice(control.StatusShowEnded)
+	last.connections[len(last.connections)-1].isClosed = false // A real relay still reads the viewer's Leave.
 	s.runFor(time.Second)
 	var reportedCount uint64
 	for _, relay := range s.relays {
