@@ -66,3 +66,20 @@ target needs 2,600.
 - **15 of 128,281 resumes at `real` took two round trips.** None followed the crash, and the 11 of run 10 were all on overloaded hosts. The reduced results do not
   show why. A relay's thread may have been preempted between its answer and its first packet.
 - The changes before run 11 were a wrong guess, or were lost in the difference between two sets of machines.
+
+## The second round
+Written before its runs. They have two questions that one machine cannot answer.
+
+1. **Does the system place 80,000 viewers on 400 relays at 5,000 joins/s, and move them when 40 relays die?** In run 6 the generator placed 99.6% of the viewers, and hid dead
+   relays from them. On one machine, gossip has no delay and 20 relays are the limit. `fleet.toml` with `--remote-share 1` leaves every choice to the system.
+2. **Do the promises hold with 400,000 viewers, now that a slow host no longer sustains its own overload?** `real` starts only if `rehearsal` is valid with 1.3 times its viewers
+   per host. Both use `--gro`, a remote share of 0.3% and [background viewers](generator-speed.md), predicted at 60 to 65%.
+
+| Scenario and scale | Hosts with viewers | Viewers per host | Predicted busy cores | Basis |
+|---|---|---|---|---|
+| fleet, `rehearsal` | 20 of 6 cores | 400 | 62 of 120, tunnels included | A host of 2 cores with one relay and 200 viewers was 77% busy. |
+| fleet, `region` | 200 of 6 cores | 400 | 620 of 1,200 | The same. |
+| full-size, `rehearsal` with 4% more viewers | 10 of 8 cores | 2,080 | Relays 16, generator 24, of 80 | One host's load without joins took 1.36 and 2.22, and ingest, backbone and gossip add to that. |
+| full-size, `real` | 253 of 8 cores | 1,589 | Relays 300, generator 450, of 2,024 | The same per viewer. Run 10 had 349 and 592. |
+
+Three more hosts run the stores.

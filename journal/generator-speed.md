@@ -68,3 +68,61 @@ three quarters of the limit. The wait is too rare to move the lag's p99, so it i
 ### Wrong guess
 Lookahead alone was expected to halve the cost, by visiting a device a quarter as often. The host was still overloaded:
 each remaining visit followed some thirty pointers, one cache miss after another.
+
+## The cost of a join, and background viewers
+
+### Problem
+showtime at `cores32` was no longer valid, and `real` needed 2,600 cores of the 2,048 available. A join cost the generator over 2 ms, and no part of it much:
+31% system calls, 12% allocation, 11% the SDK's handshake and 8% the backend's token and pass.
+
+Each figure is one run on a 32-vCPU AMD EPYC machine. Runs on 8 vCPUs were four at a time. Compare only within a machine. showtime is its first 32 s, and
+the host is full-size.toml's load on 6 relays with `--gro`, without joins or faults, and with its churn compressed into 15 or 20 s.
+
+| Machine, steal time | Load | Change | Generator cores | Lag p99, ms |
+|---|---|---|---|---|
+| D, under 1% | showtime, `cores8` | None | 3.59 | 12.3 |
+| | | Not kept: a heap small enough to stay in resident pages. Also HMAC without allocation | 3.45 | 11.5 |
+| | Host, 1,600 viewers | Full viewers | 2.13 | 3.3 |
+| | | 69% background viewers | 1.48 | 3.8 |
+| E, 13% | showtime, `cores8` | All kept changes | 3.25 | 7.3 |
+| | | Without raw sleeps | 3.39 | 6.8 |
+| | | Not kept: 5 workers instead of 8 | 3.03 | 9.0 |
+| E, 30% | Host, 2,100 viewers | All kept changes, full viewers | 3.10 | 6.0 |
+| | | Without raw sleeps | 3.26 | 6.5 |
+| | | Not kept: each worker pinned to a core | 3.12 | 4.5 |
+| | | 71% background viewers | 2.22 | 4.8 |
+
+That is 680 to 750 full viewers per core, and 950 to 1,080 with background viewers. The goal of 1,500 is still missed.
+
+- **Raw sleeps** save 4 to 5%. The runtime's monitor thread kept taking processors from sleeping workers, and no profile shows that thread.
+- **Three changes were not timed by themselves.** Their code had these shares of showtime's samples: HMAC set-up 3.2%, signing the pass's token, which now precedes the
+  run, 3.4%, and the first write to new pages 8.4%. The reservation now includes 64 kB for each join.
+- **Wrong guess: collect more often, and touch fewer pages.** It cut the resident memory from 4.3 to 1.6 GB, but each collection took 60 to 270 ms, and impaired seconds
+  rose from 0.08% to 1.5%. Its threads probably displace the relays, which have a lower priority.
+
+### Background viewers
+The prototype replaced the SDK with an acknowledger, which would have dropped checks, ticket refreshes, restarts and moves from the relays' load. The engine now stays, and
+gets only the 12-byte header of each ordinary chunk. It is polled at a gap, at every 32nd packet and at its own deadlines. Their joins are still scored, because that costs nothing.
+
+| Relays' totals on machine D | Full viewers | 69% background |
+|---|---|---|
+| Cores | 1.19 | 1.15 |
+| Datagrams sent | 18,878,967 | 18,874,354 |
+| Sends | 1,873,795 | 1,876,272 |
+| Datagrams received | 479,304 | 478,296 |
+| Repair packets | 378,795 | 380,031 |
+| Restarts | 152 | 152 |
+| Resumes | 39 | 26 |
+
+On machine E, the same counts of datagrams, sends and repairs agreed within 1%, and the cores were 1.39 and 1.36. Resumes were again fewer, 37 against 45, probably because a
+background viewer's buffer never drains.
+
+### Still open
+No run at `cores32` was valid: 0 of 3 for showtime, and 0 of 1 for join-storm.
+
+| Run | Lag p99 |
+|---|---|
+| showtime with the small heap | At most 12 ms for 20 s. Then 179 ms and more, from a collection on. |
+| showtime before the relays had overload control | 4 ms for 10 s. Then 51 ms and more, with 27 cores busy on average. |
+| showtime with it, at 10% steal time | At most 15 ms for 20 s, by when 11,660 refused viewers were retrying. That build had a bug that could leave a relay one shard. |
+| join-storm, its first 21 s | 2.8 ms at 5,000 joins/s, and 29 to 33 ms at 10,000. |
