@@ -91,7 +91,7 @@ request and at a late first packet. Such resumes are counted in `excluded`. Loss
 `resume_without_media_pct` reports the resumes that began with only keepalives, which no figure had shown.
 
 **Descriptors.** Only TCP connections had a limit, but each waiting viewer behind a busy carrier address also holds a UDP socket. Both now have a share.
-That was not enough: with 25,000 refused viewers behind one address, the machine then ran out of ports. TCP sockets now get their port when they connect, and any socket that cannot
+That was not enough: with 25,000 refused viewers behind one address, a machine with two such runs ran out of ports. TCP sockets now get their port when they connect, and any socket that cannot
 be opened is counted and makes the run at best `partial`. The same load then finished, as `invalid`, with a clean audit.
 
 **Shared keys.** One key for all viewers gave no violation, because their SSRCs differ. Each key may now appear once in all key logs.

@@ -54,7 +54,9 @@ type Interface struct {
 
 // AddInterface attaches the device to a network, and returns the interface with its Path.Link. The
 // address is from GetCarrierAddress or AllocateAddress. The zero value allocates one.
-func (d *Device) AddInterface(now time.Time, parameters link.Parameters, seed uint64, address netip.Addr) (*Interface, uint32) {
+func (d *Device) AddInterface(
+	now time.Time, parameters link.Parameters, seed uint64, address netip.Addr,
+) (*Interface, uint32) {
 	w := d.worker
 	added := &Interface{
 		device: d, index: uint32(len(d.interfaces)), shaper: link.NewShaper(now, parameters, seed), rtt: parameters.RTT,

@@ -60,7 +60,12 @@ func TestUnreadClockIsAProblem(t *testing.T) {
 func TestClockStepWidensOnlyTheBoundsAroundIt(t *testing.T) {
 	const ms, stepTime = time.Millisecond, 11 * time.Second
 	start := time.Unix(1000, 0)
-	getOffset := func(elapsed time.Duration) time.Duration { return min(elapsed/stepTime, 1) * 50 * ms }
+	getOffset := func(elapsed time.Duration) time.Duration {
+		if elapsed < stepTime {
+			return 0
+		}
+		return 50 * ms
+	}
 	bounds := listClockBounds(sampleClock(start, getOffset), start)
 	if len(bounds) != 10 {
 		t.Fatalf("%d bounds, expected 10", len(bounds))

@@ -45,8 +45,8 @@ func (r *Report) decideStatus() {
 			}
 		}
 		if generator := run.Generator; !generator.IsValid {
-			r.addReason(StatusInvalid, "seed %d: the generator had a p99 lag of %v ms (limit %v) and dropped %d of %d packets (limit %g%%): "+
-				"the machine is too small (use --shrink), or the clients' retries overloaded it",
+			r.addReason(StatusInvalid, "seed %d: the generator had a p99 lag of %v ms (limit %v) and dropped %d of %d "+
+				"packets (limit %g%%): the machine is too small (use --shrink), or the clients' retries overloaded it",
 				run.Seed, generator.LagP99Ms, record.MaxLagP99, generator.DropCount, generator.PacketCount+generator.DropCount, 100*record.MaxDropShare)
 		}
 	}
