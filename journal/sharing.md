@@ -31,18 +31,20 @@ Each row includes the kept rows above it. With 10 sets, a difference of two is n
 | A rendition may use all of the rate, not 92% | 0 of 10 | 6 of 10 | Yes |
 | The queue's mean delay as the price | | 3 of 10 | Yes |
 | The new playback rules, merged from other work | | 15 of 20 | |
-| Over 15% loss is congestion, whatever the background | | 2 of 20 | Yes |
+| Over 15% loss is congestion, whatever the background | | 2 of 20 | Later removed |
 | Without each of: distrust after a route change, a loss rule in the policy, an early end of failed upgrades | | 1, 2 and 1 of 20 | All removed |
 | The same design on the next 20 sets | 1 of 20 | 5 of 20 | |
 | Sliding windows, golden-ratio turns, a price linear in the bitrate, no route change within a keyframe queue | 28 of 30 | 2 of 30 | Yes |
 | The price applies only if the viewer alone leaves the link idle, and two windows agree | 1 of 20 | 3 of 20 | Yes |
 | Small changes of five constants; first use of sets 7,001 to 7,020 | 0 of 20 | 5 of 20 | Yes |
 | Above 320 ms of minimum RTT, 5% loss suffices (deep buffers only, sets 7,001 to 7,030) | 0 of 30 | 2 of 30 | Yes |
-| **The final code on unused sets, 9,001 to 9,040** | **1 of 40** | **1 of 40** | |
+| The same on unused sets, 9,001 to 9,040 | 1 of 40 | 1 of 40 | |
 
 `experiments/congestion/sharing-variants.patch` has the removed parts, each behind a variable, for commit 688853b.
 
 ## Wrong guesses
+- I landed the 15% rule after running only the media tests. It broke the session simulation (6 of 200 seeds did not recover on links with over 10% loss) and
+  the 24 kbit/s uplink, whose first RTT is 910 ms. A minimum of lost bytes did not help. Only the rule for a long RTT remains, up to 550 ms.
 - I expected the upgrade policy to be the cell's problem. Most failures were blind viewers, in the seconds after the crowd had joined.
 - The price first took a viewer's own keyframe queue on a private 2.5 Mbit/s link for a crowd. The TCP test caught that before its download began.
 - Forbidding all route changes after a large queue starves a viewer beside TCP: taking TCP's queue for the route is how it competes.

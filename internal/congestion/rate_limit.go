@@ -31,12 +31,12 @@ const (
 	// burst: they flatten the pacing, but do not take the rendition away. journal/sharing.md has the measurements.
 	sustainedInterval = 2 * time.Second
 	mildLossRate      = 0.05 * megabit
-	// Above heavyLossRatio a path is congested whatever its background. A sender that starts behind a full queue takes
-	// that queue for the route, and its drops for the background.
-	heavyLossRatio = 0.18
-	// A minimum RTT above longRTT probably contains such a queue, so longRTTLossRatio suffices.
-	longRTT          = 320 * time.Millisecond
-	longRTTLossRatio = 0.05
+	// A sender that starts behind a full queue takes that queue for the route, and its drops for the background. So
+	// at a minimum RTT within these bounds, hiddenQueueLossRatio is congestion whatever the background. A longer RTT
+	// more likely comes from a satellite or a slow uplink.
+	minHiddenQueueRTT    = 320 * time.Millisecond
+	maxHiddenQueueRTT    = 550 * time.Millisecond
+	hiddenQueueLossRatio = 0.05
 	// A route change undoes the signals that its delay has caused, unless there is more loss than routeChangeLossRatio.
 	routeChangeLossRatio = 0.01
 	// startDuration covers a keyframe and a backlog.
@@ -142,7 +142,7 @@ func (l *rateLimit) finishReport(now, rtt time.Duration, pacingRate, minRate flo
 	switch {
 	case l.signal != signalNone:
 		l.decreaseRate(now, pacingRate, minRate)
-	case l.hasHeavyLoss(rtt) && now-l.decreaseTime > deliveryInterval:
+	case l.hasHiddenQueue(rtt) && now-l.decreaseTime > deliveryInterval:
 		l.rate, l.state, l.decreaseTime = max(l.sustainedLimit(), minRate), stateCongested, now
 	case l.state == stateCongested:
 		l.rate += additiveIncrease * elapsed.Seconds()
@@ -154,12 +154,9 @@ func (l *rateLimit) finishReport(now, rtt time.Duration, pacingRate, minRate flo
 	l.sustained.shorten(sustainedInterval)
 }
 
-func (l *rateLimit) hasHeavyLoss(rtt time.Duration) bool {
-	ratio := heavyLossRatio
-	if rtt > longRTT {
-		ratio = longRTTLossRatio
-	}
-	return l.age > sustainedInterval/2 && l.sustained.hasLossRatioAbove(ratio)
+func (l *rateLimit) hasHiddenQueue(rtt time.Duration) bool {
+	return rtt > minHiddenQueueRTT && rtt < maxHiddenQueueRTT && l.age > sustainedInterval/2 &&
+		l.sustained.hasLossRatioAbove(hiddenQueueLossRatio)
 }
 
 func (l *rateLimit) sustainedLimit() float64 {
