@@ -59,7 +59,7 @@ type Member struct {
 	ReportsAvailability bool               `json:"availability,omitempty"`
 	// Isolated marks a relay that has found itself cut off from its region.
 	Isolated bool `json:"isolated,omitempty"`
-	// Fingerprint identifies the relay's WebRTC certificate, as in SDP.
+	// Fingerprint is a prefix of the SDP fingerprint of the relay's WebRTC certificate. It differs between processes.
 	Fingerprint string `json:"fingerprint,omitempty"`
 }
 
