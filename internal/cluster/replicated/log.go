@@ -236,19 +236,30 @@ func (l *Log[K, E]) sliceLog(sequence uint64) []sequencedEntry[E] {
 	return l.log[start:]
 }
 
-// RemoveExpired drops the entries that are removable at now from memory and disk. Run calls it every hour.
+// RemoveExpired drops, from memory and disk, the entries that are removable at now and all superseded versions. Run
+// calls it every hour.
 func (l *Log[K, E]) RemoveExpired(now time.Time) (err error) {
 	l.mutex.Lock()
 	previousCount := len(l.log)
+	// A key's last version covers the earlier ones, so a follower at any cursor needs no other.
+	lastSequences := make(map[K]uint64, len(l.log))
+	for _, version := range l.log {
+		lastSequences[version.entry.Key()] = version.sequence
+	}
 	l.log = slices.DeleteFunc(l.log, func(version sequencedEntry[E]) bool {
-		if known, found := l.FindEntry(version.entry.Key()); found && known.IsRemovable(now) {
-			l.merged.Delete(known.Key())
-			l.digest ^= known.ComputeDigest()
-			if l.schema.OnRemove != nil {
-				l.schema.OnRemove(known)
-			}
+		entry := version.entry
+		if version.sequence < lastSequences[entry.Key()] {
+			return true
 		}
-		return version.entry.IsRemovable(now)
+		if !entry.IsRemovable(now) {
+			return false
+		}
+		l.merged.Delete(entry.Key())
+		l.digest ^= entry.ComputeDigest()
+		if l.schema.OnRemove != nil {
+			l.schema.OnRemove(entry)
+		}
+		return true
 	})
 	hasShrunk := len(l.log) < previousCount
 	if hasShrunk && l.options.IsStore {

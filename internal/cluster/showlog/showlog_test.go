@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
+	"github.com/liverelay/liverelay/internal/cluster/replicated"
 	"github.com/liverelay/liverelay/internal/cluster/replicated/replicatedtest"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/media/cue"
@@ -164,6 +165,29 @@ func TestEntriesMergeInAnyOrder(t *testing.T) {
 		a, b, c := makeEntry(isCue), makeEntry(isCue), makeEntry(isCue)
 		if a.Merge(b).Merge(c).ComputeDigest() != c.Merge(b).Merge(a.Merge(c)).ComputeDigest() {
 			t.Fatalf("case %d depends on the order", index)
+		}
+	}
+}
+
+func TestCompactionKeepsOnlyTheLatestStageOfAnEvent(t *testing.T) {
+	options, now := replicated.Options{IsStore: true, Directory: t.TempDir()}, time.Now()
+	openLog := func() *Log {
+		log, err := Open(options)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return log
+	}
+	event := &Event{Sequence: 1000, State: control.ShowStateLive, Expiry: now.Add(time.Hour).UnixMilli()}
+	compacted, entry := openLog(), Entry{Show: "shop", Event: event}
+	versions := []Entry{entry, entry.WithStage(StageAttempted), entry.WithStage(StageDelivered)}
+	if err := errors.Join(compacted.AddEntries(versions), compacted.RemoveExpired(now)); err != nil {
+		t.Fatal(err)
+	}
+	for _, log := range []*Log{compacted, openLog()} {
+		latest := log.FindLatestEvent(now, "shop")
+		if log.GetEntryCount() != 1 || latest == nil || latest.Stage != StageDelivered {
+			t.Errorf("%d versions with the latest %+v, expected only the delivered one", log.GetEntryCount(), latest)
 		}
 	}
 }
