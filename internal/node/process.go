@@ -29,6 +29,7 @@ func RunProcess(ctx context.Context, role config.Role, configPath string, exitOn
 	if exitOnStdinClose {
 		go func() {
 			_, _ = io.Copy(io.Discard, os.Stdin)
+			output.Close()
 			os.Exit(1)
 		}()
 	}
