@@ -366,4 +366,6 @@ components:
           minimum: 1
           maximum: 315360000
           default: 2592000
-          description: Must exceed both the remaining lifetime of the tokens and relay.ticket_lifetime.
+          description: >-
+            Must exceed both the remaining lifetime of the tokens and relay.ticket_lifetime. For a publisher, it must
+            be at least the default, because an admitted host can reconnect with an expired token for 30 days.
