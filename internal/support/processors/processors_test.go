@@ -52,3 +52,17 @@ func TestLagRestoresAllProcessorsBeforeTheNextSample(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAFullyUsedIntervalIsASaturation(t *testing.T) {
+	const elapsed = time.Hour
+	for utilization, expected := range map[float64]bool{0.5: false, 1: true} {
+		lagSignal = make(chan struct{}, 1)
+		isReduced.Store(true)
+		usedTime := time.Duration(utilization * float64(runtime.GOMAXPROCS(0)) * float64(elapsed))
+		saturationCheck.sampleTime, saturationCheck.cpuTime = time.Now().Add(-elapsed), readCPUTime()-usedTime
+		CheckSaturation()
+		if actual := len(lagSignal) > 0; actual != expected {
+			t.Errorf("lag signalled at a utilization of %v = %t, expected %t", utilization, actual, expected)
+		}
+	}
+}

@@ -14,7 +14,9 @@ func countWatchedDescriptors(t *testing.T, conn *Conn) int {
 	t.Helper()
 	var description []byte
 	var err error
-	_ = conn.poller.raw.Control(func(fd uintptr) { description, err = os.ReadFile(fmt.Sprint("/proc/self/fdinfo/", fd)) })
+	_ = conn.poller.raw.Control(func(fd uintptr) {
+		description, err = os.ReadFile(fmt.Sprint("/proc/self/fdinfo/", fd))
+	})
 	if err != nil || !strings.Contains(string(description), "tfd:") {
 		t.Skipf("the kernel does not describe epoll instances: %v", err)
 	}
