@@ -23,7 +23,7 @@ short-precise-start) edit_file congestion/precise_timers.go 's/= 400/= 100/' ;;
 no-urgent-socket) edit_file transport/udpio/steering.go 's/Val: firstMediaByte/Val: 0/' ;;
 watched-sockets) edit_file transport/udpio/grid_poller_linux.go 's/mustWatch = /mustWatch = true || /' ;;
 no-link-gro) edit_file cluster/cascade/network.go 's/(EnableGRO: +)true/\1false/' ;;
-no-transfer) edit_file relay/webrtc/routing.go 's/if s.hasConnected/if false/' ;;
+no-transfer) edit_file relay/webrtc/routing.go 's/return s.hasConnected/return false/' ;;
 all-processors) edit_file support/processors/policy.go 's/(maxReducedCount =) 2/\1 0/' ;;
 no-slack) edit_file support/processors/timer_slack_linux.go 's/processorCount == 1/false/' ;;
 constant-slack) edit_file support/processors/timer_slack_linux.go 's/(slack :=) default/\1 10 * default/' ;;

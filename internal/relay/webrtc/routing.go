@@ -103,8 +103,13 @@ func (s *Server) HandleDatagram(now time.Time, current *shard.Shard, datagram *u
 // followDatagram transfers a connected session to the shard at which the kernel delivers its selected path. That path
 // was unknown when the session was created.
 func (s *session) followDatagram(datagram *udpio.Datagram) {
-	// A move to another relay belongs to the shard that requested it.
-	if s.hasConnected && s.moveDeadline.IsZero() && s.Shard().Conn() != datagram.Receiver && datagram.Path == s.Path() {
+	if s.mayFollow(datagram.Data) && s.Shard().Conn() != datagram.Receiver && datagram.Path == s.Path() {
 		s.TransferTo(datagram.Receiver)
 	}
+}
+
+// mayFollow excludes STUN, whose requests the kernel steers by their transaction ID, and a session that is moving to
+// another relay, which belongs to the shard that requested the move.
+func (s *session) mayFollow(datagram []byte) bool {
+	return s.hasConnected && s.moveDeadline.IsZero() && !peer.IsSTUN(datagram)
 }

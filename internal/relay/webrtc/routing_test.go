@@ -31,3 +31,12 @@ func TestPathChangesOwnerOnlyAfterValidation(t *testing.T) {
 		t.Error("the route outlives its sessions")
 	}
 }
+
+func TestConsentCheckTransfersNoSession(t *testing.T) {
+	connected := &session{hasConnected: true}
+	check := append([]byte{0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42}, "transaction!"...)
+	receiverReport := []byte{0x80, 201, 0, 1, 0, 0, 0, 1}
+	if connected.mayFollow(check) || !connected.mayFollow(receiverReport) {
+		t.Error("expected a connected session to follow RTCP and not STUN")
+	}
+}
