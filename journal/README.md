@@ -92,6 +92,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [baseline](baseline.md): the first complete commit and its figures
 - [forwarding](forwarding.md): viewers per core, and the distance to the roofline
 - [wake-interval](wake-interval.md): which streams allow fewer wake-ups, and what late timers do to rate control
+- [wake-grid](wake-grid.md): one wake-up for all sockets, and `GOMAXPROCS` that follows the load
 - [send-path](send-path.md): io_uring, zero-copy and AF_XDP against `sendmmsg`
 - [join-cost](join-cost.md): joins, resumes and refusals, and the distance to their rooflines
 - [store-cost](store-cost.md): the same for the ticket store

@@ -31,6 +31,17 @@ In three alternating profiles of `cost.toml` at `viewers500`, sealing took 6.2, 
 
 ## Safety
 No branch or address depends on secrets. A test compares it with the standard library at every size up to 4,400 bytes, in place and
-not, a fuzzer does the same, and SRTP is tested against pion. Other processors, and the `purego` tag, use the standard library.
+not, a fuzzer does the same, and SRTP is tested against pion. Processors without VAES, and the `purego` tag, use the standard library.
 
 forwarding.md has the gain in viewers per core.
+
+## Without AVX-512
+On an AMD EPYC of family 25 (Zen 3), the standard library took 25% of a full relay's time with `--gro`. That processor has VAES in 256-bit
+registers. A second routine uses them for whole groups of 128 bytes, and Go code handles the rest, because AVX2 has no byte masks.
+
+| | Standard library | 256-bit VAES |
+|---|---|---|
+| ns per packet, three runs | 363, 363, 370 | 274, 274, 274 |
+| Viewers per core in `steady --gro`, one run each, side by side | 2,127 | 2,405 |
+
+The benchmark explains only half of that gain. The same comparison at every size covers this routine, also on a processor with AVX-512.

@@ -26,7 +26,30 @@ runtime's polling thread, which found no waiter and slept again. A busy socket i
 - With one processor, the threads get 2 ms of timer slack, which calms the runtime's monitor thread.
 
 ## Each change alone
-FINAL_TABLE
+The whole of `marketplace.toml`, in three rounds. The new build has the other changes of this release too. Some of its relays may have
+had only one shard (see the defects below), which is worth up to 4%. Short runs without that defect gave 1.97, 1.99 and 2.03 times 0.2.0.
+
+| Build | Viewers per core | The full build in the same round | Thread wake-ups/s |
+|---|---|---|---|
+| 0.2.0 | 293, 297, 301 | 618, 628, 630 | 22,500 to 22,700 |
+| The full build | | | 2,500 |
+| Without scaled `GOMAXPROCS` and slack | 427 | 618 | 10,200 |
+| Busy sockets stay in the epoll instance | 502 | 618 | 6,000 |
+| Without slack | 583 | 628 | 4,300 |
+| A grid of 4 ms | 550 | 628 | 3,800 |
+| A grid of 32 ms: not kept, for 18 ms more delay | 643 | 630 | 2,700 |
+| Without the second socket: not kept, for 4 ms more to the median first frame | 638 | 630 | 2,200 |
+
+All runs of 0.2.0 and of the full build passed, with a first frame p99 of 444 to 451 ms. The runs with 502 and 550 each failed a limit on
+impaired seconds, and we did not keep their records.
+
+| Viewers per core | 0.2.0 | New |
+|---|---|---|
+| `steady --gro` | 1,901, 1,943, 1,710 | 2,405, 2,333, 2,064 |
+| WHEP | 858, 932 | 1,044, 1,144 |
+| WHEP behind buffers of 6 to 16 kB | 715 | 843 |
+
+In this table, only the first figure of the first two rows is free of the shard defect.
 
 | Viewers per core, in earlier rounds | Scenario | Without | With |
 |---|---|---|---|
@@ -51,12 +74,18 @@ FINAL_TABLE
 | 500 viewers behind buffers of 6 to 16 kB: impaired seconds, freeze | 0.05%, 0 | 0.03%, 0 |
 | WHEP: freeze, % | 0.44, 0.42, 0.44 | 0.46, 0.44, 0.45 |
 
-So a show is about 20 ms later after two or three hops. Three of the first seven short runs of new variants had a first frame p99 near
-500 ms. That build's link socket waited for the grid after a full batch. No run since that fix has shown it.
+So a show is about 20 ms later after two or three hops. Three of the first six short runs with precise timers had a first frame p99 near
+500 ms. That build's link socket waited for the grid after a full batch. Since that fix, the worst was 471 ms.
 
 In `crash-herd` at `cores32`, recovery p99 was 1,177 ms with scaled processors, 1,240 with all of them, and 2,162 for 0.2.0. The first two
 builds also had cheaper resumes and a changed pacer.
-FINAL_HERD
+
+## Defects that we introduced
+- **One shard.** The shard count came from `GOMAXPROCS`, which the scaling had already lowered if a relay started slowly. With that build,
+  `join-storm` at `cores32` admitted 28% of joins, against 100% without scaling, and a herd was `partial`. The count now uses the
+  initial value. Those two runs were not repeated for this entry.
+- **A session moved back and forth.** The kernel steers every STUN request by its transaction ID, so each consent check took its session to
+  a random shard. A review found it. The figures above include that cost.
 
 ## The gateway
 At 1,250 passes a second, 11% of the gateway's samples were in the runtime's monitor thread, and 22% in the scheduler. The token's
