@@ -17,7 +17,7 @@ const (
 const (
 	excludedResumesWithoutMedia = "resumes_without_media"
 	excludedIdleResumes         = "resumes_with_only_keepalives_in_first_round_trip"
-	excludedUncapturedResumes   = "resumes_during_generator_drops"
+	ExcludedUncapturedResumes   = "resumes_during_generator_drops"
 )
 
 func (c *collector) addAttemptSamples(viewer *record.Viewer, tap *record.Tap, tapLabels *labels, incidents []incident) {
@@ -55,7 +55,7 @@ func (c *collector) addAttemptSamples(viewer *record.Viewer, tap *record.Tap, ta
 
 func (c *collector) addRoundTripSample(resume *record.Attempt, resumeLabels *labels) {
 	if resume.HasCaptureGap {
-		c.Excluded[excludedUncapturedResumes]++
+		c.Excluded[ExcludedUncapturedResumes]++
 		return
 	}
 	c.addShare("resume_without_media_pct", resumeLabels, resume.RoundTripCount != 1)

@@ -60,7 +60,7 @@ func (s *Set) hasRecoveredWithoutResumes(filter scenario.Filter) bool {
 		}
 	}
 	return s.Excluded[excludedResumesWithoutMedia]+s.Excluded[excludedIdleResumes]+
-		s.Excluded[excludedUncapturedResumes] == 0
+		s.Excluded[ExcludedUncapturedResumes] == 0
 }
 
 // IsRequired reports whether the result decides the run's status.

@@ -75,6 +75,24 @@ func TestStatus(t *testing.T) {
 	}
 }
 
+func TestGeneratorDropsExcuseOnlyAFewSecondRoundTrips(t *testing.T) {
+	for uncapturedCount, expected := range map[int]string{2: StatusPass, 3: StatusPartial} {
+		run := newRun(t, `{ metric = "resume_round_trips", stat = "max", max = 1, basis = "brief" }`, 0)
+		for index := range 60 {
+			resume := recordtest.NewAttempt(record.AttemptResume, 10*time.Second, record.Admitted)
+			resume.RoundTripCount = 1
+			if index < uncapturedCount {
+				resume.RoundTripCount, resume.HasCaptureGap = 2, true
+			}
+			tap := recordtest.AddViewer(run, 0).Taps[0]
+			tap.Attempts = append(tap.Attempts, resume)
+		}
+		if report, _ := generateReport(t, run); report.Status != expected {
+			t.Errorf("uncapturedCount = %d: reasons = %q, expected %s", uncapturedCount, report.Reasons, expected)
+		}
+	}
+}
+
 func TestRunsArePooledUntilAPercentileHasEnoughSamples(t *testing.T) {
 	run := newRun(t, metLimit, 30)
 	if report, _ := generateReport(t, run); report.Status != StatusPartial || !report.NeedsMoreSamples {

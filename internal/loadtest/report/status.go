@@ -19,6 +19,9 @@ const (
 // maxBackgroundEventRatio allows for the background viewers whose relay or tree changes before a fault.
 const maxBackgroundEventRatio = 0.05
 
+// maxUncapturedResumeRatio bounds the second round trips that are attributed to drops at the generator's sockets.
+const maxUncapturedResumeRatio = 0.05
+
 // decideStatus takes the status of the first reason. A wrong answer fails even an invalid run, but a
 // missed limit does not, because an overloaded generator may be its cause.
 func (r *Report) decideStatus() {
@@ -72,6 +75,12 @@ func (r *Report) decideStatus() {
 	missedCount := float64(r.Excluded[metrics.ExcludedBackgroundEvents])
 	if scoredCount := float64(r.Metrics["glitched_pct"]["count"]); missedCount > maxBackgroundEventRatio*scoredCount {
 		r.addReason(StatusPartial, "%g events hit background viewers, beside %g that were scored", missedCount, scoredCount)
+	}
+	uncapturedCount := float64(r.Excluded[metrics.ExcludedUncapturedResumes])
+	resumeCount := float64(r.Metrics["resume_round_trips"]["count"])
+	if uncapturedCount > maxUncapturedResumeRatio*resumeCount {
+		r.addReason(StatusPartial, "%g resumes had a second round trip during generator drops, beside %g that were scored",
+			uncapturedCount, resumeCount)
 	}
 	if r.BackgroundShare > 0 {
 		r.addReason(StatusPass, "%.0f%% of the viewers were background viewers, whose playback is not scored",

@@ -212,7 +212,7 @@ func TestSenderSkipIsNoFreeze(t *testing.T) {
 	for _, frame := range h.inFlight[:2] {
 		frame.IsAfterGap = true
 	}
-	h.runFor(fillDuration)
+	h.runFor(10 * second)
 	checkBetween(t, "freezes", h.player.Statistics().FreezeCount, 0, 0)
 	checkBetween(t, "skips", h.player.Statistics().SkipCount, 1, 1)
 	h.checkSteady(t, DefaultTargetDelay)
