@@ -2,6 +2,7 @@ package placement
 
 import (
 	"testing"
+	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/availability"
 )
@@ -45,5 +46,20 @@ func TestGatewayTriesRelaysWhoseGossipMayBeOutdated(t *testing.T) {
 	relays := newPlacer(newIdleRegion(members)).PickViewerRelays(testShow, 1, 0)
 	if len(relays) != 1 || relays[0].ID != members[0].ID {
 		t.Errorf("relays = %v, expected only the one with a free slot", relays)
+	}
+}
+
+func TestLoadLimitDoesNotDependOnTheStateOfTheOrigin(t *testing.T) {
+	var limits [availability.StateCount]int
+	for state := range availability.StateCount {
+		members := makeMembers(3)
+		members[0].ViewerCount, members[1].ViewerCount, members[2].ViewerCount = 1000, 1000, 3000
+		members[2].Availability.State = state
+		relay, originID := members[0], members[2].ID
+		request := newPlacer(newIdleRegion(members)).makeDecision(time.Now(), testShow, 0)
+		request.origin = originID
+		if limits[state] = request.computeLoadLimit(&relay); limits[state] != limits[availability.Open] {
+			t.Errorf("%v origin: limit = %d, expected %d", state, limits[state], limits[availability.Open])
+		}
 	}
 }

@@ -50,7 +50,7 @@ type decision struct {
 func (d *decision) computeLoadLimit(relay *membership.Member) int {
 	viewerCount, capacity := d.view.viewerCount, d.view.capacity
 	if d.origin != 0 {
-		if origin := d.view.findRelay(d.origin); origin != nil {
+		if origin := d.view.findRelay(d.origin); origin != nil && isInRegionTotals(origin) {
 			viewerCount, capacity = viewerCount-origin.ViewerCount, capacity-origin.Capacity
 		}
 	}

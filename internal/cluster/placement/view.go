@@ -31,8 +31,7 @@ func newRegionView(snapshot *membership.Snapshot) *regionView {
 			spare += member.Availability.SpareCapacity(member.Capacity, member.ViewerCount)
 			view.relays = append(view.relays, member)
 			view.cumulativeSpare = append(view.cumulativeSpare, spare)
-			// A relay that refuses viewers although it has free slots would lower the share of all others.
-			if member.Availability.State == availability.Open || member.ViewerCount >= member.Capacity {
+			if isInRegionTotals(member) {
 				view.viewerCount += member.ViewerCount
 				view.capacity += member.Capacity
 			}
@@ -41,6 +40,12 @@ func newRegionView(snapshot *membership.Snapshot) *regionView {
 		}
 	}
 	return view
+}
+
+// isInRegionTotals reports whether regionView.viewerCount and capacity include relay. One that refuses viewers although
+// it has free slots would lower the share of all others.
+func isInRegionTotals(relay *membership.Member) bool {
+	return relay.Availability.State == availability.Open || relay.ViewerCount >= relay.Capacity
 }
 
 // findRelay returns nil unless id is a serving relay.
