@@ -45,6 +45,8 @@ The simulation is `-run LowerRenditions -seeds 8`, at 80% and a third of the dem
 | Also the two changes of the next section (kept) | 3.5, 11.2 | | |
 
 The first design improved the simulation and harmed the viewers. It touched nearly twice as many of them, and each froze until its relay had waited 1 s for the missing rendition.
+The kept design has no run at that scale yet. With 16 shows, a fifth of the viewers and a shorter run, on a shared 8-core machine, sellers had 12% impaired seconds against 44% with 0.2.0,
+and the two largest shows 0.3% in both. Those are single runs with under 40 samples, and their faults began at 4 and 10 s.
 Holding a reduction for 10 s leaves about a third of the simulated backbone unused.
 
 ## One link locked another out
