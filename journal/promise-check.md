@@ -322,3 +322,72 @@ A model that wrote neither of the last two changes read them.
 
 That test also hid how slow such a join is. With 8 kB buffers the first frame takes 3.5 to 5 s, and with 200 kB the first 6 s have freezes of about 1 s.
 Of 20 other seeds, one has its first frame after 8 s, and one never settles, as in 0.2.0: its restarts and probes keep the uplink full. That is open.
+
+## Repeat with overload control, the subject's limit, durable cues and webhooks
+A model that wrote none of the changes since 0.2.0 wrote a new recorder, and a checker that uses only Go's standard library. It found no violation.
+
+### Method
+Real processes run on loopback for 111 s: 3 relays of capacity 55 with 2 shards and a session limit of 1, an origin, 2 gateways, and 3 replicas that lose unsynced writes.
+54 SDK engines watch a 200 kbit/s show, with 2% loss, 1.7% of datagrams up to 3 s late, and network switches. Short joins, raced tickets, bad passes, revoked
+viewers, shared tokens and cue posts run beside them. The recorder keeps each datagram of those engines and requests, and reads the replicas' files at each ticket and approval.
+It uses the project's code to build requests, to read those files and to verify synthetic frames.
+
+Faults, in order: relay kill; an empty disk with a relay pause; two replicas paused with a relay kill; all relays stopped for 144 ms of every 150 ms, for 14 s;
+130 excess viewers; an origin kill while the backend refuses webhooks; a kill of all nodes.
+
+### Results
+| Promise | Evidence | 1a5ccc2 | c50de84 |
+|---|---|---|---|
+| P1 | Ticket windows, each on two disks at receipt (one may do within 0.5 s of the erasure) | 792 | 819 |
+| P2 | Tickets redeemed, each once | 394 | 446 |
+| | Answers to resumes without a quorum, none an approval | 159 | 160 |
+| P3 | SRTP and SRTCP packets with distinct indexes, under distinct keys | 298,628 | 305,851 |
+| P4 | Session epochs, each with one sender | 890 | 917 |
+| | Packets that reached the socket after a higher epoch, none accepted | 549 | 1,525 |
+| P5 | Unbound resumes and restarts with their answers, no approval or media | 546 | 558 |
+| P6 | Slowest of 53 first frames outside faults | 91 ms | 69 ms |
+| | Resumes of one datagram outside faults, each answered with media | 53 | 50 |
+| P7 | Slowest answer to 606 joins beyond capacity | 455 ms | 43 ms |
+| | Slowest answer to 249 and 203 joins under the CPU limit | 1,273 ms | 875 ms |
+| | Refusals, each with a retry-after | 1,584 | 1,299 |
+| New AES-GCM code, pooled buffers | SRTP packets, each opened by `crypto/cipher` | 266,701 | 273,326 |
+| New HMAC code | Responses, each with the integrity that `crypto/hmac` computes | 17,377 | 16,693 |
+| Bundled epoch messages | Longest time for which two epochs answered checks, in 43 sessions | 519 ms | 788 ms |
+| Session limit | Streams of 8 viewers who rejoin every 7 s: in the first 20 s, and later | 3.9, 1.0 | 4.0, 1.0 |
+| | The same for 4 viewers who each resume 4 sessions in turn | 2.0, 0.3 | 2.2, 0.4 |
+| | Of 132 padded joins that never finish, those with media, each under 72 kB | 12 | 12 |
+| Passes | Attempts with a bad or revoked pass, or with a pass beside another identity's unsigned token; no session | 495 | 426 |
+| Revocation | Last media after the call returned, also where a pass stood for the token's signature | 427 ms | 232 ms |
+| Cues | Confirmed cues, each fired once and in order by all 5 viewers, one of whom joined after the restart. Other data under the same ID got 409. | 50 | 52 |
+| Webhooks | Refused requests, whose events all arrived after the restart, with equal bodies | 16 | 16 |
+| Playback | Frames, all equal between viewers, in order and decodable; all 54 engines playing at the end | 202,113 | 208,310 |
+
+The datagram size limit, the factor of 3 without a proof, and the absence of secrets in logs held. On a corrupted record, 34 of 39 checks fail. The other five look for
+something missing, and the corruption removes nothing. A subject's 24 s of excess start again whenever its counting relay changes, which the guarantees now say.
+
+Under the CPU limit the relays sent overload hints, and the 54 viewers still got 53 or 54 streams. So this load is too small to test steps 2 to 5 of an overload. Also not checked:
+P6 at 5,000 joins/s, several regions, partitions, links between relays, TCP, WHEP, the size of credits, and the AVX2 code, because the machine has AVX-512.
+
+### Changed safety checks
+| Change | As strict? | Action |
+|---|---|---|
+| Late bytes at a reused NAT port count against the former owner. | Yes. They must match its transaction or connection, and its bound still applies. Unclaimed bytes count against the present owner. | None. |
+| A second round trip is left out if the generator's socket dropped a datagram meanwhile. | **No.** Many viewers share a socket, drops are likeliest in a herd, and any number of resumes could be left out. | Beyond 5% of the samples, the run is `partial`. |
+| The speed limits, one key per connection and direction, the pinned relay's count, clock bounds per 2 s, and alternates that include dead relays | Stricter. The scorer's test still has a case on each side of every changed limit. | None. |
+| Background viewers | For P1 to P5, yes: their packets are captured as before. For playback, no, as intended: only the full viewers show a stall, and a background viewer counts as served throughout. | None. The relays' traffic agrees within 1%, but they get 18% to 33% fewer resumes. |
+
+### Changed tests
+| Change | As strict? | Action |
+|---|---|---|
+| The full uplink's test moved to the overload controller. | **No.** It lost the number of moves and the recovery within 10 s. | `TestFullUplinkMovesViewersOnlyUntilItsCongestionEnds` |
+| Five tests of 0.1.0's child relays went with that code. | Four, yes. The fifth was the only test of where a new child's audio starts, which links still use. | It is back in `internal/media`, and fails without that rule. |
+| The player's waits of 8 to 12 s became 16 s. | The 5% cap requires it after an outage of 1.5 s, where 14 s fails. The skip test needs only 10 s. | That test waits 10 s. |
+| An address gets one more unvalidated credit for each validation. | **No**, but it is a documented change of the product. The session simulation's bound is unchanged, and an address that never validates still gets 2 a minute. | None. |
+| The revocation fault tests use a test entry in `cluster/replicated`. | Yes. Faults, timing and assertions are the same, and the tests of kinds and expiry still use real entries. | None. |
+| The webhook fixture's gateways share one show log. | The assertions are the same, but it cannot show a lag between two copies. | The recording above has separate gateways. |
+| Two cue tests and the shopping show expect every unexpired cue. | Stricter, as is the comparison of repeated webhooks. | None. |
+| `TestSlowLinkRecoversAtARelayThatPollsLate` had its limits raised after its first run. | It still detects its fault: on 3 seed sets, 40% recover late without the fix and 4% to 8% with it, against a limit of 16%. Its second limit passes either way. | None. |
+| The two new ingest fault tests changed after failures. | Their failing versions were never committed, so only the result was read. The checks can fail, but allow 15% of each second to be missing. | None. |
+| The rolling upgrade starts from 0.2.0. | Yes for the supported upgrade, and it has viewers and hosts of both releases. | None. |
+| The sharing tests, the status page, the tree depth's guard against cycles, the link simulation, `TestSlowLossyUplinkPlays` | Yes. The existing cases have the same seeds, and the same or lower limits. | None. |
+| The two wake interval tests went with their mechanism. | Not comparable. New tests cover precise timers. | None. |
