@@ -83,6 +83,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [store-simulation](store-simulation.md): showing that the store's simulation can fail
 - [session-simulation](session-simulation.md): relays, viewers and the store in one simulation
 - [promise-check](promise-check.md): an independent check of P1 to P7
+- [review](review.md): an independent reading of the changes after 0.2.0
 - [separate-machines](separate-machines.md): questions that one machine cannot answer
 - [multi-host](multi-host.md): one scenario on many hosts, and an audit without a shared clock
 - [full-size](full-size.md): every run on the way to 400,000 viewers
