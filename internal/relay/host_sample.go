@@ -2,11 +2,11 @@ package relay
 
 import (
 	"context"
-	"syscall"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/relay/overload"
 	"github.com/liverelay/liverelay/internal/support/periodic"
+	"github.com/liverelay/liverelay/internal/support/processors"
 	"github.com/liverelay/liverelay/internal/transport/qdisc"
 )
 
@@ -37,9 +37,7 @@ func (r *Relay) sampleHost(ctx context.Context) {
 }
 
 func (r *Relay) readHostCounters(queueDrops *qdisc.DropCounter) hostCounters {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Fails only for invalid arguments.
-	counters := hostCounters{time: time.Now(), cpuTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
+	counters := hostCounters{time: time.Now(), cpuTime: processors.ReadCPUTime()}
 	counters.dropCount, _ = queueDrops.Read() // registerSocketMetrics logs a failure.
 	for _, conn := range r.conns {
 		counters.sendCount += conn.Counters.Sends.Load()

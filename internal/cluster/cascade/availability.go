@@ -7,9 +7,7 @@ func (m *Manager) IsIsolated() bool { return m.isIsolated.Load() }
 
 // FindStream returns the cache of the relay's feed of show, or nil. It opens no feed.
 func (m *Manager) FindStream(show string) *media.Stream {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if feed := m.feeds[feedKey{show: show}]; feed != nil {
+	if feed := m.lookUpFeed(show); feed != nil {
 		return feed.source.Stream
 	}
 	return nil

@@ -59,7 +59,7 @@ func TestOnlyAFullyUsedIntervalIsASaturation(t *testing.T) {
 		lagSignal = make(chan struct{}, 1)
 		isReduced.Store(true)
 		usedTime := time.Duration(utilization * float64(runtime.GOMAXPROCS(0)) * float64(elapsed))
-		saturationCheck.sampleTime, saturationCheck.cpuTime = time.Now().Add(-elapsed), readCPUTime()-usedTime
+		saturationCheck.sampleTime, saturationCheck.cpuTime = time.Now().Add(-elapsed), ReadCPUTime()-usedTime
 		CheckSaturation()
 		if actual := len(lagSignal) > 0; actual != expected {
 			t.Errorf("lag signalled at a utilization of %v = %t, expected %t", utilization, actual, expected)
