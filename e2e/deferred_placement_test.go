@@ -13,7 +13,7 @@ import (
 	"github.com/liverelay/liverelay/internal/node/localcluster"
 )
 
-// In a region of over 16 relays, a small show has two home relays. Of six entries, at least four are not among them.
+// In a region of over 16 relays, a small show has two primary relays. Of six entries, at least four are not among them.
 func TestEntryRelayAdmitsAndThenMovesASmallShowsViewers(t *testing.T) {
 	t.Parallel()
 	regions := []localcluster.Region{{Name: localcluster.DefaultRegion, RelayCount: 17, OriginCount: 1, GatewayCount: 1}}

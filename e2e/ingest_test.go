@@ -149,7 +149,7 @@ func TestIngestPublishesEachProtocolThroughOriginFaults(t *testing.T) {
 	waitForPlayback()
 	ingest.requireRTMPRefusal(token, "SHOW?token=JWT")
 	ingest.requireRTMPRefusal(sdkShow+"?token="+signToken(t, cluster.Cluster, sdkShow, auth.RoleViewer), "role")
-	ingest.requireRTMPRefusal("other?token="+signToken(t, cluster.Cluster, "other", auth.RolePublisher), "no room")
+	ingest.requireRTMPRefusal("other?token="+signToken(t, cluster.Cluster, "other", auth.RolePublisher), "no capacity")
 	requireResponse(t, http.StatusServiceUnavailable, http.MethodGet, "http://"+ingest.addresses["admin"]+"/readyz", "", "")
 	requireContains(t, ingest.startSRTHost(streamKey, ""), "rejected")
 	requireContains(t, ingest.startSRTHost(sdkShow+"?token=invalid", srtPassphrase), "rejected")

@@ -19,7 +19,7 @@ The costs are calculated for 400 relays with 1,000 viewers each. Only the last o
 The last 4 bytes of a session ID are the high bits of the ID of the relay that drew it. That relay holds epoch 0, so epoch 0 needs no report. If it
 dies, epoch 0 dies with it, and its successor on the ring of relay IDs takes over once gossip has removed it. Reports repeat after 1, 2, 4, 8 and then every
 16 s, which rebuilds the successor's table. After a crash with 6,000 viewers, the successor gets 375 reports a second. An ID that version 0.1.0 drew is random, and
-names some relay as its home, which works for every epoch but 0. The home relay forwards with the released message, so an old relay obeys it.
+names some relay as its registrar, which works for every epoch but 0. The registrar forwards with the released message, so an old relay obeys it.
 
 ## Unfinished resumes
 A redemption cannot close the finished epoch below it: an honest viewer whose reply is lost goes back to that epoch. A deadline alone was

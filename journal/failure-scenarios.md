@@ -29,7 +29,7 @@ file on 32 cores; [scaling.md](../docs/scaling.md#scenarios) has the table.
   playout buffer. Real hosts are slower. `recovery_ms` missed that freeze, which began 5 s after the signal; `freeze_pct` caught it.
 - The first frame's p99 in `regions.toml` is 1,743 ms. It is 336 ms until the region dies. The 83 later taps in that region take 1,696 ms
   at the median, because the SDK first makes five attempts at home and then gives home 400 ms more.
-- The load ratio is 2.08 at a mean of 22 viewers. The show's two homes took about 40 viewers each in the 0.9 s before it counted as large.
+- The load ratio is 2.08 at a mean of 22 viewers. The show's two primaries took about 40 viewers each in the 0.9 s before it counted as large.
   The allowances are absolute (12 and 32 viewers), and are under 1% of a relay of 6,000. Lower ones would add redirects, so they stay.
 - `large-region.toml` was invalid, with lag peaks of up to 274 ms. The VM had steal time, and the generator had reserved heap for 430
   viewers, not 3,400. It now reserves for the peak. We did not separate the two causes.

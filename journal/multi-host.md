@@ -17,7 +17,7 @@ These figures are arithmetic, for 253 hosts.
 | Trees, gossip and stores | 30 to 100 | Unchanged. |
 
 So the run tests placement only on a sample. Following real redirects from an assigned first contact was rejected: the first second of a
-crowd goes to the show's two home relays, which would fill their hosts' links, and those relays are also the top of the tree.
+crowd goes to the show's two primary relays, which would fill their hosts' links, and those relays are also the top of the tree.
 
 The first version let 10% of the viewers keep their alternates. That fed on itself. One stall of a host moved them all to other hosts for
 good, the tunnel then took another core, and the host stalled again: 220 Mbit/s arrived at a host that had lost no relay. The large

@@ -1,11 +1,11 @@
-# Placement: two homes, or everywhere
+# Placement: two primaries, or everywhere
 
 ## Problem
 A viewer reaches a random entry relay, and a redirect costs a round trip. Small shows should stay on few relays, which needs
 redirects. A large show should have under 10% of its joins redirected, and no relay above 1.25 times the mean.
 
 Under 10% means that over 90% of the relays must admit the show, so widening a show step by step redirects most joins at every
-step but the last. A show therefore has two states: on its 2 highest-ranked relays, or everywhere. The homes see all of a small
+step but the last. A show therefore has two states: on its 2 highest-ranked relays, or everywhere. The primaries see all of a small
 show's joins, so either can tell the region that it has become large. No per-show counts are gossiped.
 
 ## Each mechanism alone
@@ -32,10 +32,10 @@ Concentration trades a round trip for feeds. In a region of up to 16 relays it i
   reached 1.32 times the mean. Replacing the fixed slack with 16 viewers plus the discount gave 1.19, and raised redirects from 2.0%
   to 3.0%. It made the 4-entry storm worse, from 1.13 to 1.22. Small regions keep the fixed slack, to keep redirects out of the
   first-frame tail, so below a mean of 400 to 600 viewers per relay they can exceed 1.25.
-- The small fleet then passed, and 1,500 relays did not: 1.78 times a mean of 98, with 8.0% redirected. Homes still had the 150
-  viewers of slack, and the discount on top. On a 560-relay subset without the discount for homes, a slack of 150 gave 1.24 and 8.3%
+- The small fleet then passed, and 1,500 relays did not: 1.78 times a mean of 98, with 8.0% redirected. Primaries still had the 150
+  viewers of slack, and the discount on top. On a 560-relay subset without the discount for primaries, a slack of 150 gave 1.24 and 8.3%
   redirected; a slack of 32 gave 1.26 and 5.4%, for 9% more feeds. Both were at a mean of 65, where 16 viewers are already 25%. The
-  final values are 32 for homes and 12 for the rest. At 1,500 relays they give 1.20 and 6.7%, with 5,293 feeds in the largest region
+  final values are 32 for primaries and 12 for the rest. At 1,500 relays they give 1.20 and 6.7%, with 5,293 feeds in the largest region
   instead of 4,825. They were tuned on the one seed that was run.
 - Alternates were drawn by spare capacity, and a draw that hit an excluded relay took the next one. That neighbour inherited the
   whole weight: a relay with 25% of the room got 53% of a herd. Drawing again brought every share within 1.5 points.

@@ -19,7 +19,7 @@ A reader who had written none of the code read the product changes. The AVX2 ass
 - An SDK of 0.2.0 takes `ShowSuspended` for a relay without the show. On a full backbone, its viewer of a show without audio may make trial moves within the region.
 - A panic or a second signal loses the log lines that are still buffered.
 - An accept error, such as the open file limit, stops `liverelay ingest` with all its shows.
-- The metrics `liverelay_address_loans_*`, the label `no_room` and the path `/v1/isolation/witness` keep their names, because 0.2.0 has them.
+- The metrics `liverelay_address_loans_*`, the label `no_room` and the path `/v1/isolation/witness` keep their names, because 0.2.0 has them. So does the gateway's "has room", which browser players match.
 
 ## Names
 

@@ -12,7 +12,7 @@ import (
 )
 
 // A gateway and a relay of different versions must derive the same certificate.
-func TestReleasedKeyFileYieldsTheRegionalCertificate(t *testing.T) {
+func TestKeyFileOfVersion010YieldsTheRegionalCertificate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		keyring := must(auth.LoadKeyring(releaseDirectory + "keys/region-eu.key"))
 		sealed, secret := (&pass.Pass{IssueTime: time.Unix(1_800_000_000, 0)}).Seal(keyring)

@@ -1,4 +1,4 @@
-// Package compatibility opens the files and messages that released versions wrote. Never regenerate testdata.
+// Package compatibility opens the files and messages that earlier versions wrote. Never regenerate testdata.
 //
 // Commit b3634df wrote testdata/0.1.0 at the start time of a synctest bubble, so nothing in it has expired
 // inside one. Its keys protect nothing.

@@ -14,6 +14,7 @@ import (
 const maxRetryAfterSeconds = 3
 
 var (
+	// Deployed browser players match "has room" in this message.
 	errRegionFull  = newUnavailableError("no relay of this region has room for the session")
 	errNoRelay     = newUnavailableError("no relay of this region answers")
 	errRelaySilent = newUnavailableError("the session's relay does not answer")

@@ -185,7 +185,7 @@ func TestRecoveryFromOneFault(t *testing.T) {
 	}
 }
 
-// typicalShowOptions is a 2 Mbit/s show in a region with room.
+// typicalShowOptions is a 2 Mbit/s show in a region with capacity.
 var typicalShowOptions = simulationOptions{
 	capacity: 100, sessionLifetime: time.Hour, ticketLifetime: 10 * time.Minute,
 	frameInterval: time.Second / 30, gopFrameCount: 60, keyframeSize: 60_000, deltaFrameSize: 7450,

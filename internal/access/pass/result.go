@@ -11,8 +11,8 @@ const (
 	ResultExpired Result = "expired"
 	// ResultRevoked also covers a show that has ended.
 	ResultRevoked Result = "revoked"
-	// ResultNoRoom means that the pass is valid, but the relay may have no slot left after the handshake.
-	ResultNoRoom Result = "no_room"
+	// ResultNoCapacity means that the pass is valid, but the relay may have no slot left after the handshake.
+	ResultNoCapacity Result = "no_room"
 	// ResultLimited means that the pass is valid, but it or its subject has had its share of early media.
 	ResultLimited Result = "limited"
 	// ResultReplayed means that a browser's join repeats the ufrag of another session.

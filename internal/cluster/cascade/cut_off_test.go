@@ -23,7 +23,7 @@ func TestIsolatedRelayEvictsViewersAndHosts(t *testing.T) {
 			hasAlternates := len(relay.balancer.PickAlternates(testShow, 1, 2)) == 2
 			if feed.IsCutOff() != isIsolated || relay.HasCapacityForShow(testShow) == isIsolated ||
 				hasAlternates != isIsolated {
-				t.Errorf("isolated = %t: cut off = %t, room = %t, former members are alternates = %t",
+				t.Errorf("isolated = %t: cut off = %t, capacity = %t, former members are alternates = %t",
 					isIsolated, feed.IsCutOff(), relay.HasCapacityForShow(testShow), hasAlternates)
 			}
 		}

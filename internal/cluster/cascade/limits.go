@@ -11,7 +11,7 @@ func (m *Manager) SetIsolated(isIsolated bool) {
 }
 
 // HasCapacityForShow reports whether the relay has a feed of show, or fewer than Options.MaxShowCount feeds.
-// An isolated relay has no room.
+// An isolated relay has no capacity.
 func (m *Manager) HasCapacityForShow(show string) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -14,14 +14,14 @@ const (
 	// In a region of up to smallRegionSize relays every relay serves every show: the few feeds that
 	// concentration would save are not worth a round trip of most joins.
 	smallRegionSize = 16
-	// homeCount is the number of relays that take the new viewers of a small show.
-	homeCount = 2
+	// primaryCount is the number of primaries: the relays that take the new viewers of a small show.
+	primaryCount = 2
 	// A relay redirects above maxLoadRatio times its share of the region's viewers.
 	maxLoadRatio = 1.15
 	// It may always exceed its share by minLoadSlack viewers, which covers random variation at low load.
 	minLoadSlack = 12
-	// The home of a small show may exceed its share by homeSlack. The next rank takes further viewers.
-	homeSlack = 32
+	// A primary of a small show may exceed its share by primarySlack. The next rank takes further viewers.
+	primarySlack = 32
 	// A burst of joins that other relays' counts do not show yet is at most a fortieth of the capacity, or
 	// minBurstSize. Every relay of a small region may exceed its share by that much.
 	burstDivisor = 40
@@ -57,7 +57,7 @@ func (d *decision) computeLoadLimit(relay *membership.Member) int {
 	share := float64(viewerCount) * float64(relay.Capacity) / float64(max(1, capacity))
 	slack := minLoadSlack
 	if d.isConcentrated {
-		slack = homeSlack
+		slack = primarySlack
 	} else if len(d.view.relays) <= smallRegionSize {
 		slack = computeBurstSize(relay)
 	}
@@ -91,7 +91,7 @@ func (d *decision) pickRedirect() *membership.Member {
 	self := d.view.findRelay(d.self)
 	canAdmit := self != nil && d.self != d.origin && d.viewerCount < self.Capacity
 	if canAdmit && d.computeComparableCount(self) < d.computeLoadLimit(self) {
-		if !d.isConcentrated || d.hash.FindRank(d.rankHomes(homeCount), d.self) < homeCount {
+		if !d.isConcentrated || d.hash.FindRank(d.rankPrimaries(primaryCount), d.self) < primaryCount {
 			return nil
 		}
 	}
@@ -112,8 +112,8 @@ func (d *decision) computeComparableCount(self *membership.Member) int {
 	return min(d.viewerCount, max(d.earlierViewerCount, d.viewerCount-computeBurstSize(self)))
 }
 
-// rankHomes returns the highest-ranked other relays that are below their load limit.
-func (d *decision) rankHomes(count int) []*membership.Member {
+// rankPrimaries returns the highest-ranked other relays that are below their load limit.
+func (d *decision) rankPrimaries(count int) []*membership.Member {
 	return d.hash.RankMembers(d.view.snapshot.Members, count, func(member *membership.Member) bool {
 		return member.IsServingRelay() && member.ID != d.self && member.ID != d.origin && d.isBelowLimit(member)
 	})
@@ -131,14 +131,14 @@ func (d *decision) pickTargets(count int, worstState availability.State) []*memb
 	return picked
 }
 
-// pickRelays returns up to count other relays: first a small show's homes, then open relays drawn in proportion to
+// pickRelays returns up to count other relays: first a small show's primaries, then open relays drawn in proportion to
 // their spare capacity, then the origin. The relays of each further state follow, up to worstState.
 func (d *decision) pickRelays(count int, worstState availability.State) []*membership.Member {
 	var picked []*membership.Member
 	if d.isConcentrated && count > 0 {
-		picked = d.rankHomes(count)
-		if len(picked) >= homeCount {
-			first := d.random.Uint64() % homeCount
+		picked = d.rankPrimaries(count)
+		if len(picked) >= primaryCount {
+			first := d.random.Uint64() % primaryCount
 			picked[0], picked[first] = picked[first], picked[0]
 		}
 	}

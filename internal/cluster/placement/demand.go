@@ -41,12 +41,12 @@ func (d *Demand) RecordJoin() { d.joinCount++ }
 
 // isShowLarge judges a show's regional audience from one relay's share of it.
 func isShowLarge(wasLarge bool, viewerCount int, joinRate float64, rank, relayCount int) bool {
-	if rank >= MaxOverflowRank && (wasLarge || viewerCount < homeSlack/2) {
+	if rank >= MaxOverflowRank && (wasLarge || viewerCount < primarySlack/2) {
 		// A spread show needs fewer viewers to stay spread, so that it does not oscillate.
 		return wasLarge && viewerCount > largeViewersPerRelay
 	}
-	// The homes receive all of a small show's joins, and higher ranks fill first.
-	predicted := float64(viewerCount*max(homeCount, rank+1)) + homeCount*joinRate*demandLookahead.Seconds()
+	// The primaries receive all of a small show's joins, and higher ranks fill first.
+	predicted := float64(viewerCount*max(primaryCount, rank+1)) + primaryCount*joinRate*demandLookahead.Seconds()
 	return predicted >= float64(largeViewersPerRelay*relayCount)
 }
 

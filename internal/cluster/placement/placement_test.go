@@ -56,9 +56,9 @@ func makeMembers(count int) []membership.Member {
 func TestAlternatesFollowSpareCapacity(t *testing.T) {
 	members := makeMembers(8)
 	members[1].Draining, members[2].OriginOnly = true, true
-	rooms := map[int]int{3: 0, 4: 500, 5: 1000, 6: 2500, 7: 6000}
-	for index, room := range rooms {
-		members[index].ViewerCount = simulatedCapacity - room
+	spareCounts := map[int]int{3: 0, 4: 500, 5: 1000, 6: 2500, 7: 6000}
+	for index, spareCount := range spareCounts {
+		members[index].ViewerCount = simulatedCapacity - spareCount
 	}
 	balancer := newIdleBalancer(members)
 	firstCounts := map[ids.RelayID]int{}
@@ -68,14 +68,14 @@ func TestAlternatesFollowSpareCapacity(t *testing.T) {
 			if len(alternates) != 4 || !slices.ContainsFunc(alternates, func(relay control.Relay) bool {
 				return relay.ID == expected.ID
 			}) {
-				t.Fatalf("seed %d: alternates = %v, expected the 4 other relays with room", seed, alternates)
+				t.Fatalf("seed %d: alternates = %v, expected the 4 other relays with capacity", seed, alternates)
 			}
 		}
 		firstCounts[alternates[0].ID]++
 	}
-	for index, room := range rooms {
-		if count := firstCounts[members[index].ID]; math.Abs(float64(count-room)) > 150 {
-			t.Errorf("a relay with room for %d is first for %d of 10,000 viewers", room, count)
+	for index, spareCount := range spareCounts {
+		if count := firstCounts[members[index].ID]; math.Abs(float64(count-spareCount)) > 150 {
+			t.Errorf("a relay with capacity for %d is first for %d of 10,000 viewers", spareCount, count)
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/liverelay/liverelay/internal/support/fileio"
 )
 
-// incompleteFileName exists from the creation or repair of the log until the list is next synchronized.
+// incompleteFileName exists from the creation or repair of the log until the set is next synchronized.
 const incompleteFileName = "incomplete"
 
 var anyVersionHeader = regexp.MustCompile(`^liverelay (\w+) \d+$`)
@@ -24,7 +24,7 @@ var anyVersionHeader = regexp.MustCompile(`^liverelay (\w+) \d+$`)
 type logFile[K comparable, E Entry[K, E]] struct {
 	schema               Schema[E]
 	path, incompletePath string
-	// wasComplete means that the log, when opened, was undamaged and came from a synchronized list.
+	// wasComplete means that the log, when opened, was undamaged and came from a synchronized set.
 	wasComplete bool
 }
 

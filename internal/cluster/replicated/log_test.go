@@ -129,28 +129,28 @@ func newRegion(t *testing.T, keyring *auth.Keyring) (nodes []*testNode) {
 
 func TestRevocationNeedsQuorumSurvivesRestartsAndCrossesRegions(t *testing.T) {
 	deployment := authtest.New(t)
-	home, remote := newRegion(t, deployment.Keyring), newRegion(t, deployment.GetKeyring("remote"))
+	local, remote := newRegion(t, deployment.Keyring), newRegion(t, deployment.GetKeyring("remote"))
 	identity, entry := makeToken("stolen")
-	relay := home[3]
+	relay := local[3]
 	relay.start(t)
-	home[0].start(t)
+	local[0].start(t)
 	if err := relay.WriteToRegion(t.Context(), entry); !errors.Is(err, ErrNoQuorum) {
 		t.Fatalf("err = %v with one store, expected ErrNoQuorum", err)
 	}
-	home[1].start(t)
+	local[1].start(t)
 	requireNoError(t, relay.WriteToRegion(t.Context(), entry))
 	var backlog []testEntry
 	for index := range maxPageSize + 1 {
 		_, entry := makeToken(fmt.Sprint(index))
 		backlog = append(backlog, entry)
 	}
-	requireNoError(t, home[1].AddEntries(backlog))
+	requireNoError(t, local[1].AddEntries(backlog))
 
-	for _, n := range []*testNode{home[0], home[1], relay} {
+	for _, n := range []*testNode{local[0], local[1], relay} {
 		n.stop()
 	}
-	home[0].options.Directory = t.TempDir() // Every entry must come from the disk of home[1].
-	for _, n := range home {
+	local[0].options.Directory = t.TempDir() // Every entry must come from the disk of local[1].
+	for _, n := range local {
 		n.start(t)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -163,7 +163,7 @@ func TestRevocationNeedsQuorumSurvivesRestartsAndCrossesRegions(t *testing.T) {
 	remote[3].start(t)
 	notified := make(chan struct{})
 	remote[3].Subscribe(sync.OnceFunc(func() { close(notified) }))
-	remote[0].options.PeerRegions = map[string][]string{"home": {relay.address}}
+	remote[0].options.PeerRegions = map[string][]string{"local": {relay.address}}
 	remote[0].start(t)
 	select {
 	case <-notified:

@@ -8,12 +8,12 @@ import (
 // memberCopy is the state of the log on a relay or gateway. Unlike a store, such a node enforces an
 // entry before it is durable, so that a full or slow disk delays no revocation.
 type memberCopy struct {
-	mutex         sync.Mutex // Taken before List.mutex.
+	mutex         sync.Mutex // Taken before Log.mutex.
 	savedSequence uint64
 	hasFailed     atomic.Bool
 }
 
-// IsSaved reports whether the node keeps its list on disk. If not, it needs another node after a restart.
+// IsSaved reports whether the node keeps its set on disk. If not, it needs another node after a restart.
 func (l *Log[K, E]) IsSaved() bool { return l.file != nil && !l.copy.hasFailed.Load() }
 
 // saveCopy appends a member's unsaved entries to its log or, with mustRewrite, replaces the log.

@@ -32,7 +32,7 @@ type cursor struct {
 
 type pollRequest struct {
 	cursor
-	// Digest is the caller's List.digest. A node with the same one has no entry to send.
+	// Digest is the caller's Log.digest. A node with the same one has no entry to send.
 	Digest uint64 `json:"digest"`
 	// IsImmediate asks for a response even without news.
 	IsImmediate bool `json:"is_immediate"`
@@ -46,7 +46,7 @@ type page[E any] struct {
 	sourceState
 }
 
-// RegisterHandlers serves the list to other nodes on the node RPC server.
+// RegisterHandlers serves the set to other nodes on the node RPC server.
 func (l *Log[K, E]) RegisterHandlers(mux *http.ServeMux) {
 	rpc.Handle(mux, l.makePath("poll"), l.handlePoll)
 	rpc.Handle(mux, l.makePath("add"), l.handleAdd)
@@ -56,7 +56,7 @@ func (l *Log[K, E]) makePath(operation string) string {
 	return "/v1/" + l.schema.Name + "/" + operation
 }
 
-// Run follows the other nodes' lists until ctx ends.
+// Run follows the other nodes' sets until ctx ends.
 func (l *Log[K, E]) Run(ctx context.Context) {
 	if l.options.FollowsOnDemand {
 		select {

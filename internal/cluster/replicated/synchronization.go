@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// Without a store quorum, a relay or gateway copies the lists of other members and regions in rounds.
+// Without a store quorum, a relay or gateway copies the sets of other members and regions in rounds.
 const (
 	// fallbackDelay is the time between the rounds of a starting node. Each asks every source, because
 	// any subset may have been down or cut off when an entry was confirmed.
@@ -30,7 +30,7 @@ const (
 	warningRoundCount = 40
 )
 
-// IsSynchronized reports whether the list holds the entries from before this process started.
+// IsSynchronized reports whether the set holds the entries from before this process started.
 // It needs Run, and becomes true on the first of these:
 //
 //  1. The node has copied all stores, or a majority that are themselves synchronized. A store has only this
@@ -58,10 +58,10 @@ func (l *Log[K, E]) markSynchronized() {
 // Synchronized returns a channel that is closed once IsSynchronized is true.
 func (l *Log[K, E]) Synchronized() <-chan struct{} { return l.synchronized }
 
-// sourceState is what a node reports about its own list.
+// sourceState is what a node reports about its own set.
 type sourceState struct {
 	IsSynchronized bool `json:"is_synchronized"`
-	// HasCompleteLog means that the node started from the log of a synchronized list.
+	// HasCompleteLog means that the node started from the log of a synchronized set.
 	HasCompleteLog bool `json:"has_complete_log"`
 	// Time is the node's wall time at about receiveTime.
 	Time        time.Time `json:"time,omitzero"`
@@ -76,7 +76,7 @@ func (l *Log[K, E]) sourceState() sourceState {
 	}
 }
 
-// sourceTable holds the state of each node whose whole list has been copied, by address.
+// sourceTable holds the state of each node whose whole set has been copied, by address.
 type sourceTable struct{ states sync.Map }
 
 type sourceCounts struct{ copied, synchronized, completeLog int }
@@ -114,7 +114,7 @@ func (l *Log[K, E]) followStore(ctx context.Context, address string) {
 	})
 }
 
-// followMembers synchronizes the list and keeps it current whenever the node has no store quorum.
+// followMembers synchronizes the set and keeps it current whenever the node has no store quorum.
 func (l *Log[K, E]) followMembers(ctx context.Context) {
 	var positions map[string]*cursor
 	var members sourceTable
@@ -169,7 +169,7 @@ func (l *Log[K, E]) copyMembers(
 			continue
 		}
 		copies.Go(func() error {
-			state, err := l.copyList(ctx, address, position)
+			state, err := l.copyEntries(ctx, address, position)
 			if err == nil {
 				copied.states.Store(address, state)
 			}
@@ -177,13 +177,13 @@ func (l *Log[K, E]) copyMembers(
 		})
 	}
 	if err := copies.Wait(); err != nil {
-		l.options.Logger.Debug("cannot copy the revocations of a node", "error", err)
+		l.options.Logger.Debug("cannot copy the entries of a node", "error", err)
 	}
 	return positions
 }
 
-// copyList adds a node's entries after position, and advances position.
-func (l *Log[K, E]) copyList(ctx context.Context, address string, position *cursor) (sourceState, error) {
+// copyEntries adds a node's entries after position, and advances position.
+func (l *Log[K, E]) copyEntries(ctx context.Context, address string, position *cursor) (sourceState, error) {
 	for {
 		response, err := l.copyPage(ctx, address, pollRequest{cursor: *position, IsImmediate: true}, memberCallTimeout)
 		if err != nil {

@@ -27,7 +27,7 @@ const (
 var (
 	errOverloaded  = errors.New("this ingest server lacks the CPU for its shows; try again or use another")
 	errDraining    = errors.New("this ingest server is stopping; try again or use another")
-	errFull        = errors.New("this ingest server has no room for another show; try again or use another")
+	errFull        = errors.New("this ingest server has no capacity for another show; try again or use another")
 	errUnavailable = errors.New("the gateway has not accepted the show in time; try again")
 	errReplaced    = errors.New("a later connection publishes this show")
 )

@@ -22,7 +22,7 @@ type cellTable struct {
 	cells []*cell
 }
 
-// enterCell puts the viewer into the first cell with room, and returns its queue. It returns nil for a link
+// enterCell puts the viewer into the first cell with capacity, and returns its queue. It returns nil for a link
 // class without cells.
 func (v *viewer) enterCell(classIndex int) *link.Bottleneck {
 	v.leaveCell()

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// As in package placement, a show has at least minHomeCount relays, with viewersPerHome viewers each, and all
+	// As in package placement, a show has at least minPrimaryCount relays, with viewersPerPrimary viewers each, and all
 	// relays from largeViewersPerRelay viewers per relay of the region.
-	minHomeCount         = 2
-	viewersPerHome       = 32
+	minPrimaryCount      = 2
+	viewersPerPrimary    = 32
 	largeViewersPerRelay = 4
 	// remoteResumeFactor times HostShare.RemoteShare of the viewers of a fault's target keep the alternates that it
 	// names. The viewers of other relays do not: one stall of their host would move them all, and overload its link.
@@ -63,11 +63,11 @@ func (a *Audience) selectOwnViewers(viewers []*viewer) (ownViewers []*viewer) {
 	// loads is indexed by Relay.Index. It has the host's viewers per weight, if all its relays had as many.
 	loads := make([]float64, relays[len(relays)-1].Index+1)
 	ownRelays := slices.DeleteFunc(relays, func(relay *Relay) bool { return !a.isOwnRelay(relay) })
-	homes := a.listHomes(viewers)
+	primaries := a.listPrimaries(viewers)
 	for _, v := range viewers {
 		relay := a.Relays[0][0]
 		if !v.record.Pinned && !v.startsAtOneRelay() {
-			relay = slices.MinFunc(homes[regionalShow{v.record.Region, v.show}], func(x, y *Relay) int {
+			relay = slices.MinFunc(primaries[regionalShow{v.record.Region, v.show}], func(x, y *Relay) int {
 				return cmp.Compare(loads[x.Index], loads[y.Index])
 			})
 		}
@@ -82,21 +82,21 @@ func (a *Audience) selectOwnViewers(viewers []*viewer) (ownViewers []*viewer) {
 
 type regionalShow struct{ region, show int }
 
-// listHomes returns the relays among which the system would divide each show's viewers in each region.
-func (a *Audience) listHomes(viewers []*viewer) map[regionalShow][]*Relay {
+// listPrimaries returns the relays among which the system would divide each show's viewers in each region.
+func (a *Audience) listPrimaries(viewers []*viewer) map[regionalShow][]*Relay {
 	viewerCounts := map[regionalShow]int{}
 	for _, v := range viewers {
 		viewerCounts[regionalShow{v.record.Region, v.show}]++
 	}
-	homes := map[regionalShow][]*Relay{}
+	primaries := map[regionalShow][]*Relay{}
 	for key, viewerCount := range viewerCounts {
 		ranked := RankRelays(a.Relays[key.region-1], a.ShowNames[key.show-1])
-		homes[key] = ranked[:min(len(ranked), max(minHomeCount, viewerCount/viewersPerHome))]
+		primaries[key] = ranked[:min(len(ranked), max(minPrimaryCount, viewerCount/viewersPerPrimary))]
 		if viewerCount >= largeViewersPerRelay*len(ranked) {
-			homes[key] = ranked
+			primaries[key] = ranked
 		}
 	}
-	return homes
+	return primaries
 }
 
 func (v *viewer) startsAtOneRelay() bool { return v.contactsOneRelay && v.record.Region == 1 }

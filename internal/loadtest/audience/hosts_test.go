@@ -36,15 +36,16 @@ func selectTestViewers(hostIndex int) []*viewer {
 
 func TestViewersAreDividedByWeightAndSmallShowsStayConcentrated(t *testing.T) {
 	first, second := selectTestViewers(0), selectTestViewers(1)
-	ids, homes := map[int]bool{}, map[ids.RelayID]bool{}
+	ids, primaries := map[int]bool{}, map[ids.RelayID]bool{}
 	for _, v := range slices.Concat(first, second) {
 		ids[v.record.ID] = true
 		if v.show == 2 && v.record.IsAssigned {
-			homes[v.localRelays[0].ID] = true
+			primaries[v.localRelays[0].ID] = true
 		}
 	}
-	if len(first) != 1000 || len(second) != 2000 || len(ids) != 3000 || len(homes) > minHomeCount {
-		t.Errorf("%d and %d viewers, %d distinct, and show 2 on %d relays", len(first), len(second), len(ids), len(homes))
+	if len(first) != 1000 || len(second) != 2000 || len(ids) != 3000 || len(primaries) > minPrimaryCount {
+		t.Errorf("%d and %d viewers, %d distinct, and show 2 on %d relays",
+			len(first), len(second), len(ids), len(primaries))
 	}
 }
 

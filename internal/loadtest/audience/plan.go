@@ -148,7 +148,7 @@ func (v *viewer) drawTraits() {
 }
 
 // spreadInitialTaps leaves the last quarter of the warm-up for the viewers to reach a steady state. The
-// pinned viewers tap first, while their relay has room.
+// pinned viewers tap first, while their relay has capacity.
 func (a *Audience) spreadInitialTaps(warmUp time.Duration) {
 	for _, v := range a.viewers {
 		if v.record.Initial {

@@ -56,7 +56,7 @@ func TestSkipsAndDecodingErrorsComeFromTheHostsLabels(t *testing.T) {
 	}
 }
 
-func TestViewerEntersTheFirstCellWithRoom(t *testing.T) {
+func TestViewerEntersTheFirstCellWithCapacity(t *testing.T) {
 	const cityClass, venueClass, cellSize = 0, 3, 10
 	shared := newCellularGroup(t)
 	viewers := make([]viewer, cellSize+2)
@@ -71,6 +71,6 @@ func TestViewerEntersTheFirstCellWithRoom(t *testing.T) {
 		t.Errorf("the first cell has %d viewers, expected %d", first.viewerCount, cellSize)
 	}
 	if viewers[0].enterCell(cityClass) != nil || viewers[cellSize+1].enterCell(venueClass) != first.bottleneck {
-		t.Error("a network switch left no room in the first cell")
+		t.Error("a network switch left no capacity in the first cell")
 	}
 }

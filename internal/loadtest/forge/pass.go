@@ -27,7 +27,7 @@ const (
 // PassFlaws lists every flaw.
 var PassFlaws = []PassFlaw{PassDamaged, PassExpired, PassOfOtherShow, PassWithoutSecret, PassRevoked}
 
-// BuildJoin returns a join with a pass, which no relay with room redirects.
+// BuildJoin returns a join with a pass, which no relay with capacity redirects.
 func BuildJoin(show string, sealed []byte, secret control.Key) Request {
 	request := control.Request{
 		Kind: control.KindJoin, Show: show, RedirectCount: 1, DTLS: dtls13.NewClient(nil).GetHello(),

@@ -90,7 +90,7 @@ func TestMergeKeepsAllCuesInTheOrderOfTheirPosts(t *testing.T) {
 }
 
 // Players of 0.2.0 read exactly these bytes.
-func TestReleasedFormat(t *testing.T) {
+func TestFormatOfVersion020(t *testing.T) {
 	var writer Writer
 	writer.AddCues(startTime, makeCue("sale", 0, time.Hour))
 	expected := "\x06\x05\x40liverelay-cues-1" + `[{"id":"sale","data":{"price":5},"age_ms":1000}]` + "\x80"

@@ -19,7 +19,7 @@ type Config struct {
 	Regions [][]netip.AddrPort
 	// KeepEntryOrder starts at each region's first entry instead of a random one.
 	KeepEntryOrder bool
-	// SkipPlacement asks the entry relay to admit the viewer if it has room, instead of redirecting.
+	// SkipPlacement asks the entry relay to admit the viewer if it has capacity, instead of redirecting.
 	SkipPlacement bool
 	Trust         *Trust
 	Show, Token   string

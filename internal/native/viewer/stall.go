@@ -50,7 +50,7 @@ type stall struct {
 	isSuspended bool
 	// hasProbedOwnRelay is set in a round that has asked for isSuspended.
 	hasProbedOwnRelay bool
-	// active has media, and untested does not carry the show. Each has room, or is nil.
+	// active has media, and untested does not carry the show. Each has capacity, or is nil.
 	active, untested *target
 }
 

@@ -30,5 +30,5 @@ func (r *recovery) recordTrailingRelay(now time.Time, relay target) {
 		return
 	}
 	r.recordLinkAnswer(now)
-	r.homeTime = now
+	r.regionOfferTime = now
 }

@@ -60,11 +60,11 @@ func (o *epochOwnership) handleAnnouncement(payload []byte) {
 	}
 }
 
-// sendReport tells the session's home relay that this relay holds the epoch.
+// sendReport tells the session's registrar that this relay holds the epoch.
 func (o *epochOwnership) sendReport(announcement epochAnnouncement) {
-	if home, ok := o.members.GetSnapshot().FindSuccessorRelay(shard.HomePosition(announcement.Session)); ok {
+	if registrar, ok := o.members.GetSnapshot().FindSuccessorRelay(shard.RegistrarPosition(announcement.Session)); ok {
 		payload, _ := binary.Append(nil, binary.BigEndian, epochReport{announcement, o.group.RelayID})
-		o.members.SendMessage(home, membership.KindEpochReport, payload)
+		o.members.SendMessage(registrar, membership.KindEpochReport, payload)
 	}
 }
 

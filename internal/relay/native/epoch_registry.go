@@ -10,7 +10,7 @@ import (
 
 const (
 	// A resumed connection reports its epoch at each stage, and again after firstReportInterval, doubling up to
-	// maxReportInterval. The repeats repair lost reports, and reach the successor of a home relay that has died.
+	// maxReportInterval. The repeats repair lost reports, and reach the successor of a registrar that has died.
 	firstReportInterval = time.Second
 	maxReportInterval   = 16 * time.Second
 	// reportLifetime lets a session's record survive two lost reports in a row.
@@ -27,9 +27,9 @@ type epochReport struct {
 // epochRecord holds a session's highest reported epoch of each stage.
 type epochRecord [epochStageCount]epochReport
 
-// epochRegistry knows which relays hold the resumed epochs of the sessions whose home this relay is. It passes each
+// epochRegistry is a relay's state as a registrar: which relays hold its sessions' resumed epochs. It passes each
 // report on to the relays of the epochs that it supersedes, so a viewer cannot keep an epoch by not naming its relay.
-// Epoch 0 needs no report, because it is at the home relay. See journal/epoch-ownership.md.
+// Epoch 0 needs no report, because it is at the registrar. See journal/epoch-ownership.md.
 type epochRegistry struct {
 	mutex sync.Mutex
 	// records has the sessions that were reported since rotationTime, and previousRecords those of the period before.
@@ -76,7 +76,7 @@ type reportSchedule struct {
 	stage    epochStage
 }
 
-// announceEpoch tells this relay, the session's home relay and previousRelays that the resume has reached a new stage.
+// announceEpoch tells this relay, the session's registrar and previousRelays that the resume has reached a new stage.
 func (s *session) announceEpoch(now time.Time, stage epochStage, previousRelays []ids.RelayID) {
 	announcement := epochAnnouncement{s.ID, s.Epoch, stage}
 	s.server.ownership.stopEarlierEpochs(announcement)

@@ -33,7 +33,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 	m.passResults = map[pass.Result]prometheus.Counter{}
 	for _, result := range []pass.Result{
-		pass.ResultAccepted, pass.ResultInvalid, pass.ResultExpired, pass.ResultRevoked, pass.ResultNoRoom,
+		pass.ResultAccepted, pass.ResultInvalid, pass.ResultExpired, pass.ResultRevoked, pass.ResultNoCapacity,
 		pass.ResultLimited,
 	} {
 		m.passResults[result] = factory.WithLabel("result", string(result)).NewCounter(

@@ -193,7 +193,7 @@ func (s *Session) MarkSilent() {
 	s.leaveAudience()
 }
 
-// Reactivate makes a silent viewer active again, or returns false if the relay has no room.
+// Reactivate makes a silent viewer active again, or returns false if the relay has no capacity.
 func (s *Session) Reactivate() bool {
 	if s.shard.group.Admission.IsDraining() {
 		return false

@@ -14,7 +14,9 @@ import (
 )
 
 var (
-	errNoRoom     = &rpc.Error{Status: http.StatusServiceUnavailable, Message: "the relay has no room for the session"}
+	errNoCapacity = &rpc.Error{
+		Status: http.StatusServiceUnavailable, Message: "the relay has no capacity for the session",
+	}
 	errShowEnded  = &rpc.Error{Status: http.StatusGone, Message: "the show has ended"}
 	errPinnedPath = &rpc.Error{
 		Status: http.StatusUnprocessableEntity, Message: "a session that joined with a pass has one path: join again",
@@ -38,7 +40,7 @@ func toRPCError(status control.Status) error {
 	case control.StatusOK:
 		return nil
 	case control.StatusRetryAfter:
-		return errNoRoom
+		return errNoCapacity
 	case control.StatusShowEnded:
 		return errShowEnded
 	default:
@@ -62,7 +64,7 @@ func (s *Server) createSession(
 		}
 		session := s.openSession(now, owner, &request, local)
 		if session == nil {
-			return signaling.SessionState{}, errNoRoom
+			return signaling.SessionState{}, errNoCapacity
 		}
 		return session.describeState(), nil
 	})

@@ -26,7 +26,8 @@ const (
 )
 
 var allPassResults = []pass.Result{
-	pass.ResultAccepted, pass.ResultInvalid, pass.ResultExpired, pass.ResultRevoked, pass.ResultNoRoom, pass.ResultReplayed,
+	pass.ResultAccepted, pass.ResultInvalid, pass.ResultExpired, pass.ResultRevoked, pass.ResultNoCapacity,
+	pass.ResultReplayed,
 }
 
 // pendingJoinCounter enforces the limits on pending joins. It is safe for concurrent use.
@@ -86,7 +87,7 @@ func (s *Server) admitPassJoin(
 	switch s.admitSession(shard.KindWHEP, join.Show, &opened.Identity) {
 	case control.StatusOK:
 	case control.StatusRetryAfter:
-		return nil, pass.ResultNoRoom
+		return nil, pass.ResultNoCapacity
 	default:
 		return nil, pass.ResultRevoked
 	}
@@ -95,7 +96,7 @@ func (s *Server) admitPassJoin(
 		return nil, pass.ResultInvalid
 	}
 	if hasCapacity := s.pendingJoins.addJoin(join); !hasCapacity {
-		return nil, pass.ResultNoRoom
+		return nil, pass.ResultNoCapacity
 	}
 	pending := s.newSession(owner, shard.KindWHEP, join.Show, local)
 	if isFirst := s.routes.addKey(pending); !isFirst { // Another shard has just received the same ufrag.

@@ -92,7 +92,7 @@ func (s *inboundStream) handlePacket(sequenceNumber uint16, packet mediaPacket, 
 	if len(packet.payload) > 0 {
 		s.lastMediaTime = now
 	}
-	s.makeRoom(sequence)
+	s.advanceWindow(sequence)
 	switch {
 	case sequence < s.buffer.firstSequence:
 	case sequence == s.buffer.firstSequence && s.buffer.slots.Len() == 0:
@@ -110,8 +110,8 @@ func (s *inboundStream) handlePacket(sequenceNumber uint16, packet mediaPacket, 
 	}
 }
 
-// makeRoom gives up on the oldest packets until sequence fits in the buffer.
-func (s *inboundStream) makeRoom(sequence int64) {
+// advanceWindow stops waiting for the oldest packets until sequence fits in the buffer.
+func (s *inboundStream) advanceWindow(sequence int64) {
 	for sequence-s.buffer.firstSequence >= maxReorderPackets && s.buffer.slots.Len() > 0 {
 		s.consumeSlot()
 	}
