@@ -83,3 +83,20 @@ Written before its runs. They have two questions that one machine cannot answer.
 | full-size, `real` | 253 of 8 cores | 1,589 | Relays 300, generator 450, of 2,024 | The same per viewer. Run 10 had 349 and 592. |
 
 Three more hosts run the stores.
+
+### The rehearsals
+Both passed at the first attempt, with every advisory limit and a clean audit, at commit 71d1b07. They ran at the same time on separate hosts.
+
+| | fleet | full-size, 66% background viewers |
+|---|---|---|
+| Viewers at the peak | 8,102 | 20,772 |
+| Cores: relays, generator | 5.1, 8.2 | 12.7, 20.0 |
+| Worst host's lag p99, ms; highest steal time | 4.5; 54% | 6; 24% |
+| First frame p99, ms | | 460 |
+| Impaired seconds | 0.06% | 0.31% |
+| Viewers hit by the crash who noticed | 1.2% of 828 | 1.5% of 1,622 |
+| Redirected; highest load over the mean | 0%; 1.11 | |
+| Resumes with only keepalives in their first round trip | 1 of 933 | 14 of 1,466 |
+| Events that hit background viewers | | 4 |
+
+The prediction for full-size was a fifth too high. The tunnels' cores were not measured. Clocks differed by up to 121 ms, and their bounds were at most 4.1 ms wide.
