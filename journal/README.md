@@ -96,6 +96,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [wake-grid](wake-grid.md): one wake-up for all sockets, and `GOMAXPROCS` that follows the load
 - [send-path](send-path.md): io_uring, zero-copy and AF_XDP against `sendmmsg`
 - [join-cost](join-cost.md): joins, resumes and refusals, and the distance to their rooflines
+- [resume-cost](resume-cost.md): a resume's gossip and allocation
 - [store-cost](store-cost.md): the same for the ticket store
 - [session-records](session-records.md): a record of each ended session, at 5,000 a second
 - [idle-cost](idle-cost.md): wake-ups of idle nodes
