@@ -43,6 +43,10 @@ func interleaveFamilies(addresses []netip.AddrPort, start int) []netip.AddrPort 
 	return first
 }
 
+func (d *directory) recordSendError(address netip.AddrPort) { d.failedFamilies |= familyOf(address) }
+func (d *directory) recordAnswer(address netip.AddrPort)    { d.failedFamilies &^= familyOf(address) }
+func (d *directory) clearFailedFamilies()                   { d.failedFamilies = 0 }
+
 // demoteFailedFamilies moves the targets of failed families to the end. They stay in the list, because a send
 // error can be transient.
 func (d *directory) demoteFailedFamilies(targets []target) []target {
@@ -62,7 +66,7 @@ func (e *Engine) HandleSendError(now time.Time, path udpio.Path) {
 	if path.Link != e.network.link || e.directory.failedFamilies.contains(path.Remote) {
 		return
 	}
-	e.directory.failedFamilies |= familyOf(path.Remote)
+	e.directory.recordSendError(path.Remote)
 	if e.join != nil {
 		e.join.addEntries()
 		e.join.rewindTargets(now)

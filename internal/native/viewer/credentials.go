@@ -51,7 +51,7 @@ func (e *Engine) PeekTicket() (ticket Ticket, ok bool) {
 // TakeTicket removes the next ticket from the window and returns it.
 func (e *Engine) TakeTicket() (ticket Ticket, ok bool) {
 	if ticket, ok = e.PeekTicket(); ok {
-		e.session.nextEpoch++
+		e.session.spendTicket()
 	}
 	return ticket, ok
 }

@@ -103,7 +103,7 @@ func (e *Engine) HandleDatagram(now time.Time, path udpio.Path, data []byte) {
 		isValid = e.handleControl(now, path, data)
 	}
 	if !isValid {
-		e.statistics.DroppedDatagramCount++
+		e.countDroppedDatagram()
 	}
 }
 
@@ -161,8 +161,8 @@ func (e *Engine) handleControl(now time.Time, path udpio.Path, datagram []byte) 
 	if !isHint && !response.VerifyIntegrity(t.key) {
 		return false
 	}
-	e.network.activityTime = now
-	e.directory.failedFamilies &^= familyOf(t.subject.Path.Remote)
+	e.network.recordActivity(now)
+	e.directory.recordAnswer(t.subject.Path.Remote)
 	if t.hasTimestamp() {
 		// A timestamp is rounded down to a millisecond.
 		elapsed := e.transactions.measureRTT(now, response.Transaction) + time.Millisecond
@@ -198,9 +198,7 @@ func (e *Engine) Poll(now time.Time, output udpio.Output) time.Time {
 	}
 	var writer transport.PacketWriter
 	if c := e.playingConnection(); c != nil {
-		c.sender.Output = output
-		c.sender.Path = c.subject.Path
-		writer = c.sender
+		writer = c.bindSender(output)
 	}
 	deadline := e.playout.Poll(now, writer)
 	if e.preparation != nil {
@@ -232,7 +230,7 @@ func (e *Engine) adoptConnection(now time.Time, c *connection) {
 		e.current.leaveAsReplaced(now)
 	}
 	e.reporter.startConnection()
-	c.state = connectionOpen
+	c.markOpen()
 	e.current = c
 	e.directory.setRegion(c.region)
 	e.network.setTransport(now, c.subject.Path.TCP)
@@ -240,19 +238,12 @@ func (e *Engine) adoptConnection(now time.Time, c *connection) {
 	if c.hasPlayout {
 		e.playout.ChangePath(now, e.network.rtt()) // Early media may have paused for the Hello, which is no silence.
 	} else {
-		e.startPlayout(now, c)
+		c.startPlayout(now)
 	}
 }
 
 // dropConnection leaves the Engine without a source of media.
 func (e *Engine) dropConnection() { e.current = nil }
-
-func (e *Engine) startPlayout(now time.Time, c *connection) {
-	c.hasPlayout = true
-	c.awaitsPacket = true
-	e.playout.StartConnection(now, uint32(c.subject.Connection), e.network.rtt())
-	e.events.emit(now, EventConnected, c.subject)
-}
 
 // NotifyNetworkChange makes link the Path.Link of all further requests. Media that still arrives on the
 // previous link is played until the relay has moved.
@@ -264,12 +255,11 @@ func (e *Engine) NotifyNetworkChange(now time.Time, link uint32) {
 		e.join.finish(now)
 	}
 	if e.preparation != nil && e.current != nil {
-		e.current.subject.Path.Link = link // The Leave needs a link that works.
+		e.current.setLink(link) // The Leave needs a link that works.
 		e.preparation.reconnect(now)
 	}
-	e.network.link = link
-	e.network.uplink = uplinkQueue{}
-	e.directory.failedFamilies = 0
+	e.network.changeLink(link)
+	e.directory.clearFailedFamilies()
 	e.changePath(now, false, CauseNetworkChange)
 	if e.join != nil {
 		e.startJoin(now, nil)
@@ -295,8 +285,8 @@ func (e *Engine) SetRegions(regions [][]netip.AddrPort) {
 // SetTrust replaces Config.Trust. A join that has failed for lack of it tries again at once.
 func (e *Engine) SetTrust(now time.Time, trust *Trust) {
 	e.config.Trust = trust
-	if j := e.join; j != nil && j.untrustedCount > 0 && j.pending == nil {
-		j.attemptTime = now
+	if e.join != nil {
+		e.join.handleNewTrust(now)
 	}
 }
 
@@ -307,8 +297,8 @@ func (e *Engine) SetToken(token string) {
 	}
 	e.config.Token = token
 	e.stop(e.config.validate())
-	if e.join != nil && e.join.state == joinAwaitingToken {
-		e.join.state = joinRequesting
+	if e.join != nil {
+		e.join.handleNewToken()
 	}
 }
 

@@ -41,7 +41,7 @@ func (e *Engine) loadHistory(now time.Time) {
 	defer h.mutex.Unlock()
 	e.proofs = h.proofs
 	if now.Sub(h.pathTime) < pathStatusLifetime {
-		e.network.measuredRTT = h.path.RTT
+		e.network.restoreRTT(h.path.RTT)
 		e.playout.SetPathStatus(h.path)
 	}
 }

@@ -75,8 +75,8 @@ func (j *join) handlePacket(now time.Time) {
 	if !c.hasPass {
 		j.finish(now)
 	} else if !c.hasPlayout {
-		j.engine.statistics.JoinCount++
-		j.engine.startPlayout(now, c)
+		j.engine.countJoin()
+		c.startPlayout(now)
 	}
 }
 

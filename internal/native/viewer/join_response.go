@@ -72,7 +72,7 @@ func (j *join) handleFlight(now time.Time, t *transaction, response *control.Res
 	e := j.engine
 	c, err := openConnection(now, e, t, response)
 	if err != nil {
-		e.statistics.DroppedDatagramCount++
+		e.countDroppedDatagram()
 		if errors.Is(err, ErrUntrusted) {
 			j.handleUntrusted(now, t, err)
 		}

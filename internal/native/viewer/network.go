@@ -34,6 +34,9 @@ type network struct {
 	uplink       uplinkQueue
 }
 
+func (n *network) changeLink(link uint32)       { n.link, n.uplink = link, uplinkQueue{} }
+func (n *network) recordActivity(now time.Time) { n.activityTime = now }
+
 func (n *network) setTransport(now time.Time, useTCP bool) {
 	n.useTCP = useTCP
 	n.udpProbeTime = now.Add(firstUDPProbeDelay)
@@ -66,6 +69,9 @@ func (n *network) recordRTT(sample time.Duration) {
 	n.measuredRTT = sample
 	n.isRTTCurrent = true
 }
+
+// restoreRTT uses rtt, which an earlier Engine has measured, until the first sample.
+func (n *network) restoreRTT(rtt time.Duration) { n.measuredRTT = rtt }
 
 func (n *network) rtt() time.Duration { return cmp.Or(n.measuredRTT, initialRTT) }
 

@@ -60,7 +60,7 @@ func (r *recovery) handleRestartResponse(now time.Time, t *transaction, response
 		r.requireMove(now, relayStalled)
 	}
 	r.endIfRecovered(now)
-	e.statistics.RestartCount++
+	e.countRestart()
 	e.playout.ChangePath(now, e.network.rtt())
 	c.startCheck(now, true)
 	e.events.emit(now, EventConnected, c.subject)

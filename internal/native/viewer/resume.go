@@ -113,7 +113,7 @@ func (r *resumer) finish(now time.Time, t *transaction, response *control.Respon
 	e := r.engine
 	c, err := openConnection(now, e, t, response)
 	if err != nil {
-		e.statistics.DroppedDatagramCount++
+		e.countDroppedDatagram()
 		return
 	}
 	if t.isSpeculative && (e.recovery == nil || e.recovery.isRelayHeard(now)) {
@@ -134,7 +134,7 @@ func (r *resumer) finish(now time.Time, t *transaction, response *control.Respon
 		return isResume(other) && other.request.Epoch <= t.request.Epoch
 	})
 	r.limitLifetimes(now)
-	e.statistics.ResumeCount++
+	e.countResume()
 	e.adoptConnection(now, c)
 	c.startCheck(now, true)
 	e.handleEarlyPackets(now, t)

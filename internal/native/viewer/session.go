@@ -56,6 +56,7 @@ func (s *session) storeTickets(now time.Time, tickets control.Tickets) {
 	s.nextEpoch = max(s.nextEpoch, tickets.FirstEpoch)
 }
 
+func (s *session) spendTicket()                       { s.nextEpoch++ }
 func (s *session) discardTickets()                    { s.tickets = control.Tickets{} }
 func (s *session) scheduleRefresh(deadline time.Time) { s.refreshTime = deadline }
 func (s *session) clearPreviousRelays()               { s.previousRelays = nil }

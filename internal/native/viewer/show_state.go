@@ -15,6 +15,10 @@ type stateReport struct {
 	receiveTime time.Time
 }
 
+func (r *stateReport) recordState(now time.Time, state control.ShowState) {
+	r.state, r.receiveTime = state, now
+}
+
 // ShowState returns control.ShowStateUnknown while the viewer cannot tell, as during its own outage.
 func (e *Engine) ShowState() control.ShowState {
 	report := e.stateReport
@@ -40,5 +44,5 @@ func (c *connection) recordShowState(now time.Time, state control.ShowState) {
 	if state == control.ShowStateUnknown && e.stateReport.receiveTime.IsZero() && !e.hasHadFrames() {
 		c.checkTime = now.Add(stateRetryDelay)
 	}
-	e.stateReport = stateReport{state, now}
+	e.stateReport.recordState(now, state)
 }

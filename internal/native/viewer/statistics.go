@@ -41,6 +41,11 @@ func (e *Engine) GetStatistics() Statistics {
 	return statistics
 }
 
+func (e *Engine) countJoin()            { e.statistics.JoinCount++ }
+func (e *Engine) countRestart()         { e.statistics.RestartCount++ }
+func (e *Engine) countResume()          { e.statistics.ResumeCount++ }
+func (e *Engine) countDroppedDatagram() { e.statistics.DroppedDatagramCount++ }
+
 // buildPlayoutConfig wraps the callbacks, to record the first frame and to end them when the Engine stops.
 func (e *Engine) buildPlayoutConfig() playout.Config {
 	if e.config.OnFrame != nil {
@@ -69,10 +74,12 @@ func (e *Engine) recordFrame(now time.Time, frame *media.Frame) {
 	}
 	e.statistics.FirstFrameTime = now.Sub(e.startTime)
 	if c := e.playingConnection(); c != nil {
-		c.update.FirstFrameTime = e.statistics.FirstFrameTime
+		c.setFirstFrameTime(e.statistics.FirstFrameTime)
 		e.session.advanceRefresh(now.Add(firstFrameTicketDelay))
 	}
 }
+
+func (c *connection) setFirstFrameTime(elapsed time.Duration) { c.update.FirstFrameTime = elapsed }
 
 // playbackTotals is the part of an Engine's totals that it reports to relays.
 type playbackTotals struct {
