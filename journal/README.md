@@ -101,6 +101,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [session-records](session-records.md): a record of each ended session, at 5,000 a second
 - [idle-cost](idle-cost.md): wake-ups of idle nodes
 - [show-cost](show-cost.md): allocations and CPU time of ingest and of pulling a show
+- [overload](overload.md): measured capacity, one availability value, and five steps of degradation
 - [join-storm](join-storm.md): keeping throughput at twice the capacity
 - [crash-herd](crash-herd.md): a herd that moves twice
 - [results](results.md): every scenario run at full scale

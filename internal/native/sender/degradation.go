@@ -74,7 +74,7 @@ func (s *Sender) MeasureLoad(wallTime time.Time) (congestion.ViewerLoad, bool) {
 		oldest = t.frame.Original()
 	}
 	if oldest != nil {
-		load.Lateness = schedule.measureBacklog(oldest)
+		load.Lateness = schedule.measureBacklog(oldest) - s.chooseBatchExtension()
 	}
 	return load, true
 }

@@ -87,3 +87,15 @@ func TestLargeBatchesFollowAHintThatThePeerUnderstands(t *testing.T) {
 		}
 	}
 }
+
+func TestLowRenditionGetsExtendedBatchesAndALongerTimeout(t *testing.T) {
+	peer := newSimulcastPeer(t, true)
+	peer.sender.SetServiceLimits(congestion.ServiceLimits{UsesLargeBatches: true, MaxBitrate: 1})
+	peer.playFrames(60)
+	hint := chunk.OverloadHint{SilenceTimeout: 350 * time.Millisecond, Lifetime: 3 * time.Second}
+	peer.sender.AnnounceOverload(peer.now, peer, hint)
+	timeout := chunk.DecodeOverloadHint(peer.lastHeader.Timestamp).SilenceTimeout
+	if sendCount := peer.playFrames(28); sendCount > 5 || timeout != hint.SilenceTimeout+batchExtension {
+		t.Errorf("28 frames took %d sends with a timeout of %v, expected at most 5 and 450ms", sendCount, timeout)
+	}
+}

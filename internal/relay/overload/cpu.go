@@ -11,8 +11,11 @@ const (
 	// a playout buffer of 800 ms does not last until a lower rendition's keyframe.
 	lateThreshold     = 260 * time.Millisecond
 	criticalThreshold = 420 * time.Millisecond
-	// A keyframe saturates a relay with spare capacity for fewer than sustainedSampleCount samples.
+	// Without a quota, a keyframe saturates a relay for fewer than sustainedSampleCount samples.
 	sustainedSampleCount = 4
+	// Under a quota with spare capacity, a keyframe can take keyframeSampleCount samples, and cause keyframeLateness.
+	keyframeSampleCount = 6
+	keyframeLateness    = 360 * time.Millisecond
 	// minSampleCount samples cover two large batches, so their mean load is a measurement.
 	minSampleCount = 3
 
@@ -36,6 +39,8 @@ const (
 	usableShare = 0.85
 	// Video is suspended only beyond suspensionShare of that load.
 	suspensionShare = 0.9
+	// backlogClearingTime is the shortest time in which lower renditions need to clear a backlog that is not critical.
+	backlogClearingTime = 1200 * time.Millisecond
 	// If video is still late renditionDelay after a decrease, the capacity falls to persistentDecrease of the load.
 	renditionDelay     = 3 * time.Second
 	persistentDecrease = 0.9
@@ -149,7 +154,11 @@ func (e *cpuEstimator) recordSaturation(now time.Time, total *Sample) {
 	e.loadSampleCount++
 	e.saturationTime = now
 	e.saturatedLoad += max(saturatedLoadGain, 1/float64(e.loadSampleCount)) * (total.carriedLoad() - e.saturatedLoad)
-	if lateness := total.lateness(); e.saturatedCount >= minSampleCount && lateness >= lateThreshold {
+	threshold := lateThreshold
+	if e.saturatedCount <= keyframeSampleCount && e.meanBusyShare < batchingBusyShare {
+		threshold = keyframeLateness
+	}
+	if lateness := total.lateness(); e.saturatedCount >= minSampleCount && lateness >= threshold {
 		e.lateness = lateness
 	}
 }
@@ -175,6 +184,11 @@ func (e *cpuEstimator) lowerCapacity(now time.Time, total *Sample) {
 	}
 	// No step saves the base load, and a lower estimate would only lengthen the recovery.
 	minCapacity := usableShare * baseLoad * float64(total.viewerCount)
+	if total.suspendedCount == 0 && e.lateness < criticalThreshold {
+		// A short saturation gives a low estimate, so a small backlog justifies only a small decrease.
+		decrease := float64(e.lateness) / float64(backlogClearingTime)
+		minCapacity = max(minCapacity, min((1-decrease)*float64(total.unsuspendedLoad), e.maxEpisodeCapacity))
+	}
 	e.capacity = max(min(usableShare*e.saturatedLoad, e.maxEpisodeCapacity), minCapacity)
 	e.severity = severityLate
 	if e.lateness >= criticalThreshold || now.Sub(e.episodeStartTime) >= renditionDelay {
