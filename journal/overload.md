@@ -52,8 +52,12 @@ Every run of `brownout.toml` with the new SDK on a shared 32-core machine, up to
 | 3, on one shard by mistake | `cores32`, 10 | 7 | 41.5, 17.5 | 3.4 | 1,294 | fail |
 | 4: a hold after a failed probe, and a share for joins | `cores32`, 10 | 0.1 | 20.0, 8.5 | 0.2 | 862 | pass |
 | 4 | `cores8`, 2 | 0.4 | 37.5, 19.7 | 7.7 | 1,277 | fail |
+| 5: see below | `cores8`, 10 | 20 | 15.1, 5.5 | 0.2 | 473 | pass |
+| 5 | `cores8`, 2 | 20 | 21.5, 9.2 | 0.1 | 716 | pass |
+| 5 | `cores8`, 3 | 20 | 15.2, 7.0 | 0.2 | 524 | pass |
 
-The last run was on a faster host, where the quota was 0.14 cores and not 0.23. A keyframe alone then made video late under the later quota of 120%.
+The failed run of version 4 was on a faster host, where the quota was 0.14 cores and not 0.23. A keyframe alone then made video late under the later quota of 120%.
+Version 5 ran only on a slower host again, with quotas of about 0.25 cores, so its passes do not show that this case is fixed.
 Version 5 tolerates one keyframe's backlog, bounds a decrease by the lateness, and extends the batches of low renditions. In the
 simulated brownout of `TestFleetPlaysThroughBrownout`, with seeds 1 and 2:
 
@@ -68,10 +72,12 @@ Other scenarios, at `cores8` unless the row says otherwise:
 | Scenario | Version | Result |
 |---|---|---|
 | brownout, SDK of 0.2.0 | 1, 2 | 68.7 and 37.2% impaired, 725 and 2,225 ms/min, nothing unanswered, and under 0.4% afterwards. In the second, a resume took 3 round trips. |
+| brownout, SDK of 0.2.0 | 5 | 22.2% impaired and 547 ms/min. It fails only with 0.70 resumes per viewer-minute, probably because that SDK moves without asking for spare capacity. |
 | brownout, WHEP | 2 | 818 kbit/s and 1,081 ms/min. 98% impaired, against 48% before and after the fault, mostly for sound and its synchronization. |
 | sale-peak | 1 | Passed with 1.3% impaired, and failed on seed 2 with 5.2% stranded. |
-| sale-peak | 2 to 4 | 4 of 4 passed, with 3.7, 1.6, 0.5 and 1.0% impaired. First frame p99 822 to 836 ms, against a goal of 550. |
-| gray-failures, region 1 | 1 | 0.68% impaired, and 0.33 resumes per viewer-minute. |
+| sale-peak | 2 to 5 | 6 of 6 passed, with 3.7, 1.6, 0.5, 1.0, 0.8 and 1.2% impaired. First frame p99 809 to 850 ms, against a goal of 550. |
+| gray-failures, region 1 | 1, 5 | 0.68 and 0.52% impaired, and 0.33 and 0.40 resumes per viewer-minute. Another run, before version 5, had 0.95 resumes for a cause that is not known. |
+| showtime and join-storm, `cores32` | 5, 4 | Stopped before their reports. The generator lagged by up to 175 and 30 ms, and both returned to normal after the peak. |
 | cellular | 1 | Passed. The limited relay went from 298 to 198 viewers. |
 | experience | 4 | Passed. The median recovery from an outage was 153 ms. |
 | join-rate, one core | 4 | 1,471, 1,950 and 1,599 joins/s at 1,500, 2,000 and 4,000 offered. 0.2.0 made 1,207 at 4,000. The rate still falls, because each refused attempt is read and answered. |
