@@ -3,7 +3,7 @@
 //
 // Engine routes datagrams and deadlines to its parts: a join opens a session, a connection carries one epoch
 // of it, a recovery chooses between restart, resume and join after an interruption, and the resumer redeems
-// tickets. All of them send through the transactionTable.
+// tickets. All of them send through the transactionTable. Only a part's constructor and methods assign its fields.
 package viewer
 
 import (
@@ -137,7 +137,7 @@ func (e *Engine) acceptPacket(now time.Time, c *connection, path udpio.Path, pla
 	e.playout.HandleRTP(now, plaintext)
 	// Only the packets of a relay that still receives feedback extend the deadline.
 	if e.recovery != nil && path.Link == e.network.link && e.playout.SilenceDeadline().After(silenceDeadline) {
-		e.recovery.relayInputTime = now
+		e.recovery.recordRelayInput(now)
 	}
 }
 

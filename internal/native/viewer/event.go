@@ -132,6 +132,8 @@ type eventEmitter struct {
 	cause Cause
 }
 
+func (emitter *eventEmitter) setCause(cause Cause) { emitter.cause = cause }
+
 // emit reports an event of kind with the other fields of subject.
 func (emitter *eventEmitter) emit(now time.Time, kind EventKind, subject Event) {
 	if emitter.onEvent != nil {

@@ -42,6 +42,13 @@ func (n *network) setTransport(now time.Time, useTCP bool) {
 	n.udpProbeTime = now.Add(firstUDPProbeDelay)
 }
 
+// startPath begins the use of a new link or transport, whose RTT is not yet known.
+func (n *network) startPath(now time.Time, useTCP bool) {
+	n.setTransport(now, useTCP)
+	n.isRTTCurrent = false
+	n.activityTime = now
+}
+
 // takeUDPProbe reports whether a viewer on TCP should test UDP now.
 func (n *network) takeUDPProbe(now time.Time) bool {
 	if !isDue(now, n.udpProbeTime) {
