@@ -23,14 +23,15 @@ test-packages:
 	go test -count 1 -parallel 4 -timeout 30m ./e2e
 
 # The concurrent packages without their single-threaded simulations, and one fault scenario with instrumented nodes.
-# With several threads, the race detector of Go 1.26 crashes in the synctest simulations of internal/cluster/cascade.
+# Go 1.26 has one race context for all timers of a synctest bubble, and crashes if two threads receive from expired
+# timers at once. The packages that simulate many nodes in one bubble therefore run on one thread.
 CONCURRENT_PACKAGES := ./client ./internal/media ./internal/webrtc/peer \
 	$(patsubst %,./internal/%/...,access cluster gateway ingest node relay store support transport) \
 	$(patsubst %,./internal/loadtest/%,emulator nodenet proxy)
 race: export CGO_ENABLED := 1
 race:
-	go test -race $$(go list $(CONCURRENT_PACKAGES) | grep -v -E '/(cascade|relay|relaylink|storesim)$$')
-	GOMAXPROCS=1 go test -race -skip 'Crowd|FewJoins' ./internal/cluster/cascade
+	go test -race $$(go list $(CONCURRENT_PACKAGES) | grep -v -E '/(cascade|isolation|relay|relaylink|storesim)$$')
+	go test -race -cpu 1 -skip 'Crowd|FewJoins' ./internal/cluster/cascade ./internal/cluster/isolation
 	GOFLAGS=-race go test -count 1 -run TestFaultScenarioKeepsEverySafetyPromise ./e2e
 
 fuzz:
