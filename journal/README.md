@@ -81,6 +81,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [failure-scenarios](failure-scenarios.md): fleet failures and operations under load
 - [audit](audit.md): showing that each audit check can fail
 - [store-simulation](store-simulation.md): showing that the store's simulation can fail
+- [fleet-simulation](fleet-simulation.md): two regions with CPU costs, the collapse and the return to normal
 - [session-simulation](session-simulation.md): relays, viewers and the store in one simulation
 - [promise-check](promise-check.md): an independent check of P1 to P7
 - [review](review.md): an independent reading of the changes after 0.2.0

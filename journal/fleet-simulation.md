@@ -1,0 +1,107 @@
+# Simulating a fleet that is short of CPU
+
+## Problem
+A region collapsed when its relays lost 40% of their CPU, and no test had shown it. The [session simulation](session-simulation.md) has no CPU time,
+gossip or cascade. The cascade's harness has no relays, and the SDK's tests have a model relay. The loop needed all of them at once.
+
+## Design
+`internal/relay/fleet_*_test.go` runs two regions of 3 relays, an origin, two gateways' placement, two stores and 228 SDK viewers. Shards, admission, the
+overload controller, the cascade, relay links, memberlist, DTLS, SRTP and playout are the product's code. The load tool's scorer judges each viewer.
+
+| Choice | Reason |
+|---|---|
+| `testing/synctest`, with one goroutine that drives all sans-I/O code every 2 ms | Gossip and the cascade have goroutines and read the clock. The price: a seed fixes the workload and faults, but not the exact run. |
+| One viewer stands for 21 | It pays 21 times each cost, and a shard's batches hold 3 instead of 64. A relay with 38 viewers is then brownout's 800. |
+| Shows of 1,400/600/200 and 1,000 kbit/s, with audio | The controller's bitrate thresholds are absolute, so a thinner stream would not exercise them. 2,000 kbit/s took 18 s of CPU time a seed, and this takes 14. |
+| Work takes effect at once, and delays the next step | A real step takes about 1 ms, so its datagrams leave at almost the time that the sender recorded. |
+
+| Operation | Cost | Derived from |
+|---|---|---|
+| A send to one address, with its poll | 12 µs | The profile in [forwarding](forwarding.md), at about 20 sends per viewer-second |
+| Each datagram in it | 1.5 µs | The same |
+| A received datagram | 6 µs | The same, at 7 reports per viewer-second |
+| A handshake | 700 µs | A resume's 1 ms, without its gossip |
+
+A relay then uses about 0.37 cores. A CPU has a speed (stolen time) and a quota per 100 ms. The wake-up grid is modelled.
+
+Not simulated: WHEP, hosts' ingest, several shards, the isolation detector, a full uplink, loss between nodes and TCP's retransmission. Gossip and the
+store cost no CPU time. A pause holds a node's traffic, but its gossip and cascade timers keep running. The controller ignores a relay with under 16
+viewers, which here stand for 336.
+
+## The collapse
+`go test ./internal/relay -run TestFleetPlaysThroughBrownout -v -brownout-share S -first-seed N`: 2 relays and 76 viewers get a quota of S times
+their use for 25 s. Ranges over seeds 1 to 3. "Before" is 699fa03, and the overload control is that of 4d9740b. The former runs with that version's TCP inbox of 16 batches a step.
+
+| Quota | Impaired seconds, before | With overload control | Audio damage, s/min, before | With | Restarts and resumes tried, before | With |
+|---|---|---|---|---|---|---|
+| 1.2 | 0% | 0% | 0 | 0 | 12–19 | 8–9 |
+| 1.0 | 2–3% | 0–7% | 0.1–0.2 | 0–0.1 | 328–459 | 0–8 |
+| 0.8 | 58–87% | 11–17% | 23–36 | 0–0.7 | 1,203–1,692 | 0–28 |
+| 0.6 | 94–95% | 6–10% | 43–44 | 0.1–0.6 | 1,336–1,375 | 4–13 |
+| 0.4 | 96–97% | 52–63% | 46–48 | 0.8–0.9 | 2,206–2,636 | 3–7 |
+
+Real processes of cc618db had 90.9% at 0.6 in `brownout` at `cores8`. No cost was fitted to that figure.
+
+## Random faults
+A seed draws 1 to 3 overlapping faults of 1 to 12 s: a quota or a CPU speed of 30% to 120% of the use, repeated pauses of up to 3 s, a crash with a restart, or a
+surge of up to twice a region's audience. Each hits one relay, a show's two roots or a whole region. One viewer of each region is replaced every second.
+
+The checks were written before the first run:
+
+- From 10 to 15 s after the last fault, **every** viewer has the top rendition and no impaired instant. A new viewer has 1.5 s for its first frame, and 5 s to become normal.
+- A relay that has used under 70% of its available CPU time in each of the last 5 s neither lowers renditions, refuses joins nor suspends video.
+
+`TestFleetChecksDetectEachDefect` makes each of them fail, by a fault that does not end or that the monitor does not see.
+
+## Results
+The goal was no failure in 1,000 seeds, and it is **not met**: seeds 1 to 1,000 had 8 failures at 71d1b07. They took 3.9 hours of CPU time on 32 cores. In no seed was a
+viewer impaired or without a first frame after the limit. The controller has changed since, and that sweep was not repeated.
+
+| Seeds | Failure | Cause | State |
+|---|---|---|---|
+| 405, 736, 813 | Lower renditions for 1 to 2 s beyond the 5 s of spare CPU | One saturated sample of 100 ms prolongs the rendition hold. | Open |
+| 242, 482 | The same | A limit eased but stayed, so the capacity grew by at most 22% a second. | Open |
+| 538 | The same | A herd arrived as pauses ended. The relay was too busy to probe, and kept a capacity of 14 while it carried 65 viewers. | Open |
+| 812, 985 | One viewer has a lower rendition 11 to 14 s after pauses of over 2 s | Not reproduced in 11 runs of each, 10 of them with the patch below. Probably `RenditionPolicy` takes the relay's backlog for a slow link, and doubles its upgrade delay. | Open |
+
+Of the first six, only 405 and 482 failed again when traced. The other causes come from runs of those seeds that passed narrowly, and from an earlier failure of 242.
+
+An earlier sweep of seeds 1 to 305 had 3 failures:
+
+| Seed | Cause | State |
+|---|---|---|
+| 63 | The player allowed the next change to fast playback after exactly 10 s, which is heard as a third swing within 10 s. | Fixed: 10.5 s. |
+| 242 | Between short pauses, the capacity grew by 3% a second, and a half-idle relay kept lower renditions for 7 s. | Shortened: 22% a second once keyframes cause no saturation of 300 ms. Brownout's impaired seconds went from 7.9% to 8.7% at 0.6, and from 8.1% to 8.5% at 0.8 (6 seeds). |
+| 209 | One viewer lost 10 ms of sound, at a relay that was 78% busy. | Cause unknown, and not seen again. The guess was repeated loss of one packet, but 6% loss, or 3% at such a relay, damaged no audio. |
+
+**Faster restoration costs more than it gains.** [A patch](../experiments/faster-restoration/README.md) for the first three causes passed 3 runs of each of the six seeds.
+But a relay cannot tell an eased limit from a steady one without trying, and each failed attempt is seen. Mean impaired seconds in the brownout, over 12 seeds:
+
+| Variant | Quota 0.8 | Quota 0.6 |
+|---|---|---|
+| **Unchanged (ae83330)** | 6.7% | 8.9% |
+| The hold needs 300 ms of saturation | 9.9% | |
+| The fast probe under a limit, below 55% busy | 11.0% | |
+| Waits under 150 ms do not slow the probe | 10.0% | |
+| The capacity is at least 85% of a punctual load | 6.5% | |
+| All four | 13.8% | 12.4% |
+
+Single runs differ by up to 10 points, so the rows of single parts are uncertain. The fourth part seems free, but its gain was not measured alone.
+
+## Mistakes in the simulation
+| Mistake | Symptom | Correction |
+|---|---|---|
+| A second in which a limit began counted as spare CPU, by its mean | 3 of 18 seeds failed for degrading at the onset | 250 ms without idle time also ends the spare CPU. |
+| A handshake was one block of 15 ms, three to a step | With a quota, one step looked like a pause, and handshakes had 21 times their share | It is charged over as many steps as 21 real ones take. |
+| The use before a fault was measured over half a GOP | "60%" was about 50% for some seeds. With the previous row: up to 48% impaired | It covers a whole GOP. |
+| `membership.Join` began to wait for a tick | The simulation's clock fell 0.6 s behind the cascade's | Blocking calls run in goroutines, and a difference of the clocks panics. |
+
+## The model relays remain
+No test could move here without becoming weaker.
+
+| Model | Why it stays |
+|---|---|
+| `native/viewer/relay_model_test.go` | Its tests drop one chosen datagram, count round trips exactly and read the engine's private state. They also need relays that misbehave on demand: stale alternates, or probe answers without the show's activity. A run of this simulation is not repeatable to the datagram. |
+| `cluster/cascade/simulated_fleet_test.go` | Its trees have up to 400 relays and three regions. It sets each node's view of the membership, and checks for a forwarding loop at every admission, from the managers' private state. |
+
+Behaviour that depends on several components belongs in this simulation, and not in a new feature of those models.
