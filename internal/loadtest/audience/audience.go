@@ -8,9 +8,9 @@ import (
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
-	"net/http"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -51,7 +51,7 @@ type Service struct {
 	SpareRelays []*Relay
 	// TLSConfig authenticates the HTTPS endpoints.
 	TLSConfig *tls.Config
-	// GatewayURLs has one gateway per region.
+	// GatewayURLs has the HTTPS origin of one gateway per region.
 	GatewayURLs []string
 	// SignAddressedToken returns a viewer token with the ip claim.
 	SignAddressedToken func(show string, address netip.Addr) (string, error)
@@ -70,7 +70,8 @@ type Audience struct {
 	population         population
 	relaysByAddress    map[netip.AddrPort]*Relay
 	trust              *sdk.Trust
-	backendClient      *http.Client
+	// passClients are those of the app's backend, by region. Their paths are not shaped.
+	passClients []*passClient
 	// backendSlots has one item for each request for a pass in progress.
 	backendSlots chan struct{}
 	// certificate is the DTLS certificate of all WHEP viewers.
@@ -108,7 +109,10 @@ func New(options Options) (*Audience, error) {
 		a.groups = append(a.groups, &group{Audience: a, worker: worker})
 	}
 	a.backendSlots = make(chan struct{}, backendConnectionCount)
-	a.backendClient = newBackendClient(options.TLSConfig)
+	for _, url := range options.GatewayURLs {
+		address := strings.TrimPrefix(url, "https://")
+		a.passClients = append(a.passClients, &passClient{address: address, tlsConfig: options.TLSConfig})
+	}
 	var err error
 	if len(options.Keyrings) > 0 {
 		if a.trust, err = sdk.NewTrust(options.Keyrings[0].GetRootKeys()); err != nil {

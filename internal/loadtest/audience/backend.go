@@ -2,13 +2,10 @@ package audience
 
 import (
 	"context"
-	"crypto/tls"
 	"math/rand/v2"
-	"net/http"
 	"net/netip"
 	"time"
 
-	"github.com/liverelay/liverelay/client"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
@@ -24,14 +21,6 @@ const (
 
 // mismatchedAddress is only ever named in a token. It is reserved for documentation (RFC 5737).
 var mismatchedAddress = netip.MustParseAddr("192.0.2.1")
-
-// newBackendClient returns the HTTP client of the app's backend, whose path to the gateways is not shaped.
-func newBackendClient(config *tls.Config) *http.Client {
-	return &http.Client{Timeout: backendTimeout, Transport: &http.Transport{
-		TLSClientConfig: config, MaxConnsPerHost: backendConnectionCount, MaxIdleConnsPerHost: backendConnectionCount,
-		DisableCompression: true,
-	}}
-}
 
 // fetchPass acts as the app's backend: it exchanges a token with the viewer's address for a pass. If token is
 // empty, it signs one.
@@ -51,11 +40,7 @@ func (a *Audience) fetchPass(
 			return "", nil, err
 		}
 	}
-	document, err := client.FetchPass(context.Background(), a.backendClient, a.GatewayURLs[region-1], show, token)
-	if err != nil {
-		return "", nil, err
-	}
-	pass, err := control.ParsePassDocument(document)
+	pass, err := a.passClients[region-1].fetchPass(show, token)
 	return token, pass, err
 }
 
