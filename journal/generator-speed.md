@@ -126,3 +126,15 @@ No run at `cores32` was valid: 0 of 3 for showtime, and 0 of 1 for join-storm.
 | showtime before the relays had overload control | 4 ms for 10 s. Then 51 ms and more, with 27 cores busy on average. |
 | showtime with it, at 10% steal time | At most 15 ms for 20 s, by when 11,660 refused viewers were retrying. That build had a bug that could leave a relay one shard. |
 | join-storm, its first 21 s | 2.8 ms at 5,000 joins/s, and 29 to 33 ms at 10,000. |
+
+## The request for a pass
+Each figure is a share of the generator's samples in 10 s of showtime, with one relay, 100 viewers and 225 joins a second. Both builds ran side by side, three times,
+on 8 vCPUs with a load average of 39 to 67. The runs were invalid, and a profile has only 300 to 480 samples, so the gain is approximate.
+
+| Change | Samples counted | Before, % | After, % |
+|---|---|---|---|
+| The backend requests a pass on one goroutine, and parses it once | The backend, HTTP and the Go scheduler | 19.7, 20.3, 24.2 | 15.5, 14.3, 18.9 |
+| Not kept: no prefetch lists during a join | Those lists | 2.0, 3.8, 4.4 | 1.2, 1.5, 1.9 |
+| | All visits to devices, with the lists | 40.0, 32.1, 36.2 | 37.0, 36.2, 36.4 |
+
+Garbage collection no longer explains showtime's lag at `cores32`: a run without any collection also went from 4 to 51 ms after 10 s.
