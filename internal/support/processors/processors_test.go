@@ -38,7 +38,8 @@ func TestLagRestoresAllProcessorsBeforeTheNextSample(t *testing.T) {
 	const maxCount = 4
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(maxCount))
 	synctest.Test(t, func(t *testing.T) {
-		lagSignal = make(chan struct{}, 1) // Virtual time waits only on the channels of its bubble.
+		// Virtual time waits only on the channels of its bubble.
+		lagSignal, herdSignal = make(chan struct{}, 1), make(chan struct{}, 1)
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		go ScaleWithLoad(ctx)
@@ -65,4 +66,42 @@ func TestOnlyAFullyUsedIntervalIsASaturation(t *testing.T) {
 			t.Errorf("lag signalled at a utilization of %v = %t, expected %t", utilization, actual, expected)
 		}
 	}
+}
+
+func TestOnlyABurstOfRecoveryRequestsRaisesTheHeapGoal(t *testing.T) {
+	const basePercent = 150
+	defer debug.SetGCPercent(debug.SetGCPercent(basePercent))
+	synctest.Test(t, func(t *testing.T) {
+		lagSignal, herdSignal = make(chan struct{}, 1), make(chan struct{}, 1)
+		go ScaleWithLoad(t.Context())
+		time.Sleep(sampleInterval / 2)
+		for _, requestCount := range []int{herdRequestCount - 1, herdRequestCount - 1, herdRequestCount} {
+			for range requestCount {
+				CountRecoveryRequest()
+			}
+			time.Sleep(sampleInterval)
+			heapGoal := readRuntimeMetric("/gc/heap/goal:bytes")
+			if isRaised := heapGoal > maxHeapHeadroom*9/10; isRaised != (requestCount == herdRequestCount) {
+				t.Errorf("heap goal = %d after %d requests in one sample", heapGoal, requestCount)
+			}
+		}
+		time.Sleep(headroomSampleCount * sampleInterval)
+		if percent := readRuntimeMetric("/gc/gogc:percent"); percent != basePercent {
+			t.Errorf("GOGC = %d after the decay, expected %d", percent, basePercent)
+		}
+	})
+}
+
+func TestHeadroomDoesNotGrowWithTheLiveHeap(t *testing.T) {
+	const liveSize = 64 << 20
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	headroom := newHeapHeadroom()
+	headroom.raiseToMax()
+	liveData := make([]byte, liveSize)
+	runtime.GC()
+	headroom.decayByOneSample()
+	if heapGoal := readRuntimeMetric("/gc/heap/goal:bytes"); heapGoal > 3*liveSize+maxHeapHeadroom {
+		t.Errorf("heap goal = %d, expected about %d", heapGoal, 2*liveSize+maxHeapHeadroom)
+	}
+	runtime.KeepAlive(liveData)
 }
