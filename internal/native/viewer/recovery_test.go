@@ -318,3 +318,26 @@ func TestResumeCopyCountFollowsRTT(t *testing.T) {
 		}
 	}
 }
+
+// A busy relay's shards answer out of order, so a probe's offer can follow the refusal of a later resume.
+func TestLateProbeAnswerDoesNotOverrideRetryAfter(t *testing.T) {
+	s := startPlaying(t)
+	busyRelay := s.relays[1]
+	s.dropDatagram = func(d queuedDatagram) bool {
+		busyRelay.isFull = busyRelay.isFull || isRequest(d.data, control.KindResume)
+		return d.relay != busyRelay
+	}
+	s.runFor(maxRelayPause + 4*cleanRTT)
+	if !s.engine.recovery.refusals.isRefused(s.Now(), busyRelay.address) {
+		s.failf("relay %d has not refused a resume", busyRelay.id)
+	}
+	s.engine.recovery.recordProbeAnswer(s.Now(), target{address: busyRelay.address, id: busyRelay.id}, &control.Response{})
+	s.runFor(2 * cleanRTT)
+	if count := len(s.listEvents(EventAttemptStarted, control.KindResume)); count != 1 {
+		s.failf("%d resumes started before the end of the retry-after, expected 1", count)
+	}
+	busyRelay.isFull = false
+	s.dropDatagram = func(d queuedDatagram) bool { return d.relay != busyRelay }
+	s.runFor(3 * time.Second)
+	s.requirePlaying(1, 1)
+}
