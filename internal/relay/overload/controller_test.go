@@ -264,3 +264,17 @@ func TestFailedRestorationHoldsTheRenditions(t *testing.T) {
 		t.Errorf("the hold lasts %v, expected %v", hold.endTime.Sub(now), renditionHoldDuration)
 	}
 }
+
+func TestHerdDegradesNobodyUnlessItsOverloadLasts(t *testing.T) {
+	r := newFluidRelay(1, 200, 0)
+	for index := range 160 {
+		r.viewers[index].IsSettled = false
+	}
+	r.setCapacityShare(0.5)
+	if step := r.runFor(herdDuration); step != StepBatches || r.Plan().ViewerCapacity != 0 {
+		t.Errorf("step = %d and plan = %+v in the first %v, expected only large batches", step, r.Plan(), herdDuration)
+	}
+	if step := r.runFor(time.Second); step != StepSuspension {
+		t.Errorf("step = %d one second later, expected suspended video", step)
+	}
+}
