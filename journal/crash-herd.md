@@ -46,7 +46,7 @@ rest of the media. That costs one more send per resume. Padding all copies would
 
 Without GSO the reply and the packet are still two sends.
 
-## Open: the herd of 6,000 is slower than in 0.1.0
+## The herd of 6,000 was slower in 0.2.0 than in 0.1.0
 One valid run at `cores32` (commit 09d7f57) had a recovery p99 of 2,472 ms, over the limit of 2,000. Its records show that the other relays lacked
 CPU time: they admitted at most 1,850 resumes per 200 ms, refused 1,034 because of their queues, and many viewers resumed twice.
 Four changes since 0.1.0 can each contribute, and none was measured alone at this size:
@@ -77,3 +77,43 @@ polls every 80 ms therefore sends a 3 Mbit/s link less than the show's 2. For 10
 A refill of 300 ms after the first underrun lowered cell_edge's median resettling from 2,081 to 1,274 ms with polls every 25 ms, but raised its frozen time from 1.7% to 2.3%.
 `experiments/playback/longer-refill.patch` has the longer refill. Recovery counts only gaps over 200 ms, which favours a short refill, so we compared resettling too:
 on cell_weak its p95 is 2,491 ms, 2,487 with the longer refill, and 1,728 with the 30 kB.
+
+## With overload control
+We suspected that overload control empties the pinned relay while it fills. The records do not show that. These runs at `cores32` preceded the analysis:
+
+| Build | Steal, % | Herd | Cause |
+|---|---|---|---|
+| Before overload control | 6.6 | 476 | The relay fell silent at 5,200 viewers, and the generator stalled too. See [wake-grid](wake-grid.md). |
+| [Version 2](overload.md#runs) | 4.7 | 6,000 | The other relays took the herd for their capacity, and suspended video: p99 7,582 ms. |
+| Version 3 | 13.8 | 952 | The relay had one shard by mistake, and rightly refused the rest. |
+
+With 16 shards, 6,000 viewers keep the pinned relay about 30% busy.
+
+### Garbage collection
+A surviving relay starts with a live heap under 30 MB, so a herd causes several collections. Each stops the world twice, and on a saturated host it then waits for
+threads that the kernel has preempted. In the first run above, three relays that we checked were stopped for 0.66 to 0.93 s in all, and for up to 134 ms by one collection.
+
+Now 100 probes and resumes within 100 ms restore all processors, and raise the heap goal by 256 MiB. The probes precede most resumes by 200 ms. The headroom decays over 10 s,
+because a goal that fell below the heap at once would make every allocation assist the collector. A permanent ballast would cost every idle relay that memory.
+
+| One run each, seed 3, with tracing | Before | Postponed |
+|---|---|---|
+| Status, and steal in % | pass, 0.5 | pass, 0.7 |
+| Herd | 5,997 | 5,989 |
+| Recovery p99 and mean, ms | 1,174; 52 | 1,099; 40 |
+| Notice the crash, % | 30.9 | 32.7 |
+| Stop-the-world time per relay in the whole run, ms | 47 to 100 | 4 to 16 |
+| Resumes answered 700 ms after the crash | 4,190 | 4,756 |
+
+The pauses are gone. The gain in recovery is within the spread of earlier runs, and no run on a host with much steal time has measured it.
+
+### Two resumes at one relay
+A busy relay's shards answer out of order. A late answer to a probe made the SDK resume again at a relay that had just refused it, and the relay admitted a copy of
+the first resume too. The SDK now ignores a candidate until its retry-after ends.
+
+Both resumes of two round trips in the first run's warm-up were such second resumes. The generator attributes a check to the latest exchange with that relay, whatever its
+connection, so it probably counted the first connection's check. That rule is unchanged, and can only overcount.
+
+### Open: the goals of 1,000 ms and 5%
+For a second, all 32 cores are over 85% busy, with 100 to 170 runnable threads. A relay gets about 2 cores, and its shards wait 60 to 130 ms for one, even without a
+collection. The median resume takes 110 to 170 ms more than its round trip. Nearly all who notice first see a wrong speed. Of the gaps that end after 1,000 ms, nine in ten are on the two slowest links.
