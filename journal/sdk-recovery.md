@@ -77,6 +77,21 @@ It costs 8 more datagrams a second for at most 28 s of an outage.
 
 `BenchmarkFirstFrame` (p99 678 ms), and the needless resumes (0) and 2,102 kbit/s of `BenchmarkNeedlessResumes`, did not change. The real runs were not repeated for this entry.
 
+## The allowance for a slow uplink hid a silent relay
+
+`FuzzOverlappingFaults` passed its usual 500 inputs, and failed in a longer run: the viewer kept a silent relay for up to 11 s. After a packet that
+reports overdue feedback, the viewer waits until a 24 kbit/s uplink would have sent its requests. That included requests that followed the feedback,
+and an unanswered check is retransmitted faster than such an uplink sends, so the wait extended itself. The first guess, a stuck rate controller, was wrong.
+
+| Seeds 0 to 3,999 | Failures |
+|---|---|
+| Before | 6 |
+| Only requests before the relay's latest packet count | 1 of those 6 |
+| **Also, a restart's 1,200 bytes and its round trip bound the uplink's rate** | 0, and 0 in 2,000 more seeds |
+
+In 200 runs on a lossy 24 kbit/s uplink, with a crash or a network change after 12 s of 24, viewers rendered 64,605 frames before and 64,409 after.
+Both are under half of the show's frames: joins and recoveries on such an uplink remain slow.
+
 ## Other decisions
 - After 28 s of silence the relay is about to forget the connection, so each round also repeats one resume. The first round that gets
   through then brings media, and a tunnel costs one ticket however long it is, up to the tickets' lifetime.

@@ -166,6 +166,9 @@ func (e *Engine) handleControl(now time.Time, path udpio.Path, datagram []byte) 
 	if t.hasTimestamp() {
 		// A timestamp is rounded down to a millisecond.
 		elapsed := e.transactions.measureRTT(now, response.Transaction) + time.Millisecond
+		if t.request.Kind == control.KindRestart {
+			e.network.uplink.recordDelivery(control.PaddedRequestSize, elapsed)
+		}
 		e.network.uplink.recordAnswer(now, now.Add(-elapsed))
 	}
 	if t.measuresRTT() && t.region == e.directory.region && e.network.carriesPath(path) {

@@ -114,7 +114,13 @@ func TestOverlappingFaults(t *testing.T) {
 	}
 }
 
-func FuzzOverlappingFaults(f *testing.F) { f.Fuzz(runOverlappingFaults) }
+func FuzzOverlappingFaults(f *testing.F) {
+	// With these seeds, the relay becomes silent after a packet that reports overdue feedback.
+	for _, seed := range []uint64{416, 1379, 1596, 2267, 2357, 3828} {
+		f.Add(seed)
+	}
+	f.Fuzz(runOverlappingFaults)
+}
 
 func runOverlappingFaults(t *testing.T, seed uint64) {
 	s, random := newSimulation(t, pickLink(seed), seed), rand.New(rand.NewPCG(seed, 1))

@@ -24,3 +24,16 @@ func TestSlowLossyUplinkPlays(t *testing.T) {
 		s.requireSeamless()
 	}
 }
+
+// The relay's last packets report overdue feedback, and the check of the new path is retransmitted without end.
+func TestSlowUplinkAllowanceDoesNotHideADeadRelay(t *testing.T) {
+	s := startPlaying(t)
+	s.switchNetwork(0)
+	s.runFor(time.Millisecond)
+	s.dropDatagram = func(d queuedDatagram) bool { return d.direction == link.Uplink }
+	s.runFor(500 * time.Millisecond)
+	s.dropDatagram = nil
+	s.getCurrentRelay().isUnreachable = true
+	s.runFor(time.Second)
+	s.requirePlaying(1, 1)
+}
