@@ -6,33 +6,43 @@ FUZZ_TIME ?= 500x
 export PATH := $(TOOLS)/bin:$(TOOLS)/media/bin:$(PATH)
 export CGO_ENABLED := 0
 
-.PHONY: build test test-packages race fuzz lint lint-tools cross-compile release clean
-.NOTPARALLEL:
+.PHONY: build test test-tools test-packages race race-real-time race-simulations fuzz lint lint-tools cross-compile \
+	release clean
 
 build:
 	go build -o bin/ ./cmd/...
 
-test: lint cross-compile test-packages race fuzz
+# Only the stages that do not depend on real time run concurrently.
+test: test-tools
+	$(MAKE) -j 3 fuzz race-simulations lint cross-compile
+	$(MAKE) test-packages
+	$(MAKE) race-real-time
+
+test-tools:
+	scripts/install-tools.sh "$(TOOLS)" test
 
 # The e2e tests play media in real time, partly from relays of low CPU priority, so they run after the
 # other packages, whose simulations use every core. Go's test cache misses the binaries that they build.
-test-packages:
-	scripts/install-tools.sh "$(TOOLS)" test
+test-packages: test-tools
 	go test -timeout 20m $$(go list ./... | grep -v '/e2e$$')
 	go -C experiments test ./...
 	go test -count 1 -parallel 4 -timeout 30m ./e2e
 
+race: race-simulations race-real-time
+race-simulations race-real-time: export CGO_ENABLED := 1
+
 # The concurrent packages without their single-threaded simulations, and one fault scenario with instrumented nodes.
-# Go 1.26 has one race context for all timers of a synctest bubble, and crashes if two threads receive from expired
-# timers at once. The packages that simulate many nodes in one bubble therefore run on one thread.
 CONCURRENT_PACKAGES := ./client ./internal/media ./internal/webrtc/peer \
 	$(patsubst %,./internal/%/...,access cluster gateway ingest node relay store support transport) \
 	$(patsubst %,./internal/loadtest/%,emulator nodenet proxy)
-race: export CGO_ENABLED := 1
-race:
+race-real-time:
 	go test -race $$(go list $(CONCURRENT_PACKAGES) | grep -v -E '/(cascade|isolation|relay|relaylink|storesim)$$')
-	go test -race -cpu 1 -skip 'Crowd|FewJoins' ./internal/cluster/cascade ./internal/cluster/isolation
 	GOFLAGS=-race go test -count 1 -run TestFaultScenarioKeepsEverySafetyPromise ./e2e
+
+# Go 1.26 has one race context for all timers of a synctest bubble, and crashes if two threads receive from expired
+# timers at once. The packages that simulate many nodes in one bubble therefore run on one thread.
+race-simulations:
+	go test -race -cpu 1 -skip 'Crowd|FewJoins' ./internal/cluster/cascade ./internal/cluster/isolation
 
 fuzz:
 	scripts/fuzz.sh "$(FUZZ_TIME)"
