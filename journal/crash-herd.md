@@ -87,7 +87,8 @@ We suspected that overload control empties the pinned relay while it fills. The 
 | [Version 2](overload.md#runs) | 4.7 | 6,000 | The other relays took the herd for their capacity, and suspended video: p99 7,582 ms. |
 | Version 3 | 13.8 | 952 | The relay had one shard by mistake, and rightly refused the rest. |
 
-With 16 shards, 6,000 viewers keep the pinned relay about 30% busy.
+With 16 shards, 6,000 viewers keep the pinned relay about 30% busy. On another machine, commit b464267 passed with a full herd on 3 of 3 seeds:
+recovery p99 was 1,663 to 1,754 ms, and 38 to 59% noticed. All runs in this section had relays at niceness 10, not under `SCHED_IDLE`.
 
 ### Garbage collection
 A surviving relay starts with a live heap under 30 MB, so a herd causes several collections. Each stops the world twice, and on a saturated host it then waits for
