@@ -59,10 +59,10 @@ viewer impaired or without a first frame after the limit. The controller has cha
 
 | Seeds | Failure | Cause | State |
 |---|---|---|---|
-| 405, 736, 813 | Lower renditions for 1 to 2 s beyond the 5 s of spare CPU | One saturated sample of 100 ms prolongs the rendition hold. | Open |
-| 242, 482 | The same | A limit eased but stayed, so the capacity grew by at most 22% a second. | Open |
-| 538 | The same | A herd arrived as pauses ended. The relay was too busy to probe, and kept a capacity of 14 while it carried 65 viewers. | Open |
-| 812, 985 | One viewer has a lower rendition 11 to 14 s after pauses of over 2 s | Not reproduced in 11 runs of each, 10 of them with the patch below. Probably `RenditionPolicy` takes the relay's backlog for a slow link, and doubles its upgrade delay. | Open |
+| 405, 736, 813 | Lower renditions for 1 to 2 s beyond the 5 s of spare CPU | One saturated sample of 100 ms prolongs the rendition hold. | Fixed below. 736 still fails, for another cause. |
+| 242, 482 | The same | A limit eased but stayed, so the capacity grew by at most 22% a second. | Fixed below |
+| 538 | The same | A herd arrived as pauses ended. The relay was too busy to probe, and kept a capacity of 14 while it carried 65 viewers. | Fixed below |
+| 812, 985 | One viewer has a lower rendition 11 to 14 s after pauses of over 2 s | In 812, the sender took its own stalls for a slow link. The first guess, a doubled upgrade delay, was wrong: it stayed at 4 s. 985 did not fail again. | Fixed below |
 
 Of the first six, only 405 and 482 failed again when traced. The other causes come from runs of those seeds that passed narrowly, and from an earlier failure of 242.
 
@@ -87,6 +87,27 @@ But a relay cannot tell an eased limit from a steady one without trying, and eac
 | All four | 13.8% | 12.4% |
 
 Single runs differ by up to 10 points, so the rows of single parts are uncertain. The fourth part seems free, but its gain was not measured alone.
+
+### Restoration without that cost
+| Change | Evidence |
+|---|---|
+| After 3.5 s without 300 ms of saturation, a relay under 75% busy ends the hold, and its capacity is at least the demand. Waits of 40 to 110 ms, which an exhausted quota causes, prevent that for 2.2 s. | The slow seeds had stolen time or pauses, where idle time is real. A longer wait cancels the exception, because the pauses of 134 ms in 242 also appeared as 74 ms. |
+| The capacity is at least 85% of a punctual load. | The fourth part above. |
+| A train with a send gap 50 ms beyond the pacer's is only a lower bound of the link. | In 812, estimates of 30 Mbit/s links fell to 0.5 Mbit/s. The lowest in 6 runs is now 3.7. |
+| A hidden queue needs a second of regular reports, and more than two lost datagrams. | Unread reports raised a new path's RTT to 525 ms. One or two random losses then limited it to 180 or 290 kbit/s, and the top rendition took 12 s. |
+| Fast playback of under 200 ms does not start the swing interval if another follows. | 2 of 11 runs of 812 had a third swing. Passing runs showed such brief starts. No failing run was traced. |
+
+Mean impaired seconds in the brownout, whose standard error over 24 seeds is about 1 point:
+
+| Variant | Seeds | Quota 0.8 | Quota 0.5 |
+|---|---|---|---|
+| Unchanged (093911c) | 24 | 8.6% | 15.5% |
+| The first two changes, without the exception for a quota | 12 | 9.2% | 17.5% |
+| **All five** | 24 | 7.4% | 15.9% |
+
+With all five, 242 passed 6 runs, 812 passed 3, and 405, 482, 538, 813 and 985 one each. **736 failed 4 of 11.** Under a CPU speed of 0.24, its relays are 80% to 90% busy by
+their own clocks, and saturated for 400 ms, while the monitor already counts spare CPU. They would have to restore 1.1 s after the fault, and take 3 s. Why the two measurements differ
+is not known. The tick of 2 ms may lengthen the busy time.
 
 ## Mistakes in the simulation
 | Mistake | Symptom | Correction |

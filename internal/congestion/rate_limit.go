@@ -1,6 +1,10 @@
 package congestion
 
-import "time"
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+)
 
 // journal/congestion-control.md has the measurements behind these values.
 const (
@@ -37,6 +41,8 @@ const (
 	minHiddenQueueRTT    = 320 * time.Millisecond
 	maxHiddenQueueRTT    = 550 * time.Millisecond
 	hiddenQueueLossRatio = 0.05
+	// Of few packets, two random losses exceed hiddenQueueLossRatio.
+	maxRandomLostBytes = 2 * udpio.MaxDatagramSize
 	// A route change undoes the signals that its delay has caused, unless there is more loss than routeChangeLossRatio.
 	routeChangeLossRatio = 0.01
 	// startDuration covers a keyframe and a backlog.
@@ -73,6 +79,8 @@ const (
 type rateLimit struct {
 	rate                          float64
 	age, decreaseTime, updateTime time.Duration
+	// reportGapTime is when a report last followed the previous one by more than deliveryInterval.
+	reportGapTime time.Duration
 	// background covers the packets that met no queue.
 	background lossAverage
 	score      float64
@@ -132,6 +140,9 @@ func (l *rateLimit) addScore(packet Packet, score float64) {
 // finishReport applies the signal, if there is one. pacingRate is what the sender would use without the limit.
 func (l *rateLimit) finishReport(now, rtt time.Duration, pacingRate, minRate float64) {
 	elapsed := min(now-l.updateTime, deliveryInterval)
+	if l.age > 0 && now-l.updateTime > deliveryInterval {
+		l.reportGapTime = now
+	}
 	l.updateTime = now
 	l.age += elapsed
 	l.recent.duration += elapsed
@@ -142,7 +153,7 @@ func (l *rateLimit) finishReport(now, rtt time.Duration, pacingRate, minRate flo
 	switch {
 	case l.signal != signalNone:
 		l.decreaseRate(now, pacingRate, minRate)
-	case l.hasHiddenQueue(rtt) && now-l.decreaseTime > deliveryInterval:
+	case l.hasHiddenQueue(now, rtt) && now-l.decreaseTime > deliveryInterval:
 		l.rate, l.state, l.decreaseTime = max(l.sustainedLimit(), minRate), stateCongested, now
 	case l.state == stateCongested:
 		l.rate += additiveIncrease * elapsed.Seconds()
@@ -154,9 +165,10 @@ func (l *rateLimit) finishReport(now, rtt time.Duration, pacingRate, minRate flo
 	l.sustained.shorten(sustainedInterval)
 }
 
-func (l *rateLimit) hasHiddenQueue(rtt time.Duration) bool {
-	return rtt > minHiddenQueueRTT && rtt < maxHiddenQueueRTT && l.age > sustainedInterval/2 &&
-		l.sustained.hasLossRatioAbove(hiddenQueueLossRatio)
+// hasHiddenQueue requires regular reports, because rtt includes the time for which a stalled sender has not read them.
+func (l *rateLimit) hasHiddenQueue(now, rtt time.Duration) bool {
+	return rtt > minHiddenQueueRTT && rtt < maxHiddenQueueRTT && min(l.age, now-l.reportGapTime) > sustainedInterval/2 &&
+		l.sustained.lostBytes > maxRandomLostBytes && l.sustained.hasLossRatioAbove(hiddenQueueLossRatio)
 }
 
 func (l *rateLimit) sustainedLimit() float64 {

@@ -32,3 +32,30 @@ func TestTwoUnderrunsCauseNoThirdSwingWithin10Seconds(t *testing.T) {
 		}
 	}
 }
+
+func TestSwingIntervalStartsWithAudibleFastPlayback(t *testing.T) {
+	const target, maxStretch = 900 * time.Millisecond, 0.05
+	early := bufferState{target: target, excess: -target / 2, level: target}
+	late := bufferState{target: target, excess: 2 * largeExcess, level: target}
+	lateAndEmpty := bufferState{target: target, excess: 2 * largeExcess}
+	for firstFastDuration, expected := range map[time.Duration]float64{
+		audibleDuration / 2: 1 + gentleStretch, 2 * audibleDuration: 1 + maxStretch,
+	} {
+		var controller speedController
+		now, speed := time.Duration(0), 1.0
+		runFor := func(duration time.Duration, state bufferState) {
+			for end := now + duration; now < end; now += controlInterval {
+				speed = controller.chooseSpeed(now, state, speed, maxStretch)
+			}
+		}
+		runFor(time.Second, early)
+		runFor(firstFastDuration, late)
+		runFor(2*time.Second, lateAndEmpty)
+		runFor(time.Second, late)
+		runFor(time.Second, early)
+		runFor(7*time.Second, late)
+		if speed != expected {
+			t.Errorf("firstFastDuration = %v: speed = %v, expected %v", firstFastDuration, speed, expected)
+		}
+	}
+}

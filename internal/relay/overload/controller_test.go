@@ -220,6 +220,25 @@ func TestThrottledRelayThatNeverSaturatesRestoresItsViewers(t *testing.T) {
 	}
 }
 
+func TestSpareCPUEndsDegradationUnlessAQuotaCausesWaits(t *testing.T) {
+	for pause, expectsDegradation := range map[time.Duration]bool{
+		0: false, 70 * time.Millisecond: true, 130 * time.Millisecond: false,
+	} {
+		r := newFluidRelay(1, 200, 1)
+		r.setCapacityShare(0.3)
+		r.runFor(3 * time.Second)
+		r.setCapacityShare(3)
+		for range 4 {
+			r.RecordHostSample(HostSample{UsedCores: 0.01})
+			r.runSample(pause)
+			r.runFor(time.Second - sampleInterval)
+		}
+		if step := r.Plan().Step; (step >= StepRenditions) != expectsDegradation {
+			t.Errorf("pause = %v: step = %d after 4 s, expected degradation: %v", pause, step, expectsDegradation)
+		}
+	}
+}
+
 func TestUplinkIsFullOnlyWithEvidenceBeyondSlowLinks(t *testing.T) {
 	for name, test := range map[string]struct {
 		congestedCount, addressCount int

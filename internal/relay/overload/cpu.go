@@ -60,6 +60,12 @@ const (
 	// quotaHeadroom times the demand, so that the relay restores its viewers but is not refilled.
 	quotaMemory   = time.Minute
 	quotaHeadroom = 1.1
+	// A relay has spare CPU time after spareDuration without minSampleCount consecutive saturated samples, if its mean
+	// busy share is below batchingBusyShare. A wait from minThrottleWait to maxThrottleWait, a little over a quota's
+	// usual period, suggests an exhausted quota, under which idle time proves little.
+	spareDuration   = 3500 * time.Millisecond
+	minThrottleWait = 40 * time.Millisecond
+	maxThrottleWait = 110 * time.Millisecond
 	// maxCapacity exceeds the load of any relay. An estimate that reaches it is forgotten.
 	maxCapacity = 1e12
 )
@@ -107,12 +113,19 @@ type cpuEstimator struct {
 	// throttleTime is when the shards last waited for a CPU, as under a quota.
 	throttleTime               time.Time
 	pauseTime, pauseExcuseTime time.Time
+	// throttleWaitTime is when a Sample last had a Pause from minThrottleWait to maxThrottleWait.
+	throttleWaitTime time.Time
 }
 
 func (e *cpuEstimator) update(now time.Time, total *Sample) {
 	e.severity = severityNone
 	weight := 1 - math.Exp(-float64(total.Duration)/float64(smoothingDuration))
 	e.meanLoad += weight * (total.carriedLoad() - e.meanLoad)
+	if total.Pause > maxThrottleWait {
+		e.throttleWaitTime = time.Time{} // The shorter waits were probably the ends of such pauses.
+	} else if total.Pause >= minThrottleWait {
+		e.throttleWaitTime = now
+	}
 	if e.isAfterSinglePause(now, total.Pause) {
 		e.saturatedCount, e.lateness = 0, 0
 		return
@@ -123,8 +136,28 @@ func (e *cpuEstimator) update(now time.Time, total *Sample) {
 	case e.lateness > 0:
 		e.lowerCapacity(now, total)
 	case now.Sub(e.lateTime) >= episodeGap:
-		e.capacity = growCapacity(e.capacity, e.chooseProbeRate(now, total), max(total.Duration-total.Pause, 0))
+		e.raiseCapacity(now, total)
 	}
+}
+
+// raiseCapacity probes, and replaces an estimate that later measurements contradict.
+func (e *cpuEstimator) raiseCapacity(now time.Time, total *Sample) {
+	e.capacity = growCapacity(e.capacity, e.chooseProbeRate(now, total), max(total.Duration-total.Pause, 0))
+	if e.capacity == 0 {
+		return
+	}
+	if now.Sub(e.lateTime) >= renditionDelay {
+		e.capacity = max(e.capacity, usableShare*e.meanLoad) // meanLoad has caused no late video.
+	}
+	if e.hasSpareCPU(now) && total.loweredCount+total.suspendedCount > 0 {
+		e.capacity = max(e.capacity, float64(total.demand))
+	}
+}
+
+// hasSpareCPU reports whether the measurements no longer justify any degradation.
+func (e *cpuEstimator) hasSpareCPU(now time.Time) bool {
+	return now.Sub(e.sustainedTime) >= spareDuration && now.Sub(e.throttleWaitTime) >= throttleMemory &&
+		e.saturatedCount == 0 && e.meanBusyShare < batchingBusyShare
 }
 
 // isAfterSinglePause gives the backlog of a pause twice its duration, which suffices up to two thirds of the capacity.
@@ -165,7 +198,7 @@ func (e *cpuEstimator) recordSaturation(now time.Time, total *Sample) {
 
 // isNearLimit reports whether keyframes still saturate a relay that is throttled or mostly busy.
 func (e *cpuEstimator) isNearLimit(now time.Time) bool {
-	return now.Sub(e.saturationTime) < throttleMemory &&
+	return now.Sub(e.saturationTime) < throttleMemory && !e.hasSpareCPU(now) &&
 		(now.Sub(e.throttleTime) < throttleMemory || e.meanBusyShare > batchingBusyShare)
 }
 
