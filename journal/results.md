@@ -4,6 +4,8 @@ In order, on 32-vCPU virtual machines with other tenants. `cores8` ran on 8 of t
 violation. "Invalid" means generator lag over 20 ms. generator-speed.md, forwarding.md, join-storm.md, crash-herd.md and
 baseline.md have the runs that compared variants.
 
+The latest runs are [after release 0.2.0](#after-release-020), with the [open failures](#open-failures). The [figures of earlier releases](#figures-of-earlier-releases) come last.
+
 ## During development
 
 | Scenario | Scale | Status | Note |
@@ -106,7 +108,7 @@ a pair is the first frame's p50 / p99 in ms. Each commit ran on another machine.
 | | showtime of 0.1.0 with its own generator, after each of those | cores32 | aborted, pass, pass | The first ran out of descriptors at a lag of 1,639. Then 182 / 702 and 181 / 697. |
 | | showtime with flags, on another machine | cores32 | pass | 111 / 459, lag 3.25. A first frame took 1.03 round trips. |
 
-### Open failures
+### Failures that were open in 0.2.0
 
 - **Amplification.** The two failed runs' records were lost with their machine. We do not know whether a relay exceeded the limit, or the
   overloaded generator miscounted. No other run in this table had a violation, at lags of up to 798 ms. One candidate is
@@ -147,3 +149,338 @@ The soak's audit found 13,077 tickets and 758 resumes before their quorum, from 
 monotonic clock, and that build did not yet record the drift. Both counts are 0 with an allowance of 80 s, so every ticket and resume had its quorum, but
 this run cannot show their order. The other checks and both limits passed. Between minutes 10 to 15 and 25 to 30, a relay went from 44.9 to 45.3 MiB,
 from 117 to 109 goroutines, and from 46 to 43 descriptors.
+
+## After release 0.2.0
+
+All ran with `--max-runs 1` on 32-vCPU AMD EPYC machines. Lag is the generator's p99 in ms, and steal is a percentage of the busy time. The runs that compared variants are in
+[overload](overload.md#runs), [wake-grid](wake-grid.md), [crash-herd](crash-herd.md#with-overload-control) and [generator-speed](generator-speed.md), which has three invalid showtime runs
+and an invalid join-storm run at `cores32`. No scenario below ran on de8c9e6, which restores renditions sooner after a CPU shortage.
+
+### b464267 alternating with 0.2.0, at `cores32`
+
+Each build had its own load tool, and no flags. The relays of b464267 ran at niceness 10. A pair is p50 / p99 in ms.
+
+| showtime | Seed | Status | Steal | Lag | First frame | Unanswered, % | Impaired, % |
+|---|---|---|---|---|---|---|---|
+| b464267 | 101 | pass | 0.3 | 8 | 115 / 473 | 0 | 0.24 |
+| | 102 | pass | 1.2 | 7 | 115 / 469 | 0 | 0.23 |
+| | 103 | pass | 0.2 | 5 | 113 / 460 | 0 | 0.21 |
+| 0.2.0 | 101 | **fail** | 52.5 | 2,000 | never | 96.2 | 99.5 |
+| | 102 | invalid | 0.3 | 751 | 136 / 4,133 | 0.30 | 20.8 |
+| | 103 | invalid | 1.0 | 1,262 | 245 / 9,401 | 4.27 | 38.8 |
+
+The failure was `amplification_exceeded` 250, under the audit of 0.2.0, on a host that withheld half of the CPU time. That audit has [false violations](audit.md#false-violations-and-checks-that-were-too-weak)
+when a relay answers late. We did not check that these were such.
+
+| join-storm | Seed | Status | Steal | Lag | First frame | From the admitted attempt | Unanswered, % |
+|---|---|---|---|---|---|---|---|
+| b464267 | 101 | invalid | 0.1 | 24 | 354 / 1,314 | 201 / 846 | 0 |
+| | 102 | pass | 0.2 | 16 | 288 / 1,188 | 189 / 831 | 0 |
+| | 103 | pass | 0.2 | 17 | 301 / 1,255 | 194 / 839 | 0 |
+| 0.2.0 | 101 | invalid | 1.0 | 494 | 500 / 8,172 | 259 / 1,998 | 0.022 |
+| | 102 | invalid | 0.0 | 284 | 400 / 2,755 | 221 / 1,276 | 0.003 |
+| | 103 | invalid | 0.4 | 458 | 457 / 4,555 | 240 / 1,844 | 0.011 |
+
+| crash-herd | Seed | Status | Steal | Lag | Herd | Recovery | Noticed, % |
+|---|---|---|---|---|---|---|---|
+| b464267 | 101 | pass | 0.3 | 10 | 5,996 | 0 / 1,700 | 37.8 |
+| | 102 | pass | 1.1 | 13 | 5,998 | 0 / 1,754 | 59.3 |
+| | 103 | pass | 0.3 | 10 | 5,995 | 0 / 1,663 | 41.0 |
+| 0.2.0 | 101 | invalid | 6.0 | 26 | 23 | 124 / 748 | 87.0 |
+| | 102 | **fail**, also with a resume of 2 round trips | 0.2 | 12 | 5,997 | 0 / 2,282 | 66.1 |
+| | 103 | **fail** | 0.5 | 9 | 5,995 | 0 / 2,433 | 56.1 |
+
+### 46f994f
+
+At `cores8`, four at a time, unless a row names `cores32`. No run had a lag over 4.5 ms or a safety violation. "In the fault" is seconds 10 to 35 of brownout.
+Its first frame p99 is "never" when over 1% of the joiners give up.
+
+| Run | Seed | Status | Steal | Peak viewers | First frame p99, ms | Impaired, % | In the fault | Viewers per core |
+|---|---|---|---|---|---|---|---|---|
+| experience | 101 | pass | 4.1 | 1,154 | 546 | 1.28 |  | 1,006 |
+| experience | 102 | pass | 4.1 | 1,151 | 470 | 1.31 |  | 989 |
+| experience | 103 | pass | 3.7 | 1,118 | 595 | 1.24 |  | 970 |
+| cellular | 101 | pass | 3.6 | 1,152 | 368 | 1.60 |  | 903 |
+| cellular | 102 | pass | 3.6 | 1,153 | 420 | 1.77 |  | 934 |
+| cellular | 103 | pass | 3.6 | 1,126 | 528 | 1.83 |  | 908 |
+| brownout | 101 | pass | 18.0 | 870 | never | 3.57 | 9.6 | 1,292 |
+| brownout | 102 | pass | 8.3 | 869 | never | 5.43 | 13.3 | 1,283 |
+| brownout | 103 | pass | 1.3 | 885 | never | 5.64 | 14.6 | 1,261 |
+| sale-peak | 101 | pass | 1.4 | 907 | 814 | 1.21 |  | 916 |
+| sale-peak | 102 | pass | 1.4 | 904 | 824 | 1.27 |  | 903 |
+| sale-peak | 103 | pass | 0.8 | 889 | 757 | 1.55 |  | 925 |
+| gray-failures | 101 | pass | 16.0 | 1,056 | 992 | 0.61 |  | 721 |
+| gray-failures | 102 | pass | 16.1 | 1,078 | 870 | 0.89 |  | 723 |
+| gray-failures | 103 | pass | 16.0 | 1,041 | 842 | 0.76 |  | 728 |
+| brownout, `cores32` | 101 | pass | 0.1 | 5,453 | never | 6.32 | 17.2 | 1,350 |
+| brownout, SDK and load tool of 0.2.0 | 10 | pass |  | 883 | never | 11.89 | 30.4 | 1,138 |
+| brownout, WHEP | 10 | **fail** | 0.8 | 899 | 2,953 | 69.23 | 98.8 | 725 |
+| split-ownership | 4 | partial | 3.9 | 972 | 815 | 0.40 |  | 980 |
+| showtime, `cores32`, `SCHED_IDLE` | 1 | pass | 0.3 | 5,536 | 466 | 0.20 |  | 625 |
+| 35 s of brownout at 1.2 | 10 | partial | 0.3 | 852 | 471 | 0.14 | 0.2 | 1,067 |
+| 35 s of brownout at 1.0 | 10 | partial | 1.7 | 852 | 476 | 0.26 | 0.3 | 1,118 |
+| 35 s of brownout at 0.8 | 10 | pass | 7.8 | 852 | 2,849 | 5.12 | 7.1 | 1,377 |
+| 35 s of brownout at 0.6 | 10 | pass | 3.8 | 846 | never | 8.58 | 11.8 | 1,456 |
+| 35 s of brownout at 0.45 | 10 | pass | 3.8 | 836 | never | 22.12 | 30.5 | 1,472 |
+| 35 s of brownout at 0.3 | 10 | **fail** | 4.0 | 816 | never | 67.99 | 93.5 | 797 |
+| 35 s of brownout at 1.2, 0.2.0 | 10 | pass |  | 852 | 460 | 0.13 | 0.1 | 919 |
+| 35 s of brownout at 1.0, 0.2.0 | 10 | pass |  | 852 | 495 | 0.15 | 0.2 | 950 |
+| 35 s of brownout at 0.8, 0.2.0 | 10 | **fail** |  | 818 | never | 35.60 | 49.0 | 875 |
+| 35 s of brownout at 0.6, 0.2.0 | 10 | **fail** |  | 816 | never | 67.85 | 93.4 | 592 |
+| 35 s of brownout at 0.45, 0.2.0 | 10 | **fail** |  | 816 | never | 69.92 | 96.2 | 489 |
+| 35 s of brownout at 0.3, 0.2.0 | 10 | **fail** |  | 816 | never | 70.12 | 96.5 | 506 |
+
+split-ownership is partial with 291 of the 300 samples that its recovery p99 (1,040 ms) needs. The two partial brownouts had no sample of `resume_round_trips`.
+An [earlier run](overload.md#runs) with the SDK of 0.2.0 **failed**, with 0.70 resumes per viewer-minute against 0.5. This one had 0.17.
+
+### Ladders and settling, before and after
+
+Three seeds each at `cores8`. The figures of 0.2.0 are from 09d7f57, with other seeds on another machine. Its scorer allowed a speed error of 10%, and today's allows 5.5%.
+[sharing](sharing.md#ladders) compares both in simulation.
+
+| | 0.2.0 | 46f994f | Goal |
+|---|---|---|---|
+| cellular: first frame p99, ms | 601–1,165 | 368–528 | 700 |
+| Settled p50, ms | 402–432 | 282–306 | |
+| Settled p95, ms | 2,070–2,172 | 779–1,116 | 1,200 |
+| Load offered to a bottleneck over its capacity, p95 | 1.05–1.17 | 1.08–1.14 | 1.05 |
+| Impaired seconds, % | 1.6–1.8 | 1.6–1.8 | 1.5 |
+| Stalls, ms per minute | 481–490 | 449–551 | 300 |
+| Damaged audio, ms per minute | 191–235 | 181–212 | 150 |
+| Video, kbit/s | 1,732–1,741 | 1,715–1,735 | 1,650 |
+| experience: settled p50, ms | 233–253 | 322–342 | 300 |
+| Settled p95, ms | 641–922 | 1,476–1,674 | 1,000 |
+
+With simulcast, the p95 of settling halved, but it is still 2.7 to 4.0 s in the crowded cells and 2.4 to 3.7 s on lte_driving. The offered load and the stalls did not improve.
+Without simulcast, settling is later, as the simulation of the [speed cap](speed-cap.md) predicted.
+
+### Open failures
+
+- **Collapse at 30% of the CPU time.** 93.5% of the seconds were impaired and 73.4% of the attempts unanswered, much as in 0.2.0. We have not analysed that run.
+- **WHEP fails brownout,** with 0.198% unanswered against 0.1, and on all four limits on impaired seconds. Half of its seconds are impaired before the fault.
+- **The SDK of 0.2.0 failed one of its last two brownouts,** by resuming too often. The later pass is no evidence of a fix.
+- **The herd** passes, but [misses its goals](crash-herd.md) of 1,000 ms and 5%.
+- **join-storm at `cores32`** is at the generator's limit, so one run of three was invalid.
+- **split-ownership** has no complete run, and `stale_send_ms` p99 is [still 10.3 s](#stale-sends).
+- **Not repeated:** the peers, browsers, store, rooflines, showtime's variants and the soak.
+
+## Figures of earlier releases
+
+These were in the manual of 0.2.0. A range covers at least three runs, and bold figures missed their goal. The baseline is commit 48171e4.
+"The two flags" are `--gro --node-env GOMAXPROCS=2`. Only 4 of 15 showtime runs at `cores32` were valid.
+
+### What viewers see and hear
+
+Both scenarios play video and audio to about 1,170 viewers at the peak, at `cores8`. All joiners stay to watch. Release 0.2.0 passes both
+with three seeds each. Release 0.1.0 failed both, with two seeds each. Bold figures **miss** their goal in at least one run.
+
+`experience.toml` uses the links above, with network changes, a relay that pauses for 200 ms, a crash and an isolated relay.
+
+| | 0.2.0 | 0.1.0 | Goal |
+|---|---|---|---|
+| Tap to settled playback, p50, ms | 233–253 | 1,959–1,978 | 300 |
+| The same, p95 | 641–922 | Never | 1,000 |
+| Impaired seconds before the relay is isolated, % | 0.21–0.35 | 7.0–7.7 | 1 |
+| Impaired seconds in the whole run, % | 1.1–1.3 | 18.1–18.6 | |
+| Viewers who notice their relay's crash, % | **2.0–4.0** | 51–54 | 3 |
+| Viewers who notice their network switch, % | 20–28 | 98–100 | 30 |
+| Viewers who reconnect during the pause, % | 4.3–8.4 | 30–33 | 10 |
+| Damaged audio in the whole run, ms per minute | 231–356 | 7,695–8,001 | |
+| Live delay p95, ms | 991–998 | 655–665 | 1,000 |
+| Egress over stream, for viewers without a disruption | 1.08 | | 1.15 |
+
+`cellular.toml` plays simulcast over links whose rate varies, with bursty loss, crowded cells and a relay whose uplink shrinks.
+
+| | 0.2.0 | 0.1.0 | Goal |
+|---|---|---|---|
+| First frame p99, ms | **601–1,165** | 1,659–1,983 | 700 |
+| Tap to settled playback, p50, ms | 402–432 | 2,382–2,413 | |
+| The same, p95 | **2,070–2,172** | Never | 1,200 |
+| Impaired seconds, % | **1.6–1.8** | 22.9–24.4 | 1.5 |
+| Stalls, ms per minute | **481–490** | 2,392–2,876 | 300 |
+| Damaged audio, ms per minute | **191–235** | 1,029–1,040 | 150 |
+| Video, kbit/s | 1,732–1,741 | 1,710–1,714 | 1,650 |
+| Load offered to a bottleneck over its capacity, p95 | **1.05–1.17** | 2.29–2.43 | 1.05 |
+| Live delay p95, ms | 885–895 | 655–658 | 1,000 |
+
+The smoother playback costs 230 to 340 ms of live delay at p95.
+
+No parameter was tuned to the next two scenarios. `untuned-commute.toml` has a phone encoder with long GOPs, watched on trains.
+`untuned-sports.toml` has 50 frames a second, on home lines, policed plans and satellite links. Each column is one run at `cores8`.
+
+| | Commute | With 0.1.0 | Sports | With 0.1.0 | Goal |
+|---|---|---|---|---|---|
+| First frame p99, ms | 1,155 | 2,174 | 181 | 776 | 1,500 |
+| Tap to settled playback, p50, ms | 481 | 6,147 | 192 | 1,834 | |
+| The same, p95 | **3,247** | Never | 2,367 | 6,214 | 3,000 |
+| Impaired seconds, % | 3.9 | 65.3 | 4.3 | 10.4 | 5 |
+| Viewers who notice their relay's crash, % | **16.6** | 98.8 | | | 10 |
+| Video, kbit/s | 933 | 987 | 2,715 | 2,777 | 840; 2,450 |
+| Load offered to a bottleneck over its capacity, p95 | **1.24** | 1.57 | 0.90 | 1.13 | 1.2 |
+| Live delay p95, ms | 1,053 | 1,053 | 868 | 548 | 1,500 |
+
+### First frame
+
+In `showtime.toml`, SDK viewers join for 30 s. Each has a pass that names its correct address. The call that fetches it counts in the time.
+Keyframes have 50 to 70 kB, and there is no audio. Most joiners are probes, which leave at their first frame: 97% at `cores32`, whose peak
+is 5,500 viewers, and 98% at `cores8`, whose peak is 980.
+
+```sh
+bin/liverelay-load run scenarios/showtime.toml --scale cores32 --gro --node-env GOMAXPROCS=2 --output-dir results
+```
+
+| Tap to first frame, ms | p50 | p99 | p50 of 0.1.0 | p99 of 0.1.0 |
+|---|---|---|---|---|
+| `cores32`: 5,000 joins/s, the valid runs of several commits | 110–112 | **452–606** | 181–186 | 697–703 |
+| `cores8`: 1,250 joins/s, two runs without the two flags | 111–115 | 453–459 | 177–178 | 691–695 |
+| Goal | 115 | 470 | | |
+
+At `cores32`, the generator and the nodes nearly fill the machine. No run was valid without the two flags, and with them most runs were
+still invalid from generator lag. Release 0.1.0 needs no flags. Only one valid run alternated with it on one machine: 112 and 606 ms,
+between two runs of 0.1.0 with 181–182 and 697–702 ms. Two runs with a lag of 2 s or more **failed** the audit's amplification check,
+for a [cause that is not known](#failures-that-were-open-in-020).
+
+| One run at `cores32`, ms | wifi | cell_good | cell_weak | cell_edge |
+|---|---|---|---|---|
+| p50 | 68 | 113 | 259 | 439 |
+| p99 | 244 | 328 | 544 | 859 |
+
+`scripts/showtime-variant.sh VARIANT > variant.toml` writes the variants below. Each row is one run at `cores8` with the two flags.
+
+| Variant | First frame p50, ms | p99 | Settled p50 | p95 | First frame goal |
+|---|---|---|---|---|---|
+| None | 110 | 453 | 339 | 790 | 115, 470 |
+| `no-pass`: no viewer has a pass | 179 | 696 | 427 | 925 | 181, 696 |
+| `wrong-address-10`: 10% of the passes name another address | 110 | 461 | 332 | 799 | |
+| `wrong-address-20`: 20% do | 111 | 586 | 332 | 798 | |
+| `simulcast`: the lowest rendition has 12 kB keyframes | 82 | 299 | 492 | 2,190 | 90, 350 |
+
+### Faults
+
+| Scenario and metric | 0.2.0, one run each | 0.1.0 | Goal |
+|---|---|---|---|
+| A relay with 6,000 viewers and a store replica crash (`crash-herd.toml`, `cores32`): recovery p50, ms | 0 | 0 | 0 |
+| Recovery p99 | **2,472**, which **fails** the limit of 2,000 | 980–1,348 | 1,000 |
+| Recovery p99 with 1,000 viewers (`cores8`) | **1,242** | 826–948 | 1,000 |
+| Round trips of a resume in these runs, at most | 1 | 1 | 1 |
+| Recovery from a network change or outage (`showtime.toml`, `cores32`), p95 | 447 | 328–429 | 500 |
+
+In the crash of a relay with 6,000 viewers, 62% of them notice it.
+
+`split-ownership.toml` passes at `cores8`. Its `stale_send_ms` has a p99 of 10 to 15 s in two runs, against a goal of 200 ms. That metric
+also counts a viewer who declines a resume and keeps playing from its old relay.
+
+### Forwarding
+
+`steady.toml` has one 2 Mbit/s show, with loss, feedback, pacing and repair. `marketplace.toml` has 40 shows in two regions, and viewers
+who swipe between them. Viewers per core includes the origin's CPU time. Both columns used the SDK of 0.2.0 on the same machine, at `cores8`.
+
+| | 0.2.0 | Nodes of 0.1.0 | Goal |
+|---|---|---|---|
+| `steady.toml`: viewers per core, with 1,500 viewers | 1,305–1,409 | 1,224–1,297 | |
+| Peak resident MiB of their relay | 80–81 | 68–69 | |
+| `marketplace.toml`: viewers per core | **261–304** | 190–217, with two of three runs invalid | 2.5 times 0.1.0 |
+| Impaired seconds of the two largest shows behind a full backbone, % | 0.5–1.2 | 88–92 | |
+| The same for the small shows | 15–22 | 93–95 | |
+
+With many small shows, [waking nearly idle threads](relay-links.md) is the largest cost.
+
+#### A full relay, in 0.1.0
+
+These `steady.toml` figures are of release 0.1.0.
+
+| | 6,000 viewers (`cores32`) | 1,500 (`cores8`) | Baseline, 1,500 | Goal |
+|---|---|---|---|---|
+| Viewers per core | 1,344–1,496 | 1,245–1,303 | 805–828 | |
+| Cores of the viewers' relay | 4.0–4.4 | 1.1–1.2 | 1.8 | 5 for 6,000 |
+| Its peak resident kB per viewer, fixed costs included | 31.1–31.9 | 47–49 | 56 | 32 |
+
+`liverelay-load roofline --layout NAME` ran after each of those runs. The goal, 70% at 7 packets per send, was set against the first layout.
+The second has the generator's receivers, so it is the like-for-like limit, and against it 70% is **missed**.
+
+| [Roofline layout](../docs/load-testing.md#forwarding-limit) | Viewers per core | Share reached with 6,000 | With 1,500 | Baseline |
+|---|---|---|---|---|
+| `socket-per-viewer` | 1,605–2,042 | 71–84% | 67–69% | 43–44% |
+| `other-core` | 2,169–2,602 | 52–62% | 49–57% | 32–37% |
+| `same-core` | 2,445–3,300 | 45–50% | 46–51% | 30–33% |
+
+The kernel's send path takes 62% of the time ([profile](forwarding.md)), and io_uring and AF_XDP are
+[no cheaper](send-path.md).
+
+#### How cost grows
+
+These `cost.toml` figures are of release 0.1.0, in viewers per core.
+
+| Viewers (`viewersN`) | 100 | 500 | 1,500 | 3,000 | 6,000 |
+|---|---|---|---|---|---|
+| One show | 402–648 | 864–1,216 | 1,221–1,530 | 1,277–1,500 | 1,392–1,506 |
+
+| Relay cores (`relay_coresN`) | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| 500 viewers on each | 1,244–1,434 | 1,276–1,456 | 1,312–1,443 | 1,302–1,545 |
+
+| Shows (`showsN`) | 1 | 10 | 100 | 1,000 |
+|---|---|---|---|---|
+| 1,500 viewers; [each show](show-cost.md) is also ingested and relayed | 1,221–1,530 | 1,026–1,247 | 562–681 | 181–188 |
+
+| At `viewers1500` | Viewers per core |
+|---|---|
+| Without GSO (`--node-env LIVERELAY_RELAY_GSO=false`) | 567–693 |
+| WHEP viewers (`--client whep`) | 845–1,001 |
+
+### Joins
+
+These figures are of release 0.1.0, which has no passes.
+
+```sh
+go test ./internal/relay/native -run '^$' -bench 'Join|Resume|Refusal|Roofline' -cpu 1
+```
+
+| One core, without system calls or media | Result | Baseline | Roofline | Goal |
+|---|---|---|---|---|
+| Full handshakes/s, with the token | 3,820–4,030 | 2,610–3,730 | 5,680–6,300 | 2,000 |
+| Resumes/s | 7,670–8,270 | 5,640–7,900 | 14,900 | 3,000 |
+| A refusal, µs | 4.4–4.5 | 4.4–8.2 | 0.33 | 20 |
+
+The roofline is the public-key operations alone, and one hash for a refusal ([profile](join-cost.md)).
+
+| `join-rate.toml`, with the first keyframe | Joins/s | First frame p99, ms (goal 1,500) |
+|---|---|---|
+| One core (`core1_joins1500`) | 1,467–1,496 | 687–703 |
+| The baseline, likewise | 1,459–1,485 | 687–1,261 |
+| One core, overloaded (`core1_joins3000`) | 1,641–2,133 | 843–886 for the admitted attempts |
+| One 8-core relay (`core8_joins5000`), using 3.1–3.7 cores | 4,925–4,954 | 688–704 |
+| One region (`region_joins10000`) | 9,847–9,881 | 693–708 |
+
+Joins/s leaves out the joins in progress at the end of the 15 s.
+
+### Ticket store
+
+These figures are of release 0.1.0.
+Three replicas and the client in one process on 8 vCPUs, with fsync. [ticket-store.md](../docs/ticket-store.md#benchmarks) has the command.
+The roofline is the time to write and fsync the records ([profile](store-cost.md)). The peers have no such store.
+
+| | Result | Baseline | Raft | Roofline | Goal |
+|---|---|---|---|---|---|
+| Million durable redemptions/s | 1.10–1.30 | 1.03–1.25 | 0.85–0.98 | 3.7–10.1 | 0.1 |
+| Last answer to 6,000 at once with one replica dead, worst ms | 12–13 | 18–20 | 135–180 | 0.5–0.6 | 100 |
+| The same with one replica slow | 13–30 | 28–35 | 124–178 | 0.5–0.6 | 100 |
+| Catch-up of 400,000 sessions, s | 0.18–0.21 | 0.27–0.30 | 0.31–0.39 | 0.01–0.04 | 5 |
+
+### Peers
+
+The figures of liverelay are of release 0.1.0.
+The same WHEP client, stream and links, over HTTPS, with each server pinned to one core, all at the same time.
+[load-testing.md](../docs/load-testing.md) shows how to drive another server. The first three columns are `steady.toml` at `cores8` with
+`--shrink 10`: 150 viewers, which every server carries. The others are `compare.toml`: 100 viewers and 25 joins/s.
+
+| | Viewers per core | Peak MiB | Freeze % | Viewers per core with joins | First frame p50, ms | p99 |
+|---|---|---|---|---|---|---|
+| liverelay: origin and relay | 712–902 | 75 | 0.32–0.53 | 438–497 | 431–444 | 2,062–2,542 |
+| SRS 7.0 at -O2 | 357–416 | 90 | 0.34–0.59 | 191–213 | 1,744–1,768 | 4,230–4,374 |
+| MediaMTX 1.17 | 257–285 | 673–682 | 0.49–0.70 | 153–172 | 1,801–1,841 | 4,454–5,038 |
+| A plain pion/webrtc 4.2 broadcaster | 234–271 | 481–512 | 0.67–1.01 | 161–183 | 1,721–1,753 | 4,046–4,614 |
+
+With the same client, liverelay serves 2.0–2.2 times as many viewers per core as SRS, and 2.3 times with joins, so the goal of
+**3 times is missed**. Counting its gateway and three stores too, which share that core, the first column is 570–717. With SDK viewers it is 847–1,039.
+SRS was built without its audio transcoder, and its TLS 1.2 costs one more round trip. LiveKit was not run.
