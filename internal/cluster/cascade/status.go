@@ -33,7 +33,7 @@ type ShowStatus struct {
 	Bitrate int `json:"bitrate"`
 }
 
-// ListShows returns this relay's feeds, sorted by show.
+// ListShows returns this relay's feeds, sorted by show. A transit feed follows the show's main feed.
 func (m *Manager) ListShows() []ShowStatus {
 	m.mutex.Lock()
 	now := time.Now()
@@ -42,7 +42,16 @@ func (m *Manager) ListShows() []ShowStatus {
 		statuses = append(statuses, feed.getStatus(now))
 	}
 	m.mutex.Unlock()
-	slices.SortFunc(statuses, func(a, b ShowStatus) int { return cmp.Compare(a.Show, b.Show) })
+	slices.SortFunc(statuses, func(a, b ShowStatus) int {
+		switch {
+		case a.Show != b.Show || a.IsTransit == b.IsTransit:
+			return cmp.Compare(a.Show, b.Show)
+		case a.IsTransit:
+			return 1
+		default:
+			return -1
+		}
+	})
 	return statuses
 }
 
