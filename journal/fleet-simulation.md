@@ -126,3 +126,7 @@ No test could move here without becoming weaker.
 | `cluster/cascade/simulated_fleet_test.go` | Its trees have up to 400 relays and three regions. It sets each node's view of the membership, and checks for a forwarding loop at every admission, from the managers' private state. |
 
 Behaviour that depends on several components belongs in this simulation, and not in a new feature of those models.
+
+## The second sweep
+With the five changes above (the controller of de8c9e6), 999 of seeds 1 to 1,000 passed, in one run each. In seed 895, four relays crash and the other three
+have 13% of their speed. One viewer then kept a lower rendition for 11.3 s after the faults, against the limit of 10 s. Seed 736 passed this time.

@@ -391,3 +391,6 @@ P6 at 5,000 joins/s, several regions, partitions, links between relays, TCP, WHE
 | The rolling upgrade starts from 0.2.0. | Yes for the supported upgrade, and it has viewers and hosts of both releases. | None. |
 | The sharing tests, the status page, the tree depth's guard against cycles, the link simulation, `TestSlowLossyUplinkPlays` | Yes. The existing cases have the same seeds, and the same or lower limits. | None. |
 | The two wake interval tests went with their mechanism. | Not comparable. New tests cover precise timers. | None. |
+| On more than 16 shared cores, the load tool runs relays under `SCHED_IDLE`, not at niceness 10. | Yes. Limits and validity rules are unchanged, and the relays get less CPU priority. As with niceness, a starved relay's lateness counts against the product. | None. |
+
+The recording and its checks passed again on de8c9e6.
