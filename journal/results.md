@@ -233,6 +233,25 @@ Its first frame p99 is "never" when over 1% of the joiners give up.
 split-ownership is partial with 291 of the 300 samples that its recovery p99 (1,040 ms) needs. The two partial brownouts had no sample of `resume_round_trips`.
 An [earlier run](overload.md#runs) with the SDK of 0.2.0 **failed**, with 0.70 resumes per viewer-minute against 0.5. This one had 0.17.
 
+### 10167fc alternating with 0.2.0
+
+On another machine, each build with its own load tool. A triple is seeds 101, 102 and 103. All 24 runs of 10167fc passed, with at most 0.7% steal. Those of 0.2.0 had up to 5.8% with seed 101,
+and at most 0.4% otherwise. crash-herd ran at `cores32` with a full herd, and with the relays of 10167fc under `SCHED_IDLE`. The others had 8 vCPUs each, four at a time.
+
+| Scenario | Metric | 10167fc | 0.2.0 | Status of 0.2.0 |
+|---|---|---|---|---|
+| crash-herd | Recovery p99, ms | 1,146; 1,641; 1,644 | 2,887; 2,173; 1,763 | **fail** 3 times: each had a resume of 2 round trips |
+| | Noticed, % | 23.5; 39.9; 31.9 | 61.8; 63.3; 42.9 | |
+| marketplace | Viewers per core | 605; 643; 601 | 280; 290; 314 | pass 3 times |
+| | Impaired, % | 0.55; 0.94; 0.94 | 0.64; 1.04; 1.02 | |
+| steady | Viewers per core | 1,526; 1,559; 1,557 | 1,216; 1,354; 1,368 | pass 3 times |
+| steady, `--gro` | Viewers per core | 2,367; 2,427; 2,310 | 1,761; 1,913; 1,961 | pass 3 times |
+| steady, WHEP | Viewers per core | 1,080; 1,141; 1,081 | 947; 984; 1,046 | invalid (lag 115), pass, pass |
+| | Impaired, % | 53.0; 40.6; 39.8 | 30.6; 31.6; 32.1 | |
+| join-rate, `core1_joins1500` | Joins/s | 1,496; 1,499; 1,495 | 1,049; 1,083; 1,136 | pass 3 times |
+| `core1_joins3000` | Joins/s | 1,318; 1,595; 1,650 | 978; 1,145; 1,249 | pass 3 times |
+| `core1_joins4000` | Joins/s | 1,216; 1,335; 1,195 | 761; 872; 927 | **fail, fail** on the admitted first frame's p99, pass |
+
 ### Ladders and settling, before and after
 
 Three seeds each at `cores8`. The figures of 0.2.0 are from 09d7f57, with other seeds on another machine. Its scorer allowed a speed error of 10%, and today's allows 5.5%.
@@ -258,6 +277,7 @@ Without simulcast, settling is later, as the simulation of the [speed cap](speed
 
 - **Collapse at 30% of the CPU time.** 93.5% of the seconds were impaired and 73.4% of the attempts unanswered, much as in 0.2.0. We have not analysed that run.
 - **WHEP fails brownout,** with 0.198% unanswered against 0.1, and on all four limits on impaired seconds. Half of its seconds are impaired before the fault.
+- **WHEP has more impaired seconds in steady** than with 0.2.0: 40 to 53% against 31 to 32%. Each build used its own scorer, so we do not know whether the relay got worse.
 - **The SDK of 0.2.0 failed one of its last two brownouts,** by resuming too often. The later pass is no evidence of a fix.
 - **The herd** passes, but [misses its goals](crash-herd.md) of 1,000 ms and 5%.
 - **join-storm at `cores32`** is at the generator's limit, so one run of three was invalid.
