@@ -100,3 +100,22 @@ Both passed at the first attempt, with every advisory limit and a clean audit, a
 | Events that hit background viewers | | 4 |
 
 The prediction for full-size was a fifth too high. The tunnels' cores were not measured. Clocks differed by up to 121 ms, and their bounds were at most 4.1 ms wide.
+
+### The runs at `region` and `real`
+Every audit was clean.
+
+| Scenario | Commit | Set-up | Status | Worst lag p99, ms | First frame p99, ms | Impaired | Cores: relays, generator |
+|---|---|---|---|---|---|---|---|
+| fleet | 093911c | 2 workers a host | invalid: five clocks 262 to 424 ms off, and one host with 75% steal lagged. One of 10,882 resumes took two round trips. | 35 | 319 | 0.07% | |
+| fleet | de8c9e6 | Clocks set before the run, 3 workers | **pass** | 9.8 | 317 | 0.06% | 61, 87 |
+| full-size | de8c9e6 | Clocks set before the run | invalid: one clock 372 ms off | 7.5 | 454 | 0.36% | 272, 417 |
+| full-size | de8c9e6 | Clocks corrected every 10 s | invalid: one host lagged | 23.8 | 453 | 0.37% | 271, 417 |
+
+- **The answers.** The system places 80,000 viewers and moves those of 40 dead relays. At 400,000, no required limit was missed, and the 17 to 22 lagging hosts of 0.2.0 became 0 and 1.
+- **Clocks.** We took the error for an offset from boot, and set each clock once. One host was 9 ms off then, and 372 ms off within four minutes. The rehearsal's 121 ms had been a warning,
+  and correcting the clocks throughout from the first run would probably have saved it.
+- **The second round trip** has no known cause, because reduced results hold no packets. Between the runs the SDK stopped sending a second resume to a relay that had refused it, which the
+  generator can miscount ([crash-herd](crash-herd.md)). It did not recur in 37,681 samples.
+- **Cost.** The relays took 271 cores, against the predicted 300, the goal of 220, and 340 for 0.2.0. We took no profile at this size.
+- **Balance.** After the crash, the fullest relay of fleet had 1.4 times the mean, against 1.11 in the rehearsal. That was not investigated.
+- A third run at `real` did not fit the remaining machine time.

@@ -39,6 +39,9 @@ Each row includes the kept rows above it. With 10 sets, a difference of two is n
 | Small changes of five constants; first use of sets 7,001 to 7,020 | 0 of 20 | 5 of 20 | Yes |
 | Above 320 ms of minimum RTT, 5% loss suffices (deep buffers only, sets 7,001 to 7,030) | 0 of 30 | 2 of 30 | Yes |
 | The same on unused sets, 9,001 to 9,040 | 1 of 40 | 1 of 40 | |
+| Without the 15% rule, sets 11,001 to 11,020 | | 0 of 20 | Yes |
+| The long RTT ends at 550 ms, sets 13,001 to 13,020 | 0 of 20 | 3 of 20 | Yes |
+| **The code of de8c9e6 on unused sets, 20,001 to 20,060** | **3 of 60** | **1 of 60** | |
 
 `experiments/congestion/sharing-variants.patch` has the removed parts, each behind a variable, for commit 688853b.
 
