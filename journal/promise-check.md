@@ -394,3 +394,6 @@ P6 at 5,000 joins/s, several regions, partitions, links between relays, TCP, WHE
 | On more than 16 shared cores, the load tool runs relays under `SCHED_IDLE`, not at niceness 10. | Yes. Limits and validity rules are unchanged, and the relays get less CPU priority. As with niceness, a starved relay's lateness counts against the product. | None. |
 
 The recording and its checks passed again on de8c9e6.
+
+`TestSDKRequestsAreBoundToTheToken` failed once, because the SDK correctly sent a second resume past a slow relay. It now redeems the ticket itself. That shows directly
+that the wrong token left it unspent, so a reader who had not written the change judged it as strict.
