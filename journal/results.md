@@ -277,7 +277,7 @@ Without simulcast, settling is later, as the simulation of the [speed cap](speed
 
 - **Collapse at 30% of the CPU time.** 93.5% of the seconds were impaired and 73.4% of the attempts unanswered, much as in 0.2.0. We have not analysed that run.
 - **WHEP fails brownout,** with 0.198% unanswered against 0.1, and on all four limits on impaired seconds. Half of its seconds are impaired before the fault.
-- **WHEP has more impaired seconds in steady** than with 0.2.0: 40 to 53% against 31 to 32%. Each build used its own scorer, so we do not know whether the relay got worse.
+- **WHEP has more impaired seconds in steady** than with 0.2.0: 40 to 53% against 31 to 32%. The stricter speed rule explains it: with one scorer and `--shrink 5`, in one run each, relays of 0.2.0 gave 50.7% and today's 48.0%, nearly all `wrong_speed`.
 - **The SDK of 0.2.0 failed one of its last two brownouts,** by resuming too often. The later pass is no evidence of a fix.
 - **The herd** passes, but [misses its goals](crash-herd.md) of 1,000 ms and 5%.
 - **join-storm at `cores32`** is at the generator's limit, so one run of three was invalid.
@@ -504,3 +504,19 @@ The same WHEP client, stream and links, over HTTPS, with each server pinned to o
 With the same client, liverelay serves 2.0–2.2 times as many viewers per core as SRS, and 2.3 times with joins, so the goal of
 **3 times is missed**. Counting its gateway and three stores too, which share that core, the first column is 570–717. With SDK viewers it is 847–1,039.
 SRS was built without its audio transcoder, and its TLS 1.2 costs one more round trip. LiveKit was not run.
+
+## The last runs with overload control
+
+Commit 6c0b8df, on one 32-vCPU machine with under 0.3% steal time, with `--max-runs 1` and four `cores8` runs side by side. Every run was valid.
+
+| Scenario | Seeds | Result |
+|---|---|---|
+| brownout | 201 to 203 | Pass, with 8.7, 20.6 and 19.1% impaired during the fault |
+| gray-failures | 201 | Pass |
+| sale-peak | 201, 202 | Pass |
+| marketplace, `cores32` | 201 | Pass, with 441 viewers per core |
+| experience | 201 to 203 | Two pass. **203 fails:** `resettled_ms` p95 after the partition is 4,015, against 4,000. |
+| cellular | 201 to 203 | Two pass. **201 fails:** `bottleneck_load_ratio` p95 is 1.25, against 1.2. Two small WHEP runs shared the machine for its first minute. |
+
+Neither failure was rerun or traced. Since the 5% speed cap, the first metric has had little margin (3,257 to 3,856 ms in three earlier runs). For the second, the suspects are
+the floor for mild loss and a joiner's first guess of its rate, both in [sharing](sharing.md).
