@@ -518,5 +518,13 @@ Commit 6c0b8df, on one 32-vCPU machine with under 0.3% steal time, with `--max-r
 | experience | 201 to 203 | Two pass. **203 fails:** `resettled_ms` p95 after the partition is 4,015, against 4,000. |
 | cellular | 201 to 203 | Two pass. **201 fails:** `bottleneck_load_ratio` p95 is 1.25, against 1.2. Two small WHEP runs shared the machine for its first minute. |
 
-Neither failure was rerun or traced. Since the 5% speed cap, the first metric has had little margin (3,257 to 3,856 ms in three earlier runs). For the second, the suspects are
-the floor for mild loss and a joiner's first guess of its rate, both in [sharing](sharing.md).
+Neither failure was rerun or traced. Since the 5% speed cap, the first metric has had little margin (3,257 to 3,856 ms in three earlier runs). The second comes from the relay's limited
+uplink; the crowded cells had 1.13. One suspect is the floor for mild loss in [sharing](sharing.md). A run of split-ownership at `cores32` was stopped before its report.
+
+join-storm at `cores32` ran again on 9eb99a7, with relays under `SCHED_IDLE`, alternating with 0.2.0, which had no valid run. That policy did not give the generator enough margin.
+
+| Seed | Status | First frame p50, ms | p99 | Generator lag p99, ms (limit 20) | Steal, % |
+|---|---|---|---|---|---|
+| 101 | invalid | 408 | 2,552 | 32.2 | 3.0 |
+| 102 | pass | 347 | 1,431 | 19.0 | 0.7 |
+| 103 | pass | 278 | 1,169 | 12.8 | 0.1 |
