@@ -9,12 +9,15 @@ import (
 	"github.com/bluenviron/gortmplib"
 	"github.com/bluenviron/gortmplib/pkg/amf0"
 	"github.com/bluenviron/gortmplib/pkg/message"
+
+	"github.com/liverelay/liverelay/internal/support/descriptors"
 )
 
 // ServeRTMP serves hosts until ctx ends, and closes listener. A TLS listener makes it RTMPS.
 func (s *Server) ServeRTMP(ctx context.Context, listener net.Listener) error {
 	context.AfterFunc(ctx, func() { listener.Close() })
-	if err := acceptConnections(ctx, listener.Accept, s.serveRTMPConnection); err != nil {
+	acceptConnection := descriptors.RetryingListener{Listener: listener, Logger: s.options.Logger}.Accept
+	if err := acceptConnections(ctx, acceptConnection, s.serveRTMPConnection); err != nil {
 		return fmt.Errorf("accept an RTMP connection: %w", err)
 	}
 	return nil

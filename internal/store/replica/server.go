@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -189,7 +188,8 @@ func AcceptConnections(
 	options *ServerOptions,
 	newHandler func(replies *link.SendQueue) func(message []byte) error,
 ) error {
-	listener := netutil.LimitListener(options.Listener, descriptors.CapConnections(maxConnectionCount))
+	listener := netutil.LimitListener(descriptors.RetryingListener{Listener: options.Listener, Logger: options.Logger},
+		descriptors.CapConnections(maxConnectionCount))
 	for {
 		conn, err := listener.Accept()
 		switch {
@@ -201,11 +201,8 @@ func AcceptConnections(
 			})
 		case ctx.Err() != nil:
 			return nil
-		case errors.Is(err, net.ErrClosed):
+		default:
 			return err
-		default: // Usually the file descriptor limit. Open connections still work.
-			options.Logger.Warn("cannot accept a store connection", "error", err)
-			time.Sleep(link.KeepaliveInterval)
 		}
 	}
 }
