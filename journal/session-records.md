@@ -13,7 +13,7 @@ Only the chosen designs were built. The others were rejected on paper.
 |---|---|---|
 | The stalls since the last report, when the relay ends the session | The viewer sends a last report, and the record waits 3 s for it. | A report after each stall adds requests exactly when a relay is overloaded, and misses a stall that lasts to the end. |
 | The stalls before a relay's crash | The next connection reports all that no relay has acknowledged. A lost acknowledgement can count one interval twice. | In 0.2.0 each connection began at zero, which lost the freeze that the crash itself caused. |
-| A slow reader | All of a node's logs go through one buffer of 4 MiB, which drops lines when it is full. A crash can lose the last 5 ms. | With a queue for the records alone, its goroutine blocks while it holds the `slog` handler's mutex. A shard that logs a host's event then waits too. |
+| A slow reader | All of a node's logs go through one buffer of 4 MiB, which drops lines when it is full. A crash can lose the last 5 ms of records; [other lines are flushed](review.md#log-lines-at-a-crash). | With a queue for the records alone, its goroutine blocks while it holds the `slog` handler's mutex. A shard that logs a host's event then waits too. |
 | The history | One queue for sessions that stalled or lasted 30 s, and one for the others. Both full take about 14 MB. | A single queue of 32,768 lasts 6.5 s in a surge. |
 | A browser's channel | HTTP through the gateway, every 8 to 10 s. The last report is in the DELETE, so a brief session adds no request. | A data channel needs SCTP state for each session. |
 | A browser's stalls | Gaps in `framesDecoded`, from the statistics that the player already polls. | `totalFreezesDuration` misses the freeze between two connections. `requestVideoFrameCallback` stops in a hidden page. |

@@ -4,6 +4,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/signal"
 	"runtime"
@@ -58,7 +59,7 @@ func newSignalContext() context.Context {
 	go func() {
 		<-signals
 		cancel()
-		fmt.Fprintf(os.Stderr, "liverelay: exiting at the second signal (%s)\n", <-signals)
+		slog.Error("exiting at the second signal", "signal", (<-signals).String()) // This flushes a node's log.
 		os.Exit(1)
 	}()
 	return ctx

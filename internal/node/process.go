@@ -18,7 +18,8 @@ func RunProcess(ctx context.Context, role config.Role, configPath string, exitOn
 		return err
 	}
 	output := logwriter.Start(os.Stderr, func(lineCount int) {
-		slog.Warn("dropped log lines, because standard error is read too slowly", "count", lineCount)
+		slog.WarnContext(logwriter.WithoutFlush(ctx), "dropped log lines, because standard error is read too slowly",
+			"count", lineCount)
 	})
 	defer output.Close()
 	logger, err := newLogger(configuration.Log, output)
@@ -40,14 +41,15 @@ func RunProcess(ctx context.Context, role config.Role, configPath string, exitOn
 	return Run(ctx, role, configuration, slog.Default())
 }
 
-func newLogger(settings config.Log, output io.Writer) (*slog.Logger, error) {
+func newLogger(settings config.Log, output *logwriter.Writer) (*slog.Logger, error) {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(settings.Level)); err != nil {
 		return nil, err
 	}
 	options := &slog.HandlerOptions{Level: level}
+	var handler slog.Handler = slog.NewTextHandler(output, options)
 	if settings.Format == "json" {
-		return slog.New(slog.NewJSONHandler(output, options)), nil
+		handler = slog.NewJSONHandler(output, options)
 	}
-	return slog.New(slog.NewTextHandler(output, options)), nil
+	return slog.New(logwriter.FlushingHandler{Handler: handler, Writer: output}), nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/liverelay/liverelay/internal/support/deque"
+	"github.com/liverelay/liverelay/internal/support/logwriter"
 	"github.com/liverelay/liverelay/internal/support/metric"
 	"github.com/liverelay/liverelay/internal/support/periodic"
 )
@@ -135,7 +136,7 @@ func (l *Log) Run(ctx context.Context) {
 func (l *Log) Flush() { l.logDueRecords(time.Now().Add(FinalReportTimeout)) }
 
 func (l *Log) logDueRecords(now time.Time) (hasPending bool) {
-	ctx, handler := context.Background(), l.logger.Handler()
+	ctx, handler := logwriter.WithoutFlush(context.Background()), l.logger.Handler()
 	var attributes [maxAttributeCount]slog.Attr
 	for count := 1; ; count++ {
 		record, hasPending := l.finalizeOldest(now)
