@@ -47,6 +47,8 @@ func (e *endpoint) registerHandlers(mux *http.ServeMux) {
 	}
 	if e.protocol == signaling.WHEP {
 		mux.Handle("POST "+path+"/{session}", showHandler(e.handleReport))
+	} else {
+		mux.Handle("POST "+path+"/{session}", showHandler(e.handleAdmissionRenewal))
 	}
 }
 
@@ -271,10 +273,14 @@ func (g *gateway) authorizeViewer(request *http.Request) (auth.VerifiedToken, er
 	if err != nil {
 		return token, err
 	}
-	if status := g.GetAccessStatus(token.Identity, request.PathValue("show")); status != control.StatusOK {
-		return token, rpc.NewError(http.StatusForbidden, "%s", status)
+	return token, g.checkAccess(token, request.PathValue("show"))
+}
+
+func (g *gateway) checkAccess(token auth.VerifiedToken, show string) error {
+	if status := g.GetAccessStatus(token.Identity, show); status != control.StatusOK {
+		return rpc.NewError(http.StatusForbidden, "%s", status)
 	}
-	return token, nil
+	return nil
 }
 
 func readBody(writer http.ResponseWriter, request *http.Request, expectedType string) (string, error) {

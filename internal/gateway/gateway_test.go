@@ -36,7 +36,12 @@ type testGateway struct {
 	handler     http.Handler
 	relays      []membership.Member
 	deletedKeys chan string
+	// clockOffset is how far the gateway's clock is ahead.
+	clockOffset  time.Duration
+	accessStatus control.Status
 }
+
+func (g *testGateway) getWallTime() time.Time { return time.Now().Add(g.clockOffset) }
 
 func (g *testGateway) getMembers() []membership.Member        { return g.relays }
 func (g *testGateway) PickOrigins(string) []membership.Member { return g.relays }
@@ -55,7 +60,8 @@ func newTestGateway(t *testing.T, regions ...control.Region) *testGateway {
 	t.Cleanup(client.Close)
 	g.handler = NewServer(Options{
 		Keyring: g.Keyring, Tokens: g.Verifier, Regions: regions, GetMembers: g.getMembers, Placer: g, RPCClient: client,
-		IsUnreachable: g.isUnreachable, GetWallTime: time.Now, Logger: slog.New(slog.DiscardHandler),
+		IsUnreachable: g.isUnreachable, GetWallTime: g.getWallTime, Logger: slog.New(slog.DiscardHandler),
+		GetAccessStatus: func(auth.Identity, string) control.Status { return g.accessStatus },
 	}).Handler
 	return g
 }

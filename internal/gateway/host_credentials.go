@@ -7,29 +7,45 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
-	"github.com/liverelay/liverelay/internal/cluster/rpc"
-	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
-// maxHostCredentialLifetime keeps an admission or a stream key from outliving a later revocation of its token.
+// maxHostCredentialLifetime limits the renewals of an admission, and keeps a stream key from outliving a later
+// revocation of its token.
 const maxHostCredentialLifetime = revocation.DefaultLifetime
 
 // verifyHost verifies a publisher's token as of the host's first offer, so that its expiry does not end a running
 // show. The origin checks revocations as of now.
-func (g *gateway) verifyHost(request *http.Request) (verified auth.VerifiedToken, admission string, err error) {
+func (g *gateway) verifyHost(request *http.Request) (verified auth.VerifiedToken, renewedAdmission string, err error) {
 	token, err := getBearerToken(request)
 	if err != nil {
 		return verified, "", err
 	}
-	admissionTime, isValid := g.Keyring.VerifyAdmission(request.Header.Get(signaling.AdmissionHeader), token)
-	if now := g.GetWallTime(); !isValid || now.Sub(admissionTime) > maxHostCredentialLifetime {
-		admissionTime = now
+	now := g.GetWallTime()
+	admission, isValid := g.Keyring.VerifyAdmission(request.Header.Get(signaling.AdmissionHeader), token)
+	if !isValid || now.Sub(admission.RenewalTime) > signaling.AdmissionLifetime ||
+		now.Sub(admission.FirstTime) > maxHostCredentialLifetime {
+		admission.FirstTime = now
 	}
-	if verified, err = g.verifyToken(request, auth.RolePublisher, admissionTime); err != nil {
+	if verified, err = g.verifyToken(request, auth.RolePublisher, admission.FirstTime); err != nil {
 		return verified, "", err
 	}
-	return verified, g.Keyring.SignAdmission(token, admissionTime), nil
+	admission.RenewalTime = now
+	return verified, g.Keyring.SignAdmission(token, admission), nil
+}
+
+// handleAdmissionRenewal does not ask the session's origin, because a host needs its admission when that has failed.
+func (g *gateway) handleAdmissionRenewal(writer http.ResponseWriter, request *http.Request) error {
+	token, admission, err := g.verifyHost(request)
+	if err != nil {
+		return err
+	}
+	if err := g.checkAccess(token, request.PathValue("show")); err != nil {
+		return err
+	}
+	writer.Header().Set(signaling.AdmissionHeader, admission)
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
 }
 
 // handleStreamKeyRequest exchanges a publisher's JWT for a stream key that fits SRT's stream ID.
@@ -39,8 +55,8 @@ func (g *gateway) handleStreamKeyRequest(writer http.ResponseWriter, request *ht
 	if err != nil {
 		return err
 	}
-	if status := g.GetAccessStatus(token.Identity, show); status != control.StatusOK {
-		return rpc.NewError(http.StatusForbidden, "%s", status)
+	if err := g.checkAccess(token, show); err != nil {
+		return err
 	}
 	if limit := now.Add(maxHostCredentialLifetime); token.Expiry.After(limit) {
 		token.Expiry = limit

@@ -14,7 +14,7 @@ import (
 // A host credential is its prefix, and in base64url a fixed-size payload and a tag. All regions accept it.
 const (
 	compactTokenPrefix = "lrk1_"
-	admissionPrefix    = "lra1_"
+	admissionPrefix    = "lra2_"
 	credentialTagSize  = 16
 )
 
@@ -53,16 +53,22 @@ func (k *Keyring) HashToken(token, show string) [32]byte {
 	return sha256.Sum256([]byte(token))
 }
 
-// SignAdmission returns a proof that token was accepted at admissionTime.
-func (k *Keyring) SignAdmission(token string, admissionTime time.Time) string {
-	return k.signCredential(admissionPrefix, admissionTime.Unix(), token)
+// Admission records when a gateway accepted a publisher's token.
+type Admission struct {
+	// FirstTime is that of the host's first offer, and RenewalTime that of its latest offer or renewal.
+	FirstTime, RenewalTime time.Time
+}
+
+// SignAdmission returns a proof of admission that is valid only with token.
+func (k *Keyring) SignAdmission(token string, admission Admission) string {
+	return k.signCredential(admissionPrefix, [2]int64{admission.FirstTime.Unix(), admission.RenewalTime.Unix()}, token)
 }
 
 // VerifyAdmission reverses SignAdmission.
-func (k *Keyring) VerifyAdmission(admission, token string) (admissionTime time.Time, isValid bool) {
-	var unixTime int64
-	isValid = k.verifyCredential(admissionPrefix, admission, token, &unixTime)
-	return time.Unix(unixTime, 0), isValid
+func (k *Keyring) VerifyAdmission(proof, token string) (admission Admission, isValid bool) {
+	var unixTimes [2]int64
+	isValid = k.verifyCredential(admissionPrefix, proof, token, &unixTimes)
+	return Admission{time.Unix(unixTimes[0], 0), time.Unix(unixTimes[1], 0)}, isValid
 }
 
 // signCredential authenticates binding too, without including it.

@@ -367,5 +367,5 @@ components:
           maximum: 315360000
           default: 2592000
           description: >-
-            Must exceed both the remaining lifetime of the tokens and relay.ticket_lifetime. For a publisher, it must
-            be at least the default, because an admitted host can reconnect with an expired token for 30 days.
+            Must exceed both the remaining lifetime of the tokens and relay.ticket_lifetime.
+            The revocation is enforced for a further day, to allow for wrong clocks.

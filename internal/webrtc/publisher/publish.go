@@ -94,6 +94,11 @@ func runConnection(ctx context.Context, options Options) (*Client, error) {
 	if options.OnAccepted != nil {
 		options.OnAccepted()
 	}
+	var renewal sync.WaitGroup
+	defer renewal.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	renewal.Go(func() { keepAdmissionValid(ctx, client.session, options.Logger) })
 	err = udpio.Drive(ctx, conn, client)
 	client.Close(time.Now(), conn)
 	conn.Flush()

@@ -23,6 +23,10 @@ const requestTimeout = 15 * time.Second
 // although its token has expired since.
 const AdmissionHeader = "Liverelay-Admission"
 
+// AdmissionLifetime is how long an admission lasts without a renewal. Every revocation is enforced for longer, and a
+// revoked host gets no renewal, so it cannot return when its revocation expires.
+const AdmissionLifetime = time.Hour
+
 // BuildEndpointURL returns the WHIP or WHEP endpoint of a show on a liverelay gateway.
 func BuildEndpointURL(gatewayURL, show string, protocol Protocol) string {
 	return strings.TrimRight(gatewayURL, "/") + "/v1/shows/" + url.PathEscape(show) + "/" + string(protocol)
@@ -118,6 +122,15 @@ func (s *Session) RestartICE(ctx context.Context) (local, remote peer.Credential
 		return local, remote, fmt.Errorf("response to the ICE restart: %w", err)
 	}
 	return local, fragment.Credentials, nil
+}
+
+// RenewAdmission replaces Admission with one that lasts for AdmissionLifetime from now.
+func (s *Session) RenewAdmission(ctx context.Context) error {
+	response, _, err := s.sendRequest(ctx, http.MethodPost, http.Header{AdmissionHeader: {s.Admission}}, "")
+	if err == nil {
+		s.Admission = cmp.Or(response.Header.Get(AdmissionHeader), s.Admission)
+	}
+	return err
 }
 
 // Delete ends the session.
