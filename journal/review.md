@@ -11,14 +11,35 @@ A reader who had written none of the code read the product changes. The AVX2 ass
 | The kernel steers a STUN request by its transaction ID, so each consent check moved its WebRTC session to a random shard, and the next RTCP packet moved it back. | Reading. | Sessions do not follow STUN. |
 | The show log kept three versions of each event for a day, and all counted toward the 1,000,000 entries at which cues are refused. | Three versions after a compaction. | Compaction keeps each key's last version. |
 | A node that exited with its standard input lost its buffered log lines. | Reading. | It flushes first. A fatal error's message does not pass through the buffer. |
-| The admin API's description allowed a `ttl_seconds` after which a revoked host could reconnect with its admission. | Reading. | The description now requires the default for a publisher. |
+| The admin API's description allowed a `ttl_seconds` after which a revoked host could reconnect with its admission. | Reading. | [A short admission that is renewed](#a-revoked-host). |
+| An accept error, such as the open file limit, stopped `liverelay ingest` with all its shows. | `ServeRTMP` returned at the first `EMFILE`. | RTMP and the store share a listener that retries. ICE-TCP and `net/http` already retry. SRT and HTTP/3 open no descriptor per connection. |
+
+### A revoked host
+
+An admission lasted 30 days, and a revocation can be as short as its `ttl_seconds` plus a day.
+
+| Option | Verdict |
+|---|---|
+| Keep every revocation for at least 30 days | A revocation does not know the role, so viewers' entries would fill the list too. A host that left weeks ago could still return. |
+| Accept a token for a fixed time after its expiry | A show that lasts longer is dropped at its next reconnect. |
+| An admission of one hour, renewed each minute unless revoked (**chosen**) | It expires before the shortest revocation. Admissions are never stored, and 0.2.0 has none. |
+
+A renewal does not ask the origin whether the session exists. An offer renews too, so that would stop nobody.
+
+### Log lines at a crash
+
+Go has no hook for a panic in another goroutine or for a fatal runtime error.
+
+| Option | Verdict |
+|---|---|
+| A deferred flush in every goroutine | It misses libraries' goroutines and fatal errors. |
+| Write directly | A blocked reader stops a shard. |
+| The caller waits for the writer goroutine, for at most 50 ms per 10 s (**chosen**) | Session records do not wait, so that a burst still shares system calls. A crash loses the records of all open sessions anyway. |
 
 ## Left as they are
 
-- Nothing enforces that `ttl_seconds`, because a revocation by subject or token ID does not know the role.
+- A token shared under a limit of 1 gets about 4 streams for 20 s, which the guarantees now state. The excess is three grace periods, and one phone that vanishes and returns uses most of one. A smaller excess would close an honest viewer after fewer retaps.
 - An SDK of 0.2.0 takes `ShowSuspended` for a relay without the show. On a full backbone, its viewer of a show without audio may make trial moves within the region.
-- A panic or a second signal loses the log lines that are still buffered.
-- An accept error, such as the open file limit, stops `liverelay ingest` with all its shows.
 - The metrics `liverelay_address_loans_*`, the label `no_room` and the path `/v1/isolation/witness` keep their names, because 0.2.0 has them. So does the gateway's "has room", which browser players match.
 
 ## Names
