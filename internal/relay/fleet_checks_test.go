@@ -37,6 +37,22 @@ var (
 	errNeedlessDegradation = errors.New("relay with CPU to spare degrades viewers")
 )
 
+// worstCase is a run's longest duration of one kind, which shows how close the run came to a limit.
+type worstCase struct {
+	duration    time.Duration
+	description string
+}
+
+func (w *worstCase) addCase(duration time.Duration, format string, arguments ...any) {
+	if duration > w.duration {
+		*w = worstCase{duration, fmt.Sprintf(format, arguments...)}
+	}
+}
+
+func (w *worstCase) String() string {
+	return fmt.Sprintf("%.2f s [%s]", w.duration.Seconds(), w.description)
+}
+
 // usageMonitor observes a relay from outside.
 type usageMonitor struct {
 	// usedTime and availableTime are the CPU's totals at the start of the present usageInterval, and maxStep the
@@ -45,6 +61,8 @@ type usageMonitor struct {
 	maxStep                 overload.Step
 	// idleTime is the latest time without work, and busyTime the latest at which a limit was exceeded.
 	idleTime, busyTime time.Time
+	// degradationTime is the latest time with StepRenditions or a later step.
+	degradationTime time.Time
 	// usedCores is the mean of the previous two intervals, which cover a GOP. The later one used previousUsedTime.
 	usedCores        float64
 	previousUsedTime time.Duration
@@ -61,7 +79,9 @@ func (r *fleetRelay) recordUsage(now time.Time) {
 		usage.busyTime = now
 	}
 	if r.process != nil {
-		usage.maxStep = max(usage.maxStep, r.process.group.Admission.Overload.Plan().Step)
+		if step := r.process.group.Admission.Overload.Plan().Step; step >= overload.StepRenditions {
+			usage.maxStep, usage.degradationTime = max(usage.maxStep, step), now
+		}
 	}
 }
 
@@ -75,6 +95,7 @@ func (r *fleetRelay) checkUsage() {
 	if usedTime >= scaleDuration(availableTime, maxSpareUsage) {
 		usage.busyTime = r.Now()
 	}
+	r.spareDegradation.addCase(usage.degradationTime.Sub(usage.busyTime), "%s at %v", r.member.Name, r.Elapsed())
 	if r.Now().Sub(usage.busyTime) > spareDuration && usage.maxStep >= overload.StepRenditions {
 		r.reportViolation(errNeedlessDegradation, "%s at %v: step %d, with %v of %v used",
 			r.member.Name, r.Elapsed(), usage.maxStep, usedTime, availableTime)
@@ -95,11 +116,11 @@ func (r *fleetRelay) checkUsage() {
 
 // checkRecovery must be called when the last fault ends. It ends the run, and returns all violations.
 func (f *fleet) checkRecovery() error {
-	deadline := sinceUnixEpoch(f.Now()) + recoveryLimit
+	faultEndTime := sinceUnixEpoch(f.Now())
 	f.runFor(recoveryLimit + normalDuration)
 	for _, v := range f.viewers {
 		v.leave()
-		v.checkNormalPlayback(deadline)
+		v.checkNormalPlayback(faultEndTime)
 	}
 	errs := []error{f.Err(), f.regions[0].store.Err(), f.regions[1].store.Err()}
 	for kind, details := range f.violations {
@@ -110,22 +131,25 @@ func (f *fleet) checkRecovery() error {
 	return errors.Join(errs...)
 }
 
-func (v *fleetViewer) checkNormalPlayback(deadline time.Duration) {
-	tapTime := v.result.Start
-	normalTime := max(deadline, tapTime+startLimit)
-	if v.loweredTime > normalTime {
-		v.reportViolation(errLowRendition, "%v until %v", v, v.toElapsed(v.loweredTime))
-	}
-	for _, impairment := range v.result.Impairments {
-		kind, limit := errImpaired, normalTime
-		if impairment.Cause == experience.NotStarted {
-			kind, limit = errNoFirstFrame, max(deadline, tapTime+firstFrameLimit)
-		}
-		if impairment.End > limit {
-			v.reportViolation(kind, "%v: %v from %v to %v",
-				v, impairment.Cause, v.toElapsed(impairment.Start), v.toElapsed(impairment.End))
+func (v *fleetViewer) checkNormalPlayback(faultEndTime time.Duration) {
+	checkEndTime := func(kind error, limitAfterTap, endTime time.Duration, description string) {
+		if endTime <= v.result.Start+limitAfterTap {
 			return
 		}
+		description = fmt.Sprintf("%v: %s until %v", v, description, v.toElapsed(endTime))
+		v.recovery.addCase(endTime-faultEndTime, "%s", description)
+		if endTime > faultEndTime+recoveryLimit {
+			v.reportViolation(kind, "%s", description)
+		}
+	}
+	checkEndTime(errLowRendition, startLimit, v.loweredTime, "lower_rendition")
+	for _, impairment := range v.result.Impairments {
+		kind, limit := errImpaired, startLimit
+		if impairment.Cause == experience.NotStarted {
+			kind, limit = errNoFirstFrame, firstFrameLimit
+		}
+		description := fmt.Sprintf("%v from %v", impairment.Cause, v.toElapsed(impairment.Start))
+		checkEndTime(kind, limit, impairment.End, description)
 	}
 }
 

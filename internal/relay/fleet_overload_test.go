@@ -35,6 +35,8 @@ func TestFleetRecoversFromRandomFaults(t *testing.T) {
 					t.Errorf("trace with -first-seed %d -fleet-seeds 1 -print-events:\n%v", seed, err)
 				}
 				t.Log(f.describeExperience(start, duration))
+				t.Logf("seed %d: normal after %v; degraded with spare CPU for %v",
+					seed, &f.recovery, &f.spareDegradation)
 			})
 		})
 	}

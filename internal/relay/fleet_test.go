@@ -39,7 +39,7 @@ type fleetSize struct {
 // modelled.
 //
 // One goroutine drives all sans-I/O code in ticks. Gossip and the cascade run their own goroutines between two ticks,
-// so a seed determines the workload and the faults, but not the exact run.
+// so a seed determines the workload and the faults, but not the exact run. See experiments/repeatable-simulation.
 type fleet struct {
 	*virtualtime.Scheduler
 	ctx        context.Context
@@ -60,6 +60,8 @@ type fleet struct {
 
 	attemptCounts map[control.Kind]int
 	violations    map[error][]string
+	// recovery is limited by recoveryLimit, and spareDegradation by spareDuration.
+	recovery, spareDegradation worstCase
 }
 
 type fleetRegion struct {
