@@ -3,6 +3,8 @@ package e2e
 import (
 	"fmt"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -143,4 +145,36 @@ func TestGatewayAvoidsARelayWithAWrongAddress(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestBrowserPublisherOutlivesItsToken(t *testing.T) {
+	regions := []localcluster.Region{{Name: localcluster.DefaultRegion, RelayCount: 1, OriginCount: 2, GatewayCount: 1}}
+	cluster := sdkCluster{startCluster(t, localcluster.Options{Regions: regions}), t}
+	site := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, "<!doctype html>")
+	}))
+	t.Cleanup(site.Close)
+	page := openPage(t, site.URL)
+	requireNoError(t, page.Run(fmt.Sprintf(`(async () => {
+		const gateway = %q, { Publisher } = await import(gateway + "/assets/publisher.js");
+		const stream = await navigator.mediaDevices.getUserMedia({ video: { width: 320, height: 240 } });
+		const startTimer = setInterval, sendRequest = fetch;
+		window.setInterval = (callback, intervalMs) => startTimer(callback, Math.min(intervalMs, 500));
+		window.fetch = async (url, options) => {
+			const response = await sendRequest(url, options);
+			if (response.status === 204) window.hasRenewed = response.headers.has(%q);
+			return response;
+		};
+		window.startPublisher = (show, token) => new Publisher({ gateway, show, token, stream }).start();
+	})()`, cluster.GetGatewayURL(), signaling.AdmissionHeader)))
+	expiry := time.Now().Add(4 * time.Second)
+	token, err := cluster.Signer.SignToken(auth.Claims{Show: sdkShow, Role: auth.RolePublisher, ExpiresAt: expiry})
+	requireNoError(t, err)
+	requireNoError(t, page.Run(fmt.Sprintf("startPublisher(%q, %q)", sdkShow, token)))
+	origin := cluster.waitForOrigin("")
+	time.Sleep(time.Until(expiry))
+	requireNoError(t, page.Run("window.hasRenewed = false"))
+	waitForValue(t, page, "hasRenewed", "true")
+	cluster.GetNode(origin).Kill()
+	cluster.waitForOrigin(origin)
 }

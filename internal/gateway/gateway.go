@@ -102,13 +102,14 @@ func allowCrossOrigin(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		header := writer.Header()
 		header.Set("Access-Control-Allow-Origin", "*")
-		header.Set("Access-Control-Expose-Headers", "Location, ETag, Link, Accept-Patch, Accept-Post, Retry-After")
+		header.Set("Access-Control-Expose-Headers",
+			"Location, ETag, Link, Accept-Patch, Accept-Post, Retry-After, "+signaling.AdmissionHeader)
 		if request.Method != http.MethodOptions {
 			next.ServeHTTP(writer, request)
 			return
 		}
 		header.Set("Access-Control-Allow-Methods", "GET, HEAD, POST, PATCH, DELETE, OPTIONS")
-		header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match")
+		header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match, "+signaling.AdmissionHeader)
 		header.Set("Access-Control-Max-Age", "86400")
 		header.Set("Accept-Post", signaling.SDPMediaType)
 		writer.WriteHeader(http.StatusNoContent)

@@ -130,7 +130,10 @@ export abstract class Client<Options extends ClientOptions> {
   }
 
   /** Posts an offer, with `parameters` in the query, for a relay other than the previous one. */
-  protected async negotiate(parameters: Record<string, string> = {}): Promise<Connection> {
+  protected async negotiate(
+    parameters: Record<string, string> = {},
+    headers: Record<string, string> = {},
+  ): Promise<SignaledConnection> {
     const url = this.buildShowUrl(this.protocol);
     url.search = String(new URLSearchParams(parameters));
     if (this.previousSession) url.searchParams.set("avoid", this.previousSession);
@@ -138,7 +141,7 @@ export abstract class Client<Options extends ClientOptions> {
     this.#unusedConnection = undefined;
     try {
       if (connection.peer.getTransceivers().length === 0) this.addTransceivers(connection.peer);
-      await connection.negotiate({ url, token: await this.getToken() });
+      await connection.negotiate({ url, token: await this.getToken() }, headers);
       return connection;
     } catch (error) {
       if (this.#unusedConnection || this.#state === "stopped") void connection.close();

@@ -1,8 +1,9 @@
 /** The embeddable WHIP publisher. docs/browsers.md describes its use. */
 
 import { Client, type ClientOptions } from "./client.js";
-import type { Connection } from "./connection.js";
+import { type Connection, StatusError } from "./connection.js";
 import { selectEncodings, updateEncodings } from "./renditions.js";
+import { ADMISSION_HEADER, type SignaledConnection } from "./signaled-connection.js";
 
 export type { State, Statistics } from "./client.js";
 export { StatusError } from "./connection.js";
@@ -12,6 +13,9 @@ const SILENCE_TIMEOUT_MS = 2000;
 
 /** How often the default renditions are compared with the track's size. A track has no resize event. */
 const RESIZE_INTERVAL_MS = 1000;
+
+/** An admission lasts an hour, so many renewals may fail. */
+const RENEWAL_INTERVAL_MS = 60_000;
 
 export interface PublisherOptions extends ClientOptions {
   /** At most one video and one audio track. The caller stops them. */
@@ -24,6 +28,9 @@ export interface PublisherOptions extends ClientOptions {
 
 export class Publisher extends Client<PublisherOptions> {
   #resizeTimer?: number;
+  #renewalTimer?: number;
+  /** The latest session that the gateway has admitted. */
+  #admitted?: SignaledConnection;
 
   constructor(options: PublisherOptions) {
     super(options, "whip", SILENCE_TIMEOUT_MS);
@@ -31,10 +38,12 @@ export class Publisher extends Client<PublisherOptions> {
 
   override stop(error?: Error): void {
     clearInterval(this.#resizeTimer);
+    clearInterval(this.#renewalTimer);
     super.stop(error);
   }
 
   protected override adoptConnection({ peer }: Connection): void {
+    this.#renewalTimer ??= setInterval(() => this.#admitted?.renewAdmission().catch(() => {}), RENEWAL_INTERVAL_MS);
     clearInterval(this.#resizeTimer);
     const sender = peer.getSenders().find(({ track }) => track?.kind === "video");
     if (!sender || this.options.encodings) return;
@@ -51,6 +60,13 @@ export class Publisher extends Client<PublisherOptions> {
   }
 
   protected override async openConnection(signal: AbortSignal): Promise<Connection> {
-    return this.establish(await this.negotiate(this.options.standby ? { standby: "true" } : {}), signal);
+    const parameters = this.options.standby ? { standby: "true" } : undefined;
+    // The first offer has no admission, because the CORS preflight of a gateway of 0.2.0 refuses its header.
+    this.#admitted = await this.negotiate(parameters).catch((error: unknown) => {
+      const admission = this.#admitted?.admission;
+      if (!admission || !(error instanceof StatusError && error.status === 401)) throw error;
+      return this.negotiate(parameters, { [ADMISSION_HEADER]: admission });
+    });
+    return this.establish(this.#admitted, signal);
   }
 }

@@ -1,5 +1,6 @@
 /** Connection supervision that the player and the publisher share. */
 import { type Connection } from "./connection.js";
+import { SignaledConnection } from "./signaled-connection.js";
 /** Browsers cache statistics for 50 ms. */
 export declare const POLL_INTERVAL_MS = 60;
 export type State = "idle" | "connecting" | "connected" | "recovering" | "stopped";
@@ -53,7 +54,7 @@ export declare abstract class Client<Options extends ClientOptions> {
     protected buildShowUrl(endpoint: string): URL;
     protected getToken(): Promise<string>;
     /** Posts an offer, with `parameters` in the query, for a relay other than the previous one. */
-    protected negotiate(parameters?: Record<string, string>): Promise<Connection>;
+    protected negotiate(parameters?: Record<string, string>, headers?: Record<string, string>): Promise<SignaledConnection>;
     /** Resolves when `connection` has its keys. Otherwise it closes the connection and rejects. */
     protected establish(connection: Connection, signal: AbortSignal): Promise<Connection>;
 }

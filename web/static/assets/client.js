@@ -100,7 +100,7 @@ export class Client {
         return typeof token === "string" ? token : token();
     }
     /** Posts an offer, with `parameters` in the query, for a relay other than the previous one. */
-    async negotiate(parameters = {}) {
+    async negotiate(parameters = {}, headers = {}) {
         const url = this.buildShowUrl(this.protocol);
         url.search = String(new URLSearchParams(parameters));
         if (this.previousSession)
@@ -110,7 +110,7 @@ export class Client {
         try {
             if (connection.peer.getTransceivers().length === 0)
                 this.addTransceivers(connection.peer);
-            await connection.negotiate({ url, token: await this.getToken() });
+            await connection.negotiate({ url, token: await this.getToken() }, headers);
             return connection;
         }
         catch (error) {

@@ -1,6 +1,6 @@
 /** The embeddable WHIP publisher. docs/browsers.md describes its use. */
 import { Client, type ClientOptions } from "./client.js";
-import type { Connection } from "./connection.js";
+import { type Connection } from "./connection.js";
 export type { State, Statistics } from "./client.js";
 export { StatusError } from "./connection.js";
 export interface PublisherOptions extends ClientOptions {

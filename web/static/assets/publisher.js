@@ -1,21 +1,30 @@
 /** The embeddable WHIP publisher. docs/browsers.md describes its use. */
 import { Client } from "./client.js";
+import { StatusError } from "./connection.js";
 import { selectEncodings, updateEncodings } from "./renditions.js";
+import { ADMISSION_HEADER } from "./signaled-connection.js";
 export { StatusError } from "./connection.js";
 /** Longer than a viewer's, because a new host session costs every viewer a keyframe. */
 const SILENCE_TIMEOUT_MS = 2000;
 /** How often the default renditions are compared with the track's size. A track has no resize event. */
 const RESIZE_INTERVAL_MS = 1000;
+/** An admission lasts an hour, so many renewals may fail. */
+const RENEWAL_INTERVAL_MS = 60_000;
 export class Publisher extends Client {
     #resizeTimer;
+    #renewalTimer;
+    /** The latest session that the gateway has admitted. */
+    #admitted;
     constructor(options) {
         super(options, "whip", SILENCE_TIMEOUT_MS);
     }
     stop(error) {
         clearInterval(this.#resizeTimer);
+        clearInterval(this.#renewalTimer);
         super.stop(error);
     }
     adoptConnection({ peer }) {
+        this.#renewalTimer ??= setInterval(() => this.#admitted?.renewAdmission().catch(() => { }), RENEWAL_INTERVAL_MS);
         clearInterval(this.#resizeTimer);
         const sender = peer.getSenders().find(({ track }) => track?.kind === "video");
         if (!sender || this.options.encodings)
@@ -31,6 +40,14 @@ export class Publisher extends Client {
         }
     }
     async openConnection(signal) {
-        return this.establish(await this.negotiate(this.options.standby ? { standby: "true" } : {}), signal);
+        const parameters = this.options.standby ? { standby: "true" } : undefined;
+        // The first offer has no admission, because the CORS preflight of a gateway of 0.2.0 refuses its header.
+        this.#admitted = await this.negotiate(parameters).catch((error) => {
+            const admission = this.#admitted?.admission;
+            if (!admission || !(error instanceof StatusError && error.status === 401))
+                throw error;
+            return this.negotiate(parameters, { [ADMISSION_HEADER]: admission });
+        });
+        return this.establish(this.#admitted, signal);
     }
 }

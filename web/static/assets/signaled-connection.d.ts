@@ -1,9 +1,14 @@
 /** A session that starts with a WHIP or WHEP offer. */
 import { Connection, type Resource } from "./connection.js";
+/** Lets a host reconnect with a token that has expired since. docs/publishing.md describes it. */
+export declare const ADMISSION_HEADER = "Liverelay-Admission";
 export declare class SignaledConnection extends Connection {
     #private;
+    /** The latest value of ADMISSION_HEADER, which only a host gets. */
+    admission: string | null;
     /** Exchanges the offer for an answer. No packet goes to the relay until `connect`. A failed call may be repeated. */
-    negotiate(endpoint: Resource): Promise<void>;
+    negotiate(endpoint: Resource, extraHeaders: Record<string, string>): Promise<void>;
+    renewAdmission(): Promise<void>;
     connect(): Promise<void>;
     getIceTimeoutMs(timeoutCount: number): number;
     /** Restarts ICE with a PATCH (RFC 9725 4.3.3). DTLS, SRTP and the decoder continue. */

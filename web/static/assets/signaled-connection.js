@@ -6,20 +6,32 @@ import { Connection, enableStereo, sendRequest } from "./connection.js";
  */
 const MIN_ICE_TIMEOUT_MS = 600;
 const ICE_ROUND_TRIPS = 3;
+/** Lets a host reconnect with a token that has expired since. docs/publishing.md describes it. */
+export const ADMISSION_HEADER = "Liverelay-Admission";
 export class SignaledConnection extends Connection {
+    /** The latest value of ADMISSION_HEADER, which only a host gets. */
+    admission = null;
     /** The duration of the POST, which is at least one round trip. */
     #signalingTimeMs = 0;
     #offer;
     #answer = "";
     #isRestarting = false;
     /** Exchanges the offer for an answer. No packet goes to the relay until `connect`. A failed call may be repeated. */
-    async negotiate(endpoint) {
+    async negotiate(endpoint, extraHeaders) {
         this.#offer = enableStereo(await this.peer.createOffer());
         const startTime = performance.now();
-        const response = await sendRequest("POST", endpoint, { "Content-Type": "application/sdp" }, this.#offer.sdp);
+        const headers = { ...extraHeaders, "Content-Type": "application/sdp" };
+        const response = await sendRequest("POST", endpoint, headers, this.#offer.sdp);
+        this.admission = response.headers.get(ADMISSION_HEADER);
         this.resource = { url: new URL(response.headers.get("Location") ?? "", response.url), token: endpoint.token };
         this.#answer = await response.text();
         this.#signalingTimeMs = performance.now() - startTime;
+    }
+    async renewAdmission() {
+        if (!this.resource || !this.admission)
+            return;
+        const response = await sendRequest("POST", this.resource, { [ADMISSION_HEADER]: this.admission });
+        this.admission = response.headers.get(ADMISSION_HEADER) ?? this.admission;
     }
     async connect() {
         await Promise.all([
