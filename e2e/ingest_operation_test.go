@@ -37,7 +37,12 @@ func TestIngestHostOutlivesItsTokenButNotARevocation(t *testing.T) {
 	time.Sleep(time.Until(expiry))
 	requireContains(t, ingest.startSRTHost(response["stream_key"], srtPassphrase), "rejected")
 	cluster.GetNode(origin).Kill()
-	cluster.waitForOrigin(origin)
+	secondOrigin := cluster.GetNode(cluster.waitForOrigin(origin))
+	viewer := cluster.playAsSubject("viewer")
+	requireNoError(t, secondOrigin.Pause())
+	time.Sleep(1500 * time.Millisecond) // The ingest server starts to reconnect.
+	requireNoError(t, secondOrigin.Resume())
+	viewer.waitForFrames()
 
 	cluster.callAdmin(http.MethodPost, "/v1/revocations", map[string]string{"token": token})
 	waitForLogCount(t, ingest.readLog, "host disconnected", 1)
