@@ -17,8 +17,10 @@ const (
 	// maxLookahead bounds the memory of the packets that wait.
 	maxLookahead = 50 * time.Millisecond
 	// realTimeDuration follows each RequestPoll and each datagram over TCP, because HTTP requests and TCP
-	// connections run in real time. It covers a join.
+	// connections run in real time.
 	realTimeDuration = 2 * time.Second
+	// joinDuration follows BeginJoin.
+	joinDuration = 2 * time.Second
 )
 
 // arrival is a downlink packet and the tick at which it leaves the link.
@@ -43,6 +45,15 @@ func (d *Device) EnableLookahead() {
 	d.lookahead = maxLookahead
 	d.worker.hasLookahead = true
 }
+
+// BeginJoin is RequestPoll for a client whose HTTP requests have ended, so the lookahead applies at once. For
+// joinDuration, its uplink packets do not wait for a coarse tick, which would add to the time to its first frame.
+func (d *Device) BeginJoin() {
+	d.RequestPoll()
+	d.beginsJoin = true
+}
+
+func (d *Device) isJoining() bool { return d.clock.Before(d.joinEndTime) }
 
 func (d *Device) limitLookahead(rtt time.Duration) {
 	d.lookahead = min(d.lookahead, (rtt / 2).Truncate(timerwheel.Resolution))
@@ -73,9 +84,13 @@ func (d *Device) nextEventTime() time.Time {
 
 func (d *Device) scheduleTimer() {
 	deadline := d.nextEventTime()
-	if lookahead := d.currentLookahead(); !deadline.IsZero() && lookahead >= coarseInterval {
+	delay := d.currentLookahead()
+	if d.isJoining() {
+		delay /= 2 // The other half keeps a busy worker from delaying the join.
+	}
+	if !deadline.IsZero() && delay >= coarseInterval {
 		ticks := &d.worker.deliveries
-		deadline = ticks.getTime(roundDownToCoarse(ticks.getLastTick(deadline.Add(lookahead))))
+		deadline = ticks.getTime(roundDownToCoarse(ticks.getLastTick(deadline.Add(delay))))
 	}
 	d.worker.wheel.Schedule(&d.timer, deadline)
 }
@@ -121,6 +136,9 @@ func (d *Device) runRequestedPoll(now time.Time) {
 	d.isDue = false
 	d.advanceClock(now)
 	d.realTimeEndTime = now.Add(realTimeDuration)
+	if d.beginsJoin {
+		d.realTimeEndTime, d.joinEndTime = now, now.Add(joinDuration)
+	}
 	d.pollTime = now
 	d.CatchUp(now)
 }
