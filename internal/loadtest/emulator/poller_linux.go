@@ -239,6 +239,9 @@ func (p *poller) dispatchBatch(socketIndex uint32, count int) {
 		data := p.receiveBuffers[index][:p.receiveBatch.headers[index].length]
 		p.worker.handleReceived(arrivalTime, m, data, segmentSizes[index])
 		p.receiveBatch.setControl(index, &received.time.Cmsghdr)
+		if m != nil && m.owner != nil && (index == count-1 || m != mappings[index+1]) {
+			m.listCaptureState()
+		}
 	}
 }
 
