@@ -5,6 +5,7 @@ package mac
 import (
 	"crypto/sha1"
 	"crypto/sha256"
+	"encoding/binary"
 )
 
 const (
@@ -12,14 +13,14 @@ const (
 	KeySize = 32
 	// blockSize is that of both SHA-1 and SHA-256.
 	blockSize = 64
-	innerPad  = 0x36
-	outerPad  = 0x5c
+	innerPad  = 0x3636363636363636
+	outerPad  = 0x5c5c5c5c5c5c5c5c
 )
 
-func padKey(key *[KeySize]byte, pad byte) (block [blockSize]byte) {
+func padKey(key *[KeySize]byte, pad uint64) (block [blockSize]byte) {
 	copy(block[:], key[:])
-	for index := range block {
-		block[index] ^= pad
+	for offset := 0; offset < blockSize; offset += 8 {
+		binary.LittleEndian.PutUint64(block[offset:], binary.LittleEndian.Uint64(block[offset:])^pad)
 	}
 	return block
 }
@@ -29,7 +30,7 @@ func padKey(key *[KeySize]byte, pad byte) (block [blockSize]byte) {
 // SumSHA256 returns the HMAC-SHA-256 of message.
 func SumSHA256(key [KeySize]byte, message []byte) (sum [sha256.Size]byte) {
 	hash := sha256.New()
-	for _, pad := range [...]byte{innerPad, outerPad} {
+	for _, pad := range [...]uint64{innerPad, outerPad} {
 		block := padKey(&key, pad)
 		hash.Reset()
 		hash.Write(block[:])
@@ -42,7 +43,7 @@ func SumSHA256(key [KeySize]byte, message []byte) (sum [sha256.Size]byte) {
 // SumSHA1 returns the HMAC-SHA-1 of message.
 func SumSHA1(key [KeySize]byte, message []byte) (sum [sha1.Size]byte) {
 	hash := sha1.New()
-	for _, pad := range [...]byte{innerPad, outerPad} {
+	for _, pad := range [...]uint64{innerPad, outerPad} {
 		block := padKey(&key, pad)
 		hash.Reset()
 		hash.Write(block[:])

@@ -55,7 +55,10 @@ type Request struct {
 }
 
 // Encode returns the request as a datagram signed with key and padded to minimumSize.
-func (r *Request) Encode(key Key, minimumSize int) []byte {
+func (r *Request) Encode(key Key, minimumSize int) []byte { return r.EncodeInto(nil, key, minimumSize) }
+
+// EncodeInto is like Encode, and overwrites buffer if that has the capacity.
+func (r *Request) EncodeInto(buffer []byte, key Key, minimumSize int) []byte {
 	body := append(make([]byte, 0, 160), Version, byte(r.Kind))
 	switch r.Kind {
 	case KindJoin, KindProbe:
@@ -85,7 +88,7 @@ func (r *Request) Encode(key Key, minimumSize int) []byte {
 	if r.Pass != nil {
 		body = appendVector(appendVector(body, r.Pass), r.Continuation)
 	}
-	message := beginMessage(nil, typeRequest, r.Transaction, body, r.DTLS, minimumSize)
+	message := beginMessage(buffer, typeRequest, r.Transaction, body, r.DTLS, minimumSize)
 	if r.PassSecret != nil {
 		message = appendAttribute(message, attributePassTag, passTagSize, computePassTag(*r.PassSecret, message))
 	}

@@ -319,6 +319,7 @@ func (e *Engine) leaveWithError(now time.Time, output udpio.Output, err error) {
 		return
 	}
 	e.err = err
+	e.playout.StopFeedback()
 	e.saveHistory(now)
 	if e.preparation != nil {
 		e.preparation.flushLeaves(now, output)

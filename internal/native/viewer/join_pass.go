@@ -51,8 +51,8 @@ func (j *join) attachPass(t *transaction) {
 	}
 	t.request.Pass = pass.Sealed
 	t.request.PassSecret = (*control.Key)(pass.Secret)
-	// An earlier join's proof probably names this address.
-	if len(e.proofs.list) == 0 && !t.subject.Path.TCP {
+	// An earlier join's proof probably names this address. After a refusal, padding would add to an overload.
+	if len(e.proofs.list) == 0 && !t.subject.Path.TCP && !j.hasUDPAnswer {
 		t.paddingCount = passPaddingCount
 	}
 }

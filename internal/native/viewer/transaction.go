@@ -156,13 +156,16 @@ func (table *transactionTable) transmit(now time.Time, output udpio.Output, t *t
 	if t.hasTimestamp() {
 		binary.BigEndian.PutUint16(t.request.Transaction[timestampOffset:], table.timestamp(now))
 	}
+	var buffer [udpio.MaxDatagramSize]byte
 	for _, payload := range payloads {
 		t.request.DTLS = payload
-		table.writeCopies(now, output, t.subject.Path, t.request.Encode(t.key, minimumSize), max(t.copyCount, 1))
+		datagram := t.request.EncodeInto(buffer[:], t.key, minimumSize)
+		table.writeCopies(now, output, t.subject.Path, datagram, max(t.copyCount, 1))
 	}
 	if t.paddingCount > 0 {
 		padding := control.Request{Kind: control.KindPadding, Transaction: t.request.Transaction}
-		table.writeCopies(now, output, t.subject.Path, padding.Encode(t.key, control.PaddedRequestSize), t.paddingCount)
+		datagram := padding.EncodeInto(buffer[:], t.key, control.PaddedRequestSize)
+		table.writeCopies(now, output, t.subject.Path, datagram, t.paddingCount)
 	}
 
 	if t.subject.Path.TCP {
