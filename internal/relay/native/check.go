@@ -76,6 +76,9 @@ func (c *connection) handleCheck(now time.Time, request inboundRequest, key cont
 			c.session.announceEpoch(now, epochConfirmed, update.PreviousRelays)
 		}
 	}
+	if update.Leave {
+		c.handler.leaveTransaction = request.Transaction
+	}
 	switch {
 	case err != nil:
 		c.handler.shard.CountDrop(shard.DropHandshake)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/access/pass"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
@@ -55,6 +56,7 @@ type attempt struct {
 	unansweredCount int
 
 	hello  control.HelloAssembler // Only for handshakeJoin.
+	pass   *pass.Pass             // Only for a handshakeJoin whose pass may stand for its token's signature.
 	early  *earlyMedia            // Only for a handshakeJoin with an accepted pass.
 	resume *resumeAttempt         // Only for handshakeResume.
 }

@@ -76,6 +76,8 @@ type Handler struct {
 	attempts    map[control.TransactionID]*connection
 
 	closedConnections map[control.ConnectionID]closedConnection
+	// leaveTransaction is that of the latest Leave. Its second copy needs no answer either.
+	leaveTransaction control.TransactionID
 
 	handshakes admission.HandshakeQueue[*connection]
 	// unfinishedJoinCount counts the joins that are queued or wait for their token.

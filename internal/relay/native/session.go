@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/access/pass"
 	"github.com/liverelay/liverelay/internal/native/chunk"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
@@ -52,11 +53,11 @@ type session struct {
 // isOpen reports whether the viewer has a session ID, and may get tickets.
 func (s *session) isOpen() bool { return s.state == sessionPlaying || s.state == sessionSuperseded }
 
-// verifyToken saves the verification of the signature if the join's pass vouches for token. early may be nil.
-func (s *session) verifyToken(token string, early *earlyMedia) (auth.Identity, error) {
+// verifyToken saves the verification of the signature if joinPass vouches for token. joinPass may be nil.
+func (s *session) verifyToken(token string, joinPass *pass.Pass) (auth.Identity, error) {
 	wallTime := s.server.group.GetWallTime()
-	if early != nil {
-		if identity, isMatch := early.pass.MatchToken(token, wallTime); isMatch {
+	if joinPass != nil {
+		if identity, isMatch := joinPass.MatchToken(token, wallTime); isMatch {
 			return identity, nil
 		}
 	}
@@ -64,9 +65,9 @@ func (s *session) verifyToken(token string, early *earlyMedia) (auth.Identity, e
 }
 
 // admitToken verifies a viewer's token and its access to the show. It takes no slot.
-func (s *session) admitToken(hello *control.Hello, early *earlyMedia) (auth.Identity, control.Status) {
+func (s *session) admitToken(hello *control.Hello, joinPass *pass.Pass) (auth.Identity, control.Status) {
 	group := s.server.group
-	identity, err := s.verifyToken(hello.Token, early)
+	identity, err := s.verifyToken(hello.Token, joinPass)
 	switch {
 	case errors.Is(err, auth.ErrKeyPending):
 		return identity, control.StatusPending
