@@ -10,30 +10,38 @@ const (
 	// that the next collection starts at its usual distance from the heap goal.
 	maxHeapHeadroom     = 256 << 20
 	headroomSampleCount = 100
+	// The heap goal covers the allocations of collectionSampleCount samples, up to maxHeapHeadroom.
+	collectionSampleCount = 5
 	// minLiveHeapSize is the smallest size to which the runtime applies GOGC.
 	minLiveHeapSize = 4 << 20
 )
 
-// heapHeadroom raises the garbage collector's heap goal during a herd. A small heap would otherwise be collected many
-// times a second, and each collection stops all shards until the kernel has run every preempted thread. GOMEMLIMIT
-// still applies. See journal/crash-herd.md.
+// heapHeadroom raises the garbage collector's heap goal during a herd or a storm of joins. A small heap would otherwise
+// be collected many times a second, and each collection stops all shards until the kernel has run every preempted
+// thread. GOMEMLIMIT still applies. See journal/crash-herd.md and journal/join-storm.md.
 type heapHeadroom struct {
 	// basePercent is the process's GOGC, which is negative if collection is off.
-	basePercent          int
-	remainingSampleCount int
+	basePercent, appliedPercent int
+	remainingSampleCount        int
+	// allocatedSize is the process's total at the latest sample. recentSize covers about collectionSampleCount samples.
+	allocatedSize, recentSize uint64
 }
 
 func newHeapHeadroom() *heapHeadroom {
-	return &heapHeadroom{basePercent: int(readRuntimeMetric("/gc/gogc:percent"))}
+	percent := int(readRuntimeMetric("/gc/gogc:percent"))
+	return &heapHeadroom{basePercent: percent, appliedPercent: percent, allocatedSize: readAllocatedSize()}
 }
+
+func readAllocatedSize() uint64 { return readRuntimeMetric("/gc/heap/allocs:bytes") }
 
 func (h *heapHeadroom) raiseToMax() { h.setSampleCount(headroomSampleCount) }
 
-// decayByOneSample also follows the live heap, if a collection has changed it.
+// decayByOneSample also follows the live heap and the allocation rate.
 func (h *heapHeadroom) decayByOneSample() {
-	if h.remainingSampleCount > 0 {
-		h.setSampleCount(h.remainingSampleCount - 1)
-	}
+	previousSize := h.allocatedSize
+	h.allocatedSize = readAllocatedSize()
+	h.recentSize = min(h.recentSize-h.recentSize/collectionSampleCount+h.allocatedSize-previousSize, maxHeapHeadroom)
+	h.setSampleCount(max(h.remainingSampleCount-1, 0))
 }
 
 func (h *heapHeadroom) setSampleCount(sampleCount int) {
@@ -43,7 +51,13 @@ func (h *heapHeadroom) setSampleCount(sampleCount int) {
 	h.remainingSampleCount = sampleCount
 	size := maxHeapHeadroom * uint64(sampleCount) / headroomSampleCount
 	liveSize := max(readRuntimeMetric("/gc/heap/live:bytes"), minLiveHeapSize)
-	debug.SetGCPercent(h.basePercent + int(100*size/liveSize))
+	percent := max(h.basePercent+int(100*size/liveSize), int(100*h.recentSize/liveSize))
+	// Each change stops the world, so a small one is left out.
+	change := max(percent-h.appliedPercent, h.appliedPercent-percent)
+	if change > percent/4 || change > 0 && percent == h.basePercent {
+		h.appliedPercent = percent
+		debug.SetGCPercent(percent)
+	}
 }
 
 func readRuntimeMetric(name string) uint64 {
