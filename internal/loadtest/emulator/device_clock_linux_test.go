@@ -64,3 +64,29 @@ func TestOnlyDelayBeyondTheLookaheadReachesTheClientAndCountsAsLag(t *testing.T)
 		}
 	}
 }
+
+func TestJoinSeesExactArrivalTimesAndRepliesOnAnyTick(t *testing.T) {
+	const oneWayTicks, arrivalTick = 20, 101
+	worker, err := NewWorker()
+	requireNoError(t, err)
+	t.Cleanup(worker.close)
+	ticks := &worker.deliveries
+	client := &echoClient{}
+	client.device = worker.NewDevice(client)
+	client.device.EnableLookahead()
+	client.device.AddInterface(ticks.start, link.Parameters{RTT: 2 * oneWayTicks * time.Millisecond}, 1, netip.Addr{})
+	client.device.BeginJoin()
+	client.device.runRequestedPoll(ticks.start)
+	path := udpio.Path{Remote: netip.MustParseAddrPort(listenUDP(t).LocalAddr().String())}
+	client.device.InjectPacket(ticks.start, ticks.getTime(arrivalTick), link.Downlink, path, []byte("flight"))
+
+	client.device.CatchUp(ticks.getTime(arrivalTick + oneWayTicks/2))
+
+	if tick := ticks.getTick(client.arrivalTimes[0]); tick != arrivalTick {
+		t.Errorf("arrival at tick %d, expected %d", tick, arrivalTick)
+	}
+	const replyTick = arrivalTick + oneWayTicks
+	if ticks.popDue(ticks.getTime(replyTick-1)) != nil || ticks.popDue(ticks.getTime(replyTick)) == nil {
+		t.Errorf("the reply does not leave the uplink at tick %d", replyTick)
+	}
+}

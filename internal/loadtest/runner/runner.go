@@ -226,8 +226,14 @@ func (e *execution) startWorkers(count int) ([]*emulator.Worker, error) {
 		if err != nil {
 			return nil, err
 		}
+		index := len(e.workers)
 		e.workers = append(e.workers, worker)
-		e.tasks.Go(func() { e.check(worker.Run(e.ctx)) })
+		e.tasks.Go(func() {
+			if e.pinsWorkers() && index < e.WorkerCount {
+				e.check(system.PinGoroutine(e.cpus[index]))
+			}
+			e.check(worker.Run(e.ctx))
+		})
 	}
 	return e.workers[len(e.workers)-count:], nil
 }

@@ -106,3 +106,21 @@ func TestHeadroomDoesNotGrowWithTheLiveHeap(t *testing.T) {
 	}
 	runtime.KeepAlive(liveData)
 }
+
+func TestHeapGoalFollowsTheAllocationRate(t *testing.T) {
+	const basePercent, sampleSize = 100, 64 << 20
+	defer debug.SetGCPercent(debug.SetGCPercent(basePercent))
+	headroom := newHeapHeadroom()
+	runtime.KeepAlive(make([]byte, sampleSize))
+	runtime.GC()
+	headroom.decayByOneSample()
+	if heapGoal := readRuntimeMetric("/gc/heap/goal:bytes"); heapGoal < sampleSize*9/10 {
+		t.Errorf("heap goal = %d after allocating %d bytes in one sample, expected about as much", heapGoal, sampleSize)
+	}
+	for range headroomSampleCount {
+		headroom.decayByOneSample()
+	}
+	if percent := readRuntimeMetric("/gc/gogc:percent"); percent != basePercent {
+		t.Errorf("GOGC = %d without allocations, expected %d", percent, basePercent)
+	}
+}

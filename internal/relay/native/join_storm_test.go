@@ -1,0 +1,44 @@
+package native
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/admission"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+)
+
+func TestOverdueJoinsExtendTheRetryAfter(t *testing.T) {
+	h := newHarness(t, 1000)
+	var v *scriptedViewer
+	for range 200 {
+		v = h.newViewer()
+		h.HandleDatagram(h.Now(), &udpio.Datagram{Path: v.path, Data: v.buildJoin()})
+	}
+	h.RefuseOverdueHandshakes(h.Now().Add(3 * admission.MaxJoinQueueDelay))
+	var refusal control.Response
+	if err := refusal.Parse(h.output.sent[v.path][0]); err != nil || refusal.RetryAfter <= 3*admission.MinRetryAfter {
+		t.Errorf("last retry-after = %v with error %v, expected over %v", refusal.RetryAfter, err, 3*admission.MinRetryAfter)
+	}
+}
+
+func TestPassWithoutEarlyMediaStandsForTheSignature(t *testing.T) {
+	h := newHarness(t, 1)
+	unfinished, v := h.newViewer(), h.newViewer()
+	unfinished.send(unfinished.buildJoin())
+	v.acceptFlight(v.send(v.buildPassJoin()))
+	v.token = v.token[:strings.LastIndexByte(v.token, '.')] + ".AAAA"
+	v.acceptGrant(v.send(v.buildHello()))
+}
+
+func TestOnlyTheCopyOfALeaveGetsNoAnswer(t *testing.T) {
+	h := newHarness(t, 1)
+	v := h.joinViewer()
+	leave := v.buildUpdate(control.Update{Leave: true})
+	v.send(leave)
+	if response := v.send(leave); response != nil {
+		t.Errorf("response to the copy = %+v, expected none", response)
+	}
+	h.requireStatus(v.send(v.buildUpdate(control.Update{})), control.StatusUnknownConnection)
+}
