@@ -21,8 +21,9 @@ import (
 const (
 	// probeRoundInterval is how soon a new relay is probed, and how often an unreachable one.
 	probeRoundInterval = 500 * time.Millisecond
-	// probeResultLifetime is how often the other relays are probed: 15 probes a second for 150 relays.
-	probeResultLifetime = 10 * time.Second
+	// The other relays are probed once per probeSpacing times the member count, which bounds a gateway to 40 relays
+	// a second. In a small region, passes then stop naming a dead relay first several seconds before gossip removes it.
+	probeSpacing = 25 * time.Millisecond
 	// probeTimeout allows for four transmissions.
 	probeTimeout = 900 * time.Millisecond
 )
@@ -93,13 +94,15 @@ func (m *ReachabilityMonitor) probeRelays(ctx context.Context) map[ids.RelayID]r
 	defer cancel()
 	var probes sync.WaitGroup
 	results := map[ids.RelayID]relayResult{}
-	for _, relay := range m.getMembers() {
+	members := m.getMembers()
+	resultLifetime := time.Duration(len(members)) * probeSpacing
+	for _, relay := range members {
 		if relay.Role != membership.RoleRelay || relay.Fingerprint == "" || relay.Draining {
 			continue
 		}
 		last := m.results[relay.ID]
 		isSameProcess := last.relay.Fingerprint == relay.Fingerprint
-		if isSameProcess && time.Since(last.probeTime) < probeResultLifetime && !m.IsUnreachable(relay.ID) {
+		if isSameProcess && time.Since(last.probeTime) < resultLifetime && !m.IsUnreachable(relay.ID) {
 			results[relay.ID] = last
 			continue
 		}

@@ -51,7 +51,7 @@ func TestRelayIsUnreachableOnlyIfAnotherAnswersInItsFamily(t *testing.T) {
 			{":", []bool{false, false}}, // The gateway has no route to any advertised address.
 		} {
 			silentPattern.Store(step.silentPattern)
-			time.Sleep(2 * probeResultLifetime)
+			time.Sleep(3 * time.Second)
 			actual := []bool{monitor.IsUnreachable(1), monitor.IsUnreachable(2)}
 			if !slices.Equal(actual, step.expected) {
 				t.Errorf("silent %q: unreachable = %v, expected %v", step.silentPattern, actual, step.expected)
