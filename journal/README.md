@@ -104,5 +104,6 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [show-cost](show-cost.md): allocations and CPU time of ingest and of pulling a show
 - [overload](overload.md): measured capacity, one availability value, and five steps of degradation
 - [join-storm](join-storm.md): keeping throughput at twice the capacity
+- [joins-during-faults](joins-during-faults.md): passes that name a dead relay, and redirects to a slow one
 - [crash-herd](crash-herd.md): a herd that moves twice
 - [results](results.md): every scenario run at full scale

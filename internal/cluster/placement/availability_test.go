@@ -40,6 +40,22 @@ func TestRelayThatIsNotOpenAttractsNoViewers(t *testing.T) {
 	}
 }
 
+func TestRelayWithLittleSpareCapacityAttractsNoRedirects(t *testing.T) {
+	members := makeMembers(2)
+	members[0].ViewerCount, members[1].ViewerCount = 700, 180
+	members[1].Availability.MeasuredCapacity = 200
+	balancer := newIdleBalancer(members)
+	balancer.AddViewers(700)
+	for range 100 {
+		balancer.SmoothViewerCount()
+	}
+	for seed := range uint64(50) {
+		if target, isRedirected := balancer.PlaceViewer(testShow, seed); isRedirected {
+			t.Fatalf("seed %d: a join was redirected to %v", seed, target)
+		}
+	}
+}
+
 func TestGatewayTriesRelaysWhoseGossipMayBeOutdated(t *testing.T) {
 	members := makeMembers(2)
 	members[0].Availability.State, members[1].ViewerCount = availability.Closed, simulatedCapacity

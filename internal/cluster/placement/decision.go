@@ -51,10 +51,10 @@ func (d *decision) computeLoadLimit(relay *membership.Member) int {
 	viewerCount, capacity := d.view.viewerCount, d.view.capacity
 	if d.origin != 0 {
 		if origin := d.view.findRelay(d.origin); origin != nil && isInRegionTotals(origin) {
-			viewerCount, capacity = viewerCount-origin.ViewerCount, capacity-origin.Capacity
+			viewerCount, capacity = viewerCount-origin.ViewerCount, capacity-usableCapacity(origin)
 		}
 	}
-	share := float64(viewerCount) * float64(relay.Capacity) / float64(max(1, capacity))
+	share := float64(viewerCount) * float64(usableCapacity(relay)) / float64(max(1, capacity))
 	slack := minLoadSlack
 	if d.isConcentrated {
 		slack = primarySlack

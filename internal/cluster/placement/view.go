@@ -33,7 +33,7 @@ func newRegionView(snapshot *membership.Snapshot) *regionView {
 			view.cumulativeSpare = append(view.cumulativeSpare, spare)
 			if isInRegionTotals(member) {
 				view.viewerCount += member.ViewerCount
-				view.capacity += member.Capacity
+				view.capacity += usableCapacity(member)
 			}
 		} else if member.Role == membership.RoleGateway {
 			view.gateways = append(view.gateways, member.ID)
