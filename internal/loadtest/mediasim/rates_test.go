@@ -90,3 +90,16 @@ func TestSlowLinkRecoversAtARelayThatPollsLate(t *testing.T) {
 		return r.ListLiveDelays(fault.Time + 4*second)[0] > 1500*millisecond
 	})
 }
+
+func TestWeakLinkSkipsAtOnceAfterAGapOfAlmostOneGOP(t *testing.T) {
+	t.Parallel()
+	const gop = 2400 * millisecond
+	fault := Fault{Time: 5*gop + 300*millisecond, Crash: true, HerdDelay: 1900 * millisecond}
+	results := runSeedSets(t, Trial{
+		Show: NewShow(newGeneration(func(g *Generation) { g.GOPs = []time.Duration{gop} })),
+		Link: weakLink, CreditSize: 80_000, Fault: fault, EndTime: fault.Time + 8*second,
+	})
+	checkPercent(t, "settled after 3.2 s", results, 20, func(r *Result) bool {
+		return r.Experience.FindResettleTime(fault.Time) > fault.Time+3200*millisecond
+	})
+}

@@ -44,6 +44,7 @@ type Engine struct {
 	resumer      resumer
 	proofs       addressProofs
 	stalls       stallDetector
+	leads        leadDetector
 	stateReport  stateReport
 
 	// current is the only connection whose SRTP keys are in use, or nil.
@@ -72,6 +73,7 @@ func New(now time.Time, config Config) *Engine {
 	e.transactions = transactionTable{events: &e.events, network: &e.network, playout: e.playout, startTime: now}
 	e.resumer = resumer{engine: e}
 	e.stalls = stallDetector{engine: e, frameTime: now}
+	e.leads = leadDetector{engine: e}
 	e.loadHistory(now)
 	if e.err == nil {
 		e.startJoin(now, nil)
@@ -215,6 +217,7 @@ func (e *Engine) Poll(now time.Time, output udpio.Output) time.Time {
 	}
 	if e.isPlayer() {
 		deadline = transport.PickEarlier(deadline, e.stalls.poll(now))
+		deadline = transport.PickEarlier(deadline, e.leads.poll(now))
 	}
 	if e.recovery != nil {
 		deadline = transport.PickEarlier(deadline, e.recovery.poll(now))

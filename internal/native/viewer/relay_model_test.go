@@ -32,6 +32,9 @@ type modelRelay struct {
 	// stream gets no frames while isCutOff is set.
 	stream   *media.Stream
 	isCutOff bool
+	// Each frame spends feedDelay in delayedFrames.
+	feedDelay     time.Duration
+	delayedFrames []*media.Frame
 
 	isUnreachable, isFull, demandsChallenge bool
 	redirectTarget                          *modelRelay

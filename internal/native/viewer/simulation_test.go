@@ -262,10 +262,16 @@ func (s *simulation) publishFrames() {
 		}
 		for _, relay := range s.relays {
 			if !relay.isCutOff {
-				relay.stream.Append(frame)
+				relay.delayedFrames = append(relay.delayedFrames, frame)
 			}
 		}
 		s.position++
+	}
+	for _, relay := range s.relays {
+		for len(relay.delayedFrames) > 0 && s.Now().Sub(relay.delayedFrames[0].ArrivalTime) >= relay.feedDelay {
+			relay.stream.Append(relay.delayedFrames[0])
+			relay.delayedFrames = relay.delayedFrames[1:]
+		}
 	}
 }
 

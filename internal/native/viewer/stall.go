@@ -102,13 +102,9 @@ func (d *stallDetector) startRound(now time.Time) {
 		s.roundTime = now.Add(stallTimeout)
 		return
 	}
-	relay := e.current.target()
-	targets := slices.DeleteFunc(e.directory.listRegion(relay), relay.hasSameAddress)
-	for index := range min(stallProbeCount, len(targets)) {
-		e.startProbe(now, targets[(s.roundCount*stallProbeCount+index)%len(targets)], e.network.useTCP)
-	}
+	e.probeOtherRelays(now, s.roundCount)
 	if s.roundCount > 0 {
-		if entry, ok := e.directory.pickOtherRegion(relay.region, s.roundCount-1); ok {
+		if entry, ok := e.directory.pickOtherRegion(e.current.region, s.roundCount-1); ok {
 			e.startProbe(now, entry, e.network.useTCP)
 		}
 	}
@@ -117,6 +113,15 @@ func (d *stallDetector) startRound(now time.Time) {
 	s.roundInterval = min(2*s.roundInterval, checkInterval)
 	s.roundTime = now.Add(addJitter(&e.random, s.roundInterval))
 	s.decisionTime = now.Add(e.network.rtt() + stallDecisionDelay)
+}
+
+// probeOtherRelays probes stallProbeCount relays of the current connection's region, and others in each round.
+func (e *Engine) probeOtherRelays(now time.Time, roundIndex int) {
+	relay := e.current.target()
+	targets := slices.DeleteFunc(e.directory.listRegion(relay), relay.hasSameAddress)
+	for index := range min(stallProbeCount, len(targets)) {
+		e.startProbe(now, targets[(roundIndex*stallProbeCount+index)%len(targets)], e.network.useTCP)
+	}
 }
 
 func (d *stallDetector) recordProbeAnswer(relay target, response *control.Response) {

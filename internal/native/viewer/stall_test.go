@@ -30,10 +30,11 @@ func TestViewerLeavesARelayThatSendsOnlyKeepalives(t *testing.T) {
 		omitsActivity          bool
 		limit                  time.Duration
 		joinCount, resumeCount int
+		stallCount             int
 	}{
-		"another relay has media":       {1, false, 3 * time.Second, 1, 1},
-		"only another region has media": {homeRelayCount, false, 7 * time.Second, 2, 0},
-		"the other relays do not know":  {1, true, 7 * time.Second, 1, 1},
+		"another relay has media":       {1, false, 1500 * time.Millisecond, 1, 1, 0},
+		"only another region has media": {homeRelayCount, false, 7 * time.Second, 2, 0, 1},
+		"the other relays do not know":  {1, true, 7 * time.Second, 1, 1, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startPlaying(t)
@@ -41,7 +42,7 @@ func TestViewerLeavesARelayThatSendsOnlyKeepalives(t *testing.T) {
 			s.cutOffRelays(test.cutOffCount)
 			s.runFor(test.limit)
 			s.requirePlaying(test.joinCount, test.resumeCount)
-			s.requireStallEvents(1, 1)
+			s.requireStallEvents(test.stallCount, test.stallCount)
 		})
 	}
 }
