@@ -25,6 +25,8 @@ type TrackParameters struct {
 	MID     string
 	// RTXPayloadType is 0 if RFC 4588 retransmission was not negotiated.
 	PayloadType, RTXPayloadType uint8
+	// REDPayloadType is 0 if RFC 2198 redundancy was not negotiated. Only a viewer's audio has it.
+	REDPayloadType uint8
 	// SSRC and RTXSSRC belong to the side that sends media. A Receiver learns those that are 0.
 	SSRC, RTXSSRC uint32
 	// The negotiated RTCP feedback types.

@@ -14,6 +14,8 @@ const (
 	playoutDelayFall = 250 * time.Microsecond
 	// repairMemory is how long after a NACK the delay allows for repairs.
 	repairMemory = 10 * time.Second
+	// lossDetectionTime covers the wait for the next frame, which reveals the loss of a frame's last packet.
+	lossDetectionTime = 50 * time.Millisecond
 	// A stall below minUpstreamStall is left to the player's own jitter buffer. A longer one raises the delay,
 	// and is forgotten by upstreamStallDecay per frame: 100 ms in 22 s at 30 frames a second.
 	minUpstreamStall   = 60 * time.Millisecond
@@ -21,7 +23,7 @@ const (
 )
 
 // playoutDelay is the minimum that a Sender requests in the playout-delay extension: the transfer time
-// of a keyframe, plus the time for repairs on a lossy link, the viewer's or the host's.
+// of a keyframe, plus the time for two repairs on a lossy link, the viewer's or the host's.
 type playoutDelay struct {
 	current      time.Duration
 	keyframeSize int
@@ -48,9 +50,11 @@ func (d *playoutDelay) addFrame(now time.Duration, frame *media.Frame, controlle
 	target := time.Duration(float64(d.keyframeSize) / controller.getCapacity() * float64(time.Second))
 	target += d.upstreamStall
 	if now < d.repairExpiry {
-		target += controller.path.RTT() * 3 / 2
+		target += controller.path.RTT()*5/2 + lossDetectionTime
 	}
-	if !isFirstFrame {
+	// A browser follows each change at once, so the delay must not follow the sizes of single keyframes.
+	isNearTarget := target <= d.current && d.current <= target*5/4
+	if !isFirstFrame && !isNearTarget {
 		d.current = min(max(target, d.current-playoutDelayFall), d.current+playoutDelayRise, maxPlayoutDelay)
 	}
 }

@@ -47,6 +47,8 @@ type ReceiverStatistics struct {
 	OversizedAudioCount uint64
 	// UnsupportedKeyframeCount counts keyframes that are not 8-bit 4:2:0. They are still emitted.
 	UnsupportedKeyframeCount uint64
+	// RepairRTT is the time from a NACK to its repair, and MinPlayoutDelay what the sender last requested.
+	RepairRTT, MinPlayoutDelay time.Duration
 }
 
 // Receiver reassembles a peer's RTP packets into decodable frames, and sends the feedback that the
@@ -112,7 +114,11 @@ func NewHostReceiver(now time.Time, parameters Parameters, sink Sink) *Receiver 
 }
 
 // GetStatistics returns the totals so far.
-func (r *Receiver) GetStatistics() ReceiverStatistics { return r.statistics }
+func (r *Receiver) GetStatistics() ReceiverStatistics {
+	statistics := r.statistics
+	statistics.RepairRTT = r.rtt.value
+	return statistics
+}
 
 // Err names the encoder setting that makes the peer's video unusable. The owner should then close the connection.
 func (r *Receiver) Err() error {
@@ -142,6 +148,10 @@ func (r *Receiver) HandleRTP(wallTime time.Time, data []byte) {
 	r.statistics.PacketCount++
 	r.statistics.ByteCount += uint64(len(data))
 	r.recordArrival(now, header)
+	var limits rtp.PlayoutDelayExtension
+	if header.Marker && limits.Unmarshal(header.GetExtension(r.parameters.Extensions.PlayoutDelay)) == nil {
+		r.statistics.MinPlayoutDelay = time.Duration(limits.MinDelay) * playoutDelayUnit
+	}
 
 	sequenceNumber, payload := header.SequenceNumber, r.packet.Payload
 	video, audio := &r.parameters.Video, &r.parameters.Audio
@@ -156,6 +166,9 @@ func (r *Receiver) HandleRTP(wallTime time.Time, data []byte) {
 		stream = r.findMediaStream(now, r.videoStreams, header)
 	case audio.Enabled && header.PayloadType == audio.PayloadType:
 		stream = r.findMediaStream(now, r.streams[:1], header)
+	case audio.Enabled && audio.REDPayloadType != 0 && header.PayloadType == audio.REDPayloadType:
+		r.handleREDPacket(now)
+		return
 	}
 	if stream != nil {
 		stream.handlePacket(sequenceNumber, mediaPacket{header.Timestamp, header.Marker, payload, now}, isRTX)

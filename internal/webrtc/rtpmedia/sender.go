@@ -1,6 +1,7 @@
 package rtpmedia
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -80,8 +81,10 @@ type Sender struct {
 	reportDeadline     time.Duration
 	playoutDelay       playoutDelay
 
-	lastAudio     *media.Frame
-	lastAudioTime time.Duration
+	lastAudio      *media.Frame
+	lastAudioTime  time.Duration
+	previousAudio  audioPayload
+	redPayloadType uint8
 
 	cursor    videoCursor
 	packetize func(*media.Frame) [][]byte
@@ -101,6 +104,7 @@ type Sender struct {
 // NewSender returns a Sender for a viewer. It starts at the stream's cached keyframe.
 func NewSender(now time.Time, parameters Parameters, stream *media.Stream) *Sender {
 	s := newSender(now, parameters, stream, "")
+	s.redPayloadType = parameters.Audio.REDPayloadType
 	s.packetize = func(frame *media.Frame) [][]byte {
 		return h264.Packetize(frame.Data, maxPacketSize-srtp.RTPHeaderSize-maxViewerExtensionSize-rtxHeaderSize)
 	}
@@ -227,7 +231,7 @@ func (s *Sender) writeAudio(now time.Duration, writer transport.PacketWriter) {
 			s.statistics.OversizedAudioCount++
 		default:
 			s.lastAudioTime = audioTime
-			s.writePacket(now, writer, &s.audio, transport.RTPHeader{Timestamp: s.audio.convertToTimestamp(s.lastAudioTime)}, frame.Data)
+			s.writeAudioPacket(now, writer, audioPayload{s.audio.convertToTimestamp(audioTime), frame.Data})
 		}
 	}
 }
@@ -254,7 +258,7 @@ func (s *Sender) findNextAudio() *media.Frame {
 
 // writePacket completes header, sends the packet and returns its sequence number.
 func (s *Sender) writePacket(now time.Duration, writer transport.PacketWriter, stream *outboundStream, header transport.RTPHeader, payload []byte) uint16 {
-	header.SSRC, header.PayloadType = stream.ssrc, stream.payloadType
+	header.SSRC, header.PayloadType = stream.ssrc, cmp.Or(header.PayloadType, stream.payloadType)
 	header.Extension = stream.extensions.fillBlock(s.congestion.nextSequence, s.playoutDelay.current)
 	sequenceNumber, videoSequence := uint16(writer.WriteRTP(header, payload)), int32(-1)
 	if stream == &s.video {

@@ -22,8 +22,8 @@ const (
 	maxRepeatCount = 64
 )
 
-// rtxBuffers holds scratch space for RTX payloads, so that no viewer needs its own.
-var rtxBuffers = sync.Pool{New: func() any { return new([rtxHeaderSize + MaxHostPacketSize]byte) }}
+// payloadBuffers holds scratch space for RTX and RED payloads, so that no viewer needs its own.
+var payloadBuffers = sync.Pool{New: func() any { return new([rtxHeaderSize + MaxHostPacketSize]byte) }}
 
 // writeVideo sends what the pacer allows, and returns when there is more to send.
 func (s *Sender) writeVideo(now time.Duration, writer transport.PacketWriter) time.Duration {
@@ -214,11 +214,11 @@ func (s *Sender) writeRepairs(now time.Duration, writer transport.PacketWriter) 
 			return sendTime, true
 		}
 		payloads := packet.frame.RTPPayloads.GetPayloads(packet.frame, s.packetize)
-		payload, buffer := payloads[packet.payloadIndex], rtxBuffers.Get().(*[rtxHeaderSize + MaxHostPacketSize]byte)
+		payload, buffer := payloads[packet.payloadIndex], payloadBuffers.Get().(*[rtxHeaderSize + MaxHostPacketSize]byte)
 		binary.BigEndian.PutUint16(buffer[:], s.repairs.takeRequest(now, packet, len(payload)))
 		header := transport.RTPHeader{Timestamp: packet.timestamp, Marker: int(packet.payloadIndex) == len(payloads)-1}
 		s.writePacket(now, writer, &s.rtx, header, append(buffer[:rtxHeaderSize], payload...))
-		rtxBuffers.Put(buffer)
+		payloadBuffers.Put(buffer)
 		s.statistics.RepairCount++
 	}
 	return noDeadline, false

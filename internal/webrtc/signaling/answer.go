@@ -46,13 +46,13 @@ func ParseOffer(text string, protocol Protocol) (*Offer, error) {
 func selectServedParameters(parameters rtpmedia.Parameters, protocol Protocol) rtpmedia.Parameters {
 	audio, video, extensions := &parameters.Audio, &parameters.Video, &parameters.Extensions
 	audio.PLI, audio.REMB, video.REMB = false, false, false
-	extensions.AbsSendTime = 0
+	extensions.AbsSendTime, video.REDPayloadType = 0, 0
 	if extensions.TransportCC == 0 || !video.TransportCC && !audio.TransportCC {
 		video.TransportCC, audio.TransportCC = false, false
 		extensions.TransportCC = 0
 	}
 	if protocol == WHIP {
-		extensions.PlayoutDelay = 0
+		extensions.PlayoutDelay, audio.REDPayloadType = 0, 0
 		return parameters
 	}
 	audio.NACK = false

@@ -1,6 +1,7 @@
 package signaling
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -81,6 +82,11 @@ func (f *format) getParameter(name string) string {
 	}
 	return ""
 }
+
+const redEncoding = "red/48000/2"
+
+// formatREDParameters returns the fmtp value for a primary and one redundant block of payloadType (RFC 2198 5).
+func formatREDParameters(payloadType uint8) string { return fmt.Sprintf("%d/%[1]d", payloadType) }
 
 func rankOpus(f *format) int {
 	if strings.HasPrefix(f.encoding, "opus/48000") {

@@ -183,6 +183,9 @@ func (d *description) parseTrack(s *section, track *rtpmedia.TrackParameters, co
 		if isRTX && repair.getParameter("apt") == strconv.Itoa(int(selected.payloadType)) {
 			track.RTXPayloadType = repair.payloadType
 		}
+		if repair.encoding == redEncoding && repair.parameters == formatREDParameters(selected.payloadType) {
+			track.REDPayloadType = repair.payloadType
+		}
 	}
 	if pair := s.getSSRCGroup("FID"); len(pair) == 2 {
 		track.SSRC, track.RTXSSRC = pair[0], pair[1]

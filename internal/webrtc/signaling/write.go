@@ -40,6 +40,9 @@ func (d *localDescription) writeTrack(kind string, isOffered func(uri string) bo
 	if track.RTXPayloadType != 0 {
 		payloadTypes = fmt.Sprint(track.PayloadType, track.RTXPayloadType)
 	}
+	if track.REDPayloadType != 0 {
+		payloadTypes += fmt.Sprint(" ", track.REDPayloadType)
+	}
 	d.writeLine("m=%s 9 UDP/TLS/RTP/SAVPF %s", kind, payloadTypes)
 	d.writeLine("c=IN IP4 0.0.0.0")
 	d.writeLine("a=mid:%s", track.MID)
@@ -62,6 +65,10 @@ func (d *localDescription) writeTrack(kind string, isOffered func(uri string) bo
 		d.writeLine("a=rtpmap:%d opus/48000/2", track.PayloadType)
 		d.writeLine("a=fmtp:%d minptime=10;useinbandfec=1;stereo=1;sprop-stereo=1", track.PayloadType)
 		d.writeRTXFormat(track, media.AudioTrack.GetClockRate())
+		if track.REDPayloadType != 0 {
+			d.writeLine("a=rtpmap:%d %s", track.REDPayloadType, redEncoding)
+			d.writeLine("a=fmtp:%d %s", track.REDPayloadType, formatREDParameters(track.PayloadType))
+		}
 	} else {
 		d.writeVideoFormats(track)
 	}

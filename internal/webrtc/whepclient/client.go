@@ -51,6 +51,7 @@ func (frameCallback) TakeKeyframeRequest(media.Track) bool { return false }
 func Connect(ctx context.Context, options Options) (*Client, error) {
 	offer := signaling.NewOfferParameters()
 	offer.Audio.Enabled = !options.VideoOnly
+	offer.Extensions.PlayoutDelay, offer.Audio.REDPayloadType = 5, 63 // As Chromium offers them.
 	session, err := signaling.Connect(ctx, signaling.ClientOptions{
 		Protocol: signaling.WHEP, URL: options.URL, Token: options.Token, HTTPClient: options.HTTPClient,
 		Certificate: options.Certificate, Parameters: offer,
