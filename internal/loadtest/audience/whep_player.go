@@ -19,22 +19,14 @@ import (
 	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 	"github.com/liverelay/liverelay/internal/webrtc/peer"
+	"github.com/liverelay/liverelay/internal/webrtc/rtpmedia"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 	"github.com/liverelay/liverelay/internal/webrtc/whepclient"
 )
 
-const (
-	// whepSilenceTimeout is how long a player waits for a datagram before it opens a new session. It does
-	// not apply between the handshake and the first frame, because a server may wait for a keyframe.
-	whepSilenceTimeout = 2 * time.Second
-	// The playout buffer grows when a frame is late, and shrinks by playing at whepPlayoutSpeed.
-	whepPlayoutSpeed = 1.02
-	maxPlayoutDelay  = 500 * time.Millisecond
-	videoClockRate   = 90000
-	// whepAudioBuffer is how long the first audio packet waits, and the first one after an underrun. It lets a
-	// video frame that is repaired within 150 ms appear in sync.
-	whepAudioBuffer = 150 * time.Millisecond
-)
+// whepSilenceTimeout is how long a player waits for a datagram before it opens a new session. It does
+// not apply between the handshake and the first frame, because a server may wait for a keyframe.
+const whepSilenceTimeout = 2 * time.Second
 
 // whepPlayer is a generic WHEP player: an ICE restart after a network change, and a new session after
 // silence or an error.
@@ -49,11 +41,10 @@ type whepPlayer struct {
 	silenceDeadline time.Time
 	hasVideo        bool
 	// frames have arrived during the present call into client, which rendering may close.
-	frames        []*media.Frame
-	renderTime    time.Time
-	lastTimestamp uint32
-	// audioDelay is the time from capture to the audio device, or 0 before the first audio packet.
-	audioDelay time.Duration
+	frames      []*media.Frame
+	renderTime  time.Duration
+	videoBuffer videoJitterBuffer
+	audioBuffer audioJitterBuffer
 }
 
 // sessionObserver captures one WHEP session. Only the client's port identifies the session of a packet,
@@ -142,8 +133,9 @@ func (p *whepPlayer) Poll(now time.Time, _ udpio.Output) time.Time {
 		return time.Time{}
 	}
 	deadline := p.client.Poll(now, p)
+	reception := p.client.GetStatistics()
 	for _, frame := range p.frames {
-		p.playFrame(now, frame)
+		p.playFrame(now, frame, reception)
 	}
 	p.frames = p.frames[:0]
 	switch {
@@ -158,47 +150,37 @@ func (p *whepPlayer) Poll(now time.Time, _ udpio.Output) time.Time {
 	return time.Time{}
 }
 
-func (p *whepPlayer) playFrame(now time.Time, frame *media.Frame) {
+func (p *whepPlayer) playFrame(now time.Time, frame *media.Frame, reception rtpmedia.ReceiverStatistics) {
 	if !frame.Track.IsVideo() {
 		p.playAudio(now, frame)
 		return
 	}
-	var delay time.Duration
-	if p.hasVideo {
-		interval := float64(int32(frame.Timestamp-p.lastTimestamp)) / videoClockRate / whepPlayoutSpeed
-		delay = p.renderTime.Sub(now) + time.Duration(interval*float64(time.Second))
-	}
-	p.renderTime = now.Add(max(min(delay, maxPlayoutDelay), p.renderTime.Sub(now), 0))
-	p.lastTimestamp, p.hasVideo = frame.Timestamp, true
+	renderTime := p.videoBuffer.scheduleFrame(p.getOffset(now), frame, reception)
+	p.hasVideo = true
 	if isDecoded := p.decodeVideo(frame); !isDecoded {
 		return
 	}
 	// Each picture but the first waits for its sound.
-	soundTime := p.startTime.Add(p.playback.decoded.captureTime + p.audioDelay)
-	if len(p.tap.Frames) > 0 && soundTime.After(p.renderTime) {
-		p.renderTime = soundTime
+	if len(p.tap.Frames) > 0 {
+		renderTime = max(renderTime, p.renderTime, p.playback.decoded.captureTime+p.audioBuffer.delay)
 	}
-	p.showPicture(p.renderTime)
+	p.renderTime = renderTime
+	p.showPicture(p.startTime.Add(renderTime))
 }
 
-// playAudio plays at real time. A late packet raises the delay, and one that would wait too long is dropped.
 func (p *whepPlayer) playAudio(now time.Time, frame *media.Frame) {
 	captureTime, isDecoded := p.decodeAudio(frame.Data)
 	if !isDecoded {
 		return
 	}
-	transitTime := p.getOffset(now) - captureTime
-	if transitTime > p.audioDelay {
-		p.audioDelay = transitTime + whepAudioBuffer
-	} else if p.audioDelay-transitTime > maxPlayoutDelay {
-		p.audioDelay -= source.AudioPacketDuration
-		return
+	pictureTime := p.videoBuffer.findPictureTime(p.getOffset(now), frame)
+	if start, duration := p.audioBuffer.schedulePacket(p.getOffset(now), captureTime, pictureTime); duration > 0 {
+		p.playback.scorer.PlayAudio(start, experience.AudioSpan{
+			SampleCount:   int(experience.SampleRate * duration / time.Second),
+			CaptureTime:   captureTime,
+			MediaDuration: source.AudioPacketDuration,
+		})
 	}
-	p.playback.scorer.PlayAudio(captureTime+p.audioDelay, experience.AudioSpan{
-		SampleCount:   int(experience.SampleRate * source.AudioPacketDuration / time.Second),
-		CaptureTime:   captureTime,
-		MediaDuration: source.AudioPacketDuration,
-	})
 }
 
 func (p *whepPlayer) reconnect(now time.Time) {
@@ -234,7 +216,7 @@ func (p *whepPlayer) handleNetworkChange(now time.Time) {
 
 func (p *whepPlayer) stop(now time.Time, isSilent bool) {
 	client := p.client
-	p.client, p.hasVideo = nil, false
+	p.client, p.hasVideo, p.videoBuffer = nil, false, videoJitterBuffer{}
 	if client != nil && !isSilent {
 		client.Close(now, p)
 		p.requests.start(func(ctx context.Context, _ *http.Client) error { return client.Delete(ctx) }, func(time.Time, error) { p.requests.reset() })
