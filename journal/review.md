@@ -1,6 +1,6 @@
 # Independent review of the changes after 0.2.0
 
-A reader who had written none of the code read the product changes. The AVX2 assembly, the SDK's viewer and sender, and the web player were not part of it.
+A reader who had written none of the code read the product changes. A second reader then read the AVX2 assembly, the SDK's viewer and sender, the web player and publisher, `cascade`, `udpio` and `relay/native`. Both readers were models.
 
 ## Defects
 
@@ -13,6 +13,8 @@ A reader who had written none of the code read the product changes. The AVX2 ass
 | A node that exited with its standard input lost its buffered log lines. | Reading. | It flushes first. A fatal error's message does not pass through the buffer. |
 | The admin API's description allowed a `ttl_seconds` after which a revoked host could reconnect with its admission. | Reading. | [A short admission that is renewed](#a-revoked-host). |
 | An accept error, such as the open file limit, stopped `liverelay ingest` with all its shows. | `ServeRTMP` returned at the first `EMFILE`. | RTMP and the store share a listener that retries. ICE-TCP and `net/http` already retry. SRT and HTTP/3 open no descriptor per connection. |
+| The browser's `Publisher` did not use the admission, and CORS hid its header. | With an expired token, the show did not return after its origin was killed. | It repeats an offer that got 401 with the admission, and renews that. |
+| One redirect notice during a silence counted as an evacuation, because its duration was measured from the recovery's start. It also kept a join in another region alive. | Beside full relays, silences of 1.5 to 2.1 s ended in the other region 7 of 7 times with a notice, and never without. | The duration counts from the first notice, and an optional move cancels a change of region. |
 
 ### A revoked host
 
@@ -39,6 +41,8 @@ Go has no hook for a panic in another goroutine or for a fatal runtime error.
 ## Left as they are
 
 - A token shared under a limit of 1 gets about 4 streams for 20 s, which the guarantees now state. The excess is three grace periods, and one phone that vanishes and returns uses most of one. A smaller excess would close an honest viewer after fewer retaps.
+- A web player creates one DTLS certificate per page for joins with a pass, and never replaces it when it expires (by reading).
+- The AVX2 code, `udpio`, `cascade` and `relay/native` gave no defect. The duplicates in these packages are blocks of constants and ten lines of assembly.
 - An SDK of 0.2.0 takes `ShowSuspended` for a relay without the show. On a full backbone, its viewer of a show without audio may make trial moves within the region.
 - The metrics `liverelay_address_loans_*`, the label `no_room` and the path `/v1/isolation/witness` keep their names, because 0.2.0 has them. So does the gateway's "has room", which browser players match.
 

@@ -17,6 +17,9 @@ const (
 // handleMoveRequest starts or prolongs the move that a redirect notice asks for.
 func (r *recovery) handleMoveRequest(now time.Time) {
 	r.requireMove(now, relayDraining)
+	if r.moveExpiry.IsZero() {
+		r.moveRequestTime = now
+	}
 	r.moveExpiry = now.Add(moveRequestLifetime)
 	if len(r.candidates) > 0 {
 		r.decisionTime = now
@@ -31,7 +34,18 @@ func (r *recovery) isMoveRequested() bool {
 // isMoveOptional reports whether the relay has not yet insisted on a requested move. Such a move needs a target with
 // spare capacity, and stays in the region.
 func (r *recovery) isMoveOptional() bool {
-	return r.isMoveRequested() && r.moveExpiry.Sub(r.startTime) < moveRequestLifetime+evacuationDelay
+	return r.isMoveRequested() && r.moveExpiry.Sub(r.moveRequestTime) < moveRequestLifetime+evacuationDelay
+}
+
+// keepOptionalMoveInRegion cancels a change of region that began while the relay was silent.
+func (r *recovery) keepOptionalMoveInRegion(now time.Time) {
+	if !r.isMoveOptional() {
+		return
+	}
+	r.otherRegionTime = time.Time{}
+	if e := r.engine; e.join != nil && e.join.preferredRegion() != e.directory.region {
+		e.endJoin(now)
+	}
 }
 
 // chooseProbeKind returns control.ProbeForSpareCapacity if the viewer can stay where it is.

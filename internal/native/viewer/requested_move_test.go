@@ -52,3 +52,15 @@ func TestViewerStaysOnceAnEvacuationEnds(t *testing.T) {
 	s.runFor(3 * time.Second)
 	s.requirePlaying(1, 0)
 }
+
+func TestSingleNoticeDuringASilenceStaysOptional(t *testing.T) {
+	for silence := time.Second; silence <= 2*time.Second; silence += 100 * time.Millisecond {
+		s := startBesideFullRelays(t)
+		s.relays[0].isUnreachable = true
+		s.runFor(silence)
+		s.relays[0].isUnreachable = false
+		s.relays[0].sendNotice(control.StatusRedirect)
+		s.runFor(5 * time.Second)
+		s.requirePlaying(1, 0)
+	}
+}
