@@ -178,3 +178,17 @@ func TestBrowserPublisherOutlivesItsToken(t *testing.T) {
 	cluster.GetNode(origin).Kill()
 	cluster.waitForOrigin(origin)
 }
+
+func TestPlayerReplacesItsExpiredCertificate(t *testing.T) {
+	t.Parallel()
+	page := openPage(t, startMediaShow(t).cluster.GetGatewayURL()+"/player/")
+	requireNoError(t, page.Run(`(async () => {
+		const { loadBrowserProfile } = await import("/assets/pass-offer.js");
+		const { generateCertificate } = RTCPeerConnection;
+		RTCPeerConnection.generateCertificate = (algorithm) => generateCertificate({ ...algorithm, expires: 4000 });
+		const { expires } = (await loadBrowserProfile()).certificate;
+		RTCPeerConnection.generateCertificate = generateCertificate;
+		await new Promise((resolve) => setTimeout(resolve, expires - Date.now() + 100));
+		new RTCPeerConnection({ certificates: [(await loadBrowserProfile()).certificate] }).close();
+	})()`))
+}

@@ -15,6 +15,7 @@ A reader who had written none of the code read the product changes. A second rea
 | An accept error, such as the open file limit, stopped `liverelay ingest` with all its shows. | `ServeRTMP` returned at the first `EMFILE`. | RTMP and the store share a listener that retries. ICE-TCP and `net/http` already retry. SRT and HTTP/3 open no descriptor per connection. |
 | The browser's `Publisher` did not use the admission, and CORS hid its header. | With an expired token, the show did not return after its origin was killed. | It repeats an offer that got 401 with the admission, and renews that. |
 | One redirect notice during a silence counted as an evacuation, because its duration was measured from the recovery's start. It also kept a join in another region alive. | Beside full relays, silences of 1.5 to 2.1 s ended in the other region 7 of 7 times with a notice, and never without. | The duration counts from the first notice, and an optional move cancels a change of region. |
+| A page kept one DTLS certificate for all joins with a pass, beyond its 30 days. | With an expired one, `RTCPeerConnection` throws, and the player does not fall back to a POST. | It is replaced before it expires. |
 
 ### A revoked host
 
@@ -41,7 +42,6 @@ Go has no hook for a panic in another goroutine or for a fatal runtime error.
 ## Left as they are
 
 - A token shared under a limit of 1 gets about 4 streams for 20 s, which the guarantees now state. The excess is three grace periods, and one phone that vanishes and returns uses most of one. A smaller excess would close an honest viewer after fewer retaps.
-- A web player creates one DTLS certificate per page for joins with a pass, and never replaces it when it expires (by reading).
 - The AVX2 code, `udpio`, `cascade` and `relay/native` gave no defect. The duplicates in these packages are blocks of constants and ten lines of assembly.
 - An SDK of 0.2.0 takes `ShowSuspended` for a relay without the show. On a full backbone, its viewer of a show without audio may make trial moves within the region.
 - The metrics `liverelay_address_loans_*`, the label `no_room` and the path `/v1/isolation/witness` keep their names, because 0.2.0 has them. So does the gateway's "has room", which browser players match.

@@ -4,6 +4,8 @@ import type { Pass } from "./pass-store.js";
 
 const UFRAG_VERSION = 1;
 const NONCE_SIZE = 12;
+/** A certificate lasts 30 days, and RTCPeerConnection refuses an expired one. */
+const MIN_CERTIFICATE_LIFETIME_MS = 60_000;
 /** The most capable decoder comes first: High decodes Main and Constrained Baseline too. */
 const PROFILE_PREFIXES = ["64", "4d", "42"];
 
@@ -31,7 +33,9 @@ let browserProfile: Promise<BrowserProfile> | undefined;
 
 /** The first call also loads the browser's WebRTC stack. All players of a page share the result. */
 export function loadBrowserProfile(): Promise<BrowserProfile> {
-  browserProfile ??= createBrowserProfile();
+  const renewIfExpiring = (profile: BrowserProfile) =>
+    profile.certificate.expires - Date.now() < MIN_CERTIFICATE_LIFETIME_MS ? createBrowserProfile() : profile;
+  browserProfile = browserProfile?.then(renewIfExpiring) ?? createBrowserProfile();
   return browserProfile;
 }
 

@@ -1,6 +1,8 @@
 /** Writes the offer of a relay for a join with a pass. internal/webrtc/signaling/pass_join.go is the other side. */
 const UFRAG_VERSION = 1;
 const NONCE_SIZE = 12;
+/** A certificate lasts 30 days, and RTCPeerConnection refuses an expired one. */
+const MIN_CERTIFICATE_LIFETIME_MS = 60_000;
 /** The most capable decoder comes first: High decodes Main and Constrained Baseline too. */
 const PROFILE_PREFIXES = ["64", "4d", "42"];
 export var StartMode;
@@ -12,7 +14,8 @@ export var StartMode;
 let browserProfile;
 /** The first call also loads the browser's WebRTC stack. All players of a page share the result. */
 export function loadBrowserProfile() {
-    browserProfile ??= createBrowserProfile();
+    const renewIfExpiring = (profile) => profile.certificate.expires - Date.now() < MIN_CERTIFICATE_LIFETIME_MS ? createBrowserProfile() : profile;
+    browserProfile = browserProfile?.then(renewIfExpiring) ?? createBrowserProfile();
     return browserProfile;
 }
 async function createBrowserProfile() {
