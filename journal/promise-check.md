@@ -397,3 +397,13 @@ The recording and its checks passed again on de8c9e6.
 
 `TestSDKRequestsAreBoundToTheToken` failed once, because the SDK correctly sent a second resume past a slow relay. It now redeems the ticket itself. That shows directly
 that the wrong token left it unspent, so a reader who had not written the change judged it as strict.
+
+## Test and generator changes after 89a4d2d
+
+A model that had written none of these changes read each one.
+
+| Change | As strict? |
+|---|---|
+| The ingest token test also pauses the origin for 1.5 s. | Stricter. No step was removed. |
+| The generator's lookahead also covers an SDK's join. | Yes. No event runs before its time, and a late uplink packet or any delay that reaches the client still counts as lag, under the same limit. A worker's delay within the lookahead no longer reaches a join or counts as its lag. So first-frame times and lag are comparable only between runs of one generator. |
+| Above 16 cores, the generator's workers are pinned beside pinned relays. | Yes. Workload, limits and validity rules are unchanged. |
