@@ -407,3 +407,5 @@ A model that had written none of these changes read each one.
 | The ingest token test also pauses the origin for 1.5 s. | Stricter. No step was removed. |
 | The generator's lookahead also covers an SDK's join. | Yes. No event runs before its time, and a late uplink packet or any delay that reaches the client still counts as lag, under the same limit. A worker's delay within the lookahead no longer reaches a join or counts as its lag. So first-frame times and lag are comparable only between runs of one generator. |
 | Above 16 cores, the generator's workers are pinned beside pinned relays. | Yes. Workload, limits and validity rules are unchanged. |
+| A viewer must leave a relay without media in 1.5 s, not 3 s, and without a stall event. | The case is stricter, but no longer reached the stall detector: the package passed with that move disabled. A new test has the old limit and assertions, with the early probes lost. |
+| The load tool's WHEP player has a new jitter buffer, follows the playout delay extension and accepts redundant audio. | **Not comparable.** The scorer and limits are unchanged, but this is another client. Its video delay never shrinks, and it stretches audio by 4%, which is always below the scorer's limit of 5.5%. A gain from it is no gain of the relay, and says nothing about a browser until one is measured. |

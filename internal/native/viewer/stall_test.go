@@ -149,3 +149,14 @@ func TestRejoinAfterRootKeyRotation(t *testing.T) {
 	s.requirePlaying(2, 0)
 	s.requireFirstPacketBy(control.KindJoin, deadline)
 }
+
+func TestStalledViewerMovesToAnActiveRelayAfterItsEarlyProbesAreLost(t *testing.T) {
+	s := startPlaying(t)
+	s.cutOffRelays(1)
+	s.dropDatagram = func(d queuedDatagram) bool {
+		return s.engine.stalls.stall == nil && isRequest(d.data, control.KindProbe)
+	}
+	s.runFor(3 * time.Second)
+	s.requirePlaying(1, 1)
+	s.requireStallEvents(1, 1)
+}
