@@ -2,6 +2,9 @@ package congestion
 
 import "time"
 
+// MaxLatePollCredit, in bytes, and one burst fit a link buffer of 48 kB.
+const MaxLatePollCredit = 30_000
+
 // Pacer is a token bucket in bytes. Times are offsets from any fixed origin. The zero value is full.
 type Pacer struct {
 	debt       float64 // Bytes sent that the rate has not yet paid for.

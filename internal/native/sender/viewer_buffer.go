@@ -3,6 +3,7 @@ package sender
 import (
 	"time"
 
+	"github.com/liverelay/liverelay/internal/congestion"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/chunk"
 )
@@ -17,8 +18,6 @@ const (
 	// would delay the video.
 	minAudioCopyLossRate      = 0.01
 	minAudioCopyCapacityShare = 0.85
-	// maxLatePollCredit, in bytes, and one burst fit a link buffer of 48 kB.
-	maxLatePollCredit = 30_000
 )
 
 // markEmptyBuffer records that the viewer may have nothing to play before next.
@@ -53,9 +52,10 @@ func (s *Sender) latePollCredit(now time.Duration) int {
 	switch {
 	case s.path.HasShallowBuffer() || s.path.IsCongested(now):
 	case s.usesLargeBatches():
-		return max(maxLatePollCredit+s.path.BurstSize()/2-s.burstSize(), 0) // The larger burst is part of the credit.
+		// The larger burst is part of the credit.
+		return max(congestion.MaxLatePollCredit+s.path.BurstSize()/2-s.burstSize(), 0)
 	case isRefilling:
-		return max(maxLatePollCredit, s.burstSize()/2)
+		return max(congestion.MaxLatePollCredit, s.burstSize()/2)
 	}
 	return s.burstSize() / 2
 }

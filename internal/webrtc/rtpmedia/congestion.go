@@ -120,8 +120,12 @@ func (c *congestionController) getSendTime(byteCount int) time.Duration {
 }
 
 // markWaiting follows a getSendTime in the future.
-func (c *congestionController) markWaiting() {
-	if !c.isWindowFull() {
+func (c *congestionController) markWaiting(now time.Duration, isOverloaded bool) {
+	switch {
+	case c.isWindowFull():
+	case isOverloaded && !c.path.HasShallowBuffer() && !c.path.IsCongested(now):
+		c.pacer.MarkWaiting(2 * congestion.MaxLatePollCredit)
+	default:
 		c.pacer.MarkWaiting(c.getBurstSize())
 	}
 }

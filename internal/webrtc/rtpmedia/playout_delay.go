@@ -16,6 +16,8 @@ const (
 	repairMemory = 10 * time.Second
 	// lossDetectionTime covers the wait for the next frame, which reveals the loss of a frame's last packet.
 	lossDetectionTime = 50 * time.Millisecond
+	// overloadDelay covers a late poll for a frame, and one for its repair.
+	overloadDelay = 200 * time.Millisecond
 	// A stall below minUpstreamStall is left to the player's own jitter buffer. A longer one raises the delay,
 	// and is forgotten by upstreamStallDecay per frame: 100 ms in 22 s at 30 frames a second.
 	minUpstreamStall   = 60 * time.Millisecond
@@ -31,6 +33,7 @@ type playoutDelay struct {
 	repairExpiry time.Duration
 	// upstreamStall is the decaying maximum of the time by which a frame reached this relay late.
 	upstreamStall time.Duration
+	isOverloaded  bool
 }
 
 // observeArrival takes consecutive frames. It ignores a stall that no delay could hide.
@@ -49,6 +52,9 @@ func (d *playoutDelay) addFrame(now time.Duration, frame *media.Frame, controlle
 	}
 	target := time.Duration(float64(d.keyframeSize) / controller.getCapacity() * float64(time.Second))
 	target += d.upstreamStall
+	if d.isOverloaded {
+		target += overloadDelay
+	}
 	if now < d.repairExpiry {
 		target += controller.path.RTT()*5/2 + lossDetectionTime
 	}

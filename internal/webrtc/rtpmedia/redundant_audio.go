@@ -32,8 +32,7 @@ func (s *Sender) writeAudioPacket(now time.Duration, writer transport.PacketWrit
 	overhead := srtp.RTPHeaderSize + len(s.audio.extensions.block) + redBlockHeaderSize + 1
 	canCopy := s.redPayloadType != 0 && previous.data != nil && offset <= maxREDOffset &&
 		len(previous.data) <= min(maxREDLength, maxPacketSize-overhead-len(current.data))
-	hasCapacity := !s.congestion.path.IsCongested(now) && !s.cursor.limits.UsesLargeBatches
-	if !canCopy || !hasCapacity || now >= s.playoutDelay.repairExpiry {
+	if !canCopy || s.congestion.path.IsCongested(now) || now >= s.playoutDelay.repairExpiry {
 		s.writePacket(now, writer, &s.audio, header, current.data)
 		return
 	}

@@ -16,6 +16,7 @@ func (s *Sender) SetServiceLimits(limits congestion.ServiceLimits) {
 		s.cursor.policy = congestion.RenditionPolicy{}
 	}
 	s.cursor.limits = limits
+	s.playoutDelay.isOverloaded = limits.UsesLargeBatches
 }
 
 // suspendVideo reports whether the limits forbid frame, and if so makes the video continue at a keyframe. The first

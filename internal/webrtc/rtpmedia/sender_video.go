@@ -30,7 +30,7 @@ func (s *Sender) writeVideo(now time.Duration, writer transport.PacketWriter) ti
 	for {
 		repairDeadline, isPacerLimited := s.writeRepairs(now, writer)
 		if isPacerLimited {
-			s.congestion.markWaiting()
+			s.congestion.markWaiting(now, s.cursor.limits.UsesLargeBatches)
 			return repairDeadline
 		}
 		if s.payloadIndex == len(s.payloads) {
@@ -47,7 +47,7 @@ func (s *Sender) writeVideo(now time.Duration, writer transport.PacketWriter) ti
 		}
 		packetCount, byteCount := s.measureBurst()
 		if sendTime := s.congestion.getSendTime(byteCount); sendTime > now+timerResolution {
-			s.congestion.markWaiting()
+			s.congestion.markWaiting(now, s.cursor.limits.UsesLargeBatches)
 			return min(sendTime, repairDeadline)
 		}
 		for range packetCount {
