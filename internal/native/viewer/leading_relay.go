@@ -26,8 +26,8 @@ const (
 // before the buffer is empty. After stallTimeout, the stallDetector takes over, and accepts weaker evidence.
 type leadDetector struct {
 	engine *Engine
-	// chunkTime starts the present gap, and gapEndTime ended the last one of at least minFeedGap.
-	chunkTime, gapEndTime time.Time
+	// frameTime starts the present gap, and gapEndTime ended the last one of at least minFeedGap.
+	frameTime, gapEndTime time.Time
 	// roundTime is zero if the gap has no further round.
 	roundTime  time.Time
 	roundCount int
@@ -38,13 +38,15 @@ type leadDetector struct {
 
 func (d *leadDetector) poll(now time.Time) time.Time {
 	e := d.engine
-	if chunkTime := e.playout.ChunkTime(); chunkTime.After(d.chunkTime) {
-		d.startGap(chunkTime)
+	if frameTime := e.playout.NewFrameTime(); frameTime.After(d.frameTime) {
+		d.startGap(frameTime)
 	}
 	switch {
 	case isDue(now, d.decisionTime):
-		d.roundTime, d.decisionTime = time.Time{}, time.Time{}
-		if d.canMove(now) {
+		d.decisionTime = time.Time{}
+		// Chunks that still arrive belong to a large frame on a slow link.
+		if d.canMove(now) && now.Sub(e.playout.ChunkTime()) >= leadRoundInterval {
+			d.roundTime = time.Time{}
 			e.stalls.startMove(now, d.leader)
 		}
 	case !d.decisionTime.IsZero():
@@ -55,13 +57,13 @@ func (d *leadDetector) poll(now time.Time) time.Time {
 	return d.roundTime
 }
 
-func (d *leadDetector) startGap(chunkTime time.Time) {
-	if chunkTime.Sub(d.chunkTime) >= minFeedGap {
-		d.gapEndTime = chunkTime
+func (d *leadDetector) startGap(frameTime time.Time) {
+	if frameTime.Sub(d.frameTime) >= minFeedGap {
+		d.gapEndTime = frameTime
 	}
-	d.chunkTime, d.roundTime, d.decisionTime, d.roundCount = chunkTime, time.Time{}, time.Time{}, 0
-	if chunkTime.Sub(d.gapEndTime) >= minSteadyDuration {
-		d.scheduleFirstRound(chunkTime)
+	d.frameTime, d.roundTime, d.decisionTime, d.roundCount = frameTime, time.Time{}, time.Time{}, 0
+	if frameTime.Sub(d.gapEndTime) >= minSteadyDuration {
+		d.scheduleFirstRound(frameTime)
 	}
 }
 
@@ -82,7 +84,7 @@ func (d *leadDetector) recordRecovery(now time.Time) {
 func (d *leadDetector) canMove(now time.Time) bool {
 	e := d.engine
 	_, isHinted := e.playout.OverloadHint(now)
-	return e.current != nil && e.recovery == nil && !isHinted && now.Sub(d.chunkTime) < stallTimeout
+	return e.current != nil && e.recovery == nil && !isHinted && now.Sub(d.frameTime) < stallTimeout
 }
 
 func (d *leadDetector) startRound(now time.Time) {
@@ -91,7 +93,7 @@ func (d *leadDetector) startRound(now time.Time) {
 		d.engine.probeOtherRelays(now, d.roundCount)
 		d.roundCount++
 	}
-	if d.roundCount < leadRoundCount && now.Sub(d.chunkTime) < stallTimeout {
+	if d.roundCount < leadRoundCount && now.Sub(d.frameTime) < stallTimeout {
 		d.roundTime = now.Add(d.engine.network.stretchInterval(now, leadRoundInterval))
 	}
 }

@@ -56,3 +56,14 @@ func TestRecurringGapsCauseProbesOnlyOnce(t *testing.T) {
 		s.failf("sent %d probes, expected those of one gap", count)
 	}
 }
+
+func TestJoinerAwaitsNoTicketsFromARelayWithoutMedia(t *testing.T) {
+	s := newSimulation(t, cleanLink, 1)
+	s.isStoreDown, s.omitsActivity = true, true
+	s.runFor(2 * time.Second)
+	s.getCurrentRelay().isCutOff = true
+	s.runFor(time.Second)
+	s.getCurrentRelay().sendNotice(control.StatusRedirect)
+	s.runFor(700 * time.Millisecond)
+	s.requirePlaying(2, 0)
+}
