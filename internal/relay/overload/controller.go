@@ -23,6 +23,8 @@ const (
 	batchingGain = 0.7
 	// Without throttling, the shards' busy time stays below the process's CPU time, and so below this ratio to it.
 	throttledBusyRatio = 1.3
+	// A quota adds one pause to each sample. Without those, only a slow CPU reaches slowBusyRatio.
+	slowBusyRatio = 2
 )
 
 // HostSample describes the relay's process and host since the previous one.
@@ -41,13 +43,14 @@ type Controller struct {
 	mutex         sync.Mutex
 	samples       []Sample // By shard index.
 	sendDropShare float64
-	// busySeconds is the sum over all shards in the hostSampleSeconds since the latest HostSample.
-	busySeconds, hostSampleSeconds float64
-	updateTime                     time.Time
-	batchingEndTime                time.Time
-	renditionHold                  renditionHold
-	cpu                            cpuEstimator
-	uplink                         uplinkEstimator
+	// busySeconds and pauseSeconds are sums over all shards in the hostSampleSeconds since the latest HostSample.
+	busySeconds, pauseSeconds, hostSampleSeconds float64
+
+	updateTime      time.Time
+	batchingEndTime time.Time
+	renditionHold   renditionHold
+	cpu             cpuEstimator
+	uplink          uplinkEstimator
 }
 
 var emptyPlan Plan
@@ -68,7 +71,8 @@ func (c *Controller) RecordHostSample(sample HostSample) {
 	if c.busySeconds > throttledBusyRatio*sample.UsedCores*c.hostSampleSeconds {
 		c.cpu.throttleTime = c.updateTime
 	}
-	c.busySeconds, c.hostSampleSeconds = 0, 0
+	c.cpu.isSlow = c.busySeconds-c.pauseSeconds > slowBusyRatio*sample.UsedCores*c.hostSampleSeconds
+	c.busySeconds, c.pauseSeconds, c.hostSampleSeconds = 0, 0, 0
 }
 
 // RecordSample replaces a shard's previous Sample, and may replace the Plan.
@@ -79,6 +83,7 @@ func (c *Controller) RecordSample(now time.Time, shardIndex int, sample *Sample)
 		c.samples = append(c.samples, Sample{})
 	}
 	c.busySeconds += sample.BusyShare * sample.Duration.Seconds()
+	c.pauseSeconds += sample.Pause.Seconds()
 	// A pause counts at one update, whichever shard makes it.
 	pause := max(c.samples[shardIndex].Pause, sample.Pause)
 	c.samples[shardIndex] = *sample

@@ -221,21 +221,43 @@ func TestThrottledRelayThatNeverSaturatesRestoresItsViewers(t *testing.T) {
 }
 
 func TestSpareCPUEndsDegradationUnlessAQuotaCausesWaits(t *testing.T) {
-	for pause, expectsDegradation := range map[time.Duration]bool{
-		0: false, 70 * time.Millisecond: true, 130 * time.Millisecond: false,
+	// Between its pauses, the relay is about 13% busy.
+	const slowCPUCores, quotaCores = 0.01, 0.09
+	for _, test := range []struct {
+		pause              time.Duration
+		usedCores          float64
+		expectsDegradation bool
+	}{
+		{0, slowCPUCores, false},
+		{0, quotaCores, false},
+		{70 * time.Millisecond, slowCPUCores, false},
+		{70 * time.Millisecond, quotaCores, true},
+		{130 * time.Millisecond, slowCPUCores, false},
+		{130 * time.Millisecond, quotaCores, false},
 	} {
 		r := newFluidRelay(1, 200, 1)
 		r.setCapacityShare(0.3)
 		r.runFor(3 * time.Second)
 		r.setCapacityShare(3)
 		for range 4 {
-			r.RecordHostSample(HostSample{UsedCores: 0.01})
-			r.runSample(pause)
+			r.RecordHostSample(HostSample{UsedCores: test.usedCores})
+			r.runSample(test.pause)
 			r.runFor(time.Second - sampleInterval)
 		}
-		if step := r.Plan().Step; (step >= StepRenditions) != expectsDegradation {
-			t.Errorf("pause = %v: step = %d after 4 s, expected degradation: %v", pause, step, expectsDegradation)
+		if step := r.Plan().Step; (step >= StepRenditions) != test.expectsDegradation {
+			t.Errorf("%+v: step = %d after 4 s", test, step)
 		}
+	}
+}
+
+func TestMostlyIdleRelayRestoresItsViewersAfterOneGOP(t *testing.T) {
+	r := newFluidRelay(1, 200, 1)
+	r.setCapacityShare(0.3)
+	r.runFor(3 * time.Second)
+	r.RecordHostSample(HostSample{UsedCores: 0.1})
+	r.setCapacityShare(4)
+	if r.runFor(2600 * time.Millisecond); r.Plan().Step >= StepRenditions {
+		t.Errorf("plan = %+v after 2.6 s, expected no degradation", r.Plan())
 	}
 }
 

@@ -61,9 +61,11 @@ const (
 	quotaMemory   = time.Minute
 	quotaHeadroom = 1.1
 	// A relay has spare CPU time after spareDuration without minSampleCount consecutive saturated samples, if its mean
-	// busy share is below batchingBusyShare. A wait from minThrottleWait to maxThrottleWait, a little over a quota's
-	// usual period, suggests an exhausted quota, under which idle time proves little.
-	spareDuration   = 3500 * time.Millisecond
+	// busy share is below batchingBusyShare. Below idleBusyShare, throttleMemory suffices. A wait from minThrottleWait
+	// to maxThrottleWait, a little over a quota's usual period, suggests an exhausted quota, under which idle time
+	// proves little.
+	spareDuration   = 3 * time.Second
+	idleBusyShare   = 0.6
 	minThrottleWait = 40 * time.Millisecond
 	maxThrottleWait = 110 * time.Millisecond
 	// maxCapacity exceeds the load of any relay. An estimate that reaches it is forgotten.
@@ -115,6 +117,8 @@ type cpuEstimator struct {
 	pauseTime, pauseExcuseTime time.Time
 	// throttleWaitTime is when a Sample last had a Pause from minThrottleWait to maxThrottleWait.
 	throttleWaitTime time.Time
+	// isSlow means that all work takes longer than its CPU time, so that one step can last as long as a quota's wait.
+	isSlow bool
 }
 
 func (e *cpuEstimator) update(now time.Time, total *Sample) {
@@ -149,14 +153,19 @@ func (e *cpuEstimator) raiseCapacity(now time.Time, total *Sample) {
 	if now.Sub(e.lateTime) >= renditionDelay {
 		e.capacity = max(e.capacity, usableShare*e.meanLoad) // meanLoad has caused no late video.
 	}
-	if e.hasSpareCPU(now) && total.loweredCount+total.suspendedCount > 0 {
+	if e.hasSpareCPU(now) {
 		e.capacity = max(e.capacity, float64(total.demand))
 	}
 }
 
 // hasSpareCPU reports whether the measurements no longer justify any degradation.
 func (e *cpuEstimator) hasSpareCPU(now time.Time) bool {
-	return now.Sub(e.sustainedTime) >= spareDuration && now.Sub(e.throttleWaitTime) >= throttleMemory &&
+	requiredDuration := spareDuration
+	if e.meanBusyShare < idleBusyShare {
+		requiredDuration = throttleMemory
+	}
+	exhaustsQuota := !e.isSlow && now.Sub(e.throttleWaitTime) < throttleMemory
+	return now.Sub(e.sustainedTime) >= requiredDuration && !exhaustsQuota &&
 		e.saturatedCount == 0 && e.meanBusyShare < batchingBusyShare
 }
 
