@@ -8,6 +8,9 @@ const (
 	// While joins are refused for lack of CPU time, the retry-after grows with the refusals per handshake, up to
 	// this factor. Otherwise the retries of a growing crowd displace the handshakes.
 	maxRetryFactor = 10
+	// It exceeds twice the usual one by at most maxRetryExtension. That is 4.5 to 6.5 s, so every viewer plays normally
+	// within 10 s of the end of an overload.
+	maxRetryExtension = 3500 * time.Millisecond
 	// overloadDecay is applied every 100 ms, so the counts cover about a second.
 	overloadDecay = 0.9
 	// handshakeCountOffset is added to the handshake count, so that a few refusals on an idle shard are no overload.
@@ -34,5 +37,5 @@ func (m *overloadMeter) refusalsPerHandshake() float64 {
 
 func (m *overloadMeter) extendRetryAfter(retryAfter time.Duration) time.Duration {
 	ratio := m.refusalsPerHandshake()
-	return time.Duration(float64(retryAfter) * min(1+ratio*ratio, maxRetryFactor))
+	return min(time.Duration(float64(retryAfter)*min(1+ratio*ratio, maxRetryFactor)), 2*retryAfter+maxRetryExtension)
 }
