@@ -308,3 +308,19 @@ func TestDeviceDoesNotWaitForThePlayer(t *testing.T) {
 		t.Errorf("capture times = %v, expected them in order", captureTimes)
 	}
 }
+
+func TestSuspendedVideoKeepsTheDelay(t *testing.T) {
+	h := newHarness(false, DefaultTargetDelay)
+	h.runFor(2 * fillDuration)
+	videoInterval, expected := h.intervals[Video], h.delay(Audio)
+	h.player.SuspendVideo(testOrigin.Add(h.now), 3*second)
+	h.intervals[Video] = 0
+	h.runFor(2 * second)
+	h.intervals[Video] = videoInterval
+	h.interruptLink(millisecond)
+	h.inFlight[Video].IsAfterGap = true
+	for range 8 {
+		h.runFor(second)
+		checkBetween(t, "delay", h.delay(Audio), expected-delayTolerance, expected+delayTolerance)
+	}
+}

@@ -1,6 +1,7 @@
 package playout
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -9,17 +10,22 @@ import (
 )
 
 func TestTwoUnderrunsCauseNoThirdSwingWithin10Seconds(t *testing.T) {
-	const duration = 20 * time.Second
+	checkSwings(t, 20*time.Second, func(now time.Duration) bufferState {
+		if second := now / time.Second; second == 0 || second == 3 {
+			return bufferState{target: DefaultTargetDelay}
+		}
+		return bufferState{target: DefaultTargetDelay, excess: 2 * largeExcess, level: DefaultTargetDelay}
+	})
+}
+
+func checkSwings(t *testing.T, duration time.Duration, getState func(now time.Duration) bufferState) {
+	t.Helper()
 	scorer := experience.NewScorer(experience.Config{HasAudio: true})
 	var controller speedController
 	var position time.Duration
 	speed := 1.0
 	for now := time.Duration(0); now < duration; now += controlInterval {
-		state := bufferState{target: DefaultTargetDelay, excess: 2 * largeExcess, level: DefaultTargetDelay}
-		if second := now / time.Second; second == 0 || second == 3 {
-			state.excess, state.level = 0, 0
-		}
-		speed = controller.chooseSpeed(now, state, speed, DefaultPolicy().MaxStretch)
+		speed = controller.chooseSpeed(now, getState(now), speed, DefaultPolicy().MaxStretch)
 		played := time.Duration(speed * float64(controlInterval))
 		scorer.PlayAudio(now, experience.AudioSpan{
 			SampleCount: audio.CountSamples(controlInterval), CaptureTime: position, MediaDuration: played,
@@ -57,5 +63,19 @@ func TestSwingIntervalStartsWithAudibleFastPlayback(t *testing.T) {
 		if speed != expected {
 			t.Errorf("firstFastDuration = %v: speed = %v, expected %v", firstFastDuration, speed, expected)
 		}
+	}
+}
+
+func TestRandomBufferStatesCauseNoThirdSwing(t *testing.T) {
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		state := bufferState{target: DefaultTargetDelay}
+		checkSwings(t, time.Minute, func(time.Duration) bufferState {
+			if random.IntN(8) == 0 {
+				state.excess = time.Duration(random.IntN(800)-300) * time.Millisecond
+				state.level = time.Duration(random.IntN(1200)) * time.Millisecond
+			}
+			return state
+		})
 	}
 }

@@ -39,6 +39,8 @@ type track struct {
 	incompleteEndTime, skipEnd time.Duration
 	// Until slowEndTime, the skips show that the link may delay the video by seconds.
 	slowEndTime time.Duration
+	// Until suspensionEndTime, missing video is due to an overloaded relay, and says nothing about the link.
+	suspensionEndTime time.Duration
 
 	// liveOffsets holds the maximum of position minus arrival time, for the arrivalWindow that ends at
 	// windowEndTime and for the one before it.
@@ -90,7 +92,7 @@ func (t *track) addFrame(now time.Duration, frame *Frame) {
 		t.frameDuration = audio.PacketDuration(frame.Data)
 	} else if t.hasStarted && !frame.IsAfterGap {
 		t.addStep(frame.time - t.newest)
-	} else if t.hasStarted && frame.time-t.end() > freezeThreshold {
+	} else if t.hasStarted && frame.time-t.end() > freezeThreshold && now >= t.suspensionEndTime {
 		t.slowEndTime = now + singleSkipDuration
 		if now < t.incompleteEndTime {
 			t.slowEndTime = now + incompleteDuration
