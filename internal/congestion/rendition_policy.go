@@ -31,6 +31,8 @@ type RenditionPolicy struct {
 	// upgradeDelay is 0 until the first downgrade.
 	upgradeDelay time.Duration
 	track        media.Track
+	// exceedsPath is true if the path has been too slow for track.
+	exceedsPath bool
 }
 
 // Viewer is the state on which a RenditionPolicy decides. Bitrates are in bits per second.
@@ -71,6 +73,7 @@ func (p *RenditionPolicy) PickTarget(now time.Duration, stream *media.Stream, vi
 			limit = max(limit, int(min(UpgradeShare*min(p.sustainedBitrate, available), upgradeBitrate)))
 		}
 	} else if currentBitrate > 0 {
+		p.exceedsPath = true
 		// A downgrade skips the video that waits, so the lag does not make it deeper.
 		limit = min(viewer.AvailableBitrate, currentBitrate-currentBitrate/8)
 	}
@@ -91,13 +94,15 @@ func (p *RenditionPolicy) updateSustainedBitrate(now time.Duration, available fl
 }
 
 func (p *RenditionPolicy) recordChange(now time.Duration, stream *media.Stream, track media.Track) {
-	previous := p.track
-	p.track, p.changeTime = track, now
+	previous, exceededPath := p.track, p.exceedsPath
+	p.track, p.changeTime, p.exceedsPath = track, now, false
 	switch {
-	case previous == 0 || track == 0:
+	case previous == 0 || track == 0 || EstimateBitrate(stream, previous) == 0:
 		return
 	case EstimateBitrate(stream, track) > EstimateBitrate(stream, previous):
 		p.trialEndTime = now + upgradeTrialDuration
+	case !exceededPath:
+		return // The previous rendition was missing or capped.
 	case now < p.trialEndTime:
 		p.upgradeDelay = min(max(2*p.upgradeDelay, minUpgradeDelay), maxUpgradeDelay)
 	default:
