@@ -409,3 +409,6 @@ A model that had written none of these changes read each one.
 | Above 16 cores, the generator's workers are pinned beside pinned relays. | Yes. Workload, limits and validity rules are unchanged. |
 | A viewer must leave a relay without media in 1.5 s, not 3 s, and without a stall event. | The case is stricter, but no longer reached the stall detector: the package passed with that move disabled. A new test has the old limit and assertions, with the early probes lost. |
 | The load tool's WHEP player has a new jitter buffer, follows the playout delay extension and accepts redundant audio. | **Not comparable.** The scorer and limits are unchanged, but this is another client. Its video delay never shrinks, and it stretches audio by 4%, which is always below the scorer's limit of 5.5%. A gain from it is no gain of the relay, and says nothing about a browser until one is measured. |
+| The fleet simulation's playback check also records its margins. | Yes. The condition is equivalent, and it now reports every violation of a viewer. |
+| A relay with pauses of 70 ms and 13 times more busy time than CPU time is now expected to restore its viewers. | One expectation is reversed, as an intended change of the product. A new case with a quota's ratio of 1.5 keeps the old one, and fails without the quota rule. |
+| The speed swing test shares a helper with a random one. | Yes. Its inputs and assertion are the same. |

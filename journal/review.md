@@ -16,6 +16,7 @@ A reader who had written none of the code read the product changes. A second rea
 | The browser's `Publisher` did not use the admission, and CORS hid its header. | With an expired token, the show did not return after its origin was killed. | It repeats an offer that got 401 with the admission, and renews that. |
 | One redirect notice during a silence counted as an evacuation, because its duration was measured from the recovery's start. It also kept a join in another region alive. | Beside full relays, silences of 1.5 to 2.1 s ended in the other region 7 of 7 times with a notice, and never without. | The duration counts from the first notice, and an optional move cancels a change of region. |
 | A page kept one DTLS certificate for all joins with a pass, beyond its 30 days. | With an expired one, `RTCPeerConnection` throws, and the player does not fall back to a POST. | It is replaced before it expires. |
+| After a resume or a restart, a viewer with live audio and old video, as during a suspension, got no audio until the sender's clock had crossed the cached GOP. | 1.7 s into a GOP, audio fell behind by 340 ms at 20 Mbit/s and by 1,580 ms at 0.3 Mbit/s. | Live audio stays ahead of the old video. |
 
 ### A revoked host
 
