@@ -18,6 +18,8 @@ type degradation struct {
 	videoTrack media.Track
 	// isVideoSuspended lasts from a discarded frame until the next keyframe that the limits allow.
 	isVideoSuspended bool
+	// paddingByteCount is the padding of large batches, which is no load: it saves CPU time.
+	paddingByteCount uint64
 }
 
 // SetServiceLimits takes effect at the next Poll.
@@ -26,6 +28,13 @@ func (s *Sender) SetServiceLimits(limits congestion.ServiceLimits) {
 		schedule.policy = congestion.RenditionPolicy{}
 	}
 	s.degradation.limits = limits
+}
+
+func (s *Sender) getSentVideoBitrate() int {
+	if s.degradation.isVideoSuspended {
+		return 0
+	}
+	return s.config.Stream.GetBitrate(s.degradation.videoTrack)
 }
 
 // takeVideo returns the schedule's next video frame that is not suspended. The schedule advances as if all were sent,
@@ -59,7 +68,7 @@ func (s *Sender) MeasureLoad(wallTime time.Time) (congestion.ViewerLoad, bool) {
 		return congestion.ViewerLoad{}, false
 	}
 	load := congestion.ViewerLoad{
-		SentByteCount: s.statistics.ByteCount,
+		SentByteCount: s.statistics.ByteCount - s.degradation.paddingByteCount,
 		Track:         s.degradation.videoTrack,
 		MaxBitrate:    schedule.videoBitrateLimit,
 		IsSettled:     now >= s.pathStartTime+settlingDuration && now-s.feedbackTime <= rewindTime,

@@ -44,6 +44,9 @@ type loadState struct {
 	// limitTime is when the viewers last got their limits, and hasLimits whether those reduce anything.
 	limitTime time.Time
 	hasLimits bool
+	// hintedTimeout falls only from hintedTimeoutEndTime, so that it still covers the wait at the next keyframe.
+	hintedTimeout        time.Duration
+	hintedTimeoutEndTime time.Time
 }
 
 // rank uses a byte that is random and that RotateID keeps.
@@ -97,15 +100,22 @@ func (s *Shard) warnWaitingViewers(now time.Time) {
 	}
 }
 
+func (l *loadState) updateHintedTimeout(now time.Time, wait time.Duration) time.Duration {
+	extension := (2 * max(wait, l.pause)).Truncate(hintedTimeoutStep)
+	timeout := min(minHintedTimeout+extension, chunk.MaxHintedSilenceTimeout)
+	if timeout >= l.hintedTimeout || !now.Before(l.hintedTimeoutEndTime) {
+		l.hintedTimeout, l.hintedTimeoutEndTime = timeout, now.Add(hintLifetime)
+	}
+	return l.hintedTimeout
+}
+
 // limitViewers applies the relay's Plan to all viewers, and sends the hints that are due.
 func (s *Shard) limitViewers(now time.Time) {
 	plan, wait := s.group.Admission.Overload.Plan(), s.scheduler.playingWait()
 	var hint chunk.OverloadHint
 	switch {
 	case plan.IsShortOfCPU:
-		extension := (2 * max(wait, s.load.pause)).Truncate(hintedTimeoutStep)
-		timeout := min(minHintedTimeout+extension, chunk.MaxHintedSilenceTimeout)
-		hint = chunk.OverloadHint{SilenceTimeout: timeout, Lifetime: hintLifetime}
+		hint = chunk.OverloadHint{SilenceTimeout: s.load.updateHintedTimeout(now, wait), Lifetime: hintLifetime}
 	case wait >= hintWait:
 		hint = chunk.OverloadHint{SilenceTimeout: minHintedTimeout, Lifetime: briefHintLifetime}
 	}

@@ -1,0 +1,76 @@
+package sender
+
+import (
+	"sync"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/native/chunk"
+	"github.com/liverelay/liverelay/internal/transport"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+)
+
+// One GSO send takes datagrams of one size, of which only the last may be shorter. See journal/deep-overload.md.
+const (
+	maxPayloadSize = chunk.ChunkHeaderSize + chunk.MaxShardSize
+	// paddingHeadroom, in bits per second, is about three times the padding of large batches at 30 frames a second.
+	paddingHeadroom = 900_000
+)
+
+var (
+	payloadPool = sync.Pool{New: func() any { return new([maxPayloadSize]byte) }}
+	zeroPayload [maxPayloadSize]byte
+)
+
+// canPadFully reports whether the link has the capacity and the MTU for a large batch of full-size datagrams.
+func (s *Sender) canPadFully(now time.Duration) bool {
+	return s.usesLargeBatches() && !s.unvalidated && !s.mtu.isBlackHole() && !s.path.IsCongested(now) &&
+		s.path.Bitrate() >= s.getSentVideoBitrate()+paddingHeadroom
+}
+
+// sendPadded sends a packet that others may follow in the same send. It sets the size of packet.
+func (s *Sender) sendPadded(
+	writer transport.PacketWriter, header transport.RTPHeader, payload []byte, packet sentPacket,
+) {
+	if s.isFullyPadded && len(payload) < maxPayloadSize {
+		buffer := payloadPool.Get().(*[maxPayloadSize]byte)
+		defer payloadPool.Put(buffer)
+		payload = s.padFully(append(buffer[:0], payload...))
+	}
+	packet.size = uint16(chunk.PacketOverhead + len(payload))
+	s.recordPacket(writer.WriteRTP(header, payload), packet)
+}
+
+func (s *Sender) padFully(payload []byte) []byte {
+	s.degradation.paddingByteCount += uint64(maxPayloadSize - len(payload))
+	return append(payload, zeroPayload[len(payload):]...)
+}
+
+// canBundle reports whether all that is due of t is its only data shard.
+func (t *transfer) canBundle() bool {
+	return t.payloadType == chunk.TypeChunk && t.dataCount == 1 && t.dueCount == 1 && !t.used.Contains(0)
+}
+
+// sendBundle sends t, which has firstID, and the due audio frames that follow it in one packet. isBeforeHint says
+// that a hint will follow the audio.
+func (s *Sender) sendBundle(
+	now time.Duration, writer transport.PacketWriter, t *transfer, firstID uint16, isBeforeHint bool,
+) {
+	buffer := payloadPool.Get().(*[maxPayloadSize]byte)
+	defer payloadPool.Put(buffer)
+	payload, byteLimit := buffer[:0], s.getByteLimit(writer)
+	packet := sentPacket{sendTime: now, transferID: firstID, kind: kindAudio}
+	for id := firstID; t != nil && t.canBundle(); t, id = s.findDueTransfer(now, kindAudio) {
+		size := len(payload) + int(t.datagramSize)
+		if id != firstID+uint16(packet.transferCount) || size > min(byteLimit, udpio.MaxDatagramSize) {
+			break
+		}
+		_, mediaChunk := s.takeShard(now, t)
+		payload = append(payload, mediaChunk...)
+		packet.transferCount++
+	}
+	if s.isFullyPadded && (t != nil || isBeforeHint) {
+		payload = s.padFully(payload)
+	}
+	packet.size = uint16(chunk.PacketOverhead + len(payload))
+	s.recordPacket(writer.WriteRTP(s.buildHeader(now, chunk.TypeChunk), payload), packet)
+}
