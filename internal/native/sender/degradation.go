@@ -37,6 +37,19 @@ func (s *Sender) getSentVideoBitrate() int {
 	return s.config.Stream.GetBitrate(s.degradation.videoTrack)
 }
 
+// discardSuspendedVideo lets a suspension also end the transfers that a late relay has queued, except those of a start.
+func (s *Sender) discardSuspendedVideo(now time.Duration) {
+	state, queue := &s.degradation, &s.queues[kindVideo]
+	if queue.transfers.Len() == 0 || now < s.pathStartTime+settlingDuration ||
+		!state.limits.SuspendsTrack(s.config.Stream, state.videoTrack) {
+		return
+	}
+	state.isVideoSuspended = true
+	for queue.transfers.Len() > 0 {
+		queue.removeOldest()
+	}
+}
+
 // takeVideo returns the schedule's next video frame that is not suspended. The schedule advances as if all were sent,
 // so its audio and its choice of rendition continue. The first frame is always sent, which gives a viewer a picture.
 func (s *Sender) takeVideo(now time.Duration) selection {

@@ -153,7 +153,7 @@ func (c *Controller) makePlan(now time.Time, total *Sample) *Plan {
 func (c *Controller) planDegradation(now time.Time, plan *Plan, total *Sample) {
 	previous, capacity := c.Plan(), c.cpu.capacity
 	renditionLevel, remainingExcess := total.renditionSavings.findLevel(float64(total.demand) - capacity)
-	maxUnsuspendedLoad := capacity * suspensionShare / usableShare
+	maxUnsuspendedLoad := c.cpu.computeMaxUnsuspendedLoad(total)
 	suspensionLevel, _ := total.suspensionSavings.findLevel(float64(total.unsuspendedLoad) - maxUnsuspendedLoad)
 	switch {
 	case c.cpu.severity != severityNone:
@@ -166,6 +166,8 @@ func (c *Controller) planDegradation(now time.Time, plan *Plan, total *Sample) {
 	c.renditionHold.recordLevel(now, previous.renditionLevel, renditionLevel)
 	if c.cpu.severity != severityCritical {
 		suspensionLevel = min(suspensionLevel, previous.suspensionLevel)
+	} else if c.cpu.lateness >= criticalThreshold {
+		suspensionLevel = max(suspensionLevel, previous.suspensionLevel)
 	}
 	plan.renditionLevel, plan.suspensionLevel = renditionLevel, suspensionLevel
 	if renditionLevel == maxLevel && remainingExcess > 0 {

@@ -11,6 +11,8 @@ const (
 	// a playout buffer of 800 ms does not last until a lower rendition's keyframe.
 	lateThreshold     = 260 * time.Millisecond
 	criticalThreshold = 420 * time.Millisecond
+	// From criticalThreshold to maxLateness, the video that may continue falls from all that fits to none.
+	maxLateness = 720 * time.Millisecond
 	// Without a quota, a keyframe saturates a relay for fewer than sustainedSampleCount samples.
 	sustainedSampleCount = 4
 	// Under a quota with spare capacity, a keyframe can take keyframeSampleCount samples, and cause keyframeLateness.
@@ -187,7 +189,8 @@ func (e *cpuEstimator) recordSaturation(now time.Time, total *Sample) {
 		e.saturatedCount = 0
 		return
 	}
-	if e.saturatedCount++; e.saturatedCount >= minSampleCount {
+	// A pause delays the next sample, and must not delay the reaction too.
+	if e.saturatedCount += 1 + int(total.Pause/minPause); e.saturatedCount >= minSampleCount {
 		e.sustainedTime = now
 	}
 	if now.Sub(e.saturationTime)-total.Duration > episodeGap {
@@ -236,6 +239,15 @@ func (e *cpuEstimator) lowerCapacity(now time.Time, total *Sample) {
 	if e.lateness >= criticalThreshold || now.Sub(e.episodeStartTime) >= renditionDelay {
 		e.severity = severityCritical
 	}
+}
+
+// computeMaxUnsuspendedLoad leaves the more time for the backlog, the less of the playout buffers is left. Otherwise
+// the sound runs out too, and the restarts of the viewers take the time that the estimate has counted on.
+func (e *cpuEstimator) computeMaxUnsuspendedLoad(total *Sample) float64 {
+	load := e.capacity * suspensionShare / usableShare
+	videoLoad := max(load-baseLoad*float64(total.viewerCount), 0)
+	urgency := float64(e.lateness-criticalThreshold) / float64(maxLateness-criticalThreshold)
+	return load - videoLoad*min(max(urgency, 0), 1)
 }
 
 func (e *cpuEstimator) chooseProbeRate(now time.Time, total *Sample) float64 {
