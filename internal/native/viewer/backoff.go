@@ -17,8 +17,9 @@ func (e *Engine) IsVideoSuspended(now time.Time) bool {
 }
 
 // shouldBackOff requires evidence that requests reach a relay that lacks capacity: its hint, or its media beside an
-// unanswered restart. Requests into a tunnel cost no relay anything, and keep their rate.
+// unanswered restart. Requests into a tunnel cost no relay anything, and keep their rate. A hint counts for the
+// whole recovery, because a relay that is too late to renew it needs the backoff most.
 func (r *recovery) shouldBackOff(now time.Time) bool {
-	_, isHinted := r.engine.playout.OverloadHint(now)
+	_, isHinted := r.engine.playout.OverloadHint(r.startTime)
 	return r.engine.events.cause == CauseSilence && (isHinted || now.Sub(r.relayInputTime) < maxBackoffInterval)
 }
