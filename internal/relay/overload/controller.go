@@ -166,7 +166,8 @@ func (c *Controller) planDegradation(now time.Time, plan *Plan, total *Sample) {
 	c.renditionHold.recordLevel(now, previous.renditionLevel, renditionLevel)
 	if c.cpu.severity != severityCritical {
 		suspensionLevel = min(suspensionLevel, previous.suspensionLevel)
-	} else if c.cpu.lateness >= criticalThreshold {
+	}
+	if c.cpu.isLosingViewers(total) {
 		suspensionLevel = max(suspensionLevel, previous.suspensionLevel)
 	}
 	plan.renditionLevel, plan.suspensionLevel = renditionLevel, suspensionLevel

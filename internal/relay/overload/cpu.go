@@ -32,6 +32,8 @@ const (
 	// absorb that, so the first herdDuration of such an episode degrades nobody.
 	herdShare    = 0.3
 	herdDuration = 2 * time.Second
+	// Joins and outages leave less than timeoutShare of the viewers without recent feedback.
+	timeoutShare = 0.15
 
 	// smoothingDuration averages over the keyframes of a usual GOP.
 	smoothingDuration = 1500 * time.Millisecond
@@ -117,6 +119,7 @@ type cpuEstimator struct {
 	// throttleTime is when the shards last waited for a CPU, as under a quota.
 	throttleTime               time.Time
 	pauseTime, pauseExcuseTime time.Time
+	pauseLateness              time.Duration
 	// throttleWaitTime is when a Sample last had a Pause from minThrottleWait to maxThrottleWait.
 	throttleWaitTime time.Time
 	// isSlow means that all work takes longer than its CPU time, so that one step can last as long as a quota's wait.
@@ -132,8 +135,11 @@ func (e *cpuEstimator) update(now time.Time, total *Sample) {
 	} else if total.Pause >= minThrottleWait {
 		e.throttleWaitTime = now
 	}
-	if e.isAfterSinglePause(now, total.Pause) {
+	if e.isAfterSinglePause(now, total) {
 		e.saturatedCount, e.lateness = 0, 0
+		if total.IsSaturated && total.lateness() > e.pauseLateness+minPause {
+			e.saturatedCount = minSampleCount - 1 // The backlog grows, so the pause was the onset of an overload.
+		}
 		return
 	}
 	e.meanBusyShare += weight * (total.BusyShare - e.meanBusyShare)
@@ -172,9 +178,9 @@ func (e *cpuEstimator) hasSpareCPU(now time.Time) bool {
 }
 
 // isAfterSinglePause gives the backlog of a pause twice its duration, which suffices up to two thirds of the capacity.
-func (e *cpuEstimator) isAfterSinglePause(now time.Time, pause time.Duration) bool {
-	if pause >= minPause {
-		e.pauseExcuseTime = now
+func (e *cpuEstimator) isAfterSinglePause(now time.Time, total *Sample) bool {
+	if pause := total.Pause; pause >= minPause {
+		e.pauseExcuseTime, e.pauseLateness = now, total.lateness()
 		if now.Sub(e.pauseTime)-pause > pauseMemory && e.saturatedCount < minSampleCount {
 			e.pauseExcuseTime = now.Add(min(2*pause, pauseMemory))
 		}
@@ -189,8 +195,10 @@ func (e *cpuEstimator) recordSaturation(now time.Time, total *Sample) {
 		e.saturatedCount = 0
 		return
 	}
-	// A pause delays the next sample, and must not delay the reaction too.
-	if e.saturatedCount += 1 + int(total.Pause/minPause); e.saturatedCount >= minSampleCount {
+	if e.saturatedCount > 0 && total.Duration >= minPause {
+		e.saturatedCount++ // Long steps delay the samples, and must not delay the reaction too.
+	}
+	if e.saturatedCount++; e.saturatedCount >= minSampleCount {
 		e.sustainedTime = now
 	}
 	if now.Sub(e.saturationTime)-total.Duration > episodeGap {
@@ -219,8 +227,7 @@ func (e *cpuEstimator) lowerCapacity(now time.Time, total *Sample) {
 		e.episodeStartTime, e.decreaseTime, e.maxEpisodeCapacity = now, now, cmp.Or(e.capacity, maxCapacity)
 	}
 	e.lateTime = now
-	startingCount := total.viewerCount - total.paths.count
-	if float64(startingCount) > herdShare*float64(total.viewerCount) && now.Sub(e.episodeStartTime) < herdDuration {
+	if total.getUnsettledShare() > herdShare && now.Sub(e.episodeStartTime) < herdDuration {
 		return
 	}
 	if now.Sub(e.decreaseTime) >= renditionDelay && e.capacity > 0 {
@@ -239,6 +246,12 @@ func (e *cpuEstimator) lowerCapacity(now time.Time, total *Sample) {
 	if e.lateness >= criticalThreshold || now.Sub(e.episodeStartTime) >= renditionDelay {
 		e.severity = severityCritical
 	}
+}
+
+// isLosingViewers reports whether viewers are timing out. They then leave the census, which frees no capacity.
+func (e *cpuEstimator) isLosingViewers(total *Sample) bool {
+	return e.lateness >= criticalThreshold ||
+		e.saturatedCount >= minSampleCount && total.getUnsettledShare() > timeoutShare
 }
 
 // computeMaxUnsuspendedLoad leaves the more time for the backlog, the less of the playout buffers is left. Otherwise

@@ -154,6 +154,10 @@ func (c *census) add(other *census) {
 	c.paths.add(other.paths)
 }
 
+func (c *census) getUnsettledShare() float64 {
+	return float64(c.viewerCount-c.paths.count) / float64(max(c.viewerCount, 1))
+}
+
 // carriedLoad returns the load that was really sent.
 func (c *census) carriedLoad() float64 {
 	return baseLoad*float64(c.viewerCount) + c.sentBitrate/wireOverhead
