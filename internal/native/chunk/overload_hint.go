@@ -8,6 +8,9 @@ const (
 	MaxHintLifetime         = 4 * time.Second
 )
 
+// MinHintedSilenceTimeout is the lowest that a relay sends. It covers a large batch, a radio stall and a usual wait.
+const MinHintedSilenceTimeout = 350 * time.Millisecond
+
 const (
 	hintFieldBits      = 12
 	hintFieldMask      = 1<<hintFieldBits - 1

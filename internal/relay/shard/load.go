@@ -15,9 +15,7 @@ const (
 	// calmSampleInterval separates the samples of a shard that is neither saturated nor degrades anyone.
 	calmSampleInterval = 500 * time.Millisecond
 
-	// The hinted silence timeout covers a large batch, a radio stall and a usual wait, and grows in steps with twice
-	// the measured wait.
-	minHintedTimeout  = 350 * time.Millisecond
+	// The hinted silence timeout grows in steps with twice the measured wait.
 	hintedTimeoutStep = 100 * time.Millisecond
 	hintLifetime      = 3 * time.Second
 	// A shard whose playing viewers wait hintWait warns them by itself, ahead of the relay's Plan. That hint is brief,
@@ -102,7 +100,7 @@ func (s *Shard) warnWaitingViewers(now time.Time) {
 
 func (l *loadState) updateHintedTimeout(now time.Time, wait time.Duration) time.Duration {
 	extension := (2 * max(wait, l.pause)).Truncate(hintedTimeoutStep)
-	timeout := min(minHintedTimeout+extension, chunk.MaxHintedSilenceTimeout)
+	timeout := min(chunk.MinHintedSilenceTimeout+extension, chunk.MaxHintedSilenceTimeout)
 	if timeout >= l.hintedTimeout || !now.Before(l.hintedTimeoutEndTime) {
 		l.hintedTimeout, l.hintedTimeoutEndTime = timeout, now.Add(hintLifetime)
 	}
@@ -117,7 +115,7 @@ func (s *Shard) limitViewers(now time.Time) {
 	case plan.IsShortOfCPU:
 		hint = chunk.OverloadHint{SilenceTimeout: s.load.updateHintedTimeout(now, wait), Lifetime: hintLifetime}
 	case wait >= hintWait:
-		hint = chunk.OverloadHint{SilenceTimeout: minHintedTimeout, Lifetime: briefHintLifetime}
+		hint = chunk.OverloadHint{SilenceTimeout: chunk.MinHintedSilenceTimeout, Lifetime: briefHintLifetime}
 	}
 	s.load.limitTime, s.load.hasLimits = now, plan.IsShortOfCPU
 	for _, audience := range s.audiences {
