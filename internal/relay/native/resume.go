@@ -84,7 +84,7 @@ func (h *Handler) refuseResume(now time.Time, request inboundRequest, tickets *a
 		Show:          tickets.Show,
 		Identity:      &tickets.Identity,
 		SessionExpiry: tickets.SessionExpiry,
-		IsQueueFull:   h.handshakes.IsFull(now, admission.PriorityResume),
+		IsQueueFull:   h.isQueueFull(now, admission.PriorityResume),
 	})
 	firstUse := h.server.usedTickets.Lookup(formatTicketKey(tickets.Session, request.Epoch))
 	isUsed := firstUse != nil

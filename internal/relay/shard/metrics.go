@@ -17,10 +17,11 @@ const (
 	DropUnknownConnection
 	DropOtherPath
 	DropHandshake
+	DropStale
 )
 
 var dropReasonNames = [...]string{
-	"malformed", "authentication", "replay", "unknown_connection", "other_path", "handshake",
+	"malformed", "authentication", "replay", "unknown_connection", "other_path", "handshake", "stale",
 }
 
 // HandshakeFailure is why a handshake that the relay had admitted did not finish.

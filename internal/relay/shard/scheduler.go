@@ -3,11 +3,9 @@ package shard
 import (
 	"time"
 
-	"github.com/liverelay/liverelay/internal/crypto/srtp"
 	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/support/timerwheel"
 	"github.com/liverelay/liverelay/internal/transport"
-	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // urgency groups sessions by how soon their remote side notices a late poll.
@@ -43,8 +41,6 @@ const (
 	busyHandshakeCount = 3
 	// One join in lateStepsPerJoin steps takes about a tenth of the time, with its first keyframe.
 	lateStepsPerJoin = 6
-	// A report costs a tenth of a late poll, so up to maxReadsPerPoll socket batches of them precede a batch of polls.
-	maxReadsPerPoll = 4
 )
 
 // scheduler orders a shard's sessions by the deadlines of their polls.
@@ -108,28 +104,6 @@ func (s *Session) findUrgency(now, deadline time.Time) urgency {
 	default:
 		return urgencyPlaying
 	}
-}
-
-// readSeries counts the socket batches since the latest polls, and their datagrams other than feedback.
-type readSeries struct{ batchCount, requestCount int }
-
-// shouldReadAgain lets a backlog of feedback pass the polls, while few requests come with it. A sender whose feedback
-// waits in the socket takes the path for dead.
-func (s *Shard) shouldReadAgain(datagrams []udpio.Datagram) bool {
-	feedbackCount := 0
-	for index := range datagrams {
-		if srtp.IsRTCP(datagrams[index].Data) {
-			feedbackCount++
-		}
-	}
-	s.reads.batchCount++
-	s.reads.requestCount += len(datagrams) - feedbackCount
-	batchSize := s.group.BatchSize
-	if feedbackCount >= batchSize && s.reads.requestCount < batchSize && s.reads.batchCount < maxReadsPerPoll {
-		return true
-	}
-	s.reads = readSeries{}
-	return false
 }
 
 // pollSessions reports whether more sessions are due.

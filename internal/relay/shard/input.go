@@ -1,0 +1,62 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/crypto/srtp"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/overload"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+)
+
+// These limits keep the queues of the sockets short. See journal/deep-overload.md.
+const (
+	// Feedback and dropped requests cost a tenth of a late poll, so up to maxReadsPerPoll socket batches of them
+	// precede a batch of polls.
+	maxReadsPerPoll = 6
+	// An overloaded relay drops an SDK's request that has waited for maxRequestAge. A newer copy is behind it, or
+	// will follow.
+	maxRequestAge = 300 * time.Millisecond
+	// requestBacklogMemory is how long such a drop makes the shard refuse handshakes.
+	requestBacklogMemory = time.Second
+)
+
+// inputState describes a shard's recent reads.
+type inputState struct {
+	// readCount and handledCount cover the time since the latest polls. handledCount leaves out feedback.
+	readCount, handledCount int
+	requestDropTime         time.Time
+}
+
+// handleDatagrams reports whether the shard should read again before it polls. A sender whose feedback waits in the
+// socket takes the path for dead, and so does a viewer whose request waits.
+func (s *Shard) handleDatagrams(now time.Time, datagrams []udpio.Datagram) (shouldReadAgain bool) {
+	input, cheapCount := &s.input, 0
+	dropsStaleRequests := s.group.Admission.Overload.Plan().Step >= overload.StepRenditions
+	for index := range datagrams {
+		datagram := &datagrams[index]
+		switch {
+		case srtp.IsRTCP(datagram.Data):
+			cheapCount++
+		case dropsStaleRequests && control.IsControl(datagram.Data) &&
+			now.Sub(datagram.GetReceiveTime(now)) >= maxRequestAge:
+			cheapCount++
+			input.requestDropTime = now
+			s.CountDrop(DropStale)
+			continue
+		}
+		s.handler.HandleDatagram(now, datagram)
+	}
+	input.readCount++
+	input.handledCount += len(datagrams) - cheapCount
+	if cheapCount >= s.group.BatchSize && input.handledCount < s.group.BatchSize && input.readCount < maxReadsPerPoll {
+		return true
+	}
+	input.readCount, input.handledCount = 0, 0
+	return false
+}
+
+// HasRequestBacklog reports whether requests have lately arrived faster than the shard could answer them.
+func (s *Shard) HasRequestBacklog(now time.Time) bool {
+	return now.Sub(s.input.requestDropTime) < requestBacklogMemory
+}
