@@ -25,6 +25,11 @@ type OverloadHint struct {
 	IsVideoSuspended bool
 }
 
+// GetRelayDelay returns the part of SilenceTimeout that allows for a late relay and its longest batches.
+func (h OverloadHint) GetRelayDelay() time.Duration {
+	return max(h.SilenceTimeout-MinHintedSilenceTimeout, 0)
+}
+
 // Encode returns the flags in the high 8 bits, then Lifetime and SilenceTimeout in milliseconds, in 12 bits each.
 func (h OverloadHint) Encode() uint32 {
 	value := uint32(min(h.Lifetime, MaxHintLifetime).Milliseconds())<<hintFieldBits |

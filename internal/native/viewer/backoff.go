@@ -23,3 +23,9 @@ func (r *recovery) shouldBackOff(now time.Time) bool {
 	_, isHinted := r.engine.playout.OverloadHint(r.startTime)
 	return r.engine.events.cause == CauseSilence && (isHinted || now.Sub(r.relayInputTime) < maxBackoffInterval)
 }
+
+// estimateRelayDelay returns by how much the hint that applied at instant says that the relay's answers may be late.
+func (e *Engine) estimateRelayDelay(instant time.Time) time.Duration {
+	hint, _ := e.playout.OverloadHint(instant)
+	return hint.GetRelayDelay()
+}

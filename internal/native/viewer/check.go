@@ -44,6 +44,7 @@ func (c *connection) startCheck(now time.Time, isUrgent bool) {
 	default:
 		t.interval = 2*e.network.rtt() + retransmitInterval
 	}
+	t.interval += e.estimateRelayDelay(now)
 	e.transactions.start(now, t)
 }
 

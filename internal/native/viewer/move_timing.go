@@ -27,7 +27,9 @@ func (r *recovery) planMove(now time.Time) {
 	spareTime := bufferLevel - rtt - resumeMargin
 	remainingPause := maxRelayPause - now.Sub(e.current.inputTime)
 	r.earliestMoveTime = now.Add(min(spareTime-repairRoundTrips*rtt, remainingPause))
-	if bufferLevel > 0 && spareTime < rtt+r.answerMargin() {
+	if delay := e.estimateRelayDelay(now); delay > 0 {
+		r.earliestMoveTime = now.Add(delay) // The relay is more likely late than dead.
+	} else if bufferLevel > 0 && spareTime < rtt+r.answerMargin() {
 		r.startSpeculativeResume(now)
 	}
 }
