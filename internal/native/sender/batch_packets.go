@@ -57,11 +57,13 @@ func (s *Sender) sendBundle(
 ) {
 	buffer := payloadPool.Get().(*[maxPayloadSize]byte)
 	defer payloadPool.Put(buffer)
-	payload, byteLimit := buffer[:0], s.getByteLimit(writer)
+	payload, sizeLimit := buffer[:0], min(s.getByteLimit(writer), udpio.MaxDatagramSize)
+	if s.mtu.isBlackHole() {
+		sizeLimit = max(min(sizeLimit, udpio.SafeDatagramSize), int(t.datagramSize))
+	}
 	packet := sentPacket{sendTime: now, transferID: firstID, kind: kindAudio}
 	for id := firstID; t != nil && t.canBundle(); t, id = s.findDueTransfer(now, kindAudio) {
-		size := len(payload) + int(t.datagramSize)
-		if id != firstID+uint16(packet.transferCount) || size > min(byteLimit, udpio.MaxDatagramSize) {
+		if id != firstID+uint16(packet.transferCount) || len(payload)+int(t.datagramSize) > sizeLimit {
 			break
 		}
 		_, mediaChunk := s.takeShard(now, t)
