@@ -25,9 +25,9 @@ const (
 	WHEPMoveDuration = 5 * time.Second
 	// minStayDuration spares a viewer who has resumed here another optional move.
 	minStayDuration = 30 * time.Second
-	// whepMoveDelay is how long the reason for a WHEP viewer's move must last, because that viewer cannot stay if no
-	// relay takes it. By then gossip has shown whether the other relays have the same trouble.
-	whepMoveDelay = 1500 * time.Millisecond
+	// blindMoveDelay is how long the reason for a move must last if the viewer does not ask the target for spare
+	// capacity, as with WHEP. By then gossip has shown whether the other relays have the same trouble.
+	blindMoveDelay = 1500 * time.Millisecond
 	// maxPlacementChecks covers a lost notice and late tickets, and stops asking a viewer who cannot move.
 	maxPlacementChecks = 3
 )
@@ -38,6 +38,8 @@ type Move struct {
 	Targets []control.Relay
 	// IsOptional is false for an evacuation, whose request repeats in each MaintenanceInterval.
 	IsOptional bool
+	// NeedsConsent means that the targets may be overloaded too, so only a viewer who asks them first may move.
+	NeedsConsent bool
 }
 
 // moveState is the mover's part of a Session.
@@ -92,7 +94,7 @@ func (s *Shard) evacuateAudience(now time.Time, audience *audience) {
 		return
 	}
 	audience.evacuationStartTime = cmp.Or(audience.evacuationStartTime, now)
-	delaysWHEP := value.Reason == availability.ReasonShowCutOff && now.Sub(audience.evacuationStartTime) < whepMoveDelay
+	delaysWHEP := value.Reason == availability.ReasonShowCutOff && now.Sub(audience.evacuationStartTime) < blindMoveDelay
 	// Closing a session replaces it with the last one, which a descending index has already visited.
 	for index := len(audience.sessions) - 1; index >= 0; index-- {
 		session := audience.sessions[index]
@@ -136,12 +138,12 @@ func (s *Shard) shedViewers(now time.Time) {
 		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.rank(), b.rank()), slices.Compare(a.ID[:], b.ID[:]))
 	})
 	excessCount := int(math.Ceil(share * float64(viewerCount)))
+	needsConsent := now.Sub(s.mover.sheddingStartTime) < blindMoveDelay
 	for _, session := range candidates {
-		isDelayed := session.Kind == KindWHEP && now.Sub(s.mover.sheddingStartTime) < whepMoveDelay
-		if leavingCount >= excessCount || s.mover.remainingCount == 0 || isDelayed {
+		if leavingCount >= excessCount || s.mover.remainingCount == 0 || needsConsent && session.Kind == KindWHEP {
 			return
 		}
-		if s.suggestMove(now, session, "overload") {
+		if s.suggestMove(now, session, "overload", needsConsent) {
 			leavingCount++
 		}
 	}
@@ -181,7 +183,7 @@ func (s *Shard) checkPlacements(now time.Time) {
 			if _, shouldMove := s.group.Admission.PlaceViewer(session.Show, session.ID[:]); !shouldMove {
 				continue
 			}
-			s.suggestMove(now, session, "placement")
+			s.suggestMove(now, session, "placement", false)
 		}
 		if session.state != StateClosed && check.remainingCount > 1 {
 			checks.PushBack(placementCheck{session, now.Add(placement.DeferralTime), check.remainingCount - 1})
@@ -190,9 +192,10 @@ func (s *Shard) checkPlacements(now time.Time) {
 }
 
 // suggestMove asks for an optional move if an open relay exists, and reports whether it has asked.
-func (s *Shard) suggestMove(now time.Time, session *Session, reason string) bool {
+func (s *Shard) suggestMove(now time.Time, session *Session, reason string, needsConsent bool) bool {
 	targets := s.group.Admission.PickOpenRelays(session.Show, session.ID[:])
-	if len(targets) == 0 || !session.peer.RequestMove(now, Move{Targets: targets, IsOptional: true}) {
+	move := Move{Targets: targets, IsOptional: true, NeedsConsent: needsConsent}
+	if len(targets) == 0 || !session.peer.RequestMove(now, move) {
 		return false
 	}
 	session.move.requestTime = now
