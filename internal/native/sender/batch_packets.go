@@ -70,9 +70,22 @@ func (s *Sender) sendBundle(
 		payload = append(payload, mediaChunk...)
 		packet.transferCount++
 	}
-	if s.isFullyPadded && (t != nil || isBeforeHint) {
+	needsCopy := s.shouldCopyBundle()
+	if s.isFullyPadded && (t != nil || isBeforeHint || needsCopy) {
 		payload = s.padFully(payload)
 	}
 	packet.size = uint16(chunk.PacketOverhead + len(payload))
-	s.recordPacket(writer.WriteRTP(s.buildHeader(now, chunk.TypeChunk), payload), packet)
+	header := s.buildHeader(now, chunk.TypeChunk)
+	s.recordPacket(writer.WriteRTP(header, payload), packet)
+	if needsCopy && int(packet.size) <= s.getByteLimit(writer) {
+		s.statistics.ParityPacketCount++
+		s.degradation.paddingByteCount += uint64(packet.size)
+		s.recordPacket(writer.WriteRTP(header, payload), sentPacket{sendTime: now, size: packet.size})
+	}
+}
+
+// shouldCopyBundle reports whether a large batch leaves a lossy path too little time to repair its audio.
+func (s *Sender) shouldCopyBundle() bool {
+	lossRate, _ := s.path.LossRate()
+	return s.isFullyPadded && s.path.RTT() > maxHeldRepairRTT && lossRate >= minAudioCopyLossRate
 }
