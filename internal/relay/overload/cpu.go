@@ -181,7 +181,8 @@ func (e *cpuEstimator) hasSpareCPU(now time.Time) bool {
 func (e *cpuEstimator) isAfterSinglePause(now time.Time, total *Sample) bool {
 	if pause := total.Pause; pause >= minPause {
 		e.pauseExcuseTime, e.pauseLateness = now, total.lateness()
-		if now.Sub(e.pauseTime)-pause > pauseMemory && e.saturatedCount < minSampleCount {
+		wasBehind := e.saturatedCount >= minSampleCount || e.saturatedCount > 0 && e.pauseLateness-pause >= lateThreshold
+		if now.Sub(e.pauseTime)-pause > pauseMemory && !wasBehind {
 			e.pauseExcuseTime = now.Add(min(2*pause, pauseMemory))
 		}
 		e.pauseTime = now

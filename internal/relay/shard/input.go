@@ -14,36 +14,39 @@ const (
 	// Feedback and dropped requests cost a tenth of a late poll, so up to maxReadsPerPoll socket batches of them
 	// precede a batch of polls.
 	maxReadsPerPoll = 6
-	// An overloaded relay drops an SDK's request that has waited for maxRequestAge. A newer copy is behind it, or
-	// will follow.
-	maxRequestAge = 300 * time.Millisecond
-	// requestBacklogMemory is how long such a drop makes the shard refuse handshakes.
+	// On an overloaded relay, a request that has waited for backlogRequestAge makes the shard refuse handshakes for
+	// requestBacklogMemory. From maxRequestAge, the SDK has given up on its answer or has sent a newer copy.
+	backlogRequestAge    = 250 * time.Millisecond
 	requestBacklogMemory = time.Second
+	maxRequestAge        = 800 * time.Millisecond
 )
 
 // inputState describes a shard's recent reads.
 type inputState struct {
 	// readCount and handledCount cover the time since the latest polls. handledCount leaves out feedback.
 	readCount, handledCount int
-	requestDropTime         time.Time
+	requestBacklogTime      time.Time
 }
 
 // handleDatagrams reports whether the shard should read again before it polls. A sender whose feedback waits in the
 // socket takes the path for dead, and so does a viewer whose request waits.
 func (s *Shard) handleDatagrams(now time.Time, datagrams []udpio.Datagram) (shouldReadAgain bool) {
 	input, cheapCount := &s.input, 0
-	dropsStaleRequests := s.group.Admission.Overload.Plan().Step >= overload.StepRenditions
+	isOverloaded := s.group.Admission.Overload.Plan().Step >= overload.StepRenditions
 	for index := range datagrams {
 		datagram := &datagrams[index]
-		switch {
-		case srtp.IsRTCP(datagram.Data):
+		if srtp.IsRTCP(datagram.Data) {
 			cheapCount++
-		case dropsStaleRequests && control.IsControl(datagram.Data) &&
-			now.Sub(datagram.GetReceiveTime(now)) >= maxRequestAge:
-			cheapCount++
-			input.requestDropTime = now
-			s.CountDrop(DropStale)
-			continue
+		} else if isOverloaded && control.IsControl(datagram.Data) {
+			age := now.Sub(datagram.GetReceiveTime(now))
+			if age >= backlogRequestAge {
+				input.requestBacklogTime = now
+			}
+			if age >= maxRequestAge {
+				cheapCount++
+				s.CountDrop(DropStale)
+				continue
+			}
 		}
 		s.handler.HandleDatagram(now, datagram)
 	}
@@ -58,5 +61,5 @@ func (s *Shard) handleDatagrams(now time.Time, datagrams []udpio.Datagram) (shou
 
 // HasRequestBacklog reports whether requests have lately arrived faster than the shard could answer them.
 func (s *Shard) HasRequestBacklog(now time.Time) bool {
-	return now.Sub(s.input.requestDropTime) < requestBacklogMemory
+	return now.Sub(s.input.requestBacklogTime) < requestBacklogMemory
 }

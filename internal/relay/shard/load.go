@@ -112,6 +112,8 @@ func (s *Shard) limitViewers(now time.Time) {
 	plan, wait := s.group.Admission.Overload.Plan(), s.scheduler.playingWait()
 	var hint chunk.OverloadHint
 	switch {
+	case plan.Step == overload.StepSuspension:
+		hint = chunk.OverloadHint{SilenceTimeout: chunk.MaxHintedSilenceTimeout, Lifetime: hintLifetime}
 	case plan.IsShortOfCPU:
 		hint = chunk.OverloadHint{SilenceTimeout: s.load.updateHintedTimeout(now, wait), Lifetime: hintLifetime}
 	case wait >= hintWait:
