@@ -44,6 +44,8 @@ type testPeer struct {
 	budget, byteCount int
 	lastHeader        transport.RTPHeader
 	buffer            []byte
+	// onWrite, unless it is nil, gets the size of each datagram.
+	onWrite func(size int)
 }
 
 func newTestPeer(config Config) *testPeer {
@@ -67,6 +69,9 @@ func (p *testPeer) WriteRTP(header transport.RTPHeader, payload []byte) transpor
 	size := chunk.PacketOverhead + len(payload)
 	if p.budget != math.MaxInt {
 		p.budget -= size
+	}
+	if p.onWrite != nil {
+		p.onWrite(size)
 	}
 	p.index, p.byteCount, p.lastHeader = p.index+1, p.byteCount+size, header
 	return p.index

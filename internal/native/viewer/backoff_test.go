@@ -42,3 +42,13 @@ func TestRequestsBackOffOnlyDuringAHint(t *testing.T) {
 			udpCount, tcpCount, tunnelCount, tunnelTCPCount)
 	}
 }
+
+func TestBackoffOutlastsTheHintAndAllowsForTheRelaysDelay(t *testing.T) {
+	hint := chunk.OverloadHint{SilenceTimeout: chunk.MaxHintedSilenceTimeout, Lifetime: time.Second}
+	// A round has a restart and up to three probes.
+	for duration, maxCount := range map[time.Duration]int{time.Second: 4, 6 * time.Second: 32} {
+		if udpCount, _ := countRequestsInSilence(t, hint, duration); udpCount == 0 || udpCount > maxCount {
+			t.Errorf("%d requests in %v, expected 1 to %d", udpCount, duration, maxCount)
+		}
+	}
+}

@@ -55,6 +55,8 @@ type harness struct {
 	// polled lists the peers of the latest step in order, and quota is that step's.
 	polled []*testPeer
 	quota  admission.HandshakeQuota
+
+	datagramCount int
 }
 
 func newHarness() *harness {
@@ -88,6 +90,8 @@ func newHarness() *harness {
 	h.Shard = group.AddShard(h.now, nil, func(*Shard) Handler { return h })
 	return h
 }
+
+func (h *harness) HandleDatagram(time.Time, *udpio.Datagram) { h.datagramCount++ }
 
 func (h *harness) IsIdle() bool { return false }
 
@@ -134,6 +138,8 @@ type testPeer struct {
 	hint          chunk.OverloadHint
 	moveCount     int
 	ignoresMoves  bool
+	// isOldSDK means that the peer does not ask a target for spare capacity.
+	isOldSDK bool
 }
 
 func (p *testPeer) Poll(now time.Time) time.Time {
@@ -157,7 +163,10 @@ func (p *testPeer) LimitService(_ time.Time, _ congestion.ServiceLimits, hint ch
 	p.hint = hint
 }
 
-func (p *testPeer) RequestMove(time.Time, Move) bool {
+func (p *testPeer) RequestMove(_ time.Time, move Move) bool {
+	if move.NeedsConsent && p.isOldSDK {
+		return false
+	}
 	p.moveCount++
 	return true
 }

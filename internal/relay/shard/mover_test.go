@@ -81,3 +81,18 @@ func TestEvacuationNeedsARelayWithTheShowAndIsRateLimited(t *testing.T) {
 			count, requestCount, 2*movesPerInterval)
 	}
 }
+
+func TestOldSDKMovesOnlyIfTheTargetStaysOpen(t *testing.T) {
+	for state, expectsMoves := range map[availability.State]bool{availability.Open: true, availability.ResumesOnly: false} {
+		h, sdkPeers, _ := startSlowRelay(availability.Value{}, 120)
+		for _, peer := range sdkPeers {
+			peer.isOldSDK = true
+		}
+		h.runFor(blindMoveDelay)
+		h.setOtherAvailability(availability.Value{State: state})
+		h.runFor(2 * time.Second)
+		if count := countAskedToMove(sdkPeers); (count > 0) != expectsMoves {
+			t.Errorf("state = %v: %d viewers moved, expected moves: %v", state, count, expectsMoves)
+		}
+	}
+}
