@@ -10,6 +10,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [prepare](prepare.md): holding the next show's keyframe for a swipe
 - [first-frame](first-frame.md): sending the first keyframe
 - [sdk-recovery](sdk-recovery.md): telling a stall from a dead relay
+- [stopped-feed](stopped-feed.md): leaving an isolated relay before the buffer is empty
 - [sdk-stalls](sdk-stalls.md): states in which the SDK looked healthy and played nothing
 - [recovery-timing](recovery-timing.md): waiting for a silent relay, or resuming at once, by the buffer
 - [trailing-feeds](trailing-feeds.md): resuming at a relay that is behind the viewer
@@ -42,6 +43,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [gateway](gateway.md): stateless gateways and failover between relays
 - [webrtc-handshake](webrtc-handshake.md): ICE and DTLS under loss
 - [webrtc-egress](webrtc-egress.md): sending to stock WebRTC viewers
+- [whep-playback](whep-playback.md): redundant audio, the playout delay, and the load tool's jitter buffer
 - [whep-first-frame](whep-first-frame.md): the first frame on a new HTTPS connection
 - [real-publishers](real-publishers.md): ffmpeg under loss, slides, suspensions and intra refresh
 - [unreachable-relay](unreachable-relay.md): a relay with a wrong advertised address
