@@ -108,4 +108,5 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [join-storm](join-storm.md): keeping throughput at twice the capacity
 - [joins-during-faults](joins-during-faults.md): passes that name a dead relay, and redirects to a slow one
 - [crash-herd](crash-herd.md): a herd that moves twice
+- [upgrade](upgrade.md): from 0.1.0 to today under load, and a rollback
 - [results](results.md): every scenario run at full scale

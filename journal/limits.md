@@ -67,3 +67,17 @@ Each cell is the mean per node in minutes 10 to 15, after the first tickets have
 Each TCP viewer has a descriptor and two goroutines. A store keeps a resumed session's record for `relay.session_lifetime`, so its
 record count rises for that long. Neither run had a safety violation. The SDK run missed its limit on `unanswered_pct`, with 0.17% against 0.1%,
 with a load generator that counted TCP requests that never reached the relay. It has not been repeated with the corrected one.
+
+## The soak after 0.2.0
+Commit 89a4d2d passed with the SDK, in one valid run on a busy 8-core machine. It had no violation in 20,130 ticket windows and 1,160 resumes, and none of
+26,155 attempts went unanswered. Each cell is the median of the role's first node in minutes 10 to 15, and in minutes 25 to 30.
+
+| Node | Heap goal, MiB | RSS, MiB | Goroutines | Descriptors |
+|---|---|---|---|---|
+| Relay | 23.1 → 25.5 | 49.0 → 52.4 | 126 → 124 | 43 → 42 |
+| Origin | 26.2 → 26.2 | 48.1 → 49.3 | 103 → 103 | 56 → 56 |
+| Store | 6.0 → 6.2 | 33.0 → 33.7 | 124 → 124 | 38 → 38 |
+| Gateway | 5.1 → 5.1 | 30.6 → 30.9 | 58 → 57 | 22 → 21 |
+
+All three relays grew alike. In a shorter run, two heap profiles 955 sessions apart showed 360 kB more in the [session history](session-records.md), and at most 24 kB more at
+any other allocation site. That rate accounts for the growth. The history is bounded, but 30 minutes do not fill it.
