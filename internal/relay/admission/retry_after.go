@@ -31,11 +31,12 @@ func (m *overloadMeter) decayCounts() {
 	m.refusalCount *= overloadDecay
 }
 
-func (m *overloadMeter) refusalsPerHandshake() float64 {
-	return m.refusalCount / (m.handshakeCount + handshakeCountOffset)
+// overloadRatio is 1 at one refused join for two handshakes.
+func (m *overloadMeter) overloadRatio() float64 {
+	return 2 * m.refusalCount / (m.handshakeCount + handshakeCountOffset)
 }
 
 func (m *overloadMeter) extendRetryAfter(retryAfter time.Duration) time.Duration {
-	ratio := m.refusalsPerHandshake()
+	ratio := m.overloadRatio()
 	return min(time.Duration(float64(retryAfter)*min(1+ratio*ratio, maxRetryFactor)), 2*retryAfter+maxRetryExtension)
 }

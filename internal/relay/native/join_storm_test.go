@@ -42,3 +42,30 @@ func TestOnlyTheCopyOfALeaveGetsNoAnswer(t *testing.T) {
 	}
 	h.requireStatus(v.send(v.buildUpdate(control.Update{})), control.StatusUnknownConnection)
 }
+
+func TestCopyOfARefusedJoinIsRefusedUntilTheRetryAfter(t *testing.T) {
+	h := newHarness(t, 1)
+	admitted, v := h.joinViewer(), h.newViewer()
+	join := v.buildJoin()
+	h.requireStatus(v.send(join), control.StatusRetryAfter)
+	admitted.send(admitted.buildUpdate(control.Update{Leave: true}))
+	h.requireStatus(v.send(join), control.StatusRetryAfter)
+	h.advanceTime(admission.MinRetryAfter)
+	h.requireStatus(v.send(join), control.StatusOK)
+}
+
+func TestOverloadedRelayAnswersRetransmissionsButNotSecondCopies(t *testing.T) {
+	h := newHarness(t, 1)
+	h.joinViewer()
+	for range 1000 {
+		h.handshakes.RecordJoinRefusal(admission.MinRetryAfter)
+	}
+	v := h.newViewer()
+	join := v.buildJoin()
+	h.requireStatus(v.send(join), control.StatusRetryAfter)
+	if response := v.send(join); response != nil {
+		t.Errorf("response to the second copy = %+v, expected none", response)
+	}
+	h.advanceTime(maxCopyDelay)
+	h.requireStatus(v.send(join), control.StatusRetryAfter)
+}

@@ -280,9 +280,15 @@ func TestRetryAfterGrowsWithOverload(t *testing.T) {
 	h := newHarness(t, 10)
 	v := h.newViewer()
 	h.HandleDatagram(h.Now(), &udpio.Datagram{Path: v.path, Data: v.buildJoin()})
-	request := v.buildJoin()
-	for range 1000 {
-		h.HandleDatagram(h.Now().Add(2*admission.MaxJoinQueueDelay), &udpio.Datagram{Path: v.path, Data: request})
+	var request control.Request
+	if err := request.Parse(v.buildJoin()); err != nil {
+		t.Fatal(err)
+	}
+	for index := range 1000 {
+		// Each join has its own transaction ID, and the same jitter.
+		request.Transaction = control.TransactionID{10: byte(index >> 8), 11: byte(index)}
+		datagram := request.Encode(request.ReplyKey, requestSize)
+		h.HandleDatagram(h.Now().Add(2*admission.MaxJoinQueueDelay), &udpio.Datagram{Path: v.path, Data: datagram})
 	}
 	var first, last control.Response
 	if first.Parse(h.output.sent[v.path][0]) != nil || last.Parse(h.output.sent[v.path][999]) != nil || last.RetryAfter < 5*first.RetryAfter {

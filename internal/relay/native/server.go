@@ -80,6 +80,7 @@ type Handler struct {
 	leaveTransaction control.TransactionID
 
 	handshakes admission.HandshakeQueue[*connection]
+	refusals   recentRefusals
 	// unfinishedJoinCount counts the joins that are queued or wait for their token.
 	unfinishedJoinCount int
 	// cancellations wait for their retry, oldest first.
