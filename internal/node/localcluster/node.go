@@ -18,9 +18,6 @@ import (
 	"github.com/liverelay/liverelay/internal/node/config"
 )
 
-// IdleNiceness selects SCHED_IDLE: the kernel treats a core that runs only such processes as idle.
-const IdleNiceness = 20
-
 // Node is one liverelay process. It keeps its addresses and data across restarts.
 type Node struct {
 	Name, Region string
@@ -34,7 +31,7 @@ type Node struct {
 	Executable string
 	// CPUs, if set, are the cores to which the process is pinned. Linux only.
 	CPUs []int
-	// Niceness lowers the CPU priority of the process on Linux. It may be IdleNiceness.
+	// Niceness lowers the CPU priority of the process on Linux.
 	Niceness int
 	// Environment holds additional NAME=value variables.
 	Environment []string

@@ -23,11 +23,7 @@ func startCommand(command *exec.Cmd, cpus []int, niceness int) error {
 			return fmt.Errorf("pin to CPUs %v: %w", cpus, err)
 		}
 	}
-	if niceness == IdleNiceness {
-		if err := unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0); err != nil {
-			return fmt.Errorf("select SCHED_IDLE: %w", err)
-		}
-	} else if niceness > 0 {
+	if niceness > 0 {
 		// The system call returns 20 minus the thread's niceness, which the child inherits too.
 		priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0)
 		if err := unix.Setpriority(unix.PRIO_PROCESS, 0, 20-priority+niceness); err != nil {
