@@ -42,7 +42,8 @@ type ViewerLoad struct {
 	Track media.Track
 	// MaxBitrate is the highest rendition that the path and the app allow.
 	MaxBitrate int
-	// Lateness is how far the oldest unsent video frame trails the newest one.
+	// Lateness is how far the oldest unsent video frame trails the newest one, but at most the time since its arrival:
+	// the backlog of a feed that resumes says nothing about the relay.
 	Lateness time.Duration
 	// IsSettled is false during a start's backlog and an outage, where Lateness says nothing about the relay.
 	IsSettled bool

@@ -96,7 +96,7 @@ func (s *Sender) MeasureLoad(wallTime time.Time) (congestion.ViewerLoad, bool) {
 		oldest = t.frame.Original()
 	}
 	if oldest != nil {
-		load.Lateness = schedule.measureBacklog(oldest) - s.chooseBatchExtension()
+		load.Lateness = min(schedule.measureBacklog(oldest), wallTime.Sub(oldest.ArrivalTime)) - s.chooseBatchExtension()
 	}
 	return load, true
 }

@@ -99,3 +99,16 @@ func TestLowRenditionGetsExtendedBatchesAndALongerTimeout(t *testing.T) {
 		t.Errorf("28 frames took %d sends with a timeout of %v, expected at most 5 and 450ms", sendCount, timeout)
 	}
 }
+
+func TestBacklogOfAFeedIsLateOnlyFromItsArrival(t *testing.T) {
+	peer := newSimulcastPeer(t, true)
+	for index := range 30 {
+		frame := newVideoFrame(peer.frameCount + index)
+		frame.ArrivalTime = peer.now
+		peer.sender.config.Stream.Append(frame)
+	}
+	const expected = 100 * time.Millisecond
+	if load, _ := peer.sender.MeasureLoad(peer.now.Add(expected)); load.Lateness != expected {
+		t.Errorf("Lateness = %v, expected %v", load.Lateness, expected)
+	}
+}

@@ -196,7 +196,7 @@ func (e *cpuEstimator) recordSaturation(now time.Time, total *Sample) {
 		e.saturatedCount = 0
 		return
 	}
-	if e.saturatedCount > 0 && total.Duration >= minPause {
+	if e.saturatedCount > 0 && total.Duration >= minPause && total.BusyShare > maxProbingBusyShare {
 		e.saturatedCount++ // Long steps delay the samples, and must not delay the reaction too.
 	}
 	if e.saturatedCount++; e.saturatedCount >= minSampleCount {

@@ -44,7 +44,7 @@ func (s *Sender) MeasureLoad(wallTime time.Time) (congestion.ViewerLoad, bool) {
 	next, latest := s.stream.GetFrame(last.Track, last.Position+1), s.stream.GetLatest(last.Track)
 	if next != nil && latest != nil {
 		// The lag that a viewer started with says nothing about the relay.
-		load.Lateness = max(getCaptureInterval(next, latest)-s.cursor.minLag, 0)
+		load.Lateness = max(min(getCaptureInterval(next, latest)-s.cursor.minLag, wallTime.Sub(next.ArrivalTime)), 0)
 	}
 	return load, true
 }
