@@ -229,3 +229,17 @@ func BenchmarkReceiveFrame(b *testing.B) {
 		peer.rendered = peer.rendered[:0]
 	}
 }
+
+func TestLossIsReportedAThirdTimeOnlyWithALowBuffer(t *testing.T) {
+	for repeatDelay, expected := range map[time.Duration]bool{urgentRepeatDelay: true, chunk.FeedbackInterval: false} {
+		r, peer := reporter{intervalExtension: maxReportExtension}, newTestPeer(Config{})
+		r.startPath()
+		r.recordPacket(0, 1)
+		r.recordPacket(0, 3)
+		r.writeReport(0, peer, chunk.Feedback{}, chunk.FeedbackInterval)
+		r.writeReport(r.dueTime, peer, chunk.Feedback{}, repeatDelay)
+		if isScheduled := r.dueTime != never; isScheduled != expected {
+			t.Errorf("repeatDelay = %v: third report scheduled = %v, expected %v", repeatDelay, isScheduled, expected)
+		}
+	}
+}
