@@ -324,3 +324,18 @@ func TestSuspendedVideoKeepsTheDelay(t *testing.T) {
 		checkBetween(t, "delay", h.delay(Audio), expected-delayTolerance, expected+delayTolerance)
 	}
 }
+
+func TestOutagesThatLoseAudioAreNoBurstsOfTheHost(t *testing.T) {
+	h := newHarness(false, DefaultTargetDelay)
+	h.runFor(fillDuration)
+	for range 2 {
+		h.interruptLink(2 * second)
+		h.inFlight = h.inFlight[len(h.inFlight)-3:]
+		h.inFlight[Audio].IsAfterGap, h.inFlight[Video].IsAfterGap = true, true
+		h.runFor(400 * millisecond)
+	}
+	skipCount := h.player.Statistics().SkipCount
+	checkBetween(t, "target delay", h.player.targetDelay(), MinTargetDelay, DefaultTargetDelay)
+	h.runFor(10 * second)
+	checkBetween(t, "skips", h.player.Statistics().SkipCount, skipCount, skipCount)
+}

@@ -86,7 +86,9 @@ func (t *track) addFrame(now time.Duration, frame *Frame) {
 		t.windowEndTime = now + arrivalWindow
 	}
 	t.liveOffsets[0] = max(t.liveOffsets[0], offset)
-	t.pauses[0] = max(t.pauses[0], now-t.arrivalTime-t.frameDuration)
+	if frame.kind() != Audio || !frame.IsAfterGap { // A host's bursts leave out no audio.
+		t.pauses[0] = max(t.pauses[0], now-t.arrivalTime-t.frameDuration)
+	}
 
 	if frame.kind() == Audio {
 		t.frameDuration = audio.PacketDuration(frame.Data)
