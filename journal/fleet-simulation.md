@@ -54,12 +54,12 @@ The checks were written before the first run:
 `TestFleetChecksDetectEachDefect` makes each of them fail, by a fault that does not end or that the monitor does not see.
 
 ## Results
-The goal was no failure in 1,000 seeds, and it is **not met**: seeds 1 to 1,000 had 8 failures at 71d1b07. They took 3.9 hours of CPU time on 32 cores. In no seed was a
-viewer impaired or without a first frame after the limit. The controller has changed since, and that sweep was not repeated.
+The goal is no failure in 1,000 seeds. [Margins](#margins) has the latest sweep. At first, seeds 1 to 1,000 had 8 failures at 71d1b07. They took 3.9 hours of CPU time on 32 cores. In no seed was a
+viewer impaired or without a first frame after the limit.
 
 | Seeds | Failure | Cause | State |
 |---|---|---|---|
-| 405, 736, 813 | Lower renditions for 1 to 2 s beyond the 5 s of spare CPU | One saturated sample of 100 ms prolongs the rendition hold. | Fixed below. 736 still fails, for another cause. |
+| 405, 736, 813 | Lower renditions for 1 to 2 s beyond the 5 s of spare CPU | One saturated sample of 100 ms prolongs the rendition hold. | Fixed below. 736 had a second cause. |
 | 242, 482 | The same | A limit eased but stayed, so the capacity grew by at most 22% a second. | Fixed below |
 | 538 | The same | A herd arrived as pauses ended. The relay was too busy to probe, and kept a capacity of 14 while it carried 65 viewers. | Fixed below |
 | 812, 985 | One viewer has a lower rendition 11 to 14 s after pauses of over 2 s | In 812, the sender took its own stalls for a slow link. The first guess, a doubled upgrade delay, was wrong: it stayed at 4 s. 985 did not fail again. | Fixed below |
@@ -106,8 +106,8 @@ Mean impaired seconds in the brownout, whose standard error over 24 seeds is abo
 | **All five** | 24 | 7.4% | 15.9% |
 
 With all five, 242 passed 6 runs, 812 passed 3, and 405, 482, 538, 813 and 985 one each. **736 failed 4 of 11.** Under a CPU speed of 0.24, its relays are 80% to 90% busy by
-their own clocks, and saturated for 400 ms, while the monitor already counts spare CPU. They would have to restore 1.1 s after the fault, and take 3 s. Why the two measurements differ
-is not known. The tick of 2 ms may lengthen the busy time.
+their own clocks, and saturated for 400 ms, while the monitor already counts spare CPU. They would have to restore 1.1 s after the fault, and take 3 s. The guess that the tick of 2 ms
+lengthens the busy time was wrong: see [Margins](#margins).
 
 ## Mistakes in the simulation
 | Mistake | Symptom | Correction |
@@ -130,3 +130,49 @@ Behaviour that depends on several components belongs in this simulation, and not
 ## The second sweep
 With the five changes above (the controller of de8c9e6), 999 of seeds 1 to 1,000 passed, in one run each. In seed 895, four relays crash and the other three
 have 13% of their speed. One viewer then kept a lower rendition for 11.3 s after the faults, against the limit of 10 s. Seed 736 passed this time.
+
+## Margins
+A failure in 1,000 runs gives one trace for three hours of CPU time, and could not be repeated. Two changes made the tail visible:
+
+- **Each seed logs its margins:** the time until the last viewer is normal (limit 10 s), and the longest degradation after a relay was last busy. The second is checked on
+  a grid of 1 s, so it fails from between 4 and 5 s.
+- **A [patched standard library](../experiments/repeatable-simulation/README.md) makes a seed repeatable,** also on another machine and with more logging. Seeding our own
+  code could not fix the order of maps, timers and goroutines.
+
+A seed did not get cheaper, and takes 7 to 12 s of CPU time. Its profile is flat: the viewers take 49%, the emulated links 19% and the shards 16%.
+
+These causes come from traces of the seeds nearest the limits:
+
+| Seeds | Seconds | Cause | Change |
+|---|---|---|---|
+| 373 | 9.4 | A large batch lost its audio, two reports were lost, and the repair then waited for the next batch. | A repair waits only if the loss is reported within 300 ms. A draining buffer reports the loss a third time. |
+| 569, 692 | 8.8, 6.6 | The same with one lost report, and a buffer that was still low after a resume | Repairs of audio never wait. |
+| 367, 443, 7 | 8.3 to 8.8 | The player took the end of a suspension for a full link, and lowered its target for 5 s. The return to it was a third swing. | The hint tells the player of the suspension. The limit on swings applies in both directions. |
+| 223, 387, 230 | 7.0 to 8.7 | A restarted relay had a lower rendition first. The resumed viewers' downgrade then delayed the upgrade by 4 s. | Only a downgrade for the path delays it. |
+| 461, 895 | 7.2 | A viewer waited out a retry-after, which could reach 15 s. An untraced run of 895 had no sound for 12.2 s. | It is at most 4.5 to 6.5 s. |
+| 420, 9, 434 | 6.3 to 7.7 | Two outages passed for a host's bursts. When the raised target expired, the player skipped. | A pause that loses audio is no burst. One skip makes a second one likelier for only 1.5 s. |
+| 736 | 5.2 with spare CPU | At a speed of 0.24, one step took 50 ms, which passed for a quota's wait. The relay and the monitor agreed on about 65% busy. | Such a wait is ignored while the other work also takes twice its CPU time. |
+| Many | 3.5 with spare CPU | The fixed wait of 3.5 s | 3 s, or 2.2 s under 60% busy |
+| 920, 650, 9 | 920 failed | A feed resumed with a second of frames. Their capture times made them late at once, and a relay that was 43% busy suspended its video. | Lateness counts from a frame's arrival. A long sample counts twice only if all of it was saturated. |
+
+The lower rendition of 895 in the second sweep did not recur in five runs, so its cause is not proven. The shorter retry-after means up to 1.8 times the retries in a deep
+overload. Its cost in joins per second was not measured.
+
+The brownout, as means over 40 seeds, or 30 in the last two rows. The standard error of the impaired seconds is 0.5 to 1 point.
+
+| Variant | Impaired at 0.8 | At 0.5 | Audio damage at 0.8, ms/min | At 0.5 |
+|---|---|---|---|---|
+| Unchanged (89a4d2d) | 8.9% | 16.2% | 145 | 380 |
+| The changes to suspension, swings, late reports, upgrades and the retry-after | 8.6% | 16.3% | 13 | 116 |
+| Those, and restoration after 3.2 s even under an exhausted quota (rejected) | 10.5% | 17.1% | 15 | 117 |
+| **Those, and the two changes to restoration** | 9.0% | 16.8% | 14 | 118 |
+| With the [deep overload](deep-overload.md) changes (f4a8b8f) | 3.5% | 10.9% | 1 | 33 |
+| **And the remaining changes above** | 4.3% | 11.3% | 3 | 35 |
+
+A third report on every path failed 7 of 40 seed sets of the shared cell, against 4 without it. So only an overloaded relay gets one.
+
+Three slow cases remain:
+
+- A region whose relays all restart learns remote shows only from their origins' next announcement, after up to 5 s.
+- A herd's handshakes can saturate a relay for 4 s after the fault. Its viewers may then return through the middle rendition (seed 90: 8.4 s).
+- Repeated pauses of 40 to 110 ms still pass for a quota (seed 1109: 3.7 s with spare CPU).

@@ -26,5 +26,5 @@ First frames per second, from second 5 to 15. Each cell is one run.
 The wrong guess was that refusing before any public-key work is enough.
 
 ## Cost
-A viewer who is refused in a deep overload waits up to 15 s, even if the overload ends sooner.
+A viewer who is refused in a deep overload waited up to 15 s, even if the overload ended sooner. The [fleet simulation](fleet-simulation.md#margins) later cut that to 6.5 s.
 A relay that has alternates redirects first, so this applies only when the whole region is short of CPU time.
