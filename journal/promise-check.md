@@ -412,3 +412,6 @@ A model that had written none of these changes read each one.
 | The fleet simulation's playback check also records its margins. | Yes. The condition is equivalent, and it now reports every violation of a viewer. |
 | A relay with pauses of 70 ms and 13 times more busy time than CPU time is now expected to restore its viewers. | One expectation is reversed, as an intended change of the product. A new case with a quota's ratio of 1.5 keeps the old one, and fails without the quota rule. |
 | The speed swing test shares a helper with a random one. | Yes. Its inputs and assertion are the same. |
+| `TestRetryAfterGrowsWithOverload` sends 1,000 joins, not 1,000 copies of one. | Yes. The assertion is the same. The jitter is now the lowest, and the highest could not grow fivefold under the cap of 6.5 s, which has its own test. |
+| Above 16 cores, pinned workers and niceness 10 replace `SCHED_IDLE`. | Yes. Workload, limits and validity rules are unchanged. Relays get more priority, so a gain against a run under `SCHED_IDLE` is partly the load tool's. |
+| The test of held repairs also has an audio case. | Stricter. |
