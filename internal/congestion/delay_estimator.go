@@ -100,7 +100,7 @@ func (d *delayEstimator) hasStandingQueue() bool {
 
 // hasKeyframeQueue reports whether the queue comes and goes with each GOP, so that its plateau is no longer route.
 func (d *delayEstimator) hasKeyframeQueue() bool {
-	return d.sendTime-d.emptyTime < sharedQueueWindow && d.shared.hadKeyframeQueue()
+	return d.sendTime-d.emptyTime < usualGOP && d.shared.hadKeyframeQueue()
 }
 
 // updateDrain runs after each report. It returns true if the queue delay turned out to be a longer route.

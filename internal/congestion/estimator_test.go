@@ -34,9 +34,9 @@ func TestOnlyTheLinksDelayLowersTheCapacity(t *testing.T) {
 func TestTwoLossesAreNoHiddenQueue(t *testing.T) {
 	for lostCount, expected := range []bool{false, false, false, true} {
 		limit := rateLimit{
-			age: sustainedInterval, sustained: deliveryWindow{deliveredBytes: 20_000, lostBytes: 1200 * float64(lostCount)},
+			age: usualGOP, sustained: deliveryWindow{deliveredBytes: 20_000, lostBytes: 1200 * float64(lostCount)},
 		}
-		if actual := limit.hasHiddenQueue(sustainedInterval, 500*time.Millisecond); actual != expected {
+		if actual := limit.hasHiddenQueue(usualGOP, 500*time.Millisecond); actual != expected {
 			t.Errorf("hasHiddenQueue with %d losses = %v, expected %v", lostCount, actual, expected)
 		}
 	}

@@ -31,10 +31,9 @@ const (
 	overloadLossRatio = 0.08
 	deliveryHeadroom  = maxPacingGain
 	deliveryInterval  = 400 * time.Millisecond
-	// sustainedInterval is one usual GOP. Losses of under mildLossRate bytes a second in it come from the keyframe's
-	// burst: they flatten the pacing, but do not take the rendition away. journal/sharing.md has the measurements.
-	sustainedInterval = 2 * time.Second
-	mildLossRate      = 0.05 * megabit
+	// Losses of under mildLossRate bytes a second in a usualGOP come from the keyframe's burst: they flatten the
+	// pacing, but do not take the rendition away. journal/sharing.md has the measurements.
+	mildLossRate = 0.05 * megabit
 	// A sender that starts behind a full queue takes that queue for the route, and its drops for the background. So
 	// at a minimum RTT within these bounds, hiddenQueueLossRatio is congestion whatever the background. A longer RTT
 	// more likely comes from a satellite or a slow uplink.
@@ -47,8 +46,8 @@ const (
 	routeChangeLossRatio = 0.01
 	// startDuration covers a keyframe and a backlog.
 	startDuration = 3 * time.Second
-	// congestionMemory spans two GOPs of 2 s. A show's keyframes reach all viewers at once and so test the limit.
-	congestionMemory = 4500 * time.Millisecond
+	// congestionMemory spans two keyframes. A show's keyframes reach all viewers at once and so test the limit.
+	congestionMemory = 2*usualGOP + 500*time.Millisecond
 	// Each second the limit grows by additiveIncrease while the path is congested, which makes shares converge, and
 	// afterwards by the share multiplicativeIncrease.
 	additiveIncrease       = 0.1 * megabit
@@ -84,7 +83,7 @@ type rateLimit struct {
 	// background covers the packets that met no queue.
 	background lossAverage
 	score      float64
-	// recent covers deliveryInterval. sustained covers sustainedInterval, and only the scored losses.
+	// recent covers deliveryInterval. sustained covers usualGOP, and only the scored losses.
 	recent, sustained deliveryWindow
 	runLength         uint8
 	state             limitState
@@ -162,12 +161,12 @@ func (l *rateLimit) finishReport(now, rtt time.Duration, pacingRate, minRate flo
 		l.rate = min(l.rate+increase*elapsed.Seconds(), maxPacingGain*maxCapacity)
 	}
 	l.recent.shorten(deliveryInterval)
-	l.sustained.shorten(sustainedInterval)
+	l.sustained.shorten(usualGOP)
 }
 
 // hasHiddenQueue requires regular reports, because rtt includes the time for which a stalled sender has not read them.
 func (l *rateLimit) hasHiddenQueue(now, rtt time.Duration) bool {
-	return rtt > minHiddenQueueRTT && rtt < maxHiddenQueueRTT && min(l.age, now-l.reportGapTime) > sustainedInterval/2 &&
+	return rtt > minHiddenQueueRTT && rtt < maxHiddenQueueRTT && min(l.age, now-l.reportGapTime) > usualGOP/2 &&
 		l.sustained.lostBytes > maxRandomLostBytes && l.sustained.hasLossRatioAbove(hiddenQueueLossRatio)
 }
 

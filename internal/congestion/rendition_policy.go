@@ -14,8 +14,7 @@ const (
 	UpgradeShare = 0.7
 	// Upgrades follow the available bitrate with the time constant riseDuration, and downgrades at once.
 	riseDuration = 3 * time.Second
-	// A viewer's lag is to be gone in catchUpDuration, one usual GOP, with up to maxCatchUpShare of the bitrate.
-	catchUpDuration = 2 * time.Second
+	// A viewer's lag is to be gone in a usualGOP, with up to maxCatchUpShare of the bitrate.
 	maxCatchUpShare = 0.5
 	// Upgrades wait after each change. The wait doubles when an upgrade lasts less than upgradeTrialDuration, and halves
 	// when it lasts longer.
@@ -56,14 +55,14 @@ func (p *RenditionPolicy) PickTarget(now time.Duration, stream *media.Stream, vi
 	}
 	available := float64(viewer.AvailableBitrate)
 	p.updateSustainedBitrate(now, available)
-	available *= 1 - min(float64(max(viewer.Lag, 0))/float64(catchUpDuration), maxCatchUpShare)
+	available *= 1 - min(float64(max(viewer.Lag, 0))/float64(usualGOP), maxCatchUpShare)
 
 	limit, currentBitrate := int(available), 0
 	if viewer.Track != 0 {
 		currentBitrate = EstimateBitrate(stream, viewer.Track)
 	}
 	keepBitrate, upgradeBitrate := viewer.Path.shared.computeLimits()
-	if now < p.changeTime+2*sharedQueueWindow {
+	if now < p.changeTime+2*usualGOP {
 		keepBitrate = math.Inf(1) // The windows still cover the previous rendition.
 	}
 	if currentBitrate > 0 && currentBitrate <= limit && float64(currentBitrate) <= keepBitrate {

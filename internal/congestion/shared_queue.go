@@ -9,10 +9,8 @@ import (
 // with each keyframe and drain before the next. Its mean delay serves as a price that higher bitrates stop paying
 // first. journal/sharing.md has the measurements behind these values.
 const (
-	// sharedQueueWindow is one usual GOP.
-	sharedQueueWindow = 2 * time.Second
-	bucketsPerWindow  = 4
-	bucketDuration    = sharedQueueWindow / bucketsPerWindow
+	bucketsPerWindow = 4
+	bucketDuration   = usualGOP / bucketsPerWindow
 	// The pacer keeps a viewer's own queue below ownQueueAmplitude. Between its losses, a TCP flow's queue changes by
 	// less than keyframeQueueAmplitude in a window.
 	ownQueueAmplitude      = 80 * time.Millisecond
@@ -64,7 +62,7 @@ func (q *sharedQueue) addSample(now, delay time.Duration) {
 		lowest: convertToMilliseconds(q.lowestDelay), highest: convertToMilliseconds(q.highestDelay),
 		mean: convertToMilliseconds(time.Duration(q.delayIntegral / float64(now-q.startTime))),
 	}
-	if q.usage.duration >= sharedQueueWindow-bucketDuration/2 {
+	if q.usage.duration >= usualGOP-bucketDuration/2 {
 		q.wasLinkIdle, q.usage = q.usage.wasLinkIdle(), linkUsage{}
 	}
 	if q.phase == 0 {
@@ -73,47 +71,56 @@ func (q *sharedQueue) addSample(now, delay time.Duration) {
 	q.startTime, q.lowestDelay, q.highestDelay, q.delayIntegral = now, delay, delay, 0
 }
 
-// measureWindow returns the highest and the mean delay of buckets, above the lowest.
-func measureWindow(buckets []delayBucket) (amplitude, mean time.Duration) {
+// delayWindow holds the highest and the mean queue delay of one usualGOP, above the lowest.
+type delayWindow struct{ amplitude, mean time.Duration }
+
+func measureWindow(buckets []delayBucket) delayWindow {
+	var mean time.Duration
 	lowest, highest := buckets[0].lowest, buckets[0].highest
 	for _, bucket := range buckets {
 		lowest, highest = min(lowest, bucket.lowest), max(highest, bucket.highest)
 		mean += time.Duration(bucket.mean) * time.Millisecond / bucketsPerWindow
 	}
-	return time.Duration(highest-lowest) * time.Millisecond, max(mean-time.Duration(lowest)*time.Millisecond, 0)
+	return delayWindow{
+		amplitude: time.Duration(highest-lowest) * time.Millisecond,
+		mean:      max(mean-time.Duration(lowest)*time.Millisecond, 0),
+	}
 }
 
-// isShared reports whether other flows have filled the queue in both windows.
+// measureWindows returns the latest window, and the lower values of it and the one before. A radio stall, or a TCP
+// flow's backoff, rarely affects both. isShared is true if other flows have filled the queue in both.
+func (q *sharedQueue) measureWindows() (latest, lasting delayWindow, isShared bool) {
+	latest, previous := measureWindow(q.buckets[:bucketsPerWindow]), measureWindow(q.buckets[bucketsPerWindow:])
+	lasting = delayWindow{min(latest.amplitude, previous.amplitude), min(latest.mean, previous.mean)}
+	return latest, lasting, q.wasLinkIdle && lasting.amplitude > ownQueueAmplitude
+}
+
 func (q *sharedQueue) isShared() bool {
-	amplitude, _ := measureWindow(q.buckets[:bucketsPerWindow])
-	previousAmplitude, _ := measureWindow(q.buckets[bucketsPerWindow:])
-	return q.wasLinkIdle && min(amplitude, previousAmplitude) > ownQueueAmplitude
+	_, _, isShared := q.measureWindows()
+	return isShared
 }
 
 // hadKeyframeQueue reports whether the window before the latest one had the queue of many viewers' keyframes.
 func (q *sharedQueue) hadKeyframeQueue() bool {
-	amplitude, _ := measureWindow(q.buckets[bucketsPerWindow:])
-	return amplitude > keyframeQueueAmplitude
+	return measureWindow(q.buckets[bucketsPerWindow:]).amplitude > keyframeQueueAmplitude
 }
 
 // computeLimits returns the highest bitrates that a viewer may keep and may upgrade to.
 func (q *sharedQueue) computeLimits() (keepBitrate, upgradeBitrate float64) {
-	if !q.isShared() {
+	latest, lasting, isShared := q.measureWindows()
+	if !isShared {
 		return math.Inf(1), math.Inf(1)
 	}
 	// Steps of the golden ratio bound the wait for a low draw, which independent draws would not.
-	_, draw := math.Modf(q.phase + math.Phi*float64(q.startTime/sharedQueueWindow))
+	_, draw := math.Modf(q.phase + math.Phi*float64(q.startTime/usualGOP))
 	upgradeBitrate = referenceBitrate * math.Sqrt(upgradeProbability/draw)
-	amplitude, mean := measureWindow(q.buckets[:bucketsPerWindow])
-	if amplitude > keyframeQueueAmplitude {
-		upgradeBitrate = min(upgradeBitrate, scaleBitrate(float64(maxUpgradeQueueDelay)/float64(mean)))
+	if latest.amplitude > keyframeQueueAmplitude {
+		upgradeBitrate = min(upgradeBitrate, scaleBitrate(float64(maxUpgradeQueueDelay)/float64(latest.mean)))
 	}
-	// A radio stall, or a TCP flow's backoff, rarely affects two windows.
-	previousAmplitude, previousMean := measureWindow(q.buckets[bucketsPerWindow:])
-	if min(amplitude, previousAmplitude) <= downgradeQueueAmplitude {
+	if lasting.amplitude <= downgradeQueueAmplitude {
 		return math.Inf(1), upgradeBitrate
 	}
-	lastingDelay := float64(min(mean, previousMean)) * (1 + keepDelaySpread*(draw-0.5))
+	lastingDelay := float64(lasting.mean) * (1 + keepDelaySpread*(draw-0.5))
 	return scaleBitrate(float64(maxKeepDelay) / lastingDelay), upgradeBitrate
 }
 
