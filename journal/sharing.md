@@ -65,6 +65,28 @@ link class of `experiments/congestion`, seed 5, one run each. "After" includes t
 | untuned-commute | 3.87% | 3.88% | 920 | 933 |
 | untuned-sports | 0.44% | 0.15% | 2,808 | 2,876 |
 
+## The roomy cell
+A viewer had a turn for 2 Mbit/s in 1.8% of its windows. Median video share of the link, on sets 1 to 20:
+
+| Turns | Share | Kept |
+|---|---|---|
+| Inversely proportional to the square of the bitrate | 53% | |
+| Inversely proportional to the bitrate above 800 kbit/s | 57% | At all bitrates, also 57% on sets 15,001 to 15,020 |
+| More frequent at a low mean delay | 56% | No |
+| Both | 59% | No, it needs another rule |
+
+On the unused sets 15,001 to 15,060, 2 TCP sets and 4 cell sets failed, both before and after. Three of the four are blind viewers at 600 kbit/s with a 400 ms queue.
+
+## Attempts at a general rule for a hidden queue
+The rule for an RTT of 320 to 550 ms is a special case, and it stays. Without it, these cell sets of 1 to 20 fail:
+
+| Replacement | Sets failing (2 with the rule) |
+|---|---|
+| None | 18 |
+| The background loss is forgotten when the minimum RTT falls by 30 ms | 10 |
+| Only the first packet of a burst measures the background loss | 14 |
+| Both | 5 |
+
 ## Ladders
 The same runs. Settling on ladders improved on five classes, and got worse on three.
 

@@ -25,8 +25,8 @@ const (
 	maxUpgradeQueueDelay = 44 * time.Millisecond
 	// keepDelaySpread keeps the viewers from leaving a rendition together.
 	keepDelaySpread = 0.4
-	// upgradeProbability is the share of windows in which a viewer may take referenceBitrate. It falls with the square
-	// of the bitrate.
+	// upgradeProbability is the share of windows in which a viewer may take referenceBitrate. It is inversely
+	// proportional to the bitrate.
 	upgradeProbability = 0.11
 )
 
@@ -113,7 +113,7 @@ func (q *sharedQueue) computeLimits() (keepBitrate, upgradeBitrate float64) {
 	}
 	// Steps of the golden ratio bound the wait for a low draw, which independent draws would not.
 	_, draw := math.Modf(q.phase + math.Phi*float64(q.startTime/usualGOP))
-	upgradeBitrate = referenceBitrate * math.Sqrt(upgradeProbability/draw)
+	upgradeBitrate = referenceBitrate * upgradeProbability / draw
 	if latest.amplitude > keyframeQueueAmplitude {
 		upgradeBitrate = min(upgradeBitrate, scaleBitrate(float64(maxUpgradeQueueDelay)/float64(latest.mean)))
 	}
