@@ -33,6 +33,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [playout-buffer](playout-buffer.md): the SDK's buffer and silence detection
 - [rate-control](rate-control.md): rate control for SDK viewers
 - [congestion-control](congestion-control.md): backing off on shared bottlenecks, and the rendition policy
+- [full-uplink](full-uplink.md): capping a relay's total rate when its own link overflows
 - [sharing](sharing.md): fair shares of a cell, and beside TCP, on any seed
 - [send-batching](send-batching.md): fewer sends per viewer
 - [srtp](srtp.md): an SRTP sender that owns its indexes

@@ -79,6 +79,9 @@ func (p *RenditionPolicy) PickTarget(now time.Duration, stream *media.Stream, vi
 	if viewer.MaxBitrate > 0 {
 		limit = min(limit, viewer.MaxBitrate)
 	}
+	if rate := viewer.Path.maxPacingRate; rate > 0 {
+		limit = min(limit, int(8*rate))
+	}
 	return PickRendition(stream, limit)
 }
 

@@ -16,6 +16,16 @@ type ServiceLimits struct {
 	MaxBitrate int
 	// SuspensionBitrate, unless it is 0, suspends video at once while the rendition exceeds it.
 	SuspensionBitrate int
+	// MaxSpeed, unless it is 0, caps the pacing rate at that multiple of the rendition's bitrate plus BaseBitrate.
+	MaxSpeed float64
+}
+
+// BaseBitrate is what a viewer gets beside its video frames: usual audio, and headers.
+const BaseBitrate = 150_000
+
+// ComputeMaxRate returns the bytes per second that MaxSpeed allows a viewer of track, where 0 is no cap.
+func (l ServiceLimits) ComputeMaxRate(stream *media.Stream, track media.Track) float64 {
+	return l.MaxSpeed * float64(EstimateBitrate(stream, track)+BaseBitrate) / 8
 }
 
 // SuspendsTrack reports whether the video of track must not be sent.
@@ -38,6 +48,7 @@ func (l ServiceLimits) RaisesCap(previous ServiceLimits) bool {
 type ViewerLoad struct {
 	// SentByteCount is the total since the sender's start.
 	SentByteCount uint64
+	Delivery      Delivery
 	// Track is the rendition that is being sent or is suspended, or 0.
 	Track media.Track
 	// MaxBitrate is the highest rendition that the path and the app allow.

@@ -22,12 +22,15 @@ type degradation struct {
 	paddingByteCount uint64
 }
 
-// SetServiceLimits takes effect at the next Poll.
+// SetServiceLimits takes effect at the next Poll. MaxSpeed spares a new path, whose viewer has no buffer.
 func (s *Sender) SetServiceLimits(limits congestion.ServiceLimits) {
 	if schedule, isViewer := s.schedule.(*viewerSchedule); isViewer && limits.RaisesCap(s.degradation.limits) {
 		schedule.policy = congestion.RenditionPolicy{}
 	}
 	s.degradation.limits = limits
+	if s.lastTime >= s.pathStartTime+lowBufferDuration {
+		s.path.SetMaxPacingRate(limits.ComputeMaxRate(s.config.Stream, s.degradation.videoTrack))
+	}
 }
 
 func (s *Sender) getSentVideoBitrate() int {
@@ -82,6 +85,7 @@ func (s *Sender) MeasureLoad(wallTime time.Time) (congestion.ViewerLoad, bool) {
 	}
 	load := congestion.ViewerLoad{
 		SentByteCount: s.statistics.ByteCount - s.degradation.paddingByteCount,
+		Delivery:      s.path.Delivery(),
 		Track:         s.degradation.videoTrack,
 		MaxBitrate:    schedule.videoBitrateLimit,
 		IsSettled:     now >= s.pathStartTime+settlingDuration && now-s.feedbackTime <= rewindTime,

@@ -129,6 +129,8 @@ func (c *Controller) makePlan(now time.Time, total *Sample) *Plan {
 		c.planDegradation(now, plan, total)
 		plan.applyCapacity(availability.ReasonCPU, c.cpu.capacity, total.demand, total.viewerCount)
 	}
+	plan.maxSpeed = c.uplink.limit.computeMaxSpeed(total)
+	plan.hasHeavyLoss = total.viewerCount >= minViewerCount && total.paths.delivery.hasLossShareAbove(suspectLossShare)
 	if c.uplink.capacity > 0 {
 		plan.applyCapacity(availability.ReasonUplink, c.uplink.capacity, total.topDemand, total.viewerCount)
 	}

@@ -77,13 +77,22 @@ type Plan struct {
 	renditionLevel, suspensionLevel level
 	// maxJoinBitrate, unless it is 0, refuses the joins of shows without a rendition up to that bitrate.
 	maxJoinBitrate int
+
+	// maxSpeed is the congestion.ServiceLimits.MaxSpeed that fits the uplink.
+	maxSpeed float64
+	// hasHeavyLoss means that the uplink may just have filled.
+	hasHeavyLoss bool
 }
+
+// IsActive reports whether the shards must pass a Sample, and apply the Plan, in each maintenance interval.
+func (p *Plan) IsActive() bool { return p.IsShortOfCPU || p.maxSpeed > 0 || p.hasHeavyLoss }
 
 // Limits returns the service of the viewers of rank.
 func (p *Plan) Limits(rank Rank) congestion.ServiceLimits {
 	return congestion.ServiceLimits{
 		UsesLargeBatches:  p.IsShortOfCPU,
 		MaxBitrate:        p.renditionLevel.pickBitrate(rank, renditionCaps),
+		MaxSpeed:          p.maxSpeed,
 		SuspensionBitrate: p.suspensionLevel.pickBitrate(rank, suspensionBitrates),
 	}
 }

@@ -95,8 +95,7 @@ type census struct {
 	demand, topDemand, unsuspendedLoad  int
 	renditionSavings, suspensionSavings savings
 	latenessCounts                      [latenessBucketCount]int
-	// paths covers the settled viewers.
-	paths pathCensus
+	paths                               pathCensus
 }
 
 // AddViewer requires that Duration is set. plan is the one under which the viewer was served.
@@ -131,6 +130,7 @@ func (s *Sample) AddViewer(now time.Time, plan *Plan, viewer *Viewer) {
 	if viewer.IsSettled && !viewer.IsSuspended && !viewer.IsCongested {
 		s.latenessCounts[min(max(int(viewer.Lateness/latenessResolution), 0), latenessBucketCount-1)]++
 	}
+	s.paths.addDelivery(now, viewer, s.Duration)
 	if viewer.IsSettled {
 		s.paths.addViewer(now, viewer, viewer.Ladder[viewer.Track] == topBitrate && viewer.MaxBitrate >= topBitrate)
 	}

@@ -4,6 +4,8 @@ import (
 	"hash/crc32"
 	"math/bits"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/congestion"
 )
 
 const (
@@ -17,6 +19,9 @@ const (
 	// If the host drops minDropShare of its sends, it is the cause from congestedShareWithDrops, on any paths.
 	minDropShare            = 0.01
 	congestedShareWithDrops = 0.2
+	// congestedShareWithLoss suffices while fullUplinkShare of the viewers are lossy, and overflowLossShare of all
+	// bytes is lost. Such loss alone could also be an outage or random.
+	congestedShareWithLoss = 0.15
 	// minCongestedAddresses keeps a crowd behind one venue's NAT from passing for the uplink.
 	minCongestedAddresses = 12
 
@@ -30,14 +35,29 @@ const (
 	uplinkProbeRate = 0.01
 )
 
-// pathHistory says whether a viewer's path has been proven.
-type pathHistory struct{ fullServiceStartTime, proofExpiry time.Time }
+// pathHistory says whether a viewer's path has been proven, and whether it is lossy.
+type pathHistory struct {
+	fullServiceStartTime, proofExpiry, lossTime time.Time
+	delivery                                    congestion.Delivery
+}
 
 // pathCensus counts the settled viewers by the state of their paths.
 type pathCensus struct {
-	count, congestedCount, provenCongestedCount int
+	count, congestedCount, provenCongestedCount, lossyCount int
 	// addressBits has one bit for the hash of each congested viewer's IP address.
 	addressBits uint64
+	// delivery also covers the unsettled viewers.
+	delivery delivery
+}
+
+func (c *pathCensus) addDelivery(now time.Time, viewer *Viewer, duration time.Duration) {
+	history := &viewer.History.path
+	latest := measureDelivery(history.delivery, viewer.Delivery, duration)
+	history.delivery = viewer.Delivery
+	if latest.hasLossShareAbove(suspectLossShare) {
+		history.lossTime = now
+	}
+	c.delivery.add(latest)
 }
 
 func (c *pathCensus) addViewer(now time.Time, viewer *Viewer, hasTopRendition bool) {
@@ -49,6 +69,9 @@ func (c *pathCensus) addViewer(now time.Time, viewer *Viewer, hasTopRendition bo
 		history.proofExpiry = now.Add(proofLifetime)
 	}
 	c.count++
+	if now.Sub(history.lossTime) < lossMemory {
+		c.lossyCount++
+	}
 	if !viewer.IsCongested {
 		return
 	}
@@ -63,7 +86,9 @@ func (c *pathCensus) add(other pathCensus) {
 	c.count += other.count
 	c.congestedCount += other.congestedCount
 	c.provenCongestedCount += other.provenCongestedCount
+	c.lossyCount += other.lossyCount
 	c.addressBits |= other.addressBits
+	c.delivery.add(other.delivery)
 }
 
 // indicatesFullUplink needs no proofs if the link was full lately, because then few paths could renew theirs.
@@ -74,21 +99,29 @@ func (c *pathCensus) indicatesFullUplink(dropShare float64, wasFull bool) bool {
 	} else if wasFull {
 		count = c.congestedCount
 	}
-	return bits.OnesCount64(c.addressBits) >= minCongestedAddresses && float64(count) >= minShare*float64(c.count)
+	isOverflowing := c.delivery.hasLossShareAbove(overflowLossShare) && c.hasShare(c.lossyCount, fullUplinkShare) &&
+		c.hasShare(c.provenCongestedCount, congestedShareWithLoss)
+	return bits.OnesCount64(c.addressBits) >= minCongestedAddresses && (isOverflowing || c.hasShare(count, minShare))
 }
 
-// uplinkEstimator measures the capacity of the relay's own link. Each sender's congestion control lowers the
-// renditions, so the Plan only sends viewers elsewhere.
+func (c *pathCensus) hasShare(count int, minShare float64) bool {
+	return float64(count) >= minShare*float64(c.count)
+}
+
+// uplinkEstimator measures the capacity of the relay's own link.
 type uplinkEstimator struct {
 	// capacity is a load, or 0 until the link has been full.
 	capacity    float64
 	holdEndTime time.Time
+	limit       uplinkLimit
 }
 
 func (e *uplinkEstimator) update(now time.Time, total *Sample, meanLoad, dropShare float64) {
+	isCongested := total.paths.indicatesFullUplink(dropShare, now.Sub(e.holdEndTime) < uplinkMemory)
+	e.limit.update(now, total, isCongested)
 	switch demand := float64(total.topDemand); {
 	case e.isFull(now):
-	case total.paths.indicatesFullUplink(dropShare, now.Sub(e.holdEndTime) < uplinkMemory):
+	case isCongested:
 		e.capacity = min(max(maxUplinkDecrease*meanLoad, minUplinkDecrease*demand), maxUplinkDecrease*demand)
 		e.holdEndTime = now.Add(uplinkHoldDuration)
 	default:

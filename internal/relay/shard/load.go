@@ -68,7 +68,7 @@ func (s *Shard) controlLoad(now time.Time) {
 		controller.RecordSample(now, slices.Index(s.group.shards, s), &sample)
 		state.sampleTime, state.busyDuration = now, 0
 	}
-	if state.hasLimits || controller.Plan().IsShortOfCPU {
+	if state.hasLimits || controller.Plan().IsActive() {
 		s.limitViewers(now)
 	}
 }
@@ -119,7 +119,7 @@ func (s *Shard) limitViewers(now time.Time) {
 	case wait >= hintWait:
 		hint = chunk.OverloadHint{SilenceTimeout: chunk.MinHintedSilenceTimeout, Lifetime: briefHintLifetime}
 	}
-	s.load.limitTime, s.load.hasLimits = now, plan.IsShortOfCPU
+	s.load.limitTime, s.load.hasLimits = now, plan.IsActive()
 	for _, audience := range s.audiences {
 		for _, session := range audience.sessions {
 			if peer, isDegradable := session.peer.(DegradablePeer); isDegradable && session.state == StateActive {

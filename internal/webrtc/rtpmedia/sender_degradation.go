@@ -16,6 +16,9 @@ func (s *Sender) SetServiceLimits(limits congestion.ServiceLimits) {
 		s.cursor.policy = congestion.RenditionPolicy{}
 	}
 	s.cursor.limits = limits
+	if last := s.cursor.last; last != nil {
+		s.congestion.path.SetMaxPacingRate(limits.ComputeMaxRate(s.stream, last.Track))
+	}
 	s.playoutDelay.isOverloaded = limits.UsesLargeBatches
 }
 
@@ -35,6 +38,7 @@ func (s *Sender) MeasureLoad(wallTime time.Time) (congestion.ViewerLoad, bool) {
 	}
 	load := congestion.ViewerLoad{
 		SentByteCount: s.statistics.ByteCount,
+		Delivery:      s.congestion.path.Delivery(),
 		Track:         last.Track,
 		MaxBitrate:    int(8 * s.congestion.getCapacity()),
 		IsSettled:     s.congestion.getFeedbackSilence(now) <= maxSettledFeedbackSilence,
