@@ -102,3 +102,5 @@ The same runs. Settling on ladders improved on five classes, and got worse on th
 | policed_plan | 2,432 | 1,758 | | |
 
 A joiner in a crowded cell still starts with a guess of 5 Mbit/s and fetches a backlog. That is most of the remaining overload.
+In 20 simulated cells of `cellular.toml`, 71 of the 91 seconds above a load of 1.15 fall into the 15 s of joins. Eleven changes of the controller's constants each left the p95 at 1.13 to 1.17, against 1.16 to 1.17.
+Turns for upgrades after any congestion gave 1.15, for 2% of the picture. None was kept, so the margin to the scenario's 1.2 is thin: seven real runs had 1.06 to 1.18.

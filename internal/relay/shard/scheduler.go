@@ -86,7 +86,7 @@ func (s *scheduler) nextDeadline() (deadline time.Time) {
 }
 
 func (s *Shard) playingSlack() time.Duration {
-	if s.load.hasLimits {
+	if s.group.Admission.Overload.Plan().IsShortOfCPU {
 		return hintedPlayingSlack
 	}
 	return playingSlack
