@@ -50,6 +50,8 @@ With real processes, `cellular.toml` at `cores8` passed with seeds 201 to 207, o
 | After | 1.35 | 1.67 | 1.62 | 1.76 | 1.78 | 1.69 | 1.73 |
 | The cells' load p95, after | 1.13 | 1.06 | 1.12 | 1.09 | 1.10 | 1.11 | 1.18 |
 
+The new rule never fired in 24 seeds of the fleet simulation's random faults, none of which limits an uplink, nor in a brownout to 30% of the CPU time.
+
 ## Failures
 - One sample of 100 ms is no measurement. A keyframe synchronizes all viewers' reports, and a sample between two rounds put the link at 2 Mbit/s instead of 36.
 - A cap that follows the arrivals in each sample falls too far, because the losses bring reports forward and a gap follows them.

@@ -36,3 +36,19 @@ func TestOverloadedRelayKeepsVideoWithinThePlayoutDelay(t *testing.T) {
 		}
 	}
 }
+
+func TestMaxSpeedCapsTheSendingRate(t *testing.T) {
+	s := newSimulation(t, standardShow)
+	s.joinViewer(newTestParameters(), link.Parameters{RTT: 40 * millisecond, DownKbps: 30_000}, 1)
+	s.runFor(5 * time.Second)
+	measureBytes := func(maxSpeed float64) float64 {
+		s.sender.SetServiceLimits(congestion.ServiceLimits{MaxSpeed: maxSpeed})
+		startCount := s.sender.statistics.ByteCount
+		s.runFor(2 * time.Second)
+		return float64(s.sender.statistics.ByteCount - startCount)
+	}
+	usual, capped, restored := measureBytes(0), measureBytes(0.7), measureBytes(0)
+	if capped < 0.6*usual || capped > 0.8*usual || restored < 0.95*usual {
+		t.Errorf("sent %.0f bytes before, %.0f at a MaxSpeed of 0.7, and %.0f afterwards", usual, capped, restored)
+	}
+}
