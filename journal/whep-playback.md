@@ -28,6 +28,20 @@ RED was checked in headless Chromium, with an RTT of 110 ms and 3% loss for 30 s
 
 In virtual time with one poll every 100 ms, 4 to 21 of 600 frames arrived within the playout delay on three links. The credit alone gives 504 to 571, and the added delay 571 to 595.
 
+## Under overload
+`brownout.toml` at `cores8` with seed 201 and the new player, one valid run per figure. Every run **fails** limits that the SDK meets.
+
+| Relay | Impaired before the fault, % | During it | After it | Stalls, ms per minute |
+|---|---|---|---|---|
+| Old | 46.0 | 88.6 | 44.9 | 6,325 |
+| With the changes above, two runs | 6.5; 6.5 | 80.4; 73.3 | 4.4; 3.4 | 8,261; 9,798 |
+| And the lateness doubled | 6.7 | 76.4 | 3.8 | 5,349 |
+| The whole lag as lateness instead (chosen) | 6.7 | 37.0 | 4.9 | 2,802 |
+| Twice the whole lag | 6.5 | 38.2 | 3.7 | 4,500 |
+
+We had wrongly taken the pacer for the main cause. Lateness was the lag's growth since the last skip, so the overload control did not see viewers who skipped in every GOP.
+Unlike the measured build, the shipped code keeps that subtraction for a viewer's first 3 s.
+
 ## Not solved
 - A join with a pass has fixed payload types, so it gets no RED. That needs a new version of its format.
 - cell_edge needs more than the 500 ms that a relay requests at most. With audio, 30% of its seconds stay impaired.

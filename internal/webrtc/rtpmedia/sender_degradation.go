@@ -10,6 +10,9 @@ import (
 // maxSettledFeedbackSilence allows for two lost reports.
 const maxSettledFeedbackSilence = 3 * congestion.MaxReportInterval
 
+// For joinBacklogDuration, the lag that a viewer started with says nothing about the relay.
+const joinBacklogDuration = 3 * time.Second
+
 // SetServiceLimits takes effect at the next frame.
 func (s *Sender) SetServiceLimits(limits congestion.ServiceLimits) {
 	if limits.RaisesCap(s.cursor.limits) {
@@ -47,8 +50,11 @@ func (s *Sender) MeasureLoad(wallTime time.Time) (congestion.ViewerLoad, bool) {
 	}
 	next, latest := s.stream.GetFrame(last.Track, last.Position+1), s.stream.GetLatest(last.Track)
 	if next != nil && latest != nil {
-		// The lag that a viewer started with says nothing about the relay.
-		load.Lateness = max(min(getCaptureInterval(next, latest)-s.cursor.minLag, wallTime.Sub(next.ArrivalTime)), 0)
+		lag := getCaptureInterval(next, latest)
+		if now < joinBacklogDuration {
+			lag -= s.cursor.minLag
+		}
+		load.Lateness = max(min(lag, wallTime.Sub(next.ArrivalTime)), 0)
 	}
 	return load, true
 }

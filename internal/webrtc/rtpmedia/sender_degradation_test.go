@@ -52,3 +52,16 @@ func TestMaxSpeedCapsTheSendingRate(t *testing.T) {
 		t.Errorf("sent %.0f bytes before, %.0f at a MaxSpeed of 0.7, and %.0f afterwards", usual, capped, restored)
 	}
 }
+
+func TestLatenessStaysVisibleAfterASkip(t *testing.T) {
+	s := newSimulation(t, standardShow)
+	s.joinViewer(newTestParameters(), cleanLink, 1)
+	s.runFor(5500 * millisecond)
+	s.isSenderPaused = true
+	s.runFor(900 * millisecond)
+	s.isSenderPaused = false
+	s.runFor(millisecond)
+	load, _ := s.sender.MeasureLoad(s.Now())
+	requireBetween(t, "skip count", s.sender.GetStatistics().SkipCount, 1, 1)
+	requireBetween(t, "lateness", load.Lateness, 300*millisecond, 400*millisecond)
+}
