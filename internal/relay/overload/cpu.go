@@ -11,8 +11,11 @@ const (
 	// a playout buffer of 800 ms does not last until a lower rendition's keyframe.
 	lateThreshold     = 260 * time.Millisecond
 	criticalThreshold = 420 * time.Millisecond
-	// From criticalThreshold to maxLateness, the video that may continue falls from all that fits to none.
-	maxLateness = 720 * time.Millisecond
+	// From fittingLateness to maxLateness, the video that may continue falls from all that fits to none. If
+	// mildOverloadShare of the load fits, the lateness grows slowly, and the suspension before that is gradual too.
+	fittingLateness   = 540 * time.Millisecond
+	maxLateness       = 720 * time.Millisecond
+	mildOverloadShare = 0.5
 	// Without a quota, a keyframe saturates a relay for fewer than sustainedSampleCount samples.
 	sustainedSampleCount = 4
 	// Under a quota with spare capacity, a keyframe can take keyframeSampleCount samples, and cause keyframeLateness.
@@ -56,6 +59,8 @@ const (
 	fastProbeRate      = 0.7
 	// unsaturatedProbeRate applies under a quota once no keyframe saturates the relay for minSampleCount samples.
 	unsaturatedProbeRate = 0.2
+	// Once video has waited for nearlyLateThreshold, a tenth more load would make it late.
+	nearlyLateThreshold = 180 * time.Millisecond
 	// Above maxProbingBusyShare, more load would only make video late again.
 	maxProbingBusyShare = 0.93
 	// throttleMemory spans the time between two keyframes, at which a generous quota still throttles.
@@ -112,6 +117,8 @@ type cpuEstimator struct {
 	// lateness is 0 unless the relay is saturated and its video is late.
 	lateness time.Duration
 	severity severity
+	// nearlyLateTime is when the video of the saturated relay last waited for nearlyLateThreshold.
+	nearlyLateTime time.Time
 
 	// maxEpisodeCapacity bounds the capacity from episodeStartTime to lateTime. It was set at decreaseTime.
 	maxEpisodeCapacity                       float64
@@ -208,6 +215,9 @@ func (e *cpuEstimator) recordSaturation(now time.Time, total *Sample) {
 	e.loadSampleCount++
 	e.saturationTime = now
 	e.saturatedLoad += max(saturatedLoadGain, 1/float64(e.loadSampleCount)) * (total.carriedLoad() - e.saturatedLoad)
+	if total.lateness() >= nearlyLateThreshold {
+		e.nearlyLateTime = now
+	}
 	threshold := lateThreshold
 	if e.saturatedCount <= keyframeSampleCount && e.meanBusyShare < batchingBusyShare {
 		threshold = keyframeLateness
@@ -259,9 +269,17 @@ func (e *cpuEstimator) isLosingViewers(total *Sample) bool {
 // the sound runs out too, and the restarts of the viewers take the time that the estimate has counted on.
 func (e *cpuEstimator) computeMaxUnsuspendedLoad(total *Sample) float64 {
 	load := e.capacity * suspensionShare / usableShare
-	videoLoad := max(load-baseLoad*float64(total.viewerCount), 0)
-	urgency := float64(e.lateness-criticalThreshold) / float64(maxLateness-criticalThreshold)
-	return load - videoLoad*min(max(urgency, 0), 1)
+	switch {
+	case e.lateness > fittingLateness:
+		videoLoad := max(load-baseLoad*float64(total.viewerCount), 0)
+		return load - videoLoad*min(float64(e.lateness-fittingLateness)/float64(maxLateness-fittingLateness), 1)
+	case e.lateness >= criticalThreshold && e.lateTime.Sub(e.episodeStartTime) < renditionDelay &&
+		load > mildOverloadShare*float64(total.unsuspendedLoad):
+		excess := max(float64(total.unsuspendedLoad)-load, 0)
+		return load + excess*float64(fittingLateness-e.lateness)/float64(fittingLateness-criticalThreshold)
+	default:
+		return load
+	}
 }
 
 func (e *cpuEstimator) chooseProbeRate(now time.Time, total *Sample) float64 {
@@ -279,6 +297,8 @@ func (e *cpuEstimator) chooseProbeRate(now time.Time, total *Sample) float64 {
 		return fastProbeRate
 	case now.Sub(e.sustainedTime) >= throttleMemory:
 		return unsaturatedProbeRate
+	case now.Sub(e.nearlyLateTime) < throttleMemory:
+		return slowProbeRate
 	default:
 		return throttledProbeRate
 	}
