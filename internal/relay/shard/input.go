@@ -26,6 +26,7 @@ type inputState struct {
 	// readCount and handledCount cover the time since the latest polls. handledCount leaves out feedback.
 	readCount, handledCount int
 	requestBacklogTime      time.Time
+	isDroppingRequests      bool
 }
 
 // handleDatagrams reports whether the shard should read again before it polls. A sender whose feedback waits in the
@@ -42,7 +43,9 @@ func (s *Shard) handleDatagrams(now time.Time, datagrams []udpio.Datagram) (shou
 			if age >= backlogRequestAge {
 				input.requestBacklogTime = now
 			}
-			if age >= maxRequestAge {
+			// The drops continue until the queue is short, or every answer would be almost too late.
+			input.isDroppingRequests = age >= maxRequestAge || input.isDroppingRequests && age >= backlogRequestAge/2
+			if input.isDroppingRequests {
 				cheapCount++
 				s.CountDrop(DropStale)
 				continue

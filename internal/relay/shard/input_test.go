@@ -60,3 +60,14 @@ func TestOnlyAnOverloadedRelayDropsStaleRequests(t *testing.T) {
 		}
 	}
 }
+
+func TestDropsContinueUntilTheQueueIsShort(t *testing.T) {
+	h, _, _ := startSlowRelay(availability.Value{State: availability.Closed}, 100)
+	h.runFor(2 * time.Second)
+	for _, ageMs := range []time.Duration{900, 700, 200, 50, 700} {
+		h.RunStep(h.now, buildProbe(h.now.Add(-ageMs*time.Millisecond)))
+	}
+	if h.datagramCount != 2 {
+		t.Errorf("%d requests were handled, expected the last 2", h.datagramCount)
+	}
+}
