@@ -27,9 +27,8 @@ func (r *recovery) planMove(now time.Time) {
 	spareTime := bufferLevel - rtt - resumeMargin
 	remainingPause := maxRelayPause - now.Sub(e.current.inputTime)
 	r.earliestMoveTime = now.Add(min(spareTime-repairRoundTrips*rtt, remainingPause))
-	if delay := e.estimateRelayDelay(now); delay > 0 {
-		r.earliestMoveTime = now.Add(delay) // The relay is more likely late than dead.
-	} else if bufferLevel > 0 && spareTime < rtt+r.answerMargin() {
+	// A relay that has announced a delay is more likely late than dead, and its neighbours may be too.
+	if e.estimateRelayDelay(now) == 0 && bufferLevel > 0 && spareTime < rtt+r.answerMargin() {
 		r.startSpeculativeResume(now)
 	}
 }

@@ -55,7 +55,9 @@ func (s *Shard) handleDatagrams(now time.Time, datagrams []udpio.Datagram) (shou
 	}
 	input.readCount++
 	input.handledCount += len(datagrams) - cheapCount
-	if cheapCount >= s.group.BatchSize && input.handledCount < s.group.BatchSize && input.readCount < maxReadsPerPoll {
+	_, isUpstreamDue := s.scheduler[urgencyUpstream].LongestWait()
+	hasCheapBacklog := cheapCount >= s.group.BatchSize && input.handledCount < s.group.BatchSize
+	if hasCheapBacklog && !isUpstreamDue && input.readCount < maxReadsPerPoll {
 		return true
 	}
 	input.readCount, input.handledCount = 0, 0

@@ -15,9 +15,13 @@ func buildProbe(receiveTime time.Time) []udpio.Datagram {
 	return []udpio.Datagram{{Data: request.Encode(control.Key{}, control.MinJoinSize), ReceiveTime: receiveTime}}
 }
 
-func TestOnlyABacklogOfFeedbackDelaysThePolls(t *testing.T) {
+func buildFeedbackBacklog() []udpio.Datagram {
 	report := udpio.Datagram{Data: append([]byte{0x80, control.FeedbackPacketType}, make([]byte, 40)...)}
-	feedback := slices.Repeat([]udpio.Datagram{report}, SocketBatchSize)
+	return slices.Repeat([]udpio.Datagram{report}, SocketBatchSize)
+}
+
+func TestOnlyABacklogOfFeedbackDelaysThePolls(t *testing.T) {
+	feedback := buildFeedbackBacklog()
 	requests := slices.Repeat(buildProbe(time.Time{}), SocketBatchSize)
 	for name, test := range map[string]struct {
 		datagrams         []udpio.Datagram
@@ -69,5 +73,13 @@ func TestDropsContinueUntilTheQueueIsShort(t *testing.T) {
 	}
 	if h.datagramCount != 2 {
 		t.Errorf("%d requests were handled, expected the last 2", h.datagramCount)
+	}
+}
+
+func TestFeedbackDoesNotDelayAChildRelay(t *testing.T) {
+	h := newHarness()
+	h.addPeers(KindChildRelay, 1)
+	if h.RunStep(h.now, buildFeedbackBacklog()); len(h.polled) != 1 {
+		t.Errorf("%d polls, expected that of the child relay", len(h.polled))
 	}
 }
