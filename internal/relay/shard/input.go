@@ -32,7 +32,7 @@ type inputState struct {
 // handleDatagrams reports whether the shard should read again before it polls. A sender whose feedback waits in the
 // socket takes the path for dead, and so does a viewer whose request waits.
 func (s *Shard) handleDatagrams(now time.Time, datagrams []udpio.Datagram) (shouldReadAgain bool) {
-	input, cheapCount := &s.input, 0
+	input, cheapCount, dropCount := &s.input, 0, 0
 	isOverloaded := s.group.Admission.Overload.Plan().Step >= overload.StepRenditions
 	for index := range datagrams {
 		datagram := &datagrams[index]
@@ -46,13 +46,15 @@ func (s *Shard) handleDatagrams(now time.Time, datagrams []udpio.Datagram) (shou
 			// The drops continue until the queue is short, or every answer would be almost too late.
 			input.isDroppingRequests = age >= maxRequestAge || input.isDroppingRequests && age >= backlogRequestAge/2
 			if input.isDroppingRequests {
-				cheapCount++
+				dropCount++
 				s.CountDrop(DropStale)
 				continue
 			}
 		}
 		s.handler.HandleDatagram(now, datagram)
 	}
+	input.isDroppingRequests = input.isDroppingRequests && dropCount >= s.group.BatchSize
+	cheapCount += dropCount
 	input.readCount++
 	input.handledCount += len(datagrams) - cheapCount
 	_, isUpstreamDue := s.scheduler[urgencyUpstream].LongestWait()

@@ -68,11 +68,19 @@ func TestOnlyAnOverloadedRelayDropsStaleRequests(t *testing.T) {
 func TestDropsContinueUntilTheQueueIsShort(t *testing.T) {
 	h, _, _ := startSlowRelay(availability.Value{State: availability.Closed}, 100)
 	h.runFor(2 * time.Second)
-	for _, ageMs := range []time.Duration{900, 700, 200, 50, 700} {
-		h.RunStep(h.now, buildProbe(h.now.Add(-ageMs*time.Millisecond)))
-	}
-	if h.datagramCount != 2 {
-		t.Errorf("%d requests were handled, expected the last 2", h.datagramCount)
+	for index, read := range []struct{ ageMs, count, expectedHandledCount int }{
+		{900, SocketBatchSize, 0},
+		{200, SocketBatchSize, 0},
+		{50, SocketBatchSize, SocketBatchSize},
+		{700, SocketBatchSize, SocketBatchSize},
+		{900, 1, 0}, // This read empties the socket.
+		{200, 1, 1},
+	} {
+		h.datagramCount = 0
+		h.RunStep(h.now, slices.Repeat(buildProbe(h.now.Add(-time.Duration(read.ageMs)*time.Millisecond)), read.count))
+		if h.datagramCount != read.expectedHandledCount {
+			t.Errorf("read %d: %d requests were handled, expected %+v", index, h.datagramCount, read)
+		}
 	}
 }
 
