@@ -39,3 +39,66 @@ reads 4.5 datagrams, and spends 53% of its time in polls.
 | 4 | No suspension ends while viewers are timing out. |
 | 5 | The backoff lasts for the whole recovery, and adds the delay that the hint announces. |
 
+Each part by itself, as the loss from leaving it out of `TestFleetPlaysThroughBrownout`. The figures are means of seeds 1 to 4, and single seeds differ by over 20 points. The simulation's
+shows are thinner, so its 30% is harder than the scenario's. It does not model GSO's rule of equal sizes, so it cannot show the gain of the padding.
+
+| Variant | 30%: impaired, % | Audio damage, ms/min | Restarts | 25%: impaired, % | Audio damage, ms/min | Restarts |
+|---|---|---|---|---|---|---|
+| Before all changes (seed 1 only) | 93.5 | 16,045 | 1,491 | | | |
+| **All parts** | 39.6 | 251 | 7 | 75.0 | 1,394 | 135 |
+| Without padding and copies of audio | 45.1 | 360 | 12 | 80.9 | 1,826 | 234 |
+| Without the deeper and held suspension | 50.6 | 730 | 43 | 83.8 | 2,400 | 313 |
+| Without the further reads | 39.5 | 343 | 4 | 68.7 | 2,825 | 386 |
+| Without the limits of the request queue | 40.6 | 449 | 15 | 95.6 | 5,578 | 1,074 |
+| Without the longer backoff | 53.3 | 483 | 56 | 76.7 | 1,202 | 170 |
+| Without the rarer reports | 56.5 | 631 | 36 | 75.7 | 1,034 | 76 |
+
+## Runs
+Every run of `brownout.toml` with today's SDK on the 32-core machines, most of them cut to 35 s. The figures cover the fault. The quota follows the host's speed, and the
+fixed costs follow it less, so **a fast host makes the same share harder**. Version 1 dropped requests at 300 ms. Version 2 also has the player that keeps its delay through a suspension,
+which had cost each suspended viewer about 280 ms of sound. Version 3 has the corrections under "Failures".
+
+| Share | Version | Quota, cores | Steal, % | Impaired: all, simulcast, % | Audio damage, ms/min | Unanswered, % |
+|---|---|---|---|---|---|---|
+| 60% | 1, without copies of audio | 0.212 | 13 | 6.5, 5.7 | 391 | 0 |
+| 60% | 1 | 0.250 | 29 | 8.2, 8.2 | 411 | 0 |
+| 60% | 2 | 0.211 | 2 | 6.4, 4.5 | 96 | 0 |
+| 60% | 2, gradual suspension | 0.208 | 7 | 6.7, 4.8 | 95 | 0 |
+| 60% | 2, also slow probing | 0.203 | 7 | 4.5, 3.0 | 77 | 0 |
+| 60% | 3, seed 2 | 0.155 | 0 | 11.5, 10.0 | 142 | 0 |
+| 45% | Before, profiled | 0.164 | 13 | 37.1, 13.0 | 900 | 0 |
+| 45% | 1 | 0.161 | 26 | 18.4, 3.7 | 455 | 0 |
+| 30% | Before, profiled | 0.119 | 13 | 95.8, 94.6 | 31,326 | 88.2 |
+| 30% | 1 | 0.119 | 62 | 38.1, 5.9 | 435 | 0 |
+| 30% | 1, profiled | 0.132 | 19 | 34.6, 4.1 | 272 | 0 |
+| 30% | 2, gradual and slow | 0.106 | 4 | 41.3, 10.1 | 373 | 0 |
+| 30% | 3 | 0.063 | 0 | 66.3, 46.7 | 1,471 | 0 |
+| 25% | 1 | 0.100 | 13 | 46.7, 15.3 | 1,789 | 0 |
+| 25% | 3 | 0.064 | 0 | 57.8, 33.7 | 1,431 | 1.3 |
+| 20% | 1, profiled | 0.083 | 62 | 96.1, 94.0 | 6,665 | 19.3 |
+| 20% | 2 | 0.065 | 2 | 94.4, 92.0 | 3,745 | 12.3 |
+| 20% | 2, gradual and slow | 0.068 | 4 | 98.8, 99.1 | 22,140 | 72.2 |
+| 20% | 3 | 0.047 | 0 | 98.6, 98.5 | 13,564 | 47.1 |
+
+**P7 does not hold at 20%, and did not in one of two runs at 25%.** At 20%, sound alone saturates the relay. The unanswered attempts there are mostly restarts, which count once for each round.
+
+## Other clients
+| Client | Finding |
+|---|---|
+| SDK of 0.2.0 | It moves without asking the target. At 45%, 161 of its resumes began in the first 2 s, while gossip can still show the other relay as open. Its optional moves now wait for 1.5 s, like those of WHEP. Together with the other changes, it made 0.017 and 0.010 resumes per viewer-minute at 60%, with 6.8 and 7.2% impaired. At 30% (0.118 cores), it had 0.048, 34.7% impaired and nothing unanswered. |
+| WHEP, unanswered attempts | With the scenario's seed, one viewer's first POST takes 3.2 to 3.3 s, **also in a run without any fault**. That is 0.11% of the attempts, and fits two lost SYNs. The earlier 0.2% had a second attempt, after a NAT rebinding, which ends the viewer's HTTP connection. |
+| WHEP, playback | 63.9% impaired at 60% and 90.2% at 30%, against 5% before the fault, with 307 and 1,173 ms/min of damaged audio. A viewer takes 47 sends a second, because its datagrams differ in size. At 60%, the relay stayed saturated with video 20 to 120 ms late, and lowered nothing. [Weighing that lateness higher](../experiments/whep-lateness/README.md) gave 73.4% and 669 kbit/s instead of 1,349, on a faster host. |
+
+## Failures and wrong guesses
+- **Garbage collection and gossip were suspects.** Together they took under 3% at 45%.
+- **A deeper first reaction hurt a mild overload:** 14.3% impaired in the simulation at 60% (10 seeds). A gradual suspension from 420 to 540 ms gave 9.5%. At 20%, it postponed the
+  first suspension by one step of 400 ms, so it now applies only if half of the load fits.
+- **A probe went on until it failed.** At 60%, the capacity grew by 30% although keyframes already waited for 200 ms, and the next one suspended 131 viewers. Probing is now slow from 180 ms. Alone, that gave
+  12.0% in the simulation, and nothing on top of the gradual suspension.
+- **Dropping at one age leaves a standing queue of that age.** At 300 ms, restarts were dropped whose viewers still waited. At 800 ms, nine in ten went unanswered for 15 s. Drops now begin at 800 ms and
+  end at 125.
+- **A longer wait for a late relay keeps viewers on a slow root.** With the relay delay added to the earliest move, and reads ahead of the polls of child relays, `gray-failures.toml` had 7.4% impaired under slow roots,
+  against 3.1 to 4.5% before. Without both, a short form of that fault had 5.3, 1.8 and 2.0% on three seeds, against 5.9, 7.4 and 2.3% before all changes.
+- **Audio bundles ignored an MTU black hole.** They could exceed 1,200 bytes, and only chunks were split.
+
+Not built: longer batches for sound alone, since a saturated shard lengthens them by itself, and joins without a backlog or cheaper refusals, since all requests took 4% at 30%.
