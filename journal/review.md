@@ -1,6 +1,6 @@
 # Independent review of the changes after 0.2.0
 
-A reader who had written none of the code read the product changes. A second reader then read the AVX2 assembly, the SDK's viewer and sender, the web player and publisher, `cascade`, `udpio` and `relay/native`. Both readers were models.
+A reader who had written none of the code read the product changes. A second reader then read the AVX2 assembly, the SDK's viewer and sender, the web player and publisher, `cascade`, `udpio` and `relay/native`. A third read the changes after 89a4d2d. All were models.
 
 ## Defects
 
@@ -17,6 +17,9 @@ A reader who had written none of the code read the product changes. A second rea
 | One redirect notice during a silence counted as an evacuation, because its duration was measured from the recovery's start. It also kept a join in another region alive. | Beside full relays, silences of 1.5 to 2.1 s ended in the other region 7 of 7 times with a notice, and never without. | The duration counts from the first notice, and an optional move cancels a change of region. |
 | A page kept one DTLS certificate for all joins with a pass, beyond its 30 days. | With an expired one, `RTCPeerConnection` throws, and the player does not fall back to a POST. | It is replaced before it expires. |
 | After a resume or a restart, a viewer with live audio and old video, as during a suspension, got no audio until the sender's clock had crossed the cached GOP. | 1.7 s into a GOP, audio fell behind by 340 ms at 20 Mbit/s and by 1,580 ms at 0.3 Mbit/s. | Live audio stays ahead of the old video. |
+| A WHEP session that changed its shard just as an overload ended kept its limits until the next overload. | The target shard had lifted its limits first, so the video stayed suspended. | The target applies the plan once more. |
+| A shard kept dropping requests after its socket was empty. Under a quota with waits of 125 ms, it would have dropped each one instead of refusing it. | Reading. | The drops end with the backlog. |
+| The cap on a full uplink also selected the scheduling slack for viewers with an overload hint, who had none. | Reading. | Only a lack of CPU time selects it. |
 
 ### A revoked host
 

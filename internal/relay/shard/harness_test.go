@@ -135,6 +135,7 @@ type testPeer struct {
 	// frameTime is when the next frame is due.
 	frameTime     time.Time
 	sentByteCount uint64
+	limits        congestion.ServiceLimits
 	hint          chunk.OverloadHint
 	moveCount     int
 	ignoresMoves  bool
@@ -159,8 +160,8 @@ func (p *testPeer) MeasureLoad(now time.Time) (congestion.ViewerLoad, bool) {
 	}, true
 }
 
-func (p *testPeer) LimitService(_ time.Time, _ congestion.ServiceLimits, hint chunk.OverloadHint) {
-	p.hint = hint
+func (p *testPeer) LimitService(_ time.Time, limits congestion.ServiceLimits, hint chunk.OverloadHint) {
+	p.limits, p.hint = limits, hint
 }
 
 func (p *testPeer) RequestMove(_ time.Time, move Move) bool {

@@ -32,20 +32,23 @@ func (s *Session) changeShard(target *Shard) {
 	s.timer.Cancel()
 	s.leaveAudience()
 	delete(s.shard.sessions, s)
+	hasLimits := s.shard.load.hasLimits
 	s.bindToShard(target)
 	// The target may use the session once it is the owner, and runs the task before its next poll.
 	target.taskMutex.Lock()
-	target.tasks = append(target.tasks, func(time.Time) { target.adoptSession(s) })
+	target.tasks = append(target.tasks, func(time.Time) { target.adoptSession(s, hasLimits) })
 	s.owner.Store(target)
 	target.taskMutex.Unlock()
 	target.conn.Wake()
 }
 
-func (s *Shard) adoptSession(session *Session) {
+// adoptSession takes the source's hasLimits, because this shard may already have lifted the limits of its viewers.
+func (s *Shard) adoptSession(session *Session, hasLimits bool) {
 	if session.Shard() != s || session.state == StateClosed {
 		return
 	}
 	s.sessions[session] = struct{}{}
+	s.load.hasLimits = s.load.hasLimits || hasLimits
 	if session.feed != nil && session.audience == nil {
 		session.joinAudience()
 	}

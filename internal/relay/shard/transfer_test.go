@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/liverelay/liverelay/internal/congestion"
 	"github.com/liverelay/liverelay/internal/relay/admission"
 )
 
@@ -42,5 +43,18 @@ func TestTransferredSessionTakesItsTimerAndTasksAlong(t *testing.T) {
 	}
 	if _, isListed := target.sessions[session]; !isListed || session.Shard() != target || !session.timer.IsScheduled() {
 		t.Error("the target does not own, list and poll the session")
+	}
+}
+
+func TestTransferredSessionLosesTheLimitsOfAnEndedOverload(t *testing.T) {
+	h := newHarness()
+	target := h.group.AddShard(h.now, &unusedConn{}, func(*Shard) Handler { return h })
+	peer := h.addPeers(KindWHEP, 1)[0]
+	// The target has already lifted its limits, and the source has not.
+	peer.limits, h.load.hasLimits = congestion.ServiceLimits{SuspensionBitrate: 1}, true
+	peer.TransferTo(target.Conn())
+	target.RunStep(h.now.Add(MaintenanceInterval), nil)
+	if peer.limits != (congestion.ServiceLimits{}) {
+		t.Errorf("limits = %+v, expected none", peer.limits)
 	}
 }
