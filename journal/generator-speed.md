@@ -52,7 +52,7 @@ before, and 2.14 to 2.27 after, on C.
 **Lookahead.** What a device sends spends half a round trip on its uplink, so its clock may trail real time by that much unseen. It
 then handles several packets and timers per visit, each at its own time. That is more exact than the 4 ms aggregation was, and
 a stall of the generator below the lookahead reaches no viewer. Lag remains the delay that a viewer sees. Joins and TCP stay in real time, so
-first frames are measured as before. The shaper keeps each burst and stall until the trailing uplink has passed it.
+first frames are measured as before. Joins got the lookahead [later](join-storm.md). The shaper keeps each burst and stall until the trailing uplink has passed it.
 
 **GRO** is a switch, because it also removes the relay's segmentation from its CPU time.
 
