@@ -28,7 +28,7 @@ var mutations = []mutation{
 	{[]string{"resume_without_quorum", "ticket_redeemed_twice", "two_senders_in_epoch"}, "internal/relay/native/resume.go", "case redeemErr == nil:", "case !errors.Is(redeemErr, store.ErrSpent):"},
 	{[]string{"srtp_key_index_reuse"}, "internal/crypto/srtp/sender.go", "nextIndex: index + 1}", "nextIndex: index}"},
 	{[]string{"amplification_exceeded"}, "internal/relay/native/path.go", "p.state = pathUnproven", "p.state = pathProven"},
-	{[]string{"bad_pass_accepted"}, "internal/relay/native/early_media.go", "result != pass.ResultAccepted", "false"},
+	{[]string{"bad_pass_accepted"}, "internal/relay/native/early_media.go", "c.handler.server.metrics.passResults[result].Inc()", "result = pass.ResultAccepted"},
 	{[]string{"unbound_request_accepted"}, "internal/native/control/keys.go", "message = append(message, tokenHash[:]...)", ""},
 	{[]string{"old_epoch_packet_accepted"}, "internal/native/viewer/engine.go", "type Engine struct {", "type Engine struct {\nretained map[control.ConnectionID]*connection"},
 	{[]string{"old_epoch_packet_accepted"}, "internal/native/viewer/engine.go", "if c == nil || c.subject.Connection != id {", `
