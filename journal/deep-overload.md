@@ -66,19 +66,25 @@ which had cost each suspended viewer about 280 ms of sound. Version 3 has the co
 | 60% | 2, gradual suspension | 0.208 | 7 | 6.7, 4.8 | 95 | 0 |
 | 60% | 2, also slow probing | 0.203 | 7 | 4.5, 3.0 | 77 | 0 |
 | 60% | 3, seed 2 | 0.155 | 0 | 11.5, 10.0 | 142 | 0 |
+| 60% | 3, seed 3 | 0.244 | 40 | 8.6, 5.8 | 184 | 0 |
 | 45% | Before, profiled | 0.164 | 13 | 37.1, 13.0 | 900 | 0 |
 | 45% | 1 | 0.161 | 26 | 18.4, 3.7 | 455 | 0 |
 | 30% | Before, profiled | 0.119 | 13 | 95.8, 94.6 | 31,326 | 88.2 |
+| 30% | Before, with the player of version 2 | 0.120 | 16 | 95.4, 94.1 | 28,924 | 90.3 |
 | 30% | 1 | 0.119 | 62 | 38.1, 5.9 | 435 | 0 |
 | 30% | 1, profiled | 0.132 | 19 | 34.6, 4.1 | 272 | 0 |
 | 30% | 2, gradual and slow | 0.106 | 4 | 41.3, 10.1 | 373 | 0 |
 | 30% | 3 | 0.063 | 0 | 66.3, 46.7 | 1,471 | 0 |
+| 30% | 3 | 0.115 | 44 | 45.7, 13.2 | 578 | 0 |
+| 30% | 3, without padding and copies of audio | 0.112 | 45 | 60.7, 35.9 | 1,276 | 0 |
 | 25% | 1 | 0.100 | 13 | 46.7, 15.3 | 1,789 | 0 |
 | 25% | 3 | 0.064 | 0 | 57.8, 33.7 | 1,431 | 1.3 |
 | 20% | 1, profiled | 0.083 | 62 | 96.1, 94.0 | 6,665 | 19.3 |
 | 20% | 2 | 0.065 | 2 | 94.4, 92.0 | 3,745 | 12.3 |
 | 20% | 2, gradual and slow | 0.068 | 4 | 98.8, 99.1 | 22,140 | 72.2 |
 | 20% | 3 | 0.047 | 0 | 98.6, 98.5 | 13,564 | 47.1 |
+
+The run with 0.115 cores went on at 120%, and had 0.26% impaired seconds from 7 s after the fault.
 
 **P7 does not hold at 20%, and did not in one of two runs at 25%.** At 20%, sound alone saturates the relay. The unanswered attempts there are mostly restarts, which count once for each round.
 
@@ -99,6 +105,7 @@ which had cost each suspended viewer about 280 ms of sound. Version 3 has the co
   end at 125.
 - **A longer wait for a late relay keeps viewers on a slow root.** With the relay delay added to the earliest move, and reads ahead of the polls of child relays, `gray-failures.toml` had 7.4% impaired under slow roots,
   against 3.1 to 4.5% before. Without both, a short form of that fault had 5.3, 1.8 and 2.0% on three seeds, against 5.9, 7.4 and 2.3% before all changes.
+  One whole run then had 6.2%, at 30% steal, so a remaining loss is not ruled out.
 - **Audio bundles ignored an MTU black hole.** They could exceed 1,200 bytes, and only chunks were split.
 
 Not built: longer batches for sound alone, since a saturated shard lengthens them by itself, and joins without a backlog or cheaper refusals, since all requests took 4% at 30%.
