@@ -155,7 +155,7 @@ These causes come from traces of the seeds nearest the limits:
 | Many | 3.5 with spare CPU | The fixed wait of 3.5 s | 3 s, or 2.2 s under 60% busy |
 | 920, 650, 9 | 920 failed | A feed resumed with a second of frames. Their capture times made them late at once, and a relay that was 43% busy suspended its video. | Lateness counts from a frame's arrival. A long sample counts twice only if all of it was saturated. |
 
-The lower rendition of 895 in the second sweep did not recur in five runs, so its cause is not proven. The shorter retry-after means up to 1.8 times the retries in a deep
+The lower rendition of 895 in the second sweep did not recur, so its cause is not proven. The shorter retry-after means up to 1.8 times the retries in a deep
 overload. Its cost in joins per second was not measured.
 
 The brownout, as means over 40 seeds, or 30 in the last two rows. The standard error of the impaired seconds is 0.5 to 1 point.
@@ -171,8 +171,21 @@ The brownout, as means over 40 seeds, or 30 in the last two rows. The standard e
 
 A third report on every path failed 7 of 40 seed sets of the shared cell, against 4 without it. So only an overloaded relay gets one.
 
-Three slow cases remain:
+Two slow cases remain:
 
 - A region whose relays all restart learns remote shows only from their origins' next announcement, after up to 5 s.
 - A herd's handshakes can saturate a relay for 4 s after the fault. Its viewers may then return through the middle rendition (seed 90: 8.4 s).
-- Repeated pauses of 40 to 110 ms still pass for a quota (seed 1109: 3.7 s with spare CPU).
+
+### The sweeps
+Each seed ran once. A time limit ended all sweeps but the second, and their unfinished seeds are not counted.
+
+| Code | Seeds | Finished | Failed | Longest time to normal | Longest degradation with spare CPU |
+|---|---|---|---|---|---|
+| 89a4d2d | 736, 895, and from 1 | 529 | 0 | 9.4 s | 3.7 s |
+| Part of the changes | The 200 slowest, and 530 to 1,500 | 1,166 | 1 (seed 920) | 8.8 s | 3.8 s in the others |
+| 2a83021 | The 300 slowest, and from 1,501 | 1,002 | 0 | 7.3 s | 3.7 s |
+| 7cd607c | 736, 895, 920, and from 3,001 | 978 | 0 | 6.3 s | 4.6 s |
+
+The 4.6 s are seed 3879, and 3548 had 4.0 s. Both have repeated pauses of 40 to 110 ms, which pass for a quota's waits, and those prevented the restoration for as long as
+they lasted. They now delay it only until 4 s. Both seeds then take 3.9 s. Over 30 seeds, the brownout's impaired seconds went from 3.3% to 3.6% at 0.8, and from 9.7% to
+10.2% at 0.5, each within one standard error. The sweeps above precede this change.

@@ -220,7 +220,7 @@ func TestThrottledRelayThatNeverSaturatesRestoresItsViewers(t *testing.T) {
 	}
 }
 
-func TestSpareCPUEndsDegradationUnlessAQuotaCausesWaits(t *testing.T) {
+func TestSpareCPUEndsDegradationLaterIfAQuotaCausesWaits(t *testing.T) {
 	// Between its pauses, the relay is about 13% busy.
 	const slowCPUCores, quotaCores = 0.01, 0.09
 	for _, test := range []struct {
@@ -239,13 +239,15 @@ func TestSpareCPUEndsDegradationUnlessAQuotaCausesWaits(t *testing.T) {
 		r.setCapacityShare(0.3)
 		r.runFor(3 * time.Second)
 		r.setCapacityShare(3)
-		for range 4 {
+		var steps [4]Step
+		for index := range steps {
 			r.RecordHostSample(HostSample{UsedCores: test.usedCores})
 			r.runSample(test.pause)
 			r.runFor(time.Second - sampleInterval)
+			steps[index] = r.Plan().Step
 		}
-		if step := r.Plan().Step; (step >= StepRenditions) != test.expectsDegradation {
-			t.Errorf("%+v: step = %d after 4 s", test, step)
+		if (steps[2] >= StepRenditions) != test.expectsDegradation || steps[3] >= StepRenditions {
+			t.Errorf("%+v: steps = %v after each second, expected no degradation after the last", test, steps)
 		}
 	}
 }

@@ -77,6 +77,8 @@ const (
 	idleBusyShare   = 0.6
 	minThrottleWait = 40 * time.Millisecond
 	maxThrottleWait = 110 * time.Millisecond
+	// Short pauses cause the same waits, so those delay a restoration only until throttledSpareDuration.
+	throttledSpareDuration = 4 * time.Second
 	// maxCapacity exceeds the load of any relay. An estimate that reaches it is forgotten.
 	maxCapacity = 1e12
 )
@@ -176,12 +178,12 @@ func (e *cpuEstimator) raiseCapacity(now time.Time, total *Sample) {
 // hasSpareCPU reports whether the measurements no longer justify any degradation.
 func (e *cpuEstimator) hasSpareCPU(now time.Time) bool {
 	requiredDuration := spareDuration
-	if e.meanBusyShare < idleBusyShare {
+	if !e.isSlow && now.Sub(e.throttleWaitTime) < throttleMemory {
+		requiredDuration = throttledSpareDuration
+	} else if e.meanBusyShare < idleBusyShare {
 		requiredDuration = throttleMemory
 	}
-	exhaustsQuota := !e.isSlow && now.Sub(e.throttleWaitTime) < throttleMemory
-	return now.Sub(e.sustainedTime) >= requiredDuration && !exhaustsQuota &&
-		e.saturatedCount == 0 && e.meanBusyShare < batchingBusyShare
+	return now.Sub(e.sustainedTime) >= requiredDuration && e.saturatedCount == 0 && e.meanBusyShare < batchingBusyShare
 }
 
 // isAfterSinglePause gives the backlog of a pause twice its duration, which suffices up to two thirds of the capacity.
