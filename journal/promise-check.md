@@ -415,3 +415,62 @@ A model that had written none of these changes read each one.
 | `TestRetryAfterGrowsWithOverload` sends 1,000 joins, not 1,000 copies of one. | Yes. The assertion is the same. The jitter is now the lowest, and the highest could not grow fivefold under the cap of 6.5 s, which has its own test. |
 | Above 16 cores, pinned workers and niceness 10 replace `SCHED_IDLE`. | Yes. Workload, limits and validity rules are unchanged. Relays get more priority, so a gain against a run under `SCHED_IDLE` is partly the load tool's. |
 | The test of held repairs also has an audio case. | Stricter. |
+| The audit's mutant for passes overwrites the result, not one condition. | Yes. It still accepts every pass, and the same check must fail. |
+| A relay under a quota's waits must now be degraded after 3 s, and restored after 4 s. | **No** for that case, which is an intended change of the product. The other cases are stricter: they must be restored after 3 s, not 4. |
+
+## Repeat with padded batches and dropped requests
+A model that had written none of the code extended the last recorder. P1 to P5 held in every run. **P7 fails when relays have almost no CPU time.**
+
+### Method
+The *standard* run has the same workload and faults as before. Its checker now also parses the decrypted payloads.
+
+The *deep* run adds the demo show, with audio, from second 33 to about 67: 40 SDK engines, 4 WHEP clients with 3% loss, and 3 `watch` commands each of 0.1.0 and 0.2.0.
+Further viewers restart from an address that they never validate. The CPU limit's first 5 s are the same. Each relay then runs for about 1 ms in 145 ms, and in the last 3 s for 1 ms in 850 ms.
+
+### Results on 2bba845
+| Promise | Evidence | Standard | Deep |
+|---|---|---|---|
+| P1 | Ticket windows, each on two disks at receipt | 761 | 749 |
+| P2 | Tickets redeemed, each once | 395 | 376 |
+| | Answers to resumes without a quorum, none an approval | 142 | 136 |
+| P3 | SRTP and SRTCP packets with distinct indexes, WHEP included | 301,283 | 420,612 |
+| P4 | Session epochs, each with one sender | 850 | 843 |
+| | Packets that reached the socket after a higher epoch, none accepted | 129 | 723 |
+| P5 | Unbound requests with their answers, no approval or media | 558 | 510 |
+| P6 | Slowest of 53 first frames outside faults | 21 ms | 17 ms |
+| | Resumes of one datagram outside faults, each answered with media | 52 | 59 |
+| P7 | Unanswered joins beyond the slots | 0 of 580 | 0 of 867 |
+| | Unanswered joins under the CPU limit | 0 of 156 | **69 of 874** |
+| | Slowest answer under the CPU limit | 560 ms | 4,121 ms |
+| | Refusals, each with a retry-after of at most 6.5 s | 1,305 | 6,414 |
+| | Answers to the copies of a refused join, none an approval | 408 | 1,937 |
+| Pooled buffers | Padded packets, each with only zeros as padding | 11,323 | 78,801 |
+| Amplification | Unvalidated restarts around the overload, each within a factor of 3 | | 10 |
+| Playback | Frames, all equal between viewers and in order | 207,306 | 268,810 |
+| | Viewers with 90% of their audio and video frames from second 63 to 66 | | 40 of 40 |
+| Older SDKs | NAL units, all intact. All 6 viewers played again after the overload. | | 3,703 |
+| WHEP | Audio frames, all intact, with 3,082 RED packets | | 3,440 |
+
+The earlier checks of passes, revocations, the session limit, cues, webhooks and logs held in both. The standard run also passed on e1f1f0f and a27f036.
+On a corrupted deep record, 45 of 53 checks fail. The check of a refused join's copies fails on 89a4d2d.
+
+One more check failed in the deep run: two older SDKs had no video from second 41 to 43. The check assumes step 1 there, but two of the three relays were already at step 5, which suspends video.
+It passed in the three other deep runs of the new code.
+
+Not checked: P6 at 5,000 joins/s, several regions, partitions, a full uplink, TCP, a real browser, and the older SDKs' audio.
+
+### Dropped requests cost answers after long pauses
+Two deep runs of each commit, all four at once on one machine:
+
+| | 89a4d2d | 2bba845 |
+|---|---|---|
+| Unanswered joins of the first 11 s | 0 of 454; 1 of 455 | 3 of 575; 3 of 432 |
+| Of the last 3 s, with pauses of 850 ms | 9 of 132; 7 of 156 | 32 of 150; 40 of 153 |
+
+Such pauses keep the queue above the 800 ms at which requests are dropped. The older code answered them up to 4 s late, which counts as an answer here.
+The drops stay because of their [gain under a CPU quota](deep-overload.md), and the guarantees now state this limit of P7.
+
+### Defects of the recorder
+- In the first run, on f4a8b8f, the show did not return after the kill of all nodes, and its publisher logged nothing more. The recorder had started it with `Pdeathsig` from an unlocked thread, which a node's
+  supervisor can later lock and end. In 10 kills of all nodes, 2 of 16 publishers that were started so got SIGKILL. 16 others on their own threads reconnected all 160 times. The recorder now keeps the thread, and checks for an early exit.
+- The first deep run merged the webhooks of its two shows. Each show's history is now checked by itself.
