@@ -468,7 +468,7 @@ Two deep runs of each commit, all four at once on one machine:
 | Of the last 3 s, with pauses of 850 ms | 9 of 132; 7 of 156 | 32 of 150; 40 of 153 |
 
 Such pauses keep the queue above the 800 ms at which requests are dropped. The older code answered them up to 4 s late, which counts as an answer here.
-The drops stay because of their [gain under a CPU quota](deep-overload.md), and the guarantees now state this limit of P7.
+The drops are part of the [fix for a collapse under a CPU quota](deep-overload.md), and the guarantees now state this limit of P7.
 
 ### Defects of the recorder
 - In the first run, on f4a8b8f, the show did not return after the kill of all nodes, and its publisher logged nothing more. The recorder had started it with `Pdeathsig` from an unlocked thread, which a node's
