@@ -106,6 +106,12 @@ The run with 0.115 cores went on at 120%, and had 0.26% impaired seconds from 7 
 - **A longer wait for a late relay keeps viewers on a slow root.** With the relay delay added to the earliest move, and reads ahead of the polls of child relays, `gray-failures.toml` had 7.4% impaired under slow roots,
   against 3.1 to 4.5% before. Without both, a short form of that fault had 5.3, 1.8 and 2.0% on three seeds, against 5.9, 7.4 and 2.3% before all changes.
   One whole run then had 6.2%, at 30% steal, so a remaining loss is not ruled out.
+- **"The SDK has given up by then" was wrong for joins and resumes.** `gray-failures.toml` failed on 2bba845 with seed 303: 19 resumes, 0.62% of the attempts, had no answer. They were
+  optional moves to a root that was itself being stopped for most of each 400 ms. One root dropped 308 stale requests, and the target replied only after the SDK had forgotten those resumes,
+  about 1.1 s after their start. An independent check with 850 ms pauses also found 5 to 8% of the joins unanswered, against 1.4% before the drops. Joins and resumes are now always
+  answered, and the SDK awaits an unneeded resume for 3 s. The simulation then has 44% impaired at a share of 30%, and 79% at 25% (7 seeds).
+- **A hold after every lowering gains nothing.** One real run at 60% had 17% impaired, most of it from second 20 on, which looked like a failed probe. Holding renditions for 12 s after
+  each lowering, and not only after a failed probe, gave 9.2% against 9.1% in the simulation at 60% (36 seeds), and 2.9% against 2.1% at 80% (20). That run's cause is not known.
 - **Audio bundles ignored an MTU black hole.** They could exceed 1,200 bytes, and only chunks were split.
 
 Not built: longer batches for sound alone, since a saturated shard lengthens them by itself, and joins without a backlog or cheaper refusals, since all requests took 4% at 30%.

@@ -64,3 +64,24 @@ func TestSingleNoticeDuringASilenceStaysOptional(t *testing.T) {
 		s.requirePlaying(1, 0)
 	}
 }
+
+func TestLateApprovalOfAnExpiredMoveIsFollowed(t *testing.T) {
+	s := startPlaying(t)
+	s.dropDatagram = func(datagram queuedDatagram) bool { return isRequest(datagram.data, control.KindResume) }
+	s.relays[0].sendNotice(control.StatusRedirect)
+	s.runFor(2 * cleanRTT)
+	for _, relay := range s.relays[1:] {
+		relay.isUnreachable = true
+	}
+	s.runFor(maxAnswerDelay - 2*cleanRTT - refusedRoundInterval)
+	if s.engine.recovery != nil {
+		s.failf("the move has not expired")
+	}
+	s.dropDatagram = func(queuedDatagram) bool { return false }
+	for _, relay := range s.relays {
+		relay.isUnreachable = false
+	}
+	s.runFor(2 * time.Second)
+	s.requirePlaying(1, 1)
+	s.requireSeamless()
+}

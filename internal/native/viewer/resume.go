@@ -16,6 +16,8 @@ const (
 	maxResumeCopyCount = 8
 	// resumeTimeout is how long resumes may stay unanswered on a working link.
 	resumeTimeout = time.Second
+	// maxAnswerDelay is how long even a slow relay may take to answer a request.
+	maxAnswerDelay = 3 * time.Second
 )
 
 func isResume(t *transaction) bool { return t.request.Kind == control.KindResume }
@@ -69,12 +71,13 @@ func (r *resumer) repeatOnPresentPath(now time.Time, t *transaction) {
 	t.interval = retransmitInterval
 }
 
-// limitLifetimes gives the pending resumes a deadline once they are no longer needed. They are not removed
-// at once: if one was redeemed, the viewer should follow its higher epoch.
+// limitLifetimes gives the pending resumes a deadline and fewer copies once they are no longer needed. They are not
+// removed at once: if a relay redeems one, however late, the viewer should follow its higher epoch.
 func (r *resumer) limitLifetimes(now time.Time) {
 	for _, t := range r.engine.transactions.pending {
 		if isResume(t) && t.expiry.IsZero() {
-			t.expiry = now.Add(resumeTimeout)
+			t.expiry = pickLater(now.Add(resumeTimeout), t.subject.StartTime.Add(maxAnswerDelay))
+			t.interval = max(t.interval, refusedRoundInterval)
 		}
 	}
 }

@@ -15,7 +15,8 @@ const (
 	// precede a batch of polls.
 	maxReadsPerPoll = 6
 	// On an overloaded relay, a request that has waited for backlogRequestAge makes the shard refuse handshakes for
-	// requestBacklogMemory. From maxRequestAge, the SDK has given up on its answer or has sent a newer copy.
+	// requestBacklogMemory. From maxRequestAge, the SDK has replaced a restart, probe or check with a newer one. A join or
+	// resume still awaits its refusal (P7).
 	backlogRequestAge    = 250 * time.Millisecond
 	requestBacklogMemory = time.Second
 	maxRequestAge        = 800 * time.Millisecond
@@ -32,7 +33,7 @@ type inputState struct {
 // handleDatagrams reports whether the shard should read again before it polls. A sender whose feedback waits in the
 // socket takes the path for dead, and so does a viewer whose request waits.
 func (s *Shard) handleDatagrams(now time.Time, datagrams []udpio.Datagram) (shouldReadAgain bool) {
-	input, cheapCount, dropCount := &s.input, 0, 0
+	input, cheapCount, staleCount := &s.input, 0, 0
 	isOverloaded := s.group.Admission.Overload.Plan().Step >= overload.StepRenditions
 	for index := range datagrams {
 		datagram := &datagrams[index]
@@ -46,15 +47,17 @@ func (s *Shard) handleDatagrams(now time.Time, datagrams []udpio.Datagram) (shou
 			// The drops continue until the queue is short, or every answer would be almost too late.
 			input.isDroppingRequests = age >= maxRequestAge || input.isDroppingRequests && age >= backlogRequestAge/2
 			if input.isDroppingRequests {
-				dropCount++
-				s.CountDrop(DropStale)
-				continue
+				staleCount++
+				if !control.IsHandshakeRequest(datagram.Data) {
+					cheapCount++
+					s.CountDrop(DropStale)
+					continue
+				}
 			}
 		}
 		s.handler.HandleDatagram(now, datagram)
 	}
-	input.isDroppingRequests = input.isDroppingRequests && dropCount >= s.group.BatchSize
-	cheapCount += dropCount
+	input.isDroppingRequests = input.isDroppingRequests && staleCount >= s.group.BatchSize
 	input.readCount++
 	input.handledCount += len(datagrams) - cheapCount
 	_, isUpstreamDue := s.scheduler[urgencyUpstream].LongestWait()

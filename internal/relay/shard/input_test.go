@@ -65,6 +65,20 @@ func TestOnlyAnOverloadedRelayDropsStaleRequests(t *testing.T) {
 	}
 }
 
+func TestStaleJoinsAndResumesAreStillAnswered(t *testing.T) {
+	for _, kind := range []control.Kind{control.KindJoin, control.KindResume} {
+		h, _, _ := startSlowRelay(availability.Value{State: availability.Closed}, 100)
+		h.runFor(2 * time.Second)
+		request := control.Request{Kind: kind, Show: testShow, Transaction: control.NewTransactionID(0)}
+		data := request.Encode(control.Key{}, control.MinJoinSize)
+		h.RunStep(h.now, []udpio.Datagram{{Data: data, ReceiveTime: h.now.Add(-2 * time.Second)}})
+		if h.datagramCount != 1 || !h.HasRequestBacklog(h.now) {
+			t.Errorf("%v: %d handled, HasRequestBacklog = %v, expected 1 and true",
+				kind, h.datagramCount, h.HasRequestBacklog(h.now))
+		}
+	}
+}
+
 func TestDropsContinueUntilTheQueueIsShort(t *testing.T) {
 	h, _, _ := startSlowRelay(availability.Value{State: availability.Closed}, 100)
 	h.runFor(2 * time.Second)
