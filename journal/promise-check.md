@@ -468,9 +468,50 @@ Two deep runs of each commit, all four at once on one machine:
 | Of the last 3 s, with pauses of 850 ms | 9 of 132; 7 of 156 | 32 of 150; 40 of 153 |
 
 Such pauses keep the queue above the 800 ms at which requests are dropped. The older code answered them up to 4 s late, which counts as an answer here.
-The drops are part of the [fix for a collapse under a CPU quota](deep-overload.md), and the guarantees now state this limit of P7.
+The drops were part of the [fix for a collapse under a CPU quota](deep-overload.md). Joins and resumes were [later exempted](#repeat-with-stale-joins-and-resumes-answered).
 
 ### Defects of the recorder
 - In the first run, on f4a8b8f, the show did not return after the kill of all nodes, and its publisher logged nothing more. The recorder had started it with `Pdeathsig` from an unlocked thread, which a node's
   supervisor can later lock and end. In 10 kills of all nodes, 2 of 16 publishers that were started so got SIGKILL. 16 others on their own threads reconnected all 160 times. The recorder now keeps the thread, and checks for an early exit.
 - The first deep run merged the webhooks of its two shows. Each show's history is now checked by itself.
+
+## Repeat with stale joins and resumes answered
+A model that had written none of the code ran the unchanged recorder on 97f287a, once in each variant, on a shared 8-core machine.
+The standard run passed all 45 checks. **The deep run still fails P7**, with 3 unanswered joins, and passed its other 52 checks.
+
+| Promise | Evidence | Standard | Deep |
+|---|---|---|---|
+| P1 | Ticket windows, each on two disks at receipt | 738 | 779 |
+| P2 | Tickets redeemed, each once | 366 | 352 |
+| | Answers to resumes without a quorum, none an approval | 139 | 155 |
+| P3 | SRTP and SRTCP packets with distinct indexes, WHEP included | 302,808 | 507,147 |
+| P4 | Session epochs, each with one sender | 831 | 889 |
+| | Packets that reached the socket after a higher epoch, none accepted | 72 | 1,177 |
+| P5 | Unbound requests with their answers, no approval or media | 564 | 540 |
+| P6 | Slowest of 53 first frames outside faults | 7 ms | 13 ms |
+| | Resumes of one datagram outside faults, each answered with media | 56 | 55 |
+| P7 | Unanswered joins beyond the slots | 0 of 561 | 0 of 843 |
+| | Unanswered joins under the CPU limit | 0 of 157 | **3 of 651** |
+| | Slowest answer under the CPU limit | 303 ms | 3,306 ms |
+| | Refusals, each with a retry-after of at most 6.5 s | 1,210 | 5,489 |
+| Playback | Frames, all equal between viewers and in order | 208,565 | 302,219 |
+
+The 3 joins were among the 169 of the last 3 s, with pauses of 850 ms, when viewers got about a third of their audio. Their sockets stayed open for about 2 s, so a later answer is not recorded.
+That is 0.5% of the joins under the CPU limit, against 5 to 8% on 2bba845 and 1.3 to 1.5% on 89a4d2d. It is one run, and the earlier ones ran several at once, so it shows no gain over 89a4d2d.
+
+The P7 checks count unanswered joins, not unanswered resumes. The previous repeat's other omissions also apply.
+
+### Review of the change
+- Reading found no defect in P2 or P4. A late approval still needs a quorum, and each completed resume ends the pending ones of lower epochs.
+- Stale joins and resumes cannot starve the polls. Each counts as a handled datagram, so a batch of them ends the extra reads, and a backlog refuses new ones. Their refusals do take CPU time from media.
+- **An unneeded resume can delay the next recovery.** While its target is silent, the next resume waits up to 300 ms for it, and no speculative resume starts.
+  That was so before, but such a resume now lasts until it is 3 s old. This is not fixed.
+
+In the SDK's simulation, the target of an optional move went silent, and the viewer's relay crashed 2.2 s after its notice. One run each, on a link without loss:
+
+| Round trip | 40 ms | 150 ms | 300 ms |
+|---|---|---|---|
+| Crash to new connection, before | 356 ms | 446 ms | 753 ms |
+| With 97f287a | 605 ms | 822 ms | 1,113 ms |
+
+With the crash at 1.7 s, both versions were delayed. From 2.8 s, neither was.
