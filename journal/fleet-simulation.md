@@ -136,8 +136,9 @@ A failure in 1,000 runs gives one trace for three hours of CPU time, and could n
 
 - **Each seed logs its margins:** the time until the last viewer is normal (limit 10 s), and the longest degradation after a relay was last busy. The second is checked on
   a grid of 1 s, so it fails from between 4 and 5 s.
-- **A [patched standard library](../experiments/repeatable-simulation/README.md) makes a seed repeatable,** also on another machine and with more logging. Seeding our own
-  code could not fix the order of maps, timers and goroutines.
+- **A patched standard library makes a seed repeatable,** also on another machine and with more logging. Seeding our own
+  code could not fix the order of maps, timers and goroutines. Through `go test -overlay`, the runtime's hash keys became constants, and its random numbers, `select` order and
+  `crypto/rand` became functions of the virtual time. Each seed ran alone, with `GOMAXPROCS=1 GOGC=off`. The patch modifies one Go release's source, so it is not kept here.
 
 A seed did not get cheaper, and takes 7 to 12 s of CPU time. Its profile is flat: the viewers take 49%, the emulated links 19% and the shards 16%.
 
