@@ -190,3 +190,5 @@ Each seed ran once. A time limit ended all sweeps but the second, and their unfi
 The 4.6 s are seed 3879, and 3548 had 4.0 s. Both have repeated pauses of 40 to 110 ms, which pass for a quota's waits, and those prevented the restoration for as long as
 they lasted. They now delay it only until 4 s. Both seeds then take 3.9 s. Over 30 seeds, the brownout's impaired seconds went from 3.3% to 3.6% at 0.8, and from 9.7% to
 10.2% at 0.5, each within one standard error. The sweeps above precede this change.
+
+On 97f287a, in an ordinary build, **all 1,000 unused seeds from 5,001 to 6,000 passed** in one run each. The longest time to normal was 6.4 s, and the longest degradation with spare CPU 3.9 s.

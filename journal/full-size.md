@@ -118,4 +118,18 @@ Every audit was clean.
   generator can miscount ([crash-herd](crash-herd.md)). It did not recur in 37,681 samples.
 - **Cost.** The relays took 271 cores, against the predicted 300, the goal of 220, and 340 for 0.2.0. We took no profile at this size.
 - **Balance.** After the crash, the fullest relay of fleet had 1.4 times the mean, against 1.11 in the rehearsal. That was not investigated.
-- A third run at `real` did not fit the remaining machine time.
+
+### The passing runs
+All on commit 97f287a, with each clock corrected whenever it was 40 ms off. Every audit was clean, and every run met every required limit.
+
+| Scale | Hosts with viewers | Background viewers | Status | Worst lag p99, ms | First frame p99, ms | Impaired | Noticed the crash | Cores: relays, generator |
+|---|---|---|---|---|---|---|---|---|
+| `rehearsal` with 4% more viewers | 10 | Yes | pass | 4.3 | 460 | 0.31% | 1.1% | 12.9, 19.6 |
+| `real` | 253 | 69% | invalid: one host lagged | 39.5 | 454 | 0.38% | 5.7% | 277, 411 |
+| `real` | 247 | 69% | **pass** | 9.5 | 452 | 0.35% | 2.8% | 267, 400 |
+| `region` | 123 | None | **pass** | 5 | 460 | 0.21% | 1.6% | 94, 195 |
+
+- **A check of the steal time beforehand predicted nothing.** Under four busy loops for 3 s, no host had over 10%. In the run, the lagging host's steal time was 82% of its busy time, and twelve more had over 28%.
+- **The second run used the same machines,** with a weight of 0 for the six that had lagged most. Nothing else changed. In the earlier pair of runs, one host went from 2% to 55% of steal time, so
+  this pass was partly luck. With 256 shared hosts, one slow host in a run is usual, and the rule of 20 ms applies to each.
+- **A slow host now harms mainly its own viewers.** That host had 2.4% impaired seconds. In run 11, one slow host gave its whole region 28 to 37%.

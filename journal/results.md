@@ -273,7 +273,7 @@ Three seeds each at `cores8`. The figures of 0.2.0 are from 09d7f57, with other 
 With simulcast, the p95 of settling halved, but it is still 2.7 to 4.0 s in the crowded cells and 2.4 to 3.7 s on lte_driving. The offered load and the stalls did not improve.
 Without simulcast, settling is later, as the simulation of the [speed cap](speed-cap.md) predicted.
 
-### Open failures
+### Failures that were open at 10167fc
 
 - **Collapse at 30% of the CPU time.** 93.5% of the seconds were impaired and 73.4% of the attempts unanswered, much as in 0.2.0. We have not analysed that run.
 - **WHEP fails brownout,** with 0.198% unanswered against 0.1, and on all four limits on impaired seconds. Half of its seconds are impaired before the fault.

@@ -11,6 +11,8 @@ Another 27 viewers were suspended from before the first upgrade until the end, s
 | 89a4d2d | 0 of 2,081 | 0 | 1,028 | 0 | 301; under 200; 234 | Not tested: the shell's exit sent the suspended processes SIGHUP |
 | 89a4d2d | 0 of 2,130 | 0 | 1,123 | 0 | 366; 533; 374 | 27 of 27 |
 | 86e33d5, and back to 0.2.0 | 0 of 3,051 | 0 | 1,570 | 0 | 212; 278; 707 | 27 of 27 |
+| 2bba845 | 0 of 2,068 | 0 | 988 | 0 | under 200; 287; under 200 | 27 of 27 |
+| 97f287a | 0 of 2,058 | 0 | 959 | 0 | under 200; 263; under 200 | 27 of 27 |
 
 A token, a subject and a show that 0.1.0 had revoked were refused after each stage.
 
