@@ -12,7 +12,7 @@ of 550. We listed the attempts of every join that took over 700 ms.
 | Change | Result |
 |---|---|
 | Gateways probe 40 relays a second, and not each relay every 10 s | Joins over 550 ms in seconds 15 to 19 fell from 93 and 84 to 55 and 24. The p99 fell from 835 and 910 ms to 804 and 822. |
-| A relay's share follows its measured capacity | Not timed by itself. A unit test reproduces the redirects without it. [results](results.md) has the runs with both. |
+| A relay's share follows its measured capacity | Not timed by itself. With all later changes, the p99 is 573 to 640 ms. A unit test reproduces the redirects without it. [results](results.md) has the runs with both. |
 
 The figures are of seeds 1 and 2 at `cores8`, with both builds side by side on one 32-vCPU machine at 17% steal time. A region of 400 relays is probed as often as before.
 

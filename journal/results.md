@@ -528,3 +528,78 @@ join-storm at `cores32` ran again on 9eb99a7, with relays under `SCHED_IDLE`, al
 | 101 | invalid | 408 | 2,552 | 32.2 | 3.0 |
 | 102 | pass | 347 | 1,431 | 19.0 | 0.7 |
 | 103 | pass | 278 | 1,169 | 12.8 | 0.1 |
+
+## Commit 97f287a
+
+Seeds 301 to 303 were not used during development. They first ran on 2bba845, where all 15 runs of the first table passed except `gray-failures` with seed 303
+([cause and fix](deep-overload.md#failures-and-wrong-guesses)). All machines had 32 vCPUs, and no run had a safety violation.
+
+| `cores8`, four side by side | Status | Steal, % | Metric | 301 | 302 | 303 | Limit |
+|---|---|---|---|---|---|---|---|
+| experience | 3 pass | 9.4, 0.5, 0.3 | Resettled p95 after the partition, ms | 3,357 | 2,198 | 2,571 | 4,000 |
+| cellular | 3 pass | 9.4, 0.5, 0.2 | Bottleneck load p95 | 1.12 | 1.12 | 1.09 | 1.2 |
+| brownout | 3 pass | 0.2, 0.2, 0.3 | Impaired with simulcast in the fault, % | 1.2 | 11.8 | 6.4 | 15 |
+| gray-failures | 3 pass | 8.0, 7.9, 0.3 | Impaired under slow roots, % | 5.1 | 5.5 | 3.3 | 8 |
+| sale-peak | 3 pass | 0.1, 0.3, 0.3 | First frame p99 in the faults, ms | 581 | 573 | 640 | 1,500 |
+
+| showtime at `cores32`: first frame p99, ms (steal, %) | 301 | 302 | 303 |
+|---|---|---|---|
+| 2bba845 | 466 (3.7) | 454 (1.7) | 464 (0.8) |
+| 0.2.0, alternating | invalid | invalid | invalid |
+| 97f287a | invalid, with 36% admitted (24) | 452 (0.1) | 461 (0.6) |
+| The nodes of 0.1.0 under today's load tool, alternating | invalid (19) | invalid (0.7) | 707 (3.1) |
+| 97f287a, on another machine | 476 (0.2) | 456 (2.1) | 457 (0.1) |
+| 0.1.0 with its own load tool, alternating | 701 | invalid: 3,333 | invalid: 1,809 |
+
+| Cost, alternating; seeds 301, 302, 303 | 97f287a | 0.2.0 |
+|---|---|---|
+| Steal, % | 16 to 34; under 1; under 2 | 13 to 39; 10 to 32; under 1 |
+| marketplace, viewers per core | 407, 630, 573 | 225, 259, 289 |
+| steady | 1,098, 1,576, 1,540 | invalid, 1,088, 1,352 |
+| steady with `--gro` | 1,662, 2,367, 2,381 | 1,413, 1,515, 1,894 |
+| steady with WHEP | invalid, 1,111, 1,087 | invalid, invalid, 1,001 |
+| Joins/s of 1,500 offered | 1,265, 1,496, 1,478 | 852, 1,048, 1,109 |
+| Of 3,000 | 1,148, 1,467, 1,452 | invalid, 755, 1,071 |
+| Of 4,000 | 1,022, 1,513, 1,277 | invalid, 657, 824 |
+
+- **join-storm** at `cores32` passed three times on 2bba845, with a lag of at most 3.3 ms.
+- **marketplace** passed at `cores32`, with 595 viewers per core. **split-ownership** passed at `cores8`.
+- **The soak** passed, with a clean audit and none of 26,023 attempts unanswered. Goroutines and descriptors were level, and a relay's heap goal rose from 23 to 26 MiB.
+- **Chromium** had a p99 of 897 ms over 300 joins. On 2bba845 it had 1,069 ms, and one `prepare()` timed out before the tap.
+
+### Open: brownout fails at `cores32`
+One run was invalid, at 10% steal time. The other was valid, and failed after the fault: 14.8% impaired (limit 3) and 1,313 kbit/s (limit 1,500). Its relays had used only 0.54 to 0.63 cores
+before the fault. Under 120% of that, they kept restoring and degrading viewers. The same oscillation appears at `cores8` with a share of 80%.
+
+A short form ran on the same machine, once per row: 60% for 6 s, and then 120% for 28 s.
+
+| Relays | Cores before the fault | Impaired from 7 s after the 60%, % |
+|---|---|---|
+| 97f287a | 1.2 to 1.4 | 0.17 |
+| 89a4d2d with the faster probes of the gateway | 1.2 | 0.14 |
+| 97f287a with `GOMAXPROCS=1` | 0.7 to 0.8 | 8.1 |
+| 97f287a, never restoring all viewers at once while throttled | 1.0 | 2.1 |
+
+The result follows the use before the fault, which sets the quota. Our guess: a relay that ran on three threads can save enough under its quota, and one that ran on fewer cannot.
+A keyframe then saturates it, and the controller has no stable state just below the full load. These runs neither show nor rule out a regression.
+
+### Open: crash-herd fails four of six runs
+Recovery p99 was 2,107, 1,404 and 1,311 ms on one machine, and 2,194, 2,589 and 2,502 ms on a second, against a limit of 2,000. All herds were full, and the steal time was at most 3%.
+We first blamed the steal time, which the second machine disproved. These runs on it have seed 304, and end after 21 s.
+
+| Load tool and SDK | Relays | Viewers who notice, %, one figure per run |
+|---|---|---|
+| 89a4d2d | 89a4d2d with the faster probes | 58, 75 |
+| 89a4d2d | 97f287a | 52, 71 |
+| 97f287a | 89a4d2d with the faster probes | **6, 10** |
+| 97f287a | 13ff940 | **7** |
+| 97f287a | 0324a25 | 39 |
+| 97f287a | 97f287a | 54, 40 |
+| 97f287a | 97f287a without d84d5c5 (garbage collection) | 62 |
+| 97f287a | 97f287a without the sender's part of c9a861b | **8, 8,** 53, **4** |
+
+The outcome has two modes. In the good one, recovery p99 is 0 ms, and at most 130 handshakes are refused, where we looked. In the bad one, 330 to 1,400 are refused, and
+a fifth or more of the resumes fall into the next second. The previous code fails on this machine too.
+
+Six of seven runs with today's SDK and without c9a861b were good, and none with it. But this scenario has no audio, and by reading, that commit then changes nothing. So either the reading is wrong,
+or the mode is chance. Repeat that pair before anything else. The good mode nearly meets the goal of 5%.
