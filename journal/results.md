@@ -599,7 +599,7 @@ We first blamed the steal time, which the second machine disproved. These runs o
 | 97f287a | 97f287a without the sender's part of c9a861b | **8, 8,** 53, **4** |
 
 The outcome has two modes. In the good one, recovery p99 is 0 ms, and at most 130 handshakes are refused, where we looked. In the bad one, 330 to 1,400 are refused, and
-a fifth or more of the resumes fall into the next second. The previous code fails on this machine too.
+18% or more of the resumes take more than the first second. The previous code fails on this machine too.
 
 Six of seven runs with today's SDK and without c9a861b were good, and none with it. But this scenario has no audio, and by reading, that commit then changes nothing. So either the reading is wrong,
 or the mode is chance. Repeat that pair before anything else. The good mode nearly meets the goal of 5%.
