@@ -5,7 +5,18 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/availability"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
 )
+
+// newSteadyBalancer returns a Balancer whose smoothed count has reached viewerCount.
+func newSteadyBalancer(members []membership.Member, viewerCount int) *Balancer {
+	balancer := newIdleBalancer(members)
+	balancer.AddViewers(viewerCount)
+	for range 100 {
+		balancer.SmoothViewerCount()
+	}
+	return balancer
+}
 
 func TestRelayThatIsNotOpenAttractsNoViewers(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -20,11 +31,7 @@ func TestRelayThatIsNotOpenAttractsNoViewers(t *testing.T) {
 		members := makeMembers(3)
 		members[0].ViewerCount, members[1].ViewerCount, members[2].ViewerCount = 1400, 1400, 800
 		members[2].Availability = test.value
-		balancer := newIdleBalancer(members)
-		balancer.AddViewers(1400)
-		for range 100 {
-			balancer.SmoothViewerCount()
-		}
+		balancer := newSteadyBalancer(members, 1400)
 		for seed := range uint64(50) {
 			if target, isRedirected := balancer.PlaceViewer(testShow, seed); isRedirected {
 				t.Fatalf("%s, seed %d: a join was redirected to %v", name, seed, target)
@@ -44,11 +51,7 @@ func TestRelayWithLittleSpareCapacityAttractsNoRedirects(t *testing.T) {
 	members := makeMembers(2)
 	members[0].ViewerCount, members[1].ViewerCount = 700, 180
 	members[1].Availability.MeasuredCapacity = 200
-	balancer := newIdleBalancer(members)
-	balancer.AddViewers(700)
-	for range 100 {
-		balancer.SmoothViewerCount()
-	}
+	balancer := newSteadyBalancer(members, 700)
 	for seed := range uint64(50) {
 		if target, isRedirected := balancer.PlaceViewer(testShow, seed); isRedirected {
 			t.Fatalf("seed %d: a join was redirected to %v", seed, target)

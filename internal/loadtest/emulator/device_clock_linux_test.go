@@ -34,14 +34,8 @@ func TestOnlyDelayBeyondTheLookaheadReachesTheClientAndCountsAsLag(t *testing.T)
 		{"beyond the lookahead", 132, []int64{112, 112, 116}, 12 * time.Millisecond},
 		{"before the last delivery", 115, []int64{100, 108}, 0},
 	} {
-		worker, err := NewWorker()
-		requireNoError(t, err)
-		t.Cleanup(worker.close)
+		worker, client := newLookaheadClient(t, 2*oneWayTicks*time.Millisecond)
 		ticks := &worker.deliveries
-		client := &echoClient{}
-		client.device = worker.NewDevice(client)
-		client.device.EnableLookahead()
-		client.device.AddInterface(ticks.start, link.Parameters{RTT: 2 * oneWayTicks * time.Millisecond}, 1, netip.Addr{})
 		path := udpio.Path{Remote: netip.MustParseAddrPort(listenUDP(t).LocalAddr().String())}
 		for _, tick := range []int64{108, 116, 100} {
 			client.device.InjectPacket(ticks.start, ticks.getTime(tick), link.Downlink, path, []byte("media"))
@@ -67,14 +61,8 @@ func TestOnlyDelayBeyondTheLookaheadReachesTheClientAndCountsAsLag(t *testing.T)
 
 func TestJoinSeesExactArrivalTimesAndRepliesOnAnyTick(t *testing.T) {
 	const oneWayTicks, arrivalTick = 20, 101
-	worker, err := NewWorker()
-	requireNoError(t, err)
-	t.Cleanup(worker.close)
+	worker, client := newLookaheadClient(t, 2*oneWayTicks*time.Millisecond)
 	ticks := &worker.deliveries
-	client := &echoClient{}
-	client.device = worker.NewDevice(client)
-	client.device.EnableLookahead()
-	client.device.AddInterface(ticks.start, link.Parameters{RTT: 2 * oneWayTicks * time.Millisecond}, 1, netip.Addr{})
 	client.device.BeginJoin()
 	client.device.runRequestedPoll(ticks.start)
 	path := udpio.Path{Remote: netip.MustParseAddrPort(listenUDP(t).LocalAddr().String())}
@@ -89,4 +77,15 @@ func TestJoinSeesExactArrivalTimesAndRepliesOnAnyTick(t *testing.T) {
 	if ticks.popDue(ticks.getTime(replyTick-1)) != nil || ticks.popDue(ticks.getTime(replyTick)) == nil {
 		t.Errorf("the reply does not leave the uplink at tick %d", replyTick)
 	}
+}
+
+func newLookaheadClient(t *testing.T, rtt time.Duration) (*Worker, *echoClient) {
+	worker, err := NewWorker()
+	requireNoError(t, err)
+	t.Cleanup(worker.close)
+	client := &echoClient{}
+	client.device = worker.NewDevice(client)
+	client.device.EnableLookahead()
+	client.device.AddInterface(worker.deliveries.start, link.Parameters{RTT: rtt}, 1, netip.Addr{})
+	return worker, client
 }
