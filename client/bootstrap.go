@@ -10,6 +10,7 @@ import (
 )
 
 // FetchBootstrap downloads and validates the bootstrap document of the gateway at gatewayURL.
+// If httpClient has a Transport, set its HTTP2.SendPingTimeout, so that it closes the connection to a dead gateway.
 func FetchBootstrap(ctx context.Context, httpClient *http.Client, gatewayURL string) ([]byte, error) {
 	request, err := newGatewayRequest(ctx, http.MethodGet, gatewayURL, "/v1/bootstrap")
 	if err != nil {

@@ -7,10 +7,21 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
+
+	"github.com/liverelay/liverelay/internal/support/httpclient"
 )
 
 // maxBootstrapSize also limits the smaller documents.
 const maxBootstrapSize = 1 << 20
+
+// getDefaultTransport returns a transport with the app's settings of http.DefaultTransport that closes dead connections.
+var getDefaultTransport = sync.OnceValue(func() http.RoundTripper {
+	if base, isStandard := http.DefaultTransport.(*http.Transport); isStandard {
+		return httpclient.NewPooledTransport(base)
+	}
+	return http.DefaultTransport
+})
 
 func newGatewayRequest(ctx context.Context, method, gatewayURL, path string) (*http.Request, error) {
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimRight(gatewayURL, "/")+path, nil)
@@ -24,6 +35,10 @@ func newGatewayRequest(ctx context.Context, method, gatewayURL, path string) (*h
 func fetchDocument[T any](
 	httpClient *http.Client, request *http.Request, parse func([]byte) (T, error),
 ) ([]byte, error) {
+	if httpClient.Transport == nil {
+		httpClient = new(*httpClient)
+		httpClient.Transport = getDefaultTransport()
+	}
 	response, err := httpClient.Do(request)
 	if err != nil {
 		return nil, err

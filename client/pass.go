@@ -14,6 +14,7 @@ import (
 
 // FetchPass exchanges a viewer token for a pass at the gateway at gatewayURL. The result is for Options.Pass, and is
 // as secret as the token. A backend that calls it must put the viewer's address into the token's ip claim.
+// If httpClient has a Transport, set its HTTP2.SendPingTimeout, so that it closes the connection to a dead gateway.
 func FetchPass(ctx context.Context, httpClient *http.Client, gatewayURL, show, token string) ([]byte, error) {
 	if err := ids.ValidateShowName(show); err != nil {
 		return nil, err

@@ -82,16 +82,22 @@ type Player struct {
 	cancel context.CancelFunc
 }
 
+// newHTTPClient keeps no connection: it would die with the phone's network, and probing it would keep the radio on.
+func newHTTPClient() *http.Client {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.DisableKeepAlives = true
+	return &http.Client{Timeout: fetchTimeout, Transport: transport}
+}
+
 // FetchBootstrap downloads the bootstrap document. It blocks for up to 10 s.
 func FetchBootstrap(gatewayURL string) (string, error) {
-	document, err := client.FetchBootstrap(context.Background(), &http.Client{Timeout: fetchTimeout}, gatewayURL)
+	document, err := client.FetchBootstrap(context.Background(), newHTTPClient(), gatewayURL)
 	return string(document), err
 }
 
 // FetchPass exchanges a viewer token for a pass. It blocks for up to 10 s, so call it before the tap.
 func FetchPass(gatewayURL, show, token string) (string, error) {
-	httpClient := &http.Client{Timeout: fetchTimeout}
-	document, err := client.FetchPass(context.Background(), httpClient, gatewayURL, show, token)
+	document, err := client.FetchPass(context.Background(), newHTTPClient(), gatewayURL, show, token)
 	return string(document), err
 }
 

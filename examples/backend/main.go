@@ -43,7 +43,12 @@ func main() {
 		log.Fatalf("%s: %v", os.Args[3], err)
 	}
 	b := &backend{gatewayURL: os.Args[2], key: key, client: &http.Client{
-		Timeout: 5 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 64},
+		Timeout: 5 * time.Second,
+		Transport: &http.Transport{
+			MaxIdleConnsPerHost: 64,
+			// Without pings, all requests would stay on the connection to a gateway that has lost power.
+			HTTP2: &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 3 * time.Second},
+		},
 	}}
 	http.HandleFunc("POST /shows/{show}/watch", b.handleWatch)
 	server := &http.Server{Addr: os.Args[1], ReadHeaderTimeout: 10 * time.Second}

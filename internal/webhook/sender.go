@@ -19,6 +19,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
 	"github.com/liverelay/liverelay/internal/cluster/showlog"
+	"github.com/liverelay/liverelay/internal/support/httpclient"
 	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
@@ -55,7 +56,7 @@ type Sender struct {
 
 // NewSender returns a Sender. Call Run next.
 func NewSender(endpoint Endpoint, members membership.Region, log *showlog.Log, logger *slog.Logger) *Sender {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport := httpclient.NewPooledTransport(http.DefaultTransport.(*http.Transport))
 	transport.MaxConnsPerHost = maxConnectionCount
 	transport.MaxIdleConnsPerHost = maxConnectionCount
 	return &Sender{endpoint, members, log, logger, transport, semaphore.NewWeighted(maxConnectionCount)}

@@ -145,6 +145,8 @@ func FetchJWKS(
 		return nil, 0, err
 	}
 	request.Header.Set("Cache-Control", "no-cache") // RFC 9111, section 5.2.1.4: revalidate.
+	// A kept connection may have died without notice, and a timeout would not close it.
+	request.Close = true
 	client := *http.DefaultClient
 	client.CheckRedirect = checkJWKSRedirect
 	response, err := client.Do(request)

@@ -52,7 +52,7 @@ type ClientOptions struct {
 	Token string
 	// Admission is that of the host's previous Session, or empty.
 	Admission string
-	// HTTPClient is http.DefaultClient if nil.
+	// HTTPClient is optional. Without it, each request has a connection of its own.
 	HTTPClient *http.Client
 	// Certificate is generated if nil. Sessions may share one.
 	Certificate *tls.Certificate
@@ -147,6 +147,8 @@ func (s *Session) sendRequest(ctx context.Context, method string, header http.He
 		return nil, "", err
 	}
 	request.Header = header
+	// A kept connection may have died with its gateway, and a timeout would not close it.
+	request.Close = s.options.HTTPClient == nil
 	if s.options.Token != "" {
 		header.Set("Authorization", "Bearer "+s.options.Token)
 	}
