@@ -13,6 +13,7 @@ import (
 	"reflect"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 )
@@ -27,6 +28,13 @@ const (
 )
 
 var idPattern = regexp.MustCompile(`^[\w.:-]{1,64}$`)
+
+// htmlUnescaper undoes the escapes that encoding/json adds at each hop. Its first pair skips an escaped backslash.
+var htmlUnescaper = strings.NewReplacer(
+	`\\`, `\\`, `\u0026`, "&", `\u003c`, "<", `\u003e`, ">", `\u2028`, "\u2028", `\u2029`, "\u2029")
+
+// unescapeHTML returns the form of a JSON text that frames carry, and that the size limits apply to.
+func unescapeHTML(text []byte) []byte { return []byte(htmlUnescaper.Replace(string(text))) }
 
 // Cue is one message of the backend. Its times are Unix milliseconds.
 type Cue struct {
@@ -45,8 +53,8 @@ func New(now time.Time, id string, data json.RawMessage, lifetime time.Duration)
 	if err != nil || !utf8.Valid(encoded) {
 		return Cue{}, fmt.Errorf("data is %.80q, expected a JSON value in UTF-8", data)
 	}
-	if len(encoded) > MaxDataSize {
-		return Cue{}, fmt.Errorf("data has %d bytes as JSON, expected at most %d", len(encoded), MaxDataSize)
+	if size := len(unescapeHTML(encoded)); size > MaxDataSize {
+		return Cue{}, fmt.Errorf("data has %d bytes as JSON, expected at most %d", size, MaxDataSize)
 	}
 	return Cue{ID: id, Data: encoded, PostTime: now.UnixMilli(), Expiry: now.Add(lifetime).UnixMilli()}, nil
 }
@@ -104,7 +112,7 @@ func Merge(now time.Time, first, second []Cue) []Cue {
 func CheckTotalSize(cues []Cue) error {
 	size := 0
 	for _, c := range cues {
-		size += messageOverhead + len(c.ID) + len(c.Data)
+		size += messageOverhead + len(c.ID) + len(unescapeHTML(c.Data))
 	}
 	if size > MaxTotalSize {
 		return fmt.Errorf("the show's unexpired cues would have %d bytes, expected at most %d; "+

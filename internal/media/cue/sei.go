@@ -48,6 +48,7 @@ func cutHeaders(accessUnit []byte) []byte {
 // insertMessages returns a copy of accessUnit with messages before its first slice.
 func insertMessages(accessUnit []byte, messages []Message) []byte {
 	text, _ := json.Marshal(messages) // Each Data has come from a JSON decoder.
+	text = unescapeHTML(text)
 	payloadSize := len(marker) + len(text)
 	unit := slices.Concat([]byte{byte(h264.NALSEI), userDataUnregistered},
 		bytes.Repeat([]byte{0xff}, payloadSize/0xff), []byte{byte(payloadSize % 0xff)},

@@ -18,6 +18,8 @@ type Writer struct {
 	// startTimes maps each cue's ID to the capture time after which frames carry it.
 	startTimes       map[string]int64
 	lastCaptureTimes [media.TrackCount]int64
+	// isDeferred marks the tracks whose previous frame had no room for its cues.
+	isDeferred [media.TrackCount]bool
 }
 
 // AddCues schedules the unknown cues for the first picture that no rendition has delivered.
@@ -39,7 +41,8 @@ func (w *Writer) WriteCues(now time.Time, frame *media.Frame) {
 	frame.Data = disableMessages(frame.Data)
 	previousTime := w.lastCaptureTimes[frame.Track]
 	w.lastCaptureTimes[frame.Track] = frame.CaptureTime
-	isDue := frame.Keyframe
+	isDue := frame.Keyframe || w.isDeferred[frame.Track]
+	w.isDeferred[frame.Track] = false
 	var messages []Message
 	for _, cue := range w.cues {
 		if startTime := w.startTimes[cue.ID]; startTime < frame.CaptureTime && !cue.IsExpired(now) {
@@ -52,5 +55,7 @@ func (w *Writer) WriteCues(now time.Time, frame *media.Frame) {
 	}
 	if data := insertMessages(frame.Data, messages); len(data) <= media.MaxFrameSize {
 		frame.Data = data
+	} else {
+		w.isDeferred[frame.Track] = true
 	}
 }
