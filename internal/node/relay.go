@@ -25,12 +25,20 @@ func startRelay(n *node) (service, error) {
 	if err := n.joinGossip(self); err != nil {
 		return service{}, err
 	}
-	cues := showlog.NewCueFollower(n.showLog)
+	cues := showlog.NewCueFollower(n.showLog, func() (addresses []string) {
+		for _, member := range n.members.GetMembers() {
+			addresses = append(addresses, member.NodeAddress)
+		}
+		for _, peers := range n.config.GetPeerRegions() {
+			addresses = append(addresses, peers...)
+		}
+		return addresses
+	})
 	n.startLoop(cues.Run)
 	manager, err := cascade.NewManager(cascade.Options{
 		Members: n.members, Keyring: n.Keyring, LocalAddress: n.config.Node.IP.Addr(), PeerRegions: n.config.GetPeerRegions(),
 		RPCClient: n.rpcClient, FanOut: settings.FanOut, MaxShowCount: settings.MaxShows, MaxCacheSize: settings.MaxCacheMiB << 20,
-		IsShowEnded: n.revocations.IsShowEnded, FollowCues: cues.FollowCues, Logger: n.logger,
+		IsShowEnded: n.revocations.IsShowEnded, FollowCues: cues.FollowCues, CopyCue: n.showLog.CopyCue, Logger: n.logger,
 	})
 	if err != nil {
 		return service{}, err

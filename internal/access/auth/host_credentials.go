@@ -43,6 +43,15 @@ func (k *Keyring) VerifyCompactToken(token, show string, now time.Time) (Verifie
 	return VerifiedToken{Identity: payload.Identity, Expiry: time.Unix(payload.Expiry, 0)}, nil
 }
 
+// parseCompactToken does not check the tag.
+func parseCompactToken(token string) (identity Identity, expiry time.Time, err error) {
+	var payload compactPayload
+	if _, tag, ok := decodeCredential(compactTokenPrefix, token, &payload); !ok || len(tag) != credentialTagSize {
+		return identity, expiry, fmt.Errorf("%w: the stream key is incomplete or malformed", ErrTokenInvalid)
+	}
+	return payload.Identity, time.Unix(payload.Expiry, 0), nil
+}
+
 // HashToken returns Identity.TokenHash of a JWT or a compact token, whatever its expiry. It checks a compact token's
 // tag, because anyone who knows a hash could otherwise encode it as one.
 func (k *Keyring) HashToken(token, show string) [32]byte {

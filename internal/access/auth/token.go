@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 
@@ -45,13 +46,33 @@ func HashClaim(value string) [16]byte {
 	return [16]byte(digest[:16])
 }
 
-// ParseIdentity returns the identity of a token without verifying it, for use in a revocation.
+// ParseIdentity returns the identity of a JWT without verifying it.
 func ParseIdentity(token string) (Identity, error) {
+	identity, _, err := parseUnverifiedJWT(token)
+	return identity, err
+}
+
+// ParseCredential reads a JWT, a compact token or a whole stream key without verifying it, for use in a revocation.
+// expiry is zero for a JWT without an exp claim.
+func ParseCredential(text string) (identity Identity, expiry time.Time, err error) {
+	if _, token, isStreamKey := strings.Cut(text, "?token="); isStreamKey {
+		text = token
+	}
+	if IsCompactToken(text) {
+		return parseCompactToken(text)
+	}
+	return parseUnverifiedJWT(text)
+}
+
+func parseUnverifiedJWT(token string) (identity Identity, expiry time.Time, err error) {
 	var claims jwtClaims
 	if _, _, err := jwt.NewParser().ParseUnverified(token, &claims); err != nil {
-		return Identity{}, fmt.Errorf("%w: %w", ErrTokenInvalid, err)
+		return Identity{}, expiry, fmt.Errorf("%w: %w", ErrTokenInvalid, err)
 	}
-	return computeIdentity(token, &claims), nil
+	if claims.ExpiresAt != nil {
+		expiry = claims.ExpiresAt.Time
+	}
+	return computeIdentity(token, &claims), expiry, nil
 }
 
 type jwtClaims struct {

@@ -40,6 +40,8 @@ type Options struct {
 	RPCClient *rpc.Client
 	// FollowCues is that of showlog.CueFollower. Without it, a host gets only the cues that are sent to its origin.
 	FollowCues func(show string, addCues func([]cue.Cue)) (stop func())
+	// CopyCue is that of showlog.Log. It is required for a CueList without IsStored.
+	CopyCue func(ctx context.Context, show string, accepted cue.Cue) error
 	// FanOut is the number of children per relay and show in a converged tree. It defaults to
 	// DefaultFanOut, and should be the same on all relays of a region.
 	FanOut int

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
@@ -17,7 +19,16 @@ func (f *feedState) updateShowState(now time.Time) {
 	}
 }
 
-func (m *Manager) handleExchange(_ context.Context, list origin.CueList) (origin.ExchangeResponse, error) {
+func (m *Manager) handleExchange(ctx context.Context, list origin.CueList) (origin.ExchangeResponse, error) {
+	if !list.IsStored {
+		var copies errgroup.Group
+		for _, accepted := range list.Cues {
+			copies.Go(func() error { return m.options.CopyCue(ctx, list.Show, accepted) })
+		}
+		if err := copies.Wait(); err != nil {
+			return origin.ExchangeResponse{}, err
+		}
+	}
 	response := origin.ExchangeResponse{Record: m.directory.FindRecord(time.Now(), list.Show)}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

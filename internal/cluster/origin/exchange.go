@@ -23,6 +23,8 @@ const (
 type CueList struct {
 	Show string    `json:"show"`
 	Cues []cue.Cue `json:"cues"`
+	// IsStored means that the show log has Cues. A sender of 0.2.0 instead relies on the receiver to keep them.
+	IsStored bool `json:"is_stored"`
 }
 
 // ExchangeResponse is one relay's directory entry of a show.

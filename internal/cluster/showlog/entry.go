@@ -58,12 +58,13 @@ type Key struct {
 	show     string
 	sequence uint64
 	cueID    string
+	postTime int64
 }
 
 // Key implements replicated.Entry.
 func (e Entry) Key() Key {
 	if e.Cue != nil {
-		return Key{show: e.Show, cueID: e.Cue.ID}
+		return Key{show: e.Show, cueID: e.Cue.ID, postTime: e.Cue.PostTime}
 	}
 	return Key{show: e.Show, sequence: e.Event.Sequence}
 }
@@ -76,7 +77,7 @@ func (e Entry) Validate() error {
 	return ids.ValidateShowName(e.Show)
 }
 
-// Merge keeps the first post of a cue. Of an event it keeps the highest stage, then the earliest time.
+// Merge keeps the lower cue by cue.Compare. Of an event it keeps the highest stage, then the earliest time.
 func (e Entry) Merge(known Entry) Entry {
 	if e.Cue != nil {
 		if cue.Compare(*known.Cue, *e.Cue) < 0 {

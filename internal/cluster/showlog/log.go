@@ -31,6 +31,10 @@ type Log struct {
 	undeliveredEvents       map[Key]Entry
 	// cues maps each show to its cues, oldest first. Each addition removes the expired ones.
 	cues map[string][]cue.Cue
+	// cuePosts holds the posts of each ID, oldest first, including the expired ones.
+	cuePosts map[cueName][]cue.Cue
+	// fetchedCues holds the unexpired cues that a CueFollower on this node has received.
+	fetchedCues map[string][]cue.Cue
 	// reservations maps each show to the cues that this store has allowed and does not hold yet.
 	reservations  map[string][]reservation
 	nextSweepTime time.Time
@@ -42,6 +46,7 @@ func Open(options replicated.Options) (l *Log, err error) {
 		storeAddresses: options.StoreAddresses, rpcClient: options.RPCClient,
 		latestEvents: map[string]*Event{}, openShows: map[string]*Event{}, undeliveredEvents: map[Key]Entry{},
 		cues: map[string][]cue.Cue{}, reservations: map[string][]reservation{},
+		cuePosts: map[cueName][]cue.Cue{}, fetchedCues: map[string][]cue.Cue{},
 	}
 	schema := replicated.Schema[Entry]{Name: "shows", OnMerge: l.addToIndex, OnRemove: l.removeFromIndex}
 	if l.Log, err = replicated.Open(schema, options); err != nil {
@@ -54,6 +59,7 @@ func Open(options replicated.Options) (l *Log, err error) {
 func (l *Log) RegisterHandlers(mux *http.ServeMux) {
 	l.Log.RegisterHandlers(mux)
 	rpc.Handle(mux, reservePath, l.handleReserve)
+	rpc.Handle(mux, releasePath, l.handleRelease)
 	rpc.Handle(mux, listCuesPath, l.handleListCues)
 }
 
@@ -62,7 +68,7 @@ func (l *Log) addToIndex(entry Entry) {
 	defer l.mutex.Unlock()
 	show, event := entry.Show, entry.Event
 	if entry.Cue != nil {
-		l.cues[show] = cue.Merge(time.Now(), l.cues[show], []cue.Cue{*entry.Cue})
+		l.addCuePost(show, *entry.Cue)
 		return
 	}
 	l.undeliveredEvents[entry.Key()] = entry
@@ -83,9 +89,7 @@ func (l *Log) removeFromIndex(entry Entry) {
 	defer l.mutex.Unlock()
 	show := entry.Show
 	if entry.Cue != nil {
-		if len(cue.Merge(time.Now(), l.cues[show], nil)) == 0 {
-			delete(l.cues, show)
-		}
+		l.removeCuePost(show, *entry.Cue)
 		return
 	}
 	delete(l.undeliveredEvents, entry.Key())

@@ -3,12 +3,10 @@ package showlog
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/cluster/replicated"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/media/cue"
 )
@@ -17,77 +15,37 @@ import (
 // of the stores first reserves its ID and size. Two majorities share a store, so two contents never get one ID.
 const (
 	reservePath = "/v1/shows/reserve-cue"
-	// sizeReservationLifetime exceeds the time from a reservation to its write. The ID stays reserved until the cue
-	// expires, because a store that is down may hold the cue.
+	releasePath = "/v1/shows/release-cue"
+	// sizeReservationLifetime exceeds the time from a reservation to its write. The ID stays reserved for
+	// cue.MaxLifetime unless it is released, because a store that is down may hold the cue.
 	sizeReservationLifetime = 10 * time.Second
 	// maxEntryCount bounds a log of the largest cues to about 1 GB.
 	maxEntryCount = 1_000_000
+
+	// Of two concurrent contents for one ID, the earlier post keeps its reservations, and the later releases them.
+	statusEarlierPostPending = http.StatusLocked
+	statusLaterPostPending   = http.StatusTooEarly
 )
 
-type reservation struct {
-	cue  cue.Cue
-	time time.Time
-}
-
-type reserveRequest struct {
+// ReserveRequest names one attempt to reserve a cue's ID.
+type ReserveRequest struct {
 	Show string  `json:"show"`
 	Cue  cue.Cue `json:"cue"`
+	// AttemptID limits a release to this attempt. Another attempt with the same content may be writing the cue.
+	AttemptID string `json:"attempt_id"`
+	// IsAccepted exempts a cue that another node has already accepted from the limits.
+	IsAccepted bool `json:"is_accepted"`
 }
 
-// PostCue stores added on a majority of the region's stores. It returns the show's unexpired cues, of which the last
-// is added or its earlier post. An error for which IsRefusal holds means that nothing was stored. After any other, the
-// cue may still spread.
-func (l *Log) PostCue(ctx context.Context, show string, added cue.Cue) ([]cue.Cue, error) {
-	cues, err := l.reserveCue(ctx, reserveRequest{show, added})
-	if err != nil {
-		return nil, err
-	}
-	cues = cue.Append(cues, added)
-	return cues, l.WriteToStores(ctx, Entry{Show: show, Cue: &cues[len(cues)-1]})
-}
-
-// IsRefusal reports whether err is an *rpc.Error for an ID that is in use, or for a limit.
-func IsRefusal(err error) bool {
-	refusal, ok := errors.AsType[*rpc.Error](err)
-	return ok && (refusal.Status == http.StatusConflict || refusal.Status == http.StatusTooManyRequests)
-}
-
-// reserveCue returns the unexpired cues of the stores that have accepted request.
-func (l *Log) reserveCue(ctx context.Context, request reserveRequest) (cues []cue.Cue, err error) {
-	type result struct {
-		cues []cue.Cue
-		err  error
-	}
-	results := make(chan result, len(l.storeAddresses))
-	for _, address := range l.storeAddresses {
-		go func() {
-			cues, err := rpc.Call[reserveRequest, []cue.Cue](ctx, l.rpcClient, address, reservePath, request)
-			results <- result{cues, err}
-		}()
-	}
-	failure := replicated.ErrNoQuorum
-	for acceptCount, errorCount := 0, 0; acceptCount < l.QuorumSize(); {
-		if len(l.storeAddresses)-errorCount < l.QuorumSize() {
-			return nil, failure
-		}
-		next := <-results
-		if next.err == nil {
-			acceptCount++
-			cues = cue.Merge(time.UnixMilli(request.Cue.PostTime), cues, next.cues)
-			continue
-		}
-		errorCount++
-		if IsRefusal(next.err) {
-			failure = next.err
-		} else if !IsRefusal(failure) {
-			failure = fmt.Errorf("%w; %w", failure, next.err)
-		}
-	}
-	return cues, nil
+type reservation struct {
+	ReserveRequest
+	time time.Time
+	// isReleased refuses a copy of the request that arrives after its release.
+	isReleased bool
 }
 
 // handleReserve takes the time from the request, so that all stores agree on which cues have expired.
-func (l *Log) handleReserve(_ context.Context, request reserveRequest) ([]cue.Cue, error) {
+func (l *Log) handleReserve(_ context.Context, request ReserveRequest) ([]cue.Cue, error) {
 	if !l.IsSynchronized() {
 		return nil, errors.New("the store has not copied the show log of the other stores yet")
 	}
@@ -97,27 +55,54 @@ func (l *Log) handleReserve(_ context.Context, request reserveRequest) ([]cue.Cu
 	defer l.mutex.Unlock()
 	l.removeOldReservations()
 	cues := cue.Merge(now, l.cues[show], nil)
-	if stored, found := l.FindEntry(Key{show: show, cueID: added.ID}); found {
-		return cues, checkRepetition(now, *stored.Cue, added)
+	if stored, found := l.findFirstPost(show, added); found {
+		return cues, checkRepetition(now, stored, added)
 	}
-	if entryCount >= maxEntryCount {
+	if entryCount >= maxEntryCount && !request.IsAccepted {
 		return nil, rpc.NewError(http.StatusTooManyRequests, "the show log has reached %d entries", maxEntryCount)
 	}
 	unwritten := []cue.Cue{added}
+	var contention error
 	for _, other := range l.reservations[show] {
-		if other.cue.ID == added.ID && !other.cue.HasSameContent(added) {
-			return nil, checkRepetition(now, other.cue, added)
-		}
-		if time.Since(other.time) < sizeReservationLifetime {
-			unwritten = append(unwritten, other.cue)
+		switch {
+		case other.isReleased && other.AttemptID == request.AttemptID:
+			return nil, errors.New("the reservation has been released")
+		case other.isReleased:
+		case other.Cue.ID == added.ID && !other.Cue.HasSameContent(added):
+			if cue.Compare(other.Cue, added) < 0 {
+				return nil, newContentionError(statusEarlierPostPending, added)
+			}
+			contention = newContentionError(statusLaterPostPending, added)
+		case time.Since(other.time) < sizeReservationLifetime:
+			unwritten = append(unwritten, other.Cue)
 		}
 	}
-	if err := cue.CheckTotalSize(cue.Merge(now, cues, unwritten)); err != nil {
+	if err := cue.CheckTotalSize(cue.Merge(now, cues, unwritten)); err != nil && contention == nil && !request.IsAccepted {
 		return nil, rpc.NewError(http.StatusTooManyRequests, "%v", err)
 	}
-	others := slices.DeleteFunc(l.reservations[show], func(other reservation) bool { return other.cue.ID == added.ID })
-	l.reservations[show] = append(others, reservation{added, time.Now()})
-	return cues, nil
+	// A request that waits for a later post is recorded too, so that the later post cannot reserve the ID again.
+	l.recordReservation(request, false)
+	return cues, contention
+}
+
+func (l *Log) handleRelease(_ context.Context, request ReserveRequest) (struct{}, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.recordReservation(request, true)
+	return struct{}{}, nil
+}
+
+// recordReservation replaces the record of the same attempt. It requires mutex.
+func (l *Log) recordReservation(request ReserveRequest, isReleased bool) {
+	others := slices.DeleteFunc(l.reservations[request.Show], func(other reservation) bool {
+		return other.AttemptID == request.AttemptID && other.Cue.ID == request.Cue.ID &&
+			other.Cue.HasSameContent(request.Cue)
+	})
+	l.reservations[request.Show] = append(others, reservation{request, time.Now(), isReleased})
+}
+
+func newContentionError(status int, added cue.Cue) error {
+	return rpc.NewError(status, "another request is posting id %q with other data or ttl_seconds", added.ID)
 }
 
 // checkRepetition returns nil if added is a retry of earlier, which has the same ID.
@@ -143,8 +128,8 @@ func (l *Log) removeOldReservations() {
 	l.nextSweepTime = now.Add(sizeReservationLifetime)
 	for show, reservations := range l.reservations {
 		l.reservations[show] = slices.DeleteFunc(reservations, func(r reservation) bool {
-			_, isStored := l.FindEntry(Key{show: show, cueID: r.cue.ID})
-			return isStored || r.cue.IsExpired(now)
+			_, isStored := l.findFirstPost(show, r.Cue)
+			return isStored || now.Sub(r.time) >= cue.MaxLifetime || r.isReleased && now.Sub(r.time) >= releaseTimeout
 		})
 		if len(l.reservations[show]) == 0 {
 			delete(l.reservations, show)

@@ -17,6 +17,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/replicated"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
+	"github.com/liverelay/liverelay/internal/cluster/showlog"
 )
 
 func TestOpenAPIDocumentMatchesTheCode(t *testing.T) {
@@ -62,6 +63,7 @@ func serveRequest(configuredToken, token, pattern, body string) *httptest.Respon
 		GetMembers: func() []membership.Member { return nil },
 		Revoke:     func(context.Context, revocation.Entry) error { return replicated.ErrNoQuorum },
 		GetTime:    time.Now,
+		ShowLog:    &showlog.Log{},
 	})
 	method, target, _ := strings.Cut(pattern, " ")
 	request, recorder := httptest.NewRequest(method, target, strings.NewReader(body)), httptest.NewRecorder()

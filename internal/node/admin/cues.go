@@ -6,18 +6,20 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/cluster/showlog"
 	"github.com/liverelay/liverelay/internal/media/cue"
+	"github.com/liverelay/liverelay/internal/native/playout"
 )
 
 const (
 	cuesPath          = "/v1/admin/cues"
 	defaultCueSeconds = 10 * 60
 	maxCueSeconds     = int64(cue.MaxLifetime / time.Second)
+	// cuePlayoutTime is the longest time from a cue's post until a viewer with the default delay has fired it: the
+	// post itself, the host's next frame, and that delay.
+	cuePlayoutTime = allRegionsTimeout + 850*time.Millisecond + playout.DefaultTargetDelay
 )
 
 type cueRequest struct {
@@ -37,7 +39,7 @@ type regionFailure struct {
 }
 
 // createCue stores the cue in this region, from where it reaches every origin by itself. The calls to all regions
-// only make that immediate.
+// make that immediate, and prove that none has accepted another content for the ID.
 func (r *Region) createCue(request *http.Request) (any, error) {
 	ctx, cancel := context.WithTimeout(request.Context(), allRegionsTimeout)
 	defer cancel()
@@ -49,7 +51,7 @@ func (r *Region) createCue(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	cues, err := r.ShowLog.PostCue(ctx, show, added)
+	cues, err := r.ShowLog.PostCue(ctx, show, added, r.listPeerReservers()...)
 	if showlog.IsRefusal(err) {
 		return nil, err
 	}
@@ -86,6 +88,7 @@ func parseCue(request *http.Request, now time.Time) (cue.Cue, error) {
 }
 
 func (r *Region) sendCues(ctx context.Context, list origin.CueList) (struct{}, error) {
+	list.IsStored = true
 	return struct{}{}, r.Directory.SendCues(ctx, list)
 }
 
@@ -94,10 +97,18 @@ func (r *Region) storeCues(ctx context.Context, list origin.CueList) (struct{}, 
 	if len(list.Cues) == 0 {
 		return struct{}{}, nil
 	}
-	var calls errgroup.Group
-	calls.Go(func() error { return r.Directory.SendCues(ctx, list) })
-	calls.Go(func() error {
-		return r.ShowLog.WriteToStores(ctx, showlog.Entry{Show: list.Show, Cue: &list.Cues[len(list.Cues)-1]})
-	})
-	return struct{}{}, calls.Wait()
+	if err := r.ShowLog.CopyCue(ctx, list.Show, list.Cues[len(list.Cues)-1]); err != nil {
+		return struct{}{}, err
+	}
+	return r.sendCues(ctx, list)
+}
+
+// waitForCuePlayout returns once the viewers of show have fired its latest cue, after at most cuePlayoutTime.
+func (r *Region) waitForCuePlayout(ctx context.Context, show string) {
+	fetchContext, cancel := context.WithTimeout(ctx, allRegionsTimeout)
+	defer cancel()
+	if cues := r.ShowLog.FetchCues(fetchContext, show); len(cues) > 0 {
+		age := max(0, r.GetTime().Sub(time.UnixMilli(cues[len(cues)-1].PostTime)))
+		time.Sleep(cuePlayoutTime - age)
+	}
 }

@@ -358,7 +358,7 @@ components:
       type: object
       additionalProperties: false
       properties:
-        token: {type: string, description: The JWT.}
+        token: {type: string, description: 'The JWT, a stream key, or its token. Without ttl_seconds, the revocation lasts at least until it expires.'}
         token_id: {type: string, description: The jti claim.}
         subject: {type: string, description: The sub claim. Covers tokens issued up to the current second or without iat.}
         ttl_seconds:

@@ -27,6 +27,8 @@ type overview struct {
 func (r *Region) RegisterHandlers(mux *http.ServeMux) {
 	rpc.Handle(mux, audiencePath, r.countViewers)
 	rpc.Handle(mux, cuesPath, r.storeCues)
+	rpc.Handle(mux, reserveCuePath, r.reserveCue)
+	rpc.Handle(mux, releaseCuePath, r.releaseCue)
 	rpc.Handle(mux, overviewPath, func(ctx context.Context, show string) (overview, error) { return r.fetchOverview(ctx, show), nil })
 }
 

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -18,27 +19,31 @@ type revocationRequest struct {
 	Token      string `json:"token"`
 	TokenID    string `json:"token_id"`
 	Subject    string `json:"subject"`
-	TTLSeconds int64  `json:"ttl_seconds"`
+	TTLSeconds *int64 `json:"ttl_seconds"`
 }
 
 func (r *Region) createRevocation(request *http.Request) (any, error) {
-	body := revocationRequest{TTLSeconds: int64(revocation.DefaultLifetime.Seconds())}
+	var body revocationRequest
 	if err := decodeBody(request, &body); err != nil {
 		return nil, err
 	}
-	if body.TTLSeconds < 1 || body.TTLSeconds > maxRevocationSeconds {
-		return nil, rpc.NewError(http.StatusBadRequest, "ttl_seconds is %d, expected 1 to %d", body.TTLSeconds, maxRevocationSeconds)
+	ttlSeconds := *cmp.Or(body.TTLSeconds, new(int64(revocation.DefaultLifetime.Seconds())))
+	if ttlSeconds < 1 || ttlSeconds > maxRevocationSeconds {
+		return nil, rpc.NewError(http.StatusBadRequest, "ttl_seconds is %d, expected 1 to %d", ttlSeconds, maxRevocationSeconds)
 	}
 	var entries []revocation.Entry
 	addEntry := func(kind revocation.Kind, hash [16]byte) {
-		entries = append(entries, revocation.NewEntry(kind, hash, r.GetTime(), time.Duration(body.TTLSeconds)*time.Second))
+		entries = append(entries, revocation.NewEntry(kind, hash, r.GetTime(), time.Duration(ttlSeconds)*time.Second))
 	}
 	if body.Token != "" {
-		identity, err := auth.ParseIdentity(body.Token)
+		identity, expiry, err := auth.ParseCredential(body.Token)
 		if err != nil {
 			return nil, rpc.NewError(http.StatusBadRequest, "%v", err)
 		}
 		addEntry(revocation.KindToken, identity.TokenIDHash)
+		if body.TTLSeconds == nil {
+			entries[0].Expiry = max(entries[0].Expiry, expiry.Unix())
+		}
 	}
 	if body.TokenID != "" {
 		addEntry(revocation.KindToken, auth.HashClaim(body.TokenID))
@@ -57,6 +62,7 @@ func (r *Region) endShow(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.waitForCuePlayout(request.Context(), show)
 	entry := revocation.NewEntry(revocation.KindShow, auth.HashClaim(show), r.GetTime(), revocation.DefaultLifetime)
 	return nil, r.storeRevocation(request.Context(), entry)
 }

@@ -1,0 +1,87 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/media/cue"
+	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
+)
+
+func TestOnlyOneOfTwoRegionsConfirmsAContestedID(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startShoppingCluster(t)
+	gateways := []*localcluster.Node{cluster.GetNode("eu-gateway-1"), cluster.GetNode("us-gateway-1")}
+	conflictCount := 0
+	for index := range 20 {
+		id, statuses := fmt.Sprint("sale-", index), make([]int, len(gateways))
+		var posts sync.WaitGroup
+		for price, gateway := range gateways {
+			posts.Go(func() { statuses[price], _ = cluster.postCue(gateway, id, fmt.Sprint(price), 600) })
+		}
+		posts.Wait()
+		// On a busy machine, each region may find the other silent.
+		if slices.Sort(statuses); statuses[0]/100 == 2 && statuses[1] == http.StatusConflict {
+			conflictCount++
+		} else if statuses[0] != http.StatusAccepted || statuses[1] != http.StatusAccepted {
+			t.Errorf("%s has statuses %v, expected 2xx and 409, or 202 twice", id, statuses)
+		}
+	}
+	if conflictCount == 0 {
+		t.Error("no post has status 409")
+	}
+}
+
+func TestCueFiresAlthoughTheEndFollowsAtOnce(t *testing.T) {
+	t.Parallel()
+	cluster := sdkCluster{startCluster(t, localcluster.Options{}), t}
+	gateway := cluster.GetNode("gateway-1")
+	cluster.startClient("publish", auth.RolePublisher)
+	playing := cluster.recordCueIDs()
+	cluster.requireCueStored(gateway, "sale", "19", 300)
+	waitForPattern(t, "sale", playing)
+	cluster.requireCueStored(gateway, "winner", "7", 300)
+	requireResponse(t, http.StatusNoContent, http.MethodPost, gateway.GetAdminURL()+sdkShowPath+"/end", cluster.AdminToken, "")
+	waitForPattern(t, "sale,winner", playing)
+}
+
+func TestCuesSurviveAHostsReconnectionWithoutStores(t *testing.T) {
+	t.Parallel()
+	cluster := sdkCluster{startCluster(t, localcluster.Options{}), t}
+	cluster.requireCueStored(cluster.GetNode("gateway-1"), "sale", "19", 300)
+	cluster.startClient("publish", auth.RolePublisher)
+	waitForPattern(t, "sale", cluster.recordCueIDs())
+	for _, store := range cluster.ListNodes(config.RoleStore, "") {
+		store.Kill()
+	}
+	cluster.startClient("publish", auth.RolePublisher)
+	time.Sleep(5 * time.Second) // The new host replaces the first, and with it the cached frames.
+	waitForPattern(t, "sale", cluster.recordCueIDs())
+}
+
+func TestRelayStoresTheCuesThatAGatewayOfVersion020SendsIt(t *testing.T) {
+	t.Parallel()
+	cluster := sdkCluster{startCluster(t, localcluster.Options{}), t}
+	relay := cluster.GetNode("relay-1")
+	keyring, err := auth.LoadKeyring(relay.Config.Node.KeyFile)
+	requireNoError(t, err)
+	client := rpc.NewClient(keyring.GetClientTLSConfig())
+	defer client.Close()
+	posted, err := cue.New(time.Now(), "sale", nil, time.Hour)
+	requireNoError(t, err)
+	waitUntil(t, func() error {
+		_, err := rpc.Call[any, any](t.Context(), client, relay.Config.RPC.Listen.String(), origin.ExchangePath,
+			map[string]any{"show": sdkShow, "cues": []cue.Cue{posted}})
+		return err
+	})
+	cluster.startClient("publish", auth.RolePublisher)
+	waitForPattern(t, "sale", cluster.recordCueIDs())
+}
