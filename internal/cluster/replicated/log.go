@@ -29,10 +29,13 @@ type Entry[K comparable, E any] interface {
 	IsRemovable(now time.Time) bool
 }
 
-// Schema describes one set. Its functions are optional, run under the Log's mutex, and may call only FindEntry.
+// Schema describes one set. Its functions are optional, run under the Log's mutex, and may call only FindEntry and
+// RegionTime.
 type Schema[E any] struct {
 	// Name appears in the RPC paths, the file's name and the file's header.
 	Name string
+	// ReceiveEntry adjusts what is valid only in transit, before CorrectEntry.
+	ReceiveEntry func(E) E
 	// CorrectEntry may return a higher version of a received entry, which the Log then publishes.
 	CorrectEntry func(received E, isNew bool) (corrected E, isCorrected bool)
 	// StripEntry removes what is valid only in transit, before an entry goes to disk.
@@ -73,6 +76,7 @@ type Log[K comparable, E Entry[K, E]] struct {
 	synchronized   chan struct{}
 	stores         sourceTable    // The stores whose latest poll succeeded.
 	file           *logFile[K, E] // nil on a member without a usable directory.
+	clocks         storeClocks
 	copy           memberCopy
 	batches        batchQueue[E]
 	// markPolled closes polled.
@@ -181,6 +185,9 @@ func (l *Log[K, E]) commitBatch(joined *batch[E]) (hasGrown bool, err error) {
 // selectNewEntries returns the entries that, once corrected, extend the set. It requires mutex.
 func (l *Log[K, E]) selectNewEntries(entries []E) (added []E) {
 	for _, entry := range entries {
+		if l.schema.ReceiveEntry != nil {
+			entry = l.schema.ReceiveEntry(entry)
+		}
 		isNew := l.isNewVersion(entry)
 		if l.schema.CorrectEntry != nil {
 			if corrected, isCorrected := l.schema.CorrectEntry(entry, isNew); isCorrected {

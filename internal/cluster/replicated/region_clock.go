@@ -2,45 +2,98 @@ package replicated
 
 import (
 	"slices"
+	"sync"
 	"time"
 )
 
-// ClockTolerance is the largest difference at which two clocks count as equal. It covers the delay of a
-// response on a busy node.
+// ClockTolerance is the largest difference at which an issuer's clock counts as equal to the region's.
 const ClockTolerance = 2 * time.Second
 
-// listStoreTimes returns the current wall time of each store that the node follows.
-func (l *Log[K, E]) listStoreTimes() (times []time.Time) {
-	for _, value := range l.stores.states.Range {
-		if state := value.(sourceState); !state.Time.IsZero() {
-			times = append(times, state.Time.Add(time.Since(state.receiveTime)))
+// clockSampleLifetime lets a sample outlast a partition. A clock with an error of 100 ppm drifts by 60 ms in that time.
+const clockSampleLifetime = 10 * time.Minute
+
+// clockSample bounds a store's wall clock at receiveTime. The store read its clock between the request and the
+// response, and either may have been delayed for any duration, so a delay widens the bounds and never moves them.
+type clockSample struct {
+	earliest, latest time.Time
+	receiveTime      time.Time
+}
+
+// advanceTo returns the bounds at now, which is a reading of the monotonic clock.
+func (s clockSample) advanceTo(now time.Time) clockSample {
+	elapsed := now.Sub(s.receiveTime)
+	return clockSample{s.earliest.Add(elapsed), s.latest.Add(elapsed), now}
+}
+
+// clampTime returns the time within the bounds that is closest to wallTime.
+func (s clockSample) clampTime(wallTime time.Time) time.Time {
+	switch {
+	case wallTime.Before(s.earliest):
+		return s.earliest
+	case wallTime.After(s.latest):
+		return s.latest
+	default:
+		return wallTime
+	}
+}
+
+// storeClocks holds the latest sample of each store, by address.
+type storeClocks struct{ samples sync.Map }
+
+// recordSample narrows the store's bounds, or replaces them if its clock has stepped or drifted out of them.
+func (c *storeClocks) recordSample(address string, state sourceState) {
+	sample := clockSample{state.Time, state.Time.Add(state.receiveTime.Sub(state.minReadTime)), state.receiveTime}
+	if value, found := c.samples.Load(address); found {
+		previous := value.(clockSample).advanceTo(sample.receiveTime)
+		if !previous.earliest.After(sample.latest) && !previous.latest.Before(sample.earliest) {
+			sample.earliest, sample.latest = previous.clampTime(sample.earliest), previous.clampTime(sample.latest)
 		}
 	}
-	return times
+	c.samples.Store(address, sample)
 }
 
-// ClockOffset returns how far the node's wall clock is ahead of the median of the stores' clocks. The node's
-// own clock breaks a tie, so the offset is zero without a store.
-func (l *Log[K, E]) ClockOffset() time.Duration {
-	now := l.options.GetWallTime()
-	times := l.listStoreTimes()
+// listSamples returns the current bounds of each store that has answered within clockSampleLifetime.
+func (c *storeClocks) listSamples() (samples []clockSample) {
+	now := time.Now()
+	for _, value := range c.samples.Range {
+		if sample := value.(clockSample); now.Sub(sample.receiveTime) < clockSampleLifetime {
+			samples = append(samples, sample.advanceTo(now))
+		}
+	}
+	return samples
+}
+
+// correctTime returns the median of the stores' clocks, each taken as close to the node's wallTime as its bounds
+// allow. The node's clock breaks a tie, and a single store does not overrule it.
+func (l *Log[K, E]) correctTime(wallTime time.Time) time.Time {
+	var times []time.Time
+	for _, sample := range l.clocks.listSamples() {
+		times = append(times, sample.clampTime(wallTime))
+	}
+	if len(times) < l.QuorumSize() {
+		return wallTime
+	}
 	if len(times)%2 == 0 {
-		times = append(times, now)
+		times = append(times, wallTime)
 	}
 	slices.SortFunc(times, time.Time.Compare)
-	return now.Sub(times[len(times)/2])
+	return times[len(times)/2]
 }
 
-// RegionTime returns the time for a new entry: the node's, unless the stores' clocks contradict it.
-func (l *Log[K, E]) RegionTime() time.Time {
+// ClockOffset returns how far the node's wall clock is ahead of RegionTime.
+func (l *Log[K, E]) ClockOffset() time.Duration {
 	now := l.options.GetWallTime()
-	if offset := l.ClockOffset(); offset.Abs() > ClockTolerance {
-		return now.Add(-offset)
-	}
-	return now
+	return now.Sub(l.correctTime(now))
 }
+
+// RegionTime returns the time for a new entry: the node's, unless the stores' clocks contradict it. It takes no lock.
+func (l *Log[K, E]) RegionTime() time.Time { return l.correctTime(l.options.GetWallTime()) }
 
 // earliestTime returns the time of the slowest clock, so that no fast clock expires an entry.
 func (l *Log[K, E]) earliestTime() time.Time {
-	return slices.MinFunc(append(l.listStoreTimes(), l.options.GetWallTime()), time.Time.Compare)
+	times := []time.Time{l.options.GetWallTime()}
+	for _, sample := range l.clocks.listSamples() {
+		times = append(times, sample.earliest)
+	}
+	return slices.MinFunc(times, time.Time.Compare)
 }

@@ -80,7 +80,7 @@ func (l *Log[K, E]) Run(ctx context.Context) {
 		tasks.Go(func() { l.runOnChange(ctx, func() bool { return l.writeUnpublished(ctx) }) })
 	}
 	for waitForDuration(ctx, time.Minute); ctx.Err() == nil; waitForDuration(ctx, time.Hour) {
-		if len(l.listStoreTimes()) < l.QuorumSize() {
+		if len(l.clocks.listSamples()) < l.QuorumSize() {
 			continue
 		}
 		if err := l.RemoveExpired(l.earliestTime()); err != nil {
@@ -138,11 +138,13 @@ func (l *Log[K, E]) copyPage(
 	l.mutex.Lock()
 	request.Digest = l.digest
 	l.mutex.Unlock()
+	sendTime := time.Now()
 	response, err := rpc.Call[pollRequest, page[E]](ctx, l.options.RPCClient, address, l.makePath("poll"), request)
 	if err != nil {
 		return response, err
 	}
 	response.receiveTime = time.Now()
+	response.minReadTime = sendTime.Add(min(response.HoldDuration, response.receiveTime.Sub(sendTime)))
 	return response, l.AddEntries(response.Entries)
 }
 
@@ -155,6 +157,7 @@ func waitForDuration(ctx context.Context, duration time.Duration) {
 
 func (l *Log[K, E]) handlePoll(ctx context.Context, request pollRequest) (page[E], error) {
 	l.markPolled()
+	startTime := time.Now()
 	response, appended := l.readPage(request)
 	if response.Next == request.cursor && !request.IsImmediate {
 		select {
@@ -162,7 +165,9 @@ func (l *Log[K, E]) handlePoll(ctx context.Context, request pollRequest) (page[E
 		case <-ctx.Done():
 		case <-time.After(pollDuration):
 		}
+		holdDuration := time.Since(startTime)
 		response, _ = l.readPage(request)
+		response.HoldDuration = holdDuration
 	}
 	return response, nil
 }

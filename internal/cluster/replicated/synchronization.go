@@ -63,9 +63,12 @@ type sourceState struct {
 	IsSynchronized bool `json:"is_synchronized"`
 	// HasCompleteLog means that the node started from the log of a synchronized set.
 	HasCompleteLog bool `json:"has_complete_log"`
-	// Time is the node's wall time at about receiveTime.
-	Time        time.Time `json:"time,omitzero"`
-	receiveTime time.Time
+	// Time is the node's wall time.
+	Time time.Time `json:"time,omitzero"`
+	// HoldDuration is how long the node held the poll before it read its set and its clock. Older nodes omit it.
+	HoldDuration time.Duration `json:"hold_ns,omitempty"`
+	// The node read both between minReadTime and receiveTime, on the caller's monotonic clock.
+	minReadTime, receiveTime time.Time
 }
 
 func (l *Log[K, E]) sourceState() sourceState {
@@ -103,6 +106,9 @@ func (l *Log[K, E]) hasStoreQuorum() bool {
 
 func (l *Log[K, E]) followStore(ctx context.Context, address string) {
 	l.followNode(ctx, address, func(response page[E], err error) {
+		if err == nil && !response.Time.IsZero() {
+			l.clocks.recordSample(address, response.sourceState)
+		}
 		if err != nil {
 			l.stores.states.Delete(address)
 		} else if response.IsLast {

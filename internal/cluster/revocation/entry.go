@@ -34,6 +34,9 @@ type Entry struct {
 	// createTime is the instant of the revocation on this process's monotonic clock. It is zero if the
 	// entry has come from a disk.
 	createTime time.Time
+	// createWallTime is that instant on the clock of the entry's region, in Unix milliseconds. It is zero if the entry
+	// has come from a disk, or through a node of an older release.
+	createWallTime int64
 }
 
 // storedEntry is the JSON form of an Entry on disk.
@@ -42,14 +45,17 @@ type storedEntry Entry
 // transmittedEntry is the JSON form of an Entry between nodes.
 type transmittedEntry struct {
 	storedEntry
-	Age *time.Duration `json:"age_ns,omitempty"`
+	Age            *time.Duration `json:"age_ns,omitempty"`
+	CreateWallTime int64          `json:"create_time_ms,omitempty"`
 }
 
-// MarshalJSON sends the instant of the revocation as an age, which needs no common clock.
+// MarshalJSON sends the instant of the revocation as an age, which no wrong clock affects, and as a wall time, which no
+// delay affects. limitCreateTime combines them.
 func (e Entry) MarshalJSON() ([]byte, error) {
 	transmitted := transmittedEntry{storedEntry: storedEntry(e)}
 	if !e.createTime.IsZero() {
 		transmitted.Age = new(time.Since(e.createTime))
+		transmitted.CreateWallTime = e.createWallTime
 	}
 	return json.Marshal(transmitted)
 }
@@ -61,8 +67,25 @@ func (e *Entry) UnmarshalJSON(data []byte) error {
 	*e = Entry(transmitted.storedEntry)
 	if transmitted.Age != nil {
 		e.createTime = time.Now().Add(-*transmitted.Age)
+		e.createWallTime = transmitted.CreateWallTime
 	}
 	return err
+}
+
+// limitCreateTime removes the delay in transit from createTime. An age omits that delay, so it gives only the latest
+// possible instant, as does RevokedAt. The earliest instant counts, so no later token is covered.
+func (e Entry) limitCreateTime(now, regionTime time.Time) Entry {
+	if e.createTime.IsZero() {
+		return e
+	}
+	wallTime := time.Unix(e.RevokedAt+1, 0).Add(-time.Millisecond)
+	if e.createWallTime != 0 {
+		wallTime = time.UnixMilli(e.createWallTime)
+	}
+	if limit := now.Add(wallTime.Sub(regionTime)); limit.Before(e.createTime) {
+		e.createTime = limit
+	}
+	return e
 }
 
 func (e Entry) stripCreateTime() Entry {
@@ -74,7 +97,7 @@ func (e Entry) stripCreateTime() Entry {
 func (e Entry) Merge(known Entry) Entry {
 	if known.RevokedAt > e.RevokedAt {
 		e.RevokedAt = known.RevokedAt
-		e.createTime = known.createTime
+		e.createTime, e.createWallTime = known.createTime, known.createWallTime
 	}
 	e.Expiry = max(e.Expiry, known.Expiry)
 	return e
@@ -97,7 +120,10 @@ func (e Entry) ComputeDigest() uint64 {
 // NewEntry returns a revocation that is kept for at least lifetime. For a token's text, hash is the
 // TokenIDHash of auth.ParseIdentity; for a token ID, subject or show it is auth.HashClaim.
 func NewEntry(kind Kind, hash [16]byte, now time.Time, lifetime time.Duration) Entry {
-	return Entry{Kind: kind, Hash: hash[:], RevokedAt: now.Unix(), Expiry: now.Add(lifetime).Unix()}
+	return Entry{
+		Kind: kind, Hash: hash[:], RevokedAt: now.Unix(), Expiry: now.Add(lifetime).Unix(),
+		createWallTime: now.UnixMilli(),
+	}
 }
 
 type entryKey struct {

@@ -32,6 +32,7 @@ func Open(options replicated.Options) (list *List, err error) {
 	list = &List{issuerClocks: issuerClocks{startTime: time.Now()}}
 	schema := replicated.Schema[Entry]{
 		Name: "revocations", CorrectEntry: list.correctEntry, StripEntry: Entry.stripCreateTime,
+		ReceiveEntry: func(entry Entry) Entry { return entry.limitCreateTime(time.Now(), list.RegionTime()) },
 	}
 	if list.Log, err = replicated.Open(schema, options); err != nil {
 		return nil, err
