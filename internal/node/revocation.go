@@ -31,6 +31,11 @@ func (n *node) makeLogOptions(name string, hasCopy func(*membership.Member) bool
 
 // openRevocations sets n.revocations. Its Run must start after the role has set n.members.
 func (n *node) openRevocations() (err error) {
+	if n.role == config.RoleStore {
+		if err := n.checkStoreDirectory(); err != nil {
+			return err
+		}
+	}
 	options := n.makeLogOptions("revocations", func(*membership.Member) bool { return true })
 	if n.revocations, err = revocation.Open(options); err != nil {
 		return err

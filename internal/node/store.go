@@ -11,6 +11,15 @@ import (
 	"github.com/liverelay/liverelay/internal/store/replica"
 )
 
+// checkStoreDirectory fails if another replica runs in store.directory, whose logs this process must not rewrite.
+func (n *node) checkStoreDirectory() error {
+	lock, err := replica.LockDirectory(n.config.Store.Directory)
+	if err != nil {
+		return err
+	}
+	return lock.Close()
+}
+
 func startStore(n *node) (service, error) {
 	listener, err := net.Listen("tcp", n.config.Store.Listen.String())
 	if err != nil {
@@ -36,6 +45,8 @@ func startStore(n *node) (service, error) {
 		n.getAdminRouter().RegisterFsyncDelay(server.SetFsyncDelay)
 	}
 	n.startTask("store", server.Run)
+	n.startTask("revocations", n.revocations.WaitForDiskError)
+	n.startTask("show log", n.showLog.WaitForDiskError)
 	n.registerStoreMetrics(server.GetStatus)
 	return service{checkReadiness: func() error {
 		if !server.GetStatus().Voting {
@@ -43,6 +54,9 @@ func startStore(n *node) (service, error) {
 		}
 		if !n.revocations.IsSynchronized() {
 			return errors.New("fetching revocations: needs all replicas in store.rpc_addresses")
+		}
+		if !n.showLog.HasCopiedStores() {
+			return errors.New("fetching the show log: needs all replicas in store.rpc_addresses")
 		}
 		return nil
 	}}, nil

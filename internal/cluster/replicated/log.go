@@ -7,6 +7,7 @@ package replicated
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"log/slog"
 	"slices"
@@ -17,7 +18,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 )
 
-// Entry is one version of the value of a key. It is immutable, and encodable as JSON.
+// Entry is one version of the value of a key. It is immutable, and encodable as a non-empty JSON object.
 type Entry[K comparable, E any] interface {
 	Key() K
 	Validate() error
@@ -76,12 +77,17 @@ type Log[K comparable, E Entry[K, E]] struct {
 	synchronized   chan struct{}
 	stores         sourceTable    // The stores whose latest poll succeeded.
 	file           *logFile[K, E] // nil on a member without a usable directory.
-	clocks         storeClocks
-	copy           memberCopy
-	batches        batchQueue[E]
+	// storesWithoutLog holds the addresses of the stores whose release does not serve this log.
+	storesWithoutLog sync.Map
+	clocks           storeClocks
+	copy             memberCopy
+	batches          batchQueue[E]
 	// markPolled closes polled.
 	polled     chan struct{}
 	markPolled func()
+	// diskFailure ends with a store's first write error as its cause.
+	diskFailure       context.Context
+	reportDiskFailure context.CancelCauseFunc
 
 	mutex sync.Mutex
 	// digest is the XOR of the digests of the entries in merged, so equal sets have equal digests.
@@ -114,15 +120,16 @@ func Open[K comparable, E Entry[K, E]](schema Schema[E], options Options) (*Log[
 		synchronized: make(chan struct{}), appended: make(chan struct{}), unpublishedKeys: map[K]struct{}{},
 	}
 	l.markPolled = sync.OnceFunc(func() { close(l.polled) })
+	l.diskFailure, l.reportDiskFailure = context.WithCancelCause(context.Background())
 	file, entries, err := openLogFile[K](schema, options.Directory, options.Logger)
-	switch {
-	case err == nil:
-		l.file = file
-	case options.IsStore:
-		return nil, err
-	default:
+	if err != nil {
+		if options.IsStore {
+			return nil, err
+		}
 		options.Logger.Error(notSavedMessage, "error", err)
+		l.copy.hasFailed.Store(true)
 	}
+	l.file = file
 	l.mergeEntries(entries)
 	l.copy.savedSequence = l.lastSequence
 	return l, nil
@@ -173,7 +180,7 @@ func (l *Log[K, E]) commitBatch(joined *batch[E]) (hasGrown bool, err error) {
 	}
 	added := l.selectNewEntries(joined.entries)
 	if len(added) > 0 && l.options.IsStore {
-		joined.err = l.file.appendEntries(added)
+		joined.err = l.writeFile(l.file.appendEntries, added)
 	}
 	if len(added) == 0 || joined.err != nil {
 		return false, joined.err
@@ -270,7 +277,7 @@ func (l *Log[K, E]) RemoveExpired(now time.Time) (err error) {
 	})
 	hasShrunk := len(l.log) < previousCount
 	if hasShrunk && l.options.IsStore {
-		err = l.file.replaceEntries(stripSequences(l.log))
+		err = l.writeFile(l.file.replaceEntries, stripSequences(l.log))
 	}
 	l.mutex.Unlock()
 	l.saveCopy(hasShrunk)

@@ -17,9 +17,11 @@ import (
 // incompleteFileName exists from the creation or repair of the log until the set is next synchronized.
 const incompleteFileName = "incomplete"
 
+const formatVersion = "1"
+
 var anyVersionHeader = regexp.MustCompile(`^liverelay (\w+) \d+$`)
 
-// logFile is a header line and one JSON entry per line. Each write starts and ends with a line break,
+// logFile is a header line and one JSON entry with a checksum per line. Each write starts and ends with a line break,
 // so that a torn write damages no entry before or after it.
 type logFile[K comparable, E Entry[K, E]] struct {
 	schema               Schema[E]
@@ -28,11 +30,12 @@ type logFile[K comparable, E Entry[K, E]] struct {
 	wasComplete bool
 }
 
-// openLogFile creates a missing log, and rewrites a damaged one with its readable entries.
+// openLogFile returns the log's entries, which are durable unless it also returns an error. It creates a missing log,
+// and rewrites one that is damaged or lacks checksums. The file is nil if it must not be written to.
 func openLogFile[K comparable, E Entry[K, E]](
 	schema Schema[E], directory string, logger *slog.Logger,
 ) (*logFile[K, E], []E, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := fileio.MakeDirectory(directory); err != nil {
 		return nil, nil, err
 	}
 	file := &logFile[K, E]{
@@ -45,43 +48,62 @@ func openLogFile[K comparable, E Entry[K, E]](
 	if err != nil && !isMissing {
 		return nil, nil, err
 	}
-	entries, isIntact, err := file.parseLog(content)
+	parsed, err := file.parseLog(content)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", file.path, err)
 	}
-	if isIntact {
-		_, err := os.Stat(file.incompletePath)
-		file.wasComplete = errors.Is(err, fs.ErrNotExist)
-		return file, entries, nil
+	if parsed.isDamaged {
+		if !isMissing {
+			logger.Warn("log is damaged; recovering from other nodes", "path", file.path, "kept", len(parsed.entries))
+		}
+		if err := fileio.WriteAtomically(file.incompletePath, nil, 0o600); err != nil {
+			return nil, parsed.entries, err
+		}
 	}
-	if !isMissing {
-		logger.Warn("log is damaged; recovering from other nodes", "path", file.path, "kept", len(entries))
+	_, err = os.Stat(file.incompletePath)
+	file.wasComplete = errors.Is(err, fs.ErrNotExist)
+	if parsed.isDamaged || parsed.lacksChecksums {
+		return file, parsed.entries, file.replaceEntries(parsed.entries)
 	}
-	if err := fileio.WriteAtomically(file.incompletePath, nil, 0o600); err != nil {
-		return nil, nil, err
-	}
-	return file, entries, file.replaceEntries(entries)
+	// The previous process may have died between a write or rename and its fsync.
+	return file, parsed.entries, errors.Join(fileio.SyncPath(file.path), fileio.SyncPath(directory))
 }
 
-func (f *logFile[K, E]) header() string { return "liverelay " + f.schema.Name + " 1" }
+func (f *logFile[K, E]) header() string { return "liverelay " + f.schema.Name + " " + formatVersion }
 
-// parseLog returns the readable entries. It fails only for another version of the format.
-func (f *logFile[K, E]) parseLog(content []byte) (entries []E, isIntact bool, err error) {
+type parsedLog[E any] struct {
+	entries                   []E
+	isDamaged, lacksChecksums bool
+}
+
+// parseLog returns the undamaged entries. It fails only for another version of the format.
+func (f *logFile[K, E]) parseLog(content []byte) (parsed parsedLog[E], err error) {
 	header, body, _ := bytes.Cut(content, []byte("\n"))
 	header = bytes.TrimSpace(header)
-	isIntact = string(header) == f.header()
-	if match := anyVersionHeader.FindSubmatch(header); !isIntact && match != nil && string(match[1]) == f.schema.Name {
-		return nil, false, fmt.Errorf("header is %.40q, expected %q", header, f.header())
-	}
+	expectedHeader := f.header()
+	parsed.isDamaged = string(header) != expectedHeader
+	// An older release only appends lines without a checksum, so one that precedes a checksum has lost its own.
+	var uncheckedEntries []E
 	for line := range bytes.FieldsFuncSeq(body, func(c rune) bool { return c == '\n' || c == '\r' }) {
 		var entry E
-		if json.Unmarshal(line, &entry) != nil || entry.Validate() != nil {
-			isIntact = false
-			continue
+		switch hasChecksum, isValid := verifyChecksum(line); {
+		case hasChecksum && !isValid || json.Unmarshal(line, &entry) != nil || entry.Validate() != nil:
+			parsed.isDamaged = true
+		case hasChecksum:
+			parsed.isDamaged = parsed.isDamaged || len(uncheckedEntries) > 0
+			parsed.entries, uncheckedEntries = append(parsed.entries, entry), nil
+		default:
+			uncheckedEntries = append(uncheckedEntries, entry)
 		}
-		entries = append(entries, entry)
 	}
-	return entries, isIntact, nil
+	match := anyVersionHeader.FindSubmatch(header)
+	isOtherVersion := string(header) != expectedHeader && match != nil && string(match[1]) == f.schema.Name
+	if isOtherVersion && len(parsed.entries) == 0 {
+		return parsed, fmt.Errorf("header is %.40q, expected %q", header, expectedHeader)
+	}
+	parsed.entries = append(parsed.entries, uncheckedEntries...)
+	parsed.lacksChecksums = len(uncheckedEntries) > 0
+	return parsed, nil
 }
 
 func (f *logFile[K, E]) markComplete() error { return os.RemoveAll(f.incompletePath) }
@@ -106,7 +128,8 @@ func (f *logFile[K, E]) appendLines(dst []byte, entries []E) []byte {
 			entry = f.schema.StripEntry(entry)
 		}
 		line, _ := json.Marshal(entry) // An entry is always encodable.
-		dst = append(append(dst, line...), '\n')
+		content := bytes.TrimSuffix(line, []byte("}"))
+		dst = append(appendChecksum(append(dst, content...), content), '\n')
 	}
 	return dst
 }

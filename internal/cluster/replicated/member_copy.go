@@ -14,7 +14,9 @@ type memberCopy struct {
 }
 
 // IsSaved reports whether the node keeps its set on disk. If not, it needs another node after a restart.
-func (l *Log[K, E]) IsSaved() bool { return l.file != nil && !l.copy.hasFailed.Load() }
+func (l *Log[K, E]) IsSaved() bool {
+	return l.file != nil && !l.copy.hasFailed.Load() && l.diskFailure.Err() == nil
+}
 
 // saveCopy appends a member's unsaved entries to its log or, with mustRewrite, replaces the log.
 // It returns false after a disk error.

@@ -2,12 +2,16 @@ package replicated
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
 )
 
 // Without a store quorum, a relay or gateway copies the sets of other members and regions in rounds.
@@ -57,6 +61,15 @@ func (l *Log[K, E]) markSynchronized() {
 
 // Synchronized returns a channel that is closed once IsSynchronized is true.
 func (l *Log[K, E]) Synchronized() <-chan struct{} { return l.synchronized }
+
+// HasCopiedStores is IsSynchronized for a store's readiness. It does not wait for a store of a release without this log.
+func (l *Log[K, E]) HasCopiedStores() bool {
+	return l.IsSynchronized() || !slices.ContainsFunc(l.options.StoreAddresses, func(address string) bool {
+		_, isCopied := l.stores.states.Load(address)
+		_, lacksLog := l.storesWithoutLog.Load(address)
+		return !isCopied && !lacksLog
+	})
+}
 
 // sourceState is what a node reports about its own set.
 type sourceState struct {
@@ -108,6 +121,11 @@ func (l *Log[K, E]) followStore(ctx context.Context, address string) {
 	l.followNode(ctx, address, func(response page[E], err error) {
 		if err == nil && !response.Time.IsZero() {
 			l.clocks.recordSample(address, response.sourceState)
+		}
+		if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Status == http.StatusNotFound {
+			l.storesWithoutLog.Store(address, struct{}{})
+		} else {
+			l.storesWithoutLog.Delete(address)
 		}
 		if err != nil {
 			l.stores.states.Delete(address)

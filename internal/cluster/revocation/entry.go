@@ -34,8 +34,8 @@ type Entry struct {
 	// createTime is the instant of the revocation on this process's monotonic clock. It is zero if the
 	// entry has come from a disk.
 	createTime time.Time
-	// createWallTime is that instant on the clock of the entry's region, in Unix milliseconds. It is zero if the entry
-	// has come from a disk, or through a node of an older release.
+	// createWallTime is that instant on the clock of the entry's region, rounded up to Unix milliseconds. It is zero
+	// if the entry has come from a disk, or through a node of an older release.
 	createWallTime int64
 }
 
@@ -78,11 +78,11 @@ func (e Entry) limitCreateTime(now, regionTime time.Time) Entry {
 	if e.createTime.IsZero() {
 		return e
 	}
-	wallTime := time.Unix(e.RevokedAt+1, 0).Add(-time.Millisecond)
+	wallTime := time.Unix(e.RevokedAt+1, 0).UnixMilli() - 1
 	if e.createWallTime != 0 {
-		wallTime = time.UnixMilli(e.createWallTime)
+		wallTime = min(wallTime, e.createWallTime)
 	}
-	if limit := now.Add(wallTime.Sub(regionTime)); limit.Before(e.createTime) {
+	if limit := now.Add(time.UnixMilli(wallTime).Sub(regionTime)); limit.Before(e.createTime) {
 		e.createTime = limit
 	}
 	return e
@@ -122,7 +122,7 @@ func (e Entry) ComputeDigest() uint64 {
 func NewEntry(kind Kind, hash [16]byte, now time.Time, lifetime time.Duration) Entry {
 	return Entry{
 		Kind: kind, Hash: hash[:], RevokedAt: now.Unix(), Expiry: now.Add(lifetime).Unix(),
-		createWallTime: now.UnixMilli(),
+		createWallTime: now.UnixMilli() + 1,
 	}
 }
 

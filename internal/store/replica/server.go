@@ -20,6 +20,7 @@ import (
 	"github.com/liverelay/liverelay/internal/store/link"
 	"github.com/liverelay/liverelay/internal/store/protocol"
 	"github.com/liverelay/liverelay/internal/support/descriptors"
+	"github.com/liverelay/liverelay/internal/support/fileio"
 )
 
 // maxConnectionCount is ten times the relays of the largest region.
@@ -99,7 +100,7 @@ func NewServer(options ServerOptions) (*Server, error) {
 
 // LockDirectory creates directory if needed, and fails if another replica holds its lock.
 func LockDirectory(directory string) (*flock.Flock, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := fileio.MakeDirectory(directory); err != nil {
 		return nil, err
 	}
 	lock := flock.New(filepath.Join(directory, "lock"))

@@ -48,9 +48,33 @@ func WriteAtomically(path string, data []byte, mode fs.FileMode) error {
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(path))
+	return SyncPath(filepath.Dir(path))
+}
+
+// SyncPath makes the content of a file, or the names in a directory, durable.
+func SyncPath(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// MakeDirectory creates path and its missing parents durably, with access for their owner only.
+func MakeDirectory(path string) error {
+	var changedDirectories []string
+	for current := filepath.Clean(path); current != filepath.Dir(current); current = filepath.Dir(current) {
+		if _, err := os.Stat(current); errors.Is(err, fs.ErrNotExist) {
+			changedDirectories = append(changedDirectories, filepath.Dir(current))
+		}
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	for _, directory := range changedDirectories {
+		if err := SyncPath(directory); err != nil {
+			return err
+		}
+	}
+	return nil
 }
