@@ -162,6 +162,8 @@ func TestIngestPublishesEachProtocolThroughOriginFaults(t *testing.T) {
 	ingest.startRTMPHost("rtmps", testPattern, streamKey)
 	waitForLogCount(t, ingest.readLog, "host disconnected", 1)
 	waitForPlayback()
+	// The token has just been replaced, so only a new one takes over at once.
+	streamKey = sdkShow + "?token=" + signToken(t, cluster.Cluster, sdkShow, auth.RolePublisher)
 	requireNoError(t, ingest.startSRTHost(streamKey, srtPassphrase))
 	waitForLogCount(t, ingest.readLog, "host disconnected", 2)
 	waitForPlayback()

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"mime"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -112,23 +113,66 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 		return err
 	}
 	creation.Negotiation = offer.Negotiation
-	avoidedRelay, _ := parseSessionName(query.Get("avoid"))
-	session, err := e.createSession(e.pickRelays(&creation, avoidedRelay), &creation)
+	if e.protocol == signaling.WHIP {
+		if creation.HostID, err = e.admitReconnection(request); err != nil {
+			return err
+		}
+	}
+	var avoidedRelays []ids.RelayID
+	for _, name := range query["avoid"] {
+		relay, _ := parseSessionName(name)
+		avoidedRelays = append(avoidedRelays, relay)
+	}
+	session, err := e.createSession(e.listOffers(&creation, avoidedRelays))
 	if err != nil {
 		return err
 	}
+	sessionName := formatSessionName(session.relay.ID, session.Key)
 	if e.protocol == signaling.WHEP {
 		e.previousRelays.setRelay(&creation, session.relay.ID)
 	} else {
 		writer.Header().Set(signaling.AdmissionHeader, admission)
 	}
-	writer.Header().Set("Location", request.URL.Path+"/"+formatSessionName(session.relay.ID, session.Key))
+	if session.HostID != 0 {
+		writer.Header().Set(signaling.ReconnectHeader, formatReconnectValue(sessionName, session.HostID))
+	}
+	writer.Header().Set("Location", request.URL.Path+"/"+sessionName)
 	writer.Header().Set("Accept-Patch", signaling.FragmentMediaType)
 	writeDescription(writer, http.StatusCreated, signaling.SDPMediaType, session.Local, offer.BuildAnswer)
 	return nil
 }
 
-func (e *endpoint) pickRelays(creation *signaling.CreateSessionRequest, avoidedRelay ids.RelayID) []membership.Member {
+// listOffers returns the offers to try, in order. A host first asks each working relay for an exclusive session, so that
+// it shares a relay with the show's standby only if there is no other.
+func (e *endpoint) listOffers(creation *signaling.CreateSessionRequest, avoidedRelays []ids.RelayID) []relayOffer {
+	relays := e.pickRelays(creation, avoidedRelays...)
+	var offers []relayOffer
+	if e.protocol == signaling.WHIP {
+		exclusive := *creation
+		exclusive.IsExclusive = true
+		for _, relay := range relays[:e.countWorkingRelays(relays, avoidedRelays)] {
+			offers = append(offers, relayOffer{relay, &exclusive})
+		}
+	}
+	for _, relay := range relays {
+		offers = append(offers, relayOffer{relay, creation})
+	}
+	return offers
+}
+
+// countWorkingRelays returns the index of the first relay that is unreachable, has failed or is avoided.
+func (e *endpoint) countWorkingRelays(relays []membership.Member, avoidedRelays []ids.RelayID) int {
+	for index, relay := range relays {
+		if e.IsUnreachable(relay.ID) || e.failures.hasFailed(relay.ID) || slices.Contains(avoidedRelays, relay.ID) {
+			return index
+		}
+	}
+	return len(relays)
+}
+
+func (e *endpoint) pickRelays(
+	creation *signaling.CreateSessionRequest, avoidedRelays ...ids.RelayID,
+) []membership.Member {
 	var relays []membership.Member
 	if e.protocol == signaling.WHEP {
 		relays = e.Placer.PickViewerRelays(creation.Show, rand.Uint64(), e.previousRelays.getRelay(creation))
@@ -136,10 +180,12 @@ func (e *endpoint) pickRelays(creation *signaling.CreateSessionRequest, avoidedR
 		relays = e.Placer.PickOrigins(creation.Show)
 	}
 	relays, unreachable := partitionRelays(relays, e.IsUnreachable)
-	relays = e.failures.moveFailedLast(relays, avoidedRelay)
-	if e.protocol == signaling.WHIP && creation.Standby && len(relays) > 1 {
+	relays = e.failures.moveFailedLast(relays, avoidedRelays...)
+	if e.protocol == signaling.WHIP && creation.Standby {
 		// The primary feed is at the first origin, and a standby must not fail with it.
-		relays = append(relays[1:], relays[0])
+		if count := e.countWorkingRelays(relays, avoidedRelays); count > 1 {
+			relays = slices.Concat(relays[1:count], relays[:1], relays[count:])
+		}
 	}
 	return append(relays, unreachable...)
 }
@@ -210,15 +256,23 @@ func (e *endpoint) findSession(request *http.Request) (relay membership.Member, 
 		return relay, reference, err
 	}
 	relayID, key := parseSessionName(request.PathValue("session"))
-	for _, member := range e.GetMembers() {
-		if member.ID == relayID && member.Role == membership.RoleRelay {
-			return member, signaling.SessionReference{
-				Protocol: e.protocol, Show: request.PathValue("show"), Key: key,
-				TokenHash: e.Keyring.HashToken(token, request.PathValue("show")),
-			}, nil
+	relay, isMember := e.findRelay(relayID)
+	if !isMember {
+		return relay, reference, rpc.NewError(http.StatusNotFound, "the session's relay is not in this region's membership")
+	}
+	return relay, signaling.SessionReference{
+		Protocol: e.protocol, Show: request.PathValue("show"), Key: key,
+		TokenHash: e.Keyring.HashToken(token, request.PathValue("show")),
+	}, nil
+}
+
+func (g *gateway) findRelay(id ids.RelayID) (relay membership.Member, isMember bool) {
+	for _, member := range g.GetMembers() {
+		if member.ID == id && member.Role == membership.RoleRelay {
+			return member, true
 		}
 	}
-	return relay, reference, rpc.NewError(http.StatusNotFound, "the session's relay is not in this region's membership")
+	return relay, false
 }
 
 func formatSessionName(relay ids.RelayID, key string) string {

@@ -45,15 +45,26 @@ func (f *failureTable) recordCall(relay ids.RelayID, hasFailed bool) bool {
 	return !isKnown
 }
 
-// moveFailedLast returns relays with the failed ones and avoided at the end.
-func (f *failureTable) moveFailedLast(relays []membership.Member, avoided ids.RelayID) []membership.Member {
+func (f *failureTable) hasFailed(relay ids.RelayID) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return time.Since(f.times[relay]) <= failureLifetime
+}
+
+// moveFailedLast returns relays with the failed and the avoided ones at the end. An earlier one of avoided comes later,
+// so a client that lists its latest failure first tries all relays in turn.
+func (f *failureTable) moveFailedLast(relays []membership.Member, avoided ...ids.RelayID) []membership.Member {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	maps.DeleteFunc(f.times, func(_ ids.RelayID, failureTime time.Time) bool { return time.Since(failureTime) > failureLifetime })
 	healthy, failed := partitionRelays(relays, func(id ids.RelayID) bool {
 		_, hasFailed := f.times[id]
-		return hasFailed || id == avoided
+		return hasFailed || slices.Contains(avoided, id)
 	})
+	for _, avoidedID := range slices.Backward(avoided) {
+		others, matches := partitionRelays(failed, func(id ids.RelayID) bool { return id == avoidedID })
+		failed = append(others, matches...)
+	}
 	return append(healthy, failed...)
 }
 
@@ -71,28 +82,33 @@ func partitionRelays(
 	return rest, matches
 }
 
+type relayOffer struct {
+	relay   membership.Member
+	request *signaling.CreateSessionRequest
+}
+
 type creationResult struct {
 	signaling.SessionState
 	relay membership.Member
 	err   error
 }
 
-// createSession asks relays in order until one accepts. It moves on at once after a refusal or a
+// createSession makes offers in order until a relay accepts. It moves on at once after a refusal or a
 // failure, and after hedgeDelay without an answer.
-func (g *gateway) createSession(relays []membership.Member, request *signaling.CreateSessionRequest) (creationResult, error) {
+func (g *gateway) createSession(offers []relayOffer) (creationResult, error) {
 	results, done := make(chan creationResult), make(chan struct{})
 	defer close(done)
 	failure := errNoRelay
 	isServing := func(member membership.Member) bool { return member.IsServingRelay() }
-	if len(relays) == 0 && slices.ContainsFunc(g.GetMembers(), isServing) {
+	if len(offers) == 0 && slices.ContainsFunc(g.GetMembers(), isServing) {
 		failure = errRegionFull
 	}
-	for startedCount, pendingCount := 0, 0; startedCount < len(relays) || pendingCount > 0; {
-		if startedCount < len(relays) {
+	for startedCount, pendingCount := 0, 0; startedCount < len(offers) || pendingCount > 0; {
+		if startedCount < len(offers) {
 			if startedCount > 0 {
 				g.failovers.Inc()
 			}
-			go g.offerToRelay(relays[startedCount], request, results, done)
+			go g.offerToRelay(offers[startedCount].relay, offers[startedCount].request, results, done)
 			startedCount++
 			pendingCount++
 		}

@@ -103,7 +103,8 @@ func allowCrossOrigin(next http.Handler) http.Handler {
 		header := writer.Header()
 		header.Set("Access-Control-Allow-Origin", "*")
 		header.Set("Access-Control-Expose-Headers",
-			"Location, ETag, Link, Accept-Patch, Accept-Post, Retry-After, "+signaling.AdmissionHeader)
+			"Location, ETag, Link, Accept-Patch, Accept-Post, Retry-After, "+signaling.AdmissionHeader+", "+
+				signaling.ReconnectHeader)
 		if request.Method != http.MethodOptions {
 			next.ServeHTTP(writer, request)
 			return

@@ -13,6 +13,9 @@ import (
 // HeartbeatInterval is the longest time for which an origin appends nothing.
 const HeartbeatInterval = 50 * time.Millisecond
 
+// minPauseDuration is the gap between two polls of a Publication that counts as a pause of this process.
+const minPauseDuration = standbySilenceTimeout / 2
+
 // State is the state of a Publication. Those from StateReplaced on are final.
 type State uint8
 
@@ -39,6 +42,8 @@ type Publication struct {
 	source  *Source
 	host    Host
 	onClose func()
+	// hasReplacedToken is true if the host's token had just been replaced when it connected.
+	hasReplacedToken bool
 
 	// Relay.Lock guards these. startTime and hostRecord date from the latest change to StateActive.
 	waitStartTime, startTime time.Time
@@ -53,6 +58,8 @@ type Publication struct {
 	waitingCache   *media.Stream
 	lastAppendTime time.Time
 	cues           cue.Writer
+	// lastPollTime is that of Run, and resumeTime is when Run last noticed a pause of this process.
+	lastPollTime, resumeTime time.Time
 }
 
 // State returns the present state.
@@ -147,8 +154,6 @@ func (p *Publication) appendHeartbeat(now time.Time) {
 
 // Run appends heartbeats, and takes over from a failed source, until ctx ends or the state is final.
 func (p *Publication) Run(ctx context.Context) {
-	lastPollTime := time.Now()
-	var takeoverTime time.Time
 	for timer := time.NewTimer(0); !p.State().IsFinal(); {
 		select {
 		case <-ctx.Done():
@@ -156,16 +161,30 @@ func (p *Publication) Run(ctx context.Context) {
 		case <-timer.C:
 		}
 		now := time.Now()
-		if now.Sub(lastPollTime) > standbySilenceTimeout/2 {
-			// This process was paused, so the silence says nothing about the source.
-			takeoverTime = now.Add(standbySilenceTimeout)
-		}
-		lastPollTime = now
-		if !now.Before(takeoverTime) && p.isWaitingWithFrames(now) {
+		// After a pause of this process, the silence says nothing about the source.
+		if now.Sub(p.recordPoll(now)) >= standbySilenceTimeout && p.isWaitingWithFrames(now) {
 			p.takeOverIfSourceFailed(now)
 		}
 		timer.Reset(p.pollHeartbeat(now))
 	}
+}
+
+// recordPoll returns resumeTime.
+func (p *Publication) recordPoll(now time.Time) time.Time {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if now.Sub(p.lastPollTime) > minPauseDuration {
+		p.resumeTime = now
+	}
+	p.lastPollTime = now
+	return p.resumeTime
+}
+
+// wasRecentlyPaused reports whether frames that were queued during a pause of this process still count as recent.
+func (p *Publication) wasRecentlyPaused(now time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return now.Sub(p.lastPollTime) > minPauseDuration || now.Sub(p.resumeTime) < maxFrameInterval+minPauseDuration
 }
 
 // pollHeartbeat appends a heartbeat if one is due, and returns the time until the next may be.

@@ -6,8 +6,8 @@
 // change. Announcements and watches are soft state: both are refreshed, and both expire.
 //
 // The record with the highest generation wins. An origin's clock only proposes a generation. Any node that holds a
-// higher one reports it, and an origin whose host came later then raises its own. Messages state ages and not times,
-// so no decision needs two clocks to agree.
+// higher one reports it, and an origin whose host came later then raises its own. Messages state ages, which no clock
+// error changes, and a HostOrder, which no delay changes.
 package origin
 
 import (
@@ -61,8 +61,9 @@ type HostRecord struct {
 	TokenIssuedAt int64 `json:"token_iat"`
 	// OfferLead is the time from the host's offer until it became the source.
 	OfferLead time.Duration `json:"offer_lead_ns"`
-	// ReplacedTokens belong to the hosts that were recently replaced while they were sending, latest first.
+	// ReplacedTokens belong to the hosts that were replaced last, latest first.
 	ReplacedTokens []TokenDigest `json:"replaced_tokens,omitempty"`
+	Order          HostOrder     `json:"order,omitzero"`
 }
 
 // TokenDigest is the first 8 bytes of a token's hash.
@@ -120,8 +121,10 @@ func (c *CachedRecord) MergeAnnouncement(now time.Time, announcement Announcemen
 		return order > 0
 	}
 	if received.Host != nil && (c.Host == nil || received.StartTime.Before(c.StartTime)) {
-		c.Host = received.Host
 		c.StartTime = received.StartTime
+	}
+	if received.Host != nil && !c.getHostOrder().isKnown() {
+		c.Host = received.Host
 	}
 	wasLive := c.IsLive(now)
 	c.Ended = c.Ended || received.Ended

@@ -95,7 +95,7 @@ func (s *Source) measureAge(now time.Time, offset *atomic.Int64) time.Duration {
 
 // ApplyAnnouncement merges a record from another node.
 func (s *Source) ApplyAnnouncement(now time.Time, received Announcement) {
-	if s.active != nil && received.CompareVersion(&s.record.Record) <= 0 {
+	if s.active != nil && (received.CompareVersion(&s.record.Record) <= 0 || s.mustDeferRecord(now, &received)) {
 		return
 	}
 	if hasChanged := s.record.MergeAnnouncement(now, received); !hasChanged {
@@ -107,7 +107,7 @@ func (s *Source) ApplyAnnouncement(now time.Time, received Announcement) {
 		s.observer.AnnounceRecord(now)
 	}
 	if s.active != nil && s.outranksRecord(now, s.active) {
-		s.startGeneration(now, s.active)
+		s.raiseGeneration(now)
 		return
 	}
 	s.deactivateHost(now)

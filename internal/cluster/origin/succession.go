@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -34,7 +35,14 @@ type Host struct {
 	IsStandby bool
 	// OfferTime is when the host asked to connect.
 	OfferTime time.Time
+	// PreviousID is the ID of the host's earlier connections, or 0 for its first.
+	PreviousID int64
 }
+
+// ID is the same for all connections of one host: the time of its first offer, in Unix microseconds.
+func (h *Host) ID() int64 { return cmp.Or(h.PreviousID, h.OfferTime.UnixMicro()) }
+
+func (h *Host) isReconnection() bool { return h.PreviousID != 0 }
 
 func (h *Host) tokenDigest() TokenDigest {
 	return TokenDigest(binary.BigEndian.Uint64(h.Identity.TokenHash[:]))
@@ -42,23 +50,40 @@ func (h *Host) tokenDigest() TokenDigest {
 
 // AddHost makes host the source, and replaces the previous one on any relay. A standby waits instead, and so does a
 // host whose token was just replaced: two encoders that reconnect by themselves would replace each other without end.
+// A host who reconnects while a later one is sending gets StateReplaced.
 // The caller starts the result's Run. onClose is called by its Close, without Relay.Lock.
 func (s *Source) AddHost(now time.Time, host Host, onClose func()) *Publication {
+	added := &Publication{source: s, host: host, onClose: onClose, lastPollTime: now}
 	if previous := s.findStandby(); previous != nil && host.IsStandby {
-		s.removeHost(now, previous, StateReplaced)
+		if host.isReconnection() && host.ID() < previous.host.ID() {
+			added.finish(StateReplaced)
+			return added
+		}
+		s.removeHost(now, previous, pickFinalState(previous.host.ID() != host.ID()))
 	}
-	added := &Publication{source: s, host: host, onClose: onClose}
 	added.startWaiting(now)
 	s.publications = append(s.publications, added)
+	order := s.record.getHostOrder()
+	isReturning := host.ID() == order.LeaderID || host.ID() == order.SourceID
+	added.hasReplacedToken = !isReturning && s.record.listsReplacedToken(now, &host)
 	switch {
 	case host.IsStandby:
-	case slices.Contains(s.listReplacedTokens(now), host.tokenDigest()) && !s.shouldTakeOver(now, added):
+	case !isReturning && order.isSuperseded(&host) && s.isRegularHostSending(now):
+		s.removeHost(now, added, StateReplaced)
+	case added.hasReplacedToken && !s.shouldTakeOver(now, added):
 		s.relay.Logger.Warn("a replaced host has reconnected, and waits until its successor stops",
 			"show", s.record.Show, "origin", s.record.OriginName)
 	default:
 		s.activateHost(now, added)
 	}
 	return added
+}
+
+func pickFinalState(isReplaced bool) State {
+	if isReplaced {
+		return StateReplaced
+	}
+	return StateInterrupted
 }
 
 func (s *Source) findStandby() *Publication {
@@ -95,13 +120,6 @@ func (s *Source) EvictHosts(now time.Time) {
 	}
 }
 
-func (s *Source) listReplacedTokens(now time.Time) []TokenDigest {
-	if s.record.Host == nil || !s.record.IsLive(now) || now.Sub(s.record.StartTime) > reconnectWindow {
-		return nil
-	}
-	return s.record.Host.ReplacedTokens
-}
-
 // isRegularHostSending reports whether the source is no standby, and sends media as far as this relay knows.
 func (s *Source) isRegularHostSending(now time.Time) bool {
 	return s.record.IsLive(now) && !s.record.Standby && s.measureMediaSilence(now) < maxFrameInterval
@@ -117,28 +135,51 @@ func (s *Source) shouldTakeOver(now time.Time, waiting *Publication) bool {
 		min(waitDuration, s.measureMediaSilence(now)) >= standbyMediaTimeout
 }
 
-// outranksRecord reports whether the active host stays the source although the record has a higher generation. That
-// is so if the record's host has gone or began earlier: its clock was ahead, and the lookup did not find its record.
+// mustDeferRecord reports whether received has to wait for its next announcement. After a pause of this process, the
+// active host's frames have yet to be read or may be old, so they do not tell whether a standby should replace it.
+func (s *Source) mustDeferRecord(now time.Time, received *Announcement) bool {
+	return received.Standby && !s.active.host.IsStandby && s.active.wasRecentlyPaused(now)
+}
+
+// outranksRecord reports whether the active host stays the source although the record has a higher generation.
 func (s *Source) outranksRecord(now time.Time, active *Publication) bool {
-	hasStartedEarlier := s.record.Host != nil && s.record.StartTime.Before(active.startTime)
-	return !s.record.IsLive(now) || (hasStartedEarlier && !active.host.IsStandby)
+	own, other := active.hostRecord.Order, s.record.getHostOrder()
+	switch {
+	case !s.record.IsLive(now):
+		return true
+	case active.host.IsStandby:
+		return false
+	case s.record.Standby:
+		return s.measureAge(now, &s.lastMediaOffset) < maxFrameInterval
+	default:
+		return s.hasRecordStartedBefore(active) ||
+			other.IsResumed && other.SourceID != own.SourceID && other.getSourceRank() < own.getSourceRank()
+	}
+}
+
+// hasRecordStartedBefore reports whether the record's host is certain to precede active: its clock was ahead, and the
+// lookup did not find its record. A delay can only make a record seem to have started later.
+func (s *Source) hasRecordStartedBefore(active *Publication) bool {
+	own := active.hostRecord.Order
+	isArrival := !active.host.isReconnection() && own.SourceID == own.LeaderID
+	return s.record.Host != nil && s.record.StartTime.Before(active.startTime) &&
+		(isArrival || own.SourceID == s.record.Host.Order.SourceID)
+}
+
+// raiseGeneration keeps the active host as the source, above a record that it outranks.
+func (s *Source) raiseGeneration(now time.Time) {
+	raised := *s.active.hostRecord
+	raised.Order.IsResumed = true
+	if other := s.record.getHostOrder(); other.LeaderID != raised.Order.LeaderID && s.hasRecordStartedBefore(s.active) {
+		raised.Order.LeaderRank = max(raised.Order.LeaderRank, other.LeaderRank+1)
+	}
+	s.active.hostRecord = &raised
+	s.startGeneration(now, s.active)
 }
 
 func (s *Source) activateHost(now time.Time, publication *Publication) {
-	host := &publication.host
-	replacedTokens := s.listReplacedTokens(now)
-	// A predecessor with a later offer is meant to return. See deactivateHost.
-	if previous := s.record.Host; previous != nil && previous.Token != 0 && s.isRegularHostSending(now) &&
-		s.record.wasOfferedBefore(host.OfferTime) {
-		replacedTokens = slices.Concat([]TokenDigest{previous.Token}, replacedTokens)
-	}
 	publication.startTime = now
-	publication.hostRecord = &HostRecord{
-		Token:          host.tokenDigest(),
-		TokenIssuedAt:  host.Identity.IssuedAt,
-		OfferLead:      now.Sub(host.OfferTime),
-		ReplacedTokens: replacedTokens[:min(len(replacedTokens), maxReplacedTokens)],
-	}
+	publication.hostRecord = s.makeHostRecord(now, publication)
 	s.startGeneration(now, publication)
 }
 
@@ -176,11 +217,22 @@ func (s *Source) deactivateHost(now time.Time) {
 	case previous == nil:
 	case previous.host.IsStandby:
 		previous.startWaiting(now)
-	case s.record.Standby || s.record.wasOfferedBefore(previous.host.OfferTime):
-		// An origin that was paused can start a generation from the queued frames of an abandoned connection.
-		s.removeHost(now, previous, StateInterrupted)
 	default:
-		s.removeHost(now, previous, StateReplaced)
+		s.removeHost(now, previous, pickFinalState(s.isReplacedByRecord(previous)))
+	}
+}
+
+// isReplacedByRecord reports whether the record's host is a later one than previous. Otherwise previous should return.
+func (s *Source) isReplacedByRecord(previous *Publication) bool {
+	own, other := previous.hostRecord.Order, s.record.getHostOrder()
+	switch {
+	case s.record.Standby:
+		return false
+	case !other.isKnown():
+		// An origin that was paused can start a generation from the queued frames of an abandoned connection.
+		return !s.record.wasOfferedBefore(previous.host.OfferTime)
+	default:
+		return other.SourceID != own.SourceID && other.getSourceRank() >= own.getSourceRank()
 	}
 }
 

@@ -14,6 +14,8 @@ const (
 	pollInterval = 4 * time.Millisecond
 	// maxQueueLength holds a GOP with its audio several times.
 	maxQueueLength = 512
+	// maxReplayAge is below the silence after which a standby takes over.
+	maxReplayAge = time.Second
 )
 
 // renditionQueues carries ffmpeg's output to the publisher. The first queue also has the audio.
@@ -26,17 +28,34 @@ func (r renditionQueues) listSources() (sources []source.Source) {
 	return sources
 }
 
+// measureSilence returns the time since the latest frame, or since startTime if that is later.
+func (r renditionQueues) measureSilence(startTime time.Time) time.Duration {
+	r[0].mutex.Lock()
+	defer r[0].mutex.Unlock()
+	return min(time.Since(startTime), time.Since(r[0].lastAddTime))
+}
+
 // frameQueue is a source.Source that another goroutine fills. It retains the frames since the latest video
 // keyframe, so that a new WHIP connection starts at once.
 type frameQueue struct {
-	mutex     sync.Mutex
-	frames    []*media.Frame
-	readCount int
+	mutex       sync.Mutex
+	frames      []*media.Frame
+	readCount   int
+	lastAddTime time.Time
+	// needsKeyframe is true from when Restart has discarded the frames until the next video keyframe.
+	needsKeyframe bool
 }
 
 func (q *frameQueue) addFrame(frame *media.Frame) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.lastAddTime = time.Now()
+	if frame.Track.IsVideo() {
+		if q.needsKeyframe && !frame.Keyframe {
+			return
+		}
+		q.needsKeyframe = false
+	}
 	if len(q.frames) == maxQueueLength && q.readCount == 0 {
 		// No connection reads the queue. The next one calls Restart, which skips to a keyframe.
 		q.readCount = 1
@@ -49,9 +68,13 @@ func (q *frameQueue) addFrame(frame *media.Frame) {
 }
 
 // Restart continues at the latest video keyframe. Its capture time stays, which keeps the tracks in sync.
-func (q *frameQueue) Restart(time.Time) {
+// The frames of a silent encoder are discarded instead: the origin would take them for a host that has returned.
+func (q *frameQueue) Restart(now time.Time) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if now.Sub(q.lastAddTime) > maxReplayAge {
+		q.frames, q.readCount, q.needsKeyframe = nil, 0, true
+	}
 	for index, frame := range q.frames {
 		if frame.Keyframe && frame.Track.IsVideo() {
 			q.readCount = index

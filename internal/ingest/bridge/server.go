@@ -6,12 +6,15 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/liverelay/liverelay/internal/ingest"
 	"github.com/liverelay/liverelay/internal/webrtc/publisher"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
@@ -22,6 +25,8 @@ const (
 	// overloadDuration is how long the server refuses new shows after one has lacked CPU.
 	overloadDuration  = time.Minute
 	drainPollInterval = 100 * time.Millisecond
+	// minSilentDuration is the time without a frame after which a connection may be half-open.
+	minSilentDuration = 3 * time.Second
 )
 
 var (
@@ -49,10 +54,16 @@ type Server struct {
 	failures, overloads prometheus.Counter
 
 	mutex sync.Mutex
-	// shows holds the function that stops each show's connection.
-	shows            map[feedID]*context.CancelCauseFunc
+	// shows holds each feed's connections, oldest first. The origin decides which of them plays.
+	shows            map[feedID][]*feedConnection
 	lastOverloadTime time.Time
 	isDraining       bool
+}
+
+// feedConnection is an accepted connection of an encoder.
+type feedConnection struct {
+	stop           context.CancelCauseFunc
+	measureSilence func() time.Duration
 }
 
 // hostConnection is a host that has sent its stream key and awaits the answer.
@@ -68,7 +79,7 @@ func NewServer(options Options) *Server {
 	if options.Renditions == nil {
 		options.Renditions = defaultRenditions
 	}
-	s := &Server{options: options, shows: map[feedID]*context.CancelCauseFunc{}}
+	s := &Server{options: options, shows: map[feedID][]*feedConnection{}}
 	metrics := promauto.With(options.Registerer)
 	s.refusals = metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "liverelay_ingest_refusals_total", Help: "Hosts that were refused.",
@@ -90,7 +101,15 @@ func NewServer(options Options) *Server {
 func (s *Server) countShows() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.shows)
+	return s.countConnections()
+}
+
+// countConnections requires the mutex.
+func (s *Server) countConnections() (count int) {
+	for _, connections := range s.shows {
+		count += len(connections)
+	}
+	return count
 }
 
 // CheckReadiness returns an error while the server would refuse a new show.
@@ -105,7 +124,7 @@ func (s *Server) checkCapacity() error {
 	switch {
 	case s.isDraining:
 		return errDraining
-	case len(s.shows) >= s.options.MaxShowCount:
+	case s.countConnections() >= s.options.MaxShowCount:
 		return errFull
 	case len(s.shows) > 0 && time.Since(s.lastOverloadTime) < overloadDuration:
 		return errOverloaded
@@ -155,6 +174,8 @@ func (s *Server) serveHost(ctx context.Context, streamKey string, host hostConne
 		endpointURL += "?standby=true"
 	}
 	queues := make(renditionQueues, len(s.options.Renditions))
+	startTime := time.Now()
+	connection := &feedConnection{stop, func() time.Duration { return queues.measureSilence(startTime) }}
 	accepted := make(chan struct{})
 	tasks.Go(func() {
 		stop(publisher.Publish(ctx, publisher.Options{
@@ -168,7 +189,7 @@ func (s *Server) serveHost(ctx context.Context, streamKey string, host hostConne
 	select {
 	case <-accepted:
 		endHandshake()
-		err = s.addShow(feed, &stop)
+		err = s.addShow(feed, connection)
 	case <-ctx.Done():
 		err = context.Cause(ctx)
 	case <-time.After(hostTimeout):
@@ -178,7 +199,7 @@ func (s *Server) serveHost(ctx context.Context, streamKey string, host hostConne
 		s.refuseHost(host, logger, err)
 		return
 	}
-	defer s.removeShow(feed, &stop)
+	defer s.removeShow(feed, connection)
 
 	logger.Info("host connected")
 	stop(transcode(ctx, transcodeOptions{
@@ -187,12 +208,17 @@ func (s *Server) serveHost(ctx context.Context, streamKey string, host hostConne
 		onOverload: func(effortIndex int) { s.recordOverload(logger, effortIndex) },
 	}, host, queues))
 	err = context.Cause(ctx)
-	if errors.Is(err, context.Canceled) || errors.Is(err, errReplaced) {
+	if errors.Is(err, context.Canceled) || errors.Is(err, errReplaced) || isReplacedAtOrigin(err) {
 		logger.Info("host disconnected")
 		return
 	}
 	s.failures.Inc()
 	logger.Warn("host disconnected", "error", err)
+}
+
+func isReplacedAtOrigin(err error) bool {
+	status, hasStatus := errors.AsType[*signaling.StatusError](err)
+	return hasStatus && strings.HasSuffix(status.Message, ingest.ErrReplaced.Error())
 }
 
 // refusalKind is a metric's label.
@@ -229,23 +255,33 @@ func (s *Server) refuseHost(host hostConnection, logger *slog.Logger, reason err
 	host.refuse(reason)
 }
 
-// addShow lets a host that reconnects take the slot of its half-open connection.
-func (s *Server) addShow(feed feedID, stop *context.CancelCauseFunc) error {
+// addShow admits a second connection of a feed even without capacity, because the first may be half-open or about to be
+// replaced. A further one then takes the slot of a silent connection, or else of the latest, which waits at the origin.
+func (s *Server) addShow(feed feedID, added *feedConnection) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if stopPrevious := s.shows[feed]; stopPrevious != nil {
-		(*stopPrevious)(errReplaced)
-	} else if err := s.checkCapacity(); err != nil {
+	connections := s.shows[feed]
+	switch err := s.checkCapacity(); {
+	case err == nil || len(connections) == 1:
+	case len(connections) == 0:
 		return err
+	default:
+		index := slices.IndexFunc(connections, func(c *feedConnection) bool { return c.measureSilence() >= minSilentDuration })
+		if index < 0 {
+			index = len(connections) - 1
+		}
+		connections[index].stop(errReplaced)
+		connections = slices.Delete(connections, index, index+1)
 	}
-	s.shows[feed] = stop
+	s.shows[feed] = append(connections, added)
 	return nil
 }
 
-func (s *Server) removeShow(feed feedID, stop *context.CancelCauseFunc) {
+func (s *Server) removeShow(feed feedID, removed *feedConnection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.shows[feed] == stop {
+	s.shows[feed] = slices.DeleteFunc(s.shows[feed], func(c *feedConnection) bool { return c == removed })
+	if len(s.shows[feed]) == 0 {
 		delete(s.shows, feed)
 	}
 }

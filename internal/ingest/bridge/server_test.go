@@ -2,7 +2,6 @@ package bridge
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,15 +17,15 @@ func TestOverloadedServerIsNotReady(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var log bytes.Buffer
 		server := NewServer(Options{MaxShowCount: 4})
-		stop := context.CancelCauseFunc(func(error) {})
-		requireNoError(t, server.addShow(feedID{show: "first"}, &stop))
+		connection := &feedConnection{}
+		requireNoError(t, server.addShow(feedID{show: "first"}, connection))
 		server.recordOverload(slog.New(slog.NewTextHandler(&log, nil)), 1)
-		for _, err := range []error{server.CheckReadiness(), server.addShow(feedID{show: "second"}, &stop)} {
+		for _, err := range []error{server.CheckReadiness(), server.addShow(feedID{show: "second"}, connection)} {
 			if !errors.Is(err, errOverloaded) || !strings.Contains(log.String(), "slower than real time") {
 				t.Errorf("err = %v with the log %q, expected errOverloaded and a warning", err, &log)
 			}
 		}
-		requireNoError(t, server.addShow(feedID{show: "first"}, &stop))
+		requireNoError(t, server.addShow(feedID{show: "first"}, connection))
 		time.Sleep(overloadDuration)
 		requireNoError(t, server.CheckReadiness())
 	})

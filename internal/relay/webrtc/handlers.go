@@ -17,6 +17,9 @@ var (
 	errNoCapacity = &rpc.Error{
 		Status: http.StatusServiceUnavailable, Message: "the relay has no capacity for the session",
 	}
+	errSharedOrigin = &rpc.Error{
+		Status: http.StatusServiceUnavailable, Message: "the show's host and its standby would share the relay",
+	}
 	errShowEnded  = &rpc.Error{Status: http.StatusGone, Message: "the show has ended"}
 	errPinnedPath = &rpc.Error{
 		Status: http.StatusUnprocessableEntity, Message: "a session that joined with a pass has one path: join again",
@@ -51,6 +54,9 @@ func toRPCError(status control.Status) error {
 func (s *Server) createSession(
 	ctx context.Context, request signaling.CreateSessionRequest,
 ) (signaling.SessionState, error) {
+	if request.IsExclusive && s.hosts.hasSession(hostKey{request.Show, !request.Standby}) {
+		return signaling.SessionState{}, errSharedOrigin
+	}
 	status := s.admitSession(toSessionKind(request.Protocol), request.Show, &request.Identity)
 	if err := toRPCError(status); err != nil {
 		return signaling.SessionState{}, err
@@ -71,7 +77,7 @@ func (s *Server) createSession(
 }
 
 func (s *session) describeState() signaling.SessionState {
-	return signaling.SessionState{Key: s.key, Local: signaling.Transport{
+	return signaling.SessionState{Key: s.key, HostID: s.hostID, Local: signaling.Transport{
 		Credentials: s.local, Fingerprint: s.server.fingerprint, Addresses: s.server.options.MediaAddresses,
 	}}
 }

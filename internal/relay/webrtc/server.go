@@ -41,6 +41,7 @@ type Server struct {
 	fingerprint peer.Fingerprint
 	pool        *peer.Pool
 	routes      routeTable
+	hosts       hostCounter
 	counters    metric.CounterSet[statistics]
 
 	regionalCertificates signaling.RegionalCertificates

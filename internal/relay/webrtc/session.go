@@ -50,6 +50,8 @@ type session struct {
 	receiver     *rtpmedia.Receiver // Only for WHIP.
 	host         *ingest.Host       // Only for WHIP.
 	hostWarnings *hostWarningState  // Only for WHIP.
+	hostID       int64              // Only for WHIP.
+	hostKey      hostKey            // Only for WHIP.
 
 	nextReportTime time.Time
 	reportedTotals metric.ReportedTotals
@@ -106,10 +108,14 @@ func (s *Server) openSession(
 }
 
 func (s *session) startReceiving(now time.Time, request *signaling.CreateSessionRequest) *rtpmedia.Receiver {
+	host := origin.Host{Identity: request.Identity, IsStandby: request.Standby, OfferTime: now, PreviousID: request.HostID}
+	s.hostID, s.hostKey = host.ID(), hostKey{s.Show, request.Standby}
+	s.server.hosts.addCount(s.hostKey, 1)
+	s.Expiry = time.Time{} // The session lifetime applies to viewers.
 	s.host = ingest.NewHost(ingest.Options{
 		Cascade:  s.server.group.Cascade,
 		Show:     s.Show,
-		Host:     origin.Host{Identity: request.Identity, IsStandby: request.Standby, OfferTime: now},
+		Host:     host,
 		PostTask: s.PostTask,
 	})
 	s.receiver = rtpmedia.NewHostReceiver(now, request.Parameters, s.host)
@@ -231,6 +237,7 @@ func (s *session) Release(now time.Time, status control.Status) {
 	s.server.routes.removeKey(s)
 	if s.Kind == shard.KindWHIP {
 		s.host.Close()
+		s.server.hosts.addCount(s.hostKey, -1)
 	}
 }
 

@@ -42,7 +42,7 @@ var (
 type Options struct {
 	// URL is the endpoint of any WHIP server, and Token its bearer token.
 	URL, Token string
-	// HTTPClient is http.DefaultClient if nil.
+	// HTTPClient is optional. Without it, each request has a connection of its own.
 	HTTPClient *http.Client
 	// Sources has one entry per simulcast layer. Audio comes from the first. Each connection restarts
 	// them, so only one Client at a time may be polled.
@@ -75,9 +75,10 @@ type Client struct {
 	session        *signaling.Session
 	layers         *layerSet
 	silenceTimeout time.Duration
-	// silenceDeadline is zero while no packet awaits an answer.
-	silenceDeadline time.Time
-	err             error
+	silence        silenceDetector
+	// nextPollTime is the deadline that Poll has returned last.
+	nextPollTime time.Time
+	err          error
 }
 
 // Connect posts the offer. The sources start once polling has completed the handshake. A refusal wraps
@@ -128,32 +129,40 @@ func buildOffer(options Options) rtpmedia.Parameters {
 
 // HandleDatagram implements udpio.Machine.
 func (c *Client) HandleDatagram(now time.Time, path udpio.Path, datagram []byte) {
-	c.silenceDeadline = time.Time{}
+	feedbackCount := c.GetStatistics().FeedbackCount
 	c.Peer.HandleDatagram(now, path, datagram)
+	if !c.hasStarted() || c.GetStatistics().FeedbackCount > feedbackCount {
+		c.silence.recordAnswer()
+	} else {
+		c.silence.recordInput()
+	}
 }
 
 // Poll implements udpio.Machine.
 func (c *Client) Poll(now time.Time, output udpio.Output) time.Time {
-	if !c.silenceDeadline.IsZero() && !now.Before(c.silenceDeadline) && c.Err() == nil {
+	if c.silence.hasExpired(now, c.nextPollTime) && c.Err() == nil {
 		c.err = ErrOriginSilent
 		c.Close(now, output)
 	}
 	packetCount := c.GetStatistics().PacketCount
 	deadline := c.Peer.Poll(now, output)
+	if c.IsConnected() && packetCount == 0 {
+		c.silence.recordAnswer() // The handshake's deadline must not expire before a late start.
+	}
 	switch {
 	case c.Err() != nil:
 		return time.Time{}
-	case !c.silenceDeadline.IsZero():
 	case !c.IsConnected():
-		c.silenceDeadline = now.Add(max(handshakeSilenceTimeout, c.silenceTimeout))
+		c.silence.recordSend(now, max(handshakeSilenceTimeout, c.silenceTimeout))
 	case c.silenceTimeout > 0 && c.GetStatistics().PacketCount > packetCount:
-		c.silenceDeadline = now.Add(c.silenceTimeout)
+		c.silence.recordSend(now, c.silenceTimeout)
 	}
-	if c.IsConnected() && packetCount == 0 {
-		c.silenceDeadline = time.Time{} // The handshake's deadline must not expire before a late start.
-	}
-	return transport.PickEarlier(deadline, c.silenceDeadline)
+	c.nextPollTime = transport.PickEarlier(deadline, c.silence.deadline)
+	return c.nextPollTime
 }
+
+// hasStarted reports whether the connection has sent media.
+func (c *Client) hasStarted() bool { return c.GetStatistics().PacketCount > 0 }
 
 // Err returns why the connection ended, or nil.
 func (c *Client) Err() error { return cmp.Or(c.err, c.Peer.Err()) }

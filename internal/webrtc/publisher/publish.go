@@ -36,17 +36,23 @@ func Publish(ctx context.Context, options Options) error {
 	defer deletions.Wait()
 	var retryDelay time.Duration
 	var handshakeErr error
+	var earlier reconnection
+	endpointURL := options.URL
 	for hasSignaled, hasPublished := false, false; ; {
 		startTime := time.Now()
+		options.URL = earlier.buildURL(endpointURL)
 		client, err := runConnection(ctx, options)
 		if client != nil {
 			hasSignaled = true
 			options.admission = cmp.Or(client.session.Admission, options.admission)
 			hasPublished = hasPublished || len(client.layers.layers) > 0
+			isClosedByOrigin := errors.Is(err, peer.ErrClosedByRemote)
+			earlier.recordSession(client, time.Since(startTime) >= stableDuration, !isClosedByOrigin)
 			deletion := make(chan error, 1)
 			deletions.Go(func() { deletion <- deleteSession(ctx, client, options.Logger) })
-			if reason := waitForEndReason(deletion, err); reason != nil {
-				err = reason
+			// With the reconnect parameter, the gateway asks a silent origin for the reason.
+			if isClosedByOrigin || earlier.value == "" {
+				err = cmp.Or(waitForEndReason(deletion, err), err)
 			}
 		}
 		if hasPublished {

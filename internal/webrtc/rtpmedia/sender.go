@@ -39,6 +39,8 @@ type SenderStatistics struct {
 	// SkipCount counts jumps to a newer keyframe, and SwitchCount changes of the rendition.
 	SkipCount, SwitchCount           uint64
 	NACKCount, RepairCount, PLICount uint64
+	// FeedbackCount counts transport-cc messages.
+	FeedbackCount uint64
 	// ReportedLossCount is the cumulative video loss in the peer's latest receiver report.
 	ReportedLossCount uint64
 	// OversizedAudioCount counts Opus packets that were dropped because they exceed a datagram.

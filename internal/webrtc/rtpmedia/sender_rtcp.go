@@ -22,6 +22,7 @@ func (s *Sender) HandleRTCP(wallTime time.Time, compound []byte) {
 			}
 		case isTransportFeedback && packet.count == rtcp.FormatTCC:
 			if feedback, ok := parseTransportFeedback(information); ok {
+				s.statistics.FeedbackCount++
 				s.restartAfterOutage(now)
 				s.congestion.handleFeedback(now, feedback, requestRepair)
 			}

@@ -23,6 +23,13 @@ const requestTimeout = 15 * time.Second
 // although its token has expired since.
 const AdmissionHeader = "Liverelay-Admission"
 
+// ReconnectHeader carries an opaque value in the answer to a WHIP offer. A host that has sent media in that session puts
+// the value into ReconnectParameter of its next offers, so that it does not count as a later host.
+const (
+	ReconnectHeader    = "Liverelay-Reconnect"
+	ReconnectParameter = "reconnect"
+)
+
 // AdmissionLifetime is how long an admission lasts without a renewal. Every revocation is enforced for longer, and a
 // revoked host gets no renewal, so it cannot return when its revocation expires.
 const AdmissionLifetime = time.Hour
@@ -70,6 +77,8 @@ type Session struct {
 	URL string
 	// Admission is the value of AdmissionHeader, or empty.
 	Admission string
+	// Reconnect is the value of ReconnectHeader, or empty.
+	Reconnect string
 	options   ClientOptions
 }
 
@@ -96,6 +105,7 @@ func Connect(ctx context.Context, options ClientOptions) (session *Session, err 
 		return nil, fmt.Errorf("%s response: %w", options.Protocol, err)
 	}
 	session.URL, session.Admission = location.String(), response.Header.Get(AdmissionHeader)
+	session.Reconnect = response.Header.Get(ReconnectHeader)
 	answer, err := parseAnswer(body, options.Protocol, options.Parameters)
 	if err != nil {
 		return nil, fmt.Errorf("%s answer: %w", options.Protocol, err)

@@ -29,6 +29,10 @@ type CreateSessionRequest struct {
 	Identity auth.Identity
 	// Standby marks a WHIP feed that viewers get only while the show has no other.
 	Standby bool
+	// HostID is the SessionState.HostID of a host's earlier session, or 0 for a new host.
+	HostID int64 `json:",omitempty"`
+	// IsExclusive makes a relay refuse a regular host while it has the show's standby, and the reverse.
+	IsExclusive bool `json:",omitempty"`
 	Negotiation
 }
 
@@ -39,6 +43,8 @@ type SessionState struct {
 	Local Transport
 	// IsRestarted is true if an update has changed the ICE credentials.
 	IsRestarted bool
+	// HostID keeps a host's rank among the show's hosts in its later sessions. It is 0 for a viewer.
+	HostID int64 `json:",omitempty"`
 }
 
 // FormatETag returns the entity tag of the ICE session in which the relay has the credentials local.

@@ -1,0 +1,117 @@
+package origin
+
+import (
+	"slices"
+	"time"
+)
+
+// HostOrder orders a show's hosts. It passes from each generation to the next, so a reconnection, a standby or a delayed
+// message does not change it. It is zero if the record has passed through a node that predates it.
+//
+// The leader is the latest regular host. Any other source is a substitute, which plays until the leader returns.
+type HostOrder struct {
+	// SourceID and LeaderID are values of Host.ID.
+	SourceID    int64       `json:"source"`
+	LeaderID    int64       `json:"leader,omitempty"`
+	LeaderToken TokenDigest `json:"token,omitempty"`
+	// LeaderRank is LeaderID, or more if an earlier leader's clock was ahead.
+	LeaderRank int64 `json:"rank,omitempty"`
+	// ReplacementAgeMillis is the time from the latest addition to ReplacedTokens until the source's start.
+	ReplacementAgeMillis int64 `json:"age_ms,omitempty"`
+	// IsResumed is false if the generation began with its host's first connection.
+	IsResumed bool `json:"resumed,omitempty"`
+}
+
+func (o HostOrder) isKnown() bool { return o.SourceID != 0 }
+
+func (o HostOrder) getSourceRank() int64 {
+	if o.SourceID == o.LeaderID {
+		return o.LeaderRank
+	}
+	return o.LeaderRank - 1
+}
+
+func (r *Record) getHostOrder() HostOrder {
+	if r.Host == nil {
+		return HostOrder{}
+	}
+	return r.Host.Order
+}
+
+// isSuperseded reports whether host is reconnecting, and another has become the leader since its first connection.
+func (o HostOrder) isSuperseded(host *Host) bool {
+	return host.isReconnection() && host.ID() != o.LeaderID && host.ID() < o.LeaderRank
+}
+
+func (c *CachedRecord) measureReplacementAge(now time.Time) time.Duration {
+	return now.Sub(c.StartTime) + time.Duration(c.getHostOrder().ReplacementAgeMillis)*time.Millisecond
+}
+
+// listsReplacedToken reports whether host must wait for the host that has replaced its token. A host who began to wait
+// within reconnectWindow also waits after each reconnection.
+func (c *CachedRecord) listsReplacedToken(now time.Time, host *Host) bool {
+	return c.Host != nil && slices.Contains(c.Host.ReplacedTokens, host.tokenDigest()) &&
+		(host.isReconnection() || c.measureReplacementAge(now) <= reconnectWindow)
+}
+
+// makeHostRecord returns the HostRecord with which publication follows the present record.
+func (s *Source) makeHostRecord(now time.Time, publication *Publication) *HostRecord {
+	host, previous := &publication.host, s.record.getHostOrder()
+	next := &HostRecord{
+		Token: host.tokenDigest(), TokenIssuedAt: host.Identity.IssuedAt, OfferLead: now.Sub(host.OfferTime), Order: previous,
+	}
+	next.Order.SourceID = host.ID()
+	// A host with the leader's token may be the leader's own encoder, unless both have been sending.
+	isOtherEncoder := next.Token != previous.LeaderToken || now.Sub(publication.waitStartTime) > 2*maxFrameInterval
+	isSubstitute := host.IsStandby || previous.isSuperseded(host) ||
+		host.ID() != previous.LeaderID && host.ID() == previous.SourceID ||
+		publication.hasReplacedToken && previous.LeaderID != 0 && isOtherEncoder
+	next.Order.IsResumed = isSubstitute || host.isReconnection()
+	if s.record.Host != nil {
+		next.ReplacedTokens = s.record.Host.ReplacedTokens
+		next.Order.ReplacementAgeMillis = s.record.measureReplacementAge(now).Milliseconds()
+	}
+	if isSubstitute {
+		return next
+	}
+	// A predecessor with a later offer is meant to return. Its age alone may be the delay of its announcement.
+	isEarlierOffer := s.record.Host != nil && !s.record.wasOfferedBefore(host.OfferTime) &&
+		(!previous.isKnown() || host.ID() < previous.LeaderID)
+	if !isEarlierOffer {
+		s.addReplacedTokens(now, next)
+	}
+	if host.ID() != previous.LeaderID {
+		next.Order.LeaderRank = host.ID()
+		if !isEarlierOffer {
+			next.Order.LeaderRank = max(host.ID(), previous.LeaderRank+1)
+		}
+	}
+	next.Order.LeaderID, next.Order.LeaderToken = host.ID(), next.Token
+	return next
+}
+
+// addReplacedTokens lists the tokens that next replaces. A silent host counts, because it may only be cut off. The
+// token of next itself counts only if another connection sends with it.
+func (s *Source) addReplacedTokens(now time.Time, next *HostRecord) {
+	previous := s.record.Host
+	if previous == nil || !s.record.IsLive(now) || previous.Order.SourceID == next.Order.SourceID {
+		return
+	}
+	var tokens []TokenDigest
+	if !s.record.Standby && (previous.Token != next.Token || s.isRegularHostSending(now)) {
+		tokens = append(tokens, previous.Token)
+	}
+	if previous.Order.LeaderID != next.Order.SourceID && previous.Order.LeaderToken != next.Token {
+		tokens = append(tokens, previous.Order.LeaderToken)
+	}
+	tokens = slices.DeleteFunc(slices.Compact(tokens), func(token TokenDigest) bool { return token == 0 })
+	if len(tokens) == 0 {
+		return
+	}
+	for _, token := range previous.ReplacedTokens {
+		if s.record.measureReplacementAge(now) <= reconnectWindow && !slices.Contains(tokens, token) {
+			tokens = append(tokens, token)
+		}
+	}
+	next.ReplacedTokens, next.Order.ReplacementAgeMillis = tokens[:min(len(tokens), maxReplacedTokens)], 0
+}
