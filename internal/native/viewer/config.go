@@ -15,7 +15,8 @@ import (
 // Config describes one viewer of one show. Callbacks run inside the Engine's methods. They may call
 // Leave, Err and GetStatistics, and no other method.
 type Config struct {
-	// Regions lists each region's entry addresses, the home region first. The Engine only reads it.
+	// Regions lists each region's entry addresses, the home region first. The Engine only reads it. A region has no
+	// address until one of its names has resolved.
 	Regions [][]netip.AddrPort
 	// KeepEntryOrder starts at each region's first entry instead of a random one.
 	KeepEntryOrder bool
@@ -56,8 +57,8 @@ type Config struct {
 
 func (c *Config) validate() error {
 	switch {
-	case len(c.Regions) == 0 || len(c.Regions[0])+len(c.Pass.ListAddresses()) == 0:
-		return errors.New("the home region has no entry address")
+	case len(c.Regions) == 0:
+		return errors.New("no region is configured")
 	case c.Trust == nil:
 		return errors.New("no root key is configured")
 	case len(c.Token) > ids.MaxTokenSize:

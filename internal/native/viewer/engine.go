@@ -276,15 +276,8 @@ func (e *Engine) NotifyNetworkChange(now time.Time, link uint32) {
 // must keep its index.
 func (e *Engine) SetRegions(regions [][]netip.AddrPort) {
 	e.config.Regions = regions
-	j := e.join
-	if j == nil {
-		return
-	}
-	first := j.targets[0]
-	j.addEntries()
-	// All earlier targets are in a family that has failed.
-	if j.targets[0] != first && j.silentCount > 0 {
-		j.rewindTargets(e.startTime)
+	if e.join != nil {
+		e.join.handleNewEntries()
 	}
 }
 

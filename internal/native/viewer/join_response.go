@@ -10,16 +10,11 @@ import (
 	"github.com/liverelay/liverelay/internal/transport"
 )
 
-const (
-	// maxImmediateRetries is how many refusals in a row are followed to an alternate without waiting.
-	maxImmediateRetries = 2
-	// maxUntrustedCount failed certificates stop a viewer. One is not enough, because
-	// a stale entry address may belong to another deployment.
-	maxUntrustedCount = 8
-)
+// maxImmediateRetries is how many refusals in a row are followed to an alternate without waiting.
+const maxImmediateRetries = 2
 
 func (j *join) handleResponse(now time.Time, t *transaction, response *control.Response) {
-	if t.region != j.preferredRegion() {
+	if t.region != j.preferredRegion {
 		if j.otherRegionTime.IsZero() {
 			j.otherRegionTime = now.Add(otherRegionDelay)
 		}
@@ -79,6 +74,7 @@ func (j *join) handleFlight(now time.Time, t *transaction, response *control.Res
 		return
 	}
 	j.recordAnswer(now, t)
+	j.untrusted = untrustedRelays{}
 	j.abandonPending(now)
 	j.abandonRequests(now)
 	hello := control.Hello{
@@ -92,22 +88,6 @@ func (j *join) handleFlight(now time.Time, t *transaction, response *control.Res
 	c.startCheck(now, true)
 	e.events.emit(now, EventHandshake, c.subject)
 	e.handleEarlyPackets(now, t)
-}
-
-// handleUntrusted ends the attempt t, whose certificate failed with err.
-func (j *join) handleUntrusted(now time.Time, t *transaction, err error) {
-	e := j.engine
-	e.transactions.remove(now, func(other *transaction) bool { return other == t })
-	if j.untrustedCount == 0 {
-		j.untrustedTime = now
-	}
-	j.untrustedCount++
-	e.events.emit(now, EventUntrusted, t.subject)
-	// A draining relay may still serve the viewer.
-	isPlaying := e.current != nil && e.stalls.stall == nil
-	if j.untrustedCount >= maxUntrustedCount && now.Sub(j.untrustedTime) >= e.config.TrustRefreshTimeout && !isPlaying {
-		e.stop(err)
-	}
 }
 
 // handleAdmissionStatus handles an error response to the check that carries the pending connection's token.
@@ -149,6 +129,7 @@ func (j *join) handleRefusal(now time.Time, t *transaction, response *control.Re
 	case isFinal:
 		e.stop(StatusError{response.Status})
 	default:
+		j.untrusted.recordRefusal(now, t.subject.Path.Remote, response.Status)
 		j.followAlternates(now, target{address: t.subject.Path.Remote, region: t.region}, response)
 	}
 }
@@ -160,26 +141,51 @@ func (j *join) followAlternates(now time.Time, relay target, refusal *control.Re
 	slices.SortStableFunc(refusal.Alternates, func(a, b control.Relay) int {
 		return j.refusals.retryTime(a).Compare(j.refusals.retryTime(b))
 	})
-	// The refusing relay is known to be alive, so it precedes the untested entries.
-	j.targets = appendTarget(appendRelays(nil, refusal.Alternates, relay.region, relay.address), relay)
+	isFull := refusal.Status == control.StatusRetryAfter
+	j.preferredRegion = relay.region
+	j.targets = appendRelays(nil, refusal.Alternates, relay.region, relay.address)
+	if !isFull {
+		j.targets = appendTarget(j.targets, relay) // It is alive and may have capacity, unlike an untested entry.
+	}
 	j.addEntries()
+	if pass := j.engine.config.Pass; pass != nil && relay.region == 0 {
+		j.targets = appendRelays(j.targets, pass.Relays, relay.region, relay.address)
+	}
+	if isFull {
+		j.targets = j.engine.directory.demoteFailedFamilies(append(slices.DeleteFunc(j.targets, relay.hasSameAddress), relay))
+	}
 	j.targetIndex = 0
 	j.attemptTime = now
 	j.redirectCount = min(j.redirectCount, math.MaxUint8-1) + 1
 	j.retryCount++
 
-	isFull := refusal.Status == control.StatusRetryAfter
-	mustWait := j.retryCount > maxImmediateRetries || (isFull && len(refusal.Alternates) == 0)
+	// A relay names no alternate if its region is full, or if it reaches no other node. One more attempt tells which.
+	hasNoAlternate := isFull && len(refusal.Alternates) == 0
+	mustWait := j.retryCount > maxImmediateRetries || hasNoAlternate && j.hasSkippedRetryAfter
 	if !mustWait && !isFull {
 		return
 	}
+	j.hasSkippedRetryAfter = j.hasSkippedRetryAfter || hasNoAlternate
 	retryTime := j.refusals.record(now, relay.address, refusal)
 	next := j.targets[0].address
-	if mustWait {
+	switch {
+	case mustWait:
 		j.attemptTime = retryTime
-		j.retryCount = 0
-	} else if j.refusals.isRefused(now, next) {
+	case j.refusals.isRefused(now, next):
 		j.attemptTime = transport.PickEarlier(retryTime, j.refusals[next])
-		j.retryCount = 0
+	default:
+		return
 	}
+	j.retryCount = 0
+	j.promoteLeastRecentTarget()
+}
+
+// promoteLeastRecentTarget moves the target with the earliest last attempt to the front. Relays that refuse, and name
+// only each other, then cannot keep the join from the other entries.
+func (j *join) promoteLeastRecentTarget() {
+	oldest := slices.MinFunc(j.targets, func(a, b target) int {
+		return j.attemptTimes[a.address].Compare(j.attemptTimes[b.address])
+	})
+	j.targets = slices.Insert(slices.DeleteFunc(j.targets, oldest.hasSameAddress), 0, oldest)
+	j.targets = j.engine.directory.demoteFailedFamilies(j.targets)
 }

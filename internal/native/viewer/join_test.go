@@ -85,8 +85,8 @@ func TestJoinWaitsForRetryAfter(t *testing.T) {
 		relay.isFull = true
 	}
 	s.runFor(3 * modelRetryAfter)
-	if count := len(s.listEvents(EventAttemptStarted, control.KindJoin)); count != 3 {
-		s.failf("started %d attempts in 3 retry-after periods", count)
+	if count := len(s.listEvents(EventAttemptStarted, control.KindJoin)); count != 4 {
+		s.failf("started %d attempts in 3 retry-after periods, expected 2 in the first and 1 in each other", count)
 	}
 	s.relays[3].isFull = false
 	s.runFor(2 * modelRetryAfter)

@@ -43,7 +43,7 @@ func (r *recovery) keepOptionalMoveInRegion(now time.Time) {
 		return
 	}
 	r.otherRegionTime = time.Time{}
-	if e := r.engine; e.join != nil && e.join.preferredRegion() != e.directory.region {
+	if e := r.engine; e.join != nil && e.join.preferredRegion != e.directory.region {
 		e.endJoin(now)
 	}
 }

@@ -24,7 +24,7 @@ func (e *Engine) ShowState() control.ShowState {
 	report := e.stateReport
 	hasNoHost := report.state == control.ShowStateNotStarted || report.state == control.ShowStateEnded
 	switch stall := e.stalls.stall; {
-	case stall == nil && e.hasHadFrames():
+	case e.IsReceivingFrames():
 		return control.ShowStateLive
 	case hasNoHost && report.receiveTime.After(e.playout.FrameTime()):
 		return report.state
@@ -36,6 +36,9 @@ func (e *Engine) ShowState() control.ShowState {
 		return control.ShowStateHostReconnecting
 	}
 }
+
+// IsReceivingFrames reports whether a frame has arrived, and no EventStalled has followed the latest.
+func (e *Engine) IsReceivingFrames() bool { return e.stalls.stall == nil && e.hasHadFrames() }
 
 func (e *Engine) hasHadFrames() bool { return e.playout.FrameTime().After(e.startTime) }
 
