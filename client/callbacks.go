@@ -26,21 +26,24 @@ func (v *Viewer) handleEvent(ctx context.Context, source viewer.Event) {
 	case source.Kind == viewer.EventAnswered && source.Request != control.KindProbe:
 		event.Kind, event.Reason, event.RetryAfter = EventRefusal, source.Status.String(), source.RetryAfter
 	case source.Kind == viewer.EventTokenExpired:
-		expired, delay := v.token, refreshInterval-source.Time.Sub(v.tokenTime).Abs()
-		v.goroutines.Go(func() { v.refreshToken(ctx, expired, delay) })
+		v.tokenRefresh.isNeeded = true
 		return
 	case source.Kind == viewer.EventUntrusted:
 		v.startBootstrapRefresh(ctx, source.Time)
 		return
-	case source.Kind == viewer.EventStalled:
-		event = Event{Kind: EventStall}
-	case source.Kind == viewer.EventStallEnded:
-		event = Event{Kind: EventStallEnd}
-		v.lookupTime = time.Time{}
+	case source.Kind == viewer.EventStalled && !v.isStalled:
+		event, v.isStalled = Event{Kind: EventStall}, true
 	default:
 		return
 	}
 	v.emitEvent(event)
+}
+
+func (v *Viewer) publishStallEnd() {
+	if v.isStalled && !v.isPreparing && v.engine.IsReceivingFrames() {
+		v.isStalled, v.lookupTime = false, time.Time{}
+		v.emitEvent(Event{Kind: EventStallEnd})
+	}
 }
 
 func (v *Viewer) emitEvent(event Event) {

@@ -29,7 +29,8 @@ type Options struct {
 	// A pass that has expired or is wrong in any way costs nothing: the Viewer joins with Token alone.
 	Pass []byte
 	// RefreshToken returns a new token when a join is refused because Token has expired. It runs on its own
-	// goroutine, and is called again a second after an error. If it is nil, Run returns ErrTokenExpired.
+	// goroutine, one call at a time, and is called again a second after an error. ctx ends at a Pause, at a change of
+	// network, or after 10 s, which double after each timeout. If it is nil, Run returns ErrTokenExpired.
 	RefreshToken func(ctx context.Context) (string, error)
 	// RefreshBootstrap returns the current bootstrap document when a relay's certificate does not match
 	// Bootstrap, as after a rotation of the root key. It runs on its own goroutine, at most once a second. If it

@@ -123,11 +123,19 @@ func (v *Viewer) carryOverStatistics() {
 // stopEngine tells the relay and silences the audio.
 func (v *Viewer) stopEngine() {
 	v.audio.output.Store(&playout.AudioOutput{})
+	v.tokenRefresh.isNeeded = false
+	v.tokenRefresh.cancelCall()
 	if v.engine != nil {
 		v.engine.Leave(time.Now(), v.socket.Load())
 		v.socket.Load().Flush()
 		v.engine = nil
 	}
+}
+
+// isEngineObsolete reports whether a call of Pause or Prepare is about to stop the engine. The app may have replaced
+// its decoder since, so it gets none of the frames that are still due.
+func (v *Viewer) isEngineObsolete() bool {
+	return v.needsLeave.Load() || v.needsPreparation.Load() && !v.isPreparing
 }
 
 // configurePlayback connects a new engine to the app.
@@ -137,12 +145,18 @@ func (v *Viewer) configurePlayback(config *viewer.Config) {
 	config.Audio = v.audio.output.Load()
 	if onFrame := v.options.OnFrame; onFrame != nil {
 		config.OnFrame = func(now time.Time, frame *media.Frame) {
+			if v.isEngineObsolete() {
+				return
+			}
 			onFrame(convertFrame(frame))
 			v.fireCues(frame, now)
 		}
 		return
 	}
 	config.OnVideo = func(_ time.Time, frame playout.VideoFrame) {
+		if v.isEngineObsolete() {
+			return
+		}
 		if onVideo := v.options.OnVideo; onVideo != nil {
 			onVideo(VideoFrame{convertFrame(frame.Frame), frame.PresentationTime, frame.IsDecodeOnly})
 		}

@@ -32,7 +32,7 @@ func (v *Viewer) Play() {
 func (v *Viewer) applyPreparation(now time.Time) {
 	needsPreparation := v.needsPreparation.Swap(false)
 	awaitsPlay := v.awaitsPlay.Load()
-	needsRenewal := needsPreparation && v.hasPreparationEnded
+	needsRenewal := needsPreparation && (v.hasPreparationEnded || !v.isPreparing)
 	if awaitsPlay == v.isPreparing && !needsRenewal {
 		return
 	}
@@ -40,7 +40,7 @@ func (v *Viewer) applyPreparation(now time.Time) {
 	if v.engine == nil {
 		return
 	}
-	if keyframe := v.engine.HeldKeyframe(now); keyframe != nil {
+	if keyframe := v.engine.HeldKeyframe(now); keyframe != nil && !v.isEngineObsolete() {
 		v.deliverKeyframe(now, keyframe)
 	}
 	v.stopEngine()

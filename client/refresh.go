@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,30 +16,70 @@ const (
 	refreshInterval = time.Second
 	// bootstrapRefreshTimeout allows for a few HTTPS exchanges on a slow link.
 	bootstrapRefreshTimeout = 10 * time.Second
+	// firstTokenRefreshTimeout ends a call of RefreshToken that hangs. It doubles each time, so that a slow call succeeds.
+	firstTokenRefreshTimeout = 10 * time.Second
 )
 
-// refreshToken calls the app after delay, until it returns a token other than expired.
-func (v *Viewer) refreshToken(ctx context.Context, expired string, delay time.Duration) {
-	for ; ; delay = refreshInterval {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(delay):
-		}
-		token, err := v.options.RefreshToken(ctx)
-		if err == nil && token == expired {
-			err = errors.New("it returned the expired token")
-		}
-		if err == nil {
-			v.postTask(func(now time.Time) {
-				v.token = token
-				v.tokenTime = now
-				v.engine.SetToken(token)
-			})
-			return
-		}
-		v.postTask(func(time.Time) { v.reportRefreshFailure("RefreshToken", err) })
+// tokenRefresh schedules the calls of RefreshToken, one at a time.
+type tokenRefresh struct {
+	// isNeeded is set while the present engine waits for a token.
+	isNeeded bool
+	// cancel is nil unless a call is running.
+	cancel       context.CancelFunc
+	nextCallTime time.Time
+	// timeout is 0 until a call has timed out.
+	timeout time.Duration
+}
+
+func (r *tokenRefresh) cancelCall() {
+	if r.cancel != nil {
+		r.cancel()
 	}
+}
+
+// pollTokenRefresh calls the app if that is due, and otherwise returns when it will be.
+func (v *Viewer) pollTokenRefresh(ctx context.Context, now time.Time) time.Time {
+	refresh := &v.tokenRefresh
+	if !refresh.isNeeded || refresh.cancel != nil || v.isEngineObsolete() {
+		return time.Time{}
+	}
+	if now.Before(refresh.nextCallTime) {
+		return refresh.nextCallTime
+	}
+	timeout := cmp.Or(refresh.timeout, firstTokenRefreshTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	refresh.cancel, refresh.nextCallTime = cancel, now.Add(refreshInterval)
+	v.goroutines.Go(func() {
+		defer cancel()
+		token, err := v.options.RefreshToken(ctx)
+		endTime, contextErr := time.Now(), ctx.Err()
+		v.postTask(func(time.Time) {
+			refresh.cancel = nil
+			if errors.Is(contextErr, context.Canceled) && err != nil {
+				return
+			}
+			refresh.nextCallTime = endTime.Add(refreshInterval)
+			if errors.Is(contextErr, context.DeadlineExceeded) {
+				refresh.timeout = 2 * timeout
+			}
+			if err == nil {
+				err = v.applyToken(token)
+			}
+			if err != nil {
+				v.reportRefreshFailure("RefreshToken", err)
+			}
+		})
+	})
+	return time.Time{}
+}
+
+func (v *Viewer) applyToken(token string) error {
+	if token == v.token {
+		return errors.New("it returned the expired token")
+	}
+	v.token, v.tokenRefresh.isNeeded = token, false
+	v.engine.SetToken(token)
+	return nil
 }
 
 // startBootstrapRefresh calls the app, unless a call is running or has just ended. Each untrusted certificate

@@ -16,6 +16,8 @@ const (
 	// lookupInterval separates the lookups of one name while the Viewer has no working connection.
 	lookupInterval = 2 * time.Second
 	lookupTimeout  = 5 * time.Second
+	// homeLookupDelay is how long a join waits for the home region's first address before it tries the other regions.
+	homeLookupDelay = 800 * time.Millisecond
 )
 
 // entry is one host:port of the bootstrap document. It keeps its addresses when a later lookup fails.
@@ -74,6 +76,10 @@ func (r *regionEntries) addEntry(hostPort string) error {
 	return nil
 }
 
+func (r *regionEntries) hasPendingLookup() bool {
+	return slices.ContainsFunc(r.entries, func(e *entry) bool { return e.isPending })
+}
+
 func (e *entry) setAddresses(addresses []netip.Addr) {
 	e.addresses = nil
 	for _, address := range addresses {
@@ -108,9 +114,12 @@ func (v *Viewer) resolveEntry(ctx context.Context, entry *entry) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	addresses, err := v.lookupHost(ctx, "ip", entry.name)
-	v.postTask(func(time.Time) {
+	v.postTask(func(now time.Time) {
 		entry.isPending = false
 		if err != nil {
+			if !v.entries[0].hasPendingLookup() {
+				v.fallbackTime = now
+			}
 			v.emitEvent(Event{Kind: EventLookupFailure, Reason: err.Error()})
 			return
 		}

@@ -47,17 +47,20 @@ type Viewer struct {
 	entries entryTable
 	// pass is nil unless Options.Pass is usable.
 	pass *control.PassDocument
-	// engine is nil until the home region has an address, and after a pause.
-	engine *viewer.Engine
+	// engine is nil until the home region has an address or fallbackTime has come, and after a pause.
+	engine       *viewer.Engine
+	fallbackTime time.Time
 	// isPreparing selects the kind of engine. hasPreparationEnded is set once the app has had its EventPrepareEnd.
 	isPreparing, hasPreparationEnded bool
 	// earlierStatistics holds the totals of the earlier engines.
 	earlierStatistics Statistics
 	// lookupTime is when to resolve the DNS names next, and zero while the connection works.
 	lookupTime time.Time
-	// token is the latest token, which RefreshToken returned at tokenTime.
-	token     string
-	tokenTime time.Time
+	// token is the latest token.
+	token        string
+	tokenRefresh tokenRefresh
+	// isStalled is set from an EventStall to its EventStallEnd, which a later engine may cause.
+	isStalled bool
 	// nextBootstrapTime is the earliest next call of RefreshBootstrap.
 	nextBootstrapTime time.Time
 	// showState is what OnShowStateChange last received.
@@ -114,6 +117,7 @@ func (v *Viewer) Run(ctx context.Context) error {
 
 	v.loadPass()
 	v.lookupTime = time.Now()
+	v.fallbackTime = v.lookupTime.Add(homeLookupDelay)
 	for ctx.Err() == nil {
 		if v.needsLeave.Swap(false) {
 			v.waitForResume(ctx)
@@ -143,6 +147,7 @@ func (v *Viewer) pollEngine(ctx context.Context) (time.Time, error) {
 		}
 		v.lookupTime = time.Now() // The new network may use DNS64.
 		history.SetNetwork(nil)
+		v.tokenRefresh.cancelCall() // Its connection may be on the previous network.
 	}
 	now := time.Now()
 	v.applyPreparation(now)
@@ -160,7 +165,7 @@ func (v *Viewer) pollEngine(ctx context.Context) (time.Time, error) {
 	}
 	v.startEngine(ctx, now)
 	if v.engine == nil {
-		return v.lookupTime, nil
+		return transport.PickEarlier(v.lookupTime, v.fallbackTime), nil
 	}
 	v.engine.SetMaxBitrate(int(v.maxBitrate.Load()))
 	if v.needsKeyframe.Swap(false) {
@@ -171,21 +176,25 @@ func (v *Viewer) pollEngine(ctx context.Context) (time.Time, error) {
 	socket.Flush()
 	v.publishStatistics()
 	v.publishShowState()
+	v.publishStallEnd()
+	deadline = transport.PickEarlier(deadline, v.pollTokenRefresh(ctx, now))
 	err := v.checkEngine()
 	return transport.PickEarlier(deadline, v.lookupTime), err
 }
 
-// startEngine does nothing if there is an engine, or the home region has no address yet.
+// startEngine does nothing if there is an engine, or the home region may still get an address in time.
 func (v *Viewer) startEngine(ctx context.Context, now time.Time) {
 	if v.engine != nil {
 		return
 	}
 	regions := v.entries.listAddresses()
 	addresses := slices.Concat(v.pass.ListAddresses(), regions[0])
-	if len(addresses) == 0 {
+	if len(addresses) == 0 && now.Before(v.fallbackTime) {
 		return
 	}
-	identifyNetwork(addresses[0])
+	if addresses = slices.Concat(addresses, slices.Concat(regions[1:]...)); len(addresses) > 0 {
+		identifyNetwork(addresses[0])
+	}
 	var trustRefreshTimeout time.Duration
 	if v.options.RefreshBootstrap != nil {
 		trustRefreshTimeout = bootstrapRefreshTimeout
