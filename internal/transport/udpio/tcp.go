@@ -27,6 +27,9 @@ const (
 	// tcpIdleTimeout is the ICE consent timeout of RFC 7675.
 	tcpIdleTimeout  = 30 * time.Second
 	tcpWriteTimeout = 10 * time.Second
+	// tcpCloseTimeout is how long Close waits for a peer to read the last datagrams and close its side. Closing a socket
+	// with unread input resets the connection, which can discard them at either end.
+	tcpCloseTimeout = 500 * time.Millisecond
 	// tcpRetryInterval separates dials to one address, and accepts after an error.
 	tcpRetryInterval = 100 * time.Millisecond
 )
@@ -101,7 +104,10 @@ func (l *tcpLinks) acceptConnections(listener net.Listener, receivers []*Conn) {
 		link := l.addLink(path)
 		ctx, cancel := context.WithCancel(l.ctx)
 		slots.capacity = descriptors.CapConnections(MaxTCPConnections)
-		slot := slots.acquireSlot(time.Now(), tcpSlot{link, cancel})
+		slot := slots.acquireSlot(time.Now(), tcpSlot{link, func() {
+			cancel()
+			_ = conn.Close()
+		}})
 		if slot == nil {
 			cancel()
 			l.links.Delete(path)
@@ -168,26 +174,33 @@ func (l *tcpLink) enqueueMessage(message message) bool {
 	return true
 }
 
+// serveConnection returns once conn has failed, or at most tcpCloseTimeout after the end of ctx.
 func (l *tcpLink) serveConnection(ctx context.Context, conn net.Conn, path Path, receiver *Conn, idleTimeout time.Duration) {
 	ctx, cancel := context.WithCancel(ctx)
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	_ = conn.(*net.TCPConn).SetWriteBuffer(tcpKernelBufferSize) // Fails only if the peer has gone, which the read reports.
+	closeConnection := func() { _ = conn.Close() }
+	stopTimeout := context.AfterFunc(ctx, func() { time.AfterFunc(tcpCloseTimeout, closeConnection) })
+	tcpConn := conn.(*net.TCPConn)
+	_ = tcpConn.SetWriteBuffer(tcpKernelBufferSize) // Fails only if the peer has gone, which the read reports.
 	var writer sync.WaitGroup
 	writer.Go(func() {
 		l.writeQueue(ctx, conn)
+		_ = tcpConn.CloseWrite() // Fails only if the connection has ended.
 		cancel()
 	})
 	readDatagrams(ctx, conn, path, receiver, idleTimeout)
+	stopTimeout()
 	cancel()
+	closeConnection()
 	writer.Wait()
 }
 
+// writeQueue returns after an error, or once it has written what was queued before the end of ctx.
 func (l *tcpLink) writeQueue(ctx context.Context, conn net.Conn) {
 	var batch []byte
-	for {
+	for isLast := false; !isLast; {
 		select {
 		case <-ctx.Done():
-			return
+			isLast = true
 		case <-l.isReady:
 		}
 		l.mutex.Lock()
@@ -207,12 +220,16 @@ func readDatagrams(ctx context.Context, conn net.Conn, path Path, receiver *Conn
 	deliver := func(datagram []byte) {
 		deadline = time.Now().Add(idleTimeout)
 		received := Datagram{Path: path, Data: copyToInboxBuffer(datagram), ReceiveTime: time.Now(), Receiver: receiver}
-		// Blocking here applies TCP flow control to the sender instead of dropping its datagram.
 		select {
 		case receiver.inbox <- received:
-			receiver.Wake()
-		case <-ctx.Done():
+		default:
+			// Blocking here applies TCP flow control to the sender instead of dropping its datagram.
+			select {
+			case receiver.inbox <- received:
+			case <-ctx.Done():
+			}
 		}
+		receiver.Wake()
 	}
 	for conn.SetReadDeadline(deadline) == nil {
 		size, err := conn.Read(buffer)
