@@ -52,6 +52,8 @@ type Request struct {
 	Continuation []byte // Resume, restart, and a join with a pass.
 	// AddressProofs, in a join, resume or restart, may name the source of the request.
 	AddressProofs []AddressProof
+	// MaxBitrate, in a join or resume, caps the rendition until the first feedback. It is in bit/s, and 0 is no cap.
+	MaxBitrate uint32
 }
 
 // Encode returns the request as a datagram signed with key and padded to minimumSize.
@@ -82,11 +84,17 @@ func (r *Request) EncodeInto(buffer []byte, key Key, minimumSize int) []byte {
 	case KindPadding:
 	}
 	// Empty fields at the end have no bytes, as in release 0.1.0.
-	if len(r.AddressProofs) > 0 || r.Pass != nil {
+	hasMaxBitrate := r.MaxBitrate > 0 && r.startsSender()
+	if len(r.AddressProofs) > 0 || r.Pass != nil || hasMaxBitrate {
 		body = appendAddressProofs(body, r.AddressProofs)
 	}
 	if r.Pass != nil {
 		body = appendVector(appendVector(body, r.Pass), r.Continuation)
+	} else if hasMaxBitrate && r.Kind == KindJoin {
+		body = appendVector(appendVector(body, nil), nil)
+	}
+	if hasMaxBitrate {
+		body = binary.BigEndian.AppendUint32(body, r.MaxBitrate)
 	}
 	message := beginMessage(buffer, typeRequest, r.Transaction, body, r.DTLS, minimumSize)
 	if r.PassSecret != nil {
@@ -130,5 +138,10 @@ func (r *Request) Parse(datagram []byte) error {
 		r.Pass = body.readVector()
 		r.Continuation = body.readVector()
 	}
+	if r.startsSender() && len(body.input) >= 4 {
+		r.MaxBitrate = body.readUint32()
+	}
 	return body.getError()
 }
+
+func (r *Request) startsSender() bool { return r.Kind == KindJoin || r.Kind == KindResume }

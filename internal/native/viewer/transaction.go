@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -150,6 +151,7 @@ func (table *transactionTable) transmit(now time.Time, output udpio.Output, t *t
 		payloads = t.connection.sealCheck()
 	default:
 	}
+	t.request.MaxBitrate = uint32(min(table.playout.GetMaxBitrate(), math.MaxInt32))
 	if t.request.Kind == control.KindRestart {
 		t.connection.repeatHello(output, t.subject.Path)
 	}

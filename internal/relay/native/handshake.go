@@ -51,6 +51,7 @@ type attempt struct {
 	deadline    time.Time
 	key         control.Key
 	clientHello []byte
+	maxBitrate  int
 	// answer is the server flight without a challenge, or the rejection.
 	answer          control.Response
 	unansweredCount int
@@ -65,6 +66,7 @@ type attempt struct {
 func newHandshake(now time.Time, kind handshakeKind, request inboundRequest, key control.Key) handshake {
 	return handshake{kind: kind, transaction: request.Transaction, attempt: &attempt{
 		deadline: now.Add(handshakeTimeout), key: key, clientHello: bytes.Clone(request.DTLS), unansweredCount: 1,
+		maxBitrate: int(request.MaxBitrate),
 	}}
 }
 

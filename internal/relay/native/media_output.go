@@ -38,6 +38,7 @@ func (c *connection) startSender(now time.Time, rtt time.Duration, continuation 
 		HasPass:       c.session.state == sessionEarly,
 		KeyframesOnly: c.session.state == sessionPrepared,
 		RTT:           rtt,
+		MaxBitrate:    c.handshake.maxBitrate,
 		Continuation:  continuation,
 	})
 	c.path.requestCredit(now, stream)
