@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"net/netip"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -96,4 +97,23 @@ func (r *fieldReader) readPreviousRelays() (relays []ids.RelayID) {
 		relays = append(relays, ids.RelayID(r.readUint64()))
 	}
 	return relays
+}
+
+func appendAddresses(output []byte, addresses []netip.AddrPort) []byte {
+	addresses = addresses[:min(len(addresses), MaxRelayAddresses)]
+	output = append(output, byte(len(addresses)))
+	for _, address := range addresses {
+		output = binary.BigEndian.AppendUint16(appendVector(output, address.Addr().AsSlice()), address.Port())
+	}
+	return output
+}
+
+func (r *fieldReader) readAddresses() (addresses []netip.AddrPort) {
+	for range r.readCount(MaxRelayAddresses) {
+		address, ok := netip.AddrFromSlice(r.readVector())
+		var port uint16
+		r.require(ok && r.input.ReadUint16(&port))
+		addresses = append(addresses, netip.AddrPortFrom(address, port))
+	}
+	return addresses
 }

@@ -3,6 +3,7 @@ package control
 import (
 	"bytes"
 	"encoding/binary"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -159,6 +160,8 @@ type Grant struct {
 	Tickets Tickets
 	// AddressProof names the address that the check came from. Relays of release 0.1.0 send none.
 	AddressProof AddressProof
+	// RelayAddresses are those of the granting relay, if it has more than one.
+	RelayAddresses []netip.AddrPort
 }
 
 // Encode returns the record that carries g.
@@ -171,7 +174,11 @@ func (g *Grant) Encode() []byte {
 		record = binary.BigEndian.AppendUint32(record, uint32(g.Tickets.LastEpoch))
 		record = appendDuration(record, g.Tickets.Lifetime)
 	}
-	return append(record, g.AddressProof[:]...)
+	record = append(record, g.AddressProof[:]...)
+	if len(g.RelayAddresses) > 0 {
+		record = appendAddresses(record, g.RelayAddresses)
+	}
+	return record
 }
 
 // ParseGrant parses a record of type RecordGrant. The result does not alias record.
@@ -189,6 +196,9 @@ func ParseGrant(record []byte) (Grant, error) {
 	}
 	if !fields.input.Empty() {
 		fields.readArray(grant.AddressProof[:])
+	}
+	if !fields.input.Empty() {
+		grant.RelayAddresses = fields.readAddresses()
 	}
 	return grant, fields.getError()
 }

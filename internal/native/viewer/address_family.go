@@ -75,3 +75,43 @@ func (e *Engine) HandleSendError(now time.Time, path udpio.Path) {
 		e.recovery.rewindProbes(now)
 	}
 }
+
+// pickRestartAddress returns the interrupted connection's address, unless only another of its relay's families works.
+func (r *recovery) pickRestartAddress() netip.AddrPort {
+	e := r.engine
+	for _, address := range slices.Concat([]netip.AddrPort{r.relay.address}, e.current.relayAddresses) {
+		if !e.directory.failedFamilies.contains(address) {
+			return address
+		}
+	}
+	return r.relay.address
+}
+
+// appendOwnRelay appends the addresses of the interrupted connection's relay that its restarts do not go to. A family
+// can fail without a send error.
+func (r *recovery) appendOwnRelay(targets []target) []target {
+	if !r.needsRestart() || len(r.engine.current.relayAddresses) == 0 {
+		return targets
+	}
+	for _, address := range r.engine.current.relayAddresses {
+		if familyOf(address) != familyOf(r.pickRestartAddress()) {
+			targets = appendTarget(targets, target{address: address, region: r.relay.region, id: r.relay.id})
+		}
+	}
+	return targets
+}
+
+// followOwnRelay moves the restarts to the address of answered, if that is their relay's in the other family. It
+// reports whether it is.
+func (r *recovery) followOwnRelay(now time.Time, answered target) bool {
+	if answered.id != r.relay.id || !r.needsRestart() || r.relayState != relayServing || r.restart == nil ||
+		familyOf(answered.address) == familyOf(r.restart.subject.Path.Remote) {
+		return false
+	}
+	r.recordLinkAnswer(now)
+	// The answer to a younger restart may still be on its way.
+	if now.Sub(r.restart.subject.StartTime) > r.engine.network.rtt()+r.answerMargin() {
+		r.relay.address, r.roundTime = answered.address, now
+	}
+	return true
+}

@@ -111,6 +111,7 @@ func (c *connection) finishCheck(now time.Time, t *transaction, response *contro
 	c.isConfirmed = true
 	c.dtls.ReleaseCiphers()
 	c.helloParts = nil
+	c.relayAddresses = grant.RelayAddresses
 	c.confirmedCounter = t.request.Counter
 	c.update.PreviousRelays = nil
 	c.checkTime = now.Add(addJitter(&e.random, checkInterval))

@@ -19,7 +19,9 @@ const (
 func (r *recovery) sendRestart(now time.Time) {
 	e := r.engine
 	previous := r.restart
-	if previous != nil && now.Sub(previous.subject.StartTime) < counterLifetime+2*e.network.rtt() {
+	address := r.pickRestartAddress()
+	isSameAddress := previous != nil && previous.subject.Path.Remote == address
+	if isSameAddress && now.Sub(previous.subject.StartTime) < counterLifetime+2*e.network.rtt() {
 		previous.sendTime = now
 		return
 	}
@@ -28,7 +30,7 @@ func (r *recovery) sendRestart(now time.Time) {
 		return t.request.Kind == control.KindRestart && t != previous
 	})
 	copyCount := 1
-	if previous == nil {
+	if !isSameAddress {
 		copyCount = paddedCopyCount
 		if e.events.cause == CauseSilence {
 			copyCount = 2 // The address is probably still validated, and copies delay the probes.
@@ -37,7 +39,7 @@ func (r *recovery) sendRestart(now time.Time) {
 	c := e.current
 	t := c.makeRestart(copyCount)
 	t.request.AddressProofs = e.proofs.list
-	t.subject.Path = e.network.makePath(c.subject.Path.Remote, e.network.useTCP)
+	t.subject.Path = e.network.makePath(address, e.network.useTCP)
 	r.restart = e.transactions.start(now, t)
 }
 

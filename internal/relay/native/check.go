@@ -145,7 +145,10 @@ func (c *connection) sendGrant(transaction control.TransactionID, tickets contro
 		return
 	}
 	viewer := &c.session
-	grant := control.Grant{Session: viewer.ID, Epoch: viewer.Epoch, Tickets: tickets, AddressProof: c.path.issueProof()}
+	grant := control.Grant{
+		Session: viewer.ID, Epoch: viewer.Epoch, Tickets: tickets, AddressProof: c.path.issueProof(),
+		RelayAddresses: c.handler.server.grantedAddresses,
+	}
 	c.path.sendResponse(&c.binding.key, &control.Response{
 		Transaction: transaction,
 		Connection:  c.path.connectionID,

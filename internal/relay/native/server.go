@@ -12,6 +12,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"hash"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +47,8 @@ type Server struct {
 	metrics         *metrics
 	credits         *creditIssuer
 	ownership       *epochOwnership
+	// grantedAddresses is control.Grant.RelayAddresses.
+	grantedAddresses []netip.AddrPort
 	// usedTickets holds the transaction of each resume that this relay has admitted lately, by formatTicketKey.
 	usedTickets expiring.Table[*control.TransactionID]
 	// passQuota counts the unfinished joins of each pass. The other two count by subject and show.
@@ -62,6 +65,9 @@ func NewServer(group *shard.Group, options Options) *Server {
 		metrics:   newMetrics(group.Registerer),
 		credits:   newCreditIssuer(group.Registerer),
 		ownership: newEpochOwnership(group, options.Members),
+	}
+	if addresses := options.Members.GetSelf().MediaAddresses; len(addresses) > 1 {
+		server.grantedAddresses = addresses
 	}
 	rand.Read(server.challengeSecret[:])
 	return server
