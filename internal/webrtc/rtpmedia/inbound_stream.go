@@ -144,7 +144,7 @@ func (s *inboundStream) getGapTimeout(now time.Duration) time.Duration {
 		return reorderTimeout
 	case !s.track.IsVideo():
 		return min(3*(s.receiver.rtt.value+nackMargin), maxAudioRepairTimeout)
-	case hasLaterKeyframe:
+	case hasLaterKeyframe && !s.receiver.isOrigin:
 		return min(3*(s.receiver.rtt.value+nackMargin), repairTimeout)
 	default:
 		return repairTimeout

@@ -67,6 +67,8 @@ type Receiver struct {
 	feedbackSSRC                     uint32
 	arrivalRecorder                  *twcc.Recorder
 	feedbackDeadline, reportDeadline time.Duration
+	// isOrigin keeps the wait for a repair although a later keyframe has come, because all viewers would lose the frames.
+	isOrigin bool
 	// reportedFrameCount is the number of emitted and dropped frames at the last receiver report.
 	reportedFrameCount uint64
 }
@@ -107,6 +109,7 @@ func NewReceiver(now time.Time, parameters Parameters, sink Sink) *Receiver {
 // marker bit ends a frame or only a slice, because a host that ignores PLI would not replace a truncated keyframe.
 func NewHostReceiver(now time.Time, parameters Parameters, sink Sink) *Receiver {
 	r := NewReceiver(now, parameters, sink)
+	r.isOrigin = true
 	for _, stream := range r.videoStreams {
 		stream.assembler.markerUse = markerUnknown
 	}
