@@ -8,6 +8,9 @@ export const POLL_INTERVAL_MS = 60;
 const CONNECT_TIMEOUT_MS = 8000;
 const MIN_RETRY_DELAY_MS = 200;
 const MAX_RETRY_DELAY_MS = 2000;
+/** The repetitions of a DELETE cover the 8 s after which a new session counts toward the session limit. */
+const DELETE_RETRY_COUNT = 7;
+const DELETE_RETRY_DELAY_MS = 1000;
 
 export type State = "idle" | "connecting" | "connected" | "recovering" | "stopped";
 
@@ -39,6 +42,8 @@ export abstract class Client<Options extends ClientOptions> {
   #iceTimeoutCount = 0;
   /** A connection whose POST has failed. The next one reuses it, because Chromium allows a page about 500. */
   #unusedConnection?: SignaledConnection;
+  /** A connection that its relay has closed, until the next one replaces it. */
+  #closedConnection?: Connection;
   /** The latest session that connected or timed out. The next offer avoids its relay. */
   protected previousSession = "";
   protected connection?: Connection;
@@ -213,14 +218,16 @@ export abstract class Client<Options extends ClientOptions> {
         const connection = await this.openConnection(attempt.signal);
         if (attempt.signal.aborted) return void connection.close();
         this.adoptConnection(connection);
-        void this.connection?.close();
+        void this.#deletePrevious(this.connection ?? this.#closedConnection);
+        this.#closedConnection = undefined;
         this.connection = connection;
         this.previousSession = connection.name;
         return this.#endAttempt();
       } catch (error) {
         if (attempt.signal.aborted) return;
         // An expired token does not end a session that may still recover.
-        const canRecover = this.connection && this.connection.peer.connectionState !== "failed";
+        const isForbidden = error instanceof StatusError && (error.status === 403 || error.status === 410);
+        const canRecover = !isForbidden && this.connection && this.connection.peer.connectionState !== "failed";
         if (isFinalError(error) && !canRecover) return this.stop(error as Error);
         this.#setState(this.#state, error as Error);
         // The gateway's Retry-After is already randomized, so it replaces the backoff.
@@ -228,6 +235,20 @@ export abstract class Client<Options extends ClientOptions> {
         await sleep(retryAfterMs + (retryAfterMs > 0 ? MIN_RETRY_DELAY_MS : delayMs) * (0.5 + Math.random()));
       }
     }
+  }
+
+  /**
+   * Stops a player whose previous session the relay had ended for good, because it may have missed the notice. A host's
+   * offer asks for that instead, before its first frame can replace another host.
+   */
+  async #deletePrevious(previous?: Connection): Promise<void> {
+    let finalError = await previous?.close();
+    if (!previous || this.protocol === "whip") return;
+    for (let count = 0; count < DELETE_RETRY_COUNT && !previous.isDeleted && this.#state !== "stopped"; count++) {
+      await sleep(DELETE_RETRY_DELAY_MS * (0.5 + Math.random()));
+      finalError = await previous.sendReport("DELETE");
+    }
+    if (finalError) this.stop(finalError);
   }
 
   #endAttempt(): void {
@@ -245,6 +266,7 @@ export abstract class Client<Options extends ClientOptions> {
       if (!connection || connection !== this.connection) continue;
       if (connection.isClosedByRelay) {
         this.connection = undefined;
+        this.#closedConnection = connection;
         const finalError = await connection.close();
         if (finalError) return this.stop(finalError);
         if (this.connection) continue;

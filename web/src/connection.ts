@@ -76,6 +76,8 @@ export abstract class Connection {
   prepareReport?: () => { report: PlaybackReport; confirm: () => void };
   /** The session's resource, once it is known. */
   protected resource?: Resource;
+  /** True once a DELETE has got an answer from the relay, or from a gateway that no longer knows the relay. */
+  isDeleted = false;
   #isClosed = false;
   #receivedBytes = 0;
   #lastInputTime = 0;
@@ -146,8 +148,10 @@ export abstract class Connection {
       const headers = report && { "Content-Type": "application/json" };
       await sendRequest(method, this.resource, headers, JSON.stringify(report));
       confirm?.();
+      this.isDeleted ||= method === "DELETE";
     } catch (error) {
       if (!(error instanceof StatusError)) return undefined;
+      this.isDeleted ||= method === "DELETE" && isFinalError(error);
       if (error.status === 410) return error;
       // A relay also takes the report of a session that it has just closed.
       if (error.status === 404 && method === "DELETE") confirm?.();

@@ -2,7 +2,7 @@
 
 import { Client, type ClientOptions } from "./client.js";
 import { type Connection, StatusError } from "./connection.js";
-import { selectEncodings, updateEncodings } from "./renditions.js";
+import { fitEncodings, selectEncodings, updateEncodings } from "./renditions.js";
 import { ADMISSION_HEADER, type SignaledConnection } from "./signaled-connection.js";
 
 export type { State, Statistics } from "./client.js";
@@ -20,7 +20,7 @@ const RENEWAL_INTERVAL_MS = 60_000;
 export interface PublisherOptions extends ClientOptions {
   /** At most one video and one audio track. The caller stops them. */
   stream: MediaStream;
-  /** One to four video renditions. The default is up to three, which follow the track's size. */
+  /** One to four video renditions, of which Chromium sends at most three. The default is up to three, which follow the track's size. */
   encodings?: RTCRtpEncodingParameters[];
   /** Viewers get a standby feed only while the show has no other. */
   standby?: boolean;
@@ -31,6 +31,8 @@ export class Publisher extends Client<PublisherOptions> {
   #renewalTimer?: number;
   /** The latest session that the gateway has admitted. */
   #admitted?: SignaledConnection;
+  /** The latest session that has connected. */
+  #established?: SignaledConnection;
 
   constructor(options: PublisherOptions) {
     super(options, "whip", SILENCE_TIMEOUT_MS);
@@ -46,9 +48,12 @@ export class Publisher extends Client<PublisherOptions> {
     this.#renewalTimer ??= setInterval(() => this.#admitted?.renewAdmission().catch(() => {}), RENEWAL_INTERVAL_MS);
     clearInterval(this.#resizeTimer);
     const sender = peer.getSenders().find(({ track }) => track?.kind === "video");
-    if (!sender || this.options.encodings) return;
+    if (!sender) return;
+    const { encodings } = this.options;
     // An update fails on a connection that has closed, whose replacement gets new encodings anyway.
-    this.#resizeTimer = setInterval(() => updateEncodings(sender).catch(() => {}), RESIZE_INTERVAL_MS);
+    const update = () => void (encodings ? fitEncodings(sender, encodings) : updateEncodings(sender)).catch(() => {});
+    update();
+    this.#resizeTimer = setInterval(update, RESIZE_INTERVAL_MS);
   }
 
   protected override addTransceivers(peer: RTCPeerConnection): void {
@@ -60,13 +65,18 @@ export class Publisher extends Client<PublisherOptions> {
   }
 
   protected override async openConnection(signal: AbortSignal): Promise<Connection> {
-    const parameters = this.options.standby ? { standby: "true" } : undefined;
+    const parameters: Record<string, string> = {};
+    if (this.options.standby) parameters.standby = "true";
+    if (this.#established?.reconnectValue) parameters.reconnect = this.#established.reconnectValue;
     // The first offer has no admission, because the CORS preflight of a gateway of 0.2.0 refuses its header.
-    this.#admitted = await this.negotiate(parameters).catch((error: unknown) => {
+    const admitted = await this.negotiate(parameters).catch((error: unknown) => {
       const admission = this.#admitted?.admission;
       if (!admission || !(error instanceof StatusError && error.status === 401)) throw error;
       return this.negotiate(parameters, { [ADMISSION_HEADER]: admission });
     });
-    return this.establish(this.#admitted, signal);
+    this.#admitted = admitted;
+    await this.establish(admitted, signal);
+    this.#established = admitted;
+    return admitted;
   }
 }

@@ -72,7 +72,7 @@ type Peer interface {
 	AddFeedbackState(*prefetch.WorkingSet)
 }
 
-// Descriptor identifies one epoch of a session. Once the session is open, only RotateID changes it.
+// Descriptor identifies one epoch of a session. Once the session is open, only RotateID and FinishHandshake change it.
 type Descriptor struct {
 	Kind     Kind
 	ID       ids.SessionID
@@ -81,6 +81,8 @@ type Descriptor struct {
 	Identity auth.Identity
 	// StartTime and Expiry are wall times.
 	StartTime, Expiry time.Time
+	// AwaitsHandshake is true for an open session that has never connected, and so does not count toward the session limit.
+	AwaitsHandshake bool
 }
 
 // Session is the state that all kinds of peer share. A Peer embeds it. Only its shard's goroutine uses it.
@@ -167,8 +169,22 @@ func (s *Session) OpenWithoutPolling(feed *cascade.Feed) {
 	s.shard.sessions[s] = struct{}{}
 	group.Metrics.sessions[s.Kind].Inc()
 	group.index.addSession(s)
-	if group.OnViewerJoin != nil && s.Epoch == 0 && s.Kind.Role() == admission.RoleViewer {
-		group.OnViewerJoin(s.Descriptor)
+	if !s.AwaitsHandshake {
+		s.reportJoin()
+	}
+}
+
+// FinishHandshake clears AwaitsHandshake.
+func (s *Session) FinishHandshake() {
+	if s.AwaitsHandshake {
+		s.AwaitsHandshake = false
+		s.reportJoin()
+	}
+}
+
+func (s *Session) reportJoin() {
+	if onJoin := s.shard.group.OnViewerJoin; onJoin != nil && s.Epoch == 0 && s.Kind.Role() == admission.RoleViewer {
+		onJoin(s.Descriptor)
 	}
 }
 

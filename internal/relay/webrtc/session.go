@@ -98,6 +98,7 @@ func (s *Server) openSession(
 		config.KeepDTLS = true
 		config.Endpoint = opened.startReceiving(now, request)
 	} else {
+		opened.AwaitsHandshake = true
 		opened.Open(s.group.Cascade.Acquire(request.Show))
 		config.ChecksConsent = true
 		config.Endpoint = opened.startSending(now, request.Parameters)
@@ -197,6 +198,7 @@ func (s *session) Poll(now time.Time) time.Time {
 
 func (s *session) recordConnection() {
 	s.hasConnected = true
+	s.FinishHandshake()
 	s.server.group.Metrics.Joins[s.Kind].Inc()
 	s.logEvent(slog.LevelInfo, "session connected", "address", s.Path().Remote)
 }

@@ -6,6 +6,9 @@ export const POLL_INTERVAL_MS = 60;
 const CONNECT_TIMEOUT_MS = 8000;
 const MIN_RETRY_DELAY_MS = 200;
 const MAX_RETRY_DELAY_MS = 2000;
+/** The repetitions of a DELETE cover the 8 s after which a new session counts toward the session limit. */
+const DELETE_RETRY_COUNT = 7;
+const DELETE_RETRY_DELAY_MS = 1000;
 export class Client {
     options;
     protocol;
@@ -18,6 +21,8 @@ export class Client {
     #iceTimeoutCount = 0;
     /** A connection whose POST has failed. The next one reuses it, because Chromium allows a page about 500. */
     #unusedConnection;
+    /** A connection that its relay has closed, until the next one replaces it. */
+    #closedConnection;
     /** The latest session that connected or timed out. The next offer avoids its relay. */
     previousSession = "";
     connection;
@@ -186,7 +191,8 @@ export class Client {
                 if (attempt.signal.aborted)
                     return void connection.close();
                 this.adoptConnection(connection);
-                void this.connection?.close();
+                void this.#deletePrevious(this.connection ?? this.#closedConnection);
+                this.#closedConnection = undefined;
                 this.connection = connection;
                 this.previousSession = connection.name;
                 return this.#endAttempt();
@@ -195,7 +201,8 @@ export class Client {
                 if (attempt.signal.aborted)
                     return;
                 // An expired token does not end a session that may still recover.
-                const canRecover = this.connection && this.connection.peer.connectionState !== "failed";
+                const isForbidden = error instanceof StatusError && (error.status === 403 || error.status === 410);
+                const canRecover = !isForbidden && this.connection && this.connection.peer.connectionState !== "failed";
                 if (isFinalError(error) && !canRecover)
                     return this.stop(error);
                 this.#setState(this.#state, error);
@@ -204,6 +211,21 @@ export class Client {
                 await sleep(retryAfterMs + (retryAfterMs > 0 ? MIN_RETRY_DELAY_MS : delayMs) * (0.5 + Math.random()));
             }
         }
+    }
+    /**
+     * Stops a player whose previous session the relay had ended for good, because it may have missed the notice. A host's
+     * offer asks for that instead, before its first frame can replace another host.
+     */
+    async #deletePrevious(previous) {
+        let finalError = await previous?.close();
+        if (!previous || this.protocol === "whip")
+            return;
+        for (let count = 0; count < DELETE_RETRY_COUNT && !previous.isDeleted && this.#state !== "stopped"; count++) {
+            await sleep(DELETE_RETRY_DELAY_MS * (0.5 + Math.random()));
+            finalError = await previous.sendReport("DELETE");
+        }
+        if (finalError)
+            this.stop(finalError);
     }
     #endAttempt() {
         this.#attempt?.abort();
@@ -220,6 +242,7 @@ export class Client {
                 continue;
             if (connection.isClosedByRelay) {
                 this.connection = undefined;
+                this.#closedConnection = connection;
                 const finalError = await connection.close();
                 if (finalError)
                     return this.stop(finalError);

@@ -38,6 +38,8 @@ export declare abstract class Connection {
     };
     /** The session's resource, once it is known. */
     protected resource?: Resource;
+    /** True once a DELETE has got an answer from the relay, or from a gateway that no longer knows the relay. */
+    isDeleted: boolean;
     constructor(certificates?: RTCCertificate[]);
     /** Starts ICE and DTLS. Candidates are gathered now, on the current network. */
     abstract connect(): Promise<void>;

@@ -52,6 +52,8 @@ export class Connection {
     prepareReport;
     /** The session's resource, once it is known. */
     resource;
+    /** True once a DELETE has got an answer from the relay, or from a gateway that no longer knows the relay. */
+    isDeleted = false;
     #isClosed = false;
     #receivedBytes = 0;
     #lastInputTime = 0;
@@ -112,10 +114,12 @@ export class Connection {
             const headers = report && { "Content-Type": "application/json" };
             await sendRequest(method, this.resource, headers, JSON.stringify(report));
             confirm?.();
+            this.isDeleted ||= method === "DELETE";
         }
         catch (error) {
             if (!(error instanceof StatusError))
                 return undefined;
+            this.isDeleted ||= method === "DELETE" && isFinalError(error);
             if (error.status === 410)
                 return error;
             // A relay also takes the report of a session that it has just closed.

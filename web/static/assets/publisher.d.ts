@@ -6,7 +6,7 @@ export { StatusError } from "./connection.js";
 export interface PublisherOptions extends ClientOptions {
     /** At most one video and one audio track. The caller stops them. */
     stream: MediaStream;
-    /** One to four video renditions. The default is up to three, which follow the track's size. */
+    /** One to four video renditions, of which Chromium sends at most three. The default is up to three, which follow the track's size. */
     encodings?: RTCRtpEncodingParameters[];
     /** Viewers get a standby feed only while the show has no other. */
     standby?: boolean;

@@ -1,7 +1,7 @@
 /** The embeddable WHIP publisher. docs/browsers.md describes its use. */
 import { Client } from "./client.js";
 import { StatusError } from "./connection.js";
-import { selectEncodings, updateEncodings } from "./renditions.js";
+import { fitEncodings, selectEncodings, updateEncodings } from "./renditions.js";
 import { ADMISSION_HEADER } from "./signaled-connection.js";
 export { StatusError } from "./connection.js";
 /** Longer than a viewer's, because a new host session costs every viewer a keyframe. */
@@ -15,6 +15,8 @@ export class Publisher extends Client {
     #renewalTimer;
     /** The latest session that the gateway has admitted. */
     #admitted;
+    /** The latest session that has connected. */
+    #established;
     constructor(options) {
         super(options, "whip", SILENCE_TIMEOUT_MS);
     }
@@ -27,10 +29,13 @@ export class Publisher extends Client {
         this.#renewalTimer ??= setInterval(() => this.#admitted?.renewAdmission().catch(() => { }), RENEWAL_INTERVAL_MS);
         clearInterval(this.#resizeTimer);
         const sender = peer.getSenders().find(({ track }) => track?.kind === "video");
-        if (!sender || this.options.encodings)
+        if (!sender)
             return;
+        const { encodings } = this.options;
         // An update fails on a connection that has closed, whose replacement gets new encodings anyway.
-        this.#resizeTimer = setInterval(() => updateEncodings(sender).catch(() => { }), RESIZE_INTERVAL_MS);
+        const update = () => void (encodings ? fitEncodings(sender, encodings) : updateEncodings(sender)).catch(() => { });
+        update();
+        this.#resizeTimer = setInterval(update, RESIZE_INTERVAL_MS);
     }
     addTransceivers(peer) {
         const { stream, encodings } = this.options;
@@ -40,14 +45,21 @@ export class Publisher extends Client {
         }
     }
     async openConnection(signal) {
-        const parameters = this.options.standby ? { standby: "true" } : undefined;
+        const parameters = {};
+        if (this.options.standby)
+            parameters.standby = "true";
+        if (this.#established?.reconnectValue)
+            parameters.reconnect = this.#established.reconnectValue;
         // The first offer has no admission, because the CORS preflight of a gateway of 0.2.0 refuses its header.
-        this.#admitted = await this.negotiate(parameters).catch((error) => {
+        const admitted = await this.negotiate(parameters).catch((error) => {
             const admission = this.#admitted?.admission;
             if (!admission || !(error instanceof StatusError && error.status === 401))
                 throw error;
             return this.negotiate(parameters, { [ADMISSION_HEADER]: admission });
         });
-        return this.establish(this.#admitted, signal);
+        this.#admitted = admitted;
+        await this.establish(admitted, signal);
+        this.#established = admitted;
+        return admitted;
     }
 }

@@ -18,14 +18,33 @@ export function selectEncodings(track) {
         return { rid, active: index < layerCount, scaleResolutionDownBy, maxBitrate };
     });
 }
-/** Applies `selectEncodings` again if the size of the sender's track calls for other layers. */
+/** Applies `selectEncodings` again if the track's size calls for other layers, or the answer has activated one. */
 export async function updateEncodings(sender) {
-    if (!sender.track)
+    if (sender.track)
+        await applyEncodings(sender, selectEncodings(sender.track));
+}
+/** A browser drops the last of too many `requested` encodings. This keeps the smallest and the largest ones instead. */
+export async function fitEncodings(sender, requested) {
+    const excessCount = requested.length - sender.getParameters().encodings.length;
+    if (excessCount <= 0)
         return;
+    // Without any scale, each encoding has half the width of the next (WebRTC 1.0, addTransceiver).
+    const hasScale = requested.some(({ scaleResolutionDownBy }) => scaleResolutionDownBy);
+    const encodings = requested.map((encoding, index) => ({
+        active: true,
+        maxBitrate: undefined,
+        ...encoding,
+        scaleResolutionDownBy: encoding.scaleResolutionDownBy ?? (hasScale ? 1 : 2 ** (requested.length - 1 - index)),
+    }));
+    encodings.sort((a, b) => b.scaleResolutionDownBy - a.scaleResolutionDownBy);
+    encodings.splice(Math.min(1, encodings.length - excessCount - 1), excessCount);
+    await applyEncodings(sender, encodings);
+}
+async function applyEncodings(sender, encodings) {
     const parameters = sender.getParameters();
-    const encodings = selectEncodings(sender.track);
-    if (parameters.encodings[0]?.scaleResolutionDownBy === encodings[0]?.scaleResolutionDownBy)
+    const isCurrent = parameters.encodings.every(({ active, scaleResolutionDownBy }, index) => active === encodings[index]?.active && scaleResolutionDownBy === encodings[index]?.scaleResolutionDownBy);
+    if (isCurrent)
         return;
-    parameters.encodings.forEach((encoding, index) => Object.assign(encoding, encodings[index]));
+    parameters.encodings.forEach((encoding, index) => Object.assign(encoding, encodings[index], { rid: encoding.rid }));
     await sender.setParameters(parameters);
 }

@@ -6,6 +6,8 @@ export declare class SignaledConnection extends Connection {
     #private;
     /** The latest value of ADMISSION_HEADER, which only a host gets. */
     admission: string | null;
+    /** The value of RECONNECT_HEADER, which only a host gets. */
+    reconnectValue: string | null;
     /** Exchanges the offer for an answer. No packet goes to the relay until `connect`. A failed call may be repeated. */
     negotiate(endpoint: Resource, extraHeaders: Record<string, string>): Promise<void>;
     renewAdmission(): Promise<void>;

@@ -8,9 +8,13 @@ const MIN_ICE_TIMEOUT_MS = 600;
 const ICE_ROUND_TRIPS = 3;
 /** Lets a host reconnect with a token that has expired since. docs/publishing.md describes it. */
 export const ADMISSION_HEADER = "Liverelay-Admission";
+/** Keeps a host that reconnects from counting as a later host. docs/publishing.md describes it. */
+const RECONNECT_HEADER = "Liverelay-Reconnect";
 export class SignaledConnection extends Connection {
     /** The latest value of ADMISSION_HEADER, which only a host gets. */
     admission = null;
+    /** The value of RECONNECT_HEADER, which only a host gets. */
+    reconnectValue = null;
     /** The duration of the POST, which is at least one round trip. */
     #signalingTimeMs = 0;
     #offer;
@@ -23,6 +27,7 @@ export class SignaledConnection extends Connection {
         const headers = { ...extraHeaders, "Content-Type": "application/sdp" };
         const response = await sendRequest("POST", endpoint, headers, this.#offer.sdp);
         this.admission = response.headers.get(ADMISSION_HEADER);
+        this.reconnectValue = response.headers.get(RECONNECT_HEADER);
         this.resource = { url: new URL(response.headers.get("Location") ?? "", response.url), token: endpoint.token };
         this.#answer = await response.text();
         this.#signalingTimeMs = performance.now() - startTime;

@@ -1,0 +1,87 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/loadtest/browser"
+)
+
+// openPageWithoutCloseNotices returns a page whose clients see no close_notify. Its startClient returns an object with
+// the client's latest state and error.
+func (s mediaShow) openPageWithoutCloseNotices() *browser.Page {
+	page := openPage(s.t, s.cluster.GetGatewayURL()+"/player/")
+	requireNoError(s.t, page.Run(fmt.Sprintf(`(async () => {
+		Object.defineProperty(RTCDtlsTransport.prototype, "state", { get: () => "connected" });
+		Object.assign(window, await import("/assets/player.js"), await import("/assets/publisher.js"));
+		window.startClient = (Type, options) => {
+			const status = { errorCount: 0 };
+			const onStateChange = (state, error) => {
+				Object.assign(status, { state, errorStatus: error?.status, errorCount: status.errorCount + !!error });
+			};
+			const video = document.createElement("video");
+			new Type({ gateway: location.origin, show: %q, video, onStateChange, ...options }).start();
+			return status;
+		};
+	})()`, s.name)))
+	return page
+}
+
+func TestBrowserPublisherLearnsOfItsReplacementWithoutTheNotice(t *testing.T) {
+	show := startMediaShow(t)
+	page := show.openPageWithoutCloseNotices()
+	makeToken := func() string { return signToken(t, show.cluster, show.name, auth.RolePublisher) }
+	requireNoError(t, page.Run(fmt.Sprintf(`(async () => {
+		const stream = await navigator.mediaDevices.getUserMedia({ audio: true }), tokens = [%q, %q];
+		window.older = startClient(Publisher, { stream, token: () => tokens.length > 1 ? tokens.pop() : tokens[0] });
+		window.startNewer = () => { window.newer = startClient(Publisher, { stream, token: %q }); };
+	})()`, makeToken(), makeToken(), makeToken())))
+	waitForValue(t, page, "older.state", "connected")
+	requireNoError(t, page.Run("startNewer()"))
+	waitForValue(t, page, "[older.state, older.errorStatus, newer.state]", "stopped,410,connected")
+}
+
+func TestPlayerLearnsOfTheEndWithoutTheNotice(t *testing.T) {
+	show := startMediaShow(t)
+	page := show.openPageWithoutCloseNotices()
+	// The second player's next token is for the next show, and its first DELETE is lost.
+	requireNoError(t, page.Run(fmt.Sprintf(`(async () => {
+		const token = %q, nextToken = Promise.withResolvers(), sendRequest = fetch;
+		let deleteCount = 0;
+		window.fetch = (url, options) =>
+			options.method === "DELETE" && window.isEnded && deleteCount++ === 0 ? Promise.reject(new TypeError()) : sendRequest(url, options);
+		window.setNextToken = (value) => { window.isEnded = true; nextToken.resolve(value); };
+		window.fixed = startClient(Player, { token, prepareRecovery: false });
+		window.renewing = startClient(Player, { token: () => window.isEnding ? nextToken.promise : token, prepareRecovery: false });
+	})()`, signToken(t, show.cluster, show.name, auth.RoleViewer))))
+	waitForValue(t, page, "[fixed.state, renewing.state]", "connected,connected")
+	requireNoError(t, page.Run("fixed.errorCount = 0; window.isEnding = true"))
+	sdkCluster{show.cluster, t}.callAdmin(http.MethodPost, "/v1/shows/"+show.name+"/end", nil)
+	waitForValue(t, page, "[fixed.state, fixed.errorStatus, fixed.errorCount]", "stopped,410,1")
+	time.Sleep(2 * time.Second) // The end covers the tokens of its second.
+	requireNoError(t, page.Run(fmt.Sprintf("setNextToken(%q)", signToken(t, show.cluster, show.name, auth.RoleViewer))))
+	waitForValue(t, page, "[renewing.state, renewing.errorStatus]", "stopped,410")
+}
+
+func TestPublisherKeepsItsRenditionsAfterTheAnswer(t *testing.T) {
+	show := startMediaShow(t)
+	page := openPage(t, show.cluster.GetGatewayURL()+"/publish/")
+	requireNoError(t, page.Run(fmt.Sprintf(`(async () => {
+		const { Publisher } = await import("/assets/publisher.js");
+		const stream = await navigator.mediaDevices.getUserMedia({ video: { width: 468, height: 264, frameRate: 5 } });
+		window.startPublisher = (encodings) => {
+			window.publisher?.stop();
+			window.publisher = new Publisher({ gateway: location.origin, show: %q, token: %q, stream, encodings });
+			publisher.start();
+		};
+		window.listScales = () => publisher.peerConnection?.getSenders()[0].getParameters().encodings
+			.filter(({ active }) => active).map(({ scaleResolutionDownBy }) => scaleResolutionDownBy);
+		startPublisher();
+	})()`, show.name, signToken(t, show.cluster, show.name, auth.RolePublisher))))
+	waitForValue(t, page, "listScales()", "1")
+	requireNoError(t, page.Run("startPublisher([8, 4, 2, 1].map((scale) => ({ rid: `r${scale}`, scaleResolutionDownBy: scale })))"))
+	waitForValue(t, page, "[listScales()?.at(0), listScales()?.at(-1)]", "8,1")
+}
