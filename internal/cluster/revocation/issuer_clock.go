@@ -1,6 +1,7 @@
 package revocation
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -17,6 +18,10 @@ const (
 	// For postdatingWindow after a revocation, a token from its future is covered, because it may have been
 	// issued before it. The window equals the leeway of the nbf claim.
 	postdatingWindow = 30 * time.Second
+	// A raise of RevokedAt also covers the later tokens of an issuer whose clock is right. So one token can raise it
+	// by maxUnconfirmedRaise, and two that agree by maxConfirmedRaise. outlier_tokens.go covers the other tokens.
+	maxUnconfirmedRaise = postdatingWindow
+	maxConfirmedRaise   = time.Hour
 )
 
 // issuerClocks holds a lower bound of the issuer's clock for each subject and show in use. One bound for all
@@ -24,8 +29,17 @@ const (
 type issuerClocks struct {
 	mutex                   sync.Mutex
 	startTime, rotationTime time.Time
-	// Each value is what the clock read at startTime, in Unix seconds.
-	current, previous map[entryKey]float64
+	// Each value holds the two highest bounds that come from different iat claims, the highest first.
+	current, previous map[entryKey][2]clockBound
+	// outlierBounds maps an entryKey to the entries that scheduleOutlierBound has not published yet.
+	outlierBounds sync.Map
+}
+
+// clockBound is what one token proves about its issuer's clock.
+type clockBound struct {
+	issuedAt int64
+	// reading is what the clock read at issuerClocks.startTime, in Unix seconds.
+	reading float64
 }
 
 func (c *issuerClocks) recordToken(now time.Time, key entryKey, issuedAt int64) {
@@ -34,16 +48,31 @@ func (c *issuerClocks) recordToken(now time.Time, key entryKey, issuedAt int64) 
 	if !now.Before(c.rotationTime) {
 		c.rotationTime = now.Add(issuerClockLifetime)
 		c.previous = c.current
-		c.current = map[entryKey]float64{}
+		c.current = map[entryKey][2]clockBound{}
 	}
-	c.current[key] = max(c.current[key], c.previous[key], float64(issuedAt)-now.Sub(c.startTime).Seconds())
+	bounds := cmp.Or(c.current[key], c.previous[key])
+	switch added := (clockBound{issuedAt, float64(issuedAt) - now.Sub(c.startTime).Seconds()}); {
+	case issuedAt == bounds[0].issuedAt:
+	case added.reading > bounds[0].reading:
+		bounds = [2]clockBound{added, bounds[0]}
+	case added.reading > bounds[1].reading:
+		bounds[1] = added
+	}
+	c.current[key] = bounds
 }
 
-// readClock returns the bound at instant in Unix seconds. For an unknown key, it is in 1970.
-func (c *issuerClocks) readClock(key entryKey, instant time.Time) int64 {
+// readClock returns both bounds at instant in Unix seconds, and the iat claim that gave the highest. An unknown
+// bound is in 1970.
+func (c *issuerClocks) readClock(key entryKey, instant time.Time) (highest, confirmed, issuedAt int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return int64(max(c.current[key], c.previous[key]) + instant.Sub(c.startTime).Seconds())
+	bounds, elapsed := cmp.Or(c.current[key], c.previous[key]), instant.Sub(c.startTime).Seconds()
+	return int64(bounds[0].reading + elapsed), int64(bounds[1].reading + elapsed), bounds[0].issuedAt
+}
+
+// isAhead reports whether the Unix time later exceeds earlier by more than limit. A Duration could overflow.
+func isAhead(later, earlier int64, limit time.Duration) bool {
+	return float64(later-earlier) > limit.Seconds()
 }
 
 // coversToken reports whether the entry for a subject or show covers an authentic token's iat claim.
@@ -54,14 +83,25 @@ func (l *List) coversToken(key entryKey, issuedAt int64) bool {
 	if !found || issuedAt <= entry.RevokedAt {
 		return found
 	}
+	l.publishOutlierBound(key)
+	if _, isListed := l.FindEntry(makeOutlierEntry(entry, issuedAt).Key()); isListed {
+		return true
+	}
+	bound, _ := l.FindEntry(makeOutlierBound(entry, 0).Key())
 	age := now.Sub(entry.createTime)
 	// RevokedAt was rounded down by up to a second.
-	if age > postdatingWindow ||
-		float64(issuedAt-entry.RevokedAt) <= (age+replicated.ClockTolerance+time.Second).Seconds() {
+	clockAdvance := age + replicated.ClockTolerance + time.Second
+	isPostdated := age <= postdatingWindow && isAhead(issuedAt, entry.RevokedAt, clockAdvance)
+	switch {
+	case isPostdated && !isAhead(issuedAt, entry.RevokedAt, maxUnconfirmedRaise):
+		entry.RevokedAt = issuedAt
+		l.PublishEntry(entry)
+	case isPostdated && isAhead(issuedAt, bound.RevokedAt, clockAdvance),
+		issuedAt <= bound.RevokedAt && (isPostdated || isAhead(issuedAt, l.RegionTime().Unix(), maxUnconfirmedRaise)):
+		l.PublishEntry(makeOutlierEntry(entry, issuedAt))
+	default:
 		return false
 	}
-	entry.RevokedAt = issuedAt
-	l.PublishEntry(entry)
 	return true
 }
 
@@ -73,7 +113,16 @@ func (l *List) correctEntry(entry Entry, isNew bool) (corrected Entry, isCorrect
 		return entry, false
 	}
 	known, _ := l.FindEntry(entry.Key())
+	highest, confirmed, issuedAt := l.issuerClocks.readClock(entry.Key(), entry.createTime)
 	corrected = entry
-	corrected.RevokedAt = l.issuerClocks.readClock(entry.Key(), entry.createTime)
+	switch {
+	case !isAhead(highest, entry.RevokedAt, maxUnconfirmedRaise):
+		corrected.RevokedAt = highest
+	case !isAhead(confirmed, entry.RevokedAt, maxConfirmedRaise):
+		corrected.RevokedAt = confirmed
+	}
+	if highest > max(corrected.RevokedAt, entry.RevokedAt, known.RevokedAt) {
+		l.scheduleOutlierBound(entry, highest, issuedAt)
+	}
 	return corrected, corrected.RevokedAt > max(entry.RevokedAt, known.RevokedAt)
 }
