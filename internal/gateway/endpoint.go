@@ -307,9 +307,16 @@ func (g *gateway) verifyToken(request *http.Request, role auth.Role, now time.Ti
 	var verified auth.VerifiedToken
 	if role == auth.RolePublisher && auth.IsCompactToken(token) {
 		verified, err = g.Keyring.VerifyCompactToken(token, request.PathValue("show"), now)
+		if err == nil {
+			err = g.Tokens.CheckSigningKey(verified.SigningKey)
+		}
 	} else {
 		verified, err = g.Tokens.VerifyClaims(token, request.PathValue("show"), role, now)
 	}
+	return verified, convertTokenError(err)
+}
+
+func convertTokenError(err error) error {
 	switch {
 	case errors.Is(err, auth.ErrKeyPending):
 		err = newUnavailableError(err.Error())
@@ -318,7 +325,7 @@ func (g *gateway) verifyToken(request *http.Request, role auth.Role, now time.Ti
 	case err != nil:
 		err = rpc.NewError(http.StatusUnauthorized, "%v", err)
 	}
-	return verified, err
+	return err
 }
 
 // authorizeViewer verifies the request's viewer token, and refuses it if it is revoked or its show has ended.

@@ -15,7 +15,8 @@ import (
 const maxHostCredentialLifetime = revocation.DefaultLifetime
 
 // verifyHost verifies a publisher's token as of the host's first offer, so that its expiry does not end a running
-// show. The origin checks revocations as of now.
+// show. Nor does the replacement of a key, unless a signing key is removed before the token has expired, as after
+// a leak. The origin checks revocations as of now.
 func (g *gateway) verifyHost(request *http.Request) (verified auth.VerifiedToken, renewedAdmission string, err error) {
 	token, err := getBearerToken(request)
 	if err != nil {
@@ -25,9 +26,17 @@ func (g *gateway) verifyHost(request *http.Request) (verified auth.VerifiedToken
 	admission, isValid := g.Keyring.VerifyAdmission(request.Header.Get(signaling.AdmissionHeader), token)
 	if !isValid || now.Sub(admission.RenewalTime) > signaling.AdmissionLifetime ||
 		now.Sub(admission.FirstTime) > maxHostCredentialLifetime {
-		admission.FirstTime = now
+		admission.FirstTime, isValid = now, false
 	}
-	if verified, err = g.verifyToken(request, auth.RolePublisher, admission.FirstTime); err != nil {
+	verified, namesShow := auth.ParseAdmittedToken(token, request.PathValue("show"))
+	switch isAdmitted := isValid && namesShow; {
+	case isAdmitted && !now.Before(verified.Expiry):
+	case isAdmitted && auth.IsCompactToken(token):
+		err = convertTokenError(g.Tokens.CheckSigningKey(verified.SigningKey))
+	default:
+		verified, err = g.verifyToken(request, auth.RolePublisher, admission.FirstTime)
+	}
+	if err != nil {
 		return verified, "", err
 	}
 	admission.RenewalTime = now

@@ -14,8 +14,10 @@ import (
 // A host credential is its prefix, and in base64url a fixed-size payload and a tag. All regions accept it.
 const (
 	compactTokenPrefix = "lrk1_"
-	admissionPrefix    = "lra2_"
-	credentialTagSize  = 16
+	// boundTokenPrefix marks version 2 of a compact token.
+	boundTokenPrefix  = "lrk2_"
+	admissionPrefix   = "lra2_"
+	credentialTagSize = 16
 )
 
 type compactPayload struct {
@@ -23,33 +25,74 @@ type compactPayload struct {
 	Expiry   int64 // Unix seconds.
 }
 
-// IsCompactToken distinguishes a result of SignCompactToken from a JWT.
-func IsCompactToken(token string) bool { return strings.HasPrefix(token, compactTokenPrefix) }
-
-// SignCompactToken returns 133 characters that stand for a publisher's verified JWT of any size.
-func (k *Keyring) SignCompactToken(token VerifiedToken, show string) string {
-	return k.signCredential(compactTokenPrefix, compactPayload{token.Identity, token.Expiry.Unix()}, show)
+// boundPayload names its JWT's signing key. Its TokenHash is that of its own text, and it includes its show, so that
+// both stay known after the key of its tag has been retired.
+type boundPayload struct {
+	SubjectHash, TokenIDHash, ShowHash [16]byte
+	SigningKey                         KeyFingerprint
+	IssuedAt, Expiry                   int64 // Unix seconds.
 }
 
-// VerifyCompactToken checks that token lets its holder publish show at the time now.
+// IsCompactToken distinguishes a result of SignCompactToken from a JWT.
+func IsCompactToken(token string) bool {
+	return strings.HasPrefix(token, compactTokenPrefix) || strings.HasPrefix(token, boundTokenPrefix)
+}
+
+// SignCompactToken returns 133 characters that stand for a publisher's verified JWT of any size. They have version 1
+// if token has no SigningKey, as when it is a compact token of that version.
+func (k *Keyring) SignCompactToken(token VerifiedToken, show string) string {
+	if token.SigningKey == (KeyFingerprint{}) {
+		return k.signCredential(compactTokenPrefix, compactPayload{token.Identity, token.Expiry.Unix()}, show)
+	}
+	return k.signCredential(boundTokenPrefix, boundPayload{
+		SubjectHash: token.Identity.SubjectHash, TokenIDHash: token.Identity.TokenIDHash, ShowHash: HashClaim(show),
+		SigningKey: token.SigningKey, IssuedAt: token.Identity.IssuedAt, Expiry: token.Expiry.Unix(),
+	}, show)
+}
+
+// VerifyCompactToken checks that token lets its holder publish show at the time now. The caller must still pass its
+// SigningKey to TokenVerifier.CheckSigningKey.
 func (k *Keyring) VerifyCompactToken(token, show string, now time.Time) (VerifiedToken, error) {
-	var payload compactPayload
-	if !k.verifyCredential(compactTokenPrefix, token, show, &payload) {
+	content, _, err := parseCompactToken(token)
+	isAuthentic := k.verifyCredential(boundTokenPrefix, token, show, &boundPayload{}) ||
+		k.verifyCredential(compactTokenPrefix, token, show, &compactPayload{})
+	if err != nil || !isAuthentic {
 		return VerifiedToken{}, fmt.Errorf("%w: this deployment has not issued the key for show %q", ErrTokenInvalid, show)
 	}
-	if now.Unix() >= payload.Expiry {
+	if !now.Before(content.Expiry) {
 		return VerifiedToken{}, ErrTokenExpired
 	}
-	return VerifiedToken{Identity: payload.Identity, Expiry: time.Unix(payload.Expiry, 0)}, nil
+	return content, nil
 }
 
-// parseCompactToken does not check the tag.
-func parseCompactToken(token string) (identity Identity, expiry time.Time, err error) {
-	var payload compactPayload
-	if _, tag, ok := decodeCredential(compactTokenPrefix, token, &payload); !ok || len(tag) != credentialTagSize {
-		return identity, expiry, fmt.Errorf("%w: the stream key is incomplete or malformed", ErrTokenInvalid)
+// parseCompactToken does not check the tag. showHash is zero for version 1.
+func parseCompactToken(token string) (content VerifiedToken, showHash [16]byte, err error) {
+	var unbound compactPayload
+	if _, tag, ok := decodeCredential(compactTokenPrefix, token, &unbound); ok && len(tag) == credentialTagSize {
+		return VerifiedToken{Identity: unbound.Identity, Expiry: time.Unix(unbound.Expiry, 0)}, showHash, nil
 	}
-	return payload.Identity, time.Unix(payload.Expiry, 0), nil
+	var bound boundPayload
+	if _, tag, ok := decodeCredential(boundTokenPrefix, token, &bound); !ok || len(tag) != credentialTagSize {
+		return content, showHash, fmt.Errorf("%w: the stream key is incomplete or malformed", ErrTokenInvalid)
+	}
+	return VerifiedToken{
+		Identity: Identity{sha256.Sum256([]byte(token)), bound.SubjectHash, bound.TokenIDHash, bound.IssuedAt},
+		Expiry:   time.Unix(bound.Expiry, 0), SigningKey: bound.SigningKey,
+	}, bound.ShowHash, nil
+}
+
+// ParseAdmittedToken reads a token that a valid admission authenticates, so it needs none of the keys that signed it.
+// It returns false unless the token names show.
+func ParseAdmittedToken(token, show string) (VerifiedToken, bool) {
+	content, showHash, err := parseHostToken(token)
+	return content, err == nil && showHash == HashClaim(show)
+}
+
+func parseHostToken(token string) (content VerifiedToken, showHash [16]byte, err error) {
+	if IsCompactToken(token) {
+		return parseCompactToken(token)
+	}
+	return parseUnverifiedJWT(token)
 }
 
 // HashToken returns Identity.TokenHash of a JWT or a compact token, whatever its expiry. It checks a compact token's

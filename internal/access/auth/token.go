@@ -48,8 +48,8 @@ func HashClaim(value string) [16]byte {
 
 // ParseIdentity returns the identity of a JWT without verifying it.
 func ParseIdentity(token string) (Identity, error) {
-	identity, _, err := parseUnverifiedJWT(token)
-	return identity, err
+	content, _, err := parseUnverifiedJWT(token)
+	return content.Identity, err
 }
 
 // ParseCredential reads a JWT, a compact token or a whole stream key without verifying it, for use in a revocation.
@@ -58,21 +58,20 @@ func ParseCredential(text string) (identity Identity, expiry time.Time, err erro
 	if _, token, isStreamKey := strings.Cut(text, "?token="); isStreamKey {
 		text = token
 	}
-	if IsCompactToken(text) {
-		return parseCompactToken(text)
-	}
-	return parseUnverifiedJWT(text)
+	content, _, err := parseHostToken(text)
+	return content.Identity, content.Expiry, err
 }
 
-func parseUnverifiedJWT(token string) (identity Identity, expiry time.Time, err error) {
+func parseUnverifiedJWT(token string) (content VerifiedToken, showHash [16]byte, err error) {
 	var claims jwtClaims
 	if _, _, err := jwt.NewParser().ParseUnverified(token, &claims); err != nil {
-		return Identity{}, expiry, fmt.Errorf("%w: %w", ErrTokenInvalid, err)
+		return content, showHash, fmt.Errorf("%w: %w", ErrTokenInvalid, err)
 	}
+	content.Identity = computeIdentity(token, &claims)
 	if claims.ExpiresAt != nil {
-		expiry = claims.ExpiresAt.Time
+		content.Expiry = claims.ExpiresAt.Time
 	}
-	return computeIdentity(token, &claims), expiry, nil
+	return content, HashClaim(claims.Show), nil
 }
 
 type jwtClaims struct {

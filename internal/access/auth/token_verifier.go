@@ -44,6 +44,8 @@ type TokenVerifier struct {
 	parser     *jwt.Parser
 	staticKeys atomic.Pointer[map[string]crypto.PublicKey]
 	jwks       *jwksCache // nil without JWKSURL.
+	// fingerprints caches the result of ListSigningKeys.
+	fingerprints atomic.Pointer[fingerprintList]
 }
 
 // NewTokenVerifier returns a verifier. With JWKSURL set, the caller must also call Run.
@@ -93,7 +95,8 @@ type VerifiedToken struct {
 	Identity Identity
 	Expiry   time.Time
 	// IP is the ip claim, or empty. It need not be a valid address.
-	IP string
+	IP         string
+	SigningKey KeyFingerprint
 }
 
 // VerifyToken checks that token grants role on show at the time now.
@@ -108,7 +111,7 @@ func (v *TokenVerifier) VerifyClaims(token, show string, role Role, now time.Tim
 		return VerifiedToken{}, fmt.Errorf("%w: size %d exceeds the limit of %d bytes",
 			ErrTokenInvalid, len(token), MaxTokenSize)
 	}
-	claims, err := v.verifySignature(token)
+	claims, signingKey, err := v.verifySignature(token)
 	if err != nil {
 		return VerifiedToken{}, err
 	}
@@ -129,7 +132,7 @@ func (v *TokenVerifier) VerifyClaims(token, show string, role Role, now time.Tim
 		return VerifiedToken{}, fmt.Errorf("%w: it has role %q and show %q, expected role %q and show %q",
 			ErrTokenScope, claims.Role, claims.Show, role, show)
 	}
-	verified := VerifiedToken{Identity: computeIdentity(token, claims), Expiry: claims.ExpiresAt.Time}
+	verified := VerifiedToken{Identity: computeIdentity(token, claims), Expiry: claims.ExpiresAt.Time, SigningKey: signingKey}
 	if claims.IP != nil {
 		verified.IP = fmt.Sprint(claims.IP)
 	}
@@ -145,10 +148,11 @@ func (v *TokenVerifier) checkAudience(audience []string) error {
 	return fmt.Errorf("%w: aud claim is %.64q, expected %q (tokens.audience)", ErrTokenInvalid, audience, expected)
 }
 
-func (v *TokenVerifier) verifySignature(token string) (*jwtClaims, error) {
+func (v *TokenVerifier) verifySignature(token string) (*jwtClaims, KeyFingerprint, error) {
 	var claims jwtClaims
 	var unknownKeyID *string
-	_, err := v.parser.ParseWithClaims(token, &claims, func(parsed *jwt.Token) (any, error) {
+	var candidateKeys []jwt.VerificationKey
+	authentic, err := v.parser.ParseWithClaims(token, &claims, func(parsed *jwt.Token) (any, error) {
 		// RFC 7515, section 4.1.11: an extension in crit must be understood, and this verifier has none.
 		if _, hasCritical := parsed.Header["crit"]; hasCritical {
 			return nil, errors.New("the crit header is not supported")
@@ -158,17 +162,19 @@ func (v *TokenVerifier) verifySignature(token string) (*jwtClaims, error) {
 		if !isKnown {
 			unknownKeyID = &keyID
 		}
+		candidateKeys = keys
 		return jwt.VerificationKeySet{Keys: keys}, nil
 	})
 	switch {
 	case err == nil:
-		return &claims, nil
+		return &claims, findSigningKey(authentic, candidateKeys), nil
 	case unknownKeyID == nil:
-		return nil, fmt.Errorf("%w: %w", ErrTokenInvalid, err)
+		return nil, KeyFingerprint{}, fmt.Errorf("%w: %w", ErrTokenInvalid, err)
 	case v.jwks != nil && v.jwks.requestKey(*unknownKeyID):
-		return nil, ErrKeyPending
+		return nil, KeyFingerprint{}, ErrKeyPending
 	default:
-		return nil, fmt.Errorf("%w: no configured key verifies the signature (kid %.64q)", ErrTokenInvalid, *unknownKeyID)
+		return nil, KeyFingerprint{},
+			fmt.Errorf("%w: no configured key verifies the signature (kid %.64q)", ErrTokenInvalid, *unknownKeyID)
 	}
 }
 

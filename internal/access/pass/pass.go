@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/netip"
+	"slices"
 	"time"
 
 	"golang.org/x/crypto/chacha20poly1305"
@@ -20,10 +21,11 @@ import (
 
 // A sealed pass is the version (1), the nonce (12), the ciphertext (52) and the tag (16). The show name is the
 // associated data. The nonce is the issue time and 8 random bytes, so only passes of the same second can collide:
-// once in 45,000 years at 5,000 passes a second.
+// once in 45,000 years at 5,000 passes a second. In boundVersion, the token's signing key precedes the show name.
 const (
-	version    = 1
-	headerSize = 1 + chacha20poly1305.NonceSize
+	version      = 1
+	boundVersion = 2
+	headerSize   = 1 + chacha20poly1305.NonceSize
 
 	// The offsets in the plaintext, which starts with the expiry.
 	tokenIDOffset  = 4
@@ -41,7 +43,7 @@ const (
 
 // The errors of Open.
 var (
-	ErrInvalid = errors.New("pass is malformed, or was not sealed by this region for this show")
+	ErrInvalid = errors.New("pass is malformed, or was not sealed by this region for this show and a current token key")
 	ErrExpired = errors.New("pass has expired")
 )
 
@@ -54,12 +56,17 @@ type Pass struct {
 	IssueTime, Expiry time.Time
 	// Address is where the viewer receives. Only its addressproof.NetworkOf is sealed.
 	Address netip.Addr
+	// SigningKey is that of the token. If it is zero, the pass has version 1.
+	SigningKey auth.KeyFingerprint
 }
 
 // Seal encrypts p under the region's current key. sealed may travel in clear text. secret proves possession, and
 // may travel only inside TLS.
 func (p *Pass) Seal(keyring *auth.Keyring) (sealed []byte, secret control.Key) {
 	buffer := append(make([]byte, 0, Size), version)
+	if p.SigningKey != (auth.KeyFingerprint{}) {
+		buffer[0] = boundVersion
+	}
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(p.IssueTime.Unix()))
 	rand.Read(buffer[len(buffer):headerSize])
 	buffer = binary.BigEndian.AppendUint32(buffer[:headerSize], uint32(p.Expiry.Unix()))
@@ -68,24 +75,50 @@ func (p *Pass) Seal(keyring *auth.Keyring) (sealed []byte, secret control.Key) {
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(p.Identity.IssuedAt))
 	buffer = appendNetwork(buffer, p.Address)
 	key := keyring.DerivedKeys(auth.PurposePass)[0]
-	sealed = newCipher(key).Seal(buffer[:headerSize], buffer[1:headerSize], buffer[headerSize:], []byte(p.Show))
+	sealed = newCipher(key).Seal(buffer[:headerSize], buffer[1:headerSize], buffer[headerSize:],
+		buildAssociatedData(p.SigningKey, p.Show))
 	return sealed, deriveKey(key, sealed)
 }
 
-// Open reverses Seal, and checks the expiry. The caller must still check that the viewer has secret, and that the
-// identity is not revoked.
-func Open(keyring *auth.Keyring, sealed []byte, show string, wallTime time.Time) (Pass, control.Key, error) {
-	if len(sealed) != Size || sealed[0] != version {
+// Open reverses Seal. It checks the expiry, and that the token's signing key is among signingKeys. The caller must
+// still check that the viewer has secret, and that the identity is not revoked.
+func Open(
+	keyring *auth.Keyring, sealed []byte, show string, wallTime time.Time, signingKeys ...auth.KeyFingerprint,
+) (Pass, control.Key, error) {
+	if len(sealed) != Size || sealed[0] != version && sealed[0] != boundVersion {
 		return Pass{}, control.Key{}, ErrInvalid
 	}
+	if sealed[0] == version {
+		signingKeys = []auth.KeyFingerprint{{}}
+	}
+	for _, signingKey := range signingKeys {
+		opened, secret, err := openWithSigningKey(keyring, sealed, show, wallTime, signingKey)
+		if !errors.Is(err, ErrInvalid) {
+			return opened, secret, err
+		}
+	}
+	return Pass{}, control.Key{}, ErrInvalid
+}
+
+func buildAssociatedData(signingKey auth.KeyFingerprint, show string) []byte {
+	if signingKey == (auth.KeyFingerprint{}) {
+		return []byte(show)
+	}
+	// No show name has a zero byte, so no pass opens as one of version 1 for another show.
+	return slices.Concat([]byte{0}, signingKey[:], []byte(show))
+}
+
+func openWithSigningKey(
+	keyring *auth.Keyring, sealed []byte, show string, wallTime time.Time, signingKey auth.KeyFingerprint,
+) (Pass, control.Key, error) {
 	nonce := sealed[1:headerSize]
 	for _, key := range keyring.DerivedKeys(auth.PurposePass) {
-		plaintext, err := newCipher(key).Open(nil, nonce, sealed[headerSize:], []byte(show))
+		plaintext, err := newCipher(key).Open(nil, nonce, sealed[headerSize:], buildAssociatedData(signingKey, show))
 		if err != nil {
 			continue
 		}
 		opened := Pass{
-			Show: show,
+			Show: show, SigningKey: signingKey,
 			Identity: auth.Identity{
 				TokenIDHash: [16]byte(plaintext[tokenIDOffset:]),
 				SubjectHash: [16]byte(plaintext[subjectOffset:]),
