@@ -1,12 +1,15 @@
 package client
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/cue"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/native/viewer"
 )
 
 // ShowState is the stage of a show.
@@ -46,14 +49,58 @@ func (v *Viewer) publishShowState() {
 	}
 }
 
+// heldFrame is a frame whose cues wait for the time of the engine's relay.
+type heldFrame struct {
+	engine           *viewer.Engine
+	frame            *media.Frame
+	presentationTime time.Time
+}
+
 func (v *Viewer) fireCues(frame *media.Frame, presentationTime time.Time) {
-	if v.options.OnCue == nil || !frame.Track.IsVideo() {
+	if v.options.OnCue == nil || !frame.Track.IsVideo() || !cue.HasMessages(frame.Data) {
+		return
+	}
+	v.fireHeldCues()
+	arrivalTime, hasAnswer := v.engine.ConvertToRelayTime(frame.ArrivalTime)
+	if !hasAnswer {
+		held := frame.Clone()
+		held.Data = bytes.Clone(frame.Data)
+		v.heldFrames = append(v.heldFrames, heldFrame{v.engine, held, presentationTime})
 		return
 	}
 	for _, message := range v.cues.ReadCues(frame.Data) {
-		v.options.OnCue(Cue{
-			ID: message.ID, Data: message.Data, Age: time.Duration(message.AgeMillis) * time.Millisecond,
-			CaptureTime: time.UnixMicro(frame.CaptureTime), PresentationTime: presentationTime,
-		})
+		if age, isExpired := message.ComputeAge(arrivalTime); !isExpired {
+			v.options.OnCue(Cue{
+				ID: message.ID, Data: message.Data, Age: age,
+				CaptureTime: time.UnixMicro(frame.CaptureTime), PresentationTime: presentationTime,
+			})
+		}
+	}
+}
+
+// fireHeldCues drops the frames of an earlier engine. The next keyframe repeats their unexpired cues.
+func (v *Viewer) fireHeldCues() {
+	if _, hasAnswer := v.engine.ConvertToRelayTime(time.Time{}); !hasAnswer {
+		return
+	}
+	frames := v.heldFrames
+	v.heldFrames = nil
+	for _, held := range frames {
+		if held.engine == v.engine {
+			v.fireCues(held.frame, held.presentationTime)
+		}
+	}
+}
+
+// publishCues fires the cues that wait for no further frame. After the show's end, those are all in the buffer.
+func (v *Viewer) publishCues(now time.Time) {
+	if v.isEngineObsolete() {
+		return
+	}
+	v.fireHeldCues()
+	if errors.Is(v.engine.Err(), ErrShowEnded) {
+		for frame := range v.engine.ListBufferedVideo() {
+			v.fireCues(frame, now)
+		}
 	}
 }

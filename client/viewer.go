@@ -64,8 +64,9 @@ type Viewer struct {
 	// nextBootstrapTime is the earliest next call of RefreshBootstrap.
 	nextBootstrapTime time.Time
 	// showState is what OnShowStateChange last received.
-	showState control.ShowState
-	cues      cue.Reader
+	showState  control.ShowState
+	cues       cue.Reader
+	heldFrames []heldFrame
 }
 
 // New validates options. It does no I/O.
@@ -175,6 +176,7 @@ func (v *Viewer) pollEngine(ctx context.Context) (time.Time, error) {
 	deadline := v.engine.Poll(now, socket)
 	socket.Flush()
 	v.publishStatistics()
+	v.publishCues(now)
 	v.publishShowState()
 	v.publishStallEnd()
 	deadline = transport.PickEarlier(deadline, v.pollTokenRefresh(ctx, now))

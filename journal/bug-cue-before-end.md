@@ -5,8 +5,8 @@
 **Cause.** A cue waits for the host's next frame and then in each playout buffer. The end closed the host and the viewers at once.
 
 **Fix.** `/end` asks the stores for the show's latest cue, and waits until 2.5 s after its post: 850 ms for the post, 850 ms for the next frame and its delivery,
-and the default playout delay. That also serves the players of earlier releases.
+and the default playout delay. That also serves the players of earlier releases. An SDK viewer with a longer delay fires the cues in its buffer when the end arrives.
 
 **Cost.** An end within 2.5 s of a cue takes up to that long. Other ends take one more call to the stores.
 
-**Test.** `TestCueFiresAlthoughTheEndFollowsAtOnce`.
+**Tests.** `TestCueFiresAlthoughTheEndFollowsAtOnce` and `TestViewerWithTheLongestDelayFiresACueBeforeTheEnd`.

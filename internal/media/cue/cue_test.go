@@ -89,11 +89,12 @@ func TestMergeKeepsAllCuesInTheOrderOfTheirPosts(t *testing.T) {
 	requireFired(t, &Reader{}, keyframe, strings.Fields("0 1 2 3 4 5 6 7 8 9 10 11")...)
 }
 
-// Players of 0.2.0 read exactly these bytes.
+// Players of 0.2.0 read exactly these bytes, and ignore the keys after age_ms.
 func TestFormatOfVersion020(t *testing.T) {
 	var writer Writer
 	writer.AddCues(startTime, makeCue("sale", 0, time.Hour))
-	expected := "\x06\x05\x40liverelay-cues-1" + `[{"id":"sale","data":{"price":5},"age_ms":1000}]` + "\x80"
+	expected := "\x06\x05\x65liverelay-cues-1" +
+		`[{"id":"sale","data":{"price":5},"age_ms":1000,"ttl_s":3600,"time_ms":1800000001000}]` + "\x80"
 	if data := writeFrame(&writer, 1, time.Second, true); !strings.Contains(string(data), expected) {
 		t.Errorf("frame is %q, expected it to contain %q", data, expected)
 	}

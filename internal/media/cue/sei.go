@@ -28,7 +28,10 @@ type Message struct {
 	ID   string          `json:"id"`
 	Data json.RawMessage `json:"data"`
 	// AgeMillis is the time from the post until the origin had this frame.
-	AgeMillis int64 `json:"age_ms"`
+	AgeMillis  int64 `json:"age_ms"`
+	TTLSeconds int64 `json:"ttl_s,omitempty"`
+	// WriteTimeMillis is the Unix time at which the origin had this frame. Only a frame's first message carries it.
+	WriteTimeMillis int64 `json:"time_ms,omitempty"`
 }
 
 // cutHeaders returns the NAL units of accessUnit that precede its first slice. It reads no picture data.
@@ -57,9 +60,12 @@ func insertMessages(accessUnit []byte, messages []Message) []byte {
 	return slices.Concat(headers, h264.AppendNALUnit(nil, unit), accessUnit[len(headers):])
 }
 
+// HasMessages reports whether accessUnit carries cues.
+func HasMessages(accessUnit []byte) bool { return bytes.Contains(cutHeaders(accessUnit), marker) }
+
 // disableMessages returns accessUnit, or a copy in which no player finds messages.
 func disableMessages(accessUnit []byte) []byte {
-	if !bytes.Contains(cutHeaders(accessUnit), marker) {
+	if !HasMessages(accessUnit) {
 		return accessUnit
 	}
 	return bytes.ReplaceAll(accessUnit, marker, ignoredMarker)

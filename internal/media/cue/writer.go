@@ -46,13 +46,17 @@ func (w *Writer) WriteCues(now time.Time, frame *media.Frame) {
 	var messages []Message
 	for _, cue := range w.cues {
 		if startTime := w.startTimes[cue.ID]; startTime < frame.CaptureTime && !cue.IsExpired(now) {
-			messages = append(messages, Message{cue.ID, cue.Data, max(0, now.UnixMilli()-cue.PostTime)})
+			messages = append(messages, Message{
+				ID: cue.ID, Data: cue.Data, AgeMillis: max(0, now.UnixMilli()-cue.PostTime),
+				TTLSeconds: (cue.Expiry - cue.PostTime) / time.Second.Milliseconds(),
+			})
 			isDue = isDue || previousTime <= startTime
 		}
 	}
 	if !isDue || len(messages) == 0 {
 		return
 	}
+	messages[0].WriteTimeMillis = now.UnixMilli()
 	if data := insertMessages(frame.Data, messages); len(data) <= media.MaxFrameSize {
 		frame.Data = data
 	} else {

@@ -81,8 +81,9 @@ type Response struct {
 	// Activity and NewestVideoTime are set in the answer to a probe. The latter is a capture time, or 0 if unknown.
 	Activity        ShowActivity
 	NewestVideoTime time.Duration
-	// ShowState is set in the answer to a check.
+	// ShowState and WallTime are set in the answer to a check. WallTime is truncated to milliseconds.
 	ShowState ShowState
+	WallTime  time.Time
 	DTLS      []byte
 	// PaddedSize is the size to which Encode pads the datagram. Parse leaves it 0.
 	PaddedSize int
@@ -108,9 +109,12 @@ func (r *Response) EncodeInto(buffer []byte, key *Key) []byte {
 			body = binary.BigEndian.AppendUint16(appendVector(body, address.Addr().AsSlice()), address.Port())
 		}
 	}
-	if r.NewestVideoTime != 0 {
+	if r.NewestVideoTime != 0 || !r.WallTime.IsZero() {
 		body = append(body, byte(r.Activity), byte(r.ShowState))
 		body = binary.BigEndian.AppendUint64(body, uint64(r.NewestVideoTime))
+		if !r.WallTime.IsZero() {
+			body = binary.BigEndian.AppendUint64(body, uint64(r.WallTime.UnixMilli()))
+		}
 	} else if r.ShowState != ShowStateUnknown {
 		body = append(body, byte(r.Activity), byte(r.ShowState))
 	} else if r.Activity != ShowUnknown {
@@ -154,6 +158,9 @@ func (r *Response) Parse(datagram []byte) error {
 	}
 	if len(body.input) >= 8 {
 		r.NewestVideoTime = time.Duration(body.readUint64())
+	}
+	if len(body.input) >= 8 {
+		r.WallTime = time.UnixMilli(int64(body.readUint64()))
 	}
 	return body.getError()
 }

@@ -46,6 +46,7 @@ type Engine struct {
 	stalls       stallDetector
 	leads        leadDetector
 	stateReport  stateReport
+	relayClock   relayClock
 
 	// current is the only connection whose SRTP keys are in use, or nil.
 	current *connection

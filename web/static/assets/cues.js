@@ -1,6 +1,24 @@
 /** Reads the cues in a show's encoded video, and fires each when its frame is on screen. See internal/media/cue. */
+import { sleep } from "./connection.js";
 /** A hidden or paused element presents no frames. Its cues fire after this time, which exceeds the playout delay. */
 const PRESENTATION_TIMEOUT_MS = 3000;
+/** A frame that arrives within this time from the origin counts as live. */
+const MAX_LIVE_DELAY_MS = 1000;
+/** Relays serve no frame for this long, so a longer delay means that a node's clock is wrong. */
+const MAX_CACHE_DELAY_MS = 120_000;
+/** The first cues wait this long for the relay's time, which arrives with each sender report. */
+const CLOCK_TIMEOUT_MS = 2500;
+const CLOCK_POLL_INTERVAL_MS = 100;
+/** Returns the relay's clock minus `Date.now()`, once `peer` has a sender report. */
+async function measureClockOffset(peer) {
+    const entries = [];
+    (await peer.getStats()).forEach((entry) => entries.push(entry));
+    const current = entries.find(({ type }) => type === "peer-connection");
+    const report = entries.find(({ type }) => type === "remote-outbound-rtp");
+    if (!current || !report?.remoteTimestamp)
+        return undefined;
+    return report.remoteTimestamp + (current.timestamp - report.timestamp) - Date.now();
+}
 /** Runs in a worker, and so can use nothing else of this module. */
 function runWorker() {
     const marker = "liverelay-cues-1";
@@ -52,6 +70,10 @@ export class CueReader {
     #isStopped = false;
     /** The cues whose frames are not on screen yet, oldest first. */
     #pendingCues = [];
+    /** The relay's clock minus `Date.now()`. The device's own clock may be wrong. */
+    #clockOffsetMs;
+    /** The frames that wait for `#clockOffsetMs`. It is undefined once that wait has ended. */
+    #heldFrames = [];
     constructor(video, onCue) {
         this.video = video;
         this.onCue = onCue;
@@ -67,6 +89,7 @@ export class CueReader {
         };
         setTransform();
         peer.addEventListener("track", setTransform);
+        peer.addEventListener("connectionstatechange", () => void this.#readRelayClock(peer).catch(() => { }));
     }
     stop() {
         this.#isStopped = true;
@@ -82,12 +105,40 @@ export class CueReader {
             worker.onmessage = resolve;
             worker.onerror = reject;
         }).finally(() => URL.revokeObjectURL(url));
-        worker.onmessage = ({ data }) => this.#scheduleCues(JSON.parse(data));
+        worker.onmessage = ({ data }) => this.#handleFrame(JSON.parse(data));
         this.#worker = worker;
     }
-    #scheduleCues({ rtpTimestamp, messages }) {
-        for (const { id, data, age_ms: ageMs } of messages) {
-            if (!this.#knownIds.has(id)) {
+    async #readRelayClock(peer) {
+        while (peer.connectionState === "connected" && !this.#isStopped) {
+            const offsetMs = await measureClockOffset(peer);
+            if (offsetMs !== undefined) {
+                this.#clockOffsetMs = offsetMs;
+                this.#releaseFrames();
+                return;
+            }
+            await sleep(CLOCK_POLL_INTERVAL_MS);
+        }
+    }
+    #handleFrame(frame) {
+        const arrivalTime = Date.now();
+        if (!this.#heldFrames)
+            return this.#scheduleCues(frame, arrivalTime);
+        this.#heldFrames.push({ frame, arrivalTime });
+        setTimeout(() => this.#releaseFrames(), CLOCK_TIMEOUT_MS);
+    }
+    #releaseFrames() {
+        for (const { frame, arrivalTime } of this.#heldFrames ?? [])
+            this.#scheduleCues(frame, arrivalTime);
+        this.#heldFrames = undefined;
+    }
+    /** Adds the time that the frame has spent in caches to each age, and drops the cues that have expired meanwhile. */
+    #scheduleCues({ rtpTimestamp, messages }, arrivalTime) {
+        const delayMs = arrivalTime + (this.#clockOffsetMs ?? NaN) - (messages[0]?.time_ms ?? NaN);
+        const isCached = delayMs > MAX_LIVE_DELAY_MS && delayMs <= MAX_CACHE_DELAY_MS;
+        for (const { id, data, age_ms: originAgeMs, ttl_s: ttlSeconds = Infinity } of messages) {
+            const ageMs = originAgeMs + (isCached ? Math.round(delayMs) : 0);
+            const isExpired = isCached && ageMs >= 1000 * ttlSeconds;
+            if (!this.#knownIds.has(id) && !isExpired) {
                 const cue = { id, data, ageMs, rtpTimestamp };
                 this.#pendingCues.push(cue);
                 setTimeout(() => this.#fireCuesThrough(cue), PRESENTATION_TIMEOUT_MS);
