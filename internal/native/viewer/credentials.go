@@ -44,7 +44,7 @@ func (e *Engine) ExportSession() (state SessionState, ok bool) {
 // PeekTicket returns the ticket that the next resume will spend.
 func (e *Engine) PeekTicket() (ticket Ticket, ok bool) {
 	s := &e.session
-	ticket = Ticket{Session: s.id, Epoch: s.nextEpoch, Sealed: s.tickets.Sealed, Secret: s.tickets.Secret}
+	ticket = Ticket{Session: s.id, Epoch: s.getTicketEpoch(), Sealed: s.tickets.Sealed, Secret: s.tickets.Secret}
 	return ticket, s.countTickets() > 0
 }
 

@@ -16,6 +16,8 @@ const (
 	resumeMargin = 100 * time.Millisecond
 	// A viewer waits for a silent relay only while its buffer also covers repairRoundTrips after the resume.
 	repairRoundTrips = 2
+	// A resume waits in the relay's socket, in its queue and for the store, and a probe only in the socket.
+	lateAnswerFactor = 2
 )
 
 // planMove spends the viewer's buffer at the start of a silence. A long buffer gives the relay time to return. One
@@ -57,4 +59,16 @@ func (r *recovery) confirmSpeculativeResume(now time.Time, relay target) {
 			r.engine.resumer.repeatOnPresentPath(now, t)
 		}
 	}
+}
+
+// awaitsSpeculativeResume reports whether the relay of a speculative resume may be busy rather than dead. In a herd, the
+// first probe's answer is late too, and the relay gets lateAnswerFactor times that lateness.
+func (r *recovery) awaitsSpeculativeResume(now time.Time) bool {
+	e := r.engine
+	t := e.transactions.find(func(t *transaction) bool { return t.isSpeculative && !t.isAnswered })
+	if t == nil || t.subject.StartTime.Before(r.startTime) {
+		return false
+	}
+	lateness := r.linkTime.Sub(t.subject.StartTime) - t.request.RTT
+	return now.Sub(r.linkTime) < lateAnswerFactor*lateness
 }

@@ -40,6 +40,8 @@ type modelRelay struct {
 	redirectTarget                          *modelRelay
 	keyring                                 *auth.Keyring
 	connections                             []*modelConnection
+	// refusesResumes stands for a free slot that another viewer takes between each probe and its resume.
+	refusesResumes bool
 }
 
 type modelConnection struct {
@@ -191,7 +193,7 @@ func (r *modelRelay) handleAttempt(now time.Time, source udpio.Path, request *co
 	case c != nil && c.dtls.IsEstablished():
 		return nil, nil
 	case c != nil:
-	case r.isFull:
+	case r.isFull, r.refusesResumes && request.Kind == control.KindResume:
 		return &key, &control.Response{Status: control.StatusRetryAfter}
 	case request.Kind == control.KindProbe:
 		newestTime, _ := r.stream.NewestCaptureOffset(media.FirstVideoTrack, media.LastVideoTrack)

@@ -24,6 +24,9 @@ func isResume(t *transaction) bool { return t.request.Kind == control.KindResume
 
 func isPendingResume(t *transaction) bool { return isResume(t) && !t.isAnswered && !t.isSpeculative }
 
+// isAwaitedResume leaves out the pending resumes of an earlier recovery, which limitLifetimes has given an expiry.
+func isAwaitedResume(t *transaction) bool { return isPendingResume(t) && t.expiry.IsZero() }
+
 // resumer redeems tickets. Its resumes can outlast the recovery that started them.
 type resumer struct {
 	engine *Engine
@@ -104,7 +107,7 @@ func (r *resumer) handleResponse(now time.Time, t *transaction, response *contro
 		e.stop(StatusError{response.Status})
 	case e.recovery == nil || e.join != nil:
 	case response.Status == control.StatusRetryAfter || response.Status == control.StatusRedirect:
-		// The ticket is not reused: the relay may admit a later copy of this request.
+		e.session.recordRefusedTicket(t.request.Epoch)
 		e.directory.learnAlternates(response.Alternates)
 		e.recovery.handleRefusedResume(now, t.subject.Path.Remote, response)
 	case e.transactions.find(isLater) == nil:
@@ -131,6 +134,7 @@ func (r *resumer) finish(now time.Time, t *transaction, response *control.Respon
 		s.addPreviousRelay(e.current.relay)
 	}
 	c.continueSession(s)
+	s.forgetRefusedTicket()
 	s.scheduleRefresh(now)
 	// No epoch at or below this one can become current again (P4).
 	e.transactions.remove(now, func(other *transaction) bool {

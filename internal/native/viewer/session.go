@@ -24,6 +24,9 @@ type session struct {
 	expiry    time.Time
 	// nextEpoch is above every epoch that a request has named.
 	nextEpoch ids.Epoch
+	// isLastTicketRefused makes the window's last ticket usable again. Earlier tickets are not reused after a
+	// refusal, because the relay may admit a later copy of the request, and the store then refuses the reuse.
+	isLastTicketRefused bool
 	// refillEpoch is nextEpoch at the latest request to replace spent tickets.
 	refillEpoch ids.Epoch
 	// refreshTime is when to request tickets, and zero for a preparation.
@@ -51,12 +54,27 @@ func (s *session) replaceID(id ids.SessionID) (previousID ids.SessionID) {
 }
 
 func (s *session) storeTickets(now time.Time, tickets control.Tickets) {
-	s.tickets = tickets
+	s.tickets, s.isLastTicketRefused = tickets, false
 	s.expiry = now.Add(tickets.Lifetime)
 	s.nextEpoch = max(s.nextEpoch, tickets.FirstEpoch)
 }
 
-func (s *session) spendTicket()                       { s.nextEpoch++ }
+// getTicketEpoch returns the epoch of the ticket that the next resume spends.
+func (s *session) getTicketEpoch() ids.Epoch {
+	if s.isLastTicketRefused {
+		return s.tickets.LastEpoch
+	}
+	return s.nextEpoch
+}
+
+func (s *session) spendTicket() { s.nextEpoch, s.isLastTicketRefused = s.getTicketEpoch()+1, false }
+
+// recordRefusedTicket notes that a relay had no capacity for the resume of epoch, which spends no ticket in the store.
+func (s *session) recordRefusedTicket(epoch ids.Epoch) {
+	s.isLastTicketRefused = s.isLastTicketRefused || epoch == s.tickets.LastEpoch
+}
+
+func (s *session) forgetRefusedTicket()               { s.isLastTicketRefused = false }
 func (s *session) discardTickets()                    { s.tickets = control.Tickets{} }
 func (s *session) scheduleRefresh(deadline time.Time) { s.refreshTime = deadline }
 func (s *session) clearPreviousRelays()               { s.previousRelays = nil }
@@ -65,7 +83,7 @@ func (s *session) countTickets() int {
 	if s.tickets.Sealed == nil {
 		return 0
 	}
-	return max(int(s.tickets.LastEpoch)-int(s.nextEpoch)+1, 0)
+	return max(int(s.tickets.LastEpoch)-int(s.getTicketEpoch())+1, 0)
 }
 
 func (s *session) canResume(now time.Time) bool { return s.countTickets() > 0 && now.Before(s.expiry) }

@@ -50,7 +50,7 @@ type queuedDatagram struct {
 }
 
 // simulation runs one Engine against 4 home relays and 1 relay of a second region, in virtual time. It
-// fails the test whenever a packet of an old epoch reaches playout or an epoch is named twice.
+// fails the test whenever a packet of an old epoch reaches playout or an epoch is named twice without a refusal.
 type simulation struct {
 	t testing.TB
 	*virtualtime.Scheduler
@@ -175,11 +175,19 @@ func (s *simulation) recordEvent(event Event) {
 	}
 	if event.Kind == EventAttemptStarted && event.Request == control.KindResume &&
 		slices.ContainsFunc(s.listEvents(EventAttemptStarted, control.KindResume), func(earlier Event) bool {
-			return earlier.Session == event.Session && earlier.Epoch >= event.Epoch
+			isReusable := earlier.Epoch == event.Epoch && s.isRefused(earlier.Attempt)
+			return earlier.Session == event.Session && earlier.Epoch >= event.Epoch && !isReusable
 		}) {
 		s.failf("epoch %d is not above the earlier attempts", event.Epoch)
 	}
 	s.events = append(s.events, event)
+}
+
+// isRefused reports whether a relay had no capacity for the resume with this attempt number.
+func (s *simulation) isRefused(attempt int) bool {
+	return slices.ContainsFunc(s.listEvents(EventAnswered, control.KindResume), func(answer Event) bool {
+		return answer.Attempt == attempt && answer.Status == control.StatusRetryAfter
+	})
 }
 
 func (s *simulation) listEvents(kind EventKind, request control.Kind) (events []Event) {

@@ -33,12 +33,13 @@ const (
 	hintedPlayingSlack = 80 * time.Millisecond
 )
 
-// A step takes about a millisecond for each of its parts: one socket batch, as many polls, and its handshakes.
-// So requests get at most two thirds of the time while sessions are due, and media never starves a resume.
+// A step takes about a millisecond for each of its parts: one socket batch, as many polls, and its handshakes. The
+// polls of a herd send backlogs and take ten times as long, and must not starve the resumes that are still queued.
 const (
-	// idleHandshakeCount applies while no session is due, and busyHandshakeCount otherwise.
+	// idleHandshakeCount applies while no session is due, and busyHandshakeCount otherwise. At most one of the latter
+	// is a join.
 	idleHandshakeCount = 4
-	busyHandshakeCount = 3
+	busyHandshakeCount = 32
 	// One join in lateStepsPerJoin steps takes about a tenth of the time, with its first keyframe.
 	lateStepsPerJoin = 6
 )

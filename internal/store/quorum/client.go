@@ -13,6 +13,13 @@ import (
 	"github.com/liverelay/liverelay/internal/store/protocol"
 )
 
+const (
+	// While calls are pending, Run wakes at least every maxSleepDuration. A wake-up that is minPause late shows that the
+	// process was paused or had no CPU.
+	maxSleepDuration = 50 * time.Millisecond
+	minPause         = 20 * time.Millisecond
+)
+
 // ClientOptions configures a Client.
 type ClientOptions struct {
 	Addresses [store.ReplicaCount]string // In the order of the replicas' indexes.
@@ -87,11 +94,21 @@ func (c *Client) Run(ctx context.Context) error {
 		case <-timer.C:
 		}
 		c.updateQuorum(func(now time.Time) {
-			c.quorum.HandleTimeout(now)
-			if c.wakeTime = c.quorum.NextTimeout(); !c.wakeTime.IsZero() {
+			if c.handleWakeUp(now); !c.wakeTime.IsZero() {
 				timer.Reset(c.wakeTime.Sub(now))
 			}
 		})
+	}
+}
+
+// handleWakeUp handles the timeouts that are due, and sets wakeTime. The caller holds the lock.
+func (c *Client) handleWakeUp(now time.Time) {
+	if pause := now.Sub(c.wakeTime); !c.wakeTime.IsZero() && pause >= minPause {
+		c.quorum.ExtendDeadlines(now, pause)
+	}
+	c.quorum.HandleTimeout(now)
+	if c.wakeTime = c.quorum.NextTimeout(); c.wakeTime.Sub(now) > maxSleepDuration {
+		c.wakeTime = now.Add(maxSleepDuration)
 	}
 }
 

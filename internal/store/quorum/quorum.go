@@ -228,6 +228,15 @@ func (q *Quorum) HandleTimeout(now time.Time) {
 	}
 }
 
+// ExtendDeadlines excludes a pause of the caller from the pending calls' timeouts, because their results may be
+// waiting in its sockets.
+func (q *Quorum) ExtendDeadlines(now time.Time, pause time.Duration) {
+	for id := q.firstID; id < q.nextID; id++ {
+		pending := q.getCall(id)
+		pending.deadline = now.Add(min(pending.deadline.Add(pause).Sub(now), q.timeout))
+	}
+}
+
 // NextTimeout returns when HandleTimeout is due, or the zero time if nothing is pending.
 func (q *Quorum) NextTimeout() time.Time {
 	if q.firstID < q.nextID {
