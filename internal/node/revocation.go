@@ -25,6 +25,7 @@ func (n *node) makeLogOptions(name string, hasCopy func(*membership.Member) bool
 	} else {
 		options.Directory = filepath.Join(n.config.Node.StateDirectory, name+"-"+n.config.Node.Name)
 		options.ListMemberAddresses = func() []string { return n.listMemberAddresses(hasCopy) }
+		options.IsIsolated = func() bool { return n.members.GetSelf().Isolated }
 	}
 	return options
 }

@@ -1,8 +1,8 @@
 // Package replicated copies a set of entries to the disks of the stores of all regions, and to their members.
 //
 // Entries only grow until they expire, so copies merge in any order and need no leader. A node long-polls its region's
-// stores, and the stores also long-poll members of the other regions. Members without a store quorum copy each other
-// and the other regions. The revocations and the show log are such sets.
+// stores, and the stores also exchange entries with a few members of each region, its peers. Members without a store
+// quorum copy each other and the other regions. The revocations and the show log are such sets.
 package replicated
 
 import (
@@ -57,6 +57,8 @@ type Options struct {
 	PeerRegions map[string][]string
 	// ListMemberAddresses returns the node RPC addresses of the other live members with a copy. It is nil on stores.
 	ListMemberAddresses func() []string
+	// IsIsolated reports whether a member is cut off from the other members. It may be nil.
+	IsIsolated func() bool
 	// FollowsOnDemand makes Run wait for another node's poll. It is for a member that needs a copy only as a peer.
 	FollowsOnDemand bool
 	RPCClient       *rpc.Client
@@ -82,9 +84,14 @@ type Log[K comparable, E Entry[K, E]] struct {
 	clocks           storeClocks
 	copy             memberCopy
 	batches          batchQueue[E]
-	// markPolled closes polled.
-	polled     chan struct{}
-	markPolled func()
+	// markPolled closes polled, and markPolledByStore closes polledByStore.
+	polled, polledByStore         chan struct{}
+	markPolled, markPolledByStore func()
+	// unaskedPeerCount is the number of peers whose first copy has neither ended nor failed.
+	unaskedPeerCount atomic.Int64
+	// The set holds every entry that the stores confirmed before quorumTime. renewalTime is the start of the lease.
+	// partialPageTime is when a store last had more entries than it sent.
+	quorumTime, renewalTime, partialPageTime latestTime
 	// diskFailure ends with a store's first write error as its cause.
 	diskFailure       context.Context
 	reportDiskFailure context.CancelCauseFunc
@@ -112,14 +119,20 @@ func Open[K comparable, E Entry[K, E]](schema Schema[E], options Options) (*Log[
 	if options.ListMemberAddresses == nil {
 		options.ListMemberAddresses = func() []string { return nil }
 	}
+	if options.IsIsolated == nil {
+		options.IsIsolated = func() bool { return false }
+	}
 	if options.GetWallTime == nil {
 		options.GetWallTime = time.Now
 	}
 	l := &Log[K, E]{
-		schema: schema, options: options, instance: rand.Text(), polled: make(chan struct{}),
+		schema: schema, options: options, instance: rand.Text(),
+		polled: make(chan struct{}), polledByStore: make(chan struct{}),
 		synchronized: make(chan struct{}), appended: make(chan struct{}), unpublishedKeys: map[K]struct{}{},
 	}
 	l.markPolled = sync.OnceFunc(func() { close(l.polled) })
+	l.markPolledByStore = sync.OnceFunc(func() { close(l.polledByStore) })
+	l.unaskedPeerCount.Store(int64(len(l.listPeerAddresses())))
 	l.diskFailure, l.reportDiskFailure = context.WithCancelCause(context.Background())
 	file, entries, err := openLogFile[K](schema, options.Directory, options.Logger)
 	if err != nil {

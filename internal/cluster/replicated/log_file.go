@@ -78,7 +78,7 @@ type parsedLog[E any] struct {
 
 // parseLog returns the undamaged entries. It fails only for another version of the format.
 func (f *logFile[K, E]) parseLog(content []byte) (parsed parsedLog[E], err error) {
-	header, body, _ := bytes.Cut(content, []byte("\n"))
+	header, body, isHeaderEnded := bytes.Cut(content, []byte("\n"))
 	header = bytes.TrimSpace(header)
 	expectedHeader := f.header()
 	parsed.isDamaged = string(header) != expectedHeader
@@ -98,7 +98,8 @@ func (f *logFile[K, E]) parseLog(content []byte) (parsed parsedLog[E], err error
 	}
 	match := anyVersionHeader.FindSubmatch(header)
 	isOtherVersion := string(header) != expectedHeader && match != nil && string(match[1]) == f.schema.Name
-	if isOtherVersion && len(parsed.entries) == 0 {
+	// A valid checksum shows that only the header is damaged, and a log that ends after its header has nothing to lose.
+	if isEmpty := isHeaderEnded && len(body) == 0; isOtherVersion && len(parsed.entries) == 0 && !isEmpty {
 		return parsed, fmt.Errorf("header is %.40q, expected %q", header, expectedHeader)
 	}
 	parsed.entries = append(parsed.entries, uncheckedEntries...)

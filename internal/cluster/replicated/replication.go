@@ -1,6 +1,7 @@
 package replicated
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/http"
@@ -18,6 +19,8 @@ const (
 	minRetryDelay = 50 * time.Millisecond
 	// maxRetryDelay is well below coldStartDelay, so that a store that starts meanwhile is copied in time.
 	maxRetryDelay = 500 * time.Millisecond
+	// startPollDuration lets a starting node notice that a store has become synchronized.
+	startPollDuration = 100 * time.Millisecond
 	// taskRetryDelay limits the attempts to rewrite a log of up to 100 MB on a full disk.
 	taskRetryDelay = 5 * time.Second
 	// maxPageSize is the most entries in one response: about 1 MB of revocations.
@@ -36,6 +39,9 @@ type pollRequest struct {
 	Digest uint64 `json:"digest"`
 	// IsImmediate asks for a response even without news.
 	IsImmediate bool `json:"is_immediate"`
+	// MaxHoldDuration shortens pollDuration. Older nodes omit and ignore it, as they do IsFromStore.
+	MaxHoldDuration time.Duration `json:"max_hold_ns,omitempty"`
+	IsFromStore     bool          `json:"is_from_store,omitempty"`
 }
 
 type page[E any] struct {
@@ -50,6 +56,7 @@ type page[E any] struct {
 func (l *Log[K, E]) RegisterHandlers(mux *http.ServeMux) {
 	rpc.Handle(mux, l.makePath("poll"), l.handlePoll)
 	rpc.Handle(mux, l.makePath("add"), l.handleAdd)
+	rpc.Handle(mux, l.makePath("push"), l.handlePush)
 }
 
 func (l *Log[K, E]) makePath(operation string) string {
@@ -71,10 +78,9 @@ func (l *Log[K, E]) Run(ctx context.Context) {
 		tasks.Go(func() { l.followStore(ctx, address) })
 	}
 	if l.options.IsStore {
-		for _, address := range l.listPeerAddresses() {
-			tasks.Go(func() { l.followNode(ctx, address, func(page[E], error) {}) })
-		}
+		tasks.Go(func() { l.exchangeWithPeers(ctx) })
 	} else {
+		tasks.Go(func() { l.runAsPeer(ctx) })
 		tasks.Go(func() { l.followMembers(ctx) })
 		tasks.Go(func() { l.runOnChange(ctx, func() bool { return l.saveCopy(false) }) })
 		tasks.Go(func() { l.runOnChange(ctx, func() bool { return l.writeUnpublished(ctx) }) })
@@ -111,10 +117,16 @@ func (l *Log[K, E]) listPeerAddresses() []string {
 }
 
 // followNode copies a node's entries as they appear, and passes the result of each poll to onResult.
-func (l *Log[K, E]) followNode(ctx context.Context, address string, onResult func(page[E], error)) {
+func (l *Log[K, E]) followNode(
+	ctx context.Context, address string, maxHoldDuration time.Duration, onResult func(page[E], error),
+) {
 	var position cursor
 	for retryDelay := minRetryDelay; ctx.Err() == nil; {
-		response, err := l.copyPage(ctx, address, pollRequest{cursor: position}, pollDuration+callTimeout)
+		request := pollRequest{cursor: position, MaxHoldDuration: maxHoldDuration, IsFromStore: l.options.IsStore}
+		if !l.IsSynchronized() && slices.Contains(l.options.StoreAddresses, address) {
+			request.MaxHoldDuration = startPollDuration
+		}
+		response, err := l.copyPage(ctx, address, request, pollDuration+callTimeout)
 		onResult(response, err)
 		if err != nil {
 			// One warning per outage, after the retries that a start-up race needs.
@@ -143,7 +155,7 @@ func (l *Log[K, E]) copyPage(
 	if err != nil {
 		return response, err
 	}
-	response.receiveTime = time.Now()
+	response.receiveTime, response.instance = time.Now(), response.Next.Instance
 	response.minReadTime = sendTime.Add(min(response.HoldDuration, response.receiveTime.Sub(sendTime)))
 	return response, l.AddEntries(response.Entries)
 }
@@ -157,13 +169,16 @@ func waitForDuration(ctx context.Context, duration time.Duration) {
 
 func (l *Log[K, E]) handlePoll(ctx context.Context, request pollRequest) (page[E], error) {
 	l.markPolled()
+	if request.IsFromStore {
+		l.markPolledByStore()
+	}
 	startTime := time.Now()
 	response, appended := l.readPage(request)
 	if response.Next == request.cursor && !request.IsImmediate {
 		select {
 		case <-appended:
 		case <-ctx.Done():
-		case <-time.After(pollDuration):
+		case <-time.After(cmp.Or(request.MaxHoldDuration, pollDuration)):
 		}
 		holdDuration := time.Since(startTime)
 		response, _ = l.readPage(request)
@@ -179,6 +194,7 @@ func (l *Log[K, E]) readPage(request pollRequest) (response page[E], appended <-
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	response = page[E]{Next: cursor{l.instance, l.lastSequence}, IsLast: true, sourceState: l.sourceState()}
+	response.Digest = new(l.digest)
 	if request.Digest == l.digest {
 		return response, l.appended
 	}

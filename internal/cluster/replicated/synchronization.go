@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,9 +22,11 @@ const (
 	// a copy. With a host's reconnection and a keyframe, video must return within 5 s.
 	coldStartDelay = 1500 * time.Millisecond
 	// A synchronized node asks repairSourceCount random sources every repairInterval, so an entry
-	// reaches 400 relays in about five rounds.
+	// reaches 400 relays in about five rounds. It keeps the best source of the previous round.
 	repairInterval    = time.Second
 	repairSourceCount = 4
+	// searchSourceCount applies instead while the node knows no source that answers, or has lost its lease.
+	searchSourceCount = 16
 	// maxConcurrentCopies bounds the pages in memory to about 32 MB.
 	maxConcurrentCopies = 32
 	// memberCallTimeout allows the three round trips of a first call to another region.
@@ -37,8 +38,8 @@ const (
 // IsSynchronized reports whether the set holds the entries from before this process started.
 // It needs Run, and becomes true on the first of these:
 //
-//  1. The node has copied all stores, or a majority that are themselves synchronized. A store has only this
-//     rule, because it cannot tell whether its disk is old.
+//  1. The node has copied all stores after each has asked every region's peers, or a majority that are themselves
+//     synchronized. A store has only this rule, because it cannot tell whether its disk is old.
 //  2. It has asked all members and other regions, and has copied a synchronized node.
 //  3. It has asked them after coldStartDelay, and has the complete log of a member, which may be its own,
 //     or those of a majority of the stores.
@@ -71,69 +72,37 @@ func (l *Log[K, E]) HasCopiedStores() bool {
 	})
 }
 
-// sourceState is what a node reports about its own set.
-type sourceState struct {
-	IsSynchronized bool `json:"is_synchronized"`
-	// HasCompleteLog means that the node started from the log of a synchronized set.
-	HasCompleteLog bool `json:"has_complete_log"`
-	// Time is the node's wall time.
-	Time time.Time `json:"time,omitzero"`
-	// HoldDuration is how long the node held the poll before it read its set and its clock. Older nodes omit it.
-	HoldDuration time.Duration `json:"hold_ns,omitempty"`
-	// The node read both between minReadTime and receiveTime, on the caller's monotonic clock.
-	minReadTime, receiveTime time.Time
-}
-
-func (l *Log[K, E]) sourceState() sourceState {
-	return sourceState{
-		IsSynchronized: l.IsSynchronized(),
-		HasCompleteLog: l.file != nil && l.file.wasComplete,
-		Time:           l.options.GetWallTime(),
-	}
-}
-
-// sourceTable holds the state of each node whose whole set has been copied, by address.
-type sourceTable struct{ states sync.Map }
-
-type sourceCounts struct{ copied, synchronized, completeLog int }
-
-func (t *sourceTable) countSources() (counts sourceCounts) {
-	for _, value := range t.states.Range {
-		state := value.(sourceState)
-		counts.copied++
-		if state.IsSynchronized {
-			counts.synchronized++
-		}
-		if state.HasCompleteLog {
-			counts.completeLog++
-		}
-	}
-	return counts
-}
-
-// hasStoreQuorum reports whether the stores that the node follows now hold every confirmed entry.
-func (l *Log[K, E]) hasStoreQuorum() bool {
-	stores := l.stores.countSources()
-	return stores.copied == len(l.options.StoreAddresses) || stores.synchronized >= l.QuorumSize()
+// hasStoreQuorum reports whether the stores that were read since minTime hold every entry confirmed before it.
+func (l *Log[K, E]) hasStoreQuorum(minTime time.Time) bool {
+	stores := l.stores.countSourcesSince(minTime)
+	return stores.copied == len(l.options.StoreAddresses) && stores.copyingPeers == 0 ||
+		stores.synchronized >= l.QuorumSize()
 }
 
 func (l *Log[K, E]) followStore(ctx context.Context, address string) {
-	l.followNode(ctx, address, func(response page[E], err error) {
+	maxHoldDuration := renewalInterval
+	if l.options.IsStore {
+		maxHoldDuration = pollDuration
+	}
+	l.followNode(ctx, address, maxHoldDuration, func(response page[E], err error) {
 		if err == nil && !response.Time.IsZero() {
 			l.clocks.recordSample(address, response.sourceState)
+		}
+		if err == nil && !response.IsLast {
+			l.partialPageTime.advanceTo(time.Now())
 		}
 		if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Status == http.StatusNotFound {
 			l.storesWithoutLog.Store(address, struct{}{})
 		} else {
 			l.storesWithoutLog.Delete(address)
 		}
-		if err != nil {
-			l.stores.states.Delete(address)
-		} else if response.IsLast {
-			l.stores.states.Store(address, response.sourceState)
-		}
-		if l.hasStoreQuorum() {
-			l.markSynchronized()
+		l.stores.recordPoll(address, response.sourceState, response.IsLast, err)
+		for _, value := range l.stores.states.Range {
+			if readTime := value.(sourceState).minReadTime; l.hasStoreQuorum(readTime) {
+				l.quorumTime.advanceTo(readTime)
+				l.renewalTime.advanceTo(readTime)
+				l.markSynchronized()
+			}
 		}
 	})
 }
@@ -142,28 +111,46 @@ func (l *Log[K, E]) followStore(ctx context.Context, address string) {
 func (l *Log[K, E]) followMembers(ctx context.Context) {
 	var positions map[string]*cursor
 	var members sourceTable
+	var current outage
 	startTime := time.Now()
 	for round := 1; ctx.Err() == nil; round++ {
-		if l.IsSynchronized() {
-			waitForDuration(ctx, repairInterval)
-		} else {
+		if !l.IsSynchronized() {
 			waitForDuration(ctx, fallbackDelay)
 		}
-		if l.hasStoreQuorum() {
+		if remaining := overdueDelay - time.Since(l.quorumTime.load()); remaining > 0 {
+			current = outage{}
+			members.states.Clear()
+			waitForDuration(ctx, remaining)
 			continue
 		}
-		canUseLogs := time.Since(startTime) >= coldStartDelay
-		members.states.Clear()
+		roundTime, wasSynchronized := time.Now(), l.IsSynchronized()
 		positions = l.copyMembers(ctx, positions, &members)
 		switch {
+		case wasSynchronized:
+			l.finishRound(ctx, roundTime, members.countSources(), &current)
 		case l.IsSynchronized():
-		case l.hasFallbackSource(members.countSources(), canUseLogs):
+		case l.hasFallbackSource(members.countSources(), roundTime.Sub(startTime) >= coldStartDelay):
+			l.renewalTime.advanceTo(roundTime)
 			l.markSynchronized()
 			l.options.Logger.Warn("no store quorum: using the entries of the reachable nodes",
 				"count", l.GetEntryCount())
 		case round%warningRoundCount == 0:
 			l.options.Logger.Warn("log is not synchronized: start the replicas in store.rpc_addresses")
 		}
+	}
+}
+
+// finishRound waits until repairInterval after roundTime, and renews the lease unless the node may yet reach a current
+// copy. Without a current member, the stores get that whole interval to answer.
+func (l *Log[K, E]) finishRound(ctx context.Context, roundTime time.Time, members sourceCounts, current *outage) {
+	if members.withStoreQuorum > 0 {
+		l.renewalTime.advanceTo(roundTime)
+	}
+	waitForDuration(ctx, repairInterval-time.Since(roundTime))
+	answerCount := members.copied + l.stores.countSourcesSince(roundTime.Add(-renewalInterval)).copied
+	isSilent := answerCount == 0 && len(l.options.ListMemberAddresses()) > 0
+	if current.recordRound(roundTime, isSilent, l.options.IsIsolated()) && l.partialPageTime.load().Before(roundTime) {
+		l.renewalTime.advanceTo(roundTime)
 	}
 }
 
@@ -174,12 +161,19 @@ func (l *Log[K, E]) hasFallbackSource(members sourceCounts, canUseLogs bool) boo
 	return members.synchronized+stores.synchronized > 0 || canUseLogs && hasLog
 }
 
-// copyMembers runs one round from the previous positions, and returns those of the current sources.
+// copyMembers runs one round from the previous positions, and returns those of the current sources. It replaces
+// the states in copied.
 func (l *Log[K, E]) copyMembers(
 	ctx context.Context, previous map[string]*cursor, copied *sourceTable,
 ) map[string]*cursor {
 	addresses := slices.Concat(l.options.ListMemberAddresses(), l.listPeerAddresses())
 	rand.Shuffle(len(addresses), func(a, b int) { addresses[a], addresses[b] = addresses[b], addresses[a] })
+	sourceCount := searchSourceCount
+	if index := copied.findBestSource(addresses); index >= 0 && l.IsCurrent() {
+		addresses[0], addresses[index] = addresses[index], addresses[0]
+		sourceCount = repairSourceCount
+	}
+	copied.states.Clear()
 	positions := make(map[string]*cursor, len(addresses))
 	var copies errgroup.Group
 	copies.SetLimit(maxConcurrentCopies)
@@ -189,7 +183,7 @@ func (l *Log[K, E]) copyMembers(
 			*position = *previous[address]
 		}
 		positions[address] = position
-		if index >= repairSourceCount && l.IsSynchronized() {
+		if index >= sourceCount && l.IsSynchronized() {
 			continue
 		}
 		copies.Go(func() error {

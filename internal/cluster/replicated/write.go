@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"sync"
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 )
@@ -12,23 +13,29 @@ import (
 // ErrNoQuorum means that fewer than a majority of the stores confirmed an entry. It may still spread.
 var ErrNoQuorum = errors.New("no majority of the region's stores has confirmed the request")
 
-// WriteToRegion is WriteToStores, and then waits until every member that answers within memberCallTimeout has
-// saved entry.
+// WriteToRegion is WriteToStores, and then waits until every member has saved entry, or has lost the lease that it
+// had before the write.
 func (l *Log[K, E]) WriteToRegion(ctx context.Context, entry E) error {
 	if err := l.WriteToStores(ctx, entry); err != nil {
 		return err
 	}
 	// The members also follow the stores, but all nodes may stop before that, and restart without the stores.
-	ctx, cancel := context.WithTimeout(ctx, memberCallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, leaseDuration)
 	defer cancel()
-	addresses := l.options.ListMemberAddresses()
-	results := l.sendEntry(ctx, addresses, entry)
-	_, err := l.handleAdd(ctx, entry)
-	for range addresses {
-		if err := <-results; err != nil {
-			l.options.Logger.Debug("a member did not save an entry", "error", err)
-		}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, address := range l.options.ListMemberAddresses() {
+		calls.Go(func() {
+			for ; ctx.Err() == nil; waitForDuration(ctx, fallbackDelay) {
+				err := <-l.sendEntry(ctx, []string{address}, entry)
+				if err == nil {
+					return
+				}
+				l.options.Logger.Debug("a member did not save an entry", "error", err)
+			}
+		})
 	}
+	_, err := l.handleAdd(ctx, entry)
 	return err
 }
 

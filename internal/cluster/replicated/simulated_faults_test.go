@@ -1,0 +1,147 @@
+package replicated_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/access/auth"
+)
+
+// runFaultCases runs each case in its own deployment of two regions.
+func runFaultCases[Case any](t *testing.T, cases map[string]Case, run func(*testing.T, *deployment, Case)) {
+	for name, test := range cases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { run(t, startDeployment(t, 1, "eu", "us"), test) })
+		})
+	}
+}
+
+func (n *node) confirmRevocation() auth.Identity {
+	identity, _, err := n.process.Load().revokeSubject("user")
+	requireNoError(n.t, err)
+	return identity
+}
+
+// requireRefusal checks for duration that a member which is not paused does not admit identity, and that it then
+// admits others.
+func (n *node) requireRefusal(identity auth.Identity, duration time.Duration) {
+	n.t.Helper()
+	p := n.process.Load()
+	for startTime := time.Now(); time.Since(startTime) < duration; time.Sleep(5 * time.Millisecond) {
+		p.waitWhilePaused(n)
+		if p.revocations.IsCurrent() && !p.revocations.IsRevoked(identity) {
+			n.t.Fatalf("%s admits the revoked token after %v", n.address, time.Since(startTime))
+		}
+	}
+	if !p.revocations.IsCurrent() {
+		n.t.Fatalf("%s admits nobody after %v", n.address, duration)
+	}
+}
+
+func TestDelayedResponsesDoNotBackdateEntries(t *testing.T) {
+	runFaultCases(t, map[string]time.Duration{"right clock": 0, "slow clock": -time.Hour, "1 s slow": -time.Second},
+		func(_ *testing.T, d *deployment, clockOffset time.Duration) {
+			members := d.regions[0].members
+			stopNodes(members[3])
+			members[3].wallClockOffset = clockOffset
+			startNodes(members[3])
+			time.Sleep(6500 * time.Millisecond)
+			members[3].pause(4 * time.Second)
+			go func() { _, _, _ = members[0].process.Load().revokeSubject("ends the long polls") }()
+			time.Sleep(4*time.Second + time.Microsecond)
+			members[3].confirmRevocation()
+		})
+}
+
+func TestMemberThatMissedAnEntryCatchesUpBeforeItAdmits(t *testing.T) {
+	// Each fault lets no message of the revocation arrive before the member's next request.
+	runFaultCases(t, map[string]func(*node){
+		"pause": func(n *node) {
+			n.pause(20 * time.Second)
+			n.partitionNodes([]*node{n}, omitNodes(n.listNodes(), n), 21*time.Second)
+		},
+		"short partition": func(n *node) { n.partitionNodes([]*node{n}, omitNodes(n.listNodes(), n), 6*time.Second) },
+		"only one member is reachable": func(n *node) {
+			n.partitionNodes([]*node{n}, omitNodes(n.listNodes(), n, n.region.members[2]), time.Hour)
+		},
+		"connections are stalled after an isolation": func(n *node) {
+			n.partitionNodes([]*node{n}, omitNodes(n.listNodes(), n), 20*time.Second)
+			n.isIsolated.Store(true)
+			time.AfterFunc(15*time.Second, func() { n.isIsolated.Store(false) })
+		},
+	}, func(_ *testing.T, d *deployment, injectFault func(*node)) {
+		members := d.regions[0].members
+		injectFault(members[3])
+		members[3].requireRefusal(members[0].confirmRevocation(), 30*time.Second)
+	})
+}
+
+func TestLossOfTheStoresInterruptsNoAdmission(t *testing.T) {
+	runFaultCases(t, map[string]func(*deployment, *region){
+		"stopped": func(_ *deployment, r *region) { stopNodes(r.stores...) },
+		"silent":  func(d *deployment, r *region) { d.partitionNodes(r.stores, d.listNodes(), time.Hour) },
+		"silent, like all but one member": func(d *deployment, r *region) {
+			d.partitionNodes(r.members[2:], omitNodes(d.listNodes(), r.members[2:]...), time.Hour)
+		},
+	}, func(t *testing.T, d *deployment, injectFault func(*deployment, *region)) {
+		injectFault(d, d.regions[0])
+		for startTime := time.Now(); time.Since(startTime) < 20*time.Second; time.Sleep(5 * time.Millisecond) {
+			if !d.regions[0].members[3].process.Load().revocations.IsCurrent() {
+				t.Fatalf("the member admits nobody after %v", time.Since(startTime))
+			}
+		}
+	})
+}
+
+func TestEntryReachesEveryRegionThatAPathConnects(t *testing.T) {
+	runFaultCases(t, map[string]func(d *deployment, source, target *region){
+		"the source's peers are down": func(_ *deployment, source, _ *region) {
+			stopNodes(source.members[:peerCount]...)
+		},
+		"the target's peers are down": func(_ *deployment, _, target *region) {
+			stopNodes(target.members[:peerCount]...)
+		},
+		"the source's peers and the target's stores are down": func(_ *deployment, source, target *region) {
+			stopNodes(source.members[:peerCount]...)
+			stopNodes(target.stores...)
+		},
+		"no store reaches another region": func(d *deployment, source, target *region) {
+			d.partitionNodes(source.stores, target.listNodes(), time.Hour)
+			d.partitionNodes(target.stores, source.listNodes(), time.Hour)
+		},
+	}, func(t *testing.T, d *deployment, injectFault func(*deployment, *region, *region)) {
+		injectFault(d, d.regions[0], d.regions[1])
+		var h history
+		d.regions[0].members[3].process.Load().writeEntries(&h, "name")
+		time.Sleep(10 * time.Second)
+		confirmations := h.listConfirmations()
+		if len(confirmations) != 2 {
+			t.Fatalf("%d entries were confirmed, expected 2", len(confirmations))
+		}
+		for _, expected := range confirmations {
+			requireNoError(t, d.regions[1].members[3].process.Load().findViolation(expected))
+		}
+	})
+}
+
+func TestNewRegionHasTheOtherRegionsEntriesBeforeItIsReady(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDeployment(t, 1, "eu", "us")
+		established, added := d.regions[0], d.regions[1]
+		startNodes(established.listNodes()...)
+		time.Sleep(6 * time.Second)
+		identity := established.members[3].confirmRevocation()
+		startNodes(added.listNodes()...)
+		for range 1000 {
+			for _, n := range added.listNodes() {
+				if list := n.process.Load().revocations; list.IsSynchronized() && list.GetEntryCount() == 0 {
+					t.Fatalf("%s is synchronized without the revocation", n.address)
+				}
+			}
+			time.Sleep(time.Millisecond)
+		}
+		added.members[3].requireRefusal(identity, time.Second)
+	})
+}

@@ -1,0 +1,86 @@
+package replicated
+
+import (
+	"sync"
+	"time"
+)
+
+// sourceState is what a node reports about its own set.
+type sourceState struct {
+	IsSynchronized bool `json:"is_synchronized"`
+	// HasCompleteLog means that the node started from the log of a synchronized set.
+	HasCompleteLog bool `json:"has_complete_log"`
+	// IsCopyingPeers means that a store has not asked all peers since its start.
+	IsCopyingPeers bool `json:"is_copying_peers,omitempty"`
+	// HasStoreQuorum means that the node has copied a quorum of its stores within overdueDelay.
+	HasStoreQuorum bool `json:"has_store_quorum,omitempty"`
+	// Digest is the node's Log.digest. Older nodes omit it, and accept no pushes.
+	Digest *uint64 `json:"digest,omitempty"`
+	// Time is the node's wall time.
+	Time time.Time `json:"time,omitzero"`
+	// HoldDuration is how long the node held the poll before it read its set and its clock. Older nodes omit it.
+	HoldDuration time.Duration `json:"hold_ns,omitempty"`
+	// The node read both between minReadTime and receiveTime, on the caller's monotonic clock.
+	minReadTime, receiveTime time.Time
+	instance                 string
+}
+
+func (l *Log[K, E]) sourceState() sourceState {
+	return sourceState{
+		IsSynchronized: l.IsSynchronized(),
+		HasCompleteLog: l.file != nil && l.file.wasComplete,
+		IsCopyingPeers: l.options.IsStore && l.unaskedPeerCount.Load() > 0,
+		HasStoreQuorum: time.Since(l.quorumTime.load()) < overdueDelay,
+		Time:           l.options.GetWallTime(),
+	}
+}
+
+// sourceTable holds the state of each node whose whole set has been copied, by address.
+type sourceTable struct{ states sync.Map }
+
+func (t *sourceTable) recordPoll(address string, state sourceState, isLast bool, err error) {
+	if err != nil {
+		t.states.Delete(address)
+	} else if isLast {
+		t.states.Store(address, state)
+	}
+}
+
+// findBestSource returns the index of a copied node in addresses, if possible of one with a store quorum, or -1.
+func (t *sourceTable) findBestSource(addresses []string) int {
+	bestIndex := -1
+	for index, address := range addresses {
+		if value, found := t.states.Load(address); found && (bestIndex < 0 || value.(sourceState).HasStoreQuorum) {
+			bestIndex = index
+		}
+	}
+	return bestIndex
+}
+
+type sourceCounts struct{ copied, synchronized, completeLog, copyingPeers, withStoreQuorum int }
+
+func (t *sourceTable) countSources() sourceCounts { return t.countSourcesSince(time.Time{}) }
+
+// countSourcesSince counts the nodes whose sets were read at or after minTime.
+func (t *sourceTable) countSourcesSince(minTime time.Time) (counts sourceCounts) {
+	for _, value := range t.states.Range {
+		state := value.(sourceState)
+		if state.minReadTime.Before(minTime) {
+			continue
+		}
+		counts.copied++
+		if state.IsSynchronized {
+			counts.synchronized++
+		}
+		if state.HasCompleteLog {
+			counts.completeLog++
+		}
+		if state.IsCopyingPeers {
+			counts.copyingPeers++
+		}
+		if state.HasStoreQuorum {
+			counts.withStoreQuorum++
+		}
+	}
+	return counts
+}
