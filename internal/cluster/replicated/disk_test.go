@@ -81,3 +81,23 @@ func TestReadinessWaitsForEveryStoreThatHasTheLog(t *testing.T) {
 	nodes[2].mux.Store(http.NewServeMux())
 	storetest.WaitUntil(t, "readiness beside a store without the log", nodes[0].HasCopiedStores)
 }
+
+func TestStalledDiskOfAMemberDoesNotBlockAWrite(t *testing.T) {
+	t.Parallel()
+	stores, relays := newRegionWithRelays(t, 1)
+	for _, n := range append(stores, relays...) {
+		n.serveList(t)
+	}
+	relay := relays[0]
+	relay.copy.mutex.Lock() // As during an fsync.
+	result := make(chan error, 1)
+	go func() { result <- relay.WriteToRegion(t.Context(), testEntry{"stolen"}) }()
+	select {
+	case err := <-result:
+		if err != nil || !relay.IsRevoked("stolen") {
+			t.Errorf("err = %v, expected an enforced entry", err)
+		}
+	case <-time.After(30 * time.Second):
+		t.Error("WriteToRegion waits for the disk")
+	}
+}

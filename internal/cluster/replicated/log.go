@@ -90,7 +90,7 @@ type Log[K comparable, E Entry[K, E]] struct {
 	// unaskedPeerCount is the number of peers whose first copy has neither ended nor failed.
 	unaskedPeerCount atomic.Int64
 	// The set holds every entry that the stores confirmed before quorumTime. renewalTime is the start of the lease.
-	// partialPageTime is when a store last had more entries than it sent.
+	// partialPageTime is when a store last had more new entries than it sent.
 	quorumTime, renewalTime, partialPageTime latestTime
 	// diskFailure ends with a store's first write error as its cause.
 	diskFailure       context.Context

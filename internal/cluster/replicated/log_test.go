@@ -162,7 +162,12 @@ func TestRevocationNeedsQuorumSurvivesRestartsAndCrossesRegions(t *testing.T) {
 
 	remote[3].start(t)
 	notified := make(chan struct{})
-	remote[3].Subscribe(sync.OnceFunc(func() { close(notified) }))
+	markNotified := sync.OnceFunc(func() { close(notified) })
+	remote[3].Subscribe(func() {
+		if remote[3].GetEntryCount() == len(backlog)+1 {
+			markNotified()
+		}
+	})
 	remote[0].options.PeerRegions = map[string][]string{"local": {relay.address}}
 	remote[0].start(t)
 	select {

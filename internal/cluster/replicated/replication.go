@@ -23,15 +23,7 @@ const (
 	startPollDuration = 100 * time.Millisecond
 	// taskRetryDelay limits the attempts to rewrite a log of up to 100 MB on a full disk.
 	taskRetryDelay = 5 * time.Second
-	// maxPageSize is the most entries in one response: about 1 MB of revocations.
-	maxPageSize = 10_000
 )
-
-// cursor is a position in one process's log. A cursor of another instance means the start.
-type cursor struct {
-	Instance string `json:"instance"`
-	Sequence uint64 `json:"sequence"`
-}
 
 type pollRequest struct {
 	cursor
@@ -42,14 +34,8 @@ type pollRequest struct {
 	// MaxHoldDuration shortens pollDuration. Older nodes omit and ignore it, as they do IsFromStore.
 	MaxHoldDuration time.Duration `json:"max_hold_ns,omitempty"`
 	IsFromStore     bool          `json:"is_from_store,omitempty"`
-}
-
-type page[E any] struct {
-	Entries []E    `json:"entries"`
-	Next    cursor `json:"next"`
-	// IsLast means that Next is the end of the log.
-	IsLast bool `json:"is_last"`
-	sourceState
+	// MaxEntryCount limits the page. Older nodes omit and ignore it, and have no cursor.BacklogSequence.
+	MaxEntryCount uint16 `json:"max_entry_count,omitempty"`
 }
 
 // RegisterHandlers serves the set to other nodes on the node RPC server.
@@ -76,6 +62,9 @@ func (l *Log[K, E]) Run(ctx context.Context) {
 	defer tasks.Wait()
 	for _, address := range l.options.StoreAddresses {
 		tasks.Go(func() { l.followStore(ctx, address) })
+		if !l.options.IsStore {
+			tasks.Go(func() { l.pushToStore(ctx, address) })
+		}
 	}
 	if l.options.IsStore {
 		tasks.Go(func() { l.exchangeWithPeers(ctx) })
@@ -120,13 +109,13 @@ func (l *Log[K, E]) listPeerAddresses() []string {
 func (l *Log[K, E]) followNode(
 	ctx context.Context, address string, maxHoldDuration time.Duration, onResult func(page[E], error),
 ) {
-	var position cursor
+	var progress transfer
 	for retryDelay := minRetryDelay; ctx.Err() == nil; {
-		request := pollRequest{cursor: position, MaxHoldDuration: maxHoldDuration, IsFromStore: l.options.IsStore}
+		request := pollRequest{MaxHoldDuration: maxHoldDuration, IsFromStore: l.options.IsStore}
 		if !l.IsSynchronized() && slices.Contains(l.options.StoreAddresses, address) {
 			request.MaxHoldDuration = startPollDuration
 		}
-		response, err := l.copyPage(ctx, address, request, pollDuration+callTimeout)
+		response, err := l.copyPage(ctx, address, &progress, request, pollDuration+callTimeout)
 		onResult(response, err)
 		if err != nil {
 			// One warning per outage, after the retries that a start-up race needs.
@@ -137,27 +126,32 @@ func (l *Log[K, E]) followNode(
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 			continue
 		}
-		position = response.Next
 		retryDelay = minRetryDelay
 	}
 }
 
+// copyPage adds the node's next page, and advances progress.
 func (l *Log[K, E]) copyPage(
-	ctx context.Context, address string, request pollRequest, timeout time.Duration,
+	ctx context.Context, address string, progress *transfer, request pollRequest, timeout time.Duration,
 ) (page[E], error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	l.mutex.Lock()
 	request.Digest = l.digest
 	l.mutex.Unlock()
+	request.cursor, request.MaxEntryCount = progress.position, uint16(progress.getPageSize())
 	sendTime := time.Now()
 	response, err := rpc.Call[pollRequest, page[E]](ctx, l.options.RPCClient, address, l.makePath("poll"), request)
+	progress.adaptPageSize(sendTime, timeout, response.IsLast, err)
 	if err != nil {
 		return response, err
 	}
 	response.receiveTime, response.instance = time.Now(), response.Next.Instance
 	response.minReadTime = sendTime.Add(min(response.HoldDuration, response.receiveTime.Sub(sendTime)))
-	return response, l.AddEntries(response.Entries)
+	if err = l.AddEntries(response.Entries); err == nil {
+		progress.position = response.Next
+	}
+	return response, err
 }
 
 func waitForDuration(ctx context.Context, duration time.Duration) {
@@ -185,25 +179,4 @@ func (l *Log[K, E]) handlePoll(ctx context.Context, request pollRequest) (page[E
 		response.HoldDuration = holdDuration
 	}
 	return response, nil
-}
-
-func (l *Log[K, E]) readPage(request pollRequest) (response page[E], appended <-chan struct{}) {
-	if request.Instance != l.instance {
-		request.Sequence = 0
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	response = page[E]{Next: cursor{l.instance, l.lastSequence}, IsLast: true, sourceState: l.sourceState()}
-	response.Digest = new(l.digest)
-	if request.Digest == l.digest {
-		return response, l.appended
-	}
-	entries := l.sliceLog(request.Sequence)
-	if len(entries) > maxPageSize {
-		entries = entries[:maxPageSize]
-		response.Next.Sequence = entries[maxPageSize-1].sequence
-		response.IsLast = false
-	}
-	response.Entries = stripSequences(entries)
-	return response, l.appended
 }

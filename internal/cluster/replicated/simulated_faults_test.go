@@ -1,11 +1,14 @@
 package replicated_test
 
 import (
+	"fmt"
+	"os"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/revocation"
 )
 
 // runFaultCases runs each case in its own deployment of two regions.
@@ -143,5 +146,52 @@ func TestNewRegionHasTheOtherRegionsEntriesBeforeItIsReady(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		added.members[3].requireRefusal(identity, time.Second)
+	})
+}
+
+func TestLargeLogCrossesASlowLinkWithItsLatestEntriesFirst(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d := newDeployment(t, 1, "eu", "us")
+		d.byteDuration = 100 * time.Microsecond // 80 kbit/s.
+		source, target := d.regions[0], d.regions[1]
+		startNodes(source.listNodes()...)
+		entries := make([]revocation.Entry, 2000)
+		for index := range entries {
+			entries[index] = revocation.NewEntry(revocation.KindToken, auth.HashClaim(fmt.Sprint(index)), time.Now(), time.Hour)
+		}
+		requireNoError(t, source.stores[0].process.Load().revocations.AddEntries(entries))
+		time.Sleep(time.Second)
+		startNodes(target.listNodes()...)
+		time.Sleep(time.Second)
+		identity := source.members[3].confirmRevocation()
+		time.Sleep(8 * time.Second)
+		list := target.members[3].process.Load().revocations
+		if !list.IsRevoked(identity) {
+			t.Error("the latest revocation waits for the earlier ones")
+		}
+		time.Sleep(30 * time.Second)
+		if list.GetEntryCount() != len(entries)+1 {
+			t.Errorf("the other region has %d entries, expected %d", list.GetEntryCount(), len(entries)+1)
+		}
+	})
+}
+
+func TestErasedStoresRecoverEntriesFromAMemberThatIsNoPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startDeployment(t, 1, "eu").regions[0]
+		identity := r.members[3].confirmRevocation()
+		erased := omitNodes(r.listNodes(), r.members[3])
+		stopNodes(erased...)
+		for _, n := range erased {
+			requireNoError(t, os.RemoveAll(n.directory))
+		}
+		startNodes(r.stores...)
+		time.Sleep(3 * time.Second)
+		for _, n := range r.stores {
+			if !n.process.Load().revocations.IsRevoked(identity) {
+				t.Errorf("%s lacks the revocation that a running member has", n.address)
+			}
+		}
 	})
 }

@@ -39,6 +39,8 @@ type deployment struct {
 	blockedUntil map[[2]*node]time.Time
 	// longDelayShare of the messages take up to 4 s.
 	longDelayShare float64
+	// byteDuration is the time that each byte of a message between regions takes.
+	byteDuration time.Duration
 }
 
 // region has peerCount peers, which are its first members.
@@ -214,12 +216,12 @@ func (p *process) waitUntil(getEndTime func() time.Time) {
 func (p *process) waitWhilePaused(n *node) { p.waitUntil(func() time.Time { return n.pausedUntil }) }
 
 // transmitMessage waits until a message of one of the process's calls has arrived.
-func (p *process) transmitMessage(sender, receiver *node) {
+func (p *process) transmitMessage(sender, receiver *node, size int) {
 	p.waitWhilePaused(sender)
 	p.mutex.Lock()
 	delay := time.Duration(p.random.Int64N(int64(time.Millisecond)))
 	if sender.region != receiver.region {
-		delay += 50 * time.Millisecond
+		delay += 50*time.Millisecond + time.Duration(size)*p.byteDuration
 	}
 	if p.random.Float64() < p.longDelayShare {
 		delay += time.Duration(p.random.Int64N(int64(4 * time.Second)))
@@ -238,14 +240,15 @@ func (p *process) RoundTrip(request *http.Request) (*http.Response, error) {
 	responses := make(chan *http.Response, 1)
 	p.startTask(func() {
 		target := p.nodes[request.URL.Host]
-		p.transmitMessage(p.node, target)
-		response := p.serveRequest(target.process.Load(), request)
-		p.transmitMessage(target, p.node)
+		p.transmitMessage(p.node, target, int(request.ContentLength))
+		response, size := p.serveRequest(target.process.Load(), request)
+		p.transmitMessage(target, p.node, size)
 		responses <- response
 	})
 	select {
 	case <-p.ctx.Done():
 	case <-request.Context().Done():
+		return nil, request.Context().Err()
 	case response := <-responses:
 		if response != nil && p.ctx.Err() == nil {
 			return response, nil
@@ -255,20 +258,20 @@ func (p *process) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 // serveRequest returns nil if either process stops before server has answered.
-func (p *process) serveRequest(server *process, request *http.Request) *http.Response {
+func (p *process) serveRequest(server *process, request *http.Request) (response *http.Response, size int) {
 	recorder, served := httptest.NewRecorder(), make(chan struct{})
 	if p.ctx.Err() != nil || server == nil || !server.startTask(func() {
 		defer close(served)
 		server.mux.ServeHTTP(recorder, request.WithContext(server.ctx))
 	}) {
-		return nil
+		return nil, 0
 	}
 	select {
 	case <-p.ctx.Done():
 	case <-served:
 		if server.ctx.Err() == nil {
-			return recorder.Result()
+			return recorder.Result(), recorder.Body.Len()
 		}
 	}
-	return nil
+	return nil, 0
 }

@@ -88,7 +88,7 @@ func (l *Log[K, E]) followStore(ctx context.Context, address string) {
 		if err == nil && !response.Time.IsZero() {
 			l.clocks.recordSample(address, response.sourceState)
 		}
-		if err == nil && !response.IsLast {
+		if err == nil && !response.IsLast && response.Next.BacklogSequence == 0 {
 			l.partialPageTime.advanceTo(time.Now())
 		}
 		if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Status == http.StatusNotFound {
@@ -109,7 +109,7 @@ func (l *Log[K, E]) followStore(ctx context.Context, address string) {
 
 // followMembers synchronizes the set and keeps it current whenever the node has no store quorum.
 func (l *Log[K, E]) followMembers(ctx context.Context) {
-	var positions map[string]*cursor
+	var positions map[string]*transfer
 	var members sourceTable
 	var current outage
 	startTime := time.Now()
@@ -164,8 +164,8 @@ func (l *Log[K, E]) hasFallbackSource(members sourceCounts, canUseLogs bool) boo
 // copyMembers runs one round from the previous positions, and returns those of the current sources. It replaces
 // the states in copied.
 func (l *Log[K, E]) copyMembers(
-	ctx context.Context, previous map[string]*cursor, copied *sourceTable,
-) map[string]*cursor {
+	ctx context.Context, previous map[string]*transfer, copied *sourceTable,
+) map[string]*transfer {
 	addresses := slices.Concat(l.options.ListMemberAddresses(), l.listPeerAddresses())
 	rand.Shuffle(len(addresses), func(a, b int) { addresses[a], addresses[b] = addresses[b], addresses[a] })
 	sourceCount := searchSourceCount
@@ -174,11 +174,11 @@ func (l *Log[K, E]) copyMembers(
 		sourceCount = repairSourceCount
 	}
 	copied.states.Clear()
-	positions := make(map[string]*cursor, len(addresses))
+	positions := make(map[string]*transfer, len(addresses))
 	var copies errgroup.Group
 	copies.SetLimit(maxConcurrentCopies)
 	for index, address := range addresses {
-		position := new(cursor)
+		position := new(transfer)
 		if previous[address] != nil {
 			*position = *previous[address]
 		}
@@ -201,14 +201,15 @@ func (l *Log[K, E]) copyMembers(
 }
 
 // copyEntries adds a node's entries after position, and advances position.
-func (l *Log[K, E]) copyEntries(ctx context.Context, address string, position *cursor) (sourceState, error) {
-	for {
-		response, err := l.copyPage(ctx, address, pollRequest{cursor: *position, IsImmediate: true}, memberCallTimeout)
+func (l *Log[K, E]) copyEntries(ctx context.Context, address string, position *transfer) (sourceState, error) {
+	for startTime := time.Now(); ; {
+		response, err := l.copyPage(ctx, address, position, pollRequest{IsImmediate: true}, memberCallTimeout)
 		if err != nil {
 			return sourceState{}, err
 		}
-		*position = response.Next
-		if response.IsLast {
+		// A synchronized node has nearly all of a backlog, and must not lose its lease while it copies the rest.
+		canDeferBacklog := l.IsCurrent() || l.IsSynchronized() && time.Since(startTime) > fallbackDelay
+		if response.IsLast || response.Next.BacklogSequence > 0 && canDeferBacklog {
 			return response.sourceState, nil
 		}
 	}

@@ -66,9 +66,15 @@ func (l *Log[K, E]) writeUnpublished(ctx context.Context) bool {
 	return len(keys) == 0
 }
 
+// handleAdd waits for a member's disk for at most memberCallTimeout, because the member already enforces entry.
 func (l *Log[K, E]) handleAdd(_ context.Context, entry E) (struct{}, error) {
 	err := l.AddEntries([]E{entry})
-	l.saveCopy(false)
+	saving, finishSaving := context.WithCancel(context.Background())
+	go func() {
+		defer finishSaving()
+		l.saveCopy(false)
+	}()
+	waitForDuration(saving, memberCallTimeout)
 	return struct{}{}, err
 }
 

@@ -1,0 +1,35 @@
+package replicated
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+)
+
+func TestPagesCoverALogThatGrowsDuringTheCopy(t *testing.T) {
+	for seed := range uint64(200) {
+		random, list := rand.New(rand.NewPCG(seed, 0)), openList(t, Options{})
+		addEntries := func(limit int) {
+			for range random.IntN(limit) {
+				requireNoError(t, list.AddEntries([]testEntry{{fmt.Sprint(list.GetEntryCount())}}))
+			}
+		}
+		addEntries(60)
+		copied := map[testEntry]int{}
+		for response := (page[testEntry]{}); !response.IsLast; {
+			addEntries(6)
+			request := pollRequest{cursor: response.Next, Digest: 1, MaxEntryCount: uint16(1 + random.IntN(8))}
+			if response, _ = list.readPage(request); len(response.Entries) > int(request.MaxEntryCount) {
+				t.Fatalf("seed %d: page = %v, expected at most %d entries", seed, response.Entries, request.MaxEntryCount)
+			}
+			for _, entry := range response.Entries {
+				if copied[entry]++; copied[entry] > 1 {
+					t.Fatalf("seed %d: %v was sent twice", seed, entry)
+				}
+			}
+		}
+		if len(copied) != list.GetEntryCount() {
+			t.Fatalf("seed %d: %d entries were sent, expected %d", seed, len(copied), list.GetEntryCount())
+		}
+	}
+}
