@@ -1,0 +1,88 @@
+package e2e
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/liverelay/liverelay/internal/node/config"
+)
+
+// showLogReleaseCommit is the release whose logs have no checksums.
+const showLogReleaseCommit = "a440b97"
+
+// Each node's replacement is followed by a revocation and a cue. After each pass all nodes restart from their disks.
+func TestLogsSurviveUpgradeRollbackAndUpgrade(t *testing.T) {
+	t.Parallel()
+	release := buildRelease(t, showLogReleaseCommit)
+	cluster := sdkCluster{Cluster: newMinimalCluster(t), t: t}
+	for _, node := range cluster.Nodes {
+		node.Executable = release
+	}
+	requireNoError(t, cluster.Start(newContext(t)))
+	postCue := func(index, price int) error {
+		body := map[string]any{"id": fmt.Sprint("sale-", index), "data": map[string]int{"price": price}}
+		_, err := cluster.GetNode("gateway-1").CallAdmin(t.Context(), http.MethodPost, "/v1/shows/shoes/cues", body)
+		return err
+	}
+	entryCount := 0
+	addEntries := func() {
+		cluster.callAdmin(http.MethodPost, "/v1/revocations", map[string]string{"subject": fmt.Sprint(entryCount)})
+		waitUntil(t, func() error { return postCue(entryCount, 79) })
+		entryCount++
+	}
+	addEntries()
+	for _, executable := range []string{"", release, ""} {
+		for _, node := range cluster.Nodes {
+			requireNoError(t, node.Stop(newContext(t)))
+			node.Executable = executable
+			requireNoError(t, cluster.Start(newContext(t)))
+			addEntries()
+		}
+		cluster.restartNodes(nil, nil)
+		requireNoError(t, cluster.WaitUntilReady(newContext(t)))
+		for index := range entryCount {
+			waitUntil(t, func() error {
+				switch err := postCue(index, 39); {
+				case err == nil:
+					t.Fatalf("cue %d was lost: its id accepts another price", index)
+				case !strings.Contains(err.Error(), "status 409"):
+					return err
+				}
+				return postCue(index, 79)
+			})
+		}
+		for _, node := range cluster.Nodes {
+			requireNoError(t, node.WaitForMetric(newContext(t), "liverelay_revocations", float64(entryCount)))
+			if log := node.ReadLogTail(math.MaxInt32); strings.Contains(log, "log is damaged") {
+				t.Fatalf("%s did not read its whole log:\n%s", node.Name, log)
+			}
+		}
+	}
+}
+
+func TestStoreExitsAfterAWriteErrorInEitherLog(t *testing.T) {
+	t.Parallel()
+	cluster := sdkCluster{Cluster: newMinimalCluster(t), t: t}
+	store := cluster.ListNodes(config.RoleStore, "")[0]
+	for name, request := range map[string]struct {
+		path string
+		body map[string]any
+	}{
+		"revocations": {"/v1/revocations", map[string]any{"subject": "user"}},
+		"shows":       {"/v1/shows/shoes/cues", map[string]any{"id": "sale", "data": 1}},
+	} {
+		requireNoError(t, cluster.Start(newContext(t)))
+		requireNoError(t, os.Remove(filepath.Join(store.Config.Store.Directory, name, name+".log")))
+		waitUntil(t, func() error {
+			_, err := cluster.GetNode("gateway-1").CallAdmin(t.Context(), http.MethodPost, request.path, request.body)
+			return err
+		})
+		requireContains(t, store.Wait(newContext(t)), "exit status")
+		waitForLogTail(t, store, 5, name+".log")
+	}
+}
