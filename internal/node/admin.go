@@ -28,8 +28,9 @@ func (n *node) registerAdminHandlers() {
 		region := &admin.Region{
 			Name: n.config.Node.Region, PeerRegions: n.config.GetPeerRegions(), GetMembers: n.members.GetMembers,
 			StoreAddresses: n.config.Store.RPCAddresses, RPCClient: n.rpcClient, Revoke: n.revocations.Revoke,
-			ShowLog: n.showLog, Directory: n.directoryClient(), FetchShowState: n.fetchShowState,
-			GetTime: n.revocations.RegionTime, ListDepartures: n.members.ListDepartures,
+			ShowLog: n.showLog, Directory: n.directoryClient(), FetchShowState: n.fetchConfirmedShowState,
+			ListMissingNodes: n.contact.ListMissingNodes,
+			GetTime:          n.revocations.RegionTime, ListDepartures: n.members.ListDepartures,
 		}
 		for _, address := range region.StoreAddresses {
 			n.startLoop(func(ctx context.Context) { region.LearnStoreName(ctx, address) })

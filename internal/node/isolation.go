@@ -7,6 +7,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/isolation"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/node/config"
 )
 
 var errIsolated = errors.New("isolated: the relay cannot reach the other nodes of its region")
@@ -14,6 +15,21 @@ var errIsolated = errors.New("isolated: the relay cannot reach the other nodes o
 // registerIndirectProbe makes a node of any role answer the relays that suspect their isolation.
 func (n *node) registerIndirectProbe() {
 	isolation.RegisterIndirectProbe(n.rpcMux, isolation.RPCCaller{Client: n.rpcClient})
+	if n.role == config.RoleStore {
+		isolation.RegisterRegistry(n.rpcMux)
+	}
+}
+
+func (n *node) makeRegistryClient() isolation.RegistryClient {
+	return isolation.RegistryClient{RPCClient: n.rpcClient, StoreAddresses: n.config.Store.RPCAddresses}
+}
+
+// startContactMonitor sets n.contact. It requires n.members.
+func (n *node) startContactMonitor() {
+	n.contact = &isolation.ContactMonitor{
+		Members: n.members, Registry: n.makeRegistryClient(), IsContinuous: n.sendsWebhooks(),
+	}
+	n.startLoop(n.contact.Run)
 }
 
 // startIsolationDetector makes a relay maintain its Member.Isolated.
@@ -23,6 +39,7 @@ func (n *node) startIsolationDetector() {
 		StoreAddresses:  n.config.Store.RPCAddresses,
 		RemoteAddresses: slices.Concat(slices.Collect(maps.Values(n.config.GetPeerRegions()))...),
 		Caller:          isolation.RPCCaller{Client: n.rpcClient},
+		Registry:        n.makeRegistryClient(),
 		Logger:          n.logger,
 		OnChange: func(isIsolated bool) {
 			n.members.UpdateSelf(func(self *membership.Member) { self.Isolated = isIsolated })

@@ -17,6 +17,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
+	"github.com/liverelay/liverelay/internal/cluster/isolation"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
@@ -56,7 +57,8 @@ type node struct {
 	rpcClient   *rpc.Client
 	rpcMux      *http.ServeMux
 	adminMux    *http.ServeMux
-	members     *membership.List // Set by joinGossip.
+	members     *membership.List          // Set by joinGossip.
+	contact     *isolation.ContactMonitor // Set by joinGossip.
 	revocations *revocation.List
 	showLog     *showlog.Log
 	service     service

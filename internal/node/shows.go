@@ -19,8 +19,7 @@ const showLogTimeout = 3 * time.Second
 // openShowLog sets n.showLog. Its Run must start after the role has set n.members.
 func (n *node) openShowLog() (err error) {
 	options := n.makeLogOptions("shows", func(m *membership.Member) bool { return m.Role == membership.RoleGateway })
-	sendsWebhooks := n.role == config.RoleGateway && n.config.Gateway.WebhookURL != ""
-	options.FollowsOnDemand = !options.IsStore && !sendsWebhooks
+	options.FollowsOnDemand = !options.IsStore && !n.sendsWebhooks()
 	if n.showLog, err = showlog.Open(options); err != nil {
 		return err
 	}
@@ -28,22 +27,50 @@ func (n *node) openShowLog() (err error) {
 	return nil
 }
 
-func (n *node) directoryClient() origin.DirectoryClient {
-	return origin.DirectoryClient{Members: n.members, RPCClient: n.rpcClient}
+func (n *node) sendsWebhooks() bool {
+	return n.role == config.RoleGateway && n.config.Gateway.WebhookURL != ""
 }
 
-func (n *node) fetchShowState(ctx context.Context, show string) (control.ShowState, error) {
-	record, err := n.directoryClient().FetchRecord(ctx, show)
-	if err != nil {
-		return control.ShowStateUnknown, err
+func (n *node) directoryClient() origin.DirectoryClient {
+	return origin.DirectoryClient{
+		Members: n.members, RPCClient: n.rpcClient, PeerRegions: n.config.GetPeerRegions(), IsCutOff: n.contact.IsCutOff,
 	}
-	return record.ShowState(time.Now(), n.revocations.IsShowEnded), nil
+}
+
+// fetchShowState is for players. They get no media from a silent region, and so take it for dead.
+func (n *node) fetchShowState(ctx context.Context, show string) (control.ShowState, error) {
+	state, _, err := n.directoryClient().FetchShowState(ctx, show, n.revocations.IsShowEnded)
+	return n.completeShowState(show, state), err
+}
+
+// fetchConfirmedShowState is for the backend, which must not end a sale because a region is silent.
+func (n *node) fetchConfirmedShowState(ctx context.Context, show string) (control.ShowState, error) {
+	state, isPresumed, err := n.directoryClient().FetchShowState(ctx, show, n.revocations.IsShowEnded)
+	if isPresumed {
+		return control.ShowStateUnknown, nil
+	}
+	return n.completeShowState(show, state), err
+}
+
+// completeShowState takes the state from the show log if the relays have lost the show's record in a restart.
+func (n *node) completeShowState(show string, state control.ShowState) control.ShowState {
+	event := n.showLog.FindLatestEvent(time.Now(), show)
+	switch {
+	case state != control.ShowStateNotStarted || event == nil:
+		return state
+	case event.State != control.ShowStateEnded:
+		return control.ShowStateHostReconnecting
+	case time.Since(time.UnixMilli(event.Time)) < origin.RecordRetention:
+		return control.ShowStateEnded
+	default:
+		return state
+	}
 }
 
 func (n *node) startWebhooks() {
 	n.addGauge("liverelay_gateway_pending_webhooks", "Events that the backend has not confirmed.",
 		func() float64 { return float64(len(n.showLog.ListUndeliveredEvents(time.Now()))) })
-	if n.config.Gateway.WebhookURL != "" {
+	if n.sendsWebhooks() {
 		n.startLoop(n.runWebhooks)
 	}
 }
@@ -63,7 +90,8 @@ func (n *node) runWebhooks(ctx context.Context) {
 	}
 	n.startLoop(probe.Run)
 	n.startLoop(webhook.NewTracker(webhook.TrackerOptions{
-		Members: n.members, Log: n.showLog, IsShowEnded: n.revocations.IsShowEnded, IsRegionIsolated: probe.IsIsolated,
+		Members: n.members, Log: n.showLog, IsShowEnded: n.revocations.IsShowEnded, FindEndTime: n.revocations.FindShowEndTime,
+		Contact: n.contact, Regions: probe,
 	}).Run)
 	endpoint := webhook.Endpoint{URL: n.config.Gateway.WebhookURL, Secrets: n.webhookSecrets}
 	webhook.NewSender(endpoint, n.members, n.showLog, n.logger).Run(ctx)

@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -9,7 +10,8 @@ import (
 	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
-// probeInterval and probeTimeout find an isolation before the records of other regions expire.
+// probeInterval and probeTimeout find an isolation before the records of other regions expire. Two probes find a
+// partition before another region reports an absence.
 const (
 	probeInterval = 5 * time.Second
 	probeTimeout  = 3 * time.Second
@@ -22,32 +24,61 @@ type RegionProbe struct {
 	PeerRegions map[string][]string
 	ProbePeer   func(ctx context.Context, address string) error
 	isIsolated  atomic.Bool
+	// lossTime is the result of GetLossTime, or nil.
+	lossTime atomic.Pointer[time.Time]
 }
 
 // IsIsolated reports whether no other region has answered the latest probe.
 func (p *RegionProbe) IsIsolated() bool { return p.isIsolated.Load() }
 
-// Run probes until ctx ends.
-func (p *RegionProbe) Run(ctx context.Context) {
-	if len(p.PeerRegions) > 1 {
-		periodic.Run(ctx, probeInterval, func() { p.isIsolated.Store(!p.canReachPeer(ctx)) })
+// GetLossTime returns since when other regions may take this one for dead, or zero unless two probes have shown that.
+// One silent region among several does not count: it is dead or isolated, or hears of this one from a third.
+func (p *RegionProbe) GetLossTime() time.Time {
+	if lossTime := p.lossTime.Load(); lossTime != nil {
+		return *lossTime
 	}
+	return time.Time{}
 }
 
-func (p *RegionProbe) canReachPeer(ctx context.Context) bool {
+// Run probes until ctx ends.
+func (p *RegionProbe) Run(ctx context.Context) {
+	regionCount := len(p.PeerRegions)
+	if regionCount == 0 {
+		return
+	}
+	var firstLossTime *time.Time
+	periodic.Run(ctx, probeInterval, func() {
+		silentCount := p.countSilentRegions(ctx)
+		p.isIsolated.Store(regionCount > 1 && silentCount == regionCount)
+		if silentCount < min(2, regionCount) {
+			firstLossTime = nil
+			p.lossTime.Store(nil)
+			return
+		}
+		p.lossTime.Store(firstLossTime)
+		firstLossTime = cmp.Or(firstLossTime, new(time.Now()))
+	})
+}
+
+func (p *RegionProbe) countSilentRegions(ctx context.Context) (silentCount int) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	var hasAnswer atomic.Bool
+	var answers sync.Map
 	var probes sync.WaitGroup
-	for _, addresses := range p.PeerRegions {
+	for region, addresses := range p.PeerRegions {
 		for _, address := range addresses {
 			probes.Go(func() {
 				if p.ProbePeer(ctx, address) == nil {
-					hasAnswer.Store(true)
+					answers.Store(region, true)
 				}
 			})
 		}
 	}
 	probes.Wait()
-	return hasAnswer.Load()
+	for region := range p.PeerRegions {
+		if _, hasAnswered := answers.Load(region); !hasAnswered {
+			silentCount++
+		}
+	}
+	return silentCount
 }

@@ -52,8 +52,8 @@ func TestOtherRegionEndsTheShowOfADeadRegion(t *testing.T) {
 		r.restartGateways("us")
 		r.keepHostAlive(1, 5*time.Minute)
 		r.requireEvents(0)
-		r.requireEvents(40*time.Second, "1001 show.host_reconnecting")
-		r.requireEvents(time.Minute, "1002 show.ended host_absent")
+		r.requireEvents(40*time.Second, "1004 show.host_reconnecting")
+		r.requireEvents(time.Minute, "1005 show.ended host_absent")
 	})
 }
 
@@ -61,9 +61,9 @@ func TestOtherRegionRetractsItsReportOfAnAbsence(t *testing.T) {
 	runWithLiveShow(t, func(r *testRegion) {
 		r.restartGateways("us")
 		r.keepHostAlive(1, time.Second)
-		r.requireEvents(40*time.Second, "1001 show.host_reconnecting")
+		r.requireEvents(40*time.Second, "1004 show.host_reconnecting")
 		r.keepHostAlive(1, 5*time.Minute)
-		r.requireEvents(0, "1003 show.live")
+		r.requireEvents(0, "1006 show.live")
 	})
 }
 
@@ -71,13 +71,13 @@ func TestOriginsRegionRetractsAnEndAfterAPartition(t *testing.T) {
 	runWithLiveShow(t, func(r *testRegion) {
 		r.restartGateways("us")
 		r.keepHostAlive(1, time.Second)
-		r.requireEvents(5*time.Minute, "1001 show.host_reconnecting", "1002 show.ended host_absent")
+		r.requireEvents(5*time.Minute, "1004 show.host_reconnecting", "1005 show.ended host_absent")
 		r.restartGateways("eu")
 		for range 2 {
 			r.announceHost(1, "eu")
 			time.Sleep(time.Second)
 		}
-		r.requireEvents(5*time.Second, "1003 show.live")
+		r.requireEvents(5*time.Second, "1006 show.live")
 	})
 }
 

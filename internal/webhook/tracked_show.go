@@ -1,6 +1,8 @@
 package webhook
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/origin"
@@ -16,6 +18,14 @@ const (
 	statesPerCycle = 3
 	// finalCycle is that of an operator's end, after which the generation has no event.
 	finalCycle = sequencesPerGeneration/statesPerCycle - 1
+	// inferenceCycles is how many cycles another region skips when it infers an absence from silence, so that its events
+	// differ from those of the origin's region. That region skips outrankingCycles to stay above them.
+	inferenceCycles  = 1
+	outrankingCycles = inferenceCycles + 1
+	// backlogDuration is how long a gateway may take to read the messages that have waited during its pause.
+	backlogDuration = 500 * time.Millisecond
+	// clockTolerance is the error up to which an origin's clock dates an event.
+	clockTolerance = 5 * time.Second
 )
 
 // trackedShow is one generation of a show.
@@ -28,13 +38,24 @@ type trackedShow struct {
 	cycle uint64
 	// isOpen means that the log's latest event, which may belong to an earlier generation, is not an end.
 	isOpen bool
-	// absenceTime is when a gateway first found the host absent, or zero.
+	// absenceTime is when the host's absence began, or zero.
 	absenceTime time.Time
-	// confirmTime is when this gateway did, or zero. Silence confirms nothing, because this gateway may be the node
-	// that is cut off or paused.
+	// confirmTime is when this gateway found the host absent, or zero. Silence confirms nothing, because this gateway
+	// may be the node that is cut off or paused.
 	confirmTime time.Time
 	// adoptTime is when another gateway's report of an absence arrived. Only a later announcement refutes that.
 	adoptTime time.Time
+	// trustEndTime is until when another gateway's report of a live host holds without an announcement.
+	trustEndTime time.Time
+	// missingTime is since when gossip has lacked the origin, or zero.
+	missingTime time.Time
+	// unreportedTime is since when this gateway has waited for the origin's region to report a live host, or zero.
+	unreportedTime time.Time
+	// outrankTime is when this gateway learned of the generation, or of a skip of outrankingCycles. Nodes that have been
+	// unreachable since before then cannot derive a higher sequence than the latest event's.
+	outrankTime time.Time
+	// reportedChangeCount is the record's Activity.ChangeCount at the latest report of an absence.
+	reportedChangeCount int
 	// operatorEndTime is when this gateway learned of an operator's end, or zero.
 	operatorEndTime        time.Time
 	messageTime, watchTime time.Time
@@ -54,7 +75,7 @@ func (s *trackedShow) adoptEvent(now time.Time, show string, event *showlog.Even
 	}
 	switch generation := media.Generation(event.Sequence / sequencesPerGeneration); {
 	case generation > s.record.Generation:
-		*s = trackedShow{isOpen: s.isOpen}
+		*s = trackedShow{isOpen: s.isOpen, outrankTime: now, messageTime: s.messageTime}
 		s.record.Record = origin.Record{
 			Show: show, Generation: generation, Origin: event.Origin,
 			Host: &origin.HostRecord{TokenIssuedAt: event.TokenIssuedAt},
@@ -64,15 +85,20 @@ func (s *trackedShow) adoptEvent(now time.Time, show string, event *showlog.Even
 	}
 	s.state = event.State
 	s.reporterRegion = event.ReporterRegion
-	s.cycle = event.Sequence % sequencesPerGeneration / statesPerCycle
+	cycle := event.Sequence % sequencesPerGeneration / statesPerCycle
+	if cycle >= s.cycle+outrankingCycles && event.ReporterRegion == event.Origin.Region {
+		s.outrankTime = now
+	}
+	s.cycle = cycle
 	if s.state == control.ShowStateLive {
 		s.clearAbsence()
-		s.record.Expiry = now.Add(origin.RecordLifetime)
+		s.trustEndTime = now.Add(origin.RecordLifetime)
 		return
 	}
-	s.adoptTime = now
+	s.adoptTime, s.trustEndTime, s.unreportedTime = now, time.Time{}, time.Time{}
+	s.reportedChangeCount = s.record.Activity.ChangeCount
 	if s.absenceTime.IsZero() {
-		s.absenceTime = now.Add(-absenceDelay - max(0, now.Sub(time.UnixMilli(event.Time))))
+		s.absenceTime = now.Add(-max(0, now.Sub(time.UnixMilli(event.Time))))
 	}
 }
 
@@ -80,7 +106,64 @@ func (s *trackedShow) clearAbsence() {
 	s.absenceTime, s.confirmTime, s.adoptTime = time.Time{}, time.Time{}, time.Time{}
 }
 
+// mergeAnnouncement requires that received is not of a later version than the record, unless that is empty.
+func (s *trackedShow) mergeAnnouncement(now time.Time, received origin.Announcement) {
+	if s.record.Expiry.IsZero() && received.CompareVersion(&s.record.Record) == 0 {
+		// The record has come from an event, and has no times.
+		received.Host = cmp.Or(received.Host, s.record.Host)
+		s.record = origin.CachedRecord{}
+	}
+	s.record.MergeAnnouncement(now, received)
+	s.messageTime = now
+}
+
+// hasHostStopped reports whether the origin has said that its host has left or is silent.
+func (s *trackedShow) hasHostStopped() bool { return s.record.Ended || s.record.Activity.IsSilent() }
+
 // hasLiveRecord ignores the announcements from before adoptTime.
 func (s *trackedShow) hasLiveRecord(now time.Time) bool {
-	return s.record.IsLive(now) && s.record.Expiry.Add(-origin.RecordLifetime).After(s.adoptTime)
+	record := &s.record
+	if s.state == control.ShowStateLive && record.Activity.ChangeCount == s.reportedChangeCount && record.IsLive(now) {
+		// A gateway that does not know HostActivity has retracted this silence, and would do so again.
+		return true
+	}
+	return !s.hasHostStopped() && (now.Before(s.trustEndTime) ||
+		record.IsLive(now) && record.AliveTime().After(s.adoptTime.Add(backlogDuration)))
+}
+
+// hasWaitedForReport reports whether delay has passed since the first call after the latest event.
+func (s *trackedShow) hasWaitedForReport(now time.Time, delay time.Duration) bool {
+	s.unreportedTime = cmp.Or(s.unreportedTime, now)
+	return now.Sub(s.unreportedTime) >= delay
+}
+
+// confirmAbsence dates the absence by the origin's word. Without that, the time in which this gateway could have missed
+// a live host counts only up to a record's lifetime.
+func (s *trackedShow) confirmAbsence(now time.Time) {
+	s.confirmTime = cmp.Or(s.confirmTime, now)
+	switch earliestTime := now.Add(-origin.RecordLifetime); {
+	case s.hasHostStopped():
+		s.absenceTime = s.record.AbsenceTime()
+	case s.absenceTime.IsZero() && s.record.Expiry.IsZero():
+		s.absenceTime = now
+	case s.absenceTime.IsZero():
+		s.absenceTime = slices.MaxFunc([]time.Time{earliestTime, s.record.AliveTime()}, time.Time.Compare)
+	}
+}
+
+// skipCycles raises the sequence of the next event.
+func (s *trackedShow) skipCycles(count uint64) { s.cycle = min(s.cycle+count, finalCycle-1) }
+
+// pickTime returns the Unix milliseconds of originTime, on which all gateways agree, or else of localTime. originTime
+// must lie between earliestTime and now, within clockTolerance.
+func pickTime(now time.Time, originTime int64, earliestTime, localTime time.Time) int64 {
+	if originTime < earliestTime.Add(-clockTolerance).UnixMilli() || originTime > now.Add(clockTolerance).UnixMilli() {
+		return localTime.UnixMilli()
+	}
+	return originTime
+}
+
+// pickStartTime dates the start of the record's generation, which is the origin's time unless that was too low.
+func pickStartTime(now time.Time, record *origin.CachedRecord) int64 {
+	return pickTime(now, int64(record.Generation), record.StartTime, record.StartTime)
 }

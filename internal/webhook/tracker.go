@@ -4,6 +4,9 @@
 // adds them to the show log. A gateway that restarts continues from that log, and so do the gateways of other regions
 // if no event follows. So no event depends on the origin, on a gateway or on a region. journal/show-state-and-cues.md
 // and journal/show-log.md give the reasons.
+//
+// A gateway infers an absence from silence only while it has contact with its region. It cannot tell a dead region or
+// machine from one that is cut off, so the side that hears the origin repeats its event above all that others can infer.
 package webhook
 
 import (
@@ -41,13 +44,21 @@ const (
 	ReasonHostAbsent = "host_absent"
 )
 
+// Contact is the part of *isolation.ContactMonitor that a Tracker uses.
+type Contact interface {
+	HasContact() bool
+	GetLossTime() time.Time
+}
+
 // TrackerOptions configures a Tracker. Its functions must not block.
 type TrackerOptions struct {
 	Members     membership.Region
 	Log         *showlog.Log
 	IsShowEnded origin.EndCheck
-	// IsRegionIsolated is RegionProbe.IsIsolated.
-	IsRegionIsolated func() bool
+	// FindEndTime returns the time of an operator's latest end of show.
+	FindEndTime func(show string) time.Time
+	Contact     Contact
+	Regions     *RegionProbe
 }
 
 // Tracker derives the events of the shows whose origin is in a gateway's region, and of the log's open shows.
@@ -57,8 +68,6 @@ type Tracker struct {
 
 	mutex sync.Mutex
 	shows map[string]*trackedShow
-	// hasSeenOtherGateway means that another gateway reports the shows while this one is cut off.
-	hasSeenOtherGateway bool
 	// hasSeenRelay is false while a gateway that has just started knows no other member.
 	hasSeenRelay bool
 	// watchCount counts the watches of the current tick.
@@ -94,14 +103,15 @@ func (t *Tracker) handleAnnouncement(now time.Time, received origin.Announcement
 	defer t.mutex.Unlock()
 	show := t.getOrCreateShow(now, received.Show)
 	if received.CompareVersion(&show.record.Record) > 0 {
+		next := trackedShow{isOpen: show.isOpen, outrankTime: now}
+		next.mergeAnnouncement(now, received)
 		if show.state == control.ShowStateLive {
 			// The host has returned before gossip found its origin dead.
-			t.setState(now, show, control.ShowStateHostReconnecting, "")
+			t.publishEvent(now, show, control.ShowStateHostReconnecting, "", pickStartTime(now, &next.record))
 		}
-		*show = trackedShow{isOpen: show.isOpen}
+		*show = next
 	}
-	show.record.MergeAnnouncement(now, received)
-	show.messageTime = now
+	show.mergeAnnouncement(now, received)
 	t.updateShow(now, show, true)
 }
 
@@ -109,12 +119,9 @@ func (t *Tracker) updateShows(now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.watchCount = 0
-	gatewayCount := len(rankGateways(t.Members, ""))
-	hasRelay := gatewayCount < len(t.Members.GetSnapshot().Members)
+	hasRelay := len(rankGateways(t.Members, "")) < len(t.Members.GetSnapshot().Members)
 	t.hasSeenRelay = t.hasSeenRelay || hasRelay
-	t.hasSeenOtherGateway = t.hasSeenOtherGateway || gatewayCount > 1
-	isCutOff := t.hasSeenOtherGateway && gatewayCount == 1
-	areAllRelaysDown := t.hasSeenRelay && !hasRelay && !isCutOff
+	areAllRelaysDown := t.hasSeenRelay && !hasRelay
 	for _, name := range t.Log.ListOpenShows() {
 		if t.shows[name] == nil {
 			t.shows[name] = &trackedShow{}
@@ -123,6 +130,7 @@ func (t *Tracker) updateShows(now time.Time) {
 	for name := range t.shows {
 		show := t.getOrCreateShow(now, name)
 		t.updateShow(now, show, areAllRelaysDown && !t.isRemote(show))
+		t.outrankInference(now, show)
 		isIdle := show.state == control.ShowStateUnknown || show.state == control.ShowStateEnded || t.isRemote(show)
 		if isIdle && !show.isOpen && now.Sub(show.messageTime) > showRetention {
 			delete(t.shows, name)
@@ -135,52 +143,94 @@ func (t *Tracker) isRemote(show *trackedShow) bool { return show.record.Origin.R
 // updateShow takes an absence as confirmed if isCurrent, which means that no relay has newer information.
 func (t *Tracker) updateShow(now time.Time, show *trackedShow, isCurrent bool) {
 	record := &show.record
-	isLive := show.hasLiveRecord(now)
+	isLive := !t.isOriginMissing(now, show) && show.hasLiveRecord(now)
 	var delay time.Duration
 	if t.isRemote(show) {
 		delay = remoteDelay
-	} else if t.Members.GetSnapshot().FindMember(record.Origin.Relay) == nil {
-		isLive = false
+	}
+	if show.state == control.ShowStateUnknown && !isLive && !show.isOpen {
+		// The host has come and gone, and no gateway has reported it.
+		if record.Generation == 0 || !t.Log.IsSynchronized() || !show.hasWaitedForReport(now, delay) {
+			return
+		}
+		t.publishEvent(now, show, control.ShowStateLive, "", pickStartTime(now, record))
 	}
 	switch {
 	case show.cycle == finalCycle:
-	case show.state == control.ShowStateUnknown && !isLive && !show.isOpen:
 	case record.IsEndedByOperator(t.IsShowEnded):
 		show.operatorEndTime = cmp.Or(show.operatorEndTime, now)
 		if now.Sub(show.operatorEndTime) >= delay {
 			show.cycle = finalCycle
-			t.setState(now, show, control.ShowStateEnded, ReasonOperator)
+			endTime := pickTime(now, t.FindEndTime(record.Show).UnixMilli(), now.Add(-eventLifetime), now)
+			t.publishEvent(now, show, control.ShowStateEnded, ReasonOperator, endTime)
 		}
 	case isLive:
-		t.reportHost(now, show)
+		t.reportHost(now, show, delay)
 	case show.state == control.ShowStateEnded:
-	case t.isRemote(show) && t.IsRegionIsolated():
+	case !t.canInferAbsence(show):
 		show.confirmTime = time.Time{}
+		if show.hasHostStopped() && show.state == control.ShowStateLive &&
+			now.Sub(record.AbsenceTime()) >= absenceDelay+delay {
+			t.reportInterruption(now, show)
+		}
 	default:
+		show.unreportedTime = time.Time{}
 		if isCurrent {
-			show.confirmTime = cmp.Or(show.confirmTime, now)
-			show.absenceTime = cmp.Or(show.absenceTime, now)
+			show.confirmAbsence(now)
 		}
 		t.watchRecord(now, show)
 		t.reportAbsence(now, show, delay)
 	}
 }
 
-func (t *Tracker) reportHost(now time.Time, show *trackedShow) {
-	// Another region only retracts the absence that a region other than the origin's has reported.
-	isLeftToOrigin := show.state == control.ShowStateUnknown || show.reporterRegion == show.record.Origin.Region
-	switch {
-	case show.state == control.ShowStateLive:
+// isOriginMissing reports whether gossip has removed an origin of this region, and nobody has heard it since.
+func (t *Tracker) isOriginMissing(now time.Time, show *trackedShow) bool {
+	if t.isRemote(show) || t.Members.GetSnapshot().FindMember(show.record.Origin.Relay) != nil {
+		show.missingTime = time.Time{}
+		return false
+	}
+	show.missingTime = cmp.Or(show.missingTime, now)
+	return !show.record.AliveTime().After(show.missingTime.Add(origin.RefreshInterval))
+}
+
+func (t *Tracker) canInferAbsence(show *trackedShow) bool {
+	return t.Contact.HasContact() && (!t.isRemote(show) || !t.Regions.IsIsolated())
+}
+
+func (t *Tracker) reportHost(now time.Time, show *trackedShow, delay time.Duration) {
+	if show.state == control.ShowStateLive {
 		show.clearAbsence()
 		t.renewEvent(now, show)
-	case t.isRemote(show) && isLeftToOrigin:
-		show.absenceTime, show.confirmTime = time.Time{}, time.Time{}
-	default:
-		show.clearAbsence()
-		if show.state != control.ShowStateUnknown {
-			show.cycle = min(show.cycle+1, finalCycle-1)
+		return
+	}
+	show.absenceTime, show.confirmTime = time.Time{}, time.Time{}
+	// Another region retracts its own report at once, and leaves the rest to the origin's region for a while.
+	isLeftToOrigin := show.state == control.ShowStateUnknown || show.reporterRegion == show.record.Origin.Region
+	if isLeftToOrigin && !show.hasWaitedForReport(now, delay) {
+		t.watchRecord(now, show)
+		return
+	}
+	show.clearAbsence()
+	eventTime := pickStartTime(now, &show.record)
+	if show.state != control.ShowStateUnknown {
+		show.skipCycles(1)
+		eventTime = now.UnixMilli()
+	}
+	t.publishEvent(now, show, control.ShowStateLive, "", eventTime)
+}
+
+// outrankInference repeats the latest event of a show whose origin this gateway hears, once for each loss of contact
+// with nodes that may report the host absent.
+func (t *Tracker) outrankInference(now time.Time, show *trackedShow) {
+	if t.isRemote(show) || (show.state != control.ShowStateLive && show.state != control.ShowStateHostReconnecting) {
+		return
+	}
+	for _, lossTime := range [...]time.Time{t.Contact.GetLossTime(), t.Regions.GetLossTime()} {
+		if show.outrankTime.Before(lossTime) && show.record.AliveTime().After(lossTime) {
+			show.outrankTime = now
+			show.skipCycles(outrankingCycles)
+			t.publishEvent(now, show, show.state, "", now.UnixMilli())
 		}
-		t.setState(now, show, control.ShowStateLive, "")
 	}
 }
 
@@ -208,24 +258,44 @@ func (t *Tracker) watchRecord(now time.Time, show *trackedShow) {
 }
 
 func (t *Tracker) reportAbsence(now time.Time, show *trackedShow, delay time.Duration) {
-	switch {
-	case show.confirmTime.IsZero() || now.Sub(show.confirmTime) < absenceDelay+delay:
-	case now.Sub(show.absenceTime) >= origin.AbsenceTimeout+delay:
-		t.setState(now, show, control.ShowStateEnded, ReasonHostAbsent)
-	default:
-		t.setState(now, show, control.ShowStateHostReconnecting, "")
+	if show.confirmTime.IsZero() || now.Sub(show.confirmTime) < absenceDelay+delay {
+		return
+	}
+	if show.state != control.ShowStateHostReconnecting {
+		t.reportInterruption(now, show)
+	}
+	if now.Sub(show.absenceTime) >= origin.AbsenceTimeout+delay {
+		endTime := now.UnixMilli()
+		if latest := t.Log.FindLatestEvent(now, show.record.Show); latest != nil {
+			endTime = pickTime(now, latest.Time+origin.AbsenceTimeout.Milliseconds(),
+				show.absenceTime.Add(origin.AbsenceTimeout-origin.RecordLifetime), now)
+		}
+		t.publishEvent(now, show, control.ShowStateEnded, ReasonHostAbsent, endTime)
 	}
 }
 
-func (t *Tracker) setState(now time.Time, show *trackedShow, state control.ShowState, reason string) {
-	if state == show.state {
-		return
+func (t *Tracker) reportInterruption(now time.Time, show *trackedShow) {
+	record := &show.record
+	if t.isRemote(show) && !show.hasHostStopped() {
+		show.skipCycles(inferenceCycles)
 	}
-	show.state = state
-	show.reporterRegion = t.region
+	show.reportedChangeCount, show.trustEndTime = record.Activity.ChangeCount, time.Time{}
+	localTime := record.AbsenceTime()
+	if !show.hasHostStopped() {
+		localTime = show.absenceTime
+	}
+	eventTime := pickTime(now, max(record.Activity.MediaTime, int64(record.Generation)), localTime, localTime)
+	t.publishEvent(now, show, control.ShowStateHostReconnecting, "", eventTime)
+}
+
+// publishEvent takes eventTime in Unix milliseconds.
+func (t *Tracker) publishEvent(
+	now time.Time, show *trackedShow, state control.ShowState, reason string, eventTime int64,
+) {
+	show.state, show.reporterRegion, show.unreportedTime = state, t.region, time.Time{}
 	event := &showlog.Event{
 		Sequence: show.sequence(), State: state, Reason: reason, ReporterRegion: t.region, Origin: show.record.Origin,
-		Time: now.UnixMilli(), Expiry: now.Add(eventLifetime).UnixMilli(),
+		Time: eventTime, Expiry: now.Add(eventLifetime).UnixMilli(),
 	}
 	if host := show.record.Host; host != nil {
 		event.TokenIssuedAt = host.TokenIssuedAt

@@ -42,6 +42,7 @@ type testRegion struct {
 	isRegionIsolated           atomic.Bool
 	events                     chan string
 	log                        *showlog.Log
+	startTime                  time.Time
 	onRequest                  atomic.Pointer[func(*http.Request)]
 	// directoryRecord is the answer to watches. There is none while it is nil.
 	directoryRecord atomic.Pointer[origin.CachedRecord]
@@ -59,6 +60,9 @@ type testGateway struct {
 func (g *testGateway) GetSelf() membership.Member                    { return *g.self.Load() }
 func (g *testGateway) GetSnapshot() *membership.Snapshot             { return g.snapshot.Load() }
 func (g *testGateway) HandleMessages(kind byte, handle func([]byte)) { g.handlers.Store(kind, handle) }
+
+func (g *testGateway) HasContact() bool       { return len(g.GetSnapshot().Members) > 1 }
+func (g *testGateway) GetLossTime() time.Time { return time.Time{} }
 
 func (g *testGateway) SendMessage(to ids.RelayID, kind byte, payload []byte) {
 	if record := g.region.directoryRecord.Load(); record != nil && kind == membership.KindOriginWatch {
@@ -85,7 +89,7 @@ func (g *testGateway) start(region string) {
 	probe := &RegionProbe{PeerRegions: map[string][]string{"a": {"a"}, "b": {"b"}}, ProbePeer: r.probePeer}
 	go probe.Run(ctx)
 	go NewTracker(TrackerOptions{
-		Members: g, Log: r.log, IsRegionIsolated: probe.IsIsolated,
+		Members: g, Log: r.log, Contact: g, Regions: probe, FindEndTime: func(string) time.Time { return time.Time{} },
 		IsShowEnded: func(string, auth.Identity) bool { return r.isShowEnded.Load() },
 	}).Run(ctx)
 }
@@ -102,7 +106,7 @@ func (r *testRegion) setDirectoryRecord(generation media.Generation, hasHostLeft
 	r.directoryRecord.Store(&origin.CachedRecord{Expiry: time.Now().Add(origin.RecordLifetime), Record: origin.Record{
 		Show: "shop", Generation: generation, Origin: origin.NodeID{Region: "eu", Relay: originID}, Ended: hasHostLeft,
 		Host: &origin.HostRecord{},
-	}})
+	}, StartTime: r.startTime})
 }
 
 func (r *testRegion) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -130,7 +134,7 @@ func (r *testRegion) setMembers(members []membership.Member) {
 func (r *testRegion) announceHost(generation media.Generation, region string) {
 	record := origin.Record{Show: "shop", Generation: generation, Host: &origin.HostRecord{}}
 	record.Origin = origin.NodeID{Region: region, Relay: originID}
-	payload := membership.EncodeJSON(origin.Announcement{Record: record, Lifetime: origin.RecordLifetime})
+	payload := membership.EncodeJSON(origin.Announcement{Record: record, Lifetime: origin.RecordLifetime, Age: time.Since(r.startTime)})
 	for id, gateway := range r.gateways {
 		gateway.SendMessage(id, membership.KindOriginAnnouncement, payload)
 	}
@@ -151,7 +155,7 @@ func (r *testRegion) requireEvents(duration time.Duration, expected ...string) {
 
 func runWithLiveShow(t *testing.T, test func(*testRegion)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &testRegion{t: t, gateways: map[ids.RelayID]*testGateway{}, events: make(chan string, 1000)}
+		r := &testRegion{t: t, gateways: map[ids.RelayID]*testGateway{}, events: make(chan string, 1000), startTime: time.Now()}
 		var err error
 		if r.log, err = showlog.Open(replicated.Options{Logger: slog.New(slog.DiscardHandler)}); err != nil {
 			t.Fatal(err)
@@ -206,7 +210,7 @@ func TestEventsOutlastAnOutageOfTheBackend(t *testing.T) {
 func TestHostInAnotherRegionDoesNotEndTheShow(t *testing.T) {
 	runWithLiveShow(t, func(r *testRegion) {
 		r.announceHost(2, "us")
-		r.requireEvents(time.Hour, "1001 show.host_reconnecting")
+		r.requireEvents(time.Hour, "1001 show.host_reconnecting", "2000 show.live")
 	})
 }
 

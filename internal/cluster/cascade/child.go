@@ -89,7 +89,7 @@ func (m *Manager) AdmitChild(show, token string) (*Feed, error) {
 	defer m.mutex.Unlock()
 	now := time.Now()
 	feed := m.getOrCreateFeed(now, feedKey{show, claims.Transit})
-	feed.source.ApplyAnnouncement(now, claims.Record)
+	feed.applyAnnouncement(now, claims.Record)
 	if feed.holderCounts[holderChild] >= m.getChildLimit() {
 		return nil, ErrChildLimit
 	}

@@ -49,7 +49,9 @@ type Options struct {
 	MaxShowCount, MaxCacheSize int
 	// IsShowEnded is that of origin.Relay. By default no show has ended.
 	IsShowEnded func(show string, identity auth.Identity) bool
-	Logger      *slog.Logger
+	// IsCutOff is that of isolation.ContactMonitor. By default it is false.
+	IsCutOff func() bool
+	Logger   *slog.Logger
 }
 
 // network is a Manager's I/O other than gossip. The simulation replaces it.
@@ -82,6 +84,8 @@ type Manager struct {
 	openedLinkCount atomic.Uint64
 	cacheSize       atomic.Int64
 	isIsolated      atomic.Bool
+	// isCutOff is the result of Options.IsCutOff in the latest tick.
+	isCutOff atomic.Bool
 
 	mutex           sync.Mutex
 	feeds           map[feedKey]*feedState
@@ -96,6 +100,9 @@ func newManager(options Options, network network) *Manager {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.IsShowEnded == nil {
 		options.IsShowEnded = func(string, auth.Identity) bool { return false }
+	}
+	if options.IsCutOff == nil {
+		options.IsCutOff = func() bool { return false }
 	}
 	self := options.Members.GetSelf()
 	m := &Manager{
@@ -121,7 +128,11 @@ func (m *Manager) Run(ctx context.Context) {
 	for region := range m.regions.addresses {
 		m.workers.Go(func() { m.regions.runAnnouncer(m.lifetime, region) })
 	}
+	if m.options.RPCClient != nil && len(m.regions.addresses) > 0 {
+		m.workers.Go(func() { periodic.Run(ctx, origin.RemoteRefreshInterval, func() { m.fetchUnconfirmedRecords(ctx) }) })
+	}
 	periodic.Run(ctx, tickInterval, func() {
+		m.isCutOff.Store(m.options.IsCutOff())
 		m.SetIsolated(m.members.GetSelf().Isolated)
 		m.maintainFeeds()
 		m.balancer.SmoothViewerCount()
@@ -157,6 +168,7 @@ func (m *Manager) maintainFeeds() {
 		feed.maintain(now, topologyVersion != m.topologyVersion)
 	}
 	m.topologyVersion = topologyVersion
+	m.directory.HandOverRecords(now)
 	if !now.Before(m.nextSweepTime) {
 		m.nextSweepTime = now.Add(origin.RefreshInterval)
 		m.directory.RemoveExpired(now)

@@ -58,6 +58,7 @@ func newPeerRegions(manager *Manager) *peerRegions {
 func (m *Manager) RegisterHandlers(mux *http.ServeMux) {
 	rpc.Handle(mux, announcePath, m.regions.handleAnnounce)
 	rpc.Handle(mux, origin.ExchangePath, m.handleExchange)
+	rpc.Handle(mux, origin.LookupPath, m.makeDirectoryClient().HandleLookup)
 	rpc.Handle(mux, transitPath, m.regions.handleTransit)
 }
 

@@ -14,8 +14,26 @@ import (
 func (f *Feed) ShowState() control.ShowState { return control.ShowState(f.state.showState.Load()) }
 
 func (f *feedState) updateShowState(now time.Time) {
-	if f.hasHadAnswer {
-		f.showState.Store(uint32(f.source.Record().ShowState(now, f.manager.options.IsShowEnded)))
+	record, options := f.source.Record(), &f.manager.options
+	state := control.ShowStateUnknown
+	// A relay that is cut off cannot tell a host's absence from its own.
+	if f.hasHadAnswer && (record.IsLive(now) || record.IsEndedByOperator(options.IsShowEnded) ||
+		!f.isCutOff.Load() && !f.manager.isIsolated.Load() && !f.manager.isCutOff.Load()) {
+		state = record.ShowState(now, options.IsShowEnded)
+	}
+	f.showState.Store(uint32(state))
+}
+
+func (m *Manager) makeDirectoryClient() origin.DirectoryClient {
+	return origin.DirectoryClient{
+		Members: m.members, RPCClient: m.options.RPCClient, PeerRegions: m.regions.addresses, IsCutOff: m.options.IsCutOff,
+	}
+}
+
+// fetchUnconfirmedRecords asks the other regions for the records that no origin announces to this one.
+func (m *Manager) fetchUnconfirmedRecords(ctx context.Context) {
+	if shows := m.directory.ListUnconfirmedShows(time.Now()); len(shows) > 0 {
+		m.makeDirectoryClient().LookUpInOtherRegions(ctx, shows, m.directory.Announce)
 	}
 }
 

@@ -30,6 +30,11 @@ const (
 	sampleSize = 4
 	// sampledProberCount is how many gateways, and how many relays of other regions, a survey calls.
 	sampledProberCount = 3
+	// partitionHoldTime is how long only a majority ends a proven partition. It exceeds the time in which the relays of
+	// the other side regain their majority after one of them has failed.
+	partitionHoldTime = 12 * time.Second
+	// peerRetention is how long after an isolation, unless a majority answers, the lost members may prove to be alive.
+	peerRetention = 10 * time.Minute
 )
 
 // Membership is the part of *membership.List that a Detector uses.
@@ -40,12 +45,13 @@ type Membership interface {
 	HasInputBacklog() bool
 }
 
-// Options configures a Detector. Every field is required.
+// Options configures a Detector. Every field but Registry is required.
 type Options struct {
 	Members Membership
 	// StoreAddresses and RemoteAddresses are node RPC addresses: of the region's stores, and in other regions.
 	StoreAddresses, RemoteAddresses []string
 	Caller                          Caller
+	Registry                        RegistryClient
 	// OnChange is called from Run.
 	OnChange func(isIsolated bool)
 	Logger   *slog.Logger
@@ -56,13 +62,20 @@ type Detector struct {
 	options Options
 	// majorityTime is the start of the latest survey with verdictMajority, or nil.
 	majorityTime atomic.Pointer[time.Time]
+	// isReference is true if this relay is one in the latest survey.
+	isReference atomic.Bool
+	// registeredRelays is the latest answer of the registry, or nil.
+	registeredRelays atomic.Pointer[[]membership.Member]
 
 	// Only Run uses the rest.
 	isIsolated bool
 	// hasHadContact distinguishes a region's only relay from one that started while it was cut off.
 	hasHadContact bool
-	// peers is the membership. During isolation it keeps the members that gossip removes.
-	peers *membership.Snapshot
+	// peers is the membership, and the registered relays. Before retentionEndTime it keeps those that disappear.
+	peers            *membership.Snapshot
+	retentionEndTime time.Time
+	// partitionTime is the start of the latest survey with verdictPartitioned since that with verdictMajority.
+	partitionTime time.Time
 }
 
 // NewDetector returns a Detector whose relay counts as connected until Run finds otherwise.
@@ -70,6 +83,7 @@ func NewDetector(options Options) *Detector { return &Detector{options: options}
 
 // Run surveys the region until ctx ends.
 func (d *Detector) Run(ctx context.Context) {
+	go d.followRegistry(ctx)
 	for {
 		nextSurvey := periodic.After(surveyInterval)
 		d.updatePeers()
@@ -87,20 +101,42 @@ func (d *Detector) Run(ctx context.Context) {
 	}
 }
 
+// followRegistry registers a connected reference, and tells it of the others. On each side of a partition some relays
+// take themselves for references, so both sides learn of each other.
+func (d *Detector) followRegistry(ctx context.Context) {
+	isUnknown := func(relay membership.Member) bool { return d.options.Members.GetSnapshot().FindMember(relay.ID) == nil }
+	for ctx.Err() == nil {
+		var relays []membership.Member
+		previous, isReference := d.registeredRelays.Load(), d.isReference.Load()
+		if previous == nil || isReference || slices.ContainsFunc(*previous, isUnknown) {
+			var request registration
+			if self := d.options.Members.GetSelf(); isReference && d.hadMajority(registryInterval) {
+				request = registration{self.Name, self.NodeAddress, self.GossipAddress}
+			}
+			relays, _ = d.options.Registry.fetchRelays(ctx, request)
+		}
+		d.registeredRelays.Store(&relays)
+		select {
+		case <-ctx.Done():
+		case <-periodic.After(registryInterval):
+		}
+	}
+}
+
 func (d *Detector) updatePeers() {
 	current := d.options.Members.GetSnapshot()
 	d.hasHadContact = d.hasHadContact || len(current.Members) > 1
-	if !d.isIsolated {
-		d.peers = current
-		return
+	var others []membership.Member
+	if registered := d.registeredRelays.Load(); registered != nil {
+		others = slices.Clone(*registered)
 	}
-	members := slices.Clone(current.Members)
-	for _, member := range d.peers.Members {
-		if current.FindMember(member.ID) == nil {
-			members = append(members, member)
-		}
+	if time.Now().Before(d.retentionEndTime) {
+		others = addMembers(others, d.peers.Members)
 	}
-	d.peers = membership.NewSnapshot(members, current.TopologyVersion)
+	d.peers = current
+	if len(others) > 0 {
+		d.peers = membership.NewSnapshot(addMembers(slices.Clone(current.Members), others), current.TopologyVersion)
+	}
 }
 
 func (d *Detector) makeSurvey() *survey {
@@ -122,7 +158,9 @@ func (d *Detector) makeSurvey() *survey {
 	isSelf := func(member *membership.Member) bool { return member.ID == selfID }
 	s.referenceCount = min(len(relays), referenceCount)
 	s.unanswered = slices.DeleteFunc(slices.Clone(relays[:s.referenceCount]), isSelf)
-	switch isReference := len(s.unanswered) < s.referenceCount; {
+	isReference := len(s.unanswered) < s.referenceCount
+	d.isReference.Store(isReference)
+	switch {
 	case d.isIsolated: // Only a majority ends an isolation.
 	case isReference:
 		// Indirect probes rely on a reference's majority, so its sample makes one with itself.
@@ -141,11 +179,18 @@ func drawSample[Element any](elements []Element, maxCount int) (sample []Element
 }
 
 func (d *Detector) applyVerdict(startTime time.Time, result verdict) {
-	if result == verdictMajority {
+	switch result {
+	case verdictMajority:
 		d.majorityTime.Store(&startTime)
+		d.partitionTime, d.retentionEndTime = time.Time{}, time.Time{}
+	case verdictPartitioned:
+		d.partitionTime = startTime
 	}
 	d.hasHadContact = d.hasHadContact || result != verdictNoContact
-	isIsolated := result == verdictNoContact || result == verdictPartitioned
+	isIsolated := result == verdictNoContact || startTime.Sub(d.partitionTime) < partitionHoldTime
+	if isIsolated {
+		d.retentionEndTime = time.Now().Add(peerRetention)
+	}
 	if isIsolated == d.isIsolated {
 		return
 	}

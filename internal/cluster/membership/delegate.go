@@ -45,7 +45,7 @@ func (d delegate) NotifyUpdate(node *memberlist.Node) {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.peers[member.ID] = peer{member, new(*node)} // memberlist modifies node later.
+	d.peers[member.ID] = makePeer(member, node)
 	d.pruneDepartures(member.Name)
 	d.loads.AddMember(member.ID)
 	d.publishTopology()
@@ -60,10 +60,19 @@ func (d delegate) NotifyLeave(node *memberlist.Node) {
 	d.counters.departures.Add(1)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.recordDeparture(d.peers[id].member)
-	delete(d.peers, id)
-	d.loads.RemoveMember(id)
-	d.publishTopology()
+	if current := d.peers[id]; current.isRelocated {
+		d.awaitAdoption(current.member)
+	} else {
+		d.removePeer(id)
+	}
+}
+
+// removePeer requires mutex.
+func (l *List) removePeer(id ids.RelayID) {
+	l.recordDeparture(l.peers[id].member)
+	delete(l.peers, id)
+	l.loads.RemoveMember(id)
+	l.publishTopology()
 }
 
 // logWriter passes memberlist's log lines to slog.

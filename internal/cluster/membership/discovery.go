@@ -41,6 +41,8 @@ func (l *List) contactSeed(ctx context.Context, resolver Resolver, seed string) 
 		if err != nil {
 			l.logger.Debug("gossip seed has no address", "seed", seed, "error", err)
 		}
+		addresses = l.selectOwnFamily(addresses)
+		l.recordSeed(seed, addresses)
 		l.contactAddresses(addresses)
 		select {
 		case <-ctx.Done():
@@ -67,13 +69,54 @@ func resolveSeed(ctx context.Context, resolver Resolver, seed string) ([]netip.A
 	return addresses, err
 }
 
-// contactAddresses exchanges state with a few non-members among one seed's addresses, and greets one member.
-func (l *List) contactAddresses(addresses []netip.AddrPort) {
-	// A dual-stack name has a second address for each node, at which no member is ever known.
+// selectOwnFamily omits the second address that a dual-stack name has for each node, at which no member is ever known.
+func (l *List) selectOwnFamily(addresses []netip.AddrPort) []netip.AddrPort {
 	isOtherFamily := func(address netip.AddrPort) bool { return address.Addr().Is4() != l.address.Addr().Is4() }
 	if sameFamily := slices.DeleteFunc(slices.Clone(addresses), isOtherFamily); len(sameFamily) > 0 {
-		addresses = sameFamily
+		return sameFamily
 	}
+	return addresses
+}
+
+func (l *List) recordSeed(seed string, addresses []netip.AddrPort) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(addresses) > 0 || l.seedAddresses[seed] == nil {
+		l.seedAddresses[seed] = addresses
+	}
+}
+
+// ListMissingSeeds returns the seeds' addresses that belong to no member, if they outnumber those that do. A seed that
+// has never resolved counts as one address. A node that has started while it is cut off knows of no other loss.
+func (l *List) ListMissingSeeds() (missingSeeds []string) {
+	isMember := map[netip.AddrPort]bool{}
+	for _, member := range l.GetMembers() {
+		isMember[member.GossipAddress] = true
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	memberCount := 0
+	for seed, addresses := range l.seedAddresses {
+		if len(addresses) == 0 {
+			missingSeeds = append(missingSeeds, seed)
+		}
+		for _, address := range addresses {
+			if isMember[address] {
+				memberCount++
+			} else {
+				missingSeeds = append(missingSeeds, address.String())
+			}
+		}
+	}
+	if len(missingSeeds) <= memberCount {
+		return nil
+	}
+	slices.Sort(missingSeeds)
+	return missingSeeds
+}
+
+// contactAddresses exchanges state with a few non-members among one seed's addresses, and greets one member.
+func (l *List) contactAddresses(addresses []netip.AddrPort) {
 	memberIDs := map[netip.AddrPort]ids.RelayID{}
 	for _, member := range l.GetMembers() {
 		memberIDs[member.GossipAddress] = member.ID
@@ -108,9 +151,10 @@ func (l *List) hasMemberAt(address netip.AddrPort) bool {
 func (d delegate) NotifyAlive(node *memberlist.Node) error {
 	var described Member
 	if json.Unmarshal(node.Meta, &described) == nil {
-		described.ID = ids.DeriveRelayID(node.Name)
+		described.Name, described.ID = node.Name, ids.DeriveRelayID(node.Name)
 		described.GossipAddress = getGossipAddress(node)
 		d.checkInstance(&described)
+		d.checkAddress(makePeer(described, node))
 	}
 	return nil
 }
@@ -132,7 +176,7 @@ func (l *List) checkInstance(described *Member) {
 // Ping reports whether peer answers a datagram within 500 ms, and is a member. A former member that answers
 // is joined again.
 func (l *List) Ping(peer *Member) bool {
-	if _, err := l.gossip.Ping(peer.Name, net.UDPAddrFromAddrPort(peer.GossipAddress)); err != nil {
+	if !l.pingAddress(peer) {
 		return false
 	}
 	isMember := l.GetSnapshot().FindMember(peer.ID) != nil
@@ -140,6 +184,11 @@ func (l *List) Ping(peer *Member) bool {
 		l.startExchange(peer.GossipAddress)
 	}
 	return isMember
+}
+
+func (l *List) pingAddress(peer *Member) bool {
+	_, err := l.gossip.Ping(peer.Name, net.UDPAddrFromAddrPort(peer.GossipAddress))
+	return err == nil
 }
 
 // HasInputBacklog reports whether received datagrams, which may answer a Ping, are waiting to be handled.

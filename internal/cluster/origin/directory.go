@@ -13,9 +13,9 @@ import (
 const (
 	directoryReplicaCount = 3
 	watchLifetime         = 3*RefreshInterval + time.Second
-	// recordRetention is how long a dead record remains, so that the next origin exceeds its generation
+	// RecordRetention is how long a dead record remains, so that the next origin exceeds its generation
 	// even with a clock that is this far behind.
-	recordRetention = time.Hour
+	RecordRetention = time.Hour
 )
 
 type watchRequest struct {
@@ -31,6 +31,7 @@ type Directory struct {
 
 	mutex   sync.Mutex
 	entries map[string]*directoryEntry
+	handoff handoffState
 }
 
 type directoryEntry struct {
@@ -44,6 +45,8 @@ func NewDirectory(members membership.Region, reportNewer func(region string, new
 	d := &Directory{
 		members: members, self: members.GetSelf(), reportNewer: reportNewer, entries: map[string]*directoryEntry{},
 	}
+	d.handoff.settled = members.GetSnapshot()
+	d.handoff.latest = d.handoff.settled
 	membership.HandleJSON(members, membership.KindOriginAnnouncement, d.handleAnnouncement)
 	membership.HandleJSON(members, membership.KindOriginWatch, d.handleWatch)
 	return d
@@ -94,12 +97,20 @@ func (d *Directory) mergeAnnouncement(now time.Time, received Announcement) (new
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	entry := d.getOrCreateEntry(received.Show)
+	changeCount := entry.record.Activity.ChangeCount
 	hasChanged := entry.record.MergeAnnouncement(now, received)
 	newest = entry.record.MakeAnnouncement(now)
-	if hasChanged {
-		payload := membership.EncodeJSON(newest)
-		for watcher := range entry.watchExpiries {
-			d.members.SendMessage(watcher, membership.KindOriginAnswer, payload)
+	if !hasChanged && newest.Activity.ChangeCount == changeCount {
+		return newest
+	}
+	payload := membership.EncodeJSON(newest)
+	for watcher := range entry.watchExpiries {
+		d.members.SendMessage(watcher, membership.KindOriginAnswer, payload)
+	}
+	if newest.Origin.Region != d.self.Region {
+		// The origin's region may have no gateway to report the change.
+		for _, gateway := range listGateways(d.members.GetSnapshot()) {
+			d.members.SendMessage(gateway.ID, membership.KindOriginAnswer, payload)
 		}
 	}
 	return newest
@@ -129,6 +140,6 @@ func (d *Directory) RemoveExpired(now time.Time) {
 		maps.DeleteFunc(entry.watchExpiries, func(_ ids.RelayID, expiry time.Time) bool {
 			return now.After(expiry)
 		})
-		return len(entry.watchExpiries) == 0 && now.Sub(entry.record.Expiry) > recordRetention
+		return len(entry.watchExpiries) == 0 && now.Sub(entry.record.Expiry) > RecordRetention
 	})
 }

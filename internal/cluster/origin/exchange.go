@@ -36,6 +36,10 @@ type ExchangeResponse struct {
 type DirectoryClient struct {
 	Members   membership.Region
 	RPCClient *rpc.Client
+	// PeerRegions maps each other region to the node RPC addresses of a few of its relays.
+	PeerRegions map[string][]string
+	// IsCutOff is that of isolation.ContactMonitor. HandleLookup and FetchShowState require it.
+	IsCutOff func() bool
 }
 
 // SendCues passes list to the show's origin if that is in this region.
@@ -54,11 +58,21 @@ func (c DirectoryClient) SendCues(ctx context.Context, list CueList) error {
 
 // FetchRecord merges the records of a quorum of the replicas, or else of all that answer.
 func (c DirectoryClient) FetchRecord(ctx context.Context, show string) (record CachedRecord, err error) {
+	answerCount, failure := c.mergeRecords(ctx, &record, show, listReplicas(c.Members, show), exchangeQuorum)
+	if answerCount == 0 {
+		return record, failure
+	}
+	return record, nil
+}
+
+// mergeRecords calls replicas, and merges at most maxAnswerCount answers into record. failure is never nil.
+func (c DirectoryClient) mergeRecords(
+	ctx context.Context, record *CachedRecord, show string, replicas []*membership.Member, maxAnswerCount int,
+) (answerCount int, failure error) {
 	type result struct {
 		response ExchangeResponse
 		err      error
 	}
-	replicas := listReplicas(c.Members, show)
 	results := make(chan result, len(replicas))
 	for _, replica := range replicas {
 		go func() {
@@ -66,9 +80,8 @@ func (c DirectoryClient) FetchRecord(ctx context.Context, show string) (record C
 			results <- result{response, err}
 		}()
 	}
-	failure := fmt.Errorf("none of the %d directory relays of show %q answered", len(replicas), show)
-	answerCount := 0
-	for index := 0; index < len(replicas) && answerCount < exchangeQuorum; index++ {
+	failure = fmt.Errorf("too few of the %d directory relays of show %q answered", len(replicas), show)
+	for index := 0; index < len(replicas) && answerCount < maxAnswerCount; index++ {
 		next := <-results
 		if next.err != nil {
 			failure = errors.Join(failure, next.err)
@@ -77,10 +90,7 @@ func (c DirectoryClient) FetchRecord(ctx context.Context, show string) (record C
 		answerCount++
 		record.MergeAnnouncement(time.Now(), next.response.Record)
 	}
-	if answerCount == 0 {
-		return record, failure
-	}
-	return record, nil
+	return answerCount, failure
 }
 
 func (c DirectoryClient) callRelay(

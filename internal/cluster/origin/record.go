@@ -52,6 +52,8 @@ type Record struct {
 	OfferTime int64 `json:"offer_time_us,omitempty"`
 	// Host is immutable. It is nil if the record has passed through a node of version 0.1.0.
 	Host *HostRecord `json:"host,omitempty"`
+	// Activity is zero if the record has passed through a node that does not know this field.
+	Activity HostActivity `json:"activity,omitzero"`
 }
 
 // HostRecord is what other relays know of a generation's host.
@@ -92,6 +94,7 @@ type CachedRecord struct {
 	// StartTime is when the host became the source, or later by the delay of the fastest announcement. It is valid if
 	// Host is set.
 	StartTime time.Time
+	firstLate lateAnnouncement
 }
 
 // IsLive reports whether the record's host is still the source, as far as this node knows.
@@ -113,22 +116,24 @@ func (c *CachedRecord) MakeAnnouncement(now time.Time) Announcement {
 // version changes nothing, so a replaced publisher cannot remove its successor.
 func (c *CachedRecord) MergeAnnouncement(now time.Time, announcement Announcement) bool {
 	expiry := now.Add(announcement.Lifetime - announcement.ExpiredDuration)
-	received := CachedRecord{announcement.Record, expiry, now.Add(-announcement.Age)}
+	received := CachedRecord{Record: announcement.Record, Expiry: expiry, StartTime: now.Add(-announcement.Age)}
 	if order := received.CompareVersion(&c.Record); order != 0 {
 		if order > 0 {
 			*c = received
 		}
 		return order > 0
 	}
+	wasLive := c.IsLive(now)
+	c.removeDelay(&received)
 	if received.Host != nil && (c.Host == nil || received.StartTime.Before(c.StartTime)) {
 		c.StartTime = received.StartTime
 	}
 	if received.Host != nil && !c.getHostOrder().isKnown() {
 		c.Host = received.Host
 	}
-	wasLive := c.IsLive(now)
 	c.Ended = c.Ended || received.Ended
 	c.PositionLimit = max(c.PositionLimit, received.PositionLimit)
+	c.Activity.merge(received.Activity)
 	c.extendExpiry(received.Expiry)
 	return c.IsLive(now) != wasLive
 }

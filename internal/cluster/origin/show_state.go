@@ -19,17 +19,25 @@ func (r *Record) IsEndedByOperator(isShowEnded EndCheck) bool {
 	return r.Host != nil && isShowEnded(r.Show, auth.Identity{IssuedAt: r.Host.TokenIssuedAt})
 }
 
+// AliveTime returns the latest time at which the host is known to have been the source.
+func (c *CachedRecord) AliveTime() time.Time { return c.Expiry.Add(-RecordLifetime) }
+
+// AbsenceTime returns since when the host has been absent, unless IsSending.
+func (c *CachedRecord) AbsenceTime() time.Time { return c.AliveTime().Add(-c.Activity.AbsenceLead) }
+
+// IsSending reports whether the record is live, and its host is not silent.
+func (c *CachedRecord) IsSending(now time.Time) bool { return c.IsLive(now) && !c.Activity.IsSilent() }
+
 // ShowState returns the stage of the record's show.
 func (c *CachedRecord) ShowState(now time.Time, isShowEnded EndCheck) control.ShowState {
-	lastAliveTime := c.Expiry.Add(-RecordLifetime)
 	switch {
 	case c.Generation == 0:
 		return control.ShowStateNotStarted
 	case c.IsEndedByOperator(isShowEnded):
 		return control.ShowStateEnded
-	case c.IsLive(now):
+	case c.IsSending(now):
 		return control.ShowStateLive
-	case now.Sub(lastAliveTime) < AbsenceTimeout:
+	case now.Sub(c.AbsenceTime()) < AbsenceTimeout:
 		return control.ShowStateHostReconnecting
 	default:
 		return control.ShowStateEnded

@@ -43,6 +43,8 @@ type Source struct {
 	// that is not a heartbeat. They are 0 before the first.
 	lastFrameOffset, lastMediaOffset atomic.Int64
 
+	activityClock activityClock
+
 	record CachedRecord
 	// changeTime is when the record's version or liveness last changed.
 	changeTime time.Time
@@ -122,12 +124,13 @@ func (s *Source) handleRecordChange(now time.Time) {
 
 // Maintain extends the record while its host delivers, and empties Stream once the host has gone.
 func (s *Source) Maintain(now time.Time) {
+	s.updateActivityClock(now)
 	if s.active != nil {
-		s.record.extendExpiry(now.Add(RecordLifetime))
 		s.record.PositionLimit = max(s.record.PositionLimit, s.Stream.HighestPosition()+positionMargin)
-	} else if s.lastFrameOffset.Load() != 0 {
+		s.refreshOwnRecord(now)
+	} else {
 		// Frames prove that the origin is alive, so a failure of the directory never stops a feed.
-		s.record.extendExpiry(now.Add(RecordLifetime - s.measureAge(now, &s.lastFrameOffset)))
+		s.record.extendExpiry(s.activityClock.frameTime.Add(RecordLifetime))
 	}
 	s.enforceShowEnd()
 	if now.Sub(s.changeTime) >= finalFrameRetention {
@@ -142,7 +145,8 @@ func (s *Source) RemoveEndedFrames(now time.Time) {
 }
 
 func (s *Source) clearUnlessLive(now time.Time) {
-	if s.record.Generation != 0 && !s.record.IsLive(now) {
+	// An active host's positions continue from the cache, also if its record has expired during a pause.
+	if s.active == nil && s.record.Generation != 0 && !s.record.IsLive(now) {
 		s.Stream.Clear()
 	}
 }

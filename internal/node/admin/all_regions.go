@@ -2,9 +2,7 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -30,35 +28,11 @@ func (r *Region) listRegionNames() []string {
 	return append([]string{r.Name}, slices.Sorted(maps.Keys(r.PeerRegions))...)
 }
 
-// callPeerRegion returns the first answer of the region's peers. It calls them in random order, each after a failure
-// or hedgeDelay after the previous one.
+// callPeerRegion returns the first answer of the region's peers.
 func callPeerRegion[Response, Request any](
 	ctx context.Context, r *Region, name, path string, request Request, hedgeDelay time.Duration,
-) (response Response, err error) {
-	addresses := r.PeerRegions[name]
-	results := make(chan regionResult[Response], len(addresses))
-	order := rand.Perm(len(addresses))
-	failure := errors.New("no peer of the region answers")
-	for callCount, failureCount := 0, 0; failureCount < len(addresses); {
-		if callCount < len(addresses) {
-			address := addresses[order[callCount]]
-			callCount++
-			go func() {
-				response, err := rpc.Call[Request, Response](ctx, r.RPCClient, address, path, request)
-				results <- regionResult[Response]{name, response, err}
-			}()
-		}
-		select {
-		case <-time.After(hedgeDelay):
-		case result := <-results:
-			if result.err == nil {
-				return result.response, nil
-			}
-			failureCount++
-			failure = errors.Join(failure, result.err)
-		}
-	}
-	return response, failure
+) (Response, error) {
+	return rpc.CallHedged[Request, Response](ctx, r.RPCClient, r.PeerRegions[name], path, request, hedgeDelay)
 }
 
 // callAllRegions concurrently runs handle for this region, and calls path in each other.

@@ -27,11 +27,12 @@ func (r *Region) fetchNodes(ctx context.Context) nodeList {
 	list.partialResult = callMembers(ctx, r.RPCClient, members, statusPath, struct{}{}, func(_ string, status NodeStatus) {
 		list.Nodes = append(list.Nodes, status)
 	})
+	list.partialResult = r.addMissingNodes(list.partialResult)
 	return list
 }
 
 func (r *Region) drainNode(request *http.Request) (any, error) {
-	member, err := findMember(r.GetMembers(), "relay or gateway", request.PathValue("name"))
+	member, err := r.findMember(r.GetMembers(), "relay or gateway", request.PathValue("name"))
 	if err == nil {
 		_, err = rpc.Call[struct{}, struct{}](request.Context(), r.RPCClient, member.NodeAddress, drainPath, struct{}{})
 	}

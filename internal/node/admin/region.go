@@ -36,6 +36,8 @@ type Region struct {
 	Directory      origin.DirectoryClient
 	FetchShowState func(ctx context.Context, show string) (control.ShowState, error)
 	ListDepartures func() []membership.Departure
+	// ListMissingNodes is that of isolation.ContactMonitor. If it is nil, GetMembers is complete.
+	ListMissingNodes func() []string
 
 	storeNames sync.Map // By address.
 }
@@ -114,15 +116,25 @@ func (p partialResult) newNotFoundError(kind, name string) error {
 	return rpc.NewError(http.StatusNotFound, "%s %q was not found in this region", kind, name)
 }
 
+// addMissingNodes adds the nodes that gossip has removed only because this node is cut off from them.
+func (r *Region) addMissingNodes(result partialResult) partialResult {
+	if r.ListMissingNodes != nil {
+		for _, name := range r.ListMissingNodes() {
+			result.Unreachable = append(result.Unreachable, nodeFailure{name, "this node is cut off from most of its region"})
+		}
+	}
+	return result
+}
+
 func (r *Region) listRelays() []membership.Member {
 	return slices.DeleteFunc(slices.Clone(r.GetMembers()), func(member membership.Member) bool { return member.Role != membership.RoleRelay })
 }
 
-func findMember(members []membership.Member, kind, name string) (membership.Member, error) {
+func (r *Region) findMember(members []membership.Member, kind, name string) (membership.Member, error) {
 	for _, member := range members {
 		if member.Name == name {
 			return member, nil
 		}
 	}
-	return membership.Member{}, partialResult{}.newNotFoundError(kind, name)
+	return membership.Member{}, r.addMissingNodes(partialResult{}).newNotFoundError(kind, name)
 }

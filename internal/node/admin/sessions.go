@@ -75,6 +75,7 @@ func (r *Region) fetchSessions(ctx context.Context, relays []membership.Member, 
 		list.Sessions = append(list.Sessions, page.Sessions...)
 		list.TotalCount += page.TotalCount
 	})
+	list.partialResult = r.addMissingNodes(list.partialResult)
 	list.truncate(filter)
 	return list
 }
@@ -93,7 +94,7 @@ func (r *Region) listSessions(request *http.Request) (any, error) {
 			}
 			filter.IncludesEnded, filter.ExcludesOpen = value != "open", value == "ended"
 		case "node":
-			relay, err := findMember(relays, "relay", value)
+			relay, err := r.findMember(relays, "relay", value)
 			if err != nil {
 				return nil, err
 			}

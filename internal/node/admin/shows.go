@@ -43,11 +43,12 @@ type showDetail struct {
 // fetchFeeds returns the feeds by show name: of one show, or of all if show is empty.
 func (r *Region) fetchFeeds(ctx context.Context, show string) (map[string][]feed, partialResult) {
 	feeds := map[string][]feed{}
-	return feeds, callMembers(ctx, r.RPCClient, r.listRelays(), showsPath, show, func(nodeName string, statuses []cascade.ShowStatus) {
+	partial := callMembers(ctx, r.RPCClient, r.listRelays(), showsPath, show, func(nodeName string, statuses []cascade.ShowStatus) {
 		for _, status := range statuses {
 			feeds[status.Show] = append(feeds[status.Show], feed{nodeName, status})
 		}
 	})
+	return feeds, r.addMissingNodes(partial)
 }
 
 func summarizeFeeds(feeds []feed) showSummary {
@@ -78,7 +79,7 @@ func (r *Region) listShows(request *http.Request) (any, error) {
 }
 
 func (r *Region) listFeeds(request *http.Request) (any, error) {
-	relay, err := findMember(r.listRelays(), "relay", request.PathValue("name"))
+	relay, err := r.findMember(r.listRelays(), "relay", request.PathValue("name"))
 	if err != nil {
 		return nil, err
 	}

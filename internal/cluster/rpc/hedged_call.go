@@ -1,0 +1,42 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+)
+
+// CallHedged returns the first answer of a region's peers. It calls addresses in random order, each after a failure or
+// hedgeDelay after the previous one.
+func CallHedged[Request, Response any](
+	ctx context.Context, client *Client, addresses []string, path string, request Request, hedgeDelay time.Duration,
+) (response Response, err error) {
+	type result struct {
+		response Response
+		err      error
+	}
+	results := make(chan result, len(addresses))
+	order := rand.Perm(len(addresses))
+	failure := errors.New("no peer of the region answers")
+	for callCount, failureCount := 0, 0; failureCount < len(addresses); {
+		if callCount < len(addresses) {
+			address := addresses[order[callCount]]
+			callCount++
+			go func() {
+				response, err := Call[Request, Response](ctx, client, address, path, request)
+				results <- result{response, err}
+			}()
+		}
+		select {
+		case <-time.After(hedgeDelay):
+		case next := <-results:
+			if next.err == nil {
+				return next.response, nil
+			}
+			failureCount++
+			failure = errors.Join(failure, next.err)
+		}
+	}
+	return response, failure
+}
