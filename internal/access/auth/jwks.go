@@ -43,7 +43,7 @@ type jwksCache struct {
 	url            string
 	logger         *slog.Logger
 	limiter        *rate.Limiter
-	keys           atomic.Pointer[map[string]crypto.PublicKey]
+	keys           atomic.Pointer[map[string][]crypto.PublicKey]
 	refreshRequest chan struct{}
 
 	mutex sync.Mutex
@@ -60,12 +60,12 @@ func newJWKSCache(url string, logger *slog.Logger) *jwksCache {
 		refreshRequest: make(chan struct{}, 1),
 		missingKeys:    map[[16]byte]time.Time{},
 	}
-	cache.keys.Store(&map[string]crypto.PublicKey{})
+	cache.keys.Store(&map[string][]crypto.PublicKey{})
 	return cache
 }
 
 // requestKey schedules a fetch. It returns false once a fetch has succeeded without keyID, so long
-// after the first request for it that no cache can have served an older set.
+// after the first request for it that no cache can have served an older set. keyID may be any name of the missing key.
 func (c *jwksCache) requestKey(keyID string) (isPending bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -137,7 +137,7 @@ func checkJWKSRedirect(request *http.Request, previous []*http.Request) error {
 func FetchJWKS(
 	ctx context.Context,
 	jwksURL string,
-) (_ map[string]crypto.PublicKey, cacheLifetime time.Duration, _ error) {
+) (_ map[string][]crypto.PublicKey, cacheLifetime time.Duration, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, jwksTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, jwksURL, nil)
@@ -171,7 +171,7 @@ func parseCacheLifetime(header http.Header) (lifetime time.Duration) {
 	return min(lifetime, maxCacheLifetime)
 }
 
-func decodeJWKS(body io.Reader) (map[string]crypto.PublicKey, error) {
+func decodeJWKS(body io.Reader) (map[string][]crypto.PublicKey, error) {
 	var set jwkset.JWKSMarshal
 	if err := json.NewDecoder(io.LimitReader(body, maxJWKSSize)).Decode(&set); err != nil {
 		return nil, fmt.Errorf("decode JWKS (limit %d bytes): %w", maxJWKSSize, err)
@@ -179,7 +179,7 @@ func decodeJWKS(body io.Reader) (map[string]crypto.PublicKey, error) {
 	if set.Keys == nil {
 		return nil, errors.New(`JWKS response has no "keys" member`)
 	}
-	keys := map[string]crypto.PublicKey{}
+	keys := map[string][]crypto.PublicKey{}
 	for index, entry := range set.Keys {
 		// RFC 7517, section 5: keys that are not understood are ignored.
 		key, err := jwkset.NewJWKFromMarshal(
@@ -196,7 +196,7 @@ func decodeJWKS(body io.Reader) (map[string]crypto.PublicKey, error) {
 		if entry.KID == "" {
 			entry.KID = fmt.Sprintf("unnamed-%d", index)
 		}
-		keys[entry.KID] = key.Key()
+		keys[entry.KID] = append(keys[entry.KID], key.Key()) // RFC 7517, section 4.5: a kid need not be unique.
 	}
 	if len(keys) == 0 {
 		return nil, errors.New("JWKS has no Ed25519, ECDSA P-256 or RSA signature key")

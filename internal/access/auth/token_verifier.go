@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -168,6 +169,9 @@ func (v *TokenVerifier) verifySignature(token string) (*jwtClaims, KeyFingerprin
 	switch {
 	case err == nil:
 		return &claims, findSigningKey(authentic, candidateKeys), nil
+	case unknownKeyID == nil && len(candidateKeys) > 0 && v.jwks != nil && v.jwks.requestKey(token):
+		// The issuer may have replaced the key under its kid. Forged tokens must not use up the retries of that kid.
+		return nil, KeyFingerprint{}, ErrKeyPending
 	case unknownKeyID == nil:
 		return nil, KeyFingerprint{}, fmt.Errorf("%w: %w", ErrTokenInvalid, err)
 	case v.jwks != nil && v.jwks.requestKey(*unknownKeyID):
@@ -182,21 +186,24 @@ func (v *TokenVerifier) verifySignature(token string) (*jwtClaims, KeyFingerprin
 // unknown ID selects all static keys. A token without an ID selects the fetched keys as well.
 func (v *TokenVerifier) selectKeys(keyID string) (keys []jwt.VerificationKey, isKnown bool) {
 	staticKeys := *v.staticKeys.Load()
-	var fetchedKeys map[string]crypto.PublicKey
+	var fetchedKeys map[string][]crypto.PublicKey
 	if v.jwks != nil {
 		fetchedKeys = *v.jwks.keys.Load()
 	}
 	if key, ok := staticKeys[keyID]; ok {
 		return []jwt.VerificationKey{key}, true
 	}
-	if key, ok := fetchedKeys[keyID]; ok {
-		return []jwt.VerificationKey{key}, true
+	for _, key := range fetchedKeys[keyID] {
+		keys = append(keys, key)
+	}
+	if len(keys) > 0 {
+		return keys, true
 	}
 	for _, key := range staticKeys {
 		keys = append(keys, key)
 	}
 	if keyID == "" {
-		for _, key := range fetchedKeys {
+		for _, key := range slices.Concat(slices.Collect(maps.Values(fetchedKeys))...) {
 			keys = append(keys, key)
 		}
 	}

@@ -1,0 +1,41 @@
+package auth
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestJWKSKeysMayShareAKeyID(t *testing.T) {
+	first, second, forger := must(GenerateTokenSigner()), must(GenerateTokenSigner()), must(GenerateTokenSigner())
+	second.keyID, forger.keyID = first.keyID, first.keyID
+	issuer := &jwksIssuer{signers: []*TokenSigner{first}, status: http.StatusOK}
+	http.DefaultClient.Transport = issuer
+	defer func() { http.DefaultClient.Transport = nil }()
+	synctest.Test(t, func(t *testing.T) {
+		verifier := must(NewTokenVerifier(VerifierOptions{JWKSURL: "http://localhost/jwks", Logger: slog.New(slog.DiscardHandler)}))
+		requireResult := func(token string, expected error) {
+			t.Helper()
+			if _, err := verifier.VerifyToken(token, "demo", RoleViewer, testTime); !errors.Is(err, expected) {
+				t.Errorf("err = %v, expected %v", err, expected)
+			}
+			time.Sleep(missingKeyTimeout + time.Second)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go verifier.Run(ctx)
+		synctest.Wait()
+		forged := signViewerToken(forger)
+		for _, expected := range []error{ErrKeyPending, ErrKeyPending, ErrTokenInvalid} {
+			requireResult(forged, expected)
+		}
+		issuer.setResponse(http.StatusOK, second, first)
+		requireResult(signViewerToken(second), ErrKeyPending)
+		requireResult(signViewerToken(second), nil)
+		requireResult(signViewerToken(first), nil)
+	})
+}

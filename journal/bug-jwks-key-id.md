@@ -1,0 +1,14 @@
+# A key that shared its `kid` was not used
+
+**Found by** a model that compared the verifier with RFC 7517, section 4.5.
+
+**Symptom.** After an issuer had replaced a key under the same `kid`, valid tokens got 401 for up to 5 minutes. Of two keys with one `kid`, only the last verified.
+
+**Cause.** The cache held one key for each `kid`, and only an unknown `kid` caused a fetch.
+
+**Fix.** A `kid` selects all its keys. A token that none of them verifies causes a fetch, and gets a retry-after like one with an unknown `kid`. Those retries are counted for each token,
+so that forged tokens cannot use up a valid one's.
+
+**Cost.** With a JWKS, a token with a wrong signature is refused only after 30 s of retries. The limit of one fetch in 5 s stays.
+
+**Test.** `TestJWKSKeysMayShareAKeyID`.
