@@ -55,6 +55,8 @@ func ParseIdentity(token string) (Identity, error) {
 // ParseCredential reads a JWT, a compact token or a whole stream key without verifying it, for use in a revocation.
 // expiry is zero for a JWT without an exp claim.
 func ParseCredential(text string) (identity Identity, expiry time.Time, err error) {
+	// Base64 skips line breaks, but they would change the ID of a token without a jti claim.
+	text = strings.Join(strings.Fields(text), "")
 	if _, token, isStreamKey := strings.Cut(text, "?token="); isStreamKey {
 		text = token
 	}

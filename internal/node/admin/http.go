@@ -1,12 +1,15 @@
 package admin
 
 import (
+	"bytes"
 	"crypto/subtle"
 	"encoding/json"
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/ids"
@@ -94,7 +97,14 @@ func parseShowName(request *http.Request) (string, error) {
 }
 
 func decodeBody(request *http.Request, target any) error {
-	decoder := json.NewDecoder(request.Body)
+	body, err := io.ReadAll(request.Body)
+	if err == nil && !utf8.Valid(body) {
+		err = errors.New("expected UTF-8") // The decoder would replace the invalid bytes.
+	}
+	if err != nil {
+		return rpc.NewError(http.StatusBadRequest, "invalid JSON body: %v", err)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(target); err != nil {
 		return rpc.NewError(http.StatusBadRequest, "invalid JSON body: %v", err)
