@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 
@@ -82,7 +83,14 @@ func (r *Region) fetchSessions(ctx context.Context, relays []membership.Member, 
 
 func (r *Region) listSessions(request *http.Request) (any, error) {
 	relays, filter := r.listRelays(), sessionFilter{Limit: defaultSessionLimit}
-	for name, values := range request.URL.Query() {
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return nil, rpc.NewError(http.StatusBadRequest, "invalid query, expected percent-encoded values: %v", err)
+	}
+	for name, values := range query {
+		if len(values) != 1 || values[0] == "" {
+			return nil, rpc.NewError(http.StatusBadRequest, "%.40s is %.80q, expected one non-empty value", name, values)
+		}
 		switch value := values[0]; name {
 		case "show":
 			filter.Show = value
@@ -100,7 +108,6 @@ func (r *Region) listSessions(request *http.Request) (any, error) {
 			}
 			relays = []membership.Member{relay}
 		case "limit":
-			var err error
 			if filter.Limit, err = strconv.Atoi(value); err != nil || filter.Limit < 0 || filter.Limit > maxSessionLimit {
 				return nil, rpc.NewError(http.StatusBadRequest, "limit is %q, expected 0 to %d", value, maxSessionLimit)
 			}
