@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/liverelay/liverelay/internal/node/config"
 )
@@ -84,5 +85,32 @@ func TestStoreExitsAfterAWriteErrorInEitherLog(t *testing.T) {
 		})
 		requireContains(t, store.Wait(newContext(t)), "exit status")
 		waitForLogTail(t, store, 5, name+".log")
+	}
+}
+
+func TestStoreIsNotReadyWithoutTheShowLog(t *testing.T) {
+	t.Parallel()
+	const cueCount = 30_000
+	cluster := newMinimalCluster(t)
+	stores := cluster.ListNodes(config.RoleStore, "")
+	content, postTime := []byte("liverelay shows 1\n"), time.Now().UnixMilli()
+	for index := range cueCount {
+		content = fmt.Appendf(content, `{"show":"show-%d","cue":{"id":"sale","data":1,"post_time_ms":%d,"expiry_ms":%d}}`+"\n",
+			index, postTime, postTime+600_000)
+	}
+	for _, store := range stores[1:] {
+		directory := filepath.Join(store.Config.Store.Directory, "shows")
+		requireNoError(t, os.MkdirAll(directory, 0o700))
+		requireNoError(t, os.WriteFile(filepath.Join(directory, "shows.log"), content, 0o600))
+	}
+	for _, store := range stores {
+		requireNoError(t, store.Start())
+	}
+	requireNoError(t, stores[0].WaitUntilReady(newContext(t)))
+	stores[0].Kill()
+	copied, err := os.ReadFile(filepath.Join(stores[0].Config.Store.Directory, "shows", "shows.log"))
+	requireNoError(t, err)
+	if count := strings.Count(string(copied), `"sale"`); count < cueCount {
+		t.Errorf("the store was ready with %d cues, expected %d", count, cueCount)
 	}
 }

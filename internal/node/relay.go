@@ -49,7 +49,7 @@ func startRelay(n *node) (service, error) {
 		SessionLifetime: settings.SessionLifetime, TicketLifetime: settings.TicketLifetime,
 		MaxSessionsPerSubject: settings.MaxSessionsPerSubject, Keyring: n.Keyring, Tokens: n.Verifier,
 		Store: n.startStoreClient(), Members: n.members, Cascade: manager,
-		GetAccessStatus: n.getAccessStatus, CanCheckAccess: n.revocations.IsSynchronized,
+		GetAccessStatus: n.getAccessStatus, CanCheckAccess: n.revocations.IsCurrent,
 		GetWallTime: n.getWallTime, Registerer: n.metrics, Logger: n.logger,
 	})
 	if err != nil {

@@ -1,6 +1,7 @@
 package replicated_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // runFaultCases runs each case in its own deployment of two regions.
@@ -193,5 +195,20 @@ func TestErasedStoresRecoverEntriesFromAMemberThatIsNoPeer(t *testing.T) {
 				t.Errorf("%s lacks the revocation that a running member has", n.address)
 			}
 		}
+	})
+}
+
+// Its nodes cannot tell this from an outage of the stores, in which joins must work.
+func TestSideWithoutACurrentCopyRefusesARevokedToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := startDeployment(t, 1, "eu")
+		members := d.regions[0].members
+		d.partitionNodes(members[2:], omitNodes(d.listNodes(), members[2:]...), time.Hour)
+		identity := members[0].confirmRevocation()
+		var err error
+		if list := members[3].process.Load().revocations; list.IsCurrent() && !list.IsRevoked(identity) {
+			err = errors.New("the member admits the revoked token")
+		}
+		testtool.ExpectFailure(t, "a relay that reaches no current copy misses revocations", err)
 	})
 }
