@@ -38,7 +38,7 @@ func startRelay(n *node) (service, error) {
 	manager, err := cascade.NewManager(cascade.Options{
 		Members: n.members, Keyring: n.Keyring, LocalAddress: n.config.Node.IP.Addr(), PeerRegions: n.config.GetPeerRegions(),
 		RPCClient: n.rpcClient, FanOut: settings.FanOut, MaxShowCount: settings.MaxShows, MaxCacheSize: settings.MaxCacheMiB << 20,
-		IsCutOff:    n.contact.IsCutOff,
+		StoreAddresses: n.config.Store.RPCAddresses, IsCutOff: n.contact.IsCutOff,
 		IsShowEnded: n.revocations.IsShowEnded, FollowCues: cues.FollowCues, CopyCue: n.showLog.CopyCue, Logger: n.logger,
 	})
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/cluster/showlog"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/node/admin"
@@ -24,6 +25,7 @@ func (n *node) openShowLog() (err error) {
 		return err
 	}
 	n.showLog.RegisterHandlers(n.rpcMux)
+	rpc.Handle(n.rpcMux, origin.LoggedRecordsPath, n.showLog.HandleRecordLookup)
 	return nil
 }
 
@@ -34,13 +36,14 @@ func (n *node) sendsWebhooks() bool {
 func (n *node) directoryClient() origin.DirectoryClient {
 	return origin.DirectoryClient{
 		Members: n.members, RPCClient: n.rpcClient, PeerRegions: n.config.GetPeerRegions(), IsCutOff: n.contact.IsCutOff,
+		StoreAddresses: n.config.Store.RPCAddresses,
 	}
 }
 
 // fetchShowState is for players. They get no media from a silent region, and so take it for dead.
 func (n *node) fetchShowState(ctx context.Context, show string) (control.ShowState, error) {
 	state, _, err := n.directoryClient().FetchShowState(ctx, show, n.revocations.IsShowEnded)
-	return n.completeShowState(show, state), err
+	return state, err
 }
 
 // fetchConfirmedShowState is for the backend, which must not end a sale because a region is silent.
@@ -49,22 +52,7 @@ func (n *node) fetchConfirmedShowState(ctx context.Context, show string) (contro
 	if isPresumed {
 		return control.ShowStateUnknown, nil
 	}
-	return n.completeShowState(show, state), err
-}
-
-// completeShowState takes the state from the show log if the relays have lost the show's record in a restart.
-func (n *node) completeShowState(show string, state control.ShowState) control.ShowState {
-	event := n.showLog.FindLatestEvent(time.Now(), show)
-	switch {
-	case state != control.ShowStateNotStarted || event == nil:
-		return state
-	case event.State != control.ShowStateEnded:
-		return control.ShowStateHostReconnecting
-	case time.Since(time.UnixMilli(event.Time)) < origin.RecordRetention:
-		return control.ShowStateEnded
-	default:
-		return state
-	}
+	return state, err
 }
 
 func (n *node) startWebhooks() {

@@ -7,13 +7,11 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/showlog"
-	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 const (
-	// sequencesPerGeneration keeps a sequence below 2^53, so that JavaScript reads it exactly.
-	sequencesPerGeneration = 1000
+	sequencesPerGeneration = showlog.SequencesPerGeneration
 	// statesPerCycle counts live, host_reconnecting and ended.
 	statesPerCycle = 3
 	// finalCycle is that of an operator's end, after which the generation has no event.
@@ -43,6 +41,8 @@ type trackedShow struct {
 	// confirmTime is when this gateway found the host absent, or zero. Silence confirms nothing, because this gateway
 	// may be the node that is cut off or paused.
 	confirmTime time.Time
+	// reconfirmTime is when it last did.
+	reconfirmTime time.Time
 	// adoptTime is when another gateway's report of an absence arrived. Only a later announcement refutes that.
 	adoptTime time.Time
 	// trustEndTime is until when another gateway's report of a live host holds without an announcement.
@@ -73,7 +73,7 @@ func (s *trackedShow) adoptEvent(now time.Time, show string, event *showlog.Even
 	if event == nil {
 		return
 	}
-	switch generation := media.Generation(event.Sequence / sequencesPerGeneration); {
+	switch generation := event.Generation(); {
 	case generation > s.record.Generation:
 		*s = trackedShow{isOpen: s.isOpen, outrankTime: now, messageTime: s.messageTime}
 		s.record.Record = origin.Record{
@@ -140,7 +140,7 @@ func (s *trackedShow) hasWaitedForReport(now time.Time, delay time.Duration) boo
 // confirmAbsence dates the absence by the origin's word. Without that, the time in which this gateway could have missed
 // a live host counts only up to a record's lifetime.
 func (s *trackedShow) confirmAbsence(now time.Time) {
-	s.confirmTime = cmp.Or(s.confirmTime, now)
+	s.confirmTime, s.reconfirmTime = cmp.Or(s.confirmTime, now), now
 	switch earliestTime := now.Add(-origin.RecordLifetime); {
 	case s.hasHostStopped():
 		s.absenceTime = s.record.AbsenceTime()

@@ -19,6 +19,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
 	"github.com/liverelay/liverelay/internal/cluster/showlog"
+	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/support/periodic"
 )
@@ -27,6 +28,9 @@ const (
 	tickInterval = 500 * time.Millisecond
 	// absenceDelay lets an operator's end of the show arrive, which may be why the origin has closed the host.
 	absenceDelay = time.Second
+	// confirmationLifetime lasts until the answer to the next watch. A gateway that does not watch a show cannot tell
+	// whether its absence continues.
+	confirmationLifetime = origin.RefreshInterval + 2*tickInterval
 	// remoteDelay is the time that the origin's region has to derive or deliver an event before another region does.
 	// It covers two announcements between regions.
 	remoteDelay = 2 * origin.RemoteRefreshInterval
@@ -112,7 +116,23 @@ func (t *Tracker) handleAnnouncement(now time.Time, received origin.Announcement
 		*show = next
 	}
 	show.mergeAnnouncement(now, received)
+	t.reportNewerGeneration(now, show, &received)
 	t.updateShow(now, show, true)
+}
+
+// reportNewerGeneration makes an origin that announces received raise its generation above that of the latest event,
+// whose host has gone. Only the log may still know that generation, and it would hide all events of the live host.
+func (t *Tracker) reportNewerGeneration(now time.Time, show *trackedShow, received *origin.Announcement) {
+	record := &show.record
+	isLive := !received.Ended && received.Lifetime > 0
+	hasHostGone := show.state != control.ShowStateLive && show.state != control.ShowStateUnknown && !record.IsLive(now)
+	if isLive && hasHostGone && received.Origin.Region == t.region && received.Generation < record.Generation {
+		newer := origin.Announcement{ExpiredDuration: origin.AbsenceTimeout, Record: origin.Record{
+			Show: record.Show, Generation: record.Generation, Origin: record.Origin,
+			PositionLimit: max(record.PositionLimit, media.Position(record.Generation)+1),
+		}}
+		t.Members.SendMessage(received.Origin.Relay, membership.KindOriginAnswer, membership.EncodeJSON(newer))
+	}
 }
 
 func (t *Tracker) updateShows(now time.Time) {
@@ -258,7 +278,8 @@ func (t *Tracker) watchRecord(now time.Time, show *trackedShow) {
 }
 
 func (t *Tracker) reportAbsence(now time.Time, show *trackedShow, delay time.Duration) {
-	if show.confirmTime.IsZero() || now.Sub(show.confirmTime) < absenceDelay+delay {
+	if show.confirmTime.IsZero() || now.Sub(show.confirmTime) < absenceDelay+delay ||
+		now.Sub(show.reconfirmTime) > confirmationLifetime {
 		return
 	}
 	if show.state != control.ShowStateHostReconnecting {

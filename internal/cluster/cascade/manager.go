@@ -36,7 +36,9 @@ type Options struct {
 	LocalAddress netip.Addr
 	// PeerRegions maps each other region to the node RPC addresses of a few of its relays.
 	PeerRegions map[string][]string
-	// RPCClient is required for PeerRegions.
+	// StoreAddresses are the node RPC addresses of the region's stores.
+	StoreAddresses []string
+	// RPCClient is required for PeerRegions and StoreAddresses.
 	RPCClient *rpc.Client
 	// FollowCues is that of showlog.CueFollower. Without it, a host gets only the cues that are sent to its origin.
 	FollowCues func(show string, addCues func([]cue.Cue)) (stop func())
@@ -128,8 +130,8 @@ func (m *Manager) Run(ctx context.Context) {
 	for region := range m.regions.addresses {
 		m.workers.Go(func() { m.regions.runAnnouncer(m.lifetime, region) })
 	}
-	if m.options.RPCClient != nil && len(m.regions.addresses) > 0 {
-		m.workers.Go(func() { periodic.Run(ctx, origin.RemoteRefreshInterval, func() { m.fetchUnconfirmedRecords(ctx) }) })
+	if m.options.RPCClient != nil {
+		m.workers.Go(func() { periodic.Run(ctx, lookupInterval, m.fetchUnconfirmedRecords) })
 	}
 	periodic.Run(ctx, tickInterval, func() {
 		m.isCutOff.Store(m.options.IsCutOff())

@@ -10,6 +10,9 @@ import (
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
+// lookupInterval batches the lookups in other regions, and is the longest time that a show's first viewer waits for one.
+const lookupInterval = 5 * tickInterval
+
 // ShowState takes no lock, and is up to one tick old.
 func (f *Feed) ShowState() control.ShowState { return control.ShowState(f.state.showState.Load()) }
 
@@ -27,13 +30,14 @@ func (f *feedState) updateShowState(now time.Time) {
 func (m *Manager) makeDirectoryClient() origin.DirectoryClient {
 	return origin.DirectoryClient{
 		Members: m.members, RPCClient: m.options.RPCClient, PeerRegions: m.regions.addresses, IsCutOff: m.options.IsCutOff,
+		StoreAddresses: m.options.StoreAddresses,
 	}
 }
 
-// fetchUnconfirmedRecords asks the other regions for the records that no origin announces to this one.
-func (m *Manager) fetchUnconfirmedRecords(ctx context.Context) {
-	if shows := m.directory.ListUnconfirmedShows(time.Now()); len(shows) > 0 {
-		m.makeDirectoryClient().LookUpInOtherRegions(ctx, shows, m.directory.Announce)
+// fetchUnconfirmedRecords fetches the records that no origin announces to this region.
+func (m *Manager) fetchUnconfirmedRecords() {
+	if shows := m.directory.TakeUnconfirmedShows(time.Now()); len(shows) > 0 {
+		m.workers.Go(func() { m.makeDirectoryClient().RestoreRecords(m.lifetime, m.directory, shows) })
 	}
 }
 

@@ -1,8 +1,11 @@
 package membership
 
 import (
+	"maps"
 	"slices"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
 // departureRetention is how long a node that has not returned counts as down.
@@ -21,6 +24,41 @@ func (l *List) ListDepartures() []Departure {
 	defer l.mutex.Unlock()
 	l.pruneDepartures("")
 	return append([]Departure{}, l.departures...)
+}
+
+// drainNotice names a process that leaves after a drain.
+type drainNotice struct {
+	Name     string `json:"name"`
+	Instance uint32 `json:"run"`
+}
+
+// sendDrainNotices tells each member of a drain, because the news of the departure ends the gossip of Member.Draining.
+func (l *List) sendDrainNotices() {
+	l.mutex.Lock()
+	self, peers := l.self, slices.Collect(maps.Values(l.peers))
+	l.mutex.Unlock()
+	if !self.Draining {
+		return
+	}
+	message := append([]byte{kindDrainNotice}, EncodeJSON(drainNotice{self.Name, self.Instance})...)
+	for _, peer := range peers {
+		if l.gossip.SendBestEffort(peer.node, message) != nil {
+			l.counters.droppedMessages.Add(1)
+		}
+	}
+}
+
+// handleDrainNotice works before and after the departure.
+func (l *List) handleDrainNotice(_ time.Time, notice drainNotice) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.pruneDepartures(notice.Name)
+	id := ids.DeriveRelayID(notice.Name)
+	if current, isMember := l.peers[id]; isMember && current.member.Instance == notice.Instance {
+		current.member.Draining = true
+		l.peers[id] = current
+		l.publishTopology()
+	}
 }
 
 // recordDeparture requires the mutex.

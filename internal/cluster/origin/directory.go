@@ -37,6 +37,8 @@ type Directory struct {
 type directoryEntry struct {
 	record        CachedRecord
 	watchExpiries map[ids.RelayID]time.Time
+	// nextLookupTime is when TakeUnconfirmedShows may return the show again.
+	nextLookupTime time.Time
 }
 
 // NewDirectory returns a Directory that already answers. It calls reportNewer when an origin of another region

@@ -38,6 +38,8 @@ type DirectoryClient struct {
 	RPCClient *rpc.Client
 	// PeerRegions maps each other region to the node RPC addresses of a few of its relays.
 	PeerRegions map[string][]string
+	// StoreAddresses are the node RPC addresses of the region's stores.
+	StoreAddresses []string
 	// IsCutOff is that of isolation.ContactMonitor. HandleLookup and FetchShowState require it.
 	IsCutOff func() bool
 }

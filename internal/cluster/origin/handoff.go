@@ -8,14 +8,16 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
 )
 
-// Nobody refreshes the record of a host who has gone. So the relays that hold it pass it to each relay that becomes a
-// replica, and to each gateway that starts.
+// Nobody refreshes the record of a host who has gone, and an origin in another region does not notice a new replica. So
+// the relays that hold a record pass it to each relay that becomes a replica, and to each gateway that starts.
 
 const (
 	// handoffDuration outlasts the start of a gateway, which takes messages at most 3 s after it has joined.
 	handoffDuration = 8 * time.Second
-	// handoffRoundCount spreads the records over that many calls of HandOverRecords, so that they fit the send queue.
-	handoffRoundCount = 20
+	// handoffShareSize is about how many records one call of HandOverRecords sends, so that they fit the send queue.
+	handoffShareSize = 200
+	// minHandoffPeriod is the least number of calls after which a record is sent again.
+	minHandoffPeriod = 5
 )
 
 // handoffState is the progress of a Directory's handoff.
@@ -26,22 +28,24 @@ type handoffState struct {
 	round           uint64
 }
 
-// HandOverRecords sends a share of the records that are not live to their new recipients. Call it every 100 ms.
+// HandOverRecords sends a share of the records to their new recipients. Call it every 100 ms.
 func (d *Directory) HandOverRecords(now time.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	state, current := &d.handoff, d.members.GetSnapshot()
 	if current.TopologyVersion != state.latest.TopologyVersion {
-		state.latest, state.changeTime = current, now
+		state.latest, state.changeTime, state.round = current, now, 0
 	}
 	if now.Sub(state.changeTime) > handoffDuration {
 		state.settled = state.latest
 		return
 	}
+	shareCount := uint64(len(d.entries)/handoffShareSize + 1)
+	shareIndex := state.round % max(shareCount, minHandoffPeriod)
 	state.round++
 	for show, entry := range d.entries {
-		if entry.record.Generation == 0 || entry.record.IsLive(now) ||
-			uint64(rendezvous.HashShow(show))%handoffRoundCount != state.round%handoffRoundCount {
+		isRefreshedLocally := entry.record.IsLive(now) && entry.record.Origin.Region == d.self.Region
+		if entry.record.Generation == 0 || isRefreshedLocally || uint64(rendezvous.HashShow(show))%shareCount != shareIndex {
 			continue
 		}
 		previous := listRecipients(state.settled, show)

@@ -23,6 +23,10 @@ import (
 const (
 	// LookupPath is the node RPC by which other regions read the records of a list of shows.
 	LookupPath = "/v1/origin/lookup"
+	// LoggedRecordsPath is the same for what a store's show log says, which survives a restart of all relays.
+	LoggedRecordsPath = "/v1/origin/logged"
+	// logLookupTimeout lets a state's lookup pass one silent store within a second.
+	logLookupTimeout = 2 * lookupHedgeDelay
 	// formerReplicaTimeout is how long an empty lookup waits for the relays that ranked highest before others joined.
 	formerReplicaTimeout = 150 * time.Millisecond
 	lookupHedgeDelay     = 200 * time.Millisecond
@@ -79,9 +83,9 @@ func (c DirectoryClient) HandleLookup(ctx context.Context, shows []string) (anno
 	return nil, err
 }
 
-// LookUpInOtherRegions calls handle, one call at a time, with each record that another region has of shows. It returns
+// lookUpInOtherRegions calls handle, one call at a time, with each record that another region has of shows. It returns
 // the regions that did not answer.
-func (c DirectoryClient) LookUpInOtherRegions(
+func (c DirectoryClient) lookUpInOtherRegions(
 	ctx context.Context, shows []string, handle func(Announcement),
 ) (silentRegions []string) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
@@ -108,6 +112,36 @@ func (c DirectoryClient) LookUpInOtherRegions(
 	return silentRegions
 }
 
+// lookUpInLog returns nothing if no store answers, as before the stores' upgrade.
+func (c DirectoryClient) lookUpInLog(ctx context.Context, shows []string) []Announcement {
+	ctx, cancel := context.WithTimeout(ctx, logLookupTimeout)
+	defer cancel()
+	records, _ := rpc.CallHedged[[]string, []Announcement](
+		ctx, c.RPCClient, c.StoreAddresses, LoggedRecordsPath, shows, lookupHedgeDelay)
+	return records
+}
+
+// RestoreRecords gives directory the records of shows from the other regions, or else from the show log.
+func (c DirectoryClient) RestoreRecords(ctx context.Context, directory *Directory, shows []string) {
+	isFound := map[string]bool{}
+	c.lookUpInOtherRegions(ctx, shows, func(received Announcement) {
+		isFound[received.Show] = true
+		directory.Announce(received)
+	})
+	shows = slices.DeleteFunc(slices.Clone(shows), func(show string) bool {
+		return isFound[show] || directory.FindRecord(time.Now(), show).Generation != 0
+	})
+	if len(shows) == 0 {
+		return
+	}
+	for _, logged := range c.lookUpInLog(ctx, shows) {
+		// A record cannot state an absence that is shorter than its lifetime, so a later call restores this one.
+		if logged.ExpiredDuration > 0 {
+			directory.Announce(logged)
+		}
+	}
+}
+
 // FetchShowState returns the state of show, and asks the other regions unless it is live. isPresumed means that the
 // state rests on the silence of a region, which may be dead or cut off.
 func (c DirectoryClient) FetchShowState(
@@ -118,12 +152,17 @@ func (c DirectoryClient) FetchShowState(
 	if record.ShowState(time.Now(), isShowEnded) != control.ShowStateLive {
 		ctx, cancel := context.WithTimeout(ctx, stateLookupTimeout)
 		defer cancel()
-		silentRegions = c.LookUpInOtherRegions(ctx, []string{show}, func(received Announcement) {
+		silentRegions = c.lookUpInOtherRegions(ctx, []string{show}, func(received Announcement) {
 			record.MergeAnnouncement(time.Now(), received)
 			if record.ShowState(time.Now(), isShowEnded) == control.ShowStateLive {
 				cancel()
 			}
 		})
+	}
+	if record.Generation == 0 && err == nil {
+		for _, logged := range c.lookUpInLog(ctx, []string{show}) {
+			record.MergeAnnouncement(time.Now(), logged)
+		}
 	}
 	now := time.Now()
 	state = record.ShowState(now, isShowEnded)
@@ -139,13 +178,14 @@ func (c DirectoryClient) FetchShowState(
 	}
 }
 
-// ListUnconfirmedShows returns the watched shows for which this relay ranks highest, and whose origin, if there is one,
-// has missed an announcement.
-func (d *Directory) ListUnconfirmedShows(now time.Time) (shows []string) {
+// TakeUnconfirmedShows returns the watched shows for which this relay ranks highest, and whose origin, if there is one,
+// has missed an announcement. It returns each once in a RemoteRefreshInterval.
+func (d *Directory) TakeUnconfirmedShows(now time.Time) (shows []string) {
 	d.mutex.Lock()
 	for show, entry := range d.entries {
 		dueTime := entry.record.AliveTime().Add(RemoteRefreshInterval + RefreshInterval)
-		if len(entry.watchExpiries) > 0 && (entry.record.Ended || now.After(dueTime)) {
+		if len(entry.watchExpiries) > 0 && (entry.record.Ended || now.After(dueTime)) && !now.Before(entry.nextLookupTime) {
+			entry.nextLookupTime = now.Add(RemoteRefreshInterval)
 			shows = append(shows, show)
 		}
 	}

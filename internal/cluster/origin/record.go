@@ -125,6 +125,11 @@ func (c *CachedRecord) MergeAnnouncement(now time.Time, announcement Announcemen
 	}
 	wasLive := c.IsLive(now)
 	c.removeDelay(&received)
+	if !c.MediaAddress.IsValid() {
+		// The record has come from the show log, which has only its version.
+		c.OriginName, c.MediaAddress, c.BackboneAddress = received.OriginName, received.MediaAddress, received.BackboneAddress
+		c.Standby, c.LinkVersion, c.OfferTime = received.Standby, received.LinkVersion, received.OfferTime
+	}
 	if received.Host != nil && (c.Host == nil || received.StartTime.Before(c.StartTime)) {
 		c.StartTime = received.StartTime
 	}

@@ -1,0 +1,50 @@
+package showlog
+
+import (
+	"context"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+// HandleRecordLookup serves origin.LoggedRecordsPath. It derives a record that is not live from the latest event of
+// each of shows, unless a directory would have forgotten the show by now.
+func (l *Log) HandleRecordLookup(_ context.Context, shows []string) (records []origin.Announcement, _ error) {
+	now := time.Now()
+	for _, show := range shows {
+		event := l.FindLatestEvent(now, show)
+		if event == nil {
+			continue
+		}
+		absence := now.Sub(time.UnixMilli(event.Time))
+		switch event.State {
+		case control.ShowStateLive:
+			absence = 0
+		case control.ShowStateEnded:
+			absence = max(absence, 0) + origin.AbsenceTimeout
+		}
+		if absence >= origin.RecordRetention {
+			continue
+		}
+		generation := event.Generation()
+		records = append(records, origin.Announcement{
+			Record: origin.Record{
+				Show: show, Generation: generation, PositionLimit: media.Position(generation) + 1, Origin: event.Origin,
+				Host: &origin.HostRecord{TokenIssuedAt: event.TokenIssuedAt},
+			},
+			ExpiredDuration: max(0, absence-origin.RecordLifetime),
+			Age:             max(0, now.Sub(time.UnixMilli(int64(generation)))),
+		})
+	}
+	return records, nil
+}
+
+// SequencesPerGeneration keeps an Event's Sequence below 2^53, so that JavaScript reads it exactly.
+const SequencesPerGeneration = 1000
+
+// Generation returns that of the host to which the event belongs.
+func (e *Event) Generation() media.Generation {
+	return media.Generation(e.Sequence / SequencesPerGeneration)
+}
