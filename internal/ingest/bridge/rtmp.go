@@ -1,8 +1,11 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
+	"io"
 	"net"
 	"time"
 
@@ -26,7 +29,7 @@ func (s *Server) ServeRTMP(ctx context.Context, listener net.Listener) error {
 func (s *Server) serveRTMPConnection(ctx context.Context, conn net.Conn, endHandshake func()) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	host := rtmpHost{conn: conn, session: &gortmplib.ServerConn{RW: conn}}
+	host := newRTMPHost(conn)
 	host.extendDeadline()
 	if host.session.Initialize() != nil || host.session.AcceptConn() != nil {
 		// The library's errors can quote the stream key.
@@ -43,6 +46,17 @@ func (s *Server) serveRTMPConnection(ctx context.Context, conn net.Conn, endHand
 type rtmpHost struct {
 	conn    net.Conn
 	session *gortmplib.ServerConn
+	// chunks is read by session only until the host has been accepted.
+	chunks *chunkReader
+}
+
+func newRTMPHost(conn net.Conn) rtmpHost {
+	chunks := newChunkReader(conn)
+	stream := struct {
+		io.Reader
+		io.Writer
+	}{&commandFilter{chunks: chunks}, conn}
+	return rtmpHost{conn, &gortmplib.ServerConn{RW: stream}, chunks}
 }
 
 func (h rtmpHost) extendDeadline() {
@@ -69,18 +83,24 @@ func (h rtmpHost) readMedia(ctx context.Context, onPacket func(packet) error) er
 	_ = h.conn.SetDeadline(time.Time{}) // outputTimeout applies from here on.
 	demuxer := rtmpDemuxer{onPacket: onPacket}
 	err := h.session.AcceptAction()
-	for err == nil {
-		var received message.Message
-		if received, err = h.session.Read(); err == nil {
-			err = demuxer.handleMessage(received)
-		} else if isEmptyMessageError(err) {
-			err = nil
+	for acknowledgedCount := uint32(0); err == nil; {
+		var received rtmpMessage
+		if received, err = h.chunks.readMessage(); err == nil {
+			err = cmp.Or(h.answerControl(received, &acknowledgedCount), demuxer.handleMessage(received))
 		}
 	}
 	return err
 }
 
-// isEmptyMessageError reports whether gortmplib has consumed a message without a payload. It exports no such error.
-func isEmptyMessageError(err error) bool {
-	return err.Error() == "not enough bytes" || err.Error() == "invalid body size"
+// answerControl answers a ping, and acknowledges each window of bytes.
+func (h rtmpHost) answerControl(received rtmpMessage, acknowledgedCount *uint32) error {
+	if body := received.body; received.kind == message.TypeUserControl && len(body) >= 6 &&
+		message.UserControlType(binary.BigEndian.Uint16(body)) == message.UserControlTypePingRequest {
+		return h.session.Write(&message.UserControlPingResponse{ServerTime: binary.BigEndian.Uint32(body[2:])})
+	}
+	if h.chunks.windowSize == 0 || h.chunks.byteCount-*acknowledgedCount < h.chunks.windowSize {
+		return nil
+	}
+	*acknowledgedCount = h.chunks.byteCount
+	return h.session.Write(&message.Acknowledge{Value: h.chunks.byteCount})
 }

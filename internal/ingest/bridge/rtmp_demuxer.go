@@ -1,16 +1,26 @@
 package bridge
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/abema/go-mp4"
 	"github.com/asticode/go-astits"
 	"github.com/bluenviron/gortmplib/pkg/message"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+
+	"github.com/liverelay/liverelay/internal/media/h264"
+)
+
+const (
+	// maxSkippedCount is the number of a track's unusable messages in a row at which its codec counts as unsupported.
+	maxSkippedCount = 50
+	// typeAggregate is a message that consists of FLV tags, each with its size behind it.
+	typeAggregate    message.Type = 22
+	flvTagHeaderSize              = 11
+	flvTagSizeSize                = 4
 )
 
 var (
@@ -18,93 +28,121 @@ var (
 
 	h264Stream = &astits.PMTElementaryStream{StreamType: astits.StreamTypeH264Video}
 	aacStream  = &astits.PMTElementaryStream{StreamType: astits.StreamTypeAACAudio}
+
+	// otherCodecs are refused at their configuration.
+	otherCodecs = []string{"hvc1", "av01", "vp08", "vp09", "Opus", "fLaC", "ac-3", "ec-3", ".mp3"}
 )
 
-// rtmpDemuxer converts RTMP messages to packets. Unlike gortmplib.Reader, it accepts a track or a new configuration
-// at any time.
+// rtmpDemuxer converts RTMP messages to packets, and skips those that it cannot use. Unlike gortmplib.Reader, it
+// accepts a track or a new configuration at any time.
 type rtmpDemuxer struct {
 	onPacket func(packet) error
-	// parameterSets go in front of the next video frame.
-	parameterSets [][]byte
-	audioConfig   *mpeg4audio.AudioSpecificConfig
+	// parameterSets go in front of the next video frame, in Annex B.
+	parameterSets []byte
+	// nalLengthSize is 0 before the first configuration.
+	nalLengthSize int
+	// audioConfig is nil before the first configuration, and has no Type after one that is unsupported.
+	audioConfig *aacConfig
+	// These count the unusable messages since each track's last packet.
+	skippedVideoCount, skippedAudioCount int
 }
 
-func (d *rtmpDemuxer) handleMessage(received message.Message) error {
-	switch m := received.(type) {
-	case *message.Video:
-		if m.Type == message.VideoTypeConfig {
-			return d.setVideoConfig(m.AVCConfig)
+func (d *rtmpDemuxer) handleMessage(received rtmpMessage) error {
+	switch received.kind {
+	case message.TypeVideo:
+		return d.handleTag(parseVideoTag(received.body), received.timestamp, &d.skippedVideoCount)
+	case message.TypeAudio:
+		return d.handleTag(parseAudioTag(received.body), received.timestamp, &d.skippedAudioCount)
+	case typeAggregate:
+		return d.handleAggregate(received)
+	default:
+		return nil
+	}
+}
+
+// handleAggregate shifts the tags' timestamps so that the first has the message's (RTMP 1.0, section 7.1.6).
+func (d *rtmpDemuxer) handleAggregate(received rtmpMessage) error {
+	var firstTime uint32
+	for rest := received.body; len(rest) >= flvTagHeaderSize; {
+		kind, end := message.Type(rest[0]), flvTagHeaderSize+int(readUint24(rest[1:]))
+		if end > len(rest) || kind == typeAggregate {
+			break
 		}
-		return d.handleVideo(m.Codec == message.CodecH264, m.DTS, m.PTSDelta, m.AU)
-	case *message.VideoExSequenceStart:
-		return d.setVideoConfig(m.AVCConfig)
-	case *message.VideoExCodedFrames:
-		return d.handleVideo(m.FourCC == message.FourCCAVC, m.DTS, m.PTSDelta, m.Payload)
-	case *message.VideoExFramesX:
-		return d.handleVideo(m.FourCC == message.FourCCAVC, m.DTS, 0, m.Payload)
-	case *message.Audio:
-		if m.AACConfig != nil {
-			d.audioConfig = m.AACConfig
+		tagTime := uint32(rest[7])<<24 | readUint24(rest[4:])
+		if len(rest) == len(received.body) {
+			firstTime = tagTime
 		}
-		return d.handleAudio(m.Codec == message.CodecMPEG4Audio, m.DTS, m.AU)
-	case *message.AudioExSequenceStart:
-		d.audioConfig = m.AACConfig
-	case *message.AudioExCodedFrames:
-		return d.handleAudio(m.FourCC == message.FourCCMP4A, m.DTS, m.Payload)
-	case *message.VideoExMultitrack:
-		if m.TrackID == 0 {
-			return d.handleMessage(m.Wrapped)
+		timestamp := received.timestamp + time.Duration(int32(tagTime-firstTime))*time.Millisecond
+		if err := d.handleMessage(rtmpMessage{kind, timestamp, rest[flvTagHeaderSize:end]}); err != nil {
+			return err
 		}
-	case *message.AudioExMultitrack:
-		if m.TrackID == 0 {
-			return d.handleMessage(m.Wrapped)
-		}
+		rest = rest[min(end+flvTagSizeSize, len(rest)):]
 	}
 	return nil
 }
 
-func (d *rtmpDemuxer) setVideoConfig(config *mp4.AVCDecoderConfiguration) error {
-	if config == nil {
+func (d *rtmpDemuxer) handleTag(tag mediaTag, dts time.Duration, skippedCount *int) error {
+	next := packet{dts: dts, pts: dts + tag.reorderDelay}
+	switch {
+	case tag.kind == tagConfig && slices.Contains(otherCodecs, tag.codec):
+		return errRTMPCodec
+	case tag.kind == tagOther || len(tag.payload) == 0:
+		return nil
+	case tag.kind == tagConfig && tag.codec == codecAVC:
+		d.setVideoConfig(tag.payload)
+		return nil
+	case tag.kind == tagConfig && tag.codec == codecAAC:
+		if config, err := parseAACConfig(tag.payload); err == nil {
+			d.audioConfig = config
+		} else if d.audioConfig == nil {
+			d.audioConfig = &aacConfig{}
+		}
+		return nil
+	case tag.codec == codecAAC && d.audioConfig == nil:
+		return nil
+	case tag.codec == codecAVC:
+		next.stream, next.data = h264Stream, d.convertVideo(tag.payload)
+	case tag.codec == codecAAC:
+		next.stream, next.data = aacStream, d.audioConfig.encodeADTS(tag.payload)
+	}
+	if len(next.data) > 0 {
+		*skippedCount = 0
+		return d.onPacket(next)
+	}
+	if *skippedCount++; *skippedCount == maxSkippedCount {
 		return errRTMPCodec
 	}
-	d.parameterSets = nil
+	return nil
+}
+
+func (d *rtmpDemuxer) setVideoConfig(payload []byte) {
+	var config mp4.AVCDecoderConfiguration
+	config.SetType(mp4.BoxTypeAvcC())
+	if _, err := mp4.Unmarshal(bytes.NewReader(payload), uint64(len(payload)), &config, mp4.Context{}); err != nil {
+		return
+	}
+	d.parameterSets, d.nalLengthSize = nil, int(config.LengthSizeMinusOne)+1
 	for _, set := range slices.Concat(config.SequenceParameterSets, config.PictureParameterSets) {
-		d.parameterSets = append(d.parameterSets, set.NALUnit)
+		d.parameterSets = h264.AppendNALUnit(d.parameterSets, set.NALUnit)
 	}
-	return nil
 }
 
-func (d *rtmpDemuxer) handleVideo(isH264 bool, dts, reorderDelay time.Duration, payload []byte) error {
-	if !isH264 {
-		return errRTMPCodec
-	}
-	var units h264.AVCC
-	if err := units.Unmarshal(payload); len(payload) == 0 || errors.Is(err, h264.ErrAVCCNoNALUs) {
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("%w: %w", errMalformedMedia, err)
-	}
-	data, err := h264.AnnexB(append(d.parameterSets, units...)).Marshal()
-	if err != nil {
-		return fmt.Errorf("%w: %w", errMalformedMedia, err)
+// convertVideo replaces the length of each NAL unit with a start code. It returns nil for a malformed frame.
+func (d *rtmpDemuxer) convertVideo(payload []byte) []byte {
+	data, lengthSize := slices.Clip(d.parameterSets), cmp.Or(d.nalLengthSize, 4)
+	for len(payload) >= lengthSize {
+		var length uint64
+		for _, part := range payload[:lengthSize] {
+			length = length<<8 | uint64(part)
+		}
+		if payload = payload[lengthSize:]; length > uint64(len(payload)) {
+			return nil
+		}
+		if length > 0 {
+			data = h264.AppendNALUnit(data, payload[:length])
+		}
+		payload = payload[length:]
 	}
 	d.parameterSets = nil
-	return d.onPacket(packet{stream: h264Stream, dts: dts, pts: dts + reorderDelay, data: data})
-}
-
-func (d *rtmpDemuxer) handleAudio(isAAC bool, dts time.Duration, payload []byte) error {
-	if !isAAC {
-		return errRTMPCodec
-	}
-	config := d.audioConfig
-	if config == nil || len(payload) == 0 {
-		return nil
-	}
-	data, err := mpeg4audio.ADTSPackets{
-		{Type: config.Type, SampleRate: config.SampleRate, ChannelConfig: config.ChannelConfig, AU: payload},
-	}.Marshal()
-	if err != nil {
-		return fmt.Errorf("%w: %w", errMalformedMedia, err)
-	}
-	return d.onPacket(packet{stream: aacStream, dts: dts, pts: dts, data: data})
+	return data
 }

@@ -48,7 +48,7 @@ func TestRTMPCodecChangeReturnsAnError(t *testing.T) {
 	conn, err := listener.Accept()
 	requireNoError(t, err)
 	defer conn.Close()
-	host := rtmpHost{conn: conn, session: &gortmplib.ServerConn{RW: conn}}
+	host := newRTMPHost(conn)
 	host.extendDeadline()
 	requireNoError(t, host.session.Initialize())
 	requireNoError(t, host.session.AcceptConn())

@@ -51,8 +51,10 @@ func transcode(ctx context.Context, options transcodeOptions, host hostConnectio
 		captureTime := startTime.Add(frame.pts)
 		queues[frame.renditionIndex].addFrame(source.NewFrame(track, captureTime, frame.isKeyframe, frame.data))
 	}
-	audio := newAudioTranscoder(options.ffmpegPath, emitFrame, stop)
-	video := newVideoTranscoder(options, emitFrame, stop)
+	hold := &audioHold{emitFrame: emitFrame}
+	defer hold.flushFrames()
+	audio := newAudioTranscoder(options.ffmpegPath, hold.addFrame, stop)
+	video := newVideoTranscoder(options, hold.addFrame, stop)
 
 	// A wait for ffmpeg must neither delay the other track nor distort the arrival times.
 	var tracks errgroup.Group
@@ -103,6 +105,7 @@ func mapPacket(showTimeline *timeline.Timeline, now time.Duration, next packet) 
 	}
 	next.dts, next.isStale = showTimeline.MapPacket(timeline.Packet{
 		IsVideo: isVideoStream(next.stream), Timestamp: next.dts, Duration: next.computeDuration(), ArrivalTime: now,
+		IsUnbuffered: next.stream == h264Stream || next.stream == aacStream,
 	})
 	next.pts = next.dts + reorderDelay
 	return next

@@ -10,6 +10,8 @@ const (
 	tolerance = 300 * time.Millisecond
 	// startTolerance replaces tolerance until the skew is measured. MPEG-TS sends video up to 1 s ahead of audio.
 	startTolerance = 1500 * time.Millisecond
+	// maxVideoEncoderDelay is how long after its audio an unbuffered connection may send a picture of the same time.
+	maxVideoEncoderDelay = 700 * time.Millisecond
 	// estimateError is about the error of a time that is estimated from arrivals.
 	estimateError = 30 * time.Millisecond
 	// catchUpTimeout is how long a late track may fail to catch up before its clock counts as having stopped.
@@ -35,6 +37,8 @@ type Packet struct {
 	Duration time.Duration
 	// ArrivalTime is on a monotonic clock. The timeline starts at that of the first packet.
 	ArrivalTime time.Duration
+	// IsUnbuffered is true if the protocol sends neither track ahead of the other, as RTMP does not.
+	IsUnbuffered bool
 }
 
 type track struct {
@@ -145,8 +149,14 @@ func (t *track) initializeOffset(packet Packet, other *track) {
 		return
 	}
 	t.offset = t.estimateTime(packet, other) - packet.Timestamp
-	if (t.offset - other.offset).Abs() <= startTolerance {
-		t.offset = other.offset
+	lateness := t.offset - other.offset
+	if lateness.Abs() > startTolerance {
+		return
+	}
+	t.offset = other.offset
+	if packet.IsUnbuffered && lateness > tolerance && (!packet.IsVideo || lateness > maxVideoEncoderDelay) {
+		// Its clock may have started late. insertPause decides, by whether the track catches up.
+		t.lateness, t.catchUpLateness, t.catchUpTime = lateness, lateness, packet.ArrivalTime
 	}
 }
 

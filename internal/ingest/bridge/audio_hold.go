@@ -1,0 +1,64 @@
+package bridge
+
+import (
+	"sync"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
+)
+
+const (
+	// Video is slow if its last two frame intervals are at least minSlowInterval. One long interval is a pause.
+	minSlowInterval = 400 * time.Millisecond
+	// maxAudioLead is well below media.MaxTrackDelay, beyond which viewers distrust the timestamps.
+	maxAudioLead = 500 * time.Millisecond
+	maxAudioHold = 10 * time.Second
+)
+
+// audioHold delays the audio by the frames of slow video that ffmpeg holds. It is safe for concurrent use.
+type audioHold struct {
+	emitFrame func(media.Track, encodedFrame)
+
+	mutex   sync.Mutex
+	pending []encodedFrame
+	// audioTime and videoTime are those of the latest frames. interval and lead belong to that video frame.
+	audioTime, videoTime, interval, lead time.Duration
+	duration                             time.Duration
+}
+
+func (h *audioHold) addFrame(track media.Track, frame encodedFrame) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if track.IsVideo() {
+		h.emitFrame(track, frame)
+		if frame.renditionIndex == 0 {
+			h.updateDuration(frame.pts)
+		}
+	} else {
+		h.pending, h.audioTime = append(h.pending, frame), frame.pts
+	}
+	h.releaseFrames(max(h.audioTime-h.duration, h.videoTime+maxAudioLead))
+}
+
+func (h *audioHold) updateDuration(videoTime time.Duration) {
+	interval, lead := videoTime-h.videoTime, h.audioTime-videoTime
+	h.duration = 0
+	if min(interval, h.interval) >= minSlowInterval {
+		h.duration = min(max(min(lead, h.lead)-maxAudioLead, 0), maxAudioHold)
+	}
+	h.videoTime, h.interval, h.lead = videoTime, interval, lead
+}
+
+// releaseFrames requires the mutex.
+func (h *audioHold) releaseFrames(endTime time.Duration) {
+	for len(h.pending) > 0 && h.pending[0].pts <= endTime {
+		h.emitFrame(media.AudioTrack, h.pending[0])
+		h.pending = h.pending[1:]
+	}
+}
+
+func (h *audioHold) flushFrames() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.releaseFrames(h.audioTime)
+}

@@ -1,0 +1,15 @@
+# Sound and picture stayed 1 to 2 s apart through ingest
+
+**Found by** a model that tested hosts.
+
+**Symptom.** Slides at 1 fps had their picture 2 s behind the sound. A microphone that started 1.2 s late with its clock at 0 stayed 1.2 s off.
+
+**Cause.** ffmpeg holds two video frames, and the audio left at once, so the SDK took the 2 s for wrong timestamps. And RTMP had MPEG-TS's tolerance of 1.5 s at a track's start.
+
+**Fix.** While video is slower than 2.5 fps, audio waits until it leads by 0.5 s. An RTMP track whose first packet is late counts as paused, and moves forward unless it catches up within 200 ms.
+Simply lowering the tolerance was rejected: a muxer at 1 fps sends its first audio a second late, in a burst with right timestamps.
+
+**Cost.** A slow show's sound has one gap when the wait starts. A picture that an RTMP encoder sends over 0.7 s after the sound of the same time looks like a late camera, and is now moved by that delay.
+Arrival times cannot tell the two apart, which is also why MPEG-TS keeps its tolerance.
+
+**Tests.** `TestAudioWaitsOnlyForSlowVideo` and `TestTrackThatStartsLateIsInSync`.
