@@ -2,7 +2,7 @@ package bridge
 
 import (
 	"bytes"
-	"cmp"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -39,8 +39,6 @@ type rtmpDemuxer struct {
 	onPacket func(packet) error
 	// parameterSets go in front of the next video frame, in Annex B.
 	parameterSets []byte
-	// nalLengthSize is 0 before the first configuration.
-	nalLengthSize int
 	// audioConfig is nil before the first configuration, and has no Type after one that is unsupported.
 	audioConfig *aacConfig
 	// These count the unusable messages since each track's last packet.
@@ -121,7 +119,7 @@ func (d *rtmpDemuxer) setVideoConfig(payload []byte) {
 	if _, err := mp4.Unmarshal(bytes.NewReader(payload), uint64(len(payload)), &config, mp4.Context{}); err != nil {
 		return
 	}
-	d.parameterSets, d.nalLengthSize = nil, int(config.LengthSizeMinusOne)+1
+	d.parameterSets = nil
 	for _, set := range slices.Concat(config.SequenceParameterSets, config.PictureParameterSets) {
 		d.parameterSets = h264.AppendNALUnit(d.parameterSets, set.NALUnit)
 	}
@@ -129,12 +127,10 @@ func (d *rtmpDemuxer) setVideoConfig(payload []byte) {
 
 // convertVideo replaces the length of each NAL unit with a start code. It returns nil for a malformed frame.
 func (d *rtmpDemuxer) convertVideo(payload []byte) []byte {
-	data, lengthSize := slices.Clip(d.parameterSets), cmp.Or(d.nalLengthSize, 4)
+	const lengthSize = 4 // Encoders use it, whichever size their configuration states.
+	data := slices.Clip(d.parameterSets)
 	for len(payload) >= lengthSize {
-		var length uint64
-		for _, part := range payload[:lengthSize] {
-			length = length<<8 | uint64(part)
-		}
+		length := uint64(binary.BigEndian.Uint32(payload))
 		if payload = payload[lengthSize:]; length > uint64(len(payload)) {
 			return nil
 		}
