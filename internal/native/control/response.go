@@ -3,7 +3,6 @@ package control
 import (
 	"encoding/binary"
 	"fmt"
-	"net/netip"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/ids"
@@ -103,11 +102,7 @@ func (r *Response) EncodeInto(buffer []byte, key *Key) []byte {
 	alternates := r.Alternates[:min(len(r.Alternates), MaxAlternates)]
 	body = append(body, byte(len(alternates)))
 	for _, alternate := range alternates {
-		addresses := alternate.Addresses[:min(len(alternate.Addresses), MaxRelayAddresses)]
-		body = append(binary.BigEndian.AppendUint64(body, uint64(alternate.ID)), byte(len(addresses)))
-		for _, address := range addresses {
-			body = binary.BigEndian.AppendUint16(appendVector(body, address.Addr().AsSlice()), address.Port())
-		}
+		body = appendAddresses(binary.BigEndian.AppendUint64(body, uint64(alternate.ID)), alternate.Addresses)
 	}
 	if r.NewestVideoTime != 0 || !r.WallTime.IsZero() {
 		body = append(body, byte(r.Activity), byte(r.ShowState))
@@ -141,14 +136,7 @@ func (r *Response) Parse(datagram []byte) error {
 	body.readArray(r.Challenge[:])
 	r.RetryAfter = body.readDuration()
 	for range body.readCount(MaxAlternates) {
-		alternate := Relay{ID: ids.RelayID(body.readUint64())}
-		for range body.readCount(MaxRelayAddresses) {
-			address, ok := netip.AddrFromSlice(body.readVector())
-			var port uint16
-			body.require(ok && body.input.ReadUint16(&port))
-			alternate.Addresses = append(alternate.Addresses, netip.AddrPortFrom(address, port))
-		}
-		r.Alternates = append(r.Alternates, alternate)
+		r.Alternates = append(r.Alternates, Relay{ID: ids.RelayID(body.readUint64()), Addresses: body.readAddresses()})
 	}
 	if !body.input.Empty() {
 		r.Activity = ShowActivity(body.readUint8())

@@ -90,12 +90,12 @@ func (r *recovery) pickRestartAddress() netip.AddrPort {
 // appendOwnRelay appends the addresses of the interrupted connection's relay that its restarts do not go to. A family
 // can fail without a send error.
 func (r *recovery) appendOwnRelay(targets []target) []target {
-	if !r.needsRestart() || len(r.engine.current.relayAddresses) == 0 {
+	if !r.needsRestart() {
 		return targets
 	}
 	for _, address := range r.engine.current.relayAddresses {
 		if familyOf(address) != familyOf(r.pickRestartAddress()) {
-			targets = appendTarget(targets, target{address: address, region: r.relay.region, id: r.relay.id})
+			targets = appendTarget(targets, target{address: address, region: r.relay.region})
 		}
 	}
 	return targets

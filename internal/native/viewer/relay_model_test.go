@@ -301,6 +301,9 @@ func (r *modelRelay) handleRecords(now time.Time, c *modelConnection, datagram [
 		return &control.Response{Status: control.StatusPending}
 	}
 	grant := control.Grant{Session: c.window.Session, Epoch: c.epoch}
+	if s.hasIPv6 {
+		grant.RelayAddresses = []netip.AddrPort{r.address, r.getIPv6Address()}
+	}
 	if tickets := &grant.Tickets; update.RequestTickets && !s.isStoreDown {
 		*tickets = control.Tickets{FirstEpoch: c.epoch + 1, LastEpoch: c.epoch + modelWindowSize, Lifetime: modelTicketLifetime}
 		c.window.FirstEpoch, c.window.LastEpoch = tickets.FirstEpoch, tickets.LastEpoch

@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -65,6 +66,8 @@ type simulation struct {
 	// dropDatagram, if set, discards the datagrams for which it returns true.
 	dropDatagram func(queuedDatagram) bool
 	isSuspended  bool
+	// hasIPv6 gives each relay a second address.
+	hasIPv6 bool
 
 	frameTime time.Time
 	position  media.Position
@@ -211,16 +214,19 @@ func (s *simulation) redeemTicket(window *auth.TicketWindow, epoch ids.Epoch) co
 }
 
 func (s *simulation) findRelay(address netip.AddrPort) *modelRelay {
-	return s.relays[address.Addr().As4()[3]]
+	return s.relays[address.Addr().As16()[15]]
 }
 
 func (s *simulation) getCurrentRelay() *modelRelay { return s.findRelay(s.connected.Path.Remote) }
 
 func (s *simulation) AppendDatagram(path udpio.Path, size int) []byte {
-	if path.Remote.Addr().Is6() {
+	if path.Remote.Addr().Is6() && !s.hasIPv6 {
 		return make([]byte, size) // The link has no IPv6.
 	}
 	source := udpio.Path{Remote: netip.AddrPortFrom(netip.Addr{}, s.ports[path.Link]), Link: path.Link, TCP: path.TCP}
+	if path.Remote.Addr().Is6() {
+		source.Local = path.Remote.Addr()
+	}
 	datagram := queuedDatagram{route: route{s.findRelay(path.Remote), source}, direction: link.Uplink, data: make([]byte, size)}
 	s.outbox = append(s.outbox, datagram)
 	return datagram.data
@@ -313,7 +319,8 @@ func (s *simulation) deliverDatagrams() {
 		case packet.Direction == link.Uplink:
 			relay.handleDatagram(s.Now(), source, packet.Data)
 		case !s.isSuspended:
-			s.engine.HandleDatagram(s.Now(), udpio.Path{Remote: relay.address, Link: source.Link, TCP: source.TCP}, packet.Data)
+			address := netip.AddrPortFrom(cmp.Or(source.Local, relay.address.Addr()), relay.address.Port())
+			s.engine.HandleDatagram(s.Now(), udpio.Path{Remote: address, Link: source.Link, TCP: source.TCP}, packet.Data)
 		}
 	}
 }
