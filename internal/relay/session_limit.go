@@ -11,11 +11,18 @@ import (
 	"github.com/liverelay/liverelay/internal/relay/shard"
 )
 
-// evictSession closes all epochs of a session at this relay, and tells the viewer why. It does not block.
+// evictSession ends a session for good, wherever it is: this relay then refuses its resumes. It does not block.
 func (r *Relay) evictSession(id ids.SessionID) {
-	r.group.VisitEpochs(id, func(now time.Time, session *shard.Session) {
-		session.Close(now, control.StatusSessionLimit)
-	})
+	reason := shard.CloseReason{Status: control.StatusSessionLimit, Text: control.StatusSessionLimit.String()}
+	r.group.RecordCloseReason(time.Now(), shard.FormatSessionKey(id), reason)
+	r.closeEpochs(id, reason.Status)
+}
+
+// postponeSession makes a session's viewer connect again later. It does not block.
+func (r *Relay) postponeSession(id ids.SessionID) { r.closeEpochs(id, control.StatusRetryAfter) }
+
+func (r *Relay) closeEpochs(id ids.SessionID, status control.Status) {
+	r.group.VisitEpochs(id, func(now time.Time, session *shard.Session) { session.Close(now, status) })
 }
 
 func toLimitedSession(session shard.Descriptor) sessionlimit.Session {
@@ -29,7 +36,7 @@ func (r *Relay) reportStart(session shard.Descriptor, backlog time.Duration) {
 func (r *Relay) listPlayingSessions(ctx context.Context) (playing []sessionlimit.Session) {
 	sessions, _ := r.ListSessions(ctx) // Fails only when the relay stops.
 	for _, session := range sessions {
-		if session.Kind.Role() == admission.RoleViewer && session.State == shard.StateActive {
+		if session.Kind.Role() == admission.RoleViewer && session.State == shard.StateActive && !session.AwaitsHandshake {
 			playing = append(playing, toLimitedSession(session.Descriptor))
 		}
 	}

@@ -1,12 +1,13 @@
 // Package sessionlimit caps the concurrent viewer sessions of a subject within a region.
 //
-// Each relay reports its playing sessions to the relay that counts their subject, which answers with the
-// sessions to close. Joins never wait for it, and its state is rebuilt from the reports after any failure.
+// Each relay reports its playing sessions to the two relays that count their subject, either of which names
+// the sessions to close. Joins never wait for them, and their state is rebuilt from the reports after any failure.
 package sessionlimit
 
 import (
 	"context"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -16,13 +17,23 @@ import (
 	"github.com/liverelay/liverelay/internal/ids"
 )
 
-// A report is the sender's RelayID followed by sessions, or by one session and its start. A start is shorter than a
-// session, so relays of version 0.2.0 ignore it. An eviction is a list of session IDs.
+// A report is the sender's RelayID, sessions and a reportTrailer. The trailer is shorter than a session, so earlier
+// relays ignore what they do not know of it. An eviction is a list of session IDs. A postponement is one session ID
+// and a further byte.
 const (
 	reportHeaderSize = 8
 	sessionSize      = 40
 	sessionIDSize    = len(ids.SessionID{})
+	trailerSize      = 32
 )
+
+// reportTrailer ends a report. A field that the sender omits is zero.
+type reportTrailer struct {
+	// Start is zero unless the report has one session.
+	Start start
+	// SendTime is the sender's clock in Unix nanoseconds, from before it listed the sessions.
+	SendTime int64
+}
 
 // Membership is a *membership.List, or a simulation's replacement.
 type Membership interface {
@@ -37,8 +48,9 @@ type Options struct {
 	// Limit is the number of sessions per subject, or 0 for no limit.
 	Limit   int
 	Members Membership
-	// EvictSession must not block.
-	EvictSession func(ids.SessionID)
+	// EvictSession runs at every relay of the region. PostponeSession runs at the session's relay, and its viewer may
+	// connect again. Neither may block.
+	EvictSession, PostponeSession func(ids.SessionID)
 }
 
 // Limiter is one relay's part of the limit. It is safe for concurrent use.
@@ -46,11 +58,12 @@ type Limiter struct {
 	options Options
 	mutex   sync.Mutex
 	table   table
+	clocks  map[ids.RelayID]senderClock
 }
 
 // New returns a Limiter that answers the reports of the region's relays.
 func New(options Options) *Limiter {
-	l := &Limiter{options: options, table: newTable(options.Limit)}
+	l := &Limiter{options: options, table: newTable(options.Limit), clocks: map[ids.RelayID]senderClock{}}
 	if l.isEnabled() {
 		options.Members.HandleMessages(membership.KindSubjectSession, l.handleReport)
 		options.Members.HandleMessages(membership.KindSessionEviction, l.handleEviction)
@@ -72,39 +85,51 @@ func (l *Limiter) Run(ctx context.Context, listPlayingSessions func(context.Cont
 		case <-ctx.Done():
 			return
 		case now := <-ticker.C:
-			l.reportSessions(listPlayingSessions(ctx), nil)
+			l.reportSessions(listPlayingSessions(ctx), reportTrailer{SendTime: now.UnixNano()})
 			l.mutex.Lock()
 			l.table.removeExpired(now)
+			maps.DeleteFunc(l.clocks, func(_ ids.RelayID, clock senderClock) bool {
+				return now.Sub(clock.steadyTime) > senderClockLifetime
+			})
 			l.mutex.Unlock()
 		}
 	}
 }
 
 // ReportStart counts a join or a resume, which may end before any periodic report. backlog is the duration of the
-// cached media that a resume gets. It does not block.
+// cached media that a resume gets, or that restarts have repeated. It does not block.
 func (l *Limiter) ReportStart(session Session, show string, backlog time.Duration) {
 	if l.isEnabled() {
-		suffix, _ := binary.Append(nil, binary.BigEndian, start{auth.HashClaim(show), backlog}) // The size is fixed.
-		l.reportSessions([]Session{session}, suffix)
+		l.reportSessions([]Session{session}, reportTrailer{start{auth.HashClaim(show), backlog}, time.Now().UnixNano()})
 	}
 }
 
-// reportSessions sends each session that has a subject to the relay that counts it.
-func (l *Limiter) reportSessions(sessions []Session, suffix []byte) {
+// listCounters returns the relays that count subject. The second keeps the count when the first fails.
+func listCounters(snapshot *membership.Snapshot, subject [16]byte) []ids.RelayID {
+	first, ok := snapshot.FindSuccessorRelay(ids.RelayID(binary.BigEndian.Uint64(subject[:])))
+	if !ok || subject == [16]byte{} {
+		return nil
+	}
+	second, _ := snapshot.FindSuccessorRelay(first + 1)
+	return slices.Compact([]ids.RelayID{first, second})
+}
+
+// reportSessions sends each session that has a subject to the relays that count it.
+func (l *Limiter) reportSessions(sessions []Session, trailer reportTrailer) {
 	snapshot := l.options.Members.GetSnapshot()
 	sessionsByCounter := map[ids.RelayID][]Session{}
 	for _, session := range sessions {
-		counter, ok := snapshot.FindSuccessorRelay(ids.RelayID(binary.BigEndian.Uint64(session.Subject[:])))
-		if ok && session.Subject != [16]byte{} {
+		for _, counter := range listCounters(snapshot, session.Subject) {
 			sessionsByCounter[counter] = append(sessionsByCounter[counter], session)
 		}
 	}
 	selfID := uint64(l.options.Members.GetSelf().ID)
 	for counter, sessions := range sessionsByCounter {
-		for batch := range slices.Chunk(sessions, (membership.MaxPayloadSize-reportHeaderSize)/sessionSize) {
-			header := binary.BigEndian.AppendUint64(nil, selfID)
-			report, _ := binary.Append(header, binary.BigEndian, batch) // Session has a fixed size.
-			l.options.Members.SendMessage(counter, membership.KindSubjectSession, append(report, suffix...))
+		for batch := range slices.Chunk(sessions, (membership.MaxPayloadSize-reportHeaderSize-trailerSize)/sessionSize) {
+			// Both types have a fixed size.
+			report, _ := binary.Append(binary.BigEndian.AppendUint64(nil, selfID), binary.BigEndian, batch)
+			report, _ = binary.Append(report, binary.BigEndian, trailer)
+			l.options.Members.SendMessage(counter, membership.KindSubjectSession, report)
 		}
 	}
 }
@@ -113,27 +138,59 @@ func (l *Limiter) handleReport(report []byte) {
 	if len(report) < reportHeaderSize {
 		return
 	}
+	reporter := ids.RelayID(binary.BigEndian.Uint64(report))
 	sessions := make([]Session, (len(report)-reportHeaderSize)/sessionSize)
 	if _, err := binary.Decode(report[reportHeaderSize:], binary.BigEndian, sessions); err != nil {
 		return
 	}
-	var started start
-	_, _ = binary.Decode(report[reportHeaderSize+len(sessions)*sessionSize:], binary.BigEndian, &started) // Optional.
+	var trailer reportTrailer
+	var paddedTrailer [trailerSize]byte
+	copy(paddedTrailer[:], report[reportHeaderSize+len(sessions)*sessionSize:])
+	_, _ = binary.Decode(paddedTrailer[:], binary.BigEndian, &trailer) // The size is fixed.
+
+	members := l.options.Members
 	var eviction []byte
-	l.mutex.Lock()
-	for _, session := range sessions {
-		if isOverLimit := l.table.addReport(time.Now(), session, started); isOverLimit {
-			eviction = append(eviction, session.ID[:]...)
+	for index, verdict := range l.addReports(reporter, sessions, trailer) {
+		switch id := sessions[index].ID; verdict {
+		case verdictPostponed:
+			members.SendMessage(reporter, membership.KindSessionEviction, append(id[:], byte(verdictPostponed)))
+		case verdictEvicted:
+			eviction = append(eviction, id[:]...)
+		case verdictAllowed:
 		}
 	}
-	l.mutex.Unlock()
-	if eviction != nil {
-		reporter := ids.RelayID(binary.BigEndian.Uint64(report))
-		l.options.Members.SendMessage(reporter, membership.KindSessionEviction, eviction)
+	if eviction == nil {
+		return
+	}
+	// The viewer may miss its relay's notice, and can present a ticket at any relay.
+	members.SendMessage(reporter, membership.KindSessionEviction, eviction)
+	for _, member := range members.GetSnapshot().Members {
+		if member.Role == membership.RoleRelay && member.ID != reporter {
+			members.SendMessage(member.ID, membership.KindSessionEviction, eviction)
+		}
 	}
 }
 
+func (l *Limiter) addReports(reporter ids.RelayID, sessions []Session, trailer reportTrailer) (verdicts []verdict) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	sendTime := time.Now()
+	if trailer.SendTime != 0 {
+		clock := l.clocks[reporter]
+		sendTime = clock.findSendTime(sendTime, trailer.SendTime)
+		l.clocks[reporter] = clock
+	}
+	for _, session := range sessions {
+		verdicts = append(verdicts, l.table.addReport(sendTime, session, trailer.Start))
+	}
+	return verdicts
+}
+
 func (l *Limiter) handleEviction(eviction []byte) {
+	if len(eviction) == sessionIDSize+1 {
+		l.options.PostponeSession(ids.SessionID(eviction))
+		return
+	}
 	for ; len(eviction) >= sessionIDSize; eviction = eviction[sessionIDSize:] {
 		l.options.EvictSession(ids.SessionID(eviction))
 	}

@@ -19,8 +19,10 @@ const (
 	// gracePeriod is how long a new session does not count. A session that ends without notice is reported
 	// for 5 s more and counts for reportLifetime after that, so it never counts together with its replacement.
 	gracePeriod = 8 * time.Second
+	// shortGracePeriod keeps a session that has ended with notice from counting together with its replacement.
+	shortGracePeriod = reportLifetime
 
-	// maxExcess is the media time that a subject may get beyond its limit before its sessions have no gracePeriod.
+	// maxExcess is the media time that a subject may get beyond its limit before shortGracePeriod applies.
 	maxExcess = 3 * gracePeriod
 	// allowedSpeed is the media time per second and allowed session that adds no excess. The part above 1 pays for
 	// backlogs, and restores a used gracePeriod within a minute.
@@ -41,7 +43,18 @@ type Session struct {
 	Expiry int64
 }
 
-// start describes a join or a resume. The zero value stands for a periodic report.
+// verdict is what happens to a reported session.
+type verdict uint8
+
+const (
+	verdictAllowed verdict = iota
+	// verdictPostponed closes a start that the subject has no media time for. The viewer may try again.
+	verdictPostponed
+	// verdictEvicted ends a session for good, because the subject has too many newer ones.
+	verdictEvicted
+)
+
+// start describes a join, a resume, or the media that restarts have repeated. The zero value stands for a periodic report.
 type start struct {
 	ShowHash [16]byte
 	// Backlog is the cached media time that a resume gets.
@@ -72,8 +85,8 @@ type table struct {
 
 func newTable(limit int) table { return table{limit: limit, subjects: map[[16]byte]*account{}} }
 
-// addReport records a playing session and reports whether it must be closed.
-func (t *table) addReport(now time.Time, session Session, started start) (isOverLimit bool) {
+// addReport records that session was playing at the time now. Reports may arrive out of order.
+func (t *table) addReport(now time.Time, session Session, started start) verdict {
 	subject := t.subjects[session.Subject]
 	if subject == nil {
 		subject = &account{updateTime: now}
@@ -93,33 +106,42 @@ func (t *table) addReport(now time.Time, session Session, started start) (isOver
 		usage = rejoinUsage
 	}
 	if usage > 0 && !hasGrace {
-		return true // Closing only older sessions would let viewers take turns, each with a backlog.
+		return verdictPostponed // Closing only older sessions would let viewers take turns, each with a backlog.
 	}
 	if !isKnown {
 		subject.entries = slices.Insert(subject.entries, index, entry{session, started.ShowHash, now, now})
 	}
 	reported := &subject.entries[index]
-	usage += min(now.Sub(reported.lastReportTime), reportInterval)
-	reported.lastReportTime = now
-	subject.usage = min(subject.usage+usage, maxUsage+rejoinUsage)
-	newerCount := 0
-	for _, newer := range subject.entries[:index] {
-		if newer.isCounted(now, hasGrace) {
-			newerCount++
-		}
+	if elapsed := now.Sub(reported.lastReportTime); elapsed > 0 {
+		usage += min(elapsed, reportInterval)
+		reported.lastReportTime = now
 	}
-	return newerCount >= t.limit
+	subject.usage = min(subject.usage+usage, maxUsage+rejoinUsage)
+	newer := subject.entries[:index]
+	// Each device has at most two sessions while one replaces the other, so more than that need no gracePeriod.
+	overlappingCount := countSessions(now, newer, shortGracePeriod)
+	if overlappingCount >= 2*t.limit || !hasGrace && overlappingCount >= t.limit ||
+		countSessions(now, newer, gracePeriod) >= t.limit {
+		return verdictEvicted
+	}
+	return verdictAllowed
 }
 
 func (a *account) advanceTime(now time.Time, limit int) {
-	allowed := float64(now.Sub(a.updateTime)) * allowedSpeed * float64(limit)
-	a.usage = time.Duration(max(float64(a.usage)-allowed, 0))
-	a.updateTime = now
+	if elapsed := now.Sub(a.updateTime); elapsed > 0 {
+		a.usage = time.Duration(max(float64(a.usage)-float64(elapsed)*allowedSpeed*float64(limit), 0))
+		a.updateTime = now
+	}
 }
 
-func (e *entry) isCounted(now time.Time, hasGrace bool) bool {
-	isInGracePeriod := hasGrace && now.Sub(e.firstReportTime) < gracePeriod
-	return !isInGracePeriod && now.Sub(e.lastReportTime) <= reportLifetime
+// countSessions returns how many of entries are still reported, and have existed for minAge.
+func countSessions(now time.Time, entries []entry, minAge time.Duration) (count int) {
+	for _, e := range entries {
+		if now.Sub(e.firstReportTime) >= minAge && now.Sub(e.lastReportTime) < reportLifetime {
+			count++
+		}
+	}
+	return count
 }
 
 // compareAge is negative if e is newer than session, and 0 if it is the same session under any of its IDs.

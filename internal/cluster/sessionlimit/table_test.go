@@ -25,7 +25,7 @@ func TestTableEvictsOnlyTheOldestOfConcurrentSessions(t *testing.T) {
 			for index, interval := range test.sessions {
 				isPlaying := second >= interval.start && second <= interval.end
 				session := Session{ID: ids.SessionID{byte(index)}, Expiry: interval.start}
-				if isPlaying && sessions.addReport(time.Unix(second, 0), session, start{}) {
+				if isPlaying && sessions.addReport(time.Unix(second, 0), session, start{}) != verdictAllowed {
 					evicted[index] = true
 				}
 			}
@@ -41,7 +41,7 @@ func TestRotatedSessionCountsOnce(t *testing.T) {
 	sessions := newTable(1)
 	for second := range int64(60) {
 		id := ids.SessionID{ids.SessionPrefixSize: []byte{2, 1, 3}[second/20]}
-		if sessions.addReport(time.Unix(second, 0), Session{ID: id}, start{}) {
+		if sessions.addReport(time.Unix(second, 0), Session{ID: id}, start{}) != verdictAllowed {
 			t.Fatalf("session %v is over the limit at second %d", id, second)
 		}
 	}

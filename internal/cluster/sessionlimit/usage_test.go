@@ -24,7 +24,7 @@ func (b behavior) simulate(limit int) (streamCount float64, closedCount int) {
 	for elapsed := time.Duration(0); elapsed < duration; elapsed += step {
 		now, isReportDue := time.Unix(0, 0).Add(elapsed), elapsed%reportInterval == 0
 		reportSession := func(session Session, started start) {
-			if !isClosed[session] && sessions.addReport(now, session, started) {
+			if !isClosed[session] && sessions.addReport(now, session, started) != verdictAllowed {
 				isClosed[session] = true
 			}
 		}

@@ -37,7 +37,8 @@ func (c *connection) handleRestart(now time.Time, request inboundRequest, key co
 		c.handler.shard.CountDrop(shard.DropReplay)
 		return
 	}
-	if hasCapacity := c.session.recordInput(now); !hasCapacity {
+	mayRestart := request.path == c.path.address || c.countRepeatedMedia(now)
+	if !mayRestart || !c.session.recordInput(now) {
 		c.handler.sendResponse(request.path, &key, c.handler.server.buildRefusal(c.session.Show, request.Transaction))
 		return
 	}

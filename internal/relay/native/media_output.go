@@ -20,6 +20,7 @@ type mediaOutput struct {
 	sender     *sender.Sender
 	srtp       srtpContexts
 	rewindTime time.Time
+	excess     mediaExcess
 
 	nextReportTime time.Time
 	reported       metric.ReportedTotals
@@ -28,7 +29,8 @@ type mediaOutput struct {
 // startSender starts the media that the session's state authorizes.
 func (c *connection) startSender(now time.Time, rtt time.Duration, continuation []byte) {
 	stream := c.session.Feed().Stream
-	c.media.rewindTime = now
+	c.media.rewindTime, c.media.excess.updateTime = now, now
+	c.session.Activity.MaxEarlierTime = c.session.limitEarlierPlayback(continuation)
 	c.media.nextReportTime = now.Add(deliveryReportInterval)
 	c.media.srtp.sender.Output = c.handler.shard.Conn()
 	c.media.srtp.sender.Budget = &c.path.budget

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/native/chunk"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/sessionlog"
 )
@@ -13,6 +14,22 @@ import (
 type closedConnection struct {
 	*connection
 	expiry time.Time
+}
+
+// maxRejoinedPlayback covers the time since a viewer's last acknowledged report, and an outage, before a join.
+const maxRejoinedPlayback = time.Minute
+
+// limitEarlierPlayback returns how much playback from before its connection the viewer can have to report.
+func (s *session) limitEarlierPlayback(encodedContinuation []byte) time.Duration {
+	group := s.server.group
+	if s.Epoch > 0 {
+		sessionAge := group.SessionLifetime - s.Expiry.Sub(group.GetWallTime())
+		return maxRejoinedPlayback + min(max(sessionAge, 0), s.server.options.TicketLifetime)
+	}
+	if continuation, _ := chunk.ParseContinuation(encodedContinuation); continuation.HasProgress() {
+		return maxRejoinedPlayback
+	}
+	return 0
 }
 
 func toPlaybackReport(update *control.Update) sessionlog.Playback {

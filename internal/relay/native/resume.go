@@ -78,6 +78,9 @@ func formatTicketKey(session ids.SessionID, epoch ids.Epoch) string {
 func (h *Handler) refuseResume(now time.Time, request inboundRequest, tickets *auth.TicketWindow) *control.Response {
 	transaction := request.Transaction
 	group := h.server.group
+	if status := group.FindCloseReason(shard.FormatSessionKey(tickets.Session)).Status; status != control.StatusOK {
+		return &control.Response{Transaction: transaction, Status: status}
+	}
 	status := group.Admission.Admit(admission.Request{
 		Role:          admission.RoleViewer,
 		Need:          admission.NeedResume,

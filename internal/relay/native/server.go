@@ -33,7 +33,8 @@ type Options struct {
 	Tokens         *auth.TokenVerifier
 	Store          store.TicketStore
 	Members        cascade.Membership
-	// OnResume runs on a shard when a resume has opened there, and gets backlog from the cache. It must not block.
+	// OnResume runs on a shard when a resume has opened there, and gets backlog from the cache, or when restarts have
+	// repeated that much media. It must not block.
 	OnResume func(session shard.Descriptor, backlog time.Duration)
 
 	MaxSessionsPerSubject int
@@ -51,6 +52,8 @@ type Server struct {
 	grantedAddresses []netip.AddrPort
 	// usedTickets holds the transaction of each resume that this relay has admitted lately, by formatTicketKey.
 	usedTickets expiring.Table[*control.TransactionID]
+	// endedConnections is indexed by formatConnectionKey.
+	endedConnections expiring.Table[endedConnection]
 	// passQuota counts the unfinished joins of each pass. The other two count by subject and show.
 	passQuota, earlyMediaQuota, preparationQuota keyframeQuota
 	// unfinishedJoinCount is the sum over the Handlers.

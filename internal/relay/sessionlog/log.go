@@ -87,7 +87,7 @@ func (l *Log) MergeFinalReport(entry *Entry, report Playback) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if record := &entry.record; !entry.isFinal {
-		l.MergeReport(&record.Playback, report, record.EndTime.Sub(record.StartTime))
+		l.MergeReport(&record.Playback, report, record.EndTime.Sub(record.StartTime)+record.MaxEarlierTime)
 	}
 }
 

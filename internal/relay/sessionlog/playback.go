@@ -39,7 +39,7 @@ func newPlaybackMetrics(factory metric.Factory) playbackMetrics {
 }
 
 // MergeReport raises totals to an untrusted report, and adds the increase to the metrics. No total decreases, and no
-// time exceeds age, the age of the connection.
+// time exceeds age, which is that of the connection plus Activity.MaxEarlierTime.
 func (l *Log) MergeReport(totals *Playback, report Playback, age time.Duration) {
 	if report.FirstFrameTime > 0 && totals.FirstFrameTime == 0 {
 		totals.FirstFrameTime = min(report.FirstFrameTime, maxFirstFrameTime)

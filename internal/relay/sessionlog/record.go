@@ -42,6 +42,10 @@ type Record struct {
 
 // Activity is the part of a Record that accumulates while the session is open.
 type Activity struct {
+	// MaxEarlierTime is how much playback from before the connection its reports may include. An SDK viewer reports
+	// what no earlier relay has acknowledged.
+	MaxEarlierTime time.Duration
+
 	Playback   Playback
 	Renditions Renditions
 	// RestartCount counts the viewer's changes of address.

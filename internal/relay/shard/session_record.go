@@ -32,7 +32,8 @@ func (s *Session) CloseSilently(now time.Time, reason sessionlog.EndReason) {
 // RecordPlayback takes the untrusted report of an open session's viewer.
 func (s *Session) RecordPlayback(report sessionlog.Playback) {
 	group := s.shard.group
-	group.SessionLog.MergeReport(&s.Activity.Playback, report, group.GetWallTime().Sub(s.StartTime))
+	age := group.GetWallTime().Sub(s.StartTime)
+	group.SessionLog.MergeReport(&s.Activity.Playback, report, age+s.Activity.MaxEarlierTime)
 }
 
 // RecordRestart counts a change of the remote side's address.

@@ -50,8 +50,6 @@ type Server struct {
 	// spentKeys holds the joins with a pass that have recently ended.
 	spentKeys expiring.Table[bool]
 
-	// endReasons holds the sessions whose client should not connect again. close_notify has no room for a reason.
-	endReasons expiring.Table[string]
 	// closedViewers is indexed by session key.
 	closedViewers expiring.Table[closedViewer]
 	// creationCount assigns sessions to shards in turn, until they connect.

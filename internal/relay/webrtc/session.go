@@ -25,8 +25,6 @@ const (
 	keepaliveInterval = 100 * time.Millisecond
 	// maxArrivalAge is twice udpio.LongWakeInterval.
 	maxArrivalAge = 32 * time.Millisecond
-	// endReasonLifetime is how long a client can ask why its session has ended.
-	endReasonLifetime = time.Minute
 )
 
 // session is a WHIP host or a WHEP viewer. It implements shard.Peer.
@@ -228,7 +226,7 @@ func (s *session) Release(now time.Time, status control.Status) {
 	}
 	s.awaitFinalReport(now)
 	if isFinal {
-		s.server.endReasons.Add(now, s.key, reason, now.Add(endReasonLifetime))
+		s.server.group.RecordCloseReason(now, s.key, shard.CloseReason{Status: status, Text: reason})
 	}
 	s.logEvent(level, "session ended", "reason", reason)
 	s.reportStatistics(now)

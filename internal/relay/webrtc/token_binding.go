@@ -24,7 +24,7 @@ func (s *Server) callBoundSession(
 	function func(time.Time, *session) (signaling.SessionState, error),
 ) (signaling.SessionState, error) {
 	session := s.routes.findByKey(reference.Key)
-	if reason := s.endReasons.Lookup(reference.Key); reason != "" {
+	if reason := s.group.FindCloseReason(reference.Key).Text; reason != "" {
 		err := &rpc.Error{Status: http.StatusGone, Message: "the relay ended the session: " + reason}
 		return signaling.SessionState{}, err
 	}
