@@ -1,0 +1,45 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/client"
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/loadtest/forge"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/native/viewer"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+)
+
+func TestEvictedSessionLearnsItsStatusAtEveryRelay(t *testing.T) {
+	t.Parallel()
+	cluster := startSDKCluster(t, func(node *localcluster.Node) { node.Config.Relay.MaxSessionsPerSubject = 1 })
+	token, err := cluster.Signer.SignToken(auth.Claims{Show: sdkShow, Role: auth.RoleViewer, Subject: "user"})
+	requireNoError(t, err)
+	older := cluster.newViewer("relay-1", func(config *viewer.Config) { config.Token = token })
+	older.playFrames(true)
+	state := older.playFrames(true) // Session ages have a resolution of one second.
+	cluster.runViewer(token)
+	older.receiveUntil(func() bool { return errors.Is(older.Err(), client.ErrSessionLimit) }, older.sendFlight)
+
+	ticket, _ := older.PeekTicket()
+	conn := openSocket(t, 0)
+	for _, relay := range state.Alternates[:2] {
+		request := forge.BuildResume(ticket, relay.ID, token)
+		waitUntil(t, func() error {
+			udpio.WriteDatagram(conn, udpio.Path{Remote: relay.Addresses[0]}, request.Datagram)
+			conn.Flush()
+			datagrams, err := conn.ReadBatch(time.Now().Add(time.Second))
+			for _, datagram := range datagrams {
+				if response := request.ParseResponse(datagram.Data); response != nil && response.Status == control.StatusSessionLimit {
+					return nil
+				}
+			}
+			return errors.Join(err, fmt.Errorf("relay %d has not answered the resume with session_limit", relay.ID))
+		})
+	}
+}
