@@ -8,6 +8,7 @@ import (
 
 	"github.com/liverelay/liverelay/client"
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/loadtest/forge"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/native/viewer"
@@ -22,16 +23,16 @@ func TestEvictedSessionLearnsItsStatusAtEveryRelay(t *testing.T) {
 	requireNoError(t, err)
 	older := cluster.newViewer("relay-1", func(config *viewer.Config) { config.Token = token })
 	older.playFrames(true)
-	state := older.playFrames(true) // Session ages have a resolution of one second.
+	older.playFrames(true) // Session ages have a resolution of one second.
 	cluster.runViewer(token)
 	older.receiveUntil(func() bool { return errors.Is(older.Err(), client.ErrSessionLimit) }, older.sendFlight)
 
 	ticket, _ := older.PeekTicket()
 	conn := openSocket(t, 0)
-	for _, relay := range state.Alternates[:2] {
-		request := forge.BuildResume(ticket, relay.ID, token)
+	for _, name := range []string{"relay-2", "relay-3"} {
+		request := forge.BuildResume(ticket, ids.DeriveRelayID(name), token)
 		waitUntil(t, func() error {
-			udpio.WriteDatagram(conn, udpio.Path{Remote: relay.Addresses[0]}, request.Datagram)
+			udpio.WriteDatagram(conn, udpio.Path{Remote: cluster.GetNode(name).Config.Relay.Listen.AddrPort}, request.Datagram)
 			conn.Flush()
 			datagrams, err := conn.ReadBatch(time.Now().Add(time.Second))
 			for _, datagram := range datagrams {
@@ -39,7 +40,7 @@ func TestEvictedSessionLearnsItsStatusAtEveryRelay(t *testing.T) {
 					return nil
 				}
 			}
-			return errors.Join(err, fmt.Errorf("relay %d has not answered the resume with session_limit", relay.ID))
+			return errors.Join(err, fmt.Errorf("%s has not answered the resume with session_limit", name))
 		})
 	}
 }
