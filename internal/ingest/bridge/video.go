@@ -53,6 +53,8 @@ type videoTranscoder struct {
 	gopByteCount int
 
 	lastDTS, lastInterval time.Duration
+	// isDecodable is false while ffmpeg may be discarding the frames that precede a format's first keyframe.
+	isDecodable atomic.Bool
 	// minOutputTime is the time.Duration before which frames are stale.
 	minOutputTime atomic.Int64
 
@@ -73,6 +75,7 @@ func newVideoTranscoder(
 	needsKeyframe := make([]bool, len(options.renditions))
 	v.processChain = processChain{ffmpegPath: options.ffmpegPath, onFailure: onFailure, onFrame: func(frame encodedFrame) {
 		v.backlog.removeFrames(frame.pts)
+		v.isDecodable.Store(true)
 		isDropped := &needsKeyframe[frame.renditionIndex]
 		*isDropped = frame.pts < time.Duration(v.minOutputTime.Load()) || *isDropped && !frame.isKeyframe
 		if !*isDropped {
@@ -84,15 +87,19 @@ func newVideoTranscoder(
 
 // addPacket takes now and the packet's times on the show's timeline.
 func (v *videoTranscoder) addPacket(ctx context.Context, now time.Duration, next packet) {
+	canStartDecoding := true
 	if next.stream.StreamType == astits.StreamTypeH264Video {
 		unit := v.inspector.InspectAccessUnit(next.data)
 		if unit.HasSPS && !unit.HasPicture {
 			return // The inspector adds the parameter sets to each IDR.
 		}
-		next.data = unit.Data
+		next.data, canStartDecoding = unit.Data, unit.IsIDR || unit.HasRecoveryPoint
 	}
 	v.recordTiming(next)
 	hasNewFormat := v.cachePacket(next)
+	if hasNewFormat || canStartDecoding {
+		v.isDecodable.Store(canStartDecoding)
+	}
 	delay := v.backlog.measureDelay(now)
 	canHandOver := v.gop != nil && delay < handoverDelay/2
 	switch {
@@ -118,7 +125,9 @@ func (v *videoTranscoder) addPacket(ctx context.Context, now time.Duration, next
 	} else if v.previous != nil && !v.previous.isInputClosed.Load() {
 		v.previous.writePacket(next)
 	}
-	v.backlog.addFrame(next.dts, max(now, next.dts))
+	if v.isDecodable.Load() {
+		v.backlog.addFrame(next.dts, max(now, next.dts))
+	}
 }
 
 func (v *videoTranscoder) recordTiming(next packet) {
@@ -163,8 +172,9 @@ func (v *videoTranscoder) needsNewBitrate(dts time.Duration) bool {
 	return currentKbps > targetKbps*maxSourceShare/targetSourceShare || targetKbps > minBitrateGain*currentKbps
 }
 
-// skipBacklog discards the frames that wait for ffmpeg, and selects a cheaper encoding.
+// skipBacklog discards the frames that wait for ffmpeg, and selects a cheaper encoding unless a burst explains them.
 func (v *videoTranscoder) skipBacklog(now time.Duration) {
+	hasBurst := v.backlog.hasBurst()
 	for _, running := range []*process{v.oldest, v.previous, v.current} {
 		if running != nil {
 			running.closeInput()
@@ -172,6 +182,9 @@ func (v *videoTranscoder) skipBacklog(now time.Duration) {
 		}
 	}
 	v.backlog.removeFrames(math.MaxInt64)
+	if hasBurst {
+		return
+	}
 	v.effortIndex, v.effortChangeTime = min(v.effortIndex+1, len(effortLevels)-1), now
 	v.options.onOverload(v.effortIndex)
 }
