@@ -8,6 +8,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/loadtest/browser"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // openPageWithoutCloseNotices returns a page whose clients see no close_notify. Its startClient returns an object with
@@ -84,4 +85,10 @@ func TestPublisherKeepsItsRenditionsAfterTheAnswer(t *testing.T) {
 	waitForValue(t, page, "listScales()", "1")
 	requireNoError(t, page.Run("startPublisher([8, 4, 2, 1].map((scale) => ({ rid: `r${scale}`, scaleResolutionDownBy: scale })))"))
 	waitForValue(t, page, "[listScales()?.at(0), listScales()?.at(-1)]", "8,1")
+	count, err := browser.Evaluate[int](page, "listScales().length")
+	requireNoError(t, err)
+	if count != 4 {
+		err = fmt.Errorf("%d renditions are sent, expected 4", count)
+	}
+	testtool.ExpectFailure(t, "Chromium encodes at most three renditions", err)
 }

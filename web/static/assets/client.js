@@ -4,6 +4,8 @@ import { SignaledConnection } from "./signaled-connection.js";
 /** Browsers cache statistics for 50 ms. */
 export const POLL_INTERVAL_MS = 60;
 const CONNECT_TIMEOUT_MS = 8000;
+/** A session that still has input this long after a network event does not need to be replaced. */
+const PREVIOUS_NETWORK_TIMEOUT_MS = 5000;
 const MIN_RETRY_DELAY_MS = 200;
 const MAX_RETRY_DELAY_MS = 2000;
 /** The repetitions of a DELETE cover the 8 s after which a new session counts toward the session limit. */
@@ -250,10 +252,13 @@ export class Client {
                     continue;
             }
             else if (silenceMs === 0) {
+                if (performance.now() - this.#restartTime > PREVIOUS_NETWORK_TIMEOUT_MS)
+                    connection.isOnPreviousNetwork = false;
                 if (!connection.isAskedToMove && !connection.isOnPreviousNetwork)
                     this.#endAttempt();
                 else if (!this.#attempt)
                     void this.#replaceConnection();
+                this.#setState("connected");
                 continue;
             }
             else if (Math.min(silenceMs, (performance.now() - this.#restartTime) / 2) < this.silenceTimeoutMs) {
