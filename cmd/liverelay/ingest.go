@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/liverelay/liverelay/internal/ingest/bridge"
+	"github.com/liverelay/liverelay/internal/node"
 )
 
 // coresPerShow leaves room for a 1080p host. See docs/ingest.md.
@@ -79,10 +80,22 @@ func (c ingestCommand) Run(signalContext context.Context) error {
 		stopServing()
 	})()
 	options.Logger.Info("ingest starts", "rtmp", c.RTMP, "rtmps", c.RTMPS, "srt", c.SRT, "max_shows", options.MaxShowCount)
-	return c.serveListeners(ctx, server)
+	return c.serveListeners(ctx, server, options.Logger)
 }
 
-func (c ingestCommand) serveListeners(ctx context.Context, server *bridge.Server) error {
+func (c ingestCommand) serveListeners(ctx context.Context, server *bridge.Server, logger *slog.Logger) error {
+	checkReadiness, tlsConfig := server.CheckReadiness, &tls.Config{}
+	if c.RTMPS != "" {
+		certificate, err := node.LoadIngestCertificate(c.TLSCertificateFile, c.TLSKeyFile, logger)
+		if err != nil {
+			return fmt.Errorf("--rtmps needs --tls-certificate-file and --tls-key-file: %w", err)
+		}
+		tlsConfig.GetCertificate = certificate.GetCertificate
+		checkReadiness = func() error { return cmp.Or(server.CheckReadiness(), certificate.CheckValidity()) }
+		prometheus.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "liverelay_ingest_certificate_expiry_timestamp_seconds", Help: "Expiry of the RTMPS certificate, in Unix time.",
+		}, certificate.GetExpiry))
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	serveTCP := func(flag, address string, serve func(net.Listener) error) {
 		if address == "" {
@@ -98,32 +111,20 @@ func (c ingestCommand) serveListeners(ctx context.Context, server *bridge.Server
 	}
 	serveTCP("--rtmp", c.RTMP, func(listener net.Listener) error { return server.ServeRTMP(ctx, listener) })
 	serveTCP("--rtmps", c.RTMPS, func(listener net.Listener) error {
-		if _, err := c.loadCertificate(nil); err != nil {
-			return err
-		}
-		return server.ServeRTMP(ctx, tls.NewListener(listener, &tls.Config{GetCertificate: c.loadCertificate}))
+		return server.ServeRTMP(ctx, tls.NewListener(listener, tlsConfig))
 	})
-	serveTCP("--admin", c.Admin, func(listener net.Listener) error { return serveIngestAdmin(ctx, listener, server) })
+	serveTCP("--admin", c.Admin, func(listener net.Listener) error { return serveIngestAdmin(ctx, listener, checkReadiness) })
 	if c.SRT != "" {
 		group.Go(func() error { return server.ServeSRT(ctx, c.SRT, c.SRTPassphrase) })
 	}
 	return group.Wait()
 }
 
-// loadCertificate reads the files for each connection, so a renewal needs no restart.
-func (c ingestCommand) loadCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-	certificate, err := tls.LoadX509KeyPair(c.TLSCertificateFile, c.TLSKeyFile)
-	if err != nil {
-		return nil, fmt.Errorf("--rtmps needs --tls-certificate-file and --tls-key-file: %w", err)
-	}
-	return &certificate, nil
-}
-
-func serveIngestAdmin(ctx context.Context, listener net.Listener, server *bridge.Server) error {
+func serveIngestAdmin(ctx context.Context, listener net.Listener, checkReadiness func() error) error {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.Handler())
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
-		if err := server.CheckReadiness(); err != nil {
+		if err := checkReadiness(); err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		}
 	})

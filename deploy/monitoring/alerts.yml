@@ -139,6 +139,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The HTTPS certificate of {{ $labels.instance }} has expired, or will within 14 days. Renew gateway.tls_certificate_file."
+      - alert: LiverelayIngestCertificateExpiring
+        expr: liverelay_ingest_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The RTMPS certificate of {{ $labels.instance }} has expired, or will within 14 days. Renew --tls-certificate-file."
       - alert: LiverelayCertificateExpiring
         expr: min by (region) (liverelay_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         for: 1h

@@ -5,54 +5,66 @@ import (
 	"crypto/x509"
 	"fmt"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/support/fileio"
 )
 
-// certificateChain is a gateway's HTTPS certificate.
+// certificateChain is a gateway's HTTPS certificate, or an ingest server's.
 type certificateChain struct {
 	tls.Certificate
 	// expiry is the earlier of those of the leaf and its issuer. Clients may not need the later
 	// certificates, such as a cross-signed root.
 	expiry time.Time
+	// settingName is that of the file, for errors.
+	settingName string
 }
 
+type certificateFiles struct{ chainPath, keyPath, chainSetting, keySetting string }
+
 func (c *Credentials) loadGatewayCertificate(gateway config.Gateway) error {
-	certificatePEM, err := fileio.ReadText(gateway.TLSCertificateFile)
-	if err != nil {
-		return fmt.Errorf("gateway.tls_certificate_file: %w", err)
+	files := certificateFiles{
+		gateway.TLSCertificateFile, gateway.TLSKeyFile, "gateway.tls_certificate_file", "gateway.tls_key_file",
 	}
-	keyPEM, err := fileio.ReadText(gateway.TLSKeyFile)
+	return files.loadChain(&c.gatewayCertificate)
+}
+
+func (f certificateFiles) loadChain(target *atomic.Pointer[certificateChain]) error {
+	certificatePEM, err := fileio.ReadText(f.chainPath)
 	if err != nil {
-		return fmt.Errorf("gateway.tls_key_file: %w", err)
+		return fmt.Errorf("%s: %w", f.chainSetting, err)
+	}
+	keyPEM, err := fileio.ReadText(f.keyPath)
+	if err != nil {
+		return fmt.Errorf("%s: %w", f.keySetting, err)
 	}
 	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
 	if err != nil {
-		return fmt.Errorf("gateway.tls_certificate_file and gateway.tls_key_file: %w", err)
+		return fmt.Errorf("%s and %s: %w", f.chainSetting, f.keySetting, err)
 	}
-	chain := &certificateChain{certificate, certificate.Leaf.NotAfter}
+	chain := &certificateChain{certificate, certificate.Leaf.NotAfter, f.chainSetting}
 	if len(certificate.Certificate) > 1 {
 		issuer, err := x509.ParseCertificate(certificate.Certificate[1])
 		if err != nil {
-			return fmt.Errorf("gateway.tls_certificate_file: certificate 2: %w", err)
+			return fmt.Errorf("%s: certificate 2: %w", f.chainSetting, err)
 		}
 		if issuer.NotAfter.Before(chain.expiry) {
 			chain.expiry = issuer.NotAfter
 		}
 	}
 	// A reload must not replace a certificate that works by one that does not.
-	now, current := time.Now(), c.gatewayCertificate.Load()
+	now, current := time.Now(), target.Load()
 	if err := chain.checkValidity(now); err != nil && current != nil && current.checkValidity(now) == nil {
 		return err
 	}
-	c.gatewayCertificate.Store(chain)
+	target.Store(chain)
 	return nil
 }
 
 func (c *certificateChain) checkValidity(now time.Time) error {
-	const subject = "gateway.tls_certificate_file: the certificate"
+	subject := c.settingName + ": the certificate"
 	switch {
 	case now.After(c.expiry):
 		return fmt.Errorf("%s or its issuer expired at %s", subject, c.expiry.Format(time.RFC3339))
