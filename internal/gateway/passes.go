@@ -30,6 +30,7 @@ func (g *gateway) handlePassRequest(writer http.ResponseWriter, request *http.Re
 	lifetime := min(g.PassLifetime, token.Expiry.Sub(now))
 	content := pass.Pass{
 		Show: show, Identity: token.Identity, IssueTime: now, Expiry: now.Add(lifetime), Address: address,
+		SigningKey: token.SigningKey,
 	}
 	sealed, secret := content.Seal(g.Keyring)
 	certificate, err := g.certificates.FindCertificate(g.Keyring, sealed, secret)

@@ -70,7 +70,7 @@ func TestPassHoldsTheTokenAndTheViewerAddress(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		content, secret, err := pass.Open(g.Keyring, document.Sealed, "demo", time.Now())
+		content, secret, err := pass.Open(g.Keyring, document.Sealed, "demo", time.Now(), g.Verifier.ListSigningKeys()...)
 		if err != nil || secret != control.Key(document.Secret) {
 			t.Fatalf("the pass does not open with the document's secret: %v", err)
 		}

@@ -73,7 +73,8 @@ func (s *Server) startPassJoin(now time.Time, owner *shard.Shard, check *peer.Ch
 func (s *Server) admitPassJoin(
 	now time.Time, owner *shard.Shard, check *peer.Check, join *signaling.PassJoin,
 ) (*session, pass.Result) {
-	opened, secret, err := pass.Open(s.options.Keyring, join.Pass[:], join.Show, s.group.GetWallTime())
+	opened, secret, err := pass.Open(s.options.Keyring, join.Pass[:], join.Show, s.group.GetWallTime(),
+		s.options.Tokens.ListSigningKeys()...)
 	if errors.Is(err, pass.ErrExpired) {
 		return nil, pass.ResultExpired
 	}

@@ -27,6 +27,8 @@ const maxQueuedStepsPerWorker = 256
 // Options configures a Server.
 type Options struct {
 	Keyring *auth.Keyring
+	// Tokens holds the signing keys whose passes are valid.
+	Tokens *auth.TokenVerifier
 	// MediaAddresses are the relay's ICE candidates.
 	MediaAddresses []netip.AddrPort
 	// WorkerCount is the number of goroutines for DTLS handshakes.
