@@ -14,3 +14,5 @@ keeps its reservations and the later one releases and retries, so they cannot bl
 **Cost.** If a node dies between reserving and writing, another content for that ID gets 503 for up to 12 hours. The same content succeeds.
 
 **Test.** `TestOneOfTwoConcurrentContentsIsStoredWhileAStoreIsDown`.
+
+**A wrong first version** dated reservations by the store's clock instead of their posts, so that of a removed cue could still block its ID. `TestReservationOfARemovedCueDoesNotBlockItsID` shows that.

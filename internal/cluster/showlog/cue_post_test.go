@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media/cue"
+	"github.com/liverelay/liverelay/internal/store/storetest"
 )
 
 func TestIDIsFreeAfterMaxLifetimeAlthoughStoresHoldItsOldCue(t *testing.T) {
@@ -33,6 +34,24 @@ func TestIDIsFreeAfterMaxLifetimeAlthoughStoresHoldItsOldCue(t *testing.T) {
 	statuses := []int{first, r.postCue(1, now, "sale", "25"), r.postCue(1, now, "sale", "19")}
 	if stored := r.listStoredData(); !slices.Equal(statuses, []int{204, 204, 409}) || stored["sale"] != "25" {
 		t.Errorf("statuses are %v with %v stored, expected 204, 204 and 409 with 25", statuses, stored)
+	}
+}
+
+func TestReservationOfARemovedCueDoesNotBlockItsID(t *testing.T) {
+	r, now := startRegion(t), time.Now()
+	first := r.postCue(0, now.Add(-cue.MaxLifetime-time.Minute), "sale", "19")
+	r.nodes[2].Stop()
+	for _, log := range r.logs[:2] {
+		storetest.WaitUntil(t, "the cue", func() bool { return log.GetEntryCount() > 0 })
+	}
+	for _, log := range r.logs {
+		if err := log.RemoveExpired(now); err != nil {
+			t.Fatal(err)
+		}
+	}
+	added, _ := cue.New(now, "sale", nil, time.Hour)
+	if _, err := r.logs[0].handleReserve(t.Context(), ReserveRequest{Show: "shop", Cue: added}); first != 204 || err != nil {
+		t.Errorf("the old post has status %d and the new reservation the error %v, expected 204 and none", first, err)
 	}
 }
 

@@ -67,7 +67,7 @@ func (l *Log) handleReserve(_ context.Context, request ReserveRequest) ([]cue.Cu
 		switch {
 		case other.isReleased && other.AttemptID == request.AttemptID:
 			return nil, errors.New("the reservation has been released")
-		case other.isReleased:
+		case other.isReleased, added.PostTime-other.Cue.PostTime >= cue.MaxLifetime.Milliseconds():
 		case other.Cue.ID == added.ID && !other.Cue.HasSameContent(added):
 			if cue.Compare(other.Cue, added) < 0 {
 				return nil, newContentionError(statusEarlierPostPending, added)
