@@ -13,10 +13,13 @@ const stateRetryDelay = stallTimeout / 2
 type stateReport struct {
 	state       control.ShowState
 	receiveTime time.Time
+	// hasLackedHost is set once an answer has said that the show had no host.
+	hasLackedHost bool
 }
 
 func (r *stateReport) recordState(now time.Time, state control.ShowState) {
 	r.state, r.receiveTime = state, now
+	r.hasLackedHost = r.hasLackedHost || state != control.ShowStateUnknown && state != control.ShowStateLive
 }
 
 // ShowState returns control.ShowStateUnknown while the viewer cannot tell, as during its own outage.
@@ -48,4 +51,7 @@ func (c *connection) recordShowState(now time.Time, state control.ShowState) {
 		c.checkTime = now.Add(stateRetryDelay)
 	}
 	e.stateReport.recordState(now, state)
+	if e.ShowState() == control.ShowStateEnded {
+		e.playout.RecordSuspension() // The last picture of a show is neither watched nor frozen.
+	}
 }

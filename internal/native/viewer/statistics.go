@@ -74,7 +74,9 @@ func (e *Engine) recordFrame(now time.Time, frame *media.Frame) {
 	}
 	e.statistics.FirstFrameTime = now.Sub(e.startTime)
 	if c := e.playingConnection(); c != nil {
-		c.setFirstFrameTime(e.statistics.FirstFrameTime)
+		if !e.stateReport.hasLackedHost { // A wait for the host says nothing about the relays.
+			c.setFirstFrameTime(e.statistics.FirstFrameTime)
+		}
 		e.session.advanceRefresh(now.Add(firstFrameTicketDelay))
 	}
 }
