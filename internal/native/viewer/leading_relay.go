@@ -84,7 +84,8 @@ func (d *leadDetector) recordRecovery(now time.Time) {
 func (d *leadDetector) canMove(now time.Time) bool {
 	e := d.engine
 	_, isHinted := e.playout.OverloadHint(now)
-	return e.current != nil && e.recovery == nil && !isHinted && now.Sub(d.frameTime) < stallTimeout
+	return e.current != nil && e.recovery == nil && !isHinted && !e.isOnSlowTCP() &&
+		now.Sub(d.frameTime) < stallTimeout
 }
 
 func (d *leadDetector) startRound(now time.Time) {

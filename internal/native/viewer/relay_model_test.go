@@ -61,7 +61,8 @@ type modelConnection struct {
 	inputTime, rewindTime time.Time
 	isClosed              bool
 	// freezeCount is the greatest reported total.
-	freezeCount uint32
+	freezeCount    uint32
+	firstFrameTime time.Duration
 }
 
 func (c *modelConnection) deriveKey(counter uint32) control.Key {
@@ -147,6 +148,7 @@ func (r *modelRelay) findConnection(matches func(*modelConnection) bool) *modelC
 func (r *modelRelay) pollSenders(now time.Time) (deadline time.Time) {
 	for _, c := range r.connections {
 		if c.sender != nil && !c.isClosed {
+			c.sender.SetTCP(c.writer.Path.TCP)
 			deadline = transport.PickEarlier(deadline, c.sender.Poll(now, c.writer))
 		}
 	}
@@ -290,6 +292,7 @@ func (r *modelRelay) handleRecords(now time.Time, c *modelConnection, datagram [
 		}
 	}
 	c.freezeCount = max(c.freezeCount, update.FreezeCount)
+	c.firstFrameTime = max(c.firstFrameTime, update.FirstFrameTime)
 	s.previousRelays = append(s.previousRelays, update.PreviousRelays...)
 	switch {
 	case update.Leave:

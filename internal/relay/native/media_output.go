@@ -68,6 +68,7 @@ func (c *connection) pollMedia(now time.Time) time.Time {
 		maxSize := max(computeUnfinishedSize(c.session.Feed().Stream)-int(writer.ByteCount), chunk.PacketOverhead)
 		defer c.path.budget.Grant(c.path.budget.ReduceTo(maxSize))
 	}
+	c.media.sender.SetTCP(writer.Path.TCP)
 	deadline := c.media.sender.Poll(now, writer)
 	c.session.HoldEndTime = c.media.sender.GetHoldEndTime()
 	if c.media.sender.NeedsPreciseTimers() {

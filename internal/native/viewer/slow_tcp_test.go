@@ -1,0 +1,67 @@
+package viewer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/link"
+)
+
+// startPlayingOnTCP plays for 5 s on a fast link. The link's queue is unlimited, so it loses nothing, like TCP.
+func startPlayingOnTCP(t *testing.T) *simulation {
+	s := newSimulation(t, cleanLink, 1)
+	s.dropDatagram = dropUDP
+	s.runFor(5 * time.Second)
+	return s
+}
+
+func (s *simulation) setDownlinkRate(kbps float64) {
+	s.pipe = link.NewPipe[route](s.Now(), link.Parameters{RTT: cleanRTT, DownKbps: kbps}, 1)
+}
+
+// Audio waits behind everything that is queued. A packet is overdue after a report interval, 2 RTT and 150 ms. From then on
+// the queue must shrink, until it holds less than a viewer's buffer.
+func TestSlowTCPLinkQueuesLittle(t *testing.T) {
+	const step, kbps = 100 * time.Millisecond, 300
+	const reactionTime, bufferSize = 550 * time.Millisecond, kbps * 800 / 8
+	for offset := range 4 {
+		s := startPlayingOnTCP(t)
+		s.runFor(time.Duration(offset) * 500 * time.Millisecond)
+		s.setDownlinkRate(kbps)
+		sender := s.getCurrentRelay().findConnection(func(*modelConnection) bool { return true }).sender
+		countMissingBytes := func() int {
+			return int(sender.GetStatistics().ByteCount - s.engine.GetStatistics().Playout.ByteCount)
+		}
+		lostSize := countMissingBytes() // The previous pipe held these.
+		s.runFor(reactionTime)
+		maxSize := countMissingBytes() - lostSize
+		for elapsed := reactionTime; elapsed < 20*time.Second; elapsed += step {
+			s.runFor(step)
+			size := countMissingBytes() - lostSize
+			if size > max(maxSize, bufferSize) || elapsed > 6*time.Second && size > bufferSize {
+				s.failf("offset %d: the queue holds %d bytes after %s, and held %d after %s", offset, size, elapsed, maxSize, reactionTime)
+			}
+		}
+	}
+}
+
+func TestGapOnTCPCausesAMoveOnlyOnAFastLink(t *testing.T) {
+	for kbps, expectedResumeCount := range map[float64]int{30_000: 1, 1000: 0} {
+		s := startPlayingOnTCP(t)
+		s.setDownlinkRate(kbps)
+		s.runFor(3 * time.Second)
+		relay := s.getCurrentRelay()
+		relay.isUnreachable = true
+		s.runFor(time.Second)
+		relay.isUnreachable = false
+		s.runFor(3 * time.Second)
+		if count := s.engine.GetStatistics().ResumeCount; count != expectedResumeCount {
+			s.failf("%d resumes at %.0f kbit/s, expected %d", count, kbps, expectedResumeCount)
+		}
+		s.getCurrentRelay().isUnreachable = true
+		s.runFor(3 * time.Second)
+		if count := s.engine.GetStatistics().ResumeCount; count != expectedResumeCount+1 {
+			s.failf("%d resumes after a crash at %.0f kbit/s, expected %d", count, kbps, expectedResumeCount+1)
+		}
+	}
+}

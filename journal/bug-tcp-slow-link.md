@@ -1,0 +1,23 @@
+# On TCP, a slow link lost sound and fell many seconds behind
+
+**Found by** a model that tested the viewer SDK. After the downlink fell to 300 kbit/s, TCP viewers showed pictures 6 to 13 s old, and lost
+up to 35% of their audio. A UDP viewer stayed within 2.2 s.
+
+**Cause.** A trace of the sender showed three. The estimate of the capacity halves with each sample, so it took 2 s to fall from 26 Mbit/s,
+and 220 kB were queued meanwhile; UDP would have dropped them. TCP releases packets in bursts after a retransmission, which kept the
+estimate too high. And the viewer took TCP's gaps of 600 ms for a dead relay, so it resumed elsewhere, where a new sender filled the same
+link.
+
+**Fix.** On TCP, the sender holds video while its oldest unreported packet is overdue, and after a backlog of 700 ms lowers the estimate to
+the rate of that backlog. A restart on the same connection does not rewind. A viewer on TCP whose frames have recently queued for 200 ms
+waits 2 s for a silent relay. Three viewers in each run, with the most silent audio and the oldest picture: before, 7% and 10.1 s; with the
+hold alone, 37% and 8.8 s, because of the resumes; with the viewer's wait too, 6% and 5.6 s; with all three, 1% and 2.3 s, then 0% and 2.5
+s.
+
+**Rejected.** `TCP_NOTSENT_LOWAT` was not tried: it does not limit what the kernel has already sent into a congestion window from the fast
+link. A longer timeout for every TCP viewer would stop the buffer from hiding a crash.
+
+**Cost.** On a TCP link that is already queueing, a relay crash is noticed after 2 s. What was sent before the first report, up to a
+keyframe and 0.5 s of the show, still delays the audio once. Released SDKs get only the sender's part.
+
+**Test.** `TestSlowTCPLinkQueuesLittle` and `TestGapOnTCPCausesAMoveOnlyOnAFastLink`.
