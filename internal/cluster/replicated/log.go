@@ -204,6 +204,7 @@ func (l *Log[K, E]) commitBatch(joined *batch[E]) (hasGrown bool, err error) {
 
 // selectNewEntries returns the entries that, once corrected, extend the set. It requires mutex.
 func (l *Log[K, E]) selectNewEntries(entries []E) (added []E) {
+	addedDigests := map[uint64]bool{} // Several nodes may have sent one entry to this batch.
 	for _, entry := range entries {
 		if l.schema.ReceiveEntry != nil {
 			entry = l.schema.ReceiveEntry(entry)
@@ -215,7 +216,11 @@ func (l *Log[K, E]) selectNewEntries(entries []E) (added []E) {
 				l.unpublishedKeys[entry.Key()] = struct{}{}
 			}
 		}
-		if isNew {
+		if !isNew {
+			continue
+		}
+		if digest := entry.ComputeDigest(); !addedDigests[digest] {
+			addedDigests[digest] = true
 			added = append(added, entry)
 		}
 	}

@@ -33,3 +33,11 @@ func TestPagesCoverALogThatGrowsDuringTheCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestCopiesOfAnEntryInOneBatchCountOnce(t *testing.T) {
+	list := openList(t, Options{})
+	requireNoError(t, list.AddEntries([]testEntry{{"token"}, {"token"}}))
+	if count := list.GetEntryCount(); count != 1 {
+		t.Errorf("entry count = %d, expected 1", count)
+	}
+}
