@@ -2,6 +2,7 @@
 
 import { type Connection, StatusError, isFinalError, sleep } from "./connection.js";
 import { SignaledConnection } from "./signaled-connection.js";
+import { type TokenOption, TokenSource } from "./token-source.js";
 
 /** Browsers cache statistics for 50 ms. */
 export const POLL_INTERVAL_MS = 60;
@@ -21,7 +22,7 @@ export interface ClientOptions {
   gateway: string;
   show: string;
   /** A session token, or a function that returns an unexpired one for each new session. */
-  token: string | (() => string | Promise<string>);
+  token: TokenOption;
   /** `error` says why the client has stopped, or why it is about to retry. */
   onStateChange?: (state: State, error?: Error) => void;
 }
@@ -36,6 +37,7 @@ export interface Statistics {
 }
 
 export abstract class Client<Options extends ClientOptions> {
+  readonly #tokens: TokenSource;
   #state: State = "idle";
   #lifetime = new AbortController();
   /** Set while a new connection is being made. */
@@ -55,7 +57,9 @@ export abstract class Client<Options extends ClientOptions> {
     protected readonly options: Options,
     private readonly protocol: "whip" | "whep",
     private readonly silenceTimeoutMs: number,
-  ) {}
+  ) {
+    this.#tokens = new TokenSource(options);
+  }
 
   /** Returns a connected session, or rejects. It closes the session if `signal` aborts first. */
   protected abstract openConnection(signal: AbortSignal): Promise<Connection>;
@@ -131,9 +135,8 @@ export abstract class Client<Options extends ClientOptions> {
     return new URL(`${gateway.replace(/\/+$/, "")}/v1/shows/${encodeURIComponent(show)}/${endpoint}`, location.href);
   }
 
-  protected async getToken(): Promise<string> {
-    const { token } = this.options;
-    return typeof token === "string" ? token : token();
+  protected getToken(): Promise<string> {
+    return this.#tokens.getToken();
   }
 
   /** Posts an offer, with `parameters` in the query, for a relay other than the previous one. */

@@ -1,6 +1,7 @@
 /** Connection supervision that the player and the publisher share. */
 import { type Connection } from "./connection.js";
 import { SignaledConnection } from "./signaled-connection.js";
+import { type TokenOption } from "./token-source.js";
 /** Browsers cache statistics for 50 ms. */
 export declare const POLL_INTERVAL_MS = 60;
 export type State = "idle" | "connecting" | "connected" | "recovering" | "stopped";
@@ -9,7 +10,7 @@ export interface ClientOptions {
     gateway: string;
     show: string;
     /** A session token, or a function that returns an unexpired one for each new session. */
-    token: string | (() => string | Promise<string>);
+    token: TokenOption;
     /** `error` says why the client has stopped, or why it is about to retry. */
     onStateChange?: (state: State, error?: Error) => void;
 }

@@ -1,6 +1,7 @@
 /** Connection supervision that the player and the publisher share. */
 import { StatusError, isFinalError, sleep } from "./connection.js";
 import { SignaledConnection } from "./signaled-connection.js";
+import { TokenSource } from "./token-source.js";
 /** Browsers cache statistics for 50 ms. */
 export const POLL_INTERVAL_MS = 60;
 const CONNECT_TIMEOUT_MS = 8000;
@@ -15,6 +16,7 @@ export class Client {
     options;
     protocol;
     silenceTimeoutMs;
+    #tokens;
     #state = "idle";
     #lifetime = new AbortController();
     /** Set while a new connection is being made. */
@@ -33,6 +35,7 @@ export class Client {
         this.options = options;
         this.protocol = protocol;
         this.silenceTimeoutMs = silenceTimeoutMs;
+        this.#tokens = new TokenSource(options);
     }
     /** Runs when `connection` replaces the current one, which is still open. */
     adoptConnection(_connection) { }
@@ -102,9 +105,8 @@ export class Client {
         const { gateway, show } = this.options;
         return new URL(`${gateway.replace(/\/+$/, "")}/v1/shows/${encodeURIComponent(show)}/${endpoint}`, location.href);
     }
-    async getToken() {
-        const { token } = this.options;
-        return typeof token === "string" ? token : token();
+    getToken() {
+        return this.#tokens.getToken();
     }
     /** Posts an offer, with `parameters` in the query, for a relay other than the previous one. */
     async negotiate(parameters = {}, headers = {}) {

@@ -1,0 +1,24 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/liverelay/liverelay/internal/access/auth"
+)
+
+func TestPlayerRetriesItsTokenFunction(t *testing.T) {
+	t.Parallel()
+	show := startMediaShow(t)
+	page := openPage(t, show.cluster.GetGatewayURL()+"/player/")
+	requireNoError(t, page.Run(fmt.Sprintf(`(async () => {
+		const { Player } = await import("/assets/player.js"), token = %q;
+		const failOnce = (result) => { let count = 0; return async () => (count++ === 0 ? result : token); };
+		const getTokenSlowly = () => new Promise((resolve) => setTimeout(resolve, 5500, token));
+		const failures = [new Promise(() => {}), "Bad Gateway", '{"error":"unavailable"}', ""];
+		window.players = [...failures.map(failOnce), getTokenSlowly].map((token) =>
+			new Player({ gateway: location.origin, show: %q, token, video: document.createElement("video") }));
+		for (const player of players) player.start();
+	})()`, signToken(t, show.cluster, show.name, auth.RoleViewer), show.name)))
+	waitForValue(t, page, "players.map(({ state }) => state)", "connected,connected,connected,connected,connected")
+}
