@@ -16,4 +16,5 @@ The admission's first time was considered as the ID. It is bound to one token, w
 
 **Cost.** A reconnection waits up to 150 ms for a dead origin, instead of 250 ms for its `DELETE`. The record grows by about 150 bytes. Earlier nodes drop the order, and the earlier rules then apply.
 
-**Tests.** `TestReconnectionIsNotALaterHost`, `TestTokenThatWasReplacedWhileSilentWaits`, `TestHostLearnsOfItsReplacementWithoutTheNotice` and `TestBrowserPublisherLearnsOfItsReplacementWithoutTheNotice`.
+**Tests.** `TestLatestHostPlaysOnceFaultsEnd` is seeded: 1,500 seeds pass, and 2 of the first 20 failed before. Also `TestReconnectionIsNotALaterHost`,
+`TestTokenThatWasReplacedWhileSilentWaits`, `TestHostLearnsOfItsReplacementWithoutTheNotice` and `TestBrowserPublisherLearnsOfItsReplacementWithoutTheNotice`.

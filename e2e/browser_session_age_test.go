@@ -1,0 +1,41 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/loadtest/browser"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
+	"github.com/liverelay/liverelay/internal/support/testtool"
+)
+
+func TestPlayerKeepsItsAgeWhenItReconnectsBeforeItsEviction(t *testing.T) {
+	t.Parallel()
+	cluster := startSDKCluster(t, func(node *localcluster.Node) { node.Config.Relay.MaxSessionsPerSubject = 1 })
+	token, err := cluster.Signer.SignToken(auth.Claims{Show: sdkShow, Role: auth.RoleViewer, Subject: "user"})
+	requireNoError(t, err)
+	page := openPage(t, cluster.GetGatewayURL()+"/player/")
+	requireNoError(t, page.Run(fmt.Sprintf(`(async () => {
+		const { Player } = await import("/assets/player.js");
+		window.player = new Player({ gateway: location.origin, show: %q, token: %q, video: document.createElement("video") });
+		player.start();
+	})()`, sdkShow, token)))
+	waitForValue(t, page, "player.state", "connected")
+	time.Sleep(time.Second) // Session ages have a resolution of one second.
+	newer := cluster.playAsSubject("user")
+	time.Sleep(time.Second)
+	requireNoError(t, page.Run("player.peerConnection.getStats = async () => new Map()")) // The session seems silent.
+	var violation error
+	waitUntil(t, func() error {
+		if len(newer.result) > 0 {
+			violation = fmt.Errorf("the newer device has stopped: %w", <-newer.result)
+		} else if state, _ := browser.Evaluate[string](page, "player.state"); state != "stopped" {
+			return errors.New("both devices play")
+		}
+		return nil
+	})
+	testtool.ExpectFailure(t, "a browser player that reconnects counts as the newest session", violation)
+}
