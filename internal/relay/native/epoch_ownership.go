@@ -36,6 +36,7 @@ type epochOwnership struct {
 	group    *shard.Group
 	members  cascade.Membership
 	registry epochRegistry
+	ended    endedEpochs
 }
 
 func newEpochOwnership(group *shard.Group, members cascade.Membership) *epochOwnership {

@@ -121,6 +121,7 @@ func (h *Handler) RunMaintenance(now time.Time) {
 	h.retryCancellations(now)
 	h.expireClosedConnections(now)
 	h.server.ownership.registry.expireRecords(now)
+	h.server.ownership.ended.repeatReports(now, h.server.ownership.sendReport)
 }
 
 // IsIdle implements shard.Handler.

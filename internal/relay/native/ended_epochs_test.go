@@ -1,0 +1,44 @@
+package native
+
+import (
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/cascade"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/ids"
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+// partitionedMembers loses every message, and counts the epoch reports.
+type partitionedMembers struct {
+	cascade.Membership
+	reportCount int
+}
+
+func (m *partitionedMembers) SendMessage(_ ids.RelayID, kind byte, _ []byte) {
+	if kind == membership.KindEpochReport {
+		m.reportCount++
+	}
+}
+
+func TestEpochIsReportedAfterItsConnectionHasClosed(t *testing.T) {
+	h := newHarness(t, 10)
+	members := &partitionedMembers{Membership: h.server.ownership.members}
+	h.server.ownership.members = members
+	v := h.joinViewer()
+	v.acceptFlight(v.send(v.buildResume(1)))
+	v.send(v.buildUpdate(control.Update{}))
+	v.send(v.buildUpdate(control.Update{Leave: true}))
+	for _, test := range []struct {
+		delay      time.Duration
+		isReported bool
+	}{{0, true}, {time.Minute, true}, {h.server.options.TicketLifetime, false}} {
+		h.advanceTime(test.delay)
+		members.reportCount = 0
+		h.advanceTime(maxReportInterval + time.Second)
+		if (members.reportCount > 0) != test.isReported {
+			t.Errorf("%d reports after a further %s, expected any = %t", members.reportCount, test.delay, test.isReported)
+		}
+	}
+}
