@@ -9,8 +9,9 @@ import (
 type keysCommand struct {
 	Directory auth.KeyDirectory `name:"dir" required:"" placeholder:"DIR" help:"The deployment's key directory."`
 
-	Generate keysGenerateCommand `cmd:"" help:"Create the missing keys of a deployment or a new region. Replaces no file."`
-	Rotate   keysRotateCommand   `cmd:"" help:"Apply one phase of a key rotation."`
+	Generate  keysGenerateCommand  `cmd:"" help:"Create the missing keys of a deployment or a new region. Replaces no file."`
+	Rotate    keysRotateCommand    `cmd:"" help:"Apply one phase of a key rotation."`
+	Reconcile keysReconcileCommand `cmd:"" help:"Make root.key match the region files, after a restore or a region's removal."`
 }
 
 type keysGenerateCommand struct {
@@ -47,8 +48,22 @@ func (c *keysRotateCommand) Run(keys *keysCommand) error {
 		fmt.Printf("Copy %s to every node of region %s, and wait until each reports liverelay_key_revision %d.\n",
 			path, keyring.GetRegion(), keyring.GetRevision())
 	}
+	fmt.Printf("%s has changed. Back it up with the region files.\n", keys.Directory.GetRootPath())
 	if c.Phase == auth.PhaseActivate {
 		fmt.Println("Then wait for relay.ticket_lifetime before the retire phase, so that no ticket depends on the old key.")
 	}
 	return nil
+}
+
+type keysReconcileCommand struct{}
+
+func (keysReconcileCommand) Run(keys *keysCommand) error {
+	regions, removedRegions, err := keys.Directory.ReconcileKeys()
+	for _, region := range regions {
+		fmt.Println(keys.Directory.GetRootPath(), "matches", keys.Directory.GetRegionPath(region))
+	}
+	for _, region := range removedRegions {
+		fmt.Printf("Removed region %s, which has no file. Rotations now leave it out.\n", region)
+	}
+	return err
 }

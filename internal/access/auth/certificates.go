@@ -14,7 +14,7 @@ import (
 
 const (
 	rootLifetime        = 30 * 365 * 24 * time.Hour
-	certificateLifetime = 2 * 365 * 24 * time.Hour // Renewed by the activate phase of a rotation.
+	certificateLifetime = 2 * 365 * 24 * time.Hour // Renewed by each phase of a rotation.
 	certificateBackdate = 30 * 24 * time.Hour      // Tolerates a verifier whose clock is behind.
 )
 

@@ -34,47 +34,68 @@ func (d KeyDirectory) GetAdminTokenPath() string { return filepath.Join(string(d
 
 // GenerateKeys creates the missing key files and returns their paths. It replaces no file.
 func (d KeyDirectory) GenerateKeys(regions []string) (createdPaths []string, err error) {
-	type keyFile struct {
-		paths  []string // The files are created only if none of them exists.
-		create func(path string) error
-	}
-	files := []keyFile{
-		{[]string{d.GetRootPath()}, d.createRootKeys},
-		{[]string{d.GetTokenKeyPath(), d.GetTokenPublicKeyPath()}, d.createTokenKeys},
-		{[]string{d.GetAdminTokenPath()}, func(path string) error {
-			return fileio.WriteAtomically(path, []byte(rand.Text()+"\n"), 0o600)
-		}},
-	}
 	for _, region := range regions {
 		if err := ValidateRegionName(region); err != nil {
 			return nil, err
 		}
-		files = append(files, keyFile{[]string{d.GetRegionPath(region)}, func(path string) error {
-			return d.createRegionKeys(path, region)
-		}})
 	}
 	if err := os.MkdirAll(string(d), 0o700); err != nil {
 		return nil, err
 	}
-	for _, file := range files {
-		if !areAllMissing(file.paths) {
+	if createdPaths, err = d.createRegions(regions); err != nil {
+		return createdPaths, err
+	}
+	for _, file := range []struct {
+		paths  []string // The first file is created only if none of them exists.
+		create func(path string) error
+	}{
+		{[]string{d.GetTokenKeyPath(), d.GetTokenPublicKeyPath()}, createTokenKey},
+		{[]string{d.GetTokenPublicKeyPath()}, d.createTokenPublicKey},
+		{[]string{d.GetAdminTokenPath()}, func(path string) error {
+			return fileio.WriteAtomically(path, []byte(rand.Text()+"\n"), 0o600)
+		}},
+	} {
+		if !areAllMissing(file.paths...) {
 			continue
 		}
 		if err := file.create(file.paths[0]); err != nil {
 			return createdPaths, err
 		}
-		createdPaths = append(createdPaths, file.paths...)
+		createdPaths = append(createdPaths, file.paths[0])
 	}
 	return createdPaths, nil
 }
 
-func areAllMissing(paths []string) bool {
+func areAllMissing(paths ...string) bool {
 	for _, path := range paths {
 		if _, err := os.Lstat(path); err == nil {
 			return false
 		}
 	}
 	return true
+}
+
+// createRegions creates the missing files of regions, and the root keys of a new deployment.
+func (d KeyDirectory) createRegions(regions []string) (createdPaths []string, err error) {
+	isNewDeployment := areAllMissing(d.GetRootPath())
+	if isNewDeployment {
+		if err := d.createRootKeys(d.GetRootPath()); err != nil {
+			return nil, err
+		}
+		createdPaths = append(createdPaths, d.GetRootPath())
+	}
+	for _, region := range regions {
+		if path := d.GetRegionPath(region); areAllMissing(path) {
+			if err := d.createRegionKeys(path, region); err != nil {
+				return createdPaths, err
+			}
+			createdPaths = append(createdPaths, path)
+		}
+	}
+	if isNewDeployment {
+		_, _, err = d.ReconcileKeys()
+	}
+	return createdPaths, err
 }
 
 func (d KeyDirectory) createRootKeys(path string) error {
@@ -88,20 +109,31 @@ func (d KeyDirectory) createRootKeys(path string) error {
 	return writeKeyFile(path, root)
 }
 
-func (d KeyDirectory) createTokenKeys(path string) error {
+func createTokenKey(path string) error {
 	signer, err := GenerateTokenSigner()
 	if err != nil {
 		return err
 	}
-	return signer.writeKeyFiles(path, d.GetTokenPublicKeyPath())
+	return signer.writePrivateKey(path)
 }
 
-func (d KeyDirectory) createRegionKeys(path, region string) error {
-	root, err := readKeyFile[RootKeys](d.GetRootPath(), kindRoot)
+func (d KeyDirectory) createTokenPublicKey(path string) error {
+	signer, err := LoadTokenSigner(d.GetTokenKeyPath())
 	if err != nil {
 		return err
 	}
-	keys, err := root.IssueRegionKeys(region)
+	return signer.writePublicKey(path)
+}
+
+func (d KeyDirectory) createRegionKeys(path, region string) error {
+	files, err := d.readKeyFiles()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(files.checkCompleteness(), files.checkConsistency()); err != nil {
+		return err
+	}
+	keys, err := files.root.IssueRegionKeys(region)
 	if err != nil {
 		return err
 	}
@@ -124,37 +156,36 @@ type RotationScope struct {
 	Root   bool   // Also the root key. Excludes Region.
 }
 
-// RotateKeys applies one phase and returns the region key files to distribute. All phases of one
-// rotation take the same scope. If the phase is out of order for any key, no file changes.
+// RotateKeys applies one phase and returns the region key files to distribute. All phases of one rotation take the
+// same scope. If the phase is out of order for any key, or a file is missing or out of date, no file changes.
 func (d KeyDirectory) RotateKeys(phase RotationPhase, scope RotationScope) (regionPaths []string, err error) {
 	if scope.Root && scope.Region != "" {
 		return nil, errors.New("a root key rotation applies to all regions and takes no region name")
 	}
-	root, err := readKeyFile[RootKeys](d.GetRootPath(), kindRoot)
+	files, err := d.readKeyFiles()
 	if err != nil {
 		return nil, err
 	}
-	regionPaths = []string{d.GetRegionPath(scope.Region)}
-	if scope.Region == "" {
-		regionPaths = d.listRegionPaths()
+	regions, err := files.selectRegions(scope)
+	if err := errors.Join(err, files.checkConsistency()); err != nil {
+		return nil, err
 	}
-	if err := root.applyPhase(phase, scope); err != nil {
+	if err := files.root.applyPhase(phase, scope); err != nil {
 		return nil, fmt.Errorf("%s: %w", d.GetRootPath(), err)
 	}
-	regionKeys := make([]*RegionKeys, len(regionPaths))
-	for index, path := range regionPaths {
-		if regionKeys[index], err = readKeyFile[RegionKeys](path, kindRegion); err != nil {
-			return nil, err
-		}
-		if err := regionKeys[index].applyPhase(phase, root); err != nil {
+	for _, keys := range regions {
+		path := d.GetRegionPath(keys.Region)
+		if err := keys.applyPhase(phase, scope, files.root); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
+		regionPaths = append(regionPaths, path)
 	}
-	if err := writeKeyFile(d.GetRootPath(), root); err != nil {
+	// The root keys come first, so that no region's file depends on a root key that an interruption has lost.
+	if err := files.writeRootKeys(); err != nil {
 		return nil, err
 	}
 	for index, path := range regionPaths {
-		if err := writeKeyFile(path, regionKeys[index]); err != nil {
+		if err := writeKeyFile(path, regions[index]); err != nil {
 			return nil, err
 		}
 	}

@@ -35,6 +35,9 @@ type RootKeys struct {
 	keyFileHeader
 	Root       rotatingKey[keyPair] `json:"root"`
 	NodeSecret rotatingKey[[]byte]  `json:"node_secret"`
+	// RegionRevisions has the revision of each region's file when this file was written. A region that was added
+	// later is absent, as are all regions if the writer did not know this member.
+	RegionRevisions map[string]int `json:"region_revisions,omitempty"`
 }
 
 // RegionKeys is the content of the key file that all nodes of one region share.
@@ -74,10 +77,14 @@ func (r *RootKeys) IssueRegionKeys(region string) (*RegionKeys, error) {
 func (r *RootKeys) updateRegionKeys(keys *RegionKeys) {
 	keys.Revision++
 	keys.NodeSecret = r.NodeSecret
-	keys.RootCertificates = nil
+	keys.RootCertificates = r.listCertificates()
+}
+
+func (r *RootKeys) listCertificates() (certificates [][]byte) {
 	for _, root := range r.Root.listAccepted() {
-		keys.RootCertificates = append(keys.RootCertificates, root.Certificate)
+		certificates = append(certificates, root.Certificate)
 	}
+	return certificates
 }
 
 func readKeyFile[T any](path, kind string) (*T, error) {

@@ -84,7 +84,8 @@ func (k *Keyring) Reload(path string) (changed bool, err error) {
 func (k *Keyring) setKeys(keys *RegionKeys) (changed bool, err error) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if current := k.snapshot.Load(); current != nil {
+	current := k.snapshot.Load()
+	if current != nil {
 		if reflect.DeepEqual(&current.source, keys) {
 			return false, nil
 		}
@@ -95,6 +96,12 @@ func (k *Keyring) setKeys(keys *RegionKeys) (changed bool, err error) {
 	snapshot, err := newKeySnapshot(keys)
 	if err != nil {
 		return false, err
+	}
+	// A file from an old backup, or one that was generated again, would cut the node off from the others.
+	if current != nil && keys.Revision <= current.source.Revision && !(areInteroperable(snapshot.nodeKeys, current.nodeKeys) &&
+		areInteroperable(keys.RegionSecret.listAccepted(), current.source.RegionSecret.listAccepted())) {
+		return false, fmt.Errorf("revision %d has other keys than revision %d, which is in use, and is not its successor",
+			keys.Revision, current.source.Revision)
 	}
 	k.snapshot.Store(snapshot)
 	for notify := range k.subscribers {

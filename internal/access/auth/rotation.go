@@ -1,9 +1,11 @@
 package auth
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // RotationPhase is one step of a key rotation. Nodes that are at most one phase apart accept each
@@ -33,6 +35,14 @@ func (k *rotatingKey[T]) listAccepted() []T {
 		}
 	}
 	return keys
+}
+
+// areInteroperable reports whether the holders of two lists of accepted keys accept each other's current key.
+func areInteroperable(first, second [][]byte) bool {
+	containsKey := func(keys [][]byte, key []byte) bool {
+		return slices.ContainsFunc(keys, func(other []byte) bool { return bytes.Equal(other, key) })
+	}
+	return len(first) > 0 && len(second) > 0 && containsKey(first, second[0]) && containsKey(second, first[0])
 }
 
 func (k *rotatingKey[T]) applyPhase(phase RotationPhase, generateKey func() (T, error)) error {
@@ -87,13 +97,19 @@ func (r *RootKeys) applyPhase(phase RotationPhase, scope RotationScope) error {
 	return r.NodeSecret.applyPhase(phase, generateSecret)
 }
 
-func (k *RegionKeys) applyPhase(phase RotationPhase, root *RootKeys) (err error) {
-	if err := k.RegionSecret.applyPhase(phase, generateSecret); err != nil {
-		return err
+func (k *RegionKeys) applyPhase(phase RotationPhase, scope RotationScope, root *RootKeys) (err error) {
+	// A region that was added during this rotation has a new secret already.
+	isNewRegion := scope.Region == "" && phase != PhaseStage && len(k.RegionSecret.listAccepted()) == 1
+	if !isNewRegion {
+		if err := k.RegionSecret.applyPhase(phase, generateSecret); err != nil {
+			return err
+		}
 	}
 	root.updateRegionKeys(k)
-	if phase == PhaseActivate {
-		k.Leaf, err = issueRegionCertificate(root.Root.Current, k.Region)
+	// Nodes of the previous phase accept the current root, and no node can load a file with an expired certificate.
+	if k.Leaf, err = issueRegionCertificate(root.Root.Current, k.Region); err != nil {
+		return err
 	}
+	_, err = newKeySnapshot(k)
 	return err
 }

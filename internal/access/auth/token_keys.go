@@ -42,21 +42,20 @@ func LoadTokenPublicKeys(path string) ([]crypto.PublicKey, error) {
 	return keys, nil
 }
 
-func (s *TokenSigner) writeKeyFiles(privatePath, publicPath string) error {
-	privateDER, err := x509.MarshalPKCS8PrivateKey(s.privateKey)
+func (s *TokenSigner) writePrivateKey(path string) error {
+	der, err := x509.MarshalPKCS8PrivateKey(s.privateKey)
 	if err != nil {
 		return err
 	}
-	publicDER, err := x509.MarshalPKIXPublicKey(s.GetPublicKey())
+	return fileio.WriteAtomically(path, pem.EncodeToMemory(&pem.Block{Type: pemPrivateKey, Bytes: der}), 0o600)
+}
+
+func (s *TokenSigner) writePublicKey(path string) error {
+	der, err := x509.MarshalPKIXPublicKey(s.GetPublicKey())
 	if err != nil {
 		return err
 	}
-	publicPEM := pem.EncodeToMemory(&pem.Block{Type: pemPublicKey, Bytes: publicDER})
-	privatePEM := pem.EncodeToMemory(&pem.Block{Type: pemPrivateKey, Bytes: privateDER})
-	if err := fileio.WriteAtomically(privatePath, privatePEM, 0o600); err != nil {
-		return err
-	}
-	return fileio.WriteAtomically(publicPath, publicPEM, 0o644)
+	return fileio.WriteAtomically(path, pem.EncodeToMemory(&pem.Block{Type: pemPublicKey, Bytes: der}), 0o644)
 }
 
 func readPEMBlocks(path, blockType string) ([][]byte, error) {
@@ -71,11 +70,22 @@ func readPEMBlocks(path, blockType string) ([][]byte, error) {
 		}
 		blocks = append(blocks, block.Bytes)
 	}
-	// pem.Decode skips a malformed block without an error.
-	if len(blocks) == 0 || len(blocks) != bytes.Count(text, []byte("-----BEGIN ")) {
+	if len(blocks) == 0 || HasMalformedPEM(text) {
 		return nil, fmt.Errorf("%s: missing or malformed PEM block of type %q", path, blockType)
 	}
 	return blocks, nil
+}
+
+// HasMalformedPEM reports whether text has a damaged or truncated block, which pem.Decode skips without an error.
+func HasMalformedPEM(text []byte) bool {
+	const beginLine = "-----BEGIN "
+	blockCount := 0
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		blockCount++
+	}
+	lastLine := text[bytes.LastIndexByte(text, '\n')+1:]
+	return blockCount != bytes.Count(text, []byte(beginLine)) ||
+		len(lastLine) > 0 && bytes.HasPrefix([]byte(beginLine), lastLine)
 }
 
 func getSigningMethod(publicKey crypto.PublicKey) (jwt.SigningMethod, error) {

@@ -1,0 +1,151 @@
+package auth
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+)
+
+const reconcileCommand = "`liverelay keys reconcile`"
+
+// deploymentKeys is the content of a KeyDirectory's root and region files. The root keys and the node secret are in
+// each of them, so one file from a backup, or a missing one, would give the regions different keys.
+type deploymentKeys struct {
+	directory KeyDirectory
+	root      *RootKeys
+	regions   []*RegionKeys
+}
+
+func (d KeyDirectory) readKeyFiles() (*deploymentKeys, error) {
+	root, err := readKeyFile[RootKeys](d.GetRootPath(), kindRoot)
+	if err != nil {
+		return nil, err
+	}
+	files := &deploymentKeys{directory: d, root: root}
+	for _, path := range d.listRegionPaths() {
+		keys, err := readKeyFile[RegionKeys](path, kindRegion)
+		if err != nil {
+			return nil, err
+		}
+		if expected := d.GetRegionPath(keys.Region); path != expected {
+			return nil, fmt.Errorf("%s has the keys of region %q, expected them only in %s", path, keys.Region, expected)
+		}
+		files.regions = append(files.regions, keys)
+	}
+	return files, nil
+}
+
+func (f *deploymentKeys) findRegion(name string) int {
+	return slices.IndexFunc(f.regions, func(keys *RegionKeys) bool { return keys.Region == name })
+}
+
+// listMissingRegions returns the regions that the root keys name and that have no file.
+func (f *deploymentKeys) listMissingRegions() []string {
+	names := slices.Sorted(maps.Keys(f.root.RegionRevisions))
+	return slices.DeleteFunc(names, func(name string) bool { return f.findRegion(name) >= 0 })
+}
+
+func (f *deploymentKeys) checkCompleteness() (err error) {
+	for _, region := range f.listMissingRegions() {
+		err = errors.Join(err, fmt.Errorf("%s is missing: copy it from a node of region %s, or run %s if that region has no nodes",
+			f.directory.GetRegionPath(region), region, reconcileCommand))
+	}
+	return err
+}
+
+func (f *deploymentKeys) checkConsistency() error {
+	const remedy = "restore the latest files, or copy each region's file from its nodes and run " + reconcileCommand
+	for _, keys := range f.regions {
+		path, rootPath := f.directory.GetRegionPath(keys.Region), f.directory.GetRootPath()
+		if expected := f.root.RegionRevisions[keys.Region]; keys.Revision < expected {
+			return fmt.Errorf("%s has revision %d, but %s has issued revision %d: %s", path, keys.Revision, rootPath, expected, remedy)
+		}
+		if !f.root.matchesRegion(keys) {
+			return fmt.Errorf("%s and %s are from different rotation phases or deployments: %s", rootPath, path, remedy)
+		}
+	}
+	return nil
+}
+
+func (r *RootKeys) matchesRegion(keys *RegionKeys) bool {
+	return reflect.DeepEqual(r.NodeSecret, keys.NodeSecret) &&
+		slices.EqualFunc(r.listCertificates(), keys.RootCertificates, bytes.Equal)
+}
+
+// selectRegions returns the regions of scope, or an error if a file of scope is missing.
+func (f *deploymentKeys) selectRegions(scope RotationScope) ([]*RegionKeys, error) {
+	if scope.Region != "" {
+		if index := f.findRegion(scope.Region); index >= 0 {
+			return f.regions[index : index+1], nil
+		}
+		return nil, fmt.Errorf("%s is missing", f.directory.GetRegionPath(scope.Region))
+	}
+	err := f.checkCompleteness()
+	if err == nil && len(f.regions) == 0 {
+		err = fmt.Errorf("%s has no region key file, expected that of every region", f.directory)
+	}
+	return f.regions, err
+}
+
+func (f *deploymentKeys) writeRootKeys() error {
+	if f.root.RegionRevisions == nil {
+		f.root.RegionRevisions = map[string]int{}
+	}
+	for _, keys := range f.regions {
+		f.root.RegionRevisions[keys.Region] = keys.Revision
+	}
+	return writeKeyFile(f.directory.GetRootPath(), f.root)
+}
+
+// ReconcileKeys gives the root file the node secret, the rotation phase and the list of regions that the region files
+// have. It changes no other file, and none if the region files disagree or need a root key that it lacks.
+func (d KeyDirectory) ReconcileKeys() (regions, removedRegions []string, err error) {
+	files, err := d.readKeyFiles()
+	if err != nil {
+		return nil, nil, err
+	}
+	for index, keys := range files.regions {
+		path := d.GetRegionPath(keys.Region)
+		if index == 0 && !files.root.adoptRegionKeys(keys) {
+			return nil, nil, fmt.Errorf("%s lacks a root key of %s: restore a backup that is later than the stage phase with --root",
+				d.GetRootPath(), path)
+		}
+		if !files.root.matchesRegion(keys) {
+			return nil, nil, fmt.Errorf("%s and %s are from different rotation phases or deployments: copy each region's file from its nodes",
+				d.GetRegionPath(regions[0]), path)
+		}
+		regions = append(regions, keys.Region)
+	}
+	removedRegions = files.listMissingRegions()
+	files.root.RegionRevisions = nil
+	if err := files.writeRootKeys(); err != nil {
+		return nil, nil, err
+	}
+	return regions, removedRegions, nil
+}
+
+// adoptRegionKeys is the inverse of updateRegionKeys. It returns false if r lacks a private key that will sign again.
+func (r *RootKeys) adoptRegionKeys(keys *RegionKeys) bool {
+	knownRoots, certificates := r.Root.listAccepted(), keys.RootCertificates
+	if len(certificates) == 0 {
+		return false
+	}
+	findRoot := func(certificate []byte) *keyPair {
+		for _, root := range knownRoots {
+			if bytes.Equal(root.Certificate, certificate) {
+				return &root
+			}
+		}
+		return &keyPair{Certificate: certificate}
+	}
+	r.NodeSecret, r.Root = keys.NodeSecret, rotatingKey[keyPair]{Current: *findRoot(certificates[0])}
+	if len(certificates) > 1 && keys.NodeSecret.Next != nil {
+		r.Root.Next = findRoot(certificates[1])
+	} else if len(certificates) > 1 {
+		r.Root.Previous = findRoot(certificates[1])
+	}
+	return r.Root.Current.PrivateKey != nil && (r.Root.Next == nil || r.Root.Next.PrivateKey != nil)
+}
