@@ -9,12 +9,16 @@ import (
 	"os/signal"
 	"runtime"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/liverelay/liverelay/internal/node/version"
 	"github.com/liverelay/liverelay/internal/support/periodic"
 )
+
+// errorOutputTimeout lets a failed node exit, and be restarted, while the reader of standard error is blocked.
+const errorOutputTimeout = 2 * time.Second
 
 // commandLine lists the commands. A Run method may take a context.Context, which ends at the
 // first SIGINT or SIGTERM.
@@ -48,7 +52,10 @@ func main() {
 		kong.ShortUsageOnError(),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindFor(newSignalContext()))
-	command.FatalIfErrorf(command.Run())
+	if err := command.Run(); err != nil {
+		time.AfterFunc(errorOutputTimeout, func() { os.Exit(1) })
+		command.FatalIfErrorf(err)
+	}
 }
 
 // newSignalContext returns a context that ends at the first signal. A second signal exits at once.

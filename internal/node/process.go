@@ -5,6 +5,8 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/support/logwriter"
@@ -17,20 +19,16 @@ func RunProcess(ctx context.Context, role config.Role, configPath string, exitOn
 	if err != nil {
 		return err
 	}
-	output := logwriter.Start(os.Stderr, func(lineCount int) {
-		slog.WarnContext(logwriter.WithoutFlush(ctx), "dropped log lines, because standard error is read too slowly",
-			"count", lineCount)
-	})
-	defer output.Close()
-	logger, err := newLogger(configuration.Log, output)
+	logger, closeLog, err := StartLogger(ctx, configuration.Log)
 	if err != nil {
 		return err
 	}
+	defer closeLog()
 	slog.SetDefault(logger.With("node", configuration.Node.Name))
 	if exitOnStdinClose {
 		go func() {
 			_, _ = io.Copy(io.Discard, os.Stdin)
-			output.Close()
+			closeLog()
 			os.Exit(1)
 		}()
 	}
@@ -41,15 +39,23 @@ func RunProcess(ctx context.Context, role config.Role, configPath string, exitOn
 	return Run(ctx, role, configuration, slog.Default())
 }
 
-func newLogger(settings config.Log, output *logwriter.Writer) (*slog.Logger, error) {
+// StartLogger returns a server's logger for standard error, whose reader can neither block nor end the process.
+// closeLog writes the buffered lines.
+func StartLogger(ctx context.Context, settings config.Log) (logger *slog.Logger, closeLog func(), err error) {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(settings.Level)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	// The runtime exits after EPIPE on standard error unless SIGPIPE is handled. Children would inherit signal.Ignore.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	output := logwriter.Start(os.Stderr, func(lineCount int) {
+		slog.WarnContext(logwriter.WithoutFlush(ctx), "dropped log lines, because standard error is read too slowly",
+			"count", lineCount)
+	})
 	options := &slog.HandlerOptions{Level: level}
 	var handler slog.Handler = slog.NewTextHandler(output, options)
 	if settings.Format == "json" {
 		handler = slog.NewJSONHandler(output, options)
 	}
-	return slog.New(logwriter.FlushingHandler{Handler: handler, Writer: output}), nil
+	return slog.New(logwriter.FlushingHandler{Handler: handler, Writer: output}), output.Close, nil
 }
