@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"os"
 	"os/exec"
 	"runtime"
 	"time"
@@ -21,6 +20,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/ingest/bridge"
 	"github.com/liverelay/liverelay/internal/node"
+	"github.com/liverelay/liverelay/internal/node/config"
 )
 
 // coresPerShow leaves room for a 1080p host. See docs/ingest.md.
@@ -62,13 +62,19 @@ func (c ingestCommand) Run(signalContext context.Context) error {
 	if err := bridge.CheckFFmpeg(signalContext, ffmpegPath); err != nil {
 		return fmt.Errorf("--ffmpeg: %w", err)
 	}
+	logger, closeLog, err := node.StartLogger(signalContext, config.New().Log)
+	if err != nil {
+		return err
+	}
+	defer closeLog()
+	slog.SetDefault(logger)
 	options := bridge.Options{
 		GatewayURL:   c.Gateway.String(),
 		FFmpegPath:   ffmpegPath,
 		MaxShowCount: cmp.Or(int(c.MaxShows), runtime.GOMAXPROCS(0)/coresPerShow, 1),
 		Renditions:   c.Renditions,
 		Registerer:   prometheus.DefaultRegisterer,
-		Logger:       slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		Logger:       logger,
 	}
 	server := bridge.NewServer(options)
 	ctx, stopServing := context.WithCancel(context.WithoutCancel(signalContext))
