@@ -12,7 +12,8 @@ import (
 const EnvironmentPrefix = "LIVERELAY_"
 
 // serviceLinkPattern matches the variables that Kubernetes defines for a Service such as liverelay-relay.
-var serviceLinkPattern = regexp.MustCompile(`_(SERVICE|PORT)(_|$)`)
+var serviceLinkPattern = regexp.MustCompile(
+	`^\w+_(SERVICE_HOST=|SERVICE_PORT(_\w+)?=|PORT=(tcp|udp|sctp)://|PORT_\d+_(TCP|UDP|SCTP)(_PROTO|_PORT|_ADDR)?=)`)
 
 // applyEnvironment applies LIVERELAY_<SECTION>_<KEY> and LIVERELAY_<SECTION> variables. A variable
 // that names no section, such as LIVERELAY_CONFIG, belongs to the command line and is skipped.
@@ -22,7 +23,7 @@ func (c *Config) applyEnvironment(environment []string) error {
 		path, hasPrefix := strings.CutPrefix(name, EnvironmentPrefix)
 		sectionName, key, hasKey := strings.Cut(strings.ToLower(path), "_")
 		field := findField(reflect.ValueOf(c), sectionName)
-		if !hasPrefix || !field.IsValid() || serviceLinkPattern.MatchString(name) {
+		if !hasPrefix || !field.IsValid() || serviceLinkPattern.MatchString(variable) {
 			continue
 		}
 		if hasKey {

@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"github.com/goccy/go-yaml"
+	"github.com/goccy/go-yaml/ast"
+	"github.com/goccy/go-yaml/parser"
 
 	"github.com/liverelay/liverelay/internal/support/fileio"
 )
@@ -53,7 +55,27 @@ func decodeYAML(text []byte, target any) error {
 	if document == nil { // Decoding an empty document would zero the defaults in target.
 		return nil
 	}
-	return yaml.UnmarshalWithOptions(text, target, yaml.Strict(), yaml.CustomUnmarshaler(decodeInteger))
+	return yaml.UnmarshalWithOptions(text, target, yaml.Strict(),
+		yaml.CustomUnmarshaler(decodeInteger), yaml.CustomUnmarshaler(decodeString))
+}
+
+// decodeString keeps the text of a scalar that looks like a number. The library reads 010 as "8" and 1.10 as "1.1".
+func decodeString(target *string, source []byte) error {
+	file, err := parser.ParseBytes(source, 0)
+	if err != nil || len(file.Docs) == 0 {
+		return err
+	}
+	node := file.Docs[0].Body
+	if tag, ok := node.(*ast.TagNode); ok && tag.Start.Value == "!!str" {
+		node = tag.Value
+	}
+	switch node.(type) {
+	case *ast.IntegerNode, *ast.FloatNode, *ast.BoolNode, *ast.InfinityNode, *ast.NanNode:
+		*target = node.GetToken().Value
+		return nil
+	default:
+		return yaml.Unmarshal(source, target)
+	}
 }
 
 // decodeInteger replaces the library's conversion, which reads 6.000 as 6 and 0600 as 384.

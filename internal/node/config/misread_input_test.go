@@ -1,0 +1,49 @@
+package config
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestStringsKeepTheirText(t *testing.T) {
+	for source, expected := range map[string]string{
+		"0123456": "0123456", "1.10": "1.10", "010 # comment": "010", "0x1F": "0x1F", "1_000": "1_000", "1e3": "1e3",
+		"+1": "+1", "True": "True", ".inf": ".inf", "123456789012345678901234567890": "123456789012345678901234567890",
+		"'010'": "010", `"a\tb # c"`: "a\tb # c", "https://a/#b # c": "https://a/#b", "'it''s: [x]'": "it's: [x]",
+		"": "", "''": "", "~": "", "!!str 010": "010", "&name 010": "010", "\n    010": "010",
+		">-\n    a\n    b": "a b", "|-\n    010": "010", "a\n    b": "a b", "2026-01-02": "2026-01-02", "---a": "---a",
+	} {
+		config := New()
+		if err := decodeYAML([]byte("tokens:\n  audience: "+source+"\n  issuer: x\n"), config); err != nil || config.Tokens.Audience != expected {
+			t.Errorf("%q: audience = %q, err = %v, expected %q", source, config.Tokens.Audience, err, expected)
+			continue
+		}
+		encoded, err := config.EncodeYAML()
+		checkEqual(t, err, nil)
+		decoded := New()
+		checkEqual(t, decodeYAML(encoded, decoded), nil)
+		checkEqual(t, decoded.Tokens, config.Tokens)
+	}
+	config := New()
+	checkEqual(t, decodeYAML([]byte("node: {name: &name 010, region: *name}\ngossip: {seeds: [01, a:1]}"), config), nil)
+	checkEqual(t, []string{config.Node.Name, config.Node.Region, config.Gossip.Seeds[0], config.Gossip.Seeds[1]},
+		[]string{"010", "010", "01", "a:1"})
+	for _, text := range []string{"tokens: {audience: [a, b]}", "tokens: {audience: {a: b}}"} {
+		if decodeYAML([]byte(text), New()) == nil {
+			t.Errorf("%q was accepted", text)
+		}
+	}
+}
+
+func TestOnlyKubernetesServiceVariablesAreSkipped(t *testing.T) {
+	for _, variable := range strings.Fields(`SERVICE_HOST=10.0.0.1 SERVICE_PORT=443 SERVICE_PORT_MEDIA_UDP=7800
+		PORT=udp://10.0.0.1:7800 PORT_7800_UDP=udp://10.0.0.1:7800 PORT_443_TCP_PROTO=tcp PORT_443_TCP_PORT=443
+		PORT_443_TCP_ADDR=10.0.0.1 ADMIN_PORT=tcp://10.0.0.1:7812`) {
+		checkEqual(t, New().applyEnvironment([]string{"LIVERELAY_RELAY_" + variable}), nil)
+	}
+	for _, variable := range strings.Fields("LISTEN_PORT=443 PORT=443 SERVICE=a SERVICE_NAME=a PORT_RANGE=1-2") {
+		if New().applyEnvironment([]string{"LIVERELAY_RELAY_" + variable}) == nil {
+			t.Errorf("LIVERELAY_RELAY_%s was accepted", variable)
+		}
+	}
+}
