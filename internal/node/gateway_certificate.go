@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/support/fileio"
 )
@@ -36,6 +37,9 @@ func (f certificateFiles) loadChain(target *atomic.Pointer[certificateChain]) er
 	if err != nil {
 		return fmt.Errorf("%s: %w", f.chainSetting, err)
 	}
+	if auth.HasMalformedPEM(certificatePEM) {
+		return fmt.Errorf("%s: %s has a truncated or malformed PEM block", f.chainSetting, f.chainPath)
+	}
 	keyPEM, err := fileio.ReadText(f.keyPath)
 	if err != nil {
 		return fmt.Errorf("%s: %w", f.keySetting, err)
@@ -59,8 +63,20 @@ func (f certificateFiles) loadChain(target *atomic.Pointer[certificateChain]) er
 	if err := chain.checkValidity(now); err != nil && current != nil && current.checkValidity(now) == nil {
 		return err
 	}
+	if current != nil && current.checkValidity(now) == nil && chain.lacksIntermediateOf(current) {
+		return fmt.Errorf("%s: %s has only the leaf, expected the certificate of its issuer too", f.chainSetting, f.chainPath)
+	}
 	target.Store(chain)
 	return nil
+}
+
+// lacksIntermediateOf reports whether c is a lone leaf whose issuer is the intermediate certificate of previous.
+func (c *certificateChain) lacksIntermediateOf(previous *certificateChain) bool {
+	if len(c.Certificate.Certificate) > 1 || len(previous.Certificate.Certificate) < 2 {
+		return false
+	}
+	issuer, err := x509.ParseCertificate(previous.Certificate.Certificate[1])
+	return err == nil && issuer.CheckSignatureFrom(issuer) != nil && c.Leaf.CheckSignatureFrom(issuer) == nil
 }
 
 func (c *certificateChain) checkValidity(now time.Time) error {

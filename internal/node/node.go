@@ -148,6 +148,9 @@ func (n *node) checkReadiness() error {
 	if n.isDraining.Load() {
 		return errors.New("draining")
 	}
+	if expiry := n.Keyring.GetCertificate().Leaf.NotAfter; time.Now().After(expiry) {
+		return fmt.Errorf("the certificate in node.key_file expired at %s: rotate the keys", expiry.Format(time.RFC3339))
+	}
 	if err := n.checkAccessData(); err != nil {
 		return err
 	}
