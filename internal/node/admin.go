@@ -17,6 +17,7 @@ func (n *node) getAdminRouter() admin.Router {
 func (n *node) registerAdminHandlers() {
 	admin.RegisterMonitoring(n.adminMux, n.metrics, n.checkReadiness)
 	n.registerIndirectProbe()
+	admin.RegisterKeyFingerprints(n.rpcMux, n.Keyring)
 	if n.config.Admin.Pprof {
 		admin.RegisterProfiles(n.adminMux)
 	}

@@ -78,10 +78,13 @@ func (l *checklist) checkScope(key string, ip netip.Addr) error {
 
 func (l *checklist) checkOwnRPCAddress(ctx context.Context, address string) error {
 	status, err := admin.FetchNodeStatus(ctx, l.rpcClient, address)
-	if err == nil && status.Name != l.config.Node.Name {
+	if err != nil {
+		return err
+	}
+	if status.Name != l.config.Node.Name {
 		return fmt.Errorf("answered by node %s, expected %s", status.Name, l.config.Node.Name)
 	}
-	return err
+	return l.checkKeys(ctx, address)
 }
 
 func (l *checklist) checkOwnUDPAddress(ctx context.Context, address string) error {

@@ -2,20 +2,21 @@ package doctor
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/native/probe"
 	"github.com/liverelay/liverelay/internal/node/admin"
 	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/store/quorum"
 )
 
 const maxClockOffset = 2 * time.Second
 
 func (l *checklist) addPeerChecks() {
-	l.addAddressChecks("store.addresses", l.checkTLSHandshake, l.config.Store.Addresses...)
+	l.addAddressChecks("store.addresses", l.checkReplica, l.config.Store.Addresses...)
 	l.addAddressChecks("store.rpc_addresses", l.newStatusCheck(config.RoleStore, l.config.Node.Region), l.config.Store.RPCAddresses...)
 	for _, region := range l.config.Regions {
 		if region.Name != l.config.Node.Region {
@@ -34,12 +35,17 @@ func (l *checklist) addPeerChecks() {
 	}
 }
 
-func (l *checklist) checkTLSHandshake(ctx context.Context, address string) error {
-	conn, err := (&tls.Dialer{Config: l.keyring.GetClientTLSConfig()}).DialContext(ctx, "tcp", address)
-	if err == nil {
-		conn.Close()
+func (l *checklist) checkReplica(ctx context.Context, address string) error {
+	return quorum.ProbeReplica(ctx, address, slices.Index(l.config.Store.Addresses, address), l.keyring.GetClientTLSConfig())
+}
+
+// checkKeys covers the secrets of gossip, tickets and relay links, which a TLS handshake does not use.
+func (l *checklist) checkKeys(ctx context.Context, address string) error {
+	fingerprints, err := admin.FetchKeyFingerprints(ctx, l.rpcClient, address)
+	if err != nil || fingerprints == nil {
+		return err
 	}
-	return err
+	return l.keyring.CompareSecrets(*fingerprints)
 }
 
 func (l *checklist) newStatusCheck(role config.Role, region string) func(context.Context, string) error {
@@ -47,6 +53,9 @@ func (l *checklist) newStatusCheck(role config.Role, region string) func(context
 		startTime := time.Now()
 		status, err := admin.FetchNodeStatus(ctx, l.rpcClient, address)
 		clockOffset := max(startTime.Sub(status.Time), time.Until(status.Time))
+		if err == nil {
+			err = l.checkKeys(ctx, address)
+		}
 		switch {
 		case err != nil:
 			return err

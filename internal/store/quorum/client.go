@@ -56,7 +56,10 @@ func NewClient(options ClientOptions) *Client {
 			Queue:     link.NewSendQueue(),
 			OnDialed:  func(isConnected bool) { c.setConnected(replicaIndex, isConnected) },
 			HandleMessage: func(message []byte) (err error) {
-				c.updateQuorum(func(now time.Time) { err = c.quorum.HandleResults(now, replicaIndex, message) })
+				c.updateQuorum(func(now time.Time) {
+					err = c.quorum.HandleResults(now, replicaIndex, message)
+					c.isConnected[replicaIndex] = err == nil
+				})
 				return err
 			},
 		}
@@ -114,7 +117,11 @@ func (c *Client) handleWakeUp(now time.Time) {
 
 func (c *Client) setConnected(replicaIndex int, isConnected bool) {
 	c.updateQuorum(func(now time.Time) {
-		c.isConnected[replicaIndex] = isConnected
+		// The address may be that of another replica, so the connection counts only after an answer.
+		c.isConnected[replicaIndex] = false
+		if isConnected {
+			c.links[replicaIndex].Queue.EnqueueMessage(encodeIndexRequest())
+		}
 		c.quorum.SetReachable(now, replicaIndex, isConnected)
 	})
 }
