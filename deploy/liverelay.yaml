@@ -31,7 +31,7 @@ gateway:
   tls_key_file: tls.key
 
 relay:
-  advertise: ["203.0.113.1:7800"] # Per host: its public address. An IPv6 address may follow.
+  advertise: ["203.0.113.1"] # Per host: its public address, by default with the port of relay.listen. An IPv6 address may follow.
   capacity: 6000 # Viewers. At 2 Mbit/s each, this needs a 12 Gbit/s link plus headroom.
 
 store:
