@@ -38,6 +38,7 @@ type fleetViewer struct {
 	// loweredTime is when the latest frame below the top rendition appeared.
 	loweredTime time.Duration
 	relay       *fleetRelay
+	answers     answerTracker
 }
 
 func isViewerAddress(address netip.AddrPort) bool { return address.Addr().As4()[0] == 10 }
@@ -114,6 +115,7 @@ func (v *fleetViewer) recordEvent(event viewer.Event) {
 		v.logger.Info(string(event.Kind), "viewer", v.index, "request", event.Request, "relay", event.Path.Remote,
 			"tcp", event.Path.TCP, "status", event.Status, "cause", event.Cause)
 	}
+	v.answers.recordEvent(event)
 	switch event.Kind {
 	case viewer.EventAttemptStarted:
 		v.attemptCounts[event.Request]++
@@ -127,6 +129,7 @@ func (v *fleetViewer) hasLeft() bool { return v.result != nil }
 func (v *fleetViewer) leave() {
 	if !v.hasLeft() {
 		v.device.Advance(v.Now())
+		v.answers.finishAttempts(v.Now())
 		v.engine.Leave(v.Now(), &v.viewerOutbox)
 		v.result = new(v.scorer.Finish(sinceUnixEpoch(v.Now())))
 		v.runStep(v.Now())

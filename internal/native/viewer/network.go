@@ -14,6 +14,8 @@ const (
 	// After longOutage without an answer, requests repeat every longOutageInterval to save battery.
 	longOutage         = 5 * time.Minute
 	longOutageInterval = 2 * time.Second
+	// An RTT from queuedRTT is mostly a queue, which more frequent requests would only lengthen.
+	queuedRTT = 400 * time.Millisecond
 	// udpProbeInterval is how often a viewer on TCP tests UDP, after a first test at firstUDPProbeDelay.
 	udpProbeInterval   = 10 * time.Second
 	firstUDPProbeDelay = time.Second
@@ -87,10 +89,15 @@ func (n *network) answerTimeout(lowest, highest time.Duration) time.Duration {
 	return min(max(n.rtt()*5/4, lowest), highest)
 }
 
-// stretchInterval returns interval, or longOutageInterval during a long outage.
+// stretchInterval returns interval, but at least longOutageInterval during a long outage, and a round trip on a link
+// whose requests are queued.
 func (n *network) stretchInterval(now time.Time, interval time.Duration) time.Duration {
-	if now.Sub(n.activityTime) > longOutage {
+	switch {
+	case now.Sub(n.activityTime) > longOutage:
 		return max(interval, longOutageInterval)
+	case n.isRTTCurrent && n.measuredRTT >= queuedRTT:
+		return max(interval, min(n.measuredRTT, longOutageInterval))
+	default:
+		return interval
 	}
-	return interval
 }

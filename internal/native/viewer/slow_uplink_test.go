@@ -37,3 +37,17 @@ func TestSlowUplinkAllowanceDoesNotHideADeadRelay(t *testing.T) {
 	s.runFor(time.Second)
 	s.requirePlaying(1, 1)
 }
+
+// With these seeds, the hedges of the join fill the uplink's long queue, and a recovery begins behind them.
+func TestRequestsDoNotKeepASlowUplinkFull(t *testing.T) {
+	for _, seed := range []uint64{21, 145} {
+		s := newSimulation(t, link.Parameters{
+			RTT: 60 * time.Millisecond, DownKbps: 8000, UpKbps: 24, LossPercent: 3, BufferBytes: 200_000,
+		}, seed)
+		s.runFor(15 * time.Second)
+		s.frames = s.frames[len(s.frames)-1:]
+		s.runFor(15 * time.Second)
+		s.requirePlaying(1, 0)
+		s.requireSeamless()
+	}
+}

@@ -16,6 +16,9 @@ const (
 	// The uplink is what all viewers share. It is the cause if this share of them is congested on proven paths, which
 	// slow cells are not.
 	fullUplinkShare = 0.4
+	// A link that fills gradually lets the proofs expire. Expired ones count once gradualCongestedShare of all viewers
+	// is congested, which crowded cells do not cause beside viewers on Wi-Fi.
+	gradualCongestedShare = 0.85
 	// If the host drops minDropShare of its sends, it is the cause from congestedShareWithDrops, on any paths.
 	minDropShare            = 0.01
 	congestedShareWithDrops = 0.2
@@ -44,6 +47,8 @@ type pathHistory struct {
 // pathCensus counts the settled viewers by the state of their paths.
 type pathCensus struct {
 	count, congestedCount, provenCongestedCount, lossyCount int
+	// onceProvenCongestedCount includes the paths whose proofs have expired.
+	onceProvenCongestedCount int
 	// addressBits has one bit for the hash of each congested viewer's IP address.
 	addressBits uint64
 	// delivery also covers the unsettled viewers.
@@ -80,12 +85,16 @@ func (c *pathCensus) addViewer(now time.Time, viewer *Viewer, hasTopRendition bo
 	if now.Before(history.proofExpiry) {
 		c.provenCongestedCount++
 	}
+	if !history.proofExpiry.IsZero() {
+		c.onceProvenCongestedCount++
+	}
 }
 
 func (c *pathCensus) add(other pathCensus) {
 	c.count += other.count
 	c.congestedCount += other.congestedCount
 	c.provenCongestedCount += other.provenCongestedCount
+	c.onceProvenCongestedCount += other.onceProvenCongestedCount
 	c.lossyCount += other.lossyCount
 	c.addressBits |= other.addressBits
 	c.delivery.add(other.delivery)
@@ -98,6 +107,8 @@ func (c *pathCensus) indicatesFullUplink(dropShare float64, wasFull bool) bool {
 		count, minShare = c.congestedCount, congestedShareWithDrops
 	} else if wasFull {
 		count = c.congestedCount
+	} else if c.hasShare(c.congestedCount, gradualCongestedShare) {
+		count = c.onceProvenCongestedCount
 	}
 	isOverflowing := c.delivery.hasLossShareAbove(overflowLossShare) && c.hasShare(c.lossyCount, fullUplinkShare) &&
 		c.hasShare(c.provenCongestedCount, congestedShareWithLoss)

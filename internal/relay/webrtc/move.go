@@ -32,6 +32,20 @@ func (s *session) RequestMove(now time.Time, _ shard.Move) bool {
 	return true
 }
 
+// finishDueMove closes a session at its moveDeadline. If its targets have filled meanwhile, it keeps playing here.
+func (s *session) finishDueMove(now time.Time) (isClosed bool) {
+	if s.moveDeadline.IsZero() || now.Before(s.moveDeadline) {
+		return false
+	}
+	if s.HasMoveTarget() {
+		s.Close(now, control.StatusRedirect)
+		return true
+	}
+	s.transport.SetCSRC(0)
+	s.moveDeadline = time.Time{}
+	return false
+}
+
 // hasLiveKeyframe reports whether a viewer who starts now needs no catching up, whichever active rendition it gets.
 func hasLiveKeyframe(now time.Time, stream *media.Stream) bool {
 	for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {

@@ -170,8 +170,7 @@ func (s *session) Poll(now time.Time) time.Time {
 		s.Close(now, control.StatusRetryAfter)
 		return time.Time{}
 	}
-	if !s.moveDeadline.IsZero() && !now.Before(s.moveDeadline) {
-		s.Close(now, control.StatusRedirect)
+	if isClosed := s.finishDueMove(now); isClosed {
 		return time.Time{}
 	}
 	deadline := s.transport.Poll(now, s.Shard().Conn())
