@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 type keysCommand struct {
@@ -50,7 +51,8 @@ func (c *keysRotateCommand) Run(keys *keysCommand) error {
 	}
 	fmt.Printf("%s has changed. Back it up with the region files.\n", keys.Directory.GetRootPath())
 	if c.Phase == auth.PhaseActivate {
-		fmt.Println("Then wait for relay.ticket_lifetime before the retire phase, so that no ticket depends on the old key.")
+		fmt.Printf("Then wait for %.0f minutes before the retire phase, or for relay.ticket_lifetime if that is longer, "+
+			"so that no ticket and no host's admission depends on the old key.\n", signaling.AdmissionLifetime.Minutes())
 	}
 	return nil
 }
