@@ -50,6 +50,8 @@ export abstract class Client<Options extends ClientOptions> {
   #closedConnection?: Connection;
   /** The latest session that connected or timed out. The next offer avoids its relay. */
   protected previousSession = "";
+  /** The sessions that have failed before previousSession, latest first. A gateway ranks a host's origins in a fixed order. */
+  #earlierFailures: string[] = [];
   protected connection?: Connection;
 
   /** An idle relay sends a keepalive every 100 ms, so `silenceTimeoutMs` without input means a fault. */
@@ -147,6 +149,7 @@ export abstract class Client<Options extends ClientOptions> {
     const url = this.buildShowUrl(this.protocol);
     url.search = String(new URLSearchParams(parameters));
     if (this.previousSession) url.searchParams.set("avoid", this.previousSession);
+    if (this.protocol === "whip") for (const name of this.#earlierFailures) url.searchParams.append("avoid", name);
     const connection = this.#unusedConnection ?? new SignaledConnection();
     this.#unusedConnection = undefined;
     try {
@@ -176,6 +179,7 @@ export abstract class Client<Options extends ClientOptions> {
         const checkIce = () => {
           if (!connection.isWaitingForIce) return;
           this.#iceTimeoutCount++;
+          if (this.previousSession) this.#earlierFailures = [this.previousSession, ...this.#earlierFailures.slice(0, 1)];
           this.previousSession = connection.name;
           fail();
         };
@@ -260,6 +264,7 @@ export abstract class Client<Options extends ClientOptions> {
     this.#attempt?.abort();
     this.#attempt = undefined;
     this.#iceTimeoutCount = 0;
+    this.#earlierFailures = [];
     this.#setState("connected");
   }
 

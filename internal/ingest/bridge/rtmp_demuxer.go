@@ -18,9 +18,9 @@ const (
 	// maxSkippedCount is the number of a track's unusable messages in a row at which its codec counts as unsupported.
 	maxSkippedCount = 50
 	// typeAggregate is a message that consists of FLV tags, each with its size behind it.
-	typeAggregate    message.Type = 22
-	flvTagHeaderSize              = 11
-	flvTagSizeSize                = 4
+	typeAggregate    = message.Type(22)
+	flvTagHeaderSize = 11
+	flvTagSizeSize   = 4
 )
 
 var (

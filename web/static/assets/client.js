@@ -29,6 +29,8 @@ export class Client {
     #closedConnection;
     /** The latest session that connected or timed out. The next offer avoids its relay. */
     previousSession = "";
+    /** The sessions that have failed before previousSession, latest first. A gateway ranks a host's origins in a fixed order. */
+    #earlierFailures = [];
     connection;
     /** An idle relay sends a keepalive every 100 ms, so `silenceTimeoutMs` without input means a fault. */
     constructor(options, protocol, silenceTimeoutMs) {
@@ -114,6 +116,9 @@ export class Client {
         url.search = String(new URLSearchParams(parameters));
         if (this.previousSession)
             url.searchParams.set("avoid", this.previousSession);
+        if (this.protocol === "whip")
+            for (const name of this.#earlierFailures)
+                url.searchParams.append("avoid", name);
         const connection = this.#unusedConnection ?? new SignaledConnection();
         this.#unusedConnection = undefined;
         try {
@@ -149,6 +154,8 @@ export class Client {
                     if (!connection.isWaitingForIce)
                         return;
                     this.#iceTimeoutCount++;
+                    if (this.previousSession)
+                        this.#earlierFailures = [this.previousSession, ...this.#earlierFailures.slice(0, 1)];
                     this.previousSession = connection.name;
                     fail();
                 };
@@ -235,6 +242,7 @@ export class Client {
         this.#attempt?.abort();
         this.#attempt = undefined;
         this.#iceTimeoutCount = 0;
+        this.#earlierFailures = [];
         this.#setState("connected");
     }
     async #monitorConnection() {
