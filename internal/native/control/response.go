@@ -80,6 +80,8 @@ type Response struct {
 	// Activity and NewestVideoTime are set in the answer to a probe. The latter is a capture time, or 0 if unknown.
 	Activity        ShowActivity
 	NewestVideoTime time.Duration
+	// IsUDPLate is set in the answer to a probe over TCP, if it may have overtaken requests that wait in the UDP socket.
+	IsUDPLate bool
 	// ShowState and WallTime are set in the answer to a check. WallTime is truncated to milliseconds.
 	ShowState ShowState
 	WallTime  time.Time
@@ -104,11 +106,13 @@ func (r *Response) EncodeInto(buffer []byte, key *Key) []byte {
 	for _, alternate := range alternates {
 		body = appendAddresses(binary.BigEndian.AppendUint64(body, uint64(alternate.ID)), alternate.Addresses)
 	}
-	if r.NewestVideoTime != 0 || !r.WallTime.IsZero() {
+	if r.NewestVideoTime != 0 || !r.WallTime.IsZero() || r.IsUDPLate {
 		body = append(body, byte(r.Activity), byte(r.ShowState))
 		body = binary.BigEndian.AppendUint64(body, uint64(r.NewestVideoTime))
 		if !r.WallTime.IsZero() {
 			body = binary.BigEndian.AppendUint64(body, uint64(r.WallTime.UnixMilli()))
+		} else if r.IsUDPLate {
+			body = append(body, 1)
 		}
 	} else if r.ShowState != ShowStateUnknown {
 		body = append(body, byte(r.Activity), byte(r.ShowState))
@@ -149,6 +153,8 @@ func (r *Response) Parse(datagram []byte) error {
 	}
 	if len(body.input) >= 8 {
 		r.WallTime = time.UnixMilli(int64(body.readUint64()))
+	} else if len(body.input) > 0 {
+		r.IsUDPLate = body.readUint8() == 1
 	}
 	return body.getError()
 }

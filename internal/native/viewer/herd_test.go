@@ -113,3 +113,20 @@ func TestSpeculativeResumeGetsMoreTimeWhileProbesAreLate(t *testing.T) {
 	s.requirePlaying(1, 1)
 	s.requireResumeAttempts(1)
 }
+
+func TestBusyRelaysAnswerOverTCPCausesNoChangeOfTransport(t *testing.T) {
+	s := startPlaying(t)
+	s.engine.SetRegions(s.config.Regions[:1])
+	s.relays[0].isUnreachable = true
+	for _, relay := range s.relays {
+		relay.isUDPLate = true
+	}
+	s.dropDatagram = dropUDP
+	s.runFor(3 * time.Second)
+	s.dropDatagram = nil
+	s.runFor(2 * time.Second)
+	s.requirePlaying(1, 1)
+	if resume := s.requireResumeAttempts(1)[0]; resume.Path.TCP {
+		s.failf("the viewer resumed over TCP, expected UDP")
+	}
+}

@@ -42,6 +42,7 @@ type modelRelay struct {
 	connections                             []*modelConnection
 	// refusesResumes stands for a free slot that another viewer takes between each probe and its resume.
 	refusesResumes bool
+	isUDPLate      bool
 }
 
 type modelConnection struct {
@@ -199,7 +200,7 @@ func (r *modelRelay) handleAttempt(now time.Time, source udpio.Path, request *co
 		return &key, &control.Response{Status: control.StatusRetryAfter}
 	case request.Kind == control.KindProbe:
 		newestTime, _ := r.stream.NewestCaptureOffset(media.FirstVideoTrack, media.LastVideoTrack)
-		return &key, &control.Response{Activity: r.describeActivity(now), NewestVideoTime: newestTime}
+		return &key, &control.Response{Activity: r.describeActivity(now), NewestVideoTime: newestTime, IsUDPLate: r.isUDPLate}
 	case isJoin && r.redirectTarget != nil && request.RedirectCount == 0:
 		return &key, &control.Response{Status: control.StatusRedirect, Alternates: []control.Relay{r.redirectTarget.describeRelay()}}
 	case isJoin && r.demandsChallenge && request.Challenge != computeChallenge(source):

@@ -20,6 +20,8 @@ const (
 	backlogRequestAge    = 250 * time.Millisecond
 	requestBacklogMemory = time.Second
 	maxRequestAge        = 800 * time.Millisecond
+	// lateDatagramAge is how long the SDK waits for UDP after an answer over TCP.
+	lateDatagramAge = 120 * time.Millisecond
 )
 
 // inputState describes a shard's recent reads.
@@ -37,10 +39,13 @@ func (s *Shard) handleDatagrams(now time.Time, datagrams []udpio.Datagram) (shou
 	isOverloaded := s.group.Admission.Overload.Plan().Step >= overload.StepRenditions
 	for index := range datagrams {
 		datagram := &datagrams[index]
+		age := now.Sub(datagram.GetReceiveTime(now))
+		if age >= lateDatagramAge && !datagram.Path.TCP {
+			s.group.lateDatagramTime.Store(now.UnixNano())
+		}
 		if srtp.IsRTCP(datagram.Data) {
 			cheapCount++
 		} else if isOverloaded && control.IsControl(datagram.Data) {
-			age := now.Sub(datagram.GetReceiveTime(now))
 			if age >= backlogRequestAge {
 				input.requestBacklogTime = now
 			}
@@ -72,4 +77,9 @@ func (s *Shard) handleDatagrams(now time.Time, datagrams []udpio.Datagram) (shou
 // HasRequestBacklog reports whether requests have lately arrived faster than the shard could answer them.
 func (s *Shard) HasRequestBacklog(now time.Time) bool {
 	return now.Sub(s.input.requestBacklogTime) < requestBacklogMemory
+}
+
+// IsUDPLate reports whether any shard has lately read a UDP datagram so late that TCP could overtake it.
+func (g *Group) IsUDPLate(now time.Time) bool {
+	return now.Sub(time.Unix(0, g.lateDatagramTime.Load())).Abs() < requestBacklogMemory
 }
