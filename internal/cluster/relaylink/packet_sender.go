@@ -89,7 +89,7 @@ func (p *packetSender) startPoll(now time.Time) {
 func (p *packetSender) resolvePacket(packet sentPacket) {
 	p.congestion.detector.recordPacket(int(packet.size), packet.isAcknowledged)
 	if !packet.isAcknowledged {
-		p.metrics.lostPackets.Inc()
+		p.metrics.lostPackets.Add(1)
 		p.reordering.recordLoss(p.firstIndex() - 1)
 	}
 	isDelivered := packet.isAcknowledged || p.isCopyAcknowledged
@@ -155,5 +155,8 @@ func (p *packetSender) sendCopy(packet sentPacket) {
 	p.inFlight.PushBack(packet)
 	p.nextIndex = uint64(p.channel.sendCopy()) + 1
 	p.pacer.budget -= float64(packet.size)
-	p.metrics.sentPackets.Inc()
+	p.metrics.sentPackets.Add(1)
+	if p.nextLossCount > 0 {
+		p.metrics.repairPackets.Add(1)
+	}
 }

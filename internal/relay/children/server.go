@@ -26,6 +26,9 @@ func NewServer(group *shard.Group, keyring *auth.Keyring) *Server {
 	return &Server{group: group, keyring: keyring, metrics: relaylink.NewMetrics(group.Registerer)}
 }
 
+// GetMetrics returns the metrics of the links of all shards.
+func (s *Server) GetMetrics() *relaylink.Metrics { return s.metrics }
+
 // Close tells all children that their connections have ended. It requires that the shards have stopped.
 func (s *Server) Close(now time.Time) {
 	for _, handler := range s.handlers {

@@ -12,7 +12,7 @@ import (
 const deliveryReportInterval = time.Second
 
 var deliveryCounters = []metric.CounterDefinition[sender.Statistics]{
-	metric.DefineCounter("liverelay_native_sent_packets_total", "SRTP packets sent to SDK viewers.",
+	metric.DefineCounter("liverelay_native_sent_packets_total", "SRTP packets sent to SDK viewers or child relays.",
 		func(s sender.Statistics) uint64 { return s.PacketCount }),
 	metric.DefineCounter("liverelay_native_lost_packets_total", "Sent packets that their receiver did not get.",
 		func(s sender.Statistics) uint64 { return s.LostPacketCount }),

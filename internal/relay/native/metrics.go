@@ -29,7 +29,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	for status := range m.responses {
 		labeled := factory.WithLabel("status", control.Status(status).String())
 		m.responses[status] = labeled.NewCounter("liverelay_responses_total",
-			"Responses and notices to the SDK, including those to retransmissions.")
+			"Responses and notices to the SDK, including those to retransmissions, but not to probes.")
 	}
 	m.passResults = map[pass.Result]prometheus.Counter{}
 	for _, result := range []pass.Result{
@@ -41,4 +41,14 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 	m.delivery = metric.NewCounterSet(factory.WithLabel("kind", shard.KindSDK.String()), deliveryCounters)
 	return m
+}
+
+// RegisterLinkDelivery adds the series of child relays to the delivery counters. Their links send no parity, and
+// repair without a timeout.
+func RegisterLinkDelivery(registerer prometheus.Registerer, getPacketCounts func() (sent, lost, repair uint64)) {
+	factory := metric.NewFactory(registerer).WithLabel("kind", shard.KindChildRelay.String())
+	metric.AddCounterFuncs(factory, deliveryCounters, func() (totals sender.Statistics) {
+		totals.PacketCount, totals.LostPacketCount, totals.RepairPacketCount = getPacketCounts()
+		return totals
+	})
 }

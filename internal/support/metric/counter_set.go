@@ -45,3 +45,13 @@ func (s CounterSet[Statistics]) AddGrowth(reported *ReportedTotals, current Stat
 		}
 	}
 }
+
+// AddCounterFuncs registers a counter for each of definitions, which calls readTotals at each scrape.
+func AddCounterFuncs[Statistics any](
+	factory Factory, definitions []CounterDefinition[Statistics], readTotals func() Statistics,
+) {
+	for _, definition := range definitions {
+		factory.AddCounterFunc(definition.name, definition.help,
+			func() float64 { return float64(definition.readTotal(readTotals())) })
+	}
+}
