@@ -36,6 +36,7 @@ type ingestProcess struct {
 
 // startIngest runs `liverelay ingest` with every listener, and by default the capacity for one show.
 func (c sdkCluster) startIngest(extraArguments ...string) ingestProcess {
+	testtool.FindProgram(c.t, "ffmpeg")
 	// A cluster that never starts reserves the ports, and has the certificate.
 	spare := newCluster(c.t, localcluster.Options{})
 	certificatePath, err := spare.EnableGatewayTLS()

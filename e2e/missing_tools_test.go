@@ -1,0 +1,12 @@
+package e2e
+
+import "testing"
+
+func TestIngestTestsAreSkippedWithoutFFmpeg(t *testing.T) {
+	t.Setenv("PATH", t.TempDir())
+	t.Setenv("REQUIRE_TEST_TOOLS", "")
+	t.Run("startIngest", func(t *testing.T) {
+		sdkCluster{t: t}.startIngest()
+		t.Error("ingest has started without ffmpeg")
+	})
+}
