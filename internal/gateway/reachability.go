@@ -26,6 +26,8 @@ const (
 	probeSpacing = 25 * time.Millisecond
 	// probeTimeout allows for four transmissions.
 	probeTimeout = 900 * time.Millisecond
+	// A relay that has answered before is reported only after reportDelay, because an overloaded one drops probes.
+	reportDelay = 10 * time.Second
 )
 
 // addressResult is the last probe of one advertised address.
@@ -39,6 +41,8 @@ type relayResult struct {
 	relay     membership.Member
 	probeTime time.Time
 	addresses []addressResult
+	// reachableTime is that of the last probe that the process passed, or zero.
+	reachableTime time.Time
 }
 
 // ReachabilityMonitor finds the relays that do not answer at the addresses that they advertise to clients.
@@ -46,6 +50,9 @@ type relayResult struct {
 // A gateway may have no route to those addresses at all, for example behind a NAT without hairpinning. So a
 // relay is unreachable only if it is silent in an address family in which another relay answers.
 type ReachabilityMonitor struct {
+	// ReportUnreachable, if set before Run, is called after each round that has found persistently unreachable relays.
+	ReportUnreachable func([]ids.RelayID)
+
 	getMembers    func() []membership.Member
 	identifyRelay func(ctx context.Context, address string) (ids.RelayID, error)
 	logger        *slog.Logger
@@ -80,6 +87,7 @@ func (m *ReachabilityMonitor) Run(ctx context.Context) {
 			return
 		}
 		m.publishResults(results)
+		m.reportResults()
 		select {
 		case <-ctx.Done():
 			return
@@ -107,7 +115,11 @@ func (m *ReachabilityMonitor) probeRelays(ctx context.Context) map[ids.RelayID]r
 			continue
 		}
 		addresses := make([]addressResult, len(relay.MediaAddresses))
-		results[relay.ID] = relayResult{relay: relay, probeTime: time.Now(), addresses: addresses}
+		result := relayResult{relay: relay, probeTime: time.Now(), addresses: addresses}
+		if isSameProcess {
+			result.reachableTime = last.reachableTime
+		}
+		results[relay.ID] = result
 		for index, address := range relay.MediaAddresses {
 			probes.Go(func() {
 				id, err := m.identifyRelay(ctx, address.String())
@@ -154,6 +166,21 @@ func (m *ReachabilityMonitor) publishResults(results map[ids.RelayID]relayResult
 		m.gauge.WithLabelValues(result.relay.Name).Set(value)
 	}
 	m.results = results
+}
+
+func (m *ReachabilityMonitor) reportResults() {
+	var relays []ids.RelayID
+	for id, result := range m.results {
+		if !m.IsUnreachable(id) {
+			result.reachableTime = result.probeTime
+			m.results[id] = result
+		} else if result.probeTime.Sub(result.reachableTime) >= reportDelay {
+			relays = append(relays, id)
+		}
+	}
+	if len(relays) > 0 && m.ReportUnreachable != nil {
+		m.ReportUnreachable(relays)
+	}
 }
 
 // addressFamilies is a set of address lengths in bits.

@@ -31,6 +31,8 @@ type Balancer struct {
 	self   ids.RelayID
 	feeds  Feeds
 
+	unreachable unreachableRelays
+
 	viewerCount atomic.Int64
 	// earlierViewerCount lags viewerCount by about a second, as the gossiped counts of other relays do.
 	earlierViewerCount atomic.Int64
@@ -42,6 +44,9 @@ type Balancer struct {
 func NewBalancer(members membership.Region, feeds Feeds) *Balancer {
 	b := &Balancer{placer: newPlacer(members), self: members.GetSelf().ID, feeds: feeds}
 	membership.HandleJSON(members, membership.KindLargeShow, b.handleLargeShow)
+	membership.HandleJSON(members, membership.KindUnreachableRelays, func(now time.Time, report unreachableReport) {
+		b.unreachable.mergeReport(now, report, b.ListGateways())
+	})
 	return b
 }
 
@@ -109,7 +114,9 @@ func (b *Balancer) SetViewFrozen(isFrozen bool) {
 func (b *Balancer) ListGateways() []ids.RelayID { return b.placer.loadView().gateways }
 
 func (b *Balancer) makeDecision(show string, seed uint64) decision {
-	request := b.placer.makeDecision(time.Now(), show, seed)
+	now := time.Now()
+	request := b.placer.makeDecision(now, show, seed)
+	request.unreachable = b.unreachable.listRelays(now)
 	request.self = b.self
 	request.origin = b.feeds.FindOrigin(show)
 	request.viewerCount = b.ViewerCount()

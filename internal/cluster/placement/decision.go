@@ -41,6 +41,8 @@ type decision struct {
 	self ids.RelayID
 	// origin is the show's origin, which is picked last, or 0 if it is unknown or in another region.
 	origin ids.RelayID
+	// unreachable holds the relays that no gateway reaches at their advertised addresses. None of them counts as open.
+	unreachable []ids.RelayID
 	// viewerCount is the present count of self, and earlierViewerCount that of about a second ago.
 	viewerCount, earlierViewerCount int
 	random                          rand.PCG
@@ -75,7 +77,7 @@ func (d *decision) findState(relay *membership.Member) availability.State {
 		return availability.Evacuating
 	case relay.ViewerCount >= relay.Capacity:
 		return max(state, availability.Closed)
-	case relay.ViewerCount >= usableCapacity(relay):
+	case relay.ViewerCount >= usableCapacity(relay) || slices.Contains(d.unreachable, relay.ID):
 		return max(state, availability.ResumesOnly)
 	default:
 		return state

@@ -1,0 +1,48 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/ids"
+)
+
+func TestRelayThatHasAnsweredIsReportedOnlyAfterADelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var relays []membership.Member
+		for _, port := range []uint16{1, 2, 3} {
+			relays = append(relays, membership.Member{
+				ID: ids.RelayID(port), Role: membership.RoleRelay, Fingerprint: "a",
+				MediaAddresses: []netip.AddrPort{netip.AddrPortFrom(netip.IPv6Loopback(), port)},
+			})
+		}
+		monitor := NewReachabilityMonitor(func() []membership.Member { return relays }, nil, slog.New(slog.DiscardHandler))
+		failureTime := time.Now().Add(time.Minute)
+		monitor.identifyRelay = func(_ context.Context, address string) (ids.RelayID, error) {
+			id := ids.RelayID(netip.MustParseAddrPort(address).Port())
+			if id == 1 || id == 2 && time.Now().After(failureTime) {
+				return 0, context.DeadlineExceeded
+			}
+			return id, nil
+		}
+		var reported atomic.Value
+		monitor.ReportUnreachable = func(relays []ids.RelayID) { reported.Store(slices.Sorted(slices.Values(relays))) }
+		go monitor.Run(t.Context())
+		checkReport := func(delay time.Duration, expected ...ids.RelayID) {
+			time.Sleep(delay)
+			if actual, _ := reported.Load().([]ids.RelayID); !slices.Equal(actual, expected) {
+				t.Errorf("%v after the failure: reported %v, expected %v", time.Since(failureTime), actual, expected)
+			}
+		}
+		checkReport(time.Second, 1)
+		checkReport(time.Until(failureTime)+reportDelay-time.Second, 1)
+		checkReport(2*time.Second, 1, 2)
+	})
+}
