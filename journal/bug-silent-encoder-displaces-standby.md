@@ -6,8 +6,9 @@
 
 **Cause.** Each takeover made ingest reconnect and replay its cached GOP, whose first frame displaced the standby.
 
-**Fix.** A new connection discards frames if none has been added for 1 s, and starts at the next keyframe.
+**Fix.** A new connection discards frames if none has been added for 1 s, and starts at the next keyframe. That left one more takeover over SRT, whose timeout
+flushes the frames that the demuxer and ffmpeg hold. Those are now discarded too.
 
 **Cost.** After such a silence, the encoder's picture returns up to 1 s after its sound.
 
-**Test.** `TestQueueOfASilentEncoderReplaysNothing`.
+**Tests.** `TestQueueOfASilentEncoderReplaysNothing` and `TestEndOfASilentEncoderEmitsNoHeldFrames`.

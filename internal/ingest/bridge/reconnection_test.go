@@ -43,3 +43,23 @@ func TestFullServerKeepsTwoConnectionsOfAFeed(t *testing.T) {
 		}
 	}
 }
+
+func TestEndOfASilentEncoderEmitsNoHeldFrames(t *testing.T) {
+	t.Parallel()
+	sendClip := writeAtOnce(encodeClip(t, "-f lavfi -i testsrc2=s=64x64:r=30 -t 1"))
+	show, _ := transcodeShow(t, func(onPacket func(packet) error) error {
+		var last packet
+		_ = sendClip(func(next packet) (err error) { // It ends with io.EOF.
+			if last.data != nil {
+				err = onPacket(last)
+			}
+			last = next
+			return err
+		})
+		time.Sleep(minSilentDuration)
+		return onPacket(last) // A demuxer passes on its last packet when the connection times out.
+	})
+	if count := len(show.video[0]); count >= 29 {
+		t.Errorf("%d of 30 pictures, expected none of those that ffmpeg held during the silence", count)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -46,7 +47,11 @@ func transcode(ctx context.Context, options transcodeOptions, host hostConnectio
 	watchdog := time.AfterFunc(outputTimeout, func() { stop(errNoOutput) })
 	defer watchdog.Stop()
 	startTime := time.Now()
+	var isOutputStale atomic.Bool
 	emitFrame := func(track media.Track, frame encodedFrame) {
+		if isOutputStale.Load() {
+			return
+		}
 		watchdog.Reset(outputTimeout)
 		captureTime := startTime.Add(frame.pts)
 		queues[frame.renditionIndex].addFrame(source.NewFrame(track, captureTime, frame.isKeyframe, frame.data))
@@ -76,8 +81,14 @@ func transcode(ctx context.Context, options transcodeOptions, host hostConnectio
 	})
 
 	var showTimeline timeline.Timeline
+	// silenceEndTime is when a packet last ended a silence of minSilentDuration, or 0.
+	var lastPacketTime, silenceEndTime time.Duration
 	routePacket := func(next packet) error {
 		now := time.Since(startTime)
+		if lastPacketTime > 0 && now-lastPacketTime >= minSilentDuration {
+			silenceEndTime = now
+		}
+		lastPacketTime = now
 		if next = mapPacket(&showTimeline, now, next); isVideoStream(next.stream) {
 			videoPackets <- next
 		} else if !next.isStale {
@@ -92,6 +103,9 @@ func transcode(ctx context.Context, options transcodeOptions, host hostConnectio
 	if err := catchPanic(func() error { return host.readMedia(ctx, routePacket) }); err != nil && !errors.Is(err, io.EOF) {
 		stop(err)
 	}
+	// The frames that were held during a final silence would take the show back from a standby.
+	endTime := time.Since(startTime)
+	isOutputStale.Store(endTime-lastPacketTime >= minSilentDuration || silenceEndTime > 0 && endTime-silenceEndTime < maxReplayAge)
 	close(audioPackets)
 	close(videoPackets)
 	err := tracks.Wait()
