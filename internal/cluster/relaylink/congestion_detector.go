@@ -28,8 +28,6 @@ const (
 	minQueueLossCount = 3
 	// minDrain is the decrease of the queueing delay in one interval that counts as a drain: 5% of the capacity.
 	minDrain = measurementInterval / 20
-	// baseTransitLifetime is how long the lowest transit time counts as that of an empty queue.
-	baseTransitLifetime = 10 * time.Second
 )
 
 // signal is what one interval says about the path.
@@ -65,8 +63,7 @@ type congestionDetector struct {
 	startTime time.Time
 	totals    intervalTotals
 
-	baseTransit     time.Duration
-	baseTransitTime time.Time
+	baseTransit baseTransitFilter
 	// peakDelay is the highest queueing delay since it was last below overloadDelay.
 	peakDelay, previousDelay time.Duration
 	// excessLoss is the cumulative sum (CUSUM) of the losses beyond the ratio that means an overload.
@@ -99,9 +96,8 @@ func (d *congestionDetector) recordPacket(size int, isDelivered bool) {
 	}
 }
 
-// takeMeasurement ends the interval if it is long enough. Without acknowledgements it goes on. A long queue is
-// an overload each time that it has grown by more than minGrowth.
-func (d *congestionDetector) takeMeasurement(now time.Time, minGrowth time.Duration) (measurement, bool) {
+// takeMeasurement ends the interval if it is long enough. Without acknowledgements it goes on.
+func (d *congestionDetector) takeMeasurement(now time.Time, isCongested bool) (measurement, bool) {
 	totals := d.totals
 	duration := now.Sub(d.startTime)
 	if duration < measurementInterval || !totals.hasTransit {
@@ -110,16 +106,17 @@ func (d *congestionDetector) takeMeasurement(now time.Time, minGrowth time.Durat
 	d.startTime = now
 	d.totals = intervalTotals{}
 	deliveredRate := float64(totals.deliveredSize) / duration.Seconds()
-	return measurement{d.classifyInterval(now, totals, minGrowth), duration, deliveredRate}, true
+	return measurement{d.classifyInterval(now, totals, isCongested), duration, deliveredRate}, true
 }
 
-func (d *congestionDetector) classifyInterval(now time.Time, totals intervalTotals, minGrowth time.Duration) signal {
-	if totals.minTransit <= d.baseTransit || now.Sub(d.baseTransitTime) >= baseTransitLifetime {
-		d.baseTransit = totals.minTransit
-	}
-	delay := totals.minTransit - d.baseTransit
-	if delay < queueDelay/2 {
-		d.baseTransitTime = now
+func (d *congestionDetector) classifyInterval(now time.Time, totals intervalTotals, isCongested bool) signal {
+	lostCount, packetCount := float64(totals.lostCount), float64(totals.packetCount)
+	hasLoss := lostCount >= max(queueLossRatio*packetCount, minQueueLossCount)
+	delay := d.baseTransit.measureDelay(now, totals.minTransit, hasLoss || isCongested)
+	// On a route that has become longer, jitter must not pass for a growing queue.
+	minGrowth := queueDelay
+	if isCongested {
+		minGrowth = 0
 	}
 	isQueueGrowing := delay > overloadDelay && delay > d.peakDelay+minGrowth
 	if isQueueGrowing || delay <= overloadDelay {
@@ -127,7 +124,6 @@ func (d *congestionDetector) classifyInterval(now time.Time, totals intervalTota
 	}
 	isQueueDraining := delay < d.previousDelay-minDrain
 	d.previousDelay = delay
-	lostCount, packetCount := float64(totals.lostCount), float64(totals.packetCount)
 	excessLoss := lostCount - maxRandomLossRatio*packetCount
 	if delay >= minFullBufferDelay {
 		excessLoss = lostCount - overloadLossRatio*packetCount
@@ -140,7 +136,7 @@ func (d *congestionDetector) classifyInterval(now time.Time, totals intervalTota
 		return signalHeavyLoss
 	case delay > queueDelay && isQueueDraining:
 		return signalDrain
-	case delay > queueDelay || lostCount >= max(queueLossRatio*packetCount, minQueueLossCount):
+	case delay > queueDelay || hasLoss:
 		return signalQueue
 	default:
 		return signalNone
