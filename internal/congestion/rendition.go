@@ -1,27 +1,17 @@
 package congestion
 
-import (
-	"time"
+import "github.com/liverelay/liverelay/internal/media"
 
-	"github.com/liverelay/liverelay/internal/media"
-)
-
-const (
-	// renditionTimeout is how far a rendition may trail the newest one before it counts as inactive.
-	renditionTimeout = time.Second
-	// keyframesPerSecondOfData estimates a bitrate from a keyframe until the cache has measured one.
-	keyframesPerSecondOfData = 4
-)
+// keyframesPerSecondOfData estimates a bitrate from a keyframe until the cache has measured one.
+const keyframesPerSecondOfData = 4
 
 // PickRendition returns the active rendition with the highest bitrate of at most maxBitrate, in bits
 // per second, or else the one with the lowest. ok is false if no rendition has a cached keyframe.
 func PickRendition(stream *media.Stream, maxBitrate int) (track media.Track, ok bool) {
-	newestTime, _ := stream.NewestCaptureOffset(media.FirstVideoTrack, media.LastVideoTrack)
 	bestBitrate := 0
 	for candidate := media.FirstVideoTrack; candidate <= media.LastVideoTrack; candidate++ {
-		latest := stream.GetLatest(candidate)
-		if latest == nil || stream.GetLatestKeyframe(candidate) == nil || stream.IsWithdrawn(candidate) ||
-			newestTime-latest.CaptureOffset() > renditionTimeout {
+		if stream.GetLatestKeyframe(candidate) == nil || stream.IsWithdrawn(candidate) ||
+			stream.HasRenditionStopped(candidate) {
 			continue
 		}
 		bitrate := EstimateBitrate(stream, candidate)

@@ -103,21 +103,24 @@ func (s *Stream) HighestPosition() Position {
 	return s.highestPosition
 }
 
-// ListStartFrames returns what a new viewer needs, track by track: each rendition from its latest keyframe, and the
-// audio from the earliest of those.
+// ListStartFrames returns what a new viewer needs, track by track: each rendition that has not stopped from its latest
+// keyframe, and the audio for those.
 func (s *Stream) ListStartFrames() (frames []*Frame) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	startTime := int64(math.MaxInt64)
 	for track := FirstVideoTrack; track <= LastVideoTrack; track++ {
-		if keyframe := s.GetLatestKeyframe(track); keyframe != nil {
+		if keyframe := s.GetLatestKeyframe(track); keyframe != nil && !s.HasRenditionStopped(track) {
 			queue := s.getTrack(track).queue
 			frames = append(frames, queue[slices.Index(queue, keyframe):]...)
-			startTime = min(startTime, keyframe.CaptureTime)
 		}
 	}
+	latestAudio := s.GetLatest(AudioTrack)
+	if latestAudio == nil {
+		return frames
+	}
+	startTime := s.findAudioStartTime(latestAudio)
 	for _, frame := range s.getTrack(AudioTrack).queue {
-		if frame.CaptureTime >= startTime || frame == s.GetLatest(AudioTrack) {
+		if frame.CaptureTime >= startTime {
 			frames = append(frames, frame)
 		}
 	}
