@@ -14,4 +14,14 @@ Take a relay that reaches no node with a store quorum. In one history the stores
 The relay gets the same messages in both, so it admits in both. The other way out is that a revocation waits for every relay, and then one dead relay would block all revocations.
 The same holds for a region that is cut off from the confirming one. `TestSideWithoutACurrentCopyRefusesARevokedToken` shows the case, as an expected failure.
 
-Two bounds remain by choice. Such a relay notices a repaired path only at its next answered call, and a relay does not ask other regions before each join. Closing either would put a call on the path of every join.
+Most of the recorded probes are this case, so the fix hardly changes their count. One run of 30 faults each, on real processes, gave these joins with a revoked token:
+
+| The relay | a440b97 | Now |
+|---|---|---|
+| Is in a region that is cut off from the confirming one | 115 | 116 |
+| Is in half of a split region, without a quorum | 3 | 4 |
+| Returns from a pause, in the confirming region | 1 | 0 |
+| Is in another region with a path, and is probed at once | 2 | 1 |
+
+Three short windows remain. A relay notices a repaired path only at its next answered call. It does not ask other regions before each join. And a revocation does not wait for a relay that its node's gossip has dropped,
+which gets the entry by its own next poll. Closing them would put a call on the path of every join.
