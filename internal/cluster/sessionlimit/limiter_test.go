@@ -2,6 +2,7 @@ package sessionlimit
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/ids"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // testRegion runs the limiters of three relays in a synctest bubble. All sessions are at the third relay, which does not
@@ -171,4 +173,19 @@ func TestSharedTokenIsSoonReducedToTwoSessions(t *testing.T) {
 			t.Errorf("%d sessions play, expected 2", count)
 		}
 	})
+}
+
+func TestSharedTokenNeverHasMoreThanTwoSessions(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		region := startTestRegion(t, 1)
+		for number := range byte(8) {
+			region.openSession(number, "show")
+		}
+		region.runFor(reportLifetime)
+		if count := len(region.sessions); count > 2 {
+			violation = fmt.Errorf("%d sessions play after %s, expected at most 2", count, reportLifetime)
+		}
+	})
+	testtool.ExpectFailure(t, "a shared token exceeds the session limit for its first seconds", violation)
 }
