@@ -126,6 +126,10 @@ func (j *join) handleRefusal(now time.Time, t *transaction, response *control.Re
 			j.state = joinAwaitingToken
 			e.events.emit(now, EventTokenExpired, t.subject)
 		}
+	case isFinal && response.Status < control.StatusRevoked && e.recovery != nil && e.recovery.isConnectionWorking():
+		// The token can open no new session, but the present one outlasts it.
+		e.endJoin(now)
+		e.recovery.postponeMove(now)
 	case isFinal:
 		e.stop(StatusError{response.Status})
 	default:
@@ -142,6 +146,10 @@ func (j *join) followAlternates(now time.Time, relay target, refusal *control.Re
 		return j.refusals.retryTime(a).Compare(j.refusals.retryTime(b))
 	})
 	isFull := refusal.Status == control.StatusRetryAfter
+	if isFull && len(refusal.Alternates) == 0 && relay.region != j.preferredRegion {
+		j.refusals.record(now, relay.address, refusal) // That region is no better than the preferred one.
+		return
+	}
 	j.preferredRegion = relay.region
 	j.targets = appendRelays(nil, refusal.Alternates, relay.region, relay.address)
 	if !isFull {

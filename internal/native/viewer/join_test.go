@@ -85,8 +85,13 @@ func TestJoinWaitsForRetryAfter(t *testing.T) {
 		relay.isFull = true
 	}
 	s.runFor(3 * modelRetryAfter)
-	if count := len(s.listEvents(EventAttemptStarted, control.KindJoin)); count != 4 {
-		s.failf("started %d attempts in 3 retry-after periods, expected 2 in the first and 1 in each other", count)
+	var counts [2]int
+	for _, attempt := range s.listEvents(EventAttemptStarted, control.KindJoin) {
+		counts[s.findRelay(attempt.Path.Remote).region]++
+	}
+	// The first refusal leads to one more entry, and fallbackDelay to one attempt at the other region.
+	if expected := [2]int{4, 1}; counts != expected {
+		s.failf("started %v attempts per region in 3 retry-after periods, expected %v", counts, expected)
 	}
 	s.relays[3].isFull = false
 	s.runFor(2 * modelRetryAfter)

@@ -12,6 +12,8 @@ const (
 	moveRequestLifetime = ticketRetryInterval + 500*time.Millisecond
 	// Notices that continue for evacuationDelay make the move mandatory.
 	evacuationDelay = 800 * time.Millisecond
+	// failedMoveDelay follows a move that has cost a full handshake in vain.
+	failedMoveDelay = 2 * time.Second
 )
 
 // handleMoveRequest starts or prolongs the move that a redirect notice asks for.
@@ -24,6 +26,18 @@ func (r *recovery) handleMoveRequest(now time.Time) {
 	if len(r.candidates) > 0 {
 		r.decisionTime = now
 	}
+}
+
+// isConnectionWorking reports whether the viewer can stay at its relay for now.
+func (r *recovery) isConnectionWorking() bool {
+	return r.engine.current != nil && r.path == pathConfirmed
+}
+
+// postponeMove forgets the present offers of other relays, and asks for new ones after failedMoveDelay.
+func (r *recovery) postponeMove(now time.Time) {
+	r.engine.transactions.removeKind(now, control.KindProbe)
+	r.candidates, r.decisionTime, r.otherRegionTime = nil, time.Time{}, time.Time{}
+	r.roundTime = now.Add(addJitter(&r.engine.random, failedMoveDelay))
 }
 
 // isMoveRequested reports whether the viewer moves only because its working relay has asked for that.
