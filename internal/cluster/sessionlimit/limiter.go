@@ -18,8 +18,7 @@ import (
 )
 
 // A report is the sender's RelayID, sessions and a reportTrailer. The trailer is shorter than a session, so earlier
-// relays ignore what they do not know of it. An eviction is a list of session IDs. A postponement is one session ID
-// and a further byte.
+// relays ignore what they do not know of it. An eviction is a list of session IDs, or a postponement.
 const (
 	reportHeaderSize = 8
 	sessionSize      = 40
@@ -59,11 +58,16 @@ type Limiter struct {
 	mutex   sync.Mutex
 	table   table
 	clocks  map[ids.RelayID]senderClock
+	// holds has the end of each recent postponement.
+	holds map[subjectShow]time.Time
 }
 
 // New returns a Limiter that answers the reports of the region's relays.
 func New(options Options) *Limiter {
-	l := &Limiter{options: options, table: newTable(options.Limit), clocks: map[ids.RelayID]senderClock{}}
+	l := &Limiter{
+		options: options, table: newTable(options.Limit),
+		clocks: map[ids.RelayID]senderClock{}, holds: map[subjectShow]time.Time{},
+	}
 	if l.isEnabled() {
 		options.Members.HandleMessages(membership.KindSubjectSession, l.handleReport)
 		options.Members.HandleMessages(membership.KindSessionEviction, l.handleEviction)
@@ -88,6 +92,7 @@ func (l *Limiter) Run(ctx context.Context, listPlayingSessions func(context.Cont
 			l.reportSessions(listPlayingSessions(ctx), reportTrailer{SendTime: now.UnixNano()})
 			l.mutex.Lock()
 			l.table.removeExpired(now)
+			maps.DeleteFunc(l.holds, func(_ subjectShow, endTime time.Time) bool { return now.After(endTime) })
 			maps.DeleteFunc(l.clocks, func(_ ids.RelayID, clock senderClock) bool {
 				return now.Sub(clock.steadyTime) > senderClockLifetime
 			})
@@ -148,12 +153,11 @@ func (l *Limiter) handleReport(report []byte) {
 	copy(paddedTrailer[:], report[reportHeaderSize+len(sessions)*sessionSize:])
 	_, _ = binary.Decode(paddedTrailer[:], binary.BigEndian, &trailer) // The size is fixed.
 
-	members := l.options.Members
 	var eviction []byte
 	for index, verdict := range l.addReports(reporter, sessions, trailer) {
 		switch id := sessions[index].ID; verdict {
 		case verdictPostponed:
-			members.SendMessage(reporter, membership.KindSessionEviction, append(id[:], byte(verdictPostponed)))
+			l.sendPostponement(reporter, sessions[index], trailer.Start.ShowHash)
 		case verdictEvicted:
 			eviction = append(eviction, id[:]...)
 		case verdictAllowed:
@@ -163,10 +167,14 @@ func (l *Limiter) handleReport(report []byte) {
 		return
 	}
 	// The viewer may miss its relay's notice, and can present a ticket at any relay.
-	members.SendMessage(reporter, membership.KindSessionEviction, eviction)
-	for _, member := range members.GetSnapshot().Members {
-		if member.Role == membership.RoleRelay && member.ID != reporter {
-			members.SendMessage(member.ID, membership.KindSessionEviction, eviction)
+	l.options.Members.SendMessage(reporter, membership.KindSessionEviction, eviction)
+	l.sendToOtherRelays(reporter, eviction)
+}
+
+func (l *Limiter) sendToOtherRelays(excluded ids.RelayID, eviction []byte) {
+	for _, member := range l.options.Members.GetSnapshot().Members {
+		if member.Role == membership.RoleRelay && member.ID != excluded {
+			l.options.Members.SendMessage(member.ID, membership.KindSessionEviction, eviction)
 		}
 	}
 }
@@ -187,8 +195,8 @@ func (l *Limiter) addReports(reporter ids.RelayID, sessions []Session, trailer r
 }
 
 func (l *Limiter) handleEviction(eviction []byte) {
-	if len(eviction) == sessionIDSize+1 {
-		l.options.PostponeSession(ids.SessionID(eviction))
+	if len(eviction) == postponementSize {
+		l.handlePostponement(eviction)
 		return
 	}
 	for ; len(eviction) >= sessionIDSize; eviction = eviction[sessionIDSize:] {

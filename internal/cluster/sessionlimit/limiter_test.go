@@ -189,3 +189,20 @@ func TestSharedTokenNeverHasMoreThanTwoSessions(t *testing.T) {
 	})
 	testtool.ExpectFailure(t, "a shared token exceeds the session limit for its first seconds", violation)
 }
+
+func TestPostponementHoldsOneShowAtEveryRelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		region, subject := startTestRegion(t, 1), [16]byte{15: 1}
+		for number := range byte(12) {
+			region.closeSession(region.openSession(number+1, "show"))
+		}
+		for _, expected := range []bool{true, false} {
+			for _, relay := range region.relays {
+				if relay.IsPostponed(subject, "show") != expected || relay.IsPostponed(subject, "other show") {
+					t.Errorf("relay %d: expected IsPostponed = %t for the show, and false for another", relay.id, expected)
+				}
+			}
+			region.runFor(holdDuration)
+		}
+	})
+}

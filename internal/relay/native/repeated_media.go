@@ -36,3 +36,7 @@ func (c *connection) countRepeatedMedia(now time.Time) (mayMove bool) {
 	}
 	return m.excess < maxMediaExcess
 }
+
+func (s *Server) isPostponed(subject [16]byte, show string) bool {
+	return s.options.IsPostponed != nil && s.options.IsPostponed(subject, show)
+}

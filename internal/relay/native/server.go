@@ -36,6 +36,8 @@ type Options struct {
 	// OnResume runs on a shard when a resume has opened there, and gets backlog from the cache, or when restarts have
 	// repeated that much media. It must not block.
 	OnResume func(session shard.Descriptor, backlog time.Duration)
+	// IsPostponed, if set, reports whether the session limit refuses the subject's joins and resumes of show for now.
+	IsPostponed func(subject [16]byte, show string) bool
 
 	MaxSessionsPerSubject int
 }

@@ -86,7 +86,7 @@ func (s *session) admitToken(hello *control.Hello, joinPass *pass.Pass) (auth.Id
 
 // join opens a new session for an admitted identity, or returns why not.
 func (s *session) join(identity auth.Identity) control.Status {
-	if hasSlot := s.AcquireSlot(); !hasSlot {
+	if s.server.isPostponed(identity.SubjectHash, s.Show) || !s.AcquireSlot() {
 		return control.StatusRetryAfter
 	}
 	s.AssignIdentity(identity)

@@ -94,3 +94,19 @@ func TestRecordsKeepTheWatchTimeFromBeforeAResume(t *testing.T) {
 		t.Errorf("the records add up to %+v, expected %+v", total, expected)
 	}
 }
+
+func TestPostponedSubjectGetsARetryAfterAndNoMedia(t *testing.T) {
+	h := newHarness(t, 10)
+	h.publishKeyframe()
+	resuming, joining := h.joinViewer(), h.newViewer()
+	h.server.options.IsPostponed = func([16]byte, string) bool { return true }
+	resuming.path = h.newPath()
+	h.requireStatus(resuming.send(resuming.buildResume(1)), control.StatusRetryAfter)
+	joining.acceptFlight(joining.send(joining.buildJoin()))
+	h.requireStatus(joining.send(joining.buildHello()), control.StatusRetryAfter)
+	for _, v := range []*scriptedViewer{resuming, joining} {
+		if _, packetCount := h.takeOutput(v.path); packetCount > 0 {
+			t.Errorf("a postponed viewer got %d media packets", packetCount)
+		}
+	}
+}
