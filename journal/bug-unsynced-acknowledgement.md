@@ -6,4 +6,4 @@
 - **Fix.** Opening a log syncs the file and its directory. `fileio.MakeDirectory` syncs the parents, for the ticket log too.
   A store now also checks its directory's lock before it opens the logs, because opening may rewrite them.
 - **Cost.** Four more syncs at each start.
-- **Test.** `TestStoreSyncsItsLogWhenItOpensIt` in `internal/cluster/replicated`. The syncs of directories were checked with strace only.
+- **Test.** `TestStoreSyncsItsLogWhenItOpensIt` in `internal/cluster/replicated`. The syncs of directories have no test.
