@@ -42,7 +42,8 @@ race-real-time:
 # Go 1.26 has one race context for all timers of a synctest bubble, and crashes if two threads receive from expired
 # timers at once. The packages that simulate many nodes in one bubble therefore run on one thread.
 race-simulations:
-	go test -race -cpu 1 -skip 'Crowd|FewJoins' ./internal/cluster/cascade ./internal/cluster/isolation
+	go test -race -cpu 1 -short -skip 'Crowd|FewJoins' ./internal/cluster/cascade ./internal/cluster/isolation
+	go test -race -cpu 1 -run 'TestAllViewsAgreeAfterRandomFaults/seed_1_' ./internal/cluster/cascade
 
 fuzz:
 	scripts/fuzz.sh "$(FUZZ_TIME)"

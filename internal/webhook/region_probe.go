@@ -24,12 +24,20 @@ type RegionProbe struct {
 	PeerRegions map[string][]string
 	ProbePeer   func(ctx context.Context, address string) error
 	isIsolated  atomic.Bool
+	// isSilent maps each region to whether it has not answered the latest probe.
+	isSilent sync.Map
 	// lossTime is the result of GetLossTime, or nil.
 	lossTime atomic.Pointer[time.Time]
 }
 
 // IsIsolated reports whether no other region has answered the latest probe.
 func (p *RegionProbe) IsIsolated() bool { return p.isIsolated.Load() }
+
+// IsSilent reports whether region is another one, and has not answered the latest probe.
+func (p *RegionProbe) IsSilent(region string) bool {
+	isSilent, _ := p.isSilent.Load(region)
+	return isSilent == true
+}
 
 // GetLossTime returns since when other regions may take this one for dead, or zero unless two probes have shown that.
 // One silent region among several does not count: it is dead or isolated, or hears of this one from a third.
@@ -48,7 +56,7 @@ func (p *RegionProbe) Run(ctx context.Context) {
 	}
 	var firstLossTime *time.Time
 	periodic.Run(ctx, probeInterval, func() {
-		silentCount := p.countSilentRegions(ctx)
+		silentCount := p.probeRegions(ctx)
 		p.isIsolated.Store(regionCount > 1 && silentCount == regionCount)
 		if silentCount < min(2, regionCount) {
 			firstLossTime = nil
@@ -60,7 +68,7 @@ func (p *RegionProbe) Run(ctx context.Context) {
 	})
 }
 
-func (p *RegionProbe) countSilentRegions(ctx context.Context) (silentCount int) {
+func (p *RegionProbe) probeRegions(ctx context.Context) (silentCount int) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var answers sync.Map
@@ -76,7 +84,9 @@ func (p *RegionProbe) countSilentRegions(ctx context.Context) (silentCount int) 
 	}
 	probes.Wait()
 	for region := range p.PeerRegions {
-		if _, hasAnswered := answers.Load(region); !hasAnswered {
+		_, hasAnswered := answers.Load(region)
+		p.isSilent.Store(region, !hasAnswered)
+		if !hasAnswered {
 			silentCount++
 		}
 	}

@@ -28,13 +28,13 @@ func TestRestartedGatewaysEndTheShowOnTime(t *testing.T) {
 	runWithLiveShow(t, func(r *testRegion) {
 		r.setDirectoryRecord(1, true)
 		r.setMembers(allMembers[:2])
-		r.requireEvents(30*time.Second, "1001 show.host_reconnecting")
+		r.requireEvents(30*time.Second, "1004 show.host_reconnecting")
 		r.setMembers(allMembers)
 		r.gateways[1].stop()
 		r.gateways[2].stop()
 		r.restartGateways("eu")
 		r.requireEvents(25 * time.Second)
-		r.requireEvents(10*time.Second, "1002 show.ended host_absent")
+		r.requireEvents(10*time.Second, "1005 show.ended host_absent")
 	})
 }
 

@@ -16,10 +16,6 @@ const (
 	statesPerCycle = 3
 	// finalCycle is that of an operator's end, after which the generation has no event.
 	finalCycle = sequencesPerGeneration/statesPerCycle - 1
-	// inferenceCycles is how many cycles another region skips when it infers an absence from silence, so that its events
-	// differ from those of the origin's region. That region skips outrankingCycles to stay above them.
-	inferenceCycles  = 1
-	outrankingCycles = inferenceCycles + 1
 	// backlogDuration is how long a gateway may take to read the messages that have waited during its pause.
 	backlogDuration = 500 * time.Millisecond
 	// clockTolerance is the error up to which an origin's clock dates an event.
@@ -54,6 +50,8 @@ type trackedShow struct {
 	// outrankTime is when this gateway learned of the generation, or of a skip of outrankingCycles. Nodes that have been
 	// unreachable since before then cannot derive a higher sequence than the latest event's.
 	outrankTime time.Time
+	// repetitionTime is when it last learned of a skip of repetitionCycles, or zero.
+	repetitionTime time.Time
 	// reportedChangeCount is the record's Activity.ChangeCount at the latest report of an absence.
 	reportedChangeCount int
 	// operatorEndTime is when this gateway learned of an operator's end, or zero.
@@ -88,6 +86,9 @@ func (s *trackedShow) adoptEvent(now time.Time, show string, event *showlog.Even
 	cycle := event.Sequence % sequencesPerGeneration / statesPerCycle
 	if cycle >= s.cycle+outrankingCycles && event.ReporterRegion == event.Origin.Region {
 		s.outrankTime = now
+	}
+	if cycle >= s.cycle+repetitionCycles {
+		s.repetitionTime = now
 	}
 	s.cycle = cycle
 	if s.state == control.ShowStateLive {

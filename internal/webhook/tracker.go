@@ -5,8 +5,8 @@
 // if no event follows. So no event depends on the origin, on a gateway or on a region. journal/show-state-and-cues.md
 // and journal/show-log.md give the reasons.
 //
-// A gateway infers an absence from silence only while it has contact with its region. It cannot tell a dead region or
-// machine from one that is cut off, so the side that hears the origin repeats its event above all that others can infer.
+// A gateway infers an absence from silence only while it has contact with its region. partition.go has the rules for
+// two sides that both reach the backend.
 package webhook
 
 import (
@@ -52,6 +52,7 @@ const (
 type Contact interface {
 	HasContact() bool
 	GetLossTime() time.Time
+	HasLostGateway() bool
 }
 
 // TrackerOptions configures a Tracker. Its functions must not block.
@@ -152,7 +153,7 @@ func (t *Tracker) updateShows(now time.Time) {
 		t.updateShow(now, show, areAllRelaysDown && !t.isRemote(show))
 		t.outrankInference(now, show)
 		isIdle := show.state == control.ShowStateUnknown || show.state == control.ShowStateEnded || t.isRemote(show)
-		if isIdle && !show.isOpen && now.Sub(show.messageTime) > showRetention {
+		if isRepeating := t.repeatInferredEnd(now, show); isIdle && !isRepeating && !show.isOpen && now.Sub(show.messageTime) > showRetention {
 			delete(t.shows, name)
 		}
 	}
@@ -234,24 +235,10 @@ func (t *Tracker) reportHost(now time.Time, show *trackedShow, delay time.Durati
 	eventTime := pickStartTime(now, &show.record)
 	if show.state != control.ShowStateUnknown {
 		show.skipCycles(1)
-		eventTime = now.UnixMilli()
+		// After an inferred absence the origin knows of no return, and the event directly follows the one that it retracts.
+		eventTime = max(t.findLatestTime(now, show)+1, pickTime(now, show.record.Activity.ReturnTime, time.Time{}, now))
 	}
 	t.publishEvent(now, show, control.ShowStateLive, "", eventTime)
-}
-
-// outrankInference repeats the latest event of a show whose origin this gateway hears, once for each loss of contact
-// with nodes that may report the host absent.
-func (t *Tracker) outrankInference(now time.Time, show *trackedShow) {
-	if t.isRemote(show) || (show.state != control.ShowStateLive && show.state != control.ShowStateHostReconnecting) {
-		return
-	}
-	for _, lossTime := range [...]time.Time{t.Contact.GetLossTime(), t.Regions.GetLossTime()} {
-		if show.outrankTime.Before(lossTime) && show.record.AliveTime().After(lossTime) {
-			show.outrankTime = now
-			show.skipCycles(outrankingCycles)
-			t.publishEvent(now, show, show.state, "", now.UnixMilli())
-		}
-	}
 }
 
 // renewEvent keeps a show that runs for days open in the log.
@@ -286,18 +273,15 @@ func (t *Tracker) reportAbsence(now time.Time, show *trackedShow, delay time.Dur
 		t.reportInterruption(now, show)
 	}
 	if now.Sub(show.absenceTime) >= origin.AbsenceTimeout+delay {
-		endTime := now.UnixMilli()
-		if latest := t.Log.FindLatestEvent(now, show.record.Show); latest != nil {
-			endTime = pickTime(now, latest.Time+origin.AbsenceTimeout.Milliseconds(),
-				show.absenceTime.Add(origin.AbsenceTimeout-origin.RecordLifetime), now)
-		}
+		endTime := pickTime(now, t.findLatestTime(now, show)+origin.AbsenceTimeout.Milliseconds(),
+			show.absenceTime.Add(origin.AbsenceTimeout-origin.RecordLifetime), now)
 		t.publishEvent(now, show, control.ShowStateEnded, ReasonHostAbsent, endTime)
 	}
 }
 
 func (t *Tracker) reportInterruption(now time.Time, show *trackedShow) {
 	record := &show.record
-	if t.isRemote(show) && !show.hasHostStopped() {
+	if !show.hasHostStopped() {
 		show.skipCycles(inferenceCycles)
 	}
 	show.reportedChangeCount, show.trustEndTime = record.Activity.ChangeCount, time.Time{}
@@ -307,6 +291,14 @@ func (t *Tracker) reportInterruption(now time.Time, show *trackedShow) {
 	}
 	eventTime := pickTime(now, max(record.Activity.MediaTime, int64(record.Generation)), localTime, localTime)
 	t.publishEvent(now, show, control.ShowStateHostReconnecting, "", eventTime)
+}
+
+// findLatestTime returns the Time of the show's latest event, or else now.
+func (t *Tracker) findLatestTime(now time.Time, show *trackedShow) int64 {
+	if latest := t.Log.FindLatestEvent(now, show.record.Show); latest != nil {
+		return latest.Time
+	}
+	return now.UnixMilli()
 }
 
 // publishEvent takes eventTime in Unix milliseconds.

@@ -62,6 +62,7 @@ func (g *testGateway) GetSnapshot() *membership.Snapshot             { return g.
 func (g *testGateway) HandleMessages(kind byte, handle func([]byte)) { g.handlers.Store(kind, handle) }
 
 func (g *testGateway) HasContact() bool       { return len(g.GetSnapshot().Members) > 1 }
+func (g *testGateway) HasLostGateway() bool   { return false }
 func (g *testGateway) GetLossTime() time.Time { return time.Time{} }
 
 func (g *testGateway) SendMessage(to ids.RelayID, kind byte, payload []byte) {
@@ -178,8 +179,8 @@ func TestDeadOriginIsReportedByEitherGateway(t *testing.T) {
 		runWithLiveShow(t, func(r *testRegion) {
 			r.gateways[stopped.ID].stop()
 			r.setMembers(allMembers[:2])
-			r.requireEvents(50*time.Second, "1001 show.host_reconnecting")
-			r.requireEvents(time.Hour, "1002 show.ended host_absent")
+			r.requireEvents(50*time.Second, "1004 show.host_reconnecting")
+			r.requireEvents(time.Hour, "1005 show.ended host_absent")
 		})
 	}
 }
@@ -187,9 +188,9 @@ func TestDeadOriginIsReportedByEitherGateway(t *testing.T) {
 func TestPausedOriginReturnsWithAHigherSequence(t *testing.T) {
 	runWithLiveShow(t, func(r *testRegion) {
 		r.setMembers(allMembers[:2])
-		r.requireEvents(3*time.Second, "1001 show.host_reconnecting")
+		r.requireEvents(3*time.Second, "1004 show.host_reconnecting")
 		r.setMembers(allMembers)
-		r.requireEvents(time.Second, "1003 show.live")
+		r.requireEvents(time.Second, "1006 show.live")
 		r.isShowEnded.Store(true)
 		r.requireEvents(time.Hour, "1998 show.ended operator")
 	})
@@ -203,7 +204,7 @@ func TestEventsOutlastAnOutageOfTheBackend(t *testing.T) {
 		r.requireEvents(time.Hour)
 		r.isBackendDown.Store(false)
 		r.requireEvents(time.Hour, "1001 show.host_reconnecting", "2000 show.live",
-			"2001 show.host_reconnecting", "2002 show.ended host_absent")
+			"2004 show.host_reconnecting", "2005 show.ended host_absent")
 	})
 }
 

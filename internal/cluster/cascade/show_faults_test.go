@@ -14,8 +14,10 @@ import (
 var showSeedCount = flag.Int("show-seeds", 6, "number of seeds of TestAllViewsAgreeAfterRandomFaults")
 
 const (
-	faultsPerSeed    = 3
-	maxFaultDuration = 2 * time.Minute
+	faultsPerSeed   = 3
+	maxStepDuration = 50 * time.Second
+	// reportTimeout is the time in which the gateways report a host, also during a fault.
+	reportTimeout = 25 * time.Second
 )
 
 // showRun is the random course of one show.
@@ -25,6 +27,9 @@ type showRun struct {
 	// hosts holds the regular hosts in the order of their starts. latestHost is the last, unless the run has stopped it.
 	hosts               []*encoder
 	latestHost, standby *encoder
+	// steadyTime is since when the relay of latestHost has been the origin of steadyGeneration, and reached a gateway.
+	steadyTime       time.Time
+	steadyGeneration uint64
 }
 
 func pickRandom[Element any](random *rand.Rand, elements []Element) Element {
@@ -105,13 +110,40 @@ func TestAllViewsAgreeAfterRandomFaults(t *testing.T) {
 	}
 }
 
+// watchBackend requires for duration that a steady host is not reported as absent. A later generation is exempt: its
+// host may have come and gone on the other side of a partition.
+func (r *showRun) watchBackend(duration time.Duration) {
+	for range duration / time.Second {
+		time.Sleep(time.Second)
+		var generation uint64
+		if r.latestHost != nil && r.latestHost.relay.Load().isServing() {
+			relay := r.latestHost.relay.Load()
+			isReporter := func(p *process) bool {
+				return p.isGateway() && !p.isPaused() && p.sharesRegion(relay) && p.isConnected(relay)
+			}
+			if statuses := relay.ListShows(); len(statuses) > 0 && statuses[0].IsOrigin && len(r.listProcesses(isReporter)) > 0 {
+				generation = uint64(statuses[0].Generation)
+			}
+		}
+		if generation == 0 || generation != r.steadyGeneration {
+			r.steadyGeneration, r.steadyTime = generation, time.Now()
+		}
+		events := r.backend.listEvents()
+		latest := events[len(events)-1]
+		if time.Since(r.steadyTime) > reportTimeout && latest.state != control.ShowStateLive && latest.sequence/1000 <= generation {
+			r.t.Fatalf("generation %d has played for %s, and the events are %v", generation, reportTimeout, events)
+		}
+	}
+}
+
 func (r *showRun) runFault() {
 	// Viewers stay through some faults, and arrive after others.
 	if r.random.IntN(2) == 0 {
 		r.startViewers()
 	}
 	sleepRandomly := func() {
-		time.Sleep(2*time.Second + time.Duration(r.random.Int64N(int64(maxFaultDuration/3))).Truncate(time.Millisecond))
+		time.Sleep(time.Duration(r.random.Int64N(int64(time.Second))).Truncate(time.Millisecond))
+		r.watchBackend(2*time.Second + time.Duration(r.random.Int64N(int64(maxStepDuration))))
 	}
 	for range r.random.IntN(2) {
 		r.changeHosts()

@@ -2,7 +2,6 @@ package cascade
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -45,6 +44,16 @@ func (d *deployment) requireNoAbsence(duration time.Duration, matches func(*proc
 			if state == stateEnded || state == control.ShowStateNotStarted {
 				d.t.Fatalf("state at %s = %s, while the host is sending: %v", p.member.Name, state, d.backend.listEvents())
 			}
+		}
+	}
+}
+
+// requireLiveBackend checks once a second that the highest sequence is live.
+func (d *deployment) requireLiveBackend(duration time.Duration) {
+	d.t.Helper()
+	for range duration / time.Second {
+		if time.Sleep(time.Second); d.backend.getState() != stateLive {
+			d.t.Fatalf("events = %v, expected that the last is live", d.backend.listEvents())
 		}
 	}
 }
@@ -159,15 +168,12 @@ func TestOriginsSideOfAPartitionHasTheHighestSequence(t *testing.T) {
 				for range 2 {
 					heal := d.cutOffProcesses(func(p *process) bool { return test.isOnSide(relay, p) })
 					time.Sleep(20 * time.Second)
-					for range endTimeout / time.Second {
-						if time.Sleep(time.Second); d.backend.getState() != stateLive {
-							d.t.Fatalf("events = %v, expected that the last is live", d.backend.listEvents())
-						}
-					}
+					d.requireLiveBackend(endTimeout)
 					heal()
 					time.Sleep(15 * time.Second)
 					d.requireState("after the partition", stateLive, host)
 				}
+				d.requireOneTimestampPerSequence()
 			})
 		})
 	}
@@ -182,24 +188,51 @@ func TestDeadRegionsShowEnds(t *testing.T) {
 	})
 }
 
-// The other region gets the same messages as in a partition that lasts, so it cannot know that it should speak again.
-func TestRegionThatDiesDuringAPartitionEndsItsShow(t *testing.T) {
-	runWithHost(t, 2, func(d *deployment, relay *process, host *encoder) {
-		d.cutOffProcesses(relay.sharesRegion)
-		time.Sleep(30 * time.Second)
-		host.crash()
-		restart := d.stopProcesses(relay.sharesRegion)
+func TestSideThatDiesDuringAPartitionGetsItsEnd(t *testing.T) {
+	for name, test := range map[string]struct {
+		regionCount       int
+		isOnSide          func(relay, other *process) bool
+		lifetime, endTime time.Duration
+	}{
+		"machine":                    {1, (*process).sharesMachine, time.Minute, 5 * time.Minute},
+		"region":                     {2, (*process).sharesRegion, time.Minute, 5 * time.Minute},
+		"machine after a repetition": {1, (*process).sharesMachine, 5 * time.Minute, 13 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithHost(t, test.regionCount, func(d *deployment, relay *process, host *encoder) {
+				isOnSide := func(p *process) bool { return test.isOnSide(relay, p) }
+				d.cutOffProcesses(isOnSide)
+				time.Sleep(20 * time.Second)
+				d.requireLiveBackend(test.lifetime - 20*time.Second)
+				host.crash()
+				d.stopProcesses(isOnSide)
+				time.Sleep(test.endTime - test.lifetime)
+				if d.backend.getState() != stateEnded {
+					d.t.Errorf("events = %v, expected that the last is an end", d.backend.listEvents())
+				}
+			})
+		})
+	}
+}
+
+// Only the gateways that have sent an inferred end know that it needs a repetition.
+func TestEndIsRepeatedAfterTheRestartOfAllGateways(t *testing.T) {
+	runWithHost(t, 1, func(d *deployment, relay *process, host *encoder) {
+		d.cutOffProcesses(relay.sharesMachine)
 		time.Sleep(endTimeout)
+		host.crash()
+		restartMachine := d.stopProcesses(relay.sharesMachine)
+		d.stopProcesses((*process).isGateway)()
+		time.Sleep(4 * time.Minute)
 		var err error
 		if state := d.backend.getState(); state != stateEnded {
 			err = fmt.Errorf("the highest sequence is %s, expected ended", state)
 		}
-		testtool.ExpectFailure(d.t, "a region that dies while it is cut off leaves its shows live until it restarts", err)
-		restart()
+		testtool.ExpectFailure(d.t, "a show stays live if its side of a partition dies and all other gateways restart", err)
+		restartMachine()
+		d.isLinkCut.Store(nil)
 		time.Sleep(endTimeout)
-		if state := d.backend.getState(); state != stateEnded {
-			d.t.Errorf("state after the restart = %s, expected ended", state)
-		}
+		d.requireState("after the machine's return", stateEnded, nil)
 	})
 }
 
@@ -298,20 +331,27 @@ func TestSilentHostThatStaysConnectedDoesNotEndItsShow(t *testing.T) {
 		host.isMuted.Store(false)
 		time.Sleep(2 * time.Second)
 		d.requireState("after the silence", stateLive, host)
+		d.requireOneTimestampPerSequence()
 	})
 }
 
 func TestEachSequenceHasOneTimestamp(t *testing.T) {
-	runWithHost(t, 3, func(d *deployment, relay *process, host *encoder) {
-		d.cutOffProcesses(relay.sharesRegion)
-		host.stop()
-		time.Sleep(endTimeout)
-		events := d.backend.listEvents()
-		hasOneSequence := func(a, b backendEvent) bool { return a.sequence == b.sequence }
-		if len(slices.CompactFunc(slices.Clone(events), hasOneSequence)) != len(events) || d.backend.getState() != stateEnded {
-			d.t.Errorf("events = %v, expected distinct sequences and an end", events)
-		}
-	})
+	for regionCount, isOnSide := range map[int]func(relay, other *process) bool{
+		1: (*process).sharesMachine, 3: (*process).sharesRegion,
+	} {
+		t.Run(fmt.Sprint(regionCount, " regions"), func(t *testing.T) {
+			runWithHost(t, regionCount, func(d *deployment, relay *process, host *encoder) {
+				d.cutOffProcesses(func(p *process) bool { return isOnSide(relay, p) })
+				time.Sleep(time.Second)
+				host.stop()
+				time.Sleep(endTimeout)
+				if d.backend.getState() != stateEnded {
+					d.t.Errorf("events = %v, expected that the last is an end", d.backend.listEvents())
+				}
+				d.requireOneTimestampPerSequence()
+			})
+		})
+	}
 }
 
 func TestPausedNodeDoesNotReviveAShow(t *testing.T) {
@@ -330,9 +370,25 @@ func TestPausedNodeDoesNotReviveAShow(t *testing.T) {
 				time.Sleep(endTimeout)
 				resume()
 				time.Sleep(time.Second)
-				d.requireStateFor(30*time.Second, "after the pause", stateEnded, nil)
+				d.requireStateFor(sessionTimeout+10*time.Second, "after the pause", stateEnded, nil)
 				d.requireEvents(stateLive, stateReconnecting, stateEnded)
 			})
 		})
 	}
+}
+
+func TestResumedOriginDoesNotExceedTheGenerationOfItsFormerHost(t *testing.T) {
+	runWithHost(t, 1, func(d *deployment, relay *process, host *encoder) {
+		resume := relay.pauseProcess()
+		heal := d.cutOffProcesses(func(p *process) bool { return p == relay }) // As in a suspended machine, no datagram waits.
+		time.Sleep(10 * time.Second)
+		d.requireEvents(stateLive, stateReconnecting, stateLive)
+		host.stop()
+		time.Sleep(endTimeout)
+		heal()
+		resume()
+		time.Sleep(time.Second)
+		d.requireStateFor(sessionTimeout+10*time.Second, "after the pause", stateEnded, nil)
+		d.requireEvents(stateLive, stateReconnecting, stateLive, stateReconnecting, stateEnded)
+	})
 }

@@ -71,6 +71,9 @@ type process struct {
 // runDeployment calls test in virtual time, once all nodes of regionCount regions are ready.
 func runDeployment(t *testing.T, regionCount int, test func(t *testing.T, d *deployment)) {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("all deployments together take 5 minutes with the race detector, so make race runs one")
+	}
 	directory := t.TempDir()
 	runFleet(t, DefaultFanOut, nil, func(t *testing.T, f *fleet) {
 		d := &deployment{fleet: f, directory: directory, regionCount: regionCount}

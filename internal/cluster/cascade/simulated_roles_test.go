@@ -60,14 +60,14 @@ func (p *process) assembleRoles(directory string) []loop {
 			return p.contact.IsCutOff()
 		},
 	}, p.node)
-	p.Manager.RegisterHandlers(p.mux)
+	p.RegisterHandlers(p.mux)
 	detector := isolation.NewDetector(isolation.Options{
 		Members: p, StoreAddresses: registry.StoreAddresses, Registry: registry, Caller: isolation.RPCCaller{Client: p.client},
 		RemoteAddresses: slices.Concat(slices.Collect(maps.Values(p.peerRegions))...),
 		OnChange:        p.isMarkedIsolated.Store, Logger: discardLogger,
 	})
 	detector.RegisterHandlers(p.mux)
-	return []loop{p.log.Run, p.contact.Run, p.Manager.Run, detector.Run}
+	return []loop{p.log.Run, p.contact.Run, p.Run, detector.Run}
 }
 
 func (p *process) openLog(directory string, storeAddresses []string) {

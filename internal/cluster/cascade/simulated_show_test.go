@@ -145,7 +145,7 @@ func (e *encoder) runConnection(relay *process) {
 	time.AfterFunc(closeDelay, func() {
 		if relay.isPaused() {
 			relay.waitWhilePaused(relay.ctx)
-			time.Sleep(2 * tickInterval) // The session's timer is one of many that are due.
+			time.Sleep(sessionTimeout) // The packets in its socket have restarted the timeout.
 		}
 		publication.Close()
 	})
@@ -212,5 +212,14 @@ func (d *deployment) requireEvents(expected ...control.ShowState) {
 	events := d.backend.listEvents()
 	if !slices.EqualFunc(events, expected, func(event backendEvent, state control.ShowState) bool { return event.state == state }) {
 		d.t.Fatalf("events = %v, expected %v", events, expected)
+	}
+}
+
+func (d *deployment) requireOneTimestampPerSequence() {
+	d.t.Helper()
+	events := d.backend.listEvents()
+	hasOneSequence := func(a, b backendEvent) bool { return a.sequence == b.sequence }
+	if len(slices.CompactFunc(slices.Clone(events), hasOneSequence)) != len(events) {
+		d.t.Errorf("events = %v, expected one timestamp for each sequence", events)
 	}
 }

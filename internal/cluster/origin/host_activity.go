@@ -27,6 +27,8 @@ type HostActivity struct {
 	ChangeCount int `json:"changes,omitempty"`
 	// MediaTime is that of the latest media, in Unix milliseconds on the origin's clock. It only dates webhooks.
 	MediaTime int64 `json:"media_ms,omitempty"`
+	// ReturnTime is the MediaTime at the end of the latest silence, or 0.
+	ReturnTime int64 `json:"return_ms,omitempty"`
 	// AbsenceLead is, during a silence, for how long before the record's AliveTime the host may have been gone.
 	AbsenceLead time.Duration `json:"lead_ns,omitempty"`
 }
@@ -68,13 +70,14 @@ func (c *activityClock) advanceTime(latestTime *time.Time, arrivalTime time.Time
 	}
 }
 
+// measureHostSilence returns the time since the active host's start or latest media.
+func (s *Source) measureHostSilence(now time.Time) time.Duration {
+	return min(now.Sub(s.activityClock.mediaTime), now.Sub(s.active.startTime))
+}
+
 // refreshOwnRecord extends the record of the active host, and announces each start and end of a silence.
 func (s *Source) refreshOwnRecord(now time.Time) {
-	mediaTime := s.activityClock.mediaTime
-	if mediaTime.Before(s.active.startTime) {
-		mediaTime = s.active.startTime
-	}
-	silence := now.Sub(mediaTime)
+	silence := s.measureHostSilence(now)
 	activity := &s.record.Activity
 	isSilent := silence >= hostSilenceTimeout
 	// A record that has expired during a pause stays so until the host sends: the show may have ended meanwhile.
@@ -91,6 +94,8 @@ func (s *Source) refreshOwnRecord(now time.Time) {
 	}
 	if activity.IsSilent() {
 		activity.AbsenceLead = min(silence, maxAbsenceLead)
+	} else if hasChanged {
+		activity.ReturnTime = activity.MediaTime
 	}
 	if hasChanged {
 		s.observer.AnnounceRecord(now)

@@ -19,7 +19,7 @@ func makeLargestRecord(now time.Time) CachedRecord {
 	return CachedRecord{Expiry: now.Add(RecordLifetime), StartTime: now.Add(-duration), Record: Record{
 		Show: name, Generation: 1 << 42, PositionLimit: 1 << 42, Origin: NodeID{name, math.MaxUint64}, OriginName: name,
 		MediaAddress: address, BackboneAddress: address, Ended: true, Standby: true, LinkVersion: 9, OfferTime: hostID,
-		Activity: HostActivity{maxSilenceChanges, now.UnixMilli(), maxAbsenceLead},
+		Activity: HostActivity{maxSilenceChanges, now.UnixMilli(), now.UnixMilli(), maxAbsenceLead},
 		Host: &HostRecord{
 			Token: math.MaxUint64, TokenIssuedAt: now.UnixMilli(), OfferLead: duration,
 			ReplacedTokens: slices.Repeat([]TokenDigest{math.MaxUint64}, maxReplacedTokens),

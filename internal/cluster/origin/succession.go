@@ -136,9 +136,11 @@ func (s *Source) shouldTakeOver(now time.Time, waiting *Publication) bool {
 }
 
 // mustDeferRecord reports whether received has to wait for its next announcement. After a pause of this process, the
-// active host's frames have yet to be read or may be old, so they do not tell whether a standby should replace it.
+// active host's frames have yet to be read or may be old, so they do not tell whether it outranks a standby or a host
+// who has gone.
 func (s *Source) mustDeferRecord(now time.Time, received *Announcement) bool {
-	return received.Standby && !s.active.host.IsStandby && s.active.wasRecentlyPaused(now)
+	hasGone := received.Ended || received.Lifetime == 0
+	return (hasGone || received.Standby && !s.active.host.IsStandby) && s.active.wasRecentlyPaused(now)
 }
 
 // outranksRecord reports whether the active host stays the source although the record has a higher generation.
@@ -146,7 +148,8 @@ func (s *Source) outranksRecord(now time.Time, active *Publication) bool {
 	own, other := active.hostRecord.Order, s.record.getHostOrder()
 	switch {
 	case !s.record.IsLive(now):
-		return true
+		// A connection that its host has abandoned must not bring the show back.
+		return s.measureHostSilence(now) < hostSilenceTimeout
 	case active.host.IsStandby:
 		return false
 	case s.record.Standby:

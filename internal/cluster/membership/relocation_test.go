@@ -1,0 +1,79 @@
+package membership
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+)
+
+// startListWithoutProbes returns a List that never declares a member dead.
+func startListWithoutProbes(t *testing.T, name string, seeds ...string) *List {
+	t.Helper()
+	options := makeOptions(name, seeds...)
+	options.slowMechanismInterval = time.Hour
+	return startList(t, options)
+}
+
+func TestRestartAtANewAddressNeedsNoFailureDetection(t *testing.T) {
+	t.Parallel()
+	seed := startListWithoutProbes(t, "seed")
+	other := startListWithoutProbes(t, "other", seed.GetAddress())
+	previous := startListWithoutProbes(t, "moved", seed.GetAddress())
+	waitForMember(t, other, previous)
+	waitForMember(t, seed, previous)
+	options := makeOptions("moved", seed.GetAddress())
+	options.BindAddress, options.slowMechanismInterval = netip.MustParseAddrPort("127.0.0.2:0"), time.Hour
+	_ = previous.shutDown()
+	restarted := startList(t, options)
+	for _, observer := range []*List{seed, other} {
+		waitForMember(t, observer, restarted)
+		waitForMessage(t, observer, restarted, "from "+observer.GetSelf().Name)
+	}
+}
+
+func TestRelocatedMemberOutlivesTheDeathOfItsOldProcess(t *testing.T) {
+	t.Parallel()
+	seed := startList(t, makeOptions("seed"))
+	previous := startList(t, makeOptions("moved", seed.GetAddress()))
+	waitForMember(t, seed, previous)
+	_ = previous.shutDown()
+	options := makeOptions("moved", seed.GetAddress())
+	options.BindAddress = netip.MustParseAddrPort("127.0.0.2:0")
+	restarted := startList(t, options)
+	waitUntil(t, "memberlist's adoption of the new address", func() bool {
+		seed.mutex.Lock()
+		defer seed.mutex.Unlock()
+		current := seed.peers[restarted.selfID]
+		return !current.isRelocated && current.member.GossipAddress == restarted.address
+	})
+	waitForMessage(t, seed, restarted, "after the adoption")
+}
+
+func TestDrainedMemberIsNoDepartureWithoutGossipOfItsDrain(t *testing.T) {
+	t.Parallel()
+	seed := startListWithoutProbes(t, "seed")
+	drained := startListWithoutProbes(t, "drained", seed.GetAddress())
+	waitForMember(t, seed, drained)
+	waitForMember(t, drained, seed)
+	drained.mutex.Lock()
+	drained.self.Draining = true
+	drained.mutex.Unlock()
+	if err := drained.Leave(); err != nil {
+		t.Fatal(err)
+	}
+	waitUntil(t, "a leave without a departure", func() bool {
+		return len(seed.GetMembers()) == 1 && len(seed.ListDepartures()) == 0
+	})
+}
+
+func TestMissingSeedsAreListedOnlyAsAMajority(t *testing.T) {
+	t.Parallel()
+	seed, deadSeeds := startList(t, makeOptions("seed")), []string{"127.0.0.1:1", "127.0.0.1:2"}
+	cutOff := startList(t, makeOptions("cut-off", append([]string{seed.GetAddress()}, deadSeeds...)...))
+	connected := startList(t, makeOptions("connected", seed.GetAddress(), deadSeeds[0]))
+	waitForMember(t, connected, seed)
+	waitUntil(t, "the missing seeds", func() bool {
+		return slices.Equal(cutOff.ListMissingSeeds(), deadSeeds) && connected.ListMissingSeeds() == nil
+	})
+}

@@ -1,0 +1,40 @@
+package admin
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+func TestNodeThatIsCutOffNamesTheRelaysThatGossipHasRemoved(t *testing.T) {
+	router := Router{Mux: http.NewServeMux(), Token: "token", Logger: slog.New(slog.DiscardHandler)}
+	router.RegisterRegion(&Region{
+		GetMembers:       func() []membership.Member { return nil },
+		ListMissingNodes: func() []string { return []string{"relay-2"} },
+		FetchShowState:   func(context.Context, string) (control.ShowState, error) { return control.ShowStateUnknown, nil },
+	})
+	for pattern, expectedStatus := range map[string]int{
+		"GET /v1/shows/shoes/audience":                    http.StatusOK,
+		"GET /v1/sessions":                                http.StatusOK,
+		"GET /v1/shows":                                   http.StatusOK,
+		"GET /v1/nodes":                                   http.StatusOK,
+		"GET /v1/shows/shoes":                             http.StatusServiceUnavailable,
+		"GET /v1/nodes/relay-2/feeds":                     http.StatusServiceUnavailable,
+		"DELETE /v1/sessions/" + strings.Repeat("ab", 16): http.StatusServiceUnavailable,
+	} {
+		method, target, _ := strings.Cut(pattern, " ")
+		request, recorder := httptest.NewRequest(method, target, nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer token")
+		router.Mux.ServeHTTP(recorder, request)
+		body := recorder.Body.String()
+		if recorder.Code != expectedStatus || !strings.Contains(body, "relay-2") || strings.Contains(body, `"is_complete":true`) {
+			t.Errorf("%s = %d %s, expected %d and an incomplete result that names relay-2", pattern, recorder.Code, body, expectedStatus)
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package webhook
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+// No gateway can tell a dead region or machine from one that is cut off, and both sides of a partition may reach the
+// backend. So each side repeats its event at growing intervals, and the side that hears the origin does so first. Its
+// sequence is the highest for as long as it runs, and that of the other side's end afterwards.
+
+const (
+	// inferenceCycles is how many cycles a gateway skips when it infers an absence from silence, so that its events
+	// differ from those that state the origin's word. The origin's side skips outrankingCycles when it notices a
+	// partition, which also passes the cycle in which the others retract their inference.
+	inferenceCycles  = 1
+	outrankingCycles = inferenceCycles + 2
+	// repetitionCycles is the skip of each later repetition. It exceeds those that the other side cannot know of.
+	repetitionCycles = 10
+	// An inferred end is repeated firstRepetitionDelay after the absence began, and then after repetitionFactor times as
+	// long, up to eventLifetime. The origin's side repeats after half of each delay.
+	firstRepetitionDelay = 4 * time.Minute
+	repetitionFactor     = 3
+	// repetitionTolerance is by how much the gateways of one side can disagree on when a repetition is due.
+	repetitionTolerance = 90 * time.Second
+)
+
+// outrankInference repeats the latest event of a show whose origin this gateway hears, while it has no contact with
+// nodes that may report the host absent.
+func (t *Tracker) outrankInference(now time.Time, show *trackedShow) {
+	if t.isRemote(show) || (show.state != control.ShowStateLive && show.state != control.ShowStateHostReconnecting) {
+		return
+	}
+	for _, lossTime := range [...]time.Time{t.Contact.GetLossTime(), t.Regions.GetLossTime()} {
+		switch {
+		case lossTime.IsZero() || !show.record.AliveTime().After(lossTime) || !show.record.IsLive(now):
+			continue
+		case show.outrankTime.Before(lossTime):
+			show.outrankTime = now
+			show.skipCycles(outrankingCycles)
+		case !show.startRepetition(now, lossTime, firstRepetitionDelay/2):
+			continue
+		}
+		t.publishEvent(now, show, show.state, "", t.findLatestTime(now, show))
+	}
+}
+
+// repeatInferredEnd repeats the end of a show whose origin may have been cut off together with a gateway. It reports
+// whether the show may need a further repetition.
+func (t *Tracker) repeatInferredEnd(now time.Time, show *trackedShow) bool {
+	if show.state != control.ShowStateEnded || show.cycle == finalCycle || show.record.Ended {
+		return false
+	}
+	isSilent := t.Regions.IsSilent(show.record.Origin.Region) || !show.missingTime.IsZero() && t.Contact.HasLostGateway()
+	if !isSilent || now.Sub(show.absenceTime) > eventLifetime {
+		return false
+	}
+	if t.canInferAbsence(show) && show.startRepetition(now, show.absenceTime, firstRepetitionDelay) {
+		t.publishEvent(now, show, control.ShowStateEnded, ReasonHostAbsent, t.findLatestTime(now, show))
+	}
+	return true
+}
+
+// startRepetition skips repetitionCycles and returns true if a repetition is due that no gateway has published.
+func (s *trackedShow) startRepetition(now, startTime time.Time, firstDelay time.Duration) bool {
+	var dueTime time.Time
+	for delay := firstDelay; delay <= now.Sub(startTime) && delay < eventLifetime; delay *= repetitionFactor {
+		dueTime = startTime.Add(delay)
+	}
+	if dueTime.IsZero() || s.repetitionTime.After(dueTime.Add(-repetitionTolerance)) {
+		return false
+	}
+	s.repetitionTime = now
+	s.skipCycles(repetitionCycles)
+	return true
+}

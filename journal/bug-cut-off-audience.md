@@ -1,0 +1,13 @@
+# A gateway that was cut off reported 0 viewers as complete
+
+**Found by** a model that tested the backend API.
+
+**Symptom.** It also answered 404 for an open session, and `ended` for a live show.
+
+**Cause.** Completeness was judged by the present member list.
+
+**Fix.** A node that has lost most members or seeds, and has [no contact](bug-cut-off-machine-ends-shows.md), lists the lost relays in `unreachable`. That makes counts incomplete, and turns 404 into 503. A state that is not live needs a majority of the show's replicas and such contact, and is otherwise `unknown`.
+
+**Cost.** The last machine of three gives the same answers if the others are dead.
+
+**Tests.** `TestNodeThatIsCutOffNamesTheRelaysThatGossipHasRemoved` and `TestMachineThatIsCutOffReportsNoAbsence`.

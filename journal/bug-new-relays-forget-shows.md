@@ -1,0 +1,13 @@
+# New and restarted relays reported shows as not started
+
+**Found by** a model that tested the backend API, and one that tested the operator's tools.
+
+**Symptom.** Ended shows became `not_started`. So did live shows of other regions for up to 5 s, and their viewers waited as long.
+
+**Cause.** Nobody handed a record to a new replica, and two empty answers ended a lookup.
+
+**Fix.** For 8 s after a change of topology, each directory sends its records to the new replicas. An empty lookup also asks the next three ranks, the other regions, and the stores' show log. The seeded simulation found that the log is needed, after a restart of all relays.
+
+**Cost.** More gossip after a change of topology, in shares of about 200 records per 100 ms. With one region and no webhooks nothing stores a show's state, so a restart of all relays at once still forgets it.
+
+**Tests.** `TestRecordsSurviveNewAndRestartedRelays`.

@@ -1,0 +1,13 @@
+# One webhook ID had two bodies
+
+**Found by** a model that tested the backend API.
+
+**Symptom.** During a partition, two gateways sent one `webhook-id` with timestamps 24 s apart.
+
+**Cause.** Each gateway dated an event by its own clock, and they agreed only through the stores. An inferred absence also had the sequence of the host's actual departure, whose time the other side cannot know.
+
+**Fix.** The timestamp comes from the origin's record, the revocation or the preceding event. An inferred absence skips one cycle of sequences, so it is an event of its own.
+
+**Cost.** Sequences have more gaps. While gateways of a440b97 still run, an origin's death can give `show.host_reconnecting` under two sequences. If the origin's clock is over 5 s wrong, gateways use their own as before.
+
+**Tests.** `TestEachSequenceHasOneTimestamp`.
