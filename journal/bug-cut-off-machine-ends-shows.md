@@ -6,7 +6,7 @@
 
 **Cause.** The tracker took an origin that gossip had removed for dead, and the relay on its own machine confirmed that.
 
-**Fix.** A gateway infers an absence only while `isolation.ContactMonitor` has had contact for 3 s: it reaches two stores and one of the relays that are registered there, or, without the stores, most of the members and seeds that it knows. The monitor pings, because gossip removes members one by one, and the origin can go first. Relays on that side tell viewers no state.
+**Fix.** A gateway infers an absence only while `isolation.ContactMonitor` has had contact for 3 s: it reaches two stores and one of the relays that are registered there, or, without the stores, most of the members and seeds that it knows. The monitor pings, because gossip removes members one by one, and the origin can go first. Relays on that side tell viewers of no end by absence.
 
 **Cost.** One call a second to each store from a gateway with webhooks. If two of three machines die in a deployment of one region, the third cannot tell that from its own isolation, and reports the end only when one returns.
 

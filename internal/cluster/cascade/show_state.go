@@ -23,6 +23,9 @@ func (f *feedState) updateShowState(now time.Time) {
 	if f.hasHadAnswer && (record.IsLive(now) || record.IsEndedByOperator(options.IsShowEnded) ||
 		!f.isCutOff.Load() && !f.manager.isIsolated.Load() && !f.manager.isCutOff.Load()) {
 		state = record.ShowState(now, options.IsShowEnded)
+	} else if record.Generation != 0 && f.hasHadAnswer {
+		// A viewer without frames would take an unknown state for a show that has not started.
+		state = control.ShowStateHostReconnecting
 	}
 	f.showState.Store(uint32(state))
 }

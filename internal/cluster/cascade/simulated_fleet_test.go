@@ -68,7 +68,7 @@ type node struct {
 	ctx      context.Context
 	kill     context.CancelFunc
 	snapshot atomic.Pointer[membership.Snapshot]
-	handlers [8]func([]byte)
+	handlers [256]func([]byte)
 
 	isMarkedIsolated                atomic.Bool
 	sentMessageCount, sentByteCount atomic.Int64
