@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/node/localcluster"
 	"github.com/liverelay/liverelay/internal/support/testtool"
 )
@@ -50,6 +51,12 @@ func TestServersOutliveTheReaderOfTheirLog(t *testing.T) {
 			requireNoError(t, command.Wait())
 		}
 	}
+	t.Run("publish", func(t *testing.T) {
+		for _, hasReader := range []bool{false, true} {
+			requireNoError(t, startWithLogPipe(t, hasReader, "publish", "--gateway", cluster.GetGatewayURL(), "--show", "show",
+				"--token", signToken(t, cluster, "show", auth.RolePublisher), "--duration", "3s").Wait())
+		}
+	})
 	relay := cluster.GetNode("relay-1")
 	relay.Kill()
 	t.Run("relay", func(t *testing.T) {

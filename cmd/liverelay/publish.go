@@ -4,11 +4,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/media/source"
+	"github.com/liverelay/liverelay/internal/node"
+	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/webrtc/publisher"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
@@ -49,8 +50,14 @@ func (c publishCommand) Run(ctx context.Context) error {
 	if c.Standby {
 		endpointURL += "?standby=true"
 	}
+	logger, closeLog, err := node.StartLogger(ctx, config.New().Log)
+	if err != nil {
+		return err
+	}
+	defer closeLog()
+	slog.SetDefault(logger)
 	return publisher.Publish(ctx, publisher.Options{
-		URL: endpointURL, Token: c.Token, Sources: sources, PacketBytes: c.PacketBytes, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		URL: endpointURL, Token: c.Token, Sources: sources, PacketBytes: c.PacketBytes, Logger: logger,
 	})
 }
 
