@@ -21,3 +21,13 @@ func TestDeliveryMetricsCoverChildRelays(t *testing.T) {
 	}
 	waitForMetricRange(t, origin, `liverelay_native_sent_packets_total{kind="relay"}`, 10, math.Inf(1))
 }
+
+func TestOriginOnlyRelayAddsNoViewerCapacity(t *testing.T) {
+	t.Parallel()
+	c := startTreeCluster(t, 2, localcluster.Region{Name: "east", RelayCount: 1, OriginCount: 1, GatewayCount: 1})
+	for name, isOriginOnly := range map[string]bool{"origin-1": true, "relay-1": false} {
+		if capacity, err := c.GetNode(name).GetMetric(t.Context(), "liverelay_viewer_capacity"); err != nil || (capacity == 0) != isOriginOnly {
+			t.Errorf("%s: capacity = %v and err = %v, expected 0 only for an origin-only relay", name, capacity, err)
+		}
+	}
+}

@@ -41,8 +41,11 @@ func TestRelaysNameARelayWithAWrongAddressLast(t *testing.T) {
 	waitUntil(t, func() error {
 		for range 40 {
 			response, err := sendProbe(cluster.GetNode("relay-1"))
-			if err != nil || len(response.Alternates) != 2 || response.Alternates[1].ID != ids.DeriveRelayID("relay-2") {
-				return fmt.Errorf("alternates = %v and err = %w, expected relay-3 and then relay-2", response.Alternates, err)
+			if err != nil {
+				return err
+			}
+			if len(response.Alternates) != 2 || response.Alternates[1].ID != ids.DeriveRelayID("relay-2") {
+				return fmt.Errorf("alternates = %v, expected relay-3 and then relay-2", response.Alternates)
 			}
 		}
 		return nil

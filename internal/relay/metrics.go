@@ -20,8 +20,10 @@ func (r *Relay) registerMetrics() {
 	factory.AddGaugeFunc("liverelay_prepared_connections", "SDK connections that hold a keyframe and do not play.",
 		func() float64 { return float64(r.group.Admission.Slots(admission.RolePrepared).UsedCount()) })
 	r.registerAvailabilityMetrics(factory)
-	capacity := factory.NewGauge("liverelay_viewer_capacity", "The configured viewer limit.")
-	capacity.Set(float64(r.members.GetSelf().Capacity))
+	capacity := factory.NewGauge("liverelay_viewer_capacity", "The configured viewer limit, or 0 with relay.origin_only.")
+	if self := r.members.GetSelf(); !self.OriginOnly {
+		capacity.Set(float64(self.Capacity))
+	}
 	registerSocketMetrics(factory, r.conns, r.group.Logger)
 }
 
