@@ -98,8 +98,7 @@ func (k *Keyring) setKeys(keys *RegionKeys) (changed bool, err error) {
 		return false, err
 	}
 	// A file from an old backup, or one that was generated again, would cut the node off from the others.
-	if current != nil && keys.Revision <= current.source.Revision && !(areInteroperable(snapshot.nodeKeys, current.nodeKeys) &&
-		areInteroperable(keys.RegionSecret.listAccepted(), current.source.RegionSecret.listAccepted())) {
+	if current != nil && keys.Revision <= current.source.Revision && !keys.isInteroperable(&current.source) {
 		return false, fmt.Errorf("revision %d has other keys than revision %d, which is in use, and is not its successor",
 			keys.Revision, current.source.Revision)
 	}
@@ -108,6 +107,11 @@ func (k *Keyring) setKeys(keys *RegionKeys) (changed bool, err error) {
 		(*notify)()
 	}
 	return true, nil
+}
+
+func (k *RegionKeys) isInteroperable(other *RegionKeys) bool {
+	return areInteroperable(k.NodeSecret.listAccepted(), other.NodeSecret.listAccepted()) &&
+		areInteroperable(k.RegionSecret.listAccepted(), other.RegionSecret.listAccepted())
 }
 
 func newKeySnapshot(keys *RegionKeys) (*keySnapshot, error) {
