@@ -76,13 +76,16 @@ func startTestRegion(t *testing.T, limit int) *testRegion {
 		defer region.mutex.Unlock()
 		return slices.Clone(region.sessions)
 	})
+	synctest.Wait()
 	region.runFor(100 * time.Millisecond) // No later step coincides with a report.
 	return region
 }
 
 func (r *testRegion) runFor(duration time.Duration) {
-	synctest.Wait()
-	time.Sleep(duration)
+	r.mutex.Lock() // Each periodic report takes the mutex first, and so sees what the test has changed.
+	endTime := time.Now().Add(duration)
+	r.mutex.Unlock()
+	time.Sleep(time.Until(endTime))
 	synctest.Wait()
 }
 
