@@ -28,6 +28,8 @@ type childClaims struct {
 	IsOnlyParent bool `json:"only,omitempty"`
 	// IsForTransit means that the subscription fills the child's transit feed.
 	IsForTransit bool `json:"for_transit,omitempty"`
+	// IsOriginOnly means that the child forwards the show to no relay.
+	IsOriginOnly bool `json:"origin_only,omitempty"`
 }
 
 // childTokenDomain separates node tokens from other signed node messages, and versions them.
@@ -44,7 +46,7 @@ func (m *Manager) makeChildToken(now time.Time, u *upstream, parent candidate) s
 	m.mutex.Unlock()
 	claims := string(membership.EncodeJSON(childClaims{
 		Parent: parent.Node, Child: m.self, Transit: parent.Transit, Record: record.MakeAnnouncement(now),
-		IsOnlyParent: isOnlyParent, IsForTransit: u.feed.transit,
+		IsOnlyParent: isOnlyParent, IsForTransit: u.feed.transit, IsOriginOnly: m.members.GetSelf().OriginOnly,
 	}))
 	tag := m.options.Keyring.SignNodeMessage([]byte(childTokenDomain + claims))
 	return hex.EncodeToString(tag[:]) + "." + claims
@@ -82,7 +84,7 @@ func (m *Manager) AdmitChild(show, token string) (*Feed, error) {
 	if !ok {
 		return nil, ErrChildToken
 	}
-	if !claims.Transit && !mayFeed(&claims.Record.Record, m.self, claims.Child) {
+	if !claims.Transit && !m.mayFeedChild(&claims) {
 		return nil, ErrLoop
 	}
 	m.mutex.Lock()
@@ -100,6 +102,19 @@ func (m *Manager) AdmitChild(show, token string) (*Feed, error) {
 	feed.children = append(feed.children, reference)
 	feed.updateAudiences()
 	return reference, nil
+}
+
+// mayFeedChild extends mayFeed: an origin-only relay ranks below all other relays of its region, whatever its score.
+func (m *Manager) mayFeedChild(claims *childClaims) bool {
+	record := &claims.Record.Record
+	switch {
+	case m.members.GetSelf().OriginOnly && m.self != record.Origin:
+		return false
+	case claims.IsOriginOnly && claims.Child.Region == m.self.Region:
+		return claims.Child != record.Origin
+	default:
+		return mayFeed(record, m.self, claims.Child)
+	}
 }
 
 // getChildLimit is twice the children of an origin in a converged tree. The rest is for re-parenting.

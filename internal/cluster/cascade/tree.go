@@ -60,6 +60,16 @@ func listCandidates(record *origin.Record, self origin.NodeID, members []members
 		return member.IsServingRelay() && identifyRelay(member) != record.Origin
 	})
 	rank := hash.FindRank(ranked, self.Relay)
+	// An origin-only relay is in no other relay's ranking, so at the rank of its score it would be a further root.
+	isOriginOnly := slices.ContainsFunc(members, func(member membership.Member) bool {
+		return member.ID == self.Relay && member.OriginOnly
+	})
+	if isOriginOnly {
+		rank = len(ranked)
+		if !isOriginRegion && rank > 0 {
+			levelSize = min(levelSize, rank)
+		}
+	}
 
 	var candidates []candidate
 	addCandidate := func(added candidate) {
@@ -87,7 +97,7 @@ func listCandidates(record *origin.Record, self origin.NodeID, members []members
 	for parentRank := range min(rank, fallbackRankCount) {
 		addRank(parentRank)
 	}
-	if rank >= fallbackRankCount {
+	if rank >= fallbackRankCount && !isOriginOnly {
 		originCandidate.minSilence = lastResortDelay
 	} else if !isOriginRegion {
 		originCandidate.minSilence = originFallbackDelay
