@@ -25,6 +25,22 @@ func (u *upstream) recoverFeed(now time.Time) {
 	u.openNextSubscription(now, len(u.candidates), &u.nextCandidateIndex, u.mayRecoverFrom)
 }
 
+// confirmTransitParent asks the region of a transit parent for its present choice. Gossip does not cross regions, so
+// nothing else tells this relay that the parent drains.
+func (u *upstream) confirmTransitParent(now time.Time, parent *candidate) {
+	if parent.Transit && parent.Node.Region != u.manager.self.Region && !now.Before(u.nextTransitConfirmationTime) {
+		u.nextTransitConfirmationTime = now.Add(transitRequestInterval)
+		go u.manager.regions.updateTransitParent(u.record.Show, parent.Node.Region, &u.transitParents)
+	}
+}
+
+// isTransitParentReplaced reports whether the feed comes from a transit parent that is no longer a candidate.
+func (u *upstream) isTransitParentReplaced() bool {
+	parent := u.parent.Load()
+	return parent != nil && parent.Transit &&
+		!slices.ContainsFunc(u.candidates, func(other candidate) bool { return other.Address == parent.Address })
+}
+
 func (u *upstream) probePreferredParents(now time.Time, bestIndex int) {
 	if bestIndex == 0 {
 		u.nextCandidateIndex = 0
@@ -55,7 +71,8 @@ func (u *upstream) mayProbe(now time.Time, index int) bool {
 	if parent.Node.Region != u.manager.self.Region {
 		retryDelay = backboneRetryDelay
 	}
-	return u.mayRecoverFrom(now, index) && !u.lateParents.hasReportedSince(parent, now.Add(-retryDelay))
+	isNeeded := u.mayRecoverFrom(now, index) || (parent.Transit && u.isTransitParentReplaced())
+	return isNeeded && !u.lateParents.hasReportedSince(parent, now.Add(-retryDelay))
 }
 
 // mayCompare also lets a first root without video try the second root, whose link may not be full.

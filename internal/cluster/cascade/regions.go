@@ -137,13 +137,10 @@ func (r *peerRegions) handleTransit(_ context.Context, request transitRequest) (
 // findTransitParents stores in result a relay of each of the third regions that answer first.
 func (r *peerRegions) findTransitParents(record *origin.Record, result *atomic.Pointer[[]candidate]) {
 	answers := make(chan candidate, len(r.addresses))
-	for region, addresses := range r.addresses {
+	for region := range r.addresses {
 		if region != record.Origin.Region {
 			go func() {
-				parent, err := callAny(
-					r.manager.lifetime, addresses, transitRequest{record.Show}, r.manager.network.callTransit)
-				if err == nil {
-					parent.minSilence = transitDelay
+				if parent, err := r.fetchTransitParent(record.Show, region); err == nil {
 					answers <- parent
 				}
 			}()
@@ -160,6 +157,23 @@ func (r *peerRegions) findTransitParents(record *origin.Record, result *atomic.P
 			result.Store(new(parents))
 		}
 	}
+}
+
+// updateTransitParent replaces the relay of region in result, if that region now names another one.
+func (r *peerRegions) updateTransitParent(show, region string, result *atomic.Pointer[[]candidate]) {
+	parent, err := r.fetchTransitParent(show, region)
+	previous := result.Load()
+	if err != nil || previous == nil || slices.Contains(*previous, parent) {
+		return
+	}
+	others := slices.DeleteFunc(slices.Clone(*previous), func(other candidate) bool { return other.Node.Region == region })
+	result.CompareAndSwap(previous, new(append(others, parent)))
+}
+
+func (r *peerRegions) fetchTransitParent(show, region string) (candidate, error) {
+	parent, err := callAny(r.manager.lifetime, r.addresses[region], transitRequest{show}, r.manager.network.callTransit)
+	parent.minSilence = transitDelay
+	return parent, err
 }
 
 // callAny calls all addresses at once, and returns the first success or else all errors.

@@ -78,6 +78,8 @@ type upstream struct {
 	isComparisonDue        bool
 	nextComparisonIndex    int
 
+	nextTransitConfirmationTime time.Time
+
 	// outdatedSubscriptions date from before keyRevision, and last at most until renewalEndTime.
 	outdatedSubscriptions []*subscription
 	keyRevision           int
@@ -137,6 +139,7 @@ func (u *upstream) poll(now time.Time) {
 		u.isComparisonDue = false
 		u.openComparisonSubscription(now)
 	}
+	u.confirmTransitParent(now, &best.parent)
 	u.probePreferredParents(now, bestIndex)
 	u.timer.Reset(best.lastFrameTime.Add(best.silenceTimeout).Sub(now))
 }
