@@ -87,18 +87,27 @@ func (b *Balancer) CanDeferPlacement() bool {
 // PickAlternates returns up to count other relays that take resumes: the open ones first, in an order that depends on
 // seed.
 func (b *Balancer) PickAlternates(show string, seed uint64, count int) []control.Relay {
-	return b.pickRelays(show, seed, count, availability.ResumesOnly)
+	request := b.makeDecision(show, seed)
+	return describeRelays(request.pickRelays(count, availability.ResumesOnly))
+}
+
+// PickUncertainAlternates is PickAlternates with the relays whose filter of cut-off shows matches show. Only such a
+// relay itself knows whether the match is a false positive.
+func (b *Balancer) PickUncertainAlternates(show string, seed uint64, count int) []control.Relay {
+	request := b.makeDecision(show, seed)
+	request.ignoresCutOffShows = true
+	return describeRelays(request.pickRelays(count, availability.ResumesOnly))
 }
 
 // PickOpenRelays is PickAlternates for only the relays with spare capacity.
 func (b *Balancer) PickOpenRelays(show string, seed uint64, count int) []control.Relay {
-	return b.pickRelays(show, seed, count, availability.Open)
+	request := b.makeDecision(show, seed)
+	return describeRelays(request.pickRelays(count, availability.Open))
 }
 
-func (b *Balancer) pickRelays(show string, seed uint64, count int, worstState availability.State) []control.Relay {
-	request := b.makeDecision(show, seed)
-	relays := make([]control.Relay, 0, count)
-	for _, member := range request.pickRelays(count, worstState) {
+func describeRelays(members []*membership.Member) []control.Relay {
+	relays := make([]control.Relay, 0, len(members))
+	for _, member := range members {
 		relays = append(relays, describeRelay(member))
 	}
 	return relays

@@ -9,6 +9,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/cluster/placement"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/support/deque"
 )
 
@@ -38,7 +39,8 @@ type Move struct {
 	Targets []control.Relay
 	// IsOptional is false for an evacuation, whose request repeats in each MaintenanceInterval.
 	IsOptional bool
-	// NeedsConsent means that the targets may be overloaded too, so only a viewer who asks them first may move.
+	// NeedsConsent means that the targets may be overloaded too or lack the show, so only a viewer who asks them first
+	// may move.
 	NeedsConsent bool
 }
 
@@ -111,17 +113,26 @@ func (s *Shard) evacuateAudience(now time.Time, audience *audience) {
 		if !hasTurn || session.Kind == KindChildRelay || session.Kind == KindWHEP && delaysWHEP {
 			continue
 		}
-		targets := controller.PickAlternates(show, session.ID[:])
-		if len(targets) == 0 {
+		move := planEvacuationMove(controller, session, value.Reason)
+		if len(move.Targets) == 0 {
 			return
 		}
-		if !session.move.isEvacuating {
+		session.Activity.MoveReason = value.Reason.String()
+		if isAsked := session.peer.RequestMove(now, move); (isAsked || !move.NeedsConsent) && !session.move.isEvacuating {
 			session.move.isEvacuating = true
 			s.mover.remainingCount--
 		}
-		session.Activity.MoveReason = value.Reason.String()
-		session.peer.RequestMove(now, Move{Targets: targets})
 	}
+}
+
+// planEvacuationMove lets the targets decide if their filters of cut-off shows exclude them all. On a relay that
+// lacks the show itself, those matches are probably true.
+func planEvacuationMove(controller *admission.Controller, session *Session, reason availability.Reason) Move {
+	targets := controller.PickAlternates(session.Show, session.ID[:])
+	if len(targets) > 0 || reason == availability.ReasonShowCutOff {
+		return Move{Targets: targets}
+	}
+	return Move{Targets: controller.PickUncertainAlternates(session.Show, session.ID[:]), NeedsConsent: true}
 }
 
 func (a *audience) endEvacuation() {
