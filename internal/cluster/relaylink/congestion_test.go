@@ -13,6 +13,9 @@ import (
 
 var seedCount = flag.Uint64("seeds", 1, "the number of seeds of each bottleneck test")
 
+// minBottleneckSeedCount applies to the tests whose results depend most on the phases of the shows' keyframes.
+const minBottleneckSeedCount = 8
+
 // The seconds at which a bottleneck appears and disappears, and from which all shows must have recovered.
 const (
 	limitStart    = 4
@@ -43,7 +46,7 @@ func TestFullBackboneKeepsTheLargestAudiencesPlaying(t *testing.T) {
 		{"shallow buffer", 6, 0.8, 20 * time.Millisecond, 25},
 		{"deep buffer", 6, 0.8, time.Second, 35},
 	} {
-		for seed := range *seedCount {
+		for seed := range max(*seedCount, minBottleneckSeedCount) {
 			t.Run(fmt.Sprint(test.name, ", seed ", seed), func(t *testing.T) {
 				t.Parallel()
 				runBottleneck(t, newNetwork(t, seed), test)
@@ -54,10 +57,13 @@ func TestFullBackboneKeepsTheLargestAudiencesPlaying(t *testing.T) {
 
 func TestPolicerIsNotTakenForRandomLoss(t *testing.T) {
 	t.Parallel()
-	for seed := range *seedCount {
-		n := newNetwork(t, seed)
-		n.isPolicer = true
-		runBottleneck(t, n, bottleneckCase{"policer", 6, 0.8, 100 * time.Millisecond, 25})
+	for seed := range max(*seedCount, minBottleneckSeedCount) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, seed)
+			n.isPolicer = true
+			runBottleneck(t, n, bottleneckCase{"policer", 6, 0.8, 100 * time.Millisecond, 25})
+		})
 	}
 }
 
@@ -117,11 +123,7 @@ func runBottleneck(t *testing.T, n *network, test bottleneckCase) {
 	loadRatios := bottleneck.LoadRatios()
 	t.Logf("load ratios = %.2f", loadRatios)
 	slices.Sort(loadRatios)
-	maxLoadRatio := 1.05
-	if n.isPolicer {
-		maxLoadRatio = 1.15 // A policer gives no signal below its capacity.
-	}
-	requireAtMost(t, "median load ratio", loadRatios[len(loadRatios)/2], maxLoadRatio)
+	requireAtMost(t, "median load ratio", loadRatios[len(loadRatios)/2], 1.05)
 	requireAtMost(t, "impaired seconds of the largest show",
 		shows[0].countImpairedSeconds(classVideo, limitStart, limitEnd), 2)
 	requireAtMost(t, "impaired video, %", 100*float64(impairedSeconds)/float64(viewerSeconds), test.maxImpairedPercent)

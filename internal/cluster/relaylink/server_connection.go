@@ -24,8 +24,9 @@ type serverConnection struct {
 	subscriptions map[subscriptionID]*servedSubscription
 	// active holds the subscriptions in stateActive, by descending priority.
 	active []*servedSubscription
-	// demandRate is the bytes per second of the active subscriptions, without suspended video.
-	demandRate float64
+	// demandRate is the bytes per second of the active subscriptions, without suspended video. protectedRate is the
+	// part of it that belongs to the largest audiences.
+	demandRate, protectedRate float64
 	// openCount counts the subscriptions that are not in stateClosed.
 	openCount, suspendedCount int
 
@@ -116,7 +117,7 @@ func (c *serverConnection) poll(now time.Time) {
 		c.nextReviewTime = now.Add(keepaliveInterval - maxSendInterval)
 		c.reviewSubscriptions(now)
 	}
-	c.packets.pacer.advance(now, c.packets.congestion.chooseRate(c.demandRate))
+	c.packets.pacer.advance(now, c.packets.congestion.chooseRate(c.demandRate, c.protectedRate))
 	isUrgent := silence < silenceTimeout && (c.defersFrames() || c.writeFrames(now))
 	// The child lengthens its timeout at the first packet after its last subscription.
 	hasBecomeIdle := hadSubscriptions && c.openCount == 0
@@ -154,10 +155,14 @@ func (c *serverConnection) reviewSubscriptions(now time.Time) {
 	}
 	c.active = slices.DeleteFunc(c.active, func(s *servedSubscription) bool { return s.state != stateActive })
 	slices.SortStableFunc(c.active, func(a, b *servedSubscription) int { return cmp.Compare(b.priority, a.priority) })
-	c.demandRate = 0
+	c.demandRate, c.protectedRate = 0, 0
 	suspendedCount := 0
 	for _, subscription := range c.active {
-		c.demandRate += subscription.byteRate()
+		byteRate := subscription.byteRate()
+		c.demandRate += byteRate
+		if c.packets.congestion.isProtected(subscription.priority) {
+			c.protectedRate += byteRate
+		}
 		if trackBits := subscription.renditions.encodeWithdrawnTracks(subscription.stream); trackBits != 0 {
 			c.packets.writeNotice(recordWithdrawn, subscription.id, trackBits)
 		}
