@@ -3,7 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -51,13 +51,39 @@ func (r hostsRun) mergeRecords(t *testing.T, runs []*record.Run) (*report.Report
 	return report.Build(directory)
 }
 
+// reserveLoopbackSubnet returns the prefix of a /24 that no other test on this machine uses, because the ports of a
+// run are fixed. A listener in the subnet is the lock.
+func reserveLoopbackSubnet(t *testing.T) (prefix string) {
+	var err error
+	for index := 128; index < 256; index++ {
+		prefix = fmt.Sprintf("127.0.%d.", index)
+		var lock net.Listener
+		if lock, err = net.Listen("tcp4", prefix+"254:8998"); err == nil {
+			t.Cleanup(func() { requireNoError(t, lock.Close()) })
+			return prefix
+		}
+	}
+	t.Fatalf("no free loopback subnet: %v", err)
+	return ""
+}
+
+func TestReservedLoopbackSubnetsDiffer(t *testing.T) {
+	t.Parallel()
+	prefixes := map[string]bool{}
+	for range 40 {
+		prefixes[reserveLoopbackSubnet(t)] = true
+	}
+	if len(prefixes) != 40 {
+		t.Errorf("%d different subnets, expected 40", len(prefixes))
+	}
+}
+
 func runOnSeveralHosts(t *testing.T) hostsRun {
 	const startDelay = 4 * time.Second
 	keys := auth.KeyDirectory(t.TempDir())
 	_, err := keys.GenerateKeys([]string{"region1", "region2"})
 	requireNoError(t, err)
-	// The ports are fixed, so a random subnet separates concurrent tests.
-	subnet := fmt.Sprintf("127.0.%d.", 128+rand.IntN(128))
+	subnet := reserveLoopbackSubnet(t)
 	hostsPath := filepath.Join(t.TempDir(), "hosts")
 	requireNoError(t, os.WriteFile(hostsPath, fmt.Appendf(nil, "%[1]s1\n%[1]s2\n%[1]s3\n", subnet), 0o600))
 
