@@ -24,7 +24,8 @@ export function listAlerts(overview: Overview): Alert[] {
   const readyRelays = relays.filter((node) => node.ready);
   const canPlay = readyRelays.length > 0;
   const hasFreeSlot = readyRelays.some((node) => node.viewer_count < node.capacity);
-  const hasGateway = overview.nodes.some((node) => node.role === "gateway");
+  const gateways = overview.nodes.filter((node) => node.role === "gateway");
+  const hasGateway = gateways.some((node) => node.ready);
   const isDown = (role: string) => overview.down?.some((node) => node.role === role);
   const alerts: Alert[] = [];
   const addAlert = (severity: Alert["severity"], title: string, ...sentences: (string | false | undefined)[]) =>
@@ -36,9 +37,10 @@ export function listAlerts(overview: Overview): Alert[] {
   } else if (!hasFreeSlot) {
     addAlert("degraded", "All relays are full.", "New viewers cannot join in this region. Add relays.");
   }
-  if (!hasGateway && isDown("gateway")) {
-    addAlert("degraded", "No gateway is running.", canPlay && "Running video continues, and apps can join.",
-      "New browser viewers and hosts cannot connect in this region. Start a gateway.");
+  if (!hasGateway && (gateways.length > 0 || isDown("gateway"))) {
+    addAlert("degraded", gateways.length === 0 ? "No gateway is running." : "No gateway is ready.",
+      canPlay && "Running video continues, and apps can join.", "New browser viewers and hosts cannot connect in this region.",
+      gateways.length === 0 ? "Start a gateway." : "Start a gateway, or see their states below.");
   }
   if (!hasQuorum(overview)) {
     addAlert("degraded", "The store has no quorum.",

@@ -1,5 +1,6 @@
 /** Runs the status page. The URL's fragment may hold the admin token: `#token=TOKEN`. */
 
+import { sleep } from "./connection.js";
 import { getElement, handleButtons } from "./dom.js";
 import { AdminError, callAdmin, hasToken, storeToken } from "./status-api.js";
 import { startDevPanel } from "./status-dev.js";
@@ -7,15 +8,30 @@ import { Region } from "./status-region.js";
 import { renderStatus } from "./status-view.js";
 
 const TICK_INTERVAL_MS = 200;
+const RETRY_DELAY_MS = 1000;
 
 const form = document.querySelector("form")!;
 let regions: Region[] = [];
 
+const isTokenError = (error: unknown) => error instanceof AdminError && error.status === 401;
+
 function showError(error?: Error): void {
-  const needsToken = error instanceof AdminError && error.status === 401;
+  const needsToken = isTokenError(error);
   const context = needsToken ? "" : "No current status, so this page cannot tell whether video plays: ";
   getElement("error").textContent = !error || (needsToken && !hasToken()) ? "" : context + error.message;
   form.hidden = !needsToken;
+}
+
+/** Repeats `start` until it succeeds, because the page may load during an outage. A wrong token rejects. */
+async function retryStart(start: () => Promise<void>): Promise<void> {
+  for (; ; await sleep(RETRY_DELAY_MS)) {
+    try {
+      return await start();
+    } catch (error) {
+      if (isTokenError(error)) throw error;
+      showError(error as Error);
+    }
+  }
 }
 
 async function startPolling(): Promise<void> {
@@ -53,4 +69,4 @@ if (token) {
   history.replaceState(null, "", location.pathname);
 }
 const findOrigin = (name: string) => regions[0]?.overview?.shows.find(({ show }) => show === name)?.origin;
-startDevPanel(findOrigin, showError).then(startPolling).catch(showError);
+retryStart(() => startDevPanel(findOrigin, showError)).then(() => retryStart(startPolling)).catch(showError);
