@@ -48,6 +48,7 @@ func (e *endpoint) registerHandlers(mux *http.ServeMux) {
 	}
 	if e.protocol == signaling.WHEP {
 		mux.Handle("POST "+path+"/{session}", showHandler(e.handleReport))
+		mux.Handle("GET "+path+"/{session}/state", showHandler(e.handleSessionStateRequest))
 	} else {
 		mux.Handle("POST "+path+"/{session}", showHandler(e.handleAdmissionRenewal))
 	}

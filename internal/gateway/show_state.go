@@ -9,17 +9,37 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 // stateLookup returns one result to all its callers.
 type stateLookup func() (control.ShowState, error)
 
-// handleStateRequest tells a browser that gets no media why. All viewers of a show share one lookup a second.
+// handleStateRequest tells a browser that gets no media why.
 func (g *gateway) handleStateRequest(writer http.ResponseWriter, request *http.Request) error {
-	show := request.PathValue("show")
 	if _, err := g.authorizeViewer(request); err != nil {
 		return err
 	}
+	return g.writeShowState(writer, request.PathValue("show"))
+}
+
+// handleSessionStateRequest does the same for the viewer of an open session, whose token may have expired.
+func (e *endpoint) handleSessionStateRequest(writer http.ResponseWriter, request *http.Request) error {
+	relay, reference, err := e.findSession(request)
+	if err != nil {
+		return err
+	}
+	// An empty report changes nothing, and makes the relay check the session and its token.
+	call := signaling.ReportRequest{SessionReference: reference}
+	_, err = callSessionRelay[struct{}](request.Context(), e.gateway, relay, signaling.ReportPlaybackPath, call)
+	if err != nil {
+		return err
+	}
+	return e.writeShowState(writer, reference.Show)
+}
+
+// writeShowState shares one lookup a second among all viewers of show.
+func (g *gateway) writeShowState(writer http.ResponseWriter, show string) error {
 	now := time.Now()
 	key := fmt.Sprint(show, "/", now.Unix())
 	fetchState := sync.OnceValues(func() (control.ShowState, error) {

@@ -74,8 +74,10 @@ export abstract class Connection {
   decodedFrameCount = 0;
   /** Returns the session's report, and a function to call once the relay has it. */
   prepareReport?: () => { report: PlaybackReport; confirm: () => void };
+  /** Runs before `peer` closes. */
+  beforeClose?: () => void;
   /** The session's resource, once it is known. */
-  protected resource?: Resource;
+  resource?: Resource;
   /** True once a DELETE has got an answer from the relay, or from a gateway that no longer knows the relay. */
   isDeleted = false;
   #isClosed = false;
@@ -133,6 +135,7 @@ export abstract class Connection {
     if (this.#isClosed) return undefined;
     this.#isClosed = true;
     const deletion = this.sendReport("DELETE");
+    this.beforeClose?.();
     this.peer.close();
     return deletion;
   }

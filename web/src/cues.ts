@@ -8,11 +8,22 @@ export interface Cue {
   data: unknown;
   /** How far the video is past the post. It is near 0 unless the player joined later or was offline. */
   ageMs: number;
+  /** The age at which the cue expires. It is Infinity if the origin does not state it. */
+  ttlMs: number;
   /** The RTP timestamp of the frame that carried the cue, as in `requestVideoFrameCallback`. */
   rtpTimestamp: number;
 }
 
+/** A cue whose frame is not on screen yet. */
+interface PendingCue {
+  cue: Cue;
+  /** By `peerIndex`, the RTP timestamp of the cue's first frame. Each session has its own random timestamp base. */
+  timestamps: Map<number, number>;
+}
+
 interface CueFrame {
+  /** Identifies the connection that has delivered the frame. */
+  peerIndex: number;
   rtpTimestamp: number;
   messages: { id: string; data: unknown; age_ms: number; ttl_s?: number; time_ms?: number }[];
 }
@@ -58,12 +69,12 @@ function runWorker(): void {
     return undefined;
   };
   addEventListener("rtctransform", (event) => {
-    const { transformer } = event as Event & { transformer: TransformStream<unknown, RTCEncodedVideoFrame> };
+    const { transformer } = event as Event & { transformer: TransformStream<unknown, RTCEncodedVideoFrame> & { options: number } };
     const reader = new TransformStream<RTCEncodedVideoFrame>({
       transform(frame, controller) {
         const text = findMessages(new Uint8Array(frame.data));
         const rtpTimestamp = frame.getMetadata().rtpTimestamp ?? frame.timestamp;
-        if (text) postMessage(`{"rtpTimestamp":${rtpTimestamp},"messages":${text}}`);
+        if (text) postMessage(`{"peerIndex":${transformer.options},"rtpTimestamp":${rtpTimestamp},"messages":${text}}`);
         controller.enqueue(frame);
       },
     });
@@ -79,8 +90,12 @@ export class CueReader {
   readonly #knownIds = new Set<string>();
   #worker?: Worker;
   #isStopped = false;
-  /** The cues whose frames are not on screen yet, oldest first. */
-  #pendingCues: Cue[] = [];
+  readonly #peerIndexes = new WeakMap<RTCPeerConnection, number>();
+  #peerCount = 0;
+  /** The index of the connection whose frames the element presents. */
+  #presentedPeerIndex = -1;
+  /** Oldest first. */
+  #pendingCues: PendingCue[] = [];
   /** The relay's clock minus `Date.now()`. The device's own clock may be wrong. */
   #clockOffsetMs?: number;
   /** The frames that wait for `#clockOffsetMs`. It is undefined once that wait has ended. */
@@ -98,13 +113,20 @@ export class CueReader {
 
   /** Chromium bypasses a transform unless it is set in the task that creates the receiver. */
   attachPeer(peer: RTCPeerConnection): void {
+    const peerIndex = this.#peerCount++;
+    this.#peerIndexes.set(peer, peerIndex);
     const setTransform = () => {
       const receiver = peer.getReceivers().find(({ track }) => track.kind === "video");
-      if (receiver && this.#worker) receiver.transform ??= new RTCRtpScriptTransform(this.#worker);
+      if (receiver && this.#worker) receiver.transform ??= new RTCRtpScriptTransform(this.#worker, peerIndex);
     };
     setTransform();
     peer.addEventListener("track", setTransform);
     peer.addEventListener("connectionstatechange", () => void this.#readRelayClock(peer).catch(() => {}));
+  }
+
+  /** Call it when the element starts to play `peer`, which `attachPeer` has received before. */
+  setPresentedPeer(peer: RTCPeerConnection): void {
+    this.#presentedPeerIndex = this.#peerIndexes.get(peer)!;
   }
 
   stop(): void {
@@ -150,32 +172,38 @@ export class CueReader {
   }
 
   /** Adds the time that the frame has spent in caches to each age, and drops the cues that have expired meanwhile. */
-  #scheduleCues({ rtpTimestamp, messages }: CueFrame, arrivalTime: number): void {
+  #scheduleCues({ peerIndex, rtpTimestamp, messages }: CueFrame, arrivalTime: number): void {
     const delayMs = arrivalTime + (this.#clockOffsetMs ?? NaN) - (messages[0]?.time_ms ?? NaN);
     const isCached = delayMs > MAX_LIVE_DELAY_MS && delayMs <= MAX_CACHE_DELAY_MS;
     for (const { id, data, age_ms: originAgeMs, ttl_s: ttlSeconds = Infinity } of messages) {
       const ageMs = originAgeMs + (isCached ? Math.round(delayMs) : 0);
       const isExpired = isCached && ageMs >= 1000 * ttlSeconds;
       if (!this.#knownIds.has(id) && !isExpired) {
-        const cue = { id, data, ageMs, rtpTimestamp };
-        this.#pendingCues.push(cue);
-        setTimeout(() => this.#fireCuesThrough(cue), PRESENTATION_TIMEOUT_MS);
+        const pending = { cue: { id, data, ageMs, ttlMs: 1000 * ttlSeconds, rtpTimestamp }, timestamps: new Map() };
+        this.#pendingCues.push(pending);
+        setTimeout(() => this.#fireCuesThrough(pending), PRESENTATION_TIMEOUT_MS);
       }
       this.#knownIds.add(id);
+      const timestamps = this.#pendingCues.find(({ cue }) => cue.id === id)?.timestamps;
+      if (timestamps && !timestamps.has(peerIndex)) timestamps.set(peerIndex, rtpTimestamp);
     }
   }
 
   readonly #handlePresentation: VideoFrameRequestCallback = (_now, { rtpTimestamp }) => {
     if (this.#isStopped) return;
     this.video.requestVideoFrameCallback(this.#handlePresentation);
-    // The conversion to 32 bits handles the timestamp's wraparound.
-    const isDue = (cue: Cue) => rtpTimestamp === undefined || ((rtpTimestamp - cue.rtpTimestamp) | 0) >= 0;
-    for (const cue of this.#pendingCues.filter(isDue)) this.#fireCuesThrough(cue);
+    const isDue = ({ timestamps }: PendingCue) => {
+      const cueTimestamp = timestamps.get(this.#presentedPeerIndex);
+      // The conversion to 32 bits handles the timestamp's wraparound.
+      return cueTimestamp !== undefined && (rtpTimestamp === undefined || ((rtpTimestamp - cueTimestamp) | 0) >= 0);
+    };
+    for (const pending of this.#pendingCues.filter(isDue)) this.#fireCuesThrough(pending);
   };
 
   /** Fires `last` and the cues before it, unless they have fired. */
-  #fireCuesThrough(last: Cue): void {
-    for (const cue of this.#pendingCues.splice(0, this.#pendingCues.indexOf(last) + 1)) {
+  #fireCuesThrough(last: PendingCue): void {
+    for (const { cue, timestamps } of this.#pendingCues.splice(0, this.#pendingCues.indexOf(last) + 1)) {
+      cue.rtpTimestamp = timestamps.get(this.#presentedPeerIndex) ?? cue.rtpTimestamp;
       if (!this.#isStopped) queueMicrotask(() => this.onCue(cue)); // An exception in the app loses no other cue.
     }
   }

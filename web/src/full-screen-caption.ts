@@ -7,8 +7,10 @@ export function showMessagesInFullScreen(video: HTMLVideoElement, sources: HTMLE
     // An iPhone has only the prefixed property and events.
     const isFullScreen = document.fullscreenElement === video || Reflect.get(video, "webkitDisplayingFullscreen");
     const message = sources.map(({ textContent }) => textContent).find(Boolean);
-    track.mode = isFullScreen ? "showing" : "hidden";
+    // While the element has no frame, Chromium erases a caption only if its track is hidden.
+    track.mode = "hidden";
     for (const caption of [...track.cues!]) track.removeCue(caption);
+    if (isFullScreen) track.mode = "showing";
     if (!message) return;
     // A caption's text is markup.
     const caption = new VTTCue(0, Number.MAX_SAFE_INTEGER, message.replaceAll("&", "&amp;").replaceAll("<", "&lt;"));
@@ -17,7 +19,7 @@ export function showMessagesInFullScreen(video: HTMLVideoElement, sources: HTMLE
   };
   const observer = new MutationObserver(updateCaption);
   for (const source of sources) observer.observe(source, { childList: true });
-  for (const name of ["fullscreenchange", "webkitbeginfullscreen", "webkitendfullscreen"]) {
+  for (const name of ["loadeddata", "fullscreenchange", "webkitbeginfullscreen", "webkitendfullscreen"]) {
     video.addEventListener(name, updateCaption);
   }
 }

@@ -4,12 +4,17 @@ import { showMessagesInFullScreen } from "./full-screen-caption.js";
 import { readFragment, runPage, setActivity, setText, video } from "./page.js";
 import { Player, type ShowState } from "./player.js";
 
-const ACTIVITIES: Record<ShowState, [label: string, notice: string]> = {
+type Activity = [label: string, notice: string];
+
+const ACTIVITIES: Record<ShowState, Activity> = {
   not_started: ["Not started", "The show has not started. It will play here by itself."],
   live: ["Live", ""],
   host_reconnecting: ["Host is away", "The host is not sending. If they return, the show continues here by itself."],
-  ended: ["Ended", "The host has ended the show."],
+  // An end by the backend stops the player instead.
+  ended: ["Ended", "The host has been away for over a minute. If they return, the show continues here by itself."],
 };
+/** A viewer who has not seen the show cannot tell its end from that of an earlier show with the same name. */
+const NOT_LIVE_ACTIVITY: Activity = ["Not live", "The show is not live now. It will play here by itself if the host starts."];
 
 const soundButton = getElement("sound");
 let isPlaybackBlocked = false;
@@ -35,6 +40,7 @@ showMessagesInFullScreen(video, ["error", "connection", "notice", "new-cue"].map
 
 const form = runPage(readFragment(), async (options) => {
   let hasWaitedForHost = false;
+  let hasSeenShow = false;
   const cues = new CueList(getElement("cues"), getElement("new-cue"));
   return new Player({
     ...options,
@@ -47,7 +53,8 @@ const form = runPage(readFragment(), async (options) => {
     },
     onShowStateChange(state) {
       hasWaitedForHost ||= state !== "live";
-      setActivity(...ACTIVITIES[state]);
+      hasSeenShow ||= state === "live" || state === "host_reconnecting";
+      setActivity(...(state === "ended" && !hasSeenShow ? NOT_LIVE_ACTIVITY : ACTIVITIES[state]));
     },
     onFirstFrame(elapsedMs) {
       setText("first-frame", hasWaitedForHost ? "Waited for the host" : `${Math.round(elapsedMs)} ms`);

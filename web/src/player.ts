@@ -23,6 +23,8 @@ const HEDGE_DELAY_MS = 300;
 const FIRST_RENEWAL_DELAY_MS = 3000;
 /** A new session takes over from a playing one after this many frames, or audio packets if the show has no video. */
 const HANDOVER_FRAME_COUNT = 10;
+/** At a low frame rate, or while the host's video has paused, it takes over this long after its first frame. */
+const HANDOVER_TIMEOUT_MS = 500;
 
 export interface PlayerOptions extends ClientOptions {
   /** Give it the attributes `autoplay`, `muted` and `playsinline`. */
@@ -45,7 +47,7 @@ export class Player extends Client<PlayerOptions> {
   readonly #passes: PassStore;
   readonly #output: VideoOutput;
   readonly #reporter = new PlaybackReporter();
-  readonly #showState?: ShowStateMonitor;
+  readonly #showState: ShowStateMonitor;
   readonly #cues?: CueReader;
   /** Resolves once the `pass` option has been read. */
   readonly #initialization?: Promise<unknown>;
@@ -57,13 +59,14 @@ export class Player extends Client<PlayerOptions> {
       sendRequest("POST", { url: this.buildShowUrl("passes"), token: await this.getToken() }),
     );
     if (options.onCue) this.#cues = new CueReader(options.video, options.onCue);
-    if (options.onShowStateChange) {
-      this.#showState = new ShowStateMonitor({
-        getPeer: () => (this.state === "connected" ? this.peerConnection : undefined),
-        fetchState: () => this.#fetchShowState(),
-        onChange: options.onShowStateChange,
-      });
-    }
+    this.#showState = new ShowStateMonitor({
+      getPeer: () => (this.state === "connected" ? this.peerConnection : undefined),
+      fetchState: () => this.#fetchShowState(),
+      onChange: (state) => {
+        if (state === "ended") this.#reporter.recordShowEnd();
+        options.onShowStateChange?.(state);
+      },
+    });
     if (options.pass) {
       this.#initialization = Promise.all([this.#passes.setPass(options.pass), loadBrowserProfile()]).catch(
         (error: Error) => console.warn(`liverelay: the pass option is unusable (${error.name}), so joins take longer`),
@@ -95,13 +98,14 @@ export class Player extends Client<PlayerOptions> {
     });
     if (this.options.prepareRecovery === false) this.#passes.stopRenewal();
     super.start();
-    void this.#showState?.run();
+    void this.#showState.run();
   }
 
   override stop(error?: Error): void {
     this.#passes.stopRenewal();
-    this.#showState?.stop(error);
+    this.#showState.stop(error);
     this.#cues?.stop();
+    this.#output.stop();
     super.stop(error);
   }
 
@@ -115,9 +119,10 @@ export class Player extends Client<PlayerOptions> {
     if (!previous?.isOnPreviousNetwork) this.#passes.recordFailure(this.previousSession.split("-")[0]);
     const isPlaying = () => this.state === "connected" && previous?.isAskedToMove === true;
     const connection = await this.#joinShow(isPlaying() ? StartMode.NextKeyframe : StartMode.CachedKeyframe, signal);
-    while (isPlaying() && !signal.aborted) {
+    for (let deadline = Infinity; isPlaying() && !signal.aborted && performance.now() < deadline; ) {
       const { audioPacketCount, videoPacketCount, decodedFrameCount } = await countMedia(connection.peer);
       if ((videoPacketCount > 0 ? decodedFrameCount : audioPacketCount) >= HANDOVER_FRAME_COUNT) break;
+      if (decodedFrameCount > 0) deadline = Math.min(deadline, performance.now() + HANDOVER_TIMEOUT_MS);
       await sleep(POLL_INTERVAL_MS);
     }
     return connection;
@@ -125,6 +130,8 @@ export class Player extends Client<PlayerOptions> {
 
   protected override adoptConnection(connection: Connection): void {
     this.#output.attachPeer(connection.peer);
+    this.#cues?.setPresentedPeer(connection.peer);
+    connection.beforeClose = () => this.#output.detachPeer(connection.peer);
     this.#reporter.attachConnection(connection);
     // After any other way to connect, the pass is missing or may name a relay that has failed.
     const isPassCurrent = this.state === "connecting" && connection instanceof PassConnection;
@@ -136,8 +143,17 @@ export class Player extends Client<PlayerOptions> {
   }
 
   async #fetchShowState(): Promise<ShowState> {
-    const response = await sendRequest("GET", { url: this.buildShowUrl("state"), token: await this.getToken() });
-    return ((await response.json()) as { state: ShowState }).state;
+    const response = await this.getToken()
+      .then((token) => sendRequest("GET", { url: this.buildShowUrl("state"), token }))
+      .catch((error: unknown) => {
+        // A session outlasts its token, and its URL still accepts that.
+        const session = this.connection?.resource;
+        if (!session) throw error;
+        return sendRequest("GET", { ...session, url: new URL(`${session.url}/state`) });
+      });
+    const { state } = (await response.json()) as { state: ShowState };
+    if (state !== "live") this.#reporter.recordHostAbsence();
+    return state;
   }
 
   async #postOffer(signal: AbortSignal): Promise<Connection> {

@@ -36,8 +36,10 @@ export declare abstract class Connection {
         report: PlaybackReport;
         confirm: () => void;
     };
+    /** Runs before `peer` closes. */
+    beforeClose?: () => void;
     /** The session's resource, once it is known. */
-    protected resource?: Resource;
+    resource?: Resource;
     /** True once a DELETE has got an answer from the relay, or from a gateway that no longer knows the relay. */
     isDeleted: boolean;
     constructor(certificates?: RTCCertificate[]);

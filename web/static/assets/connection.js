@@ -50,6 +50,8 @@ export class Connection {
     decodedFrameCount = 0;
     /** Returns the session's report, and a function to call once the relay has it. */
     prepareReport;
+    /** Runs before `peer` closes. */
+    beforeClose;
     /** The session's resource, once it is known. */
     resource;
     /** True once a DELETE has got an answer from the relay, or from a gateway that no longer knows the relay. */
@@ -99,6 +101,7 @@ export class Connection {
             return undefined;
         this.#isClosed = true;
         const deletion = this.sendReport("DELETE");
+        this.beforeClose?.();
         this.peer.close();
         return deletion;
     }

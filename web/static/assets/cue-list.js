@@ -2,7 +2,11 @@
 import { createElement } from "./dom.js";
 /** More than the unexpired cues that a show can have. */
 const MAX_CUE_COUNT = 250;
-const ANNOUNCEMENT_DURATION_MS = 10_000;
+/** A cue that follows sooner is announced below the previous one. */
+const MIN_ANNOUNCEMENT_MS = 4000;
+const MAX_ANNOUNCEMENT_MS = 10_000;
+/** Keeps the cues that a joiner gets at once from covering the video. */
+const MAX_ANNOUNCEMENT_COUNT = 4;
 function formatData(data) {
     const formatValue = (value) => (typeof value === "string" ? value : JSON.stringify(value));
     if (typeof data !== "object" || Array.isArray(data))
@@ -12,20 +16,44 @@ function formatData(data) {
 export class CueList {
     list;
     announcement;
-    #timer;
+    /** The text of each cue that is announced now, oldest first. */
+    #announcements = new Map();
+    /** The latest cue, once a later one may replace it. */
+    #replaceableId = "";
     /** `list` gets all cues, newest first, and `announcement` the newest for a few seconds. */
     constructor(list, announcement) {
         this.list = list;
         this.announcement = announcement;
         list.replaceChildren();
     }
-    addCue({ id, data, ageMs }) {
+    addCue({ id, data, ageMs, ttlMs }) {
         const text = formatData(data);
-        const postTime = new Date(Date.now() - ageMs).toLocaleTimeString();
-        this.list.prepend(createElement("li", {}, createElement("small", {}, `${id} · ${postTime}`), text));
+        const label = createElement("small", {}, `${id} · ${new Date(Date.now() - ageMs).toLocaleTimeString()}`);
+        const item = createElement("li", {}, label, text);
+        this.list.prepend(item);
         this.list.children[MAX_CUE_COUNT]?.remove();
-        this.announcement.textContent = text || id;
-        clearTimeout(this.#timer);
-        this.#timer = setTimeout(() => this.announcement.replaceChildren(), ANNOUNCEMENT_DURATION_MS);
+        this.#announceCue(id, text || id);
+        if (ttlMs === Infinity)
+            return;
+        setTimeout(() => {
+            item.className = "expired";
+            label.append(" · expired");
+            this.#removeAnnouncement(id);
+        }, ttlMs - ageMs);
+    }
+    #announceCue(id, text) {
+        this.#announcements.set(id, text);
+        this.#removeAnnouncement(this.#replaceableId);
+        setTimeout(() => {
+            if ([...this.#announcements.keys()].at(-1) === id)
+                this.#replaceableId = id;
+            else
+                this.#removeAnnouncement(id);
+        }, MIN_ANNOUNCEMENT_MS);
+        setTimeout(() => this.#removeAnnouncement(id), MAX_ANNOUNCEMENT_MS);
+    }
+    #removeAnnouncement(id) {
+        this.#announcements.delete(id);
+        this.announcement.textContent = [...this.#announcements.values()].slice(-MAX_ANNOUNCEMENT_COUNT).join("\n");
     }
 }

@@ -5,6 +5,8 @@ export interface Cue {
     data: unknown;
     /** How far the video is past the post. It is near 0 unless the player joined later or was offline. */
     ageMs: number;
+    /** The age at which the cue expires. It is Infinity if the origin does not state it. */
+    ttlMs: number;
     /** The RTP timestamp of the frame that carried the cue, as in `requestVideoFrameCallback`. */
     rtpTimestamp: number;
 }
@@ -17,5 +19,7 @@ export declare class CueReader {
     constructor(video: HTMLVideoElement, onCue: (cue: Cue) => void);
     /** Chromium bypasses a transform unless it is set in the task that creates the receiver. */
     attachPeer(peer: RTCPeerConnection): void;
+    /** Call it when the element starts to play `peer`, which `attachPeer` has received before. */
+    setPresentedPeer(peer: RTCPeerConnection): void;
     stop(): void;
 }

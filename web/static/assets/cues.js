@@ -51,7 +51,7 @@ function runWorker() {
                 const text = findMessages(new Uint8Array(frame.data));
                 const rtpTimestamp = frame.getMetadata().rtpTimestamp ?? frame.timestamp;
                 if (text)
-                    postMessage(`{"rtpTimestamp":${rtpTimestamp},"messages":${text}}`);
+                    postMessage(`{"peerIndex":${transformer.options},"rtpTimestamp":${rtpTimestamp},"messages":${text}}`);
                 controller.enqueue(frame);
             },
         });
@@ -68,7 +68,11 @@ export class CueReader {
     #knownIds = new Set();
     #worker;
     #isStopped = false;
-    /** The cues whose frames are not on screen yet, oldest first. */
+    #peerIndexes = new WeakMap();
+    #peerCount = 0;
+    /** The index of the connection whose frames the element presents. */
+    #presentedPeerIndex = -1;
+    /** Oldest first. */
     #pendingCues = [];
     /** The relay's clock minus `Date.now()`. The device's own clock may be wrong. */
     #clockOffsetMs;
@@ -82,14 +86,20 @@ export class CueReader {
     }
     /** Chromium bypasses a transform unless it is set in the task that creates the receiver. */
     attachPeer(peer) {
+        const peerIndex = this.#peerCount++;
+        this.#peerIndexes.set(peer, peerIndex);
         const setTransform = () => {
             const receiver = peer.getReceivers().find(({ track }) => track.kind === "video");
             if (receiver && this.#worker)
-                receiver.transform ??= new RTCRtpScriptTransform(this.#worker);
+                receiver.transform ??= new RTCRtpScriptTransform(this.#worker, peerIndex);
         };
         setTransform();
         peer.addEventListener("track", setTransform);
         peer.addEventListener("connectionstatechange", () => void this.#readRelayClock(peer).catch(() => { }));
+    }
+    /** Call it when the element starts to play `peer`, which `attachPeer` has received before. */
+    setPresentedPeer(peer) {
+        this.#presentedPeerIndex = this.#peerIndexes.get(peer);
     }
     stop() {
         this.#isStopped = true;
@@ -132,32 +142,39 @@ export class CueReader {
         this.#heldFrames = undefined;
     }
     /** Adds the time that the frame has spent in caches to each age, and drops the cues that have expired meanwhile. */
-    #scheduleCues({ rtpTimestamp, messages }, arrivalTime) {
+    #scheduleCues({ peerIndex, rtpTimestamp, messages }, arrivalTime) {
         const delayMs = arrivalTime + (this.#clockOffsetMs ?? NaN) - (messages[0]?.time_ms ?? NaN);
         const isCached = delayMs > MAX_LIVE_DELAY_MS && delayMs <= MAX_CACHE_DELAY_MS;
         for (const { id, data, age_ms: originAgeMs, ttl_s: ttlSeconds = Infinity } of messages) {
             const ageMs = originAgeMs + (isCached ? Math.round(delayMs) : 0);
             const isExpired = isCached && ageMs >= 1000 * ttlSeconds;
             if (!this.#knownIds.has(id) && !isExpired) {
-                const cue = { id, data, ageMs, rtpTimestamp };
-                this.#pendingCues.push(cue);
-                setTimeout(() => this.#fireCuesThrough(cue), PRESENTATION_TIMEOUT_MS);
+                const pending = { cue: { id, data, ageMs, ttlMs: 1000 * ttlSeconds, rtpTimestamp }, timestamps: new Map() };
+                this.#pendingCues.push(pending);
+                setTimeout(() => this.#fireCuesThrough(pending), PRESENTATION_TIMEOUT_MS);
             }
             this.#knownIds.add(id);
+            const timestamps = this.#pendingCues.find(({ cue }) => cue.id === id)?.timestamps;
+            if (timestamps && !timestamps.has(peerIndex))
+                timestamps.set(peerIndex, rtpTimestamp);
         }
     }
     #handlePresentation = (_now, { rtpTimestamp }) => {
         if (this.#isStopped)
             return;
         this.video.requestVideoFrameCallback(this.#handlePresentation);
-        // The conversion to 32 bits handles the timestamp's wraparound.
-        const isDue = (cue) => rtpTimestamp === undefined || ((rtpTimestamp - cue.rtpTimestamp) | 0) >= 0;
-        for (const cue of this.#pendingCues.filter(isDue))
-            this.#fireCuesThrough(cue);
+        const isDue = ({ timestamps }) => {
+            const cueTimestamp = timestamps.get(this.#presentedPeerIndex);
+            // The conversion to 32 bits handles the timestamp's wraparound.
+            return cueTimestamp !== undefined && (rtpTimestamp === undefined || ((rtpTimestamp - cueTimestamp) | 0) >= 0);
+        };
+        for (const pending of this.#pendingCues.filter(isDue))
+            this.#fireCuesThrough(pending);
     };
     /** Fires `last` and the cues before it, unless they have fired. */
     #fireCuesThrough(last) {
-        for (const cue of this.#pendingCues.splice(0, this.#pendingCues.indexOf(last) + 1)) {
+        for (const { cue, timestamps } of this.#pendingCues.splice(0, this.#pendingCues.indexOf(last) + 1)) {
+            cue.rtpTimestamp = timestamps.get(this.#presentedPeerIndex) ?? cue.rtpTimestamp;
             if (!this.#isStopped)
                 queueMicrotask(() => this.onCue(cue)); // An exception in the app loses no other cue.
         }

@@ -6,9 +6,12 @@ export function showMessagesInFullScreen(video, sources) {
         // An iPhone has only the prefixed property and events.
         const isFullScreen = document.fullscreenElement === video || Reflect.get(video, "webkitDisplayingFullscreen");
         const message = sources.map(({ textContent }) => textContent).find(Boolean);
-        track.mode = isFullScreen ? "showing" : "hidden";
+        // While the element has no frame, Chromium erases a caption only if its track is hidden.
+        track.mode = "hidden";
         for (const caption of [...track.cues])
             track.removeCue(caption);
+        if (isFullScreen)
+            track.mode = "showing";
         if (!message)
             return;
         // A caption's text is markup.
@@ -19,7 +22,7 @@ export function showMessagesInFullScreen(video, sources) {
     const observer = new MutationObserver(updateCaption);
     for (const source of sources)
         observer.observe(source, { childList: true });
-    for (const name of ["fullscreenchange", "webkitbeginfullscreen", "webkitendfullscreen"]) {
+    for (const name of ["loadeddata", "fullscreenchange", "webkitbeginfullscreen", "webkitendfullscreen"]) {
         video.addEventListener(name, updateCaption);
     }
 }

@@ -17,16 +17,26 @@ export class PlaybackReporter {
     #confirmedTotals = { ...this.#totals };
     /** 0 before the first frame, and once a relay has confirmed it. */
     #firstFrameMs = 0;
+    #hasWaitedForHost = false;
     #connection;
     #reportTime = Infinity;
     #decodedFrameCount = 0;
     #sampleTime = 0;
-    /** The age of the current picture. Undefined before the first one. */
+    /** The age of the current picture. Undefined before the first one, and after the show's end. */
     #pictureAgeMs;
     #isStalled = false;
     #recentGapsMs = [];
     recordFirstFrame(elapsedMs) {
-        this.#firstFrameMs = Math.ceil(elapsedMs);
+        if (!this.#hasWaitedForHost)
+            this.#firstFrameMs = Math.ceil(elapsedMs);
+    }
+    /** The time to a later first frame would measure the host's lateness, so it is not reported. */
+    recordHostAbsence() {
+        this.#hasWaitedForHost = true;
+    }
+    /** Stops the watch and stall times until the next picture. */
+    recordShowEnd() {
+        this.#pictureAgeMs = undefined;
     }
     /** Sends all further reports to the relay of `connection`. */
     attachConnection(connection) {

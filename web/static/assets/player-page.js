@@ -7,8 +7,11 @@ const ACTIVITIES = {
     not_started: ["Not started", "The show has not started. It will play here by itself."],
     live: ["Live", ""],
     host_reconnecting: ["Host is away", "The host is not sending. If they return, the show continues here by itself."],
-    ended: ["Ended", "The host has ended the show."],
+    // An end by the backend stops the player instead.
+    ended: ["Ended", "The host has been away for over a minute. If they return, the show continues here by itself."],
 };
+/** A viewer who has not seen the show cannot tell its end from that of an earlier show with the same name. */
+const NOT_LIVE_ACTIVITY = ["Not live", "The show is not live now. It will play here by itself if the host starts."];
 const soundButton = getElement("sound");
 let isPlaybackBlocked = false;
 function updateSoundButton() {
@@ -29,6 +32,7 @@ for (const name of ["playing", "volumechange"])
 showMessagesInFullScreen(video, ["error", "connection", "notice", "new-cue"].map((id) => getElement(id)));
 const form = runPage(readFragment(), async (options) => {
     let hasWaitedForHost = false;
+    let hasSeenShow = false;
     const cues = new CueList(getElement("cues"), getElement("new-cue"));
     return new Player({
         ...options,
@@ -41,7 +45,8 @@ const form = runPage(readFragment(), async (options) => {
         },
         onShowStateChange(state) {
             hasWaitedForHost ||= state !== "live";
-            setActivity(...ACTIVITIES[state]);
+            hasSeenShow ||= state === "live" || state === "host_reconnecting";
+            setActivity(...(state === "ended" && !hasSeenShow ? NOT_LIVE_ACTIVITY : ACTIVITIES[state]));
         },
         onFirstFrame(elapsedMs) {
             setText("first-frame", hasWaitedForHost ? "Waited for the host" : `${Math.round(elapsedMs)} ms`);

@@ -16,6 +16,8 @@ const HEDGE_DELAY_MS = 300;
 const FIRST_RENEWAL_DELAY_MS = 3000;
 /** A new session takes over from a playing one after this many frames, or audio packets if the show has no video. */
 const HANDOVER_FRAME_COUNT = 10;
+/** At a low frame rate, or while the host's video has paused, it takes over this long after its first frame. */
+const HANDOVER_TIMEOUT_MS = 500;
 export class Player extends Client {
     #passes;
     #output;
@@ -30,13 +32,15 @@ export class Player extends Client {
         this.#passes = new PassStore(options.show, async () => sendRequest("POST", { url: this.buildShowUrl("passes"), token: await this.getToken() }));
         if (options.onCue)
             this.#cues = new CueReader(options.video, options.onCue);
-        if (options.onShowStateChange) {
-            this.#showState = new ShowStateMonitor({
-                getPeer: () => (this.state === "connected" ? this.peerConnection : undefined),
-                fetchState: () => this.#fetchShowState(),
-                onChange: options.onShowStateChange,
-            });
-        }
+        this.#showState = new ShowStateMonitor({
+            getPeer: () => (this.state === "connected" ? this.peerConnection : undefined),
+            fetchState: () => this.#fetchShowState(),
+            onChange: (state) => {
+                if (state === "ended")
+                    this.#reporter.recordShowEnd();
+                options.onShowStateChange?.(state);
+            },
+        });
         if (options.pass) {
             this.#initialization = Promise.all([this.#passes.setPass(options.pass), loadBrowserProfile()]).catch((error) => console.warn(`liverelay: the pass option is unusable (${error.name}), so joins take longer`));
         }
@@ -67,12 +71,13 @@ export class Player extends Client {
         if (this.options.prepareRecovery === false)
             this.#passes.stopRenewal();
         super.start();
-        void this.#showState?.run();
+        void this.#showState.run();
     }
     stop(error) {
         this.#passes.stopRenewal();
-        this.#showState?.stop(error);
+        this.#showState.stop(error);
         this.#cues?.stop();
+        this.#output.stop();
         super.stop(error);
     }
     addTransceivers(peer) {
@@ -86,16 +91,20 @@ export class Player extends Client {
             this.#passes.recordFailure(this.previousSession.split("-")[0]);
         const isPlaying = () => this.state === "connected" && previous?.isAskedToMove === true;
         const connection = await this.#joinShow(isPlaying() ? StartMode.NextKeyframe : StartMode.CachedKeyframe, signal);
-        while (isPlaying() && !signal.aborted) {
+        for (let deadline = Infinity; isPlaying() && !signal.aborted && performance.now() < deadline;) {
             const { audioPacketCount, videoPacketCount, decodedFrameCount } = await countMedia(connection.peer);
             if ((videoPacketCount > 0 ? decodedFrameCount : audioPacketCount) >= HANDOVER_FRAME_COUNT)
                 break;
+            if (decodedFrameCount > 0)
+                deadline = Math.min(deadline, performance.now() + HANDOVER_TIMEOUT_MS);
             await sleep(POLL_INTERVAL_MS);
         }
         return connection;
     }
     adoptConnection(connection) {
         this.#output.attachPeer(connection.peer);
+        this.#cues?.setPresentedPeer(connection.peer);
+        connection.beforeClose = () => this.#output.detachPeer(connection.peer);
         this.#reporter.attachConnection(connection);
         // After any other way to connect, the pass is missing or may name a relay that has failed.
         const isPassCurrent = this.state === "connecting" && connection instanceof PassConnection;
@@ -105,8 +114,19 @@ export class Player extends Client {
         this.#reporter.takeSample();
     }
     async #fetchShowState() {
-        const response = await sendRequest("GET", { url: this.buildShowUrl("state"), token: await this.getToken() });
-        return (await response.json()).state;
+        const response = await this.getToken()
+            .then((token) => sendRequest("GET", { url: this.buildShowUrl("state"), token }))
+            .catch((error) => {
+            // A session outlasts its token, and its URL still accepts that.
+            const session = this.connection?.resource;
+            if (!session)
+                throw error;
+            return sendRequest("GET", { ...session, url: new URL(`${session.url}/state`) });
+        });
+        const { state } = (await response.json());
+        if (state !== "live")
+            this.#reporter.recordHostAbsence();
+        return state;
     }
     async #postOffer(signal) {
         signal.throwIfAborted();

@@ -12,4 +12,7 @@ export declare class VideoOutput {
     constructor(video: HTMLVideoElement, onPlaybackBlocked?: (() => void) | undefined);
     /** Replaces the element's source with the tracks of `peer`. */
     attachPeer(peer: RTCPeerConnection): void;
+    /** Call it before `peer` closes, which would present a black frame. */
+    detachPeer(peer: RTCPeerConnection): void;
+    stop(): void;
 }

@@ -1,7 +1,7 @@
 /** Plays a connection's tracks in a video element. */
 import { sleep } from "./connection.js";
-const TRACK_CHECK_INTERVAL_MS = 250;
-/** A show counts as audio-only after this many audio packets, about 1 s, without a video packet. */
+const TRACK_CHECK_INTERVAL_MS = 100;
+/** The sound of the first session starts after this many audio packets, about 1 s, without a frame. */
 const AUDIO_ONLY_PACKET_COUNT = 50;
 export async function countMedia(peer) {
     const reports = [...(await peer.getStats()).values()];
@@ -16,51 +16,83 @@ export class VideoOutput {
     video;
     onPlaybackBlocked;
     #peer;
+    /** Replaces the video of a closed connection. */
+    #stillTrack;
+    #isPaused = false;
     constructor(video, onPlaybackBlocked) {
         this.video = video;
         this.onPlaybackBlocked = onPlaybackBlocked;
     }
     /** Replaces the element's source with the tracks of `peer`. */
     attachPeer(peer) {
-        this.#peer = peer;
-        this.#keepLastFrame();
+        const isFirstPeer = this.#peer === undefined;
+        if (!isFirstPeer)
+            this.#keepLastFrame();
         const tracks = peer.getReceivers().map((receiver) => receiver.track);
         this.#playTracks(tracks);
-        this.#followVideoPresence(peer, tracks).catch(() => { }); // Statistics fail once the connection has closed.
+        this.#peer = peer;
+        // Statistics fail once the connection has closed.
+        this.#startAudioWithoutVideo(peer, tracks, isFirstPeer ? AUDIO_ONLY_PACKET_COUNT : 1).catch(() => { });
     }
-    /** An element plays nothing until its video track has a frame, so a show without video gets no such track. */
-    async #followVideoPresence(peer, tracks) {
-        let isAudioOnly = false;
-        for (;;) {
+    /** Call it before `peer` closes, which would present a black frame. */
+    detachPeer(peer) {
+        if (peer !== this.#peer)
+            return;
+        // A still picture keeps the element playing, and so its captions and controls working.
+        const tracks = this.#keepLastFrame()?.captureStream().getTracks() ?? [];
+        this.#playTracks(tracks);
+        this.#stillTrack = tracks[0];
+    }
+    stop() {
+        this.#peer = undefined;
+        this.#stillTrack?.stop();
+    }
+    /**
+     * An element that loads a video track plays nothing until that has a frame, which may never come. So after
+     * `minPacketCount` audio packets it loads only the audio track, and gets the video track while it plays.
+     */
+    async #startAudioWithoutVideo(peer, tracks, minPacketCount) {
+        const { video } = this;
+        const source = video.srcObject;
+        for (let packetCount = 0; packetCount < minPacketCount;) {
             await sleep(TRACK_CHECK_INTERVAL_MS);
-            const { audioPacketCount, videoPacketCount } = await countMedia(peer);
-            if (peer !== this.#peer || peer.signalingState === "closed")
+            packetCount = (await countMedia(peer)).audioPacketCount;
+            if (video.srcObject !== source || video.readyState > video.HAVE_NOTHING || peer.signalingState === "closed")
                 return;
-            if (videoPacketCount > 0)
-                break;
-            if (!isAudioOnly && audioPacketCount >= AUDIO_ONLY_PACKET_COUNT) {
-                isAudioOnly = true;
-                this.#playTracks(tracks.filter((track) => track.kind === "audio"));
-            }
         }
-        if (isAudioOnly)
-            this.#playTracks(tracks);
+        const stream = this.#playTracks(tracks.filter(({ kind }) => kind === "audio"));
+        video.addEventListener("loadedmetadata", () => tracks.forEach((track) => stream?.addTrack(track)), { once: true });
     }
+    /** Returns the element's new source. A paused element stays paused. */
     #playTracks(tracks) {
-        this.video.srcObject = new MediaStream(tracks);
-        this.video.play().catch((error) => {
-            // The other rejections mean that a later source has replaced this one.
-            if (error.name === "NotAllowedError")
-                this.onPlaybackBlocked?.();
-        });
+        const { video } = this;
+        // An element without a source counts as paused until `play` is called.
+        if (this.#peer)
+            this.#isPaused = video.paused && (video.srcObject !== null || this.#isPaused);
+        const stream = tracks.length > 0 ? new MediaStream(tracks) : null;
+        video.srcObject = stream;
+        this.#stillTrack?.stop();
+        if (this.#isPaused) {
+            video.pause(); // Overrides the `autoplay` attribute.
+        }
+        else if (stream) {
+            video.play().catch((error) => {
+                // The other rejections mean that a later source has replaced this one.
+                if (error.name === "NotAllowedError")
+                    this.onPlaybackBlocked?.();
+            });
+        }
+        return stream;
     }
-    /** Shows the current frame as the poster until the next source has a frame. */
+    /** Shows the current frame, if there is one, as the poster until the next source has a frame, and returns it. */
     #keepLastFrame() {
         const { videoWidth: width, videoHeight: height } = this.video;
-        if (width === 0)
-            return;
+        // A source that has loaded while the element was paused has a size, but a black picture.
+        if (width === 0 || (this.#isPaused && this.video.currentTime === 0))
+            return undefined;
         const canvas = Object.assign(document.createElement("canvas"), { width, height });
         canvas.getContext("2d")?.drawImage(this.video, 0, 0);
         this.video.poster = canvas.toDataURL("image/jpeg");
+        return canvas;
     }
 }
