@@ -81,6 +81,7 @@ type Sender struct {
 	repairs            repairQueue
 	statistics         SenderStatistics
 	reportDeadline     time.Duration
+	lastPacketTime     time.Duration
 	playoutDelay       playoutDelay
 
 	lastAudio      *media.Frame
@@ -187,6 +188,7 @@ func (s *Sender) Poll(wallTime time.Time, writer transport.PacketWriter) time.Ti
 	}
 	if s.hasVideo {
 		deadline = s.writeVideo(now, writer)
+		s.writeHeartbeat(now, writer)
 	}
 	if now >= s.reportDeadline {
 		s.writeReports(now, writer)
@@ -271,6 +273,7 @@ func (s *Sender) writePacket(now time.Duration, writer transport.PacketWriter, s
 	if stream.packetCount == 0 && stream != &s.rtx {
 		s.reportDeadline = now
 	}
+	s.lastPacketTime = now
 	stream.packetCount++
 	stream.octetCount += uint32(len(payload))
 	s.statistics.PacketCount++

@@ -26,7 +26,8 @@ export class ShowStateMonitor {
                 this.#idleSampleCount = 0; // The viewer's own outage says nothing about the host.
                 continue;
             }
-            const count = counts.audioPacketCount + counts.decodedFrameCount;
+            // A relay that withholds video from a slow link sends empty video packets instead.
+            const count = counts.audioPacketCount + counts.videoPacketCount;
             if (count > 0 && count !== previousCount)
                 this.#handleMedia();
             else
