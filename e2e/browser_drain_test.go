@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -10,14 +11,16 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/browser"
 	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/node/localcluster"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
-// The parts of an ffmpeg command line for a host that needs little CPU time.
+// The parts of an ffmpeg command line for a host that needs little CPU time. By default, its muxer would hold the
+// audio back for 10 s after the video's end.
 const (
 	toneInput    = "-re -f lavfi -i sine=r=48000 "
 	patternInput = "-re -f lavfi -i testsrc2=s=160x90:r=%d "
 	smallOutput  = "-c:a libopus -ac 2 -c:v libx264 -profile:v baseline -pix_fmt yuv420p -tune zerolatency " +
-		"-force_key_frames expr:gte(t,n_forced)"
+		"-force_key_frames expr:gte(t,n_forced) -max_interleave_delta 100000"
 )
 
 // playerRecorder defines startPlayer, which records what a player does in players[name].
@@ -148,6 +151,22 @@ func TestPlayerKeepsPictureAndSoundThroughDrains(t *testing.T) {
 	waitForValue(t, page.Page, "players.stoppedVideo.video.videoWidth", "320")
 	requireNoError(t, page.Run("players.paused.video.play()"))
 	page.waitUntilTrue("players.paused.video.currentTime > 1")
+}
+
+func TestPlayerStaysConnectedInADrainWithoutMedia(t *testing.T) {
+	t.Parallel()
+	page := openPlayerPage(t)
+	page.startPlayer("early", sdkShow)
+	page.waitUntilTrue("Boolean(window.firstPeer = players.early.player.peerConnection)")
+	page.drainRelays()
+	page.waitUntilTrue("![undefined, firstPeer].includes(players.early.player.peerConnection)")
+	wasRecovering, err := browser.Evaluate[bool](page.Page, `String(events).includes("recovering")`)
+	requireNoError(t, err)
+	var violation error
+	if wasRecovering {
+		violation = errors.New("the player's state was recovering")
+	}
+	testtool.ExpectFailure(t, "only RTP packets carry a relay's request to move", violation)
 }
 
 func TestPlayerFiresCuesByTheSessionOnScreen(t *testing.T) {

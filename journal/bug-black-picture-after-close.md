@@ -8,6 +8,9 @@
 
 **Fix.** Before the connection closes, the element gets a still picture from a canvas as its source. An element without a source would show no captions.
 
-**Cost.** None. A relay that drains while the host is away still takes the player through `recovering`, because only RTP packets carry the request to move.
+**Cost.** None.
+
+**Still open.** A relay that drains while the show has no media takes the player through `recovering`, because only RTP packets carry the request to move, and scripts cannot read RTCP.
+Sending silent audio for it was considered and not built: the player would report the show as live. `TestPlayerStaysConnectedInADrainWithoutMedia` is expected to fail.
 
 **Test.** `TestPlayerKeepsPictureAndSoundThroughDrains`.

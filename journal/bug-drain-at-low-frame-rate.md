@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestPlayerKeepsPictureAndSoundThroughDrains`. With a limit of 1 s, it failed once on a machine so loaded that ffmpeg lagged by 1.7 s.
+**Test.** `TestPlayerKeepsPictureAndSoundThroughDrains`. A first version of it failed now and then, because ffmpeg's muxer held the audio back for 10 s after the video's end. With a limit of 1 s, the player at 1 frame a second also missed the deadline once, on a machine so loaded that ffmpeg lagged by 1.7 s.
