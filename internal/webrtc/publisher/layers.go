@@ -13,7 +13,7 @@ const (
 	// ssrcsPerLayer counts the video SSRC and its RTX SSRC.
 	ssrcsPerLayer = 2
 	// maxSourceLag is the pause of this process after which a source restarts instead of catching up.
-	maxSourceLag = 2 * time.Second
+	maxSourceLag = rtpmedia.MaxHostBacklog
 )
 
 type layer struct {

@@ -25,6 +25,9 @@ const (
 	MaxHostPacketSize = 1472 - maxTagSize - rtxHeaderSize
 	// hostPacingRate, in bytes per second, sends a 70 kB keyframe within one frame interval.
 	hostPacingRate = 20_000_000 / 8
+	// MaxHostBacklog is the media that a host still sends completely after a pause. Every viewer would miss a frame
+	// that the host skips, while their buffers hide much of the delay.
+	MaxHostBacklog = 2 * time.Second
 	// maxAudioBacklog is the late audio that is still worth sending, besides what the host's muxer held back.
 	maxAudioBacklog = 500 * time.Millisecond
 	// maxFirstAudioAge keeps a new viewer from hearing the last frame of a host that went silent.
@@ -131,6 +134,7 @@ func NewHostSender(now time.Time, parameters Parameters, stream *media.Stream, o
 	}
 	s.timeline = timeline{isFixed: true, offset: -time.Duration(now.UnixMicro()) * time.Microsecond}
 	s.congestion.minRate = hostPacingRate
+	s.cursor.keptLag = MaxHostBacklog
 	return s
 }
 
@@ -214,7 +218,8 @@ func (s *Sender) writeAudio(now time.Duration, writer transport.PacketWriter) {
 		return
 	}
 	var position media.Position
-	if next := s.findNextAudio(); next != nil && getCaptureInterval(next, latest) < maxAudioBacklog+s.timeline.interleaveDelay {
+	maxBacklog := max(maxAudioBacklog+s.timeline.interleaveDelay, s.cursor.keptLag)
+	if next := s.findNextAudio(); next != nil && getCaptureInterval(next, latest) < maxBacklog {
 		position = next.Position
 	} else {
 		position = s.skipLateAudio(now, latest)

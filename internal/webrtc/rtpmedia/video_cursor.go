@@ -43,8 +43,10 @@ type videoCursor struct {
 	isFirstFrame, isCatchingUp, isWaitingForKeyframe bool
 	// minLag is the least distance to the newest frame since the last jump.
 	minLag time.Duration
-	policy congestion.RenditionPolicy
-	limits congestion.ServiceLimits
+	// keptLag is the lag up to which no frame is skipped.
+	keptLag time.Duration
+	policy  congestion.RenditionPolicy
+	limits  congestion.ServiceLimits
 	// startTime is when the last packet of the first keyframe was sent.
 	startTime time.Duration
 }
@@ -109,6 +111,9 @@ func (c *videoCursor) pickFrameOfTrack() *media.Frame {
 	next, lag := c.stream.GetFrame(track, c.last.Position+1), noDeadline
 	if next != nil && !c.isWaitingForKeyframe {
 		lag = getCaptureInterval(next, latest)
+	}
+	if lag < c.keptLag {
+		return next
 	}
 	// Frames that reached the cache in a burst are late through no fault of this viewer's link.
 	isQueued := lag == noDeadline || latest.ArrivalTime.Sub(next.ArrivalTime) > skipLag
