@@ -7,8 +7,9 @@ old, and some audio of the same age.
 The parent sends the oldest frames first, so the stopped layer was briefly the child's only rendition. A standby's takeover copied its frames by the same rule.
 
 **Fix.** `Stream.HasRenditionStopped` is the one rule for viewers, children and takeovers. Audio does not reach back to the keyframe of a stopped rendition, or of
-video that is more than 3 s behind it. The only rendition is still sent as a still picture.
+video that is more than 3 s behind it. The only rendition is still sent as a still picture. A joiner of such a picture got the audio
+since its keyframe too, and now starts at live audio.
 
 **Cost.** A takeover drops a layer that trails by over 1 s until its next keyframe.
 
-**Tests.** `internal/media/stopped_rendition_test.go`. All three fail without the fix.
+**Tests.** `internal/media/stopped_rendition_test.go` and `TestJoinerOfAStillPictureGetsLiveAudio`. All four fail without the fix.
