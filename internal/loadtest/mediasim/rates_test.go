@@ -83,10 +83,10 @@ func TestSlowLinkRecoversAtARelayThatPollsLate(t *testing.T) {
 		Show: NewShow(newGeneration(func(g *Generation) { g.Audio = false })),
 		Link: edgeLink, CreditSize: 80_000, Fault: fault, EndTime: fault.Time + 5*second,
 	})
-	checkPercent(t, "recovered after 2 s", results, 16, func(r *Result) bool {
+	checkPercent(t, "recovered after 2 s", results, 10, func(r *Result) bool {
 		return r.GetRecoveryTime(fault.Time) > 2*second
 	})
-	checkPercent(t, "over 1.5 s behind after 4 s", results, 40, func(r *Result) bool {
+	checkPercent(t, "over 1.5 s behind after 4 s", results, 30, func(r *Result) bool {
 		return r.ListLiveDelays(fault.Time + 4*second)[0] > 1500*millisecond
 	})
 }
