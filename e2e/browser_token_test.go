@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
@@ -15,10 +16,13 @@ func TestPlayerRetriesItsTokenFunction(t *testing.T) {
 		const { Player } = await import("/assets/player.js"), token = %q;
 		const failOnce = (result) => { let count = 0; return async () => (count++ === 0 ? result : token); };
 		const getTokenSlowly = () => new Promise((resolve) => setTimeout(resolve, 5500, token));
+		// Each call returns only when the next one starts.
+		let resolvePrevious;
+		const getLateToken = () => new Promise((resolve) => { resolvePrevious?.(token); resolvePrevious = resolve; });
 		const failures = [new Promise(() => {}), "Bad Gateway", '{"error":"unavailable"}', ""];
-		window.players = [...failures.map(failOnce), getTokenSlowly].map((token) =>
+		window.players = [...failures.map(failOnce), getTokenSlowly, getLateToken].map((token) =>
 			new Player({ gateway: location.origin, show: %q, token, video: document.createElement("video") }));
 		for (const player of players) player.start();
 	})()`, signToken(t, show.cluster, show.name, auth.RoleViewer), show.name)))
-	waitForValue(t, page, "players.map(({ state }) => state)", "connected,connected,connected,connected,connected")
+	waitForValue(t, page, "players.map(({ state }) => state)", strings.Repeat("connected,", 5)+"connected")
 }

@@ -9,6 +9,8 @@ export type TokenOption = string | (() => string | Promise<string>);
 
 export class TokenSource {
   #timeoutMs = MIN_TIMEOUT_MS;
+  /** Each waiting caller also takes the result of a call that has timed out, because the app may queue its requests. */
+  readonly #waiters = new Set<(token: string) => void>();
 
   constructor(private readonly options: { token: TokenOption }) {}
 
@@ -17,20 +19,25 @@ export class TokenSource {
     const { token } = this.options;
     if (typeof token === "string") return token;
     const timeoutMs = this.#timeoutMs;
-    let timer: number | undefined;
-    const timeout = new Promise<never>((_resolve, reject) => {
-      timer = setTimeout(() => {
-        this.#timeoutMs = 2 * timeoutMs;
-        reject(new DOMException(`the token function did not return within ${timeoutMs} ms`, "TimeoutError"));
+    return new Promise((resolve, reject) => {
+      this.#waiters.add(resolve);
+      const fail = (error: unknown) => {
+        this.#waiters.delete(resolve);
+        reject(error);
+      };
+      this.#callTokenFunction(token).catch(fail);
+      setTimeout(() => {
+        if (this.#waiters.has(resolve)) this.#timeoutMs = 2 * timeoutMs;
+        fail(new DOMException(`the token function did not return within ${timeoutMs} ms`, "TimeoutError"));
       }, timeoutMs);
     });
-    try {
-      const result = await Promise.race([token(), timeout]);
-      this.#timeoutMs = MIN_TIMEOUT_MS;
-      if (!TOKEN_PATTERN.test(result)) throw new Error("the token function returned a value that is not a token");
-      return result;
-    } finally {
-      clearTimeout(timer);
-    }
+  }
+
+  async #callTokenFunction(tokenFunction: () => string | Promise<string>): Promise<void> {
+    const token = await tokenFunction();
+    if (!TOKEN_PATTERN.test(token)) throw new Error("the token function returned a value that is not a token");
+    if (this.#waiters.size > 0) this.#timeoutMs = MIN_TIMEOUT_MS;
+    for (const resolve of this.#waiters) resolve(token);
+    this.#waiters.clear();
   }
 }

@@ -6,6 +6,8 @@ const TOKEN_PATTERN = /^\s*[\w.~+/=-]{32,}\s*$/;
 export class TokenSource {
     options;
     #timeoutMs = MIN_TIMEOUT_MS;
+    /** Each waiting caller also takes the result of a call that has timed out, because the app may queue its requests. */
+    #waiters = new Set();
     constructor(options) {
         this.options = options;
     }
@@ -15,22 +17,28 @@ export class TokenSource {
         if (typeof token === "string")
             return token;
         const timeoutMs = this.#timeoutMs;
-        let timer;
-        const timeout = new Promise((_resolve, reject) => {
-            timer = setTimeout(() => {
-                this.#timeoutMs = 2 * timeoutMs;
-                reject(new DOMException(`the token function did not return within ${timeoutMs} ms`, "TimeoutError"));
+        return new Promise((resolve, reject) => {
+            this.#waiters.add(resolve);
+            const fail = (error) => {
+                this.#waiters.delete(resolve);
+                reject(error);
+            };
+            this.#callTokenFunction(token).catch(fail);
+            setTimeout(() => {
+                if (this.#waiters.has(resolve))
+                    this.#timeoutMs = 2 * timeoutMs;
+                fail(new DOMException(`the token function did not return within ${timeoutMs} ms`, "TimeoutError"));
             }, timeoutMs);
         });
-        try {
-            const result = await Promise.race([token(), timeout]);
+    }
+    async #callTokenFunction(tokenFunction) {
+        const token = await tokenFunction();
+        if (!TOKEN_PATTERN.test(token))
+            throw new Error("the token function returned a value that is not a token");
+        if (this.#waiters.size > 0)
             this.#timeoutMs = MIN_TIMEOUT_MS;
-            if (!TOKEN_PATTERN.test(result))
-                throw new Error("the token function returned a value that is not a token");
-            return result;
-        }
-        finally {
-            clearTimeout(timer);
-        }
+        for (const resolve of this.#waiters)
+            resolve(token);
+        this.#waiters.clear();
     }
 }

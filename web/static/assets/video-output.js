@@ -54,11 +54,14 @@ export class VideoOutput {
     async #startAudioWithoutVideo(peer, tracks, minPacketCount) {
         const { video } = this;
         const source = video.srcObject;
-        for (let packetCount = 0; packetCount < minPacketCount;) {
-            await sleep(TRACK_CHECK_INTERVAL_MS);
-            packetCount = (await countMedia(peer)).audioPacketCount;
+        for (let frameCount = -1;; await sleep(TRACK_CHECK_INTERVAL_MS)) {
+            const { audioPacketCount, decodedFrameCount } = await countMedia(peer);
             if (video.srcObject !== source || video.readyState > video.HAVE_NOTHING || peer.signalingState === "closed")
                 return;
+            // A frame that has just been decoded is about to reach the element.
+            if (audioPacketCount >= minPacketCount && decodedFrameCount === frameCount)
+                break;
+            frameCount = decodedFrameCount;
         }
         const stream = this.#playTracks(tracks.filter(({ kind }) => kind === "audio"));
         video.addEventListener("loadedmetadata", () => tracks.forEach((track) => stream?.addTrack(track)), { once: true });
