@@ -9,7 +9,7 @@ skip to the live position, was wrong: that delivers every frame for decoding.
 The source meant to catch up after a pause of up to 2 s, but the sender discarded that backlog.
 
 **Fix.** A host sends all of a backlog of up to 2 s. With the test process stopped for 0.6 s in every 2.3 s, 3 of 6 runs had missing frames before, and 0 of 6 after.
-One of those 6 had a resume without a missing frame, right after the viewer's own pause had nearly emptied its buffer. That was not traced.
+One of those 6 had a resume without a missing frame, which has [its own entry](bug-own-pause-taken-for-silence.md).
 
 **Cost.** After such a pause the backlog leaves at 20 Mbit/s, and viewers catch up instead of skipping.
 

@@ -33,6 +33,9 @@ type Engine struct {
 	reporter   playbackReporter
 	// deadline is the result of the latest Poll.
 	deadline time.Time
+	// awaitsInput means that the latest Poll followed a pause of this process, so the sockets may hold unread datagrams.
+	// It is never set in two consecutive polls.
+	awaitsInput bool
 	// replyKey signs joins and probes, and their answers.
 	replyKey control.Key
 
@@ -202,6 +205,7 @@ func (e *Engine) Poll(now time.Time, output udpio.Output) time.Time {
 	if !e.deadline.IsZero() && now.Sub(e.deadline) >= minSuspension {
 		e.playout.RecordSuspension()
 	}
+	e.awaitsInput = !e.awaitsInput && !e.deadline.IsZero() && now.Sub(e.deadline) >= minProcessPause
 	var writer transport.PacketWriter
 	if c := e.playingConnection(); c != nil {
 		writer = c.bindSender(output)
