@@ -8,6 +8,9 @@
 
 **Fix.** A string keeps its source text. Only the forms that Kubernetes generates are skipped. `token.pub` is derived from `token.key`. The example omits the port.
 
+**A regression.** The first fix parsed each string's source again. A model that tested it found that the library rebuilds that source without the digits of `\u` and `\x` escapes,
+which corrupted such values silently. Only the numbers and booleans of the parsed document are replaced now.
+
 **Cost.** An unknown `*_PORT` variable of a known section now stops a start.
 
 **Tests.** internal/node/config/misread_input_test.go, `TestGenerateKeysDerivesTheTokenPublicKey`, `TestExampleFileAdvertisesTheListeningPort`.

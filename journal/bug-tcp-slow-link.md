@@ -14,6 +14,9 @@ waits 2 s for a silent relay. Three viewers in each run, with the most silent au
 hold alone, 37% and 8.8 s, because of the resumes; with the viewer's wait too, 6% and 5.6 s; with all three, 1% and 2.3 s, then 0% and 2.5
 s.
 
+**A regression.** A model that tested this fix found that one late frame from the host, or one retransmission, also counted as a queue, so a crash then froze a fast TCP
+viewer for over a second. Such frames arrive at once, so the lateness must now last for 300 ms. `TestLateHostDoesNotDelayARecoveryOnTCP` fails without that.
+
 **Rejected.** `TCP_NOTSENT_LOWAT` was not tried: it does not limit what the kernel has already sent into a congestion window from the fast
 link. A longer timeout for every TCP viewer would stop the buffer from hiding a crash.
 

@@ -124,6 +124,9 @@ func (j *join) handleRefusal(now time.Time, t *transaction, response *control.Re
 		j.targetIndex = 0
 		if t.connection.tokenHash == control.HashToken(e.config.Token) {
 			j.state = joinAwaitingToken
+			if e.recovery != nil {
+				e.recovery.postponeMove(now)
+			}
 			e.events.emit(now, EventTokenExpired, t.subject)
 		}
 	case isFinal && response.Status < control.StatusRevoked && e.recovery != nil && e.recovery.isConnectionWorking():

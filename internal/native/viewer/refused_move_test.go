@@ -38,3 +38,18 @@ func TestJoinLeavesARegionThatRefuses(t *testing.T) {
 	s.requirePlaying(1, 0)
 	s.requireFirstPacketBy(control.KindJoin, deadline)
 }
+
+func TestJoinThatAwaitsATokenDoesNotBlockAResume(t *testing.T) {
+	s := newSimulation(t, cleanLink, 1)
+	s.config.CanRefreshToken = true
+	s.runFor(5 * time.Second)
+	s.tokenStatuses[s.config.Token], s.isStoreDown = control.StatusTokenExpired, true
+	s.getCurrentRelay().isUnreachable = true
+	s.runFor(5 * time.Second)
+	if count := len(s.listEvents(EventTokenExpired, control.KindJoin)); count != 1 {
+		s.failf("asked for a token %d times, expected once", count)
+	}
+	s.isStoreDown = false
+	s.runFor(4 * time.Second)
+	s.requirePlaying(1, 1)
+}

@@ -105,11 +105,13 @@ func (r *resumer) handleResponse(now time.Time, t *transaction, response *contro
 	switch {
 	case response.Status >= control.StatusRevoked:
 		e.stop(StatusError{response.Status})
-	case e.recovery == nil || e.join != nil:
+	case e.recovery == nil || e.join != nil && e.join.state == joinRequesting:
 	case response.Status == control.StatusRetryAfter || response.Status == control.StatusRedirect:
 		e.session.recordRefusedTicket(t.request.Epoch)
 		e.directory.learnAlternates(response.Alternates)
 		e.recovery.handleRefusedResume(now, t.subject.Path.Remote, response)
+	case e.join != nil:
+		e.recovery.postponeMove(now)
 	case e.transactions.find(isLater) == nil:
 		e.startJoin(now, &target{address: t.subject.Path.Remote, region: t.region, id: t.request.Target})
 	}

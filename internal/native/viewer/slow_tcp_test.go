@@ -65,3 +65,17 @@ func TestGapOnTCPCausesAMoveOnlyOnAFastLink(t *testing.T) {
 		}
 	}
 }
+
+func TestLateHostDoesNotDelayARecoveryOnTCP(t *testing.T) {
+	s := startPlayingOnTCP(t)
+	for _, feedDelay := range []time.Duration{350 * time.Millisecond, 0} {
+		for _, relay := range s.relays {
+			relay.feedDelay = feedDelay
+		}
+		s.runFor(350 * time.Millisecond)
+	}
+	s.runFor(3 * time.Second)
+	s.getCurrentRelay().isUnreachable = true
+	s.runFor(time.Second)
+	s.requirePlaying(1, 1)
+}

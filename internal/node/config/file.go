@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -55,28 +56,46 @@ func decodeYAML(text []byte, target any) error {
 	if document == nil { // Decoding an empty document would zero the defaults in target.
 		return nil
 	}
-	return yaml.UnmarshalWithOptions(text, target, yaml.Strict(),
-		yaml.CustomUnmarshaler(decodeInteger), yaml.CustomUnmarshaler(decodeString))
-}
-
-// decodeString keeps the text of a scalar that looks like a number. The library reads 010 as "8" and 1.10 as "1.1".
-func decodeString(target *string, source []byte) error {
-	file, err := parser.ParseBytes(source, 0)
-	if err != nil || len(file.Docs) == 0 {
+	file, err := parser.ParseBytes(text, 0)
+	if err != nil {
 		return err
 	}
-	node := file.Docs[0].Body
-	if tag, ok := node.(*ast.TagNode); ok && tag.Start.Value == "!!str" {
-		node = tag.Value
-	}
-	switch node.(type) {
-	case *ast.IntegerNode, *ast.FloatNode, *ast.BoolNode, *ast.InfinityNode, *ast.NanNode:
-		*target = node.GetToken().Value
-		return nil
-	default:
-		return yaml.Unmarshal(source, target)
-	}
+	// Directives and comments can precede the one document that has content.
+	index := slices.IndexFunc(file.Docs, func(document *ast.DocumentNode) bool {
+		return document.Body != nil && document.Body.Type() != ast.DirectiveType
+	})
+	return yaml.NodeToValue(keepScalarText(file.Docs[index].Body), target, yaml.Strict(),
+		yaml.CustomUnmarshaler(decodeInteger), yaml.CustomUnmarshaler(decodeBoolean))
 }
+
+// keepScalarText turns each number or boolean under node into a string if the library would change its text. For a
+// string field, it reads 010 as "8" and 1.10 as "1.1".
+func keepScalarText(node ast.Node) ast.Node {
+	switch node := node.(type) {
+	case *ast.IntegerNode, *ast.FloatNode, *ast.BoolNode, *ast.InfinityNode, *ast.NanNode:
+		if fmt.Sprint(node.(ast.ScalarNode).GetValue()) != node.GetToken().Value {
+			return ast.String(node.GetToken())
+		}
+	case *ast.AnchorNode:
+		node.Value = keepScalarText(node.Value)
+	case *ast.TagNode:
+		node.Value = keepScalarText(node.Value)
+	case *ast.MappingValueNode:
+		node.Value = keepScalarText(node.Value)
+	case *ast.MappingNode:
+		for _, pair := range node.Values {
+			keepScalarText(pair)
+		}
+	case *ast.SequenceNode:
+		for index, value := range node.Values {
+			node.Values[index] = keepScalarText(value)
+		}
+	}
+	return node
+}
+
+// decodeBoolean reads the source text, because keepScalarText makes True a string.
+func decodeBoolean(target *bool, source []byte) error { return yaml.Unmarshal(source, target) }
 
 // decodeInteger replaces the library's conversion, which reads 6.000 as 6 and 0600 as 384.
 func decodeInteger(target *int, source []byte) (err error) {

@@ -12,6 +12,7 @@ func TestStringsKeepTheirText(t *testing.T) {
 		"'010'": "010", `"a\tb # c"`: "a\tb # c", "https://a/#b # c": "https://a/#b", "'it''s: [x]'": "it's: [x]",
 		"": "", "''": "", "~": "", "!!str 010": "010", "&name 010": "010", "\n    010": "010",
 		">-\n    a\n    b": "a b", "|-\n    010": "010", "a\n    b": "a b", "2026-01-02": "2026-01-02", "---a": "---a",
+		`"Soci\u00e9t\u00e9"`: "Société", `"\u00e9"`: "é", `"a\u0026b\x41"`: "a&bA", "--- x": "--- x",
 	} {
 		config := New()
 		if err := decodeYAML([]byte("tokens:\n  audience: "+source+"\n  issuer: x\n"), config); err != nil || config.Tokens.Audience != expected {
@@ -25,7 +26,7 @@ func TestStringsKeepTheirText(t *testing.T) {
 		checkEqual(t, decoded.Tokens, config.Tokens)
 	}
 	config := New()
-	checkEqual(t, decodeYAML([]byte("node: {name: &name 010, region: *name}\ngossip: {seeds: [01, a:1]}"), config), nil)
+	checkEqual(t, decodeYAML([]byte("node: {name: &name 010, region: *name}\ngossip: {seeds: [01, 'a:1']}"), config), nil)
 	checkEqual(t, []string{config.Node.Name, config.Node.Region, config.Gossip.Seeds[0], config.Gossip.Seeds[1]},
 		[]string{"010", "010", "01", "a:1"})
 	for _, text := range []string{"tokens: {audience: [a, b]}", "tokens: {audience: {a: b}}"} {
