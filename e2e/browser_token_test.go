@@ -26,3 +26,20 @@ func TestPlayerRetriesItsTokenFunction(t *testing.T) {
 	})()`, signToken(t, show.cluster, show.name, auth.RoleViewer), show.name)))
 	waitForValue(t, page, "players.map(({ state }) => state)", strings.Repeat("connected,", 5)+"connected")
 }
+
+func TestPlayerRetriesAfterAnExceptionInItsStateHandler(t *testing.T) {
+	t.Parallel()
+	show := startMediaShow(t)
+	page := openPage(t, show.cluster.GetGatewayURL()+"/player/")
+	requireNoError(t, page.Run(fmt.Sprintf(`(async () => {
+		const { Player } = await import("/assets/player.js"), token = %q;
+		let callCount = 0;
+		window.player = new Player({
+			gateway: location.origin, show: %q, video: document.createElement("video"),
+			token: async () => (callCount++ === 0 ? Promise.reject(new TypeError("offline")) : token),
+			onStateChange: (_state, error) => { if (error) throw error; },
+		});
+		player.start();
+	})()`, signToken(t, show.cluster, show.name, auth.RoleViewer), show.name)))
+	waitForValue(t, page, "player.state", "connected")
+}

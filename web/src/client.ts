@@ -196,7 +196,11 @@ export abstract class Client<Options extends ClientOptions> {
   #setState(state: State, error?: Error): void {
     if (this.#state === "stopped" || (state === this.#state && !error)) return;
     this.#state = state;
-    this.options.onStateChange?.(state, error);
+    try {
+      this.options.onStateChange?.(state, error);
+    } catch (exception) {
+      console.error(exception); // An exception in the app must not end the retries.
+    }
   }
 
   #disconnect(): void {

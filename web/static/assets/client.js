@@ -173,7 +173,12 @@ export class Client {
         if (this.#state === "stopped" || (state === this.#state && !error))
             return;
         this.#state = state;
-        this.options.onStateChange?.(state, error);
+        try {
+            this.options.onStateChange?.(state, error);
+        }
+        catch (exception) {
+            console.error(exception); // An exception in the app must not end the retries.
+        }
     }
     #disconnect() {
         this.#attempt?.abort();
