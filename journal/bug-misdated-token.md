@@ -20,3 +20,5 @@ or the later one of a less fast issuer, and is accepted: `TestFastIssuersEarlier
 **Cost.** Two or more small entries for each revocation that meets such a token. The format is unchanged. A relay of a440b97 still raises without a limit, and an entry that it has raised stays.
 
 **Test.** `TestMisdatedTokensBlockNoLaterToken`.
+
+These limits let revoked tokens play, and [one of 15 hours replaced them](bug-fast-issuer-escapes-revocation.md).

@@ -94,7 +94,7 @@ func TestCorrectionReachesARelayThatNeverSawTheToken(t *testing.T) {
 	entry := NewEntry(KindSubject, nameHash, time.Now(), time.Hour)
 	requireNoError(t, relays[1].Revoke(t.Context(), entry))
 	storetest.WaitUntil(t, "the corrected entry", func() bool {
-		_, isListed := relays[1].FindEntry(makeOutlierEntry(entry, identity.IssuedAt).Key())
-		return isListed
+		known, _ := relays[1].FindEntry(entry.Key())
+		return known.RevokedAt >= identity.IssuedAt
 	})
 }

@@ -18,10 +18,9 @@ const (
 	// For postdatingWindow after a revocation, a token from its future is covered, because it may have been
 	// issued before it. The window equals the leeway of the nbf claim.
 	postdatingWindow = 30 * time.Second
-	// A raise of RevokedAt also covers the later tokens of an issuer whose clock is right. So one token can raise it
-	// by maxUnconfirmedRaise, and two that agree by maxConfirmedRaise. outlier_tokens.go covers the other tokens.
-	maxUnconfirmedRaise = postdatingWindow
-	maxConfirmedRaise   = time.Hour
+	// maxIssuerOffset exceeds an error in the issuer's time zone. A raise of RevokedAt also covers the later tokens of
+	// a right clock, so a token that is dated further ahead raises nothing. outlier_tokens.go covers it.
+	maxIssuerOffset = 15 * time.Hour
 )
 
 // issuerClocks holds a lower bound of the issuer's clock for each subject and show in use. One bound for all
@@ -29,8 +28,7 @@ const (
 type issuerClocks struct {
 	mutex                   sync.Mutex
 	startTime, rotationTime time.Time
-	// Each value holds the two highest bounds that come from different iat claims, the highest first.
-	current, previous map[entryKey][2]clockBound
+	current, previous       map[entryKey]clockBounds
 	// outlierBounds maps an entryKey to the entries that scheduleOutlierBound has not published yet.
 	outlierBounds sync.Map
 }
@@ -42,32 +40,35 @@ type clockBound struct {
 	reading float64
 }
 
-func (c *issuerClocks) recordToken(now time.Time, key entryKey, issuedAt int64) {
+// clockBounds holds the highest bound of the outliers, and that of all other tokens.
+type clockBounds struct{ regular, outlier clockBound }
+
+func (c *issuerClocks) recordToken(now time.Time, key entryKey, issuedAt int64, isOutlier bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !now.Before(c.rotationTime) {
 		c.rotationTime = now.Add(issuerClockLifetime)
 		c.previous = c.current
-		c.current = map[entryKey][2]clockBound{}
+		c.current = map[entryKey]clockBounds{}
 	}
 	bounds := cmp.Or(c.current[key], c.previous[key])
-	switch added := (clockBound{issuedAt, float64(issuedAt) - now.Sub(c.startTime).Seconds()}); {
-	case issuedAt == bounds[0].issuedAt:
-	case added.reading > bounds[0].reading:
-		bounds = [2]clockBound{added, bounds[0]}
-	case added.reading > bounds[1].reading:
-		bounds[1] = added
+	bound := &bounds.regular
+	if isOutlier {
+		bound = &bounds.outlier
+	}
+	if reading := float64(issuedAt) - now.Sub(c.startTime).Seconds(); reading > bound.reading {
+		*bound = clockBound{issuedAt, reading}
 	}
 	c.current[key] = bounds
 }
 
-// readClock returns both bounds at instant in Unix seconds, and the iat claim that gave the highest. An unknown
-// bound is in 1970.
-func (c *issuerClocks) readClock(key entryKey, instant time.Time) (highest, confirmed, issuedAt int64) {
+// readClock returns both bounds at instant in Unix seconds, and the iat claim that gave the outlier bound. An
+// unknown bound is in 1970.
+func (c *issuerClocks) readClock(key entryKey, instant time.Time) (regular, outlier, outlierIssuedAt int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	bounds, elapsed := cmp.Or(c.current[key], c.previous[key]), instant.Sub(c.startTime).Seconds()
-	return int64(bounds[0].reading + elapsed), int64(bounds[1].reading + elapsed), bounds[0].issuedAt
+	return int64(bounds.regular.reading + elapsed), int64(bounds.outlier.reading + elapsed), bounds.outlier.issuedAt
 }
 
 // isAhead reports whether the Unix time later exceeds earlier by more than limit. A Duration could overflow.
@@ -77,8 +78,8 @@ func isAhead(later, earlier int64, limit time.Duration) bool {
 
 // coversToken reports whether the entry for a subject or show covers an authentic token's iat claim.
 func (l *List) coversToken(key entryKey, issuedAt int64) bool {
-	now := time.Now()
-	l.issuerClocks.recordToken(now, key, issuedAt)
+	now, isOutlier := time.Now(), isAhead(issuedAt, l.RegionTime().Unix(), maxIssuerOffset)
+	l.issuerClocks.recordToken(now, key, issuedAt, isOutlier)
 	entry, found := l.FindEntry(key)
 	if !found || issuedAt <= entry.RevokedAt {
 		return found
@@ -87,20 +88,21 @@ func (l *List) coversToken(key entryKey, issuedAt int64) bool {
 	if _, isListed := l.FindEntry(makeOutlierEntry(entry, issuedAt).Key()); isListed {
 		return true
 	}
-	bound, _ := l.FindEntry(makeOutlierBound(entry, 0).Key())
+	bound := entry
+	if isOutlier {
+		bound, _ = l.FindEntry(makeOutlierBound(entry, 0).Key())
+	}
 	age := now.Sub(entry.createTime)
 	// RevokedAt was rounded down by up to a second.
-	clockAdvance := age + replicated.ClockTolerance + time.Second
-	isPostdated := age <= postdatingWindow && isAhead(issuedAt, entry.RevokedAt, clockAdvance)
+	isPostdated := age <= postdatingWindow && isAhead(issuedAt, bound.RevokedAt, age+replicated.ClockTolerance+time.Second)
 	switch {
-	case isPostdated && !isAhead(issuedAt, entry.RevokedAt, maxUnconfirmedRaise):
+	case issuedAt > bound.RevokedAt && !isPostdated:
+		return false
+	case !isOutlier:
 		entry.RevokedAt = issuedAt
 		l.PublishEntry(entry)
-	case isPostdated && isAhead(issuedAt, bound.RevokedAt, clockAdvance),
-		issuedAt <= bound.RevokedAt && (isPostdated || isAhead(issuedAt, l.RegionTime().Unix(), maxUnconfirmedRaise)):
+	case isPostdated || !isAhead(issuedAt, bound.Expiry, maxIssuerOffset): // Otherwise bound covers it until its expiry.
 		l.PublishEntry(makeOutlierEntry(entry, issuedAt))
-	default:
-		return false
 	}
 	return true
 }
@@ -113,16 +115,11 @@ func (l *List) correctEntry(entry Entry, isNew bool) (corrected Entry, isCorrect
 		return entry, false
 	}
 	known, _ := l.FindEntry(entry.Key())
-	highest, confirmed, issuedAt := l.issuerClocks.readClock(entry.Key(), entry.createTime)
+	regular, outlier, outlierIssuedAt := l.issuerClocks.readClock(entry.Key(), entry.createTime)
 	corrected = entry
-	switch {
-	case !isAhead(highest, entry.RevokedAt, maxUnconfirmedRaise):
-		corrected.RevokedAt = highest
-	case !isAhead(confirmed, entry.RevokedAt, maxConfirmedRaise):
-		corrected.RevokedAt = confirmed
-	}
-	if highest > max(corrected.RevokedAt, entry.RevokedAt, known.RevokedAt) {
-		l.scheduleOutlierBound(entry, highest, issuedAt)
+	corrected.RevokedAt = regular
+	if outlier > max(regular, entry.RevokedAt, known.RevokedAt) {
+		l.scheduleOutlierBound(entry, outlier, outlierIssuedAt)
 	}
 	return corrected, corrected.RevokedAt > max(entry.RevokedAt, known.RevokedAt)
 }

@@ -14,7 +14,7 @@ import (
 
 func TestMisdatedTokensBlockNoLaterToken(t *testing.T) {
 	const day, millisecondOffset = 24 * 3600, 945_738_115_200 // The second is that of an iat in milliseconds in 2000.
-	for _, offsets := range [][]int64{{600}, {day}, {day, day + 1}, {millisecondOffset, millisecondOffset + 9}} {
+	for _, offsets := range [][]int64{{16 * 3600}, {day}, {day, day + 1}, {millisecondOffset, millisecondOffset + 9}} {
 		for _, isSeenBefore := range []bool{true, false} {
 			t.Run(fmt.Sprint(offsets, isSeenBefore), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 // An outlier is a token that is dated too far ahead to raise RevokedAt. Two derived entries cover outliers without
 // covering the tokens of a right clock. Their hashes match no subject or show, so older releases only pass them on.
 
-// makeOutlierBound returns the entry that covers the tokens up to revokedAt for as long as they are dated in the future.
+// makeOutlierBound returns the entry that covers the tokens up to revokedAt for as long as they are outliers.
 func makeOutlierBound(entry Entry, revokedAt int64) Entry {
 	return deriveEntry(entry, "bound", revokedAt)
 }

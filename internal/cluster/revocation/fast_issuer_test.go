@@ -1,0 +1,81 @@
+package revocation
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/replicated"
+	"github.com/liverelay/liverelay/internal/support/testtool"
+)
+
+// revokeDuringPlayback revokes a subject that plays with one token, and returns its earlier, unused token.
+func revokeDuringPlayback(t *testing.T, list *List, issuerOffset time.Duration) (unused auth.Identity) {
+	unused = issueToken(issuerOffset)
+	time.Sleep(2 * time.Second)
+	requireCovered(t, list, issueToken(issuerOffset), false)
+	time.Sleep(2 * time.Second)
+	revokeName(t)(list)
+	return unused
+}
+
+func TestUnusedTokenOfAFastIssuerStaysRevokedAfterItsDate(t *testing.T) {
+	for _, offset := range []time.Duration{45 * time.Second, time.Hour, 14 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			list := openList(t, replicated.Options{})
+			unused := revokeDuringPlayback(t, list, offset)
+			time.Sleep(offset)
+			requireCovered(t, list, unused, true)
+			requireCovered(t, list, issueToken(offset), false)
+		})
+	}
+}
+
+func TestMillisecondTokenBlocksNoLaterTokenOfAFastIssuer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const offset = 45 * time.Second
+		list, misdated := openList(t, replicated.Options{}), issueToken(offset)
+		misdated.IssuedAt *= 1000
+		requireCovered(t, list, misdated, false)
+		unused := revokeDuringPlayback(t, list, offset)
+		time.Sleep(time.Minute)
+		requireCovered(t, list, issueToken(offset), false)
+		requireCovered(t, list, unused, true)
+		requireCovered(t, list, misdated, true)
+		entryCount := list.GetEntryCount()
+		misdated.IssuedAt--
+		requireCovered(t, list, misdated, true)
+		if list.GetEntryCount() != entryCount {
+			t.Errorf("the list has %d entries after a refusal, expected %d", list.GetEntryCount(), entryCount)
+		}
+	})
+}
+
+// The later token has the same iat and arrival time as an earlier token of an issuer that is 10 minutes ahead.
+func TestTokenDatedMinutesAheadDelaysNoLaterToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		list := openList(t, replicated.Options{})
+		revokeDuringPlayback(t, list, 10*time.Minute)
+		time.Sleep(time.Minute)
+		var violation error
+		if list.IsRevoked(issueToken(0)) {
+			violation = errors.New("a right clock's token is refused a minute after the revocation")
+		}
+		testtool.ExpectFailure(t, "a token dated ahead delays the later tokens of its subject", violation)
+	})
+}
+
+func TestUnusedTokenOfAnIssuerThatIsADayAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		list := openList(t, replicated.Options{})
+		unused := revokeDuringPlayback(t, list, 24*time.Hour)
+		time.Sleep(24 * time.Hour)
+		var violation error
+		if !list.IsRevoked(unused) {
+			violation = errors.New("a token from before the revocation is accepted a day after it")
+		}
+		testtool.ExpectFailure(t, "an unused token of an issuer over 15 hours ahead passes a revocation", violation)
+	})
+}
