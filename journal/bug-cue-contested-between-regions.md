@@ -13,3 +13,5 @@ answer 202, never 204. The earlier post counts afterwards.
 **Cost.** A cue reaches its origin one round trip to the farthest region later, and 283 ms later while a region is silent. A region of a440b97 confirms without the check.
 
 **Test.** `TestOnlyOneOfTwoRegionsConfirmsAContestedID`.
+
+That proof [had a gap](bug-cue-confirmed-beside-another-content.md).

@@ -14,3 +14,5 @@ the directory periodically, so by the same path a live show's earlier cues reach
 **Cost.** During an upgrade from a440b97, an origin checks an old node's cues with the stores again.
 
 **Test.** `TestRelayStoresTheCuesThatAGatewayOfVersion020SendsIt`.
+
+`TestCueOfAShowWithoutAHostSurvivesAChangeFromOrToVersion020` shows that loss, and the one in a rollback to 0.2.0, as expected failures.

@@ -16,3 +16,5 @@ keeps its reservations and the later one releases and retries, so they cannot bl
 **Test.** `TestOneOfTwoConcurrentContentsIsStoredWhileAStoreIsDown`.
 
 **A wrong first version** dated reservations by the store's clock instead of their posts, so that of a removed cue could still block its ID. `TestReservationOfARemovedCueDoesNotBlockItsID` shows that.
+
+The 503 after a node's death [is now a 409](bug-abandoned-cue-post.md).

@@ -30,8 +30,8 @@ func (n *node) registerAdminHandlers() {
 			Name: n.config.Node.Region, PeerRegions: n.config.GetPeerRegions(), GetMembers: n.members.GetMembers,
 			StoreAddresses: n.config.Store.RPCAddresses, RPCClient: n.rpcClient, Revoke: n.revocations.Revoke,
 			ShowLog: n.showLog, Directory: n.directoryClient(), FetchShowState: n.fetchConfirmedShowState,
-			ListMissingNodes: n.contact.ListMissingNodes,
-			GetTime:          n.revocations.RegionTime, ListDepartures: n.members.ListDepartures,
+			ListMissingNodes: n.contact.ListMissingNodes, FindShowEndTime: n.revocations.FindShowEndTime,
+			GetTime: n.revocations.RegionTime, ListDepartures: n.members.ListDepartures,
 		}
 		for _, address := range region.StoreAddresses {
 			n.startLoop(func(ctx context.Context) { region.LearnStoreName(ctx, address) })

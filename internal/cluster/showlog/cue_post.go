@@ -19,11 +19,12 @@ import (
 const (
 	// contentionDelay is about the time in which a concurrent post writes its cue or releases its reservations.
 	contentionDelay = 20 * time.Millisecond
-	// A release is repeated for releaseTimeout. If it is lost, other contents for the ID get no answer but a retry.
+	// A release is repeated for releaseTimeout. If it is lost, other contents for the ID are refused.
 	releaseTimeout    = time.Minute
 	releaseRetryDelay = time.Second
-	// remoteTimeDivisor leaves two thirds of a post's time for the writes, although another region is silent.
-	remoteTimeDivisor = 3
+	// remoteTimeDivisor gives the reservation and the copy, which each take a round trip to the other regions, equal
+	// shares of a post's time.
+	remoteTimeDivisor = 2
 )
 
 // Reserver reserves the IDs of cues on the stores of one region.
@@ -39,6 +40,10 @@ type Reserver interface {
 // IsRefusal holds means that nothing was stored. After any other, the cue may still spread.
 func (l *Log) PostCue(ctx context.Context, show string, added cue.Cue, otherRegions ...Reserver) ([]cue.Cue, error) {
 	cues, err := l.reserveWithRetries(ctx, ReserveRequest{Show: show, Cue: added}, otherRegions)
+	if getStatus(err) == statusPostAbandoned {
+		return nil, rpc.NewError(http.StatusConflict, "id %q was posted with other data or ttl_seconds by a request "+
+			"that did not finish, and whose cue may still fire; repeat that request, or use a new id", added.ID)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -46,8 +51,8 @@ func (l *Log) PostCue(ctx context.Context, show string, added cue.Cue, otherRegi
 	return cues, l.WriteToStores(ctx, Entry{Show: show, Cue: &cues[len(cues)-1]})
 }
 
-// CopyCue stores a cue that another node has accepted, with its times. After a nil result, the region accepts no
-// other content for its ID.
+// CopyCue stores a cue that another node has accepted, with its times. After a nil result, the region has accepted no
+// other content for its ID, and will accept none.
 func (l *Log) CopyCue(ctx context.Context, show string, accepted cue.Cue) error {
 	if _, err := l.reserveWithRetries(ctx, ReserveRequest{Show: show, Cue: accepted, IsAccepted: true}, nil); err != nil {
 		return err
@@ -58,7 +63,7 @@ func (l *Log) CopyCue(ctx context.Context, show string, accepted cue.Cue) error 
 // IsRefusal reports whether err is an *rpc.Error for an ID that is in use, or for a limit.
 func IsRefusal(err error) bool {
 	status := getStatus(err)
-	return status == http.StatusConflict || status == http.StatusTooManyRequests
+	return status == http.StatusConflict || status == http.StatusTooManyRequests || status == statusPostAbandoned
 }
 
 // IsRejection reports whether err is a store's answer to a reservation, and not a failure to get one.
@@ -74,7 +79,7 @@ func getStatus(err error) int {
 // rankRejection orders the answers by precedence. The end of a contention may turn a 429 into a 409.
 func rankRejection(err error) int {
 	return 1 + slices.Index([]int{
-		http.StatusTooManyRequests, statusLaterPostPending, statusEarlierPostPending, http.StatusConflict,
+		http.StatusTooManyRequests, statusPostAbandoned, statusLaterPostPending, statusEarlierPostPending, http.StatusConflict,
 	}, getStatus(err))
 }
 
@@ -83,6 +88,7 @@ func (l *Log) reserveWithRetries(
 	ctx context.Context, request ReserveRequest, otherRegions []Reserver,
 ) ([]cue.Cue, error) {
 	required, optional := []Reserver{l}, otherRegions
+	var contention error
 	for {
 		request.AttemptID = cmp.Or(request.AttemptID, rand.Text())
 		cues, answered, err := reserveInRegions(ctx, request, required, optional)
@@ -99,9 +105,13 @@ func (l *Log) reserveWithRetries(
 			}
 			request.AttemptID = ""
 		}
+		if isFinal && ctx.Err() != nil && !IsRejection(err) {
+			return nil, cmp.Or(contention, err) // The deadline has cut this round short.
+		}
 		if isFinal {
 			return nil, err
 		}
+		contention = err
 		time.Sleep(contentionDelay)
 	}
 }

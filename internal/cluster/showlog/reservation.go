@@ -1,6 +1,7 @@
 package showlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -25,6 +26,9 @@ const (
 	// Of two concurrent contents for one ID, the earlier post keeps its reservations, and the later releases them.
 	statusEarlierPostPending = http.StatusLocked
 	statusLaterPostPending   = http.StatusTooEarly
+	// statusPostAbandoned reports a reservation that is older than sizeReservationLifetime. Unlike a stored cue, it
+	// does not decide a post if a majority of the stores accepts that.
+	statusPostAbandoned = http.StatusGone
 )
 
 // ReserveRequest names one attempt to reserve a cue's ID.
@@ -56,6 +60,9 @@ func (l *Log) handleReserve(_ context.Context, request ReserveRequest) ([]cue.Cu
 	l.removeOldReservations()
 	cues := cue.Merge(now, l.cues[show], nil)
 	if stored, found := l.findFirstPost(show, added); found {
+		if request.IsAccepted {
+			return cues, cmp.Or(checkRepetition(now, stored, added), l.checkUncontested(show, added))
+		}
 		return cues, checkRepetition(now, stored, added)
 	}
 	if entryCount >= maxEntryCount && !request.IsAccepted {
@@ -69,6 +76,9 @@ func (l *Log) handleReserve(_ context.Context, request ReserveRequest) ([]cue.Cu
 			return nil, errors.New("the reservation has been released")
 		case other.isReleased, added.PostTime-other.Cue.PostTime >= cue.MaxLifetime.Milliseconds():
 		case other.Cue.ID == added.ID && !other.Cue.HasSameContent(added):
+			if time.Since(other.time) >= sizeReservationLifetime {
+				return nil, newContentionError(statusPostAbandoned, added)
+			}
 			if cue.Compare(other.Cue, added) < 0 {
 				return nil, newContentionError(statusEarlierPostPending, added)
 			}
@@ -83,6 +93,23 @@ func (l *Log) handleReserve(_ context.Context, request ReserveRequest) ([]cue.Cu
 	// A request that waits for a later post is recorded too, so that the later post cannot reserve the ID again.
 	l.recordReservation(request, false)
 	return cues, contention
+}
+
+// checkUncontested returns an error if another content for the ID of accepted is stored or reserved. Viewers may fire
+// that content, even if accepted is the earlier post. It requires mutex.
+func (l *Log) checkUncontested(show string, accepted cue.Cue) error {
+	isRival := func(other cue.Cue) bool {
+		return other.ID == accepted.ID && !other.HasSameContent(accepted) &&
+			accepted.PostTime-other.PostTime < cue.MaxLifetime.Milliseconds()
+	}
+	if slices.ContainsFunc(l.cuePosts[cueName{show, accepted.ID}], isRival) {
+		return rpc.NewError(http.StatusConflict,
+			"id %q was also stored with other data or ttl_seconds, which viewers may have fired", accepted.ID)
+	}
+	if slices.ContainsFunc(l.reservations[show], func(r reservation) bool { return !r.isReleased && isRival(r.Cue) }) {
+		return newContentionError(statusLaterPostPending, accepted)
+	}
+	return nil
 }
 
 func (l *Log) handleRelease(_ context.Context, request ReserveRequest) (struct{}, error) {
@@ -129,7 +156,8 @@ func (l *Log) removeOldReservations() {
 	for show, reservations := range l.reservations {
 		l.reservations[show] = slices.DeleteFunc(reservations, func(r reservation) bool {
 			_, isStored := l.findFirstPost(show, r.Cue)
-			return isStored || now.Sub(r.time) >= cue.MaxLifetime || r.isReleased && now.Sub(r.time) >= releaseTimeout
+			age := now.Sub(r.time)
+			return isStored && age >= sizeReservationLifetime || age >= cue.MaxLifetime || r.isReleased && age >= releaseTimeout
 		})
 		if len(l.reservations[show]) == 0 {
 			delete(l.reservations, show)

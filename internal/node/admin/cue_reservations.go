@@ -35,7 +35,7 @@ func (r *Region) listPeerReservers() (reservers []showlog.Reserver) {
 }
 
 func (p peerReserver) ReserveCue(ctx context.Context, request showlog.ReserveRequest) ([]cue.Cue, error) {
-	// The reservation has a third of the post's time, which must suffice for a second peer.
+	// The reservation has half of the post's time, which must suffice for a second peer.
 	response, err := callPeerRegion[reserveResponse](ctx, p.local, p.name, reserveCuePath, request, peerHedgeDelay/4)
 	if response.RejectionStatus != 0 {
 		return nil, &rpc.Error{Status: response.RejectionStatus, Message: response.RejectionMessage}

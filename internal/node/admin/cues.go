@@ -20,6 +20,8 @@ const (
 	// cuePlayoutTime is the longest time from a cue's post until a viewer with the default delay has fired it: the
 	// post itself, the host's next frame, and that delay.
 	cuePlayoutTime = allRegionsTimeout + 850*time.Millisecond + playout.DefaultTargetDelay
+	// endRepetitionTime is how long after the end of a show another end counts as its repetition.
+	endRepetitionTime = 2 * cuePlayoutTime
 )
 
 type cueRequest struct {
@@ -41,7 +43,8 @@ type regionFailure struct {
 // createCue stores the cue in this region, from where it reaches every origin by itself. The calls to all regions
 // make that immediate, and prove that none has accepted another content for the ID.
 func (r *Region) createCue(request *http.Request) (any, error) {
-	ctx, cancel := context.WithTimeout(request.Context(), allRegionsTimeout)
+	// A post that stopped between its reservation and its write would leave its ID reserved.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), allRegionsTimeout)
 	defer cancel()
 	show, err := parseShowName(request)
 	if err != nil {
@@ -104,11 +107,14 @@ func (r *Region) storeCues(ctx context.Context, list origin.CueList) (struct{}, 
 }
 
 // waitForCuePlayout returns once the viewers of show have fired its latest cue, after at most cuePlayoutTime.
+// The repetition of an end does not wait, because the show has no viewers left.
 func (r *Region) waitForCuePlayout(ctx context.Context, show string) {
 	fetchContext, cancel := context.WithTimeout(ctx, allRegionsTimeout)
 	defer cancel()
 	if cues := r.ShowLog.FetchCues(fetchContext, show); len(cues) > 0 {
-		age := max(0, r.GetTime().Sub(time.UnixMilli(cues[len(cues)-1].PostTime)))
-		time.Sleep(cuePlayoutTime - age)
+		now := r.GetTime()
+		if now.Sub(r.FindShowEndTime(show)).Abs() > endRepetitionTime {
+			time.Sleep(cuePlayoutTime - max(0, now.Sub(time.UnixMilli(cues[len(cues)-1].PostTime))))
+		}
 	}
 }

@@ -36,6 +36,8 @@ type Region struct {
 	Directory      origin.DirectoryClient
 	FetchShowState func(ctx context.Context, show string) (control.ShowState, error)
 	ListDepartures func() []membership.Departure
+	// FindShowEndTime is that of revocation.List.
+	FindShowEndTime func(show string) time.Time
 	// ListMissingNodes is that of isolation.ContactMonitor. If it is nil, GetMembers is complete.
 	ListMissingNodes func() []string
 

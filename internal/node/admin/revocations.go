@@ -62,9 +62,10 @@ func (r *Region) endShow(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.waitForCuePlayout(request.Context(), show)
+	ctx := context.WithoutCancel(request.Context()) // The caller's timeout may be shorter than the wait.
+	r.waitForCuePlayout(ctx, show)
 	entry := revocation.NewEntry(revocation.KindShow, auth.HashClaim(show), r.GetTime(), revocation.DefaultLifetime)
-	return nil, r.storeRevocation(request.Context(), entry)
+	return nil, r.storeRevocation(ctx, entry)
 }
 
 // revokeSession revokes the session's token, because a client whose session only closes rejoins at once.
