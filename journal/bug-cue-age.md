@@ -16,3 +16,5 @@ because a viewer may get its parts from two of them.
 behind an older origin or (for the SDK) relay, behave as before.
 
 **Tests.** `TestJoinersGetTrueAgesAndNoExpiredCueFromASilentHostsFrames` (SDK and Chromium) and `TestAgeIncludesTheTimeInCaches`.
+
+The limit of 2 minutes was [wrong, and is gone](bug-expired-cue-after-video-pause.md).

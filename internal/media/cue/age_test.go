@@ -19,7 +19,6 @@ func TestAgeIncludesTheTimeInCaches(t *testing.T) {
 		"cached":        {writeTime.Add(2 * time.Second), 4 * time.Second, false},
 		"expired":       {writeTime.Add(3 * time.Second), 5 * time.Second, true},
 		"unknown clock": {time.Time{}, 2 * time.Second, false},
-		"wrong clock":   {writeTime.Add(time.Hour), 2 * time.Second, false},
 	} {
 		if age, isExpired := short.ComputeAge(test.arrivalTime); age != test.expectedAge || isExpired != test.isExpired {
 			t.Errorf("%s: age %v and expired = %t, expected %v and %t", name, age, isExpired, test.expectedAge, test.isExpired)

@@ -2,12 +2,8 @@ package cue
 
 import "time"
 
-const (
-	// maxLiveDelay is the time from the origin to a player within which a frame counts as live.
-	maxLiveDelay = time.Second
-	// maxCacheDelay exceeds the time for which relays serve a frame. More means that a node's clock is wrong.
-	maxCacheDelay = 2 * time.Minute
-)
+// maxLiveDelay is the time from the origin to a player within which a frame counts as live.
+const maxLiveDelay = time.Second
 
 // Reader selects the cues that one player fires. web/src/cues.ts has the same rules. Its zero value has read nothing.
 type Reader struct {
@@ -35,7 +31,7 @@ func (r *Reader) ReadCues(accessUnit []byte) (due []Message) {
 func (m Message) ComputeAge(arrivalTime time.Time) (age time.Duration, isExpired bool) {
 	age = time.Duration(m.AgeMillis) * time.Millisecond
 	delay := arrivalTime.Sub(time.UnixMilli(m.WriteTimeMillis))
-	if delay <= maxLiveDelay || delay > maxCacheDelay {
+	if delay <= maxLiveDelay || m.WriteTimeMillis == 0 {
 		return age, false
 	}
 	return age + delay, age+delay >= time.Duration(m.TTLSeconds)*time.Second

@@ -4,8 +4,6 @@ import { sleep } from "./connection.js";
 const PRESENTATION_TIMEOUT_MS = 3000;
 /** A frame that arrives within this time from the origin counts as live. */
 const MAX_LIVE_DELAY_MS = 1000;
-/** Relays serve no frame for this long, so a longer delay means that a node's clock is wrong. */
-const MAX_CACHE_DELAY_MS = 120_000;
 /** The first cues wait this long for the relay's time, which arrives with each sender report. */
 const CLOCK_TIMEOUT_MS = 2500;
 const CLOCK_POLL_INTERVAL_MS = 100;
@@ -144,7 +142,7 @@ export class CueReader {
     /** Adds the time that the frame has spent in caches to each age, and drops the cues that have expired meanwhile. */
     #scheduleCues({ peerIndex, rtpTimestamp, messages }, arrivalTime) {
         const delayMs = arrivalTime + (this.#clockOffsetMs ?? NaN) - (messages[0]?.time_ms ?? NaN);
-        const isCached = delayMs > MAX_LIVE_DELAY_MS && delayMs <= MAX_CACHE_DELAY_MS;
+        const isCached = delayMs > MAX_LIVE_DELAY_MS;
         for (const { id, data, age_ms: originAgeMs, ttl_s: ttlSeconds = Infinity } of messages) {
             const ageMs = originAgeMs + (isCached ? Math.round(delayMs) : 0);
             const isExpired = isCached && ageMs >= 1000 * ttlSeconds;
