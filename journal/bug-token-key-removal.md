@@ -17,3 +17,5 @@ the documented replacement removes a key only after its tokens have expired, so 
 token key on a pass. A stream key and its JWT now count as two tokens when hosts replace each other.
 
 **Tests.** `TestPassesEndWithTheirTokensSigningKey`, `TestRemovedSigningKeyStopsOnlyHostsWhoseTokensHaveNotExpired` and `TestAdmittedStreamKeyOutlastsTheKeyOfItsTag`.
+
+Stream keys [got another format](bug-stream-key-versions.md), which a440b97 accepts. `TestRemovalOfASigningKeyEndsItsOpenSessions` shows the open sessions as an expected failure.

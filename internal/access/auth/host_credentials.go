@@ -14,29 +14,47 @@ import (
 // A host credential is its prefix, and in base64url a fixed-size payload and a tag. All regions accept it.
 const (
 	compactTokenPrefix = "lrk1_"
-	// boundTokenPrefix marks version 2 of a compact token.
-	boundTokenPrefix  = "lrk2_"
-	admissionPrefix   = "lra2_"
-	credentialTagSize = 16
+	admissionPrefix    = "lra2_"
+	credentialTagSize  = 16
 )
+
+// boundMarker starts a boundPayload. The hash that starts a compactPayload equals it once in 2^48 tokens.
+var boundMarker = [6]byte{'b', 'o', 'u', 'n', 'd', 2}
 
 type compactPayload struct {
 	Identity Identity
 	Expiry   int64 // Unix seconds.
 }
 
-// boundPayload names its JWT's signing key. Its TokenHash is that of its own text, and it includes its show, so that
-// both stay known after the key of its tag has been retired.
+// boundPayload is version 2 of compactPayload, and names its JWT's signing key. Its first 32 bytes take the place of
+// TokenHash, so a node that knows only version 1 accepts it. Its own TokenHash is that of its text, and it includes its
+// show, so that both stay known after the key of its tag has been retired.
 type boundPayload struct {
-	SubjectHash, TokenIDHash, ShowHash [16]byte
-	SigningKey                         KeyFingerprint
-	IssuedAt, Expiry                   int64 // Unix seconds.
+	Marker     [6]byte
+	SigningKey KeyFingerprint
+	ShowHash   shortShowHash
+	// Checksum detects a typing error without the show or any key. It also gives each token its own first 32 bytes.
+	Checksum                 [6]byte
+	SubjectHash, TokenIDHash [16]byte
+	IssuedAt, Expiry         int64 // Unix seconds.
+}
+
+type shortShowHash [12]byte
+
+func hashShow(show string) shortShowHash {
+	hash := HashClaim(show)
+	return shortShowHash(hash[:])
+}
+
+func (p boundPayload) computeChecksum() [6]byte {
+	p.Checksum = [6]byte{}
+	data, _ := binary.Append(nil, binary.BigEndian, p) // Only a payload of variable size is an error.
+	digest := sha256.Sum256(data)
+	return [6]byte(digest[:])
 }
 
 // IsCompactToken distinguishes a result of SignCompactToken from a JWT.
-func IsCompactToken(token string) bool {
-	return strings.HasPrefix(token, compactTokenPrefix) || strings.HasPrefix(token, boundTokenPrefix)
-}
+func IsCompactToken(token string) bool { return strings.HasPrefix(token, compactTokenPrefix) }
 
 // SignCompactToken returns 133 characters that stand for a publisher's verified JWT of any size. They have version 1
 // if token has no SigningKey, as when it is a compact token of that version.
@@ -44,19 +62,20 @@ func (k *Keyring) SignCompactToken(token VerifiedToken, show string) string {
 	if token.SigningKey == (KeyFingerprint{}) {
 		return k.signCredential(compactTokenPrefix, compactPayload{token.Identity, token.Expiry.Unix()}, show)
 	}
-	return k.signCredential(boundTokenPrefix, boundPayload{
-		SubjectHash: token.Identity.SubjectHash, TokenIDHash: token.Identity.TokenIDHash, ShowHash: HashClaim(show),
-		SigningKey: token.SigningKey, IssuedAt: token.Identity.IssuedAt, Expiry: token.Expiry.Unix(),
-	}, show)
+	payload := boundPayload{
+		Marker: boundMarker, SigningKey: token.SigningKey, ShowHash: hashShow(show),
+		SubjectHash: token.Identity.SubjectHash, TokenIDHash: token.Identity.TokenIDHash,
+		IssuedAt: token.Identity.IssuedAt, Expiry: token.Expiry.Unix(),
+	}
+	payload.Checksum = payload.computeChecksum()
+	return k.signCredential(compactTokenPrefix, payload, show)
 }
 
 // VerifyCompactToken checks that token lets its holder publish show at the time now. The caller must still pass its
 // SigningKey to TokenVerifier.CheckSigningKey.
 func (k *Keyring) VerifyCompactToken(token, show string, now time.Time) (VerifiedToken, error) {
 	content, _, err := parseCompactToken(token)
-	isAuthentic := k.verifyCredential(boundTokenPrefix, token, show, &boundPayload{}) ||
-		k.verifyCredential(compactTokenPrefix, token, show, &compactPayload{})
-	if err != nil || !isAuthentic {
+	if err != nil || !k.verifyCredential(compactTokenPrefix, token, show, &compactPayload{}) {
 		return VerifiedToken{}, fmt.Errorf("%w: this deployment has not issued the key for show %q", ErrTokenInvalid, show)
 	}
 	if !now.Before(content.Expiry) {
@@ -66,14 +85,15 @@ func (k *Keyring) VerifyCompactToken(token, show string, now time.Time) (Verifie
 }
 
 // parseCompactToken does not check the tag. showHash is zero for version 1.
-func parseCompactToken(token string) (content VerifiedToken, showHash [16]byte, err error) {
-	var unbound compactPayload
-	if _, tag, ok := decodeCredential(compactTokenPrefix, token, &unbound); ok && len(tag) == credentialTagSize {
-		return VerifiedToken{Identity: unbound.Identity, Expiry: time.Unix(unbound.Expiry, 0)}, showHash, nil
-	}
+func parseCompactToken(token string) (content VerifiedToken, showHash shortShowHash, err error) {
 	var bound boundPayload
-	if _, tag, ok := decodeCredential(boundTokenPrefix, token, &bound); !ok || len(tag) != credentialTagSize {
-		return content, showHash, fmt.Errorf("%w: the stream key is incomplete or malformed", ErrTokenInvalid)
+	data, tag, ok := decodeCredential(compactTokenPrefix, token, &bound)
+	if !ok || len(tag) != credentialTagSize || bound.Marker == boundMarker && bound.Checksum != bound.computeChecksum() {
+		return content, showHash, fmt.Errorf("%w: the stream key is incomplete or mistyped", ErrTokenInvalid)
+	}
+	if bound.Marker != boundMarker {
+		identity := Identity{[32]byte(data), bound.SubjectHash, bound.TokenIDHash, bound.IssuedAt}
+		return VerifiedToken{Identity: identity, Expiry: time.Unix(bound.Expiry, 0)}, showHash, nil
 	}
 	return VerifiedToken{
 		Identity: Identity{sha256.Sum256([]byte(token)), bound.SubjectHash, bound.TokenIDHash, bound.IssuedAt},
@@ -85,10 +105,10 @@ func parseCompactToken(token string) (content VerifiedToken, showHash [16]byte, 
 // It returns false unless the token names show.
 func ParseAdmittedToken(token, show string) (VerifiedToken, bool) {
 	content, showHash, err := parseHostToken(token)
-	return content, err == nil && showHash == HashClaim(show)
+	return content, err == nil && showHash == hashShow(show)
 }
 
-func parseHostToken(token string) (content VerifiedToken, showHash [16]byte, err error) {
+func parseHostToken(token string) (content VerifiedToken, showHash shortShowHash, err error) {
 	if IsCompactToken(token) {
 		return parseCompactToken(token)
 	}
@@ -98,9 +118,9 @@ func parseHostToken(token string) (content VerifiedToken, showHash [16]byte, err
 // HashToken returns Identity.TokenHash of a JWT or a compact token, whatever its expiry. It checks a compact token's
 // tag, because anyone who knows a hash could otherwise encode it as one.
 func (k *Keyring) HashToken(token, show string) [32]byte {
-	var payload compactPayload
-	if k.verifyCredential(compactTokenPrefix, token, show, &payload) {
-		return payload.Identity.TokenHash
+	content, _, err := parseCompactToken(token)
+	if err == nil && k.verifyCredential(compactTokenPrefix, token, show, &compactPayload{}) {
+		return content.Identity.TokenHash
 	}
 	return sha256.Sum256([]byte(token))
 }

@@ -64,15 +64,19 @@ func newJWKSCache(url string, logger *slog.Logger) *jwksCache {
 	return cache
 }
 
+func (c *jwksCache) requestRefresh() {
+	select {
+	case c.refreshRequest <- struct{}{}:
+	default:
+	}
+}
+
 // requestKey schedules a fetch. It returns false once a fetch has succeeded without keyID, so long
 // after the first request for it that no cache can have served an older set. keyID may be any name of the missing key.
 func (c *jwksCache) requestKey(keyID string) (isPending bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	select {
-	case c.refreshRequest <- struct{}{}:
-	default:
-	}
+	c.requestRefresh()
 	hash := HashClaim(keyID)
 	firstMiss, ok := c.missingKeys[hash]
 	if !ok {

@@ -12,8 +12,8 @@ import (
 )
 
 // KeyFingerprint identifies a token's signing key, whatever its kid. Passes and compact tokens are bound to one, so
-// that they end when the key is removed. It is zero for those of version 1, which are bound to none.
-type KeyFingerprint [16]byte
+// that they end when the key is removed. It is zero for those of older releases, which are bound to none.
+type KeyFingerprint [8]byte
 
 // fingerprintList holds the fingerprints of the key sets that its pointers identify.
 type fingerprintList struct {
@@ -56,6 +56,13 @@ func (v *TokenVerifier) cacheFingerprints(list fingerprintList) []KeyFingerprint
 	}
 	v.fingerprints.Store(&list)
 	return list.fingerprints
+}
+
+// RequestKeyRefresh schedules a fetch of the JWKS, if there is one, within the limit of jwksMinInterval.
+func (v *TokenVerifier) RequestKeyRefresh() {
+	if v.jwks != nil {
+		v.jwks.requestRefresh()
+	}
 }
 
 // CheckSigningKey returns an error unless the verifier still accepts key, or key is zero.

@@ -64,7 +64,7 @@ func ParseCredential(text string) (identity Identity, expiry time.Time, err erro
 	return content.Identity, content.Expiry, err
 }
 
-func parseUnverifiedJWT(token string) (content VerifiedToken, showHash [16]byte, err error) {
+func parseUnverifiedJWT(token string) (content VerifiedToken, showHash shortShowHash, err error) {
 	var claims jwtClaims
 	if _, _, err := jwt.NewParser().ParseUnverified(token, &claims); err != nil {
 		return content, showHash, fmt.Errorf("%w: %w", ErrTokenInvalid, err)
@@ -73,7 +73,7 @@ func parseUnverifiedJWT(token string) (content VerifiedToken, showHash [16]byte,
 	if claims.ExpiresAt != nil {
 		content.Expiry = claims.ExpiresAt.Time
 	}
-	return content, HashClaim(claims.Show), nil
+	return content, hashShow(claims.Show), nil
 }
 
 type jwtClaims struct {

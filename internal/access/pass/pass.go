@@ -100,6 +100,18 @@ func Open(
 	return Pass{}, control.Key{}, ErrInvalid
 }
 
+// OpenWithVerifier calls Open with the signing keys of verifier. A gateway may have fetched a new key before this
+// node, so a pass that none of them opens schedules a fetch, and a repetition of the request then succeeds.
+func OpenWithVerifier(
+	keyring *auth.Keyring, verifier *auth.TokenVerifier, sealed []byte, show string, wallTime time.Time,
+) (Pass, control.Key, error) {
+	opened, secret, err := Open(keyring, sealed, show, wallTime, verifier.ListSigningKeys()...)
+	if errors.Is(err, ErrInvalid) && len(sealed) == Size && sealed[0] == boundVersion {
+		verifier.RequestKeyRefresh()
+	}
+	return opened, secret, err
+}
+
 func buildAssociatedData(signingKey auth.KeyFingerprint, show string) []byte {
 	if signingKey == (auth.KeyFingerprint{}) {
 		return []byte(show)

@@ -73,8 +73,8 @@ func (s *Server) startPassJoin(now time.Time, owner *shard.Shard, check *peer.Ch
 func (s *Server) admitPassJoin(
 	now time.Time, owner *shard.Shard, check *peer.Check, join *signaling.PassJoin,
 ) (*session, pass.Result) {
-	opened, secret, err := pass.Open(s.options.Keyring, join.Pass[:], join.Show, s.group.GetWallTime(),
-		s.options.Tokens.ListSigningKeys()...)
+	opened, secret, err := pass.OpenWithVerifier(
+		s.options.Keyring, s.options.Tokens, join.Pass[:], join.Show, s.group.GetWallTime())
 	if errors.Is(err, pass.ErrExpired) {
 		return nil, pass.ResultExpired
 	}

@@ -1,0 +1,152 @@
+package e2e
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/MicahParks/jwkset"
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/node/localcluster"
+	"github.com/liverelay/liverelay/internal/support/testtool"
+)
+
+// sendPost returns the status and body of a POST with token to path of sdkShow at gateway.
+func sendPost(t *testing.T, gateway *localcluster.Node, path, token string) (status int, body string) {
+	request, err := http.NewRequestWithContext(newContext(t), http.MethodPost, gateway.GetGatewayURL()+sdkShowPath+path, nil)
+	requireNoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := http.DefaultClient.Do(request)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	requireNoError(t, err)
+	return response.StatusCode, string(content)
+}
+
+func waitForPostStatus(t *testing.T, gateway *localcluster.Node, path, token string, expected int) (body string) {
+	t.Helper()
+	waitUntil(t, func() (err error) {
+		var status int
+		if status, body = sendPost(t, gateway, path, token); status != expected {
+			err = fmt.Errorf("%s at %s has status %d, expected %d: %s", path, gateway.Name, status, expected, body)
+		}
+		return err
+	})
+	return body
+}
+
+// fetchCompactToken exchanges a publisher's token for that of a stream key.
+func fetchCompactToken(t *testing.T, gateway *localcluster.Node, token string) string {
+	t.Helper()
+	var answer map[string]string
+	requireNoError(t, json.Unmarshal([]byte(waitForPostStatus(t, gateway, "/stream-keys", token, http.StatusOK)), &answer))
+	return strings.TrimPrefix(answer["stream_key"], sdkShow+"?token=")
+}
+
+func TestRelayAcceptsAPassAfterAJWKSRotation(t *testing.T) {
+	t.Parallel()
+	var signer atomic.Pointer[auth.TokenSigner]
+	replaceSigner := func() {
+		generated, err := auth.GenerateTokenSigner()
+		requireNoError(t, err)
+		signer.Store(generated)
+	}
+	replaceSigner()
+	issuer := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		key, _ := jwkset.NewJWKFromKey(signer.Load().GetPublicKey(), jwkset.JWKOptions{})
+		entry := key.Marshal()
+		entry.KID = readKeyID(signer.Load())
+		_ = json.NewEncoder(writer).Encode(jwkset.JWKSMarshal{Keys: []jwkset.JWKMarshal{entry}})
+	}))
+	t.Cleanup(issuer.Close)
+	cluster := sdkCluster{newMinimalCluster(t), t}
+	for _, node := range cluster.Nodes {
+		node.Config.Tokens.JWKSURL = issuer.URL
+	}
+	requireNoError(t, cluster.Start(newContext(t)))
+	cluster.startClient("publish", auth.RolePublisher)
+	cluster.playAsSubject("user")
+	replaceSigner()
+	token, err := signer.Load().SignToken(auth.Claims{Show: sdkShow, Role: auth.RoleViewer})
+	requireNoError(t, err)
+	waitForPostStatus(t, cluster.GetNode("gateway-1"), "/passes", token, http.StatusOK)
+	if !receivesFrame(t, cluster.preparePassJoin(cluster.fetchPass(sdkShow, token)), waitTimeout) {
+		t.Error("the pass started no session")
+	}
+}
+
+func readKeyID(signer *auth.TokenSigner) string {
+	token, _ := signer.SignToken(auth.Claims{Show: sdkShow, Role: auth.RoleViewer})
+	parsed, _, _ := jwt.NewParser().ParseUnverified(token, jwt.MapClaims{})
+	keyID, _ := parsed.Header["kid"].(string)
+	return keyID
+}
+
+// The relay and gateway-2 run the previous release.
+func TestCredentialsBetweenReleases(t *testing.T) {
+	t.Parallel()
+	release := buildRelease(t, showLogReleaseCommit)
+	cluster := sdkCluster{startCluster(t, localcluster.Options{
+		Regions: []localcluster.Region{{Name: localcluster.DefaultRegion, RelayCount: 1, GatewayCount: 2}},
+		Configure: func(node *localcluster.Node) {
+			if node.Name == "relay-1" || node.Name == "gateway-2" {
+				node.Executable = release
+			}
+		},
+	}), t}
+	current, previous := cluster.GetNode("gateway-1"), cluster.GetNode("gateway-2")
+	token := signToken(t, cluster.Cluster, sdkShow, auth.RolePublisher)
+	currentKey, previousKey := fetchCompactToken(t, current, token), fetchCompactToken(t, previous, token)
+	fetchCompactToken(t, current, previousKey)
+	startProcess(t, release, "publish", "--gateway", previous.GetGatewayURL(), "--show", sdkShow, "--token", currentKey)
+	cluster.playAsSubject("user")
+
+	var violation error
+	document := cluster.fetchPass(sdkShow, signToken(t, cluster.Cluster, sdkShow, auth.RoleViewer))
+	if !receivesFrame(t, cluster.preparePassJoin(document), 3*time.Second) {
+		violation = errors.New("the pass started no session")
+	}
+	testtool.ExpectFailure(t, "a relay of the previous release ignores a current gateway's pass", violation)
+
+	cluster.removeSigningKey()
+	waitForPostStatus(t, current, "/stream-keys", currentKey, http.StatusUnauthorized)
+	violation = nil
+	if status, _ := sendPost(t, current, "/stream-keys", previousKey); status != http.StatusUnauthorized {
+		violation = fmt.Errorf("the key has status %d, expected 401", status)
+	}
+	testtool.ExpectFailure(t, "a stream key of the previous release outlasts its signing key", violation)
+}
+
+func TestRemovalOfASigningKeyEndsItsOpenSessions(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startSingleRelay(t, nil)
+	viewer, token := cluster.playAsSubject("user"), signToken(t, cluster.Cluster, sdkShow, auth.RoleViewer)
+	cluster.removeSigningKey()
+	waitForPostStatus(t, cluster.GetNode("gateway-1"), "/passes", token, http.StatusUnauthorized)
+	var violation error
+	select {
+	case <-viewer.result:
+	case <-time.After(8 * time.Second):
+		violation = errors.New("the viewer still plays 8 s after the removal")
+	}
+	testtool.ExpectFailure(t, "open sessions outlast their token's signing key", violation)
+}
+
+// removeSigningKey replaces the token key of all nodes with an unrelated one.
+func (c sdkCluster) removeSigningKey() {
+	otherKeys := auth.KeyDirectory(c.t.TempDir())
+	_, err := otherKeys.GenerateKeys([]string{localcluster.DefaultRegion})
+	requireNoError(c.t, err)
+	requireNoError(c.t, os.Rename(otherKeys.GetTokenPublicKeyPath(), c.Keys.GetTokenPublicKeyPath()))
+}
