@@ -136,7 +136,8 @@ func TestRemovalOfASigningKeyEndsItsOpenSessions(t *testing.T) {
 	waitForPostStatus(t, cluster.GetNode("gateway-1"), "/passes", token, http.StatusUnauthorized)
 	var violation error
 	select {
-	case <-viewer.result:
+	case err := <-viewer.result:
+		t.Logf("the viewer ended with %v", err)
 	case <-time.After(8 * time.Second):
 		violation = errors.New("the viewer still plays 8 s after the removal")
 	}
