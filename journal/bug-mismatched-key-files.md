@@ -12,6 +12,9 @@ A refusal alone would leave an operator with only an old backup unable to renew 
 
 `generate` replaces no file, so `root.key` lists a later region only from its first rotation. If that rotation lacks the region's file, only the printed list and `doctor` tell.
 
+A model that tested this found that `reconcile` refused regions that were one phase apart, the normal state during a phase. It now applies that phase to them (`TestReconcileCompletesAPhaseThatMissedARegion` fails without it).
+It also found that a node loads the previous phase's file. That is intended, as the way back from a `retire` that came too early, and the manual now says so.
+
 **Cost.** `root.key` has the optional member `region_revisions`, which earlier releases ignore and drop. Adding a region needs the listed regions' files. One more node RPC.
 
 **Tests.** internal/access/auth/key_consistency_test.go, `TestDoctorFindsOtherSecretsUnderTheSameRootKey`.

@@ -41,13 +41,8 @@ func (c *keysRotateCommand) Run(keys *keysCommand) error {
 	if err != nil {
 		return err
 	}
-	for _, path := range paths {
-		keyring, err := auth.LoadKeyring(path)
-		if err != nil {
-			return err
-		}
-		fmt.Printf("Copy %s to every node of region %s, and wait until each reports liverelay_key_revision %d.\n",
-			path, keyring.GetRegion(), keyring.GetRevision())
+	if err := printCopySteps(paths); err != nil {
+		return err
 	}
 	fmt.Printf("%s has changed. Back it up with the region files.\n", keys.Directory.GetRootPath())
 	if c.Phase == auth.PhaseActivate {
@@ -57,15 +52,30 @@ func (c *keysRotateCommand) Run(keys *keysCommand) error {
 	return nil
 }
 
+func printCopySteps(regionPaths []string) error {
+	for _, path := range regionPaths {
+		keyring, err := auth.LoadKeyring(path)
+		if err != nil {
+			return err
+		}
+		fmt.Printf("Copy %s to every node of region %s, and wait until each reports liverelay_key_revision %d.\n",
+			path, keyring.GetRegion(), keyring.GetRevision())
+	}
+	return nil
+}
+
 type keysReconcileCommand struct{}
 
 func (keysReconcileCommand) Run(keys *keysCommand) error {
-	regions, removedRegions, err := keys.Directory.ReconcileKeys()
-	for _, region := range regions {
+	result, err := keys.Directory.ReconcileKeys()
+	if err != nil {
+		return err
+	}
+	for _, region := range result.Regions {
 		fmt.Println(keys.Directory.GetRootPath(), "matches", keys.Directory.GetRegionPath(region))
 	}
-	for _, region := range removedRegions {
+	for _, region := range result.RemovedRegions {
 		fmt.Printf("Removed region %s, which has no file. Rotations now leave it out.\n", region)
 	}
-	return err
+	return printCopySteps(result.UpdatedPaths)
 }

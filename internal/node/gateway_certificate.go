@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -66,11 +67,34 @@ func (f certificateFiles) loadChain(target *atomic.Pointer[certificateChain]) er
 	if current != nil && current.checkValidity(now) == nil && chain.lacksIntermediateOf(current) {
 		return fmt.Errorf("%s: %s has only the leaf, expected the certificate of its issuer too", f.chainSetting, f.chainPath)
 	}
+	if current != nil && current.verifyChain(now) == nil {
+		if err := chain.verifyChain(now); err != nil {
+			return fmt.Errorf("%s: %s is incomplete or untrusted, unlike the chain in use: %w", f.chainSetting, f.chainPath, err)
+		}
+	}
 	target.Store(chain)
 	return nil
 }
 
-// lacksIntermediateOf reports whether c is a lone leaf whose issuer is the intermediate certificate of previous.
+// trustedRoots is nil for those of the host. Only tests set it.
+var trustedRoots *x509.CertPool
+
+// verifyChain returns nil if a client with the trustedRoots accepts c.
+func (c *certificateChain) verifyChain(now time.Time) error {
+	intermediates, err := x509.ParseCertificates(slices.Concat(c.Certificate.Certificate[1:]...))
+	if err != nil {
+		return err
+	}
+	options := x509.VerifyOptions{Roots: trustedRoots, Intermediates: x509.NewCertPool(), CurrentTime: now}
+	for _, intermediate := range intermediates {
+		options.Intermediates.AddCert(intermediate)
+	}
+	_, err = c.Leaf.Verify(options)
+	return err
+}
+
+// lacksIntermediateOf reports whether c is a lone leaf whose issuer is the intermediate certificate of previous. It
+// covers a private root that the host does not trust.
 func (c *certificateChain) lacksIntermediateOf(previous *certificateChain) bool {
 	if len(c.Certificate.Certificate) > 1 || len(previous.Certificate.Certificate) < 2 {
 		return false

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -100,31 +101,71 @@ func (f *deploymentKeys) writeRootKeys() error {
 	return writeKeyFile(f.directory.GetRootPath(), f.root)
 }
 
+// Reconciliation is the result of ReconcileKeys.
+type Reconciliation struct {
+	Regions, RemovedRegions []string
+	// UpdatedPaths are the files of the regions that were one phase behind.
+	UpdatedPaths []string
+}
+
 // ReconcileKeys gives the root file the node secret, the rotation phase and the list of regions that the region files
-// have. It changes no other file, and none if the region files disagree or need a root key that it lacks.
-func (d KeyDirectory) ReconcileKeys() (regions, removedRegions []string, err error) {
+// have, and applies that phase to the regions that it has not reached. It changes no file if the region files are
+// further apart, or need a root key that it lacks.
+func (d KeyDirectory) ReconcileKeys() (result Reconciliation, err error) {
 	files, err := d.readKeyFiles()
 	if err != nil {
-		return nil, nil, err
+		return result, err
 	}
-	for index, keys := range files.regions {
+	var latest *RegionKeys
+	for _, keys := range files.regions {
+		if latest == nil || findPhaseBetween(latest.NodeSecret, keys.NodeSecret) != "" {
+			latest = keys
+		}
+	}
+	if latest != nil && !files.root.adoptRegionKeys(latest) {
+		return result, fmt.Errorf("%s lacks a root key of %s: restore a backup that is later than the stage phase with --root",
+			d.GetRootPath(), d.GetRegionPath(latest.Region))
+	}
+	var updated []*RegionKeys
+	for _, keys := range files.regions {
 		path := d.GetRegionPath(keys.Region)
-		if index == 0 && !files.root.adoptRegionKeys(keys) {
-			return nil, nil, fmt.Errorf("%s lacks a root key of %s: restore a backup that is later than the stage phase with --root",
-				d.GetRootPath(), path)
+		if phase := findPhaseBetween(keys.NodeSecret, latest.NodeSecret); phase != "" {
+			keys.Revision++ // Some nodes may have a lost file of this phase, whose revision must not be taken for this one's.
+			if err := keys.applyPhase(phase, RotationScope{}, files.root); err != nil {
+				return Reconciliation{}, fmt.Errorf("%s: %w", path, err)
+			}
+			updated = append(updated, keys)
 		}
 		if !files.root.matchesRegion(keys) {
-			return nil, nil, fmt.Errorf("%s and %s are from different rotation phases or deployments: copy each region's file from its nodes",
-				d.GetRegionPath(regions[0]), path)
+			return Reconciliation{}, fmt.Errorf("%s and %s are several rotation phases apart, or from different deployments: "+
+				"copy each region's file from its nodes", d.GetRegionPath(latest.Region), path)
 		}
-		regions = append(regions, keys.Region)
+		result.Regions = append(result.Regions, keys.Region)
 	}
-	removedRegions = files.listMissingRegions()
+	result.RemovedRegions = files.listMissingRegions()
 	files.root.RegionRevisions = nil
 	if err := files.writeRootKeys(); err != nil {
-		return nil, nil, err
+		return Reconciliation{}, err
 	}
-	return regions, removedRegions, nil
+	for _, keys := range updated {
+		path := d.GetRegionPath(keys.Region)
+		if err := writeKeyFile(path, keys); err != nil {
+			return Reconciliation{}, err
+		}
+		result.UpdatedPaths = append(result.UpdatedPaths, path)
+	}
+	return result, nil
+}
+
+// findPhaseBetween returns the phase that turns earlier into later, or "".
+func findPhaseBetween(earlier, later rotatingKey[[]byte]) RotationPhase {
+	getStagedSecret := func() ([]byte, error) { return *cmp.Or(later.Next, new([]byte)), nil }
+	for _, phase := range []RotationPhase{PhaseStage, PhaseActivate, PhaseRetire} {
+		if next := earlier; next.applyPhase(phase, getStagedSecret) == nil && reflect.DeepEqual(next, later) {
+			return phase
+		}
+	}
+	return ""
 }
 
 // adoptRegionKeys is the inverse of updateRegionKeys. It returns false if r lacks a private key that will sign again.

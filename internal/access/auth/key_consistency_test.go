@@ -78,11 +78,11 @@ func checkRotation(t *testing.T, directory KeyDirectory, scope RotationScope, ph
 
 func reconcileKeys(t *testing.T, directory KeyDirectory) (removedRegions []string) {
 	t.Helper()
-	_, removedRegions, err := directory.ReconcileKeys()
+	result, err := directory.ReconcileKeys()
 	if err != nil {
 		t.Fatal(err)
 	}
-	return removedRegions
+	return result.RemovedRegions
 }
 
 // The backup is older than the region files after a restore, and newer after an interrupted phase.
@@ -107,7 +107,7 @@ func TestRootFileOfAnotherPhaseIsRefusedUntilReconciled(t *testing.T) {
 				checkRefusals(t, directory, "keys reconcile", "asia", RotationScope{}, RotationScope{Root: true}, RotationScope{Region: "us"})
 				if scope.Root && (rootPhaseCount == 0 || rootPhaseCount == 3 && regionPhaseCount < 2) {
 					before := readDirectory(directory)
-					if _, _, err := directory.ReconcileKeys(); err == nil || !maps.Equal(before, readDirectory(directory)) {
+					if _, err := directory.ReconcileKeys(); err == nil || !maps.Equal(before, readDirectory(directory)) {
 						t.Errorf("err = %v, expected a refusal for the missing root key", err)
 					}
 					continue
@@ -127,7 +127,7 @@ func TestRegionFileFromABackupIsRefused(t *testing.T) {
 		applyPhases(directory, scope, allPhases...)
 		restore()
 		checkRefusals(t, directory, "has issued revision 4", "asia", RotationScope{}, RotationScope{Region: "us"})
-		if _, _, err := directory.ReconcileKeys(); (err == nil) != (scope.Region != "") {
+		if _, err := directory.ReconcileKeys(); (err == nil) != (scope.Region != "") {
 			t.Errorf("%+v: err = %v, expected an error only if the regions' node secrets differ", scope, err)
 		}
 	}
@@ -217,5 +217,30 @@ func TestGenerateKeysDerivesTheTokenPublicKey(t *testing.T) {
 	must(0, os.Remove(directory.GetTokenKeyPath()))
 	if created := must(directory.GenerateKeys([]string{"eu"})); len(created) > 0 {
 		t.Errorf("created %v, expected no new key beside token.pub", created)
+	}
+}
+
+func TestReconcileCompletesAPhaseThatMissedARegion(t *testing.T) {
+	for _, scope := range []RotationScope{{}, {Root: true}} {
+		for index, phase := range allPhases {
+			for _, region := range []string{"eu", "us"} {
+				directory := generateKeyDirectory(t)
+				applyPhases(directory, scope, allPhases[:index]...)
+				path, running := directory.GetRegionPath(region), loadRegion(directory, region)
+				restore := backUpFile(path)
+				applyPhases(directory, scope, phase)
+				lostRevision := loadRegion(directory, region).GetRevision()
+				restore()
+				reconcileKeys(t, directory)
+				updated := loadRegion(directory, region)
+				if updated.GetRevision() <= lostRevision {
+					t.Errorf("%s: revision = %d, expected more than the lost file's %d", phase, updated.GetRevision(), lostRevision)
+				}
+				checkAccepted(t, string(phase), running, updated, allCredentials)
+				checkAccepted(t, string(phase), updated, running, allCredentials)
+				checkRotation(t, directory, scope, allPhases[index+1:]...)
+				checkRotation(t, directory, scope, allPhases...)
+			}
+		}
 	}
 }

@@ -93,7 +93,7 @@ func (d KeyDirectory) createRegions(regions []string) (createdPaths []string, er
 		}
 	}
 	if isNewDeployment {
-		_, _, err = d.ReconcileKeys()
+		_, err = d.ReconcileKeys()
 	}
 	return createdPaths, err
 }
