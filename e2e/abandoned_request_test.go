@@ -54,23 +54,3 @@ func TestShowEndsAlthoughTheCallerDisconnectsDuringTheWaitForACue(t *testing.T) 
 		return nil
 	})
 }
-
-func TestCueIsStoredAlthoughTheCallerDisconnectsDuringItsReservation(t *testing.T) {
-	t.Parallel()
-	cluster, _ := startShoppingCluster(t)
-	cluster.startClient("publish", auth.RolePublisher)
-	cluster.playAsSubject("user")
-	fired := cluster.recordCueIDs()
-	for _, node := range cluster.Nodes {
-		if node.Config.Node.Region == "us" {
-			requireNoError(t, node.Pause()) // The reservation waits for this region.
-		}
-	}
-	waitUntil(t, func() error {
-		if fired.String() == "sale" {
-			return nil
-		}
-		cluster.abandonAdminRequest(cluster.GetNode("eu-gateway-1"), "/cues", `{"id":"sale"}`, 50*time.Millisecond)
-		return fmt.Errorf("the viewer has fired %q, expected sale", fired)
-	})
-}

@@ -12,4 +12,4 @@
 
 **Cost.** That 409 means that another content may be stored, not that it is.
 
-**Tests.** `TestAbandonedPostGivesAnotherContentAFinalAnswer` and `TestCueIsStoredAlthoughTheCallerDisconnectsDuringItsReservation`.
+**Tests.** `TestAbandonedPostGivesAnotherContentAFinalAnswer` and `TestCueIsStoredAlthoughTheCallerHasDisconnected`.
