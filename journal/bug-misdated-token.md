@@ -22,3 +22,4 @@ or the later one of a less fast issuer, and is accepted: `TestFastIssuersEarlier
 **Test.** `TestMisdatedTokensBlockNoLaterToken`.
 
 These limits let revoked tokens play, and [one of 15 hours replaced them](bug-fast-issuer-escapes-revocation.md).
+`TestEntryThatAnOlderReleaseHasRaisedToMilliseconds` shows an entry of a440b97 as an expected failure.

@@ -10,3 +10,5 @@
 A token ID, a subject, a show and a session do not tell the expiry, and keep their 30 days.
 
 **Cost.** None. **Test.** `TestRevocationByTextNamesTheTokenUntilItsExpiry`.
+
+`TestRevocationLastsAsLongAsATokenOf60Days` shows, as an expected failure, that other revocations still end after 30 days.
