@@ -12,4 +12,6 @@ Simply lowering the tolerance was rejected: a muxer at 1 fps sends its first aud
 **Cost.** A slow show's sound has one gap when the wait starts. A picture that an RTMP encoder sends over 0.7 s after the sound of the same time looks like a late camera, and is now moved by that delay.
 Arrival times cannot tell the two apart, which is also why MPEG-TS keeps its tolerance.
 
+The wait was [later limited](bug-slow-video-stops-sound.md) to video that is slow from its start.
+
 **Tests.** `TestAudioWaitsOnlyForSlowVideo` and `TestTrackThatStartsLateIsInSync`.

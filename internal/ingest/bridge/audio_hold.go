@@ -12,10 +12,14 @@ const (
 	minSlowInterval = 400 * time.Millisecond
 	// maxAudioLead is well below media.MaxTrackDelay, beyond which viewers distrust the timestamps.
 	maxAudioLead = 500 * time.Millisecond
-	maxAudioHold = 10 * time.Second
+	// maxAudioHold is below the silence after which a standby takes over. Video that needs more gets no hold.
+	maxAudioHold = 2750 * time.Millisecond
+	// holdFrameCount is the number of video frames that gives two intervals.
+	holdFrameCount = 3
 )
 
-// audioHold delays the audio by the frames of slow video that ffmpeg holds. It is safe for concurrent use.
+// audioHold delays the audio by the frames of slow video that ffmpeg holds. Each increase of the delay is a gap in the
+// sound, so only the start of the video sets it. It is safe for concurrent use.
 type audioHold struct {
 	emitFrame func(media.Track, encodedFrame)
 
@@ -24,6 +28,7 @@ type audioHold struct {
 	// audioTime and videoTime are those of the latest frames. interval and lead belong to that video frame.
 	audioTime, videoTime, interval, lead time.Duration
 	duration                             time.Duration
+	videoFrameCount                      int
 }
 
 func (h *audioHold) addFrame(track media.Track, frame encodedFrame) {
@@ -42,9 +47,12 @@ func (h *audioHold) addFrame(track media.Track, frame encodedFrame) {
 
 func (h *audioHold) updateDuration(videoTime time.Duration) {
 	interval, lead := videoTime-h.videoTime, h.audioTime-videoTime
-	h.duration = 0
-	if min(interval, h.interval) >= minSlowInterval {
-		h.duration = min(max(min(lead, h.lead)-maxAudioLead, 0), maxAudioHold)
+	h.videoFrameCount++
+	switch required := min(lead, h.lead) - maxAudioLead; {
+	case h.videoFrameCount == holdFrameCount && min(interval, h.interval) >= minSlowInterval && required <= maxAudioHold:
+		h.duration = max(required, 0)
+	case max(interval, h.interval) < minSlowInterval:
+		h.duration = 0
 	}
 	h.videoTime, h.interval, h.lead = videoTime, interval, lead
 }
