@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -29,17 +30,28 @@ func TestQueueOfASilentEncoderReplaysNothing(t *testing.T) {
 }
 
 func TestFullServerKeepsTwoConnectionsOfAFeed(t *testing.T) {
-	for expectedIndex, firstSilence := range []time.Duration{time.Minute, 0} {
+	for _, test := range []struct {
+		silences        []time.Duration
+		expectedIndexes []int
+		expectedErr     error
+	}{
+		{[]time.Duration{time.Minute, 0, 0}, []int{0}, nil},
+		{[]time.Duration{0, time.Minute, 0}, []int{1}, nil},
+		{[]time.Duration{0, 0, 0}, nil, errFull},
+	} {
 		server := NewServer(Options{MaxShowCount: 1})
 		var stoppedIndexes []int
-		for index, silence := range []time.Duration{firstSilence, 0, 0} {
-			requireNoError(t, server.addShow(feedID{show: "sale"}, &feedConnection{
+		var err error
+		for index, silence := range test.silences {
+			requireNoError(t, err)
+			err = server.addShow(feedID{show: "sale"}, &feedConnection{
 				stop:           func(error) { stoppedIndexes = append(stoppedIndexes, index) },
 				measureSilence: func() time.Duration { return silence },
-			}))
+			})
 		}
-		if !slices.Equal(stoppedIndexes, []int{expectedIndex}) || server.countShows() != 2 {
-			t.Errorf("stopped %v and kept %d, expected %d and 2", stoppedIndexes, server.countShows(), expectedIndex)
+		if !slices.Equal(stoppedIndexes, test.expectedIndexes) || !errors.Is(err, test.expectedErr) || server.countShows() != 2 {
+			t.Errorf("silences %v: stopped %v and kept %d with err = %v, expected %v, 2 and %v",
+				test.silences, stoppedIndexes, server.countShows(), err, test.expectedIndexes, test.expectedErr)
 		}
 	}
 }

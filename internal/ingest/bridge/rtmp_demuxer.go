@@ -116,7 +116,9 @@ func (d *rtmpDemuxer) handleTag(tag mediaTag, dts time.Duration, skippedCount *i
 func (d *rtmpDemuxer) setVideoConfig(payload []byte) {
 	var config mp4.AVCDecoderConfiguration
 	config.SetType(mp4.BoxTypeAvcC())
-	if _, err := mp4.Unmarshal(bytes.NewReader(payload), uint64(len(payload)), &config, mp4.Context{}); err != nil {
+	// The parameter sets precede the High profile extension, whose errors do not matter.
+	_, err := mp4.Unmarshal(bytes.NewReader(payload), uint64(len(payload)), &config, mp4.Context{})
+	if err != nil && len(config.PictureParameterSets) == 0 {
 		return
 	}
 	d.parameterSets = nil

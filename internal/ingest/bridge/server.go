@@ -256,19 +256,17 @@ func (s *Server) refuseHost(host hostConnection, logger *slog.Logger, reason err
 }
 
 // addShow admits a second connection of a feed even without capacity, because the first may be half-open or about to be
-// replaced. A further one then takes the slot of a silent connection, or else of the latest, which waits at the origin.
+// replaced. A further one gets only the slot of a silent connection: any of those that send may be the source.
 func (s *Server) addShow(feed feedID, added *feedConnection) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	connections := s.shows[feed]
 	switch err := s.checkCapacity(); {
 	case err == nil || len(connections) == 1:
-	case len(connections) == 0:
-		return err
 	default:
 		index := slices.IndexFunc(connections, func(c *feedConnection) bool { return c.measureSilence() >= minSilentDuration })
 		if index < 0 {
-			index = len(connections) - 1
+			return err
 		}
 		connections[index].stop(errReplaced)
 		connections = slices.Delete(connections, index, index+1)
