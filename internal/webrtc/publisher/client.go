@@ -78,7 +78,10 @@ type Client struct {
 	silence        silenceDetector
 	// nextPollTime is the deadline that Poll has returned last.
 	nextPollTime time.Time
-	err          error
+	// roundTripTime is the time from createTime to the first datagram. lastSendTime is that of the latest media.
+	createTime, lastSendTime time.Time
+	roundTripTime            time.Duration
+	err                      error
 }
 
 // Connect posts the offer. The sources start once polling has completed the handshake. A refusal wraps
@@ -107,7 +110,8 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	if options.FirstSequenceNumber != nil {
 		config.FirstSequenceNumbers = map[uint32]uint16{session.Parameters.Video.SSRC: *options.FirstSequenceNumber}
 	}
-	client.Peer = peer.New(time.Now(), config)
+	client.createTime = time.Now()
+	client.Peer = peer.New(client.createTime, config)
 	return client, nil
 }
 
@@ -129,6 +133,7 @@ func buildOffer(options Options) rtpmedia.Parameters {
 
 // HandleDatagram implements udpio.Machine.
 func (c *Client) HandleDatagram(now time.Time, path udpio.Path, datagram []byte) {
+	c.roundTripTime = cmp.Or(c.roundTripTime, now.Sub(c.createTime))
 	feedbackCount := c.GetStatistics().FeedbackCount
 	c.Peer.HandleDatagram(now, path, datagram)
 	if !c.hasStarted() || c.GetStatistics().FeedbackCount > feedbackCount {
@@ -155,7 +160,9 @@ func (c *Client) Poll(now time.Time, output udpio.Output) time.Time {
 	case !c.IsConnected():
 		c.silence.recordSend(now, max(handshakeSilenceTimeout, c.silenceTimeout))
 	case c.silenceTimeout > 0 && c.GetStatistics().PacketCount > packetCount:
-		c.silence.recordSend(now, c.silenceTimeout)
+		// At the start and after a pause, no feedback is in flight, so the first takes a round trip.
+		c.silence.recordSend(now, c.silenceTimeout+min(c.roundTripTime, now.Sub(c.lastSendTime)))
+		c.lastSendTime = now
 	}
 	c.nextPollTime = transport.PickEarlier(deadline, c.silence.deadline)
 	return c.nextPollTime
