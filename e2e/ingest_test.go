@@ -164,11 +164,20 @@ func TestIngestPublishesEachProtocolThroughOriginFaults(t *testing.T) {
 	waitForLogCount(t, ingest.readLog, "host disconnected", 1)
 	waitForPlayback()
 	// The token has just been replaced, so only a new one takes over at once.
-	streamKey = sdkShow + "?token=" + signToken(t, cluster.Cluster, sdkShow, auth.RolePublisher)
-	requireNoError(t, ingest.startSRTHost(streamKey, srtPassphrase))
+	newToken := signToken(t, cluster.Cluster, sdkShow, auth.RolePublisher)
+	requireNoError(t, ingest.startSRTHost(sdkShow+"?token="+newToken, srtPassphrase))
 	waitForLogCount(t, ingest.readLog, "host disconnected", 2)
 	waitForPlayback()
-	if bytes.Contains(ingest.readLog(), []byte(token[len(token)-20:])) {
-		t.Error("the log has the token")
+	// A connection with the first key is accepted again, and the show goes on.
+	requireNoError(t, ingest.startSRTHost(streamKey, srtPassphrase))
+	waitForLogCount(t, ingest.readLog, "host connected", 4)
+	waitForPlayback()
+	if count := bytes.Count(ingest.readLog(), []byte("host disconnected")); count != 2 {
+		t.Errorf("%d encoders were disconnected, expected the replaced token to wait", count)
+	}
+	for _, secret := range []string{token, newToken} {
+		if bytes.Contains(ingest.readLog(), []byte(secret[len(secret)-20:])) {
+			t.Error("the log has the token")
+		}
 	}
 }

@@ -115,7 +115,7 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 	}
 	creation.Negotiation = offer.Negotiation
 	if e.protocol == signaling.WHIP {
-		if creation.HostID, err = e.admitReconnection(request); err != nil {
+		if err = e.admitReconnection(request, &creation); err != nil {
 			return err
 		}
 	}
@@ -135,7 +135,8 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 		writer.Header().Set(signaling.AdmissionHeader, admission)
 	}
 	if session.HostID != 0 {
-		writer.Header().Set(signaling.ReconnectHeader, formatReconnectValue(sessionName, session.HostID))
+		value := formatReconnectValue(sessionName, session.HostID, e.hasReplacedToken(request.Context(), &creation))
+		writer.Header().Set(signaling.ReconnectHeader, value)
 	}
 	writer.Header().Set("Location", request.URL.Path+"/"+sessionName)
 	writer.Header().Set("Accept-Patch", signaling.FragmentMediaType)
@@ -144,15 +145,21 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 }
 
 // listOffers returns the offers to try, in order. A host first asks each working relay for an exclusive session, so that
-// it shares a relay with the show's standby only if there is no other.
+// it shares a relay with the show's standby only if there is no other. A relay that is avoided for one session still
+// counts as working, after the others, because the outage may have been the host's own.
 func (e *endpoint) listOffers(creation *signaling.CreateSessionRequest, avoidedRelays []ids.RelayID) []relayOffer {
 	relays := e.pickRelays(creation, avoidedRelays...)
 	var offers []relayOffer
 	if e.protocol == signaling.WHIP {
 		exclusive := *creation
 		exclusive.IsExclusive = true
-		for _, relay := range relays[:e.countWorkingRelays(relays, avoidedRelays)] {
-			offers = append(offers, relayOffer{relay, &exclusive})
+		if len(avoidedRelays) == 1 {
+			avoidedRelays = nil
+		}
+		for _, relay := range relays {
+			if e.isRelayWorking(relay.ID, avoidedRelays) {
+				offers = append(offers, relayOffer{relay, &exclusive})
+			}
 		}
 	}
 	for _, relay := range relays {
@@ -161,10 +168,14 @@ func (e *endpoint) listOffers(creation *signaling.CreateSessionRequest, avoidedR
 	return offers
 }
 
+func (e *endpoint) isRelayWorking(relay ids.RelayID, avoidedRelays []ids.RelayID) bool {
+	return !e.IsUnreachable(relay) && !e.failures.hasFailed(relay) && !slices.Contains(avoidedRelays, relay)
+}
+
 // countWorkingRelays returns the index of the first relay that is unreachable, has failed or is avoided.
 func (e *endpoint) countWorkingRelays(relays []membership.Member, avoidedRelays []ids.RelayID) int {
 	for index, relay := range relays {
-		if e.IsUnreachable(relay.ID) || e.failures.hasFailed(relay.ID) || slices.Contains(avoidedRelays, relay.ID) {
+		if !e.isRelayWorking(relay.ID, avoidedRelays) {
 			return index
 		}
 	}

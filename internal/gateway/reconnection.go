@@ -15,27 +15,46 @@ import (
 // maxHostID is the year 2255 in Unix microseconds. It leaves room for the ranks of later hosts.
 const maxHostID = 1 << 53
 
+// replacedTokenSuffix ends the reconnect value of a host whose token had just been replaced at its first offer.
+const replacedTokenSuffix = ".r"
+
 // formatReconnectValue returns the value of signaling.ReconnectHeader.
-func formatReconnectValue(sessionName string, hostID int64) string {
-	return fmt.Sprintf("%s.%d", sessionName, hostID)
+func formatReconnectValue(sessionName string, hostID int64, hasReplacedToken bool) string {
+	value := fmt.Sprintf("%s.%d", sessionName, hostID)
+	if hasReplacedToken {
+		value += replacedTokenSuffix
+	}
+	return value
 }
 
-// admitReconnection returns the ID of a host that reconnects, or 0 for a new one. It returns status 410 if the relay of
+// hasReplacedToken looks up the token of a new regular host. A reconnection keeps the result of its first offer.
+func (g *gateway) hasReplacedToken(ctx context.Context, creation *signaling.CreateSessionRequest) bool {
+	if creation.HostID != 0 || creation.Standby || g.IsTokenReplaced == nil {
+		return creation.HadReplacedToken
+	}
+	ctx, cancel := context.WithTimeout(ctx, hedgeDelay)
+	defer cancel()
+	return g.IsTokenReplaced(ctx, creation.Show, creation.Identity)
+}
+
+// admitReconnection adds the parameter reconnect, if there is one, to creation. It returns status 410 if the relay of
 // the host's previous session has ended that for good, because the host may have missed the notice.
-func (g *gateway) admitReconnection(request *http.Request) (hostID int64, err error) {
+func (g *gateway) admitReconnection(request *http.Request, creation *signaling.CreateSessionRequest) (err error) {
 	value := request.URL.Query().Get(signaling.ReconnectParameter)
 	if value == "" {
-		return 0, nil
+		return nil
 	}
 	sessionName, idText, _ := strings.Cut(value, ".")
-	if hostID, err = strconv.ParseInt(idText, 10, 64); err != nil || hostID <= 0 || hostID > maxHostID {
-		return 0, fmt.Errorf("parameter %s is %.80q, expected the value of the header %s",
+	idText, creation.HadReplacedToken = strings.CutSuffix(idText, replacedTokenSuffix)
+	creation.HostID, err = strconv.ParseInt(idText, 10, 64)
+	if err != nil || creation.HostID <= 0 || creation.HostID > maxHostID {
+		return fmt.Errorf("parameter %s is %.80q, expected the value of the header %s",
 			signaling.ReconnectParameter, value, signaling.ReconnectHeader)
 	}
 	relayID, key := parseSessionName(sessionName)
 	relay, isMember := g.findRelay(relayID)
 	if !isMember {
-		return hostID, nil
+		return nil
 	}
 	// The relay may be dead. Without its answer, the next origin still refuses a host that a later one has replaced.
 	ctx, cancel := context.WithTimeout(request.Context(), hedgeDelay)
@@ -44,7 +63,7 @@ func (g *gateway) admitReconnection(request *http.Request) (hostID int64, err er
 	reference := signaling.SessionReference{Protocol: signaling.WHIP, Show: request.PathValue("show"), Key: key}
 	_, err = callSessionRelay[struct{}](ctx, g, relay, signaling.ReportPlaybackPath, reference)
 	if refusal, isRefusal := errors.AsType[*rpc.Error](err); isRefusal && refusal.Status == http.StatusGone {
-		return 0, refusal
+		return refusal
 	}
-	return hostID, nil
+	return nil
 }

@@ -81,7 +81,7 @@ func (h *Host) Err() error {
 	case origin.StateReplaced:
 		return ErrReplaced
 	case origin.StateInterrupted:
-		return fmt.Errorf("a standby host or an earlier connection has taken over: %w", ErrShouldReconnect)
+		return fmt.Errorf("an earlier host or connection has taken over: %w", ErrShouldReconnect)
 	case origin.StateEvicted:
 		return fmt.Errorf("the relay is isolated: %w", ErrShouldReconnect)
 	default:

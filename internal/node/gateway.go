@@ -26,8 +26,9 @@ func startGateway(n *node) (service, error) {
 	options := gateway.Options{
 		Keyring: n.Keyring, Tokens: n.Verifier, GetMembers: n.members.GetMembers, Placer: placement.NewPlacer(n.members),
 		RPCClient: n.rpcClient, MaxConnectionCount: n.config.Gateway.MaxConnections, GetWallTime: n.getWallTime, Registerer: n.metrics, Logger: n.logger,
-		FetchShowState: n.fetchShowState,
-		IsUnreachable:  reachability.IsUnreachable, GetAccessStatus: n.getAccessStatus,
+		FetchShowState:  n.fetchShowState,
+		IsTokenReplaced: n.directoryClient().IsTokenReplaced,
+		IsUnreachable:   reachability.IsUnreachable, GetAccessStatus: n.getAccessStatus,
 		PassLifetime: n.config.Relay.TicketLifetime,
 	}
 	for _, region := range n.config.Regions {

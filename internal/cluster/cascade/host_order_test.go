@@ -47,7 +47,7 @@ func TestTokenThatWasReplacedWhileSilentWaits(t *testing.T) {
 	runFleet(t, 3, []int{3}, func(t *testing.T, f *fleet) {
 		f.regions[0][0].AddHost(testShow, makeHost(1))
 		time.Sleep(4 * time.Second)
-		f.regions[0][0].startHostAs(testShow, makeHost(2))
+		f.regions[0][1].startHostAs(testShow, makeHost(2))
 		time.Sleep(5 * time.Second)
 		checkState(t, "first token", f.regions[0][0].startHostAs(testShow, makeHost(1)), origin.StateWaiting)
 	})

@@ -177,9 +177,8 @@ func TestStandbyTakesOverAndYields(t *testing.T) {
 		silent := secondary.AddHost(testShow, origin.Host{OfferTime: time.Now()})
 		time.Sleep(10 * time.Second)
 		viewers.checkPlayback("host without media", secondary, 4*time.Second)
-		if standby.State().IsFinal() || !silent.State().IsFinal() {
-			t.Errorf("IsReplaced = %v for the standby and %v for the silent host", standby.State().IsFinal(), silent.State().IsFinal())
-		}
+		checkState(t, "standby", standby, origin.StateActive)
+		checkState(t, "silent host", silent, origin.StateWaiting)
 	})
 }
 

@@ -65,7 +65,7 @@ func (s *Source) makeHostRecord(now time.Time, publication *Publication) *HostRe
 	isOtherEncoder := next.Token != previous.LeaderToken || now.Sub(publication.waitStartTime) > 2*maxFrameInterval
 	isSubstitute := host.IsStandby || previous.isSuperseded(host) ||
 		host.ID() != previous.LeaderID && host.ID() == previous.SourceID ||
-		publication.hasReplacedToken && previous.LeaderID != 0 && isOtherEncoder
+		publication.hasReplacedToken && (previous.LeaderID != 0 || host.HadReplacedToken) && isOtherEncoder
 	next.Order.IsResumed = isSubstitute || host.isReconnection()
 	if s.record.Host != nil {
 		next.ReplacedTokens = s.record.Host.ReplacedTokens

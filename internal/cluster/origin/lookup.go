@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
@@ -58,6 +59,12 @@ func (c DirectoryClient) lookUpRecord(ctx context.Context, show string) (record 
 	default:
 		return record, nil
 	}
+}
+
+// IsTokenReplaced reports whether a new host with identity would wait, as far as the region answers before ctx ends.
+func (c DirectoryClient) IsTokenReplaced(ctx context.Context, show string, identity auth.Identity) bool {
+	record, _ := c.lookUpRecord(ctx, show) // An outdated record still lists the token.
+	return record.listsReplacedToken(time.Now(), &Host{Identity: identity})
 }
 
 // HandleLookup serves LookupPath. It omits the shows without a record.

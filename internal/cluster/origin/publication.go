@@ -26,7 +26,7 @@ const (
 	StateActive
 	// StateReplaced means that a later host has taken over.
 	StateReplaced
-	// StateInterrupted means that a standby or an earlier connection has taken over, so the host should return.
+	// StateInterrupted means that an earlier host or another connection of this one has taken over, so the host should return.
 	StateInterrupted
 	// StateEvicted means that this relay cannot serve the show, so the host should connect to another.
 	StateEvicted
@@ -211,9 +211,14 @@ func (p *Publication) takeOverIfSourceFailed(now time.Time) {
 	source := p.source
 	source.relay.Lock.Lock()
 	defer source.relay.Lock.Unlock()
-	if p.state == StateWaiting && source.shouldTakeOver(now, p) {
+	switch {
+	case p.state != StateWaiting:
+	case source.shouldTakeOver(now, p):
 		source.relay.Logger.Warn("standby feed takes over",
 			"show", source.record.Show, "previous_origin", source.record.OriginName)
 		source.activateHost(now, p)
+	case !p.host.IsStandby && p.hostRecord != nil:
+		// A substitute took over from this host, and has yielded to another connection since.
+		source.removeHost(now, p, pickFinalState(source.isReplacedByRecord(p)))
 	}
 }

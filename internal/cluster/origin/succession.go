@@ -37,6 +37,9 @@ type Host struct {
 	OfferTime time.Time
 	// PreviousID is the ID of the host's earlier connections, or 0 for its first.
 	PreviousID int64
+	// HadReplacedToken is true for a reconnection if the token had just been replaced at the host's first offer.
+	// It keeps the order of hosts when all relays have lost the record.
+	HadReplacedToken bool
 }
 
 // ID is the same for all connections of one host: the time of its first offer, in Unix microseconds.
@@ -65,7 +68,7 @@ func (s *Source) AddHost(now time.Time, host Host, onClose func()) *Publication 
 	s.publications = append(s.publications, added)
 	order := s.record.getHostOrder()
 	isReturning := host.ID() == order.LeaderID || host.ID() == order.SourceID
-	added.hasReplacedToken = !isReturning && s.record.listsReplacedToken(now, &host)
+	added.hasReplacedToken = !isReturning && (host.HadReplacedToken || s.record.listsReplacedToken(now, &host))
 	switch {
 	case host.IsStandby:
 	case !isReturning && order.isSuperseded(&host) && s.isRegularHostSending(now):
@@ -127,7 +130,7 @@ func (s *Source) isRegularHostSending(now time.Time) bool {
 
 func (s *Source) shouldTakeOver(now time.Time, waiting *Publication) bool {
 	if !waiting.host.IsStandby {
-		return !s.isRegularHostSending(now)
+		return !s.isRegularHostSending(now) || waiting.hostRecord != nil && s.isSubstitutedByRecord(waiting)
 	}
 	waitDuration := now.Sub(waiting.waitStartTime)
 	return s.record.Ended ||
@@ -220,17 +223,25 @@ func (s *Source) deactivateHost(now time.Time) {
 	case previous == nil:
 	case previous.host.IsStandby:
 		previous.startWaiting(now)
+	case s.isSubstitutedByRecord(previous):
+		// Not every encoder reconnects, so the connection stays. Its next frame counts as a reconnection.
+		previous.host.PreviousID = previous.host.ID()
+		previous.startWaiting(now)
 	default:
 		s.removeHost(now, previous, pickFinalState(s.isReplacedByRecord(previous)))
 	}
+}
+
+// isSubstitutedByRecord reports whether the record's host plays only until the regular host previous returns.
+func (s *Source) isSubstitutedByRecord(previous *Publication) bool {
+	order := s.record.getHostOrder()
+	return s.record.Standby || order.LeaderID == previous.host.ID() && order.SourceID != order.LeaderID
 }
 
 // isReplacedByRecord reports whether the record's host is a later one than previous. Otherwise previous should return.
 func (s *Source) isReplacedByRecord(previous *Publication) bool {
 	own, other := previous.hostRecord.Order, s.record.getHostOrder()
 	switch {
-	case s.record.Standby:
-		return false
 	case !other.isKnown():
 		// An origin that was paused can start a generation from the queued frames of an abandoned connection.
 		return !s.record.wasOfferedBefore(previous.host.OfferTime)

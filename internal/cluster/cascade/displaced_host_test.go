@@ -1,0 +1,92 @@
+package cascade
+
+import (
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/origin"
+)
+
+// sendFor models a host that never reconnects.
+func (h *reconnectingHost) sendFor(duration time.Duration) {
+	for range duration / frameInterval {
+		if !h.publication.State().IsFinal() {
+			h.advance(nil)
+		}
+		time.Sleep(frameInterval)
+	}
+}
+
+func TestHostReturnsFromAnOutageOnItsConnection(t *testing.T) {
+	for name, test := range map[string]struct {
+		// makeOther, if set, returns a host that connects during the outage.
+		makeOther func(first origin.Host) origin.Host
+		expected  origin.State
+	}{
+		"only the standby": {nil, origin.StateActive},
+		"a later host":     {func(origin.Host) origin.Host { return makeHost(3) }, origin.StateReplaced},
+		"its reconnection": {makeReconnection, origin.StateInterrupted},
+	} {
+		for standbyIndex := range 2 {
+			runFleet(t, 3, []int{4}, func(t *testing.T, f *fleet) {
+				relays, first := f.regions[0], makeHost(1)
+				viewers := startObservers(relays[3])
+				host := &reconnectingHost{relay: relays[0], publication: relays[0].AddHost(testShow, first)}
+				standby := relays[standbyIndex].startHostAs(testShow, makeStandby(2))
+				host.sendFor(3 * time.Second)
+				time.Sleep(4 * time.Second)
+				checkState(t, name+": standby during the outage", standby, origin.StateActive)
+				expectedOrigin := relays[0]
+				if test.makeOther != nil {
+					expectedOrigin = relays[2]
+					expectedOrigin.startHostAs(testShow, test.makeOther(first))
+				}
+				time.Sleep(time.Second)
+				host.sendFor(3 * time.Second)
+				checkState(t, name+": host", host.publication, test.expected)
+				checkState(t, name+": standby", standby, origin.StateWaiting)
+				viewers.checkPlayback(name, expectedOrigin, 4*time.Second)
+			})
+		}
+	}
+}
+
+func TestWaitingHostDoesNotDisconnectAStalledLeader(t *testing.T) {
+	runFleet(t, 3, []int{3}, func(t *testing.T, f *fleet) {
+		relay := f.regions[0][0]
+		relay.startHostAs(testShow, makeHost(1))
+		time.Sleep(time.Second)
+		leader := &reconnectingHost{relay: relay, publication: relay.AddHost(testShow, makeHost(2))}
+		leader.sendFor(time.Second)
+		waiting := relay.startHostAs(testShow, makeHost(1))
+		leader.sendFor(time.Second)
+		time.Sleep(2 * time.Second)
+		checkState(t, "waiting host during the stall", waiting, origin.StateActive)
+		leader.sendFor(2 * time.Second)
+		checkState(t, "leader", leader.publication, origin.StateActive)
+	})
+}
+
+// A new fleet has no record, like one whose relays have all restarted.
+func TestHostsKeepTheirOrderWithoutTheRecord(t *testing.T) {
+	for _, leaderDelay := range []time.Duration{-time.Second, 0, time.Second} {
+		for leaderIndex := range 2 {
+			runFleet(t, 3, []int{3}, func(t *testing.T, f *fleet) {
+				leaderHost := makeHost(2)
+				time.Sleep(time.Second)
+				waitingHost := makeHost(1)
+				waitingHost.HadReplacedToken = true
+				leaders := make(chan *origin.Publication)
+				go func() {
+					time.Sleep(5*time.Second + leaderDelay)
+					leaders <- f.regions[0][leaderIndex].startHostAs(testShow, makeReconnection(leaderHost))
+				}()
+				time.Sleep(5 * time.Second)
+				f.regions[0][0].startHostAs(testShow, makeReconnection(waitingHost))
+				leader := <-leaders
+				time.Sleep(10 * time.Second)
+				checkState(t, "leader with a delay of "+leaderDelay.String(), leader, origin.StateActive)
+			})
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# After all relays restarted, a waiting host stopped the real one
+
+**Found by** a model that tested the fixes of hosts and ingest.
+
+**Symptom.** Both hosts reconnected. The one whose token had been replaced played, and the other got 410, in 8 of 8 shows.
+
+**Cause.** The waiting host's offer was the later one, and only the relays' memory said that it had to wait.
+
+**Fix.** At a host's first offer, the gateway asks the directory whether its token has just been replaced, and puts the answer into the reconnect value. Such a host is a substitute at a relay without the record.
+
+**Cost.** One lookup within the region for each new host, of at most 150 ms. Without an answer in that time, the order depends on the relays' memory as before.
+
+**Tests.** `TestHostsKeepTheirOrderWithoutTheRecord` and `TestReplacedTokenStillWaitsAfterAllRelaysRestart`.
