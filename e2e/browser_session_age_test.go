@@ -9,7 +9,6 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/loadtest/browser"
 	"github.com/liverelay/liverelay/internal/node/localcluster"
-	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 func TestPlayerKeepsItsAgeWhenItReconnectsBeforeItsEviction(t *testing.T) {
@@ -37,5 +36,5 @@ func TestPlayerKeepsItsAgeWhenItReconnectsBeforeItsEviction(t *testing.T) {
 		}
 		return nil
 	})
-	testtool.ExpectFailure(t, "a browser player that reconnects counts as the newest session", violation)
+	requireNoError(t, violation)
 }

@@ -33,11 +33,16 @@ func (r *Relay) reportStart(session shard.Descriptor, backlog time.Duration) {
 	r.limiter.ReportStart(toLimitedSession(session), session.Show, backlog)
 }
 
+// listPlayingSessions also reports the prior ages, for which a periodic report has no field.
 func (r *Relay) listPlayingSessions(ctx context.Context) (playing []sessionlimit.Session) {
 	sessions, _ := r.ListSessions(ctx) // Fails only when the relay stops.
 	for _, session := range sessions {
 		if session.Kind.Role() == admission.RoleViewer && session.State == shard.StateActive && !session.AwaitsHandshake {
-			playing = append(playing, toLimitedSession(session.Descriptor))
+			limited := toLimitedSession(session.Descriptor)
+			playing = append(playing, limited)
+			if priorAge := limited.Expiry - session.Expiry.Add(-session.PriorAge).Unix(); priorAge > 0 {
+				r.limiter.ReportPriorAge(limited, uint32(priorAge))
+			}
 		}
 	}
 	return playing

@@ -64,6 +64,7 @@ export interface PlaybackReport {
   watch_ms: number;
   stall_ms: number;
   stall_count: number;
+  age_ms?: number;
 }
 
 export abstract class Connection {

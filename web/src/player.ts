@@ -116,6 +116,7 @@ export class Player extends Client<PlayerOptions> {
 
   protected override async openConnection(signal: AbortSignal): Promise<Connection> {
     const previous = this.connection;
+    this.#reporter.recordJoinAttempt();
     if (!previous?.isOnPreviousNetwork) this.#passes.recordFailure(this.previousSession.split("-")[0]);
     const isPlaying = () => this.state === "connected" && previous?.isAskedToMove === true;
     const connection = await this.#joinShow(isPlaying() ? StartMode.NextKeyframe : StartMode.CachedKeyframe, signal);

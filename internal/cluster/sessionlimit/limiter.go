@@ -23,7 +23,7 @@ const (
 	reportHeaderSize = 8
 	sessionSize      = 40
 	sessionIDSize    = len(ids.SessionID{})
-	trailerSize      = 32
+	trailerSize      = 36
 )
 
 // reportTrailer ends a report. A field that the sender omits is zero.
@@ -32,6 +32,8 @@ type reportTrailer struct {
 	Start start
 	// SendTime is the sender's clock in Unix nanoseconds, from before it listed the sessions.
 	SendTime int64
+	// PriorAge is the argument of ReportPriorAge. It is zero unless the report has one session.
+	PriorAge uint32
 }
 
 // Membership is a *membership.List, or a simulation's replacement.
@@ -105,8 +107,15 @@ func (l *Limiter) Run(ctx context.Context, listPlayingSessions func(context.Cont
 // cached media that a resume gets, or that restarts have repeated. It does not block.
 func (l *Limiter) ReportStart(session Session, show string, backlog time.Duration) {
 	if l.isEnabled() {
-		l.reportSessions([]Session{session}, reportTrailer{start{auth.HashClaim(show), backlog}, time.Now().UnixNano()})
+		trailer := reportTrailer{Start: start{auth.HashClaim(show), backlog}, SendTime: time.Now().UnixNano()}
+		l.reportSessions([]Session{session}, trailer)
 	}
+}
+
+// ReportPriorAge reports a playing session whose viewer had played for priorAge seconds before it, and so counts as
+// that much older. It does not block.
+func (l *Limiter) ReportPriorAge(session Session, priorAge uint32) {
+	l.reportSessions([]Session{session}, reportTrailer{SendTime: time.Now().UnixNano(), PriorAge: priorAge})
 }
 
 // listCounters returns the relays that count subject. The second keeps the count when the first fails.
@@ -190,6 +199,9 @@ func (l *Limiter) addReports(reporter ids.RelayID, sessions []Session, trailer r
 	}
 	for _, session := range sessions {
 		verdicts = append(verdicts, l.table.addReport(sendTime, session, trailer.Start))
+		if trailer.PriorAge > 0 {
+			l.table.setPriorAge(session, int64(trailer.PriorAge))
+		}
 	}
 	return verdicts
 }

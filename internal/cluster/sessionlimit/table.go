@@ -21,6 +21,9 @@ const (
 	gracePeriod = 8 * time.Second
 	// shortGracePeriod keeps a session that has ended with notice from counting together with its replacement.
 	shortGracePeriod = reportLifetime
+	// maxPredecessorOverlap is how long a WHEP session can be reported beside its replacement: 2.5 s of a move,
+	// and 12 s of silence.
+	maxPredecessorOverlap = 15 * time.Second
 
 	// maxExcess is the media time that a subject may get beyond its limit before shortGracePeriod applies.
 	maxExcess = 3 * gracePeriod
@@ -66,11 +69,13 @@ type entry struct {
 	// showHash is zero if the report of the session's start was lost.
 	showHash                        [16]byte
 	firstReportTime, lastReportTime time.Time
+	// priorAge is the number of seconds for which the viewer had played before this session.
+	priorAge int64
 }
 
 // account is the state of one subject.
 type account struct {
-	// entries are ordered newest first.
+	// entries are ordered by compareAge, newest first.
 	entries []entry
 	// usage is the media time that the subject had got at updateTime, less what its limit allows.
 	usage      time.Duration
@@ -109,7 +114,7 @@ func (t *table) addReport(now time.Time, session Session, started start) verdict
 		return verdictPostponed // Closing only older sessions would let viewers take turns, each with a backlog.
 	}
 	if !isKnown {
-		subject.entries = slices.Insert(subject.entries, index, entry{session, started.ShowHash, now, now})
+		subject.entries = slices.Insert(subject.entries, index, entry{session, started.ShowHash, now, now, 0})
 	}
 	reported := &subject.entries[index]
 	if elapsed := now.Sub(reported.lastReportTime); elapsed > 0 {
@@ -117,11 +122,11 @@ func (t *table) addReport(now time.Time, session Session, started start) verdict
 		reported.lastReportTime = now
 	}
 	subject.usage = min(subject.usage+usage, maxUsage+rejoinUsage)
-	newer := subject.entries[:index]
 	// Each device has at most two sessions while one replaces the other, so more than that need no gracePeriod.
-	overlappingCount := countSessions(now, newer, shortGracePeriod)
+	// This count ignores priorAge, which a client can falsify.
+	overlappingCount := countSessions(now, subject.entries[:index], shortGracePeriod)
 	if overlappingCount >= 2*t.limit || !hasGrace && overlappingCount >= t.limit ||
-		countSessions(now, newer, gracePeriod) >= t.limit {
+		countSessions(now, subject.listNewerEntries(index), gracePeriod) >= t.limit {
 		return verdictEvicted
 	}
 	return verdictAllowed
@@ -132,6 +137,26 @@ func (a *account) advanceTime(now time.Time, limit int) {
 		a.usage = time.Duration(max(float64(a.usage)-float64(elapsed)*allowedSpeed*float64(limit), 0))
 		a.updateTime = now
 	}
+}
+
+// setPriorAge makes a reported session count as older by priorAge seconds.
+func (t *table) setPriorAge(session Session, priorAge int64) {
+	entries := t.subjects[session.Subject].entries
+	if index, isKnown := slices.BinarySearchFunc(entries, session, compareAge); isKnown {
+		entries[index].priorAge = priorAge
+	}
+}
+
+// listNewerEntries returns the entries whose viewers began later than that of the entry at index.
+func (a *account) listNewerEntries(index int) (newer []entry) {
+	own := a.entries[index]
+	for otherIndex, e := range a.entries {
+		mayBePredecessor := otherIndex > index && e.lastReportTime.Sub(own.firstReportTime) < maxPredecessorOverlap
+		if !mayBePredecessor && cmp.Or(cmp.Compare(e.Expiry-e.priorAge, own.Expiry-own.priorAge), index-otherIndex) > 0 {
+			newer = append(newer, e)
+		}
+	}
+	return newer
 }
 
 // countSessions returns how many of entries are still reported, and have existed for minAge.

@@ -72,7 +72,8 @@ type Peer interface {
 	AddFeedbackState(*prefetch.WorkingSet)
 }
 
-// Descriptor identifies one epoch of a session. Once the session is open, only RotateID and FinishHandshake change it.
+// Descriptor identifies one epoch of a session. Once the session is open, only RotateID, FinishHandshake and a WHEP
+// player's PriorAge change it.
 type Descriptor struct {
 	Kind     Kind
 	ID       ids.SessionID
@@ -81,6 +82,8 @@ type Descriptor struct {
 	Identity auth.Identity
 	// StartTime and Expiry are wall times.
 	StartTime, Expiry time.Time
+	// PriorAge is the time from a WHEP player's first session to this one, as the player has stated it.
+	PriorAge time.Duration
 	// AwaitsHandshake is true for an open session that has never connected, and so does not count toward the session limit.
 	AwaitsHandshake bool
 }

@@ -12,6 +12,10 @@ import (
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
+// maxAgeReportDelay lets a player's age reach the session limit before the session counts, which is after 8 s. Later,
+// the limit may have closed the other device already.
+const maxAgeReportDelay = 5 * time.Second
+
 // closedViewer is a WHEP session whose last report may still come. That report is in the player's DELETE, which
 // follows either side's close_notify.
 type closedViewer struct {
@@ -32,6 +36,7 @@ func (s *Server) callWithReport(
 	}
 	recordAndCall := func(now time.Time, session *session) (signaling.SessionState, error) {
 		session.RecordPlayback(report)
+		session.recordPlayerAge(time.Duration(request.Report.AgeMillis) * time.Millisecond)
 		function(now, session)
 		return signaling.SessionState{}, nil
 	}
@@ -41,6 +46,14 @@ func (s *Server) callWithReport(
 		s.group.SessionLog.MergeFinalReport(closed.logEntry, report)
 	}
 	return err
+}
+
+// recordPlayerAge takes only the first value. A false one makes the limit close this session sooner, but two players
+// could escape the limit by raising theirs in turn.
+func (s *session) recordPlayerAge(age time.Duration) {
+	if elapsed := s.server.group.GetWallTime().Sub(s.StartTime); s.PriorAge == 0 && age > 0 && elapsed < maxAgeReportDelay {
+		s.PriorAge = max(age-elapsed, 0)
+	}
 }
 
 func (s *Server) reportPlayback(ctx context.Context, request signaling.ReportRequest) (struct{}, error) {

@@ -75,6 +75,8 @@ type PlaybackReport struct {
 	WatchMillis      uint32 `json:"watch_ms"`
 	StallMillis      uint32 `json:"stall_ms"`
 	StallCount       uint32 `json:"stall_count"`
+	// AgeMillis is the time since the player's first session began, or 0 in that session.
+	AgeMillis uint32 `json:"age_ms,omitempty"`
 }
 
 // ReportRequest is the request of ReportPlaybackPath and of DeleteSessionPath, whose responses are empty.

@@ -23,6 +23,7 @@ export interface PlaybackReport {
     watch_ms: number;
     stall_ms: number;
     stall_count: number;
+    age_ms?: number;
 }
 export declare abstract class Connection {
     #private;

@@ -7,6 +7,7 @@ export declare class PlaybackReporter {
     recordHostAbsence(): void;
     /** Stops the watch and stall times until the next picture. */
     recordShowEnd(): void;
+    recordJoinAttempt(): void;
     /** Sends all further reports to the relay of `connection`. */
     attachConnection(connection: Connection): void;
     /** Runs after each poll of the connection's statistics, and at the same rate while there is no connection. */

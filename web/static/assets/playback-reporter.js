@@ -2,6 +2,10 @@
 /** Each interval is random in this range, which spreads the reports of a crowd. */
 const MIN_REPORT_INTERVAL_MS = 8000;
 const MAX_REPORT_INTERVAL_MS = 10_000;
+/** A later session states the player's age at once, and repeats that while its relay would still accept it. */
+const AGE_RETRY_INTERVAL_MS = 1000;
+const AGE_REPORT_TIMEOUT_MS = 5000;
+const MAX_AGE_MS = 2 ** 32 - 1;
 /** A picture stalls once it has stood for MIN_STALL_MS, and for STALL_FRAME_COUNT of the show's frame intervals. */
 const MIN_STALL_MS = 200;
 const STALL_FRAME_COUNT = 2;
@@ -20,6 +24,10 @@ export class PlaybackReporter {
     #hasWaitedForHost = false;
     #connection;
     #reportTime = Infinity;
+    /** The `Date.now()` of the attempt that gave the first session. That clock also runs while the device sleeps. */
+    #firstJoinTime = 0;
+    /** Until this time, the current relay has yet to confirm the player's age. */
+    #ageDeadline = 0;
     #decodedFrameCount = 0;
     #sampleTime = 0;
     /** The age of the current picture. Undefined before the first one, and after the show's end. */
@@ -38,13 +46,22 @@ export class PlaybackReporter {
     recordShowEnd() {
         this.#pictureAgeMs = undefined;
     }
+    recordJoinAttempt() {
+        if (!this.#connection)
+            this.#firstJoinTime = Date.now();
+    }
     /** Sends all further reports to the relay of `connection`. */
     attachConnection(connection) {
+        const isReconnection = this.#connection !== undefined;
         if (this.#connection)
             this.#connection.prepareReport = undefined;
         this.#connection = connection;
         this.#decodedFrameCount = 0;
         this.#scheduleReport();
+        if (isReconnection) {
+            this.#reportTime = performance.now();
+            this.#ageDeadline = this.#reportTime + AGE_REPORT_TIMEOUT_MS;
+        }
         const base = this.#confirmedTotals;
         connection.prepareReport = () => {
             const totals = { ...this.#totals };
@@ -53,11 +70,16 @@ export class PlaybackReporter {
                 watch_ms: Math.round(totals.watch_ms - base.watch_ms),
                 stall_ms: Math.round(totals.stall_ms - base.stall_ms),
                 stall_count: totals.stall_count - base.stall_count,
+                age_ms: isReconnection ? Math.min(Math.max(Date.now() - this.#firstJoinTime, 0), MAX_AGE_MS) : undefined,
             };
             const confirm = () => {
                 if (connection !== this.#connection)
                     return;
                 this.#confirmedTotals = totals;
+                if (this.#ageDeadline > 0) {
+                    this.#ageDeadline = 0;
+                    this.#scheduleReport();
+                }
                 if (report.first_frame_ms > 0)
                     this.#firstFrameMs = 0;
             };
@@ -104,7 +126,8 @@ export class PlaybackReporter {
         return Math.max(MIN_STALL_MS, STALL_FRAME_COUNT * frameIntervalMs);
     }
     #scheduleReport() {
+        const now = performance.now();
         const jitterMs = Math.random() * (MAX_REPORT_INTERVAL_MS - MIN_REPORT_INTERVAL_MS);
-        this.#reportTime = performance.now() + MIN_REPORT_INTERVAL_MS + jitterMs;
+        this.#reportTime = now + (now < this.#ageDeadline ? AGE_RETRY_INTERVAL_MS : MIN_REPORT_INTERVAL_MS + jitterMs);
     }
 }

@@ -87,6 +87,7 @@ export class Player extends Client {
     }
     async openConnection(signal) {
         const previous = this.connection;
+        this.#reporter.recordJoinAttempt();
         if (!previous?.isOnPreviousNetwork)
             this.#passes.recordFailure(this.previousSession.split("-")[0]);
         const isPlaying = () => this.state === "connected" && previous?.isAskedToMove === true;
