@@ -6,9 +6,9 @@
 
 **Cause.** [The fix for slow video](bug-ingest-sync.md) delayed the audio by up to 10 s, and set the delay anew at each video frame. Each increase was a gap, and each decrease a burst that viewers skipped.
 
-**Fix.** Only the first three video frames set the delay, and only up to 2.75 s, which is below a standby's timeout. It ends when the video becomes fast.
+**Fix.** Only video that has been slow from its start gets the delay. It never falls until the video becomes fast, and is at most 2.75 s, which is below a standby's timeout.
 
-**Failed attempt.** The frames that ffmpeg holds are the real cause: we measured two, and three for all but the first rendition. With `-fflags +noparse+nofillin`, ffmpeg 5.1 and 9 wrote nothing until their input ended.
+**Failed attempts.** A delay that only the first three frames set left 1 fps slides 1.5 s late on real processes. The frames that ffmpeg holds are the real cause: we measured two, and three for all but the first rendition. With `-fflags +noparse+nofillin`, ffmpeg 5.1 and 9 wrote nothing until their input ended.
 One process per slow frame was rejected by reasoning: it decodes the whole GOP each time, and cannot handle B-frames or more than 128 cached frames.
 
 **Cost, still open.** Video that becomes slow during a show, or starts below about 0.7 fps, lags the sound by those frames, as it did before the earlier fix. We prefer a late slide to lost speech.

@@ -19,7 +19,7 @@ const (
 )
 
 // audioHold delays the audio by the frames of slow video that ffmpeg holds. Each increase of the delay is a gap in the
-// sound, so only the start of the video sets it. It is safe for concurrent use.
+// sound, so only video that has been slow from its start gets one. It is safe for concurrent use.
 type audioHold struct {
 	emitFrame func(media.Track, encodedFrame)
 
@@ -29,6 +29,7 @@ type audioHold struct {
 	audioTime, videoTime, interval, lead time.Duration
 	duration                             time.Duration
 	videoFrameCount                      int
+	hasBeenFast                          bool
 }
 
 func (h *audioHold) addFrame(track media.Track, frame encodedFrame) {
@@ -48,11 +49,13 @@ func (h *audioHold) addFrame(track media.Track, frame encodedFrame) {
 func (h *audioHold) updateDuration(videoTime time.Duration) {
 	interval, lead := videoTime-h.videoTime, h.audioTime-videoTime
 	h.videoFrameCount++
-	switch required := min(lead, h.lead) - maxAudioLead; {
-	case h.videoFrameCount == holdFrameCount && min(interval, h.interval) >= minSlowInterval && required <= maxAudioHold:
-		h.duration = max(required, 0)
+	switch {
+	case h.videoFrameCount < holdFrameCount || h.hasBeenFast:
 	case max(interval, h.interval) < minSlowInterval:
-		h.duration = 0
+		h.duration, h.hasBeenFast = 0, true
+	case min(interval, h.interval) >= minSlowInterval && max(lead, h.lead)-maxAudioLead <= maxAudioHold:
+		// The duration never falls here, because ffmpeg returns its frames early when its process is replaced.
+		h.duration = max(h.duration, min(lead, h.lead)-maxAudioLead)
 	}
 	h.videoTime, h.interval, h.lead = videoTime, interval, lead
 }

@@ -52,3 +52,15 @@ func TestVideoThatBecomesSlowStaysInSync(t *testing.T) {
 	}
 	testtool.ExpectFailure(t, "the picture lags the sound when video through ingest becomes slow", violation)
 }
+
+func TestAudioHoldOutlastsEarlyFramesAtTheStart(t *testing.T) {
+	hold := audioHold{emitFrame: func(media.Track, encodedFrame) {}}
+	for index, leadSeconds := range []int{2, 1, 0, 2, 2, 0, 2} {
+		pts := time.Duration(index) * time.Second
+		hold.audioTime = pts + time.Duration(leadSeconds)*time.Second
+		hold.addFrame(media.FirstVideoTrack, encodedFrame{pts: pts})
+	}
+	if expected := 2*time.Second - maxAudioLead; hold.duration != expected {
+		t.Errorf("duration = %v, expected %v", hold.duration, expected)
+	}
+}
