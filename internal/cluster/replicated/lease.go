@@ -51,8 +51,9 @@ type outage struct {
 	isolationTime time.Time
 }
 
-func (o *outage) recordRound(startTime time.Time, isSilent, isIsolated bool) (canRenew bool) {
-	if !isSilent {
+// recordRound takes the numbers of nodes that were asked and that have answered, if only by refusing the connection.
+func (o *outage) recordRound(startTime time.Time, askedCount, answerCount int, hasMembers, isIsolated bool) (canRenew bool) {
+	if answerCount > 0 || !hasMembers {
 		o.silenceTime = time.Time{}
 	} else if o.silenceTime.IsZero() {
 		o.silenceTime = startTime
@@ -60,5 +61,6 @@ func (o *outage) recordRound(startTime time.Time, isSilent, isIsolated bool) (ca
 	if isIsolated {
 		o.isolationTime = time.Now()
 	}
-	return min(time.Since(o.silenceTime), time.Since(o.isolationTime)) >= reconnectionTimeout
+	return 2*answerCount > askedCount ||
+		min(time.Since(o.silenceTime), time.Since(o.isolationTime)) >= reconnectionTimeout
 }

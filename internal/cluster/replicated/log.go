@@ -87,10 +87,12 @@ type Log[K comparable, E Entry[K, E]] struct {
 	// markPolled closes polled, and markPolledByStore closes polledByStore.
 	polled, polledByStore         chan struct{}
 	markPolled, markPolledByStore func()
-	// unaskedPeerCount is the number of peers whose first copy has neither ended nor failed.
-	unaskedPeerCount atomic.Int64
+	// uncopiedRegionCount is the number of PeerRegions whose first copy has neither ended nor failed.
+	uncopiedRegionCount atomic.Int64
+	// A store waits for members' pushes until pushDeadline.
+	pushDeadline latestTime
 	// The set holds every entry that the stores confirmed before quorumTime. renewalTime is the start of the lease.
-	// partialPageTime is when a store last had more new entries than it sent.
+	// partialPageTime is when a source last had more entries than it sent.
 	quorumTime, renewalTime, partialPageTime latestTime
 	// diskFailure ends with a store's first write error as its cause.
 	diskFailure       context.Context
@@ -99,6 +101,7 @@ type Log[K comparable, E Entry[K, E]] struct {
 	mutex sync.Mutex
 	// digest is the XOR of the digests of the entries in merged, so equal sets have equal digests.
 	digest       uint64
+	buckets      bucketDigests
 	log          []sequencedEntry[E]
 	lastSequence uint64
 	// appended is closed and replaced when log grows.
@@ -111,6 +114,7 @@ type Log[K comparable, E Entry[K, E]] struct {
 type sequencedEntry[E any] struct {
 	entry    E
 	sequence uint64
+	digest   uint64
 }
 
 // Open returns a Log with the entries in options.Directory. Call Run next.
@@ -132,7 +136,9 @@ func Open[K comparable, E Entry[K, E]](schema Schema[E], options Options) (*Log[
 	}
 	l.markPolled = sync.OnceFunc(func() { close(l.polled) })
 	l.markPolledByStore = sync.OnceFunc(func() { close(l.polledByStore) })
-	l.unaskedPeerCount.Store(int64(len(l.listPeerAddresses())))
+	for _, addresses := range options.PeerRegions {
+		l.uncopiedRegionCount.Add(int64(min(1, len(addresses))))
+	}
 	l.diskFailure, l.reportDiskFailure = context.WithCancelCause(context.Background())
 	file, entries, err := openLogFile[K](schema, options.Directory, options.Logger)
 	if err != nil {
@@ -144,6 +150,7 @@ func Open[K comparable, E Entry[K, E]](schema Schema[E], options Options) (*Log[
 	}
 	l.file = file
 	l.mergeEntries(entries)
+	l.expectPush(firstPollTimeout)
 	l.copy.savedSequence = l.lastSequence
 	return l, nil
 }
@@ -237,12 +244,13 @@ func (l *Log[K, E]) mergeEntries(entries []E) {
 	for _, entry := range entries {
 		if known, found := l.FindEntry(entry.Key()); found {
 			entry = entry.Merge(known)
-			l.digest ^= known.ComputeDigest()
+			l.toggleDigest(known.ComputeDigest())
 		}
-		l.digest ^= entry.ComputeDigest()
+		digest := entry.ComputeDigest()
+		l.toggleDigest(digest)
 		l.merged.Store(entry.Key(), entry)
 		l.lastSequence++
-		l.log = append(l.log, sequencedEntry[E]{entry, l.lastSequence})
+		l.log = append(l.log, sequencedEntry[E]{entry, l.lastSequence, digest})
 		if l.schema.OnMerge != nil {
 			l.schema.OnMerge(entry)
 		}
@@ -287,7 +295,7 @@ func (l *Log[K, E]) RemoveExpired(now time.Time) (err error) {
 			return false
 		}
 		l.merged.Delete(entry.Key())
-		l.digest ^= entry.ComputeDigest()
+		l.toggleDigest(version.digest)
 		if l.schema.OnRemove != nil {
 			l.schema.OnRemove(entry)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -49,7 +50,7 @@ func (t *transfer) adaptPageSize(startTime time.Time, timeout time.Duration, isL
 }
 
 // readPage returns new entries first, and then the backlog from its end. A node that restarts usually lacks only the
-// latest entries, so the digests become equal after a page or two.
+// latest entries, so the digests or summaries become equal after a page or two.
 func (l *Log[K, E]) readPage(request pollRequest) (response page[E], appended <-chan struct{}) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -73,11 +74,21 @@ func (l *Log[K, E]) readPage(request pollRequest) (response page[E], appended <-
 		response.Next.Sequence = entries[pageSize-1].sequence
 	}
 	backlog := l.log[:len(l.log)-len(l.sliceLog(position.BacklogSequence))]
-	if remainingCount := len(backlog) + len(entries) - pageSize; remainingCount > 0 {
-		response.Next.BacklogSequence = backlog[remainingCount-1].sequence
-		backlog = backlog[remainingCount:]
+	if len(backlog) > 0 {
+		isNeeded := l.makeBacklogFilter(request.Summary)
+		for _, version := range slices.Backward(backlog) {
+			if !isNeeded(version) {
+				continue
+			}
+			if len(response.Entries)+len(entries) == pageSize {
+				response.Next.BacklogSequence = version.sequence
+				break
+			}
+			response.Entries = append(response.Entries, version.entry)
+		}
+		slices.Reverse(response.Entries)
 	}
-	response.Entries = append(stripSequences(backlog), stripSequences(entries)...)
+	response.Entries = append(response.Entries, stripSequences(entries)...)
 	response.IsLast = response.Next.Sequence == l.lastSequence && response.Next.BacklogSequence == 0
 	return response, l.appended
 }

@@ -20,17 +20,19 @@ func (l *Log[K, E]) exchangeWithPeers(ctx context.Context) {
 	var peers sourceTable
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	for _, address := range l.listPeerAddresses() {
-		markAsked := sync.OnceFunc(func() { l.unaskedPeerCount.Add(-1) })
-		tasks.Go(func() { l.pushEntries(ctx, address, &peers, func(sourceState, bool) bool { return true }) })
-		tasks.Go(func() {
-			l.followNode(ctx, address, pollDuration, func(response page[E], err error) {
-				peers.recordPoll(address, response.sourceState, response.IsLast, err)
-				if err != nil || response.IsLast {
-					markAsked()
-				}
+	for _, addresses := range l.options.PeerRegions {
+		firstCopy, markCopied := newRegionCopy(addresses), sync.OnceFunc(func() { l.uncopiedRegionCount.Add(-1) })
+		for _, address := range addresses {
+			tasks.Go(func() { l.pushEntries(ctx, address, &peers, func() bool { return true }) })
+			tasks.Go(func() {
+				l.followNode(ctx, address, pollDuration, func(response page[E], err error) {
+					peers.recordPoll(address, response.sourceState, response.IsLast, err)
+					if firstCopy.recordPoll(address, response.sourceState, response.IsLast, err) {
+						markCopied()
+					}
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -43,23 +45,22 @@ func (l *Log[K, E]) runAsPeer(ctx context.Context) {
 	}
 }
 
-// pushToStore sends a peer's entries to a store. Other members send theirs once to a store that has started without a
-// complete log, which restores them after the loss of all stores' disks.
+// pushToStore sends a peer's entries to a store. Other members send theirs once to each process of a store, which
+// restores them after the loss of all stores' disks.
 func (l *Log[K, E]) pushToStore(ctx context.Context, address string) {
-	l.pushEntries(ctx, address, &l.stores, func(target sourceState, hasPushedAll bool) bool {
+	l.pushEntries(ctx, address, &l.stores, func() bool {
 		select {
 		case <-l.polledByStore:
 			return true
 		default:
-			return !target.HasCompleteLog && !hasPushedAll
+			return false
 		}
 	})
 }
 
-// pushEntries sends new entries to a followed node while isNeeded, and its digest in targets differs from this node's.
-func (l *Log[K, E]) pushEntries(
-	ctx context.Context, address string, targets *sourceTable, isNeeded func(target sourceState, hasPushedAll bool) bool,
-) {
+// pushEntries sends a followed node the entries that it lacks, if its digest in targets differs from this node's. It
+// does so once for each process of that node, and after that only while isContinuous.
+func (l *Log[K, E]) pushEntries(ctx context.Context, address string, targets *sourceTable, isContinuous func() bool) {
 	var progress transfer
 	var targetInstance string
 	var hasPushedAll bool
@@ -73,7 +74,7 @@ func (l *Log[K, E]) pushEntries(
 			if target.instance != targetInstance { // The node has restarted, and may have lost its copy.
 				progress, targetInstance, hasPushedAll = transfer{}, target.instance, false
 			}
-			if !isNeeded(target, hasPushedAll) {
+			if hasPushedAll && !isContinuous() {
 				return
 			}
 			var err error
@@ -91,6 +92,13 @@ func (l *Log[K, E]) pushPage(
 ) (isLast bool, err error) {
 	request := pollRequest{cursor: progress.position, Digest: targetDigest, MaxEntryCount: uint16(progress.getPageSize())}
 	unsent, _ := l.readPage(request)
+	if len(unsent.Entries) > 0 && (request.Instance != l.instance || request.BacklogSequence > 0) {
+		request.Summary, err = rpc.Call[struct{}, *summary](ctx, l.options.RPCClient, address, l.makePath("summary"), struct{}{})
+		if err != nil {
+			return false, err
+		}
+		unsent, _ = l.readPage(request)
+	}
 	if len(unsent.Entries) > 0 {
 		startTime := time.Now()
 		_, err = rpc.Call[[]E, struct{}](ctx, l.options.RPCClient, address, l.makePath("push"), unsent.Entries)

@@ -36,6 +36,8 @@ type pollRequest struct {
 	IsFromStore     bool          `json:"is_from_store,omitempty"`
 	// MaxEntryCount limits the page. Older nodes omit and ignore it, and have no cursor.BacklogSequence.
 	MaxEntryCount uint16 `json:"max_entry_count,omitempty"`
+	// Summary describes the caller's set while the cursor has a backlog.
+	Summary *summary `json:"summary,omitempty"`
 }
 
 // RegisterHandlers serves the set to other nodes on the node RPC server.
@@ -43,6 +45,7 @@ func (l *Log[K, E]) RegisterHandlers(mux *http.ServeMux) {
 	rpc.Handle(mux, l.makePath("poll"), l.handlePoll)
 	rpc.Handle(mux, l.makePath("add"), l.handleAdd)
 	rpc.Handle(mux, l.makePath("push"), l.handlePush)
+	rpc.Handle(mux, l.makePath("summary"), l.handleSummary)
 }
 
 func (l *Log[K, E]) makePath(operation string) string {
@@ -138,6 +141,9 @@ func (l *Log[K, E]) copyPage(
 	defer cancel()
 	l.mutex.Lock()
 	request.Digest = l.digest
+	if progress.position.BacklogSequence > 0 {
+		request.Summary = l.computeSummary(l.RegionTime())
+	}
 	l.mutex.Unlock()
 	request.cursor, request.MaxEntryCount = progress.position, uint16(progress.getPageSize())
 	sendTime := time.Now()
@@ -168,6 +174,9 @@ func (l *Log[K, E]) handlePoll(ctx context.Context, request pollRequest) (page[E
 	}
 	startTime := time.Now()
 	response, appended := l.readPage(request)
+	if !request.IsFromStore && request.Instance != l.instance && request.Digest != 0 && request.Digest != *response.Digest {
+		l.expectPush(pushTimeout) // The member has other entries, and pushes them once it has copied this node.
+	}
 	if response.Next == request.cursor && !request.IsImmediate {
 		select {
 		case <-appended:

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -252,6 +253,9 @@ func (p *process) RoundTrip(request *http.Request) (*http.Response, error) {
 	case response := <-responses:
 		if response != nil && p.ctx.Err() == nil {
 			return response, nil
+		}
+		if p.nodes[request.URL.Host].process.Load() == nil {
+			return nil, syscall.ECONNREFUSED
 		}
 	}
 	return nil, errors.New("no response")

@@ -1,7 +1,9 @@
 package replicated
 
 import (
+	"errors"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -10,7 +12,7 @@ type sourceState struct {
 	IsSynchronized bool `json:"is_synchronized"`
 	// HasCompleteLog means that the node started from the log of a synchronized set.
 	HasCompleteLog bool `json:"has_complete_log"`
-	// IsCopyingPeers means that a store has not asked all peers since its start.
+	// IsCopyingPeers means that a store has not asked all peers since its start, or expects a push of a member.
 	IsCopyingPeers bool `json:"is_copying_peers,omitempty"`
 	// HasStoreQuorum means that the node has copied a quorum of its stores within overdueDelay.
 	HasStoreQuorum bool `json:"has_store_quorum,omitempty"`
@@ -29,19 +31,38 @@ func (l *Log[K, E]) sourceState() sourceState {
 	return sourceState{
 		IsSynchronized: l.IsSynchronized(),
 		HasCompleteLog: l.file != nil && l.file.wasComplete,
-		IsCopyingPeers: l.options.IsStore && l.unaskedPeerCount.Load() > 0,
+		IsCopyingPeers: l.isCopyingPeers(),
 		HasStoreQuorum: time.Since(l.quorumTime.load()) < overdueDelay,
 		Time:           l.options.GetWallTime(),
 	}
 }
 
 // sourceTable holds the state of each node whose whole set has been copied, by address.
-type sourceTable struct{ states sync.Map }
+type sourceTable struct {
+	states sync.Map
+	// failures holds the pollFailure of each node whose latest poll has failed.
+	failures sync.Map
+}
+
+type pollFailure struct {
+	time time.Time
+	// isRefused means that the node's host has answered, so the failure is not that of a stalled connection.
+	isRefused bool
+}
+
+func (t *sourceTable) removeSources() {
+	t.states.Clear()
+	t.failures.Clear()
+}
 
 func (t *sourceTable) recordPoll(address string, state sourceState, isLast bool, err error) {
 	if err != nil {
 		t.states.Delete(address)
-	} else if isLast {
+		t.failures.Store(address, pollFailure{time.Now(), errors.Is(err, syscall.ECONNREFUSED)})
+		return
+	}
+	t.failures.Delete(address)
+	if isLast {
 		t.states.Store(address, state)
 	}
 }
@@ -57,11 +78,11 @@ func (t *sourceTable) findBestSource(addresses []string) int {
 	return bestIndex
 }
 
-type sourceCounts struct{ copied, synchronized, completeLog, copyingPeers, withStoreQuorum int }
+type sourceCounts struct{ copied, synchronized, completeLog, copyingPeers, withStoreQuorum, failed, refused int }
 
 func (t *sourceTable) countSources() sourceCounts { return t.countSourcesSince(time.Time{}) }
 
-// countSourcesSince counts the nodes whose sets were read at or after minTime.
+// countSourcesSince counts the nodes whose sets were read, or whose polls failed, at or after minTime.
 func (t *sourceTable) countSourcesSince(minTime time.Time) (counts sourceCounts) {
 	for _, value := range t.states.Range {
 		state := value.(sourceState)
@@ -80,6 +101,14 @@ func (t *sourceTable) countSourcesSince(minTime time.Time) (counts sourceCounts)
 		}
 		if state.HasStoreQuorum {
 			counts.withStoreQuorum++
+		}
+	}
+	for _, value := range t.failures.Range {
+		if failure := value.(pollFailure); !failure.time.Before(minTime) {
+			counts.failed++
+			if failure.isRefused {
+				counts.refused++
+			}
 		}
 	}
 	return counts

@@ -65,11 +65,16 @@ func (l *Log[K, E]) Synchronized() <-chan struct{} { return l.synchronized }
 
 // HasCopiedStores is IsSynchronized for a store's readiness. It does not wait for a store of a release without this log.
 func (l *Log[K, E]) HasCopiedStores() bool {
-	return l.IsSynchronized() || !slices.ContainsFunc(l.options.StoreAddresses, func(address string) bool {
+	var hasOlderStore bool
+	for _, address := range l.options.StoreAddresses {
 		_, isCopied := l.stores.states.Load(address)
 		_, lacksLog := l.storesWithoutLog.Load(address)
-		return !isCopied && !lacksLog
-	})
+		if !isCopied && !lacksLog {
+			return l.IsSynchronized()
+		}
+		hasOlderStore = hasOlderStore || lacksLog
+	}
+	return hasOlderStore || l.IsSynchronized()
 }
 
 // hasStoreQuorum reports whether the stores that were read since minTime hold every entry confirmed before it.
@@ -88,7 +93,7 @@ func (l *Log[K, E]) followStore(ctx context.Context, address string) {
 		if err == nil && !response.Time.IsZero() {
 			l.clocks.recordSample(address, response.sourceState)
 		}
-		if err == nil && !response.IsLast && response.Next.BacklogSequence == 0 {
+		if err == nil && !response.IsLast && !l.canDeferBacklog(response) {
 			l.partialPageTime.advanceTo(time.Now())
 		}
 		if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Status == http.StatusNotFound {
@@ -119,7 +124,7 @@ func (l *Log[K, E]) followMembers(ctx context.Context) {
 		}
 		if remaining := overdueDelay - time.Since(l.quorumTime.load()); remaining > 0 {
 			current = outage{}
-			members.states.Clear()
+			members.removeSources()
 			waitForDuration(ctx, remaining)
 			continue
 		}
@@ -141,17 +146,23 @@ func (l *Log[K, E]) followMembers(ctx context.Context) {
 }
 
 // finishRound waits until repairInterval after roundTime, and renews the lease unless the node may yet reach a current
-// copy. Without a current member, the stores get that whole interval to answer.
+// copy. Silent stores get that whole interval to answer.
 func (l *Log[K, E]) finishRound(ctx context.Context, roundTime time.Time, members sourceCounts, current *outage) {
-	if members.withStoreQuorum > 0 {
+	countStoreAnswers := func() int {
+		stores := l.stores.countSourcesSince(roundTime.Add(-renewalInterval))
+		return stores.copied + stores.refused
+	}
+	if countStoreAnswers() < len(l.options.StoreAddresses) {
+		waitForDuration(ctx, repairInterval-time.Since(roundTime))
+	}
+	askedCount := members.copied + members.failed + len(l.options.StoreAddresses)
+	answerCount := members.copied + members.refused + countStoreAnswers()
+	hasMembers := len(l.options.ListMemberAddresses()) > 0
+	if current.recordRound(roundTime, askedCount, answerCount, hasMembers, l.options.IsIsolated()) &&
+		l.partialPageTime.load().Before(roundTime) {
 		l.renewalTime.advanceTo(roundTime)
 	}
 	waitForDuration(ctx, repairInterval-time.Since(roundTime))
-	answerCount := members.copied + l.stores.countSourcesSince(roundTime.Add(-renewalInterval)).copied
-	isSilent := answerCount == 0 && len(l.options.ListMemberAddresses()) > 0
-	if current.recordRound(roundTime, isSilent, l.options.IsIsolated()) && l.partialPageTime.load().Before(roundTime) {
-		l.renewalTime.advanceTo(roundTime)
-	}
 }
 
 // hasFallbackSource applies rules 2 and 3 of IsSynchronized.
@@ -173,7 +184,7 @@ func (l *Log[K, E]) copyMembers(
 		addresses[0], addresses[index] = addresses[index], addresses[0]
 		sourceCount = repairSourceCount
 	}
-	copied.states.Clear()
+	copied.removeSources()
 	positions := make(map[string]*transfer, len(addresses))
 	var copies errgroup.Group
 	copies.SetLimit(maxConcurrentCopies)
@@ -187,9 +198,11 @@ func (l *Log[K, E]) copyMembers(
 			continue
 		}
 		copies.Go(func() error {
+			startTime := time.Now()
 			state, err := l.copyEntries(ctx, address, position)
-			if err == nil {
-				copied.states.Store(address, state)
+			copied.recordPoll(address, state, true, err)
+			if state.HasStoreQuorum && l.IsSynchronized() {
+				l.renewalTime.advanceTo(startTime)
 			}
 			return err
 		})
@@ -202,15 +215,22 @@ func (l *Log[K, E]) copyMembers(
 
 // copyEntries adds a node's entries after position, and advances position.
 func (l *Log[K, E]) copyEntries(ctx context.Context, address string, position *transfer) (sourceState, error) {
-	for startTime := time.Now(); ; {
+	for pageIndex := 0; ; pageIndex++ {
 		response, err := l.copyPage(ctx, address, position, pollRequest{IsImmediate: true}, memberCallTimeout)
 		if err != nil {
+			if pageIndex > 0 {
+				l.partialPageTime.advanceTo(time.Now())
+			}
 			return sourceState{}, err
 		}
-		// A synchronized node has nearly all of a backlog, and must not lose its lease while it copies the rest.
-		canDeferBacklog := l.IsCurrent() || l.IsSynchronized() && time.Since(startTime) > fallbackDelay
-		if response.IsLast || response.Next.BacklogSequence > 0 && canDeferBacklog {
+		if response.IsLast || l.canDeferBacklog(response) {
 			return response.sourceState, nil
 		}
 	}
+}
+
+// canDeferBacklog reports whether a source may extend the lease before the rest of its backlog is copied. A node that
+// has kept its lease lacks only the latest entries. One that has lost it may lack any.
+func (l *Log[K, E]) canDeferBacklog(response page[E]) bool {
+	return response.Next.BacklogSequence > 0 && l.IsCurrent()
 }
