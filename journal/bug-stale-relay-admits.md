@@ -4,7 +4,7 @@
 - **Cause.** A relay counted as synchronized from its start on. A revocation returned after 1 s without a relay's answer, and the relay noticed a silent store after 5 to 8 s.
 - **Fix.** A relay admits only under a lease of 3 s, counted from when it last *asked* for entries, so no delayed answer extends it. The stores hold its polls for 1 s. After 1.5 s without a quorum it asks up to 16 other nodes.
   A revocation waits for each silent member until any lease from before the write has ended.
-  A relay that nobody answers, or that was isolated, waits up to 6 s more for a current copy, because its own TCP connections may still be stalled.
+  A relay that nobody answers, or that few answer after an isolation, waits up to 6 s more for a current copy, because its own TCP connections may still be stalled.
 - **Failed attempt.** With 4 random sources, the first round could miss the only node that answers, and the relay refused joins for a second.
 - **Cost.** A revocation or end takes 3 s instead of at most 1 s while gossip lists a dead or silent member. Each member polls each store once a second instead of once in 5 s. A relay that was paused for over 2 s answers with a retry-after until its next poll returns.
 - **Tests.** `TestMemberThatMissedAnEntryCatchesUpBeforeItAdmits` and `TestLossOfTheStoresInterruptsNoAdmission` in `internal/cluster/replicated`; `TestCutOffRelayRefusesJoinsUntilItHasCaughtUp` in `e2e`.

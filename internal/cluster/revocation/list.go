@@ -41,7 +41,7 @@ func Open(options replicated.Options) (list *List, err error) {
 }
 
 // Revoke returns once entry is durable on a majority of the region's stores, and every relay and gateway
-// of the region that answers within a second enforces it and has saved it. Repeating it is harmless.
+// of the region enforces it, or has been silent for the 3 s of its lease. Repeating it is harmless.
 func (l *List) Revoke(ctx context.Context, entry Entry) error {
 	if err := entry.Validate(); err != nil {
 		return err

@@ -1,0 +1,7 @@
+# Without a store quorum, a relay refused valid joins for up to 6 s
+
+- **Found by** a model that tested the fixes of the replicated logs: for 5.1 to 5.7 s after a partition with two stores down, and for 3.5 s after a region's only relay had lost all other nodes.
+- **Cause.** The lease always waited for stalled connections to be replaced, also when the nodes had answered or refused the connection.
+- **Fix.** A refused connection counts as an answer, and a relay renews its lease once most of the nodes that it has asked have answered.
+- **Cost.** None measured. A relay whose calls all time out still refuses for about 3.5 s: it cannot tell that from a short partition, behind which a revocation may have been confirmed.
+- **Tests.** `TestMemberWithoutAQuorumAdmitsSoonAfterAnIsolation` and `TestDeathOfAllOtherNodesInterruptsNoAdmission` in `internal/cluster/replicated`.
