@@ -112,3 +112,50 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [crash-herd](crash-herd.md): a herd that moves twice
 - [upgrade](upgrade.md): from 0.1.0 to today under load, and a rollback
 - [results](results.md): every scenario run at full scale
+
+## Bugs
+
+Each entry records one bug: who found it, its cause, the fix, its cost and its test. The README lists the [open ones](../README.md#known-issues).
+
+### Revocations, keys and stored data
+
+- Times of entries: [backdated-entries](bug-backdated-entries.md), [postdated-revocations](bug-postdated-revocations.md), [misdated-token](bug-misdated-token.md), [fast-issuer-escapes-revocation](bug-fast-issuer-escapes-revocation.md)
+- Disks: [damaged-log-line](bug-damaged-log-line.md), [unsynced-acknowledgement](bug-unsynced-acknowledgement.md), [store-ignores-write-error](bug-store-ignores-write-error.md), [ready-without-show-log](bug-ready-without-show-log.md), [erased-stores-lose-entries](bug-erased-stores-lose-entries.md), [stores-ready-before-refill](bug-stores-ready-before-refill.md), [duplicate-log-entries](bug-duplicate-log-entries.md), [stalled-disk-blocks-revocation](bug-stalled-disk-blocks-revocation.md)
+- Replication: [stale-relay-admits](bug-stale-relay-admits.md), [dead-peers-stop-spread](bug-dead-peers-stop-spread.md), [large-log-on-slow-link](bug-large-log-on-slow-link.md), [new-region-without-revocations](bug-new-region-without-revocations.md), [restart-copies-whole-log](bug-restart-copies-whole-log.md), [interrupted-first-copy](bug-interrupted-first-copy.md), [lease-before-backlog](bug-lease-before-backlog.md), [lease-refuses-valid-joins](bug-lease-refuses-valid-joins.md)
+- Tokens, passes and stream keys: [revocation-by-text](bug-revocation-by-text.md), [token-key-removal](bug-token-key-removal.md), [stream-key-versions](bug-stream-key-versions.md), [jwks-key-id](bug-jwks-key-id.md), [pass-after-jwks-rotation](bug-pass-after-jwks-rotation.md)
+- Key files and certificates: [mismatched-key-files](bug-mismatched-key-files.md), [region-added-during-rotation](bug-region-added-during-rotation.md), [retire-before-admissions](bug-retire-before-admissions.md), [expired-region-certificate](bug-expired-region-certificate.md), [truncated-chain](bug-truncated-chain.md), [ingest-certificate](bug-ingest-certificate.md)
+
+### Cues and a show's state
+
+- Posting a cue: [cue-reservation](bug-cue-reservation.md), [cue-contested-between-regions](bug-cue-contested-between-regions.md), [cue-confirmed-beside-another-content](bug-cue-confirmed-beside-another-content.md), [abandoned-cue-post](bug-abandoned-cue-post.md), [cue-id-reuse](bug-cue-id-reuse.md), [cue-size](bug-cue-size.md)
+- Delivering a cue: [cue-during-upgrade](bug-cue-during-upgrade.md), [cues-without-stores](bug-cues-without-stores.md), [cue-before-end](bug-cue-before-end.md), [end-canceled-during-cue-wait](bug-end-canceled-during-cue-wait.md), [cue-in-largest-frame](bug-cue-in-largest-frame.md), [cue-age](bug-cue-age.md), [expired-cue-after-video-pause](bug-expired-cue-after-video-pause.md), [cue-frame-during-drain](bug-cue-frame-during-drain.md)
+- False ends: [transit-feed-ends-show](bug-transit-feed-ends-show.md), [cut-off-machine-ends-shows](bug-cut-off-machine-ends-shows.md), [added-region-ends-shows](bug-added-region-ends-shows.md), [dead-peers-end-show](bug-dead-peers-end-show.md), [partition-ends-shows](bug-partition-ends-shows.md), [logged-generation-hides-host](bug-logged-generation-hides-host.md)
+- Other wrong states and events: [crashed-host-stays-live](bug-crashed-host-stays-live.md), [paused-node-revives-show](bug-paused-node-revives-show.md), [new-relays-forget-shows](bug-new-relays-forget-shows.md), [cut-off-audience](bug-cut-off-audience.md), [no-gateway-no-event](bug-no-gateway-no-event.md), [webhook-with-two-bodies](bug-webhook-with-two-bodies.md)
+
+### Hosts and ingest
+
+- The order of hosts: [replaced-host-returns](bug-replaced-host-returns.md), [replaced-token-forgotten](bug-replaced-token-forgotten.md), [delayed-host-announcement](bug-delayed-host-announcement.md), [waiting-host-stops-leader](bug-waiting-host-stops-leader.md), [encoders-replace-each-other](bug-encoders-replace-each-other.md), [full-ingest-evicts-host](bug-full-ingest-evicts-host.md)
+- Standbys: [standby-evicts-host](bug-standby-evicts-host.md), [standby-keeps-show](bug-standby-keeps-show.md), [silent-encoder-displaces-standby](bug-silent-encoder-displaces-standby.md), [standby-shares-origin](bug-standby-shares-origin.md), [outage-moves-host-to-standby](bug-outage-moves-host-to-standby.md)
+- A host's connection: [dead-http-connection](bug-dead-http-connection.md), [host-stays-at-unreachable-origin](bug-host-stays-at-unreachable-origin.md), [long-round-trip-reconnects](bug-long-round-trip-reconnects.md), [host-skips-after-pause](bug-host-skips-after-pause.md), [repair-before-keyframe](bug-repair-before-keyframe.md), [session-lifetime-ends-host](bug-session-lifetime-ends-host.md)
+- Ingest: [ingest-sync](bug-ingest-sync.md), [slow-video-stops-sound](bug-slow-video-stops-sound.md), [rtmp-formats](bug-rtmp-formats.md), [rtmp-message-disconnects](bug-rtmp-message-disconnects.md), [damaged-avc-extension](bug-damaged-avc-extension.md), [ingest-false-overload](bug-ingest-false-overload.md)
+
+### Viewers
+
+- Joins: [refusing-entry](bug-refusing-entry.md), [refusing-region](bug-refusing-region.md), [unresolved-home-region](bug-unresolved-home-region.md), [foreign-entry](bug-foreign-entry.md), [first-frame-beside-dead-region](bug-first-frame-beside-dead-region.md), [max-bitrate-at-join](bug-max-bitrate-at-join.md)
+- Recovery: [address-family-change](bug-address-family-change.md), [move-with-expired-token](bug-move-with-expired-token.md), [failing-refresh-blocks-resume](bug-failing-refresh-blocks-resume.md), [own-pause-taken-for-silence](bug-own-pause-taken-for-silence.md), [unneeded-resume-delays-recovery](bug-unneeded-resume-delays-recovery.md), [resume-without-media](bug-resume-without-media.md)
+- Slow links and TCP: [slow-uplink-never-settles](bug-slow-uplink-never-settles.md), [tcp-slow-link](bug-tcp-slow-link.md), [tcp-leave](bug-tcp-leave.md)
+- Pause and Prepare: [frames-after-pause](bug-frames-after-pause.md), [stall-without-end](bug-stall-without-end.md), [token-refresh-loops](bug-token-refresh-loops.md)
+- The session limit: [session-limit-restarts](bug-session-limit-restarts.md), [session-limit-lost-notice](bug-session-limit-lost-notice.md), [session-limit-only-device](bug-session-limit-only-device.md), [session-limit-delayed-reports](bug-session-limit-delayed-reports.md), [unconnected-session-evicts-viewer](bug-unconnected-session-evicts-viewer.md), [browser-session-age](bug-browser-session-age.md), [lower-epoch-survives](bug-lower-epoch-survives.md)
+- Browser connections: [token-function](bug-token-function.md), [state-handler-exception](bug-state-handler-exception.md), [player-misses-close-reason](bug-player-misses-close-reason.md), [recovering-while-playing](bug-recovering-while-playing.md), [drain-closes-whep-without-room](bug-drain-closes-whep-without-room.md), [drain-at-low-frame-rate](bug-drain-at-low-frame-rate.md), [publisher-renditions](bug-publisher-renditions.md)
+- What a browser shows: [black-picture-after-close](bug-black-picture-after-close.md), [no-sound-without-video](bug-no-sound-without-video.md), [show-state-after-token-expiry](bug-show-state-after-token-expiry.md), [slow-link-reported-as-absence](bug-slow-link-reported-as-absence.md), [full-screen-captions](bug-full-screen-captions.md), [player-page-claims](bug-player-page-claims.md)
+
+### Relays and operation
+
+- Membership and placement: [isolation-ends-early](bug-isolation-ends-early.md), [restart-at-new-address](bug-restart-at-new-address.md), [redirect-to-unreachable-relay](bug-redirect-to-unreachable-relay.md), [cut-off-filter-blocks-drain](bug-cut-off-filter-blocks-drain.md)
+- Trees and links: [longer-route-suspends-video](bug-longer-route-suspends-video.md), [eased-link-limits](bug-eased-link-limits.md), [stopped-rendition](bug-stopped-rendition.md), [parent-address-family](bug-parent-address-family.md), [standby-third-copy](bug-standby-third-copy.md), [transit-parent-drain](bug-transit-parent-drain.md)
+- Herds: [refusal-spends-ticket](bug-refusal-spends-ticket.md), [pause-taken-for-lost-quorum](bug-pause-taken-for-lost-quorum.md), [busy-relay-causes-tcp](bug-busy-relay-causes-tcp.md)
+- Overload: [unanswered-in-deep-overload](bug-unanswered-in-deep-overload.md), [renditions-alternate-near-quota](bug-renditions-alternate-near-quota.md), [whep-fails-brownout](bug-whep-fails-brownout.md), [gradually-full-uplink](bug-gradually-full-uplink.md)
+- Input and logs: [admin-input](bug-admin-input.md), [configuration-input](bug-configuration-input.md), [store-order](bug-store-order.md), [log-reader](bug-log-reader.md)
+- Metrics and records: [false-refusal-alert](bug-false-refusal-alert.md), [relay-link-metrics](bug-relay-link-metrics.md), [sdk-metrics-without-a-host](bug-sdk-metrics-without-a-host.md), [browser-reports-outside-the-show](bug-browser-reports-outside-the-show.md), [watch-time-after-move](bug-watch-time-after-move.md)
+- The status page: [status-page-unready-gateways](bug-status-page-unready-gateways.md), [status-page-after-outage](bug-status-page-after-outage.md), [drained-relay-listed-as-down](bug-drained-relay-listed-as-down.md)
+- Tests and documents: [tests-without-ffmpeg](bug-tests-without-ffmpeg.md), [multi-host-test-ports](bug-multi-host-test-ports.md), [simulation-checks](bug-simulation-checks.md), [contradictory-documents](bug-contradictory-documents.md)
