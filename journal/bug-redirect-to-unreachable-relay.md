@@ -1,6 +1,6 @@
 # Relays sent viewers to a relay with a wrong advertised address
 
-**Found by** the developer of the [gateways' probes](unreachable-relay.md).
+**Found by** the model that built the [gateways' probes](unreachable-relay.md).
 
 **Symptom.** Such a relay has no viewers, so other relays preferred it in redirects and alternates.
 

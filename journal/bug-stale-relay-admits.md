@@ -10,7 +10,7 @@
 - **Tests.** `TestMemberThatMissedAnEntryCatchesUpBeforeItAdmits` and `TestLossOfTheStoresInterruptsNoAdmission` in `internal/cluster/replicated`; `TestCutOffRelayRefusesJoinsUntilItHasCaughtUp` in `e2e`.
 
 ## Where joins and revocations conflict
-Take a relay that reaches no node with a store quorum. In one history the stores are down, and the brief requires it to admit. In another they are behind a partition, and have confirmed a revocation.
+Take a relay that reaches no node with a store quorum. In one history the stores are down, and [P2](../docs/guarantees.md) requires it to admit. In another they are behind a partition, and have confirmed a revocation.
 The relay gets the same messages in both, so it admits in both. The other way out is that a revocation waits for every relay, and then one dead relay would block all revocations.
 The same holds for a region that is cut off from the confirming one. `TestSideWithoutACurrentCopyRefusesARevokedToken` shows the case, as an expected failure.
 

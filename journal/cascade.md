@@ -1,6 +1,6 @@
 # Cascade: trees, origin records and re-parenting
 
-Figures are simulated in virtual time by `go test -v ./internal/cascade`, with round trips of 0.5 ms in a region and 150 ms between
+Figures are simulated in virtual time by `go test -v ./internal/cluster/cascade`, with round trips of 0.5 ms in a region and 150 ms between
 regions, unless they say otherwise. An option without a figure was rejected by reasoning and not built.
 
 ## Loop freedom

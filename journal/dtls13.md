@@ -6,7 +6,7 @@ verification, STUN, SRTP setup and the first sends come out of that too. pion/dt
 budget, and has goroutines and timers per connection, which do not fit a shard that owns its sessions.
 
 ## Options
-`go test ./internal/transport/dtls13 -run '^$' -bench . -benchtime 300x -count 3` times the server from the ClientHello to the ACK,
+`go test ./internal/crypto/dtls13 -run '^$' -bench . -benchtime 300x -count 3` times the server from the ClientHello to the ACK,
 with the SRTP export. Times are the range of 3 runs on a busy 8-core AMD EPYC virtual machine, so trust only the ratios.
 
 | | µs | Allocations | KB allocated |

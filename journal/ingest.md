@@ -4,7 +4,7 @@
 
 Encoders differ in parameter sets, padding, packet size, marker bits, clocks and feedback. The origin
 reassembles frames and emits only decodable ones, so each difference is handled once.
-`internal/rtpmedia/receiver_test.go` has a test for each. The choices below were reasoned, not compared
+`internal/webrtc/rtpmedia/receiver_test.go` has a test for each. The choices below were reasoned, not compared
 by measurement, unless they give a figure.
 
 ## Decisions

@@ -51,7 +51,7 @@ ID: at most two keys are accepted, and the current one is tried first. A sealed 
 | Open | 1.00 to 1.02 µs | 2 |
 | Verify an EdDSA token | 68 to 98 µs | 57 |
 
-Command: `go test ./internal/auth -run '^$' -bench . -benchmem -cpu 1 -count 3`. The token is 14% to 20% of
+Command: `go test ./internal/access/auth -run '^$' -bench . -benchmem -cpu 1 -count 3`. The token is 14% to 20% of
 the 500 µs that a join may cost. Every viewer has its own token, so a cache would help only retries, and none was built.
 
 ## Revocation key

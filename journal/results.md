@@ -4,7 +4,7 @@ In order, on 32-vCPU virtual machines with other tenants. `cores8` ran on 8 of t
 violation. "Invalid" means generator lag over 20 ms. generator-speed.md, forwarding.md, join-storm.md, crash-herd.md and
 baseline.md have the runs that compared variants.
 
-The latest runs are [after release 0.2.0](#after-release-020), with the [open failures](#open-failures). The [figures of earlier releases](#figures-of-earlier-releases) come last.
+The runs [after release 0.2.0](#after-release-020) end with those of [commit 97f287a](#commit-97f287a) and its failures. The [figures of earlier releases](#figures-of-earlier-releases) have a section of their own.
 
 ## During development
 

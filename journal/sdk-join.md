@@ -5,7 +5,7 @@ On the links of `scenarios/showtime.toml`, the slowest 5% have a 200 ms round tr
 keyframe take them over 600 ms, so the goal of 750 ms at p99 has no room for a timeout. Entry addresses may also be dead.
 
 ## Options
-`go test ./internal/viewer -run '^$' -bench FirstFrame -benchtime 2000x` runs the real engine, DTLS, SRTP, egress and playout code
+`go test ./internal/native/viewer -run '^$' -bench FirstFrame -benchtime 2000x` runs the real engine, DTLS, SRTP, egress and playout code
 against a model relay in virtual time, with no CPU time or queueing at the relay. Each row changed only the constants it names.
 
 | Variant | p50 ms | p99 ms | Handshakes per join | p99 ms with 1 of 4 entries dead |

@@ -10,7 +10,7 @@ reach.
 2. **Probe.** Send the restart and ticketless probes to other relays in the same round. Resume only where a probe was answered
    while the restart was not. The probe's round trip is the one that option 1 spends waiting.
 
-`go test ./internal/viewer -run '^$' -bench Recovery -benchtime 400x` and `-bench Needless -benchtime 100x` run the real engine,
+`go test ./internal/native/viewer -run '^$' -bench Recovery -benchtime 400x` and `-bench Needless -benchtime 100x` run the real engine,
 egress and playout code against a model relay in virtual time, on the links of `scenarios/showtime.toml`. Recovery here is the
 end of the last freeze within 3 s, which approximates the load runner's `recovery_ms`. The last column is on links with 4 stalls a
 minute of 50 to 1,000 ms. The timer variant was a temporary two-line edit of `sendRound` and `decideMove`.

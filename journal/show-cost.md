@@ -6,7 +6,7 @@ pulls it. The origin's profile had 13% in `mallocgc`, of which 10% was `growslic
 another shard. The pulling relay had 32% in scheduler wake-ups, with one goroutine and socket per upstream.
 
 ## Allocations per video frame
-`go test ./internal/udpio ./internal/rtpmedia -run '^$' -bench 'DeliverFrame|IngestFrame'`, three alternating runs on three cores of a busy
+`go test ./internal/transport/udpio ./internal/webrtc/rtpmedia -run '^$' -bench 'DeliverFrame|IngestFrame'`, three alternating runs on three cores of a busy
 AMD EPYC virtual machine:
 
 | Step | Allocations | Bytes | µs |

@@ -5,7 +5,7 @@ A relay encrypts one shared payload once per viewer, and no two packets may shar
 RTP packet whose sequence number the caller chose. That costs a copy per viewer, and leaves index uniqueness to every caller.
 
 ## Options
-`go test -run '^$' -bench . -benchtime 200ms -count 3 ./internal/transport/srtp`, on an 8-core AMD EPYC VM that ran other
+`go test -run '^$' -bench . -benchtime 200ms -count 3 ./internal/crypto/srtp`, on an 8-core AMD EPYC VM that ran other
 work. Ranges are over the three runs.
 
 | | pion/srtp v3.1.3 | ours |

@@ -17,7 +17,7 @@ key schedules, and what remains of encryption is a tenth of a relay's time.
 That version made two passes, counter mode and then GHASH. One routine now hashes each 256 bytes from registers while it encrypts the
 next, reduces the lengths together with the last blocks, and writes the tag. It needs one more power of H, 16 bytes per key.
 
-`go test ./internal/transport/aesgcm -run '^$' -bench Seal -benchtime 150000x`, 101 alternating runs on a busy machine. Each cell is the
+`go test ./internal/crypto/aesgcm -run '^$' -bench Seal -benchtime 150000x`, 101 alternating runs on a busy machine. Each cell is the
 median ns per packet, with the 10th and 90th percentiles.
 
 | | One key | 6,000 keys | Kept |

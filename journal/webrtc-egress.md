@@ -9,7 +9,7 @@ old, bring it to live, and fit its link.
 Simulated figures are in virtual time, from the end of the handshake, with the link classes of
 `scenarios/showtime.toml` (no stalls or bursts), a 2 Mbit/s show and our own receiver:
 
-    go test ./internal/rtpmedia -run LinkMix -v -viewers 40
+    go test ./internal/webrtc/rtpmedia -run LinkMix -v -viewers 40
 
 Chromium 156 figures come from `e2e/media_chromium_test.go` and variants of it, on 8 cores at a load
 average of 40 to 80. They show behaviour, not speed.
@@ -121,5 +121,5 @@ the first keyframe still follows the original at once. That case was not run wit
 
 `rtcp.Unmarshal` makes 46 allocations (1,360 bytes) for a transport-cc message about 28 packets. The parser
 in `rtcp.go` makes none, and took 0.5 µs against 8 µs on the busy machine
-(`go test ./internal/rtpmedia -run '^$' -bench . -benchmem`). A test compares it with pion's encoder.
+(`go test ./internal/webrtc/rtpmedia -run '^$' -bench . -benchmem`). A test compares it with pion's encoder.
 Sender reports, once a second, still use pion.

@@ -4,7 +4,7 @@
 
 ## DTLS role and loss
 
-`go test ./internal/transport/rtcpeer -run RandomLoss -v`: virtual time, 80 ms round trip, 5% independent loss each way, 200 seeds,
+`go test ./internal/webrtc/peer -run RandomLoss -v`: virtual time, 80 ms round trip, 5% independent loss each way, 200 seeds,
 our own agent with the same settings on both sides. Time from the first ICE check to the first decrypted packet. The two middle
 rows needed an edit of `flightCopyCount` or `flightInterval`.
 
@@ -40,7 +40,7 @@ round trip. A handshake whose flights all went to one address is accepted as pro
 
 ## Releasing DTLS state
 
-`go test ./internal/transport/rtcpeer -run '^$' -bench Connect -cpu 1 -benchtime 500x -count 3`, on a busy machine:
+`go test ./internal/webrtc/peer -run '^$' -bench Connect -cpu 1 -benchtime 500x -count 3`, on a busy machine:
 
 | | Three runs |
 |---|---|
