@@ -167,6 +167,7 @@ func (e *Engine) handleControl(now time.Time, path udpio.Path, datagram []byte) 
 	if !isHint && !response.VerifyIntegrity(t.key) {
 		return false
 	}
+	previousActivityTime := e.network.activityTime
 	e.network.recordActivity(now)
 	e.directory.recordAnswer(t.subject.Path.Remote)
 	if t.hasTimestamp() {
@@ -178,7 +179,11 @@ func (e *Engine) handleControl(now time.Time, path udpio.Path, datagram []byte) 
 		e.network.uplink.recordAnswer(now, now.Add(-elapsed))
 	}
 	if t.measuresRTT() && t.region == e.directory.region && e.network.carriesPath(path) {
-		e.network.recordRTT(e.transactions.measureRTT(now, response.Transaction))
+		sample := e.transactions.measureRTT(now, response.Transaction)
+		e.network.recordRTT(sample)
+		if e.join == nil && e.recovery == nil && now.Sub(previousActivityTime) > sample+minIdleTime {
+			e.network.idleRTT = sample
+		}
 	}
 	switch t.request.Kind {
 	case control.KindJoin:

@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -128,5 +129,38 @@ func TestBusyRelaysAnswerOverTCPCausesNoChangeOfTransport(t *testing.T) {
 	s.requirePlaying(1, 1)
 	if resume := s.requireResumeAttempts(1)[0]; resume.Path.TCP {
 		s.failf("the viewer resumed over TCP, expected UDP")
+	}
+}
+
+func TestViewerChangesToTCPAlthoughTheRelaysUDPIsLate(t *testing.T) {
+	for hasNewNetwork, limit := range map[bool]time.Duration{true: 2 * time.Second, false: 7 * time.Second} {
+		s := startPlaying(t)
+		s.engine.SetRegions(s.config.Regions[:1])
+		for _, relay := range s.relays {
+			relay.isUDPLate = true
+		}
+		if s.dropDatagram = dropUDP; hasNewNetwork {
+			s.switchNetwork(0)
+		}
+		s.runFor(limit)
+		s.requirePlaying(1, 0)
+	}
+}
+
+// Dead addresses in the rotation, or a long path, space the answers to probes as a link that returns does.
+func TestResumeAtARelayThatHasJustDiedIsReplaced(t *testing.T) {
+	for _, rtt := range []time.Duration{cleanRTT, 600 * time.Millisecond} {
+		s := startPlayingAtRTT(t, rtt)
+		for port := range uint16(4) {
+			s.config.Regions[0] = append(s.config.Regions[0], netip.AddrPortFrom(s.relays[0].address.Addr(), port+1))
+		}
+		s.engine.SetRegions(s.config.Regions[:1])
+		s.relays[0].isUnreachable, s.relays[1].isUnreachable = true, true
+		for s.engine.transactions.find(isAwaitedResume) == nil {
+			s.runUntilResumeAttempt()
+		}
+		s.findRelay(s.engine.transactions.find(isAwaitedResume).subject.Path.Remote).isUnreachable = true
+		s.runFor(2*time.Second + 3*rtt)
+		s.requirePlaying(1, 1)
 	}
 }

@@ -14,8 +14,10 @@ const (
 	// After longOutage without an answer, requests repeat every longOutageInterval to save battery.
 	longOutage         = 5 * time.Minute
 	longOutageInterval = 2 * time.Second
-	// An RTT from queuedRTT is mostly a queue, which more frequent requests would only lengthen.
+	// An RTT that exceeds the idle link's by queuedRTT is a queue, which more frequent requests would only lengthen.
 	queuedRTT = 400 * time.Millisecond
+	// A request that follows the previous answer by minIdleTime during playback waits behind no other request.
+	minIdleTime = 2 * time.Second
 	// udpProbeInterval is how often a viewer on TCP tests UDP, after a first test at firstUDPProbeDelay.
 	udpProbeInterval   = 10 * time.Second
 	firstUDPProbeDelay = time.Second
@@ -31,6 +33,8 @@ type network struct {
 	// measuredRTT is 0 before the first sample. isRTTCurrent is false until it has one from the present link.
 	measuredRTT  time.Duration
 	isRTTCurrent bool
+	// idleRTT is the latest sample that the present link gave while it was idle, or 0.
+	idleRTT time.Duration
 	// activityTime is the latest answer from any relay, or the start of the latest join or recovery.
 	activityTime time.Time
 	uplink       uplinkQueue
@@ -47,7 +51,7 @@ func (n *network) setTransport(now time.Time, useTCP bool) {
 // startPath begins the use of a new link or transport, whose RTT is not yet known.
 func (n *network) startPath(now time.Time, useTCP bool) {
 	n.setTransport(now, useTCP)
-	n.isRTTCurrent = false
+	n.isRTTCurrent, n.idleRTT = false, 0
 	n.activityTime = now
 }
 
@@ -95,7 +99,7 @@ func (n *network) stretchInterval(now time.Time, interval time.Duration) time.Du
 	switch {
 	case now.Sub(n.activityTime) > longOutage:
 		return max(interval, longOutageInterval)
-	case n.isRTTCurrent && n.measuredRTT >= queuedRTT:
+	case n.isRTTCurrent && n.measuredRTT-n.idleRTT >= queuedRTT:
 		return max(interval, min(n.measuredRTT, longOutageInterval))
 	default:
 		return interval

@@ -178,7 +178,8 @@ func (s *simulation) recordEvent(event Event) {
 	}
 	if event.Kind == EventAttemptStarted && event.Request == control.KindResume &&
 		slices.ContainsFunc(s.listEvents(EventAttemptStarted, control.KindResume), func(earlier Event) bool {
-			isReusable := earlier.Epoch == event.Epoch && s.isRefused(earlier.Attempt)
+			isReusable := earlier.Epoch == event.Epoch && event.Epoch == s.engine.session.tickets.LastEpoch &&
+				s.isRefused(earlier.Attempt)
 			return earlier.Session == event.Session && earlier.Epoch >= event.Epoch && !isReusable
 		}) {
 		s.failf("epoch %d is not above the earlier attempts", event.Epoch)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 func TestSlowLossyUplinkPlays(t *testing.T) {
@@ -49,5 +50,16 @@ func TestRequestsDoNotKeepASlowUplinkFull(t *testing.T) {
 		s.runFor(15 * time.Second)
 		s.requirePlaying(1, 0)
 		s.requireSeamless()
+	}
+}
+
+func TestLongPathWithoutAQueueIsUsedAsSoonAsItReturns(t *testing.T) {
+	const rtt = 600 * time.Millisecond
+	for index := range 4 {
+		s := startPlayingAtRTT(t, rtt)
+		s.runOffline(2*time.Second + time.Duration(index)*rtt/4)
+		deadline := s.Now().Add(returnDelay + rtt)
+		s.runFor(3 * time.Second)
+		s.requireFirstPacketBy(control.KindRestart, deadline)
 	}
 }

@@ -47,6 +47,8 @@ type transaction struct {
 	isAnswered bool
 	// isSpeculative marks a resume that is transmitted only once.
 	isSpeculative bool
+	// extendedDeadline is zero unless the link has returned while a resume was pending.
+	extendedDeadline time.Time
 }
 
 func (t *transaction) hasTimestamp() bool { return t.handshake == nil }

@@ -30,6 +30,7 @@ type mediaOutput struct {
 func (c *connection) startSender(now time.Time, rtt time.Duration, continuation []byte) {
 	stream := c.session.Feed().Stream
 	c.media.rewindTime, c.media.excess.updateTime = now, now
+	c.media.excess.sentTime = sender.EstimateBacklog(stream, continuation) // The first backlog repeats nothing.
 	c.session.Activity.MaxEarlierTime = c.session.limitEarlierPlayback(continuation)
 	c.media.nextReportTime = now.Add(deliveryReportInterval)
 	c.media.srtp.sender.Output = c.handler.shard.Conn()

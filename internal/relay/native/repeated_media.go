@@ -6,7 +6,7 @@ import "time"
 const (
 	// allowedMediaSpeed is the media time per second that adds no excess.
 	allowedMediaSpeed = 1.15
-	// maxMediaExcess covers a join's backlog and a few network changes in a row.
+	// maxMediaExcess covers a few network changes in a row.
 	maxMediaExcess = 8 * time.Second
 )
 

@@ -110,3 +110,29 @@ func TestPostponedSubjectGetsARetryAfterAndNoMedia(t *testing.T) {
 		}
 	}
 }
+
+func TestBacklogOfALongGOPDoesNotBlockARestart(t *testing.T) {
+	h := newHarness(t, 10)
+	h.server.options.MaxSessionsPerSubject = 1
+	for index := range 120 {
+		h.publication.AppendFrame(&media.Frame{
+			Track: media.FirstVideoTrack, Keyframe: index == 0, Data: make([]byte, 100),
+			CaptureTime: h.Now().UnixMicro(), ArrivalTime: h.Now(),
+		})
+		h.advanceTime(100 * time.Millisecond)
+	}
+	v := h.newViewerOf("user")
+	v.acceptFlight(v.send(v.buildJoin()))
+	v.acceptGrant(v.send(v.buildHello()))
+	h.advanceTime(time.Second)
+	if sentTime := h.connections[v.connection].media.sender.GetSentMediaTime(); sentTime < maxMediaExcess+2*time.Second {
+		t.Fatalf("sent %v of the GOP, expected over %v", sentTime, maxMediaExcess+2*time.Second)
+	}
+	restart := control.Request{
+		Kind: control.KindRestart, Transaction: control.NewTransactionID(v.connection), Connection: v.connection, Counter: 1,
+	}
+	key := control.DeriveConnectionKey(v.secret, control.HashToken(v.token), 1)
+	if status := h.sendDatagram(h.newPath(), restart.Encode(key, requestSize)).Status; status != control.StatusOK {
+		t.Errorf("status = %v, expected ok", status)
+	}
+}
