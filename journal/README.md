@@ -142,7 +142,7 @@ Each entry records one bug: who found it, its cause, the fix, its cost and its t
 ### Viewers
 
 - Joins: [refusing-entry](bug-refusing-entry.md), [refusing-region](bug-refusing-region.md), [unresolved-home-region](bug-unresolved-home-region.md), [foreign-entry](bug-foreign-entry.md), [first-frame-beside-dead-region](bug-first-frame-beside-dead-region.md), [max-bitrate-at-join](bug-max-bitrate-at-join.md)
-- Recovery: [address-family-change](bug-address-family-change.md), [move-with-expired-token](bug-move-with-expired-token.md), [failing-refresh-blocks-resume](bug-failing-refresh-blocks-resume.md), [own-pause-taken-for-silence](bug-own-pause-taken-for-silence.md), [unneeded-resume-delays-recovery](bug-unneeded-resume-delays-recovery.md), [resume-without-media](bug-resume-without-media.md)
+- Recovery: [address-family-change](bug-address-family-change.md), [move-with-expired-token](bug-move-with-expired-token.md), [failing-refresh-blocks-resume](bug-failing-refresh-blocks-resume.md), [own-pause-taken-for-silence](bug-own-pause-taken-for-silence.md), [unneeded-resume-delays-recovery](bug-unneeded-resume-delays-recovery.md), [resume-without-media](bug-resume-without-media.md), [long-gop-blocks-restart](bug-long-gop-blocks-restart.md)
 - Slow links and TCP: [slow-uplink-never-settles](bug-slow-uplink-never-settles.md), [tcp-slow-link](bug-tcp-slow-link.md), [tcp-leave](bug-tcp-leave.md)
 - Pause and Prepare: [frames-after-pause](bug-frames-after-pause.md), [stall-without-end](bug-stall-without-end.md), [token-refresh-loops](bug-token-refresh-loops.md)
 - The session limit: [session-limit-restarts](bug-session-limit-restarts.md), [session-limit-lost-notice](bug-session-limit-lost-notice.md), [session-limit-only-device](bug-session-limit-only-device.md), [session-limit-delayed-reports](bug-session-limit-delayed-reports.md), [unconnected-session-evicts-viewer](bug-unconnected-session-evicts-viewer.md), [browser-session-age](bug-browser-session-age.md), [lower-epoch-survives](bug-lower-epoch-survives.md)
@@ -153,7 +153,7 @@ Each entry records one bug: who found it, its cause, the fix, its cost and its t
 
 - Membership and placement: [isolation-ends-early](bug-isolation-ends-early.md), [restart-at-new-address](bug-restart-at-new-address.md), [redirect-to-unreachable-relay](bug-redirect-to-unreachable-relay.md), [cut-off-filter-blocks-drain](bug-cut-off-filter-blocks-drain.md)
 - Trees and links: [longer-route-suspends-video](bug-longer-route-suspends-video.md), [eased-link-limits](bug-eased-link-limits.md), [stopped-rendition](bug-stopped-rendition.md), [parent-address-family](bug-parent-address-family.md), [standby-third-copy](bug-standby-third-copy.md), [transit-parent-drain](bug-transit-parent-drain.md)
-- Herds: [refusal-spends-ticket](bug-refusal-spends-ticket.md), [pause-taken-for-lost-quorum](bug-pause-taken-for-lost-quorum.md), [busy-relay-causes-tcp](bug-busy-relay-causes-tcp.md)
+- Herds: [crash-herd](bug-crash-herd.md), [refusal-spends-ticket](bug-refusal-spends-ticket.md), [pause-taken-for-lost-quorum](bug-pause-taken-for-lost-quorum.md), [busy-relay-causes-tcp](bug-busy-relay-causes-tcp.md)
 - Overload: [unanswered-in-deep-overload](bug-unanswered-in-deep-overload.md), [renditions-alternate-near-quota](bug-renditions-alternate-near-quota.md), [whep-fails-brownout](bug-whep-fails-brownout.md), [gradually-full-uplink](bug-gradually-full-uplink.md)
 - Input and logs: [admin-input](bug-admin-input.md), [configuration-input](bug-configuration-input.md), [store-order](bug-store-order.md), [log-reader](bug-log-reader.md)
 - Metrics and records: [false-refusal-alert](bug-false-refusal-alert.md), [relay-link-metrics](bug-relay-link-metrics.md), [sdk-metrics-without-a-host](bug-sdk-metrics-without-a-host.md), [browser-reports-outside-the-show](bug-browser-reports-outside-the-show.md), [watch-time-after-move](bug-watch-time-after-move.md)
