@@ -11,4 +11,4 @@ A token ID, a subject, a show and a session do not tell the expiry, and keep the
 
 **Cost.** None. **Test.** `TestRevocationByTextNamesTheTokenUntilItsExpiry`.
 
-`TestRevocationLastsAsLongAsATokenOf60Days` shows, as an expected failure, that other revocations still end after 30 days.
+The others [are extended](bug-revocation-ends-before-token.md) when a node refuses a longer-lived token.

@@ -75,7 +75,7 @@ func TestPassHoldsTheTokenAndTheViewerAddress(t *testing.T) {
 			t.Fatalf("the pass does not open with the document's secret: %v", err)
 		}
 		expectedIdentity, _ := auth.ParseIdentity(token)
-		expectedIdentity.TokenHash = [32]byte{}
+		expectedIdentity.TokenHash, expectedIdentity.ExpiresAt = [32]byte{}, 0
 		if content.Identity != expectedIdentity || content.Address != netip.MustParseAddr(test.expectedAddress) {
 			t.Errorf("%+v: pass = %+v", test, content)
 		}

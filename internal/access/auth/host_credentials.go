@@ -22,8 +22,9 @@ const (
 var boundMarker = [6]byte{'b', 'o', 'u', 'n', 'd', 2}
 
 type compactPayload struct {
-	Identity Identity
-	Expiry   int64 // Unix seconds.
+	TokenHash                [32]byte
+	SubjectHash, TokenIDHash [16]byte
+	IssuedAt, Expiry         int64 // Unix seconds.
 }
 
 // boundPayload is version 2 of compactPayload, and names its JWT's signing key. Its first 32 bytes take the place of
@@ -60,7 +61,10 @@ func IsCompactToken(token string) bool { return strings.HasPrefix(token, compact
 // if token has no SigningKey, as when it is a compact token of that version.
 func (k *Keyring) SignCompactToken(token VerifiedToken, show string) string {
 	if token.SigningKey == (KeyFingerprint{}) {
-		return k.signCredential(compactTokenPrefix, compactPayload{token.Identity, token.Expiry.Unix()}, show)
+		identity := token.Identity
+		return k.signCredential(compactTokenPrefix, compactPayload{
+			identity.TokenHash, identity.SubjectHash, identity.TokenIDHash, identity.IssuedAt, token.Expiry.Unix(),
+		}, show)
 	}
 	payload := boundPayload{
 		Marker: boundMarker, SigningKey: token.SigningKey, ShowHash: hashShow(show),
@@ -91,14 +95,14 @@ func parseCompactToken(token string) (content VerifiedToken, showHash shortShowH
 	if !ok || len(tag) != credentialTagSize || bound.Marker == boundMarker && bound.Checksum != bound.computeChecksum() {
 		return content, showHash, fmt.Errorf("%w: the stream key is incomplete or mistyped", ErrTokenInvalid)
 	}
+	content.Identity = Identity{SubjectHash: bound.SubjectHash, TokenIDHash: bound.TokenIDHash, IssuedAt: bound.IssuedAt}
+	content.Expiry = time.Unix(bound.Expiry, 0)
 	if bound.Marker != boundMarker {
-		identity := Identity{[32]byte(data), bound.SubjectHash, bound.TokenIDHash, bound.IssuedAt}
-		return VerifiedToken{Identity: identity, Expiry: time.Unix(bound.Expiry, 0)}, showHash, nil
+		content.Identity.TokenHash = [32]byte(data)
+		return content, showHash, nil
 	}
-	return VerifiedToken{
-		Identity: Identity{sha256.Sum256([]byte(token)), bound.SubjectHash, bound.TokenIDHash, bound.IssuedAt},
-		Expiry:   time.Unix(bound.Expiry, 0), SigningKey: bound.SigningKey,
-	}, bound.ShowHash, nil
+	content.Identity.TokenHash, content.SigningKey = sha256.Sum256([]byte(token)), bound.SigningKey
+	return content, bound.ShowHash, nil
 }
 
 // ParseAdmittedToken reads a token that a valid admission authenticates, so it needs none of the keys that signed it.

@@ -35,6 +35,8 @@ type Identity struct {
 	TokenIDHash [16]byte
 	// IssuedAt is the iat claim in Unix seconds, or 0 if the claim is absent.
 	IssuedAt int64
+	// ExpiresAt is the exp claim in Unix seconds. It is 0 for a ticket, a pass or a compact token, which omit it.
+	ExpiresAt int64
 }
 
 // HashClaim returns the truncated SHA-256 of a claim value, or zero for an empty value.
@@ -96,6 +98,9 @@ func computeIdentity(token string, claims *jwtClaims) Identity {
 	}
 	if claims.IssuedAt != nil {
 		identity.IssuedAt = claims.IssuedAt.Unix()
+	}
+	if claims.ExpiresAt != nil {
+		identity.ExpiresAt = claims.ExpiresAt.Unix()
 	}
 	return identity
 }

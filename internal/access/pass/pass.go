@@ -50,7 +50,7 @@ var (
 // Pass is the content of a sealed pass.
 type Pass struct {
 	Show string
-	// Identity holds what revocation needs. Its TokenHash is not sealed.
+	// Identity holds what revocation needs. Its TokenHash and ExpiresAt are not sealed.
 	Identity auth.Identity
 	// IssueTime and Expiry are wall times, truncated to whole seconds.
 	IssueTime, Expiry time.Time
@@ -149,11 +149,12 @@ func openWithSigningKey(
 }
 
 // MatchToken returns the identity of token if the pass is unexpired and was issued for a token with that identity. It
-// checks no signature: the issuer has, and the pass itself states the show, the role and all that a session keeps.
+// checks no signature: the issuer has, and the pass itself states the show, the role and all that grants access.
+// A forged exp claim changes only whether a revocation that covers the token is extended.
 func (p *Pass) MatchToken(token string, wallTime time.Time) (auth.Identity, bool) {
 	identity, err := auth.ParseIdentity(token)
 	expected := p.Identity
-	expected.TokenHash = identity.TokenHash
+	expected.TokenHash, expected.ExpiresAt = identity.TokenHash, identity.ExpiresAt
 	return identity, err == nil && identity == expected && wallTime.Before(p.Expiry)
 }
 

@@ -21,7 +21,7 @@ func TestEntryThatAnOlderReleaseHasRaisedToMilliseconds(t *testing.T) {
 	testtool.ExpectFailure(t, "an entry that an older release has raised blocks later tokens", violation)
 }
 
-// Only a token's text states its expiry, so all other revocations get DefaultLifetime.
+// No node sees this token while the entry exists, so none learns its expiry.
 func TestRevocationLastsAsLongAsATokenOf60Days(t *testing.T) {
 	list, token := openList(t, replicated.Options{}), issueToken(-DefaultLifetime*3/2)
 	entry := NewEntry(KindSubject, nameHash, time.Unix(token.IssuedAt, 0), DefaultLifetime)

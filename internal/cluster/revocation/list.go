@@ -56,11 +56,23 @@ func (l *List) Revoke(ctx context.Context, entry Entry) error {
 // IsRevoked reports whether the token or its subject is revoked. It does no I/O on a member. identity must
 // come from an authentic token, because the list learns the issuer's clock from it.
 func (l *List) IsRevoked(identity auth.Identity) bool {
-	_, isTokenRevoked := l.FindEntry(entryKey{KindToken, identity.TokenIDHash})
-	return isTokenRevoked || l.coversToken(entryKey{KindSubject, identity.SubjectHash}, identity.IssuedAt)
+	return l.coversIdentity(entryKey{KindToken, identity.TokenIDHash}, identity) ||
+		l.coversIdentity(entryKey{KindSubject, identity.SubjectHash}, identity)
 }
 
 // IsShowEnded reports whether show was ended after the token was issued. It is otherwise like IsRevoked.
 func (l *List) IsShowEnded(show string, identity auth.Identity) bool {
-	return l.coversToken(entryKey{KindShow, auth.HashClaim(show)}, identity.IssuedAt)
+	return l.coversIdentity(entryKey{KindShow, auth.HashClaim(show)}, identity)
+}
+
+func (l *List) coversIdentity(key entryKey, identity auth.Identity) (isCovered bool) {
+	if key.kind == KindToken {
+		_, isCovered = l.FindEntry(key)
+	} else {
+		isCovered = l.coversToken(key, identity.IssuedAt)
+	}
+	if isCovered {
+		l.extendEntry(key, identity)
+	}
+	return isCovered
 }

@@ -86,7 +86,7 @@ paths:
       operationId: endShow
       summary: End a show in all regions.
       description: >-
-        Revokes, for 30 days, every publisher and viewer token of the show that was issued up to the
+        Revokes, for at least 30 days, every publisher and viewer token of the show that was issued up to the
         current second or has no iat claim. Later tokens can use the name again.
       parameters:
         - $ref: "#/components/parameters/Show"
@@ -140,7 +140,7 @@ paths:
   /v1/sessions/{id}:
     delete:
       operationId: revokeSession
-      summary: Revoke the token of a session for 30 days, which ends every session of that token.
+      summary: Revoke the token of a session for at least 30 days, which ends every session of that token.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
       responses:
