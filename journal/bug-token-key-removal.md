@@ -14,8 +14,13 @@ the documented replacement removes a key only after its tokens have expired, so 
 **What cannot be known.** A host that was admitted with a leaked key looks like any other once its token has expired. Ending the show stops it. Open sessions also continue.
 
 **Cost.** Nodes of a440b97 refuse both new versions: a viewer then joins without its pass, and a stream key gets 401. Those of version 1 stay valid until they expire. A relay tries each
-token key on a pass. A stream key and its JWT now count as two tokens when hosts replace each other.
+token key on a pass.
 
 **Tests.** `TestPassesEndWithTheirTokensSigningKey`, `TestRemovedSigningKeyStopsOnlyHostsWhoseTokensHaveNotExpired` and `TestAdmittedStreamKeyOutlastsTheKeyOfItsTag`.
 
-Stream keys [got another format](bug-stream-key-versions.md), which a440b97 accepts. `TestRemovalOfASigningKeyEndsItsOpenSessions` shows the open sessions as an expected failure.
+Stream keys [got another format](bug-stream-key-versions.md), which a440b97 accepts.
+
+**Why no removal can end a forger's session.** A session outlasts its token, and the documented replacement removes a key while sessions with its expired tokens play. Those must continue.
+A forger signs a token that expires a second after the join, so the relay sees the same session and the same removal. Ending only the sessions with unexpired tokens would therefore stop the honest
+viewers and hosts of every show, also after one incomplete JWKS response, and no forger who knows the rule. Only the operator knows of a leak, and says so by ending the shows.
+`TestRemovalOfASigningKeyEndsItsOpenSessions` shows the open sessions as an expected failure.

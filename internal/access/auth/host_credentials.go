@@ -18,8 +18,8 @@ const (
 	credentialTagSize  = 16
 )
 
-// boundMarker starts a boundPayload. The hash that starts a compactPayload equals it once in 2^48 tokens.
-var boundMarker = [6]byte{'b', 'o', 'u', 'n', 'd', 2}
+// boundMarker identifies a boundPayload. The hash in a compactPayload has it at that offset once in 2^32 tokens.
+var boundMarker = [4]byte{'l', 'r', 'k', 2}
 
 type compactPayload struct {
 	TokenHash                [32]byte
@@ -27,31 +27,33 @@ type compactPayload struct {
 	IssuedAt, Expiry         int64 // Unix seconds.
 }
 
-// boundPayload is version 2 of compactPayload, and names its JWT's signing key. Its first 32 bytes take the place of
-// TokenHash, so a node that knows only version 1 accepts it. Its own TokenHash is that of its text, and it includes its
-// show, so that both stay known after the key of its tag has been retired.
+// boundPayload is version 2 of compactPayload, and names its JWT's signing key. Its first 32 bytes are its TokenHash,
+// so a node that knows only version 1 accepts it. It includes its show, which thus stays known after the key of its tag
+// has been retired.
 type boundPayload struct {
-	Marker     [6]byte
+	// HashPrefix starts the JWT's TokenHash. It names the token at an origin, and keeps others from guessing the hash.
+	HashPrefix [8]byte
+	Marker     [4]byte
 	SigningKey KeyFingerprint
 	ShowHash   shortShowHash
-	// Checksum detects a typing error without the show or any key. It also gives each token its own first 32 bytes.
-	Checksum                 [6]byte
+	// Checksum detects a typing error without the show or any key.
+	Checksum                 [3]byte
 	SubjectHash, TokenIDHash [16]byte
 	IssuedAt, Expiry         int64 // Unix seconds.
 }
 
-type shortShowHash [12]byte
+type shortShowHash [9]byte
 
 func hashShow(show string) shortShowHash {
 	hash := HashClaim(show)
 	return shortShowHash(hash[:])
 }
 
-func (p boundPayload) computeChecksum() [6]byte {
-	p.Checksum = [6]byte{}
+func (p boundPayload) computeChecksum() [3]byte {
+	p.Checksum = [3]byte{}
 	data, _ := binary.Append(nil, binary.BigEndian, p) // Only a payload of variable size is an error.
 	digest := sha256.Sum256(data)
-	return [6]byte(digest[:])
+	return [3]byte(digest[:])
 }
 
 // IsCompactToken distinguishes a result of SignCompactToken from a JWT.
@@ -67,7 +69,8 @@ func (k *Keyring) SignCompactToken(token VerifiedToken, show string) string {
 		}, show)
 	}
 	payload := boundPayload{
-		Marker: boundMarker, SigningKey: token.SigningKey, ShowHash: hashShow(show),
+		HashPrefix: [8]byte(token.Identity.TokenHash[:]),
+		Marker:     boundMarker, SigningKey: token.SigningKey, ShowHash: hashShow(show),
 		SubjectHash: token.Identity.SubjectHash, TokenIDHash: token.Identity.TokenIDHash,
 		IssuedAt: token.Identity.IssuedAt, Expiry: token.Expiry.Unix(),
 	}
@@ -95,14 +98,14 @@ func parseCompactToken(token string) (content VerifiedToken, showHash shortShowH
 	if !ok || len(tag) != credentialTagSize || bound.Marker == boundMarker && bound.Checksum != bound.computeChecksum() {
 		return content, showHash, fmt.Errorf("%w: the stream key is incomplete or mistyped", ErrTokenInvalid)
 	}
-	content.Identity = Identity{SubjectHash: bound.SubjectHash, TokenIDHash: bound.TokenIDHash, IssuedAt: bound.IssuedAt}
-	content.Expiry = time.Unix(bound.Expiry, 0)
-	if bound.Marker != boundMarker {
-		content.Identity.TokenHash = [32]byte(data)
-		return content, showHash, nil
+	content.Identity = Identity{
+		TokenHash: [32]byte(data), SubjectHash: bound.SubjectHash, TokenIDHash: bound.TokenIDHash, IssuedAt: bound.IssuedAt,
 	}
-	content.Identity.TokenHash, content.SigningKey = sha256.Sum256([]byte(token)), bound.SigningKey
-	return content, bound.ShowHash, nil
+	content.Expiry = time.Unix(bound.Expiry, 0)
+	if bound.Marker == boundMarker {
+		content.SigningKey, showHash = bound.SigningKey, bound.ShowHash
+	}
+	return content, showHash, nil
 }
 
 // ParseAdmittedToken reads a token that a valid admission authenticates, so it needs none of the keys that signed it.
@@ -119,11 +122,11 @@ func parseHostToken(token string) (content VerifiedToken, showHash shortShowHash
 	return parseUnverifiedJWT(token)
 }
 
-// HashToken returns Identity.TokenHash of a JWT or a compact token, whatever its expiry. It checks a compact token's
-// tag, because anyone who knows a hash could otherwise encode it as one.
+// HashToken returns Identity.TokenHash of a JWT or a compact token, whatever its expiry. It checks the tag of
+// version 1, because anyone who knows a JWT's hash could otherwise encode it as one. No JWT has the hash of version 2.
 func (k *Keyring) HashToken(token, show string) [32]byte {
-	content, _, err := parseCompactToken(token)
-	if err == nil && k.verifyCredential(compactTokenPrefix, token, show, &compactPayload{}) {
+	content, showHash, err := parseCompactToken(token)
+	if err == nil && (showHash == hashShow(show) || k.verifyCredential(compactTokenPrefix, token, show, &compactPayload{})) {
 		return content.Identity.TokenHash
 	}
 	return sha256.Sum256([]byte(token))

@@ -1,6 +1,7 @@
 package auth_test
 
 import (
+	"crypto/sha256"
 	"encoding/base64"
 	"errors"
 	"strings"
@@ -56,8 +57,25 @@ func TestStreamKeyHasOneHashInBothReleases(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if keyring.HashToken(key, "demo") != [32]byte(payload) {
-		err = errors.New("the hashes differ")
+	if hash := keyring.HashToken(key, "demo"); hash != [32]byte(payload) {
+		t.Errorf("HashToken = %x, expected %x", hash, payload[:32])
 	}
-	testtool.ExpectFailure(t, "a host's DELETE with a stream key fails at a gateway of the other release", err)
+}
+
+// An origin tells the tokens of a show's hosts apart by the first 8 bytes of their hashes.
+func TestStreamKeyCountsAsItsJWTAtTheOrigin(t *testing.T) {
+	keyring := authtest.New(t).Keyring
+	jwtHash := sha256.Sum256([]byte("JWT"))
+	verified := auth.VerifiedToken{Identity: auth.Identity{TokenHash: jwtHash}, SigningKey: auth.KeyFingerprint{1}}
+	if hash := keyring.HashToken(keyring.SignCompactToken(verified, "demo"), "demo"); [8]byte(hash[:]) != [8]byte(jwtHash[:]) {
+		t.Errorf("the key's hash starts with %x, expected %x", hash[:8], jwtHash[:8])
+	}
+}
+
+func TestStreamKeyKeepsItsHashWithoutTheKeyOfItsTag(t *testing.T) {
+	keyring := authtest.New(t).Keyring
+	key := keyring.SignCompactToken(auth.VerifiedToken{SigningKey: auth.KeyFingerprint{1}}, "demo")
+	if hash, expected := authtest.New(t).Keyring.HashToken(key, "demo"), keyring.HashToken(key, "demo"); hash != expected {
+		t.Errorf("HashToken = %x, expected %x", hash, expected)
+	}
 }
