@@ -10,4 +10,4 @@ A WHEP session gets the mark to move, but is not closed. A wider filter was reje
 **Cost.** If the match is true, the targets refuse those viewers for the length of the drain. The SDK of 0.2.0 and WHEP players that ignore the mark stay
 until the filter clears or the drain ends, as before.
 
-**Test.** `TestDrainAsksARelayWhoseFilterHoldsOnlyOtherShows`.
+**Tests.** `TestDrainAsksARelayWhoseFilterHoldsOnlyOtherShows`, and `TestDrainKeepsItsViewersIfTheTargetLacksTheirShow` for a true match.

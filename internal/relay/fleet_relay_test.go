@@ -39,6 +39,8 @@ type fleetRelay struct {
 	// process is nil while the node is down.
 	process *relayProcess
 	usage   usageMonitor
+	// isUpstreamCut drops all datagrams from the relay's parents.
+	isUpstreamCut bool
 }
 
 // relayProcess is a real Relay with one shard, and the drivers that replace Relay.Run and Manager.RunLinks.
@@ -226,7 +228,7 @@ func (f *fleet) sendToRelay(source, destination netip.AddrPort, data []byte) {
 	f.ScheduleEvent(getNodeDelay(source, destination), func() {
 		datagram := udpio.Datagram{Path: udpio.Path{Remote: source}, Data: data, ReceiveTime: f.Now()}
 		switch receiver := f.findRelay(destination).process; {
-		case receiver == nil:
+		case receiver == nil, destination.Port() == linkPort && receiver.node.isUpstreamCut:
 		case destination.Port() == linkPort:
 			receiver.linkSocket.Deliver(datagram)
 		default:
