@@ -12,6 +12,6 @@
 
 **Cost.** A backend still receives `show.ended` during a partition, with a lower sequence. The death of a region or machine with a gateway gives up to six repetitions of each end, and with two regions up to seven of each `show.live` in the other. If the origin's side dies during a partition, the end takes up to six times as long as the partition had lasted, and at least 4 minutes from its start.
 
-**Open.** Only running gateways remember that an end needs repetitions. If all of them restart and the origin's side dies during the partition, the show stays live until that side returns.
+The repetitions [also survive a restart of all gateways](bug-forgotten-end-repetition.md).
 
-**Tests.** `TestOriginsSideOfAPartitionHasTheHighestSequence` and `TestSideThatDiesDuringAPartitionGetsItsEnd`. `TestEndIsRepeatedAfterTheRestartOfAllGateways` is an expected failure.
+**Tests.** `TestOriginsSideOfAPartitionHasTheHighestSequence` and `TestSideThatDiesDuringAPartitionGetsItsEnd`.

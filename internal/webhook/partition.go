@@ -49,17 +49,38 @@ func (t *Tracker) outrankInference(now time.Time, show *trackedShow) {
 // repeatInferredEnd repeats the end of a show whose origin may have been cut off together with a gateway. It reports
 // whether the show may need a further repetition.
 func (t *Tracker) repeatInferredEnd(now time.Time, show *trackedShow) bool {
-	if show.state != control.ShowStateEnded || show.cycle == finalCycle || show.record.Ended {
-		return false
-	}
-	isSilent := t.Regions.IsSilent(show.record.Origin.Region) || !show.missingTime.IsZero() && t.Contact.HasLostGateway()
-	if !isSilent || now.Sub(show.absenceTime) > eventLifetime {
+	if !t.isEndProvisional(now, show) || now.Sub(show.absenceTime) > eventLifetime {
 		return false
 	}
 	if t.canInferAbsence(show) && show.startRepetition(now, show.absenceTime, firstRepetitionDelay) {
 		t.publishEvent(now, show, control.ShowStateEnded, ReasonHostAbsent, t.findLatestTime(now, show))
 	}
 	return true
+}
+
+// isEndProvisional reports whether show has ended by inference, and a gateway may be cut off together with its origin.
+func (t *Tracker) isEndProvisional(now time.Time, show *trackedShow) bool {
+	if show.state != control.ShowStateEnded || show.cycle == finalCycle || show.record.Ended {
+		return false
+	}
+	if show.missingTime.IsZero() {
+		return t.Regions.IsSilent(show.record.Origin.Region)
+	}
+	// Gossip forgets a lost gateway after an hour, and at a restart.
+	latest := t.Log.FindLatestEvent(now, show.record.Show)
+	return t.Contact.HasLostGateway() || latest != nil && latest.IsProvisional
+}
+
+// restoreProvisionalEnds continues the repetitions of earlier gateways, once the log is complete. Each of their shows
+// is tracked for at least showRetention, in which gossip and the probes show whether its origin is still silent.
+func (t *Tracker) restoreProvisionalEnds(now time.Time) {
+	if t.hasRestoredEnds || !t.Log.IsSynchronized() {
+		return
+	}
+	t.hasRestoredEnds = true
+	for _, name := range t.Log.ListProvisionalEnds() {
+		t.getOrCreateShow(now, name).messageTime = now
+	}
 }
 
 // startRepetition skips repetitionCycles and returns true if a repetition is due that no gateway has published.

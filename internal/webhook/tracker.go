@@ -75,6 +75,8 @@ type Tracker struct {
 	shows map[string]*trackedShow
 	// hasSeenRelay is false while a gateway that has just started knows no other member.
 	hasSeenRelay bool
+	// hasRestoredEnds is set by restoreProvisionalEnds.
+	hasRestoredEnds bool
 	// watchCount counts the watches of the current tick.
 	watchCount int
 }
@@ -148,6 +150,7 @@ func (t *Tracker) updateShows(now time.Time) {
 			t.shows[name] = &trackedShow{}
 		}
 	}
+	t.restoreProvisionalEnds(now)
 	for name := range t.shows {
 		show := t.getOrCreateShow(now, name)
 		t.updateShow(now, show, areAllRelaysDown && !t.isRemote(show))
@@ -308,7 +311,7 @@ func (t *Tracker) publishEvent(
 	show.state, show.reporterRegion, show.unreportedTime = state, t.region, time.Time{}
 	event := &showlog.Event{
 		Sequence: show.sequence(), State: state, Reason: reason, ReporterRegion: t.region, Origin: show.record.Origin,
-		Time: eventTime, Expiry: now.Add(eventLifetime).UnixMilli(),
+		Time: eventTime, Expiry: now.Add(eventLifetime).UnixMilli(), IsProvisional: t.isEndProvisional(now, show),
 	}
 	if host := show.record.Host; host != nil {
 		event.TokenIssuedAt = host.TokenIssuedAt

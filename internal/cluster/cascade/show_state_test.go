@@ -8,7 +8,6 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/native/control"
-	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 const (
@@ -215,24 +214,69 @@ func TestSideThatDiesDuringAPartitionGetsItsEnd(t *testing.T) {
 	}
 }
 
-// Only the gateways that have sent an inferred end know that it needs a repetition.
 func TestEndIsRepeatedAfterTheRestartOfAllGateways(t *testing.T) {
+	for regionCount, isOnSide := range map[int]func(relay, other *process) bool{
+		1: (*process).sharesMachine, 2: (*process).sharesRegion,
+	} {
+		t.Run(fmt.Sprint(regionCount, " regions"), func(t *testing.T) {
+			runWithHost(t, regionCount, func(d *deployment, relay *process, host *encoder) {
+				d.cutOffProcesses(func(p *process) bool { return isOnSide(relay, p) })
+				time.Sleep(endTimeout)
+				host.crash()
+				restartSide := d.stopProcesses(func(p *process) bool { return isOnSide(relay, p) })
+				if regionCount > 1 {
+					d.stopProcesses((*process).isRelay)() // Their records would tell new gateways of the show for an hour.
+				}
+				d.stopProcesses((*process).isGateway)()
+				time.Sleep(4 * time.Minute)
+				if state := d.backend.getState(); state != stateEnded {
+					d.t.Errorf("the highest sequence is %s, expected ended", state)
+				}
+				restartSide()
+				d.isLinkCut.Store(nil)
+				time.Sleep(endTimeout)
+				d.requireState("after the side's return", stateEnded, nil)
+			})
+		})
+	}
+}
+
+func TestEndIsRepeatedAfterGossipHasForgottenTheLostGateway(t *testing.T) {
 	runWithHost(t, 1, func(d *deployment, relay *process, host *encoder) {
 		d.cutOffProcesses(relay.sharesMachine)
 		time.Sleep(endTimeout)
 		host.crash()
-		restartMachine := d.stopProcesses(relay.sharesMachine)
+		d.stopProcesses(relay.sharesMachine)
+		for _, gateway := range d.listProcesses((*process).isGateway) {
+			gateway.departures.Clear() // As after an hour.
+		}
+		time.Sleep(4 * time.Minute)
+		if state := d.backend.getState(); state != stateEnded {
+			d.t.Errorf("the highest sequence is %s, expected ended", state)
+		}
+	})
+}
+
+func TestRestartedGatewaysDoNotEndTheShowOfASideThatRuns(t *testing.T) {
+	runWithHost(t, 1, func(d *deployment, relay *process, _ *encoder) {
+		d.cutOffProcesses(relay.sharesMachine)
+		time.Sleep(20 * time.Second)
+		for range 4 {
+			d.requireLiveBackend(endTimeout)
+			d.stopProcesses(func(p *process) bool { return p.isGateway() && !relay.sharesMachine(p) })()
+		}
+		d.requireLiveBackend(endTimeout)
+	})
+}
+
+func TestRestartedGatewaysDoNotRepeatTheEndOfACrashedRelaysShow(t *testing.T) {
+	runWithHost(t, 1, func(d *deployment, relay *process, host *encoder) {
+		host.crash()
+		d.stopProcesses(func(p *process) bool { return p == relay })
+		time.Sleep(endTimeout)
 		d.stopProcesses((*process).isGateway)()
 		time.Sleep(4 * time.Minute)
-		var err error
-		if state := d.backend.getState(); state != stateEnded {
-			err = fmt.Errorf("the highest sequence is %s, expected ended", state)
-		}
-		testtool.ExpectFailure(d.t, "a show stays live if its side of a partition dies and all other gateways restart", err)
-		restartMachine()
-		d.isLinkCut.Store(nil)
-		time.Sleep(endTimeout)
-		d.requireState("after the machine's return", stateEnded, nil)
+		d.requireEvents(stateLive, stateReconnecting, stateEnded)
 	})
 }
 

@@ -41,6 +41,9 @@ type Event struct {
 	// Origin and TokenIssuedAt come from the origin's record, so that any gateway can derive the next event.
 	Origin        origin.NodeID `json:"origin"`
 	TokenIssuedAt int64         `json:"token_iat"`
+	// IsProvisional marks an end that a gateway on the origin's side of a partition may have outranked. Earlier
+	// releases drop it, so the digest omits it.
+	IsProvisional bool `json:"provisional,omitempty"`
 }
 
 // IsExpired reports whether gateways no longer send the event or derive others from it.
@@ -93,11 +96,16 @@ func (e Entry) Merge(known Entry) Entry {
 		merged = *other
 	}
 	merged.Expiry = max(e.Event.Expiry, other.Expiry)
+	merged.IsProvisional = e.Event.IsProvisional || other.IsProvisional
 	return Entry{Show: e.Show, Event: &merged}
 }
 
 // ComputeDigest implements replicated.Entry.
 func (e Entry) ComputeDigest() uint64 {
+	if e.Event != nil && e.Event.IsProvisional {
+		e.Event = new(*e.Event)
+		e.Event.IsProvisional = false
+	}
 	encoded, _ := json.Marshal(e) // A cue's Data has come from a JSON decoder.
 	return xxhash.Sum64(encoded)
 }

@@ -116,6 +116,18 @@ func (l *Log) ListOpenShows() []string {
 	return slices.Collect(maps.Keys(l.openShows))
 }
 
+// ListProvisionalEnds returns the shows whose latest event IsProvisional.
+func (l *Log) ListProvisionalEnds() (shows []string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for show, event := range l.latestEvents {
+		if event.IsProvisional {
+			shows = append(shows, show)
+		}
+	}
+	return shows
+}
+
 // ListUndeliveredEvents returns the unexpired events that the backend has not confirmed.
 func (l *Log) ListUndeliveredEvents(now time.Time) []Entry {
 	l.mutex.Lock()

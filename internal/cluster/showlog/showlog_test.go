@@ -169,6 +169,14 @@ func TestEntriesMergeInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestEarlierReleaseComputesTheSameDigestOfAProvisionalEnd(t *testing.T) {
+	provisional, stripped := Entry{Event: &Event{IsProvisional: true}}, Entry{Event: &Event{Stage: StageDelivered}}
+	merged := stripped.Merge(provisional)
+	if merged.ComputeDigest() != stripped.ComputeDigest() || !merged.Event.IsProvisional {
+		t.Errorf("merged event = %+v, expected IsProvisional and the digest of %+v", merged.Event, stripped.Event)
+	}
+}
+
 func TestCompactionKeepsOnlyTheLatestStageOfAnEvent(t *testing.T) {
 	options, now := replicated.Options{IsStore: true, Directory: t.TempDir()}, time.Now()
 	openLog := func() *Log {
