@@ -7,7 +7,7 @@ import { PassConnection } from "./pass-connection.js";
 import { StartMode, loadBrowserProfile } from "./pass-offer.js";
 import { type PassDocument, PassStore } from "./pass-store.js";
 import { PlaybackReporter } from "./playback-reporter.js";
-import { type ShowState, ShowStateMonitor } from "./show-state.js";
+import { type ShowState, ShowStateMonitor, isShowEnd } from "./show-state.js";
 import { VideoOutput, countMedia } from "./video-output.js";
 
 export type { State, Statistics } from "./client.js";
@@ -103,6 +103,7 @@ export class Player extends Client<PlayerOptions> {
 
   override stop(error?: Error): void {
     this.#passes.stopRenewal();
+    if (isShowEnd(error)) this.#cues?.fireRemainingCues();
     this.#showState.stop(error);
     this.#cues?.stop();
     this.#output.stop();

@@ -13,6 +13,11 @@ const FIRST_QUERY_SAMPLE_COUNT = 3;
 /** A show ends a minute after its host has left, so an absence costs about 3 queries. */
 const QUERY_INTERVAL_MS = 25_000;
 
+/** Reports whether `error` stops a player because an operator has ended the show. */
+export function isShowEnd(error?: Error): boolean {
+  return error !== undefined && /show_ended|show has ended/.test(error.message);
+}
+
 export interface ShowStateSource {
   /** Returns the connection while it works. */
   getPeer: () => RTCPeerConnection | undefined;
@@ -47,7 +52,7 @@ export class ShowStateMonitor {
 
   /** `error` is why the player stops. */
   stop(error?: Error): void {
-    if (error && /show_ended|show has ended/.test(error.message)) this.#setState("ended");
+    if (isShowEnd(error)) this.#setState("ended");
     this.#isStopped = true;
   }
 

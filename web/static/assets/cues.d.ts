@@ -21,5 +21,7 @@ export declare class CueReader {
     attachPeer(peer: RTCPeerConnection): void;
     /** Call it when the element starts to play `peer`, which `attachPeer` has received before. */
     setPresentedPeer(peer: RTCPeerConnection): void;
+    /** Fires the cues whose frames will not be presented, before it returns. */
+    fireRemainingCues(): void;
     stop(): void;
 }

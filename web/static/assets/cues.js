@@ -99,6 +99,19 @@ export class CueReader {
     setPresentedPeer(peer) {
         this.#presentedPeerIndex = this.#peerIndexes.get(peer);
     }
+    /** Fires the cues whose frames will not be presented, before it returns. */
+    fireRemainingCues() {
+        this.#releaseFrames();
+        for (const { cue } of this.#pendingCues.splice(0)) {
+            try {
+                if (!this.#isStopped)
+                    this.onCue(cue);
+            }
+            catch (exception) {
+                reportError(exception); // An exception in the app loses no other cue.
+            }
+        }
+    }
     stop() {
         this.#isStopped = true;
         void this.initialization.then(() => this.#worker?.terminate());

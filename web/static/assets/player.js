@@ -6,7 +6,7 @@ import { PassConnection } from "./pass-connection.js";
 import { StartMode, loadBrowserProfile } from "./pass-offer.js";
 import { PassStore } from "./pass-store.js";
 import { PlaybackReporter } from "./playback-reporter.js";
-import { ShowStateMonitor } from "./show-state.js";
+import { ShowStateMonitor, isShowEnd } from "./show-state.js";
 import { VideoOutput, countMedia } from "./video-output.js";
 export { StatusError } from "./connection.js";
 const SILENCE_TIMEOUT_MS = 350;
@@ -75,6 +75,8 @@ export class Player extends Client {
     }
     stop(error) {
         this.#passes.stopRenewal();
+        if (isShowEnd(error))
+            this.#cues?.fireRemainingCues();
         this.#showState.stop(error);
         this.#cues?.stop();
         this.#output.stop();

@@ -1,5 +1,7 @@
 /** Derives the show's state from the arrival of media. It asks a gateway only while there is none. */
 export type ShowState = "not_started" | "live" | "host_reconnecting" | "ended";
+/** Reports whether `error` stops a player because an operator has ended the show. */
+export declare function isShowEnd(error?: Error): boolean;
 export interface ShowStateSource {
     /** Returns the connection while it works. */
     getPeer: () => RTCPeerConnection | undefined;

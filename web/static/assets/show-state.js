@@ -8,6 +8,10 @@ const STALL_SAMPLE_COUNT = 8;
 const FIRST_QUERY_SAMPLE_COUNT = 3;
 /** A show ends a minute after its host has left, so an absence costs about 3 queries. */
 const QUERY_INTERVAL_MS = 25_000;
+/** Reports whether `error` stops a player because an operator has ended the show. */
+export function isShowEnd(error) {
+    return error !== undefined && /show_ended|show has ended/.test(error.message);
+}
 export class ShowStateMonitor {
     source;
     #state;
@@ -37,7 +41,7 @@ export class ShowStateMonitor {
     }
     /** `error` is why the player stops. */
     stop(error) {
-        if (error && /show_ended|show has ended/.test(error.message))
+        if (isShowEnd(error))
             this.#setState("ended");
         this.#isStopped = true;
     }

@@ -19,6 +19,9 @@ export class VideoOutput {
     /** Replaces the video of a closed connection. */
     #stillTrack;
     #isPaused = false;
+    /** The `poster` attribute that the app has set, and the frame that has replaced it. */
+    #poster;
+    #lifetime = new AbortController();
     constructor(video, onPlaybackBlocked) {
         this.video = video;
         this.onPlaybackBlocked = onPlaybackBlocked;
@@ -26,7 +29,9 @@ export class VideoOutput {
     /** Replaces the element's source with the tracks of `peer`. */
     attachPeer(peer) {
         const isFirstPeer = this.#peer === undefined;
-        if (!isFirstPeer)
+        if (isFirstPeer)
+            this.#watchPageLifecycle();
+        else
             this.#keepLastFrame();
         const tracks = peer.getReceivers().map((receiver) => receiver.track);
         this.#playTracks(tracks);
@@ -46,6 +51,23 @@ export class VideoOutput {
     stop() {
         this.#peer = undefined;
         this.#stillTrack?.stop();
+        this.#lifetime.abort();
+        // The element's next show must not display a frame of this one.
+        const poster = this.#getAppPoster();
+        if (poster === null)
+            this.video.removeAttribute("poster");
+        else if (poster !== this.video.getAttribute("poster"))
+            this.video.poster = poster;
+    }
+    #watchPageLifecycle() {
+        const { video } = this;
+        const { signal } = this.#lifetime;
+        // This follows the client's listener, which has detached the peer. A live track would prevent the restoration by Back.
+        addEventListener("pagehide", () => this.#playTracks([]), { signal });
+        // Chromium pauses the element after the `freeze` event, and does not start it again.
+        let wasPlaying = false;
+        document.addEventListener("freeze", () => (wasPlaying = !video.paused), { signal });
+        document.addEventListener("resume", () => wasPlaying && this.#startPlayback(), { signal });
     }
     /**
      * An element that loads a video track plays nothing until that has a frame, which may never come. So after
@@ -79,13 +101,20 @@ export class VideoOutput {
             video.pause(); // Overrides the `autoplay` attribute.
         }
         else if (stream) {
-            video.play().catch((error) => {
-                // The other rejections mean that a later source has replaced this one.
-                if (error.name === "NotAllowedError")
-                    this.onPlaybackBlocked?.();
-            });
+            this.#startPlayback();
         }
         return stream;
+    }
+    #startPlayback() {
+        this.video.play().catch((error) => {
+            // The other rejections mean that a later source has replaced this one.
+            if (error.name === "NotAllowedError")
+                this.onPlaybackBlocked?.();
+        });
+    }
+    #getAppPoster() {
+        const current = this.video.getAttribute("poster");
+        return current === this.#poster?.frame ? this.#poster.original : current;
     }
     /** Shows the current frame, if there is one, as the poster until the next source has a frame, and returns it. */
     #keepLastFrame() {
@@ -95,7 +124,8 @@ export class VideoOutput {
             return undefined;
         const canvas = Object.assign(document.createElement("canvas"), { width, height });
         canvas.getContext("2d")?.drawImage(this.video, 0, 0);
-        this.video.poster = canvas.toDataURL("image/jpeg");
+        this.#poster = { original: this.#getAppPoster(), frame: canvas.toDataURL("image/jpeg") };
+        this.video.poster = this.#poster.frame;
         return canvas;
     }
 }
