@@ -43,7 +43,7 @@ func (n *node) openRevocations() (err error) {
 	}
 	n.revocations.RegisterHandlers(n.rpcMux)
 	n.addGauge("liverelay_revocations", "Revocations that this node holds.",
-		func() float64 { return float64(n.revocations.GetEntryCount()) })
+		func() float64 { return float64(n.revocations.GetKeyCount()) })
 	n.addGauge("liverelay_revocations_saved", "1 if this node keeps its revocations on disk.",
 		func() float64 { return countTrue(n.revocations.IsSaved()) })
 	n.addGauge("liverelay_clock_offset_seconds",

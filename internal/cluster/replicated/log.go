@@ -30,8 +30,8 @@ type Entry[K comparable, E any] interface {
 	IsRemovable(now time.Time) bool
 }
 
-// Schema describes one set. Its functions are optional, run under the Log's mutex, and may call only FindEntry and
-// RegionTime.
+// Schema describes one set. Its functions are optional, run under the Log's mutex, and may call only the
+// methods that take no lock.
 type Schema[E any] struct {
 	// Name appears in the RPC paths, the file's name and the file's header.
 	Name string
@@ -104,6 +104,7 @@ type Log[K comparable, E Entry[K, E]] struct {
 	buckets      bucketDigests
 	log          []sequencedEntry[E]
 	lastSequence uint64
+	keyCount     int
 	// appended is closed and replaced when log grows.
 	appended    chan struct{}
 	subscribers []func()
@@ -176,6 +177,13 @@ func (l *Log[K, E]) GetEntryCount() int {
 	return len(l.log)
 }
 
+// GetKeyCount returns the number of keys, each of which may have several versions.
+func (l *Log[K, E]) GetKeyCount() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.keyCount
+}
+
 // AddEntries adds, to this copy only, the entries that it does not cover yet. On a store they become visible only
 // after they are durable, so holding an entry is enough to acknowledge it.
 func (l *Log[K, E]) AddEntries(entries []E) error {
@@ -245,6 +253,8 @@ func (l *Log[K, E]) mergeEntries(entries []E) {
 		if known, found := l.FindEntry(entry.Key()); found {
 			entry = entry.Merge(known)
 			l.toggleDigest(known.ComputeDigest())
+		} else {
+			l.keyCount++
 		}
 		digest := entry.ComputeDigest()
 		l.toggleDigest(digest)
@@ -295,6 +305,7 @@ func (l *Log[K, E]) RemoveExpired(now time.Time) (err error) {
 			return false
 		}
 		l.merged.Delete(entry.Key())
+		l.keyCount--
 		l.toggleDigest(version.digest)
 		if l.schema.OnRemove != nil {
 			l.schema.OnRemove(entry)

@@ -80,6 +80,9 @@ func (l *Log[K, E]) correctTime(wallTime time.Time) time.Time {
 	return times[len(times)/2]
 }
 
+// HasStoreClocks reports whether RegionTime rests on the clocks of a majority of the stores. It takes no lock.
+func (l *Log[K, E]) HasStoreClocks() bool { return len(l.clocks.listSamples()) >= l.QuorumSize() }
+
 // ClockOffset returns how far the node's wall clock is ahead of RegionTime.
 func (l *Log[K, E]) ClockOffset() time.Duration {
 	now := l.options.GetWallTime()

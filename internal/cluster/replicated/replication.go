@@ -78,7 +78,7 @@ func (l *Log[K, E]) Run(ctx context.Context) {
 		tasks.Go(func() { l.runOnChange(ctx, func() bool { return l.writeUnpublished(ctx) }) })
 	}
 	for waitForDuration(ctx, time.Minute); ctx.Err() == nil; waitForDuration(ctx, time.Hour) {
-		if len(l.clocks.listSamples()) < l.QuorumSize() {
+		if !l.HasStoreClocks() {
 			continue
 		}
 		if err := l.RemoveExpired(l.earliestTime()); err != nil {

@@ -79,9 +79,40 @@ func TestPostdatedTokenOfAnUnknownSubjectStaysOut(t *testing.T) {
 		list, postdated := openList(t, replicated.Options{}), issueToken(offset)
 		revokeName(t)(list)
 		requireCovered(t, list, postdated, true)
-		time.Sleep(2 * offset)
+		time.Sleep(postdatingWindow + time.Second)
 		requireCovered(t, list, postdated, true)
 		requireCovered(t, list, issueToken(offset), false)
+	})
+}
+
+func TestPostdatedTokenDoesNotAdmitTheNextOne(t *testing.T) {
+	for _, pause := range []time.Duration{0, 20 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			list, older := openList(t, replicated.Options{}), issueToken(5*time.Minute)
+			time.Sleep(3 * time.Second)
+			newer, deliver := issueToken(5*time.Minute), revokeName(t)
+			deliver(list)
+			time.Sleep(time.Second)
+			requireCovered(t, list, older, true)
+			deliver(list)
+			time.Sleep(pause)
+			requireCovered(t, list, newer, true)
+		})
+	}
+}
+
+// The entry of the older release has no RequestTime, and must not be dated by that of the earlier revocation.
+func TestOlderReleasesSecondRevocationBlocksNoLaterToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		list := openList(t, replicated.Options{})
+		revokeName(t)(list)
+		time.Sleep(time.Hour)
+		var entries []Entry
+		requireNoError(t, json.Unmarshal(encodeRevocations(t, true), &entries))
+		requireNoError(t, list.AddEntries(entries))
+		time.Sleep(time.Second)
+		requireCovered(t, list, issueToken(0), false)
+		requireCovered(t, list, issueToken(time.Minute), true)
 	})
 }
 

@@ -17,7 +17,7 @@ func encodeRevocations(t *testing.T, isOlderRelease bool) []byte {
 		entry := NewEntry(kind, nameHash, time.Now(), DefaultLifetime)
 		entry.createTime = time.Now()
 		if isOlderRelease {
-			entry.createWallTime = 0
+			entry.createWallTime, entry.RequestTime = 0, 0
 		}
 		entries = append(entries, entry)
 	}

@@ -31,6 +31,10 @@ type Entry struct {
 	// RevokedAt and Expiry are Unix seconds.
 	RevokedAt int64 `json:"revoked_at"`
 	Expiry    int64 `json:"expiry"`
+	// RequestTime is createWallTime of the latest revocation of a subject or show. No correction changes it.
+	// EstimatedAt is the highest RevokedAt that correctEntry has given. Older releases omit both.
+	RequestTime int64 `json:"request_time_ms,omitempty"`
+	EstimatedAt int64 `json:"estimated_at,omitempty"`
 	// createTime is the instant of the revocation on this process's monotonic clock. It is zero if the
 	// entry has come from a disk.
 	createTime time.Time
@@ -93,13 +97,17 @@ func (e Entry) stripCreateTime() Entry {
 	return e
 }
 
-// Merge returns the highest RevokedAt and Expiry of both entries.
+// Merge returns the highest times of both entries, and the instant of the later revocation.
 func (e Entry) Merge(known Entry) Entry {
-	if known.RevokedAt > e.RevokedAt {
-		e.RevokedAt = known.RevokedAt
+	isKnownLater := known.RevokedAt > e.RevokedAt
+	if e.RequestTime != 0 && e.RequestTime != known.RequestTime {
+		isKnownLater = known.RequestTime > e.RequestTime
+	}
+	if isKnownLater {
 		e.createTime, e.createWallTime = known.createTime, known.createWallTime
 	}
-	e.Expiry = max(e.Expiry, known.Expiry)
+	e.RevokedAt, e.Expiry = max(e.RevokedAt, known.RevokedAt), max(e.Expiry, known.Expiry)
+	e.RequestTime, e.EstimatedAt = max(e.RequestTime, known.RequestTime), max(e.EstimatedAt, known.EstimatedAt)
 	return e
 }
 
@@ -113,17 +121,26 @@ func (e Entry) IsRemovable(now time.Time) bool { return e.Expiry < now.Add(-expi
 func (e Entry) ComputeDigest() uint64 {
 	content := append([]byte(e.Kind), e.Hash...)
 	content = binary.BigEndian.AppendUint64(content, uint64(e.RevokedAt))
-	digest := sha256.Sum256(binary.BigEndian.AppendUint64(content, uint64(e.Expiry)))
+	content = binary.BigEndian.AppendUint64(content, uint64(e.Expiry))
+	if e.RequestTime != 0 || e.EstimatedAt != 0 { // Otherwise the digest equals that of older releases.
+		content = binary.BigEndian.AppendUint64(content, uint64(e.RequestTime))
+		content = binary.BigEndian.AppendUint64(content, uint64(e.EstimatedAt))
+	}
+	digest := sha256.Sum256(content)
 	return binary.BigEndian.Uint64(digest[:])
 }
 
 // NewEntry returns a revocation that is kept for at least lifetime. For a token's text, hash is the
 // TokenIDHash of auth.ParseIdentity; for a token ID, subject or show it is auth.HashClaim.
 func NewEntry(kind Kind, hash [16]byte, now time.Time, lifetime time.Duration) Entry {
-	return Entry{
+	entry := Entry{
 		Kind: kind, Hash: hash[:], RevokedAt: now.Unix(), Expiry: now.Add(lifetime).Unix(),
 		createWallTime: now.UnixMilli() + 1,
 	}
+	if kind != KindToken {
+		entry.RequestTime = entry.createWallTime
+	}
+	return entry
 }
 
 type entryKey struct {

@@ -88,13 +88,14 @@ func (l *List) coversToken(key entryKey, issuedAt int64) bool {
 	if _, isListed := l.FindEntry(makeOutlierEntry(entry, issuedAt).Key()); isListed {
 		return true
 	}
-	bound := entry
+	bound, issuerTime := entry, entry.estimateIssuerTime()
 	if isOutlier {
 		bound, _ = l.FindEntry(makeOutlierBound(entry, 0).Key())
+		issuerTime = bound.RevokedAt
 	}
-	age := now.Sub(entry.createTime)
-	// RevokedAt was rounded down by up to a second.
-	isPostdated := age <= postdatingWindow && isAhead(issuedAt, bound.RevokedAt, age+replicated.ClockTolerance+time.Second)
+	age := now.Sub(l.findCreateTime(entry, now))
+	// issuerTime was rounded down by up to a second.
+	isPostdated := age <= postdatingWindow && isAhead(issuedAt, issuerTime, age+replicated.ClockTolerance+time.Second)
 	switch {
 	case issuedAt > bound.RevokedAt && !isPostdated:
 		return false
@@ -107,17 +108,36 @@ func (l *List) coversToken(key entryKey, issuedAt int64) bool {
 	return true
 }
 
+// estimateIssuerTime returns what the issuer's clock read at the revocation, in Unix seconds. A postdated token raises
+// RevokedAt, but is no estimate: the issuer may have signed it long before the revocation.
+func (e Entry) estimateIssuerTime() int64 {
+	if e.RequestTime == 0 || !e.createTime.IsZero() && e.createWallTime == 0 {
+		return e.RevokedAt // An older release has dated the entry.
+	}
+	return max(e.RequestTime/1000, e.EstimatedAt)
+}
+
+// findCreateTime returns the instant of the revocation on the monotonic clock, or zero if it is unknown. An entry from
+// a disk has only its RequestTime, which a wrong clock of this node would move.
+func (l *List) findCreateTime(entry Entry, now time.Time) time.Time {
+	if !entry.createTime.IsZero() || entry.RequestTime == 0 || !l.HasStoreClocks() {
+		return entry.createTime
+	}
+	return now.Add(min(0, time.UnixMilli(entry.RequestTime).Sub(l.RegionTime())))
+}
+
 // correctEntry raises the entry to the issuer's clock.
 func (l *List) correctEntry(entry Entry, isNew bool) (corrected Entry, isCorrected bool) {
-	// A second revocation within one second looks like the first, but must cover later tokens.
-	isCandidate := isNew || time.Since(entry.createTime) <= postdatingWindow
-	if !isCandidate || entry.Kind == KindToken || entry.createTime.IsZero() {
+	createTime := l.findCreateTime(entry, time.Now())
+	// An older release's second revocation within one second looks like the first, but must cover later tokens.
+	isCandidate := isNew || time.Since(createTime) <= postdatingWindow
+	if !isCandidate || entry.Kind == KindToken || createTime.IsZero() {
 		return entry, false
 	}
 	known, _ := l.FindEntry(entry.Key())
-	regular, outlier, outlierIssuedAt := l.issuerClocks.readClock(entry.Key(), entry.createTime)
+	regular, outlier, outlierIssuedAt := l.issuerClocks.readClock(entry.Key(), createTime)
 	corrected = entry
-	corrected.RevokedAt = regular
+	corrected.RevokedAt, corrected.EstimatedAt = regular, regular
 	if outlier > max(regular, entry.RevokedAt, known.RevokedAt) {
 		l.scheduleOutlierBound(entry, outlier, outlierIssuedAt)
 	}
