@@ -4,4 +4,4 @@
 - **Cause.** A peer counted as asked from its first error on, even if it answered again.
 - **Fix.** Stores track the copy by region. A peer that answers again is awaited again, and a region that has sent part of its log is awaited for 30 s after its last page.
 - **Cost.** Stores that start together are ready 30 s later if another region fails during their copy.
-- **Test.** `TestNewRegionFinishesAnInterruptedFirstCopy` in `internal/cluster/replicated`.
+- **Test.** `TestNewRegionFinishesAnInterruptedFirstCopy` in `internal/cluster/replicated`. It failed without the fix.

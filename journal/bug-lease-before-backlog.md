@@ -4,4 +4,4 @@
 - **Cause.** A copy counted as done after 250 ms, even with a backlog and after the lease had ended.
 - **Fix.** Only a relay that still has its lease defers a backlog. A copy that fails after its first page renews no lease.
 - **Cost.** Such a relay refuses until it has one whole copy from a node with a quorum or, without any, from all nodes of that round.
-- **Test.** `TestLostLeaseReturnsOnlyWithTheWholeBacklog` in `internal/cluster/replicated`.
+- **Test.** `TestLostLeaseReturnsOnlyWithTheWholeBacklog` in `internal/cluster/replicated`. It failed without the fix.

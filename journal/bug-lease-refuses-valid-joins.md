@@ -4,4 +4,4 @@
 - **Cause.** The lease always waited for stalled connections to be replaced, also when the nodes had answered or refused the connection.
 - **Fix.** A refused connection counts as an answer, and a relay renews its lease once most of the nodes that it has asked have answered.
 - **Cost.** None measured. A relay whose calls all time out still refuses for about 3.5 s: it cannot tell that from a short partition, behind which a revocation may have been confirmed.
-- **Tests.** `TestMemberWithoutAQuorumAdmitsSoonAfterAnIsolation` and `TestDeathOfAllOtherNodesInterruptsNoAdmission` in `internal/cluster/replicated`.
+- **Tests.** `TestMemberWithoutAQuorumAdmitsSoonAfterAnIsolation` and `TestDeathOfAllOtherNodesInterruptsNoAdmission` in `internal/cluster/replicated`. Both failed without the fix.

@@ -5,4 +5,4 @@
 - **Fix.** While a copy or push has a backlog, the receiver supplies 128 digests of its unexpired entries, by hash. The sender skips equal buckets and expired entries. It judges expiry by the earlier of both clocks. Readiness skips the show log only beside a store whose release lacks it.
 - **Rejected.** A limit on the wait would admit tokens that were revoked while the region was down. One digest of the unexpired entries would differ whenever an entry is in transit.
 - **Cost.** A new poll field of 2.6 kB and a new call, `summary`. Each page of a backlog scans the log in memory on both nodes. A receiver that has hundreds of entries which the sender lacks still gets the whole backlog, as does one that copies a node of a440b97.
-- **Tests.** `TestRestartAfterAnotherRegionsCompactionCopiesNoBacklog` and, as a guard, `TestFastClockWithholdsNoBacklog` in `internal/cluster/replicated`.
+- **Tests.** `TestRestartAfterAnotherRegionsCompactionCopiesNoBacklog` and, as a guard, `TestFastClockWithholdsNoBacklog` in `internal/cluster/replicated`. The first failed without the fix.

@@ -20,4 +20,4 @@ revocations and ends, or tokens older than 30 days are refused, which stops vali
 
 **Cost.** With tokens of over 30 days, the list grows further, to at most 500,000 entries by this cause. A session has 8 more bytes.
 
-**Tests.** `TestEntryLastsUntilARefusedTokenExpires`, `TestLongLivedTokensOfAnAudienceCauseFewVersions` and, in `e2e`, `TestStoresKeepRevocationsUntilThePlayingTokensExpire`.
+**Tests.** `TestEntryLastsUntilARefusedTokenExpires`, `TestLongLivedTokensOfAnAudienceCauseFewVersions` and, in `e2e`, `TestStoresKeepRevocationsUntilThePlayingTokensExpire`. All three failed without the fix.

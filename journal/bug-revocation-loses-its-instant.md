@@ -16,4 +16,4 @@ derives the instant from the stores' clocks. Without a majority of those it does
 the bugs remain for what they confirm or pass on, and their digests differ from new nodes'. An entry can thus have more versions, so `liverelay_revocations` now counts keys.
 
 **Tests.** `TestSecondRevocationCoversAFastIssuersToken`, `TestRestartKeepsTheInstantOfARevocation`, `TestRevocationFromADiskCoversAFastIssuersPlayingToken`,
-`TestPostdatedTokenDoesNotAdmitTheNextOne` and, as a guard, `TestOlderReleasesSecondRevocationBlocksNoLaterToken`.
+`TestPostdatedTokenDoesNotAdmitTheNextOne` and, as a guard, `TestOlderReleasesSecondRevocationBlocksNoLaterToken`. The first four failed without the fix.

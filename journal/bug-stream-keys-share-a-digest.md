@@ -10,4 +10,4 @@
 
 **Cost.** The marker has 4 bytes instead of 6, the show's hash 9 instead of 12, and the checksum 3 instead of 6. One in 2^32 keys of a440b97 has the marker by chance, and is refused.
 
-**Tests.** `TestStreamKeyCountsAsItsJWTAtTheOrigin`, `TestStreamKeyHasOneHashInBothReleases` and, as a guard, `TestStreamKeyKeepsItsHashWithoutTheKeyOfItsTag`.
+**Tests.** `TestStreamKeyCountsAsItsJWTAtTheOrigin`, `TestStreamKeyHasOneHashInBothReleases` and, as a guard, `TestStreamKeyKeepsItsHashWithoutTheKeyOfItsTag`. The first two failed without the fix.
