@@ -53,6 +53,25 @@ func TestCueFiresAlthoughTheEndFollowsAtOnce(t *testing.T) {
 	waitForPattern(t, "sale,winner", playing)
 }
 
+func TestCueFiresAlthoughTheNamesPreviousShowHasJustEnded(t *testing.T) {
+	t.Parallel()
+	cluster := sdkCluster{startSingleRelayCluster(t), t}
+	gateway := cluster.GetNode("gateway-1")
+	cluster.callAdmin(http.MethodPost, sdkShowPath+"/end", nil)
+	time.Sleep(time.Second) // An end covers the tokens of its second.
+	cluster.requireCueStored(gateway, "sale", "19", 300)
+	cluster.startClient("publish", auth.RolePublisher)
+	playing := cluster.recordCueIDs()
+	waitForPattern(t, "sale", playing)
+	postTime := time.Now()
+	cluster.requireCueStored(gateway, "winner", "7", 300)
+	cluster.callAdmin(http.MethodPost, sdkShowPath+"/end", nil)
+	if delay := time.Since(postTime); delay < 2*time.Second { // Without the wait, a race decides whether the cue fires.
+		t.Fatalf("the show ended %v after its last cue, expected at least 2s", delay)
+	}
+	waitForPattern(t, "sale,winner", playing)
+}
+
 func TestCuesSurviveAHostsReconnectionWithoutStores(t *testing.T) {
 	t.Parallel()
 	cluster := sdkCluster{startCluster(t, localcluster.Options{}), t}

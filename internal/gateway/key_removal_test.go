@@ -3,6 +3,7 @@ package gateway
 import (
 	"crypto"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
@@ -65,6 +67,24 @@ func TestRemovedSigningKeyStopsOnlyHostsWhoseTokensHaveNotExpired(t *testing.T) 
 		g.requireHostStatus(t, whipPath, token, "", http.StatusUnauthorized)
 		g.requireHostStatus(t, "/v1/shows/other/whip", token, admission, http.StatusUnauthorized)
 	}
+}
+
+// The gateway sees the same after the documented replacement of a key, which must end no running show.
+func TestRemovalOfALeakedKeyStopsAHostWhoseTokenHasExpired(t *testing.T) {
+	g := newTestGateway(t)
+	g.addRelay("first", admitSession)
+	token, _ := g.signHostTokens(t)
+	admission := g.requireHostStatus(t, whipPath, token, "", http.StatusCreated)
+	g.clockOffset = 20 * time.Minute
+	if err := g.Verifier.SetPublicKeys([]crypto.PublicKey{authtest.New(t).Signer.GetPublicKey()}); err != nil {
+		t.Fatal(err)
+	}
+	var violation error
+	response := g.sendRequest("POST", whipPath, testOffer, "Authorization", "Bearer "+token, signaling.AdmissionHeader, admission)
+	if response.Code != http.StatusUnauthorized {
+		violation = fmt.Errorf("the offer has status %d, expected 401", response.Code)
+	}
+	testtool.ExpectFailure(t, "an admitted host with an expired token outlasts its signing key", violation)
 }
 
 func TestAdmittedStreamKeyOutlastsTheKeyOfItsTag(t *testing.T) {

@@ -131,6 +131,26 @@ func TestEntryReachesEveryRegionThatAPathConnects(t *testing.T) {
 	})
 }
 
+// No running node has the address of one in the other region.
+func TestEntryCrossesWhileAllPeersOfBothRegionsAreDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := startDeployment(t, 1, "eu", "us")
+		source, target := d.regions[0], d.regions[1]
+		stopNodes(source.members[:peerCount]...)
+		stopNodes(target.members[:peerCount]...)
+		identity := source.members[3].confirmRevocation()
+		time.Sleep(10 * time.Second)
+		var violation error
+		if !target.members[3].process.Load().revocations.IsRevoked(identity) {
+			violation = errors.New("the other region admits the revoked token after 10 s")
+		}
+		testtool.ExpectFailure(t, "no entry crosses while all peers of both regions are down", violation)
+		startNodes(target.members[0])
+		time.Sleep(5 * time.Second)
+		target.members[3].requireRevoked(identity, true)
+	})
+}
+
 func TestNewRegionHasTheOtherRegionsEntriesBeforeItIsReady(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDeployment(t, 1, "eu", "us")

@@ -10,6 +10,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/cluster/showlog"
 	"github.com/liverelay/liverelay/internal/media/cue"
+	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/native/playout"
 )
 
@@ -111,10 +112,16 @@ func (r *Region) storeCues(ctx context.Context, list origin.CueList) (struct{}, 
 func (r *Region) waitForCuePlayout(ctx context.Context, show string) {
 	fetchContext, cancel := context.WithTimeout(ctx, allRegionsTimeout)
 	defer cancel()
-	if cues := r.ShowLog.FetchCues(fetchContext, show); len(cues) > 0 {
-		now := r.GetTime()
-		if now.Sub(r.FindShowEndTime(show)).Abs() > endRepetitionTime {
-			time.Sleep(cuePlayoutTime - max(0, now.Sub(time.UnixMilli(cues[len(cues)-1].PostTime))))
-		}
+	if cues := r.ShowLog.FetchCues(fetchContext, show); len(cues) > 0 && !r.isRepeatedEnd(fetchContext, show) {
+		time.Sleep(cuePlayoutTime - max(0, r.GetTime().Sub(time.UnixMilli(cues[len(cues)-1].PostTime))))
 	}
+}
+
+// isRepeatedEnd reports whether show has just been ended, and is known to have had no host since.
+func (r *Region) isRepeatedEnd(ctx context.Context, show string) bool {
+	if r.GetTime().Sub(r.FindShowEndTime(show)).Abs() > endRepetitionTime {
+		return false
+	}
+	state, _ := r.FetchShowState(ctx, show) // After an error the state is unknown.
+	return state == control.ShowStateEnded || state == control.ShowStateNotStarted
 }
