@@ -11,6 +11,6 @@
 **Why the wait stays.** A confirmed cue must fire at the host's next frame, after the viewer's playout delay. An end disconnects the host and the viewers, and released players then drop
 their buffers. So an end that follows a cue at once either loses it or waits. An end promises no time, and a lost cue is lost data.
 
-**Cost.** A new show under the same name that ends within 5 s of the previous end can lose its last cue.
+**Cost.** This fix [lost the last cue of a short next show](bug-next-show-loses-last-cue.md).
 
 **Test.** `TestShowEndsAlthoughTheCallerDisconnectsDuringTheWaitForACue`.

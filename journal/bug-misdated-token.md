@@ -23,3 +23,5 @@ or the later one of a less fast issuer, and is accepted: `TestFastIssuersEarlier
 
 These limits let revoked tokens play, and [one of 15 hours replaced them](bug-fast-issuer-escapes-revocation.md).
 `TestEntryThatAnOlderReleaseHasRaisedToMilliseconds` shows an entry of a440b97 as an expected failure.
+Such an entry has lost its time. Its expiry does not tell it, because a subject's `ttl_seconds` is not stored, and too early a guess admits revoked tokens. A show's lifetime is known, but a repaired
+entry could never again be raised for a fast issuer, and each end would keep it for 30 more days. So the entry stays as it is, until it expires.
