@@ -10,7 +10,7 @@
 
 A refusal alone would leave an operator with only an old backup unable to renew any certificate. Files of earlier releases do not say which of two is newer, so repair is explicit: `keys reconcile` updates `root.key` from the nodes' files.
 
-`generate` replaces no file, so `root.key` lists a later region only from its first rotation. If that rotation lacks the region's file, only the printed list and `doctor` tell.
+`generate` replaces no file, so `root.key` lists a later region only from its first rotation. That rotation [has its own fix](bug-first-rotation-misses-region.md).
 
 A model that tested this found that `reconcile` refused regions that were one phase apart, the normal state during a phase. It now applies that phase to them (`TestReconcileCompletesAPhaseThatMissedARegion` fails without it).
 It also found that a node loads the previous phase's file. That is intended, as the way back from a `retire` that came too early, and the manual now says so.

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 )
 
 const reconcileCommand = "`liverelay keys reconcile`"
@@ -26,6 +29,10 @@ func (d KeyDirectory) readKeyFiles() (*deploymentKeys, error) {
 		return nil, err
 	}
 	files := &deploymentKeys{directory: d, root: root}
+	for _, path := range d.listAdditionPaths() {
+		region := strings.TrimPrefix(filepath.Base(path), additionPrefix)
+		root.setRegionRevision(region, max(root.RegionRevisions[region], 1))
+	}
 	for _, path := range d.listRegionPaths() {
 		keys, err := readKeyFile[RegionKeys](path, kindRegion)
 		if err != nil {
@@ -91,14 +98,25 @@ func (f *deploymentKeys) selectRegions(scope RotationScope) ([]*RegionKeys, erro
 	return f.regions, err
 }
 
+func (r *RootKeys) setRegionRevision(region string, revision int) {
+	if r.RegionRevisions == nil {
+		r.RegionRevisions = map[string]int{}
+	}
+	r.RegionRevisions[region] = revision
+}
+
 func (f *deploymentKeys) writeRootKeys() error {
-	if f.root.RegionRevisions == nil {
-		f.root.RegionRevisions = map[string]int{}
-	}
 	for _, keys := range f.regions {
-		f.root.RegionRevisions[keys.Region] = keys.Revision
+		f.root.setRegionRevision(keys.Region, keys.Revision)
 	}
-	return writeKeyFile(f.directory.GetRootPath(), f.root)
+	if err := writeKeyFile(f.directory.GetRootPath(), f.root); err != nil {
+		return err
+	}
+	for _, path := range f.directory.listAdditionPaths() {
+		// An error must not end a phase before its region files. The next write tries again.
+		_ = os.Remove(path)
+	}
+	return nil
 }
 
 // Reconciliation is the result of ReconcileKeys.

@@ -164,6 +164,7 @@ func TestRegionIsAddedDuringARotation(t *testing.T) {
 			before := readDirectory(directory)
 			must(directory.GenerateKeys([]string{"us"}))
 			after := readDirectory(directory)
+			delete(after, directory.getAdditionPath("us"))
 			if delete(after, directory.GetRegionPath("us")); !maps.Equal(before, after) {
 				t.Error("the addition of a region changed another file")
 			}
@@ -243,4 +244,31 @@ func TestReconcileCompletesAPhaseThatMissedARegion(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestFirstRotationNeedsTheFileOfAnAddedRegion(t *testing.T) {
+	directory := generateKeyDirectory(t)
+	before := readDirectory(directory)
+	must(directory.GenerateKeys([]string{"asia"}))
+	for path, content := range before {
+		if readDirectory(directory)[path] != content {
+			t.Errorf("the addition of a region has changed %s", path)
+		}
+	}
+	path := directory.GetRegionPath("asia")
+	restoreFile := backUpFile(path)
+	must(0, os.Remove(path))
+	checkRefusals(t, directory, "region-asia.key is missing", "asia", RotationScope{}, RotationScope{Root: true})
+	// The rotation of another region writes root.key.
+	applyPhases(directory, RotationScope{Region: "eu"}, allPhases...)
+	checkRefusals(t, directory, "region-asia.key is missing", "asia", RotationScope{})
+	restoreFile()
+	checkRotation(t, directory, RotationScope{}, allPhases...)
+
+	must(directory.GenerateKeys([]string{"mistyped"}))
+	must(0, os.Remove(directory.GetRegionPath("mistyped")))
+	if removed := reconcileKeys(t, directory); !slices.Equal(removed, []string{"mistyped"}) {
+		t.Errorf("removed regions = %q, expected the one without a file", removed)
+	}
+	checkRotation(t, directory, RotationScope{}, allPhases...)
 }

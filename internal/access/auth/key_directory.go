@@ -12,6 +12,8 @@ import (
 	"github.com/liverelay/liverelay/internal/support/fileio"
 )
 
+const additionPrefix = "added-region-"
+
 // KeyDirectory is the path of the directory in which an operator keeps a deployment's keys.
 type KeyDirectory string
 
@@ -21,6 +23,11 @@ func (d KeyDirectory) GetRootPath() string { return filepath.Join(string(d), "ro
 // GetRegionPath returns the path of a region's key file.
 func (d KeyDirectory) GetRegionPath(region string) string {
 	return filepath.Join(string(d), "region-"+region+".key")
+}
+
+// getAdditionPath returns the path of the empty file that stands for a region until the root keys list it.
+func (d KeyDirectory) getAdditionPath(region string) string {
+	return filepath.Join(string(d), additionPrefix+region)
 }
 
 // GetTokenKeyPath returns the path of the private key that signs session tokens.
@@ -137,12 +144,19 @@ func (d KeyDirectory) createRegionKeys(path, region string) error {
 	if err != nil {
 		return err
 	}
-	return writeKeyFile(path, keys)
+	if err := writeKeyFile(path, keys); err != nil {
+		return err
+	}
+	return fileio.WriteAtomically(d.getAdditionPath(region), nil, 0o600)
 }
 
-func (d KeyDirectory) listRegionPaths() []string {
-	// The pattern is constant, and fs.Glob fails only on a malformed pattern.
-	paths, _ := fs.Glob(os.DirFS(string(d)), filepath.Base(d.GetRegionPath("*")))
+func (d KeyDirectory) listRegionPaths() []string { return d.listPaths(d.GetRegionPath("*")) }
+
+func (d KeyDirectory) listAdditionPaths() []string { return d.listPaths(d.getAdditionPath("*")) }
+
+func (d KeyDirectory) listPaths(pattern string) []string {
+	// The patterns are constant, and fs.Glob fails only on a malformed pattern.
+	paths, _ := fs.Glob(os.DirFS(string(d)), filepath.Base(pattern))
 	for index, name := range paths {
 		paths[index] = filepath.Join(string(d), name)
 	}

@@ -36,7 +36,7 @@ type RootKeys struct {
 	Root       rotatingKey[keyPair] `json:"root"`
 	NodeSecret rotatingKey[[]byte]  `json:"node_secret"`
 	// RegionRevisions has the revision of each region's file when this file was written. A region that was added
-	// later is absent, as are all regions if the writer did not know this member.
+	// later has a file of its own until the next write. All regions are absent if the writer did not know this member.
 	RegionRevisions map[string]int `json:"region_revisions,omitempty"`
 }
 
