@@ -12,6 +12,9 @@ A model that tested this found two more cuts: a lone leaf of another intermediat
 So a reload refuses a chain that the host's roots do not verify, if they verify the one in use (`TestChainThatTheHostsRootsDoNotVerifyKeepsTheWorkingOne` fails without it).
 Under a private root that the host does not trust, and at a start, nothing tells such a chain from a complete one.
 
+**Still open at a start.** The same bytes are a complete chain for clients that trust its last issuer, such as a private root that has signed the leaf. Refusing what the host's roots do not verify
+would stop those deployments at their upgrade. The expected failure is `TestChainThatIsCutBetweenCertificatesIsRefusedAtAStart`.
+
 **Cost.** A node with such a truncated file no longer starts.
 
 **Tests.** `TestTruncatedChainDoesNotReplaceTheWorkingOne`, which cuts the file at every byte.

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -67,7 +69,8 @@ func (f certificateFiles) loadChain(target *atomic.Pointer[certificateChain]) er
 	if current != nil && current.checkValidity(now) == nil && chain.lacksIntermediateOf(current) {
 		return fmt.Errorf("%s: %s has only the leaf, expected the certificate of its issuer too", f.chainSetting, f.chainPath)
 	}
-	if current != nil && current.verifyChain(now) == nil {
+	isChanged := current != nil && !slices.EqualFunc(current.Certificate.Certificate, certificate.Certificate, bytes.Equal)
+	if isChanged && current.verifyChain(now) == nil {
 		if err := chain.verifyChain(now); err != nil {
 			return fmt.Errorf("%s: %s is incomplete or untrusted, unlike the chain in use: %w", f.chainSetting, f.chainPath, err)
 		}
@@ -79,7 +82,7 @@ func (f certificateFiles) loadChain(target *atomic.Pointer[certificateChain]) er
 // trustedRoots is nil for those of the host. Only tests set it.
 var trustedRoots *x509.CertPool
 
-// verifyChain returns nil if a client with the trustedRoots accepts c.
+// verifyChain returns nil if a client with the trustedRoots, or with the host's present roots, accepts c.
 func (c *certificateChain) verifyChain(now time.Time) error {
 	intermediates, err := x509.ParseCertificates(slices.Concat(c.Certificate.Certificate[1:]...))
 	if err != nil {
@@ -89,7 +92,10 @@ func (c *certificateChain) verifyChain(now time.Time) error {
 	for _, intermediate := range intermediates {
 		options.Intermediates.AddCert(intermediate)
 	}
-	_, err = c.Leaf.Verify(options)
+	if _, err = c.Leaf.Verify(options); errors.As(err, &x509.UnknownAuthorityError{}) {
+		options.Roots = readHostRoots(append(intermediates, c.Leaf))
+		_, err = c.Leaf.Verify(options)
+	}
 	return err
 }
 
