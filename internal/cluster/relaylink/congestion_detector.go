@@ -49,6 +49,8 @@ type measurement struct {
 	duration time.Duration
 	// deliveredRate is in bytes per second.
 	deliveredRate float64
+	// transit is the interval's lowest, and baseTransit that of an empty queue.
+	transit, baseTransit time.Duration
 }
 
 // intervalTotals describes the packets that were resolved in one interval.
@@ -64,6 +66,7 @@ type congestionDetector struct {
 	totals    intervalTotals
 
 	baseTransit baseTransitFilter
+	randomLoss  randomLossEstimator
 	// peakDelay is the highest queueing delay since it was last below overloadDelay.
 	peakDelay, previousDelay time.Duration
 	// excessLoss is the cumulative sum (CUSUM) of the losses beyond the ratio that means an overload.
@@ -71,9 +74,9 @@ type congestionDetector struct {
 	lossRatio  float64
 }
 
-// hasRandomLoss reports whether the path loses many packets although it has no queue.
+// hasRandomLoss reports whether the path loses many packets although it has no queue, or did so before its queue.
 func (d *congestionDetector) hasRandomLoss() bool {
-	return d.lossRatio > queueLossRatio && d.previousDelay < minFullBufferDelay
+	return d.lossRatio > queueLossRatio && (d.previousDelay < minFullBufferDelay || d.randomLoss.getRatio(d.startTime) > 0)
 }
 
 // recordTransit takes a packet's one-way delay plus the offset between the two clocks. A round trip would also grow
@@ -106,7 +109,8 @@ func (d *congestionDetector) takeMeasurement(now time.Time, isCongested bool) (m
 	d.startTime = now
 	d.totals = intervalTotals{}
 	deliveredRate := float64(totals.deliveredSize) / duration.Seconds()
-	return measurement{d.classifyInterval(now, totals, isCongested), duration, deliveredRate}, true
+	signal := d.classifyInterval(now, totals, isCongested)
+	return measurement{signal, duration, deliveredRate, totals.minTransit, totals.minTransit - d.previousDelay}, true
 }
 
 func (d *congestionDetector) classifyInterval(now time.Time, totals intervalTotals, isCongested bool) signal {
@@ -124,9 +128,10 @@ func (d *congestionDetector) classifyInterval(now time.Time, totals intervalTota
 	}
 	isQueueDraining := delay < d.previousDelay-minDrain
 	d.previousDelay = delay
+	d.randomLoss.addInterval(now, totals, delay >= minFullBufferDelay || isCongested)
 	excessLoss := lostCount - maxRandomLossRatio*packetCount
 	if delay >= minFullBufferDelay {
-		excessLoss = lostCount - overloadLossRatio*packetCount
+		excessLoss = lostCount - min(d.randomLoss.getRatio(now)+overloadLossRatio, maxRandomLossRatio)*packetCount
 	}
 	d.excessLoss = min(max(d.excessLoss+excessLoss, 0), 2*minExcessLoss)
 	switch {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 func TestRandomLossOnALongerRouteSuspendsNothing(t *testing.T) {
@@ -39,5 +41,41 @@ func TestRandomLossOnALongerRouteSuspendsNothing(t *testing.T) {
 				requireAtMost(t, "gaps", p.shows[0].gapCount, 0)
 			})
 		}
+	}
+}
+
+func TestLongerRouteDuringRandomLossSuspendsNothing(t *testing.T) {
+	for _, lossRatio := range []float64{0.17, 0.25, 0.4} {
+		for _, addedDelay := range []time.Duration{11 * time.Millisecond, 50 * time.Millisecond} {
+			for _, showCount := range []int{1, 8} {
+				t.Run(fmt.Sprint(lossRatio, " loss, ", addedDelay, ", ", showCount, " shows"), func(t *testing.T) {
+					t.Parallel()
+					for seed := range *seedCount {
+						p := startShows(t, seed, 60*time.Millisecond, showCount)
+						p.lossRatio = lossRatio
+						p.run(6 * time.Second)
+						p.rtt += 2 * addedDelay
+						checkRepairs(t, p, lossRatio)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestRouteThatBecomesLongerAndLossyAtOnce(t *testing.T) {
+	t.Parallel()
+	const firstSecond, lastSecond = 2 + 13, 35
+	for seed := range *seedCount {
+		p := startShows(t, seed, 60*time.Millisecond, 1)
+		p.rtt, p.lossRatio = p.rtt+22*time.Millisecond, 0.25
+		p.run(lastSecond * time.Second)
+		requireAtMost(t, "impaired seconds from 13 s after the change",
+			p.shows[0].countImpairedSeconds(classVideo, firstSecond, lastSecond), 0)
+		var violation error
+		if count := p.shows[0].suspensionCount; count > 0 {
+			violation = fmt.Errorf("%d suspensions, expected 0", count)
+		}
+		testtool.ExpectFailure(t, "a route that becomes longer and lossy at once looks full", violation)
 	}
 }

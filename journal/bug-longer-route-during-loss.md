@@ -1,0 +1,16 @@
+# A route that became longer during random loss suspended video for 30 s
+
+**Found by** a model that tested upgrades and links. A backbone lost 25% at random, and then its one-way delay rose from 30 to 41 ms.
+
+**Cause.** For the 10 s in which the base transit time lagged, the 11 ms looked like a full buffer, and the loss like its overflow. The threshold rose to its maximum. The continuing loss then held it for 15 s,
+and its fall took 5 s more.
+
+**Fix.** A link remembers the loss that it had without a queue, and only 15% beyond that is an overload. It also keeps repeating its repairs. Without that nothing was suspended, but up to 55% of the seconds were late.
+And when the base rises to the transit time of the latest overload, that overload is void. This happens in none of the tests with a real bottleneck.
+
+**Cost.** A full link on a path with random loss is detected at a higher loss. With 8% and 20% random loss and three capacities, two seeds each, the impaired seconds were 7% to 43%, against 8% to 49% before.
+
+**Still open.** If the delay and the loss begin together, they are exactly what a full buffer of 11 ms shows. Video is then suspended until the base has followed, and is back within 13 s.
+`TestRouteThatBecomesLongerAndLossyAtOnce` checks that limit, and has the suspension as an expected failure.
+
+**Tests.** That one and `TestLongerRouteDuringRandomLossSuspendsNothing` fail without the fix.
