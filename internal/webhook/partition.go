@@ -36,7 +36,7 @@ func (t *Tracker) outrankInference(now time.Time, show *trackedShow) {
 		switch {
 		case lossTime.IsZero() || !show.record.AliveTime().After(lossTime) || !show.record.IsLive(now):
 			continue
-		case show.outrankTime.Before(lossTime):
+		case show.outrankTime.Before(lossTime) && show.logTime.Before(lossTime):
 			show.outrankTime = now
 			show.skipCycles(outrankingCycles)
 		case !show.startRepetition(now, lossTime, firstRepetitionDelay/2):
@@ -52,7 +52,11 @@ func (t *Tracker) repeatInferredEnd(now time.Time, show *trackedShow) bool {
 	if !t.isEndProvisional(now, show) || now.Sub(show.absenceTime) > eventLifetime {
 		return false
 	}
-	if t.canInferAbsence(show) && show.startRepetition(now, show.absenceTime, firstRepetitionDelay) {
+	startTime, firstDelay := show.absenceTime, firstRepetitionDelay
+	if separationTime, delay := t.findInferenceDelay(show); delay > 0 {
+		startTime, firstDelay = separationTime, repetitionFactor*delay
+	}
+	if t.canInferAbsence(now, show) && show.startRepetition(now, startTime, firstDelay) {
 		t.publishEvent(now, show, control.ShowStateEnded, ReasonHostAbsent, t.findLatestTime(now, show))
 	}
 	return true

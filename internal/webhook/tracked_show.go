@@ -47,9 +47,15 @@ type trackedShow struct {
 	missingTime time.Time
 	// unreportedTime is since when this gateway has waited for the origin's region to report a live host, or zero.
 	unreportedTime time.Time
-	// outrankTime is when this gateway learned of the generation, or of a skip of outrankingCycles. Nodes that have been
-	// unreachable since before then cannot derive a higher sequence than the latest event's.
+	// separation is that from an origin in this region, and from a gateway.
+	separation separation
+	// outrankTime is when this gateway learned of a skip of outrankingCycles on the origin's side, or zero.
 	outrankTime time.Time
+	// logTime is when it took the generation from the log, or zero. The gateway that added it there has outranked any
+	// earlier loss of contact.
+	logTime time.Time
+	// returnTime is when this gateway learned of the generation's latest return to live, or zero.
+	returnTime time.Time
 	// repetitionTime is when it last learned of a skip of repetitionCycles, or zero.
 	repetitionTime time.Time
 	// reportedChangeCount is the record's Activity.ChangeCount at the latest report of an absence.
@@ -73,7 +79,7 @@ func (s *trackedShow) adoptEvent(now time.Time, show string, event *showlog.Even
 	}
 	switch generation := event.Generation(); {
 	case generation > s.record.Generation:
-		*s = trackedShow{isOpen: s.isOpen, outrankTime: now, messageTime: s.messageTime}
+		*s = trackedShow{isOpen: s.isOpen, logTime: now, messageTime: s.messageTime}
 		s.record.Record = origin.Record{
 			Show: show, Generation: generation, Origin: event.Origin,
 			Host: &origin.HostRecord{TokenIssuedAt: event.TokenIssuedAt},
@@ -84,7 +90,7 @@ func (s *trackedShow) adoptEvent(now time.Time, show string, event *showlog.Even
 	s.state = event.State
 	s.reporterRegion = event.ReporterRegion
 	cycle := event.Sequence % sequencesPerGeneration / statesPerCycle
-	if cycle >= s.cycle+outrankingCycles && event.ReporterRegion == event.Origin.Region {
+	if cycle >= s.cycle+outrankingCycles && s.state != control.ShowStateEnded && event.ReporterRegion == event.Origin.Region {
 		s.outrankTime = now
 	}
 	if cycle >= s.cycle+repetitionCycles {
@@ -94,6 +100,9 @@ func (s *trackedShow) adoptEvent(now time.Time, show string, event *showlog.Even
 	if s.state == control.ShowStateLive {
 		s.clearAbsence()
 		s.trustEndTime = now.Add(origin.RecordLifetime)
+		if cycle > 0 {
+			s.returnTime = now
+		}
 		return
 	}
 	s.adoptTime, s.trustEndTime, s.unreportedTime = now, time.Time{}, time.Time{}

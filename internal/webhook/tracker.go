@@ -73,6 +73,8 @@ type Tracker struct {
 
 	mutex sync.Mutex
 	shows map[string]*trackedShow
+	// regionSeparations has an item for each other region.
+	regionSeparations map[string]separation
 	// hasSeenRelay is false while a gateway that has just started knows no other member.
 	hasSeenRelay bool
 	// hasRestoredEnds is set by restoreProvisionalEnds.
@@ -83,7 +85,10 @@ type Tracker struct {
 
 // NewTracker returns a Tracker that already adds events to options.Log.
 func NewTracker(options TrackerOptions) *Tracker {
-	t := &Tracker{TrackerOptions: options, region: options.Members.GetSelf().Region, shows: map[string]*trackedShow{}}
+	t := &Tracker{
+		TrackerOptions: options, region: options.Members.GetSelf().Region,
+		shows: map[string]*trackedShow{}, regionSeparations: map[string]separation{},
+	}
 	membership.HandleJSON(t.Members, membership.KindOriginAnnouncement, t.handleAnnouncement)
 	membership.HandleJSON(t.Members, membership.KindOriginAnswer, t.handleAnnouncement)
 	return t
@@ -110,7 +115,7 @@ func (t *Tracker) handleAnnouncement(now time.Time, received origin.Announcement
 	defer t.mutex.Unlock()
 	show := t.getOrCreateShow(now, received.Show)
 	if received.CompareVersion(&show.record.Record) > 0 {
-		next := trackedShow{isOpen: show.isOpen, outrankTime: now}
+		next := trackedShow{isOpen: show.isOpen}
 		next.mergeAnnouncement(now, received)
 		if show.state == control.ShowStateLive {
 			// The host has returned before gossip found its origin dead.
@@ -151,9 +156,11 @@ func (t *Tracker) updateShows(now time.Time) {
 		}
 	}
 	t.restoreProvisionalEnds(now)
+	t.updateRegionSeparations(now)
 	for name := range t.shows {
 		show := t.getOrCreateShow(now, name)
 		t.updateShow(now, show, areAllRelaysDown && !t.isRemote(show))
+		t.updateLocalSeparation(now, show)
 		t.outrankInference(now, show)
 		isIdle := show.state == control.ShowStateUnknown || show.state == control.ShowStateEnded || t.isRemote(show)
 		if isRepeating := t.repeatInferredEnd(now, show); isIdle && !isRepeating && !show.isOpen && now.Sub(show.messageTime) > showRetention {
@@ -191,7 +198,7 @@ func (t *Tracker) updateShow(now time.Time, show *trackedShow, isCurrent bool) {
 	case isLive:
 		t.reportHost(now, show, delay)
 	case show.state == control.ShowStateEnded:
-	case !t.canInferAbsence(show):
+	case !t.canInferAbsence(now, show):
 		show.confirmTime = time.Time{}
 		if show.hasHostStopped() && show.state == control.ShowStateLive &&
 			now.Sub(record.AbsenceTime()) >= absenceDelay+delay {
@@ -217,8 +224,9 @@ func (t *Tracker) isOriginMissing(now time.Time, show *trackedShow) bool {
 	return !show.record.AliveTime().After(show.missingTime.Add(origin.RefreshInterval))
 }
 
-func (t *Tracker) canInferAbsence(show *trackedShow) bool {
-	return t.Contact.HasContact() && (!t.isRemote(show) || !t.Regions.IsIsolated())
+func (t *Tracker) canInferAbsence(now time.Time, show *trackedShow) bool {
+	startTime, delay := t.findInferenceDelay(show)
+	return now.After(startTime.Add(delay)) && t.Contact.HasContact() && (!t.isRemote(show) || !t.Regions.IsIsolated())
 }
 
 func (t *Tracker) reportHost(now time.Time, show *trackedShow, delay time.Duration) {
@@ -238,6 +246,7 @@ func (t *Tracker) reportHost(now time.Time, show *trackedShow, delay time.Durati
 	eventTime := pickStartTime(now, &show.record)
 	if show.state != control.ShowStateUnknown {
 		show.skipCycles(1)
+		show.returnTime = now
 		// After an inferred absence the origin knows of no return, and the event directly follows the one that it retracts.
 		eventTime = max(t.findLatestTime(now, show)+1, pickTime(now, show.record.Activity.ReturnTime, time.Time{}, now))
 	}
