@@ -18,20 +18,15 @@ import (
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
-// stallingSource has no frames from when isStalled is set until the next connection.
+// stallingSource has no frames while isStalled is set.
 type stallingSource struct {
 	source.Source
 	isStalled atomic.Bool
 }
 
-func (s *stallingSource) Restart(now time.Time) {
-	s.isStalled.Store(false)
-	s.Source.Restart(now)
-}
-
 func (s *stallingSource) ReadFrame(now time.Time) (*media.Frame, time.Time) {
 	if s.isStalled.Load() {
-		return nil, time.Time{}
+		return nil, now.Add(20 * time.Millisecond)
 	}
 	return s.Source.ReadFrame(now)
 }
@@ -41,9 +36,7 @@ func TestPublisherEndsOnlyIfAnotherHostReplacesIt(t *testing.T) {
 	regions := []localcluster.Region{{Name: localcluster.DefaultRegion, RelayCount: 1, GatewayCount: 1}}
 	show := mediaShow{t, startCluster(t, localcluster.Options{Regions: regions}), "replaced"}
 	url, token := show.getEndpoint(signaling.WHIP)
-	waitForJoins := func(count float64) {
-		waitForMetricRange(t, show.cluster.ListNodes(config.RoleRelay, "")[0], `liverelay_joins_total{kind="whip"}`, count, 100)
-	}
+	relay := show.cluster.ListNodes(config.RoleRelay, "")[0]
 	startHost := func(query string, frames source.Source) <-chan error {
 		ctx, result := newContext(t), make(chan error, 1)
 		options := publisher.Options{URL: url + query, Token: token, Sources: []source.Source{frames}, SilenceTimeout: waitTimeout}
@@ -51,12 +44,20 @@ func TestPublisherEndsOnlyIfAnotherHostReplacesIt(t *testing.T) {
 		return result
 	}
 	frames, listFrames := &stallingSource{Source: source.NewDemo()}, show.startViewer()
+	waitForTakeovers := func(count int) {
+		waitForLogCount(t, func() []byte { return []byte(relay.ReadLogTail(1000)) }, "standby feed takes over", count)
+		waitForFrames(t, listFrames, media.FirstVideoTrack, len(listFrames(media.FirstVideoTrack))+15)
+	}
 	firstResult := startHost("", frames)
 	waitForFrames(t, listFrames, media.FirstVideoTrack, 1)
 	startHost("?standby=true", source.NewDemo())
 	frames.isStalled.Store(true)
-	waitForJoins(3) // The standby takes over, and the first host reconnects.
-	waitForFrames(t, listFrames, media.FirstVideoTrack, len(listFrames(media.FirstVideoTrack))+15)
+	waitForTakeovers(1)
+	frames.isStalled.Store(false)
+	waitForTakeovers(2) // The first host takes the show back on its connection.
+	if len(firstResult) > 0 {
+		t.Fatalf("Publish = %v after a standby's takeover, expected that it continues", <-firstResult)
+	}
 
 	show.startPublisher("")
 	err := <-firstResult
