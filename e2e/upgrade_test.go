@@ -42,10 +42,7 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 	for _, order := range []string{"stores first", "gateway first"} {
 		t.Run(order, func(t *testing.T) {
 			t.Parallel()
-			cluster := sdkCluster{startCluster(t, localcluster.Options{
-				Regions:   []localcluster.Region{{Name: "local", RelayCount: 3, OriginCount: 2, GatewayCount: 1}},
-				Configure: func(node *localcluster.Node) { node.Executable = previous },
-			}), t}
+			cluster := startRelease(t, previous)
 			nodes := slices.Clone(cluster.Nodes)
 			releases := []string{first, previous}
 			if order == "gateway first" {
@@ -55,6 +52,21 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 			checkRollingUpgrade(t, cluster, releases, nodes)
 		})
 	}
+}
+
+// The changelog's order of upgrade is stores, relays and gateways, which is that of Cluster.Nodes.
+func TestRollingUpgradeFromVersion030(t *testing.T) {
+	t.Parallel()
+	release, previous := buildRelease(t, showLogReleaseCommit), buildRelease(t, previousReleaseCommit)
+	cluster := startRelease(t, release)
+	checkRollingUpgrade(t, cluster, []string{release, previous}, cluster.Nodes)
+}
+
+func startRelease(t *testing.T, executable string) sdkCluster {
+	return sdkCluster{startCluster(t, localcluster.Options{
+		Regions:   []localcluster.Region{{Name: "local", RelayCount: 3, OriginCount: 2, GatewayCount: 1}},
+		Configure: func(node *localcluster.Node) { node.Executable = executable },
+	}), t}
 }
 
 // startExecutable runs a client command of executable, and returns a function that reads its log.
