@@ -89,8 +89,33 @@ func TestMergeKeepsAllCuesInTheOrderOfTheirPosts(t *testing.T) {
 	requireFired(t, &Reader{}, keyframe, strings.Fields("0 1 2 3 4 5 6 7 8 9 10 11")...)
 }
 
-// Players of 0.2.0 read exactly these bytes, and ignore the keys after age_ms.
+// An origin of 0.2.0 or 0.3.0 writes exactly these bytes.
 func TestFormatOfVersion020(t *testing.T) {
+	const unit = "\x06\x05\x40liverelay-cues-1" + `[{"id":"sale","data":{"price":5},"age_ms":1000}]` + "\x80"
+	messages := (&Reader{}).ReadCues([]byte("\x00\x00\x00\x01" + unit + "\x00\x00\x00\x01\x65\x03"))
+	if len(messages) != 1 || messages[0].ID != "sale" || string(messages[0].Data) != `{"price":5}` {
+		t.Fatalf("messages = %+v, expected the cue", messages)
+	}
+	if age, isExpired := messages[0].ComputeAge(startTime); age != time.Second || isExpired {
+		t.Errorf("age = %v and isExpired = %t, expected 1s and false", age, isExpired)
+	}
+
+	// The players of those releases decode the text after the marker like this.
+	var writer Writer
+	writer.AddCues(startTime, makeCue("sale", 0, time.Hour))
+	_, text, _ := bytes.Cut(writeFrame(&writer, 1, time.Second, true), []byte("liverelay-cues-1"))
+	var released []struct {
+		ID        string          `json:"id"`
+		Data      json.RawMessage `json:"data"`
+		AgeMillis int64           `json:"age_ms"`
+	}
+	err := json.NewDecoder(bytes.NewReader(text)).Decode(&released)
+	if reencoded, _ := json.Marshal(released); err != nil || !strings.HasSuffix(unit, string(reencoded)+"\x80") {
+		t.Errorf("a released player reads %s with err = %v, expected the array of %q", reencoded, err, unit)
+	}
+}
+
+func TestCurrentFormat(t *testing.T) {
 	var writer Writer
 	writer.AddCues(startTime, makeCue("sale", 0, time.Hour))
 	expected := "\x06\x05\x65liverelay-cues-1" +

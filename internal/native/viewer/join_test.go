@@ -86,8 +86,15 @@ func TestJoinWaitsForRetryAfter(t *testing.T) {
 	}
 	s.runFor(3 * modelRetryAfter)
 	var counts [2]int
-	for _, attempt := range s.listEvents(EventAttemptStarted, control.KindJoin) {
-		counts[s.findRelay(attempt.Path.Remote).region]++
+	attempts := s.listEvents(EventAttemptStarted, control.KindJoin)
+	for index, attempt := range attempts {
+		relay := s.findRelay(attempt.Path.Remote)
+		counts[relay.region]++
+		for _, earlier := range attempts[:index] {
+			if interval := attempt.Time.Sub(earlier.Time); s.findRelay(earlier.Path.Remote) == relay && interval < modelRetryAfter {
+				s.failf("asked %v again after %v, expected at least %v", attempt.Path.Remote, interval, modelRetryAfter)
+			}
+		}
 	}
 	// The first refusal leads to one more entry, and fallbackDelay to one attempt at the other region.
 	if expected := [2]int{4, 1}; counts != expected {
