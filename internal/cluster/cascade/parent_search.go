@@ -7,13 +7,20 @@ import (
 
 // This file decides when an upstream subscribes to a further candidate, and to which.
 
+// requestTransitParents does nothing unless this relay is a root of another region than the origin's.
+func (u *upstream) requestTransitParents(now time.Time) {
+	isRemoteRoot := u.isRoot() && !u.feed.transit && u.record.Origin.Region != u.manager.self.Region
+	if isRemoteRoot && !now.Before(u.nextTransitRequestTime) {
+		u.nextTransitRequestTime = now.Add(transitRequestInterval)
+		go u.manager.regions.findTransitParents(&u.record.Record, &u.transitParents)
+	}
+}
+
 // recoverFeed opens another subscription, unless the newest one may still start to deliver.
 func (u *upstream) recoverFeed(now time.Time) {
 	silence := now.Sub(u.silenceStart)
-	isRemoteRoot := u.isRoot() && !u.feed.transit && u.record.Origin.Region != u.manager.self.Region
-	if isRemoteRoot && silence >= transitDelay && !now.Before(u.nextTransitRequestTime) {
-		u.nextTransitRequestTime = now.Add(transitRequestInterval)
-		go u.manager.regions.findTransitParents(&u.record.Record, &u.transitParents)
+	if silence >= transitDelay {
+		u.requestTransitParents(now)
 	}
 	if len(u.subscriptions) > 0 {
 		newest := u.subscriptions[len(u.subscriptions)-1]
@@ -41,7 +48,20 @@ func (u *upstream) isTransitParentReplaced() bool {
 		!slices.ContainsFunc(u.candidates, func(other candidate) bool { return other.Address == parent.Address })
 }
 
+// isParentOverdue reports whether the feed has come from no candidate for otherRootDelay. Its parent then drains, and
+// the origin is unreachable.
+func (u *upstream) isParentOverdue(now time.Time) bool {
+	return !u.parentRemovalTime.IsZero() && now.Sub(u.parentRemovalTime) >= otherRootDelay
+}
+
 func (u *upstream) probePreferredParents(now time.Time, bestIndex int) {
+	if bestIndex < len(u.candidates) {
+		u.parentRemovalTime = time.Time{}
+	} else if u.parentRemovalTime.IsZero() {
+		u.parentRemovalTime = now
+	} else if u.isParentOverdue(now) {
+		u.requestTransitParents(now)
+	}
 	if bestIndex == 0 {
 		u.nextCandidateIndex = 0
 	} else if !now.Before(u.nextProbeTime) &&
@@ -71,7 +91,7 @@ func (u *upstream) mayProbe(now time.Time, index int) bool {
 	if parent.Node.Region != u.manager.self.Region {
 		retryDelay = backboneRetryDelay
 	}
-	isNeeded := u.mayRecoverFrom(now, index) || (parent.Transit && u.isTransitParentReplaced())
+	isNeeded := u.mayRecoverFrom(now, index) || (parent.Transit && (u.isTransitParentReplaced() || u.isParentOverdue(now)))
 	return isNeeded && !u.lateParents.hasReportedSince(parent, now.Add(-retryDelay))
 }
 

@@ -61,3 +61,33 @@ func TestChildLeavesADrainingTransitParent(t *testing.T) {
 		})
 	}
 }
+
+func TestNextRootLeavesADrainingRootThatPullsThroughAThirdRegion(t *testing.T) {
+	runFleet(t, 3, []int{1, 3, 3}, func(t *testing.T, f *fleet) {
+		originNode := f.regions[0][0]
+		originNode.startHost(testShow, false)
+		time.Sleep(time.Second)
+		f.isBlocked.Store(new(func(a, b *node) bool { return a == originNode && b.member.Region == "region-1" }))
+		ranked := rankNodes(f.regions[1])
+		startObservers(ranked[0])
+		time.Sleep(5 * time.Second)
+		viewers := startObservers(ranked[1:]...)
+		time.Sleep(10 * time.Second)
+		viewers.checkPlayback("link cut", originNode, 4*time.Second)
+
+		countChildren := func() int {
+			ranked[0].mutex.Lock()
+			defer ranked[0].mutex.Unlock()
+			return ranked[0].feeds[feedKey{testShow, false}].holderCounts[holderChild]
+		}
+		if countChildren() != 2 {
+			t.Fatalf("the first root has %d children, expected 2", countChildren())
+		}
+		f.removeFromRanking(1, 0)
+		time.Sleep(5 * time.Second)
+		if count := countChildren(); count != 0 {
+			t.Errorf("the draining root has %d children, expected none", count)
+		}
+		viewers.checkPlayback("drain", originNode, 2*frameInterval)
+	})
+}

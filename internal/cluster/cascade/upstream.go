@@ -79,6 +79,8 @@ type upstream struct {
 	nextComparisonIndex    int
 
 	nextTransitConfirmationTime time.Time
+	// parentRemovalTime is when the timely parent ceased to be a candidate, or zero if it is one.
+	parentRemovalTime time.Time
 
 	// outdatedSubscriptions date from before keyRevision, and last at most until renewalEndTime.
 	outdatedSubscriptions []*subscription
