@@ -1,12 +1,14 @@
 package sessionlimit
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/ids"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 func TestPriorAgeOrdersSessions(t *testing.T) {
@@ -41,4 +43,57 @@ func TestPriorAgeOrdersSessions(t *testing.T) {
 			t.Errorf("%s: evicted %v, expected %v", name, actual, test.expected)
 		}
 	}
+}
+
+// evictDevices lets a phone join a browser's show at second 20. The browser reconnects at each of reconnectionSeconds,
+// and its previous session is reported for silenceSeconds more. It returns the devices that are stopped for good.
+func evictDevices(silenceSeconds int64, reconnectionSeconds ...int64) (devices []string) {
+	const phoneSecond, lastSecond = 20, 90
+	sessions := newTable(1)
+	startSeconds := append([]int64{phoneSecond, 0}, reconnectionSeconds...)
+	isClosed := map[int]bool{}
+	for second := range int64(lastSecond) {
+		for index, startSecond := range startSeconds {
+			device, replacementSecond, priorAge := "phone", int64(lastSecond), int64(0)
+			if index > 0 {
+				device, priorAge = "browser", startSecond
+				if index+1 < len(startSeconds) {
+					replacementSecond = startSeconds[index+1]
+				}
+			}
+			if second < startSecond || second > replacementSecond+silenceSeconds || (second-startSecond)%2 != 0 ||
+				isClosed[index] || slices.Contains(devices, device) {
+				continue
+			}
+			session, started := Session{ID: ids.SessionID{byte(index)}, Expiry: startSecond}, start{}
+			if second == startSecond {
+				started.ShowHash[0] = 1
+			}
+			result := sessions.addReport(time.Unix(second, 0), session, started)
+			sessions.setPriorAge(session, priorAge)
+			isClosed[index] = result != verdictAllowed
+			if result == verdictEvicted && second < replacementSecond {
+				devices = append(devices, device)
+			}
+		}
+	}
+	return devices
+}
+
+func TestReconnectionsOfTheOlderDeviceStopOneDevice(t *testing.T) {
+	var violation error
+	for silenceSeconds := range int64(13) {
+		for first := int64(21); first <= 28; first++ {
+			for _, seconds := range [][]int64{{first}, {first, first + 2}, {first, first + 4}, {first, first + 7}} {
+				devices := evictDevices(silenceSeconds, seconds...)
+				description := fmt.Sprintf("reconnections at %v with %d s of silence stop %v", seconds, silenceSeconds, devices)
+				if len(devices) != 1 {
+					t.Errorf("%s, expected one device", description)
+				} else if devices[0] != "browser" {
+					violation = fmt.Errorf("%s, expected the browser", description)
+				}
+			}
+		}
+	}
+	testtool.ExpectFailure(t, "a reconnected browser counts as new once its subject has no excess media left", violation)
 }

@@ -71,6 +71,8 @@ type entry struct {
 	firstReportTime, lastReportTime time.Time
 	// priorAge is the number of seconds for which the viewer had played before this session.
 	priorAge int64
+	// isEvicted is the verdict on the latest report. The rules rank sessions differently, so two could evict each other.
+	isEvicted bool
 }
 
 // account is the state of one subject.
@@ -114,7 +116,7 @@ func (t *table) addReport(now time.Time, session Session, started start) verdict
 		return verdictPostponed // Closing only older sessions would let viewers take turns, each with a backlog.
 	}
 	if !isKnown {
-		subject.entries = slices.Insert(subject.entries, index, entry{session, started.ShowHash, now, now, 0})
+		subject.entries = slices.Insert(subject.entries, index, entry{session, started.ShowHash, now, now, 0, false})
 	}
 	reported := &subject.entries[index]
 	if elapsed := now.Sub(reported.lastReportTime); elapsed > 0 {
@@ -125,8 +127,9 @@ func (t *table) addReport(now time.Time, session Session, started start) verdict
 	// Each device has at most two sessions while one replaces the other, so more than that need no gracePeriod.
 	// This count ignores priorAge, which a client can falsify.
 	overlappingCount := countSessions(now, subject.entries[:index], shortGracePeriod)
-	if overlappingCount >= 2*t.limit || !hasGrace && overlappingCount >= t.limit ||
-		countSessions(now, subject.listNewerEntries(index), gracePeriod) >= t.limit {
+	reported.isEvicted = overlappingCount >= 2*t.limit || !hasGrace && overlappingCount >= t.limit ||
+		countSessions(now, subject.listNewerEntries(index), gracePeriod) >= t.limit
+	if reported.isEvicted {
 		return verdictEvicted
 	}
 	return verdictAllowed
@@ -159,10 +162,10 @@ func (a *account) listNewerEntries(index int) (newer []entry) {
 	return newer
 }
 
-// countSessions returns how many of entries are still reported, and have existed for minAge.
+// countSessions returns how many of entries are still reported and allowed, and have existed for minAge.
 func countSessions(now time.Time, entries []entry, minAge time.Duration) (count int) {
 	for _, e := range entries {
-		if now.Sub(e.firstReportTime) >= minAge && now.Sub(e.lastReportTime) < reportLifetime {
+		if !e.isEvicted && now.Sub(e.firstReportTime) >= minAge && now.Sub(e.lastReportTime) < reportLifetime {
 			count++
 		}
 	}
