@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -33,10 +35,12 @@ const (
 	// frames that ffmpeg holds when a pause starts are never shown.
 	ingestSettleTime   = 2 * time.Second
 	ingestLeadTime     = 700 * time.Millisecond
-	minPlayedShare     = 0.85
 	maxIngestSyncError = 80 * time.Millisecond
 	// maxIngestDelay includes the viewer's buffer.
 	maxIngestDelay = 2500 * time.Millisecond
+	// A packet that holds the end of one tone and the start of another can be located in the wrong second. So can
+	// the packets at a change of format.
+	maxMislocatedToneCount = 2
 )
 
 func newHostScript(duration time.Duration, faults ...timelinetest.Fault) hostScript {
@@ -119,6 +123,34 @@ func TestIngestSurvivesEncoderFaults(t *testing.T) {
 		t.Logf("script: %v", show.script)
 		checkPlayback(t, show.script, show.played)
 	})
+}
+
+// A busy machine starts ffmpeg slowly. Here each start takes 3 s more, from a second before a change of format.
+func TestPictureStaysInSyncWhileFFmpegStartsSlowly(t *testing.T) {
+	t.Parallel()
+	const changeTime = 4 * time.Second
+	ffmpegPath := filepath.Join(t.TempDir(), "ffmpeg")
+	wrapper := fmt.Sprintf("#!/bin/sh\n[ -e \"$0.slow\" ] && sleep 3\nexec %s \"$@\"\n", testtool.FindProgram(t, "ffmpeg"))
+	requireNoError(t, os.WriteFile(ffmpegPath, []byte(wrapper), 0o700))
+	regions := []localcluster.Region{{Name: localcluster.DefaultRegion, RelayCount: 1, GatewayCount: 1}}
+	cluster := sdkCluster{startCluster(t, localcluster.Options{Regions: regions}), t}
+	ingest := cluster.startIngest("--renditions", "160:300", "--ffmpeg", ffmpegPath)
+	show := &scriptedShow{name: sdkShow, connect: ingest.connectRTMP, script: newHostScript(2 * changeTime)}
+	show.script.videoFormats = append(show.script.videoFormats, videoFormat{changeTime, 96, 160, 30})
+	show.sent = show.script.encodeFrames(t)
+	timer := time.AfterFunc(changeTime-time.Second, func() { _ = os.WriteFile(ffmpegPath+".slow", nil, 0o600) })
+	defer timer.Stop()
+	cluster.playShow(show)
+
+	video, audio := decodeBarcodes(t, show.played), decodeTones(t, show.played)
+	locateTones(audio)
+	videoCount, videoDelay := measureInterval(video, changeTime, changeTime+time.Second)
+	_, audioDelay := measureInterval(audio, changeTime, changeTime+time.Second)
+	var violation error
+	if videoCount == 0 || (videoDelay-audioDelay).Abs() > maxIngestSyncError {
+		violation = fmt.Errorf("%.0f pictures with videoDelay = %v, audioDelay = %v", videoCount, videoDelay, audioDelay)
+	}
+	testtool.ExpectFailure(t, "the picture is late while a new ffmpeg starts", violation)
 }
 
 type scriptedShow struct {
@@ -254,6 +286,20 @@ func (s hostScript) isSettled(otherTrack timelinetest.Tracks, startTime, endTime
 	return faults.IsSettled(startTime, ingestLeadTime+endTime-startTime, ingestSettleTime)
 }
 
+// countAllowedLosses returns how many pictures and audio packets may be missing from an interval.
+func (s hostScript) countAllowedLosses(startTime, endTime time.Duration) (videoCount, audioCount float64) {
+	isNear := func(changeTime time.Duration) bool {
+		return changeTime >= startTime-toneDuration && changeTime <= endTime+toneDuration
+	}
+	if slices.ContainsFunc(s.videoFormats, func(format videoFormat) bool { return isNear(format.startTime) }) {
+		videoCount = 1
+	}
+	if slices.ContainsFunc(s.audioFormats, func(format audioFormat) bool { return isNear(format.startTime) }) {
+		return videoCount, 2 * maxMislocatedToneCount
+	}
+	return videoCount, maxMislocatedToneCount
+}
+
 func checkPlayback(t *testing.T, script hostScript, played []playedFrame) {
 	video, audio := decodeBarcodes(t, played), decodeTones(t, played)
 	locateTones(audio)
@@ -280,7 +326,10 @@ func checkPlayback(t *testing.T, script hostScript, played []playedFrame) {
 		}
 		videoCount, videoDelay := measureInterval(video, startTime, endTime)
 		audioCount, audioDelay := measureInterval(audio, startTime, endTime)
-		if videoCount < minPlayedShare*expectedVideoCount || audioCount < minPlayedShare*expectedAudioCount {
+		videoLossCount, audioLossCount := script.countAllowedLosses(startTime, endTime)
+		const roundingError = 0.001
+		if videoCount < expectedVideoCount-min(videoLossCount, expectedVideoCount/10)-roundingError ||
+			audioCount < expectedAudioCount-audioLossCount {
 			t.Errorf("second from %v: %.0f pictures and %.0f audio packets, expected %.0f and %.0f",
 				startTime, videoCount, audioCount, expectedVideoCount, expectedAudioCount)
 		} else if expectedVideoCount > 0 && expectedAudioCount > 0 {
