@@ -163,7 +163,10 @@ func (t *Tracker) updateShows(now time.Time) {
 		t.updateLocalSeparation(now, show)
 		t.outrankInference(now, show)
 		isIdle := show.state == control.ShowStateUnknown || show.state == control.ShowStateEnded || t.isRemote(show)
-		if isRepeating := t.repeatInferredEnd(now, show); isIdle && !isRepeating && !show.isOpen && now.Sub(show.messageTime) > showRetention {
+		// An origin can return to gossip before its announcement arrives, and may be gone again at once.
+		isSettling := show.missingTime.IsZero() && !show.separation.startTime.IsZero()
+		isRepeating := t.repeatInferredEnd(now, show)
+		if isIdle && !isRepeating && !isSettling && !show.isOpen && now.Sub(show.messageTime) > showRetention {
 			delete(t.shows, name)
 		}
 	}
