@@ -2,6 +2,7 @@ package membership
 
 import (
 	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ type Departure struct {
 	Name string    `json:"name"`
 	Role Role      `json:"role"`
 	Time time.Time `json:"time"`
+
+	address netip.AddrPort
 }
 
 // ListDepartures returns the nodes that went down in the last hour and have not returned.
@@ -52,6 +55,11 @@ func (l *List) sendDrainNotices() {
 func (l *List) handleDrainNotice(_ time.Time, notice drainNotice) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	for _, departure := range l.departures {
+		if departure.Name == notice.Name {
+			l.recordSeedDeparture(departure.address, true)
+		}
+	}
 	l.pruneDepartures(notice.Name)
 	id := ids.DeriveRelayID(notice.Name)
 	if current, isMember := l.peers[id]; isMember && current.member.Instance == notice.Instance {
@@ -64,7 +72,17 @@ func (l *List) handleDrainNotice(_ time.Time, notice drainNotice) {
 // recordDeparture requires the mutex.
 func (l *List) recordDeparture(member Member) {
 	if member.Name != "" && !member.Draining {
-		l.departures = append(l.departures, Departure{member.Name, member.Role, time.Now()})
+		l.departures = append(l.departures, Departure{member.Name, member.Role, time.Now(), member.GossipAddress})
+	}
+	l.recordSeedDeparture(member.GossipAddress, member.Draining)
+}
+
+// recordSeedDeparture ignores the addresses of other members. It requires the mutex.
+func (l *List) recordSeedDeparture(address netip.AddrPort, hasDrained bool) {
+	for _, addresses := range l.seedAddresses {
+		if slices.Contains(addresses, address) {
+			l.drainedSeeds[address] = hasDrained
+		}
 	}
 }
 

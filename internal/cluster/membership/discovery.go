@@ -88,6 +88,7 @@ func (l *List) recordSeed(seed string, addresses []netip.AddrPort) {
 
 // ListMissingSeeds returns the seeds' addresses that belong to no member, if they outnumber those that do. A seed that
 // has never resolved counts as one address. A node that has started while it is cut off knows of no other loss.
+// A seed that has drained is not missing.
 func (l *List) ListMissingSeeds() (missingSeeds []string) {
 	isMember := map[netip.AddrPort]bool{}
 	for _, member := range l.GetMembers() {
@@ -103,7 +104,7 @@ func (l *List) ListMissingSeeds() (missingSeeds []string) {
 		for _, address := range addresses {
 			if isMember[address] {
 				memberCount++
-			} else {
+			} else if !l.drainedSeeds[address] {
 				missingSeeds = append(missingSeeds, address.String())
 			}
 		}
