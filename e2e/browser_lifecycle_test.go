@@ -59,3 +59,24 @@ func TestPausedPlayerFiresACueBeforeTheEnd(t *testing.T) {
 	page.callAdmin(http.MethodPost, sdkShowPath+"/end", nil)
 	waitForValue(t, page.Page, "[players.paused.player.state, players.paused.cueOffsets.length]", "stopped,1")
 }
+
+func TestPlayerFiresCuesAfterAStepOfTheDevicesClock(t *testing.T) {
+	page := startPlayingPage(t)
+	for index := range 2 {
+		page.postCue(page.GetNode("gateway-1"), fmt.Sprint("cue-", index), "0", 30)
+		waitForValue(t, page.Page, "players.playing.cueOffsets.length", fmt.Sprint(index+1))
+		requireNoError(t, page.Run("{ const { now } = Date; Date.now = () => now() + 45_000; }"))
+	}
+}
+
+func TestPlayerReportsTheEndOfAnErrorWhileItIsConnected(t *testing.T) {
+	page := startPlayingPage(t)
+	requireNoError(t, page.Run(`{
+		const { player } = players.playing;
+		player.openConnection = () => Promise.reject(new TypeError());
+		player.connection.isOnPreviousNetwork = true;
+		player.notifyNetworkChange();
+	}`))
+	page.waitUntilTrue(`String(events).includes("TypeError") &&
+		events.findLast((event) => event.includes("playing")).endsWith("connected ")`)
+}

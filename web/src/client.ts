@@ -39,6 +39,7 @@ export interface Statistics {
 export abstract class Client<Options extends ClientOptions> {
   readonly #tokens: TokenSource;
   #state: State = "idle";
+  #hasReportedError = false;
   #lifetime = new AbortController();
   /** Set while a new connection is being made. */
   #attempt?: AbortController;
@@ -193,9 +194,10 @@ export abstract class Client<Options extends ClientOptions> {
     }
   }
 
-  #setState(state: State, error?: Error): void {
-    if (this.#state === "stopped" || (state === this.#state && !error)) return;
+  #setState(state: State, error?: Error, reportsSameState = error !== undefined): void {
+    if (this.#state === "stopped" || (state === this.#state && !reportsSameState)) return;
     this.#state = state;
+    this.#hasReportedError = error !== undefined;
     try {
       this.options.onStateChange?.(state, error);
     } catch (exception) {
@@ -269,7 +271,8 @@ export abstract class Client<Options extends ClientOptions> {
     this.#attempt = undefined;
     this.#iceTimeoutCount = 0;
     this.#earlierFailures = [];
-    this.#setState("connected");
+    // The app must learn that an error is over, also if the state has stayed the same.
+    this.#setState("connected", undefined, this.#hasReportedError);
   }
 
   async #monitorConnection(): Promise<void> {

@@ -36,15 +36,18 @@ const MAX_LIVE_DELAY_MS = 1000;
 const CLOCK_TIMEOUT_MS = 2500;
 const CLOCK_POLL_INTERVAL_MS = 100;
 
-/** Returns the relay's clock minus `Date.now()`, once `peer` has a sender report. */
+/** Returns the relay's clock minus `performance.now()`, once `peer` has a sender report. */
 async function measureClockOffset(peer: RTCPeerConnection): Promise<number | undefined> {
   const entries: (RTCStats & { remoteTimestamp?: number })[] = [];
   (await peer.getStats()).forEach((entry) => entries.push(entry));
   const current = entries.find(({ type }) => type === "peer-connection");
   const report = entries.find(({ type }) => type === "remote-outbound-rtp");
   if (!current || !report?.remoteTimestamp) return undefined;
-  return report.remoteTimestamp + (current.timestamp - report.timestamp) - Date.now();
+  return report.remoteTimestamp + (current.timestamp - report.timestamp) - performance.now();
 }
+
+/** Changes when the device's clock steps, and when `performance.now()` stands still in a suspension. */
+const measureClockSkew = () => Date.now() - performance.now();
 
 /** Runs in a worker, and so can use nothing else of this module. */
 function runWorker(): void {
@@ -94,8 +97,10 @@ export class CueReader {
   #presentedPeerIndex = -1;
   /** Oldest first. */
   #pendingCues: PendingCue[] = [];
-  /** The relay's clock minus `Date.now()`. The device's own clock may be wrong. */
+  /** The relay's clock minus `performance.now()`. The device's own clock may be wrong. */
   #clockOffsetMs?: number;
+  /** The result of `measureClockSkew` when that was measured. */
+  #clockSkewMs = 0;
   /** The frames that wait for `#clockOffsetMs`. It is undefined once that wait has ended. */
   #heldFrames?: { frame: CueFrame; arrivalTime: number }[] = [];
 
@@ -113,6 +118,7 @@ export class CueReader {
   attachPeer(peer: RTCPeerConnection): void {
     const peerIndex = this.#peerCount++;
     this.#peerIndexes.set(peer, peerIndex);
+    if (Math.abs(measureClockSkew() - this.#clockSkewMs) > MAX_LIVE_DELAY_MS) this.#heldFrames ??= [];
     const setTransform = () => {
       const receiver = peer.getReceivers().find(({ track }) => track.kind === "video");
       if (receiver && this.#worker) receiver.transform ??= new RTCRtpScriptTransform(this.#worker, peerIndex);
@@ -162,6 +168,7 @@ export class CueReader {
       const offsetMs = await measureClockOffset(peer);
       if (offsetMs !== undefined) {
         this.#clockOffsetMs = offsetMs;
+        this.#clockSkewMs = measureClockSkew();
         this.#releaseFrames();
         return;
       }
@@ -170,7 +177,7 @@ export class CueReader {
   }
 
   #handleFrame(frame: CueFrame): void {
-    const arrivalTime = Date.now();
+    const arrivalTime = performance.now();
     if (!this.#heldFrames) return this.#scheduleCues(frame, arrivalTime);
     this.#heldFrames.push({ frame, arrivalTime });
     setTimeout(() => this.#releaseFrames(), CLOCK_TIMEOUT_MS);

@@ -18,6 +18,7 @@ export class Client {
     silenceTimeoutMs;
     #tokens;
     #state = "idle";
+    #hasReportedError = false;
     #lifetime = new AbortController();
     /** Set while a new connection is being made. */
     #attempt;
@@ -169,10 +170,11 @@ export class Client {
             throw error;
         }
     }
-    #setState(state, error) {
-        if (this.#state === "stopped" || (state === this.#state && !error))
+    #setState(state, error, reportsSameState = error !== undefined) {
+        if (this.#state === "stopped" || (state === this.#state && !reportsSameState))
             return;
         this.#state = state;
+        this.#hasReportedError = error !== undefined;
         try {
             this.options.onStateChange?.(state, error);
         }
@@ -248,7 +250,8 @@ export class Client {
         this.#attempt = undefined;
         this.#iceTimeoutCount = 0;
         this.#earlierFailures = [];
-        this.#setState("connected");
+        // The app must learn that an error is over, also if the state has stayed the same.
+        this.#setState("connected", undefined, this.#hasReportedError);
     }
     async #monitorConnection() {
         for (; !this.#lifetime.signal.aborted; await sleep(POLL_INTERVAL_MS)) {

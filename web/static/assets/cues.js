@@ -7,7 +7,7 @@ const MAX_LIVE_DELAY_MS = 1000;
 /** The first cues wait this long for the relay's time, which arrives with each sender report. */
 const CLOCK_TIMEOUT_MS = 2500;
 const CLOCK_POLL_INTERVAL_MS = 100;
-/** Returns the relay's clock minus `Date.now()`, once `peer` has a sender report. */
+/** Returns the relay's clock minus `performance.now()`, once `peer` has a sender report. */
 async function measureClockOffset(peer) {
     const entries = [];
     (await peer.getStats()).forEach((entry) => entries.push(entry));
@@ -15,8 +15,10 @@ async function measureClockOffset(peer) {
     const report = entries.find(({ type }) => type === "remote-outbound-rtp");
     if (!current || !report?.remoteTimestamp)
         return undefined;
-    return report.remoteTimestamp + (current.timestamp - report.timestamp) - Date.now();
+    return report.remoteTimestamp + (current.timestamp - report.timestamp) - performance.now();
 }
+/** Changes when the device's clock steps, and when `performance.now()` stands still in a suspension. */
+const measureClockSkew = () => Date.now() - performance.now();
 /** Runs in a worker, and so can use nothing else of this module. */
 function runWorker() {
     const marker = "liverelay-cues-1";
@@ -72,8 +74,10 @@ export class CueReader {
     #presentedPeerIndex = -1;
     /** Oldest first. */
     #pendingCues = [];
-    /** The relay's clock minus `Date.now()`. The device's own clock may be wrong. */
+    /** The relay's clock minus `performance.now()`. The device's own clock may be wrong. */
     #clockOffsetMs;
+    /** The result of `measureClockSkew` when that was measured. */
+    #clockSkewMs = 0;
     /** The frames that wait for `#clockOffsetMs`. It is undefined once that wait has ended. */
     #heldFrames = [];
     constructor(video, onCue) {
@@ -86,6 +90,8 @@ export class CueReader {
     attachPeer(peer) {
         const peerIndex = this.#peerCount++;
         this.#peerIndexes.set(peer, peerIndex);
+        if (Math.abs(measureClockSkew() - this.#clockSkewMs) > MAX_LIVE_DELAY_MS)
+            this.#heldFrames ??= [];
         const setTransform = () => {
             const receiver = peer.getReceivers().find(({ track }) => track.kind === "video");
             if (receiver && this.#worker)
@@ -134,6 +140,7 @@ export class CueReader {
             const offsetMs = await measureClockOffset(peer);
             if (offsetMs !== undefined) {
                 this.#clockOffsetMs = offsetMs;
+                this.#clockSkewMs = measureClockSkew();
                 this.#releaseFrames();
                 return;
             }
@@ -141,7 +148,7 @@ export class CueReader {
         }
     }
     #handleFrame(frame) {
-        const arrivalTime = Date.now();
+        const arrivalTime = performance.now();
         if (!this.#heldFrames)
             return this.#scheduleCues(frame, arrivalTime);
         this.#heldFrames.push({ frame, arrivalTime });
