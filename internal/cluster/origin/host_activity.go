@@ -30,6 +30,7 @@ type HostActivity struct {
 	// ReturnTime is the MediaTime at the end of the latest silence, or 0.
 	ReturnTime int64 `json:"return_ms,omitempty"`
 	// AbsenceLead is, during a silence, for how long before the record's AliveTime the host may have been gone.
+	// It is negative in a record from the show log whose absence is shorter than RecordLifetime.
 	AbsenceLead time.Duration `json:"lead_ns,omitempty"`
 }
 

@@ -142,10 +142,7 @@ func (c DirectoryClient) RestoreRecords(ctx context.Context, directory *Director
 		return
 	}
 	for _, logged := range c.lookUpInLog(ctx, shows) {
-		// A record cannot state an absence that is shorter than its lifetime, so a later call restores this one.
-		if logged.ExpiredDuration > 0 {
-			directory.Announce(logged)
-		}
+		directory.Announce(logged)
 	}
 }
 

@@ -33,6 +33,8 @@ func (l *Log) HandleRecordLookup(_ context.Context, shows []string) (records []o
 			Record: origin.Record{
 				Show: show, Generation: generation, PositionLimit: media.Position(generation) + 1, Origin: event.Origin,
 				Host: &origin.HostRecord{TokenIssuedAt: event.TokenIssuedAt},
+				// An expired record implies an absence of RecordLifetime. Any value from the origin replaces this one.
+				Activity: origin.HostActivity{AbsenceLead: min(0, max(0, absence)-origin.RecordLifetime)},
 			},
 			ExpiredDuration: max(0, absence-origin.RecordLifetime),
 			Age:             max(0, now.Sub(time.UnixMilli(int64(generation)))),
