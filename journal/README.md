@@ -128,9 +128,9 @@ Each entry records one bug: who found it, its cause, the fix, its cost and its t
 ### Cues and a show's state
 
 - Posting a cue: [cue-reservation](bug-cue-reservation.md), [cue-contested-between-regions](bug-cue-contested-between-regions.md), [cue-confirmed-beside-another-content](bug-cue-confirmed-beside-another-content.md), [abandoned-cue-post](bug-abandoned-cue-post.md), [cue-id-reuse](bug-cue-id-reuse.md), [cue-size](bug-cue-size.md)
-- Delivering a cue: [cue-during-upgrade](bug-cue-during-upgrade.md), [cues-without-stores](bug-cues-without-stores.md), [cue-before-end](bug-cue-before-end.md), [end-canceled-during-cue-wait](bug-end-canceled-during-cue-wait.md), [next-show-loses-last-cue](bug-next-show-loses-last-cue.md), [cue-in-largest-frame](bug-cue-in-largest-frame.md), [cue-age](bug-cue-age.md), [expired-cue-after-video-pause](bug-expired-cue-after-video-pause.md), [cue-frame-during-drain](bug-cue-frame-during-drain.md)
-- False ends: [transit-feed-ends-show](bug-transit-feed-ends-show.md), [cut-off-machine-ends-shows](bug-cut-off-machine-ends-shows.md), [added-region-ends-shows](bug-added-region-ends-shows.md), [dead-peers-end-show](bug-dead-peers-end-show.md), [partition-ends-shows](bug-partition-ends-shows.md), [logged-generation-hides-host](bug-logged-generation-hides-host.md)
-- Other wrong states and events: [crashed-host-stays-live](bug-crashed-host-stays-live.md), [paused-node-revives-show](bug-paused-node-revives-show.md), [new-relays-forget-shows](bug-new-relays-forget-shows.md), [cut-off-audience](bug-cut-off-audience.md), [no-gateway-no-event](bug-no-gateway-no-event.md), [webhook-with-two-bodies](bug-webhook-with-two-bodies.md)
+- Delivering a cue: [cue-during-upgrade](bug-cue-during-upgrade.md), [cues-without-stores](bug-cues-without-stores.md), [cue-before-end](bug-cue-before-end.md), [end-canceled-during-cue-wait](bug-end-canceled-during-cue-wait.md), [next-show-loses-last-cue](bug-next-show-loses-last-cue.md), [cue-in-largest-frame](bug-cue-in-largest-frame.md), [cue-age](bug-cue-age.md), [expired-cue-after-video-pause](bug-expired-cue-after-video-pause.md), [cue-frame-during-drain](bug-cue-frame-during-drain.md), [paused-browser-misses-last-cue](bug-paused-browser-misses-last-cue.md), [device-clock-step](bug-device-clock-step.md)
+- False ends: [transit-feed-ends-show](bug-transit-feed-ends-show.md), [cut-off-machine-ends-shows](bug-cut-off-machine-ends-shows.md), [added-region-ends-shows](bug-added-region-ends-shows.md), [dead-peers-end-show](bug-dead-peers-end-show.md), [partition-ends-shows](bug-partition-ends-shows.md), [logged-generation-hides-host](bug-logged-generation-hides-host.md), [flapping-partition](bug-flapping-partition.md), [generation-beyond-a-partition](bug-generation-beyond-a-partition.md)
+- Other wrong states and events: [crashed-host-stays-live](bug-crashed-host-stays-live.md), [paused-node-revives-show](bug-paused-node-revives-show.md), [new-relays-forget-shows](bug-new-relays-forget-shows.md), [cut-off-audience](bug-cut-off-audience.md), [no-gateway-no-event](bug-no-gateway-no-event.md), [webhook-with-two-bodies](bug-webhook-with-two-bodies.md), [forgotten-end-repetition](bug-forgotten-end-repetition.md), [drained-seeds-stop-ends](bug-drained-seeds-stop-ends.md), [not-started-after-restart](bug-not-started-after-restart.md)
 
 ### Hosts and ingest
 
@@ -147,7 +147,7 @@ Each entry records one bug: who found it, its cause, the fix, its cost and its t
 - Pause and Prepare: [frames-after-pause](bug-frames-after-pause.md), [stall-without-end](bug-stall-without-end.md), [token-refresh-loops](bug-token-refresh-loops.md)
 - The session limit: [session-limit-restarts](bug-session-limit-restarts.md), [session-limit-lost-notice](bug-session-limit-lost-notice.md), [session-limit-only-device](bug-session-limit-only-device.md), [session-limit-stops-both](bug-session-limit-stops-both.md), [session-limit-delayed-reports](bug-session-limit-delayed-reports.md), [unconnected-session-evicts-viewer](bug-unconnected-session-evicts-viewer.md), [browser-session-age](bug-browser-session-age.md), [lower-epoch-survives](bug-lower-epoch-survives.md)
 - Browser connections: [token-function](bug-token-function.md), [state-handler-exception](bug-state-handler-exception.md), [player-misses-close-reason](bug-player-misses-close-reason.md), [recovering-while-playing](bug-recovering-while-playing.md), [drain-closes-whep-without-room](bug-drain-closes-whep-without-room.md), [drain-at-low-frame-rate](bug-drain-at-low-frame-rate.md), [publisher-renditions](bug-publisher-renditions.md)
-- What a browser shows: [black-picture-after-close](bug-black-picture-after-close.md), [no-sound-without-video](bug-no-sound-without-video.md), [show-state-after-token-expiry](bug-show-state-after-token-expiry.md), [slow-link-reported-as-absence](bug-slow-link-reported-as-absence.md), [full-screen-captions](bug-full-screen-captions.md), [player-page-claims](bug-player-page-claims.md)
+- What a browser shows: [black-picture-after-close](bug-black-picture-after-close.md), [no-sound-without-video](bug-no-sound-without-video.md), [show-state-after-token-expiry](bug-show-state-after-token-expiry.md), [slow-link-reported-as-absence](bug-slow-link-reported-as-absence.md), [full-screen-captions](bug-full-screen-captions.md), [player-page-claims](bug-player-page-claims.md), [player-page-lifecycle](bug-player-page-lifecycle.md), [stale-poster](bug-stale-poster.md), [stale-error-message](bug-stale-error-message.md)
 
 ### Relays and operation
 

@@ -16,4 +16,4 @@ An earlier session now counts against a later one only after both have been repo
 **Cost.** One more request per reconnection, and 4 more bytes in a report between relays. The older device is closed about 17 s after its reconnection. A player that reaches no gateway within 5 s of its join, or another WHEP player without `age_ms`, still counts as new. So does one whose subject reaches its 24 s of excess media first.
 While only one of a subject's two counters is upgraded, they can disagree in this case and close both devices.
 
-**Tests.** `TestPlayerKeepsItsAgeWhenItReconnectsBeforeItsEviction` and `TestPriorAgeOrdersSessions`.
+**Tests.** `TestPlayerKeepsItsAgeWhenItReconnectsBeforeItsEviction` and `TestPriorAgeOrdersSessions`. `TestPlayerThatStatesNoAgeStaysTheOlderDevice` is an expected failure: nothing in WHEP links such a player's sessions.

@@ -10,4 +10,4 @@
 
 **Cost.** One call a second to each store from a gateway with webhooks. If two of three machines die in a deployment of one region, the third cannot tell that from its own isolation, and reports the end only when one returns.
 
-**Tests.** `TestMachineThatIsCutOffReportsNoAbsence`, `TestGatewayThatReachesOnlyTheStoresReportsNoAbsence`, and the seeded `TestAllViewsAgreeAfterRandomFaults`. The last fails on a440b97 in 3 of its first 12 seeds.
+**Tests.** `TestMachineThatIsCutOffReportsNoAbsence`, `TestGatewayThatReachesOnlyTheStoresReportsNoAbsence`, and the seeded `TestAllViewsAgreeAfterRandomFaults`. The last fails on a440b97 in 3 of its first 12 seeds. `TestLastMachineOfARegionEndsAShow` shows the cost as an expected failure. No fix is possible: that machine gets the same messages as one that is cut off.

@@ -7,11 +7,13 @@
 **Fix.** A gateway that learns of a higher sequence while the origin's side is mostly silent infers nothing until that side must have repeated its event: for three times the partition's age, plus 3 minutes. Its own repetitions count from there.
 The origin's side now also repeats the event of a host that starts during the partition.
 
+**Failed attempt.** Our first version forgot an ended show, and the partition's age with it, when its origin returned to gossip before its announcement. The test failed in 2 of 5 runs.
+
 **Rejected.** Faster probes only shorten the return that they miss. A repetition every 20 s would use up a generation's sequences in 37 minutes, and no end could exceed it if that side died.
 
 **Cost.** A region or machine that dies within about 20 s of such a return gets its events that much later, by at most 6 hours. If its side noticed the return and dies hours later, it can have repeated too often for the others to catch up in a day.
 
 **Open.** Only a running gateway knows the partition's age. One that restarts after the return ends the show until the next repetition. It cannot wait instead, because it cannot tell that case from a crashed relay, whose show must end after a minute.
 
-**Tests.** `TestBriefReturnOfTheLinkEndsNoShow`, `TestBriefReturnOfTheLinkDoesNotEndALaterHostsShow` and `TestSideThatDiesAfterABriefReturnGetsItsEnd`.
+**Tests.** `TestBriefReturnOfTheLinkEndsNoShow`, `TestBriefReturnOfTheLinkDoesNotEndALaterHostsShow` and `TestSideThatDiesAfterABriefReturnGetsItsEnd`. The first two fail without the fix.
 `TestGatewayThatRestartsAfterABriefReturnEndsNoShow` is an expected failure.

@@ -13,4 +13,4 @@
 **Cost.** One optional field in an event. a440b97 drops it, so the digest omits it, and the mark can be lost during an upgrade.
 A restarted gateway repeats a minute later, and skips a repetition that is due within 90 s of its start unless it is the first.
 
-**Tests.** `TestEndIsRepeatedAfterTheRestartOfAllGateways` and `TestEndIsRepeatedAfterGossipHasForgottenTheLostGateway`.
+**Tests.** `TestEndIsRepeatedAfterTheRestartOfAllGateways` and `TestEndIsRepeatedAfterGossipHasForgottenTheLostGateway`. Both fail without the fix.

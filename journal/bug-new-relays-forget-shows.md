@@ -10,4 +10,4 @@
 
 **Cost.** More gossip after a change of topology, in shares of about 200 records per 100 ms. With one region and no webhooks nothing stores a show's state, so a restart of all relays at once still forgets it.
 
-**Tests.** `TestRecordsSurviveNewAndRestartedRelays`.
+**Tests.** `TestRecordsSurviveNewAndRestartedRelays`. `TestEndedShowOutlastsARestartOfAllRelaysWithoutWebhooks` is an expected failure.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestPausedPlayerFiresACueBeforeTheEnd`.
+**Test.** `TestPausedPlayerFiresACueBeforeTheEnd`. It fails without the fix.

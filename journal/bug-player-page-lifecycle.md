@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestBackRestoresAPageWithAPlayer` and `TestPlayerContinuesAfterTheBrowserHasFrozenItsPage`.
+**Tests.** `TestBackRestoresAPageWithAPlayer` and `TestPlayerContinuesAfterTheBrowserHasFrozenItsPage`. Both fail without the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestStoppedPlayerRestoresThePoster`.
+**Test.** `TestStoppedPlayerRestoresThePoster`. It fails without the fix.

@@ -10,4 +10,6 @@
 
 **Cost.** Sequences have more gaps. While gateways of a440b97 still run, an origin's death can give `show.host_reconnecting` under two sequences. If the origin's clock is over 5 s wrong, gateways use their own as before.
 
-**Tests.** `TestEachSequenceHasOneTimestamp`.
+**Open.** If the host changes on both sides of a partition, each side dates the old host's `show.host_reconnecting` by the start of its own next host. The two share no time for it, so a fix needs different sequences or a timestamp that is not the change's. We have built neither.
+
+**Tests.** `TestEachSequenceHasOneTimestamp`, and `TestChangesOfHostOnBothSidesOfAPartitionHaveOneTimestamp` as an expected failure.

@@ -217,9 +217,16 @@ func (d *deployment) requireEvents(expected ...control.ShowState) {
 
 func (d *deployment) requireOneTimestampPerSequence() {
 	d.t.Helper()
+	if err := d.checkOneTimestampPerSequence(); err != nil {
+		d.t.Error(err)
+	}
+}
+
+func (d *deployment) checkOneTimestampPerSequence() error {
 	events := d.backend.listEvents()
 	hasOneSequence := func(a, b backendEvent) bool { return a.sequence == b.sequence }
 	if len(slices.CompactFunc(slices.Clone(events), hasOneSequence)) != len(events) {
-		d.t.Errorf("events = %v, expected one timestamp for each sequence", events)
+		return fmt.Errorf("events = %v, expected one timestamp for each sequence", events)
 	}
+	return nil
 }

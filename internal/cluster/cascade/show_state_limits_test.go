@@ -1,0 +1,100 @@
+package cascade
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/support/testtool"
+)
+
+func compareStates(actual, expected control.ShowState) error {
+	if actual != expected {
+		return fmt.Errorf("state = %s, expected %s", actual, expected)
+	}
+	return nil
+}
+
+func TestViewersWaitForTheHostAfterAllRelaysRestart(t *testing.T) {
+	runWithHost(t, 1, func(d *deployment, _ *process, host *encoder) {
+		host.crash()
+		d.stopProcesses((*process).isRelay)()
+		d.startViewers()
+		time.Sleep(2 * time.Second)
+		for elapsed := 2; elapsed < 55; elapsed++ {
+			for _, relay := range d.listProcesses((*process).isRelay) {
+				if err := compareStates(relay.viewer.Load().ShowState(), stateReconnecting); err != nil {
+					d.t.Fatalf("%d s after the restart, at %s: %v", elapsed, relay.member.Name, err)
+				}
+			}
+			time.Sleep(time.Second)
+		}
+		time.Sleep(30 * time.Second)
+		d.requireState("without the host's return", stateEnded, nil)
+	})
+}
+
+func TestStandbyThatStopsBeyondAPartitionEndsNoShow(t *testing.T) {
+	runWithHost(t, 2, func(d *deployment, relay *process, _ *encoder) {
+		standby := d.startEncoder(d.getProcess(1, 0, membership.RoleRelay), true)
+		time.Sleep(5 * time.Second)
+		d.cutOffProcesses(relay.sharesRegion)
+		time.Sleep(20 * time.Second)
+		standby.stop()
+		time.Sleep(3 * time.Minute)
+		testtool.ExpectFailure(d.t, "the end of a generation beyond a partition outranks a playing host",
+			compareStates(d.backend.getState(), stateLive))
+	})
+}
+
+func TestHostThatStartsAndDiesBeyondAPartitionGetsItsEnd(t *testing.T) {
+	runWithPartition(t, 2, func(d *deployment, isOnSide partitionSide, host *encoder) {
+		time.Sleep(20 * time.Second)
+		next := d.startEncoder(host.relay.Load(), false)
+		time.Sleep(20 * time.Second)
+		next.crash()
+		d.stopProcesses(isOnSide)
+		time.Sleep(5 * time.Minute)
+		testtool.ExpectFailure(d.t, "no end exceeds a generation that started beyond a partition",
+			compareStates(d.backend.getState(), stateEnded))
+	})
+}
+
+func TestChangesOfHostOnBothSidesOfAPartitionHaveOneTimestamp(t *testing.T) {
+	runWithHost(t, 2, func(d *deployment, relay *process, _ *encoder) {
+		d.startEncoder(d.getProcess(1, 0, membership.RoleRelay), true)
+		time.Sleep(5 * time.Second)
+		d.cutOffProcesses(relay.sharesRegion)
+		time.Sleep(6 * time.Second)
+		d.startEncoder(relay, false)
+		time.Sleep(30 * time.Second)
+		testtool.ExpectFailure(d.t, "one event has two timestamps after two changes of host", d.checkOneTimestampPerSequence())
+	})
+}
+
+func TestLastMachineOfARegionEndsAShow(t *testing.T) {
+	runWithHost(t, 1, func(d *deployment, relay *process, host *encoder) {
+		host.crash()
+		d.stopProcesses(func(p *process) bool { return p.machineIndex != (relay.machineIndex+1)%machineCount })
+		time.Sleep(endTimeout)
+		testtool.ExpectFailure(d.t, "the last of three machines reports no end", compareStates(d.backend.getState(), stateEnded))
+	})
+}
+
+func TestEndedShowOutlastsARestartOfAllRelaysWithoutWebhooks(t *testing.T) {
+	t.Parallel()
+	runDeployment(t, 1, func(t *testing.T, d *deployment) {
+		d.stopProcesses((*process).isGateway) // Only gateways with webhooks write events.
+		host := d.startEncoder(d.getProcess(0, 0, membership.RoleRelay), false)
+		time.Sleep(3 * time.Second)
+		host.stop()
+		time.Sleep(endTimeout)
+		d.stopProcesses((*process).isRelay)()
+		d.startViewers()
+		time.Sleep(5 * time.Second)
+		state := d.getProcess(0, 0, membership.RoleRelay).viewer.Load().ShowState()
+		testtool.ExpectFailure(t, "without webhooks, restarted relays forget an ended show", compareStates(state, stateEnded))
+	})
+}
