@@ -1,0 +1,16 @@
+# The ingest fault test allowed 15% of each second to be missing, and fails without enough CPU
+
+**Found by** a model that reviewed the tests' history. Two ingest tests had changed after failures, before their first commit, so their first limits are lost. Only `TestIngestSurvivesEncoderFaults` had the 15%.
+
+**The limit.** We counted what is missing in each second, in seven runs at load averages of 1 to 21 on 8 vCPUs, one of them with eight seeds. No picture was missing, except one in some seconds near a change of format.
+Audio lacked up to 2 packets of 50, and up to 4 in seeds with many changes of format. The single ones recur with each cycle of the test's tones, so they are errors of the measurement.
+The test now allows no missing picture and 2 audio packets, or 1 and 4 at a change of that track's format. Seeds 0 to 8 pass with no change of the product.
+
+**The failures on a busy machine.** The test passed three times of three at load averages of 12 to 30, and failed three times of three on one shared core. The run with eight seeds at once failed at a load of 21.
+The milder failures were a picture that was 0.2 to 0.3 s late, and audio that was missing from the first checked second. ffmpeg cannot reconfigure an encoder, so each show's start and each change of format or bitrate loads a new one.
+The viewer's buffer hides one load of 0.1 s, but not many at once. A delay of only ffmpeg's start gives the late picture too.
+
+**Still open.** A spare process cannot be started ahead, because its command line holds the bitrates and the start time. A change of bitrate could wait for the successor's first keyframe, but a change of format cannot.
+The test still needs more than one core. `TestPictureStaysInSyncWhileFFmpegStartsSlowly` is the expected failure, and shows no error without its delay.
+
+**Cost.** None.
