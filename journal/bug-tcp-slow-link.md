@@ -17,6 +17,10 @@ s.
 **A regression.** A model that tested this fix found that one late frame from the host, or one retransmission, also counted as a queue, so a crash then froze a fast TCP
 viewer for over a second. Such frames arrive at once, so the lateness must now last for 300 ms. `TestLateHostDoesNotDelayARecoveryOnTCP` fails without that.
 
+**A second regression.** A model that tested the clients found that a crash stopped the video for 20 s on TCP paths with an RTT of 500 ms. The sender took the path's
+validation for a round trip of 100 ms, and its RTT is the minimum of 20 s. So some keepalive was always overdue, and the hold never ended. That validation is no longer
+a sample, and the hold needs video in flight. Both tests of `internal/native/sender/tcp_path_test.go` fail without that.
+
 **Rejected.** `TCP_NOTSENT_LOWAT` was not tried: it does not limit what the kernel has already sent into a congestion window from the fast
 link. A longer timeout for every TCP viewer would stop the buffer from hiding a crash.
 

@@ -79,7 +79,7 @@ It costs 8 more datagrams a second for at most 28 s of an outage.
 
 ## The allowance for a slow uplink hid a silent relay
 
-`FuzzOverlappingFaults` passed its usual 500 inputs, and failed in a longer run: the viewer kept a silent relay for up to 11 s. After a packet that
+A fuzz target with the faults of `TestOverlappingFaults` passed its usual 500 inputs, and failed in a longer run: the viewer kept a silent relay for up to 11 s. After a packet that
 reports overdue feedback, the viewer waits until a 24 kbit/s uplink would have sent its requests. That included requests that followed the feedback,
 and an unanswered check is retransmitted faster than such an uplink sends, so the wait extended itself. The first guess, a stuck rate controller, was wrong.
 

@@ -26,9 +26,10 @@ type tcpBacklog struct {
 // SetTCP tells the Sender whether its present path is a TCP connection.
 func (s *Sender) SetTCP(isTCP bool) { s.isTCP = isTCP }
 
-// hasTCPBacklog reports whether the oldest packet in flight is overdue. Feedback for it ends that.
+// hasTCPBacklog reports whether the oldest packet in flight is overdue. Feedback for it ends that. Without video
+// in flight, the delay is that of the path, and holding more video would not shorten it.
 func (s *Sender) hasTCPBacklog(now time.Duration) bool {
-	if !s.isTCP || s.packets.Len() == 0 {
+	if !s.isTCP || s.packets.Len() == 0 || s.videoTime < s.packets.At(0).sendTime {
 		return false
 	}
 	// The peer may not have reported since it got the packet.

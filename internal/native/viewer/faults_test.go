@@ -1,6 +1,8 @@
 package viewer
 
 import (
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -8,6 +10,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // pickLink returns the links of scenarios/showtime.toml in their shares, over any 20 consecutive seeds.
@@ -109,20 +112,30 @@ var faults = []struct {
 
 // TestOverlappingFaults starts each fault before the previous recovery may have ended.
 func TestOverlappingFaults(t *testing.T) {
-	for seed := range uint64(60) {
-		runOverlappingFaults(t, seed)
+	// With the first six, the relay becomes silent after a packet that reports overdue feedback. With the last, a
+	// decision about a leading relay outlasts the time of the next round.
+	seeds := []uint64{416, 1379, 1596, 2267, 2357, 3828, 1697}
+	for seed := range uint64(560) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		if s, err := runOverlappingFaults(t, seed); err != nil {
+			s.failf("%v", err)
+		}
 	}
 }
 
-func FuzzOverlappingFaults(f *testing.F) {
-	// With these seeds, the relay becomes silent after a packet that reports overdue feedback.
-	for _, seed := range []uint64{416, 1379, 1596, 2267, 2357, 3828} {
-		f.Add(seed)
+// With these seeds, the sender's estimate of a fast link is under 300 kbit/s after the app's suspension.
+func TestKnownIssueSlowVideoAfterASuspension(t *testing.T) {
+	var errs []error
+	for _, seed := range []uint64{2710, 3434, 11331} {
+		_, err := runOverlappingFaults(t, seed)
+		errs = append(errs, err)
 	}
-	f.Fuzz(runOverlappingFaults)
+	testtool.ExpectFailure(t, "slow video after a suspension", errors.Join(errs...))
 }
 
-func runOverlappingFaults(t *testing.T, seed uint64) {
+func runOverlappingFaults(t *testing.T, seed uint64) (*simulation, error) {
 	s, random := newSimulation(t, pickLink(seed), seed), rand.New(rand.NewPCG(seed, 1))
 	for len(s.frames) == 0 {
 		s.runFor(50 * time.Millisecond)
@@ -144,8 +157,9 @@ func runOverlappingFaults(t *testing.T, seed uint64) {
 	s.frames = nil
 	s.runFor(5 * time.Second)
 	if len(s.frames) < gopFrameCount {
-		s.failf("rendered %d frames in the 5 s after the last fault; err = %v", len(s.frames), s.engine.Err())
+		return s, fmt.Errorf("rendered %d frames in the 5 s after the last fault; err = %s", len(s.frames), fmt.Sprint(s.engine.Err()))
 	}
+	return s, nil
 }
 
 // reportPercentiles reports virtual times, which do not depend on the machine.

@@ -41,14 +41,15 @@ func (d *leadDetector) poll(now time.Time) time.Time {
 	if frameTime := e.playout.NewFrameTime(); frameTime.After(d.frameTime) {
 		d.startGap(frameTime)
 	}
-	switch {
-	case isDue(now, d.decisionTime):
+	if isDue(now, d.decisionTime) {
 		d.decisionTime = time.Time{}
 		// Chunks that still arrive belong to a large frame on a slow link.
 		if d.canMove(now) && now.Sub(e.playout.ChunkTime()) >= leadRoundInterval {
 			d.roundTime = time.Time{}
 			e.stalls.startMove(now, d.leader)
 		}
+	}
+	switch {
 	case !d.decisionTime.IsZero():
 		return d.decisionTime
 	case isDue(now, d.roundTime):
