@@ -82,6 +82,8 @@ func TestSealedTicketsAuthenticateTheirResume(t *testing.T) {
 		window, secret, err := keyring.OpenTickets(grant.Tickets.Sealed)
 		requireEqual(t, err, nil)
 		requireEqual(t, secret, grant.Tickets.Secret)
+		identity := must(auth.ParseIdentity(string(readFile("token.jwt"))))
+		identity.ExpiresAt = 0 // A ticket omits it.
 		requireEqual(t, window, auth.TicketWindow{
 			Session:         sessionID,
 			FirstEpoch:      1,
@@ -89,7 +91,7 @@ func TestSealedTicketsAuthenticateTheirResume(t *testing.T) {
 			StoreGeneration: 5,
 			Expiry:          time.Unix(time.Now().Unix()+600, 0),
 			SessionExpiry:   time.Unix(time.Now().Unix()+3600, 0),
-			Identity:        must(auth.ParseIdentity(string(readFile("token.jwt")))),
+			Identity:        identity,
 			Show:            "demo",
 		})
 
