@@ -120,6 +120,16 @@ func (v *socketViewer) playFrames(needsTickets bool) viewer.SessionState {
 	return state
 }
 
+// playUntilTwoAlternates is playFrames with tickets. The first answer can precede the gossip of a relay's availability.
+func (v *socketViewer) playUntilTwoAlternates() viewer.SessionState {
+	v.cluster.t.Helper()
+	v.receiveUntil(func() bool {
+		state, _ := v.ExportSession()
+		return len(state.Alternates) >= 2
+	}, v.sendFlight)
+	return v.playFrames(true)
+}
+
 func (v *socketViewer) getRelay() *localcluster.Node {
 	return v.cluster.findRelay(v.GetStatistics().Path.Remote)
 }
@@ -158,7 +168,7 @@ func TestSDKTicketWinsAtMostOnce(t *testing.T) {
 	t.Parallel()
 	cluster := startSDKCluster(t, nil)
 	v := cluster.newViewer("relay-1")
-	state, conn, totalWinCount := v.playFrames(true), openSocket(t, 0), 0
+	state, conn, totalWinCount := v.playUntilTwoAlternates(), openSocket(t, 0), 0
 	for ticket, ok := v.TakeTicket(); ok; ticket, ok = v.TakeTicket() {
 		pending := map[netip.AddrPort]forge.Request{}
 		for _, relay := range state.Alternates[:2] {

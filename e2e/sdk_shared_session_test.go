@@ -32,7 +32,7 @@ func exchangeRequest(t *testing.T, conn *udpio.Conn, address netip.AddrPort, req
 func TestSDKSessionKeepsOnlyItsHighestEpochWithoutPreviousRelays(t *testing.T) {
 	t.Parallel()
 	v := startSDKCluster(t, nil).newViewer("relay-1")
-	state := v.playFrames(true)
+	state := v.playUntilTwoAlternates()
 	requireEnd := func(epoch int, sendRequest func() *control.Response) {
 		// Each request keeps the connection alive, so only the higher epoch can end it.
 		for deadline := time.Now().Add(waitTimeout); sendRequest().Status != control.StatusUnknownConnection; {

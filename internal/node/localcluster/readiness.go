@@ -7,12 +7,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/node/config"
 )
 
 const (
 	readinessPollInterval = 20 * time.Millisecond
 	failureLogLineCount   = 20
+	// A relay that has just become ready counts as closed until it has published and gossiped its availability.
+	availabilityGossipDelay = 3 * membership.LoadGossipInterval
 )
 
 // WaitUntilReady waits until every node of this host is ready, and every relay and gateway knows all the
@@ -39,6 +42,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 			return err
 		}
 	}
+	time.Sleep(availabilityGossipDelay)
 	return nil
 }
 
