@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/support/testtool"
 )
@@ -97,4 +98,31 @@ func TestEndedShowOutlastsARestartOfAllRelaysWithoutWebhooks(t *testing.T) {
 		state := d.getProcess(0, 0, membership.RoleRelay).viewer.Load().ShowState()
 		testtool.ExpectFailure(t, "without webhooks, restarted relays forget an ended show", compareStates(state, stateEnded))
 	})
+}
+
+// The origin knows of its host for up to a RefreshInterval beyond its last announcement.
+func TestOriginThatResumesRightAfterTheEndDoesNotReviveItsShow(t *testing.T) {
+	for _, phase := range []time.Duration{origin.RefreshInterval / 4, 3 * origin.RefreshInterval / 4} {
+		t.Run(phase.String(), func(t *testing.T) {
+			runWithHost(t, 1, func(d *deployment, relay *process, host *encoder) {
+				time.Sleep(phase)
+				resume := relay.pauseProcess()
+				host.crash()
+				time.Sleep(origin.AbsenceTimeout - 5*time.Second)
+				gateway := d.getProcess(0, 1, membership.RoleGateway)
+				for range 100 {
+					if time.Sleep(100 * time.Millisecond); gateway.fetchAudienceState() == stateEnded {
+						break
+					}
+				}
+				resume()
+				for range 30 {
+					time.Sleep(100 * time.Millisecond)
+					if err := compareStates(gateway.fetchAudienceState(), stateEnded); err != nil {
+						d.t.Fatal(err)
+					}
+				}
+			})
+		})
+	}
 }

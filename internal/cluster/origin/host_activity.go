@@ -49,6 +49,8 @@ type activityClock struct {
 	pollTime, backlogEndTime time.Time
 	// frameTime is that of the latest frame outside a backlog, and mediaTime that of the latest but a heartbeat.
 	frameTime, mediaTime time.Time
+	// reducedExpiry is the record's Expiry after the latest change by dropUnannouncedLifetime.
+	reducedExpiry time.Time
 }
 
 func (s *Source) updateActivityClock(now time.Time) {
@@ -76,8 +78,18 @@ func (s *Source) measureHostSilence(now time.Time) time.Duration {
 	return min(now.Sub(s.activityClock.mediaTime), now.Sub(s.active.startTime))
 }
 
+// dropUnannouncedLifetime shortens the active host's record if that has expired during a pause. The other nodes date the
+// absence by the last announcement, and a later date would take back their end of the show.
+func (s *Source) dropUnannouncedLifetime(now time.Time) {
+	if now.After(s.record.Expiry) && !s.record.Expiry.Equal(s.activityClock.reducedExpiry) {
+		s.record.Expiry = s.record.Expiry.Add(-RemoteRefreshInterval)
+		s.activityClock.reducedExpiry = s.record.Expiry
+	}
+}
+
 // refreshOwnRecord extends the record of the active host, and announces each start and end of a silence.
 func (s *Source) refreshOwnRecord(now time.Time) {
+	s.dropUnannouncedLifetime(now)
 	silence := s.measureHostSilence(now)
 	activity := &s.record.Activity
 	isSilent := silence >= hostSilenceTimeout

@@ -255,6 +255,7 @@ func (s *Source) removeHost(now time.Time, publication *Publication, state State
 	publication.finish(state)
 	s.publications = slices.DeleteFunc(s.publications, func(other *Publication) bool { return other == publication })
 	if s.active == publication {
+		s.dropUnannouncedLifetime(now)
 		s.active = nil
 		s.record.Ended = true
 		s.handleRecordChange(now)
