@@ -35,8 +35,10 @@ race-simulations race-real-time: export CGO_ENABLED := 1
 CONCURRENT_PACKAGES := ./client ./internal/media ./internal/webrtc/peer \
 	$(patsubst %,./internal/%/...,access cluster gateway ingest node relay store support transport) \
 	$(patsubst %,./internal/loadtest/%,emulator nodenet proxy)
+SIMULATED_LOG_TESTS = $(shell sed -n 's/^func \(Test[A-Za-z0-9]*\).*/\1/p' internal/cluster/replicated/simulat*_test.go | paste -s -d '|' -)
 race-real-time:
-	go test -race $$(go list $(CONCURRENT_PACKAGES) | grep -v -E '/(cascade|isolation|relay|relaylink|storesim)$$')
+	go test -race $$(go list $(CONCURRENT_PACKAGES) | grep -v -E '/(cascade|isolation|relay|relaylink|replicated|storesim)$$')
+	go test -race -skip '^($(SIMULATED_LOG_TESTS))$$' ./internal/cluster/replicated
 	GOFLAGS=-race go test -count 1 -run TestFaultScenarioKeepsEverySafetyPromise ./e2e
 
 # Go 1.26 has one race context for all timers of a synctest bubble, and crashes if two threads receive from expired
@@ -44,6 +46,7 @@ race-real-time:
 race-simulations:
 	go test -race -cpu 1 -short -skip 'Crowd|FewJoins' ./internal/cluster/cascade ./internal/cluster/isolation
 	go test -race -cpu 1 -run 'TestAllViewsAgreeAfterRandomFaults/seed_1_' ./internal/cluster/cascade
+	go test -race -cpu 1 -run 'TestSimulation|MissedAnEntry|ReachesEveryRegion|AreRefilled' ./internal/cluster/replicated -seeds 1
 
 fuzz:
 	scripts/fuzz.sh "$(FUZZ_TIME)"
