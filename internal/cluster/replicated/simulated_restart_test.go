@@ -187,3 +187,26 @@ func TestDeathOfAllOtherNodesInterruptsNoAdmission(t *testing.T) {
 		}
 	})
 }
+
+func TestRefillOfAnErasedStoreInterruptsNoAdmission(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startDeployment(t, 1, "eu").regions[0]
+		store, member := r.stores[0], r.members[3]
+		stopNodes(omitNodes(r.listNodes(), member)...)
+		requireNoError(t, os.RemoveAll(store.directory))
+		startNodes(store)
+		// While a store is silent, the member's rounds last long enough to overlap the pages.
+		r.stores[2].partitionNodes(r.stores[2:], []*node{member}, time.Hour)
+		time.Sleep(3 * time.Second)
+		entries := makeRevocations(7000, time.Now())
+		addRevocations(entries, member)
+		// Each batch exceeds a page, whose size then doubles.
+		for size := 110; size < len(entries); size *= 2 {
+			addRevocations(entries[:size], store)
+			entries = entries[size:]
+			for range 140 {
+				requireWholeLogs(t, 0, 0, member)
+			}
+		}
+	})
+}

@@ -93,7 +93,9 @@ func (l *Log[K, E]) followStore(ctx context.Context, address string) {
 		if err == nil && !response.Time.IsZero() {
 			l.clocks.recordSample(address, response.sourceState)
 		}
-		if err == nil && !response.IsLast && !l.canDeferBacklog(response) {
+		// A store that is being refilled has only what it gets from other sources, which this node asks itself.
+		isBeingRefilled := !response.IsSynchronized && !response.HasCompleteLog
+		if err == nil && !response.IsLast && !l.canDeferBacklog(response) && !isBeingRefilled {
 			l.partialPageTime.advanceTo(time.Now())
 		}
 		if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Status == http.StatusNotFound {
