@@ -11,7 +11,7 @@ a refused token counted as an estimate. The revocation's instant was only in mem
 **Fix.** An entry for a subject or show stores `request_time_ms` and `estimated_at`. Each merges by its maximum, and the later request gives the instant. For an entry from a disk, a node
 derives the instant from the stores' clocks. Without a majority of those it does not, because its own wrong clock would cover later tokens.
 
-**Cost.** If the subject has not played, a fast issuer's new tokens are refused for the whole 30 s, as documented. Before, the refusal of one token admitted the next.
+**Cost.** If the subject has not played, [or only with old tokens](bug-fast-issuer-waits-after-revocation.md), a fast issuer's new tokens are refused for the whole 30 s. Before, the refusal of one token admitted the next.
 `TestPostdatedTokenOfAnUnknownSubjectStaysOut` expected that, and now signs its new token after the 30 s. Log lines have up to 58 more bytes. Nodes of a440b97 ignore and drop both members, so
 the bugs remain for what they confirm or pass on, and their digests differ from new nodes'. An entry can thus have more versions, so `liverelay_revocations` now counts keys.
 

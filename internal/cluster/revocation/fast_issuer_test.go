@@ -79,3 +79,24 @@ func TestUnusedTokenOfAnIssuerThatIsADayAhead(t *testing.T) {
 		testtool.ExpectFailure(t, "an unused token of an issuer over 15 hours ahead passes a revocation", violation)
 	})
 }
+
+// The later tokens have the same iat and arrival times as earlier ones of an issuer that is 30 s ahead.
+func TestFastIssuersNewTokenWorksSoonAfterARevocationDuringPlayback(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const offset = 8 * time.Second
+		list, playing := openList(t, replicated.Options{}), issueToken(offset)
+		time.Sleep(10 * time.Second)
+		requireCovered(t, list, playing, false)
+		revokeName(t)(list)
+		time.Sleep(2 * time.Second)
+		requireCovered(t, list, issueToken(offset), true)
+		time.Sleep(2 * time.Second)
+		var violation error
+		if list.IsRevoked(issueToken(offset)) {
+			violation = errors.New("the second token from after the revocation is refused")
+		}
+		testtool.ExpectFailure(t, "a fast issuer's new tokens wait for 30 s after a revocation", violation)
+		time.Sleep(postdatingWindow)
+		requireCovered(t, list, issueToken(offset), false)
+	})
+}
