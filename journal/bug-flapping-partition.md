@@ -8,10 +8,11 @@
 The origin's side now also repeats the event of a host that starts during the partition.
 
 **Failed attempt.** Our first version forgot an ended show, and the partition's age with it, when its origin returned to gossip before its announcement. The test failed in 2 of 5 runs.
+It also waited after any return of a host while only the probed `peers` were down, so a dead region's show could stay live for 6 hours. A return now counts only if it retracts an inferred absence. `TestDeadRegionsShowEndsAfterItsPeersDiedAndItsHostStalled` fails without that.
 
 **Rejected.** Faster probes only shorten the return that they miss. A repetition every 20 s would use up a generation's sequences in 37 minutes, and no end could exceed it if that side died.
 
-**Cost.** A region or machine that dies within about 20 s of such a return gets its events that much later, by at most 6 hours. If its side noticed the return and dies hours later, it can have repeated too often for the others to catch up in a day.
+**Cost.** A region or machine that dies within about 20 s of such a return gets its events that much later, by at most 6 hours. So does a region whose `peers` are down, if its link has also failed for a while. If its side noticed the return and dies hours later, it can have repeated too often for the others to catch up in a day.
 
 **Open.** Only a running gateway knows the partition's age. One that restarts after the return ends the show until the next repetition. It cannot wait instead, because it cannot tell that case from a crashed relay, whose show must end after a minute.
 

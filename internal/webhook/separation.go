@@ -51,7 +51,8 @@ func (t *Tracker) findInferenceDelay(show *trackedShow) (startTime time.Time, de
 	if t.isRemote(show) {
 		startTime = t.regionSeparations[show.record.Origin.Region].startTime
 	}
-	hasNews := show.returnTime.After(startTime) || show.outrankTime.After(startTime.Add(-separationSettleTime))
+	// A return that the origin has stated shows no partition: the probed peers alone may be down.
+	hasNews := show.retractionTime.After(startTime) || show.outrankTime.After(startTime.Add(-separationSettleTime))
 	if startTime.IsZero() || !hasNews || show.record.Ended {
 		return time.Time{}, 0
 	}

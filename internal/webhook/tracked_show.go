@@ -56,6 +56,10 @@ type trackedShow struct {
 	logTime time.Time
 	// returnTime is when this gateway learned of the generation's latest return to live, or zero.
 	returnTime time.Time
+	// retractionTime is the latest returnTime that followed an absence for which isAbsenceInferred was true.
+	retractionTime time.Time
+	// isAbsenceInferred means that the latest event reports an absence that the origin has not stated.
+	isAbsenceInferred bool
 	// repetitionTime is when it last learned of a skip of repetitionCycles, or zero.
 	repetitionTime time.Time
 	// reportedChangeCount is the record's Activity.ChangeCount at the latest report of an absence.
@@ -96,12 +100,18 @@ func (s *trackedShow) adoptEvent(now time.Time, show string, event *showlog.Even
 	if cycle >= s.cycle+repetitionCycles {
 		s.repetitionTime = now
 	}
+	skipCount := cycle - s.cycle
+	if s.state == control.ShowStateLive {
+		s.isAbsenceInferred = s.isAbsenceInferred || skipCount > inferenceCycles
+	} else {
+		s.isAbsenceInferred = s.isAbsenceInferred || skipCount > 0
+	}
 	s.cycle = cycle
 	if s.state == control.ShowStateLive {
 		s.clearAbsence()
 		s.trustEndTime = now.Add(origin.RecordLifetime)
 		if cycle > 0 {
-			s.returnTime = now
+			s.recordReturn(now)
 		}
 		return
 	}
@@ -110,6 +120,13 @@ func (s *trackedShow) adoptEvent(now time.Time, show string, event *showlog.Even
 	if s.absenceTime.IsZero() {
 		s.absenceTime = now.Add(-max(0, now.Sub(time.UnixMilli(event.Time))))
 	}
+}
+
+func (s *trackedShow) recordReturn(now time.Time) {
+	if s.isAbsenceInferred {
+		s.retractionTime = now
+	}
+	s.returnTime, s.isAbsenceInferred = now, false
 }
 
 func (s *trackedShow) clearAbsence() {

@@ -249,7 +249,7 @@ func (t *Tracker) reportHost(now time.Time, show *trackedShow, delay time.Durati
 	eventTime := pickStartTime(now, &show.record)
 	if show.state != control.ShowStateUnknown {
 		show.skipCycles(1)
-		show.returnTime = now
+		show.recordReturn(now)
 		// After an inferred absence the origin knows of no return, and the event directly follows the one that it retracts.
 		eventTime = max(t.findLatestTime(now, show)+1, pickTime(now, show.record.Activity.ReturnTime, time.Time{}, now))
 	}
@@ -298,6 +298,7 @@ func (t *Tracker) reportInterruption(now time.Time, show *trackedShow) {
 	record := &show.record
 	if !show.hasHostStopped() {
 		show.skipCycles(inferenceCycles)
+		show.isAbsenceInferred = true
 	}
 	show.reportedChangeCount, show.trustEndTime = record.Activity.ChangeCount, time.Time{}
 	localTime := record.AbsenceTime()

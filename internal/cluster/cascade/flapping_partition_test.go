@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
@@ -83,5 +84,25 @@ func TestGatewayThatRestartsAfterABriefReturnEndsNoShow(t *testing.T) {
 			violation = fmt.Errorf("the highest sequence is %s, expected live", state)
 		}
 		testtool.ExpectFailure(d.t, "a gateway that restarts after a brief return of the link ends a live show", violation)
+	})
+}
+
+func TestDeadRegionsShowEndsAfterItsPeersDiedAndItsHostStalled(t *testing.T) {
+	runWithHost(t, 2, func(d *deployment, relay *process, host *encoder) {
+		host.stop()
+		host = d.startEncoder(d.startProcess(0, machineCount, membership.RoleRelay), false)
+		time.Sleep(2 * time.Second)
+		d.stopProcesses(func(p *process) bool { return p.isRelay() && relay.sharesRegion(p) && p.machineIndex < machineCount })
+		time.Sleep(30 * time.Second)
+		host.isMuted.Store(true)
+		time.Sleep(30 * time.Second)
+		host.isMuted.Store(false)
+		time.Sleep(40 * time.Second)
+		host.crash()
+		d.stopProcesses(relay.sharesRegion)
+		time.Sleep(endTimeout)
+		if d.backend.getState() != stateEnded {
+			d.t.Errorf("events = %v, expected that the last is an end", d.backend.listEvents())
+		}
 	})
 }
