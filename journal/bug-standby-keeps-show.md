@@ -8,6 +8,6 @@
 
 **Fix.** The displaced connection waits, and takes the show back with its next frame. If a later host or its own reconnection is sending by then, it is closed as before.
 
-**Cost.** A dead host's session stays until its timeout of 30 s. After the return, the picture starts at the host's next keyframe.
+**Cost.** A dead host's session stays until its timeout of 30 s. It [returns at its next keyframe](bug-host-returns-without-keyframe.md).
 
 **Tests.** `TestHostReturnsFromAnOutageOnItsConnection` and `TestWaitingHostDoesNotDisconnectAStalledLeader`.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/media"
 )
 
 // sendFor models a host that never reconnects.
@@ -88,5 +89,34 @@ func TestHostsKeepTheirOrderWithoutTheRecord(t *testing.T) {
 				checkState(t, "leader with a delay of "+leaderDelay.String(), leader, origin.StateActive)
 			})
 		}
+	}
+}
+
+func TestDisplacedHostReturnsAtItsKeyframe(t *testing.T) {
+	for _, sendsKeyframe := range []bool{true, false} {
+		runFleet(t, 3, []int{2}, func(t *testing.T, f *fleet) {
+			relays := f.regions[0]
+			host := relays[0].AddHost(testShow, makeHost(1))
+			relays[1].startHostAs(testShow, makeStandby(2))
+			sendVideo := func(duration time.Duration, isKeyframe bool) {
+				for range duration / frameInterval {
+					host.AppendFrame(&media.Frame{
+						Track: media.FirstVideoTrack, Keyframe: isKeyframe, CaptureTime: time.Now().UnixMicro(), Data: []byte{1},
+					})
+					time.Sleep(frameInterval)
+				}
+			}
+			sendVideo(3*time.Second, true)
+			time.Sleep(4 * time.Second)
+			sendVideo(8*time.Second, false)
+			checkState(t, "host without a keyframe", host, origin.StateWaiting)
+			if sendsKeyframe {
+				sendVideo(200*time.Millisecond, true)
+				checkState(t, "host after a keyframe", host, origin.StateActive)
+				return
+			}
+			sendVideo(8*time.Second, false)
+			checkState(t, "host after the timeout", host, origin.StateActive)
+		})
 	}
 }

@@ -126,3 +126,17 @@ func TestOriginThatResumesRightAfterTheEndDoesNotReviveItsShow(t *testing.T) {
 		})
 	}
 }
+
+func TestStandbyDoesNotAlternateWithAHostWhoseMediaCannotReachIt(t *testing.T) {
+	runWithHost(t, 2, func(d *deployment, _ *process, _ *encoder) {
+		d.startEncoder(d.getProcess(1, 0, membership.RoleRelay), true)
+		time.Sleep(5 * time.Second)
+		d.isBackboneMediaCut.Store(true)
+		time.Sleep(45 * time.Second)
+		var violation error
+		if count := len(d.backend.listEvents()); count > 20 {
+			violation = fmt.Errorf("%d events in 45 s, expected at most 20", count)
+		}
+		testtool.ExpectFailure(d.t, "a host and its standby alternate while only media fails between their regions", violation)
+	})
+}

@@ -48,6 +48,8 @@ type fleet struct {
 	nodesByAddress sync.Map
 	// isBlocked, if set, cuts the traffic between two nodes.
 	isBlocked atomic.Pointer[func(a, b *node) bool]
+	// isBackboneMediaCut cuts only the subscriptions between regions.
+	isBackboneMediaCut atomic.Bool
 	// isCongested, if set, makes a parent suspend the video of a child, or end its subscription if that is redundant.
 	isCongested atomic.Pointer[func(parent, child *node, demand relaylink.Demand) bool]
 	// isStuttering, if set, makes a parent send to a child only in the first simulatedKeepaliveInterval of each
@@ -293,7 +295,8 @@ func (s *simulatedSession) run(ctx context.Context) {
 		case <-s.wake:
 		case <-timer.C:
 		}
-		if now := time.Now(); now.Sub(s.openTime) >= 2*s.delay && s.child.canReach(s.parent) && !s.isPaused(now) {
+		isCut := s.child.fleet.isBackboneMediaCut.Load() && s.child.member.Region != s.parent.member.Region
+		if now := time.Now(); now.Sub(s.openTime) >= 2*s.delay && !isCut && s.child.canReach(s.parent) && !s.isPaused(now) {
 			s.request.Subscriber.HandleKeepalive(now)
 			s.receiveFrames(now)
 		}

@@ -3,6 +3,7 @@ package origin
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,9 @@ const HeartbeatInterval = 50 * time.Millisecond
 
 // minPauseDuration is the gap between two polls of a Publication that counts as a pause of this process.
 const minPauseDuration = standbySilenceTimeout / 2
+
+// maxKeyframeWait is how long a displaced host who sends again waits for its keyframe. It covers x264's default GOP.
+const maxKeyframeWait = 15 * time.Second
 
 // State is the state of a Publication. Those from StateReplaced on are final.
 type State uint8
@@ -58,6 +62,10 @@ type Publication struct {
 	waitingCache   *media.Stream
 	lastAppendTime time.Time
 	cues           cue.Writer
+	// hasSentVideo is true once Stream has got video from this host.
+	hasSentVideo bool
+	// returnTime is when the frames that it has sent in StateWaiting began, after their latest gap.
+	returnTime time.Time
 	// lastPollTime is that of Run, and resumeTime is when Run last noticed a pause of this process.
 	lastPollTime, resumeTime time.Time
 }
@@ -79,7 +87,11 @@ func (p *Publication) AppendFrame(frame *media.Frame) {
 		p.appendToStream(time.Now(), frame)
 	case StateWaiting:
 		appendAtNextPosition(p.waitingCache, 1, frame)
-		p.lastAppendTime = time.Now()
+		now := time.Now()
+		if now.Sub(p.lastAppendTime) >= maxFrameInterval {
+			p.returnTime = now
+		}
+		p.lastAppendTime = now
 	}
 }
 
@@ -144,6 +156,7 @@ func (p *Publication) appendToStream(now time.Time, frame *media.Frame) {
 	p.cues.WriteCues(now, frame)
 	if isAppended := appendAtNextPosition(p.source.Stream, p.generation, frame); isAppended {
 		p.lastAppendTime = now
+		p.hasSentVideo = p.hasSentVideo || frame.Track.IsVideo()
 		p.source.RecordArrival(now, frame)
 	}
 }
@@ -207,6 +220,15 @@ func (p *Publication) isWaitingWithFrames(now time.Time) bool {
 	return p.state == StateWaiting && now.Sub(p.lastAppendTime) < maxFrameInterval
 }
 
+// awaitsKeyframe reports whether this is a displaced host whose takeover would stop the picture. It requires StateWaiting.
+func (p *Publication) awaitsKeyframe(now time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	isVideo := func(frame *media.Frame) bool { return frame.Track.IsVideo() }
+	return !p.host.IsStandby && p.hasSentVideo && now.Sub(p.returnTime) < maxKeyframeWait &&
+		!slices.ContainsFunc(p.waitingCache.ListStartFrames(), isVideo)
+}
+
 func (p *Publication) takeOverIfSourceFailed(now time.Time) {
 	source := p.source
 	source.relay.Lock.Lock()
@@ -214,6 +236,9 @@ func (p *Publication) takeOverIfSourceFailed(now time.Time) {
 	switch {
 	case p.state != StateWaiting:
 	case source.shouldTakeOver(now, p):
+		if source.record.IsLive(now) && source.measureMediaSilence(now) < maxFrameInterval && p.awaitsKeyframe(now) {
+			return // The substitute still has a picture.
+		}
 		source.relay.Logger.Warn("standby feed takes over",
 			"show", source.record.Show, "previous_origin", source.record.OriginName)
 		source.activateHost(now, p)
