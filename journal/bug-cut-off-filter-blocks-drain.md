@@ -11,3 +11,4 @@ A WHEP session gets the mark to move, but is not closed. A wider filter was reje
 until the filter clears or the drain ends, as before.
 
 **Tests.** `TestDrainAsksARelayWhoseFilterHoldsOnlyOtherShows`, and `TestDrainKeepsItsViewersIfTheTargetLacksTheirShow` for a true match.
+`TestDrainMovesOldSDKsToARelayWhoseFilterHoldsOnlyOtherShows` shows the SDK of 0.2.0 as an expected failure.

@@ -6,3 +6,4 @@
 - **Fix.** At the deadline, the relay closes a session only if a target still has room. Otherwise it removes the mark, and can ask again later.
 - **Cost.** None. A stock WHEP player ignores the mark and takes no slot before the deadline, so several of those can still be closed for one free slot.
 - **Test.** `TestDrainKeepsAWHEPViewerThatNoOtherRelayCanTake`. Without the fix, the viewer's frames stop.
+  `TestDrainClosesNoMoreStockPlayersThanTheTargetCanTake` shows the stock players as an expected failure.

@@ -15,3 +15,4 @@ Arrival times cannot tell the two apart, which is also why MPEG-TS keeps its tol
 The wait was [later limited](bug-slow-video-stops-sound.md) to video that is slow from its start.
 
 **Tests.** `TestAudioWaitsOnlyForSlowVideo` and `TestTrackThatStartsLateIsInSync`.
+`TestLateVideoIsInSyncWithEachProtocol` shows the wrong case of each protocol as an expected failure.

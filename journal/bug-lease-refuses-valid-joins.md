@@ -5,3 +5,4 @@
 - **Fix.** A refused connection counts as an answer, and a relay renews its lease once most of the nodes that it has asked have answered.
 - **Cost.** None measured. A relay whose calls all time out still refuses for about 3.5 s: it cannot tell that from a short partition, behind which a revocation may have been confirmed.
 - **Tests.** `TestMemberWithoutAQuorumAdmitsSoonAfterAnIsolation` and `TestDeathOfAllOtherNodesInterruptsNoAdmission` in `internal/cluster/replicated`. Both failed without the fix.
+  `TestSilenceOfAllOtherNodesInterruptsNoAdmission` shows the remaining refusals as an expected failure. They last 4.5 s in that simulation.

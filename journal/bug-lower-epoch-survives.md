@@ -11,3 +11,4 @@ connection, and still got media in epoch 0 after 40 s.
 partition, or a crash of the higher epoch's relay during one; it is then the session's only connection.
 
 **Test.** `TestEpochIsReportedAfterItsConnectionHasClosed`.
+`TestLowerEpochEndsAfterALongPartition` shows the longer partition as an expected failure.

@@ -11,3 +11,4 @@
 **Cost.** When webhooks are first configured, the backend gets the events of the last hour's shows. Of several hosts that come and go without any gateway, only the last is reported.
 
 **Tests.** `TestOtherRegionReportsForARegionWithoutGateways` and `TestGatewayReportsAShowThatEndedBeforeItsStart`.
+`TestGatewayReportsEachHostFromBeforeItsStart` shows the unreported host as an expected failure.

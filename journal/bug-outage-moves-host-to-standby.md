@@ -11,3 +11,4 @@
 **Cost.** With two relays, a host that really cannot reach its origin needs one more handshake of 4 s, while the standby plays. An outage of only UDP that outlasts this handshake can still end at the standby's relay.
 
 **Test.** `TestHostRetriesItsRelayBeforeItSharesTheStandbys`.
+`TestHostRetriesItsRelayAfterALongOutage` shows the longer outage as an expected failure.

@@ -15,3 +15,4 @@
 The repetitions [also survive a restart of all gateways](bug-forgotten-end-repetition.md).
 
 **Tests.** `TestOriginsSideOfAPartitionHasTheHighestSequence` and `TestSideThatDiesDuringAPartitionGetsItsEnd`.
+`TestPartitionSendsNoEndOfALiveShow` shows the `show.ended` as an expected failure.

@@ -19,3 +19,4 @@ own relay answers its restart.
 
 **Test.** `TestRestartAfterALostNoticeGetsItsStatus`, `TestEvictionReachesEveryRelayInTimeAfterACounterFails` and
 `TestEvictedSessionLearnsItsStatusAtEveryRelay`.
+`TestEvictedSessionLearnsItsStatusAtARelayThatStartedLater` shows the answer `spent` as an expected failure.

@@ -25,3 +25,4 @@ Most of the recorded probes are this case, so the fix hardly changes their count
 
 Three short windows remain. A relay notices a repaired path only at its next answered call. It does not ask other regions before each join. And a revocation does not wait for a relay that its node's gossip has dropped,
 which gets the entry by its own next poll. Closing them would put a call on the path of every join.
+`TestOtherRegionRefusesARevokedTokenAtOnce` shows the second as an expected failure.

@@ -5,3 +5,4 @@
 - **Fix.** A member pushes what a store lacks once to each of its processes. A store without a complete log waits 0.6 s for the members' polls. If one shows other entries, it waits until no backlog has been pushed for 3 s.
 - **Cost.** A new region's stores are ready up to 0.6 s later, and refilled ones 3 s after the last page. Stores know no list of members, so one that first reaches them after 0.6 s refills them only after they are ready.
 - **Tests.** `TestErasedStoresAreRefilledBeforeTheyAreReady` and `TestMemberRefillsStoresWhoseLogsCountAsComplete` in `internal/cluster/replicated`. Both failed without the fix.
+  `TestErasedStoresWaitForAMemberThatIsLate` shows the late member as an expected failure.

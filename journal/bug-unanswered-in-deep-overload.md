@@ -18,3 +18,4 @@ Each variant helps under pauses, none reaches 0, and all impair more seconds at 
 A refused browser join with a pass gets no reply either. A script cannot read a STUN error, so the player's POST gets the refusal.
 
 - **Test.** `TestKnownIssueUnansweredAttemptsInADeepOverload` is expected to fail.
+  So is `TestRefusedPassJoinGetsAReply`, for the join with a pass.

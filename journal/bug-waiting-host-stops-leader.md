@@ -11,3 +11,4 @@
 **Cost.** One lookup within the region for each new host, of at most 150 ms. Without an answer in that time, the order depends on the relays' memory as before.
 
 **Tests.** `TestHostsKeepTheirOrderWithoutTheRecord` and `TestReplacedTokenStillWaitsAfterAllRelaysRestart`.
+`TestHostsKeepTheirOrderWithoutTheRecordOrALookup` shows the lookup without an answer as an expected failure.

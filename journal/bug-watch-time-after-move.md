@@ -14,3 +14,4 @@ a join that continues playback, a minute. Released SDKs benefit too.
 before a move, its time counts twice.
 
 **Test.** `TestRecordsKeepTheWatchTimeFromBeforeAResume`.
+`TestWatchTimeCountsOnceAfterALostAcknowledgement` shows the time that counts twice as an expected failure.

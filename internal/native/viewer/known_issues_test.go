@@ -1,0 +1,55 @@
+package viewer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/support/testtool"
+)
+
+// checkReportedWatchTime crashes the relay just after it has received a report, and compares the sum of both
+// connections' reports with the viewer's watch time.
+func checkReportedWatchTime(t *testing.T, losesAcknowledgement bool) error {
+	s := startPlaying(t)
+	runUntilReport := func() (reportedTime, watchTime time.Duration) {
+		c := s.engine.current
+		previousTime, deadline := c.update.WatchTime, s.Now().Add(time.Minute)
+		for c.update.WatchTime == previousTime {
+			if s.runFor(time.Millisecond); s.Now().After(deadline) {
+				s.failf("no report within a minute")
+			}
+		}
+		return c.update.WatchTime, s.engine.GetStatistics().Playout.WatchDuration
+	}
+	firstReportedTime, _ := runUntilReport()
+	responseCount := 0
+	s.dropDatagram = func(d queuedDatagram) bool {
+		if d.direction != link.Downlink || !control.IsControl(d.data) {
+			return false
+		}
+		responseCount++
+		return losesAcknowledgement
+	}
+	if s.runFor(2 * cleanRTT); responseCount == 0 {
+		s.failf("the relay has not answered the report")
+	}
+	s.dropDatagram = nil
+	s.getCurrentRelay().isUnreachable = true
+	s.runFor(2 * time.Second)
+	s.requirePlaying(1, 1)
+	secondReportedTime, watchTime := runUntilReport()
+	if (firstReportedTime + secondReportedTime - watchTime).Abs() > frameInterval {
+		return fmt.Errorf("the reports have %v and %v, expected a sum of %v", firstReportedTime, secondReportedTime, watchTime)
+	}
+	return nil
+}
+
+func TestWatchTimeCountsOnceAfterALostAcknowledgement(t *testing.T) {
+	if err := checkReportedWatchTime(t, false); err != nil {
+		t.Fatalf("with the acknowledgement: %v", err)
+	}
+	testtool.ExpectFailure(t, "an unacknowledged report counts twice after a move", checkReportedWatchTime(t, true))
+}

@@ -1,0 +1,91 @@
+package native
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/cascade"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/ids"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/shard"
+	"github.com/liverelay/liverelay/internal/support/testtool"
+)
+
+// addRelay returns a relay with the keys and the store of h. No message passes between the two.
+func (h *harness) addRelay() *harness {
+	other := newHarness(h.TB, 10)
+	other.deployment = h.deployment
+	options := &other.server.options
+	options.Keyring, options.Tokens, options.Store = h.deployment.Keyring, h.deployment.Verifier, h.server.options.Store
+	return other
+}
+
+// linkedMembers delivers epoch reports to registrar, and loses them while that is nil.
+type linkedMembers struct {
+	cascade.Membership
+	registrar *epochOwnership
+}
+
+func (m *linkedMembers) SendMessage(_ ids.RelayID, kind byte, payload []byte) {
+	if kind == membership.KindEpochReport && m.registrar != nil {
+		m.registrar.handleReport(payload)
+	}
+}
+
+// checkLowerEpochEnds resumes and leaves at a second relay during a partition, and keeps the first connection open.
+func checkLowerEpochEnds(t *testing.T, partitionDuration time.Duration) error {
+	first := newHarness(t, 10)
+	second := first.addRelay()
+	members := &linkedMembers{Membership: second.server.ownership.members}
+	second.server.ownership.members = members
+	lower := first.joinViewer()
+	higher := *lower
+	higher.h = second
+	higher.acceptFlight(higher.send(higher.buildResume(1)))
+	higher.send(higher.buildUpdate(control.Update{}))
+	higher.send(higher.buildUpdate(control.Update{Leave: true}))
+	runRelays := func(duration time.Duration) (isOpen bool) {
+		for range duration / time.Second {
+			second.advanceTime(time.Second)
+			first.advanceTime(time.Second)
+			response := lower.send(lower.buildUpdate(control.Update{}))
+			isOpen = response != nil && response.Status == control.StatusOK
+		}
+		return isOpen
+	}
+	if isOpen := runRelays(partitionDuration); !isOpen {
+		t.Fatal("epoch 0 has ended during the partition")
+	}
+	members.registrar = first.server.ownership
+	if isOpen := runRelays(time.Minute); isOpen {
+		return fmt.Errorf("epoch 0 is open a minute after a partition of %v", partitionDuration)
+	}
+	return nil
+}
+
+func TestLowerEpochEndsAfterALongPartition(t *testing.T) {
+	if err := checkLowerEpochEnds(t, time.Minute); err != nil {
+		t.Fatal(err)
+	}
+	testtool.ExpectFailure(t, "a lower epoch survives a partition that outlasts a ticket", checkLowerEpochEnds(t, 11*time.Minute))
+}
+
+// After the status spent, the SDK joins again, and is then the subject's newest session.
+func TestEvictedSessionLearnsItsStatusAtARelayThatStartedLater(t *testing.T) {
+	first := newHarness(t, 10)
+	v := first.joinViewer()
+	reason := shard.CloseReason{Status: control.StatusSessionLimit, Text: "session_limit"}
+	first.server.group.RecordCloseReason(first.Now(), shard.FormatSessionKey(v.grant.Session), reason)
+	first.connections[v.connection].session.Close(first.Now(), reason.Status)
+	first.requireStatus(v.send(v.buildResume(1)), control.StatusSessionLimit)
+	v.h = first.addRelay()
+	response := v.send(v.buildResume(2))
+	var violation error
+	if response == nil || response.Status != control.StatusSessionLimit {
+		v.h.requireStatus(response, control.StatusSpent)
+		violation = fmt.Errorf("status = %s, expected %s", response.Status, control.StatusSessionLimit)
+	}
+	testtool.ExpectFailure(t, "a relay that missed an eviction does not name the session limit", violation)
+}

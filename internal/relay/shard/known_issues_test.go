@@ -1,0 +1,68 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/availability"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/support/testtool"
+)
+
+// checkDrain drains a relay with 10 viewers who do not ask a target for consent, beside one that is cut off from
+// the shows in filter.
+func checkDrain(filter availability.ShowFilter) error {
+	h := newHarness()
+	h.setOtherAvailability(availability.Value{CutOffShows: filter})
+	for _, peer := range h.addPeers(KindSDK, 10) {
+		peer.isOldSDK = true
+	}
+	h.group.Admission.StartDrain()
+	if h.runFor(10 * time.Second); len(h.sessions) > 0 {
+		return fmt.Errorf("%d viewers remain after 10 s, expected none", len(h.sessions))
+	}
+	return nil
+}
+
+func TestDrainMovesOldSDKsToARelayWhoseFilterHoldsOnlyOtherShows(t *testing.T) {
+	var filter availability.ShowFilter
+	if err := checkDrain(filter); err != nil {
+		t.Fatalf("with an empty filter: %v", err)
+	}
+	for index := 0; !filter.Contains(availability.NewShowFilter(testShow)); index++ {
+		filter |= availability.NewShowFilter(fmt.Sprint("remote-", index))
+	}
+	testtool.ExpectFailure(t, "a false match of a filter keeps the SDK of 0.2.0 on a draining relay", checkDrain(filter))
+}
+
+// countClosedStockPlayers drains a relay with 3 WHEP players who ignore the request to move. At the end of
+// WHEPMoveDuration, a WHEP session closes if HasMoveTarget is true.
+func countClosedStockPlayers(freeSlotCount int) (closedCount int) {
+	h := newHarness()
+	h.members[1].ViewerCount = testCapacity - freeSlotCount
+	h.setOtherAvailability(availability.Value{})
+	for _, peer := range h.addPeers(KindWHEP, 3) {
+		peer.ignoresMoves = true
+	}
+	h.group.Admission.StartDrain()
+	h.runFor(WHEPMoveDuration)
+	for _, peer := range h.peers {
+		if peer.moveCount > 0 && peer.HasMoveTarget() {
+			peer.Close(h.now, control.StatusRedirect)
+			closedCount++
+		}
+	}
+	return closedCount
+}
+
+func TestDrainClosesNoMoreStockPlayersThanTheTargetCanTake(t *testing.T) {
+	if count := countClosedStockPlayers(0); count > 0 {
+		t.Fatalf("%d sessions are closed without a free slot, expected none", count)
+	}
+	var violation error
+	if count := countClosedStockPlayers(1); count > 1 {
+		violation = fmt.Errorf("%d sessions are closed, expected at most 1", count)
+	}
+	testtool.ExpectFailure(t, "a drain closes several stock WHEP players for one free slot", violation)
+}
