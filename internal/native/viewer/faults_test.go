@@ -1,7 +1,6 @@
 package viewer
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -127,12 +126,15 @@ func TestOverlappingFaults(t *testing.T) {
 
 // With these seeds, the sender's estimate of a fast link is under 300 kbit/s after the app's suspension.
 func TestKnownIssueSlowVideoAfterASuspension(t *testing.T) {
-	var errs []error
 	for _, seed := range []uint64{2710, 3434, 11331} {
 		_, err := runOverlappingFaults(t, seed)
-		errs = append(errs, err)
+		testtool.ExpectFailure(t, "slow video after a suspension", err)
 	}
-	testtool.ExpectFailure(t, "slow video after a suspension", errors.Join(errs...))
+}
+
+func TestKnownIssueSlowRecoveryFromOverlappingFaultsOnAWeakLink(t *testing.T) {
+	_, err := runOverlappingFaults(t, 6659)
+	testtool.ExpectFailure(t, "slow recovery on a weak link", err)
 }
 
 func runOverlappingFaults(t *testing.T, seed uint64) (*simulation, error) {
