@@ -100,3 +100,43 @@ func TestFastIssuersNewTokenWorksSoonAfterARevocationDuringPlayback(t *testing.T
 		requireCovered(t, list, issueToken(offset), false)
 	})
 }
+
+// findRefusedNewToken revokes late in a second, and then checks a new token every 100 ms. It returns an error if one
+// is refused after another has been admitted, or if none is admitted.
+func findRefusedNewToken(t *testing.T, issuerOffset time.Duration) error {
+	list := openList(t, replicated.Options{})
+	time.Sleep(900 * time.Millisecond)
+	revokeName(t)(list)
+	time.Sleep(time.Second)
+	var admitted *auth.Identity
+	for range 100 {
+		time.Sleep(100 * time.Millisecond)
+		if token := issueToken(issuerOffset); !list.IsRevoked(token) && admitted == nil {
+			admitted = &token
+		}
+		if admitted != nil && list.IsRevoked(*admitted) {
+			return errors.New("the check of a later token has revoked an admitted one")
+		}
+	}
+	if admitted == nil {
+		return errors.New("no new token is admitted")
+	}
+	return nil
+}
+
+func TestIssuerUpToThreeSecondsAheadKeepsItsAdmittedTokens(t *testing.T) {
+	for _, offset := range []time.Duration{2300 * time.Millisecond, 2800 * time.Millisecond, 3 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			if err := findRefusedNewToken(t, offset); err != nil {
+				t.Errorf("offset %v: %v", offset, err)
+			}
+		})
+	}
+}
+
+func TestIssuerJustOverThreeSecondsAheadKeepsItsAdmittedTokens(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		testtool.ExpectFailure(t, "a fast issuer's new token revokes the new tokens before it",
+			findRefusedNewToken(t, 3500*time.Millisecond))
+	})
+}

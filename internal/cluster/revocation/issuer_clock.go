@@ -94,8 +94,10 @@ func (l *List) coversToken(key entryKey, issuedAt int64) bool {
 		issuerTime = bound.RevokedAt
 	}
 	age := now.Sub(l.findCreateTime(entry, now))
-	// issuerTime was rounded down by up to a second.
-	isPostdated := age <= postdatingWindow && isAhead(issuedAt, issuerTime, age+replicated.ClockTolerance+time.Second)
+	// issuerTime was rounded down by up to a second. RequestTime was not, so no token up to limit ahead of it counts.
+	limit, requestFraction := age+replicated.ClockTolerance+time.Second, time.Duration(entry.RequestTime%1000)*time.Millisecond
+	isPostdated := age <= postdatingWindow && isAhead(issuedAt, issuerTime, limit) &&
+		isAhead(issuedAt, entry.RequestTime/1000, limit+requestFraction)
 	switch {
 	case issuedAt > bound.RevokedAt && !isPostdated:
 		return false
