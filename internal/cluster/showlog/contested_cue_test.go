@@ -117,3 +117,23 @@ func TestPostBesideAnUnfinishedPostGetsAFinalAnswer(t *testing.T) {
 	}
 	testtool.ExpectFailure(t, "a post gets 503 while another content's post has not finished", err)
 }
+
+func TestContentsOfOneMillisecondContestEachOther(t *testing.T) {
+	r, now := startRegion(t), time.Now()
+	lower, higher := makeSaleCue(now, "19"), makeSaleCue(now, "25")
+	for index, log := range r.logs[:3] {
+		posts := []*cue.Cue{&lower, &higher}
+		for _, post := range []*cue.Cue{posts[index%2], posts[1-index%2]} {
+			if err := log.AddEntries([]Entry{{Show: "shop", Cue: post}}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	for _, post := range []cue.Cue{lower, higher} {
+		if err := r.logs[3].CopyCue(ctx, "shop", post); getStatus(err) != http.StatusConflict {
+			t.Errorf("the copy of data %s has the error %v, expected status 409", post.Data, err)
+		}
+	}
+}

@@ -41,8 +41,8 @@ func (l *Log) removeCuePost(show string, removed cue.Cue) {
 	}
 }
 
-// listOtherPosts returns the posts of post's ID that have another PostTime.
+// listOtherPosts returns the posts of post's ID that differ from it in their times or data.
 func (l *Log) listOtherPosts(show string, post cue.Cue) []cue.Cue {
 	posts := slices.Clone(l.cuePosts[cueName{show, post.ID}])
-	return slices.DeleteFunc(posts, func(other cue.Cue) bool { return other.PostTime == post.PostTime })
+	return slices.DeleteFunc(posts, func(other cue.Cue) bool { return cue.Compare(other, post) == 0 })
 }

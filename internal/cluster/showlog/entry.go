@@ -62,12 +62,18 @@ type Key struct {
 	sequence uint64
 	cueID    string
 	postTime int64
+	// cueExpiry and cueDataHash keep both contents that two regions have accepted in one millisecond.
+	cueExpiry   int64
+	cueDataHash uint64
 }
 
 // Key implements replicated.Entry.
 func (e Entry) Key() Key {
 	if e.Cue != nil {
-		return Key{show: e.Show, cueID: e.Cue.ID, postTime: e.Cue.PostTime}
+		return Key{
+			show: e.Show, cueID: e.Cue.ID, postTime: e.Cue.PostTime,
+			cueExpiry: e.Cue.Expiry, cueDataHash: xxhash.Sum64(e.Cue.Data),
+		}
 	}
 	return Key{show: e.Show, sequence: e.Event.Sequence}
 }
