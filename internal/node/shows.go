@@ -48,8 +48,9 @@ func (n *node) fetchShowState(ctx context.Context, show string) (control.ShowSta
 
 // fetchConfirmedShowState is for the backend, which must not end a sale because a region is silent.
 func (n *node) fetchConfirmedShowState(ctx context.Context, show string) (control.ShowState, error) {
+	isJoining := n.contact.IsJoining()
 	state, isPresumed, err := n.directoryClient().FetchShowState(ctx, show, n.revocations.IsShowEnded)
-	if isPresumed {
+	if isPresumed || isJoining && state != control.ShowStateLive {
 		return control.ShowStateUnknown, nil
 	}
 	return state, err

@@ -136,9 +136,15 @@ func (m *ContactMonitor) IsCutOff() bool {
 	return (period == nil || !period.hasContact) && m.isInMinority(len(m.Members.GetSnapshot().Members))
 }
 
-// ListMissingNodes returns, while IsCutOff, the names of the lost relays, or else the addresses of the missing seeds.
+// IsJoining reports whether gossip has found no other member yet, although the seeds may be about to answer.
+func (m *ContactMonitor) IsJoining() bool {
+	return len(m.Members.GetSnapshot().Members) == 1 && len(m.Members.ListDepartures()) == 0 &&
+		len(m.Members.ListMissingSeeds()) > 0 && !m.HasContact()
+}
+
+// ListMissingNodes returns, while IsCutOff or IsJoining, the names of the lost relays, or else the missing seeds.
 func (m *ContactMonitor) ListMissingNodes() (names []string) {
-	if !m.IsCutOff() {
+	if !m.IsCutOff() && !m.IsJoining() {
 		return nil
 	}
 	for _, departure := range m.Members.ListDepartures() {

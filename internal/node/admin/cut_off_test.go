@@ -38,3 +38,17 @@ func TestNodeThatIsCutOffNamesTheRelaysThatGossipHasRemoved(t *testing.T) {
 		}
 	}
 }
+
+func TestCountIsIncompleteIfGossipJoinsDuringIt(t *testing.T) {
+	missingNodes := []string{"seed:7946"}
+	region := &Region{
+		GetMembers: func() []membership.Member {
+			missingNodes = nil
+			return nil
+		},
+		ListMissingNodes: func() []string { return missingNodes },
+	}
+	if count, err := region.countViewers(t.Context(), "shoes"); err != nil || count.IsComplete {
+		t.Errorf("countViewers = %+v, %v, expected an incomplete count", count, err)
+	}
+}

@@ -19,6 +19,7 @@ func (r *Region) listNodes(request *http.Request) (any, error) {
 }
 
 func (r *Region) fetchNodes(ctx context.Context) nodeList {
+	missing := r.addMissingNodes(partialResult{})
 	members := slices.Clone(r.GetMembers())
 	for _, address := range r.StoreAddresses {
 		members = append(members, membership.Member{Name: r.findStoreName(address), NodeAddress: address})
@@ -27,7 +28,7 @@ func (r *Region) fetchNodes(ctx context.Context) nodeList {
 	list.partialResult = callMembers(ctx, r.RPCClient, members, statusPath, struct{}{}, func(_ string, status NodeStatus) {
 		list.Nodes = append(list.Nodes, status)
 	})
-	list.partialResult = r.addMissingNodes(list.partialResult)
+	list.Unreachable = append(list.Unreachable, missing.Unreachable...)
 	return list
 }
 

@@ -118,7 +118,8 @@ func (p partialResult) newNotFoundError(kind, name string) error {
 	return rpc.NewError(http.StatusNotFound, "%s %q was not found in this region", kind, name)
 }
 
-// addMissingNodes adds the nodes that gossip has removed only because this node is cut off from them.
+// addMissingNodes adds the nodes that gossip has removed only because this node is cut off from them. Call it
+// before callMembers, because gossip may find more of them meanwhile.
 func (r *Region) addMissingNodes(result partialResult) partialResult {
 	if r.ListMissingNodes != nil {
 		for _, name := range r.ListMissingNodes() {

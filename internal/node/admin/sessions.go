@@ -68,6 +68,7 @@ func (l LocalNode) findSessions(ctx context.Context, filter sessionFilter) (page
 }
 
 func (r *Region) fetchSessions(ctx context.Context, relays []membership.Member, filter sessionFilter) sessionList {
+	missing := r.addMissingNodes(partialResult{})
 	list := sessionList{sessionPage: sessionPage{Sessions: []Session{}}}
 	list.partialResult = callMembers(ctx, r.RPCClient, relays, sessionsPath, filter, func(_ string, page sessionPage) {
 		if filter.ExcludesOpen && len(page.Sessions) > 0 && page.Sessions[0].EndTime.IsZero() {
@@ -76,7 +77,7 @@ func (r *Region) fetchSessions(ctx context.Context, relays []membership.Member, 
 		list.Sessions = append(list.Sessions, page.Sessions...)
 		list.TotalCount += page.TotalCount
 	})
-	list.partialResult = r.addMissingNodes(list.partialResult)
+	list.Unreachable = append(list.Unreachable, missing.Unreachable...)
 	list.truncate(filter)
 	return list
 }

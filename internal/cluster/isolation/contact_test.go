@@ -1,0 +1,33 @@
+package isolation
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+)
+
+// unjoinedMembership has found none of its seeds.
+type unjoinedMembership struct{ Membership }
+
+func (unjoinedMembership) GetSnapshot() *membership.Snapshot {
+	return membership.NewSnapshot([]membership.Member{{Name: "self"}}, 1)
+}
+func (unjoinedMembership) ListDepartures() []membership.Departure { return nil }
+func (unjoinedMembership) ListMissingSeeds() []string             { return []string{"seed:7946"} }
+
+func TestNodeThatReachesTheStoresBeforeItsSeedsNamesThemAsMissing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		monitor := &ContactMonitor{Members: unjoinedMembership{}}
+		monitor.period.Store(&contactPeriod{hasContact: true, startTime: time.Now(), checkTime: time.Now()})
+		if names := monitor.ListMissingNodes(); !slices.Equal(names, []string{"seed:7946"}) {
+			t.Errorf("ListMissingNodes = %v at the start, expected the seed", names)
+		}
+		time.Sleep(contactSettleTime)
+		if names := monitor.ListMissingNodes(); names != nil {
+			t.Errorf("ListMissingNodes = %v after contactSettleTime, expected none", names)
+		}
+	})
+}
