@@ -102,3 +102,23 @@ func TestAdmittedStreamKeyOutlastsTheKeyOfItsTag(t *testing.T) {
 	g.requireHostStatus(t, whipPath, compact, "", http.StatusUnauthorized)
 	g.requireHostStatus(t, "/v1/shows/other/whip", compact, admission, http.StatusUnauthorized)
 }
+
+func TestAdmittedStreamKeyOfVersion1OutlastsTheKeyOfItsTag(t *testing.T) {
+	g := newTestGateway(t)
+	g.addRelay("first", admitSession)
+	jwt, _ := g.signHostTokens(t)
+	verified, err := g.Verifier.VerifyClaims(jwt, "demo", auth.RolePublisher, time.Now())
+	if err != nil {
+		t.Fatal(err)
+	}
+	verified.SigningKey = auth.KeyFingerprint{}
+	compact := authtest.New(t).Keyring.SignCompactToken(verified, "demo")
+	admission := g.Keyring.SignAdmission(compact, auth.Admission{FirstTime: time.Now(), RenewalTime: time.Now()})
+	response := g.sendRequest("POST", whipPath, testOffer,
+		"Authorization", "Bearer "+compact, signaling.AdmissionHeader, admission)
+	var violation error
+	if response.Code != http.StatusCreated {
+		violation = fmt.Errorf("the reconnection has status %d, expected 201", response.Code)
+	}
+	testtool.ExpectFailure(t, "a host with a stream key of the previous release does not outlast a key rotation", violation)
+}
