@@ -11,4 +11,4 @@ That alone left 2 wrong answers in 4 restarts, because gossip joined during the 
 
 **Cost.** A node whose seeds are all dead gives incomplete answers for its first 3 s.
 
-**Tests.** `TestNodeThatReachesTheStoresBeforeItsSeedsNamesThemAsMissing` and `TestCountIsIncompleteIfGossipJoinsDuringIt`.
+**Tests.** `TestNodeThatReachesTheStoresBeforeItsSeedsNamesThemAsMissing` and `TestCountIsIncompleteIfGossipJoinsDuringIt` failed without the fix.

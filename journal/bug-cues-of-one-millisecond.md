@@ -10,4 +10,4 @@
 
 **Cost.** One hash for each key. A store of a440b97 still keeps one of the two contents.
 
-**Test.** `TestContentsOfOneMillisecondContestEachOther`.
+**Test.** `TestContentsOfOneMillisecondContestEachOther` failed without the fix.

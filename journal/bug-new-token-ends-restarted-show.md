@@ -13,4 +13,4 @@ Without the raise, a refused token [would pass later](bug-fast-issuer-escapes-re
 
 **Cost.** An unused token from before the end passes if it is dated up to 3 s ahead at its first use. That limit varied between 2 and 3 s.
 
-**Tests.** `TestIssuerUpToThreeSecondsAheadKeepsItsAdmittedTokens`. `TestIssuerJustOverThreeSecondsAheadKeepsItsAdmittedTokens` shows the rest as an expected failure.
+**Tests.** `TestIssuerUpToThreeSecondsAheadKeepsItsAdmittedTokens` failed without the fix. `TestIssuerJustOverThreeSecondsAheadKeepsItsAdmittedTokens` shows the rest as an expected failure.
