@@ -6,6 +6,8 @@
 
 **Fix.** They restore it at once. The record states by how much its absence is shorter.
 
-**Cost.** None. A viewer can still get `not_started` for the moment until that lookup has its answer.
+**Cost.** None.
+
+**Open.** A model that tested this fix still saw `not_started` for 3 to 9 s, in 13 of 18 cases on real processes. By reading, a lookup that fails, or at a relay that does not rank highest yet, is repeated only after 5 s. No fix has been tried, and the simulation does not show it.
 
 **Test.** `TestViewersWaitForTheHostAfterAllRelaysRestart`, which fails without the fix.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestReplacedTokenWaitsForOneMinuteAcrossReconnections` and `TestLeaderTakesTheShowBackFromAWaitingHost`.
+
+**Open.** In the random faults of two models that tested hosts, a host was replaced just after all relays had restarted. It restarted 4 s later, and its successor got 410. By reading, `addReplacedTokens` needs a live record. The case has not been isolated.

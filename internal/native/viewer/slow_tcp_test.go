@@ -1,10 +1,12 @@
 package viewer
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // startPlayingOnTCP plays for 5 s on a fast link. The link's queue is unlimited, so it loses nothing, like TCP.
@@ -78,4 +80,24 @@ func TestLateHostDoesNotDelayARecoveryOnTCP(t *testing.T) {
 	s.getCurrentRelay().isUnreachable = true
 	s.runFor(time.Second)
 	s.requirePlaying(1, 1)
+}
+
+// What the sender has written before a packet is overdue cannot be dropped, and audio waits behind it. A viewer on UDP
+// stays within maxLag.
+func TestKnownIssueTCPLinkThatBecomesSlowDelaysTheSound(t *testing.T) {
+	const kbps, maxLag = 300, 2500 * time.Millisecond
+	var err error
+	for offset := range 8 {
+		s := startPlayingOnTCP(t)
+		s.runFor(time.Duration(offset) * 250 * time.Millisecond)
+		s.setDownlinkRate(kbps)
+		sender := s.getCurrentRelay().findConnection(func(*modelConnection) bool { return true }).sender
+		sentSize, receivedSize := sender.GetStatistics().ByteCount, s.engine.GetStatistics().Playout.ByteCount
+		s.runFor(time.Second)
+		queuedSize := int(sender.GetStatistics().ByteCount-sentSize) - int(s.engine.GetStatistics().Playout.ByteCount-receivedSize)
+		if lag := time.Duration(queuedSize*8/kbps) * time.Millisecond; lag > maxLag {
+			err = fmt.Errorf("offset %d: the queue lasts %v, expected at most %v", offset, lag, maxLag)
+		}
+	}
+	testtool.ExpectFailure(t, "a TCP link that becomes slow delays the sound", err)
 }
