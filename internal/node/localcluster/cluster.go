@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -53,8 +54,9 @@ type Cluster struct {
 	Signer     *auth.TokenSigner
 	AdminToken string
 
-	options Options
-	locks   []io.Closer
+	options        Options
+	locks          []io.Closer
+	firstReadiness sync.Once
 }
 
 // Start creates a cluster, starts its nodes and waits until it is ready. ctx bounds only the wait.

@@ -15,6 +15,7 @@ const (
 	readinessPollInterval = 20 * time.Millisecond
 	failureLogLineCount   = 20
 	// A relay that has just become ready counts as closed until it has published and gossiped its availability.
+	// Only a cluster's first start waits for that, so that a node that is ready too early after a fault still shows.
 	availabilityGossipDelay = 3 * membership.LoadGossipInterval
 )
 
@@ -42,7 +43,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 			return err
 		}
 	}
-	time.Sleep(availabilityGossipDelay)
+	c.firstReadiness.Do(func() { time.Sleep(availabilityGossipDelay) })
 	return nil
 }
 
