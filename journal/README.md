@@ -112,6 +112,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [crash-herd](crash-herd.md): a herd that moves twice
 - [upgrade](upgrade.md): from 0.1.0 to today under load, and a rollback
 - [results](results.md): every scenario run at full scale
+- [tests-without-fixes](tests-without-fixes.md): which regression tests fail without their fix
 
 ## Bugs
 

@@ -21,9 +21,9 @@ viewer for over a second. Such frames arrive at once, so the lateness must now l
 validation for a round trip of 100 ms, and its RTT is the minimum of 20 s. So some keepalive was always overdue, and the hold never ended. That validation is no longer
 a sample, and the hold needs video in flight. Both tests of `internal/native/sender/tcp_path_test.go` fail without that.
 
-**Open.** With the true RTT, about a third of the viewers again fall 5 to 12 s behind and lose up to 18% of their audio: the results above owed part of their gain to the
-wrong sample, which lasts only for 20 s. Three attempts failed on real processes: the sample restored (2 of 10 viewers, and the stall on long paths returns), a packet that is overdue after
-RTT + 100 ms (4 of 10), and a hold that ends only without a queue (3 of 12). We kept the true RTT, because 0.3.0 has this bug but not the stall.
+**Open.** Some viewers still fall 5 to 12 s behind and lose up to 18% of their audio: 8 of 43 in the runs of a model that tested this, and 4 of 40 before the second
+regression's fix. The cause is unknown. Three attempts failed on real processes: the sample restored (2 of 10 viewers, and the stall on long paths returns), a packet that is overdue after
+RTT + 100 ms (4 of 10), and a hold that ends only without a queue (3 of 12).
 `TestKnownIssueTCPLinkThatBecomesSlowDelaysTheSound` is expected to fail.
 
 **Rejected.** `TCP_NOTSENT_LOWAT` was not tried: it does not limit what the kernel has already sent into a congestion window from the fast

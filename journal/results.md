@@ -4,7 +4,7 @@ In order, on 32-vCPU virtual machines with other tenants. `cores8` ran on 8 of t
 violation. "Invalid" means generator lag over 20 ms. generator-speed.md, forwarding.md, join-storm.md, crash-herd.md and
 baseline.md have the runs that compared variants.
 
-The runs [after release 0.2.0](#after-release-020) end with those of [commit 97f287a](#commit-97f287a) and its failures. The [figures of earlier releases](#figures-of-earlier-releases) have a section of their own.
+The runs [after release 0.2.0](#after-release-020) end with those of [commit 97f287a](#commit-97f287a) and its failures, and those [after release 0.3.0](#after-release-030) follow. The [figures of earlier releases](#figures-of-earlier-releases) have a section of their own.
 
 ## During development
 
@@ -567,7 +567,7 @@ Seeds 301 to 303 were not used during development. They first ran on 2bba845, wh
 - **The soak** passed, with a clean audit and none of 26,023 attempts unanswered. Goroutines and descriptors were level, and a relay's heap goal rose from 23 to 26 MiB.
 - **Chromium** had a p99 of 897 ms over 300 joins. On 2bba845 it had 1,069 ms, and one `prepare()` timed out before the tap.
 
-### Open: brownout fails at `cores32`
+### Brownout fails at `cores32`
 One run was invalid, at 10% steal time. The other was valid, and failed after the fault: 14.8% impaired (limit 3) and 1,313 kbit/s (limit 1,500). Its relays had used only 0.54 to 0.63 cores
 before the fault. Under 120% of that, they kept restoring and degrading viewers. The same oscillation appears at `cores8` with a share of 80%.
 
@@ -583,7 +583,7 @@ A short form ran on the same machine, once per row: 60% for 6 s, and then 120% f
 The result follows the use before the fault, which sets the quota. Our guess: a relay that ran on three threads can save enough under its quota, and one that ran on fewer cannot.
 A keyframe then saturates it, and the controller has no stable state just below the full load. These runs neither show nor rule out a regression.
 
-### Open: crash-herd fails four of six runs
+### Crash-herd fails four of six runs
 Recovery p99 was 2,107, 1,404 and 1,311 ms on one machine, and 2,194, 2,589 and 2,502 ms on a second, against a limit of 2,000. All herds were full, and the steal time was at most 3%.
 We first blamed the steal time, which the second machine disproved. These runs on it have seed 304, and end after 21 s.
 
@@ -603,3 +603,31 @@ The outcome has two modes. In the good one, recovery p99 is 0 ms, and at most 13
 
 Six of seven runs with today's SDK and without c9a861b were good, and none with it. But this scenario has no audio, and by reading, that commit then changes nothing. So either the reading is wrong,
 or the mode is chance. Repeat that pair before anything else. The good mode nearly meets the goal of 5%.
+
+## After release 0.3.0
+
+These runs at `cores32` alternated with a440b97 on three machines in turn, with `--max-runs 1`. The figures are recovery p99 in ms, whose limit is 2,000.
+
+| crash-herd | Seed | With the [fix](bug-crash-herd.md) | Steal, % | a440b97 | Steal, % |
+|---|---|---|---|---|---|
+| First machine, builds with the fix's first version | 401, 402, 403 | 1,165; 1,010; 0 | | **2,653**; **2,318**; not run | |
+| | 411, 412, 413 | 1,964; 1,094; 1,408 | | **2,063**; 1,970; 1,595 | |
+| Second machine, 3dc3544 | 501 | **2,336**, with a herd of only 2,958 | 21 | **3,497** | 14 |
+| | 502 | **2,462** | 10 | **2,404** | 14 |
+| | 503 | **3,229** | 21 | lost | |
+| Third machine, ac8ea05 | 511 | 1,541 | 13 | **2,177** | 5 |
+| | 512 | 1,288 | 2 | 1,441 | 1 |
+| Third machine, 6e333f2 | 513 | 1,126 | 2 | 1,488 | 1 |
+
+Seeds 401 to 403 also ran with partial fixes and variants, of which two failed, with 2,046 and 2,126 ms. The failures on the second machine have not been traced:
+its records were lost, with the results of the runs of `brownout` that followed.
+
+| Scenario | Seed | Fixed code | a440b97 |
+|---|---|---|---|
+| brownout | 401, 402 | pass with `GOMAXPROCS=1`; pass | pass; not run |
+| | 511, 512 | pass; pass | pass; pass |
+| showtime, first frame p99 in ms | 401, 402 | 456; 449 | **6,451**; 447 |
+| | 511 | 460 | 462 |
+| join-storm, admitted joins' first frame p99 in ms | 511 | 697 | 699 |
+
+Seeds from 511 ran on the third machine with 6e333f2, and the others on the first. At `cores8`, cf55818 passed 13 scenarios with seed 421, and join-storm and split-ownership had too few samples in one run.
