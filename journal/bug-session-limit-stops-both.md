@@ -7,11 +7,11 @@
 **Cause.** Both play until 15 s after a reconnection, which can use up the subject's excess media. The rule against excess ignores stated ages, and evicted the phone. The rule by age evicted the browser.
 An evicted session still counted for 3 s, so each removed the other, in either order.
 
-**Fix.** A session whose latest report was answered with an eviction counts against no other.
+**Fix.** All rules rank sessions in one order, by stated age. An earlier session may be the browser's own silent predecessor, so it counts against the browser only after both have been reported
+for 15 s, or for 3 s beyond twice the limit. An evicted session counts against no other, because a late age still changes the order.
 
-**Still open.** If the excess is used up first, the phone stops and the browser plays on, as in 0.3.0. Ranking by stated age in that rule too was rejected: the newer session may be the browser's own silent predecessor,
-which would then stop a user's only device. Waiting for that to show would break the bound on excess media. A report that marks the SDK's sessions, which are never predecessors, would solve it for a phone.
+**Failed attempt.** That last rule alone stopped one device, but often the phone.
 
-**Cost.** None.
+**Cost.** With false ages, a subject without excess media keeps twice the limit for 17 s in place of 5 s, and more sessions for 7 s in place of 5 s.
 
-**Test.** `TestReconnectionsOfTheOlderDeviceStopOneDevice` fails without the fix, and has the wrong device as an expected failure.
+**Tests.** `TestReconnectionsOfTheOlderDeviceStopOneDevice` fails without the fix. `TestLatePriorAgeStopsNoSecondDevice` and `TestFalsePriorAgesKeepAtMostTwoSessions` cover the two other rules.

@@ -1,14 +1,13 @@
 package sessionlimit
 
 import (
-	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/ids"
-	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 func TestPriorAgeOrdersSessions(t *testing.T) {
@@ -81,19 +80,45 @@ func evictDevices(silenceSeconds int64, reconnectionSeconds ...int64) (devices [
 }
 
 func TestReconnectionsOfTheOlderDeviceStopOneDevice(t *testing.T) {
-	var violation error
 	for silenceSeconds := range int64(13) {
 		for first := int64(21); first <= 28; first++ {
 			for _, seconds := range [][]int64{{first}, {first, first + 2}, {first, first + 4}, {first, first + 7}} {
-				devices := evictDevices(silenceSeconds, seconds...)
-				description := fmt.Sprintf("reconnections at %v with %d s of silence stop %v", seconds, silenceSeconds, devices)
-				if len(devices) != 1 {
-					t.Errorf("%s, expected one device", description)
-				} else if devices[0] != "browser" {
-					violation = fmt.Errorf("%s, expected the browser", description)
+				if devices := evictDevices(silenceSeconds, seconds...); !slices.Equal(devices, []string{"browser"}) {
+					t.Errorf("reconnections at %v with %d s of silence stop %v, expected the browser", seconds, silenceSeconds, devices)
 				}
 			}
 		}
 	}
-	testtool.ExpectFailure(t, "a reconnected browser counts as new once its subject has no excess media left", violation)
+}
+
+// Two sessions of the browser evict the phone before the second one has stated its age.
+func TestLatePriorAgeStopsNoSecondDevice(t *testing.T) {
+	sessions := newTable(1)
+	phone, silent, browser := Session{Expiry: 20}, Session{Expiry: 21}, Session{Expiry: 22}
+	for second := int64(22); second <= 26; second += 2 {
+		for _, session := range []Session{browser, silent, phone} {
+			sessions.addReport(time.Unix(second, 0), session, start{})
+		}
+	}
+	sessions.setPriorAge(browser, 22)
+	if actual := sessions.addReport(time.Unix(27, 0), browser, start{}); actual != verdictAllowed {
+		t.Errorf("the browser's verdict = %d, expected verdictAllowed", actual)
+	}
+}
+
+func TestFalsePriorAgesKeepAtMostTwoSessions(t *testing.T) {
+	for seed := range uint64(200) {
+		random, sessions := rand.New(rand.NewPCG(seed, 0)), newTable(1)
+		playing, ranks := random.Perm(8), random.Perm(8)
+		for second := int64(0); second <= 30; second += 2 {
+			playing = slices.DeleteFunc(playing, func(index int) bool {
+				session := Session{ID: ids.SessionID{byte(index)}}
+				defer sessions.setPriorAge(session, int64(ranks[index]))
+				return sessions.addReport(time.Unix(second, 0), session, start{}) != verdictAllowed
+			})
+			if count := len(playing); count == 0 || second >= 6 && count > 2 || second >= 18 && count > 1 {
+				t.Fatalf("seed %d: %d sessions play after %d s", seed, count, second)
+			}
+		}
+	}
 }

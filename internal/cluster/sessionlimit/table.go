@@ -71,7 +71,7 @@ type entry struct {
 	firstReportTime, lastReportTime time.Time
 	// priorAge is the number of seconds for which the viewer had played before this session.
 	priorAge int64
-	// isEvicted is the verdict on the latest report. The rules rank sessions differently, so two could evict each other.
+	// isEvicted is the verdict on the latest report. A late priorAge changes the order, so two could evict each other.
 	isEvicted bool
 }
 
@@ -124,11 +124,13 @@ func (t *table) addReport(now time.Time, session Session, started start) verdict
 		reported.lastReportTime = now
 	}
 	subject.usage = min(subject.usage+usage, maxUsage+rejoinUsage)
+	minAge := gracePeriod
+	if !hasGrace {
+		minAge = shortGracePeriod
+	}
 	// Each device has at most two sessions while one replaces the other, so more than that need no gracePeriod.
-	// This count ignores priorAge, which a client can falsify.
-	overlappingCount := countSessions(now, subject.entries[:index], shortGracePeriod)
-	reported.isEvicted = overlappingCount >= 2*t.limit || !hasGrace && overlappingCount >= t.limit ||
-		countSessions(now, subject.listNewerEntries(index), gracePeriod) >= t.limit
+	reported.isEvicted = subject.countNewerSessions(now, index, shortGracePeriod, shortGracePeriod) >= 2*t.limit ||
+		subject.countNewerSessions(now, index, minAge, maxPredecessorOverlap) >= t.limit
 	if reported.isEvicted {
 		return verdictEvicted
 	}
@@ -150,22 +152,16 @@ func (t *table) setPriorAge(session Session, priorAge int64) {
 	}
 }
 
-// listNewerEntries returns the entries whose viewers began later than that of the entry at index.
-func (a *account) listNewerEntries(index int) (newer []entry) {
+// countNewerSessions returns how many reported and allowed sessions have viewers that began later than that of the
+// entry at index. Each must have existed for minAge. One that began before that entry may be its predecessor, and must
+// also have been reported beside it for minOverlap.
+func (a *account) countNewerSessions(now time.Time, index int, minAge, minOverlap time.Duration) (count int) {
 	own := a.entries[index]
 	for otherIndex, e := range a.entries {
-		mayBePredecessor := otherIndex > index && e.lastReportTime.Sub(own.firstReportTime) < maxPredecessorOverlap
-		if !mayBePredecessor && cmp.Or(cmp.Compare(e.Expiry-e.priorAge, own.Expiry-own.priorAge), index-otherIndex) > 0 {
-			newer = append(newer, e)
-		}
-	}
-	return newer
-}
-
-// countSessions returns how many of entries are still reported and allowed, and have existed for minAge.
-func countSessions(now time.Time, entries []entry, minAge time.Duration) (count int) {
-	for _, e := range entries {
-		if !e.isEvicted && now.Sub(e.firstReportTime) >= minAge && now.Sub(e.lastReportTime) < reportLifetime {
+		isNewer := cmp.Or(cmp.Compare(e.Expiry-e.priorAge, own.Expiry-own.priorAge), index-otherIndex) > 0
+		mayBePredecessor := otherIndex > index && e.lastReportTime.Sub(own.firstReportTime) < minOverlap
+		isPlaying := !e.isEvicted && now.Sub(e.lastReportTime) < reportLifetime
+		if isNewer && !mayBePredecessor && isPlaying && now.Sub(e.firstReportTime) >= minAge {
 			count++
 		}
 	}
