@@ -25,6 +25,7 @@ func (n *node) makeLogOptions(name string, hasCopy func(*membership.Member) bool
 	} else {
 		options.Directory = filepath.Join(n.config.Node.StateDirectory, name+"-"+n.config.Node.Name)
 		options.ListMemberAddresses = func() []string { return n.listMemberAddresses(hasCopy) }
+		options.ListRelayAddresses = n.listRelayAddresses
 		options.IsIsolated = func() bool { return n.members.GetSelf().Isolated }
 	}
 	return options
@@ -55,6 +56,15 @@ func (n *node) openRevocations() (err error) {
 func (n *node) listMemberAddresses(matches func(*membership.Member) bool) (addresses []string) {
 	for _, member := range n.members.GetMembers() {
 		if member.Name != n.config.Node.Name && matches(&member) {
+			addresses = append(addresses, member.NodeAddress)
+		}
+	}
+	return addresses
+}
+
+func (n *node) listRelayAddresses() (addresses []string) {
+	for _, member := range n.members.GetMembers() {
+		if member.Role == membership.RoleRelay {
 			addresses = append(addresses, member.NodeAddress)
 		}
 	}

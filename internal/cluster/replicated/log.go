@@ -57,6 +57,9 @@ type Options struct {
 	PeerRegions map[string][]string
 	// ListMemberAddresses returns the node RPC addresses of the other live members with a copy. It is nil on stores.
 	ListMemberAddresses func() []string
+	// ListRelayAddresses returns the node RPC addresses of the region's live relays, which other regions can reach.
+	// It is nil on stores.
+	ListRelayAddresses func() []string
 	// IsIsolated reports whether a member is cut off from the other members. It may be nil.
 	IsIsolated func() bool
 	// FollowsOnDemand makes Run wait for another node's poll. It is for a member that needs a copy only as a peer.
@@ -123,6 +126,9 @@ func Open[K comparable, E Entry[K, E]](schema Schema[E], options Options) (*Log[
 	options.Logger = cmp.Or(options.Logger, slog.Default()).With("log", schema.Name)
 	if options.ListMemberAddresses == nil {
 		options.ListMemberAddresses = func() []string { return nil }
+	}
+	if options.ListRelayAddresses == nil {
+		options.ListRelayAddresses = func() []string { return nil }
 	}
 	if options.IsIsolated == nil {
 		options.IsIsolated = func() bool { return false }

@@ -20,20 +20,34 @@ func (l *Log[K, E]) exchangeWithPeers(ctx context.Context) {
 	var peers sourceTable
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	for _, addresses := range l.options.PeerRegions {
+	for region, addresses := range l.options.PeerRegions {
 		firstCopy, markCopied := newRegionCopy(addresses), sync.OnceFunc(func() { l.uncopiedRegionCount.Add(-1) })
 		for _, address := range addresses {
-			tasks.Go(func() { l.pushEntries(ctx, address, &peers, func() bool { return true }) })
 			tasks.Go(func() {
-				l.followNode(ctx, address, pollDuration, func(response page[E], err error) {
-					peers.recordPoll(address, response.sourceState, response.IsLast, err)
+				l.exchangeWithPeer(ctx, address, &peers, func(response page[E], err error) {
 					if firstCopy.recordPoll(address, response.sourceState, response.IsLast, err) {
 						markCopied()
 					}
 				})
 			})
 		}
+		if l.options.IsStore && len(addresses) > 0 {
+			tasks.Go(func() { l.maintainFallbackPeer(ctx, region, &peers) })
+		}
 	}
+}
+
+// exchangeWithPeer copies entries from and to address until ctx ends. It passes each poll's result to peers and onResult.
+func (l *Log[K, E]) exchangeWithPeer(
+	ctx context.Context, address string, peers *sourceTable, onResult func(page[E], error),
+) {
+	var pushes sync.WaitGroup
+	defer pushes.Wait()
+	pushes.Go(func() { l.pushEntries(ctx, address, peers, func() bool { return true }) })
+	l.followNode(ctx, address, pollDuration, func(response page[E], err error) {
+		peers.recordPoll(address, response.sourceState, response.IsLast, err)
+		onResult(response, err)
+	})
 }
 
 // runAsPeer waits for a store's poll, which shows that this member is in PeerRegions.

@@ -46,6 +46,7 @@ func (l *Log[K, E]) RegisterHandlers(mux *http.ServeMux) {
 	rpc.Handle(mux, l.makePath("add"), l.handleAdd)
 	rpc.Handle(mux, l.makePath("push"), l.handlePush)
 	rpc.Handle(mux, l.makePath("summary"), l.handleSummary)
+	rpc.Handle(mux, l.makePath("relays"), l.handleRelayList)
 }
 
 func (l *Log[K, E]) makePath(operation string) string {

@@ -3,7 +3,7 @@ package replicated_test
 import (
 	"errors"
 	"fmt"
-	"os"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,18 +29,23 @@ func (n *node) confirmRevocation() auth.Identity {
 	return identity
 }
 
-// requireRefusal checks for duration that a member which is not paused does not admit identity, and that it then
-// admits others.
-func (n *node) requireRefusal(identity auth.Identity, duration time.Duration) {
-	n.t.Helper()
+// checkRefusal returns an error if the member admits identity at any time within duration at which it is not paused.
+func (n *node) checkRefusal(identity auth.Identity, duration time.Duration) error {
 	p := n.process.Load()
 	for startTime := time.Now(); time.Since(startTime) < duration; time.Sleep(5 * time.Millisecond) {
 		p.waitWhilePaused(n)
 		if p.revocations.IsCurrent() && !p.revocations.IsRevoked(identity) {
-			n.t.Fatalf("%s admits the revoked token after %v", n.address, time.Since(startTime))
+			return fmt.Errorf("%s admits the revoked token after %v", n.address, time.Since(startTime))
 		}
 	}
-	if !p.revocations.IsCurrent() {
+	return nil
+}
+
+// requireRefusal requires that checkRefusal passes, and that the member then admits others.
+func (n *node) requireRefusal(identity auth.Identity, duration time.Duration) {
+	n.t.Helper()
+	requireNoError(n.t, n.checkRefusal(identity, duration))
+	if !n.process.Load().revocations.IsCurrent() {
 		n.t.Fatalf("%s admits nobody after %v", n.address, duration)
 	}
 }
@@ -116,38 +121,50 @@ func TestEntryReachesEveryRegionThatAPathConnects(t *testing.T) {
 			d.partitionNodes(source.stores, target.listNodes(), time.Hour)
 			d.partitionNodes(target.stores, source.listNodes(), time.Hour)
 		},
-	}, func(t *testing.T, d *deployment, injectFault func(*deployment, *region, *region)) {
+	}, func(_ *testing.T, d *deployment, injectFault func(*deployment, *region, *region)) {
 		injectFault(d, d.regions[0], d.regions[1])
-		var h history
-		d.regions[0].members[3].process.Load().writeEntries(&h, "name")
-		time.Sleep(10 * time.Second)
-		confirmations := h.listConfirmations()
-		if len(confirmations) != 2 {
-			t.Fatalf("%d entries were confirmed, expected 2", len(confirmations))
-		}
-		for _, expected := range confirmations {
-			requireNoError(t, d.regions[1].members[3].process.Load().findViolation(expected))
-		}
+		d.requireReplicationBetweenRegions()
 	})
 }
 
-// No running node has the address of one in the other region.
+// requireReplicationBetweenRegions checks that a revocation and a cue of the first region reach the second in 10 s.
+func (d *deployment) requireReplicationBetweenRegions() {
+	var h history
+	d.regions[0].members[3].process.Load().writeEntries(&h, "name")
+	time.Sleep(10 * time.Second)
+	confirmations := h.listConfirmations()
+	if len(confirmations) != 2 {
+		d.t.Fatalf("%d entries were confirmed, expected 2", len(confirmations))
+	}
+	for _, expected := range confirmations {
+		requireNoError(d.t, d.regions[1].members[3].process.Load().findViolation(expected))
+	}
+}
+
 func TestEntryCrossesWhileAllPeersOfBothRegionsAreDown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d := startDeployment(t, 1, "eu", "us")
-		source, target := d.regions[0], d.regions[1]
-		stopNodes(source.members[:peerCount]...)
-		stopNodes(target.members[:peerCount]...)
-		identity := source.members[3].confirmRevocation()
-		time.Sleep(10 * time.Second)
-		var violation error
-		if !target.members[3].process.Load().revocations.IsRevoked(identity) {
-			violation = errors.New("the other region admits the revoked token after 10 s")
-		}
-		testtool.ExpectFailure(t, "no entry crosses while all peers of both regions are down", violation)
-		startNodes(target.members[0])
-		time.Sleep(5 * time.Second)
-		target.members[3].requireRevoked(identity, true)
+	runFaultCases(t, map[string]func(d *deployment, peers []*node){
+		"stopped": func(_ *deployment, peers []*node) { stopNodes(peers...) },
+		"silent": func(d *deployment, peers []*node) {
+			d.partitionNodes(peers, d.listNodes(), time.Hour)
+			time.Sleep(10 * time.Second) // The polls time out.
+		},
+		"all other nodes restart": func(d *deployment, peers []*node) {
+			stopNodes(d.listNodes()...)
+			startNodes(omitNodes(d.listNodes(), peers...)...)
+		},
+		"the target's stores are down too": func(d *deployment, peers []*node) {
+			stopNodes(slices.Concat(peers, d.regions[1].stores)...)
+		},
+		"the fallback peers stop too": func(d *deployment, peers []*node) {
+			source, target := d.regions[0].members, d.regions[1].members
+			stopNodes(append(peers, source[3], target[3])...)
+			time.Sleep(10 * time.Second)
+			startNodes(source[3], target[3])
+			stopNodes(source[2], target[2])
+		},
+	}, func(_ *testing.T, d *deployment, injectFault func(*deployment, []*node)) {
+		injectFault(d, slices.Concat(d.regions[0].members[:peerCount], d.regions[1].members[:peerCount]))
+		d.requireReplicationBetweenRegions()
 	})
 }
 
@@ -203,11 +220,7 @@ func TestErasedStoresRecoverEntriesFromAMemberThatIsNoPeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := startDeployment(t, 1, "eu").regions[0]
 		identity := r.members[3].confirmRevocation()
-		erased := omitNodes(r.listNodes(), r.members[3])
-		stopNodes(erased...)
-		for _, n := range erased {
-			requireNoError(t, os.RemoveAll(n.directory))
-		}
+		eraseNodes(omitNodes(r.listNodes(), r.members[3])...)
 		startNodes(r.stores...)
 		time.Sleep(3 * time.Second)
 		for _, n := range r.stores {

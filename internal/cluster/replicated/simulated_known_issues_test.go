@@ -2,25 +2,12 @@ package replicated_test
 
 import (
 	"fmt"
-	"os"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/support/testtool"
 )
-
-// checkRefusal returns an error if the member admits identity at any time within duration.
-func (n *node) checkRefusal(identity auth.Identity, duration time.Duration) error {
-	list := n.process.Load().revocations
-	for startTime := time.Now(); time.Since(startTime) < duration; time.Sleep(5 * time.Millisecond) {
-		if list.IsCurrent() && !list.IsRevoked(identity) {
-			return fmt.Errorf("%s admits the revoked token after %v", n.address, time.Since(startTime))
-		}
-	}
-	return nil
-}
 
 func TestOtherRegionRefusesARevokedTokenAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -40,10 +27,7 @@ func TestErasedStoresWaitForAMemberThatIsLate(t *testing.T) {
 		holder, joiner := d.regions[0].members[3], d.regions[0].members[0]
 		identity := holder.confirmRevocation()
 		erased := omitNodes(d.listNodes(), holder)
-		stopNodes(erased...)
-		for _, n := range erased {
-			requireNoError(t, os.RemoveAll(n.directory))
-		}
+		eraseNodes(erased...)
 		d.partitionNodes([]*node{holder}, erased, 5*time.Second)
 		startNodes(erased...)
 		testtool.ExpectFailure(t, "erased stores are ready before a late member has refilled them",

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -136,6 +137,7 @@ func (p *process) makeOptions(logName string) replicated.Options {
 	}
 	if !p.isStore {
 		options.ListMemberAddresses = func() []string { return listAddresses(omitNodes(p.region.members, p.node)) }
+		options.ListRelayAddresses = func() []string { return listAddresses(p.region.members) }
 	}
 	return options
 }
@@ -167,6 +169,14 @@ func stopNodes(nodes ...*node) {
 			n.mutex.Unlock()
 			p.tasks.Wait()
 		}
+	}
+}
+
+// eraseNodes stops nodes and empties their disks.
+func eraseNodes(nodes ...*node) {
+	stopNodes(nodes...)
+	for _, n := range nodes {
+		requireNoError(n.t, os.RemoveAll(n.directory))
 	}
 }
 

@@ -2,7 +2,6 @@ package replicated_test
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -94,10 +93,7 @@ func TestErasedStoresAreRefilledBeforeTheyAreReady(t *testing.T) {
 		r := startDeployment(t, 1, "eu").regions[0]
 		addRevocations(makeRevocations(largeEntryCount, time.Now()), r.members[3])
 		erased := omitNodes(r.listNodes(), r.members[3])
-		stopNodes(erased...)
-		for _, n := range erased {
-			requireNoError(t, os.RemoveAll(n.directory))
-		}
+		eraseNodes(erased...)
 		time.Sleep(5 * time.Second)
 		startNodes(erased...)
 		requireWholeLogs(t, 10*time.Second, largeEntryCount, erased...)
@@ -129,10 +125,7 @@ func TestNewRegionFinishesAnInterruptedFirstCopy(t *testing.T) {
 		},
 	}, func(t *testing.T, d *deployment, injectFault func(*deployment, *region, *region)) {
 		source, target := d.regions[0], d.regions[1]
-		stopNodes(target.listNodes()...)
-		for _, n := range target.listNodes() {
-			requireNoError(t, os.RemoveAll(n.directory))
-		}
+		eraseNodes(target.listNodes()...)
 		addRevocations(makeRevocations(largeEntryCount, time.Now()), source.listNodes()...)
 		d.setByteDuration(100 * time.Microsecond)
 		startNodes(target.listNodes()...)
@@ -193,7 +186,7 @@ func TestRefillOfAnErasedStoreInterruptsNoAdmission(t *testing.T) {
 		r := startDeployment(t, 1, "eu").regions[0]
 		store, member := r.stores[0], r.members[3]
 		stopNodes(omitNodes(r.listNodes(), member)...)
-		requireNoError(t, os.RemoveAll(store.directory))
+		eraseNodes(store)
 		startNodes(store)
 		// While a store is silent, the member's rounds last long enough to overlap the pages.
 		r.stores[2].partitionNodes(r.stores[2:], []*node{member}, time.Hour)

@@ -2,6 +2,7 @@ package replicated
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -65,6 +66,14 @@ func (t *sourceTable) recordPoll(address string, state sourceState, isLast bool,
 	if isLast {
 		t.states.Store(address, state)
 	}
+}
+
+// omitFailedSources returns the addresses whose latest poll has not failed.
+func (t *sourceTable) omitFailedSources(addresses []string) []string {
+	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
+		_, hasFailed := t.failures.Load(address)
+		return hasFailed
+	})
 }
 
 // findBestSource returns the index of a copied node in addresses, if possible of one with a store quorum, or -1.
