@@ -1,24 +1,53 @@
 package revocation
 
 import (
+	"encoding/json"
 	"errors"
 	"testing"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/replicated"
 	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
-// Such an entry has lost the time of its revocation, and a merge never lowers RevokedAt.
-func TestEntryThatAnOlderReleaseHasRaisedToMilliseconds(t *testing.T) {
-	list, entry := openList(t, replicated.Options{}), NewEntry(KindSubject, nameHash, time.Now().Add(-time.Hour), DefaultLifetime)
-	entry.RevokedAt *= 1000
-	requireNoError(t, list.AddEntries([]Entry{entry}))
-	var violation error
-	if list.IsRevoked(issueToken(0)) {
-		violation = errors.New("a token from an hour after the revocation is refused")
+// raiseToMilliseconds adds the entries of an hour ago that release 0.3.0 has raised to the token that it returns.
+func raiseToMilliseconds(t *testing.T, list *List, subjectLifetime time.Duration) (misdated auth.Identity) {
+	misdated = issueToken(-2 * time.Hour)
+	misdated.IssuedAt *= 1000
+	for kind, lifetime := range map[Kind]time.Duration{KindSubject: subjectLifetime, KindShow: DefaultLifetime} {
+		expiry := time.Now().Add(lifetime - time.Hour).Unix()
+		requireNoError(t, list.AddEntries([]Entry{{Kind: kind, Hash: nameHash[:], RevokedAt: misdated.IssuedAt, Expiry: expiry}}))
 	}
-	testtool.ExpectFailure(t, "an entry that an older release has raised blocks later tokens", violation)
+	return misdated
+}
+
+func TestEntryThatAnOlderReleaseHasRaisedToMilliseconds(t *testing.T) {
+	for _, subjectLifetime := range []time.Duration{2 * time.Hour, DefaultLifetime, 10 * DefaultLifetime} {
+		list := startRegion(t)[0]
+		misdated := raiseToMilliseconds(t, list, subjectLifetime)
+		requireCovered(t, list, misdated, true)
+		requireCovered(t, list, issueToken(-time.Hour), true)
+		if list.IsShowEnded("name", issueToken(-time.Hour+time.Second)) {
+			t.Error("a token from a second after the end is refused")
+		}
+		requireCovered(t, list, issueToken(time.Second), false)
+	}
+}
+
+func TestRevocationAfterARaiseToMillisecondsCoversTheTokensSince(t *testing.T) {
+	for _, isOlderRelease := range []bool{false, true} {
+		list := startRegion(t)[0]
+		raiseToMilliseconds(t, list, 10*DefaultLifetime)
+		requireCovered(t, list, issueToken(-time.Hour), true)
+		time.Sleep(time.Second)
+		unused := issueToken(0)
+		var entries []Entry
+		requireNoError(t, json.Unmarshal(encodeRevocations(t, isOlderRelease), &entries))
+		requireNoError(t, list.AddEntries(entries))
+		requireCovered(t, list, unused, true)
+		requireCovered(t, list, issueToken(2*time.Second), false)
+	}
 }
 
 // No node sees this token while the entry exists, so none learns its expiry.

@@ -135,8 +135,46 @@ func TestIssuerUpToThreeSecondsAheadKeepsItsAdmittedTokens(t *testing.T) {
 }
 
 func TestIssuerJustOverThreeSecondsAheadKeepsItsAdmittedTokens(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		testtool.ExpectFailure(t, "a fast issuer's new token revokes the new tokens before it",
-			findRefusedNewToken(t, 3500*time.Millisecond))
-	})
+	synctest.Test(t, func(t *testing.T) { requireNoError(t, findRefusedNewToken(t, 3500*time.Millisecond)) })
+}
+
+// The backend has two machines, and the clock of one is ahead.
+func TestRefusalOfAPostdatedTokenChangesNoEarlierAnswer(t *testing.T) {
+	for _, offset := range []time.Duration{5 * time.Second, 20 * time.Second, 40 * time.Second, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			list, deliver := openList(t, replicated.Options{}), revokeName(t)
+			deliver(list)
+			time.Sleep(time.Second)
+			answers := map[auth.Identity]bool{issueToken(0): false}
+			for range 40 {
+				time.Sleep(700 * time.Millisecond)
+				answers[issueToken(offset)] = true
+				deliver(list)
+				for token, isCovered := range answers {
+					requireCovered(t, list, token, isCovered)
+				}
+			}
+			time.Sleep(offset)
+			for token, isCovered := range answers {
+				requireCovered(t, list, token, isCovered)
+			}
+		})
+	}
+}
+
+func TestRefusalOfAPostdatedTokenCoversTheUnusedTokensBeforeIt(t *testing.T) {
+	for _, offset := range []time.Duration{20 * time.Second, 36 * time.Second, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			list, unused := openList(t, replicated.Options{}), issueToken(offset)
+			time.Sleep(5 * time.Second)
+			refused := issueToken(offset)
+			refused.ExpiresAt = time.Now().Add(2 * DefaultLifetime).Unix()
+			revokeName(t)(list)
+			requireCovered(t, list, refused, true)
+			time.Sleep(offset)
+			requireCovered(t, list, unused, true)
+			requireNoError(t, list.RemoveExpired(time.Unix(refused.ExpiresAt, 0)))
+			requireCovered(t, list, refused, true)
+		})
+	}
 }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"sync"
 	"time"
-
-	"github.com/liverelay/liverelay/internal/cluster/replicated"
 )
 
 // An entry for a subject or show compares RevokedAt with iat claims, which come from the issuer's clock. The
@@ -79,39 +77,41 @@ func isAhead(later, earlier int64, limit time.Duration) bool {
 // coversToken reports whether the entry for a subject or show covers an authentic token's iat claim.
 func (l *List) coversToken(key entryKey, issuedAt int64) bool {
 	now, isOutlier := time.Now(), isAhead(issuedAt, l.RegionTime().Unix(), maxIssuerOffset)
-	l.issuerClocks.recordToken(now, key, issuedAt, isOutlier)
 	entry, found := l.FindEntry(key)
-	if !found || issuedAt <= entry.RevokedAt {
-		return found
+	if entry.hasMillisecondTime() && !isOutlier {
+		entry.RevokedAt = l.restoreRevokedAt(entry)
 	}
-	l.publishOutlierBound(key)
+	// Such a token gives no estimate of the issuer's clock, because that would admit the next one.
+	if found && issuedAt > entry.RevokedAt && l.coversLaterClaim(entry, issuedAt, isOutlier, now) {
+		return true
+	}
+	l.issuerClocks.recordToken(now, key, issuedAt, isOutlier)
+	return found && issuedAt <= entry.RevokedAt
+}
+
+// coversLaterClaim reports whether an iat claim above entry.RevokedAt is covered.
+func (l *List) coversLaterClaim(entry Entry, issuedAt int64, isOutlier bool, now time.Time) bool {
+	l.publishOutlierBound(entry.Key())
 	if _, isListed := l.FindEntry(makeOutlierEntry(entry, issuedAt).Key()); isListed {
 		return true
 	}
-	bound, issuerTime := entry, entry.estimateIssuerTime()
-	if isOutlier {
-		bound, _ = l.FindEntry(makeOutlierBound(entry, 0).Key())
-		issuerTime = bound.RevokedAt
+	age := max(0, now.Sub(l.findCreateTime(entry, now)))
+	if !isOutlier {
+		return l.coversPostdatedToken(entry, issuedAt, age)
 	}
-	age := now.Sub(l.findCreateTime(entry, now))
-	// issuerTime was rounded down by up to a second. RequestTime was not, so no token up to limit ahead of it counts.
-	limit, requestFraction := age+replicated.ClockTolerance+time.Second, time.Duration(entry.RequestTime%1000)*time.Millisecond
-	isPostdated := age <= postdatingWindow && isAhead(issuedAt, issuerTime, limit) &&
-		isAhead(issuedAt, entry.RequestTime/1000, limit+requestFraction)
-	switch {
-	case issuedAt > bound.RevokedAt && !isPostdated:
+	bound, _ := l.FindEntry(makeOutlierBound(entry, 0).Key())
+	isPostdated := age <= postdatingWindow && issuedAt > entry.computeMaxIssuedAt(bound.RevokedAt, age)
+	if issuedAt > bound.RevokedAt && !isPostdated {
 		return false
-	case !isOutlier:
-		entry.RevokedAt = issuedAt
-		l.PublishEntry(entry)
-	case isPostdated || !isAhead(issuedAt, bound.Expiry, maxIssuerOffset): // Otherwise bound covers it until its expiry.
+	}
+	if isPostdated || !isAhead(issuedAt, bound.Expiry, maxIssuerOffset) { // Otherwise bound covers it until its expiry.
 		l.PublishEntry(makeOutlierEntry(entry, issuedAt))
 	}
 	return true
 }
 
-// estimateIssuerTime returns what the issuer's clock read at the revocation, in Unix seconds. A postdated token raises
-// RevokedAt, but is no estimate: the issuer may have signed it long before the revocation.
+// estimateIssuerTime returns what the issuer's clock read at the revocation, in Unix seconds. Older releases raise
+// RevokedAt to a postdated token, which is no estimate: the issuer may have signed it long before the revocation.
 func (e Entry) estimateIssuerTime() int64 {
 	if e.RequestTime == 0 || !e.createTime.IsZero() && e.createWallTime == 0 {
 		return e.RevokedAt // An older release has dated the entry.
@@ -142,6 +142,13 @@ func (l *List) correctEntry(entry Entry, isNew bool) (corrected Entry, isCorrect
 	corrected.RevokedAt, corrected.EstimatedAt = regular, regular
 	if outlier > max(regular, entry.RevokedAt, known.RevokedAt) {
 		l.scheduleOutlierBound(entry, outlier, outlierIssuedAt)
+	}
+	if entry.hasMillisecondTime() || known.hasMillisecondTime() { // Only EstimatedAt can still rise.
+		if !entry.hasMillisecondTime() {
+			corrected.EstimatedAt = max(regular, entry.RevokedAt)
+		}
+		corrected.RevokedAt = entry.RevokedAt
+		return corrected, corrected.EstimatedAt > max(entry.EstimatedAt, known.EstimatedAt)
 	}
 	return corrected, corrected.RevokedAt > max(entry.RevokedAt, known.RevokedAt)
 }
