@@ -11,11 +11,13 @@ dated over 30 s ahead for an outlier, so the bound of the millisecond token cove
 **Fix.** One limit replaces the two, and the agreement of two tokens. Up to 15 hours ahead, which exceeds any error of a time zone, the rule of a440b97 applies again. Tokens
 beyond that have their own estimate, which covers only tokens beyond that. A refused token gets no entry of its own if the bound covers it until its expiry.
 
-**Why both demands cannot hold.** A subject plays with a token that is dated 10 minutes ahead, and is revoked at time R. At R + 60 s a token with `iat` R + 60 s arrives. It is either the
-fast issuer's token from 9 minutes before the revocation, which must be refused, or a right issuer's new one, which must work. The nodes see the same in both cases. Up to
-15 hours we refuse it, because a revocation that does not hold is worse than a wait. Beyond that we accept it, because the wait could last the entry's 30 days.
-`TestTokenDatedMinutesAheadDelaysNoLaterToken` and `TestUnusedTokenOfAnIssuerThatIsADayAhead` show the two sides as expected failures.
-
 **Cost.** One misdated token can delay its subject's or show's later tokens by up to 15 hours.
 
 **Tests.** `TestUnusedTokenOfAFastIssuerStaysRevokedAfterItsDate`, `TestMillisecondTokenBlocksNoLaterTokenOfAFastIssuer`, and `TestCorrectionReachesARelayThatNeverSawTheToken` as in a440b97.
+
+## Why no fix is possible
+A subject plays with a token that is dated 10 minutes ahead, and is revoked at time R. At R + 60 s a token with `iat` R + 60 s arrives. It is either the
+fast issuer's token from 9 minutes before the revocation, which must be refused, or a right issuer's new one, which must work. The nodes see the same in both cases. Up to
+15 hours we refuse it, because a revocation that does not hold is worse than a wait. Beyond that we accept it, because the wait could last the entry's 30 days.
+`TestTokenDatedMinutesAheadDelaysNoLaterToken` and `TestUnusedTokenOfAnIssuerThatIsADayAhead` show the two sides as expected failures.
+The argument holds for any offset, so any limit leaves one of the two errors on each side of it.

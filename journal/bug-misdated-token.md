@@ -22,6 +22,14 @@ or the later one of a less fast issuer, and is accepted: `TestFastIssuersEarlier
 **Test.** `TestMisdatedTokensBlockNoLaterToken`.
 
 These limits let revoked tokens play, and [one of 15 hours replaced them](bug-fast-issuer-escapes-revocation.md).
-`TestEntryThatAnOlderReleaseHasRaisedToMilliseconds` shows an entry of a440b97 as an expected failure.
-Such an entry has lost its time. Its expiry does not tell it, because a subject's `ttl_seconds` is not stored, and too early a guess admits revoked tokens. A show's lifetime is known, but a repaired
-entry could never again be raised for a fast issuer, and each end would keep it for 30 more days. So the entry stays as it is, until it expires.
+
+## Entries that a440b97 has raised to milliseconds
+A merge never lowers `RevokedAt`, so such an entry blocked all later tokens after the upgrade too. Nodes now apply its value only to tokens that are dated over 15 hours ahead. Others are covered up to the latest
+time at which the revocation can have happened. For a show that is 30 days before the entry's expiry. A subject's `ttl_seconds` is not stored, so the first node that checks one of its tokens publishes the current time:
+that token is refused, and the next login works. A later revocation raises `estimated_at` instead.
+`TestEntryThatAnOlderReleaseHasRaisedToMilliseconds` and `TestRevocationAfterARaiseToMillisecondsCoversTheTokensSince` failed without this fix.
+
+## Why no fix is possible
+This concerns the unused token of a subject that no node has seen. It is revoked at time R, and at R + 60 s a token with `iat` R + 300 s arrives. Either an issuer that is 300 s ahead signed it at R, or one
+that is 240 s ahead has just signed it. The first must be refused and the second admitted, and every message that any node has received is the same in both. A token bounds its issuer's clock only from below, so
+other subjects' tokens cannot exclude the first history. A longer window than 30 s only exchanges this error for [the opposite one](bug-fast-issuer-waits-after-revocation.md).

@@ -14,10 +14,12 @@ These extend nothing:
 - Any token, if `ttl_seconds` was below 29 days, or if the list is half full.
 - A resumed session, and a browser's session with a pass, until that token is presented again. Tickets and passes have no room for `exp`, and a440b97 would refuse a larger one.
 
-**Why an unused token cannot be covered.** No node knows that it exists, and tokens have no longest lifetime. So either every entry stays for ever, and the list reaches its limit and refuses all
-revocations and ends, or tokens older than 30 days are refused, which stops valid ones. `ttl_seconds` lets the issuer, who knows the lifetime, state it.
-`TestRevocationLastsAsLongAsATokenOf60Days` shows this case as an expected failure.
-
 **Cost.** With tokens of over 30 days, the list grows further, to at most 500,000 entries by this cause. A session has 8 more bytes.
 
 **Tests.** `TestEntryLastsUntilARefusedTokenExpires`, `TestLongLivedTokensOfAnAudienceCauseFewVersions` and, in `e2e`, `TestStoresKeepRevocationsUntilThePlayingTokensExpire`. All three failed without the fix.
+
+## Why no fix is possible
+A subject is revoked on day 0. On day 45 a token with `iat` on day -1 and `exp` on day 59 arrives, which no node has seen. It must be refused, and the same token of a subject that was never revoked must be admitted.
+To tell them apart, a node needs the entry. Tokens have no longest lifetime, and nothing that a node has received shows which subjects hold such a token, so it needs every entry for ever.
+Each end of a show is an entry too, so any list of bounded size fills, and must then forget entries, refuse all revocations and ends, or refuse all old tokens. A longer default only moves that day.
+Only the issuer knows the lifetime, and states it with `ttl_seconds`. `TestRevocationLastsAsLongAsATokenOf60Days` shows the case as an expected failure.
