@@ -8,7 +8,6 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/loadtest/browser"
-	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // openPageWithoutCloseNotices returns a page whose clients see no close_notify. Its startClient returns an object with
@@ -72,23 +71,26 @@ func TestPublisherKeepsItsRenditionsAfterTheAnswer(t *testing.T) {
 	page := openPage(t, show.cluster.GetGatewayURL()+"/publish/")
 	requireNoError(t, page.Run(fmt.Sprintf(`(async () => {
 		const { Publisher } = await import("/assets/publisher.js");
-		const stream = await navigator.mediaDevices.getUserMedia({ video: { width: 468, height: 264, frameRate: 5 } });
+		const stream = await navigator.mediaDevices.getUserMedia({ audio: true, video: { width: 468, height: 264, frameRate: 5 } });
 		window.startPublisher = (encodings) => {
 			window.publisher?.stop();
 			window.publisher = new Publisher({ gateway: location.origin, show: %q, token: %q, stream, encodings });
 			publisher.start();
 		};
-		window.listScales = () => publisher.peerConnection?.getSenders()[0].getParameters().encodings
-			.filter(({ active }) => active).map(({ scaleResolutionDownBy }) => scaleResolutionDownBy);
+		window.listScales = () => publisher.peerConnection?.getSenders().flatMap((sender) => sender.getParameters().encodings)
+			.filter(({ rid, active }) => rid && active).map(({ scaleResolutionDownBy }) => scaleResolutionDownBy);
+		// A stream has a remoteId once it is in a receiver report of the relay.
+		window.listReceivedRids = async () => [...((await publisher.peerConnection?.getStats())?.values() ?? [])]
+			.filter(({ rid, remoteId, framesSent }) => rid && remoteId && framesSent > 0).map(({ rid }) => rid).sort();
 		startPublisher();
 	})()`, show.name, signToken(t, show.cluster, show.name, auth.RolePublisher))))
 	waitForValue(t, page, "listScales()", "1")
 	requireNoError(t, page.Run("startPublisher([8, 4, 2, 1].map((scale) => ({ rid: `r${scale}`, scaleResolutionDownBy: scale })))"))
-	waitForValue(t, page, "[listScales()?.at(0), listScales()?.at(-1)]", "8,1")
-	count, err := browser.Evaluate[int](page, "listScales().length")
-	requireNoError(t, err)
-	if count != 4 {
-		err = fmt.Errorf("%d renditions are sent, expected 4", count)
-	}
-	testtool.ExpectFailure(t, "Chromium encodes at most three renditions", err)
+	waitForValue(t, page, "listScales()", "8,4,2,1")
+	waitForValue(t, page, "listReceivedRids()", "r1,r2,r4,r8")
+
+	requireNoError(t, page.Run(`startPublisher([..."abcd"].map((rid) => ({ rid, active: rid !== "c" })))`))
+	waitForValue(t, page, "listScales()", "8,4,1")
+	requireNoError(t, page.Run("publisher.connection.followNetworkChange()"))
+	waitForValue(t, page, "listScales()", "8,4,1")
 }

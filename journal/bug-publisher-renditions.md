@@ -4,10 +4,13 @@
 
 **Symptom.** A 940x528 track was sent twice at full size. Of four ascending encodings, the largest was missing.
 
-**Cause.** The answer activates each offered layer, and the publisher's periodic check compared only the scale. Chromium keeps only the first three encodings.
+**Cause.** The answer activates each offered layer, and the publisher's periodic check compared only the scale. Chromium keeps only the first three encodings of a sender.
 
-**Fix.** The check also compares `active`, and runs at once. If the browser drops an encoding, the remaining ones are set to the smallest and the largest. No page can make Chromium encode a fourth.
+**Fix.** After each answer, the publisher deactivates the encodings that were inactive before it, also the app's own. Four encodings go to two senders of the same track.
+The gateway gets their two SDP sections as one, and the browser gets the answer's section twice. Relays of every release identify a rendition by its RID alone.
 
-**Cost.** None.
+**Failed attempt.** Keeping the smallest and the two largest encodings restored the full size, but still dropped one without an error.
+
+**Cost.** With four encodings, `peerConnection` has two video senders. Five or more now get the gateway's 422.
 
 **Test.** `TestPublisherKeepsItsRenditionsAfterTheAnswer`.

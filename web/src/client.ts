@@ -68,6 +68,10 @@ export abstract class Client<Options extends ClientOptions> {
   protected abstract openConnection(signal: AbortSignal): Promise<Connection>;
   /** Adds the transceivers of a new session. */
   protected abstract addTransceivers(peer: RTCPeerConnection): void;
+  /** Returns a new connection for `negotiate`. */
+  protected createConnection(): SignaledConnection {
+    return new SignaledConnection();
+  }
   /** Runs when `connection` replaces the current one, which is still open. */
   protected adoptConnection(_connection: Connection): void {}
   /** Runs every POLL_INTERVAL_MS, after the statistics of the current connection, if any, have been read. */
@@ -151,7 +155,7 @@ export abstract class Client<Options extends ClientOptions> {
     url.search = String(new URLSearchParams(parameters));
     if (this.previousSession) url.searchParams.set("avoid", this.previousSession);
     if (this.protocol === "whip") for (const name of this.#earlierFailures) url.searchParams.append("avoid", name);
-    const connection = this.#unusedConnection ?? new SignaledConnection();
+    const connection = this.#unusedConnection ?? this.createConnection();
     this.#unusedConnection = undefined;
     try {
       if (connection.peer.getTransceivers().length === 0) this.addTransceivers(connection.peer);

@@ -2,7 +2,8 @@
 
 import { Client, type ClientOptions } from "./client.js";
 import { type Connection, StatusError } from "./connection.js";
-import { fitEncodings, selectEncodings, updateEncodings } from "./renditions.js";
+import { HostConnection } from "./host-connection.js";
+import { selectEncodings, splitEncodings, updateEncodings } from "./renditions.js";
 import { ADMISSION_HEADER, type SignaledConnection } from "./signaled-connection.js";
 
 export type { State, Statistics } from "./client.js";
@@ -20,7 +21,7 @@ const RENEWAL_INTERVAL_MS = 60_000;
 export interface PublisherOptions extends ClientOptions {
   /** At most one video and one audio track. The caller stops them. */
   stream: MediaStream;
-  /** One to four video renditions, of which Chromium sends at most three. The default is up to three, which follow the track's size. */
+  /** One to four video renditions. The default is up to three, which follow the track's size. */
   encodings?: RTCRtpEncodingParameters[];
   /** Viewers get a standby feed only while the show has no other. */
   standby?: boolean;
@@ -48,20 +49,27 @@ export class Publisher extends Client<PublisherOptions> {
     this.#renewalTimer ??= setInterval(() => this.#admitted?.renewAdmission().catch(() => {}), RENEWAL_INTERVAL_MS);
     clearInterval(this.#resizeTimer);
     const sender = peer.getSenders().find(({ track }) => track?.kind === "video");
-    if (!sender) return;
-    const { encodings } = this.options;
+    if (!sender || this.options.encodings) return;
     // An update fails on a connection that has closed, whose replacement gets new encodings anyway.
-    const update = () => void (encodings ? fitEncodings(sender, encodings) : updateEncodings(sender)).catch(() => {});
+    const update = () => void updateEncodings(sender).catch(() => {});
     update();
     this.#resizeTimer = setInterval(update, RESIZE_INTERVAL_MS);
   }
 
+  protected override createConnection(): SignaledConnection {
+    return new HostConnection();
+  }
+
   protected override addTransceivers(peer: RTCPeerConnection): void {
     const { stream, encodings } = this.options;
-    for (const track of stream.getTracks()) {
-      const sendEncodings = track.kind === "video" ? (encodings ?? selectEncodings(track)) : [];
+    const [firstEncodings, secondEncodings] = encodings ? splitEncodings(encodings) : [];
+    const addSender = (track: MediaStreamTrack, sendEncodings: RTCRtpEncodingParameters[]) =>
       peer.addTransceiver(track, { direction: "sendonly", streams: [stream], sendEncodings });
+    for (const track of stream.getTracks()) {
+      addSender(track, track.kind === "video" ? (firstEncodings ?? selectEncodings(track)) : []);
     }
+    const [videoTrack] = stream.getVideoTracks();
+    if (videoTrack && secondEncodings) addSender(videoTrack, secondEncodings);
   }
 
   protected override async openConnection(signal: AbortSignal): Promise<Connection> {

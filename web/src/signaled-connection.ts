@@ -31,12 +31,23 @@ export class SignaledConnection extends Connection {
     this.#offer = enableStereo(await this.peer.createOffer());
     const startTime = performance.now();
     const headers = { ...extraHeaders, "Content-Type": "application/sdp" };
-    const response = await sendRequest("POST", endpoint, headers, this.#offer.sdp);
+    const { sdp = "" } = this.#offer;
+    const response = await sendRequest("POST", endpoint, headers, this.convertOffer(sdp));
     this.admission = response.headers.get(ADMISSION_HEADER);
     this.reconnectValue = response.headers.get(RECONNECT_HEADER);
     this.resource = { url: new URL(response.headers.get("Location") ?? "", response.url), token: endpoint.token };
-    this.#answer = await response.text();
+    this.#answer = this.convertAnswer(await response.text(), sdp);
     this.#signalingTimeMs = performance.now() - startTime;
+  }
+
+  /** Returns the SDP that the gateway gets for the browser's `offer`. */
+  protected convertOffer(offer: string): string {
+    return offer;
+  }
+
+  /** Returns the SDP that the browser gets for the gateway's `answer`. */
+  protected convertAnswer(answer: string, _offer: string): string {
+    return answer;
   }
 
   async renewAdmission(): Promise<void> {

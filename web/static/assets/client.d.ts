@@ -36,6 +36,8 @@ export declare abstract class Client<Options extends ClientOptions> {
     protected abstract openConnection(signal: AbortSignal): Promise<Connection>;
     /** Adds the transceivers of a new session. */
     protected abstract addTransceivers(peer: RTCPeerConnection): void;
+    /** Returns a new connection for `negotiate`. */
+    protected createConnection(): SignaledConnection;
     /** Runs when `connection` replaces the current one, which is still open. */
     protected adoptConnection(_connection: Connection): void;
     /** Runs every POLL_INTERVAL_MS, after the statistics of the current connection, if any, have been read. */

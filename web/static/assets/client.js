@@ -40,6 +40,10 @@ export class Client {
         this.silenceTimeoutMs = silenceTimeoutMs;
         this.#tokens = new TokenSource(options);
     }
+    /** Returns a new connection for `negotiate`. */
+    createConnection() {
+        return new SignaledConnection();
+    }
     /** Runs when `connection` replaces the current one, which is still open. */
     adoptConnection(_connection) { }
     /** Runs every POLL_INTERVAL_MS, after the statistics of the current connection, if any, have been read. */
@@ -120,7 +124,7 @@ export class Client {
         if (this.protocol === "whip")
             for (const name of this.#earlierFailures)
                 url.searchParams.append("avoid", name);
-        const connection = this.#unusedConnection ?? new SignaledConnection();
+        const connection = this.#unusedConnection ?? this.createConnection();
         this.#unusedConnection = undefined;
         try {
             if (connection.peer.getTransceivers().length === 0)

@@ -1,12 +1,13 @@
 /** The embeddable WHIP publisher. docs/browsers.md describes its use. */
 import { Client, type ClientOptions } from "./client.js";
 import { type Connection } from "./connection.js";
+import { type SignaledConnection } from "./signaled-connection.js";
 export type { State, Statistics } from "./client.js";
 export { StatusError } from "./connection.js";
 export interface PublisherOptions extends ClientOptions {
     /** At most one video and one audio track. The caller stops them. */
     stream: MediaStream;
-    /** One to four video renditions, of which Chromium sends at most three. The default is up to three, which follow the track's size. */
+    /** One to four video renditions. The default is up to three, which follow the track's size. */
     encodings?: RTCRtpEncodingParameters[];
     /** Viewers get a standby feed only while the show has no other. */
     standby?: boolean;
@@ -16,6 +17,7 @@ export declare class Publisher extends Client<PublisherOptions> {
     constructor(options: PublisherOptions);
     stop(error?: Error): void;
     protected adoptConnection({ peer }: Connection): void;
+    protected createConnection(): SignaledConnection;
     protected addTransceivers(peer: RTCPeerConnection): void;
     protected openConnection(signal: AbortSignal): Promise<Connection>;
 }

@@ -1,7 +1,8 @@
 /** The embeddable WHIP publisher. docs/browsers.md describes its use. */
 import { Client } from "./client.js";
 import { StatusError } from "./connection.js";
-import { fitEncodings, selectEncodings, updateEncodings } from "./renditions.js";
+import { HostConnection } from "./host-connection.js";
+import { selectEncodings, splitEncodings, updateEncodings } from "./renditions.js";
 import { ADMISSION_HEADER } from "./signaled-connection.js";
 export { StatusError } from "./connection.js";
 /** Longer than a viewer's, because a new host session costs every viewer a keyframe. */
@@ -29,20 +30,26 @@ export class Publisher extends Client {
         this.#renewalTimer ??= setInterval(() => this.#admitted?.renewAdmission().catch(() => { }), RENEWAL_INTERVAL_MS);
         clearInterval(this.#resizeTimer);
         const sender = peer.getSenders().find(({ track }) => track?.kind === "video");
-        if (!sender)
+        if (!sender || this.options.encodings)
             return;
-        const { encodings } = this.options;
         // An update fails on a connection that has closed, whose replacement gets new encodings anyway.
-        const update = () => void (encodings ? fitEncodings(sender, encodings) : updateEncodings(sender)).catch(() => { });
+        const update = () => void updateEncodings(sender).catch(() => { });
         update();
         this.#resizeTimer = setInterval(update, RESIZE_INTERVAL_MS);
     }
+    createConnection() {
+        return new HostConnection();
+    }
     addTransceivers(peer) {
         const { stream, encodings } = this.options;
+        const [firstEncodings, secondEncodings] = encodings ? splitEncodings(encodings) : [];
+        const addSender = (track, sendEncodings) => peer.addTransceiver(track, { direction: "sendonly", streams: [stream], sendEncodings });
         for (const track of stream.getTracks()) {
-            const sendEncodings = track.kind === "video" ? (encodings ?? selectEncodings(track)) : [];
-            peer.addTransceiver(track, { direction: "sendonly", streams: [stream], sendEncodings });
+            addSender(track, track.kind === "video" ? (firstEncodings ?? selectEncodings(track)) : []);
         }
+        const [videoTrack] = stream.getVideoTracks();
+        if (videoTrack && secondEncodings)
+            addSender(videoTrack, secondEncodings);
     }
     async openConnection(signal) {
         const parameters = {};

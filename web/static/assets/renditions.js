@@ -18,33 +18,28 @@ export function selectEncodings(track) {
         return { rid, active: index < layerCount, scaleResolutionDownBy, maxBitrate };
     });
 }
-/** Applies `selectEncodings` again if the track's size calls for other layers, or the answer has activated one. */
+/** Applies `selectEncodings` again if the track's size calls for other layers. */
 export async function updateEncodings(sender) {
-    if (sender.track)
-        await applyEncodings(sender, selectEncodings(sender.track));
-}
-/** A browser drops the last of too many `requested` encodings. This keeps the smallest and the largest ones instead. */
-export async function fitEncodings(sender, requested) {
-    const excessCount = requested.length - sender.getParameters().encodings.length;
-    if (excessCount <= 0)
+    if (!sender.track)
         return;
-    // Without any scale, each encoding has half the width of the next (WebRTC 1.0, addTransceiver).
-    const hasScale = requested.some(({ scaleResolutionDownBy }) => scaleResolutionDownBy);
-    const encodings = requested.map((encoding, index) => ({
-        active: true,
-        maxBitrate: undefined,
-        ...encoding,
-        scaleResolutionDownBy: encoding.scaleResolutionDownBy ?? (hasScale ? 1 : 2 ** (requested.length - 1 - index)),
-    }));
-    encodings.sort((a, b) => b.scaleResolutionDownBy - a.scaleResolutionDownBy);
-    encodings.splice(Math.min(1, encodings.length - excessCount - 1), excessCount);
-    await applyEncodings(sender, encodings);
-}
-async function applyEncodings(sender, encodings) {
+    const encodings = selectEncodings(sender.track);
     const parameters = sender.getParameters();
     const isCurrent = parameters.encodings.every(({ active, scaleResolutionDownBy }, index) => active === encodings[index]?.active && scaleResolutionDownBy === encodings[index]?.scaleResolutionDownBy);
     if (isCurrent)
         return;
     parameters.encodings.forEach((encoding, index) => Object.assign(encoding, encodings[index], { rid: encoding.rid }));
     await sender.setParameters(parameters);
+}
+/** Returns the encodings for one sender, or for two if Chromium would drop the last of `requested`. */
+export function splitEncodings(requested) {
+    if (requested.length <= RIDS.length)
+        return [requested];
+    // Without any scale, each encoding has half the width of the next (WebRTC 1.0, addTransceiver).
+    const hasScale = requested.some(({ scaleResolutionDownBy }) => scaleResolutionDownBy);
+    const encodings = requested.map((encoding, index) => ({
+        ...encoding,
+        scaleResolutionDownBy: encoding.scaleResolutionDownBy ?? (hasScale ? 1 : 2 ** (requested.length - 1 - index)),
+    }));
+    // A sender with a single encoding would omit its RID.
+    return [encodings.slice(0, 2), encodings.slice(2)];
 }

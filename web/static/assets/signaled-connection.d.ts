@@ -10,6 +10,10 @@ export declare class SignaledConnection extends Connection {
     reconnectValue: string | null;
     /** Exchanges the offer for an answer. No packet goes to the relay until `connect`. A failed call may be repeated. */
     negotiate(endpoint: Resource, extraHeaders: Record<string, string>): Promise<void>;
+    /** Returns the SDP that the gateway gets for the browser's `offer`. */
+    protected convertOffer(offer: string): string;
+    /** Returns the SDP that the browser gets for the gateway's `answer`. */
+    protected convertAnswer(answer: string, _offer: string): string;
     renewAdmission(): Promise<void>;
     connect(): Promise<void>;
     getIceTimeoutMs(timeoutCount: number): number;

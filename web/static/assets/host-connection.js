@@ -1,0 +1,56 @@
+/**
+ * A host's session. Chromium encodes at most three renditions for a sender, and WHIP allows one video section. So the
+ * gateway sees two senders of one track as one section, and the relay identifies renditions by their RIDs alone.
+ */
+import { SignaledConnection } from "./signaled-connection.js";
+const SIMULCAST_LINES = /^a=(rid|simulcast):.*\r\n/gm;
+const BUNDLE_LINE = /^a=group:BUNDLE .*/m;
+const MID_LINE = /^a=mid:.*/m;
+const splitSections = (sdp) => sdp.split(/^(?=m=)/m);
+const isVideoSection = (section) => section.startsWith("m=video");
+const listRids = (sdp) => Array.from(sdp.matchAll(/^a=rid:(\S+)/gm), (match) => match[1]);
+function replaceRids(section, rids, direction) {
+    const lines = [...rids.map((rid) => `a=rid:${rid} ${direction}`), `a=simulcast:${direction} ${rids.join(";")}`, ""];
+    return section.replace(SIMULCAST_LINES, "") + lines.join("\r\n");
+}
+export class HostConnection extends SignaledConnection {
+    /** An answer activates every encoding, so this deactivates those that were inactive before it. */
+    async connect() {
+        const senders = this.peer.getSenders();
+        const inactiveRids = senders.map((sender) => sender.getParameters().encodings.filter(({ active }) => !active).map(({ rid }) => rid));
+        await super.connect();
+        for (const [index, sender] of senders.entries()) {
+            if (inactiveRids[index].length === 0)
+                continue;
+            const parameters = sender.getParameters();
+            for (const encoding of parameters.encodings)
+                encoding.active &&= !inactiveRids[index].includes(encoding.rid);
+            await sender.setParameters(parameters);
+        }
+    }
+    /** Moves the RIDs of the second video section, which is the last section, to the first. */
+    convertOffer(offer) {
+        if (!this.#hasSecondVideoSender())
+            return offer;
+        return splitSections(offer)
+            .slice(0, -1)
+            .map((section) => (isVideoSection(section) ? replaceRids(section, listRids(offer), "send") : section))
+            .join("")
+            .replace(BUNDLE_LINE, (line) => line.replace(/ \S+$/, ""));
+    }
+    /** Answers both video sections of `offer` with that of `answer`. */
+    convertAnswer(answer, offer) {
+        if (!this.#hasSecondVideoSender())
+            return answer;
+        const sections = splitSections(answer.replace(BUNDLE_LINE, offer.match(BUNDLE_LINE)?.[0] ?? ""));
+        const index = sections.findIndex(isVideoSection);
+        const answerSection = (offered) => replaceRids(sections[index].replace(MID_LINE, offered.match(MID_LINE)?.[0] ?? ""), listRids(offered), "recv");
+        const [first, second] = splitSections(offer).filter(isVideoSection).map(answerSection);
+        sections[index] = first;
+        return sections.join("") + second;
+    }
+    #hasSecondVideoSender() {
+        const tracks = this.peer.getSenders().map(({ track }) => track);
+        return new Set(tracks).size < tracks.length;
+    }
+}
