@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/browser"
 	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/node/localcluster"
-	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // The parts of an ffmpeg command line for a host that needs little CPU time. By default, its muxer would hold the
@@ -92,6 +90,14 @@ func (p playerPage) waitUntilTrue(expression string) {
 	waitForValue(p.t, p.Page, expression, "true")
 }
 
+func (p playerPage) requireValue(expression, expected string) {
+	p.t.Helper()
+	actual, err := browser.Evaluate[string](p.Page, "Promise.resolve("+expression+").then(String)")
+	if err != nil || actual != expected {
+		p.t.Errorf("%s = %q, expected %q: %v", expression, actual, expected, err)
+	}
+}
+
 // drainRelays restarts one relay after the other, so that each player moves at least once.
 func (p playerPage) drainRelays() {
 	for _, relay := range p.ListNodes(config.RoleRelay, "") {
@@ -135,10 +141,7 @@ func TestPlayerKeepsPictureAndSoundThroughDrains(t *testing.T) {
 		"players.paused.video.paused":                        "true",
 		"Math.min(...players.radio.gapsMs) < 800":            "true",
 	} {
-		actual, err := browser.Evaluate[string](page.Page, "Promise.resolve("+expression+").then(String)")
-		if actual != expected {
-			t.Errorf("%s = %q, expected %q: %v", expression, actual, expected, err)
-		}
+		page.requireValue(expression, expected)
 	}
 
 	events, err := browser.Evaluate[string](page.Page, `events.join("\n")`)
@@ -160,13 +163,12 @@ func TestPlayerStaysConnectedInADrainWithoutMedia(t *testing.T) {
 	page.waitUntilTrue("Boolean(window.firstPeer = players.early.player.peerConnection)")
 	page.drainRelays()
 	page.waitUntilTrue("![undefined, firstPeer].includes(players.early.player.peerConnection)")
-	wasRecovering, err := browser.Evaluate[bool](page.Page, `String(events).includes("recovering")`)
-	requireNoError(t, err)
-	var violation error
-	if wasRecovering {
-		violation = errors.New("the player's state was recovering")
-	}
-	testtool.ExpectFailure(t, "only RTP packets carry a relay's request to move", violation)
+	page.requireValue(`events.filter((event) => event.includes("recovering"))`, "")
+
+	// A move that fails is an interruption.
+	requireNoError(t, page.Run(`RTCPeerConnection.prototype.setRemoteDescription = () => Promise.reject(new Error("injected"));
+		Object.defineProperty(RTCDtlsTransport.prototype, "state", { get: () => "closed" }); 0`))
+	waitForValue(t, page.Page, "players.early.player.state", "recovering")
 }
 
 func TestPlayerFiresCuesByTheSessionOnScreen(t *testing.T) {

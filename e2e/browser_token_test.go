@@ -43,3 +43,15 @@ func TestPlayerRetriesAfterAnExceptionInItsStateHandler(t *testing.T) {
 	})()`, signToken(t, show.cluster, show.name, auth.RoleViewer), show.name)))
 	waitForValue(t, page, "player.state", "connected")
 }
+
+func TestTokenTimeoutStaysBoundedInALongOutage(t *testing.T) {
+	t.Parallel()
+	page := openPlayerPage(t)
+	page.requireValue(`(async () => {
+		const { TokenSource } = await import("/assets/token-source.js");
+		const source = new TokenSource({ token: () => new Promise(() => {}) }), timeoutsMs = [];
+		window.setTimeout = (callback, timeoutMs) => { timeoutsMs.push(timeoutMs); queueMicrotask(callback); };
+		for (let count = 0; count < 5; count++) await source.getToken().catch(() => {});
+		return timeoutsMs;
+	})()`, "5000,10000,20000,20000,20000")
+}

@@ -10,7 +10,8 @@
 
 **Cost.** None.
 
-**Still open.** A relay that drains while the show has no media takes the player through `recovering`, because only RTP packets carry the request to move, and scripts cannot read RTCP.
-Sending silent audio for it was considered and not built: the player would report the show as live. `TestPlayerStaysConnectedInADrainWithoutMedia` is expected to fail.
+**A drain without media** also took the player through `recovering`, because only RTP packets carry the request to move, and scripts cannot read RTCP.
+While the show is not live, the player now takes the close itself as that request, and reports `recovering` only if its first attempt fails.
+Sending silent audio was rejected: released players would report the show as live.
 
-**Test.** `TestPlayerKeepsPictureAndSoundThroughDrains`.
+**Tests.** `TestPlayerKeepsPictureAndSoundThroughDrains` and `TestPlayerStaysConnectedInADrainWithoutMedia`.

@@ -8,9 +8,10 @@
 
 **Fix.** A pending cue has one timestamp for each session, and only that of the session on screen counts.
 
-**Remaining.** The element skips frames when its source changes, and a cue on such a frame fires with the next picture, as after any dropped frame.
-With a load average of 45 on 8 cores, that put 0, 1 and 1 of about 265 cues more than 3 frames late, in three runs of five drains. The script's check discarded three more in one run, of up to 18 frames, whose delay in time differed from that in frames.
+**Second cause.** The element skips 2 to 6 frames when its source changes, and a cue on such a frame fired with the next picture. The player now changes the source only while no cue is pending.
 
-**Cost.** None.
+**Failed attempt.** Exchanging the tracks within the element's `MediaStream` did not shorten the gap, and froze the picture for 7 to 10 s in four of ten drains.
 
-**Test.** `TestPlayerFiresCuesByTheSessionOnScreen`.
+**Cost.** Under frequent cues, a move can take 3.5 s. A cue on a frame that a starved browser drops still fires with the next picture, as it does without a drain.
+
+**Tests.** `TestPlayerFiresCuesByTheSessionOnScreen` and `TestHandoverWaitsForAPendingCue`.

@@ -8,6 +8,9 @@
 
 **Fix.** The fallback depends on the element: if it has no frame while audio arrives, it loads the audio track alone, and gets the video track added while it plays. That takes 1 s in the first session, and 100 ms in later ones.
 
-**Cost.** After a change of relay, the sound may return before the picture. A joiner whose only frames were decoded before the track was attached has no picture until the video resumes.
+A joiner whose only frames were decoded before the track was attached had no picture either. A detached element now plays each new video track from its creation,
+and its frame becomes the poster if the app's element gets none.
 
-**Test.** `TestPlayerKeepsPictureAndSoundThroughDrains`.
+**Cost.** After a change of relay, the sound may return before the picture. A second element exists until each session's first frame.
+
+**Tests.** `TestPlayerKeepsPictureAndSoundThroughDrains` and `TestJoinerShowsTheLastFrameOfPausedVideo`.

@@ -74,6 +74,10 @@ export abstract class Client<Options extends ClientOptions> {
   }
   /** Runs when `connection` replaces the current one, which is still open. */
   protected adoptConnection(_connection: Connection): void {}
+  /** Reports whether the end of the current session would interrupt media. */
+  protected hasMedia(): boolean {
+    return true;
+  }
   /** Runs every POLL_INTERVAL_MS, after the statistics of the current connection, if any, have been read. */
   protected handlePoll(): void {}
 
@@ -83,7 +87,7 @@ export abstract class Client<Options extends ClientOptions> {
 
   /** The current session's connection, for `getStats`. Each change of relay replaces it. */
   get peerConnection(): RTCPeerConnection | undefined {
-    return this.connection?.peer;
+    return (this.connection ?? (this.#state === "connected" ? this.#closedConnection : undefined))?.peer;
   }
 
   /** Connects, and stays connected until `stop` or a final error. Later calls do nothing. */
@@ -248,7 +252,7 @@ export abstract class Client<Options extends ClientOptions> {
         const isForbidden = error instanceof StatusError && (error.status === 403 || error.status === 410);
         const canRecover = !isForbidden && this.connection && this.connection.peer.connectionState !== "failed";
         if (isFinalError(error) && !canRecover) return this.stop(error as Error);
-        this.#setState(this.#state, error as Error);
+        this.#setState(this.#state === "connected" && !this.connection ? "recovering" : this.#state, error as Error);
         // The gateway's Retry-After is already randomized, so it replaces the backoff.
         const retryAfterMs = error instanceof StatusError ? error.retryAfterMs : 0;
         await sleep(retryAfterMs + (retryAfterMs > 0 ? MIN_RETRY_DELAY_MS : delayMs) * (0.5 + Math.random()));
@@ -300,7 +304,8 @@ export abstract class Client<Options extends ClientOptions> {
       } else if (Math.min(silenceMs, (performance.now() - this.#restartTime) / 2) < this.silenceTimeoutMs) {
         continue; // A restart gets twice the timeout, because it includes an HTTP exchange.
       }
-      this.#setState("recovering");
+      // Only media carries a request to move. Without media, a close is that request, and the move may still succeed.
+      if (this.connection || this.hasMedia()) this.#setState("recovering");
       if (!this.#attempt) void this.#replaceConnection();
     }
   }

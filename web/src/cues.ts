@@ -97,6 +97,7 @@ export class CueReader {
   #presentedPeerIndex = -1;
   /** Oldest first. */
   #pendingCues: PendingCue[] = [];
+  #onAllFired?: () => void;
   /** The relay's clock minus `performance.now()`. The device's own clock may be wrong. */
   #clockOffsetMs?: number;
   /** The result of `measureClockSkew` when that was measured. */
@@ -131,6 +132,18 @@ export class CueReader {
   /** Call it when the element starts to play `peer`, which `attachPeer` has received before. */
   setPresentedPeer(peer: RTCPeerConnection): void {
     this.#presentedPeerIndex = this.#peerIndexes.get(peer)!;
+  }
+
+  get hasPendingCues(): boolean {
+    return this.#pendingCues.length > 0;
+  }
+
+  /** Resolves when the last pending cue fires, or after `timeoutMs`. */
+  waitForPendingCues(timeoutMs: number): Promise<void> {
+    return new Promise((resolve) => {
+      this.#onAllFired = resolve;
+      setTimeout(resolve, timeoutMs);
+    });
   }
 
   /** Fires the cues whose frames will not be presented, before it returns. */
@@ -223,5 +236,6 @@ export class CueReader {
       cue.rtpTimestamp = timestamps.get(this.#presentedPeerIndex) ?? cue.rtpTimestamp;
       if (!this.#isStopped) queueMicrotask(() => this.onCue(cue)); // An exception in the app loses no other cue.
     }
+    if (this.#pendingCues.length === 0) this.#onAllFired?.();
   }
 }

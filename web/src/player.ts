@@ -25,6 +25,10 @@ const FIRST_RENEWAL_DELAY_MS = 3000;
 const HANDOVER_FRAME_COUNT = 10;
 /** At a low frame rate, or while the host's video has paused, it takes over this long after its first frame. */
 const HANDOVER_TIMEOUT_MS = 500;
+/** A session that began at a cached keyframe has caught up once it gains at most one frame on the playing one in this time. */
+const CATCH_UP_INTERVAL_MS = 200;
+/** The waits for that and for cues end this long after the join's start. The relay closes the playing session after 5 s. */
+const MAX_HANDOVER_DURATION_MS = 3500;
 
 export interface PlayerOptions extends ClientOptions {
   /** Give it the attributes `autoplay`, `muted` and `playsinline`. */
@@ -91,7 +95,11 @@ export class Player extends Client<PlayerOptions> {
     if (this.state !== "idle") return;
     const startTime = performance.now();
     const isVisibleAtStart = !document.hidden; // A hidden page shows its first frame only once it is visible.
-    this.options.video.requestVideoFrameCallback(() => {
+    const firstFrame = new Promise<unknown>((resolve) => {
+      this.options.video.requestVideoFrameCallback(resolve);
+      this.#output.onPosterFrame = () => resolve(undefined);
+    });
+    void firstFrame.then(() => {
       const elapsedMs = performance.now() - startTime;
       if (isVisibleAtStart) this.#reporter.recordFirstFrame(elapsedMs);
       if (this.state !== "stopped") this.options.onFirstFrame?.(elapsedMs);
@@ -112,14 +120,15 @@ export class Player extends Client<PlayerOptions> {
 
   protected override addTransceivers(peer: RTCPeerConnection): void {
     for (const kind of ["video", "audio"]) peer.addTransceiver(kind, { direction: "recvonly" });
-    this.#cues?.attachPeer(peer);
+    this.#preparePeer(peer);
   }
 
   protected override async openConnection(signal: AbortSignal): Promise<Connection> {
     const previous = this.connection;
+    const handoverDeadline = performance.now() + MAX_HANDOVER_DURATION_MS;
     this.#reporter.recordJoinAttempt();
     if (!previous?.isOnPreviousNetwork) this.#passes.recordFailure(this.previousSession.split("-")[0]);
-    const isPlaying = () => this.state === "connected" && previous?.isAskedToMove === true;
+    const isPlaying = () => this.state === "connected" && previous === this.connection && previous?.isAskedToMove === true;
     const connection = await this.#joinShow(isPlaying() ? StartMode.NextKeyframe : StartMode.CachedKeyframe, signal);
     for (let deadline = Infinity; isPlaying() && !signal.aborted && performance.now() < deadline; ) {
       const { audioPacketCount, videoPacketCount, decodedFrameCount } = await countMedia(connection.peer);
@@ -127,6 +136,10 @@ export class Player extends Client<PlayerOptions> {
       if (decodedFrameCount > 0) deadline = Math.min(deadline, performance.now() + HANDOVER_TIMEOUT_MS);
       await sleep(POLL_INTERVAL_MS);
     }
+    const isPresenting = () => isPlaying() && !document.hidden && !this.options.video.paused;
+    const canWait = () => isPresenting() && !signal.aborted && performance.now() < handoverDeadline;
+    // Statistics fail once a connection has closed.
+    if (previous) await this.#waitForHandoverFrame(previous, connection, canWait).catch(() => {});
     return connection;
   }
 
@@ -140,8 +153,29 @@ export class Player extends Client<PlayerOptions> {
     this.#passes.scheduleRenewal(isPassCurrent ? undefined : FIRST_RENEWAL_DELAY_MS);
   }
 
+  protected override hasMedia(): boolean {
+    return this.#showState.isLive;
+  }
+
   protected override handlePoll(): void {
     this.#reporter.takeSample();
+  }
+
+  /** Waits until a change from `playing` to `next` repeats no frames and skips no cue's frame, or `canWait` returns false. */
+  async #waitForHandoverFrame(playing: Connection, next: Connection, canWait: () => boolean): Promise<void> {
+    for (let previousLead = -Infinity; canWait(); await sleep(CATCH_UP_INTERVAL_MS)) {
+      const [playingCounts, nextCounts] = await Promise.all([playing.peer, next.peer].map(countMedia));
+      const lead = nextCounts.decodedFrameCount - playingCounts.decodedFrameCount;
+      if (lead <= previousLead + 1) break;
+      previousLead = lead;
+    }
+    // The element skips frames when its source changes.
+    while (canWait() && this.#cues?.hasPendingCues) await this.#cues.waitForPendingCues(POLL_INTERVAL_MS);
+  }
+
+  #preparePeer(peer: RTCPeerConnection): void {
+    this.#cues?.attachPeer(peer);
+    this.#output.preparePeer(peer);
   }
 
   async #fetchShowState(): Promise<ShowState> {
@@ -172,7 +206,7 @@ export class Player extends Client<PlayerOptions> {
     if (!pass || !browser) return this.#postOffer(signal);
     const relay = this.#passes.pickRelay(pass);
     const direct = new PassConnection({ pass, relay, browser, start, endpoint: this.buildShowUrl("whep") });
-    this.#cues?.attachPeer(direct.peer);
+    this.#preparePeer(direct.peer);
     try {
       return await this.#hedgeWithOffer(direct, signal);
     } finally {

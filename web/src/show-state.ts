@@ -12,6 +12,8 @@ const STALL_SAMPLE_COUNT = 8;
 const FIRST_QUERY_SAMPLE_COUNT = 3;
 /** A show ends a minute after its host has left, so an absence costs about 3 queries. */
 const QUERY_INTERVAL_MS = 25_000;
+/** While no state is known, a failed query is repeated after this time, which doubles with each failure. */
+const MIN_RETRY_INTERVAL_MS = 1000;
 
 /** Reports whether `error` stops a player because an operator has ended the show. */
 export function isShowEnd(error?: Error): boolean {
@@ -29,9 +31,14 @@ export class ShowStateMonitor {
   #state?: ShowState;
   #isStopped = false;
   #queryTime = 0;
+  #retryIntervalMs = MIN_RETRY_INTERVAL_MS;
   #idleSampleCount = 0;
 
   constructor(private readonly source: ShowStateSource) {}
+
+  get isLive(): boolean {
+    return this.#state === "live";
+  }
 
   async run(): Promise<void> {
     let previousCount = 0;
@@ -68,7 +75,7 @@ export class ShowStateMonitor {
     if (this.#state === "live" && this.#idleSampleCount >= STALL_SAMPLE_COUNT) this.#setState("host_reconnecting");
     if (this.#idleSampleCount >= FIRST_QUERY_SAMPLE_COUNT && performance.now() >= this.#queryTime) {
       this.#postponeQuery();
-      this.#queryState().catch(() => {}); // The next query is the retry.
+      this.#queryState().catch(() => this.#scheduleRetry());
     }
   }
 
@@ -80,8 +87,14 @@ export class ShowStateMonitor {
     }
   }
 
-  #postponeQuery(): void {
-    this.#queryTime = performance.now() + QUERY_INTERVAL_MS * (0.5 + Math.random());
+  #scheduleRetry(): void {
+    if (this.#state !== undefined) return;
+    this.#postponeQuery(this.#retryIntervalMs);
+    this.#retryIntervalMs = Math.min(2 * this.#retryIntervalMs, QUERY_INTERVAL_MS);
+  }
+
+  #postponeQuery(intervalMs = QUERY_INTERVAL_MS): void {
+    this.#queryTime = performance.now() + intervalMs * (0.5 + Math.random());
   }
 
   #setState(state: ShowState): void {

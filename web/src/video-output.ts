@@ -30,11 +30,28 @@ export class VideoOutput {
   /** The `poster` attribute that the app has set, and the frame that has replaced it. */
   #poster?: { original: string | null; frame: string };
   readonly #lifetime = new AbortController();
+  /** Detached elements that get the frames from before `attachPeer`. A track repeats no frame for a later element. */
+  readonly #earlyVideos = new WeakMap<RTCPeerConnection, HTMLVideoElement>();
 
   constructor(
     private readonly video: HTMLVideoElement,
     private readonly onPlaybackBlocked?: () => void,
   ) {}
+
+  /** Runs when a frame goes on screen as the poster, which `requestVideoFrameCallback` does not report. */
+  onPosterFrame?: () => void;
+
+  /** Call it before `peer` has a remote description. */
+  preparePeer(peer: RTCPeerConnection): void {
+    peer.addEventListener("track", ({ track }) => {
+      if (track.kind !== "video") return;
+      const properties = { muted: true, playsInline: true, srcObject: new MediaStream([track]) };
+      const earlyVideo: HTMLVideoElement = Object.assign(document.createElement("video"), properties);
+      earlyVideo.play().catch(() => {}); // The picture then begins with the next frame.
+      track.addEventListener("ended", () => (earlyVideo.srcObject = null));
+      this.#earlyVideos.set(peer, earlyVideo);
+    });
+  }
 
   /** Replaces the element's source with the tracks of `peer`. */
   attachPeer(peer: RTCPeerConnection): void {
@@ -44,6 +61,7 @@ export class VideoOutput {
     const tracks = peer.getReceivers().map((receiver) => receiver.track);
     this.#playTracks(tracks);
     this.#peer = peer;
+    void this.#showEarlyFrame(peer);
     // Statistics fail once the connection has closed.
     this.#startAudioWithoutVideo(peer, tracks, isFirstPeer ? AUDIO_ONLY_PACKET_COUNT : 1).catch(() => {});
   }
@@ -96,6 +114,19 @@ export class VideoOutput {
     video.addEventListener("loadedmetadata", () => tracks.forEach((track) => stream?.addTrack(track)), { once: true });
   }
 
+  /** Shows the latest frame of `peer` as the poster if the element has missed it, because no further one may come. */
+  async #showEarlyFrame(peer: RTCPeerConnection): Promise<void> {
+    const earlyVideo = this.#earlyVideos.get(peer);
+    if (!earlyVideo) return;
+    const lacksPicture = () => peer === this.#peer && peer.signalingState !== "closed" && this.video.videoWidth === 0;
+    // A frame that has just been decoded is about to reach the element.
+    for (let hasFrame = false; !hasFrame && lacksPicture(); await sleep(TRACK_CHECK_INTERVAL_MS)) {
+      hasFrame = earlyVideo.videoWidth > 0;
+    }
+    if (lacksPicture() && !this.video.paused && this.#keepLastFrame(earlyVideo)) this.onPosterFrame?.();
+    earlyVideo.srcObject = null;
+  }
+
   /** Returns the element's new source. A paused element stays paused. */
   #playTracks(tracks: MediaStreamTrack[]): MediaStream | null {
     const { video } = this;
@@ -124,13 +155,13 @@ export class VideoOutput {
     return current === this.#poster?.frame ? this.#poster.original : current;
   }
 
-  /** Shows the current frame, if there is one, as the poster until the next source has a frame, and returns it. */
-  #keepLastFrame(): HTMLCanvasElement | undefined {
-    const { videoWidth: width, videoHeight: height } = this.video;
+  /** Shows the current frame of `video`, if there is one, as the poster until the next source has a frame, and returns it. */
+  #keepLastFrame(video = this.video): HTMLCanvasElement | undefined {
+    const { videoWidth: width, videoHeight: height } = video;
     // A source that has loaded while the element was paused has a size, but a black picture.
-    if (width === 0 || (this.#isPaused && this.video.currentTime === 0)) return undefined;
+    if (width === 0 || (this.#isPaused && video.currentTime === 0)) return undefined;
     const canvas = Object.assign(document.createElement("canvas"), { width, height });
-    canvas.getContext("2d")?.drawImage(this.video, 0, 0);
+    canvas.getContext("2d")?.drawImage(video, 0, 0);
     this.#poster = { original: this.#getAppPoster(), frame: canvas.toDataURL("image/jpeg") };
     this.video.poster = this.#poster.frame;
     return canvas;

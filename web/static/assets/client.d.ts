@@ -40,6 +40,8 @@ export declare abstract class Client<Options extends ClientOptions> {
     protected createConnection(): SignaledConnection;
     /** Runs when `connection` replaces the current one, which is still open. */
     protected adoptConnection(_connection: Connection): void;
+    /** Reports whether the end of the current session would interrupt media. */
+    protected hasMedia(): boolean;
     /** Runs every POLL_INTERVAL_MS, after the statistics of the current connection, if any, have been read. */
     protected handlePoll(): void;
     get state(): State;

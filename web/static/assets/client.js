@@ -46,6 +46,10 @@ export class Client {
     }
     /** Runs when `connection` replaces the current one, which is still open. */
     adoptConnection(_connection) { }
+    /** Reports whether the end of the current session would interrupt media. */
+    hasMedia() {
+        return true;
+    }
     /** Runs every POLL_INTERVAL_MS, after the statistics of the current connection, if any, have been read. */
     handlePoll() { }
     get state() {
@@ -53,7 +57,7 @@ export class Client {
     }
     /** The current session's connection, for `getStats`. Each change of relay replaces it. */
     get peerConnection() {
-        return this.connection?.peer;
+        return (this.connection ?? (this.#state === "connected" ? this.#closedConnection : undefined))?.peer;
     }
     /** Connects, and stays connected until `stop` or a final error. Later calls do nothing. */
     start() {
@@ -227,7 +231,7 @@ export class Client {
                 const canRecover = !isForbidden && this.connection && this.connection.peer.connectionState !== "failed";
                 if (isFinalError(error) && !canRecover)
                     return this.stop(error);
-                this.#setState(this.#state, error);
+                this.#setState(this.#state === "connected" && !this.connection ? "recovering" : this.#state, error);
                 // The gateway's Retry-After is already randomized, so it replaces the backoff.
                 const retryAfterMs = error instanceof StatusError ? error.retryAfterMs : 0;
                 await sleep(retryAfterMs + (retryAfterMs > 0 ? MIN_RETRY_DELAY_MS : delayMs) * (0.5 + Math.random()));
@@ -286,7 +290,9 @@ export class Client {
             else if (Math.min(silenceMs, (performance.now() - this.#restartTime) / 2) < this.silenceTimeoutMs) {
                 continue; // A restart gets twice the timeout, because it includes an HTTP exchange.
             }
-            this.#setState("recovering");
+            // Only media carries a request to move. Without media, a close is that request, and the move may still succeed.
+            if (this.connection || this.hasMedia())
+                this.#setState("recovering");
             if (!this.#attempt)
                 void this.#replaceConnection();
         }

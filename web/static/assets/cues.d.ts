@@ -21,6 +21,9 @@ export declare class CueReader {
     attachPeer(peer: RTCPeerConnection): void;
     /** Call it when the element starts to play `peer`, which `attachPeer` has received before. */
     setPresentedPeer(peer: RTCPeerConnection): void;
+    get hasPendingCues(): boolean;
+    /** Resolves when the last pending cue fires, or after `timeoutMs`. */
+    waitForPendingCues(timeoutMs: number): Promise<void>;
     /** Fires the cues whose frames will not be presented, before it returns. */
     fireRemainingCues(): void;
     stop(): void;

@@ -74,6 +74,7 @@ export class CueReader {
     #presentedPeerIndex = -1;
     /** Oldest first. */
     #pendingCues = [];
+    #onAllFired;
     /** The relay's clock minus `performance.now()`. The device's own clock may be wrong. */
     #clockOffsetMs;
     /** The result of `measureClockSkew` when that was measured. */
@@ -104,6 +105,16 @@ export class CueReader {
     /** Call it when the element starts to play `peer`, which `attachPeer` has received before. */
     setPresentedPeer(peer) {
         this.#presentedPeerIndex = this.#peerIndexes.get(peer);
+    }
+    get hasPendingCues() {
+        return this.#pendingCues.length > 0;
+    }
+    /** Resolves when the last pending cue fires, or after `timeoutMs`. */
+    waitForPendingCues(timeoutMs) {
+        return new Promise((resolve) => {
+            this.#onAllFired = resolve;
+            setTimeout(resolve, timeoutMs);
+        });
     }
     /** Fires the cues whose frames will not be presented, before it returns. */
     fireRemainingCues() {
@@ -196,5 +207,7 @@ export class CueReader {
             if (!this.#isStopped)
                 queueMicrotask(() => this.onCue(cue)); // An exception in the app loses no other cue.
         }
+        if (this.#pendingCues.length === 0)
+            this.#onAllFired?.();
     }
 }

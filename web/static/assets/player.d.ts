@@ -40,5 +40,6 @@ export declare class Player extends Client<PlayerOptions> {
     protected addTransceivers(peer: RTCPeerConnection): void;
     protected openConnection(signal: AbortSignal): Promise<Connection>;
     protected adoptConnection(connection: Connection): void;
+    protected hasMedia(): boolean;
     protected handlePoll(): void;
 }

@@ -12,6 +12,7 @@ export declare class ShowStateMonitor {
     #private;
     private readonly source;
     constructor(source: ShowStateSource);
+    get isLive(): boolean;
     run(): Promise<void>;
     /** `error` is why the player stops. */
     stop(error?: Error): void;

@@ -8,6 +8,8 @@ const STALL_SAMPLE_COUNT = 8;
 const FIRST_QUERY_SAMPLE_COUNT = 3;
 /** A show ends a minute after its host has left, so an absence costs about 3 queries. */
 const QUERY_INTERVAL_MS = 25_000;
+/** While no state is known, a failed query is repeated after this time, which doubles with each failure. */
+const MIN_RETRY_INTERVAL_MS = 1000;
 /** Reports whether `error` stops a player because an operator has ended the show. */
 export function isShowEnd(error) {
     return error !== undefined && /show_ended|show has ended/.test(error.message);
@@ -17,9 +19,13 @@ export class ShowStateMonitor {
     #state;
     #isStopped = false;
     #queryTime = 0;
+    #retryIntervalMs = MIN_RETRY_INTERVAL_MS;
     #idleSampleCount = 0;
     constructor(source) {
         this.source = source;
+    }
+    get isLive() {
+        return this.#state === "live";
     }
     async run() {
         let previousCount = 0;
@@ -58,7 +64,7 @@ export class ShowStateMonitor {
             this.#setState("host_reconnecting");
         if (this.#idleSampleCount >= FIRST_QUERY_SAMPLE_COUNT && performance.now() >= this.#queryTime) {
             this.#postponeQuery();
-            this.#queryState().catch(() => { }); // The next query is the retry.
+            this.#queryState().catch(() => this.#scheduleRetry());
         }
     }
     async #queryState() {
@@ -69,8 +75,14 @@ export class ShowStateMonitor {
             this.#setState(state === "live" ? "host_reconnecting" : state);
         }
     }
-    #postponeQuery() {
-        this.#queryTime = performance.now() + QUERY_INTERVAL_MS * (0.5 + Math.random());
+    #scheduleRetry() {
+        if (this.#state !== undefined)
+            return;
+        this.#postponeQuery(this.#retryIntervalMs);
+        this.#retryIntervalMs = Math.min(2 * this.#retryIntervalMs, QUERY_INTERVAL_MS);
+    }
+    #postponeQuery(intervalMs = QUERY_INTERVAL_MS) {
+        this.#queryTime = performance.now() + intervalMs * (0.5 + Math.random());
     }
     #setState(state) {
         if (this.#isStopped || state === this.#state)

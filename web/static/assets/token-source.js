@@ -1,6 +1,7 @@
 /** Gets session tokens from the app. */
-/** Each timeout in a row doubles the next, so a function that is always slower still succeeds. */
+/** Each timeout in a row doubles the next, up to MAX_TIMEOUT_MS, which bounds the wait after a long outage. */
 const MIN_TIMEOUT_MS = 5000;
+const MAX_TIMEOUT_MS = 20_000;
 /** A bearer token (RFC 6750 2.1). Every JWT and stream key has more than 32 characters. */
 const TOKEN_PATTERN = /^\s*[\w.~+/=-]{32,}\s*$/;
 export class TokenSource {
@@ -26,7 +27,7 @@ export class TokenSource {
             this.#callTokenFunction(token).catch(fail);
             setTimeout(() => {
                 if (this.#waiters.has(resolve))
-                    this.#timeoutMs = 2 * timeoutMs;
+                    this.#timeoutMs = Math.min(2 * timeoutMs, MAX_TIMEOUT_MS);
                 fail(new DOMException(`the token function did not return within ${timeoutMs} ms`, "TimeoutError"));
             }, timeoutMs);
         });

@@ -10,6 +10,10 @@ export declare class VideoOutput {
     private readonly video;
     private readonly onPlaybackBlocked?;
     constructor(video: HTMLVideoElement, onPlaybackBlocked?: (() => void) | undefined);
+    /** Runs when a frame goes on screen as the poster, which `requestVideoFrameCallback` does not report. */
+    onPosterFrame?: () => void;
+    /** Call it before `peer` has a remote description. */
+    preparePeer(peer: RTCPeerConnection): void;
     /** Replaces the element's source with the tracks of `peer`. */
     attachPeer(peer: RTCPeerConnection): void;
     /** Call it before `peer` closes, which would present a black frame. */

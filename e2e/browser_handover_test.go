@@ -1,0 +1,57 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+)
+
+// markForMove makes the current session of players.moving seem asked to move. No relay closes it.
+const markForMove = `window.firstPeer = players.moving.player.peerConnection;
+	firstPeer.getReceivers()[0].getContributingSources = () => [{ source: 0x4d4f5645 }]; 0`
+
+// The tests of a handover are not parallel, because a starved browser misses its deadline of 3.5 s.
+
+func TestHandoverWaitsForAPendingCue(t *testing.T) {
+	page := openPlayerPage(t)
+	page.startHost(sdkShow, fmt.Sprintf(patternInput, 30))
+	page.startPlayer("moving", sdkShow)
+	page.waitUntilTrue("players.moving.hasFrame")
+	// The first session reports no presented frame for 2.5 s, as if it had that playout delay.
+	requireNoError(t, page.Run(`(async () => {
+		const { video, player, cueOffsets } = players.moving;
+		const release = new Promise((resolve) => setTimeout(resolve, 2500)), source = video.srcObject;
+		const request = video.requestVideoFrameCallback.bind(video);
+		cueOffsets.push = () => { window.isCueInFirstSession = video.srcObject === source; };
+		await new Promise((resolve) => {
+			video.requestVideoFrameCallback = (callback) => resolve(void release.then(() => request(callback)));
+		});
+	})()`))
+	page.requireCueStored(page.GetNode("gateway-1"), "sale", "0", 10)
+	requireNoError(t, page.Run(markForMove))
+	page.waitUntilTrue(`"isCueInFirstSession" in window && players.moving.player.peerConnection !== firstPeer`)
+	page.requireValue("isCueInFirstSession", "true")
+}
+
+func TestHandoverRepeatsNoCachedFrames(t *testing.T) {
+	page := openPlayerPage(t)
+	requireNoError(t, page.Run(`Object.defineProperty(window, "isSecureContext", { value: false }); 0`)) // No pass.
+	page.startPlayer("moving", sdkShow)
+	// The luma rises by 1 with each frame of a GOP.
+	mediaShow{t, page.Cluster, sdkShow}.startFFmpeg("-re -f lavfi -i nullsrc=s=160x90:r=30,geq=20+N-200*floor(N/200):128:128 " +
+		"-c:v libx264 -profile:v baseline -pix_fmt yuv420p -tune zerolatency -g 200 -sc_threshold 0")
+	requireNoError(t, page.Run(`(() => {
+		const { video } = players.moving, context = new OffscreenCanvas(1, 1).getContext("2d");
+		let previous;
+		const recordLevel = () => {
+			context.drawImage(video, 0, 0, 1, 1);
+			const [level] = context.getImageData(0, 0, 1, 1).data;
+			if (window.firstPeer && previous.source !== video.srcObject) return void (window.levelStep = level - previous.level);
+			if (!window.firstPeer && level > 50 && level < 70) { `+markForMove+` }
+			previous = { level, source: video.srcObject };
+			video.requestVideoFrameCallback(recordLevel);
+		};
+		video.requestVideoFrameCallback(recordLevel);
+	})()`))
+	page.waitUntilTrue(`"levelStep" in window`)
+	page.requireValue("levelStep > -15 || levelStep", "true")
+}
