@@ -112,16 +112,14 @@ func TestCredentialsBetweenReleases(t *testing.T) {
 	startProcess(t, release, "publish", "--gateway", previous.GetGatewayURL(), "--show", sdkShow, "--token", currentKey)
 	cluster.playAsSubject("user")
 
-	var violation error
 	document := cluster.fetchPass(sdkShow, signToken(t, cluster.Cluster, sdkShow, auth.RoleViewer))
 	if !receivesFrame(t, cluster.preparePassJoin(document), 3*time.Second) {
-		violation = errors.New("the pass started no session")
+		t.Error("the pass started no session")
 	}
-	testtool.ExpectFailure(t, "a relay of the previous release ignores a current gateway's pass", violation)
 
 	cluster.removeSigningKey()
 	waitForPostStatus(t, current, "/stream-keys", currentKey, http.StatusUnauthorized)
-	violation = nil
+	var violation error
 	if status, _ := sendPost(t, current, "/stream-keys", previousKey); status != http.StatusUnauthorized {
 		violation = fmt.Errorf("the key has status %d, expected 401", status)
 	}

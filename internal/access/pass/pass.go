@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
 	"time"
@@ -21,7 +22,8 @@ import (
 
 // A sealed pass is the version (1), the nonce (12), the ciphertext (52) and the tag (16). The show name is the
 // associated data. The nonce is the issue time and 8 random bytes, so only passes of the same second can collide:
-// once in 45,000 years at 5,000 passes a second. In boundVersion, the token's signing key precedes the show name.
+// once in 45,000 years at 5,000 passes a second. binding.go derives 6 of those bytes. In boundVersion, which is only
+// read, the token's signing key instead precedes the show name.
 const (
 	version      = 1
 	boundVersion = 2
@@ -45,6 +47,8 @@ const (
 var (
 	ErrInvalid = errors.New("pass is malformed, or was not sealed by this region for this show and a current token key")
 	ErrExpired = errors.New("pass has expired")
+
+	errSigningKey = fmt.Errorf("%w: its token's signing key is not accepted", ErrInvalid)
 )
 
 // Pass is the content of a sealed pass.
@@ -56,7 +60,7 @@ type Pass struct {
 	IssueTime, Expiry time.Time
 	// Address is where the viewer receives. Only its addressproof.NetworkOf is sealed.
 	Address netip.Addr
-	// SigningKey is that of the token. If it is zero, the pass has version 1.
+	// SigningKey is that of the token. If it is zero, the pass is bound to no key.
 	SigningKey auth.KeyFingerprint
 }
 
@@ -64,9 +68,6 @@ type Pass struct {
 // may travel only inside TLS.
 func (p *Pass) Seal(keyring *auth.Keyring) (sealed []byte, secret control.Key) {
 	buffer := append(make([]byte, 0, Size), version)
-	if p.SigningKey != (auth.KeyFingerprint{}) {
-		buffer[0] = boundVersion
-	}
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(p.IssueTime.Unix()))
 	rand.Read(buffer[len(buffer):headerSize])
 	buffer = binary.BigEndian.AppendUint32(buffer[:headerSize], uint32(p.Expiry.Unix()))
@@ -75,8 +76,11 @@ func (p *Pass) Seal(keyring *auth.Keyring) (sealed []byte, secret control.Key) {
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(p.Identity.IssuedAt))
 	buffer = appendNetwork(buffer, p.Address)
 	key := keyring.DerivedKeys(auth.PurposePass)[0]
-	sealed = newCipher(key).Seal(buffer[:headerSize], buffer[1:headerSize], buffer[headerSize:],
-		buildAssociatedData(p.SigningKey, p.Show))
+	if p.SigningKey != (auth.KeyFingerprint{}) {
+		masked := makeBinding(p.SigningKey).toggleMask(key, buffer, buffer[headerSize:], p.Show)
+		copy(buffer[bindingOffset:], masked[:])
+	}
+	sealed = newCipher(key).Seal(buffer[:headerSize], buffer[1:headerSize], buffer[headerSize:], []byte(p.Show))
 	return sealed, deriveKey(key, sealed)
 }
 
@@ -89,10 +93,12 @@ func Open(
 		return Pass{}, control.Key{}, ErrInvalid
 	}
 	if sealed[0] == version {
-		signingKeys = []auth.KeyFingerprint{{}}
+		return openWithAssociatedData(keyring, sealed, show, wallTime, []byte(show), signingKeys)
 	}
 	for _, signingKey := range signingKeys {
-		opened, secret, err := openWithSigningKey(keyring, sealed, show, wallTime, signingKey)
+		// No show name has a zero byte, so no pass opens as one of version 1 for another show.
+		associatedData := slices.Concat([]byte{0}, signingKey[:], []byte(show))
+		opened, secret, err := openWithAssociatedData(keyring, sealed, show, wallTime, associatedData, signingKeys)
 		if !errors.Is(err, ErrInvalid) {
 			return opened, secret, err
 		}
@@ -106,28 +112,26 @@ func OpenWithVerifier(
 	keyring *auth.Keyring, verifier *auth.TokenVerifier, sealed []byte, show string, wallTime time.Time,
 ) (Pass, control.Key, error) {
 	opened, secret, err := Open(keyring, sealed, show, wallTime, verifier.ListSigningKeys()...)
-	if errors.Is(err, ErrInvalid) && len(sealed) == Size && sealed[0] == boundVersion {
+	if errors.Is(err, errSigningKey) || errors.Is(err, ErrInvalid) && len(sealed) == Size && sealed[0] == boundVersion {
 		verifier.RequestKeyRefresh()
 	}
 	return opened, secret, err
 }
 
-func buildAssociatedData(signingKey auth.KeyFingerprint, show string) []byte {
-	if signingKey == (auth.KeyFingerprint{}) {
-		return []byte(show)
-	}
-	// No show name has a zero byte, so no pass opens as one of version 1 for another show.
-	return slices.Concat([]byte{0}, signingKey[:], []byte(show))
-}
-
-func openWithSigningKey(
-	keyring *auth.Keyring, sealed []byte, show string, wallTime time.Time, signingKey auth.KeyFingerprint,
+func openWithAssociatedData(
+	keyring *auth.Keyring, sealed []byte, show string, wallTime time.Time,
+	associatedData []byte, signingKeys []auth.KeyFingerprint,
 ) (Pass, control.Key, error) {
 	nonce := sealed[1:headerSize]
 	for _, key := range keyring.DerivedKeys(auth.PurposePass) {
-		plaintext, err := newCipher(key).Open(nil, nonce, sealed[headerSize:], buildAssociatedData(signingKey, show))
+		plaintext, err := newCipher(key).Open(nil, nonce, sealed[headerSize:], associatedData)
 		if err != nil {
 			continue
+		}
+		signingKey, isAccepted := binding(sealed[bindingOffset:]).toggleMask(key, sealed, plaintext, show).
+			findSigningKey(signingKeys)
+		if !isAccepted {
+			return Pass{}, control.Key{}, errSigningKey
 		}
 		opened := Pass{
 			Show: show, SigningKey: signingKey,

@@ -3,6 +3,7 @@ package pass
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -79,6 +80,50 @@ func TestVerifyAddress(t *testing.T) {
 		result := content.VerifyAddress(netip.MustParseAddr(test.source), issueTime.Add(test.age))
 		if result != test.expected {
 			t.Errorf("%+v: result %s", test, result)
+		}
+	}
+}
+
+func TestBoundPassHasVersion1AndNeedsItsSigningKey(t *testing.T) {
+	keyring, expected, otherKey := authtest.New(t).Keyring, newPass("192.0.2.7"), auth.KeyFingerprint{1, 2, 4}
+	expected.SigningKey = auth.KeyFingerprint{1, 2, 3}
+	sealed, _ := expected.Seal(keyring)
+	opened, _, err := Open(keyring, sealed, "demo", issueTime, otherKey, expected.SigningKey)
+	if err != nil || opened != expected || sealed[0] != version {
+		t.Errorf("Open = %+v, %v for version %d, expected %+v for version 1", opened, err, sealed[0], expected)
+	}
+	if _, _, err := Open(keyring, sealed, "demo", issueTime, otherKey); !errors.Is(err, ErrInvalid) {
+		t.Errorf("without its signing key: error %v", err)
+	}
+}
+
+// With only the 16 random bits, about 760 pairs of these passes would collide.
+func TestBoundPassesOfOneSecondHaveDistinctNonces(t *testing.T) {
+	keyring, nonces := authtest.New(t).Keyring, map[string]bool{}
+	for index := range 10_000 {
+		content := newPass("192.0.2.7")
+		if content.SigningKey = (auth.KeyFingerprint{1}); index%2 == 0 {
+			content.Identity.IssuedAt = int64(index)
+		} else {
+			content.Show = fmt.Sprint(index)
+		}
+		sealed, _ := content.Seal(keyring)
+		if nonces[string(sealed[:headerSize])] {
+			t.Fatalf("pass %d repeats a nonce", index)
+		}
+		nonces[string(sealed[:headerSize])] = true
+	}
+}
+
+func TestOpenReadsBoundVersion(t *testing.T) {
+	keyring, content, signingKey := authtest.New(t).Keyring, newPass("192.0.2.7"), auth.KeyFingerprint([]byte("the key."))
+	sealed, _ := content.Seal(keyring)
+	aead, nonce := newCipher(keyring.DerivedKeys(auth.PurposePass)[0]), sealed[1:headerSize]
+	plaintext, _ := aead.Open(nil, nonce, sealed[headerSize:], []byte("demo"))
+	sealed = aead.Seal(append([]byte{boundVersion}, nonce...), nonce, plaintext, []byte("\x00the key.demo"))
+	for key, expected := range map[auth.KeyFingerprint]error{signingKey: nil, {1}: ErrInvalid} {
+		if _, _, err := Open(keyring, sealed, "demo", issueTime, key); !errors.Is(err, expected) {
+			t.Errorf("key %x: error %v, expected %v", key, err, expected)
 		}
 	}
 }
