@@ -55,7 +55,11 @@ func (*testGateway) isUnreachable(id ids.RelayID) bool {
 }
 
 func newTestGateway(t *testing.T, regions ...control.Region) *testGateway {
-	g := &testGateway{Deployment: authtest.New(t), t: t, deletedKeys: make(chan string, 8)}
+	return newDeploymentGateway(t, authtest.New(t), regions...)
+}
+
+func newDeploymentGateway(t *testing.T, deployment *authtest.Deployment, regions ...control.Region) *testGateway {
+	g := &testGateway{Deployment: deployment, t: t, deletedKeys: make(chan string, 8)}
 	client := rpc.NewClient(g.Keyring.GetClientTLSConfig())
 	t.Cleanup(client.Close)
 	g.handler = NewServer(Options{

@@ -22,14 +22,14 @@ func (g *gateway) verifyHost(request *http.Request) (verified auth.VerifiedToken
 	if err != nil {
 		return verified, "", err
 	}
-	now := g.GetWallTime()
-	admission, isValid := g.Keyring.VerifyAdmission(request.Header.Get(signaling.AdmissionHeader), token)
+	show, now := request.PathValue("show"), g.GetWallTime()
+	admission, isValid := g.Keyring.VerifyAdmission(request.Header.Get(signaling.AdmissionHeader), token, show)
 	if !isValid || now.Sub(admission.RenewalTime) > signaling.AdmissionLifetime ||
 		now.Sub(admission.FirstTime) > maxHostCredentialLifetime {
 		admission.FirstTime, isValid = now, false
 	}
-	verified, namesShow := auth.ParseAdmittedToken(token, request.PathValue("show"))
-	switch isAdmitted := isValid && namesShow; {
+	verified, namesShow := auth.ParseAdmittedToken(token, show)
+	switch isAdmitted := isValid && (namesShow || admission.Show != ""); {
 	case isAdmitted && !now.Before(verified.Expiry):
 	case isAdmitted && auth.IsCompactToken(token):
 		err = convertTokenError(g.Tokens.CheckSigningKey(verified.SigningKey))
@@ -40,6 +40,9 @@ func (g *gateway) verifyHost(request *http.Request) (verified auth.VerifiedToken
 		return verified, "", err
 	}
 	admission.RenewalTime = now
+	if !namesShow && !g.Keyring.HasCurrentTag(token, show) { // Only its tag binds a stream key of version 1 to its show.
+		admission.Show = show
+	}
 	return verified, g.Keyring.SignAdmission(token, admission), nil
 }
 

@@ -15,6 +15,28 @@ import (
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
+// newHostGateway returns a gateway with one relay, which admits every host.
+func newHostGateway(t *testing.T, deployment *authtest.Deployment) *testGateway {
+	g := newDeploymentGateway(t, deployment)
+	g.addRelay("first", admitSession)
+	return g
+}
+
+func (g *testGateway) setSigningKeys(keys ...crypto.PublicKey) {
+	if err := g.Verifier.SetPublicKeys(keys); err != nil {
+		g.t.Fatal(err)
+	}
+}
+
+func (g *testGateway) verifyNewHostToken(t *testing.T) auth.VerifiedToken {
+	jwt, _ := g.signHostTokens(t)
+	verified, err := g.Verifier.VerifyClaims(jwt, "demo", auth.RolePublisher, time.Now())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return verified
+}
+
 // signHostTokens returns a publisher's JWT of 10 minutes, and the token of its stream key.
 func (g *testGateway) signHostTokens(t *testing.T) (jwt, compact string) {
 	jwt, err := g.Signer.SignToken(auth.Claims{
@@ -44,21 +66,15 @@ func (g *testGateway) requireHostStatus(t *testing.T, path, token, admission str
 
 func TestRemovedSigningKeyStopsOnlyHostsWhoseTokensHaveNotExpired(t *testing.T) {
 	for _, isCompact := range []bool{false, true} {
-		g := newTestGateway(t)
-		g.addRelay("first", admitSession)
-		setKeys := func(keys ...crypto.PublicKey) {
-			if err := g.Verifier.SetPublicKeys(keys); err != nil {
-				t.Fatal(err)
-			}
-		}
+		g := newHostGateway(t, authtest.New(t))
 		newKey := authtest.New(t).Signer.GetPublicKey()
-		setKeys(newKey, g.Signer.GetPublicKey())
+		g.setSigningKeys(newKey, g.Signer.GetPublicKey())
 		token, compact := g.signHostTokens(t)
 		if isCompact {
 			token = compact
 		}
 		admission := g.requireHostStatus(t, whipPath, token, "", http.StatusCreated)
-		setKeys(newKey)
+		g.setSigningKeys(newKey)
 		g.requireHostStatus(t, whipPath, token, "", http.StatusUnauthorized)
 		g.requireHostStatus(t, whipPath, token, admission, http.StatusUnauthorized)
 		g.requireHostStatus(t, "/v1/shows/demo/stream-keys", token, "", http.StatusUnauthorized)
@@ -71,14 +87,11 @@ func TestRemovedSigningKeyStopsOnlyHostsWhoseTokensHaveNotExpired(t *testing.T) 
 
 // The gateway sees the same after the documented replacement of a key, which must end no running show.
 func TestRemovalOfALeakedKeyStopsAHostWhoseTokenHasExpired(t *testing.T) {
-	g := newTestGateway(t)
-	g.addRelay("first", admitSession)
+	g := newHostGateway(t, authtest.New(t))
 	token, _ := g.signHostTokens(t)
 	admission := g.requireHostStatus(t, whipPath, token, "", http.StatusCreated)
 	g.clockOffset = 20 * time.Minute
-	if err := g.Verifier.SetPublicKeys([]crypto.PublicKey{authtest.New(t).Signer.GetPublicKey()}); err != nil {
-		t.Fatal(err)
-	}
+	g.setSigningKeys(authtest.New(t).Signer.GetPublicKey())
 	var violation error
 	response := g.sendRequest("POST", whipPath, testOffer, "Authorization", "Bearer "+token, signaling.AdmissionHeader, admission)
 	if response.Code != http.StatusUnauthorized {
@@ -88,15 +101,9 @@ func TestRemovalOfALeakedKeyStopsAHostWhoseTokenHasExpired(t *testing.T) {
 }
 
 func TestAdmittedStreamKeyOutlastsTheKeyOfItsTag(t *testing.T) {
-	g := newTestGateway(t)
-	g.addRelay("first", admitSession)
-	jwt, _ := g.signHostTokens(t)
-	verified, err := g.Verifier.VerifyClaims(jwt, "demo", auth.RolePublisher, time.Now())
-	if err != nil {
-		t.Fatal(err)
-	}
+	g := newHostGateway(t, authtest.New(t))
 	// The gateway knows this node secret no better than a retired one. The host has renewed its admission since.
-	compact := authtest.New(t).Keyring.SignCompactToken(verified, "demo")
+	compact := authtest.New(t).Keyring.SignCompactToken(g.verifyNewHostToken(t), "demo")
 	admission := g.Keyring.SignAdmission(compact, auth.Admission{FirstTime: time.Now(), RenewalTime: time.Now()})
 	g.requireHostStatus(t, whipPath, compact, admission, http.StatusCreated)
 	g.requireHostStatus(t, whipPath, compact, "", http.StatusUnauthorized)
@@ -104,21 +111,25 @@ func TestAdmittedStreamKeyOutlastsTheKeyOfItsTag(t *testing.T) {
 }
 
 func TestAdmittedStreamKeyOfVersion1OutlastsTheKeyOfItsTag(t *testing.T) {
-	g := newTestGateway(t)
-	g.addRelay("first", admitSession)
-	jwt, _ := g.signHostTokens(t)
-	verified, err := g.Verifier.VerifyClaims(jwt, "demo", auth.RolePublisher, time.Now())
-	if err != nil {
-		t.Fatal(err)
-	}
+	keyrings, rotateRoot := authtest.NewRotatableKeyrings(t)
+	deployment := authtest.New(t)
+	deployment.Keyring = keyrings[0]
+	g := newHostGateway(t, deployment)
+	verified := g.verifyNewHostToken(t)
 	verified.SigningKey = auth.KeyFingerprint{}
-	compact := authtest.New(t).Keyring.SignCompactToken(verified, "demo")
-	admission := g.Keyring.SignAdmission(compact, auth.Admission{FirstTime: time.Now(), RenewalTime: time.Now()})
-	response := g.sendRequest("POST", whipPath, testOffer,
-		"Authorization", "Bearer "+compact, signaling.AdmissionHeader, admission)
-	var violation error
-	if response.Code != http.StatusCreated {
-		violation = fmt.Errorf("the reconnection has status %d, expected 201", response.Code)
+	compact := g.Keyring.SignCompactToken(verified, "demo")
+	admission := g.requireHostStatus(t, whipPath, compact, "", http.StatusCreated)
+	if !strings.HasPrefix(admission, "lra2_") {
+		t.Errorf("the admission starts with %.5s, which the previous release refuses", admission)
 	}
-	testtool.ExpectFailure(t, "a host with a stream key of the previous release does not outlast a key rotation", violation)
+	for _, phase := range []auth.RotationPhase{auth.PhaseStage, auth.PhaseActivate, auth.PhaseRetire} {
+		rotateRoot(g.Keyring, phase)
+		admission = g.requireHostStatus(t, whipPath, compact, admission, http.StatusCreated)
+		g.requireHostStatus(t, "/v1/shows/other/whip", compact, admission, http.StatusUnauthorized)
+	}
+	g.requireHostStatus(t, whipPath, compact, "", http.StatusUnauthorized)
+	g.clockOffset = 20 * time.Minute
+	g.requireHostStatus(t, whipPath, compact, admission, http.StatusCreated)
+	g.clockOffset = 2 * signaling.AdmissionLifetime
+	g.requireHostStatus(t, whipPath, compact, admission, http.StatusUnauthorized)
 }

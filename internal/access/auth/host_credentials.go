@@ -15,7 +15,9 @@ import (
 const (
 	compactTokenPrefix = "lrk1_"
 	admissionPrefix    = "lra2_"
-	credentialTagSize  = 16
+	// showAdmissionPrefix is that of an Admission with a Show.
+	showAdmissionPrefix = "lra3_"
+	credentialTagSize   = 16
 )
 
 // boundMarker identifies a boundPayload. The hash in a compactPayload has it at that offset once in 2^32 tokens.
@@ -136,18 +138,35 @@ func (k *Keyring) HashToken(token, show string) [32]byte {
 type Admission struct {
 	// FirstTime is that of the host's first offer, and RenewalTime that of its latest offer or renewal.
 	FirstTime, RenewalTime time.Time
+	// Show is set only for a token whose show is not otherwise known after a key rotation. Older releases refuse it.
+	Show string
 }
 
 // SignAdmission returns a proof of admission that is valid only with token.
 func (k *Keyring) SignAdmission(token string, admission Admission) string {
-	return k.signCredential(admissionPrefix, [2]int64{admission.FirstTime.Unix(), admission.RenewalTime.Unix()}, token)
+	unixTimes := [2]int64{admission.FirstTime.Unix(), admission.RenewalTime.Unix()}
+	if admission.Show != "" {
+		return k.signCredential(showAdmissionPrefix, unixTimes, bindTokenToShow(token, admission.Show))
+	}
+	return k.signCredential(admissionPrefix, unixTimes, token)
 }
 
-// VerifyAdmission reverses SignAdmission.
-func (k *Keyring) VerifyAdmission(proof, token string) (admission Admission, isValid bool) {
+// VerifyAdmission reverses SignAdmission. An admission with a Show is valid only if that is show.
+func (k *Keyring) VerifyAdmission(proof, token, show string) (admission Admission, isValid bool) {
 	var unixTimes [2]int64
-	isValid = k.verifyCredential(admissionPrefix, proof, token, &unixTimes)
-	return Admission{time.Unix(unixTimes[0], 0), time.Unix(unixTimes[1], 0)}, isValid
+	if isValid = k.verifyCredential(showAdmissionPrefix, proof, bindTokenToShow(token, show), &unixTimes); !isValid {
+		show, isValid = "", k.verifyCredential(admissionPrefix, proof, token, &unixTimes)
+	}
+	return Admission{time.Unix(unixTimes[0], 0), time.Unix(unixTimes[1], 0), show}, isValid
+}
+
+func bindTokenToShow(token, show string) string { return fmt.Sprintf("%q%s", show, token) }
+
+// HasCurrentTag reports whether the current node secret has issued a compact token for show. Otherwise a rotation has
+// retired the secret of its tag, or is about to.
+func (k *Keyring) HasCurrentTag(token, show string) bool {
+	data, tag, ok := decodeCredential(compactTokenPrefix, token, &compactPayload{})
+	return ok && hmac.Equal(tag, k.computeCredentialTags(compactTokenPrefix, data, show)[0])
 }
 
 // signCredential authenticates binding too, without including it.
