@@ -9,9 +9,15 @@
 **Fix.** Version 2 keeps the prefix `lrk1_`, and fits in the 32 bytes that older nodes read as an opaque hash: a marker, the signing key, the show, and a checksum.
 No release has issued `lrk2_` keys.
 
-**Not fixed.** A key of a440b97 has no checksum and names no signing key. Refusing such keys would end running shows in the upgrade. They expire within 30 days.
-A pass has no opaque field, so a relay of a440b97 still ignores a new gateway's passes, and the viewer joins with its token.
+**Passes.** A relay of a440b97 refused a pass of version 2. It does not interpret the nonce's 8 random bytes, so passes have version 1 again, and 6 of those bytes hold a marker and the start of the
+signing key's fingerprint. A MAC of the pass's other content masks them, so different passes share a nonce as rarely as before. Relays still read version 2.
 
-**Cost.** None. The first layout [confused hosts at older gateways](bug-stream-keys-share-a-digest.md).
+**Cost.** One more HMAC for each pass. Two passes for the same token, address and second are equal once in 65,536 times. The first layout of stream keys [confused hosts at older gateways](bug-stream-keys-share-a-digest.md).
 
-**Tests.** `TestCredentialsBetweenReleases` and `TestMistypedStreamKeyRevokesNoOtherToken`. The first and `TestMistypedUnboundStreamKeyRevokesNoOtherToken` show the rest as expected failures.
+**Tests.** `TestCredentialsBetweenReleases`, `TestMistypedStreamKeyRevokesNoOtherToken`, `TestBoundPassHasVersion1AndNeedsItsSigningKey` and `TestBoundPassesOfOneSecondHaveDistinctNonces`.
+
+## Why no fix is possible
+This concerns the stream keys that a440b97 has issued, which expire within 30 days. `TestCredentialsBetweenReleases` and `TestMistypedUnboundStreamKeyRevokesNoOtherToken` show both cases as expected failures.
+
+- Such a key holds only hashes and times, and no node has kept its JWT. With two token keys, of which one is removed, a stream key from the removed one must fail and one from the other must work. Nothing tells them apart.
+- It has no checksum, and only its tag shows a typing error. A key with an unverifiable tag is either mistyped, and must get 400, or has a retired secret while its admitted host still publishes, and must be revoked.
