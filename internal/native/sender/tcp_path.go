@@ -14,6 +14,8 @@ const (
 	maxTCPQueueDelay = 150 * time.Millisecond
 	// A backlog that feedback has shown for minTCPBacklogDuration is more than the repair of one loss.
 	minTCPBacklogDuration = 700 * time.Millisecond
+	// minTCPWindow, in bytes, is twice the kernel's initial window, so it hardly delays the kernel's slow start.
+	minTCPWindow = 30_000
 )
 
 // tcpBacklog is an unbroken series of reports that each left an overdue packet in flight. The zero value is none.
@@ -21,6 +23,29 @@ type tcpBacklog struct {
 	startTime time.Duration
 	// arrivedByteCount is the path's total at startTime.
 	arrivedByteCount uint64
+}
+
+// tcpDelivery counts the bytes that arrived within about two round trips of a report, with exponential decay.
+type tcpDelivery struct {
+	recentByteCount float64
+	updateTime      time.Duration
+}
+
+func (d *tcpDelivery) recordReport(now, rtt time.Duration, byteCount int) {
+	duration := 2 * (rtt + chunk.FeedbackInterval)
+	decay := float64(duration) / float64(duration+now-d.updateTime)
+	*d = tcpDelivery{decay*d.recentByteCount + float64(byteCount), now}
+}
+
+// computeWindow returns the limit of the bytes in flight. On TCP, the estimate of the capacity may stem from a faster
+// link or from a burst after a retransmission. So only a keyframe may exceed what the path has recently delivered.
+func (s *Sender) computeWindow(isFirstKeyframe bool) int {
+	window := s.path.Window(isFirstKeyframe)
+	if !s.isTCP {
+		return window
+	}
+	sizeWithHeaders := s.keyframeSize * 9 / 8
+	return min(window, max(sizeWithHeaders, minTCPWindow)+int(s.tcpDelivery.recentByteCount))
 }
 
 // SetTCP tells the Sender whether its present path is a TCP connection.

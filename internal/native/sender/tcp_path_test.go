@@ -39,3 +39,24 @@ func TestTCPPathWithAnUnderestimatedRTTGetsVideo(t *testing.T) {
 		t.Errorf("the latest video was sent %v ago, expected at most 3 s", gap)
 	}
 }
+
+// The viewer resumes with the estimate of a fast link. A retransmission then releases the first packets at once.
+func TestNewTCPPathQueuesOnlyAKeyframeBeyondItsDelivery(t *testing.T) {
+	const reportedPacketCount = 25
+	peer := newTestPeer(Config{Stream: newTestStream(55), RTT: 50 * time.Millisecond})
+	peer.sender.SetTCP(true)
+	var sizes []int
+	peer.onWrite = func(size int) { sizes = append(sizes, size) }
+	peer.pollFor(t, time.Second)
+	peer.sendFeedback(chunk.Feedback{
+		SequenceNumber: uint16(reportedPacketCount - peer.index), Bitmap: allReceived, Ages: make([]byte, 2*reportedPacketCount),
+	})
+	peer.pollFor(t, time.Second)
+	deliveredSize := 0
+	for _, size := range sizes[:reportedPacketCount] {
+		deliveredSize += size
+	}
+	if size, limit := peer.byteCount-deliveredSize, len(frameData)*5/4+deliveredSize; size > limit {
+		t.Errorf("%d bytes are in flight, expected at most %d", size, limit)
+	}
+}

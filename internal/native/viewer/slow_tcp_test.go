@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
@@ -66,6 +67,26 @@ func TestGapOnTCPCausesAMoveOnlyOnAFastLink(t *testing.T) {
 			s.failf("%d resumes after a crash at %.0f kbit/s, expected %d", count, kbps, expectedResumeCount+1)
 		}
 	}
+}
+
+// A link that has just become slow delivers in bursts, and the restart's answer waits behind the queued media. The
+// probes' new connections have no such queue.
+func TestTCPViewerStaysWhileItsRestartWaitsBehindMedia(t *testing.T) {
+	const ms = time.Millisecond
+	s := startPlayingOnTCP(t)
+	relay, startTime := s.getCurrentRelay(), s.Now()
+	s.dropDatagram = func(d queuedDatagram) bool {
+		switch elapsed := s.Now().Sub(startTime); {
+		case dropUDP(d) || d.direction == link.Uplink:
+			return dropUDP(d)
+		case d.relay != relay:
+			return elapsed < 600*ms
+		default:
+			return elapsed < 1500*ms && (control.IsControl(d.data) || elapsed < 250*ms || elapsed > 300*ms)
+		}
+	}
+	s.runFor(5 * time.Second)
+	s.requirePlaying(1, 0)
 }
 
 func TestLateHostDoesNotDelayARecoveryOnTCP(t *testing.T) {
