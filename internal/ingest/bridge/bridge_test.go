@@ -58,6 +58,13 @@ func transcodeShow(tb testing.TB, host scriptedHost) (show transcodedShow, err e
 }
 
 func transcodeWithOptions(tb testing.TB, options transcodeOptions, host scriptedHost) (show transcodedShow, err error) {
+	return transcodeWithProgress(tb, options, host, func(transcodedShow) {})
+}
+
+// transcodeWithProgress passes the output so far to onProgress once per pollInterval.
+func transcodeWithProgress(
+	tb testing.TB, options transcodeOptions, host scriptedHost, onProgress func(transcodedShow),
+) (show transcodedShow, err error) {
 	queues := make(renditionQueues, len(options.renditions))
 	result := make(chan error, 1)
 	go func() { result <- transcode(tb.Context(), options, host, queues) }()
@@ -72,6 +79,7 @@ func transcodeWithOptions(tb testing.TB, options transcodeOptions, host scripted
 				}
 			}
 		}
+		onProgress(show)
 	}
 	return show, <-result
 }

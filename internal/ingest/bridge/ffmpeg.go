@@ -19,7 +19,7 @@ const (
 	// Equal keyframe times let viewers change rendition. One second is also the most that a reconnection repeats.
 	videoArguments = "-fps_mode passthrough -enc_time_base 1:90000 -c:v libx264 -tune zerolatency -profile:v baseline " +
 		"-threads 2 -crf 23 -x264-params force-cfr=0:fps=30 -sc_threshold 0 " +
-		"-force_key_frames expr:if(n_forced,gte(t,prev_forced_t+0.99),1)"
+		"-force_key_frames expr:" + paddingVariables + "if(n_forced,not(ld(1))*(ld(2)+gte(t,prev_forced_t+0.99)),1)"
 	// Gaps and overlaps beyond min_hard_comp seconds are filled or cut. Smaller ones change the speed by up to 0.5%.
 	audioArguments = "-map 0:a:0 -af aresample=48000:async=240:min_comp=0.02:min_hard_comp=0.06 " +
 		"-ac 2 -c:a libopus -b:a 96k"
@@ -39,14 +39,18 @@ var effortLevels = [...]struct {
 func buildVideoArguments(renditions Renditions, bitrates []int, effortIndex int, startTime time.Duration) string {
 	effort := effortLevels[effortIndex]
 	// Variable 0 is when the next frame is due. A frame may be early by less than an interval of 60 fps.
-	filters := fmt.Sprintf("[0:v:0]select='if(gte(t,max(%f,ld(0)-0.015)),st(0,max(ld(0),t)+1/%d))'",
-		startTime.Seconds(), effort.maxFrameRate)
+	// The frames just before startTime tell the padding filters whether the first one is slow.
+	filters := fmt.Sprintf("[0:v:0]select='if(lt(t,%f),gt(t,%f),if(gte(t,ld(0)-0.015),st(0,max(ld(0),t)+1/%d)))'",
+		startTime.Seconds(), (startTime - minSlowInterval).Seconds(), effort.maxFrameRate)
 	var outputs string
 	for index, rendition := range renditions {
 		// Each rendition is scaled from the previous one, and never enlarged. -2 is the nearest even size that keeps
 		// the aspect ratio.
 		filters += fmt.Sprintf(",scale='if(gte(iw,ih),trunc(min(iw,%d)/2)*2,-2)':"+
 			"'if(gte(iw,ih),-2,trunc(min(ih,%[1]d)/2)*2)',format=yuv420p", rendition.LongSide/effort.sizeDivisor)
+		if index == 0 {
+			filters += buildPaddingFilters(startTime)
+		}
 		if index < len(renditions)-1 {
 			filters += ",split"
 		}

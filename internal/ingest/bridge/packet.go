@@ -19,6 +19,8 @@ type packet struct {
 	data     []byte
 	// frameInterval is set for a video frame that is complete only when the next one starts.
 	frameInterval time.Duration
+	// flushDelay is positive for a video frame that a frameEndDetector has ended, and is how long that delayed it.
+	flushDelay time.Duration
 	// isStale marks a packet that is too late to be played.
 	isStale bool
 }

@@ -16,7 +16,6 @@ import (
 
 	"github.com/bluenviron/gortmplib"
 
-	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/source"
 	"github.com/liverelay/liverelay/internal/support/testtool"
 )
@@ -129,31 +128,6 @@ func TestRTMPRefusesATrackOfAnotherCodec(t *testing.T) {
 	mp3Frame := encodeChunks([]byte{4}, 8, 0, "\x2f\xff\xfb")
 	if _, err := readRTMPChunks(t, bytes.Repeat(mp3Frame, 100)); !errors.Is(err, errRTMPCodec) {
 		t.Errorf("error = %v, expected errRTMPCodec", err)
-	}
-}
-
-func TestAudioWaitsOnlyForSlowVideo(t *testing.T) {
-	for interval, expectedLead := range map[time.Duration]time.Duration{
-		time.Second: maxAudioLead, 100 * time.Millisecond: 200 * time.Millisecond,
-	} {
-		var audioTime, lead time.Duration
-		audioCount := 0
-		hold := audioHold{emitFrame: func(track media.Track, frame encodedFrame) {
-			if track.IsVideo() {
-				lead = audioTime - frame.pts
-			} else {
-				audioTime, audioCount = frame.pts, audioCount+1
-			}
-		}}
-		for now := time.Duration(0); now < 10*time.Second; now += source.AudioPacketDuration {
-			hold.addFrame(media.AudioTrack, encodedFrame{pts: now})
-			if now%interval == 0 && now >= 2*interval { // ffmpeg holds two frames.
-				hold.addFrame(media.FirstVideoTrack, encodedFrame{pts: now - 2*interval})
-			}
-		}
-		if hold.flushFrames(); lead != expectedLead || audioCount != 500 {
-			t.Errorf("interval %v: %d audio frames with a lead of %v, expected 500 and %v", interval, audioCount, lead, expectedLead)
-		}
 	}
 }
 

@@ -56,10 +56,8 @@ func transcode(ctx context.Context, options transcodeOptions, host hostConnectio
 		captureTime := startTime.Add(frame.pts)
 		queues[frame.renditionIndex].addFrame(source.NewFrame(track, captureTime, frame.isKeyframe, frame.data))
 	}
-	hold := &audioHold{emitFrame: emitFrame}
-	defer hold.flushFrames()
-	audio := newAudioTranscoder(options.ffmpegPath, hold.addFrame, stop)
-	video := newVideoTranscoder(options, hold.addFrame, stop)
+	audio := newAudioTranscoder(options.ffmpegPath, emitFrame, stop)
+	video := newVideoTranscoder(options, emitFrame, stop)
 
 	// A wait for ffmpeg must neither delay the other track nor distort the arrival times.
 	var tracks errgroup.Group
@@ -77,10 +75,15 @@ func transcode(ctx context.Context, options transcodeOptions, host hostConnectio
 	}
 	audioPackets := startTrack(&audio.processChain, func(next packet) { audio.addPacket(ctx, next) })
 	videoPackets := startTrack(&video.processChain, func(next packet) {
-		video.addPacket(ctx, time.Since(startTime), next)
+		if next.stream == nil { // routePacket marks the end of a frame with an empty packet.
+			video.terminateFrame()
+		} else {
+			video.addPacket(ctx, time.Since(startTime), next)
+		}
 	})
 
 	var showTimeline timeline.Timeline
+	var frameEnd frameEndDetector
 	// silenceEndTime is when a packet last ended a silence of minSilentDuration, or 0.
 	var lastPacketTime, silenceEndTime time.Duration
 	routePacket := func(next packet) error {
@@ -89,10 +92,16 @@ func transcode(ctx context.Context, options transcodeOptions, host hostConnectio
 			silenceEndTime = now
 		}
 		lastPacketTime = now
-		if next = mapPacket(&showTimeline, now, next); isVideoStream(next.stream) {
+		hasFrameEnded := next.flushDelay > 0
+		if next = mapPacket(&showTimeline, now-next.flushDelay, next); isVideoStream(next.stream) {
 			videoPackets <- next
+			frameEnd = frameEndDetector{hasOpenFrame: !hasFrameEnded}
 		} else if !next.isStale {
 			audioPackets <- next
+			hasFrameEnded = frameEnd.recordAudio(next.dts)
+		}
+		if hasFrameEnded {
+			videoPackets <- packet{}
 		}
 		select {
 		case <-ctx.Done():

@@ -46,12 +46,21 @@ func readTransportStream(input io.Reader, onPacket func(packet) error) error {
 		case err != nil && reader.err != nil:
 			return reader.err
 		case err != nil: // SRT drops the packets that it cannot repair in time.
+			reader.isFlushing = false
 		case data.PMT != nil && (len(streams) == 0 || data.PMT.ProgramNumber == programNumber):
 			programNumber, streams = data.PMT.ProgramNumber, selectStreams(data.PMT.ElementaryStreams)
+			reader.streams = streams
 		case data.PES != nil && streams[data.PID] != nil && len(data.PES.Data) > 0:
 			stream := streams[data.PID]
 			next := convertPES(data.PES, stream, lastPackets[isVideoStream(stream)])
 			lastPackets[isVideoStream(stream)] = next
+			if !isVideoStream(stream) {
+				// Without a length, the demuxer already holds the start of the next audio packet.
+				reader.isFlushing = data.PES.Header.PacketLength > 0 && reader.frameEnd.recordAudio(next.dts)
+			} else if reader.isFlushing {
+				reader.isFlushing = false
+				next.flushDelay = max(time.Since(reader.videoArrivalTime)-next.frameInterval, 1)
+			}
 			if err := onPacket(next); err != nil {
 				return err
 			}
@@ -107,9 +116,18 @@ type alignedReader struct {
 	// incompleteCounts has each PID's packets since the start of its payload unit, and incompleteCount their sum.
 	incompleteCounts map[uint16]int
 	incompleteCount  int
+
+	streams          map[uint16]*astits.PMTElementaryStream
+	frameEnd         frameEndDetector
+	videoArrivalTime time.Time
+	// isFlushing makes Read return io.EOF, at which the demuxer returns the PES packets that it holds.
+	isFlushing bool
 }
 
 func (r *alignedReader) Read(buffer []byte) (int, error) {
+	if r.isFlushing {
+		return 0, io.EOF
+	}
 	for r.err == nil {
 		if buffer[0], r.err = r.input.ReadByte(); r.err != nil || buffer[0] != syncByte {
 			continue
@@ -126,6 +144,10 @@ func (r *alignedReader) shouldSkipPacket(next *astits.Packet) bool {
 	pid := next.Header.PID
 	if pid == astits.PIDNull || !next.Header.HasPayload {
 		return true
+	}
+	if stream := r.streams[pid]; stream != nil && isVideoStream(stream) {
+		r.frameEnd.recordVideo()
+		r.videoArrivalTime = time.Now()
 	}
 	if next.Header.PayloadUnitStartIndicator {
 		r.incompleteCount -= r.incompleteCounts[pid]

@@ -3,6 +3,7 @@ package bridge
 import (
 	"context"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -73,7 +74,12 @@ func newVideoTranscoder(
 	v := &videoTranscoder{options: options}
 	v.minOutputTime.Store(math.MinInt64)
 	needsKeyframe := make([]bool, len(options.renditions))
+	lastTimes := slices.Repeat([]time.Duration{math.MinInt64}, len(options.renditions))
 	v.processChain = processChain{ffmpegPath: options.ffmpegPath, onFailure: onFailure, onFrame: func(frame encodedFrame) {
+		if frame.pts < lastTimes[frame.renditionIndex]+maxPaddingOffset && !frame.isKeyframe {
+			return // A padding frame.
+		}
+		lastTimes[frame.renditionIndex] = frame.pts
 		v.backlog.removeFrames(frame.pts)
 		v.isDecodable.Store(true)
 		isDropped := &needsKeyframe[frame.renditionIndex]
@@ -127,6 +133,18 @@ func (v *videoTranscoder) addPacket(ctx context.Context, now time.Duration, next
 	}
 	if v.isDecodable.Load() {
 		v.backlog.addFrame(next.dts, max(now, next.dts))
+	}
+}
+
+// terminateFrame makes ffmpeg decode the last frame without waiting for the next one.
+func (v *videoTranscoder) terminateFrame() {
+	for _, running := range []*process{v.previous, v.current} {
+		if running == nil || running.isInputClosed.Load() {
+			continue
+		}
+		if data := frameTerminators[running.stream.StreamType]; data != nil {
+			running.writePacket(packet{dts: v.lastDTS + timeMargin, pts: v.lastDTS + timeMargin, data: data})
+		}
 	}
 }
 
