@@ -1,9 +1,13 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"math"
+	"reflect"
 	"time"
+
+	"github.com/asticode/go-astits"
 
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/source"
@@ -13,11 +17,12 @@ import (
 // ended, so more would reach viewers too late.
 const maxFilledGap = 500 * time.Millisecond
 
-// audioTranscoder starts a new process after each pause and each change of codec. ffmpeg follows a change of the
-// sample rate or the channels itself.
+// audioTranscoder starts a new process after each pause, and each change of format that ffmpeg would not follow.
 type audioTranscoder struct {
 	processChain
 	inputEndTime time.Duration
+	// sampleRateCode is the first that the current process got, or 0.
+	sampleRateCode int
 }
 
 func newAudioTranscoder(
@@ -35,11 +40,32 @@ func newAudioTranscoder(
 }
 
 func (a *audioTranscoder) addPacket(ctx context.Context, next packet) {
-	if a.current == nil || next.stream.StreamType != a.current.stream.StreamType ||
+	if a.current == nil || a.hasNewFormat(next) ||
 		next.dts-a.inputEndTime > maxFilledGap || a.current.hasExpired(next.dts) {
 		a.current.closeInput()
 		a.startProcess(ctx, newProcess(next), audioArguments)
+		a.sampleRateCode = 0
 	}
+	a.sampleRateCode = cmp.Or(a.sampleRateCode, next.parseSampleRateCode())
 	a.inputEndTime = next.dts + next.computeDuration()
 	a.current.writePacket(next)
+}
+
+// hasNewFormat reports a change of what ffmpeg reads only once: the codec, Opus's channels, and the sample rate by which
+// it dates the later frames of a packet. A packet of RTMP has one frame.
+func (a *audioTranscoder) hasNewFormat(next packet) bool {
+	code := next.parseSampleRateCode()
+	return next.stream != aacStream && (next.stream.StreamType != a.current.stream.StreamType ||
+		code != 0 && a.sampleRateCode != 0 && code != a.sampleRateCode ||
+		!reflect.DeepEqual(listCodecDescriptors(next.stream), listCodecDescriptors(a.current.stream)))
+}
+
+func listCodecDescriptors(stream *astits.PMTElementaryStream) (descriptors []*astits.Descriptor) {
+	for _, descriptor := range stream.ElementaryStreamDescriptors {
+		if descriptor.Registration != nil || descriptor.Extension != nil ||
+			descriptor.AC3 != nil || descriptor.EnhancedAC3 != nil {
+			descriptors = append(descriptors, descriptor)
+		}
+	}
+	return descriptors
 }
