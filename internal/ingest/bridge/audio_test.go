@@ -15,8 +15,8 @@ func TestSoundSurvivesAChangeOfFormatInMPEGTS(t *testing.T) {
 		for _, formats := range [][]string{
 			{"aac -ar 48000 -ac 2", "aac -ar 16000"},
 			{"aac -ar 16000", "aac -ar 48000"},
-			{"mp2 -b:a 96k -ar 48000", "mp2 -b:a 96k -ar 32000"},
-			{"ac3 -b:a 96k -ar 48000", "ac3 -b:a 96k -ar 32000"},
+			{"mp2 -ar 44100", "mp2 -ar 48000"},
+			{"ac3 -ar 44100", "ac3 -ar 48000"},
 			{"libopus -ac 6", "libopus -ac 2"},
 			{"libopus", "ac3 -mpegts_flags system_b"},
 		} {
