@@ -12,7 +12,19 @@ Simply lowering the tolerance was rejected: a muxer at 1 fps sends its first aud
 **Cost.** A slow show's sound has one gap when the wait starts. A picture that an RTMP encoder sends over 0.7 s after the sound of the same time looks like a late camera, and is now moved by that delay.
 Arrival times cannot tell the two apart, which is also why MPEG-TS keeps its tolerance.
 
-The wait was [later limited](bug-slow-video-stops-sound.md) to video that is slow from its start.
+The wait was [later removed](bug-slow-video-stops-sound.md): slow frames are flushed instead.
 
-**Tests.** `TestAudioWaitsOnlyForSlowVideo` and `TestTrackThatStartsLateIsInSync`.
+**Tests.** `TestVideoThatBecomesSlowStaysInSync` and `TestTrackThatStartsLateIsInSync`.
 `TestLateVideoIsInSyncWithEachProtocol` shows the wrong case of each protocol as an expected failure.
+
+## Why no fix is possible
+
+Take two encoders whose audio starts at 0 and arrives at once.
+
+| | Its picture with timestamp t was captured at | It arrives at | It belongs to the sound of |
+|---|---|---|---|
+| The camera starts 1 s late, with its clock at 0 | t + 1 s | t + 1 s | t + 1 s |
+| The video encoder has 1 s of lookahead | t | t + 1 s | t |
+
+The server gets the same timestamps at the same times from both, for the whole show. Neither protocol requires a capture time, so only the scene could tell them apart.
+Any one placement is at least 0.5 s wrong for one of them. A threshold only selects which: the more common encoder of each protocol is the one that is right.

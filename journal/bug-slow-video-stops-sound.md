@@ -6,11 +6,25 @@
 
 **Cause.** [The fix for slow video](bug-ingest-sync.md) delayed the audio by up to 10 s, and set the delay anew at each video frame. Each increase was a gap, and each decrease a burst that viewers skipped.
 
-**Fix.** Only video that has been slow from its start gets the delay. It never falls until the video becomes fast, and is at most 2.75 s, which is below a standby's timeout.
+A limit on that delay stopped the gaps, and left slides two to four frames behind the sound.
 
-**Failed attempts.** A delay that only the first three frames set left 1 fps slides 1.5 s late on real processes. The frames that ffmpeg holds are the real cause: we measured two, and three for all but the first rendition. With `-fflags +noparse+nofillin`, ffmpeg 5.1 and 9 wrote nothing until their input ended.
-One process per slow frame was rejected by reasoning: it decodes the whole GOP each time, and cannot handle B-frames or more than 128 cached frames.
+**Fix.** The audio is no longer delayed. Each stage that held a frame until the next one is flushed instead:
 
-**Cost, still open.** Video that becomes slow during a show, or starts below about 0.7 fps, lags the sound by those frames, as it did before the earlier fix. We prefer a late slide to lost speech.
+| Stage | Flush |
+|---|---|
+| Our demuxer, for a PES packet without a length | It ends once 125 ms of audio have followed it. A timer would cut a frame in a network stall. |
+| ffmpeg's demuxer and parser | At the same moment they get a slice that the decoder rejects, or MPEG-2's end code. |
+| x264, which needs a frame's duration, and ffmpeg's muxer | A filter repeats each frame that is 0.4 s or more after its predecessor twice. The copies are discarded, so a keyframe follows them. |
 
-**Tests.** `TestSlowVideoDoesNotInterruptTheSound`, and `TestVideoThatBecomesSlowStaysInSync` as an expected failure.
+With slides at 1 fps after a second of 30 fps, a slide left 0.18 to 0.25 s after its time, against 1.1 to 3.1 s before (one run each, 640×360).
+
+**Failed attempts.** With `-fflags +noparse+nofillin`, ffmpeg 5.1 and 9 wrote nothing until their input ended. Copies 0.1 ms after their frame gave it a QP of 51,
+because x264 limits a frame's size by its duration. Black frames in place of copies cost 7 to 17 dB.
+
+**Cost.** x264 takes a slide for a frame of 16 ms. Its PSNR fell from 54.8 to 48.9 dB under a limit of 700 kbit/s, and from 40.2 to 37.9 dB under 200.
+The filter copies every frame three times. Video that returns from a pause starts with two keyframes.
+
+**Still open.** The last frame of fast video, or two in the lower renditions, gets no copies, because nothing says that it is the last. It is late or dropped.
+A slide in MPEG-4 Part 2, or in a show without audio, still waits for the next one.
+
+**Tests.** `TestVideoThatBecomesSlowStaysInSync` and `TestSlowVideoDoesNotInterruptTheSound` now run ffmpeg, not a model of it. `TestEveryFrameLeavesBeforeAPause` is the expected failure.
