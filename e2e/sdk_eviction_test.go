@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/forge"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/native/viewer"
+	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/node/localcluster"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -42,5 +44,44 @@ func TestEvictedSessionLearnsItsStatusAtEveryRelay(t *testing.T) {
 			}
 			return errors.Join(err, fmt.Errorf("%s has not answered the resume with session_limit", name))
 		})
+	}
+}
+
+// No relay knows of the eviction when the older device returns. Its ticket is spent, so it joins again.
+func TestEvictedDeviceThatJoinsAgainStaysTheOlderOne(t *testing.T) {
+	t.Parallel()
+	cluster := startSDKCluster(t, func(node *localcluster.Node) { node.Config.Relay.MaxSessionsPerSubject = 1 })
+	token, err := cluster.Signer.SignToken(auth.Claims{Show: sdkShow, Role: auth.RoleViewer, Subject: "user"})
+	requireNoError(t, err)
+	older := cluster.newViewer("relay-1", func(config *viewer.Config) { config.Token = token })
+	for range 3 { // Session ages have a resolution of one second.
+		older.playFrames(true)
+	}
+	newer := cluster.runViewer(token)
+	isEvicted := func() bool { return strings.Contains(cluster.GetNode("relay-1").ReadLogTail(100), "session_limit") }
+	for deadline := time.Now().Add(waitTimeout); !isEvicted(); older.sendFlight() {
+		datagrams, err := older.conn.ReadBatch(time.Now().Add(20 * time.Millisecond))
+		if err != nil || time.Now().After(deadline) {
+			t.Fatalf("the older device is not evicted: %v", err)
+		}
+		for _, datagram := range datagrams {
+			if !control.IsControl(datagram.Data) {
+				older.HandleDatagram(time.Now(), datagram.Path, datagram.Data)
+			}
+		}
+	}
+	for _, relay := range cluster.ListNodes(config.RoleRelay, "") {
+		relay.Kill()
+		requireNoError(t, relay.Start())
+		requireNoError(t, relay.WaitUntilReady(newContext(t)))
+	}
+	newer.waitForFrames()
+
+	older.conn = openSocket(t, 1)
+	older.NotifyNetworkChange(time.Now(), 1)
+	older.receiveUntil(func() bool { return errors.Is(older.Err(), client.ErrSessionLimit) || len(newer.result) > 0 }, older.sendFlight)
+	newer.waitForFrames()
+	if count := older.GetStatistics().JoinCount; count < 2 {
+		t.Errorf("JoinCount = %d, expected a second join of the older device", count)
 	}
 }

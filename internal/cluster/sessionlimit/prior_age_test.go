@@ -101,8 +101,20 @@ func TestLatePriorAgeStopsNoSecondDevice(t *testing.T) {
 		}
 	}
 	sessions.setPriorAge(browser, 22)
-	if actual := sessions.addReport(time.Unix(27, 0), browser, start{}); actual != verdictAllowed {
-		t.Errorf("the browser's verdict = %d, expected verdictAllowed", actual)
+	if sessions.addReport(time.Unix(27, 0), browser, start{}) == verdictEvicted {
+		t.Error("the browser is evicted too")
+	}
+}
+
+func TestTwoSilentPredecessorsDoNotEvictTheOnlyDevice(t *testing.T) {
+	sessions, current := newTable(1), Session{Expiry: 22}
+	for second := int64(22); second <= 34; second += 2 {
+		sessions.addReport(time.Unix(second, 0), Session{Expiry: 20}, start{})
+		sessions.addReport(time.Unix(second, 0), Session{Expiry: 21}, start{})
+		if sessions.addReport(time.Unix(second, 0), current, start{}) == verdictEvicted {
+			t.Fatalf("the device's current session is evicted at second %d", second)
+		}
+		sessions.setPriorAge(current, 22)
 	}
 }
 

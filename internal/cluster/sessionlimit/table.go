@@ -51,7 +51,7 @@ type verdict uint8
 
 const (
 	verdictAllowed verdict = iota
-	// verdictPostponed closes a start that the subject has no media time for. The viewer may try again.
+	// verdictPostponed closes a session that the subject has no media time for. The viewer may try again.
 	verdictPostponed
 	// verdictEvicted ends a session for good, because the subject has too many newer ones.
 	verdictEvicted
@@ -71,8 +71,6 @@ type entry struct {
 	firstReportTime, lastReportTime time.Time
 	// priorAge is the number of seconds for which the viewer had played before this session.
 	priorAge int64
-	// isEvicted is the verdict on the latest report. A late priorAge changes the order, so two could evict each other.
-	isEvicted bool
 }
 
 // account is the state of one subject.
@@ -116,7 +114,7 @@ func (t *table) addReport(now time.Time, session Session, started start) verdict
 		return verdictPostponed // Closing only older sessions would let viewers take turns, each with a backlog.
 	}
 	if !isKnown {
-		subject.entries = slices.Insert(subject.entries, index, entry{session, started.ShowHash, now, now, 0, false})
+		subject.entries = slices.Insert(subject.entries, index, entry{session, started.ShowHash, now, now, 0})
 	}
 	reported := &subject.entries[index]
 	if elapsed := now.Sub(reported.lastReportTime); elapsed > 0 {
@@ -129,12 +127,15 @@ func (t *table) addReport(now time.Time, session Session, started start) verdict
 		minAge = shortGracePeriod
 	}
 	// Each device has at most two sessions while one replaces the other, so more than that need no gracePeriod.
-	reported.isEvicted = subject.countNewerSessions(now, index, shortGracePeriod, shortGracePeriod) >= 2*t.limit ||
-		subject.countNewerSessions(now, index, minAge, maxPredecessorOverlap) >= t.limit
-	if reported.isEvicted {
+	switch {
+	case subject.countNewerSessions(now, index, shortGracePeriod, maxPredecessorOverlap) >= 2*t.limit,
+		subject.countNewerSessions(now, index, minAge, maxPredecessorOverlap) >= t.limit:
 		return verdictEvicted
+	case subject.countNewerSessions(now, index, shortGracePeriod, shortGracePeriod) >= 2*t.limit:
+		return verdictPostponed // The other sessions may all be this viewer's own.
+	default:
+		return verdictAllowed
 	}
-	return verdictAllowed
 }
 
 func (a *account) advanceTime(now time.Time, limit int) {
@@ -144,15 +145,15 @@ func (a *account) advanceTime(now time.Time, limit int) {
 	}
 }
 
-// setPriorAge makes a reported session count as older by priorAge seconds.
+// setPriorAge makes a reported session count as older by priorAge seconds. A resume cannot change that value.
 func (t *table) setPriorAge(session Session, priorAge int64) {
 	entries := t.subjects[session.Subject].entries
-	if index, isKnown := slices.BinarySearchFunc(entries, session, compareAge); isKnown {
+	if index, isKnown := slices.BinarySearchFunc(entries, session, compareAge); isKnown && entries[index].priorAge == 0 {
 		entries[index].priorAge = priorAge
 	}
 }
 
-// countNewerSessions returns how many reported and allowed sessions have viewers that began later than that of the
+// countNewerSessions returns how many reported sessions have viewers that began later than that of the
 // entry at index. Each must have existed for minAge. One that began before that entry may be its predecessor, and must
 // also have been reported beside it for minOverlap.
 func (a *account) countNewerSessions(now time.Time, index int, minAge, minOverlap time.Duration) (count int) {
@@ -160,7 +161,7 @@ func (a *account) countNewerSessions(now time.Time, index int, minAge, minOverla
 	for otherIndex, e := range a.entries {
 		isNewer := cmp.Or(cmp.Compare(e.Expiry-e.priorAge, own.Expiry-own.priorAge), index-otherIndex) > 0
 		mayBePredecessor := otherIndex > index && e.lastReportTime.Sub(own.firstReportTime) < minOverlap
-		isPlaying := !e.isEvicted && now.Sub(e.lastReportTime) < reportLifetime
+		isPlaying := now.Sub(e.lastReportTime) < reportLifetime
 		if isNewer && !mayBePredecessor && isPlaying && now.Sub(e.firstReportTime) >= minAge {
 			count++
 		}

@@ -98,6 +98,8 @@ type Update struct {
 	WatchTime, FreezeTime time.Duration
 	// FreezeCount is a total too. SDKs up to 0.2.0 omit it.
 	FreezeCount uint32
+	// PriorAge is the time from the viewer's first session to this one. It is omitted if it is 0.
+	PriorAge time.Duration
 }
 
 const (
@@ -121,7 +123,11 @@ func (u *Update) Encode() []byte {
 	record := binary.BigEndian.AppendUint32(append(make([]byte, 0, 32), RecordUpdate, flags), uint32(u.NextEpoch))
 	record = appendPreviousRelays(record, u.PreviousRelays)
 	record = appendDuration(appendDuration(appendDuration(record, u.FirstFrameTime), u.WatchTime), u.FreezeTime)
-	return binary.BigEndian.AppendUint32(record, u.FreezeCount)
+	record = binary.BigEndian.AppendUint32(record, u.FreezeCount)
+	if u.PriorAge > 0 {
+		record = appendDuration(record, u.PriorAge)
+	}
+	return record
 }
 
 // ParseUpdate parses a record of type RecordUpdate. With an error, the Update is zero, so no flag takes effect.
@@ -136,6 +142,9 @@ func ParseUpdate(record []byte) (Update, error) {
 	update.WatchTime, update.FreezeTime = fields.readDuration(), fields.readDuration()
 	if !fields.input.Empty() {
 		update.FreezeCount = fields.readUint32()
+	}
+	if !fields.input.Empty() {
+		update.PriorAge = fields.readDuration()
 	}
 	if err := fields.getError(); err != nil {
 		return Update{}, err

@@ -26,6 +26,7 @@ var (
 		Alternates: []Relay{{ID: 5, Addresses: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:1"), netip.MustParseAddrPort("[::1]:2")}}},
 	}
 	testUpdate = Update{
+		PriorAge:       time.Hour,
 		RequestTickets: true, PreviousRelays: []ids.RelayID{1, 2},
 		FirstFrameTime: time.Second, WatchTime: time.Hour, FreezeTime: time.Millisecond,
 		FreezeCount: 19, IsReplaced: true,

@@ -33,6 +33,7 @@ func (c *connection) startCheck(now time.Time, isUrgent bool) {
 	c.checkTime = time.Time{}
 	c.update.RequestTickets = c == e.current && isDue(now, e.session.refreshTime)
 	c.update.NextEpoch = e.session.nextEpoch
+	c.update.PriorAge = e.session.priorAge
 	t := c.makeTransaction(control.KindCheck, 1)
 	switch {
 	case isUrgent:

@@ -33,11 +33,17 @@ type session struct {
 	refreshTime time.Time
 	// previousRelays may hold an earlier epoch, latest first.
 	previousRelays []ids.RelayID
+	// firstJoinTime is when the Engine's first session began, and priorAge is the time from then to this one.
+	firstJoinTime time.Time
+	priorAge      time.Duration
 }
 
 // startSession replaces the session after a join.
 func (e *Engine) startSession(now time.Time, tokenHash [32]byte) {
-	e.session = session{tokenHash: tokenHash}
+	e.session = session{tokenHash: tokenHash, firstJoinTime: e.session.firstJoinTime}
+	if e.isPlayer() {
+		e.session.recordJoinTime(now)
+	}
 	switch {
 	case !e.isPlayer():
 	case e.statistics.FirstFrameTime > 0:
@@ -45,6 +51,14 @@ func (e *Engine) startSession(now time.Time, tokenHash [32]byte) {
 	default:
 		e.session.scheduleRefresh(now.Add(admissionTicketDelay))
 	}
+}
+
+func (s *session) recordJoinTime(now time.Time) {
+	if s.firstJoinTime.IsZero() {
+		s.firstJoinTime = now
+	}
+	// Only the wall clock runs while a device sleeps.
+	s.priorAge = max(now.Sub(s.firstJoinTime), now.Round(0).Sub(s.firstJoinTime))
 }
 
 // replaceID returns the previous ID.

@@ -72,7 +72,7 @@ func TestLowerEpochEndsAfterALongPartition(t *testing.T) {
 	testtool.ExpectFailure(t, "a lower epoch survives a partition that outlasts a ticket", checkLowerEpochEnds(t, 11*time.Minute))
 }
 
-// After the status spent, the SDK joins again, and is then the subject's newest session.
+// After the status spent, the SDK of 0.3.0 joins again without an age, and is then the subject's newest session.
 func TestEvictedSessionLearnsItsStatusAtARelayThatStartedLater(t *testing.T) {
 	first := newHarness(t, 10)
 	v := first.joinViewer()

@@ -115,9 +115,10 @@ func (s *session) recordInput(now time.Time) bool {
 	return true
 }
 
-// recordUpdate takes the ticket request and the playback totals of an open session's Update.
+// recordUpdate takes the ticket request, the prior age and the playback totals of an open session's Update.
 func (s *session) recordUpdate(update *control.Update) {
 	s.recordTicketRequest(update)
+	s.RecordPriorAge(update.PriorAge)
 	s.RecordPlayback(toPlaybackReport(update))
 }
 

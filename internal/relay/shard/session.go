@@ -72,8 +72,8 @@ type Peer interface {
 	AddFeedbackState(*prefetch.WorkingSet)
 }
 
-// Descriptor identifies one epoch of a session. Once the session is open, only RotateID, FinishHandshake and a WHEP
-// player's PriorAge change it.
+// Descriptor identifies one epoch of a session. Once the session is open, only RotateID, FinishHandshake and
+// RecordPriorAge change it.
 type Descriptor struct {
 	Kind     Kind
 	ID       ids.SessionID
@@ -82,7 +82,7 @@ type Descriptor struct {
 	Identity auth.Identity
 	// StartTime and Expiry are wall times.
 	StartTime, Expiry time.Time
-	// PriorAge is the time from a WHEP player's first session to this one, as the player has stated it.
+	// PriorAge is the time from a viewer's first session to this one, as the viewer has stated it.
 	PriorAge time.Duration
 	// AwaitsHandshake is true for an open session that has never connected, and so does not count toward the session limit.
 	AwaitsHandshake bool
@@ -116,6 +116,18 @@ type Session struct {
 	Descriptor
 	Activity sessionlog.Activity
 	logEntry *sessionlog.Entry
+}
+
+// maxAgeReportDelay lets a viewer's age reach the session limit before the session counts, which is after 8 s. Later,
+// the limit may have closed the other device already.
+const maxAgeReportDelay = 5 * time.Second
+
+// RecordPriorAge takes only the first positive value. A false one makes the limit close this session sooner, but two
+// viewers could escape the limit by raising theirs in turn.
+func (s *Session) RecordPriorAge(priorAge time.Duration) {
+	if s.PriorAge == 0 && priorAge > 0 && s.shard.group.GetWallTime().Sub(s.StartTime) < maxAgeReportDelay {
+		s.PriorAge = priorAge
+	}
 }
 
 // Initialize attaches a pending session to shard.

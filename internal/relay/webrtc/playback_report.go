@@ -12,10 +12,6 @@ import (
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
-// maxAgeReportDelay lets a player's age reach the session limit before the session counts, which is after 8 s. Later,
-// the limit may have closed the other device already.
-const maxAgeReportDelay = 5 * time.Second
-
 // closedViewer is a WHEP session whose last report may still come. That report is in the player's DELETE, which
 // follows either side's close_notify.
 type closedViewer struct {
@@ -48,11 +44,9 @@ func (s *Server) callWithReport(
 	return err
 }
 
-// recordPlayerAge takes only the first value. A false one makes the limit close this session sooner, but two players
-// could escape the limit by raising theirs in turn.
 func (s *session) recordPlayerAge(age time.Duration) {
-	if elapsed := s.server.group.GetWallTime().Sub(s.StartTime); s.PriorAge == 0 && age > 0 && elapsed < maxAgeReportDelay {
-		s.PriorAge = max(age-elapsed, 0)
+	if age > 0 {
+		s.RecordPriorAge(age - s.server.group.GetWallTime().Sub(s.StartTime))
 	}
 }
 
