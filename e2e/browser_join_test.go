@@ -3,6 +3,9 @@ package e2e
 import (
 	"fmt"
 	"testing"
+
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/node/config"
 )
 
 func TestJoinerShowsTheLastFrameOfPausedVideo(t *testing.T) {
@@ -33,4 +36,22 @@ func TestJoinerRepeatsAFailedStateQuerySoon(t *testing.T) {
 	page.startPlayer("early", sdkShow)
 	waitForValue(t, page.Page, "players.early.showState", "not_started")
 	page.requireValue("queryTimes[2] - queryTimes[0] < 12000", "true") // The regular interval is at least 12.5 s.
+}
+
+func TestJoinerWithAPassLearnsOfARefusalFromTheRelay(t *testing.T) {
+	c, _ := startSingleRelay(t, func(configuration *config.Config) { configuration.Relay.Capacity = 1 })
+	token := signToken(t, c.Cluster, sdkShow, auth.RoleViewer)
+	pass := c.fetchPass(sdkShow, token)
+	c.playAsSubject("bystander")
+	page := openPage(t, c.GetGatewayURL()+"/player/")
+	// The player closes an unanswered connection long before the browser would report its failure.
+	requireNoError(t, page.Run(`window.hasFailed = false;
+		window.RTCPeerConnection = class extends RTCPeerConnection {
+			constructor(configuration) {
+				super(configuration);
+				this.addEventListener("connectionstatechange", () => { hasFailed ||= this.connectionState === "failed"; });
+			}
+		}; 0`))
+	startPlayerWithPass(t, page, token, pass)
+	waitForValue(t, page, "[hasFailed, states[1]]", "true,connecting 503")
 }

@@ -13,6 +13,17 @@ import (
 
 func TestPlayerKeepsItsAgeWhenItReconnectsBeforeItsEviction(t *testing.T) {
 	t.Parallel()
+	for name, setup := range map[string]string{
+		"with a POST":       "delete RTCPeerConnection.generateCertificate; Object.defineProperty(RTCCertificate.prototype, 'expires', { value: 0 })",
+		"without a gateway": "window.fetch = ((fetch) => (...a) => a[1].method === 'DELETE' ? fetch(...a) : Promise.reject(new TypeError()))(fetch)",
+	} {
+		t.Run(name, func(t *testing.T) { requireReconnectedPlayerIsEvicted(t, setup) })
+	}
+}
+
+// requireReconnectedPlayerIsEvicted runs the JavaScript setup just before the older device reconnects.
+func requireReconnectedPlayerIsEvicted(t *testing.T, setup string) {
+	t.Parallel()
 	cluster := startSDKCluster(t, func(node *localcluster.Node) { node.Config.Relay.MaxSessionsPerSubject = 1 })
 	token, err := cluster.Signer.SignToken(auth.Claims{Show: sdkShow, Role: auth.RoleViewer, Subject: "user"})
 	requireNoError(t, err)
@@ -23,9 +34,11 @@ func TestPlayerKeepsItsAgeWhenItReconnectsBeforeItsEviction(t *testing.T) {
 		player.start();
 	})()`, sdkShow, token)))
 	waitForValue(t, page, "player.state", "connected")
+	waitForValue(t, page, "player.isPrepared", "true")
 	time.Sleep(time.Second) // Session ages have a resolution of one second.
 	newer := cluster.playAsSubject("user")
 	time.Sleep(time.Second)
+	requireNoError(t, page.Run(setup+"; 0"))
 	requireNoError(t, page.Run("player.peerConnection.getStats = async () => new Map()")) // The session seems silent.
 	var violation error
 	waitUntil(t, func() error {

@@ -14,9 +14,17 @@ answers.
 **Rejected.** A verdict in the ticket store would need a quorum, which the second case lacks.
 
 **Cost.** One datagram to each relay for each batch of evictions, and about 200 bytes for each remembered session or connection, in tables
-of at most 200,000. A relay that missed the datagram or started later still answers `spent`; the viewer then learns the reason only if its
-own relay answers its restart.
+of at most 200,000. A relay that missed the datagram or started later still answers `spent`, and the viewer joins again.
 
-**Test.** `TestRestartAfterALostNoticeGetsItsStatus`, `TestEvictionReachesEveryRelayInTimeAfterACounterFails` and
-`TestEvictedSessionLearnsItsStatusAtEveryRelay`.
-`TestEvictedSessionLearnsItsStatusAtARelayThatStartedLater` shows the answer `spent` as an expected failure.
+So the SDK now states its age after each further join, [as the browser player does](bug-browser-session-age.md), and is evicted again about 17 s later if the newer device still plays.
+That also covers joins without a quorum or with expired tickets. `Pause` and `Resume` start a new age. Repeating evictions to all relays was rejected: a late one would stop a device after the other has left.
+
+**Tests.** `TestRestartAfterALostNoticeGetsItsStatus`, `TestEvictionReachesEveryRelayInTimeAfterACounterFails`,
+`TestEvictedSessionLearnsItsStatusAtEveryRelay` and `TestEvictedDeviceThatJoinsAgainStaysTheOlderOne`.
+The SDK of 0.3.0 states no age, so `TestEvictedSessionLearnsItsStatusAtARelayThatStartedLater` remains an expected failure.
+
+## Why no fix is possible
+
+This section covers only a session that is evicted on the minority side of a partition, and resumes on the other (`TestSessionEvictedBeyondAPartitionDoesNotResume`).
+The majority gets the same messages whether the session's relay has evicted it or has crashed, and after a crash it must accept the resume. If the minority awaited a quorum before it evicted,
+the limit would not hold while two stores are down. The resumed session keeps its age, so it is evicted again once one counter hears of both devices.

@@ -8,10 +8,10 @@
 An evicted session still counted for 3 s, so each removed the other, in either order.
 
 **Fix.** All rules rank sessions in one order, by stated age. An earlier session may be the browser's own silent predecessor, so it counts against the browser only after both have been reported
-for 15 s, or for 3 s beyond twice the limit. An evicted session counts against no other, because a late age still changes the order.
+for 15 s. If such sessions exceed twice the limit for 3 s, the browser gets a retry-after.
 
-**Failed attempt.** That last rule alone stopped one device, but often the phone.
+**Failed attempt.** Not counting an evicted session stopped one device, but often the phone.
 
 **Cost.** With false ages, a subject without excess media keeps twice the limit for 17 s in place of 5 s, and more sessions for 7 s in place of 5 s.
 
-**Tests.** `TestReconnectionsOfTheOlderDeviceStopOneDevice` fails without the fix. `TestLatePriorAgeStopsNoSecondDevice` and `TestFalsePriorAgesKeepAtMostTwoSessions` cover the two other rules.
+**Tests.** `TestReconnectionsOfTheOlderDeviceStopOneDevice` fails without the fix. `TestLatePriorAgeStopsNoSecondDevice`, `TestTwoSilentPredecessorsDoNotEvictTheOnlyDevice` and `TestFalsePriorAgesKeepAtMostTwoSessions` cover the retry-after.

@@ -12,6 +12,8 @@ export interface PassJoin {
   relay: Relay;
   browser: BrowserProfile;
   start: StartMode;
+  /** The time since the player's first session began. It is undefined for that session. */
+  ageMs?: number;
   /** The show's WHEP endpoint, below which the session can be deleted. */
   endpoint: URL;
 }
@@ -25,8 +27,8 @@ export class PassConnection extends Connection {
   }
 
   override async connect(): Promise<void> {
-    const { pass, relay, browser, start, endpoint } = this.#join;
-    const credentials = await createCredentials(pass, browser, start);
+    const { pass, relay, browser, start, ageMs, endpoint } = this.#join;
+    const credentials = await createCredentials(pass, browser, start, ageMs);
     this.resource = { url: new URL(`${endpoint}/${relay.id}-${credentials.sessionKey}`), token: credentials.password };
     const sdp = formatOffer(pass, browser, credentials, relay.addresses);
     await this.peer.setRemoteDescription({ type: "offer", sdp });

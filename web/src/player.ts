@@ -205,7 +205,8 @@ export class Player extends Client<PlayerOptions> {
     const browser = pass && (await loadBrowserProfile().catch(() => undefined));
     if (!pass || !browser) return this.#postOffer(signal);
     const relay = this.#passes.pickRelay(pass);
-    const direct = new PassConnection({ pass, relay, browser, start, endpoint: this.buildShowUrl("whep") });
+    const { ageMs } = this.#reporter;
+    const direct = new PassConnection({ pass, relay, browser, start, ageMs, endpoint: this.buildShowUrl("whep") });
     this.#preparePeer(direct.peer);
     try {
       return await this.#hedgeWithOffer(direct, signal);

@@ -10,6 +10,7 @@ import (
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/shard"
+	"github.com/liverelay/liverelay/internal/store"
 	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
@@ -88,4 +89,19 @@ func TestEvictedSessionLearnsItsStatusAtARelayThatStartedLater(t *testing.T) {
 		violation = fmt.Errorf("status = %s, expected %s", response.Status, control.StatusSessionLimit)
 	}
 	testtool.ExpectFailure(t, "a relay that missed an eviction does not name the session limit", violation)
+}
+
+// The first relay reaches neither the store nor the second relay.
+func TestSessionEvictedBeyondAPartitionDoesNotResume(t *testing.T) {
+	first := newHarness(t, 10)
+	first.server.options.Store = newExpiringStore(first, 1)
+	v := first.joinViewer()
+	v.h = first.addRelay()
+	first.server.options.Store, first.store.err = first.store, store.ErrNoQuorum
+	first.connections[v.connection].session.Close(first.Now(), control.StatusSessionLimit)
+	var violation error
+	if response := v.send(v.buildResume(1)); response != nil && response.Status == control.StatusOK {
+		violation = fmt.Errorf("status = %s, expected a refusal", response.Status)
+	}
+	testtool.ExpectFailure(t, "an eviction does not cross a partition", violation)
 }

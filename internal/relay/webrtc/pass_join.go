@@ -10,13 +10,14 @@ import (
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/shard"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 	"github.com/liverelay/liverelay/internal/webrtc/peer"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 // A browser's first ICE check can be a replay. So a join with a pass stays pending until DTLS has proved the
 // certificate that its ufrag names: it has no slot, gets no media and does not count toward the session limit.
-// A refusal is silent, because scripts cannot read STUN errors. The player's POST then gets the reason (P7).
+// A refusal is a STUN error, which fails the browser's connection. Scripts cannot read it, so a POST gets the reason (P7).
 
 const (
 	// maxPendingJoinCount limits the DTLS state of pending joins to about 100 MB.
@@ -60,18 +61,18 @@ func (c *pendingJoinCounter) removeJoin(join *signaling.PassJoin) {
 }
 
 // startPassJoin returns a pending session on owner, or nil unless check carries a usable pass.
-func (s *Server) startPassJoin(now time.Time, owner *shard.Shard, check *peer.Check) *session {
+func (s *Server) startPassJoin(now time.Time, owner *shard.Shard, path udpio.Path, check *peer.Check) *session {
 	join := signaling.ParsePassJoin(check.LocalUfrag)
 	if join == nil {
 		return nil
 	}
-	pending, result := s.admitPassJoin(now, owner, check, join)
+	pending, result := s.admitPassJoin(now, owner, path, check, join)
 	s.passResults[result].Inc()
 	return pending
 }
 
 func (s *Server) admitPassJoin(
-	now time.Time, owner *shard.Shard, check *peer.Check, join *signaling.PassJoin,
+	now time.Time, owner *shard.Shard, path udpio.Path, check *peer.Check, join *signaling.PassJoin,
 ) (*session, pass.Result) {
 	opened, secret, err := pass.OpenWithVerifier(
 		s.options.Keyring, s.options.Tokens, join.Pass[:], join.Show, s.group.GetWallTime())
@@ -85,19 +86,23 @@ func (s *Server) admitPassJoin(
 	if isSpent := s.spentKeys.Lookup(signaling.DeriveSessionKey(local.Ufrag)); isSpent {
 		return nil, pass.ResultReplayed
 	}
+	refuseJoin := func(result pass.Result) (*session, pass.Result) {
+		udpio.WriteDatagram(owner.Conn(), path, check.BuildRefusal(local.Password, s.isQueueFull()))
+		return nil, result
+	}
 	switch s.admitSession(shard.KindWHEP, join.Show, &opened.Identity) {
 	case control.StatusOK:
 	case control.StatusRetryAfter:
-		return nil, pass.ResultNoCapacity
+		return refuseJoin(pass.ResultNoCapacity)
 	default:
-		return nil, pass.ResultRevoked
+		return refuseJoin(pass.ResultRevoked)
 	}
 	certificate, err := s.regionalCertificates.FindCertificate(s.options.Keyring, join.Pass[:], secret)
 	if err != nil {
 		return nil, pass.ResultInvalid
 	}
 	if hasCapacity := s.pendingJoins.addJoin(join); !hasCapacity {
-		return nil, pass.ResultNoCapacity
+		return refuseJoin(pass.ResultNoCapacity)
 	}
 	pending := s.newSession(owner, shard.KindWHEP, join.Show, local)
 	if isFirst := s.routes.addKey(pending); !isFirst { // Another shard has just received the same ufrag.
@@ -132,6 +137,7 @@ func (s *session) finishPassJoin(now time.Time) {
 	}
 	s.server.pendingJoins.removeJoin(s.passJoin)
 	s.Open(group.Cascade.Acquire(s.Show))
+	s.RecordPriorAge(s.passJoin.GetPriorAge())
 	s.recordConnection()
 	s.mediaStartDeadline = now
 	if s.passJoin.Start == signaling.StartAtNextKeyframe {

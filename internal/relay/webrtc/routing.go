@@ -84,7 +84,7 @@ func (s *Server) HandleDatagram(now time.Time, current *shard.Shard, datagram *u
 	if check := peer.ParseCheck(datagram.Data); check != nil {
 		session = s.routes.findByKey(signaling.DeriveSessionKey(check.LocalUfrag))
 		if session == nil {
-			session = s.startPassJoin(now, current, check)
+			session = s.startPassJoin(now, current, datagram.Path, check)
 		}
 	} else {
 		session = s.routes.findByPath(datagram.Path, peer.IsSTUN(datagram.Data))

@@ -83,13 +83,16 @@ func (s *Server) Fingerprint() peer.Fingerprint { return s.fingerprint }
 // admitSession runs before any public-key work.
 func (s *Server) admitSession(kind shard.Kind, show string, identity *auth.Identity) control.Status {
 	role := kind.Role()
-	isQueueFull := s.pool.GetQueueLength() >= maxQueuedStepsPerWorker*s.options.WorkerCount
 	return s.group.Admission.Admit(admission.Request{
 		Role:        role,
 		Show:        show,
 		Identity:    identity,
-		IsQueueFull: isQueueFull && role == admission.RoleViewer, // A join storm must not keep a host out.
+		IsQueueFull: s.isQueueFull() && role == admission.RoleViewer, // A join storm must not keep a host out.
 	})
+}
+
+func (s *Server) isQueueFull() bool {
+	return s.pool.GetQueueLength() >= maxQueuedStepsPerWorker*s.options.WorkerCount
 }
 
 func toSessionKind(protocol signaling.Protocol) shard.Kind {

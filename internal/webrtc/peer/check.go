@@ -35,6 +35,18 @@ func (c *Check) VerifyIntegrity(password string) bool {
 	return stun.NewShortTermIntegrity(password).Check(&c.message) == nil
 }
 
+// BuildRefusal returns an error response of 60 bytes. The sender then stops checking that path, unless isBrief is
+// set (RFC 8445 7.2.5.2.4).
+func (c *Check) BuildRefusal(password string, isBrief bool) []byte {
+	code := stun.CodeForbidden
+	if isBrief {
+		code = stun.CodeServerError
+	}
+	// None of these setters can fail.
+	return stun.MustBuild(stun.NewTransactionIDSetter(c.message.TransactionID), stun.BindingError,
+		stun.ErrorCodeAttribute{Code: code}, stun.NewShortTermIntegrity(password), stun.Fingerprint).Raw
+}
+
 // hasNomination reports whether USE-CANDIDATE is among the attributes that MESSAGE-INTEGRITY covers.
 func (c *Check) hasNomination() bool {
 	for _, attribute := range c.message.Attributes {

@@ -1,11 +1,13 @@
 package signaling
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
+	"time"
 
 	"github.com/liverelay/liverelay/internal/access/pass"
 	"github.com/liverelay/liverelay/internal/ids"
@@ -42,6 +44,15 @@ type PassJoinHeader struct {
 	Pass  [pass.Size]byte
 	// CertificateDigest is the SHA-256 of the browser's certificate.
 	CertificateDigest [sha256.Size]byte
+}
+
+// GetPriorAge returns the time since the player's first session began, or 0. It is part of the nonce, because earlier
+// relays refuse any other format.
+func (h *PassJoinHeader) GetPriorAge() time.Duration {
+	if age, hasAge := bytes.CutPrefix(h.Nonce[:], []byte("age1")); hasAge {
+		return time.Duration(binary.BigEndian.Uint32(age)) * time.Millisecond
+	}
+	return 0
 }
 
 // PassJoin is the content of the ufrag of a join with a pass.

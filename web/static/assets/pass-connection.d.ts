@@ -7,6 +7,8 @@ export interface PassJoin {
     relay: Relay;
     browser: BrowserProfile;
     start: StartMode;
+    /** The time since the player's first session began. It is undefined for that session. */
+    ageMs?: number;
     /** The show's WHEP endpoint, below which the session can be deleted. */
     endpoint: URL;
 }

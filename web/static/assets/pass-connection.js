@@ -10,8 +10,8 @@ export class PassConnection extends Connection {
         this.#join = join;
     }
     async connect() {
-        const { pass, relay, browser, start, endpoint } = this.#join;
-        const credentials = await createCredentials(pass, browser, start);
+        const { pass, relay, browser, start, ageMs, endpoint } = this.#join;
+        const credentials = await createCredentials(pass, browser, start, ageMs);
         this.resource = { url: new URL(`${endpoint}/${relay.id}-${credentials.sessionKey}`), token: credentials.password };
         const sdp = formatOffer(pass, browser, credentials, relay.addresses);
         await this.peer.setRemoteDescription({ type: "offer", sdp });

@@ -1,6 +1,8 @@
 /** Writes the offer of a relay for a join with a pass. internal/webrtc/signaling/pass_join.go is the other side. */
 const UFRAG_VERSION = 1;
 const NONCE_SIZE = 12;
+/** Starts a nonce whose next 4 bytes are the player's age. */
+const AGE_PREFIX = "age1";
 /** A certificate lasts 30 days, and RTCPeerConnection refuses an expired one. */
 const MIN_CERTIFICATE_LIFETIME_MS = 60_000;
 /** The most capable decoder comes first: High decodes Main and Constrained Baseline too. */
@@ -38,8 +40,12 @@ function encodeBase64(bytes) {
     return btoa(String.fromCharCode(...bytes)).replace(/=+$/, "");
 }
 /** Returns the relay's ICE credentials for one new session. */
-export async function createCredentials(pass, browser, start) {
+export async function createCredentials(pass, browser, start, ageMs) {
     const nonce = crypto.getRandomValues(new Uint8Array(NONCE_SIZE));
+    if (ageMs !== undefined) {
+        nonce.set(encodeText(AGE_PREFIX));
+        new DataView(nonce.buffer).setUint32(AGE_PREFIX.length, ageMs);
+    }
     const header = [UFRAG_VERSION, start, ...nonce, ...pass.sealed, ...browser.certificateDigest];
     const ufrag = encodeBase64([...header, ...encodeText(pass.show)]);
     const [tag, digest] = await Promise.all([

@@ -2,6 +2,8 @@
 import type { Connection } from "./connection.js";
 export declare class PlaybackReporter {
     #private;
+    /** The time since the first session began, once that has connected. */
+    get ageMs(): number | undefined;
     recordFirstFrame(elapsedMs: number): void;
     /** The time to a later first frame would measure the host's lateness, so it is not reported. */
     recordHostAbsence(): void;

@@ -34,6 +34,10 @@ export class PlaybackReporter {
     #pictureAgeMs;
     #isStalled = false;
     #recentGapsMs = [];
+    /** The time since the first session began, once that has connected. */
+    get ageMs() {
+        return this.#connection && Math.min(Math.max(Date.now() - this.#firstJoinTime, 0), MAX_AGE_MS);
+    }
     recordFirstFrame(elapsedMs) {
         if (!this.#hasWaitedForHost)
             this.#firstFrameMs = Math.ceil(elapsedMs);
@@ -70,7 +74,7 @@ export class PlaybackReporter {
                 watch_ms: Math.round(totals.watch_ms - base.watch_ms),
                 stall_ms: Math.round(totals.stall_ms - base.stall_ms),
                 stall_count: totals.stall_count - base.stall_count,
-                age_ms: isReconnection ? Math.min(Math.max(Date.now() - this.#firstJoinTime, 0), MAX_AGE_MS) : undefined,
+                age_ms: isReconnection ? this.ageMs : undefined,
             };
             const confirm = () => {
                 if (connection !== this.#connection)

@@ -178,7 +178,8 @@ export class Player extends Client {
         if (!pass || !browser)
             return this.#postOffer(signal);
         const relay = this.#passes.pickRelay(pass);
-        const direct = new PassConnection({ pass, relay, browser, start, endpoint: this.buildShowUrl("whep") });
+        const { ageMs } = this.#reporter;
+        const direct = new PassConnection({ pass, relay, browser, start, ageMs, endpoint: this.buildShowUrl("whep") });
         this.#preparePeer(direct.peer);
         try {
             return await this.#hedgeWithOffer(direct, signal);

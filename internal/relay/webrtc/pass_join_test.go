@@ -19,7 +19,6 @@ import (
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/shard"
-	"github.com/liverelay/liverelay/internal/support/testtool"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
@@ -126,5 +125,5 @@ func TestRefusedPassJoinGetsAReply(t *testing.T) {
 	}
 	h := newHarness(t)
 	h.server.group.Admission.StartDrain()
-	testtool.ExpectFailure(t, "a refused browser join with a pass gets no reply", h.checkPassJoinReply())
+	h.requireNoError(h.checkPassJoinReply())
 }
