@@ -1,6 +1,6 @@
 # A refused browser join with a pass got no reply
 
-**Found by** a model that checked the brief's P7 against the documents.
+**Found by** reading the documents, which made it an exception to P7.
 
 **Symptom.** A full or draining relay ignored the browser's ICE checks. The player waited 300 ms before it posted an offer, and 1.5 s before it tried another relay without a gateway.
 

@@ -15,7 +15,4 @@
 
 Each variant helps under pauses, none reaches 0, and all impair more seconds at 25%: 69 to 91%, against 58 to 79%.
 
-A refused browser join with a pass gets no reply either. A script cannot read a STUN error, so the player's POST gets the refusal.
-
 - **Test.** `TestKnownIssueUnansweredAttemptsInADeepOverload` is expected to fail.
-  So is `TestRefusedPassJoinGetsAReply`, for the join with a pass.
