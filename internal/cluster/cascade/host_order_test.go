@@ -141,3 +141,35 @@ func TestDelayedAnnouncementDoesNotReorderHosts(t *testing.T) {
 		checkState(t, "later host", later, origin.StateActive)
 	})
 }
+
+// A new fleet has no record, like one whose relays have all restarted.
+func TestTokenThatWasReplacedWithoutItsRecordWaits(t *testing.T) {
+	for _, isPartitioned := range []bool{false, true} {
+		for regionIndex := range 2 {
+			runFleet(t, 3, []int{4, 4}, func(t *testing.T, f *fleet) {
+				firstHost, firstRelay := makeHost(1), f.regions[regionIndex][0]
+				f.isBlocked.Store(new(func(a, b *node) bool { return isPartitioned && a == firstRelay && b != firstRelay }))
+				time.Sleep(time.Second)
+				secondHost := makeHost(2)
+				second := f.regions[0][1].startHostAs(testShow, secondHost)
+				time.Sleep(time.Second)
+				first := firstRelay.startHostAs(testShow, makeReconnection(firstHost))
+				f.isBlocked.Store(nil)
+				time.Sleep(2 * origin.RemoteRefreshInterval)
+				checkState(t, "first host", first, origin.StateReplaced)
+				for _, relay := range []*node{f.regions[0][2], f.regions[1][2]} {
+					restarted := relay.startHostAs(testShow, makeHost(1))
+					time.Sleep(2 * time.Second)
+					checkState(t, "restarted first host", restarted, origin.StateWaiting)
+					checkState(t, "second host", second, origin.StateActive)
+					restarted.Close()
+					second.Close()
+					second = f.regions[0][3].startHostAs(testShow, makeReconnection(secondHost))
+					time.Sleep(time.Second)
+				}
+				time.Sleep(time.Minute)
+				checkState(t, "first token after a minute", firstRelay.startHostAs(testShow, makeHost(1)), origin.StateActive)
+			})
+		}
+	}
+}

@@ -77,6 +77,8 @@ type Manager struct {
 	balancer  *placement.Balancer
 	// originRelay is shared by the sources of all feeds.
 	originRelay origin.Relay
+	// restoreDeadline is the end of runRecordRestoration, or zero without stores.
+	restoreDeadline time.Time
 
 	// lifetime ends when Run returns. Workers may start before Run.
 	lifetime    context.Context
@@ -111,6 +113,9 @@ func newManager(options Options, network network) *Manager {
 		options: options, members: options.Members, network: network,
 		self: origin.NodeID{Region: self.Region, Relay: self.ID}, feeds: map[feedKey]*feedState{},
 	}
+	if len(options.StoreAddresses) > 0 {
+		m.restoreDeadline = time.Now().Add(recordRestoreTimeout)
+	}
 	m.lifetime, m.endLifetime = context.WithCancel(context.Background())
 	m.originRelay = origin.Relay{
 		ID: m.self, Members: m.members, Lock: &m.mutex, IsShowEnded: options.IsShowEnded, Logger: options.Logger,
@@ -132,6 +137,7 @@ func (m *Manager) Run(ctx context.Context) {
 	}
 	if m.options.RPCClient != nil {
 		m.workers.Go(func() { periodic.Run(ctx, lookupInterval, m.fetchUnconfirmedRecords) })
+		m.workers.Go(func() { m.runRecordRestoration(ctx) })
 	}
 	periodic.Run(ctx, tickInterval, func() {
 		m.isCutOff.Store(m.options.IsCutOff())
@@ -191,6 +197,11 @@ func (m *Manager) handleAnswer(now time.Time, answer origin.Announcement) {
 func (m *Manager) reportNewerRecord(region string, record origin.Announcement) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.sendRecord(region, record)
+}
+
+// sendRecord requires mutex.
+func (m *Manager) sendRecord(region string, record origin.Announcement) {
 	m.startWorker(func(ctx context.Context) {
 		m.regions.deliverRecords(ctx, announceRequest{Region: region, Records: []origin.Announcement{record}})
 	})

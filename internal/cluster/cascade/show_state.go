@@ -27,6 +27,9 @@ func (f *feedState) updateShowState(now time.Time) {
 		// A viewer without frames would take an unknown state for a show that has not started.
 		state = control.ShowStateHostReconnecting
 	}
+	if f.awaitsLog(now) {
+		state = control.ShowStateUnknown
+	}
 	f.showState.Store(uint32(state))
 }
 

@@ -133,10 +133,67 @@ func TestStandbyDoesNotAlternateWithAHostWhoseMediaCannotReachIt(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		d.isBackboneMediaCut.Store(true)
 		time.Sleep(45 * time.Second)
-		var violation error
-		if count := len(d.backend.listEvents()); count > 20 {
-			violation = fmt.Errorf("%d events in 45 s, expected at most 20", count)
+		if count := len(d.backend.listEvents()); count > 5 {
+			d.t.Errorf("%d events in 45 s, expected at most 5", count)
 		}
-		testtool.ExpectFailure(d.t, "a host and its standby alternate while only media fails between their regions", violation)
+	})
+}
+
+func TestStandbyWithoutTheHostsMediaStillTakesOver(t *testing.T) {
+	for name, startFault := range map[string]func(d *deployment, relay *process, host *encoder){
+		"host stops":   func(_ *deployment, _ *process, host *encoder) { host.stop() },
+		"host crashes": func(_ *deployment, _ *process, host *encoder) { host.crash() },
+		"origin dies": func(d *deployment, relay *process, host *encoder) {
+			host.crash()
+			d.stopProcesses(func(p *process) bool { return p == relay })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithHost(t, 2, func(d *deployment, relay *process, host *encoder) {
+				standbyRelay := d.getProcess(1, 0, membership.RoleRelay)
+				d.startEncoder(standbyRelay, true)
+				d.isBackboneMediaCut.Store(true)
+				time.Sleep(10 * time.Second)
+				startFault(d, relay, host)
+				time.Sleep(7500 * time.Millisecond)
+				if statuses := standbyRelay.ListShows(); !statuses[0].IsOrigin {
+					d.t.Errorf("feeds of the standby's relay = %+v, expected the origin", statuses)
+				}
+			})
+		})
+	}
+}
+
+func TestViewersWaitForTheHostWhileTheStoresStartLast(t *testing.T) {
+	runWithHost(t, 1, func(d *deployment, _ *process, host *encoder) {
+		host.crash()
+		restartRelays := d.stopProcesses((*process).isRelay)
+		restartOthers := d.stopProcesses(func(*process) bool { return true })
+		restartRelays()
+		d.startViewers()
+		d.requireNoAbsence(3*time.Second, (*process).isRelay)
+		restartOthers()
+		d.requireNoAbsence(time.Second, (*process).isRelay)
+		for _, relay := range d.listProcesses((*process).isRelay) {
+			if err := compareStates(relay.viewer.Load().ShowState(), stateReconnecting); err != nil {
+				d.t.Errorf("1 s after the start of the stores, at %s: %v", relay.member.Name, err)
+			}
+		}
+	})
+}
+
+func TestNewRelayReportsAShowWithoutAHostAsNotStarted(t *testing.T) {
+	t.Parallel()
+	runDeployment(t, 1, func(t *testing.T, d *deployment) {
+		for _, timeout := range []time.Duration{3 * tickInterval, recordRestoreTimeout + time.Second} {
+			d.stopProcesses((*process).isRelay)()
+			d.startViewers()
+			time.Sleep(timeout)
+			state := d.getProcess(0, 0, membership.RoleRelay).viewer.Load().ShowState()
+			if err := compareStates(state, control.ShowStateNotStarted); err != nil {
+				t.Errorf("after %s: %v", timeout, err)
+			}
+			d.stopProcesses(func(p *process) bool { return p.member.Role == membership.RoleStore })
+		}
 	})
 }

@@ -100,9 +100,10 @@ func (d *Directory) mergeAnnouncement(now time.Time, received Announcement) (new
 	defer d.mutex.Unlock()
 	entry := d.getOrCreateEntry(received.Show)
 	changeCount := entry.record.Activity.ChangeCount
+	hasNewToken := received.hasLaterReplacement(&entry.record.Record)
 	hasChanged := entry.record.MergeAnnouncement(now, received)
 	newest = entry.record.MakeAnnouncement(now)
-	if !hasChanged && newest.Activity.ChangeCount == changeCount {
+	if !hasChanged && !hasNewToken && newest.Activity.ChangeCount == changeCount {
 		return newest
 	}
 	payload := membership.EncodeJSON(newest)

@@ -16,7 +16,8 @@ type HostOrder struct {
 	LeaderToken TokenDigest `json:"token,omitempty"`
 	// LeaderRank is LeaderID, or more if an earlier leader's clock was ahead.
 	LeaderRank int64 `json:"rank,omitempty"`
-	// ReplacementAgeMillis is the time from the latest addition to ReplacedTokens until the source's start.
+	// ReplacementAgeMillis is the time from the latest addition to ReplacedTokens until the source's start. It is
+	// negative for an addition after that start.
 	ReplacementAgeMillis int64 `json:"age_ms,omitempty"`
 	// IsResumed is false if the generation began with its host's first connection.
 	IsResumed bool `json:"resumed,omitempty"`
@@ -108,10 +109,43 @@ func (s *Source) addReplacedTokens(now time.Time, next *HostRecord) {
 	if len(tokens) == 0 {
 		return
 	}
-	for _, token := range previous.ReplacedTokens {
-		if s.record.measureReplacementAge(now) <= reconnectWindow && !slices.Contains(tokens, token) {
+	next.ReplacedTokens, next.Order.ReplacementAgeMillis = s.record.appendRecentTokens(now, tokens), 0
+}
+
+// appendRecentTokens appends the tokens that were replaced within reconnectWindow, up to maxReplacedTokens in total.
+func (c *CachedRecord) appendRecentTokens(now time.Time, tokens []TokenDigest) []TokenDigest {
+	for _, token := range c.Host.ReplacedTokens {
+		if c.measureReplacementAge(now) <= reconnectWindow && !slices.Contains(tokens, token) {
 			tokens = append(tokens, token)
 		}
 	}
-	next.ReplacedTokens, next.Order.ReplacementAgeMillis = tokens[:min(len(tokens), maxReplacedTokens)], 0
+	return tokens[:min(len(tokens), maxReplacedTokens)]
+}
+
+// recordReplacedToken lists the token of a host that has just got StateReplaced, if the record's origin did not know
+// of that host, as after a restart of all relays.
+func (s *Source) recordReplacedToken(now time.Time, token TokenDigest) {
+	if !s.record.getHostOrder().isKnown() || slices.Contains(s.record.Host.ReplacedTokens, token) {
+		return
+	}
+	amended := *s.record.Host
+	amended.ReplacedTokens = s.record.appendRecentTokens(now, []TokenDigest{token})
+	amended.Order.ReplacementAgeMillis = min(amended.Order.ReplacementAgeMillis-1, s.record.StartTime.Sub(now).Milliseconds())
+	s.setHostRecord(now, &amended)
+}
+
+// setHostRecord replaces the Host of the present generation, and announces it.
+func (s *Source) setHostRecord(now time.Time, host *HostRecord) {
+	s.record.Host = host
+	if s.active != nil {
+		s.active.hostRecord = host
+	}
+	s.observer.AnnounceRecord(now)
+}
+
+// hasLaterReplacement reports whether r is other after a call of recordReplacedToken.
+func (r *Record) hasLaterReplacement(other *Record) bool {
+	order := r.getHostOrder()
+	return r.CompareVersion(other) == 0 && order.isKnown() &&
+		order.ReplacementAgeMillis < other.getHostOrder().ReplacementAgeMillis
 }

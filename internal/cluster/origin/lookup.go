@@ -106,8 +106,7 @@ func (c DirectoryClient) lookUpInOtherRegions(
 			mutex.Lock()
 			defer mutex.Unlock()
 			// A region that does not serve LookupPath yet is known by its announcements alone.
-			refusal, isRefusal := errors.AsType[*rpc.Error](err)
-			if err != nil && (!isRefusal || refusal.Status != http.StatusNotFound) {
+			if !isLookupAnswered(err) {
 				silentRegions = append(silentRegions, region)
 			}
 			for _, announcement := range announcements {
@@ -121,11 +120,23 @@ func (c DirectoryClient) lookUpInOtherRegions(
 
 // lookUpInLog returns nothing if no store answers, as before the stores' upgrade.
 func (c DirectoryClient) lookUpInLog(ctx context.Context, shows []string) []Announcement {
+	records, _ := c.FetchLoggedRecords(ctx, shows)
+	return records
+}
+
+// FetchLoggedRecords returns the records of shows that one store derives from its show log.
+func (c DirectoryClient) FetchLoggedRecords(ctx context.Context, shows []string) (_ []Announcement, hasAnswer bool) {
 	ctx, cancel := context.WithTimeout(ctx, logLookupTimeout)
 	defer cancel()
-	records, _ := rpc.CallHedged[[]string, []Announcement](
+	records, err := rpc.CallHedged[[]string, []Announcement](
 		ctx, c.RPCClient, c.StoreAddresses, LoggedRecordsPath, shows, lookupHedgeDelay)
-	return records
+	return records, isLookupAnswered(err)
+}
+
+// isLookupAnswered takes status 404 for an empty answer, because nodes of earlier releases serve no lookup.
+func isLookupAnswered(err error) bool {
+	refusal, isRefusal := errors.AsType[*rpc.Error](err)
+	return err == nil || isRefusal && refusal.Status == http.StatusNotFound
 }
 
 // RestoreRecords gives directory the records of shows from the other regions, or else from the show log.
@@ -187,7 +198,7 @@ func (c DirectoryClient) FetchShowState(
 func (d *Directory) TakeUnconfirmedShows(now time.Time) (shows []string) {
 	d.mutex.Lock()
 	for show, entry := range d.entries {
-		dueTime := entry.record.AliveTime().Add(RemoteRefreshInterval + RefreshInterval)
+		dueTime := entry.record.AliveTime().Add(announcementTimeout)
 		if len(entry.watchExpiries) > 0 && (entry.record.Ended || now.After(dueTime)) && !now.Before(entry.nextLookupTime) {
 			entry.nextLookupTime = now.Add(RemoteRefreshInterval)
 			shows = append(shows, show)

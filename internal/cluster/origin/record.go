@@ -24,6 +24,8 @@ const (
 	// between regions.
 	RefreshInterval       = 2 * time.Second
 	RemoteRefreshInterval = 5 * time.Second
+	// announcementTimeout is the age of a record at which its origin has missed an announcement.
+	announcementTimeout = RemoteRefreshInterval + RefreshInterval
 	// RecordLifetime survives two lost refreshes between regions.
 	RecordLifetime = 3*RemoteRefreshInterval + time.Second
 )
@@ -50,7 +52,8 @@ type Record struct {
 	LinkVersion int `json:"link,omitempty"`
 	// OfferTime is in Unix microseconds. It orders hosts only where Host is nil.
 	OfferTime int64 `json:"offer_time_us,omitempty"`
-	// Host is immutable. It is nil if the record has passed through a node of version 0.1.0.
+	// Host is immutable, but one with a later replaced token supersedes it. It is nil if the record has passed through
+	// a node of version 0.1.0.
 	Host *HostRecord `json:"host,omitempty"`
 	// Activity is zero if the record has passed through a node that does not know this field.
 	Activity HostActivity `json:"activity,omitzero"`
@@ -133,7 +136,7 @@ func (c *CachedRecord) MergeAnnouncement(now time.Time, announcement Announcemen
 	if received.Host != nil && (c.Host == nil || received.StartTime.Before(c.StartTime)) {
 		c.StartTime = received.StartTime
 	}
-	if received.Host != nil && !c.getHostOrder().isKnown() {
+	if received.Host != nil && !c.getHostOrder().isKnown() || received.hasLaterReplacement(&c.Record) {
 		c.Host = received.Host
 	}
 	c.Ended = c.Ended || received.Ended

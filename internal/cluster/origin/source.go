@@ -97,6 +97,9 @@ func (s *Source) measureAge(now time.Time, offset *atomic.Int64) time.Duration {
 
 // ApplyAnnouncement merges a record from another node.
 func (s *Source) ApplyAnnouncement(now time.Time, received Announcement) {
+	if s.active != nil && received.hasLaterReplacement(&s.record.Record) {
+		s.setHostRecord(now, received.Host)
+	}
 	if s.active != nil && (received.CompareVersion(&s.record.Record) <= 0 || s.mustDeferRecord(now, &received)) {
 		return
 	}
@@ -112,8 +115,13 @@ func (s *Source) ApplyAnnouncement(now time.Time, received Announcement) {
 		s.raiseGeneration(now)
 		return
 	}
+	previous := s.active
 	s.deactivateHost(now)
 	s.handleRecordChange(now)
+	// With the leader's own token, previous may be the abandoned connection of a restarted encoder.
+	if previous != nil && previous.state == StateReplaced && previous.hostRecord.Token != s.record.getHostOrder().LeaderToken {
+		s.recordReplacedToken(now, previous.hostRecord.Token)
+	}
 }
 
 func (s *Source) handleRecordChange(now time.Time) {

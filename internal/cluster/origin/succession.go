@@ -73,6 +73,7 @@ func (s *Source) AddHost(now time.Time, host Host, onClose func()) *Publication 
 	case host.IsStandby:
 	case !isReturning && order.isSuperseded(&host) && s.isRegularHostSending(now):
 		s.removeHost(now, added, StateReplaced)
+		s.recordReplacedToken(now, host.tokenDigest())
 	case added.hasReplacedToken && !s.shouldTakeOver(now, added):
 		s.relay.Logger.Warn("a replaced host has reconnected, and waits until its successor stops",
 			"show", s.record.Show, "origin", s.record.OriginName)
@@ -133,6 +134,10 @@ func (s *Source) shouldTakeOver(now time.Time, waiting *Publication) bool {
 		return !s.isRegularHostSending(now) || waiting.hostRecord != nil && s.isSubstitutedByRecord(waiting)
 	}
 	waitDuration := now.Sub(waiting.waitStartTime)
+	if waiting.hasYielded && s.measureAge(now, &s.lastFrameOffset) >= waitDuration &&
+		s.record.IsSending(now) && now.Sub(s.record.AliveTime()) < announcementTimeout {
+		return false // The origin announces that its host is sending, and only the path of its frames has failed.
+	}
 	return s.record.Ended ||
 		min(waitDuration, s.MeasureSilence(now)) >= standbySilenceTimeout ||
 		min(waitDuration, s.measureMediaSilence(now)) >= standbyMediaTimeout
@@ -222,6 +227,7 @@ func (s *Source) deactivateHost(now time.Time) {
 	switch {
 	case previous == nil:
 	case previous.host.IsStandby:
+		previous.hasYielded = !s.record.Standby
 		previous.startWaiting(now)
 	case s.isSubstitutedByRecord(previous):
 		// Not every encoder reconnects, so the connection stays. Its next frame counts as a reconnection.
