@@ -3,6 +3,7 @@ package webhook
 import (
 	"time"
 
+	"github.com/liverelay/liverelay/internal/cluster/showlog"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
@@ -32,7 +33,7 @@ func (t *Tracker) outrankInference(now time.Time, show *trackedShow) {
 	if t.isRemote(show) || (show.state != control.ShowStateLive && show.state != control.ShowStateHostReconnecting) {
 		return
 	}
-	for _, lossTime := range [...]time.Time{t.Contact.GetLossTime(), t.Regions.GetLossTime()} {
+	for index, lossTime := range [...]time.Time{t.Contact.GetLossTime(), t.Regions.GetLossTime()} {
 		switch {
 		case lossTime.IsZero() || !show.record.AliveTime().After(lossTime) || !show.record.IsLive(now):
 			continue
@@ -42,7 +43,9 @@ func (t *Tracker) outrankInference(now time.Time, show *trackedShow) {
 		case !show.startRepetition(now, lossTime, firstRepetitionDelay/2):
 			continue
 		}
-		t.publishEvent(now, show, show.state, "", t.findLatestTime(now, show))
+		_, nextTime := findRepetitionTimes(now, lossTime, firstRepetitionDelay/2)
+		t.publishRepeatedEvent(now, show, show.state, "", t.findLatestTime(now, show),
+			showlog.Repetition{LossTime: lossTime.UnixMilli(), NextTime: nextTime.UnixMilli(), IsWithinRegion: index == 0})
 	}
 }
 
@@ -72,7 +75,12 @@ func (t *Tracker) isEndProvisional(now time.Time, show *trackedShow) bool {
 	}
 	// Gossip forgets a lost gateway after an hour, and at a restart.
 	latest := t.Log.FindLatestEvent(now, show.record.Show)
-	return t.Contact.HasLostGateway() || latest != nil && latest.IsProvisional
+	return t.Contact.HasLostGateway() || latest != nil && latest.IsProvisional || t.findAwaitedRepetition(show).IsWithinRegion
+}
+
+// mayHaveUnknownEvents reports whether a gateway beyond a partition may have sent events of show.
+func (t *Tracker) mayHaveUnknownEvents(show *trackedShow) bool {
+	return t.isOriginSilent(show) || t.findSilentHost(show.record.Show).LossTime != 0
 }
 
 // restoreProvisionalEnds continues the repetitions of earlier gateways, once the log is complete. Each of their shows
@@ -89,14 +97,20 @@ func (t *Tracker) restoreProvisionalEnds(now time.Time) {
 
 // startRepetition skips repetitionCycles and returns true if a repetition is due that no gateway has published.
 func (s *trackedShow) startRepetition(now, startTime time.Time, firstDelay time.Duration) bool {
-	var dueTime time.Time
-	for delay := firstDelay; delay <= now.Sub(startTime) && delay < eventLifetime; delay *= repetitionFactor {
-		dueTime = startTime.Add(delay)
-	}
+	dueTime, _ := findRepetitionTimes(now, startTime, firstDelay)
 	if dueTime.IsZero() || s.repetitionTime.After(dueTime.Add(-repetitionTolerance)) {
 		return false
 	}
 	s.repetitionTime = now
 	s.skipCycles(repetitionCycles)
 	return true
+}
+
+// findRepetitionTimes returns the latest repetition that is due, or zero, and the one after it.
+func findRepetitionTimes(now, startTime time.Time, firstDelay time.Duration) (dueTime, nextTime time.Time) {
+	delay := firstDelay
+	for ; delay <= now.Sub(startTime) && delay < eventLifetime; delay *= repetitionFactor {
+		dueTime = startTime.Add(delay)
+	}
+	return dueTime, startTime.Add(delay)
 }

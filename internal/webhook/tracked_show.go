@@ -7,6 +7,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/showlog"
+	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
@@ -28,6 +29,8 @@ type trackedShow struct {
 	// state is that of the generation's latest event, and reporterRegion is where that was derived.
 	state          control.ShowState
 	reporterRegion string
+	// raisedBase replaces the generation in the sequence if it is higher.
+	raisedBase media.Generation
 	// cycle counts the generation's returns to live, as after a pause of its origin.
 	cycle uint64
 	// isOpen means that the log's latest event, which may belong to an earlier generation, is not an end.
@@ -62,6 +65,9 @@ type trackedShow struct {
 	isAbsenceInferred bool
 	// repetitionTime is when it last learned of a skip of repetitionCycles, or zero.
 	repetitionTime time.Time
+	// repetition is that of the latest event of another gateway, which arrived at repetitionAdoptTime.
+	repetition          showlog.Repetition
+	repetitionAdoptTime time.Time
 	// reportedChangeCount is the record's Activity.ChangeCount at the latest report of an absence.
 	reportedChangeCount int
 	// operatorEndTime is when this gateway learned of an operator's end, or zero.
@@ -72,7 +78,20 @@ type trackedShow struct {
 // sequence returns that of the generation's latest event. It requires a known state.
 func (s *trackedShow) sequence() uint64 {
 	index := s.cycle*statesPerCycle + uint64(s.state-control.ShowStateLive)
-	return uint64(s.record.Generation)*sequencesPerGeneration + index
+	return uint64(s.getSequenceBase())*sequencesPerGeneration + index
+}
+
+func (s *trackedShow) getSequenceBase() media.Generation {
+	return max(s.raisedBase, s.record.Generation)
+}
+
+// raiseSequenceBase reports whether base is higher than the present one.
+func (s *trackedShow) raiseSequenceBase(base media.Generation) bool {
+	if base <= s.getSequenceBase() {
+		return false
+	}
+	s.raisedBase, s.cycle = base, 0
+	return true
 }
 
 // adoptEvent continues from the log's latest event, which may be nil, if that is ahead of this gateway.
@@ -81,16 +100,21 @@ func (s *trackedShow) adoptEvent(now time.Time, show string, event *showlog.Even
 	if event == nil {
 		return
 	}
-	switch generation := event.Generation(); {
-	case generation > s.record.Generation:
+	switch generation, hasEvent := event.Generation(), s.state != control.ShowStateUnknown; {
+	case hasEvent && event.Sequence <= s.sequence():
+		return
+	case !hasEvent && generation < s.record.Generation:
+		s.raiseSequenceBase(event.SequenceBase() + 1)
+		return
+	case generation != s.record.Generation:
 		*s = trackedShow{isOpen: s.isOpen, logTime: now, messageTime: s.messageTime}
 		s.record.Record = origin.Record{
 			Show: show, Generation: generation, Origin: event.Origin,
 			Host: &origin.HostRecord{TokenIssuedAt: event.TokenIssuedAt},
 		}
-	case generation < s.record.Generation, s.state != control.ShowStateUnknown && event.Sequence <= s.sequence():
-		return
 	}
+	s.raiseSequenceBase(event.SequenceBase())
+	s.repetition, s.repetitionAdoptTime = event.Repetition, now
 	s.state = event.State
 	s.reporterRegion = event.ReporterRegion
 	cycle := event.Sequence % sequencesPerGeneration / statesPerCycle

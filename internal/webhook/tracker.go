@@ -19,6 +19,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
 	"github.com/liverelay/liverelay/internal/cluster/showlog"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/support/periodic"
@@ -53,6 +54,7 @@ type Contact interface {
 	HasContact() bool
 	GetLossTime() time.Time
 	HasLostGateway() bool
+	HasLostRelay(relay ids.RelayID) bool
 }
 
 // TrackerOptions configures a Tracker. Its functions must not block.
@@ -73,6 +75,8 @@ type Tracker struct {
 
 	mutex sync.Mutex
 	shows map[string]*trackedShow
+	// pairedHosts maps each show with a standby to its hosts, by origin.HostLocation.HostID.
+	pairedHosts map[string]map[int64]*pairedHost
 	// regionSeparations has an item for each other region.
 	regionSeparations map[string]separation
 	// hasSeenRelay is false while a gateway that has just started knows no other member.
@@ -88,9 +92,11 @@ func NewTracker(options TrackerOptions) *Tracker {
 	t := &Tracker{
 		TrackerOptions: options, region: options.Members.GetSelf().Region,
 		shows: map[string]*trackedShow{}, regionSeparations: map[string]separation{},
+		pairedHosts: map[string]map[int64]*pairedHost{},
 	}
 	membership.HandleJSON(t.Members, membership.KindOriginAnnouncement, t.handleAnnouncement)
 	membership.HandleJSON(t.Members, membership.KindOriginAnswer, t.handleAnnouncement)
+	membership.HandleJSON(t.Members, membership.KindStandbyNotice, t.handleStandbyNotice)
 	return t
 }
 
@@ -106,7 +112,11 @@ func (t *Tracker) getOrCreateShow(now time.Time, name string) *trackedShow {
 		show = &trackedShow{}
 		t.shows[name] = show
 	}
-	show.adoptEvent(now, name, t.Log.FindLatestEvent(now, name))
+	previousBase, latest := show.getSequenceBase(), t.Log.FindLatestEvent(now, name)
+	show.adoptEvent(now, name, latest)
+	if show.getSequenceBase() > previousBase {
+		t.adoptSilentHost(now, name, latest.SilentHost)
+	}
 	return show
 }
 
@@ -114,17 +124,29 @@ func (t *Tracker) handleAnnouncement(now time.Time, received origin.Announcement
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	show := t.getOrCreateShow(now, received.Show)
+	isLive := !received.Ended && received.Lifetime > 0
+	if !isLive && received.Generation > show.record.Generation && received.Generation <= show.getSequenceBase() {
+		// The host of received has gone, and the latest event is later than its start.
+		t.updateShow(now, show, true)
+		return
+	}
 	if received.CompareVersion(&show.record.Record) > 0 {
 		next := trackedShow{isOpen: show.isOpen}
 		next.mergeAnnouncement(now, received)
 		if show.state == control.ShowStateLive {
-			// The host has returned before gossip found its origin dead.
+			// The host has returned before gossip found its origin dead. Each side of a partition can have its own next
+			// generation, and so its own time for this event.
+			show.raiseSequenceBase(received.Generation - 1)
 			t.publishEvent(now, show, control.ShowStateHostReconnecting, "", pickStartTime(now, &next.record))
 		}
 		*show = next
+		show.adoptEvent(now, received.Show, t.Log.FindLatestEvent(now, received.Show))
+		t.movePairedHost(received.Show, received.GetHostLocation())
 	}
 	show.mergeAnnouncement(now, received)
-	t.reportNewerGeneration(now, show, &received)
+	if isLive {
+		t.reportNewerGeneration(now, show, &received)
+	}
 	t.updateShow(now, show, true)
 }
 
@@ -132,15 +154,23 @@ func (t *Tracker) handleAnnouncement(now time.Time, received origin.Announcement
 // whose host has gone. Only the log may still know that generation, and it would hide all events of the live host.
 func (t *Tracker) reportNewerGeneration(now time.Time, show *trackedShow, received *origin.Announcement) {
 	record := &show.record
-	isLive := !received.Ended && received.Lifetime > 0
 	hasHostGone := show.state != control.ShowStateLive && show.state != control.ShowStateUnknown && !record.IsLive(now)
-	if isLive && hasHostGone && received.Origin.Region == t.region && received.Generation < record.Generation {
-		newer := origin.Announcement{ExpiredDuration: origin.AbsenceTimeout, Record: origin.Record{
-			Show: record.Show, Generation: record.Generation, Origin: record.Origin,
-			PositionLimit: max(record.PositionLimit, media.Position(record.Generation)+1),
-		}}
-		t.Members.SendMessage(received.Origin.Relay, membership.KindOriginAnswer, membership.EncodeJSON(newer))
+	if hasHostGone && received.Origin.Region == t.region && received.Generation < record.Generation {
+		t.requestNewGeneration(show, received.Origin.Relay)
 	}
+}
+
+// requestNewGeneration makes the origin relay raise its generation above the sequence base of show.
+func (t *Tracker) requestNewGeneration(show *trackedShow, relay ids.RelayID) {
+	record, base := &show.record, show.getSequenceBase()
+	newer := origin.Announcement{ExpiredDuration: origin.AbsenceTimeout, Record: origin.Record{
+		Show: record.Show, Generation: base, Origin: record.Origin,
+		PositionLimit: max(record.PositionLimit, media.Position(base)+1),
+	}}
+	if base > record.Generation {
+		newer.Origin.Relay = 0 // An origin would announce the end of a record that names it.
+	}
+	t.Members.SendMessage(relay, membership.KindOriginAnswer, membership.EncodeJSON(newer))
 }
 
 func (t *Tracker) updateShows(now time.Time) {
@@ -157,15 +187,17 @@ func (t *Tracker) updateShows(now time.Time) {
 	}
 	t.restoreProvisionalEnds(now)
 	t.updateRegionSeparations(now)
+	t.updatePairedHosts(now)
 	for name := range t.shows {
 		show := t.getOrCreateShow(now, name)
 		t.updateShow(now, show, areAllRelaysDown && !t.isRemote(show))
 		t.updateLocalSeparation(now, show)
+		t.outrankSilentHost(now, show)
 		t.outrankInference(now, show)
 		isIdle := show.state == control.ShowStateUnknown || show.state == control.ShowStateEnded || t.isRemote(show)
 		// An origin can return to gossip before its announcement arrives, and may be gone again at once.
 		isSettling := show.missingTime.IsZero() && !show.separation.startTime.IsZero()
-		isRepeating := t.repeatInferredEnd(now, show)
+		isRepeating := t.repeatInferredEnd(now, show) || t.findSilentHost(name).LossTime != 0
 		if isIdle && !isRepeating && !isSettling && !show.isOpen && now.Sub(show.messageTime) > showRetention {
 			delete(t.shows, name)
 		}
@@ -194,8 +226,11 @@ func (t *Tracker) updateShow(now time.Time, show *trackedShow, isCurrent bool) {
 	case record.IsEndedByOperator(t.IsShowEnded):
 		show.operatorEndTime = cmp.Or(show.operatorEndTime, now)
 		if now.Sub(show.operatorEndTime) >= delay {
-			show.cycle = finalCycle
 			endTime := pickTime(now, t.FindEndTime(record.Show).UnixMilli(), now.Add(-eventLifetime), now)
+			if t.mayHaveUnknownEvents(show) {
+				show.raiseSequenceBase(media.Generation(endTime))
+			}
+			show.cycle = finalCycle
 			t.publishEvent(now, show, control.ShowStateEnded, ReasonOperator, endTime)
 		}
 	case isLive:
@@ -228,6 +263,9 @@ func (t *Tracker) isOriginMissing(now time.Time, show *trackedShow) bool {
 }
 
 func (t *Tracker) canInferAbsence(now time.Time, show *trackedShow) bool {
+	if show.hasHostStopped() && show.raisedBase > show.record.Generation && !t.isOriginSilent(show) {
+		return true // This side's repetitions may exceed the other side's end.
+	}
 	startTime, delay := t.findInferenceDelay(show)
 	return now.After(startTime.Add(delay)) && t.Contact.HasContact() && (!t.isRemote(show) || !t.Regions.IsIsolated())
 }
@@ -321,10 +359,22 @@ func (t *Tracker) findLatestTime(now time.Time, show *trackedShow) int64 {
 func (t *Tracker) publishEvent(
 	now time.Time, show *trackedShow, state control.ShowState, reason string, eventTime int64,
 ) {
+	t.publishRepeatedEvent(now, show, state, reason, eventTime, t.findAwaitedRepetition(show))
+}
+
+func (t *Tracker) publishRepeatedEvent(
+	now time.Time, show *trackedShow, state control.ShowState, reason string, eventTime int64, repetition showlog.Repetition,
+) {
 	show.state, show.reporterRegion, show.unreportedTime = state, t.region, time.Time{}
 	event := &showlog.Event{
 		Sequence: show.sequence(), State: state, Reason: reason, ReporterRegion: t.region, Origin: show.record.Origin,
-		Time: eventTime, Expiry: now.Add(eventLifetime).UnixMilli(), IsProvisional: t.isEndProvisional(now, show),
+		Time: eventTime, Expiry: now.Add(eventLifetime).UnixMilli(),
+		Annotations: showlog.Annotations{
+			IsProvisional: t.isEndProvisional(now, show), Repetition: repetition, SilentHost: t.findSilentHost(show.record.Show),
+		},
+	}
+	if show.getSequenceBase() != show.record.Generation {
+		event.HostGeneration = show.record.Generation
 	}
 	if host := show.record.Host; host != nil {
 		event.TokenIssuedAt = host.TokenIssuedAt

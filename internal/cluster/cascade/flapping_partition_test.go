@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
-	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // partitionSide matches the processes on the origin's side of a partition.
@@ -73,18 +72,23 @@ func TestSideThatDiesAfterABriefReturnGetsItsEnd(t *testing.T) {
 }
 
 func TestGatewayThatRestartsAfterABriefReturnEndsNoShow(t *testing.T) {
-	runWithPartition(t, 1, func(d *deployment, isOnSide partitionSide, _ *encoder) {
-		time.Sleep(3 * time.Minute)
-		d.restoreLinkBriefly(isOnSide)
-		time.Sleep(20 * time.Second)
-		d.stopProcesses(func(p *process) bool { return p.isGateway() && !isOnSide(p) })()
-		time.Sleep(endTimeout)
-		var violation error
-		if state := d.backend.getState(); state != stateLive {
-			violation = fmt.Errorf("the highest sequence is %s, expected live", state)
-		}
-		testtool.ExpectFailure(d.t, "a gateway that restarts after a brief return of the link ends a live show", violation)
-	})
+	for _, regionCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(regionCount, " regions"), func(t *testing.T) {
+			runWithPartition(t, regionCount, func(d *deployment, isOnSide partitionSide, host *encoder) {
+				time.Sleep(3 * time.Minute)
+				d.restoreLinkBriefly(isOnSide)
+				time.Sleep(20 * time.Second)
+				d.stopProcesses(func(p *process) bool { return p.isGateway() && !isOnSide(p) })()
+				d.requireLiveBackend(5 * time.Minute)
+				if regionCount == 1 {
+					host.crash()
+					d.stopProcesses(isOnSide)
+					time.Sleep(13 * time.Minute)
+					d.requireBackendState(stateEnded)
+				}
+			})
+		})
+	}
 }
 
 func TestDeadRegionsShowEndsAfterItsPeersDiedAndItsHostStalled(t *testing.T) {

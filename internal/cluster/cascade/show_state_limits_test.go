@@ -37,19 +37,6 @@ func TestViewersWaitForTheHostAfterAllRelaysRestart(t *testing.T) {
 	})
 }
 
-func TestStandbyThatStopsBeyondAPartitionEndsNoShow(t *testing.T) {
-	runWithHost(t, 2, func(d *deployment, relay *process, _ *encoder) {
-		standby := d.startEncoder(d.getProcess(1, 0, membership.RoleRelay), true)
-		time.Sleep(5 * time.Second)
-		d.cutOffProcesses(relay.sharesRegion)
-		time.Sleep(20 * time.Second)
-		standby.stop()
-		time.Sleep(3 * time.Minute)
-		testtool.ExpectFailure(d.t, "the end of a generation beyond a partition outranks a playing host",
-			compareStates(d.backend.getState(), stateLive))
-	})
-}
-
 func TestHostThatStartsAndDiesBeyondAPartitionGetsItsEnd(t *testing.T) {
 	runWithPartition(t, 2, func(d *deployment, isOnSide partitionSide, host *encoder) {
 		time.Sleep(20 * time.Second)
@@ -71,7 +58,7 @@ func TestChangesOfHostOnBothSidesOfAPartitionHaveOneTimestamp(t *testing.T) {
 		time.Sleep(6 * time.Second)
 		d.startEncoder(relay, false)
 		time.Sleep(30 * time.Second)
-		testtool.ExpectFailure(d.t, "one event has two timestamps after two changes of host", d.checkOneTimestampPerSequence())
+		d.requireOneTimestampPerSequence()
 	})
 }
 

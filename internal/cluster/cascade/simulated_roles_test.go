@@ -114,7 +114,9 @@ func (p *process) runTracker(ctx context.Context) {
 	}}
 	go probe.Run(ctx)
 	webhook.NewTracker(webhook.TrackerOptions{
-		Members: pausingMembers{p}, Log: p.log, IsShowEnded: isNeverEnded, Contact: p.contact, Regions: probe,
+		Members: pausingMembers{p}, Log: p.log, Contact: p.contact, Regions: probe,
+		IsShowEnded: func(string, auth.Identity) bool { return p.fleet.endTime.Load() != 0 },
+		FindEndTime: func(string) time.Time { return time.Unix(p.fleet.endTime.Load(), 0) },
 	}).Run(ctx)
 }
 

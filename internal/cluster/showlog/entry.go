@@ -10,6 +10,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/ids"
+	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/cue"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
@@ -41,9 +42,40 @@ type Event struct {
 	// Origin and TokenIssuedAt come from the origin's record, so that any gateway can derive the next event.
 	Origin        origin.NodeID `json:"origin"`
 	TokenIssuedAt int64         `json:"token_iat"`
-	// IsProvisional marks an end that a gateway on the origin's side of a partition may have outranked. Earlier
-	// releases drop it, so the digest omits it.
+	Annotations
+}
+
+// Annotations are the fields of an Event that earlier releases drop, so the digest omits them.
+type Annotations struct {
+	// IsProvisional marks an end that a gateway on the origin's side of a partition may have outranked.
 	IsProvisional bool `json:"provisional,omitempty"`
+	// HostGeneration is set if it differs from SequenceBase.
+	HostGeneration media.Generation `json:"generation,omitempty"`
+	// Repetition is set on the origin's side of a partition, and on the absence that the other side infers afterwards.
+	Repetition Repetition `json:"repetition,omitzero"`
+	// SilentHost is set while another host of the show may be playing beyond a partition.
+	SilentHost SilentHost `json:"silent_host,omitzero"`
+}
+
+// Repetition says when the origin's side of a partition will repeat its event, if the partition lasts.
+type Repetition struct {
+	LossTime int64 `json:"loss_ms"`
+	NextTime int64 `json:"next_ms"`
+	// IsWithinRegion means that the partition separates the origin from most of its own region.
+	IsWithinRegion bool `json:"within_region,omitempty"`
+}
+
+// SilentHost is a host whose relay has not answered since LossTime.
+type SilentHost struct {
+	origin.HostLocation
+	LossTime int64 `json:"loss_ms"`
+}
+
+func (a Annotations) merge(other Annotations) Annotations {
+	return Annotations{
+		IsProvisional: a.IsProvisional || other.IsProvisional, HostGeneration: max(a.HostGeneration, other.HostGeneration),
+		Repetition: cmp.Or(a.Repetition, other.Repetition), SilentHost: cmp.Or(a.SilentHost, other.SilentHost),
+	}
 }
 
 // IsExpired reports whether gateways no longer send the event or derive others from it.
@@ -102,15 +134,15 @@ func (e Entry) Merge(known Entry) Entry {
 		merged = *other
 	}
 	merged.Expiry = max(e.Event.Expiry, other.Expiry)
-	merged.IsProvisional = e.Event.IsProvisional || other.IsProvisional
+	merged.Annotations = other.merge(e.Event.Annotations)
 	return Entry{Show: e.Show, Event: &merged}
 }
 
 // ComputeDigest implements replicated.Entry.
 func (e Entry) ComputeDigest() uint64 {
-	if e.Event != nil && e.Event.IsProvisional {
+	if e.Event != nil && e.Event.Annotations != (Annotations{}) {
 		e.Event = new(*e.Event)
-		e.Event.IsProvisional = false
+		e.Event.Annotations = Annotations{}
 	}
 	encoded, _ := json.Marshal(e) // A cue's Data has come from a JSON decoder.
 	return xxhash.Sum64(encoded)

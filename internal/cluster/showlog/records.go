@@ -1,6 +1,7 @@
 package showlog
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -47,6 +48,9 @@ func (l *Log) HandleRecordLookup(_ context.Context, shows []string) (records []o
 const SequencesPerGeneration = 1000
 
 // Generation returns that of the host to which the event belongs.
-func (e *Event) Generation() media.Generation {
+func (e *Event) Generation() media.Generation { return cmp.Or(e.HostGeneration, e.SequenceBase()) }
+
+// SequenceBase returns Generation, or a later time if the event has to exceed those of other generations.
+func (e *Event) SequenceBase() media.Generation {
 	return media.Generation(e.Sequence / SequencesPerGeneration)
 }

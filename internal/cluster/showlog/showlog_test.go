@@ -170,7 +170,7 @@ func TestEntriesMergeInAnyOrder(t *testing.T) {
 }
 
 func TestEarlierReleaseComputesTheSameDigestOfAProvisionalEnd(t *testing.T) {
-	provisional, stripped := Entry{Event: &Event{IsProvisional: true}}, Entry{Event: &Event{Stage: StageDelivered}}
+	provisional, stripped := Entry{Event: &Event{Annotations: Annotations{IsProvisional: true, HostGeneration: 7}}}, Entry{Event: &Event{Stage: StageDelivered}}
 	merged := stripped.Merge(provisional)
 	if merged.ComputeDigest() != stripped.ComputeDigest() || !merged.Event.IsProvisional {
 		t.Errorf("merged event = %+v, expected IsProvisional and the digest of %+v", merged.Event, stripped.Event)

@@ -1,0 +1,129 @@
+package cascade
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/showlog"
+	"github.com/liverelay/liverelay/internal/native/control"
+)
+
+func (d *deployment) requireBackendState(expected control.ShowState) {
+	d.t.Helper()
+	if err := compareStates(d.backend.getState(), expected); err != nil {
+		d.t.Fatalf("highest sequence: %v: %v", err, d.backend.listEvents())
+	}
+}
+
+// partitionedPair is a host and its standby on two sides of a partition.
+type partitionedPair struct {
+	host, standby *encoder
+	isOnHostSide  partitionSide
+	heal          func()
+}
+
+// runWithPartitionedPair calls test 20 s after the start of a partition, in one region and in two.
+func runWithPartitionedPair(t *testing.T, test func(d *deployment, pair partitionedPair)) {
+	for _, regionCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(regionCount, " regions"), func(t *testing.T) {
+			runWithHost(t, regionCount, func(d *deployment, relay *process, host *encoder) {
+				pair := partitionedPair{host: host, isOnHostSide: relay.sharesRegion}
+				if regionCount == 1 {
+					pair.isOnHostSide = relay.sharesMachine
+				}
+				pair.standby = d.startEncoder(d.getProcess(regionCount-1, 1, membership.RoleRelay), true)
+				time.Sleep(5 * time.Second)
+				pair.heal = d.cutOffProcesses(pair.isOnHostSide)
+				time.Sleep(20 * time.Second)
+				test(d, pair)
+			})
+		})
+	}
+}
+
+// requireEndOfRepetitions also requires that the latest sequence names the generation, as gateways of 0.3.0 expect.
+func (d *deployment) requireEndOfRepetitions(source *encoder) {
+	d.t.Helper()
+	d.requireNoAbsence(time.Minute, func(p *process) bool { return p.member.Role == membership.RoleStore })
+	events := d.backend.listEvents()
+	d.requireStateFor(40*time.Second, "after the partition", stateLive, source)
+	if later := d.backend.listEvents(); len(later) > len(events) {
+		d.t.Errorf("events a minute after the partition = %v, expected none", later[len(events):])
+	}
+	generation := uint64(source.relay.Load().ListShows()[0].Generation)
+	if base := events[len(events)-1].sequence / showlog.SequencesPerGeneration; base != generation {
+		d.t.Errorf("sequence base = %d, expected the generation %d", base, generation)
+	}
+	d.requireOneTimestampPerSequence()
+}
+
+func TestStandbyThatStopsBeyondAPartitionEndsNoShow(t *testing.T) {
+	runWithPartitionedPair(t, func(d *deployment, pair partitionedPair) {
+		pair.standby.stop()
+		time.Sleep(20 * time.Second)
+		d.requireLiveBackend(160 * time.Second)
+		pair.heal()
+		d.requireEndOfRepetitions(pair.host)
+	})
+}
+
+func TestHostThatStopsBeyondAPartitionDoesNotEndItsStandbysShow(t *testing.T) {
+	runWithPartitionedPair(t, func(d *deployment, pair partitionedPair) {
+		d.stopProcesses((*process).isGateway)()
+		time.Sleep(90 * time.Second)
+		pair.host.stop()
+		time.Sleep(20 * time.Second)
+		d.requireLiveBackend(endTimeout)
+		pair.heal()
+		d.requireEndOfRepetitions(pair.standby)
+	})
+}
+
+func TestReplacedHostThatStopsBeyondAPartitionEndsNoShow(t *testing.T) {
+	runWithPartitionedPair(t, func(d *deployment, pair partitionedPair) {
+		next := d.startEncoder(pair.standby.relay.Load(), false)
+		time.Sleep(90 * time.Second)
+		pair.host.stop()
+		time.Sleep(20 * time.Second)
+		d.requireLiveBackend(time.Minute)
+		pair.heal()
+		d.requireEndOfRepetitions(next)
+	})
+}
+
+func TestShowEndsOnceItsHostsOnBothSidesHaveStopped(t *testing.T) {
+	runWithPartitionedPair(t, func(d *deployment, pair partitionedPair) {
+		pair.standby.stop()
+		time.Sleep(30 * time.Second)
+		pair.host.crash()
+		time.Sleep(65 * time.Second)
+		d.requireBackendState(stateEnded)
+		pair.heal()
+		time.Sleep(15 * time.Second)
+		d.requireStateFor(30*time.Second, "after the partition", stateEnded, nil)
+	})
+}
+
+func TestOperatorsEndExceedsTheEventsOfASideThatHasDied(t *testing.T) {
+	endShow := func(d *deployment, host *encoder, isOnSide partitionSide) {
+		time.Sleep(20 * time.Second)
+		host.crash()
+		d.stopProcesses(isOnSide)
+		time.Sleep(2 * time.Minute)
+		d.endTime.Store(time.Now().Unix())
+		time.Sleep(15 * time.Second)
+		d.requireBackendState(stateEnded)
+	}
+	runWithPartitionedPair(t, func(d *deployment, pair partitionedPair) {
+		pair.standby.stop()
+		endShow(d, pair.host, pair.isOnHostSide)
+	})
+	t.Run("new host", func(t *testing.T) {
+		runWithPartition(t, 2, func(d *deployment, isOnSide partitionSide, host *encoder) {
+			time.Sleep(20 * time.Second)
+			endShow(d, d.startEncoder(host.relay.Load(), false), isOnSide)
+		})
+	})
+}
