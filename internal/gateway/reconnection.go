@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
@@ -17,6 +18,9 @@ const maxHostID = 1 << 53
 
 // replacedTokenSuffix ends the reconnect value of a host whose token had just been replaced at its first offer.
 const replacedTokenSuffix = ".r"
+
+// tokenLookupTimeout is the longest delay of a new host's answer while the show's directory has no quorum.
+const tokenLookupTimeout = time.Second
 
 // formatReconnectValue returns the value of signaling.ReconnectHeader.
 func formatReconnectValue(sessionName string, hostID int64, hasReplacedToken bool) string {
@@ -32,7 +36,7 @@ func (g *gateway) hasReplacedToken(ctx context.Context, creation *signaling.Crea
 	if creation.HostID != 0 || creation.Standby || g.IsTokenReplaced == nil {
 		return creation.HadReplacedToken
 	}
-	ctx, cancel := context.WithTimeout(ctx, hedgeDelay)
+	ctx, cancel := context.WithTimeout(ctx, tokenLookupTimeout)
 	defer cancel()
 	return g.IsTokenReplaced(ctx, creation.Show, creation.Identity)
 }

@@ -1,9 +1,12 @@
 package cascade
 
 import (
+	"context"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/media"
 )
@@ -117,6 +120,49 @@ func TestDisplacedHostReturnsAtItsKeyframe(t *testing.T) {
 			}
 			sendVideo(8*time.Second, false)
 			checkState(t, "host after the timeout", host, origin.StateActive)
+		})
+	}
+}
+
+// offerHost starts the host with token at relay, and returns it with the result of a gateway's lookup.
+func (d *deployment) offerHost(relay *process, token byte, isLookupLost bool) origin.Host {
+	host, gateway := makeHost(token), d.getProcess(0, 0, membership.RoleGateway)
+	heal := d.cutOffProcesses(func(p *process) bool { return isLookupLost && p == gateway })
+	ctx, cancel := context.WithTimeout(d.ctx, time.Second)
+	defer cancel()
+	client := origin.DirectoryClient{Members: gateway, RPCClient: gateway.client, IsCutOff: gateway.contact.IsCutOff}
+	isReplaced := client.IsTokenReplaced(ctx, testShow, host.Identity)
+	heal()
+	relay.startHostAs(testShow, host)
+	time.Sleep(time.Second)
+	host.HadReplacedToken = isReplaced
+	return host
+}
+
+func TestHostsKeepTheirOrderWithoutTheRecordOrALookup(t *testing.T) {
+	for _, test := range []struct{ isLeadersLookupLost, isLeaderFirst bool }{{false, true}, {false, false}, {true, true}, {true, false}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			runDeployment(t, 1, func(t *testing.T, d *deployment) {
+				relay := d.getProcess(0, 0, membership.RoleRelay)
+				d.offerHost(relay, 1, false)
+				leaderHost := d.offerHost(relay, 2, test.isLeadersLookupLost)
+				waitingHost := d.offerHost(relay, 1, !test.isLeadersLookupLost)
+				d.stopProcesses((*process).isRelay)()
+				reconnectHost := func(machineIndex int, host origin.Host) *origin.Publication {
+					time.Sleep(time.Second)
+					return d.getProcess(0, machineIndex, membership.RoleRelay).startHostAs(testShow, makeReconnection(host))
+				}
+				if !test.isLeaderFirst {
+					reconnectHost(0, waitingHost)
+				}
+				leader := reconnectHost(1, leaderHost)
+				if test.isLeaderFirst {
+					reconnectHost(0, waitingHost)
+				}
+				time.Sleep(10 * time.Second)
+				checkState(t, "leader", leader, origin.StateActive)
+			})
 		})
 	}
 }

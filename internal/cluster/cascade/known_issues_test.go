@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
-	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
@@ -47,26 +46,5 @@ func TestGatewayReportsEachHostFromBeforeItsStart(t *testing.T) {
 			violation = fmt.Errorf("events = %v, expected show.live for each of %d hosts", d.backend.listEvents(), hostCount)
 		}
 		testtool.ExpectFailure(t, "without a gateway, only a show's last host is reported", violation)
-	})
-}
-
-// HadReplacedToken is false if the gateway's lookup has timed out. A new fleet has no record, like one whose relays
-// have all restarted.
-func TestHostsKeepTheirOrderWithoutTheRecordOrALookup(t *testing.T) {
-	runFleet(t, 3, []int{3}, func(t *testing.T, f *fleet) {
-		leaderHost := makeHost(2)
-		time.Sleep(time.Second)
-		waitingHost := makeHost(1)
-		time.Sleep(5 * time.Second)
-		leader := f.regions[0][1].startHostAs(testShow, makeReconnection(leaderHost))
-		time.Sleep(time.Second)
-		checkState(t, "leader before the waiting host's return", leader, origin.StateActive)
-		f.regions[0][0].startHostAs(testShow, makeReconnection(waitingHost))
-		time.Sleep(10 * time.Second)
-		var violation error
-		if state := leader.State(); state != origin.StateActive {
-			violation = fmt.Errorf("the leader's state is %v, expected %v", state, origin.StateActive)
-		}
-		testtool.ExpectFailure(t, "a waiting host without a lookup stops the leader after all relays restart", violation)
 	})
 }

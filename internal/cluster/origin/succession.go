@@ -37,7 +37,7 @@ type Host struct {
 	OfferTime time.Time
 	// PreviousID is the ID of the host's earlier connections, or 0 for its first.
 	PreviousID int64
-	// HadReplacedToken is true for a reconnection if the token had just been replaced at the host's first offer.
+	// HadReplacedToken is true for a reconnection if the token may have just been replaced at the host's first offer.
 	// It keeps the order of hosts when all relays have lost the record.
 	HadReplacedToken bool
 }
@@ -69,12 +69,14 @@ func (s *Source) AddHost(now time.Time, host Host, onClose func()) *Publication 
 	order := s.record.getHostOrder()
 	isReturning := host.ID() == order.LeaderID || host.ID() == order.SourceID
 	added.hasReplacedToken = !isReturning && (host.HadReplacedToken || s.record.listsReplacedToken(now, &host))
+	// Without a known leader, the earlier of two such hosts may be the leader for which the other has waited.
+	mayBeLeader := order.LeaderID == 0 && host.ID() < order.SourceID
 	switch {
 	case host.IsStandby:
 	case !isReturning && order.isSuperseded(&host) && s.isRegularHostSending(now):
 		s.removeHost(now, added, StateReplaced)
 		s.recordReplacedToken(now, host.tokenDigest())
-	case added.hasReplacedToken && !s.shouldTakeOver(now, added):
+	case added.hasReplacedToken && !mayBeLeader && !s.shouldTakeOver(now, added):
 		s.relay.Logger.Warn("a replaced host has reconnected, and waits until its successor stops",
 			"show", s.record.Show, "origin", s.record.OriginName)
 	default:
