@@ -18,17 +18,19 @@ func (r *Region) listNodes(request *http.Request) (any, error) {
 	return r.fetchNodes(request.Context()), nil
 }
 
-func (r *Region) fetchNodes(ctx context.Context) nodeList {
-	missing := r.addMissingNodes(partialResult{})
+func (r *Region) listMembersAndStores() []membership.Member {
 	members := slices.Clone(r.GetMembers())
 	for _, address := range r.StoreAddresses {
 		members = append(members, membership.Member{Name: r.findStoreName(address), NodeAddress: address})
 	}
+	return members
+}
+
+func (r *Region) fetchNodes(ctx context.Context) nodeList {
 	list := nodeList{Nodes: []NodeStatus{}}
-	list.partialResult = callMembers(ctx, r.RPCClient, members, statusPath, struct{}{}, func(_ string, status NodeStatus) {
+	list.partialResult = callRegion(ctx, r, r.listMembersAndStores, statusPath, struct{}{}, func(_ string, status NodeStatus) {
 		list.Nodes = append(list.Nodes, status)
 	})
-	list.Unreachable = append(list.Unreachable, missing.Unreachable...)
 	return list
 }
 

@@ -129,6 +129,16 @@ func (r *Region) addMissingNodes(result partialResult) partialResult {
 	return result
 }
 
+// callRegion is callMembers for the result of listMembers, and also reports the nodes of addMissingNodes.
+func callRegion[Response, Request any](ctx context.Context, r *Region, listMembers func() []membership.Member,
+	path string, request Request, collect func(nodeName string, response Response),
+) partialResult {
+	missing := r.addMissingNodes(partialResult{})
+	result := callMembers(ctx, r.RPCClient, listMembers(), path, request, collect)
+	result.Unreachable = append(result.Unreachable, missing.Unreachable...)
+	return result
+}
+
 func (r *Region) listRelays() []membership.Member {
 	return slices.DeleteFunc(slices.Clone(r.GetMembers()), func(member membership.Member) bool { return member.Role != membership.RoleRelay })
 }

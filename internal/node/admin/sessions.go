@@ -68,16 +68,15 @@ func (l LocalNode) findSessions(ctx context.Context, filter sessionFilter) (page
 }
 
 func (r *Region) fetchSessions(ctx context.Context, relays []membership.Member, filter sessionFilter) sessionList {
-	missing := r.addMissingNodes(partialResult{})
+	listRelays := func() []membership.Member { return relays }
 	list := sessionList{sessionPage: sessionPage{Sessions: []Session{}}}
-	list.partialResult = callMembers(ctx, r.RPCClient, relays, sessionsPath, filter, func(_ string, page sessionPage) {
+	list.partialResult = callRegion(ctx, r, listRelays, sessionsPath, filter, func(_ string, page sessionPage) {
 		if filter.ExcludesOpen && len(page.Sessions) > 0 && page.Sessions[0].EndTime.IsZero() {
 			return // A relay of 0.2.0 has only open sessions.
 		}
 		list.Sessions = append(list.Sessions, page.Sessions...)
 		list.TotalCount += page.TotalCount
 	})
-	list.Unreachable = append(list.Unreachable, missing.Unreachable...)
 	list.truncate(filter)
 	return list
 }

@@ -42,14 +42,12 @@ type showDetail struct {
 
 // fetchFeeds returns the feeds by show name: of one show, or of all if show is empty.
 func (r *Region) fetchFeeds(ctx context.Context, show string) (map[string][]feed, partialResult) {
-	missing := r.addMissingNodes(partialResult{})
 	feeds := map[string][]feed{}
-	partial := callMembers(ctx, r.RPCClient, r.listRelays(), showsPath, show, func(nodeName string, statuses []cascade.ShowStatus) {
+	partial := callRegion(ctx, r, r.listRelays, showsPath, show, func(nodeName string, statuses []cascade.ShowStatus) {
 		for _, status := range statuses {
 			feeds[status.Show] = append(feeds[status.Show], feed{nodeName, status})
 		}
 	})
-	partial.Unreachable = append(partial.Unreachable, missing.Unreachable...)
 	return feeds, partial
 }
 
