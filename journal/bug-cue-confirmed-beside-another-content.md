@@ -8,10 +8,15 @@
 
 **Fix.** A region confirms a copy only if it has neither stored nor reserved another content, whatever the delay. The reservation gets half of a post's time, 425 ms.
 
-**Why an answer within a second cannot always be final.** While the earlier post has reserved the ID and not written it, 204 would be false if it writes, and 409 if it is refused.
-At 300 ms it does not finish within the later post's time, which gets 503. `TestPostBesideAnUnfinishedPostGetsAFinalAnswer` shows that as an expected failure, and
-`TestUnreachableRegionRefusesAContestedID` shows the two 202s of a partition.
-
 **Cost.** While a region is silent, a cue fires 425 ms late instead of 283 ms. After two 202s, repetitions never get 204.
 
 **Tests.** `TestRegionWithAnotherContentDoesNotConfirmACopy` and `TestDistantRegionRefusesAContestedID`.
+
+## Why no fix is possible
+**The 503.** A node reserves an ID for content A, and is then silent. Content B is posted, and needs an answer within 1 s. In one history the node is slow, and its write of A has reached a store that is now silent too: 204 for B would be false.
+In the other, another region has refused A, and the release is delayed: 409 would be false, as nothing is stored. Nor may B's node finish A's post, because A's 4xx has promised that nothing changed.
+B's node receives the same in both, so only 503 is true. `TestPostBesideAnUnfinishedPostGetsAFinalAnswer` shows that as an expected failure.
+After 10 s, B gets a 409 whose message says that A's post did not finish, because a backend would otherwise repeat B for 12 hours.
+
+**The two 202s.** A region that gets no answer from another must accept a cue, because the other may be dead. It receives the same if the other is only cut off, and accepts another content for that ID.
+Refusing instead would stop all cues during the outage of one of two regions. Neither post gets 204. `TestUnreachableRegionRefusesAContestedID` shows that as an expected failure.

@@ -13,6 +13,7 @@ so that forged tokens cannot use up a valid one's.
 
 **Test.** `TestJWKSKeysMayShareAKeyID`.
 
-**Why the refusal cannot be immediate.** A forged token and a valid one whose key was just replaced both fail under every known key. Only a set that is newer than the token tells them
+## Why no fix is possible
+A forged token and a valid one whose key was just replaced both fail under every known key. Only a set that is newer than the token tells them
 apart, and a cache may serve the old one for its `max-age`. A refusal is final for a player, so an early one would stop valid viewers, while a late one admits nobody. A forger always had the
 same retries by naming an unknown `kid`. `TestWrongSignatureIsRefusedAtOnceWithAJWKS` shows the delay as an expected failure.

@@ -6,3 +6,8 @@
 - **Cost.** None measured. A relay whose calls all time out still refuses for about 3.5 s: it cannot tell that from a short partition, behind which a revocation may have been confirmed.
 - **Tests.** `TestMemberWithoutAQuorumAdmitsSoonAfterAnIsolation` and `TestDeathOfAllOtherNodesInterruptsNoAdmission` in `internal/cluster/replicated`. Both failed without the fix.
   `TestSilenceOfAllOtherNodesInterruptsNoAdmission` shows the remaining refusals as an expected failure. They last 4.5 s in that simulation.
+
+## Why no fix is possible
+No node has answered a relay for 4 s, and a viewer joins. In one history all other nodes are down, and the token is valid. In the other the relay is in a partition of 6 s, and the others have just confirmed that token's
+revocation after waiting 3 s for the relay. They cannot wait for ever, because it may be dead. The relay has received the same in both, so it either refuses a valid join or [admits a revoked one](bug-stale-relay-admits.md).
+`TestSilenceOfAllOtherNodesInterruptsNoAdmission` and the short partition of `TestMemberThatMissedAnEntryCatchesUpBeforeItAdmits` are these two histories. The relay refuses, because a retry-after costs the viewer only a delay.

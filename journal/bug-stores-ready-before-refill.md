@@ -6,3 +6,8 @@
 - **Cost.** A new region's stores are ready up to 0.6 s later, and refilled ones 3 s after the last page. Stores know no list of members, so one that first reaches them after 0.6 s refills them only after they are ready.
 - **Tests.** `TestErasedStoresAreRefilledBeforeTheyAreReady` and `TestMemberRefillsStoresWhoseLogsCountAsComplete` in `internal/cluster/replicated`. Both failed without the fix.
   `TestErasedStoresWaitForAMemberThatIsLate` shows the late member as an expected failure.
+
+## Why no fix is possible
+Three stores and some relays start with empty disks, and no node with an entry reaches them for a time T. In one history this is a new deployment, which must become ready. In the other they have lost their disks, and the only
+relay with a copy is behind a partition. Their disks, configuration and messages are the same in both, so for any T after which the first admits, the second admits a revoked token.
+Only an operator could tell them apart, but the documented steps for a new region and for lost disks are both just to start the stores.

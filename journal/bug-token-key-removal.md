@@ -18,9 +18,10 @@ token key on a pass.
 
 **Tests.** `TestPassesEndWithTheirTokensSigningKey`, `TestRemovedSigningKeyStopsOnlyHostsWhoseTokensHaveNotExpired` and `TestAdmittedStreamKeyOutlastsTheKeyOfItsTag`.
 
-Stream keys [got another format](bug-stream-key-versions.md), which a440b97 accepts.
+Stream keys and passes [got other formats](bug-stream-key-versions.md), which a440b97 accepts.
 
-**Why no removal can end a forger's session.** A session outlasts its token, and the documented replacement removes a key while sessions with its expired tokens play. Those must continue.
+## Why no fix is possible
+A session outlasts its token, and the documented replacement removes a key while sessions with its expired tokens play. Those must continue.
 A forger signs a token that expires a second after the join, so the relay sees the same session and the same removal. Ending only the sessions with unexpired tokens would therefore stop the honest
 viewers and hosts of every show, also after one incomplete JWKS response, and no forger who knows the rule. Only the operator knows of a leak, and says so by ending the shows.
 `TestRemovalOfASigningKeyEndsItsOpenSessions` shows the open sessions as an expected failure, and `TestRemovalOfALeakedKeyStopsAHostWhoseTokenHasExpired` the host.

@@ -44,6 +44,7 @@ type pollRequest struct {
 func (l *Log[K, E]) RegisterHandlers(mux *http.ServeMux) {
 	rpc.Handle(mux, l.makePath("poll"), l.handlePoll)
 	rpc.Handle(mux, l.makePath("add"), l.handleAdd)
+	rpc.Handle(mux, l.makePath("broadcast"), l.handleBroadcast)
 	rpc.Handle(mux, l.makePath("push"), l.handlePush)
 	rpc.Handle(mux, l.makePath("summary"), l.handleSummary)
 	rpc.Handle(mux, l.makePath("relays"), l.handleRelayList)

@@ -88,6 +88,30 @@ func TestMemberThatMissedAnEntryCatchesUpBeforeItAdmits(t *testing.T) {
 	})
 }
 
+func TestOtherRegionRefusesARevokedTokenAtOnce(t *testing.T) {
+	runFaultCases(t, map[string]func(*deployment, *region){
+		"no fault":            func(*deployment, *region) {},
+		"its stores are down": func(_ *deployment, r *region) { stopNodes(r.stores...) },
+		"one peer is down":    func(_ *deployment, r *region) { stopNodes(r.members[0]) },
+		"one peer is silent":  func(d *deployment, r *region) { d.partitionNodes(r.members[:1], d.listNodes(), time.Hour) },
+	}, func(_ *testing.T, d *deployment, injectFault func(*deployment, *region)) {
+		injectFault(d, d.regions[1])
+		d.regions[1].members[3].requireRefusal(d.regions[0].members[0].confirmRevocation(), 2*time.Second)
+	})
+}
+
+func TestSilentRegionDelaysARevocationByOneSecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := startDeployment(t, 1, "eu", "us")
+		d.partitionNodes(d.regions[0].listNodes(), d.regions[1].listNodes(), time.Hour)
+		startTime := time.Now()
+		d.regions[0].members[3].confirmRevocation()
+		if duration := time.Since(startTime); duration > 1100*time.Millisecond {
+			t.Errorf("the revocation took %v, expected about 1s", duration)
+		}
+	})
+}
+
 func TestLossOfTheStoresInterruptsNoAdmission(t *testing.T) {
 	runFaultCases(t, map[string]func(*deployment, *region){
 		"stopped": func(_ *deployment, r *region) { stopNodes(r.stores...) },

@@ -9,12 +9,18 @@ import (
 	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
-func TestOtherRegionRefusesARevokedTokenAtOnce(t *testing.T) {
+// Until a message has crossed, the other region sees the same as in a partition that continues.
+func TestOtherRegionRefusesARevokedTokenAsSoonAsAPartitionEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := startDeployment(t, 1, "eu", "us")
-		member := d.regions[1].members[3]
-		identity := d.regions[0].members[0].confirmRevocation()
-		testtool.ExpectFailure(t, "another region admits a revoked token until the entry arrives",
+		member, endTime := d.regions[1].members[3], time.Now().Add(20*time.Second)
+		d.partitionNodes(d.regions[0].listNodes(), d.regions[1].listNodes(), time.Until(endTime))
+		time.Sleep(10 * time.Second)
+		confirmer := d.regions[0].members[3]
+		identity := confirmer.confirmRevocation()
+		stopNodes(confirmer) // Its calls would otherwise arrive at the end of the partition.
+		time.Sleep(time.Until(endTime))
+		testtool.ExpectFailure(t, "after a partition, a region admits a revoked token until the entry arrives",
 			member.checkRefusal(identity, 2*time.Second))
 		time.Sleep(2 * time.Second)
 		member.requireRevoked(identity, true)

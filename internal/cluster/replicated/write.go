@@ -14,7 +14,7 @@ import (
 var ErrNoQuorum = errors.New("no majority of the region's stores has confirmed the request")
 
 // WriteToRegion is WriteToStores, and then waits until every member has saved entry, or has lost the lease that it
-// had before the write.
+// had before the write. It also waits up to memberCallTimeout for the members of the other regions.
 func (l *Log[K, E]) WriteToRegion(ctx context.Context, entry E) error {
 	if err := l.WriteToStores(ctx, entry); err != nil {
 		return err
@@ -35,8 +35,33 @@ func (l *Log[K, E]) WriteToRegion(ctx context.Context, entry E) error {
 			}
 		})
 	}
+	for _, peers := range l.options.PeerRegions {
+		calls.Go(func() { l.sendToRegion(ctx, peers, entry) })
+	}
 	_, err := l.handleAdd(ctx, entry)
 	return err
+}
+
+// sendToRegion has one of peers pass entry to the members of its region. After a failure, the polls deliver it.
+func (l *Log[K, E]) sendToRegion(ctx context.Context, peers []string, entry E) {
+	ctx, cancel := context.WithTimeout(ctx, memberCallTimeout)
+	defer cancel()
+	_, err := rpc.CallHedged[E, struct{}](ctx, l.options.RPCClient, peers, l.makePath("broadcast"), entry, fallbackDelay)
+	if err != nil {
+		l.options.Logger.Debug("another region did not confirm an entry", "error", err)
+	}
+}
+
+func (l *Log[K, E]) handleBroadcast(ctx context.Context, entry E) (struct{}, error) {
+	ctx, cancel := context.WithTimeout(ctx, memberCallTimeout)
+	defer cancel()
+	addresses := l.options.ListMemberAddresses()
+	results := l.sendEntry(ctx, addresses, entry)
+	_, err := l.handleAdd(ctx, entry)
+	for range addresses {
+		<-results
+	}
+	return struct{}{}, err
 }
 
 // PublishEntry adds entry to a member's copy at once. Run writes it to the stores, and retries until they have it.
