@@ -59,7 +59,9 @@ func (l *Log[K, E]) handleBroadcast(ctx context.Context, entry E) (struct{}, err
 	results := l.sendEntry(ctx, addresses, entry)
 	_, err := l.handleAdd(ctx, entry)
 	for range addresses {
-		<-results
+		if err := <-results; err != nil {
+			l.options.Logger.Debug("a member did not save an entry", "error", err)
+		}
 	}
 	return struct{}{}, err
 }
