@@ -63,17 +63,15 @@ func (p packet) computeDuration() (duration time.Duration) {
 }
 
 // parseSampleRateCode returns a number that differs between a codec's sample rates, or 0 unless the packet starts with
-// the header of an audio frame.
+// a header of ADTS or MPEG audio.
 func (p packet) parseSampleRateCode() int {
 	switch data := p.data; {
-	case len(data) < 5:
+	case len(data) < 3:
 		return 0
 	case data[0] == 0xff && data[1]&0xf6 == 0xf0: // ADTS: sampling_frequency_index.
 		return 1 + int(data[2]&0x3c)
 	case data[0] == 0xff && data[1]&0xe0 == 0xe0: // MPEG audio: the version and sampling_frequency.
 		return 1 + int(data[1]&0x18)<<8 + int(data[2]&0x0c)
-	case data[0] == 0x0b && data[1] == 0x77: // AC-3: fscod.
-		return 1 + int(data[4]&0xc0)
 	default:
 		return 0
 	}
