@@ -12,14 +12,15 @@ import (
 
 // connectionLimiter keeps an HTTP server at maxCount connections, or fewer if the descriptor limit is lower, by
 // closing the one that has gone longest without a request.
-// Refusing new connections instead would let idle ones keep viewers out.
+// Refusing new connections instead would let idle ones keep viewers out. So would unfinished requests, so the oldest
+// request is closed instead while requests hold more than half of the connections.
 type connectionLimiter struct {
 	maxCount int
 
 	mutex sync.Mutex
-	// open maps each connection to its element of idle, or to nil during a request.
-	open map[net.Conn]*list.Element
-	idle list.List
+	// open maps each connection to its element of idle, or of active during a request.
+	open         map[net.Conn]*list.Element
+	idle, active list.List
 }
 
 func newConnectionLimiter(maxCount int) *connectionLimiter {
@@ -36,13 +37,15 @@ func (l *connectionLimiter) recordState(conn net.Conn, state http.ConnState) {
 		return
 	}
 	if element != nil {
+		// A list ignores the elements of another.
 		l.idle.Remove(element)
+		l.active.Remove(element)
 	}
 	switch state {
 	case http.StateNew, http.StateIdle:
 		l.open[conn] = l.idle.PushBack(conn)
 	case http.StateActive:
-		l.open[conn] = nil
+		l.open[conn] = l.active.PushBack(conn)
 	default:
 		delete(l.open, conn)
 	}
@@ -50,8 +53,12 @@ func (l *connectionLimiter) recordState(conn net.Conn, state http.ConnState) {
 		return
 	}
 	// The limit is read for each connection, because prlimit can change it.
-	for maxCount := descriptors.CapConnections(l.maxCount); len(l.open) > maxCount && l.idle.Len() > 0; {
-		oldest := l.idle.Remove(l.idle.Front()).(net.Conn)
+	for maxCount := descriptors.CapConnections(l.maxCount); len(l.open) > maxCount; {
+		candidates := &l.idle
+		if l.active.Len() > l.idle.Len() {
+			candidates = &l.active
+		}
+		oldest := candidates.Remove(candidates.Front()).(net.Conn)
 		delete(l.open, oldest)
 		go oldest.Close() // Sending a TLS alert can block.
 	}
