@@ -28,3 +28,17 @@ func TestDoctorNamesEachFault(t *testing.T) {
 		"the clock of store-2 differs",
 		"warning  UDP GSO")
 }
+
+func TestDoctorReportsACertificateThatTheGatewayHasNotLoaded(t *testing.T) {
+	cluster, other := newCluster(t, localcluster.Options{}), newCluster(t, localcluster.Options{})
+	_, err := cluster.EnableGatewayTLS()
+	requireNoError(t, err)
+	otherPath, err := other.EnableGatewayTLS()
+	requireNoError(t, err)
+	requireNoError(t, cluster.Start(newContext(t)))
+	arguments := []string{"doctor", "--role", "gateway", "--config", cluster.GetNode("gateway-1").GetConfigPath()}
+	requireContains(t, requireCommand(t, arguments...), "ok       HTTPS certificate")
+	t.Setenv("LIVERELAY_GATEWAY_TLS_CERTIFICATE_FILE", otherPath)
+	t.Setenv("LIVERELAY_GATEWAY_TLS_KEY_FILE", otherPath)
+	requireContains(t, requireCommandFailure(t, arguments...), "error    HTTPS certificate: the gateway has not loaded")
+}

@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -40,8 +44,8 @@ func (f certificateFiles) loadChain(target *atomic.Pointer[certificateChain]) er
 	if err != nil {
 		return fmt.Errorf("%s: %w", f.chainSetting, err)
 	}
-	if auth.HasMalformedPEM(certificatePEM) {
-		return fmt.Errorf("%s: %s has a truncated or malformed PEM block", f.chainSetting, f.chainPath)
+	if err := checkChainBlocks(certificatePEM); err != nil {
+		return fmt.Errorf("%s: %s has %w", f.chainSetting, f.chainPath, err)
 	}
 	keyPEM, err := fileio.ReadText(f.keyPath)
 	if err != nil {
@@ -66,17 +70,44 @@ func (f certificateFiles) loadChain(target *atomic.Pointer[certificateChain]) er
 	if err := chain.checkValidity(now); err != nil && current != nil && current.checkValidity(now) == nil {
 		return err
 	}
-	if current != nil && current.checkValidity(now) == nil && chain.lacksIntermediateOf(current) {
+	if current != nil && chain.lacksIntermediateOf(current) || chain.isLonePublicLeaf() && chain.verifyChain(now) != nil {
 		return fmt.Errorf("%s: %s has only the leaf, expected the certificate of its issuer too", f.chainSetting, f.chainPath)
 	}
 	isChanged := current != nil && !slices.EqualFunc(current.Certificate.Certificate, certificate.Certificate, bytes.Equal)
-	if isChanged && current.verifyChain(now) == nil {
+	if isChanged && (current.verifyChain(now) == nil || now.After(current.expiry) && current.verifyChain(current.expiry) == nil) {
 		if err := chain.verifyChain(now); err != nil {
 			return fmt.Errorf("%s: %s is incomplete or untrusted, unlike the chain in use: %w", f.chainSetting, f.chainPath, err)
 		}
 	}
 	target.Store(chain)
 	return nil
+}
+
+// checkChainBlocks describes a certificate that tls.X509KeyPair would skip, or would serve although it is damaged.
+func checkChainBlocks(text []byte) error {
+	if auth.HasMalformedPEM(text) {
+		return errors.New("a truncated or malformed PEM block")
+	}
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == "CERTIFICATE" {
+			// crypto/x509 refuses some old roots that clients accept, so only the length is checked.
+			if excess, err := asn1.Unmarshal(block.Bytes, &asn1.RawValue{}); err != nil || len(excess) > 0 {
+				return errors.New("a certificate with missing or excess bytes")
+			}
+		} else if strings.HasSuffix(block.Type, "CERTIFICATE") || block.Type == "PKCS7" {
+			return fmt.Errorf("a PEM block of type %q, expected CERTIFICATE", block.Type)
+		}
+	}
+	return nil
+}
+
+// signedTimestampsID is the extension of Certificate Transparency (RFC 6962, section 3.3).
+var signedTimestampsID = asn1.ObjectIdentifier{1, 3, 6, 1, 4, 1, 11129, 2, 4, 2}
+
+// isLonePublicLeaf reports whether c is only a leaf of a public CA. The root of such a CA never signs a leaf.
+func (c *certificateChain) isLonePublicLeaf() bool {
+	return len(c.Certificate.Certificate) == 1 &&
+		slices.ContainsFunc(c.Leaf.Extensions, func(extension pkix.Extension) bool { return extension.Id.Equal(signedTimestampsID) })
 }
 
 // trustedRoots is nil for those of the host. Only tests set it.
@@ -129,6 +160,13 @@ func (c *Credentials) CheckGatewayCertificate(now time.Time) (expiry time.Time, 
 		return time.Time{}, nil
 	}
 	return chain.expiry, chain.checkValidity(now)
+}
+
+// HasGatewayChain reports whether certificates are the HTTPS chain.
+func (c *Credentials) HasGatewayChain(certificates []*x509.Certificate) bool {
+	chain := c.gatewayCertificate.Load()
+	return chain != nil && slices.EqualFunc(certificates, chain.Certificate.Certificate,
+		func(certificate *x509.Certificate, der []byte) bool { return bytes.Equal(certificate.Raw, der) })
 }
 
 // gatewayCertificateExpiry returns Unix seconds, or infinity for a gateway without TLS.

@@ -12,6 +12,7 @@ import (
 	"encoding/base64"
 	"encoding/pem"
 	"fmt"
+	"regexp"
 
 	"github.com/golang-jwt/jwt/v5"
 
@@ -76,6 +77,9 @@ func readPEMBlocks(path, blockType string) ([][]byte, error) {
 	return blocks, nil
 }
 
+// pemBoundary matches a BEGIN or END line outside a comment, also after an editor has changed its hyphens or spaces.
+var pemBoundary = regexp.MustCompile(`(?m)^[^#\n]*(--|[\x{2010}-\x{2015}]-?)(BEGIN|END)\b`)
+
 // HasMalformedPEM reports whether text has a damaged or truncated block, which pem.Decode skips without an error.
 func HasMalformedPEM(text []byte) bool {
 	const beginLine = "-----BEGIN "
@@ -84,8 +88,9 @@ func HasMalformedPEM(text []byte) bool {
 		blockCount++
 	}
 	lastLine := text[bytes.LastIndexByte(text, '\n')+1:]
-	return blockCount != bytes.Count(text, []byte(beginLine)) ||
-		len(lastLine) > 0 && bytes.HasPrefix([]byte(beginLine), lastLine)
+	// Without its zero bytes, a block that was appended in UTF-16 counts too.
+	boundaryCount := len(pemBoundary.FindAllIndex(bytes.ReplaceAll(text, []byte{0}, nil), -1))
+	return boundaryCount != 2*blockCount || len(lastLine) > 0 && bytes.HasPrefix([]byte(beginLine), lastLine)
 }
 
 func getSigningMethod(publicKey crypto.PublicKey) (jwt.SigningMethod, error) {

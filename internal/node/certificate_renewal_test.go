@@ -1,0 +1,61 @@
+package node
+
+import (
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"encoding/pem"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestRefusedChainStaysRefusedWhenTheWorkingOneExpires(t *testing.T) {
+	for _, trustedName := range []string{"root", "other root"} {
+		synctest.Test(t, func(t *testing.T) {
+			keys := testAuthority{}
+			keys.issueCertificate(t, "root", "root")
+			trustRoot(t, keys.issueCertificate(t, trustedName, trustedName))
+			intermediate := keys.issueCertificate(t, "first", "root")
+			var running Credentials
+			requireNoError(t, keys.loadChain(t, &running, keys.issueCertificate(t, "leaf", "first"), intermediate))
+
+			time.Sleep(2 * time.Hour)
+			trustedRoots.AppendCertsFromPEM(keys.issueCertificate(t, trustedName, trustedName))
+			// Only a trusted root shows that the leaf of another intermediate is incomplete.
+			issuerName := map[string]string{"root": "second", "other root": "first"}[trustedName]
+			intermediate, leaf := keys.issueCertificate(t, issuerName, "root"), keys.issueCertificate(t, "leaf", issuerName)
+			if keys.loadChain(t, &running, leaf) == nil {
+				t.Errorf("with %q trusted, a lone leaf has replaced the expired chain", trustedName)
+			}
+			requireNoError(t, keys.loadChain(t, &running, leaf, intermediate))
+		})
+	}
+}
+
+func TestVisiblyIncompleteChainIsRefusedAtAStart(t *testing.T) {
+	keys := testAuthority{}
+	root := keys.issueCertificate(t, "root", "root")
+	intermediate, leaf := keys.issueCertificate(t, "intermediate", "root"), keys.issueCertificate(t, "leaf", "intermediate")
+	der, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
+		NotAfter:        time.Now().Add(time.Hour),
+		ExtraExtensions: []pkix.Extension{{Id: asn1.ObjectIdentifier{1, 3, 6, 1, 4, 1, 11129, 2, 4, 2}}},
+	}, &x509.Certificate{Subject: pkix.Name{CommonName: "intermediate"}}, keys["leaf"].Public(), keys["intermediate"])
+	requireNoError(t, err)
+	encodeBlock := func(blockType string, data []byte) []byte {
+		return pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: data})
+	}
+	publicLeaf := encodeBlock("CERTIFICATE", der)
+	requireNoError(t, keys.loadChain(t, &Credentials{}, publicLeaf, intermediate, root, encodeBlock("PRIVATE KEY", der)))
+	for name, chain := range map[string][][]byte{
+		"a lone leaf of a public CA":    {publicLeaf},
+		"a damaged third certificate":   {leaf, intermediate, encodeBlock("CERTIFICATE", der[:len(der)-48])},
+		"an intermediate in PKCS #7":    {leaf, encodeBlock("PKCS7", der)},
+		"OpenSSL's trusted certificate": {leaf, encodeBlock("TRUSTED CERTIFICATE", der)},
+	} {
+		if keys.loadChain(t, &Credentials{}, chain...) == nil {
+			t.Errorf("%s was loaded, expected an error", name)
+		}
+	}
+}

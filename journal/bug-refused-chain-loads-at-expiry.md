@@ -1,0 +1,13 @@
+# A refused chain was loaded when the working one expired
+
+**Found by** a model that tested the operator's tools.
+
+**Symptom.** A renewal installed only the leaf, and the gateway refused it. `doctor` passed. At the old expiry the gateway loaded it: clients failed, `/readyz` was 200, and the alerts cleared.
+
+**Cause.** [The checks of a reload](bug-truncated-chain.md) applied only while the chain in use was valid, and `doctor` read only the file.
+
+**Fix.** An expired chain is verified as of its expiry. `doctor` compares the file with the chain that the gateway serves.
+
+**Cost.** A change to a root that the host does not trust needs a restart after the expiry too.
+
+**Tests.** `TestRefusedChainStaysRefusedWhenTheWorkingOneExpires`, `TestDoctorReportsACertificateThatTheGatewayHasNotLoaded`.
