@@ -7,8 +7,11 @@ import (
 	"time"
 )
 
+// provisionalResponse is a response that can say that another peer may know more.
+type provisionalResponse interface{ IsProvisional() bool }
+
 // CallHedged returns the first answer of a region's peers. It calls addresses in random order, each after a failure or
-// hedgeDelay after the previous one.
+// hedgeDelay after the previous one. It returns a provisional response only if no other peer gives a better one in time.
 func CallHedged[Request, Response any](
 	ctx context.Context, client *Client, addresses []string, path string, request Request, hedgeDelay time.Duration,
 ) (response Response, err error) {
@@ -19,6 +22,7 @@ func CallHedged[Request, Response any](
 	results := make(chan result, len(addresses))
 	order := rand.Perm(len(addresses))
 	failure := errors.New("no peer of the region answers")
+	hasResponse := false
 	for callCount, failureCount := 0, 0; failureCount < len(addresses); {
 		if callCount < len(addresses) {
 			address := addresses[order[callCount]]
@@ -30,13 +34,22 @@ func CallHedged[Request, Response any](
 		}
 		select {
 		case <-time.After(hedgeDelay):
+			if hasResponse && callCount == len(addresses) {
+				return response, nil
+			}
 		case next := <-results:
 			if next.err == nil {
-				return next.response, nil
+				if candidate, ok := any(next.response).(provisionalResponse); !ok || !candidate.IsProvisional() {
+					return next.response, nil
+				}
+				response, hasResponse = next.response, true
 			}
 			failureCount++
 			failure = errors.Join(failure, next.err)
 		}
+	}
+	if hasResponse {
+		return response, nil
 	}
 	return response, failure
 }

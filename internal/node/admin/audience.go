@@ -23,6 +23,9 @@ type regionAudience struct {
 	Unreachable []nodeFailure `json:"unreachable,omitempty"`
 }
 
+// IsProvisional makes rpc.CallHedged prefer a peer that is not cut off.
+func (a regionAudience) IsProvisional() bool { return partialResult{a.Unreachable}.IsProvisional() }
+
 type audience struct {
 	regionAudience
 	State   string                    `json:"state"`

@@ -4,12 +4,18 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 )
 
-const overviewPath = "/v1/admin/overview"
+const (
+	overviewPath   = "/v1/admin/overview"
+	departuresPath = "/v1/admin/departures"
+	// maxDetectionDelay exceeds the time from a crash to its departure.
+	maxDetectionDelay = time.Minute
+)
 
 type regionList struct {
 	Regions []string `json:"regions"`
@@ -29,6 +35,7 @@ func (r *Region) RegisterHandlers(mux *http.ServeMux) {
 	rpc.Handle(mux, cuesPath, r.storeCues)
 	rpc.Handle(mux, reserveCuePath, r.reserveCue)
 	rpc.Handle(mux, releaseCuePath, r.releaseCue)
+	rpc.Handle(mux, departuresPath, func(context.Context, struct{}) ([]membership.Departure, error) { return r.ListDepartures(), nil })
 	rpc.Handle(mux, overviewPath, func(ctx context.Context, show string) (overview, error) { return r.fetchOverview(ctx, show), nil })
 }
 
@@ -51,9 +58,31 @@ func (r *Region) getOverview(request *http.Request) (any, error) {
 func (r *Region) fetchOverview(ctx context.Context, show string) (result overview) {
 	var query sync.WaitGroup
 	query.Go(func() { result.nodeList = r.fetchNodes(ctx) })
+	query.Go(func() { result.Down = r.fetchDepartures(ctx) })
 	feeds, _ := r.fetchFeeds(ctx, "")
 	result.Shows, result.Feeds = summarizeShows(feeds), append([]feed{}, feeds[show]...)
 	query.Wait()
-	result.Down = r.ListDepartures()
 	return result
+}
+
+// fetchDepartures takes from the other members only the crashes from before this node's start. A member that was cut
+// off also lists the nodes that drained meanwhile.
+func (r *Region) fetchDepartures(ctx context.Context) []membership.Departure {
+	departures, members := r.ListDepartures(), r.GetMembers()
+	isKnown := map[string]bool{}
+	for _, departure := range departures {
+		isKnown[departure.Name] = true
+	}
+	for _, member := range members {
+		isKnown[member.Name] = true
+	}
+	// A node of 0.3.0 lacks departuresPath, so failures are not reported.
+	callMembers(ctx, r.RPCClient, members, departuresPath, struct{}{}, func(_ string, response []membership.Departure) {
+		for _, departure := range response {
+			if !isKnown[departure.Name] && departure.Time.Before(r.StartTime.Add(maxDetectionDelay)) {
+				departures, isKnown[departure.Name] = append(departures, departure), true
+			}
+		}
+	})
+	return departures
 }

@@ -36,6 +36,7 @@ type Region struct {
 	Directory      origin.DirectoryClient
 	FetchShowState func(ctx context.Context, show string) (control.ShowState, error)
 	ListDepartures func() []membership.Departure
+	StartTime      time.Time // ListDepartures has none from before it.
 	// FindShowEndTime is that of revocation.List.
 	FindShowEndTime func(show string) time.Time
 	// ListMissingNodes is that of isolation.ContactMonitor. If it is nil, GetMembers is complete.
@@ -83,6 +84,13 @@ type partialResult struct {
 	Unreachable []nodeFailure `json:"unreachable"`
 }
 
+const cutOffMessage = "this node is cut off from most of its region"
+
+// IsProvisional makes rpc.CallHedged prefer a peer that is not cut off.
+func (p partialResult) IsProvisional() bool {
+	return slices.ContainsFunc(p.Unreachable, func(failure nodeFailure) bool { return failure.Message == cutOffMessage })
+}
+
 // callMembers calls all members concurrently, and passes the responses to collect in name order.
 func callMembers[Response, Request any](ctx context.Context, client *rpc.Client, members []membership.Member,
 	path string, request Request, collect func(nodeName string, response Response),
@@ -123,7 +131,7 @@ func (p partialResult) newNotFoundError(kind, name string) error {
 func (r *Region) addMissingNodes(result partialResult) partialResult {
 	if r.ListMissingNodes != nil {
 		for _, name := range r.ListMissingNodes() {
-			result.Unreachable = append(result.Unreachable, nodeFailure{name, "this node is cut off from most of its region"})
+			result.Unreachable = append(result.Unreachable, nodeFailure{name, cutOffMessage})
 		}
 	}
 	return result
