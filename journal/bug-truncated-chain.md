@@ -12,9 +12,15 @@ A model that tested this found two more cuts: a lone leaf of another intermediat
 So a reload refuses a chain that the host's roots do not verify, if they verify the one in use (`TestChainThatTheHostsRootsDoNotVerifyKeepsTheWorkingOne` fails without it).
 Under a private root that the host does not trust, and at a start, nothing tells such a chain from a complete one.
 
-**Still open at a start.** The same bytes are a complete chain for clients that trust its last issuer, such as a private root that has signed the leaf. Refusing what the host's roots do not verify
-would stop those deployments at their upgrade. The expected failure is `TestChainThatIsCutBetweenCertificatesIsRefusedAtAStart`.
+At a start, a lone leaf with Certificate Transparency's timestamps is refused too, such as certbot's `cert.pem` in place of `fullchain.pem`.
+It comes from a public CA, whose root never signs a leaf (`TestVisiblyIncompleteChainIsRefusedAtAStart`).
 
 **Cost.** A node with such a truncated file no longer starts.
 
 **Tests.** `TestTruncatedChainDoesNotReplaceTheWorkingOne`, which cuts the file at every byte.
+
+## Why no fix is possible
+
+Any other cut between two certificates leaves a file whose last issuer X is not in it. If the clients trust X as a private root, the file is complete, and the node must start.
+If X is an intermediate, they fail. A certificate does not say whether its issuer is a root, the clients' roots are not on the host, and at a start there is no earlier chain.
+So the node has the same input in both cases. The expected failure is `TestChainThatIsCutBetweenCertificatesIsRefusedAtAStart`.

@@ -43,7 +43,7 @@ A timeout ended it before the last packages of a few commits. The authors' own r
 | 0325eff | TestDelayedResponsesDoNotBackdateEntries, TestMemberThatMissedAnEntryCatchesUpBeforeItAdmits, TestLossOfTheStoresInterruptsNoAdmission, TestEntryReachesEveryRegionThatAPathConnects, TestNewRegionHasTheOtherRegionsEntriesBeforeItIsReady, TestSimulation |
 | 2037251 | TestEntryLastsUntilARefusedTokenExpires, TestLongLivedTokensOfAnAudienceCauseFewVersions |
 | 279b4ad | TestReconcileCompletesAPhaseThatMissedARegion, TestChainThatTheHostsRootsDoNotVerifyKeepsTheWorkingOne |
-| 2a79741 | TestRTMPCarriesSurroundSoundAndManySlices, TestRTMPParsesOrSkipsEveryMessage, TestRTMPRefusesATrackOfAnotherCodec, TestAudioWaitsOnlyForSlowVideo, TestTrackThatStartsLateIsInSync |
+| 2a79741 | TestRTMPCarriesSurroundSoundAndManySlices, TestRTMPParsesOrSkipsEveryMessage, TestRTMPRefusesATrackOfAnotherCodec, TestTrackThatStartsLateIsInSync |
 | 2b7a3c3 | TestPriorAgeOrdersSessions |
 | 2e21dd2 | TestBusyRelaysAnswerOverTCPCausesNoChangeOfTransport, TestProbeOverTCPReportsALateUDPSocket |
 | 3b5a134 | TestWaitForTheHostIsNotReportedAsFirstFrameTime, TestTimeAfterTheEndOfAShowIsNeitherWatchedNorFrozen |

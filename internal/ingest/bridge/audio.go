@@ -23,6 +23,8 @@ type audioTranscoder struct {
 	inputEndTime time.Duration
 	// sampleRateCode is the first that the current process got, or 0.
 	sampleRateCode int
+	// programConfig is AAC's latest channel layout. An encoder may send it only once, and each process needs it.
+	programConfig []byte
 }
 
 func newAudioTranscoder(
@@ -40,11 +42,14 @@ func newAudioTranscoder(
 }
 
 func (a *audioTranscoder) addPacket(ctx context.Context, next packet) {
+	if element := findProgramConfig(next.data); element != nil {
+		a.programConfig = element
+	}
 	if a.current == nil || a.hasNewFormat(next) ||
 		next.dts-a.inputEndTime > maxFilledGap || a.current.hasExpired(next.dts) {
 		a.current.closeInput()
 		a.startProcess(ctx, newProcess(next), audioArguments)
-		a.sampleRateCode = 0
+		a.sampleRateCode, next.data = 0, insertProgramConfig(next.data, a.programConfig)
 	}
 	a.sampleRateCode = cmp.Or(a.sampleRateCode, next.parseSampleRateCode())
 	a.inputEndTime = next.dts + next.computeDuration()
