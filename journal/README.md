@@ -124,7 +124,7 @@ Each entry records one bug: who found it, its cause, the fix, its cost and its t
 - Disks: [damaged-log-line](bug-damaged-log-line.md), [unsynced-acknowledgement](bug-unsynced-acknowledgement.md), [store-ignores-write-error](bug-store-ignores-write-error.md), [ready-without-show-log](bug-ready-without-show-log.md), [erased-stores-lose-entries](bug-erased-stores-lose-entries.md), [stores-ready-before-refill](bug-stores-ready-before-refill.md), [refill-refuses-joins](bug-refill-refuses-joins.md), [duplicate-log-entries](bug-duplicate-log-entries.md), [stalled-disk-blocks-revocation](bug-stalled-disk-blocks-revocation.md)
 - Replication: [stale-relay-admits](bug-stale-relay-admits.md), [dead-peers-stop-spread](bug-dead-peers-stop-spread.md), [large-log-on-slow-link](bug-large-log-on-slow-link.md), [new-region-without-revocations](bug-new-region-without-revocations.md), [restart-copies-whole-log](bug-restart-copies-whole-log.md), [interrupted-first-copy](bug-interrupted-first-copy.md), [lease-before-backlog](bug-lease-before-backlog.md), [lease-refuses-valid-joins](bug-lease-refuses-valid-joins.md)
 - Tokens, passes and stream keys: [revocation-by-text](bug-revocation-by-text.md), [revocation-ends-before-token](bug-revocation-ends-before-token.md), [token-key-removal](bug-token-key-removal.md), [stream-key-versions](bug-stream-key-versions.md), [stream-keys-share-a-digest](bug-stream-keys-share-a-digest.md), [old-stream-key-after-rotation](bug-old-stream-key-after-rotation.md), [jwks-key-id](bug-jwks-key-id.md), [pass-after-jwks-rotation](bug-pass-after-jwks-rotation.md)
-- Key files and certificates: [mismatched-key-files](bug-mismatched-key-files.md), [region-added-during-rotation](bug-region-added-during-rotation.md), [first-rotation-misses-region](bug-first-rotation-misses-region.md), [retire-before-admissions](bug-retire-before-admissions.md), [expired-region-certificate](bug-expired-region-certificate.md), [truncated-chain](bug-truncated-chain.md), [root-added-after-start](bug-root-added-after-start.md), [ingest-certificate](bug-ingest-certificate.md)
+- Key files and certificates: [mismatched-key-files](bug-mismatched-key-files.md), [region-added-during-rotation](bug-region-added-during-rotation.md), [first-rotation-misses-region](bug-first-rotation-misses-region.md), [retire-before-admissions](bug-retire-before-admissions.md), [expired-region-certificate](bug-expired-region-certificate.md), [truncated-chain](bug-truncated-chain.md), [refused-chain-loads-at-expiry](bug-refused-chain-loads-at-expiry.md), [damaged-pem-is-skipped](bug-damaged-pem-is-skipped.md), [root-added-after-start](bug-root-added-after-start.md), [ingest-certificate](bug-ingest-certificate.md)
 
 ### Cues and a show's state
 
@@ -138,7 +138,7 @@ Each entry records one bug: who found it, its cause, the fix, its cost and its t
 - The order of hosts: [replaced-host-returns](bug-replaced-host-returns.md), [replaced-token-forgotten](bug-replaced-token-forgotten.md), [delayed-host-announcement](bug-delayed-host-announcement.md), [waiting-host-stops-leader](bug-waiting-host-stops-leader.md), [encoders-replace-each-other](bug-encoders-replace-each-other.md), [full-ingest-evicts-host](bug-full-ingest-evicts-host.md)
 - Standbys: [standby-evicts-host](bug-standby-evicts-host.md), [standby-keeps-show](bug-standby-keeps-show.md), [host-returns-without-keyframe](bug-host-returns-without-keyframe.md), [standby-alternates-without-media](bug-standby-alternates-without-media.md), [silent-encoder-displaces-standby](bug-silent-encoder-displaces-standby.md), [standby-shares-origin](bug-standby-shares-origin.md), [outage-moves-host-to-standby](bug-outage-moves-host-to-standby.md)
 - A host's connection: [dead-http-connection](bug-dead-http-connection.md), [host-stays-at-unreachable-origin](bug-host-stays-at-unreachable-origin.md), [long-round-trip-reconnects](bug-long-round-trip-reconnects.md), [host-skips-after-pause](bug-host-skips-after-pause.md), [repair-before-keyframe](bug-repair-before-keyframe.md), [session-lifetime-ends-host](bug-session-lifetime-ends-host.md)
-- Ingest: [ingest-sync](bug-ingest-sync.md), [slow-video-stops-sound](bug-slow-video-stops-sound.md), [rtmp-formats](bug-rtmp-formats.md), [rtmp-message-disconnects](bug-rtmp-message-disconnects.md), [damaged-avc-extension](bug-damaged-avc-extension.md), [ingest-false-overload](bug-ingest-false-overload.md), [eased-ingest-limits](bug-eased-ingest-limits.md)
+- Ingest: [ingest-sync](bug-ingest-sync.md), [slow-video-stops-sound](bug-slow-video-stops-sound.md), [rtmp-formats](bug-rtmp-formats.md), [rtmp-aac-main](bug-rtmp-aac-main.md), [srt-audio-format-change](bug-srt-audio-format-change.md), [srt-surround-after-gap](bug-srt-surround-after-gap.md), [rtmp-message-disconnects](bug-rtmp-message-disconnects.md), [damaged-avc-extension](bug-damaged-avc-extension.md), [ingest-false-overload](bug-ingest-false-overload.md), [eased-ingest-limits](bug-eased-ingest-limits.md)
 
 ### Viewers
 
@@ -156,7 +156,7 @@ Each entry records one bug: who found it, its cause, the fix, its cost and its t
 - Trees and links: [longer-route-suspends-video](bug-longer-route-suspends-video.md), [longer-route-during-loss](bug-longer-route-during-loss.md), [eased-link-limits](bug-eased-link-limits.md), [stopped-rendition](bug-stopped-rendition.md), [parent-address-family](bug-parent-address-family.md), [standby-third-copy](bug-standby-third-copy.md), [transit-parent-drain](bug-transit-parent-drain.md), [drain-of-root-in-transit](bug-drain-of-root-in-transit.md)
 - Herds: [crash-herd](bug-crash-herd.md), [refusal-spends-ticket](bug-refusal-spends-ticket.md), [pause-taken-for-lost-quorum](bug-pause-taken-for-lost-quorum.md), [busy-relay-causes-tcp](bug-busy-relay-causes-tcp.md)
 - Overload: [unanswered-in-deep-overload](bug-unanswered-in-deep-overload.md), [renditions-alternate-near-quota](bug-renditions-alternate-near-quota.md), [whep-fails-brownout](bug-whep-fails-brownout.md), [gradually-full-uplink](bug-gradually-full-uplink.md)
-- Input and logs: [admin-input](bug-admin-input.md), [configuration-input](bug-configuration-input.md), [store-order](bug-store-order.md), [log-reader](bug-log-reader.md)
+- Input and logs: [admin-input](bug-admin-input.md), [unfinished-requests-fill-gateway](bug-unfinished-requests-fill-gateway.md), [configuration-input](bug-configuration-input.md), [store-order](bug-store-order.md), [log-reader](bug-log-reader.md)
 - Metrics and records: [false-refusal-alert](bug-false-refusal-alert.md), [relay-link-metrics](bug-relay-link-metrics.md), [sdk-metrics-without-a-host](bug-sdk-metrics-without-a-host.md), [browser-reports-outside-the-show](bug-browser-reports-outside-the-show.md), [watch-time-after-move](bug-watch-time-after-move.md)
-- The status page: [status-page-unready-gateways](bug-status-page-unready-gateways.md), [status-page-after-outage](bug-status-page-after-outage.md), [drained-relay-listed-as-down](bug-drained-relay-listed-as-down.md)
+- The status page: [status-page-unready-gateways](bug-status-page-unready-gateways.md), [status-page-after-outage](bug-status-page-after-outage.md), [drained-relay-listed-as-down](bug-drained-relay-listed-as-down.md), [status-from-cut-off-peer](bug-status-from-cut-off-peer.md), [down-list-after-restart](bug-down-list-after-restart.md)
 - Tests and documents: [tests-without-ffmpeg](bug-tests-without-ffmpeg.md), [multi-host-test-ports](bug-multi-host-test-ports.md), [simulation-checks](bug-simulation-checks.md), [contradictory-documents](bug-contradictory-documents.md)
