@@ -10,6 +10,7 @@ import (
 
 	"github.com/liverelay/liverelay/client"
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/node/localcluster"
 )
 
@@ -37,25 +38,48 @@ const cueAgeScript = `(async () => {
 
 func TestJoinersGetTrueAgesAndNoExpiredCueFromASilentHostsFrames(t *testing.T) {
 	t.Parallel()
+	sdkCluster{startSingleRelayCluster(t), t}.requireTrueCueAges()
+}
+
+// The clocks of all other nodes step, because a step of the relay's would not reach its calls of time.Now.
+func TestAgeAtARelayWithAWrongClock(t *testing.T) {
+	t.Parallel()
+	otherNames := []string{"store-1", "store-2", "store-3", "gateway-1"}
+	cluster := sdkCluster{startCluster(t, localcluster.Options{
+		Regions:   []localcluster.Region{{Name: localcluster.DefaultRegion, RelayCount: 1, GatewayCount: 1}},
+		Configure: func(node *localcluster.Node) { node.Config.Testing = &config.Testing{} },
+	}), t}
+	for _, name := range otherNames {
+		requireNoError(t, cluster.GetNode(name).StepClock(t.Context(), -time.Hour))
+	}
+	waitForMetricRange(t, cluster.GetNode("relay-1"), "liverelay_clock_offset_seconds", 3598, 3602)
+	for _, name := range otherNames {
+		waitForMetricRange(t, cluster.GetNode(name), "liverelay_clock_offset_seconds", -2, 2)
+	}
+	cluster.requireTrueCueAges()
+}
+
+// requireTrueCueAges checks a playing viewer, and two that join while the host is silent.
+func (c sdkCluster) requireTrueCueAges() {
 	const shortLifetime, minAge = 8 * time.Second, 7 * time.Second
+	t := c.t
 	page := openShopPage(t)
-	cluster := sdkCluster{startSingleRelayCluster(t), t}
-	gateway := cluster.GetNode("gateway-1")
-	host, _ := cluster.startClient("publish", auth.RolePublisher)
-	playing := cluster.recordCueIDs()
-	cluster.requireCueStored(gateway, "first", "0", 300)
+	gateway := c.GetNode("gateway-1")
+	host, _ := c.startClient("publish", auth.RolePublisher)
+	playing := c.recordCueIDs()
+	c.requireCueStored(gateway, "first", "0", 300)
 	waitForPattern(t, "first", playing)
-	cluster.requireCueStored(gateway, "short", "1", int(shortLifetime.Seconds()))
-	cluster.requireCueStored(gateway, "stock", "2", 300)
+	c.requireCueStored(gateway, "short", "1", int(shortLifetime.Seconds()))
+	c.requireCueStored(gateway, "stock", "2", 300)
 	postTime := time.Now()
 	waitForPattern(t, "first,short,stock", playing)
 	requireNoError(t, host.Process.Signal(syscall.SIGSTOP))
 	time.Sleep(time.Until(postTime.Add(shortLifetime + time.Second)))
 
 	var sdk eventLog
-	cluster.runCueViewer(0, func(cue client.Cue) { sdk.addEvent(fmt.Sprint(cue.ID, " is old: ", cue.Age >= minAge)) })
-	token := signToken(t, cluster.Cluster, sdkShow, auth.RoleViewer)
-	requireNoError(t, page.Run(fmt.Sprintf(cueAgeScript, cluster.GetGatewayURL(), sdkShow, token, minAge.Milliseconds())))
+	c.runCueViewer(0, func(cue client.Cue) { sdk.addEvent(fmt.Sprint(cue.ID, " is old: ", cue.Age >= minAge)) })
+	token := signToken(t, c.Cluster, sdkShow, auth.RoleViewer)
+	requireNoError(t, page.Run(fmt.Sprintf(cueAgeScript, c.GetGatewayURL(), sdkShow, token, minAge.Milliseconds())))
 	waitForPattern(t, "first is old: true,stock is old: true", &sdk, watchExpression(page, "cues"))
 }
 

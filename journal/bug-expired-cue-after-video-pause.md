@@ -8,7 +8,10 @@
 
 **Fix.** The limit is gone.
 
-**Cost.** A relay whose clock is ahead of the origin's adds that error to each age, and its viewers miss the cues that seem expired. Before, that held up to 2 minutes. One frame cannot
-tell the two cases apart, and a paused video needs no fault. `TestAgeAtARelayWithAWrongClock` shows it as an expected failure.
+**Second fix.** Without the limit, a relay whose clock was ahead added that error to each age, and its viewers missed the cues that seemed expired. As an origin, it dropped them for everyone.
+A player cannot tell that from a paused video, so the relays correct it. They now write cues, answer checks and date sender reports by the median of the stores' clocks, which already dated the posts.
 
-**Test.** `TestAgeIncludesALongPauseOfTheVideo`.
+**Cost.** A relay computes that median for each check and each frame of a host. A browser session keeps the clock of its start. After 10 minutes without two stores, a relay uses its own clock.
+
+**Tests.** `TestAgeIncludesALongPauseOfTheVideo`, and `TestAgeAtARelayWithAWrongClock` in `e2e`, with the SDK and Chromium. The second replaces a unit test that required the player to ignore a delay of an hour,
+which the first forbids.

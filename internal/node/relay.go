@@ -38,7 +38,7 @@ func startRelay(n *node) (service, error) {
 	manager, err := cascade.NewManager(cascade.Options{
 		Members: n.members, Keyring: n.Keyring, LocalAddress: n.config.Node.IP.Addr(), PeerRegions: n.config.GetPeerRegions(),
 		RPCClient: n.rpcClient, FanOut: settings.FanOut, MaxShowCount: settings.MaxShows, MaxCacheSize: settings.MaxCacheMiB << 20,
-		StoreAddresses: n.config.Store.RPCAddresses, IsCutOff: n.contact.IsCutOff,
+		StoreAddresses: n.config.Store.RPCAddresses, IsCutOff: n.contact.IsCutOff, GetRegionTime: n.revocations.RegionTime,
 		IsShowEnded: n.revocations.IsShowEnded, FollowCues: cues.FollowCues, CopyCue: n.showLog.CopyCue, Logger: n.logger,
 	})
 	if err != nil {
@@ -50,7 +50,7 @@ func startRelay(n *node) (service, error) {
 		MaxSessionsPerSubject: settings.MaxSessionsPerSubject, Keyring: n.Keyring, Tokens: n.Verifier,
 		Store: n.startStoreClient(), Members: n.members, Cascade: manager,
 		GetAccessStatus: n.getAccessStatus, CanCheckAccess: n.revocations.IsCurrent,
-		GetWallTime: n.getWallTime, Registerer: n.metrics, Logger: n.logger,
+		GetWallTime: n.getWallTime, GetRegionTime: n.revocations.RegionTime, Registerer: n.metrics, Logger: n.logger,
 	})
 	if err != nil {
 		return service{}, err

@@ -51,6 +51,8 @@ type Options struct {
 	MaxShowCount, MaxCacheSize int
 	// IsShowEnded is that of origin.Relay. By default no show has ended.
 	IsShowEnded func(show string, identity auth.Identity) bool
+	// GetRegionTime is that of origin.Relay. It defaults to time.Now.
+	GetRegionTime func() time.Time
 	// IsCutOff is that of isolation.ContactMonitor. By default it is false.
 	IsCutOff func() bool
 	Logger   *slog.Logger
@@ -105,6 +107,9 @@ func newManager(options Options, network network) *Manager {
 	if options.IsShowEnded == nil {
 		options.IsShowEnded = func(string, auth.Identity) bool { return false }
 	}
+	if options.GetRegionTime == nil {
+		options.GetRegionTime = time.Now
+	}
 	if options.IsCutOff == nil {
 		options.IsCutOff = func() bool { return false }
 	}
@@ -119,6 +124,7 @@ func newManager(options Options, network network) *Manager {
 	m.lifetime, m.endLifetime = context.WithCancel(context.Background())
 	m.originRelay = origin.Relay{
 		ID: m.self, Members: m.members, Lock: &m.mutex, IsShowEnded: options.IsShowEnded, Logger: options.Logger,
+		GetRegionTime: options.GetRegionTime,
 	}
 	m.regions = newPeerRegions(m)
 	// Messages arrive as soon as their handler is set, and the mutex holds them until m is complete.

@@ -1,10 +1,6 @@
 package origin
 
-import (
-	"time"
-
-	"github.com/liverelay/liverelay/internal/media/cue"
-)
+import "github.com/liverelay/liverelay/internal/media/cue"
 
 // AddCues passes cues to the hosts on this relay.
 func (s *Source) AddCues(cues []cue.Cue) {
@@ -17,5 +13,5 @@ func (s *Source) AddCues(cues []cue.Cue) {
 func (p *Publication) AddCues(cues []cue.Cue) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.cues.AddCues(time.Now(), cues)
+	p.cues.AddCues(p.source.relay.GetRegionTime(), cues)
 }

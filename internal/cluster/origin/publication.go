@@ -155,7 +155,7 @@ func (p *Publication) appendToStream(now time.Time, frame *media.Frame) {
 	if frame.ArrivalTime.IsZero() {
 		frame.ArrivalTime = now
 	}
-	p.cues.WriteCues(now, frame)
+	p.cues.WriteCues(p.source.relay.GetRegionTime(), frame)
 	if isAppended := appendAtNextPosition(p.source.Stream, p.generation, frame); isAppended {
 		p.lastAppendTime = now
 		p.hasSentVideo = p.hasSentVideo || frame.Track.IsVideo()

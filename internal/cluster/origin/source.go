@@ -20,7 +20,9 @@ type Relay struct {
 	// Lock guards all Sources. Their owner holds it during every call, unless the method's comment says otherwise.
 	Lock        sync.Locker
 	IsShowEnded EndCheck
-	Logger      *slog.Logger
+	// GetRegionTime is the clock for the ages and expiries of cues.
+	GetRegionTime func() time.Time
+	Logger        *slog.Logger
 }
 
 // Observer learns of the changes of a Source's record. Its methods run under Relay.Lock.

@@ -53,7 +53,9 @@ func (c *storeClocks) recordSample(address string, state sourceState) {
 }
 
 // listSamples returns the current bounds of each store that has answered within clockSampleLifetime.
-func (c *storeClocks) listSamples() (samples []clockSample) {
+func (c *storeClocks) listSamples() []clockSample { return c.appendSamples(nil) }
+
+func (c *storeClocks) appendSamples(samples []clockSample) []clockSample {
 	now := time.Now()
 	for _, value := range c.samples.Range {
 		if sample := value.(clockSample); now.Sub(sample.receiveTime) < clockSampleLifetime {
@@ -66,8 +68,9 @@ func (c *storeClocks) listSamples() (samples []clockSample) {
 // correctTime returns the median of the stores' clocks, each taken as close to the node's wallTime as its bounds
 // allow. The node's clock breaks a tie, and a single store does not overrule it.
 func (l *Log[K, E]) correctTime(wallTime time.Time) time.Time {
-	var times []time.Time
-	for _, sample := range l.clocks.listSamples() {
+	// A relay calls this for each check and frame, so these slices stay on the stack.
+	times := make([]time.Time, 0, 4)
+	for _, sample := range l.clocks.appendSamples(make([]clockSample, 0, 3)) {
 		times = append(times, sample.clampTime(wallTime))
 	}
 	if len(times) < l.QuorumSize() {

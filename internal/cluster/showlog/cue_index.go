@@ -22,13 +22,21 @@ func (l *Log) findFirstPost(show string, later cue.Cue) (cue.Cue, bool) {
 	return cue.Cue{}, false
 }
 
+// getIndexTime returns the time at which the index drops expired cues. Open has no region time yet.
+func (l *Log) getIndexTime() time.Time {
+	if l.Log == nil {
+		return time.Now()
+	}
+	return l.RegionTime()
+}
+
 func (l *Log) addCuePost(show string, added cue.Cue) {
 	posts := append(l.listOtherPosts(show, added), added)
 	slices.SortFunc(posts, cue.Compare)
 	l.cuePosts[cueName{show, added.ID}] = posts
 	first, _ := l.findFirstPost(show, posts[len(posts)-1])
 	others := slices.DeleteFunc(l.cues[show], func(other cue.Cue) bool { return other.ID == added.ID })
-	l.cues[show] = cue.Merge(time.Now(), others, []cue.Cue{first})
+	l.cues[show] = cue.Merge(l.getIndexTime(), others, []cue.Cue{first})
 }
 
 func (l *Log) removeCuePost(show string, removed cue.Cue) {
@@ -36,7 +44,7 @@ func (l *Log) removeCuePost(show string, removed cue.Cue) {
 	if l.cuePosts[name] = l.listOtherPosts(show, removed); len(l.cuePosts[name]) == 0 {
 		delete(l.cuePosts, name)
 	}
-	if len(cue.Merge(time.Now(), l.cues[show], nil)) == 0 {
+	if len(cue.Merge(l.getIndexTime(), l.cues[show], nil)) == 0 {
 		delete(l.cues, show)
 	}
 }

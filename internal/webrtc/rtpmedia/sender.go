@@ -75,8 +75,10 @@ func (o *outboundStream) convertToTimestamp(presentationTime time.Duration) uint
 // sequence numbers and timestamps, whatever generations and renditions the frames come from. It is a
 // transport.Endpoint, and sends only to a validated address.
 type Sender struct {
-	stream             *media.Stream
-	startTime          time.Time
+	stream *media.Stream
+	// reportStartTime is startTime on the clock of the sender reports.
+	startTime, reportStartTime time.Time
+
 	hasAudio, hasVideo bool
 	audio, video, rtx  outboundStream
 	timeline           timeline
@@ -143,7 +145,8 @@ func newSender(now time.Time, parameters Parameters, stream *media.Stream, rid s
 	audioIDs, rtxIDs := ExtensionIDs{TransportCC: videoIDs.TransportCC}, videoIDs
 	rtxIDs.RID = videoIDs.RepairedRID
 	sender := &Sender{
-		stream: stream, startTime: now, hasAudio: audio.Enabled, hasVideo: video.Enabled, reportDeadline: noDeadline,
+		stream: stream, startTime: now, reportStartTime: now,
+		hasAudio: audio.Enabled, hasVideo: video.Enabled, reportDeadline: noDeadline,
 		congestion: congestionController{path: congestion.NewEstimator(congestion.Path{})},
 		audio: outboundStream{
 			ssrc: audio.SSRC, payloadType: audio.PayloadType, track: media.AudioTrack, timestampBase: rand.Uint32(), extensions: newHeaderExtensions(audioIDs, audio, ""),

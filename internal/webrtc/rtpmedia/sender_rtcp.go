@@ -53,10 +53,13 @@ func (s *Sender) handleReportBlock(now time.Duration, block rtcp.ReceptionReport
 		s.statistics.ReportedLossCount = uint64(block.TotalLost)
 	}
 	s.congestion.handleLossReport(now, float64(block.FractionLost)/256)
-	if rtt := int32(compactNTP(convertToNTP(s.startTime.Add(now))) - block.LastSenderReport - block.Delay); block.LastSenderReport != 0 && rtt >= 0 {
+	if rtt := int32(compactNTP(convertToNTP(s.reportStartTime.Add(now))) - block.LastSenderReport - block.Delay); block.LastSenderReport != 0 && rtt >= 0 {
 		s.congestion.path.AddRTTSample(now, time.Duration(rtt)*time.Second/compactNTPRate)
 	}
 }
+
+// SetReportStartTime sets what the clock of the sender reports read at NewSender. Call it before Poll.
+func (s *Sender) SetReportStartTime(startTime time.Time) { s.reportStartTime = startTime }
 
 func (s *Sender) writeReports(now time.Duration, writer transport.PacketWriter) {
 	s.reportDeadline = now + reportInterval
@@ -67,7 +70,7 @@ func (s *Sender) writeReports(now time.Duration, writer transport.PacketWriter) 
 		}
 		if stream.packetCount > 0 {
 			writeCompound(writer, &rtcp.SenderReport{
-				SSRC: stream.ssrc, NTPTime: convertToNTP(s.startTime.Add(now)), RTPTime: stream.convertToTimestamp(streamTime),
+				SSRC: stream.ssrc, NTPTime: convertToNTP(s.reportStartTime.Add(now)), RTPTime: stream.convertToTimestamp(streamTime),
 				PacketCount: stream.packetCount, OctetCount: stream.octetCount,
 			}, rtcp.NewCNAMESourceDescription(stream.ssrc, CNAME))
 		}
