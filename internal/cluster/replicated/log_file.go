@@ -38,6 +38,7 @@ func openLogFile[K comparable, E Entry[K, E]](
 	if err := fileio.MakeDirectory(directory); err != nil {
 		return nil, nil, err
 	}
+	removeTemporaryFiles(directory)
 	file := &logFile[K, E]{
 		schema:         schema,
 		path:           filepath.Join(directory, schema.Name+".log"),
@@ -67,6 +68,14 @@ func openLogFile[K comparable, E Entry[K, E]](
 	}
 	// The previous process may have died between a write or rename and its fsync.
 	return file, parsed.entries, errors.Join(fileio.SyncPath(file.path), fileio.SyncPath(directory))
+}
+
+// removeTemporaryFiles deletes what a crash during fileio.WriteAtomically has left. A failure only wastes space.
+func removeTemporaryFiles(directory string) {
+	names, _ := fs.Glob(os.DirFS(directory), ".*.*[0-9]")
+	for _, name := range names {
+		_ = os.Remove(filepath.Join(directory, name))
+	}
 }
 
 func (f *logFile[K, E]) header() string { return "liverelay " + f.schema.Name + " " + formatVersion }

@@ -2,6 +2,8 @@ package replicated_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -200,6 +202,24 @@ func TestRefillOfAnErasedStoreInterruptsNoAdmission(t *testing.T) {
 			for range 140 {
 				requireWholeLogs(t, 0, 0, member)
 			}
+		}
+	})
+}
+
+func TestStartRemovesTheFilesOfInterruptedRewrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startDeployment(t, 1, "eu").regions[0]
+		identity := r.members[0].confirmRevocation()
+		time.Sleep(time.Second)
+		stopNodes(r.listNodes()...)
+		for _, n := range []*node{r.stores[0], r.members[0]} {
+			path := filepath.Join(n.directory, "revocations", ".revocations.log.3574307324")
+			requireNoError(t, os.WriteFile(path, []byte("partial"), 0o600))
+			startNodes(n)
+			if _, err := os.Stat(path); !os.IsNotExist(err) {
+				t.Errorf("%s keeps the temporary file: err = %v", n.address, err)
+			}
+			n.requireRevoked(identity, true)
 		}
 	})
 }
