@@ -9,15 +9,23 @@ import (
 	"github.com/liverelay/liverelay/internal/transport"
 )
 
-func TestValidationOfATCPPathIsNoRTTSample(t *testing.T) {
-	const rtt = 600 * time.Millisecond
-	peer := newTestPeer(Config{Stream: newTestStream(30), RTT: rtt})
-	peer.sender.SetTCP(true)
-	peer.budget = 9000
-	peer.pollFor(t, 100*time.Millisecond)
-	peer.budget = math.MaxInt
-	if peer.pollFor(t, 0); peer.sender.GetStatistics().RTT != rtt {
-		t.Errorf("RTT = %v, expected %v", peer.sender.GetStatistics().RTT, rtt)
+// On a long path, the viewer repeats its resume 100 ms before its answer to the first challenge arrives.
+func TestValidationIsAnRTTSampleOnlyAfterASingleChallenge(t *testing.T) {
+	const previousRTT, rtt, repeatDelay = 550 * time.Millisecond, 600 * time.Millisecond, 500 * time.Millisecond
+	for _, isTCP := range []bool{false, true} {
+		for isRepeated, expected := range map[bool]time.Duration{false: rtt, true: previousRTT} {
+			peer := newTestPeer(Config{Stream: newTestStream(30), RTT: previousRTT})
+			peer.sender.SetTCP(isTCP)
+			peer.budget = 9000
+			if peer.pollFor(t, repeatDelay); isRepeated {
+				peer.sender.Restart(peer.now, (&chunk.Continuation{Path: chunk.PathStatus{RTT: previousRTT}}).Append(nil))
+			}
+			peer.pollFor(t, rtt-repeatDelay)
+			peer.budget = math.MaxInt
+			if peer.pollFor(t, 0); peer.sender.GetStatistics().RTT != expected {
+				t.Errorf("isTCP = %v, isRepeated = %v: RTT = %v, expected %v", isTCP, isRepeated, peer.sender.GetStatistics().RTT, expected)
+			}
+		}
 	}
 }
 
