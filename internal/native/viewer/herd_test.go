@@ -50,6 +50,7 @@ func TestQueuedResumeCausesNoSecondResumeAndFewProbes(t *testing.T) {
 
 func TestRefusedResumesLeaveATicket(t *testing.T) {
 	s := startPlaying(t)
+	s.allowsTicketReuse = true
 	s.relays[0].isUnreachable = true
 	s.config.Regions = s.config.Regions[:1]
 	s.engine.SetRegions(s.config.Regions)

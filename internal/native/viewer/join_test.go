@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"errors"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -103,6 +104,27 @@ func TestJoinWaitsForRetryAfter(t *testing.T) {
 	s.relays[3].isFull = false
 	s.runFor(2 * modelRetryAfter)
 	s.requirePlaying(1, 0)
+}
+
+// Beside the two early attempts at other addresses, a join makes one attempt per retry-after in each region.
+func TestJoinMakesOneAttemptPerRetryAfter(t *testing.T) {
+	for entryCount, skippedPeriodCount := range map[int]time.Duration{1: 0, homeRelayCount: 1} {
+		s := newSimulation(t, cleanLink, 1)
+		s.config.Regions = [][]netip.AddrPort{s.config.Regions[0][:entryCount]}
+		for _, relay := range s.relays {
+			relay.isFull = true
+		}
+		if skippedPeriodCount > 0 {
+			s.runFor(skippedPeriodCount * modelRetryAfter)
+		}
+		for range 3 {
+			s.events = nil
+			s.runFor(3 * modelRetryAfter)
+			if count := len(s.listEvents(EventAttemptStarted, control.KindJoin)); count != 3 {
+				s.failf("%d entries: started %d attempts in 3 retry-after periods", entryCount, count)
+			}
+		}
+	}
 }
 
 func TestJoinErrors(t *testing.T) {

@@ -51,7 +51,7 @@ type queuedDatagram struct {
 }
 
 // simulation runs one Engine against 4 home relays and 1 relay of a second region, in virtual time. It
-// fails the test whenever a packet of an old epoch reaches playout or an epoch is named twice without a refusal.
+// fails the test whenever a packet of an old epoch reaches playout or an epoch is named twice.
 type simulation struct {
 	t testing.TB
 	*virtualtime.Scheduler
@@ -68,6 +68,8 @@ type simulation struct {
 	isSuspended  bool
 	// hasIPv6 gives each relay a second address.
 	hasIPv6 bool
+	// allowsTicketReuse exempts the window's last epoch from being named once, if each earlier resume with it was refused.
+	allowsTicketReuse bool
 
 	frameTime time.Time
 	position  media.Position
@@ -178,8 +180,8 @@ func (s *simulation) recordEvent(event Event) {
 	}
 	if event.Kind == EventAttemptStarted && event.Request == control.KindResume &&
 		slices.ContainsFunc(s.listEvents(EventAttemptStarted, control.KindResume), func(earlier Event) bool {
-			isReusable := earlier.Epoch == event.Epoch && event.Epoch == s.engine.session.tickets.LastEpoch &&
-				s.isRefused(earlier.Attempt)
+			isReusable := s.allowsTicketReuse && earlier.Epoch == event.Epoch &&
+				event.Epoch == s.engine.session.tickets.LastEpoch && s.isRefused(earlier.Attempt)
 			return earlier.Session == event.Session && earlier.Epoch >= event.Epoch && !isReusable
 		}) {
 		s.failf("epoch %d is not above the earlier attempts", event.Epoch)
