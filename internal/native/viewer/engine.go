@@ -160,14 +160,20 @@ func (e *Engine) handleControl(now time.Time, path udpio.Path, datagram []byte) 
 		return e.current != nil && e.current.handleNotice(now, response)
 	}
 	t := e.transactions.findByID(response.Transaction)
-	if t == nil {
-		return true // The answer to a redundant copy.
+	if t == nil { // The answer to a redundant copy.
+		if e.join != nil {
+			e.join.handleRedundantAnswer(now, response)
+		}
+		return true
 	}
 	isHint := response.Status == control.StatusUnknownConnection && t.connection != nil
 	if !isHint && !response.VerifyIntegrity(t.key) {
 		return false
 	}
-	previousActivityTime := e.network.activityTime
+	silence := now.Sub(e.network.activityTime)
+	if e.join != nil || e.recovery != nil {
+		silence = 0 // Their requests may occupy the link without any answer.
+	}
 	e.network.recordActivity(now)
 	e.directory.recordAnswer(t.subject.Path.Remote)
 	if t.hasTimestamp() {
@@ -179,11 +185,7 @@ func (e *Engine) handleControl(now time.Time, path udpio.Path, datagram []byte) 
 		e.network.uplink.recordAnswer(now, now.Add(-elapsed))
 	}
 	if t.measuresRTT() && t.region == e.directory.region && e.network.carriesPath(path) {
-		sample := e.transactions.measureRTT(now, response.Transaction)
-		e.network.recordRTT(sample)
-		if e.join == nil && e.recovery == nil && now.Sub(previousActivityTime) > sample+minIdleTime {
-			e.network.idleRTT = sample
-		}
+		e.network.recordRTT(e.transactions.measureRTT(now, response.Transaction), silence)
 	}
 	switch t.request.Kind {
 	case control.KindJoin:

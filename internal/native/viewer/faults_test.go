@@ -9,7 +9,6 @@ import (
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/native/control"
-	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // pickLink returns the links of scenarios/showtime.toml in their shares, over any 20 consecutive seeds.
@@ -114,6 +113,9 @@ func TestOverlappingFaults(t *testing.T) {
 	// With the first six, the relay becomes silent after a packet that reports overdue feedback. With the last, a
 	// decision about a leading relay outlasts the time of the next round.
 	seeds := []uint64{416, 1379, 1596, 2267, 2357, 3828, 1697}
+	// With the first three, a report after a suspension names the packets of that time. With the last, the relay dies
+	// while the viewer allows for a slow uplink.
+	seeds = append(seeds, 2710, 3434, 11331, 6659)
 	for seed := range uint64(560) {
 		seeds = append(seeds, seed)
 	}
@@ -122,19 +124,6 @@ func TestOverlappingFaults(t *testing.T) {
 			s.failf("%v", err)
 		}
 	}
-}
-
-// With these seeds, the sender's estimate of a fast link is under 300 kbit/s after the app's suspension.
-func TestKnownIssueSlowVideoAfterASuspension(t *testing.T) {
-	for _, seed := range []uint64{2710, 3434, 11331} {
-		_, err := runOverlappingFaults(t, seed)
-		testtool.ExpectFailure(t, "slow video after a suspension", err)
-	}
-}
-
-func TestKnownIssueSlowRecoveryFromOverlappingFaultsOnAWeakLink(t *testing.T) {
-	_, err := runOverlappingFaults(t, 6659)
-	testtool.ExpectFailure(t, "slow recovery on a weak link", err)
 }
 
 func runOverlappingFaults(t *testing.T, seed uint64) (*simulation, error) {

@@ -51,7 +51,7 @@ func (j *join) recordAnswer(now time.Time, t *transaction) {
 		if t.subject.Path.TCP {
 			sample /= 2 // The TCP handshake took one round trip.
 		}
-		network.recordRTT(sample)
+		network.recordRTT(sample, 0)
 	}
 	j.hasUDPAnswer = j.hasUDPAnswer || !t.subject.Path.TCP
 	j.useTCP = !j.hasUDPAnswer
@@ -61,6 +61,14 @@ func (j *join) recordAnswer(now time.Time, t *transaction) {
 // postponeHedges gives a relay that has answered the time to admit the viewer.
 func (j *join) postponeHedges(now time.Time) {
 	j.attemptTime = now.Add(2*j.engine.network.rtt() + 2*hedgeDelay)
+}
+
+// handleRedundantAnswer keeps the hedges waiting while answers to the abandoned attempts arrive. On a slow uplink, the
+// pending connection's check is queued behind those attempts.
+func (j *join) handleRedundantAnswer(now time.Time, response *control.Response) {
+	if j.pending != nil && response.VerifyIntegrity(j.engine.replyKey) {
+		j.postponeHedges(now)
+	}
 }
 
 func (j *join) handleFlight(now time.Time, t *transaction, response *control.Response) {

@@ -74,7 +74,11 @@ func (n *network) carriesPath(path udpio.Path) bool {
 }
 
 // recordRTT follows a lower sample at once and a higher one gradually: a stall inflates single samples.
-func (n *network) recordRTT(sample time.Duration) {
+// silence is the time since the previous answer during playback, and otherwise 0.
+func (n *network) recordRTT(sample, silence time.Duration) {
+	if silence > sample+minIdleTime {
+		n.idleRTT = sample
+	}
 	sample = max(sample, time.Millisecond)
 	if n.isRTTCurrent && sample > n.measuredRTT {
 		sample = (3*n.measuredRTT + min(sample, 3*n.measuredRTT)) / 4

@@ -41,7 +41,7 @@ func TestSlowUplinkAllowanceDoesNotHideADeadRelay(t *testing.T) {
 
 // With these seeds, the hedges of the join fill the uplink's long queue, and a recovery begins behind them.
 func TestRequestsDoNotKeepASlowUplinkFull(t *testing.T) {
-	for _, seed := range []uint64{21, 145} {
+	for _, seed := range []uint64{21, 145, 752} {
 		s := newSimulation(t, link.Parameters{
 			RTT: 60 * time.Millisecond, DownKbps: 8000, UpKbps: 24, LossPercent: 3, BufferBytes: 200_000,
 		}, seed)

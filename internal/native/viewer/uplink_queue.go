@@ -10,6 +10,8 @@ const (
 	slowUplinkByteTime = time.Second / 1500
 	// maxUplinkBacklog is the time that such an uplink needs for the requests of one recovery.
 	maxUplinkBacklog = 6 * time.Second
+	// uplinkProbeDelay exceeds the gap that one lost keepalive of an idle sender leaves.
+	uplinkProbeDelay = 450 * time.Millisecond
 )
 
 // uplinkQueue bounds how long requests can occupy the slowest supported uplink.
