@@ -98,19 +98,17 @@ func (s *simulation) awaitFaultEnd() {
 func (s *simulation) awaitPlayback() { s.awaitRecovery(1) }
 
 // awaitRecovery requires that each viewer begins 1 s without a freeze, and has minTicketCount tickets, within the
-// recovery limit. Each sample covers all viewers, because one that has recovered has no ticket while it renews its session.
+// recovery limit.
 func (s *simulation) awaitRecovery(minTicketCount int) {
-	start, pending := s.GetTime(), slices.Clone(s.viewers)
-	hasRecovered := func(v *simulatedViewer) bool { return v.hasRecovered(start, minTicketCount) }
-	for {
-		if pending = slices.DeleteFunc(pending, hasRecovered); len(pending) == 0 {
-			return
+	start := s.GetTime()
+	for _, v := range s.viewers {
+		for !v.hasRecovered(start, minTicketCount) {
+			if s.hasPassed(start.Add(s.getRecoveryLimit() + time.Second)) {
+				s.reportViolation(errStranded, "viewer %d, %d tickets, engine error %v", v.index, v.engine.GetStatistics().TicketCount, v.engine.Err())
+				return
+			}
+			s.AdvanceTime(250 * time.Millisecond)
 		}
-		if v := pending[0]; s.hasPassed(start.Add(s.getRecoveryLimit() + time.Second)) {
-			s.reportViolation(errStranded, "viewer %d, %d tickets, engine error %v", v.index, v.engine.GetStatistics().TicketCount, v.engine.Err())
-			return
-		}
-		s.AdvanceTime(250 * time.Millisecond)
 	}
 }
 
