@@ -108,14 +108,14 @@ func TestJoinWaitsForRetryAfter(t *testing.T) {
 
 // Beside the two early attempts at other addresses, a join makes one attempt per retry-after in each region.
 func TestJoinMakesOneAttemptPerRetryAfter(t *testing.T) {
-	for entryCount, skippedPeriodCount := range map[int]time.Duration{1: 0, homeRelayCount: 1} {
+	for _, entryCount := range []int{1, homeRelayCount} {
 		s := newSimulation(t, cleanLink, 1)
 		s.config.Regions = [][]netip.AddrPort{s.config.Regions[0][:entryCount]}
 		for _, relay := range s.relays {
 			relay.isFull = true
 		}
-		if skippedPeriodCount > 0 {
-			s.runFor(skippedPeriodCount * modelRetryAfter)
+		if entryCount > 1 {
+			s.runFor(modelRetryAfter) // The first period has the early attempt.
 		}
 		for range 3 {
 			s.events = nil
