@@ -272,11 +272,10 @@ func (e *Engine) NotifyNetworkChange(now time.Time, link uint32) {
 	if e.join.isPlaying() {
 		e.join.finish(now)
 	}
+	e.network.changeLink(link)
 	if e.preparation != nil && e.current != nil {
-		e.current.setLink(link) // The Leave needs a link that works.
 		e.preparation.reconnect(now)
 	}
-	e.network.changeLink(link)
 	e.directory.clearFailedFamilies()
 	e.changePath(now, false, CauseNetworkChange)
 	if e.join != nil {

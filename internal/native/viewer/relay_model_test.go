@@ -85,6 +85,16 @@ func (c *modelConnection) creditPath(now time.Time, source udpio.Path, size int,
 	}
 }
 
+// hasLeave reads datagram with a copy of the DTLS state.
+func (c *modelConnection) hasLeave(datagram []byte) bool {
+	records, _ := new(*c.dtls).HandleDatagram(datagram)
+	if len(records) == 0 || records[0][0] != control.RecordUpdate {
+		return false
+	}
+	update, err := control.ParseUpdate(records[0])
+	return err == nil && update.Leave
+}
+
 func computeChallenge(source udpio.Path) control.Challenge {
 	return control.Challenge{1, byte(source.Remote.Port())}
 }
@@ -265,6 +275,8 @@ func (r *modelRelay) handleConnectionRequest(now time.Time, source udpio.Path, r
 	case request.Kind == control.KindRestart:
 		c.counter, c.inputTime = request.Counter, now
 		c.creditPath(now, source, size, request.Continuation)
+	case c.hasLeave(request.DTLS): // From any address.
+		response = r.handleRecords(now, c, request.DTLS)
 	case !isValidated && request.Challenge != response.Challenge:
 		response.Status = control.StatusChallenge
 	case isValidated && hasMoved:
