@@ -34,7 +34,7 @@ func (l *List) coversPostdatedToken(entry Entry, issuedAt int64, age time.Durati
 	case windowEnd < issuedAt && issuedAt <= bound.RevokedAt:
 	case age > postdatingWindow || issuedAt <= entry.computeMaxIssuedAt(issuerTime, age):
 		return false
-	default:
+	case l.GetEntryCount() < maxExtendedEntryCount: // Entries for unseen tokens must not fill the list.
 		minIssuedAt = entry.computeMaxIssuedAt(issuerTime, age) + 1
 	}
 	// The next revocation moves windowEnd, so the bound alone would not keep this token refused.
