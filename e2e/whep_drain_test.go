@@ -39,3 +39,30 @@ func TestDrainKeepsAWHEPViewerThatNoOtherRelayCanTake(t *testing.T) {
 	requireResponse(t, http.StatusOK, "DELETE", c.GetGatewayURL()+competitor.header.Get("Location"), token, "")
 	waitForMetricRange(t, drained, "liverelay_viewers", 0, 0)
 }
+
+func TestDrainClosesOneStockPlayerForOneFreeSlot(t *testing.T) {
+	t.Parallel()
+	c := sdkCluster{t: t, Cluster: startCluster(t, localcluster.Options{
+		Regions: []localcluster.Region{{Name: localcluster.DefaultRegion, RelayCount: 2, OriginCount: 1, GatewayCount: 1}},
+		Configure: func(node *localcluster.Node) {
+			if node.Name == "relay-2" {
+				node.Config.Relay.Capacity = 1
+			}
+		},
+	})}
+	drained, target := c.GetNode("relay-1"), c.GetNode("relay-2")
+	requireNoError(t, target.Stop(newContext(t)))
+	c.startClient("publish", auth.RolePublisher)
+	endpointURL := signaling.BuildEndpointURL(c.GetGatewayURL(), sdkShow, signaling.WHEP)
+	for range 3 {
+		startPionViewer(t, endpointURL, signToken(t, c.Cluster, sdkShow, auth.RoleViewer), webrtc.NetworkTypeUDP4).waitForFrames()
+	}
+	requireNoError(t, target.Start())
+	requireNoError(t, target.WaitUntilReady(newContext(t)))
+
+	c.callAdmin(http.MethodPost, "/v1/nodes/"+drained.Name+"/drain", nil)
+	// No closed player takes the slot, so it is offered to each in turn.
+	for _, expected := range []float64{2, 1, 0} {
+		waitForMetricRange(t, drained, "liverelay_viewers", expected, expected)
+	}
+}

@@ -105,6 +105,21 @@ func (b *Balancer) PickOpenRelays(show string, seed uint64, count int) []control
 	return describeRelays(request.pickRelays(count, availability.Open))
 }
 
+// CountFreeSlots returns how many more viewers of show the other relays take before they are beyond worstState.
+func (b *Balancer) CountFreeSlots(show string, worstState availability.State) (count int) {
+	request := b.makeDecision(show, 0)
+	for _, relay := range request.view.relays {
+		switch {
+		case relay.ID == b.self || request.findState(relay) > worstState:
+		case worstState == availability.Open:
+			count += usableCapacity(relay) - relay.ViewerCount
+		default:
+			count += relay.Capacity - relay.ViewerCount
+		}
+	}
+	return count
+}
+
 func describeRelays(members []*membership.Member) []control.Relay {
 	relays := make([]control.Relay, 0, len(members))
 	for _, member := range members {

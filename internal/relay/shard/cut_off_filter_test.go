@@ -19,7 +19,7 @@ func TestDrainAsksARelayWhoseFilterHoldsOnlyOtherShows(t *testing.T) {
 	whepPeers := h.addPeers(KindWHEP, 10)
 	h.group.Admission.StartDrain()
 	h.moveViewers(h.now)
-	if whepPeers[0].HasMoveTarget() {
+	if whepPeers[0].ReserveMoveTarget(h.now) {
 		t.Error("a WHEP session that does not move would be closed, although the target may lack its show")
 	}
 	if h.runFor(time.Second); len(h.sessions) > 0 {

@@ -37,7 +37,7 @@ func TestDrainMovesOldSDKsToARelayWhoseFilterHoldsOnlyOtherShows(t *testing.T) {
 }
 
 // countClosedStockPlayers drains a relay with 3 WHEP players who ignore the request to move. At the end of
-// WHEPMoveDuration, a WHEP session closes if HasMoveTarget is true.
+// WHEPMoveDuration, a WHEP session closes if ReserveMoveTarget is true.
 func countClosedStockPlayers(freeSlotCount int) (closedCount int) {
 	h := newHarness()
 	h.members[1].ViewerCount = testCapacity - freeSlotCount
@@ -48,7 +48,7 @@ func countClosedStockPlayers(freeSlotCount int) (closedCount int) {
 	h.group.Admission.StartDrain()
 	h.runFor(WHEPMoveDuration)
 	for _, peer := range h.peers {
-		if peer.moveCount > 0 && peer.HasMoveTarget() {
+		if peer.moveCount > 0 && peer.ReserveMoveTarget(h.now) {
 			peer.Close(h.now, control.StatusRedirect)
 			closedCount++
 		}
@@ -57,12 +57,9 @@ func countClosedStockPlayers(freeSlotCount int) (closedCount int) {
 }
 
 func TestDrainClosesNoMoreStockPlayersThanTheTargetCanTake(t *testing.T) {
-	if count := countClosedStockPlayers(0); count > 0 {
-		t.Fatalf("%d sessions are closed without a free slot, expected none", count)
+	for freeSlotCount := range 5 {
+		if count, expected := countClosedStockPlayers(freeSlotCount), min(freeSlotCount, 3); count != expected {
+			t.Errorf("freeSlotCount = %d: %d sessions are closed, expected %d", freeSlotCount, count, expected)
+		}
 	}
-	var violation error
-	if count := countClosedStockPlayers(1); count > 1 {
-		violation = fmt.Errorf("%d sessions are closed, expected at most 1", count)
-	}
-	testtool.ExpectFailure(t, "a drain closes several stock WHEP players for one free slot", violation)
 }

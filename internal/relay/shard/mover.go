@@ -57,15 +57,6 @@ func (s *Session) IsEvacuating() bool {
 	return s.audience != nil && !s.audience.evacuationStartTime.IsZero()
 }
 
-// HasMoveTarget reports whether the mover could still ask the viewer to move.
-func (s *Session) HasMoveTarget() bool {
-	pickRelays := s.shard.group.Admission.PickOpenRelays
-	if s.IsEvacuating() {
-		pickRelays = s.shard.group.Admission.PickAlternates
-	}
-	return len(pickRelays(s.Show, s.ID[:])) > 0
-}
-
 type placementCheck struct {
 	session        *Session
 	dueTime        time.Time

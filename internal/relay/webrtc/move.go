@@ -40,7 +40,7 @@ func (s *session) finishDueMove(now time.Time) (isClosed bool) {
 	if s.moveDeadline.IsZero() || now.Before(s.moveDeadline) {
 		return false
 	}
-	if s.HasMoveTarget() {
+	if s.ReserveMoveTarget(now) {
 		s.Close(now, control.StatusRedirect)
 		return true
 	}
