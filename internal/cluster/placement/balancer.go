@@ -23,6 +23,8 @@ type Feeds interface {
 	FindOrigin(show string) ids.RelayID
 	// PullAhead starts to pull a show that has just become large, ahead of its viewers.
 	PullAhead(show string)
+	// IsShowCutOff reports whether the relay needs show and cannot get it.
+	IsShowCutOff(show string) bool
 }
 
 // Balancer decides on a relay which viewers go to other relays. It is safe for concurrent use.
@@ -31,7 +33,8 @@ type Balancer struct {
 	self   ids.RelayID
 	feeds  Feeds
 
-	unreachable unreachableRelays
+	unreachable   unreachableRelays
+	cutOffQueries cutOffQueries
 
 	viewerCount atomic.Int64
 	// earlierViewerCount lags viewerCount by about a second, as the gossiped counts of other relays do.
@@ -47,6 +50,9 @@ func NewBalancer(members membership.Region, feeds Feeds) *Balancer {
 	membership.HandleJSON(members, membership.KindUnreachableRelays, func(now time.Time, report unreachableReport) {
 		b.unreachable.mergeReport(now, report, b.ListGateways())
 	})
+	b.cutOffQueries.byShow = map[string]cutOffQuery{}
+	membership.HandleJSON(members, membership.KindCutOffQuery, b.answerCutOffQuery)
+	membership.HandleJSON(members, membership.KindCutOffAnswer, b.cutOffQueries.handleAnswer)
 	return b
 }
 
@@ -92,11 +98,13 @@ func (b *Balancer) PickAlternates(show string, seed uint64, count int) []control
 }
 
 // PickUncertainAlternates is PickAlternates with the relays whose filter of cut-off shows matches show. Only such a
-// relay itself knows whether the match is a false positive.
+// relay itself knows whether the match is a false positive, so they are asked, and their answers apply to later decisions.
 func (b *Balancer) PickUncertainAlternates(show string, seed uint64, count int) []control.Relay {
 	request := b.makeDecision(show, seed)
 	request.ignoresCutOffShows = true
-	return describeRelays(request.pickRelays(count, availability.ResumesOnly))
+	relays := describeRelays(request.pickRelays(count, availability.ResumesOnly))
+	b.sendCutOffQuery(show, relays)
+	return relays
 }
 
 // PickOpenRelays is PickAlternates for only the relays with spare capacity.
@@ -141,6 +149,7 @@ func (b *Balancer) makeDecision(show string, seed uint64) decision {
 	now := time.Now()
 	request := b.placer.makeDecision(now, show, seed)
 	request.unreachable = b.unreachable.listRelays(now)
+	request.falseMatches = b.cutOffQueries.listServingRelays(now, show)
 	request.self = b.self
 	request.origin = b.feeds.FindOrigin(show)
 	request.viewerCount = b.ViewerCount()

@@ -37,6 +37,8 @@ type decision struct {
 	show availability.ShowFilter
 	// ignoresCutOffShows takes each match of show in a relay's filter for a false positive.
 	ignoresCutOffShows bool
+	// falseMatches holds the relays that have stated that their match is one.
+	falseMatches []ids.RelayID
 	// isConcentrated keeps the show on its highest-ranked relays.
 	isConcentrated bool
 	// self is the deciding relay, which is never picked, or 0 on a gateway.
@@ -75,7 +77,7 @@ func computeBurstSize(relay *membership.Member) int {
 // findState returns the availability of relay for the decision's show. The viewer count may be newer than the state.
 func (d *decision) findState(relay *membership.Member) availability.State {
 	switch state := relay.Availability.State; {
-	case !d.ignoresCutOffShows && relay.Availability.CutOffShows.Contains(d.show):
+	case !d.ignoresCutOffShows && relay.Availability.CutOffShows.Contains(d.show) && !slices.Contains(d.falseMatches, relay.ID):
 		return availability.Evacuating
 	case relay.ViewerCount >= relay.Capacity:
 		return max(state, availability.Closed)

@@ -33,6 +33,7 @@ func (r idleRegion) GetSnapshot() *membership.Snapshot   { return r.snapshot }
 func (idleRegion) SendMessage(ids.RelayID, byte, []byte) {}
 func (idleRegion) HandleMessages(byte, func([]byte))     {}
 func (idleRegion) FindOrigin(string) ids.RelayID         { return 0 }
+func (idleRegion) IsShowCutOff(string) bool              { return false }
 func (idleRegion) PullAhead(string)                      {}
 
 // newIdleBalancer returns the Balancer of members[0].

@@ -32,12 +32,20 @@ const (
 type testRegion struct {
 	members  []membership.Member
 	snapshot *membership.Snapshot
+	handlers [256]func([]byte)
+	// receiver, if set, gets all messages.
+	receiver *testRegion
 }
 
-func (r *testRegion) GetSelf() membership.Member          { return r.members[0] }
-func (r *testRegion) GetSnapshot() *membership.Snapshot   { return r.snapshot }
-func (*testRegion) SendMessage(ids.RelayID, byte, []byte) {}
-func (*testRegion) HandleMessages(byte, func([]byte))     {}
+func (r *testRegion) GetSelf() membership.Member                    { return r.members[0] }
+func (r *testRegion) GetSnapshot() *membership.Snapshot             { return r.snapshot }
+func (r *testRegion) HandleMessages(kind byte, handle func([]byte)) { r.handlers[kind] = handle }
+
+func (r *testRegion) SendMessage(_ ids.RelayID, kind byte, payload []byte) {
+	if r.receiver != nil && r.receiver.handlers[kind] != nil {
+		r.receiver.handlers[kind](payload)
+	}
+}
 
 func (r *testRegion) setOtherAvailability(value availability.Value) {
 	r.members[1].Availability = value

@@ -2,12 +2,13 @@ package shard
 
 import (
 	"fmt"
+	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/availability"
+	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/native/control"
-	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // checkDrain drains a relay with 10 viewers who do not ask a target for consent, beside one that is cut off from
@@ -15,6 +16,8 @@ import (
 func checkDrain(filter availability.ShowFilter) error {
 	h := newHarness()
 	h.setOtherAvailability(availability.Value{CutOffShows: filter})
+	h.receiver = &testRegion{members: h.members[1:], snapshot: h.snapshot, receiver: &h.testRegion}
+	cascade.NewManagerWithoutParents(cascade.Options{Members: h.receiver, Logger: slog.New(slog.DiscardHandler)})
 	for _, peer := range h.addPeers(KindSDK, 10) {
 		peer.isOldSDK = true
 	}
@@ -33,7 +36,9 @@ func TestDrainMovesOldSDKsToARelayWhoseFilterHoldsOnlyOtherShows(t *testing.T) {
 	for index := 0; !filter.Contains(availability.NewShowFilter(testShow)); index++ {
 		filter |= availability.NewShowFilter(fmt.Sprint("remote-", index))
 	}
-	testtool.ExpectFailure(t, "a false match of a filter keeps the SDK of 0.2.0 on a draining relay", checkDrain(filter))
+	if err := checkDrain(filter); err != nil {
+		t.Errorf("with a false match: %v", err)
+	}
 }
 
 // countClosedStockPlayers drains a relay with 3 WHEP players who ignore the request to move. At the end of
