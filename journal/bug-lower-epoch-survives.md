@@ -12,3 +12,6 @@ partition, or a crash of the higher epoch's relay during one; it is then the ses
 
 **Test.** `TestEpochIsReportedAfterItsConnectionHasClosed`.
 `TestLowerEpochEndsAfterALongPartition` shows the longer partition as an expected failure.
+
+**Failed attempt.** Repeating the report for `relay.session_lifetime` passed that test, but does not cover the crash, and keeps 72 times as many reports. 100,000 ended epochs, or 2.3 a second for 12 hours,
+blocked a shard for 33 ms and made 2.9 MB of reports every 6 s, without any partition. Untried: repeat old reports only to a relay that has just returned to the membership.

@@ -19,3 +19,6 @@ s, and twice the limit for up to 10 s: until then, a second device looks like on
 
 **Test.** `TestRestartsRepeatLittleMediaUnderASessionLimit` (12.8 streams before), `TestSharedTokenIsSoonReducedToTwoSessions` and
 `TestEvictionReachesEveryRelayInTimeAfterACounterFails`.
+
+**Failed attempt.** Without any grace period beyond twice the limit, `TestSharedTokenNeverHasMoreThanTwoSessions` passed. But under a limit of 2, a phone that swiped or rejoined twice a second then stopped the subject's other device.
+A report at each session's end would not prevent that if the phone's leaves are lost: for 5 s, such a session looks like that of a client that receives and sends nothing.

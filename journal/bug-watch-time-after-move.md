@@ -15,3 +15,11 @@ before a move, its time counts twice.
 
 **Test.** `TestRecordsKeepTheWatchTimeFromBeforeAResume`.
 `TestWatchTimeCountsOnceAfterALostAcknowledgement` shows the time that counts twice as an expected failure.
+
+**Failed attempt.** Leaving out every report that was sent, acknowledged or not, passed that test. But it lost 7.3 s of watch time where the report itself was lost,
+as at a dead relay (`TestWatchTimeOfALostReportGoesToTheNextRelay`).
+
+## Why no fix is possible
+
+This covers an old relay that neither the viewer nor the new relay reaches. Both get the same messages whether the report or its acknowledgement was lost. The new relay must count that time in the first case, and must not in the second.
+A further acknowledgement only moves the doubt to the last message. Relays that reach each other could compare their totals, which is not built.
