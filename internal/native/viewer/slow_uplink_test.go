@@ -39,6 +39,19 @@ func TestSlowUplinkAllowanceDoesNotHideADeadRelay(t *testing.T) {
 	s.requirePlaying(1, 1)
 }
 
+// The requests of an outage count as queued, and the first probes that would disprove that are lost.
+func TestProbesEndTheSlowUplinkAllowance(t *testing.T) {
+	s := startPlaying(t)
+	s.engine.network.uplink.recordRequest(s.Now(), 8*control.PaddedRequestSize)
+	s.dropDatagram = func(d queuedDatagram) bool { return d.direction == link.Uplink }
+	s.runFor(500 * time.Millisecond)
+	s.getCurrentRelay().isUnreachable = true
+	s.runFor(2500 * time.Millisecond)
+	s.dropDatagram = nil
+	s.runFor(time.Second)
+	s.requirePlaying(1, 1)
+}
+
 // With these seeds, the hedges of the join fill the uplink's long queue, and a recovery begins behind them.
 func TestRequestsDoNotKeepASlowUplinkFull(t *testing.T) {
 	for _, seed := range []uint64{21, 145, 752} {
