@@ -1,7 +1,6 @@
 package viewer
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -110,23 +109,25 @@ var faults = []struct {
 
 // TestOverlappingFaults starts each fault before the previous recovery may have ended.
 func TestOverlappingFaults(t *testing.T) {
-	// With the first six, the relay becomes silent after a packet that reports overdue feedback. With the last, a
-	// decision about a leading relay outlasts the time of the next round.
-	seeds := []uint64{416, 1379, 1596, 2267, 2357, 3828, 1697}
-	// With the first three, a report after a suspension names the packets of that time. With the last, the relay dies
-	// while the viewer allows for a slow uplink.
-	seeds = append(seeds, 2710, 3434, 11331, 6659)
-	for seed := range uint64(560) {
-		seeds = append(seeds, seed)
+	// With the first, a decision about a leading relay outlasts the time of the next round. With the second, the relay
+	// dies while the viewer allows for a slow uplink. With the others, a report names the packets of a suspension.
+	for _, seed := range []uint64{1697, 6659, 2710, 3434, 11331} {
+		runOverlappingFaults(t, seed)
 	}
-	for _, seed := range seeds {
-		if s, err := runOverlappingFaults(t, seed); err != nil {
-			s.failf("%v", err)
-		}
+	for seed := range uint64(560) {
+		runOverlappingFaults(t, seed)
 	}
 }
 
-func runOverlappingFaults(t *testing.T, seed uint64) (*simulation, error) {
+func FuzzOverlappingFaults(f *testing.F) {
+	// With these seeds, the relay becomes silent after a packet that reports overdue feedback.
+	for _, seed := range []uint64{416, 1379, 1596, 2267, 2357, 3828} {
+		f.Add(seed)
+	}
+	f.Fuzz(runOverlappingFaults)
+}
+
+func runOverlappingFaults(t *testing.T, seed uint64) {
 	s, random := newSimulation(t, pickLink(seed), seed), rand.New(rand.NewPCG(seed, 1))
 	for len(s.frames) == 0 {
 		s.runFor(50 * time.Millisecond)
@@ -148,9 +149,8 @@ func runOverlappingFaults(t *testing.T, seed uint64) (*simulation, error) {
 	s.frames = nil
 	s.runFor(5 * time.Second)
 	if len(s.frames) < gopFrameCount {
-		return s, fmt.Errorf("rendered %d frames in the 5 s after the last fault; err = %s", len(s.frames), fmt.Sprint(s.engine.Err()))
+		s.failf("rendered %d frames in the 5 s after the last fault; err = %v", len(s.frames), s.engine.Err())
 	}
-	return s, nil
 }
 
 // reportPercentiles reports virtual times, which do not depend on the machine.
