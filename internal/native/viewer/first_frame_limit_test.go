@@ -25,13 +25,27 @@ func checkJoinBesideDeadRegion(t *testing.T, rtt time.Duration) error {
 }
 
 func TestJoinBesideADeadRegionMeetsTheFirstFrameLimit(t *testing.T) {
-	if err := checkJoinBesideDeadRegion(t, 170*time.Millisecond); err != nil {
-		t.Error(err)
+	for _, rtt := range []time.Duration{170 * time.Millisecond, 260 * time.Millisecond, 350 * time.Millisecond} {
+		if err := checkJoinBesideDeadRegion(t, rtt); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestJoinStaysInItsRegionWheneverTheLinkReturns(t *testing.T) {
+	for outage := 400 * time.Millisecond; outage < 1500*time.Millisecond; outage += 20 * time.Millisecond {
+		s := newSimulation(t, cleanLink, 1)
+		s.runOffline(outage)
+		s.runFor(2 * time.Second)
+		s.requirePlaying(1, 0)
+		if region := s.getCurrentRelay().region; region != 0 {
+			s.failf("plays in region %d after an outage of %v, expected region 0", region, outage)
+		}
 	}
 }
 
 func TestKnownIssueSlowJoinBesideADeadRegion(t *testing.T) {
-	testtool.ExpectFailure(t, "slow first frame from a distant region", checkJoinBesideDeadRegion(t, 350*time.Millisecond))
+	testtool.ExpectFailure(t, "slow first frame from a distant region", checkJoinBesideDeadRegion(t, 450*time.Millisecond))
 }
 
 // No relay has the viewer's next frame, so none can send media in the resume's round trip.

@@ -16,7 +16,7 @@ const maxImmediateRetries = 2
 func (j *join) handleResponse(now time.Time, t *transaction, response *control.Response) {
 	if t.region != j.preferredRegion {
 		if j.otherRegionTime.IsZero() {
-			j.otherRegionTime = now.Add(otherRegionDelay)
+			j.otherRegionTime = now.Add(computeOtherRegionDelay(now.Sub(t.subject.StartTime)))
 		}
 		if now.Before(j.otherRegionTime) {
 			return
@@ -39,6 +39,15 @@ func (j *join) handleResponse(now time.Time, t *transaction, response *control.R
 		j.recordAnswer(now, t)
 		j.handleRefusal(now, t, response)
 	}
+}
+
+// computeOtherRegionDelay returns how long the preferred region has after another has answered within answerDelay. A
+// later answer than distantRegionDelay probably comes from a link that has just returned.
+func computeOtherRegionDelay(answerDelay time.Duration) time.Duration {
+	if answerDelay >= distantRegionDelay {
+		return otherRegionDelay
+	}
+	return min(max(distantRegionDelay-answerDelay, retransmitInterval), otherRegionDelay)
 }
 
 // recordAnswer notes that the link and the transport of t work.
