@@ -14,3 +14,10 @@ And when the base rises to the transit time of the latest overload, that overloa
 `TestRouteThatBecomesLongerAndLossyAtOnce` checks that limit, and has the suspension as an expected failure.
 
 **Tests.** That one and `TestLongerRouteDuringRandomLossSuspendsNothing` fail without the fix.
+
+## Why no fix is possible
+
+Take a bottleneck with a buffer of 11 ms that many links overload by a third. Each link sees 11 ms more delay and 25% loss, and neither changes when that link alone sends less.
+That is also all that it sees on a longer, lossy route. The first case requires it to suspend video, so that audio and larger shows get through, and the second forbids that.
+
+The cases differ only once all links have suspended enough. A link does not know the others' audiences, and the common threshold needs 8 s to pass the largest possible one. So most of the 13 s are needed too.

@@ -1,9 +1,10 @@
-# Video can stay slow for 6 s after the app's suspension
+# Video stayed slow for 6 s after the app's suspension
 
 - **Found by** 12,000 seeds of the SDK's simulation of overlapping faults, after its fuzz target had failed.
-- **Symptom.** With 3 seeds, the last faults include a suspension. The sender's estimate of a link of 15 Mbit/s is then under 300 kbit/s, and full video takes up to 6 s.
-  One more seed is short of frames on the weakest link. In 0.3.0 only that one is, but its random draws differ.
-- **Cause.** Not found. Two suspensions without other faults give as many frames as in 0.3.0, in 150 seeds. No fix has been tried.
-- **A second bug,** which is fixed. With 18 seeds, and 12 in 0.3.0, `Poll` returned a deadline in the past, which costs one needless wake-up: a decision about a leading relay had outlasted the next round's time.
-- **Tests.** `TestKnownIssueSlowVideoAfterASuspension` and `TestKnownIssueSlowRecoveryFromOverlappingFaultsOnAWeakLink` are expected failures. `TestOverlappingFaults` fails with seed 1697 without the second fix.
-  It has 560 fixed seeds in place of 60 and of the fuzz target's 500 random ones, whose result varied between runs. So CI no longer explores new seeds, which a reviewing model judged less strict.
+- **Symptom.** With 3 seeds, the sender's estimate of a link of 15 Mbit/s was under 300 kbit/s after a suspension. One more seed was short of frames on the weakest link.
+- **Cause.** A report could overtake the restart, so the sender did not rewind. It took the suspension's losses and delays for an overload, or on TCP its duration for a slow delivery.
+  In the fourth seed, the relay died just after a resume, and the viewer waited 4 s for an uplink of 24 kbit/s to send that resume's copies.
+- **Fix.** No estimate uses the packets that were in flight while feedback paused for 850 ms, or 2 s on TCP. While a viewer allows for a slow uplink, it probes two relays every 450 ms, and an answer ends the wait.
+- **Cost.** A path whose reports all come further apart is not measured. A silent relay costs a slow uplink two probes per round trip.
+- **A second bug.** With 18 seeds, and 12 in 0.3.0, `Poll` returned a deadline in the past, which cost one needless wake-up: a decision about a leading relay had outlasted the next round's time.
+- **Tests.** `TestOverlappingFaults` has the four seeds, and seed 1697 for the second bug. `TestProbesEndTheSlowUplinkAllowance` fails with a single round of probes. `FuzzOverlappingFaults` runs again.

@@ -18,13 +18,16 @@ s.
 viewer for over a second. Such frames arrive at once, so the lateness must now last for 300 ms. `TestLateHostDoesNotDelayARecoveryOnTCP` fails without that.
 
 **A second regression.** A model that tested the clients found that a crash stopped the video for 20 s on TCP paths with an RTT of 500 ms. The sender took the path's
-validation for a round trip of 100 ms, and its RTT is the minimum of 20 s. So some keepalive was always overdue, and the hold never ended. That validation is no longer
-a sample, and the hold needs video in flight. Both tests of `internal/native/sender/tcp_path_test.go` fail without that.
+validation for a round trip of 100 ms, and its RTT is the minimum of 20 s. So some keepalive was always overdue, and the hold never ended. The 100 ms had been counted
+from a repeated resume. Such a validation is no longer a sample, on either transport, and the hold needs video in flight.
 
-**Open.** Some viewers still fall 5 to 12 s behind and lose up to 18% of their audio: 8 of 43 in the runs of a model that tested this, and 4 of 40 before the second
-regression's fix. The cause is unknown. Three attempts failed on real processes: the sample restored (2 of 10 viewers, and the stall on long paths returns), a packet that is overdue after
-RTT + 100 ms (4 of 10), and a hold that ends only without a queue (3 of 12).
-`TestKnownIssueTCPLinkThatBecomesSlowDelaysTheSound` is expected to fail.
+**A fourth cause.** 8 of 43 viewers still fell 5 to 12 s behind. Three guesses failed: the RTT sample restored (2 of 10 viewers), a packet that is overdue after
+RTT + 100 ms (4 of 10), and a hold that ends only without a queue (3 of 12). A trace of the kernel's queues then showed that exactly the late viewers had resumed elsewhere.
+The first loss starts a recovery before any frame is late. The restart's answer waits behind the queued media, and a probe's new connection can overtake it. The next sender
+started with the fast link's estimate, and queued 250 kB.
+
+**Its fix.** A recovery on TCP waits 2 s after each packet of its relay. And a sender on TCP keeps only one keyframe in flight beyond what has recently arrived.
+None of 55 viewers was then over 2.7 s behind or lost over 3% of its audio. With the sender's part alone, 4 of 20 resumed, and the worst had 4.3 s and 12%.
 
 **Rejected.** `TCP_NOTSENT_LOWAT` was not tried: it does not limit what the kernel has already sent into a congestion window from the fast
 link. A longer timeout for every TCP viewer would stop the buffer from hiding a crash.
@@ -32,4 +35,12 @@ link. A longer timeout for every TCP viewer would stop the buffer from hiding a 
 **Cost.** On a TCP link that is already queueing, a relay crash is noticed after 2 s. What was sent before the first report, up to a
 keyframe and 0.5 s of the show, still delays the audio once. Released SDKs get only the sender's part.
 
-**Test.** `TestSlowTCPLinkQueuesLittle` and `TestGapOnTCPCausesAMoveOnlyOnAFastLink`.
+**Tests.** `TestSlowTCPLinkQueuesLittle`, `TestGapOnTCPCausesAMoveOnlyOnAFastLink`, `TestTCPViewerStaysWhileItsRestartWaitsBehindMedia` and those of `internal/native/sender/tcp_path_test.go`.
+
+## Why no fix is possible
+
+One delay of the sound remains, at the moment when the link becomes slow. For a round trip, the sender sees the same as on a link that has stayed fast, where it must send a keyframe at once.
+TCP cannot withdraw those bytes or let later ones pass. A keyframe of 60 kB takes 1.6 s at 300 kbit/s, which is twice the viewer's buffer.
+
+The delay is longer than that bound, because reports come every 250 ms. More frequent ones were not tried: they would cost every TCP viewer's relay CPU time, and only shorten it.
+`TestKnownIssueTCPLinkThatBecomesSlowDelaysTheSound` is expected to fail.
