@@ -21,7 +21,7 @@ type hostClock struct {
 }
 
 // captureClock maps one stream's RTP timestamps to capture times that only increase. It starts at the
-// first frame's arrival time. Sender reports then move video onto the audio's clock; audio is never
+// result of computeStartTime. Sender reports then move video onto the audio's clock; audio is never
 // corrected, because that would be audible.
 type captureClock struct {
 	track     media.Track
@@ -35,6 +35,17 @@ type captureClock struct {
 
 func (c *captureClock) mapTimestamp(timestamp uint32) int64 {
 	return c.anchorTime + c.track.ConvertToMicroseconds(c.tickCount+int64(int32(timestamp-c.lastTimestamp)))
+}
+
+// computeStartTime returns the time of a stream's first frame on the other streams' clock, or arrivalTime if report
+// does not give it. An encoder that starts slowly delivers that frame later than all others.
+func (c *captureClock) computeStartTime(host hostClock, report senderReport, timestamp uint32, arrivalTime int64) int64 {
+	startTime := host.offset + convertNTPToMicroseconds(report.ntpTime) +
+		c.track.ConvertToMicroseconds(int64(int32(timestamp-report.timestamp)))
+	if !host.isKnown || report.ntpTime == 0 || max(startTime-arrivalTime, arrivalTime-startTime) > maxCorrection {
+		return arrivalTime
+	}
+	return startTime
 }
 
 // addFrame returns the capture time of the stream's next frame.

@@ -62,6 +62,7 @@ func newInboundStream(receiver *Receiver, parameters *TrackParameters, track med
 // bindSSRC starts a new sequence number and timestamp space.
 func (s *inboundStream) bindSSRC(ssrc uint32) {
 	s.ssrc, s.isStarted, s.clock.isStarted, s.reception = ssrc, false, false, receptionCounter{}
+	s.reception.senderReport = s.receiver.unboundReports[ssrc]
 	s.assembler.discardFrame()
 }
 
@@ -210,7 +211,11 @@ func (s *inboundStream) dropVideoFrame(packet mediaPacket, unit h264.AccessUnit)
 
 func (s *inboundStream) emitFrame(packet mediaPacket, isKeyframe bool) {
 	r, isFirstFrame := s.receiver, !s.clock.isStarted
-	captureTime := s.clock.addFrame(packet.timestamp, r.startTime.Add(packet.arrivalTime).UnixMicro())
+	arrivalTime := r.startTime.Add(packet.arrivalTime).UnixMicro()
+	if isFirstFrame {
+		arrivalTime = s.clock.computeStartTime(r.hostClock, s.reception.senderReport, packet.timestamp, arrivalTime)
+	}
+	captureTime := s.clock.addFrame(packet.timestamp, arrivalTime)
 	if isFirstFrame {
 		s.applySenderReport()
 	}

@@ -60,6 +60,7 @@ type Receiver struct {
 	// streams holds the audio stream, if there is one, and then videoStreams.
 	streams, videoStreams []*inboundStream
 	hostClock             hostClock
+	unboundReports        map[uint32]senderReport // By SSRC, for a stream whose first packet has not come.
 	rtt                   repairRTT
 	statistics            ReceiverStatistics
 	packet                rtp.Packet // Reused, so that parsing does not allocate.
@@ -238,11 +239,20 @@ func (r *Receiver) HandleRTCP(wallTime time.Time, compound []byte) {
 		if packet.packetType != rtcp.TypeSenderReport || len(packet.body) < ssrcSize+senderInfoSize {
 			continue
 		}
+		ssrc := binary.BigEndian.Uint32(packet.body)
+		report := senderReport{binary.BigEndian.Uint64(packet.body[4:]), binary.BigEndian.Uint32(packet.body[12:]), now}
+		isBound := false
 		for _, stream := range r.streams {
-			if stream.ssrc == binary.BigEndian.Uint32(packet.body) {
-				stream.reception.senderReport = senderReport{binary.BigEndian.Uint64(packet.body[4:]), binary.BigEndian.Uint32(packet.body[12:]), now}
+			if stream.ssrc == ssrc {
+				stream.reception.senderReport, isBound = report, true
 				stream.applySenderReport()
 			}
+		}
+		if !isBound {
+			if r.unboundReports == nil || len(r.unboundReports) > len(r.streams) {
+				r.unboundReports = map[uint32]senderReport{}
+			}
+			r.unboundReports[ssrc] = report
 		}
 	}
 }

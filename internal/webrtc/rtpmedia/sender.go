@@ -135,6 +135,7 @@ func NewHostSender(now time.Time, parameters Parameters, stream *media.Stream, o
 		return h264.Packetize(frame.Data, options.MaxPacketSize-srtp.RTPHeaderSize-len(s.video.extensions.block))
 	}
 	s.timeline = timeline{isFixed: true, offset: -time.Duration(now.UnixMicro()) * time.Microsecond}
+	s.reportDeadline = 0
 	s.congestion.minRate = hostPacingRate
 	s.cursor.keptLag = MaxHostBacklog
 	return s

@@ -64,11 +64,12 @@ func (s *Sender) SetReportStartTime(startTime time.Time) { s.reportStartTime = s
 func (s *Sender) writeReports(now time.Duration, writer transport.PacketWriter) {
 	s.reportDeadline = now + reportInterval
 	for _, stream := range [...]*outboundStream{&s.audio, &s.video} {
-		streamTime := now
+		streamTime, isEnabled := now, s.hasVideo
 		if stream == &s.audio {
-			streamTime = s.timeline.convertToAudioTime(now)
+			streamTime, isEnabled = s.timeline.convertToAudioTime(now), s.hasAudio
 		}
-		if stream.packetCount > 0 {
+		// A host also reports a track that has not started, so that the origin can date its first frame.
+		if stream.packetCount > 0 || isEnabled && s.timeline.isFixed {
 			writeCompound(writer, &rtcp.SenderReport{
 				SSRC: stream.ssrc, NTPTime: convertToNTP(s.reportStartTime.Add(now)), RTPTime: stream.convertToTimestamp(streamTime),
 				PacketCount: stream.packetCount, OctetCount: stream.octetCount,
