@@ -606,7 +606,7 @@ or the mode is chance. Repeat that pair before anything else. The good mode near
 
 ## After release 0.3.0
 
-These runs at `cores32` alternated with a440b97 on three machines in turn, with `--max-runs 1`. The figures are recovery p99 in ms, whose limit is 2,000.
+These runs at `cores32` alternated with a440b97 on several machines in turn, with `--max-runs 1`. The figures are recovery p99 in ms, whose limit is 2,000.
 
 | crash-herd | Seed | With the [fix](bug-crash-herd.md) | Steal, % | a440b97 | Steal, % |
 |---|---|---|---|---|---|
@@ -618,6 +618,10 @@ These runs at `cores32` alternated with a440b97 on three machines in turn, with 
 | Third machine, ac8ea05 | 511 | 1,541 | 13 | **2,177** | 5 |
 | | 512 | 1,288 | 2 | 1,441 | 1 |
 | Third machine, 6e333f2 | 513 | 1,126 | 2 | 1,488 | 1 |
+| Fourth machine, 8c54647 | 601 | invalid: 2,923 | 23 | invalid: 3,480 | 33 |
+| | 602 | **2,693**, with a herd of only 4,359 | 1 | invalid: 3,434 | 25 |
+| | 603 | **2,863** ([cause](bug-herd-without-spare-cpu.md)) | 3 | **2,864** | 4 |
+| | 621, 625, 626, 627, with herds of 1,821 to 5,311 | **2,548**; invalid twice; **2,575** | 7 to 27 | not run | |
 
 Seeds 401 to 403 also ran with partial fixes and variants, of which two failed, with 2,046 and 2,126 ms. The failures on the second machine have not been traced:
 its records were lost, with the results of the runs of `brownout` that followed.
@@ -626,8 +630,9 @@ its records were lost, with the results of the runs of `brownout` that followed.
 |---|---|---|---|
 | brownout | 401, 402 | pass with `GOMAXPROCS=1`; pass | pass; not run |
 | | 511, 512 | pass; pass | pass; pass |
+| | 601, 602, 603 | invalid, at 50% steal; pass; pass | **fail**; pass; pass |
 | showtime, first frame p99 in ms | 401, 402 | 456; 449 | **6,451**; 447 |
 | | 511 | 460 | 462 |
 | join-storm, admitted joins' first frame p99 in ms | 511 | 697 | 699 |
 
-Seeds from 511 ran on the third machine with 6e333f2, and the others on the first. At `cores8`, cf55818 passed 13 scenarios with seed 421, and join-storm and split-ownership had too few samples in one run.
+Each seed ran on the machine that the first table gives for it, and seeds 511 and 512 with 6e333f2. At `cores8`, cf55818 passed 13 scenarios with seed 421, and join-storm and split-ownership had too few samples in one run.
