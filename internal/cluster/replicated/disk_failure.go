@@ -6,7 +6,7 @@ import (
 )
 
 // writeFile runs a store's write, unless an earlier one has failed. After a failed write or fsync the file's content
-// is unknown, so the store must stop, and recover from its peers at the next start. It requires mutex.
+// is unknown, so the store must stop, and recover from its peers at the next start.
 func (l *Log[K, E]) writeFile(write func([]E) error, entries []E) error {
 	if l.diskFailure.Err() == nil {
 		if err := write(entries); err != nil {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -99,5 +100,39 @@ func TestStalledDiskOfAMemberDoesNotBlockAWrite(t *testing.T) {
 		}
 	case <-time.After(30 * time.Second):
 		t.Error("WriteToRegion waits for the disk")
+	}
+}
+
+func TestStoreKeepsTheEntriesThatItAcceptsDuringACompaction(t *testing.T) {
+	var isCompacting atomic.Bool
+	var log *Log[string, testEntry]
+	schema := Schema[testEntry]{Name: "test", StripEntry: func(entry testEntry) testEntry {
+		if isCompacting.Swap(false) {
+			result := make(chan error, 1)
+			go func() { result <- log.AddEntries([]testEntry{{"during"}}) }()
+			select {
+			case err := <-result:
+				requireNoError(t, err)
+			case <-time.After(30 * time.Second):
+				t.Fatal("AddEntries waits for the compaction")
+			}
+		}
+		return entry
+	}}
+	options := Options{IsStore: true, Directory: t.TempDir(), Logger: quietLogger}
+	log, err := Open(schema, options)
+	requireNoError(t, err)
+	requireNoError(t, log.AddEntries([]testEntry{{"before"}}))
+	log.PublishEntry(testEntry{"before"}) // It supersedes the first version.
+	isCompacting.Store(true)
+	requireNoError(t, log.RemoveExpired(time.Now()))
+	requireNoError(t, log.AddEntries([]testEntry{{"after"}}))
+	reopened, err := Open(schema, options)
+	requireNoError(t, err)
+	expected := []testEntry{{"before"}, {"during"}, {"after"}}
+	for _, log := range []*Log[string, testEntry]{log, reopened} {
+		if entries := stripSequences(log.log); !slices.Equal(entries, expected) {
+			t.Errorf("entries = %v, expected %v", entries, expected)
+		}
 	}
 }

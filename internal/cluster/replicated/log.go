@@ -30,7 +30,7 @@ type Entry[K comparable, E any] interface {
 	IsRemovable(now time.Time) bool
 }
 
-// Schema describes one set. Its functions are optional, run under the Log's mutex, and may call only the
+// Schema describes one set. Its functions are optional, can run under the Log's mutex, and may call only the
 // methods that take no lock.
 type Schema[E any] struct {
 	// Name appears in the RPC paths, the file's name and the file's header.
@@ -100,6 +100,8 @@ type Log[K comparable, E Entry[K, E]] struct {
 	// diskFailure ends with a store's first write error as its cause.
 	diskFailure       context.Context
 	reportDiskFailure context.CancelCauseFunc
+
+	compactionMutex sync.Mutex // Taken before all others.
 
 	mutex sync.Mutex
 	// digest is the XOR of the digests of the entries in merged, so equal sets have equal digests.
@@ -293,38 +295,68 @@ func (l *Log[K, E]) sliceLog(sequence uint64) []sequencedEntry[E] {
 }
 
 // RemoveExpired drops, from memory and disk, the entries that are removable at now and all superseded versions. Run
-// calls it every hour.
+// calls it every hour. A large log takes seconds, so it holds mutex only for short steps.
 func (l *Log[K, E]) RemoveExpired(now time.Time) (err error) {
+	l.compactionMutex.Lock()
+	defer l.compactionMutex.Unlock()
 	l.mutex.Lock()
-	previousCount := len(l.log)
+	snapshot, snapshotSequence := l.log, l.lastSequence
+	l.mutex.Unlock()
 	// A key's last version covers the earlier ones, so a follower at any cursor needs no other.
-	lastSequences := make(map[K]uint64, len(l.log))
-	for _, version := range l.log {
+	lastSequences := make(map[K]uint64, len(snapshot))
+	for _, version := range snapshot {
 		lastSequences[version.entry.Key()] = version.sequence
 	}
-	l.log = slices.DeleteFunc(l.log, func(version sequencedEntry[E]) bool {
-		entry := version.entry
-		if version.sequence < lastSequences[entry.Key()] {
-			return true
+	kept := make([]sequencedEntry[E], 0, len(snapshot)+len(snapshot)/4) // The append under mutex must not copy it.
+	for _, version := range snapshot {
+		switch {
+		case version.sequence < lastSequences[version.entry.Key()]:
+		case version.entry.IsRemovable(now):
+			l.removeExpiredKey(version.entry.Key(), now)
+		default:
+			kept = append(kept, version)
 		}
-		if !entry.IsRemovable(now) {
-			return false
-		}
-		l.merged.Delete(entry.Key())
+	}
+	hasShrunk := len(kept) < len(snapshot)
+	if hasShrunk {
+		l.mutex.Lock()
+		l.log = append(kept, l.sliceLog(snapshotSequence)...)
+		l.mutex.Unlock()
+	}
+	if hasShrunk && l.options.IsStore {
+		err = l.writeFile(func(entries []E) error { return l.rewriteFile(entries, snapshotSequence) }, stripSequences(kept))
+	}
+	l.saveCopy(hasShrunk)
+	return err
+}
+
+// removeExpiredKey drops key from the set, unless a new version has extended it.
+func (l *Log[K, E]) removeExpiredKey(key K, now time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if entry, found := l.FindEntry(key); found && entry.IsRemovable(now) {
+		l.merged.Delete(key)
 		l.keyCount--
-		l.toggleDigest(version.digest)
+		l.toggleDigest(entry.ComputeDigest())
 		if l.schema.OnRemove != nil {
 			l.schema.OnRemove(entry)
 		}
-		return true
-	})
-	hasShrunk := len(l.log) < previousCount
-	if hasShrunk && l.options.IsStore {
-		err = l.writeFile(l.file.replaceEntries, stripSequences(l.log))
 	}
-	l.mutex.Unlock()
-	l.saveCopy(hasShrunk)
-	return err
+}
+
+// rewriteFile replaces a store's file with entries and the versions after sequence. Until then, new entries go to
+// the old file.
+func (l *Log[K, E]) rewriteFile(entries []E, sequence uint64) error {
+	replacement := l.file.makeReplacement()
+	if err := replacement.replaceEntries(entries); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// A failure must stop all writes before mutex is released.
+	return l.writeFile(func(added []E) error {
+		return l.file.commitReplacement(replacement, added)
+	}, stripSequences(l.sliceLog(sequence)))
 }
 
 func stripSequences[E any](log []sequencedEntry[E]) []E {

@@ -131,6 +131,22 @@ func (f *logFile[K, E]) replaceEntries(entries []E) error {
 	return fileio.WriteAtomically(f.path, f.appendLines([]byte(f.header()), entries), 0o600)
 }
 
+// makeReplacement returns a file beside f, with a name that removeTemporaryFiles matches.
+func (f *logFile[K, E]) makeReplacement() *logFile[K, E] {
+	return &logFile[K, E]{schema: f.schema, path: filepath.Join(filepath.Dir(f.path), "."+filepath.Base(f.path)+".0")}
+}
+
+// commitReplacement appends added to replacement, and durably renames that to f.
+func (f *logFile[K, E]) commitReplacement(replacement *logFile[K, E], added []E) error {
+	if err := replacement.appendEntries(added); err != nil {
+		return err
+	}
+	if err := os.Rename(replacement.path, f.path); err != nil {
+		return err
+	}
+	return fileio.SyncPath(filepath.Dir(f.path))
+}
+
 func (f *logFile[K, E]) appendLines(dst []byte, entries []E) []byte {
 	dst = append(dst, '\n')
 	for _, entry := range entries {

@@ -46,6 +46,7 @@ const notSavedMessage = "cannot keep a copy of the log: set node.state_directory
 
 func (l *Log[K, E]) readUnsaved(savedSequence uint64) (entries []E, lastSequence uint64) {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return stripSequences(l.sliceLog(savedSequence)), l.lastSequence
+	unsaved, lastSequence := l.sliceLog(savedSequence), l.lastSequence
+	l.mutex.Unlock()
+	return stripSequences(unsaved), lastSequence // No element of the log is ever overwritten.
 }
