@@ -55,3 +55,24 @@ func TestHandoverRepeatsNoCachedFrames(t *testing.T) {
 	page.waitUntilTrue(`"levelStep" in window`)
 	page.requireValue("levelStep > -15 || levelStep", "true")
 }
+
+func TestHandoverDoesNotBlockThePageWhileTheSourceChanges(t *testing.T) {
+	page := openPlayerPage(t)
+	page.startHost(sdkShow, fmt.Sprintf(patternInput, 30))
+	page.startPlayer("moving", sdkShow)
+	page.waitUntilTrue("players.moving.hasFrame && players.moving.player.isPrepared")
+	// Each entry of calls has the slow calls that the page has made without returning to its event loop.
+	requireNoError(t, page.Run(`window.calls = [];
+		for (const [type, name] of [[HTMLCanvasElement, "toDataURL"], [HTMLMediaElement, "play"], [RTCPeerConnection, "close"]]) {
+			const original = type.prototype[name];
+			type.prototype[name] = function (...values) {
+				if (!window.currentCalls) calls.push(window.currentCalls = []);
+				currentCalls.push(name);
+				queueMicrotask(() => delete window.currentCalls);
+				return original.apply(this, values);
+			};
+		}`+markForMove))
+	page.waitUntilTrue(`firstPeer.signalingState === "closed"`)
+	page.requireValue(`calls.findLast((names) => names.includes("play")).includes("close")`, "false")
+	page.requireValue(`calls.find((names) => names.includes("toDataURL"))`, "toDataURL")
+}

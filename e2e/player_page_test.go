@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -146,4 +147,12 @@ func TestFullScreenShowsOnlyCurrentCaptions(t *testing.T) {
 	page.requireCueStored(page.GetNode("gateway-1"), "first", `"SALE"`, 300)
 	page.requireCueStored(page.GetNode("gateway-1"), "second", `"LAST CALL"`, 300)
 	page.waitForCaptionLines("caption-two-cues", 2)
+
+	// Chromium hides a caption that is taller than the video. No announcement ends while timers do not fire.
+	requireNoError(t, page.Run(`window.setTimeout = ((original) => (callback, delayMs) => delayMs >= 4000 || original(callback, delayMs))(setTimeout); 0`))
+	for _, id := range []string{"long-1", "long-2", "long-3"} {
+		page.requireCueStored(page.GetNode("gateway-1"), id, `"`+strings.Repeat("SALE ", 100)+`"`, 300)
+	}
+	page.requireCueStored(page.GetNode("gateway-1"), "newest", `"SOLD OUT"`, 300)
+	page.waitForCaptionLines("caption-after-long-cues", 1)
 }

@@ -4,13 +4,13 @@
 
 **Symptom.** A 940x528 track was sent twice at full size. Of four ascending encodings, the largest was missing.
 
-**Cause.** The answer activates each offered layer, and the publisher's periodic check compared only the scale. Chromium keeps only the first three encodings of a sender.
+**Cause.** The answer activates each offered layer, and the publisher's periodic check compared only the scale. Chromium keeps only the first three encodings of a sender, and encodes fewer for a small track.
 
-**Fix.** After each answer, the publisher deactivates the encodings that were inactive before it, also the app's own. Four encodings go to two senders of the same track.
-The gateway gets their two SDP sections as one, and the browser gets the answer's section twice. Relays of every release identify a rendition by its RID alone.
+**Fix.** After each answer, the publisher deactivates the encodings that were inactive before it, also the app's own. Encodings beyond the limit for the track's size at the connection's start go to further senders of that track.
+The gateway gets their SDP sections as one, and the browser gets the answer's section once for each. Relays of every release identify a rendition by its RID alone.
 
 **Failed attempt.** Keeping the smallest and the two largest encodings restored the full size, but still dropped one without an error.
 
-**Cost.** With four encodings, `peerConnection` has two video senders. Five or more now get the gateway's 422.
+**Cost.** `peerConnection` can have several video senders, which share a slow uplink evenly. Five or more encodings now get the gateway's 422.
 
 **Test.** `TestPublisherKeepsItsRenditionsAfterTheAnswer`.

@@ -14,6 +14,8 @@ const MAX_RETRY_DELAY_MS = 2000;
 /** The repetitions of a DELETE cover the 8 s after which a new session counts toward the session limit. */
 const DELETE_RETRY_COUNT = 7;
 const DELETE_RETRY_DELAY_MS = 1000;
+/** Closing a connection blocks the page, which must not delay the first frame after a move. */
+const MOVE_CLOSE_DELAY_MS = 300;
 
 export type State = "idle" | "connecting" | "connected" | "recovering" | "stopped";
 
@@ -265,6 +267,7 @@ export abstract class Client<Options extends ClientOptions> {
    * offer asks for that instead, before its first frame can replace another host.
    */
   async #deletePrevious(previous?: Connection): Promise<void> {
+    if (previous?.isAskedToMove) await sleep(MOVE_CLOSE_DELAY_MS);
     let finalError = await previous?.close();
     if (!previous || this.protocol === "whip") return;
     for (let count = 0; count < DELETE_RETRY_COUNT && !previous.isDeleted && this.#state !== "stopped"; count++) {

@@ -10,6 +10,8 @@ const MIN_ANNOUNCEMENT_MS = 4000;
 const MAX_ANNOUNCEMENT_MS = 10_000;
 /** Keeps the cues that a joiner gets at once from covering the video. */
 const MAX_ANNOUNCEMENT_COUNT = 4;
+/** The characters of several cues together. Chromium hides a caption that is taller than the video. */
+const MAX_ANNOUNCEMENT_LENGTH = 400;
 
 function formatData(data: unknown): string {
   const formatValue = (value: unknown) => (typeof value === "string" ? value : JSON.stringify(value));
@@ -58,6 +60,8 @@ export class CueList {
 
   #removeAnnouncement(id: string): void {
     this.#announcements.delete(id);
-    this.announcement.textContent = [...this.#announcements.values()].slice(-MAX_ANNOUNCEMENT_COUNT).join("\n");
+    const texts = [...this.#announcements.values()].slice(-MAX_ANNOUNCEMENT_COUNT);
+    while (texts.length > 1 && texts.join("").length > MAX_ANNOUNCEMENT_LENGTH) texts.shift();
+    this.announcement.textContent = texts.join("\n");
   }
 }

@@ -169,8 +169,13 @@ export class Player extends Client<PlayerOptions> {
       if (lead <= previousLead + 1) break;
       previousLead = lead;
     }
-    // The element skips frames when its source changes.
-    while (canWait() && this.#cues?.hasPendingCues) await this.#cues.waitForPendingCues(POLL_INTERVAL_MS);
+    const cues = this.#cues;
+    if (!cues || !canWait()) return;
+    // The element skips frames while the poster is saved, and while its source changes.
+    while (canWait() && cues.hasPendingCues) await cues.waitForPendingCues(POLL_INTERVAL_MS);
+    if (canWait()) this.#output.savePoster();
+    do await cues.waitForPendingCues(POLL_INTERVAL_MS);
+    while (canWait() && cues.hasPendingCues);
   }
 
   #preparePeer(peer: RTCPeerConnection): void {

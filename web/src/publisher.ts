@@ -62,14 +62,14 @@ export class Publisher extends Client<PublisherOptions> {
 
   protected override addTransceivers(peer: RTCPeerConnection): void {
     const { stream, encodings } = this.options;
-    const [firstEncodings, secondEncodings] = encodings ? splitEncodings(encodings) : [];
+    const [videoTrack] = stream.getVideoTracks();
+    const [firstEncodings, ...laterEncodings] = encodings && videoTrack ? splitEncodings(videoTrack, encodings) : [];
     const addSender = (track: MediaStreamTrack, sendEncodings: RTCRtpEncodingParameters[]) =>
       peer.addTransceiver(track, { direction: "sendonly", streams: [stream], sendEncodings });
     for (const track of stream.getTracks()) {
       addSender(track, track.kind === "video" ? (firstEncodings ?? selectEncodings(track)) : []);
     }
-    const [videoTrack] = stream.getVideoTracks();
-    if (videoTrack && secondEncodings) addSender(videoTrack, secondEncodings);
+    for (const sendEncodings of laterEncodings) addSender(videoTrack, sendEncodings);
   }
 
   protected override async openConnection(signal: AbortSignal): Promise<Connection> {

@@ -8,11 +8,22 @@ const FULL_PIXEL_COUNT = 1280 * 720;
 const MAX_BITRATE = 2_000_000;
 const BITRATE_EXPONENT = 0.75;
 
+/** The RID of an inactive encoding that the gateway never sees. A sender with a single encoding would omit its RID. */
+export const PADDING_RID = "liverelaypadding";
+
+function countPixels(track: MediaStreamTrack): number {
+  const { width = 0, height = 0 } = track.getSettings();
+  return width * height || FULL_PIXEL_COUNT;
+}
+
+function countLayers(track: MediaStreamTrack): number {
+  return MIN_PIXEL_COUNTS.filter((minimum) => countPixels(track) >= minimum).length;
+}
+
 /** Returns three encodings. The last active one has the track's size, and each before it half the width. */
 export function selectEncodings(track: MediaStreamTrack): RTCRtpEncodingParameters[] {
-  const { width = 0, height = 0 } = track.getSettings();
-  const pixelCount = width * height || FULL_PIXEL_COUNT;
-  const layerCount = MIN_PIXEL_COUNTS.filter((minimum) => pixelCount >= minimum).length;
+  const pixelCount = countPixels(track);
+  const layerCount = countLayers(track);
   return RIDS.map((rid, index) => {
     const scaleResolutionDownBy = 2 ** Math.max(0, layerCount - 1 - index);
     const share = Math.min(1, pixelCount / FULL_PIXEL_COUNT) / scaleResolutionDownBy ** 2;
@@ -35,15 +46,17 @@ export async function updateEncodings(sender: RTCRtpSender): Promise<void> {
   await sender.setParameters(parameters);
 }
 
-/** Returns the encodings for one sender, or for two if Chromium would drop the last of `requested`. */
-export function splitEncodings(requested: RTCRtpEncodingParameters[]): RTCRtpEncodingParameters[][] {
-  if (requested.length <= RIDS.length) return [requested];
+/** Returns the encodings of each sender, for as few senders of `track` as Chromium needs to encode all of `requested`. */
+export function splitEncodings(track: MediaStreamTrack, requested: RTCRtpEncodingParameters[]): RTCRtpEncodingParameters[][] {
+  const layerCount = countLayers(track);
+  if (requested.length <= layerCount) return [requested];
   // Without any scale, each encoding has half the width of the next (WebRTC 1.0, addTransceiver).
   const hasScale = requested.some(({ scaleResolutionDownBy }) => scaleResolutionDownBy);
   const encodings = requested.map((encoding, index) => ({
     ...encoding,
     scaleResolutionDownBy: encoding.scaleResolutionDownBy ?? (hasScale ? 1 : 2 ** (requested.length - 1 - index)),
   }));
-  // A sender with a single encoding would omit its RID.
-  return [encodings.slice(0, 2), encodings.slice(2)];
+  const groups: RTCRtpEncodingParameters[][] = [];
+  while (encodings.length > 0) groups.push(encodings.splice(0, Math.min(layerCount, 2)));
+  return groups.map((group) => (group.length > 1 ? group : [...group, { rid: PADDING_RID, active: false }]));
 }

@@ -3,6 +3,7 @@
 import { sleep } from "./connection.js";
 
 const TRACK_CHECK_INTERVAL_MS = 100;
+const MAX_POSTER_AGE_MS = 250;
 /** The sound of the first session starts after this many audio packets, about 1 s, without a frame. */
 const AUDIO_ONLY_PACKET_COUNT = 50;
 
@@ -29,6 +30,7 @@ export class VideoOutput {
   #isPaused = false;
   /** The `poster` attribute that the app has set, and the frame that has replaced it. */
   #poster?: { original: string | null; frame: string };
+  #posterExpiry = 0;
   readonly #lifetime = new AbortController();
   /** Detached elements that get the frames from before `attachPeer`. A track repeats no frame for a later element. */
   readonly #earlyVideos = new WeakMap<RTCPeerConnection, HTMLVideoElement>();
@@ -53,11 +55,16 @@ export class VideoOutput {
     });
   }
 
+  /** Does the slow part of an `attachPeer` that follows within MAX_POSTER_AGE_MS. */
+  savePoster(): void {
+    if (this.#keepLastFrame()) this.#posterExpiry = performance.now() + MAX_POSTER_AGE_MS;
+  }
+
   /** Replaces the element's source with the tracks of `peer`. */
   attachPeer(peer: RTCPeerConnection): void {
     const isFirstPeer = this.#peer === undefined;
     if (isFirstPeer) this.#watchPageLifecycle();
-    else this.#keepLastFrame();
+    else if (performance.now() > this.#posterExpiry) this.#keepLastFrame();
     const tracks = peer.getReceivers().map((receiver) => receiver.track);
     this.#playTracks(tracks);
     this.#peer = peer;

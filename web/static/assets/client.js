@@ -12,6 +12,8 @@ const MAX_RETRY_DELAY_MS = 2000;
 /** The repetitions of a DELETE cover the 8 s after which a new session counts toward the session limit. */
 const DELETE_RETRY_COUNT = 7;
 const DELETE_RETRY_DELAY_MS = 1000;
+/** Closing a connection blocks the page, which must not delay the first frame after a move. */
+const MOVE_CLOSE_DELAY_MS = 300;
 export class Client {
     options;
     protocol;
@@ -243,6 +245,8 @@ export class Client {
      * offer asks for that instead, before its first frame can replace another host.
      */
     async #deletePrevious(previous) {
+        if (previous?.isAskedToMove)
+            await sleep(MOVE_CLOSE_DELAY_MS);
         let finalError = await previous?.close();
         if (!previous || this.protocol === "whip")
             return;

@@ -1,14 +1,14 @@
 /**
- * A host's session. Chromium encodes at most three renditions for a sender, and WHIP allows one video section. So the
- * gateway sees two senders of one track as one section, and the relay identifies renditions by their RIDs alone.
+ * A host's session. Chromium encodes one to three renditions for a sender, and WHIP allows one video section. So the
+ * gateway sees all senders of one track as one section, and the relay identifies renditions by their RIDs alone.
  */
 import { SignaledConnection } from "./signaled-connection.js";
 export declare class HostConnection extends SignaledConnection {
     #private;
     /** An answer activates every encoding, so this deactivates those that were inactive before it. */
     connect(): Promise<void>;
-    /** Moves the RIDs of the second video section, which is the last section, to the first. */
+    /** Moves the RIDs of the further video sections, which are the last sections, to the first. */
     protected convertOffer(offer: string): string;
-    /** Answers both video sections of `offer` with that of `answer`. */
+    /** Answers each video section of `offer` with that of `answer`. */
     protected convertAnswer(answer: string, offer: string): string;
 }

@@ -1,7 +1,8 @@
 /**
- * A host's session. Chromium encodes at most three renditions for a sender, and WHIP allows one video section. So the
- * gateway sees two senders of one track as one section, and the relay identifies renditions by their RIDs alone.
+ * A host's session. Chromium encodes one to three renditions for a sender, and WHIP allows one video section. So the
+ * gateway sees all senders of one track as one section, and the relay identifies renditions by their RIDs alone.
  */
+import { PADDING_RID } from "./renditions.js";
 import { SignaledConnection } from "./signaled-connection.js";
 const SIMULCAST_LINES = /^a=(rid|simulcast):.*\r\n/gm;
 const BUNDLE_LINE = /^a=group:BUNDLE .*/m;
@@ -28,29 +29,31 @@ export class HostConnection extends SignaledConnection {
             await sender.setParameters(parameters);
         }
     }
-    /** Moves the RIDs of the second video section, which is the last section, to the first. */
+    /** Moves the RIDs of the further video sections, which are the last sections, to the first. */
     convertOffer(offer) {
-        if (!this.#hasSecondVideoSender())
+        const count = this.#countFurtherVideoSenders();
+        if (count === 0)
             return offer;
+        const rids = listRids(offer).filter((rid) => rid !== PADDING_RID);
         return splitSections(offer)
-            .slice(0, -1)
-            .map((section) => (isVideoSection(section) ? replaceRids(section, listRids(offer), "send") : section))
+            .slice(0, -count)
+            .map((section) => (isVideoSection(section) ? replaceRids(section, rids, "send") : section))
             .join("")
-            .replace(BUNDLE_LINE, (line) => line.replace(/ \S+$/, ""));
+            .replace(BUNDLE_LINE, (line) => line.split(" ").slice(0, -count).join(" "));
     }
-    /** Answers both video sections of `offer` with that of `answer`. */
+    /** Answers each video section of `offer` with that of `answer`. */
     convertAnswer(answer, offer) {
-        if (!this.#hasSecondVideoSender())
+        if (this.#countFurtherVideoSenders() === 0)
             return answer;
         const sections = splitSections(answer.replace(BUNDLE_LINE, offer.match(BUNDLE_LINE)?.[0] ?? ""));
         const index = sections.findIndex(isVideoSection);
         const answerSection = (offered) => replaceRids(sections[index].replace(MID_LINE, offered.match(MID_LINE)?.[0] ?? ""), listRids(offered), "recv");
-        const [first, second] = splitSections(offer).filter(isVideoSection).map(answerSection);
+        const [first, ...further] = splitSections(offer).filter(isVideoSection).map(answerSection);
         sections[index] = first;
-        return sections.join("") + second;
+        return [...sections, ...further].join("");
     }
-    #hasSecondVideoSender() {
+    #countFurtherVideoSenders() {
         const tracks = this.peer.getSenders().map(({ track }) => track);
-        return new Set(tracks).size < tracks.length;
+        return tracks.length - new Set(tracks).size;
     }
 }

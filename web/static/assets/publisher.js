@@ -42,14 +42,14 @@ export class Publisher extends Client {
     }
     addTransceivers(peer) {
         const { stream, encodings } = this.options;
-        const [firstEncodings, secondEncodings] = encodings ? splitEncodings(encodings) : [];
+        const [videoTrack] = stream.getVideoTracks();
+        const [firstEncodings, ...laterEncodings] = encodings && videoTrack ? splitEncodings(videoTrack, encodings) : [];
         const addSender = (track, sendEncodings) => peer.addTransceiver(track, { direction: "sendonly", streams: [stream], sendEncodings });
         for (const track of stream.getTracks()) {
             addSender(track, track.kind === "video" ? (firstEncodings ?? selectEncodings(track)) : []);
         }
-        const [videoTrack] = stream.getVideoTracks();
-        if (videoTrack && secondEncodings)
-            addSender(videoTrack, secondEncodings);
+        for (const sendEncodings of laterEncodings)
+            addSender(videoTrack, sendEncodings);
     }
     async openConnection(signal) {
         const parameters = {};

@@ -6,11 +6,19 @@ const MIN_PIXEL_COUNTS = [0, 480 * 270, 960 * 540];
 const FULL_PIXEL_COUNT = 1280 * 720;
 const MAX_BITRATE = 2_000_000;
 const BITRATE_EXPONENT = 0.75;
+/** The RID of an inactive encoding that the gateway never sees. A sender with a single encoding would omit its RID. */
+export const PADDING_RID = "liverelaypadding";
+function countPixels(track) {
+    const { width = 0, height = 0 } = track.getSettings();
+    return width * height || FULL_PIXEL_COUNT;
+}
+function countLayers(track) {
+    return MIN_PIXEL_COUNTS.filter((minimum) => countPixels(track) >= minimum).length;
+}
 /** Returns three encodings. The last active one has the track's size, and each before it half the width. */
 export function selectEncodings(track) {
-    const { width = 0, height = 0 } = track.getSettings();
-    const pixelCount = width * height || FULL_PIXEL_COUNT;
-    const layerCount = MIN_PIXEL_COUNTS.filter((minimum) => pixelCount >= minimum).length;
+    const pixelCount = countPixels(track);
+    const layerCount = countLayers(track);
     return RIDS.map((rid, index) => {
         const scaleResolutionDownBy = 2 ** Math.max(0, layerCount - 1 - index);
         const share = Math.min(1, pixelCount / FULL_PIXEL_COUNT) / scaleResolutionDownBy ** 2;
@@ -30,9 +38,10 @@ export async function updateEncodings(sender) {
     parameters.encodings.forEach((encoding, index) => Object.assign(encoding, encodings[index], { rid: encoding.rid }));
     await sender.setParameters(parameters);
 }
-/** Returns the encodings for one sender, or for two if Chromium would drop the last of `requested`. */
-export function splitEncodings(requested) {
-    if (requested.length <= RIDS.length)
+/** Returns the encodings of each sender, for as few senders of `track` as Chromium needs to encode all of `requested`. */
+export function splitEncodings(track, requested) {
+    const layerCount = countLayers(track);
+    if (requested.length <= layerCount)
         return [requested];
     // Without any scale, each encoding has half the width of the next (WebRTC 1.0, addTransceiver).
     const hasScale = requested.some(({ scaleResolutionDownBy }) => scaleResolutionDownBy);
@@ -40,6 +49,8 @@ export function splitEncodings(requested) {
         ...encoding,
         scaleResolutionDownBy: encoding.scaleResolutionDownBy ?? (hasScale ? 1 : 2 ** (requested.length - 1 - index)),
     }));
-    // A sender with a single encoding would omit its RID.
-    return [encodings.slice(0, 2), encodings.slice(2)];
+    const groups = [];
+    while (encodings.length > 0)
+        groups.push(encodings.splice(0, Math.min(layerCount, 2)));
+    return groups.map((group) => (group.length > 1 ? group : [...group, { rid: PADDING_RID, active: false }]));
 }

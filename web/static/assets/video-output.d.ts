@@ -14,6 +14,8 @@ export declare class VideoOutput {
     onPosterFrame?: () => void;
     /** Call it before `peer` has a remote description. */
     preparePeer(peer: RTCPeerConnection): void;
+    /** Does the slow part of an `attachPeer` that follows within MAX_POSTER_AGE_MS. */
+    savePoster(): void;
     /** Replaces the element's source with the tracks of `peer`. */
     attachPeer(peer: RTCPeerConnection): void;
     /** Call it before `peer` closes, which would present a black frame. */

@@ -1,6 +1,7 @@
 /** Plays a connection's tracks in a video element. */
 import { sleep } from "./connection.js";
 const TRACK_CHECK_INTERVAL_MS = 100;
+const MAX_POSTER_AGE_MS = 250;
 /** The sound of the first session starts after this many audio packets, about 1 s, without a frame. */
 const AUDIO_ONLY_PACKET_COUNT = 50;
 export async function countMedia(peer) {
@@ -21,6 +22,7 @@ export class VideoOutput {
     #isPaused = false;
     /** The `poster` attribute that the app has set, and the frame that has replaced it. */
     #poster;
+    #posterExpiry = 0;
     #lifetime = new AbortController();
     /** Detached elements that get the frames from before `attachPeer`. A track repeats no frame for a later element. */
     #earlyVideos = new WeakMap();
@@ -42,12 +44,17 @@ export class VideoOutput {
             this.#earlyVideos.set(peer, earlyVideo);
         });
     }
+    /** Does the slow part of an `attachPeer` that follows within MAX_POSTER_AGE_MS. */
+    savePoster() {
+        if (this.#keepLastFrame())
+            this.#posterExpiry = performance.now() + MAX_POSTER_AGE_MS;
+    }
     /** Replaces the element's source with the tracks of `peer`. */
     attachPeer(peer) {
         const isFirstPeer = this.#peer === undefined;
         if (isFirstPeer)
             this.#watchPageLifecycle();
-        else
+        else if (performance.now() > this.#posterExpiry)
             this.#keepLastFrame();
         const tracks = peer.getReceivers().map((receiver) => receiver.track);
         this.#playTracks(tracks);
