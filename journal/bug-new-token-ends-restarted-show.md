@@ -8,14 +8,13 @@
 
 **Fix.** The comparison uses the end's milliseconds. No token that is dated up to 3 s ahead is refused.
 
-**Second fix.** The same still happened with a clock 3 to 4 s ahead, and with a backend of which only one machine is fast. So a refusal no longer raises the revocation. It publishes derived entries for the
-`iat` values up to the token's that a relay would refuse at that moment: one for each second up to 33 s after the revocation, and one bound for those beyond. No relay has admitted any of them, and the
-refused token [does not pass later](bug-fast-issuer-escapes-revocation.md). Nor does it count as an estimate of the issuer's clock.
+**Second fix.** The same still happened with a clock 3 to 4 s ahead, and with a backend of which only one machine is fast. A refusal still raises `RevokedAt`, but a bit mask in the entry exempts the seconds
+that a relay would admit at that moment. A merge is the union of the covered seconds, so nothing is ever uncovered. A refused token no longer counts as an estimate of the issuer's clock.
 
-**Rejected.** An entry for the refused token alone would admit the unused tokens just before it after 30 s, which a440b97 refused.
+**Failed attempt.** Derived entries first replaced the raise. A model that tested this found two regressions: a440b97 ignored them and admitted the refused token, and a repeated revocation moved the lower end of their range.
 
-**Cost.** An unused token from before the end passes if it is dated up to 3 s ahead, at its first use and at every refusal of a later one. With a fast issuer, a revocation has up to 31 more entries, and one for each further `iat` that is refused.
-A relay of a440b97 ignores them, and so refuses such a token only if it sees one itself within the 30 s.
+**Cost.** An unused token from before the end passes if it is dated up to 3 s ahead, at its first use and at every refusal of a later one. Such an entry has the member `exempt_seconds`.
+Older nodes drop it, so the bug remains until all nodes are upgraded.
 
 **Tests.** `TestIssuerUpToThreeSecondsAheadKeepsItsAdmittedTokens`, `TestIssuerJustOverThreeSecondsAheadKeepsItsAdmittedTokens` and `TestRefusalOfAPostdatedTokenChangesNoEarlierAnswer` failed without their fixes.
-`TestRefusalOfAPostdatedTokenCoversTheUnusedTokensBeforeIt` is a guard.
+`TestRepeatedRevocationUncoversNoToken` and `TestOlderReleaseCoversARefusedPostdatedToken` failed with the attempt. `TestMergeCoversExactlyTheTokensOfBothEntriesInAnyOrder` checks the merge.

@@ -35,6 +35,8 @@ type Entry struct {
 	// EstimatedAt is the highest RevokedAt that correctEntry has given. Older releases omit both.
 	RequestTime int64 `json:"request_time_ms,omitempty"`
 	EstimatedAt int64 `json:"estimated_at,omitempty"`
+	// Bit n of ExemptSeconds exempts the iat claim getCertainTime() + 1 + n. Older releases drop it, and so cover more.
+	ExemptSeconds uint64 `json:"exempt_seconds,omitempty"`
 	// createTime is the instant of the revocation on this process's monotonic clock. It is zero if the
 	// entry has come from a disk.
 	createTime time.Time
@@ -97,8 +99,9 @@ func (e Entry) stripCreateTime() Entry {
 	return e
 }
 
-// Merge returns the highest times of both entries, and the instant of the later revocation.
+// Merge covers the tokens of both entries. It returns their highest times, and the instant of the later revocation.
 func (e Entry) Merge(known Entry) Entry {
+	received := e
 	isKnownLater := known.RevokedAt > e.RevokedAt
 	if e.RequestTime != 0 && e.RequestTime != known.RequestTime {
 		isKnownLater = known.RequestTime > e.RequestTime
@@ -108,6 +111,9 @@ func (e Entry) Merge(known Entry) Entry {
 	}
 	e.RevokedAt, e.Expiry = max(e.RevokedAt, known.RevokedAt), max(e.Expiry, known.Expiry)
 	e.RequestTime, e.EstimatedAt = max(e.RequestTime, known.RequestTime), max(e.EstimatedAt, known.EstimatedAt)
+	start := e.getCertainTime()
+	e.ExemptSeconds = received.computeUncoveredSeconds(start) & known.computeUncoveredSeconds(start) &
+		makeSecondMask(start, e.RevokedAt)
 	return e
 }
 
@@ -125,6 +131,9 @@ func (e Entry) ComputeDigest() uint64 {
 	if e.RequestTime != 0 || e.EstimatedAt != 0 { // Otherwise the digest equals that of older releases.
 		content = binary.BigEndian.AppendUint64(content, uint64(e.RequestTime))
 		content = binary.BigEndian.AppendUint64(content, uint64(e.EstimatedAt))
+	}
+	if e.ExemptSeconds != 0 {
+		content = binary.BigEndian.AppendUint64(content, e.ExemptSeconds)
 	}
 	digest := sha256.Sum256(content)
 	return binary.BigEndian.Uint64(digest[:])

@@ -178,3 +178,24 @@ func TestRefusalOfAPostdatedTokenCoversTheUnusedTokensBeforeIt(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatedRevocationUncoversNoToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		list, unused := openList(t, replicated.Options{}), issueToken(50*time.Second)
+		revokeName(t)(list)
+		requireCovered(t, list, issueToken(55*time.Second), true)
+		time.Sleep(25 * time.Second)
+		revokeName(t)(list)
+		time.Sleep(32 * time.Second)
+		requireCovered(t, list, unused, true)
+	})
+}
+
+func TestOlderReleaseCoversARefusedPostdatedToken(t *testing.T) {
+	list, token := openList(t, replicated.Options{}), issueToken(20*time.Second)
+	revokeName(t)(list)
+	requireCovered(t, list, token, true)
+	if entry, _ := list.FindEntry(entryKey{KindSubject, nameHash}); entry.RevokedAt < token.IssuedAt {
+		t.Errorf("RevokedAt = %d, expected at least %d, because an older release reads no more", entry.RevokedAt, token.IssuedAt)
+	}
+}

@@ -81,15 +81,15 @@ func (l *List) coversToken(key entryKey, issuedAt int64) bool {
 	if entry.hasMillisecondTime() && !isOutlier {
 		entry.RevokedAt = l.restoreRevokedAt(entry)
 	}
-	// Such a token gives no estimate of the issuer's clock, because that would admit the next one.
-	if found && issuedAt > entry.RevokedAt && l.coversLaterClaim(entry, issuedAt, isOutlier, now) {
-		return true
+	isCovered := found && (entry.coversClaim(issuedAt) || l.coversLaterClaim(entry, issuedAt, isOutlier, now))
+	// A postdated token gives no estimate of the issuer's clock, because that would admit the next one.
+	if !isCovered || issuedAt <= entry.estimateIssuerTime() {
+		l.issuerClocks.recordToken(now, key, issuedAt, isOutlier)
 	}
-	l.issuerClocks.recordToken(now, key, issuedAt, isOutlier)
-	return found && issuedAt <= entry.RevokedAt
+	return isCovered
 }
 
-// coversLaterClaim reports whether an iat claim above entry.RevokedAt is covered.
+// coversLaterClaim reports whether an iat claim that entry itself does not cover is postdated, or has a derived entry.
 func (l *List) coversLaterClaim(entry Entry, issuedAt int64, isOutlier bool, now time.Time) bool {
 	l.publishOutlierBound(entry.Key())
 	if _, isListed := l.FindEntry(makeOutlierEntry(entry, issuedAt).Key()); isListed {
@@ -97,7 +97,16 @@ func (l *List) coversLaterClaim(entry Entry, issuedAt int64, isOutlier bool, now
 	}
 	age := max(0, now.Sub(l.findCreateTime(entry, now)))
 	if !isOutlier {
-		return l.coversPostdatedToken(entry, issuedAt, age)
+		maxIssuedAt := entry.computeMaxIssuedAt(entry.estimateIssuerTime(), min(age, postdatingWindow))
+		if age > postdatingWindow || issuedAt <= maxIssuedAt {
+			return false
+		}
+		if stored, _ := l.FindEntry(entry.Key()); stored.hasMillisecondTime() { // Its RevokedAt cannot rise.
+			l.PublishEntry(makeOutlierEntry(entry, issuedAt))
+		} else {
+			l.PublishEntry(entry.coverRange(maxIssuedAt, issuedAt))
+		}
+		return true
 	}
 	bound, _ := l.FindEntry(makeOutlierBound(entry, 0).Key())
 	isPostdated := age <= postdatingWindow && issuedAt > entry.computeMaxIssuedAt(bound.RevokedAt, age)
@@ -110,8 +119,8 @@ func (l *List) coversLaterClaim(entry Entry, issuedAt int64, isOutlier bool, now
 	return true
 }
 
-// estimateIssuerTime returns what the issuer's clock read at the revocation, in Unix seconds. Older releases raise
-// RevokedAt to a postdated token, which is no estimate: the issuer may have signed it long before the revocation.
+// estimateIssuerTime returns what the issuer's clock read at the revocation, in Unix seconds. A postdated token raises
+// RevokedAt, but is no estimate: the issuer may have signed it long before the revocation.
 func (e Entry) estimateIssuerTime() int64 {
 	if e.RequestTime == 0 || !e.createTime.IsZero() && e.createWallTime == 0 {
 		return e.RevokedAt // An older release has dated the entry.
@@ -139,7 +148,7 @@ func (l *List) correctEntry(entry Entry, isNew bool) (corrected Entry, isCorrect
 	known, _ := l.FindEntry(entry.Key())
 	regular, outlier, outlierIssuedAt := l.issuerClocks.readClock(entry.Key(), createTime)
 	corrected = entry
-	corrected.RevokedAt, corrected.EstimatedAt = regular, regular
+	corrected.RevokedAt, corrected.EstimatedAt, corrected.ExemptSeconds = regular, regular, 0
 	if outlier > max(regular, entry.RevokedAt, known.RevokedAt) {
 		l.scheduleOutlierBound(entry, outlier, outlierIssuedAt)
 	}
@@ -150,5 +159,7 @@ func (l *List) correctEntry(entry Entry, isNew bool) (corrected Entry, isCorrect
 		corrected.RevokedAt = entry.RevokedAt
 		return corrected, corrected.EstimatedAt > max(entry.EstimatedAt, known.EstimatedAt)
 	}
-	return corrected, corrected.RevokedAt > max(entry.RevokedAt, known.RevokedAt)
+	merged := entry.Merge(known)
+	return corrected.Merge(entry),
+		regular > merged.RevokedAt || merged.ExemptSeconds&makeSecondMask(merged.getCertainTime(), regular) != 0
 }

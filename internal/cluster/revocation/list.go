@@ -73,9 +73,6 @@ func (l *List) coversIdentity(key entryKey, identity auth.Identity) (isCovered b
 	}
 	if isCovered {
 		l.extendEntry(key, identity)
-		if entry, _ := l.FindEntry(key); identity.IssuedAt > entry.RevokedAt {
-			l.extendEntry(makeOutlierEntry(entry, identity.IssuedAt).Key(), identity)
-		}
 	}
 	return isCovered
 }

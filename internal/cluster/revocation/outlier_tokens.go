@@ -43,14 +43,9 @@ func (l *List) publishOutlierBound(key entryKey) {
 		return
 	}
 	for _, entry := range *derived {
-		l.publishDerivedEntry(entry)
+		if known, _ := l.FindEntry(entry.Key()); known.RevokedAt < entry.RevokedAt || known.Expiry < entry.Expiry {
+			l.PublishEntry(entry)
+		}
 	}
 	l.issuerClocks.outlierBounds.CompareAndDelete(key, derived)
-}
-
-// publishDerivedEntry publishes entry unless the list covers it.
-func (l *List) publishDerivedEntry(entry Entry) {
-	if known, _ := l.FindEntry(entry.Key()); known.RevokedAt < entry.RevokedAt || known.Expiry < entry.Expiry {
-		l.PublishEntry(entry)
-	}
 }
