@@ -7,4 +7,5 @@
 - **Fix.** No estimate uses the packets that were in flight while feedback paused for 850 ms, or 2 s on TCP. While a viewer allows for a slow uplink, it probes two relays every 450 ms, and an answer ends the wait.
 - **Cost.** A path whose reports all come further apart is not measured. A silent relay costs a slow uplink two probes per round trip.
 - **A second bug.** With 18 seeds, and 12 in 0.3.0, `Poll` returned a deadline in the past, which cost one needless wake-up: a decision about a leading relay had outlasted the next round's time.
-- **Tests.** `TestOverlappingFaults` has the four seeds, and seed 1697 for the second bug. `TestProbesEndTheSlowUplinkAllowance` fails with a single round of probes. `FuzzOverlappingFaults` runs again.
+- **A third bug,** in 1 of 22,000 further seeds. The sender took its own backlog for a longer route, and that RTT with 5% of random loss for a queue of other flows. That signal now needs a second of samples after a route change.
+- **Tests.** `TestOverlappingFaults` has the four seeds, and 1697 and 309799 for the other bugs. `TestProbesEndTheSlowUplinkAllowance` fails with a single round of probes. `FuzzOverlappingFaults` runs again.

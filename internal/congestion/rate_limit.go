@@ -80,6 +80,8 @@ type rateLimit struct {
 	age, decreaseTime, updateTime time.Duration
 	// reportGapTime is when a report last followed the previous one by more than deliveryInterval.
 	reportGapTime time.Duration
+	// routeChangeTime is when the minimum RTT was last forgotten.
+	routeChangeTime time.Duration
 	// background covers the packets that met no queue.
 	background lossAverage
 	score      float64
@@ -165,8 +167,10 @@ func (l *rateLimit) finishReport(now, rtt time.Duration, pacingRate, minRate flo
 }
 
 // hasHiddenQueue requires regular reports, because rtt includes the time for which a stalled sender has not read them.
+// Just after a route change, rtt may include the sender's own queue.
 func (l *rateLimit) hasHiddenQueue(now, rtt time.Duration) bool {
-	return rtt > minHiddenQueueRTT && rtt < maxHiddenQueueRTT && min(l.age, now-l.reportGapTime) > usualGOP/2 &&
+	measuredDuration := min(l.age, now-l.reportGapTime, now-l.routeChangeTime)
+	return rtt > minHiddenQueueRTT && rtt < maxHiddenQueueRTT && measuredDuration > usualGOP/2 &&
 		l.sustained.lostBytes > maxRandomLostBytes && l.sustained.hasLossRatioAbove(hiddenQueueLossRatio)
 }
 

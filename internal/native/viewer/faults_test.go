@@ -110,8 +110,9 @@ var faults = []struct {
 // TestOverlappingFaults starts each fault before the previous recovery may have ended.
 func TestOverlappingFaults(t *testing.T) {
 	// With the first, a decision about a leading relay outlasts the time of the next round. With the second, the relay
-	// dies while the viewer allows for a slow uplink. With the others, a report names the packets of a suspension.
-	for _, seed := range []uint64{1697, 6659, 2710, 3434, 11331} {
+	// dies while the viewer allows for a slow uplink. With the third, the sender takes its own queue for a longer route.
+	// With the others, a report names the packets of a suspension.
+	for _, seed := range []uint64{1697, 6659, 309799, 2710, 3434, 11331} {
 		runOverlappingFaults(t, seed)
 	}
 	for seed := range uint64(560) {
