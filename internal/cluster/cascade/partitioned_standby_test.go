@@ -127,3 +127,20 @@ func TestOperatorsEndExceedsTheEventsOfASideThatHasDied(t *testing.T) {
 		})
 	})
 }
+
+// runWithTwoRegularHosts calls test once a second host has played for 3 minutes beyond a partition.
+func runWithTwoRegularHosts(t *testing.T, test func(d *deployment, first, second *encoder)) {
+	runWithPartition(t, 1, func(d *deployment, _ partitionSide, first *encoder) {
+		time.Sleep(20 * time.Second)
+		second := d.startEncoder(d.getProcess(0, 1, membership.RoleRelay), false)
+		time.Sleep(3 * time.Minute)
+		test(d, first, second)
+	})
+}
+
+func TestFirstHostThatStopsBeyondAPartitionEndsNoShow(t *testing.T) {
+	runWithTwoRegularHosts(t, func(d *deployment, first, _ *encoder) {
+		first.stop()
+		d.requireLiveBackend(endTimeout)
+	})
+}

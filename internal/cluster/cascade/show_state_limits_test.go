@@ -37,6 +37,15 @@ func TestViewersWaitForTheHostAfterAllRelaysRestart(t *testing.T) {
 	})
 }
 
+func TestSecondHostThatStopsBeyondAPartitionEndsNoShow(t *testing.T) {
+	runWithTwoRegularHosts(t, func(d *deployment, _, second *encoder) {
+		second.stop()
+		time.Sleep(endTimeout)
+		testtool.ExpectFailure(d.t, "the end of a second host beyond a partition outranks a playing host",
+			compareStates(d.backend.getState(), stateLive))
+	})
+}
+
 func TestHostThatStartsAndDiesBeyondAPartitionGetsItsEnd(t *testing.T) {
 	runWithPartition(t, 2, func(d *deployment, isOnSide partitionSide, host *encoder) {
 		time.Sleep(20 * time.Second)
