@@ -53,7 +53,7 @@ type contactPeriod struct {
 // Run checks until ctx ends.
 func (m *ContactMonitor) Run(ctx context.Context) {
 	update := func() {
-		if m.IsContinuous || m.isInMinority(len(m.Members.GetSnapshot().Members)) {
+		if count := len(m.Members.GetSnapshot().Members); m.IsContinuous || count == 1 || m.isInMinority(count) {
 			m.updatePeriod(ctx)
 		}
 	}
@@ -144,10 +144,9 @@ func (m *ContactMonitor) IsCutOff() bool {
 	return (period == nil || !period.hasContact) && m.isInMinority(len(m.Members.GetSnapshot().Members))
 }
 
-// IsJoining reports whether gossip has found no other member yet, although the seeds may be about to answer.
+// IsJoining reports whether gossip has found no other member yet, although one may be about to answer or call.
 func (m *ContactMonitor) IsJoining() bool {
-	return len(m.Members.GetSnapshot().Members) == 1 && len(m.Members.ListDepartures()) == 0 &&
-		len(m.Members.ListMissingSeeds()) > 0 && !m.HasContact()
+	return len(m.Members.GetSnapshot().Members) == 1 && len(m.Members.ListDepartures()) == 0 && !m.HasContact()
 }
 
 // ListMissingNodes returns, while IsCutOff or IsJoining, the names of the lost relays, or else the missing seeds.
@@ -161,7 +160,10 @@ func (m *ContactMonitor) ListMissingNodes() (names []string) {
 		}
 	}
 	if len(names) == 0 {
-		return m.Members.ListMissingSeeds()
+		names = m.Members.ListMissingSeeds()
+	}
+	if len(names) == 0 && m.IsJoining() {
+		return []string{"unknown members"} // This node is a seed itself.
 	}
 	return names
 }

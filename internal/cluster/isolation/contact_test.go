@@ -31,3 +31,24 @@ func TestNodeThatReachesTheStoresBeforeItsSeedsNamesThemAsMissing(t *testing.T) 
 		}
 	})
 }
+
+// soleSeedMembership is that of a node whose only seed is its own address.
+type soleSeedMembership struct{ unjoinedMembership }
+
+func (soleSeedMembership) ListMissingSeeds() []string { return nil }
+func (soleSeedMembership) GetSelf() membership.Member { return membership.Member{Name: "self"} }
+
+func TestSeedThatHasJustStartedExpectsOtherMembers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		monitor := &ContactMonitor{Members: soleSeedMembership{}}
+		go monitor.Run(t.Context())
+		time.Sleep(contactInterval / 2)
+		if names := monitor.ListMissingNodes(); len(names) == 0 {
+			t.Error("ListMissingNodes is empty at the start, expected the unknown members")
+		}
+		time.Sleep(contactSettleTime + contactInterval)
+		if names := monitor.ListMissingNodes(); names != nil {
+			t.Errorf("ListMissingNodes = %v after contactSettleTime, expected none", names)
+		}
+	})
+}
