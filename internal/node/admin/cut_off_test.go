@@ -52,3 +52,21 @@ func TestCountIsIncompleteIfGossipJoinsDuringIt(t *testing.T) {
 		t.Errorf("countViewers = %+v, %v, expected an incomplete count", count, err)
 	}
 }
+
+func TestRelayThatIsLostTogetherWithAGatewayMayHaveSessions(t *testing.T) {
+	departures := []membership.Departure{
+		{Name: "relay-2", Role: membership.RoleRelay}, {Name: "gateway-2", Role: membership.RoleGateway},
+	}
+	for departureCount, expectedCount := range []int{0, 0, 1} {
+		region := &Region{
+			GetMembers:     func() []membership.Member { return nil },
+			ListDepartures: func() []membership.Departure { return departures[:departureCount] },
+		}
+		count, _ := region.countViewers(t.Context(), "shoes")
+		sessions := region.fetchSessions(t.Context(), nil, sessionFilter{})
+		if count.IsComplete != (expectedCount == 0) || len(sessions.Unreachable) != expectedCount {
+			t.Errorf("after %d departures: count = %+v and sessions = %+v, expected %d unreachable relays",
+				departureCount, count, sessions, expectedCount)
+		}
+	}
+}
