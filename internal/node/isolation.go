@@ -27,7 +27,7 @@ func (n *node) makeRegistryClient() isolation.RegistryClient {
 // startContactMonitor sets n.contact. It requires n.members.
 func (n *node) startContactMonitor() {
 	n.contact = &isolation.ContactMonitor{
-		Members: n.members, Registry: n.makeRegistryClient(), IsContinuous: n.sendsWebhooks(),
+		Members: n.members, Registry: n.makeRegistryClient(), IsContinuous: n.tracksShows(),
 	}
 	n.startLoop(n.contact.Run)
 }

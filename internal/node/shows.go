@@ -20,7 +20,7 @@ const showLogTimeout = 3 * time.Second
 // openShowLog sets n.showLog. Its Run must start after the role has set n.members.
 func (n *node) openShowLog() (err error) {
 	options := n.makeLogOptions("shows", func(m *membership.Member) bool { return m.Role == membership.RoleGateway })
-	options.FollowsOnDemand = !options.IsStore && !n.sendsWebhooks()
+	options.FollowsOnDemand = !options.IsStore && !n.tracksShows()
 	if n.showLog, err = showlog.Open(options); err != nil {
 		return err
 	}
@@ -29,9 +29,10 @@ func (n *node) openShowLog() (err error) {
 	return nil
 }
 
-func (n *node) sendsWebhooks() bool {
-	return n.role == config.RoleGateway && n.config.Gateway.WebhookURL != ""
-}
+// tracksShows is true also without webhooks, because restarted relays take a show's state from its events.
+func (n *node) tracksShows() bool { return n.role == config.RoleGateway }
+
+func (n *node) sendsWebhooks() bool { return n.config.Gateway.WebhookURL != "" }
 
 func (n *node) directoryClient() origin.DirectoryClient {
 	return origin.DirectoryClient{
@@ -57,11 +58,13 @@ func (n *node) fetchConfirmedShowState(ctx context.Context, show string) (contro
 }
 
 func (n *node) startWebhooks() {
-	n.addGauge("liverelay_gateway_pending_webhooks", "Events that the backend has not confirmed.",
-		func() float64 { return float64(len(n.showLog.ListUndeliveredEvents(time.Now()))) })
-	if n.sendsWebhooks() {
-		n.startLoop(n.runWebhooks)
-	}
+	n.addGauge("liverelay_gateway_pending_webhooks", "Events that the backend has not confirmed.", func() float64 {
+		if !n.sendsWebhooks() {
+			return 0
+		}
+		return float64(len(n.showLog.ListUndeliveredEvents(time.Now())))
+	})
+	n.startLoop(n.runWebhooks)
 }
 
 func (n *node) runWebhooks(ctx context.Context) {
@@ -82,6 +85,9 @@ func (n *node) runWebhooks(ctx context.Context) {
 		Members: n.members, Log: n.showLog, IsShowEnded: n.revocations.IsShowEnded, FindEndTime: n.revocations.FindShowEndTime,
 		Contact: n.contact, Regions: probe,
 	}).Run)
+	if !n.sendsWebhooks() {
+		return
+	}
 	endpoint := webhook.Endpoint{URL: n.config.Gateway.WebhookURL, Secrets: n.webhookSecrets}
 	webhook.NewSender(endpoint, n.members, n.showLog, n.logger).Run(ctx)
 }

@@ -80,22 +80,6 @@ func TestLastMachineOfARegionEndsAShow(t *testing.T) {
 	})
 }
 
-func TestEndedShowOutlastsARestartOfAllRelaysWithoutWebhooks(t *testing.T) {
-	t.Parallel()
-	runDeployment(t, 1, func(t *testing.T, d *deployment) {
-		d.stopProcesses((*process).isGateway) // Only gateways with webhooks write events.
-		host := d.startEncoder(d.getProcess(0, 0, membership.RoleRelay), false)
-		time.Sleep(3 * time.Second)
-		host.stop()
-		time.Sleep(endTimeout)
-		d.stopProcesses((*process).isRelay)()
-		d.startViewers()
-		time.Sleep(5 * time.Second)
-		state := d.getProcess(0, 0, membership.RoleRelay).viewer.Load().ShowState()
-		testtool.ExpectFailure(t, "without webhooks, restarted relays forget an ended show", compareStates(state, stateEnded))
-	})
-}
-
 // The origin knows of its host for up to a RefreshInterval beyond its last announcement.
 func TestOriginThatResumesRightAfterTheEndDoesNotReviveItsShow(t *testing.T) {
 	for _, phase := range []time.Duration{origin.RefreshInterval / 4, 3 * origin.RefreshInterval / 4} {
