@@ -166,3 +166,33 @@ func TestHostsKeepTheirOrderWithoutTheRecordOrALookup(t *testing.T) {
 		})
 	}
 }
+
+func TestStandbyLeavesTheRelayThatItsHostHasMovedTo(t *testing.T) {
+	for name, test := range map[string]struct {
+		relayCount   int
+		canReconnect bool
+		expected     origin.State
+	}{
+		"two relays":    {2, true, origin.StateInterrupted},
+		"one relay":     {1, true, origin.StateWaiting},
+		"stock encoder": {2, false, origin.StateWaiting},
+	} {
+		runFleet(t, 3, []int{test.relayCount}, func(t *testing.T, f *fleet) {
+			relay, first := f.regions[0][0], makeHost(1)
+			startStandby := func() *origin.Publication {
+				standby := makeStandby(2)
+				standby.CanReconnect = test.canReconnect
+				return relay.startHostAs(testShow, standby)
+			}
+			standby := startStandby()
+			time.Sleep(5 * time.Second)
+			host := relay.startHostAs(testShow, makeReconnection(first))
+			time.Sleep(11 * time.Second)
+			checkState(t, name+": standby", standby, test.expected)
+			standby = startStandby()
+			time.Sleep(time.Minute)
+			checkState(t, name+": standby that has found no other relay", standby, origin.StateWaiting)
+			checkState(t, name+": host", host, origin.StateActive)
+		})
+	}
+}
