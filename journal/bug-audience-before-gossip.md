@@ -12,3 +12,5 @@ That alone left 2 wrong answers in 4 restarts, because gossip joined during the 
 **Cost.** A node whose seeds are all dead gives incomplete answers for its first 3 s.
 
 **Tests.** `TestNodeThatReachesTheStoresBeforeItsSeedsNamesThemAsMissing` and `TestCountIsIncompleteIfGossipJoinsDuringIt` failed without the fix.
+
+A model that tested clients then found the same on a relay that is one of only one or two seeds, because it counted itself as a seed that had answered. Every node without another member now waits for those 3 s, and calls the stores once a second while it is alone. `TestSeedThatHasJustStartedExpectsOtherMembers` fails without that.

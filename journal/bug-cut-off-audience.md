@@ -11,3 +11,13 @@
 **Cost.** The last machine of three gives the same answers if the others are dead.
 
 **Tests.** `TestNodeThatIsCutOffNamesTheRelaysThatGossipHasRemoved` and `TestMachineThatIsCutOffReportsNoAbsence`.
+
+## The majority's side
+
+**Found by** a model that checked a record of requests. The other machines reported a complete count, and 404 for a session, while the machine that was cut off kept serving.
+
+**Fix.** They list a relay in `unreachable` if gossip has lost both it and a gateway.
+
+**Cost.** After a machine's crash, counts are incomplete and unknown sessions get 503 until it returns, for at most an hour. To spare each relay's crash that cost, a relay that is lost without a gateway still counts as dead, although it keeps serving beside a store.
+
+**Test.** `TestRelayThatIsLostTogetherWithAGatewayMayHaveSessions`, which fails without the fix.

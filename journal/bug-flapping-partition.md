@@ -5,7 +5,7 @@
 **Cause.** The other side [learned the repeated `show.live`](bug-partition-ends-shows.md), and inferred its next absence above it. The return fell between two probes, so the origin's side did not repeat again.
 
 **Fix.** A gateway that learns of a higher sequence while the origin's side is mostly silent infers nothing until that side must have repeated its event: for three times the partition's age, plus 3 minutes. Its own repetitions count from there.
-The origin's side now also repeats the event of a host that starts during the partition.
+The origin's side now also repeats the event of a host that starts during the partition. Each repeated event states when the partition began and when the next one is due, so a gateway that restarts waits too.
 
 **Failed attempt.** Our first version forgot an ended show, and the partition's age with it, when its origin returned to gossip before its announcement. The test failed in 2 of 5 runs.
 It also waited after any return of a host while only the probed `peers` were down, so a dead region's show could stay live for 6 hours. A return now counts only if it retracts an inferred absence. `TestDeadRegionsShowEndsAfterItsPeersDiedAndItsHostStalled` fails without that.
@@ -14,7 +14,5 @@ It also waited after any return of a host while only the probed `peers` were dow
 
 **Cost.** A region or machine that dies within about 20 s of such a return gets its events that much later, by at most 6 hours. So does a region whose `peers` are down, if its link has also failed for a while. If its side noticed the return and dies hours later, it can have repeated too often for the others to catch up in a day.
 
-**Open.** Only a running gateway knows the partition's age. One that restarts after the return ends the show until the next repetition. It cannot wait instead, because it cannot tell that case from a crashed relay, whose show must end after a minute.
-
 **Tests.** `TestBriefReturnOfTheLinkEndsNoShow`, `TestBriefReturnOfTheLinkDoesNotEndALaterHostsShow` and `TestSideThatDiesAfterABriefReturnGetsItsEnd`. The first two fail without the fix.
-`TestGatewayThatRestartsAfterABriefReturnEndsNoShow` is an expected failure.
+`TestGatewayThatRestartsAfterABriefReturnEndsNoShow` fails without those two times.

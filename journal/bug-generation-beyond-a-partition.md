@@ -1,11 +1,20 @@
-# A change of host during a partition defeats the repeated events (open)
+# A change of host during a partition defeated the repeated events (partly open)
 
 **Found by** a model that tested the show's state on real processes.
 
-**Symptom.** A standby takes over on the far side and then stops: `show.ended` has the highest sequence, although the host plays. Or the host restarts on its side, which then dies: no end exceeds its `show.live`, not even an operator's. Both last until the sides meet again.
+**Symptom.** A standby took over on the far side and then stopped: `show.ended` had the highest sequence, although the host played. Or the host restarted on its side, which then died: no end exceeded its `show.live`, not even an operator's.
 
-**Cause.** [The repetitions](bug-partition-ends-shows.md) raise a sequence within the generation that a side knows, and every later generation exceeds them.
+**Cause.** [The repetitions](bug-partition-ends-shows.md) raised a sequence within the generation that a side knew, and every later generation exceeded them.
 
-**Not built.** A repetition needs a sequence from the present time, on both sides. But an event's sequence also names its generation: gateways of both releases continue from it, and relays restore their records from it. Such an event would thus claim a generation that no origin has, and change which host plays after the partition. The plan is a separate generation field in the event, in a release after all nodes read it.
+**Fix.** An event can name its generation in a field, and take its sequence from a later time. A standby's relay tells all gateways where the host and the standby are. While one of those relays is silent, the other side repeats `show.live` every 15 s with the time of its media. An end comes 60 s after a side's last media, so a side that plays has exceeded it. An operator's end takes its own time if a side is silent.
 
-**Tests.** `TestStandbyThatStopsBeyondAPartitionEndsNoShow` and `TestHostThatStartsAndDiesBeyondAPartitionGetsItsEnd`, as expected failures.
+**Cost.** Four events a minute for such a show, also if the silent side is dead, until its host reconnects elsewhere or for a day. `show.host_reconnecting` can be highest for 15 s, and the origins' clocks must agree within 30 s.
+Gateways of a440b97 take such a sequence for a generation. So the origin starts a new one 20 s after the fault, and a rollback of all gateways before that ends the show at the backend.
+If the standby stops and the host's side then dies, the show stays live until that side returns or an operator ends it. Before, it had ended too early.
+
+**Open.** Without a standby, a second host that starts and stops on the far side still ends the first one's show. And a host that starts on a side that then dies still needs the operator's end. If the whole show started there, no other node even knows its name.
+
+**Failed attempt.** We gave every repetition the present time, and each repeated end a third of the partition's age. Both open tests then passed, and `TestFirstHostThatStopsBeyondAPartitionEndsNoShow` failed: the first host's departure hid its playing successor, which is the more common order. To avoid that, both sides would have to repeat every show's event four times a minute for as long as any gateway is down.
+
+**Tests.** `TestStandbyThatStopsBeyondAPartitionEndsNoShow`, `TestOperatorsEndExceedsTheEventsOfASideThatHasDied` and the others of their file.
+`TestSecondHostThatStopsBeyondAPartitionEndsNoShow` and `TestHostThatStartsAndDiesBeyondAPartitionGetsItsEnd` are expected failures.

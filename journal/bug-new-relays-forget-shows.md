@@ -8,6 +8,6 @@
 
 **Fix.** For 8 s after a change of topology, each directory sends its records to the new replicas. An empty lookup also asks the next three ranks, the other regions, and the stores' show log. The seeded simulation found that the log is needed, after a restart of all relays.
 
-**Cost.** More gossip after a change of topology, in shares of about 200 records per 100 ms. With one region and no webhooks nothing stores a show's state, so a restart of all relays at once still forgets it.
+**Cost.** More gossip after a change of topology, in shares of about 200 records per 100 ms. Gateways without webhooks now also write the events, so each holds a copy of the show log and calls each store once a second. A backend whose webhooks are first configured gets the last day's events.
 
-**Tests.** `TestRecordsSurviveNewAndRestartedRelays`. `TestEndedShowOutlastsARestartOfAllRelaysWithoutWebhooks` is an expected failure.
+**Tests.** `TestRecordsSurviveNewAndRestartedRelays` and `TestEndedShowOutlastsARestartOfAllRelaysWithoutWebhooks`.

@@ -7,8 +7,15 @@
 **Cause.** A host cannot tell its own outage from its origin's, and avoids the origin after either. The gateway preferred a shared relay to an avoided one.
 
 **Fix.** After one failed session, the gateway tries the avoided relay before it shares one. After two, it shares as before.
+An outage of only UDP can outlast that handshake. So once the host has played at the standby's relay for 10 s, that relay closes the standby, and the gateway gives it another. It does so only for `liverelay publish` and `liverelay ingest`, which it knows by their SDP.
 
-**Cost.** With two relays, a host that really cannot reach its origin needs one more handshake of 4 s, while the standby plays. An outage of only UDP that outlasts this handshake can still end at the standby's relay.
+**Cost.** With two relays, a host that really cannot reach its origin needs one more handshake of 4 s, while the standby plays. The show has no standby while that reconnects.
 
-**Test.** `TestHostRetriesItsRelayBeforeItSharesTheStandbys`.
-`TestHostRetriesItsRelayAfterALongOutage` shows the longer outage as an expected failure.
+**Tests.** `TestHostRetriesItsRelayBeforeItSharesTheStandbys` and `TestStandbyLeavesTheRelayThatItsHostHasMovedTo`.
+`TestHostRetriesItsRelayAfterALongOutage` shows the host's move as an expected failure.
+
+## Why no fix is possible
+
+This holds for a standby that does not reconnect, such as ffmpeg. WHIP cannot move it, and an offer does not say whether a stock encoder reconnects.
+In one history the host can never reach its own relay again, so after some number of failures the gateway must offer the standby's. In the other, the host's own outage ends just after that many failures.
+The gateway gets the same offers in both, and so gives the same relay. Only closing the playing host could then separate the two.

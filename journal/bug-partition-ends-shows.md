@@ -16,3 +16,9 @@ The repetitions [also survive a restart of all gateways](bug-forgotten-end-repet
 
 **Tests.** `TestOriginsSideOfAPartitionHasTheHighestSequence` and `TestSideThatDiesDuringAPartitionGetsItsEnd`.
 `TestPartitionSendsNoEndOfALiveShow` shows the `show.ended` as an expected failure.
+
+## Why no fix is possible
+
+Take two regions, and a show whose origin is in the first. In one history the first region dies. In the other, only the link between them fails at that moment.
+The second region receives the same messages in both: none from the first, and status 2xx from the backend, whose answers carry nothing else.
+In the first history it must send `show.ended`, as [the backend's guide](../docs/backend.md#webhooks) promises. So it sends that event in the second too. Only the sequence can mark it as outdated.

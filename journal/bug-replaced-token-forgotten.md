@@ -12,4 +12,12 @@
 
 **Tests.** `TestReplacedTokenWaitsForOneMinuteAcrossReconnections` and `TestLeaderTakesTheShowBackFromAWaitingHost`.
 
-**Open.** In the random faults of two models that tested hosts, a host was replaced just after all relays had restarted. It restarted 4 s later, and its successor got 410. By reading, `addReplacedTokens` needs a live record. The case has not been isolated.
+## A successor that never saw the record
+
+**Found by** two models that tested hosts under random faults. A host was replaced just after all relays had restarted. It restarted 4 s later, and its successor got 410.
+
+**Cause.** The successor's origin had no live record, and so no token to list.
+
+**Fix.** The relay that refuses or stops the earlier host adds its token to the successor's record, and announces that. Of two copies of one generation, the later addition wins. Relays of a440b97 ignore it.
+
+**Test.** `TestTokenThatWasReplacedWithoutItsRecordWaits`, which fails without the fix.

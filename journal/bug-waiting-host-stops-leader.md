@@ -7,8 +7,8 @@
 **Cause.** The waiting host's offer was the later one, and only the relays' memory said that it had to wait.
 
 **Fix.** At a host's first offer, the gateway asks the directory whether its token has just been replaced, and puts the answer into the reconnect value. Such a host is a substitute at a relay without the record.
+A lookup without an answer counts as a replaced token, so that such a host stops no leader. Of two such hosts, the earlier one plays.
 
-**Cost.** One lookup within the region for each new host, of at most 150 ms. Without an answer in that time, the order depends on the relays' memory as before.
+**Cost.** One lookup within the region for each new host, of at most 1 s. If a leader's own lookup has failed and all relays later restart, an earlier host that had missed its replacement can take the show back.
 
-**Tests.** `TestHostsKeepTheirOrderWithoutTheRecord` and `TestReplacedTokenStillWaitsAfterAllRelaysRestart`.
-`TestHostsKeepTheirOrderWithoutTheRecordOrALookup` shows the lookup without an answer as an expected failure.
+**Tests.** `TestHostsKeepTheirOrderWithoutTheRecord`, `TestHostsKeepTheirOrderWithoutTheRecordOrALookup` and `TestReplacedTokenStillWaitsAfterAllRelaysRestart`.
