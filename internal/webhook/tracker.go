@@ -97,6 +97,7 @@ func NewTracker(options TrackerOptions) *Tracker {
 	membership.HandleJSON(t.Members, membership.KindOriginAnnouncement, t.handleAnnouncement)
 	membership.HandleJSON(t.Members, membership.KindOriginAnswer, t.handleAnnouncement)
 	membership.HandleJSON(t.Members, membership.KindStandbyNotice, t.handleStandbyNotice)
+	membership.HandleJSON(t.Members, membership.KindPastHost, t.handlePastHost)
 	return t
 }
 

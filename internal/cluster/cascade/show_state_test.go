@@ -326,6 +326,26 @@ func TestGatewayReportsAShowThatEndedBeforeItsStart(t *testing.T) {
 	})
 }
 
+func TestGatewayReportsEachHostFromBeforeItsStart(t *testing.T) {
+	t.Parallel()
+	runDeployment(t, 1, func(_ *testing.T, d *deployment) {
+		restart := d.stopProcesses((*process).isGateway)
+		for _, absence := range []time.Duration{endTimeout, 5 * time.Second, endTimeout} {
+			host := d.startEncoder(d.getProcess(0, 0, membership.RoleRelay), false)
+			time.Sleep(3 * time.Second)
+			host.stop()
+			time.Sleep(absence)
+		}
+		for range 2 {
+			restart()
+			time.Sleep(15 * time.Second)
+			d.requireEvents(stateLive, stateReconnecting, stateEnded, stateLive, stateReconnecting,
+				stateLive, stateReconnecting, stateEnded)
+			restart = d.stopProcesses((*process).isGateway)
+		}
+	})
+}
+
 func TestRecordsSurviveNewAndRestartedRelays(t *testing.T) {
 	runWithHost(t, 2, func(d *deployment, _ *process, host *encoder) {
 		restartRelays := func(regionIndex int, expected control.ShowState, source *encoder) {

@@ -32,6 +32,8 @@ type Directory struct {
 	mutex   sync.Mutex
 	entries map[string]*directoryEntry
 	handoff handoffState
+	// gatewayAbsenceTime is when the region last had no gateway.
+	gatewayAbsenceTime time.Time
 }
 
 type directoryEntry struct {
@@ -39,6 +41,8 @@ type directoryEntry struct {
 	watchExpiries map[ids.RelayID]time.Time
 	// nextLookupTime is when TakeUnconfirmedShows may return the show again.
 	nextLookupTime time.Time
+	// pastHosts is in the order of the generations.
+	pastHosts []PastHost
 }
 
 // NewDirectory returns a Directory that already answers. It calls reportNewer when an origin of another region
@@ -99,6 +103,10 @@ func (d *Directory) mergeAnnouncement(now time.Time, received Announcement) (new
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	entry := d.getOrCreateEntry(received.Show)
+	if received.Generation > entry.record.Generation && entry.record.Origin.Region == d.self.Region &&
+		entry.record.MediaAddress.IsValid() { // A record without an address has come from the show log.
+		entry.recordPastHost(now)
+	}
 	changeCount := entry.record.Activity.ChangeCount
 	hasNewToken := received.hasLaterReplacement(&entry.record.Record)
 	hasChanged := entry.record.MergeAnnouncement(now, received)
@@ -139,7 +147,9 @@ func (d *Directory) FindRecord(now time.Time, show string) Announcement {
 func (d *Directory) RemoveExpired(now time.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	earliestTime := now.Add(-d.pickPastHostRetention(now))
 	maps.DeleteFunc(d.entries, func(_ string, entry *directoryEntry) bool {
+		entry.removePastHosts(earliestTime)
 		maps.DeleteFunc(entry.watchExpiries, func(_ ids.RelayID, expiry time.Time) bool {
 			return now.After(expiry)
 		})

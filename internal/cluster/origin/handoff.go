@@ -55,6 +55,7 @@ func (d *Directory) HandOverRecords(now time.Time) {
 			}) {
 				payload := membership.EncodeJSON(entry.record.MakeAnnouncement(now))
 				d.members.SendMessage(recipient.ID, membership.KindOriginAnnouncement, payload)
+				d.sendPastHosts(recipient, entry)
 			}
 		}
 	}

@@ -1,0 +1,64 @@
+package origin
+
+import (
+	"slices"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/media"
+)
+
+// A record names only the latest host. So a directory also keeps the earlier hosts of its region while no gateway runs,
+// and hands them to the next one that starts.
+
+const (
+	maxPastHostCount = 64
+	// pastHostRetention exceeds the time in which gossip removes a dead gateway, and handoffDuration.
+	pastHostRetention = 30 * time.Second
+)
+
+// PastHost is a generation that a later one has superseded.
+type PastHost struct {
+	Show       string           `json:"show"`
+	Generation media.Generation `json:"generation"`
+	Origin     NodeID           `json:"origin"`
+	// MediaTime is that of HostActivity.
+	MediaTime int64 `json:"media_ms"`
+	// HasShowEnded means that the next host came after AbsenceTimeout.
+	HasShowEnded bool `json:"ended,omitempty"`
+
+	replacementTime time.Time
+}
+
+// recordPastHost precedes the replacement of the entry's record.
+func (e *directoryEntry) recordPastHost(now time.Time) {
+	record := &e.record
+	e.pastHosts = append(e.pastHosts[max(0, len(e.pastHosts)+1-maxPastHostCount):], PastHost{
+		Show: record.Show, Generation: record.Generation, Origin: record.Origin, MediaTime: record.Activity.MediaTime,
+		HasShowEnded: now.Sub(record.AbsenceTime()) >= AbsenceTimeout, replacementTime: now,
+	})
+}
+
+// pickPastHostRetention returns the age up to which a PastHost may be unreported. It requires mutex.
+func (d *Directory) pickPastHostRetention(now time.Time) time.Duration {
+	if len(listGateways(d.members.GetSnapshot())) == 0 {
+		d.gatewayAbsenceTime = now
+	}
+	if now.Sub(d.gatewayAbsenceTime) < pastHostRetention {
+		return RecordRetention
+	}
+	return pastHostRetention
+}
+
+func (e *directoryEntry) removePastHosts(earliestTime time.Time) {
+	e.pastHosts = slices.DeleteFunc(e.pastHosts, func(host PastHost) bool { return host.replacementTime.Before(earliestTime) })
+}
+
+func (d *Directory) sendPastHosts(recipient *membership.Member, entry *directoryEntry) {
+	if recipient.Role != membership.RoleGateway {
+		return
+	}
+	for _, host := range entry.pastHosts {
+		d.members.SendMessage(recipient.ID, membership.KindPastHost, membership.EncodeJSON(host))
+	}
+}
