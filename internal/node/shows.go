@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
@@ -57,17 +58,23 @@ func (n *node) fetchConfirmedShowState(ctx context.Context, show string) (contro
 	return state, err
 }
 
-func (n *node) startWebhooks() {
+func (n *node) startWebhooks() (prepareDrain func()) {
 	n.addGauge("liverelay_gateway_pending_webhooks", "Events that the backend has not confirmed.", func() float64 {
 		if !n.sendsWebhooks() {
 			return 0
 		}
 		return float64(len(n.showLog.ListUndeliveredEvents(time.Now())))
 	})
-	n.startLoop(n.runWebhooks)
+	var tracker atomic.Pointer[webhook.Tracker]
+	n.startLoop(func(ctx context.Context) { n.runWebhooks(ctx, &tracker) })
+	return func() {
+		if running := tracker.Load(); running != nil {
+			running.AlignGenerations()
+		}
+	}
 }
 
-func (n *node) runWebhooks(ctx context.Context) {
+func (n *node) runWebhooks(ctx context.Context, tracker *atomic.Pointer[webhook.Tracker]) {
 	select {
 	case <-ctx.Done():
 	case <-n.showLog.Synchronized():
@@ -81,10 +88,11 @@ func (n *node) runWebhooks(ctx context.Context) {
 		},
 	}
 	n.startLoop(probe.Run)
-	n.startLoop(webhook.NewTracker(webhook.TrackerOptions{
+	tracker.Store(webhook.NewTracker(webhook.TrackerOptions{
 		Members: n.members, Log: n.showLog, IsShowEnded: n.revocations.IsShowEnded, FindEndTime: n.revocations.FindShowEndTime,
 		Contact: n.contact, Regions: probe,
-	}).Run)
+	}))
+	n.startLoop(tracker.Load().Run)
 	if !n.sendsWebhooks() {
 		return
 	}

@@ -104,8 +104,31 @@ func (t *Tracker) outrankSilentHost(now time.Time, show *trackedShow) {
 		if show.raiseSequenceBase(record.Generation + media.Generation(max(0, age).Truncate(heartbeatInterval).Milliseconds())) {
 			t.publishEvent(now, show, control.ShowStateLive, "", t.findLatestTime(now, show))
 		}
-	} else if show.getSequenceBase() > record.Generation && t.pairedHosts[record.Show] != nil {
-		// After a rollback, gateways would take the sequence base for a generation whose host has gone.
-		t.requestNewGeneration(show, record.Origin.Relay)
+	}
+}
+
+// raiseBaseOfEnd reports whether it has raised the sequence base for an operator's end. Beyond a partition, a paired
+// host repeats show.live until it learns of that end, so the base then stays ahead of the present time.
+func (t *Tracker) raiseBaseOfEnd(now time.Time, show *trackedShow) bool {
+	if !t.mayHaveUnknownEvents(show) {
+		return false
+	}
+	baseTime := t.FindEndTime(show.record.Show)
+	if !baseTime.IsZero() && t.findSilentHost(show.record.Show).LossTime != 0 {
+		_, baseTime = findRepetitionTimes(now.Add(repetitionMargin), baseTime, firstRepetitionDelay)
+	}
+	return show.raiseSequenceBase(media.Generation(max(0, baseTime.UnixMilli())))
+}
+
+// AlignGenerations precedes a gateway's drain. Its successor may be of an earlier release, which would take a raised
+// sequence base for a generation whose host has gone.
+func (t *Tracker) AlignGenerations() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, show := range t.shows {
+		if record := &show.record; show.raisedBase > record.Generation && !t.isRemote(show) &&
+			show.state == control.ShowStateLive && record.IsSending(time.Now()) {
+			t.requestNewGeneration(show, record.Origin.Relay)
+		}
 	}
 }

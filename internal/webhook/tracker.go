@@ -224,15 +224,14 @@ func (t *Tracker) updateShow(now time.Time, show *trackedShow, isCurrent bool) {
 	}
 	switch {
 	case show.cycle == finalCycle:
+		if show.raisedBase > record.Generation && t.raiseBaseOfEnd(now, show) {
+			t.reportOperatorEnd(now, show)
+		}
 	case record.IsEndedByOperator(t.IsShowEnded):
 		show.operatorEndTime = cmp.Or(show.operatorEndTime, now)
 		if now.Sub(show.operatorEndTime) >= delay {
-			endTime := pickTime(now, t.FindEndTime(record.Show).UnixMilli(), now.Add(-eventLifetime), now)
-			if t.mayHaveUnknownEvents(show) {
-				show.raiseSequenceBase(media.Generation(endTime))
-			}
-			show.cycle = finalCycle
-			t.publishEvent(now, show, control.ShowStateEnded, ReasonOperator, endTime)
+			t.raiseBaseOfEnd(now, show)
+			t.reportOperatorEnd(now, show)
 		}
 	case isLive:
 		t.reportHost(now, show, delay)
@@ -251,6 +250,12 @@ func (t *Tracker) updateShow(now time.Time, show *trackedShow, isCurrent bool) {
 		t.watchRecord(now, show)
 		t.reportAbsence(now, show, delay)
 	}
+}
+
+func (t *Tracker) reportOperatorEnd(now time.Time, show *trackedShow) {
+	show.cycle = finalCycle
+	endTime := pickTime(now, t.FindEndTime(show.record.Show).UnixMilli(), now.Add(-eventLifetime), now)
+	t.publishEvent(now, show, control.ShowStateEnded, ReasonOperator, endTime)
 }
 
 // isOriginMissing reports whether gossip has removed an origin of this region, and nobody has heard it since.

@@ -2,6 +2,7 @@ package cascade
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,7 +44,7 @@ func runWithPartitionedPair(t *testing.T, test func(d *deployment, pair partitio
 	}
 }
 
-// requireEndOfRepetitions also requires that the latest sequence names the generation, as gateways of 0.3.0 expect.
+// requireEndOfRepetitions also requires that the sequence names the generation after a gateway's drain.
 func (d *deployment) requireEndOfRepetitions(source *encoder) {
 	d.t.Helper()
 	d.requireNoAbsence(time.Minute, func(p *process) bool { return p.member.Role == membership.RoleStore })
@@ -52,6 +53,9 @@ func (d *deployment) requireEndOfRepetitions(source *encoder) {
 	if later := d.backend.listEvents(); len(later) > len(events) {
 		d.t.Errorf("events a minute after the partition = %v, expected none", later[len(events):])
 	}
+	d.getProcess(source.relay.Load().regionIndex, 0, membership.RoleGateway).tracker.Load().AlignGenerations()
+	time.Sleep(time.Second)
+	events = d.backend.listEvents()
 	generation := uint64(source.relay.Load().ListShows()[0].Generation)
 	if base := events[len(events)-1].sequence / showlog.SequencesPerGeneration; base != generation {
 		d.t.Errorf("sequence base = %d, expected the generation %d", base, generation)
@@ -112,7 +116,7 @@ func TestOperatorsEndExceedsTheEventsOfASideThatHasDied(t *testing.T) {
 		host.crash()
 		d.stopProcesses(isOnSide)
 		time.Sleep(2 * time.Minute)
-		d.endTime.Store(time.Now().Unix())
+		d.endShowAt((*process).isGateway)
 		time.Sleep(15 * time.Second)
 		d.requireBackendState(stateEnded)
 	}
@@ -143,4 +147,42 @@ func TestFirstHostThatStopsBeyondAPartitionEndsNoShow(t *testing.T) {
 		first.stop()
 		d.requireLiveBackend(endTimeout)
 	})
+}
+
+func TestOperatorsEndOutlastsTheRepetitionsOfTheOtherSide(t *testing.T) {
+	runWithHost(t, 1, func(d *deployment, relay *process, _ *encoder) {
+		d.startEncoder(d.getProcess(0, 1, membership.RoleRelay), true)
+		time.Sleep(time.Second)
+		d.cutOffProcesses(relay.sharesMachine)
+		time.Sleep(20 * time.Second)
+		d.endShowAt(func(p *process) bool { return !relay.sharesMachine(p) })
+		for range 60 {
+			time.Sleep(5 * time.Second)
+			d.requireBackendState(stateEnded)
+		}
+	})
+}
+
+func TestOutageOfTheStandbysMachineDoesNotInterruptTheHost(t *testing.T) {
+	runWithHost(t, 1, func(d *deployment, _ *process, _ *encoder) {
+		standbyRelay := d.getProcess(0, 1, membership.RoleRelay)
+		standby := d.startEncoder(standbyRelay, true)
+		time.Sleep(time.Second)
+		standby.crash()
+		restart := d.stopProcesses(standbyRelay.sharesMachine)
+		time.Sleep(40 * time.Second)
+		restart()
+		time.Sleep(time.Minute)
+		events := d.backend.listEvents()
+		if slices.ContainsFunc(events, func(event backendEvent) bool { return event.state != stateLive }) {
+			d.t.Errorf("events = %v, expected only show.live", events)
+		}
+	})
+}
+
+// endShowAt passes an operator's end to the matching gateways.
+func (d *deployment) endShowAt(matches func(*process) bool) {
+	for _, p := range d.listProcesses(matches) {
+		p.operatorEndTime.Store(time.Now().Unix())
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
@@ -30,6 +31,9 @@ var discardLogger = slog.New(slog.DiscardHandler)
 type processRoles struct {
 	log     *showlog.Log
 	contact *isolation.ContactMonitor
+	tracker atomic.Pointer[webhook.Tracker]
+	// operatorEndTime is that of the end that a gateway knows, in Unix seconds, or 0.
+	operatorEndTime atomic.Int64
 }
 
 type loop = func(context.Context)
@@ -113,11 +117,12 @@ func (p *process) runTracker(ctx context.Context) {
 		return err
 	}}
 	go probe.Run(ctx)
-	webhook.NewTracker(webhook.TrackerOptions{
+	p.tracker.Store(webhook.NewTracker(webhook.TrackerOptions{
 		Members: pausingMembers{p}, Log: p.log, Contact: p.contact, Regions: probe,
-		IsShowEnded: func(string, auth.Identity) bool { return p.fleet.endTime.Load() != 0 },
-		FindEndTime: func(string) time.Time { return time.Unix(p.fleet.endTime.Load(), 0) },
-	}).Run(ctx)
+		IsShowEnded: func(string, auth.Identity) bool { return p.operatorEndTime.Load() != 0 },
+		FindEndTime: func(string) time.Time { return time.Unix(p.operatorEndTime.Load(), 0) },
+	}))
+	p.tracker.Load().Run(ctx)
 }
 
 // fetchAudienceState returns the state in the answer of p to GET /v1/shows/{show}/audience.
