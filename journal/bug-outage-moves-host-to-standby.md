@@ -7,7 +7,7 @@
 **Cause.** A host cannot tell its own outage from its origin's, and avoids the origin after either. The gateway preferred a shared relay to an avoided one.
 
 **Fix.** After one failed session, the gateway tries the avoided relay before it shares one. After two, it shares as before.
-An outage of only UDP can outlast that handshake. So once the host has played at the standby's relay for 10 s, that relay closes the standby, and the gateway gives it another. It does so only for `liverelay publish` and `liverelay ingest`, which it knows by their SDP.
+An outage of only UDP can outlast that handshake. So once the host has played at the standby's relay for 10 s, that relay closes the standby, and the gateway gives it another. It does so only for `liverelay publish` and `liverelay ingest`, which it knows by their SDP, and only while the token is valid: a model that tested this saw a standby of 0.2.0 exit with 401.
 
 **Cost.** With two relays, a host that really cannot reach its origin needs one more handshake of 4 s, while the standby plays. The show has no standby while that reconnects.
 

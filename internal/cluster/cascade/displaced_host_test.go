@@ -169,19 +169,21 @@ func TestHostsKeepTheirOrderWithoutTheRecordOrALookup(t *testing.T) {
 
 func TestStandbyLeavesTheRelayThatItsHostHasMovedTo(t *testing.T) {
 	for name, test := range map[string]struct {
-		relayCount   int
-		canReconnect bool
-		expected     origin.State
+		relayCount    int
+		canReconnect  bool
+		tokenLifetime time.Duration
+		expected      origin.State
 	}{
-		"two relays":    {2, true, origin.StateInterrupted},
-		"one relay":     {1, true, origin.StateWaiting},
-		"stock encoder": {2, false, origin.StateWaiting},
+		"expired token": {2, true, time.Second, origin.StateWaiting},
+		"two relays":    {2, true, time.Hour, origin.StateInterrupted},
+		"one relay":     {1, true, time.Hour, origin.StateWaiting},
+		"stock encoder": {2, false, time.Hour, origin.StateWaiting},
 	} {
 		runFleet(t, 3, []int{test.relayCount}, func(t *testing.T, f *fleet) {
 			relay, first := f.regions[0][0], makeHost(1)
 			startStandby := func() *origin.Publication {
 				standby := makeStandby(2)
-				standby.CanReconnect = test.canReconnect
+				standby.CanReconnect, standby.Identity.ExpiresAt = test.canReconnect, time.Now().Add(test.tokenLifetime).Unix()
 				return relay.startHostAs(testShow, standby)
 			}
 			standby := startStandby()

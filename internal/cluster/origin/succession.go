@@ -139,6 +139,9 @@ func (s *Source) moveSharedStandby(now time.Time) {
 		!standby.host.OfferTime.Before(active.host.OfferTime) || now.Sub(active.startTime) < standbyMoveDelay {
 		return
 	}
+	if standby.host.Identity.ExpiresAt <= now.Add(standbyMoveDelay).Unix() {
+		return // A publisher of 0.2.0 has no admission, and could not reconnect.
+	}
 	if slices.ContainsFunc(s.relay.Members.GetSnapshot().Members, func(member membership.Member) bool {
 		return member.IsActiveRelay() && member.ID != s.relay.ID.Relay
 	}) {
