@@ -7,8 +7,8 @@
 **Cause.** Other regions left a generation's first event to the origin's region without a timeout. A tracker ignored the record of a host who had gone if the log had no event.
 
 **Fix.** Directories pass the changes of remote records to their gateways, and all their old records to a gateway that starts. A gateway reports a generation without an event, from another region after 10 s.
+While a region has no gateway, its directories also keep each show's earlier hosts, up to 64 for an hour, and the next gateway reports those that the log lacks.
 
-**Cost.** When webhooks are first configured, the backend gets the events of the last hour's shows. Of several hosts that come and go without any gateway, only the last is reported.
+**Cost.** When webhooks are first configured, the backend gets the events of earlier shows.
 
-**Tests.** `TestOtherRegionReportsForARegionWithoutGateways` and `TestGatewayReportsAShowThatEndedBeforeItsStart`.
-`TestGatewayReportsEachHostFromBeforeItsStart` shows the unreported host as an expected failure.
+**Tests.** `TestOtherRegionReportsForARegionWithoutGateways`, `TestGatewayReportsAShowThatEndedBeforeItsStart` and `TestGatewayReportsEachHostFromBeforeItsStart`.

@@ -19,7 +19,7 @@ const maxHostID = 1 << 53
 // replacedTokenSuffix ends the reconnect value of a host whose token had just been replaced at its first offer.
 const replacedTokenSuffix = ".r"
 
-// tokenLookupTimeout is the longest delay of a new host's answer while the show's directory has no quorum.
+// tokenLookupTimeout is the longest delay of a new host's answer while no relay of the show's directory answers.
 const tokenLookupTimeout = time.Second
 
 // formatReconnectValue returns the value of signaling.ReconnectHeader.
@@ -36,9 +36,13 @@ func (g *gateway) hasReplacedToken(ctx context.Context, creation *signaling.Crea
 	if creation.HostID != 0 || creation.Standby || g.IsTokenReplaced == nil {
 		return creation.HadReplacedToken
 	}
-	ctx, cancel := context.WithTimeout(ctx, tokenLookupTimeout)
-	defer cancel()
-	return g.IsTokenReplaced(ctx, creation.Show, creation.Identity)
+	lookUpToken := func(timeout time.Duration) bool {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return g.IsTokenReplaced(ctx, creation.Show, creation.Identity)
+	}
+	// The first result is also true if no relay has answered yet.
+	return lookUpToken(hedgeDelay) && lookUpToken(tokenLookupTimeout-hedgeDelay)
 }
 
 // admitReconnection adds the parameter reconnect, if there is one, to creation. It returns status 410 if the relay of

@@ -64,8 +64,9 @@ func (c DirectoryClient) lookUpRecord(ctx context.Context, show string) (record 
 // IsTokenReplaced reports whether a new host with identity would wait. Without an answer before ctx ends it returns
 // true, because such a host must not stop a leader.
 func (c DirectoryClient) IsTokenReplaced(ctx context.Context, show string, identity auth.Identity) bool {
-	record, err := c.lookUpRecord(ctx, show) // An outdated record still lists the token.
-	return err != nil && record.Generation == 0 || record.listsReplacedToken(time.Now(), &Host{Identity: identity})
+	record, _ := c.lookUpRecord(ctx, show) // An outdated record still lists the token.
+	hasAnswer := !record.Expiry.IsZero()
+	return !hasAnswer || record.listsReplacedToken(time.Now(), &Host{Identity: identity})
 }
 
 // HandleLookup serves LookupPath. It omits the shows without a record.
