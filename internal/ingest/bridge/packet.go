@@ -19,8 +19,10 @@ type packet struct {
 	data     []byte
 	// frameInterval is set for a video frame that is complete only when the next one starts.
 	frameInterval time.Duration
-	// flushDelay is positive for a video frame that a frameEndDetector has ended, and is how long that delayed it.
-	flushDelay time.Duration
+	// demuxerDelay is how much longer than frameInterval the frame has waited for its end.
+	demuxerDelay time.Duration
+	// isFlushed marks a video frame that a frameEndDetector has ended.
+	isFlushed bool
 	// isStale marks a packet that is too late to be played.
 	isStale bool
 }

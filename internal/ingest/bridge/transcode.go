@@ -92,8 +92,8 @@ func transcode(ctx context.Context, options transcodeOptions, host hostConnectio
 			silenceEndTime = now
 		}
 		lastPacketTime = now
-		hasFrameEnded := next.flushDelay > 0
-		if next = mapPacket(&showTimeline, now-next.flushDelay, next); isVideoStream(next.stream) {
+		hasFrameEnded := next.isFlushed
+		if next = mapPacket(&showTimeline, now, next); isVideoStream(next.stream) {
 			videoPackets <- next
 			frameEnd = frameEndDetector{hasOpenFrame: !hasFrameEnded}
 		} else if !next.isStale {
@@ -127,8 +127,8 @@ func mapPacket(showTimeline *timeline.Timeline, now time.Duration, next packet) 
 		reorderDelay = 0
 	}
 	next.dts, next.isStale = showTimeline.MapPacket(timeline.Packet{
-		IsVideo: isVideoStream(next.stream), Timestamp: next.dts, Duration: next.computeDuration(), ArrivalTime: now,
-		IsUnbuffered: next.stream == h264Stream || next.stream == aacStream,
+		IsVideo: isVideoStream(next.stream), Timestamp: next.dts, Duration: next.computeDuration(),
+		ArrivalTime: now - next.demuxerDelay, IsUnbuffered: next.stream == h264Stream || next.stream == aacStream,
 	})
 	next.pts = next.dts + reorderDelay
 	return next

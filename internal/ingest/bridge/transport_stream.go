@@ -32,7 +32,7 @@ var (
 // readTransportStream passes on the first video and the first audio stream of the first program, until input ends.
 // Unlike mpegts.Reader, it follows changes of the program, and does not wait for a declared stream's data.
 func readTransportStream(input io.Reader, onPacket func(packet) error) error {
-	reader := &alignedReader{input: bufio.NewReader(input), incompleteCounts: map[uint16]int{}}
+	reader := &alignedReader{input: bufio.NewReader(input), incompleteCounts: map[uint16]int{}, videoArrivalTime: time.Now()}
 	demuxer := astits.NewDemuxer(context.Background(), reader,
 		astits.DemuxerOptPacketSize(astits.MpegTsPacketSize), astits.DemuxerOptPacketSkipper(reader.shouldSkipPacket))
 	var programNumber uint16
@@ -57,9 +57,13 @@ func readTransportStream(input io.Reader, onPacket func(packet) error) error {
 			if !isVideoStream(stream) {
 				// Without a length, the demuxer already holds the start of the next audio packet.
 				reader.isFlushing = data.PES.Header.PacketLength > 0 && reader.frameEnd.recordAudio(next.dts)
-			} else if reader.isFlushing {
-				reader.isFlushing = false
-				next.flushDelay = max(time.Since(reader.videoArrivalTime)-next.frameInterval, 1)
+			} else {
+				arrivalTime := reader.videoArrivalTime
+				if !reader.isFlushing && reader.err == nil && data.PES.Header.PacketLength == 0 {
+					arrivalTime = reader.previousVideoArrivalTime // The latest packet belongs to the next frame.
+				}
+				next.demuxerDelay = max(time.Since(arrivalTime)-next.frameInterval, 0)
+				next.isFlushed, reader.isFlushing = reader.isFlushing, false
 			}
 			if err := onPacket(next); err != nil {
 				return err
@@ -117,9 +121,9 @@ type alignedReader struct {
 	incompleteCounts map[uint16]int
 	incompleteCount  int
 
-	streams          map[uint16]*astits.PMTElementaryStream
-	frameEnd         frameEndDetector
-	videoArrivalTime time.Time
+	streams                                    map[uint16]*astits.PMTElementaryStream
+	frameEnd                                   frameEndDetector
+	videoArrivalTime, previousVideoArrivalTime time.Time
 	// isFlushing makes Read return io.EOF, at which the demuxer returns the PES packets that it holds.
 	isFlushing bool
 }
@@ -147,7 +151,7 @@ func (r *alignedReader) shouldSkipPacket(next *astits.Packet) bool {
 	}
 	if stream := r.streams[pid]; stream != nil && isVideoStream(stream) {
 		r.frameEnd.recordVideo()
-		r.videoArrivalTime = time.Now()
+		r.previousVideoArrivalTime, r.videoArrivalTime = r.videoArrivalTime, time.Now()
 	}
 	if next.Header.PayloadUnitStartIndicator {
 		r.incompleteCount -= r.incompleteCounts[pid]

@@ -12,6 +12,8 @@ const (
 	startTolerance = 1500 * time.Millisecond
 	// maxVideoEncoderDelay is how long after its audio an unbuffered connection may send a picture of the same time.
 	maxVideoEncoderDelay = 700 * time.Millisecond
+	// maxInterleaveDelay exceeds the 10 s for which ffmpeg's muxer holds one track for the other.
+	maxInterleaveDelay = 15 * time.Second
 	// estimateError is about the error of a time that is estimated from arrivals.
 	estimateError = 30 * time.Millisecond
 	// catchUpTimeout is how long a late track may fail to catch up before its clock counts as having stopped.
@@ -151,6 +153,10 @@ func (t *track) initializeOffset(packet Packet, other *track) {
 	t.offset = t.estimateTime(packet, other) - packet.Timestamp
 	lateness := t.offset - other.offset
 	if lateness.Abs() > startTolerance {
+		// revertPause restores the host's sync if a burst follows, as from a muxer that has waited for slow video.
+		if lateness > 0 && lateness <= maxInterleaveDelay {
+			t.insertedPause, t.catchUpTime = lateness, packet.ArrivalTime
+		}
 		return
 	}
 	t.offset = other.offset
@@ -225,7 +231,7 @@ func (t *track) revertPause(packet Packet, other *track) {
 	if t.insertedPause == 0 || lead <= 0 || lead <= tolerance && !t.isReverting {
 		return
 	}
-	if lead > t.insertedPause-2*estimateError {
+	if lead > t.insertedPause-max(2*estimateError, packet.Duration) { // A burst ends with a whole packet.
 		lead = t.insertedPause
 	}
 	t.offset -= lead
