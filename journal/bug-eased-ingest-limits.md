@@ -10,7 +10,12 @@ The test now allows no missing picture and 2 audio packets, or 1 and 4 at a chan
 The milder failures were a picture that was 0.2 to 0.3 s late, and audio that was missing from the first checked second. ffmpeg cannot reconfigure an encoder, so each show's start and each change of format or bitrate loads a new one.
 The viewer's buffer hides one load of 0.1 s, but not many at once. A delay of only ffmpeg's start gives the late picture too.
 
-**Still open.** A spare process cannot be started ahead, because its command line holds the bitrates and the start time. A change of bitrate could wait for the successor's first keyframe, but a change of format cannot.
+**One cause is fixed.** A trace on one core showed a late track 1.07 s out of sync, and the video at twice its speed while it caught up. The origin dated a track's first frame by its arrival,
+which includes the time that ffmpeg took to load. A host now sends sender reports from its start, and the origin dates that frame by them
+(`TestTrackThatStartsWithABurstIsInSyncFromItsFirstFrame`). On one shared core, the fault test passed 0 of 3 runs before, and 2 of 3 after. The core's other load varied.
+
+**Still open.** The seven shows start 14 processes at once, and each takes 70 to 110 ms of CPU time to load. On a shared core, a first frame came after 2.1 s, and the checks start at 2 s.
+A spare process cannot be started ahead, because its command line holds the bitrates and the start time. A change of bitrate could wait for the successor's first keyframe, but a change of format cannot.
 The test still needs more than one core. `TestPictureStaysInSyncWhileFFmpegStartsSlowly` is the expected failure, and shows no error without its delay.
 
 **Cost.** None.

@@ -6,8 +6,10 @@
 
 **Cause.** Only a new stream type replaced ffmpeg. But ffmpeg reads the descriptors of the PMT once, and dates the later frames of a PES packet by the first sample rate.
 
-**Fix.** Over MPEG-TS, a change of the sample rate or of the codec's descriptors replaces the process too.
+**Fix.** ffmpeg gets AAC one frame at a time. A change of the codec's descriptors, or of MPEG audio's sample rate, replaces the process.
 
-**Cost.** The sound waits for ffmpeg to load at such a change.
+**Failed attempt.** AAC's process was first replaced too. On a busy machine, seed 1 of `TestIngestSurvivesEncoderFaults` then lacked 0.6 s of sound.
+
+**Cost.** The sound waits for ffmpeg to load at such a replacement.
 
 **Test.** `TestSoundSurvivesAChangeOfFormatInMPEGTS`.

@@ -53,16 +53,18 @@ func (a *audioTranscoder) addPacket(ctx context.Context, next packet) {
 	}
 	a.sampleRateCode = cmp.Or(a.sampleRateCode, next.parseSampleRateCode())
 	a.inputEndTime = next.dts + next.computeDuration()
-	a.current.writePacket(next)
+	for _, frame := range next.splitADTSFrames() {
+		a.current.writePacket(frame)
+	}
 }
 
 // hasNewFormat reports a change of what ffmpeg reads only once: the codec, Opus's channels, and the sample rate by which
-// it dates the later frames of a packet. A packet of RTMP has one frame.
+// it dates the later frames of a packet. A packet with a known duration is split into its frames instead.
 func (a *audioTranscoder) hasNewFormat(next packet) bool {
 	code := next.parseSampleRateCode()
-	return next.stream != aacStream && (next.stream.StreamType != a.current.stream.StreamType ||
-		code != 0 && a.sampleRateCode != 0 && code != a.sampleRateCode ||
-		!reflect.DeepEqual(listCodecDescriptors(next.stream), listCodecDescriptors(a.current.stream)))
+	return next.stream.StreamType != a.current.stream.StreamType ||
+		code != 0 && a.sampleRateCode != 0 && code != a.sampleRateCode && next.computeDuration() == 0 ||
+		!reflect.DeepEqual(listCodecDescriptors(next.stream), listCodecDescriptors(a.current.stream))
 }
 
 func listCodecDescriptors(stream *astits.PMTElementaryStream) (descriptors []*astits.Descriptor) {

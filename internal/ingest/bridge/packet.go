@@ -64,6 +64,21 @@ func (p packet) computeDuration() (duration time.Duration) {
 	return duration
 }
 
+// splitADTSFrames returns one packet per AAC frame, or only p if it has other data.
+func (p packet) splitADTSFrames() (packets []packet) {
+	const headerSize = 7
+	var frames mpeg4audio.ADTSPackets
+	if p.stream.StreamType != astits.StreamTypeAACAudio || frames.Unmarshal(p.data) != nil {
+		return []packet{p}
+	}
+	rest, offset := p.data, time.Duration(0)
+	for _, frame := range frames {
+		next := packet{stream: p.stream, dts: p.dts + offset, pts: p.pts + offset, data: rest[:headerSize+len(frame.AU)]}
+		packets, rest, offset = append(packets, next), rest[len(next.data):], offset+next.computeDuration()
+	}
+	return packets
+}
+
 // parseSampleRateCode returns a number that differs between a codec's sample rates, or 0 unless the packet starts with
 // a header of ADTS or MPEG audio.
 func (p packet) parseSampleRateCode() int {
