@@ -11,6 +11,8 @@
 **Failed attempt.** The player's own previous session may now seem newer, and is reported for up to 12 s of silence. Our first version waited only 8 s, and so could stop a user's only device.
 An earlier session now counts against a later one only after both have been reported for 15 s.
 
+A relay also ignored an age that came over 5 s after the join, so an outage just then made a device new for good. It now takes the first age at any time (`TestFirstPriorAgeCountsAfterAnOutage`).
+
 **Rejected.** A token's `iat` changes with each session of a token function. A changed expiry would make an earlier relay count one session twice.
 
 **Cost.** One more request per reconnection, and 4 more bytes in a report between relays. The older device is closed about 17 s after its reconnection. A WHEP player without `age_ms` still counts as new.

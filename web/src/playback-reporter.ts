@@ -5,7 +5,7 @@ import type { Connection, PlaybackReport } from "./connection.js";
 /** Each interval is random in this range, which spreads the reports of a crowd. */
 const MIN_REPORT_INTERVAL_MS = 8000;
 const MAX_REPORT_INTERVAL_MS = 10_000;
-/** A later session states the player's age at once, and repeats that while its relay would still accept it. */
+/** A later session states the player's age at once, and repeats that quickly before it counts toward the session limit. */
 const AGE_RETRY_INTERVAL_MS = 1000;
 const AGE_REPORT_TIMEOUT_MS = 5000;
 const MAX_AGE_MS = 2 ** 32 - 1;

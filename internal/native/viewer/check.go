@@ -33,7 +33,6 @@ func (c *connection) startCheck(now time.Time, isUrgent bool) {
 	c.checkTime = time.Time{}
 	c.update.RequestTickets = c == e.current && isDue(now, e.session.refreshTime)
 	c.update.NextEpoch = e.session.nextEpoch
-	c.update.PriorAge = e.session.priorAge
 	t := c.makeTransaction(control.KindCheck, 1)
 	switch {
 	case isUrgent:
@@ -60,6 +59,7 @@ func (c *connection) sealCheck() [][]byte {
 	records := c.helloParts
 	if c.state != connectionAwaitingAdmission {
 		c.updatePlaybackTotals()
+		c.update.PriorAge = c.engine.session.priorAge
 		records = [][]byte{c.update.Encode()}
 	}
 	datagrams := make([][]byte, len(records))

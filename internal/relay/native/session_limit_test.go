@@ -136,3 +136,14 @@ func TestBacklogOfALongGOPDoesNotBlockARestart(t *testing.T) {
 		t.Errorf("status = %v, expected ok", status)
 	}
 }
+
+func TestFirstPriorAgeCountsAfterAnOutage(t *testing.T) {
+	h := newHarness(t, 10)
+	v := h.joinViewer()
+	h.advanceTime(6 * time.Second)
+	v.send(v.buildUpdate(control.Update{PriorAge: time.Minute}))
+	v.send(v.buildUpdate(control.Update{PriorAge: time.Hour}))
+	if actual := h.connections[v.connection].session.PriorAge; actual != time.Minute {
+		t.Errorf("PriorAge = %v, expected %v", actual, time.Minute)
+	}
+}

@@ -118,14 +118,10 @@ type Session struct {
 	logEntry *sessionlog.Entry
 }
 
-// maxAgeReportDelay lets a viewer's age reach the session limit before the session counts, which is after 8 s. Later,
-// the limit may have closed the other device already.
-const maxAgeReportDelay = 5 * time.Second
-
 // RecordPriorAge takes only the first positive value. A false one makes the limit close this session sooner, but two
 // viewers could escape the limit by raising theirs in turn.
 func (s *Session) RecordPriorAge(priorAge time.Duration) {
-	if s.PriorAge == 0 && priorAge > 0 && s.shard.group.GetWallTime().Sub(s.StartTime) < maxAgeReportDelay {
+	if s.PriorAge == 0 && priorAge > 0 {
 		s.PriorAge = priorAge
 	}
 }
