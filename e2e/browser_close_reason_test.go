@@ -94,10 +94,10 @@ func TestPublisherKeepsItsRenditionsAfterTheAnswer(t *testing.T) {
 	requireNoError(t, page.Run("publisher.connection.followNetworkChange()"))
 	waitForValue(t, page, "listScales()", "8,4,1")
 
-	// Chromium encodes two renditions for a sender of the first size, and one for the second.
+	// Chromium encodes two renditions for a sender of the first size, and one for the second. The bitrates fit its first estimate.
 	for _, size := range []string{"width: 640, height: 480", "width: 320, height: 240"} {
 		requireNoError(t, page.Run(`publisher.options.stream.getVideoTracks()[0].applyConstraints({ frameRate: 5, `+size+` })
-			.then(() => startPublisher([..."abc"].map((rid) => ({ rid }))))`))
+			.then(() => startPublisher([..."abc"].map((rid) => ({ rid, maxBitrate: 80000 }))))`))
 		waitForValue(t, page, "listReceivedRids()", "a,b,c")
 	}
 }

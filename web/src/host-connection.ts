@@ -29,6 +29,8 @@ export class HostConnection extends SignaledConnection {
       if (inactiveRids[index].length === 0) continue;
       const parameters = sender.getParameters();
       for (const encoding of parameters.encodings) encoding.active &&= !inactiveRids[index].includes(encoding.rid);
+      // Chromium would scale a sender's only active encoding down to the size of another rendition.
+      if (inactiveRids[index].includes(PADDING_RID)) parameters.degradationPreference = "maintain-resolution";
       await sender.setParameters(parameters);
     }
   }

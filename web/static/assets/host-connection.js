@@ -26,6 +26,9 @@ export class HostConnection extends SignaledConnection {
             const parameters = sender.getParameters();
             for (const encoding of parameters.encodings)
                 encoding.active &&= !inactiveRids[index].includes(encoding.rid);
+            // Chromium would scale a sender's only active encoding down to the size of another rendition.
+            if (inactiveRids[index].includes(PADDING_RID))
+                parameters.degradationPreference = "maintain-resolution";
             await sender.setParameters(parameters);
         }
     }
