@@ -9,12 +9,13 @@
 **Fix.** The comparison uses the end's milliseconds. No token that is dated up to 3 s ahead is refused.
 
 **Second fix.** The same still happened with a clock 3 to 4 s ahead, and with a backend of which only one machine is fast. A refusal still raises `RevokedAt`, but a bit mask in the entry exempts the seconds
-that a relay would admit at that moment. A merge is the union of the covered seconds, so nothing is ever uncovered. A refused token no longer counts as an estimate of the issuer's clock.
+that a relay would admit at that moment. A merge is the union of the covered seconds, so nothing is ever uncovered. A refused token counts as an estimate of the issuer's clock only for the next revocation.
 
-**Failed attempt.** Derived entries first replaced the raise. A model that tested this found two regressions: a440b97 ignored them and admitted the refused token, and a repeated revocation moved the lower end of their range.
+**Failed attempt.** Derived entries first replaced the raise. A model that tested this found three regressions: a440b97 ignored them and admitted the refused token, a repeated revocation moved the lower end of their range,
+and a second revocation had no estimate from the tokens that the first had refused.
 
 **Cost.** An unused token from before the end passes if it is dated up to 3 s ahead, at its first use and at every refusal of a later one. Such an entry has the member `exempt_seconds`.
 Older nodes drop it, so the bug remains until all nodes are upgraded.
 
 **Tests.** `TestIssuerUpToThreeSecondsAheadKeepsItsAdmittedTokens`, `TestIssuerJustOverThreeSecondsAheadKeepsItsAdmittedTokens` and `TestRefusalOfAPostdatedTokenChangesNoEarlierAnswer` failed without their fixes.
-`TestRepeatedRevocationUncoversNoToken` and `TestOlderReleaseCoversARefusedPostdatedToken` failed with the attempt. `TestMergeCoversExactlyTheTokensOfBothEntriesInAnyOrder` checks the merge.
+`TestRepeatedRevocationUncoversNoToken`, `TestRefusedTokenGivesTheIssuersClockForTheNextRevocation` and `TestOlderReleaseCoversARefusedPostdatedToken` failed with the attempt. `TestMergeCoversExactlyTheTokensOfBothEntriesInAnyOrder` checks the merge.

@@ -1,6 +1,7 @@
 package revocation
 
 import (
+	"encoding/json"
 	"errors"
 	"testing"
 	"testing/synctest"
@@ -197,5 +198,25 @@ func TestOlderReleaseCoversARefusedPostdatedToken(t *testing.T) {
 	requireCovered(t, list, token, true)
 	if entry, _ := list.FindEntry(entryKey{KindSubject, nameHash}); entry.RevokedAt < token.IssuedAt {
 		t.Errorf("RevokedAt = %d, expected at least %d, because an older release reads no more", entry.RevokedAt, token.IssuedAt)
+	}
+}
+
+func TestRefusedTokenGivesTheIssuersClockForTheNextRevocation(t *testing.T) {
+	for _, isOlderRelease := range []bool{false, true} {
+		for _, offset := range []time.Duration{10 * time.Minute, 24 * time.Hour} {
+			synctest.Test(t, func(t *testing.T) {
+				list := openList(t, replicated.Options{})
+				revokeName(t)(list)
+				requireCovered(t, list, issueToken(offset), true)
+				time.Sleep(6 * time.Second)
+				unused := issueToken(offset)
+				var entries []Entry
+				requireNoError(t, json.Unmarshal(encodeRevocations(t, isOlderRelease), &entries))
+				requireNoError(t, list.AddEntries(entries))
+				time.Sleep(33 * time.Second)
+				requireCovered(t, list, unused, true)
+				requireCovered(t, list, issueToken(offset), false)
+			})
+		}
 	}
 }

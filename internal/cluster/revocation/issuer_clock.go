@@ -82,10 +82,10 @@ func (l *List) coversToken(key entryKey, issuedAt int64) bool {
 		entry.RevokedAt = l.restoreRevokedAt(entry)
 	}
 	isCovered := found && (entry.coversClaim(issuedAt) || l.coversLaterClaim(entry, issuedAt, isOutlier, now))
-	// A postdated token gives no estimate of the issuer's clock, because that would admit the next one.
-	if !isCovered || issuedAt <= entry.estimateIssuerTime() {
-		l.issuerClocks.recordToken(now, key, issuedAt, isOutlier)
+	if isCovered && issuedAt > entry.estimateIssuerTime() {
+		key = makeRefusalKey(key)
 	}
+	l.issuerClocks.recordToken(now, key, issuedAt, isOutlier)
 	return isCovered
 }
 
@@ -147,6 +147,12 @@ func (l *List) correctEntry(entry Entry, isNew bool) (corrected Entry, isCorrect
 	}
 	known, _ := l.FindEntry(entry.Key())
 	regular, outlier, outlierIssuedAt := l.issuerClocks.readClock(entry.Key(), createTime)
+	if entry.isLaterRevocation(known) {
+		refusedRegular, refusedOutlier, refusedIssuedAt := l.issuerClocks.readClock(makeRefusalKey(entry.Key()), createTime)
+		if regular = max(regular, refusedRegular); refusedOutlier > outlier {
+			outlier, outlierIssuedAt = refusedOutlier, refusedIssuedAt
+		}
+	}
 	corrected = entry
 	corrected.RevokedAt, corrected.EstimatedAt, corrected.ExemptSeconds = regular, regular, 0
 	if outlier > max(regular, entry.RevokedAt, known.RevokedAt) {

@@ -39,3 +39,15 @@ func (e Entry) coverRange(start, end int64) Entry {
 	raised.RevokedAt, raised.ExemptSeconds = end, makeSecondMask(e.getCertainTime(), start)
 	return raised.Merge(e)
 }
+
+// makeRefusalKey returns the key of issuerClocks for the postdated tokens of key. They count only for a later
+// revocation: as an estimate for the one that has refused them, each would admit the next.
+func makeRefusalKey(key entryKey) entryKey { return entryKey{"refused " + key.kind, key.hash} }
+
+// isLaterRevocation reports whether e comes from a later request than known. Older releases omit RequestTime.
+func (e Entry) isLaterRevocation(known Entry) bool {
+	if e.RequestTime == 0 || known.RequestTime == 0 {
+		return e.Expiry > known.Expiry
+	}
+	return e.RequestTime > known.RequestTime
+}
