@@ -6,3 +6,5 @@
 - **Fix.** Every leave takes the present link. Relays already accept one from any address.
 - **Cost.** None.
 - **Test.** `TestLeaveReachesTheRelayJustAfterANetworkChange`.
+- **Open.** A new link starts on UDP, so the leave is still lost where UDP is blocked. Over TCP, the client would have to finish a dial before it closes, which was not tried.
+  `TestKnownIssueLeaveJustAfterAChangeToANetworkWithoutUDP` is expected to fail.

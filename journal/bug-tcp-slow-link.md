@@ -29,6 +29,9 @@ started with the fast link's estimate, and queued 250 kB.
 **Its fix.** A recovery on TCP waits 2 s after each packet of its relay. And a sender on TCP keeps only one keyframe in flight beyond what has recently arrived.
 None of 55 viewers was then over 2.7 s behind or lost over 3% of its audio. With the sender's part alone, 4 of 20 resumed, and the worst had 4.3 s and 12%.
 
+**A third regression.** A model that tested this found that a relay's failure just after a brief loss then froze a fast link for 2 s. The wait now also needs frames that have queued, which they
+have by the time that a probe is answered. None of 30 viewers resumed or was over 2.7 s behind. `TestBriefLossDoesNotDelayARecoveryOnAFastTCPLink` fails without that.
+
 **Rejected.** `TCP_NOTSENT_LOWAT` was not tried: it does not limit what the kernel has already sent into a congestion window from the fast
 link. A longer timeout for every TCP viewer would stop the buffer from hiding a crash.
 

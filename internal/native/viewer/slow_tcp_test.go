@@ -74,19 +74,32 @@ func TestGapOnTCPCausesAMoveOnlyOnAFastLink(t *testing.T) {
 func TestTCPViewerStaysWhileItsRestartWaitsBehindMedia(t *testing.T) {
 	const ms = time.Millisecond
 	s := startPlayingOnTCP(t)
+	s.setDownlinkRate(1000)
 	relay, startTime := s.getCurrentRelay(), s.Now()
 	s.dropDatagram = func(d queuedDatagram) bool {
 		switch elapsed := s.Now().Sub(startTime); {
 		case dropUDP(d) || d.direction == link.Uplink:
 			return dropUDP(d)
 		case d.relay != relay:
-			return elapsed < 600*ms
+			return elapsed < 1400*ms
 		default:
-			return elapsed < 1500*ms && (control.IsControl(d.data) || elapsed < 250*ms || elapsed > 300*ms)
+			return elapsed < 2800*ms && (control.IsControl(d.data) || elapsed < 250*ms || elapsed > 1200*ms)
 		}
 	}
 	s.runFor(5 * time.Second)
 	s.requirePlaying(1, 0)
+}
+
+func TestBriefLossDoesNotDelayARecoveryOnAFastTCPLink(t *testing.T) {
+	s := startPlayingOnTCP(t)
+	relay, lossEndTime := s.getCurrentRelay(), s.Now().Add(200*time.Millisecond)
+	s.dropDatagram = func(d queuedDatagram) bool {
+		return dropUDP(d) || d.direction == link.Downlink && (s.Now().Before(lossEndTime) || control.IsControl(d.data))
+	}
+	s.runFor(300 * time.Millisecond)
+	s.dropDatagram, relay.isUnreachable = dropUDP, true
+	s.runFor(time.Second)
+	s.requirePlaying(1, 1)
 }
 
 func TestLateHostDoesNotDelayARecoveryOnTCP(t *testing.T) {
