@@ -29,6 +29,9 @@ time at which the revocation can have happened. For a show that is 30 days befor
 that token is refused, and the next login works. A later revocation raises `estimated_at` instead.
 `TestEntryThatAnOlderReleaseHasRaisedToMilliseconds` and `TestRevocationAfterARaiseToMillisecondsCoversTheTokensSince` failed without this fix.
 
+A model that tested this found that the first login after each later revocation was refused too, so a revocation now publishes its own time. It also found that a refused token's derived entry ended before a longer
+second revocation, so each refusal now extends it. `TestFirstLoginWorksAfterARevocationOfAnEntryInMilliseconds` and `TestLongerSecondRevocationKeepsARefusedTokenCovered` failed without that.
+
 ## Why no fix is possible
 This concerns the unused token of a subject that no node has seen. It is revoked at time R, and at R + 60 s a token with `iat` R + 300 s arrives. Either an issuer that is 300 s ahead signed it at R, or one
 that is 240 s ahead has just signed it. The first must be refused and the second admitted, and every message that any node has received is the same in both. A token bounds its issuer's clock only from below, so

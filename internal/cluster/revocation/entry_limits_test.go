@@ -62,3 +62,11 @@ func TestRevocationLastsAsLongAsATokenOf60Days(t *testing.T) {
 	}
 	testtool.ExpectFailure(t, "a token outlasts a revocation that does not name its text", violation)
 }
+
+func TestFirstLoginWorksAfterARevocationOfAnEntryInMilliseconds(t *testing.T) {
+	list := startRegion(t)[0]
+	raiseToMilliseconds(t, list, DefaultLifetime)
+	requireNoError(t, list.Revoke(t.Context(), NewEntry(KindSubject, nameHash, time.Now(), DefaultLifetime)))
+	time.Sleep(time.Second)
+	requireCovered(t, list, issueToken(0), false)
+}

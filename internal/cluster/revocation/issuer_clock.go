@@ -92,7 +92,10 @@ func (l *List) coversToken(key entryKey, issuedAt int64) bool {
 // coversLaterClaim reports whether an iat claim that entry itself does not cover is postdated, or has a derived entry.
 func (l *List) coversLaterClaim(entry Entry, issuedAt int64, isOutlier bool, now time.Time) bool {
 	l.publishOutlierBound(entry.Key())
-	if _, isListed := l.FindEntry(makeOutlierEntry(entry, issuedAt).Key()); isListed {
+	if listed, isListed := l.FindEntry(makeOutlierEntry(entry, issuedAt).Key()); isListed {
+		if listed.Expiry < entry.Expiry {
+			l.PublishEntry(makeOutlierEntry(entry, issuedAt))
+		}
 		return true
 	}
 	age := max(0, now.Sub(l.findCreateTime(entry, now)))

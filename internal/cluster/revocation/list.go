@@ -49,6 +49,9 @@ func (l *List) Revoke(ctx context.Context, entry Entry) error {
 	if l.GetEntryCount() >= MaxEntryCount {
 		return ErrFull
 	}
+	if known, _ := l.FindEntry(entry.Key()); known.hasMillisecondTime() && entry.Kind == KindSubject {
+		l.PublishEntry(makeFirstCheck(entry.Merge(known), entry.RevokedAt))
+	}
 	entry.createTime = time.Now()
 	return l.WriteToRegion(ctx, entry)
 }

@@ -13,7 +13,7 @@ func (e Entry) hasMillisecondTime() bool { return e.RevokedAt/100 > e.Expiry }
 func (l *List) restoreRevokedAt(entry Entry) int64 {
 	latestTime := entry.Expiry - int64(DefaultLifetime.Seconds())
 	if entry.Kind == KindSubject {
-		firstCheck := deriveEntry(entry, fmt.Sprint("first check ", entry.Expiry), l.RegionTime().Unix())
+		firstCheck := makeFirstCheck(entry, l.RegionTime().Unix())
 		if known, found := l.FindEntry(firstCheck.Key()); found {
 			firstCheck = known
 		} else if l.HasStoreClocks() {
@@ -24,4 +24,9 @@ func (l *List) restoreRevokedAt(entry Entry) int64 {
 		latestTime = firstCheck.RevokedAt
 	}
 	return max(latestTime, entry.RequestTime/1000, entry.EstimatedAt)
+}
+
+// makeFirstCheck returns the entry which states that entry had its Expiry by the Unix time checkTime.
+func makeFirstCheck(entry Entry, checkTime int64) Entry {
+	return deriveEntry(entry, fmt.Sprint("first check ", entry.Expiry), checkTime)
 }

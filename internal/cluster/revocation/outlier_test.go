@@ -53,3 +53,26 @@ func TestFastIssuersEarlierTokenOfAnUnknownSubject(t *testing.T) {
 		testtool.ExpectFailure(t, "a fast issuer's unused token passes a revocation", violation)
 	})
 }
+
+func TestLongerSecondRevocationKeepsARefusedTokenCovered(t *testing.T) {
+	for _, offset := range []time.Duration{20 * time.Second, 16 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			list, token := openList(t, replicated.Options{}), issueToken(offset)
+			for _, lifetime := range []time.Duration{time.Hour, DefaultLifetime} {
+				entry := NewEntry(KindSubject, nameHash, time.Now(), lifetime)
+				entry.createTime = time.Now()
+				requireNoError(t, list.AddEntries([]Entry{entry}))
+				list.IsRevoked(token)
+				for range 2 { // The list forgets the issuer's clock.
+					time.Sleep(issuerClockLifetime)
+					list.IsRevoked(auth.Identity{})
+				}
+			}
+			time.Sleep(2 * expiryMargin)
+			requireNoError(t, list.RemoveExpired(time.Now()))
+			if !list.IsRevoked(token) {
+				t.Errorf("offset %v: the token is accepted after the first revocation's expiry", offset)
+			}
+		})
+	}
+}
