@@ -17,7 +17,7 @@ If the standby stops and the host's side then dies, the show stays live until th
 
 **Failed attempt.** We gave every repetition the present time, and each repeated end a third of the partition's age. Both open tests then passed, and `TestFirstHostThatStopsBeyondAPartitionEndsNoShow` failed: the first host's departure hid its playing successor, which is the more common order. To avoid that, both sides would have to repeat every show's event four times a minute for as long as any gateway is down.
 
-A model that tested our first version found two bugs in it: the far side's `show.live` exceeded an operator's end, and each such fault ended with a new generation for a healthy host. `TestOperatorsEndOutlastsTheRepetitionsOfTheOtherSide` and `TestOutageOfTheStandbysMachineDoesNotInterruptTheHost` fail on that version.
+A model that tested our first version found two bugs in it: the far side's `show.live` exceeded an operator's end, and each such fault ended with a new generation for a healthy host. `TestOperatorsEndOutlastsTheRepetitionsOfTheOtherSide` and `TestOutageOfTheStandbysMachineDoesNotInterruptTheHost` fail on that version. It also saw a side return with empty disks, so that nobody knew its last `show.live`. An absence is now repeated 20 s after the sides meet (`TestShowEndsAfterTheSideWithItsLatestEventsLostItsDisks`).
 
 **Tests.** `TestStandbyThatStopsBeyondAPartitionEndsNoShow`, `TestOperatorsEndExceedsTheEventsOfASideThatHasDied` and the others of their file.
 `TestSecondHostThatStopsBeyondAPartitionEndsNoShow` and `TestHostThatStartsAndDiesBeyondAPartitionGetsItsEnd` are expected failures.

@@ -60,10 +60,14 @@ func (t *Tracker) adoptSilentHost(now time.Time, show string, silent showlog.Sil
 
 // updatePairedHosts forgets a host once its notices have stopped although its relay answers.
 func (t *Tracker) updatePairedHosts(now time.Time) {
-	maps.DeleteFunc(t.pairedHosts, func(_ string, hosts map[int64]*pairedHost) bool {
+	maps.DeleteFunc(t.pairedHosts, func(show string, hosts map[int64]*pairedHost) bool {
 		maps.DeleteFunc(hosts, func(_ int64, host *pairedHost) bool {
+			previous := host.separation
 			host.separation.recordSample(now, t.isBeyondPartition(host))
 			if host.separation.startTime.IsZero() {
+				if !previous.startTime.IsZero() {
+					t.repeatAbsence(now, t.getOrCreateShow(now, show), previous.lastSilenceTime)
+				}
 				return now.Sub(host.noticeTime) > showRetention
 			}
 			host.noticeTime = now
@@ -71,6 +75,23 @@ func (t *Tracker) updatePairedHosts(now time.Time) {
 		})
 		return len(hosts) == 0
 	})
+}
+
+// repeatAbsence follows a separation that ended at returnTime. The other side may have lost its disks, and with them
+// the events that it has sent.
+func (t *Tracker) repeatAbsence(now time.Time, show *trackedShow, returnTime time.Time) {
+	latest, isFinal := t.Log.FindLatestEvent(now, show.record.Show), show.cycle == finalCycle
+	if latest == nil || latest.State != show.state || show.state == control.ShowStateLive ||
+		!isFinal && show.record.IsSending(now) {
+		return
+	}
+	// The rounding gives most gateways the same sequence.
+	if show.raiseSequenceBase(media.Generation(returnTime.Truncate(heartbeatInterval).Add(heartbeatInterval).UnixMilli())) {
+		if isFinal {
+			show.cycle = finalCycle
+		}
+		t.publishEvent(now, show, latest.State, latest.Reason, latest.Time)
+	}
 }
 
 // isBeyondPartition reports whether the relay of host is silent, and may be cut off together with a gateway.

@@ -2,6 +2,7 @@ package cascade
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -177,6 +178,24 @@ func TestOutageOfTheStandbysMachineDoesNotInterruptTheHost(t *testing.T) {
 		if slices.ContainsFunc(events, func(event backendEvent) bool { return event.state != stateLive }) {
 			d.t.Errorf("events = %v, expected only show.live", events)
 		}
+	})
+}
+
+func TestShowEndsAfterTheSideWithItsLatestEventsLostItsDisks(t *testing.T) {
+	runWithHost(t, 1, func(d *deployment, relay *process, host *encoder) {
+		standby := d.startEncoder(d.getProcess(0, 1, membership.RoleRelay), true)
+		time.Sleep(time.Second)
+		heal := d.cutOffProcesses(relay.sharesMachine)
+		time.Sleep(10 * time.Second)
+		standby.stop()
+		time.Sleep(30 * time.Second)
+		host.crash()
+		restart := d.stopProcesses(relay.sharesMachine)
+		d.directory = filepath.Join(d.directory, "empty")
+		heal()
+		restart()
+		time.Sleep(time.Minute)
+		d.requireState("after the machine's replacement", stateEnded, nil)
 	})
 }
 
