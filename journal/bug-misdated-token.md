@@ -26,7 +26,8 @@ These limits let revoked tokens play, and [one of 15 hours replaced them](bug-fa
 ## Entries that a440b97 has raised to milliseconds
 A merge never lowers `RevokedAt`, so such an entry blocked all later tokens after the upgrade too. Nodes now apply its value only to tokens that are dated over 15 hours ahead. Others are covered up to the latest
 time at which the revocation can have happened. For a show that is 30 days before the entry's expiry. A subject's `ttl_seconds` is not stored, so the first node that checks one of its tokens publishes the current time:
-that token is refused, and the next login works. A later revocation raises `estimated_at` instead.
+that token is refused, and the next login works. `TestFirstLoginWorksAfterTheUpgradeOfAnEntryInMilliseconds` shows that refusal as an expected failure.
+Dating the entry at the upgrade would spare the tokens from after it, and is untried. A later revocation raises `estimated_at` instead.
 `TestEntryThatAnOlderReleaseHasRaisedToMilliseconds` and `TestRevocationAfterARaiseToMillisecondsCoversTheTokensSince` failed without this fix.
 
 A model that tested this found that the first login after each later revocation was refused too, so a revocation now publishes its own time. It also found that a refused token's derived entry ended before a longer

@@ -70,3 +70,13 @@ func TestFirstLoginWorksAfterARevocationOfAnEntryInMilliseconds(t *testing.T) {
 	time.Sleep(time.Second)
 	requireCovered(t, list, issueToken(0), false)
 }
+
+func TestFirstLoginWorksAfterTheUpgradeOfAnEntryInMilliseconds(t *testing.T) {
+	list := startRegion(t)[0]
+	raiseToMilliseconds(t, list, DefaultLifetime)
+	var violation error
+	if list.IsRevoked(issueToken(0)) {
+		violation = errors.New("a token from an hour after the revocation is refused")
+	}
+	testtool.ExpectFailure(t, "a subject's entry that an older release has raised blocks one more login", violation)
+}
