@@ -51,3 +51,20 @@ func requireReconnectedPlayerIsEvicted(t *testing.T, setup string) {
 	})
 	requireNoError(t, violation)
 }
+
+func TestPlayerIgnoresALateEvictionOfItsPreviousSession(t *testing.T) {
+	t.Parallel()
+	page := openPlayerPage(t)
+	page.startPlayer("only", sdkShow)
+	waitForValue(t, page.Page, "players.only.player.state", "connected")
+	// By then the new session itself can have evicted the previous one.
+	requireNoError(t, page.Run(`window.fetch = ((fetch) => async (url, options) => {
+			if (options.method !== "DELETE") return fetch(url, options);
+			await new Promise((resolve) => setTimeout(resolve, 3500));
+			setTimeout(() => { window.isAnswered = true; }, 500);
+			return new Response("the relay ended the session: session_limit", { status: 410 });
+		})(fetch);
+		players.only.player.peerConnection.getStats = async () => new Map(); 0`))
+	page.waitUntilTrue("window.isAnswered")
+	page.requireValue(`events.filter((event) => event.includes("stopped"))`, "")
+}
