@@ -12,7 +12,7 @@ It also waited after any return of a host while only the probed `peers` were dow
 
 **Rejected.** Faster probes only shorten the return that they miss. A repetition every 20 s would use up a generation's sequences in 37 minutes, and no end could exceed it if that side died.
 
-**Cost.** A region or machine that dies within about 20 s of such a return gets its events that much later, by at most 6 hours. So does a region whose `peers` are down, if its link has also failed for a while. If its side noticed the return and dies hours later, it can have repeated too often for the others to catch up in a day.
+**Cost.** A region or machine that dies within about 20 s of such a return gets its events that much later, by at most 6 hours. So does a region whose `peers` are down, if its link has also failed for a while. If its side noticed the return and dies hours later, it can have repeated too often for the others to catch up in a day. If the origin dies after the partition and all gateways then restart, they wait for the repetition that would have come next.
 
 **Tests.** `TestBriefReturnOfTheLinkEndsNoShow`, `TestBriefReturnOfTheLinkDoesNotEndALaterHostsShow` and `TestSideThatDiesAfterABriefReturnGetsItsEnd`. The first two fail without the fix.
 `TestGatewayThatRestartsAfterABriefReturnEndsNoShow` fails without those two times.

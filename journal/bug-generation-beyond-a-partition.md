@@ -10,7 +10,7 @@
 
 **Cost.** Four events a minute for such a show, also if the silent side is dead, until its host reconnects elsewhere or for a day. `show.host_reconnecting` can be highest for 15 s, and the origins' clocks must agree within 30 s.
 Gateways of a440b97 take such a sequence for a generation. So a gateway that drains makes the origin start a new one, which repeats a GOP. A rollback that kills all gateways within 17 s ends such a show at the backend.
-After an operator's end, a new show on the far side is not highest until the sides meet.
+After an operator's end, a new show on the far side is not highest until the sides meet, which `TestOperatorsEndHidesNoLaterShowBeyondAPartition` shows as an expected failure.
 If the standby stops and the host's side then dies, the show stays live until that side returns or an operator ends it. Before, it had ended too early.
 
 **Open.** Without a standby, a second host that starts and stops on the far side still ends the first one's show. And a host that starts on a side that then dies still needs the operator's end. If the whole show started there, no other node even knows its name.

@@ -46,6 +46,21 @@ func TestSecondHostThatStopsBeyondAPartitionEndsNoShow(t *testing.T) {
 	})
 }
 
+func TestOperatorsEndHidesNoLaterShowBeyondAPartition(t *testing.T) {
+	runWithHost(t, 1, func(d *deployment, relay *process, _ *encoder) {
+		d.startEncoder(d.getProcess(0, 1, membership.RoleRelay), true)
+		time.Sleep(time.Second)
+		d.cutOffProcesses(relay.sharesMachine)
+		time.Sleep(20 * time.Second)
+		d.endShowAt(func(p *process) bool { return !relay.sharesMachine(p) })
+		time.Sleep(2 * time.Second)
+		d.startEncoder(relay, false)
+		time.Sleep(20 * time.Second)
+		testtool.ExpectFailure(d.t, "an operator's end outranks a later show beyond a partition",
+			compareStates(d.backend.getState(), stateLive))
+	})
+}
+
 func TestHostThatStartsAndDiesBeyondAPartitionGetsItsEnd(t *testing.T) {
 	runWithPartition(t, 2, func(d *deployment, isOnSide partitionSide, host *encoder) {
 		time.Sleep(20 * time.Second)
