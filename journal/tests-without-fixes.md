@@ -7,6 +7,11 @@ A timeout ended it before the last packages of a few commits. The authors' own r
 - 48 passed. They include expected failures, tests that guard behaviour which the fix must keep, and tests that were added after their fix.
 - 81 did not compile without the fix, because they use what it adds. This check says nothing about them.
 
+For the operator's bugs in the two tables below, we later disabled only the fix, by an edit of one line. Each of these tests then failed:
+`TestRootFileOfAnotherPhaseIsRefusedUntilReconciled`, `TestRegionFileFromABackupIsRefused`, `TestRegionIsAddedDuringARotation`, `TestChainThatTheHostsRootsDoNotVerifyKeepsTheWorkingOne`,
+`TestProbesOfADrainedRelayAreNoRefusals`, `TestDrainedMemberIsNoDepartureWithoutGossipOfItsDrain`, `TestRecordsKeepTheWatchTimeFromBeforeAResume`, `TestGenerateKeysDerivesTheTokenPublicKey`,
+`TestWaitForTheHostIsNotReportedAsFirstFrameTime`, `TestTimeAfterTheEndOfAShowIsNeitherWatchedNorFrozen` and `TestRelayThatNoGatewayReachesGetsNoRedirect`.
+
 ## Passed without the commit
 
 | Commit | Tests, by their names in that commit |
