@@ -8,7 +8,8 @@
 And a muxer holds the first audio until the next video frame, which passed for a late start.
 
 **Fix.** The timeline gets the arrival time of a frame's last byte. A burst after a late start restores the host's timestamps, as it does after a pause.
+A first frame whose timestamp the other track has reached is never moved back. That case showed only when ffmpeg's threads wrote the test's packets in order, so the tests now build each order.
 
 **Cost.** None measured. A replay that sends audio early during slides, and punctually once the video is fast, still looks like a [clock that has stopped](bug-ingest-sync.md).
 
-**Test.** `TestSlowVideoInMPEGTSKeepsItsTimestamps`.
+**Tests.** `TestSlowVideoInMPEGTSKeepsItsTimestamps`, `TestAudioThatAMuxerHasDelayedKeepsItsTimestamps`.

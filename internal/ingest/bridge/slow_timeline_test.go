@@ -17,10 +17,11 @@ import (
 	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
+const videoPID, audioPID = 0x100, 0x101
+
 // writeByPCR sends each video packet at its program clock reference. An interleaving muxer holds the audio between two
 // frames until the second. A tool that replays a file sends it with the first.
 func writeByPCR(output io.WriteCloser, clip []byte, holdsAudio bool) {
-	const videoPID = 0x100
 	defer output.Close()
 	var lastTime time.Duration
 	var pending []byte
@@ -60,6 +61,44 @@ func checkTimestamps(t *testing.T, clip []byte, holdsAudio bool) {
 	}
 }
 
+// encodeInterleavedClip returns the packets in the order of their timestamps.
+func encodeInterleavedClip(t *testing.T, rate, codec string) []byte {
+	arguments := fmt.Sprintf("-f lavfi -i color=s=64x64:d=24:r=%s -f lavfi -i sine=d=24:r=48000 -fps_mode passthrough "+
+		"-c:a aac -aac_coder fast %s -output_ts_offset 20 -max_interleave_delta 0 -f mpegts -", rate, codec)
+	clip, err := exec.Command(testtool.FindProgram(t, "ffmpeg"), strings.Fields(arguments)...).Output()
+	requireNoError(t, err)
+	return clip
+}
+
+// delayAudio moves all but loneAudioCount audio packets behind the third video frame.
+func delayAudio(clip []byte, loneAudioCount int) []byte {
+	var first, rest []byte
+	startCounts := map[uint16]int{}
+	for next := range slices.Chunk(clip, astits.MpegTsPacketSize) {
+		pid := binary.BigEndian.Uint16(next[1:]) & 0x1fff
+		startCounts[pid] += int(next[1] >> 6 & 1)
+		if startCounts[videoPID] > 3 || pid == audioPID && startCounts[pid] > loneAudioCount {
+			rest = append(rest, next...)
+		} else {
+			first = append(first, next...)
+		}
+	}
+	return append(first, rest...)
+}
+
+// By default, ffmpeg 9 writes these orders too, depending on the timing of its threads.
+func TestAudioThatAMuxerHasDelayedKeepsItsTimestamps(t *testing.T) {
+	t.Parallel()
+	clip := encodeInterleavedClip(t, "0.25", lowDelayArguments+" -b:a 32k")
+	for loneAudioCount := range 4 {
+		for _, holdsAudio := range []bool{false, true} {
+			t.Run(fmt.Sprint(loneAudioCount, holdsAudio), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) { checkTimestamps(t, delayAudio(clip, loneAudioCount), holdsAudio) })
+			})
+		}
+	}
+}
+
 func TestSlowVideoInMPEGTSKeepsItsTimestamps(t *testing.T) {
 	t.Parallel()
 	for rate, pacings := range map[string][]bool{
@@ -70,10 +109,7 @@ func TestSlowVideoInMPEGTSKeepsItsTimestamps(t *testing.T) {
 		for _, codec := range []string{
 			lowDelayArguments + " -b:a 32k", lowDelayArguments + " -x264-params bframes=2:b-adapt=0", "-c:v mpeg2video",
 		} {
-			arguments := fmt.Sprintf("-f lavfi -i color=s=64x64:d=24:r=%s -f lavfi -i sine=d=24:r=48000 "+
-				"-fps_mode passthrough -c:a aac -aac_coder fast %s -output_ts_offset 20 -f mpegts -", rate, codec)
-			clip, err := exec.Command(testtool.FindProgram(t, "ffmpeg"), strings.Fields(arguments)...).Output()
-			requireNoError(t, err)
+			clip := encodeInterleavedClip(t, rate, codec)
 			for _, holdsAudio := range pacings {
 				t.Run(fmt.Sprint(rate, " ", codec, " ", holdsAudio), func(t *testing.T) {
 					synctest.Test(t, func(t *testing.T) { checkTimestamps(t, clip, holdsAudio) })

@@ -152,7 +152,9 @@ func (t *track) initializeOffset(packet Packet, other *track) {
 	}
 	t.offset = t.estimateTime(packet, other) - packet.Timestamp
 	lateness := t.offset - other.offset
-	if lateness.Abs() > startTolerance {
+	// A packet that the other track's timestamps have reached is not early: that track has started with a late burst.
+	isEarly := lateness < -startTolerance && packet.Timestamp+other.offset > other.endTime
+	if isEarly || lateness > startTolerance {
 		// revertPause restores the host's sync if a burst follows, as from a muxer that has waited for slow video.
 		if lateness > 0 && lateness <= maxInterleaveDelay {
 			t.insertedPause, t.catchUpTime = lateness, packet.ArrivalTime
