@@ -6,7 +6,8 @@
 
 **Cause.** A node listed only the departures that its own process had seen.
 
-**Fix.** It asks the other members for those from before its start.
+**Fix.** It asks the other members for those from before its start. Most of those that were running must agree:
+the union of their lists showed a drained relay as down if one member had missed the drain (`TestOverviewOmitsADrainThatOneMemberHasMissed`).
 
 **Cost.** One more call to each member per refresh. Once every node has restarted, none knows of the crash.
 

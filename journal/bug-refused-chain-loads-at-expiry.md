@@ -6,8 +6,10 @@
 
 **Cause.** [The checks of a reload](bug-truncated-chain.md) applied only while the chain in use was valid, and `doctor` read only the file.
 
-**Fix.** An expired chain is verified as of its expiry. `doctor` compares the file with the chain that the gateway serves.
+**Fix.** A chain that was refused before the expiry stays refused. `doctor` compares the file with the chain that the gateway serves.
 
-**Cost.** A change to a root that the host does not trust needs a restart after the expiry too.
+**Failed attempt.** Verifying the expired chain as of its expiry also refused a later repair from a private CA (`TestChainOfAnotherRootReplacesAnExpiredOne`).
+
+**Cost.** A change to a root that the host does not trust, if it is made before the expiry, needs a restart.
 
 **Tests.** `TestRefusedChainStaysRefusedWhenTheWorkingOneExpires`, `TestDoctorReportsACertificateThatTheGatewayHasNotLoaded`.

@@ -21,17 +21,31 @@ func TestRefusedChainStaysRefusedWhenTheWorkingOneExpires(t *testing.T) {
 			var running Credentials
 			requireNoError(t, keys.loadChain(t, &running, keys.issueCertificate(t, "leaf", "first"), intermediate))
 
-			time.Sleep(2 * time.Hour)
+			time.Sleep(50 * time.Minute) // Each certificate lasts an hour.
 			trustedRoots.AppendCertsFromPEM(keys.issueCertificate(t, trustedName, trustedName))
 			// Only a trusted root shows that the leaf of another intermediate is incomplete.
 			issuerName := map[string]string{"root": "second", "other root": "first"}[trustedName]
 			intermediate, leaf := keys.issueCertificate(t, issuerName, "root"), keys.issueCertificate(t, "leaf", issuerName)
-			if keys.loadChain(t, &running, leaf) == nil {
+			earlierErr := keys.loadChain(t, &running, leaf)
+			time.Sleep(20 * time.Minute)
+			if earlierErr == nil || keys.loadChain(t, &running, leaf) == nil {
 				t.Errorf("with %q trusted, a lone leaf has replaced the expired chain", trustedName)
 			}
 			requireNoError(t, keys.loadChain(t, &running, leaf, intermediate))
 		})
 	}
+}
+
+func TestChainOfAnotherRootReplacesAnExpiredOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		keys := testAuthority{}
+		trustRoot(t, keys.issueCertificate(t, "root", "root"))
+		var running Credentials
+		requireNoError(t, keys.loadChain(t, &running, keys.issueCertificate(t, "leaf", "root")))
+		time.Sleep(2 * time.Hour)
+		keys.issueCertificate(t, "private root", "private root")
+		requireNoError(t, keys.loadChain(t, &running, keys.issueCertificate(t, "leaf", "private root")))
+	})
 }
 
 func TestVisiblyIncompleteChainIsRefusedAtAStart(t *testing.T) {

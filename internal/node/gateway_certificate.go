@@ -28,6 +28,8 @@ type certificateChain struct {
 	expiry time.Time
 	// settingName is that of the file, for errors.
 	settingName string
+	// refusedChain is a string with the DER of the last chain that failed to replace this one. An expiry does not admit it.
+	refusedChain atomic.Value
 }
 
 type certificateFiles struct{ chainPath, keyPath, chainSetting, keySetting string }
@@ -55,7 +57,7 @@ func (f certificateFiles) loadChain(target *atomic.Pointer[certificateChain]) er
 	if err != nil {
 		return fmt.Errorf("%s and %s: %w", f.chainSetting, f.keySetting, err)
 	}
-	chain := &certificateChain{certificate, certificate.Leaf.NotAfter, f.chainSetting}
+	chain := &certificateChain{Certificate: certificate, expiry: certificate.Leaf.NotAfter, settingName: f.chainSetting}
 	if len(certificate.Certificate) > 1 {
 		issuer, err := x509.ParseCertificate(certificate.Certificate[1])
 		if err != nil {
@@ -74,8 +76,10 @@ func (f certificateFiles) loadChain(target *atomic.Pointer[certificateChain]) er
 		return fmt.Errorf("%s: %s has only the leaf, expected the certificate of its issuer too", f.chainSetting, f.chainPath)
 	}
 	isChanged := current != nil && !slices.EqualFunc(current.Certificate.Certificate, certificate.Certificate, bytes.Equal)
-	if isChanged && (current.verifyChain(now) == nil || now.After(current.expiry) && current.verifyChain(current.expiry) == nil) {
+	encoded := string(slices.Concat(certificate.Certificate...))
+	if isChanged && (current.verifyChain(now) == nil || current.refusedChain.Load() == encoded) {
 		if err := chain.verifyChain(now); err != nil {
+			current.refusedChain.Store(encoded)
 			return fmt.Errorf("%s: %s is incomplete or untrusted, unlike the chain in use: %w", f.chainSetting, f.chainPath, err)
 		}
 	}

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,13 +30,21 @@ type overview struct {
 	Feeds []feed                 `json:"feeds"`
 }
 
+// departureReport has the departures that one node has seen since StartTime.
+type departureReport struct {
+	StartTime  time.Time              `json:"start_time"`
+	Departures []membership.Departure `json:"departures"`
+}
+
 // RegisterHandlers serves the calls of other regions on the node RPC server.
 func (r *Region) RegisterHandlers(mux *http.ServeMux) {
 	rpc.Handle(mux, audiencePath, r.countViewers)
 	rpc.Handle(mux, cuesPath, r.storeCues)
 	rpc.Handle(mux, reserveCuePath, r.reserveCue)
 	rpc.Handle(mux, releaseCuePath, r.releaseCue)
-	rpc.Handle(mux, departuresPath, func(context.Context, struct{}) ([]membership.Departure, error) { return r.ListDepartures(), nil })
+	rpc.Handle(mux, departuresPath, func(context.Context, struct{}) (departureReport, error) {
+		return departureReport{r.StartTime, r.ListDepartures()}, nil
+	})
 	rpc.Handle(mux, overviewPath, func(ctx context.Context, show string) (overview, error) { return r.fetchOverview(ctx, show), nil })
 }
 
@@ -66,7 +75,7 @@ func (r *Region) fetchOverview(ctx context.Context, show string) (result overvie
 }
 
 // fetchDepartures takes from the other members only the crashes from before this node's start. A member that was cut
-// off also lists the nodes that drained meanwhile.
+// off also lists the nodes that drained meanwhile, so most of the members that were running must agree.
 func (r *Region) fetchDepartures(ctx context.Context) []membership.Departure {
 	departures, members := r.ListDepartures(), r.GetMembers()
 	isKnown := map[string]bool{}
@@ -77,12 +86,29 @@ func (r *Region) fetchDepartures(ctx context.Context) []membership.Departure {
 		isKnown[member.Name] = true
 	}
 	// A node of 0.3.0 lacks departuresPath, so failures are not reported.
-	callMembers(ctx, r.RPCClient, members, departuresPath, struct{}{}, func(_ string, response []membership.Departure) {
-		for _, departure := range response {
-			if !isKnown[departure.Name] && departure.Time.Before(r.StartTime.Add(maxDetectionDelay)) {
-				departures, isKnown[departure.Name] = append(departures, departure), true
-			}
-		}
+	var reports []departureReport
+	callMembers(ctx, r.RPCClient, members, departuresPath, struct{}{}, func(_ string, report departureReport) {
+		reports = append(reports, report)
 	})
+	for _, report := range reports {
+		for _, departure := range report.Departures {
+			if !isKnown[departure.Name] && departure.Time.Before(r.StartTime.Add(maxDetectionDelay)) && hasMajority(departure, reports) {
+				departures = append(departures, departure)
+			}
+			isKnown[departure.Name] = true
+		}
+	}
 	return departures
+}
+
+func hasMajority(departure membership.Departure, reports []departureReport) bool {
+	var voteMargin int
+	for _, report := range reports {
+		if slices.ContainsFunc(report.Departures, func(other membership.Departure) bool { return other.Name == departure.Name }) {
+			voteMargin++
+		} else if report.StartTime.Before(departure.Time) {
+			voteMargin--
+		}
+	}
+	return voteMargin > 0
 }

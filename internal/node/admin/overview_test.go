@@ -65,3 +65,20 @@ func TestOverviewListsACrashFromBeforeTheNodesStart(t *testing.T) {
 		t.Errorf("Down = %v, expected only the node that crashed", down)
 	}
 }
+
+func TestOverviewOmitsADrainThatOneMemberHasMissed(t *testing.T) {
+	deployment := authtest.New(t)
+	members := []membership.Member{
+		{Name: "missed", NodeAddress: startPeer(t, deployment, nil, membership.Departure{Name: "drained", Time: time.Now()})},
+		{Name: "informed", NodeAddress: startPeer(t, deployment, nil)},
+	}
+	region := &Region{
+		RPCClient: rpc.NewClient(deployment.Keyring.GetClientTLSConfig()), StartTime: time.Now(),
+		ListDepartures: func() []membership.Departure { return nil },
+		GetMembers:     func() []membership.Member { return members },
+	}
+	defer region.RPCClient.Close()
+	if down := region.fetchOverview(t.Context(), "").Down; len(down) != 0 {
+		t.Errorf("Down = %v, expected none", down)
+	}
+}
