@@ -62,6 +62,7 @@ func TestVisiblyIncompleteChainIsRefusedAtAStart(t *testing.T) {
 	}
 	publicLeaf := encodeBlock("CERTIFICATE", der)
 	requireNoError(t, keys.loadChain(t, &Credentials{}, publicLeaf, intermediate, root, encodeBlock("PRIVATE KEY", der)))
+	requireNoError(t, keys.loadChain(t, &Credentials{}, leaf, intermediate, encodeBlock("TRUSTED CERTIFICATE", der)))
 	for name, chain := range map[string][][]byte{
 		"a lone leaf of a public CA":    {publicLeaf},
 		"a damaged third certificate":   {leaf, intermediate, encodeBlock("CERTIFICATE", der[:len(der)-48])},

@@ -92,17 +92,23 @@ func checkChainBlocks(text []byte) error {
 	if auth.HasMalformedPEM(text) {
 		return errors.New("a truncated or malformed PEM block")
 	}
+	var certificateCount int
+	var typeErr error
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type == "CERTIFICATE" {
+			certificateCount++
 			// crypto/x509 refuses some old roots that clients accept, so only the length is checked.
 			if excess, err := asn1.Unmarshal(block.Bytes, &asn1.RawValue{}); err != nil || len(excess) > 0 {
 				return errors.New("a certificate with missing or excess bytes")
 			}
 		} else if strings.HasSuffix(block.Type, "CERTIFICATE") || block.Type == "PKCS7" {
-			return fmt.Errorf("a PEM block of type %q, expected CERTIFICATE", block.Type)
+			typeErr = fmt.Errorf("a PEM block of type %q, expected CERTIFICATE", block.Type)
 		}
 	}
-	return nil
+	if certificateCount > 1 {
+		return nil // The leaf has an intermediate, so the skipped block may be redundant.
+	}
+	return typeErr
 }
 
 // signedTimestampsID is the extension of Certificate Transparency (RFC 6962, section 3.3).

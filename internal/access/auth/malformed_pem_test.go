@@ -12,6 +12,7 @@ func TestHasMalformedPEMFindsEachSkippedBlock(t *testing.T) {
 		block:                            false,
 		"subject=CN=FRONT-END\n" + block: false,
 		"#" + strings.ReplaceAll(block, "\n", "\n#"): false,
+		"---END---\n":                             false,
 		block[1:]:                                 true,
 		block[len(beginLine):]:                    true,
 		strings.ReplaceAll(block, " ", "\u00a0"):  true,

@@ -78,7 +78,7 @@ func readPEMBlocks(path, blockType string) ([][]byte, error) {
 }
 
 // pemBoundary matches a BEGIN or END line outside a comment, also after an editor has changed its hyphens or spaces.
-var pemBoundary = regexp.MustCompile(`(?m)^[^#\n]*(--|[\x{2010}-\x{2015}]-?)(BEGIN|END)\b`)
+var pemBoundary = regexp.MustCompile(`(?m)^[^#\n]*(--|[\x{2010}-\x{2015}]-?)(BEGIN|END)\p{Zs}`)
 
 // HasMalformedPEM reports whether text has a damaged or truncated block, which pem.Decode skips without an error.
 func HasMalformedPEM(text []byte) bool {
