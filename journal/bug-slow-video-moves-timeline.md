@@ -9,6 +9,7 @@ And a muxer holds the first audio until the next video frame, which passed for a
 
 **Fix.** The timeline gets the arrival time of a frame's last byte. A burst after a late start restores the host's timestamps, as it does after a pause.
 A first frame whose timestamp the other track has reached is never moved back. That case showed only when ffmpeg's threads wrote the test's packets in order, so the tests now build each order.
+The audio's start also counted as progress during a pause of the video, which moved slides by 0.3 to 0.6 s (`TestStartOfEarlyAudioIsNoPauseOfSlowVideo`).
 
 **Cost.** None measured. A replay that sends audio early during slides, and punctually once the video is fast, still looks like a [clock that has stopped](bug-ingest-sync.md).
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only a new stream type replaced ffmpeg. But ffmpeg reads the descriptors of the PMT once, and dates the later frames of a PES packet by the first sample rate.
 
-**Fix.** ffmpeg gets AAC one frame at a time. A change of the codec's descriptors, or of MPEG audio's sample rate, replaces the process.
+**Fix.** ffmpeg gets AAC one frame at a time. A change of the codec's descriptors, or of the sample rate of MPEG audio or LATM, replaces the process.
 
 **Failed attempt.** AAC's process was first replaced too. On a busy machine, seed 1 of `TestIngestSurvivesEncoderFaults` then lacked 0.6 s of sound.
 

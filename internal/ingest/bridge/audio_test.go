@@ -19,6 +19,7 @@ func TestSoundSurvivesAChangeOfFormatInMPEGTS(t *testing.T) {
 		for _, formats := range [][]string{
 			{"aac -ar 48000 -ac 2", "aac -ar 16000"},
 			{"aac -ar 16000", "aac -ar 48000"},
+			{"aac -ar 48000 -mpegts_flags latm -muxdelay 0.4", "aac -ar 16000 -mpegts_flags latm -muxdelay 0.4"},
 			{"mp2 -ar 44100", "mp2 -ar 48000"},
 			{"ac3 -ar 44100", "ac3 -ar 48000"},
 			{"libopus -ac 6", "libopus -ac 2"},

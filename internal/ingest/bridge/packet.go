@@ -80,7 +80,7 @@ func (p packet) splitADTSFrames() (packets []packet) {
 }
 
 // parseSampleRateCode returns a number that differs between a codec's sample rates, or 0 unless the packet starts with
-// a header of ADTS or MPEG audio.
+// a header of ADTS, LATM or MPEG audio.
 func (p packet) parseSampleRateCode() int {
 	switch data := p.data; {
 	case len(data) < 3:
@@ -89,6 +89,8 @@ func (p packet) parseSampleRateCode() int {
 		return 1 + int(data[2]&0x3c)
 	case data[0] == 0xff && data[1]&0xe0 == 0xe0: // MPEG audio: the version and sampling_frequency.
 		return 1 + int(data[1]&0x18)<<8 + int(data[2]&0x0c)
+	case len(data) > 6 && data[0] == 0x56 && data[1]&0xe0 == 0xe0 && data[3]&0xc0 == 0:
+		return 1 + int(data[5]&0x07)<<1 + int(data[6]>>7) // LATM with a StreamMuxConfig of version 0.
 	default:
 		return 0
 	}

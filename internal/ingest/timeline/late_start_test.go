@@ -47,3 +47,24 @@ func TestTrackThatStartsLateIsInSync(t *testing.T) {
 		}
 	}
 }
+
+// Each second brings one frame, and the audio that follows it.
+func TestStartOfEarlyAudioIsNoPauseOfSlowVideo(t *testing.T) {
+	var timeline Timeline
+	// These are the arrival, timestamp and duration in milliseconds of ffmpeg's packets. Video has no duration.
+	for _, times := range [][3]int{
+		{1400, 1400, 0},
+		{2400, 2378, 298}, {2400, 2677, 298}, {2400, 2400, 0}, {2400, 2976, 319},
+		{3399, 3296, 298}, {3400, 3594, 298}, {3400, 3400, 0}, {3400, 3893, 319},
+		{4399, 4213, 319}, {4399, 4533, 319}, {4399, 4400, 0}, {4399, 4853, 319},
+		{5399, 5173, 319}, {5400, 5493, 319}, {5400, 5400, 0},
+	} {
+		packet := Packet{
+			IsVideo: times[2] == 0, ArrivalTime: time.Duration(times[0]) * time.Millisecond,
+			Timestamp: time.Duration(times[1]) * time.Millisecond, Duration: time.Duration(times[2]) * time.Millisecond,
+		}
+		if decodingTime, _ := timeline.MapPacket(packet); decodingTime != packet.Timestamp {
+			t.Fatalf("decodingTime = %v, expected %v", decodingTime, packet.Timestamp)
+		}
+	}
+}

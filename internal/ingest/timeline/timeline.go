@@ -248,7 +248,7 @@ func (t *track) recordPacket(packet Packet, other *track) {
 		// One pause is not a new frame rate.
 		t.interval = min(max(startTime-t.startTime, 0), 2*t.interval+tolerance/3)
 	} else {
-		t.outputTime = startTime
+		t.outputTime, other.otherEndTime = startTime, startTime // The start of a track is no progress of it.
 	}
 	if packet.Duration > 0 {
 		t.interval = packet.Duration
