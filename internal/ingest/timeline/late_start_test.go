@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -50,21 +51,33 @@ func TestTrackThatStartsLateIsInSync(t *testing.T) {
 
 // Each second brings one frame, and the audio that follows it.
 func TestStartOfEarlyAudioIsNoPauseOfSlowVideo(t *testing.T) {
+	for seed := range uint64(200) {
+		checkEarlyAudio(t, seed)
+	}
+}
+
+// checkEarlyAudio delays each second's packets by up to 3 ms, which decides the windows that they fall into.
+func checkEarlyAudio(t *testing.T, seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	var delays [6]time.Duration
+	for second := 2; second < len(delays); second++ {
+		delays[second] = time.Duration(random.IntN(3000)) * time.Microsecond
+	}
 	var timeline Timeline
 	// These are the arrival, timestamp and duration in milliseconds of ffmpeg's packets. Video has no duration.
 	for _, times := range [][3]int{
-		{1400, 1400, 0},
+		{1401, 1400, 0},
 		{2400, 2378, 298}, {2400, 2677, 298}, {2400, 2400, 0}, {2400, 2976, 319},
 		{3399, 3296, 298}, {3400, 3594, 298}, {3400, 3400, 0}, {3400, 3893, 319},
 		{4399, 4213, 319}, {4399, 4533, 319}, {4399, 4400, 0}, {4399, 4853, 319},
 		{5399, 5173, 319}, {5400, 5493, 319}, {5400, 5400, 0},
 	} {
 		packet := Packet{
-			IsVideo: times[2] == 0, ArrivalTime: time.Duration(times[0]) * time.Millisecond,
+			IsVideo: times[2] == 0, ArrivalTime: time.Duration(times[0]-1)*time.Millisecond + delays[times[0]/1000],
 			Timestamp: time.Duration(times[1]) * time.Millisecond, Duration: time.Duration(times[2]) * time.Millisecond,
 		}
 		if decodingTime, _ := timeline.MapPacket(packet); decodingTime != packet.Timestamp {
-			t.Fatalf("decodingTime = %v, expected %v", decodingTime, packet.Timestamp)
+			t.Fatalf("seed %d: decodingTime = %v, expected %v", seed, decodingTime, packet.Timestamp)
 		}
 	}
 }
