@@ -6,8 +6,8 @@
 
 **Cause.** The first answer of a random peer stood for its region.
 
-**Fix.** If that answer says that the peer is cut off, the other peers are asked too. It is used only if none of them knows more.
+**Fix.** If that answer says that the peer is cut off, or is an overview that lacks most nodes, the other peers are asked too. It is used only if none of them knows more.
 
 **Cost.** For a region with only such a peer left, each silent peer adds 3 s to the page and 0.2 s to a count. A peer of 0.3.0 does not say that it is cut off.
 
-**Test.** `TestPeerThatIsCutOffAnswersOnlyIfNoOtherDoes`.
+**Tests.** `TestOverviewIsProvisionalIfMostNodesDidNotAnswer`, `TestPeerThatIsCutOffAnswersOnlyIfNoOtherDoes`.

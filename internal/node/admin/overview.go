@@ -30,6 +30,11 @@ type overview struct {
 	Feeds []feed                 `json:"feeds"`
 }
 
+// IsProvisional also covers the seconds until gossip tells a peer that it is cut off.
+func (o overview) IsProvisional() bool {
+	return len(o.Unreachable) > len(o.Nodes) || o.partialResult.IsProvisional()
+}
+
 // departureReport has the departures that one node has seen since StartTime.
 type departureReport struct {
 	StartTime  time.Time              `json:"start_time"`

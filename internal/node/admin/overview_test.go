@@ -82,3 +82,12 @@ func TestOverviewOmitsADrainThatOneMemberHasMissed(t *testing.T) {
 		t.Errorf("Down = %v, expected none", down)
 	}
 }
+
+func TestOverviewIsProvisionalIfMostNodesDidNotAnswer(t *testing.T) {
+	for failureCount, expected := range map[int]bool{0: false, 3: false, 6: true} {
+		page := overview{nodeList: nodeList{make([]NodeStatus, 9-failureCount), partialResult{make([]nodeFailure, failureCount)}}}
+		if page.IsProvisional() != expected {
+			t.Errorf("%d of 9 nodes failed: IsProvisional = %t, expected %t", failureCount, !expected, expected)
+		}
+	}
+}
