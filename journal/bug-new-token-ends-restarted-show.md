@@ -17,5 +17,12 @@ and a second revocation had no estimate from the tokens that the first had refus
 **Cost.** An unused token from before the end passes if it is dated up to 3 s ahead, at its first use and at every refusal of a later one. Such an entry has the member `exempt_seconds`.
 Older nodes drop it, so the bug remains until all nodes are upgraded.
 
+**Open.** A model that tested the second fix showed both costs on real processes.
+
+- The estimate of the issuer's clock is low if the playing token was old at its first use. An earlier token then passes in every release. In a440b97, the refusal of a later token also covered it, and now it does not.
+  Of 2,483 seeded requests, this fix alone admitted 30 revoked tokens, and the code before it alone refused 35 valid ones. Neither erred with a clock up to 2 s ahead.
+  We kept the fix, because those refusals end live shows. `TestEarlierTokenOfAFastIssuerWhoseClockIsUnderestimated` is expected to fail. Untried: exempt only the seconds that a node has admitted.
+- A rollback drops the exemptions, and ends the restarted show. `TestRollbackKeepsTheTokenOfARestartedShow` is expected to fail.
+
 **Tests.** `TestIssuerUpToThreeSecondsAheadKeepsItsAdmittedTokens`, `TestIssuerJustOverThreeSecondsAheadKeepsItsAdmittedTokens` and `TestRefusalOfAPostdatedTokenChangesNoEarlierAnswer` failed without their fixes.
 `TestRepeatedRevocationUncoversNoToken`, `TestRefusedTokenGivesTheIssuersClockForTheNextRevocation` and `TestOlderReleaseCoversARefusedPostdatedToken` failed with the attempt. `TestMergeCoversExactlyTheTokensOfBothEntriesInAnyOrder` checks the merge.

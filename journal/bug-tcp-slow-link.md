@@ -31,6 +31,7 @@ None of 55 viewers was then over 2.7 s behind or lost over 3% of its audio. With
 
 **A third regression.** A model that tested this found that a relay's failure just after a brief loss then froze a fast link for 2 s. The wait now also needs frames that have queued, which they
 have by the time that a probe is answered. None of 30 viewers resumed or was over 2.7 s behind. `TestBriefLossDoesNotDelayARecoveryOnAFastTCPLink` fails without that.
+A viewer whose probe is answered before any frame has queued still moves. The first version of `TestTCPViewerStaysWhileItsRestartWaitsBehindMedia` had that case, on a fast link, and now has a slow one.
 
 **Rejected.** `TCP_NOTSENT_LOWAT` was not tried: it does not limit what the kernel has already sent into a congestion window from the fast
 link. A longer timeout for every TCP viewer would stop the buffer from hiding a crash.

@@ -220,3 +220,38 @@ func TestRefusedTokenGivesTheIssuersClockForTheNextRevocation(t *testing.T) {
 		}
 	}
 }
+
+func TestEarlierTokenOfAFastIssuerWhoseClockIsUnderestimated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const offset = 20 * time.Second
+		list, playing := openList(t, replicated.Options{}), issueToken(offset)
+		time.Sleep(18 * time.Second)
+		requireCovered(t, list, playing, false)
+		earlier := issueToken(offset)
+		time.Sleep(8 * time.Second)
+		revokeName(t)(list)
+		time.Sleep(10 * time.Second)
+		requireCovered(t, list, issueToken(offset), true)
+		var violation error
+		if !list.IsRevoked(earlier) {
+			violation = errors.New("a token from 8 s before the revocation is accepted")
+		}
+		testtool.ExpectFailure(t, "a fast issuer's unused token passes the revocation of a playing subject", violation)
+	})
+}
+
+func TestRollbackKeepsTheTokenOfARestartedShow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		list := openList(t, replicated.Options{})
+		revokeName(t)(list)
+		time.Sleep(2 * time.Second)
+		host := issueToken(0)
+		requireCovered(t, list, issueToken(8*time.Second), true)
+		requireCovered(t, list, host, false)
+		var violation error
+		if entry, _ := list.FindEntry(entryKey{KindShow, nameHash}); entry.RevokedAt >= host.IssuedAt {
+			violation = errors.New("RevokedAt, which is all that an older release reads, covers the host's token")
+		}
+		testtool.ExpectFailure(t, "a rollback ends a show that was restarted before a postdated token", violation)
+	})
+}
