@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/source"
 	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
@@ -132,7 +133,7 @@ func TestSlowVideoDoesNotInterruptTheSound(t *testing.T) {
 		sendClip := writeAtOnce(encodeSlides(t, options.ffmpegPath, selection, "-c:v mpeg4"))
 		ctx, closeInput := context.WithTimeout(t.Context(), 20*time.Second)
 		const expectedCount = 245 // ffmpeg holds under 100 ms of the 5 s.
-		_, err := transcodeWithProgress(t, options, func(onPacket func(packet) error) error {
+		show, err := transcodeWithProgress(t, options, func(onPacket func(packet) error) error {
 			defer func() { <-ctx.Done() }()
 			return sendClip(onPacket)
 		}, func(show transcodedShow) {
@@ -144,5 +145,11 @@ func TestSlowVideoDoesNotInterruptTheSound(t *testing.T) {
 			t.Errorf("%s: err = %v and %v, expected %d Opus packets at once", selection, err, ctx.Err(), expectedCount)
 		}
 		closeInput()
+		for index := 1; index < len(show.audio); index++ {
+			step := show.audio[index].CaptureOffset() - show.audio[index-1].CaptureOffset()
+			if step != source.AudioPacketDuration {
+				t.Errorf("%s: Opus packet %d follows after %v, expected no gap", selection, index, step)
+			}
+		}
 	}
 }
