@@ -7,12 +7,15 @@
 **Cause.** A host cannot tell its own outage from its origin's, and avoids the origin after either. The gateway preferred a shared relay to an avoided one.
 
 **Fix.** After one failed session, the gateway tries the avoided relay before it shares one. After two, it shares as before.
-An outage of only UDP can outlast that handshake. So once the host has played at the standby's relay for 10 s, that relay closes the standby, and the gateway gives it another. It does so only for `liverelay publish` and `liverelay ingest`, which it knows by their SDP, and only while the token is valid: a model that tested this saw a standby of 0.2.0 exit with 401.
 
-**Cost.** With two relays, a host that really cannot reach its origin needs one more handshake of 4 s, while the standby plays. The show has no standby while that reconnects.
+**Cost.** With two relays, a host that really cannot reach its origin needs one more handshake of 4 s, while the standby plays. An outage of only UDP that outlasts this handshake can still end at the standby's relay.
 
-**Tests.** `TestHostRetriesItsRelayBeforeItSharesTheStandbys` and `TestStandbyLeavesTheRelayThatItsHostHasMovedTo`.
-`TestHostRetriesItsRelayAfterALongOutage` shows the host's move as an expected failure.
+**Test.** `TestHostRetriesItsRelayBeforeItSharesTheStandbys`.
+`TestHostRetriesItsRelayAfterALongOutage` shows the longer outage as an expected failure.
+
+**Failed attempt.** Once the host had played at the standby's relay for 10 s, that relay closed a standby of `liverelay publish` or `liverelay ingest`, so that the gateway gave it another. Models that tested this lost a working standby in two ways. One of 0.2.0 with an expired token exited with 401. One that found no gateway left the show without video for 16 s after its host died. A relay cannot know whether a standby will reach a gateway, so the attempt was undone.
+
+**Not built.** The standby could open its new session before it closes the old one.
 
 ## Why no fix is possible
 

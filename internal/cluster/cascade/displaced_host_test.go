@@ -166,35 +166,3 @@ func TestHostsKeepTheirOrderWithoutTheRecordOrALookup(t *testing.T) {
 		})
 	}
 }
-
-func TestStandbyLeavesTheRelayThatItsHostHasMovedTo(t *testing.T) {
-	for name, test := range map[string]struct {
-		relayCount    int
-		canReconnect  bool
-		tokenLifetime time.Duration
-		expected      origin.State
-	}{
-		"expired token": {2, true, time.Second, origin.StateWaiting},
-		"two relays":    {2, true, time.Hour, origin.StateInterrupted},
-		"one relay":     {1, true, time.Hour, origin.StateWaiting},
-		"stock encoder": {2, false, time.Hour, origin.StateWaiting},
-	} {
-		runFleet(t, 3, []int{test.relayCount}, func(t *testing.T, f *fleet) {
-			relay, first := f.regions[0][0], makeHost(1)
-			startStandby := func() *origin.Publication {
-				standby := makeStandby(2)
-				standby.CanReconnect, standby.Identity.ExpiresAt = test.canReconnect, time.Now().Add(test.tokenLifetime).Unix()
-				return relay.startHostAs(testShow, standby)
-			}
-			standby := startStandby()
-			time.Sleep(5 * time.Second)
-			host := relay.startHostAs(testShow, makeReconnection(first))
-			time.Sleep(11 * time.Second)
-			checkState(t, name+": standby", standby, test.expected)
-			standby = startStandby()
-			time.Sleep(time.Minute)
-			checkState(t, name+": standby that has found no other relay", standby, origin.StateWaiting)
-			checkState(t, name+": host", host, origin.StateActive)
-		})
-	}
-}

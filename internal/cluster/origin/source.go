@@ -138,7 +138,6 @@ func (s *Source) Maintain(now time.Time) {
 	if s.active != nil {
 		s.record.PositionLimit = max(s.record.PositionLimit, s.Stream.HighestPosition()+positionMargin)
 		s.refreshOwnRecord(now)
-		s.moveSharedStandby(now)
 	} else if !s.record.Ended {
 		// Frames prove that the origin is alive, so a failure of the directory never stops a feed.
 		s.record.extendExpiry(s.activityClock.frameTime.Add(RecordLifetime))

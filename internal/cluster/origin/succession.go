@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
-	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/media"
 )
 
@@ -25,8 +24,6 @@ const (
 	// reconnectWindow is the time after a replacement in which a connection with the replaced token counts as an
 	// encoder's automatic reconnect, and not as an operator's choice.
 	reconnectWindow = time.Minute
-	// standbyMoveDelay is how long a host plays at its standby's relay before the standby leaves.
-	standbyMoveDelay = 10 * time.Second
 	// maxReplacedTokens keeps a record within one datagram.
 	maxReplacedTokens = 4
 )
@@ -43,8 +40,6 @@ type Host struct {
 	// HadReplacedToken is true for a reconnection if the token may have just been replaced at the host's first offer.
 	// It keeps the order of hosts when all relays have lost the record.
 	HadReplacedToken bool
-	// CanReconnect is true if the host is known to connect again after StateInterrupted.
-	CanReconnect bool
 }
 
 // ID is the same for all connections of one host: the time of its first offer, in Unix microseconds.
@@ -128,24 +123,6 @@ func (s *Source) AppendCaches(streams []*media.Stream) []*media.Stream {
 func (s *Source) EvictHosts(now time.Time) {
 	for len(s.publications) > 0 {
 		s.removeHost(now, s.publications[0], StateEvicted)
-	}
-}
-
-// moveSharedStandby interrupts a standby after the active host has reconnected to its relay, whose crash would stop both.
-// The gateway then prefers another relay for it.
-func (s *Source) moveSharedStandby(now time.Time) {
-	standby, active := s.findStandby(), s.active
-	if standby == nil || !standby.host.CanReconnect || !active.host.isReconnection() || !s.isRegularHostSending(now) ||
-		!standby.host.OfferTime.Before(active.host.OfferTime) || now.Sub(active.startTime) < standbyMoveDelay {
-		return
-	}
-	if standby.host.Identity.ExpiresAt <= now.Add(standbyMoveDelay).Unix() {
-		return // A publisher of 0.2.0 has no admission, and could not reconnect.
-	}
-	if slices.ContainsFunc(s.relay.Members.GetSnapshot().Members, func(member membership.Member) bool {
-		return member.IsActiveRelay() && member.ID != s.relay.ID.Relay
-	}) {
-		s.removeHost(now, standby, StateInterrupted)
 	}
 }
 

@@ -109,7 +109,7 @@ func (s *Server) openSession(
 func (s *session) startReceiving(now time.Time, request *signaling.CreateSessionRequest) *rtpmedia.Receiver {
 	host := origin.Host{
 		Identity: request.Identity, IsStandby: request.Standby, OfferTime: now,
-		PreviousID: request.HostID, HadReplacedToken: request.HadReplacedToken, CanReconnect: request.CanReconnect,
+		PreviousID: request.HostID, HadReplacedToken: request.HadReplacedToken,
 	}
 	s.hostID, s.hostKey = host.ID(), hostKey{s.Show, request.Standby}
 	s.server.hosts.addCount(s.hostKey, 1)

@@ -14,10 +14,8 @@ type Negotiation struct {
 	// DTLSClient is true if the relay starts the DTLS handshake.
 	DTLSClient bool
 	// IsFFmpeg is true if the host is ffmpeg's WHIP muxer.
-	IsFFmpeg bool
-	// CanReconnect is true if the host is package publisher, which reconnects when its relay closes the session.
-	CanReconnect bool `json:",omitempty"`
-	Parameters   rtpmedia.Parameters
+	IsFFmpeg   bool
+	Parameters rtpmedia.Parameters
 }
 
 // Offer is a client's accepted offer.
@@ -37,10 +35,9 @@ func ParseOffer(text string, protocol Protocol) (*Offer, error) {
 	negotiation := Negotiation{
 		Remote: remote.transport,
 		// As the DTLS 1.3 client, a relay sends media one round trip sooner (journal/webrtc-handshake.md).
-		DTLSClient:   remote.setup == "actpass" || remote.setup == "passive",
-		IsFFmpeg:     protocol == WHIP && remote.username == "FFmpeg",
-		CanReconnect: protocol == WHIP && remote.sessionName == localSessionName,
-		Parameters:   selectServedParameters(remote.parameters, protocol),
+		DTLSClient: remote.setup == "actpass" || remote.setup == "passive",
+		IsFFmpeg:   protocol == WHIP && remote.username == "FFmpeg",
+		Parameters: selectServedParameters(remote.parameters, protocol),
 	}
 	return &Offer{Negotiation: negotiation, protocol: protocol, description: remote}, nil
 }

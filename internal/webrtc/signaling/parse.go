@@ -42,11 +42,9 @@ type description struct {
 	transport    Transport
 	setup        string
 	// username is the first field of the o= line.
-	username string
-	// sessionName is the value of the s= line.
-	sessionName string
-	candidates  []udpio.Path
-	parameters  rtpmedia.Parameters
+	username   string
+	candidates []udpio.Path
+	parameters rtpmedia.Parameters
 }
 
 func (s *section) getValues(key string) (values []string) {
@@ -77,7 +75,7 @@ func parseDescription(text string, isSender bool) (*description, error) {
 	if count := len(session.MediaDescriptions); count == 0 || count > maxSectionCount {
 		return nil, fmt.Errorf("SDP has %d media sections, expected 1 to %d", count, maxSectionCount)
 	}
-	d := description{username: session.Origin.Username, sessionName: string(session.SessionName)}
+	d := description{username: session.Origin.Username}
 	var first *section
 	for _, mediaDescription := range session.MediaDescriptions {
 		s := &section{mediaDescription, session.Attributes}

@@ -12,8 +12,6 @@ import (
 
 const defaultProfileLevelID = "42e01f" // Constrained Baseline, level 3.1.
 
-const localSessionName = "liverelay"
-
 // localDescription writes an offer or an answer.
 type localDescription struct {
 	sdpWriter
@@ -27,7 +25,7 @@ type localDescription struct {
 func (d *localDescription) writeSession(mids []string) {
 	d.writeLine("v=0")
 	d.writeLine("o=- %d 2 IN IP4 127.0.0.1", rand.Int64N(1<<62))
-	d.writeLine("s=%s", localSessionName)
+	d.writeLine("s=liverelay")
 	d.writeLine("t=0 0")
 	d.writeLine("a=group:BUNDLE %s", strings.Join(mids, " "))
 }
