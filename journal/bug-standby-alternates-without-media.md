@@ -1,11 +1,9 @@
-# A host and its standby alternated while only media failed between their regions
+# A host and its standby alternate while only media fails between their regions (open)
 
 **Found by** a model that tested the fixes of hosts. With only UDP dropped, a show gave about 100 events in 45 s. a440b97 gives 59.
 
 **Cause.** The standby takes over after 1.5 s without frames. The host's origin learns of that by RPC and raises its generation, which starts the standby's wait again.
 
-**Fix.** A standby that has yielded, and has had no frame since, relies on the origin's announcements. It takes over when they say that the host has gone or is silent, or when one is missing. Its region's viewers move to the host's region, as without a standby. The same run now gives 5 events.
+**Failed attempt.** A standby that had yielded, and had had no frame since, waited while the origin announced that its host was sending. That gave 5 events instead of 97 in 40 s, but its region's viewers had to move to the host's region. A model that tested this measured gaps of 5 to 12 s in their video, against at most 2 s while the hosts alternate. A real failover also took up to 7 s instead of 1.5 s. The attempt was undone.
 
-**Cost.** During that fault, a failover takes up to 7 s instead of 1.5 s. The first takeover remains, because silence alone does not tell this fault from a dead origin.
-
-**Tests.** `TestStandbyDoesNotAlternateWithAHostWhoseMediaCannotReachIt`, which fails without the fix, and `TestStandbyWithoutTheHostsMediaStillTakesOver`.
+**Tests.** `TestStandbyDoesNotAlternateWithAHostWhoseMediaCannotReachIt`, as an expected failure, and `TestStandbyWithoutTheHostsMediaStillTakesOver`.

@@ -52,8 +52,6 @@ type Publication struct {
 	// Relay.Lock guards these. startTime and hostRecord date from the latest change to StateActive.
 	waitStartTime, startTime time.Time
 	hostRecord               *HostRecord
-	// hasYielded is true for a standby whose latest takeover has ended because a regular host was sending.
-	hasYielded bool
 
 	// mutex is taken after Relay.Lock and before a stream's. A change of state or waitingCache requires both locks.
 	mutex sync.Mutex

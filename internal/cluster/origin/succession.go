@@ -136,10 +136,6 @@ func (s *Source) shouldTakeOver(now time.Time, waiting *Publication) bool {
 		return !s.isRegularHostSending(now) || waiting.hostRecord != nil && s.isSubstitutedByRecord(waiting)
 	}
 	waitDuration := now.Sub(waiting.waitStartTime)
-	if waiting.hasYielded && s.measureAge(now, &s.lastFrameOffset) >= waitDuration &&
-		s.record.IsSending(now) && now.Sub(s.record.AliveTime()) < announcementTimeout {
-		return false // The origin announces that its host is sending, and only the path of its frames has failed.
-	}
 	return s.record.Ended ||
 		min(waitDuration, s.MeasureSilence(now)) >= standbySilenceTimeout ||
 		min(waitDuration, s.measureMediaSilence(now)) >= standbyMediaTimeout
@@ -229,7 +225,6 @@ func (s *Source) deactivateHost(now time.Time) {
 	switch {
 	case previous == nil:
 	case previous.host.IsStandby:
-		previous.hasYielded = !s.record.Standby
 		previous.startWaiting(now)
 	case s.isSubstitutedByRecord(previous):
 		// Not every encoder reconnects, so the connection stays. Its next frame counts as a reconnection.
