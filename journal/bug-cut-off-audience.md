@@ -21,3 +21,15 @@
 **Cost.** After a machine's crash, counts are incomplete and unknown sessions get 503 until it returns, for at most an hour. To spare each relay's crash that cost, a relay that is lost without a gateway still counts as dead, although it keeps serving beside a store.
 
 **Test.** `TestRelayThatIsLostTogetherWithAGatewayMayHaveSessions`, which fails without the fix.
+
+## A gateway that was stopped counted as lost
+
+**Found by** a model that tested that fix. After SIGTERM for one gateway, any relay's crash made counts incomplete for up to an hour.
+
+**Cause.** Only relays announced a drain, so a gateway's stop looked like a failure.
+
+**Fix.** A gateway tells each member of its exit, and the rule above ignores that departure. Majorities and webhooks still count it.
+
+**Cost.** One datagram for each member. If it is lost, or the gateway is of an earlier release, the count is incomplete as before.
+
+**Tests.** `TestRelayThatIsLostAfterAGatewaysStopCountsAsDead`, which fails without the fix, and `TestDepartureTellsAStopFromACrash`.

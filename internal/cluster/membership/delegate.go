@@ -69,7 +69,7 @@ func (d delegate) NotifyLeave(node *memberlist.Node) {
 
 // removePeer requires mutex.
 func (l *List) removePeer(id ids.RelayID) {
-	l.recordDeparture(l.peers[id].member)
+	l.recordDeparture(l.peers[id].member, l.peers[id].hasStopped)
 	delete(l.peers, id)
 	l.loads.RemoveMember(id)
 	l.publishTopology()

@@ -17,6 +17,8 @@ type Departure struct {
 	Name string    `json:"name"`
 	Role Role      `json:"role"`
 	Time time.Time `json:"time"`
+	// HasStopped is true if the member announced its exit, and so is not running beyond a partition.
+	HasStopped bool `json:"-"`
 
 	address netip.AddrPort
 }
@@ -29,21 +31,23 @@ func (l *List) ListDepartures() []Departure {
 	return append([]Departure{}, l.departures...)
 }
 
-// drainNotice names a process that leaves after a drain.
+// drainNotice names a process that leaves: after a drain, or with kindStopNotice without Member.Draining.
 type drainNotice struct {
 	Name     string `json:"name"`
 	Instance uint32 `json:"run"`
 }
 
 // sendDrainNotices tells each member of a drain, because the news of the departure ends the gossip of Member.Draining.
+// A node without that field, such as a gateway, sends kindStopNotice.
 func (l *List) sendDrainNotices() {
 	l.mutex.Lock()
 	self, peers := l.self, slices.Collect(maps.Values(l.peers))
 	l.mutex.Unlock()
-	if !self.Draining {
-		return
+	kind := kindStopNotice
+	if self.Draining {
+		kind = kindDrainNotice
 	}
-	message := append([]byte{kindDrainNotice}, EncodeJSON(drainNotice{self.Name, self.Instance})...)
+	message := append([]byte{kind}, EncodeJSON(drainNotice{self.Name, self.Instance})...)
 	for _, peer := range peers {
 		if l.gossip.SendBestEffort(peer.node, message) != nil {
 			l.counters.droppedMessages.Add(1)
@@ -69,10 +73,26 @@ func (l *List) handleDrainNotice(_ time.Time, notice drainNotice) {
 	}
 }
 
+// handleStopNotice works before and after the departure.
+func (l *List) handleStopNotice(_ time.Time, notice drainNotice) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for index := range l.departures {
+		if l.departures[index].Name == notice.Name {
+			l.departures[index].HasStopped = true
+		}
+	}
+	id := ids.DeriveRelayID(notice.Name)
+	if current, isMember := l.peers[id]; isMember && current.member.Instance == notice.Instance {
+		current.hasStopped = true
+		l.peers[id] = current
+	}
+}
+
 // recordDeparture requires the mutex.
-func (l *List) recordDeparture(member Member) {
+func (l *List) recordDeparture(member Member, hasStopped bool) {
 	if member.Name != "" && !member.Draining {
-		l.departures = append(l.departures, Departure{member.Name, member.Role, time.Now(), member.GossipAddress})
+		l.departures = append(l.departures, Departure{member.Name, member.Role, time.Now(), hasStopped, member.GossipAddress})
 	}
 	l.recordSeedDeparture(member.GossipAddress, member.Draining)
 }

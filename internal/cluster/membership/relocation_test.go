@@ -77,3 +77,23 @@ func TestMissingSeedsAreListedOnlyAsAMajority(t *testing.T) {
 		return slices.Equal(cutOff.ListMissingSeeds(), deadSeeds) && connected.ListMissingSeeds() == nil
 	})
 }
+
+func TestDepartureTellsAStopFromACrash(t *testing.T) {
+	t.Parallel()
+	seed := startList(t, makeOptions("seed"))
+	stopped := startList(t, makeOptions("stopped", seed.GetAddress()))
+	crashed := startList(t, makeOptions("crashed", seed.GetAddress()))
+	waitForMember(t, seed, stopped)
+	waitForMember(t, stopped, seed)
+	waitForMember(t, seed, crashed)
+	if err := stopped.Leave(); err != nil {
+		t.Fatal(err)
+	}
+	_ = crashed.shutDown()
+	waitUntil(t, "two departures, with HasStopped only for the stopped member", func() bool {
+		departures := seed.ListDepartures()
+		return len(departures) == 2 && !slices.ContainsFunc(departures, func(departure Departure) bool {
+			return departure.HasStopped != (departure.Name == "stopped")
+		})
+	})
+}

@@ -70,3 +70,17 @@ func TestRelayThatIsLostTogetherWithAGatewayMayHaveSessions(t *testing.T) {
 		}
 	}
 }
+
+func TestRelayThatIsLostAfterAGatewaysStopCountsAsDead(t *testing.T) {
+	region := &Region{
+		GetMembers: func() []membership.Member { return nil },
+		ListDepartures: func() []membership.Departure {
+			return []membership.Departure{
+				{Name: "gateway-2", Role: membership.RoleGateway, HasStopped: true}, {Name: "relay-2", Role: membership.RoleRelay},
+			}
+		},
+	}
+	if count, err := region.countViewers(t.Context(), "shoes"); err != nil || !count.IsComplete {
+		t.Errorf("countViewers = %+v, %v, expected a complete count", count, err)
+	}
+}

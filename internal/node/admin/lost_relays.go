@@ -12,7 +12,9 @@ func (r *Region) addLostRelays(result partialResult) partialResult {
 		return result
 	}
 	departures := r.ListDepartures()
-	if !slices.ContainsFunc(departures, func(lost membership.Departure) bool { return lost.Role == membership.RoleGateway }) {
+	if !slices.ContainsFunc(departures, func(lost membership.Departure) bool {
+		return lost.Role == membership.RoleGateway && !lost.HasStopped
+	}) {
 		return result
 	}
 	for _, lost := range departures {
