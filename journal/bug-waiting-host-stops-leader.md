@@ -12,3 +12,6 @@ A lookup without an answer counts as a replaced token, so that such a host stops
 **Cost.** One lookup within the region for each new host, of at most 1 s. If a leader's own lookup has failed and all relays later restart, an earlier host that had missed its replacement can take the show back.
 
 **Tests.** `TestHostsKeepTheirOrderWithoutTheRecord`, `TestHostsKeepTheirOrderWithoutTheRecordOrALookup` and `TestReplacedTokenStillWaitsAfterAllRelaysRestart`.
+`TestHostsKeepTheirOrderAfterBothLookupsTimeOut` loses both lookups.
+
+**Open.** Two tests are expected to fail. `TestReplacedHostStopsNoLeaderWhoseLookupTimedOut` shows the cost above. In `TestHostsKeepTheirOrderWithoutAnyLookupResult`, neither reconnect value has a lookup's result, so the later offer wins.
