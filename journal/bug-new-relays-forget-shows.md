@@ -11,3 +11,6 @@
 **Cost.** More gossip after a change of topology, in shares of about 200 records per 100 ms. Gateways without webhooks now also write the events, so each holds a copy of the show log and calls each store once a second. A backend whose webhooks are first configured gets the last day's events.
 
 **Tests.** `TestRecordsSurviveNewAndRestartedRelays` and `TestEndedShowOutlastsARestartOfAllRelaysWithoutWebhooks`.
+The latter has two versions: viewers see an end by absence in virtual time, and `/audience` shows an operator's end on real processes.
+
+**Open.** Only gateways write the show log, so it lacks a show that none has seen. `TestEndedShowOutlastsARestartOfAllRelaysWithoutGateways` is expected to fail. Letting origins write the log was not tried.

@@ -45,6 +45,8 @@ type deployment struct {
 	// regionCount is the number of regions in the configuration of the processes that start next.
 	regionCount   int
 	instanceCount atomic.Uint32
+	// areWebhooksDisabled models gateways without a webhook URL.
+	areWebhooksDisabled atomic.Bool
 }
 
 // process is one run of a node.

@@ -43,7 +43,7 @@ func (e backendEvent) String() string { return fmt.Sprint(e.sequence, " ", e.sta
 // deliverEvents stands for a webhook.Sender whose backend always answers.
 func (p *process) deliverEvents(ctx context.Context) {
 	b := &p.deployment.backend
-	for ; ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
+	for ; ctx.Err() == nil && !p.deployment.areWebhooksDisabled.Load(); time.Sleep(500 * time.Millisecond) {
 		p.waitWhilePaused(ctx)
 		for _, entry := range p.log.ListUndeliveredEvents(time.Now()) {
 			b.mutex.Lock()

@@ -1,0 +1,47 @@
+package cascade
+
+import (
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/support/testtool"
+)
+
+// endShowAndRestartRelays ends a show by its host's absence, and returns 5 s after viewers have joined the new relays.
+func (d *deployment) endShowAndRestartRelays() {
+	host := d.startEncoder(d.getProcess(0, 0, membership.RoleRelay), false)
+	time.Sleep(3 * time.Second)
+	host.stop()
+	time.Sleep(endTimeout)
+	d.stopProcesses((*process).isGateway) // Only the stores can supply the end.
+	d.stopProcesses((*process).isRelay)()
+	d.startViewers()
+	time.Sleep(5 * time.Second)
+}
+
+func TestEndedShowOutlastsARestartOfAllRelaysWithoutWebhooks(t *testing.T) {
+	t.Parallel()
+	runDeployment(t, 1, func(t *testing.T, d *deployment) {
+		d.areWebhooksDisabled.Store(true)
+		d.endShowAndRestartRelays()
+		for _, relay := range d.listProcesses((*process).isRelay) {
+			if err := compareStates(relay.viewer.Load().ShowState(), stateEnded); err != nil {
+				t.Errorf("the viewer of %s: %v", relay.member.Name, err)
+			}
+		}
+		if events := d.backend.listEvents(); len(events) != 0 {
+			t.Errorf("delivered events = %v, expected none", events)
+		}
+	})
+}
+
+func TestEndedShowOutlastsARestartOfAllRelaysWithoutGateways(t *testing.T) {
+	t.Parallel()
+	runDeployment(t, 1, func(t *testing.T, d *deployment) {
+		d.stopProcesses((*process).isGateway)
+		d.endShowAndRestartRelays()
+		state := d.getProcess(0, 0, membership.RoleRelay).viewer.Load().ShowState()
+		testtool.ExpectFailure(t, "restarted relays forget a show that no gateway has seen", compareStates(state, stateEnded))
+	})
+}
