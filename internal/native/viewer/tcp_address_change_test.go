@@ -1,0 +1,72 @@
+package viewer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/support/testtool"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+)
+
+// modelTCPConnections follows udpio: a connection keeps the source address of its dial, and is replaced only after
+// udpio.ClientTCPTimeout without input. A dial takes no time.
+type modelTCPConnections map[*modelRelay]*modelTCPConnection
+
+type modelTCPConnection struct {
+	source    udpio.Path
+	inputTime time.Time
+}
+
+func (m modelTCPConnections) dropDatagram(now time.Time, d queuedDatagram) bool {
+	connection := m[d.relay]
+	if connection == nil || d.direction == link.Uplink &&
+		(d.source.Link != connection.source.Link || now.Sub(connection.inputTime) >= udpio.ClientTCPTimeout) {
+		connection = &modelTCPConnection{d.source, now}
+		m[d.relay] = connection
+	}
+	if d.source != connection.source {
+		return true
+	}
+	if d.direction == link.Downlink {
+		connection.inputTime = now
+	}
+	return false
+}
+
+// changeAddressOnTCP changes the address without NotifyNetworkChange, 2 s after a downlink loss of lossDuration. It
+// returns an error if the picture then freezes.
+func changeAddressOnTCP(t *testing.T, lossDuration time.Duration) error {
+	s := newSimulation(t, link.Parameters{RTT: 100 * time.Millisecond, DownKbps: 30_000}, 1)
+	connections := modelTCPConnections{}
+	var lossEndTime time.Time
+	s.dropDatagram = func(d queuedDatagram) bool {
+		return dropUDP(d) || connections.dropDatagram(s.Now(), d) || d.direction == link.Downlink && s.Now().Before(lossEndTime)
+	}
+	s.runFor(9 * time.Second)
+	lossEndTime = s.Now().Add(lossDuration)
+	s.runFor(lossDuration + 2*time.Second)
+	s.requirePlaying(1, 0)
+	changeTime := s.Now()
+	s.frames = s.frames[len(s.frames)-1:]
+	s.ports[s.engine.network.link]++
+	s.runFor(8 * time.Second)
+	if !s.isPlaying() {
+		s.failf("no frames 8 s after the address change; err = %v", s.engine.Err())
+	}
+	if endTime := s.findFreezeEnd(); !endTime.IsZero() {
+		return fmt.Errorf("a freeze ended %s after the address change, expected none", endTime.Sub(changeTime))
+	}
+	return nil
+}
+
+func TestUnreportedAddressChangeOnTCPCausesNoFreeze(t *testing.T) {
+	if err := changeAddressOnTCP(t, 0); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownIssueUnreportedAddressChangeOnTCPAfterALoss(t *testing.T) {
+	testtool.ExpectFailure(t, "probes reuse the TCP connections of the previous address", changeAddressOnTCP(t, 200*time.Millisecond))
+}
