@@ -33,3 +33,5 @@
 **Cost.** One datagram for each member. If it is lost, or the gateway is of an earlier release, the count is incomplete as before.
 
 **Tests.** `TestRelayThatIsLostAfterAGatewaysStopCountsAsDead`, which fails without the fix, and `TestDepartureTellsAStopFromACrash`.
+
+**Open.** `TestCompleteCountIncludesARelayThatIsCutOffBesideAStore` is expected to fail: a viewer plays at that relay, and a gateway reports a complete count of 0.
