@@ -68,3 +68,18 @@ func TestPlayerIgnoresALateEvictionOfItsPreviousSession(t *testing.T) {
 	page.waitUntilTrue("window.isAnswered")
 	page.requireValue(`events.filter((event) => event.includes("stopped"))`, "")
 }
+
+func TestPlayerStopsForAnEvictionAfterASlowReconnection(t *testing.T) {
+	t.Parallel()
+	page := openPlayerPage(t)
+	page.startPlayer("older", sdkShow)
+	waitForValue(t, page.Page, "players.older.player.state", "connected")
+	requireNoError(t, page.Run(`window.fetch = ((fetch) => async (url, options) => options.method === "DELETE" ?
+			new Response("the relay ended the session: session_limit", { status: 410 }) : fetch(url, options))(fetch);
+		players.older.player.openConnection = ((open) => async function (signal) {
+			await new Promise((resolve) => setTimeout(resolve, 3500));
+			return open.call(this, signal);
+		})(players.older.player.openConnection);
+		players.older.player.peerConnection.getStats = async () => new Map(); 0`))
+	waitForValue(t, page.Page, "players.older.player.state", "stopped")
+}

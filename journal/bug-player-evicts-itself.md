@@ -6,8 +6,13 @@
 
 **Cause.** Its silent sessions used up the subject's excess media, so one was evicted by its own successor after 3 s. The repeated DELETE of that session got 410, which stopped the player.
 
-**Fix.** The player ignores that reason from 3 s after the successor's join. The successor states its age, so the limit closes it if another device plays.
+**Fix.** The player ignores that reason from 2.5 s after the successor has connected. The successor states its age, so the limit closes it if another device plays.
+
+**Failed attempt.** The time first ran from the start of the attempt. A model that tested this showed that an outage of 4 s then hid a real eviction. The second stream used up the subject's excess,
+and after further faults the newer browser reconnected up to 12 times a second.
+
+**Open.** By reading, that loop remains possible whenever the excess is used up: the player has no backoff after a session that connects and is closed at once.
 
 **Cost.** An evicted player whose DELETE is that late plays for about 17 s more.
 
-**Test.** `TestPlayerIgnoresALateEvictionOfItsPreviousSession`.
+**Tests.** `TestPlayerIgnoresALateEvictionOfItsPreviousSession`. `TestPlayerStopsForAnEvictionAfterASlowReconnection` fails with the attempt.

@@ -622,6 +622,7 @@ These runs at `cores32` alternated with a440b97 on several machines in turn, wit
 | | 602 | **2,693**, with a herd of only 4,359 | 1 | invalid: 3,434 | 25 |
 | | 603 | **2,863** ([cause](bug-herd-without-spare-cpu.md)) | 3 | **2,864** | 4 |
 | | 621, 625, 626, 627, with herds of 1,821 to 5,311 | **2,548**; invalid twice; **2,575** | 7 to 27 | not run | |
+| Fifth machine, f9d08e8 | 604 | invalid: 3,325 | 17 | **2,780** | 1 |
 
 Seeds 401 to 403 also ran with partial fixes and variants, of which two failed, with 2,046 and 2,126 ms. The failures on the second machine have not been traced:
 its records were lost, with the results of the runs of `brownout` that followed.
@@ -631,6 +632,7 @@ its records were lost, with the results of the runs of `brownout` that followed.
 | brownout | 401, 402 | pass with `GOMAXPROCS=1`; pass | pass; not run |
 | | 511, 512 | pass; pass | pass; pass |
 | | 601, 602, 603 | invalid, at 50% steal; pass; pass | **fail**; pass; pass |
+| | 604 | **fail:** 19.1% impaired with simulcast (limit 15) | **fail:** 15.6% |
 | showtime, first frame p99 in ms | 401, 402 | 456; 449 | **6,451**; 447 |
 | | 511 | 460 | 462 |
 | join-storm, admitted joins' first frame p99 in ms | 511 | 697 | 699 |

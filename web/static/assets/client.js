@@ -12,8 +12,8 @@ const MAX_RETRY_DELAY_MS = 2000;
 /** The repetitions of a DELETE cover the 8 s after which a new session counts toward the session limit. */
 const DELETE_RETRY_COUNT = 7;
 const DELETE_RETRY_DELAY_MS = 1000;
-/** From this age, a new session can make the session limit close the player's previous one. */
-const MIN_EVICTION_DELAY_MS = 3000;
+/** A new session can evict the player's previous one 3 s after its admission, which precedes its connection. */
+const MIN_EVICTION_DELAY_MS = 2500;
 /** Closing a connection blocks the page, which must not delay the first frame after a move. */
 const MOVE_CLOSE_DELAY_MS = 300;
 export class Client {
@@ -217,12 +217,11 @@ export class Client {
         const attempt = (this.#attempt = new AbortController());
         for (let delayMs = MIN_RETRY_DELAY_MS; !attempt.signal.aborted && !this.#lifetime.signal.aborted; delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS)) {
             try {
-                const joinTime = performance.now();
                 const connection = await this.openConnection(attempt.signal);
                 if (attempt.signal.aborted)
                     return void connection.close();
                 this.adoptConnection(connection);
-                void this.#deletePrevious(joinTime, this.connection ?? this.#closedConnection);
+                void this.#deletePrevious(this.connection ?? this.#closedConnection);
                 this.#closedConnection = undefined;
                 this.connection = connection;
                 this.previousSession = connection.name;
@@ -247,7 +246,8 @@ export class Client {
      * Stops a player whose previous session the relay had ended for good, because it may have missed the notice. A host's
      * offer asks for that instead, before its first frame can replace another host.
      */
-    async #deletePrevious(joinTime, previous) {
+    async #deletePrevious(previous) {
+        const joinTime = performance.now();
         if (previous?.isAskedToMove)
             await sleep(MOVE_CLOSE_DELAY_MS);
         let finalError = await previous?.close();
