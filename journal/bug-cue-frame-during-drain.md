@@ -16,3 +16,5 @@ That was not enough on a busy machine, where saving the poster and closing the o
 **Cost.** Under frequent cues, a move can take 3.5 s. A cue on a frame that a starved browser drops still fires with the next picture, as it does without a drain.
 
 **Tests.** `TestPlayerFiresCuesByTheSessionOnScreen`, `TestHandoverWaitsForAPendingCue` and `TestHandoverDoesNotBlockThePageWhileTheSourceChanges`.
+
+**Open.** With five other scripts on the same 8 cores, the script still showed the bug once, on ff4a87c: 2 of 263 cues were late, by 7 and 12 frames. That run was not traced.

@@ -6,18 +6,17 @@
 
 **Cause.** [The repetitions](bug-partition-ends-shows.md) raised a sequence within the generation that a side knew, and every later generation exceeded them.
 
-**Fix.** An event can name its generation in a field, and take its sequence from a later time. A standby's relay tells all gateways where the host and the standby are. While one of those relays is silent, the other side repeats `show.live` every 15 s with the time of its media. An end comes 60 s after a side's last media, so a side that plays has exceeded it. An operator's end takes its own time if a side is silent. Beside a silent host or standby it takes a time 4 minutes ahead, and is repeated with three times that lead before it is reached.
+**Fix.** An event can name its generation in a field, and take its sequence from a later time. An operator's end takes its own time if the origin is silent.
 
-**Cost.** Four events a minute for such a show, also if the silent side is dead, until its host reconnects elsewhere or for a day. `show.host_reconnecting` can be highest for 15 s, and the origins' clocks must agree within 30 s.
-Gateways of a440b97 take such a sequence for a generation. So a gateway that drains makes the origin start a new one, which repeats a GOP. A rollback that kills all gateways within 17 s ends such a show at the backend.
-After an operator's end, a new show on the far side is not highest until the sides meet, which `TestOperatorsEndHidesNoLaterShowBeyondAPartition` shows as an expected failure.
-If the standby stops and the host's side then dies, the show stays live until that side returns or an operator ends it. Before, it had ended too early.
+**Undone attempt.** A standby's relay told all gateways where both hosts were. While one was silent, the other side repeated `show.live` every 15 s, and an operator's end took a time 4 minutes ahead.
+That fixed the standby's case, but models that tested it found four new bugs. The postdated end hid the next show. A gateway's drain, which had to realign the generations for a440b97, replayed a GOP of healthy shows.
+A show stayed live if the host's side died after the standby had stopped. And by reading, a rollback that killed all gateways ended such a show.
 
-**Open.** Without a standby, a second host that starts and stops on the far side still ends the first one's show. And a host that starts on a side that then dies still needs the operator's end. If the whole show started there, no other node even knows its name.
+**Open.** A standby or a second host that starts and stops on the far side still ends the first one's show. And a host that starts on a side that then dies still needs the operator's end. If the whole show started there, no other node even knows its name.
 
 **Failed attempt.** We gave every repetition the present time, and each repeated end a third of the partition's age. Both open tests then passed, and `TestFirstHostThatStopsBeyondAPartitionEndsNoShow` failed: the first host's departure hid its playing successor, which is the more common order. To avoid that, both sides would have to repeat every show's event four times a minute for as long as any gateway is down.
 
-A model that tested our first version found two bugs in it: the far side's `show.live` exceeded an operator's end, and each such fault ended with a new generation for a healthy host. `TestOperatorsEndOutlastsTheRepetitionsOfTheOtherSide` and `TestOutageOfTheStandbysMachineDoesNotInterruptTheHost` fail on that version. It also saw a side return with empty disks, so that nobody knew its last `show.live`. An absence is now repeated 20 s after the sides meet (`TestShowEndsAfterTheSideWithItsLatestEventsLostItsDisks`).
+A model that tested the first version of the undone attempt found two bugs in it: the far side's `show.live` exceeded an operator's end, and each such fault ended with a new generation for a healthy host. `TestOperatorsEndOutlastsTheRepetitionsOfTheOtherSide` and `TestOutageOfTheStandbysMachineDoesNotInterruptTheHost` fail on that version. It also saw a side return with empty disks, so that nobody knew its last `show.live`. `TestShowEndsAfterTheSideWithItsLatestEventsLostItsDisks` covers that.
 
-**Tests.** `TestStandbyThatStopsBeyondAPartitionEndsNoShow`, `TestOperatorsEndExceedsTheEventsOfASideThatHasDied` and the others of their file.
-`TestSecondHostThatStopsBeyondAPartitionEndsNoShow` and `TestHostThatStartsAndDiesBeyondAPartitionGetsItsEnd` are expected failures.
+**Tests.** `TestOperatorsEndExceedsTheEventsOfASideThatHasDied` and the others of their file.
+`TestStandbyThatStopsBeyondAPartitionEndsNoShow`, `TestSecondHostThatStopsBeyondAPartitionEndsNoShow` and `TestHostThatStartsAndDiesBeyondAPartitionGetsItsEnd` are expected failures.

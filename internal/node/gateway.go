@@ -19,7 +19,7 @@ func startGateway(n *node) (service, error) {
 	if err := n.joinGossip(membership.Member{}); err != nil {
 		return service{}, err
 	}
-	prepareDrain := n.startWebhooks()
+	n.startWebhooks()
 	reachability := gateway.NewReachabilityMonitor(n.members.GetMembers, n.metrics, n.logger)
 	reachability.ReportUnreachable = func(relays []ids.RelayID) { placement.ReportUnreachableRelays(n.members, relays) }
 	n.startLoop(reachability.Run)
@@ -54,10 +54,7 @@ func startGateway(n *node) (service, error) {
 	n.addGauge("liverelay_gateway_certificate_expiry_timestamp_seconds",
 		"Expiry of the HTTPS certificate, in Unix time.", n.gatewayCertificateExpiry)
 	err := n.startHTTPServer("gateway.listen", n.config.Gateway.Listen, server)
-	return service{checkReadiness: n.checkGatewayReadiness, drain: func(ctx context.Context) error {
-		prepareDrain()
-		return drain(ctx)
-	}}, err
+	return service{checkReadiness: n.checkGatewayReadiness, drain: drain}, err
 }
 
 func (n *node) checkGatewayReadiness() error {

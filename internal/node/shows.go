@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
@@ -58,23 +57,17 @@ func (n *node) fetchConfirmedShowState(ctx context.Context, show string) (contro
 	return state, err
 }
 
-func (n *node) startWebhooks() (prepareDrain func()) {
+func (n *node) startWebhooks() {
 	n.addGauge("liverelay_gateway_pending_webhooks", "Events that the backend has not confirmed.", func() float64 {
 		if !n.sendsWebhooks() {
 			return 0
 		}
 		return float64(len(n.showLog.ListUndeliveredEvents(time.Now())))
 	})
-	var tracker atomic.Pointer[webhook.Tracker]
-	n.startLoop(func(ctx context.Context) { n.runWebhooks(ctx, &tracker) })
-	return func() {
-		if running := tracker.Load(); running != nil {
-			running.AlignGenerations()
-		}
-	}
+	n.startLoop(n.runWebhooks)
 }
 
-func (n *node) runWebhooks(ctx context.Context, tracker *atomic.Pointer[webhook.Tracker]) {
+func (n *node) runWebhooks(ctx context.Context) {
 	select {
 	case <-ctx.Done():
 	case <-n.showLog.Synchronized():
@@ -88,11 +81,10 @@ func (n *node) runWebhooks(ctx context.Context, tracker *atomic.Pointer[webhook.
 		},
 	}
 	n.startLoop(probe.Run)
-	tracker.Store(webhook.NewTracker(webhook.TrackerOptions{
+	n.startLoop(webhook.NewTracker(webhook.TrackerOptions{
 		Members: n.members, Log: n.showLog, IsShowEnded: n.revocations.IsShowEnded, FindEndTime: n.revocations.FindShowEndTime,
 		Contact: n.contact, Regions: probe,
-	}))
-	n.startLoop(tracker.Load().Run)
+	}).Run)
 	if !n.sendsWebhooks() {
 		return
 	}

@@ -78,11 +78,6 @@ func (t *Tracker) isEndProvisional(now time.Time, show *trackedShow) bool {
 	return t.Contact.HasLostGateway() || latest != nil && latest.IsProvisional || t.findAwaitedRepetition(show).IsWithinRegion
 }
 
-// mayHaveUnknownEvents reports whether a gateway beyond a partition may have sent events of show.
-func (t *Tracker) mayHaveUnknownEvents(show *trackedShow) bool {
-	return t.isOriginSilent(show) || t.findSilentHost(show.record.Show).LossTime != 0
-}
-
 // restoreProvisionalEnds continues the repetitions of earlier gateways, once the log is complete. Each of their shows
 // is tracked for at least showRetention, in which gossip and the probes show whether its origin is still silent.
 func (t *Tracker) restoreProvisionalEnds(now time.Time) {

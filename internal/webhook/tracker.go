@@ -54,7 +54,6 @@ type Contact interface {
 	HasContact() bool
 	GetLossTime() time.Time
 	HasLostGateway() bool
-	HasLostRelay(relay ids.RelayID) bool
 }
 
 // TrackerOptions configures a Tracker. Its functions must not block.
@@ -75,8 +74,6 @@ type Tracker struct {
 
 	mutex sync.Mutex
 	shows map[string]*trackedShow
-	// pairedHosts maps each show with a standby to its hosts, by origin.HostLocation.HostID.
-	pairedHosts map[string]map[int64]*pairedHost
 	// regionSeparations has an item for each other region.
 	regionSeparations map[string]separation
 	// hasSeenRelay is false while a gateway that has just started knows no other member.
@@ -92,11 +89,9 @@ func NewTracker(options TrackerOptions) *Tracker {
 	t := &Tracker{
 		TrackerOptions: options, region: options.Members.GetSelf().Region,
 		shows: map[string]*trackedShow{}, regionSeparations: map[string]separation{},
-		pairedHosts: map[string]map[int64]*pairedHost{},
 	}
 	membership.HandleJSON(t.Members, membership.KindOriginAnnouncement, t.handleAnnouncement)
 	membership.HandleJSON(t.Members, membership.KindOriginAnswer, t.handleAnnouncement)
-	membership.HandleJSON(t.Members, membership.KindStandbyNotice, t.handleStandbyNotice)
 	membership.HandleJSON(t.Members, membership.KindPastHost, t.handlePastHost)
 	return t
 }
@@ -113,11 +108,7 @@ func (t *Tracker) getOrCreateShow(now time.Time, name string) *trackedShow {
 		show = &trackedShow{}
 		t.shows[name] = show
 	}
-	previousBase, latest := show.getSequenceBase(), t.Log.FindLatestEvent(now, name)
-	show.adoptEvent(now, name, latest)
-	if show.getSequenceBase() > previousBase {
-		t.adoptSilentHost(now, name, latest.SilentHost)
-	}
+	show.adoptEvent(now, name, t.Log.FindLatestEvent(now, name))
 	return show
 }
 
@@ -142,7 +133,6 @@ func (t *Tracker) handleAnnouncement(now time.Time, received origin.Announcement
 		}
 		*show = next
 		show.adoptEvent(now, received.Show, t.Log.FindLatestEvent(now, received.Show))
-		t.movePairedHost(received.Show, received.GetHostLocation())
 	}
 	show.mergeAnnouncement(now, received)
 	if isLive {
@@ -188,17 +178,15 @@ func (t *Tracker) updateShows(now time.Time) {
 	}
 	t.restoreProvisionalEnds(now)
 	t.updateRegionSeparations(now)
-	t.updatePairedHosts(now)
 	for name := range t.shows {
 		show := t.getOrCreateShow(now, name)
 		t.updateShow(now, show, areAllRelaysDown && !t.isRemote(show))
 		t.updateLocalSeparation(now, show)
-		t.outrankSilentHost(now, show)
 		t.outrankInference(now, show)
 		isIdle := show.state == control.ShowStateUnknown || show.state == control.ShowStateEnded || t.isRemote(show)
 		// An origin can return to gossip before its announcement arrives, and may be gone again at once.
 		isSettling := show.missingTime.IsZero() && !show.separation.startTime.IsZero()
-		isRepeating := t.repeatInferredEnd(now, show) || t.findSilentHost(name).LossTime != 0
+		isRepeating := t.repeatInferredEnd(now, show)
 		if isIdle && !isRepeating && !isSettling && !show.isOpen && now.Sub(show.messageTime) > showRetention {
 			delete(t.shows, name)
 		}
@@ -224,13 +212,13 @@ func (t *Tracker) updateShow(now time.Time, show *trackedShow, isCurrent bool) {
 	}
 	switch {
 	case show.cycle == finalCycle:
-		if show.raisedBase > record.Generation && t.raiseBaseOfEnd(now, show) {
+		if show.raisedBase > record.Generation && t.raiseBaseOfEnd(show) {
 			t.reportOperatorEnd(now, show)
 		}
 	case record.IsEndedByOperator(t.IsShowEnded):
 		show.operatorEndTime = cmp.Or(show.operatorEndTime, now)
 		if now.Sub(show.operatorEndTime) >= delay {
-			t.raiseBaseOfEnd(now, show)
+			t.raiseBaseOfEnd(show)
 			t.reportOperatorEnd(now, show)
 		}
 	case isLive:
@@ -252,6 +240,13 @@ func (t *Tracker) updateShow(now time.Time, show *trackedShow, isCurrent bool) {
 	}
 }
 
+// raiseBaseOfEnd reports whether it has raised the sequence base to the time of an operator's end. Gateways beside a
+// silent origin may have sent events of a later generation.
+func (t *Tracker) raiseBaseOfEnd(show *trackedShow) bool {
+	return t.isOriginSilent(show) &&
+		show.raiseSequenceBase(media.Generation(max(0, t.FindEndTime(show.record.Show).UnixMilli())))
+}
+
 func (t *Tracker) reportOperatorEnd(now time.Time, show *trackedShow) {
 	show.cycle = finalCycle
 	endTime := pickTime(now, t.FindEndTime(show.record.Show).UnixMilli(), now.Add(-eventLifetime), now)
@@ -269,9 +264,6 @@ func (t *Tracker) isOriginMissing(now time.Time, show *trackedShow) bool {
 }
 
 func (t *Tracker) canInferAbsence(now time.Time, show *trackedShow) bool {
-	if show.hasHostStopped() && show.raisedBase > show.record.Generation && !t.isOriginSilent(show) {
-		return true // This side's repetitions may exceed the other side's end.
-	}
 	startTime, delay := t.findInferenceDelay(show)
 	return now.After(startTime.Add(delay)) && t.Contact.HasContact() && (!t.isRemote(show) || !t.Regions.IsIsolated())
 }
@@ -376,7 +368,7 @@ func (t *Tracker) publishRepeatedEvent(
 		Sequence: show.sequence(), State: state, Reason: reason, ReporterRegion: t.region, Origin: show.record.Origin,
 		Time: eventTime, Expiry: now.Add(eventLifetime).UnixMilli(),
 		Annotations: showlog.Annotations{
-			IsProvisional: t.isEndProvisional(now, show), Repetition: repetition, SilentHost: t.findSilentHost(show.record.Show),
+			IsProvisional: t.isEndProvisional(now, show), Repetition: repetition,
 		},
 	}
 	if show.getSequenceBase() != show.record.Generation {

@@ -61,10 +61,9 @@ func (g *testGateway) GetSelf() membership.Member                    { return *g
 func (g *testGateway) GetSnapshot() *membership.Snapshot             { return g.snapshot.Load() }
 func (g *testGateway) HandleMessages(kind byte, handle func([]byte)) { g.handlers.Store(kind, handle) }
 
-func (g *testGateway) HasContact() bool              { return len(g.GetSnapshot().Members) > 1 }
-func (g *testGateway) HasLostGateway() bool          { return false }
-func (g *testGateway) HasLostRelay(ids.RelayID) bool { return false }
-func (g *testGateway) GetLossTime() time.Time        { return time.Time{} }
+func (g *testGateway) HasContact() bool       { return len(g.GetSnapshot().Members) > 1 }
+func (g *testGateway) HasLostGateway() bool   { return false }
+func (g *testGateway) GetLossTime() time.Time { return time.Time{} }
 
 func (g *testGateway) SendMessage(to ids.RelayID, kind byte, payload []byte) {
 	if record := g.region.directoryRecord.Load(); record != nil && kind == membership.KindOriginWatch {

@@ -70,10 +70,6 @@ func (m *Manager) AddHost(show string, host origin.Host) *origin.Publication {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	publication := feed.source.AddHost(time.Now(), host, reference.Release)
-	if host.IsStandby {
-		m.sendStandbyNotices(feed.source.AppendStandbyNotice(nil))
-		m.regions.notifyChange()
-	}
 	m.startWorker(func(ctx context.Context) {
 		if m.options.FollowCues != nil {
 			stop := m.options.FollowCues(show, publication.AddCues)

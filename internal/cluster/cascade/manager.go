@@ -141,9 +141,6 @@ func (m *Manager) Run(ctx context.Context) {
 	for region := range m.regions.addresses {
 		m.workers.Go(func() { m.regions.runAnnouncer(m.lifetime, region) })
 	}
-	m.workers.Go(func() {
-		periodic.Run(ctx, origin.RefreshInterval, func() { m.sendStandbyNotices(m.listStandbyNotices()) })
-	})
 	if m.options.RPCClient != nil {
 		m.workers.Go(func() { periodic.Run(ctx, lookupInterval, m.fetchUnconfirmedRecords) })
 		m.workers.Go(func() { m.runRecordRestoration(ctx) })

@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/showlog"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 func (d *deployment) requireBackendState(expected control.ShowState) {
@@ -45,7 +47,7 @@ func runWithPartitionedPair(t *testing.T, test func(d *deployment, pair partitio
 	}
 }
 
-// requireEndOfRepetitions also requires that the sequence names the generation after a gateway's drain.
+// requireEndOfRepetitions also requires that the sequence names the generation.
 func (d *deployment) requireEndOfRepetitions(source *encoder) {
 	d.t.Helper()
 	d.requireNoAbsence(time.Minute, func(p *process) bool { return p.member.Role == membership.RoleStore })
@@ -54,8 +56,6 @@ func (d *deployment) requireEndOfRepetitions(source *encoder) {
 	if later := d.backend.listEvents(); len(later) > len(events) {
 		d.t.Errorf("events a minute after the partition = %v, expected none", later[len(events):])
 	}
-	d.getProcess(source.relay.Load().regionIndex, 0, membership.RoleGateway).tracker.Load().AlignGenerations()
-	time.Sleep(time.Second)
 	events = d.backend.listEvents()
 	generation := uint64(source.relay.Load().ListShows()[0].Generation)
 	if base := events[len(events)-1].sequence / showlog.SequencesPerGeneration; base != generation {
@@ -68,7 +68,12 @@ func TestStandbyThatStopsBeyondAPartitionEndsNoShow(t *testing.T) {
 	runWithPartitionedPair(t, func(d *deployment, pair partitionedPair) {
 		pair.standby.stop()
 		time.Sleep(20 * time.Second)
-		d.requireLiveBackend(160 * time.Second)
+		var violation error
+		for range 160 {
+			time.Sleep(time.Second)
+			violation = cmp.Or(violation, compareStates(d.backend.getState(), stateLive))
+		}
+		testtool.ExpectFailure(d.t, "the end of a standby beyond a partition outranks a playing host", violation)
 		pair.heal()
 		d.requireEndOfRepetitions(pair.host)
 	})

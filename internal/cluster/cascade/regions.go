@@ -29,10 +29,9 @@ const (
 
 // announceRequest carries all records of one origin to Region. A relay of another region forwards it once.
 type announceRequest struct {
-	Region    string                 `json:"region"`
-	Forwarded bool                   `json:"forwarded,omitempty"`
-	Records   []origin.Announcement  `json:"records"`
-	Standbys  []origin.StandbyNotice `json:"standbys,omitempty"`
+	Region    string                `json:"region"`
+	Forwarded bool                  `json:"forwarded,omitempty"`
+	Records   []origin.Announcement `json:"records"`
 }
 
 type transitRequest struct {
@@ -82,9 +81,8 @@ func (r *peerRegions) runAnnouncer(ctx context.Context, region string) {
 		case <-r.changed[region]:
 		case <-time.After(origin.RemoteRefreshInterval):
 		}
-		request := announceRequest{Region: region, Records: r.manager.listOwnRecords(), Standbys: r.manager.listStandbyNotices()}
-		if len(request.Records)+len(request.Standbys) > 0 {
-			r.manager.workers.Go(func() { r.deliverRecords(ctx, request) })
+		if records := r.manager.listOwnRecords(); len(records) > 0 {
+			r.manager.workers.Go(func() { r.deliverRecords(ctx, announceRequest{Region: region, Records: records}) })
 			time.Sleep(minAnnounceInterval)
 		}
 	}
@@ -122,7 +120,6 @@ func (r *peerRegions) handleAnnounce(ctx context.Context, request announceReques
 	for _, record := range request.Records {
 		r.manager.directory.Announce(record)
 	}
-	r.manager.sendStandbyNotices(request.Standbys)
 	return struct{}{}, nil
 }
 

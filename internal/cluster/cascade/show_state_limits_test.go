@@ -56,8 +56,7 @@ func TestOperatorsEndHidesNoLaterShowBeyondAPartition(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		d.startEncoder(relay, false)
 		time.Sleep(20 * time.Second)
-		testtool.ExpectFailure(d.t, "an operator's end outranks a later show beyond a partition",
-			compareStates(d.backend.getState(), stateLive))
+		d.requireBackendState(stateLive)
 	})
 }
 

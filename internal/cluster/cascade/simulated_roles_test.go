@@ -31,7 +31,6 @@ var discardLogger = slog.New(slog.DiscardHandler)
 type processRoles struct {
 	log     *showlog.Log
 	contact *isolation.ContactMonitor
-	tracker atomic.Pointer[webhook.Tracker]
 	// operatorEndTime is that of the end that a gateway knows, in Unix seconds, or 0.
 	operatorEndTime atomic.Int64
 }
@@ -117,12 +116,11 @@ func (p *process) runTracker(ctx context.Context) {
 		return err
 	}}
 	go probe.Run(ctx)
-	p.tracker.Store(webhook.NewTracker(webhook.TrackerOptions{
+	webhook.NewTracker(webhook.TrackerOptions{
 		Members: pausingMembers{p}, Log: p.log, Contact: p.contact, Regions: probe,
 		IsShowEnded: func(string, auth.Identity) bool { return p.operatorEndTime.Load() != 0 },
 		FindEndTime: func(string) time.Time { return time.Unix(p.operatorEndTime.Load(), 0) },
-	}))
-	p.tracker.Load().Run(ctx)
+	}).Run(ctx)
 }
 
 // fetchAudienceState returns the state in the answer of p to GET /v1/shows/{show}/audience.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
-	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
@@ -128,13 +127,6 @@ func (m *ContactMonitor) GetLossTime() time.Time {
 func (m *ContactMonitor) HasLostGateway() bool {
 	return slices.ContainsFunc(m.Members.ListDepartures(), func(departure membership.Departure) bool {
 		return departure.Role == membership.RoleGateway
-	})
-}
-
-// HasLostRelay reports whether relay has disappeared without a drain.
-func (m *ContactMonitor) HasLostRelay(relay ids.RelayID) bool {
-	return slices.ContainsFunc(m.Members.ListDepartures(), func(departure membership.Departure) bool {
-		return ids.DeriveRelayID(departure.Name) == relay
 	})
 }
 

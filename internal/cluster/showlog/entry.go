@@ -53,8 +53,6 @@ type Annotations struct {
 	HostGeneration media.Generation `json:"generation,omitempty"`
 	// Repetition is set on the origin's side of a partition, and on the absence that the other side infers afterwards.
 	Repetition Repetition `json:"repetition,omitzero"`
-	// SilentHost is set while another host of the show may be playing beyond a partition.
-	SilentHost SilentHost `json:"silent_host,omitzero"`
 }
 
 // Repetition says when the origin's side of a partition will repeat its event, if the partition lasts.
@@ -65,16 +63,10 @@ type Repetition struct {
 	IsWithinRegion bool `json:"within_region,omitempty"`
 }
 
-// SilentHost is a host whose relay has not answered since LossTime.
-type SilentHost struct {
-	origin.HostLocation
-	LossTime int64 `json:"loss_ms"`
-}
-
 func (a Annotations) merge(other Annotations) Annotations {
 	return Annotations{
 		IsProvisional: a.IsProvisional || other.IsProvisional, HostGeneration: max(a.HostGeneration, other.HostGeneration),
-		Repetition: cmp.Or(a.Repetition, other.Repetition), SilentHost: cmp.Or(a.SilentHost, other.SilentHost),
+		Repetition: cmp.Or(a.Repetition, other.Repetition),
 	}
 }
 
