@@ -75,6 +75,7 @@ func TestStandbyThatStopsBeyondAPartitionEndsNoShow(t *testing.T) {
 		}
 		testtool.ExpectFailure(d.t, "the end of a standby beyond a partition outranks a playing host", violation)
 		pair.heal()
+		time.Sleep(15 * time.Second) // The wrong end lasts until the sides have met.
 		d.requireEndOfRepetitions(pair.host)
 	})
 }
