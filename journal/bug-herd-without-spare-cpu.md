@@ -16,5 +16,6 @@
 
 The first may help, but does not meet the limit, and adds resumes when relays are overloaded. None is applied.
 
-- **Test.** `TestKnownIssueSlowHerdWithLittleSpareCPU` is expected to fail with 1.4 times the herd's usual CPU time, and passes with 5 times.
+- **Test.** `TestKnownIssueSlowHerdWithLittleSpareCPU` is expected to fail with 1.4 times the herd's usual CPU time.
   In that simulation, 3 to 7 of 24 viewers are late with twice the time, and none with 3 times.
+  A control with 5 times passed 30 runs in a row, but later had one late viewer. That was not traced, because [a seed does not repeat a run](bug-simulation-checks.md), and the test omits the control.

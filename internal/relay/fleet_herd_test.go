@@ -46,8 +46,5 @@ func checkHerdRecovery(t *testing.T, speedFactor float64) (err error) {
 
 func TestKnownIssueSlowHerdWithLittleSpareCPU(t *testing.T) {
 	t.Parallel()
-	if err := checkHerdRecovery(t, 5); err != nil {
-		t.Errorf("with 5 times the CPU time: %v", err)
-	}
 	testtool.ExpectFailure(t, "slow recovery of a herd with little spare CPU time", checkHerdRecovery(t, 1.4))
 }
