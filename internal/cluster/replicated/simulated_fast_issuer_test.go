@@ -87,3 +87,28 @@ func TestRevocationFromADiskCoversAFastIssuersPlayingToken(t *testing.T) {
 			relay.requireRevoked(later, false)
 		})
 }
+
+func TestRefusalInAnotherRegionExemptsOnlyAdmittedTokens(t *testing.T) {
+	runFaultCases(t, map[string]bool{"connected": false, "partitioned": true}, func(_ *testing.T, d *deployment, isPartitioned bool) {
+		admitter, refuser := d.regions[0].members[3], d.regions[1].members[3]
+		admitter.revokeFastSubject()
+		time.Sleep(3 * time.Second)
+		if isPartitioned {
+			d.partitionNodes(d.regions[0].listNodes(), d.regions[1].listNodes(), 20*time.Second)
+		}
+		admitted := auth.Identity{SubjectHash: auth.HashClaim("user"), IssuedAt: time.Now().Unix()}
+		unused := admitted
+		unused.IssuedAt++
+		admitter.requireRevoked(admitted, false)
+		refuser.requireRevoked(issueFastToken(), true)
+		for range 400 {
+			admitter.requireRevoked(admitted, false)
+			refuser.requireRevoked(unused, true)
+			time.Sleep(100 * time.Millisecond)
+		}
+		for _, region := range d.regions {
+			region.members[2].requireRevoked(admitted, false)
+			region.members[2].requireRevoked(unused, true)
+		}
+	})
+}

@@ -3,6 +3,7 @@ package revocation
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
@@ -24,7 +25,8 @@ var (
 // entries until IsSynchronized.
 type List struct {
 	*replicated.Log[entryKey, Entry]
-	issuerClocks issuerClocks
+	issuerClocks  issuerClocks
+	admissionKeys sync.Map
 }
 
 // Open returns a List with the entries in options.Directory. Call Run next.
@@ -33,6 +35,7 @@ func Open(options replicated.Options) (list *List, err error) {
 	schema := replicated.Schema[Entry]{
 		Name: "revocations", CorrectEntry: list.correctEntry, StripEntry: Entry.stripCreateTime,
 		ReceiveEntry: func(entry Entry) Entry { return entry.limitCreateTime(time.Now(), list.RegionTime()) },
+		OnMerge:      list.trackAdmissionKey, OnRemove: func(entry Entry) { list.admissionKeys.Delete(entry.Key()) },
 	}
 	if list.Log, err = replicated.Open(schema, options); err != nil {
 		return nil, err
