@@ -43,6 +43,8 @@ type Schema[E any] struct {
 	StripEntry func(E) E
 	// OnMerge receives each key's new version, and OnRemove its last.
 	OnMerge, OnRemove func(E)
+	// PlanCompaction returns the entries that a compaction at now adds first, and which it removes before their expiry.
+	PlanCompaction func(now time.Time) (added []E, isEvicted func(E) bool)
 }
 
 // Options describes the node of a Log.
@@ -169,6 +171,11 @@ func (l *Log[K, E]) FindEntry(key K) (E, bool) {
 	value, _ := l.merged.Load(key)
 	entry, found := value.(E)
 	return entry, found
+}
+
+// VisitEntries yields the highest version of each key. It takes no lock.
+func (l *Log[K, E]) VisitEntries(yield func(E) bool) {
+	l.merged.Range(func(_, value any) bool { return yield(value.(E)) })
 }
 
 // Subscribe calls notify after each batch of new entries. notify must not block or add entries.
@@ -299,6 +306,10 @@ func (l *Log[K, E]) sliceLog(sequence uint64) []sequencedEntry[E] {
 func (l *Log[K, E]) RemoveExpired(now time.Time) (err error) {
 	l.compactionMutex.Lock()
 	defer l.compactionMutex.Unlock()
+	isRemovable, err := l.prepareCompaction(now)
+	if err != nil {
+		return err
+	}
 	l.mutex.Lock()
 	snapshot, snapshotSequence := l.log, l.lastSequence
 	l.mutex.Unlock()
@@ -311,8 +322,8 @@ func (l *Log[K, E]) RemoveExpired(now time.Time) (err error) {
 	for _, version := range snapshot {
 		switch {
 		case version.sequence < lastSequences[version.entry.Key()]:
-		case version.entry.IsRemovable(now):
-			l.removeExpiredKey(version.entry.Key(), now)
+		case isRemovable(version.entry):
+			l.removeExpiredKey(version.entry.Key(), isRemovable)
 		default:
 			kept = append(kept, version)
 		}
@@ -330,11 +341,26 @@ func (l *Log[K, E]) RemoveExpired(now time.Time) (err error) {
 	return err
 }
 
+// prepareCompaction applies Schema.PlanCompaction.
+func (l *Log[K, E]) prepareCompaction(now time.Time) (isRemovable func(E) bool, err error) {
+	var added []E
+	isEvicted := func(E) bool { return false }
+	if l.schema.PlanCompaction != nil {
+		added, isEvicted = l.schema.PlanCompaction(now)
+	}
+	for entries := range slices.Chunk(added, maxPageSize) {
+		if err := l.AddEntries(entries); err != nil {
+			return nil, err
+		}
+	}
+	return func(entry E) bool { return entry.IsRemovable(now) || isEvicted(entry) }, nil
+}
+
 // removeExpiredKey drops key from the set, unless a new version has extended it.
-func (l *Log[K, E]) removeExpiredKey(key K, now time.Time) {
+func (l *Log[K, E]) removeExpiredKey(key K, isRemovable func(E) bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if entry, found := l.FindEntry(key); found && entry.IsRemovable(now) {
+	if entry, found := l.FindEntry(key); found && isRemovable(entry) {
 		l.merged.Delete(key)
 		l.keyCount--
 		l.toggleDigest(entry.ComputeDigest())

@@ -223,3 +223,20 @@ func TestStartRemovesTheFilesOfInterruptedRewrites(t *testing.T) {
 		}
 	})
 }
+
+func TestNewRegionCopiesExpiredRevocations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, revocationTime := startDeployment(t, 1, "eu", "us"), time.Now().Add(-2*revocation.DefaultLifetime)
+		token := auth.Identity{SubjectHash: auth.HashClaim("user"), IssuedAt: revocationTime.Unix()}
+		entry := revocation.NewEntry(revocation.KindSubject, token.SubjectHash, revocationTime, revocation.DefaultLifetime)
+		eraseNodes(d.regions[1].listNodes()...)
+		addRevocations([]revocation.Entry{entry}, d.regions[0].listNodes()...)
+		time.Sleep(70 * time.Second) // Each node compacts its log a minute after its start.
+		startNodes(d.regions[1].listNodes()...)
+		requireWholeLogs(t, 10*time.Second, 1, d.regions[1].listNodes()...)
+		for _, n := range d.listNodes() {
+			n.requireRevoked(token, true)
+			n.requireRevoked(auth.Identity{SubjectHash: token.SubjectHash}, false)
+		}
+	})
+}

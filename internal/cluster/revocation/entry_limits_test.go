@@ -56,11 +56,9 @@ func TestRevocationLastsAsLongAsATokenOf60Days(t *testing.T) {
 	entry := NewEntry(KindSubject, nameHash, time.Unix(token.IssuedAt, 0), DefaultLifetime)
 	requireNoError(t, list.AddEntries([]Entry{entry}))
 	requireNoError(t, list.RemoveExpired(time.Now()))
-	var violation error
 	if !list.IsRevoked(token) {
-		violation = errors.New("the token is accepted 45 days after its revocation")
+		t.Error("the token is accepted 45 days after its revocation")
 	}
-	testtool.ExpectFailure(t, "a token outlasts a revocation that does not name its text", violation)
 }
 
 func TestFirstLoginWorksAfterARevocationOfAnEntryInMilliseconds(t *testing.T) {

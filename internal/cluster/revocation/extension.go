@@ -15,13 +15,18 @@ const (
 // revocation counts, because a series of later ones would keep the entry for ever.
 func (l *List) extendEntry(key entryKey, identity auth.Identity) {
 	entry, _ := l.FindEntry(key)
-	if identity.ExpiresAt <= entry.Expiry || !isAhead(entry.Expiry, entry.RevokedAt, minExtendedLifetime) {
+	if identity.ExpiresAt <= entry.Expiry || !entry.hasFullLifetime() {
 		return
 	}
-	mayBeLater := isAhead(identity.IssuedAt, entry.RevokedAt, maxIssuerOffset) ||
-		identity.IssuedAt == 0 && entry.Kind != KindToken
-	if !mayBeLater && l.GetEntryCount() < maxExtendedEntryCount {
+	if !entry.mayPrecedeToken(identity) && l.GetEntryCount() < maxExtendedEntryCount {
 		entry.Expiry = identity.ExpiresAt | expiryRoundingMask
 		l.PublishEntry(entry)
 	}
+}
+
+func (e Entry) hasFullLifetime() bool { return isAhead(e.Expiry, e.RevokedAt, minExtendedLifetime) }
+
+// mayPrecedeToken reports whether a token that e covers may have been issued after the revocation.
+func (e Entry) mayPrecedeToken(identity auth.Identity) bool {
+	return isAhead(identity.IssuedAt, e.RevokedAt, maxIssuerOffset) || identity.IssuedAt == 0 && e.Kind != KindToken
 }

@@ -28,6 +28,7 @@ func TestEntryLastsUntilARefusedTokenExpires(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			list := openList(t, replicated.Options{})
+			list.retentionLimit = 0 // An extension must also hold in a list without room for expired entries.
 			requireNoError(t, list.AddEntries([]Entry{NewEntry(test.kind, nameHash, now, test.lifetime)}))
 			token := auth.Identity{
 				SubjectHash: nameHash, TokenIDHash: nameHash, IssuedAt: test.issuedAt, ExpiresAt: now.Add(60 * day).Unix(),

@@ -25,17 +25,19 @@ var (
 // entries until IsSynchronized.
 type List struct {
 	*replicated.Log[entryKey, Entry]
-	issuerClocks  issuerClocks
-	admissionKeys sync.Map
+	issuerClocks   issuerClocks
+	admissionKeys  sync.Map
+	retentionLimit int
 }
 
 // Open returns a List with the entries in options.Directory. Call Run next.
 func Open(options replicated.Options) (list *List, err error) {
-	list = &List{issuerClocks: issuerClocks{startTime: time.Now()}}
+	list = &List{issuerClocks: issuerClocks{startTime: time.Now()}, retentionLimit: defaultRetentionLimit}
 	schema := replicated.Schema[Entry]{
 		Name: "revocations", CorrectEntry: list.correctEntry, StripEntry: Entry.stripCreateTime,
-		ReceiveEntry: func(entry Entry) Entry { return entry.limitCreateTime(time.Now(), list.RegionTime()) },
-		OnMerge:      list.trackAdmissionKey, OnRemove: func(entry Entry) { list.admissionKeys.Delete(entry.Key()) },
+		ReceiveEntry:   func(entry Entry) Entry { return entry.limitCreateTime(time.Now(), list.RegionTime()) },
+		PlanCompaction: list.planCompaction,
+		OnMerge:        list.trackAdmissionKey, OnRemove: func(entry Entry) { list.admissionKeys.Delete(entry.Key()) },
 	}
 	if list.Log, err = replicated.Open(schema, options); err != nil {
 		return nil, err
@@ -80,5 +82,5 @@ func (l *List) coversIdentity(key entryKey, identity auth.Identity) (isCovered b
 	if isCovered {
 		l.extendEntry(key, identity)
 	}
-	return isCovered
+	return isCovered || l.hasRetainedEntry(key, identity)
 }
