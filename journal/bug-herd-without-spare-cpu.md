@@ -17,5 +17,5 @@
 The first may help, but does not meet the limit, and adds resumes when relays are overloaded. None is applied.
 
 - **Test.** `TestKnownIssueSlowHerdWithLittleSpareCPU` is expected to fail with 1.4 times the herd's usual CPU time.
-  In that simulation, 3 to 7 of 24 viewers are late with twice the time, and none with 3 times.
-  A control with 5 times passed 30 runs in a row, but later had one late viewer. That was not traced, because [a seed does not repeat a run](bug-simulation-checks.md), and the test omits the control.
+  21 to 23 of its 24 viewers are frozen after the limit. Its control, `TestHerdRecoversWithSpareCPU`, has 5 times the CPU time.
+  Both count freezes, as `recovery_ms` does. They first counted stalls, and the control then failed 4 of 881 runs: in both traced runs, a player without any freeze had fallen 20 ms behind while it refilled its buffer.

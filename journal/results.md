@@ -623,6 +623,7 @@ These runs at `cores32` alternated with a440b97 on several machines in turn, wit
 | | 603 | **2,863** ([cause](bug-herd-without-spare-cpu.md)) | 3 | **2,864** | 4 |
 | | 621, 625, 626, 627, with herds of 1,821 to 5,311 | **2,548**; invalid twice; **2,575** | 7 to 27 | not run | |
 | Fifth machine, f9d08e8 | 604 | invalid: 3,325 | 17 | **2,780** | 1 |
+| Sixth machine, 1109347 | 701, 702, 703 | 1,296; 1,065; 1,101 | under 1 | **2,220**; 1,387; 1,319 | up to 1 |
 
 Seeds 401 to 403 also ran with partial fixes and variants, of which two failed, with 2,046 and 2,126 ms. The failures on the second machine have not been traced:
 its records were lost, with the results of the runs of `brownout` that followed.

@@ -30,15 +30,19 @@ func checkHerdRecovery(t *testing.T, speedFactor float64) (err error) {
 		crashed.killProcess()
 		deadline := sinceUnixEpoch(f.Now()) + herdRecoveryLimit
 		f.runFor(2 * herdRecoveryLimit)
+		// Stalls would include the slower playback by which a player refills its buffer.
+		isLateFreeze := func(impairment experience.Impairment) bool {
+			return impairment.Cause == experience.Frozen && impairment.End > deadline
+		}
 		lateCount := 0
 		for _, v := range f.viewers {
 			v.leave()
-			if slices.ContainsFunc(v.result.Stalls, func(stall experience.Loss) bool { return stall.End > deadline }) {
+			if slices.ContainsFunc(v.result.Impairments, isLateFreeze) {
 				lateCount++
 			}
 		}
 		if lateCount > 0 {
-			err = fmt.Errorf("%d of %d viewers stalled over %v after the crash", lateCount, len(f.viewers), herdRecoveryLimit)
+			err = fmt.Errorf("%d of %d viewers were frozen over %v after the crash", lateCount, len(f.viewers), herdRecoveryLimit)
 		}
 	})
 	return err
@@ -47,4 +51,11 @@ func checkHerdRecovery(t *testing.T, speedFactor float64) (err error) {
 func TestKnownIssueSlowHerdWithLittleSpareCPU(t *testing.T) {
 	t.Parallel()
 	testtool.ExpectFailure(t, "slow recovery of a herd with little spare CPU time", checkHerdRecovery(t, 1.4))
+}
+
+func TestHerdRecoversWithSpareCPU(t *testing.T) {
+	t.Parallel()
+	if err := checkHerdRecovery(t, 5); err != nil {
+		t.Error(err)
+	}
 }
