@@ -50,7 +50,7 @@ func startRelay(n *node) (service, error) {
 		MaxSessionsPerSubject: settings.MaxSessionsPerSubject, Keyring: n.Keyring, Tokens: n.Verifier,
 		Store: n.startStoreClient(), Members: n.members, Cascade: manager,
 		GetAccessStatus: n.getAccessStatus, CanCheckAccess: n.revocations.IsCurrent,
-		GetWallTime: n.getWallTime, GetRegionTime: n.revocations.RegionTime, Registerer: n.metrics, Logger: n.logger,
+		GetWallTime: n.getWallTime, Registerer: n.metrics, Logger: n.logger,
 	})
 	if err != nil {
 		return service{}, err

@@ -63,11 +63,11 @@ func (r *simulatedRelay) startProcess() {
 	r.registry = prometheus.NewRegistry()
 	r.process = must(newWithoutShards(Options{
 		SessionLifetime: r.sessionLifetime, TicketLifetime: r.ticketLifetime, Keyring: r.deployment.Keyring, Tokens: r.deployment.Verifier,
-		Store: r, Members: r, Cascade: cascade.NewManagerWithoutParents(cascade.Options{Members: r, Logger: logger}), Logger: logger,
+		Store: r, Members: r, Cascade: cascade.NewManagerWithoutParents(cascade.Options{Members: r, Logger: logger, GetRegionTime: r.getWallTime}), Logger: logger,
 		Registerer:      r.registry,
 		CanCheckAccess:  r.canCheckAccess,
 		GetAccessStatus: r.getAccessStatus,
-		GetWallTime:     func() time.Time { return r.GetTime().Add(r.clockOffset) },
+		GetWallTime:     r.getWallTime,
 	}, simulatedShardCount))
 	for range simulatedShardCount {
 		socket := &simulatedSocket{relay: r, process: r.process}
@@ -213,3 +213,5 @@ func (r *simulatedRelay) checkIdle() {
 		}
 	}
 }
+
+func (r *simulatedRelay) getWallTime() time.Time { return r.GetTime().Add(r.clockOffset) }

@@ -51,7 +51,7 @@ type Options struct {
 	MaxShowCount, MaxCacheSize int
 	// IsShowEnded is that of origin.Relay. By default no show has ended.
 	IsShowEnded func(show string, identity auth.Identity) bool
-	// GetRegionTime is that of origin.Relay. It defaults to time.Now.
+	// GetRegionTime is the clock of Manager.GetRegionTime. It defaults to time.Now.
 	GetRegionTime func() time.Time
 	// IsCutOff is that of isolation.ContactMonitor. By default it is false.
 	IsCutOff func() bool
@@ -98,6 +98,9 @@ type Manager struct {
 	topologyVersion uint64
 	nextSweepTime   time.Time
 }
+
+// GetRegionTime returns the clock by which origins date cues, and from which players compute their ages.
+func (m *Manager) GetRegionTime() time.Time { return m.options.GetRegionTime() }
 
 func newManager(options Options, network network) *Manager {
 	options.FanOut = cmp.Or(options.FanOut, DefaultFanOut)

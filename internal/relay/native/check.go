@@ -155,7 +155,7 @@ func (c *connection) sendGrant(transaction control.TransactionID, tickets contro
 		Connection:  c.path.connectionID,
 		Alternates:  c.handler.server.group.Admission.PickAlternates(viewer.Show, viewer.ID[:]),
 		ShowState:   viewer.Feed().ShowState(),
-		WallTime:    c.handler.server.options.GetRegionTime(),
+		WallTime:    c.handler.server.group.Cascade.GetRegionTime(),
 		DTLS:        c.dtls.AppendRecord(c.dtls.AppendAck(nil), grant.Encode()),
 	})
 }

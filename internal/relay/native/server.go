@@ -33,8 +33,6 @@ type Options struct {
 	Tokens         *auth.TokenVerifier
 	Store          store.TicketStore
 	Members        cascade.Membership
-	// GetRegionTime is the clock in the answers to checks. It defaults to the group's GetWallTime.
-	GetRegionTime func() time.Time
 	// OnResume runs on a shard when a resume has opened there, and gets backlog from the cache, or when restarts have
 	// repeated that much media. It must not block.
 	OnResume func(session shard.Descriptor, backlog time.Duration)
@@ -66,9 +64,6 @@ type Server struct {
 
 // NewServer returns the Server for the shards of group.
 func NewServer(group *shard.Group, options Options) *Server {
-	if options.GetRegionTime == nil {
-		options.GetRegionTime = group.GetWallTime
-	}
 	server := &Server{
 		options:   options,
 		group:     group,

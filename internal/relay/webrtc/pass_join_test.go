@@ -67,7 +67,7 @@ func newHarness(t *testing.T) *harness {
 	h := &harness{t: t, now: time.Now(), deployment: authtest.New(t)}
 	h.members = []membership.Member{{Role: membership.RoleRelay, Capacity: testCapacity, MediaAddresses: make([]netip.AddrPort, 1)}}
 	logger, getWallTime := slog.New(slog.DiscardHandler), func() time.Time { return h.now }
-	manager := cascade.NewManagerWithoutParents(cascade.Options{Members: h, Logger: logger})
+	manager := cascade.NewManagerWithoutParents(cascade.Options{Members: h, Logger: logger, GetRegionTime: getWallTime})
 	group := shard.NewGroup(shard.Options{
 		Admission: admission.NewController(admission.Options{
 			MaxViewerCount: testCapacity, Cascade: manager, GetWallTime: getWallTime,

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"net/netip"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -34,8 +33,6 @@ type Options struct {
 	MediaAddresses []netip.AddrPort
 	// WorkerCount is the number of goroutines for DTLS handshakes.
 	WorkerCount int
-	// GetRegionTime, if set, is the clock of the sender reports.
-	GetRegionTime func() time.Time
 }
 
 // Server is what a relay's WHIP and WHEP sessions share. It is safe for concurrent use.

@@ -128,9 +128,7 @@ func (s *session) startReceiving(now time.Time, request *signaling.CreateSession
 
 func (s *session) startSending(now time.Time, parameters rtpmedia.Parameters) *rtpmedia.Sender {
 	s.sender = rtpmedia.NewSender(now, parameters, s.Feed().Stream)
-	if getRegionTime := s.server.options.GetRegionTime; getRegionTime != nil {
-		s.sender.SetReportStartTime(getRegionTime())
-	}
+	s.sender.SetReportStartTime(s.server.group.Cascade.GetRegionTime())
 	return s.sender
 }
 
