@@ -49,7 +49,7 @@ func (r *Region) getAudience(request *http.Request) (any, error) {
 	for _, result := range callAllRegions(ctx, r, audiencePath, show, r.countViewers) {
 		if result.err != nil {
 			peers := strings.Join(r.PeerRegions[result.name], ", ")
-			result.response.Unreachable = []nodeFailure{{peers, result.err.Error()}}
+			result.response.Unreachable = []nodeFailure{{Node: peers, Message: result.err.Error()}}
 		}
 		total.Regions[result.name] = result.response
 		total.Unreachable = append(total.Unreachable, result.response.Unreachable...)

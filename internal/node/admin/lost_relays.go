@@ -20,7 +20,7 @@ func (r *Region) addLostRelays(result partialResult) partialResult {
 	for _, lost := range departures {
 		isListed := slices.ContainsFunc(result.Unreachable, func(failure nodeFailure) bool { return failure.Node == lost.Name })
 		if lost.Role == membership.RoleRelay && !isListed {
-			result.Unreachable = append(result.Unreachable, nodeFailure{lost.Name, "the relay is down, or cut off together with a gateway"})
+			result.Unreachable = append(result.Unreachable, nodeFailure{Node: lost.Name, Message: "the relay is down, or cut off together with a gateway"})
 		}
 	}
 	return result

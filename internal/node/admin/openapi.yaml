@@ -185,6 +185,7 @@ components:
       properties:
         node: {type: string}
         message: {type: string}
+        is_reporter_cut_off: {type: boolean, description: The node that reports this is cut off from most of its region.}
     Audience:
       type: object
       properties:

@@ -78,17 +78,17 @@ func (r Router) RegisterRegion(region *Region) {
 type nodeFailure struct {
 	Node    string `json:"node"`
 	Message string `json:"message"`
+	// IsReporterCutOff means that the node that has computed the result is cut off from most of its region.
+	IsReporterCutOff bool `json:"is_reporter_cut_off,omitempty"`
 }
 
 type partialResult struct {
 	Unreachable []nodeFailure `json:"unreachable"`
 }
 
-const cutOffMessage = "this node is cut off from most of its region"
-
 // IsProvisional makes rpc.CallHedged prefer a peer that is not cut off.
 func (p partialResult) IsProvisional() bool {
-	return slices.ContainsFunc(p.Unreachable, func(failure nodeFailure) bool { return failure.Message == cutOffMessage })
+	return slices.ContainsFunc(p.Unreachable, func(failure nodeFailure) bool { return failure.IsReporterCutOff })
 }
 
 // callMembers calls all members concurrently, and passes the responses to collect in name order.
@@ -109,7 +109,7 @@ func callMembers[Response, Request any](ctx context.Context, client *rpc.Client,
 	failures := []nodeFailure{}
 	for index, member := range members {
 		if errs[index] != nil {
-			failures = append(failures, nodeFailure{member.Name, errs[index].Error()})
+			failures = append(failures, nodeFailure{Node: member.Name, Message: errs[index].Error()})
 		} else {
 			collect(member.Name, responses[index])
 		}
@@ -131,7 +131,9 @@ func (p partialResult) newNotFoundError(kind, name string) error {
 func (r *Region) addMissingNodes(result partialResult) partialResult {
 	if r.ListMissingNodes != nil {
 		for _, name := range r.ListMissingNodes() {
-			result.Unreachable = append(result.Unreachable, nodeFailure{name, cutOffMessage})
+			result.Unreachable = append(result.Unreachable, nodeFailure{
+				Node: name, Message: "this node is cut off from most of its region", IsReporterCutOff: true,
+			})
 		}
 	}
 	return result
