@@ -11,6 +11,8 @@ const CONNECT_TIMEOUT_MS = 8000;
 const PREVIOUS_NETWORK_TIMEOUT_MS = 5000;
 const MIN_RETRY_DELAY_MS = 200;
 const MAX_RETRY_DELAY_MS = 2000;
+/** A session that fails sooner than this after its connection counts as a failed attempt. */
+const MIN_SESSION_DURATION_MS = 2000;
 /** The repetitions of a DELETE cover the 8 s after which a new session counts toward the session limit. */
 const DELETE_RETRY_COUNT = 7;
 const DELETE_RETRY_DELAY_MS = 1000;
@@ -18,6 +20,8 @@ const DELETE_RETRY_DELAY_MS = 1000;
 const MIN_EVICTION_DELAY_MS = 2500;
 /** Closing a connection blocks the page, which must not delay the first frame after a move. */
 const MOVE_CLOSE_DELAY_MS = 300;
+
+const increaseDelay = (delayMs: number) => Math.min(Math.max(2 * delayMs, MIN_RETRY_DELAY_MS), MAX_RETRY_DELAY_MS);
 
 export type State = "idle" | "connecting" | "connected" | "recovering" | "stopped";
 
@@ -49,6 +53,9 @@ export abstract class Client<Options extends ClientOptions> {
   #attempt?: AbortController;
   #restartTime = -Infinity;
   #iceTimeoutCount = 0;
+  #connectTime = -Infinity;
+  /** The backoff if the current session fails within MIN_SESSION_DURATION_MS. It is 0 unless the previous one did too. */
+  #shortSessionDelayMs = 0;
   /** A connection whose POST has failed. The next one reuses it, because Chromium allows a page about 500. */
   #unusedConnection?: SignaledConnection;
   /** A connection that its relay has closed, until the next one replaces it. */
@@ -238,9 +245,10 @@ export abstract class Client<Options extends ClientOptions> {
   }
 
   /** Retries until a new session connects. The old one stays open, because it may recover first. */
-  async #replaceConnection(): Promise<void> {
+  async #replaceConnection(isSessionShort = false): Promise<void> {
     const attempt = (this.#attempt = new AbortController());
-    for (let delayMs = MIN_RETRY_DELAY_MS; !attempt.signal.aborted && !this.#lifetime.signal.aborted; delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS)) {
+    if (isSessionShort && this.#shortSessionDelayMs > 0) await sleep(this.#shortSessionDelayMs * (0.5 + Math.random()));
+    for (let delayMs = MIN_RETRY_DELAY_MS; !attempt.signal.aborted && !this.#lifetime.signal.aborted; delayMs = increaseDelay(delayMs)) {
       try {
         const connection = await this.openConnection(attempt.signal);
         if (attempt.signal.aborted) return void connection.close();
@@ -249,6 +257,8 @@ export abstract class Client<Options extends ClientOptions> {
         this.#closedConnection = undefined;
         this.connection = connection;
         this.previousSession = connection.name;
+        this.#connectTime = performance.now();
+        this.#shortSessionDelayMs = isSessionShort ? increaseDelay(this.#shortSessionDelayMs) : 0;
         return this.#endAttempt();
       } catch (error) {
         if (attempt.signal.aborted) return;
@@ -314,7 +324,7 @@ export abstract class Client<Options extends ClientOptions> {
       }
       // Only media carries a request to move. Without media, a close is that request, and the move may still succeed.
       if (this.connection || this.hasMedia()) this.#setState("recovering");
-      if (!this.#attempt) void this.#replaceConnection();
+      if (!this.#attempt) void this.#replaceConnection(performance.now() - this.#connectTime < MIN_SESSION_DURATION_MS);
     }
   }
 }

@@ -9,6 +9,8 @@ const CONNECT_TIMEOUT_MS = 8000;
 const PREVIOUS_NETWORK_TIMEOUT_MS = 5000;
 const MIN_RETRY_DELAY_MS = 200;
 const MAX_RETRY_DELAY_MS = 2000;
+/** A session that fails sooner than this after its connection counts as a failed attempt. */
+const MIN_SESSION_DURATION_MS = 2000;
 /** The repetitions of a DELETE cover the 8 s after which a new session counts toward the session limit. */
 const DELETE_RETRY_COUNT = 7;
 const DELETE_RETRY_DELAY_MS = 1000;
@@ -16,6 +18,7 @@ const DELETE_RETRY_DELAY_MS = 1000;
 const MIN_EVICTION_DELAY_MS = 2500;
 /** Closing a connection blocks the page, which must not delay the first frame after a move. */
 const MOVE_CLOSE_DELAY_MS = 300;
+const increaseDelay = (delayMs) => Math.min(Math.max(2 * delayMs, MIN_RETRY_DELAY_MS), MAX_RETRY_DELAY_MS);
 export class Client {
     options;
     protocol;
@@ -28,6 +31,9 @@ export class Client {
     #attempt;
     #restartTime = -Infinity;
     #iceTimeoutCount = 0;
+    #connectTime = -Infinity;
+    /** The backoff if the current session fails within MIN_SESSION_DURATION_MS. It is 0 unless the previous one did too. */
+    #shortSessionDelayMs = 0;
     /** A connection whose POST has failed. The next one reuses it, because Chromium allows a page about 500. */
     #unusedConnection;
     /** A connection that its relay has closed, until the next one replaces it. */
@@ -213,9 +219,11 @@ export class Client {
         void this.#replaceConnection();
     }
     /** Retries until a new session connects. The old one stays open, because it may recover first. */
-    async #replaceConnection() {
+    async #replaceConnection(isSessionShort = false) {
         const attempt = (this.#attempt = new AbortController());
-        for (let delayMs = MIN_RETRY_DELAY_MS; !attempt.signal.aborted && !this.#lifetime.signal.aborted; delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS)) {
+        if (isSessionShort && this.#shortSessionDelayMs > 0)
+            await sleep(this.#shortSessionDelayMs * (0.5 + Math.random()));
+        for (let delayMs = MIN_RETRY_DELAY_MS; !attempt.signal.aborted && !this.#lifetime.signal.aborted; delayMs = increaseDelay(delayMs)) {
             try {
                 const connection = await this.openConnection(attempt.signal);
                 if (attempt.signal.aborted)
@@ -225,6 +233,8 @@ export class Client {
                 this.#closedConnection = undefined;
                 this.connection = connection;
                 this.previousSession = connection.name;
+                this.#connectTime = performance.now();
+                this.#shortSessionDelayMs = isSessionShort ? increaseDelay(this.#shortSessionDelayMs) : 0;
                 return this.#endAttempt();
             }
             catch (error) {
@@ -303,7 +313,7 @@ export class Client {
             if (this.connection || this.hasMedia())
                 this.#setState("recovering");
             if (!this.#attempt)
-                void this.#replaceConnection();
+                void this.#replaceConnection(performance.now() - this.#connectTime < MIN_SESSION_DURATION_MS);
         }
     }
 }
