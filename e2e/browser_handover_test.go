@@ -76,3 +76,28 @@ func TestHandoverDoesNotBlockThePageWhileTheSourceChanges(t *testing.T) {
 	page.requireValue(`calls.findLast((names) => names.includes("play")).includes("close")`, "false")
 	page.requireValue(`calls.find((names) => names.includes("toDataURL"))`, "toDataURL")
 }
+
+// A busy page gets the worker's message after the cue's frame. No picture follows while the element's source changes.
+func TestCueFiresOnItsFrameIfItsMessageIsLate(t *testing.T) {
+	page := openPlayerPage(t)
+	requireNoError(t, page.Run(`window.Worker = class extends Worker {
+		set onmessage(handleMessage) {
+			super.onmessage = (event) => event.data === "ready" ? handleMessage(event) : (window.heldMessage ??= { event, handleMessage });
+		}
+	}; 0`))
+	page.startHost(sdkShow, fmt.Sprintf(patternInput, 30))
+	page.startPlayer("moving", sdkShow)
+	page.waitUntilTrue("players.moving.hasFrame && players.moving.player.isPrepared")
+	// From here on, the test reports the presented frames.
+	requireNoError(t, page.Run(`window.frameCallbacks = [];
+		players.moving.video.requestVideoFrameCallback = (callback) => frameCallbacks.push(callback); 0`))
+	page.requireCueStored(page.GetNode("gateway-1"), "sale", "0", 60)
+	page.waitUntilTrue(`"heldMessage" in window && frameCallbacks.length >= 2`)
+	requireNoError(t, page.Run(`for (const callback of frameCallbacks.splice(0)) callback(0, JSON.parse(heldMessage.event.data));`+markForMove))
+	page.waitUntilTrue(`firstPeer.signalingState === "closed"`)
+	requireNoError(t, page.Run(`(async () => {
+		await heldMessage.handleMessage(heldMessage.event);
+		window.immediateOffsets = [...players.moving.cueOffsets];
+	})()`))
+	page.requireValue("immediateOffsets", "0")
+}

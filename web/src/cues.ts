@@ -95,6 +95,8 @@ export class CueReader {
   #peerCount = 0;
   /** The index of the connection whose frames the element presents. */
   #presentedPeerIndex = -1;
+  /** The frame on screen. It stays there until the next connection has a frame. */
+  #presentedFrame?: { peerIndex: number; rtpTimestamp?: number };
   /** Oldest first. */
   #pendingCues: PendingCue[] = [];
   #onAllFired?: () => void;
@@ -191,9 +193,14 @@ export class CueReader {
 
   #handleFrame(frame: CueFrame): void {
     const arrivalTime = performance.now();
-    if (!this.#heldFrames) return this.#scheduleCues(frame, arrivalTime);
-    this.#heldFrames.push({ frame, arrivalTime });
-    setTimeout(() => this.#releaseFrames(), CLOCK_TIMEOUT_MS);
+    if (this.#heldFrames) {
+      this.#heldFrames.push({ frame, arrivalTime });
+      setTimeout(() => this.#releaseFrames(), CLOCK_TIMEOUT_MS);
+    } else {
+      this.#scheduleCues(frame, arrivalTime);
+      // A busy page can get the worker's message after the frame's presentation.
+      if (this.#presentedFrame?.rtpTimestamp !== undefined) this.#fireDueCues();
+    }
   }
 
   #releaseFrames(): void {
@@ -222,18 +229,24 @@ export class CueReader {
   readonly #handlePresentation: VideoFrameRequestCallback = (_now, { rtpTimestamp }) => {
     if (this.#isStopped) return;
     this.video.requestVideoFrameCallback(this.#handlePresentation);
+    this.#presentedFrame = { peerIndex: this.#presentedPeerIndex, rtpTimestamp };
+    this.#fireDueCues();
+  };
+
+  #fireDueCues(): void {
+    const { peerIndex, rtpTimestamp } = this.#presentedFrame!;
     const isDue = ({ timestamps }: PendingCue) => {
-      const cueTimestamp = timestamps.get(this.#presentedPeerIndex);
+      const cueTimestamp = timestamps.get(peerIndex);
       // The conversion to 32 bits handles the timestamp's wraparound.
       return cueTimestamp !== undefined && (rtpTimestamp === undefined || ((rtpTimestamp - cueTimestamp) | 0) >= 0);
     };
-    for (const pending of this.#pendingCues.filter(isDue)) this.#fireCuesThrough(pending);
-  };
+    for (const pending of this.#pendingCues.filter(isDue)) this.#fireCuesThrough(pending, peerIndex);
+  }
 
   /** Fires `last` and the cues before it, unless they have fired. */
-  #fireCuesThrough(last: PendingCue): void {
+  #fireCuesThrough(last: PendingCue, peerIndex = this.#presentedPeerIndex): void {
     for (const { cue, timestamps } of this.#pendingCues.splice(0, this.#pendingCues.indexOf(last) + 1)) {
-      cue.rtpTimestamp = timestamps.get(this.#presentedPeerIndex) ?? cue.rtpTimestamp;
+      cue.rtpTimestamp = timestamps.get(peerIndex) ?? cue.rtpTimestamp;
       if (!this.#isStopped) queueMicrotask(() => this.onCue(cue)); // An exception in the app loses no other cue.
     }
     if (this.#pendingCues.length === 0) this.#onAllFired?.();
