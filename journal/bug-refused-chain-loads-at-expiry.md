@@ -10,6 +10,9 @@
 
 **Failed attempt.** Verifying the expired chain as of its expiry also refused a later repair from a private CA (`TestChainOfAnotherRootReplacesAnExpiredOne`).
 
-**Cost.** A change to a root that the host does not trust, if it is made before the expiry, needs a restart.
+**Second fix.** Undoing that attempt admitted a lone leaf that first appeared after the expiry, and the test had lost this case. The expired chain is again verified as of its expiry,
+but only against a lone leaf that is not self-signed, and only if it has an intermediate itself (`TestCompletePrivateChainReplacesAnExpiredOneWithAnIntermediate`).
+
+**Cost.** A change to a root that the host does not trust, if it is made before the expiry, needs a restart. After it, a leaf that such a root has signed directly needs a restart, or the root in its file.
 
 **Tests.** `TestRefusedChainStaysRefusedWhenTheWorkingOneExpires`, `TestDoctorReportsACertificateThatTheGatewayHasNotLoaded`.

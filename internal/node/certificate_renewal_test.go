@@ -12,6 +12,13 @@ import (
 )
 
 func TestRefusedChainStaysRefusedWhenTheWorkingOneExpires(t *testing.T) {
+	// Each certificate lasts an hour.
+	checkLoneLeafIsRefused(t, 50*time.Minute)
+	checkLoneLeafIsRefused(t, 2*time.Hour)
+}
+
+// checkLoneLeafIsRefused offers a lone leaf when the chain in use has firstOfferAge, and again 20 minutes later.
+func checkLoneLeafIsRefused(t *testing.T, firstOfferAge time.Duration) {
 	for _, trustedName := range []string{"root", "other root"} {
 		synctest.Test(t, func(t *testing.T) {
 			keys := testAuthority{}
@@ -21,7 +28,7 @@ func TestRefusedChainStaysRefusedWhenTheWorkingOneExpires(t *testing.T) {
 			var running Credentials
 			requireNoError(t, keys.loadChain(t, &running, keys.issueCertificate(t, "leaf", "first"), intermediate))
 
-			time.Sleep(50 * time.Minute) // Each certificate lasts an hour.
+			time.Sleep(firstOfferAge)
 			trustedRoots.AppendCertsFromPEM(keys.issueCertificate(t, trustedName, trustedName))
 			// Only a trusted root shows that the leaf of another intermediate is incomplete.
 			issuerName := map[string]string{"root": "second", "other root": "first"}[trustedName]
@@ -29,7 +36,7 @@ func TestRefusedChainStaysRefusedWhenTheWorkingOneExpires(t *testing.T) {
 			earlierErr := keys.loadChain(t, &running, leaf)
 			time.Sleep(20 * time.Minute)
 			if earlierErr == nil || keys.loadChain(t, &running, leaf) == nil {
-				t.Errorf("with %q trusted, a lone leaf has replaced the expired chain", trustedName)
+				t.Errorf("with %q trusted, a lone leaf has replaced a chain of age %v", trustedName, firstOfferAge)
 			}
 			requireNoError(t, keys.loadChain(t, &running, leaf, intermediate))
 		})
@@ -46,6 +53,22 @@ func TestChainOfAnotherRootReplacesAnExpiredOne(t *testing.T) {
 		keys.issueCertificate(t, "private root", "private root")
 		requireNoError(t, keys.loadChain(t, &running, keys.issueCertificate(t, "leaf", "private root")))
 	})
+}
+
+func TestCompletePrivateChainReplacesAnExpiredOneWithAnIntermediate(t *testing.T) {
+	for _, issuerName := range []string{"leaf", "private root", "private intermediate"} {
+		synctest.Test(t, func(t *testing.T) {
+			keys := testAuthority{}
+			trustRoot(t, keys.issueCertificate(t, "root", "root"))
+			intermediate := keys.issueCertificate(t, "first", "root")
+			var running Credentials
+			requireNoError(t, keys.loadChain(t, &running, keys.issueCertificate(t, "leaf", "first"), intermediate))
+			time.Sleep(2 * time.Hour)
+			issuers := map[string][]byte{"private root": keys.issueCertificate(t, "private root", "private root")}
+			issuers["private intermediate"] = keys.issueCertificate(t, "private intermediate", "private root")
+			requireNoError(t, keys.loadChain(t, &running, keys.issueCertificate(t, "leaf", issuerName), issuers[issuerName]))
+		})
+	}
 }
 
 func TestVisiblyIncompleteChainIsRefusedAtAStart(t *testing.T) {

@@ -72,7 +72,8 @@ func (f certificateFiles) loadChain(target *atomic.Pointer[certificateChain]) er
 	if err := chain.checkValidity(now); err != nil && current != nil && current.checkValidity(now) == nil {
 		return err
 	}
-	if current != nil && chain.lacksIntermediateOf(current) || chain.isLonePublicLeaf() && chain.verifyChain(now) != nil {
+	needsIssuer := chain.isLonePublicLeaf() || current != nil && chain.isLoneSuccessorOf(current)
+	if current != nil && chain.lacksIntermediateOf(current) || needsIssuer && chain.verifyChain(now) != nil {
 		return fmt.Errorf("%s: %s has only the leaf, expected the certificate of its issuer too", f.chainSetting, f.chainPath)
 	}
 	isChanged := current != nil && !slices.EqualFunc(current.Certificate.Certificate, certificate.Certificate, bytes.Equal)
@@ -118,6 +119,13 @@ var signedTimestampsID = asn1.ObjectIdentifier{1, 3, 6, 1, 4, 1, 11129, 2, 4, 2}
 func (c *certificateChain) isLonePublicLeaf() bool {
 	return len(c.Certificate.Certificate) == 1 &&
 		slices.ContainsFunc(c.Leaf.Extensions, func(extension pkix.Extension) bool { return extension.Id.Equal(signedTimestampsID) })
+}
+
+// isLoneSuccessorOf reports whether c is only a leaf with another issuer than itself, whereas previous has more
+// certificates and verifies as of its expiry.
+func (c *certificateChain) isLoneSuccessorOf(previous *certificateChain) bool {
+	return len(c.Certificate.Certificate) == 1 && !bytes.Equal(c.Leaf.RawIssuer, c.Leaf.RawSubject) &&
+		len(previous.Certificate.Certificate) > 1 && previous.verifyChain(previous.expiry) == nil
 }
 
 // trustedRoots is nil for those of the host. Only tests set it.
