@@ -13,7 +13,7 @@ A limit on that delay stopped the gaps, and left slides two to four frames behin
 | Stage | Flush |
 |---|---|
 | Our demuxer, for a PES packet without a length | It ends once 125 ms of audio have followed it. A timer would cut a frame in a network stall. |
-| ffmpeg's demuxer and parser | At the same moment they get a slice that the decoder rejects, or MPEG-2's end code. |
+| ffmpeg's demuxer and parser | At the same moment they get a slice that the decoder rejects, MPEG-2's end code, or an MPEG-4 start code that only the parser sees. |
 | x264, which needs a frame's duration, and ffmpeg's muxer | A filter repeats each frame that is 0.4 s or more after its predecessor twice. The copies are discarded, so a keyframe follows them. |
 
 With slides at 1 fps after a second of 30 fps, a slide left 0.18 to 0.25 s after its time, against 1.1 to 3.1 s before (one run each, 640×360).
@@ -25,6 +25,7 @@ because x264 limits a frame's size by its duration. Black frames in place of cop
 The filter copies every frame three times. Video that returns from a pause starts with two keyframes.
 
 **Still open.** The last frame of fast video, or two in the lower renditions, gets no copies, because nothing says that it is the last. It is late or dropped.
-A slide in MPEG-4 Part 2, or in a show without audio, still waits for the next one.
+A slide in a show without audio still waits for the next one.
 
-**Tests.** `TestVideoThatBecomesSlowStaysInSync` and `TestSlowVideoDoesNotInterruptTheSound` now run ffmpeg, not a model of it. `TestEveryFrameLeavesBeforeAPause` is the expected failure.
+**Tests.** `TestVideoThatBecomesSlowStaysInSync` and `TestSlowVideoDoesNotInterruptTheSound` now run ffmpeg, not a model of it.
+On a minute of media, they stop the input every 0.2 s until the due output has left: the sound within 45 ms, and a slide within 1.5 s, or 0.5 s if the show is slow from its start. `TestEveryFrameLeavesBeforeAPause` is the expected failure.

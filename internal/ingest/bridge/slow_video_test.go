@@ -109,9 +109,19 @@ func TestVideoThatBecomesSlowStaysInSync(t *testing.T) {
 			"B-frames":            {slidesAfterVideo, "-c:v libx264", 34, 0, 2},
 			"H.265":               {slidesAfterVideo, "-c:v libx265", 34, 0, 2},
 			"MPEG-2":              {slidesAfterVideo, "-c:v mpeg2video -q:v 2 -bf 2", 34, 0, 1},
+			"MPEG-4":              {slidesAfterVideo, "-c:v mpeg4 -q:v 2", 34, 0, 0},
+			"MPEG-4, B-frames":    {slidesAfterVideo, "-c:v mpeg4 -q:v 2 -bf 2", 34, 0, 1},
 		} {
 			t.Run(name, func(t *testing.T) { requireNoError(t, checkSlides(t, options, slides, 20*time.Second)) })
 		}
+		t.Run("lead", func(t *testing.T) {
+			options.renditions = Renditions{{64, 2000}, {64, 1000}}
+			checkLags(t, options,
+				slowMinute{0, time.Second, lowDelayArguments, 500 * time.Millisecond},
+				slowMinute{8 * time.Second, time.Second, lowDelayArguments, media.MaxTrackDelay},
+				slowMinute{8 * time.Second, time.Second, "-c:v libx264", media.MaxTrackDelay},
+				slowMinute{8 * time.Second, time.Second, "-c:v mpeg4", media.MaxTrackDelay})
+		})
 	})
 }
 
@@ -119,8 +129,6 @@ func TestEveryFrameLeavesBeforeAPause(t *testing.T) {
 	runWithEachFFmpeg(t, func(t *testing.T, options transcodeOptions) {
 		testtool.ExpectFailure(t, "the last frame of fast video waits for the next one",
 			checkSlides(t, options, slideShow{"eq(n,0)+between(n,91,120)", lowDelayArguments, 31, 1, 0}, 2*time.Second))
-		testtool.ExpectFailure(t, "a slide in MPEG-4 waits for the next one",
-			checkSlides(t, options, slideShow{slidesAfterVideo, "-c:v mpeg4 -q:v 2", 34, 0, 0}, 2*time.Second))
 	})
 }
 
@@ -128,8 +136,11 @@ func TestEveryFrameLeavesBeforeAPause(t *testing.T) {
 func TestSlowVideoDoesNotInterruptTheSound(t *testing.T) {
 	t.Parallel()
 	options := transcodeOptions{testtool.FindProgram(t, "ffmpeg"), Renditions{{64, 1000}}, func(int) {}}
+	checkLags(t, options,
+		slowMinute{8 * time.Second, time.Second, lowDelayArguments, 0},
+		slowMinute{8 * time.Second, 4 * time.Second, lowDelayArguments, 0},
+		slowMinute{0, 4 * time.Second, lowDelayArguments, 0})
 	for _, selection := range []string{slidesAfterVideo, "not(mod(n,30))", "not(mod(n,120))"} {
-		// MPEG-4 is the codec whose pictures still lag.
 		sendClip := writeAtOnce(encodeSlides(t, options.ffmpegPath, selection, "-c:v mpeg4"))
 		ctx, closeInput := context.WithTimeout(t.Context(), 20*time.Second)
 		const expectedCount = 245 // ffmpeg holds under 100 ms of the 5 s.
