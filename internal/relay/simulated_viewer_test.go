@@ -44,6 +44,10 @@ type simulatedViewer struct {
 	frameTimes   []time.Time
 	// minGeneration is above each generation that had ended when the engine started.
 	minGeneration media.Generation
+	// sessionExpiry is the earliest end of the session's lifetime, on a relay's wall clock.
+	sessionExpiry time.Time
+	// renewalTime is when a relay last closed a session at the end of its lifetime, while the viewer had a ticket.
+	renewalTime time.Time
 }
 
 func (s *simulation) addViewer(parameters link.Parameters) {
@@ -111,6 +115,13 @@ func (v *simulatedViewer) recordEvent(event viewer.Event) {
 	switch {
 	case event.Kind == viewer.EventConnected:
 		v.relay = v.findRelay(event.Path.Remote)
+		if event.Request == control.KindJoin {
+			v.sessionExpiry = event.StartTime.Add(v.relay.clockOffset + v.sessionLifetime).Truncate(time.Second)
+		}
+	case event.Kind == viewer.EventInterrupted && event.Cause == viewer.CauseClosed:
+		if !event.Time.Add(v.relay.clockOffset).Before(v.sessionExpiry) && v.engine.GetStatistics().TicketCount > 0 {
+			v.renewalTime = event.Time
+		}
 	case event.Kind == viewer.EventAttemptStarted && event.Request == control.KindResume && v.replyGap > 0:
 		v.extendFault(&v.outageEnds[link.Downlink], v.replyGap)
 		v.replyGap = 0

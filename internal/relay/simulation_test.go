@@ -98,18 +98,40 @@ func (s *simulation) awaitFaultEnd() {
 func (s *simulation) awaitPlayback() { s.awaitRecovery(1) }
 
 // awaitRecovery requires that each viewer begins 1 s without a freeze, and has minTicketCount tickets, within the
-// recovery limit.
+// recovery limit. The end of a session's lifetime discards its tickets. A viewer that has met the limit for playback,
+// and had a ticket until that end, must recover a second time, within the same limit after it.
 func (s *simulation) awaitRecovery(minTicketCount int) {
 	start := s.GetTime()
+	var renewing []*simulatedViewer
 	for _, v := range s.viewers {
-		for !v.hasRecovered(start, minTicketCount) {
-			if s.hasPassed(start.Add(s.getRecoveryLimit() + time.Second)) {
-				s.reportViolation(errStranded, "viewer %d, %d tickets, engine error %v", v.index, v.engine.GetStatistics().TicketCount, v.engine.Err())
-				return
-			}
-			s.AdvanceTime(250 * time.Millisecond)
+		switch {
+		case v.waitForRecovery(start, minTicketCount):
+		case v.renewalTime.After(start) && v.hasRecovered(start, 0):
+			renewing = append(renewing, v)
+		default:
+			v.reportStranded()
 		}
 	}
+	for _, v := range renewing {
+		if !v.waitForRecovery(v.renewalTime, minTicketCount) {
+			v.reportStranded()
+		}
+	}
+}
+
+// waitForRecovery returns false if the recovery limit after start passes first.
+func (v *simulatedViewer) waitForRecovery(start time.Time, minTicketCount int) bool {
+	for !v.hasRecovered(start, minTicketCount) {
+		if v.hasPassed(start.Add(v.getRecoveryLimit() + time.Second)) {
+			return false
+		}
+		v.AdvanceTime(250 * time.Millisecond)
+	}
+	return true
+}
+
+func (v *simulatedViewer) reportStranded() {
+	v.reportViolation(errStranded, "viewer %d, %d tickets, engine error %v", v.index, v.engine.GetStatistics().TicketCount, v.engine.Err())
 }
 
 func (v *simulatedViewer) hasRecovered(start time.Time, minTicketCount int) bool {
