@@ -77,6 +77,8 @@ type pinnedViewer struct {
 	longestGap                    time.Duration
 	missingCount, connectionCount int
 	frameErr                      error
+	// eventLog has a line for each event, which a failed test prints.
+	eventLog []byte
 }
 
 func (c *treeCluster) startViewer(ctx context.Context, relay *localcluster.Node) *pinnedViewer {
@@ -84,6 +86,13 @@ func (c *treeCluster) startViewer(ctx context.Context, relay *localcluster.Node)
 	engine := viewer.New(time.Now(), viewer.Config{
 		Regions: [][]netip.AddrPort{{relay.Config.Relay.Listen.AddrPort}}, SkipPlacement: true,
 		Trust: c.trust, Show: treeShow, Token: v.token, OnFrame: v.handleFrame, OnEvent: v.handleEvent,
+	})
+	c.t.Cleanup(func() {
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		if c.t.Failed() {
+			c.t.Logf("events of the viewer at %s:\n%s", relay.Name, v.eventLog)
+		}
 	})
 	conn, err := udpio.Listen(udpio.Options{})
 	requireNoError(c.t, err)
@@ -122,6 +131,8 @@ func (v *pinnedViewer) handleFrame(now time.Time, frame *media.Frame) {
 func (v *pinnedViewer) handleEvent(event viewer.Event) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	v.eventLog = fmt.Appendf(v.eventLog, "%s %s request=%v relay=%v status=%v cause=%s\n",
+		event.Time.Format(time.StampMilli), event.Kind, event.Request, event.Path.Remote, event.Status, event.Cause)
 	if event.Kind == viewer.EventConnected && event.Request != control.KindRestart {
 		v.connectionCount++
 	}
