@@ -90,6 +90,25 @@ func TestTCPViewerStaysWhileItsRestartWaitsBehindMedia(t *testing.T) {
 	s.requirePlaying(1, 0)
 }
 
+// Until 1.5 s, the viewer cannot tell this crash from a fast link that delivers one burst and then holds the relay's data.
+func TestCrashAfterOneBurstCausesAMoveOnAFastTCPLink(t *testing.T) {
+	const ms = time.Millisecond
+	s := startPlayingOnTCP(t)
+	relay, startTime := s.getCurrentRelay(), s.Now()
+	s.dropDatagram = func(d queuedDatagram) bool {
+		switch elapsed := s.Now().Sub(startTime); {
+		case dropUDP(d) || d.direction == link.Uplink:
+			return dropUDP(d)
+		case d.relay != relay:
+			return elapsed < 600*ms
+		default:
+			return control.IsControl(d.data) || elapsed < 250*ms || elapsed > 300*ms
+		}
+	}
+	s.runFor(300*ms + time.Second)
+	s.requirePlaying(1, 1)
+}
+
 func TestBriefLossDoesNotDelayARecoveryOnAFastTCPLink(t *testing.T) {
 	s := startPlayingOnTCP(t)
 	relay, lossEndTime := s.getCurrentRelay(), s.Now().Add(200*time.Millisecond)
