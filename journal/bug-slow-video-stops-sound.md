@@ -27,5 +27,9 @@ The filter copies every frame three times. Video that returns from a pause start
 **Still open.** The last frame of fast video, or two in the lower renditions, gets no copies, because nothing says that it is the last. It is late or dropped.
 A slide in a show without audio still waits for the next one.
 
+We tried ending ffmpeg's input after 0.3 s of a pause, and starting a successor from the cached GOP. The expected failure then passed. But each pause decodes the GOP again.
+On 1080p video that alternates 4 frames and 0.6 s of pause, like a shared screen, ffmpeg's CPU time rose from 1.7 to 7.3 s per 10 s, and the median frame's delay from 0.24 s to 0.42 and 0.61 s (two runs each).
+It also does nothing beyond the 128 cached frames of a GOP, so it was not kept.
+
 **Tests.** `TestVideoThatBecomesSlowStaysInSync` and `TestSlowVideoDoesNotInterruptTheSound` now run ffmpeg, not a model of it.
 On a minute of media, they stop the input every 0.2 s until the due output has left: the sound within 45 ms, and a slide within 1.5 s, or 0.5 s if the show is slow from its start. `TestEveryFrameLeavesBeforeAPause` is the expected failure.
