@@ -39,7 +39,7 @@ type fleetSize struct {
 // modelled.
 //
 // One goroutine drives all sans-I/O code in ticks. Gossip and the cascade run their own goroutines between two ticks,
-// so a seed determines the workload and the faults, but not the exact run. See journal/fleet-simulation.md.
+// so a seed determines the workload and the faults, but the exact run only under scripts/run-fleet-seed.sh.
 type fleet struct {
 	*virtualtime.Scheduler
 	ctx        context.Context
