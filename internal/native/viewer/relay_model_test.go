@@ -32,6 +32,8 @@ type modelRelay struct {
 	// stream gets no frames while isCutOff is set.
 	stream   *media.Stream
 	isCutOff bool
+	// lacksFeed makes the relay answer probes with ShowUnknown.
+	lacksFeed bool
 	// Each frame spends feedDelay in delayedFrames.
 	feedDelay     time.Duration
 	delayedFrames []*media.Frame
@@ -105,7 +107,7 @@ func (r *modelRelay) describeRelay() control.Relay {
 
 func (r *modelRelay) describeActivity(now time.Time) control.ShowActivity {
 	switch latest := r.stream.GetLatest(media.FirstVideoTrack); {
-	case r.simulation.omitsActivity:
+	case r.simulation.omitsActivity, r.lacksFeed:
 		return control.ShowUnknown
 	case now.Sub(latest.ArrivalTime) < control.ShowIdleTimeout:
 		return control.ShowActive

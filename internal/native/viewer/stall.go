@@ -50,6 +50,8 @@ type stall struct {
 	isSuspended bool
 	// hasProbedOwnRelay is set in a round that has asked for isSuspended.
 	hasProbedOwnRelay bool
+	// hasProbedAlternates is set in a round that has called probeRemoteAlternates.
+	hasProbedAlternates bool
 	// active has media, and untested does not carry the show. Each has capacity, or is nil.
 	active, untested *target
 }
@@ -108,7 +110,7 @@ func (d *stallDetector) startRound(now time.Time) {
 			e.startProbe(now, entry, e.network.useTCP)
 		}
 	}
-	s.active, s.untested, s.hasProbedOwnRelay = nil, nil, false
+	s.active, s.untested, s.hasProbedOwnRelay, s.hasProbedAlternates = nil, nil, false, false
 	s.roundCount++
 	s.roundInterval = min(2*s.roundInterval, checkInterval)
 	s.roundTime = now.Add(addJitter(&e.random, s.roundInterval))
@@ -124,13 +126,15 @@ func (e *Engine) probeOtherRelays(now time.Time, roundIndex int) {
 	}
 }
 
-func (d *stallDetector) recordProbeAnswer(relay target, response *control.Response) {
+func (d *stallDetector) recordProbeAnswer(now time.Time, relay target, response *control.Response) {
 	s := d.stall
 	isInRegion := relay.region == d.engine.directory.region
 	switch {
 	case s == nil:
 	case d.engine.current != nil && relay.hasSameAddress(d.engine.current.target()):
 		s.isSuspended = response.Activity == control.ShowSuspended
+	case !isInRegion && response.Activity == control.ShowUnknown:
+		d.probeRemoteAlternates(now, relay, response.Alternates)
 	case response.Status != control.StatusOK:
 	case response.Activity == control.ShowIdle, response.Activity == control.ShowSuspended,
 		d.engine.isTrailing(response):
@@ -140,6 +144,21 @@ func (d *stallDetector) recordProbeAnswer(relay target, response *control.Respon
 	case isInRegion:
 		s.untested = &relay
 	}
+}
+
+// probeRemoteAlternates probes the alternates of entry, which is in another region and does not carry the show. A small
+// show is on few relays, so entry alone says nothing about its region.
+func (d *stallDetector) probeRemoteAlternates(now time.Time, entry target, alternates []control.Relay) {
+	e, s := d.engine, d.stall
+	if s.hasProbedAlternates || s.active != nil || e.stateReport.state != control.ShowStateLive {
+		return
+	}
+	s.hasProbedAlternates = true
+	targets := appendRelays(nil, alternates, entry.region, entry.address)
+	for _, relay := range targets[:min(len(targets), len(alternates))] {
+		e.startProbe(now, relay, e.network.useTCP)
+	}
+	s.decisionTime = now.Add(e.network.rtt() + stallDecisionDelay)
 }
 
 func (d *stallDetector) decideMove(now time.Time) {

@@ -2,10 +2,12 @@ package viewer
 
 import (
 	"errors"
+	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
+	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/transport"
 )
@@ -44,6 +46,30 @@ func TestViewerLeavesARelayThatSendsOnlyKeepalives(t *testing.T) {
 			s.requirePlaying(test.joinCount, test.resumeCount)
 			s.requireStallEvents(test.stallCount, test.stallCount)
 		})
+	}
+}
+
+func TestViewerFindsTheOnlyRelayOfAnotherRegionThatCarriesTheShow(t *testing.T) {
+	const remoteRelayCount = control.MaxAlternates + 1
+	for originIndex := range remoteRelayCount {
+		s := newSimulation(t, cleanLink, 1)
+		s.showState = control.ShowStateLive
+		for range remoteRelayCount - 1 {
+			last := s.relays[len(s.relays)-1]
+			relay := &modelRelay{
+				simulation: s, id: last.id + 1, region: last.region, stream: media.NewStream(), keyring: last.keyring,
+				address: netip.AddrPortFrom(last.address.Addr().Next(), last.address.Port()),
+			}
+			s.relays = append(s.relays, relay)
+			s.config.Regions[relay.region] = append(s.config.Regions[relay.region], relay.address)
+		}
+		for index, relay := range s.relays[homeRelayCount:] {
+			relay.lacksFeed = index != originIndex
+		}
+		s.runFor(5 * time.Second)
+		s.cutOffRelays(homeRelayCount)
+		s.runFor(7 * time.Second)
+		s.requirePlaying(2, 0)
 	}
 }
 
