@@ -72,7 +72,7 @@ type node struct {
 	snapshot atomic.Pointer[membership.Snapshot]
 	handlers [256]func([]byte)
 
-	isMarkedIsolated                atomic.Bool
+	isMarkedIsolated, isDraining    atomic.Bool
 	sentMessageCount, sentByteCount atomic.Int64
 	// hostDelay is the time.Duration from capture to this node, and videoDelay that from this node to its children.
 	hostDelay, videoDelay atomic.Int64
@@ -220,7 +220,7 @@ func (n *node) sendDatagram(to ids.RelayID, payload []byte, deliver func(receive
 
 func (n *node) GetSelf() membership.Member {
 	self := n.member
-	self.Isolated = n.isMarkedIsolated.Load()
+	self.Isolated, self.Draining = n.isMarkedIsolated.Load(), n.isDraining.Load()
 	return self
 }
 

@@ -44,7 +44,11 @@ func (o HostOrder) isSuperseded(host *Host) bool {
 	return host.isReconnection() && host.ID() != o.LeaderID && host.ID() < o.LeaderRank
 }
 
+// measureReplacementAge returns 0 for a record of 0.3.0, whose relays do not call renewReplacedTokens.
 func (c *CachedRecord) measureReplacementAge(now time.Time) time.Duration {
+	if !c.getHostOrder().isKnown() {
+		return 0
+	}
 	return now.Sub(c.StartTime) + time.Duration(c.getHostOrder().ReplacementAgeMillis)*time.Millisecond
 }
 
@@ -58,6 +62,9 @@ func (c *CachedRecord) listsReplacedToken(now time.Time, host *Host) bool {
 // makeHostRecord returns the HostRecord with which publication follows the present record.
 func (s *Source) makeHostRecord(now time.Time, publication *Publication) *HostRecord {
 	host, previous := &publication.host, s.record.getHostOrder()
+	if !previous.isKnown() && s.record.Host != nil && !s.record.Standby {
+		previous.LeaderToken = s.record.Host.Token
+	}
 	next := &HostRecord{
 		Token: host.tokenDigest(), TokenIssuedAt: host.Identity.IssuedAt, OfferLead: now.Sub(host.OfferTime), Order: previous,
 	}
@@ -66,7 +73,7 @@ func (s *Source) makeHostRecord(now time.Time, publication *Publication) *HostRe
 	isOtherEncoder := next.Token != previous.LeaderToken || now.Sub(publication.waitStartTime) > 2*maxFrameInterval
 	isSubstitute := host.IsStandby || previous.isSuperseded(host) ||
 		host.ID() != previous.LeaderID && host.ID() == previous.SourceID ||
-		publication.hasReplacedToken && (previous.LeaderID != 0 || host.HadReplacedToken) && isOtherEncoder
+		publication.hasReplacedToken && isOtherEncoder
 	next.Order.IsResumed = isSubstitute || host.isReconnection()
 	if s.record.Host != nil {
 		next.ReplacedTokens = s.record.Host.ReplacedTokens
@@ -128,8 +135,23 @@ func (s *Source) recordReplacedToken(now time.Time, token TokenDigest) {
 	if !s.record.getHostOrder().isKnown() || slices.Contains(s.record.Host.ReplacedTokens, token) {
 		return
 	}
+	s.setReplacedTokens(now, s.record.appendRecentTokens(now, []TokenDigest{token}))
+}
+
+// renewReplacedTokens restarts reconnectWindow while a host with a replaced token waits at a draining relay. Without a
+// reconnect value, that host would count as a new one after the relay's exit.
+func (s *Source) renewReplacedTokens(now time.Time) {
+	isWaiting := func(p *Publication) bool { return p.hasReplacedToken && p != s.active && !p.host.IsStandby }
+	if slices.ContainsFunc(s.publications, isWaiting) && s.record.measureReplacementAge(now) > RemoteRefreshInterval &&
+		s.relay.Members.GetSelf().Draining {
+		s.setReplacedTokens(now, s.record.Host.ReplacedTokens)
+	}
+}
+
+// setReplacedTokens starts reconnectWindow for tokens in the present generation.
+func (s *Source) setReplacedTokens(now time.Time, tokens []TokenDigest) {
 	amended := *s.record.Host
-	amended.ReplacedTokens = s.record.appendRecentTokens(now, []TokenDigest{token})
+	amended.ReplacedTokens = tokens
 	amended.Order.ReplacementAgeMillis = min(amended.Order.ReplacementAgeMillis-1, s.record.StartTime.Sub(now).Milliseconds())
 	s.setHostRecord(now, &amended)
 }
@@ -143,7 +165,7 @@ func (s *Source) setHostRecord(now time.Time, host *HostRecord) {
 	s.observer.AnnounceRecord(now)
 }
 
-// hasLaterReplacement reports whether r is other after a call of recordReplacedToken.
+// hasLaterReplacement reports whether r is other after a call of setReplacedTokens.
 func (r *Record) hasLaterReplacement(other *Record) bool {
 	order := r.getHostOrder()
 	return r.CompareVersion(other) == 0 && order.isKnown() &&

@@ -142,6 +142,7 @@ func (s *Source) Maintain(now time.Time) {
 		// Frames prove that the origin is alive, so a failure of the directory never stops a feed.
 		s.record.extendExpiry(s.activityClock.frameTime.Add(RecordLifetime))
 	}
+	s.renewReplacedTokens(now)
 	s.enforceShowEnd()
 	if now.Sub(s.changeTime) >= finalFrameRetention {
 		s.clearUnlessLive(now)
