@@ -96,7 +96,20 @@ func (d *stallDetector) getsOnlyKeepalives(now time.Time) bool {
 	return e.current != nil && e.recovery == nil && now.Sub(e.playout.ChunkTime()) >= stallTimeout
 }
 
+// postponeRound reports whether a requested move is in progress, and if so schedules a round for its end. Such a move
+// may stay in a region without media.
+func (d *stallDetector) postponeRound(now time.Time) bool {
+	if r := d.engine.recovery; r == nil || !r.isMoveRequested() {
+		return false
+	}
+	d.stall.roundTime = now.Add(stallDecisionDelay)
+	return true
+}
+
 func (d *stallDetector) startRound(now time.Time) {
+	if d.postponeRound(now) {
+		return
+	}
 	e, s := d.engine, d.stall
 	wasInterrupted := s.wasInterrupted
 	s.wasInterrupted = !d.getsOnlyKeepalives(now)
@@ -168,7 +181,7 @@ func (d *stallDetector) decideMove(now time.Time) {
 	allowsTrial := !s.isIdleElsewhere && s.roundCount > 1 && s.trialMoveCount < maxTrialMoves &&
 		now.Sub(d.trialMoveTime) >= trialMoveInterval
 	switch {
-	case !d.getsOnlyKeepalives(now):
+	case d.postponeRound(now), !d.getsOnlyKeepalives(now):
 	case isOnlyActiveRemotely && !s.hasProbedOwnRelay:
 		s.hasProbedOwnRelay = true
 		e.startProbe(now, e.current.target(), e.network.useTCP)

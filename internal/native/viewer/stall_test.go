@@ -73,6 +73,21 @@ func TestViewerFindsTheOnlyRelayOfAnotherRegionThatCarriesTheShow(t *testing.T) 
 	}
 }
 
+// A relay that lacks the show asks its viewers to move, until it learns that the other relays lack it too.
+func TestMoveRequestDuringAStallDelaysAChangeOfRegionOnlyWhileItApplies(t *testing.T) {
+	for delay := 3 * time.Second; delay < 6*time.Second; delay += 250 * time.Millisecond {
+		s := startPlaying(t)
+		s.cutOffRelays(homeRelayCount)
+		s.runFor(delay)
+		for _, relay := range s.relays[:homeRelayCount] {
+			relay.isFull = true
+		}
+		s.relays[0].sendNotice(control.StatusRedirect)
+		s.runFor(7*time.Second + moveRequestLifetime - delay)
+		s.requirePlaying(2, 0)
+	}
+}
+
 func TestViewerOfASuspendedShowStaysInItsRegion(t *testing.T) {
 	for cutOffCount, resumeCount := range map[int]int{homeRelayCount: 0, 1: 1} {
 		s := startPlaying(t)
