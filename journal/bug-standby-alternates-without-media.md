@@ -7,7 +7,3 @@
 **Failed attempt.** A standby that had yielded, and had had no frame since, waited while the origin announced that its host was sending. That gave 5 events instead of 97 in 40 s, but its region's viewers had to move to the host's region. A model that tested this measured gaps of 5 to 12 s in their video, against at most 2 s while the hosts alternate. A real failover also took up to 7 s instead of 1.5 s. The attempt was undone.
 
 **Tests.** `TestStandbyDoesNotAlternateWithAHostWhoseMediaCannotReachIt`, as an expected failure, and `TestStandbyWithoutTheHostsMediaStillTakesOver`.
-
-## A change of region is slow (open)
-
-Without that attempt, a viewer must still change region if its own region's host stops, and sometimes at the first takeover. Four of five such gaps lasted 11 to 12 s, against about 5 s on 834d84c and 6 s on a440b97. The cause is unknown. With the answers to cut-off queries ignored, one run gave 5.6 and 9.7 s. There is no test yet.
