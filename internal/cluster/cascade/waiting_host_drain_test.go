@@ -66,3 +66,20 @@ func TestWaitingHostStillWaitsAfterAnUpgradeOfItsRelay(t *testing.T) {
 		time.Sleep(tickInterval)
 	})
 }
+
+// The leader's token is listed too once it has replaced its own earlier connection.
+func TestLeaderThatHasReplacedItsOwnConnectionPrecedesAWaitingHost(t *testing.T) {
+	runFleet(t, 3, []int{2}, func(t *testing.T, f *fleet) {
+		for _, token := range []byte{1, 2, 2} {
+			f.regions[0][0].startHostAs(testShow, makeHost(token))
+			time.Sleep(time.Second)
+		}
+		f.regions[0][0].kill()
+		f.regions[0][1].startHostAs(testShow, makeHost(1))
+		time.Sleep(2 * time.Second)
+		leader := f.regions[0][1].startHostAs(testShow, makeHost(2))
+		time.Sleep(5 * time.Second)
+		checkState(t, "leader", leader, origin.StateActive)
+		checkState(t, "replaced token", f.regions[0][1].startHostAs(testShow, makeHost(1)), origin.StateWaiting)
+	})
+}

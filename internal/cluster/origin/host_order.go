@@ -59,6 +59,11 @@ func (c *CachedRecord) listsReplacedToken(now time.Time, host *Host) bool {
 		(host.isReconnection() || c.measureReplacementAge(now) <= reconnectWindow)
 }
 
+// mayBeLeadersEncoder reports whether the waiting host has the leader's token, unless both have been sending.
+func (p *Publication) mayBeLeadersEncoder(now time.Time, order HostOrder) bool {
+	return p.host.tokenDigest() == order.LeaderToken && now.Sub(p.waitStartTime) <= 2*maxFrameInterval
+}
+
 // makeHostRecord returns the HostRecord with which publication follows the present record.
 func (s *Source) makeHostRecord(now time.Time, publication *Publication) *HostRecord {
 	host, previous := &publication.host, s.record.getHostOrder()
@@ -69,11 +74,9 @@ func (s *Source) makeHostRecord(now time.Time, publication *Publication) *HostRe
 		Token: host.tokenDigest(), TokenIssuedAt: host.Identity.IssuedAt, OfferLead: now.Sub(host.OfferTime), Order: previous,
 	}
 	next.Order.SourceID = host.ID()
-	// A host with the leader's token may be the leader's own encoder, unless both have been sending.
-	isOtherEncoder := next.Token != previous.LeaderToken || now.Sub(publication.waitStartTime) > 2*maxFrameInterval
 	isSubstitute := host.IsStandby || previous.isSuperseded(host) ||
 		host.ID() != previous.LeaderID && host.ID() == previous.SourceID ||
-		publication.hasReplacedToken && isOtherEncoder
+		publication.hasReplacedToken && !publication.mayBeLeadersEncoder(now, previous)
 	next.Order.IsResumed = isSubstitute || host.isReconnection()
 	if s.record.Host != nil {
 		next.ReplacedTokens = s.record.Host.ReplacedTokens

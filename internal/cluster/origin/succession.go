@@ -133,7 +133,9 @@ func (s *Source) isRegularHostSending(now time.Time) bool {
 
 func (s *Source) shouldTakeOver(now time.Time, waiting *Publication) bool {
 	if !waiting.host.IsStandby {
-		return !s.isRegularHostSending(now) || waiting.hostRecord != nil && s.isSubstitutedByRecord(waiting)
+		return !s.isRegularHostSending(now) || waiting.hostRecord != nil && s.isSubstitutedByRecord(waiting) ||
+			s.record.Host != nil && s.record.Host.Token != waiting.host.tokenDigest() &&
+				!waiting.host.isReconnection() && waiting.mayBeLeadersEncoder(now, s.record.Host.Order)
 	}
 	waitDuration := now.Sub(waiting.waitStartTime)
 	return s.record.Ended ||
