@@ -1,6 +1,7 @@
 package replicated
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -85,6 +86,16 @@ func (l *Log[K, E]) correctTime(wallTime time.Time) time.Time {
 
 // HasStoreClocks reports whether RegionTime rests on the clocks of a majority of the stores. It takes no lock.
 func (l *Log[K, E]) HasStoreClocks() bool { return len(l.clocks.listSamples()) >= l.QuorumSize() }
+
+// WaitForStoreClocks returns nil once HasStoreClocks is true, or ErrNoQuorum when ctx ends.
+func (l *Log[K, E]) WaitForStoreClocks(ctx context.Context) error {
+	for ; !l.HasStoreClocks(); waitForDuration(ctx, minRetryDelay) {
+		if ctx.Err() != nil {
+			return ErrNoQuorum
+		}
+	}
+	return nil
+}
 
 // ClockOffset returns how far the node's wall clock is ahead of RegionTime.
 func (l *Log[K, E]) ClockOffset() time.Duration {

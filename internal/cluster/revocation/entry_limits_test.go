@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 	"github.com/liverelay/liverelay/internal/cluster/replicated"
+	"github.com/liverelay/liverelay/internal/cluster/replicated/replicatedtest"
+	"github.com/liverelay/liverelay/internal/store/storetest"
 	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
@@ -77,4 +80,18 @@ func TestFirstLoginWorksAfterTheUpgradeOfAnEntryInMilliseconds(t *testing.T) {
 		violation = errors.New("a token from an hour after the revocation is refused")
 	}
 	testtool.ExpectFailure(t, "a subject's entry that an older release has raised blocks one more login", violation)
+}
+
+func TestStartDatesAnEntryInMilliseconds(t *testing.T) {
+	var list *List
+	for _, node := range replicatedtest.NewNodes(t, authtest.New(t).Keyring, 4) {
+		if list = openList(t, node.Options); !node.Options.IsStore {
+			raiseToMilliseconds(t, list, DefaultLifetime)
+		}
+		node.Start(t, list)
+	}
+	storetest.WaitUntil(t, "the entry of the first check", func() bool { return list.GetKeyCount() == 3 })
+	time.Sleep(time.Second)
+	requireCovered(t, list, issueToken(0), false)
+	requireCovered(t, list, issueToken(-time.Hour-time.Minute), true)
 }

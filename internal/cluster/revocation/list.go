@@ -28,11 +28,14 @@ type List struct {
 	issuerClocks   issuerClocks
 	admissionKeys  sync.Map
 	retentionLimit int
+	isStore        bool
 }
 
 // Open returns a List with the entries in options.Directory. Call Run next.
 func Open(options replicated.Options) (list *List, err error) {
-	list = &List{issuerClocks: issuerClocks{startTime: time.Now()}, retentionLimit: defaultRetentionLimit}
+	list = &List{
+		issuerClocks: issuerClocks{startTime: time.Now()}, retentionLimit: defaultRetentionLimit, isStore: options.IsStore,
+	}
 	schema := replicated.Schema[Entry]{
 		Name: "revocations", CorrectEntry: list.correctEntry, StripEntry: Entry.stripCreateTime,
 		ReceiveEntry:   func(entry Entry) Entry { return entry.limitCreateTime(time.Now(), list.RegionTime()) },
@@ -43,6 +46,16 @@ func Open(options replicated.Options) (list *List, err error) {
 		return nil, err
 	}
 	return list, nil
+}
+
+// Run follows the other nodes' lists until ctx ends.
+func (l *List) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	if !l.isStore {
+		tasks.Go(func() { l.dateMillisecondEntries(ctx) })
+	}
+	l.Log.Run(ctx)
 }
 
 // Revoke returns once entry is durable on a majority of the region's stores, and every relay and gateway

@@ -1,6 +1,9 @@
 package revocation
 
-import "fmt"
+import (
+	"context"
+	"fmt"
+)
 
 // Release 0.3.0 raises RevokedAt to an iat claim in milliseconds, and a merge never lowers it. Such a value applies
 // only to outliers. Other tokens are covered up to the latest time at which the revocation can have happened.
@@ -29,4 +32,21 @@ func (l *List) restoreRevokedAt(entry Entry) int64 {
 // makeFirstCheck returns the entry which states that entry had its Expiry by the Unix time checkTime.
 func makeFirstCheck(entry Entry, checkTime int64) Entry {
 	return deriveEntry(entry, fmt.Sprint("first check ", entry.Expiry), checkTime)
+}
+
+// dateMillisecondEntries makes a node's start the first check of its entries, so that they cover no later token.
+func (l *List) dateMillisecondEntries(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+		return
+	case <-l.Synchronized():
+	}
+	if l.WaitForStoreClocks(ctx) != nil {
+		return
+	}
+	for entry := range l.VisitEntries {
+		if entry.hasMillisecondTime() {
+			l.restoreRevokedAt(entry)
+		}
+	}
 }
