@@ -39,3 +39,25 @@ func TestJWKSKeysMayShareAKeyID(t *testing.T) {
 		requireResult(signViewerToken(first), nil)
 	})
 }
+
+// A CDN serves the old set for 25 s, and sends no Cache-Control header.
+func TestCachedJWKSRefusesNoTokenOfAReusedKeyID(t *testing.T) {
+	first, second := must(GenerateTokenSigner()), must(GenerateTokenSigner())
+	second.keyID = first.keyID
+	issuer := &jwksIssuer{signers: []*TokenSigner{first}, status: http.StatusOK}
+	http.DefaultClient.Transport = issuer
+	defer func() { http.DefaultClient.Transport = nil }()
+	synctest.Test(t, func(t *testing.T) {
+		verifier := must(NewTokenVerifier(VerifierOptions{JWKSURL: "http://localhost/jwks", Logger: slog.New(slog.DiscardHandler)}))
+		go verifier.Run(t.Context())
+		time.Sleep(time.Minute)
+		token, startTime := signViewerToken(second), time.Now()
+		time.AfterFunc(25*time.Second, func() { issuer.setResponse(http.StatusOK, second) })
+		for err := ErrKeyPending; err != nil; time.Sleep(time.Second) {
+			_, err = verifier.VerifyToken(token, "demo", RoleViewer, testTime)
+			if err != nil && (!errors.Is(err, ErrKeyPending) || time.Since(startTime) > time.Minute) {
+				t.Fatalf("err = %v after %v, expected retries until the key arrives", err, time.Since(startTime))
+			}
+		}
+	})
+}
