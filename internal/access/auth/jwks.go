@@ -64,6 +64,14 @@ func newJWKSCache(url string, logger *slog.Logger) *jwksCache {
 	return cache
 }
 
+// getKeys returns nil for a nil cache. Each fetch gives another pointer.
+func (c *jwksCache) getKeys() *map[string][]crypto.PublicKey {
+	if c == nil {
+		return nil
+	}
+	return c.keys.Load()
+}
+
 func (c *jwksCache) requestRefresh() {
 	select {
 	case c.refreshRequest <- struct{}{}:
@@ -73,7 +81,8 @@ func (c *jwksCache) requestRefresh() {
 
 // requestKey schedules a fetch. It returns false once a fetch has succeeded without keyID, so long
 // after the first request for it that no cache can have served an older set. keyID may be any name of the missing key.
-func (c *jwksCache) requestKey(keyID string) (isPending bool) {
+// searchedKeys is the result of getKeys before the failed lookup.
+func (c *jwksCache) requestKey(keyID string, searchedKeys *map[string][]crypto.PublicKey) (isPending bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.requestRefresh()
@@ -86,8 +95,7 @@ func (c *jwksCache) requestKey(keyID string) (isPending bool) {
 		firstMiss = time.Now()
 		c.missingKeys[hash] = firstMiss
 	}
-	_, arrivedAfterLookup := (*c.keys.Load())[keyID]
-	return arrivedAfterLookup || c.completeTime.Before(firstMiss)
+	return c.keys.Load() != searchedKeys || c.completeTime.Before(firstMiss)
 }
 
 func (c *jwksCache) run(ctx context.Context) {

@@ -67,10 +67,11 @@ func (v *TokenVerifier) RequestKeyRefresh() {
 
 // CheckSigningKey returns an error unless the verifier still accepts key, or key is zero.
 func (v *TokenVerifier) CheckSigningKey(key KeyFingerprint) error {
+	searchedKeys := v.jwks.getKeys()
 	switch {
 	case key == KeyFingerprint{} || slices.Contains(v.ListSigningKeys(), key):
 		return nil
-	case v.jwks != nil && v.jwks.requestKey(string(key[:])):
+	case v.jwks != nil && v.jwks.requestKey(string(key[:]), searchedKeys):
 		return ErrKeyPending
 	default:
 		return fmt.Errorf("%w: the key that signed the stream key's JWT has been removed", ErrTokenInvalid)

@@ -153,6 +153,7 @@ func (v *TokenVerifier) verifySignature(token string) (*jwtClaims, KeyFingerprin
 	var claims jwtClaims
 	var unknownKeyID *string
 	var candidateKeys []jwt.VerificationKey
+	searchedKeys := v.jwks.getKeys()
 	authentic, err := v.parser.ParseWithClaims(token, &claims, func(parsed *jwt.Token) (any, error) {
 		// RFC 7515, section 4.1.11: an extension in crit must be understood, and this verifier has none.
 		if _, hasCritical := parsed.Header["crit"]; hasCritical {
@@ -169,12 +170,12 @@ func (v *TokenVerifier) verifySignature(token string) (*jwtClaims, KeyFingerprin
 	switch {
 	case err == nil:
 		return &claims, findSigningKey(authentic, candidateKeys), nil
-	case unknownKeyID == nil && len(candidateKeys) > 0 && v.jwks != nil && v.jwks.requestKey(token):
+	case unknownKeyID == nil && len(candidateKeys) > 0 && v.jwks != nil && v.jwks.requestKey(token, searchedKeys):
 		// The issuer may have replaced the key under its kid. Forged tokens must not use up the retries of that kid.
 		return nil, KeyFingerprint{}, ErrKeyPending
 	case unknownKeyID == nil:
 		return nil, KeyFingerprint{}, fmt.Errorf("%w: %w", ErrTokenInvalid, err)
-	case v.jwks != nil && v.jwks.requestKey(*unknownKeyID):
+	case v.jwks != nil && v.jwks.requestKey(*unknownKeyID, searchedKeys):
 		return nil, KeyFingerprint{}, ErrKeyPending
 	default:
 		return nil, KeyFingerprint{},
