@@ -15,9 +15,12 @@ beyond that have their own estimate, which covers only tokens beyond that. A ref
 
 **Tests.** `TestUnusedTokenOfAFastIssuerStaysRevokedAfterItsDate`, `TestMillisecondTokenBlocksNoLaterTokenOfAFastIssuer`, and `TestCorrectionReachesARelayThatNeverSawTheToken` as in a440b97.
 
+**Failed attempt.** A limit of 48 hours refused the unused token of an issuer that is a day ahead. But one token that was dated 16 or 24 hours ahead then blocked its subject's and its show's
+later tokens: 6 of the 8 cases of `TestMisdatedTokensBlockNoLaterToken` failed.
+
 ## Why no fix is possible
 A subject plays with a token that is dated 10 minutes ahead, and is revoked at time R. At R + 60 s a token with `iat` R + 60 s arrives. It is either the
 fast issuer's token from 9 minutes before the revocation, which must be refused, or a right issuer's new one, which must work. The nodes see the same in both cases. Up to
 15 hours we refuse it, because a revocation that does not hold is worse than a wait. Beyond that we accept it, because the wait could last the entry's 30 days.
 `TestTokenDatedMinutesAheadDelaysNoLaterToken` and `TestUnusedTokenOfAnIssuerThatIsADayAhead` show the two sides as expected failures.
-The argument holds for any offset, so any limit leaves one of the two errors on each side of it.
+The machines of a backend share a signing key, so the key does not tell them apart. The argument holds for any offset, so any limit leaves one of the two errors on each side of it.

@@ -13,7 +13,13 @@ so that forged tokens cannot use up a valid one's.
 
 **Test.** `TestJWKSKeysMayShareAKeyID`.
 
+**Failed attempt.** For a known `kid`, we refused after the first later fetch without `max-age`. A forged token still got one retry-after. Behind a cache of 25 s that states no lifetime,
+a valid token got its final refusal after 1 s. `TestCachedJWKSRefusesNoTokenOfAReusedKeyID` failed with that.
+
+**Second fix.** That test also found a race. If the key arrived between a failed verification and the decision, the refusal was final, because the check for that looked up the token as if it were a `kid`.
+Any fetch in between now causes a retry. `TestFetchDuringAVerificationCausesARetry` failed with the earlier check.
+
 ## Why no fix is possible
 A forged token and a valid one whose key was just replaced both fail under every known key. Only a set that is newer than the token tells them
-apart, and a cache may serve the old one for its `max-age`. A refusal is final for a player, so an early one would stop valid viewers, while a late one admits nobody. A forger always had the
+apart, and a cache may serve the old one for its `max-age`, or without stating one. No set is newer than a token that has just arrived, so the first answer cannot be final. A refusal is final for a player, so an early one would stop valid viewers, while a late one admits nobody. A forger always had the
 same retries by naming an unknown `kid`. `TestWrongSignatureIsRefusedAtOnceWithAJWKS` shows the delay as an expected failure.

@@ -25,15 +25,25 @@ These limits let revoked tokens play, and [one of 15 hours replaced them](bug-fa
 
 ## Entries that a440b97 has raised to milliseconds
 A merge never lowers `RevokedAt`, so such an entry blocked all later tokens after the upgrade too. Nodes now apply its value only to tokens that are dated over 15 hours ahead. Others are covered up to the latest
-time at which the revocation can have happened. For a show that is 30 days before the entry's expiry. A subject's `ttl_seconds` is not stored, so the first node that checks one of its tokens publishes the current time:
-that token is refused, and the next login works. `TestFirstLoginWorksAfterTheUpgradeOfAnEntryInMilliseconds` shows that refusal as an expected failure.
-Dating the entry at the upgrade would spare the tokens from after it, and is untried. A later revocation raises `estimated_at` instead.
+time at which the revocation can have happened. For a show that is 30 days before the entry's expiry. A subject's `ttl_seconds` is not stored, so the first upgraded relay or gateway publishes the time of its start.
+At first the next login did that, and was refused; `TestStartDatesAnEntryInMilliseconds` failed then. That login still dates an entry that an older relay raises later, unless a node starts before it.
+A later revocation raises `estimated_at` instead.
 `TestEntryThatAnOlderReleaseHasRaisedToMilliseconds` and `TestRevocationAfterARaiseToMillisecondsCoversTheTokensSince` failed without this fix.
 
 A model that tested this found that the first login after each later revocation was refused too, so a revocation now publishes its own time. It also found that a refused token's derived entry ended before a longer
 second revocation, so each refusal now extends it. `TestFirstLoginWorksAfterARevocationOfAnEntryInMilliseconds` and `TestLongerSecondRevocationKeepsARefusedTokenCovered` failed without that.
 
+## Failed attempt: the clock of other subjects
+For a subject or show without an estimate, we used the highest estimate of all admitted tokens. In 2,483 seeded requests on real processes, with issuers of many offsets, that refused 30 more revoked tokens,
+and 706 more valid ones. Of the new refusals, 151 hit subjects and shows whose own issuer had a right clock.
+
 ## Why no fix is possible
 This concerns the unused token of a subject that no node has seen. It is revoked at time R, and at R + 60 s a token with `iat` R + 300 s arrives. Either an issuer that is 300 s ahead signed it at R, or one
 that is 240 s ahead has just signed it. The first must be refused and the second admitted, and every message that any node has received is the same in both. A token bounds its issuer's clock only from below, so
 other subjects' tokens cannot exclude the first history. A longer window than 30 s only exchanges this error for [the opposite one](bug-fast-issuer-waits-after-revocation.md).
+
+**A low estimate.** A subject plays with a token that was dated 2 s ahead at its first use. At R + 10 s a token with `iat` R + 12 s arrives. Either an issuer 2 s ahead has just signed it, or one 20 s ahead signed
+each token 18 s before its use. The nodes again receive the same. `TestEarlierTokenOfAnIssuerThatNoTokenShowsToBeFast` shows that as an expected failure.
+
+**An entry in milliseconds.** A subject's entry keeps only its expiry, the sum of the revocation's time and `ttl_seconds`. A revocation an hour before the upgrade, and one just before it with an hour less, leave the same bytes.
+A token from between them must work only after the first. `TestFirstLoginWorksAfterTheUpgradeOfAnEntryInMilliseconds` shows such a refusal as an expected failure.

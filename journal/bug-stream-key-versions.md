@@ -16,6 +16,13 @@ signing key's fingerprint. A MAC of the pass's other content masks them, so diff
 
 **Tests.** `TestCredentialsBetweenReleases`, `TestMistypedStreamKeyRevokesNoOtherToken`, `TestBoundPassHasVersion1AndNeedsItsSigningKey` and `TestBoundPassesOfOneSecondHaveDistinctNonces`.
 
+**Failed attempts** for the stream keys of a440b97, in the cases that the argument below leaves:
+
+- We refused one whose `iat` precedes the first load of every current token key. That stopped an honest key after a replacement. But a forger's key with an `iat` 20 days ahead still got 201,
+  and a key dated a minute before the gateway loaded the new token key got 401, although an older gateway may have issued it from that one. A JWKS can lag by 5 minutes.
+- We took an unverifiable tag for a typing error while the key file's revision showed no completed rotation. A region that was added after a rotation has revision 1, and took a correct key for mistyped,
+  which would refuse its revocation. No key file of a440b97 records a retirement.
+
 ## Why no fix is possible
 This concerns the stream keys that a440b97 has issued, which expire within 30 days. `TestCredentialsBetweenReleases` and `TestMistypedUnboundStreamKeyRevokesNoOtherToken` show both cases as expected failures.
 

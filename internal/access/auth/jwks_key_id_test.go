@@ -61,3 +61,18 @@ func TestCachedJWKSRefusesNoTokenOfAReusedKeyID(t *testing.T) {
 		}
 	})
 }
+
+func TestFetchDuringAVerificationCausesARetry(t *testing.T) {
+	http.DefaultClient.Transport = &jwksIssuer{signers: []*TokenSigner{must(GenerateTokenSigner())}, status: http.StatusOK}
+	defer func() { http.DefaultClient.Transport = nil }()
+	synctest.Test(t, func(t *testing.T) {
+		verifier := must(NewTokenVerifier(VerifierOptions{JWKSURL: "http://localhost/jwks"}))
+		go verifier.Run(t.Context())
+		searchedKeys := verifier.jwks.getKeys()
+		verifier.jwks.requestKey("token", searchedKeys)
+		time.Sleep(jwksRefreshInterval + time.Minute)
+		if !verifier.jwks.requestKey("token", searchedKeys) || verifier.jwks.requestKey("token", verifier.jwks.getKeys()) {
+			t.Error("expected a retry only after a lookup in the earlier set")
+		}
+	})
+}
