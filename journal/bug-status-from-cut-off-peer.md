@@ -8,6 +8,9 @@
 
 **Fix.** If that answer says that the peer is cut off, or is an overview that lacks most nodes, the other peers are asked too. It is used only if none of them knows more.
 
-**Cost.** For a region with only such a peer left, each silent peer adds 3 s to the page and 0.2 s to a count. A peer of 0.3.0 does not say that it is cut off.
+A model that tested this with two peers still got the outage in 21 of 40 answers. The last peer had only the hedge delay, and a connected one takes longer, because it waits for the
+machine that is cut off. Each call now has its full timeout (`TestSlowConnectedPeerIsPreferredToOneThatIsCutOff`).
+
+**Cost.** For a region with only such a peer left, a silent peer adds up to 10 s to the page, and makes a count take its whole 0.85 s. A peer of 0.3.0 does not say that it is cut off.
 
 **Tests.** `TestOverviewIsProvisionalIfMostNodesDidNotAnswer`, `TestPeerThatIsCutOffAnswersOnlyIfNoOtherDoes`.

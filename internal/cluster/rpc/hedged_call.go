@@ -11,7 +11,7 @@ import (
 type provisionalResponse interface{ IsProvisional() bool }
 
 // CallHedged returns the first answer of a region's peers. It calls addresses in random order, each after a failure or
-// hedgeDelay after the previous one. It returns a provisional response only if no other peer gives a better one in time.
+// hedgeDelay after the previous one. It returns a provisional response only once every call has ended without a better one.
 func CallHedged[Request, Response any](
 	ctx context.Context, client *Client, addresses []string, path string, request Request, hedgeDelay time.Duration,
 ) (response Response, err error) {
@@ -34,9 +34,6 @@ func CallHedged[Request, Response any](
 		}
 		select {
 		case <-time.After(hedgeDelay):
-			if hasResponse && callCount == len(addresses) {
-				return response, nil
-			}
 		case next := <-results:
 			if next.err == nil {
 				if candidate, ok := any(next.response).(provisionalResponse); !ok || !candidate.IsProvisional() {
