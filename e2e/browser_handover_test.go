@@ -3,6 +3,10 @@ package e2e
 import (
 	"fmt"
 	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/browser"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // markForMove makes the current session of players.moving seem asked to move. No relay closes it.
@@ -100,4 +104,31 @@ func TestCueFiresOnItsFrameIfItsMessageIsLate(t *testing.T) {
 		window.immediateOffsets = [...players.moving.cueOffsets];
 	})()`))
 	page.requireValue("immediateOffsets", "0")
+}
+
+// A busy browser loads the element's new source slowly. Here it takes until 0.6 s after a cue's post.
+func TestCueFiresOnItsFrameWhileTheSourceLoadsSlowly(t *testing.T) {
+	const ticksPerFrame, maxFrameOffset = 3000, 3
+	page := openPlayerPage(t)
+	page.startHost(sdkShow, fmt.Sprintf(patternInput, 30))
+	page.startPlayer("moving", sdkShow)
+	page.waitUntilTrue("players.moving.hasFrame && players.moving.player.isPrepared")
+	requireNoError(t, page.Run(`{
+		const { video } = players.moving, { get, set } = Object.getOwnPropertyDescriptor(HTMLMediaElement.prototype, "srcObject");
+		Object.defineProperty(video, "srcObject", { get, set(source) {
+			set.call(video, new MediaStream());
+			window.loadSource = () => set.call(video, source);
+		} });
+	}`+markForMove))
+	page.waitUntilTrue(`"loadSource" in window`)
+	page.requireCueStored(page.GetNode("gateway-1"), "sale", "0", 10)
+	time.Sleep(600 * time.Millisecond)
+	requireNoError(t, page.Run("loadSource()"))
+	page.waitUntilTrue("players.moving.cueOffsets.length === 1")
+	offset, err := browser.Evaluate[int](page.Page, "players.moving.cueOffsets[0]")
+	requireNoError(t, err)
+	if offset > maxFrameOffset*ticksPerFrame {
+		err = fmt.Errorf("the cue fired %d frames from its own, expected at most %d", offset/ticksPerFrame, maxFrameOffset)
+	}
+	testtool.ExpectFailure(t, "the element skips a cue's frame while its source loads", err)
 }

@@ -17,4 +17,16 @@ That was not enough on a busy machine, where saving the poster and closing the o
 
 **Tests.** `TestPlayerFiresCuesByTheSessionOnScreen`, `TestHandoverWaitsForAPendingCue` and `TestHandoverDoesNotBlockThePageWhileTheSourceChanges`.
 
-**Open.** With five other scripts on the same 8 cores, the script still showed the bug once, on ff4a87c: 2 of 263 cues were late, by 7 and 12 frames. That run was not traced.
+## On a busy machine
+
+The script still showed cues 6 to 12 frames late. A trace on two shared cores showed the worker's messages arriving after their frames had been presented, and just after the change of the source.
+A cue was compared only with the next presented frame, which was then the new session's first.
+
+**Fix.** A new cue is also compared with the frame on screen, by the session of that frame. `TestCueFiresOnItsFrameIfItsMessageIsLate` fails without that.
+On the same two cores, 2 of 253 cues were over 3 frames late before (one run), and 0 of 513 after (two runs).
+
+**Open.** The element presents nothing while it loads its new source, usually for 80 to 140 ms on those cores, and once for over 500 ms. A cue whose frame arrives in that time fires with the next picture.
+`TestCueFiresOnItsFrameWhileTheSourceLoadsSlowly` is the expected failure.
+
+**Failed attempt.** We gave the new session a `jitterBufferTarget` of 250 ms, and lowered it after the change. No cue was then over 2 frames late in ten drains, against 3 without it.
+But a faster load makes the player [repeat media](bug-drain-repeats-video.md), by up to about 4 frames in those traces, and a slower one still skips frames.
