@@ -159,4 +159,4 @@ Each entry records one bug: who found it, its cause, the fix, its cost and its t
 - Input and logs: [admin-input](bug-admin-input.md), [unfinished-requests-fill-gateway](bug-unfinished-requests-fill-gateway.md), [configuration-input](bug-configuration-input.md), [store-order](bug-store-order.md), [log-reader](bug-log-reader.md)
 - Metrics and records: [false-refusal-alert](bug-false-refusal-alert.md), [relay-link-metrics](bug-relay-link-metrics.md), [sdk-metrics-without-a-host](bug-sdk-metrics-without-a-host.md), [browser-reports-outside-the-show](bug-browser-reports-outside-the-show.md), [watch-time-after-move](bug-watch-time-after-move.md)
 - The status page: [status-page-unready-gateways](bug-status-page-unready-gateways.md), [status-page-after-outage](bug-status-page-after-outage.md), [drained-relay-listed-as-down](bug-drained-relay-listed-as-down.md), [status-from-cut-off-peer](bug-status-from-cut-off-peer.md), [down-list-after-restart](bug-down-list-after-restart.md)
-- Tests and documents: [tests-without-ffmpeg](bug-tests-without-ffmpeg.md), [multi-host-test-ports](bug-multi-host-test-ports.md), [simulation-checks](bug-simulation-checks.md), [contradictory-documents](bug-contradictory-documents.md)
+- Tests and documents: [tests-without-ffmpeg](bug-tests-without-ffmpeg.md), [multi-host-test-ports](bug-multi-host-test-ports.md), [simulation-checks](bug-simulation-checks.md), [standby-test-reconnects](bug-standby-test-reconnects.md), [contradictory-documents](bug-contradictory-documents.md)
