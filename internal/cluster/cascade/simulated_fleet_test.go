@@ -73,6 +73,7 @@ type node struct {
 	handlers [256]func([]byte)
 
 	isMarkedIsolated, isDraining    atomic.Bool
+	lacksShowEnd                    atomic.Bool
 	sentMessageCount, sentByteCount atomic.Int64
 	// hostDelay is the time.Duration from capture to this node, and videoDelay that from this node to its children.
 	hostDelay, videoDelay atomic.Int64
@@ -144,7 +145,7 @@ func (f *fleet) startNode(member membership.Member, snapshot *membership.Snapsho
 	n.Manager = newManager(Options{
 		Members: n, Keyring: f.keyring, PeerRegions: peers, FanOut: f.fanOut, Logger: slog.New(slog.DiscardHandler),
 		IsShowEnded: func(_ string, identity auth.Identity) bool {
-			return f.endTime.Load() != 0 && identity.IssuedAt <= f.endTime.Load()
+			return !n.lacksShowEnd.Load() && f.endTime.Load() != 0 && identity.IssuedAt <= f.endTime.Load()
 		},
 	}, n)
 	f.nodesByAddress.Store(member.NodeAddress, n)

@@ -77,6 +77,9 @@ func (s *Source) makeHostRecord(now time.Time, publication *Publication) *HostRe
 	isSubstitute := host.IsStandby || previous.isSuperseded(host) ||
 		host.ID() != previous.LeaderID && host.ID() == previous.SourceID ||
 		publication.hasReplacedToken && !publication.mayBeLeadersEncoder(now, previous)
+	if previous.SourceID == previous.LeaderID && s.isOnlyRecordEnded(publication) {
+		isSubstitute = host.IsStandby // The leader cannot return.
+	}
 	next.Order.IsResumed = isSubstitute || host.isReconnection()
 	if s.record.Host != nil {
 		next.ReplacedTokens = s.record.Host.ReplacedTokens

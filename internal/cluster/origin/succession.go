@@ -128,7 +128,13 @@ func (s *Source) EvictHosts(now time.Time) {
 
 // isRegularHostSending reports whether the source is no standby, and sends media as far as this relay knows.
 func (s *Source) isRegularHostSending(now time.Time) bool {
-	return s.record.IsLive(now) && !s.record.Standby && s.measureMediaSilence(now) < maxFrameInterval
+	return s.record.IsLive(now) && !s.record.Standby && s.measureMediaSilence(now) < maxFrameInterval &&
+		!s.isRecordEndedByOperator()
+}
+
+// isRecordEndedByOperator can be true for a live record, whose origin has not learned of the end.
+func (s *Source) isRecordEndedByOperator() bool {
+	return s.record.IsEndedByOperator(s.relay.IsShowEnded)
 }
 
 func (s *Source) shouldTakeOver(now time.Time, waiting *Publication) bool {
@@ -147,7 +153,7 @@ func (s *Source) shouldTakeOver(now time.Time, waiting *Publication) bool {
 // active host's frames have yet to be read or may be old, so they do not tell whether it outranks a standby or a host
 // who has gone.
 func (s *Source) mustDeferRecord(now time.Time, received *Announcement) bool {
-	hasGone := received.Ended || received.Lifetime == 0
+	hasGone := received.Ended || received.Lifetime == 0 || received.IsEndedByOperator(s.relay.IsShowEnded)
 	return (hasGone || received.Standby && !s.active.host.IsStandby) && s.active.wasRecentlyPaused(now)
 }
 
@@ -155,7 +161,7 @@ func (s *Source) mustDeferRecord(now time.Time, received *Announcement) bool {
 func (s *Source) outranksRecord(now time.Time, active *Publication) bool {
 	own, other := active.hostRecord.Order, s.record.getHostOrder()
 	switch {
-	case !s.record.IsLive(now):
+	case !s.record.IsLive(now), s.isOnlyRecordEnded(active):
 		// A connection that its host has abandoned must not bring the show back.
 		return s.measureHostSilence(now) < hostSilenceTimeout
 	case active.host.IsStandby:
@@ -166,6 +172,11 @@ func (s *Source) outranksRecord(now time.Time, active *Publication) bool {
 		return s.hasRecordStartedBefore(active) ||
 			other.IsResumed && other.SourceID != own.SourceID && other.getSourceRank() < own.getSourceRank()
 	}
+}
+
+// isOnlyRecordEnded reports whether an operator's end covers the record's host, and not that of publication.
+func (s *Source) isOnlyRecordEnded(publication *Publication) bool {
+	return s.isRecordEndedByOperator() && !s.relay.IsShowEnded(s.record.Show, publication.host.Identity)
 }
 
 // hasRecordStartedBefore reports whether the record's host is certain to precede active: its clock was ahead, and the
@@ -181,7 +192,12 @@ func (s *Source) hasRecordStartedBefore(active *Publication) bool {
 func (s *Source) raiseGeneration(now time.Time) {
 	raised := *s.active.hostRecord
 	raised.Order.IsResumed = true
-	if other := s.record.getHostOrder(); other.LeaderID != raised.Order.LeaderID && s.hasRecordStartedBefore(s.active) {
+	isEnded := s.isOnlyRecordEnded(s.active)
+	if isEnded {
+		s.active.startTime = now // Without the end, the record's origin yields only to a later start.
+	}
+	other := s.record.getHostOrder()
+	if other.LeaderID != raised.Order.LeaderID && (isEnded || s.hasRecordStartedBefore(s.active)) {
 		raised.Order.LeaderRank = max(raised.Order.LeaderRank, other.LeaderRank+1)
 	}
 	s.active.hostRecord = &raised
@@ -247,6 +263,8 @@ func (s *Source) isSubstitutedByRecord(previous *Publication) bool {
 func (s *Source) isReplacedByRecord(previous *Publication) bool {
 	own, other := previous.hostRecord.Order, s.record.getHostOrder()
 	switch {
+	case s.isOnlyRecordEnded(previous):
+		return false
 	case !other.isKnown():
 		// An origin that was paused can start a generation from the queued frames of an abandoned connection.
 		return !s.record.wasOfferedBefore(previous.host.OfferTime)
