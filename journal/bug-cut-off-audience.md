@@ -18,7 +18,7 @@
 
 **Fix.** They list a relay in `unreachable` if gossip has lost both it and a gateway.
 
-**Cost.** After a machine's crash, counts are incomplete and unknown sessions get 503 until it returns, for at most an hour. To spare each relay's crash that cost, a relay that is lost without a gateway still counts as dead, although it keeps serving beside a store.
+**Cost.** After a machine's crash, counts are incomplete and unknown sessions get 503 until it returns, for at most an hour. A relay that is lost alone counts as dead.
 
 **Test.** `TestRelayThatIsLostTogetherWithAGatewayMayHaveSessions`, which fails without the fix.
 
@@ -34,4 +34,14 @@
 
 **Tests.** `TestRelayThatIsLostAfterAGatewaysStopCountsAsDead`, which fails without the fix, and `TestDepartureTellsAStopFromACrash`.
 
-**Open.** `TestCompleteCountIncludesARelayThatIsCutOffBesideAStore` is expected to fail: a viewer plays at that relay, and a gateway reports a complete count of 0.
+## Beside a store, and after a restart
+
+**Symptom.** A count was still complete without a relay that served beside only a store. A model that tested the operator's tools also got one from a gateway that had restarted during a partition.
+
+**Cause.** Stores are not in gossip, and a node knew only the departures since its own start.
+
+**Fix.** While a relay is lost, each such request probes the stores, and lists the relay if one is silent. In its first hour, a node also asks the other members for earlier departures.
+
+**Cost.** In that hour, one more call to each member for each request. A silent store or gateway adds up to 250 ms. Counts are incomplete while a store is down within an hour of a relay's crash. If all members of one side restart, none knows the departures.
+
+**Tests.** `TestCompleteCountIncludesARelayThatIsCutOffBesideAStore` and `TestCountNamesARelayThatWasLostBeforeTheNodesStart`. Both fail without the fix.

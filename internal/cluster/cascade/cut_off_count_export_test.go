@@ -18,7 +18,8 @@ type GatewayView struct {
 	RPCClient        *rpc.Client
 	ListMissingNodes func() []string
 	// Relays maps each relay to its node RPC server.
-	Relays map[*Manager]*http.ServeMux
+	Relays         map[*Manager]*http.ServeMux
+	StoreAddresses []string
 }
 
 // RunWithRelayBesideAStore calls test while the show's only viewer plays at a relay that reaches only one store.
@@ -40,6 +41,7 @@ func RunWithRelayBesideAStore(t *testing.T, test func(*testing.T, GatewayView)) 
 		}
 		test(t, GatewayView{
 			testShow, gateway.GetSnapshot().Members, gateway.ListDepartures(), gateway.client, gateway.contact.ListMissingNodes, relays,
+			gateway.contact.Registry.StoreAddresses,
 		})
 	})
 }

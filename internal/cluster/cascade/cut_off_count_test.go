@@ -3,7 +3,6 @@ package cascade_test
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -13,7 +12,6 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/node/admin"
-	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 func TestCompleteCountIncludesARelayThatIsCutOffBesideAStore(t *testing.T) {
@@ -25,6 +23,7 @@ func TestCompleteCountIncludesARelayThatIsCutOffBesideAStore(t *testing.T) {
 		router := admin.Router{Mux: http.NewServeMux(), Token: "token", Logger: slog.New(slog.DiscardHandler)}
 		router.RegisterRegion(&admin.Region{
 			RPCClient:      gateway.RPCClient,
+			StoreAddresses: gateway.StoreAddresses,
 			GetMembers:     func() []membership.Member { return gateway.Members },
 			ListDepartures: func() []membership.Departure { return gateway.Departures },
 			FetchShowState: func(context.Context, string) (control.ShowState, error) { return control.ShowStateUnknown, nil },
@@ -41,10 +40,8 @@ func TestCompleteCountIncludesARelayThatIsCutOffBesideAStore(t *testing.T) {
 		if err := json.Unmarshal(recorder.Body.Bytes(), &audience); err != nil || recorder.Code != http.StatusOK {
 			t.Fatalf("response = %d %s, expected 200 with JSON: %v", recorder.Code, recorder.Body, err)
 		}
-		var violation error
 		if audience.IsComplete && audience.ViewerCount == 0 {
-			violation = fmt.Errorf("audience = %s, expected the viewer or an incomplete count", recorder.Body)
+			t.Errorf("audience = %s, expected the viewer or an incomplete count", recorder.Body)
 		}
-		testtool.ExpectFailure(t, "a complete count omits a relay that serves beside a store", violation)
 	})
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/liverelay/liverelay/internal/ids"
 )
 
-// departureRetention is how long a node that has not returned counts as down.
-const departureRetention = time.Hour
+// DepartureRetention is how long a node that has not returned counts as down.
+const DepartureRetention = time.Hour
 
 // Departure is a member that has disappeared without draining first.
 type Departure struct {
@@ -109,6 +109,6 @@ func (l *List) recordSeedDeparture(address netip.AddrPort, hasDrained bool) {
 // pruneDepartures removes the expired departures and that of returnedName. It requires the mutex.
 func (l *List) pruneDepartures(returnedName string) {
 	l.departures = slices.DeleteFunc(l.departures, func(departure Departure) bool {
-		return departure.Name == returnedName || time.Since(departure.Time) > departureRetention
+		return departure.Name == returnedName || time.Since(departure.Time) > DepartureRetention
 	})
 }

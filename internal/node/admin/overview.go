@@ -39,6 +39,8 @@ func (o overview) IsProvisional() bool {
 type departureReport struct {
 	StartTime  time.Time              `json:"start_time"`
 	Departures []membership.Departure `json:"departures"`
+	// StoppedNames are those of Departures with HasStopped, which their JSON omits.
+	StoppedNames []string `json:"stopped,omitempty"`
 }
 
 // RegisterHandlers serves the calls of other regions on the node RPC server.
@@ -48,7 +50,13 @@ func (r *Region) RegisterHandlers(mux *http.ServeMux) {
 	rpc.Handle(mux, reserveCuePath, r.reserveCue)
 	rpc.Handle(mux, releaseCuePath, r.releaseCue)
 	rpc.Handle(mux, departuresPath, func(context.Context, struct{}) (departureReport, error) {
-		return departureReport{r.StartTime, r.ListDepartures()}, nil
+		report := departureReport{StartTime: r.StartTime, Departures: r.ListDepartures()}
+		for _, departure := range report.Departures {
+			if departure.HasStopped {
+				report.StoppedNames = append(report.StoppedNames, departure.Name)
+			}
+		}
+		return report, nil
 	})
 	rpc.Handle(mux, overviewPath, func(ctx context.Context, show string) (overview, error) { return r.fetchOverview(ctx, show), nil })
 }
@@ -98,6 +106,9 @@ func (r *Region) fetchDepartures(ctx context.Context) []membership.Departure {
 	for _, report := range reports {
 		for _, departure := range report.Departures {
 			if !isKnown[departure.Name] && departure.Time.Before(r.StartTime.Add(maxDetectionDelay)) && hasMajority(departure, reports) {
+				departure.HasStopped = slices.ContainsFunc(reports, func(other departureReport) bool {
+					return slices.Contains(other.StoppedNames, departure.Name)
+				})
 				departures = append(departures, departure)
 			}
 			isKnown[departure.Name] = true

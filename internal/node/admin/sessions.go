@@ -77,7 +77,7 @@ func (r *Region) fetchSessions(ctx context.Context, relays []membership.Member, 
 		list.Sessions = append(list.Sessions, page.Sessions...)
 		list.TotalCount += page.TotalCount
 	})
-	list.partialResult = r.addLostRelays(list.partialResult)
+	list.partialResult = r.addLostRelays(ctx, list.partialResult)
 	list.truncate(filter)
 	return list
 }

@@ -48,7 +48,7 @@ func (r *Region) fetchFeeds(ctx context.Context, show string) (map[string][]feed
 			feeds[status.Show] = append(feeds[status.Show], feed{nodeName, status})
 		}
 	})
-	return feeds, r.addLostRelays(partial)
+	return feeds, r.addLostRelays(ctx, partial)
 }
 
 func summarizeFeeds(feeds []feed) showSummary {
