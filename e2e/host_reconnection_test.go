@@ -124,6 +124,36 @@ func TestHostAndStandbyShareARelayOnlyIfThereIsNoOther(t *testing.T) {
 	}
 }
 
+func TestHostReturnsToItsRelayAfterALongOutage(t *testing.T) {
+	t.Parallel()
+	regions := []localcluster.Region{{Name: localcluster.DefaultRegion, RelayCount: 2, GatewayCount: 1}}
+	show := mediaShow{t, startCluster(t, localcluster.Options{Regions: regions}), "media"}
+	var isCutOff atomic.Bool
+	listFrames := show.startViewer()
+	relays, _ := show.startRecordedHost(func(link.Direction) bool { return isCutOff.Load() })
+	waitForFrames(t, listFrames, media.FirstVideoTrack, 1)
+	url, token := show.getEndpoint(signaling.WHIP)
+	recorder, ctx := offerRecorder{make(chan string, 16)}, newContext(t)
+	go func() {
+		_ = publisher.Publish(ctx, publisher.Options{
+			URL: url + "?standby=true", Token: token, Sources: []source.Source{source.NewDemo()},
+			HTTPClient: &http.Client{Transport: recorder},
+		})
+		close(recorder.relays)
+	}()
+	standbyRelay := <-recorder.relays
+	isCutOff.Store(true)
+	for relay := range relays {
+		if relay == standbyRelay {
+			break
+		}
+	}
+	isCutOff.Store(false)
+	if relay, hasSession := <-relays; !hasSession || relay == standbyRelay {
+		t.Errorf("the host stays at the standby's relay %s, expected a session at its own", standbyRelay)
+	}
+}
+
 func TestSessionLifetimeDoesNotEndAHost(t *testing.T) {
 	t.Parallel()
 	const lifetime = 2 * time.Second

@@ -8,17 +8,20 @@
 
 **Fix.** After one failed session, the gateway tries the avoided relay before it shares one. After two, it shares as before.
 
-**Cost.** With two relays, a host that really cannot reach its origin needs one more handshake of 4 s, while the standby plays. An outage of only UDP that outlasts this handshake can still end at the standby's relay.
+**Cost.** With two relays, a host that really cannot reach its origin needs one more handshake of 4 s, while the standby plays.
 
 **Test.** `TestHostRetriesItsRelayBeforeItSharesTheStandbys`.
-`TestHostRetriesItsRelayAfterALongOutage` shows the longer outage as an expected failure.
+
+## A longer outage
+
+An outage of only UDP that outlasted this handshake still ended at the standby's relay.
+
+**Fix.** The gateway marks an answer that may share a relay. When such a relay's first datagram arrives after two or more failures, `liverelay publish` and `liverelay ingest` know that their network works. They drop that session before it has media, once for each outage, and try their own relay again.
+
+**Cost.** One response header. A host that really cannot reach its own relay needs 4 s more, while the standby plays.
+
+**Test.** `TestHostReturnsToItsRelayAfterALongOutage`, which fails without the fix.
+
+**Open.** The browser's `Publisher` does not do this, and that was not tried. `TestHostRetriesItsRelayAfterALongOutage` shows the gateway's answer to it as an expected failure.
 
 **Failed attempt.** Once the host had played at the standby's relay for 10 s, that relay closed a standby of `liverelay publish` or `liverelay ingest`, so that the gateway gave it another. Models that tested this lost a working standby in two ways. One of 0.2.0 with an expired token exited with 401. One that found no gateway left the show without video for 16 s after its host died. A relay cannot know whether a standby will reach a gateway, so the attempt was undone.
-
-**Not built.** The standby could open its new session before it closes the old one.
-
-## Why no fix is possible
-
-This holds for a standby that does not reconnect, such as ffmpeg. WHIP cannot move it, and an offer does not say whether a stock encoder reconnects.
-In one history the host can never reach its own relay again, so after some number of failures the gateway must offer the standby's. In the other, the host's own outage ends just after that many failures.
-The gateway gets the same offers in both, and so gives the same relay. Only closing the playing host could then separate the two.

@@ -133,6 +133,7 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 		e.previousRelays.setRelay(&creation, session.relay.ID)
 	} else {
 		writer.Header().Set(signaling.AdmissionHeader, admission)
+		writer.Header().Set(signaling.FallbackHeader, strconv.FormatBool(!session.isExclusive))
 	}
 	if session.HostID != 0 {
 		value := formatReconnectValue(sessionName, session.HostID, e.hasReplacedToken(request.Context(), &creation))

@@ -91,6 +91,8 @@ type creationResult struct {
 	signaling.SessionState
 	relay membership.Member
 	err   error
+	// isExclusive is that of the request.
+	isExclusive bool
 }
 
 // createSession makes offers in order until a relay accepts. It moves on at once after a refusal or a
@@ -136,7 +138,7 @@ func (g *gateway) offerToRelay(relay membership.Member, request *signaling.Creat
 		g.Logger.Warn("relay does not answer", "relay", relay.Name, "error", err)
 	}
 	select {
-	case results <- creationResult{state, relay, err}:
+	case results <- creationResult{state, relay, err, request.IsExclusive}:
 	case <-done:
 		if err == nil {
 			reference := signaling.SessionReference{Protocol: request.Protocol, Show: request.Show, Key: state.Key, TokenHash: request.Identity.TokenHash}

@@ -36,6 +36,8 @@ var (
 	ErrOriginSilent = errors.New("no packet from the server")
 	// ErrInvalidOptions is wrapped by the errors that no retry can fix.
 	ErrInvalidOptions = errors.New("invalid publisher options")
+	// errNetworkWorks ends a connection under Options.rejectsFallback.
+	errNetworkWorks = errors.New("a fallback relay has answered, so the preferred relay may be reachable again")
 )
 
 // Options describes a host.
@@ -66,6 +68,8 @@ type Options struct {
 
 	// admission lets Publish reconnect after Token has expired.
 	admission string
+	// rejectsFallback ends a session with signaling.Session.IsFallback at its first datagram.
+	rejectsFallback bool
 }
 
 // Client is one WHIP connection, and a udpio.Machine. To end it, call Close and then Delete. Close with
@@ -133,6 +137,10 @@ func buildOffer(options Options) rtpmedia.Parameters {
 
 // HandleDatagram implements udpio.Machine.
 func (c *Client) HandleDatagram(now time.Time, path udpio.Path, datagram []byte) {
+	if c.session.IsFallback && c.layers.options.rejectsFallback {
+		c.err = errNetworkWorks
+		return
+	}
 	c.roundTripTime = cmp.Or(c.roundTripTime, now.Sub(c.createTime))
 	feedbackCount := c.GetStatistics().FeedbackCount
 	c.Peer.HandleDatagram(now, path, datagram)

@@ -40,7 +40,7 @@ func Publish(ctx context.Context, options Options) error {
 	endpointURL := options.URL
 	for hasSignaled, hasPublished := false, false; ; {
 		startTime := time.Now()
-		options.URL = earlier.buildURL(endpointURL)
+		options.URL, options.rejectsFallback = earlier.buildURL(endpointURL), earlier.shouldRejectFallback()
 		client, err := runConnection(ctx, options)
 		if client != nil {
 			hasSignaled = true

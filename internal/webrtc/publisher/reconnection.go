@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"errors"
 	"net/url"
 	"path"
 	"slices"
@@ -18,15 +19,27 @@ type reconnection struct {
 	value string
 	// avoidedNames are the sessions that have failed since the last stable one, latest first.
 	avoidedNames []string
+	// hasRejectedFallback is true from errNetworkWorks until the next stable session.
+	hasRejectedFallback bool
+}
+
+// shouldRejectFallback reports whether avoidedNames, for which a gateway offers the standby's relay, may result from the
+// host's own outage.
+func (r *reconnection) shouldRejectFallback() bool {
+	return len(r.avoidedNames) > 1 && !r.hasRejectedFallback
 }
 
 // recordSession notes a closed connection. hasFailed is true if its origin was silent or unreachable.
 func (r *reconnection) recordSession(client *Client, isStable, hasFailed bool) {
+	if errors.Is(client.err, errNetworkWorks) {
+		r.avoidedNames, r.hasRejectedFallback = r.avoidedNames[:1], true
+		return
+	}
 	if client.hasStarted() {
 		r.value = client.session.Reconnect
 	}
 	if isStable && client.hasStarted() {
-		r.avoidedNames = nil
+		r.avoidedNames, r.hasRejectedFallback = nil, false
 	}
 	// Other WHIP servers issue no admission.
 	if sessionURL, err := url.Parse(client.session.URL); err == nil && hasFailed && client.session.Admission != "" {

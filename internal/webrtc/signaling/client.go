@@ -23,6 +23,9 @@ const requestTimeout = 15 * time.Second
 // although its token has expired since.
 const AdmissionHeader = "Liverelay-Admission"
 
+// FallbackHeader is "true" in the answer to a WHIP offer if the host may share its relay with its standby, or the reverse.
+const FallbackHeader = "Liverelay-Fallback"
+
 // ReconnectHeader carries an opaque value in the answer to a WHIP offer. A host that has sent media in that session puts
 // the value into ReconnectParameter of its next offers, so that it does not count as a later host.
 const (
@@ -79,7 +82,9 @@ type Session struct {
 	Admission string
 	// Reconnect is the value of ReconnectHeader, or empty.
 	Reconnect string
-	options   ClientOptions
+	// IsFallback is the value of FallbackHeader.
+	IsFallback bool
+	options    ClientOptions
 }
 
 // Connect posts an offer and parses the answer. A refusal wraps *StatusError.
@@ -106,6 +111,7 @@ func Connect(ctx context.Context, options ClientOptions) (session *Session, err 
 	}
 	session.URL, session.Admission = location.String(), response.Header.Get(AdmissionHeader)
 	session.Reconnect = response.Header.Get(ReconnectHeader)
+	session.IsFallback = response.Header.Get(FallbackHeader) == "true"
 	answer, err := parseAnswer(body, options.Protocol, options.Parameters)
 	if err != nil {
 		return nil, fmt.Errorf("%s answer: %w", options.Protocol, err)
