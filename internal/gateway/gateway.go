@@ -45,7 +45,7 @@ type Options struct {
 	// GetAccessStatus returns StatusOK unless the identity is revoked, or the show has been ended.
 	GetAccessStatus func(identity auth.Identity, show string) control.Status
 	// IsTokenReplaced, if set, asks the region's directory whether a new host of show would wait for the current one.
-	IsTokenReplaced func(ctx context.Context, show string, identity auth.Identity) bool
+	IsTokenReplaced func(ctx context.Context, show string, identity auth.Identity) (isReplaced, hasAnswer bool)
 	// FetchShowState asks the region's directory, and has its own timeout.
 	FetchShowState func(ctx context.Context, show string) (control.ShowState, error)
 	// PassLifetime is the greatest lifetime of a pass.

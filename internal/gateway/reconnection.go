@@ -36,13 +36,16 @@ func (g *gateway) hasReplacedToken(ctx context.Context, creation *signaling.Crea
 	if creation.HostID != 0 || creation.Standby || g.IsTokenReplaced == nil {
 		return creation.HadReplacedToken
 	}
-	lookUpToken := func(timeout time.Duration) bool {
+	// The first timeout ends a lookup that only some relays answer.
+	for _, timeout := range []time.Duration{hedgeDelay, tokenLookupTimeout - hedgeDelay} {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		return g.IsTokenReplaced(ctx, creation.Show, creation.Identity)
+		isReplaced, hasAnswer := g.IsTokenReplaced(ctx, creation.Show, creation.Identity)
+		cancel()
+		if hasAnswer {
+			return isReplaced
+		}
 	}
-	// The first result is also true if no relay has answered yet.
-	return lookUpToken(hedgeDelay) && lookUpToken(tokenLookupTimeout-hedgeDelay)
+	return true // A host without a result must not stop a leader.
 }
 
 // admitReconnection adds the parameter reconnect, if there is one, to creation. It returns status 410 if the relay of

@@ -131,11 +131,11 @@ func (d *deployment) offerHost(relay *process, token byte, isLookupLost bool) or
 	ctx, cancel := context.WithTimeout(d.ctx, time.Second)
 	defer cancel()
 	client := origin.DirectoryClient{Members: gateway, RPCClient: gateway.client, IsCutOff: gateway.contact.IsCutOff}
-	isReplaced := client.IsTokenReplaced(ctx, testShow, host.Identity)
+	isReplaced, hasAnswer := client.IsTokenReplaced(ctx, testShow, host.Identity)
 	heal()
 	relay.startHostAs(testShow, host)
 	time.Sleep(time.Second)
-	host.HadReplacedToken = isReplaced
+	host.HadReplacedToken = isReplaced || !hasAnswer
 	return host
 }
 

@@ -156,13 +156,20 @@ func TestFirstHostThatStopsBeyondAPartitionEndsNoShow(t *testing.T) {
 	})
 }
 
-func TestOperatorsEndOutlastsTheRepetitionsOfTheOtherSide(t *testing.T) {
+// runWithEndAtStandbysSide calls test after an operator's end that a partition keeps from hostRelay.
+func runWithEndAtStandbysSide(t *testing.T, test func(d *deployment, hostRelay *process)) {
 	runWithHost(t, 1, func(d *deployment, relay *process, _ *encoder) {
 		d.startEncoder(d.getProcess(0, 1, membership.RoleRelay), true)
 		time.Sleep(time.Second)
 		d.cutOffProcesses(relay.sharesMachine)
 		time.Sleep(20 * time.Second)
 		d.endShowAt(func(p *process) bool { return !relay.sharesMachine(p) })
+		test(d, relay)
+	})
+}
+
+func TestOperatorsEndOutlastsTheRepetitionsOfTheOtherSide(t *testing.T) {
+	runWithEndAtStandbysSide(t, func(d *deployment, _ *process) {
 		for range 60 {
 			time.Sleep(5 * time.Second)
 			d.requireBackendState(stateEnded)

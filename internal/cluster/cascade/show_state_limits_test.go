@@ -47,12 +47,7 @@ func TestSecondHostThatStopsBeyondAPartitionEndsNoShow(t *testing.T) {
 }
 
 func TestOperatorsEndHidesNoLaterShowBeyondAPartition(t *testing.T) {
-	runWithHost(t, 1, func(d *deployment, relay *process, _ *encoder) {
-		d.startEncoder(d.getProcess(0, 1, membership.RoleRelay), true)
-		time.Sleep(time.Second)
-		d.cutOffProcesses(relay.sharesMachine)
-		time.Sleep(20 * time.Second)
-		d.endShowAt(func(p *process) bool { return !relay.sharesMachine(p) })
+	runWithEndAtStandbysSide(t, func(d *deployment, relay *process) {
 		time.Sleep(2 * time.Second)
 		d.startEncoder(relay, false)
 		time.Sleep(20 * time.Second)

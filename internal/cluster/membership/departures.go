@@ -55,37 +55,26 @@ func (l *List) sendDrainNotices() {
 	}
 }
 
-// handleDrainNotice works before and after the departure.
-func (l *List) handleDrainNotice(_ time.Time, notice drainNotice) {
+// handleExitNotice takes kindDrainNotice or kindStopNotice, and works before and after the departure.
+func (l *List) handleExitNotice(kind byte, notice drainNotice) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, departure := range l.departures {
+	hasDrained := kind == kindDrainNotice
+	for index, departure := range l.departures {
 		if departure.Name == notice.Name {
-			l.recordSeedDeparture(departure.address, true)
-		}
-	}
-	l.pruneDepartures(notice.Name)
-	id := ids.DeriveRelayID(notice.Name)
-	if current, isMember := l.peers[id]; isMember && current.member.Instance == notice.Instance {
-		current.member.Draining = true
-		l.peers[id] = current
-		l.publishTopology()
-	}
-}
-
-// handleStopNotice works before and after the departure.
-func (l *List) handleStopNotice(_ time.Time, notice drainNotice) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for index := range l.departures {
-		if l.departures[index].Name == notice.Name {
 			l.departures[index].HasStopped = true
+			l.recordSeedDeparture(departure.address, hasDrained)
 		}
+	}
+	if hasDrained {
+		l.pruneDepartures(notice.Name)
 	}
 	id := ids.DeriveRelayID(notice.Name)
 	if current, isMember := l.peers[id]; isMember && current.member.Instance == notice.Instance {
-		current.hasStopped = true
-		l.peers[id] = current
+		current.hasStopped, current.member.Draining = true, hasDrained
+		if l.peers[id] = current; hasDrained {
+			l.publishTopology()
+		}
 	}
 }
 

@@ -25,6 +25,11 @@ type HostOrder struct {
 
 func (o HostOrder) isKnown() bool { return o.SourceID != 0 }
 
+// getReplacementOffset returns the time of the latest change of ReplacedTokens, relative to the source's start.
+func (o HostOrder) getReplacementOffset() time.Duration {
+	return -time.Duration(o.ReplacementAgeMillis) * time.Millisecond
+}
+
 func (o HostOrder) getSourceRank() int64 {
 	if o.SourceID == o.LeaderID {
 		return o.LeaderRank
@@ -49,7 +54,7 @@ func (c *CachedRecord) measureReplacementAge(now time.Time) time.Duration {
 	if !c.getHostOrder().isKnown() {
 		return 0
 	}
-	return now.Sub(c.StartTime) + time.Duration(c.getHostOrder().ReplacementAgeMillis)*time.Millisecond
+	return now.Sub(c.StartTime) - c.getHostOrder().getReplacementOffset()
 }
 
 // listsReplacedToken reports whether host must wait for the host that has replaced its token. A host who began to wait
@@ -158,7 +163,9 @@ func (s *Source) renewReplacedTokens(now time.Time) {
 func (s *Source) setReplacedTokens(now time.Time, tokens []TokenDigest) {
 	amended := *s.record.Host
 	amended.ReplacedTokens = tokens
-	amended.Order.ReplacementAgeMillis = min(amended.Order.ReplacementAgeMillis-1, s.record.StartTime.Sub(now).Milliseconds())
+	// The later change wins each merge, so this one must follow the present one.
+	offset := max(now.Sub(s.record.StartTime), amended.Order.getReplacementOffset()+time.Millisecond)
+	amended.Order.ReplacementAgeMillis = -offset.Milliseconds()
 	s.setHostRecord(now, &amended)
 }
 
@@ -175,5 +182,5 @@ func (s *Source) setHostRecord(now time.Time, host *HostRecord) {
 func (r *Record) hasLaterReplacement(other *Record) bool {
 	order := r.getHostOrder()
 	return r.CompareVersion(other) == 0 && order.isKnown() &&
-		order.ReplacementAgeMillis < other.getHostOrder().ReplacementAgeMillis
+		order.getReplacementOffset() > other.getHostOrder().getReplacementOffset()
 }

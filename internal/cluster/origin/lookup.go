@@ -61,12 +61,11 @@ func (c DirectoryClient) lookUpRecord(ctx context.Context, show string) (record 
 	}
 }
 
-// IsTokenReplaced reports whether a new host with identity would wait. Without an answer before ctx ends it returns
-// true, because such a host must not stop a leader.
-func (c DirectoryClient) IsTokenReplaced(ctx context.Context, show string, identity auth.Identity) bool {
+// IsTokenReplaced reports whether a new host with identity would wait. hasAnswer is false if no relay has answered
+// before ctx ends.
+func (c DirectoryClient) IsTokenReplaced(ctx context.Context, show string, identity auth.Identity) (isReplaced, hasAnswer bool) {
 	record, _ := c.lookUpRecord(ctx, show) // An outdated record still lists the token.
-	hasAnswer := !record.Expiry.IsZero()
-	return !hasAnswer || record.listsReplacedToken(time.Now(), &Host{Identity: identity})
+	return record.listsReplacedToken(time.Now(), &Host{Identity: identity}), !record.Expiry.IsZero()
 }
 
 // HandleLookup serves LookupPath. It omits the shows without a record.
@@ -120,12 +119,6 @@ func (c DirectoryClient) lookUpInOtherRegions(
 	return silentRegions
 }
 
-// lookUpInLog returns nothing if no store answers, as before the stores' upgrade.
-func (c DirectoryClient) lookUpInLog(ctx context.Context, shows []string) []Announcement {
-	records, _ := c.FetchLoggedRecords(ctx, shows)
-	return records
-}
-
 // FetchLoggedRecords returns the records of shows that one store derives from its show log.
 func (c DirectoryClient) FetchLoggedRecords(ctx context.Context, shows []string) (_ []Announcement, hasAnswer bool) {
 	ctx, cancel := context.WithTimeout(ctx, logLookupTimeout)
@@ -154,7 +147,8 @@ func (c DirectoryClient) RestoreRecords(ctx context.Context, directory *Director
 	if len(shows) == 0 {
 		return
 	}
-	for _, logged := range c.lookUpInLog(ctx, shows) {
+	records, _ := c.FetchLoggedRecords(ctx, shows)
+	for _, logged := range records {
 		directory.Announce(logged)
 	}
 }
@@ -177,7 +171,8 @@ func (c DirectoryClient) FetchShowState(
 		})
 	}
 	if record.Generation == 0 && err == nil {
-		for _, logged := range c.lookUpInLog(ctx, []string{show}) {
+		records, _ := c.FetchLoggedRecords(ctx, []string{show})
+		for _, logged := range records {
 			record.MergeAnnouncement(time.Now(), logged)
 		}
 	}
