@@ -42,6 +42,8 @@ export class Client {
     previousSession = "";
     /** The sessions that have failed before previousSession, latest first. A gateway ranks a host's origins in a fixed order. */
     #earlierFailures = [];
+    /** True once the present attempt has dropped a fallback session. */
+    #hasRejectedFallback = false;
     connection;
     /** An idle relay sends a keepalive every 100 ms, so `silenceTimeoutMs` without input means a fault. */
     constructor(options, protocol, silenceTimeoutMs) {
@@ -167,6 +169,15 @@ export class Client {
                     if (peer.connectionState === "failed")
                         fail();
                 };
+                peer.oniceconnectionstatechange = () => {
+                    const isFallback = connection instanceof SignaledConnection && connection.isFallback;
+                    if (peer.iceConnectionState !== "connected" || !isFallback || this.#earlierFailures.length === 0 || this.#hasRejectedFallback)
+                        return;
+                    // The failures may have been this host's own outage, which is over.
+                    this.#hasRejectedFallback = true;
+                    this.#earlierFailures = [];
+                    reject(new Error("a fallback relay has answered, so the preferred relay may be reachable again"));
+                };
                 signal.addEventListener("abort", fail);
                 setTimeout(fail, CONNECT_TIMEOUT_MS);
                 const checkIce = () => {
@@ -277,6 +288,7 @@ export class Client {
         this.#attempt = undefined;
         this.#iceTimeoutCount = 0;
         this.#earlierFailures = [];
+        this.#hasRejectedFallback = false;
         // The app must learn that an error is over, also if the state has stayed the same.
         this.#setState("connected", undefined, this.#hasReportedError);
     }
