@@ -47,9 +47,23 @@ func TestEvictedSessionLearnsItsStatusAtEveryRelay(t *testing.T) {
 	}
 }
 
-// No relay knows of the eviction when the older device returns. Its ticket is spent, so it joins again.
 func TestEvictedDeviceThatJoinsAgainStaysTheOlderOne(t *testing.T) {
 	t.Parallel()
+	if count := reconnectEvictedDevice(t, false); count < 2 {
+		t.Errorf("JoinCount = %d, expected a second join of the older device", count)
+	}
+}
+
+func TestEvictionOutlastsARestartOfAllRelays(t *testing.T) {
+	t.Parallel()
+	if count := reconnectEvictedDevice(t, true); count != 1 {
+		t.Errorf("JoinCount = %d, expected no second join of the older device", count)
+	}
+}
+
+// reconnectEvictedDevice lets the older device miss its eviction, and return when no relay knows of it. It requires that
+// only this device stops, and returns its number of joins.
+func reconnectEvictedDevice(t *testing.T, keepsTickets bool) (joinCount int) {
 	cluster := startSDKCluster(t, func(node *localcluster.Node) { node.Config.Relay.MaxSessionsPerSubject = 1 })
 	token, err := cluster.Signer.SignToken(auth.Claims{Show: sdkShow, Role: auth.RoleViewer, Subject: "user"})
 	requireNoError(t, err)
@@ -77,11 +91,12 @@ func TestEvictedDeviceThatJoinsAgainStaysTheOlderOne(t *testing.T) {
 	}
 	newer.waitForFrames()
 
+	for !keepsTickets && older.GetStatistics().TicketCount > 0 {
+		older.TakeTicket()
+	}
 	older.conn = openSocket(t, 1)
 	older.NotifyNetworkChange(time.Now(), 1)
 	older.receiveUntil(func() bool { return errors.Is(older.Err(), client.ErrSessionLimit) || len(newer.result) > 0 }, older.sendFlight)
 	newer.waitForFrames()
-	if count := older.GetStatistics().JoinCount; count < 2 {
-		t.Errorf("JoinCount = %d, expected a second join of the older device", count)
-	}
+	return older.GetStatistics().JoinCount
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
-	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/store"
 	"github.com/liverelay/liverelay/internal/support/testtool"
 )
@@ -71,24 +70,6 @@ func TestLowerEpochEndsAfterALongPartition(t *testing.T) {
 		t.Fatal(err)
 	}
 	testtool.ExpectFailure(t, "a lower epoch survives a partition that outlasts a ticket", checkLowerEpochEnds(t, 11*time.Minute))
-}
-
-// After the status spent, the SDK of 0.3.0 joins again without an age, and is then the subject's newest session.
-func TestEvictedSessionLearnsItsStatusAtARelayThatStartedLater(t *testing.T) {
-	first := newHarness(t, 10)
-	v := first.joinViewer()
-	reason := shard.CloseReason{Status: control.StatusSessionLimit, Text: "session_limit"}
-	first.server.group.RecordCloseReason(first.Now(), shard.FormatSessionKey(v.grant.Session), reason)
-	first.connections[v.connection].session.Close(first.Now(), reason.Status)
-	first.requireStatus(v.send(v.buildResume(1)), control.StatusSessionLimit)
-	v.h = first.addRelay()
-	response := v.send(v.buildResume(2))
-	var violation error
-	if response == nil || response.Status != control.StatusSessionLimit {
-		v.h.requireStatus(response, control.StatusSpent)
-		violation = fmt.Errorf("status = %s, expected %s", response.Status, control.StatusSessionLimit)
-	}
-	testtool.ExpectFailure(t, "a relay that missed an eviction does not name the session limit", violation)
 }
 
 // The first relay reaches neither the store nor the second relay.

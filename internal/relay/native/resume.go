@@ -129,7 +129,7 @@ func (c *connection) acceptResume(now time.Time) {
 		ThroughEpoch:  nextWindow.LastEpoch,
 		Expiry:        nextWindow.Expiry,
 	}
-	c.handler.server.options.Store.Redeem(request, func(err error) {
+	c.handler.server.redeemTicket(request, func(err error) {
 		c.handler.shard.PostTask(func(now time.Time) {
 			if err == nil {
 				c.session.tickets.stored = &nextWindow
@@ -151,6 +151,8 @@ func (c *connection) finishResume(now time.Time, redeemErr error) {
 		c.session.announceEpoch(now, epochRedeemed, resume.previousRelays)
 		backlog := sender.EstimateBacklog(c.session.Feed().Stream, resume.continuation)
 		c.handler.server.options.OnResume(c.session.Descriptor, backlog)
+	case errors.Is(redeemErr, errEvicted):
+		c.reject(control.StatusSessionLimit)
 	case errors.Is(redeemErr, store.ErrSpent):
 		c.reject(control.StatusSpent)
 	default:

@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/chunk"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/sessionlog"
 	"github.com/liverelay/liverelay/internal/relay/shard"
+	"github.com/liverelay/liverelay/internal/store"
 )
 
 func TestRestartAfterALostNoticeGetsItsStatus(t *testing.T) {
@@ -145,5 +147,33 @@ func TestFirstPriorAgeCountsAfterAnOutage(t *testing.T) {
 	v.send(v.buildUpdate(control.Update{PriorAge: time.Hour}))
 	if actual := h.connections[v.connection].session.PriorAge; actual != time.Minute {
 		t.Errorf("PriorAge = %v, expected %v", actual, time.Minute)
+	}
+}
+
+// After the status spent, the SDK of 0.3.0 joins again without an age, and is then the subject's newest session.
+func TestEvictedSessionLearnsItsStatusAtARelayThatStartedLater(t *testing.T) {
+	for _, storeOutage := range []time.Duration{0, 3 * time.Second} {
+		first := newHarness(t, 10)
+		tickets := newExpiringStore(first, 1)
+		first.server.options.Store = tickets
+		evicted, other := first.joinViewer(), first.joinViewer()
+		if storeOutage > 0 {
+			first.server.options.Store, first.store.err = first.store, store.ErrNoQuorum
+		}
+		first.connections[evicted.connection].session.Close(first.Now(), control.StatusSessionLimit)
+		first.advanceTime(storeOutage)
+		first.server.options.Store = tickets
+		first.advanceTime(storeOutage)
+		resumeAtNewRelay := func(v *scriptedViewer, epoch ids.Epoch, expected control.Status) {
+			v.h = first.addRelay()
+			v.h.server.options.MaxSessionsPerSubject = 1
+			v.h.requireStatus(v.send(v.buildResume(epoch)), expected)
+		}
+		resumeAtNewRelay(evicted, 1, control.StatusSessionLimit)
+		resumeAtNewRelay(evicted, 2, control.StatusSessionLimit)
+		resumeAtNewRelay(other, 2, control.StatusOK)
+		resumeAtNewRelay(other, 1, control.StatusSpent)
+		resumeAtNewRelay(other, 2, control.StatusSpent)
+		resumeAtNewRelay(other, 3, control.StatusOK)
 	}
 }
