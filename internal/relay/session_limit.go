@@ -34,16 +34,20 @@ func (r *Relay) reportStart(session shard.Descriptor, backlog time.Duration) {
 }
 
 // listPlayingSessions also reports the prior ages, for which a periodic report has no field.
-func (r *Relay) listPlayingSessions(ctx context.Context) (playing []sessionlimit.Session) {
+func (r *Relay) listPlayingSessions(ctx context.Context) (responsive, silent []sessionlimit.Session) {
 	sessions, _ := r.ListSessions(ctx) // Fails only when the relay stops.
 	for _, session := range sessions {
 		if session.Kind.Role() == admission.RoleViewer && session.State == shard.StateActive && !session.AwaitsHandshake {
 			limited := toLimitedSession(session.Descriptor)
-			playing = append(playing, limited)
+			if time.Since(session.InputTime) < sessionlimit.MaxResponsiveSilence {
+				responsive = append(responsive, limited)
+			} else {
+				silent = append(silent, limited)
+			}
 			if priorAge := limited.Expiry - session.Expiry.Add(-session.PriorAge).Unix(); priorAge > 0 {
 				r.limiter.ReportPriorAge(limited, uint32(priorAge))
 			}
 		}
 	}
-	return playing
+	return responsive, silent
 }

@@ -23,7 +23,7 @@ const (
 	reportHeaderSize = 8
 	sessionSize      = 40
 	sessionIDSize    = len(ids.SessionID{})
-	trailerSize      = 36
+	trailerSize      = 37
 )
 
 // reportTrailer ends a report. A field that the sender omits is zero.
@@ -34,6 +34,8 @@ type reportTrailer struct {
 	SendTime int64
 	// PriorAge is the argument of ReportPriorAge. It is zero unless the report has one session.
 	PriorAge uint32
+	// IsResponsive is set if no session of the report has been silent for MaxResponsiveSilence.
+	IsResponsive bool
 }
 
 // Membership is a *membership.List, or a simulation's replacement.
@@ -80,7 +82,7 @@ func New(options Options) *Limiter {
 func (l *Limiter) isEnabled() bool { return l.options.Limit > 0 }
 
 // Run reports the results of listPlayingSessions until ctx ends. Without a limit it returns at once.
-func (l *Limiter) Run(ctx context.Context, listPlayingSessions func(context.Context) []Session) {
+func (l *Limiter) Run(ctx context.Context, listPlayingSessions func(context.Context) (responsive, silent []Session)) {
 	if !l.isEnabled() {
 		return
 	}
@@ -91,7 +93,9 @@ func (l *Limiter) Run(ctx context.Context, listPlayingSessions func(context.Cont
 		case <-ctx.Done():
 			return
 		case now := <-ticker.C:
-			l.reportSessions(listPlayingSessions(ctx), reportTrailer{SendTime: now.UnixNano()})
+			responsive, silent := listPlayingSessions(ctx)
+			l.reportSessions(responsive, reportTrailer{SendTime: now.UnixNano(), IsResponsive: true})
+			l.reportSessions(silent, reportTrailer{SendTime: now.UnixNano()})
 			l.mutex.Lock()
 			l.table.removeExpired(now)
 			maps.DeleteFunc(l.holds, func(_ subjectShow, endTime time.Time) bool { return now.After(endTime) })
@@ -199,6 +203,9 @@ func (l *Limiter) addReports(reporter ids.RelayID, sessions []Session, trailer r
 	}
 	for _, session := range sessions {
 		verdicts = append(verdicts, l.table.addReport(sendTime, session, trailer.Start))
+		if trailer.IsResponsive {
+			l.table.markResponsive(sendTime, session)
+		}
 		if trailer.PriorAge > 0 {
 			l.table.setPriorAge(session, int64(trailer.PriorAge))
 		}

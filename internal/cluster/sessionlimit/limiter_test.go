@@ -71,10 +71,10 @@ func startTestRegion(t *testing.T, limit int) *testRegion {
 		relay.Limiter = New(options)
 		region.relays = append(region.relays, relay)
 	}
-	go region.relays[2].Run(t.Context(), func(context.Context) []Session {
+	go region.relays[2].Run(t.Context(), func(context.Context) (responsive, silent []Session) {
 		region.mutex.Lock()
 		defer region.mutex.Unlock()
-		return slices.Clone(region.sessions)
+		return slices.Clone(region.sessions), nil
 	})
 	synctest.Wait()
 	region.runFor(100 * time.Millisecond) // No later step coincides with a report.
@@ -208,4 +208,20 @@ func TestPostponementHoldsOneShowAtEveryRelay(t *testing.T) {
 			region.runFor(holdDuration)
 		}
 	})
+}
+
+func TestOlderDeviceThatJoinsAgainIsEvictedWithin12Seconds(t *testing.T) {
+	for delay := time.Duration(0); delay < 8*time.Second; delay += 250 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			region := startTestRegion(t, 1)
+			region.openSession(1, "show")
+			region.runFor(delay)
+			older := region.openSession(2, "show")
+			region.relays[2].ReportPriorAge(region.sessions[1], 60)
+			region.runFor(12 * time.Second)
+			if evicted := slices.Compact(region.relays[2].evicted); !slices.Equal(evicted, []ids.SessionID{older}) {
+				t.Errorf("delay %v: evicted %v, expected %v", delay, evicted, older)
+			}
+		})
+	}
 }

@@ -134,3 +134,21 @@ func TestFalsePriorAgesKeepAtMostTwoSessions(t *testing.T) {
 		}
 	}
 }
+
+// A relay that continues after a pause reads old input, so the predecessor seems responsive again.
+func TestBrieflyResponsivePredecessorDoesNotEvictTheOnlyDevice(t *testing.T) {
+	for _, responsiveSeconds := range [][]int64{{20, 22, 24, 26}, {20, 28, 30}} {
+		sessions, predecessor, current := newTable(1), Session{}, Session{Expiry: 20}
+		for second := int64(0); second <= 34; second += 2 {
+			now := time.Unix(second, 0)
+			sessions.addReport(now, predecessor, start{})
+			if second < 20 || slices.Contains(responsiveSeconds, second) {
+				sessions.markResponsive(now, predecessor)
+			}
+			if second >= 20 && sessions.addReport(now, current, start{}) != verdictAllowed {
+				t.Fatalf("responsive at %v: the current session is closed at second %d", responsiveSeconds, second)
+			}
+			sessions.setPriorAge(current, 25)
+		}
+	}
+}

@@ -24,6 +24,11 @@ const (
 	// maxPredecessorOverlap is how long a WHEP session can be reported beside its replacement: 2.5 s of a move,
 	// and 12 s of silence.
 	maxPredecessorOverlap = 15 * time.Second
+	// MaxResponsiveSilence covers the answer of a WHEP player to the check that it gets after 3 s of silence.
+	MaxResponsiveSilence = 3500 * time.Millisecond
+	// maxResponsiveOverlap exceeds the time for which a session can be responsive beside its replacement: 2.5 s of a
+	// move, and MaxResponsiveSilence.
+	maxResponsiveOverlap = 7 * time.Second
 
 	// maxExcess is the media time that a subject may get beyond its limit before shortGracePeriod applies.
 	maxExcess = 3 * gracePeriod
@@ -71,6 +76,14 @@ type entry struct {
 	firstReportTime, lastReportTime time.Time
 	// priorAge is the number of seconds for which the viewer had played before this session.
 	priorAge int64
+	// These times bound the latest unbroken series of reports in which the viewer was responsive.
+	responsiveStartTime, responsiveEndTime time.Time
+}
+
+// hasPlayedBeside reports whether e was reported beside other for minOverlap, or as responsive for maxResponsiveOverlap.
+func (e *entry) hasPlayedBeside(other *entry, minOverlap time.Duration) bool {
+	responsiveOverlap := min(e.responsiveEndTime.Sub(e.responsiveStartTime), e.responsiveEndTime.Sub(other.firstReportTime))
+	return responsiveOverlap >= maxResponsiveOverlap || e.lastReportTime.Sub(other.firstReportTime) >= minOverlap
 }
 
 // account is the state of one subject.
@@ -114,7 +127,9 @@ func (t *table) addReport(now time.Time, session Session, started start) verdict
 		return verdictPostponed // Closing only older sessions would let viewers take turns, each with a backlog.
 	}
 	if !isKnown {
-		subject.entries = slices.Insert(subject.entries, index, entry{session, started.ShowHash, now, now, 0})
+		subject.entries = slices.Insert(subject.entries, index, entry{
+			Session: session, showHash: started.ShowHash, firstReportTime: now, lastReportTime: now,
+		})
 	}
 	reported := &subject.entries[index]
 	if elapsed := now.Sub(reported.lastReportTime); elapsed > 0 {
@@ -153,14 +168,27 @@ func (t *table) setPriorAge(session Session, priorAge int64) {
 	}
 }
 
+// markResponsive records that the viewer of a reported session was responsive at the time now.
+func (t *table) markResponsive(now time.Time, session Session) {
+	entries := t.subjects[session.Subject].entries
+	index, isKnown := slices.BinarySearchFunc(entries, session, compareAge)
+	if !isKnown || now.Before(entries[index].responsiveEndTime) {
+		return
+	}
+	if now.Sub(entries[index].responsiveEndTime) >= reportLifetime {
+		entries[index].responsiveStartTime = now
+	}
+	entries[index].responsiveEndTime = now
+}
+
 // countNewerSessions returns how many reported sessions have viewers that began later than that of the
 // entry at index. Each must have existed for minAge. One that began before that entry may be its predecessor, and must
-// also have been reported beside it for minOverlap.
+// also have played beside it.
 func (a *account) countNewerSessions(now time.Time, index int, minAge, minOverlap time.Duration) (count int) {
 	own := a.entries[index]
 	for otherIndex, e := range a.entries {
 		isNewer := cmp.Or(cmp.Compare(e.Expiry-e.priorAge, own.Expiry-own.priorAge), index-otherIndex) > 0
-		mayBePredecessor := otherIndex > index && e.lastReportTime.Sub(own.firstReportTime) < minOverlap
+		mayBePredecessor := otherIndex > index && !e.hasPlayedBeside(&own, minOverlap)
 		isPlaying := now.Sub(e.lastReportTime) < reportLifetime
 		if isNewer && !mayBePredecessor && isPlaying && now.Sub(e.firstReportTime) >= minAge {
 			count++

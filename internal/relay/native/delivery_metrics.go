@@ -41,3 +41,6 @@ func (c *connection) MeasureDelivery() sessionlog.Delivery {
 		RTT: statistics.RTT, LinkBitrate: statistics.Bitrate,
 	}
 }
+
+// GetInputTime implements shard.MeasuredPeer.
+func (c *connection) GetInputTime() time.Time { return c.session.lastInputTime }

@@ -13,6 +13,7 @@ import (
 // MeasuredPeer is a Peer that contributes its sender's measurements to the session's record.
 type MeasuredPeer interface {
 	MeasureDelivery() sessionlog.Delivery
+	GetInputTime() time.Time
 }
 
 // endReasons names the statuses of Close whose own names do not say why a session ended.

@@ -75,6 +75,9 @@ func (s *session) MeasureDelivery() sessionlog.Delivery {
 	}
 }
 
+// GetInputTime implements shard.MeasuredPeer.
+func (s *session) GetInputTime() time.Time { return s.transport.GetInputTime() }
+
 func (s *session) sampleRendition() {
 	if s.sender != nil && s.State() == shard.StateActive {
 		s.Activity.Renditions.AddSample(s.Feed().Stream, s.sender.VideoTrack())

@@ -29,6 +29,14 @@ func (p *Peer) IsRemoteSilent(now time.Time) bool {
 	return now.Sub(pair.lastInputTime) >= timeout
 }
 
+// GetInputTime returns the time of the latest authenticated packet on the media path, or zero without one.
+func (p *Peer) GetInputTime() time.Time {
+	if pair := p.agent.mediaPair; pair != nil {
+		return pair.lastInputTime
+	}
+	return time.Time{}
+}
+
 // writeConsentCheck sends a check on the media path if one is due, and returns the time of the next.
 func (a *agent) writeConsentCheck(now time.Time, output udpio.Output) time.Time {
 	if startTime := a.mediaPair.lastInputTime.Add(consentCheckDelay); now.Before(startTime) {
