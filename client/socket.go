@@ -19,6 +19,7 @@ const (
 // datagramConn is the part of udpio.Conn that a Viewer uses.
 type datagramConn interface {
 	udpio.Output
+	udpio.TCPCloser
 	Flush()
 	ReadBatch(deadline time.Time) ([]udpio.Datagram, error)
 	Deliver(udpio.Datagram)
@@ -47,11 +48,19 @@ func (s *socket) AppendDatagram(path udpio.Path, size int) []byte {
 	if path.Link != s.link {
 		return make([]byte, size)
 	}
+	return s.datagramConn.AppendDatagram(s.translatePath(path), size)
+}
+
+func (s *socket) CloseOtherTCPConnections(kept udpio.Path) {
+	s.datagramConn.CloseOtherTCPConnections(s.translatePath(kept))
+}
+
+func (s *socket) translatePath(path udpio.Path) udpio.Path {
 	if original := path.Remote; s.nat64Prefix.IsValid() && original.Addr().Is4() {
 		path.Remote = netip.AddrPortFrom(embedIPv4(s.nat64Prefix, original.Addr()), original.Port())
 		s.originals[path.Remote] = original
 	}
-	return s.datagramConn.AppendDatagram(path, size)
+	return path
 }
 
 // ReadBatch restores the addresses that AppendDatagram has translated.

@@ -225,13 +225,14 @@ func (e *Engine) Poll(now time.Time, output udpio.Output) time.Time {
 		return time.Time{}
 	}
 	if e.current != nil && e.preparation == nil {
-		deadline = transport.PickEarlier(deadline, e.current.poll(now))
+		deadline = transport.PickEarlier(deadline, e.current.poll(now, output))
 	}
 	if e.isPlayer() {
 		deadline = transport.PickEarlier(deadline, e.stalls.poll(now))
 		deadline = transport.PickEarlier(deadline, e.leads.poll(now))
 	}
 	if e.recovery != nil {
+		e.recovery.closeSilentConnections(now, output)
 		deadline = transport.PickEarlier(deadline, e.recovery.poll(now))
 	}
 	if e.join != nil {
@@ -335,6 +336,6 @@ func (e *Engine) leaveWithError(now time.Time, output udpio.Output, err error) {
 		e.transactions.transmit(now, output, e.join.pending.makeLeave())
 	}
 	if e.current != nil {
-		e.transactions.transmit(now, output, e.current.makeLeave())
+		e.current.sendFinalLeave(now, output)
 	}
 }

@@ -1,11 +1,8 @@
 package viewer
 
 import (
-	"errors"
 	"testing"
 	"time"
-
-	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 func TestLeaveReachesTheRelayJustAfterANetworkChange(t *testing.T) {
@@ -21,15 +18,13 @@ func TestLeaveReachesTheRelayJustAfterANetworkChange(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLeaveJustAfterAChangeToANetworkWithoutUDP(t *testing.T) {
+func TestLeaveJustAfterAChangeToANetworkWithoutUDP(t *testing.T) {
 	s := startPlayingOnTCP(t)
 	s.switchNetwork(0)
 	s.runFor(cleanRTT)
 	s.engine.Leave(s.Now(), s)
 	s.runFor(time.Second)
-	var err error
 	if s.getCurrentRelay().findConnection(func(c *modelConnection) bool { return c.id == s.connected.Connection }) != nil {
-		err = errors.New("the connection is open 1 s after the Leave, expected it closed")
+		s.failf("the connection is open 1 s after the Leave, expected it closed")
 	}
-	testtool.ExpectFailure(t, "a leave on a new network takes only UDP", err)
 }

@@ -66,6 +66,8 @@ type simulation struct {
 	// dropDatagram, if set, discards the datagrams for which it returns true.
 	dropDatagram func(queuedDatagram) bool
 	isSuspended  bool
+	// closeOtherTCPConnections, if set, implements udpio.TCPCloser.
+	closeOtherTCPConnections func(kept udpio.Path)
 	// hasIPv6 gives each relay a second address.
 	hasIPv6 bool
 	// allowsTicketReuse exempts the window's last epoch from being named once, if each earlier resume with it was refused.

@@ -2,16 +2,16 @@ package viewer
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
-	"github.com/liverelay/liverelay/internal/support/testtool"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // modelTCPConnections follows udpio: a connection keeps the source address of its dial, and is replaced only after
-// udpio.ClientTCPTimeout without input. A dial takes no time.
+// udpio.ClientTCPTimeout without input, or a call of udpio.TCPCloser. A dial takes no time.
 type modelTCPConnections map[*modelRelay]*modelTCPConnection
 
 type modelTCPConnection struct {
@@ -39,7 +39,7 @@ func (m modelTCPConnections) dropDatagram(now time.Time, d queuedDatagram) bool 
 // returns an error if the picture then freezes.
 func changeAddressOnTCP(t *testing.T, lossDuration time.Duration) error {
 	s := newSimulation(t, link.Parameters{RTT: 100 * time.Millisecond, DownKbps: 30_000}, 1)
-	connections := modelTCPConnections{}
+	connections := s.modelTCPConnections()
 	var lossEndTime time.Time
 	s.dropDatagram = func(d queuedDatagram) bool {
 		return dropUDP(d) || connections.dropDatagram(s.Now(), d) || d.direction == link.Downlink && s.Now().Before(lossEndTime)
@@ -67,6 +67,39 @@ func TestUnreportedAddressChangeOnTCPCausesNoFreeze(t *testing.T) {
 	}
 }
 
-func TestKnownIssueUnreportedAddressChangeOnTCPAfterALoss(t *testing.T) {
-	testtool.ExpectFailure(t, "probes reuse the TCP connections of the previous address", changeAddressOnTCP(t, 200*time.Millisecond))
+func TestUnreportedAddressChangeOnTCPAfterALossCausesNoFreeze(t *testing.T) {
+	if err := changeAddressOnTCP(t, 200*time.Millisecond); err != nil {
+		t.Error(err)
+	}
+}
+
+func (s *simulation) CloseOtherTCPConnections(kept udpio.Path) {
+	if s.closeOtherTCPConnections != nil {
+		s.closeOtherTCPConnections(kept)
+	}
+}
+
+// The address changes once a probe is answered, while the viewer still waits for its own relay.
+func TestAddressChangeDuringARecoveryOnTCPNeedsNoConnectionTimeout(t *testing.T) {
+	s := newSimulation(t, link.Parameters{RTT: 100 * time.Millisecond, DownKbps: 30_000}, 1)
+	connections := s.modelTCPConnections()
+	s.dropDatagram = func(d queuedDatagram) bool { return dropUDP(d) || connections.dropDatagram(s.Now(), d) }
+	s.runFor(9 * time.Second)
+	s.getCurrentRelay().isUnreachable = true
+	for deadline := s.Now().Add(time.Second); s.engine.recovery == nil || s.engine.recovery.answerTime.IsZero(); {
+		if s.runFor(time.Millisecond); s.Now().After(deadline) {
+			s.failf("no probe is answered")
+		}
+	}
+	s.ports[s.engine.network.link]++
+	s.runFor(1500 * time.Millisecond)
+	s.requirePlaying(1, 1)
+}
+
+func (s *simulation) modelTCPConnections() modelTCPConnections {
+	connections := modelTCPConnections{}
+	s.closeOtherTCPConnections = func(kept udpio.Path) {
+		maps.DeleteFunc(connections, func(relay *modelRelay, _ *modelTCPConnection) bool { return relay.address != kept.Remote })
+	}
+	return connections
 }

@@ -29,6 +29,12 @@ type Output interface {
 	AppendDatagram(path Path, size int) []byte
 }
 
+// TCPCloser is an Output that dials TCP connections.
+type TCPCloser interface {
+	// CloseOtherTCPConnections closes the connections of all paths but kept. The next datagram for such a path dials again.
+	CloseOtherTCPConnections(kept Path)
+}
+
 // WriteDatagram queues a copy of datagram.
 func WriteDatagram(output Output, path Path, datagram []byte) {
 	copy(output.AppendDatagram(path, len(datagram)), datagram)

@@ -53,6 +53,8 @@ type tcpLink struct {
 	isReady chan struct{}
 	// mediaTime is when the latest SRTP or SRTCP packet was sent or dropped.
 	mediaTime time.Time
+	// cancel closes a client's connection. It is nil on a server.
+	cancel context.CancelFunc
 }
 
 func newTCPLinks() *tcpLinks {
@@ -131,14 +133,35 @@ func (l *tcpLinks) addLink(path Path) *tcpLink {
 
 func (l *tcpLinks) dialLink(path Path) *tcpLink {
 	link := l.addLink(path)
+	ctx, cancel := context.WithCancel(l.ctx)
+	link.cancel = cancel
 	l.goroutines.Go(func() {
-		if conn, err := l.dialer.DialContext(l.ctx, "tcp", path.Remote.String()); err == nil {
-			link.serveConnection(l.ctx, conn, path, l.client, ClientTCPTimeout)
+		defer cancel()
+		if conn, err := l.dialConnection(ctx, path); err == nil {
+			link.serveConnection(ctx, conn, path, l.client, ClientTCPTimeout)
 		}
 		l.waitBeforeRetry()
-		l.links.Delete(path)
+		l.links.CompareAndDelete(path, link)
 	})
 	return link
+}
+
+// dialConnection continues for tcpCloseTimeout after the end of ctx, because a datagram waits for the connection.
+func (l *tcpLinks) dialConnection(ctx context.Context, path Path) (net.Conn, error) {
+	dialContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(tcpCloseTimeout, cancel) })()
+	return l.dialer.DialContext(dialContext, "tcp", path.Remote.String())
+}
+
+// CloseOtherTCPConnections implements TCPCloser for a Conn from Listen.
+func (c *Conn) CloseOtherTCPConnections(kept Path) {
+	for path, link := range c.tcp.links.Range {
+		if path != kept {
+			c.tcp.links.Delete(path)
+			link.(*tcpLink).cancel()
+		}
+	}
 }
 
 // sendMessage reports whether the message was queued.

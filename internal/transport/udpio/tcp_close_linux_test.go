@@ -24,3 +24,32 @@ func TestCloseDeliversTheLastTCPDatagram(t *testing.T) {
 		}
 	}
 }
+
+func TestCloseFinishesTheDialOfTheLastTCPDatagram(t *testing.T) {
+	for range 20 {
+		server, client := openPair(t, "127.0.0.1:0")
+		WriteDatagram(client, Path{Remote: server.GetLocalAddress(), TCP: true}, []byte("leave"))
+		client.Flush()
+		if err := client.Close(); err != nil {
+			t.Fatal(err)
+		}
+		readDatagramCount(t, server, 1)
+	}
+}
+
+func TestCloseOtherTCPConnectionsKeepsOnlyOnePath(t *testing.T) {
+	server, client := openPair(t, "127.0.0.1:0")
+	path := Path{Remote: server.GetLocalAddress(), TCP: true}
+	findConnectionNumber := func() uint32 {
+		WriteDatagram(client, path, []byte("probe"))
+		client.Flush()
+		return readDatagramCount(t, server, 1)[0].Path.Link
+	}
+	first := findConnectionNumber()
+	client.CloseOtherTCPConnections(path)
+	second := findConnectionNumber()
+	client.CloseOtherTCPConnections(Path{})
+	if third := findConnectionNumber(); second != first || third == first {
+		t.Errorf("the datagrams took connections %d, %d and %d, expected a new one only for the last", first, second, third)
+	}
+}
