@@ -26,7 +26,8 @@ type bundler struct {
 }
 
 func canBundle(kind byte, payload []byte) bool {
-	isPerSession := kind == KindEpochStarted || kind == KindEpochReport || kind == KindSubjectSession
+	isPerSession := kind == KindEpochStarted || kind == KindEpochReport || kind == KindSubjectSession ||
+		kind == KindPlaybackCorrection
 	return isPerSession && len(payload) < math.MaxUint8
 }
 

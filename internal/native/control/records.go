@@ -98,8 +98,10 @@ type Update struct {
 	WatchTime, FreezeTime time.Duration
 	// FreezeCount is a total too. SDKs up to 0.2.0 omit it.
 	FreezeCount uint32
-	// PriorAge is the time from the viewer's first session to this one. It is omitted if it is 0.
+	// PriorAge is the time from the viewer's first session to this one. It is omitted if it is 0 and last.
 	PriorAge time.Duration
+	// Corrections has at most MaxCorrectionCount elements. It is omitted if it is empty.
+	Corrections []PlaybackCorrection
 }
 
 const (
@@ -124,8 +126,14 @@ func (u *Update) Encode() []byte {
 	record = appendPreviousRelays(record, u.PreviousRelays)
 	record = appendDuration(appendDuration(appendDuration(record, u.FirstFrameTime), u.WatchTime), u.FreezeTime)
 	record = binary.BigEndian.AppendUint32(record, u.FreezeCount)
-	if u.PriorAge > 0 {
+	if u.PriorAge > 0 || len(u.Corrections) > 0 {
 		record = appendDuration(record, u.PriorAge)
+	}
+	if len(u.Corrections) > 0 {
+		record = append(record, byte(len(u.Corrections)))
+		for _, correction := range u.Corrections {
+			record = correction.Append(record)
+		}
 	}
 	return record
 }
@@ -145,6 +153,11 @@ func ParseUpdate(record []byte) (Update, error) {
 	}
 	if !fields.input.Empty() {
 		update.PriorAge = fields.readDuration()
+	}
+	if !fields.input.Empty() {
+		for range fields.readCount(MaxCorrectionCount) {
+			update.Corrections = append(update.Corrections, fields.readCorrection())
+		}
 	}
 	if err := fields.getError(); err != nil {
 		return Update{}, err

@@ -27,6 +27,7 @@ var (
 	}
 	testUpdate = Update{
 		PriorAge:       time.Hour,
+		Corrections:    []PlaybackCorrection{{1, ids.SessionID{2}, 3, time.Minute, time.Second, 4}, {Relay: 5}},
 		RequestTickets: true, PreviousRelays: []ids.RelayID{1, 2},
 		FirstFrameTime: time.Second, WatchTime: time.Hour, FreezeTime: time.Millisecond,
 		FreezeCount: 19, IsReplaced: true,
@@ -147,5 +148,6 @@ func FuzzParsers(f *testing.F) {
 		}
 		_, _ = new(HelloAssembler).AddPart(data)
 		_, _ = ParseBootstrap(data)
+		_, _ = ParsePlaybackCorrection(data)
 	})
 }

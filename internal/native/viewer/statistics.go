@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/native/playout"
 	"github.com/liverelay/liverelay/internal/native/receiver"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
@@ -94,30 +95,61 @@ type playbackTotals struct {
 type playbackReporter struct {
 	// base is what the current connection leaves out. sent is the content of its latest check.
 	base, sent, confirmed playbackTotals
+	// correction withdraws the part of sent that is not confirmed.
+	correction control.PlaybackCorrection
+	// corrections are those of earlier connections, latest first. They end after repeatCount more answered checks.
+	corrections []control.PlaybackCorrection
+	repeatCount int
 }
 
-func (r *playbackReporter) startConnection() { r.base, r.sent = r.confirmed, r.confirmed }
-func (r *playbackReporter) confirmReport()   { r.confirmed = r.sent }
+// correctionRepeatCount covers losses between the relays, which do not acknowledge a correction.
+const correctionRepeatCount = 4
 
-// buildReport returns the current connection's part of statistics.
-func (r *playbackReporter) buildReport(statistics receiver.Statistics) playbackTotals {
-	r.sent = playbackTotals{statistics.WatchDuration, statistics.FreezeDuration, statistics.FreezeCount}
-	return playbackTotals{
-		watchTime:   r.sent.watchTime - r.base.watchTime,
-		freezeTime:  r.sent.freezeTime - r.base.freezeTime,
-		freezeCount: r.sent.freezeCount - min(r.base.freezeCount, r.sent.freezeCount),
+func (r *playbackReporter) startConnection() {
+	if r.sent != r.confirmed {
+		kept := r.corrections[:min(len(r.corrections), control.MaxCorrectionCount-1)]
+		r.corrections, r.repeatCount = append([]control.PlaybackCorrection{r.correction}, kept...), correctionRepeatCount
+	}
+	r.base, r.sent = r.confirmed, r.confirmed
+}
+
+func (r *playbackReporter) confirmReport() {
+	r.confirmed = r.sent
+	if r.repeatCount = max(r.repeatCount-1, 0); r.repeatCount == 0 {
+		r.corrections = nil
 	}
 }
 
-// updatePlaybackTotals prepares c.update for a transmission. Only the current connection reports.
+// buildReport returns the part of statistics that belongs to c, which is the current connection.
+func (r *playbackReporter) buildReport(c *connection, statistics receiver.Statistics) playbackTotals {
+	r.sent = playbackTotals{statistics.WatchDuration, statistics.FreezeDuration, statistics.FreezeCount}
+	confirmed := r.subtractBase(r.confirmed)
+	r.correction = control.PlaybackCorrection{
+		Relay: c.relay, Session: c.subject.Session, Epoch: c.subject.Epoch,
+		WatchTime: confirmed.watchTime, FreezeTime: confirmed.freezeTime, FreezeCount: uint32(confirmed.freezeCount),
+	}
+	return r.subtractBase(r.sent)
+}
+
+func (r *playbackReporter) subtractBase(totals playbackTotals) playbackTotals {
+	return playbackTotals{
+		watchTime:   totals.watchTime - r.base.watchTime,
+		freezeTime:  totals.freezeTime - r.base.freezeTime,
+		freezeCount: totals.freezeCount - min(r.base.freezeCount, totals.freezeCount),
+	}
+}
+
+// updatePlaybackTotals prepares c.update for a transmission. Only the current connection reports. The Leave of a replaced
+// one has the corrections too, because a relay of another region cannot forward them.
 func (c *connection) updatePlaybackTotals() {
 	var totals playbackTotals
 	if e := c.engine; c == e.current {
-		totals = e.reporter.buildReport(e.playout.Statistics())
+		totals = e.reporter.buildReport(c, e.playout.Statistics())
 	}
 	c.update.WatchTime = totals.watchTime
 	c.update.FreezeTime = totals.freezeTime
 	c.update.FreezeCount = uint32(totals.freezeCount)
+	c.update.Corrections = c.engine.reporter.corrections
 }
 
 // sendFinalReport answers the relay's end of the session with one Leave, which completes the session's record.

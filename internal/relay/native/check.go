@@ -134,6 +134,7 @@ func (c *connection) readRecords(now time.Time, datagram []byte) (update control
 			}
 			if c.session.isOpen() {
 				c.session.recordUpdate(&update)
+				c.forwardCorrections(now, update.Corrections)
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/native/chunk"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/sessionlog"
@@ -36,6 +37,27 @@ func toPlaybackReport(update *control.Update) sessionlog.Playback {
 	return sessionlog.Playback{
 		FirstFrameTime: update.FirstFrameTime, WatchTime: update.WatchTime,
 		FreezeTime: update.FreezeTime, FreezeCount: update.FreezeCount,
+	}
+}
+
+// minCorrectionInterval limits the messages that one connection causes. It is below the interval of routine checks.
+const minCorrectionInterval = 4 * time.Second
+
+func (c *connection) forwardCorrections(now time.Time, corrections []control.PlaybackCorrection) {
+	if len(corrections) == 0 || now.Sub(c.correctionTime) < minCorrectionInterval {
+		return
+	}
+	c.correctionTime = now
+	for _, correction := range corrections {
+		c.handler.server.options.Members.SendMessage(correction.Relay, membership.KindPlaybackCorrection, correction.Append(nil))
+	}
+}
+
+func (s *Server) handleCorrection(message []byte) {
+	if correction, err := control.ParsePlaybackCorrection(message); err == nil {
+		s.group.SessionLog.CorrectPlayback(time.Now(), correction.Session, correction.Epoch, sessionlog.Playback{
+			WatchTime: correction.WatchTime, FreezeTime: correction.FreezeTime, FreezeCount: correction.FreezeCount,
+		})
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/shard"
@@ -74,6 +75,7 @@ func NewServer(group *shard.Group, options Options) *Server {
 	if addresses := options.Members.GetSelf().MediaAddresses; len(addresses) > 1 {
 		server.grantedAddresses = addresses
 	}
+	options.Members.HandleMessages(membership.KindPlaybackCorrection, server.handleCorrection)
 	rand.Read(server.challengeSecret[:])
 	return server
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/liverelay/liverelay/internal/support/deque"
+	"github.com/liverelay/liverelay/internal/support/expiring"
 	"github.com/liverelay/liverelay/internal/support/logwriter"
 	"github.com/liverelay/liverelay/internal/support/metric"
 	"github.com/liverelay/liverelay/internal/support/periodic"
@@ -50,6 +51,9 @@ type Log struct {
 	mutex sync.Mutex
 	// Each queue is oldest first.
 	pending, brief, retained deque.Deque[*Entry]
+	// finalEntries indexes brief and retained. corrections wait for records that are not yet final.
+	finalEntries map[recordKey]*Entry
+	corrections  expiring.Table[*Playback]
 }
 
 // New returns an empty Log.
@@ -60,7 +64,8 @@ func New(registerer prometheus.Registerer, logger *slog.Logger) *Log {
 		metrics: newPlaybackMetrics(factory),
 		droppedCount: factory.NewCounter("liverelay_dropped_session_records_total",
 			"Ended sessions without a record, because too many ended at once."),
-		hasPending: make(chan struct{}, 1),
+		hasPending:   make(chan struct{}, 1),
+		finalEntries: map[recordKey]*Entry{},
 	}
 }
 
@@ -162,14 +167,14 @@ func (l *Log) finalizeOldest(now time.Time) (record *Record, hasPending bool) {
 		return nil, l.pending.Len() > 0
 	}
 	entry := l.pending.PopFront()
-	entry.isFinal = true
+	l.markFinal(entry)
 	record = &entry.record
 	queue, maxCount := &l.retained, maxRetainedCount
 	if record.Playback.FreezeTime == 0 && record.EndTime.Sub(record.StartTime) < maxBriefDuration {
 		queue, maxCount = &l.brief, maxBriefCount
 	}
 	if queue.Len() == maxCount {
-		queue.PopFront()
+		delete(l.finalEntries, queue.PopFront().record.getKey())
 	}
 	queue.PushBack(entry)
 	return record, l.pending.Len() > 0

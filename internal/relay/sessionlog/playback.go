@@ -24,14 +24,14 @@ type Playback struct {
 }
 
 type playbackMetrics struct {
-	watchTime, freezeTime prometheus.Counter
+	watchTime, freezeTime *timeCounter
 	firstFrameTime        prometheus.Histogram
 }
 
 func newPlaybackMetrics(factory metric.Factory) playbackMetrics {
 	return playbackMetrics{
-		watchTime:  factory.NewCounter("liverelay_viewer_watch_seconds_total", "Watch time that viewers report."),
-		freezeTime: factory.NewCounter("liverelay_viewer_freeze_seconds_total", "Freeze time that viewers report."),
+		watchTime:  &timeCounter{counter: factory.NewCounter("liverelay_viewer_watch_seconds_total", "Watch time that viewers report.")},
+		freezeTime: &timeCounter{counter: factory.NewCounter("liverelay_viewer_freeze_seconds_total", "Freeze time that viewers report.")},
 		firstFrameTime: factory.NewHistogram("liverelay_viewer_first_frame_seconds",
 			"Time from tap to first frame that viewers report.",
 			[]float64{0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 0.75, 1, 1.5, 3, 10}),
@@ -45,10 +45,10 @@ func (l *Log) MergeReport(totals *Playback, report Playback, age time.Duration) 
 		totals.FirstFrameTime = min(report.FirstFrameTime, maxFirstFrameTime)
 		l.metrics.firstFrameTime.Observe(totals.FirstFrameTime.Seconds())
 	}
-	addIncrease := func(counter prometheus.Counter, total *time.Duration, reported time.Duration) {
+	addIncrease := func(counter *timeCounter, total *time.Duration, reported time.Duration) {
 		if increase := min(reported, age) - *total; increase > 0 {
 			*total += increase
-			counter.Add(increase.Seconds())
+			counter.addTime(increase)
 		}
 	}
 	addIncrease(l.metrics.watchTime, &totals.WatchTime, report.WatchTime)
