@@ -32,7 +32,7 @@ type tcpDelivery struct {
 }
 
 func (d *tcpDelivery) recordReport(now, rtt time.Duration, byteCount int) {
-	duration := 2 * (rtt + chunk.FeedbackInterval)
+	duration := 2 * (rtt + min(now-d.updateTime, chunk.FeedbackInterval))
 	decay := float64(duration) / float64(duration+now-d.updateTime)
 	*d = tcpDelivery{decay*d.recentByteCount + float64(byteCount), now}
 }

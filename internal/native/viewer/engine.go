@@ -140,6 +140,7 @@ func (e *Engine) acceptPacket(now time.Time, c *connection, path udpio.Path, pla
 		e.config.OnPacket(c.subject.Connection)
 	}
 	silenceDeadline := e.playout.SilenceDeadline()
+	e.playout.SetTCP(path.TCP)
 	e.playout.HandleRTP(now, plaintext)
 	// Only the packets of a relay that still receives feedback extend the deadline.
 	if e.recovery != nil && path.Link == e.network.link && e.playout.SilenceDeadline().After(silenceDeadline) {

@@ -135,11 +135,10 @@ func TestLateHostDoesNotDelayARecoveryOnTCP(t *testing.T) {
 	s.requirePlaying(1, 1)
 }
 
-// What the sender has written before a packet is overdue cannot be dropped, and audio waits behind it. A viewer on UDP
-// stays within maxLag.
-func TestKnownIssueTCPLinkThatBecomesSlowDelaysTheSound(t *testing.T) {
-	const kbps, maxLag = 300, 2500 * time.Millisecond
-	var err error
+// checkLagOfASlowedLink limits what the sender has written before a packet is overdue. That cannot be dropped, and audio
+// waits behind it.
+func checkLagOfASlowedLink(t *testing.T, maxLag time.Duration) (err error) {
+	const kbps = 300
 	for offset := range 8 {
 		s := startPlayingOnTCP(t)
 		s.runFor(time.Duration(offset) * 250 * time.Millisecond)
@@ -152,5 +151,16 @@ func TestKnownIssueTCPLinkThatBecomesSlowDelaysTheSound(t *testing.T) {
 			err = fmt.Errorf("offset %d: the queue lasts %v, expected at most %v", offset, lag, maxLag)
 		}
 	}
-	testtool.ExpectFailure(t, "a TCP link that becomes slow delays the sound", err)
+	return err
+}
+
+func TestTCPLinkThatBecomesSlowLagsNoMoreThanUDP(t *testing.T) {
+	if err := checkLagOfASlowedLink(t, 2500*time.Millisecond); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownIssueTCPLinkThatBecomesSlowDelaysTheSound(t *testing.T) {
+	const viewerBuffer = 800 * time.Millisecond
+	testtool.ExpectFailure(t, "a TCP link that becomes slow delays the sound", checkLagOfASlowedLink(t, viewerBuffer))
 }

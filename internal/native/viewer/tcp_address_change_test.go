@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
@@ -102,4 +103,22 @@ func (s *simulation) modelTCPConnections() modelTCPConnections {
 		maps.DeleteFunc(connections, func(relay *modelRelay, _ *modelTCPConnection) bool { return relay.address != kept.Remote })
 	}
 	return connections
+}
+
+func TestKnownIssueUnreportedAddressChangeOnTCPAfterAQueue(t *testing.T) {
+	s := startPlayingOnTCP(t)
+	connections := s.modelTCPConnections()
+	s.dropDatagram = func(d queuedDatagram) bool { return dropUDP(d) || connections.dropDatagram(s.Now(), d) }
+	s.setDownlinkRate(1000)
+	s.runFor(3 * time.Second)
+	s.ports[s.engine.network.link]++
+	s.runFor(1500 * time.Millisecond)
+	var err error
+	if count := s.engine.GetStatistics().ResumeCount; count != 1 {
+		err = fmt.Errorf("%d resumes 1.5 s after the address change, expected 1", count)
+	}
+	if s.runFor(1500 * time.Millisecond); s.engine.GetStatistics().ResumeCount != 1 {
+		s.failf("no resume 3 s after the address change")
+	}
+	testtool.ExpectFailure(t, "a viewer whose frames have queued waits 2 s for its relay", err)
 }
