@@ -42,3 +42,28 @@ func TestEpochIsReportedAfterItsConnectionHasClosed(t *testing.T) {
 		}
 	}
 }
+
+func TestAbsentRelayKeepsOnlyTheReportsOfItsTime(t *testing.T) {
+	var ended endedEpochs
+	startTime := time.Now()
+	for elapsed := time.Duration(0); elapsed < 70*time.Minute; elapsed += 10 * time.Second {
+		now, members := startTime.Add(elapsed), &membership.Snapshot{}
+		if elapsed < time.Minute {
+			members.Members = []membership.Member{{ID: 1, Role: membership.RoleRelay}}
+		}
+		if elapsed == 0 || elapsed == 2*time.Minute {
+			ended.addEpoch(ids.SessionID{byte(elapsed.Minutes())}, 1, now.Add(10*time.Minute), now.Add(time.Hour))
+		}
+		ended.repeatReports(now, members, time.Hour, func(epochAnnouncement) {
+			if elapsed > 12*time.Minute {
+				t.Fatalf("a report after %v, expected none", elapsed)
+			}
+		})
+		if elapsed == 30*time.Minute && len(ended.epochs) != 1 {
+			t.Errorf("%d reports are kept after %v, expected 1", len(ended.epochs), elapsed)
+		}
+	}
+	if len(ended.epochs)+len(ended.absences) > 0 {
+		t.Errorf("%d reports and %d absences outlast the sessions, expected none", len(ended.epochs), len(ended.absences))
+	}
+}

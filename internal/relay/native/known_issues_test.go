@@ -28,6 +28,14 @@ type linkedMembers struct {
 	registrar *epochOwnership
 }
 
+// GetSnapshot has a second relay while registrar is set.
+func (m *linkedMembers) GetSnapshot() *membership.Snapshot {
+	if m.registrar == nil {
+		return m.Membership.GetSnapshot()
+	}
+	return &membership.Snapshot{Members: []membership.Member{{ID: 1, Role: membership.RoleRelay}, m.GetSelf()}}
+}
+
 func (m *linkedMembers) SendMessage(_ ids.RelayID, kind byte, payload []byte) {
 	if kind == membership.KindEpochReport && m.registrar != nil {
 		m.registrar.handleReport(payload)
@@ -35,11 +43,15 @@ func (m *linkedMembers) SendMessage(_ ids.RelayID, kind byte, payload []byte) {
 }
 
 // checkLowerEpochEnds resumes and leaves at a second relay during a partition, and keeps the first connection open.
-func checkLowerEpochEnds(t *testing.T, partitionDuration time.Duration) error {
+// With losesState, the second relay restarts during the partition.
+func checkLowerEpochEnds(t *testing.T, partitionDuration time.Duration, losesState bool) error {
 	first := newHarness(t, 10)
 	second := first.addRelay()
-	members := &linkedMembers{Membership: second.server.ownership.members}
+	members := &linkedMembers{Membership: second.server.ownership.members, registrar: first.server.ownership}
 	second.server.ownership.members = members
+	second.advanceTime(maxReportInterval)
+	first.advanceTime(maxReportInterval)
+	members.registrar = nil
 	lower := first.joinViewer()
 	higher := *lower
 	higher.h = second
@@ -58,6 +70,9 @@ func checkLowerEpochEnds(t *testing.T, partitionDuration time.Duration) error {
 	if isOpen := runRelays(partitionDuration); !isOpen {
 		t.Fatal("epoch 0 has ended during the partition")
 	}
+	if losesState {
+		clear(second.server.ownership.ended.epochs)
+	}
 	members.registrar = first.server.ownership
 	if isOpen := runRelays(time.Minute); isOpen {
 		return fmt.Errorf("epoch 0 is open a minute after a partition of %v", partitionDuration)
@@ -66,10 +81,15 @@ func checkLowerEpochEnds(t *testing.T, partitionDuration time.Duration) error {
 }
 
 func TestLowerEpochEndsAfterALongPartition(t *testing.T) {
-	if err := checkLowerEpochEnds(t, time.Minute); err != nil {
-		t.Fatal(err)
+	for _, duration := range []time.Duration{time.Minute, 11 * time.Minute} {
+		if err := checkLowerEpochEnds(t, duration, false); err != nil {
+			t.Error(err)
+		}
 	}
-	testtool.ExpectFailure(t, "a lower epoch survives a partition that outlasts a ticket", checkLowerEpochEnds(t, 11*time.Minute))
+}
+
+func TestLowerEpochEndsAfterACrashDuringAPartition(t *testing.T) {
+	testtool.ExpectFailure(t, "only the crashed relay knew that the resume had finished", checkLowerEpochEnds(t, time.Minute, true))
 }
 
 // The first relay reaches neither the store nor the second relay.

@@ -125,7 +125,8 @@ func (h *Handler) RunMaintenance(now time.Time) {
 	h.retryCancellations(now)
 	h.expireClosedConnections(now)
 	h.server.ownership.registry.expireRecords(now)
-	h.server.ownership.ended.repeatReports(now, h.server.ownership.sendReport)
+	ownership := h.server.ownership
+	ownership.ended.repeatReports(now, ownership.members.GetSnapshot(), h.server.group.SessionLifetime, ownership.sendReport)
 }
 
 // IsIdle implements shard.Handler.
