@@ -13,9 +13,13 @@ An earlier session now counts against a later one only after both have been repo
 
 A relay also ignored an age that came over 5 s after the join, so an outage just then made a device new for good. It now takes the first age at any time (`TestFirstPriorAgeCountsAfterAnOutage`).
 
+**A regression.** Those 15 s closed the older device 17 s after its reconnection, where 0.3.0 promised 12 s. A model found that by comparing the documents. A report now says whether the viewer has sent anything
+in the last 3.5 s, and a session with 7 s of such reports is no predecessor. One report would not do: a relay that continues after a pause reads old input. Modified clients that state false ages and keep falling silent can still keep two sessions for 17 s.
+`TestOlderDeviceThatJoinsAgainIsEvictedWithin12Seconds` fails without that.
+
 **Rejected.** A token's `iat` changes with each session of a token function. A changed expiry would make an earlier relay count one session twice.
 
-**Cost.** One more request per reconnection, and 4 more bytes in a report between relays. The older device is closed about 17 s after its reconnection. A WHEP player without `age_ms` still counts as new.
+**Cost.** One more request per reconnection, and 5 more bytes in a report between relays. A WHEP player without `age_ms` still counts as new.
 While only one of a subject's two counters is upgraded, they can disagree in this case and close both devices.
 
 **Tests.** `TestPlayerKeepsItsAgeWhenItReconnectsBeforeItsEviction` and `TestPriorAgeOrdersSessions`. `TestPlayerThatStatesNoAgeStaysTheOlderDevice` is an expected failure.

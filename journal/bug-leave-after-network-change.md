@@ -4,7 +4,6 @@
 - **Symptom.** After `Pause` or a cancellation within a round trip of `NotifyNetworkChange`, the viewer was counted for 30 s more.
 - **Cause.** A connection keeps its link until the restart is answered, and the client discards datagrams for an earlier link.
 - **Fix.** Every leave takes the present link. Relays already accept one from any address.
-- **Cost.** None.
-- **Test.** `TestLeaveReachesTheRelayJustAfterANetworkChange`.
-- **Open.** A new link starts on UDP, so the leave is still lost where UDP is blocked. Over TCP, the client would have to finish a dial before it closes, which was not tried.
-  `TestKnownIssueLeaveJustAfterAChangeToANetworkWithoutUDP` is expected to fail.
+- **A second fix.** A new link starts on UDP, so the leave was still lost where UDP is blocked. It now also goes over TCP, and a closing socket gives its pending dials 500 ms. On real processes, none of 4 viewers stayed, against 8 of 8.
+- **Cost.** `Run` can return up to a second later while a TCP connection is being dialed. A dial that takes longer than 500 ms still loses the leave of a cancellation.
+- **Tests.** `TestLeaveReachesTheRelayJustAfterANetworkChange`, `TestLeaveJustAfterAChangeToANetworkWithoutUDP` and `TestCloseFinishesTheDialOfTheLastTCPDatagram`.

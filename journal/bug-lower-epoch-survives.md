@@ -7,11 +7,18 @@ connection, and still got media in epoch 0 after 40 s.
 
 **Fix.** A relay keeps repeating the report of a finished resume every 6 s for a ticket's lifetime after its connection has closed.
 
-**Cost.** One bundled report every 6 s for 10 minutes, for each resumed session that has left the relay. The lower epoch survives a longer
-partition, or a crash of the higher epoch's relay during one; it is then the session's only connection.
+**Cost.** One bundled report every 6 s for 10 minutes, for each resumed session that has left the relay.
 
 **Test.** `TestEpochIsReportedAfterItsConnectionHasClosed`.
-`TestLowerEpochEndsAfterALongPartition` shows the longer partition as an expected failure.
 
-**Failed attempt.** Repeating the report for `relay.session_lifetime` passed that test, but does not cover the crash, and keeps 72 times as many reports. 100,000 ended epochs, or 2.3 a second for 12 hours,
-blocked a shard for 33 ms and made 2.9 MB of reports every 6 s, without any partition. Untried: repeat old reports only to a relay that has just returned to the membership.
+**Failed attempt.** Repeating the report for `relay.session_lifetime` covers longer partitions too, but does not cover the crash, and keeps 72 times as many reports. 100,000 ended epochs, or 2.3 a second for 12 hours,
+blocked a shard for 33 ms and made 2.9 MB of reports every 6 s, without any partition.
+
+**A second fix.** An expired report is kept while a relay that left the membership during its session is absent, and is sent for 30 s after that relay's return. At most 20,000 wait.
+`TestLowerEpochEndsAfterALongPartition` fails without that. It was not run on real processes.
+
+## Why no fix is possible
+
+This covers a crash of the higher epoch's relay during the partition (`TestLowerEpochEndsAfterACrashDuringAPartition`). A redemption does not end the lower epoch, because the viewer may never get its answer.
+Only the client's Finished does. If the relay crashes just after that, all other nodes have the same state as if it had crashed just before, when the lower epoch must continue.
+A second write to the store for each resume, and reads by all open sessions, would only narrow that window. The lower epoch is then the session's only connection, which the client could also get with a resume.

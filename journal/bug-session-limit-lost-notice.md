@@ -14,14 +14,18 @@ answers.
 **Rejected.** A verdict in the ticket store would need a quorum, which the second case lacks.
 
 **Cost.** One datagram to each relay for each batch of evictions, and about 200 bytes for each remembered session or connection, in tables
-of at most 200,000. A relay that missed the datagram or started later still answers `spent`, and the viewer joins again.
+of at most 200,000.
 
-So the SDK now states its age after each further join, [as the browser player does](bug-browser-session-age.md), and is evicted again about 17 s later if the newer device still plays.
-That also covers joins without a quorum or with expired tickets. `Pause` and `Resume` start a new age. Repeating evictions to all relays was rejected: a late one would stop a device after the other has left.
+**A second fix.** A relay that had missed the datagram or started later still answered `spent`. So the SDK states its age after each further join, [as the browser player does](bug-browser-session-age.md),
+and is evicted again if the newer device still plays. That also covers joins without a quorum or with expired tickets. `Pause` and `Resume` start a new age.
+Repeating evictions to all relays was rejected: a late one would stop a device after the other has left.
 
-**Tests.** `TestRestartAfterALostNoticeGetsItsStatus`, `TestEvictionReachesEveryRelayInTimeAfterACounterFails`,
-`TestEvictedSessionLearnsItsStatusAtEveryRelay` and `TestEvictedDeviceThatJoinsAgainStaysTheOlderOne`.
-The SDK of 0.3.0 states no age, so `TestEvictedSessionLearnsItsStatusAtARelayThatStartedLater` remains an expected failure.
+**A third fix.** The SDK of 0.3.0 states no age. So the evicting relay also issues a marker record in the store, under a hash of the session's ID, and a relay that gets `spent` redeems the same epoch of that record.
+Success means `session_limit`. Stores of 0.3.0 need no change. Asking the subject's counters would not outlast their restart. On real processes, with that SDK and a restart of all relays, the newer device stopped before, and now the older one does.
+Under a session limit, a spent ticket costs a second call and record. Without a quorum or valid tickets, that SDK still [counts as new](bug-browser-session-age.md).
+
+**Tests.** `TestRestartAfterALostNoticeGetsItsStatus`, `TestEvictionReachesEveryRelayInTimeAfterACounterFails`, `TestEvictedSessionLearnsItsStatusAtEveryRelay`,
+`TestEvictedSessionLearnsItsStatusAtARelayThatStartedLater` and `TestEvictionOutlastsARestartOfAllRelays`. The viewer of `TestEvictedDeviceThatJoinsAgainStaysTheOlderOne` now discards its tickets, so that it still has to join.
 
 ## Why no fix is possible
 

@@ -22,3 +22,6 @@ s, and twice the limit for up to 10 s: until then, a second device looks like on
 
 **Failed attempt.** Without any grace period beyond twice the limit, `TestSharedTokenNeverHasMoreThanTwoSessions` passed. But under a limit of 2, a phone that swiped or rejoined twice a second then stopped the subject's other device.
 A report at each session's end would not prevent that if the phone's leaves are lost: for 5 s, such a session looks like that of a client that receives and sends nothing.
+
+**A second failed attempt.** A retry-after for each session under 3 s old with twice the limit of newer ones spares the established device, and would cut the 5 s to the next report.
+But under a limit of 2 it closed a session within the limit when one device started while another swiped (`TestOneDevicePerAllowedSessionIsNeverClosed`).

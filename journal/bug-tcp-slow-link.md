@@ -33,18 +33,22 @@ None of 55 viewers was then over 2.7 s behind or lost over 3% of its audio. With
 have by the time that a probe is answered. None of 30 viewers resumed or was over 2.7 s behind. `TestBriefLossDoesNotDelayARecoveryOnAFastTCPLink` fails without that.
 A viewer whose probe is answered before any frame has queued still moves. The first version of `TestTCPViewerStaysWhileItsRestartWaitsBehindMedia` had that case, on a fast link, and now has a slow one.
 
+**Frequent reports.** With a report every 250 ms, the first queue lasted up to 4.1 s, over 40 phases of the GOP in the simulation. A viewer on TCP now reports after 50 ms, within its budget of 13 reports a second,
+and the window follows the interval of the reports. The worst is 2.5 s. Reports after a number of packets reached only 3.1 s. Reports without the budget reached 2.1 s, but froze a viewer with an uplink of 24 kbit/s.
+On real processes, 9 of 9 viewers stayed within 2.3 s, and those on UDP within 2.2 s. A relay gets three times the reports from its TCP viewers, except during an overload hint.
+
 **Rejected.** `TCP_NOTSENT_LOWAT` was not tried: it does not limit what the kernel has already sent into a congestion window from the fast
 link. A longer timeout for every TCP viewer would stop the buffer from hiding a crash.
 
-**Cost.** On a TCP link that is already queueing, a relay crash is noticed after 2 s. What was sent before the first report, up to a
-keyframe and 0.5 s of the show, still delays the audio once. Released SDKs get only the sender's part.
+**Cost.** On a TCP link that is already queueing, a relay crash is noticed after 2 s. What was sent before the first report, a little over a
+keyframe, still delays the audio once. Released SDKs get only the sender's part.
 
-**Tests.** `TestSlowTCPLinkQueuesLittle`, `TestGapOnTCPCausesAMoveOnlyOnAFastLink`, `TestTCPViewerStaysWhileItsRestartWaitsBehindMedia` and those of `internal/native/sender/tcp_path_test.go`.
+**Tests.** `TestSlowTCPLinkQueuesLittle`, `TestTCPLinkThatBecomesSlowLagsNoMoreThanUDP`, `TestGapOnTCPCausesAMoveOnlyOnAFastLink`, `TestTCPViewerStaysWhileItsRestartWaitsBehindMedia` and those of `internal/native/sender/tcp_path_test.go`.
 
 ## Why no fix is possible
 
 One delay of the sound remains, at the moment when the link becomes slow. For a round trip, the sender sees the same as on a link that has stayed fast, where it must send a keyframe at once.
 TCP cannot withdraw those bytes or let later ones pass. A keyframe of 60 kB takes 1.6 s at 300 kbit/s, which is twice the viewer's buffer.
 
-The delay is longer than that bound, because reports come every 250 ms. More frequent ones were not tried: they would cost every TCP viewer's relay CPU time, and only shorten it.
+The frames of the round trip and of one report interval add to that.
 `TestKnownIssueTCPLinkThatBecomesSlowDelaysTheSound` is expected to fail.

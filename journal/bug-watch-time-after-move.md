@@ -10,11 +10,20 @@ a join that continues playback, a minute. Released SDKs benefit too.
 
 **Rejected.** Final totals in the unacknowledged Leave would be lost with a crashed relay, or counted twice.
 
-**Cost.** A modified client can add that much to the metrics with each connection. If a report arrives and its acknowledgement is lost just
-before a move, its time counts twice.
+**Cost.** A modified client can add that much to the metrics with each connection.
 
 **Test.** `TestRecordsKeepTheWatchTimeFromBeforeAResume`.
-`TestWatchTimeCountsOnceAfterALostAcknowledgement` shows the time that counts twice as an expected failure.
+
+## Time that counted twice
+
+If a report arrived and its acknowledgement was lost just before a move, both relays counted its time.
+
+**Fix.** After an unanswered report, the SDK's next four checks and its Leave name the old connection's acknowledged totals. The new relay forwards them, and the old one lowers its record.
+A counter cannot decrease, so its next increases leave out the excess. On real processes, 13.5 s had added up to 22.5 s, and 11.9 s now add up to 11.9 s.
+
+**Cost.** 45 bytes in those checks, and a message between relays for each. It needs the new SDK and new relays. A log line is written 3 s after its connection's end, so a correction after an outage of over 30 s changes only the admin API's record and the metrics.
+
+**Tests.** `TestWatchTimeCountsOnceAfterALostAcknowledgement` and `TestCorrectionRemovesWhatTheNextConnectionReportsAgain`.
 
 **Failed attempt.** Leaving out every report that was sent, acknowledged or not, passed that test. But it lost 7.3 s of watch time where the report itself was lost,
 as at a dead relay (`TestWatchTimeOfALostReportGoesToTheNextRelay`).
@@ -22,4 +31,5 @@ as at a dead relay (`TestWatchTimeOfALostReportGoesToTheNextRelay`).
 ## Why no fix is possible
 
 This covers an old relay that neither the viewer nor the new relay reaches. Both get the same messages whether the report or its acknowledgement was lost. The new relay must count that time in the first case, and must not in the second.
-A further acknowledgement only moves the doubt to the last message. Relays that reach each other could compare their totals, which is not built.
+A further acknowledgement only moves the doubt to the last message. `TestWatchTimeCountsOnceBesideARelayThatIsCutOff` is an expected failure.
+The SDK stops repeating a correction after about 25 s, so a longer partition leaves it unapplied, although a later one could still correct the admin API and the metrics.
