@@ -13,6 +13,14 @@ And when the base rises to the transit time of the latest overload, that overloa
 **Still open.** If the delay and the loss begin together, they are exactly what a full buffer of 11 ms shows. Video is then suspended until the base has followed, and is back within 13 s.
 `TestRouteThatBecomesLongerAndLossyAtOnce` checks that limit, and has the suspension as an expected failure.
 
+**Failed attempts.** Three earlier changes of the base were simulated. None prevents the suspension, which impairs 9 to 10 s.
+
+| The base follows | Impaired on the longer route | Impaired behind a real bottleneck, with large audiences |
+|---|---|---|
+| When the threshold reaches its maximum | 9 to 10 s | Unchanged |
+| After 2 s of a steady delay, despite loss | 1 to 2 s | 59% to 76%, against 49% to 54% |
+| The same, once all of the link's video is suspended | 3 to 4 s | 50% to 59%, against 45% to 47%, with 30 links |
+
 **Tests.** That one and `TestLongerRouteDuringRandomLossSuspendsNothing` fail without the fix.
 
 ## Why no fix is possible

@@ -4,7 +4,7 @@
 - **Symptom.** UDP is blocked, and the address changes without `NotifyNetworkChange` soon after a loss of 200 ms. The picture froze for 1.3 to 3.6 s for 16 of 16 viewers, and for 10 of 10 with 0.3.0.
 - **Cause.** The probes after the loss open TCP connections to other relays. The next recovery's probes reuse them, although they are dead, until `udpio.ClientTCPTimeout` (3.5 s).
 - **Failed attempt.** Closing those connections at the start of each recovery passed the simulation. On real processes, 8 of 10 viewers still froze, because their address changed during the first recovery.
-- **Fix.** The viewer also closes them when no answer has followed a probe for 2 RTT and 250 ms. That timeout grows with the silence. With the change 2 s after the loss, 10 of 10 viewers had no freeze. With 50 ms, 7 of 10 had none, and the others froze for up to 1.7 s.
+- **Fix.** The viewer also closes them when no answer has followed a probe for 2 RTT and 250 ms. That timeout grows with the silence. With the change 2 s after the loss, 10 of 10 viewers had no freeze. With 50 ms, 16 of 20 had none, and the others froze for up to 1.7 s.
 - **Cost.** A few more dials in an outage on TCP, and a round trip more for a recovery that closely follows another. The load generator's emulated connections are not closed.
 - **Tests.** `TestUnreportedAddressChangeOnTCPAfterALossCausesNoFreeze`, `TestAddressChangeDuringARecoveryOnTCPNeedsNoConnectionTimeout` and `TestCloseOtherTCPConnectionsKeepsOnlyOnePath`.
 

@@ -18,10 +18,10 @@ a join that continues playback, a minute. Released SDKs benefit too.
 
 If a report arrived and its acknowledgement was lost just before a move, both relays counted its time.
 
-**Fix.** After an unanswered report, the SDK's next four checks and its Leave name the old connection's acknowledged totals. The new relay forwards them, and the old one lowers its record.
+**Fix.** After an unanswered report, the SDK's checks and its Leave name the old connection's acknowledged totals, for the latest four such connections. The new relay forwards them, and the old one lowers its record.
 A counter cannot decrease, so its next increases leave out the excess. On real processes, 13.5 s had added up to 22.5 s, and 11.9 s now add up to 11.9 s.
 
-**Cost.** 45 bytes in those checks, and a message between relays for each. It needs the new SDK and new relays. A log line is written 3 s after its connection's end, so a correction after an outage of over 30 s changes only the admin API's record and the metrics.
+**Cost.** 40 bytes and a bundled message between relays for each correction in each check. It needs the new SDK and new relays. A log line is written 3 s after its connection's end, so a correction after an outage of over 30 s changes only the admin API's record and the metrics.
 
 **Tests.** `TestWatchTimeCountsOnceAfterALostAcknowledgement` and `TestCorrectionRemovesWhatTheNextConnectionReportsAgain`.
 
@@ -32,4 +32,3 @@ as at a dead relay (`TestWatchTimeOfALostReportGoesToTheNextRelay`).
 
 This covers an old relay that neither the viewer nor the new relay reaches. Both get the same messages whether the report or its acknowledgement was lost. The new relay must count that time in the first case, and must not in the second.
 A further acknowledgement only moves the doubt to the last message. `TestWatchTimeCountsOnceBesideARelayThatIsCutOff` is an expected failure.
-The SDK stops repeating a correction after about 25 s, so a longer partition leaves it unapplied, although a later one could still correct the admin API and the metrics.

@@ -97,28 +97,20 @@ type playbackReporter struct {
 	base, sent, confirmed playbackTotals
 	// correction withdraws the part of sent that is not confirmed.
 	correction control.PlaybackCorrection
-	// corrections are those of earlier connections, latest first. They end after repeatCount more answered checks.
+	// corrections are those of earlier connections, latest first. Every check repeats them, because no relay
+	// acknowledges one.
 	corrections []control.PlaybackCorrection
-	repeatCount int
 }
-
-// correctionRepeatCount covers losses between the relays, which do not acknowledge a correction.
-const correctionRepeatCount = 4
 
 func (r *playbackReporter) startConnection() {
 	if r.sent != r.confirmed {
 		kept := r.corrections[:min(len(r.corrections), control.MaxCorrectionCount-1)]
-		r.corrections, r.repeatCount = append([]control.PlaybackCorrection{r.correction}, kept...), correctionRepeatCount
+		r.corrections = append([]control.PlaybackCorrection{r.correction}, kept...)
 	}
 	r.base, r.sent = r.confirmed, r.confirmed
 }
 
-func (r *playbackReporter) confirmReport() {
-	r.confirmed = r.sent
-	if r.repeatCount = max(r.repeatCount-1, 0); r.repeatCount == 0 {
-		r.corrections = nil
-	}
-}
+func (r *playbackReporter) confirmReport() { r.confirmed = r.sent }
 
 // buildReport returns the part of statistics that belongs to c, which is the current connection.
 func (r *playbackReporter) buildReport(c *connection, statistics receiver.Statistics) playbackTotals {
