@@ -76,6 +76,8 @@ type Tracker struct {
 	shows map[string]*trackedShow
 	// regionSeparations has an item for each other region.
 	regionSeparations map[string]separation
+	// silenceTime is since when a gateway of this region or another region has been silent, or zero.
+	silenceTime time.Time
 	// hasSeenRelay is false while a gateway that has just started knows no other member.
 	hasSeenRelay bool
 	// hasRestoredEnds is set by restoreProvisionalEnds.
@@ -125,7 +127,11 @@ func (t *Tracker) handleAnnouncement(now time.Time, received origin.Announcement
 	if received.CompareVersion(&show.record.Record) > 0 {
 		next := trackedShow{isOpen: show.isOpen}
 		next.mergeAnnouncement(now, received)
-		if show.state == control.ShowStateLive {
+		if show.isOpen && show.record.IsEndedByOperator(t.IsShowEnded) && !received.IsEndedByOperator(t.IsShowEnded) {
+			// The next show has started before any gateway has reported the end.
+			show.raiseSequenceBase(t.pickBaseOfPastEnd(received.Show, show.record.Generation, received.Generation))
+			t.reportOperatorEnd(now, show)
+		} else if show.state == control.ShowStateLive {
 			// The host has returned before gossip found its origin dead. Each side of a partition can have its own next
 			// generation, and so its own time for this event.
 			show.raiseSequenceBase(received.Generation - 1)
@@ -178,6 +184,8 @@ func (t *Tracker) updateShows(now time.Time) {
 	}
 	t.restoreProvisionalEnds(now)
 	t.updateRegionSeparations(now)
+	t.updateSilenceTime(now)
+	t.restoreEndedShows(now)
 	for name := range t.shows {
 		show := t.getOrCreateShow(now, name)
 		t.updateShow(now, show, areAllRelaysDown && !t.isRemote(show))
@@ -199,6 +207,7 @@ func (t *Tracker) isRemote(show *trackedShow) bool { return show.record.Origin.R
 func (t *Tracker) updateShow(now time.Time, show *trackedShow, isCurrent bool) {
 	record := &show.record
 	isLive := !t.isOriginMissing(now, show) && show.hasLiveRecord(now)
+	show.hasSeenSilence = show.hasSeenSilence || !t.silenceTime.IsZero()
 	var delay time.Duration
 	if t.isRemote(show) {
 		delay = remoteDelay
@@ -212,7 +221,8 @@ func (t *Tracker) updateShow(now time.Time, show *trackedShow, isCurrent bool) {
 	}
 	switch {
 	case show.cycle == finalCycle:
-		if show.raisedBase > record.Generation && t.raiseBaseOfEnd(show) {
+		mayBeExceeded := t.wasEndedDuringSilence(record.Show) || show.raisedBase > record.Generation && t.isOriginSilent(show)
+		if mayBeExceeded && t.raiseBaseOfEnd(show) {
 			t.reportOperatorEnd(now, show)
 		}
 	case record.IsEndedByOperator(t.IsShowEnded):
@@ -240,11 +250,9 @@ func (t *Tracker) updateShow(now time.Time, show *trackedShow, isCurrent bool) {
 	}
 }
 
-// raiseBaseOfEnd reports whether it has raised the sequence base to the time of an operator's end. Gateways beside a
-// silent origin may have sent events of a later generation.
+// raiseBaseOfEnd reports whether it has raised the sequence base to the time of an operator's end.
 func (t *Tracker) raiseBaseOfEnd(show *trackedShow) bool {
-	return t.isOriginSilent(show) &&
-		show.raiseSequenceBase(media.Generation(max(0, t.FindEndTime(show.record.Show).UnixMilli())))
+	return (show.hasSeenSilence || t.isOriginSilent(show)) && show.raiseSequenceBase(t.findEndBase(show.record.Show))
 }
 
 func (t *Tracker) reportOperatorEnd(now time.Time, show *trackedShow) {

@@ -118,7 +118,10 @@ func (p *process) runTracker(ctx context.Context) {
 	go probe.Run(ctx)
 	webhook.NewTracker(webhook.TrackerOptions{
 		Members: pausingMembers{p}, Log: p.log, Contact: p.contact, Regions: probe,
-		IsShowEnded: func(string, auth.Identity) bool { return p.operatorEndTime.Load() != 0 },
+		IsShowEnded: func(_ string, identity auth.Identity) bool {
+			endTime := p.operatorEndTime.Load()
+			return endTime != 0 && identity.IssuedAt <= endTime
+		},
 		FindEndTime: func(string) time.Time { return time.Unix(p.operatorEndTime.Load(), 0) },
 	}).Run(ctx)
 }

@@ -87,7 +87,7 @@ type encoder struct {
 func (d *deployment) startEncoder(relay *process, isStandby bool) *encoder {
 	number := d.instanceCount.Add(1)
 	e := &encoder{deployment: d, name: fmt.Sprint("encoder-", number), host: makeHost(byte(number))}
-	e.host.IsStandby = isStandby
+	e.host.IsStandby, e.host.Identity.IssuedAt = isStandby, time.Now().Unix()
 	e.relay.Store(relay)
 	d.workers.Go(func() {
 		for !e.isStopped.Load() && d.ctx.Err() == nil {

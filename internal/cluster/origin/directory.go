@@ -105,7 +105,7 @@ func (d *Directory) mergeAnnouncement(now time.Time, received Announcement) (new
 	entry := d.getOrCreateEntry(received.Show)
 	if received.Generation > entry.record.Generation && entry.record.Origin.Region == d.self.Region &&
 		entry.record.MediaAddress.IsValid() { // A record without an address has come from the show log.
-		entry.recordPastHost(now)
+		entry.recordPastHost(now, &received.Record)
 	}
 	changeCount := entry.record.Activity.ChangeCount
 	hasNewToken := received.hasLaterReplacement(&entry.record.Record)

@@ -45,7 +45,8 @@ func (d *Directory) HandOverRecords(now time.Time) {
 	state.round++
 	for show, entry := range d.entries {
 		isRefreshedLocally := entry.record.IsLive(now) && entry.record.Origin.Region == d.self.Region
-		if entry.record.Generation == 0 || isRefreshedLocally || uint64(rendezvous.HashShow(show))%shareCount != shareIndex {
+		if entry.record.Generation == 0 || isRefreshedLocally && len(entry.pastHosts) == 0 ||
+			uint64(rendezvous.HashShow(show))%shareCount != shareIndex {
 			continue
 		}
 		previous := listRecipients(state.settled, show)
@@ -53,8 +54,10 @@ func (d *Directory) HandOverRecords(now time.Time) {
 			if !slices.ContainsFunc(previous, func(member *membership.Member) bool {
 				return member.ID == recipient.ID && member.Instance == recipient.Instance
 			}) {
-				payload := membership.EncodeJSON(entry.record.MakeAnnouncement(now))
-				d.members.SendMessage(recipient.ID, membership.KindOriginAnnouncement, payload)
+				if !isRefreshedLocally {
+					payload := membership.EncodeJSON(entry.record.MakeAnnouncement(now))
+					d.members.SendMessage(recipient.ID, membership.KindOriginAnnouncement, payload)
+				}
 				d.sendPastHosts(recipient, entry)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/media"
 )
@@ -26,16 +27,35 @@ type PastHost struct {
 	MediaTime int64 `json:"media_ms"`
 	// HasShowEnded means that the next host came after AbsenceTimeout.
 	HasShowEnded bool `json:"ended,omitempty"`
+	// Replacement is nil if a record had no Host, or the directory does not know this field.
+	Replacement *HostReplacement `json:"replacement,omitempty"`
 
 	replacementTime time.Time
 }
 
-// recordPastHost precedes the replacement of the entry's record.
-func (e *directoryEntry) recordPastHost(now time.Time) {
+// HostReplacement tells whether an operator's end lies between a PastHost and the next host.
+type HostReplacement struct {
+	TokenIssuedAt     int64            `json:"token_iat"`
+	NextTokenIssuedAt int64            `json:"next_token_iat"`
+	NextGeneration    media.Generation `json:"next_generation"`
+}
+
+// IsLastBeforeEnd reports whether an end of the show covers this host, and not the next one.
+func (h *PastHost) IsLastBeforeEnd(isShowEnded EndCheck) bool {
+	return h.Replacement != nil && isShowEnded(h.Show, auth.Identity{IssuedAt: h.Replacement.TokenIssuedAt}) &&
+		!isShowEnded(h.Show, auth.Identity{IssuedAt: h.Replacement.NextTokenIssuedAt})
+}
+
+// recordPastHost precedes the replacement of the entry's record by next.
+func (e *directoryEntry) recordPastHost(now time.Time, next *Record) {
 	record := &e.record
+	var replacement *HostReplacement
+	if record.Host != nil && next.Host != nil {
+		replacement = &HostReplacement{record.Host.TokenIssuedAt, next.Host.TokenIssuedAt, next.Generation}
+	}
 	e.pastHosts = append(e.pastHosts[max(0, len(e.pastHosts)+1-maxPastHostCount):], PastHost{
 		Show: record.Show, Generation: record.Generation, Origin: record.Origin, MediaTime: record.Activity.MediaTime,
-		HasShowEnded: now.Sub(record.AbsenceTime()) >= AbsenceTimeout, replacementTime: now,
+		HasShowEnded: now.Sub(record.AbsenceTime()) >= AbsenceTimeout, Replacement: replacement, replacementTime: now,
 	})
 }
 

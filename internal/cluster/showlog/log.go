@@ -109,6 +109,13 @@ func (l *Log) FindLatestEvent(now time.Time, show string) *Event {
 	return nil
 }
 
+// ListShows returns the shows that have an event.
+func (l *Log) ListShows() []string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Collect(maps.Keys(l.latestEvents))
+}
+
 // ListOpenShows returns the shows whose latest event is not an end.
 func (l *Log) ListOpenShows() []string {
 	l.mutex.Lock()

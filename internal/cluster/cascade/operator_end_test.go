@@ -1,0 +1,143 @@
+package cascade
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+)
+
+// stopStandbySide kills the standby and the processes of its side.
+func (d *deployment) stopStandbySide(pair partitionedPair) (restart func()) {
+	pair.standby.crash()
+	return d.stopProcesses(func(p *process) bool { return !pair.isOnHostSide(p) })
+}
+
+// endShow passes an operator's end to all running gateways, and stops host as its origin would.
+func (d *deployment) endShow(host *encoder) {
+	d.endShowAt((*process).isGateway)
+	host.stop()
+}
+
+func (d *deployment) requireOperatorEnd(host *encoder) {
+	d.t.Helper()
+	d.endShow(host)
+	time.Sleep(15 * time.Second)
+	d.requireBackendState(stateEnded)
+	d.requireOneTimestampPerSequence()
+}
+
+func TestOperatorsEndAtTheHostsSideExceedsADeadStandby(t *testing.T) {
+	runWithPartitionedPair(t, func(d *deployment, pair partitionedPair) {
+		d.stopStandbySide(pair)
+		d.requireOperatorEnd(pair.host)
+	})
+}
+
+func TestOperatorsEndExceedsADeadStandbyAfterTheHostHasLeft(t *testing.T) {
+	runWithPartitionedPair(t, func(d *deployment, pair partitionedPair) {
+		d.stopStandbySide(pair)
+		pair.host.stop()
+		time.Sleep(2 * endTimeout)
+		d.requireOperatorEnd(pair.host)
+	})
+}
+
+func TestOperatorsEndExceedsAStandbyWhoseSideHasLostItsDisks(t *testing.T) {
+	runWithPartitionedPair(t, func(d *deployment, pair partitionedPair) {
+		restart := d.stopStandbySide(pair)
+		d.directory = filepath.Join(d.directory, "empty")
+		pair.heal()
+		restart()
+		time.Sleep(30 * time.Second)
+		d.requireOperatorEnd(pair.host)
+	})
+}
+
+func TestOperatorsEndBeforeTheDetectionOfAPartitionExceedsTheStandby(t *testing.T) {
+	runWithHost(t, 1, func(d *deployment, _ *process, host *encoder) {
+		standbyRelay := d.getProcess(0, 1, membership.RoleRelay)
+		d.startEncoder(standbyRelay, true)
+		time.Sleep(5 * time.Second)
+		d.cutOffProcesses(standbyRelay.sharesMachine)
+		time.Sleep(4 * time.Second)
+		d.endShowAt(func(p *process) bool { return !standbyRelay.sharesMachine(p) })
+		host.stop()
+		time.Sleep(20 * time.Second)
+		d.requireBackendState(stateEnded)
+	})
+}
+
+func TestOperatorsEndExceedsTheNextShowOfADeadRegion(t *testing.T) {
+	runWithHost(t, 2, func(d *deployment, _ *process, host *encoder) {
+		d.endShow(host)
+		time.Sleep(endTimeout)
+		remoteRelay := d.getProcess(1, 0, membership.RoleRelay)
+		d.cutOffProcesses(remoteRelay.sharesRegion)
+		next := d.startEncoder(remoteRelay, false)
+		time.Sleep(5 * time.Second)
+		next.crash()
+		d.stopProcesses(remoteRelay.sharesRegion)
+		time.Sleep(20 * time.Second)
+		d.requireEvents(stateLive, stateEnded, stateLive)
+		d.requireOperatorEnd(next)
+		d.requireEvents(stateLive, stateEnded, stateLive, stateEnded)
+	})
+}
+
+func TestRepeatedOperatorsEndGivesOneEventWithoutAFault(t *testing.T) {
+	runWithHost(t, 2, func(d *deployment, relay *process, host *encoder) {
+		d.requireOperatorEnd(host)
+		endTime := time.Now()
+		d.requireOperatorEnd(host)
+		next := d.startEncoder(relay, false)
+		time.Sleep(5 * time.Second)
+		next.stop()
+		d.restartWithEnd(d.stopProcesses((*process).isGateway), endTime)
+		d.requireEvents(stateLive, stateEnded, stateLive, stateReconnecting)
+	})
+}
+
+// restartWithEnd calls restart, and gives all gateways the operator's end at endTime.
+func (d *deployment) restartWithEnd(restart func(), endTime time.Time) {
+	restart()
+	for _, gateway := range d.listProcesses((*process).isGateway) {
+		gateway.operatorEndTime.Store(endTime.Unix())
+	}
+	time.Sleep(15 * time.Second)
+}
+
+func TestOtherRegionReportsAnOperatorsEndRightBeforeTheNextShow(t *testing.T) {
+	runWithHost(t, 2, func(d *deployment, relay *process, host *encoder) {
+		restart := d.stopProcesses(func(p *process) bool { return p.isGateway() && relay.sharesRegion(p) })
+		endTime := time.Now()
+		d.endShow(host)
+		time.Sleep(3 * time.Second)
+		d.startEncoder(d.getProcess(1, 0, membership.RoleRelay), false)
+		time.Sleep(15 * time.Second)
+		d.requireEvents(stateLive, stateEnded, stateLive)
+		d.restartWithEnd(restart, endTime)
+		d.requireEvents(stateLive, stateEnded, stateLive)
+	})
+}
+
+func TestGatewayReportsAnOperatorsEndFromBeforeItsStart(t *testing.T) {
+	t.Parallel()
+	runDeployment(t, 1, func(_ *testing.T, d *deployment) {
+		restart, relay := d.stopProcesses((*process).isGateway), d.getProcess(0, 0, membership.RoleRelay)
+		for range 2 {
+			host := d.startEncoder(relay, false)
+			time.Sleep(3 * time.Second)
+			host.stop()
+		}
+		endTime := time.Now()
+		time.Sleep(endTimeout)
+		d.startEncoder(relay, false)
+		for range 2 {
+			d.restartWithEnd(restart, endTime)
+			d.requireEvents(stateLive, stateReconnecting, stateLive, stateEnded, stateLive)
+			restart = d.stopProcesses((*process).isGateway)
+		}
+	})
+}
