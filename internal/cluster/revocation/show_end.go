@@ -6,10 +6,17 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 )
 
-// FindShowEndTime returns the time of the latest end of show, which is the same on all nodes, or zero.
+// FindShowEndTime returns the time of the latest end of show, which is the same on all nodes, or zero. It is not
+// RevokedAt, which rises to the issuer's clock.
 func (l *List) FindShowEndTime(show string) time.Time {
-	if entry, found := l.FindEntry(entryKey{KindShow, auth.HashClaim(show)}); found {
-		return time.Unix(entry.RevokedAt, 0)
+	entry, found := l.FindEntry(entryKey{KindShow, auth.HashClaim(show)})
+	if !found {
+		return time.Time{}
 	}
-	return time.Time{}
+	// Older releases drop RequestTime, so it counts only if extendEntry has changed Expiry.
+	endTime := entry.Expiry - int64(DefaultLifetime.Seconds())
+	if endTime > entry.RevokedAt && entry.RequestTime != 0 {
+		endTime = (entry.RequestTime - 1) / 1000
+	}
+	return time.Unix(min(endTime, entry.RevokedAt), 0)
 }
