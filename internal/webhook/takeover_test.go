@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/media"
 )
 
@@ -91,5 +92,13 @@ func TestIsolatedRegionEndsNoShowOfAnother(t *testing.T) {
 		r.requireEvents(5 * time.Second) // The next announcement between regions may take this long.
 		r.keepHostAlive(1, time.Minute)
 		r.requireEvents(0)
+	})
+}
+
+func TestGatewayInfersNoAbsenceFromAnUnsynchronizedLog(t *testing.T) {
+	runWithLiveShow(t, func(r *testRegion) {
+		r.directoryRecord.Store(&origin.CachedRecord{Record: origin.Record{Show: "shop"}})
+		r.restartGateways("eu")
+		r.requireEvents(5 * time.Minute)
 	})
 }

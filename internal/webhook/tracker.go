@@ -242,7 +242,8 @@ func (t *Tracker) updateShow(now time.Time, show *trackedShow, isCurrent bool) {
 		}
 	default:
 		show.unreportedTime = time.Time{}
-		if isCurrent {
+		// If only the log names the generation, a copy that is not synchronized may lack its end.
+		if isCurrent && (!record.Expiry.IsZero() || t.Log.IsSynchronized()) {
 			show.confirmAbsence(now)
 		}
 		t.watchRecord(now, show)
