@@ -152,7 +152,10 @@ func (t *Tracker) handleAnnouncement(now time.Time, received origin.Announcement
 func (t *Tracker) reportNewerGeneration(now time.Time, show *trackedShow, received *origin.Announcement) {
 	record := &show.record
 	hasHostGone := show.state != control.ShowStateLive && show.state != control.ShowStateUnknown && !record.IsLive(now)
-	if hasHostGone && received.Origin.Region == t.region && received.Generation < record.Generation {
+	// A gateway of an earlier release takes a live host's raised base for a generation whose host has gone.
+	isBelowBase := show.state == control.ShowStateLive && received.Generation == record.Generation &&
+		record.Generation < show.raisedBase
+	if received.Origin.Region == t.region && (hasHostGone && received.Generation < record.Generation || isBelowBase) {
 		t.requestNewGeneration(show, received.Origin.Relay)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/showlog"
 )
 
 // stopStandbySide kills the standby and the processes of its side.
@@ -139,5 +140,22 @@ func TestGatewayReportsAnOperatorsEndFromBeforeItsStart(t *testing.T) {
 			d.requireEvents(stateLive, stateReconnecting, stateLive, stateEnded, stateLive)
 			restart = d.stopProcesses((*process).isGateway)
 		}
+	})
+}
+
+// A gateway of 0.3.0 takes the sequence base for the generation, and reports an absence unless an origin announces it.
+func TestNextShowAtARelayWithASlowClockGetsAGenerationAboveTheEnd(t *testing.T) {
+	runWithHost(t, 1, func(d *deployment, relay *process, host *encoder) {
+		d.requireOperatorEnd(host)
+		log := d.getProcess(0, 0, membership.RoleGateway).log
+		end := *log.FindLatestEvent(time.Now(), testShow)
+		end.HostGeneration = end.Generation()
+		end.Sequence += uint64(time.Hour.Milliseconds()) * showlog.SequencesPerGeneration
+		log.PublishEntry(showlog.Entry{Show: testShow, Event: &end}.WithStage(showlog.StageDerived))
+		time.Sleep(time.Second)
+		next := d.startEncoder(relay, false)
+		d.startViewers()
+		time.Sleep(5 * time.Second)
+		d.requireEndOfRepetitions(next)
 	})
 }
