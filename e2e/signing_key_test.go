@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -132,14 +131,12 @@ func TestRemovalOfASigningKeyEndsItsOpenSessions(t *testing.T) {
 	viewer, token := cluster.playAsSubject("user"), signToken(t, cluster.Cluster, sdkShow, auth.RoleViewer)
 	cluster.removeSigningKey()
 	waitForPostStatus(t, cluster.GetNode("gateway-1"), "/passes", token, http.StatusUnauthorized)
-	var violation error
 	select {
 	case err := <-viewer.result:
 		t.Logf("the viewer ended with %v", err)
 	case <-time.After(8 * time.Second):
-		violation = errors.New("the viewer still plays 8 s after the removal")
+		t.Error("the viewer still plays 8 s after the removal")
 	}
-	testtool.ExpectFailure(t, "open sessions outlast their token's signing key", violation)
 }
 
 // removeSigningKey replaces the token key of all nodes with an unrelated one.

@@ -9,9 +9,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/webrtc/v4"
+
 	"github.com/liverelay/liverelay/client"
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/node/localcluster"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+	"github.com/liverelay/liverelay/internal/webrtc/peer"
+	"github.com/liverelay/liverelay/internal/webrtc/rtpmedia"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 func TestPassesEndWithTheirTokensSigningKey(t *testing.T) {
@@ -43,4 +49,54 @@ func TestPassesEndWithTheirTokensSigningKey(t *testing.T) {
 	if receivesFrame(t, c.preparePassJoin(document), time.Second) {
 		t.Error("a browser's pass gave media after its key's removal")
 	}
+}
+
+func TestRemovalOfASigningKeyEndsOnlySessionsWithUnexpiredTokens(t *testing.T) {
+	t.Parallel()
+	regions := []localcluster.Region{{Name: localcluster.DefaultRegion, RelayCount: 2, GatewayCount: 1}}
+	c := sdkCluster{startCluster(t, localcluster.Options{Regions: regions}), t}
+	c.startClient("publish", auth.RolePublisher)
+	resumed := c.playAsSubject("unexpired")
+	firstRelay := resumed.GetStatistics().Relay
+	c.callAdmin(http.MethodPost, "/v1/nodes/"+c.findRelay(firstRelay).Name+"/drain", nil)
+	waitUntil(t, func() error {
+		if resumed.waitForFrames().Relay == firstRelay {
+			return errors.New("the viewer has not moved")
+		}
+		return nil
+	})
+	waitForSessionCount := func(query string, expected int) {
+		t.Helper()
+		waitUntil(t, func() error {
+			if sessions := c.callAdmin(http.MethodGet, "/v1/sessions"+query, nil).Sessions; len(sessions) != expected {
+				return fmt.Errorf("sessions = %+v, expected %d", sessions, expected)
+			}
+			return nil
+		})
+	}
+	expiry := time.Now().Add(15 * time.Second)
+	shortToken, err := c.Signer.SignToken(auth.Claims{Show: sdkShow, Role: auth.RoleViewer, Subject: "expired", ExpiresAt: expiry})
+	requireNoError(t, err)
+	c.runViewer(shortToken)
+	for _, token := range []string{shortToken, resumed.token} {
+		keepSessionOpen(t, c.preparePassJoin(c.fetchPass(sdkShow, token)))
+		startPionViewer(t, signaling.BuildEndpointURL(c.GetGatewayURL(), sdkShow, signaling.WHEP), token, webrtc.NetworkTypeUDP4)
+	}
+	waitForSessionCount("?subject=unexpired", 3)
+	time.Sleep(time.Until(expiry))
+	c.removeSigningKey()
+	waitForSessionCount("", 3)
+	waitForSessionCount("?subject=expired", 3)
+}
+
+// keepSessionOpen connects session, and runs it until the relay closes it or the test ends.
+func keepSessionOpen(t *testing.T, session *signaling.Session) {
+	conn, err := udpio.Listen(udpio.Options{})
+	requireNoError(t, err)
+	config := session.PeerConfig
+	config.Wake, config.Endpoint = conn.Wake, rtpmedia.NewReceiver(time.Now(), session.Parameters, cancellingSink(func() {}))
+	go func() {
+		defer conn.Close()
+		_ = udpio.Drive(t.Context(), conn, peer.New(time.Now(), config))
+	}()
 }

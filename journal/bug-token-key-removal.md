@@ -11,7 +11,7 @@ of a leaked key, its passes and stream keys kept working.
 node accepts that key. Under a valid admission, an expired token needs no key at all, and a stream key needs no valid tag. A token that has not expired still needs its signing key:
 the documented replacement removes a key only after its tokens have expired, so an earlier removal means a leak.
 
-**What cannot be known.** A host that was admitted with a leaked key looks like any other once its token has expired. Ending the show stops it. Open sessions also continue.
+**What cannot be known.** A host that was admitted with a leaked key looks like any other once its token has expired. Ending the show stops it.
 
 **Cost.** Nodes of a440b97 refuse both new versions: a viewer then joins without its pass, and a stream key gets 401. Those of version 1 stay valid until they expire. A relay tries each
 token key on a pass.
@@ -20,8 +20,19 @@ token key on a pass.
 
 Stream keys and passes [got other formats](bug-stream-key-versions.md), which a440b97 accepts.
 
+## Open sessions
+A model that reviewed the journal noted that sessions with unexpired tokens outlasted a removal too. A relay now closes them with `session_expired`, so an app can join again with another key's token.
+The key must have been absent from the key file for 3 s, and from the JWKS for 30 s plus its `max-age`. A failed load does not count. A key that only gateways ever had ends no session.
+
+A ticket carries its token's key and expiry in 16 masked bytes of its nonce. A pass gives one of its key's three bytes to the token's remaining lifetime, rounded down by up to 9%. Older nodes accept both.
+
+**Cost.** A premature removal now stops honest viewers and hosts. One more HMAC for each ticket. Two keys look alike in a pass once in 65,536 pairs.
+A browser's pass session continues in the last 9% of its token's life, and so does a session whose ticket, pass or offer has come through an older node.
+
+**Tests.** `TestRemovalOfASigningKeyEndsItsOpenSessions` and `TestRemovalOfASigningKeyEndsOnlySessionsWithUnexpiredTokens` failed without this.
+`TestOnlyALastingRemovalFromTheKeyFileEndsASession` and `TestOnlyALastingRemovalFromTheJWKSEndsASession` cover transient errors.
+
 ## Why no fix is possible
-A session outlasts its token, and the documented replacement removes a key while sessions with its expired tokens play. Those must continue.
-A forger signs a token that expires a second after the join, so the relay sees the same session and the same removal. Ending only the sessions with unexpired tokens would therefore stop the honest
-viewers and hosts of every show, also after one incomplete JWKS response, and no forger who knows the rule. Only the operator knows of a leak, and says so by ending the shows.
-`TestRemovalOfASigningKeyEndsItsOpenSessions` shows the open sessions as an expected failure, and `TestRemovalOfALeakedKeyStopsAHostWhoseTokenHasExpired` the host.
+This concerns expired tokens. A session outlasts its token, and the documented replacement removes a key while sessions with its expired tokens play. Those must continue, and their hosts must be able to reconnect.
+A forger signs a token that expires a second after the join, so the nodes see the same session and the same removal. Only the operator knows of a leak, and says so by ending the shows.
+`TestRemovalOfALeakedKeyStopsAHostWhoseTokenHasExpired` shows that as an expected failure.

@@ -97,7 +97,7 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 		return err
 	}
 	creation := signaling.CreateSessionRequest{Protocol: e.protocol, Show: request.PathValue("show")}
-	creation.Identity = token.Identity
+	creation.Identity = token.MakeSessionIdentity()
 	query := request.URL.Query()
 	var isDeferred bool
 	for name, flag := range map[string]*bool{"standby": &creation.Standby, "deferred": &isDeferred} {

@@ -91,6 +91,8 @@ func (n *node) getAccessStatus(identity auth.Identity, show string) control.Stat
 		return control.StatusRevoked
 	case n.revocations.IsShowEnded(show, identity):
 		return control.StatusShowEnded
+	case n.Verifier.HasRemovedKey(identity, n.revocations.RegionTime):
+		return control.StatusSessionExpired // Its client may join again with the token of another key.
 	default:
 		return control.StatusOK
 	}

@@ -98,7 +98,7 @@ func (c *jwksCache) requestKey(keyID string, searchedKeys *map[string][]crypto.P
 	return c.keys.Load() != searchedKeys || c.completeTime.Before(firstMiss)
 }
 
-func (c *jwksCache) run(ctx context.Context) {
+func (c *jwksCache) run(ctx context.Context, onLoad func()) {
 	for c.limiter.Wait(ctx) == nil {
 		startTime := time.Now()
 		keys, cacheLifetime, err := FetchJWKS(ctx, c.url)
@@ -116,6 +116,7 @@ func (c *jwksCache) run(ctx context.Context) {
 		})
 		c.completeTime = startTime.Add(-missingKeyTimeout - cacheLifetime)
 		c.mutex.Unlock()
+		onLoad()
 		select {
 		case <-ctx.Done():
 		case <-c.refreshRequest:

@@ -38,13 +38,17 @@ const (
 )
 
 type ticketKey struct {
-	aead      cipher.AEAD
-	secretKey [32]byte
+	aead       cipher.AEAD
+	secretKey  [32]byte
+	bindingKey []byte
 }
 
 func newTicketKey(regionSecret []byte) (ticketKey, error) {
 	aead, err := chacha20poly1305.NewX(computeHMAC(regionSecret, []byte("liverelay ticket encryption v1")))
-	return ticketKey{aead, [32]byte(computeHMAC(regionSecret, []byte("liverelay ticket secret v1")))}, err
+	return ticketKey{
+		aead, [32]byte(computeHMAC(regionSecret, []byte("liverelay ticket secret v1"))),
+		computeHMAC(regionSecret, []byte("liverelay ticket binding v1")),
+	}, err
 }
 
 // deriveSecret is a keyed hash of a fixed-length input, to which length extension does not apply.
@@ -74,6 +78,7 @@ func (k *Keyring) SealTickets(window TicketWindow) (sealed []byte, secret [32]by
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(window.Identity.IssuedAt))
 	buffer = append(buffer, window.Show...)
 	key := &k.snapshot.Load().ticketKeys[0]
+	key.writeBinding(nonce, buffer[ticketHeaderSize:], window.Identity)
 	return key.aead.Seal(buffer[:ticketHeaderSize], nonce, buffer[ticketHeaderSize:], nil), key.deriveSecret(nonce)
 }
 
@@ -88,6 +93,7 @@ func (k *Keyring) OpenTickets(sealed []byte) (window TicketWindow, secret [32]by
 		if err != nil {
 			continue
 		}
+		expiresAt, signingKey := key.readBinding(nonce, plaintext)
 		return TicketWindow{
 			Session:         ids.SessionID(plaintext[:16]),
 			FirstEpoch:      ids.Epoch(binary.BigEndian.Uint32(plaintext[16:])),
@@ -100,6 +106,8 @@ func (k *Keyring) OpenTickets(sealed []byte) (window TicketWindow, secret [32]by
 				SubjectHash: [16]byte(plaintext[72:]),
 				TokenIDHash: [16]byte(plaintext[88:]),
 				IssuedAt:    int64(binary.BigEndian.Uint64(plaintext[104:])),
+				ExpiresAt:   expiresAt,
+				SigningKey:  signingKey,
 			},
 			Show: string(plaintext[ticketFixedSize:]),
 		}, key.deriveSecret(nonce), nil

@@ -35,8 +35,10 @@ type Identity struct {
 	TokenIDHash [16]byte
 	// IssuedAt is the iat claim in Unix seconds, or 0 if the claim is absent.
 	IssuedAt int64
-	// ExpiresAt is the exp claim in Unix seconds. It is 0 for a ticket, a pass or a compact token, which omit it.
+	// ExpiresAt is the exp claim in Unix seconds. A credential that stands for the token may give a lower value, or 0.
 	ExpiresAt int64
+	// SigningKey is set only in a session's identity. The credentials of older releases omit it.
+	SigningKey KeyFingerprint
 }
 
 // HashClaim returns the truncated SHA-256 of a claim value, or zero for an empty value.

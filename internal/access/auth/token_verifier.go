@@ -47,6 +47,7 @@ type TokenVerifier struct {
 	jwks       *jwksCache // nil without JWKSURL.
 	// fingerprints caches the result of ListSigningKeys.
 	fingerprints atomic.Pointer[fingerprintList]
+	removals     keyRemovals
 }
 
 // NewTokenVerifier returns a verifier. With JWKSURL set, the caller must also call Run.
@@ -76,13 +77,15 @@ func (v *TokenVerifier) SetPublicKeys(keys []crypto.PublicKey) error {
 		keysByID[keyID] = key
 	}
 	v.staticKeys.Store(&keysByID)
+	v.recordKeyLoad()
+	v.removals.staticLoadTime.Store(new(time.Now()))
 	return nil
 }
 
 // Run fetches the JWKS until ctx is cancelled. It returns at once if there is no JWKS URL.
 func (v *TokenVerifier) Run(ctx context.Context) {
 	if v.jwks != nil {
-		v.jwks.run(ctx)
+		v.jwks.run(ctx, v.recordKeyLoad)
 	}
 }
 

@@ -54,7 +54,7 @@ var (
 // Pass is the content of a sealed pass.
 type Pass struct {
 	Show string
-	// Identity holds what revocation needs. Its TokenHash and ExpiresAt are not sealed.
+	// Identity holds what revocation needs. Open returns neither its TokenHash nor its ExpiresAt.
 	Identity auth.Identity
 	// IssueTime and Expiry are wall times, truncated to whole seconds.
 	IssueTime, Expiry time.Time
@@ -62,6 +62,8 @@ type Pass struct {
 	Address netip.Addr
 	// SigningKey is that of the token. If it is zero, the pass is bound to no key.
 	SigningKey auth.KeyFingerprint
+	// remainder is set by Open.
+	remainder lifetimeClass
 }
 
 // Seal encrypts p under the region's current key. sealed may travel in clear text. secret proves possession, and
@@ -77,7 +79,8 @@ func (p *Pass) Seal(keyring *auth.Keyring) (sealed []byte, secret control.Key) {
 	buffer = appendNetwork(buffer, p.Address)
 	key := keyring.DerivedKeys(auth.PurposePass)[0]
 	if p.SigningKey != (auth.KeyFingerprint{}) {
-		masked := makeBinding(p.SigningKey).toggleMask(key, buffer, buffer[headerSize:], p.Show)
+		remainder := classifyLifetime(p.Identity.ExpiresAt - p.Expiry.Unix())
+		masked := makeBinding(p.SigningKey, remainder).toggleMask(key, buffer, buffer[headerSize:], p.Show)
 		copy(buffer[bindingOffset:], masked[:])
 	}
 	sealed = newCipher(key).Seal(buffer[:headerSize], buffer[1:headerSize], buffer[headerSize:], []byte(p.Show))
@@ -128,13 +131,13 @@ func openWithAssociatedData(
 		if err != nil {
 			continue
 		}
-		signingKey, isAccepted := binding(sealed[bindingOffset:]).toggleMask(key, sealed, plaintext, show).
+		signingKey, remainder, isAccepted := binding(sealed[bindingOffset:]).toggleMask(key, sealed, plaintext, show).
 			findSigningKey(signingKeys)
 		if !isAccepted {
 			return Pass{}, control.Key{}, errSigningKey
 		}
 		opened := Pass{
-			Show: show, SigningKey: signingKey,
+			Show: show, SigningKey: signingKey, remainder: remainder,
 			Identity: auth.Identity{
 				TokenIDHash: [16]byte(plaintext[tokenIDOffset:]),
 				SubjectHash: [16]byte(plaintext[subjectOffset:]),
@@ -160,6 +163,13 @@ func (p *Pass) MatchToken(token string, wallTime time.Time) (auth.Identity, bool
 	expected := p.Identity
 	expected.TokenHash, expected.ExpiresAt = identity.TokenHash, identity.ExpiresAt
 	return identity, err == nil && identity == expected && wallTime.Before(p.Expiry)
+}
+
+// MakeSessionIdentity returns identity with the token's signing key, and the earliest expiry that the pass allows.
+func (p *Pass) MakeSessionIdentity(identity auth.Identity) auth.Identity {
+	identity.SigningKey = p.SigningKey
+	identity.ExpiresAt = max(identity.ExpiresAt, p.Expiry.Unix()+p.remainder.getMinSeconds())
+	return identity
 }
 
 // VerifyAddress treats the pass as an address proof for source.

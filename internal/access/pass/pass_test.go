@@ -127,3 +127,21 @@ func TestOpenReadsBoundVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestPassGivesALowerBoundOfItsTokensExpiry(t *testing.T) {
+	keyring, content := authtest.New(t).Keyring, newPass("192.0.2.7")
+	content.SigningKey = auth.KeyFingerprint{1, 2, 3}
+	for remainder := int64(0); remainder < 1<<32; remainder += 1 + remainder/20 {
+		content.Identity.ExpiresAt = content.Expiry.Unix() + remainder
+		sealed, _ := content.Seal(keyring)
+		opened, _, err := Open(keyring, sealed, "demo", issueTime, auth.KeyFingerprint{1, 3}, content.SigningKey)
+		identity := opened.MakeSessionIdentity(opened.Identity)
+		if difference := content.Identity.ExpiresAt - identity.ExpiresAt; err != nil ||
+			identity.SigningKey != content.SigningKey || difference < 0 || difference > 1+remainder*9/100 {
+			t.Fatalf("remainder %d s: identity = %+v, err = %v, expected %+v", remainder, identity, err, content.Identity)
+		}
+		if _, _, err := Open(keyring, sealed, "demo", issueTime, auth.KeyFingerprint{1, 3}); !errors.Is(err, ErrInvalid) {
+			t.Fatalf("remainder %d s: without its signing key, err = %v", remainder, err)
+		}
+	}
+}

@@ -58,10 +58,11 @@ func (s *session) verifyToken(token string, joinPass *pass.Pass) (auth.Identity,
 	wallTime := s.server.group.GetWallTime()
 	if joinPass != nil {
 		if identity, isMatch := joinPass.MatchToken(token, wallTime); isMatch {
-			return identity, nil
+			return joinPass.MakeSessionIdentity(identity), nil
 		}
 	}
-	return s.server.options.Tokens.VerifyToken(token, s.Show, auth.RoleViewer, wallTime)
+	verified, err := s.server.options.Tokens.VerifyClaims(token, s.Show, auth.RoleViewer, wallTime)
+	return verified.MakeSessionIdentity(), err
 }
 
 // admitToken verifies a viewer's token and its access to the show. It takes no slot.

@@ -55,6 +55,7 @@ func (s *Server) verifyResume(request inboundRequest) (boundResume, bool) {
 	if err != nil || request.Target != s.group.RelayID || !isInWindow {
 		return boundResume{}, false
 	}
+	s.options.Tokens.TrackSigningKey(tickets.Identity.SigningKey)
 	key, psk := control.DeriveResumeKeys(secret, tickets.Identity.TokenHash, request.Epoch, request.Target)
 	return boundResume{tickets, key, psk}, request.VerifyIntegrity(key)
 }

@@ -112,7 +112,7 @@ func (s *Server) admitPassJoin(
 	pending.passJoin = join
 	// The ICE password stands for the token, which the relay never sees (P5).
 	opened.Identity.TokenHash = sha256.Sum256([]byte(local.Password))
-	pending.AssignIdentity(opened.Identity)
+	pending.AssignIdentity(opened.MakeSessionIdentity(opened.Identity))
 	config := pending.newPeerConfig()
 	config.DTLSClient = true
 	config.Certificate = certificate
