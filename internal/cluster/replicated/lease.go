@@ -1,6 +1,7 @@
 package replicated
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 )
@@ -49,15 +50,21 @@ type outage struct {
 	// silenceTime is the start of the rounds in which no node has answered, or zero.
 	silenceTime   time.Time
 	isolationTime time.Time
+	// roundEndTime is when the previous round was recorded, or zero.
+	roundEndTime time.Time
 }
 
 // recordRound takes the numbers of nodes that were asked and that have answered, if only by refusing the connection.
 func (o *outage) recordRound(startTime time.Time, askedCount, answerCount int, hasMembers, isIsolated bool) (canRenew bool) {
-	if answerCount > 0 || !hasMembers {
+	switch {
+	case answerCount > 0 || !hasMembers:
 		o.silenceTime = time.Time{}
-	} else if o.silenceTime.IsZero() {
+	case time.Since(cmp.Or(o.roundEndTime, startTime)) > leaseDuration: // A paused process cannot reconnect.
+		o.silenceTime = time.Now()
+	case o.silenceTime.IsZero():
 		o.silenceTime = startTime
 	}
+	o.roundEndTime = time.Now()
 	if isIsolated {
 		o.isolationTime = time.Now()
 	}

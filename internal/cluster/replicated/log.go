@@ -86,9 +86,11 @@ type Log[K comparable, E Entry[K, E]] struct {
 	file           *logFile[K, E] // nil on a member without a usable directory.
 	// storesWithoutLog holds the addresses of the stores whose release does not serve this log.
 	storesWithoutLog sync.Map
-	clocks           storeClocks
-	copy             memberCopy
-	batches          batchQueue[E]
+	// partlyCopiedStores holds the addresses of the stores whose latest poll has succeeded and left entries uncopied.
+	partlyCopiedStores sync.Map
+	clocks             storeClocks
+	copy               memberCopy
+	batches            batchQueue[E]
 	// markPolled closes polled, and markPolledByStore closes polledByStore.
 	polled, polledByStore         chan struct{}
 	markPolled, markPolledByStore func()

@@ -72,6 +72,10 @@ func TestMemberThatMissedAnEntryCatchesUpBeforeItAdmits(t *testing.T) {
 			n.pause(20 * time.Second)
 			n.partitionNodes([]*node{n}, omitNodes(n.listNodes(), n), 21*time.Second)
 		},
+		"pause within a longer partition": func(n *node) {
+			n.pause(20 * time.Second)
+			n.partitionNodes([]*node{n}, omitNodes(n.listNodes(), n), 24*time.Second)
+		},
 		"short partition": func(n *node) { n.partitionNodes([]*node{n}, omitNodes(n.listNodes(), n), 6*time.Second) },
 		"only one member is reachable": func(n *node) {
 			n.partitionNodes([]*node{n}, omitNodes(n.listNodes(), n, n.region.members[2]), time.Hour)

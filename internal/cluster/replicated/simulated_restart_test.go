@@ -240,3 +240,16 @@ func TestNewRegionCopiesExpiredRevocations(t *testing.T) {
 		}
 	})
 }
+
+func TestLoneMemberFinishesCopyingTheStoresBeforeItUsesItsDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := startDeployment(t, 1, "eu")
+		r := d.regions[0]
+		stopNodes(r.members...)
+		addRevocations(makeRevocations(largeEntryCount, time.Now()), r.stores...)
+		r.members[3].region = new(*r) // byteDuration applies only between regions.
+		d.setByteDuration(10 * time.Microsecond)
+		startNodes(r.members[3])
+		requireWholeLogs(t, 30*time.Second, largeEntryCount, r.members[3])
+	})
+}

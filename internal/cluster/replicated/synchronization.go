@@ -42,7 +42,7 @@ const (
 //     synchronized. A store has only this rule, because it cannot tell whether its disk is old.
 //  2. It has asked all members and other regions, and has copied a synchronized node.
 //  3. It has asked them after coldStartDelay, and has the complete log of a member, which may be its own,
-//     or those of a majority of the stores.
+//     or those of a majority of the stores. No copy of a store is in progress.
 func (l *Log[K, E]) IsSynchronized() bool { return l.isSynchronized.Load() }
 
 func (l *Log[K, E]) markSynchronized() {
@@ -97,6 +97,9 @@ func (l *Log[K, E]) followStore(ctx context.Context, address string) {
 		isBeingRefilled := !response.IsSynchronized && !response.HasCompleteLog
 		if err == nil && !response.IsLast && !l.canDeferBacklog(response) && !isBeingRefilled {
 			l.partialPageTime.advanceTo(time.Now())
+			l.partlyCopiedStores.Store(address, struct{}{})
+		} else {
+			l.partlyCopiedStores.Delete(address)
 		}
 		if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Status == http.StatusNotFound {
 			l.storesWithoutLog.Store(address, struct{}{})
@@ -169,6 +172,9 @@ func (l *Log[K, E]) finishRound(ctx context.Context, roundTime time.Time, member
 
 // hasFallbackSource applies rules 2 and 3 of IsSynchronized.
 func (l *Log[K, E]) hasFallbackSource(members sourceCounts, canUseLogs bool) bool {
+	for range l.partlyCopiedStores.Range {
+		canUseLogs = false
+	}
 	stores := l.stores.countSources()
 	hasLog := l.sourceState().HasCompleteLog || members.completeLog > 0 || stores.completeLog >= l.QuorumSize()
 	return members.synchronized+stores.synchronized > 0 || canUseLogs && hasLog
