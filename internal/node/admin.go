@@ -31,7 +31,8 @@ func (n *node) registerAdminHandlers() {
 			StoreAddresses: n.config.Store.RPCAddresses, RPCClient: n.rpcClient, Revoke: n.revocations.Revoke,
 			ShowLog: n.showLog, Directory: n.directoryClient(), FetchShowState: n.fetchConfirmedShowState,
 			ListMissingNodes: n.contact.ListMissingNodes, FindShowEndTime: n.revocations.FindShowEndTime,
-			GetTime: n.revocations.RegionTime, ListDepartures: n.members.ListDepartures, StartTime: time.Now(),
+			WaitForStoreClocks: n.revocations.WaitForStoreClocks,
+			GetTime:            n.revocations.RegionTime, ListDepartures: n.members.ListDepartures, StartTime: time.Now(),
 		}
 		for _, address := range region.StoreAddresses {
 			n.startLoop(func(ctx context.Context) { region.LearnStoreName(ctx, address) })

@@ -51,7 +51,11 @@ func (r *Region) createCue(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	added, err := parseCue(request, r.GetTime())
+	now, err := r.readRegionTime(ctx)
+	if err != nil {
+		return nil, err
+	}
+	added, err := parseCue(request, now)
 	if err != nil {
 		return nil, err
 	}

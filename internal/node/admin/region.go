@@ -37,6 +37,8 @@ type Region struct {
 	FetchShowState func(ctx context.Context, show string) (control.ShowState, error)
 	ListDepartures func() []membership.Departure
 	StartTime      time.Time // ListDepartures has none from before it.
+	// WaitForStoreClocks is that of replicated.Log. If it is nil, GetTime is always reliable.
+	WaitForStoreClocks func(context.Context) error
 	// FindShowEndTime is that of revocation.List.
 	FindShowEndTime func(show string) time.Time
 	// ListMissingNodes is that of isolation.ContactMonitor. If it is nil, GetMembers is complete.

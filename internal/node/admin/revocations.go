@@ -31,9 +31,13 @@ func (r *Region) createRevocation(request *http.Request) (any, error) {
 	if ttlSeconds < 1 || ttlSeconds > maxRevocationSeconds {
 		return nil, rpc.NewError(http.StatusBadRequest, "ttl_seconds is %d, expected 1 to %d", ttlSeconds, maxRevocationSeconds)
 	}
+	now, err := r.readRegionTime(request.Context())
+	if err != nil {
+		return nil, err
+	}
 	var entries []revocation.Entry
 	addEntry := func(kind revocation.Kind, hash [16]byte) {
-		entries = append(entries, revocation.NewEntry(kind, hash, r.GetTime(), time.Duration(ttlSeconds)*time.Second))
+		entries = append(entries, revocation.NewEntry(kind, hash, now, time.Duration(ttlSeconds)*time.Second))
 	}
 	if body.Token != "" {
 		identity, expiry, err := auth.ParseCredential(body.Token)
@@ -64,7 +68,11 @@ func (r *Region) endShow(request *http.Request) (any, error) {
 	}
 	ctx := context.WithoutCancel(request.Context()) // The caller's timeout may be shorter than the wait.
 	r.waitForCuePlayout(ctx, show)
-	entry := revocation.NewEntry(revocation.KindShow, auth.HashClaim(show), r.GetTime(), revocation.DefaultLifetime)
+	now, err := r.readRegionTime(ctx)
+	if err != nil {
+		return nil, err
+	}
+	entry := revocation.NewEntry(revocation.KindShow, auth.HashClaim(show), now, revocation.DefaultLifetime)
 	return nil, r.storeRevocation(ctx, entry)
 }
 
@@ -79,7 +87,11 @@ func (r *Region) revokeSession(request *http.Request) (any, error) {
 	if err != nil || len(hash) != 16 {
 		return nil, rpc.NewError(http.StatusConflict, "session %s has kind %q and no token to revoke", id, list.Sessions[0].Kind)
 	}
-	entry := revocation.NewEntry(revocation.KindToken, [16]byte(hash), r.GetTime(), revocation.DefaultLifetime)
+	now, err := r.readRegionTime(request.Context())
+	if err != nil {
+		return nil, err
+	}
+	entry := revocation.NewEntry(revocation.KindToken, [16]byte(hash), now, revocation.DefaultLifetime)
 	return nil, r.storeRevocation(request.Context(), entry)
 }
 
