@@ -17,6 +17,16 @@ The wait was [later removed](bug-slow-video-stops-sound.md): slow frames are flu
 **Tests.** `TestVideoThatBecomesSlowStaysInSync` and `TestTrackThatStartsLateIsInSync`.
 `TestLateVideoIsInSyncWithEachProtocol` shows the wrong case of each protocol as an expected failure.
 
+## A track that caught up stayed shifted
+
+**Found by** a model that tested the clients, with an RTMP encoder that does not interleave. Audio that was 0.6 s late for 6 s, and video that was 0.8 s late for 8 s, stayed 0.4 and 0.8 s out of sync. 0.3.0 played both in sync.
+
+**Cause.** The shift for a late start could be undone only by a burst within 2 s.
+
+**Fix.** It is undone whenever the track has gained half of it, on both the other track and real time. Both encoders then ended within 0.02 s (`TestShiftOfALateTrackEndsOnlyIfThatTrackCatchesUp`).
+
+**Cost.** The track skips that much media once. Audio that always arrives over 0.3 s late still looks like a late microphone, for the reason below, and 0.3.0 played it in sync.
+
 ## Why no fix is possible
 
 Take two encoders whose audio starts at 0 and arrives at once.

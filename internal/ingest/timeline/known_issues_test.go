@@ -11,14 +11,15 @@ import (
 )
 
 // checkSync sends 10 s of both tracks. Video starts at videoStartTime with its clock at 0, and arrives videoDelay late.
+// A negative videoDelay delays the audio instead.
 func checkSync(isUnbuffered bool, videoStartTime, videoDelay time.Duration) error {
 	var packets []sentPacket
 	for captureTime := time.Duration(0); captureTime < 10*time.Second; captureTime += 20 * time.Millisecond {
-		audio := Packet{Timestamp: captureTime, ArrivalTime: captureTime, IsUnbuffered: isUnbuffered}
+		audio := Packet{Timestamp: captureTime, ArrivalTime: captureTime + max(-videoDelay, 0), IsUnbuffered: isUnbuffered}
 		packets = append(packets, sentPacket{audio, captureTime})
 		if captureTime >= videoStartTime {
 			video := Packet{
-				IsVideo: true, Timestamp: captureTime - videoStartTime, ArrivalTime: captureTime + videoDelay,
+				IsVideo: true, Timestamp: captureTime - videoStartTime, ArrivalTime: captureTime + max(videoDelay, 0),
 				IsUnbuffered: isUnbuffered,
 			}
 			packets = append(packets, sentPacket{video, captureTime})
@@ -47,4 +48,5 @@ func TestLateVideoIsInSyncWithEachProtocol(t *testing.T) {
 	}
 	testtool.ExpectFailure(t, "MPEG-TS video that starts 1 s late stays out of sync", checkSync(false, time.Second, 0))
 	testtool.ExpectFailure(t, "RTMP video that arrives 1 s late stays out of sync", checkSync(true, 0, time.Second))
+	testtool.ExpectFailure(t, "RTMP audio that arrives 0.4 s late stays out of sync", checkSync(true, 0, -400*time.Millisecond))
 }

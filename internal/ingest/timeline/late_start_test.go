@@ -81,3 +81,38 @@ func checkEarlyAudio(t *testing.T, seed uint64) {
 		}
 	}
 }
+
+func TestShiftOfALateTrackEndsOnlyIfThatTrackCatchesUp(t *testing.T) {
+	const interval, lateness = 20 * time.Millisecond, 800 * time.Millisecond
+	for seed := range *seedCount {
+		random := rand.New(rand.NewPCG(seed, 0))
+		isVideo, catchesUp := seed%2 == 0, seed%4 < 2
+		changeTime, slowness := time.Duration(random.IntN(3))*3*time.Second, time.Duration(1+random.IntN(10))
+		var packets []sentPacket
+		for captureTime := time.Duration(0); captureTime < 25*time.Second; captureTime += interval {
+			arrivalTime := captureTime + time.Duration(random.IntN(15))*time.Millisecond
+			first, late := Packet{!isVideo, captureTime, 0, arrivalTime, true}, Packet{isVideo, captureTime, 0, arrivalTime, true}
+			if catchesUp {
+				late.ArrivalTime = captureTime + lateness - min(max(captureTime-changeTime, 0)/slowness, lateness)
+			} else { // Its clock has started late, and the first track's encoder becomes slower.
+				late.Timestamp -= lateness
+				first.ArrivalTime += min(max(captureTime-5*time.Second, 0)/(4+slowness), lateness)
+			}
+			if packets = append(packets, sentPacket{first, captureTime}); late.Timestamp >= 0 {
+				packets = append(packets, sentPacket{late, captureTime})
+			}
+		}
+		slices.SortStableFunc(packets, func(a, b sentPacket) int { return cmp.Compare(a.ArrivalTime, b.ArrivalTime) })
+		var timeline Timeline
+		shifts := map[bool]time.Duration{}
+		for _, packet := range packets {
+			decodingTime, _ := timeline.MapPacket(packet.Packet)
+			shifts[packet.IsVideo] = decodingTime - packet.captureTime
+			if packet.captureTime > 17*time.Second && (shifts[true]-shifts[false]).Abs() > maxJitter {
+				t.Errorf("seed %d: at %v, video is shifted by %v and audio by %v, expected at most %v between them",
+					seed, packet.captureTime, shifts[true], shifts[false], maxJitter)
+				break
+			}
+		}
+	}
+}

@@ -70,6 +70,8 @@ type track struct {
 	// insertedPause is what was then added to offset. isReverting is true once a burst has contradicted it.
 	insertedPause time.Duration
 	isReverting   bool
+	// startLateness is positive if the track's clock may have started late. The other track then had startLag.
+	startLateness, startLag time.Duration
 }
 
 // Timeline is a sans-I/O state machine. The zero value is ready to use.
@@ -102,6 +104,8 @@ func (t *Timeline) advanceWindow(now time.Duration) {
 		return
 	}
 	if t.audio.hasSample && t.video.hasSample && (t.audio.arrivalTime-t.video.arrivalTime).Abs() < tolerance {
+		t.audio.revertLateStart(&t.video)
+		t.video.revertLateStart(&t.audio)
 		t.updateSkew()
 	}
 	t.audio.hasSample, t.video.hasSample = false, false
@@ -165,7 +169,19 @@ func (t *track) initializeOffset(packet Packet, other *track) {
 	if packet.IsUnbuffered && lateness > tolerance && (!packet.IsVideo || lateness > maxVideoEncoderDelay) {
 		// Its clock may have started late. insertPause decides, by whether the track catches up.
 		t.lateness, t.catchUpLateness, t.catchUpTime = lateness, lateness, packet.ArrivalTime
+		t.startLateness, t.startLag = lateness, other.lag
 	}
+}
+
+// revertLateStart restores the host's sync once a track that was moved for a late start has caught up by over half of
+// that. The gain must be on both the other track and real time, so that a delay of the other track does not count.
+func (t *track) revertLateStart(other *track) {
+	shift, gain := t.offset-other.offset, min(other.lag, t.startLag)-t.lag
+	if t.startLateness == 0 || (shift-t.startLateness).Abs() > tolerance || gain <= shift/2 {
+		return
+	}
+	t.offset, t.startTime, t.endTime, t.lag = other.offset, t.startTime-shift, t.endTime-shift, t.lag+shift
+	t.startLateness, t.insertedPause, t.unverifiedWindowCount = 0, 0, 0
 }
 
 func (t *track) hasRecentCorrection(now time.Duration) bool {
