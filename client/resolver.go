@@ -16,6 +16,8 @@ const (
 	// lookupInterval separates the lookups of one name while the Viewer has no working connection.
 	lookupInterval = 2 * time.Second
 	lookupTimeout  = 5 * time.Second
+	// lookupRepeatDelay is when an unanswered lookup is first repeated. Resolvers wait for up to 5 s.
+	lookupRepeatDelay = 400 * time.Millisecond
 	// homeLookupDelay is how long a join waits for the home region's first address before it tries the other regions.
 	homeLookupDelay = 800 * time.Millisecond
 )
@@ -28,6 +30,8 @@ type entry struct {
 	port      uint16
 	addresses []netip.AddrPort
 	isPending bool
+	// cancelLookup ends the pending lookup.
+	cancelLookup context.CancelFunc
 }
 
 // regionEntries holds the entries of one region.
@@ -104,17 +108,64 @@ func (v *Viewer) startLookups(ctx context.Context) {
 		for _, entry := range region.entries {
 			if entry.name != "" && !entry.isPending {
 				entry.isPending = true
+				ctx, cancel := context.WithCancel(ctx)
+				entry.cancelLookup = cancel
 				v.goroutines.Go(func() { v.resolveEntry(ctx, entry) })
 			}
 		}
 	}
 }
 
-func (v *Viewer) resolveEntry(ctx context.Context, entry *entry) {
+func (t entryTable) cancelLookups() {
+	for _, region := range t {
+		for _, entry := range region.entries {
+			if entry.isPending {
+				entry.cancelLookup()
+				entry.isPending = false
+			}
+		}
+	}
+}
+
+// lookUpHost uses a copy of net.DefaultResolver, because a Resolver merges concurrent lookups of one name.
+func lookUpHost(ctx context.Context, network, host string) ([]netip.Addr, error) {
+	defaults := net.DefaultResolver
+	resolver := net.Resolver{PreferGo: defaults.PreferGo, StrictErrors: defaults.StrictErrors, Dial: defaults.Dial}
+	return resolver.LookupNetIP(ctx, network, host)
+}
+
+// resolveName returns the first result of concurrent lookups, which it starts at growing intervals.
+func (v *Viewer) resolveName(ctx context.Context, network, name string) ([]netip.Addr, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	addresses, err := v.lookupHost(ctx, "ip", entry.name)
+	type result struct {
+		addresses []netip.Addr
+		err       error
+	}
+	results := make(chan result, 1)
+	for startTime := time.Now(); ; {
+		v.goroutines.Go(func() {
+			addresses, err := v.lookupHost(ctx, network, name)
+			select {
+			case results <- result{addresses, err}:
+			default:
+			}
+		})
+		select {
+		case first := <-results:
+			return first.addresses, first.err
+		case <-time.After(max(time.Since(startTime), lookupRepeatDelay)):
+		}
+	}
+}
+
+func (v *Viewer) resolveEntry(ctx context.Context, entry *entry) {
+	addresses, err := v.resolveName(ctx, "ip", entry.name)
 	v.postTask(func(now time.Time) {
+		if ctx.Err() != nil {
+			return
+		}
+		entry.cancelLookup()
 		entry.isPending = false
 		if err != nil {
 			if !v.entries[0].hasPendingLookup() {

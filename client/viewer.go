@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -85,7 +84,7 @@ func New(options Options) (*Viewer, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &Viewer{options: options, token: options.Token, lookupHost: net.DefaultResolver.LookupNetIP, listen: listenUDP}
+	v := &Viewer{options: options, token: options.Token, lookupHost: lookUpHost, listen: listenUDP}
 	v.homeRegion = regions[0].Name
 	v.maxBitrate.Store(int64(options.MaxBitrate))
 	v.resumeSignal = make(chan struct{}, 1)
@@ -147,6 +146,7 @@ func (v *Viewer) pollEngine(ctx context.Context) (time.Time, error) {
 			return time.Time{}, err
 		}
 		v.lookupTime = time.Now() // The new network may use DNS64.
+		v.entries.cancelLookups()
 		history.SetNetwork(nil)
 		v.tokenRefresh.cancelCall() // Its connection may be on the previous network.
 	}
