@@ -40,3 +40,12 @@ func TestOwnOutageDoesNotChangeTheShowState(t *testing.T) {
 	s.dropDatagram = nil
 	s.requireShowStates(10*time.Second, control.ShowStateLive)
 }
+
+func TestOwnSuspensionDoesNotChangeTheShowState(t *testing.T) {
+	s := startPlayingOnTCP(t)
+	s.isSuspended = true
+	s.runOffline(3 * time.Second)
+	s.isSuspended, s.dropDatagram = false, func(queuedDatagram) bool { return true }
+	s.engine.Poll(s.Now(), s)
+	s.requireShowStates(time.Second)
+}

@@ -93,7 +93,8 @@ func (d *stallDetector) endStall(now time.Time) {
 // getsOnlyKeepalives reports whether the connection works, and yet brings no part of any frame.
 func (d *stallDetector) getsOnlyKeepalives(now time.Time) bool {
 	e := d.engine
-	return e.current != nil && e.recovery == nil && now.Sub(e.playout.ChunkTime()) >= stallTimeout
+	return e.current != nil && e.recovery == nil && now.Sub(e.playout.ChunkTime()) >= stallTimeout &&
+		now.Sub(e.current.inputTime) < stallTimeout/2 // A silence starts no recovery at once after a pause, or on slow TCP.
 }
 
 // postponeRound reports whether a requested move is in progress, and if so schedules a round for its end. Such a move
