@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -25,5 +27,25 @@ func TestDefaultClientLeavesADeadConnection(t *testing.T) {
 			}
 		}
 		server.SilenceConnections()
+	}
+}
+
+func TestDefaultClientKeepsNoIdleConnectionToProbe(t *testing.T) {
+	closures := make(chan struct{}, 1)
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateClosed {
+			closures <- struct{}{}
+		}
+	}
+	server.Start()
+	defer server.Close()
+	if _, err := FetchBootstrap(t.Context(), http.DefaultClient, server.URL); !strings.Contains(err.Error(), "404") {
+		t.Fatal(err)
+	}
+	select {
+	case <-closures:
+	case <-time.After(20 * time.Second):
+		t.Error("the connection is open 20 s after the response")
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/liverelay/liverelay/internal/support/httpclient"
 )
@@ -15,10 +16,15 @@ import (
 // maxBootstrapSize also limits the smaller documents.
 const maxBootstrapSize = 1 << 20
 
+// idleConnectionTimeout ends a connection before its first probe, because probes keep a phone's radio on.
+const idleConnectionTimeout = 1500 * time.Millisecond
+
 // getDefaultTransport returns a transport with the app's settings of http.DefaultTransport that closes dead connections.
 var getDefaultTransport = sync.OnceValue(func() http.RoundTripper {
 	if base, isStandard := http.DefaultTransport.(*http.Transport); isStandard {
-		return httpclient.NewPooledTransport(base)
+		transport := httpclient.NewPooledTransport(base)
+		transport.IdleConnTimeout = idleConnectionTimeout
+		return transport
 	}
 	return http.DefaultTransport
 })

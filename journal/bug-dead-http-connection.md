@@ -15,5 +15,8 @@ would cover a caller's own transport too, but the API forbids it, and HTTP/3's p
 
 **Cost.** A TCP and a TLS handshake for each request of the first group. A ping every 2 s on an idle connection of the second, for at most 90 s.
 
+**A regression.** A model that tested the clients found that a paused app kept sending those pings. The SDK now closes a connection that is idle for 1.5 s, so a later fetch costs new handshakes.
+`TestDefaultClientKeepsNoIdleConnectionToProbe` fails without that.
+
 **Tests.** `TestOfferUsesNoDeadConnection`, `TestJWKSFetchUsesNoDeadConnection`, `TestFetchUsesNoConnectionOfAnEarlierNetwork`,
 `TestSenderLeavesADeadConnection` and `TestDefaultClientLeavesADeadConnection`.
