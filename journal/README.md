@@ -143,7 +143,7 @@ Each entry records one bug: who found it, its cause, the fix, its cost and its t
 ### Viewers
 
 - Joins: [refusing-entry](bug-refusing-entry.md), [refusing-region](bug-refusing-region.md), [unresolved-home-region](bug-unresolved-home-region.md), [foreign-entry](bug-foreign-entry.md), [first-frame-beside-dead-region](bug-first-frame-beside-dead-region.md), [max-bitrate-at-join](bug-max-bitrate-at-join.md)
-- Recovery: [address-family-change](bug-address-family-change.md), [move-with-expired-token](bug-move-with-expired-token.md), [failing-refresh-blocks-resume](bug-failing-refresh-blocks-resume.md), [own-pause-taken-for-silence](bug-own-pause-taken-for-silence.md), [unneeded-resume-delays-recovery](bug-unneeded-resume-delays-recovery.md), [resume-without-media](bug-resume-without-media.md), [leave-after-network-change](bug-leave-after-network-change.md), [long-gop-blocks-restart](bug-long-gop-blocks-restart.md)
+- Recovery: [address-family-change](bug-address-family-change.md), [move-with-expired-token](bug-move-with-expired-token.md), [failing-refresh-blocks-resume](bug-failing-refresh-blocks-resume.md), [own-pause-taken-for-silence](bug-own-pause-taken-for-silence.md), [suspension-reports-absent-host](bug-suspension-reports-absent-host.md), [lost-dns-query](bug-lost-dns-query.md), [unneeded-resume-delays-recovery](bug-unneeded-resume-delays-recovery.md), [resume-without-media](bug-resume-without-media.md), [leave-after-network-change](bug-leave-after-network-change.md), [long-gop-blocks-restart](bug-long-gop-blocks-restart.md)
 - Slow links and TCP: [slow-uplink-never-settles](bug-slow-uplink-never-settles.md), [tcp-slow-link](bug-tcp-slow-link.md), [tcp-leave](bug-tcp-leave.md), [tcp-address-change](bug-tcp-address-change.md), [slow-video-after-suspension](bug-slow-video-after-suspension.md)
 - Pause and Prepare: [frames-after-pause](bug-frames-after-pause.md), [stall-without-end](bug-stall-without-end.md), [token-refresh-loops](bug-token-refresh-loops.md)
 - The session limit: [session-limit-restarts](bug-session-limit-restarts.md), [session-limit-lost-notice](bug-session-limit-lost-notice.md), [session-limit-only-device](bug-session-limit-only-device.md), [session-limit-stops-both](bug-session-limit-stops-both.md), [player-evicts-itself](bug-player-evicts-itself.md), [session-limit-delayed-reports](bug-session-limit-delayed-reports.md), [unconnected-session-evicts-viewer](bug-unconnected-session-evicts-viewer.md), [browser-session-age](bug-browser-session-age.md), [lower-epoch-survives](bug-lower-epoch-survives.md)
