@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
@@ -49,17 +47,16 @@ func (m *Manager) fetchUnconfirmedRecords() {
 
 func (m *Manager) handleExchange(ctx context.Context, list origin.CueList) (origin.ExchangeResponse, error) {
 	if !list.IsStored {
-		var copies errgroup.Group
-		for _, accepted := range list.Cues {
-			copies.Go(func() error { return m.options.CopyCue(ctx, list.Show, accepted) })
-		}
-		if err := copies.Wait(); err != nil {
+		if err := m.copyCues(ctx, list); err != nil {
 			return origin.ExchangeResponse{}, err
 		}
 	}
 	response := origin.ExchangeResponse{Record: m.directory.FindRecord(time.Now(), list.Show)}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if !list.IsStored { // An import's own request starts no other.
+		m.startCueImport(list.Show)
+	}
 	if feed := m.feeds[feedKey{show: list.Show}]; feed != nil {
 		feed.source.AddCues(list.Cues)
 	}

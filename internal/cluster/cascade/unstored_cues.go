@@ -1,0 +1,34 @@
+package cascade
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/liverelay/liverelay/internal/cluster/origin"
+)
+
+func (m *Manager) copyCues(ctx context.Context, list origin.CueList) error {
+	var copies errgroup.Group
+	for _, accepted := range list.Cues {
+		copies.Go(func() error { return m.options.CopyCue(ctx, list.Show, accepted) })
+	}
+	return copies.Wait()
+}
+
+// startCueImport copies the cues of show from relays of version 0.2.0 to the show log. It requires mutex.
+func (m *Manager) startCueImport(show string) {
+	if m.options.CopyCue == nil || m.options.RPCClient == nil {
+		return
+	}
+	directory := m.makeDirectoryClient()
+	for _, holder := range directory.ListCueHolders(show) {
+		m.startWorker(func(ctx context.Context) {
+			list, err := directory.FetchUnstoredCues(ctx, holder, show)
+			if err = errors.Join(err, m.copyCues(ctx, list)); err != nil {
+				m.options.Logger.Warn("cannot copy the cues of a relay of version 0.2.0", "show", show, "error", err)
+			}
+		})
+	}
+}
