@@ -13,4 +13,12 @@
 **Tests.** `TestRecordsSurviveNewAndRestartedRelays` and `TestEndedShowOutlastsARestartOfAllRelaysWithoutWebhooks`.
 The latter has two versions: viewers see an end by absence in virtual time, and `/audience` shows an operator's end on real processes.
 
-**Open.** Only gateways write the show log, so it lacks a show that none has seen. `TestEndedShowOutlastsARestartOfAllRelaysWithoutGateways` is expected to fail. Letting origins write the log was not tried.
+## Without a gateway
+
+**Cause.** Only gateways write the show log, so it lacked a start or an end that none had seen.
+
+**Fix.** An origin also announces its records to its region's stores. They keep them in memory for an hour, and answer from them where the log is behind. Events from origins would have competed with those that a later gateway derives.
+
+**Cost.** One call from each origin to each store, every 5 s and at each change. Such a show is still forgotten if the store that answers has restarted too.
+
+**Test.** `TestEndedShowOutlastsARestartOfAllRelaysWithoutGateways`, which fails without the fix.

@@ -56,7 +56,7 @@ func (m *Manager) AcquireForJoin(show string) *Feed {
 }
 
 // AddHost connects a host of show to this relay, under the rules of origin.Source.AddHost. It blocks for one
-// directory lookup, at most 100 ms.
+// directory lookup, at most 100 ms. If that finds no record of a host who reconnects, it also asks the stores.
 func (m *Manager) AddHost(show string, host origin.Host) *origin.Publication {
 	m.mutex.Lock()
 	feed := m.getOrCreateFeed(time.Now(), feedKey{show: show})
@@ -65,6 +65,9 @@ func (m *Manager) AddHost(show string, host origin.Host) *origin.Publication {
 	select {
 	case <-feed.firstAnswer:
 	case <-time.After(lookupTimeout):
+	}
+	if host.PreviousID != 0 {
+		feed.restoreHostOrder()
 	}
 
 	m.mutex.Lock()

@@ -141,7 +141,7 @@ func newManager(options Options, network network) *Manager {
 
 // Run maintains the feeds until ctx ends, and then closes all subscriptions.
 func (m *Manager) Run(ctx context.Context) {
-	for region := range m.regions.addresses {
+	for region := range m.regions.changed {
 		m.workers.Go(func() { m.regions.runAnnouncer(m.lifetime, region) })
 	}
 	if m.options.RPCClient != nil {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
@@ -54,4 +56,29 @@ func (m *Manager) listShowsAwaitingLog(now time.Time) (shows []string) {
 		}
 	}
 	return shows
+}
+
+// sendRecordsToStores ignores failures: runAnnouncer repeats the records, and stores of earlier releases answer 404.
+func (m *Manager) sendRecordsToStores(ctx context.Context, records []origin.Announcement) {
+	_, _ = callAny(ctx, m.options.StoreAddresses, records,
+		func(ctx context.Context, address string, records []origin.Announcement) (struct{}, error) {
+			return rpc.Call[[]origin.Announcement, struct{}](ctx, m.options.RPCClient, address, origin.StoreRecordsPath, records)
+		})
+}
+
+// restoreHostOrder gives a feed without a record that of a store. It takes Manager.mutex.
+func (f *feedState) restoreHostOrder() {
+	m := f.manager
+	m.mutex.Lock()
+	hasRecord := f.source.Record().Generation != 0
+	m.mutex.Unlock()
+	if hasRecord {
+		return
+	}
+	records, _ := m.makeDirectoryClient().FetchLoggedRecords(m.lifetime, []string{f.show})
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, record := range records {
+		f.applyAnnouncement(time.Now(), record)
+	}
 }

@@ -42,7 +42,8 @@ type transitRequest struct {
 type peerRegions struct {
 	manager   *Manager
 	addresses map[string][]string
-	changed   map[string]chan struct{}
+	// changed has an item for each other region, and one for this region's stores.
+	changed map[string]chan struct{}
 }
 
 func newPeerRegions(manager *Manager) *peerRegions {
@@ -50,6 +51,9 @@ func newPeerRegions(manager *Manager) *peerRegions {
 	delete(r.addresses, manager.self.Region)
 	for region := range r.addresses {
 		r.changed[region] = make(chan struct{}, 1)
+	}
+	if len(manager.options.StoreAddresses) > 0 {
+		r.changed[manager.self.Region] = make(chan struct{}, 1)
 	}
 	return r
 }
@@ -89,6 +93,10 @@ func (r *peerRegions) runAnnouncer(ctx context.Context, region string) {
 }
 
 func (r *peerRegions) deliverRecords(ctx context.Context, request announceRequest) {
+	if request.Region == r.manager.self.Region {
+		r.manager.sendRecordsToStores(ctx, request.Records)
+		return
+	}
 	err := r.callAnnounce(ctx, request.Region, request)
 	if err == nil || ctx.Err() != nil {
 		return

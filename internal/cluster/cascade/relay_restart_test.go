@@ -54,8 +54,23 @@ func TestReplacedHostStopsNoLeaderWhoseLookupTimedOut(t *testing.T) {
 		relay := d.getProcess(0, 0, membership.RoleRelay)
 		replacedHost := d.offerHost(relay, 1, false)
 		leaderHost := d.offerHost(relay, 2, true)
-		testtool.ExpectFailure(t, "a replaced host takes the show back after all relays restart",
-			d.restartRelaysAndReconnect(leaderHost, replacedHost))
+		if err := d.restartRelaysAndReconnect(leaderHost, replacedHost); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestStoresKeepTheOrderOfHostsWithoutAnyLookupResult(t *testing.T) {
+	t.Parallel()
+	runDeployment(t, 1, func(t *testing.T, d *deployment) {
+		relay := d.getProcess(0, 0, membership.RoleRelay)
+		d.offerHost(relay, 1, false)
+		leaderHost := d.offerHost(relay, 2, false)
+		waitingHost := d.offerHost(relay, 1, false)
+		waitingHost.HadReplacedToken = false
+		if err := d.restartRelaysAndReconnect(leaderHost, waitingHost); err != nil {
+			t.Error(err)
+		}
 	})
 }
 

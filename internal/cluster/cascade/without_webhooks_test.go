@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
-	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // endShowAndRestartRelays ends a show by its host's absence, and returns 5 s after viewers have joined the new relays.
@@ -42,6 +41,8 @@ func TestEndedShowOutlastsARestartOfAllRelaysWithoutGateways(t *testing.T) {
 		d.stopProcesses((*process).isGateway)
 		d.endShowAndRestartRelays()
 		state := d.getProcess(0, 0, membership.RoleRelay).viewer.Load().ShowState()
-		testtool.ExpectFailure(t, "restarted relays forget a show that no gateway has seen", compareStates(state, stateEnded))
+		if err := compareStates(state, stateEnded); err != nil {
+			t.Error(err)
+		}
 	})
 }

@@ -26,6 +26,8 @@ const (
 	LookupPath = "/v1/origin/lookup"
 	// LoggedRecordsPath is the same for what a store's show log says, which survives a restart of all relays.
 	LoggedRecordsPath = "/v1/origin/logged"
+	// StoreRecordsPath passes an origin's announcements to a store, which adds them to its answers at LoggedRecordsPath.
+	StoreRecordsPath = "/v1/origin/store"
 	// logLookupTimeout lets a state's lookup pass one silent store within a second.
 	logLookupTimeout = 2 * lookupHedgeDelay
 	// formerReplicaTimeout is how long an empty lookup waits for the relays that ranked highest before others joined.

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/replicated"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/media/cue"
@@ -23,6 +24,8 @@ type Log struct {
 	*replicated.Log[Key, Entry]
 	storeAddresses []string
 	rpcClient      *rpc.Client
+
+	announcedRecords announcedRecords
 
 	// mutex is taken after that of the replicated.Log.
 	mutex sync.Mutex
@@ -48,6 +51,7 @@ func Open(options replicated.Options) (l *Log, err error) {
 		cues: map[string][]cue.Cue{}, reservations: map[string][]reservation{},
 		cuePosts: map[cueName][]cue.Cue{}, fetchedCues: map[string][]cue.Cue{},
 	}
+	l.announcedRecords.byShow = map[string]origin.CachedRecord{}
 	schema := replicated.Schema[Entry]{Name: "shows", OnMerge: l.addToIndex, OnRemove: l.removeFromIndex}
 	if l.Log, err = replicated.Open(schema, options); err != nil {
 		return nil, err
@@ -61,6 +65,7 @@ func (l *Log) RegisterHandlers(mux *http.ServeMux) {
 	rpc.Handle(mux, reservePath, l.handleReserve)
 	rpc.Handle(mux, releasePath, l.handleRelease)
 	rpc.Handle(mux, listCuesPath, l.handleListCues)
+	rpc.Handle(mux, origin.StoreRecordsPath, l.announcedRecords.handleAnnouncements)
 }
 
 func (l *Log) addToIndex(entry Entry) {

@@ -15,7 +15,8 @@ import (
 func (l *Log) HandleRecordLookup(_ context.Context, shows []string) (records []origin.Announcement, _ error) {
 	now := time.Now()
 	for _, show := range shows {
-		event := l.FindLatestEvent(now, show)
+		announced := l.announcedRecords.findRecord(now, show)
+		event := pickLatestEvent(l.FindLatestEvent(now, show), &announced)
 		if event == nil {
 			continue
 		}
@@ -29,11 +30,14 @@ func (l *Log) HandleRecordLookup(_ context.Context, shows []string) (records []o
 		if absence >= origin.RecordRetention {
 			continue
 		}
-		generation := event.Generation()
+		generation, host := event.Generation(), &origin.HostRecord{TokenIssuedAt: event.TokenIssuedAt}
+		if generation == announced.Generation {
+			host = announced.Host
+		}
 		records = append(records, origin.Announcement{
 			Record: origin.Record{
 				Show: show, Generation: generation, PositionLimit: media.Position(generation) + 1, Origin: event.Origin,
-				Host: &origin.HostRecord{TokenIssuedAt: event.TokenIssuedAt},
+				Host: host,
 				// An expired record implies an absence of RecordLifetime. Any value from the origin replaces this one.
 				Activity: origin.HostActivity{AbsenceLead: min(0, max(0, absence)-origin.RecordLifetime)},
 			},
