@@ -31,8 +31,9 @@ func (l *Log) HandleRecordLookup(_ context.Context, shows []string) (records []o
 			continue
 		}
 		generation, host := event.Generation(), &origin.HostRecord{TokenIssuedAt: event.TokenIssuedAt}
+		startTime := time.UnixMilli(int64(generation))
 		if generation == announced.Generation {
-			host = announced.Host
+			host, startTime = announced.Host, announced.StartTime
 		}
 		records = append(records, origin.Announcement{
 			Record: origin.Record{
@@ -42,7 +43,7 @@ func (l *Log) HandleRecordLookup(_ context.Context, shows []string) (records []o
 				Activity: origin.HostActivity{AbsenceLead: min(0, max(0, absence)-origin.RecordLifetime)},
 			},
 			ExpiredDuration: max(0, absence-origin.RecordLifetime),
-			Age:             max(0, now.Sub(time.UnixMilli(int64(generation)))),
+			Age:             max(0, now.Sub(startTime)),
 		})
 	}
 	return records, nil
