@@ -12,11 +12,14 @@
 
 **Tests.** `TestRegionWithAnotherContentDoesNotConfirmACopy` and `TestDistantRegionRefusesAContestedID`.
 
+**Failed attempt.** To avoid the 503 below, a post ignored another content's reservation after 500 ms. It was confirmed, the earlier post's late write was confirmed too, and the stores then held the earlier content.
+
 ## Why no fix is possible
 **The 503.** A node reserves an ID for content A, and is then silent. Content B is posted, and needs an answer within 1 s. In one history the node is slow, and its write of A has reached a store that is now silent too: 204 for B would be false.
 In the other, another region has refused A, and the release is delayed: 409 would be false, as nothing is stored. Nor may B's node finish A's post, because A's 4xx has promised that nothing changed.
 B's node receives the same in both, so only 503 is true. `TestPostBesideAnUnfinishedPostGetsAFinalAnswer` shows that as an expected failure.
 After 10 s, B gets a 409 whose message says that A's post did not finish, because a backend would otherwise repeat B for 12 hours.
+This argument assumes that a cue fires once any store has it, as in a440b97. A consensus round before the write could give B a final answer, but only once no such node runs. That is untried.
 
 **The two 202s.** A region that gets no answer from another must accept a cue, because the other may be dead. It receives the same if the other is only cut off, and accepts another content for that ID.
 Refusing instead would stop all cues during the outage of one of two regions. Neither post gets 204. `TestUnreachableRegionRefusesAContestedID` shows that as an expected failure.
