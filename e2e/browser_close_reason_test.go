@@ -44,6 +44,55 @@ func TestBrowserPublisherLearnsOfItsReplacementWithoutTheNotice(t *testing.T) {
 	waitForValue(t, page, "[older.state, older.errorStatus, newer.state]", "stopped,410,connected")
 }
 
+// The relay has no close reason for a session that had timed out before the end. A DELETE stands for that timeout.
+func TestPublisherThatMissedTheEndDoesNotRestartTheShow(t *testing.T) {
+	show := startMediaShow(t)
+	page := show.openPageWithoutCloseNotices()
+	requireNoError(t, page.Run(fmt.Sprintf(`(async () => {
+		const stream = await navigator.mediaDevices.getUserMedia({ audio: true }), sendRequest = fetch;
+		let sessionUrl;
+		window.hostToken = %q;
+		window.fetch = async (url, options) => {
+			if (window.isOffline) throw new TypeError();
+			const response = await sendRequest(url, options);
+			sessionUrl ??= response.headers.get("Location");
+			return response;
+		};
+		window.loseSession = async () => {
+			window.isOffline = true;
+			await sendRequest(sessionUrl, { method: "DELETE", headers: { Authorization: "Bearer " + hostToken } });
+		};
+		window.host = startClient(Publisher, { stream, token: () => hostToken });
+	})()`, signToken(t, show.cluster, show.name, auth.RolePublisher))))
+	waitForValue(t, page, "host.state", "connected")
+	requireNoError(t, page.Run("loseSession()"))
+	waitForValue(t, page, "host.state", "recovering")
+	sdkCluster{show.cluster, t}.callAdmin(http.MethodPost, "/v1/shows/"+show.name+"/end", nil)
+	time.Sleep(2 * time.Second) // The end covers the tokens of its second.
+	nextToken := signToken(t, show.cluster, show.name, auth.RolePublisher)
+	requireNoError(t, page.Run(fmt.Sprintf("hostToken = %q; isOffline = false", nextToken)))
+	waitForValue(t, page, `host.state === "recovering"`, "false")
+	if state, err := browser.Evaluate[string](page, "String([host.state, host.errorStatus])"); state != "stopped,410" {
+		t.Errorf("state and status = %q, expected stopped,410: %v", state, err)
+	}
+}
+
+func TestPublisherSendsEncodingsWithoutRIDs(t *testing.T) {
+	show := startMediaShow(t)
+	page := show.openPageWithoutCloseNotices()
+	requireNoError(t, page.Run(fmt.Sprintf(`(async () => {
+		const stream = await navigator.mediaDevices.getUserMedia({ audio: true, video: { width: 320, height: 180, frameRate: 5 } });
+		window.publisher = new Publisher({ gateway: location.origin, show: %q, token: %q, stream, encodings: [{}, {}] });
+		publisher.start();
+	})()`, show.name, signToken(t, show.cluster, show.name, auth.RolePublisher))))
+	waitForValue(t, page, "publisher.state", "connected")
+	count, err := browser.Evaluate[int](page, `publisher.peerConnection.getSenders()
+		.flatMap((sender) => sender.getParameters().encodings).filter(({ rid, active }) => rid && active).length`)
+	if count != 2 {
+		t.Errorf("%d active video encodings, expected 2: %v", count, err)
+	}
+}
+
 func TestPlayerLearnsOfTheEndWithoutTheNotice(t *testing.T) {
 	show := startMediaShow(t)
 	page := show.openPageWithoutCloseNotices()

@@ -14,3 +14,11 @@ The gateway gets their SDP sections as one, and the browser gets the answer's se
 **Cost.** `peerConnection` can have several video senders, which share a slow uplink evenly. Five or more encodings now get the gateway's 422.
 
 **Test.** `TestPublisherKeepsItsRenditionsAfterTheAnswer`.
+
+## Encodings without a `rid` sent no video
+
+**Found by** a model that tested the clients. On a small track, the publisher reported an error, and then `connected` with only audio.
+
+**Cause.** Chromium refuses an encoding without a `rid` beside the padding's. The retry then reused the connection, which had only its audio transceiver.
+
+**Fix.** Split encodings get a `rid` if they have none, and a connection that lacks a transceiver is closed. `TestPublisherSendsEncodingsWithoutRIDs` is the test.

@@ -18,3 +18,17 @@ The admission's first time was considered as the ID. It is bound to one token, w
 
 **Tests.** `TestLatestHostPlaysOnceFaultsEnd` is seeded: 1,500 seeds pass, and 2 of the first 20 failed before. Also `TestReconnectionIsNotALaterHost`,
 `TestTokenThatWasReplacedWhileSilentWaits`, `TestHostLearnsOfItsReplacementWithoutTheNotice` and `TestBrowserPublisherLearnsOfItsReplacementWithoutTheNotice`.
+
+## A browser host restarted a show that had been ended
+
+**Found by** a model that tested the clients. A `Publisher` with a token function was offline for 35 s before `/end`, and put its camera live again on its return.
+
+**Cause.** Its session had timed out, so the relay had no close reason, and its new token was later than the end.
+
+**Fix.** It offers with its previous token and admission, which the end covers, and calls the function only after 401. Comparing the host's first offer with the end's time
+would stop the next show's host if an origin's clock is slow.
+
+**Cost.** One more request if the token has expired. After an hour offline, the admission has expired too, so a host whose token has expired starts the show again if the backend gives it a new one.
+So does another WHIP client that reconnects with a new token.
+
+**Test.** `TestPublisherThatMissedTheEndDoesNotRestartTheShow`.

@@ -167,6 +167,7 @@ export abstract class Client<Options extends ClientOptions> {
   protected async negotiate(
     parameters: Record<string, string> = {},
     headers: Record<string, string> = {},
+    token?: string,
   ): Promise<SignaledConnection> {
     const url = this.buildShowUrl(this.protocol);
     url.search = String(new URLSearchParams(parameters));
@@ -174,12 +175,14 @@ export abstract class Client<Options extends ClientOptions> {
     if (this.protocol === "whip") for (const name of this.#earlierFailures) url.searchParams.append("avoid", name);
     const connection = this.#unusedConnection ?? this.createConnection();
     this.#unusedConnection = undefined;
+    let hasTransceivers = false;
     try {
       if (connection.peer.getTransceivers().length === 0) this.addTransceivers(connection.peer);
-      await connection.negotiate({ url, token: await this.getToken() }, headers);
+      hasTransceivers = true;
+      await connection.negotiate({ url, token: token ?? (await this.getToken()) }, headers);
       return connection;
     } catch (error) {
-      if (this.#unusedConnection || this.#state === "stopped") void connection.close();
+      if (!hasTransceivers || this.#unusedConnection || this.#state === "stopped") void connection.close();
       else this.#unusedConnection = connection;
       throw error;
     }

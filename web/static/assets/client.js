@@ -132,7 +132,7 @@ export class Client {
         return this.#tokens.getToken();
     }
     /** Posts an offer, with `parameters` in the query, for a relay other than the previous one. */
-    async negotiate(parameters = {}, headers = {}) {
+    async negotiate(parameters = {}, headers = {}, token) {
         const url = this.buildShowUrl(this.protocol);
         url.search = String(new URLSearchParams(parameters));
         if (this.previousSession)
@@ -142,14 +142,16 @@ export class Client {
                 url.searchParams.append("avoid", name);
         const connection = this.#unusedConnection ?? this.createConnection();
         this.#unusedConnection = undefined;
+        let hasTransceivers = false;
         try {
             if (connection.peer.getTransceivers().length === 0)
                 this.addTransceivers(connection.peer);
-            await connection.negotiate({ url, token: await this.getToken() }, headers);
+            hasTransceivers = true;
+            await connection.negotiate({ url, token: token ?? (await this.getToken()) }, headers);
             return connection;
         }
         catch (error) {
-            if (this.#unusedConnection || this.#state === "stopped")
+            if (!hasTransceivers || this.#unusedConnection || this.#state === "stopped")
                 void connection.close();
             else
                 this.#unusedConnection = connection;

@@ -47,6 +47,7 @@ export function splitEncodings(track, requested) {
     const hasScale = requested.some(({ scaleResolutionDownBy }) => scaleResolutionDownBy);
     const encodings = requested.map((encoding, index) => ({
         ...encoding,
+        rid: encoding.rid || `liverelay${index}`, // Chromium would number each sender's encodings from 0.
         scaleResolutionDownBy: encoding.scaleResolutionDownBy ?? (hasScale ? 1 : 2 ** (requested.length - 1 - index)),
     }));
     const groups = [];
