@@ -100,5 +100,9 @@ func TestGatewayInfersNoAbsenceFromAnUnsynchronizedLog(t *testing.T) {
 		r.directoryRecord.Store(&origin.CachedRecord{Record: origin.Record{Show: "shop"}})
 		r.restartGateways("eu")
 		r.requireEvents(5 * time.Minute)
+		// The directory then restores the record from the stores.
+		restored, _ := r.log.HandleRecordLookup(t.Context(), []string{"shop"})
+		r.directoryRecord.Store(&origin.CachedRecord{Record: restored[0].Record, Expiry: r.startTime})
+		r.requireEvents(5 * time.Minute)
 	})
 }

@@ -245,8 +245,8 @@ func (t *Tracker) updateShow(now time.Time, show *trackedShow, isCurrent bool) {
 		}
 	default:
 		show.unreportedTime = time.Time{}
-		// If only the log names the generation, a copy that is not synchronized may lack its end.
-		if isCurrent && (!record.Expiry.IsZero() || t.Log.IsSynchronized()) {
+		// A record without an address has come from the log, and a copy that is not synchronized may lack its end.
+		if isCurrent && (record.MediaAddress.IsValid() || t.Log.IsSynchronized()) {
 			show.confirmAbsence(now)
 		}
 		t.watchRecord(now, show)

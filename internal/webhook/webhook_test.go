@@ -28,6 +28,8 @@ import (
 
 const originID = 3
 
+var originAddress = netip.MustParseAddrPort("192.0.2.3:7800")
+
 var allMembers = []membership.Member{
 	{ID: 1, Region: "eu", Role: membership.RoleGateway},
 	{ID: 2, Region: "eu", Role: membership.RoleGateway},
@@ -106,7 +108,7 @@ func (r *testRegion) probePeer(_ context.Context, address string) error {
 func (r *testRegion) setDirectoryRecord(generation media.Generation, hasHostLeft bool) {
 	r.directoryRecord.Store(&origin.CachedRecord{Expiry: time.Now().Add(origin.RecordLifetime), Record: origin.Record{
 		Show: "shop", Generation: generation, Origin: origin.NodeID{Region: "eu", Relay: originID}, Ended: hasHostLeft,
-		Host: &origin.HostRecord{},
+		Host: &origin.HostRecord{}, MediaAddress: originAddress,
 	}, StartTime: r.startTime})
 }
 
@@ -133,7 +135,7 @@ func (r *testRegion) setMembers(members []membership.Member) {
 }
 
 func (r *testRegion) announceHost(generation media.Generation, region string) {
-	record := origin.Record{Show: "shop", Generation: generation, Host: &origin.HostRecord{}}
+	record := origin.Record{Show: "shop", Generation: generation, Host: &origin.HostRecord{}, MediaAddress: originAddress}
 	record.Origin = origin.NodeID{Region: region, Relay: originID}
 	payload := membership.EncodeJSON(origin.Announcement{Record: record, Lifetime: origin.RecordLifetime, Age: time.Since(r.startTime)})
 	for id, gateway := range r.gateways {
