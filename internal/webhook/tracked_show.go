@@ -52,8 +52,9 @@ type trackedShow struct {
 	unreportedTime time.Time
 	// separation is that from an origin in this region, and from a gateway.
 	separation separation
-	// hasSeenSilence means that Tracker.silenceTime has been set during this generation.
-	hasSeenSilence bool
+	// mayHaveBeenPartitioned means that Tracker.silenceTime has been set during this generation, or that the generation
+	// precedes this gateway's start.
+	mayHaveBeenPartitioned bool
 	// outrankTime is when this gateway learned of a skip of outrankingCycles on the origin's side, or zero.
 	outrankTime time.Time
 	// logTime is when it took the generation from the log, or zero. The gateway that added it there has outranked any

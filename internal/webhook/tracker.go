@@ -184,6 +184,9 @@ func (t *Tracker) updateShows(now time.Time) {
 		if t.shows[name] == nil {
 			t.shows[name] = &trackedShow{}
 		}
+		if !t.hasRestoredEnds {
+			t.getOrCreateShow(now, name).mayHaveBeenPartitioned = true // Gossip forgets a lost gateway at a restart.
+		}
 	}
 	t.restoreProvisionalEnds(now)
 	t.updateRegionSeparations(now)
@@ -210,7 +213,7 @@ func (t *Tracker) isRemote(show *trackedShow) bool { return show.record.Origin.R
 func (t *Tracker) updateShow(now time.Time, show *trackedShow, isCurrent bool) {
 	record := &show.record
 	isLive := !t.isOriginMissing(now, show) && show.hasLiveRecord(now)
-	show.hasSeenSilence = show.hasSeenSilence || !t.silenceTime.IsZero()
+	show.mayHaveBeenPartitioned = show.mayHaveBeenPartitioned || !t.silenceTime.IsZero()
 	var delay time.Duration
 	if t.isRemote(show) {
 		delay = remoteDelay
@@ -256,7 +259,7 @@ func (t *Tracker) updateShow(now time.Time, show *trackedShow, isCurrent bool) {
 
 // raiseBaseOfEnd reports whether it has raised the sequence base to the time of an operator's end.
 func (t *Tracker) raiseBaseOfEnd(show *trackedShow) bool {
-	return (show.hasSeenSilence || t.isOriginSilent(show)) && show.raiseSequenceBase(t.findEndBase(show.record.Show))
+	return (show.mayHaveBeenPartitioned || t.isOriginSilent(show)) && show.raiseSequenceBase(t.findEndBase(show.record.Show))
 }
 
 func (t *Tracker) reportOperatorEnd(now time.Time, show *trackedShow) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/showlog"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // stopStandbySide kills the standby and the processes of its side.
@@ -157,5 +158,37 @@ func TestNextShowAtARelayWithASlowClockGetsAGenerationAboveTheEnd(t *testing.T) 
 		d.startViewers()
 		time.Sleep(5 * time.Second)
 		d.requireEndOfRepetitions(next)
+	})
+}
+
+// runWithForgottenMachine calls test after a standby's takeover, the death of its machine and a restart of all gateways.
+func runWithForgottenMachine(t *testing.T, test func(d *deployment, host *encoder)) {
+	runWithHost(t, 1, func(d *deployment, _ *process, host *encoder) {
+		standbyRelay := d.getProcess(0, 1, membership.RoleRelay)
+		standby := d.startEncoder(standbyRelay, true)
+		time.Sleep(5 * time.Second)
+		d.cutOffProcesses(standbyRelay.sharesMachine)
+		time.Sleep(4 * time.Second)
+		standby.crash()
+		d.stopProcesses(standbyRelay.sharesMachine)
+		time.Sleep(20 * time.Second)
+		d.stopProcesses((*process).isGateway)()
+		time.Sleep(10 * time.Second)
+		test(d, host)
+	})
+}
+
+func TestOperatorsEndExceedsAForgottenMachine(t *testing.T) {
+	runWithForgottenMachine(t, (*deployment).requireOperatorEnd)
+}
+
+func TestOperatorsEndOfAnEndedShowExceedsAForgottenMachine(t *testing.T) {
+	runWithForgottenMachine(t, func(d *deployment, host *encoder) {
+		host.stop()
+		time.Sleep(2 * endTimeout)
+		d.endShow(host)
+		time.Sleep(15 * time.Second)
+		testtool.ExpectFailure(d.t, "restarted gateways do not know of the dead machine",
+			compareStates(d.backend.getState(), stateEnded))
 	})
 }
