@@ -93,6 +93,27 @@ func TestPublisherSendsEncodingsWithoutRIDs(t *testing.T) {
 	}
 }
 
+func TestPublisherSendsATrackThatWasReplacedBetweenItsAttempts(t *testing.T) {
+	show := startMediaShow(t)
+	page := show.openPageWithoutCloseNotices()
+	requireNoError(t, page.Run(fmt.Sprintf(`(async () => {
+		const stream = await navigator.mediaDevices.getUserMedia({ audio: true }), [track] = stream.getTracks(), sendRequest = fetch;
+		window.fetch = async () => {
+			window.fetch = sendRequest;
+			stream.addTrack(track.clone());
+			stream.removeTrack(track);
+			track.stop();
+			throw new TypeError();
+		};
+		window.publisher = new Publisher({ gateway: location.origin, show: %q, token: %q, stream });
+		publisher.start();
+	})()`, show.name, signToken(t, show.cluster, show.name, auth.RolePublisher))))
+	waitForValue(t, page, "publisher.state", "connected")
+	if state, err := browser.Evaluate[string](page, "publisher.peerConnection.getSenders()[0].track.readyState"); state != "live" {
+		t.Errorf("the sent track's readyState = %q, expected live: %v", state, err)
+	}
+}
+
 func TestPlayerLearnsOfTheEndWithoutTheNotice(t *testing.T) {
 	show := startMediaShow(t)
 	page := show.openPageWithoutCloseNotices()

@@ -22,3 +22,10 @@ The gateway gets their SDP sections as one, and the browser gets the answer's se
 **Cause.** Chromium refuses an encoding without a `rid` beside the padding's. The retry then reused the connection, which had only its audio transceiver.
 
 **Fix.** Split encodings get a `rid` if they have none, and a connection that lacks a transceiver is closed. `TestPublisherSendsEncodingsWithoutRIDs` is the test.
+
+## A camera that was switched during a reconnection sent no video
+
+**Found by** the same model. The retry reused the connection of a failed offer, which held the stopped track.
+
+**Fix.** That connection is reused only while it has the stream's tracks. A switch during the one attempt that succeeds still needs `replaceTrack` after `connected`.
+`TestPublisherSendsATrackThatWasReplacedBetweenItsAttempts` is the test.

@@ -85,6 +85,10 @@ export abstract class Client<Options extends ClientOptions> {
   protected createConnection(): SignaledConnection {
     return new SignaledConnection();
   }
+  /** Reports whether `addTransceivers` would still give `peer` the tracks that it has. */
+  protected hasCurrentTracks(_peer: RTCPeerConnection): boolean {
+    return true;
+  }
   /** Runs when `connection` replaces the current one, which is still open. */
   protected adoptConnection(_connection: Connection): void {}
   /** Reports whether the end of the current session would interrupt media. */
@@ -173,6 +177,10 @@ export abstract class Client<Options extends ClientOptions> {
     url.search = String(new URLSearchParams(parameters));
     if (this.previousSession) url.searchParams.set("avoid", this.previousSession);
     if (this.protocol === "whip") for (const name of this.#earlierFailures) url.searchParams.append("avoid", name);
+    if (this.#unusedConnection && !this.hasCurrentTracks(this.#unusedConnection.peer)) {
+      void this.#unusedConnection.close();
+      this.#unusedConnection = undefined;
+    }
     const connection = this.#unusedConnection ?? this.createConnection();
     this.#unusedConnection = undefined;
     let hasTransceivers = false;

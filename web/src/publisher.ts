@@ -72,6 +72,12 @@ export class Publisher extends Client<PublisherOptions> {
     for (const sendEncodings of laterEncodings) addSender(videoTrack, sendEncodings);
   }
 
+  protected override hasCurrentTracks(peer: RTCPeerConnection): boolean {
+    const sentTracks = new Set(peer.getSenders().map(({ track }) => track));
+    const tracks = this.options.stream.getTracks();
+    return tracks.length === sentTracks.size && tracks.every((track) => sentTracks.has(track));
+  }
+
   protected override async openConnection(signal: AbortSignal): Promise<Connection> {
     const parameters: Record<string, string> = {};
     if (this.options.standby) parameters.standby = "true";

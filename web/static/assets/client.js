@@ -56,6 +56,10 @@ export class Client {
     createConnection() {
         return new SignaledConnection();
     }
+    /** Reports whether `addTransceivers` would still give `peer` the tracks that it has. */
+    hasCurrentTracks(_peer) {
+        return true;
+    }
     /** Runs when `connection` replaces the current one, which is still open. */
     adoptConnection(_connection) { }
     /** Reports whether the end of the current session would interrupt media. */
@@ -140,6 +144,10 @@ export class Client {
         if (this.protocol === "whip")
             for (const name of this.#earlierFailures)
                 url.searchParams.append("avoid", name);
+        if (this.#unusedConnection && !this.hasCurrentTracks(this.#unusedConnection.peer)) {
+            void this.#unusedConnection.close();
+            this.#unusedConnection = undefined;
+        }
         const connection = this.#unusedConnection ?? this.createConnection();
         this.#unusedConnection = undefined;
         let hasTransceivers = false;

@@ -19,5 +19,6 @@ export declare class Publisher extends Client<PublisherOptions> {
     protected adoptConnection({ peer }: Connection): void;
     protected createConnection(): SignaledConnection;
     protected addTransceivers(peer: RTCPeerConnection): void;
+    protected hasCurrentTracks(peer: RTCPeerConnection): boolean;
     protected openConnection(signal: AbortSignal): Promise<Connection>;
 }

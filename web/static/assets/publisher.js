@@ -51,6 +51,11 @@ export class Publisher extends Client {
         for (const sendEncodings of laterEncodings)
             addSender(videoTrack, sendEncodings);
     }
+    hasCurrentTracks(peer) {
+        const sentTracks = new Set(peer.getSenders().map(({ track }) => track));
+        const tracks = this.options.stream.getTracks();
+        return tracks.length === sentTracks.size && tracks.every((track) => sentTracks.has(track));
+    }
     async openConnection(signal) {
         const parameters = {};
         if (this.options.standby)
