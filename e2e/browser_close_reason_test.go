@@ -8,6 +8,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/loadtest/browser"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // openPageWithoutCloseNotices returns a page whose clients see no close_notify. Its startClient returns an object with
@@ -54,6 +55,9 @@ func TestPublisherThatMissedTheEndDoesNotRestartTheShow(t *testing.T) {
 		window.hostToken = %q;
 		window.fetch = async (url, options) => {
 			if (window.isOffline) throw new TypeError();
+			if (String(url).includes("reconnect=")) {
+				window.repeatOffer = () => sendRequest(url, { ...options, signal: null, headers: { ...options.headers, Authorization: "Bearer " + hostToken } });
+			}
 			const response = await sendRequest(url, options);
 			sessionUrl ??= response.headers.get("Location");
 			return response;
@@ -75,6 +79,12 @@ func TestPublisherThatMissedTheEndDoesNotRestartTheShow(t *testing.T) {
 	if state, err := browser.Evaluate[string](page, "String([host.state, host.errorStatus])"); state != "stopped,410" {
 		t.Errorf("state and status = %q, expected stopped,410: %v", state, err)
 	}
+	status, err := browser.Evaluate[int](page, "repeatOffer().then(({ status }) => status)")
+	requireNoError(t, err)
+	if status == http.StatusCreated {
+		err = fmt.Errorf("status = %d, expected 410", status)
+	}
+	testtool.ExpectFailure(t, "a reconnection with a new token restarts an ended show", err)
 }
 
 func TestPublisherSendsEncodingsWithoutRIDs(t *testing.T) {

@@ -31,4 +31,4 @@ would stop the next show's host if an origin's clock is slow.
 **Cost.** One more request if the token has expired. After an hour offline, the admission has expired too, so a host whose token has expired starts the show again if the backend gives it a new one.
 So does another WHIP client that reconnects with a new token.
 
-**Test.** `TestPublisherThatMissedTheEndDoesNotRestartTheShow`.
+**Test.** `TestPublisherThatMissedTheEndDoesNotRestartTheShow`. Its offer with a new token is an expected failure.
