@@ -6,6 +6,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/asn1"
 	"encoding/pem"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -94,6 +95,33 @@ func TestVisiblyIncompleteChainIsRefusedAtAStart(t *testing.T) {
 	} {
 		if keys.loadChain(t, &Credentials{}, chain...) == nil {
 			t.Errorf("%s was loaded, expected an error", name)
+		}
+	}
+}
+
+func TestSkippedIntermediateIsRefusedBesideOtherCertificates(t *testing.T) {
+	keys := testAuthority{}
+	root, otherRoot := keys.issueCertificate(t, "root", "root"), keys.issueCertificate(t, "other root", "other root")
+	intermediate, leaf := keys.issueCertificate(t, "intermediate", "root"), keys.issueCertificate(t, "leaf", "intermediate")
+	// PKCS #7 has fields before and after its certificates, and OpenSSL appends its trust settings.
+	for blockType, prefix := range map[string][]byte{"PKCS7": {0x30, 0x80, 0xa0, 0x80}, "TRUSTED CERTIFICATE": nil} {
+		convertBlock := func(certificate []byte) []byte {
+			block, _ := pem.Decode(certificate)
+			return pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: slices.Concat(prefix, block.Bytes, []byte{0x30, 0})})
+		}
+		for name, test := range map[string]struct {
+			chain   [][]byte
+			isValid bool
+		}{
+			"skipped intermediate":      {[][]byte{leaf, convertBlock(intermediate), root}, false},
+			"repeated leaf":             {[][]byte{leaf, leaf, convertBlock(intermediate)}, false},
+			"redundant intermediate":    {[][]byte{leaf, convertBlock(intermediate), root, intermediate}, true},
+			"skipped cross-signed root": {[][]byte{leaf, intermediate, convertBlock(keys.issueCertificate(t, "root", "other root"))}, true},
+			"leaf of a skipped root":    {[][]byte{keys.issueCertificate(t, "leaf", "root"), otherRoot, convertBlock(root)}, true},
+		} {
+			if err := keys.loadChain(t, &Credentials{}, test.chain...); (err == nil) != test.isValid {
+				t.Errorf("%s, %s: err = %v, expected isValid = %t", blockType, name, err, test.isValid)
+			}
 		}
 	}
 }

@@ -95,21 +95,45 @@ func checkChainBlocks(text []byte) error {
 	}
 	var certificateCount int
 	var typeErr error
+	var served, skipped []*x509.Certificate
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type == "CERTIFICATE" {
 			certificateCount++
+			served = append(served, findCertificates(block.Bytes)...)
 			// crypto/x509 refuses some old roots that clients accept, so only the length is checked.
 			if excess, err := asn1.Unmarshal(block.Bytes, &asn1.RawValue{}); err != nil || len(excess) > 0 {
 				return errors.New("a certificate with missing or excess bytes")
 			}
 		} else if strings.HasSuffix(block.Type, "CERTIFICATE") || block.Type == "PKCS7" {
+			skipped = append(skipped, findCertificates(block.Bytes)...)
 			typeErr = fmt.Errorf("a PEM block of type %q, expected CERTIFICATE", block.Type)
 		}
 	}
-	if certificateCount > 1 {
-		return nil // The leaf has an intermediate, so the skipped block may be redundant.
+	if certificateCount > 1 && !isIntermediateSkipped(served, skipped) {
+		return nil
 	}
 	return typeErr
+}
+
+// findCertificates returns the DER certificates at any offset of data, whatever format contains them.
+func findCertificates(data []byte) (certificates []*x509.Certificate) {
+	for offset := range data {
+		var value asn1.RawValue
+		if _, err := asn1.Unmarshal(data[offset:], &value); err == nil && value.Tag == asn1.TagSequence {
+			if certificate, err := x509.ParseCertificate(value.FullBytes); err == nil {
+				certificates = append(certificates, certificate)
+			}
+		}
+	}
+	return certificates
+}
+
+// isIntermediateSkipped reports whether the issuer of served[0] is only in skipped, and is no root.
+func isIntermediateSkipped(served, skipped []*x509.Certificate) bool {
+	isIssuer := func(c *x509.Certificate) bool { return bytes.Equal(c.RawSubject, served[0].RawIssuer) }
+	isRootIssuer := func(c *x509.Certificate) bool { return isIssuer(c) && bytes.Equal(c.RawSubject, c.RawIssuer) }
+	return len(served) > 0 && !slices.ContainsFunc(served, isIssuer) &&
+		slices.ContainsFunc(skipped, isIssuer) && !slices.ContainsFunc(skipped, isRootIssuer)
 }
 
 // signedTimestampsID is the extension of Certificate Transparency (RFC 6962, section 3.3).
