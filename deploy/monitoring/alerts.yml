@@ -68,11 +68,11 @@ groups:
         annotations:
           summary: "{{ $value }} viewers in {{ $labels.region }} get only sound, because the relays lack CPU time. Add relays."
       - alert: LiverelayJoinsRefused
-        expr: sum by (region) (rate(liverelay_responses_total{status="retry_after"}[1m])) > 1
+        expr: sum by (region) (rate(liverelay_responses_total{status="retry_after"}[1m])) > 1 or sum by (region) (rate(liverelay_gateway_refused_joins_total[1m])) > 1
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "Relays in {{ $labels.region }} refuse viewers with a retry-after."
+          summary: "Relays or gateways in {{ $labels.region }} refuse viewers with a retry-after."
       - alert: LiverelayFirstFrameSlow
         expr: histogram_quantile(0.99, sum by (region, le) (rate(liverelay_viewer_first_frame_seconds_bucket[5m]))) > 1.5 and sum by (region) (rate(liverelay_viewer_first_frame_seconds_count[5m])) > 1
         for: 5m

@@ -126,6 +126,9 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 	}
 	session, err := e.createSession(e.listOffers(&creation, avoidedRelays))
 	if err != nil {
+		if e.protocol == signaling.WHEP && !isClientError(err) {
+			e.refusals.Inc()
+		}
 		return err
 	}
 	sessionName := formatSessionName(session.relay.ID, session.Key)

@@ -62,6 +62,7 @@ type gateway struct {
 	offerSlots chan struct{}
 	failures   failureTable
 	failovers  prometheus.Counter
+	refusals   prometheus.Counter
 	// previousRelays is only a hint: any gateway can serve any offer.
 	previousRelays previousRelayCache
 	certificates   signaling.RegionalCertificates
@@ -74,6 +75,9 @@ func NewServer(options Options) *http.Server {
 	g := &gateway{Options: options, offerSlots: make(chan struct{}, maxPendingOffers)}
 	g.failovers = factory.NewCounter(prometheus.CounterOpts{
 		Name: "liverelay_gateway_failovers_total", Help: "Offers sent to another relay after a refusal, a failure or a delay.",
+	})
+	g.refusals = factory.NewCounter(prometheus.CounterOpts{
+		Name: "liverelay_gateway_refused_joins_total", Help: "WHEP offers that got 503 because no relay admitted them.",
 	})
 	requests := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "liverelay_gateway_requests_total", Help: "HTTP requests that the gateway has answered.",

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
@@ -36,6 +38,7 @@ type testGateway struct {
 	handler     http.Handler
 	relays      []membership.Member
 	deletedKeys chan string
+	metrics     *prometheus.Registry
 	// clockOffset is how far the gateway's clock is ahead.
 	clockOffset  time.Duration
 	accessStatus control.Status
@@ -59,12 +62,12 @@ func newTestGateway(t *testing.T, regions ...control.Region) *testGateway {
 }
 
 func newDeploymentGateway(t *testing.T, deployment *authtest.Deployment, regions ...control.Region) *testGateway {
-	g := &testGateway{Deployment: deployment, t: t, deletedKeys: make(chan string, 8)}
+	g := &testGateway{Deployment: deployment, t: t, deletedKeys: make(chan string, 8), metrics: prometheus.NewRegistry()}
 	client := rpc.NewClient(g.Keyring.GetClientTLSConfig())
 	t.Cleanup(client.Close)
 	g.handler = NewServer(Options{
 		Keyring: g.Keyring, Tokens: g.Verifier, Regions: regions, GetMembers: g.getMembers, Placer: g, RPCClient: client,
-		IsUnreachable: g.isUnreachable, GetWallTime: g.getWallTime, Logger: slog.New(slog.DiscardHandler),
+		IsUnreachable: g.isUnreachable, GetWallTime: g.getWallTime, Logger: slog.New(slog.DiscardHandler), Registerer: g.metrics,
 		GetAccessStatus: func(auth.Identity, string) control.Status { return g.accessStatus },
 	}).Handler
 	return g
