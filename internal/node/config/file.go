@@ -64,9 +64,17 @@ func decodeYAML(text []byte, target any) error {
 	index := slices.IndexFunc(file.Docs, func(document *ast.DocumentNode) bool {
 		return document.Body != nil && document.Body.Type() != ast.DirectiveType
 	})
-	return yaml.NodeToValue(keepScalarText(file.Docs[index].Body), target, yaml.Strict(),
+	err = yaml.NodeToValue(keepScalarText(file.Docs[index].Body), target, yaml.Strict(),
 		yaml.CustomUnmarshaler(decodeInteger), yaml.CustomUnmarshaler(decodeBoolean))
+	if errors.As(err, &scalarError{}) {
+		// Only the library's own conversion reports the line.
+		return errors.Join(err, yaml.Unmarshal(text, target))
+	}
+	return err
 }
+
+// scalarError is an error of decodeBoolean or decodeInteger, which get no position.
+type scalarError struct{ error }
 
 // keepScalarText turns each number or boolean under node into a string if the library would change its text. For a
 // string field, it reads 010 as "8" and 1.10 as "1.1".
@@ -95,13 +103,18 @@ func keepScalarText(node ast.Node) ast.Node {
 }
 
 // decodeBoolean reads the source text, because keepScalarText makes True a string.
-func decodeBoolean(target *bool, source []byte) error { return yaml.Unmarshal(source, target) }
+func decodeBoolean(target *bool, source []byte) error {
+	if yaml.Unmarshal(source, target) != nil {
+		return scalarError{fmt.Errorf("invalid boolean %s: expected true or false", bytes.TrimSpace(source))}
+	}
+	return nil
+}
 
 // decodeInteger replaces the library's conversion, which reads 6.000 as 6 and 0600 as 384.
 func decodeInteger(target *int, source []byte) (err error) {
 	text, _, _ := strings.Cut(string(source), "#")
 	if *target, err = strconv.Atoi(strings.Trim(text, "\"' \t\r\n")); err != nil {
-		return fmt.Errorf("invalid integer %s: expected decimal digits without separators", strings.TrimSpace(text))
+		return scalarError{fmt.Errorf("invalid integer %s: expected decimal digits without separators", strings.TrimSpace(text))}
 	}
 	return nil
 }

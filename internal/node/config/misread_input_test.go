@@ -48,3 +48,12 @@ func TestOnlyKubernetesServiceVariablesAreSkipped(t *testing.T) {
 		}
 	}
 }
+
+func TestErrorForAWrongTypeShowsItsLine(t *testing.T) {
+	for _, line := range []string{"gso: off", "gso: 0", `gso: "false"`, "shard_count: two"} {
+		err := decodeYAML([]byte("relay:\n  origin_only: True\n  "+line+"\n"), New())
+		if err == nil || !strings.Contains(err.Error(), "[3:") || !strings.Contains(err.Error(), line) {
+			t.Errorf("err = %v, expected line 3 with %q", err, line)
+		}
+	}
+}
