@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
@@ -48,4 +50,38 @@ func TestDoctorFindsOtherSecretsUnderTheSameRootKey(t *testing.T) {
 	runKeys("rotate", "stage")
 	runKeys("rotate", "activate")
 	checkDoctor("its node secret differs")
+}
+
+func TestDoctorFindsTheGossipAddressOrNameOfAnotherNode(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{})
+	for _, test := range []struct{ name, key string }{
+		{"relay-1", "gossip.advertise"}, {"gateway-1", "gossip.advertise"}, {"relay-1", "node.name"},
+	} {
+		node, other := cluster.GetNode(test.name), cluster.GetNode("relay-2").Config
+		arguments := []string{"doctor", "--role", string(node.Role), "--config", node.GetConfigPath()}
+		address := node.Config.Gossip.Advertise
+		node.Kill()
+		if test.key == "node.name" {
+			node.Config.Node.Name = other.Node.Name
+		} else {
+			node.Config.Gossip.Advertise = other.Gossip.Advertise
+		}
+		requireNoError(t, node.Start())
+		expected := fmt.Sprintf("error    gossip.advertise %s: node relay-2 at %s has the same %s",
+			node.Config.Gossip.Advertise, other.RPC.Advertise, test.key)
+		waitUntil(t, func() error {
+			if output, _, err := runCommand(t, arguments...); err == nil || !strings.Contains(output, expected) {
+				return fmt.Errorf("output = %q, expected a failure with %q", output, expected)
+			}
+			return nil
+		})
+
+		// The other nodes still describe the killed process, which is no conflict.
+		node.Kill()
+		node.Config.Node.Name, node.Config.Gossip.Advertise = test.name, address
+		requireNoError(t, node.Start())
+		requireNoError(t, node.WaitUntilReady(newContext(t)))
+		requireContains(t, requireCommand(t, arguments...), "ok       gossip.advertise")
+	}
 }

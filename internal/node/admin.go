@@ -26,6 +26,7 @@ func (n *node) registerAdminHandlers() {
 		n.getAdminRouter().RegisterClockStep(func(step time.Duration) { n.clockOffset.Add(int64(step)) })
 	}
 	if n.members != nil {
+		admin.RegisterGossipIdentity(n.rpcMux, n.members, n.isDraining.Load)
 		region := &admin.Region{
 			Name: n.config.Node.Region, PeerRegions: n.config.GetPeerRegions(), GetMembers: n.members.GetMembers,
 			StoreAddresses: n.config.Store.RPCAddresses, RPCClient: n.rpcClient, Revoke: n.revocations.Revoke,

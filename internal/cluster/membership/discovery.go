@@ -154,6 +154,7 @@ func (d delegate) NotifyAlive(node *memberlist.Node) error {
 	if json.Unmarshal(node.Meta, &described) == nil {
 		described.Name, described.ID = node.Name, ids.DeriveRelayID(node.Name)
 		described.GossipAddress = getGossipAddress(node)
+		d.recordConflict(&described)
 		d.checkInstance(&described)
 		d.checkAddress(makePeer(described, node))
 	}

@@ -35,7 +35,7 @@ func (l *checklist) addAdvertiseChecks() {
 	}
 	addCheck("rpc.advertise", l.config.RPC.Advertise, l.checkOwnRPCAddress)
 	if l.role != config.RoleStore {
-		addCheck("gossip.advertise", l.config.Gossip.Advertise, probeTCP)
+		addCheck("gossip.advertise", l.config.Gossip.Advertise, l.checkOwnGossipAddress)
 	}
 	if l.role == config.RoleRelay {
 		for _, address := range l.config.Relay.Advertise {
@@ -85,6 +85,25 @@ func (l *checklist) checkOwnRPCAddress(ctx context.Context, address string) erro
 		return fmt.Errorf("answered by node %s, expected %s", status.Name, l.config.Node.Name)
 	}
 	return l.checkKeys(ctx, address)
+}
+
+// checkOwnGossipAddress reports a conflict only if the other process confirms that it runs, because gossip also
+// describes processes that have exited.
+func (l *checklist) checkOwnGossipAddress(ctx context.Context, address string) error {
+	probeErr := probeTCP(ctx, address)
+	own, err := admin.FetchGossipIdentity(ctx, l.rpcClient, l.config.RPC.Advertise.String())
+	if err != nil || own.ConflictAddress == "" || own.IsDraining {
+		return probeErr
+	}
+	other, err := admin.FetchGossipIdentity(ctx, l.rpcClient, own.ConflictAddress)
+	if err != nil || other.Instance != own.ConflictInstance || other.IsDraining {
+		return probeErr
+	}
+	key := "gossip.advertise"
+	if other.Name == own.Name {
+		key = "node.name"
+	}
+	return fmt.Errorf("node %s at %s has the same %s", other.Name, own.ConflictAddress, key)
 }
 
 func (l *checklist) checkOwnUDPAddress(ctx context.Context, address string) error {

@@ -1,0 +1,13 @@
+# `doctor` passed a node with another node's gossip address or name
+
+**Found by** a model that tested the operator's tools.
+
+**Symptom.** A relay with another host's `gossip.advertise` was isolated, and `doctor` exited with 0. It also passed a duplicate `node.name`.
+
+**Cause.** The check only opened a TCP connection, which any node accepts.
+
+**Fix.** A node keeps the latest description of another process with its name or gossip address. `doctor` asks that process whether it still runs, and reports an error if it does and neither one drains.
+
+**Cost.** One more node RPC. A conflict with a node of 0.3.0 is not found.
+
+**Tests.** `TestDoctorFindsTheGossipAddressOrNameOfAnotherNode`.
