@@ -12,3 +12,6 @@ A change of host dates `show.host_reconnecting` by the next host's start, and ea
 **Cost.** Sequences have more gaps. While gateways of a440b97 still run, an origin's death or a change of host can give `show.host_reconnecting` under two sequences. If the origin's clock is over 5 s wrong, gateways use their own as before.
 
 **Tests.** `TestEachSequenceHasOneTimestamp` and `TestChangesOfHostOnBothSidesOfAPartitionHaveOneTimestamp`.
+
+**Open.** A model that checked a record of requests repeated `/end` on both sides of a partition before either had noticed it. Both sent the generation's last sequence, each with the time of its own request.
+`TestEndsOnBothSidesOfANewPartitionHaveOneTimestamp` is an expected failure. Untried: give every operator's end [the sequence of its own time](bug-end-below-dead-standby.md).

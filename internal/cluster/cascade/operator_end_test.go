@@ -192,3 +192,13 @@ func TestOperatorsEndOfAnEndedShowExceedsAForgottenMachine(t *testing.T) {
 			compareStates(d.backend.getState(), stateEnded))
 	})
 }
+
+func TestEndsOnBothSidesOfANewPartitionHaveOneTimestamp(t *testing.T) {
+	runWithPartition(t, 1, func(d *deployment, isOnSide partitionSide, _ *encoder) {
+		d.endShowAt(isOnSide)
+		time.Sleep(2 * time.Second)
+		d.endShowAt(func(p *process) bool { return !isOnSide(p) })
+		time.Sleep(3 * time.Second)
+		testtool.ExpectFailure(d.t, "each side dates one sequence by its own end", d.checkOneTimestampPerSequence())
+	})
+}
