@@ -11,3 +11,8 @@
 **Cost.** One new generation, so the backend can have `show.ended` as the highest event for about a second.
 
 **Test.** `TestEndedHostBeyondAPartitionDoesNotStopTheNextShow`, which fails without the fix.
+
+## Without an end
+
+The same model found that a replaced encoder which restarted beyond the partition also stopped its successor, in 4 of 4 shows. A leader now outranks, in the same way, a host that started within a minute of its token's replacement.
+That host gets 410 instead of waiting. `TestReplacedTokenBeyondAPartitionWinsOnlyAfterAMinute` fails without the fix.

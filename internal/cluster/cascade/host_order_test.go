@@ -72,6 +72,28 @@ func TestReplacedTokenWaitsForOneMinuteAcrossReconnections(t *testing.T) {
 	}
 }
 
+func TestReplacedTokenBeyondAPartitionWinsOnlyAfterAMinute(t *testing.T) {
+	for delay, expected := range map[time.Duration]origin.State{
+		3 * time.Second: origin.StateActive, 70 * time.Second: origin.StateReplaced,
+	} {
+		runFleet(t, 3, []int{3, 3}, func(t *testing.T, f *fleet) {
+			f.regions[0][0].startHostAs(testShow, makeHost(1))
+			time.Sleep(time.Second)
+			f.isBlocked.Store(new(func(a, b *node) bool { return a.member.Region != b.member.Region }))
+			second := f.regions[1][0].startHostAs(testShow, makeHost(2))
+			time.Sleep(delay)
+			restarted := f.regions[0][0].startHostAs(testShow, makeHost(1))
+			time.Sleep(10 * time.Second)
+			f.isBlocked.Store(nil)
+			time.Sleep(2 * origin.RemoteRefreshInterval)
+			checkState(t, "second host", second, expected)
+			if expected == origin.StateActive {
+				checkState(t, "restarted host", restarted, origin.StateReplaced)
+			}
+		})
+	}
+}
+
 func TestLeaderTakesTheShowBackFromAWaitingHost(t *testing.T) {
 	for _, secondToken := range []byte{1, 2} {
 		runFleet(t, 3, []int{4}, func(t *testing.T, f *fleet) {

@@ -161,7 +161,7 @@ func (s *Source) mustDeferRecord(now time.Time, received *Announcement) bool {
 func (s *Source) outranksRecord(now time.Time, active *Publication) bool {
 	own, other := active.hostRecord.Order, s.record.getHostOrder()
 	switch {
-	case !s.record.IsLive(now), s.isOnlyRecordEnded(active):
+	case !s.record.IsLive(now), s.isOnlyRecordEnded(active), s.hasRecordMissedReplacement(active):
 		// A connection that its host has abandoned must not bring the show back.
 		return s.measureHostSilence(now) < hostSilenceTimeout
 	case active.host.IsStandby:
@@ -179,6 +179,16 @@ func (s *Source) isOnlyRecordEnded(publication *Publication) bool {
 	return s.isRecordEndedByOperator() && !s.relay.IsShowEnded(s.record.Show, publication.host.Identity)
 }
 
+// hasRecordMissedReplacement reports whether the record's host became a leader without knowing that active had just
+// replaced its token.
+func (s *Source) hasRecordMissedReplacement(active *Publication) bool {
+	own, other := active.hostRecord, s.record.Host
+	isLeader := func(order HostOrder) bool { return order.isKnown() && order.SourceID == order.LeaderID }
+	return other != nil && isLeader(own.Order) && isLeader(other.Order) && own.Token != other.Token &&
+		slices.Contains(own.ReplacedTokens, other.Token) && !slices.Contains(other.ReplacedTokens, own.Token) &&
+		s.record.StartTime.Sub(active.startTime)-own.Order.getReplacementOffset() <= reconnectWindow
+}
+
 // hasRecordStartedBefore reports whether the record's host is certain to precede active: its clock was ahead, and the
 // lookup did not find its record. A delay can only make a record seem to have started later.
 func (s *Source) hasRecordStartedBefore(active *Publication) bool {
@@ -192,12 +202,14 @@ func (s *Source) hasRecordStartedBefore(active *Publication) bool {
 func (s *Source) raiseGeneration(now time.Time) {
 	raised := *s.active.hostRecord
 	raised.Order.IsResumed = true
-	isEnded := s.isOnlyRecordEnded(s.active)
-	if isEnded {
-		s.active.startTime = now // Without the end, the record's origin yields only to a later start.
+	isOriginUninformed := s.isOnlyRecordEnded(s.active) || s.hasRecordMissedReplacement(s.active)
+	if isOriginUninformed {
+		// Such an origin yields only to a later start.
+		raised.Order.ReplacementAgeMillis += now.Sub(s.active.startTime).Milliseconds()
+		s.active.startTime = now
 	}
 	other := s.record.getHostOrder()
-	if other.LeaderID != raised.Order.LeaderID && (isEnded || s.hasRecordStartedBefore(s.active)) {
+	if other.LeaderID != raised.Order.LeaderID && (isOriginUninformed || s.hasRecordStartedBefore(s.active)) {
 		raised.Order.LeaderRank = max(raised.Order.LeaderRank, other.LeaderRank+1)
 	}
 	s.active.hostRecord = &raised
