@@ -14,16 +14,20 @@ that a relay would admit at that moment. A merge is the union of the covered sec
 **Failed attempt.** Derived entries first replaced the raise. A model that tested this found three regressions: a440b97 ignored them and admitted the refused token, a repeated revocation moved the lower end of their range,
 and a second revocation had no estimate from the tokens that the first had refused.
 
-**Third fix.** A model that tested the second fix found a regression. With an issuer 10 to 40 s ahead, the exempt seconds let an unused, revoked token play that a440b97 refused.
-A node now publishes a derived entry for each `iat` that it admits in the 33 s after a revocation, and an exempt second needs one. Exempt seconds that an earlier build has stored need none.
-Of 2,483 seeded requests on real processes, 25 more with revoked tokens are refused, and 24 more with valid ones. Five still pass that a440b97 stopped: each token had been admitted before the refusal, like a restarted show's.
+**Cost.** An unused token from before the end passes if it is dated up to 3 s ahead, at its first use and at every refusal of a later one. Such an entry has the member `exempt_seconds`.
+Older nodes drop it, so the bug remains until all nodes are upgraded.
 
-**Cost.** As in a440b97, a postdated token also blocks the valid tokens that are dated before it and still unused. Each revocation can add 34 entries for a day.
-A node that has the refusal before the admission, as just after a partition, refuses the admitted token until then. Nodes of a440b97 drop `exempt_seconds`, so the bug remains until all nodes are upgraded.
+**Open.** The estimate of the issuer's clock is low if the playing token was old at its first use. An earlier token then passes in every release. In a440b97, the refusal of a later token also covered it, and now it does not.
+A model that tested the second fix showed that on real processes. Of 2,483 seeded requests, this fix alone admitted 30 revoked tokens, and the code before it alone refused 35 valid ones. Neither erred with a clock up to 2 s ahead.
+We kept the fix, because those refusals end live shows. `TestEarlierTokenOfAFastIssuerWhoseClockIsUnderestimated` is expected to fail.
+
+**Second failed attempt.** Each node published a derived entry for every `iat` that it admitted in the 33 s after a revocation, and an exempt second needed one. That refused 25 more requests with revoked tokens, and 24 more with valid ones.
+A model that tested it ended a show on one side of a partition, restarted it on the other, and presented one postdated token. After the partition the playing host got 410, in 2 of 2 runs: its side had lacked the end, and so had published no admission.
+Publishing it later would still race with the nodes that check the host's token in the show's record. We undid the attempt. Untried: require an admission only at a token's first use, and never of a session or a record.
 
 **Tests.** `TestIssuerUpToThreeSecondsAheadKeepsItsAdmittedTokens`, `TestIssuerJustOverThreeSecondsAheadKeepsItsAdmittedTokens` and `TestRefusalOfAPostdatedTokenChangesNoEarlierAnswer` failed without their fixes.
 `TestRepeatedRevocationUncoversNoToken`, `TestRefusedTokenGivesTheIssuersClockForTheNextRevocation` and `TestOlderReleaseCoversARefusedPostdatedToken` failed with the attempt. `TestMergeCoversExactlyTheTokensOfBothEntriesInAnyOrder` checks the merge.
-`TestEarlierTokenOfAFastIssuerWhoseClockIsUnderestimated` and `TestRefusalInAnotherRegionExemptsOnlyAdmittedTokens` failed without the third fix.
+`TestRefusalBeyondAPartitionCoversNoAdmittedToken` failed with the second attempt.
 
 ## Why no fix is possible
 A rollback drops the exemptions, and ends the restarted show: `TestRollbackKeepsTheTokenOfARestartedShow` is expected to fail. A node of a440b97 reads one number for a show, and refuses every `iat` up to it.

@@ -88,27 +88,29 @@ func TestRevocationFromADiskCoversAFastIssuersPlayingToken(t *testing.T) {
 		})
 }
 
-func TestRefusalInAnotherRegionExemptsOnlyAdmittedTokens(t *testing.T) {
-	runFaultCases(t, map[string]bool{"connected": false, "partitioned": true}, func(_ *testing.T, d *deployment, isPartitioned bool) {
+func TestRefusalBeyondAPartitionCoversNoAdmittedToken(t *testing.T) {
+	cases := map[string]bool{"revocation before the partition": true, "revocation during the partition": false}
+	runFaultCases(t, cases, func(_ *testing.T, d *deployment, isRevokedFirst bool) {
 		admitter, refuser := d.regions[0].members[3], d.regions[1].members[3]
-		admitter.revokeFastSubject()
-		time.Sleep(3 * time.Second)
-		if isPartitioned {
-			d.partitionNodes(d.regions[0].listNodes(), d.regions[1].listNodes(), 20*time.Second)
+		if isRevokedFirst {
+			refuser.revokeFastSubject()
 		}
-		admitted := auth.Identity{SubjectHash: auth.HashClaim("user"), IssuedAt: time.Now().Unix()}
-		unused := admitted
-		unused.IssuedAt++
+		d.partitionNodes(d.regions[0].listNodes(), d.regions[1].listNodes(), 20*time.Second)
+		if !isRevokedFirst {
+			refuser.revokeFastSubject()
+		}
+		time.Sleep(3 * time.Second)
+		admitted, postdated := auth.Identity{SubjectHash: auth.HashClaim("user"), IssuedAt: time.Now().Unix()}, issueFastToken()
 		admitter.requireRevoked(admitted, false)
-		refuser.requireRevoked(issueFastToken(), true)
+		refuser.requireRevoked(postdated, true)
 		for range 400 {
 			admitter.requireRevoked(admitted, false)
-			refuser.requireRevoked(unused, true)
+			refuser.requireRevoked(admitted, false) // A show's record carries its host's token to other regions.
 			time.Sleep(100 * time.Millisecond)
 		}
 		for _, region := range d.regions {
 			region.members[2].requireRevoked(admitted, false)
-			region.members[2].requireRevoked(unused, true)
+			region.members[2].requireRevoked(postdated, true)
 		}
 	})
 }

@@ -102,12 +102,11 @@ func (l *List) coversLaterClaim(entry Entry, issuedAt int64, isOutlier bool, now
 	if !isOutlier {
 		maxIssuedAt := entry.computeMaxIssuedAt(entry.estimateIssuerTime(), min(age, postdatingWindow))
 		if age > postdatingWindow || issuedAt <= maxIssuedAt {
-			return !l.admitClaim(entry, issuedAt)
+			return false
 		}
 		if stored, _ := l.FindEntry(entry.Key()); stored.hasMillisecondTime() { // Its RevokedAt cannot rise.
 			l.PublishEntry(makeOutlierEntry(entry, issuedAt))
 		} else {
-			l.publishIfNew(makeAdmissionRequirement(entry))
 			l.PublishEntry(entry.coverRange(maxIssuedAt, issuedAt))
 		}
 		return true

@@ -26,7 +26,6 @@ var (
 type List struct {
 	*replicated.Log[entryKey, Entry]
 	issuerClocks   issuerClocks
-	admissionKeys  sync.Map
 	retentionLimit int
 	isStore        bool
 }
@@ -40,7 +39,6 @@ func Open(options replicated.Options) (list *List, err error) {
 		Name: "revocations", CorrectEntry: list.correctEntry, StripEntry: Entry.stripCreateTime,
 		ReceiveEntry:   func(entry Entry) Entry { return entry.limitCreateTime(time.Now(), list.RegionTime()) },
 		PlanCompaction: list.planCompaction,
-		OnMerge:        list.trackAdmissionKey, OnRemove: func(entry Entry) { list.admissionKeys.Delete(entry.Key()) },
 	}
 	if list.Log, err = replicated.Open(schema, options); err != nil {
 		return nil, err

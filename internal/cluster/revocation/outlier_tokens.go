@@ -43,14 +43,9 @@ func (l *List) publishOutlierBound(key entryKey) {
 		return
 	}
 	for _, entry := range *derived {
-		l.publishIfNew(entry)
+		if known, _ := l.FindEntry(entry.Key()); known.RevokedAt < entry.RevokedAt || known.Expiry < entry.Expiry {
+			l.PublishEntry(entry)
+		}
 	}
 	l.issuerClocks.outlierBounds.CompareAndDelete(key, derived)
-}
-
-// publishIfNew publishes a derived entry unless the list already covers it.
-func (l *List) publishIfNew(derived Entry) {
-	if known, _ := l.FindEntry(derived.Key()); known.RevokedAt < derived.RevokedAt || known.Expiry < derived.Expiry {
-		l.PublishEntry(derived)
-	}
 }
