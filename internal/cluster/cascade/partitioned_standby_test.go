@@ -50,7 +50,12 @@ func runWithPartitionedPair(t *testing.T, test func(d *deployment, pair partitio
 // requireEndOfRepetitions also requires that the sequence names the generation.
 func (d *deployment) requireEndOfRepetitions(source *encoder) {
 	d.t.Helper()
-	d.requireNoAbsence(time.Minute, func(p *process) bool { return p.member.Role == membership.RoleStore })
+	d.requireEndOfRepetitionsWithin(time.Minute, source)
+}
+
+func (d *deployment) requireEndOfRepetitionsWithin(timeout time.Duration, source *encoder) {
+	d.t.Helper()
+	d.requireNoAbsence(timeout, func(p *process) bool { return p.member.Role == membership.RoleStore })
 	events := d.backend.listEvents()
 	d.requireStateFor(40*time.Second, "after the partition", stateLive, source)
 	if later := d.backend.listEvents(); len(later) > len(events) {
@@ -75,8 +80,10 @@ func TestStandbyThatStopsBeyondAPartitionEndsNoShow(t *testing.T) {
 		}
 		testtool.ExpectFailure(d.t, "the end of a standby beyond a partition outranks a playing host", violation)
 		pair.heal()
-		time.Sleep(15 * time.Second) // The wrong end lasts until the sides have met.
-		d.requireEndOfRepetitions(pair.host)
+		const correctionTimeout = 3 * time.Second // The wrong end lasts until the sides have met.
+		time.Sleep(correctionTimeout)
+		d.requireBackendState(stateLive)
+		d.requireEndOfRepetitionsWithin(time.Minute-correctionTimeout, pair.host)
 	})
 }
 

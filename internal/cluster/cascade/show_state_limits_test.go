@@ -123,8 +123,8 @@ func TestStandbyDoesNotAlternateWithAHostWhoseMediaCannotReachIt(t *testing.T) {
 		d.isBackboneMediaCut.Store(true)
 		time.Sleep(45 * time.Second)
 		var violation error
-		if count := len(d.backend.listEvents()); count > 20 {
-			violation = fmt.Errorf("%d events in 45 s, expected at most 20", count)
+		if count := len(d.backend.listEvents()); count > 5 {
+			violation = fmt.Errorf("%d events in 45 s, expected at most 5", count)
 		}
 		testtool.ExpectFailure(d.t, "a host and its standby alternate while only media fails between their regions", violation)
 	})
