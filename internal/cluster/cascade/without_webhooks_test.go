@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // endShowAndRestartRelays ends a show by its host's absence, and returns 5 s after viewers have joined the new relays.
@@ -44,5 +45,18 @@ func TestEndedShowOutlastsARestartOfAllRelaysWithoutGateways(t *testing.T) {
 		if err := compareStates(state, stateEnded); err != nil {
 			t.Error(err)
 		}
+	})
+}
+
+func TestEndedShowOutlastsARestartOfAllRelaysAndStoresWithoutGateways(t *testing.T) {
+	t.Parallel()
+	runDeployment(t, 1, func(t *testing.T, d *deployment) {
+		d.stopProcesses((*process).isGateway)
+		d.endShowAndRestartRelays()
+		d.stopProcesses(func(p *process) bool { return !p.isGateway() })()
+		d.startViewers()
+		time.Sleep(5 * time.Second)
+		state := d.getProcess(0, 0, membership.RoleRelay).viewer.Load().ShowState()
+		testtool.ExpectFailure(t, "restarted stores forget a show that no gateway has seen", compareStates(state, stateEnded))
 	})
 }
