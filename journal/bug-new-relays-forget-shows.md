@@ -19,6 +19,8 @@ The latter has two versions: viewers see an end by absence in virtual time, and 
 
 **Fix.** An origin also announces its records to its region's stores. They keep them in memory for an hour, and answer from them where the log is behind. Events from origins would have competed with those that a later gateway derives.
 
-**Cost.** One call from each origin to each store, every 5 s and at each change. Such a show is still forgotten if the store that answers has restarted too.
+**Cost.** One call from each origin to each store, every 5 s and at each change.
 
 **Test.** `TestEndedShowOutlastsARestartOfAllRelaysWithoutGateways`, which fails without the fix.
+
+**Open.** Such a show is still forgotten if the store that answers has restarted too: `TestEndedShowOutlastsARestartOfAllRelaysAndStoresWithoutGateways` is an expected failure. Untried: keep the records on disk, which needs a new stored format.

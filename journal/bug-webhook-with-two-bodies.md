@@ -14,4 +14,8 @@ A change of host dates `show.host_reconnecting` by the next host's start, and ea
 **Tests.** `TestEachSequenceHasOneTimestamp` and `TestChangesOfHostOnBothSidesOfAPartitionHaveOneTimestamp`.
 
 **Open.** A model that checked a record of requests repeated `/end` on both sides of a partition before either had noticed it. Both sent the generation's last sequence, each with the time of its own request.
-`TestEndsOnBothSidesOfANewPartitionHaveOneTimestamp` is an expected failure. Untried: give every operator's end [the sequence of its own time](bug-end-below-dead-standby.md).
+`TestEndsOnBothSidesOfANewPartitionHaveOneTimestamp` is an expected failure.
+
+**Failed attempt.** Every operator's end took [the sequence of its own time](bug-end-below-dead-standby.md). No ID then had two bodies, in the test or in four shows on real processes.
+But a repeated `/end` without any fault gave a second `show.ended`, and `TestRepeatedOperatorsEndGivesOneEventWithoutAFault` failed. That case is more common, so the change was undone.
+The likely cause is that `reportPastEnd` looks for a logged end only under the generation and under the latest end's time.
