@@ -25,10 +25,15 @@ The admission's first time was considered as the ID. It is bound to one token, w
 
 **Cause.** Its session had timed out, so the relay had no close reason, and its new token was later than the end.
 
-**Fix.** It offers with its previous token and admission, which the end covers, and calls the function only after 401. Comparing the host's first offer with the end's time
-would stop the next show's host if an origin's clock is slow.
+**Fix.** The reconnect value carries a checkpoint: the session's token ID hash, and a time. The gateway refuses a reconnection, whatever its token, if that token is revoked,
+or if the show's end or the subject's revocation was requested after that time. The time is the region's, and at least that of the entries that the gateway knows,
+so neither a slow clock nor a restart within the second of the end stops the next show's host.
 
-**Cost.** One more request if the token has expired. After an hour offline, the admission has expired too, so a host whose token has expired starts the show again if the backend gives it a new one.
-So does another WHIP client that reconnects with a new token.
+**Failed attempt.** The browser offered its previous token first, and called the function only after 401. That left other clients, and outages of over an hour.
+A model that tested the browser clients also found that a token whose key has left the JWKS gets 503, so a host stayed offline for 33 s after a documented key replacement.
+The host's ID could not serve as the time, because it comes from an origin's clock.
 
-**Test.** `TestPublisherThatMissedTheEndDoesNotRestartTheShow`. Its offer with a new token is an expected failure.
+**Cost.** The value grows by 47 characters. Gateways of earlier builds accept it, but find no close reason with it. An end that passes only through nodes of 0.3.0 has no request time, and does not count.
+The clocks decide only if the gateway did not yet know an earlier end, or if a later end is dated before the checkpoint.
+
+**Tests.** `TestPublisherThatMissedTheEndDoesNotRestartTheShow`, `TestPublisherThatMissedItsRevocationDoesNotReturn` and `TestCheckpointSeparatesEarlierAndLaterRevocations`.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
@@ -114,7 +115,9 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 		return err
 	}
 	creation.Negotiation = offer.Negotiation
+	var checkpoint revocation.Checkpoint
 	if e.protocol == signaling.WHIP {
+		checkpoint = e.CreateCheckpoint(creation.Show, creation.Identity)
 		if err = e.admitReconnection(request, &creation); err != nil {
 			return err
 		}
@@ -139,7 +142,8 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 		writer.Header().Set(signaling.FallbackHeader, strconv.FormatBool(!session.isExclusive))
 	}
 	if session.HostID != 0 {
-		value := formatReconnectValue(sessionName, session.HostID, e.hasReplacedToken(request.Context(), &creation))
+		hasReplacedToken := e.hasReplacedToken(request.Context(), &creation)
+		value := formatReconnectValue(appendCheckpoint(sessionName, checkpoint), session.HostID, hasReplacedToken)
 		writer.Header().Set(signaling.ReconnectHeader, value)
 	}
 	writer.Header().Set("Location", request.URL.Path+"/"+sessionName)

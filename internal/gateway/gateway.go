@@ -15,6 +15,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
@@ -44,6 +45,9 @@ type Options struct {
 	MaxConnectionCount int
 	// GetAccessStatus returns StatusOK unless the identity is revoked, or the show has been ended.
 	GetAccessStatus func(identity auth.Identity, show string) control.Status
+	// CreateCheckpoint and FindRevocationSince are the methods of a revocation.List.
+	CreateCheckpoint    func(show string, identity auth.Identity) revocation.Checkpoint
+	FindRevocationSince func(checkpoint revocation.Checkpoint, show string, identity auth.Identity) (revocation.Kind, bool)
 	// IsTokenReplaced, if set, asks the region's directory whether a new host of show would wait for the current one.
 	IsTokenReplaced func(ctx context.Context, show string, identity auth.Identity) (isReplaced, hasAnswer bool)
 	// FetchShowState asks the region's directory, and has its own timeout.

@@ -17,6 +17,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
@@ -68,7 +69,8 @@ func newDeploymentGateway(t *testing.T, deployment *authtest.Deployment, regions
 	g.handler = NewServer(Options{
 		Keyring: g.Keyring, Tokens: g.Verifier, Regions: regions, GetMembers: g.getMembers, Placer: g, RPCClient: client,
 		IsUnreachable: g.isUnreachable, GetWallTime: g.getWallTime, Logger: slog.New(slog.DiscardHandler), Registerer: g.metrics,
-		GetAccessStatus: func(auth.Identity, string) control.Status { return g.accessStatus },
+		GetAccessStatus:  func(auth.Identity, string) control.Status { return g.accessStatus },
+		CreateCheckpoint: func(string, auth.Identity) revocation.Checkpoint { return revocation.Checkpoint{} },
 	}).Handler
 	return g
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/http"
@@ -9,7 +10,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
@@ -18,6 +21,10 @@ const maxHostID = 1 << 53
 
 // replacedTokenSuffix ends the reconnect value of a host whose token had just been replaced at its first offer.
 const replacedTokenSuffix = ".r"
+
+// checkpointSeparator precedes each field of a checkpoint in a reconnect value. Gateways that know no checkpoint read
+// it as part of the session's key.
+const checkpointSeparator = "~"
 
 // tokenLookupTimeout is the longest delay of a new host's answer while no relay of the show's directory answers.
 const tokenLookupTimeout = time.Second
@@ -29,6 +36,23 @@ func formatReconnectValue(sessionName string, hostID int64, hasReplacedToken boo
 		value += replacedTokenSuffix
 	}
 	return value
+}
+
+func appendCheckpoint(sessionName string, checkpoint revocation.Checkpoint) string {
+	fields := []string{sessionName, strconv.FormatInt(checkpoint.Time, 10), hex.EncodeToString(checkpoint.TokenIDHash[:])}
+	return strings.Join(fields, checkpointSeparator)
+}
+
+// cutCheckpoint reverses appendCheckpoint. A checkpoint in an unknown format counts as absent.
+func cutCheckpoint(text string) (sessionName string, checkpoint revocation.Checkpoint, found bool) {
+	sessionName, text, _ = strings.Cut(text, checkpointSeparator)
+	timeText, hashText, _ := strings.Cut(text, checkpointSeparator)
+	checkpointTime, timeErr := strconv.ParseInt(timeText, 10, 64)
+	hash, hashErr := hex.DecodeString(hashText)
+	if timeErr != nil || hashErr != nil || len(hash) != len(checkpoint.TokenIDHash) {
+		return sessionName, checkpoint, false
+	}
+	return sessionName, revocation.Checkpoint{Time: checkpointTime, TokenIDHash: [16]byte(hash)}, true
 }
 
 // hasReplacedToken looks up the token of a new regular host. A reconnection keeps the result of its first offer.
@@ -48,8 +72,8 @@ func (g *gateway) hasReplacedToken(ctx context.Context, creation *signaling.Crea
 	return true // A host without a result must not stop a leader.
 }
 
-// admitReconnection adds the parameter reconnect, if there is one, to creation. It returns status 410 if the relay of
-// the host's previous session has ended that for good, because the host may have missed the notice.
+// admitReconnection adds the parameter reconnect, if there is one, to creation. It returns status 410 or 403 if the
+// host's previous session has ended for good, because the host may have missed the notice.
 func (g *gateway) admitReconnection(request *http.Request, creation *signaling.CreateSessionRequest) (err error) {
 	value := request.URL.Query().Get(signaling.ReconnectParameter)
 	if value == "" {
@@ -62,6 +86,23 @@ func (g *gateway) admitReconnection(request *http.Request, creation *signaling.C
 		return fmt.Errorf("parameter %s is %.80q, expected the value of the header %s",
 			signaling.ReconnectParameter, value, signaling.ReconnectHeader)
 	}
+	sessionName, checkpoint, hasCheckpoint := cutCheckpoint(sessionName)
+	if err = g.checkCloseReason(request, sessionName); err != nil || !hasCheckpoint {
+		return err
+	}
+	// A session that timed out or crashed has no close reason, and a new token passes the origin's check.
+	switch kind, found := g.FindRevocationSince(checkpoint, creation.Show, creation.Identity); {
+	case !found:
+		return nil
+	case kind == revocation.KindShow:
+		return rpc.NewError(http.StatusGone, "the show has ended")
+	default:
+		return rpc.NewError(http.StatusForbidden, "access denied: %s", control.StatusRevoked)
+	}
+}
+
+// checkCloseReason returns status 410 if the relay of sessionName has a final close reason for it.
+func (g *gateway) checkCloseReason(request *http.Request, sessionName string) error {
 	relayID, key := parseSessionName(sessionName)
 	relay, isMember := g.findRelay(relayID)
 	if !isMember {
@@ -72,7 +113,7 @@ func (g *gateway) admitReconnection(request *http.Request, creation *signaling.C
 	defer cancel()
 	// A report without the session's token changes nothing.
 	reference := signaling.SessionReference{Protocol: signaling.WHIP, Show: request.PathValue("show"), Key: key}
-	_, err = callSessionRelay[struct{}](ctx, g, relay, signaling.ReportPlaybackPath, reference)
+	_, err := callSessionRelay[struct{}](ctx, g, relay, signaling.ReportPlaybackPath, reference)
 	if refusal, isRefusal := errors.AsType[*rpc.Error](err); isRefusal && refusal.Status == http.StatusGone {
 		return refusal
 	}

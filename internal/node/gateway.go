@@ -29,6 +29,7 @@ func startGateway(n *node) (service, error) {
 		FetchShowState:  n.fetchShowState,
 		IsTokenReplaced: n.directoryClient().IsTokenReplaced,
 		IsUnreachable:   reachability.IsUnreachable, GetAccessStatus: n.getAccessStatus,
+		CreateCheckpoint: n.revocations.CreateCheckpoint, FindRevocationSince: n.revocations.FindRevocationSince,
 		PassLifetime: n.config.Relay.TicketLifetime,
 	}
 	for _, region := range n.config.Regions {

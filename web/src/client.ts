@@ -171,7 +171,6 @@ export abstract class Client<Options extends ClientOptions> {
   protected async negotiate(
     parameters: Record<string, string> = {},
     headers: Record<string, string> = {},
-    token?: string,
   ): Promise<SignaledConnection> {
     const url = this.buildShowUrl(this.protocol);
     url.search = String(new URLSearchParams(parameters));
@@ -187,7 +186,7 @@ export abstract class Client<Options extends ClientOptions> {
     try {
       if (connection.peer.getTransceivers().length === 0) this.addTransceivers(connection.peer);
       hasTransceivers = true;
-      await connection.negotiate({ url, token: token ?? (await this.getToken()) }, headers);
+      await connection.negotiate({ url, token: await this.getToken() }, headers);
       return connection;
     } catch (error) {
       if (!hasTransceivers || this.#unusedConnection || this.#state === "stopped") void connection.close();

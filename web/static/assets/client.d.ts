@@ -61,7 +61,7 @@ export declare abstract class Client<Options extends ClientOptions> {
     protected buildShowUrl(endpoint: string): URL;
     protected getToken(): Promise<string>;
     /** Posts an offer, with `parameters` in the query, for a relay other than the previous one. */
-    protected negotiate(parameters?: Record<string, string>, headers?: Record<string, string>, token?: string): Promise<SignaledConnection>;
+    protected negotiate(parameters?: Record<string, string>, headers?: Record<string, string>): Promise<SignaledConnection>;
     /** Resolves when `connection` has its keys. Otherwise it closes the connection and rejects. */
     protected establish(connection: Connection, signal: AbortSignal): Promise<Connection>;
 }

@@ -136,7 +136,7 @@ export class Client {
         return this.#tokens.getToken();
     }
     /** Posts an offer, with `parameters` in the query, for a relay other than the previous one. */
-    async negotiate(parameters = {}, headers = {}, token) {
+    async negotiate(parameters = {}, headers = {}) {
         const url = this.buildShowUrl(this.protocol);
         url.search = String(new URLSearchParams(parameters));
         if (this.previousSession)
@@ -155,7 +155,7 @@ export class Client {
             if (connection.peer.getTransceivers().length === 0)
                 this.addTransceivers(connection.peer);
             hasTransceivers = true;
-            await connection.negotiate({ url, token: token ?? (await this.getToken()) }, headers);
+            await connection.negotiate({ url, token: await this.getToken() }, headers);
             return connection;
         }
         catch (error) {

@@ -62,30 +62,16 @@ export class Publisher extends Client {
             parameters.standby = "true";
         if (this.#established?.reconnectValue)
             parameters.reconnect = this.#established.reconnectValue;
-        const admitted = (await this.#negotiateAsAdmitted(parameters)) ?? (await this.negotiate(parameters));
+        // The first offer has no admission, because the CORS preflight of a gateway of 0.2.0 refuses its header.
+        const admitted = await this.negotiate(parameters).catch((error) => {
+            const admission = this.#admitted?.admission;
+            if (!admission || !(error instanceof StatusError && error.status === 401))
+                throw error;
+            return this.negotiate(parameters, { [ADMISSION_HEADER]: admission });
+        });
         this.#admitted = admitted;
         await this.establish(admitted, signal);
         this.#established = admitted;
         return admitted;
-    }
-    /**
-     * Offers with the previous session's token, which an end or a revocation covers although a new one would pass. Returns
-     * undefined if there is none, or if it gets 401 also with its admission.
-     */
-    async #negotiateAsAdmitted(parameters) {
-        const { resource, admission } = this.#admitted ?? {};
-        if (!resource)
-            return undefined;
-        // The first offer has no admission, because the CORS preflight of a gateway of 0.2.0 refuses its header.
-        for (const headers of admission ? [undefined, { [ADMISSION_HEADER]: admission }] : [undefined]) {
-            try {
-                return await this.negotiate(parameters, headers, resource.token);
-            }
-            catch (error) {
-                if (!(error instanceof StatusError && error.status === 401))
-                    throw error;
-            }
-        }
-        return undefined;
     }
 }
