@@ -76,3 +76,13 @@ func TestFetchDuringAVerificationCausesARetry(t *testing.T) {
 		}
 	})
 }
+
+func TestExpiredTokenDoesNotWaitForItsKey(t *testing.T) {
+	verifier := must(NewTokenVerifier(VerifierOptions{JWKSURL: "http://localhost/jwks"})) // Without Run, it fetches nothing.
+	token := signViewerToken(must(GenerateTokenSigner()))
+	for now, expected := range map[time.Time]error{testTime: ErrKeyPending, testTime.AddDate(1, 0, 0): ErrTokenExpired} {
+		if _, err := verifier.VerifyToken(token, "demo", RoleViewer, now); !errors.Is(err, expected) {
+			t.Errorf("err = %v at %s, expected %v", err, now, expected)
+		}
+	}
+}

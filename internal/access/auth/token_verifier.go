@@ -116,6 +116,11 @@ func (v *TokenVerifier) VerifyClaims(token, show string, role Role, now time.Tim
 			ErrTokenInvalid, len(token), MaxTokenSize)
 	}
 	claims, signingKey, err := v.verifySignature(token)
+	if errors.Is(err, ErrKeyPending) { // No key makes an expired token valid.
+		if content, _, _ := parseUnverifiedJWT(token); !content.Expiry.IsZero() && !now.Before(content.Expiry) {
+			err = ErrTokenExpired
+		}
+	}
 	if err != nil {
 		return VerifiedToken{}, err
 	}
