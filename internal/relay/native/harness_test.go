@@ -91,10 +91,10 @@ func newHarness(tb testing.TB, capacity int) *harness {
 		Self:        membership.Member{Name: "relay", Role: membership.RoleRelay, Region: authtest.DefaultRegion, Capacity: capacity, MediaAddresses: []netip.AddrPort{anyPort}},
 		BindAddress: anyPort, GetKeys: h.deployment.Keyring.GetGossipKeys, Logger: logger,
 	}))
-	getWallTime := func() time.Time { return h.getWallTime() }
-	manager := cascade.NewManagerWithoutParents(cascade.Options{Members: members, Keyring: h.deployment.Keyring, Logger: logger, GetRegionTime: getWallTime})
+	manager := cascade.NewManagerWithoutParents(cascade.Options{Members: members, Keyring: h.deployment.Keyring, Logger: logger})
 	h.Scheduler = virtualtime.New(time.Now())
 	h.getWallTime = h.Now
+	getWallTime := func() time.Time { return h.getWallTime() }
 	h.registry = prometheus.NewRegistry()
 	group := shard.NewGroup(shard.Options{
 		Admission: admission.NewController(admission.Options{
