@@ -10,6 +10,8 @@ import (
 	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
+const deepOverloadDuration = 15 * time.Second
+
 // answerTracker counts one viewer's joins, restarts and resumes after which no relay answered any of them in time (P7).
 type answerTracker struct {
 	startTimes                    []time.Time
@@ -49,19 +51,42 @@ func (f *fleet) checkAnswers() error {
 	return nil
 }
 
-// With 10% of its CPU time, a relay cannot read all of its viewers' requests.
+// findUnansweredAttempts applies scheduleFault to every serving relay. It tries several seeds, because a few runs at the
+// edge of a collapse answer all attempts.
+func findUnansweredAttempts(t *testing.T, scheduleFault func(f *fleet, relay *fleetRelay, usedCores float64)) (err error) {
+	const seedCount = 4
+	for seed := *firstSeed; seed < *firstSeed+seedCount && err == nil; seed++ {
+		runFleet(t, seed, brownoutFleet, func(_ *testing.T, f *fleet) {
+			usedCores := f.measureUsedCores()
+			for _, relay := range f.regions[0].servingRelays {
+				scheduleFault(f, relay, usedCores)
+			}
+			f.runFor(deepOverloadDuration)
+			for _, v := range f.viewers {
+				v.leave()
+			}
+			err = f.checkAnswers()
+		})
+	}
+	return err
+}
+
+// With 20% of its CPU time, a relay reads requests more slowly than its viewers send them.
 func TestKnownIssueUnansweredAttemptsInADeepOverload(t *testing.T) {
 	t.Parallel()
-	const duration = 12 * time.Second
-	runFleet(t, *firstSeed, brownoutFleet, func(t *testing.T, f *fleet) {
-		usedCores := f.measureUsedCores()
-		for _, relay := range f.regions[0].servingRelays {
-			f.scheduleLimit(&relay.cpu.quota, 0.1*usedCores, 0, duration)
-		}
-		f.runFor(duration)
-		for _, v := range f.viewers {
-			v.leave()
-		}
-		testtool.ExpectFailure(t, "unanswered attempts in a deep overload", f.checkAnswers())
+	err := findUnansweredAttempts(t, func(f *fleet, relay *fleetRelay, usedCores float64) {
+		f.scheduleLimit(&relay.cpu.quota, 0.2*usedCores, 0, deepOverloadDuration)
 	})
+	testtool.ExpectFailure(t, "unanswered attempts in a deep overload", err)
+}
+
+func TestKnownIssueUnansweredAttemptsUnderLongPauses(t *testing.T) {
+	t.Parallel()
+	const pause, period = 850 * time.Millisecond, time.Second
+	err := findUnansweredAttempts(t, func(f *fleet, relay *fleetRelay, _ float64) {
+		for start := f.drawDuration(0, pause/2); start < deepOverloadDuration; start += period {
+			f.schedulePause(relay, start, start+pause)
+		}
+	})
+	testtool.ExpectFailure(t, "unanswered attempts under long pauses", err)
 }

@@ -87,15 +87,19 @@ func (f *fleet) schedulePauses(relays []*fleetRelay, start, end time.Duration) s
 	period := scaleDuration(pause, f.drawFloat(1.1, 5)).Truncate(fleetTick)
 	for _, relay := range relays {
 		for pauseStart := start + f.drawDuration(0, pause/2); pauseStart < end; pauseStart += period {
-			pauseEnd := f.Now().Add(min(pauseStart+pause, end))
-			f.ScheduleEvent(pauseStart, func() {
-				if process := relay.process; process != nil {
-					process.endpoint.pauseEnd.Store(max(process.endpoint.pauseEnd.Load(), pauseEnd.UnixNano()))
-				}
-			})
+			f.schedulePause(relay, pauseStart, min(pauseStart+pause, end))
 		}
 	}
 	return fmt.Sprintf("pause of %v every %v", pause, period)
+}
+
+func (f *fleet) schedulePause(relay *fleetRelay, start, end time.Duration) {
+	pauseEnd := f.Now().Add(end)
+	f.ScheduleEvent(start, func() {
+		if process := relay.process; process != nil {
+			process.endpoint.pauseEnd.Store(max(process.endpoint.pauseEnd.Load(), pauseEnd.UnixNano()))
+		}
+	})
 }
 
 // scheduleCrash spares the origin, because no host reconnects.
