@@ -6,4 +6,5 @@
 - **Failed attempt.** After a failed restoration, restore only up to a predicted busy share. Mean impaired seconds at 80%, six seeds: 4.5% unchanged, 4.0% with a target of 0.78, and 5.2% with 0.85.
   The cycle remained, because the mean busy share does not predict the lateness of a keyframe.
 - **Not reproduced on real processes.** `brownout.toml` at `cores32` passed with `GOMAXPROCS=1` too, with 0.65% impaired after the fault.
+  One [later run](results.md#after-release-030) failed during the fault, as a440b97 did with that seed and machine. It was not traced.
 - **Test.** `TestKnownIssueRenditionsAlternateNearAQuota` is expected to fail.

@@ -31,4 +31,4 @@ A refusal costs a read and a send, about 20 µs. A relay does not control how ma
 At 10%, the simulated relay has 0.036 cores for 800 viewers. That is about two answers per viewer-second without any media, feedback or relay link, and a viewer in a silence sends a restart and up to three probes per round.
 Between 10 and 25%, the figures show a conflict between answers and sound, but no such bound.
 
-- **Test.** `TestKnownIssueUnansweredAttemptsInADeepOverload` is expected to fail.
+- **Tests.** `TestKnownIssueUnansweredAttemptsInADeepOverload`, at 20%, and `TestKnownIssueUnansweredAttemptsUnderLongPauses` are expected to fail.
