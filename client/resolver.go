@@ -30,8 +30,8 @@ type entry struct {
 	port      uint16
 	addresses []netip.AddrPort
 	isPending bool
-	// cancelLookup ends the pending lookup.
-	cancelLookup context.CancelFunc
+	// lookupNumber increases when a network change supersedes the pending lookup.
+	lookupNumber int
 }
 
 // regionEntries holds the entries of one region.
@@ -101,28 +101,31 @@ func (t entryTable) listAddresses() [][]netip.AddrPort {
 	return regions
 }
 
-// startLookups resolves all DNS names concurrently. The join starts with the home region's first address.
+// startLookups resolves all DNS names concurrently. The join starts with the home region's first address. Only the
+// first name's lookup is repeated, because all would fill a slow uplink.
 func (v *Viewer) startLookups(ctx context.Context) {
 	v.startNAT64Lookup(ctx, v.socket.Load())
+	nameCount := 0
 	for _, region := range v.entries {
 		for _, entry := range region.entries {
-			if entry.name != "" && !entry.isPending {
+			if entry.name == "" {
+				continue
+			}
+			if nameCount++; !entry.isPending {
 				entry.isPending = true
-				ctx, cancel := context.WithCancel(ctx)
-				entry.cancelLookup = cancel
-				v.goroutines.Go(func() { v.resolveEntry(ctx, entry) })
+				lookupNumber, isRepeated := entry.lookupNumber, nameCount == 1
+				v.goroutines.Go(func() { v.resolveEntry(ctx, entry, lookupNumber, isRepeated) })
 			}
 		}
 	}
 }
 
-func (t entryTable) cancelLookups() {
+// supersedeLookups lets new lookups start. The pending ones continue, because the previous network may still answer.
+func (t entryTable) supersedeLookups() {
 	for _, region := range t {
 		for _, entry := range region.entries {
-			if entry.isPending {
-				entry.cancelLookup()
-				entry.isPending = false
-			}
+			entry.lookupNumber++
+			entry.isPending = false
 		}
 	}
 }
@@ -159,14 +162,20 @@ func (v *Viewer) resolveName(ctx context.Context, network, name string) ([]netip
 	}
 }
 
-func (v *Viewer) resolveEntry(ctx context.Context, entry *entry) {
-	addresses, err := v.resolveName(ctx, "ip", entry.name)
+func (v *Viewer) resolveEntry(ctx context.Context, entry *entry, lookupNumber int, isRepeated bool) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	resolveName := v.lookupHost
+	if isRepeated {
+		resolveName = v.resolveName
+	}
+	addresses, err := resolveName(ctx, "ip", entry.name)
 	v.postTask(func(now time.Time) {
-		if ctx.Err() != nil {
+		if lookupNumber == entry.lookupNumber {
+			entry.isPending = false
+		} else if err != nil || len(entry.addresses) > 0 {
 			return
 		}
-		entry.cancelLookup()
-		entry.isPending = false
 		if err != nil {
 			if !v.entries[0].hasPendingLookup() {
 				v.fallbackTime = now

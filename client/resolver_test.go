@@ -5,8 +5,10 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -16,7 +18,11 @@ func TestLostDNSQueryDoesNotDelayTheJoinUntilItsTimeout(t *testing.T) {
 		requireNoError(t, err)
 		defer relay.Close()
 		_, port, _ := net.SplitHostPort(relay.LocalAddr().String())
-		viewer, err := New(Options{Bootstrap: makeBootstrap(t, "relay.invalid:"+port), Region: "home", Show: "demo"})
+		entries := []string{"relay.invalid:" + port, "failing.invalid:" + port}
+		if changesNetwork {
+			slices.Reverse(entries) // Only the change repeats the lookup of the second name.
+		}
+		viewer, err := New(Options{Bootstrap: makeBootstrap(t, entries...), Region: "home", Show: "demo"})
 		requireNoError(t, err)
 		var firstContext atomic.Pointer[context.Context]
 		viewer.lookupHost = func(ctx context.Context, _, host string) ([]netip.Addr, error) {
@@ -27,8 +33,7 @@ func TestLostDNSQueryDoesNotDelayTheJoinUntilItsTimeout(t *testing.T) {
 			if isFirst && changesNetwork {
 				viewer.NotifyNetworkChange()
 			}
-			// The previous network answers no query.
-			if isFirst || changesNetwork && (*firstContext.Load()).Err() == nil {
+			if isFirst {
 				<-ctx.Done()
 				return nil, ctx.Err()
 			}
@@ -47,4 +52,38 @@ func TestLostDNSQueryDoesNotDelayTheJoinUntilItsTimeout(t *testing.T) {
 		cancel()
 		requireNoError(t, <-result)
 	}
+}
+
+type idleConn struct{ datagramConn }
+
+func (idleConn) Wake() {}
+
+func TestSlowLookupsOutlastANetworkChangeAndOnlyOneIsRepeated(t *testing.T) {
+	bootstrap := makeBootstrap(t, "first.invalid:1", "second.invalid:1")
+	viewer, err := New(Options{Bootstrap: bootstrap, Region: "home", Show: "demo"})
+	requireNoError(t, err)
+	viewer.socket.Store(&socket{datagramConn: idleConn{}})
+	synctest.Test(t, func(t *testing.T) {
+		var secondCount atomic.Int32
+		viewer.lookupHost = func(ctx context.Context, _, host string) ([]netip.Addr, error) {
+			if host == "second.invalid" {
+				secondCount.Add(1)
+			}
+			time.Sleep(time.Second)
+			return []netip.Addr{netip.MustParseAddr("127.0.0.1")}, ctx.Err()
+		}
+		defer viewer.goroutines.Wait()
+		viewer.startLookups(t.Context())
+		time.Sleep(300 * time.Millisecond)
+		viewer.entries.supersedeLookups()
+		viewer.startLookups(t.Context())
+		time.Sleep(701 * time.Millisecond)
+		synctest.Wait()
+		for _, task := range viewer.tasks {
+			task(time.Now())
+		}
+		if addresses := viewer.entries.listAddresses()[0]; len(addresses) != 2 || secondCount.Load() != 2 {
+			t.Errorf("%d addresses and %d lookups of the second name, expected 2 and 2", len(addresses), secondCount.Load())
+		}
+	})
 }

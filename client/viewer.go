@@ -146,7 +146,7 @@ func (v *Viewer) pollEngine(ctx context.Context) (time.Time, error) {
 			return time.Time{}, err
 		}
 		v.lookupTime = time.Now() // The new network may use DNS64.
-		v.entries.cancelLookups()
+		v.entries.supersedeLookups()
 		history.SetNetwork(nil)
 		v.tokenRefresh.cancelCall() // Its connection may be on the previous network.
 	}
