@@ -8,6 +8,12 @@
 - **Cost.** A few more dials in an outage on TCP, and a round trip more for a recovery that closely follows another. The load generator's emulated connections are not closed.
 - **Tests.** `TestUnreportedAddressChangeOnTCPAfterALossCausesNoFreeze`, `TestAddressChangeDuringARecoveryOnTCPNeedsNoConnectionTimeout` and `TestCloseOtherTCPConnectionsKeepsOnlyOnePath`.
 
+## The fix closed dials that were only slow
+
+A model that tested the SDK changed from an RTT of 20 ms to 700 ms. The timeout came from the previous network, so the resume took a median of 3.9 s instead of 2.4 s.
+A replaced connection now receives for another 3.5 s, which gave medians of 2.7 and 3.2 s in two runs of five. At 1,000 ms they were 4.1 and 4.6 s, so a cost of about one round trip remains against 0.3.0's 3.2 s.
+Closing only connections that have had input was also tried: 7 of 15 viewers then needed over 3.4 s again after a loss. `TestReplacedTCPConnectionDeliversALateAnswer` is the test.
+
 ## Why no fix is possible
 
 This covers the remaining freezes. Those viewers' frames had queued after the loss, so they [waited 2 s for their relay](bug-tcp-slow-link.md); a shorter wait shortened their freezes.

@@ -32,6 +32,7 @@ type Output interface {
 // TCPCloser is an Output that dials TCP connections.
 type TCPCloser interface {
 	// CloseOtherTCPConnections closes the connections of all paths but kept. The next datagram for such a path dials again.
+	// They still receive for ClientTCPTimeout, because a silent connection may only be slow.
 	CloseOtherTCPConnections(kept Path)
 }
 

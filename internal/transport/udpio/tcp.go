@@ -159,7 +159,7 @@ func (c *Conn) CloseOtherTCPConnections(kept Path) {
 	for path, link := range c.tcp.links.Range {
 		if path != kept {
 			c.tcp.links.Delete(path)
-			link.(*tcpLink).cancel()
+			time.AfterFunc(ClientTCPTimeout, link.(*tcpLink).cancel)
 		}
 	}
 }

@@ -1,6 +1,9 @@
 package udpio
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // The client has unread input, so an abrupt close would reset the connection.
 func TestCloseDeliversTheLastTCPDatagram(t *testing.T) {
@@ -52,4 +55,16 @@ func TestCloseOtherTCPConnectionsKeepsOnlyOnePath(t *testing.T) {
 	if third := findConnectionNumber(); second != first || third == first {
 		t.Errorf("the datagrams took connections %d, %d and %d, expected a new one only for the last", first, second, third)
 	}
+}
+
+func TestReplacedTCPConnectionDeliversALateAnswer(t *testing.T) {
+	server, client := openPair(t, "127.0.0.1:0")
+	WriteDatagram(client, Path{Remote: server.GetLocalAddress(), TCP: true}, []byte("probe"))
+	client.Flush()
+	path := readDatagramCount(t, server, 1)[0].Path
+	client.CloseOtherTCPConnections(Path{})
+	time.Sleep(tcpCloseTimeout + tcpRetryInterval)
+	WriteDatagram(server, path, []byte("answer"))
+	server.Flush()
+	readDatagramCount(t, client, 1)
 }
