@@ -154,6 +154,9 @@ func (d *stallDetector) recordProbeAnswer(now time.Time, relay target, response 
 		d.engine.isTrailing(response):
 		s.isIdleElsewhere = true
 	case response.Activity == control.ShowActive && (isInRegion || s.active == nil):
+		if s.active == nil && s.decisionTime.IsZero() { // A distant relay answers after the round's decision.
+			s.decisionTime = now.Add(stallDecisionDelay)
+		}
 		s.active = &relay
 	case isInRegion:
 		s.untested = &relay

@@ -3,10 +3,12 @@ package viewer
 import (
 	"errors"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
+	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/transport"
@@ -71,6 +73,27 @@ func TestViewerFindsTheOnlyRelayOfAnotherRegionThatCarriesTheShow(t *testing.T) 
 		s.runFor(7 * time.Second)
 		s.requirePlaying(2, 0)
 	}
+}
+
+func TestStalledViewerMovesToADistantRegion(t *testing.T) {
+	const extraRTT = 400 * time.Millisecond
+	s := startPlaying(t)
+	var delayed []queuedDatagram
+	s.dropDatagram = func(d queuedDatagram) bool {
+		isDelayed := d.relay.region != s.relays[0].region && d.direction == link.Uplink
+		if isDelayed {
+			d.data, d.dueTime = slices.Clone(d.data), s.Now().Add(extraRTT)
+			delayed = append(delayed, d)
+		}
+		return isDelayed
+	}
+	s.cutOffRelays(homeRelayCount)
+	for endTime := s.Now().Add(10 * time.Second); s.Now().Before(endTime); s.runFor(time.Millisecond) {
+		for ; len(delayed) > 0 && isDue(s.Now(), delayed[0].dueTime); delayed = delayed[1:] {
+			s.pipe.Send(s.Now(), link.Uplink, delayed[0].route, delayed[0].data)
+		}
+	}
+	s.requirePlaying(2, 0)
 }
 
 // A relay that lacks the show asks its viewers to move, until it learns that the other relays lack it too.
