@@ -149,6 +149,15 @@ func (s *Source) recordReplacedToken(now time.Time, token TokenDigest) {
 	s.setReplacedTokens(now, s.record.appendRecentTokens(now, []TokenDigest{token}))
 }
 
+// recordStoppedToken is recordReplacedToken for a host that was active. Its encoder reconnects only now, so a
+// replacement that arrives late, as after a partition, restarts reconnectWindow.
+func (s *Source) recordStoppedToken(now time.Time, token TokenDigest) {
+	s.recordReplacedToken(now, token)
+	if s.record.getHostOrder().isKnown() && s.record.measureReplacementAge(now) > announcementTimeout {
+		s.setReplacedTokens(now, s.record.appendRecentTokens(now, []TokenDigest{token}))
+	}
+}
+
 // renewReplacedTokens restarts reconnectWindow while a host with a replaced token waits at a draining relay. Without a
 // reconnect value, that host would count as a new one after the relay's exit.
 func (s *Source) renewReplacedTokens(now time.Time) {

@@ -122,7 +122,7 @@ func (s *Source) ApplyAnnouncement(now time.Time, received Announcement) {
 	s.handleRecordChange(now)
 	// With the leader's own token, previous may be the abandoned connection of a restarted encoder.
 	if previous != nil && previous.state == StateReplaced && previous.hostRecord.Token != s.record.getHostOrder().LeaderToken {
-		s.recordReplacedToken(now, previous.hostRecord.Token)
+		s.recordStoppedToken(now, previous.hostRecord.Token)
 	}
 }
 
