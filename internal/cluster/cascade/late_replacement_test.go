@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // replaceHostBeyondPartition starts token 2 in region 1 during a partition, and returns its host after that partition.
@@ -51,5 +52,31 @@ func TestReusedTokenBeyondAPartitionOutranksARestartedEncoder(t *testing.T) {
 		first := f.regions[0][0].startHostAs(testShow, makeHost(1))
 		time.Sleep(65 * time.Second)
 		checkState(t, "leader", f.replaceHostBeyondPartition(first, 10*time.Second, true), origin.StateActive)
+	})
+}
+
+func TestReplacedTokenTakesOverFromAnOriginOfVersion030AfterAMinute(t *testing.T) {
+	runFleet(t, 3, []int{1, 1}, func(t *testing.T, f *fleet) {
+		relay := f.regions[0][0]
+		relay.startHostAs(testShow, makeHost(1))
+		time.Sleep(time.Second)
+		f.isBlocked.Store(new(func(a, b *node) bool { return a != b }))
+		relay.startHostAs(testShow, makeHost(2))
+		time.Sleep(origin.RemoteRefreshInterval)
+		relay.mutex.Lock()
+		record := relay.feeds[feedKey{show: testShow}].source.Record()
+		record.Host = new(*record.Host)
+		record.Host.Order = origin.HostOrder{} // 0.3.0 has no such field.
+		relay.mutex.Unlock()
+		time.Sleep(2 * origin.RemoteRefreshInterval)
+		f.isBlocked.Store(nil)
+		time.Sleep(time.Minute)
+		returned := f.regions[1][0].startHostAs(testShow, makeHost(1))
+		time.Sleep(origin.RemoteRefreshInterval)
+		var violation error
+		if state := returned.State(); state != origin.StateActive {
+			violation = fmt.Errorf("state = %d, expected %d", state, origin.StateActive)
+		}
+		testtool.ExpectFailure(t, "the tokens in a record of 0.3.0 always count as just replaced", violation)
 	})
 }
