@@ -92,6 +92,8 @@ type Manager struct {
 	isIsolated      atomic.Bool
 	// isCutOff is the result of Options.IsCutOff in the latest tick.
 	isCutOff atomic.Bool
+	// recentCueImports has a cueImportKey for each import that may not be repeated yet.
+	recentCueImports sync.Map
 
 	mutex           sync.Mutex
 	feeds           map[feedKey]*feedState
@@ -133,7 +135,7 @@ func newManager(options Options, network network) *Manager {
 	// Messages arrive as soon as their handler is set, and the mutex holds them until m is complete.
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.directory = origin.NewDirectory(m.members, m.reportNewerRecord)
+	m.directory = origin.NewDirectory(m.members, m.reportNewerRecord, m.startCueImport)
 	m.balancer = placement.NewBalancer(m.members, m)
 	membership.HandleJSON(m.members, membership.KindOriginAnswer, m.handleAnswer)
 	return m

@@ -50,13 +50,11 @@ func (m *Manager) handleExchange(ctx context.Context, list origin.CueList) (orig
 		if err := m.copyCues(ctx, list); err != nil {
 			return origin.ExchangeResponse{}, err
 		}
+		m.startCueImport(list.Show) // An import's own request has IsStored, and so starts no other.
 	}
 	response := origin.ExchangeResponse{Record: m.directory.FindRecord(time.Now(), list.Show)}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if !list.IsStored { // An import's own request starts no other.
-		m.startCueImport(list.Show)
-	}
 	if feed := m.feeds[feedKey{show: list.Show}]; feed != nil {
 		feed.source.AddCues(list.Cues)
 	}

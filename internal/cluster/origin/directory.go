@@ -46,15 +46,21 @@ type directoryEntry struct {
 }
 
 // NewDirectory returns a Directory that already answers. It calls reportNewer when an origin of another region
-// announces a record that is superseded, which that origin cannot learn by watching its own region.
-func NewDirectory(members membership.Region, reportNewer func(region string, newer Announcement)) *Directory {
+// announces a record that is superseded, which that origin cannot learn by watching its own region. It calls
+// reportWatch after each watch of a show.
+func NewDirectory(
+	members membership.Region, reportNewer func(region string, newer Announcement), reportWatch func(show string),
+) *Directory {
 	d := &Directory{
 		members: members, self: members.GetSelf(), reportNewer: reportNewer, entries: map[string]*directoryEntry{},
 	}
 	d.handoff.settled = members.GetSnapshot()
 	d.handoff.latest = d.handoff.settled
 	membership.HandleJSON(members, membership.KindOriginAnnouncement, d.handleAnnouncement)
-	membership.HandleJSON(members, membership.KindOriginWatch, d.handleWatch)
+	membership.HandleJSON(members, membership.KindOriginWatch, func(now time.Time, request watchRequest) {
+		d.handleWatch(now, request)
+		reportWatch(request.Show)
+	})
 	return d
 }
 

@@ -10,6 +10,9 @@ import (
 
 // ListCueHolders returns the directory relays of show that run version 0.2.0, and so keep its cues only in memory.
 func (c DirectoryClient) ListCueHolders(show string) []*membership.Member {
+	if !slices.ContainsFunc(c.Members.GetSnapshot().Members, func(member membership.Member) bool { return !member.ReadsBundles }) {
+		return nil // Each watch calls this, and should cost no ranking.
+	}
 	return slices.DeleteFunc(listReplicas(c.Members, show), func(relay *membership.Member) bool { return relay.ReadsBundles })
 }
 
