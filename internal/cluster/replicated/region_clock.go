@@ -13,6 +13,9 @@ const ClockTolerance = 2 * time.Second
 // clockSampleLifetime lets a sample outlast a partition. A clock with an error of 100 ppm drifts by 60 ms in that time.
 const clockSampleLifetime = 10 * time.Minute
 
+// clockPrecision exceeds the width of a sample that no pause has delayed.
+const clockPrecision = 500 * time.Millisecond
+
 // clockSample bounds a store's wall clock at receiveTime. The store read its clock between the request and the
 // response, and either may have been delayed for any duration, so a delay widens the bounds and never moves them.
 type clockSample struct {
@@ -87,9 +90,17 @@ func (l *Log[K, E]) correctTime(wallTime time.Time) time.Time {
 // HasStoreClocks reports whether RegionTime rests on the clocks of a majority of the stores. It takes no lock.
 func (l *Log[K, E]) HasStoreClocks() bool { return len(l.clocks.listSamples()) >= l.QuorumSize() }
 
-// WaitForStoreClocks returns nil once HasStoreClocks is true, or ErrNoQuorum when ctx ends.
+// hasPreciseStoreClocks is like HasStoreClocks, but omits each wide sample that would move the node's time to a bound.
+func (l *Log[K, E]) hasPreciseStoreClocks() bool {
+	samples, wallTime := l.clocks.listSamples(), l.options.GetWallTime()
+	return len(slices.DeleteFunc(samples, func(sample clockSample) bool {
+		return sample.latest.Sub(sample.earliest) > clockPrecision && sample.clampTime(wallTime).Sub(wallTime).Abs() > clockPrecision
+	})) >= l.QuorumSize()
+}
+
+// WaitForStoreClocks returns nil once hasPreciseStoreClocks is true, or ErrNoQuorum when ctx ends.
 func (l *Log[K, E]) WaitForStoreClocks(ctx context.Context) error {
-	for ; !l.HasStoreClocks(); waitForDuration(ctx, minRetryDelay) {
+	for ; !l.hasPreciseStoreClocks(); waitForDuration(ctx, minRetryDelay) {
 		if ctx.Err() != nil {
 			return ErrNoQuorum
 		}
