@@ -53,10 +53,10 @@ func fetchCompactToken(t *testing.T, gateway *localcluster.Node, token string) s
 	return strings.TrimPrefix(answer["stream_key"], sdkShow+"?token=")
 }
 
-func TestRelayAcceptsAPassAfterAJWKSRotation(t *testing.T) {
-	t.Parallel()
-	var signer atomic.Pointer[auth.TokenSigner]
-	replaceSigner := func() {
+// startJWKSCluster starts a cluster whose JWKS has only the key of signer.
+func startJWKSCluster(t *testing.T) (cluster sdkCluster, signer *atomic.Pointer[auth.TokenSigner], replaceSigner func()) {
+	signer = new(atomic.Pointer[auth.TokenSigner])
+	replaceSigner = func() {
 		generated, err := auth.GenerateTokenSigner()
 		requireNoError(t, err)
 		signer.Store(generated)
@@ -69,11 +69,17 @@ func TestRelayAcceptsAPassAfterAJWKSRotation(t *testing.T) {
 		_ = json.NewEncoder(writer).Encode(jwkset.JWKSMarshal{Keys: []jwkset.JWKMarshal{entry}})
 	}))
 	t.Cleanup(issuer.Close)
-	cluster := sdkCluster{newMinimalCluster(t), t}
+	cluster = sdkCluster{newMinimalCluster(t), t}
 	for _, node := range cluster.Nodes {
 		node.Config.Tokens.JWKSURL = issuer.URL
 	}
 	requireNoError(t, cluster.Start(newContext(t)))
+	return cluster, signer, replaceSigner
+}
+
+func TestRelayAcceptsAPassAfterAJWKSRotation(t *testing.T) {
+	t.Parallel()
+	cluster, signer, replaceSigner := startJWKSCluster(t)
 	cluster.startClient("publish", auth.RolePublisher)
 	cluster.playAsSubject("user")
 	replaceSigner()
@@ -145,4 +151,27 @@ func (c sdkCluster) removeSigningKey() {
 	_, err := otherKeys.GenerateKeys([]string{localcluster.DefaultRegion})
 	requireNoError(c.t, err)
 	requireNoError(c.t, os.Rename(otherKeys.GetTokenPublicKeyPath(), c.Keys.GetTokenPublicKeyPath()))
+}
+
+// The gateway admits the host with its cached key set.
+func TestRelayThatStartedAfterAJWKSRemovalEndsTheKeysHost(t *testing.T) {
+	t.Parallel()
+	cluster, signer, replaceSigner := startJWKSCluster(t)
+	token, err := signer.Load().SignToken(auth.Claims{Show: sdkShow, Role: auth.RolePublisher})
+	requireNoError(t, err)
+	fetchCompactToken(t, cluster.GetNode("gateway-1"), token)
+	replaceSigner()
+	relay := cluster.GetNode("relay-1")
+	requireNoError(t, relay.Stop(newContext(t)))
+	requireNoError(t, relay.Start())
+	requireNoError(t, cluster.WaitUntilReady(newContext(t)))
+	startProcess(t, getBinaryPath("liverelay"), "publish", "--gateway", cluster.GetGatewayURL(), "--show", sdkShow, "--token", token)
+	for _, expectedCount := range []int{1, 0} {
+		waitUntil(t, func() error {
+			if sessions := cluster.callAdmin(http.MethodGet, "/v1/sessions", nil).Sessions; len(sessions) != expectedCount {
+				return fmt.Errorf("sessions = %+v, expected %d", sessions, expectedCount)
+			}
+			return nil
+		})
+	}
 }

@@ -24,6 +24,10 @@ Stream keys and passes [got other formats](bug-stream-key-versions.md), which a4
 A model that reviewed the journal noted that sessions with unexpired tokens outlasted a removal too. A relay now closes them with `session_expired`, so an app can join again with another key's token.
 The key must have been absent from the key file for 3 s, and from the JWKS for 30 s plus its `max-age`. A failed load does not count. A key that only gateways ever had ends no session.
 
+A model that tested this removed a key from the JWKS and restarted the origin. The gateway's cache admitted the host again, and the new relay, which had never had the key, kept it.
+A gateway now tells the relay which JWKS has supplied a key. A relay with the same URL treats that key's absence as a removal. So a cache that hides a new key from a relay for over 30 s plus its `max-age` ends that key's sessions there.
+`TestRelayThatStartedAfterAJWKSRemovalEndsTheKeysHost` failed without that. `TestRelayTracksOnlyAGatewaysKeyFromItsOwnJWKS` covers gateways with other keys.
+
 A ticket carries its token's key and expiry in 16 masked bytes of its nonce. A pass gives one of its key's three bytes to the token's remaining lifetime, rounded down by up to 9%. Older nodes accept both.
 
 **Cost.** A premature removal now stops honest viewers and hosts. One more HMAC for each ticket. Two keys look alike in a pass once in 65,536 pairs.
@@ -31,6 +35,9 @@ A browser's pass session continues in the last 9% of its token's life, and so do
 
 **Tests.** `TestRemovalOfASigningKeyEndsItsOpenSessions` and `TestRemovalOfASigningKeyEndsOnlySessionsWithUnexpiredTokens` failed without this.
 `TestOnlyALastingRemovalFromTheKeyFileEndsASession` and `TestOnlyALastingRemovalFromTheJWKSEndsASession` cover transient errors.
+
+**Open.** `TestKeyRemovalEndsAPassSessionShortlyBeforeItsTokenExpires` shows the last 9% as an expected failure. Rounding up would end honest sessions in a documented replacement.
+Untried: a longer pass with the exact expiry, once no relay of a440b97 remains.
 
 ## Why no fix is possible
 This concerns expired tokens. A session outlasts its token, and the documented replacement removes a key while sessions with its expired tokens play. Those must continue, and their hosts must be able to reconnect.
