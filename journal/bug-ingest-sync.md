@@ -24,6 +24,7 @@ The wait was [later removed](bug-slow-video-stops-sound.md): slow frames are flu
 **Cause.** The shift for a late start could be undone only by a burst within 2 s.
 
 **Fix.** It is undone whenever the track has gained half of it, on both the other track and real time. Both encoders then ended within 0.02 s (`TestShiftOfALateTrackEndsOnlyIfThatTrackCatchesUp`).
+A model that tested this fix found the same for a delay in the middle of a show, as in 0.3.0. The rule now covers that shift too (`TestShiftInTheMiddleOfAShowEndsOnlyIfTheTrackCatchesUp`).
 
 **Cost.** The track skips that much media once. Audio that always arrives over 0.3 s late still looks like a late microphone, for the reason below, and 0.3.0 played it in sync.
 

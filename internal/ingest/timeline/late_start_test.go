@@ -102,17 +102,48 @@ func TestShiftOfALateTrackEndsOnlyIfThatTrackCatchesUp(t *testing.T) {
 				packets = append(packets, sentPacket{late, captureTime})
 			}
 		}
-		slices.SortStableFunc(packets, func(a, b sentPacket) int { return cmp.Compare(a.ArrivalTime, b.ArrivalTime) })
-		var timeline Timeline
-		shifts := map[bool]time.Duration{}
-		for _, packet := range packets {
-			decodingTime, _ := timeline.MapPacket(packet.Packet)
-			shifts[packet.IsVideo] = decodingTime - packet.captureTime
-			if packet.captureTime > 17*time.Second && (shifts[true]-shifts[false]).Abs() > maxJitter {
-				t.Errorf("seed %d: at %v, video is shifted by %v and audio by %v, expected at most %v between them",
-					seed, packet.captureTime, shifts[true], shifts[false], maxJitter)
-				break
+		checkFinalSync(t, seed, packets)
+	}
+}
+
+func TestShiftInTheMiddleOfAShowEndsOnlyIfTheTrackCatchesUp(t *testing.T) {
+	const interval, delayTime, lateness = 20 * time.Millisecond, 4 * time.Second, 800 * time.Millisecond
+	for seed := range *seedCount {
+		random := rand.New(rand.NewPCG(seed, 0))
+		isVideo, catchesUp := seed%2 == 0, seed%4 < 2
+		slowness, skew := time.Duration(8+random.IntN(5)), time.Duration(random.IntN(400)-200)*time.Millisecond
+		var packets []sentPacket
+		for captureTime := time.Duration(0); captureTime < 25*time.Second; captureTime += interval {
+			arrivalTime := time.Second + captureTime + time.Duration(random.IntN(15))*time.Millisecond
+			packets = append(packets, sentPacket{Packet{!isVideo, captureTime, 0, arrivalTime, true}, captureTime})
+			late := Packet{isVideo, captureTime, 0, arrivalTime + skew, true}
+			switch {
+			case captureTime < delayTime:
+			case catchesUp:
+				late.ArrivalTime += max(lateness-(captureTime-delayTime)/slowness, 0)
+			case captureTime < delayTime+lateness: // Its clock stops.
+				continue
+			default:
+				late.Timestamp -= lateness
 			}
+			packets = append(packets, sentPacket{late, captureTime})
+		}
+		checkFinalSync(t, seed, packets)
+	}
+}
+
+func checkFinalSync(t *testing.T, seed uint64, packets []sentPacket) {
+	t.Helper()
+	slices.SortStableFunc(packets, func(a, b sentPacket) int { return cmp.Compare(a.ArrivalTime, b.ArrivalTime) })
+	var timeline Timeline
+	shifts := map[bool]time.Duration{}
+	for _, packet := range packets {
+		decodingTime, _ := timeline.MapPacket(packet.Packet)
+		shifts[packet.IsVideo] = decodingTime - packet.captureTime
+		if packet.captureTime > 17*time.Second && (shifts[true]-shifts[false]).Abs() > maxJitter {
+			t.Errorf("seed %d: at %v, video is shifted by %v and audio by %v, expected at most %v between them",
+				seed, packet.captureTime, shifts[true], shifts[false], maxJitter)
+			break
 		}
 	}
 }

@@ -70,8 +70,9 @@ type track struct {
 	// insertedPause is what was then added to offset. isReverting is true once a burst has contradicted it.
 	insertedPause time.Duration
 	isReverting   bool
-	// startLateness is positive if the track's clock may have started late. The other track then had startLag.
-	startLateness, startLag time.Duration
+	// startLateness is positive if the track's clock may have started late, or restarted after a pause. The other track
+	// then had startLag, and this one startSkew.
+	startLateness, startLag, startSkew time.Duration
 }
 
 // Timeline is a sans-I/O state machine. The zero value is ready to use.
@@ -176,7 +177,7 @@ func (t *track) initializeOffset(packet Packet, other *track) {
 // revertLateStart restores the host's sync once a track that was moved for a late start has caught up by over half of
 // that. The gain must be on both the other track and real time, so that a delay of the other track does not count.
 func (t *track) revertLateStart(other *track) {
-	shift, gain := t.offset-other.offset, min(other.lag, t.startLag)-t.lag
+	shift, gain := t.offset-other.offset, min(other.lag, t.startLag)+t.startSkew-t.lag
 	if t.startLateness == 0 || (shift-t.startLateness).Abs() > tolerance || gain <= shift/2 {
 		return
 	}
@@ -235,6 +236,9 @@ func (t *track) insertPause(packet Packet, other *track) {
 		t.lateness = min(t.lateness, lateness)
 	case t.lateness > 0:
 		t.insertedPause, t.isReverting, t.lateness = min(t.lateness, lateness), false, 0
+		if packet.IsUnbuffered && t.offset == other.offset {
+			t.startLateness, t.startLag, t.startSkew = t.insertedPause, other.lag, t.skew
+		}
 		t.offset += t.insertedPause
 		t.unverifiedWindowCount = verificationWindowCount
 	}
