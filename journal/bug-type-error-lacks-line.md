@@ -5,7 +5,8 @@
 **Cause.** The decoders that keep a scalar's text get only that text, without its position. An integer's error had no line either.
 
 **Fix.** After such an error, the library decodes the file again, and its error is appended.
+A model that tested this fix found no line for `6.000`, which the library accepts, and a panic of the library for `addresses: !!str a`. Both now give an error that lists the matching keys.
 
-**Cost.** None. The error for a number that only the library accepts, such as `6.000`, gives the value without its line.
+**Cost.** None.
 
-**Tests.** `TestErrorForAWrongTypeShowsItsLine`.
+**Tests.** `TestErrorForAWrongTypeShowsItsLine`, `TestErrorForAnAmbiguousIntegerShowsItsLine` and `TestTaggedScalarForAListIsAnError`.

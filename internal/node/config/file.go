@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -64,17 +65,42 @@ func decodeYAML(text []byte, target any) error {
 	index := slices.IndexFunc(file.Docs, func(document *ast.DocumentNode) bool {
 		return document.Body != nil && document.Body.Type() != ast.DirectiveType
 	})
-	err = yaml.NodeToValue(keepScalarText(file.Docs[index].Body), target, yaml.Strict(),
+	return decodeDocument(text, keepScalarText(file.Docs[index].Body), target)
+}
+
+func decodeDocument(text []byte, body ast.Node, target any) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil { // The library panics on a tagged scalar for a list.
+			isTagged := func(value ast.Node) bool { return value.Type() == ast.TagType }
+			err = errors.Join(fmt.Errorf("invalid value, such as a tagged scalar for a list: %v", cause), locateValues(body, isTagged))
+		}
+	}()
+	err = yaml.NodeToValue(body, target, yaml.Strict(),
 		yaml.CustomUnmarshaler(decodeInteger), yaml.CustomUnmarshaler(decodeBoolean))
-	if errors.As(err, &scalarError{}) {
-		// Only the library's own conversion reports the line.
-		return errors.Join(err, yaml.Unmarshal(text, target))
+	if scalar, ok := errors.AsType[scalarError](err); ok {
+		// The library's own conversion reports the line, unless it accepts the value.
+		hasText := func(value ast.Node) bool { return value.GetToken().Value == scalar.text }
+		return errors.Join(err, cmp.Or(yaml.Unmarshal(text, target), locateValues(body, hasText)))
+	}
+	return err
+}
+
+// locateValues returns an error with the position and text of each key under body whose value matches, or nil.
+func locateValues(body ast.Node, matches func(value ast.Node) bool) (err error) {
+	for _, node := range ast.Filter(ast.MappingValueType, body) {
+		if pair := node.(*ast.MappingValueNode); matches(pair.Value) {
+			position := pair.Key.GetToken().Position
+			err = errors.Join(err, fmt.Errorf("[%d:%d] %s", position.Line, position.Column, strings.TrimSpace(pair.String())))
+		}
 	}
 	return err
 }
 
 // scalarError is an error of decodeBoolean or decodeInteger, which get no position.
-type scalarError struct{ error }
+type scalarError struct {
+	error
+	text string
+}
 
 // keepScalarText turns each number or boolean under node into a string if the library would change its text. For a
 // string field, it reads 010 as "8" and 1.10 as "1.1".
@@ -105,7 +131,7 @@ func keepScalarText(node ast.Node) ast.Node {
 // decodeBoolean reads the source text, because keepScalarText makes True a string.
 func decodeBoolean(target *bool, source []byte) error {
 	if yaml.Unmarshal(source, target) != nil {
-		return scalarError{fmt.Errorf("invalid boolean %s: expected true or false", bytes.TrimSpace(source))}
+		return scalarError{fmt.Errorf("invalid boolean %s: expected true or false", bytes.TrimSpace(source)), string(source)}
 	}
 	return nil
 }
@@ -113,8 +139,9 @@ func decodeBoolean(target *bool, source []byte) error {
 // decodeInteger replaces the library's conversion, which reads 6.000 as 6 and 0600 as 384.
 func decodeInteger(target *int, source []byte) (err error) {
 	text, _, _ := strings.Cut(string(source), "#")
-	if *target, err = strconv.Atoi(strings.Trim(text, "\"' \t\r\n")); err != nil {
-		return scalarError{fmt.Errorf("invalid integer %s: expected decimal digits without separators", strings.TrimSpace(text))}
+	digits := strings.Trim(text, "\"' \t\r\n")
+	if *target, err = strconv.Atoi(digits); err != nil {
+		return scalarError{fmt.Errorf("invalid integer %s: expected decimal digits without separators", strings.TrimSpace(text)), digits}
 	}
 	return nil
 }

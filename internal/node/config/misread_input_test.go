@@ -57,3 +57,19 @@ func TestErrorForAWrongTypeShowsItsLine(t *testing.T) {
 		}
 	}
 }
+
+func TestErrorForAnAmbiguousIntegerShowsItsLine(t *testing.T) {
+	for _, line := range []string{"index: 6_000", "index: 6.000", "index: 1e3"} {
+		err := decodeYAML([]byte("store:\n  "+line+"\n"), New())
+		if err == nil || !strings.Contains(err.Error(), "[2:") || !strings.Contains(err.Error(), line) {
+			t.Errorf("err = %v, expected line 2 with %q", err, line)
+		}
+	}
+}
+
+func TestTaggedScalarForAListIsAnError(t *testing.T) {
+	const line = "addresses: !!str a"
+	if err := decodeYAML([]byte("store:\n  "+line+"\n"), New()); err == nil || !strings.Contains(err.Error(), line) {
+		t.Errorf("err = %v, expected %q", err, line)
+	}
+}
