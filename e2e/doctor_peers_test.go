@@ -85,3 +85,18 @@ func TestDoctorFindsTheGossipAddressOrNameOfAnotherNode(t *testing.T) {
 		requireContains(t, requireCommand(t, arguments...), "ok       gossip.advertise")
 	}
 }
+
+func TestDoctorFindsARelayThatAWrongGossipPortIsolates(t *testing.T) {
+	t.Parallel()
+	node := startCluster(t, localcluster.Options{}).GetNode("relay-1")
+	node.Kill()
+	node.Config.Gossip.Advertise = node.Config.RPC.Advertise
+	requireNoError(t, node.Start())
+	waitUntil(t, func() error {
+		output, _, err := runCommand(t, "doctor", "--role", "relay", "--config", node.GetConfigPath())
+		if err == nil || !strings.Contains(output, "the relay is isolated") {
+			return fmt.Errorf("output = %q, expected a failure for the isolation", output)
+		}
+		return nil
+	})
+}

@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/probe"
 	"github.com/liverelay/liverelay/internal/node/admin"
@@ -90,7 +92,7 @@ func (l *checklist) checkOwnRPCAddress(ctx context.Context, address string) erro
 // checkOwnGossipAddress reports a conflict only if the other process confirms that it runs, because gossip also
 // describes processes that have exited.
 func (l *checklist) checkOwnGossipAddress(ctx context.Context, address string) error {
-	probeErr := probeTCP(ctx, address)
+	probeErr := cmp.Or(probeTCP(ctx, address), l.checkIsolation(ctx))
 	own, err := admin.FetchGossipIdentity(ctx, l.rpcClient, l.config.RPC.Advertise.String())
 	if err != nil || own.ConflictAddress == "" || own.IsDraining {
 		return probeErr
@@ -104,6 +106,14 @@ func (l *checklist) checkOwnGossipAddress(ctx context.Context, address string) e
 		key = "node.name"
 	}
 	return fmt.Errorf("node %s at %s has the same %s", other.Name, own.ConflictAddress, key)
+}
+
+func (l *checklist) checkIsolation(ctx context.Context) error {
+	status, err := admin.FetchNodeStatus(ctx, l.rpcClient, l.config.RPC.Advertise.String())
+	if err == nil && status.Availability != nil && status.Availability.Reason == availability.ReasonIsolated.String() {
+		return fmt.Errorf("the relay is isolated; check that this address leads to gossip.listen %s, and the firewall", l.config.Gossip.Listen)
+	}
+	return nil
 }
 
 func (l *checklist) checkOwnUDPAddress(ctx context.Context, address string) error {
