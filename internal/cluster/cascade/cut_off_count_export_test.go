@@ -24,12 +24,29 @@ type GatewayView struct {
 
 // RunWithRelayBesideAStore calls test while the show's only viewer plays at a relay that reaches only one store.
 func RunWithRelayBesideAStore(t *testing.T, test func(*testing.T, GatewayView)) {
+	runWithCutOffRelay(t, test, func(d *deployment, relay *process) {
+		d.cutOffProcesses(func(p *process) bool { return relay.sharesMachine(p) && !p.isGateway() })
+	})
+}
+
+// RunWithRestartedMajority calls test while the show's only viewer plays on a machine that is cut off, after all other
+// relays and gateways have restarted together.
+func RunWithRestartedMajority(t *testing.T, test func(*testing.T, GatewayView)) {
+	runWithCutOffRelay(t, test, func(d *deployment, relay *process) {
+		d.cutOffProcesses(relay.sharesMachine)
+		time.Sleep(30 * time.Second)
+		d.stopProcesses(func(p *process) bool { return !relay.sharesMachine(p) && (p.isRelay() || p.isGateway()) })()
+	})
+}
+
+// runWithCutOffRelay calls test a minute after injectFault, which must leave relay serving its viewer.
+func runWithCutOffRelay(t *testing.T, test func(*testing.T, GatewayView), injectFault func(d *deployment, relay *process)) {
 	runDeployment(t, 1, func(t *testing.T, d *deployment) {
-		relay, gateway := d.getProcess(0, 0, membership.RoleRelay), d.getProcess(0, 1, membership.RoleGateway)
+		relay := d.getProcess(0, 0, membership.RoleRelay)
 		d.startEncoder(relay, false)
 		viewer := relay.Acquire(testShow)
 		time.Sleep(5 * time.Second)
-		d.cutOffProcesses(func(p *process) bool { return relay.sharesMachine(p) && !p.isGateway() })
+		injectFault(d, relay)
 		time.Sleep(time.Minute)
 		frame := viewer.Stream.GetLatest(media.FirstVideoTrack)
 		if isIsolated := relay.isMarkedIsolated.Load(); isIsolated || frame == nil || time.Since(frame.ArrivalTime) > time.Second {
@@ -39,6 +56,7 @@ func RunWithRelayBesideAStore(t *testing.T, test func(*testing.T, GatewayView)) 
 		for _, p := range d.listProcesses((*process).isRelay) {
 			relays[p.Manager] = p.mux
 		}
+		gateway := d.getProcess(0, 1, membership.RoleGateway)
 		test(t, GatewayView{
 			testShow, gateway.GetSnapshot().Members, gateway.ListDepartures(), gateway.client, gateway.contact.ListMissingNodes, relays,
 			gateway.contact.Registry.StoreAddresses,

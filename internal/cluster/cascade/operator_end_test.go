@@ -1,7 +1,9 @@
 package cascade
 
 import (
+	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -201,4 +203,36 @@ func TestEndsOnBothSidesOfANewPartitionHaveOneTimestamp(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		testtool.ExpectFailure(d.t, "each side dates one sequence by its own end", d.checkOneTimestampPerSequence())
 	})
+}
+
+// checkTwoOperatorEnds ends two shows and starts a third while the processes that match isStopped are down.
+func checkTwoOperatorEnds(t *testing.T, isStopped func(*process) bool) (err error) {
+	runDeployment(t, 1, func(_ *testing.T, d *deployment) {
+		restart, relay := d.stopProcesses(isStopped), d.getProcess(0, 0, membership.RoleRelay)
+		var endTime time.Time
+		for range 2 {
+			host := d.startEncoder(relay, false)
+			time.Sleep(10 * time.Second)
+			endTime = time.Now()
+			d.endShow(host)
+			time.Sleep(10 * time.Second)
+		}
+		d.startEncoder(relay, false)
+		d.restartWithEnd(restart, endTime)
+		d.requireBackendState(stateLive)
+		events := d.backend.listEvents()
+		ends := slices.DeleteFunc(slices.Clone(events), func(event backendEvent) bool { return event.state != stateEnded })
+		if len(ends) != 2 {
+			err = fmt.Errorf("events = %v, expected 2 ends", events)
+		}
+	})
+	return err
+}
+
+func TestGatewayReportsEachOperatorsEndFromBeforeItsStart(t *testing.T) {
+	t.Parallel()
+	if err := checkTwoOperatorEnds(t, func(*process) bool { return false }); err != nil {
+		t.Fatalf("with running gateways: %v", err)
+	}
+	testtool.ExpectFailure(t, "the revocations hold only a show's latest end", checkTwoOperatorEnds(t, (*process).isGateway))
 }

@@ -1,6 +1,7 @@
 package sessionlimit
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/ids"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 func TestPriorAgeOrdersSessions(t *testing.T) {
@@ -151,4 +153,41 @@ func TestBrieflyResponsivePredecessorDoesNotEvictTheOnlyDevice(t *testing.T) {
 			sessions.setPriorAge(current, 25)
 		}
 	}
+}
+
+// measureOverlap returns for how many seconds, up to 60, two sessions play under a limit of 1. The second one states a
+// higher age. isResponsive tells whether the viewer of the first is responsive in the report of the given second.
+func measureOverlap(isResponsive func(second int64) bool) (seconds int64) {
+	const joinSecond, maxSeconds = 21, 60
+	sessions, first, later := newTable(1), Session{}, Session{Expiry: joinSecond}
+	for second := range int64(joinSecond + maxSeconds) {
+		now, reported := time.Unix(second, 0), []Session{first, later}[second%2]
+		if second < reported.Expiry {
+			continue
+		}
+		if sessions.addReport(now, reported, start{}) != verdictAllowed {
+			return second - joinSecond
+		}
+		if reported == later {
+			sessions.setPriorAge(later, 1000)
+		} else if isResponsive(second) {
+			sessions.markResponsive(now, first)
+		}
+	}
+	return maxSeconds
+}
+
+func TestExcessSessionEndsWithin12SecondsBesideAnIntermittentlySilentOne(t *testing.T) {
+	if seconds := measureOverlap(func(int64) bool { return true }); seconds > 12 {
+		t.Fatalf("two responsive sessions play for %d s, expected at most 12", seconds)
+	}
+	seconds := measureOverlap(func(second int64) bool { return second%8 != 0 })
+	if seconds > 17 {
+		t.Fatalf("two sessions play for %d s, expected at most the documented 17", seconds)
+	}
+	var violation error
+	if seconds > 12 {
+		violation = fmt.Errorf("two sessions play for %d s, expected at most 12", seconds)
+	}
+	testtool.ExpectFailure(t, "an intermittently silent session counts as a predecessor", violation)
 }

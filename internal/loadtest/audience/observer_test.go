@@ -2,6 +2,7 @@ package audience
 
 import (
 	"encoding/binary"
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/native/control"
 	sdk "github.com/liverelay/liverelay/internal/native/viewer"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
@@ -80,6 +82,34 @@ func TestRoundTripsCountRequestsThatPrecedeMedia(t *testing.T) {
 		if count := observePath(testTCPPath, test.packets...).exchanges[0].roundTripCount; count != test.expected {
 			t.Errorf("%s: %d round trips over TCP, expected %d", name, count, test.expected)
 		}
+	}
+}
+
+// In each case, the relay sends media before the viewer has sent any check for the resumed connection.
+func TestResumeWithImmediateMediaCountsOneRoundTrip(t *testing.T) {
+	const up, down = link.Uplink, link.Downlink
+	resume, approval, check := encodeRequest(control.KindResume), encodeApproval(control.KindResume), encodeRequest(control.KindCheck)
+	refusal := (&control.Response{Transaction: control.TransactionID{byte(control.KindResume)}, Status: control.StatusRetryAfter}).Encode(&control.Key{})
+	otherCheck := (&control.Request{Kind: control.KindCheck, Connection: testConnection + 2}).Encode(control.Key{}, 0)
+	for name, packets := range map[string][]capturedPacket{
+		"a refused copy, then a check of another connection": {
+			{0, up, resume, false}, {0, up, resume, false}, {11, down, refusal, false}, {25, up, otherCheck, false},
+			{60, down, approval, false}, {60, down, encodeSRTP(1), false},
+		},
+		"media is captured before the approval": {
+			{0, up, resume, false}, {11, down, encodeSRTP(1), false}, {11, down, approval, false},
+			{21, up, check, false}, {44, down, encodeSRTP(2), false},
+		},
+	} {
+		var violation error
+		switch count := observePackets(packets...).exchanges[0].roundTripCount; count {
+		case 1:
+		case 2:
+			violation = fmt.Errorf("roundTripCount = %d, expected 1", count)
+		default:
+			t.Fatalf("%s: roundTripCount = %d, expected 1", name, count)
+		}
+		testtool.ExpectFailure(t, name, violation)
 	}
 }
 

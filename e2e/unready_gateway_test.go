@@ -1,0 +1,37 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/revocation"
+	"github.com/liverelay/liverelay/internal/support/testtool"
+)
+
+func TestGatewayWithoutTheRevocationsIssuesNoPassForARevokedToken(t *testing.T) {
+	t.Parallel()
+	cluster := sdkCluster{Cluster: newMinimalCluster(t), t: t}
+	requireNoError(t, cluster.Start(newContext(t)))
+	gateway, token := cluster.GetNode("gateway-1"), signToken(t, cluster.Cluster, sdkShow, auth.RoleViewer)
+	cluster.callAdmin(http.MethodPost, "/v1/revocations", map[string]string{"token": token})
+	waitForPostStatus(t, gateway, "/passes", token, http.StatusForbidden)
+	for _, node := range cluster.Nodes {
+		node.Kill()
+	}
+	requireNoError(t, os.RemoveAll(filepath.Join(gateway.Directory, "revocations-"+gateway.Name)))
+	requireNoError(t, gateway.Start())
+	waitUntilUnready(t, gateway, revocation.ErrNotSynchronized.Error())
+	var violation error
+	switch status, body := sendPost(t, gateway, "/passes", token); status {
+	case http.StatusForbidden, http.StatusServiceUnavailable:
+	case http.StatusOK:
+		violation = fmt.Errorf("status = %d, expected 403 or 503", status)
+	default:
+		t.Fatalf("status = %d, expected 403 or 503: %s", status, body)
+	}
+	testtool.ExpectFailure(t, "a gateway issues passes before it has copied the revocations", violation)
+}
