@@ -122,7 +122,7 @@ Each entry records one bug: who found it, its cause, the fix, its cost and its t
 
 - Times of entries: [backdated-entries](bug-backdated-entries.md), [postdated-revocations](bug-postdated-revocations.md), [misdated-token](bug-misdated-token.md), [wrong-clock-without-stores](bug-wrong-clock-without-stores.md), [fast-issuer-escapes-revocation](bug-fast-issuer-escapes-revocation.md), [revocation-loses-its-instant](bug-revocation-loses-its-instant.md), [fast-issuer-waits-after-revocation](bug-fast-issuer-waits-after-revocation.md), [new-token-ends-restarted-show](bug-new-token-ends-restarted-show.md)
 - Disks: [damaged-log-line](bug-damaged-log-line.md), [unsynced-acknowledgement](bug-unsynced-acknowledgement.md), [store-ignores-write-error](bug-store-ignores-write-error.md), [ready-without-show-log](bug-ready-without-show-log.md), [erased-stores-lose-entries](bug-erased-stores-lose-entries.md), [stores-ready-before-refill](bug-stores-ready-before-refill.md), [refill-refuses-joins](bug-refill-refuses-joins.md), [duplicate-log-entries](bug-duplicate-log-entries.md), [stalled-disk-blocks-revocation](bug-stalled-disk-blocks-revocation.md)
-- Replication: [stale-relay-admits](bug-stale-relay-admits.md), [pause-counts-as-silence](bug-pause-counts-as-silence.md), [ready-during-store-copy](bug-ready-during-store-copy.md), [dead-peers-stop-spread](bug-dead-peers-stop-spread.md), [large-log-on-slow-link](bug-large-log-on-slow-link.md), [new-region-without-revocations](bug-new-region-without-revocations.md), [restart-copies-whole-log](bug-restart-copies-whole-log.md), [interrupted-first-copy](bug-interrupted-first-copy.md), [compaction-leaves-temporary-file](bug-compaction-leaves-temporary-file.md), [compaction-blocks-writes](bug-compaction-blocks-writes.md), [lease-before-backlog](bug-lease-before-backlog.md), [lease-refuses-valid-joins](bug-lease-refuses-valid-joins.md)
+- Replication: [stale-relay-admits](bug-stale-relay-admits.md), [pause-counts-as-silence](bug-pause-counts-as-silence.md), [ready-during-store-copy](bug-ready-during-store-copy.md), [unready-gateway-issues-passes](bug-unready-gateway-issues-passes.md), [show-log-memory](bug-show-log-memory.md), [dead-peers-stop-spread](bug-dead-peers-stop-spread.md), [large-log-on-slow-link](bug-large-log-on-slow-link.md), [new-region-without-revocations](bug-new-region-without-revocations.md), [restart-copies-whole-log](bug-restart-copies-whole-log.md), [interrupted-first-copy](bug-interrupted-first-copy.md), [compaction-leaves-temporary-file](bug-compaction-leaves-temporary-file.md), [compaction-blocks-writes](bug-compaction-blocks-writes.md), [lease-before-backlog](bug-lease-before-backlog.md), [lease-refuses-valid-joins](bug-lease-refuses-valid-joins.md)
 - Tokens, passes and stream keys: [revocation-by-text](bug-revocation-by-text.md), [revocation-ends-before-token](bug-revocation-ends-before-token.md), [token-key-removal](bug-token-key-removal.md), [stream-key-versions](bug-stream-key-versions.md), [stream-keys-share-a-digest](bug-stream-keys-share-a-digest.md), [old-stream-key-after-rotation](bug-old-stream-key-after-rotation.md), [jwks-key-id](bug-jwks-key-id.md), [pass-after-jwks-rotation](bug-pass-after-jwks-rotation.md), [expired-token-waits-for-key](bug-expired-token-waits-for-key.md)
 - Key files and certificates: [mismatched-key-files](bug-mismatched-key-files.md), [region-added-during-rotation](bug-region-added-during-rotation.md), [first-rotation-misses-region](bug-first-rotation-misses-region.md), [retire-before-admissions](bug-retire-before-admissions.md), [expired-region-certificate](bug-expired-region-certificate.md), [truncated-chain](bug-truncated-chain.md), [refused-chain-loads-at-expiry](bug-refused-chain-loads-at-expiry.md), [damaged-pem-is-skipped](bug-damaged-pem-is-skipped.md), [root-added-after-start](bug-root-added-after-start.md), [ingest-certificate](bug-ingest-certificate.md)
 
@@ -143,7 +143,7 @@ Each entry records one bug: who found it, its cause, the fix, its cost and its t
 ### Viewers
 
 - Joins: [refusing-entry](bug-refusing-entry.md), [refusing-region](bug-refusing-region.md), [unresolved-home-region](bug-unresolved-home-region.md), [foreign-entry](bug-foreign-entry.md), [first-frame-beside-dead-region](bug-first-frame-beside-dead-region.md), [max-bitrate-at-join](bug-max-bitrate-at-join.md)
-- Recovery: [address-family-change](bug-address-family-change.md), [move-with-expired-token](bug-move-with-expired-token.md), [failing-refresh-blocks-resume](bug-failing-refresh-blocks-resume.md), [own-pause-taken-for-silence](bug-own-pause-taken-for-silence.md), [suspension-reports-absent-host](bug-suspension-reports-absent-host.md), [lost-dns-query](bug-lost-dns-query.md), [unneeded-resume-delays-recovery](bug-unneeded-resume-delays-recovery.md), [resume-without-media](bug-resume-without-media.md), [leave-after-network-change](bug-leave-after-network-change.md), [long-gop-blocks-restart](bug-long-gop-blocks-restart.md)
+- Recovery: [address-family-change](bug-address-family-change.md), [move-with-expired-token](bug-move-with-expired-token.md), [failing-refresh-blocks-resume](bug-failing-refresh-blocks-resume.md), [own-pause-taken-for-silence](bug-own-pause-taken-for-silence.md), [suspension-reports-absent-host](bug-suspension-reports-absent-host.md), [lost-dns-query](bug-lost-dns-query.md), [unneeded-resume-delays-recovery](bug-unneeded-resume-delays-recovery.md), [resume-without-media](bug-resume-without-media.md), [resume-counts-two-round-trips](bug-resume-counts-two-round-trips.md), [leave-after-network-change](bug-leave-after-network-change.md), [long-gop-blocks-restart](bug-long-gop-blocks-restart.md)
 - Slow links and TCP: [slow-uplink-never-settles](bug-slow-uplink-never-settles.md), [tcp-slow-link](bug-tcp-slow-link.md), [tcp-leave](bug-tcp-leave.md), [tcp-address-change](bug-tcp-address-change.md), [slow-video-after-suspension](bug-slow-video-after-suspension.md)
 - Pause and Prepare: [frames-after-pause](bug-frames-after-pause.md), [stall-without-end](bug-stall-without-end.md), [token-refresh-loops](bug-token-refresh-loops.md)
 - The session limit: [session-limit-restarts](bug-session-limit-restarts.md), [session-limit-lost-notice](bug-session-limit-lost-notice.md), [session-limit-only-device](bug-session-limit-only-device.md), [session-limit-stops-both](bug-session-limit-stops-both.md), [player-evicts-itself](bug-player-evicts-itself.md), [session-limit-delayed-reports](bug-session-limit-delayed-reports.md), [unconnected-session-evicts-viewer](bug-unconnected-session-evicts-viewer.md), [browser-session-age](bug-browser-session-age.md), [lower-epoch-survives](bug-lower-epoch-survives.md)

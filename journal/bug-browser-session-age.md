@@ -15,7 +15,7 @@ A relay also ignored an age that came over 5 s after the join, so an outage just
 
 **A regression.** Those 15 s closed the older device 17 s after its reconnection, where 0.3.0 promised 12 s. A model found that by comparing the documents. A report now says whether the viewer has sent anything
 in the last 3.5 s, and a session with 7 s of such reports is no predecessor. One report would not do: a relay that continues after a pause reads old input. Modified clients that state false ages and keep falling silent can still keep two sessions for 17 s.
-`TestOlderDeviceThatJoinsAgainIsEvictedWithin12Seconds` fails without that.
+`TestExcessSessionEndsWithin12SecondsBesideAnIntermittentlySilentOne` shows those as an expected failure. `TestOlderDeviceThatJoinsAgainIsEvictedWithin12Seconds` fails without the new reports.
 
 **Rejected.** A token's `iat` changes with each session of a token function. A changed expiry would make an earlier relay count one session twice.
 

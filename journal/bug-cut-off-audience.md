@@ -42,6 +42,16 @@
 
 **Fix.** While a relay is lost, each such request probes the stores, and lists the relay if one is silent. In its first hour, a node also asks the other members for earlier departures.
 
-**Cost.** In that hour, one more call to each member for each request. A silent store or gateway adds up to 250 ms. Counts are incomplete while a store is down within an hour of a relay's crash. If all members of one side restart, none knows the departures.
+**Cost.** In that hour, one more call to each member for each request. A silent store or gateway adds up to 250 ms. Counts are incomplete while a store is down within an hour of a relay's crash.
 
 **Tests.** `TestCompleteCountIncludesARelayThatIsCutOffBesideAStore` and `TestCountNamesARelayThatWasLostBeforeTheNodesStart`. Both fail without the fix.
+
+## After all members of one side restart (open)
+
+**Symptom.** One machine of three is cut off with a playing viewer, and the other relays and gateways restart together. They then report 0 viewers as complete.
+
+**Cause.** Departures exist only in the members' memory.
+
+**Not tried.** Keeping departures on disk, or comparing the members with the relays that are registered at the stores.
+
+**Test.** `TestCompleteCountIncludesACutOffRelayAfterTheMajorityRestarts` is an expected failure.

@@ -11,7 +11,7 @@
 **Failed attempt.** The time first ran from the start of the attempt. A model that tested this showed that an outage of 4 s then hid a real eviction. The second stream used up the subject's excess,
 and after further faults the newer browser reconnected up to 12 times a second.
 
-**Open.** By reading, that loop remains possible whenever the excess is used up: the player has no backoff after a session that connects and is closed at once.
+That loop was possible whenever the excess was used up. The player now [backs off](bug-browser-rejoins-without-backoff.md) after sessions that connect and are closed at once.
 
 **Cost.** An evicted player whose DELETE is that late plays for about 17 s more.
 

@@ -1,7 +1,7 @@
 # A resume can bring only keepalives (open)
 
 - **Found by** a model that ran `full-size.toml`: 14 of 1,466 resumes had no media in their first round trip, and a few took two.
-- **Cause.** The new relay does not have the viewer's next frame yet, because its feed trails the old relay's. The two round trips were on overloaded hosts, and were not traced.
+- **Cause.** The new relay does not have the viewer's next frame yet, because its feed trails the old relay's. The two round trips have [their own entry](bug-resume-counts-two-round-trips.md).
 - **Test.** `TestKnownIssueResumeWhileAllFeedsTrail` is expected to fail.
 
 ## Why no fix is possible
