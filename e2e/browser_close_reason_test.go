@@ -90,6 +90,29 @@ func checkOfflinePublisherStops(t *testing.T, expectedState string, stopHost fun
 	}
 }
 
+// The DELETE sends the key that a gateway without checkpoints takes from a reconnect value.
+func TestRelayFindsTheCloseReasonOfAKeyWithACheckpoint(t *testing.T) {
+	show := startMediaShow(t)
+	page := show.openPageWithoutCloseNotices()
+	requireNoError(t, page.Run(fmt.Sprintf(`(async () => {
+		const stream = await navigator.mediaDevices.getUserMedia({ audio: true }), sendRequest = fetch, token = %q;
+		let sessionUrl;
+		window.fetch = async (url, options) => {
+			const response = await sendRequest(url, options);
+			sessionUrl ??= response.headers.get("Location");
+			return response;
+		};
+		window.deleteSession = () => sendRequest(sessionUrl + "~1~00", { method: "DELETE", headers: { Authorization: "Bearer " + token } });
+		window.host = startClient(Publisher, { stream, token });
+	})()`, signToken(t, show.cluster, show.name, auth.RolePublisher))))
+	waitForValue(t, page, "host.state", "connected")
+	sdkCluster{show.cluster, t}.callAdmin(http.MethodPost, "/v1/shows/"+show.name+"/end", nil)
+	waitForValue(t, page, "host.state", "stopped")
+	if status, err := browser.Evaluate[int](page, "deleteSession().then(({ status }) => status)"); status != http.StatusGone {
+		t.Errorf("status = %d, expected 410: %v", status, err)
+	}
+}
+
 func TestPublisherSendsEncodingsWithoutRIDs(t *testing.T) {
 	show := startMediaShow(t)
 	page := show.openPageWithoutCloseNotices()

@@ -33,7 +33,9 @@ so neither a slow clock nor a restart within the second of the end stops the nex
 A model that tested the browser clients also found that a token whose key has left the JWKS gets 503, so a host stayed offline for 33 s after a documented key replacement.
 The host's ID could not serve as the time, because it comes from an origin's clock.
 
-**Cost.** The value grows by 47 characters. Gateways of earlier builds accept it, but find no close reason with it. An end that passes only through nodes of 0.3.0 has no request time, and does not count.
+**Cost.** The value grows by 47 characters. Builds between 0.3.0 and this fix read the checkpoint as part of the session's key. A model that tested this fix restarted a show through such a gateway,
+so relays now ignore that part (`TestRelayFindsTheCloseReasonOfAKeyWithACheckpoint`). If both the gateway and the relay are such builds, the close reason is missed. A session from an earlier gateway has no checkpoint.
+An end that passes only through nodes of 0.3.0 has no request time, and does not count.
 The clocks decide only if the gateway did not yet know an earlier end, or if a later end is dated before the checkpoint.
 
 **Tests.** `TestPublisherThatMissedTheEndDoesNotRestartTheShow`, `TestPublisherThatMissedItsRevocationDoesNotReturn` and `TestCheckpointSeparatesEarlierAndLaterRevocations`.

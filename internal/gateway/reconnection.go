@@ -22,10 +22,6 @@ const maxHostID = 1 << 53
 // replacedTokenSuffix ends the reconnect value of a host whose token had just been replaced at its first offer.
 const replacedTokenSuffix = ".r"
 
-// checkpointSeparator precedes each field of a checkpoint in a reconnect value. Gateways that know no checkpoint read
-// it as part of the session's key.
-const checkpointSeparator = "~"
-
 // tokenLookupTimeout is the longest delay of a new host's answer while no relay of the show's directory answers.
 const tokenLookupTimeout = time.Second
 
@@ -40,13 +36,13 @@ func formatReconnectValue(sessionName string, hostID int64, hasReplacedToken boo
 
 func appendCheckpoint(sessionName string, checkpoint revocation.Checkpoint) string {
 	fields := []string{sessionName, strconv.FormatInt(checkpoint.Time, 10), hex.EncodeToString(checkpoint.TokenIDHash[:])}
-	return strings.Join(fields, checkpointSeparator)
+	return strings.Join(fields, signaling.CheckpointSeparator)
 }
 
 // cutCheckpoint reverses appendCheckpoint. A checkpoint in an unknown format counts as absent.
 func cutCheckpoint(text string) (sessionName string, checkpoint revocation.Checkpoint, found bool) {
-	sessionName, text, _ = strings.Cut(text, checkpointSeparator)
-	timeText, hashText, _ := strings.Cut(text, checkpointSeparator)
+	sessionName, text, _ = strings.Cut(text, signaling.CheckpointSeparator)
+	timeText, hashText, _ := strings.Cut(text, signaling.CheckpointSeparator)
 	checkpointTime, timeErr := strconv.ParseInt(timeText, 10, 64)
 	hash, hashErr := hex.DecodeString(hashText)
 	if timeErr != nil || hashErr != nil || len(hash) != len(checkpoint.TokenIDHash) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/subtle"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
@@ -24,7 +25,8 @@ func (s *Server) callBoundSession(
 	function func(time.Time, *session) (signaling.SessionState, error),
 ) (signaling.SessionState, error) {
 	session := s.routes.findByKey(reference.Key)
-	if reason := s.group.FindCloseReason(reference.Key).Text; reason != "" {
+	key, _, _ := strings.Cut(reference.Key, signaling.CheckpointSeparator)
+	if reason := s.group.FindCloseReason(key).Text; reason != "" {
 		err := &rpc.Error{Status: http.StatusGone, Message: "the relay ended the session: " + reason}
 		return signaling.SessionState{}, err
 	}

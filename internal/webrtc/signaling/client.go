@@ -26,6 +26,10 @@ const AdmissionHeader = "Liverelay-Admission"
 // FallbackHeader is "true" in the answer to a WHIP offer if the host may share its relay with its standby, or the reverse.
 const FallbackHeader = "Liverelay-Fallback"
 
+// CheckpointSeparator precedes each field of the checkpoint in a value of ReconnectHeader. Gateways that know no
+// checkpoint send it to the relay as part of the session's key.
+const CheckpointSeparator = "~"
+
 // ReconnectHeader carries an opaque value in the answer to a WHIP offer. A host that has sent media in that session puts
 // the value into ReconnectParameter of its next offers, so that it does not count as a later host.
 const (
