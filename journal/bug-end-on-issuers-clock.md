@@ -11,3 +11,8 @@
 **Cost.** An entry that is extended and has also passed through an older release keeps the issuer's time.
 
 **Test.** `TestShowEndTimeIgnoresTheIssuersClock`.
+
+## The previous show's time
+
+A model that tested this fix ended a show at a new node, and the next one at a node of a440b97. With tokens of 90 days, the second event had the first end's time in 2 of 4 shows, because the merged entry kept the first request's time.
+An extended entry that an older release has dated now gives its `RevokedAt`. A node that reads such an entry from its disk cannot tell, and still takes the earlier time. `TestExtendedEntryHasTheTimeOfAnOlderReleasesLaterEnd` fails without the fix.

@@ -125,10 +125,15 @@ func (l *List) coversLaterClaim(entry Entry, issuedAt int64, isOutlier bool, now
 // estimateIssuerTime returns what the issuer's clock read at the revocation, in Unix seconds. A postdated token raises
 // RevokedAt, but is no estimate: the issuer may have signed it long before the revocation.
 func (e Entry) estimateIssuerTime() int64 {
-	if e.RequestTime == 0 || !e.createTime.IsZero() && e.createWallTime == 0 {
-		return e.RevokedAt // An older release has dated the entry.
+	if e.isDatedByOlderRelease() {
+		return e.RevokedAt
 	}
 	return max(e.RequestTime/1000, e.EstimatedAt)
+}
+
+// isDatedByOlderRelease reports whether RequestTime is absent, or may be that of an earlier revocation.
+func (e Entry) isDatedByOlderRelease() bool {
+	return e.RequestTime == 0 || !e.createTime.IsZero() && e.createWallTime == 0
 }
 
 // findCreateTime returns the instant of the revocation on the monotonic clock, or zero if it is unknown. An entry from

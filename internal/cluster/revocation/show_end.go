@@ -15,7 +15,7 @@ func (l *List) FindShowEndTime(show string) time.Time {
 	}
 	// Older releases drop RequestTime, so it counts only if extendEntry has changed Expiry.
 	endTime := entry.Expiry - int64(DefaultLifetime.Seconds())
-	if endTime > entry.RevokedAt && entry.RequestTime != 0 {
+	if endTime > entry.RevokedAt && !entry.isDatedByOlderRelease() {
 		endTime = (entry.RequestTime - 1) / 1000
 	}
 	return time.Unix(min(endTime, entry.RevokedAt), 0)

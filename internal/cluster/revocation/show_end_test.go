@@ -25,3 +25,14 @@ func TestShowEndTimeIgnoresTheIssuersClock(t *testing.T) {
 		}
 	}
 }
+
+func TestExtendedEntryHasTheTimeOfAnOlderReleasesLaterEnd(t *testing.T) {
+	list, now := openList(t, replicated.Options{}), time.Now()
+	list.PublishEntry(NewEntry(KindShow, auth.HashClaim("shoes"), now.Add(-time.Hour), 3*DefaultLifetime))
+	later := NewEntry(KindShow, auth.HashClaim("shoes"), now, DefaultLifetime)
+	later.RequestTime, later.createWallTime, later.createTime = 0, 0, now
+	list.PublishEntry(later)
+	if actual, expected := list.FindShowEndTime("shoes"), now.Truncate(time.Second); !actual.Equal(expected) {
+		t.Errorf("end time = %s, expected %s", actual, expected)
+	}
+}
