@@ -23,4 +23,7 @@ The latter has two versions: viewers see an end by absence in virtual time, and 
 
 **Test.** `TestEndedShowOutlastsARestartOfAllRelaysWithoutGateways`, which fails without the fix.
 
+**An early end.** A model that tested this fix got `show.ended` after 48 s for a generation that only the stores knew. A store's record has just expired, and the gateway dated the absence one record lifetime earlier.
+It now uses the record's own time of absence, as relays do. `TestGenerationThatOnlyAStoreKnowsEndsAfterAFullAbsence` fails without that.
+
 **Open.** Such a show is still forgotten if the store that answers has restarted too: `TestEndedShowOutlastsARestartOfAllRelaysAndStoresWithoutGateways` is an expected failure. Untried: keep the records on disk, which needs a new stored format.

@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 // restartGateways replaces one gateway after the other with one in region that has only the log.
@@ -104,5 +106,25 @@ func TestGatewayInfersNoAbsenceFromAnUnsynchronizedLog(t *testing.T) {
 		restored, _ := r.log.HandleRecordLookup(t.Context(), []string{"shop"})
 		r.directoryRecord.Store(&origin.CachedRecord{Record: restored[0].Record, Expiry: r.startTime})
 		r.requireEvents(5 * time.Minute)
+	})
+}
+
+func TestGenerationThatOnlyAStoreKnowsEndsAfterAFullAbsence(t *testing.T) {
+	runWithLiveShow(t, func(r *testRegion) {
+		// The store has heard a standby's generation, which no gateway has logged.
+		restored, _ := r.log.HandleRecordLookup(t.Context(), []string{"shop"})
+		restored[0].Generation++
+		restored[0].MediaAddress = originAddress // This log has no stores, and so is never synchronized.
+		r.directoryRecord.Store(&origin.CachedRecord{Record: restored[0].Record, Expiry: time.Now(), StartTime: r.startTime})
+		for _, gateway := range r.gateways {
+			gateway.SendMessage(originID, membership.KindOriginWatch, nil)
+		}
+		time.Sleep(origin.AbsenceTimeout - time.Second)
+		for _, expected := range []control.ShowState{control.ShowStateHostReconnecting, control.ShowStateEnded} {
+			if actual := r.log.FindLatestEvent(time.Now(), "shop").State; actual != expected {
+				t.Errorf("state after %s = %s, expected %s", time.Since(r.startTime), actual, expected)
+			}
+			time.Sleep(2 * time.Second)
+		}
 	})
 }

@@ -201,7 +201,8 @@ func (s *trackedShow) confirmAbsence(now time.Time) {
 	case s.absenceTime.IsZero() && s.record.Expiry.IsZero():
 		s.absenceTime = now
 	case s.absenceTime.IsZero():
-		s.absenceTime = slices.MaxFunc([]time.Time{earliestTime, s.record.AliveTime()}, time.Time.Compare)
+		// AbsenceTime follows AliveTime only in a record from a store.
+		s.absenceTime = slices.MaxFunc([]time.Time{earliestTime, s.record.AliveTime(), s.record.AbsenceTime()}, time.Time.Compare)
 	}
 }
 
