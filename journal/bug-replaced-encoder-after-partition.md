@@ -12,3 +12,6 @@
 **Cost.** After such a partition, the replaced token waits for a further minute.
 
 **Tests.** `TestReplacedEncoderWaitsAfterALongPartition` and `TestReusedTokenBeyondAPartitionOutranksARestartedEncoder`. Both fail without the fix.
+
+**Open.** If the second host starts over 16 s into the partition, the first one's record has expired there, and its token is not listed. An encoder that restarts with it then stops the second host when the link returns.
+`TestHostThatStartsLateInAPartitionOutranksARestartedEncoder` is an expected failure; the case has not run on real processes. Untried: also list the token of a record that has expired without an end.

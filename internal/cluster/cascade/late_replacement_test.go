@@ -80,3 +80,17 @@ func TestReplacedTokenTakesOverFromAnOriginOfVersion030AfterAMinute(t *testing.T
 		testtool.ExpectFailure(t, "the tokens in a record of 0.3.0 always count as just replaced", violation)
 	})
 }
+
+func TestHostThatStartsLateInAPartitionOutranksARestartedEncoder(t *testing.T) {
+	runFleet(t, 3, []int{3, 3}, func(t *testing.T, f *fleet) {
+		first := f.regions[0][0].startHostAs(testShow, makeHost(1))
+		time.Sleep(time.Second)
+		f.isBlocked.Store(new(func(a, b *node) bool { return a.member.Region != b.member.Region }))
+		time.Sleep(2 * origin.RecordLifetime)
+		var violation error
+		if state := f.replaceHostBeyondPartition(first, 10*time.Second, true).State(); state != origin.StateActive {
+			violation = fmt.Errorf("state = %d, expected %d", state, origin.StateActive)
+		}
+		testtool.ExpectFailure(t, "the token of an expired record does not count as replaced", violation)
+	})
+}
