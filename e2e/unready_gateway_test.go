@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
-	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 func TestGatewayWithoutTheRevocationsIssuesNoPassForARevokedToken(t *testing.T) {
@@ -25,13 +23,7 @@ func TestGatewayWithoutTheRevocationsIssuesNoPassForARevokedToken(t *testing.T) 
 	requireNoError(t, os.RemoveAll(filepath.Join(gateway.Directory, "revocations-"+gateway.Name)))
 	requireNoError(t, gateway.Start())
 	waitUntilUnready(t, gateway, revocation.ErrNotSynchronized.Error())
-	var violation error
-	switch status, body := sendPost(t, gateway, "/passes", token); status {
-	case http.StatusForbidden, http.StatusServiceUnavailable:
-	case http.StatusOK:
-		violation = fmt.Errorf("status = %d, expected 403 or 503", status)
-	default:
-		t.Fatalf("status = %d, expected 403 or 503: %s", status, body)
+	if status, _ := sendPost(t, gateway, "/passes", token); status != http.StatusServiceUnavailable {
+		t.Errorf("status = %d, expected 503", status)
 	}
-	testtool.ExpectFailure(t, "a gateway issues passes before it has copied the revocations", violation)
 }

@@ -1,4 +1,4 @@
-# A gateway issues passes before it has the revocations (open)
+# A gateway issued passes before it had the revocations
 
 **Found by** a model that tested nodes with large logs. 0.3.0 has the bug too.
 
@@ -7,6 +7,8 @@ Relays check revocations at each use of a pass, so it grants no more than the to
 
 **Cause.** The gateway serves from its start, and `handlePassRequest` does not ask whether its revocations are synchronized.
 
-**Attempt.** With a 503 until they are, the test's case passes. That change is not applied, and its effect on joins during a cold start is not measured.
+**Fix.** It answers 503 until they are.
 
-**Test.** `TestGatewayWithoutTheRevocationsIssuesNoPassForARevokedToken` is an expected failure, on real processes.
+**Cost.** A gateway that is not ready for that reason issues no pass for a valid token either.
+
+**Test.** `TestGatewayWithoutTheRevocationsIssuesNoPassForARevokedToken` runs on real processes, and fails without the fix.

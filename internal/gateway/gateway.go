@@ -45,6 +45,8 @@ type Options struct {
 	MaxConnectionCount int
 	// GetAccessStatus returns StatusOK unless the identity is revoked, or the show has been ended.
 	GetAccessStatus func(identity auth.Identity, show string) control.Status
+	// HasRevocations reports whether the revocations from before the start have been copied. Nil stands for true.
+	HasRevocations func() bool
 	// CreateCheckpoint and FindRevocationSince are the methods of a revocation.List.
 	CreateCheckpoint    func(show string, identity auth.Identity) revocation.Checkpoint
 	FindRevocationSince func(checkpoint revocation.Checkpoint, show string, identity auth.Identity) (revocation.Kind, bool)

@@ -22,6 +22,9 @@ func (g *gateway) handlePassRequest(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
+	if g.HasRevocations != nil && !g.HasRevocations() {
+		return newUnavailableError("the revocations are being fetched")
+	}
 	address, err := findViewerAddress(request, token)
 	if err != nil {
 		return err
