@@ -100,3 +100,18 @@ func TestDoctorFindsARelayThatAWrongGossipPortIsolates(t *testing.T) {
 		return nil
 	})
 }
+
+func TestDoctorFindsAGatewayThatAdvertisesItsRPCAddressForGossip(t *testing.T) {
+	t.Parallel()
+	node := startCluster(t, localcluster.Options{}).GetNode("gateway-1")
+	node.Kill()
+	node.Config.Gossip.Advertise = node.Config.RPC.Advertise
+	requireNoError(t, node.Start())
+	waitUntil(t, func() error {
+		output, _, err := runCommand(t, "doctor", "--role", "gateway", "--config", node.GetConfigPath())
+		if err == nil || !strings.Contains(output, "this is rpc.advertise") {
+			return fmt.Errorf("output = %q, expected a failure for gossip.advertise", output)
+		}
+		return nil
+	})
+}

@@ -13,6 +13,7 @@
 A model that tested the SDK changed from an RTT of 20 ms to 700 ms. The timeout came from the previous network, so the resume took a median of 3.9 s instead of 2.4 s.
 A replaced connection now receives for another 3.5 s, which gave medians of 2.7 and 3.2 s in two runs of five. At 1,000 ms they were 4.1 and 4.6 s, so a cost of about one round trip remains against 0.3.0's 3.2 s.
 Closing only connections that have had input was also tried: 7 of 15 viewers then needed over 3.4 s again after a loss. `TestReplacedTCPConnectionDeliversALateAnswer` is the test.
+`TestKnownIssueChangeToASlowerNetworkReplacesWorkingTCPConnections` shows the rest as an expected failure.
 
 ## Why no fix is possible
 

@@ -122,3 +122,24 @@ func TestKnownIssueUnreportedAddressChangeOnTCPAfterAQueue(t *testing.T) {
 	}
 	testtool.ExpectFailure(t, "a viewer whose frames have queued waits 2 s for its relay", err)
 }
+
+// Only the connections from before the change are dead. Each later replacement costs a dial.
+func TestKnownIssueChangeToASlowerNetworkReplacesWorkingTCPConnections(t *testing.T) {
+	s := newSimulation(t, link.Parameters{RTT: 20 * time.Millisecond, DownKbps: 30_000}, 1)
+	connections := s.modelTCPConnections()
+	s.dropDatagram = func(d queuedDatagram) bool { return dropUDP(d) || connections.dropDatagram(s.Now(), d) }
+	s.runFor(9 * time.Second)
+	closeConnections, closeCount := s.closeOtherTCPConnections, 0
+	s.closeOtherTCPConnections = func(kept udpio.Path) {
+		closeCount++
+		closeConnections(kept)
+	}
+	s.pipe = link.NewPipe[route](s.Now(), link.Parameters{RTT: time.Second, DownKbps: 30_000}, 1)
+	s.ports[s.engine.network.link]++
+	s.runFor(time.Second)
+	var err error
+	if closeCount > 1 {
+		err = fmt.Errorf("%d replacements within one round trip, expected 1", closeCount)
+	}
+	testtool.ExpectFailure(t, "a viewer replaces TCP connections that are only slow", err)
+}

@@ -93,6 +93,9 @@ func (l *checklist) checkOwnRPCAddress(ctx context.Context, address string) erro
 // describes processes that have exited.
 func (l *checklist) checkOwnGossipAddress(ctx context.Context, address string) error {
 	probeErr := cmp.Or(probeTCP(ctx, address), l.checkIsolation(ctx))
+	if probeErr == nil && address == l.config.RPC.Advertise.String() {
+		probeErr = fmt.Errorf("this is rpc.advertise, but it must lead to gossip.listen %s", l.config.Gossip.Listen)
+	}
 	own, err := admin.FetchGossipIdentity(ctx, l.rpcClient, l.config.RPC.Advertise.String())
 	if err != nil || own.ConflictAddress == "" || own.IsDraining {
 		return probeErr
