@@ -79,7 +79,10 @@ func TestSlowLookupsOutlastANetworkChangeAndOnlyOneIsRepeated(t *testing.T) {
 		viewer.startLookups(t.Context())
 		time.Sleep(701 * time.Millisecond)
 		synctest.Wait()
-		for _, task := range viewer.tasks {
+		viewer.mutex.Lock()
+		tasks := viewer.tasks
+		viewer.mutex.Unlock()
+		for _, task := range tasks {
 			task(time.Now())
 		}
 		if addresses := viewer.entries.listAddresses()[0]; len(addresses) != 2 || secondCount.Load() != 2 {
