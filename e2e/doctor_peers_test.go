@@ -86,32 +86,27 @@ func TestDoctorFindsTheGossipAddressOrNameOfAnotherNode(t *testing.T) {
 	}
 }
 
-func TestDoctorFindsARelayThatAWrongGossipPortIsolates(t *testing.T) {
-	t.Parallel()
-	node := startCluster(t, localcluster.Options{}).GetNode("relay-1")
+// requireWrongGossipPortError restarts a node with its RPC address as gossip.advertise.
+func requireWrongGossipPortError(t *testing.T, nodeName, expected string) {
+	node := startCluster(t, localcluster.Options{}).GetNode(nodeName)
 	node.Kill()
 	node.Config.Gossip.Advertise = node.Config.RPC.Advertise
 	requireNoError(t, node.Start())
 	waitUntil(t, func() error {
-		output, _, err := runCommand(t, "doctor", "--role", "relay", "--config", node.GetConfigPath())
-		if err == nil || !strings.Contains(output, "the relay is isolated") {
-			return fmt.Errorf("output = %q, expected a failure for the isolation", output)
+		output, _, err := runCommand(t, "doctor", "--role", string(node.Role), "--config", node.GetConfigPath())
+		if err == nil || !strings.Contains(output, expected) {
+			return fmt.Errorf("output = %q, expected a failure with %q", output, expected)
 		}
 		return nil
 	})
 }
 
+func TestDoctorFindsARelayThatAWrongGossipPortIsolates(t *testing.T) {
+	t.Parallel()
+	requireWrongGossipPortError(t, "relay-1", "the relay is isolated")
+}
+
 func TestDoctorFindsAGatewayThatAdvertisesItsRPCAddressForGossip(t *testing.T) {
 	t.Parallel()
-	node := startCluster(t, localcluster.Options{}).GetNode("gateway-1")
-	node.Kill()
-	node.Config.Gossip.Advertise = node.Config.RPC.Advertise
-	requireNoError(t, node.Start())
-	waitUntil(t, func() error {
-		output, _, err := runCommand(t, "doctor", "--role", "gateway", "--config", node.GetConfigPath())
-		if err == nil || !strings.Contains(output, "this is rpc.advertise") {
-			return fmt.Errorf("output = %q, expected a failure for gossip.advertise", output)
-		}
-		return nil
-	})
+	requireWrongGossipPortError(t, "gateway-1", "this is rpc.advertise")
 }
