@@ -30,28 +30,3 @@ func TestBrowserPublisherTriesEachOriginInTurn(t *testing.T) {
 		t.Errorf("the sessions are at %v, expected three relays", relays)
 	}
 }
-
-func TestBrowserPublisherReturnsToItsRelayAfterALongOutage(t *testing.T) {
-	regions := []localcluster.Region{{Name: localcluster.DefaultRegion, RelayCount: 2, GatewayCount: 1}}
-	show := mediaShow{t, startCluster(t, localcluster.Options{Regions: regions}), "media"}
-	standbyRelay := show.startRecordedStandby()
-	page := openPage(t, show.cluster.GetGatewayURL()+"/publish/")
-	relay, err := browser.Evaluate[string](page, fmt.Sprintf(`new Promise(async (resolve) => {
-		const { Publisher } = await import("/assets/publisher.js");
-		const sendRequest = fetch, relays = [];
-		window.fetch = async (url, options) => {
-			const response = await sendRequest(url, options);
-			if (response.status !== 201) return response;
-			if (relays.push(response.headers.get("Location").split("/").pop().split("-")[0]) > 2) return response;
-			const answer = (await response.text()).replace(/a=candidate.*tcptype.*\r\n/g, "").replace(/\d+ typ/g, "%d typ");
-			return Object.assign(response, { text: async () => answer });
-		};
-		const stream = await navigator.mediaDevices.getUserMedia({ audio: true });
-		const onStateChange = (state) => state === "connected" && resolve(relays.at(-1));
-		new Publisher({ gateway: location.origin, show: "media", token: %q, stream, onStateChange }).start();
-	})`, openSilentAddress(t).Port(), signToken(t, show.cluster, "media", auth.RolePublisher)))
-	requireNoError(t, err)
-	if relay == standbyRelay {
-		t.Errorf("the host has connected to the standby's relay %s, expected its own", relay)
-	}
-}

@@ -62,20 +62,6 @@ func (s mediaShow) startRecordedHost(isLost func(link.Direction) bool) (relays <
 	return recorder.relays, results
 }
 
-// startRecordedStandby returns the relay of the standby's first session.
-func (s mediaShow) startRecordedStandby() string {
-	url, token := s.getEndpoint(signaling.WHIP)
-	recorder, ctx := offerRecorder{make(chan string, 16)}, newContext(s.t)
-	go func() {
-		_ = publisher.Publish(ctx, publisher.Options{
-			URL: url + "?standby=true", Token: token, Sources: []source.Source{source.NewDemo()},
-			HTTPClient: &http.Client{Transport: recorder},
-		})
-		close(recorder.relays)
-	}()
-	return <-recorder.relays
-}
-
 func TestHostLearnsOfItsReplacementWithoutTheNotice(t *testing.T) {
 	t.Parallel()
 	show := startMediaShow(t)
@@ -146,7 +132,16 @@ func TestHostReturnsToItsRelayAfterALongOutage(t *testing.T) {
 	listFrames := show.startViewer()
 	relays, _ := show.startRecordedHost(func(link.Direction) bool { return isCutOff.Load() })
 	waitForFrames(t, listFrames, media.FirstVideoTrack, 1)
-	standbyRelay := show.startRecordedStandby()
+	url, token := show.getEndpoint(signaling.WHIP)
+	recorder, ctx := offerRecorder{make(chan string, 16)}, newContext(t)
+	go func() {
+		_ = publisher.Publish(ctx, publisher.Options{
+			URL: url + "?standby=true", Token: token, Sources: []source.Source{source.NewDemo()},
+			HTTPClient: &http.Client{Transport: recorder},
+		})
+		close(recorder.relays)
+	}()
+	standbyRelay := <-recorder.relays
 	isCutOff.Store(true)
 	for relay := range relays {
 		if relay == standbyRelay {

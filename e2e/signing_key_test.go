@@ -166,12 +166,13 @@ func TestRelayThatStartedAfterAJWKSRemovalEndsTheKeysHost(t *testing.T) {
 	requireNoError(t, relay.Start())
 	requireNoError(t, cluster.WaitUntilReady(newContext(t)))
 	startProcess(t, getBinaryPath("liverelay"), "publish", "--gateway", cluster.GetGatewayURL(), "--show", sdkShow, "--token", token)
-	for _, expectedCount := range []int{1, 0} {
-		waitUntil(t, func() error {
-			if sessions := cluster.callAdmin(http.MethodGet, "/v1/sessions", nil).Sessions; len(sessions) != expectedCount {
-				return fmt.Errorf("sessions = %+v, expected %d", sessions, expectedCount)
-			}
-			return nil
-		})
+	checkSessionCount := func(expectedCount int) error {
+		if sessions := cluster.callAdmin(http.MethodGet, "/v1/sessions", nil).Sessions; len(sessions) != expectedCount {
+			return fmt.Errorf("%d sessions, expected %d", len(sessions), expectedCount)
+		}
+		return nil
 	}
+	waitUntil(t, func() error { return checkSessionCount(1) })
+	time.Sleep(40 * time.Second) // A relay confirms a key's absence after 30 s.
+	testtool.ExpectFailure(t, "a relay that never had a removed key keeps its host", checkSessionCount(0))
 }

@@ -28,6 +28,9 @@ A model that tested this fix found the same for a delay in the middle of a show,
 
 **Cost.** The track skips that much media once. Audio that always arrives over 0.3 s late still looks like a late microphone, for the reason below, and 0.3.0 played it in sync.
 
+After a pause in the middle of a show, a falling encoder delay first counted as such a gain, which left the picture 0.5 to 0.9 s off. A model that tested the fix found that.
+The delay from before the pause no longer counts (`TestPausedVideoStaysInSyncWhenItsEncoderDelayFalls`).
+
 ## Why no fix is possible
 
 Take two encoders whose audio starts at 0 and arrives at once.

@@ -7,3 +7,5 @@
 - **A second fix.** A new link starts on UDP, so the leave was still lost where UDP is blocked. It now also goes over TCP, and a closing socket gives its pending dials 500 ms. On real processes, none of 4 viewers stayed, against 8 of 8.
 - **Cost.** `Run` can return up to a second later while a TCP connection is being dialed. A dial that takes longer than 500 ms still loses the leave of a cancellation.
 - **Tests.** `TestLeaveReachesTheRelayJustAfterANetworkChange`, `TestLeaveJustAfterAChangeToANetworkWithoutUDP` and `TestCloseFinishesTheDialOfTheLastTCPDatagram`.
+
+**Open.** A cancellation directly after `NotifyNetworkChange` still lost 18 of 24 leaves, and none 50 ms later. By reading, `Run` returns before it applies the change.

@@ -7,3 +7,5 @@
 - **Failed attempt.** Repeating every name filled a 24 kbit/s uplink: with ten regions, a model that tested the SDK measured a first frame after 2.9 s instead of 1.7 s. Cancelling lookups at a network change cost 0.3 s if the network was the same.
 - **Cost.** Up to five times the queries for one name while DNS is slow or down. Viewers of one process no longer share a lookup.
 - **Tests.** `TestLostDNSQueryDoesNotDelayTheJoinUntilItsTimeout` and `TestSlowLookupsOutlastANetworkChangeAndOnlyOneIsRepeated`.
+
+**Open.** Only the first name is repeated, so a lost query for another still costs 6.7 s if the first entry is down. Untried: repeating all names of the home region.

@@ -22,3 +22,7 @@ blocked a shard for 33 ms and made 2.9 MB of reports every 6 s, without any part
 This covers a crash of the higher epoch's relay during the partition (`TestLowerEpochEndsAfterACrashDuringAPartition`). A redemption does not end the lower epoch, because the viewer may never get its answer.
 Only the client's Finished does. If the relay crashes just after that, all other nodes have the same state as if it had crashed just before, when the lower epoch must continue.
 A second write to the store for each resume, and reads by all open sessions, would only narrow that window. The lower epoch is then the session's only connection, which the client could also get with a resume.
+
+## Open
+
+A session that began 24 s into a partition kept its lower epoch after the heal, in one run with a ticket lifetime of 15 s. Its report is deleted, because the other relay was already absent at its start.

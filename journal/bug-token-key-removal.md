@@ -25,8 +25,8 @@ A model that reviewed the journal noted that sessions with unexpired tokens outl
 The key must have been absent from the key file for 3 s, and from the JWKS for 30 s plus its `max-age`. A failed load does not count. A key that only gateways ever had ends no session.
 
 A model that tested this removed a key from the JWKS and restarted the origin. The gateway's cache admitted the host again, and the new relay, which had never had the key, kept it.
-A gateway now tells the relay which JWKS has supplied a key. A relay with the same URL treats that key's absence as a removal. So a cache that hides a new key from a relay for over 30 s plus its `max-age` ends that key's sessions there.
-`TestRelayThatStartedAfterAJWKSRemovalEndsTheKeysHost` failed without that. `TestRelayTracksOnlyAGatewaysKeyFromItsOwnJWKS` covers gateways with other keys.
+We let a relay treat the absence of a gateway's key from the same JWKS as a removal. A cache that hid a new key from a relay for 42 s then stopped 3 of 3 honest hosts for good, so that was undone.
+`TestRelayThatStartedAfterAJWKSRemovalEndsTheKeysHost` is expected to fail.
 
 A ticket carries its token's key and expiry in 16 masked bytes of its nonce. A pass gives one of its key's three bytes to the token's remaining lifetime, rounded down by up to 9%. Older nodes accept both.
 

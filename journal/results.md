@@ -624,6 +624,7 @@ These runs at `cores32` alternated with a440b97 on several machines in turn, wit
 | | 621, 625, 626, 627, with herds of 1,821 to 5,311 | **2,548**; invalid twice; **2,575** | 7 to 27 | not run | |
 | Fifth machine, f9d08e8 | 604 | invalid: 3,325 | 17 | **2,780** | 1 |
 | Sixth machine, 1109347 | 701, 702, 703 | 1,296; 1,065; 1,101 | under 1 | **2,220**; 1,387; 1,319 | up to 1 |
+| Seventh machine, bc6fe11 | 721, 722, 723 | 1,267; 1,967; 1,427 | under 1 | **2,595**; **2,803**; 1,879 | 3; 8; 0 |
 
 Seeds 401 to 403 also ran with partial fixes and variants, of which two failed, with 2,046 and 2,126 ms. The failures on the second machine have not been traced:
 its records were lost, with the results of the runs of `brownout` that followed.
@@ -634,6 +635,8 @@ its records were lost, with the results of the runs of `brownout` that followed.
 | | 511, 512 | pass; pass | pass; pass |
 | | 601, 602, 603 | invalid, at 50% steal; pass; pass | **fail**; pass; pass |
 | | 604 | **fail:** 19.1% impaired with simulcast (limit 15) | **fail:** 15.6% |
+| The same measure | 721, 722, 723 | 6.8%; **20.6%**; **25.0%** ([trace](bug-brownout-onset.md)) | 5.3%; 5.6%; 12.8% |
+| The same up to second 36, b84a548 on an eighth machine | 722 to 725 | **17.8%**; **18.2%**; 14.2%; 13.1% | 11.8%; 3.4%; 11.4%; 13.3% |
 | showtime, first frame p99 in ms | 401, 402 | 456; 449 | **6,451**; 447 |
 | | 511 | 460 | 462 |
 | join-storm, admitted joins' first frame p99 in ms | 511 | 697 | 699 |

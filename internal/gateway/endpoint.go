@@ -99,7 +99,6 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 	}
 	creation := signaling.CreateSessionRequest{Protocol: e.protocol, Show: request.PathValue("show")}
 	creation.Identity = token.MakeSessionIdentity()
-	creation.KeySetID = e.Tokens.GetKeySetID(token.SigningKey)
 	query := request.URL.Query()
 	var isDeferred bool
 	for name, flag := range map[string]*bool{"standby": &creation.Standby, "deferred": &isDeferred} {

@@ -116,7 +116,7 @@ func allowCrossOrigin(next http.Handler) http.Handler {
 		header.Set("Access-Control-Allow-Origin", "*")
 		header.Set("Access-Control-Expose-Headers",
 			"Location, ETag, Link, Accept-Patch, Accept-Post, Retry-After, "+signaling.AdmissionHeader+", "+
-				signaling.ReconnectHeader+", "+signaling.FallbackHeader)
+				signaling.ReconnectHeader)
 		if request.Method != http.MethodOptions {
 			next.ServeHTTP(writer, request)
 			return

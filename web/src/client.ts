@@ -7,6 +7,8 @@ import { type TokenOption, TokenSource } from "./token-source.js";
 /** Browsers cache statistics for 50 ms. */
 export const POLL_INTERVAL_MS = 60;
 const CONNECT_TIMEOUT_MS = 8000;
+/** It is below CONNECT_TIMEOUT_MS, whose expiry does not make the next offer avoid the relay. */
+const MAX_ICE_TIMEOUT_MS = 7500;
 /** A session that still has input this long after a network event does not need to be replaced. */
 const PREVIOUS_NETWORK_TIMEOUT_MS = 5000;
 const MIN_RETRY_DELAY_MS = 200;
@@ -64,8 +66,6 @@ export abstract class Client<Options extends ClientOptions> {
   protected previousSession = "";
   /** The sessions that have failed before previousSession, latest first. A gateway ranks a host's origins in a fixed order. */
   #earlierFailures: string[] = [];
-  /** True once the present attempt has dropped a fallback session. */
-  #hasRejectedFallback = false;
   protected connection?: Connection;
 
   /** An idle relay sends a keepalive every 100 ms, so `silenceTimeoutMs` without input means a fault. */
@@ -206,14 +206,6 @@ export abstract class Client<Options extends ClientOptions> {
           if (peer.connectionState === "connected") resolve();
           if (peer.connectionState === "failed") fail();
         };
-        peer.oniceconnectionstatechange = () => {
-          const isFallback = connection instanceof SignaledConnection && connection.isFallback;
-          if (peer.iceConnectionState !== "connected" || !isFallback || this.#earlierFailures.length === 0 || this.#hasRejectedFallback) return;
-          // The failures may have been this host's own outage, which is over.
-          this.#hasRejectedFallback = true;
-          this.#earlierFailures = [];
-          reject(new Error("a fallback relay has answered, so the preferred relay may be reachable again"));
-        };
         signal.addEventListener("abort", fail);
         setTimeout(fail, CONNECT_TIMEOUT_MS);
         const checkIce = () => {
@@ -223,7 +215,7 @@ export abstract class Client<Options extends ClientOptions> {
           this.previousSession = connection.name;
           fail();
         };
-        const iceTimeoutMs = connection.getIceTimeoutMs(this.#iceTimeoutCount);
+        const iceTimeoutMs = Math.min(connection.getIceTimeoutMs(this.#iceTimeoutCount), MAX_ICE_TIMEOUT_MS);
         connection.connect().then(() => setTimeout(checkIce, iceTimeoutMs), reject);
       });
       return connection;
@@ -317,7 +309,6 @@ export abstract class Client<Options extends ClientOptions> {
     this.#attempt = undefined;
     this.#iceTimeoutCount = 0;
     this.#earlierFailures = [];
-    this.#hasRejectedFallback = false;
     // The app must learn that an error is over, also if the state has stayed the same.
     this.#setState("connected", undefined, this.#hasReportedError);
   }

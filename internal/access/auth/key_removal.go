@@ -42,27 +42,6 @@ func (v *TokenVerifier) TrackSigningKey(key KeyFingerprint) {
 	}
 }
 
-// GetKeySetID identifies the JWKS from which this verifier would have key. It is zero for a static key or without a JWKS.
-func (v *TokenVerifier) GetKeySetID(key KeyFingerprint) (keySetID [16]byte) {
-	if v.jwks == nil {
-		return keySetID
-	}
-	for _, staticKey := range *v.staticKeys.Load() {
-		if computeFingerprint(staticKey) == key {
-			return keySetID
-		}
-	}
-	return HashClaim(v.jwks.url)
-}
-
-// TrackGatewayKey is TrackSigningKey for a key that a gateway has accepted, with its GetKeySetID. A gateway may have
-// more keys than a relay, so only the absence from the same JWKS is a removal.
-func (v *TokenVerifier) TrackGatewayKey(key KeyFingerprint, keySetID [16]byte) {
-	if keySetID != [16]byte{} && keySetID == v.GetKeySetID(key) {
-		v.TrackSigningKey(key)
-	}
-}
-
 // HasRemovedKey reports whether a session's token is unexpired, and its signing key has been removed, as
 // after a leak. The key must have been absent for longer than a cache or a rewrite explains. A failed load does not count.
 func (v *TokenVerifier) HasRemovedKey(identity Identity, getWallTime func() time.Time) bool {

@@ -97,16 +97,3 @@ func TestTicketCarriesItsTokensKeyAndExpiry(t *testing.T) {
 		t.Errorf("window = %+v, err = %v, expected %+v", window, err, testWindow)
 	}
 }
-
-func TestRelayTracksOnlyAGatewaysKeyFromItsOwnJWKS(t *testing.T) {
-	const url = "http://localhost/jwks"
-	keys := []crypto.PublicKey{must(GenerateTokenSigner()).GetPublicKey()}
-	key := computeFingerprint(keys[0])
-	for index, gatewayOptions := range []VerifierOptions{{JWKSURL: url}, {JWKSURL: url + "2"}, {JWKSURL: url, PublicKeys: keys}, {PublicKeys: keys}} {
-		relay := must(NewTokenVerifier(VerifierOptions{JWKSURL: url}))
-		relay.TrackGatewayKey(key, must(NewTokenVerifier(gatewayOptions)).GetKeySetID(key))
-		if _, isTracked := relay.removals.absenceTimes.Load(key); isTracked != (index == 0) {
-			t.Errorf("gateway %d: isTracked = %t, expected %t", index, isTracked, index == 0)
-		}
-	}
-}

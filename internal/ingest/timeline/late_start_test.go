@@ -147,3 +147,20 @@ func checkFinalSync(t *testing.T, seed uint64, packets []sentPacket) {
 		}
 	}
 }
+
+func TestPausedVideoStaysInSyncWhenItsEncoderDelayFalls(t *testing.T) {
+	const interval, pauseTime, pause = 20 * time.Millisecond, 4 * time.Second, 500 * time.Millisecond
+	var packets []sentPacket
+	for captureTime := time.Duration(0); captureTime < 25*time.Second; captureTime += interval {
+		packets = append(packets, sentPacket{Packet{false, captureTime, 0, captureTime, true}, captureTime})
+		encoderDelay := min(max((11*time.Second-captureTime)/5, 0), 400*time.Millisecond)
+		video := Packet{true, captureTime, 0, captureTime + encoderDelay, true}
+		if captureTime >= pauseTime+pause {
+			video.Timestamp -= pause
+		} else if captureTime >= pauseTime {
+			continue
+		}
+		packets = append(packets, sentPacket{video, captureTime})
+	}
+	checkFinalSync(t, 0, packets)
+}

@@ -237,7 +237,8 @@ func (t *track) insertPause(packet Packet, other *track) {
 	case t.lateness > 0:
 		t.insertedPause, t.isReverting, t.lateness = min(t.lateness, lateness), false, 0
 		if packet.IsUnbuffered && t.offset == other.offset {
-			t.startLateness, t.startLag, t.startSkew = t.insertedPause, other.lag, t.skew
+			// A positive skew is the encoder's delay, whose end is no gain.
+			t.startLateness, t.startLag, t.startSkew = t.insertedPause, other.lag, min(t.skew, 0)
 		}
 		t.offset += t.insertedPause
 		t.unverifiedWindowCount = verificationWindowCount

@@ -57,7 +57,6 @@ func (s *Server) createSession(
 	if request.IsExclusive && s.hosts.hasSession(hostKey{request.Show, !request.Standby}) {
 		return signaling.SessionState{}, errSharedOrigin
 	}
-	s.options.Tokens.TrackGatewayKey(request.Identity.SigningKey, request.KeySetID)
 	status := s.admitSession(toSessionKind(request.Protocol), request.Show, &request.Identity)
 	if err := toRPCError(status); err != nil {
 		return signaling.SessionState{}, err

@@ -27,8 +27,6 @@ type CreateSessionRequest struct {
 	Protocol Protocol
 	Show     string
 	Identity auth.Identity
-	// KeySetID is the gateway's auth.TokenVerifier.GetKeySetID of Identity.SigningKey.
-	KeySetID [16]byte `json:",omitzero"`
 	// Standby marks a WHIP feed that viewers get only while the show has no other.
 	Standby bool
 	// HostID is the SessionState.HostID of a host's earlier session, or 0 for a new host.

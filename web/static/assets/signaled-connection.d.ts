@@ -8,8 +8,6 @@ export declare class SignaledConnection extends Connection {
     admission: string | null;
     /** The value of RECONNECT_HEADER, which only a host gets. */
     reconnectValue: string | null;
-    /** The value of FALLBACK_HEADER. */
-    isFallback: boolean;
     /** Exchanges the offer for an answer. No packet goes to the relay until `connect`. A failed call may be repeated. */
     negotiate(endpoint: Resource, extraHeaders: Record<string, string>): Promise<void>;
     /** Returns the SDP that the gateway gets for the browser's `offer`. */

@@ -10,15 +10,11 @@ const ICE_ROUND_TRIPS = 3;
 export const ADMISSION_HEADER = "Liverelay-Admission";
 /** Keeps a host that reconnects from counting as a later host. docs/publishing.md describes it. */
 const RECONNECT_HEADER = "Liverelay-Reconnect";
-/** Says that a host may share its relay with its standby. docs/browsers.md describes it. */
-const FALLBACK_HEADER = "Liverelay-Fallback";
 export class SignaledConnection extends Connection {
     /** The latest value of ADMISSION_HEADER, which only a host gets. */
     admission = null;
     /** The value of RECONNECT_HEADER, which only a host gets. */
     reconnectValue = null;
-    /** The value of FALLBACK_HEADER. */
-    isFallback = false;
     /** The duration of the POST, which is at least one round trip. */
     #signalingTimeMs = 0;
     #offer;
@@ -33,7 +29,6 @@ export class SignaledConnection extends Connection {
         const response = await sendRequest("POST", endpoint, headers, this.convertOffer(sdp));
         this.admission = response.headers.get(ADMISSION_HEADER);
         this.reconnectValue = response.headers.get(RECONNECT_HEADER);
-        this.isFallback = response.headers.get(FALLBACK_HEADER) === "true";
         this.resource = { url: new URL(response.headers.get("Location") ?? "", response.url), token: endpoint.token };
         this.#answer = this.convertAnswer(await response.text(), sdp);
         this.#signalingTimeMs = performance.now() - startTime;
