@@ -64,10 +64,13 @@ func TestSlowLookupsOutlastANetworkChangeAndOnlyOneIsRepeated(t *testing.T) {
 	requireNoError(t, err)
 	viewer.socket.Store(&socket{datagramConn: idleConn{}})
 	synctest.Test(t, func(t *testing.T) {
-		var secondCount atomic.Int32
+		startTime := time.Now()
+		var firstCount, secondCount atomic.Int32
 		viewer.lookupHost = func(ctx context.Context, _, host string) ([]netip.Addr, error) {
 			if host == "second.invalid" {
 				secondCount.Add(1)
+			} else if host == "first.invalid" && time.Since(startTime) < lookupRepeatDelay {
+				firstCount.Add(1)
 			}
 			time.Sleep(time.Second)
 			return []netip.Addr{netip.MustParseAddr("127.0.0.1")}, ctx.Err()
@@ -84,6 +87,9 @@ func TestSlowLookupsOutlastANetworkChangeAndOnlyOneIsRepeated(t *testing.T) {
 		viewer.mutex.Unlock()
 		for _, task := range tasks {
 			task(time.Now())
+		}
+		if firstCount.Load() != 2 {
+			t.Errorf("%d lookups of the first name before its repetition, expected 2", firstCount.Load())
 		}
 		if addresses := viewer.entries.listAddresses()[0]; len(addresses) != 2 || secondCount.Load() != 2 {
 			t.Errorf("%d addresses and %d lookups of the second name, expected 2 and 2", len(addresses), secondCount.Load())

@@ -26,3 +26,4 @@ A second write to the store for each resume, and reads by all open sessions, wou
 ## Open
 
 A session that began 24 s into a partition kept its lower epoch after the heal, in one run with a ticket lifetime of 15 s. Its report is deleted, because the other relay was already absent at its start.
+`TestLowerEpochOfASessionThatStartsInALongPartitionEnds` is expected to fail.

@@ -635,7 +635,7 @@ its records were lost, with the results of the runs of `brownout` that followed.
 | | 511, 512 | pass; pass | pass; pass |
 | | 601, 602, 603 | invalid, at 50% steal; pass; pass | **fail**; pass; pass |
 | | 604 | **fail:** 19.1% impaired with simulcast (limit 15) | **fail:** 15.6% |
-| The same measure | 721, 722, 723 | 6.8%; **20.6%**; **25.0%** ([trace](bug-brownout-onset.md)) | 5.3%; 5.6%; 12.8% |
+| brownout, impaired seconds with simulcast | 721, 722, 723 | 6.8%; **20.6%**; **25.0%** ([trace](bug-brownout-onset.md)) | 5.3%; 5.6%; 12.8% |
 | The same up to second 36, b84a548 on an eighth machine | 722 to 725 | **17.8%**; **18.2%**; 14.2%; 13.1% | 11.8%; 3.4%; 11.4%; 13.3% |
 | showtime, first frame p99 in ms | 401, 402 | 456; 449 | **6,451**; 447 |
 | | 511 | 460 | 462 |

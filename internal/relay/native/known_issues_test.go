@@ -43,8 +43,8 @@ func (m *linkedMembers) SendMessage(_ ids.RelayID, kind byte, payload []byte) {
 }
 
 // checkLowerEpochEnds resumes and leaves at a second relay during a partition, and keeps the first connection open.
-// With losesState, the second relay restarts during the partition.
-func checkLowerEpochEnds(t *testing.T, partitionDuration time.Duration, losesState bool) error {
+// joinDelay is the part of the partition before the join. With losesState, the second relay restarts during the partition.
+func checkLowerEpochEnds(t *testing.T, joinDelay, partitionDuration time.Duration, losesState bool) error {
 	first := newHarness(t, 10)
 	second := first.addRelay()
 	members := &linkedMembers{Membership: second.server.ownership.members, registrar: first.server.ownership}
@@ -52,6 +52,8 @@ func checkLowerEpochEnds(t *testing.T, partitionDuration time.Duration, losesSta
 	second.advanceTime(maxReportInterval)
 	first.advanceTime(maxReportInterval)
 	members.registrar = nil
+	second.advanceTime(joinDelay)
+	first.advanceTime(joinDelay)
 	lower := first.joinViewer()
 	higher := *lower
 	higher.h = second
@@ -82,14 +84,18 @@ func checkLowerEpochEnds(t *testing.T, partitionDuration time.Duration, losesSta
 
 func TestLowerEpochEndsAfterALongPartition(t *testing.T) {
 	for _, duration := range []time.Duration{time.Minute, 11 * time.Minute} {
-		if err := checkLowerEpochEnds(t, duration, false); err != nil {
+		if err := checkLowerEpochEnds(t, 0, duration, false); err != nil {
 			t.Error(err)
 		}
 	}
 }
 
 func TestLowerEpochEndsAfterACrashDuringAPartition(t *testing.T) {
-	testtool.ExpectFailure(t, "only the crashed relay knew that the resume had finished", checkLowerEpochEnds(t, time.Minute, true))
+	testtool.ExpectFailure(t, "only the crashed relay knew that the resume had finished", checkLowerEpochEnds(t, 0, time.Minute, true))
+}
+
+func TestLowerEpochOfASessionThatStartsInALongPartitionEnds(t *testing.T) {
+	testtool.ExpectFailure(t, "the report expires in the partition", checkLowerEpochEnds(t, time.Minute, 11*time.Minute, false))
 }
 
 // The first relay reaches neither the store nor the second relay.
