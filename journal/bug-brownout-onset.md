@@ -1,4 +1,4 @@
-# The brownout scenario fails more often than on 0.3.0 (open)
+# The brownout scenario often fails (open)
 
 - **Found by** `brownout.toml` at `cores32`, in runs that alternated with a440b97 ([results](results.md#after-release-030)).
 - **Symptom.** With simulcast, 13 to 25% of the seconds during the fault were impaired in six of seven runs, against a limit of 15%. a440b97 had 3 to 13%.
@@ -11,7 +11,8 @@
 | a440b97 | b84a548 | 4,000, **20.3%**; 3,900, **19.5%** | 2,400, 10.3% |
 | b84a548 | b84a548 | 3,700, **18.2%** | 3,500, **17.8%** |
 
-So there are two parts. With seed 723, the new relays impair twice as many viewers in the fault's first 3 s, with either SDK. The change that causes that is not known.
+The difference with seed 723 did not repeat. In three more pairs, the relays of a440b97 impaired 2,200, 3,200 and 4,100 viewers in that second, and the new ones 2,700, 4,000 and 2,300.
+A bisection on that figure ended at a change of the configuration's parser. So it is noisy, and a regression is neither shown nor ruled out.
 Later, impairments recur every few seconds with both releases, as they would if [renditions alternate](bug-renditions-alternate-near-quota.md).
 
 - **Not reproduced in the fleet simulation.** Over eight seeds, it gives 10.3, 10.5 and 18.5% at 60, 50 and 42% of the CPU time, and a440b97 gives 10.7, 10.7 and 18.9%.
