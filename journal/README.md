@@ -156,7 +156,7 @@ Each entry records one bug: who found it, its cause, the fix, its cost and its t
 - Trees and links: [longer-route-suspends-video](bug-longer-route-suspends-video.md), [longer-route-during-loss](bug-longer-route-during-loss.md), [eased-link-limits](bug-eased-link-limits.md), [stopped-rendition](bug-stopped-rendition.md), [parent-address-family](bug-parent-address-family.md), [standby-third-copy](bug-standby-third-copy.md), [transit-parent-drain](bug-transit-parent-drain.md), [drain-of-root-in-transit](bug-drain-of-root-in-transit.md)
 - Herds: [crash-herd](bug-crash-herd.md), [herd-without-spare-cpu](bug-herd-without-spare-cpu.md), [refusal-spends-ticket](bug-refusal-spends-ticket.md), [pause-taken-for-lost-quorum](bug-pause-taken-for-lost-quorum.md), [busy-relay-causes-tcp](bug-busy-relay-causes-tcp.md)
 - Overload: [unanswered-in-deep-overload](bug-unanswered-in-deep-overload.md), [renditions-alternate-near-quota](bug-renditions-alternate-near-quota.md), [brownout-onset](bug-brownout-onset.md), [whep-fails-brownout](bug-whep-fails-brownout.md), [gradually-full-uplink](bug-gradually-full-uplink.md)
-- Input and logs: [admin-input](bug-admin-input.md), [unfinished-requests-fill-gateway](bug-unfinished-requests-fill-gateway.md), [configuration-input](bug-configuration-input.md), [type-error-lacks-line](bug-type-error-lacks-line.md), [store-order](bug-store-order.md), [doctor-misses-gossip-conflict](bug-doctor-misses-gossip-conflict.md), [log-reader](bug-log-reader.md)
+- Input and logs: [admin-input](bug-admin-input.md), [unfinished-requests-fill-gateway](bug-unfinished-requests-fill-gateway.md), [configuration-input](bug-configuration-input.md), [configuration-error-prints-url](bug-configuration-error-prints-url.md), [type-error-lacks-line](bug-type-error-lacks-line.md), [store-order](bug-store-order.md), [doctor-misses-gossip-conflict](bug-doctor-misses-gossip-conflict.md), [log-reader](bug-log-reader.md)
 - Metrics and records: [false-refusal-alert](bug-false-refusal-alert.md), [no-alert-for-refused-offers](bug-no-alert-for-refused-offers.md), [relay-link-metrics](bug-relay-link-metrics.md), [sdk-metrics-without-a-host](bug-sdk-metrics-without-a-host.md), [browser-reports-outside-the-show](bug-browser-reports-outside-the-show.md), [watch-time-after-move](bug-watch-time-after-move.md)
 - The status page: [status-page-unready-gateways](bug-status-page-unready-gateways.md), [status-page-after-outage](bug-status-page-after-outage.md), [drained-relay-listed-as-down](bug-drained-relay-listed-as-down.md), [status-from-cut-off-peer](bug-status-from-cut-off-peer.md), [down-list-after-restart](bug-down-list-after-restart.md)
 - Tests and documents: [tests-without-ffmpeg](bug-tests-without-ffmpeg.md), [multi-host-test-ports](bug-multi-host-test-ports.md), [simulation-checks](bug-simulation-checks.md), [standby-test-reconnects](bug-standby-test-reconnects.md), [contradictory-documents](bug-contradictory-documents.md)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,6 +19,9 @@ import (
 	"github.com/liverelay/liverelay/internal/support/fileio"
 )
 
+// YAML errors quote the surrounding lines, in which a URL can contain a credential.
+var urlSuffixPattern = regexp.MustCompile(`://\S+`)
+
 // Load returns the complete, validated configuration of a node with the given role. environment
 // has the form of os.Environ and overrides the file. An empty path means that there is no file.
 func Load(path string, role Role, environment []string) (*Config, error) {
@@ -28,7 +32,7 @@ func Load(path string, role Role, environment []string) (*Config, error) {
 			return nil, err
 		}
 		if err := decodeYAML(text, config); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+			return nil, fmt.Errorf("%s: %s", path, urlSuffixPattern.ReplaceAllString(err.Error(), "://[redacted]"))
 		}
 		config.resolvePaths(filepath.Dir(path))
 	}

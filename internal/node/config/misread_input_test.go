@@ -73,3 +73,19 @@ func TestTaggedScalarForAListIsAnError(t *testing.T) {
 		t.Errorf("err = %v, expected %q", err, line)
 	}
 }
+
+func TestErrorsOmitConfiguredURLs(t *testing.T) {
+	const url = "http://user:secret@example.test/secret?key=secret"
+	for text, expected := range map[string]string{
+		"gateway:\n  webhook_url: " + url + "\n  lissten: 3\n":                       `[3:3] unknown field "lissten"`,
+		"gateway:\n  max_connections: many\n  webhook_url: '" + url + "'\n":          "invalid integer many",
+		"gateway:\n  webhook_url: \"" + url + "\n":                                   "[2:16]",
+		"gateway:\n  webhook_url: !!str " + url + "\nstore:\n  addresses: !!str a\n": "addresses: !!str a",
+		"tokens:\n  jwks_url: " + url + "\n":                                         "tokens.jwks_url is",
+	} {
+		_, err := loadText(t, t.TempDir(), text, RoleGateway)
+		if err == nil || strings.Contains(err.Error(), "secret") || !strings.Contains(err.Error(), expected) {
+			t.Errorf("err = %v, expected %q without the URL", err, expected)
+		}
+	}
+}

@@ -112,7 +112,7 @@ func (c *Config) validateMember(v *validator) {
 	v.checkHostPorts("gossip.seeds", c.Gossip.Seeds)
 	v.checkAdvertised("gossip.advertise", c.Gossip.Advertise)
 	v.require(c.Tokens.PublicKeyFile != "" || c.Tokens.JWKSURL != "", "tokens.public_key_file or tokens.jwks_url is required")
-	v.require(c.Tokens.JWKSURL == "" || isAuthenticatedURL(c.Tokens.JWKSURL), "tokens.jwks_url is %q, expected an https URL, or http on loopback", c.Tokens.JWKSURL)
+	v.require(c.Tokens.JWKSURL == "" || isAuthenticatedURL(c.Tokens.JWKSURL), "tokens.jwks_url is invalid, expected an https URL, or http on loopback")
 }
 
 func isAuthenticatedURL(text string) bool {
