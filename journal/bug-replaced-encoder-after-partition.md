@@ -13,5 +13,26 @@
 
 **Tests.** `TestReplacedEncoderWaitsAfterALongPartition` and `TestReusedTokenBeyondAPartitionOutranksARestartedEncoder`. Both fail without the fix.
 
-**Open.** If the second host starts over 16 s into the partition, the first one's record has expired there, and its token is not listed. An encoder that restarts with it then stops the second host when the link returns.
-`TestHostThatStartsLateInAPartitionOutranksARestartedEncoder` is an expected failure; the case has not run on real processes. Untried: also list the token of a record that has expired without an end.
+## A second host that starts late
+
+**Symptom.** The second host started 25 s into the partition, and the first encoder then restarted. When the link returned, the second host got 410 in 3 of 3 shows on real processes.
+
+**Cause.** The first host's record had expired on the second one's side after 16 s, and only a live record's token was listed.
+
+**Fix.** The token of a record that has expired without an end is listed too. The second host then kept 3 of 3 shows.
+
+**Cost.** A host whose relay has crashed now also counts as replaced by the next host, so its token waits for a minute from that host's start.
+
+**Tests.** `TestHostThatStartsLateInAPartitionOutranksARestartedEncoder`, which fails without the fix, and `TestTokenOfAHostThatHasLeftDoesNotCountAsReplaced`.
+
+**Open.** The second host's side has no record if the first host also started during the partition, or if that has lasted over an hour. `TestSecondHostOfAShowThatStartsInAPartitionOutranksARestartedEncoder` is an expected failure.
+
+## A wait of more than a minute (open)
+
+A drain alone does not start the minute again: see `TestPlainDrainKeepsTheReconnectWindow`. On real processes, a replaced token took over after 65 s although the origin had drained meanwhile. Three things do start it again:
+
+- A replacement that arrives late, as above.
+- The drain of a relay [at which such a host waits](bug-waiting-host-wins-in-upgrade.md). In both cases an encoder's own reconnection looks like an operator's choice, and would stop the leader.
+- A further replacement within the minute, as in a440b97, because a record has one age for all its tokens.
+
+`TestDrainWithAWaitingHostKeepsTheReconnectWindow` and `TestFurtherReplacementKeepsTheReconnectWindow` are expected failures. No fix was attempted.

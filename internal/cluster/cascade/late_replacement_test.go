@@ -27,6 +27,13 @@ func (f *fleet) replaceHostBeyondPartition(
 	return leader
 }
 
+func checkActive(publication *origin.Publication) error {
+	if state := publication.State(); state != origin.StateActive {
+		return fmt.Errorf("state = %d, expected %d", state, origin.StateActive)
+	}
+	return nil
+}
+
 func TestReplacedEncoderWaitsAfterALongPartition(t *testing.T) {
 	for _, isEncoderRestarted := range []bool{false, true} {
 		t.Run(fmt.Sprint("restarted ", isEncoderRestarted), func(t *testing.T) {
@@ -73,11 +80,7 @@ func TestReplacedTokenTakesOverFromAnOriginOfVersion030AfterAMinute(t *testing.T
 		time.Sleep(time.Minute)
 		returned := f.regions[1][0].startHostAs(testShow, makeHost(1))
 		time.Sleep(origin.RemoteRefreshInterval)
-		var violation error
-		if state := returned.State(); state != origin.StateActive {
-			violation = fmt.Errorf("state = %d, expected %d", state, origin.StateActive)
-		}
-		testtool.ExpectFailure(t, "the tokens in a record of 0.3.0 always count as just replaced", violation)
+		testtool.ExpectFailure(t, "the tokens in a record of 0.3.0 always count as just replaced", checkActive(returned))
 	})
 }
 
@@ -87,10 +90,28 @@ func TestHostThatStartsLateInAPartitionOutranksARestartedEncoder(t *testing.T) {
 		time.Sleep(time.Second)
 		f.isBlocked.Store(new(func(a, b *node) bool { return a.member.Region != b.member.Region }))
 		time.Sleep(2 * origin.RecordLifetime)
-		var violation error
-		if state := f.replaceHostBeyondPartition(first, 10*time.Second, true).State(); state != origin.StateActive {
-			violation = fmt.Errorf("state = %d, expected %d", state, origin.StateActive)
-		}
-		testtool.ExpectFailure(t, "the token of an expired record does not count as replaced", violation)
+		checkState(t, "leader", f.replaceHostBeyondPartition(first, 10*time.Second, true), origin.StateActive)
+	})
+}
+
+func TestTokenOfAHostThatHasLeftDoesNotCountAsReplaced(t *testing.T) {
+	runFleet(t, 3, []int{1, 1}, func(t *testing.T, f *fleet) {
+		first := f.regions[0][0].startHostAs(testShow, makeHost(1))
+		time.Sleep(time.Second)
+		first.Close()
+		time.Sleep(2 * origin.RecordLifetime)
+		f.regions[1][0].startHostAs(testShow, makeHost(2))
+		time.Sleep(time.Second)
+		checkState(t, "token 1", f.regions[1][0].startHostAs(testShow, makeHost(1)), origin.StateActive)
+	})
+}
+
+func TestSecondHostOfAShowThatStartsInAPartitionOutranksARestartedEncoder(t *testing.T) {
+	runFleet(t, 3, []int{1, 1}, func(t *testing.T, f *fleet) {
+		f.isBlocked.Store(new(func(a, b *node) bool { return a != b }))
+		first := f.regions[0][0].startHostAs(testShow, makeHost(1))
+		time.Sleep(10 * time.Second)
+		leader := f.replaceHostBeyondPartition(first, 10*time.Second, true)
+		testtool.ExpectFailure(t, "the second host's side has no record of the first token", checkActive(leader))
 	})
 }

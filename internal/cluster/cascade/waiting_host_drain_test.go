@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // Neither host of this file has a reconnect value, as with OBS or a gateway of 0.3.0.
@@ -81,5 +82,48 @@ func TestLeaderThatHasReplacedItsOwnConnectionPrecedesAWaitingHost(t *testing.T)
 		time.Sleep(5 * time.Second)
 		checkState(t, "leader", leader, origin.StateActive)
 		checkState(t, "replaced token", f.regions[0][1].startHostAs(testShow, makeHost(1)), origin.StateWaiting)
+	})
+}
+
+// checkTakeoverAfterDrain replaces token 1, and drains the relay 30 s later. Only the leader reconnects. Token 1 must
+// then take over 65 s after its replacement.
+func checkTakeoverAfterDrain(f *fleet, hasWaitingHost, isLeaderClosed bool) error {
+	drained, other := f.regions[0][0], f.regions[0][1]
+	drained.startHostAs(testShow, makeHost(1))
+	time.Sleep(time.Second)
+	leader := drained.startHostAs(testShow, makeHost(2))
+	time.Sleep(30 * time.Second)
+	if hasWaitingHost {
+		drained.startHostAs(testShow, makeHost(1))
+	}
+	drained.isDraining.Store(true)
+	time.Sleep(10 * time.Second)
+	if isLeaderClosed {
+		leader.Close()
+		time.Sleep(tickInterval)
+	}
+	drained.kill()
+	other.startHostAs(testShow, makeHost(2))
+	time.Sleep(25 * time.Second)
+	return checkActive(other.startHostAs(testShow, makeHost(1)))
+}
+
+func TestPlainDrainKeepsTheReconnectWindow(t *testing.T) {
+	runFleet(t, 3, []int{2}, func(t *testing.T, f *fleet) {
+		if err := checkTakeoverAfterDrain(f, false, true); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestDrainWithAWaitingHostKeepsTheReconnectWindow(t *testing.T) {
+	runFleet(t, 3, []int{2}, func(t *testing.T, f *fleet) {
+		testtool.ExpectFailure(t, "the drain of a waiting host's relay restarts the minute", checkTakeoverAfterDrain(f, true, true))
+	})
+}
+
+func TestFurtherReplacementKeepsTheReconnectWindow(t *testing.T) {
+	runFleet(t, 3, []int{2}, func(t *testing.T, f *fleet) {
+		testtool.ExpectFailure(t, "all replaced tokens share one age", checkTakeoverAfterDrain(f, false, false))
 	})
 }

@@ -109,11 +109,13 @@ func (s *Source) makeHostRecord(now time.Time, publication *Publication) *HostRe
 	return next
 }
 
-// addReplacedTokens lists the tokens that next replaces. A silent host counts, because it may only be cut off. The
-// token of next itself counts only if another connection sends with it.
+// addReplacedTokens lists the tokens that next replaces. A silent host and an expired record count, because the host
+// may only be cut off. The token of next itself counts only if another connection sends with it.
 func (s *Source) addReplacedTokens(now time.Time, next *HostRecord) {
 	previous := s.record.Host
-	if previous == nil || !s.record.IsLive(now) || previous.Order.SourceID == next.Order.SourceID {
+	// A record without an address has come from the show log, which omits Ended.
+	hasLeft := s.record.Ended || !s.record.IsLive(now) && !s.record.MediaAddress.IsValid()
+	if previous == nil || hasLeft || previous.Order.SourceID == next.Order.SourceID {
 		return
 	}
 	var tokens []TokenDigest
