@@ -100,7 +100,7 @@ func (v *Viewer) Resume() {
 
 // waitForResume ends the current engine, and blocks until Resume or the end of ctx.
 func (v *Viewer) waitForResume(ctx context.Context) {
-	v.stopEngine()
+	v.stopEngine(ctx)
 	v.carryOverStatistics()
 	for v.isPaused.Load() && ctx.Err() == nil {
 		select {
@@ -121,14 +121,25 @@ func (v *Viewer) carryOverStatistics() {
 }
 
 // stopEngine tells the relay and silences the audio.
-func (v *Viewer) stopEngine() {
+func (v *Viewer) stopEngine(ctx context.Context) {
 	v.audio.output.Store(&playout.AudioOutput{})
 	v.tokenRefresh.isNeeded = false
 	v.tokenRefresh.cancelCall()
-	if v.engine != nil {
-		v.engine.Leave(time.Now(), v.socket.Load())
-		v.socket.Load().Flush()
-		v.engine = nil
+	if v.engine != nil && v.engine.Err() == nil {
+		v.sendLeave(ctx)
+	}
+	v.engine = nil
+}
+
+// sendLeave also uses a new socket if a network change is pending, because either network may be the one that works.
+func (v *Viewer) sendLeave(ctx context.Context) {
+	socket := v.socket.Load()
+	v.engine.Leave(time.Now(), socket)
+	socket.Flush()
+	if v.isNetworkChanged.Load() && v.replaceSocket(ctx) == nil {
+		socket = v.socket.Load()
+		v.engine.RepeatLeave(time.Now(), socket.link, socket)
+		socket.Flush()
 	}
 }
 

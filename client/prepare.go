@@ -29,7 +29,7 @@ func (v *Viewer) Play() {
 }
 
 // applyPreparation stops the engine if a call of Prepare or Play requires another.
-func (v *Viewer) applyPreparation(now time.Time) {
+func (v *Viewer) applyPreparation(ctx context.Context, now time.Time) {
 	needsPreparation := v.needsPreparation.Swap(false)
 	awaitsPlay := v.awaitsPlay.Load()
 	needsRenewal := needsPreparation && (v.hasPreparationEnded || !v.isPreparing)
@@ -43,7 +43,7 @@ func (v *Viewer) applyPreparation(now time.Time) {
 	if keyframe := v.engine.HeldKeyframe(now); keyframe != nil && !v.isEngineObsolete() {
 		v.deliverKeyframe(now, keyframe)
 	}
-	v.stopEngine()
+	v.stopEngine(ctx)
 	v.carryOverStatistics()
 	v.lookupTime = cmp.Or(v.lookupTime, now.Add(lookupInterval))
 }
@@ -71,7 +71,7 @@ func (v *Viewer) checkEngine() error {
 
 // waitWithoutSocket follows the end of a preparation. It blocks until Prepare, Play, Pause or the end of ctx.
 func (v *Viewer) waitWithoutSocket(ctx context.Context) error {
-	v.stopEngine()
+	v.stopEngine(ctx)
 	v.carryOverStatistics()
 	_ = v.socket.Load().Close()
 	for v.awaitsPlay.Load() && !v.needsPreparation.Load() && !v.needsLeave.Load() {

@@ -113,7 +113,7 @@ func (v *Viewer) Run(ctx context.Context) error {
 	}
 	defer func() { _ = v.socket.Load().Close() }()
 	defer context.AfterFunc(ctx, v.wakeLoop)()
-	defer v.stopEngine()
+	defer v.stopEngine(ctx)
 
 	v.loadPass()
 	v.lookupTime = time.Now()
@@ -151,7 +151,7 @@ func (v *Viewer) pollEngine(ctx context.Context) (time.Time, error) {
 		v.tokenRefresh.cancelCall() // Its connection may be on the previous network.
 	}
 	now := time.Now()
-	v.applyPreparation(now)
+	v.applyPreparation(ctx, now)
 	v.startEngine(ctx, now) // The tasks that were posted during a pause need it.
 	v.mutex.Lock()
 	tasks := v.tasks

@@ -8,4 +8,10 @@
 - **Cost.** `Run` can return up to a second later while a TCP connection is being dialed. A dial that takes longer than 500 ms still loses the leave of a cancellation.
 - **Tests.** `TestLeaveReachesTheRelayJustAfterANetworkChange`, `TestLeaveJustAfterAChangeToANetworkWithoutUDP` and `TestCloseFinishesTheDialOfTheLastTCPDatagram`.
 
-**Open.** A cancellation directly after `NotifyNetworkChange` still lost 18 of 24 leaves, and none 50 ms later. By reading, `Run` returns before it applies the change.
+## The leave preceded the change
+
+- **Symptom.** Where the old or the new network blocks UDP, a cancellation or `Pause` directly after `NotifyNetworkChange` still lost the leave: for 30 of 32 viewers on real processes.
+- **Cause.** `Run` stopped its engine before it applied the change.
+- **Fix.** If a change is pending, the leave is repeated on a new socket. None of 32 viewers stayed. The old socket still sends it too, because it may have an open connection or a NAT64 prefix that the new one lacks.
+- **Cost.** Such a `Run` waits for a dial: it returned after 70 ms instead of at once, at an RTT of 30 ms.
+- **Test.** `TestLeaveOverTCPDirectlyAfterANetworkChange`.

@@ -323,6 +323,15 @@ func (e *Engine) RequestKeyframe(track media.Track) { e.playout.RequestKeyframe(
 // Leave tells the relay to stop sending, and stops the Engine with ErrLeft.
 func (e *Engine) Leave(now time.Time, output udpio.Output) { e.leaveWithError(now, output, ErrLeft) }
 
+// RepeatLeave sends the request of an earlier Leave again on link, which is on another network.
+func (e *Engine) RepeatLeave(now time.Time, link uint32, output udpio.Output) {
+	if e.current != nil {
+		e.network.changeLink(link)
+		e.network.startPath(now, false)
+		e.current.sendFinalLeave(now, output)
+	}
+}
+
 func (e *Engine) leaveWithError(now time.Time, output udpio.Output, err error) {
 	if e.err != nil {
 		return
