@@ -53,7 +53,7 @@ func (v *Viewer) startNAT64Lookup(ctx context.Context, target *socket) {
 		return
 	}
 	v.goroutines.Go(func() {
-		records, err := v.resolveName(ctx, "ip6", nat64ProbeName)
+		records, err := v.resolveName(ctx, "ip6", nat64ProbeName, nil)
 		if dnsError, ok := errors.AsType[*net.DNSError](err); ok && !dnsError.IsNotFound {
 			return // An outage leaves the known prefix in use.
 		}

@@ -18,6 +18,9 @@ const (
 	lookupTimeout  = 5 * time.Second
 	// lookupRepeatDelay is when an unanswered lookup is first repeated. Resolvers wait for up to 5 s.
 	lookupRepeatDelay = 400 * time.Millisecond
+	// lookupRepeatSpacing postpones the repetitions of a name for each earlier name that is unanswered, by at most
+	// lookupInterval. Repeating all names at once would fill a slow uplink.
+	lookupRepeatSpacing = time.Second
 	// homeLookupDelay is how long a join waits for the home region's first address before it tries the other regions.
 	homeLookupDelay = 800 * time.Millisecond
 )
@@ -101,21 +104,23 @@ func (t entryTable) listAddresses() [][]netip.AddrPort {
 	return regions
 }
 
-// startLookups resolves all DNS names concurrently. The join starts with the home region's first address. Only the
-// first name's lookup is repeated, because all would fill a slow uplink.
+// startLookups resolves all DNS names concurrently. The join starts with the home region's first address.
 func (v *Viewer) startLookups(ctx context.Context) {
 	v.startNAT64Lookup(ctx, v.socket.Load())
-	nameCount := 0
+	var lookups []context.Context
 	for _, region := range v.entries {
 		for _, entry := range region.entries {
-			if entry.name == "" {
+			if entry.name == "" || entry.isPending {
 				continue
 			}
-			if nameCount++; !entry.isPending {
-				entry.isPending = true
-				lookupNumber, isRepeated := entry.lookupNumber, nameCount == 1
-				v.goroutines.Go(func() { v.resolveEntry(ctx, entry, lookupNumber, isRepeated) })
-			}
+			entry.isPending = true
+			lookupNumber, earlierLookups := entry.lookupNumber, lookups
+			lookup, cancel := context.WithCancel(ctx)
+			lookups = append(lookups, lookup)
+			v.goroutines.Go(func() {
+				defer cancel()
+				v.resolveEntry(lookup, entry, lookupNumber, earlierLookups)
+			})
 		}
 	}
 }
@@ -137,8 +142,20 @@ func lookUpHost(ctx context.Context, network, host string) ([]netip.Addr, error)
 	return resolver.LookupNetIP(ctx, network, host)
 }
 
+// computeRepeatDelay returns the least age at which a lookup is repeated. Each of earlierLookups ends with its result.
+func computeRepeatDelay(earlierLookups []context.Context) (delay time.Duration) {
+	for _, lookup := range earlierLookups {
+		if lookup.Err() == nil {
+			delay += lookupRepeatSpacing
+		}
+	}
+	return min(delay, lookupInterval)
+}
+
 // resolveName returns the first result of concurrent lookups, which it starts at growing intervals.
-func (v *Viewer) resolveName(ctx context.Context, network, name string) ([]netip.Addr, error) {
+func (v *Viewer) resolveName(
+	ctx context.Context, network, name string, earlierLookups []context.Context,
+) ([]netip.Addr, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	type result struct {
@@ -146,30 +163,28 @@ func (v *Viewer) resolveName(ctx context.Context, network, name string) ([]netip
 		err       error
 	}
 	results := make(chan result, 1)
+	runLookup := func() {
+		addresses, err := v.lookupHost(ctx, network, name)
+		select {
+		case results <- result{addresses, err}:
+		default:
+		}
+	}
+	v.goroutines.Go(runLookup)
 	for startTime := time.Now(); ; {
-		v.goroutines.Go(func() {
-			addresses, err := v.lookupHost(ctx, network, name)
-			select {
-			case results <- result{addresses, err}:
-			default:
-			}
-		})
 		select {
 		case first := <-results:
 			return first.addresses, first.err
 		case <-time.After(max(time.Since(startTime), lookupRepeatDelay)):
+			if time.Since(startTime) >= computeRepeatDelay(earlierLookups) {
+				v.goroutines.Go(runLookup)
+			}
 		}
 	}
 }
 
-func (v *Viewer) resolveEntry(ctx context.Context, entry *entry, lookupNumber int, isRepeated bool) {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
-	resolveName := v.lookupHost
-	if isRepeated {
-		resolveName = v.resolveName
-	}
-	addresses, err := resolveName(ctx, "ip", entry.name)
+func (v *Viewer) resolveEntry(ctx context.Context, entry *entry, lookupNumber int, earlierLookups []context.Context) {
+	addresses, err := v.resolveName(ctx, "ip", entry.name, earlierLookups)
 	v.postTask(func(now time.Time) {
 		if lookupNumber == entry.lookupNumber {
 			entry.isPending = false

@@ -3,9 +3,11 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -95,4 +97,54 @@ func TestSlowLookupsOutlastANetworkChangeAndOnlyOneIsRepeated(t *testing.T) {
 			t.Errorf("%d addresses and %d lookups of the second name, expected 2 and 2", len(addresses), secondCount.Load())
 		}
 	})
+}
+
+// recordLookupTimes resolves the names 0.invalid to 9.invalid, and returns when each one's lookups have started. A lookup
+// takes 50 ms, unless isLost returns true for the name's index and the number of its earlier lookups.
+func recordLookupTimes(t *testing.T, isLost func(nameIndex, lookupCount int) bool) (times [10][]time.Duration) {
+	var entries []string
+	for index := range times {
+		entries = append(entries, fmt.Sprintf("%d.invalid:1", index))
+	}
+	viewer, err := New(Options{Bootstrap: makeBootstrap(t, entries...), Region: "home", Show: "demo"})
+	requireNoError(t, err)
+	viewer.entries = viewer.entries[:1]
+	viewer.socket.Store(&socket{datagramConn: idleConn{}})
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		var mutex sync.Mutex
+		viewer.lookupHost = func(ctx context.Context, _, host string) ([]netip.Addr, error) {
+			index := slices.Index(entries, host+":1")
+			mutex.Lock()
+			lookupCount := len(times[index])
+			times[index] = append(times[index], time.Since(startTime))
+			mutex.Unlock()
+			if time.Sleep(50 * time.Millisecond); isLost(index, lookupCount) {
+				<-ctx.Done()
+			}
+			return []netip.Addr{netip.MustParseAddr("127.0.0.1")}, ctx.Err()
+		}
+		viewer.startLookups(t.Context())
+		viewer.goroutines.Wait()
+	})
+	return times
+}
+
+func TestLostDNSQueryForAnyNameIsRepeated(t *testing.T) {
+	for lostIndex := range 10 {
+		times := recordLookupTimes(t, func(nameIndex, lookupCount int) bool { return nameIndex == lostIndex && lookupCount == 0 })
+		if expected := []time.Duration{0, lookupRepeatDelay}; !slices.Equal(times[lostIndex], expected) {
+			t.Errorf("name %d has lookups at %v, expected %v", lostIndex, times[lostIndex], expected)
+		}
+	}
+}
+
+func TestLostDNSQueriesForAllNamesAreRepeatedGradually(t *testing.T) {
+	const millisecond = time.Millisecond
+	expectedTimes := []time.Duration{400 * millisecond, 800 * millisecond, 1600 * millisecond, 1600 * millisecond, 3200 * millisecond}
+	for index, times := range recordLookupTimes(t, func(_, lookupCount int) bool { return lookupCount == 0 }) {
+		if expected := []time.Duration{0, expectedTimes[min(index, 4)]}; !slices.Equal(times, expected) {
+			t.Errorf("name %d has lookups at %v, expected %v", index, times, expected)
+		}
+	}
 }

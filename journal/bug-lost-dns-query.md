@@ -8,4 +8,15 @@
 - **Cost.** Up to five times the queries for one name while DNS is slow or down. Viewers of one process no longer share a lookup.
 - **Tests.** `TestLostDNSQueryDoesNotDelayTheJoinUntilItsTimeout` and `TestSlowLookupsOutlastANetworkChangeAndOnlyOneIsRepeated`.
 
-**Open.** Only the first name is repeated, so a lost query for another still costs 6.7 s if the first entry is down. Untried: repeating all names of the home region.
+## Only the first name was repeated
+
+- **Symptom.** If the first entry was down, a lost query for another name still cost 6 s.
+- **Fix.** Every name uses those four times, but waits 1 s for each earlier name that is unanswered, and at most 2 s. So the first second still repeats one name at a time.
+- **Cost.** Every name that is unanswered after 3.2 s gets one more lookup. A name that follows two unanswered ones waits that long.
+- **Tests.** `TestLostDNSQueryForAnyNameIsRepeated` and `TestLostDNSQueriesForAllNamesAreRepeatedGradually`.
+
+| First frame with ten names, median of three runs on real processes | Before | After |
+|---|---|---|
+| The first entry is down, and the second name's first query is lost | 6.57 s | 0.58 s |
+| The first entry is down, and every name's first query is lost | 6.97 s | 0.98 s |
+| A 24 kbit/s uplink without loss | 0.67 s | 0.67 s |
