@@ -55,3 +55,20 @@ func TestTokenTimeoutStaysBoundedInALongOutage(t *testing.T) {
 		return timeoutsMs;
 	})()`, "5000,10000,20000,20000,20000")
 }
+
+func TestPrepareResolvesAndRetriesAfterStatus503(t *testing.T) {
+	t.Parallel()
+	show := startMediaShow(t)
+	page := openPage(t, show.cluster.GetGatewayURL()+"/player/")
+	requireNoError(t, page.Run(fmt.Sprintf(`(async () => {
+		const { Player } = await import("/assets/player.js"), { fetch, setTimeout } = window;
+		window.player = new Player({ gateway: location.origin, show: %q, token: %q, video: document.createElement("video") });
+		window.delaysMs = [];
+		Math.random = () => 0;
+		window.fetch = async (...request) =>
+			delaysMs.length < 5 ? new Response("", { status: 503, headers: { "Retry-After": "1" } }) : fetch(...request);
+		window.setTimeout = (callback, delayMs) => setTimeout(callback, delaysMs.push(delayMs) <= 5 ? 0 : delayMs);
+		await player.prepare();
+	})()`, show.name, signToken(t, show.cluster, show.name, auth.RoleViewer))))
+	waitForValue(t, page, "[player.isPrepared, delaysMs.slice(0, 5)]", "true,1000,2000,4000,8000,10000")
+}

@@ -122,7 +122,7 @@ Each entry records one bug: who found it, its cause, the fix, its cost and its t
 
 - Times of entries: [backdated-entries](bug-backdated-entries.md), [postdated-revocations](bug-postdated-revocations.md), [misdated-token](bug-misdated-token.md), [wrong-clock-without-stores](bug-wrong-clock-without-stores.md), [fast-issuer-escapes-revocation](bug-fast-issuer-escapes-revocation.md), [revocation-loses-its-instant](bug-revocation-loses-its-instant.md), [fast-issuer-waits-after-revocation](bug-fast-issuer-waits-after-revocation.md), [new-token-ends-restarted-show](bug-new-token-ends-restarted-show.md)
 - Disks: [damaged-log-line](bug-damaged-log-line.md), [unsynced-acknowledgement](bug-unsynced-acknowledgement.md), [store-ignores-write-error](bug-store-ignores-write-error.md), [ready-without-show-log](bug-ready-without-show-log.md), [erased-stores-lose-entries](bug-erased-stores-lose-entries.md), [stores-ready-before-refill](bug-stores-ready-before-refill.md), [refill-refuses-joins](bug-refill-refuses-joins.md), [duplicate-log-entries](bug-duplicate-log-entries.md), [stalled-disk-blocks-revocation](bug-stalled-disk-blocks-revocation.md)
-- Replication: [stale-relay-admits](bug-stale-relay-admits.md), [pause-counts-as-silence](bug-pause-counts-as-silence.md), [ready-during-store-copy](bug-ready-during-store-copy.md), [unready-gateway-issues-passes](bug-unready-gateway-issues-passes.md), [show-log-memory](bug-show-log-memory.md), [dead-peers-stop-spread](bug-dead-peers-stop-spread.md), [large-log-on-slow-link](bug-large-log-on-slow-link.md), [new-region-without-revocations](bug-new-region-without-revocations.md), [restart-copies-whole-log](bug-restart-copies-whole-log.md), [interrupted-first-copy](bug-interrupted-first-copy.md), [compaction-leaves-temporary-file](bug-compaction-leaves-temporary-file.md), [compaction-blocks-writes](bug-compaction-blocks-writes.md), [lease-before-backlog](bug-lease-before-backlog.md), [lease-refuses-valid-joins](bug-lease-refuses-valid-joins.md)
+- Replication: [stale-relay-admits](bug-stale-relay-admits.md), [pause-counts-as-silence](bug-pause-counts-as-silence.md), [ready-during-store-copy](bug-ready-during-store-copy.md), [unready-gateway-issues-passes](bug-unready-gateway-issues-passes.md), [prepare-rejects-at-starting-gateway](bug-prepare-rejects-at-starting-gateway.md), [show-log-memory](bug-show-log-memory.md), [dead-peers-stop-spread](bug-dead-peers-stop-spread.md), [large-log-on-slow-link](bug-large-log-on-slow-link.md), [new-region-without-revocations](bug-new-region-without-revocations.md), [restart-copies-whole-log](bug-restart-copies-whole-log.md), [interrupted-first-copy](bug-interrupted-first-copy.md), [compaction-leaves-temporary-file](bug-compaction-leaves-temporary-file.md), [compaction-blocks-writes](bug-compaction-blocks-writes.md), [lease-before-backlog](bug-lease-before-backlog.md), [lease-refuses-valid-joins](bug-lease-refuses-valid-joins.md)
 - Tokens, passes and stream keys: [revocation-by-text](bug-revocation-by-text.md), [revocation-ends-before-token](bug-revocation-ends-before-token.md), [token-key-removal](bug-token-key-removal.md), [stream-key-versions](bug-stream-key-versions.md), [stream-keys-share-a-digest](bug-stream-keys-share-a-digest.md), [old-stream-key-after-rotation](bug-old-stream-key-after-rotation.md), [jwks-key-id](bug-jwks-key-id.md), [pass-after-jwks-rotation](bug-pass-after-jwks-rotation.md), [expired-token-waits-for-key](bug-expired-token-waits-for-key.md)
 - Key files and certificates: [mismatched-key-files](bug-mismatched-key-files.md), [region-added-during-rotation](bug-region-added-during-rotation.md), [first-rotation-misses-region](bug-first-rotation-misses-region.md), [retire-before-admissions](bug-retire-before-admissions.md), [expired-region-certificate](bug-expired-region-certificate.md), [truncated-chain](bug-truncated-chain.md), [refused-chain-loads-at-expiry](bug-refused-chain-loads-at-expiry.md), [damaged-pem-is-skipped](bug-damaged-pem-is-skipped.md), [root-added-after-start](bug-root-added-after-start.md), [ingest-certificate](bug-ingest-certificate.md)
 

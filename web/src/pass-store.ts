@@ -57,6 +57,8 @@ export class PassStore {
   #pass?: Pass;
   #renewalTimer?: number;
   #isStopped = false;
+  /** The backoff after status 503. It starts at twice the Retry-After, and is 0 after a success. */
+  #unavailableDelayMs = 0;
   /** When each relay last failed or asked this viewer to move. */
   #failureTimes = new Map<string, number>();
 
@@ -76,13 +78,18 @@ export class PassStore {
     this.#pass = await parsePass(source, this.show);
   }
 
-  /** Fetches a pass now, and then before each expiry. */
+  /** Fetches a pass now, and then before each expiry. It resolves without one after status 404 or 503. */
   async fetchPass(): Promise<void> {
     if (!isSecureContext) return; // The page has no Web Crypto API.
     try {
       await this.setPass(await (await this.requestPass()).text());
+      this.#unavailableDelayMs = 0;
       this.scheduleRenewal();
     } catch (error) {
+      if (error instanceof StatusError && error.status === 503) {
+        this.#unavailableDelayMs = Math.min(2 * Math.max(error.retryAfterMs, this.#unavailableDelayMs), RETRY_DELAY_MS);
+        return this.scheduleRenewal(this.#unavailableDelayMs || RETRY_DELAY_MS);
+      }
       if (!isFinalError(error)) this.scheduleRenewal(RETRY_DELAY_MS);
       const gatewayLacksPasses = error instanceof StatusError && error.status === 404;
       if (!gatewayLacksPasses) throw error;

@@ -35,7 +35,7 @@ export declare class PassStore {
     get pass(): Pass | undefined;
     /** Rejects if `source` is not a pass for the show. */
     setPass(source: PassDocument | string): Promise<void>;
-    /** Fetches a pass now, and then before each expiry. */
+    /** Fetches a pass now, and then before each expiry. It resolves without one after status 404 or 503. */
     fetchPass(): Promise<void>;
     /** Fetches a pass after a random delay, from half of `maxDelayMs` up to it. */
     scheduleRenewal(maxDelayMs?: number): void;

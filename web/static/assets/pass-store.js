@@ -29,6 +29,8 @@ export class PassStore {
     #pass;
     #renewalTimer;
     #isStopped = false;
+    /** The backoff after status 503. It starts at twice the Retry-After, and is 0 after a success. */
+    #unavailableDelayMs = 0;
     /** When each relay last failed or asked this viewer to move. */
     #failureTimes = new Map();
     constructor(show, requestPass) {
@@ -44,15 +46,20 @@ export class PassStore {
     async setPass(source) {
         this.#pass = await parsePass(source, this.show);
     }
-    /** Fetches a pass now, and then before each expiry. */
+    /** Fetches a pass now, and then before each expiry. It resolves without one after status 404 or 503. */
     async fetchPass() {
         if (!isSecureContext)
             return; // The page has no Web Crypto API.
         try {
             await this.setPass(await (await this.requestPass()).text());
+            this.#unavailableDelayMs = 0;
             this.scheduleRenewal();
         }
         catch (error) {
+            if (error instanceof StatusError && error.status === 503) {
+                this.#unavailableDelayMs = Math.min(2 * Math.max(error.retryAfterMs, this.#unavailableDelayMs), RETRY_DELAY_MS);
+                return this.scheduleRenewal(this.#unavailableDelayMs || RETRY_DELAY_MS);
+            }
             if (!isFinalError(error))
                 this.scheduleRenewal(RETRY_DELAY_MS);
             const gatewayLacksPasses = error instanceof StatusError && error.status === 404;
