@@ -13,9 +13,17 @@ A change of host dates `show.host_reconnecting` by the next host's start, and ea
 
 **Tests.** `TestEachSequenceHasOneTimestamp` and `TestChangesOfHostOnBothSidesOfAPartitionHaveOneTimestamp`.
 
-**Open.** A model that checked a record of requests repeated `/end` on both sides of a partition before either had noticed it. Both sent the generation's last sequence, each with the time of its own request.
-`TestEndsOnBothSidesOfANewPartitionHaveOneTimestamp` is an expected failure.
+## `/end` on both sides of a new partition
+
+**Symptom.** A model that checked a record of requests repeated `/end` on both sides of a partition before either had noticed it. Both sent the generation's last sequence, each with the time of its own request.
 
 **Failed attempt.** Every operator's end took [the sequence of its own time](bug-end-below-dead-standby.md). No ID then had two bodies, in the test or in four shows on real processes.
 But a repeated `/end` without any fault gave a second `show.ended`, and `TestRepeatedOperatorsEndGivesOneEventWithoutAFault` failed. That case is more common, so the change was undone.
-The likely cause is that `reportPastEnd` looks for a logged end only under the generation and under the latest end's time.
+`reportPastEnd` looked for a logged end only under the generation and under the latest end's time.
+
+**Fix.** The end's sequence base is the generation plus an offset from 1 to 120, which follows from the end's second. That stays below the next generation, which the end's own time does not if the origin's clock is slow.
+`reportPastEnd` accepts any logged operator's end between the two generations.
+
+**Cost.** While gateways of a440b97 still run, one `/end` can give `show.ended` under two sequences. Each copy of the show log has an index of its ends.
+
+**Tests.** `TestEndsOnBothSidesOfANewPartitionHaveOneTimestamp`, which fails without the fix, and `TestOriginsExitDoesNotRepeatAnOperatorsEnd`.

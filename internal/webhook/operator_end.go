@@ -9,7 +9,12 @@ import (
 
 // The other side of a partition may have sent the events of a later generation, and may never return. So an operator's
 // end takes its own time as the sequence base if a partition was possible. It never takes a later time, which would
-// hide the next show. Otherwise it keeps the generation, which is correct whatever the origin's clock.
+// hide the next show. Otherwise it stays within maxEndOffset of the generation, which is correct whatever the origin's
+// clock.
+
+// maxEndOffset exceeds the seconds in which a gateway notices a partition. It is far below the margin by which an origin
+// exceeds the previous generation.
+const maxEndOffset = 120
 
 // updateSilenceTime maintains Tracker.silenceTime.
 func (t *Tracker) updateSilenceTime(now time.Time) {
@@ -32,6 +37,12 @@ func (t *Tracker) wasEndedDuringSilence(show string) bool {
 // findEndBase returns the time of the operator's latest end of show as a sequence base, or 0.
 func (t *Tracker) findEndBase(show string) media.Generation {
 	return media.Generation(max(0, t.FindEndTime(show).UnixMilli()))
+}
+
+// findEndOffset maps the second of the operator's latest end of show to a number from 1 to maxEndOffset. The ends on
+// the two sides of a partition that neither has noticed thus get different sequences.
+func (t *Tracker) findEndOffset(show string) media.Generation {
+	return 1 + t.findEndBase(show)/1000%maxEndOffset
 }
 
 // restoreEndedShows tracks each ended show again whose latest event has a lower base than an operator's end during

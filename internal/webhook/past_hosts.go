@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/origin"
@@ -37,14 +38,13 @@ func (t *Tracker) handlePastHost(now time.Time, host origin.PastHost) {
 	}
 }
 
-// reportPastEnd reports an operator's end, unless the log has it with either of its sequence bases.
+// reportPastEnd reports an operator's end, unless the log has one between the two generations.
 func (t *Tracker) reportPastEnd(now time.Time, show *trackedShow, nextGeneration media.Generation) {
-	show.state, show.cycle = control.ShowStateEnded, finalCycle
-	if t.isEventLogged(show) {
-		return
-	}
-	show.raisedBase = t.pickBaseOfPastEnd(show.record.Show, show.record.Generation, nextGeneration)
-	if !t.isEventLogged(show) {
+	isLogged := slices.ContainsFunc(t.Log.ListEnds(show.record.Show), func(end *showlog.Event) bool {
+		return end.Reason == ReasonOperator && show.record.Generation <= end.SequenceBase() && end.SequenceBase() < nextGeneration
+	})
+	if !isLogged {
+		show.raisedBase = t.pickBaseOfPastEnd(show.record.Show, show.record.Generation, nextGeneration)
 		t.reportOperatorEnd(now, show)
 	}
 }

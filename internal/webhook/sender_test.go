@@ -45,6 +45,6 @@ func TestCredentialsInTheURLAreSent(t *testing.T) {
 			}
 		}))
 		r.isShowEnded.Store(true)
-		r.requireEvents(time.Minute, "1998 show.ended operator")
+		r.requireEvents(time.Minute, "2998 show.ended operator")
 	})
 }

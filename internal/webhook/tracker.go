@@ -227,14 +227,17 @@ func (t *Tracker) updateShow(now time.Time, show *trackedShow, isCurrent bool) {
 	}
 	switch {
 	case show.cycle == finalCycle:
-		mayBeExceeded := t.wasEndedDuringSilence(record.Show) || show.raisedBase > record.Generation && t.isOriginSilent(show)
+		mayBeExceeded := t.wasEndedDuringSilence(record.Show) ||
+			show.raisedBase > record.Generation+maxEndOffset && t.isOriginSilent(show)
 		if mayBeExceeded && t.raiseBaseOfEnd(show) {
 			t.reportOperatorEnd(now, show)
 		}
 	case record.IsEndedByOperator(t.IsShowEnded):
 		show.operatorEndTime = cmp.Or(show.operatorEndTime, now)
 		if now.Sub(show.operatorEndTime) >= delay {
-			t.raiseBaseOfEnd(show)
+			if !t.raiseBaseOfEnd(show) {
+				show.raiseSequenceBase(show.getSequenceBase() + t.findEndOffset(record.Show))
+			}
 			t.reportOperatorEnd(now, show)
 		}
 	case isLive:

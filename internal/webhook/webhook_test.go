@@ -194,7 +194,7 @@ func TestPausedOriginReturnsWithAHigherSequence(t *testing.T) {
 		r.setMembers(allMembers)
 		r.requireEvents(time.Second, "1006 show.live")
 		r.isShowEnded.Store(true)
-		r.requireEvents(time.Hour, "1998 show.ended operator")
+		r.requireEvents(time.Hour, "2998 show.ended operator")
 	})
 }
 

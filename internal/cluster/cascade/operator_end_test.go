@@ -201,7 +201,16 @@ func TestEndsOnBothSidesOfANewPartitionHaveOneTimestamp(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		d.endShowAt(func(p *process) bool { return !isOnSide(p) })
 		time.Sleep(3 * time.Second)
-		testtool.ExpectFailure(d.t, "each side dates one sequence by its own end", d.checkOneTimestampPerSequence())
+		d.requireOneTimestampPerSequence()
+	})
+}
+
+func TestOriginsExitDoesNotRepeatAnOperatorsEnd(t *testing.T) {
+	runWithHost(t, 1, func(d *deployment, relay *process, host *encoder) {
+		d.requireOperatorEnd(host)
+		d.stopProcesses(func(p *process) bool { return p == relay })
+		time.Sleep(20 * time.Second)
+		d.requireEvents(stateLive, stateEnded)
 	})
 }
 

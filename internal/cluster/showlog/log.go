@@ -32,6 +32,8 @@ type Log struct {
 	// latestEvents maps each show to its event with the highest sequence. openShows omits the shows that have ended.
 	latestEvents, openShows map[string]*Event
 	undeliveredEvents       map[Key]Entry
+	// ends maps each show to its events of control.ShowStateEnded, by sequence.
+	ends map[string]map[uint64]*Event
 	// cues maps each show to its cues, oldest first. Each addition removes the expired ones.
 	cues map[string][]cue.Cue
 	// cuePosts holds the posts of each ID, oldest first, including the expired ones.
@@ -49,7 +51,7 @@ func Open(options replicated.Options) (l *Log, err error) {
 		storeAddresses: options.StoreAddresses, rpcClient: options.RPCClient,
 		latestEvents: map[string]*Event{}, openShows: map[string]*Event{}, undeliveredEvents: map[Key]Entry{},
 		cues: map[string][]cue.Cue{}, reservations: map[string][]reservation{},
-		cuePosts: map[cueName][]cue.Cue{}, fetchedCues: map[string][]cue.Cue{},
+		cuePosts: map[cueName][]cue.Cue{}, fetchedCues: map[string][]cue.Cue{}, ends: map[string]map[uint64]*Event{},
 	}
 	l.announcedRecords.byShow = map[string]origin.CachedRecord{}
 	schema := replicated.Schema[Entry]{Name: "shows", OnMerge: l.addToIndex, OnRemove: l.removeFromIndex}
@@ -80,6 +82,12 @@ func (l *Log) addToIndex(entry Entry) {
 	if event.Stage == StageDelivered {
 		delete(l.undeliveredEvents, entry.Key())
 	}
+	if event.State == control.ShowStateEnded {
+		if l.ends[show] == nil {
+			l.ends[show] = map[uint64]*Event{}
+		}
+		l.ends[show][event.Sequence] = event
+	}
 	if latest := l.latestEvents[show]; latest == nil || event.Sequence >= latest.Sequence {
 		l.latestEvents[show] = event
 		l.openShows[show] = event
@@ -98,6 +106,10 @@ func (l *Log) removeFromIndex(entry Entry) {
 		return
 	}
 	delete(l.undeliveredEvents, entry.Key())
+	delete(l.ends[show], entry.Event.Sequence)
+	if len(l.ends[show]) == 0 {
+		delete(l.ends, show)
+	}
 	if l.latestEvents[show] == entry.Event {
 		delete(l.latestEvents, show)
 		delete(l.openShows, show)
@@ -112,6 +124,13 @@ func (l *Log) FindLatestEvent(now time.Time, show string) *Event {
 		return event
 	}
 	return nil
+}
+
+// ListEnds returns the events of show that have control.ShowStateEnded.
+func (l *Log) ListEnds(show string) []*Event {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Collect(maps.Values(l.ends[show]))
 }
 
 // ListShows returns the shows that have an event.
