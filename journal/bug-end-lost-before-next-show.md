@@ -12,12 +12,16 @@
 
 **Tests.** `TestOtherRegionReportsAnOperatorsEndRightBeforeTheNextShow` and `TestGatewayReportsAnOperatorsEndFromBeforeItsStart`.
 
-## Several ends that no gateway saw (open)
+## Several ends that no gateway saw
 
-**Symptom.** After two ends without a gateway, the backend gets `show.host_reconnecting` for the first, and `show.ended` only for the second. Its final state is right.
+**Symptom.** After two ends without a gateway, the backend got `show.host_reconnecting` for the first, and `show.ended` only for the second. Its final state was right.
 
 **Cause.** The revocations hold only a show's latest end.
 
-**Not tried.** Keeping the earlier ends, in the revocations or with the directories' earlier hosts.
+**Fix.** When a directory adds an earlier host, it stores the time of the end that covers that host's token and not the next one's. A gateway reports that end, always below the next host's events.
+The directory reads the revocations without `IsShowEnded`, which can extend an entry.
 
-**Test.** `TestGatewayReportsEachOperatorsEndFromBeforeItsStart` is an expected failure. Its simulation models the revocations as one end time per gateway, so a fix must extend that model too. It was not run on real processes.
+**Cost.** One optional field, which earlier releases ignore. A directory of an earlier release, or one that learns of an end only after the next host's start, stores no time. The gateway then uses the latest end as before.
+
+**Tests.** `TestGatewayReportsEachOperatorsEndFromBeforeItsStart` and `TestGatewayReportsEachOperatorsEndAfterALoggedStart`, which fail without the fix. The simulation now passes an end to the relays too.
+On real processes, 3 of 3 shows lost their first end before the fix, and none after it.

@@ -40,6 +40,7 @@ func startRelay(n *node) (service, error) {
 		RPCClient: n.rpcClient, FanOut: settings.FanOut, MaxShowCount: settings.MaxShows, MaxCacheSize: settings.MaxCacheMiB << 20,
 		StoreAddresses: n.config.Store.RPCAddresses, IsCutOff: n.contact.IsCutOff, GetRegionTime: n.revocations.RegionTime,
 		IsShowEnded: n.revocations.IsShowEnded, FollowCues: cues.FollowCues, CopyCue: n.showLog.CopyCue, Logger: n.logger,
+		FindCoveringEndTime: n.revocations.FindCoveringEndTime,
 	})
 	if err != nil {
 		return service{}, err

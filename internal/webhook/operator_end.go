@@ -63,8 +63,8 @@ func (t *Tracker) restoreEndedShows(now time.Time) {
 
 // pickBaseOfPastEnd returns the sequence base of an operator's end that is reported only after the next show's start.
 // It differs from generation, with which a gateway of an earlier release may have sent another timestamp.
-func (t *Tracker) pickBaseOfPastEnd(show string, generation, nextGeneration media.Generation) media.Generation {
-	if base := t.findEndBase(show); generation < base && base < nextGeneration {
+func pickBaseOfPastEnd(endTime time.Time, generation, nextGeneration media.Generation) media.Generation {
+	if base := media.Generation(max(0, endTime.UnixMilli())); generation < base && base < nextGeneration {
 		return base
 	}
 	return nextGeneration - 1

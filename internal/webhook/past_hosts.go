@@ -22,8 +22,12 @@ func (t *Tracker) handlePastHost(now time.Time, host origin.PastHost) {
 		return
 	}
 	mediaTime := max(host.MediaTime, int64(host.Generation))
-	absenceAtEnd := t.FindEndTime(host.Show).Sub(time.UnixMilli(mediaTime))
-	isEndedByOperator := host.IsLastBeforeEnd(t.IsShowEnded) && (!host.HasShowEnded || absenceAtEnd < origin.AbsenceTimeout)
+	endTime, isLastBeforeEnd := t.FindEndTime(host.Show), host.IsLastBeforeEnd(t.IsShowEnded)
+	if host.Replacement != nil && host.Replacement.EndTime != 0 {
+		endTime, isLastBeforeEnd = time.UnixMilli(host.Replacement.EndTime), true
+	}
+	absenceAtEnd := endTime.Sub(time.UnixMilli(mediaTime))
+	isEndedByOperator := isLastBeforeEnd && (!host.HasShowEnded || absenceAtEnd < origin.AbsenceTimeout)
 	if !t.isEventLogged(show) {
 		t.publishEvent(now, show, control.ShowStateLive, "", int64(host.Generation))
 		if !isEndedByOperator || absenceAtEnd >= absenceDelay {
@@ -34,18 +38,19 @@ func (t *Tracker) handlePastHost(now time.Time, host origin.PastHost) {
 		}
 	}
 	if isEndedByOperator {
-		t.reportPastEnd(now, show, host.Replacement.NextGeneration)
+		t.reportPastEnd(now, show, host.Replacement.NextGeneration, endTime)
 	}
 }
 
-// reportPastEnd reports an operator's end, unless the log has one between the two generations.
-func (t *Tracker) reportPastEnd(now time.Time, show *trackedShow, nextGeneration media.Generation) {
+// reportPastEnd reports an operator's end, unless the log has one with endTime or between the two generations.
+func (t *Tracker) reportPastEnd(now time.Time, show *trackedShow, nextGeneration media.Generation, endTime time.Time) {
 	isLogged := slices.ContainsFunc(t.Log.ListEnds(show.record.Show), func(end *showlog.Event) bool {
-		return end.Reason == ReasonOperator && show.record.Generation <= end.SequenceBase() && end.SequenceBase() < nextGeneration
+		isBetween := show.record.Generation <= end.SequenceBase() && end.SequenceBase() < nextGeneration
+		return end.Reason == ReasonOperator && (isBetween || end.Time == endTime.UnixMilli())
 	})
 	if !isLogged {
-		show.raisedBase = t.pickBaseOfPastEnd(show.record.Show, show.record.Generation, nextGeneration)
-		t.reportOperatorEnd(now, show)
+		show.raisedBase = pickBaseOfPastEnd(endTime, show.record.Generation, nextGeneration)
+		t.reportOperatorEndAt(now, show, endTime)
 	}
 }
 

@@ -129,7 +129,7 @@ func (t *Tracker) handleAnnouncement(now time.Time, received origin.Announcement
 		next.mergeAnnouncement(now, received)
 		if show.isOpen && show.record.IsEndedByOperator(t.IsShowEnded) && !received.IsEndedByOperator(t.IsShowEnded) {
 			// The next show has started before any gateway has reported the end.
-			show.raiseSequenceBase(t.pickBaseOfPastEnd(received.Show, show.record.Generation, received.Generation))
+			show.raiseSequenceBase(pickBaseOfPastEnd(t.FindEndTime(received.Show), show.record.Generation, received.Generation))
 			t.reportOperatorEnd(now, show)
 		} else if show.state == control.ShowStateLive {
 			// The host has returned before gossip found its origin dead. Each side of a partition can have its own next
@@ -266,9 +266,13 @@ func (t *Tracker) raiseBaseOfEnd(show *trackedShow) bool {
 }
 
 func (t *Tracker) reportOperatorEnd(now time.Time, show *trackedShow) {
+	t.reportOperatorEndAt(now, show, t.FindEndTime(show.record.Show))
+}
+
+func (t *Tracker) reportOperatorEndAt(now time.Time, show *trackedShow, endTime time.Time) {
 	show.cycle = finalCycle
-	endTime := pickTime(now, t.FindEndTime(show.record.Show).UnixMilli(), now.Add(-eventLifetime), now)
-	t.publishEvent(now, show, control.ShowStateEnded, ReasonOperator, endTime)
+	eventTime := pickTime(now, endTime.UnixMilli(), now.Add(-eventLifetime), now)
+	t.publishEvent(now, show, control.ShowStateEnded, ReasonOperator, eventTime)
 }
 
 // isOriginMissing reports whether gossip has removed an origin of this region, and nobody has heard it since.

@@ -51,6 +51,8 @@ type Options struct {
 	MaxShowCount, MaxCacheSize int
 	// IsShowEnded is that of origin.Relay. By default no show has ended.
 	IsShowEnded func(show string, identity auth.Identity) bool
+	// FindCoveringEndTime is that of revocation.List. By default it is zero.
+	FindCoveringEndTime origin.EndTimeLookup
 	// GetRegionTime is the clock of Manager.GetRegionTime. It defaults to time.Now.
 	GetRegionTime func() time.Time
 	// IsCutOff is that of isolation.ContactMonitor. By default it is false.
@@ -112,6 +114,9 @@ func newManager(options Options, network network) *Manager {
 	if options.IsShowEnded == nil {
 		options.IsShowEnded = func(string, auth.Identity) bool { return false }
 	}
+	if options.FindCoveringEndTime == nil {
+		options.FindCoveringEndTime = func(string, int64) time.Time { return time.Time{} }
+	}
 	if options.GetRegionTime == nil {
 		options.GetRegionTime = time.Now
 	}
@@ -135,7 +140,7 @@ func newManager(options Options, network network) *Manager {
 	// Messages arrive as soon as their handler is set, and the mutex holds them until m is complete.
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.directory = origin.NewDirectory(m.members, m.reportNewerRecord, m.startCueImport)
+	m.directory = origin.NewDirectory(m.members, m.reportNewerRecord, m.startCueImport, options.FindCoveringEndTime)
 	m.balancer = placement.NewBalancer(m.members, m)
 	membership.HandleJSON(m.members, membership.KindOriginAnswer, m.handleAnswer)
 	return m

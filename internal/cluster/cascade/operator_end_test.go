@@ -18,9 +18,9 @@ func (d *deployment) stopStandbySide(pair partitionedPair) (restart func()) {
 	return d.stopProcesses(func(p *process) bool { return !pair.isOnHostSide(p) })
 }
 
-// endShow passes an operator's end to all running gateways, and stops host as its origin would.
+// endShow passes an operator's end to all running processes, and stops host as its origin would.
 func (d *deployment) endShow(host *encoder) {
-	d.endShowAt((*process).isGateway)
+	d.endShowAt(func(*process) bool { return true })
 	host.stop()
 }
 
@@ -243,5 +243,27 @@ func TestGatewayReportsEachOperatorsEndFromBeforeItsStart(t *testing.T) {
 	if err := checkTwoOperatorEnds(t, func(*process) bool { return false }); err != nil {
 		t.Fatalf("with running gateways: %v", err)
 	}
-	testtool.ExpectFailure(t, "the revocations hold only a show's latest end", checkTwoOperatorEnds(t, (*process).isGateway))
+	if err := checkTwoOperatorEnds(t, (*process).isGateway); err != nil {
+		t.Errorf("without gateways: %v", err)
+	}
+}
+
+func TestGatewayReportsEachOperatorsEndAfterALoggedStart(t *testing.T) {
+	runWithHost(t, 1, func(d *deployment, relay *process, host *encoder) {
+		restart := d.stopProcesses((*process).isGateway)
+		var endTime time.Time
+		for range 2 {
+			time.Sleep(5 * time.Second)
+			endTime = time.Now()
+			d.endShow(host)
+			time.Sleep(5 * time.Second)
+			host = d.startEncoder(relay, false)
+		}
+		for range 2 {
+			d.restartWithEnd(restart, endTime)
+			d.requireEvents(stateLive, stateEnded, stateLive, stateEnded, stateLive)
+			d.requireOneTimestampPerSequence()
+			restart = d.stopProcesses((*process).isGateway)
+		}
+	})
 }

@@ -31,13 +31,20 @@ var discardLogger = slog.New(slog.DiscardHandler)
 type processRoles struct {
 	log     *showlog.Log
 	contact *isolation.ContactMonitor
-	// operatorEndTime is that of the end that a gateway knows, in Unix seconds, or 0.
+	// operatorEndTime is that of the end that the process knows, in Unix seconds, or 0.
 	operatorEndTime atomic.Int64
 }
 
 type loop = func(context.Context)
 
 func isNeverEnded(string, auth.Identity) bool { return false }
+
+func (p *process) findCoveringEndTime(_ string, issuedAt int64) time.Time {
+	if endTime := p.operatorEndTime.Load(); endTime != 0 && issuedAt <= endTime {
+		return time.Unix(endTime, 0)
+	}
+	return time.Time{}
+}
 
 // assembleRoles registers the handlers of p, and returns its loops.
 func (p *process) assembleRoles(directory string) []loop {
@@ -57,7 +64,7 @@ func (p *process) assembleRoles(directory string) []loop {
 	}
 	p.Manager = newManager(Options{
 		Members: p, Keyring: p.fleet.keyring, PeerRegions: p.peerRegions, RPCClient: p.client, Logger: discardLogger,
-		StoreAddresses: registry.StoreAddresses,
+		StoreAddresses: registry.StoreAddresses, FindCoveringEndTime: p.findCoveringEndTime,
 		IsCutOff: func() bool {
 			p.waitWhilePaused(p.ctx) // Each tick starts with this call.
 			return p.contact.IsCutOff()
@@ -118,9 +125,8 @@ func (p *process) runTracker(ctx context.Context) {
 	go probe.Run(ctx)
 	webhook.NewTracker(webhook.TrackerOptions{
 		Members: pausingMembers{p}, Log: p.log, Contact: p.contact, Regions: probe,
-		IsShowEnded: func(_ string, identity auth.Identity) bool {
-			endTime := p.operatorEndTime.Load()
-			return endTime != 0 && identity.IssuedAt <= endTime
+		IsShowEnded: func(show string, identity auth.Identity) bool {
+			return !p.findCoveringEndTime(show, identity.IssuedAt).IsZero()
 		},
 		FindEndTime: func(string) time.Time { return time.Unix(p.operatorEndTime.Load(), 0) },
 	}).Run(ctx)

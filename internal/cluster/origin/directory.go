@@ -28,6 +28,7 @@ type Directory struct {
 	members     membership.Region
 	self        membership.Member
 	reportNewer func(region string, newer Announcement)
+	findEndTime EndTimeLookup
 
 	mutex   sync.Mutex
 	entries map[string]*directoryEntry
@@ -50,9 +51,11 @@ type directoryEntry struct {
 // reportWatch after each watch of a show.
 func NewDirectory(
 	members membership.Region, reportNewer func(region string, newer Announcement), reportWatch func(show string),
+	findEndTime EndTimeLookup,
 ) *Directory {
 	d := &Directory{
 		members: members, self: members.GetSelf(), reportNewer: reportNewer, entries: map[string]*directoryEntry{},
+		findEndTime: findEndTime,
 	}
 	d.handoff.settled = members.GetSnapshot()
 	d.handoff.latest = d.handoff.settled
@@ -111,7 +114,7 @@ func (d *Directory) mergeAnnouncement(now time.Time, received Announcement) (new
 	entry := d.getOrCreateEntry(received.Show)
 	if received.Generation > entry.record.Generation && entry.record.Origin.Region == d.self.Region &&
 		entry.record.MediaAddress.IsValid() { // A record without an address has come from the show log.
-		entry.recordPastHost(now, &received.Record)
+		entry.recordPastHost(now, &received.Record, d.findEndTime)
 	}
 	changeCount := entry.record.Activity.ChangeCount
 	hasNewToken := received.hasLaterReplacement(&entry.record.Record)

@@ -38,7 +38,14 @@ type HostReplacement struct {
 	TokenIssuedAt     int64            `json:"token_iat"`
 	NextTokenIssuedAt int64            `json:"next_token_iat"`
 	NextGeneration    media.Generation `json:"next_generation"`
+	// EndTime is that of the end between both hosts in Unix milliseconds, or 0 if the directory knew of none at the
+	// replacement. The revocations hold only a show's latest end.
+	EndTime int64 `json:"end_ms,omitempty"`
 }
+
+// EndTimeLookup returns the time of an operator's latest end of show if that covers the iat claim issuedAt, and
+// otherwise zero. It must not block.
+type EndTimeLookup func(show string, issuedAt int64) time.Time
 
 // IsLastBeforeEnd reports whether an end of the show covers this host, and not the next one.
 func (h *PastHost) IsLastBeforeEnd(isShowEnded EndCheck) bool {
@@ -47,11 +54,16 @@ func (h *PastHost) IsLastBeforeEnd(isShowEnded EndCheck) bool {
 }
 
 // recordPastHost precedes the replacement of the entry's record by next.
-func (e *directoryEntry) recordPastHost(now time.Time, next *Record) {
+func (e *directoryEntry) recordPastHost(now time.Time, next *Record, findEndTime EndTimeLookup) {
 	record := &e.record
 	var replacement *HostReplacement
 	if record.Host != nil && next.Host != nil {
-		replacement = &HostReplacement{record.Host.TokenIssuedAt, next.Host.TokenIssuedAt, next.Generation}
+		replacement = &HostReplacement{
+			TokenIssuedAt: record.Host.TokenIssuedAt, NextTokenIssuedAt: next.Host.TokenIssuedAt, NextGeneration: next.Generation,
+		}
+		if findEndTime(record.Show, replacement.NextTokenIssuedAt).IsZero() {
+			replacement.EndTime = max(0, findEndTime(record.Show, replacement.TokenIssuedAt).UnixMilli())
+		}
 	}
 	e.pastHosts = append(e.pastHosts[max(0, len(e.pastHosts)+1-maxPastHostCount):], PastHost{
 		Show: record.Show, Generation: record.Generation, Origin: record.Origin, MediaTime: record.Activity.MediaTime,

@@ -20,3 +20,12 @@ func (l *List) FindShowEndTime(show string) time.Time {
 	}
 	return time.Unix(min(endTime, entry.RevokedAt), 0)
 }
+
+// FindCoveringEndTime is FindShowEndTime if that end covers the iat claim issuedAt, and otherwise zero. Unlike
+// IsShowEnded, it never changes the list.
+func (l *List) FindCoveringEndTime(show string, issuedAt int64) time.Time {
+	if entry, found := l.FindEntry(entryKey{KindShow, auth.HashClaim(show)}); !found || !entry.coversClaim(issuedAt) {
+		return time.Time{}
+	}
+	return l.FindShowEndTime(show)
+}

@@ -36,3 +36,13 @@ func TestExtendedEntryHasTheTimeOfAnOlderReleasesLaterEnd(t *testing.T) {
 		t.Errorf("end time = %s, expected %s", actual, expected)
 	}
 }
+
+func TestCoveringEndTimeIsZeroForALaterToken(t *testing.T) {
+	list, now := openList(t, replicated.Options{}), time.Now()
+	list.PublishEntry(NewEntry(KindShow, auth.HashClaim("shoes"), now, DefaultLifetime))
+	for issuedAt, expected := range map[int64]time.Time{now.Unix(): now.Truncate(time.Second), now.Unix() + 1: {}} {
+		if actual := list.FindCoveringEndTime("shoes", issuedAt); !actual.Equal(expected) {
+			t.Errorf("end time for iat %d = %s, expected %s", issuedAt, actual, expected)
+		}
+	}
+}
