@@ -24,7 +24,7 @@ func (e *Engine) closeProbeConnections(output udpio.Output) {
 func (r *recovery) closeSilentConnections(now time.Time, output udpio.Output) {
 	e := r.engine
 	silenceTime := e.network.activityTime
-	minTimeout := 2*e.network.rtt() + tcpRepairTime + e.estimateRelayDelay(r.startTime)
+	minTimeout := max(2*e.network.rtt(), r.probeDelay) + tcpRepairTime + e.estimateRelayDelay(r.startTime)
 	isOverdue := func(t *transaction) bool {
 		sendTime := t.subject.StartTime
 		return t.request.Kind == control.KindProbe && t.subject.Path.TCP && sendTime.After(pickLater(silenceTime, r.tcpCloseTime)) &&

@@ -143,3 +143,30 @@ func TestKnownIssueChangeToASlowerNetworkReplacesWorkingTCPConnections(t *testin
 	}
 	testtool.ExpectFailure(t, "a viewer replaces TCP connections that are only slow", err)
 }
+
+// A replacement between a resume and its answer can put the session's media and checks on different connections.
+func TestResumeOnASlowerNetworkKeepsItsTCPConnection(t *testing.T) {
+	s := newSimulation(t, link.Parameters{RTT: 20 * time.Millisecond, DownKbps: 30_000}, 1)
+	s.dropDatagram = dropUDP
+	s.runFor(9 * time.Second)
+	s.pipe = link.NewPipe[route](s.Now(), link.Parameters{RTT: time.Second, DownKbps: 30_000}, 1)
+	s.getCurrentRelay().isUnreachable = true
+	// Only one probe is answered, as if the others had expired during a dial.
+	changeTime, probeCount := s.Now(), 0
+	s.dropDatagram = func(d queuedDatagram) bool {
+		if dropUDP(d) || d.direction == link.Downlink || d.relay.isUnreachable || s.Now().Sub(changeTime) > time.Second {
+			return dropUDP(d)
+		}
+		probeCount++
+		return probeCount > 1
+	}
+	s.closeOtherTCPConnections = func(udpio.Path) {
+		if s.engine.transactions.find(isAwaitedResume) != nil {
+			t.Errorf("a replacement %v after the change, while a resume is pending", s.Now().Sub(changeTime))
+		}
+	}
+	s.runFor(2500 * time.Millisecond)
+	if count := s.engine.GetStatistics().ResumeCount; count != 1 {
+		s.failf("ResumeCount = %d, expected 1", count)
+	}
+}

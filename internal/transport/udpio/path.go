@@ -32,7 +32,8 @@ type Output interface {
 // TCPCloser is an Output that dials TCP connections.
 type TCPCloser interface {
 	// CloseOtherTCPConnections closes the connections of all paths but kept. The next datagram for such a path dials again.
-	// They still receive for ClientTCPTimeout, because a silent connection may only be slow.
+	// They still receive for ClientTCPTimeout, because a silent connection may only be slow. One that has input
+	// before its successor has connected is used again.
 	CloseOtherTCPConnections(kept Path)
 }
 

@@ -45,6 +45,8 @@ type tcpLinks struct {
 	// dialer and client are nil on a server.
 	dialer *net.Dialer
 	client *Conn
+	// replacementMutex guards closeTimer and isConnected of a client's links.
+	replacementMutex sync.Mutex
 }
 
 type tcpLink struct {
@@ -53,8 +55,13 @@ type tcpLink struct {
 	isReady chan struct{}
 	// mediaTime is when the latest SRTP or SRTCP packet was sent or dropped.
 	mediaTime time.Time
-	// cancel closes a client's connection. It is nil on a server.
-	cancel context.CancelFunc
+	// cancel closes a client's connection, and onInput precedes the delivery of its input. They are nil on a server.
+	cancel  context.CancelFunc
+	onInput func()
+	// closeTimer is nil unless CloseOtherTCPConnections has removed the link.
+	closeTimer *time.Timer
+	// isConnected is set once a client's dial has succeeded.
+	isConnected bool
 }
 
 func newTCPLinks() *tcpLinks {
@@ -132,12 +139,20 @@ func (l *tcpLinks) addLink(path Path) *tcpLink {
 }
 
 func (l *tcpLinks) dialLink(path Path) *tcpLink {
+	l.replacementMutex.Lock()
+	defer l.replacementMutex.Unlock()
+	if restored, ok := l.links.Load(path); ok {
+		return restored.(*tcpLink)
+	}
 	link := l.addLink(path)
 	ctx, cancel := context.WithCancel(l.ctx)
-	link.cancel = cancel
+	link.cancel, link.onInput = cancel, func() { l.restoreLink(path, link) }
 	l.goroutines.Go(func() {
 		defer cancel()
 		if conn, err := l.dialConnection(ctx, path); err == nil {
+			l.replacementMutex.Lock()
+			link.isConnected = true
+			l.replacementMutex.Unlock()
 			link.serveConnection(ctx, conn, path, l.client, ClientTCPTimeout)
 		}
 		l.waitBeforeRetry()
@@ -156,11 +171,39 @@ func (l *tcpLinks) dialConnection(ctx context.Context, path Path) (net.Conn, err
 
 // CloseOtherTCPConnections implements TCPCloser for a Conn from Listen.
 func (c *Conn) CloseOtherTCPConnections(kept Path) {
-	for path, link := range c.tcp.links.Range {
-		if path != kept {
+	c.tcp.replacementMutex.Lock()
+	defer c.tcp.replacementMutex.Unlock()
+	for path, value := range c.tcp.links.Range {
+		if link := value.(*tcpLink); path != kept {
 			c.tcp.links.Delete(path)
-			time.AfterFunc(ClientTCPTimeout, link.(*tcpLink).cancel)
+			link.closeTimer = time.AfterFunc(ClientTCPTimeout, link.cancel)
 		}
+	}
+}
+
+// restoreLink undoes CloseOtherTCPConnections for a link that has input, unless its successor has connected. The link
+// takes over the successor's queue, which would otherwise wait for a slow dial.
+func (l *tcpLinks) restoreLink(path Path, link *tcpLink) {
+	l.replacementMutex.Lock()
+	defer l.replacementMutex.Unlock()
+	if link.closeTimer == nil {
+		return
+	}
+	value, _ := l.links.Load(path)
+	successor, hasSuccessor := value.(*tcpLink)
+	if hasSuccessor && successor.isConnected || !link.closeTimer.Stop() {
+		return
+	}
+	link.closeTimer = nil
+	l.links.Store(path, link)
+	if hasSuccessor {
+		successor.cancel()
+		successor.mutex.Lock()
+		defer successor.mutex.Unlock()
+		link.mutex.Lock()
+		defer link.mutex.Unlock()
+		link.queue, successor.queue = append(link.queue, successor.queue...), nil
+		link.wakeWriter()
 	}
 }
 
@@ -190,11 +233,15 @@ func (l *tcpLink) enqueueMessage(message message) bool {
 	for datagram := range slices.Chunk(message.data, max(message.segmentSize, 1)) {
 		l.queue = AppendFramed(l.queue, datagram)
 	}
+	l.wakeWriter()
+	return true
+}
+
+func (l *tcpLink) wakeWriter() {
 	select {
 	case l.isReady <- struct{}{}:
 	default:
 	}
-	return true
 }
 
 // serveConnection returns once conn has failed, or at most tcpCloseTimeout after the end of ctx.
@@ -210,7 +257,7 @@ func (l *tcpLink) serveConnection(ctx context.Context, conn net.Conn, path Path,
 		_ = tcpConn.CloseWrite() // Fails only if the connection has ended.
 		cancel()
 	})
-	readDatagrams(ctx, conn, path, receiver, idleTimeout)
+	l.readDatagrams(ctx, conn, path, receiver, idleTimeout)
 	stopTimeout()
 	cancel()
 	closeConnection()
@@ -236,12 +283,15 @@ func (l *tcpLink) writeQueue(ctx context.Context, conn net.Conn) {
 	}
 }
 
-func readDatagrams(ctx context.Context, conn net.Conn, path Path, receiver *Conn, idleTimeout time.Duration) {
+func (l *tcpLink) readDatagrams(ctx context.Context, conn net.Conn, path Path, receiver *Conn, idleTimeout time.Duration) {
 	var deframer Deframer
 	buffer := make([]byte, 2*MaxReceiveSize)
 	deadline := time.Now().Add(min(tcpFirstReadTimeout, idleTimeout))
 	deliver := func(datagram []byte) {
 		deadline = time.Now().Add(idleTimeout)
+		if l.onInput != nil {
+			l.onInput()
+		}
 		received := Datagram{Path: path, Data: copyToInboxBuffer(datagram), ReceiveTime: time.Now(), Receiver: receiver}
 		select {
 		case receiver.inbox <- received:

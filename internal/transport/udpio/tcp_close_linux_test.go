@@ -1,6 +1,9 @@
 package udpio
 
 import (
+	"context"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -67,4 +70,39 @@ func TestReplacedTCPConnectionDeliversALateAnswer(t *testing.T) {
 	WriteDatagram(server, path, []byte("answer"))
 	server.Flush()
 	readDatagramCount(t, client, 1)
+}
+
+func TestReplacedTCPConnectionWithInputTakesOverFromASlowDial(t *testing.T) {
+	server, client := openPair(t, "127.0.0.1:0")
+	sendDatagram := func(conn *Conn, path Path, text string) {
+		WriteDatagram(conn, path, []byte(text))
+		conn.Flush()
+	}
+	var isDialBlocked atomic.Bool
+	client.tcp.dialer.ControlContext = func(ctx context.Context, _, _ string, _ syscall.RawConn) error {
+		if isDialBlocked.Load() {
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	}
+	path := Path{Remote: server.GetLocalAddress(), TCP: true}
+	sendDatagram(client, path, "probe")
+	firstPath := readDatagramCount(t, server, 1)[0].Path
+	for _, isBlocked := range []bool{true, false} {
+		isDialBlocked.Store(isBlocked)
+		client.CloseOtherTCPConnections(Path{})
+		sendDatagram(client, path, "probe")
+		pendingCount := 2
+		if !isBlocked {
+			pendingCount -= len(readDatagramCount(t, server, 1))
+		}
+		sendDatagram(server, firstPath, "answer")
+		readDatagramCount(t, client, 1)
+		sendDatagram(client, path, "resume")
+		for _, datagram := range readDatagramCount(t, server, pendingCount) {
+			if isFirst := datagram.Path == firstPath; isFirst != isBlocked {
+				t.Errorf("isBlocked = %t: %q took the first connection: %t", isBlocked, datagram.Data, isFirst)
+			}
+		}
+	}
 }
