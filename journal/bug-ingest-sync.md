@@ -31,6 +31,10 @@ A model that tested this fix found the same for a delay in the middle of a show,
 After a pause in the middle of a show, a falling encoder delay first counted as such a gain, which left the picture 0.5 to 0.9 s off. A model that tested the fix found that.
 The delay from before the pause no longer counts (`TestPausedVideoStaysInSyncWhenItsEncoderDelayFalls`).
 
+A model that tested the clients then found two more delays whose shift of 0.5 to 0.8 s stayed, as in 0.3.0. A constant encoder delay was subtracted from the gain, and no shift was undone after an earlier pause.
+Now the latest shift is undone by itself, and a gain of the whole shift counts if it exceeds the encoder's delay by 150 ms. On real processes, all three cases ended within 0.02 s (`TestDelayedVideoCatchesUpBesideAnEncoderDelayOrAfterAPause`).
+A smaller delay stays, because a pause and a falling encoder delay give the same arrivals.
+
 ## Why no fix is possible
 
 Take two encoders whose audio starts at 0 and arrives at once.
@@ -42,3 +46,19 @@ Take two encoders whose audio starts at 0 and arrives at once.
 
 The server gets the same timestamps at the same times from both, for the whole show. Neither protocol requires a capture time, so only the scene could tell them apart.
 Any one placement is at least 0.5 s wrong for one of them. A threshold only selects which: the more common encoder of each protocol is the one that is right.
+
+## Why late audio is still moved
+
+0.3.0 made the other choice for RTMP audio. These are the median errors at an SDK viewer, on real processes:
+
+| The encoder's audio | 0.3.0 | Now |
+|---|---|---|
+| Starts 0.5 or 1.2 s late, with its clock at 0 | 0.50, 1.20 s | 0.02, 0.01 s |
+| Always arrives 0.5 or 1.2 s late, with right timestamps | 0.02, 0.01 s | 0.47, 1.18 s |
+| Is delayed by a filter inside ffmpeg | 0.01 s | 0.00 s |
+
+The errors are equal, so the more frequent case is the worse one. That frequency was not measured, but three things point to the first:
+
+- It needs only a microphone that opens late. HaishinKit, an RTMP library for iOS, starts each track's timestamps at 0 (`Sources/RTMP/RTMPMuxer.swift` at 000d9c7).
+- The second needs an encoder that does not interleave, unlike ffmpeg, and whose audio is always 0.3 s slower than its video. Video is normally the slower one.
+- The first error never ends, and broke a documented promise. The second ends if the audio catches up.

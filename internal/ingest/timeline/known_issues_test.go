@@ -25,11 +25,16 @@ func checkSync(isUnbuffered bool, videoStartTime, videoDelay time.Duration) erro
 			packets = append(packets, sentPacket{video, captureTime})
 		}
 	}
+	return checkShifts(packets, 8*time.Second)
+}
+
+// checkShifts returns an error if a packet that was captured after startTime is not placed at its capture time.
+func checkShifts(packets []sentPacket, startTime time.Duration) error {
 	slices.SortStableFunc(packets, func(a, b sentPacket) int { return cmp.Compare(a.ArrivalTime, b.ArrivalTime) })
 	var timeline Timeline
 	for _, packet := range packets {
 		decodingTime, _ := timeline.MapPacket(packet.Packet)
-		if shift := decodingTime - packet.captureTime; packet.captureTime > 8*time.Second && shift.Abs() > maxJitter {
+		if shift := decodingTime - packet.captureTime; packet.captureTime > startTime && shift.Abs() > maxJitter {
 			return fmt.Errorf("the packet of %v is shifted by %v, expected at most %v", packet.captureTime, shift, maxJitter)
 		}
 	}
@@ -49,4 +54,6 @@ func TestLateVideoIsInSyncWithEachProtocol(t *testing.T) {
 	testtool.ExpectFailure(t, "MPEG-TS video that starts 1 s late stays out of sync", checkSync(false, time.Second, 0))
 	testtool.ExpectFailure(t, "RTMP video that arrives 1 s late stays out of sync", checkSync(true, 0, time.Second))
 	testtool.ExpectFailure(t, "RTMP audio that arrives 0.4 s late stays out of sync", checkSync(true, 0, -400*time.Millisecond))
+	testtool.ExpectFailure(t, "RTMP video stays out of sync after a delay that its encoder's delay could explain",
+		checkShifts(makeDelayedVideo(500*time.Millisecond, 0, 500*time.Millisecond), 17*time.Second))
 }

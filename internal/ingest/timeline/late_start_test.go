@@ -164,3 +164,31 @@ func TestPausedVideoStaysInSyncWhenItsEncoderDelayFalls(t *testing.T) {
 	}
 	checkFinalSync(t, 0, packets)
 }
+
+func TestDelayedVideoCatchesUpBesideAnEncoderDelayOrAfterAPause(t *testing.T) {
+	const millisecond = time.Millisecond
+	for index, test := range []struct{ encoderDelay, pause, delay time.Duration }{
+		{300 * millisecond, 0, 500 * millisecond}, {500 * millisecond, 0, 800 * millisecond}, {0, time.Second, 600 * millisecond},
+	} {
+		checkFinalSync(t, uint64(index), makeDelayedVideo(test.encoderDelay, test.pause, test.delay))
+	}
+}
+
+// makeDelayedVideo stops the video's clock for pause at 2 s. At 8 s, it adds delay for 3 s, which falls to 0 in another 3 s.
+func makeDelayedVideo(encoderDelay, pause, delay time.Duration) (packets []sentPacket) {
+	const pauseTime, delayTime, catchUpTime = 2 * time.Second, 8 * time.Second, 14 * time.Second
+	for captureTime := time.Duration(0); captureTime < 25*time.Second; captureTime += 20 * time.Millisecond {
+		packets = append(packets, sentPacket{Packet{false, captureTime, 0, captureTime, true}, captureTime})
+		video := Packet{true, captureTime, 0, captureTime + encoderDelay, true}
+		if captureTime >= delayTime && captureTime < catchUpTime {
+			video.ArrivalTime += time.Duration(float64(delay) * min((catchUpTime-captureTime).Seconds()/3, 1))
+		}
+		if captureTime >= pauseTime+pause {
+			video.Timestamp -= pause
+		} else if captureTime >= pauseTime {
+			continue
+		}
+		packets = append(packets, sentPacket{video, captureTime})
+	}
+	return packets
+}

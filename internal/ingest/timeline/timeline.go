@@ -71,8 +71,8 @@ type track struct {
 	insertedPause time.Duration
 	isReverting   bool
 	// startLateness is positive if the track's clock may have started late, or restarted after a pause. The other track
-	// then had startLag, and this one startSkew.
-	startLateness, startLag, startSkew time.Duration
+	// then had startLag, and this one startSkew. Its offset exceeded the other's by startShift.
+	startLateness, startLag, startSkew, startShift time.Duration
 }
 
 // Timeline is a sans-I/O state machine. The zero value is ready to use.
@@ -177,11 +177,14 @@ func (t *track) initializeOffset(packet Packet, other *track) {
 // revertLateStart restores the host's sync once a track that was moved for a late start has caught up by over half of
 // that. The gain must be on both the other track and real time, so that a delay of the other track does not count.
 func (t *track) revertLateStart(other *track) {
-	shift, gain := t.offset-other.offset, min(other.lag, t.startLag)+t.startSkew-t.lag
-	if t.startLateness == 0 || (shift-t.startLateness).Abs() > tolerance || gain <= shift/2 {
+	shift, gain := t.offset-other.offset-t.startShift, min(other.lag, t.startLag)+t.startSkew-t.lag
+	// A positive skew is the encoder's delay. Its end counts only in a gain that clearly exceeds it, and is the whole shift.
+	netGain := gain - max(t.startSkew, 0)
+	hasCaughtUp := netGain > shift/2 || netGain > tolerance/2 && gain > shift-tolerance/2
+	if t.startLateness == 0 || (shift-t.startLateness).Abs() > tolerance || !hasCaughtUp {
 		return
 	}
-	t.offset, t.startTime, t.endTime, t.lag = other.offset, t.startTime-shift, t.endTime-shift, t.lag+shift
+	t.offset, t.startTime, t.endTime, t.lag = t.offset-shift, t.startTime-shift, t.endTime-shift, t.lag+shift
 	t.startLateness, t.insertedPause, t.unverifiedWindowCount = 0, 0, 0
 }
 
@@ -236,9 +239,8 @@ func (t *track) insertPause(packet Packet, other *track) {
 		t.lateness = min(t.lateness, lateness)
 	case t.lateness > 0:
 		t.insertedPause, t.isReverting, t.lateness = min(t.lateness, lateness), false, 0
-		if packet.IsUnbuffered && t.offset == other.offset {
-			// A positive skew is the encoder's delay, whose end is no gain.
-			t.startLateness, t.startLag, t.startSkew = t.insertedPause, other.lag, min(t.skew, 0)
+		if packet.IsUnbuffered {
+			t.startLateness, t.startLag, t.startSkew, t.startShift = t.insertedPause, other.lag, t.skew, t.offset-other.offset
 		}
 		t.offset += t.insertedPause
 		t.unverifiedWindowCount = verificationWindowCount
