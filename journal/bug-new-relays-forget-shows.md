@@ -17,7 +17,7 @@ The latter has two versions: viewers see an end by absence in virtual time, and 
 
 **Cause.** Only gateways write the show log, so it lacked a start or an end that none had seen.
 
-**Fix.** An origin also announces its records to its region's stores. They keep them in memory for an hour, and answer from them where the log is behind. Events from origins would have competed with those that a later gateway derives.
+**Fix.** An origin also announces its records to its region's stores. They keep them for an hour, and answer from them where the log is behind. Events from origins would have competed with those that a later gateway derives.
 
 **Cost.** One call from each origin to each store, every 5 s and at each change.
 
@@ -26,4 +26,12 @@ The latter has two versions: viewers see an end by absence in virtual time, and 
 **An early end.** A model that tested this fix got `show.ended` after 48 s for a generation that only the stores knew. A store's record has just expired, and the gateway dated the absence one record lifetime earlier.
 It now uses the record's own time of absence, as relays do. `TestGenerationThatOnlyAStoreKnowsEndsAfterAFullAbsence` fails without that.
 
-**Open.** Such a show is still forgotten if the store that answers has restarted too: `TestEndedShowOutlastsARestartOfAllRelaysAndStoresWithoutGateways` is an expected failure. Untried: keep the records on disk, which needs a new stored format.
+## After the stores restart too
+
+**Cause.** The stores kept those records only in memory.
+
+**Fix.** Each store saves them in `shows/origins.v1.json.gz`. A file can be stale, so in its first hour a store asks all stores for each show that it has had no announcement of. It takes the newest record if a majority answers, and otherwise none.
+
+**Cost.** In that hour, three more calls for such a lookup, which take 20 ms longer beside one silent store, and 150 ms beside two. At most one write a second, and fewer for a large file. A crash loses the changes since the last write.
+
+**Tests.** `TestEndedShowOutlastsARestartOfAllRelaysAndStoresWithoutGateways`, which fails without the fix, `TestStaleFileOfTheOnlyRunningStoreEndsNoLiveShow` and `TestRecordFileSurvivesACrashUnlessDamagedOrExpired`.

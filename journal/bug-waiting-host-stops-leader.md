@@ -24,7 +24,9 @@ A lookup without an answer counts as a replaced token, so that such a host stops
 
 **Tests.** `TestReplacedHostStopsNoLeaderWhoseLookupTimedOut` and `TestStoresKeepTheOrderOfHostsWithoutAnyLookupResult`. Both fail without the fix.
 
-**Open.** The stores keep these records only in memory, so both cases remain if the store that answers has restarted too, or if none answers. Writing the records to disk was not tried. `TestHostsKeepTheirOrderWithoutAnyLookupResult` has no stores, and is expected to fail.
+The stores also [save these records](bug-new-relays-forget-shows.md#after-the-stores-restart-too). `TestHostsKeepTheirOrderAfterAllRelaysAndStoresRestart` fails without that.
+
+**Open.** Both cases remain if no store answers, if only one that has restarted does, or if all have missed the change of host. `TestHostsKeepTheirOrderWithoutAnyLookupResult` has no stores, and is expected to fail.
 
 ## Why no fix is possible
 

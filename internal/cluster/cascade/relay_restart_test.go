@@ -80,3 +80,23 @@ func (d *deployment) restartRelaysAndReconnect(leaderHost, waitingHost origin.Ho
 	relays := d.listProcesses((*process).isRelay)
 	return reconnectBothHosts(d.t, relays[1].node, relays[0].node, leaderHost, waitingHost)
 }
+
+func TestHostsKeepTheirOrderAfterAllRelaysAndStoresRestart(t *testing.T) {
+	for staleStoreCount := range machineCount {
+		t.Run(fmt.Sprint(staleStoreCount, " stale files"), func(t *testing.T) {
+			t.Parallel()
+			runDeployment(t, 1, func(t *testing.T, d *deployment) {
+				isStore := func(p *process) bool { return p.member.Role == membership.RoleStore }
+				relay := d.getProcess(0, 0, membership.RoleRelay)
+				replacedHost := d.offerHost(relay, 1, false)
+				restartStaleStores := d.stopProcesses(func(p *process) bool { return isStore(p) && p.machineIndex < staleStoreCount })
+				leaderHost := d.offerHost(relay, 2, true)
+				d.stopProcesses(func(p *process) bool { return !p.isGateway() })()
+				restartStaleStores()
+				if err := d.restartRelaysAndReconnect(leaderHost, replacedHost); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
+}

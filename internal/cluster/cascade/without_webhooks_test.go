@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
-	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // endShowAndRestartRelays ends a show by its host's absence, and returns 5 s after viewers have joined the new relays.
@@ -57,6 +56,26 @@ func TestEndedShowOutlastsARestartOfAllRelaysAndStoresWithoutGateways(t *testing
 		d.startViewers()
 		time.Sleep(5 * time.Second)
 		state := d.getProcess(0, 0, membership.RoleRelay).viewer.Load().ShowState()
-		testtool.ExpectFailure(t, "restarted stores forget a show that no gateway has seen", compareStates(state, stateEnded))
+		if err := compareStates(state, stateEnded); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestStaleFileOfTheOnlyRunningStoreEndsNoLiveShow(t *testing.T) {
+	t.Parallel()
+	runDeployment(t, 1, func(t *testing.T, d *deployment) {
+		d.stopProcesses((*process).isGateway)
+		d.endShowAndRestartRelays()
+		isStore := func(p *process) bool { return p.member.Role == membership.RoleStore }
+		restartStaleStore := d.stopProcesses(func(p *process) bool { return isStore(p) && p.machineIndex == 0 })
+		d.startEncoder(d.getProcess(0, 0, membership.RoleRelay), false)
+		time.Sleep(3 * time.Second)
+		d.stopProcesses(func(*process) bool { return true })
+		restartStaleStore()
+		records, _ := d.getProcess(0, 0, membership.RoleStore).log.HandleRecordLookup(t.Context(), []string{testShow})
+		if len(records) != 0 {
+			t.Errorf("records = %+v, expected none", records)
+		}
 	})
 }

@@ -53,7 +53,7 @@ func Open(options replicated.Options) (l *Log, err error) {
 		cues: map[string][]cue.Cue{}, reservations: map[string][]reservation{},
 		cuePosts: map[cueName][]cue.Cue{}, fetchedCues: map[string][]cue.Cue{}, ends: map[string]map[uint64]*Event{},
 	}
-	l.announcedRecords.byShow = map[string]origin.CachedRecord{}
+	l.announcedRecords.open(options)
 	schema := replicated.Schema[Entry]{Name: "shows", OnMerge: l.addToIndex, OnRemove: l.removeFromIndex}
 	if l.Log, err = replicated.Open(schema, options); err != nil {
 		return nil, err
@@ -68,6 +68,7 @@ func (l *Log) RegisterHandlers(mux *http.ServeMux) {
 	rpc.Handle(mux, releasePath, l.handleRelease)
 	rpc.Handle(mux, listCuesPath, l.handleListCues)
 	rpc.Handle(mux, origin.StoreRecordsPath, l.announcedRecords.handleAnnouncements)
+	rpc.Handle(mux, savedRecordsPath, l.announcedRecords.handleSavedRecords)
 }
 
 func (l *Log) addToIndex(entry Entry) {

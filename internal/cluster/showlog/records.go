@@ -12,10 +12,11 @@ import (
 
 // HandleRecordLookup serves origin.LoggedRecordsPath. It derives a record that is not live from the latest event of
 // each of shows, unless a directory would have forgotten the show by now.
-func (l *Log) HandleRecordLookup(_ context.Context, shows []string) (records []origin.Announcement, _ error) {
+func (l *Log) HandleRecordLookup(ctx context.Context, shows []string) (records []origin.Announcement, _ error) {
+	announcedByShow := l.fetchAnnouncedRecords(ctx, shows)
 	now := time.Now()
 	for _, show := range shows {
-		announced := l.announcedRecords.findRecord(now, show)
+		announced := announcedByShow[show]
 		event := pickLatestEvent(l.FindLatestEvent(now, show), &announced)
 		if event == nil {
 			continue
