@@ -46,12 +46,17 @@
 
 **Tests.** `TestCompleteCountIncludesARelayThatIsCutOffBesideAStore` and `TestCountNamesARelayThatWasLostBeforeTheNodesStart`. Both fail without the fix.
 
-## After all members of one side restart (open)
+## After all members of one side restart (partly open)
 
 **Symptom.** One machine of three is cut off with a playing viewer, and the other relays and gateways restart together. They then report 0 viewers as complete.
 
-**Cause.** Departures exist only in the members' memory.
+**Cause.** Departures existed only in the members' memory.
 
-**Not tried.** Keeping departures on disk, or comparing the members with the relays that are registered at the stores.
+**Fix.** Each member saves its departures, except drains and stops, and after a restart adds them to its answers to the members. Those that kept running outvote a stale file. Majorities and webhooks do not use the file.
+The stores' registry cannot replace it: it has only the reference relays, and forgets one after 5 s.
 
-**Test.** `TestCompleteCountIncludesACutOffRelayAfterTheMajorityRestarts` is an expected failure.
+**Cost.** One small write on each member after a crash or return. A restart of all members no longer ends the hour of incomplete counts after a machine's crash.
+
+**Tests.** `TestCompleteCountIncludesACutOffRelayAfterTheMajorityRestarts`, which fails without the fix, and `TestReturnOfAMemberRemovesItsSavedDeparture`.
+
+**Open.** No file has the departure if all members stop before gossip reports it, or lose their state directories. `TestCompleteCountIncludesARelayThatIsCutOffDuringARestart` is an expected failure.

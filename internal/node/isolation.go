@@ -32,6 +32,13 @@ func (n *node) startContactMonitor() {
 	n.startLoop(n.contact.Run)
 }
 
+// startDepartureFile keeps a member's departures beside its revocations. It requires n.members.
+func (n *node) startDepartureFile() *isolation.DepartureFile {
+	file := isolation.OpenDepartureFile(n.makeLogOptions("revocations", nil).Directory, n.members, n.logger)
+	n.startLoop(file.Run)
+	return file
+}
+
 // startIsolationDetector makes a relay maintain its Member.Isolated.
 func (n *node) startIsolationDetector() {
 	detector := isolation.NewDetector(isolation.Options{

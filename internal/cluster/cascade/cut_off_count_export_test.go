@@ -20,6 +20,9 @@ type GatewayView struct {
 	// Relays maps each relay to its node RPC server.
 	Relays         map[*Manager]*http.ServeMux
 	StoreAddresses []string
+	// Mux is the gateway's node RPC server.
+	Mux                    *http.ServeMux
+	ListRestoredDepartures func() []membership.Departure
 }
 
 // RunWithRelayBesideAStore calls test while the show's only viewer plays at a relay that reaches only one store.
@@ -30,11 +33,11 @@ func RunWithRelayBesideAStore(t *testing.T, test func(*testing.T, GatewayView)) 
 }
 
 // RunWithRestartedMajority calls test while the show's only viewer plays on a machine that is cut off, after all other
-// relays and gateways have restarted together.
-func RunWithRestartedMajority(t *testing.T, test func(*testing.T, GatewayView)) {
+// relays and gateways have restarted together, restartDelay into the partition.
+func RunWithRestartedMajority(t *testing.T, restartDelay time.Duration, test func(*testing.T, GatewayView)) {
 	runWithCutOffRelay(t, test, func(d *deployment, relay *process) {
 		d.cutOffProcesses(relay.sharesMachine)
-		time.Sleep(30 * time.Second)
+		time.Sleep(restartDelay)
 		d.stopProcesses(func(p *process) bool { return !relay.sharesMachine(p) && (p.isRelay() || p.isGateway()) })()
 	})
 }
@@ -59,7 +62,27 @@ func runWithCutOffRelay(t *testing.T, test func(*testing.T, GatewayView), inject
 		gateway := d.getProcess(0, 1, membership.RoleGateway)
 		test(t, GatewayView{
 			testShow, gateway.GetSnapshot().Members, gateway.ListDepartures(), gateway.client, gateway.contact.ListMissingNodes, relays,
-			gateway.contact.Registry.StoreAddresses,
+			gateway.contact.Registry.StoreAddresses, gateway.mux, gateway.departureFile.ListRestoredDepartures,
 		})
+	})
+}
+
+func TestReturnOfAMemberRemovesItsSavedDeparture(t *testing.T) {
+	t.Parallel()
+	runDeployment(t, 1, func(t *testing.T, d *deployment) {
+		isOnLostMachine := d.getProcess(0, 0, membership.RoleRelay).sharesMachine
+		checkCountAfterRestart := func(expectedCount int) {
+			d.stopProcesses((*process).isGateway)()
+			if restored := d.getProcess(0, 1, membership.RoleGateway).departureFile.ListRestoredDepartures(); len(restored) != expectedCount {
+				t.Errorf("restored departures = %v, expected %d", restored, expectedCount)
+			}
+		}
+		restartMachine := d.stopProcesses(isOnLostMachine)
+		time.Sleep(20 * time.Second)
+		checkCountAfterRestart(2)
+		restartMachine()
+		time.Sleep(3 * time.Second)
+		d.stopProcesses(isOnLostMachine)
+		checkCountAfterRestart(0)
 	})
 }

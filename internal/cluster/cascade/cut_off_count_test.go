@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
@@ -27,7 +28,16 @@ func TestCompleteCountIncludesARelayThatIsCutOffBesideAStore(t *testing.T) {
 
 func TestCompleteCountIncludesACutOffRelayAfterTheMajorityRestarts(t *testing.T) {
 	t.Parallel()
-	cascade.RunWithRestartedMajority(t, func(t *testing.T, gateway cascade.GatewayView) {
+	cascade.RunWithRestartedMajority(t, 30*time.Second, func(t *testing.T, gateway cascade.GatewayView) {
+		if err := checkCountIncludesViewer(t, gateway); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestCompleteCountIncludesARelayThatIsCutOffDuringARestart(t *testing.T) {
+	t.Parallel()
+	cascade.RunWithRestartedMajority(t, 0, func(t *testing.T, gateway cascade.GatewayView) {
 		testtool.ExpectFailure(t, "no restarted member knows of the relay's departure", checkCountIncludesViewer(t, gateway))
 	})
 }
@@ -38,15 +48,17 @@ func checkCountIncludesViewer(t *testing.T, gateway cascade.GatewayView) error {
 		admin.LocalNode{ListShows: relay.ListShows}.RegisterHandlers(mux)
 	}
 	router := admin.Router{Mux: http.NewServeMux(), Token: "token", Logger: slog.New(slog.DiscardHandler)}
-	router.RegisterRegion(&admin.Region{
+	region := &admin.Region{
 		RPCClient:      gateway.RPCClient,
 		StoreAddresses: gateway.StoreAddresses,
 		GetMembers:     func() []membership.Member { return gateway.Members },
 		ListDepartures: func() []membership.Departure { return gateway.Departures },
 		FetchShowState: func(context.Context, string) (control.ShowState, error) { return control.ShowStateUnknown, nil },
 
-		ListMissingNodes: gateway.ListMissingNodes,
-	})
+		ListMissingNodes: gateway.ListMissingNodes, ListRestoredDepartures: gateway.ListRestoredDepartures, StartTime: time.Now(),
+	}
+	region.RegisterHandlers(gateway.Mux)
+	router.RegisterRegion(region)
 	request, recorder := httptest.NewRequest(http.MethodGet, "/v1/shows/"+gateway.Show+"/audience", nil), httptest.NewRecorder()
 	request.Header.Set("Authorization", "Bearer token")
 	router.Mux.ServeHTTP(recorder, request)

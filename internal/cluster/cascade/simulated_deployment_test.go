@@ -9,12 +9,14 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/cluster/isolation"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/ids"
@@ -64,8 +66,9 @@ type process struct {
 	// resumed is set during a pause, and closed at its end.
 	resumed atomic.Pointer[chan struct{}]
 	// contactTimes is used only by updateMembers.
-	contactTimes map[ids.RelayID]time.Time
-	departures   sync.Map
+	contactTimes  map[ids.RelayID]time.Time
+	departures    sync.Map
+	departureFile *isolation.DepartureFile
 	// viewer is set on a relay.
 	viewer atomic.Pointer[Feed]
 }
@@ -135,7 +138,8 @@ func (d *deployment) startProcess(regionIndex, machineIndex int, role membership
 	d.processes.Store(p.member.NodeAddress, p)
 	d.nodesByAddress.Store(p.member.NodeAddress, p.node)
 	if role != membership.RoleStore {
-		loops = append(loops, p.runGossip, p.dispatchMessages)
+		p.departureFile = isolation.OpenDepartureFile(filepath.Join(d.directory, name), p, discardLogger)
+		loops = append(loops, p.runGossip, p.dispatchMessages, p.departureFile.Run)
 	}
 	for _, loop := range loops {
 		p.tasks.Go(func() { loop(p.ctx) })
@@ -310,7 +314,7 @@ func (p *process) updateMembers() {
 		case time.Since(p.contactTimes[id]) < simulatedRemovalDelay+time.Duration(id%8)*time.Second:
 			members = append(members, *known)
 		default:
-			p.departures.Store(id, membership.Departure{Name: known.Name, Role: known.Role})
+			p.departures.Store(id, membership.Departure{Name: known.Name, Role: known.Role, Time: time.Now()})
 		}
 	}
 	if next := membership.NewSnapshot(members, previous.TopologyVersion+1); p.ctx.Err() == nil &&
@@ -323,6 +327,7 @@ func (p *process) ListDepartures() (departures []membership.Departure) {
 	for _, value := range p.departures.Range {
 		departures = append(departures, value.(membership.Departure))
 	}
+	slices.SortFunc(departures, func(a, b membership.Departure) int { return strings.Compare(a.Name, b.Name) })
 	return departures
 }
 

@@ -51,6 +51,9 @@ func (r *Region) RegisterHandlers(mux *http.ServeMux) {
 	rpc.Handle(mux, releaseCuePath, r.releaseCue)
 	rpc.Handle(mux, departuresPath, func(context.Context, struct{}) (departureReport, error) {
 		report := departureReport{StartTime: r.StartTime, Departures: r.ListDepartures()}
+		if r.ListRestoredDepartures != nil {
+			report.Departures = append(r.ListRestoredDepartures(), report.Departures...)
+		}
 		for _, departure := range report.Departures {
 			if departure.HasStopped {
 				report.StoppedNames = append(report.StoppedNames, departure.Name)

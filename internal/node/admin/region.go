@@ -37,6 +37,8 @@ type Region struct {
 	FetchShowState func(ctx context.Context, show string) (control.ShowState, error)
 	ListDepartures func() []membership.Departure
 	StartTime      time.Time // ListDepartures has none from before it.
+	// ListRestoredDepartures is that of isolation.DepartureFile, or nil. Members that kept running can outvote it.
+	ListRestoredDepartures func() []membership.Departure
 	// WaitForStoreClocks is that of replicated.Log. If it is nil, GetTime is always reliable.
 	WaitForStoreClocks func(context.Context) error
 	// FindShowEndTime is that of revocation.List.
