@@ -22,3 +22,13 @@ The fifth ICE timeout exceeded the 8 s for a connection, whose expiry records no
 
 A model that tested the clients dropped only the packets from Chromium to its origin. The show had no video for 14.5 to 16 s in 3 of 3 runs, as with 0.3.0.
 By reading, `measureSilence` counts the origin's keepalives as input. No fix has been attempted, and there is no test.
+
+## The fix abandoned working TCP sessions
+
+The same model ran `liverelay publish` over TCP, with an RTT of 600 ms and loss. A lost segment blocks all later media, so feedback stopped for over 1 s, and the host reconnected.
+On TCP, keepalives now excuse that for 5 s. The cost is that a one-way failure there can take as long to notice. `TestKeepalivesOnTCPExcuseMissingFeedback` is the test.
+
+| Frozen seconds of 60, four hosts each | 0.3.0 | Before | After |
+|---|---|---|---|
+| 2% loss | 0 to 6 | 8 to 17 | 0 to 6 |
+| 5% loss | 1 to 9 | 29 to 35 | 7 to 12 |

@@ -148,6 +148,7 @@ func (c *Client) HandleDatagram(now time.Time, path udpio.Path, datagram []byte)
 		c.silence.recordAnswer()
 	} else {
 		c.silence.recordInput()
+		c.silence.isTCP = path.TCP
 	}
 }
 

@@ -7,6 +7,8 @@ const (
 	// apart. A host of 1 frame a second thus survives a few lost packets.
 	minUnansweredCount = 5
 	sendSpacing        = 50 * time.Millisecond
+	// On TCP they do so for tcpRepairTimeout, because a lost segment blocks all later media until its retransmission.
+	tcpRepairTimeout = 5 * time.Second
 	// maxPollDelay is the lateness of a poll that counts as a pause of this process.
 	maxPollDelay = 250 * time.Millisecond
 )
@@ -16,15 +18,15 @@ type silenceDetector struct {
 	// deadline is zero while no packet awaits an answer.
 	deadline time.Time
 	// These describe the time since the first unanswered packet.
-	hasInput        bool
-	unansweredCount int
-	lastSendTime    time.Time
+	hasInput, isTCP             bool
+	unansweredCount             int
+	firstSendTime, lastSendTime time.Time
 }
 
 // recordSend notes a packet that the server must answer within timeout.
 func (d *silenceDetector) recordSend(now time.Time, timeout time.Duration) {
 	if d.deadline.IsZero() {
-		d.deadline = now.Add(timeout)
+		d.deadline, d.firstSendTime = now.Add(timeout), now
 	}
 	if now.Sub(d.lastSendTime) >= sendSpacing {
 		d.lastSendTime = now
@@ -45,7 +47,8 @@ func (d *silenceDetector) hasExpired(now, scheduledTime time.Time) bool {
 	case !scheduledTime.IsZero() && now.Sub(scheduledTime) > maxPollDelay:
 		d.deadline = now.Add(maxPollDelay)
 		return false
-	case d.hasInput && d.unansweredCount < minUnansweredCount:
+	case d.hasInput && d.unansweredCount < minUnansweredCount,
+		d.hasInput && d.isTCP && now.Sub(d.firstSendTime) < tcpRepairTimeout:
 		d.deadline, d.hasInput = now.Add(defaultSilenceTimeout), false
 		return false
 	default:

@@ -36,3 +36,20 @@ func TestSilenceDetector(t *testing.T) {
 		}
 	}
 }
+
+func TestKeepalivesOnTCPExcuseMissingFeedback(t *testing.T) {
+	for keepaliveDuration, expected := range map[time.Duration]time.Duration{
+		0: time.Second, 500 * time.Millisecond: 2 * time.Second, time.Minute: 5 * time.Second,
+	} {
+		detector, startTime := silenceDetector{isTCP: true}, time.Now()
+		now := startTime
+		for ; now.Sub(startTime) < time.Minute && !detector.hasExpired(now, now); now = now.Add(20 * time.Millisecond) {
+			if detector.recordSend(now, time.Second); now.Sub(startTime) < keepaliveDuration {
+				detector.recordInput()
+			}
+		}
+		if elapsed := now.Sub(startTime); elapsed != expected {
+			t.Errorf("keepaliveDuration = %v: expired after %v, expected %v", keepaliveDuration, elapsed, expected)
+		}
+	}
+}
