@@ -68,9 +68,12 @@ func (c *Controller) RecordHostSample(sample HostSample) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.sendDropShare = sample.SendDropShare
-	if c.busySeconds > throttledBusyRatio*sample.UsedCores*c.hostSampleSeconds {
+	isThrottled := c.busySeconds > throttledBusyRatio*sample.UsedCores*c.hostSampleSeconds
+	if isThrottled {
 		c.cpu.throttleTime = c.updateTime
 	}
+	busyShare := c.busySeconds / (float64(len(c.samples)) * c.hostSampleSeconds)
+	c.cpu.quota.recordUsage(c.updateTime, sample.UsedCores, busyShare, isThrottled)
 	c.cpu.isSlow = c.busySeconds-c.pauseSeconds > slowBusyRatio*sample.UsedCores*c.hostSampleSeconds
 	c.busySeconds, c.pauseSeconds, c.hostSampleSeconds = 0, 0, 0
 }

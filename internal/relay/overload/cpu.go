@@ -133,6 +133,7 @@ type cpuEstimator struct {
 	throttleWaitTime time.Time
 	// isSlow means that all work takes longer than its CPU time, so that one step can last as long as a quota's wait.
 	isSlow bool
+	quota  quotaEstimator
 }
 
 func (e *cpuEstimator) update(now time.Time, total *Sample) {
@@ -170,12 +171,12 @@ func (e *cpuEstimator) raiseCapacity(now time.Time, total *Sample) {
 	if now.Sub(e.lateTime) >= renditionDelay {
 		e.capacity = max(e.capacity, usableShare*e.meanLoad) // meanLoad has caused no late video.
 	}
-	if e.hasSpareCPU(now) {
+	if e.hasSpareCPU(now) && !e.quota.isExhausted(now) {
 		e.capacity = max(e.capacity, float64(total.demand))
 	}
 }
 
-// hasSpareCPU reports whether the measurements no longer justify any degradation.
+// hasSpareCPU reports whether the shards have enough idle time to end all degradation.
 func (e *cpuEstimator) hasSpareCPU(now time.Time) bool {
 	requiredDuration := spareDuration
 	if !e.isSlow && now.Sub(e.throttleWaitTime) < throttleMemory {
@@ -297,7 +298,7 @@ func (e *cpuEstimator) chooseProbeRate(now time.Time, total *Sample) float64 {
 		return throttledProbeRate
 	case now.Sub(e.throttleTime) >= throttleMemory:
 		return fastProbeRate
-	case now.Sub(e.sustainedTime) >= throttleMemory:
+	case now.Sub(e.sustainedTime) >= throttleMemory && !e.quota.isExhausted(now):
 		return unsaturatedProbeRate
 	case now.Sub(e.nearlyLateTime) < throttleMemory:
 		return slowProbeRate

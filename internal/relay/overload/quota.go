@@ -1,0 +1,33 @@
+package overload
+
+import "time"
+
+const (
+	// Throttled shards that are busy for minMeasuringBusyShare of a HostSample use their whole quota.
+	minMeasuringBusyShare = 0.85
+	// A process exhausts its quota from minQuotaUsage of it. Above maxQuotaUsage, the quota has been raised.
+	minQuotaUsage, maxQuotaUsage = 0.85, 1.15
+)
+
+// quotaEstimator recognizes an exhausted quota from the process's CPU time. Shards that are throttled while they wait
+// for work count that time as idle, so their busy share can be under half.
+type quotaEstimator struct {
+	// cores is the measured quota, or 0.
+	cores          float64
+	exhaustionTime time.Time
+}
+
+func (q *quotaEstimator) recordUsage(now time.Time, usedCores, busyShare float64, isThrottled bool) {
+	if isThrottled && busyShare >= minMeasuringBusyShare {
+		q.cores = usedCores
+	}
+	if usedCores > maxQuotaUsage*q.cores {
+		*q = quotaEstimator{}
+	} else if isThrottled && usedCores > minQuotaUsage*q.cores {
+		q.exhaustionTime = now
+	}
+}
+
+func (q *quotaEstimator) isExhausted(now time.Time) bool {
+	return now.Sub(q.exhaustionTime) < throttleMemory
+}

@@ -1,0 +1,58 @@
+package overload
+
+import (
+	"testing"
+	"time"
+)
+
+const testQuotaCores = 0.2
+
+// runUnderQuota runs for one second. A backlog grows only at a load above capacityShare of the full one. Below that,
+// the shard is idle for over half of the time, although the process still uses usedCores.
+func (r *fluidRelay) runUnderQuota(capacityShare, usedCores float64) (maxStep Step) {
+	for range time.Second / sampleInterval {
+		load := 0
+		for _, viewer := range r.viewers {
+			load += baseLoad + viewer.Ladder[viewer.Track]
+		}
+		if r.setCapacityShare(capacityShare); float64(load) < r.capacity {
+			r.capacity *= 2.2
+		}
+		maxStep = max(maxStep, r.runFor(sampleInterval))
+	}
+	r.RecordHostSample(HostSample{UsedCores: usedCores})
+	return maxStep
+}
+
+func newRelayUnderQuota(seed uint64) *fluidRelay {
+	r := newFluidRelay(seed, 200, 1)
+	r.RecordHostSample(HostSample{UsedCores: 0.35})
+	for range 4 {
+		r.runUnderQuota(0.6, testQuotaCores)
+	}
+	return r
+}
+
+func TestRelayThatExhaustsItsQuotaRestoresViewersGradually(t *testing.T) {
+	for seed := range uint64(10) {
+		r := newRelayUnderQuota(seed)
+		for second := range 6 {
+			if r.runUnderQuota(0.6, testQuotaCores); r.Plan().Step != StepRenditions {
+				t.Errorf("seed %d: step = %d after %d s, expected lower renditions", seed, r.Plan().Step, second+5)
+				break
+			}
+		}
+	}
+}
+
+func TestRaisedQuotaRestoresAllViewers(t *testing.T) {
+	for seed := range uint64(10) {
+		r := newRelayUnderQuota(seed)
+		for range 4 {
+			r.runUnderQuota(1.05, 1.2*testQuotaCores)
+		}
+		if step := r.Plan().Step; step >= StepRenditions {
+			t.Errorf("seed %d: step = %d, expected no degradation", seed, step)
+		}
+	}
+}
