@@ -28,16 +28,18 @@ A model that tested this removed a key from the JWKS and restarted the origin. T
 We let a relay treat the absence of a gateway's key from the same JWKS as a removal. A cache that hid a new key from a relay for 42 s then stopped 3 of 3 honest hosts for good, so that was undone.
 `TestRelayThatStartedAfterAJWKSRemovalEndsTheKeysHost` is expected to fail.
 
-A ticket carries its token's key and expiry in 16 masked bytes of its nonce. A pass gives one of its key's three bytes to the token's remaining lifetime, rounded down by up to 9%. Older nodes accept both.
+A ticket carries its token's key and expiry in 16 masked bytes of its nonce. A pass has two bytes of the key and three of the token's remaining lifetime there. Older nodes accept both.
 
 **Cost.** A premature removal now stops honest viewers and hosts. One more HMAC for each ticket. Two keys look alike in a pass once in 65,536 pairs.
-A browser's pass session continues in the last 9% of its token's life, and so does a session whose ticket, pass or offer has come through an older node.
+A session continues if its ticket, pass or offer has come through an older node.
 
 **Tests.** `TestRemovalOfASigningKeyEndsItsOpenSessions` and `TestRemovalOfASigningKeyEndsOnlySessionsWithUnexpiredTokens` failed without this.
 `TestOnlyALastingRemovalFromTheKeyFileEndsASession` and `TestOnlyALastingRemovalFromTheJWKSEndsASession` cover transient errors.
 
-**Open.** `TestKeyRemovalEndsAPassSessionShortlyBeforeItsTokenExpires` shows the last 9% as an expected failure. Rounding up would end honest sessions in a documented replacement.
-Untried: a longer pass with the exact expiry, once no relay of a440b97 remains.
+**Exact expiry.** The lifetime first had one byte, rounded down, so a browser's pass session outlasted a removal in the last 9% of its token's life. Rounding up would end honest sessions, and a440b97 refuses a longer pass.
+The lifetime now takes one more byte from the marker, and one from the nonce's random part. It is exact up to 48 days, and at most 4 parts per million short above.
+In exchange, one in 65,536 passes of a gateway of a440b97 is invalid at a new relay, so that viewer joins without it. Two passes for the same token, address and second are equal once in 256 pairs, and then share one pass's limits.
+`TestKeyRemovalEndsAPassSessionShortlyBeforeItsTokenExpires` and `TestPassGivesTheExactExpiryOfATokenForUpTo48Days` failed without this.
 
 ## Why no fix is possible
 This concerns expired tokens. A session outlasts its token, and the documented replacement removes a key while sessions with its expired tokens play. Those must continue, and their hosts must be able to reconnect.

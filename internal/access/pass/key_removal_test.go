@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
-	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 func TestKeyRemovalEndsAPassSessionShortlyBeforeItsTokenExpires(t *testing.T) {
@@ -31,10 +31,21 @@ func TestKeyRemovalEndsAPassSessionShortlyBeforeItsTokenExpires(t *testing.T) {
 		if !isEnded(3*time.Hour) || isEnded(0) {
 			t.Fatalf("isEnded = %t 3 hours before the expiry and %t at it, expected true and false", isEnded(3*time.Hour), isEnded(0))
 		}
-		var violation error
-		if !isEnded(time.Minute) {
-			violation = errors.New("the session continues, although its token expires only in a minute")
+		if !isEnded(time.Minute) || !isEnded(time.Second) {
+			t.Error("the session continues, although its token has not expired")
 		}
-		testtool.ExpectFailure(t, "a pass session outlasts a key's removal in the last 9% of its token's lifetime", violation)
 	})
+}
+
+func TestPassGivesTheExactExpiryOfATokenForUpTo48Days(t *testing.T) {
+	keyring, content := authtest.New(t).Keyring, newPass("192.0.2.7")
+	content.SigningKey = auth.KeyFingerprint{1, 2, 3}
+	for remainder := int64(48 * 24 * 3600); remainder >= 0; remainder -= 1 + remainder/20 {
+		content.Identity.ExpiresAt = content.Expiry.Unix() + remainder
+		sealed, _ := content.Seal(keyring)
+		opened, _, err := Open(keyring, sealed, content.Show, issueTime, content.SigningKey)
+		if actual := opened.MakeSessionIdentity(opened.Identity).ExpiresAt; err != nil || actual != content.Identity.ExpiresAt {
+			t.Fatalf("remainder %d s: ExpiresAt = %d, err = %v, expected %d", remainder, actual, err, content.Identity.ExpiresAt)
+		}
+	}
 }

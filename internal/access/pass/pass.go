@@ -22,7 +22,7 @@ import (
 
 // A sealed pass is the version (1), the nonce (12), the ciphertext (52) and the tag (16). The show name is the
 // associated data. The nonce is the issue time and 8 random bytes, so only passes of the same second can collide:
-// once in 45,000 years at 5,000 passes a second. binding.go derives 6 of those bytes. In boundVersion, which is only
+// once in 45,000 years at 5,000 passes a second. binding.go derives 7 of those bytes. In boundVersion, which is only
 // read, the token's signing key instead precedes the show name.
 const (
 	version      = 1
@@ -62,8 +62,8 @@ type Pass struct {
 	Address netip.Addr
 	// SigningKey is that of the token. If it is zero, the pass is bound to no key.
 	SigningKey auth.KeyFingerprint
-	// remainder is set by Open.
-	remainder lifetimeClass
+	// remainder is the number of seconds by which the token outlasts Expiry. Open sets it.
+	remainder int64
 }
 
 // Seal encrypts p under the region's current key. sealed may travel in clear text. secret proves possession, and
@@ -78,11 +78,13 @@ func (p *Pass) Seal(keyring *auth.Keyring) (sealed []byte, secret control.Key) {
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(p.Identity.IssuedAt))
 	buffer = appendNetwork(buffer, p.Address)
 	key := keyring.DerivedKeys(auth.PurposePass)[0]
+	unmasked := binding(buffer[bindingOffset:])
+	unmasked[0] = 0 // An unbound pass has no marker.
 	if p.SigningKey != (auth.KeyFingerprint{}) {
-		remainder := classifyLifetime(p.Identity.ExpiresAt - p.Expiry.Unix())
-		masked := makeBinding(p.SigningKey, remainder).toggleMask(key, buffer, buffer[headerSize:], p.Show)
-		copy(buffer[bindingOffset:], masked[:])
+		unmasked = makeBinding(p.SigningKey, p.Identity.ExpiresAt-p.Expiry.Unix())
 	}
+	masked := unmasked.toggleMask(key, buffer, buffer[headerSize:], p.Show)
+	copy(buffer[bindingOffset:], masked[:])
 	sealed = newCipher(key).Seal(buffer[:headerSize], buffer[1:headerSize], buffer[headerSize:], []byte(p.Show))
 	return sealed, deriveKey(key, sealed)
 }
@@ -165,10 +167,10 @@ func (p *Pass) MatchToken(token string, wallTime time.Time) (auth.Identity, bool
 	return identity, err == nil && identity == expected && wallTime.Before(p.Expiry)
 }
 
-// MakeSessionIdentity returns identity with the token's signing key, and the earliest expiry that the pass allows.
+// MakeSessionIdentity returns identity with the token's signing key and expiry.
 func (p *Pass) MakeSessionIdentity(identity auth.Identity) auth.Identity {
 	identity.SigningKey = p.SigningKey
-	identity.ExpiresAt = max(identity.ExpiresAt, p.Expiry.Unix()+p.remainder.getMinSeconds())
+	identity.ExpiresAt = max(identity.ExpiresAt, p.Expiry.Unix()+p.remainder)
 	return identity
 }
 
