@@ -38,7 +38,11 @@ func TestCueOfAShowWithoutAHostSurvivesAChangeFromOrToVersion020(t *testing.T) {
 			if !strings.Contains(fired.String(), "earlier") {
 				violation = errors.New("a joiner fires only the later cue")
 			}
-			testtool.ExpectFailure(t, "the "+direction+" loses a cue", violation)
+			if direction == "rollback" {
+				requireNoError(t, violation)
+			} else {
+				testtool.ExpectFailure(t, "the upgrade loses a cue", violation)
+			}
 		})
 	}
 }

@@ -14,17 +14,18 @@ the directory periodically, so by the same path a live show's earlier cues reach
 **Third fix.** A model that tested the second fix found that each query repeated the copy. With 30 queries a second, the nodes used 23.8 CPU seconds in 10 s instead of 3.2, and a post got 503.
 A relay now repeats a copy only after a minute, or 5 s after a failure. The same run took 5.5 CPU seconds, and every post got 204.
 
-**Cost.** During an upgrade from a440b97, an origin checks an old node's cues with the stores again. While a show has a directory relay of 0.2.0, its cues are written again once a minute.
+**Fourth fix.** A rollback lost every cue of a show without a host, because 0.2.0 does not read the show log. While a region has a relay of 0.2.0, two new relays and two new gateways now send it the log's unexpired cues, every 5 s and before they exit.
+A new node also records each show that it looks up only at old relays, and asks a new relay to import its cues as soon as one exists. A first version asked every 5 s, and missed an upgrade of five relays that took less.
+With five relays as separate processes, the cue survived 4 of 4 rollbacks and 4 of 4 such upgrades. Before, it was lost in both.
+
+**Cost.** Stores have one more call, which lists the shows with cues. A node's exit can take 5 s longer beside a relay of 0.2.0.
+During an upgrade from a440b97, an origin checks an old node's cues with the stores again. While a show has a directory relay of 0.2.0, its cues are written again once a minute.
 
 **Tests.** `TestRelayStoresTheCuesThatAGatewayOfVersion020SendsIt`. `TestQueryDuringTheUpgradeFromVersion020KeepsAShowsCues` failed without the second fix.
 So did `TestWaitingViewerKeepsAShowsCuesInTheUpgradeFromVersion020` and `TestViewerThatWaitsAtAnOldRelayStartsACueImport`. `TestLookupsRepeatOnlyAFailedCueImport` failed without the third.
+The rollback case of `TestCueOfAShowWithoutAHostSurvivesAChangeFromOrToVersion020` failed without the fourth. `TestTwoGatewaysSendTheLoggedCuesToRelaysOfVersion020` and `TestLookupAtOnlyOldRelaysCausesOneLaterImportRequest` check its calls.
 
 ## Why no fix is possible
-`TestCueOfAShowWithoutAHostSurvivesAChangeFromOrToVersion020` shows two remaining losses as expected failures.
-
-- **A show that nobody names during the upgrade.** A relay of 0.2.0 writes its cues to no disk, sends them only to a caller that names the show, and has no call that lists such shows.
-  New nodes thus receive the same with and without the cue, until the last process that has it stops.
-- **A rollback.** No node of 0.2.0 reads the show log. If the last new node is the show's only directory relay, no new process is left to pass the cue to its successor.
-
-That argument omits two cases, whose fixes we have not tried. A show may be named only while all its directory relays are old; a new node could remember the name.
-And in most rollbacks, new nodes still run beside the first old relay; they could send it the log's unexpired cues.
+- **A show that nobody names to a new node during the upgrade.** A relay of 0.2.0 writes its cues to no disk, sends them only to a caller that names the show, and has no call that lists such shows.
+  New nodes thus receive the same with and without the cue, until the last process that has it stops. The upgrade case of that test is expected to fail.
+- **A rollback of a region's only relay, after its gateways.** No new node then sees the old relay. A relay of 0.2.0 also keeps at most 8 cues of a show, and shortens the lifetime of all but the latest.

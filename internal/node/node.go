@@ -19,6 +19,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/isolation"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/cluster/showlog"
@@ -59,6 +60,7 @@ type node struct {
 	adminMux    *http.ServeMux
 	members     *membership.List          // Set by joinGossip.
 	contact     *isolation.ContactMonitor // Set by joinGossip.
+	cueTransfer *origin.CueTransfer       // Set by joinGossip.
 	revocations *revocation.List
 	showLog     *showlog.Log
 	service     service
@@ -90,6 +92,9 @@ func Run(ctx context.Context, role config.Role, configuration *config.Config, lo
 		select {
 		case <-ctx.Done():
 			n.drain()
+			if n.cueTransfer != nil {
+				n.cueTransfer.TransferCues(n.taskContext)
+			}
 		case <-n.taskContext.Done():
 		}
 	}

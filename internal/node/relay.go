@@ -41,6 +41,7 @@ func startRelay(n *node) (service, error) {
 		StoreAddresses: n.config.Store.RPCAddresses, IsCutOff: n.contact.IsCutOff, GetRegionTime: n.revocations.RegionTime,
 		IsShowEnded: n.revocations.IsShowEnded, FollowCues: cues.FollowCues, CopyCue: n.showLog.CopyCue, Logger: n.logger,
 		FindCoveringEndTime: n.revocations.FindCoveringEndTime,
+		RecordLookup:        n.cueTransfer.RecordLookup,
 	})
 	if err != nil {
 		return service{}, err

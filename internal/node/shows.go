@@ -37,8 +37,14 @@ func (n *node) sendsWebhooks() bool { return n.config.Gateway.WebhookURL != "" }
 func (n *node) directoryClient() origin.DirectoryClient {
 	return origin.DirectoryClient{
 		Members: n.members, RPCClient: n.rpcClient, PeerRegions: n.config.GetPeerRegions(), IsCutOff: n.contact.IsCutOff,
-		StoreAddresses: n.config.Store.RPCAddresses,
+		StoreAddresses: n.config.Store.RPCAddresses, RecordLookup: n.cueTransfer.RecordLookup,
 	}
+}
+
+// startCueTransfer sets n.cueTransfer.
+func (n *node) startCueTransfer() {
+	n.cueTransfer = origin.NewCueTransfer(origin.DirectoryClient{Members: n.members, RPCClient: n.rpcClient}, n.showLog.FetchAllCues)
+	n.startLoop(n.cueTransfer.Run)
 }
 
 // fetchShowState is for players. They get no media from a silent region, and so take it for dead.

@@ -40,6 +40,8 @@ type Options struct {
 	StoreAddresses []string
 	// RPCClient is required for PeerRegions and StoreAddresses.
 	RPCClient *rpc.Client
+	// RecordLookup is that of origin.CueTransfer. It may be nil.
+	RecordLookup func(show string)
 	// FollowCues is that of showlog.CueFollower. Without it, a host gets only the cues that are sent to its origin.
 	FollowCues func(show string, addCues func([]cue.Cue)) (stop func())
 	// CopyCue is that of showlog.Log. It is required for a CueList without IsStored.

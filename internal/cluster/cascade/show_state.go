@@ -34,7 +34,7 @@ func (f *feedState) updateShowState(now time.Time) {
 func (m *Manager) makeDirectoryClient() origin.DirectoryClient {
 	return origin.DirectoryClient{
 		Members: m.members, RPCClient: m.options.RPCClient, PeerRegions: m.regions.addresses, IsCutOff: m.options.IsCutOff,
-		StoreAddresses: m.options.StoreAddresses,
+		StoreAddresses: m.options.StoreAddresses, RecordLookup: m.options.RecordLookup,
 	}
 }
 

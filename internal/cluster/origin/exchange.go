@@ -42,6 +42,8 @@ type DirectoryClient struct {
 	StoreAddresses []string
 	// IsCutOff is that of isolation.ContactMonitor. HandleLookup and FetchShowState require it.
 	IsCutOff func() bool
+	// RecordLookup is that of CueTransfer. It may be nil.
+	RecordLookup func(show string)
 }
 
 // SendCues passes list to the show's origin if that is in this region.
@@ -71,6 +73,9 @@ func (c DirectoryClient) FetchRecord(ctx context.Context, show string) (record C
 func (c DirectoryClient) mergeRecords(
 	ctx context.Context, record *CachedRecord, show string, replicas []*membership.Member, maxAnswerCount int,
 ) (answerCount int, failure error) {
+	if c.RecordLookup != nil {
+		c.RecordLookup(show)
+	}
 	type result struct {
 		response ExchangeResponse
 		err      error

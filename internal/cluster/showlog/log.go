@@ -67,6 +67,7 @@ func (l *Log) RegisterHandlers(mux *http.ServeMux) {
 	rpc.Handle(mux, reservePath, l.handleReserve)
 	rpc.Handle(mux, releasePath, l.handleRelease)
 	rpc.Handle(mux, listCuesPath, l.handleListCues)
+	rpc.Handle(mux, listCueShowsPath, l.handleListCueShows)
 	rpc.Handle(mux, origin.StoreRecordsPath, l.announcedRecords.handleAnnouncements)
 	rpc.Handle(mux, savedRecordsPath, l.announcedRecords.handleSavedRecords)
 }
