@@ -23,7 +23,20 @@ We kept the fix, because those refusals end live shows. `TestEarlierTokenOfAFast
 
 **Second failed attempt.** Each node published a derived entry for every `iat` that it admitted in the 33 s after a revocation, and an exempt second needed one. That refused 25 more requests with revoked tokens, and 24 more with valid ones.
 A model that tested it ended a show on one side of a partition, restarted it on the other, and presented one postdated token. After the partition the playing host got 410, in 2 of 2 runs: its side had lacked the end, and so had published no admission.
-Publishing it later would still race with the nodes that check the host's token in the show's record. We undid the attempt. Untried: require an admission only at a token's first use, and never of a session or a record.
+Publishing it later would still race with the nodes that check the host's token in the show's record. We undid the attempt.
+
+**Third failed attempt.** A prototype in the revocation list required an admission only of a token that starts a session, and never of an open session or a record. It refused the token of the expected failure, and closed no session.
+We ran 500 seeded revocations for each backend in virtual time, with 2,500 revoked and 2,500 valid tokens that arrive within 40 s:
+
+| Issuer's clock | Revoked tokens admitted, before and after | Valid tokens refused, before and after |
+|---|---|---|
+| Up to 2 s ahead | 10, 10 | 0, 0 |
+| 3 to 40 s ahead | 754, 177 | 1,510, 1,523 |
+| The same on one of two machines | 472, 207 | 1,267, 1,522 |
+
+So it helps if all of the backend is fast, and only trades one wrong answer for another if a part is. But a stock player or encoder reconnects with its token alone, which looks like a first use.
+A token that had been admitted on a partition's side without the revocation was refused at such a reconnection, once the revocation had arrived. That would stop a playing viewer or a restarted show, so we did not keep it.
+An admission that open sessions publish late would shorten that interval, but the reconnection can always precede it.
 
 **Tests.** `TestIssuerUpToThreeSecondsAheadKeepsItsAdmittedTokens`, `TestIssuerJustOverThreeSecondsAheadKeepsItsAdmittedTokens` and `TestRefusalOfAPostdatedTokenChangesNoEarlierAnswer` failed without their fixes.
 `TestRepeatedRevocationUncoversNoToken`, `TestRefusedTokenGivesTheIssuersClockForTheNextRevocation` and `TestOlderReleaseCoversARefusedPostdatedToken` failed with the attempt. `TestMergeCoversExactlyTheTokensOfBothEntriesInAnyOrder` checks the merge.
