@@ -25,7 +25,8 @@ During an upgrade from a440b97, an origin checks an old node's cues with the sto
 So did `TestWaitingViewerKeepsAShowsCuesInTheUpgradeFromVersion020` and `TestViewerThatWaitsAtAnOldRelayStartsACueImport`. `TestLookupsRepeatOnlyAFailedCueImport` failed without the third.
 The rollback case of `TestCueOfAShowWithoutAHostSurvivesAChangeFromOrToVersion020` failed without the fourth. `TestTwoGatewaysSendTheLoggedCuesToRelaysOfVersion020` and `TestLookupAtOnlyOldRelaysCausesOneLaterImportRequest` check its calls.
 
+**Open.** By the code, a rollback still loses the cues if a region's only relay follows all its gateways, because stores do not see the members. Return that relay first. A relay of 0.2.0 also keeps at most 8 cues of a show.
+
 ## Why no fix is possible
 - **A show that nobody names to a new node during the upgrade.** A relay of 0.2.0 writes its cues to no disk, sends them only to a caller that names the show, and has no call that lists such shows.
   New nodes thus receive the same with and without the cue, until the last process that has it stops. The upgrade case of that test is expected to fail.
-- **A rollback of a region's only relay, after its gateways.** No new node then sees the old relay. A relay of 0.2.0 also keeps at most 8 cues of a show, and shortens the lifetime of all but the latest.
