@@ -156,7 +156,7 @@ func (c DirectoryClient) RestoreRecords(ctx context.Context, directory *Director
 }
 
 // FetchShowState returns the state of show, and asks the other regions unless it is live. isPresumed means that the
-// state rests on the silence of a region, which may be dead or cut off.
+// state rests on the silence of a region or of the stores, which may be dead or cut off.
 func (c DirectoryClient) FetchShowState(
 	ctx context.Context, show string, isShowEnded EndCheck,
 ) (state control.ShowState, isPresumed bool, err error) {
@@ -172,8 +172,10 @@ func (c DirectoryClient) FetchShowState(
 			}
 		})
 	}
+	hasStoreAnswer := false
 	if record.Generation == 0 && err == nil {
-		records, _ := c.FetchLoggedRecords(ctx, []string{show})
+		var records []Announcement
+		records, hasStoreAnswer = c.FetchLoggedRecords(ctx, []string{show})
 		for _, logged := range records {
 			record.MergeAnnouncement(time.Now(), logged)
 		}
@@ -186,7 +188,7 @@ func (c DirectoryClient) FetchShowState(
 	case err != nil:
 		return control.ShowStateUnknown, false, fmt.Errorf("look up show %q: %w", show, err)
 	case record.Generation == 0:
-		return state, len(silentRegions) > 0, nil
+		return state, len(silentRegions) > 0 || !hasStoreAnswer, nil
 	default:
 		return state, slices.Contains(silentRegions, record.Origin.Region), nil
 	}

@@ -3,15 +3,18 @@ package showlog
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 // HandleRecordLookup serves origin.LoggedRecordsPath. It derives a record that is not live from the latest event of
-// each of shows, unless a directory would have forgotten the show by now.
+// each of shows, unless a directory would have forgotten the show by now. A store that is not ready fails instead of
+// returning no records, because its disk may be old or empty.
 func (l *Log) HandleRecordLookup(ctx context.Context, shows []string) (records []origin.Announcement, _ error) {
 	announcedByShow := l.fetchAnnouncedRecords(ctx, shows)
 	now := time.Now()
@@ -46,6 +49,9 @@ func (l *Log) HandleRecordLookup(ctx context.Context, shows []string) (records [
 			ExpiredDuration: max(0, absence-origin.RecordLifetime),
 			Age:             max(0, now.Sub(startTime)),
 		})
+	}
+	if len(records) == 0 && l.announcedRecords.options.IsStore && !l.HasCopiedStores() {
+		return nil, rpc.NewError(http.StatusServiceUnavailable, "this store has not copied the show log of the other stores yet")
 	}
 	return records, nil
 }
