@@ -19,6 +19,8 @@ type Departure struct {
 	Time time.Time `json:"time"`
 	// HasStopped is true if the member announced its exit, and so is not running beyond a partition.
 	HasStopped bool `json:"-"`
+	// NodeAddress is the member's last node RPC address. It is empty in a departure that was decoded from JSON.
+	NodeAddress string `json:"-"`
 
 	address netip.AddrPort
 }
@@ -81,7 +83,8 @@ func (l *List) handleExitNotice(kind byte, notice drainNotice) {
 // recordDeparture requires the mutex.
 func (l *List) recordDeparture(member Member, hasStopped bool) {
 	if member.Name != "" && !member.Draining {
-		l.departures = append(l.departures, Departure{member.Name, member.Role, time.Now(), hasStopped, member.GossipAddress})
+		l.departures = append(l.departures,
+			Departure{member.Name, member.Role, time.Now(), hasStopped, member.NodeAddress, member.GossipAddress})
 	}
 	l.recordSeedDeparture(member.GossipAddress, member.Draining)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
@@ -47,6 +48,8 @@ type Region struct {
 	ListMissingNodes func() []string
 
 	storeNames sync.Map // By address.
+	// partitionTime is when detectPartition last saw a partition, or nil.
+	partitionTime atomic.Pointer[time.Time]
 }
 
 func (r *Region) listEndpoints() map[string]func(*http.Request) (any, error) {

@@ -29,6 +29,8 @@ type sessionFilter struct {
 	Limit                 int
 	// A relay of 0.2.0 ignores IncludesEnded and ExcludesOpen.
 	IncludesEnded, ExcludesOpen bool
+	// hasNodeName means that the request names one relay. Node RPC omits it.
+	hasNodeName bool
 }
 
 func (f sessionFilter) excludes(record *sessionlog.Record) bool {
@@ -78,6 +80,9 @@ func (r *Region) fetchSessions(ctx context.Context, relays []membership.Member, 
 		list.TotalCount += page.TotalCount
 	})
 	list.partialResult = r.addLostRelays(ctx, list.partialResult)
+	if !filter.hasNodeName {
+		list.partialResult = r.addJoinedRelays(list.partialResult, relays)
+	}
 	list.truncate(filter)
 	return list
 }
@@ -107,7 +112,7 @@ func (r *Region) listSessions(request *http.Request) (any, error) {
 			if err != nil {
 				return nil, err
 			}
-			relays = []membership.Member{relay}
+			relays, filter.hasNodeName = []membership.Member{relay}, true
 		case "limit":
 			if filter.Limit, err = strconv.Atoi(value); err != nil || filter.Limit < 0 || filter.Limit > maxSessionLimit {
 				return nil, rpc.NewError(http.StatusBadRequest, "limit is %q, expected 0 to %d", value, maxSessionLimit)

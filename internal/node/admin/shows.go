@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 )
 
@@ -43,12 +44,17 @@ type showDetail struct {
 // fetchFeeds returns the feeds by show name: of one show, or of all if show is empty.
 func (r *Region) fetchFeeds(ctx context.Context, show string) (map[string][]feed, partialResult) {
 	feeds := map[string][]feed{}
-	partial := callRegion(ctx, r, r.listRelays, showsPath, show, func(nodeName string, statuses []cascade.ShowStatus) {
+	var relays []membership.Member
+	listRelays := func() []membership.Member {
+		relays = r.listRelays()
+		return relays
+	}
+	partial := callRegion(ctx, r, listRelays, showsPath, show, func(nodeName string, statuses []cascade.ShowStatus) {
 		for _, status := range statuses {
 			feeds[status.Show] = append(feeds[status.Show], feed{nodeName, status})
 		}
 	})
-	return feeds, r.addLostRelays(ctx, partial)
+	return feeds, r.addJoinedRelays(r.addLostRelays(ctx, partial), relays)
 }
 
 func summarizeFeeds(feeds []feed) showSummary {
