@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,9 +18,6 @@ import (
 	"github.com/liverelay/liverelay/internal/support/fileio"
 )
 
-// YAML errors quote the surrounding lines, in which a URL can contain a credential.
-var urlSuffixPattern = regexp.MustCompile(`://\S+`)
-
 // Load returns the complete, validated configuration of a node with the given role. environment
 // has the form of os.Environ and overrides the file. An empty path means that there is no file.
 func Load(path string, role Role, environment []string) (*Config, error) {
@@ -32,12 +28,15 @@ func Load(path string, role Role, environment []string) (*Config, error) {
 			return nil, err
 		}
 		if err := decodeYAML(text, config); err != nil {
-			return nil, fmt.Errorf("%s: %s", path, urlSuffixPattern.ReplaceAllString(err.Error(), "://[redacted]"))
+			return nil, fmt.Errorf("%s: %s", path, redactYAMLError(err))
 		}
 		config.resolvePaths(filepath.Dir(path))
 	}
 	if err := config.applyEnvironment(environment); err != nil {
 		return nil, err
+	}
+	if slices.ContainsFunc(config.listPaths(), func(path *string) bool { return strings.Contains(*path, "\n") }) {
+		return nil, errors.New("a file or directory setting has a line break, expected a path instead of a file's content")
 	}
 	config.applyDefaults(role)
 	if config.Node.StateDirectory == "" {
@@ -150,7 +149,7 @@ func decodeInteger(target *int, source []byte) (err error) {
 	return nil
 }
 
-func (c *Config) resolvePaths(directory string) {
+func (c *Config) listPaths() []*string {
 	paths := []*string{
 		&c.Node.KeyFile, &c.Node.StateDirectory, &c.Tokens.PublicKeyFile, &c.Admin.TokenFile,
 		&c.Gateway.TLSCertificateFile, &c.Gateway.TLSKeyFile, &c.Store.Directory,
@@ -159,7 +158,11 @@ func (c *Config) resolvePaths(directory string) {
 	if c.Testing != nil {
 		paths = append(paths, &c.Testing.HistoryFile)
 	}
-	for _, path := range paths {
+	return paths
+}
+
+func (c *Config) resolvePaths(directory string) {
+	for _, path := range c.listPaths() {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(directory, *path)
 		}

@@ -89,3 +89,22 @@ func TestErrorsOmitConfiguredURLs(t *testing.T) {
 		}
 	}
 }
+
+func TestErrorsOmitTheContentOfASecretFile(t *testing.T) {
+	for _, text := range []string{
+		"whsec_secret\n",
+		"-----BEGIN PRIVATE KEY-----\nsecret\n-----END PRIVATE KEY-----\n",
+		"{\n  \"kind\": \"keys\",\n  \"private_key\": \"secret\"\n}\n",
+	} {
+		if _, err := loadText(t, t.TempDir(), text, RoleRelay); err == nil || strings.Contains(err.Error(), "secret") {
+			t.Errorf("err = %v, expected an error without the file's content", err)
+		}
+	}
+}
+
+func TestKeyFileContentAsAPathIsRefusedWithoutItsText(t *testing.T) {
+	_, err := loadText(t, t.TempDir(), minimalFile, RoleRelay, "LIVERELAY_NODE_KEY_FILE={\nsecret\n}")
+	if err == nil || strings.Contains(err.Error(), "secret") {
+		t.Errorf("err = %v, expected an error without the value", err)
+	}
+}

@@ -33,3 +33,12 @@ func TestLocalChecks(t *testing.T) {
 		}
 	}
 }
+
+func TestJWKSCheckOmitsItsURL(t *testing.T) {
+	list := checklist{config: config.New()}
+	list.config.Tokens.JWKSURL = "https://user:secret@example.test/keys"
+	list.addPeerChecks()
+	if len(list.checks) != 1 || list.checks[0].subject != "tokens.jwks_url" {
+		t.Errorf("checks = %+v, expected only tokens.jwks_url", list.checks)
+	}
+}

@@ -31,7 +31,7 @@ func (l *checklist) addPeerChecks() {
 		l.addAddressChecks("regions."+region.Name+".entries", checkEntry, region.Entries...)
 	}
 	if url := l.config.Tokens.JWKSURL; url != "" {
-		l.addAddressChecks("tokens.jwks_url", checkJWKS, url)
+		l.addCheck("tokens.jwks_url", func(ctx context.Context) error { return checkJWKS(ctx, url) })
 	}
 }
 
