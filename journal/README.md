@@ -146,7 +146,7 @@ Each entry records one bug: who found it, its cause, the fix, its cost and its t
 - Recovery: [address-family-change](bug-address-family-change.md), [move-with-expired-token](bug-move-with-expired-token.md), [failing-refresh-blocks-resume](bug-failing-refresh-blocks-resume.md), [own-pause-taken-for-silence](bug-own-pause-taken-for-silence.md), [suspension-reports-absent-host](bug-suspension-reports-absent-host.md), [lost-dns-query](bug-lost-dns-query.md), [unneeded-resume-delays-recovery](bug-unneeded-resume-delays-recovery.md), [resume-without-media](bug-resume-without-media.md), [resume-counts-two-round-trips](bug-resume-counts-two-round-trips.md), [leave-after-network-change](bug-leave-after-network-change.md), [long-gop-blocks-restart](bug-long-gop-blocks-restart.md)
 - Slow links and TCP: [slow-uplink-never-settles](bug-slow-uplink-never-settles.md), [tcp-slow-link](bug-tcp-slow-link.md), [tcp-leave](bug-tcp-leave.md), [tcp-address-change](bug-tcp-address-change.md), [slow-video-after-suspension](bug-slow-video-after-suspension.md)
 - Pause and Prepare: [frames-after-pause](bug-frames-after-pause.md), [stall-without-end](bug-stall-without-end.md), [token-refresh-loops](bug-token-refresh-loops.md)
-- The session limit: [session-limit-restarts](bug-session-limit-restarts.md), [session-limit-lost-notice](bug-session-limit-lost-notice.md), [session-limit-only-device](bug-session-limit-only-device.md), [session-limit-stops-both](bug-session-limit-stops-both.md), [player-evicts-itself](bug-player-evicts-itself.md), [session-limit-delayed-reports](bug-session-limit-delayed-reports.md), [unconnected-session-evicts-viewer](bug-unconnected-session-evicts-viewer.md), [browser-session-age](bug-browser-session-age.md), [lower-epoch-survives](bug-lower-epoch-survives.md)
+- The session limit: [session-limit-restarts](bug-session-limit-restarts.md), [session-order-within-a-second](bug-session-order-within-a-second.md), [session-limit-lost-notice](bug-session-limit-lost-notice.md), [session-limit-only-device](bug-session-limit-only-device.md), [session-limit-stops-both](bug-session-limit-stops-both.md), [player-evicts-itself](bug-player-evicts-itself.md), [session-limit-delayed-reports](bug-session-limit-delayed-reports.md), [unconnected-session-evicts-viewer](bug-unconnected-session-evicts-viewer.md), [browser-session-age](bug-browser-session-age.md), [lower-epoch-survives](bug-lower-epoch-survives.md)
 - Browser connections: [browser-rejoins-without-backoff](bug-browser-rejoins-without-backoff.md), [token-function](bug-token-function.md), [refused-pass-join-unanswered](bug-refused-pass-join-unanswered.md), [player-retries-late](bug-player-retries-late.md), [state-handler-exception](bug-state-handler-exception.md), [player-misses-close-reason](bug-player-misses-close-reason.md), [recovering-while-playing](bug-recovering-while-playing.md), [drain-closes-whep-without-room](bug-drain-closes-whep-without-room.md), [drain-at-low-frame-rate](bug-drain-at-low-frame-rate.md), [publisher-renditions](bug-publisher-renditions.md)
 - What a browser shows: [black-picture-after-close](bug-black-picture-after-close.md), [no-sound-without-video](bug-no-sound-without-video.md), [drain-repeats-video](bug-drain-repeats-video.md), [show-state-after-token-expiry](bug-show-state-after-token-expiry.md), [slow-link-reported-as-absence](bug-slow-link-reported-as-absence.md), [full-screen-captions](bug-full-screen-captions.md), [long-cues-hide-caption](bug-long-cues-hide-caption.md), [player-page-claims](bug-player-page-claims.md), [player-page-lifecycle](bug-player-page-lifecycle.md), [stale-poster](bug-stale-poster.md), [stale-error-message](bug-stale-error-message.md)
 

@@ -48,7 +48,7 @@ type loadState struct {
 }
 
 // rank uses a byte that is random and that RotateID keeps.
-func (s *Session) rank() overload.Rank { return overload.NewRank(s.ID[0]) }
+func (s *Session) rank() overload.Rank { return overload.NewRank(s.ID[4]) }
 
 // controlLoad runs in each maintenance.
 func (s *Shard) controlLoad(now time.Time) {

@@ -153,6 +153,8 @@ func (s *Session) AssignIdentity(identity auth.Identity) {
 	s.generateID(0)
 	s.Identity = identity
 	s.Expiry = s.shard.group.GetWallTime().Add(s.shard.group.SessionLifetime)
+	// The session limit orders the sessions of one second by ID.
+	s.ID[0] = byte(time.Duration(s.Expiry.Nanosecond()) * 256 / time.Second)
 }
 
 // RotateID gives an open session an ID under which no epoch has been used. Identity and expiry stay.

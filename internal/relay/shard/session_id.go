@@ -7,7 +7,7 @@ import (
 	"github.com/liverelay/liverelay/internal/ids"
 )
 
-// registrarOffset is where a session ID holds the high 32 bits of the ID of the relay that drew it. The 12 bytes before
+// registrarOffset is where a session ID holds the high 32 bits of the ID of the relay that drew it. The 11 bytes before
 // it are random.
 const registrarOffset = 12
 
