@@ -1,12 +1,17 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/loadtest/browser"
+	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/node/localcluster"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // listUnreachableOrigins returns the relays of a Publisher's first sessions, none of which connects. Its ICE timeouts are
@@ -44,4 +49,37 @@ func TestBrowserPublisherTriesEachOriginInTurn(t *testing.T) {
 	if relays[0] == relays[1] || relays[1] == relays[2] || relays[2] == relays[0] {
 		t.Errorf("the sessions are at %v, expected three relays", relays)
 	}
+}
+
+func TestBrowserPublisherDetectsAnUplinkFailure(t *testing.T) {
+	t.Parallel()
+	show := startMediaShow(t)
+	var isBlocked atomic.Bool
+	gatewayURL := hostLink{countCopies: func(direction link.Direction, _ []byte) int {
+		if direction == link.Uplink && isBlocked.Load() {
+			return 0
+		}
+		return 1
+	}}.startGatewayProxy(t, show.cluster.GetGatewayURL())
+	page := openPage(t, gatewayURL+"/publish/")
+	requireNoError(t, page.Run(fmt.Sprintf(`(async () => {
+		const { Publisher } = await import("/assets/publisher.js");
+		const stream = await navigator.mediaDevices.getUserMedia({ audio: true });
+		window.publisher = new Publisher({ gateway: location.origin, show: %q, token: %q, stream });
+		publisher.start();
+	})()`, show.name, signToken(t, show.cluster, show.name, auth.RolePublisher))))
+	waitForValue(t, page, "publisher.state", "connected")
+	isBlocked.Store(true)
+	time.Sleep(4 * time.Second) // This is twice the silence timeout.
+	// No new session can connect, so a detection lasts. Polling excludes a brief one that a pause of the origin causes.
+	isConnected, err := browser.Evaluate[bool](page, `(async () => {
+		const { sleep } = await import("/assets/connection.js");
+		for (let count = 0; count < 40 && publisher.state !== "connected"; count++) await sleep(100);
+		return publisher.state === "connected";
+	})()`)
+	requireNoError(t, err)
+	if isConnected {
+		err = errors.New("state = connected 4 s after the uplink's failure, expected recovering")
+	}
+	testtool.ExpectFailure(t, "the origin's keepalives hide an uplink failure from the browser's Publisher", err)
 }

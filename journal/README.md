@@ -137,7 +137,7 @@ Each entry records one bug: who found it, its cause, the fix, its cost and its t
 
 - The order of hosts: [replaced-host-returns](bug-replaced-host-returns.md), [waiting-host-wins-in-upgrade](bug-waiting-host-wins-in-upgrade.md), [ended-host-stops-next-show](bug-ended-host-stops-next-show.md), [replaced-encoder-after-partition](bug-replaced-encoder-after-partition.md), [replaced-token-forgotten](bug-replaced-token-forgotten.md), [delayed-host-announcement](bug-delayed-host-announcement.md), [waiting-host-stops-leader](bug-waiting-host-stops-leader.md), [encoders-replace-each-other](bug-encoders-replace-each-other.md), [full-ingest-evicts-host](bug-full-ingest-evicts-host.md)
 - Standbys: [standby-evicts-host](bug-standby-evicts-host.md), [standby-keeps-show](bug-standby-keeps-show.md), [host-returns-without-keyframe](bug-host-returns-without-keyframe.md), [standby-alternates-without-media](bug-standby-alternates-without-media.md), [slow-change-of-region](bug-slow-change-of-region.md), [stall-beside-distant-region](bug-stall-beside-distant-region.md), [silent-encoder-displaces-standby](bug-silent-encoder-displaces-standby.md), [standby-shares-origin](bug-standby-shares-origin.md), [outage-moves-host-to-standby](bug-outage-moves-host-to-standby.md)
-- A host's connection: [dead-http-connection](bug-dead-http-connection.md), [host-stays-at-unreachable-origin](bug-host-stays-at-unreachable-origin.md), [long-round-trip-reconnects](bug-long-round-trip-reconnects.md), [host-skips-after-pause](bug-host-skips-after-pause.md), [repair-before-keyframe](bug-repair-before-keyframe.md), [session-lifetime-ends-host](bug-session-lifetime-ends-host.md)
+- A host's connection: [dead-http-connection](bug-dead-http-connection.md), [host-stays-at-unreachable-origin](bug-host-stays-at-unreachable-origin.md), [browser-uplink-failure](bug-browser-uplink-failure.md), [long-round-trip-reconnects](bug-long-round-trip-reconnects.md), [host-skips-after-pause](bug-host-skips-after-pause.md), [repair-before-keyframe](bug-repair-before-keyframe.md), [session-lifetime-ends-host](bug-session-lifetime-ends-host.md)
 - Ingest: [ingest-sync](bug-ingest-sync.md), [slow-video-stops-sound](bug-slow-video-stops-sound.md), [slow-video-moves-timeline](bug-slow-video-moves-timeline.md), [rtmp-formats](bug-rtmp-formats.md), [rtmp-aac-main](bug-rtmp-aac-main.md), [srt-audio-format-change](bug-srt-audio-format-change.md), [srt-surround-after-gap](bug-srt-surround-after-gap.md), [rtmp-message-disconnects](bug-rtmp-message-disconnects.md), [damaged-avc-extension](bug-damaged-avc-extension.md), [ingest-false-overload](bug-ingest-false-overload.md), [eased-ingest-limits](bug-eased-ingest-limits.md)
 
 ### Viewers

@@ -18,10 +18,9 @@ unanswered, so that a host of 1 frame a second survives a lost packet. A poll th
 A model that tested the `Publisher` cut its media for 16 to 20 s, and then left only its own relay unreachable. All 3 hosts still retried that relay 55 s later.
 The fifth ICE timeout exceeded the 8 s for a connection, whose expiry records no failure. The ICE timeout is now at most 7.5 s, which is also the cost. `TestBrowserPublisherChangesItsOriginAfterItsFifthTimeout` fails without that.
 
-## Open: a browser notices a one-way failure late
+## Open
 
-A model that tested the clients dropped only the packets from Chromium to its origin. The show had no video for 14.5 to 16 s in 3 of 3 runs, as with 0.3.0.
-By reading, `measureSilence` counts the origin's keepalives as input. No fix has been attempted, and there is no test.
+A browser [still notices a one-way failure late](bug-browser-uplink-failure.md).
 
 ## The fix abandoned working TCP sessions
 
