@@ -25,9 +25,16 @@ If it was not, the ended host's repetitions exceeded it (`TestOperatorsEndOutlas
 **Tests.** `TestOperatorsEndExceedsTheEventsOfASideThatHasDied` and the others of their file.
 `TestStandbyThatStopsBeyondAPartitionEndsNoShow`, `TestSecondHostThatStopsBeyondAPartitionEndsNoShow` and `TestHostThatStartsAndDiesBeyondAPartitionGetsItsEnd` are expected failures.
 
+## `/audience` on the other side (open)
+
+A model that checked a record of requests got `ended` or `host_reconnecting` for a show whose new host played beyond a partition, in 19 queries of five runs.
+By reading, a node that has a record answers `unknown` only if that record's region is silent, or if the node itself is cut off. There is no test.
+
+**Not tried.** `unknown` for every show that is not live while any region or machine is silent. That would hide the state of all ended shows during such an outage.
+
 ## Why no fix is possible
 
-Neither side receives anything from the other, and the backend's answers carry only a status. So each side's events depend only on its own history.
+This concerns webhooks. Neither side receives anything from the other, and the backend's answers carry only a status. So each side's events depend only on its own history.
 
 **A host that stops.** Let a host play on each side, and let side A have the highest sequence. A's host now stops. In one history side B has just died, so A must report the absence above its own `show.live`.
 In the other, B's host still plays. A cannot tell them apart, so its report is the highest there too, and the state is wrong until B next sends an event. B cannot know when that is needed.
