@@ -12,4 +12,4 @@ A gateway of 0.3.0 with webhooks had 713 MiB at 800,000 cues, against 1,010 MiB 
 
 **Not tried.** A smaller representation, or an index into the file. The [limits](../docs/limits.md#counts) only give the figures.
 
-**Test.** None.
+**Test.** `TestFullLogFitsTheMemoryRequestOfAGateway` extrapolates from 10,000 cues, and is an expected failure.

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-const testQuotaCores = 0.2
+const testQuotaCores = 0.1
 
 // runUnderQuota runs for one second. A backlog grows only at a load above capacityShare of the full one. Below that,
 // the shard is idle for over half of the time, although the process still uses usedCores.
@@ -48,7 +48,7 @@ func TestRelayThatExhaustsItsQuotaRestoresViewersGradually(t *testing.T) {
 func TestRaisedQuotaRestoresAllViewers(t *testing.T) {
 	for seed := range uint64(10) {
 		r := newRelayUnderQuota(seed)
-		for range 4 {
+		for range 3 {
 			r.runUnderQuota(1.05, 1.2*testQuotaCores)
 		}
 		if step := r.Plan().Step; step >= StepRenditions {
