@@ -33,7 +33,8 @@ The delay from before the pause no longer counts (`TestPausedVideoStaysInSyncWhe
 
 A model that tested the clients then found two more delays whose shift of 0.5 to 0.8 s stayed, as in 0.3.0. A constant encoder delay was subtracted from the gain, and no shift was undone after an earlier pause.
 Now the latest shift is undone by itself, and a gain of the whole shift counts if it exceeds the encoder's delay by 150 ms. On real processes, all three cases ended within 0.02 s (`TestDelayedVideoCatchesUpBesideAnEncoderDelayOrAfterAPause`).
-A smaller delay stays, because a pause and a falling encoder delay give the same arrivals.
+A model that tested this found that the first of two overlapping delays then kept its shift, so that one is remembered too (`TestVideoCatchesUpAfterTwoOverlappingDelays`).
+A delay within those 150 ms stays, because a pause and a falling encoder delay give the same arrivals.
 
 ## Why no fix is possible
 

@@ -192,3 +192,23 @@ func makeDelayedVideo(encoderDelay, pause, delay time.Duration) (packets []sentP
 	}
 	return packets
 }
+
+func TestVideoCatchesUpAfterTwoOverlappingDelays(t *testing.T) {
+	// A delay is constant from startTime, and falls to 0 in the 3 s before endTime.
+	computeDelay := func(captureTime, delay, startTime, endTime time.Duration) time.Duration {
+		if captureTime < startTime || captureTime >= endTime {
+			return 0
+		}
+		return time.Duration(float64(delay) * min((endTime-captureTime).Seconds()/3, 1))
+	}
+	var packets []sentPacket
+	for captureTime := time.Duration(0); captureTime < 35*time.Second; captureTime += 20 * time.Millisecond {
+		arrivalTime := captureTime + computeDelay(captureTime, 600*time.Millisecond, 7*time.Second, 23*time.Second) +
+			computeDelay(captureTime, 800*time.Millisecond, 11*time.Second, 16*time.Second)
+		packets = append(packets, sentPacket{Packet{false, captureTime, 0, captureTime, true}, captureTime},
+			sentPacket{Packet{true, captureTime, 0, arrivalTime, true}, captureTime})
+	}
+	if err := checkShifts(packets, 27*time.Second); err != nil {
+		t.Error(err)
+	}
+}

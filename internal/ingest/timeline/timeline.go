@@ -73,6 +73,8 @@ type track struct {
 	// startLateness is positive if the track's clock may have started late, or restarted after a pause. The other track
 	// then had startLag, and this one startSkew. Its offset exceeded the other's by startShift.
 	startLateness, startLag, startSkew, startShift time.Duration
+	// These are the values above for the shift that first separated the offsets.
+	firstLateness, firstLag, firstSkew time.Duration
 }
 
 // Timeline is a sans-I/O state machine. The zero value is ready to use.
@@ -177,6 +179,9 @@ func (t *track) initializeOffset(packet Packet, other *track) {
 // revertLateStart restores the host's sync once a track that was moved for a late start has caught up by over half of
 // that. The gain must be on both the other track and real time, so that a delay of the other track does not count.
 func (t *track) revertLateStart(other *track) {
+	if t.firstLateness > 0 && t.offset-other.offset-t.startShift <= tolerance/2 { // The later shift has been undone.
+		t.startLateness, t.startLag, t.startSkew, t.startShift, t.firstLateness = t.firstLateness, t.firstLag, t.firstSkew, 0, 0
+	}
 	shift, gain := t.offset-other.offset-t.startShift, min(other.lag, t.startLag)+t.startSkew-t.lag
 	// A positive skew is the encoder's delay. Its end counts only in a gain that clearly exceeds it, and is the whole shift.
 	netGain := gain - max(t.startSkew, 0)
@@ -240,6 +245,11 @@ func (t *track) insertPause(packet Packet, other *track) {
 	case t.lateness > 0:
 		t.insertedPause, t.isReverting, t.lateness = min(t.lateness, lateness), false, 0
 		if packet.IsUnbuffered {
+			if t.offset == other.offset {
+				t.firstLateness = 0
+			} else if t.startShift == 0 {
+				t.firstLateness, t.firstLag, t.firstSkew = t.startLateness, t.startLag, t.startSkew
+			}
 			t.startLateness, t.startLag, t.startSkew, t.startShift = t.insertedPause, other.lag, t.skew, t.offset-other.offset
 		}
 		t.offset += t.insertedPause
