@@ -25,6 +25,8 @@
 
 **Tests.** `TestHostThatStartsLateInAPartitionOutranksARestartedEncoder`, which fails without the fix, and `TestTokenOfAHostThatHasLeftDoesNotCountAsReplaced`.
 
+**Regression.** At first a reconnection listed the expired record's token too. A replaced host that reconnected beyond a partition then stopped a later host with that token, in 3 of 3 shows. Only a first connection lists it now, and the later host kept 3 of 3. `TestReconnectionBeyondAPartitionDoesNotReplaceTheTokenOfAnExpiredRecord` fails without that.
+
 **Open.** The second host's side has no record if the first host also started during the partition, or if that has lasted over an hour. `TestSecondHostOfAShowThatStartsInAPartitionOutranksARestartedEncoder` is an expected failure.
 
 ## A wait of more than a minute (open)

@@ -94,6 +94,28 @@ func TestHostThatStartsLateInAPartitionOutranksARestartedEncoder(t *testing.T) {
 	})
 }
 
+func TestReconnectionBeyondAPartitionDoesNotReplaceTheTokenOfAnExpiredRecord(t *testing.T) {
+	runFleet(t, 3, []int{1, 1}, func(t *testing.T, f *fleet) {
+		relay := f.regions[0][0]
+		first := relay.startHostAs(testShow, makeHost(1))
+		time.Sleep(time.Second)
+		f.isBlocked.Store(new(func(a, b *node) bool { return a != b }))
+		first.Close()
+		time.Sleep(2 * origin.RecordLifetime)
+		second := makeHost(2)
+		relay.startHostAs(testShow, second)
+		time.Sleep(time.Second)
+		leader := relay.startHostAs(testShow, makeHost(1))
+		time.Sleep(10 * time.Second)
+		second.PreviousID, second.OfferTime = second.ID(), time.Now()
+		f.regions[1][0].startHostAs(testShow, second)
+		time.Sleep(3 * time.Second)
+		f.isBlocked.Store(nil)
+		time.Sleep(2 * origin.RemoteRefreshInterval)
+		checkState(t, "leader", leader, origin.StateActive)
+	})
+}
+
 func TestTokenOfAHostThatHasLeftDoesNotCountAsReplaced(t *testing.T) {
 	runFleet(t, 3, []int{1, 1}, func(t *testing.T, f *fleet) {
 		first := f.regions[0][0].startHostAs(testShow, makeHost(1))

@@ -113,8 +113,9 @@ func (s *Source) makeHostRecord(now time.Time, publication *Publication) *HostRe
 // may only be cut off. The token of next itself counts only if another connection sends with it.
 func (s *Source) addReplacedTokens(now time.Time, next *HostRecord) {
 	previous := s.record.Host
-	// A record without an address has come from the show log, which omits Ended.
-	hasLeft := s.record.Ended || !s.record.IsLive(now) && !s.record.MediaAddress.IsValid()
+	// A record without an address has come from the show log, which omits Ended. A reconnection replaces no
+	// expired record, whose token a later host may have reused beyond a partition.
+	hasLeft := s.record.Ended || !s.record.IsLive(now) && (next.Order.IsResumed || !s.record.MediaAddress.IsValid())
 	if previous == nil || hasLeft || previous.Order.SourceID == next.Order.SourceID {
 		return
 	}
