@@ -17,8 +17,10 @@ A relay now repeats a copy only after a minute, or 5 s after a failure. The same
 **Fourth fix.** A rollback lost every cue of a show without a host, because 0.2.0 does not read the show log. While a region has a relay of 0.2.0, two new relays and two new gateways now send it the log's unexpired cues, every 5 s and before they exit.
 A new node also records each show that it looks up only at old relays, and asks a new relay to import its cues as soon as one exists. A first version asked every 5 s, and missed an upgrade of five relays that took less.
 With five relays as separate processes, the cue survived 4 of 4 rollbacks and 4 of 4 such upgrades. Before, it was lost in both.
+A model that tested this got 409 from an old gateway for 12 of 18 new IDs, because its list also had shortened copies of logged cues. Only a list's last cue now causes a conflict (`TestOnlyTheLastCueOfAListCausesAConflict`).
 
-**Cost.** Stores have one more call, which lists the shows with cues. A node's exit can take 5 s longer beside a relay of 0.2.0.
+**Cost.** A relay of 0.2.0 ends each cue no later than the next one. It now also does so to a cue that has not been imported yet, when it gets a later one from the log.
+Stores have one more call, which lists the shows with cues. A node's exit can take 5 s longer beside a relay of 0.2.0.
 During an upgrade from a440b97, an origin checks an old node's cues with the stores again. While a show has a directory relay of 0.2.0, its cues are written again once a minute.
 
 **Tests.** `TestRelayStoresTheCuesThatAGatewayOfVersion020SendsIt`. `TestQueryDuringTheUpgradeFromVersion020KeepsAShowsCues` failed without the second fix.

@@ -3,11 +3,13 @@ package cascade
 import (
 	"context"
 	"errors"
+	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
 )
 
 // An import writes every cue to the stores again, so these intervals follow its success and its failure.
@@ -20,8 +22,14 @@ type cueImportKey struct{ show, holderAddress string }
 
 func (m *Manager) copyCues(ctx context.Context, list origin.CueList) error {
 	var copies errgroup.Group
-	for _, accepted := range list.Cues {
-		copies.Go(func() error { return m.options.CopyCue(ctx, list.Show, accepted) })
+	for index, accepted := range list.Cues {
+		copies.Go(func() error {
+			err := m.options.CopyCue(ctx, list.Show, accepted)
+			if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Status == http.StatusConflict && index < len(list.Cues)-1 {
+				return nil // Version 0.2.0 sends the earlier cues with each post, and may have shortened them.
+			}
+			return err
+		})
 	}
 	return copies.Wait()
 }
