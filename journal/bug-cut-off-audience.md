@@ -52,7 +52,7 @@
 
 **Cause.** Departures existed only in the members' memory.
 
-**Fix.** Each member saves its departures, except drains and stops, and after a restart adds them to its answers to the members. Those that kept running outvote a stale file. Majorities and webhooks do not use the file.
+**Fix.** Each member saves its departures, except drains and stops, and after a restart adds them to its answers to the members. Those that kept running outvote a stale file. Majorities do not use the file, and webhooks only for [an operator's end](bug-end-below-dead-standby.md).
 The stores' registry cannot replace it: it has only the reference relays, and forgets one after 5 s.
 
 **Cost.** One small write on each member after a crash or return. A restart of all members no longer ends the hour of incomplete counts after a machine's crash.

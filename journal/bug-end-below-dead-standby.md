@@ -13,6 +13,8 @@ An origin with a slow clock can start the next show below that end. Its gateways
 
 **Cost.** During such a silence each `/end` gives its own `show.ended`, and one from the preceding 20 s is repeated. A gateway of a440b97 adds one with a lower sequence. The slow origin's show gets one change of generation at its start.
 
-**Open.** A gateway forgets a lost gateway of its own region at its restart. If the show has already ended on the surviving side, and all gateways have restarted or an hour has passed, `/end` sends nothing: `TestOperatorsEndOfAnEndedShowExceedsAForgottenMachine` is an expected failure.
+**After a restart.** A gateway forgot a lost gateway of its own region at its restart, so `/end` sent nothing for a show that had already ended on the surviving side. A gateway in the [saved departures](bug-cut-off-audience.md) now counts as silent, for operators' ends only. `TestOperatorsEndOfAnEndedShowExceedsAForgottenMachine` fails without that. The cost above therefore outlasts a restart.
+
+**Open.** `/end` still sends nothing for such a show if an hour has passed, or if all gateways have restarted without a saved departure. `TestOperatorsEndOfAnEndedShowExceedsAMachineWithoutASavedDeparture` is an expected failure.
 
 **Tests.** `TestOperatorsEndAtTheHostsSideExceedsADeadStandby` and the others of its file. The slow clock was tested only in simulation.

@@ -34,7 +34,7 @@ func (n *node) registerAdminHandlers() {
 			ListMissingNodes: n.contact.ListMissingNodes, FindShowEndTime: n.revocations.FindShowEndTime,
 			WaitForStoreClocks: n.revocations.WaitForStoreClocks,
 			GetTime:            n.revocations.RegionTime, ListDepartures: n.members.ListDepartures, StartTime: time.Now(),
-			ListRestoredDepartures: n.startDepartureFile().ListRestoredDepartures,
+			ListRestoredDepartures: n.departures.ListRestoredDepartures,
 		}
 		for _, address := range region.StoreAddresses {
 			n.startLoop(func(ctx context.Context) { region.LearnStoreName(ctx, address) })

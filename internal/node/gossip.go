@@ -18,6 +18,7 @@ func (n *node) joinGossip(self membership.Member) (err error) {
 		return err
 	}
 	n.startContactMonitor()
+	n.startDepartureFile()
 	n.startCueTransfer()
 	n.addGauge("liverelay_members", "Live relays and gateways of the region, including this node.",
 		func() float64 { return float64(len(n.members.GetMembers())) })

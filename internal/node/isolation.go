@@ -33,10 +33,9 @@ func (n *node) startContactMonitor() {
 }
 
 // startDepartureFile keeps a member's departures beside its revocations. It requires n.members.
-func (n *node) startDepartureFile() *isolation.DepartureFile {
-	file := isolation.OpenDepartureFile(n.makeLogOptions("revocations", nil).Directory, n.members, n.logger)
-	n.startLoop(file.Run)
-	return file
+func (n *node) startDepartureFile() {
+	n.departures = isolation.OpenDepartureFile(n.makeLogOptions("revocations", nil).Directory, n.members, n.logger)
+	n.startLoop(n.departures.Run)
 }
 
 // startIsolationDetector makes a relay maintain its Member.Isolated.

@@ -60,6 +60,7 @@ type node struct {
 	adminMux    *http.ServeMux
 	members     *membership.List          // Set by joinGossip.
 	contact     *isolation.ContactMonitor // Set by joinGossip.
+	departures  *isolation.DepartureFile  // Set by joinGossip.
 	cueTransfer *origin.CueTransfer       // Set by joinGossip.
 	revocations *revocation.List
 	showLog     *showlog.Log

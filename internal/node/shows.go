@@ -89,7 +89,7 @@ func (n *node) runWebhooks(ctx context.Context) {
 	n.startLoop(probe.Run)
 	n.startLoop(webhook.NewTracker(webhook.TrackerOptions{
 		Members: n.members, Log: n.showLog, IsShowEnded: n.revocations.IsShowEnded, FindEndTime: n.revocations.FindShowEndTime,
-		Contact: n.contact, Regions: probe,
+		Contact: n.contact, Regions: probe, HasRestoredGatewayDeparture: n.departures.HasRestoredGatewayDeparture,
 	}).Run)
 	if !n.sendsWebhooks() {
 		return

@@ -18,7 +18,7 @@ const maxEndOffset = 120
 
 // updateSilenceTime maintains Tracker.silenceTime.
 func (t *Tracker) updateSilenceTime(now time.Time) {
-	isSilent := t.Contact.HasLostGateway()
+	isSilent := t.Contact.HasLostGateway() || t.HasRestoredGatewayDeparture()
 	for region := range t.Regions.PeerRegions {
 		isSilent = isSilent || t.Regions.IsSilent(region)
 	}

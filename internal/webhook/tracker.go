@@ -65,6 +65,8 @@ type TrackerOptions struct {
 	FindEndTime func(show string) time.Time
 	Contact     Contact
 	Regions     *RegionProbe
+	// HasRestoredGatewayDeparture is that of isolation.DepartureFile. It may be stale, so only operators' ends use it.
+	HasRestoredGatewayDeparture func() bool
 }
 
 // Tracker derives the events of the shows whose origin is in a gateway's region, and of the log's open shows.

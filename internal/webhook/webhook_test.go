@@ -92,6 +92,8 @@ func (g *testGateway) start(region string) {
 	probe := &RegionProbe{PeerRegions: map[string][]string{"a": {"a"}, "b": {"b"}}, ProbePeer: r.probePeer}
 	go probe.Run(ctx)
 	go NewTracker(TrackerOptions{
+		HasRestoredGatewayDeparture: func() bool { return false },
+
 		Members: g, Log: r.log, Contact: g, Regions: probe, FindEndTime: func(string) time.Time { return time.Time{} },
 		IsShowEnded: func(string, auth.Identity) bool { return r.isShowEnded.Load() },
 	}).Run(ctx)

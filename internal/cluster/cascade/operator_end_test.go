@@ -188,10 +188,34 @@ func TestOperatorsEndOfAnEndedShowExceedsAForgottenMachine(t *testing.T) {
 	runWithForgottenMachine(t, func(d *deployment, host *encoder) {
 		host.stop()
 		time.Sleep(2 * endTimeout)
+		d.requireOperatorEnd(host)
+	})
+}
+
+func TestOperatorsEndOfAnEndedShowExceedsAMachineWithoutASavedDeparture(t *testing.T) {
+	runWithForgottenMachine(t, func(d *deployment, host *encoder) {
+		host.stop()
+		time.Sleep(2 * endTimeout)
+		restart := d.stopProcesses((*process).isGateway)
+		d.directory = filepath.Join(d.directory, "empty")
+		restart()
+		time.Sleep(10 * time.Second)
 		d.endShow(host)
 		time.Sleep(15 * time.Second)
-		testtool.ExpectFailure(d.t, "restarted gateways do not know of the dead machine",
+		testtool.ExpectFailure(d.t, "gateways with empty disks do not know of the dead machine",
 			compareStates(d.backend.getState(), stateEnded))
+	})
+}
+
+func TestRestoredDepartureDoesNotRaiseAnEndAboveTheNextShow(t *testing.T) {
+	runWithForgottenMachine(t, func(d *deployment, host *encoder) {
+		endTime := time.Now()
+		d.endShow(host)
+		time.Sleep(3 * time.Second)
+		d.startEncoder(d.getProcess(0, 0, membership.RoleRelay), false)
+		d.restartWithEnd(d.stopProcesses((*process).isGateway), endTime)
+		d.requireBackendState(stateLive)
+		d.requireOneTimestampPerSequence()
 	})
 }
 

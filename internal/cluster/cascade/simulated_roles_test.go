@@ -129,6 +129,8 @@ func (p *process) runTracker(ctx context.Context) {
 			return !p.findCoveringEndTime(show, identity.IssuedAt).IsZero()
 		},
 		FindEndTime: func(string) time.Time { return time.Unix(p.operatorEndTime.Load(), 0) },
+
+		HasRestoredGatewayDeparture: p.departureFile.HasRestoredGatewayDeparture,
 	}).Run(ctx)
 }
 

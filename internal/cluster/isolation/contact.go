@@ -125,9 +125,11 @@ func (m *ContactMonitor) GetLossTime() time.Time {
 
 // HasLostGateway reports whether another gateway has disappeared, and so may be running on another side of a partition.
 func (m *ContactMonitor) HasLostGateway() bool {
-	return slices.ContainsFunc(m.Members.ListDepartures(), func(departure membership.Departure) bool {
-		return departure.Role == membership.RoleGateway
-	})
+	return slices.ContainsFunc(m.Members.ListDepartures(), isGatewayDeparture)
+}
+
+func isGatewayDeparture(departure membership.Departure) bool {
+	return departure.Role == membership.RoleGateway
 }
 
 // IsCutOff reports whether gossip has lost most of the region's members, and they may still be running.

@@ -52,6 +52,11 @@ func (f *DepartureFile) ListRestoredDepartures() []membership.Departure {
 	return slices.Clone(f.restored)
 }
 
+// HasRestoredGatewayDeparture reports whether ListRestoredDepartures includes a gateway.
+func (f *DepartureFile) HasRestoredGatewayDeparture() bool {
+	return slices.ContainsFunc(f.ListRestoredDepartures(), isGatewayDeparture)
+}
+
 // Run writes the file after each change until ctx ends.
 func (f *DepartureFile) Run(ctx context.Context) {
 	periodic.Run(ctx, contactInterval, func() {
