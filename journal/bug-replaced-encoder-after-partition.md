@@ -27,7 +27,19 @@
 
 **Regression.** At first a reconnection listed the expired record's token too. A replaced host that reconnected beyond a partition then stopped a later host with that token, in 3 of 3 shows. Only a first connection lists it now, and the later host kept 3 of 3. `TestReconnectionBeyondAPartitionDoesNotReplaceTheTokenOfAnExpiredRecord` fails without that.
 
-**Open.** The second host's side has no record if the first host also started during the partition, or if that has lasted over an hour. `TestSecondHostOfAShowThatStartsInAPartitionOutranksARestartedEncoder` is an expected failure.
+## Both hosts start during the partition (partly open)
+
+**Symptom.** As above, in 3 of 3 shows on real processes.
+
+**Cause.** The second host's side has no record of the first token, so it cannot list it.
+
+**Fix.** A record states when its token's preceding connection started and ended. A host that started between those times, and within the minute before the restart, outranks it. The second host then kept 3 of 3 shows.
+
+**Cost.** Two optional fields in a record. A node that drops them leaves the earlier behavior.
+
+**Tests.** `TestSecondHostOfAShowThatStartsInAPartitionOutranksARestartedEncoder`, which fails without the fix, `TestSecondHostWinsAfterBothEncodersRestartInAPartition` and `TestFirstEncoderWinsIfItRestartsAfterAMinuteInAPartition`.
+
+**Open.** A record describes only one preceding connection: `TestSecondHostOutranksAnEncoderThatRestartsTwiceInAPartition` is an expected failure. The rule also excludes a second host that has restarted, and a reconnection of either host, whose start is not the time of a replacement. The stated end can be a few seconds early.
 
 ## A wait of more than a minute (open)
 

@@ -134,6 +134,45 @@ func TestSecondHostOfAShowThatStartsInAPartitionOutranksARestartedEncoder(t *tes
 		first := f.regions[0][0].startHostAs(testShow, makeHost(1))
 		time.Sleep(10 * time.Second)
 		leader := f.replaceHostBeyondPartition(first, 10*time.Second, true)
-		testtool.ExpectFailure(t, "the second host's side has no record of the first token", checkActive(leader))
+		checkState(t, "leader", leader, origin.StateActive)
+		f.regions[0][0].startHostAs(testShow, makeHost(1))
+		time.Sleep(origin.RemoteRefreshInterval)
+		checkState(t, "leader after the encoder's reconnection", leader, origin.StateActive)
 	})
+}
+
+// checkWinnerOfPartition starts or restarts the encoder of each of regionIndexes, interval apart, during a partition.
+func checkWinnerOfPartition(t *testing.T, regionIndexes []int, interval time.Duration, expectedIndex int) (err error) {
+	runFleet(t, 3, []int{1, 1}, func(_ *testing.T, f *fleet) {
+		f.isBlocked.Store(new(func(a, b *node) bool { return a != b }))
+		var hosts [2]*origin.Publication
+		for _, index := range regionIndexes {
+			if hosts[index] != nil {
+				hosts[index].Close()
+			}
+			hosts[index] = f.regions[index][0].startHostAs(testShow, []origin.Host{makeHost(1), makeHost(2)}[index])
+			time.Sleep(interval)
+		}
+		f.isBlocked.Store(nil)
+		time.Sleep(2 * origin.RemoteRefreshInterval)
+		err = checkActive(hosts[expectedIndex])
+	})
+	return err
+}
+
+func TestSecondHostWinsAfterBothEncodersRestartInAPartition(t *testing.T) {
+	if err := checkWinnerOfPartition(t, []int{0, 1, 0, 1}, 10*time.Second, 1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestFirstEncoderWinsIfItRestartsAfterAMinuteInAPartition(t *testing.T) {
+	if err := checkWinnerOfPartition(t, []int{0, 1, 0}, 65*time.Second, 0); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestSecondHostOutranksAnEncoderThatRestartsTwiceInAPartition(t *testing.T) {
+	testtool.ExpectFailure(t, "a record describes only one preceding connection",
+		checkWinnerOfPartition(t, []int{0, 1, 0, 0}, 10*time.Second, 1))
 }

@@ -21,6 +21,10 @@ type HostOrder struct {
 	ReplacementAgeMillis int64 `json:"age_ms,omitempty"`
 	// IsResumed is false if the generation began with its host's first connection.
 	IsResumed bool `json:"resumed,omitempty"`
+	// PriorStartMillis and PriorEndMillis are the ages, at the source's start, of the start and end of its token's
+	// preceding connection, up to reconnectWindow. They are valid unless IsResumed.
+	PriorStartMillis int64 `json:"prior_start_ms,omitempty"`
+	PriorEndMillis   int64 `json:"prior_end_ms,omitempty"`
 }
 
 func (o HostOrder) isKnown() bool { return o.SourceID != 0 }
@@ -57,6 +61,24 @@ func (c *CachedRecord) measureReplacementAge(now time.Time) time.Duration {
 	return now.Sub(c.StartTime) - c.getHostOrder().getReplacementOffset()
 }
 
+// measureConnectionAges returns HostOrder.PriorStartMillis and PriorEndMillis for a host with token that starts now.
+func (c *CachedRecord) measureConnectionAges(now time.Time, token TokenDigest) (startMillis, endMillis int64) {
+	endAge := now.Sub(c.AliveTime())
+	if !c.getHostOrder().isKnown() || c.Host.Token != token || c.Standby || !c.MediaAddress.IsValid() || endAge > reconnectWindow {
+		return 0, 0
+	}
+	return min(now.Sub(c.StartTime), reconnectWindow).Milliseconds(), endAge.Milliseconds()
+}
+
+// hasStartedDuringPriorConnection reports whether active would have replaced the token of the record's host, had its
+// relay known of that token's preceding connection. A reconnection or a restart of active does not count.
+func (s *Source) hasStartedDuringPriorConnection(active *Publication) bool {
+	own, other := active.hostRecord, s.record.Host
+	ageMillis := s.record.StartTime.Sub(active.startTime).Milliseconds()
+	return !own.Order.IsResumed && own.Order.PriorStartMillis == 0 && !slices.Contains(other.ReplacedTokens, own.Token) &&
+		!other.Order.IsResumed && other.Order.PriorEndMillis < ageMillis && ageMillis < other.Order.PriorStartMillis
+}
+
 // listsReplacedToken reports whether host must wait for the host that has replaced its token. A host who began to wait
 // within reconnectWindow also waits after each reconnection.
 func (c *CachedRecord) listsReplacedToken(now time.Time, host *Host) bool {
@@ -90,6 +112,7 @@ func (s *Source) makeHostRecord(now time.Time, publication *Publication) *HostRe
 		next.ReplacedTokens = s.record.Host.ReplacedTokens
 		next.Order.ReplacementAgeMillis = s.record.measureReplacementAge(now).Milliseconds()
 	}
+	next.Order.PriorStartMillis, next.Order.PriorEndMillis = s.record.measureConnectionAges(now, next.Token)
 	if isSubstitute {
 		return next
 	}

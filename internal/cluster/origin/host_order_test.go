@@ -23,7 +23,7 @@ func makeLargestRecord(now time.Time) CachedRecord {
 		Host: &HostRecord{
 			Token: math.MaxUint64, TokenIssuedAt: now.UnixMilli(), OfferLead: duration,
 			ReplacedTokens: slices.Repeat([]TokenDigest{math.MaxUint64}, maxReplacedTokens),
-			Order:          HostOrder{hostID, hostID, math.MaxUint64, hostID, duration.Milliseconds(), true},
+			Order:          HostOrder{hostID, hostID, math.MaxUint64, hostID, duration.Milliseconds(), true, 60000, 60000},
 		},
 	}}
 }

@@ -185,8 +185,13 @@ func (s *Source) hasRecordMissedReplacement(active *Publication) bool {
 	own, other := active.hostRecord, s.record.Host
 	isLeader := func(order HostOrder) bool { return order.isKnown() && order.SourceID == order.LeaderID }
 	replacementTime := active.startTime.Add(own.Order.getReplacementOffset())
-	return other != nil && isLeader(own.Order) && isLeader(other.Order) && own.Token != other.Token &&
-		slices.Contains(own.ReplacedTokens, other.Token) && s.record.StartTime.Sub(replacementTime) <= reconnectWindow &&
+	if other == nil || !isLeader(own.Order) || !isLeader(other.Order) || own.Token == other.Token {
+		return false
+	}
+	if s.hasStartedDuringPriorConnection(active) {
+		return true
+	}
+	return slices.Contains(own.ReplacedTokens, other.Token) && s.record.StartTime.Sub(replacementTime) <= reconnectWindow &&
 		// If each lists the other's token, the later replacement holds. Two copies of one list have nearly one time.
 		(!slices.Contains(other.ReplacedTokens, own.Token) ||
 			s.record.StartTime.Add(other.Order.getReplacementOffset()+RemoteRefreshInterval).Before(replacementTime))
