@@ -60,3 +60,6 @@ The stores' registry cannot replace it: it has only the reference relays, and fo
 **Tests.** `TestCompleteCountIncludesACutOffRelayAfterTheMajorityRestarts`, which fails without the fix, and `TestReturnOfAMemberRemovesItsSavedDeparture`.
 
 **Open.** No file has the departure if all members stop before gossip reports it, or lose their state directories. `TestCompleteCountIncludesARelayThatIsCutOffDuringARestart` is an expected failure.
+
+**A stale file (open).** A model that tested the saved departures got incomplete counts in a healthy region, in 4 of 4 runs. Only members that started before a departure vote against it, so after a rolling restart one file wins.
+We kept the fix, because the count stays right, and the old error was a wrong count. Not tried: saving when each member was running. `TestRestartedMembersOutvoteOneStaleDepartureFile` is an expected failure.

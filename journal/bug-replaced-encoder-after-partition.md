@@ -50,3 +50,6 @@ A drain alone does not start the minute again: see `TestPlainDrainKeepsTheReconn
 - A further replacement within the minute, as in a440b97, because a record has one age for all its tokens.
 
 `TestDrainWithAWaitingHostKeepsTheReconnectWindow` and `TestFurtherReplacementKeepsTheReconnectWindow` are expected failures. No fix was attempted.
+
+A crashed relay looks like one that is cut off. So its host's token waits behind the next host even if the show has ended in between, as a model that tested the fix showed in 4 of 4 shows.
+We kept the fix, because the old error stopped a host for good. `TestTokenOfAShowThatEndedWithItsRelayDoesNotCountAsReplaced` is an expected failure.

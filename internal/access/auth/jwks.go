@@ -164,7 +164,8 @@ func FetchJWKS(
 	client.CheckRedirect = checkJWKSRedirect
 	response, err := client.Do(request)
 	if err != nil {
-		return nil, 0, err
+		// The *url.Error has the URL's query, which can be a credential.
+		return nil, 0, fmt.Errorf("JWKS request: %w", errors.Unwrap(err))
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {

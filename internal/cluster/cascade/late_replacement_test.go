@@ -176,3 +176,16 @@ func TestSecondHostOutranksAnEncoderThatRestartsTwiceInAPartition(t *testing.T) 
 	testtool.ExpectFailure(t, "a record describes only one preceding connection",
 		checkWinnerOfPartition(t, []int{0, 1, 0, 0}, 10*time.Second, 1))
 }
+
+func TestTokenOfAShowThatEndedWithItsRelayDoesNotCountAsReplaced(t *testing.T) {
+	runFleet(t, 3, []int{1, 1}, func(t *testing.T, f *fleet) {
+		f.regions[0][0].startHostAs(testShow, makeHost(1))
+		time.Sleep(time.Second)
+		f.isBlocked.Store(new(func(a, b *node) bool { return a != b }))
+		time.Sleep(2 * time.Minute)
+		f.regions[1][0].startHostAs(testShow, makeHost(2))
+		time.Sleep(time.Second)
+		testtool.ExpectFailure(t, "the token of an expired record counts as replaced",
+			checkActive(f.regions[1][0].startHostAs(testShow, makeHost(1))))
+	})
+}

@@ -1,12 +1,14 @@
 package admin
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 func TestCountNamesARelayThatWasLostBeforeTheNodesStart(t *testing.T) {
@@ -26,4 +28,14 @@ func TestCountNamesARelayThatWasLostBeforeTheNodesStart(t *testing.T) {
 			t.Errorf("HasStopped = %t: countViewers = %+v, %v, expected IsComplete to equal it", hasGatewayStopped, count, err)
 		}
 	}
+}
+
+func TestRestartedMembersOutvoteOneStaleDepartureFile(t *testing.T) {
+	stale := membership.Departure{Name: "relay-3", Role: membership.RoleRelay, Time: time.Now().Add(-time.Minute)}
+	restarted := departureReport{StartTime: time.Now()}
+	var violation error
+	if hasMajority(stale, []departureReport{restarted, restarted, {StartTime: time.Now(), Departures: []membership.Departure{stale}}}) {
+		violation = errors.New("one of three reports has the majority")
+	}
+	testtool.ExpectFailure(t, "a stale departure file makes counts incomplete", violation)
 }

@@ -1,8 +1,10 @@
 package doctor
 
 import (
+	"context"
 	"math"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,5 +42,13 @@ func TestJWKSCheckOmitsItsURL(t *testing.T) {
 	list.addPeerChecks()
 	if len(list.checks) != 1 || list.checks[0].subject != "tokens.jwks_url" {
 		t.Errorf("checks = %+v, expected only tokens.jwks_url", list.checks)
+	}
+}
+
+func TestJWKSErrorOmitsItsURL(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := checkJWKS(ctx, "https://example.test/keys?key=secret"); err == nil || strings.Contains(err.Error(), "secret") {
+		t.Errorf("err = %v, expected an error without the URL", err)
 	}
 }
