@@ -51,24 +51,29 @@ func (f *fleet) checkAnswers() error {
 	return nil
 }
 
-// findUnansweredAttempts applies scheduleFault to every serving relay. It tries several seeds, because a few runs at the
-// edge of a collapse answer all attempts.
-func findUnansweredAttempts(t *testing.T, scheduleFault func(f *fleet, relay *fleetRelay, usedCores float64)) (err error) {
+// findViolation returns the first error of runCase on brownoutFleet. It tries several seeds, because a seed does not
+// determine a run, and a few runs do not show an open bug.
+func findViolation(t *testing.T, runCase func(*fleet) error) (err error) {
 	const seedCount = 4
 	for seed := *firstSeed; seed < *firstSeed+seedCount && err == nil; seed++ {
-		runFleet(t, seed, brownoutFleet, func(_ *testing.T, f *fleet) {
-			usedCores := f.measureUsedCores()
-			for _, relay := range f.regions[0].servingRelays {
-				scheduleFault(f, relay, usedCores)
-			}
-			f.runFor(deepOverloadDuration)
-			for _, v := range f.viewers {
-				v.leave()
-			}
-			err = f.checkAnswers()
-		})
+		runFleet(t, seed, brownoutFleet, func(_ *testing.T, f *fleet) { err = runCase(f) })
 	}
 	return err
+}
+
+// findUnansweredAttempts applies scheduleFault to every serving relay.
+func findUnansweredAttempts(t *testing.T, scheduleFault func(f *fleet, relay *fleetRelay, usedCores float64)) error {
+	return findViolation(t, func(f *fleet) error {
+		usedCores := f.measureUsedCores()
+		for _, relay := range f.regions[0].servingRelays {
+			scheduleFault(f, relay, usedCores)
+		}
+		f.runFor(deepOverloadDuration)
+		for _, v := range f.viewers {
+			v.leave()
+		}
+		return f.checkAnswers()
+	})
 }
 
 // With 20% of its CPU time, a relay reads requests more slowly than its viewers send them.

@@ -13,7 +13,7 @@ import (
 func TestKnownIssueRenditionsAlternateNearAQuota(t *testing.T) {
 	t.Parallel()
 	const duration, sampleInterval = time.Minute, 500 * time.Millisecond
-	runFleet(t, *firstSeed, brownoutFleet, func(t *testing.T, f *fleet) {
+	violation := findViolation(t, func(f *fleet) error {
 		relays, usedCores := f.regions[0].servingRelays, f.measureUsedCores()
 		for _, relay := range relays {
 			f.scheduleLimit(&relay.cpu.quota, 0.8*usedCores, 0, duration)
@@ -32,6 +32,7 @@ func TestKnownIssueRenditionsAlternateNearAQuota(t *testing.T) {
 				}
 			}
 		}
-		testtool.ExpectFailure(t, "renditions alternate near a CPU quota", err)
+		return err
 	})
+	testtool.ExpectFailure(t, "renditions alternate near a CPU quota", violation)
 }
