@@ -131,7 +131,7 @@ Each entry records one bug: who found it, its cause, the fix, its cost and its t
 - Posting a cue: [cue-reservation](bug-cue-reservation.md), [cue-contested-between-regions](bug-cue-contested-between-regions.md), [cue-confirmed-beside-another-content](bug-cue-confirmed-beside-another-content.md), [cues-of-one-millisecond](bug-cues-of-one-millisecond.md), [abandoned-cue-post](bug-abandoned-cue-post.md), [cue-id-reuse](bug-cue-id-reuse.md), [cue-size](bug-cue-size.md)
 - Delivering a cue: [cue-during-upgrade](bug-cue-during-upgrade.md), [cues-without-stores](bug-cues-without-stores.md), [cue-before-end](bug-cue-before-end.md), [end-canceled-during-cue-wait](bug-end-canceled-during-cue-wait.md), [next-show-loses-last-cue](bug-next-show-loses-last-cue.md), [cue-in-largest-frame](bug-cue-in-largest-frame.md), [cue-age](bug-cue-age.md), [expired-cue-after-video-pause](bug-expired-cue-after-video-pause.md), [cue-frame-during-drain](bug-cue-frame-during-drain.md), [paused-browser-misses-last-cue](bug-paused-browser-misses-last-cue.md), [device-clock-step](bug-device-clock-step.md)
 - False ends: [transit-feed-ends-show](bug-transit-feed-ends-show.md), [cut-off-machine-ends-shows](bug-cut-off-machine-ends-shows.md), [added-region-ends-shows](bug-added-region-ends-shows.md), [dead-peers-end-show](bug-dead-peers-end-show.md), [partition-ends-shows](bug-partition-ends-shows.md), [logged-generation-hides-host](bug-logged-generation-hides-host.md), [flapping-partition](bug-flapping-partition.md), [generation-beyond-a-partition](bug-generation-beyond-a-partition.md)
-- Other wrong states and events: [crashed-host-stays-live](bug-crashed-host-stays-live.md), [paused-node-revives-show](bug-paused-node-revives-show.md), [new-relays-forget-shows](bug-new-relays-forget-shows.md), [cut-off-audience](bug-cut-off-audience.md), [count-after-partition](bug-count-after-partition.md), [audience-before-gossip](bug-audience-before-gossip.md), [no-gateway-no-event](bug-no-gateway-no-event.md), [end-lost-before-next-show](bug-end-lost-before-next-show.md), [end-below-dead-standby](bug-end-below-dead-standby.md), [end-on-issuers-clock](bug-end-on-issuers-clock.md), [old-disk-reopens-shows](bug-old-disk-reopens-shows.md), [webhook-with-two-bodies](bug-webhook-with-two-bodies.md), [forgotten-end-repetition](bug-forgotten-end-repetition.md), [drained-seeds-stop-ends](bug-drained-seeds-stop-ends.md), [not-started-after-restart](bug-not-started-after-restart.md), [not-started-without-stores](bug-not-started-without-stores.md)
+- Other wrong states and events: [crashed-host-stays-live](bug-crashed-host-stays-live.md), [paused-node-revives-show](bug-paused-node-revives-show.md), [new-relays-forget-shows](bug-new-relays-forget-shows.md), [cut-off-audience](bug-cut-off-audience.md), [count-after-partition](bug-count-after-partition.md), [live-after-end-and-pause](bug-live-after-end-and-pause.md), [audience-before-gossip](bug-audience-before-gossip.md), [no-gateway-no-event](bug-no-gateway-no-event.md), [end-lost-before-next-show](bug-end-lost-before-next-show.md), [end-below-dead-standby](bug-end-below-dead-standby.md), [end-on-issuers-clock](bug-end-on-issuers-clock.md), [old-disk-reopens-shows](bug-old-disk-reopens-shows.md), [webhook-with-two-bodies](bug-webhook-with-two-bodies.md), [forgotten-end-repetition](bug-forgotten-end-repetition.md), [drained-seeds-stop-ends](bug-drained-seeds-stop-ends.md), [not-started-after-restart](bug-not-started-after-restart.md), [not-started-without-stores](bug-not-started-without-stores.md)
 
 ### Hosts and ingest
 

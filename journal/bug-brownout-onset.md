@@ -16,5 +16,5 @@
 | Measure the quota in any second with late video, and prolong the rendition hold too | 9.1; 7.7; 4.5% | 3 of 768 |
 | **The fix** | 8.1; 6.9; 4.2% | 0 of 768 |
 
-These builds had the trace. Why the code after 0.3.0 failed more often is not known: the controller was the same, and a bisection found only noise.
+These builds had the trace. Without it, the fix passed six new seeds on two machines, of which a440b97 failed three. Why the code after 0.3.0 failed more often is not known: the controller was the same, and a bisection found only noise.
 [Renditions still alternate](bug-renditions-alternate-near-quota.md) nearer the quota.

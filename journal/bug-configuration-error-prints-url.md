@@ -7,4 +7,4 @@
 - **Fix.** Quoted lines keep only their keys. The messages on the JWKS omit its URL, and a path with a line break is refused.
 - **Cost.** An error shows the position of a wrong value, but seldom its text.
 - **Unchanged.** `validate --print` prints the configuration that it is asked for. A secret of one line that is given as a path looks like a file's name, which its error names.
-- **Tests.** `TestErrorsOmitConfiguredURLs`, `TestErrorsOmitTheContentOfASecretFile`, `TestKeyFileContentAsAPathIsRefusedWithoutItsText` and `TestJWKSCheckOmitsItsURL` failed without the fix.
+- **Tests.** `TestErrorsOmitConfiguredURLs`, `TestErrorsOmitTheContentOfASecretFile`, `TestKeyFileContentAsAPathIsRefusedWithoutItsText`, `TestJWKSCheckOmitsItsURL` and `TestJWKSErrorOmitsItsURL` failed without the fix.

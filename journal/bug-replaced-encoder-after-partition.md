@@ -53,3 +53,5 @@ A drain alone does not start the minute again: see `TestPlainDrainKeepsTheReconn
 
 A crashed relay looks like one that is cut off. So its host's token waits behind the next host even if the show has ended in between, as a model that tested the fix showed in 4 of 4 shows.
 We kept the fix, because the old error stopped a host for good. `TestTokenOfAShowThatEndedWithItsRelayDoesNotCountAsReplaced` is an expected failure.
+
+If the second side's relays restart during the partition, they take the record from the show log, and do not list its token. The second host was then stopped in 3 of 3 shows. No fix was tried, and no test shows it.

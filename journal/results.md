@@ -625,6 +625,8 @@ These runs at `cores32` alternated with a440b97 on several machines in turn, wit
 | Fifth machine, f9d08e8 | 604 | invalid: 3,325 | 17 | **2,780** | 1 |
 | Sixth machine, 1109347 | 701, 702, 703 | 1,296; 1,065; 1,101 | under 1 | **2,220**; 1,387; 1,319 | up to 1 |
 | Seventh machine, bc6fe11 | 721, 722, 723 | 1,267; 1,967; 1,427 | under 1 | **2,595**; **2,803**; 1,879 | 3; 8; 0 |
+| Ninth machine, 21a04fd | 811, 812, 813 | **2,737**; 1,786; 1,093 | 3; 6; 2 | **2,765**; **2,391**, with a herd of only 4,821; 1,289 | 9; 8; 1 |
+| Tenth machine, 8617230 | 814, 815, 816 | 1,528; 1,222; 1,033 | under 1 | **2,777**; 1,178; 1,278 | 3; 0; 0 |
 
 Seeds 401 to 403 also ran with partial fixes and variants, of which two failed, with 2,046 and 2,126 ms. The failures on the second machine have not been traced:
 its records were lost, with the results of the runs of `brownout` that followed.
@@ -637,8 +639,11 @@ its records were lost, with the results of the runs of `brownout` that followed.
 | | 604 | **fail:** 19.1% impaired with simulcast (limit 15) | **fail:** 15.6% |
 | brownout, impaired seconds with simulcast | 721, 722, 723 | 6.8%; **20.6%**; **25.0%** ([trace](bug-brownout-onset.md)) | 5.3%; 5.6%; 12.8% |
 | The same up to second 36, b84a548 on an eighth machine | 722 to 725 | **17.8%**; **18.2%**; 14.2%; 13.1% | 11.8%; 3.4%; 11.4%; 13.3% |
+| The whole run, with the [fix](bug-brownout-onset.md) | 811 to 816 | 7.7%; 6.2%; 2.7%; 11.0%; 6.3%; 6.3% | **20.2%**; 5.4%; 8.3%; **18.8%**; **20.5%**; 11.9% |
 | showtime, first frame p99 in ms | 401, 402 | 456; 449 | **6,451**; 447 |
 | | 511 | 460 | 462 |
+| | 811 | 485 | 459 |
 | join-storm, admitted joins' first frame p99 in ms | 511 | 697 | 699 |
+| | 811 | 700 | 694 |
 
 Each seed ran on the machine that the first table gives for it, and seeds 511 and 512 with 6e333f2. At `cores8`, cf55818 passed 13 scenarios with seed 421, and join-storm and split-ownership had too few samples in one run.
