@@ -1,7 +1,9 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
@@ -16,6 +18,7 @@ type tokenCommand struct {
 	Subject  string        `help:"The sub claim: a user ID, for revocation and the session limit."`
 	Issuer   string        `help:"The iss claim."`
 	Audience string        `help:"The aud claim."`
+	Claims   []string      `name:"claim" sep:"none" placeholder:"NAME=JSON" help:"A further claim, such as record=true. May be repeated."`
 }
 
 func (c *tokenCommand) Run() error {
@@ -25,13 +28,21 @@ func (c *tokenCommand) Run() error {
 	if c.TTL <= 0 {
 		return fmt.Errorf("--ttl is %s, expected a positive duration", c.TTL)
 	}
+	additional := map[string]json.RawMessage{}
+	for _, claim := range c.Claims {
+		name, value, _ := strings.Cut(claim, "=")
+		if name == "" || !json.Valid([]byte(value)) {
+			return fmt.Errorf(`--claim is %.80q, expected NAME=JSON, such as record=true or 'ip="192.0.2.1"'`, claim)
+		}
+		additional[name] = json.RawMessage(value)
+	}
 	signer, err := auth.LoadTokenSigner(c.Key)
 	if err != nil {
 		return err
 	}
 	token, err := signer.SignToken(auth.Claims{
 		Show: c.Show, Role: c.Role, ExpiresAt: time.Now().Add(c.TTL),
-		Subject: c.Subject, Issuer: c.Issuer, Audience: c.Audience,
+		Subject: c.Subject, Issuer: c.Issuer, Audience: c.Audience, Additional: additional,
 	})
 	if err != nil {
 		return err

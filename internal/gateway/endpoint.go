@@ -117,6 +117,7 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 	creation.Negotiation = offer.Negotiation
 	var checkpoint revocation.Checkpoint
 	if e.protocol == signaling.WHIP {
+		creation.Subject, creation.Settings = token.Subject, token.Settings
 		checkpoint = e.CreateCheckpoint(creation.Show, creation.Identity)
 		if err = e.admitReconnection(request, &creation); err != nil {
 			return err

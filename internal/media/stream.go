@@ -5,12 +5,15 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/liverelay/liverelay/internal/shows"
 )
 
 // Stream is one relay's cache of a show. Readers take no lock.
 type Stream struct {
 	tracks     [TrackCount]atomic.Pointer[trackCache]
 	generation atomic.Uint64
+	settings   atomic.Pointer[shows.Settings]
 
 	keyframeRequests [TrackCount]atomic.Bool
 
@@ -129,6 +132,17 @@ func (s *Stream) ListStartFrames() (frames []*Frame) {
 
 // GetGeneration returns the generation of the cached frames, or 0 before the first frame.
 func (s *Stream) GetGeneration() Generation { return Generation(s.generation.Load()) }
+
+// GetSettings returns the show's settings, which can change at any time.
+func (s *Stream) GetSettings() shows.Settings {
+	if settings := s.settings.Load(); settings != nil {
+		return *settings
+	}
+	return shows.Settings{}
+}
+
+// SetSettings replaces the result of GetSettings.
+func (s *Stream) SetSettings(settings shows.Settings) { s.settings.Store(&settings) }
 
 // emptyTrack stands in for a track without frames. Nothing writes to it.
 var emptyTrack trackCache

@@ -73,7 +73,8 @@ func parseUnverifiedJWT(token string) (content VerifiedToken, showHash shortShow
 	if _, _, err := jwt.NewParser().ParseUnverified(token, &claims); err != nil {
 		return content, showHash, fmt.Errorf("%w: %w", ErrTokenInvalid, err)
 	}
-	content.Identity = computeIdentity(token, &claims)
+	content.Identity, content.Subject = computeIdentity(token, &claims), claims.Subject
+	content.Settings, _ = claims.parseSettings() // A token with invalid settings can still be revoked.
 	if claims.ExpiresAt != nil {
 		content.Expiry = claims.ExpiresAt.Time
 	}
@@ -86,6 +87,7 @@ type jwtClaims struct {
 	Role Role   `json:"role"`
 	// IP may have any JSON type, because only a request for a pass reads it.
 	IP any `json:"ip,omitempty"`
+	settingsClaims
 }
 
 func computeIdentity(token string, claims *jwtClaims) Identity {

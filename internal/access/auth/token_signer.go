@@ -5,7 +5,9 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
+	"encoding/json"
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -22,6 +24,8 @@ type Claims struct {
 	Issuer    string    // Optional.
 	Audience  string    // Optional.
 	IP        string    // Optional. The viewer's address, for a pass.
+	// Additional holds further claims, which replace those above.
+	Additional map[string]json.RawMessage
 }
 
 // TokenSigner signs session tokens. It is safe for concurrent use.
@@ -100,7 +104,25 @@ func (s *TokenSigner) SignToken(claims Claims) (string, error) {
 	if claims.IP != "" {
 		payload.IP = claims.IP
 	}
-	token := jwt.NewWithClaims(s.method, payload)
+	token := jwt.NewWithClaims(s.method, extendedClaims{payload, claims.Additional})
 	token.Header["kid"] = s.keyID
 	return token.SignedString(s.privateKey)
+}
+
+type extendedClaims struct {
+	jwtClaims
+	additional map[string]json.RawMessage
+}
+
+func (c extendedClaims) MarshalJSON() ([]byte, error) {
+	encoded, err := json.Marshal(c.jwtClaims)
+	if err != nil || len(c.additional) == 0 {
+		return encoded, err
+	}
+	var merged map[string]json.RawMessage
+	if err := json.Unmarshal(encoded, &merged); err != nil {
+		return nil, err
+	}
+	maps.Copy(merged, c.additional)
+	return json.Marshal(merged)
 }

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/liverelay/liverelay/internal/shows"
 )
 
 // Every error of VerifyToken wraps exactly one of these.
@@ -101,6 +103,9 @@ type VerifiedToken struct {
 	// IP is the ip claim, or empty. It need not be a valid address.
 	IP         string
 	SigningKey KeyFingerprint
+	// Subject is the sub claim, and Settings are a publisher's claims of those names.
+	Subject  string
+	Settings shows.Settings
 }
 
 // VerifyToken checks that token grants role on show at the time now.
@@ -141,7 +146,12 @@ func (v *TokenVerifier) VerifyClaims(token, show string, role Role, now time.Tim
 		return VerifiedToken{}, fmt.Errorf("%w: it has role %q and show %q, expected role %q and show %q",
 			ErrTokenScope, claims.Role, claims.Show, role, show)
 	}
-	verified := VerifiedToken{Identity: computeIdentity(token, claims), Expiry: claims.ExpiresAt.Time, SigningKey: signingKey}
+	verified := VerifiedToken{
+		Identity: computeIdentity(token, claims), Expiry: claims.ExpiresAt.Time, SigningKey: signingKey, Subject: claims.Subject,
+	}
+	if verified.Settings, err = claims.parseSettings(); err != nil {
+		return VerifiedToken{}, err
+	}
 	if claims.IP != nil {
 		verified.IP = fmt.Sprint(claims.IP)
 	}

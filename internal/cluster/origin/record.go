@@ -17,6 +17,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/shows"
 )
 
 const (
@@ -48,6 +49,7 @@ type Record struct {
 	BackboneAddress netip.AddrPort `json:"backbone_address"`
 	Ended           bool           `json:"ended,omitempty"`
 	Standby         bool           `json:"standby,omitempty"`
+	Settings        shows.Settings `json:"settings,omitzero"`
 	// LinkVersion is that of the origin's membership.Member.
 	LinkVersion int `json:"link,omitempty"`
 	// OfferTime is in Unix microseconds. It orders hosts only where Host is nil.

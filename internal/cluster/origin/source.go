@@ -128,6 +128,7 @@ func (s *Source) ApplyAnnouncement(now time.Time, received Announcement) {
 
 func (s *Source) handleRecordChange(now time.Time) {
 	s.changeTime = now
+	s.Stream.SetSettings(s.record.Settings)
 	s.enforceShowEnd()
 	s.observer.HandleRecordChange(now)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/shows"
 )
 
 // This file decides which of a show's hosts is its source.
@@ -31,6 +32,7 @@ const (
 // Host describes one connection of a host.
 type Host struct {
 	Identity auth.Identity
+	Settings shows.Settings
 	// IsStandby marks a host who is the source only while no other delivers.
 	IsStandby bool
 	// OfferTime is when the host asked to connect.
@@ -246,6 +248,7 @@ func (s *Source) startGeneration(now time.Time, publication *Publication) {
 		Standby:         publication.host.IsStandby,
 		OfferTime:       publication.host.OfferTime.UnixMicro(),
 		Host:            publication.hostRecord,
+		Settings:        publication.host.Settings,
 	}}
 	if s.active != publication {
 		s.deactivateHost(now)

@@ -38,7 +38,9 @@ func unescapeHTML(text []byte) []byte { return []byte(htmlUnescaper.Replace(stri
 
 // Cue is one message of the backend. Its times are Unix milliseconds.
 type Cue struct {
-	ID       string          `json:"id"`
+	ID string `json:"id"`
+	// Key is empty, or names the cue of the show that this one replaces.
+	Key      string          `json:"key,omitempty"`
 	Data     json.RawMessage `json:"data"`
 	PostTime int64           `json:"post_time_ms"`
 	Expiry   int64           `json:"expiry_ms"`

@@ -20,7 +20,7 @@ var (
 
 func makeCue(id string, offset, lifetime time.Duration) []Cue {
 	postTime := startTime.Add(offset)
-	return []Cue{{id, json.RawMessage(`{"price":5}`), postTime.UnixMilli(), postTime.Add(lifetime).UnixMilli()}}
+	return []Cue{{id, "", json.RawMessage(`{"price":5}`), postTime.UnixMilli(), postTime.Add(lifetime).UnixMilli()}}
 }
 
 func writeFrame(writer *Writer, track media.Track, offset time.Duration, isKeyframe bool) []byte {

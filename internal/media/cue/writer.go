@@ -23,8 +23,12 @@ type Writer struct {
 }
 
 // AddCues schedules the unknown cues for the first picture that no rendition has delivered.
-func (w *Writer) AddCues(now time.Time, cues []Cue) {
-	w.cues = Merge(now, w.cues, cues)
+func (w *Writer) AddCues(now time.Time, cues []Cue) { w.SetCues(Merge(now, w.cues, cues)) }
+
+// SetCues replaces the show's cues, which are in the order of their posts. It schedules the unknown ones for the first
+// picture that no rendition has delivered. The caller must not modify cues afterwards.
+func (w *Writer) SetCues(cues []Cue) {
+	w.cues = cues
 	nextTime := slices.Max(w.lastCaptureTimes[:]) + renditionSkew.Microseconds()
 	startTimes := map[string]int64{}
 	for _, cue := range w.cues {

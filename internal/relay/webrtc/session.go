@@ -108,7 +108,7 @@ func (s *Server) openSession(
 
 func (s *session) startReceiving(now time.Time, request *signaling.CreateSessionRequest) *rtpmedia.Receiver {
 	host := origin.Host{
-		Identity: request.Identity, IsStandby: request.Standby, OfferTime: now,
+		Identity: request.Identity, IsStandby: request.Standby, OfferTime: now, Settings: request.Settings,
 		PreviousID: request.HostID, HadReplacedToken: request.HadReplacedToken,
 	}
 	s.hostID, s.hostKey = host.ID(), hostKey{s.Show, request.Standby}

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/shows"
 	"github.com/liverelay/liverelay/internal/webrtc/peer"
 )
 
@@ -27,6 +28,9 @@ type CreateSessionRequest struct {
 	Protocol Protocol
 	Show     string
 	Identity auth.Identity
+	// Subject and Settings are the claims of a publisher's token.
+	Subject  string         `json:",omitempty"`
+	Settings shows.Settings `json:",omitzero"`
 	// Standby marks a WHIP feed that viewers get only while the show has no other.
 	Standby bool
 	// HostID is the SessionState.HostID of a host's earlier session, or 0 for a new host.
