@@ -25,6 +25,7 @@ linters:
             - { pkg: github.com/liverelay/liverelay/experiments, desc: not part of the product }
             - { pkg: github.com/liverelay/liverelay/internal/access/auth/authtest, desc: only for tests }
             - { pkg: github.com/liverelay/liverelay/internal/cluster/replicated/replicatedtest, desc: only for tests }
+            - { pkg: github.com/liverelay/liverelay/internal/cluster/rpc/rpctest, desc: only for tests }
             - { pkg: github.com/liverelay/liverelay/internal/store/storesim, desc: only for tests }
             - { pkg: github.com/liverelay/liverelay/internal/store/storetest, desc: only for tests }
             - { pkg: github.com/liverelay/liverelay/internal/support/metric/metrictest, desc: only for tests }

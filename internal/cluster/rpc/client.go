@@ -23,17 +23,22 @@ const (
 
 // Client holds one connection per peer. It is safe for concurrent use.
 type Client struct {
-	transport http.RoundTripper
+	transport, streamTransport http.RoundTripper
 }
 
 // NewClient returns a client that authenticates with tlsConfig.
 func NewClient(tlsConfig *tls.Config) *Client {
-	tlsConfig = tlsConfig.Clone()
-	tlsConfig.NextProtos = []string{"h2", "http/1.1"}
-	return &Client{transport: &http.Transport{
-		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+	makeDialer := func(protocol string) func(context.Context, string, string) (net.Conn, error) {
+		tlsConfig := tlsConfig.Clone()
+		tlsConfig.NextProtos = []string{protocol}
+		return func(ctx context.Context, _, address string) (net.Conn, error) {
 			return dialWatchedConn(ctx, address, tlsConfig)
-		},
+		}
+	}
+	// HTTP/2 has no upgrade.
+	streamTransport := &http.Transport{DialTLSContext: makeDialer("http/1.1"), IdleConnTimeout: connectTimeout}
+	return &Client{streamTransport: streamTransport, transport: &http.Transport{
+		DialTLSContext: makeDialer("h2"),
 		IdleConnTimeout:   idleTimeout,
 		ForceAttemptHTTP2: true,
 		// Without a limit, each call that starts before the first handshake ends dials as well.
@@ -43,7 +48,7 @@ func NewClient(tlsConfig *tls.Config) *Client {
 }
 
 // NewClientWithTransport returns a client on a simulated network. It authenticates nobody.
-func NewClientWithTransport(transport http.RoundTripper) *Client { return &Client{transport} }
+func NewClientWithTransport(transport http.RoundTripper) *Client { return &Client{transport, transport} }
 
 // Close closes the connections that carry no call.
 func (c *Client) Close() { (&http.Client{Transport: c.transport}).CloseIdleConnections() }

@@ -48,7 +48,7 @@ func newConnStateHook(tlsConfig *tls.Config) func(net.Conn, http.ConnState) {
 			watches.Store(conn, stopWatch)
 			go auth.CloseWhenUntrusted(ctx, conn.(*tls.Conn), tlsConfig)
 		}
-		if state == http.StateClosed {
+		if state == http.StateClosed || state == http.StateHijacked { // A Stream has a watch of its own.
 			stopWatch, _ := watches.LoadAndDelete(conn)
 			stopWatch.(context.CancelFunc)()
 		}
