@@ -30,7 +30,7 @@ func (n *node) registerAdminHandlers() {
 		region := &admin.Region{
 			Name: n.config.Node.Region, PeerRegions: n.config.GetPeerRegions(), GetMembers: n.members.GetMembers,
 			StoreAddresses: n.config.Store.RPCAddresses, RPCClient: n.rpcClient, Revoke: n.revocations.Revoke,
-			ShowLog: n.showLog, Directory: n.directoryClient(), FetchShowState: n.fetchConfirmedShowState,
+			FetchShowState:   n.fetchShowState,
 			ListMissingNodes: n.contact.ListMissingNodes, FindShowEndTime: n.revocations.FindShowEndTime,
 			WaitForStoreClocks: n.revocations.WaitForStoreClocks,
 			GetTime:            n.revocations.RegionTime, ListDepartures: n.members.ListDepartures, StartTime: time.Now(),

@@ -19,7 +19,6 @@ func startGateway(n *node) (service, error) {
 	if err := n.joinGossip(membership.Member{}); err != nil {
 		return service{}, err
 	}
-	n.startWebhooks()
 	reachability := gateway.NewReachabilityMonitor(n.members.GetMembers, n.metrics, n.logger)
 	reachability.ReportUnreachable = func(relays []ids.RelayID) { placement.ReportUnreachableRelays(n.members, relays) }
 	n.startLoop(reachability.Run)

@@ -19,7 +19,6 @@ func (n *node) joinGossip(self membership.Member) (err error) {
 	}
 	n.startContactMonitor()
 	n.startDepartureFile()
-	n.startCueTransfer()
 	n.addGauge("liverelay_members", "Live relays and gateways of the region, including this node.",
 		func() float64 { return float64(len(n.members.GetMembers())) })
 	n.addCounter("liverelay_member_departures_total", "Members that left or were declared dead.",

@@ -27,7 +27,7 @@ func (n *node) makeRegistryClient() isolation.RegistryClient {
 // startContactMonitor sets n.contact. It requires n.members.
 func (n *node) startContactMonitor() {
 	n.contact = &isolation.ContactMonitor{
-		Members: n.members, Registry: n.makeRegistryClient(), IsContinuous: n.tracksShows(),
+		Members: n.members, Registry: n.makeRegistryClient(),
 	}
 	n.startLoop(n.contact.Run)
 }

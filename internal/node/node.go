@@ -19,10 +19,8 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/isolation"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
-	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
-	"github.com/liverelay/liverelay/internal/cluster/showlog"
 	"github.com/liverelay/liverelay/internal/node/admin"
 	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/node/version"
@@ -61,9 +59,7 @@ type node struct {
 	members     *membership.List          // Set by joinGossip.
 	contact     *isolation.ContactMonitor // Set by joinGossip.
 	departures  *isolation.DepartureFile  // Set by joinGossip.
-	cueTransfer *origin.CueTransfer       // Set by joinGossip.
 	revocations *revocation.List
-	showLog     *showlog.Log
 	service     service
 
 	tasks       *errgroup.Group
@@ -93,9 +89,6 @@ func Run(ctx context.Context, role config.Role, configuration *config.Config, lo
 		select {
 		case <-ctx.Done():
 			n.drain()
-			if n.cueTransfer != nil {
-				n.cueTransfer.TransferCues(n.taskContext)
-			}
 		case <-n.taskContext.Done():
 		}
 	}
@@ -116,14 +109,10 @@ func (n *node) start() (err error) {
 	if err := n.openRevocations(); err != nil {
 		return err
 	}
-	if err := n.openShowLog(); err != nil {
-		return err
-	}
 	if n.service, err = startRole(n); err != nil {
 		return err
 	}
 	n.startLoop(n.revocations.Run)
-	n.startLoop(n.showLog.Run)
 	n.registerAdminHandlers()
 	rpcServer := rpc.NewServer(n.Keyring.GetServerTLSConfig(), n.rpcMux)
 	if err := n.startHTTPServer("rpc.listen", n.config.RPC.Listen, rpcServer); err != nil {

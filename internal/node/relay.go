@@ -8,7 +8,6 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/relaylink"
-	"github.com/liverelay/liverelay/internal/cluster/showlog"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay"
 )
@@ -25,23 +24,12 @@ func startRelay(n *node) (service, error) {
 	if err := n.joinGossip(self); err != nil {
 		return service{}, err
 	}
-	cues := showlog.NewCueFollower(n.showLog, func() (addresses []string) {
-		for _, member := range n.members.GetMembers() {
-			addresses = append(addresses, member.NodeAddress)
-		}
-		for _, peers := range n.config.GetPeerRegions() {
-			addresses = append(addresses, peers...)
-		}
-		return addresses
-	})
-	n.startLoop(cues.Run)
 	manager, err := cascade.NewManager(cascade.Options{
 		Members: n.members, Keyring: n.Keyring, LocalAddress: n.config.Node.IP.Addr(), PeerRegions: n.config.GetPeerRegions(),
 		RPCClient: n.rpcClient, FanOut: settings.FanOut, MaxShowCount: settings.MaxShows, MaxCacheSize: settings.MaxCacheMiB << 20,
 		StoreAddresses: n.config.Store.RPCAddresses, IsCutOff: n.contact.IsCutOff, GetRegionTime: n.revocations.RegionTime,
-		IsShowEnded: n.revocations.IsShowEnded, FollowCues: cues.FollowCues, CopyCue: n.showLog.CopyCue, Logger: n.logger,
+		IsShowEnded: n.revocations.IsShowEnded, Logger: n.logger,
 		FindCoveringEndTime: n.revocations.FindCoveringEndTime,
-		RecordLookup:        n.cueTransfer.RecordLookup,
 	})
 	if err != nil {
 		return service{}, err

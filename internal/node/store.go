@@ -46,7 +46,6 @@ func startStore(n *node) (service, error) {
 	}
 	n.startTask("store", server.Run)
 	n.startTask("revocations", n.revocations.WaitForDiskError)
-	n.startTask("show log", n.showLog.WaitForDiskError)
 	n.registerStoreMetrics(server.GetStatus)
 	return service{checkReadiness: func() error {
 		if !server.GetStatus().Voting {
@@ -54,9 +53,6 @@ func startStore(n *node) (service, error) {
 		}
 		if !n.revocations.IsSynchronized() {
 			return errors.New("fetching revocations: needs all replicas in store.rpc_addresses")
-		}
-		if !n.showLog.HasCopiedStores() {
-			return errors.New("fetching the show log: needs all replicas in store.rpc_addresses")
 		}
 		return nil
 	}}, nil

@@ -155,7 +155,7 @@ func TestEntryReachesEveryRegionThatAPathConnects(t *testing.T) {
 	})
 }
 
-// requireReplicationBetweenRegions checks that a revocation and a cue of the first region reach the second in 10 s.
+// requireReplicationBetweenRegions checks that a revocation and an end of the first region reach the second in 10 s.
 func (d *deployment) requireReplicationBetweenRegions() {
 	var h history
 	d.regions[0].members[3].process.Load().writeEntries(&h, "name")

@@ -20,7 +20,6 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/replicated"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
-	"github.com/liverelay/liverelay/internal/cluster/showlog"
 )
 
 const (
@@ -67,7 +66,6 @@ type node struct {
 type process struct {
 	*node
 	revocations *revocation.List
-	shows       *showlog.Log
 	mux         *http.ServeMux
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -145,18 +143,15 @@ func (p *process) makeOptions(logName string) replicated.Options {
 func startNodes(nodes ...*node) {
 	for _, n := range nodes {
 		p := &process{node: n, mux: http.NewServeMux()}
-		var revocationsErr, showsErr error
-		p.revocations, revocationsErr = revocation.Open(p.makeOptions("revocations"))
-		p.shows, showsErr = showlog.Open(p.makeOptions("shows"))
-		if err := errors.Join(revocationsErr, showsErr); err != nil {
+		var err error
+		p.revocations, err = revocation.Open(p.makeOptions("revocations"))
+		if err != nil {
 			n.t.Errorf("%s does not start: %v", n.address, err)
 			continue
 		}
 		p.revocations.RegisterHandlers(p.mux)
-		p.shows.RegisterHandlers(p.mux)
 		p.ctx, p.cancel = context.WithCancel(context.Background())
 		p.startTask(func() { p.revocations.Run(p.ctx) })
-		p.startTask(func() { p.shows.Run(p.ctx) })
 		n.process.Store(p)
 	}
 }

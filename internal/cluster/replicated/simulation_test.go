@@ -1,13 +1,11 @@
 package replicated_test
 
 import (
-	"encoding/json"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"sync"
 	"testing"
@@ -16,8 +14,6 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
-	"github.com/liverelay/liverelay/internal/cluster/showlog"
-	"github.com/liverelay/liverelay/internal/media/cue"
 )
 
 var (
@@ -38,11 +34,10 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// confirmation is a subject's revocation or a cue, which region has confirmed.
+// confirmation is a subject's revocation or a show's end, which region has confirmed.
 type confirmation struct {
 	region     *region
 	revocation *revocation.Entry
-	cue        *showlog.Entry
 }
 
 // history holds what the backend was told.
@@ -65,13 +60,6 @@ func (h *history) listConfirmations() []confirmation {
 
 // findViolation returns how the process's copy differs from what was confirmed.
 func (p *process) findViolation(expected confirmation) error {
-	if expected.cue != nil {
-		actual, found := p.shows.FindEntry(expected.cue.Key())
-		if !found || !reflect.DeepEqual(actual, *expected.cue) {
-			return fmt.Errorf("%s has the cue %+v, expected %+v", p.address, actual.Cue, expected.cue.Cue)
-		}
-		return nil
-	}
 	actual, _ := p.revocations.FindEntry(expected.revocation.Key())
 	if actual.RevokedAt != expected.revocation.RevokedAt || actual.Expiry != expected.revocation.Expiry {
 		return fmt.Errorf("%s has revoked_at = %d and expiry = %d, expected %d and %d",
@@ -105,12 +93,13 @@ func (p *process) writeEntries(h *history, name string) {
 	})
 	p.startTask(func() {
 		p.waitWhilePaused(p.node)
-		added, err := cue.New(p.revocations.RegionTime(), name, json.RawMessage(`{"price":7999}`), time.Hour)
-		if offset := time.Since(time.UnixMilli(added.PostTime)); err != nil || offset.Abs() >= time.Millisecond {
-			p.t.Errorf("%s dates a cue %v ago with err = %v, expected now", p.address, offset, err)
+		now := p.revocations.RegionTime()
+		if offset := time.Since(now); offset.Abs() >= time.Millisecond {
+			p.t.Errorf("%s dates an end %v ago, expected now", p.address, offset)
 		}
-		if entry := (showlog.Entry{Show: "shoes", Cue: &added}); p.shows.WriteToStores(p.ctx, entry) == nil {
-			h.addConfirmation(confirmation{region: p.region, cue: &entry})
+		entry := revocation.NewEntry(revocation.KindShow, auth.HashClaim(name), now, revocation.DefaultLifetime)
+		if p.revocations.WriteToStores(p.ctx, entry) == nil {
+			h.addConfirmation(confirmation{region: p.region, revocation: &entry})
 		}
 	})
 }
@@ -140,27 +129,26 @@ func (d *deployment) injectNetworkFault(random *rand.Rand) {
 	time.Sleep(drawDuration(random, 8*time.Second))
 }
 
-// damageDisk erases a stopped node's logs, cuts them off, or flips one bit in each.
+// damageDisk erases a stopped node's log, cuts it off, or flips one bit in it.
 func (n *node) damageDisk(random *rand.Rand) {
-	kind := random.IntN(4)
-	for _, name := range []string{"revocations", "shows"} {
-		path, position, bitIndex := filepath.Join(n.directory, name, name+".log"), random.Float64(), random.IntN(3)
-		content, err := os.ReadFile(path)
-		switch index := int(position * float64(len(content))); {
-		case err != nil:
-		case kind == 0:
-			err = os.RemoveAll(filepath.Dir(path))
-		case kind == 1:
-			err = os.Truncate(path, int64(index))
-		default:
-			// A changed digit often leaves valid JSON.
-			index += max(0, slices.IndexFunc(content[index:], func(c byte) bool { return '0' <= c && c <= '9' }))
-			content[index] ^= 1 << bitIndex
-			err = os.WriteFile(path, content, 0o600)
-		}
-		if err != nil {
-			n.t.Error(err)
-		}
+	kind, position, bitIndex := random.IntN(4), random.Float64(), random.IntN(3)
+	_, _ = random.Float64(), random.IntN(3) // Each seed's later faults depend on these draws.
+	path := filepath.Join(n.directory, "revocations", "revocations.log")
+	content, err := os.ReadFile(path)
+	switch index := int(position * float64(len(content))); {
+	case err != nil:
+	case kind == 0:
+		err = os.RemoveAll(filepath.Dir(path))
+	case kind == 1:
+		err = os.Truncate(path, int64(index))
+	default:
+		// A changed digit often leaves valid JSON.
+		index += max(0, slices.IndexFunc(content[index:], func(c byte) bool { return '0' <= c && c <= '9' }))
+		content[index] ^= 1 << bitIndex
+		err = os.WriteFile(path, content, 0o600)
+	}
+	if err != nil {
+		n.t.Error(err)
 	}
 }
 
@@ -184,7 +172,7 @@ func (r *region) injectRestart(random *rand.Rand, h *history) {
 			continue
 		}
 		for deadline := time.Now().Add(faultDuration + recoveryTimeout); time.Now().Before(deadline) &&
-			(!p.revocations.IsSynchronized() || !p.shows.IsSynchronized()); {
+			!p.revocations.IsSynchronized(); {
 			time.Sleep(10 * time.Millisecond)
 		}
 		for _, expected := range confirmations {

@@ -17,7 +17,6 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/replicated"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
-	"github.com/liverelay/liverelay/internal/cluster/showlog"
 )
 
 func TestOpenAPIDocumentMatchesTheCode(t *testing.T) {
@@ -43,7 +42,7 @@ func TestOpenAPIDocumentMatchesTheCode(t *testing.T) {
 	checkSameItems("endpoints", patterns, slices.Collect(maps.Keys(new(Region).listEndpoints())))
 	for name, value := range map[string]any{
 		"Node": NodeStatus{}, "NodeList": nodeList{}, "NodeFailure": nodeFailure{}, "Show": showSummary{}, "ShowList": showList{},
-		"Audience": audience{}, "RegionAudience": regionAudience{}, "Cue": cueRequest{}, "CueReceipt": cueReceipt{},
+		"Audience": audience{}, "RegionAudience": regionAudience{},
 		"RegionList": regionList{}, "Overview": overview{},
 		"Feed": feed{}, "FeedList": feedList{}, "Session": Session{}, "SessionList": sessionList{}, "Revocation": revocationRequest{},
 	} {
@@ -63,7 +62,6 @@ func serveRequest(configuredToken, token, pattern, body string) *httptest.Respon
 		GetMembers: func() []membership.Member { return nil },
 		Revoke:     func(context.Context, revocation.Entry) error { return replicated.ErrNoQuorum },
 		GetTime:    time.Now,
-		ShowLog:    &showlog.Log{},
 	})
 	method, target, _ := strings.Cut(pattern, " ")
 	request, recorder := httptest.NewRequest(method, target, strings.NewReader(body)), httptest.NewRecorder()

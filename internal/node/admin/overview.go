@@ -46,9 +46,6 @@ type departureReport struct {
 // RegisterHandlers serves the calls of other regions on the node RPC server.
 func (r *Region) RegisterHandlers(mux *http.ServeMux) {
 	rpc.Handle(mux, audiencePath, r.countViewers)
-	rpc.Handle(mux, cuesPath, r.storeCues)
-	rpc.Handle(mux, reserveCuePath, r.reserveCue)
-	rpc.Handle(mux, releaseCuePath, r.releaseCue)
 	rpc.Handle(mux, departuresPath, func(context.Context, struct{}) (departureReport, error) {
 		report := departureReport{StartTime: r.StartTime, Departures: r.ListDepartures()}
 		if r.ListRestoredDepartures != nil {
@@ -101,7 +98,6 @@ func (r *Region) fetchDepartures(ctx context.Context) []membership.Departure {
 	for _, member := range members {
 		isKnown[member.Name] = true
 	}
-	// A node of 0.3.0 lacks departuresPath, so failures are not reported.
 	var reports []departureReport
 	callMembers(ctx, r.RPCClient, members, departuresPath, struct{}{}, func(_ string, report departureReport) {
 		reports = append(reports, report)

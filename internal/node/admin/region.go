@@ -11,10 +11,8 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
-	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
-	"github.com/liverelay/liverelay/internal/cluster/showlog"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
@@ -33,8 +31,6 @@ type Region struct {
 	RPCClient      *rpc.Client
 	Revoke         func(context.Context, revocation.Entry) error
 	GetTime        func() time.Time // Dates revocations and cues.
-	ShowLog        *showlog.Log
-	Directory      origin.DirectoryClient
 	FetchShowState func(ctx context.Context, show string) (control.ShowState, error)
 	ListDepartures func() []membership.Departure
 	StartTime      time.Time // ListDepartures has none from before it.
@@ -63,7 +59,6 @@ func (r *Region) listEndpoints() map[string]func(*http.Request) (any, error) {
 		"GET /v1/shows/{show}":          r.getShow,
 		"POST /v1/shows/{show}/end":     r.endShow,
 		"GET /v1/shows/{show}/audience": r.getAudience,
-		"POST /v1/shows/{show}/cues":    r.createCue,
 		"GET /v1/sessions":              r.listSessions,
 		"DELETE /v1/sessions/{id}":      r.revokeSession,
 		"POST /v1/revocations":          r.createRevocation,

@@ -67,7 +67,6 @@ func (r *Region) endShow(request *http.Request) (any, error) {
 		return nil, err
 	}
 	ctx := context.WithoutCancel(request.Context()) // The caller's timeout may be shorter than the wait.
-	r.waitForCuePlayout(ctx, show)
 	now, err := r.readRegionTime(ctx)
 	if err != nil {
 		return nil, err

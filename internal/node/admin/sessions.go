@@ -25,9 +25,8 @@ type sessionList struct {
 
 // sessionFilter selects sessions. An empty string matches every value.
 type sessionFilter struct {
-	ID, Show, SubjectHash string
-	Limit                 int
-	// A relay of 0.2.0 ignores IncludesEnded and ExcludesOpen.
+	ID, Show, SubjectHash       string
+	Limit                       int
 	IncludesEnded, ExcludesOpen bool
 	// hasNodeName means that the request names one relay. Node RPC omits it.
 	hasNodeName bool
@@ -73,9 +72,6 @@ func (r *Region) fetchSessions(ctx context.Context, relays []membership.Member, 
 	listRelays := func() []membership.Member { return relays }
 	list := sessionList{sessionPage: sessionPage{Sessions: []Session{}}}
 	list.partialResult = callRegion(ctx, r, listRelays, sessionsPath, filter, func(_ string, page sessionPage) {
-		if filter.ExcludesOpen && len(page.Sessions) > 0 && page.Sessions[0].EndTime.IsZero() {
-			return // A relay of 0.2.0 has only open sessions.
-		}
 		list.Sessions = append(list.Sessions, page.Sessions...)
 		list.TotalCount += page.TotalCount
 	})
