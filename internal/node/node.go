@@ -24,6 +24,7 @@ import (
 	"github.com/liverelay/liverelay/internal/node/admin"
 	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/node/version"
+	"github.com/liverelay/liverelay/internal/shows/registry"
 )
 
 // startFunctions build each role. They register handlers and start tasks, and do not block. The
@@ -60,6 +61,7 @@ type node struct {
 	contact     *isolation.ContactMonitor // Set by joinGossip.
 	departures  *isolation.DepartureFile  // Set by joinGossip.
 	revocations *revocation.List
+	registry    *registry.Client
 	service     service
 
 	tasks       *errgroup.Group
@@ -67,6 +69,8 @@ type node struct {
 	clockOffset atomic.Int64    // Nanoseconds. Nonzero only with the testing section.
 	isDraining  atomic.Bool
 	drainOnce   sync.Once
+	// isImportingShows is true while a store's show log of an earlier release is not yet in the registry.
+	isImportingShows atomic.Bool
 }
 
 // Run runs a node until ctx ends, then drains it. It returns early if a component fails.
@@ -89,6 +93,7 @@ func Run(ctx context.Context, role config.Role, configuration *config.Config, lo
 		select {
 		case <-ctx.Done():
 			n.drain()
+			n.closeRegistrySession()
 		case <-n.taskContext.Done():
 		}
 	}
@@ -109,10 +114,12 @@ func (n *node) start() (err error) {
 	if err := n.openRevocations(); err != nil {
 		return err
 	}
+	n.openRegistry()
 	if n.service, err = startRole(n); err != nil {
 		return err
 	}
 	n.startLoop(n.revocations.Run)
+	n.startLoop(n.registry.Run)
 	n.registerAdminHandlers()
 	rpcServer := rpc.NewServer(n.Keyring.GetServerTLSConfig(), n.rpcMux)
 	if err := n.startHTTPServer("rpc.listen", n.config.RPC.Listen, rpcServer); err != nil {

@@ -36,8 +36,10 @@ type MediaStatus uint8
 const (
 	// StatusSending requires a cached keyframe, unless the connection has never had video.
 	StatusSending MediaStatus = iota
-	// StatusStalled follows 1.5 s without media, or 3 s while only a standby could take over.
+	// StatusStalled follows 1.5 s without media. A regular publisher that waits then takes over.
 	StatusStalled
+	// StatusInterrupted follows 3 s without media. A standby then takes over.
+	StatusInterrupted
 	// StatusSilent follows 5 s without media.
 	StatusSilent
 	StatusClosed
@@ -58,6 +60,22 @@ type Report struct {
 	// MinRevision is 0, unless the latest decision names this connection, and cannot start it because another's route has
 	// as high a revision. If the connection is still the source, the registry raises the revision to at least this value.
 	MinRevision Revision
+	// End is set if the show's revocation has closed the connection, so that no show.host_reconnecting precedes the end.
+	End End
+}
+
+// End is an operator's end of a show.
+type End struct {
+	Time int64
+	// Cutoff is the highest iat claim that the end's revocation covers, in Unix seconds, or 0.
+	Cutoff int64
+	// Message is the operator's reason.
+	Message string
+}
+
+// Covers reports whether the end closes publisher.
+func (e End) Covers(publisher Publisher) bool {
+	return int64(publisher.ID) <= e.Time || e.Cutoff != 0 && publisher.TokenIssuedAt <= e.Cutoff
 }
 
 // CloseReason says why the registry has closed a connection.
@@ -81,6 +99,8 @@ type Decision struct {
 	// Connections has the relay's connections whose first report this decision includes. The value is 0 for one that
 	// stays open.
 	Connections map[ConnectionID]CloseReason
+	// EndMessage is the operator's reason for CloseEnded.
+	EndMessage string
 	// Patch holds the backend's settings, which outrank the source's claims.
 	Patch shows.SettingsPatch
 	// Cues are the unexpired cues in the order of their posts.

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/shows/registry"
+	"github.com/liverelay/liverelay/internal/shows/state"
+)
+
+// sessionCloseTimeout exceeds a commit between distant regions. A session that is not closed expires.
+const sessionCloseTimeout = 700 * time.Millisecond
+
+// openRegistry sets n.registry. Its Run must start after the role's start function.
+func (n *node) openRegistry() {
+	options := registry.ClientOptions{
+		Voters: n.config.Store.RPCAddresses, RPCClient: n.rpcClient, GetRegionTime: n.revocations.RegionTime, Logger: n.logger,
+	}
+	options.NearVoters = slices.DeleteFunc(slices.Clone(options.Voters),
+		func(address string) bool { return !slices.Contains(n.config.Store.RPCAddresses, address) })
+	if n.role != config.RoleStore {
+		options.Node = state.Node{
+			Name: n.config.Node.Name, Region: n.config.Node.Region, Role: string(n.role), Address: n.config.RPC.Advertise.String(),
+		}
+	}
+	n.registry = registry.NewClient(options)
+	n.addGauge("liverelay_registry_connected", "1 if this node has a stream to the registry's leader.",
+		func() float64 { return countTrue(n.registry.IsConnected()) })
+}
+
+func (n *node) closeRegistrySession() {
+	ctx, cancel := context.WithTimeout(n.taskContext, sessionCloseTimeout)
+	defer cancel()
+	if err := n.registry.CloseSession(ctx); err != nil {
+		n.logger.Warn("the registry has not confirmed this node's exit", "error", err)
+	}
+}

@@ -1,0 +1,320 @@
+package registry
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/shows/state"
+	"github.com/liverelay/liverelay/internal/shows/succession"
+	"github.com/liverelay/liverelay/internal/support/periodic"
+)
+
+const (
+	// pingTimeout is the time after which a client looks for another leader. It is that of an election.
+	pingTimeout = 1400 * time.Millisecond
+	// The delay between two attempts to reach a voter doubles from minRedialDelay to maxRedialDelay, with jitter.
+	minRedialDelay = 50 * time.Millisecond
+	maxRedialDelay = time.Second
+	// redialInterval is how long an attempt may take before another starts beside it, which finds a healed network
+	// sooner than TCP's retransmissions do.
+	redialInterval = 2 * time.Second
+)
+
+// ClientOptions configures a Client.
+type ClientOptions struct {
+	// Node describes the client's session. A store has no session, and leaves it zero.
+	Node state.Node
+	// Voters are RPC addresses, and NearVoters those of them in the client's region.
+	Voters, NearVoters []string
+	RPCClient          *rpc.Client
+	// GetRegionTime is the clock until the registry has answered.
+	GetRegionTime func() time.Time
+	Logger        *slog.Logger
+}
+
+// Client is a node's connection to the registry. It is safe for concurrent use.
+type Client struct {
+	options ClientOptions
+	session state.SessionID
+	wake    signal
+
+	mutex sync.Mutex
+	// output collects the next message, and calls holds the requests that are queued or sent.
+	output        clientMessage
+	calls         map[uint64]*call
+	lastRequestID uint64
+	isConnected   bool
+	// pingTime is that of the latest ping, and silenceTime is since when a pong has been due, or zero.
+	pingTime, silenceTime time.Time
+	isPingUnanswered      bool
+	clock                 clockEstimate
+	reports               reportTable
+	events                eventQueue
+}
+
+type call struct {
+	request
+	// deadline is on the local clock, or zero.
+	deadline time.Time
+	isSent   bool
+	// finish runs with Client.mutex.
+	finish func(reply)
+}
+
+// NewClient returns a Client. Call Run next.
+func NewClient(options ClientOptions) *Client {
+	c := &Client{options: options, wake: make(signal, 1), calls: map[uint64]*call{}, silenceTime: time.Now()}
+	c.reports = reportTable{latest: map[succession.ConnectionID]*trackedReport{}, unanswered: map[succession.ConnectionID]*trackedReport{}}
+	c.events.available = sync.NewCond(&c.mutex)
+	if options.Node.Name != "" {
+		c.session = state.SessionID(rand.Uint64() | 1)
+	}
+	return c
+}
+
+// Run keeps a stream to the leader until ctx ends.
+func (c *Client) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		stream := c.connect(ctx)
+		if stream == nil {
+			return
+		}
+		err := c.serveStream(ctx, stream)
+		c.handleDisconnection()
+		if ctx.Err() == nil {
+			c.options.Logger.Info("lost the registry's leader", "error", err)
+		}
+		sleep(ctx, rand.N(minRedialDelay))
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
+
+// connect waits at all voters, and returns the first stream on which the leader speaks, or nil once ctx has ended.
+func (c *Client) connect(ctx context.Context) *rpc.Stream {
+	search, stopSearch := context.WithCancel(ctx)
+	defer stopSearch()
+	streams := make(chan *rpc.Stream)
+	tryVoter := func(address string, opened, failed func()) {
+		defer failed()
+		streamContext, closeStream := context.WithCancel(ctx)
+		keepStream := context.AfterFunc(search, closeStream)
+		stream, err := c.options.RPCClient.OpenStream(streamContext, address, streamPath)
+		if err == nil {
+			opened()
+			_, err = receiveMessage[leaderMessage](stream, state.SessionTimeout)
+		}
+		if err == nil && keepStream() {
+			select {
+			case streams <- stream:
+				return
+			case <-search.Done():
+			}
+		}
+		closeStream()
+	}
+	for _, address := range c.options.Voters {
+		go func() {
+			for delay := minRedialDelay; search.Err() == nil; delay = min(2*delay, maxRedialDelay) {
+				attempt, endAttempt := context.WithCancel(search)
+				timer := time.AfterFunc(redialInterval, endAttempt)
+				go tryVoter(address, func() { timer.Stop() }, endAttempt)
+				<-attempt.Done()
+				sleep(search, delay/2+rand.N(delay/2))
+			}
+		}()
+	}
+	select {
+	case stream := <-streams:
+		return stream
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+func (c *Client) serveStream(ctx context.Context, stream *rpc.Stream) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel()
+	defer stream.Close()
+	c.mutex.Lock()
+	c.isConnected, c.reports.mustOpenSession = true, c.session != 0
+	c.output.Delivered = append(c.output.Delivered, c.events.recentSerials...)
+	c.queuePing(time.Now())
+	c.mutex.Unlock()
+	tasks.Go(func() {
+		periodic.Run(ctx, heartbeatInterval, func() {
+			if !c.checkHeartbeat(time.Now()) {
+				stream.Close()
+			}
+		})
+	})
+	tasks.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-c.wake:
+				if stream.Send(state.Encode(c.takeOutput())) != nil {
+					stream.Close()
+				}
+			}
+		}
+	})
+	for {
+		message, err := receiveMessage[leaderMessage](stream, state.SessionTimeout)
+		if err != nil {
+			return err
+		}
+		c.handleMessage(&message)
+	}
+}
+
+func (c *Client) queuePing(now time.Time) {
+	c.output.IsPing, c.isPingUnanswered, c.pingTime, c.silenceTime = true, true, now, cmp.Or(c.silenceTime, now)
+	c.wake.raise()
+}
+
+// checkHeartbeat sends a ping if one is due, and reports whether the leader is alive.
+func (c *Client) checkHeartbeat(now time.Time) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.reports.wasRefused {
+		c.reports.wasRefused, c.reports.mustOpenSession = false, true
+	}
+	isBusy := len(c.reports.latest) > 0 || len(c.calls) > 0 || c.reports.mustOpenSession
+	switch {
+	case c.isPingUnanswered:
+		c.wake.raise() // The leader needs the heartbeat also if its own messages are late.
+		return now.Sub(c.pingTime) < pingTimeout
+	case isBusy || now.Sub(c.pingTime) > idleHeartbeatInterval-heartbeatInterval/2:
+		c.queuePing(now)
+	}
+	return true
+}
+
+// queueRequest requires mutex.
+func (c *Client) queueRequest(added *call) {
+	c.lastRequestID++
+	added.ID, c.calls[c.lastRequestID] = c.lastRequestID, added
+	c.output.Requests = append(c.output.Requests, request{ID: added.ID})
+}
+
+func (c *Client) takeOutput() clientMessage {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.queueReports()
+	message, queued := c.output, c.output.Requests
+	message.Session, message.EventWindow, message.Requests = c.session, c.events.window, nil
+	c.output = clientMessage{}
+	for _, request := range queued {
+		switch pending := c.calls[request.ID]; {
+		case pending == nil:
+		case !pending.deadline.IsZero() && c.clock.localTime.IsZero(): // The deadline needs the first pong.
+			c.output.Requests = append(c.output.Requests, request)
+		default:
+			if !pending.deadline.IsZero() {
+				pending.Deadline = c.clock.convertTime(pending.deadline).UnixMicro()
+			}
+			pending.isSent, message.Requests = true, append(message.Requests, pending.request)
+		}
+	}
+	return message
+}
+
+func (c *Client) handleMessage(message *leaderMessage) {
+	c.mutex.Lock()
+	handleDecision := c.reports.handleDecision
+	if message.IsPong {
+		c.clock.addSample(c.pingTime, time.Now(), time.UnixMicro(message.Time))
+		c.isPingUnanswered, c.silenceTime = false, time.Time{}
+	}
+	c.events.addEvents(message)
+	c.mutex.Unlock()
+	// The decisions precede the replies, so that MeasureSilence is not 0 before the origin has its answer.
+	for _, decision := range message.Decisions {
+		if handleDecision != nil {
+			handleDecision(decision)
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, answer := range message.Replies {
+		c.finishCall(answer)
+	}
+	if c.output.CueIndex = max(c.output.CueIndex, message.CueIndex); c.output.CueIndex != 0 || len(c.output.Requests) > 0 {
+		c.wake.raise()
+	}
+}
+
+func (c *Client) finishCall(answer reply) {
+	if pending := c.calls[answer.ID]; pending != nil {
+		delete(c.calls, answer.ID)
+		pending.finish(answer)
+	}
+}
+
+// handleDisconnection fails the calls that were sent, because a repetition could undo a later call's effect.
+func (c *Client) handleDisconnection() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isConnected, c.silenceTime = false, cmp.Or(c.silenceTime, time.Now())
+	for id, pending := range c.calls {
+		if pending.isSent {
+			c.finishCall(reply{ID: id, Refusal: &state.Refusal{
+				Status: http.StatusServiceUnavailable, Message: "the connection to the registry's leader was lost",
+			}})
+		}
+	}
+	c.reports.wasRefused = false
+	c.output.CueIndex, c.output.Failed, c.events.queue, c.clock.minRoundTripTime = 0, nil, nil, 0
+}
+
+// GetTime returns the registry's time, or the region's until the registry has answered.
+func (c *Client) GetTime() time.Time {
+	c.mutex.Lock()
+	clock := c.clock
+	c.mutex.Unlock()
+	if clock.localTime.IsZero() {
+		return c.options.GetRegionTime()
+	}
+	return clock.convertTime(time.Now())
+}
+
+// IsConnected reports whether the client has a stream to the leader.
+func (c *Client) IsConnected() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isConnected
+}
+
+// clockEstimate maps the local monotonic clock to the registry's.
+type clockEstimate struct {
+	localTime, registryTime time.Time
+	minRoundTripTime        time.Duration
+}
+
+func (e *clockEstimate) convertTime(local time.Time) time.Time {
+	return e.registryTime.Add(local.Sub(e.localTime))
+}
+
+// addSample takes the first sample of a stream, each faster one, and each that contradicts the estimate.
+func (e *clockEstimate) addSample(sendTime, receiveTime, registryTime time.Time) {
+	roundTripTime := receiveTime.Sub(sendTime)
+	if e.minRoundTripTime == 0 || roundTripTime <= e.minRoundTripTime ||
+		registryTime.Before(e.convertTime(sendTime)) || registryTime.After(e.convertTime(receiveTime)) {
+		*e = clockEstimate{sendTime.Add(roundTripTime / 2), registryTime, roundTripTime}
+	}
+}

@@ -1,0 +1,111 @@
+// Package registry connects every node to the Raft group that holds the state of all shows. A Service runs on each
+// voter, and a Client on each node. journal/registry.md gives the reasons.
+package registry
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/shows/state"
+	"github.com/liverelay/liverelay/internal/shows/succession"
+)
+
+const (
+	// streamPath is for clients, and forwardedStreamPath for a voter that passes a client's stream on to the leader.
+	streamPath          = "/v1/registry/stream"
+	forwardedStreamPath = "/v1/registry/forwarded-stream"
+	localQueryPath      = "/v1/registry/query"
+
+	// heartbeatInterval applies while a client has a connection or a call, and idleHeartbeatInterval otherwise.
+	heartbeatInterval     = 500 * time.Millisecond
+	idleHeartbeatInterval = 2 * time.Second
+	// MaxPageSize is the highest limit of ListShows.
+	MaxPageSize = 50_000
+)
+
+// clientMessage is also a heartbeat. A stream begins with an empty leaderMessage, so a client that has opened streams to
+// all voters uses the first one that speaks.
+type clientMessage struct {
+	// Session is 0 for a client without a session.
+	Session state.SessionID `cbor:"1,keyasint,omitzero"`
+	// IsPing asks for IsPong. At most one is unanswered.
+	IsPing   bool      `cbor:"2,keyasint,omitzero"`
+	Requests []request `cbor:"3,keyasint,omitempty"`
+	// CueIndex is that of the latest leaderMessage whose decisions the origin has handled.
+	CueIndex uint64 `cbor:"4,keyasint,omitzero"`
+	// EventWindow is how many events the client may hold.
+	EventWindow int            `cbor:"5,keyasint,omitzero"`
+	Delivered   []state.Serial `cbor:"6,keyasint,omitempty"`
+	Failed      []state.Serial `cbor:"7,keyasint,omitempty"`
+}
+
+// request has a Command, or else reads Show, or else lists up to Limit shows after Show.
+type request struct {
+	ID uint64 `cbor:"1,keyasint"`
+	// Deadline is the registry's time after which the leader must not propose Command, or 0.
+	Deadline int64 `cbor:"2,keyasint,omitzero"`
+	// Command is an encoded state.Command, which the leader proposes unchanged.
+	Command []byte `cbor:"3,keyasint,omitempty"`
+	Show    string `cbor:"4,keyasint,omitzero"`
+	Limit   int    `cbor:"5,keyasint,omitzero"`
+}
+
+type leaderMessage struct {
+	IsPong bool `cbor:"1,keyasint,omitzero"`
+	// Time is the registry's, in Unix microseconds.
+	Time      int64                 `cbor:"2,keyasint"`
+	Replies   []reply               `cbor:"3,keyasint,omitempty"`
+	Decisions []succession.Decision `cbor:"4,keyasint,omitempty"`
+	// CueIndex is set if a post waits for these decisions.
+	CueIndex          uint64      `cbor:"5,keyasint,omitzero"`
+	Events            []lentEvent `cbor:"6,keyasint,omitempty"`
+	PendingEventCount int         `cbor:"7,keyasint,omitzero"`
+}
+
+type reply struct {
+	ID      uint64         `cbor:"1,keyasint"`
+	Refusal *state.Refusal `cbor:"2,keyasint,omitzero"`
+	// UnconfirmedRegion is that of an origin that may lack a change of cues.
+	UnconfirmedRegion string           `cbor:"3,keyasint,omitzero"`
+	Shows             []state.ShowInfo `cbor:"4,keyasint,omitempty"`
+}
+
+type lentEvent struct {
+	Serial state.Serial `cbor:"1,keyasint"`
+	Event  *state.Event `cbor:"2,keyasint"`
+}
+
+// localQuery reads one voter's applied state: the states of Shows, and the nodes of Region.
+type localQuery struct {
+	Shows  []string `json:"shows,omitempty"`
+	Region string   `json:"region,omitempty"`
+}
+
+type localAnswer struct {
+	States []control.ShowState `json:"states"`
+	Nodes  []state.Node        `json:"nodes,omitempty"`
+	// HasLeader is false if the voter may be cut off from the others.
+	HasLeader bool `json:"has_leader"`
+}
+
+// IsProvisional makes rpc.CallHedged prefer another voter's answer.
+func (a localAnswer) IsProvisional() bool { return !a.HasLeader }
+
+func receiveMessage[Message any](stream *rpc.Stream, idleTimeout time.Duration) (message Message, err error) {
+	encoded, err := stream.Receive(idleTimeout)
+	if err == nil {
+		err = state.Decode(encoded, &message)
+	}
+	return message, err
+}
+
+// signal wakes the one goroutine that sends a stream's messages. It has a capacity of 1.
+type signal chan struct{}
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,202 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/shows/succession"
+)
+
+const (
+	// reconnectWindow is how long after its last connection a replaced token waits.
+	reconnectWindow = minute
+	// connectionTimeout is how long an origin keeps a connection without packets.
+	connectionTimeout = 30 * second
+	// maxPastPublisherCount bounds the history of an encoder that restarts all the time.
+	maxPastPublisherCount = 64
+)
+
+// publisher is what all connections of one encoder share, as the first of them has stated it.
+type publisher struct {
+	succession.Publisher `cbor:"1,keyasint"`
+	// ExitTime is the latest time at which the publisher lost a connection.
+	ExitTime int64 `cbor:"2,keyasint,omitzero"`
+	// IsWaiting keeps the result of findPrimary once the publishers that caused it are forgotten.
+	IsWaiting bool `cbor:"3,keyasint,omitzero"`
+}
+
+type connection struct {
+	succession.Report `cbor:"1,keyasint"`
+	Session           SessionID `cbor:"2,keyasint"`
+	// CloseReason is set from the registry's decision until the relay reports StatusClosed.
+	CloseReason succession.CloseReason `cbor:"3,keyasint,omitzero"`
+}
+
+func (sh *show) findPublisher(id succession.PublisherID) *publisher {
+	if index := slices.IndexFunc(sh.Publishers, func(p publisher) bool { return p.ID == id }); index >= 0 {
+		return &sh.Publishers[index]
+	}
+	return nil
+}
+
+func (sh *show) findConnection(id succession.ConnectionID) *connection {
+	if index := slices.IndexFunc(sh.Connections, func(c connection) bool { return c.Connection == id }); index >= 0 {
+		return &sh.Connections[index]
+	}
+	return nil
+}
+
+func (s *State) applyReport(sh *show, session SessionID, report succession.Report) {
+	s.endShow(sh, report.End)
+	report.Show, report.End = "", succession.End{}
+	region := s.Sessions[session].Node.Region
+	sh.LostRegions = slices.DeleteFunc(slices.Clone(sh.LostRegions), func(lost string) bool { return lost == region })
+	isEnded, isNew := sh.End.Covers(report.Publisher), sh.findPublisher(report.Publisher.ID) == nil
+	if isNew && !isEnded {
+		s.forgetPublishers(sh)
+		sh.Publishers = append(sh.Publishers, publisher{Publisher: report.Publisher})
+		slices.SortFunc(sh.Publishers, func(a, b publisher) int { return cmp.Compare(a.ID, b.ID) })
+	}
+	// These two cases are shows that were on air only while their origin had no contact with the registry.
+	switch {
+	case isEnded && sh.State == control.ShowStateNotStarted && report.StatusTime != 0:
+		sh.Live = report.Publisher
+		s.setState(sh, control.ShowStateEnded, ReasonOperator)
+	case isNew && !isEnded && sh.Source == 0 && sh.State != control.ShowStateLive &&
+		report.Status >= succession.StatusSilent && report.StatusTime > sh.ExitTime:
+		sh.Live, sh.Region = report.Publisher, region
+		s.setState(sh, control.ShowStateLive, "")
+	}
+	c := sh.findConnection(report.Connection)
+	if c == nil && report.Status == succession.StatusClosed {
+		sh.recordExit(report.Publisher.ID, min(report.StatusTime, s.Time))
+		return
+	}
+	if c == nil {
+		sh.Connections = append(sh.Connections, connection{Session: session})
+		c = &sh.Connections[len(sh.Connections)-1]
+	}
+	if c.Report = report; isEnded {
+		c.CloseReason = succession.CloseEnded
+	}
+	// A publisher that crashes is absent from its last frame, and a silent one from its last packet.
+	exitTime := min(max(report.StatusTime, s.Time-connectionTimeout), s.Time)
+	s.removeConnections(sh, exitTime, func(c *connection) bool { return c.Status == succession.StatusClosed })
+}
+
+func (sh *show) recordExit(id succession.PublisherID, exitTime int64) {
+	if p := sh.findPublisher(id); p != nil {
+		p.ExitTime = max(p.ExitTime, exitTime)
+	}
+	sh.ExitTime = max(sh.ExitTime, exitTime)
+}
+
+func (s *State) closeConnection(sh *show, c *connection, reason succession.CloseReason) {
+	if c.CloseReason == 0 {
+		c.CloseReason = reason
+		sh.recordExit(c.Publisher.ID, s.Time)
+	}
+}
+
+func (s *State) removeConnections(sh *show, exitTime int64, shouldRemove func(*connection) bool) {
+	sh.Connections = slices.DeleteFunc(sh.Connections, func(c connection) bool {
+		isRemoved := shouldRemove(&c)
+		if isRemoved && c.CloseReason == 0 {
+			sh.recordExit(c.Publisher.ID, exitTime)
+		}
+		return isRemoved
+	})
+}
+
+// findExitTime returns the present time for a publisher with an open connection.
+func (s *State) findExitTime(sh *show, p *publisher) int64 {
+	if slices.ContainsFunc(sh.Connections, func(c connection) bool { return c.Publisher.ID == p.ID && c.CloseReason == 0 }) {
+		return s.Time
+	}
+	return p.ExitTime
+}
+
+func (s *State) forgetPublishers(sh *show) {
+	var keptPublishers []publisher
+	_, waitingIDs := s.findPrimary(sh)
+	for index, p := range sh.Publishers {
+		exitTime := s.findExitTime(sh, &p)
+		if exitTime == s.Time || p.ID == sh.Live.ID ||
+			len(sh.Publishers)-index <= maxPastPublisherCount && s.Time-exitTime < showRetention {
+			p.IsWaiting = p.IsWaiting || len(keptPublishers) < index && slices.Contains(waitingIDs, p.ID)
+			keptPublishers = append(keptPublishers, p)
+		}
+	}
+	sh.Publishers = keptPublishers
+}
+
+// findPrimary returns the latest regular publisher, except for those that wait because they continue a replaced encoder.
+// The result depends on the offer times, and not on the order of the reports, so a partition does not change it.
+func (s *State) findPrimary(sh *show) (primary publisher, waitingIDs []succession.PublisherID) {
+	waitEndTimes := map[succession.TokenDigest]int64{}
+	for _, p := range sh.Publishers {
+		p.ExitTime = s.findExitTime(sh, &p)
+		switch offerTime := int64(p.ID); {
+		case p.IsStandby:
+		case p.IsWaiting || offerTime < waitEndTimes[p.Token]:
+			waitEndTimes[p.Token] = max(waitEndTimes[p.Token], p.ExitTime+reconnectWindow)
+			waitingIDs = append(waitingIDs, p.ID)
+		default:
+			if offerTime < primary.ExitTime {
+				waitEndTimes[primary.Token] = max(waitEndTimes[primary.Token], primary.ExitTime+reconnectWindow)
+			}
+			primary = p
+		}
+	}
+	return primary, waitingIDs
+}
+
+// pickSource closes the connections that later ones replace, and returns the best of the others, or nil.
+func (s *State) pickSource(sh *show) (best *connection) {
+	primary, _ := s.findPrimary(sh)
+	for index := range sh.Connections {
+		old := &sh.Connections[index]
+		for _, other := range sh.Connections {
+			switch {
+			case other.CloseReason != 0:
+			case other.Publisher.ID == old.Publisher.ID && other.Connection > old.Connection:
+				s.closeConnection(sh, old, succession.CloseSuperseded)
+			case other.Publisher.ID == primary.ID && other.Status == succession.StatusSending &&
+				!old.Publisher.IsStandby && old.Publisher.ID < primary.ID:
+				s.closeConnection(sh, old, succession.CloseReplaced)
+			}
+		}
+		if old.CloseReason == 0 && (best == nil || sh.compareConnections(primary, old, best) < 0) {
+			best = old
+		}
+	}
+	// A short stall is no reason to change to a connection that is stalled too, or to a standby.
+	if current := sh.findConnection(sh.Source); current != nil && current.CloseReason == 0 &&
+		(best.Status != succession.StatusSending && current.Status < succession.StatusSilent ||
+			best.Publisher.IsStandby && current.Status < succession.StatusInterrupted) {
+		return current
+	}
+	return best
+}
+
+// compareConnections prefers media, then the primary, then regular publishers, then the primary's token, which a
+// restarted encoder has, and then the present source.
+func (sh *show) compareConnections(primary publisher, a, b *connection) int {
+	preferTrue := func(predicate func(*connection) bool) int {
+		switch {
+		case predicate(a) == predicate(b):
+			return 0
+		case predicate(a):
+			return -1
+		}
+		return 1
+	}
+	return cmp.Or(
+		cmp.Compare(a.Status, b.Status),
+		preferTrue(func(c *connection) bool { return c.Publisher.ID == primary.ID }),
+		preferTrue(func(c *connection) bool { return !c.Publisher.IsStandby }),
+		preferTrue(func(c *connection) bool { return c.Publisher.Token == primary.Token }),
+		preferTrue(func(c *connection) bool { return c.Connection == sh.Source }),
+		cmp.Compare(b.Connection, a.Connection))
+}
