@@ -9,9 +9,6 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
-	"github.com/liverelay/liverelay/internal/cluster/origin"
-	"github.com/liverelay/liverelay/internal/cluster/rpc"
-	"github.com/liverelay/liverelay/internal/media/cue"
 	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/node/localcluster"
 )
@@ -83,24 +80,5 @@ func TestCuesSurviveAHostsReconnectionWithoutStores(t *testing.T) {
 	}
 	cluster.startClient("publish", auth.RolePublisher)
 	time.Sleep(5 * time.Second) // The new host replaces the first, and with it the cached frames.
-	waitForPattern(t, "sale", cluster.recordCueIDs())
-}
-
-func TestRelayStoresTheCuesThatAGatewayOfVersion020SendsIt(t *testing.T) {
-	t.Parallel()
-	cluster := sdkCluster{startCluster(t, localcluster.Options{}), t}
-	relay := cluster.GetNode("relay-1")
-	keyring, err := auth.LoadKeyring(relay.Config.Node.KeyFile)
-	requireNoError(t, err)
-	client := rpc.NewClient(keyring.GetClientTLSConfig())
-	defer client.Close()
-	posted, err := cue.New(time.Now(), "sale", nil, time.Hour)
-	requireNoError(t, err)
-	waitUntil(t, func() error {
-		_, err := rpc.Call[any, any](t.Context(), client, relay.Config.RPC.Listen.String(), origin.ExchangePath,
-			map[string]any{"show": sdkShow, "cues": []cue.Cue{posted}})
-		return err
-	})
-	cluster.startClient("publish", auth.RolePublisher)
 	waitForPattern(t, "sale", cluster.recordCueIDs())
 }

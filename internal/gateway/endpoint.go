@@ -143,8 +143,7 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 		writer.Header().Set(signaling.FallbackHeader, strconv.FormatBool(!session.isExclusive))
 	}
 	if session.HostID != 0 {
-		hasReplacedToken := e.hasReplacedToken(request.Context(), &creation)
-		value := formatReconnectValue(appendCheckpoint(sessionName, checkpoint), session.HostID, hasReplacedToken)
+		value := fmt.Sprintf("%s.%d", appendCheckpoint(sessionName, checkpoint), session.HostID)
 		writer.Header().Set(signaling.ReconnectHeader, value)
 	}
 	writer.Header().Set("Location", request.URL.Path+"/"+sessionName)

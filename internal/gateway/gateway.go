@@ -50,9 +50,7 @@ type Options struct {
 	// CreateCheckpoint and FindRevocationSince are the methods of a revocation.List.
 	CreateCheckpoint    func(show string, identity auth.Identity) revocation.Checkpoint
 	FindRevocationSince func(checkpoint revocation.Checkpoint, show string, identity auth.Identity) (revocation.Kind, bool)
-	// IsTokenReplaced, if set, asks the region's directory whether a new host of show would wait for the current one.
-	IsTokenReplaced func(ctx context.Context, show string, identity auth.Identity) (isReplaced, hasAnswer bool)
-	// FetchShowState asks the region's directory, and has its own timeout.
+	// FetchShowState asks the registry, and has its own timeout.
 	FetchShowState func(ctx context.Context, show string) (control.ShowState, error)
 	// PassLifetime is the greatest lifetime of a pass.
 	PassLifetime time.Duration

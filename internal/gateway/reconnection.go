@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
@@ -16,23 +15,8 @@ import (
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
-// maxHostID is the year 2255 in Unix microseconds. It leaves room for the ranks of later hosts.
+// maxHostID is the year 2255 in Unix microseconds.
 const maxHostID = 1 << 53
-
-// replacedTokenSuffix ends the reconnect value of a host whose token had just been replaced at its first offer.
-const replacedTokenSuffix = ".r"
-
-// tokenLookupTimeout is the longest delay of a new host's answer while no relay of the show's directory answers.
-const tokenLookupTimeout = time.Second
-
-// formatReconnectValue returns the value of signaling.ReconnectHeader.
-func formatReconnectValue(sessionName string, hostID int64, hasReplacedToken bool) string {
-	value := fmt.Sprintf("%s.%d", sessionName, hostID)
-	if hasReplacedToken {
-		value += replacedTokenSuffix
-	}
-	return value
-}
 
 func appendCheckpoint(sessionName string, checkpoint revocation.Checkpoint) string {
 	fields := []string{sessionName, strconv.FormatInt(checkpoint.Time, 10), hex.EncodeToString(checkpoint.TokenIDHash[:])}
@@ -51,23 +35,6 @@ func cutCheckpoint(text string) (sessionName string, checkpoint revocation.Check
 	return sessionName, revocation.Checkpoint{Time: checkpointTime, TokenIDHash: [16]byte(hash)}, true
 }
 
-// hasReplacedToken looks up the token of a new regular host. A reconnection keeps the result of its first offer.
-func (g *gateway) hasReplacedToken(ctx context.Context, creation *signaling.CreateSessionRequest) bool {
-	if creation.HostID != 0 || creation.Standby || g.IsTokenReplaced == nil {
-		return creation.HadReplacedToken
-	}
-	// The first timeout ends a lookup that only some relays answer.
-	for _, timeout := range []time.Duration{hedgeDelay, tokenLookupTimeout - hedgeDelay} {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		isReplaced, hasAnswer := g.IsTokenReplaced(ctx, creation.Show, creation.Identity)
-		cancel()
-		if hasAnswer {
-			return isReplaced
-		}
-	}
-	return true // A host without a result must not stop a leader.
-}
-
 // admitReconnection adds the parameter reconnect, if there is one, to creation. It returns status 410 or 403 if the
 // host's previous session has ended for good, because the host may have missed the notice.
 func (g *gateway) admitReconnection(request *http.Request, creation *signaling.CreateSessionRequest) (err error) {
@@ -76,7 +43,7 @@ func (g *gateway) admitReconnection(request *http.Request, creation *signaling.C
 		return nil
 	}
 	sessionName, idText, _ := strings.Cut(value, ".")
-	idText, creation.HadReplacedToken = strings.CutSuffix(idText, replacedTokenSuffix)
+	idText, _, _ = strings.Cut(idText, ".") // Another release may have added fields.
 	creation.HostID, err = strconv.ParseInt(idText, 10, 64)
 	if err != nil || creation.HostID <= 0 || creation.HostID > maxHostID {
 		return fmt.Errorf("parameter %s is %.80q, expected the value of the header %s",

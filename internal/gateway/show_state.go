@@ -51,7 +51,7 @@ func (g *gateway) writeShowState(writer http.ResponseWriter, show string) error 
 	}
 	state, err := fetchState()
 	if err != nil {
-		return newUnavailableError("the relays that know the show's state do not answer")
+		return newUnavailableError("no voter of the registry answers")
 	}
 	writer.Header().Set("Cache-Control", "no-store")
 	rpc.WriteJSON(writer, http.StatusOK, map[string]string{"state": state.String()})

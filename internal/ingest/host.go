@@ -4,7 +4,6 @@ package ingest
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/origin"
@@ -14,6 +13,8 @@ import (
 var (
 	// ErrReplaced means that the host must not connect again.
 	ErrReplaced = errors.New("a later host has replaced this one")
+	// ErrShowEnded means that an operator has ended the show.
+	ErrShowEnded = errors.New("the show has ended")
 	// ErrShouldReconnect is wrapped by each reason after which the host may connect again.
 	ErrShouldReconnect = errors.New("the host should connect again")
 )
@@ -23,8 +24,6 @@ type Options struct {
 	Cascade *cascade.Manager
 	Show    string
 	origin.Host
-	// PostTask runs a function on the goroutine that uses the Host. It must not block.
-	PostTask func(func(now time.Time))
 }
 
 // Host passes a host's frames to its publication. The publication starts with the first frame, so that a
@@ -32,9 +31,6 @@ type Options struct {
 type Host struct {
 	options     Options
 	publication *origin.Publication
-	// pendingFrames arrive while AddHost blocks, which is at most 100 ms.
-	pendingFrames []*media.Frame
-	isClosed      bool
 }
 
 // NewHost returns a Host that has not published anything yet.
@@ -42,29 +38,10 @@ func NewHost(options Options) *Host { return &Host{options: options} }
 
 // AppendFrame takes ownership of frame, which has no Generation or Position. It never blocks.
 func (h *Host) AppendFrame(frame *media.Frame) {
-	if h.publication != nil {
-		h.publication.AppendFrame(frame)
-		return
+	if h.publication == nil {
+		h.publication = h.options.Cascade.AddHost(h.options.Show, h.options.Host)
 	}
-	if len(h.pendingFrames) == 0 {
-		go h.startPublication()
-	}
-	h.pendingFrames = append(h.pendingFrames, frame)
-}
-
-func (h *Host) startPublication() {
-	publication := h.options.Cascade.AddHost(h.options.Show, h.options.Host)
-	h.options.PostTask(func(time.Time) {
-		if h.isClosed {
-			publication.Close()
-			return
-		}
-		for _, frame := range h.pendingFrames {
-			publication.AppendFrame(frame)
-		}
-		h.publication = publication
-		h.pendingFrames = nil
-	})
+	h.publication.AppendFrame(frame)
 }
 
 // TakeKeyframeRequest reports and clears a pending request for a keyframe of track.
@@ -80,8 +57,10 @@ func (h *Host) Err() error {
 	switch h.publication.State() {
 	case origin.StateReplaced:
 		return ErrReplaced
+	case origin.StateEnded:
+		return ErrShowEnded
 	case origin.StateInterrupted:
-		return fmt.Errorf("an earlier host or connection has taken over: %w", ErrShouldReconnect)
+		return fmt.Errorf("another connection of this host has taken over: %w", ErrShouldReconnect)
 	case origin.StateEvicted:
 		return fmt.Errorf("the relay is isolated: %w", ErrShouldReconnect)
 	default:
@@ -91,7 +70,6 @@ func (h *Host) Err() error {
 
 // Close ends the publication.
 func (h *Host) Close() {
-	h.isClosed = true
 	if h.publication != nil {
 		h.publication.Close()
 	}

@@ -205,6 +205,11 @@ func (s *Stream) RequestKeyframe(track Track) {
 	}
 }
 
+// HasKeyframeRequest reports whether a request is pending.
+func (s *Stream) HasKeyframeRequest(track Track) bool {
+	return track.IsVideo() && s.keyframeRequests[track].Load()
+}
+
 // TakeKeyframeRequest reports and clears a pending request.
 func (s *Stream) TakeKeyframeRequest(track Track) bool {
 	return track.IsVideo() && s.keyframeRequests[track].CompareAndSwap(true, false)

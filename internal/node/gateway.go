@@ -23,11 +23,10 @@ func startGateway(n *node) (service, error) {
 	reachability.ReportUnreachable = func(relays []ids.RelayID) { placement.ReportUnreachableRelays(n.members, relays) }
 	n.startLoop(reachability.Run)
 	options := gateway.Options{
-		Keyring: n.Keyring, Tokens: n.Verifier, GetMembers: n.members.GetMembers, Placer: placement.NewPlacer(n.members),
+		Keyring: n.Keyring, Tokens: n.Verifier, GetMembers: n.members.GetMembers, Placer: placement.NewPlacer(n.members, n.routes),
 		RPCClient: n.rpcClient, MaxConnectionCount: n.config.Gateway.MaxConnections, GetWallTime: n.getWallTime, Registerer: n.metrics, Logger: n.logger,
-		FetchShowState:  n.fetchShowState,
-		IsTokenReplaced: n.directoryClient().IsTokenReplaced,
-		IsUnreachable:   reachability.IsUnreachable, GetAccessStatus: n.getAccessStatus,
+		FetchShowState: n.fetchShowState,
+		IsUnreachable:  reachability.IsUnreachable, GetAccessStatus: n.getAccessStatus,
 		CreateCheckpoint: n.revocations.CreateCheckpoint, FindRevocationSince: n.revocations.FindRevocationSince,
 		PassLifetime: n.config.Relay.TicketLifetime, HasRevocations: n.revocations.IsSynchronized,
 	}

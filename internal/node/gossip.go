@@ -2,7 +2,7 @@ package node
 
 import "github.com/liverelay/liverelay/internal/cluster/membership"
 
-// joinGossip sets n.members and n.contact. It fills self's name, role, region and node address.
+// joinGossip sets n.members, n.routes and n.contact. It fills self's name, role, region and node address.
 func (n *node) joinGossip(self membership.Member) (err error) {
 	self.Name, self.Role, self.Region = n.config.Node.Name, membership.Role(n.role), n.config.Node.Region
 	self.NodeAddress = n.config.RPC.Advertise.String()
@@ -19,6 +19,7 @@ func (n *node) joinGossip(self membership.Member) (err error) {
 	}
 	n.startContactMonitor()
 	n.startDepartureFile()
+	n.startRoutes()
 	n.addGauge("liverelay_members", "Live relays and gateways of the region, including this node.",
 		func() float64 { return float64(len(n.members.GetMembers())) })
 	n.addCounter("liverelay_member_departures_total", "Members that left or were declared dead.",

@@ -20,6 +20,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/isolation"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
+	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/node/admin"
 	"github.com/liverelay/liverelay/internal/node/config"
@@ -60,6 +61,7 @@ type node struct {
 	members     *membership.List          // Set by joinGossip.
 	contact     *isolation.ContactMonitor // Set by joinGossip.
 	departures  *isolation.DepartureFile  // Set by joinGossip.
+	routes      *route.Table              // Set by joinGossip.
 	revocations *revocation.List
 	registry    *registry.Client
 	service     service

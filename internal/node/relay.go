@@ -5,9 +5,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/availability"
-	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
-	"github.com/liverelay/liverelay/internal/cluster/relaylink"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay"
 )
@@ -15,7 +13,7 @@ import (
 func startRelay(n *node) (service, error) {
 	settings := &n.config.Relay
 	self := membership.Member{
-		Capacity: settings.Capacity, OriginOnly: settings.OriginOnly, LinkVersion: relaylink.Version,
+		Capacity: settings.Capacity, OriginOnly: settings.OriginOnly, PublisherCapacity: settings.MaxHosts,
 		InternalAddress: settings.InternalAdvertise.AddrPort, BackboneAddress: settings.BackboneAdvertise.AddrPort,
 	}
 	for _, address := range settings.Advertise {
@@ -24,13 +22,7 @@ func startRelay(n *node) (service, error) {
 	if err := n.joinGossip(self); err != nil {
 		return service{}, err
 	}
-	manager, err := cascade.NewManager(cascade.Options{
-		Members: n.members, Keyring: n.Keyring, LocalAddress: n.config.Node.IP.Addr(), PeerRegions: n.config.GetPeerRegions(),
-		RPCClient: n.rpcClient, FanOut: settings.FanOut, MaxShowCount: settings.MaxShows, MaxCacheSize: settings.MaxCacheMiB << 20,
-		StoreAddresses: n.config.Store.RPCAddresses, IsCutOff: n.contact.IsCutOff, GetRegionTime: n.revocations.RegionTime,
-		IsShowEnded: n.revocations.IsShowEnded, Logger: n.logger,
-		FindCoveringEndTime: n.revocations.FindCoveringEndTime,
-	})
+	manager, err := n.startCascade()
 	if err != nil {
 		return service{}, err
 	}
@@ -47,13 +39,7 @@ func startRelay(n *node) (service, error) {
 	}
 	manager.RegisterHandlers(n.rpcMux)
 	server.RegisterHandlers(n.rpcMux)
-	n.addCounter("liverelay_upstream_links_opened_total", "Subscriptions sent to parent relays.",
-		manager.GetOpenedLinkCount)
-	n.addGauge("liverelay_cache_bytes", "Memory of the caches of all shows, with all copies of their frames.",
-		func() float64 { return float64(manager.GetCacheSize()) })
 	n.startIsolationDetector()
-	n.startLoop(manager.Run)
-	n.startTask("links to parents", manager.RunLinks)
 	n.startTask("relay", server.Run)
 	return service{
 		checkReadiness: func() error { return checkAvailability(server) },

@@ -3,6 +3,7 @@ package relay
 import (
 	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/support/metric"
 )
 
@@ -13,8 +14,11 @@ func (r *Relay) Availability() (value availability.Value, spareCapacity int) {
 
 // publishLoad must be called every membership.LoadGossipInterval.
 func (r *Relay) publishLoad() {
-	value := r.group.Admission.Availability()
-	r.members.UpdateSelf(func(self *membership.Member) { self.ViewerCount, self.Availability = r.viewerCount(), value })
+	load := membership.Load{
+		ViewerCount: r.viewerCount(), PublisherCount: r.group.Admission.Slots(admission.RoleHost).UsedCount(),
+		Availability: r.group.Admission.Availability(),
+	}
+	r.members.UpdateSelf(func(self *membership.Member) { self.Load = load })
 }
 
 func (r *Relay) registerAvailabilityMetrics(factory metric.Factory) {

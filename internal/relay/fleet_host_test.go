@@ -23,9 +23,7 @@ type fleetShow struct {
 func (f *fleet) startShow(name string, renditionKbps ...float64) {
 	const audioKbps = 64
 	show := &fleetShow{name: name, viewerToken: f.deployment.SignToken(name, auth.RoleViewer)}
-	publications := make(chan *origin.Publication, 1)
-	manager := f.origin.process.group.Cascade
-	go func() { publications <- manager.AddHost(name, origin.Host{OfferTime: time.Now()}) }()
+	show.publication = f.origin.process.group.Cascade.AddHost(name, origin.Host{OfferTime: time.Now()})
 	for index, kbps := range renditionKbps {
 		keyframeSize := 5000 + 28*int(kbps)
 		video := must(source.NewSynthetic(source.SyntheticOptions{
@@ -38,10 +36,7 @@ func (f *fleet) startShow(name string, renditionKbps ...float64) {
 		}
 		show.encoders[index].Restart(f.Now())
 	}
-	pollResult(f, publications, func(publication *origin.Publication) {
-		show.publication = publication
-		f.shows = append(f.shows, show)
-	})
+	f.shows = append(f.shows, show)
 }
 
 // publishFrames appends the frames that were captured by now.

@@ -2,16 +2,17 @@ package relay
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"net"
-	"net/http"
-	"net/http/httptest"
 	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/memberlist"
+
+	"github.com/liverelay/liverelay/internal/cluster/rpc/rpctest"
 )
 
 const (
@@ -33,15 +34,31 @@ func getNodeDelay(from, to netip.AddrPort) time.Duration {
 	return fleetTick
 }
 
-// controlNetwork carries gossip and node RPC, whose code has its own goroutines. It maps each address, as a string, to
-// its latest *controlEndpoint.
-type controlNetwork struct{ endpoints sync.Map }
+// controlNetwork carries gossip and node RPC, whose code has its own goroutines.
+type controlNetwork struct {
+	// endpoints maps each address, as a string, to its latest *controlEndpoint.
+	endpoints sync.Map
+	calls     rpctest.Network
+}
 
-// controlEndpoint is one process on a controlNetwork. It implements memberlist.Transport and http.RoundTripper.
+func newControlNetwork() *controlNetwork {
+	n := &controlNetwork{}
+	isPaused := func(address string) bool {
+		endpoint, _ := n.endpoints.Load(address)
+		return endpoint.(*controlEndpoint).getRemainingPause() > 0
+	}
+	n.calls.IsCut = func(from, to string) bool { return isPaused(from) || isPaused(to) }
+	n.calls.GetDelay = func(from, to string) time.Duration {
+		return getNodeDelay(netip.MustParseAddrPort(from), netip.MustParseAddrPort(to))
+	}
+	return n
+}
+
+// controlEndpoint is one process on a controlNetwork. It implements memberlist.Transport.
 type controlEndpoint struct {
+	*rpctest.Node
 	network *controlNetwork
 	address netip.AddrPort
-	mux     *http.ServeMux
 	packets chan *memberlist.Packet
 	streams chan net.Conn
 	isDown  atomic.Bool
@@ -49,12 +66,13 @@ type controlEndpoint struct {
 	pauseEnd atomic.Int64
 }
 
-func (n *controlNetwork) addEndpoint(address netip.AddrPort) *controlEndpoint {
+func (n *controlNetwork) addEndpoint(ctx context.Context, address netip.AddrPort) *controlEndpoint {
 	endpoint := &controlEndpoint{
-		network: n, address: address, mux: http.NewServeMux(),
+		network: n, address: address,
 		packets: make(chan *memberlist.Packet, gossipQueueLength), streams: make(chan net.Conn, gossipQueueLength),
 	}
 	n.endpoints.Store(address.String(), endpoint)
+	endpoint.Node = n.calls.AddNode(ctx, address.String())
 	return endpoint
 }
 
@@ -76,17 +94,6 @@ func (e *controlEndpoint) waitForDelivery(address string) (*controlEndpoint, err
 		return nil, errNodeDown
 	}
 	return receiver, nil
-}
-
-func (e *controlEndpoint) RoundTrip(request *http.Request) (*http.Response, error) {
-	receiver, err := e.waitForDelivery(request.URL.Host)
-	if err != nil {
-		return nil, err
-	}
-	recorder := httptest.NewRecorder()
-	receiver.mux.ServeHTTP(recorder, request)
-	time.Sleep(getNodeDelay(receiver.address, e.address))
-	return recorder.Result(), nil
 }
 
 func (e *controlEndpoint) WriteTo(data []byte, address string) (time.Time, error) {

@@ -12,7 +12,6 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/relaylink"
-	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/overload"
@@ -65,7 +64,7 @@ func (r *fleetRelay) address() netip.AddrPort { return r.member.MediaAddresses[0
 func (r *fleetRelay) startProcess() {
 	ctx, stop := context.WithCancel(r.ctx)
 	p := &relayProcess{
-		node: r, endpoint: r.network.addEndpoint(r.address()), stop: stop,
+		node: r, endpoint: r.network.addEndpoint(ctx, r.address()), stop: stop,
 		hostSampleTime: r.Now(), hostSampleUsedTime: r.cpu.usedTime,
 	}
 	r.joinGossip(ctx, r.region, r.member, p.endpoint, func(members *membership.List) { p.startRelay(ctx, members) })
@@ -88,9 +87,9 @@ func (p *relayProcess) startRelay(ctx context.Context, members *membership.List)
 	})
 	manager := cascade.NewManagerWithLinks(cascade.Options{
 		Members: members, Keyring: keyring, PeerRegions: peerRegions,
-		RPCClient: rpc.NewClientWithTransport(p.endpoint), Logger: logger,
+		RPCClient: p.endpoint.Client, Routes: r.startRoutes(ctx, members, p.endpoint, peerRegions), Logger: logger,
 	}, p.links)
-	manager.RegisterHandlers(p.endpoint.mux)
+	manager.RegisterHandlers(p.endpoint.Mux)
 	r.workers.Go(func() { manager.Run(ctx) })
 
 	p.Relay = must(newWithoutShards(Options{

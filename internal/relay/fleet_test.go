@@ -15,7 +15,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/placement"
-	"github.com/liverelay/liverelay/internal/cluster/relaylink"
+	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 	"github.com/liverelay/liverelay/internal/loadtest/virtualtime"
@@ -48,7 +48,7 @@ type fleet struct {
 	logger     *slog.Logger
 	deployment *authtest.Deployment
 	trust      *viewer.Trust
-	network    controlNetwork
+	network    *controlNetwork
 
 	regions [2]*fleetRegion
 	// relays includes origin, which is in the first region and serves no viewers.
@@ -90,7 +90,7 @@ func runFleet(t *testing.T, seed uint64, size fleetSize, test func(*testing.T, *
 		time.Sleep(time.Until(storesim.New(scenario.NewRandom(0, 0)).GetTime()))
 		f := &fleet{
 			Scheduler: virtualtime.New(time.Now()), ctx: ctx, random: scenario.NewRandom(seed, 0),
-			logger: slog.New(slog.DiscardHandler), deployment: authtest.New(t),
+			logger: slog.New(slog.DiscardHandler), deployment: authtest.New(t), network: newControlNetwork(),
 			attemptCounts: map[control.Kind]int{}, violations: map[error][]string{},
 		}
 		if *isTracing {
@@ -133,9 +133,9 @@ func (f *fleet) addRegion(index, relayCount int) {
 		region.servingRelays = append(region.servingRelays, f.addRelay(region))
 	}
 	gateway := membership.Member{Name: fmt.Sprint("gateway-", index), Role: membership.RoleGateway, Region: name}
-	endpoint := f.network.addEndpoint(getNodeAddress(index, gatewayIndex))
+	endpoint := f.network.addEndpoint(f.ctx, getNodeAddress(index, gatewayIndex))
 	f.joinGossip(f.ctx, region, gateway, endpoint, func(members *membership.List) {
-		region.placer = placement.NewPlacer(members)
+		region.placer = placement.NewPlacer(members, f.startRoutes(f.ctx, members, endpoint, nil))
 	})
 }
 
@@ -146,7 +146,7 @@ func (f *fleet) addRelay(region *fleetRegion) *fleetRelay {
 	relay.member = membership.Member{
 		Name: name, ID: ids.DeriveRelayID(name), Role: membership.RoleRelay, Region: region.name,
 		MediaAddresses: []netip.AddrPort{address}, NodeAddress: address.String(),
-		Capacity: fleetRelayCapacity, LinkVersion: relaylink.Version,
+		Capacity: fleetRelayCapacity,
 	}
 	f.relays = append(f.relays, relay)
 	f.repeatEvent(usageInterval, relay.checkUsage)
@@ -178,6 +178,19 @@ func (f *fleet) joinGossip(
 		_ = members.Leave() // Fails only if the transport's Shutdown does.
 	})
 	pollResult(f, joined, onJoin)
+}
+
+// startRoutes returns a table that stays current until ctx ends.
+func (f *fleet) startRoutes(
+	ctx context.Context, members *membership.List, endpoint *controlEndpoint, peerRegions map[string][]string,
+) *route.Table {
+	table := route.NewTable(members.GetSelf())
+	exchange := route.NewExchange(table, route.Options{
+		Members: members, RPCClient: endpoint.Client, PeerRegions: peerRegions, Logger: f.logger,
+	})
+	exchange.RegisterHandlers(endpoint.Mux)
+	f.workers.Go(func() { exchange.Run(ctx) })
+	return table
 }
 
 // pollResult calls handle in the first tick in which a result is ready. The fleet's goroutine must never block.

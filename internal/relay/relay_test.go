@@ -25,10 +25,10 @@ func TestShardCountIgnoresAReducedProcessorCount(t *testing.T) {
 func TestDescriptionOfADrainingIPv6RelayFitsInGossip(t *testing.T) {
 	address := netip.MustParseAddrPort("[2001:db8:1234:5678:9abc:def0:1234:5678]:17840")
 	self := membership.Member{
-		Role: membership.RoleRelay, Region: "northamerica-northeast1", Instance: math.MaxUint32, ReadsBundles: true,
+		Role: membership.RoleRelay, Region: "northamerica-northeast1", Instance: math.MaxUint32,
 		MediaAddresses:  []netip.AddrPort{netip.MustParseAddrPort("198.51.100.200:17840"), address},
 		InternalAddress: address, BackboneAddress: address, NodeAddress: address.String(),
-		LinkVersion: 1, Capacity: 10_000, Draining: true, Isolated: true,
+		PublisherCapacity: 10_000, Capacity: 10_000, Draining: true, Isolated: true,
 	}
 	markStarted(&self, "sha-256 AB"+strings.Repeat(":AB", 31))
 	if metadata, err := json.Marshal(self); err != nil || len(metadata) > memberlist.MetaMaxSize {

@@ -31,7 +31,7 @@ type provenRequest struct {
 	join       control.TransactionID
 }
 
-func (a *audit) recordProofs(r route, request *control.Request) {
+func (a *audit) recordProofs(r viewerRoute, request *control.Request) {
 	path, wallTime := a.paths[r], a.GetTime().Add(r.relay.clockOffset)
 	hasProof := slices.ContainsFunc(request.AddressProofs, func(proof control.AddressProof) bool {
 		result := addressproof.Verify(a.deployment.Keyring, proof, r.source.Remote.Addr(), wallTime)
@@ -50,7 +50,7 @@ func (a *audit) recordProofs(r route, request *control.Request) {
 }
 
 // checkAmplification allows an unvalidated path 3 times what it sent, and one credit for each proven request.
-func (a *audit) checkAmplification(r route, size int) {
+func (a *audit) checkAmplification(r viewerRoute, size int) {
 	path := a.paths[r]
 	path.sentBytes += size
 	excess := path.sentBytes - 3*path.receivedBytes

@@ -132,7 +132,7 @@ func (a *audit) findPass(relay *simulatedRelay, request *control.Request) (pass.
 
 // recordPass judges a join's pass by the relay's clock at its arrival, and again at its approval. The clock can
 // step while the datagram waits for a paused relay.
-func (a *audit) recordPass(r route, record *requestRecord, datagram []byte) {
+func (a *audit) recordPass(r viewerRoute, record *requestRecord, datagram []byte) {
 	var request control.Request
 	_ = request.Parse(datagram) // The caller has parsed it.
 	record.reviewPass = func() {

@@ -172,7 +172,7 @@ func (c *simulatedSocket) Flush() {
 		for range c.relay.defect.countCopies(datagram.Data) {
 			c.relay.audit.recordRelayOutput(c.relay, datagram.Path, datagram.Data)
 			if viewer := c.relay.findViewer(datagram.Path); viewer != nil {
-				viewer.sendDownlink(route{c.relay, datagram.Path}, datagram.Data)
+				viewer.sendDownlink(viewerRoute{c.relay, datagram.Path}, datagram.Data)
 			} else if remote := datagram.Path.Remote; remote.Addr() == dishonestAddress {
 				c.relay.dishonestClients[remote.Port()].receiveDatagram(datagram.Data)
 			}

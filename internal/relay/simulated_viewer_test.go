@@ -13,8 +13,8 @@ import (
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
-// route connects a viewer and a relay. source is the viewer as the relay sees it: 10.0.viewer.link.
-type route struct {
+// viewerRoute connects a viewer and a relay. source is the viewer as the relay sees it: 10.0.viewer.link.
+type viewerRoute struct {
 	relay  *simulatedRelay
 	source udpio.Path
 }
@@ -24,7 +24,7 @@ type simulatedViewer struct {
 	*simulation
 	index  int
 	engine *viewer.Engine
-	pipe   *link.Pipe[route]
+	pipe   *link.Pipe[viewerRoute]
 	timer  wakeTimer
 	outbox outbox
 
@@ -52,7 +52,7 @@ type simulatedViewer struct {
 
 func (s *simulation) addViewer(parameters link.Parameters) {
 	v := &simulatedViewer{
-		simulation: s, index: len(s.viewers), pipe: link.NewPipe[route](s.GetTime(), parameters, s.random.Uint64()),
+		simulation: s, index: len(s.viewers), pipe: link.NewPipe[viewerRoute](s.GetTime(), parameters, s.random.Uint64()),
 		port: 1, unreachableEnds: map[*simulatedRelay]time.Time{}, relay: s.relays[0],
 	}
 	s.writeTrace("viewer %d link: %+v", v.index, parameters)
@@ -129,18 +129,18 @@ func (v *simulatedViewer) recordEvent(event viewer.Event) {
 	v.audit.recordViewerEvent(v, event)
 }
 
-func (v *simulatedViewer) isRouteUp(r route, direction link.Direction) bool {
+func (v *simulatedViewer) isRouteUp(r viewerRoute, direction link.Direction) bool {
 	return uint32(r.source.Remote.Addr().As4()[3]) >= v.firstLink && r.source.Remote.Port() == v.port &&
 		v.hasPassed(v.outageEnds[direction]) && v.hasPassed(r.relay.partitionEnds[direction]) &&
 		v.hasPassed(v.unreachableEnds[r.relay]) && (r.source.TCP || v.hasPassed(v.udpBlockEnd))
 }
 
-func (v *simulatedViewer) sendDownlink(r route, data []byte) {
-	v.sendPacket(link.Packet[route]{Direction: link.Downlink, Address: r, Data: data})
+func (v *simulatedViewer) sendDownlink(r viewerRoute, data []byte) {
+	v.sendPacket(link.Packet[viewerRoute]{Direction: link.Downlink, Address: r, Data: data})
 	v.timer.requestRun(v.pipe.GetNextDeliveryTime())
 }
 
-func (v *simulatedViewer) sendPacket(packet link.Packet[route]) {
+func (v *simulatedViewer) sendPacket(packet link.Packet[viewerRoute]) {
 	if !v.isRouteUp(packet.Address, packet.Direction) {
 		return
 	}
@@ -160,7 +160,7 @@ func (v *simulatedViewer) sendPacket(packet link.Packet[route]) {
 	v.pipe.Send(v.GetTime(), packet.Direction, packet.Address, packet.Data)
 }
 
-func (v *simulatedViewer) deliverPacket(packet link.Packet[route]) {
+func (v *simulatedViewer) deliverPacket(packet link.Packet[viewerRoute]) {
 	relay, source := packet.Address.relay, packet.Address.source
 	if packet.Direction == link.Uplink {
 		relay.receiveDatagram(source, packet.Data)
@@ -186,12 +186,12 @@ func (v *simulatedViewer) runStep() {
 	}
 	for _, datagram := range v.outbox {
 		address := v.publicAddress(datagram.Path.Link)
-		r := route{v.findRelay(datagram.Path.Remote), udpio.Path{Remote: netip.AddrPortFrom(address, v.port)}}
+		r := viewerRoute{v.findRelay(datagram.Path.Remote), udpio.Path{Remote: netip.AddrPortFrom(address, v.port)}}
 		if datagram.Path.TCP {
 			r.source.TCP, r.source.Link = true, 1
 		}
 		v.audit.recordViewerOutput(r.relay, datagram.Data)
-		v.sendPacket(link.Packet[route]{Direction: link.Uplink, Address: r, Data: datagram.Data})
+		v.sendPacket(link.Packet[viewerRoute]{Direction: link.Uplink, Address: r, Data: datagram.Data})
 	}
 	v.outbox = v.outbox[:0]
 	v.timer.requestRun(transport.PickEarlier(deadline, v.pipe.GetNextDeliveryTime()))

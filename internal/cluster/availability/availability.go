@@ -2,10 +2,6 @@
 // Admission, probe answers, placement, passes, readiness and metrics read it.
 package availability
 
-import (
-	"hash/crc32"
-)
-
 // State says which viewers a relay takes. Each value takes fewer than the one before it.
 type State uint8
 
@@ -67,8 +63,9 @@ type Value struct {
 	// MeasuredCapacity is how many viewers the relay serves without degrading any, or 0 if it has met no limit
 	// below its configured capacity.
 	MeasuredCapacity int
-	// CutOffShows holds the shows for which the relay is Evacuating, whatever State says.
-	CutOffShows ShowFilter
+	// CutOffShows holds the shows for which the relay is Evacuating, whatever State says. If they are too many, it has
+	// those with the largest audiences, and the others' viewers learn it from a refusal.
+	CutOffShows ShowSet
 }
 
 // LimitCapacity returns the lower of configuredCapacity and the measured one.
@@ -86,15 +83,3 @@ func (v Value) SpareCapacity(configuredCapacity, viewerCount int) int {
 	}
 	return max(v.LimitCapacity(configuredCapacity)-viewerCount, 0)
 }
-
-// ShowFilter is a Bloom filter of show names with two bits each. With one show, it also matches 1 in 256 others.
-type ShowFilter uint32
-
-// NewShowFilter returns the filter that holds only show. The bitwise OR of two filters is their union.
-func NewShowFilter(show string) ShowFilter {
-	hash := crc32.ChecksumIEEE([]byte(show))
-	return 1<<(hash%32) | 1<<(hash/32%32)
-}
-
-// Contains reports whether f probably holds the shows of other.
-func (f ShowFilter) Contains(other ShowFilter) bool { return f&other == other }

@@ -4,14 +4,14 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/relaylink"
+	"github.com/liverelay/liverelay/internal/cluster/route"
 )
 
 // childState is a parent's view of one child relay's subscription.
 type childState struct {
 	token string
-	node  origin.NodeID
+	node  route.NodeID
 	// hasOtherParents is false if all higher ranks of the child's region are draining or gone.
 	hasOtherParents bool
 	isTransit       bool
@@ -48,7 +48,7 @@ func (f *feedState) isSuspended() bool {
 func (f *feedState) updateAudiences() {
 	f.children = slices.DeleteFunc(f.children, func(child *Feed) bool { return child.isReleased })
 	f.updateSubtreeViewerCount()
-	record := &f.source.Record().Record
+	source := &f.source.Route().Route
 	for _, holder := range f.children {
 		child := holder.child
 		if child.node.Region == f.manager.self.Region {
@@ -59,9 +59,9 @@ func (f *feedState) updateAudiences() {
 		for _, other := range f.children {
 			switch sibling := other.child; {
 			case sibling.node.Region != child.node.Region:
-			case sibling.canReplace(record, child):
+			case sibling.canReplace(source, child):
 				isRedundant = child.hasOtherParents
-			case child.canReplace(record, sibling):
+			case child.canReplace(source, sibling):
 				dependentCount += sibling.viewerCount.Load()
 			}
 		}
@@ -71,8 +71,8 @@ func (f *feedState) updateAudiences() {
 }
 
 // canReplace reports whether the audience of other, a copy into the same region, could be served from this copy.
-func (c *childState) canReplace(record *origin.Record, other *childState) bool {
-	return !c.isTransit && (other.isTransit || mayFeed(record, c.node, other.node))
+func (c *childState) canReplace(source *route.Route, other *childState) bool {
+	return !c.isTransit && (other.isTransit || mayFeed(source, c.node, other.node))
 }
 
 // isLocalTransit reports whether the feed is a transit feed that serves no other region.

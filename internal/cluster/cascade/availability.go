@@ -1,6 +1,12 @@
 package cascade
 
-import "github.com/liverelay/liverelay/internal/media"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/liverelay/liverelay/internal/cluster/availability"
+	"github.com/liverelay/liverelay/internal/media"
+)
 
 // IsIsolated returns the latest argument of SetIsolated.
 func (m *Manager) IsIsolated() bool { return m.isIsolated.Load() }
@@ -11,4 +17,21 @@ func (m *Manager) FindStream(show string) *media.Stream {
 		return feed.source.Stream
 	}
 	return nil
+}
+
+// GetCutOffShows returns the shows for which IsShowCutOff was true at the latest tick.
+func (m *Manager) GetCutOffShows() availability.ShowSet { return *m.cutOffShows.Load() }
+
+// publishCutOffShows requires mutex.
+func (m *Manager) publishCutOffShows(feeds []*feedState) {
+	slices.SortFunc(feeds, func(a, b *feedState) int {
+		return cmp.Or(cmp.Compare(b.cutOffAudience, a.cutOffAudience), cmp.Compare(a.show, b.show))
+	})
+	var shows []string
+	for _, feed := range feeds {
+		shows = append(shows, feed.show)
+	}
+	if set := availability.NewShowSet(shows...); set != m.GetCutOffShows() {
+		m.cutOffShows.Store(&set)
+	}
 }

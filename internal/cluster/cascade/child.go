@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
-	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/cluster/route"
 )
 
 // The reasons for which AdmitChild refuses.
@@ -20,33 +20,37 @@ var (
 
 // childClaims is the content of a node token. The token travels only inside DTLS, to the parent that it names.
 type childClaims struct {
-	Parent  origin.NodeID       `json:"parent"`
-	Child   origin.NodeID       `json:"child"`
-	Transit bool                `json:"transit,omitempty"`
-	Record  origin.Announcement `json:"record"`
+	Parent  route.NodeID       `json:"parent"`
+	Child   route.NodeID       `json:"child"`
+	Transit bool               `json:"transit,omitempty"`
+	Route   route.Announcement `json:"route"`
 	// IsOnlyParent means that the child knows no relay in its region from which it could pull instead.
 	IsOnlyParent bool `json:"only,omitempty"`
 	// IsForTransit means that the subscription fills the child's transit feed.
 	IsForTransit bool `json:"for_transit,omitempty"`
-	// IsOriginOnly means that the child forwards the show to no relay.
-	IsOriginOnly bool `json:"origin_only,omitempty"`
+	// IsLeaf means that the child forwards the show to no relay.
+	IsLeaf bool `json:"leaf,omitempty"`
+	// IsShortcut is that of the candidate.
+	IsShortcut bool `json:"shortcut,omitempty"`
 }
 
 // childTokenDomain separates node tokens from other signed node messages, and versions them.
-const childTokenDomain = "liverelay child 1\x00"
+const childTokenDomain = "liverelay child 2\x00"
 
 const childTagSize = 16
 
 // makeChildToken returns the hexadecimal tag, a dot, and the claims as JSON.
 func (m *Manager) makeChildToken(now time.Time, u *upstream, parent candidate) string {
-	record := u.record
+	entry := u.route
 	m.mutex.Lock()
-	record.Expiry = u.feed.source.Record().Expiry
+	if latest := u.feed.source.Route(); latest.CompareVersion(&entry.Route) == 0 {
+		entry = *latest
+	}
 	isOnlyParent := parent.isOnlyParent && !u.feed.isLocalTransit()
 	m.mutex.Unlock()
 	claims := string(membership.EncodeJSON(childClaims{
-		Parent: parent.Node, Child: m.self, Transit: parent.Transit, Record: record.MakeAnnouncement(now),
-		IsOnlyParent: isOnlyParent, IsForTransit: u.feed.transit, IsOriginOnly: m.members.GetSelf().OriginOnly,
+		Parent: parent.Node, Child: m.self, Transit: parent.Transit, Route: entry.MakeAnnouncement(now),
+		IsOnlyParent: isOnlyParent, IsForTransit: u.feed.transit, IsLeaf: m.isLeaf, IsShortcut: parent.isShortcut,
 	}))
 	tag := m.options.Keyring.SignNodeMessage([]byte(childTokenDomain + claims))
 	return hex.EncodeToString(tag[:]) + "." + claims
@@ -66,7 +70,7 @@ func (m *Manager) verifyChildToken(show, token string) (claims childClaims, ok b
 		return claims, false
 	}
 	err := json.Unmarshal([]byte(encodedClaims), &claims)
-	return claims, err == nil && claims.Parent == m.self && claims.Record.Show == show
+	return claims, err == nil && claims.Parent == m.self && claims.Route.Show == show && claims.Route.Origin != nil
 }
 
 // IsAuthorized is false for the feed of a child relay once the key of its node token is retired.
@@ -87,12 +91,11 @@ func (m *Manager) AdmitChild(show, token string) (*Feed, error) {
 	if !claims.Transit && !m.mayFeedChild(&claims) {
 		return nil, ErrLoop
 	}
-	m.mutex.Lock()
+	now := m.lock()
 	defer m.mutex.Unlock()
-	now := time.Now()
 	feed := m.getOrCreateFeed(now, feedKey{show, claims.Transit})
-	feed.applyAnnouncement(now, claims.Record)
-	if feed.holderCounts[holderChild] >= m.getChildLimit() {
+	feed.source.ApplyRoute(now, claims.Route.MakeEntry(now))
+	if childCount := feed.holderCounts[holderChild]; childCount >= m.getChildLimit() || claims.IsShortcut && childCount >= m.options.FanOut {
 		return nil, ErrChildLimit
 	}
 	reference := feed.addHolder(now, holderChild)
@@ -104,20 +107,19 @@ func (m *Manager) AdmitChild(show, token string) (*Feed, error) {
 	return reference, nil
 }
 
-// mayFeedChild extends mayFeed: an origin-only relay ranks below all other relays of its region, whatever its score.
+// mayFeedChild extends mayFeed: a leaf ranks below all other relays of its region, whatever its score.
 func (m *Manager) mayFeedChild(claims *childClaims) bool {
-	record := &claims.Record.Record
-	switch {
-	case m.members.GetSelf().OriginOnly && m.self != record.Origin:
+	switch source := &claims.Route.Route; {
+	case m.isLeaf && m.self != source.Origin.NodeID:
 		return false
-	case claims.IsOriginOnly && claims.Child.Region == m.self.Region:
-		return claims.Child != record.Origin
+	case claims.IsLeaf && claims.Child.Region == m.self.Region:
+		return claims.Child != source.Origin.NodeID
 	default:
-		return mayFeed(record, m.self, claims.Child)
+		return mayFeed(source, m.self, claims.Child)
 	}
 }
 
-// getChildLimit is twice the children of an origin in a converged tree. The rest is for re-parenting.
+// getChildLimit is twice the children of an origin in a converged tree. The rest is for re-parenting and shortcuts.
 func (m *Manager) getChildLimit() int {
 	return 2 * (max(m.options.FanOut, fallbackRankCount) + remoteRootCount*len(m.options.PeerRegions))
 }

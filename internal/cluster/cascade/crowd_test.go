@@ -74,7 +74,7 @@ func (c *crowd) addViewers(count int, duration time.Duration, pickShow func() st
 func (f *fleet) pickOrigin(region int, show string) *node {
 	gateway := &node{}
 	gateway.snapshot.Store(f.regions[region][0].GetSnapshot())
-	return f.findNode(placement.NewPlacer(gateway).PickOrigins(show)[0].NodeAddress)
+	return f.findNode(placement.NewPlacer(gateway, f.regions[region][0].routes).PickOrigins(show)[0].NodeAddress)
 }
 
 func (f *fleet) startLoadGossip() {

@@ -32,7 +32,7 @@ func TestIsolatedRelayEvictsViewersAndHosts(t *testing.T) {
 	})
 }
 
-func TestShowWithUnreachableDirectoryIsCutOff(t *testing.T) {
+func TestRelayGetsAShowWithoutItsHighestRanks(t *testing.T) {
 	runFleet(t, 20, []int{8}, func(t *testing.T, f *fleet) {
 		ranked := rankNodes(f.regions[0])
 		relay, originNode := ranked[6], ranked[7]
@@ -40,14 +40,9 @@ func TestShowWithUnreachableDirectoryIsCutOff(t *testing.T) {
 		f.isBlocked.Store(new(func(a, b *node) bool { return a == relay && slices.Contains(ranked[:3], b) }))
 		viewers := startObservers(relay)
 		time.Sleep(cutOffSilence + 2*tickInterval)
-		if !viewers[relay].IsCutOff() || !relay.IsShowCutOff(testShow) {
-			t.Error("the relay keeps its viewers without a record")
-		}
-		f.isBlocked.Store(nil)
-		time.Sleep(3 * tickInterval)
-		viewers.checkPlayback("directory reachable", originNode, 4*time.Second)
-		if relay.IsShowCutOff(testShow) {
-			t.Error("the show is still cut off")
+		viewers.checkPlayback("highest ranks unreachable", originNode, 2*time.Second)
+		if viewers[relay].IsCutOff() || relay.IsShowCutOff(testShow) {
+			t.Error("the show is cut off")
 		}
 	})
 }

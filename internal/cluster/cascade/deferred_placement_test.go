@@ -27,13 +27,11 @@ func (c *crowd) admitAndPlaceLater(entry *node, show string, seed uint64) {
 // newGatewayBeside returns a Placer that shares the membership view and the messages of relay.
 func newGatewayBeside(relay *node) *placement.Placer {
 	relayHandlers := relay.handlers
-	gateway := placement.NewPlacer(relay)
+	gateway := placement.NewPlacer(relay, relay.routes)
 	gatewayHandlers := relay.handlers
-	for _, kind := range []byte{membership.KindLargeShow, membership.KindOriginAnnouncement} {
-		relay.handlers[kind] = func(payload []byte) {
-			relayHandlers[kind](payload)
-			gatewayHandlers[kind](payload)
-		}
+	relay.handlers[membership.KindLargeShow] = func(payload []byte) {
+		relayHandlers[membership.KindLargeShow](payload)
+		gatewayHandlers[membership.KindLargeShow](payload)
 	}
 	return gateway
 }

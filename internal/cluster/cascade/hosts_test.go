@@ -1,13 +1,13 @@
 package cascade
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/origin"
+	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/media"
 )
 
@@ -49,7 +49,7 @@ func TestNoRelayKeepsFramesAfterTheHostHasGone(t *testing.T) {
 		time.Sleep(time.Second)
 		viewers.checkPlayback("next host", originNode, 2*time.Second)
 		originNode.kill()
-		time.Sleep(origin.RecordLifetime + time.Second)
+		time.Sleep(route.Lifetime + time.Second)
 		viewers.checkEmpty(t, "origin dead")
 	})
 }
@@ -110,13 +110,18 @@ func TestReplacedTokenDoesNotWaitForASilentSuccessor(t *testing.T) {
 	})
 }
 
+// publishRouteWithFastClock ends a generation that is 10 minutes ahead, and returns the limit of its positions.
+func (n *node) publishRouteWithFastClock() media.Position {
+	now := time.Now()
+	entry := n.routes.Publish(now, route.Entry{StartTime: now, Route: route.Route{
+		Show: testShow, Generation: media.Generation(now.Add(10 * time.Minute).UnixMilli()), HasEnded: true,
+	}})
+	return entry.ComputePositionLimit(now)
+}
+
 // startHostWithFastClock starts a host whose generation is 10 minutes ahead.
 func (n *node) startHostWithFastClock() *origin.Publication {
-	future := media.Position(time.Now().Add(10 * time.Minute).UnixMilli())
-	n.directory.Announce(origin.Announcement{Record: origin.Record{
-		Show: testShow, Generation: media.Generation(future), PositionLimit: future + 1, Origin: n.self, Ended: true,
-	}})
-	time.Sleep(time.Millisecond)
+	n.publishRouteWithFastClock()
 	return n.startHost(testShow, false)
 }
 
@@ -145,30 +150,9 @@ func TestLaterHostWinsOverFastClockAfterFailedLookup(t *testing.T) {
 		f.isBlocked.Store(new(func(a, _ *node) bool { return a == ranked[5] }))
 		second := ranked[5].startHost(testShow, false)
 		f.isBlocked.Store(nil)
-		time.Sleep(2 * origin.RefreshInterval)
+		time.Sleep(4 * time.Second)
 		viewers.checkPlayback("later host", ranked[5], 200*time.Millisecond)
 		checkState(t, "first host", first, origin.StateReplaced)
 		checkState(t, "second host", second, origin.StateActive)
 	})
-}
-
-func TestOffersAreOrderedWithoutWallClocks(t *testing.T) {
-	for expected, test := range map[origin.State]struct{ offerLead, clockOffset time.Duration }{
-		origin.StateReplaced:    {time.Second, -time.Hour},
-		origin.StateInterrupted: {3 * time.Second, time.Hour},
-	} {
-		runFleet(t, 3, []int{2}, func(t *testing.T, f *fleet) {
-			first, second := f.regions[0][0], f.regions[0][1]
-			publication := first.startHost(testShow, false)
-			time.Sleep(2 * time.Second)
-			second.directory.Announce(origin.Announcement{Lifetime: origin.RecordLifetime, Record: origin.Record{
-				Show: testShow, Generation: first.ListShows()[0].Generation + 1,
-				Origin: second.self, MediaAddress: second.member.MediaAddresses[0],
-				OfferTime: time.Now().Add(test.clockOffset).UnixMicro(),
-				Host:      &origin.HostRecord{OfferLead: test.offerLead},
-			}})
-			time.Sleep(time.Second)
-			checkState(t, fmt.Sprint("clock offset ", test.clockOffset), publication, expected)
-		})
-	}
 }

@@ -15,6 +15,10 @@ func (m *Manager) SetIsolated(isIsolated bool) {
 func (m *Manager) HasCapacityForShow(show string) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	return m.hasCapacityForShow(show)
+}
+
+func (m *Manager) hasCapacityForShow(show string) bool {
 	return !m.isIsolated.Load() && (len(m.feeds) < m.options.MaxShowCount || m.feeds[feedKey{show: show}] != nil)
 }
 

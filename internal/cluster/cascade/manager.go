@@ -11,80 +11,77 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/placement"
 	"github.com/liverelay/liverelay/internal/cluster/relaylink"
+	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
-	"github.com/liverelay/liverelay/internal/ids"
-	"github.com/liverelay/liverelay/internal/media/cue"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/shows/succession"
 	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
-// tickInterval is the period of feed maintenance, and the retransmission timeout of a watch.
+// tickInterval is the period of feed maintenance.
 const tickInterval = placement.TickInterval
 
 // Membership is the part of *membership.List that this package uses.
 type Membership = membership.Region
 
+// Registry is the part of *registry.Client that this package uses.
+type Registry interface {
+	origin.Registry
+	SetDecisionHandler(func(succession.Decision))
+	FetchStates(ctx context.Context, shows []string) ([]control.ShowState, error)
+}
+
 // Options configures a Manager.
 type Options struct {
-	// Members is the relay's *membership.List. The local member needs a media address.
+	// Members is the node's *membership.List. A member that is no relay only pulls shows, and feeds nobody.
 	Members Membership
 	Keyring *auth.Keyring
+	// Routes defaults to a table that only this Manager writes.
+	Routes *route.Table
+	// Registry defaults to one that never answers.
+	Registry Registry
 	// LocalAddress is the source IP address of upstream links. If unset, the kernel chooses.
 	LocalAddress netip.Addr
-	// PeerRegions maps each other region to the node RPC addresses of a few of its relays.
+	// PeerRegions maps each other region to the node RPC addresses of a few of its relays. It requires RPCClient.
 	PeerRegions map[string][]string
-	// StoreAddresses are the node RPC addresses of the region's stores.
-	StoreAddresses []string
-	// RPCClient is required for PeerRegions and StoreAddresses.
-	RPCClient *rpc.Client
-	// RecordLookup is that of origin.CueTransfer. It may be nil.
-	RecordLookup func(show string)
-	// FollowCues is that of showlog.CueFollower. Without it, a host gets only the cues that are sent to its origin.
-	FollowCues func(show string, addCues func([]cue.Cue)) (stop func())
-	// CopyCue is that of showlog.Log. It is required for a CueList without IsStored.
-	CopyCue func(ctx context.Context, show string, accepted cue.Cue) error
+	RPCClient   *rpc.Client
 	// FanOut is the number of children per relay and show in a converged tree. It defaults to
 	// DefaultFanOut, and should be the same on all relays of a region.
 	FanOut int
 	// MaxShowCount is the limit of HasCapacityForShow, and MaxCacheSize that of GetCacheSize. 0 is unlimited.
 	MaxShowCount, MaxCacheSize int
-	// IsShowEnded is that of origin.Relay. By default no show has ended.
-	IsShowEnded func(show string, identity auth.Identity) bool
-	// FindCoveringEndTime is that of revocation.List. By default it is zero.
-	FindCoveringEndTime origin.EndTimeLookup
+	// FindEnd is that of origin.Relay. By default no show has ended.
+	FindEnd origin.EndLookup
 	// GetRegionTime is the clock of Manager.GetRegionTime. It defaults to time.Now.
 	GetRegionTime func() time.Time
-	// IsCutOff is that of isolation.ContactMonitor. By default it is false.
-	IsCutOff func() bool
-	Logger   *slog.Logger
+	Logger        *slog.Logger
 }
 
-// network is a Manager's I/O other than gossip. The simulation replaces it.
+// network is a Manager's media I/O. The simulation replaces it.
 type network interface {
 	// openSession subscribes to a parent. It does not call the subscriber itself.
 	openSession(request relaylink.Request) parentSession
 	// runLinks serves the sessions until ctx ends or a socket fails.
 	runLinks(ctx context.Context) error
-	callAnnounce(ctx context.Context, address string, request announceRequest) (struct{}, error)
-	callTransit(ctx context.Context, address string, request transitRequest) (candidate, error)
 }
 
-// Manager owns a relay's feeds. It is safe for concurrent use, and only AddHost and Run block.
+// Manager owns a relay's feeds. It is safe for concurrent use, and only Run and RunLinks block.
 type Manager struct {
-	options   Options
-	members   Membership
-	network   network
-	self      origin.NodeID
-	directory *origin.Directory
-	regions   *peerRegions
-	balancer  *placement.Balancer
+	options Options
+	members Membership
+	network network
+	self    route.NodeID
+	// isLeaf means that this node forwards only the shows of its own publishers.
+	isLeaf   bool
+	balancer *placement.Balancer
+	suspects suspectSet
 	// originRelay is shared by the sources of all feeds.
 	originRelay origin.Relay
-	// restoreDeadline is the end of runRecordRestoration, or zero without stores.
-	restoreDeadline time.Time
 
 	// lifetime ends when Run returns. Workers may start before Run.
 	lifetime    context.Context
@@ -94,71 +91,56 @@ type Manager struct {
 	openedLinkCount atomic.Uint64
 	cacheSize       atomic.Int64
 	isIsolated      atomic.Bool
-	// isCutOff is the result of Options.IsCutOff in the latest tick.
-	isCutOff atomic.Bool
-	// recentCueImports has a cueImportKey for each import that may not be repeated yet.
-	recentCueImports sync.Map
+	cutOffShows     atomic.Pointer[availability.ShowSet]
 
-	mutex           sync.Mutex
-	feeds           map[feedKey]*feedState
-	topologyVersion uint64
-	nextSweepTime   time.Time
+	mutex sync.Mutex
+	feeds map[feedKey]*feedState
+	// heartbeatFeeds have a publisher and a subscriber at this relay. runHeartbeats runs while there are any.
+	heartbeatFeeds      map[*feedState]struct{}
+	isRunningHeartbeats bool
+	isQueryingStates    bool
 }
 
 // GetRegionTime returns the clock by which origins date cues, and from which players compute their ages.
 func (m *Manager) GetRegionTime() time.Time { return m.options.GetRegionTime() }
 
 func newManager(options Options, network network) *Manager {
+	self := options.Members.GetSelf()
 	options.FanOut = cmp.Or(options.FanOut, DefaultFanOut)
 	options.MaxShowCount = cmp.Or(options.MaxShowCount, math.MaxInt)
 	options.MaxCacheSize = cmp.Or(options.MaxCacheSize, math.MaxInt)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	if options.IsShowEnded == nil {
-		options.IsShowEnded = func(string, auth.Identity) bool { return false }
-	}
-	if options.FindCoveringEndTime == nil {
-		options.FindCoveringEndTime = func(string, int64) time.Time { return time.Time{} }
+	options.Routes = cmp.Or(options.Routes, route.NewTable(self))
+	options.Registry = cmp.Or[Registry](options.Registry, absentRegistry{})
+	if options.FindEnd == nil {
+		options.FindEnd = func(string, int64) (succession.End, bool) { return succession.End{}, false }
 	}
 	if options.GetRegionTime == nil {
 		options.GetRegionTime = time.Now
 	}
-	if options.IsCutOff == nil {
-		options.IsCutOff = func() bool { return false }
-	}
-	self := options.Members.GetSelf()
 	m := &Manager{
 		options: options, members: options.Members, network: network,
-		self: origin.NodeID{Region: self.Region, Relay: self.ID}, feeds: map[feedKey]*feedState{},
+		self: route.NodeID{Region: self.Region, Relay: self.ID}, isLeaf: self.OriginOnly || self.Role != membership.RoleRelay,
+		feeds: map[feedKey]*feedState{}, heartbeatFeeds: map[*feedState]struct{}{},
 	}
-	if len(options.StoreAddresses) > 0 {
-		m.restoreDeadline = time.Now().Add(recordRestoreTimeout)
-	}
+	m.cutOffShows.Store(new(availability.ShowSet))
 	m.lifetime, m.endLifetime = context.WithCancel(context.Background())
 	m.originRelay = origin.Relay{
-		ID: m.self, Members: m.members, Lock: &m.mutex, IsShowEnded: options.IsShowEnded, Logger: options.Logger,
-		GetRegionTime: options.GetRegionTime,
+		ID: m.self, Routes: options.Routes, Registry: options.Registry, FindEnd: options.FindEnd,
+		GetRegionTime: options.GetRegionTime, Logger: options.Logger,
 	}
-	m.regions = newPeerRegions(m)
 	// Messages arrive as soon as their handler is set, and the mutex holds them until m is complete.
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.directory = origin.NewDirectory(m.members, m.reportNewerRecord, m.startCueImport, options.FindCoveringEndTime)
-	m.balancer = placement.NewBalancer(m.members, m)
-	membership.HandleJSON(m.members, membership.KindOriginAnswer, m.handleAnswer)
+	m.balancer = placement.NewBalancer(m.members, options.Routes, m)
+	options.Routes.Subscribe(m.handleRouteChanges)
+	options.Registry.SetDecisionHandler(m.handleDecision)
 	return m
 }
 
 // Run maintains the feeds until ctx ends, and then closes all subscriptions.
 func (m *Manager) Run(ctx context.Context) {
-	for region := range m.regions.changed {
-		m.workers.Go(func() { m.regions.runAnnouncer(m.lifetime, region) })
-	}
-	if m.options.RPCClient != nil {
-		m.workers.Go(func() { periodic.Run(ctx, lookupInterval, m.fetchUnconfirmedRecords) })
-		m.workers.Go(func() { m.runRecordRestoration(ctx) })
-	}
 	periodic.Run(ctx, tickInterval, func() {
-		m.isCutOff.Store(m.options.IsCutOff())
 		m.SetIsolated(m.members.GetSelf().Isolated)
 		m.maintainFeeds()
 		m.balancer.SmoothViewerCount()
@@ -185,76 +167,85 @@ func (m *Manager) startWorker(work func(context.Context)) context.CancelFunc {
 	return cancel
 }
 
+// lock takes mutex, and returns the time. After a pause of this process, any call may come before the next tick.
+func (m *Manager) lock() time.Time {
+	m.mutex.Lock()
+	now := time.Now()
+	m.originRelay.RecordTick(now)
+	return now
+}
+
 func (m *Manager) maintainFeeds() {
-	m.mutex.Lock()
+	now := m.lock()
 	defer m.mutex.Unlock()
-	now := time.Now()
-	topologyVersion := m.members.GetSnapshot().TopologyVersion
+	m.suspects.removeExpired(now)
+	var cutOff, stateless []*feedState
 	for _, feed := range m.feeds {
-		feed.maintain(now, topologyVersion != m.topologyVersion)
+		if !feed.maintain(now) {
+			continue
+		}
+		if feed.isCutOff.Load() && !feed.transit {
+			cutOff = append(cutOff, feed)
+		}
+		if feed.needsStateQuery(now) {
+			stateless = append(stateless, feed)
+		}
 	}
-	m.topologyVersion = topologyVersion
-	m.directory.HandOverRecords(now)
-	if !now.Before(m.nextSweepTime) {
-		m.nextSweepTime = now.Add(origin.RefreshInterval)
-		m.directory.RemoveExpired(now)
-	}
+	m.publishCutOffShows(cutOff)
+	m.queryStates(stateless)
 }
 
-func (m *Manager) handleAnswer(now time.Time, answer origin.Announcement) {
-	m.mutex.Lock()
+func (m *Manager) handleRouteChanges(shows []string) {
+	now := m.lock()
 	defer m.mutex.Unlock()
-	for _, transit := range [...]bool{false, true} {
-		if feed := m.feeds[feedKey{answer.Show, transit}]; feed != nil {
-			feed.handleAnswer(now, answer)
+	for _, show := range shows {
+		for _, transit := range [...]bool{false, true} {
+			if feed := m.feeds[feedKey{show, transit}]; feed != nil {
+				feed.source.Update(now)
+			}
 		}
 	}
 }
 
-// reportNewerRecord tells another region of a record that supersedes the one from its origin.
-func (m *Manager) reportNewerRecord(region string, record origin.Announcement) {
-	m.mutex.Lock()
+func (m *Manager) handleDecision(decision succession.Decision) {
+	now := m.lock()
 	defer m.mutex.Unlock()
-	m.sendRecord(region, record)
-}
-
-// sendRecord requires mutex.
-func (m *Manager) sendRecord(region string, record origin.Announcement) {
-	m.startWorker(func(ctx context.Context) {
-		m.regions.deliverRecords(ctx, announceRequest{Region: region, Records: []origin.Announcement{record}})
-	})
-}
-
-func (m *Manager) listOwnRecords() (records []origin.Announcement) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	now := time.Now()
-	for _, feed := range m.feeds {
-		if feed.isOrigin() {
-			records = append(records, feed.source.Record().MakeAnnouncement(now))
-		}
+	if feed := m.feeds[feedKey{show: decision.Show}]; feed != nil {
+		feed.source.ApplyDecision(now, decision)
 	}
-	return records
 }
 
 // Balancer returns the placement of this relay's viewers.
 func (m *Manager) Balancer() *placement.Balancer { return m.balancer }
 
-// FindOrigin implements placement.Feeds.
-func (m *Manager) FindOrigin(show string) ids.RelayID {
+// PullAhead implements placement.Feeds.
+func (m *Manager) PullAhead(show string) {
+	now := m.lock()
+	defer m.mutex.Unlock()
+	if m.hasCapacityForShow(show) {
+		m.getOrCreateFeed(now, feedKey{show: show}).extendLife(now, lingerDuration)
+	}
+}
+
+// CountViewers implements placement.Feeds.
+func (m *Manager) CountViewers(show string) int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if feed := m.feeds[feedKey{show: show}]; feed != nil {
-		if record := feed.source.Record(); record.IsLive(time.Now()) && record.Origin.Region == m.self.Region {
-			return record.Origin.Relay
-		}
+		return feed.holderCounts[holderViewer]
 	}
 	return 0
 }
 
-// PullAhead implements placement.Feeds.
-func (m *Manager) PullAhead(show string) {
+// ListViewerCounts returns the audience of each show that has one on this relay.
+func (m *Manager) ListViewerCounts() map[string]int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.getOrCreateFeed(time.Now(), feedKey{show: show})
+	counts := map[string]int{}
+	for _, feed := range m.feeds {
+		if count := feed.holderCounts[holderViewer]; count > 0 {
+			counts[feed.show] = count
+		}
+	}
+	return counts
 }

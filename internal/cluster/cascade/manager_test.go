@@ -11,6 +11,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
+	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/media"
 )
 
@@ -52,7 +53,7 @@ func TestWaitingViewersGetLateAndReconnectedHosts(t *testing.T) {
 					t.Fatalf("host %d did not replace its predecessor", index)
 				}
 				previous.Close()
-				time.Sleep(2 * origin.RecordLifetime)
+				time.Sleep(2 * route.Lifetime)
 				viewers.checkPlayback("reconnect at "+originNode.member.Name, originNode, startLimit)
 			}
 			previous = publication
@@ -107,7 +108,7 @@ func TestCutBackboneLinkIsBypassedThroughThirdRegion(t *testing.T) {
 		viewers := startObservers(f.regions[1]...)
 		time.Sleep(time.Second)
 		f.isBlocked.Store(new(func(a, b *node) bool { return a.member.Region == "region-0" && b.member.Region == "region-1" }))
-		time.Sleep(2 * origin.RecordLifetime)
+		time.Sleep(2 * route.Lifetime)
 		viewers.checkPlayback("link cut", originNode, 1500*time.Millisecond)
 		f.checkTree("link cut", treeShape{depth: 5, childCount: 4, copiesPerRegion: 2})
 
@@ -182,32 +183,14 @@ func TestStandbyTakesOverAndYields(t *testing.T) {
 	})
 }
 
-func TestOnlyLaterOfferReplacesHostPermanently(t *testing.T) {
-	runFleet(t, 3, []int{3, 3}, func(t *testing.T, f *fleet) {
-		for offset, expected := range map[time.Duration]bool{-time.Second: true, time.Second: false} {
-			offerTime := time.Now()
-			first := f.regions[0][0].AddHost(testShow, origin.Host{OfferTime: offerTime})
-			time.Sleep(2 * time.Second)
-			f.regions[1][0].AddHost(testShow, origin.Host{OfferTime: offerTime.Add(offset)})
-			time.Sleep(10 * time.Second)
-			if !first.State().IsFinal() || (first.State() == origin.StateInterrupted) != expected {
-				t.Errorf("offer time offset %v: IsReplaced = %v, MayReconnect = %v; expected true, %v", offset, first.State().IsFinal(), (first.State() == origin.StateInterrupted), expected)
-			}
-		}
-	})
-}
-
 func TestNewHostExceedsGenerationOfOriginWithFastClock(t *testing.T) {
 	runFleet(t, 3, []int{6}, func(t *testing.T, f *fleet) {
 		first, second := f.regions[0][0], f.regions[0][1]
-		future := media.Position(time.Now().Add(10 * time.Minute).UnixMilli())
-		first.directory.Announce(origin.Announcement{
-			Record: origin.Record{Show: testShow, Generation: media.Generation(future), PositionLimit: future + 5000, Origin: first.self, Ended: true},
-		})
+		future := first.publishRouteWithFastClock()
 		time.Sleep(time.Minute)
 		second.startHost(testShow, false)
-		if generation := second.ListShows()[0].Generation; media.Position(generation) < future+5000 {
-			t.Errorf("generation = %d, expected at least %d", generation, future+5000)
+		if generation := second.ListShows()[0].Generation; media.Position(generation) <= future {
+			t.Errorf("generation = %d, expected more than %d", generation, future)
 		}
 	})
 }
@@ -290,7 +273,7 @@ func scrambleFleet(f *fleet, seed uint64, roundCount int) (originNode *node) {
 			n.setMembers(live)
 		}
 	}
-	time.Sleep(2 * origin.RemoteRefreshInterval)
+	time.Sleep(10 * time.Second)
 	for _, n := range nodes {
 		if slices.ContainsFunc(n.ListShows(), func(status ShowStatus) bool { return status.Show == testShow && status.IsOrigin }) {
 			originNode = n

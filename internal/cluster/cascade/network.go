@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/liverelay/liverelay/internal/cluster/relaylink"
-	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
@@ -104,11 +103,3 @@ func (s *linkSocket) HandleDatagram(receiveTime time.Time, _ udpio.Path, data []
 func (s *linkSocket) Poll(now time.Time, _ udpio.Output) time.Time { return s.client.Poll(now) }
 
 func (*linkSocket) Err() error { return nil }
-
-func (n *socketNetwork) callAnnounce(ctx context.Context, address string, request announceRequest) (struct{}, error) {
-	return rpc.Call[announceRequest, struct{}](ctx, n.options.RPCClient, address, announcePath, request)
-}
-
-func (n *socketNetwork) callTransit(ctx context.Context, address string, request transitRequest) (candidate, error) {
-	return rpc.Call[transitRequest, candidate](ctx, n.options.RPCClient, address, transitPath, request)
-}

@@ -9,10 +9,10 @@ import (
 
 // requestTransitParents does nothing unless this relay is a root of another region than the origin's.
 func (u *upstream) requestTransitParents(now time.Time) {
-	isRemoteRoot := u.isRoot() && !u.feed.transit && u.record.Origin.Region != u.manager.self.Region
+	isRemoteRoot := u.isRoot() && !u.feed.transit && u.route.Origin.Region != u.manager.self.Region
 	if isRemoteRoot && !now.Before(u.nextTransitRequestTime) {
 		u.nextTransitRequestTime = now.Add(transitRequestInterval)
-		go u.manager.regions.findTransitParents(&u.record.Record, &u.transitParents)
+		go u.manager.findTransitParents(&u.route.Route, &u.transitParents)
 	}
 }
 
@@ -24,7 +24,8 @@ func (u *upstream) recoverFeed(now time.Time) {
 	}
 	if len(u.subscriptions) > 0 {
 		newest := u.subscriptions[len(u.subscriptions)-1]
-		isResponsive := !newest.hasEnded && now.Sub(newest.lastDatagramTime) < newest.silenceTimeout
+		isResponsive := !newest.hasEnded && now.Sub(newest.lastDatagramTime) < newest.silenceTimeout &&
+			!newest.isSuspect()
 		if isResponsive && !newest.isLate() && min(silence, now.Sub(newest.openTime)) < parentRecoveryTimeout {
 			return
 		}
@@ -37,7 +38,7 @@ func (u *upstream) recoverFeed(now time.Time) {
 func (u *upstream) confirmTransitParent(now time.Time, parent *candidate) {
 	if parent.Transit && parent.Node.Region != u.manager.self.Region && !now.Before(u.nextTransitConfirmationTime) {
 		u.nextTransitConfirmationTime = now.Add(transitRequestInterval)
-		go u.manager.regions.updateTransitParent(u.record.Show, parent.Node.Region, &u.transitParents)
+		go u.manager.updateTransitParent(u.route.Show, parent.Node.Region, &u.transitParents)
 	}
 }
 

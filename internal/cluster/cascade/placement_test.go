@@ -17,12 +17,12 @@ func TestGatewayPicksOriginOnlyRelaysForHostsAndOriginLastForViewers(t *testing.
 		originNode := f.regions[0][0]
 		originNode.setMembers(append([]*node{gateway, ingest}, f.regions[0]...))
 		gateway.snapshot.Store(originNode.GetSnapshot())
-		placer := placement.NewPlacer(gateway)
+		placer := placement.NewPlacer(gateway, f.regions[0][0].routes)
 		if origins := placer.PickOrigins(testShow); len(origins) != 4 || origins[0].ID != ingest.member.ID {
 			t.Errorf("origins = %v, expected the origin-only relay and then the 3 others", origins)
 		}
 		originNode.startHost(testShow, false)
-		time.Sleep(time.Millisecond)
+		time.Sleep(tickInterval)
 		for seed := range uint64(50) {
 			if relays := placer.PickViewerRelays(testShow, seed, 0); len(relays) != 3 || relays[2].ID != originNode.member.ID {
 				t.Fatalf("seed %d: relays = %v, expected the origin last", seed, relays)
@@ -63,10 +63,10 @@ func TestGatewayPicksTheActualOriginFirst(t *testing.T) {
 			n.setMembers(append([]*node{gateway}, f.regions[0]...))
 		}
 		gateway.snapshot.Store(f.regions[0][0].GetSnapshot())
-		placer := placement.NewPlacer(gateway)
+		placer := placement.NewPlacer(gateway, f.regions[0][0].routes)
 		before := placer.PickOrigins(testShow)
 		f.findNode(before[1].NodeAddress).startHost(testShow, false)
-		time.Sleep(time.Millisecond)
+		time.Sleep(tickInterval)
 		if after := placer.PickOrigins(testShow); after[0].ID != before[1].ID || after[1].ID != before[0].ID {
 			t.Errorf("origins = %v, expected %s and then %s", after, before[1].Name, before[0].Name)
 		}

@@ -2,61 +2,89 @@ package cascade
 
 import (
 	"context"
+	"errors"
+	"math"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/shows/succession"
 )
 
-// lookupInterval batches the lookups in other regions, and is the longest time that a show's first viewer waits for one.
-const lookupInterval = 5 * tickInterval
+// A show whose media arrives is live. For any other, a relay tells its viewers the registry's state.
+
+const (
+	// stateQueryInterval separates the queries about one show.
+	stateQueryInterval = time.Second
+	stateQueryTimeout  = time.Second
+)
+
+// registryState is the registry's latest answer about a feed without media.
+type registryState struct {
+	state     control.ShowState
+	queryTime time.Time
+}
 
 // ShowState takes no lock, and is up to one tick old.
 func (f *Feed) ShowState() control.ShowState { return control.ShowState(f.state.showState.Load()) }
 
+func (f *feedState) hasMedia(now time.Time) bool {
+	return f.source.Route().IsLive(now) && f.source.MeasureMediaSilence(now) < succession.SilenceTimeout
+}
+
 func (f *feedState) updateShowState(now time.Time) {
-	record, options := f.source.Record(), &f.manager.options
-	state := control.ShowStateUnknown
-	// A relay that is cut off cannot tell a host's absence from its own.
-	if f.hasHadAnswer && (record.IsLive(now) || record.IsEndedByOperator(options.IsShowEnded) ||
-		!f.isCutOff.Load() && !f.manager.isIsolated.Load() && !f.manager.isCutOff.Load()) {
-		state = record.ShowState(now, options.IsShowEnded)
-	} else if record.Generation != 0 && f.hasHadAnswer {
-		// A viewer without frames would take an unknown state for a show that has not started.
+	state := f.registryState.state
+	switch {
+	case f.source.IsEndedByOperator():
+		state = control.ShowStateEnded
+	case f.hasMedia(now):
+		state, f.registryState = control.ShowStateLive, registryState{}
+	case state == control.ShowStateLive, state != control.ShowStateEnded && f.source.Route().Generation != 0:
+		// The voter may be behind or silent, and a viewer without frames would take an unknown state for not started.
 		state = control.ShowStateHostReconnecting
-	}
-	if f.awaitsLog(now) {
-		state = control.ShowStateUnknown
 	}
 	f.showState.Store(uint32(state))
 }
 
-func (m *Manager) makeDirectoryClient() origin.DirectoryClient {
-	return origin.DirectoryClient{
-		Members: m.members, RPCClient: m.options.RPCClient, PeerRegions: m.regions.addresses, IsCutOff: m.options.IsCutOff,
-		StoreAddresses: m.options.StoreAddresses, RecordLookup: m.options.RecordLookup,
-	}
+func (f *feedState) needsStateQuery(now time.Time) bool {
+	return f.holderCounts[holderViewer]+f.holderCounts[holderJoin] > 0 && !f.hasMedia(now) &&
+		now.Sub(f.registryState.queryTime) >= stateQueryInterval
 }
 
-// fetchUnconfirmedRecords fetches the records that no origin announces to this region.
-func (m *Manager) fetchUnconfirmedRecords() {
-	if shows := m.directory.TakeUnconfirmedShows(time.Now()); len(shows) > 0 {
-		m.workers.Go(func() { m.makeDirectoryClient().RestoreRecords(m.lifetime, m.directory, shows) })
+// queryStates requires mutex. It asks for all feeds in one call, unless the previous call is still in progress.
+func (m *Manager) queryStates(feeds []*feedState) {
+	if len(feeds) == 0 || m.isQueryingStates {
+		return
 	}
-}
-
-func (m *Manager) handleExchange(ctx context.Context, list origin.CueList) (origin.ExchangeResponse, error) {
-	if !list.IsStored {
-		if err := m.copyCues(ctx, list); err != nil {
-			return origin.ExchangeResponse{}, err
+	m.isQueryingStates = true
+	shows, queryTime := make([]string, len(feeds)), time.Now()
+	for index, feed := range feeds {
+		shows[index], feed.registryState.queryTime = feed.show, queryTime
+	}
+	m.startWorker(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, stateQueryTimeout)
+		defer cancel()
+		states, _ := m.options.Registry.FetchStates(ctx, shows) // After a failure, the previous answers stay.
+		now := m.lock()
+		defer m.mutex.Unlock()
+		m.isQueryingStates = false
+		for index, state := range states {
+			// Media that has arrived since then has reset the time.
+			if feed := feeds[index]; feed.registryState.queryTime.Equal(queryTime) {
+				feed.registryState.state = state
+				feed.updateShowState(now)
+			}
 		}
-		m.startCueImport(list.Show) // An import's own request has IsStored, and so starts no other.
-	}
-	response := origin.ExchangeResponse{Record: m.directory.FindRecord(time.Now(), list.Show)}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if feed := m.feeds[feedKey{show: list.Show}]; feed != nil {
-		feed.source.AddCues(list.Cues)
-	}
-	return response, nil
+	})
+}
+
+// absentRegistry leaves publishers to the relay's own rule, as the loss of all voters does.
+type absentRegistry struct{}
+
+func (absentRegistry) Report(succession.Report)                     {}
+func (absentRegistry) SetDecisionHandler(func(succession.Decision)) {}
+func (absentRegistry) GetTime() time.Time                           { return time.Now() }
+func (absentRegistry) MeasureSilence(time.Time) time.Duration       { return math.MaxInt64 }
+
+func (absentRegistry) FetchStates(context.Context, []string) ([]control.ShowState, error) {
+	return nil, errors.New("the relay has no registry")
 }

@@ -19,7 +19,7 @@ const (
 
 // startHost publishes 30 frames a second with a 2 s GOP. Each frame's data is the origin's name.
 func (n *node) startHost(show string, standby bool) *origin.Publication {
-	return n.startHostAs(show, origin.Host{IsStandby: standby, OfferTime: time.Now()})
+	return n.startHostAs(show, origin.Host{IsStandby: standby, OfferTime: n.NewOfferTime()})
 }
 
 func (n *node) startHostAs(show string, host origin.Host) *origin.Publication {
@@ -133,7 +133,7 @@ func (f *fleet) measureTree() (shape treeShape) {
 		f.mutex.Lock()
 		for u, sessions := range f.sessions {
 			for _, s := range sessions {
-				if u.record.Show == testShow && s.child.member.Region == region[0].member.Region && s.delay == simulatedBackboneDelay {
+				if u.route.Show == testShow && s.child.member.Region == region[0].member.Region && s.delay == simulatedBackboneDelay {
 					copyCount++
 				}
 			}

@@ -18,12 +18,16 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/relaylink"
+	"github.com/liverelay/liverelay/internal/cluster/route"
+	"github.com/liverelay/liverelay/internal/cluster/rpc/rpctest"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/shows/succession"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 	"github.com/liverelay/liverelay/internal/transport"
 )
 
-// This file runs real Managers and load tables in virtual time. It models the rest: datagram delay,
+// This file runs real Managers, route tables, load tables and a registry in virtual time. It models the rest: datagram delay,
 // media sessions, and the moment at which each node learns of a failure.
 
 const (
@@ -32,10 +36,10 @@ const (
 	simulatedKeepaliveInterval = 50 * time.Millisecond
 	simulatedCapacity          = 6000
 	stutterPeriod              = 600 * time.Millisecond
-	simulatedPeerCount         = 3
+	// startDuration covers the first links and the election.
+	startDuration      = 3 * time.Second
+	simulatedPeerCount = 3
 )
-
-var errUnreachable = errors.New("unreachable")
 
 type fleet struct {
 	t       *testing.T
@@ -44,6 +48,7 @@ type fleet struct {
 	keyring *auth.Keyring
 	fanOut  int
 	regions [][]*node
+	network rpctest.Network
 	// nodesByAddress maps a media address, as a string, to the latest *node there.
 	nodesByAddress sync.Map
 	// isBlocked, if set, cuts the traffic between two nodes.
@@ -70,10 +75,10 @@ type node struct {
 	ctx      context.Context
 	kill     context.CancelFunc
 	snapshot atomic.Pointer[membership.Snapshot]
+	routes   *route.Table
 	handlers [256]func([]byte)
 
 	isMarkedIsolated, isDraining    atomic.Bool
-	lacksShowEnd                    atomic.Bool
 	sentMessageCount, sentByteCount atomic.Int64
 	// hostDelay is the time.Duration from capture to this node, and videoDelay that from this node to its children.
 	hostDelay, videoDelay atomic.Int64
@@ -98,6 +103,7 @@ func runFleetWithKeyring(
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		f := &fleet{t: t, ctx: ctx, keyring: loadKeyring(), fanOut: fanOut, sessions: map[*upstream][]*simulatedSession{}}
+		f.startNetwork()
 		f.regions = make([][]*node, len(regionSizes))
 		for regionIndex, size := range regionSizes {
 			members := makeMembers(regionIndex, size)
@@ -111,8 +117,38 @@ func runFleetWithKeyring(
 			f.workers.Wait()
 			time.Sleep(time.Minute) // Messages in flight arrive.
 		}()
+		time.Sleep(startDuration)
 		test(t, f)
 	})
+}
+
+// runLargeFleet is runFleet with testShow large in every region, whatever its audience. No relay has a feed yet.
+func runLargeFleet(t *testing.T, fanOut int, regionSizes []int, test func(t *testing.T, f *fleet)) {
+	t.Helper()
+	runFleet(t, fanOut, regionSizes, func(t *testing.T, f *fleet) {
+		notice := membership.EncodeJSON(map[string]string{"show": testShow})
+		go periodic.Run(f.ctx, time.Second, func() {
+			for _, n := range f.nodesByAddress.Range {
+				n.(*node).handlers[membership.KindLargeShow](notice)
+			}
+		})
+		time.Sleep(lingerDuration + 2*time.Second)
+		test(t, f)
+	})
+}
+
+// startNetwork connects the nodes to each other and to the registry, which only the death of a node separates from it.
+func (f *fleet) startNetwork() {
+	f.network.IsCut = func(from, to string) bool {
+		first, second := f.findNode(from), f.findNode(to)
+		return first != nil && second != nil && !first.canReach(second)
+	}
+	f.network.GetDelay = func(from, to string) time.Duration {
+		if first, second := f.findNode(from), f.findNode(to); first != nil && second != nil && first.member.Region != second.member.Region {
+			return simulatedBackboneDelay
+		}
+		return simulatedLocalDelay
+	}
 }
 
 func makeMembers(regionIndex, count int) []membership.Member {
@@ -123,6 +159,7 @@ func makeMembers(regionIndex, count int) []membership.Member {
 		members[index] = membership.Member{
 			Name: name, ID: ids.DeriveRelayID(name), Role: membership.RoleRelay, Region: fmt.Sprint("region-", regionIndex),
 			MediaAddresses: []netip.AddrPort{address}, NodeAddress: address.String(), Capacity: simulatedCapacity,
+			PublisherCapacity: simulatedCapacity,
 		}
 	}
 	return members
@@ -142,14 +179,20 @@ func (f *fleet) startNode(member membership.Member, snapshot *membership.Snapsho
 		}
 	}
 	delete(peers, member.Region)
+	endpoint, logger := f.network.AddNode(n.ctx, member.NodeAddress), slog.New(slog.DiscardHandler)
+	n.routes = route.NewTable(member)
+	exchange := route.NewExchange(n.routes, route.Options{Members: n, RPCClient: endpoint.Client, PeerRegions: peers, Logger: logger})
 	n.Manager = newManager(Options{
-		Members: n, Keyring: f.keyring, PeerRegions: peers, FanOut: f.fanOut, Logger: slog.New(slog.DiscardHandler),
-		IsShowEnded: func(_ string, identity auth.Identity) bool {
-			return !n.lacksShowEnd.Load() && f.endTime.Load() != 0 && identity.IssuedAt <= f.endTime.Load()
+		Members: n, Keyring: f.keyring, Routes: n.routes, PeerRegions: peers, RPCClient: endpoint.Client, FanOut: f.fanOut, Logger: logger,
+		FindEnd: func(_ string, issuedAt int64) (succession.End, bool) {
+			return succession.End{}, f.endTime.Load() != 0 && issuedAt <= f.endTime.Load()
 		},
 	}, n)
+	exchange.RegisterHandlers(endpoint.Mux)
+	n.RegisterHandlers(endpoint.Mux)
 	f.nodesByAddress.Store(member.NodeAddress, n)
 	f.workers.Go(func() { n.Run(n.ctx) })
+	f.workers.Go(func() { exchange.Run(n.ctx) })
 	return n
 }
 
@@ -187,7 +230,7 @@ func (n *node) gossipLoads() {
 	for ; n.ctx.Err() == nil; time.Sleep(membership.LoadGossipInterval) {
 		viewerCount := n.getViewerCount()
 		n.loadMutex.Lock()
-		if n.loads.SetViewerCount(viewerCount) || n.loadsChanged {
+		if n.loads.SetLoad(membership.Load{ViewerCount: viewerCount}) || n.loadsChanged {
 			n.loadsChanged = false
 			n.snapshot.Store(n.loads.ApplyCounts(n.GetSnapshot()))
 		}
@@ -230,26 +273,6 @@ func (n *node) HandleMessages(kind byte, handle func([]byte)) { n.handlers[kind]
 
 func (n *node) SendMessage(to ids.RelayID, kind byte, payload []byte) {
 	n.sendDatagram(to, payload, func(receiver *node) { receiver.handlers[kind](payload) })
-}
-
-// callNode models a call on an open connection to another region.
-func callNode[Response any](ctx context.Context, n *node, address string, handle func(*node) (Response, error)) (response Response, err error) {
-	callee := n.fleet.findNode(address)
-	if !n.canReach(callee) {
-		<-ctx.Done()
-		return response, errUnreachable
-	}
-	time.Sleep(simulatedBackboneDelay)
-	defer time.Sleep(simulatedBackboneDelay)
-	return handle(callee)
-}
-
-func (n *node) callAnnounce(ctx context.Context, address string, request announceRequest) (struct{}, error) {
-	return callNode(ctx, n, address, func(callee *node) (struct{}, error) { return callee.regions.handleAnnounce(ctx, request) })
-}
-
-func (n *node) callTransit(ctx context.Context, address string, request transitRequest) (candidate, error) {
-	return callNode(ctx, n, address, func(callee *node) (candidate, error) { return callee.regions.handleTransit(ctx, request) })
 }
 
 func (n *node) openSession(request relaylink.Request) parentSession {

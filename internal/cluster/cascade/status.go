@@ -59,13 +59,15 @@ func (m *Manager) ListShows() []ShowStatus {
 func (m *Manager) GetOpenedLinkCount() uint64 { return m.openedLinkCount.Load() }
 
 func (f *feedState) getStatus(now time.Time) ShowStatus {
-	record := f.source.Record()
+	entry := f.source.Route()
 	status := ShowStatus{
-		Show: f.show, Live: record.IsLive(now), Generation: record.Generation,
-		OriginName: record.OriginName, OriginRegion: record.Origin.Region,
+		Show: f.show, Live: entry.IsLive(now), Generation: entry.Generation,
 		IsOrigin: f.source.HasActiveHost(), HasStandby: f.source.HasStandby(),
 		IsTransit: f.transit, IsCutOff: f.isCutOff.Load() || f.manager.isIsolated.Load(),
 		ViewerCount: f.holderCounts[holderViewer], ChildCount: f.holderCounts[holderChild],
+	}
+	if entry.Origin != nil {
+		status.OriginName, status.OriginRegion = entry.Origin.Name, entry.Origin.Region
 	}
 	if upstream := f.upstream.Load(); upstream != nil {
 		status.IsSuspended = upstream.isSuspended.Load()

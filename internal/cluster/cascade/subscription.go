@@ -40,6 +40,12 @@ func (s *subscription) hasVideo(now time.Time) bool {
 	return s.isDelivering(now) && s.lastVideoTime.After(s.lastSuspensionTime)
 }
 
+func (s *subscription) isLocal() bool { return s.parent.Node.Region == s.upstream.manager.self.Region }
+
+func (s *subscription) isSuspect() bool {
+	return s.isLocal() && s.upstream.manager.suspects.times.Load().contains(s.parent.Node.Relay)
+}
+
 func (s *subscription) close() {
 	s.hasEnded = true
 	s.session.Close()
@@ -50,7 +56,7 @@ func (s *subscription) handleEvent(now time.Time, apply func()) {
 	u := s.upstream
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	// Under a newer record of the feed, this subscription might close a loop.
+	// Under a newer route of the feed, this subscription might close a loop.
 	if !s.hasEnded && u.feed.upstream.Load() == u {
 		apply()
 		u.poll(now)
@@ -138,6 +144,9 @@ func (s *subscription) HandleKeepalive(now time.Time) {
 	s.upstream.mutex.Lock()
 	defer s.upstream.mutex.Unlock()
 	s.lastDatagramTime = now
+	if s.isLocal() {
+		s.upstream.manager.suspects.remove(s.parent.Node.Relay)
+	}
 }
 
 // HandleEnd implements relaylink.Subscriber.

@@ -12,11 +12,12 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/relaylink"
 	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
+	"github.com/liverelay/liverelay/internal/cluster/route"
 )
 
 const (
-	// localSilenceTimeout is two missed heartbeats or keepalives, plus jitter.
-	localSilenceTimeout = 2*origin.HeartbeatInterval + 20*time.Millisecond
+	// localSilenceTimeout is two missed heartbeats or keepalives.
+	localSilenceTimeout = 2 * origin.HeartbeatInterval
 	// backboneSilenceTimeout also covers one round trip between any two regions.
 	backboneSilenceTimeout = 400 * time.Millisecond
 	// parentRecoveryTimeout is how long a parent that answers may have no frames. It covers the parent's
@@ -51,7 +52,7 @@ const (
 type upstream struct {
 	manager *Manager
 	feed    *feedState
-	record  origin.CachedRecord
+	route   route.Entry
 
 	// parent is the preferred delivering candidate, or nil.
 	parent         atomic.Pointer[candidate]
@@ -66,8 +67,7 @@ type upstream struct {
 	timer *time.Timer
 
 	candidates             []candidate
-	topologyVersion        uint64
-	listedTransitParents   *[]candidate
+	candidateInputs        candidateInputs
 	subscriptions          []*subscription
 	nextCandidateIndex     int
 	silenceStart           time.Time
@@ -88,9 +88,17 @@ type upstream struct {
 	renewalEndTime        time.Time
 }
 
+// candidateInputs identifies all that the candidates of one route depend on.
+type candidateInputs struct {
+	topologyVersion uint64
+	transitParents  *[]candidate
+	suspects        *suspicionTimes
+	kind            treeKind
+}
+
 // newUpstream requires Manager.mutex.
 func newUpstream(now time.Time, feed *feedState) *upstream {
-	u := &upstream{manager: feed.manager, feed: feed, record: *feed.source.Record(), silenceStart: now}
+	u := &upstream{manager: feed.manager, feed: feed, route: *feed.source.Route(), silenceStart: now}
 	score := rendezvous.HashShow(feed.show).Score(u.manager.self.Relay)
 	u.lateness.jitter = time.Duration(score % uint64(maxComparisonJitter))
 	u.lateParents.reportTimes = map[netip.AddrPort]time.Time{}
@@ -120,6 +128,11 @@ func (u *upstream) run(ctx context.Context) {
 
 // poll opens and closes subscriptions, and sets the timer.
 func (u *upstream) poll(now time.Time) {
+	for _, subscription := range u.subscriptions {
+		if now.Sub(subscription.lastDatagramTime) >= subscription.silenceTimeout && !subscription.hasEnded && subscription.isLocal() {
+			u.manager.suspects.add(now, subscription.parent.Node.Relay)
+		}
+	}
 	u.updateCandidates(now)
 	u.renewSubscriptions(now)
 	best, bestIndex := u.findBestSubscription(now)
@@ -164,20 +177,25 @@ func (u *upstream) publishState(now time.Time, best *subscription) {
 }
 
 func (u *upstream) updateCandidates(now time.Time) {
-	snapshot, transitParents := u.manager.members.GetSnapshot(), u.transitParents.Load()
-	if u.candidates != nil && snapshot.TopologyVersion == u.topologyVersion &&
-		transitParents == u.listedTransitParents {
+	m := u.manager
+	snapshot := m.members.GetSnapshot()
+	inputs := candidateInputs{snapshot.TopologyVersion, u.transitParents.Load(), m.suspects.times.Load(), treeKind(u.feed.treeKind.Load())}
+	if u.candidates != nil && inputs == u.candidateInputs {
 		return
 	}
-	u.topologyVersion, u.listedTransitParents = snapshot.TopologyVersion, transitParents
-	u.deferProbes(now, snapshot)
-	members := snapshot.Members
-	if u.feed.transit {
-		members = nil // That leaves the origin as the only candidate.
+	if inputs.topologyVersion != u.candidateInputs.topologyVersion || inputs.transitParents != u.candidateInputs.transitParents {
+		u.deferProbes(now, snapshot)
 	}
-	u.candidates = listCandidates(&u.record.Record, u.manager.self, members, u.manager.options.FanOut)
-	if transitParents != nil && u.isRoot() {
-		u.candidates = append(u.candidates, *transitParents...)
+	u.candidateInputs = inputs
+	position := treePosition{
+		route: &u.route.Route, self: m.self, isLeaf: m.isLeaf, fanOut: m.options.FanOut, kind: inputs.kind, suspects: inputs.suspects,
+	}
+	if !u.feed.transit { // Without members, the origin is the only candidate.
+		position.members = snapshot.Members
+	}
+	u.candidates = position.listCandidates()
+	if inputs.transitParents != nil && u.isRoot() {
+		u.candidates = append(u.candidates, *inputs.transitParents...)
 	}
 }
 
@@ -193,7 +211,12 @@ func (u *upstream) deferProbes(now time.Time, snapshot *membership.Snapshot) {
 	}
 }
 
-func (u *upstream) isRoot() bool { return u.candidates[0].Node == u.record.Origin }
+// isRoot reports whether the feed pulls from the origin without a delay.
+func (u *upstream) isRoot() bool {
+	return slices.ContainsFunc(u.candidates, func(parent candidate) bool {
+		return parent.Node == u.route.Origin.NodeID && parent.minSilence == 0
+	})
+}
 
 // getPreference returns the index of the subscription's parent, or len(candidates) if it is no longer a candidate.
 func (u *upstream) getPreference(subscription *subscription) int {
@@ -236,7 +259,7 @@ func (u *upstream) openSubscription(now time.Time, parent candidate) *subscripti
 		opened.silenceTimeout = backboneSilenceTimeout
 	}
 	opened.session = u.manager.network.openSession(relaylink.Request{
-		Parent: parent.Address, Show: u.record.Show, Token: u.manager.makeChildToken(now, u, parent),
+		Parent: parent.Address, Show: u.route.Show, Token: u.manager.makeChildToken(now, u, parent),
 		Stream: u.feed.source.Stream, Subscriber: opened,
 	})
 	u.subscriptions = append(u.subscriptions, opened)

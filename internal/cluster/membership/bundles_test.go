@@ -38,15 +38,3 @@ func TestBundlesCarryEveryMessageInOrderAndInTime(t *testing.T) {
 		}
 	})
 }
-
-func TestOnlyMembersThatReadBundlesGetThem(t *testing.T) {
-	list := &List{sendQueue: make(chan outgoingMessage, 1)}
-	list.bundles.sendBundle = list.sendBundle
-	list.snapshot.Store(NewSnapshot([]Member{{ID: 1}, {ID: 2, ReadsBundles: true}}, 1))
-	for to, expected := range map[ids.RelayID]byte{1: KindEpochReport, 2: kindBundle} {
-		list.SendMessage(to, KindEpochReport, nil)
-		if kind := (<-list.sendQueue).data[0]; kind != expected {
-			t.Errorf("member %d got kind %d, expected %d", to, kind, expected)
-		}
-	}
-}

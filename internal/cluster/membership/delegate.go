@@ -84,6 +84,9 @@ func (w logWriter) Write(line []byte) (int, error) {
 	if severity == "[DEBUG]" || severity == "[INFO]" {
 		level = slog.LevelDebug
 	}
+	if strings.Contains(message, "unacceptable label \"lr") && !strings.Contains(message, "unacceptable label \""+gossipLabel) {
+		message = "refused a node of an incompatible release: stop all nodes before starting those of a new one (" + message + ")"
+	}
 	w.logger.Log(context.Background(), level, message)
 	return len(line), nil
 }

@@ -146,26 +146,14 @@ func TestRestartedNodeSupersedesItsOldLoad(t *testing.T) {
 	previous, restarted, other := NewLoadTable(1), NewLoadTable(1), NewLoadTable(2)
 	other.AddMember(1)
 	for count := range 100 {
-		previous.SetViewerCount(count)
+		previous.SetLoad(Load{ViewerCount: count})
 	}
 	other.MergePayload(previous.TakeRound()[0])
-	restarted.SetViewerCount(3)
+	restarted.SetLoad(Load{ViewerCount: 3})
 	restarted.MergePayload(other.encodeAll())
 	other.MergePayload(restarted.TakeRound()[0])
 	other.MergePayload(previous.encodeAll())
 	if count := other.ApplyCounts(NewSnapshot([]Member{{ID: 1}}, 1)).Members[0].ViewerCount; count != 3 {
 		t.Errorf("count = %d, expected 3", count)
 	}
-}
-
-func FuzzLoadPayload(f *testing.F) {
-	f.Add(appendLoadEntry(nil, 1, &loadEntry{version: 9, value: 9}))
-	f.Fuzz(func(t *testing.T, payload []byte) {
-		table := NewLoadTable(1)
-		table.AddMember(2)
-		table.MergePayload(payload)
-		if table.MergePayload(payload) || len(table.entries) != 2*int(loadFieldCount) || table.entries[1].value != 0 {
-			t.Errorf("payload %x is not idempotent, adds a member or changes the local count", payload)
-		}
-	})
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/crypto/cryptobyte"
+
 	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/ids"
 )
@@ -16,152 +18,159 @@ const (
 	// loadRoundCount is how many rounds repeat a changed entry. A member misses the change with
 	// probability e^-12, and then gets it from memberlist's periodic state exchange.
 	loadRoundCount = 12
-	// An entry is a key (8 bytes), a version (4) and a value (4).
-	loadEntrySize = 16
+	// An entry is a relay ID (8 bytes), a field (1), a version (4), and a value after its size (1).
+	loadEntryOverhead = 14
 )
 
 // loadField selects one of a member's entries. A node ignores the fields that it does not know.
-type loadField uint64
+type loadField uint8
 
 const (
+	// The counts are unsigned varints.
 	fieldViewerCount loadField = iota
-	// fieldAvailability has the state in its high 2 bits, then the reason in 6, and the measured capacity in 24.
+	fieldPublisherCount
+	// fieldAvailability has the state, the reason, and the measured capacity as a varint.
 	fieldAvailability
 	fieldCutOffShows
 	loadFieldCount
 )
 
-const maxGossipedCapacity = 1<<24 - 1
-
-// loadKey is a relay ID whose high 2 bits are XORed with a loadField.
-type loadKey uint64
-
-func (f loadField) key(id ids.RelayID) loadKey { return loadKey(id) ^ loadKey(f)<<62 }
-
-func (k loadKey) belongsTo(id ids.RelayID) bool { return (k^loadKey(id))<<2 == 0 }
-
-// LoadTable holds each member's latest known viewer count and availability. It does no I/O, and is not safe for
+// LoadTable holds each member's latest known counts and availability. It does no I/O, and is not safe for
 // concurrent use.
 type LoadTable struct {
 	selfID  ids.RelayID
-	entries map[loadKey]*loadEntry
+	members map[ids.RelayID]*[loadFieldCount]loadEntry
 }
 
 type loadEntry struct {
-	version, value  uint32
+	version         uint32
+	value           string
 	remainingRounds int
 }
 
 // NewLoadTable returns the table of the node selfID.
 func NewLoadTable(selfID ids.RelayID) *LoadTable {
-	table := &LoadTable{selfID: selfID, entries: map[loadKey]*loadEntry{}}
+	table := &LoadTable{selfID: selfID, members: map[ids.RelayID]*[loadFieldCount]loadEntry{}}
 	table.AddMember(selfID)
 	return table
 }
 
 // AddMember makes the table accept entries for id.
 func (t *LoadTable) AddMember(id ids.RelayID) {
-	for field := range loadFieldCount {
-		if t.entries[field.key(id)] == nil {
-			t.entries[field.key(id)] = &loadEntry{}
-		}
+	if t.members[id] == nil {
+		t.members[id] = new([loadFieldCount]loadEntry)
 	}
 }
 
 // RemoveMember forgets another member.
-func (t *LoadTable) RemoveMember(id ids.RelayID) {
-	for field := range loadFieldCount {
-		delete(t.entries, field.key(id))
+func (t *LoadTable) RemoveMember(id ids.RelayID) { delete(t.members, id) }
+
+// SetLoad sets the local node's entries, and reports whether any has changed.
+func (t *LoadTable) SetLoad(load Load) (hasChanged bool) {
+	value, encodedAvailability := load.Availability, ""
+	if value.CutOffShows = ""; value != (availability.Value{}) {
+		encodedAvailability = string([]byte{byte(value.State), byte(value.Reason)}) + encodeCount(value.MeasuredCapacity)
 	}
-}
-
-// SetViewerCount sets the local node's count, and reports whether it changed.
-func (t *LoadTable) SetViewerCount(viewerCount int) bool {
-	return t.setField(fieldViewerCount, uint32(viewerCount))
-}
-
-// SetAvailability sets the local node's availability, and reports whether it changed.
-func (t *LoadTable) SetAvailability(value availability.Value) bool {
-	encoded := uint32(value.State)<<30 | uint32(value.Reason)<<24 |
-		uint32(min(value.MeasuredCapacity, maxGossipedCapacity))
-	hasChanged := t.setField(fieldAvailability, encoded)
-	return t.setField(fieldCutOffShows, uint32(value.CutOffShows)) || hasChanged
-}
-
-func (t *LoadTable) setField(field loadField, value uint32) (hasChanged bool) {
-	self := t.entries[field.key(t.selfID)]
-	if self.value == value {
-		return false
+	for field, value := range [loadFieldCount]string{
+		encodeCount(load.ViewerCount), encodeCount(load.PublisherCount), encodedAvailability, string(load.Availability.CutOffShows),
+	} {
+		if entry := &t.members[t.selfID][field]; entry.value != value {
+			*entry, hasChanged = loadEntry{entry.version + 1, value, loadRoundCount}, true
+		}
 	}
-	*self = loadEntry{self.version + 1, value, loadRoundCount}
-	return true
+	return hasChanged
 }
 
-// ApplyCounts returns a copy of snapshot with the table's viewer counts and availability.
+// encodeCount returns the empty string for 0, which is each entry's initial value.
+func encodeCount(count int) string {
+	if count == 0 {
+		return ""
+	}
+	return string(binary.AppendUvarint(nil, uint64(count)))
+}
+
+func decodeCount(value string) int {
+	count, _ := binary.Uvarint([]byte(value))
+	return int(uint32(count))
+}
+
+// ApplyCounts returns a copy of snapshot with the table's loads.
 func (t *LoadTable) ApplyCounts(snapshot *Snapshot) *Snapshot {
 	members := slices.Clone(snapshot.Members)
 	for index := range members {
-		member := &members[index]
-		count := t.entries[fieldViewerCount.key(member.ID)]
-		if count == nil {
+		entries := t.members[members[index].ID]
+		if entries == nil {
 			continue
 		}
-		member.ViewerCount = int(count.value)
-		// After a rollback, the entries of the newer version remain.
-		if member.ReportsAvailability {
-			encoded := t.entries[fieldAvailability.key(member.ID)].value
-			member.Availability = availability.Value{
-				State:            availability.State(encoded >> 30),
-				Reason:           availability.Reason(encoded >> 24 & 0x3F),
-				MeasuredCapacity: int(encoded & maxGossipedCapacity),
-				CutOffShows:      availability.ShowFilter(t.entries[fieldCutOffShows.key(member.ID)].value),
+		load := Load{ViewerCount: decodeCount(entries[fieldViewerCount].value), PublisherCount: decodeCount(entries[fieldPublisherCount].value)}
+		if value := entries[fieldAvailability].value; len(value) >= 2 {
+			load.Availability = availability.Value{
+				State:  min(availability.State(value[0]), availability.Evacuating),
+				Reason: availability.Reason(value[1]), MeasuredCapacity: decodeCount(value[2:]),
 			}
 		}
+		load.Availability.CutOffShows = availability.ShowSet(entries[fieldCutOffShows].value)
+		members[index].Load = load
 	}
 	return &Snapshot{Members: members, TopologyVersion: snapshot.TopologyVersion}
 }
 
 // TakeRound returns the payloads of one round: none if no entry has changed recently.
-func (t *LoadTable) TakeRound() [][]byte {
-	var encoded []byte
-	for key, entry := range t.entries {
-		if entry.remainingRounds > 0 {
+func (t *LoadTable) TakeRound() (payloads [][]byte) {
+	for id, entries := range t.members {
+		for field := range entries {
+			entry := &entries[field]
+			if entry.remainingRounds == 0 {
+				continue
+			}
 			entry.remainingRounds--
-			encoded = appendLoadEntry(encoded, key, entry)
+			if len(payloads) == 0 || len(payloads[len(payloads)-1])+loadEntryOverhead+len(entry.value) > MaxPayloadSize {
+				payloads = append(payloads, make([]byte, 0, MaxPayloadSize))
+			}
+			payloads[len(payloads)-1] = appendLoadEntry(payloads[len(payloads)-1], id, field, entry)
 		}
 	}
-	return slices.Collect(slices.Chunk(encoded, MaxPayloadSize/loadEntrySize*loadEntrySize))
+	return payloads
 }
 
 func (t *LoadTable) encodeAll() (encoded []byte) {
-	for key, entry := range t.entries {
-		encoded = appendLoadEntry(encoded, key, entry)
+	for id, entries := range t.members {
+		for field := range entries {
+			if entries[field].version > 0 {
+				encoded = appendLoadEntry(encoded, id, field, &entries[field])
+			}
+		}
 	}
 	return encoded
 }
 
-func appendLoadEntry(dst []byte, key loadKey, entry *loadEntry) []byte {
-	dst = binary.BigEndian.AppendUint64(dst, uint64(key))
-	dst = binary.BigEndian.AppendUint32(dst, entry.version)
-	return binary.BigEndian.AppendUint32(dst, entry.value)
+func appendLoadEntry(dst []byte, id ids.RelayID, field int, entry *loadEntry) []byte {
+	dst = append(binary.BigEndian.AppendUint64(dst, uint64(id)), byte(field))
+	dst = append(binary.BigEndian.AppendUint32(dst, entry.version), byte(len(entry.value)))
+	return append(dst, entry.value...)
 }
 
 // MergePayload takes the newer entries of payload, and reports whether there were any.
 func (t *LoadTable) MergePayload(payload []byte) (changed bool) {
-	for ; len(payload) >= loadEntrySize; payload = payload[loadEntrySize:] {
-		key := loadKey(binary.BigEndian.Uint64(payload))
-		received := loadEntry{
-			binary.BigEndian.Uint32(payload[8:]), binary.BigEndian.Uint32(payload[12:]), loadRoundCount,
+	input := cryptobyte.String(payload)
+	var id uint64
+	var field uint8
+	var version uint32
+	var value cryptobyte.String
+	for input.ReadUint64(&id) && input.ReadUint8(&field) && input.ReadUint32(&version) && input.ReadUint8LengthPrefixed(&value) {
+		entries := t.members[ids.RelayID(id)]
+		if entries == nil || loadField(field) >= loadFieldCount {
+			continue
 		}
-		switch entry := t.entries[key]; {
-		case entry == nil || received.version < entry.version:
-		case key.belongsTo(t.selfID):
-			if received.version > entry.version || received.value != entry.value {
+		switch entry := &entries[field]; {
+		case version < entry.version:
+		case ids.RelayID(id) == t.selfID:
+			if version > entry.version || string(value) != entry.value {
 				// The entry dates from before this node's restart: supersede it.
-				entry.version, entry.remainingRounds = received.version+1, loadRoundCount
+				entry.version, entry.remainingRounds = version+1, loadRoundCount
 			}
-		case received.version > entry.version:
-			*entry, changed = received, true
+		case version > entry.version:
+			*entry, changed = loadEntry{version, string(value), loadRoundCount}, true
 		}
 	}
 	return changed

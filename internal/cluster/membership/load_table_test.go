@@ -1,25 +1,69 @@
 package membership
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/liverelay/liverelay/internal/cluster/availability"
+	"github.com/liverelay/liverelay/internal/ids"
 )
 
-func TestAvailabilityAppliesOnlyToMembersThatReportIt(t *testing.T) {
-	value := availability.Value{
-		State: availability.Evacuating, Reason: availability.ReasonTicketInUse, MeasuredCapacity: 70_000,
-		CutOffShows: availability.NewShowFilter("show"),
+func makeFullLoad() Load {
+	var shows []string
+	for index := range 2 * availability.MaxShowSetSize {
+		shows = append(shows, fmt.Sprint("show-", index))
 	}
-	sender, receiver := NewLoadTable(1), NewLoadTable(2)
-	receiver.AddMember(1)
-	sender.SetViewerCount(7)
-	sender.SetAvailability(value)
-	receiver.MergePayload(sender.TakeRound()[0])
-	for reports, expected := range map[bool]availability.Value{true: value, false: {}} {
-		member := receiver.ApplyCounts(NewSnapshot([]Member{{ID: 1, ReportsAvailability: reports}}, 1)).Members[0]
-		if member.Availability != expected || member.ViewerCount != 7 {
-			t.Errorf("member = %+v, expected 7 viewers and %+v", member, expected)
+	return Load{ViewerCount: 7, PublisherCount: 300, Availability: availability.Value{
+		State: availability.Evacuating, Reason: availability.ReasonTicketInUse, MeasuredCapacity: 70_000,
+		CutOffShows: availability.NewShowSet(shows...),
+	}}
+}
+
+func TestLoadsPassThroughAnotherMember(t *testing.T) {
+	const senderCount = 20
+	forwarder, receiver := NewLoadTable(100), NewLoadTable(101)
+	var members []Member
+	for id := range ids.RelayID(senderCount) {
+		sender := NewLoadTable(id)
+		sender.SetLoad(makeFullLoad())
+		forwarder.AddMember(id)
+		receiver.AddMember(id)
+		forwarder.MergePayload(sender.TakeRound()[0])
+		members = append(members, Member{ID: id})
+	}
+	for _, payload := range forwarder.TakeRound() {
+		receiver.MergePayload(payload[:min(len(payload), MaxPayloadSize)])
+	}
+	for _, member := range receiver.ApplyCounts(NewSnapshot(members, 1)).Members {
+		if member.Load != makeFullLoad() {
+			t.Errorf("load of member %d = %+v, expected %+v", member.ID, member.Load, makeFullLoad())
 		}
 	}
+}
+
+func TestFullShowSetMatchesNoOtherShow(t *testing.T) {
+	set := makeFullLoad().Availability.CutOffShows
+	for index := range 20_000 {
+		if set.Contains(availability.NewShowKey(fmt.Sprint("show-", index))) != (index < availability.MaxShowSetSize) {
+			t.Errorf("set has the wrong result for show %d", index)
+		}
+	}
+}
+
+func FuzzLoadPayload(f *testing.F) {
+	sender := NewLoadTable(1)
+	sender.SetLoad(makeFullLoad())
+	f.Add(sender.TakeRound()[0])
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		table := NewLoadTable(2)
+		table.AddMember(1)
+		table.MergePayload(payload)
+		if table.MergePayload(payload) || len(table.members) != 2 || table.members[2][fieldViewerCount].value != "" {
+			t.Errorf("payload %x is not idempotent, adds a member or changes the local count", payload)
+		}
+		member := table.ApplyCounts(NewSnapshot([]Member{{ID: 1}}, 1)).Members[0]
+		if member.ViewerCount < 0 || member.Availability.State >= availability.StateCount {
+			t.Errorf("load = %+v", member.Load)
+		}
+	})
 }

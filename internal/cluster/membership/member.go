@@ -37,30 +37,30 @@ type Member struct {
 	// GossipAddress is the advertised gossip address, and Instance a random number of the process. Join sets both.
 	GossipAddress netip.AddrPort `json:"-"`
 	Instance      uint32         `json:"run,omitempty"`
-	// ReadsBundles is false for a node of version 0.2.0. Join sets it.
-	ReadsBundles bool `json:"bundles,omitempty"`
 	// MediaAddresses are for viewers.
 	MediaAddresses []netip.AddrPort `json:"media,omitempty"`
 	// InternalAddress is for child relays in the region. If unset, they use the first media address.
 	InternalAddress netip.AddrPort `json:"lan,omitzero"`
 	// BackboneAddress is for child relays in other regions. If unset, they use the first media address.
 	BackboneAddress netip.AddrPort `json:"backbone,omitzero"`
-	// LinkVersion is a relay's relaylink.Version. A relay of version 0.2.0 opens no link to a parent without it.
-	LinkVersion int `json:"link,omitempty"`
 	// NodeAddress is the host:port of the node RPC server.
 	NodeAddress string `json:"rpc,omitempty"`
-	// Capacity is the viewer limit.
-	Capacity    int  `json:"capacity,omitempty"`
-	ViewerCount int  `json:"-"`
-	OriginOnly  bool `json:"origin_only,omitempty"`
-	Draining    bool `json:"draining,omitempty"`
-	// Availability is the zero value for a relay without ReportsAvailability, as before version 0.3.0.
-	Availability        availability.Value `json:"-"`
-	ReportsAvailability bool               `json:"availability,omitempty"`
+	// Capacity is the viewer limit, and PublisherCapacity that of publishers.
+	Capacity          int `json:"capacity,omitempty"`
+	PublisherCapacity int `json:"publishers,omitempty"`
+	Load              `json:"-"`
+	OriginOnly        bool `json:"origin_only,omitempty"`
+	Draining          bool `json:"draining,omitempty"`
 	// Isolated marks a relay that has found itself cut off from its region.
 	Isolated bool `json:"isolated,omitempty"`
 	// Fingerprint is a prefix of the SDP fingerprint of the relay's WebRTC certificate. It differs between processes.
 	Fingerprint string `json:"fingerprint,omitempty"`
+}
+
+// Load is the part of a Member that changes often. A LoadTable spreads it.
+type Load struct {
+	ViewerCount, PublisherCount int
+	Availability                availability.Value
 }
 
 // IsActiveRelay reports whether the member is a relay that takes new sessions.
@@ -93,7 +93,7 @@ func encodeMetadata(member *Member) ([]byte, error) {
 type Snapshot struct {
 	// Members is sorted by ID, and includes the local node.
 	Members []Member
-	// TopologyVersion changes with everything except viewer counts and availability.
+	// TopologyVersion changes with everything except the loads.
 	TopologyVersion uint64
 }
 

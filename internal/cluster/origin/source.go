@@ -1,72 +1,50 @@
 package origin
 
 import (
-	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/shows/succession"
 )
 
-// finalFrameRetention is how long the cache outlasts its host, so that playing viewers get the last frames.
+// finalFrameRetention is how long the cache outlasts its publisher, so that playing viewers get the last frames.
 const finalFrameRetention = 500 * time.Millisecond
-
-// Relay is what all Sources of one relay share.
-type Relay struct {
-	ID      NodeID
-	Members membership.Region
-	// Lock guards all Sources. Their owner holds it during every call, unless the method's comment says otherwise.
-	Lock        sync.Locker
-	IsShowEnded EndCheck
-	// GetRegionTime is the clock for the ages and expiries of cues.
-	GetRegionTime func() time.Time
-	Logger        *slog.Logger
-}
-
-// Observer learns of the changes of a Source's record. Its methods run under Relay.Lock.
-type Observer interface {
-	// HandleRecordChange follows each change of the record's version or liveness, other than its expiry.
-	HandleRecordChange(now time.Time)
-	// AnnounceRecord follows each change that this relay has made, and that all regions must learn.
-	AnnounceRecord(now time.Time)
-}
 
 // Source is where one show comes from, as one relay knows it.
 type Source struct {
-	// Stream holds the frames of the record's generation. It needs no lock.
+	// Stream holds the frames of the route's generation. Any goroutine may use it.
 	Stream *media.Stream
 
-	relay      *Relay
-	observer   Observer
-	createTime time.Time
+	relay *Relay
+	// onRouteChange follows each change of the route's version or liveness, other than its expiry.
+	onRouteChange func(now time.Time)
+	createTime    time.Time
 	// These hold the time.Duration from createTime to the latest frame, and to the latest frame
 	// that is not a heartbeat. They are 0 before the first.
 	lastFrameOffset, lastMediaOffset atomic.Int64
 
-	activityClock activityClock
-
-	record CachedRecord
-	// changeTime is when the record's version or liveness last changed.
+	route route.Entry
+	// changeTime is that of the latest call of onRouteChange, or createTime.
 	changeTime time.Time
-	// active is the record's host if that is connected to this relay. It is one of publications.
-	active *Publication
-	// publications holds the active and the waiting hosts.
+	// active is the route's connection if that is at this relay. It is one of publications, and the others wait.
+	active       *Publication
 	publications []*Publication
+	decision     succession.Decision
 }
 
-// NewSource returns a Source that knows no record of show.
-func NewSource(now time.Time, relay *Relay, show string, observer Observer) *Source {
-	source := &Source{Stream: media.NewStream(), relay: relay, observer: observer, createTime: now}
-	source.record.Show = show
+// NewSource returns a Source that knows no route of show. Call Update next.
+func NewSource(now time.Time, relay *Relay, show string, onRouteChange func(now time.Time)) *Source {
+	source := &Source{Stream: media.NewStream(), relay: relay, onRouteChange: onRouteChange, createTime: now, changeTime: now}
+	source.route.Show = show
 	return source
 }
 
-// Record returns the newest record, which the caller must not modify.
-func (s *Source) Record() *CachedRecord { return &s.record }
+// Route returns the newest route, which the caller must not modify.
+func (s *Source) Route() *route.Entry { return &s.route }
 
-// RecordArrival notes a frame that was appended to Stream. It needs no lock.
+// RecordArrival notes a frame that was appended to Stream. Any goroutine may call it.
 func (s *Source) RecordArrival(now time.Time, frame *media.Frame) {
 	offset := max(1, int64(now.Sub(s.createTime)))
 	s.lastFrameOffset.Store(offset)
@@ -75,97 +53,110 @@ func (s *Source) RecordArrival(now time.Time, frame *media.Frame) {
 	}
 }
 
-// RecordSuspension notes that the origin is alive, although congestion keeps its video away. The host counts as
-// sending too, so that no standby takes over, unless heartbeats say otherwise. It needs no lock.
+// RecordSuspension notes that the origin is alive, although congestion keeps its video away. The publisher counts as
+// sending too, so that no standby takes over, unless heartbeats say otherwise. Any goroutine may call it.
 func (s *Source) RecordSuspension(now time.Time) {
 	heartbeat := s.Stream.GetLatest(media.HeartbeatTrack)
-	if heartbeat == nil || now.Sub(heartbeat.ArrivalTime) > standbySilenceTimeout/2 {
+	if heartbeat == nil || now.Sub(heartbeat.ArrivalTime) > succession.StallTimeout/2 {
 		s.RecordArrival(now, &media.Frame{Track: media.FirstVideoTrack})
 	}
 }
 
-// MeasureSilence returns for how long before now the present record has brought neither a frame nor a heartbeat.
+// MeasureSilence returns for how long before now the present route has brought neither a frame nor a heartbeat.
 func (s *Source) MeasureSilence(now time.Time) time.Duration {
-	return min(s.measureAge(now, &s.lastFrameOffset), now.Sub(s.changeTime))
+	return min(now.Sub(s.loadTime(&s.lastFrameOffset)), now.Sub(s.changeTime))
 }
 
-func (s *Source) measureMediaSilence(now time.Time) time.Duration {
-	return min(s.measureAge(now, &s.lastMediaOffset), now.Sub(s.changeTime))
+// MeasureMediaSilence is MeasureSilence without the heartbeats.
+func (s *Source) MeasureMediaSilence(now time.Time) time.Duration {
+	return min(now.Sub(s.loadTime(&s.lastMediaOffset)), now.Sub(s.changeTime))
 }
 
-func (s *Source) measureAge(now time.Time, offset *atomic.Int64) time.Duration {
-	return now.Sub(s.createTime) - time.Duration(offset.Load())
+func (s *Source) loadTime(offset *atomic.Int64) time.Time {
+	return s.createTime.Add(time.Duration(offset.Load()))
 }
 
-// ApplyAnnouncement merges a record from another node.
-func (s *Source) ApplyAnnouncement(now time.Time, received Announcement) {
-	if s.active != nil && received.hasLaterReplacement(&s.record.Record) {
-		s.setHostRecord(now, received.Host)
-	}
-	if s.active != nil && (received.CompareVersion(&s.record.Record) <= 0 || s.mustDeferRecord(now, &received)) {
-		return
-	}
-	if hasChanged := s.record.MergeAnnouncement(now, received); !hasChanged {
-		return
-	}
-	if s.record.Origin == s.relay.ID && !s.record.Ended {
-		// The record dates from before this relay's restart.
-		s.record.Ended = true
-		s.observer.AnnounceRecord(now)
-	}
-	if s.active != nil && s.outranksRecord(now, s.active) {
-		s.raiseGeneration(now)
-		return
-	}
-	previous := s.active
-	s.deactivateHost(now)
-	s.handleRecordChange(now)
-	// With the leader's own token, previous may be the abandoned connection of a restarted encoder.
-	if previous != nil && previous.state == StateReplaced && previous.hostRecord.Token != s.record.getHostOrder().LeaderToken {
-		s.recordStoppedToken(now, previous.hostRecord.Token)
-	}
-}
-
-func (s *Source) handleRecordChange(now time.Time) {
-	s.changeTime = now
-	s.Stream.SetSettings(s.record.Settings)
-	s.enforceShowEnd()
-	s.observer.HandleRecordChange(now)
-}
-
-// Maintain extends the record while its host delivers, and empties Stream once the host has gone.
-func (s *Source) Maintain(now time.Time) {
-	s.updateActivityClock(now)
+// Update applies the table's route and the passage of time. It must follow each change of that route, and each RecordTick.
+func (s *Source) Update(now time.Time) {
+	// Frames prove that the origin is alive, so a failure of the routes never stops a feed.
+	frameTime := s.loadTime(&s.lastFrameOffset)
 	if s.active != nil {
-		s.record.PositionLimit = max(s.record.PositionLimit, s.Stream.HighestPosition()+positionMargin)
-		s.refreshOwnRecord(now)
-	} else if !s.record.Ended {
-		// Frames prove that the origin is alive, so a failure of the directory never stops a feed.
-		s.record.extendExpiry(s.activityClock.frameTime.Add(RecordLifetime))
+		s.route.AliveTime = now
+	} else if frameTime.After(s.changeTime) && frameTime.After(s.relay.backlogEndTime) {
+		s.extendAliveTime(frameTime)
 	}
-	s.renewReplacedTokens(now)
+	s.ApplyRoute(now, s.relay.Routes.Find(s.route.Show))
 	s.enforceShowEnd()
 	if now.Sub(s.changeTime) >= finalFrameRetention {
 		s.clearUnlessLive(now)
 	}
 }
 
-// RemoveEndedFrames precedes each new reader of Stream, who must get no frame of a host who has gone.
+// ApplyRoute merges a route from the table or from a child relay.
+func (s *Source) ApplyRoute(now time.Time, received route.Entry) {
+	order, wasLive := received.CompareVersion(&s.route.Route), s.route.IsLive(now)
+	if received.Supersedes(&s.route.Route) {
+		if s.active != nil {
+			s.displaceActive(now)
+		}
+		if order == 0 {
+			received.StartTime, received.AliveTime = s.route.StartTime, pickLater(received.AliveTime, s.route.AliveTime)
+		}
+		s.route = received
+		// This relay's own route dates from before its restart, or belongs to its other feed of the show.
+		s.route.HasEnded = received.HasEnded || received.Origin.NodeID == s.relay.ID
+		s.Stream.SetSettings(received.Settings)
+	} else if order == 0 {
+		s.extendAliveTime(received.AliveTime)
+	}
+	if order > 0 || s.route.IsLive(now) != wasLive {
+		s.handleRouteChange(now)
+	}
+	s.updatePublications(now)
+}
+
+func (s *Source) extendAliveTime(aliveTime time.Time) {
+	s.route.AliveTime = pickLater(s.route.AliveTime, aliveTime)
+}
+
+func pickLater(first, second time.Time) time.Time {
+	if first.After(second) {
+		return first
+	}
+	return second
+}
+
+func (s *Source) handleRouteChange(now time.Time) {
+	s.changeTime = now
+	s.enforceShowEnd()
+	s.onRouteChange(now)
+}
+
+// RemoveEndedFrames precedes each new reader of Stream, who must get no frame of a publisher who has gone.
 func (s *Source) RemoveEndedFrames(now time.Time) {
 	s.enforceShowEnd()
 	s.clearUnlessLive(now)
 }
 
 func (s *Source) clearUnlessLive(now time.Time) {
-	// An active host's positions continue from the cache, also if its record has expired during a pause.
-	if s.active == nil && s.record.Generation != 0 && !s.record.IsLive(now) {
+	// An active publisher's positions continue from the cache, also if its route has expired during a pause.
+	if s.active == nil && s.route.Generation != 0 && !s.route.IsLive(now) {
 		s.Stream.Clear()
 	}
 }
 
+// IsEndedByOperator reports whether an end of the show covers the route's publisher. Its origin may not know that yet.
+func (s *Source) IsEndedByOperator() bool {
+	if s.route.Generation == 0 {
+		return false
+	}
+	_, isEnded := s.relay.FindEnd(s.route.Show, s.route.TokenIssuedAt)
+	return isEnded
+}
+
 // enforceShowEnd does not wait for the origin, which may be dead or may not have learned of the end.
 func (s *Source) enforceShowEnd() {
-	if s.record.IsEndedByOperator(s.relay.IsShowEnded) {
-		s.Stream.EndGeneration(s.record.Generation)
+	if s.IsEndedByOperator() {
+		s.Stream.EndGeneration(s.route.Generation)
 	}
 }

@@ -26,7 +26,7 @@ func TestRelayThatIsNotOpenAttractsNoViewers(t *testing.T) {
 		"short of CPU":             {availability.Value{State: availability.ResumesOnly}, true},
 		"at its measured capacity": {availability.Value{MeasuredCapacity: 800}, true},
 		"closed":                   {availability.Value{State: availability.Closed}, false},
-		"cut off from the show":    {availability.Value{CutOffShows: availability.NewShowFilter(testShow)}, false},
+		"cut off from the show":    {availability.Value{CutOffShows: availability.NewShowSet(testShow)}, false},
 	} {
 		members := makeMembers(3)
 		members[0].ViewerCount, members[1].ViewerCount, members[2].ViewerCount = 1400, 1400, 800
@@ -62,7 +62,7 @@ func TestRelayWithLittleSpareCapacityAttractsNoRedirects(t *testing.T) {
 func TestGatewayTriesRelaysWhoseGossipMayBeOutdated(t *testing.T) {
 	members := makeMembers(2)
 	members[0].Availability.State, members[1].ViewerCount = availability.Closed, simulatedCapacity
-	relays := newPlacer(newIdleRegion(members)).PickViewerRelays(testShow, 1, 0)
+	relays := newIdlePlacer(members).PickViewerRelays(testShow, 1, 0)
 	if len(relays) != 1 || relays[0].ID != members[0].ID {
 		t.Errorf("relays = %v, expected only the one with a free slot", relays)
 	}
@@ -75,7 +75,7 @@ func TestLoadLimitDoesNotDependOnTheStateOfTheOrigin(t *testing.T) {
 		members[0].ViewerCount, members[1].ViewerCount, members[2].ViewerCount = 1000, 1000, 3000
 		members[2].Availability.State = state
 		relay, originID := members[0], members[2].ID
-		request := newPlacer(newIdleRegion(members)).makeDecision(time.Now(), testShow, 0)
+		request := newIdlePlacer(members).makeDecision(time.Now(), testShow, 0)
 		request.origin = originID
 		if limits[state] = request.computeLoadLimit(&relay); limits[state] != limits[availability.Open] {
 			t.Errorf("%v origin: limit = %d, expected %d", state, limits[state], limits[availability.Open])

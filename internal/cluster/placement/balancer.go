@@ -6,6 +6,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
@@ -19,12 +20,10 @@ const DeferralTime = 2 * time.Second
 
 // Feeds is what a Balancer needs from the shows of its relay.
 type Feeds interface {
-	// FindOrigin returns the origin of show, or 0 if it is unknown or in another region.
-	FindOrigin(show string) ids.RelayID
-	// PullAhead starts to pull a show that has just become large, ahead of its viewers.
+	// PullAhead starts to pull a show ahead of its viewers.
 	PullAhead(show string)
-	// IsShowCutOff reports whether the relay needs show and cannot get it.
-	IsShowCutOff(show string) bool
+	// CountViewers returns the audience of show on this relay.
+	CountViewers(show string) int
 }
 
 // Balancer decides on a relay which viewers go to other relays. It is safe for concurrent use.
@@ -33,8 +32,7 @@ type Balancer struct {
 	self   ids.RelayID
 	feeds  Feeds
 
-	unreachable   unreachableRelays
-	cutOffQueries cutOffQueries
+	unreachable unreachableRelays
 
 	viewerCount atomic.Int64
 	// earlierViewerCount lags viewerCount by about a second, as the gossiped counts of other relays do.
@@ -44,15 +42,13 @@ type Balancer struct {
 }
 
 // NewBalancer returns the Balancer of the local relay of members.
-func NewBalancer(members membership.Region, feeds Feeds) *Balancer {
-	b := &Balancer{placer: newPlacer(members), self: members.GetSelf().ID, feeds: feeds}
+func NewBalancer(members membership.Region, routes *route.Table, feeds Feeds) *Balancer {
+	b := &Balancer{placer: newPlacer(members, routes), self: members.GetSelf().ID, feeds: feeds}
 	membership.HandleJSON(members, membership.KindLargeShow, b.handleLargeShow)
 	membership.HandleJSON(members, membership.KindUnreachableRelays, func(now time.Time, report unreachableReport) {
-		b.unreachable.mergeReport(now, report, b.ListGateways())
+		b.unreachable.mergeReport(now, report, b.placer.loadView().gateways)
 	})
-	b.cutOffQueries.byShow = map[string]cutOffQuery{}
-	membership.HandleJSON(members, membership.KindCutOffQuery, b.answerCutOffQuery)
-	membership.HandleJSON(members, membership.KindCutOffAnswer, b.cutOffQueries.handleAnswer)
+	membership.HandleJSON(members, membership.KindWarmAlternate, func(_ time.Time, notice showNotice) { feeds.PullAhead(notice.Show) })
 	return b
 }
 
@@ -72,6 +68,8 @@ func (b *Balancer) SmoothViewerCount() {
 // may run before authentication. If no other relay is open, it does not redirect.
 func (b *Balancer) PlaceViewer(show string, seed uint64) (target control.Relay, redirect bool) {
 	request := b.makeDecision(show, seed)
+	request.isConcentrated = request.isConcentrated && len(request.view.relays) > smallRegionSize
+	request.showViewerCount = b.feeds.CountViewers(show)
 	if member := request.pickRedirect(); member != nil {
 		return describeRelay(member), true
 	}
@@ -95,16 +93,6 @@ func (b *Balancer) CanDeferPlacement() bool {
 func (b *Balancer) PickAlternates(show string, seed uint64, count int) []control.Relay {
 	request := b.makeDecision(show, seed)
 	return describeRelays(request.pickRelays(count, availability.ResumesOnly))
-}
-
-// PickUncertainAlternates is PickAlternates with the relays whose filter of cut-off shows matches show. Only such a
-// relay itself knows whether the match is a false positive, so they are asked, and their answers apply to later decisions.
-func (b *Balancer) PickUncertainAlternates(show string, seed uint64, count int) []control.Relay {
-	request := b.makeDecision(show, seed)
-	request.ignoresCutOffShows = true
-	relays := describeRelays(request.pickRelays(count, availability.ResumesOnly))
-	b.sendCutOffQuery(show, relays)
-	return relays
 }
 
 // PickOpenRelays is PickAlternates for only the relays with spare capacity.
@@ -142,16 +130,11 @@ func (b *Balancer) SetViewFrozen(isFrozen bool) {
 	b.placer.isViewFrozen.Store(isFrozen)
 }
 
-// ListGateways returns the region's gateways, whose Placers need the origin of each show.
-func (b *Balancer) ListGateways() []ids.RelayID { return b.placer.loadView().gateways }
-
 func (b *Balancer) makeDecision(show string, seed uint64) decision {
 	now := time.Now()
 	request := b.placer.makeDecision(now, show, seed)
 	request.unreachable = b.unreachable.listRelays(now)
-	request.falseMatches = b.cutOffQueries.listServingRelays(now, show)
 	request.self = b.self
-	request.origin = b.feeds.FindOrigin(show)
 	request.viewerCount = b.ViewerCount()
 	request.earlierViewerCount = int(b.earlierViewerCount.Load())
 	return request

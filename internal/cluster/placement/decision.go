@@ -11,11 +11,12 @@ import (
 )
 
 const (
-	// In a region of up to smallRegionSize relays every relay serves every show: the few feeds that
-	// concentration would save are not worth a round trip of most joins.
+	// In a region of up to smallRegionSize relays every relay keeps the viewers of every show that come to it: the few feeds
+	// that concentration would save are not worth a round trip of most joins without a pass.
 	smallRegionSize = 16
-	// primaryCount is the number of primaries: the relays that take the new viewers of a small show.
-	primaryCount = 2
+	// Elsewhere, only keptRankCount relays keep fewer than largeViewersPerRelay viewers of a small show. Those are its
+	// primary and the first alternate.
+	keptRankCount = 2
 	// A relay redirects above maxLoadRatio times its share of the region's viewers.
 	maxLoadRatio = 1.15
 	// It may always exceed its share by minLoadSlack viewers, which covers random variation at low load.
@@ -34,13 +35,10 @@ const (
 type decision struct {
 	view *regionView
 	hash rendezvous.ShowHash
-	show availability.ShowFilter
-	// ignoresCutOffShows takes each match of show in a relay's filter for a false positive.
-	ignoresCutOffShows bool
-	// falseMatches holds the relays that have stated that their match is one.
-	falseMatches []ids.RelayID
-	// isConcentrated keeps the show on its highest-ranked relays.
+	show availability.ShowKey
+	// isConcentrated keeps the show on its highest-ranked relays. The first primaryCount of them share its new viewers.
 	isConcentrated bool
+	primaryCount   int
 	// self is the deciding relay, which is never picked, or 0 on a gateway.
 	self ids.RelayID
 	// origin is the show's origin, which is picked last, or 0 if it is unknown or in another region.
@@ -49,7 +47,9 @@ type decision struct {
 	unreachable []ids.RelayID
 	// viewerCount is the present count of self, and earlierViewerCount that of about a second ago.
 	viewerCount, earlierViewerCount int
-	random                          rand.PCG
+	// showViewerCount is the part of viewerCount that watches the show. Only pickRedirect reads it.
+	showViewerCount int
+	random          rand.PCG
 }
 
 // computeLoadLimit returns the viewer count from which relay takes no more viewers while others can.
@@ -77,7 +77,7 @@ func computeBurstSize(relay *membership.Member) int {
 // findState returns the availability of relay for the decision's show. The viewer count may be newer than the state.
 func (d *decision) findState(relay *membership.Member) availability.State {
 	switch state := relay.Availability.State; {
-	case !d.ignoresCutOffShows && relay.Availability.CutOffShows.Contains(d.show) && !slices.Contains(d.falseMatches, relay.ID):
+	case relay.Availability.CutOffShows.Contains(d.show):
 		return availability.Evacuating
 	case relay.ViewerCount >= relay.Capacity:
 		return max(state, availability.Closed)
@@ -97,7 +97,8 @@ func (d *decision) pickRedirect() *membership.Member {
 	self := d.view.findRelay(d.self)
 	canAdmit := self != nil && d.self != d.origin && d.viewerCount < self.Capacity
 	if canAdmit && d.computeComparableCount(self) < d.computeLoadLimit(self) {
-		if !d.isConcentrated || d.hash.FindRank(d.rankPrimaries(primaryCount), d.self) < primaryCount {
+		if !d.isConcentrated || d.showViewerCount >= largeViewersPerRelay ||
+			d.hash.FindRank(d.rankPrimaries(keptRankCount), d.self) < keptRankCount {
 			return nil
 		}
 	}
@@ -142,11 +143,12 @@ func (d *decision) pickTargets(count int, worstState availability.State) []*memb
 func (d *decision) pickRelays(count int, worstState availability.State) []*membership.Member {
 	var picked []*membership.Member
 	if d.isConcentrated && count > 0 {
-		picked = d.rankPrimaries(count)
-		if len(picked) >= primaryCount {
-			first := d.random.Uint64() % primaryCount
+		picked = d.rankPrimaries(max(count, d.primaryCount))
+		if len(picked) > 0 {
+			first := d.random.Uint64() % uint64(min(d.primaryCount, len(picked)))
 			picked[0], picked[first] = picked[first], picked[0]
 		}
+		picked = picked[:min(count, len(picked))]
 	}
 	picked = slices.Grow(picked, count-len(picked))
 	for state := availability.Open; state <= worstState && len(picked) < count; {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
@@ -32,14 +33,18 @@ func (r idleRegion) GetSelf() membership.Member          { return r.self }
 func (r idleRegion) GetSnapshot() *membership.Snapshot   { return r.snapshot }
 func (idleRegion) SendMessage(ids.RelayID, byte, []byte) {}
 func (idleRegion) HandleMessages(byte, func([]byte))     {}
-func (idleRegion) FindOrigin(string) ids.RelayID         { return 0 }
-func (idleRegion) IsShowCutOff(string) bool              { return false }
+func (idleRegion) CountViewers(string) int               { return 0 }
 func (idleRegion) PullAhead(string)                      {}
 
 // newIdleBalancer returns the Balancer of members[0].
 func newIdleBalancer(members []membership.Member) *Balancer {
 	region := newIdleRegion(members)
-	return NewBalancer(region, region)
+	return NewBalancer(region, route.NewTable(members[0]), region)
+}
+
+// newIdlePlacer returns a Placer whose table publishes as the last of members.
+func newIdlePlacer(members []membership.Member) *Placer {
+	return newPlacer(newIdleRegion(members), route.NewTable(members[len(members)-1]))
 }
 
 func makeMembers(count int) []membership.Member {
@@ -62,6 +67,7 @@ func TestAlternatesFollowSpareCapacity(t *testing.T) {
 		members[index].ViewerCount = simulatedCapacity - spareCount
 	}
 	balancer := newIdleBalancer(members)
+	balancer.placer.markLarge(time.Now(), showNotice{testShow})
 	firstCounts := map[ids.RelayID]int{}
 	for seed := range uint64(10_000) {
 		alternates := balancer.PickAlternates(testShow, seed, 6)
@@ -93,13 +99,9 @@ func TestPreviousRelayYieldsOnlyWithinPlacementRules(t *testing.T) {
 	} {
 		members := makeMembers(2)
 		members[1].ViewerCount = test.otherViewerCount
-		placer := newPlacer(newIdleRegion(members))
+		placer := newIdlePlacer(members)
 		if test.isOtherOrigin {
-			placer.updateHint(time.Now(), testShow, func(hint *showHint) {
-				hint.record.Origin.Relay = members[1].ID
-				hint.record.Generation = 1
-				hint.record.Expiry = time.Now().Add(time.Hour)
-			})
+			placer.routes.Publish(time.Now(), route.Entry{Route: route.Route{Show: testShow, Generation: 1}})
 		}
 		for seed := range uint64(50) {
 			first := placer.PickViewerRelays(testShow, seed, members[0].ID)[0]
@@ -133,7 +135,7 @@ func TestPlaceViewerInSmallRegion(t *testing.T) {
 
 func BenchmarkPlacement(b *testing.B) {
 	balancer := newIdleBalancer(makeMembers(400))
-	balancer.placer.markLarge(time.Now().Add(time.Hour), largeShowNotice{"large"})
+	balancer.placer.markLarge(time.Now().Add(time.Hour), showNotice{"large"})
 	for _, show := range []string{"small", "large"} {
 		b.Run("PlaceViewer/"+show, func(b *testing.B) {
 			for seed := uint64(0); b.Loop(); seed++ {

@@ -1,9 +1,11 @@
-// Package placement picks the relay for each viewer and host: a Placer on a gateway, and a Balancer on a relay.
-// Both keep a small show on a few relays, and spread a large one over all in proportion to their spare capacity.
+// Package placement picks the relay for each viewer and publisher: a Placer on a gateway, and a Balancer on a relay.
+// Both keep a small show on as few relays as its audience needs, and spread a large one over all in proportion to their
+// spare capacity.
 package placement
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,17 +13,23 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
-	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
+	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/ids"
 )
 
-// maxPickedRelays is how many relays a gateway is given to try.
-const maxPickedRelays = 4
+const (
+	// maxPickedRelays is how many relays a gateway is given to try.
+	maxPickedRelays = 4
+	// A gateway gives a small show one more primary for each picksPerPrimary viewers that it has placed in about
+	// LargeLifetime. No relay's load shows those whose passes were fetched ahead of their taps.
+	picksPerPrimary = 16
+)
 
 // Placer picks relays on a gateway. It is safe for concurrent use.
 type Placer struct {
 	members      membership.Region
+	routes       *route.Table
 	view         atomic.Pointer[regionView]
 	isViewFrozen atomic.Bool
 
@@ -30,36 +38,44 @@ type Placer struct {
 	nextSweepTime time.Time
 }
 
-// showHint is what the region's relays have said about a show.
+// showHint is what a node has recently learned of a show's audience.
 type showHint struct {
 	// largeTime is when a relay last said that the show is large.
 	largeTime time.Time
-	record    origin.CachedRecord
+	// pickCount counts the calls of PickViewerRelays up to pickTime, each with a weight that decays with its age.
+	pickCount float64
+	pickTime  time.Time
+}
+
+func (h *showHint) computePickCount(now time.Time) float64 {
+	return h.pickCount * math.Exp(-now.Sub(h.pickTime).Seconds()/LargeLifetime.Seconds())
 }
 
 // NewPlacer returns the Placer of a gateway. members is its *membership.List.
-func NewPlacer(members membership.Region) *Placer {
-	p := newPlacer(members)
+func NewPlacer(members membership.Region, routes *route.Table) *Placer {
+	p := newPlacer(members, routes)
 	membership.HandleJSON(members, membership.KindLargeShow, p.markLarge)
-	membership.HandleJSON(
-		members, membership.KindOriginAnnouncement, func(now time.Time, received origin.Announcement) {
-			p.updateHint(now, received.Show, func(hint *showHint) { hint.record.MergeAnnouncement(now, received) })
-		})
 	return p
 }
 
-func newPlacer(members membership.Region) *Placer {
-	return &Placer{members: members, hints: map[string]showHint{}}
+func newPlacer(members membership.Region, routes *route.Table) *Placer {
+	return &Placer{members: members, routes: routes, hints: map[string]showHint{}}
 }
 
 // PickViewerRelays returns up to 4 relays with a free slot for a viewer of show, in the order to try them.
 // It returns none if the region is full. previous is the relay of the viewer's last session, which it may
 // be unable to reach. That relay yields to the next, unless the next is the origin or at its load limit.
 func (p *Placer) PickViewerRelays(show string, seed uint64, previous ids.RelayID) []membership.Member {
-	request := p.makeDecision(time.Now(), show, seed)
+	now := time.Now()
+	request := p.makeDecision(now, show, seed)
+	p.updateHint(now, show, func(hint *showHint) {
+		hint.pickCount, hint.pickTime = hint.computePickCount(now)+1, now
+		request.primaryCount += int(hint.pickCount / picksPerPrimary)
+	})
+	request.isConcentrated = request.isConcentrated && request.primaryCount < len(request.view.relays)
 	relays := request.pickTargets(maxPickedRelays, availability.ResumesOnly)
 	if len(relays) == 0 {
-		// The gossip may be outdated, or a filter may hold another show. The relays then decide.
+		// The gossip may be outdated. The relays then decide.
 		relays = slices.DeleteFunc(request.pickTargets(maxPickedRelays, availability.Evacuating),
 			func(relay *membership.Member) bool { return relay.ViewerCount >= relay.Capacity })
 	}
@@ -67,35 +83,9 @@ func (p *Placer) PickViewerRelays(show string, seed uint64, previous ids.RelayID
 		request.isBelowLimit(relays[1]) {
 		relays[0], relays[1] = relays[1], relays[0]
 	}
-	return copyMembers(relays)
-}
-
-// PickOrigins returns up to 4 relays for the host of show, in the order to try them. The order is the
-// same on every gateway, so a standby host that starts at the second gets another relay. The origin of the
-// show's regular host comes first, then origin-only relays, then the relays that the show's viewers need last.
-func (p *Placer) PickOrigins(show string) []membership.Member {
-	hash := rendezvous.HashShow(show)
-	members := p.members.GetSnapshot().Members
-	origins := hash.RankMembers(members, maxPickedRelays, func(member *membership.Member) bool {
-		return member.IsActiveRelay() && member.OriginOnly
-	})
-	serving := hash.RankMembers(members, rendezvous.AllRanks, (*membership.Member).IsServingRelay)
-	slices.Reverse(serving)
-	origins = append(origins, serving...)
-	if record := p.findHint(show).record; record.IsLive(time.Now()) && !record.Standby {
-		// The host is at a later relay if the first was slow to answer.
-		isOrigin := func(relay *membership.Member) bool { return relay.ID == record.Origin.Relay }
-		if index := slices.IndexFunc(origins, isOrigin); index > 0 {
-			origins = slices.Concat(origins[index:index+1], origins[:index], origins[index+1:])
-		}
-	}
-	return copyMembers(origins[:min(len(origins), maxPickedRelays)])
-}
-
-func copyMembers(members []*membership.Member) []membership.Member {
-	copies := make([]membership.Member, len(members))
-	for index, member := range members {
-		copies[index] = *member
+	copies := make([]membership.Member, len(relays))
+	for index, relay := range relays {
+		copies[index] = *relay
 	}
 	return copies
 }
@@ -110,23 +100,24 @@ func (p *Placer) loadView() *regionView {
 }
 
 func (p *Placer) makeDecision(now time.Time, show string, seed uint64) decision {
-	view := p.loadView()
 	request := decision{
-		view: view, hash: rendezvous.HashShow(show), show: availability.NewShowFilter(show),
-		isConcentrated: p.isConcentrated(now, view, show),
+		view: p.loadView(), hash: rendezvous.HashShow(show), show: availability.NewShowKey(show),
+		isConcentrated: !p.isLarge(now, show), primaryCount: 1,
 	}
 	request.random.Seed(seed, uint64(request.hash))
-	if record := p.findHint(show).record; record.IsLive(now) {
-		request.origin = record.Origin.Relay
+	if entry := p.routes.Find(show); entry.IsLive(now) {
+		if relay := request.view.snapshot.FindMember(entry.Origin.Relay); relay != nil && relay.Region == entry.Origin.Region {
+			request.origin = relay.ID
+		}
 	}
 	return request
 }
 
-func (p *Placer) isConcentrated(now time.Time, view *regionView, show string) bool {
-	return len(view.relays) > smallRegionSize && now.Sub(p.findHint(show).largeTime) >= LargeLifetime
+func (p *Placer) isLarge(now time.Time, show string) bool {
+	return now.Sub(p.findHint(show).largeTime) < LargeLifetime
 }
 
-func (p *Placer) markLarge(now time.Time, notice largeShowNotice) {
+func (p *Placer) markLarge(now time.Time, notice showNotice) {
 	p.updateHint(now, notice.Show, func(hint *showHint) { hint.largeTime = now })
 }
 
@@ -142,7 +133,7 @@ func (p *Placer) updateHint(now time.Time, show string, update func(*showHint)) 
 	if now.After(p.nextSweepTime) {
 		p.nextSweepTime = now.Add(LargeLifetime)
 		maps.DeleteFunc(p.hints, func(_ string, hint showHint) bool {
-			return now.Sub(hint.largeTime) >= LargeLifetime && now.After(hint.record.Expiry)
+			return now.Sub(hint.largeTime) >= LargeLifetime && hint.computePickCount(now) < 1
 		})
 	}
 	hint := p.hints[show]

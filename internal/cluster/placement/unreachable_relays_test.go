@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/ids"
 )
 
@@ -25,7 +26,7 @@ func TestRelayThatNoGatewayReachesGetsNoRedirect(t *testing.T) {
 		members := makeMembers(5)
 		members[3].Role, members[4].Role = membership.RoleGateway, membership.RoleGateway
 		region := loopbackRegion{newIdleRegion(members), map[byte]func([]byte){}}
-		balancer, unreachable := NewBalancer(region, region), members[1].ID
+		balancer, unreachable := NewBalancer(region, route.NewTable(region.GetSelf()), region), members[1].ID
 		balancer.AddViewers(simulatedCapacity)
 		sendReport := func(gateway membership.Member, relays ...ids.RelayID) {
 			region.self = gateway

@@ -16,6 +16,8 @@ type regionView struct {
 	cumulativeSpare       []int
 	viewerCount, capacity int
 	gateways              []ids.RelayID
+
+	originOnlyPublishers, servingPublishers publisherTotals
 }
 
 func newRegionView(snapshot *membership.Snapshot) *regionView {
@@ -28,6 +30,7 @@ func newRegionView(snapshot *membership.Snapshot) *regionView {
 	spare := 0
 	for index := range snapshot.Members {
 		if member := &snapshot.Members[index]; member.IsServingRelay() {
+			view.servingPublishers.add(member)
 			spare += member.Availability.SpareCapacity(member.Capacity, member.ViewerCount)
 			view.relays = append(view.relays, member)
 			view.cumulativeSpare = append(view.cumulativeSpare, spare)
@@ -35,6 +38,8 @@ func newRegionView(snapshot *membership.Snapshot) *regionView {
 				view.viewerCount += member.ViewerCount
 				view.capacity += usableCapacity(member)
 			}
+		} else if member.IsActiveRelay() {
+			view.originOnlyPublishers.add(member)
 		} else if member.Role == membership.RoleGateway {
 			view.gateways = append(view.gateways, member.ID)
 		}

@@ -24,7 +24,9 @@ func CallHedged[Request, Response any](
 	failure := errors.New("no peer of the region answers")
 	hasResponse := false
 	for callCount, failureCount := 0, 0; failureCount < len(addresses); {
+		var hedge <-chan time.Time
 		if callCount < len(addresses) {
+			hedge = time.After(hedgeDelay)
 			address := addresses[order[callCount]]
 			callCount++
 			go func() {
@@ -33,7 +35,7 @@ func CallHedged[Request, Response any](
 			}()
 		}
 		select {
-		case <-time.After(hedgeDelay):
+		case <-hedge:
 		case next := <-results:
 			if next.err == nil {
 				if candidate, ok := any(next.response).(provisionalResponse); !ok || !candidate.IsProvisional() {

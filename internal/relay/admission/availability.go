@@ -8,13 +8,7 @@ import (
 // Availability returns the relay's availability for gossip and operators.
 func (c *Controller) Availability() availability.Value {
 	value := c.findRelayAvailability(RoleViewer)
-	for show := range c.cutOffShows.Range {
-		if c.options.Cascade.IsShowCutOff(show.(string)) {
-			value.CutOffShows |= availability.NewShowFilter(show.(string))
-		} else {
-			c.cutOffShows.Delete(show)
-		}
-	}
+	value.CutOffShows = c.options.Cascade.GetCutOffShows()
 	return value
 }
 
@@ -33,7 +27,6 @@ func (c *Controller) findAvailability(role Role, show string) availability.Value
 	switch {
 	case value.State == availability.Evacuating:
 	case role != RoleHost && c.options.Cascade.IsShowCutOff(show):
-		c.cutOffShows.LoadOrStore(show, nil)
 		value.State, value.Reason = availability.Evacuating, availability.ReasonShowCutOff
 	case value.State < availability.Closed && !c.options.Cascade.HasCapacityForShow(show):
 		value.State, value.Reason = availability.Closed, availability.ReasonShowLimit

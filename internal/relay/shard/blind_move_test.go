@@ -2,42 +2,25 @@ package shard
 
 import (
 	"fmt"
-	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/availability"
-	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
-// checkDrain drains a relay with 10 viewers who do not ask a target for consent, beside one that is cut off from
-// the shows in filter.
-func checkDrain(filter availability.ShowFilter) error {
+func TestDrainMovesViewersToARelayThatIsCutOffOnlyFromOtherShows(t *testing.T) {
+	var otherShows []string
+	for index := range 1000 {
+		otherShows = append(otherShows, fmt.Sprint("remote-", index))
+	}
 	h := newHarness()
-	h.setOtherAvailability(availability.Value{CutOffShows: filter})
-	h.receiver = &testRegion{members: h.members[1:], snapshot: h.snapshot, receiver: &h.testRegion}
-	cascade.NewManagerWithoutParents(cascade.Options{Members: h.receiver, Logger: slog.New(slog.DiscardHandler)})
-	for _, peer := range h.addPeers(KindSDK, 10) {
-		peer.isOldSDK = true
-	}
+	h.setOtherAvailability(availability.Value{CutOffShows: availability.NewShowSet(otherShows...)})
+	h.addPeers(KindSDK, 10)
+	h.addPeers(KindWHEP, 10)
 	h.group.Admission.StartDrain()
-	if h.runFor(10 * time.Second); len(h.sessions) > 0 {
-		return fmt.Errorf("%d viewers remain after 10 s, expected none", len(h.sessions))
-	}
-	return nil
-}
-
-func TestDrainMovesOldSDKsToARelayWhoseFilterHoldsOnlyOtherShows(t *testing.T) {
-	var filter availability.ShowFilter
-	if err := checkDrain(filter); err != nil {
-		t.Fatalf("with an empty filter: %v", err)
-	}
-	for index := 0; !filter.Contains(availability.NewShowFilter(testShow)); index++ {
-		filter |= availability.NewShowFilter(fmt.Sprint("remote-", index))
-	}
-	if err := checkDrain(filter); err != nil {
-		t.Errorf("with a false match: %v", err)
+	if h.runFor(time.Second); len(h.sessions) > 0 {
+		t.Errorf("%d viewers remain, expected none", len(h.sessions))
 	}
 }
 

@@ -33,19 +33,13 @@ type testRegion struct {
 	members  []membership.Member
 	snapshot *membership.Snapshot
 	handlers [256]func([]byte)
-	// receiver, if set, gets all messages.
-	receiver *testRegion
 }
 
 func (r *testRegion) GetSelf() membership.Member                    { return r.members[0] }
 func (r *testRegion) GetSnapshot() *membership.Snapshot             { return r.snapshot }
 func (r *testRegion) HandleMessages(kind byte, handle func([]byte)) { r.handlers[kind] = handle }
 
-func (r *testRegion) SendMessage(_ ids.RelayID, kind byte, payload []byte) {
-	if r.receiver != nil && r.receiver.handlers[kind] != nil {
-		r.receiver.handlers[kind](payload)
-	}
-}
+func (*testRegion) SendMessage(ids.RelayID, byte, []byte) {}
 
 func (r *testRegion) setOtherAvailability(value availability.Value) {
 	r.members[1].Availability = value

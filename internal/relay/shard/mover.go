@@ -9,7 +9,6 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/cluster/placement"
 	"github.com/liverelay/liverelay/internal/native/control"
-	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/support/deque"
 )
 
@@ -39,7 +38,7 @@ type Move struct {
 	Targets []control.Relay
 	// IsOptional is false for an evacuation, whose request repeats in each MaintenanceInterval.
 	IsOptional bool
-	// NeedsConsent means that the targets may be overloaded too or lack the show, so only a viewer who asks them first
+	// NeedsConsent means that the targets may be overloaded too, so only a viewer who asks them first
 	// may move.
 	NeedsConsent bool
 }
@@ -104,26 +103,16 @@ func (s *Shard) evacuateAudience(now time.Time, audience *audience) {
 		if !hasTurn || session.Kind == KindChildRelay || session.Kind == KindWHEP && delaysWHEP {
 			continue
 		}
-		move := planEvacuationMove(controller, session, value.Reason)
+		move := Move{Targets: controller.PickAlternates(session.Show, session.ID[:])}
 		if len(move.Targets) == 0 {
 			return
 		}
 		session.Activity.MoveReason = value.Reason.String()
-		if isAsked := session.peer.RequestMove(now, move); (isAsked || !move.NeedsConsent) && !session.move.isEvacuating {
+		if session.peer.RequestMove(now, move); !session.move.isEvacuating {
 			session.move.isEvacuating = true
 			s.mover.remainingCount--
 		}
 	}
-}
-
-// planEvacuationMove lets the targets decide if their filters of cut-off shows exclude them all. On a relay that
-// lacks the show itself, those matches are probably true.
-func planEvacuationMove(controller *admission.Controller, session *Session, reason availability.Reason) Move {
-	targets := controller.PickAlternates(session.Show, session.ID[:])
-	if len(targets) > 0 || reason == availability.ReasonShowCutOff {
-		return Move{Targets: targets}
-	}
-	return Move{Targets: controller.PickUncertainAlternates(session.Show, session.ID[:]), NeedsConsent: true}
 }
 
 func (a *audience) endEvacuation() {

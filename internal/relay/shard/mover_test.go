@@ -64,7 +64,7 @@ func TestViewerWhoHasJustResumedStays(t *testing.T) {
 
 func TestEvacuationNeedsARelayWithTheShowAndIsRateLimited(t *testing.T) {
 	h := newHarness()
-	h.setOtherAvailability(availability.Value{CutOffShows: availability.NewShowFilter(testShow)})
+	h.setOtherAvailability(availability.Value{CutOffShows: availability.NewShowSet(testShow)})
 	for _, peer := range h.addPeers(KindWHEP, 3*movesPerInterval) {
 		peer.ignoresMoves, peer.isOldSDK = true, true
 	}

@@ -108,17 +108,16 @@ func (s *Server) openSession(
 
 func (s *session) startReceiving(now time.Time, request *signaling.CreateSessionRequest) *rtpmedia.Receiver {
 	host := origin.Host{
-		Identity: request.Identity, IsStandby: request.Standby, OfferTime: now, Settings: request.Settings,
-		PreviousID: request.HostID, HadReplacedToken: request.HadReplacedToken,
+		Identity: request.Identity, Subject: request.Subject, Settings: request.Settings, IsStandby: request.Standby,
+		OfferTime: s.server.group.Cascade.NewOfferTime(), PreviousID: request.HostID,
 	}
 	s.hostID, s.hostKey = host.ID(), hostKey{s.Show, request.Standby}
 	s.server.hosts.addCount(s.hostKey, 1)
 	s.Expiry = time.Time{} // The session lifetime applies to viewers.
 	s.host = ingest.NewHost(ingest.Options{
-		Cascade:  s.server.group.Cascade,
-		Show:     s.Show,
-		Host:     host,
-		PostTask: s.PostTask,
+		Cascade: s.server.group.Cascade,
+		Show:    s.Show,
+		Host:    host,
 	})
 	s.receiver = rtpmedia.NewHostReceiver(now, request.Parameters, s.host)
 	s.hostWarnings = &hostWarningState{}

@@ -35,8 +35,6 @@ type CreateSessionRequest struct {
 	Standby bool
 	// HostID is the SessionState.HostID of a host's earlier session, or 0 for a new host.
 	HostID int64 `json:",omitempty"`
-	// HadReplacedToken is true if the token of a host that reconnects had just been replaced at its first offer.
-	HadReplacedToken bool `json:",omitempty"`
 	// IsExclusive makes a relay refuse a regular host while it has the show's standby, and the reverse.
 	IsExclusive bool `json:",omitempty"`
 	Negotiation

@@ -1,0 +1,115 @@
+package route
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+const (
+	// A follower tries the next candidate after failoverDelay without an answer, or without a batch that is due.
+	failoverDelay    = 200 * time.Millisecond
+	localLinkTimeout = keepaliveInterval + failoverDelay
+	// Between regions, both times also cover three round trips for a new link, and one retransmission.
+	remoteFailoverDelay = time.Second
+	remoteLinkTimeout   = 2 * time.Second
+	// The delay before a failed candidate is tried again doubles from minRetryDelay.
+	minRetryDelay = 100 * time.Millisecond
+	maxRetryDelay = 2 * time.Second
+)
+
+type attemptState uint8
+
+const (
+	// attemptOpening lasts until the first batch.
+	attemptOpening attemptState = iota
+	attemptLinked
+	attemptFailed
+)
+
+// attempt is a follower's latest link to one address.
+type attempt struct {
+	state      attemptState
+	changeTime time.Time
+	// retryDelay is 0 unless the previous attempt has failed too.
+	retryDelay time.Duration
+	cancel     context.CancelFunc
+}
+
+// follower keeps a link to the first of its candidates that answers. Exchange.mutex guards it.
+type follower struct {
+	exchange               *Exchange
+	failoverDelay, timeout time.Duration
+	attempts               map[string]*attempt
+}
+
+// update opens and closes links. It returns the index of the candidate that is linked or still has time to answer, or
+// len(candidates) if all have failed.
+func (f *follower) update(now time.Time, candidates []string) (activeIndex int) {
+	linkedIndex := slices.IndexFunc(candidates, func(address string) bool {
+		return f.attempts[address] != nil && f.attempts[address].state == attemptLinked
+	})
+	for address, present := range f.attempts {
+		// A link to a former candidate lasts until another works.
+		index := slices.Index(candidates, address)
+		if linkedIndex >= 0 && index > linkedIndex ||
+			index < 0 && (linkedIndex >= 0 || len(candidates) == 0 || present.state != attemptLinked) {
+			present.cancel()
+			delete(f.attempts, address)
+		}
+	}
+	for index, address := range candidates {
+		present := f.attempts[address]
+		if present == nil {
+			present = &attempt{}
+			f.attempts[address] = present
+			f.openLink(now, address, present)
+		} else if present.state == attemptFailed && now.Sub(present.changeTime) >= present.retryDelay {
+			f.openLink(now, address, present)
+		}
+		// The retry of a failed candidate does not hold back the next.
+		isAwaited := present.state == attemptOpening && present.retryDelay == 0 && now.Sub(present.changeTime) < f.failoverDelay
+		if isAwaited || present.state == attemptLinked {
+			return index
+		}
+	}
+	return len(candidates)
+}
+
+func (f *follower) openLink(now time.Time, address string, opened *attempt) {
+	e := f.exchange
+	ctx, cancel := context.WithCancel(e.lifetime)
+	opened.state, opened.changeTime, opened.cancel = attemptOpening, now, cancel
+	setState := func(state attemptState) {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		if opened.state == state {
+			return
+		}
+		opened.state, opened.changeTime = state, time.Now()
+		opened.retryDelay = min(max(2*opened.retryDelay, minRetryDelay), maxRetryDelay)
+		if state == attemptLinked {
+			opened.retryDelay = 0
+		}
+		e.updateFollowers(time.Now())
+	}
+	go func() {
+		defer cancel()
+		openTimer := time.AfterFunc(max(remoteLinkTimeout, 3*f.failoverDelay), cancel)
+		stream, err := e.options.RPCClient.OpenStream(ctx, address, streamPath)
+		if openTimer.Stop(); err == nil {
+			err = e.runLink(ctx, stream, f.timeout, func() { setState(attemptLinked) })
+		}
+		e.options.Logger.Debug("route link has ended", "address", address, "error", err)
+		setState(attemptFailed)
+	}()
+}
+
+func (f *follower) isLinked() bool {
+	for _, present := range f.attempts {
+		if present.state == attemptLinked {
+			return true
+		}
+	}
+	return false
+}

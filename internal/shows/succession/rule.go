@@ -1,0 +1,76 @@
+package succession
+
+import "time"
+
+const (
+	// StallTimeout is the longest gap in the media of a publisher that counts as sending. It covers 1 frame a second, and
+	// exceeds every re-parenting.
+	StallTimeout = 1500 * time.Millisecond
+	// InterruptionTimeout and SilenceTimeout lead to the statuses of those names.
+	InterruptionTimeout = 3 * time.Second
+	SilenceTimeout      = 5 * time.Second
+	// SourceSilenceTimeout sets Report.IsSourceSilent.
+	SourceSilenceTimeout = 1250 * time.Millisecond
+	// RegistryTimeout is how long a relay waits for the registry before it acts alone.
+	RegistryTimeout = time.Second
+)
+
+// RouteStatus is what a relay knows of a show's latest route.
+type RouteStatus uint8
+
+const (
+	// RouteAbsent includes a route that has expired.
+	RouteAbsent RouteStatus = iota
+	// RouteEnded has been ended by its origin or by an operator.
+	RouteEnded
+	RouteLive
+)
+
+// Situation is what a relay knows about a connection that sends and is not the source.
+type Situation struct {
+	Connection ConnectionID
+	Publisher  PublisherID
+	IsStandby  bool
+	// Decision is the latest for the show, or zero.
+	Decision *Decision
+
+	RouteStatus RouteStatus
+	// These describe a live route.
+	RouteRevision   Revision
+	RouteConnection ConnectionID
+	RoutePublisher  PublisherID
+	IsRouteStandby  bool
+
+	// FrameSilence is the time without any frame of the source, and MediaSilence that with at most heartbeats.
+	FrameSilence, MediaSilence time.Duration
+	// RegistrySilence is for how long the registry has owed an answer.
+	RegistrySilence time.Duration
+}
+
+// ShouldStart reports whether the relay makes the connection the source. Only the registry takes a show from a regular
+// publisher that is sending, and nobody waits for the registry to start or to reconnect.
+func (s *Situation) ShouldStart() bool {
+	_, isDecided := s.Decision.Connections[s.Connection]
+	isLive := s.RouteStatus == RouteLive
+	isReconnection := s.RoutePublisher == s.Publisher && s.RouteConnection < s.Connection
+	switch {
+	case s.Decision.Source == s.Connection && (!isLive || s.Decision.Revision > s.RouteRevision):
+		return true
+	case !isDecided && (isLive && isReconnection || !isLive && !s.IsStandby):
+		return true
+	case s.RegistrySilence < RegistryTimeout:
+		return false
+	case s.IsStandby:
+		return s.RouteStatus == RouteEnded || s.FrameSilence >= StallTimeout || s.MediaSilence >= InterruptionTimeout
+	default:
+		return !isLive || s.IsRouteStandby || s.MediaSilence >= StallTimeout
+	}
+}
+
+// ComputeMinRevision returns Report.MinRevision for a connection that does not start.
+func (s *Situation) ComputeMinRevision() Revision {
+	if s.Decision.Source != s.Connection {
+		return 0
+	}
+	return s.RouteRevision + 1
+}
