@@ -32,6 +32,7 @@ type commandLine struct {
 	Publish  publishCommand  `cmd:"" help:"Publish the demo clip or a synthetic stream over WHIP."`
 	Watch    watchCommand    `cmd:"" help:"Watch a show with the SDK."`
 	Keys     keysCommand     `cmd:"" help:"Generate and rotate a deployment's keys."`
+	Shows    showsCommand    `cmd:"" help:"Inspect, back up and repair the registry of shows."`
 	Validate validateCommand `cmd:"" help:"Check a configuration and its key files."`
 	Doctor   doctorCommand   `cmd:"" help:"Check a running node's host, advertised addresses and peers."`
 	Version  versionCommand  `cmd:"" help:"Print the version."`

@@ -117,15 +117,17 @@ func readStoredVoters(disk Disk) ([]string, error) {
 }
 
 func writeStoredVoters(disk Disk, voters []string) error {
-	encode := func(writer io.Writer) error { return json.NewEncoder(writer).Encode(storedVoters{formatVersion, voters}) }
+	encode := func(writer io.Writer) error {
+		return json.NewEncoder(writer).Encode(storedVoters{formatVersion, voters})
+	}
 	if _, err := writeFile(disk, votersFile+".new", encode); err != nil {
 		return err
 	}
 	return disk.Rename(votersFile+".new", votersFile)
 }
 
-// discardFiles empties the disk, but keeps its files under other names, for an operator who needs them after all.
-func discardFiles(disk Disk) error {
+// DiscardFiles empties the disk, but keeps its files under other names, for an operator who needs them after all.
+func DiscardFiles(disk Disk) error {
 	names, err := disk.List()
 	for _, name := range names {
 		if strings.HasPrefix(name, discardedPrefix) {

@@ -45,8 +45,10 @@ type StateMachine interface {
 
 // Options configures one voter.
 type Options struct {
-	// Voters holds an odd number of RPC addresses, in any order, including Address.
-	Voters       []string
+	// Voters holds an odd number of RPC addresses, as this voter reaches them, including Address.
+	Voters []string
+	// Names identifies the Voters, and must be equal on all of them, in order too. The default is Voters.
+	Names        []string
 	Address      string
 	Disk         Disk
 	Client       *rpc.Client
@@ -63,6 +65,7 @@ type Options struct {
 // Leader is a voter's view of who leads.
 type Leader struct {
 	Address string // Empty if there is none.
+	Index   int    // In Options.Voters.
 	Term    uint64
 	// IsLocal is set if this voter leads, and has applied all entries of earlier terms.
 	IsLocal bool
@@ -84,14 +87,15 @@ const (
 // IsVoting reports whether a voter in this state holds all that it has ever acknowledged.
 func (s State) IsVoting() bool { return s == StateFollower || s == StateLeader }
 
-// Status describes a voter. Its indexes count batches of commands.
+// Status describes a voter by Options.Names. Its indexes count batches of commands.
 type Status struct {
 	State State `json:"state"`
 	// Problem says why the voter has stopped, or what its survey waits for.
 	Problem string `json:"problem,omitempty"`
 	// IsCurrent is set once the state machine has all that was confirmed before this voter started.
 	IsCurrent         bool     `json:"is_current"`
-	Address           string   `json:"address"`
+	Name              string   `json:"name"`
+	Voters            []string `json:"voters"`
 	Leader            string   `json:"leader,omitempty"`
 	UnreachableVoters []string `json:"unreachable_voters,omitempty"`
 	CommitIndex       uint64   `json:"commit_index"`
@@ -105,6 +109,8 @@ type Status struct {
 // Group is one voter's handle of the group. It is safe for concurrent use.
 type Group struct {
 	options Options
+	// id is the index in Options.Voters, plus 1.
+	id uint64
 	// voter is nil while the disk is read, and after Run.
 	voter atomic.Pointer[voter]
 
@@ -118,13 +124,17 @@ type Group struct {
 
 // New returns a voter that does nothing before Run.
 func New(options Options) *Group {
-	options.Voters = slices.Sorted(slices.Values(options.Voters))
+	if options.Names == nil {
+		options.Names = options.Voters
+	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.SegmentSize = cmp.Or(options.SegmentSize, 8<<20)
 	if options.Now == nil {
 		options.Now = time.Now
 	}
-	return &Group{options: options, leaderChanged: make(chan struct{}), status: Status{State: StateLoading, Address: options.Address}}
+	index := slices.Index(options.Voters, options.Address)
+	status := Status{State: StateLoading, Name: options.Names[index], Voters: options.Names}
+	return &Group{options: options, id: uint64(index + 1), leaderChanged: make(chan struct{}), status: status}
 }
 
 // RegisterHandlers adds the streams that other voters open.
@@ -206,7 +216,9 @@ func (g *Group) GetStatus() Status {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	status := g.status
-	status.Leader, status.PendingSize = g.leader.Address, g.pendingSize
+	if status.PendingSize = g.pendingSize; g.leader.Address != "" {
+		status.Leader = g.options.Names[g.leader.Index]
+	}
 	return status
 }
 

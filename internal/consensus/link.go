@@ -32,8 +32,8 @@ const (
 
 // greeting is the first message in each direction.
 type greeting struct {
-	Address string
-	Voters  []string
+	Index int
+	Names []string
 }
 
 // link is the stream between two voters, which the one with the lower ID opens.
@@ -68,7 +68,7 @@ func (v *voter) acceptLink(stream *rpc.Stream) { _ = v.runLink(stream) } // The 
 
 func (v *voter) runLink(stream *rpc.Stream) error {
 	var peer greeting
-	data, _ := json.Marshal(greeting{v.options.Address, v.options.Voters})
+	data, _ := json.Marshal(greeting{int(v.id - 1), v.options.Names})
 	err := stream.Send(data)
 	if err == nil {
 		data, err = stream.Receive(linkTimeout)
@@ -77,9 +77,9 @@ func (v *voter) runLink(stream *rpc.Stream) error {
 		return err
 	}
 	err = json.Unmarshal(data, &peer)
-	id := uint64(slices.Index(v.options.Voters, peer.Address) + 1)
-	if err != nil || !slices.Equal(peer.Voters, v.options.Voters) || id == 0 || id == v.id {
-		return fmt.Errorf("the peer is %s of the voters %v, expected another one of %v", peer.Address, peer.Voters, v.options.Voters)
+	id := uint64(peer.Index + 1)
+	if err != nil || !slices.Equal(peer.Names, v.options.Names) || id == v.id {
+		return fmt.Errorf("the peer has index %d in the voters %v, expected another one of %v", peer.Index, peer.Names, v.options.Names)
 	}
 	l := &link{stream: stream, queue: make(chan []byte, linkQueueLength)}
 	ctx, cancel := context.WithCancel(v.ctx)

@@ -51,6 +51,7 @@ func (c *chain) Apply(entry consensus.Entry) any {
 		c.cluster.t.Errorf("voters diverge: %+v and %+v", other, next)
 	}
 	c.state.Store(&next)
+	c.cluster.results.Store(string(entry.Command), next)
 	return next
 }
 
@@ -78,6 +79,8 @@ type cluster struct {
 	addresses []string
 	// applied maps a count to the chainState that the first voter reached there.
 	applied sync.Map
+	// results maps a command to the result of its Apply.
+	results sync.Map
 	// cutLinks holds pairs of addresses.
 	cutLinks sync.Map
 	// configure, unless nil, changes the options of each later start.

@@ -33,7 +33,7 @@ func RestoreBackup(disk Disk, backup io.ReadSeeker, now time.Time) error {
 	if _, err := backup.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	if err := discardFiles(disk); err != nil {
+	if err := DiscardFiles(disk); err != nil {
 		return err
 	}
 	_, err := writeFile(disk, savedSnapshotFile, func(output io.Writer) error {

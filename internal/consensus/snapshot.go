@@ -67,7 +67,7 @@ func (a *applier) loadSnapshot() error {
 	}
 	if errors.Is(err, errDamagedSnapshot) {
 		a.voter.options.Logger.Error("discarding the voter's files", "error", err)
-		err = discardFiles(disk)
+		err = DiscardFiles(disk)
 	} else if err == nil {
 		if file, err = disk.Open(snapshotFile); err == nil {
 			return a.restoreSnapshot(file)

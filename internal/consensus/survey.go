@@ -63,12 +63,12 @@ func (v *voter) reviewReports() error {
 	var unreachable []string
 	summary, bestID, leaderTerm := v.makeReport(), v.id, uint64(0)
 	var memberCount, votingCount int
-	for index, address := range v.options.Voters {
+	for index, name := range v.options.Names {
 		id, r := uint64(index+1), v.makeReport()
 		if l := v.links[id]; l != nil && l.report.State != "" {
 			r = l.report
 		} else if id != v.id {
-			unreachable, summary.Version = append(unreachable, address), 0
+			unreachable, summary.Version = append(unreachable, name), 0
 			continue
 		}
 		if order := r.Last.compare(summary.Last); order > 0 || order == 0 && id < bestID {
@@ -84,7 +84,9 @@ func (v *voter) reviewReports() error {
 			}
 		}
 	}
-	v.updateStatus(func(s *Status) { s.UnreachableVoters, v.commonVersion = unreachable, max(v.commonVersion, summary.Version) })
+	v.updateStatus(func(s *Status) {
+		s.UnreachableVoters, v.commonVersion = unreachable, max(v.commonVersion, summary.Version)
+	})
 	majority := len(v.options.Voters)/2 + 1
 	isComplete := len(unreachable) == 0 || votingCount >= majority && leaderTerm == summary.Term
 
@@ -95,7 +97,7 @@ func (v *voter) reviewReports() error {
 		v.setState(StateSurveying, "waiting for "+strings.Join(unreachable, ", "))
 	case v.state == StateSurveying && v.last.Index > 0 && generation > getGeneration(v.last.Term):
 		v.options.Logger.Warn("discarding the voter's files, because the group has continued without a majority of its disks")
-		if err := discardFiles(v.options.Disk); err != nil {
+		if err := DiscardFiles(v.options.Disk); err != nil {
 			return err
 		}
 		return errNewGeneration
@@ -123,7 +125,7 @@ func (v *voter) advanceState(isLeader bool) {
 	}
 	if v.state.IsVoting() && !previous.IsVoting() {
 		v.isMember = true
-		v.storage.inbox.post(func() error { return writeStoredVoters(v.options.Disk, v.options.Voters) })
+		v.storage.inbox.post(func() error { return writeStoredVoters(v.options.Disk, v.options.Names) })
 	}
 	v.setState(v.state, "")
 }
@@ -147,11 +149,17 @@ func (v *voter) forgetAcknowledgments(id uint64) {
 	}
 }
 
+// CheckDisk returns the error with which Run would refuse disk, given Options.Names.
+func CheckDisk(disk Disk, names []string) error {
+	_, err := checkStoredVoters(disk, names)
+	return err
+}
+
 // checkStoredVoters refuses a list of voters that lacks a majority of the disk's list, because that majority could go on
 // as a second group. Voters with different lists do not link, so one that keeps a majority ends the earlier group.
 func checkStoredVoters(disk Disk, voters []string) (isMember bool, err error) {
 	stored, err := readStoredVoters(disk)
-	removed := slices.DeleteFunc(slices.Clone(stored), func(address string) bool { return slices.Contains(voters, address) })
+	removed := slices.DeleteFunc(slices.Clone(stored), func(name string) bool { return slices.Contains(voters, name) })
 	if len(removed) > len(stored)/2 {
 		return false, fmt.Errorf("the voters %v lack a majority of the previous voters %v: replace fewer at a time, "+
 			"or run `liverelay shows recover` if the others are lost", voters, stored)

@@ -22,7 +22,7 @@ type writerFunc func([]byte) (int, error)
 func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 
 func (v *voter) serveSnapshot(stream *rpc.Stream) {
-	if !v.GetStatus().IsCurrent {
+	if !v.GetStatus().State.IsVoting() {
 		return
 	}
 	timeout := time.AfterFunc(transferTimeout, stream.Close)

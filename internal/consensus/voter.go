@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"log"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -39,9 +38,7 @@ type voter struct {
 	tasks   *errgroup.Group
 	storage *storage
 	applier *applier
-	// id is the index in Options.Voters, plus 1.
-	id    uint64
-	inbox *mailbox
+	inbox   *mailbox
 
 	state State
 	// node is nil during the survey.
@@ -60,11 +57,10 @@ type voter struct {
 }
 
 func (v *voter) run() (err error) {
-	v.id = uint64(slices.Index(v.options.Voters, v.options.Address) + 1)
 	v.inbox, v.links, v.reads = newMailbox(), map[uint64]*link{}, map[string][]chan struct{}{}
 	v.storage = &storage{voter: v, disk: v.options.Disk, inbox: newMailbox(), MemoryStorage: raft.NewMemoryStorage()}
 	v.applier = &applier{voter: v, inbox: newMailbox()}
-	if v.isMember, err = checkStoredVoters(v.options.Disk, v.options.Voters); err != nil {
+	if v.isMember, err = checkStoredVoters(v.options.Disk, v.options.Names); err != nil {
 		return err
 	}
 	if err := v.storage.load(); err != nil {
@@ -193,7 +189,7 @@ func (v *voter) handleReady() {
 	v.term = status.GetTerm()
 	leader := Leader{Term: v.term, IsLocal: status.Lead == v.id && v.applied.Term == v.term}
 	if status.Lead != raft.None {
-		leader.Address = v.options.Voters[status.Lead-1]
+		leader.Address, leader.Index = v.options.Voters[status.Lead-1], int(status.Lead-1)
 	}
 	if !leader.IsLocal {
 		clear(v.reads)

@@ -60,6 +60,9 @@ func (n *node) getStatus() admin.NodeStatus {
 	if err := n.checkReadiness(); err != nil {
 		status.Ready, status.NotReadyReason = false, err.Error()
 	}
+	if n.voter != nil {
+		status.Voter = new(n.voter.GetStatus())
+	}
 	if n.members != nil {
 		self := n.members.GetSelf()
 		status.ViewerCount, status.Capacity = self.ViewerCount, self.Capacity

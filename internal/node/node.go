@@ -22,6 +22,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/consensus"
 	"github.com/liverelay/liverelay/internal/node/admin"
 	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/node/version"
@@ -64,6 +65,7 @@ type node struct {
 	routes      *route.Table              // Set by joinGossip.
 	revocations *revocation.List
 	registry    *registry.Client
+	voter       *consensus.Group // Set by startVoter.
 	service     service
 
 	tasks       *errgroup.Group

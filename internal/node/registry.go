@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/node/config"
@@ -16,10 +15,13 @@ const sessionCloseTimeout = 700 * time.Millisecond
 // openRegistry sets n.registry. Its Run must start after the role's start function.
 func (n *node) openRegistry() {
 	options := registry.ClientOptions{
-		Voters: n.config.Store.RPCAddresses, RPCClient: n.rpcClient, GetRegionTime: n.revocations.RegionTime, Logger: n.logger,
+		Voters: n.config.ListVoterAddresses(), RPCClient: n.rpcClient, GetRegionTime: n.revocations.RegionTime, Logger: n.logger,
 	}
-	options.NearVoters = slices.DeleteFunc(slices.Clone(options.Voters),
-		func(address string) bool { return !slices.Contains(n.config.Store.RPCAddresses, address) })
+	for _, voter := range n.config.ListVoters() {
+		if voter.Region == n.config.Node.Region {
+			options.NearVoters = append(options.NearVoters, voter.Address)
+		}
+	}
 	if n.role != config.RoleStore {
 		options.Node = state.Node{
 			Name: n.config.Node.Name, Region: n.config.Node.Region, Role: string(n.role), Address: n.config.RPC.Advertise.String(),

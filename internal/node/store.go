@@ -47,14 +47,14 @@ func startStore(n *node) (service, error) {
 	n.startTask("store", server.Run)
 	n.startTask("revocations", n.revocations.WaitForDiskError)
 	n.registerStoreMetrics(server.GetStatus)
-	return service{checkReadiness: func() error {
+	return service{drain: n.drainVoter, checkReadiness: func() error {
 		if !server.GetStatus().Voting {
 			return errors.New("not voting until the records of both other replicas are merged")
 		}
 		if !n.revocations.IsSynchronized() {
 			return errors.New("fetching revocations: needs all replicas in store.rpc_addresses")
 		}
-		return nil
+		return n.checkVoterReadiness()
 	}}, nil
 }
 

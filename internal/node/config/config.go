@@ -29,6 +29,7 @@ type Config struct {
 	Gateway Gateway  `yaml:"gateway"`
 	Relay   Relay    `yaml:"relay"`
 	Store   Store    `yaml:"store"`
+	Shows   Shows    `yaml:"shows,omitempty"`
 	Testing *Testing `yaml:"testing,omitzero"`
 }
 

@@ -48,7 +48,11 @@ func (v *validator) checkAdvertised(key string, address Address) {
 func (c *Config) validate(role Role) error {
 	var v validator
 	c.validateCommon(&v)
-	c.validateRegions(&v, role)
+	c.validateVoters(&v)
+	if role != RoleStore || !c.IsWitness() {
+		c.validateStoreAddresses(&v)
+		c.validateRegions(&v, role)
+	}
 	switch role {
 	case RoleGateway:
 		c.validateMember(&v)
@@ -73,17 +77,19 @@ func (c *Config) validateCommon(v *validator) {
 	v.checkAdvertised("rpc.advertise", c.RPC.Advertise)
 	v.require(slices.Contains([]string{"debug", "info", "warn", "error"}, c.Log.Level), "log.level is %q, expected debug, info, warn or error", c.Log.Level)
 	v.require(c.Log.Format == "text" || c.Log.Format == "json", "log.format is %q, expected text or json", c.Log.Format)
+	if testing := c.Testing; testing != nil {
+		v.require(testing.FsyncDelayMin >= 0 && testing.FsyncDelayMin <= testing.FsyncDelayMax,
+			"testing.fsync_delay_min is %s, expected 0s to testing.fsync_delay_max (%s)", testing.FsyncDelayMin, testing.FsyncDelayMax)
+	}
+}
 
+func (c *Config) validateStoreAddresses(v *validator) {
 	errorCount := len(v.errors)
 	v.require(len(c.Store.Addresses) == StoreReplicaCount, "store.addresses has %d items, expected %d", len(c.Store.Addresses), StoreReplicaCount)
 	v.checkHostPorts("store.addresses", c.Store.Addresses)
 	if len(v.errors) == errorCount { // The default of rpc_addresses derives from addresses.
 		v.require(len(c.Store.RPCAddresses) == StoreReplicaCount, "store.rpc_addresses has %d items, expected %d", len(c.Store.RPCAddresses), StoreReplicaCount)
 		v.checkHostPorts("store.rpc_addresses", c.Store.RPCAddresses)
-	}
-	if testing := c.Testing; testing != nil {
-		v.require(testing.FsyncDelayMin >= 0 && testing.FsyncDelayMin <= testing.FsyncDelayMax,
-			"testing.fsync_delay_min is %s, expected 0s to testing.fsync_delay_max (%s)", testing.FsyncDelayMin, testing.FsyncDelayMax)
 	}
 }
 

@@ -24,6 +24,7 @@ func (c *Cluster) planNodes() error {
 			store.Addresses = append(store.Addresses, replica.Config.Store.Listen.String())
 			store.RPCAddresses = append(store.RPCAddresses, replica.Config.RPC.Listen.String())
 		}
+		node.Config.Shows.Voters = c.planVoters()
 		if c.options.Configure != nil {
 			c.options.Configure(node)
 		}

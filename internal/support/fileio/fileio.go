@@ -36,13 +36,20 @@ func ReadText(path string) ([]byte, error) {
 
 // WriteAtomically replaces path durably. A concurrent reader sees the old or the new content.
 func WriteAtomically(path string, data []byte, mode fs.FileMode) error {
+	return ReplaceFile(path, mode, func(file *os.File) error {
+		_, err := file.Write(data)
+		return err
+	})
+}
+
+// ReplaceFile is WriteAtomically for the output of write. If write fails, path stays as it is.
+func ReplaceFile(path string, mode fs.FileMode, write func(*os.File) error) error {
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
-	_, err = file.Write(data)
-	if err := errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(write(file), file.Chmod(mode), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(file.Name(), path); err != nil {
