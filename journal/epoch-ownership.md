@@ -46,7 +46,7 @@ The p95 of `relay_kill` jumps because about 5% of its runs freeze at all. Of 1,0
 ## Eviction
 An eviction redeems an epoch near 2^32. The replicas refuse it as never issued, but record it, which spends every ticket of the session. That
 needs no new message, survives crashes, and also binds released relays. A list of evicted sessions at every relay would give a better
-status than `spent`, at the price of a broadcast and of state that a restart loses. [It was added later](bug-session-limit-lost-notice.md).
+status than `spent`, at the price of a broadcast and of state that a restart loses. [It was added later](bugs/session-limit-lost-notice.md).
 
 ## Other limits that trusted the client
 | Input | Before | Now |

@@ -31,7 +31,7 @@ Not suspending is not enough, because each repair costs a round trip. `go test .
 | The first twice, later ones six times (kept) | 0 | 0 | 0 | 0.2 |
 
 A threshold of 50% instead of 55% impaired a single show at 40% loss, and did not help behind a policer. There the links offer a median of 1.07 times the capacity
-(at most 1.12 in 8 seeds), and 10.7% is impaired, as behind a queue. The policer's test was first written with the queue's limit of 1.05, and then got 1.15. It [has 1.05 again](bug-eased-link-limits.md).
+(at most 1.12 in 8 seeds), and 10.7% is impaired, as behind a queue. The policer's test was first written with the queue's limit of 1.05, and then got 1.15. It [has 1.05 again](bugs/eased-link-limits.md).
 
 ## Lower renditions on a full link
 The real runs are `marketplace.toml` at `cores8` with seed 8, and with renditions of 600 and 200 kbit/s added to the sellers. One run each.
@@ -54,7 +54,7 @@ With the wake grid, a relay's shards send at the same instants in a fixed order.
 against 0.3% with 0.2.0. A trace showed one link filling the queue, and the other at its minimum rate of 0.5 Mbit/s. An overloaded link now skips two of three polls at random, which gave 0.3% in one run.
 
 That raised the simulation at a third of the demand from 38.5 to 42.2%, because its fixed order had favoured the link with the largest show. No variant below repaired that.
-The threshold overshot because links kept repairing the frames of shows that they had already suspended. Those repairs now wait, which gives 34.7% over 8 seeds. Two of them still exceeded 40%, until [a later fix](bug-eased-link-limits.md).
+The threshold overshot because links kept repairing the frames of shows that they had already suspended. Those repairs now wait, which gives 34.7% over 8 seeds. Two of them still exceeded 40%, until [a later fix](bugs/eased-link-limits.md).
 
 ## The controller at a third of the demand
 The test's limit of 40% impaired has no margin: with 30 seeds, the links of 0.2.0 have a mean of 38.5% and fail 10 times.

@@ -608,7 +608,7 @@ or the mode is chance. Repeat that pair before anything else. The good mode near
 
 These runs at `cores32` alternated with a440b97 on several machines in turn, with `--max-runs 1`. The figures are recovery p99 in ms, whose limit is 2,000.
 
-| crash-herd | Seed | With the [fix](bug-crash-herd.md) | Steal, % | a440b97 | Steal, % |
+| crash-herd | Seed | With the [fix](bugs/crash-herd.md) | Steal, % | a440b97 | Steal, % |
 |---|---|---|---|---|---|
 | First machine, builds with the fix's first version | 401, 402, 403 | 1,165; 1,010; 0 | | **2,653**; **2,318**; not run | |
 | | 411, 412, 413 | 1,964; 1,094; 1,408 | | **2,063**; 1,970; 1,595 | |
@@ -620,7 +620,7 @@ These runs at `cores32` alternated with a440b97 on several machines in turn, wit
 | Third machine, 6e333f2 | 513 | 1,126 | 2 | 1,488 | 1 |
 | Fourth machine, 8c54647 | 601 | invalid: 2,923 | 23 | invalid: 3,480 | 33 |
 | | 602 | **2,693**, with a herd of only 4,359 | 1 | invalid: 3,434 | 25 |
-| | 603 | **2,863** ([cause](bug-herd-without-spare-cpu.md)) | 3 | **2,864** | 4 |
+| | 603 | **2,863** ([cause](bugs/herd-without-spare-cpu.md)) | 3 | **2,864** | 4 |
 | | 621, 625, 626, 627, with herds of 1,821 to 5,311 | **2,548**; invalid twice; **2,575** | 7 to 27 | not run | |
 | Fifth machine, f9d08e8 | 604 | invalid: 3,325 | 17 | **2,780** | 1 |
 | Sixth machine, 1109347 | 701, 702, 703 | 1,296; 1,065; 1,101 | under 1 | **2,220**; 1,387; 1,319 | up to 1 |
@@ -637,9 +637,9 @@ its records were lost, with the results of the runs of `brownout` that followed.
 | | 511, 512 | pass; pass | pass; pass |
 | | 601, 602, 603 | invalid, at 50% steal; pass; pass | **fail**; pass; pass |
 | | 604 | **fail:** 19.1% impaired with simulcast (limit 15) | **fail:** 15.6% |
-| brownout, impaired seconds with simulcast | 721, 722, 723 | 6.8%; **20.6%**; **25.0%** ([trace](bug-brownout-onset.md)) | 5.3%; 5.6%; 12.8% |
+| brownout, impaired seconds with simulcast | 721, 722, 723 | 6.8%; **20.6%**; **25.0%** ([trace](bugs/brownout-onset.md)) | 5.3%; 5.6%; 12.8% |
 | The same up to second 36, b84a548 on an eighth machine | 722 to 725 | **17.8%**; **18.2%**; 14.2%; 13.1% | 11.8%; 3.4%; 11.4%; 13.3% |
-| The whole run, with the [fix](bug-brownout-onset.md) | 811 to 816 | 7.7%; 6.2%; 2.7%; 11.0%; 6.3%; 6.3% | **20.2%**; 5.4%; 8.3%; **18.8%**; **20.5%**; 11.9% |
+| The whole run, with the [fix](bugs/brownout-onset.md) | 811 to 816 | 7.7%; 6.2%; 2.7%; 11.0%; 6.3%; 6.3% | **20.2%**; 5.4%; 8.3%; **18.8%**; **20.5%**; 11.9% |
 | showtime, first frame p99 in ms | 401, 402 | 456; 449 | **6,451**; 447 |
 | | 511 | 460 | 462 |
 | | 811 | 485 | 459 |

@@ -39,7 +39,7 @@ rules are those of 0.2.0. Beyond it, there is no grace period, and a start that 
 | Resume for each GOP | 0.07 |
 
 The price: an honest viewer who returns to the same show about ten times within seconds got `session_limit` for a few seconds.
-[It now gets a retry-after](bug-session-limit-only-device.md).
+[It now gets a retry-after](bugs/session-limit-only-device.md).
 
 Early media and prepared connections have no session, and their keyframe has left before a report could be answered. Each relay limits them by itself.
 A client can multiply that quota by the number of relays, but gets only the newest keyframe each time: early media no longer follows a continuation.

@@ -22,4 +22,4 @@ With 700 ms, the second offer came after 1,043 ms in one run on a busy machine.
 Reading the recovery path showed two more waits. After a close_notify the player asks for the reason with DELETE, which took the
 gateway's 3 s timeout when the relay was isolated; it now takes 0.5 s. The next offer also lacked `avoid`.
 
-Relays at first lacked these results: see [the fix](bug-redirect-to-unreachable-relay.md).
+Relays at first lacked these results: see [the fix](bugs/redirect-to-unreachable-relay.md).

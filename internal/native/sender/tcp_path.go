@@ -7,7 +7,7 @@ import (
 )
 
 // A link that becomes slow drops the excess UDP packets. TCP delivers them all, and audio waits behind them, so the
-// Sender must stop its video long before the estimate of the capacity has followed. See journal/bug-tcp-slow-link.md.
+// Sender must stop its video long before the estimate of the capacity has followed. See journal/bugs/tcp-slow-link.md.
 
 const (
 	// maxTCPQueueDelay is how long a packet may wait on a TCP path, beyond one retransmission, before video is held.

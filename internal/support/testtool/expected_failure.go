@@ -2,7 +2,7 @@ package testtool
 
 import "testing"
 
-// ExpectFailure records the result of a case that shows an open bug of the README's known issues. err is the
+// ExpectFailure records the result of a case that shows an entry of docs/known-issues.md. err is the
 // violation that the case observed. The test fails if err is nil, so that a fixed bug leaves the list.
 func ExpectFailure(t testing.TB, bug string, err error) {
 	t.Helper()
