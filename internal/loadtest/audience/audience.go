@@ -55,7 +55,7 @@ type Service struct {
 	GatewayURLs []string
 	// SignAddressedToken returns a viewer token with the ip claim.
 	SignAddressedToken func(show string, address netip.Addr) (string, error)
-	SignToken          func(show string, role auth.Role) (string, error)
+	SignViewerToken    func(show string) (string, error)
 	GetWHEPURL         func(region int, show string) string
 	GetBackboneRTT     func(region, otherRegion int) time.Duration
 }
@@ -168,6 +168,7 @@ const (
 	streamLocality
 	streamPreparation
 	streamBackground
+	streamPhone
 )
 
 func (a *Audience) newRandom(purpose uint64, index int) *rand.Rand {

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 )
@@ -125,7 +124,7 @@ func (a *Audience) planViewers() error {
 func (v *viewer) planFirstTap() (err error) {
 	show := v.ShowNames[v.show-1]
 	v.firstLink = v.drawLink(v.population.links.drawIndex(v.random), v.random)
-	if v.token, err = v.SignToken(show, auth.RoleViewer); err != nil || !v.usesPasses() {
+	if v.token, err = v.SignViewerToken(show); err != nil || !v.usesPasses() {
 		return err
 	}
 	if address, getsPass := v.drawPassAddress(1, v.firstLink.address); getsPass {

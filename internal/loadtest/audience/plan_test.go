@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/loadtest/emulator"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 )
@@ -21,7 +20,7 @@ func planJoinStorm(t *testing.T, seed uint64, workerCount int) *Audience {
 	scale.RegionShares, scale.Shows, scale.ProbeShare = []float64{0.75, 0.25}, 5, 0.6
 	planned, err := New(Options{
 		Scenario: definition, Scale: scale, Seed: seed, Workers: make([]*emulator.Worker, workerCount), ShowNames: make([]string, scale.Shows),
-		Service: Service{SignToken: func(string, auth.Role) (string, error) { return "", nil }},
+		Service: Service{SignViewerToken: func(string) (string, error) { return "", nil }},
 	})
 	if err != nil {
 		t.Fatal(err)

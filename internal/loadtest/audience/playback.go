@@ -51,19 +51,24 @@ func (v *viewer) finishPlayback(tap *record.Tap, endTime time.Duration) {
 }
 
 // presentVideo takes a frame that the player delivers ahead of its presentation time.
-func (v *viewer) presentVideo(_ time.Time, frame playout.VideoFrame) {
+func (v *viewer) presentVideo(now time.Time, frame playout.VideoFrame) {
 	if isDecoded := v.decodeVideo(frame.Frame); isDecoded && !frame.IsDecodeOnly {
-		v.showPicture(frame.PresentationTime)
+		v.showPicture(v.delayUntilDecoded(frame.PresentationTime, now))
 	}
 }
 
-// playAudio takes a step that the audio device has pulled.
+// delayUntilDecoded returns when a frame appears that the decoder got at deliveryTime.
+func (v *viewer) delayUntilDecoded(presentationTime, deliveryTime time.Time) time.Time {
+	return presentationTime.Add(max(deliveryTime.Add(v.decodeTime).Sub(presentationTime), 0))
+}
+
+// playAudio takes a step that the audio device has pulled. heardTime is on the phone's clock.
 func (v *viewer) playAudio(heardTime time.Time, step playout.AudioStep) {
 	if step.Packet == nil {
 		return
 	}
 	if captureTime, isDecoded := v.decodeAudio(step.Packet); isDecoded {
-		v.playback.scorer.PlayAudio(v.getOffset(heardTime), experience.AudioSpan{
+		v.playback.scorer.PlayAudio(v.getOffset(heardTime)-v.clockError, experience.AudioSpan{
 			SampleCount: step.SampleCount, CaptureTime: captureTime, MediaDuration: source.AudioPacketDuration,
 		})
 	}
@@ -111,6 +116,9 @@ func (v *viewer) showPicture(showTime time.Time) {
 	}
 	offset := v.getOffset(showTime)
 	tap.Frames = append(tap.Frames, record.Frame{RenderTime: offset, CaptureTime: current.captureTime})
+	if current.rendition == 0 {
+		tap.TopRenditionTime = min(tap.TopRenditionTime, offset)
+	}
 	v.playback.scorer.ShowFrame(offset, experience.Frame{
 		CaptureTime: current.captureTime,
 		Rendition:   int(current.rendition),

@@ -17,7 +17,7 @@ type preparation struct {
 	token string
 	pass  *control.PassDocument
 	// engine is nil until the backend has answered.
-	engine *sdk.Engine
+	engine *phoneEngine
 }
 
 func (v *viewer) drawsPreparation() bool {
@@ -66,7 +66,7 @@ func (v *viewer) startPreparation(now time.Time) {
 		OnKeys: v.recordKeys,
 	}
 	v.keepOnOwnHost(&config)
-	next.engine = sdk.New(now, config)
+	next.engine = newPhoneEngine(now, v.clockError, config)
 	if v.reportedAttachment.index != 0 {
 		next.engine.NotifyNetworkChange(now, v.reportedAttachment.index)
 	}

@@ -165,7 +165,7 @@ func (p *whepPlayer) playFrame(now time.Time, frame *media.Frame, reception rtpm
 		renderTime = max(renderTime, p.renderTime, p.playback.decoded.captureTime+p.audioBuffer.delay)
 	}
 	p.renderTime = renderTime
-	p.showPicture(p.startTime.Add(renderTime))
+	p.showPicture(p.delayUntilDecoded(p.startTime.Add(renderTime), now))
 }
 
 func (p *whepPlayer) playAudio(now time.Time, frame *media.Frame) {

@@ -12,6 +12,8 @@ const (
 	SettleTimeout = 10 * time.Second
 	// EventWindow is the time after an event in which an impairment is attributed to it.
 	EventWindow = 5 * time.Second
+	// DeadlineTolerance is how far from its capture time plus the presentation delay a frame still appears on deadline.
+	DeadlineTolerance = 50 * time.Millisecond
 )
 
 // Impairment is a period in which one rule held.
@@ -43,9 +45,11 @@ type Second struct {
 	VideoBytes uint32
 	// PictureAgeMs is the time since the capture of the picture that was on the screen as the second began.
 	PictureAgeMs uint32
+	// AppearanceDelayMs is the time from that picture's capture until it appeared.
+	AppearanceDelayMs uint32
 }
 
-// Result is what one tap saw and heard. Unimpaired playback takes 8 bytes a second.
+// Result is what one tap saw and heard. Unimpaired playback takes 12 bytes a second.
 type Result struct {
 	// Interval lasts from the tap to the end of the observation.
 	Interval
@@ -112,10 +116,19 @@ func (r *Result) FindResettleTime(recoveryStart time.Duration) time.Duration {
 
 // SampleLiveDelays yields each whole second in period at which a picture was on the screen, and its age.
 func (r *Result) SampleLiveDelays(period Interval) iter.Seq2[time.Duration, time.Duration] {
+	return r.sampleSeconds(period, func(second Second) uint32 { return second.PictureAgeMs })
+}
+
+// SampleAppearanceDelays yields the seconds of SampleLiveDelays, and the age at which each picture appeared.
+func (r *Result) SampleAppearanceDelays(period Interval) iter.Seq2[time.Duration, time.Duration] {
+	return r.sampleSeconds(period, func(second Second) uint32 { return second.AppearanceDelayMs })
+}
+
+func (r *Result) sampleSeconds(period Interval, getDelayMs func(Second) uint32) iter.Seq2[time.Duration, time.Duration] {
 	return func(yield func(moment, delay time.Duration) bool) {
 		for index := 1; index < len(r.Seconds); index++ {
 			moment := r.getSecondStart(index)
-			delay := time.Duration(r.Seconds[index].PictureAgeMs) * time.Millisecond
+			delay := time.Duration(getDelayMs(r.Seconds[index])) * time.Millisecond
 			if period.Start <= moment && moment < min(period.End, r.End) && !yield(moment, delay) {
 				return
 			}

@@ -49,6 +49,7 @@ func (s *Scorer) ShowFrame(now time.Duration, frame Frame) {
 	second.VideoBytes += uint32(frame.Size)
 	if now == floorToSecond(now) {
 		second.PictureAgeMs = s.measurePictureAge(now)
+		second.AppearanceDelayMs = second.PictureAgeMs
 	}
 	if s.config.HasAudio {
 		s.sync.frames.PushBack(shownFrame{now, frame.CaptureTime})
@@ -62,7 +63,9 @@ func (s *Scorer) scorePicture(end time.Duration) {
 	s.addImpairment(Frozen, showTime+s.config.FrameInterval+freezeMargin, end)
 	s.addImpairment(Stale, max(showTime, captureTime+maxPictureAge), end)
 	for start := s.result.getSecondStart(len(s.result.Seconds)); start <= end; start += time.Second {
-		s.result.Seconds = append(s.result.Seconds, Second{PictureAgeMs: s.measurePictureAge(start)})
+		s.result.Seconds = append(s.result.Seconds, Second{
+			PictureAgeMs: s.measurePictureAge(start), AppearanceDelayMs: s.measurePictureAge(showTime),
+		})
 	}
 }
 

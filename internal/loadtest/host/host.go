@@ -22,6 +22,8 @@ const (
 	// ConnectTime is how long before its first frame a host starts its WHIP exchange.
 	ConnectTime = time.Second
 	retryDelay  = 100 * time.Millisecond
+	// uplinkQueueTime is the length of the drop-tail queue of an uplink with a rate limit.
+	uplinkQueueTime = time.Second
 )
 
 // Options describes one host.
@@ -44,6 +46,7 @@ type Host struct {
 	device    *emulator.Device
 	uplink    *emulator.Interface
 	publisher publisher.Options
+	clock     mediaClock
 	record    record.Show
 	totalKbps float64
 	audioKbps float64
@@ -64,6 +67,7 @@ func Start(ctx context.Context, options Options) (*Host, error) {
 		liveTime = options.StartTime.Add(max(offset, liveTime.Sub(options.StartTime)))
 		h.record.Silences = []record.Interval{{Start: options.LiveTime.Sub(options.StartTime), End: offset}}
 	}
+	h.clock = mediaClock{origin: liveTime, drift: encoder.ClockDriftPPM / 1e6}
 	h.publisher = publisher.Options{
 		URL: options.URL, Token: options.Token, HTTPClient: options.HTTPClient, PacketBytes: encoder.PacketBytes, SSRC: random.Uint32(),
 	}
@@ -80,6 +84,10 @@ func Start(ctx context.Context, options Options) (*Host, error) {
 	}
 	uplink := link.Parameters{
 		RTT: encoder.UplinkRTTMs.DrawMilliseconds(random), LossPercent: encoder.UplinkLossPct.Draw(random), MTU: udpio.MaxReceiveSize,
+	}
+	if !encoder.UplinkKbps.IsZero() {
+		uplink.UpKbps = encoder.UplinkKbps.Draw(random)
+		uplink.BufferBytes = int(uplink.UpKbps * 1000 / 8 * uplinkQueueTime.Seconds())
 	}
 	options.Worker.Post(func(now time.Time) {
 		h.device = options.Worker.NewDevice(h)
@@ -143,7 +151,7 @@ func (h *Host) disconnect(now time.Time, lingerTime time.Duration) {
 	if lingerTime == 0 {
 		output = h.device
 	}
-	client.Close(now, output)
+	client.Close(h.clock.convertFromTrueTime(now), output)
 	h.uplink.ChangePort()
 	h.client, h.publisher.FirstSequenceNumber = nil, new(client.GetStatistics().NextSequenceNumber)
 	// The session may have ended with its origin, so a failure means nothing.
@@ -168,7 +176,7 @@ func (h *Host) Interrupt(fault *scenario.Fault, returnTime time.Time) {
 // HandleDatagram implements emulator.Client.
 func (h *Host) HandleDatagram(now time.Time, path udpio.Path, data []byte) {
 	if h.client != nil {
-		h.client.HandleDatagram(now, path, data)
+		h.client.HandleDatagram(h.clock.convertFromTrueTime(now), path, data)
 	}
 }
 
@@ -179,7 +187,7 @@ func (h *Host) Poll(now time.Time, output udpio.Output) time.Time {
 		return time.Time{}
 	}
 	byteCount := client.GetStatistics().ByteCount
-	deadline := client.Poll(now, output)
+	deadline := h.clock.convertToTrueTime(client.Poll(h.clock.convertFromTrueTime(now), output))
 	if h.isScored(now) {
 		h.record.RTPBytes += int64(client.GetStatistics().ByteCount - byteCount)
 	}

@@ -61,17 +61,17 @@ func (h *Host) drawLayers(liveTime time.Time) (layers []source.SyntheticOptions)
 	h.record.Kbps = encoder.Kbps.Draw(random)
 	h.record.GOP = encoder.GOPS.DrawSeconds(random)
 	surge, seed := encoder.Surge.Draw(random), random.Uint64()
-	addLayer := func(kbps float64, keyframeKB scenario.Range) {
+	addLayer := func(kbps float64, keyframeKB scenario.Range, gop time.Duration) {
 		layers = append(layers, source.SyntheticOptions{
-			Show: h.options.Show, Rendition: uint8(len(layers)), Kbps: kbps, FPS: encoder.FPS, GOP: h.record.GOP,
+			Show: h.options.Show, Rendition: uint8(len(layers)), Kbps: kbps, FPS: encoder.FPS, GOP: gop,
 			MinKeyframeBytes: int(keyframeKB[0] * 1000), MaxKeyframeBytes: int(keyframeKB[1] * 1000),
 			AnswersKeyframeRequests: encoder.AnswersKeyframeRequests, StartTime: liveTime, Seed: seed,
-			GetSurgeFactor: link.NewFactorFunction(liveTime, surge, seed),
+			GetSurgeFactor: link.NewFactorFunction(liveTime, surge, seed), GetLabelTime: h.clock.convertToTrueTime,
 		})
 	}
-	addLayer(h.record.Kbps, encoder.KeyframeKB)
+	addLayer(h.record.Kbps, encoder.KeyframeKB, h.record.GOP)
 	for _, rendition := range encoder.Renditions {
-		addLayer(rendition.Kbps.Draw(random), rendition.KeyframeKB)
+		addLayer(rendition.Kbps.Draw(random), rendition.KeyframeKB, rendition.DrawGOP(h.record.GOP, encoder.FPS, random))
 	}
 	return layers
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/source"
 	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/webrtc/rtpmedia"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
@@ -62,6 +63,37 @@ func TestSurgesRaiseTheRecordedBitrate(t *testing.T) {
 		h, _ := publishFrames(t, scenario.Encoder{Surge: surge}, seconds*time.Second)
 		if kbps := float64(h.GetRecord().FrameBytes) * 8 / 1000 / seconds; math.Abs(kbps/expected-1) > 0.04 {
 			t.Errorf("per_min = %v: %v kbit/s, expected %v", perMinute, kbps, expected)
+		}
+	}
+}
+
+func TestFastClockCapturesEarlyAndLabelsTheTrueTime(t *testing.T) {
+	start := time.Unix(1_000_000, 0)
+	encoder := scenario.Encoder{
+		Kbps: scenario.Range{800, 800}, FPS: 10, GOPS: scenario.Range{2, 2},
+		Renditions: []scenario.Rendition{{Kbps: scenario.Range{200, 200}, GOPS: scenario.Range{0.5, 0.5}}},
+	}
+	h := &Host{options: Options{Show: "show", Encoder: &encoder, Random: scenario.NewRandom(1, 1)}, clock: mediaClock{start, 0.01}}
+	if err := h.createSources(start); err != nil {
+		t.Fatal(err)
+	}
+	end := start.Add(100*time.Second + time.Millisecond)
+	for index, expectedKeyframeCount := range []int{51, 203} {
+		frames, keyframeCount := h.publisher.Sources[index], 0
+		frames.Restart(start)
+		var label source.FrameInfo
+		for {
+			frame, _ := frames.ReadFrame(h.clock.convertFromTrueTime(end))
+			if frame == nil {
+				break
+			}
+			if label, _ = source.VerifyFrame(frame.Data); label.Keyframe {
+				keyframeCount++
+			}
+		}
+		if label.FrameNumber != 1010 || end.Sub(label.CaptureTime).Abs() > 2*time.Millisecond || keyframeCount != expectedKeyframeCount {
+			t.Errorf("rendition %d: last label = %+v after %d keyframes, expected frame 1010 at %v after %d",
+				index, label, keyframeCount, end, expectedKeyframeCount)
 		}
 	}
 }

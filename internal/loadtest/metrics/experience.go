@@ -79,6 +79,8 @@ func (c *collector) addExperienceSamples(viewer *record.Viewer, tap *record.Tap,
 		}
 		settling := record.Interval{Start: start, End: current.result.FindSettleTime(start)}
 		c.addSettlingSample("settled_ms", viewer, tap, tapLabels, settling)
+		climb := record.Interval{Start: start, End: max(start, tap.TopRenditionTime)}
+		c.addSettlingSample("top_rendition_ms", viewer, tap, tapLabels, climb)
 	}
 }
 

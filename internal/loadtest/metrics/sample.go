@@ -141,11 +141,14 @@ func (s *Set) addRatio(metric string, sampleLabels *labels, amount, weight float
 
 // addShare adds one member of a population to a percentage.
 func (s *Set) addShare(metric string, sampleLabels *labels, isCounted bool) {
+	s.addSample(metric, sampleLabels, convertToPercent(isCounted))
+}
+
+func convertToPercent(isCounted bool) float64 {
 	if isCounted {
-		s.addSample(metric, sampleLabels, 100)
-	} else {
-		s.addSample(metric, sampleLabels, 0)
+		return 100
 	}
+	return 0
 }
 
 func (c *collector) labelTap(viewer *record.Viewer, tap *record.Tap) *labels {

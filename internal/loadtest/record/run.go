@@ -13,7 +13,7 @@ import (
 )
 
 // Version is the version of the record format.
-const Version = 2
+const Version = 3
 
 // Never is the time of something that did not happen.
 const Never = experience.Never

@@ -75,6 +75,8 @@ type Tap struct {
 	RoundTripCount int
 	// Frames lists the rendered video frames that had the right content and were decodable.
 	Frames Frames
+	// TopRenditionTime is when the first frame of the highest rendition appeared, or Never.
+	TopRenditionTime time.Duration
 	// Experience is what the screen and the audio device showed. It includes the host's silences.
 	Experience experience.Result
 	// CorruptFrameCount counts frames with wrong content or of another show. UndecodableFrameCount

@@ -6,7 +6,6 @@ import (
 	"net/url"
 	"strings"
 
-	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/loadtest/audience"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/system"
@@ -50,10 +49,11 @@ func (e *execution) attachExternalServer() error {
 		e.addUnemulated("relays and relay_cores, because the server is external")
 	}
 	e.service = audience.Service{
-		Relays:     make([][]*audience.Relay, len(e.scale.Relays)),
-		SignToken:  func(string, auth.Role) (string, error) { return server.Token, nil },
-		GetWHEPURL: func(_ int, show string) string { return strings.ReplaceAll(server.WHEPURL, showPlaceholder, show) },
+		Relays:          make([][]*audience.Relay, len(e.scale.Relays)),
+		SignViewerToken: func(string) (string, error) { return server.Token, nil },
+		GetWHEPURL:      func(_ int, show string) string { return strings.ReplaceAll(server.WHEPURL, showPlaceholder, show) },
 	}
+	e.signPublisherToken = func(int) (string, error) { return server.Token, nil }
 	e.getWHIPURL = func(show string) string { return strings.ReplaceAll(server.WHIPURL, showPlaceholder, show) }
 	if server.CAFile == "" {
 		return nil

@@ -15,7 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/loadtest/audience"
 	"github.com/liverelay/liverelay/internal/loadtest/emulator"
 	"github.com/liverelay/liverelay/internal/loadtest/host"
@@ -92,10 +91,11 @@ type execution struct {
 	// cpus are the cores that no relay is pinned to.
 	cpus []int
 
-	service      audience.Service
-	getWHIPURL   func(show string) string
-	nodes        []*node
-	ingestRelays []*audience.Relay
+	service            audience.Service
+	getWHIPURL         func(show string) string
+	signPublisherToken func(rank int) (string, error)
+	nodes              []*node
+	ingestRelays       []*audience.Relay
 	// network is nil for an external server.
 	network *nodenet.Network
 	// cluster is nil until the nodes are planned, and for an external server.
@@ -276,7 +276,7 @@ func (e *execution) startHosts() error {
 	e.tasks.Go(e.sampleWallClock)
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: e.service.TLSConfig, DisableKeepAlives: true}}
 	for index, show := range e.showNames {
-		token, err := e.service.SignToken(show, auth.RolePublisher)
+		token, err := e.signPublisherToken(index + 1)
 		if err != nil {
 			return err
 		}

@@ -51,6 +51,22 @@ func (s *Scenario) FindEncoder(rank int) *Encoder {
 	return nil
 }
 
+// DrawGOP returns the rendition's GOP. It is the one nearest to the draw whose frame count divides that of topGOP, so
+// that each keyframe of the top rendition is also one of this rendition.
+func (r Rendition) DrawGOP(topGOP time.Duration, fps float64, random *rand.Rand) time.Duration {
+	if r.GOPS.IsZero() {
+		return topGOP
+	}
+	drawnCount, topCount := r.GOPS.Draw(random)*fps, int(math.Round(topGOP.Seconds()*fps))
+	bestCount := 1
+	for count := 2; count <= topCount; count++ {
+		if topCount%count == 0 && math.Abs(float64(count)-drawnCount) < math.Abs(float64(bestCount)-drawnCount) {
+			bestCount = count
+		}
+	}
+	return FromSeconds(float64(bestCount) / fps)
+}
+
 // GetShowWeights returns the relative popularity of shows 1 to showCount.
 func (a Audience) GetShowWeights(showCount int) []float64 {
 	weights := GetZipfWeights(showCount, a.TailZipf)

@@ -67,6 +67,8 @@ func TestErrorsNameTheField(t *testing.T) {
 		{"replicas = [1]", "replicas = [4]", "fault[2].replicas"},
 		{`cause = "relay_kill"`, `link = "dsl"`, "pass[2].where.link"},
 		{"relays = [5]", "relays = [5, 5]", "scale.cores8.relays"},
+		{"gop_s = 2.0", "gop_s = 2.0, renditions = [{ kbps = 500, gop_s = 0.7 }]", "encoder[1].renditions[1].gop_s"},
+		{"gop_s = 2.0", "gop_s = 2.0, presentation_delay_ms = 100", "encoder[1].presentation_delay_ms"},
 		{"duration_s = 40", `duration_s = "40"`, "line 4"},
 	} {
 		_, err := Parse([]byte(strings.Replace(text, test.original, test.replacement, 1)))

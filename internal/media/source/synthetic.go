@@ -33,7 +33,9 @@ type SyntheticOptions struct {
 	StartTime time.Time
 	// GetSurgeFactor, if set, multiplies the size of the frame captured at a time. Times increase.
 	GetSurgeFactor func(captureTime time.Time) float64
-	Seed           uint64
+	// GetLabelTime, if set, converts a capture time to the clock with which viewers compare the labels.
+	GetLabelTime func(captureTime time.Time) time.Time
+	Seed         uint64
 }
 
 // Synthetic generates a video-only H.264 stream that decodes to noise, and that VerifyFrame checks.
@@ -94,6 +96,13 @@ func (s *Synthetic) nextCaptureTime() time.Time {
 	return s.startTime.Add(time.Duration(float64(s.frameIndex) / s.options.FPS * float64(time.Second)))
 }
 
+func (s *Synthetic) getLabelTime(captureTime time.Time) time.Time {
+	if s.options.GetLabelTime == nil {
+		return captureTime
+	}
+	return s.options.GetLabelTime(captureTime)
+}
+
 // ReadFrame implements Source.
 func (s *Synthetic) ReadFrame(now time.Time) (*media.Frame, time.Time) {
 	captureTime := s.nextCaptureTime()
@@ -118,7 +127,7 @@ func (s *Synthetic) ReadFrame(now time.Time) (*media.Frame, time.Time) {
 	}
 	info := FrameInfo{
 		Show: s.options.Show, Rendition: s.options.Rendition,
-		FrameNumber: s.frameNumber, CaptureTime: captureTime, Keyframe: isKeyframe,
+		FrameNumber: s.frameNumber, CaptureTime: s.getLabelTime(captureTime), Keyframe: isKeyframe,
 	}
 	data := s.encoder.encodeFrame(info, int(size*factor), s.random)
 	s.remainingBytes -= float64(len(data)) / factor

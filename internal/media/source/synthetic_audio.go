@@ -62,7 +62,7 @@ func (s *SyntheticAudio) ReadFrame(now time.Time) (*media.Frame, time.Time) {
 		return nil, captureTime
 	}
 	s.packetIndex++
-	return NewFrame(media.AudioTrack, captureTime, true, s.encodePacket(captureTime)), captureTime
+	return NewFrame(media.AudioTrack, captureTime, true, s.encodePacket(s.getLabelTime(captureTime))), captureTime
 }
 
 // HasAudio implements Source.

@@ -47,6 +47,7 @@ func AddViewer(run *record.Run, tapTime time.Duration) *record.Viewer {
 	for moment := tapTime + 100*time.Millisecond; moment <= run.EndTime; moment += 100 * time.Millisecond {
 		tap.Frames = append(tap.Frames, record.Frame{RenderTime: moment, CaptureTime: moment - 300*time.Millisecond})
 	}
+	tap.TopRenditionTime = tapTime + 100*time.Millisecond
 	scoreTap(tap)
 	viewer := &record.Viewer{ID: len(run.Viewers), Region: 1, Initial: tapTime < 0, Links: []record.LinkUse{{Start: tapTime}}, Taps: []*record.Tap{tap}}
 	run.Viewers = append(run.Viewers, viewer)
