@@ -57,7 +57,7 @@ type heldFrame struct {
 }
 
 func (v *Viewer) fireCues(frame *media.Frame, presentationTime time.Time) {
-	if v.options.OnCue == nil || !frame.Track.IsVideo() || !cue.HasMessages(frame.Data) {
+	if v.options.OnCue == nil || !frame.Track.IsVideo() || !cue.HasMessages(frame) {
 		return
 	}
 	v.fireHeldCues()
@@ -68,8 +68,9 @@ func (v *Viewer) fireCues(frame *media.Frame, presentationTime time.Time) {
 		v.heldFrames = append(v.heldFrames, heldFrame{v.engine, held, presentationTime})
 		return
 	}
-	for _, message := range v.cues.ReadCues(frame.Data) {
-		if age, isExpired := message.ComputeAge(arrivalTime); !isExpired {
+	for _, message := range v.cues.ReadCues(frame) {
+		if !message.IsExpired(arrivalTime) {
+			age := arrivalTime.Add(presentationTime.Sub(frame.ArrivalTime)).Sub(message.GetPostTime())
 			v.options.OnCue(Cue{
 				ID: message.ID, Data: message.Data, Age: age,
 				CaptureTime: time.UnixMicro(frame.CaptureTime), PresentationTime: presentationTime,

@@ -52,6 +52,7 @@ func (e *endpoint) registerHandlers(mux *http.ServeMux) {
 		mux.Handle("GET "+path+"/{session}/state", showHandler(e.handleSessionStateRequest))
 	} else {
 		mux.Handle("POST "+path+"/{session}", showHandler(e.handleAdmissionRenewal))
+		mux.Handle("GET "+path+"/{session}/cues", showHandler(e.handleCueRequest))
 	}
 }
 

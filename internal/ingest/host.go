@@ -9,6 +9,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/cue"
 )
 
 var (
@@ -35,21 +36,36 @@ type Host struct {
 	// pendingFrames arrive while AddHost blocks, which is at most 100 ms.
 	pendingFrames []*media.Frame
 	isClosed      bool
+	captureTimes  captureTimeEstimator
+	// Cues is safe for concurrent use.
+	Cues CueLog
 }
 
 // NewHost returns a Host that has not published anything yet.
 func NewHost(options Options) *Host { return &Host{options: options} }
 
-// AppendFrame takes ownership of frame, which has no Generation or Position. It never blocks.
+// AppendFrame takes ownership of frame, which has no Generation or Position, and moves its CaptureTime to the region's
+// clock. It never blocks.
 func (h *Host) AppendFrame(frame *media.Frame) {
+	frame.CaptureTime = h.captureTimes.addFrame(frame.CaptureOffset(), h.options.Cascade.GetRegionTime()).Microseconds()
 	if h.publication != nil {
-		h.publication.AppendFrame(frame)
+		h.publishFrame(frame)
 		return
 	}
 	if len(h.pendingFrames) == 0 {
 		go h.startPublication()
 	}
 	h.pendingFrames = append(h.pendingFrames, frame)
+}
+
+// SetRTT takes the least round-trip time to the host that is known.
+func (h *Host) SetRTT(rtt time.Duration) { h.captureTimes.setRTT(rtt) }
+
+func (h *Host) publishFrame(frame *media.Frame) {
+	h.publication.AppendFrame(frame)
+	if cue.HasMessages(frame) && h.publication.State() == origin.StateActive {
+		h.Cues.addFrame(frame)
+	}
 }
 
 func (h *Host) startPublication() {
@@ -59,10 +75,10 @@ func (h *Host) startPublication() {
 			publication.Close()
 			return
 		}
-		for _, frame := range h.pendingFrames {
-			publication.AppendFrame(frame)
-		}
 		h.publication = publication
+		for _, frame := range h.pendingFrames {
+			h.publishFrame(frame)
+		}
 		h.pendingFrames = nil
 	})
 }

@@ -153,6 +153,7 @@ func (p *Publication) appendToStream(now time.Time, frame *media.Frame) {
 	if frame.ArrivalTime.IsZero() {
 		frame.ArrivalTime = now
 	}
+	p.cues.SetPresentationDelay(p.source.Stream.GetSettings().GetPresentationDelay())
 	p.cues.WriteCues(p.source.relay.GetRegionTime(), frame)
 	if isAppended := appendAtNextPosition(p.source.Stream, p.generation, frame); isAppended {
 		p.lastAppendTime = now

@@ -8,6 +8,7 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/cue"
 	"github.com/liverelay/liverelay/internal/media/source"
 	"github.com/liverelay/liverelay/internal/native/playout"
 )
@@ -79,7 +80,7 @@ func (v *viewer) decodeAudio(packet []byte) (captureTime time.Duration, isDecode
 	if v.tap == nil {
 		return 0, false
 	}
-	labelTime, err := v.playback.audioVerifier.VerifyPacket(packet)
+	labelTime, err := v.playback.audioVerifier.VerifyPacket(cue.RemoveFromAudio(packet))
 	if err != nil {
 		v.tap.CorruptFrameCount++
 	}

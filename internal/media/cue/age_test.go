@@ -5,26 +5,18 @@ import (
 	"time"
 )
 
-func TestAgeIncludesTheTimeInCaches(t *testing.T) {
+func TestCueExpiresOnlyInACache(t *testing.T) {
 	var writer Writer
-	writer.AddCues(startTime, append(makeCue("long", 0, time.Hour), makeCue("short", 0, 5*time.Second)...))
-	writeTime := startTime.Add(2 * time.Second)
-	short := new(Reader).ReadCues(writeFrame(&writer, 1, 2*time.Second, true))[1]
-	for name, test := range map[string]struct {
-		arrivalTime time.Time
-		expectedAge time.Duration
-		isExpired   bool
-	}{
-		"live":          {writeTime.Add(maxLiveDelay), 2 * time.Second, false},
-		"cached":        {writeTime.Add(2 * time.Second), 4 * time.Second, false},
-		"expired":       {writeTime.Add(3 * time.Second), 5 * time.Second, true},
-		"unknown clock": {time.Time{}, 2 * time.Second, false},
+	writer.AddCues(startTime, append(makeCue("long", 0, time.Hour), makeCue("short", 0, 3*time.Second)...))
+	writeTime := startTime.Add(2500 * time.Millisecond)
+	messages := new(Reader).ReadCues(writeFrame(&writer, 1, writeTime.Sub(startTime), true))
+	for delay, expected := range map[time.Duration][2]bool{
+		maxLiveDelay: {false, false}, 2 * time.Second: {false, true}, 135 * time.Second: {false, true}, time.Hour: {true, true},
 	} {
-		if age, isExpired := short.ComputeAge(test.arrivalTime); age != test.expectedAge || isExpired != test.isExpired {
-			t.Errorf("%s: age %v and expired = %t, expected %v and %t", name, age, isExpired, test.expectedAge, test.isExpired)
+		for index, message := range messages {
+			if message.IsExpired(writeTime.Add(delay)) != expected[index] || !message.GetPostTime().Equal(startTime) {
+				t.Errorf("%+v after %v: expected expired = %t and the post time %v", message, delay, expected[index], startTime)
+			}
 		}
-	}
-	if age, isExpired := (Message{AgeMillis: 1000}).ComputeAge(writeTime); age != time.Second || isExpired {
-		t.Errorf("a message of an older origin has age %v and expired = %t, expected 1s and false", age, isExpired)
 	}
 }

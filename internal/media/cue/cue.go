@@ -1,7 +1,8 @@
 // Package cue carries a backend's messages to all players inside a show's video, so that each fires at one frame.
 //
 // The origin writes the unexpired cues into an H.264 SEI message of the next frame, and of every keyframe. Each join,
-// skip and change of rendition starts at a keyframe, so no viewer can pass a cue without reading it.
+// skip and change of rendition starts at a keyframe, so no viewer can pass a cue without reading it. While a show has
+// no video, its audio packets carry the cues.
 // journal/show-state-and-cues.md gives the reasons.
 package cue
 

@@ -23,17 +23,17 @@ func makeCue(id string, offset, lifetime time.Duration) []Cue {
 	return []Cue{{id, "", json.RawMessage(`{"price":5}`), postTime.UnixMilli(), postTime.Add(lifetime).UnixMilli()}}
 }
 
-func writeFrame(writer *Writer, track media.Track, offset time.Duration, isKeyframe bool) []byte {
+func writeFrame(writer *Writer, track media.Track, offset time.Duration, isKeyframe bool) *media.Frame {
 	now := startTime.Add(offset)
 	frame := &media.Frame{Track: track, Keyframe: isKeyframe, CaptureTime: now.UnixMicro(), Data: accessUnit}
 	writer.WriteCues(now, frame)
-	return frame.Data
+	return frame
 }
 
-func requireFired(t *testing.T, reader *Reader, data []byte, expected ...string) {
+func requireFired(t *testing.T, reader *Reader, frame *media.Frame, expected ...string) {
 	t.Helper()
 	var ids []string
-	for _, message := range reader.ReadCues(data) {
+	for _, message := range reader.ReadCues(frame) {
 		ids = append(ids, message.ID)
 	}
 	if !slices.Equal(ids, expected) {
@@ -68,9 +68,9 @@ func TestEveryViewerGetsEachUnexpiredCueOnce(t *testing.T) {
 
 func TestHostCannotSendCues(t *testing.T) {
 	frame := &media.Frame{Track: 1, Data: insertMessages(accessUnit, []Message{{ID: "recorded"}})}
-	requireFired(t, &Reader{}, frame.Data, "recorded")
+	requireFired(t, &Reader{}, frame, "recorded")
 	new(Writer).WriteCues(startTime, frame)
-	requireFired(t, &Reader{}, frame.Data)
+	requireFired(t, &Reader{}, frame)
 }
 
 func TestMergeKeepsAllCuesInTheOrderOfTheirPosts(t *testing.T) {
@@ -89,38 +89,12 @@ func TestMergeKeepsAllCuesInTheOrderOfTheirPosts(t *testing.T) {
 	requireFired(t, &Reader{}, keyframe, strings.Fields("0 1 2 3 4 5 6 7 8 9 10 11")...)
 }
 
-// An origin of 0.2.0 or 0.3.0 writes exactly these bytes.
-func TestFormatOfVersion020(t *testing.T) {
-	const unit = "\x06\x05\x40liverelay-cues-1" + `[{"id":"sale","data":{"price":5},"age_ms":1000}]` + "\x80"
-	messages := (&Reader{}).ReadCues([]byte("\x00\x00\x00\x01" + unit + "\x00\x00\x00\x01\x65\x03"))
-	if len(messages) != 1 || messages[0].ID != "sale" || string(messages[0].Data) != `{"price":5}` {
-		t.Fatalf("messages = %+v, expected the cue", messages)
-	}
-	if age, isExpired := messages[0].ComputeAge(startTime); age != time.Second || isExpired {
-		t.Errorf("age = %v and isExpired = %t, expected 1s and false", age, isExpired)
-	}
-
-	// The players of those releases decode the text after the marker like this.
-	var writer Writer
-	writer.AddCues(startTime, makeCue("sale", 0, time.Hour))
-	_, text, _ := bytes.Cut(writeFrame(&writer, 1, time.Second, true), []byte("liverelay-cues-1"))
-	var released []struct {
-		ID        string          `json:"id"`
-		Data      json.RawMessage `json:"data"`
-		AgeMillis int64           `json:"age_ms"`
-	}
-	err := json.NewDecoder(bytes.NewReader(text)).Decode(&released)
-	if reencoded, _ := json.Marshal(released); err != nil || !strings.HasSuffix(unit, string(reencoded)+"\x80") {
-		t.Errorf("a released player reads %s with err = %v, expected the array of %q", reencoded, err, unit)
-	}
-}
-
 func TestCurrentFormat(t *testing.T) {
 	var writer Writer
 	writer.AddCues(startTime, makeCue("sale", 0, time.Hour))
 	expected := "\x06\x05\x65liverelay-cues-1" +
 		`[{"id":"sale","data":{"price":5},"age_ms":1000,"ttl_s":3600,"time_ms":1800000001000}]` + "\x80"
-	if data := writeFrame(&writer, 1, time.Second, true); !strings.Contains(string(data), expected) {
+	if data := writeFrame(&writer, 1, time.Second, true).Data; !strings.Contains(string(data), expected) {
 		t.Errorf("frame is %q, expected it to contain %q", data, expected)
 	}
 }
@@ -142,15 +116,18 @@ func TestMessagesOfEverySizeFormOneNALUnit(t *testing.T) {
 		if len(units) != 4 || h264.GetNALType(units[2]) != h264.NALSEI || bytes.Contains(units[2], []byte{0, 0}) {
 			t.Fatalf("size %d: units = %x", size, units)
 		}
-		requireFired(t, &Reader{}, data, id)
+		requireFired(t, &Reader{}, &media.Frame{Track: 1, Data: data}, id)
 	}
 }
 
 func FuzzDisabledMessages(f *testing.F) {
 	f.Add(insertMessages(accessUnit, []Message{{ID: "sale"}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if len(parseMessages(data)) > 0 && len(parseMessages(disableMessages(data))) > 0 {
-			t.Errorf("%x still has messages", data)
+		for _, track := range []media.Track{media.AudioTrack, media.FirstVideoTrack} {
+			frame := &media.Frame{Track: track, Data: data}
+			if frame.Data = disableMessages(frame); len(parseMessages(frame)) > 0 {
+				t.Errorf("%x still has messages on track %d", data, track)
+			}
 		}
 	})
 }

@@ -1,6 +1,10 @@
 package cue
 
-import "time"
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
+)
 
 // maxLiveDelay is the time from the origin to a player within which a frame counts as live.
 const maxLiveDelay = time.Second
@@ -10,14 +14,14 @@ type Reader struct {
 	knownIDs map[string]bool
 }
 
-// ReadCues returns the cues of accessUnit that the player has not read yet.
-func (r *Reader) ReadCues(accessUnit []byte) (due []Message) {
+// ReadCues returns the cues of frame that the player has not read yet. A cue in the audio waits for the one before it.
+func (r *Reader) ReadCues(frame *media.Frame) (due []Message) {
 	if r.knownIDs == nil {
 		r.knownIDs = map[string]bool{}
 	}
-	messages := parseMessages(accessUnit)
+	messages := parseMessages(frame)
 	for _, message := range messages {
-		if !r.knownIDs[message.ID] {
+		if !r.knownIDs[message.ID] && (message.PreviousID == "" || r.knownIDs[message.PreviousID]) {
 			r.knownIDs[message.ID] = true
 			message.WriteTimeMillis = messages[0].WriteTimeMillis
 			due = append(due, message)
@@ -26,13 +30,12 @@ func (r *Reader) ReadCues(accessUnit []byte) (due []Message) {
 	return due
 }
 
-// ComputeAge includes the time that the frame of m has spent in caches. arrivalTime is when the player had the frame,
-// on its relay's clock, or zero if that is unknown. An expired cue must not fire.
-func (m Message) ComputeAge(arrivalTime time.Time) (age time.Duration, isExpired bool) {
-	age = time.Duration(m.AgeMillis) * time.Millisecond
-	delay := arrivalTime.Sub(time.UnixMilli(m.WriteTimeMillis))
-	if delay <= maxLiveDelay || m.WriteTimeMillis == 0 {
-		return age, false
-	}
-	return age + delay, age+delay >= time.Duration(m.TTLSeconds)*time.Second
+// GetPostTime returns when the backend posted the cue, on the relays' clock.
+func (m Message) GetPostTime() time.Time { return time.UnixMilli(m.WriteTimeMillis - m.AgeMillis) }
+
+// IsExpired reports whether the cue has expired while its frame was in a cache, so that it must not fire. arrivalTime
+// is when the player had the frame, on its relay's clock.
+func (m Message) IsExpired(arrivalTime time.Time) bool {
+	return arrivalTime.Sub(time.UnixMilli(m.WriteTimeMillis)) > maxLiveDelay &&
+		arrivalTime.Sub(m.GetPostTime()) >= time.Duration(m.TTLSeconds)*time.Second
 }

@@ -3,6 +3,7 @@ package cue
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
@@ -20,6 +21,10 @@ type Writer struct {
 	lastCaptureTimes [media.TrackCount]int64
 	// isDeferred marks the tracks whose previous frame had no room for its cues.
 	isDeferred [media.TrackCount]bool
+	audio      audioRounds
+	// presentationDelay is the show's setting, and writtenDelays what each track has last carried.
+	presentationDelay time.Duration
+	writtenDelays     [media.TrackCount]time.Duration
 }
 
 // AddCues schedules the unknown cues for the first picture that no rendition has delivered.
@@ -28,6 +33,15 @@ func (w *Writer) AddCues(now time.Time, cues []Cue) { w.SetCues(Merge(now, w.cue
 // SetCues replaces the show's cues, which are in the order of their posts. It schedules the unknown ones for the first
 // picture that no rendition has delivered. The caller must not modify cues afterwards.
 func (w *Writer) SetCues(cues []Cue) {
+	firstNewIndex := slices.IndexFunc(cues, func(cue Cue) bool { return w.startTimes[cue.ID] == 0 })
+	switch {
+	case w.audio.nextIndex < len(w.cues):
+		w.audio.nextIndex = 0 // The indexes of an unfinished round may have changed.
+	case firstNewIndex >= 0:
+		w.audio.nextIndex = firstNewIndex
+	default:
+		w.audio.nextIndex = len(cues)
+	}
 	w.cues = cues
 	nextTime := slices.Max(w.lastCaptureTimes[:]) + renditionSkew.Microseconds()
 	startTimes := map[string]int64{}
@@ -37,12 +51,42 @@ func (w *Writer) SetCues(cues []Cue) {
 	w.startTimes = startTimes
 }
 
-// WriteCues replaces the Data of a frame that must carry cues. It disables the cues that a host has sent itself.
+// SetPresentationDelay makes each keyframe state delay unless it is 0, and the first frame after a change.
+func (w *Writer) SetPresentationDelay(delay time.Duration) { w.presentationDelay = delay }
+
+// WriteCues replaces the Data of a frame that must carry cues or the presentation delay. It disables the messages that
+// a host has sent itself.
 func (w *Writer) WriteCues(now time.Time, frame *media.Frame) {
-	if !frame.Track.IsVideo() {
+	frame.Data = disableMessages(frame)
+	switch {
+	case frame.Track == media.AudioTrack:
+		w.audio.writeCue(now, frame, w.cues)
+	case frame.Track.IsVideo():
+		w.audio.startTime = time.Time{}
+		w.writeVideoCues(now, frame)
+		w.writeDelay(frame)
+	}
+}
+
+func (w *Writer) writeDelay(frame *media.Frame) {
+	delay := w.presentationDelay
+	if delay == w.writtenDelays[frame.Track] && (delay == 0 || !frame.Keyframe) {
 		return
 	}
-	frame.Data = disableMessages(frame.Data)
+	data := insertSEI(frame.Data, strconv.AppendInt(slices.Clip(delayMarker), delay.Milliseconds(), 10))
+	if len(data) <= media.MaxFrameSize {
+		frame.Data, w.writtenDelays[frame.Track] = data, delay
+	}
+}
+
+func (c Cue) buildMessage(now time.Time) Message {
+	return Message{
+		ID: c.ID, Key: c.Key, Data: c.Data, AgeMillis: max(0, now.UnixMilli()-c.PostTime),
+		TTLSeconds: (c.Expiry - c.PostTime) / time.Second.Milliseconds(),
+	}
+}
+
+func (w *Writer) writeVideoCues(now time.Time, frame *media.Frame) {
 	previousTime := w.lastCaptureTimes[frame.Track]
 	w.lastCaptureTimes[frame.Track] = frame.CaptureTime
 	isDue := frame.Keyframe || w.isDeferred[frame.Track]
@@ -50,10 +94,7 @@ func (w *Writer) WriteCues(now time.Time, frame *media.Frame) {
 	var messages []Message
 	for _, cue := range w.cues {
 		if startTime := w.startTimes[cue.ID]; startTime < frame.CaptureTime && !cue.IsExpired(now) {
-			messages = append(messages, Message{
-				ID: cue.ID, Data: cue.Data, AgeMillis: max(0, now.UnixMilli()-cue.PostTime),
-				TTLSeconds: (cue.Expiry - cue.PostTime) / time.Second.Milliseconds(),
-			})
+			messages = append(messages, cue.buildMessage(now))
 			isDue = isDue || previousTime <= startTime
 		}
 	}

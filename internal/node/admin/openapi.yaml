@@ -343,6 +343,7 @@ components:
         watch_ms: {type: integer, description: Reported watch time. 0 until the viewer reports.}
         stall_count: {type: integer, description: Reported times that the picture stood for over 200 ms.}
         stall_ms: {type: integer, description: Reported duration of the stalls.}
+        delay_ms: {type: integer, description: "The latest reported time from capture to the screen, or 0."}
         sent_packet_count: {type: integer}
         lost_packet_count: {type: integer, description: Loss before repair.}
         rtt_ms: {type: integer}

@@ -27,6 +27,7 @@ type Session struct {
 	WatchMillis      int64  `json:"watch_ms"`
 	StallCount       uint32 `json:"stall_count"`
 	StallMillis      int64  `json:"stall_ms"`
+	DelayMillis      int64  `json:"delay_ms"`
 
 	SentPacketCount      uint64         `json:"sent_packet_count"`
 	LostPacketCount      uint64         `json:"lost_packet_count"`
@@ -54,6 +55,7 @@ func describeSession(node string, record *sessionlog.Record) Session {
 
 		FirstFrameMillis: playback.FirstFrameTime.Milliseconds(), WatchMillis: playback.WatchTime.Milliseconds(),
 		StallCount: playback.FreezeCount, StallMillis: playback.FreezeTime.Milliseconds(),
+		DelayMillis: playback.Delay.Milliseconds(),
 
 		SentPacketCount: delivery.SentPacketCount, LostPacketCount: delivery.LostPacketCount,
 		RTTMillis: delivery.RTT.Milliseconds(), LinkKbps: delivery.LinkBitrate / 1000,

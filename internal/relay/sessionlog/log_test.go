@@ -39,11 +39,11 @@ func TestReportsAreBounded(t *testing.T) {
 	log := New(nil, nil)
 	var totals Playback
 	for _, report := range []Playback{
-		{math.MaxInt64, math.MaxInt64, math.MaxInt64, math.MaxUint32}, {time.Second, time.Hour, time.Hour, 1},
-		{-1, -1, -1, 0},
+		{math.MaxInt64, math.MaxInt64, math.MaxInt64, math.MaxUint32, math.MaxInt64}, {time.Second, time.Hour, time.Hour, 1, 0},
+		{-1, -1, -1, 0, -1},
 	} {
 		log.MergeReport(&totals, report, 2*time.Second)
-		if expected := (Playback{time.Minute, 2 * time.Second, 2 * time.Second, 20}); totals != expected {
+		if expected := (Playback{time.Minute, 2 * time.Second, 2 * time.Second, 20, time.Minute}); totals != expected {
 			t.Errorf("totals = %+v after %+v, expected %+v", totals, report, expected)
 		}
 	}

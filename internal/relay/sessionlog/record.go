@@ -139,6 +139,7 @@ func (r *Record) appendAttributes(attributes []slog.Attr) []slog.Attr {
 	addNumber("watch_ms", r.Playback.WatchTime.Milliseconds())
 	addNumber("stall_count", int64(r.Playback.FreezeCount))
 	addNumber("stall_ms", r.Playback.FreezeTime.Milliseconds())
+	addNumber("delay_ms", r.Playback.Delay.Milliseconds())
 	addNumber("sent_packet_count", int64(r.Delivery.SentPacketCount))
 	addNumber("lost_packet_count", int64(r.Delivery.LostPacketCount))
 	addNumber("rtt_ms", r.Delivery.RTT.Milliseconds())

@@ -35,6 +35,7 @@ func (s *Server) RegisterHandlers(mux *http.ServeMux) {
 	rpc.Handle(mux, signaling.UpdateSessionPath, s.updateSession)
 	rpc.Handle(mux, signaling.DeleteSessionPath, s.deleteSession)
 	rpc.Handle(mux, signaling.ReportPlaybackPath, s.reportPlayback)
+	rpc.Handle(mux, signaling.WaitForCuesPath, s.waitForCues)
 }
 
 // toRPCError converts an admission status. It returns nil for StatusOK.

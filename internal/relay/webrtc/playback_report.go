@@ -28,6 +28,7 @@ func (s *Server) callWithReport(
 		FirstFrameTime: time.Duration(request.Report.FirstFrameMillis) * time.Millisecond,
 		WatchTime:      time.Duration(request.Report.WatchMillis) * time.Millisecond,
 		FreezeTime:     time.Duration(request.Report.StallMillis) * time.Millisecond,
+		Delay:          time.Duration(request.Report.DelayMillis) * time.Millisecond,
 		FreezeCount:    request.Report.StallCount,
 	}
 	recordAndCall := func(now time.Time, session *session) (signaling.SessionState, error) {

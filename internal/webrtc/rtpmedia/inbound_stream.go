@@ -103,6 +103,9 @@ func (s *inboundStream) handlePacket(sequenceNumber uint16, packet mediaPacket, 
 		if slot := s.buffer.storePacket(sequence, packet); slot != nil && slot.nackCount > 0 && (isRTX || s.parameters.RTXPayloadType == 0) {
 			s.receiver.statistics.RepairedPacketCount++
 			s.receiver.rtt.addSample(now-slot.firstNACKTime, slot.nackCount)
+			if isRTX { // Otherwise the packet may be a reordered original.
+				s.receiver.recordRTTBound(now - slot.firstNACKTime)
+			}
 		}
 		if nalType, startsPicture := h264.InspectPayload(packet.payload); s.track.IsVideo() && startsPicture && nalType == h264.NALSPS {
 			s.keyframeSequence = max(s.keyframeSequence, sequence)

@@ -29,6 +29,9 @@ type Sink interface {
 	TakeKeyframeRequest(media.Track) bool
 }
 
+// RTTSink is a Sink that is told each new minimum of the round-trip time.
+type RTTSink interface{ SetRTT(time.Duration) }
+
 // ReceiverStatistics holds a Receiver's totals over all tracks.
 type ReceiverStatistics struct {
 	PacketCount, ByteCount, FrameCount uint64
@@ -62,6 +65,7 @@ type Receiver struct {
 	hostClock             hostClock
 	unboundReports        map[uint32]senderReport // By SSRC, for a stream whose first packet has not come.
 	rtt                   repairRTT
+	minRTT                time.Duration // 0 before the first sample.
 	statistics            ReceiverStatistics
 	packet                rtp.Packet // Reused, so that parsing does not allocate.
 
@@ -135,6 +139,17 @@ func (r *Receiver) Err() error {
 		}
 	}
 	return nil
+}
+
+// SetInitialRTT implements transport.RTTObserver.
+func (r *Receiver) SetInitialRTT(rtt time.Duration) { r.recordRTTBound(rtt) }
+
+// recordRTTBound takes a duration that is at least one round trip.
+func (r *Receiver) recordRTTBound(bound time.Duration) {
+	if sink, ok := r.sink.(RTTSink); ok && (r.minRTT == 0 || bound < r.minRTT) {
+		r.minRTT = bound
+		sink.SetRTT(bound)
+	}
 }
 
 func (r *Receiver) advanceTime(now time.Time) time.Duration {

@@ -112,6 +112,7 @@ type Sender struct {
 // NewSender returns a Sender for a viewer. It starts at the stream's cached keyframe.
 func NewSender(now time.Time, parameters Parameters, stream *media.Stream) *Sender {
 	s := newSender(now, parameters, stream, "")
+	s.SetReportStartTime(now)
 	s.redPayloadType = parameters.Audio.REDPayloadType
 	s.packetize = func(frame *media.Frame) [][]byte {
 		return h264.Packetize(frame.Data, maxPacketSize-srtp.RTPHeaderSize-maxViewerExtensionSize-rtxHeaderSize)
@@ -233,6 +234,7 @@ func (s *Sender) writeAudio(now time.Duration, writer transport.PacketWriter) {
 		if frame == nil {
 			continue
 		}
+		s.timeline.absorbAudioSlew(s.stream.GetFrame(media.AudioTrack, position-1), frame)
 		audioTime := s.timeline.convertToAudioTime(s.timeline.getPresentationTime(frame))
 		switch step := audioTime - s.lastAudioTime; {
 		case s.audio.packetCount > 0 && step <= 0: // The timeline moved.

@@ -58,8 +58,13 @@ func (s *Sender) handleReportBlock(now time.Duration, block rtcp.ReceptionReport
 	}
 }
 
-// SetReportStartTime sets what the clock of the sender reports read at NewSender. Call it before Poll.
-func (s *Sender) SetReportStartTime(startTime time.Time) { s.reportStartTime = startTime }
+// SetReportStartTime sets what the clock of the sender reports and capture times read at NewSender. Call it before
+// Poll. A video timestamp is then the frame's capture time in ticks since the Unix epoch.
+func (s *Sender) SetReportStartTime(startTime time.Time) {
+	s.reportStartTime = startTime
+	s.timeline.trueOffset = -time.Duration(startTime.UnixMicro()) * time.Microsecond
+	s.video.timestampBase = uint32(s.video.track.ConvertToTicks(startTime.UnixMicro()))
+}
 
 func (s *Sender) writeReports(now time.Duration, writer transport.PacketWriter) {
 	s.reportDeadline = now + reportInterval

@@ -87,7 +87,7 @@ func (s *Sender) startNextFrame(now time.Duration) time.Duration {
 		s.playoutDelay.observeArrival(s.cursor.last, frame)
 	}
 	liveTime := s.timeline.getPresentationTime(frame)
-	presentationTime := s.cursor.startFrame(now, frame, liveTime)
+	presentationTime := s.cursor.startFrame(now, now-s.timeline.transitTime, frame, liveTime)
 	if s.timeline.isFixed {
 		presentationTime = liveTime
 	}

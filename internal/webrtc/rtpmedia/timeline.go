@@ -14,6 +14,10 @@ const (
 	// the 5% by which ffmpeg runs fast after a pause.
 	slewLead    = maxTimelineLead / 2
 	slewDivisor = 10
+	// The offset returns to trueOffset by one part in returnDivisor of real time, as fast as an origin corrects capture times.
+	returnDivisor = 50
+	// maxAudioSlew exceeds the origin's correction between two audio packets, and is less than the shortest packet.
+	maxAudioSlew = 2400 * time.Microsecond
 	// Of each gradual correction, audioDropPercent is made up by dropping audio packets. That leaves the player
 	// 3% of ffmpeg's 5%. Chromium speeds a steady tone up by only about 4%, so its buffer would otherwise grow.
 	audioDropPercent = 40
@@ -32,6 +36,11 @@ type timeline struct {
 	// offset is the presentation time minus the capture time.
 	offset    time.Duration
 	hasOffset bool
+	// trueOffset is the offset at which a presentation time is the instant of capture. It applies unless the host's
+	// timestamps have left real time.
+	trueOffset time.Duration
+	// transitTime is how long the newest frame took from its presentation time to this relay.
+	transitTime time.Duration
 	// audioSkew is added to audio timestamps, so that they stay contiguous through gradual corrections and the
 	// player speeds the sound up. excessAudio is the part of it that is still to be dropped.
 	audioSkew, excessAudio time.Duration
@@ -53,6 +62,18 @@ func (t *timeline) convertToAudioTime(presentationTime time.Duration) time.Durat
 	return presentationTime + t.audioSkew
 }
 
+// absorbAudioSlew keeps the step between two audio timestamps that the host gave them, although the origin corrects
+// capture times. A player conceals even a gap of one sample. previous may be nil.
+func (t *timeline) absorbAudioSlew(previous, frame *media.Frame) {
+	if previous == nil {
+		return
+	}
+	step := time.Duration(frame.Track.ConvertToMicroseconds(int64(frame.Timestamp-previous.Timestamp))) * time.Microsecond
+	if slew := getCaptureInterval(previous, frame) - step; slew.Abs() <= maxAudioSlew {
+		t.audioSkew -= slew
+	}
+}
+
 // dropAudio closes the gap that a dropped audio frame leaves in the timestamps.
 func (t *timeline) dropAudio(duration time.Duration) {
 	t.audioSkew -= duration
@@ -66,10 +87,14 @@ func (t *timeline) observeFrame(frame *media.Frame, arrivalTime time.Duration) {
 	}
 	lead := t.getPresentationTime(frame) - arrivalTime
 	hasHostPaused := min(-lead, arrivalTime-t.lastArrivalTime) > minHostPause+t.interleaveDelay
-	t.lastArrivalTime = max(t.lastArrivalTime, arrivalTime)
+	elapsed := max(arrivalTime-t.lastArrivalTime, 0)
+	t.lastArrivalTime += elapsed
 	switch {
 	case !t.hasOffset || frame.Generation > t.generation || lead > maxTimelineLead || hasHostPaused:
 		t.generation, t.offset, t.hasOffset = frame.Generation, arrivalTime-getCaptureTime(frame), true
+		if age := t.offset - t.trueOffset; age >= -slewLead && age <= minHostPause {
+			t.offset = t.trueOffset
+		}
 	case lead > slewLead:
 		t.slewTime = max(t.slewTime, arrivalTime-slewDivisor*(maxTimelineLead-slewLead))
 		correction := max(min(lead-slewLead, (arrivalTime-t.slewTime)/slewDivisor), 0)
@@ -77,7 +102,14 @@ func (t *timeline) observeFrame(frame *media.Frame, arrivalTime time.Duration) {
 		t.offset -= correction
 		t.audioSkew += correction
 		t.excessAudio += correction * audioDropPercent / 100
+	case (t.trueOffset - t.offset).Abs() <= minHostPause:
+		correction := min(max(t.trueOffset-t.offset, -elapsed/returnDivisor), max(-lead, 0), elapsed/returnDivisor)
+		if -lead < maxTimelineLead || correction > 0 {
+			t.offset += correction
+			t.audioSkew -= correction
+		}
 	}
+	t.transitTime = min(max(arrivalTime-t.getPresentationTime(frame), 0), minHostPause)
 }
 
 func getCaptureTime(frame *media.Frame) time.Duration {

@@ -91,3 +91,31 @@ func TestSkippedAudioIsCounted(t *testing.T) {
 	requireBetween(t, "skipped audio frames", skippedCount, 95, 105)
 	requireBetween(t, "LateAudioCount", int(s.sender.GetStatistics().LateAudioCount), skippedCount, skippedCount)
 }
+
+func TestVideoTimestampsAreCaptureTimes(t *testing.T) {
+	s := newSimulation(t, standardShow)
+	s.tracks[0].delay, s.tracks[1].delay = 120*millisecond, 150*millisecond
+	s.runFor(1500 * millisecond)
+	s.joinViewer(newTestParameters(), cleanLink, 1)
+	for range 2 {
+		s.runFor(2 * time.Second)
+		frame := getLast(s.verifyVideo())
+		expected := uint32(frame.Track.ConvertToTicks(frame.info.CaptureTime.UnixMicro()))
+		requireBetween(t, "timestamp minus capture time, in ticks", int(int32(frame.Timestamp-expected)), -2, 2)
+		s.startGeneration()
+	}
+}
+
+func TestAudioStaysContiguousWhileTheOriginCorrectsCaptureTimes(t *testing.T) {
+	s := newSimulation(t, lowRendition)
+	s.joinViewer(newTestParameters(), cleanLink, 1)
+	for range 200 {
+		s.clockOffset -= 333 * time.Microsecond
+		s.runFor(20 * millisecond)
+	}
+	audio := s.received.tracks[media.AudioTrack]
+	requireBetween(t, "audio frames of 200", len(audio), 198, 200)
+	for index, frame := range audio[1:] {
+		requireBetween(t, "timestamp step", int(frame.Timestamp-audio[index].Timestamp), 960, 960)
+	}
+}

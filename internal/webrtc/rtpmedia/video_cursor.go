@@ -136,18 +136,21 @@ func (c *videoCursor) isSuccessor(frame *media.Frame) bool {
 }
 
 // startFrame moves the cursor to frame, and returns its presentation time. liveTime is that time for a
-// viewer that has caught up.
-func (c *videoCursor) startFrame(now time.Duration, frame *media.Frame, liveTime time.Duration) time.Duration {
+// viewer that has caught up, and edgeTime that of a frame that would reach this relay now.
+func (c *videoCursor) startFrame(now, edgeTime time.Duration, frame *media.Frame, liveTime time.Duration) time.Duration {
 	earliestTime := c.lastPresentationTime
 	c.isFirstFrame = c.last == nil
 	switch {
 	case !c.isSuccessor(frame):
-		earliestTime, c.minLag = now, noDeadline
+		earliestTime, c.minLag = edgeTime, noDeadline
 	case c.isCatchingUp && frame == c.stream.GetLatest(frame.Track):
 		// No backlog is left to gain time with, so shorter steps remove the remaining offset.
 		earliestTime += min(now-c.lastSendTime, getCaptureInterval(c.last, frame)*3/4)
 	case c.isCatchingUp || liveTime <= earliestTime:
 		earliestTime += now - c.lastSendTime
+	}
+	if c.isFirstFrame && c.lastSendTime == 0 {
+		c.lastPresentationTime = edgeTime - now // The edge at the Sender's creation.
 	}
 	earliestTime = max(earliestTime, c.lastPresentationTime+minFrameStep)
 	c.last, c.lastSendTime, c.isWaitingForKeyframe = frame, now, false

@@ -14,6 +14,7 @@ const (
 	UpdateSessionPath  = "/v1/webrtc/update"
 	DeleteSessionPath  = "/v1/webrtc/delete"
 	ReportPlaybackPath = "/v1/webrtc/report"
+	WaitForCuesPath    = "/v1/webrtc/cues"
 )
 
 // SessionKeySize is the length of a generated session key: 80 random bits in base32. Each ufrag that the relay
@@ -79,6 +80,8 @@ type PlaybackReport struct {
 	WatchMillis      uint32 `json:"watch_ms"`
 	StallMillis      uint32 `json:"stall_ms"`
 	StallCount       uint32 `json:"stall_count"`
+	// DelayMillis is the present time from capture to the screen, or 0 if it is unknown.
+	DelayMillis uint32 `json:"delay_ms,omitempty"`
 	// AgeMillis is the time since the player's first session began, or 0 in that session.
 	AgeMillis uint32 `json:"age_ms,omitempty"`
 }
