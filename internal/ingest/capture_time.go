@@ -20,7 +20,8 @@ const (
 type slew struct{ startTime, correction, change time.Duration }
 
 func (s slew) getCorrection(hostTime time.Duration) time.Duration {
-	return s.correction + s.change*min(max(hostTime-s.startTime, 0), slewInterval)/slewInterval
+	progress := min(max(hostTime-s.startTime, 0), slewInterval).Seconds() / slewInterval.Seconds()
+	return s.correction + time.Duration(progress*float64(s.change))
 }
 
 // captureTimeEstimator moves a host's times to the region's clock, whatever the offset and drift between the two. It

@@ -9,7 +9,7 @@ import (
 func TestCaptureTimesFollowTheRegionsClock(t *testing.T) {
 	const rtt, interval = 60 * time.Millisecond, 20 * time.Millisecond
 	startTime := time.Unix(1_800_000_000, 0)
-	for _, driftPPM := range []time.Duration{-300, 0, 300} {
+	for _, driftPPM := range []int{-300, 0, 300} {
 		random := rand.New(rand.NewPCG(1, 2))
 		var estimator captureTimeEstimator
 		estimator.setRTT(rtt)
@@ -20,7 +20,7 @@ func TestCaptureTimesFollowTheRegionsClock(t *testing.T) {
 			if elapsed < 100*time.Millisecond || elapsed%time.Minute > 50*time.Second {
 				transit += 150 * time.Millisecond
 			}
-			hostTime := 1000*time.Hour + elapsed + elapsed/1e6*driftPPM
+			hostTime := 1000*time.Hour + elapsed + elapsed/1e6*time.Duration(driftPPM)
 			estimate := estimator.addFrame(hostTime, startTime.Add(elapsed+transit))
 			if deviation := time.Unix(0, int64(estimate)).Sub(startTime.Add(elapsed)); elapsed > 10*time.Second && deviation.Abs() > 12*time.Millisecond {
 				t.Fatalf("%d ppm: the estimate after %v is off by %v, expected at most 12 ms", driftPPM, elapsed, deviation)

@@ -94,11 +94,11 @@ func TestAudioCarriesCuesInOrderWithoutVideo(t *testing.T) {
 func TestFramesStateThePresentationDelay(t *testing.T) {
 	var writer Writer
 	for index, step := range []struct {
-		delay      time.Duration
-		isKeyframe bool
-		expected   string
+		delayMillis int
+		isKeyframe  bool
+		expected    string
 	}{{0, true, ""}, {400, false, "400"}, {400, false, ""}, {400, true, "400"}, {0, false, "0"}, {0, true, ""}} {
-		writer.SetPresentationDelay(step.delay * time.Millisecond)
+		writer.SetPresentationDelay(time.Duration(step.delayMillis) * time.Millisecond)
 		_, rest, _ := bytes.Cut(writeFrame(&writer, 1, 0, step.isKeyframe).Data, delayMarker)
 		if text, _, _ := bytes.Cut(rest, []byte{trailingBits}); string(text) != step.expected {
 			t.Errorf("frame %d states %q, expected %q", index, text, step.expected)

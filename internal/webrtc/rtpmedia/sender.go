@@ -68,7 +68,10 @@ type outboundStream struct {
 }
 
 func (o *outboundStream) convertToTimestamp(presentationTime time.Duration) uint32 {
-	return o.timestampBase + uint32(o.track.ConvertToTicks(presentationTime.Microseconds()))
+	// The shift rounds a time before the Sender's creation in the same direction as a later one.
+	const shift = time.Minute
+	ticks := o.track.ConvertToTicks((presentationTime + shift).Microseconds()) - o.track.ConvertToTicks(shift.Microseconds())
+	return o.timestampBase + uint32(ticks)
 }
 
 // Sender plays a stream to one WebRTC peer. The peer sees one audio and one video SSRC with continuous
