@@ -6,27 +6,26 @@ FUZZ_TIME ?= 500x
 export PATH := $(TOOLS)/bin:$(TOOLS)/media/bin:$(PATH)
 export CGO_ENABLED := 0
 
-.PHONY: build test test-tools test-packages race race-real-time race-simulations fuzz lint lint-tools cross-compile \
-	release clean
+.PHONY: build test test-tools test-packages e2e race race-real-time race-simulations fuzz lint lint-tools \
+	cross-compile release clean
 
 build:
 	go build -o bin/ ./cmd/...
 
-# Only the stages that do not depend on real time run concurrently.
-test: test-tools
-	$(MAKE) -j 3 fuzz race-simulations lint cross-compile
-	$(MAKE) test-packages
-	$(MAKE) race-real-time
+test: test-tools lint-tools
+	scripts/run-test-stages.sh
 
 test-tools:
 	scripts/install-tools.sh "$(TOOLS)" test
 
-# The e2e tests play media in real time, partly from relays of low CPU priority, so they run after the
-# other packages, whose simulations use every core. Go's test cache misses the binaries that they build.
+# The packages with the longest tests start first.
 test-packages: test-tools
-	go test -timeout 20m $$(go list ./... | grep -v '/e2e$$')
+	go test -timeout 20m $$(go list ./internal/relay ./internal/cluster/... ./internal/native/viewer ./... | grep -v 'liverelay/e2e$$')
 	go -C experiments test ./...
-	go test -count 1 -parallel 4 -timeout 30m ./e2e
+
+# For a subset: make e2e E2E_FLAGS='-run Ingest -parallel 2'
+e2e: test-tools
+	go run ./scripts/e2e $(E2E_FLAGS)
 
 race: race-simulations race-real-time
 race-simulations race-real-time: export CGO_ENABLED := 1

@@ -1,5 +1,5 @@
-// Package e2e tests the liverelay binaries as separate processes on loopback. Tests that mostly wait run
-// in parallel. Those that drive a browser or set the environment run alone.
+// Package e2e tests the liverelay binaries as separate processes on loopback. scripts/e2e runs each test in its
+// own process. A test that mostly waits calls Parallel, and shares its cores. One that drives a browser does not.
 package e2e
 
 import (
@@ -14,16 +14,18 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/node/localcluster"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // waitTimeout bounds one step of a test. It only detects hangs, so it is generous.
 const waitTimeout = 60 * time.Second
 
-var binaryDirectory string
+var binaryDirectory = os.Getenv(testtool.BinaryDirectoryVariable)
 
 func TestMain(m *testing.M) {
-	var err error
-	if binaryDirectory, err = os.MkdirTemp("", "liverelay-e2e-"); err == nil {
+	directory, err := os.MkdirTemp("", "liverelay-e2e-")
+	if err == nil && binaryDirectory == "" {
+		binaryDirectory = directory
 		build := exec.Command("go", "build", "-o", binaryDirectory, "../cmd/...")
 		build.Stdout, build.Stderr = os.Stderr, os.Stderr
 		err = build.Run()
@@ -32,15 +34,14 @@ func TestMain(m *testing.M) {
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "build the binaries:", err)
 	} else {
-		exitCode = runAndReportRaces(m)
+		exitCode = runAndReportRaces(m, filepath.Join(directory, "race"))
 	}
-	os.RemoveAll(binaryDirectory)
+	os.RemoveAll(directory)
 	os.Exit(exitCode)
 }
 
 // runAndReportRaces fails the run if a child process that was built with GOFLAGS=-race has detected a race.
-func runAndReportRaces(m *testing.M) (exitCode int) {
-	logPath := filepath.Join(binaryDirectory, "race")
+func runAndReportRaces(m *testing.M, logPath string) (exitCode int) {
 	_ = os.Setenv("GORACE", "log_path="+logPath) // Fails only for an invalid name.
 	exitCode = m.Run()
 	reportPaths, _ := filepath.Glob(logPath + ".*")

@@ -2,10 +2,10 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -13,6 +13,7 @@ import (
 	"github.com/liverelay/liverelay/client"
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/node/localcluster"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 const (
@@ -22,17 +23,12 @@ const (
 
 // buildRelease builds liverelay from the repository's history, and returns its path.
 func buildRelease(t *testing.T, commit string) string {
-	source, err := exec.CommandContext(t.Context(), "git", "-C", "..", "archive", commit).Output()
-	if err != nil {
-		t.Skipf("this checkout lacks commit %s: %v", commit, err)
+	path, err := testtool.BuildRelease(t.Context(), commit)
+	if errors.Is(err, testtool.ErrMissingCommit) {
+		t.Skip(err)
 	}
-	build := exec.CommandContext(t.Context(), "sh", "-c", "tar -x && go build ./cmd/liverelay")
-	build.Dir = t.TempDir()
-	build.Stdin = bytes.NewReader(source)
-	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("build commit %s: %v\n%s", commit, err, output)
-	}
-	return filepath.Join(build.Dir, "liverelay")
+	requireNoError(t, err)
+	return path
 }
 
 // A cluster of the previous release is upgraded one node at a time, under a viewer of each release and a current one.
