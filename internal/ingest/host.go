@@ -4,10 +4,12 @@ package ingest
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/cue"
 )
 
 var (
@@ -29,20 +31,31 @@ type Options struct {
 // Host passes a host's frames to its publication. The publication starts with the first frame, so that a
 // connection which never completes does not replace the show's live host. One goroutine calls all methods.
 type Host struct {
-	options     Options
-	publication *origin.Publication
+	options      Options
+	publication  *origin.Publication
+	captureTimes captureTimeEstimator
+	// Cues is safe for concurrent use.
+	Cues CueLog
 }
 
 // NewHost returns a Host that has not published anything yet.
 func NewHost(options Options) *Host { return &Host{options: options} }
 
-// AppendFrame takes ownership of frame, which has no Generation or Position. It never blocks.
+// AppendFrame takes ownership of frame, which has no Generation or Position, and moves its CaptureTime to the region's
+// clock. It never blocks.
 func (h *Host) AppendFrame(frame *media.Frame) {
+	frame.CaptureTime = h.captureTimes.addFrame(frame.CaptureOffset(), h.options.Cascade.GetRegionTime()).Microseconds()
 	if h.publication == nil {
 		h.publication = h.options.Cascade.AddHost(h.options.Show, h.options.Host)
 	}
 	h.publication.AppendFrame(frame)
+	if cue.HasMessages(frame) && h.publication.State() == origin.StateActive {
+		h.Cues.addFrame(frame)
+	}
 }
+
+// SetRTT takes the least round-trip time to the host that is known.
+func (h *Host) SetRTT(rtt time.Duration) { h.captureTimes.setRTT(rtt) }
 
 // TakeKeyframeRequest reports and clears a pending request for a keyframe of track.
 func (h *Host) TakeKeyframeRequest(track media.Track) bool {

@@ -8,6 +8,7 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/cue"
 	"github.com/liverelay/liverelay/internal/media/source"
 	"github.com/liverelay/liverelay/internal/native/playout"
 )
@@ -51,19 +52,24 @@ func (v *viewer) finishPlayback(tap *record.Tap, endTime time.Duration) {
 }
 
 // presentVideo takes a frame that the player delivers ahead of its presentation time.
-func (v *viewer) presentVideo(_ time.Time, frame playout.VideoFrame) {
+func (v *viewer) presentVideo(now time.Time, frame playout.VideoFrame) {
 	if isDecoded := v.decodeVideo(frame.Frame); isDecoded && !frame.IsDecodeOnly {
-		v.showPicture(frame.PresentationTime)
+		v.showPicture(v.delayUntilDecoded(frame.PresentationTime, now))
 	}
 }
 
-// playAudio takes a step that the audio device has pulled.
+// delayUntilDecoded returns when a frame appears that the decoder got at deliveryTime.
+func (v *viewer) delayUntilDecoded(presentationTime, deliveryTime time.Time) time.Time {
+	return presentationTime.Add(max(deliveryTime.Add(v.decodeTime).Sub(presentationTime), 0))
+}
+
+// playAudio takes a step that the audio device has pulled. heardTime is on the phone's clock.
 func (v *viewer) playAudio(heardTime time.Time, step playout.AudioStep) {
 	if step.Packet == nil {
 		return
 	}
 	if captureTime, isDecoded := v.decodeAudio(step.Packet); isDecoded {
-		v.playback.scorer.PlayAudio(v.getOffset(heardTime), experience.AudioSpan{
+		v.playback.scorer.PlayAudio(v.getOffset(heardTime)-v.clockError, experience.AudioSpan{
 			SampleCount: step.SampleCount, CaptureTime: captureTime, MediaDuration: source.AudioPacketDuration,
 		})
 	}
@@ -74,7 +80,7 @@ func (v *viewer) decodeAudio(packet []byte) (captureTime time.Duration, isDecode
 	if v.tap == nil {
 		return 0, false
 	}
-	labelTime, err := v.playback.audioVerifier.VerifyPacket(packet)
+	labelTime, err := v.playback.audioVerifier.VerifyPacket(cue.RemoveFromAudio(packet))
 	if err != nil {
 		v.tap.CorruptFrameCount++
 	}
@@ -111,6 +117,9 @@ func (v *viewer) showPicture(showTime time.Time) {
 	}
 	offset := v.getOffset(showTime)
 	tap.Frames = append(tap.Frames, record.Frame{RenderTime: offset, CaptureTime: current.captureTime})
+	if current.rendition == 0 {
+		tap.TopRenditionTime = min(tap.TopRenditionTime, offset)
+	}
 	v.playback.scorer.ShowFrame(offset, experience.Frame{
 		CaptureTime: current.captureTime,
 		Rendition:   int(current.rendition),

@@ -68,7 +68,10 @@ type outboundStream struct {
 }
 
 func (o *outboundStream) convertToTimestamp(presentationTime time.Duration) uint32 {
-	return o.timestampBase + uint32(o.track.ConvertToTicks(presentationTime.Microseconds()))
+	// The shift rounds a time before the Sender's creation in the same direction as a later one.
+	const shift = time.Minute
+	ticks := o.track.ConvertToTicks((presentationTime + shift).Microseconds()) - o.track.ConvertToTicks(shift.Microseconds())
+	return o.timestampBase + uint32(ticks)
 }
 
 // Sender plays a stream to one WebRTC peer. The peer sees one audio and one video SSRC with continuous
@@ -112,6 +115,7 @@ type Sender struct {
 // NewSender returns a Sender for a viewer. It starts at the stream's cached keyframe.
 func NewSender(now time.Time, parameters Parameters, stream *media.Stream) *Sender {
 	s := newSender(now, parameters, stream, "")
+	s.SetReportStartTime(now)
 	s.redPayloadType = parameters.Audio.REDPayloadType
 	s.packetize = func(frame *media.Frame) [][]byte {
 		return h264.Packetize(frame.Data, maxPacketSize-srtp.RTPHeaderSize-maxViewerExtensionSize-rtxHeaderSize)
@@ -233,6 +237,7 @@ func (s *Sender) writeAudio(now time.Duration, writer transport.PacketWriter) {
 		if frame == nil {
 			continue
 		}
+		s.timeline.absorbAudioSlew(s.stream.GetFrame(media.AudioTrack, position-1), frame)
 		audioTime := s.timeline.convertToAudioTime(s.timeline.getPresentationTime(frame))
 		switch step := audioTime - s.lastAudioTime; {
 		case s.audio.packetCount > 0 && step <= 0: // The timeline moved.
