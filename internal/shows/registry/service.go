@@ -1,0 +1,243 @@
+package registry
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/consensus"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/shows/state"
+)
+
+const (
+	// forwardingDelay is how long a follower lets a client try to reach the leader by itself.
+	forwardingDelay = time.Second
+	// slewDivisor makes a log's time that is ahead of the region's run 5% slower, until they meet.
+	slewDivisor = 20
+)
+
+// ServiceOptions configures a Service.
+type ServiceOptions struct {
+	RPCClient     *rpc.Client
+	GetRegionTime func() time.Time
+	// IsImporting, if set, reports whether this store has a show log that the registry may lack.
+	IsImporting func() bool
+	Logger      *slog.Logger
+}
+
+// Service is a voter's consensus.StateMachine, and serves the clients.
+type Service struct {
+	options ServiceOptions
+	group   *consensus.Group
+
+	// mutex also guards each leadership. Group.Submit may call back at once, so its caller must not hold it.
+	mutex sync.Mutex
+	state *state.State
+	// term is nil after Run.
+	term *term
+	// clockTime is the latest result of GetTime, or the latest entry's time if that is higher. It was read at localTime.
+	clockTime, localTime time.Time
+}
+
+// term lasts while the voter's view of the leader stays the same.
+type term struct {
+	ctx    context.Context
+	end    context.CancelFunc
+	leader string
+	// leadership is nil unless this voter leads.
+	leadership *leadership
+}
+
+// appliedCommand is the result of Service.Apply.
+type appliedCommand struct {
+	state.Command
+	state.Effects
+}
+
+// NewService returns the state machine for a group, whose clock must be GetTime. Call RegisterHandlers and Run next.
+func NewService(options ServiceOptions) *Service {
+	s := &Service{options: options, state: state.New(), term: &term{}}
+	s.term.ctx, s.term.end = context.WithCancel(context.Background())
+	return s
+}
+
+// Apply implements consensus.StateMachine.
+func (s *Service) Apply(entry consensus.Entry) any {
+	var applied appliedCommand
+	if err := state.Decode(entry.Command, &applied.Command); err != nil {
+		return &appliedCommand{Effects: state.Effects{Refusal: &state.Refusal{Status: http.StatusBadRequest, Message: err.Error()}}}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	applied.Effects = s.state.Apply(entry.Time.UnixMicro(), &applied.Command)
+	return &applied
+}
+
+// Snapshot implements consensus.StateMachine.
+func (s *Service) Snapshot() func(io.Writer) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state.Snapshot()
+}
+
+// Restore implements consensus.StateMachine.
+func (s *Service) Restore(input io.Reader) error {
+	restored, err := state.Restore(input)
+	if err == nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.state = restored
+	}
+	return err
+}
+
+// GetStatistics returns the sizes of the applied state.
+func (s *Service) GetStatistics() state.Statistics {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state.GetStatistics()
+}
+
+// GetTime returns the region's time. If an earlier leader's clock was ahead, it continues from the log's time instead,
+// because no deadline would pass while that stood still.
+func (s *Service) GetTime() time.Time {
+	regionTime := s.options.GetRegionTime().Round(0)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	if elapsed := now.Sub(s.localTime); !s.localTime.IsZero() {
+		s.clockTime = s.clockTime.Add(elapsed - elapsed/slewDivisor)
+	}
+	s.localTime = now
+	for _, floor := range []time.Time{regionTime, time.UnixMicro(s.state.Time)} {
+		if floor.After(s.clockTime) {
+			s.clockTime = floor
+		}
+	}
+	return s.clockTime
+}
+
+// RegisterHandlers serves the clients of group, whose state machine is s.
+func (s *Service) RegisterHandlers(mux *http.ServeMux, group *consensus.Group) {
+	s.group = group
+	rpc.Handle(mux, localQueryPath, s.answerLocalQuery)
+	for path, mayForward := range map[string]bool{streamPath: true, forwardedStreamPath: false} {
+		rpc.HandleStream(mux, path, func(stream *rpc.Stream) { s.serveStream(stream, mayForward) })
+	}
+}
+
+// Run follows the group's leader until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	defer s.replaceTerm(nil)
+	for ctx.Err() == nil {
+		leader, leaderChanged := s.group.GetLeader()
+		next := &term{leader: leader.Address}
+		if next.ctx, next.end = context.WithCancel(context.WithoutCancel(ctx)); leader.IsLocal {
+			next.leadership = newLeadership(next.ctx, s)
+			go next.leadership.run()
+		}
+		s.replaceTerm(next)
+		select {
+		case <-leaderChanged:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *Service) replaceTerm(next *term) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.term.end()
+	s.term = next
+}
+
+func (s *Service) getTerm() *term {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.term
+}
+
+// serveStream keeps the stream silent until this voter leads, or the client has found no other way to the leader.
+func (s *Service) serveStream(stream *rpc.Stream, mayForward bool) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	messages := make(chan []byte)
+	go func() {
+		defer close(messages)
+		for {
+			message, err := stream.Receive(state.SessionTimeout)
+			if err != nil {
+				return
+			}
+			select {
+			case messages <- message:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	for current := s.getTerm(); current != nil; current = s.getTerm() {
+		if current.leadership != nil {
+			defer context.AfterFunc(current.ctx, stream.Close)()
+			current.leadership.serveClient(ctx, stream, messages)
+			return
+		}
+		var forwardingTimer <-chan time.Time
+		if mayForward && current.leader != "" {
+			forwardingTimer = time.After(forwardingDelay)
+		}
+		select {
+		case <-messages: // A client sends nothing first, so it has left.
+			return
+		case <-forwardingTimer:
+			if leaderStream, err := s.options.RPCClient.OpenStream(current.ctx, current.leader, forwardedStreamPath); err == nil {
+				forwardStream(stream, messages, leaderStream)
+				return
+			}
+		case <-current.ctx.Done():
+		}
+	}
+}
+
+func forwardStream(stream *rpc.Stream, messages <-chan []byte, leaderStream *rpc.Stream) {
+	defer leaderStream.Close()
+	go func() {
+		defer stream.Close()
+		for {
+			if message, err := leaderStream.Receive(state.SessionTimeout); err != nil || stream.Send(message) != nil {
+				return
+			}
+		}
+	}()
+	for message := range messages {
+		if leaderStream.Send(message) != nil {
+			return
+		}
+	}
+}
+
+func (s *Service) answerLocalQuery(_ context.Context, query localQuery) (localAnswer, error) {
+	status, now := s.group.GetStatus(), s.GetTime()
+	if !status.IsCurrent {
+		return localAnswer{}, rpc.NewError(http.StatusServiceUnavailable, "this voter has not caught up with the registry")
+	}
+	isImporting := s.options.IsImporting != nil && s.options.IsImporting()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	answer := localAnswer{HasLeader: status.Leader != ""}
+	if query.Region != "" {
+		answer.Nodes = s.state.ListNodes(now.UnixMicro(), query.Region)
+	}
+	for _, show := range query.Shows {
+		showState := s.state.GetShowInfo(show).State
+		if isImporting && showState == control.ShowStateNotStarted {
+			return localAnswer{}, rpc.NewError(http.StatusServiceUnavailable, "this voter has not imported its show log")
+		}
+		answer.States = append(answer.States, showState)
+	}
+	return answer, nil
+}
