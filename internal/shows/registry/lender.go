@@ -42,7 +42,9 @@ type loan struct {
 }
 
 func newLender() lender {
-	isEarlier := func(a, b loan) bool { return cmp.Or(cmp.Compare(a.retryTime, b.retryTime), cmp.Compare(a.serial, b.serial)) < 0 }
+	isEarlier := func(a, b loan) bool {
+		return cmp.Or(cmp.Compare(a.retryTime, b.retryTime), cmp.Compare(a.serial, b.serial)) < 0
+	}
 	return lender{retries: btree.NewBTreeGOptions(isEarlier, btree.Options{NoLocks: true})}
 }
 

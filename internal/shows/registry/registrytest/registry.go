@@ -1,0 +1,51 @@
+// Package registrytest runs a registry on a simulated network and simulated disks, in virtual time.
+package registrytest
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/cluster/rpc/rpctest"
+	"github.com/liverelay/liverelay/internal/consensus/consensustest"
+	"github.com/liverelay/liverelay/internal/shows/registry"
+	"github.com/liverelay/liverelay/internal/shows/state"
+)
+
+// Registry is the voters, which its Group can kill and start.
+type Registry struct {
+	*consensustest.Group
+	Addresses []string
+}
+
+// Start starts a voter at each address. They run until ctx ends. configure may change each process's options.
+func Start(
+	ctx context.Context, network *rpctest.Network, addresses []string, configure ...func(index int, options *registry.ServiceOptions),
+) *Registry {
+	setup := func(index int, voter *consensustest.Voter) func() {
+		options := registry.ServiceOptions{RPCClient: voter.Node.Client, GetRegionTime: time.Now, Logger: slog.New(slog.DiscardHandler)}
+		for _, change := range configure {
+			change(index, &options)
+		}
+		service := registry.NewService(options)
+		// Small segments make short tests take and send snapshots.
+		voter.Options.SegmentSize = 16 << 10
+		voter.Options.StateMachine, voter.Options.Now, voter.Options.Version = service, service.GetTime, state.Version
+		return func() {
+			service.RegisterHandlers(voter.Node.Mux, voter.Group)
+			go service.Run(voter.Context)
+		}
+	}
+	return &Registry{consensustest.StartGroup(ctx, network, addresses, setup), addresses}
+}
+
+// StartClient returns a client that runs until ctx ends. A zero node has no session.
+func (r *Registry) StartClient(ctx context.Context, rpcClient *rpc.Client, node state.Node) *registry.Client {
+	client := registry.NewClient(registry.ClientOptions{
+		Node: node, Voters: r.Addresses, NearVoters: r.Addresses, RPCClient: rpcClient, GetRegionTime: time.Now,
+		Logger: slog.New(slog.DiscardHandler),
+	})
+	go client.Run(ctx)
+	return client
+}
