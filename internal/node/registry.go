@@ -32,6 +32,23 @@ func (n *node) openRegistry() {
 		func() float64 { return countTrue(n.registry.IsConnected()) })
 }
 
+// startRegistryService does nothing on a store that is no voter.
+func (n *node) startRegistryService(getRegionTime func() time.Time) error {
+	service := registry.NewService(registry.ServiceOptions{
+		RPCClient: n.rpcClient, GetRegionTime: getRegionTime, IsImporting: n.isImportingShows.Load, Logger: n.logger,
+	})
+	if err := n.startVoter(service, state.Version, service.GetTime); err != nil || n.voter == nil {
+		return err
+	}
+	service.RegisterHandlers(n.rpcMux, n.voter)
+	n.startLoop(service.Run)
+	n.addGauge("liverelay_registry_shows", "Shows that this voter holds.", func() float64 { return float64(service.GetStatistics().ShowCount) })
+	n.addGauge("liverelay_registry_cue_bytes", "Memory of the unexpired cues.", func() float64 { return float64(service.GetStatistics().CueSize) })
+	n.addCounter("liverelay_registry_dropped_events_total", "Events that no gateway has delivered in time.",
+		func() uint64 { return service.GetStatistics().DroppedEventCount })
+	return nil
+}
+
 func (n *node) closeRegistrySession() {
 	ctx, cancel := context.WithTimeout(n.taskContext, sessionCloseTimeout)
 	defer cancel()

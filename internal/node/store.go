@@ -47,6 +47,9 @@ func startStore(n *node) (service, error) {
 	n.startTask("store", server.Run)
 	n.startTask("revocations", n.revocations.WaitForDiskError)
 	n.registerStoreMetrics(server.GetStatus)
+	if err := n.startRegistryService(n.revocations.RegionTime); err != nil {
+		return service{}, err
+	}
 	return service{drain: n.drainVoter, checkReadiness: func() error {
 		if !server.GetStatus().Voting {
 			return errors.New("not voting until the records of both other replicas are merged")

@@ -27,7 +27,7 @@ func OpenVoterDisk(configuration *config.Config) (consensus.Disk, error) {
 }
 
 // startVoter sets n.voter, unless this store is no voter. version is the highest that machine applies.
-func (n *node) startVoter(machine consensus.StateMachine, version int) error {
+func (n *node) startVoter(machine consensus.StateMachine, version int, getTime func() time.Time) error {
 	index := n.config.FindVoterIndex()
 	if index < 0 {
 		return nil
@@ -39,10 +39,7 @@ func (n *node) startVoter(machine consensus.StateMachine, version int) error {
 	addresses := n.config.ListVoterAddresses()
 	options := consensus.Options{
 		Voters: addresses, Names: n.config.ListVoterNames(), Address: addresses[index], Disk: disk, Client: n.rpcClient,
-		StateMachine: machine, Version: version, Now: n.getWallTime, Logger: n.logger.With("component", "registry"),
-	}
-	if n.revocations != nil {
-		options.Now = n.revocations.RegionTime
+		StateMachine: machine, Version: version, Now: getTime, Logger: n.logger.With("component", "registry"),
 	}
 	if err := consensus.CheckDisk(disk, options.Names); err != nil {
 		return fmt.Errorf("shows.voters: %w", err)
