@@ -19,7 +19,7 @@ linters:
       rules:
         product:
           list-mode: lax
-          files: ["!$test", "!**/internal/loadtest/**", "!**/internal/store/storesim/**", "!**/cmd/liverelay-load/**", "!**/scripts/**", "!**/experiments/**"]
+          files: ["!$test", "!**/internal/loadtest/**", "!**/internal/store/storesim/**", "!**/consensustest/**", "!**/registrytest/**", "!**/cmd/liverelay-load/**", "!**/scripts/**", "!**/experiments/**"]
           deny:
             - { pkg: github.com/liverelay/liverelay/internal/loadtest, desc: not part of the product }
             - { pkg: github.com/liverelay/liverelay/experiments, desc: not part of the product }
