@@ -9,9 +9,11 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/shows"
 )
 
-// A host credential is its prefix, and in base64url a fixed-size payload and a tag. All regions accept it.
+// A host credential is its prefix, and in base64url a payload and a tag. All regions accept it.
 const (
 	compactTokenPrefix = "lrk1_"
 	admissionPrefix    = "lra2_"
@@ -20,8 +22,12 @@ const (
 	credentialTagSize   = 16
 )
 
-// boundMarker identifies a boundPayload. The hash in a compactPayload has it at that offset once in 2^32 tokens.
-var boundMarker = [4]byte{'l', 'r', 'k', 2}
+// maxCompactSubjectSize keeps a stream key with the longest show name within the 512 bytes of SRT's stream ID.
+const maxCompactSubjectSize = 200
+
+// The markers identify a boundPayload, and one with claims. The hash in a compactPayload has one at that offset once
+// in 2^31 tokens.
+var boundMarker, claimsMarker = [4]byte{'l', 'r', 'k', 2}, [4]byte{'l', 'r', 'k', 3}
 
 type compactPayload struct {
 	TokenHash                [32]byte
@@ -29,9 +35,8 @@ type compactPayload struct {
 	IssuedAt, Expiry         int64 // Unix seconds.
 }
 
-// boundPayload is version 2 of compactPayload, and names its JWT's signing key. Its first 32 bytes are its TokenHash,
-// so a node that knows only version 1 accepts it. It includes its show, which thus stays known after the key of its tag
-// has been retired.
+// boundPayload is version 2 of compactPayload, and names its JWT's signing key. Its first 32 bytes are its TokenHash.
+// It includes its show, which thus stays known after the key of its tag has been retired.
 type boundPayload struct {
 	// HashPrefix starts the JWT's TokenHash. It names the token at an origin, and keeps others from guessing the hash.
 	HashPrefix [8]byte
@@ -44,6 +49,13 @@ type boundPayload struct {
 	IssuedAt, Expiry         int64 // Unix seconds.
 }
 
+// claimsPayload follows a boundPayload in version 3, and precedes the subject.
+type claimsPayload struct {
+	PresentationDelayMillis uint16
+	Record                  bool
+	SubjectSize             uint8
+}
+
 type shortShowHash [9]byte
 
 func hashShow(show string) shortShowHash {
@@ -51,18 +63,18 @@ func hashShow(show string) shortShowHash {
 	return shortShowHash(hash[:])
 }
 
-func (p boundPayload) computeChecksum() [3]byte {
+func (p boundPayload) computeChecksum(claims []byte) [3]byte {
 	p.Checksum = [3]byte{}
 	data, _ := binary.Append(nil, binary.BigEndian, p) // Only a payload of variable size is an error.
-	digest := sha256.Sum256(data)
+	digest := sha256.Sum256(append(data, claims...))
 	return [3]byte(digest[:])
 }
 
 // IsCompactToken distinguishes a result of SignCompactToken from a JWT.
 func IsCompactToken(token string) bool { return strings.HasPrefix(token, compactTokenPrefix) }
 
-// SignCompactToken returns 133 characters that stand for a publisher's verified JWT of any size. They have version 1
-// if token has no SigningKey, as when it is a compact token of that version.
+// SignCompactToken returns 133 to 405 characters that stand for a publisher's verified JWT of any size. They have the
+// lowest version that holds token. A subject of over maxCompactSubjectSize bytes is kept only as its hash.
 func (k *Keyring) SignCompactToken(token VerifiedToken, show string) string {
 	if token.SigningKey == (KeyFingerprint{}) {
 		identity := token.Identity
@@ -76,8 +88,18 @@ func (k *Keyring) SignCompactToken(token VerifiedToken, show string) string {
 		SubjectHash: token.Identity.SubjectHash, TokenIDHash: token.Identity.TokenIDHash,
 		IssuedAt: token.Identity.IssuedAt, Expiry: token.Expiry.Unix(),
 	}
-	payload.Checksum = payload.computeChecksum()
-	return k.signCredential(compactTokenPrefix, payload, show)
+	if len(token.Subject) > maxCompactSubjectSize {
+		token.Subject = ""
+	}
+	var claims []byte
+	fields := claimsPayload{uint16(token.Settings.PresentationDelayMillis), token.Settings.Record, uint8(len(token.Subject))}
+	if fields != (claimsPayload{}) {
+		claims, _ = binary.Append(nil, binary.BigEndian, fields)
+		payload.Marker, claims = claimsMarker, append(claims, token.Subject...)
+	}
+	payload.Checksum = payload.computeChecksum(claims)
+	data, _ := binary.Append(nil, binary.BigEndian, payload)
+	return k.signCredential(compactTokenPrefix, append(data, claims...), show)
 }
 
 // VerifyCompactToken checks that token lets its holder publish show at the time now. The caller must still pass its
@@ -96,15 +118,27 @@ func (k *Keyring) VerifyCompactToken(token, show string, now time.Time) (Verifie
 // parseCompactToken does not check the tag. showHash is zero for version 1.
 func parseCompactToken(token string) (content VerifiedToken, showHash shortShowHash, err error) {
 	var bound boundPayload
-	data, tag, ok := decodeCredential(compactTokenPrefix, token, &bound)
-	if !ok || len(tag) != credentialTagSize || bound.Marker == boundMarker && bound.Checksum != bound.computeChecksum() {
-		return content, showHash, fmt.Errorf("%w: the stream key is incomplete or mistyped", ErrTokenInvalid)
+	data, _, ok := decodeCredential(compactTokenPrefix, token, &bound)
+	claims := data[min(len(data), binary.Size(bound)):]
+	isBound := bound.Marker == boundMarker || bound.Marker == claimsMarker
+	if bound.Marker == claimsMarker {
+		var fields claimsPayload
+		size, err := binary.Decode(claims, binary.BigEndian, &fields)
+		// The size keeps bytes of the show, which follows in the tag's input, out of the subject.
+		ok = ok && err == nil && len(claims) == size+int(fields.SubjectSize)
+		content.Subject = string(claims[size:])
+		content.Settings = shows.Settings{PresentationDelayMillis: int(fields.PresentationDelayMillis), Record: fields.Record}
+	} else {
+		ok = ok && len(claims) == 0
+	}
+	if !ok || isBound && bound.Checksum != bound.computeChecksum(claims) {
+		return VerifiedToken{}, showHash, fmt.Errorf("%w: the stream key is incomplete or mistyped", ErrTokenInvalid)
 	}
 	content.Identity = Identity{
 		TokenHash: [32]byte(data), SubjectHash: bound.SubjectHash, TokenIDHash: bound.TokenIDHash, IssuedAt: bound.IssuedAt,
 	}
 	content.Expiry = time.Unix(bound.Expiry, 0)
-	if bound.Marker == boundMarker {
+	if isBound {
 		content.SigningKey, showHash = bound.SigningKey, bound.ShowHash
 	}
 	return content, showHash, nil
@@ -125,7 +159,7 @@ func parseHostToken(token string) (content VerifiedToken, showHash shortShowHash
 }
 
 // HashToken returns Identity.TokenHash of a JWT or a compact token, whatever its expiry. It checks the tag of
-// version 1, because anyone who knows a JWT's hash could otherwise encode it as one. No JWT has the hash of version 2.
+// version 1, because anyone who knows a JWT's hash could otherwise encode it as one. No JWT has a later version's hash.
 func (k *Keyring) HashToken(token, show string) [32]byte {
 	content, showHash, err := parseCompactToken(token)
 	if err == nil && (showHash == hashShow(show) || k.verifyCredential(compactTokenPrefix, token, show, &compactPayload{})) {
@@ -138,7 +172,7 @@ func (k *Keyring) HashToken(token, show string) [32]byte {
 type Admission struct {
 	// FirstTime is that of the host's first offer, and RenewalTime that of its latest offer or renewal.
 	FirstTime, RenewalTime time.Time
-	// Show is set only for a token whose show is not otherwise known after a key rotation. Older releases refuse it.
+	// Show is set only for a token whose show is not otherwise known after a key rotation.
 	Show string
 }
 
@@ -177,7 +211,8 @@ func (k *Keyring) signCredential(prefix string, payload any, binding string) str
 
 func (k *Keyring) verifyCredential(prefix, credential, binding string, payload any) bool {
 	data, tag, ok := decodeCredential(prefix, credential, payload)
-	return ok && slices.ContainsFunc(k.computeCredentialTags(prefix, data, binding), func(expected []byte) bool {
+	hasValidSize := prefix == compactTokenPrefix || len(data) == binary.Size(payload) // parseCompactToken checks the former.
+	return ok && hasValidSize && slices.ContainsFunc(k.computeCredentialTags(prefix, data, binding), func(expected []byte) bool {
 		return hmac.Equal(tag, expected)
 	})
 }
@@ -190,12 +225,14 @@ func (k *Keyring) computeCredentialTags(prefix string, data []byte, binding stri
 	return tags
 }
 
+// decodeCredential fills payload from the start of data.
 func decodeCredential(prefix, credential string, payload any) (data, tag []byte, ok bool) {
 	text, hasPrefix := strings.CutPrefix(credential, prefix)
 	decoded, err := base64.RawURLEncoding.DecodeString(text)
-	if !hasPrefix || err != nil {
+	if !hasPrefix || err != nil || len(decoded) < credentialTagSize {
 		return nil, nil, false
 	}
-	size, err := binary.Decode(decoded, binary.BigEndian, payload)
-	return decoded[:size], decoded[size:], err == nil
+	data, tag = decoded[:len(decoded)-credentialTagSize], decoded[len(decoded)-credentialTagSize:]
+	_, err = binary.Decode(data, binary.BigEndian, payload)
+	return data, tag, err == nil
 }
