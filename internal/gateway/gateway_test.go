@@ -85,7 +85,8 @@ func (g *testGateway) addRelay(key string, admit func() error) *httptest.Server 
 		g.deletedKeys <- reference.Key
 		return struct{}{}, nil
 	})
-	server := httptest.NewUnstartedServer(mux)
+	server := httptest.NewUnstartedServer(rpc.NewServer(nil, mux).Handler)
+	server.EnableHTTP2 = true
 	server.TLS = g.Keyring.GetServerTLSConfig()
 	server.TLS.Certificates = append(server.TLS.Certificates, *g.Keyring.GetCertificate())
 	server.StartTLS()

@@ -37,18 +37,20 @@ func NewClient(tlsConfig *tls.Config) *Client {
 	}
 	// HTTP/2 has no upgrade.
 	streamTransport := &http.Transport{DialTLSContext: makeDialer("http/1.1"), IdleConnTimeout: connectTimeout}
-	return &Client{streamTransport: streamTransport, transport: &http.Transport{
-		DialTLSContext: makeDialer("h2"),
+	return &Client{streamTransport: prefixTransport{streamTransport}, transport: prefixTransport{&http.Transport{
+		DialTLSContext:    makeDialer("h2"),
 		IdleConnTimeout:   idleTimeout,
 		ForceAttemptHTTP2: true,
 		// Without a limit, each call that starts before the first handshake ends dials as well.
 		MaxConnsPerHost: 4,
 		HTTP2:           &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: connectTimeout},
-	}}
+	}}}
 }
 
 // NewClientWithTransport returns a client on a simulated network. It authenticates nobody.
-func NewClientWithTransport(transport http.RoundTripper) *Client { return &Client{transport, transport} }
+func NewClientWithTransport(transport http.RoundTripper) *Client {
+	return &Client{transport, transport}
+}
 
 // Close closes the connections that carry no call.
 func (c *Client) Close() { (&http.Client{Transport: c.transport}).CloseIdleConnections() }

@@ -32,7 +32,7 @@ func (e *Error) Error() string { return fmt.Sprintf("%s (status %d)", e.Message,
 // NewServer returns a server for handler. Start it with ServeTLS(listener, "", "").
 func NewServer(tlsConfig *tls.Config, handler http.Handler) *http.Server {
 	return &http.Server{
-		Handler:           handler,
+		Handler:           requirePrefix(handler),
 		TLSConfig:         tlsConfig,
 		ConnState:         newConnStateHook(tlsConfig),
 		ReadHeaderTimeout: 10 * time.Second,
