@@ -6,7 +6,7 @@ import (
 	"hash/crc32"
 )
 
-// A line's checksum is the last member of its JSON object, which older releases ignore. It is the CRC-32C of
+// A line's checksum is the last member of its JSON object. It is the CRC-32C of
 // formatVersion and of the line before that member, so a valid one also proves the file's version.
 const (
 	checksumPrefix = `,"crc32c":"`

@@ -67,7 +67,7 @@ func TestStoreReportsAWriteErrorAndStoresNothingAfterIt(t *testing.T) {
 	}
 }
 
-func TestReadinessWaitsForEveryStoreThatHasTheLog(t *testing.T) {
+func TestReadinessWaitsForEveryStore(t *testing.T) {
 	t.Parallel()
 	nodes := newRegion(t, authtest.New(t).Keyring)
 	failingMux := http.NewServeMux()
@@ -76,11 +76,11 @@ func TestReadinessWaitsForEveryStoreThatHasTheLog(t *testing.T) {
 	nodes[0].start(t)
 	nodes[1].start(t)
 	storetest.WaitUntil(t, "two copied stores", func() bool { return nodes[0].stores.countSources().copied == 2 })
-	if nodes[0].HasCopiedStores() {
-		t.Error("HasCopiedStores = true while one store fails, expected false")
+	if nodes[0].IsSynchronized() {
+		t.Error("IsSynchronized = true while one store fails, expected false")
 	}
-	nodes[2].mux.Store(http.NewServeMux())
-	storetest.WaitUntil(t, "readiness beside a store without the log", nodes[0].HasCopiedStores)
+	nodes[2].start(t)
+	storetest.WaitUntil(t, "readiness with all stores", nodes[0].IsSynchronized)
 }
 
 func TestStalledDiskOfAMemberDoesNotBlockAWrite(t *testing.T) {

@@ -3,7 +3,6 @@ package replicated
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"math/rand/v2"
 	"net/url"
 	"os"
@@ -58,15 +57,13 @@ func (l *Log[K, E]) handleRelayList(context.Context, struct{}) ([]string, error)
 	return l.options.ListRelayAddresses(), nil
 }
 
-// fetchRelayList updates relays from the node at address, and reports whether that has answered. A node of an older
-// release answers with an error.
+// fetchRelayList updates relays from the node at address, and reports whether that has answered.
 func (l *Log[K, E]) fetchRelayList(ctx context.Context, address string, relays *relayList) (hasAnswered bool) {
 	ctx, cancel := context.WithTimeout(ctx, memberCallTimeout)
 	defer cancel()
 	addresses, err := rpc.Call[struct{}, []string](ctx, l.options.RPCClient, address, l.makePath("relays"), struct{}{})
 	if err != nil {
-		_, hasAnswered = errors.AsType[*rpc.Error](err)
-		return hasAnswered
+		return false
 	}
 	if err := relays.updateAddresses(addresses); err != nil {
 		l.options.Logger.Warn("cannot save the addresses of a region's relays", "error", err)

@@ -2,7 +2,7 @@
 //
 // Entries only grow until they expire, so copies merge in any order and need no leader. A node long-polls its region's
 // stores, and the stores also exchange entries with a few members of each region, its peers. Members without a store
-// quorum copy each other and the other regions. The revocations and the show log are such sets.
+// quorum copy each other and the other regions.
 package replicated
 
 import (
@@ -41,8 +41,12 @@ type Schema[E any] struct {
 	CorrectEntry func(received E, isNew bool) (corrected E, isCorrected bool)
 	// StripEntry removes what is valid only in transit, before an entry goes to disk.
 	StripEntry func(E) E
-	// OnMerge receives each key's new version, and OnRemove its last.
-	OnMerge, OnRemove func(E)
+	// OnChange receives each change of a key's highest version. previous is nil at its addition, and current at its removal.
+	OnChange func(previous, current *E)
+	// WeighEntry returns for how many entries of 100 bytes a large one counts in a page.
+	WeighEntry func(E) int
+	// IsCompactionDue is asked every minute, and runs the hourly compaction early.
+	IsCompactionDue func(now time.Time) bool
 	// PlanCompaction returns the entries that a compaction at now adds first, and which it removes before their expiry.
 	PlanCompaction func(now time.Time) (added []E, isEvicted func(E) bool)
 }
@@ -64,10 +68,8 @@ type Options struct {
 	ListRelayAddresses func() []string
 	// IsIsolated reports whether a member is cut off from the other members. It may be nil.
 	IsIsolated func() bool
-	// FollowsOnDemand makes Run wait for another node's poll. It is for a member that needs a copy only as a peer.
-	FollowsOnDemand bool
-	RPCClient       *rpc.Client
-	Logger          *slog.Logger
+	RPCClient  *rpc.Client
+	Logger     *slog.Logger
 	// GetWallTime defaults to time.Now.
 	GetWallTime func() time.Time
 }
@@ -84,16 +86,15 @@ type Log[K comparable, E Entry[K, E]] struct {
 	synchronized   chan struct{}
 	stores         sourceTable    // The stores whose latest poll succeeded.
 	file           *logFile[K, E] // nil on a member without a usable directory.
-	// storesWithoutLog holds the addresses of the stores whose release does not serve this log.
-	storesWithoutLog sync.Map
 	// partlyCopiedStores holds the addresses of the stores whose latest poll has succeeded and left entries uncopied.
 	partlyCopiedStores sync.Map
 	clocks             storeClocks
 	copy               memberCopy
 	batches            batchQueue[E]
-	// markPolled closes polled, and markPolledByStore closes polledByStore.
-	polled, polledByStore         chan struct{}
-	markPolled, markPolledByStore func()
+	writes             writeQueue[E]
+	// markPolledByStore closes polledByStore.
+	polledByStore     chan struct{}
+	markPolledByStore func()
 	// uncopiedRegionCount is the number of PeerRegions whose first copy has neither ended nor failed.
 	uncopiedRegionCount atomic.Int64
 	// A store waits for members' pushes until pushDeadline.
@@ -142,12 +143,14 @@ func Open[K comparable, E Entry[K, E]](schema Schema[E], options Options) (*Log[
 	if options.GetWallTime == nil {
 		options.GetWallTime = time.Now
 	}
+	if schema.WeighEntry == nil {
+		schema.WeighEntry = func(E) int { return 1 }
+	}
 	l := &Log[K, E]{
 		schema: schema, options: options, instance: rand.Text(),
-		polled: make(chan struct{}), polledByStore: make(chan struct{}),
-		synchronized: make(chan struct{}), appended: make(chan struct{}), unpublishedKeys: map[K]struct{}{},
+		polledByStore: make(chan struct{}),
+		synchronized:  make(chan struct{}), appended: make(chan struct{}), unpublishedKeys: map[K]struct{}{},
 	}
-	l.markPolled = sync.OnceFunc(func() { close(l.polled) })
 	l.markPolledByStore = sync.OnceFunc(func() { close(l.polledByStore) })
 	for _, addresses := range options.PeerRegions {
 		l.uncopiedRegionCount.Add(int64(min(1, len(addresses))))
@@ -267,8 +270,9 @@ func (l *Log[K, E]) isNewVersion(entry E) bool {
 // mergeEntries requires mutex.
 func (l *Log[K, E]) mergeEntries(entries []E) {
 	for _, entry := range entries {
+		var previous *E
 		if known, found := l.FindEntry(entry.Key()); found {
-			entry = entry.Merge(known)
+			entry, previous = entry.Merge(known), &known
 			l.toggleDigest(known.ComputeDigest())
 		} else {
 			l.keyCount++
@@ -278,8 +282,8 @@ func (l *Log[K, E]) mergeEntries(entries []E) {
 		l.merged.Store(entry.Key(), entry)
 		l.lastSequence++
 		l.log = append(l.log, sequencedEntry[E]{entry, l.lastSequence, digest})
-		if l.schema.OnMerge != nil {
-			l.schema.OnMerge(entry)
+		if l.schema.OnChange != nil {
+			l.schema.OnChange(previous, &entry)
 		}
 	}
 	close(l.appended)
@@ -320,7 +324,7 @@ func (l *Log[K, E]) RemoveExpired(now time.Time) (err error) {
 	for _, version := range snapshot {
 		lastSequences[version.entry.Key()] = version.sequence
 	}
-	kept := make([]sequencedEntry[E], 0, len(snapshot)+len(snapshot)/4) // The append under mutex must not copy it.
+	kept := []sequencedEntry[E]{}
 	for _, version := range snapshot {
 		switch {
 		case version.sequence < lastSequences[version.entry.Key()]:
@@ -332,6 +336,7 @@ func (l *Log[K, E]) RemoveExpired(now time.Time) (err error) {
 	}
 	hasShrunk := len(kept) < len(snapshot)
 	if hasShrunk {
+		kept = slices.Grow(kept, len(kept)/4) // The append under mutex must not copy it.
 		l.mutex.Lock()
 		l.log = append(kept, l.sliceLog(snapshotSequence)...)
 		l.mutex.Unlock()
@@ -366,8 +371,8 @@ func (l *Log[K, E]) removeExpiredKey(key K, isRemovable func(E) bool) {
 		l.merged.Delete(key)
 		l.keyCount--
 		l.toggleDigest(entry.ComputeDigest())
-		if l.schema.OnRemove != nil {
-			l.schema.OnRemove(entry)
+		if l.schema.OnChange != nil {
+			l.schema.OnChange(&entry, nil)
 		}
 	}
 }

@@ -128,7 +128,11 @@ func (f *logFile[K, E]) appendEntries(entries []E) error {
 }
 
 func (f *logFile[K, E]) replaceEntries(entries []E) error {
-	return fileio.WriteAtomically(f.path, f.appendLines([]byte(f.header()), entries), 0o600)
+	size := len(f.header()) // An estimate, because the growth of the buffer would triple a relay's memory.
+	for _, entry := range entries {
+		size += 100 * (1 + f.schema.WeighEntry(entry))
+	}
+	return fileio.WriteAtomically(f.path, f.appendLines(append(make([]byte, 0, size), f.header()...), entries), 0o600)
 }
 
 // makeReplacement returns a file beside f, with a name that removeTemporaryFiles matches.

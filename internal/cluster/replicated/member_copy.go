@@ -29,9 +29,9 @@ func (l *Log[K, E]) saveCopy(mustRewrite bool) bool {
 	var err error
 	if mustRewrite || l.copy.hasFailed.Load() {
 		var entries []E
-		entries, l.copy.savedSequence = l.readUnsaved(0)
+		entries, l.copy.savedSequence = l.ListEntriesAfter(0)
 		err = l.file.replaceEntries(entries)
-	} else if entries, sequence := l.readUnsaved(l.copy.savedSequence); len(entries) > 0 {
+	} else if entries, sequence := l.ListEntriesAfter(l.copy.savedSequence); len(entries) > 0 {
 		l.copy.savedSequence = sequence
 		err = l.file.appendEntries(entries)
 	}
@@ -44,9 +44,10 @@ func (l *Log[K, E]) saveCopy(mustRewrite bool) bool {
 
 const notSavedMessage = "cannot keep a copy of the log: set node.state_directory to a writable directory"
 
-func (l *Log[K, E]) readUnsaved(savedSequence uint64) (entries []E, lastSequence uint64) {
+// ListEntriesAfter returns the versions that were added after the lastSequence of an earlier call, or after 0.
+func (l *Log[K, E]) ListEntriesAfter(sequence uint64) (entries []E, lastSequence uint64) {
 	l.mutex.Lock()
-	unsaved, lastSequence := l.sliceLog(savedSequence), l.lastSequence
+	added, lastSequence := l.sliceLog(sequence), l.lastSequence
 	l.mutex.Unlock()
-	return stripSequences(unsaved), lastSequence // No element of the log is ever overwritten.
+	return stripSequences(added), lastSequence // No element of the log is ever overwritten.
 }

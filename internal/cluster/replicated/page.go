@@ -62,16 +62,16 @@ func (l *Log[K, E]) readPage(request pollRequest) (response page[E], appended <-
 	}
 	position := request.cursor
 	if position.Instance != l.instance {
-		position = cursor{}
-		if request.MaxEntryCount > 0 {
-			position = cursor{Sequence: l.lastSequence, BacklogSequence: l.lastSequence}
-		}
+		position = cursor{Sequence: l.lastSequence, BacklogSequence: l.lastSequence}
 	}
-	pageSize := min(maxPageSize, cmp.Or(int(request.MaxEntryCount), maxPageSize))
+	room := min(maxPageSize, cmp.Or(int(request.MaxEntryCount), maxPageSize))
 	entries := l.sliceLog(position.Sequence)
-	if len(entries) > pageSize {
-		entries = entries[:pageSize]
-		response.Next.Sequence = entries[pageSize-1].sequence
+	for index, version := range entries {
+		if room <= 0 {
+			entries, response.Next.Sequence = entries[:index], entries[index-1].sequence
+			break
+		}
+		room -= l.schema.WeighEntry(version.entry)
 	}
 	backlog := l.log[:len(l.log)-len(l.sliceLog(position.BacklogSequence))]
 	if len(backlog) > 0 {
@@ -80,11 +80,12 @@ func (l *Log[K, E]) readPage(request pollRequest) (response page[E], appended <-
 			if !isNeeded(version) {
 				continue
 			}
-			if len(response.Entries)+len(entries) == pageSize {
+			if room <= 0 {
 				response.Next.BacklogSequence = version.sequence
 				break
 			}
 			response.Entries = append(response.Entries, version.entry)
+			room -= l.schema.WeighEntry(version.entry)
 		}
 		slices.Reverse(response.Entries)
 	}

@@ -31,10 +31,10 @@ type pollRequest struct {
 	Digest uint64 `json:"digest"`
 	// IsImmediate asks for a response even without news.
 	IsImmediate bool `json:"is_immediate"`
-	// MaxHoldDuration shortens pollDuration. Older nodes omit and ignore it, as they do IsFromStore.
+	// MaxHoldDuration shortens pollDuration.
 	MaxHoldDuration time.Duration `json:"max_hold_ns,omitempty"`
 	IsFromStore     bool          `json:"is_from_store,omitempty"`
-	// MaxEntryCount limits the page. Older nodes omit and ignore it, and have no cursor.BacklogSequence.
+	// MaxEntryCount limits the page.
 	MaxEntryCount uint16 `json:"max_entry_count,omitempty"`
 	// Summary describes the caller's set while the cursor has a backlog.
 	Summary *summary `json:"summary,omitempty"`
@@ -56,13 +56,6 @@ func (l *Log[K, E]) makePath(operation string) string {
 
 // Run follows the other nodes' sets until ctx ends.
 func (l *Log[K, E]) Run(ctx context.Context) {
-	if l.options.FollowsOnDemand {
-		select {
-		case <-ctx.Done():
-			return
-		case <-l.polled:
-		}
-	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	for _, address := range l.options.StoreAddresses {
@@ -79,10 +72,13 @@ func (l *Log[K, E]) Run(ctx context.Context) {
 		tasks.Go(func() { l.runOnChange(ctx, func() bool { return l.saveCopy(false) }) })
 		tasks.Go(func() { l.runOnChange(ctx, func() bool { return l.writeUnpublished(ctx) }) })
 	}
-	for waitForDuration(ctx, time.Minute); ctx.Err() == nil; waitForDuration(ctx, time.Hour) {
-		if !l.HasStoreClocks() {
+	var compactionTime time.Time
+	for waitForDuration(ctx, time.Minute); ctx.Err() == nil; waitForDuration(ctx, time.Minute) {
+		isDue := time.Since(compactionTime) >= time.Hour || l.schema.IsCompactionDue != nil && l.schema.IsCompactionDue(l.earliestTime())
+		if !isDue || !l.HasStoreClocks() {
 			continue
 		}
+		compactionTime = time.Now()
 		if err := l.RemoveExpired(l.earliestTime()); err != nil {
 			l.options.Logger.Error("log was not compacted", "error", err)
 		}
@@ -170,7 +166,6 @@ func waitForDuration(ctx context.Context, duration time.Duration) {
 }
 
 func (l *Log[K, E]) handlePoll(ctx context.Context, request pollRequest) (page[E], error) {
-	l.markPolled()
 	if request.IsFromStore {
 		l.markPolledByStore()
 	}

@@ -45,7 +45,7 @@ func requireWholeLogs(t *testing.T, timeout time.Duration, expectedCount int, no
 		}
 		nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool {
 			list := n.process.Load().revocations
-			isReady := list.IsCurrent() || n.isStore && list.HasCopiedStores()
+			isReady := list.IsCurrent() || n.isStore && list.IsSynchronized()
 			if count := list.GetEntryCount(); isReady && count < expectedCount {
 				t.Fatalf("%s is ready with %d entries, expected %d", n.address, count, expectedCount)
 			}

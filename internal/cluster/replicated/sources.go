@@ -17,11 +17,11 @@ type sourceState struct {
 	IsCopyingPeers bool `json:"is_copying_peers,omitempty"`
 	// HasStoreQuorum means that the node has copied a quorum of its stores within overdueDelay.
 	HasStoreQuorum bool `json:"has_store_quorum,omitempty"`
-	// Digest is the node's Log.digest. Older nodes omit it, and accept no pushes.
+	// Digest is the node's Log.digest. It is nil in the zero value.
 	Digest *uint64 `json:"digest,omitempty"`
 	// Time is the node's wall time.
 	Time time.Time `json:"time,omitzero"`
-	// HoldDuration is how long the node held the poll before it read its set and its clock. Older nodes omit it.
+	// HoldDuration is how long the node held the poll before it read its set and its clock.
 	HoldDuration time.Duration `json:"hold_ns,omitempty"`
 	// The node read both between minReadTime and receiveTime, on the caller's monotonic clock.
 	minReadTime, receiveTime time.Time

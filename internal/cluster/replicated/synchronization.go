@@ -2,15 +2,11 @@ package replicated
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/liverelay/liverelay/internal/cluster/rpc"
 )
 
 // Without a store quorum, a relay or gateway copies the sets of other members and regions in rounds.
@@ -63,20 +59,6 @@ func (l *Log[K, E]) markSynchronized() {
 // Synchronized returns a channel that is closed once IsSynchronized is true.
 func (l *Log[K, E]) Synchronized() <-chan struct{} { return l.synchronized }
 
-// HasCopiedStores is IsSynchronized for a store's readiness. It does not wait for a store of a release without this log.
-func (l *Log[K, E]) HasCopiedStores() bool {
-	var hasOlderStore bool
-	for _, address := range l.options.StoreAddresses {
-		_, isCopied := l.stores.states.Load(address)
-		_, lacksLog := l.storesWithoutLog.Load(address)
-		if !isCopied && !lacksLog {
-			return l.IsSynchronized()
-		}
-		hasOlderStore = hasOlderStore || lacksLog
-	}
-	return hasOlderStore || l.IsSynchronized()
-}
-
 // hasStoreQuorum reports whether the stores that were read since minTime hold every entry confirmed before it.
 func (l *Log[K, E]) hasStoreQuorum(minTime time.Time) bool {
 	stores := l.stores.countSourcesSince(minTime)
@@ -90,7 +72,7 @@ func (l *Log[K, E]) followStore(ctx context.Context, address string) {
 		maxHoldDuration = pollDuration
 	}
 	l.followNode(ctx, address, maxHoldDuration, func(response page[E], err error) {
-		if err == nil && !response.Time.IsZero() {
+		if err == nil {
 			l.clocks.recordSample(address, response.sourceState)
 		}
 		// A store that is being refilled has only what it gets from other sources, which this node asks itself.
@@ -100,11 +82,6 @@ func (l *Log[K, E]) followStore(ctx context.Context, address string) {
 			l.partlyCopiedStores.Store(address, struct{}{})
 		} else {
 			l.partlyCopiedStores.Delete(address)
-		}
-		if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Status == http.StatusNotFound {
-			l.storesWithoutLog.Store(address, struct{}{})
-		} else {
-			l.storesWithoutLog.Delete(address)
 		}
 		l.stores.recordPoll(address, response.sourceState, response.IsLast, err)
 		for _, value := range l.stores.states.Range {

@@ -149,7 +149,7 @@ func TestRelayEnforcesAnEntryThatItCannotSave(t *testing.T) {
 	list := openList(t, options)
 	requireNoError(t, os.Remove(list.file.path))
 	identity, entry := makeToken("stolen")
-	_, err := list.handleAdd(t.Context(), entry)
+	_, err := list.handleAdd(t.Context(), []testEntry{entry})
 	if err != nil || !list.IsRevoked(identity) || list.IsSaved() {
 		t.Fatalf("err = %v and saved = %t, expected an enforced and unsaved entry", err, list.IsSaved())
 	}

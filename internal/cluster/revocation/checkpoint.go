@@ -32,7 +32,7 @@ func (l *List) FindRevocationSince(checkpoint Checkpoint, show string, identity 
 }
 
 func (l *List) findRequestTimes(show string, identity auth.Identity) (endTime, subjectTime int64) {
-	end, _ := l.FindEntry(entryKey{KindShow, auth.HashClaim(show)})
+	end, _ := l.findCurrentEntry(entryKey{KindShow, auth.HashClaim(show)})
 	subject, _ := l.FindEntry(entryKey{KindSubject, identity.SubjectHash})
 	return end.RequestTime, subject.RequestTime
 }

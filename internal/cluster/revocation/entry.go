@@ -2,11 +2,14 @@
 package revocation
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // DefaultLifetime is how long an entry is kept unless the caller knows when the affected tokens expire.
@@ -21,6 +24,8 @@ const (
 	KindToken   Kind = "token"
 	KindSubject Kind = "subject"
 	KindShow    Kind = "show"
+	// kindSegment is a part of the archive of ends.
+	kindSegment Kind = "ends.v1"
 )
 
 // Entry is one revocation. It holds no token text and no subject name.
@@ -32,11 +37,16 @@ type Entry struct {
 	RevokedAt int64 `json:"revoked_at"`
 	Expiry    int64 `json:"expiry"`
 	// RequestTime is createWallTime of the latest revocation of a subject or show. No correction changes it.
-	// EstimatedAt is the highest RevokedAt that correctEntry has given. Older releases omit both.
+	// EstimatedAt is the highest RevokedAt that correctEntry has given. Stored entries may lack both.
 	RequestTime int64 `json:"request_time_ms,omitempty"`
 	EstimatedAt int64 `json:"estimated_at,omitempty"`
-	// Bit n of ExemptSeconds exempts the iat claim getCertainTime() + 1 + n. Older releases drop it, and so cover more.
+	// Bit n of ExemptSeconds exempts the iat claim getCertainTime() + 1 + n.
 	ExemptSeconds uint64 `json:"exempt_seconds,omitempty"`
+	// Show and Reason are those of the latest end, for the registry and the publisher.
+	Show   string `json:"show,omitempty"`
+	Reason string `json:"reason,omitempty"`
+	// Records is the content of a segment.
+	Records []byte `json:"records,omitempty"`
 	// createTime is the instant of the revocation on this process's monotonic clock. It is zero if the
 	// entry has come from a disk.
 	createTime time.Time
@@ -101,7 +111,14 @@ func (e Entry) stripCreateTime() Entry {
 
 // Merge covers the tokens of both entries. It returns their highest times, and the instant of the later revocation.
 func (e Entry) Merge(known Entry) Entry {
+	if e.Kind == kindSegment {
+		e.Records = mergeRecords(e.Records, known.Records)
+		return e
+	}
 	received := e
+	if cmp.Or(cmp.Compare(known.RequestTime, e.RequestTime), cmp.Compare(known.Reason, e.Reason), cmp.Compare(known.Show, e.Show)) > 0 {
+		e.Show, e.Reason = known.Show, known.Reason
+	}
 	isKnownLater := known.RevokedAt > e.RevokedAt
 	if e.RequestTime != 0 && e.RequestTime != known.RequestTime {
 		isKnownLater = known.RequestTime > e.RequestTime
@@ -121,19 +138,23 @@ func (e Entry) Merge(known Entry) Entry {
 const expiryMargin = 24 * time.Hour
 
 // IsRemovable implements replicated.Entry.
-func (e Entry) IsRemovable(now time.Time) bool { return e.Expiry < now.Add(-expiryMargin).Unix() }
+func (e Entry) IsRemovable(now time.Time) bool {
+	if e.Kind == kindSegment {
+		now = now.Add(-segmentRetention)
+	}
+	return e.hasExpired(now)
+}
+
+func (e Entry) hasExpired(now time.Time) bool { return e.Expiry < now.Add(-expiryMargin).Unix() }
 
 // ComputeDigest implements replicated.Entry.
 func (e Entry) ComputeDigest() uint64 {
 	content := append([]byte(e.Kind), e.Hash...)
-	content = binary.BigEndian.AppendUint64(content, uint64(e.RevokedAt))
-	content = binary.BigEndian.AppendUint64(content, uint64(e.Expiry))
-	if e.RequestTime != 0 || e.EstimatedAt != 0 { // Otherwise the digest equals that of older releases.
-		content = binary.BigEndian.AppendUint64(content, uint64(e.RequestTime))
-		content = binary.BigEndian.AppendUint64(content, uint64(e.EstimatedAt))
-	}
-	if e.ExemptSeconds != 0 {
-		content = binary.BigEndian.AppendUint64(content, e.ExemptSeconds)
+	for _, value := range []uint64{
+		uint64(e.RevokedAt), uint64(e.Expiry), uint64(e.RequestTime), uint64(e.EstimatedAt), e.ExemptSeconds,
+		xxhash.Sum64String(e.Show), xxhash.Sum64String(e.Reason), xxhash.Sum64(e.Records),
+	} {
+		content = binary.BigEndian.AppendUint64(content, value)
 	}
 	digest := sha256.Sum256(content)
 	return binary.BigEndian.Uint64(digest[:])
@@ -162,7 +183,7 @@ func (e Entry) Key() entryKey { return entryKey{e.Kind, [16]byte(e.Hash)} }
 
 // Validate implements replicated.Entry.
 func (e Entry) Validate() error {
-	if e.Kind != KindToken && e.Kind != KindSubject && e.Kind != KindShow {
+	if e.Kind != KindToken && e.Kind != KindSubject && e.Kind != KindShow && (e.Kind != kindSegment || len(e.Records)%recordSize != 0) {
 		return fmt.Errorf("revocation kind is %q, expected token, subject or show", e.Kind)
 	}
 	// The zero hash stands for an absent claim, and would match every token without it.

@@ -14,11 +14,12 @@ const (
 // extendEntry keeps the entry for key until a token that it covers has expired. Only a token from before the
 // revocation counts, because a series of later ones would keep the entry for ever.
 func (l *List) extendEntry(key entryKey, identity auth.Identity) {
-	entry, _ := l.FindEntry(key)
+	entry, _ := l.findCurrentEntry(key)
 	if identity.ExpiresAt <= entry.Expiry || !entry.hasFullLifetime() {
 		return
 	}
-	if !entry.mayPrecedeToken(identity) && l.GetEntryCount() < maxExtendedEntryCount {
+	if !entry.mayPrecedeToken(identity) && l.countEntriesLike(entry.Kind) < maxExtendedEntryCount &&
+		(entry.Kind != KindShow || l.archive.recordCount.Load() < maxExtendedRecordCount) {
 		entry.Expiry = identity.ExpiresAt | expiryRoundingMask
 		l.PublishEntry(entry)
 	}

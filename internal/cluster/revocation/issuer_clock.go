@@ -77,7 +77,7 @@ func isAhead(later, earlier int64, limit time.Duration) bool {
 // coversToken reports whether the entry for a subject or show covers an authentic token's iat claim.
 func (l *List) coversToken(key entryKey, issuedAt int64) bool {
 	now, isOutlier := time.Now(), isAhead(issuedAt, l.RegionTime().Unix(), maxIssuerOffset)
-	entry, found := l.FindEntry(key)
+	entry, found := l.findCurrentEntry(key)
 	if entry.hasMillisecondTime() && !isOutlier {
 		entry.RevokedAt = l.restoreRevokedAt(entry)
 	}

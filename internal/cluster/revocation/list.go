@@ -10,7 +10,8 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/replicated"
 )
 
-// MaxEntryCount is the number of unexpired entries at which Revoke refuses more.
+// MaxEntryCount is the number of unexpired entries at which Revoke refuses more. Ends count apart from the others, and
+// only until they are archived.
 const MaxEntryCount = 1_000_000
 
 var (
@@ -26,6 +27,7 @@ var (
 type List struct {
 	*replicated.Log[entryKey, Entry]
 	issuerClocks   issuerClocks
+	archive        archive
 	retentionLimit int
 	isStore        bool
 }
@@ -38,7 +40,9 @@ func Open(options replicated.Options) (list *List, err error) {
 	schema := replicated.Schema[Entry]{
 		Name: "revocations", CorrectEntry: list.correctEntry, StripEntry: Entry.stripCreateTime,
 		ReceiveEntry:   func(entry Entry) Entry { return entry.limitCreateTime(time.Now(), list.RegionTime()) },
-		PlanCompaction: list.planCompaction,
+		PlanCompaction: list.planCompaction, OnChange: list.archive.updateIndex,
+		IsCompactionDue: func(now time.Time) bool { return len(list.selectArchivableEnds(now)) > 0 },
+		WeighEntry:      func(entry Entry) int { return 1 + len(entry.Records)/75 },
 	}
 	if list.Log, err = replicated.Open(schema, options); err != nil {
 		return nil, err
@@ -62,7 +66,7 @@ func (l *List) Revoke(ctx context.Context, entry Entry) error {
 	if err := entry.Validate(); err != nil {
 		return err
 	}
-	if l.GetEntryCount() >= MaxEntryCount {
+	if l.countEntriesLike(entry.Kind) >= MaxEntryCount {
 		return ErrFull
 	}
 	if known, _ := l.FindEntry(entry.Key()); known.hasMillisecondTime() && entry.Kind == KindSubject {
@@ -70,6 +74,15 @@ func (l *List) Revoke(ctx context.Context, entry Entry) error {
 	}
 	entry.createTime = time.Now()
 	return l.WriteToRegion(ctx, entry)
+}
+
+// countEntriesLike returns the number of entries that share the limit of kind.
+func (l *List) countEntriesLike(kind Kind) int {
+	endCount := int(l.archive.unarchivedCount.Load())
+	if kind == KindShow {
+		return endCount
+	}
+	return l.GetEntryCount() - endCount
 }
 
 // IsRevoked reports whether the token or its subject is revoked. It does no I/O on a member. identity must

@@ -7,7 +7,7 @@ import (
 )
 
 // An outlier is a token that is dated too far ahead to raise RevokedAt. Two derived entries cover outliers without
-// covering the tokens of a right clock. Their hashes match no subject or show, so older releases only pass them on.
+// covering the tokens of a right clock. Their hashes match no subject or show.
 
 // makeOutlierBound returns the entry that covers the tokens up to revokedAt for as long as they are outliers.
 func makeOutlierBound(entry Entry, revokedAt int64) Entry {

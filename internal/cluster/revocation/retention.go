@@ -10,7 +10,7 @@ import (
 
 // A token that no node has seen may outlast its revocation. So a compaction replaces an expired entry with a retained
 // one, which lasts until the list needs its room. It covers only the tokens from before the revocation. It has another
-// key, so older releases only pass it on.
+// key.
 const (
 	// defaultRetentionLimit is the number of keys beyond which a compaction removes the oldest retained entries.
 	defaultRetentionLimit = MaxEntryCount / 10
@@ -34,15 +34,20 @@ func makeRetainedEntry(expired Entry) Entry {
 
 func (l *List) hasRetainedEntry(key entryKey, identity auth.Identity) bool {
 	entry, found := l.FindEntry(makeRetainedKey(key))
-	return found && !entry.mayPrecedeToken(identity) && (key.kind == KindToken || entry.coversClaim(identity.IssuedAt))
+	covers := func(entry Entry) bool {
+		return !entry.mayPrecedeToken(identity) && (key.kind == KindToken || entry.coversClaim(identity.IssuedAt))
+	}
+	return found && covers(entry) || slices.ContainsFunc(l.archive.findEntries(key), covers)
 }
 
 // planCompaction implements replicated.Schema.PlanCompaction.
 func (l *List) planCompaction(now time.Time) (added []Entry, isEvicted func(Entry) bool) {
+	added, isDropped := l.planArchive(now)
 	room := l.retentionLimit
 	var revocationTimes []int64
 	for entry := range l.VisitEntries {
 		switch {
+		case entry.Kind == kindSegment || isDropped(entry):
 		case entry.isRetained():
 			revocationTimes = append(revocationTimes, entry.RevokedAt)
 		case !entry.IsRemovable(now):
@@ -57,6 +62,6 @@ func (l *List) planCompaction(now time.Time) (added []Entry, isEvicted func(Entr
 		// With the rounding, nodes that compact at different times usually keep equal sets.
 		evictionTime = revocationTimes[excess-1] | expiryRoundingMask
 	}
-	isEvicted = func(entry Entry) bool { return entry.isRetained() && entry.RevokedAt <= evictionTime }
-	return slices.DeleteFunc(added, isEvicted), isEvicted
+	isOld := func(entry Entry) bool { return entry.isRetained() && entry.RevokedAt <= evictionTime }
+	return slices.DeleteFunc(added, isOld), func(entry Entry) bool { return isOld(entry) || isDropped(entry) }
 }
