@@ -18,6 +18,13 @@ regions:
     # The relays that other regions contact.
     peers: ["10.0.0.1:7811", "10.0.0.2:7811", "10.0.0.3:7811"]
 
+# With several regions, name the stores that hold the registry, the same on every node. See docs/registry.md.
+# shows:
+#   voters:
+#     - {region: eu, index: 0, address: "10.0.0.1:7831"}
+#     - {region: us, index: 0, address: "10.1.0.1:7831"}
+#     - {region: ap, index: 0, address: "10.2.0.1:7831"}
+
 gossip:
   seeds: ["10.0.0.1:7810", "10.0.0.2:7810", "10.0.0.3:7810"]
 

@@ -38,8 +38,9 @@ func (c *validateCommand) Run() error {
 	if _, err := credentials.CheckGatewayCertificate(time.Now()); err != nil {
 		return err
 	}
-	output := fmt.Appendf(nil, "valid %s configuration for node %s in region %s, with key revision %d\n",
-		c.Role, configuration.Node.Name, configuration.Node.Region, credentials.Keyring.GetRevision())
+	tolerance, _ := configuration.DescribeVoters()
+	output := fmt.Appendf(nil, "valid %s configuration for node %s in region %s, with key revision %d\n%s\n",
+		c.Role, configuration.Node.Name, configuration.Node.Region, credentials.Keyring.GetRevision(), tolerance)
 	if c.Print {
 		if output, err = configuration.EncodeYAML(); err != nil {
 			return err

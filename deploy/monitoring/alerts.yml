@@ -37,6 +37,30 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Fewer than two store replicas vote in {{ $labels.region }}. Every resume falls back to a full handshake."
+      - alert: LiverelayRegistryUnavailable
+        expr: max by (region) (liverelay_registry_connected) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node in {{ $labels.region }} reaches the registry's leader. Cues fail and webhooks wait. Run liverelay shows status."
+      - alert: LiverelayVoterNotVoting
+        expr: count without (state) (liverelay_registry_voter_state{state!~"leader|follower"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not vote in the registry. liverelay shows status gives the reason."
+      - alert: LiverelayVoterUnreachable
+        expr: liverelay_registry_unreachable_voters > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no link to another voter. Restart no voter until that one is back."
+      - alert: LiverelayRegistryLeaderUnstable
+        expr: increase(liverelay_registry_leader_changes_total[15m]) > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} sees frequent elections. Check the voters' disks, CPU and network."
       - alert: LiverelayStoreCallsFailing
         expr: rate(liverelay_store_client_calls_total{result="no_quorum"}[2m]) > 0
         for: 5m

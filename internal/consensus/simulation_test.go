@@ -173,7 +173,7 @@ func (f *faultInjector) repairAll() {
 	}
 }
 
-// TestSimulation fails if any rule in testdata/mutations is removed: see scripts/check-consensus-mutations.sh.
+// TestEachSafetyRuleIsNeeded checks that this test, or one of a rule that chance rarely reaches, can fail.
 func TestSimulation(t *testing.T) {
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

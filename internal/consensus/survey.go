@@ -149,6 +149,11 @@ func (v *voter) forgetAcknowledgments(id uint64) {
 	}
 }
 
+// KeepsMajority reports whether the voters in other lack a majority without those in names.
+func KeepsMajority(names, other []string) bool {
+	return len(slices.DeleteFunc(slices.Clone(other), func(name string) bool { return slices.Contains(names, name) })) <= len(other)/2
+}
+
 // CheckDisk returns the error with which Run would refuse disk, given Options.Names.
 func CheckDisk(disk Disk, names []string) error {
 	_, err := checkStoredVoters(disk, names)
@@ -159,8 +164,7 @@ func CheckDisk(disk Disk, names []string) error {
 // as a second group. Voters with different lists do not link, so one that keeps a majority ends the earlier group.
 func checkStoredVoters(disk Disk, voters []string) (isMember bool, err error) {
 	stored, err := readStoredVoters(disk)
-	removed := slices.DeleteFunc(slices.Clone(stored), func(name string) bool { return slices.Contains(voters, name) })
-	if len(removed) > len(stored)/2 {
+	if !KeepsMajority(voters, stored) {
 		return false, fmt.Errorf("the voters %v lack a majority of the previous voters %v: replace fewer at a time, "+
 			"or run `liverelay shows recover` if the others are lost", voters, stored)
 	}

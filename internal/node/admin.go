@@ -56,6 +56,7 @@ func (n *node) getStatus() admin.NodeStatus {
 	status := admin.NodeStatus{
 		Name: n.config.Node.Name, Role: string(n.role), Region: n.config.Node.Region, Version: version.Get(),
 		Time: n.getWallTime(), Ready: true, KeyRevision: n.Keyring.GetRevision(),
+		Voters: n.config.ListVoterNames(), HasRegistry: n.registry != nil && n.registry.IsConnected(),
 	}
 	if err := n.checkReadiness(); err != nil {
 		status.Ready, status.NotReadyReason = false, err.Error()

@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/consensus"
@@ -48,11 +52,38 @@ func (n *node) startVoter(machine consensus.StateMachine, version int, getTime f
 	n.voter.RegisterHandlers(n.rpcMux)
 	n.registerVoterMetrics()
 	n.startLoop(func(ctx context.Context) {
+		n.waitForSingleGroup(ctx)
 		if err := n.voter.Run(ctx); err != nil {
 			n.logger.Error("the registry's voter has stopped, and the ticket store goes on", "error", err)
 		}
 	})
 	return nil
+}
+
+// waitForSingleGroup returns once no relay of another region names voters that could form a group without this node's.
+func (n *node) waitForSingleGroup(ctx context.Context) {
+	for ctx.Err() == nil {
+		var calls errgroup.Group
+		callContext, cancel := context.WithTimeout(ctx, voterStatusTimeout/2)
+		for _, address := range slices.Concat(slices.Collect(maps.Values(n.config.GetPeerRegions()))...) {
+			calls.Go(func() error {
+				status, err := admin.FetchNodeStatus(callContext, n.rpcClient, address)
+				if own := n.config.ListVoterNames(); err == nil && !consensus.KeepsMajority(own, status.Voters) {
+					return fmt.Errorf("%s has the shows.voters %v, and this node has %v", status.Name, status.Voters, own)
+				}
+				return nil
+			})
+		}
+		err := calls.Wait()
+		if cancel(); err == nil {
+			return
+		}
+		n.logger.Error("not starting the voter, because the deployment could have two registries", "error", err)
+		select {
+		case <-ctx.Done():
+		case <-time.After(voterStatusTimeout):
+		}
+	}
 }
 
 // FetchVoterStatuses asks all voters. One that does not answer, or is not the expected one, gets the state "unreachable".
@@ -80,7 +111,7 @@ func FetchVoterStatuses(ctx context.Context, client *rpc.Client, voters []config
 // checkVoterReadiness makes a rolling restart wait for the disk. It does not wait for other regions.
 func (n *node) checkVoterReadiness() error {
 	if n.voter != nil && n.voter.GetStatus().State == consensus.StateLoading {
-		return errors.New("reading the registry from disk")
+		return errors.New("the voter is reading its disk, or another region has other shows.voters: see the log")
 	}
 	return nil
 }

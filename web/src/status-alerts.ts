@@ -15,6 +15,7 @@ export interface Alert {
 export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 export const countVotes = ({ nodes }: Overview) => nodes.filter((node) => node.role === "store" && node.ready).length;
 export const hasQuorum = (overview: Overview) => countVotes(overview) > STORE_REPLICA_COUNT / 2;
+export const hasRegistry = ({ nodes }: Overview) => nodes.some((node) => node.has_registry);
 export const listMissingNodes = ({ down = [], unreachable }: Overview) =>
   [...new Set([...down.map(({ name }) => name), ...unreachable.map(({ node }) => node)])].sort(compareNames);
 
@@ -45,7 +46,11 @@ export function listAlerts(overview: Overview): Alert[] {
   if (!hasQuorum(overview)) {
     addAlert("degraded", "The store has no quorum.",
       canPlay && "Video still plays, but a viewer who changes relay needs a full handshake.",
-      "You cannot post cues, revoke tokens or end shows here. Start the stopped stores.");
+      "You cannot revoke tokens or end shows here. Start the stopped stores.");
+  }
+  if (!hasRegistry(overview)) {
+    addAlert("degraded", "The registry has no leader that this region reaches.",
+      canPlay && "Video still plays, and hosts can start.", "You cannot post cues, and webhooks wait. Run “liverelay shows status” on a store.");
   }
   const names = listMissingNodes(overview);
   if (names.length > 0) {

@@ -8,6 +8,8 @@ export interface NodeStatus {
   time: string;
   ready: boolean;
   not_ready_reason?: string;
+  has_registry: boolean;
+  voter?: { name: string; state: string; problem?: string; leader?: string };
   viewer_count: number;
   capacity: number;
   origin_only?: boolean;

@@ -2,7 +2,7 @@
 
 import { createElement, getElement, updateChildren, type Content } from "./dom.js";
 import {
-  STORE_REPLICA_COUNT, compareNames, countVotes, hasQuorum, listAlerts, listMissingNodes,
+  STORE_REPLICA_COUNT, compareNames, countVotes, hasQuorum, hasRegistry, listAlerts, listMissingNodes,
 } from "./status-alerts.js";
 import type { Feed, NodeStatus, Overview } from "./status-api.js";
 import { renderHistory } from "./status-history.js";
@@ -51,6 +51,7 @@ function createTotals(region: Region, overview: Overview): HTMLElement[] {
     "Ready relays": formatNumber(relays.filter((node) => node.ready && !node.origin_only).length),
     "Live shows": formatNumber(overview.shows.filter((show) => show.live).length),
     "Store quorum": hasQuorum(overview) ? `Yes, ${votes}` : markProblem(`Lost, ${votes}`),
+    Registry: hasRegistry(overview) ? "Available" : markProblem("No leader"),
   }).map(([label, value]) => createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value)));
 }
 
@@ -68,6 +69,14 @@ function renderTable(id: string, filterID: string, headings: string[], rows: Con
   ]);
 }
 
+function describeState({ ready, not_ready_reason: reason, voter }: NodeStatus): Content {
+  if (!ready) return markProblem(reason!);
+  if (!voter) return "ready";
+  const text = `registry ${voter.state.replace("_", " ")}`;
+  const isVoting = voter.state === "leader" || voter.state === "follower";
+  return createElement("span", {}, "ready ", createElement("small", {}, isVoting ? text : markProblem(text, voter.problem)));
+}
+
 function renderNodes(region: Region, { nodes, unreachable, down = [] }: Overview): void {
   const createLoadCells = (node: NodeStatus) => [
     createElement("span", { class: node.viewer_count >= node.capacity ? "problem" : "" },
@@ -81,7 +90,7 @@ function renderNodes(region: Region, { nodes, unreachable, down = [] }: Overview
   renderTable("nodes", "node-filter", ["Name", "State", "Viewers", "Joins/s", "Resumes/s"], [
     ...down.map(({ name, time }) => [name, markProblem(`down since ${new Date(time).toLocaleTimeString()}`)]),
     ...unreachable.map(({ node, message }) => [node, markProblem("no answer", message)]),
-    ...sorted.map((node) => [node.name, node.ready ? "ready" : markProblem(node.not_ready_reason!), ...(node.role === "relay" ? createLoadCells(node) : [])]),
+    ...sorted.map((node) => [node.name, describeState(node), ...(node.role === "relay" ? createLoadCells(node) : [])]),
   ]);
 }
 

@@ -22,22 +22,25 @@ const (
 
 // NodeStatus describes one node.
 type NodeStatus struct {
-	Name           string            `json:"name"`
-	Role           string            `json:"role"`
-	Region         string            `json:"region"`
-	Version        string            `json:"version"`
-	Time           time.Time         `json:"time"`
-	Ready          bool              `json:"ready"`
-	NotReadyReason string            `json:"not_ready_reason,omitempty"`
-	KeyRevision    int               `json:"key_revision"`
-	ViewerCount    int               `json:"viewer_count"`
-	Capacity       int               `json:"capacity"`
-	OriginOnly     bool              `json:"origin_only,omitempty"`
-	JoinCount      uint64            `json:"join_count"`
-	ResumeCount    uint64            `json:"resume_count"`
-	Playback       *Playback         `json:"playback,omitempty"`     // Only on a relay.
-	Availability   *Availability     `json:"availability,omitempty"` // Only on a relay.
-	Voter          *consensus.Status `json:"voter,omitempty"`        // Only on a store that votes in the registry.
+	Name           string        `json:"name"`
+	Role           string        `json:"role"`
+	Region         string        `json:"region"`
+	Version        string        `json:"version"`
+	Time           time.Time     `json:"time"`
+	Ready          bool          `json:"ready"`
+	NotReadyReason string        `json:"not_ready_reason,omitempty"`
+	KeyRevision    int           `json:"key_revision"`
+	ViewerCount    int           `json:"viewer_count"`
+	Capacity       int           `json:"capacity"`
+	OriginOnly     bool          `json:"origin_only,omitempty"`
+	JoinCount      uint64        `json:"join_count"`
+	ResumeCount    uint64        `json:"resume_count"`
+	Playback       *Playback     `json:"playback,omitempty"`     // Only on a relay.
+	Availability   *Availability `json:"availability,omitempty"` // Only on a relay.
+	// Voters are the names of shows.voters, and HasRegistry is set while the node has a stream to their leader.
+	Voters      []string          `json:"voters"`
+	HasRegistry bool              `json:"has_registry"`
+	Voter       *consensus.Status `json:"voter,omitempty"` // Only on a store that votes in the registry.
 }
 
 // Availability says whom a relay serves, why, and how many more viewers it invites.

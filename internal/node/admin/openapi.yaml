@@ -244,6 +244,25 @@ components:
         ready: {type: boolean}
         not_ready_reason: {type: string}
         key_revision: {type: integer}
+        voters: {type: array, items: {type: string}, description: "The node's `shows.voters`, each as region/index."}
+        has_registry: {type: boolean, description: The node has a stream to the registry's leader.}
+        voter:
+          type: object
+          description: On a store that votes in the registry.
+          properties:
+            name: {type: string}
+            state: {type: string, enum: [loading, surveying, catching_up, follower, leader, stopped]}
+            problem: {type: string, description: "Why it has stopped, or what it waits for."}
+            is_current: {type: boolean, description: It has applied all that was confirmed before its start.}
+            leader: {type: string}
+            voters: {type: array, items: {type: string}}
+            unreachable_voters: {type: array, items: {type: string}}
+            commit_index: {type: integer, format: int64}
+            applied_index: {type: integer, format: int64}
+            leader_change_count: {type: integer, format: int64}
+            snapshot_count: {type: integer, format: int64}
+            snapshot_bytes: {type: integer, format: int64}
+            pending_bytes: {type: integer}
         viewer_count: {type: integer}
         capacity: {type: integer}
         origin_only: {type: boolean, description: The relay takes hosts and no viewers.}

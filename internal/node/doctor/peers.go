@@ -16,6 +16,7 @@ import (
 const maxClockOffset = 2 * time.Second
 
 func (l *checklist) addPeerChecks() {
+	l.addVoterChecks()
 	l.addAddressChecks("store.addresses", l.checkReplica, l.config.Store.Addresses...)
 	l.addAddressChecks("store.rpc_addresses", l.newStatusCheck(config.RoleStore, l.config.Node.Region), l.config.Store.RPCAddresses...)
 	for _, region := range l.config.Regions {
@@ -61,6 +62,8 @@ func (l *checklist) newStatusCheck(role config.Role, region string) func(context
 			return err
 		case status.Role != string(role) || status.Region != region:
 			return fmt.Errorf("%s is a %s of region %s, expected a %s of region %s", status.Name, status.Role, status.Region, role, region)
+		case !slices.Equal(status.Voters, l.config.ListVoterNames()):
+			return fmt.Errorf("%s has the shows.voters %v, and this node has %v", status.Name, status.Voters, l.config.ListVoterNames())
 		case !status.Ready:
 			return newWarning("%s is not ready: %s", status.Name, status.NotReadyReason)
 		case clockOffset > maxClockOffset:

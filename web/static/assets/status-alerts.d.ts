@@ -10,6 +10,7 @@ export interface Alert {
 export declare const compareNames: (x: string, y: string) => number;
 export declare const countVotes: ({ nodes }: Overview) => number;
 export declare const hasQuorum: (overview: Overview) => boolean;
+export declare const hasRegistry: ({ nodes }: Overview) => boolean;
 export declare const listMissingNodes: ({ down, unreachable }: Overview) => string[];
 /** Returns the alerts, the most severe first. */
 export declare function listAlerts(overview: Overview): Alert[];

@@ -4,6 +4,7 @@ const MAX_NAME_COUNT = 5;
 export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 export const countVotes = ({ nodes }) => nodes.filter((node) => node.role === "store" && node.ready).length;
 export const hasQuorum = (overview) => countVotes(overview) > STORE_REPLICA_COUNT / 2;
+export const hasRegistry = ({ nodes }) => nodes.some((node) => node.has_registry);
 export const listMissingNodes = ({ down = [], unreachable }) => [...new Set([...down.map(({ name }) => name), ...unreachable.map(({ node }) => node)])].sort(compareNames);
 /** Returns the alerts, the most severe first. */
 export function listAlerts(overview) {
@@ -26,7 +27,10 @@ export function listAlerts(overview) {
         addAlert("degraded", gateways.length === 0 ? "No gateway is running." : "No gateway is ready.", canPlay && "Running video continues, and apps can join.", "New browser viewers and hosts cannot connect in this region.", gateways.length === 0 ? "Start a gateway." : "Start a gateway, or see their states below.");
     }
     if (!hasQuorum(overview)) {
-        addAlert("degraded", "The store has no quorum.", canPlay && "Video still plays, but a viewer who changes relay needs a full handshake.", "You cannot post cues, revoke tokens or end shows here. Start the stopped stores.");
+        addAlert("degraded", "The store has no quorum.", canPlay && "Video still plays, but a viewer who changes relay needs a full handshake.", "You cannot revoke tokens or end shows here. Start the stopped stores.");
+    }
+    if (!hasRegistry(overview)) {
+        addAlert("degraded", "The registry has no leader that this region reaches.", canPlay && "Video still plays, and hosts can start.", "You cannot post cues, and webhooks wait. Run “liverelay shows status” on a store.");
     }
     const names = listMissingNodes(overview);
     if (names.length > 0) {

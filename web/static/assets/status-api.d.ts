@@ -5,6 +5,13 @@ export interface NodeStatus {
     time: string;
     ready: boolean;
     not_ready_reason?: string;
+    has_registry: boolean;
+    voter?: {
+        name: string;
+        state: string;
+        problem?: string;
+        leader?: string;
+    };
     viewer_count: number;
     capacity: number;
     origin_only?: boolean;

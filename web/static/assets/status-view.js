@@ -1,6 +1,6 @@
 /** Renders regions, nodes, shows and one show's tree. */
 import { createElement, getElement, updateChildren } from "./dom.js";
-import { STORE_REPLICA_COUNT, compareNames, countVotes, hasQuorum, listAlerts, listMissingNodes, } from "./status-alerts.js";
+import { STORE_REPLICA_COUNT, compareNames, countVotes, hasQuorum, hasRegistry, listAlerts, listMissingNodes, } from "./status-alerts.js";
 import { renderHistory } from "./status-history.js";
 const MAX_ROW_COUNT = 100;
 const numberFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 1 });
@@ -41,6 +41,7 @@ function createTotals(region, overview) {
         "Ready relays": formatNumber(relays.filter((node) => node.ready && !node.origin_only).length),
         "Live shows": formatNumber(overview.shows.filter((show) => show.live).length),
         "Store quorum": hasQuorum(overview) ? `Yes, ${votes}` : markProblem(`Lost, ${votes}`),
+        Registry: hasRegistry(overview) ? "Available" : markProblem("No leader"),
     }).map(([label, value]) => createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value)));
 }
 /** Shows the first rows whose first two cells contain the text of the input `filterID`. */
@@ -56,6 +57,15 @@ function renderTable(id, filterID, headings, rows) {
         createElement("tbody", {}, ...matches.slice(0, MAX_ROW_COUNT).map((cells) => createRow("td", cells))),
     ]);
 }
+function describeState({ ready, not_ready_reason: reason, voter }) {
+    if (!ready)
+        return markProblem(reason);
+    if (!voter)
+        return "ready";
+    const text = `registry ${voter.state.replace("_", " ")}`;
+    const isVoting = voter.state === "leader" || voter.state === "follower";
+    return createElement("span", {}, "ready ", createElement("small", {}, isVoting ? text : markProblem(text, voter.problem)));
+}
 function renderNodes(region, { nodes, unreachable, down = [] }) {
     const createLoadCells = (node) => [
         createElement("span", { class: node.viewer_count >= node.capacity ? "problem" : "" }, formatNumber(node.viewer_count), createElement("small", {}, ` of ${formatNumber(node.capacity)}`)),
@@ -67,7 +77,7 @@ function renderNodes(region, { nodes, unreachable, down = [] }) {
     renderTable("nodes", "node-filter", ["Name", "State", "Viewers", "Joins/s", "Resumes/s"], [
         ...down.map(({ name, time }) => [name, markProblem(`down since ${new Date(time).toLocaleTimeString()}`)]),
         ...unreachable.map(({ node, message }) => [node, markProblem("no answer", message)]),
-        ...sorted.map((node) => [node.name, node.ready ? "ready" : markProblem(node.not_ready_reason), ...(node.role === "relay" ? createLoadCells(node) : [])]),
+        ...sorted.map((node) => [node.name, describeState(node), ...(node.role === "relay" ? createLoadCells(node) : [])]),
     ]);
 }
 function renderShows(region, { shows }) {
