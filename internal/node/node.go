@@ -109,27 +109,39 @@ func Run(ctx context.Context, role config.Role, configuration *config.Config, lo
 }
 
 func (n *node) start() (err error) {
-	startRole, ok := startFunctions[n.role]
-	if !ok {
-		return fmt.Errorf("unknown role %q", n.role)
-	}
 	n.registerMetrics()
 	n.startKeyTasks()
-	if err := n.openRevocations(); err != nil {
+	if n.role == config.RoleStore && n.config.IsWitness() {
+		err = n.startWitness()
+	} else {
+		err = n.startRole()
+	}
+	if err != nil {
 		return err
 	}
-	n.openRegistry()
-	if n.service, err = startRole(n); err != nil {
-		return err
-	}
-	n.startLoop(n.revocations.Run)
-	n.startLoop(n.registry.Run)
 	n.registerAdminHandlers()
 	rpcServer := rpc.NewServer(n.Keyring.GetServerTLSConfig(), n.rpcMux)
 	if err := n.startHTTPServer("rpc.listen", n.config.RPC.Listen, rpcServer); err != nil {
 		return err
 	}
 	return n.startAdminServer()
+}
+
+func (n *node) startRole() (err error) {
+	startService, ok := startFunctions[n.role]
+	if !ok {
+		return fmt.Errorf("unknown role %q", n.role)
+	}
+	if err := n.openRevocations(); err != nil {
+		return err
+	}
+	n.openRegistry()
+	if n.service, err = startService(n); err != nil {
+		return err
+	}
+	n.startLoop(n.revocations.Run)
+	n.startLoop(n.registry.Run)
+	return nil
 }
 
 // startTask runs a component until the node stops. An error from run stops the node.

@@ -50,6 +50,9 @@ func (n *node) startRegistryService(getRegionTime func() time.Time) error {
 }
 
 func (n *node) closeRegistrySession() {
+	if n.registry == nil { // A witness has no client.
+		return
+	}
 	ctx, cancel := context.WithTimeout(n.taskContext, sessionCloseTimeout)
 	defer cancel()
 	if err := n.registry.CloseSession(ctx); err != nil {

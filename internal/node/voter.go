@@ -16,6 +16,7 @@ import (
 	"github.com/liverelay/liverelay/internal/consensus"
 	"github.com/liverelay/liverelay/internal/node/admin"
 	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/store/replica"
 	"github.com/liverelay/liverelay/internal/support/metric"
 )
 
@@ -58,6 +59,20 @@ func (n *node) startVoter(machine consensus.StateMachine, version int, getTime f
 		}
 	})
 	return nil
+}
+
+// startWitness runs only the voter.
+func (n *node) startWitness() error {
+	lock, err := replica.LockDirectory(n.config.Store.Directory)
+	if err != nil {
+		return err
+	}
+	n.startLoop(func(ctx context.Context) {
+		<-ctx.Done()
+		_ = lock.Close()
+	})
+	n.service = service{checkReadiness: n.checkVoterReadiness, drain: n.drainVoter}
+	return n.startRegistryService(n.getWallTime)
 }
 
 // waitForSingleGroup returns once no relay of another region names voters that could form a group without this node's.
