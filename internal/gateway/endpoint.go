@@ -45,7 +45,7 @@ func (e *endpoint) registerHandlers(mux *http.ServeMux) {
 		"PATCH " + path + "/{session}":  e.handlePatch,
 		"DELETE " + path + "/{session}": e.handleDelete,
 	} {
-		mux.Handle(pattern, handle)
+		mux.Handle(pattern, e.addEndReason(handle))
 	}
 	if e.protocol == signaling.WHEP {
 		mux.Handle("POST "+path+"/{session}", showHandler(e.handleReport))

@@ -19,6 +19,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/shows/succession"
 	"github.com/liverelay/liverelay/internal/support/expiring"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 	"github.com/liverelay/liverelay/web"
@@ -50,6 +51,8 @@ type Options struct {
 	// CreateCheckpoint and FindRevocationSince are the methods of a revocation.List.
 	CreateCheckpoint    func(show string, identity auth.Identity) revocation.Checkpoint
 	FindRevocationSince func(checkpoint revocation.Checkpoint, show string, identity auth.Identity) (revocation.Kind, bool)
+	// FindShowEnd is that of revocation.List. It may be nil.
+	FindShowEnd func(show string) (succession.End, bool)
 	// FetchShowState asks the registry, and has its own timeout.
 	FetchShowState func(ctx context.Context, show string) (control.ShowState, error)
 	// PassLifetime is the greatest lifetime of a pass.

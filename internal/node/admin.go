@@ -7,11 +7,12 @@ import (
 
 	"github.com/liverelay/liverelay/internal/node/admin"
 	"github.com/liverelay/liverelay/internal/node/version"
+	"github.com/liverelay/liverelay/internal/shows/audience"
 	"github.com/liverelay/liverelay/web"
 )
 
 func (n *node) getAdminRouter() admin.Router {
-	return admin.Router{Mux: n.adminMux, Token: n.AdminToken, ReadToken: n.readToken, Logger: n.logger}
+	return admin.Router{Mux: n.adminMux, Token: n.AdminToken, BackendToken: n.backendToken, ReadToken: n.readToken, Logger: n.logger}
 }
 
 func (n *node) registerAdminHandlers() {
@@ -28,14 +29,16 @@ func (n *node) registerAdminHandlers() {
 	if n.members != nil {
 		admin.RegisterGossipIdentity(n.rpcMux, n.members, n.isDraining.Load)
 		region := &admin.Region{
-			Name: n.config.Node.Region, PeerRegions: n.config.GetPeerRegions(), GetMembers: n.members.GetMembers,
-			StoreAddresses: n.config.Store.RPCAddresses, RPCClient: n.rpcClient, Revoke: n.revocations.Revoke,
-			FetchShowState:   n.fetchShowState,
-			ListMissingNodes: n.contact.ListMissingNodes, FindShowEndTime: n.revocations.FindShowEndTime,
-			WaitForStoreClocks: n.revocations.WaitForStoreClocks,
-			GetTime:            n.revocations.RegionTime, ListDepartures: n.members.ListDepartures, StartTime: time.Now(),
-			ListRestoredDepartures: n.departures.ListRestoredDepartures,
+			Name: n.config.Node.Region, PeerRegions: n.config.GetPeerRegions(), StoreAddresses: n.config.Store.RPCAddresses,
+			RPCClient: n.rpcClient, Registry: n.registry, Routes: n.routes,
+			Revoke: n.revocations.Revoke, FindShowEnd: n.revocations.FindShowEnd,
+			GetTime: n.revocations.RegionTime, WaitForStoreClocks: n.revocations.WaitForStoreClocks,
 		}
+		region.Audience = audience.NewCollector(n.taskContext, audience.Options{
+			Region: region.Name, PeerRegions: region.PeerRegions, StoreAddresses: region.StoreAddresses, RPCClient: n.rpcClient,
+			GetMembers: n.members.GetMembers, ListDepartures: n.members.ListDepartures, ListNodes: n.registry.ListNodes,
+		})
+		region.Audience.ServeRegion(n.taskContext, n.rpcMux)
 		for _, address := range region.StoreAddresses {
 			n.startLoop(func(ctx context.Context) { region.LearnStoreName(ctx, address) })
 		}
@@ -43,6 +46,7 @@ func (n *node) registerAdminHandlers() {
 		n.getAdminRouter().RegisterRegion(region)
 		web.RegisterStatusPage(n.adminMux, "")
 	}
+	audience.ServeNode(n.taskContext, n.rpcMux, n.config.Node.Name, n.service.listViewerCounts)
 	admin.LocalNode{
 		GetStatus: n.getStatus, ListShows: n.service.listShows, VisitSessions: n.service.visitSessions,
 		StartDrain: func() {

@@ -26,9 +26,9 @@ type Credentials struct {
 	Verifier   *auth.TokenVerifier // nil on a store.
 	AdminToken string              // Empty if the admin API is disabled.
 
-	readToken          string
-	webhookSecrets     webhook.Secrets
-	gatewayCertificate atomic.Pointer[certificateChain] // nil except on a gateway with TLS.
+	backendToken, readToken string
+	webhookSecrets          webhook.Secrets
+	gatewayCertificate      atomic.Pointer[certificateChain] // nil except on a gateway with TLS.
 }
 
 // LoadCredentials reads and checks every key file that the role needs.
@@ -40,18 +40,25 @@ func LoadCredentials(role config.Role, configuration *config.Config, logger *slo
 	if region := credentials.Keyring.GetRegion(); region != configuration.Node.Region {
 		return nil, fmt.Errorf("node.key_file belongs to region %q, but node.region is %q", region, configuration.Node.Region)
 	}
-	if path := configuration.Admin.TokenFile; path != "" {
-		if credentials.AdminToken, err = auth.LoadAdminToken(path); err != nil {
-			return nil, fmt.Errorf("admin.token_file: %w", err)
+	keysByToken := map[string]string{}
+	for _, file := range []struct {
+		key, path string
+		token     *string
+	}{
+		{"admin.token_file", configuration.Admin.TokenFile, &credentials.AdminToken},
+		{"admin.backend_token_file", configuration.Admin.BackendTokenFile, &credentials.backendToken},
+		{"admin.read_token_file", configuration.Admin.ReadTokenFile, &credentials.readToken},
+	} {
+		if file.path == "" {
+			continue
 		}
-	}
-	if path := configuration.Admin.ReadTokenFile; path != "" {
-		if credentials.readToken, err = auth.LoadAdminToken(path); err != nil {
-			return nil, fmt.Errorf("admin.read_token_file: %w", err)
+		if *file.token, err = auth.LoadAdminToken(file.path); err != nil {
+			return nil, fmt.Errorf("%s: %w", file.key, err)
 		}
-		if credentials.readToken == credentials.AdminToken {
-			return nil, errors.New("admin.read_token_file has the token of admin.token_file, expected another")
+		if otherKey, isUsed := keysByToken[*file.token]; isUsed {
+			return nil, fmt.Errorf("%s has the token of %s, expected another", file.key, otherKey)
 		}
+		keysByToken[*file.token] = file.key
 	}
 	if path := configuration.Gateway.WebhookSecretFile; role == config.RoleGateway && path != "" {
 		if credentials.webhookSecrets, err = webhook.LoadSecrets(path); err != nil {

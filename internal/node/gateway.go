@@ -25,8 +25,8 @@ func startGateway(n *node) (service, error) {
 	options := gateway.Options{
 		Keyring: n.Keyring, Tokens: n.Verifier, GetMembers: n.members.GetMembers, Placer: placement.NewPlacer(n.members, n.routes),
 		RPCClient: n.rpcClient, MaxConnectionCount: n.config.Gateway.MaxConnections, GetWallTime: n.getWallTime, Registerer: n.metrics, Logger: n.logger,
-		FetchShowState: n.fetchShowState,
-		IsUnreachable:  reachability.IsUnreachable, GetAccessStatus: n.getAccessStatus,
+		FetchShowState: n.fetchShowState, FindShowEnd: n.revocations.FindShowEnd,
+		IsUnreachable: reachability.IsUnreachable, GetAccessStatus: n.getAccessStatus,
 		CreateCheckpoint: n.revocations.CreateCheckpoint, FindRevocationSince: n.revocations.FindRevocationSince,
 		PassLifetime: n.config.Relay.TicketLifetime, HasRevocations: n.revocations.IsSynchronized,
 	}

@@ -2,7 +2,7 @@ package node
 
 import "github.com/liverelay/liverelay/internal/cluster/membership"
 
-// joinGossip sets n.members, n.routes and n.contact. It fills self's name, role, region and node address.
+// joinGossip sets n.members and n.routes. It fills self's name, role, region and node address.
 func (n *node) joinGossip(self membership.Member) (err error) {
 	self.Name, self.Role, self.Region = n.config.Node.Name, membership.Role(n.role), n.config.Node.Region
 	self.NodeAddress = n.config.RPC.Advertise.String()
@@ -17,8 +17,6 @@ func (n *node) joinGossip(self membership.Member) (err error) {
 	if err != nil {
 		return err
 	}
-	n.startContactMonitor()
-	n.startDepartureFile()
 	n.startRoutes()
 	n.addGauge("liverelay_members", "Live relays and gateways of the region, including this node.",
 		func() float64 { return float64(len(n.members.GetMembers())) })

@@ -20,24 +20,6 @@ func (n *node) registerIndirectProbe() {
 	}
 }
 
-func (n *node) makeRegistryClient() isolation.RegistryClient {
-	return isolation.RegistryClient{RPCClient: n.rpcClient, StoreAddresses: n.config.Store.RPCAddresses}
-}
-
-// startContactMonitor sets n.contact. It requires n.members.
-func (n *node) startContactMonitor() {
-	n.contact = &isolation.ContactMonitor{
-		Members: n.members, Registry: n.makeRegistryClient(),
-	}
-	n.startLoop(n.contact.Run)
-}
-
-// startDepartureFile keeps a member's departures beside its revocations. It requires n.members.
-func (n *node) startDepartureFile() {
-	n.departures = isolation.OpenDepartureFile(n.makeLogOptions("revocations", nil).Directory, n.members, n.logger)
-	n.startLoop(n.departures.Run)
-}
-
 // startIsolationDetector makes a relay maintain its Member.Isolated.
 func (n *node) startIsolationDetector() {
 	detector := isolation.NewDetector(isolation.Options{
@@ -45,7 +27,7 @@ func (n *node) startIsolationDetector() {
 		StoreAddresses:  n.config.Store.RPCAddresses,
 		RemoteAddresses: slices.Concat(slices.Collect(maps.Values(n.config.GetPeerRegions()))...),
 		Caller:          isolation.RPCCaller{Client: n.rpcClient},
-		Registry:        n.makeRegistryClient(),
+		Registry:        isolation.RegistryClient{RPCClient: n.rpcClient, StoreAddresses: n.config.Store.RPCAddresses},
 		Logger:          n.logger,
 		OnChange: func(isIsolated bool) {
 			n.members.UpdateSelf(func(self *membership.Member) { self.Isolated = isIsolated })

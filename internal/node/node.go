@@ -17,7 +17,6 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
-	"github.com/liverelay/liverelay/internal/cluster/isolation"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/cluster/route"
@@ -47,6 +46,7 @@ type service struct {
 	getAdmissionCounts func() (joinCount, resumeCount uint64)
 	getAvailability    func() (value availability.Value, spareCapacity int)
 	listShows          func() []cascade.ShowStatus
+	listViewerCounts   func() map[string]int
 	visitSessions      admin.SessionSource
 }
 
@@ -59,10 +59,8 @@ type node struct {
 	rpcClient   *rpc.Client
 	rpcMux      *http.ServeMux
 	adminMux    *http.ServeMux
-	members     *membership.List          // Set by joinGossip.
-	contact     *isolation.ContactMonitor // Set by joinGossip.
-	departures  *isolation.DepartureFile  // Set by joinGossip.
-	routes      *route.Table              // Set by joinGossip.
+	members     *membership.List // Set by joinGossip.
+	routes      *route.Table     // Set by joinGossip.
 	revocations *revocation.List
 	registry    *registry.Client
 	voter       *consensus.Group // Set by startVoter.
@@ -141,7 +139,7 @@ func (n *node) startRole() (err error) {
 	}
 	n.startLoop(n.revocations.Run)
 	n.startLoop(n.registry.Run)
-	return nil
+	return n.startBackendTasks()
 }
 
 // startTask runs a component until the node stops. An error from run stops the node.

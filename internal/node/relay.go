@@ -44,7 +44,7 @@ func startRelay(n *node) (service, error) {
 	return service{
 		checkReadiness: func() error { return checkAvailability(server) },
 		drain:          server.Drain, getAvailability: server.Availability,
-		listShows: manager.ListShows, visitSessions: server.VisitSessionRecords,
+		listShows: manager.ListShows, listViewerCounts: manager.ListViewerCounts, visitSessions: server.VisitSessionRecords,
 		getAdmissionCounts: server.GetAdmissionCounts,
 	}, nil
 }

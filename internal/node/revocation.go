@@ -10,7 +10,7 @@ import (
 )
 
 // makeLogOptions returns the options of the replicated log that is kept in a directory called name.
-func (n *node) makeLogOptions(name string, hasCopy func(*membership.Member) bool) replicated.Options {
+func (n *node) makeLogOptions(name string) replicated.Options {
 	options := replicated.Options{
 		StoreAddresses: n.config.Store.RPCAddresses, PeerRegions: n.config.GetPeerRegions(),
 		RPCClient: n.rpcClient, Logger: n.logger, GetWallTime: n.getWallTime,
@@ -24,7 +24,7 @@ func (n *node) makeLogOptions(name string, hasCopy func(*membership.Member) bool
 		options.Directory = filepath.Join(n.config.Store.Directory, name)
 	} else {
 		options.Directory = filepath.Join(n.config.Node.StateDirectory, name+"-"+n.config.Node.Name)
-		options.ListMemberAddresses = func() []string { return n.listMemberAddresses(hasCopy) }
+		options.ListMemberAddresses = n.listMemberAddresses
 		options.ListRelayAddresses = n.listRelayAddresses
 		options.IsIsolated = func() bool { return n.members.GetSelf().Isolated }
 	}
@@ -38,7 +38,7 @@ func (n *node) openRevocations() (err error) {
 			return err
 		}
 	}
-	options := n.makeLogOptions("revocations", func(*membership.Member) bool { return true })
+	options := n.makeLogOptions("revocations")
 	if n.revocations, err = revocation.Open(options); err != nil {
 		return err
 	}
@@ -53,9 +53,9 @@ func (n *node) openRevocations() (err error) {
 	return nil
 }
 
-func (n *node) listMemberAddresses(matches func(*membership.Member) bool) (addresses []string) {
+func (n *node) listMemberAddresses() (addresses []string) {
 	for _, member := range n.members.GetMembers() {
-		if member.Name != n.config.Node.Name && matches(&member) {
+		if member.Name != n.config.Node.Name {
 			addresses = append(addresses, member.NodeAddress)
 		}
 	}

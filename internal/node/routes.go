@@ -53,7 +53,8 @@ func (n *node) findShowEnd(show string, issuedAt int64) (succession.End, bool) {
 	if !n.revocations.IsShowEnded(show, auth.Identity{IssuedAt: issuedAt}) {
 		return succession.End{}, false
 	}
-	return succession.End{Time: n.revocations.FindShowEndTime(show).UnixMicro()}, true
+	end, _ := n.revocations.FindShowEnd(show)
+	return end, true
 }
 
 // fetchShowState is for a browser without media. A route shows that a publisher has started, also if no voter knows.

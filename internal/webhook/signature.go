@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/liverelay/liverelay/internal/support/fileio"
@@ -12,6 +13,11 @@ import (
 
 // minSecretSize is that of the Standard Webhooks specification.
 const minSecretSize = 24
+
+// wrappedSecret matches a secret that openssl or base64 has wrapped after 64 or 76 characters.
+var wrappedSecret = regexp.MustCompile(`(?m)whsec_(([A-Za-z0-9+/]{64}|[A-Za-z0-9+/]{76})\r?\n)+[A-Za-z0-9+/=]+\r?$`)
+
+func removeSpace(text string) string { return strings.Join(strings.Fields(text), "") }
 
 // Secrets are HMAC keys. Each signs every request, so that the backend can change its key without a gap.
 type Secrets [][]byte
@@ -22,7 +28,7 @@ func LoadSecrets(path string) (secrets Secrets, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for index, field := range strings.Fields(string(text)) {
+	for index, field := range strings.Fields(wrappedSecret.ReplaceAllStringFunc(string(text), removeSpace)) {
 		secret, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(field, "whsec_"))
 		if err != nil || len(secret) < minSecretSize {
 			return nil, fmt.Errorf("secret %d of %s is invalid, expected whsec_ and at least %d bytes in base64",

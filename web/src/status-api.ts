@@ -49,7 +49,9 @@ export interface Overview {
   nodes: NodeStatus[];
   unreachable: { node: string; message: string }[];
   down?: { name: string; role: string; time: string }[];
+  /** The 100 with the most viewers, and the selected one. */
   shows: Show[];
+  live_show_count: number;
   feeds: Feed[];
 }
 

@@ -18,7 +18,7 @@ const countViewers = ({ nodes }: Overview) => nodes.reduce((sum, node) => sum + 
 
 export function renderStatus(regions: Region[], selected: Region): void {
   const main = document.querySelector("main")!;
-  const overview = selected.overview ?? { nodes: [], unreachable: [], shows: [], feeds: [] };
+  const overview = selected.overview ?? { nodes: [], unreachable: [], shows: [], feeds: [], live_show_count: 0 };
   main.hidden = false;
   main.classList.toggle("stale", selected.error !== undefined);
   updateChildren(getElement("regions"), regions.map((region) => createRegionButton(region, region === selected)));
@@ -49,7 +49,7 @@ function createTotals(region: Region, overview: Overview): HTMLElement[] {
     "Joins/s": formatNumber(region.getRate(relays, "join_count")),
     "Resumes/s": formatNumber(region.getRate(relays, "resume_count")),
     "Ready relays": formatNumber(relays.filter((node) => node.ready && !node.origin_only).length),
-    "Live shows": formatNumber(overview.shows.filter((show) => show.live).length),
+    "Live shows": formatNumber(overview.live_show_count),
     "Store quorum": hasQuorum(overview) ? `Yes, ${votes}` : markProblem(`Lost, ${votes}`),
     Registry: hasRegistry(overview) ? "Available" : markProblem("No leader"),
   }).map(([label, value]) => createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value)));

@@ -23,7 +23,7 @@ func TestNoFlippedBitChangesAnEntryOrLosesOneUnnoticed(t *testing.T) {
 	for bitIndex := range 8 * len(content) {
 		damaged := slices.Clone(content)
 		damaged[bitIndex/8] ^= 1 << (bitIndex % 8)
-		parsed, err := file.parseLog(damaged)
+		parsed, err := parseLog[testEntry]("test", damaged)
 		requireNoError(t, err)
 		isChanged := slices.ContainsFunc(parsed.entries, func(e testEntry) bool { return !slices.Contains(entries, e) })
 		if isChanged || !parsed.isDamaged && !slices.Equal(parsed.entries, entries) {

@@ -21,7 +21,7 @@ import (
 // Entry is one version of the value of a key. It is immutable, and encodable as a non-empty JSON object.
 type Entry[K comparable, E any] interface {
 	Key() K
-	Validate() error
+	Validator
 	// Merge returns the least version that covers both. It is commutative, associative and idempotent.
 	Merge(known E) E
 	// ComputeDigest returns a hash that differs between any two versions.

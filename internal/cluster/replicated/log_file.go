@@ -49,7 +49,7 @@ func openLogFile[K comparable, E Entry[K, E]](
 	if err != nil && !isMissing {
 		return nil, nil, err
 	}
-	parsed, err := file.parseLog(content)
+	parsed, err := parseLog[E](schema.Name, content)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", file.path, err)
 	}
@@ -78,7 +78,20 @@ func removeTemporaryFiles(directory string) {
 	}
 }
 
-func (f *logFile[K, E]) header() string { return "liverelay " + f.schema.Name + " " + formatVersion }
+func formatHeader(name string) string { return "liverelay " + name + " " + formatVersion }
+
+// Validator is the part of an Entry that reading needs.
+type Validator interface{ Validate() error }
+
+// ReadFile returns the undamaged versions in the file of the set called name. It changes nothing.
+func ReadFile[E Validator](directory, name string) (entries []E, isDamaged bool, err error) {
+	content, err := os.ReadFile(filepath.Join(directory, name+".log"))
+	if err != nil {
+		return nil, false, err
+	}
+	parsed, err := parseLog[E](name, content)
+	return parsed.entries, parsed.isDamaged, err
+}
 
 type parsedLog[E any] struct {
 	entries                   []E
@@ -86,10 +99,10 @@ type parsedLog[E any] struct {
 }
 
 // parseLog returns the undamaged entries. It fails only for another version of the format.
-func (f *logFile[K, E]) parseLog(content []byte) (parsed parsedLog[E], err error) {
+func parseLog[E Validator](name string, content []byte) (parsed parsedLog[E], err error) {
 	header, body, isHeaderEnded := bytes.Cut(content, []byte("\n"))
 	header = bytes.TrimSpace(header)
-	expectedHeader := f.header()
+	expectedHeader := formatHeader(name)
 	parsed.isDamaged = string(header) != expectedHeader
 	// An older release only appends lines without a checksum, so one that precedes a checksum has lost its own.
 	var uncheckedEntries []E
@@ -106,7 +119,7 @@ func (f *logFile[K, E]) parseLog(content []byte) (parsed parsedLog[E], err error
 		}
 	}
 	match := anyVersionHeader.FindSubmatch(header)
-	isOtherVersion := string(header) != expectedHeader && match != nil && string(match[1]) == f.schema.Name
+	isOtherVersion := string(header) != expectedHeader && match != nil && string(match[1]) == name
 	// A valid checksum shows that only the header is damaged, and a log that ends after its header has nothing to lose.
 	if isEmpty := isHeaderEnded && len(body) == 0; isOtherVersion && len(parsed.entries) == 0 && !isEmpty {
 		return parsed, fmt.Errorf("header is %.40q, expected %q", header, expectedHeader)
@@ -128,11 +141,12 @@ func (f *logFile[K, E]) appendEntries(entries []E) error {
 }
 
 func (f *logFile[K, E]) replaceEntries(entries []E) error {
-	size := len(f.header()) // An estimate, because the growth of the buffer would triple a relay's memory.
+	header := formatHeader(f.schema.Name)
+	size := len(header) // An estimate, because the growth of the buffer would triple a relay's memory.
 	for _, entry := range entries {
 		size += 100 * (1 + f.schema.WeighEntry(entry))
 	}
-	return fileio.WriteAtomically(f.path, f.appendLines(append(make([]byte, 0, size), f.header()...), entries), 0o600)
+	return fileio.WriteAtomically(f.path, f.appendLines(append(make([]byte, 0, size), header...), entries), 0o600)
 }
 
 // makeReplacement returns a file beside f, with a name that removeTemporaryFiles matches.

@@ -54,7 +54,7 @@ func TestArchivedEndsCoverTheSameTokens(t *testing.T) {
 				t.Fatalf("other-%s has ended", entry.Show)
 			}
 		}
-		if end, _ := list.FindShowEnd("show-3"); end.Reason != "fraud" {
+		if end, _ := list.FindShowEnd("show-3"); end.Message != "fraud" {
 			t.Errorf("end = %+v, expected its reason", end)
 		}
 	}
@@ -147,6 +147,7 @@ func BenchmarkMonthOfEnds(b *testing.B) {
 		b.Fatalf("%d records, %v", list.archive.recordCount.Load(), err)
 	}
 	heapSize, startTime := readHeapSize()-initialSize, time.Now()
+	runtime.KeepAlive(list)
 	if list, err = Open(options); err != nil {
 		b.Fatal(err)
 	}

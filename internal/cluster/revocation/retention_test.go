@@ -37,8 +37,8 @@ func TestExpiredEntryCoversOnlyEarlierTokensAfterARestart(t *testing.T) {
 			t.Errorf("%+v: expected revoked = %t", identity, expected)
 		}
 	}
-	if count, endTime := list.GetEntryCount(), list.FindShowEndTime("name"); count != 3 || !endTime.IsZero() {
-		t.Errorf("the list has %d entries and the end time %v, expected 3 and none", count, endTime)
+	if end, found := list.FindShowEnd("name"); list.GetEntryCount() != 3 || found {
+		t.Errorf("the list has %d entries and the end %v, expected 3 and none", list.GetEntryCount(), end)
 	}
 }
 

@@ -2,21 +2,19 @@ package admin
 
 import (
 	"context"
-	"log/slog"
 	"maps"
 	"net/http"
-	"net/http/httptest"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
 
-	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/replicated"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
+	"github.com/liverelay/liverelay/internal/shows"
+	"github.com/liverelay/liverelay/internal/shows/audience"
 )
 
 func TestOpenAPIDocumentMatchesTheCode(t *testing.T) {
@@ -41,8 +39,9 @@ func TestOpenAPIDocumentMatchesTheCode(t *testing.T) {
 	}
 	checkSameItems("endpoints", patterns, slices.Collect(maps.Keys(new(Region).listEndpoints())))
 	for name, value := range map[string]any{
-		"Node": NodeStatus{}, "NodeList": nodeList{}, "NodeFailure": nodeFailure{}, "Show": showSummary{}, "ShowList": showList{},
-		"Audience": audience{}, "RegionAudience": regionAudience{},
+		"Node": NodeStatus{}, "NodeList": nodeList{}, "NodeFailure": audience.Failure{}, "Show": showSummary{}, "ShowList": showList{},
+		"Audience": showAudience{}, "RegionAudience": audience.RegionCount{}, "Cue": cueRequest{}, "CueReceipt": cueReceipt{},
+		"GlobalShowList": globalShowList{}, "GlobalShow": globalShow{}, "End": endRequest{}, "Settings": shows.Settings{},
 		"RegionList": regionList{}, "Overview": overview{},
 		"Feed": feed{}, "FeedList": feedList{}, "Session": Session{}, "SessionList": sessionList{}, "Revocation": revocationRequest{},
 	} {
@@ -56,32 +55,30 @@ func TestOpenAPIDocumentMatchesTheCode(t *testing.T) {
 	}
 }
 
-func serveRequest(configuredToken, token, pattern, body string) *httptest.ResponseRecorder {
-	router := Router{Mux: http.NewServeMux(), Token: configuredToken, Logger: slog.New(slog.DiscardHandler)}
-	router.RegisterRegion(&Region{
-		GetMembers: func() []membership.Member { return nil },
-		Revoke:     func(context.Context, revocation.Entry) error { return replicated.ErrNoQuorum },
-		GetTime:    time.Now,
-	})
-	method, target, _ := strings.Cut(pattern, " ")
-	request, recorder := httptest.NewRequest(method, target, strings.NewReader(body)), httptest.NewRecorder()
-	request.Header.Set("Authorization", "Bearer "+token)
-	router.Mux.ServeHTTP(recorder, request)
-	return recorder
-}
-
-func TestEveryEndpointRequiresTheToken(t *testing.T) {
-	for pattern := range new(Region).listEndpoints() {
-		for _, tokens := range [][2]string{{"token", ""}, {"token", "other"}, {"", ""}} {
-			if status := serveRequest(tokens[0], tokens[1], pattern, "").Code; status != http.StatusUnauthorized {
-				t.Errorf("%s with tokens %q: status %d, expected 401", pattern, tokens, status)
+func TestEachTokenAllowsOnlyItsEndpoints(t *testing.T) {
+	runWithDeployment(t, func(d *deployment) {
+		for pattern := range new(Region).listEndpoints() {
+			isRead, isDrain := strings.HasPrefix(pattern, "GET"), strings.HasSuffix(pattern, "/drain")
+			for token, isAllowed := range map[string]bool{"token": true, "backend": !isDrain, "read": isRead} {
+				if status := serveRequest(d.router, token, pattern, "").Code; (status != http.StatusForbidden) != isAllowed || status == http.StatusUnauthorized {
+					d.t.Errorf("%s with the token %q: status %d, expected allowed = %t", pattern, token, status, isAllowed)
+				}
+			}
+			disabled := Router{Mux: http.NewServeMux()}
+			disabled.RegisterRegion(new(Region))
+			for token, routers := range map[string][]Router{"": {d.router, disabled}, "other": {d.router}} {
+				for _, router := range routers {
+					if status := serveRequest(router, token, pattern, "").Code; status != http.StatusUnauthorized {
+						d.t.Errorf("%s with the token %q: status %d, expected 401", pattern, token, status)
+					}
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestErrorResponses(t *testing.T) {
-	for _, test := range []struct {
+	tests := []struct {
 		pattern, body string
 		status        int
 		message       string
@@ -96,6 +93,21 @@ func TestErrorResponses(t *testing.T) {
 		{"POST /v1/revocations", `{"subject": "` + strings.Repeat("a", maxRequestSize) + `"}`, 400, "too large"},
 		{"POST /v1/shows/a/end", "", 503, "outcome is unknown"},
 		{"POST /v1/shows/a%20b/end", "", 400, "show name"},
+		{"POST /v1/revocations", "{\"subject\": \"Jos\xe9\"}", 400, "UTF-8"},
+		{"POST /v1/shows/a/end", `{"reason": "a\nb"}`, 400, "one line"},
+		{"POST /v1/shows/a/end", `{"reason": "` + strings.Repeat("a", 201) + `"}`, 400, "at most 200"},
+		{"POST /v1/shows/a/cues", "", 400, "empty"},
+		{"POST /v1/shows/a/cues", `{"id": "a", "key": ".."}`, 400, "key is"},
+		{"POST /v1/shows/a/cues", `{"id": "a", "key": ""}`, 400, "key is"},
+		{"DELETE /v1/shows/a/cues/a%20b", "", 400, "key is"},
+		{"PATCH /v1/shows/a", `{}`, 400, "expected presentation_delay_ms"},
+		{"PATCH /v1/shows/a", `{"presentation_delay_ms": 299}`, 400, "299"},
+		{"GET /v1/shows?scope=all", "", 400, "region or global"},
+		{"GET /v1/shows?limit=0", "", 400, "limit"},
+		{"GET /v1/sessions?subject=b;1", "", 400, "percent-encoded"},
+		{"GET /v1/sessions?subject=100%", "", 400, "percent-encoded"},
+		{"GET /v1/sessions?subject=", "", 400, "one non-empty value"},
+		{"GET /v1/sessions?subject=a&subject=b", "", 400, "one non-empty value"},
 		{"GET /v1/sessions?limit=1001", "", 400, "limit"},
 		{"GET /v1/sessions?state=closed", "", 400, "expected open, ended or all"},
 		{"GET /v1/sessions?shwo=a", "", 400, "shwo"},
@@ -104,9 +116,11 @@ func TestErrorResponses(t *testing.T) {
 		{"GET /v1/shows/a", "", 404, "not found"},
 		{"DELETE /v1/sessions/a", "", 404, "not found"},
 		{"POST /v1/nodes/a/drain", "", 404, "not found"},
-	} {
-		if response := serveRequest("token", "token", test.pattern, test.body); response.Code != test.status || !strings.Contains(response.Body.String(), test.message) {
-			t.Errorf("%s %.50s: status %d and body %s, expected %d and %q", test.pattern, test.body, response.Code, response.Body, test.status, test.message)
-		}
 	}
+	runWithDeployment(t, func(d *deployment) {
+		d.region.Revoke = func(context.Context, revocation.Entry) error { return replicated.ErrNoQuorum }
+		for _, test := range tests {
+			d.requireResponse(test.pattern, test.body, test.status, test.message)
+		}
+	})
 }

@@ -3,33 +3,43 @@ package admin
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
-	"time"
+	"sync"
 
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/shows"
+	"github.com/liverelay/liverelay/internal/shows/audience"
+	"github.com/liverelay/liverelay/internal/shows/state"
 )
 
-const (
-	audiencePath = "/v1/admin/audience"
-	// countTimeout leaves a round trip of 350 ms between regions within allRegionsTimeout.
-	countTimeout = 500 * time.Millisecond
-)
-
-type regionAudience struct {
-	ViewerCount int `json:"viewer_count"`
-	// IsComplete is false if a relay or a region did not answer.
-	IsComplete bool `json:"is_complete"`
-	// Unreachable names the relays that did not answer, or a region's peers if none did.
-	Unreachable []nodeFailure `json:"unreachable,omitempty"`
+type showAudience struct {
+	audience.RegionCount
+	State string `json:"state"`
+	// Settings is nil if the registry has not answered.
+	Settings *shows.Settings                 `json:"settings,omitempty"`
+	Regions  map[string]audience.RegionCount `json:"regions"`
 }
 
-// IsProvisional makes rpc.CallHedged prefer a peer that is not cut off.
-func (a regionAudience) IsProvisional() bool { return partialResult{a.Unreachable}.IsProvisional() }
+type globalShow struct {
+	Show        string `json:"show"`
+	State       string `json:"state"`
+	ViewerCount int    `json:"viewer_count"`
+}
 
-type audience struct {
-	regionAudience
-	State   string                    `json:"state"`
-	Regions map[string]regionAudience `json:"regions"`
+type globalShowList struct {
+	Shows      []globalShow `json:"shows"`
+	Next       string       `json:"next,omitempty"`
+	IsComplete bool         `json:"is_complete"`
+	partialResult
+}
+
+// formatState gives "unknown" unless the state is certain, because a backend must not end a sale for a silent region.
+func formatState(info state.ShowInfo, err error) string {
+	if err != nil || info.IsRegionUnreachable {
+		return control.ShowStateUnknown.String()
+	}
+	return info.State.String()
 }
 
 func (r *Region) getAudience(request *http.Request) (any, error) {
@@ -37,36 +47,53 @@ func (r *Region) getAudience(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), allRegionsTimeout)
+	ctx, cancel := context.WithTimeout(request.Context(), registryTimeout)
 	defer cancel()
-	states := make(chan control.ShowState, 1)
-	go func() {
-		// After an error the state is "unknown", and the counts are still valid.
-		state, _ := r.FetchShowState(ctx, show)
-		states <- state
-	}()
-	total := audience{regionAudience: regionAudience{IsComplete: true}, Regions: map[string]regionAudience{}}
-	for _, result := range callAllRegions(ctx, r, audiencePath, show, r.countViewers) {
-		if result.err != nil {
-			peers := strings.Join(r.PeerRegions[result.name], ", ")
-			result.response.Unreachable = []nodeFailure{{Node: peers, Message: result.err.Error()}}
-		}
-		total.Regions[result.name] = result.response
-		total.Unreachable = append(total.Unreachable, result.response.Unreachable...)
-		total.ViewerCount += result.response.ViewerCount
-		total.IsComplete = total.IsComplete && result.response.IsComplete
+	var total showAudience
+	var count sync.WaitGroup
+	count.Go(func() { total.Regions = r.Audience.CountViewers(ctx, show) })
+	info, err := r.Registry.FetchShow(ctx, show)
+	count.Wait()
+	if total.State = formatState(info, err); err == nil {
+		total.Settings = &info.Settings
 	}
-	total.State = (<-states).String()
+	for _, name := range r.listRegionNames() {
+		total.ViewerCount += total.Regions[name].ViewerCount
+		total.Unreachable = append(total.Unreachable, total.Regions[name].Unreachable...)
+	}
+	total.IsComplete = len(total.Unreachable) == 0
 	return total, nil
 }
 
-func (r *Region) countViewers(ctx context.Context, show string) (regionAudience, error) {
-	ctx, cancel := context.WithTimeout(ctx, countTimeout)
+// listGlobalShows joins the registry's shows with those that only relays know, whose viewers wait for a publisher.
+func (r *Region) listGlobalShows(ctx context.Context, page showPage) globalShowList {
+	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()
-	feeds, partial := r.fetchFeeds(ctx, show)
-	result := regionAudience{IsComplete: len(partial.Unreachable) == 0, Unreachable: partial.Unreachable}
-	for _, feed := range feeds[show] {
-		result.ViewerCount += feed.ViewerCount
+	var counts map[string]int
+	var missing []audience.Failure
+	var count sync.WaitGroup
+	count.Go(func() { counts, missing = r.Audience.ListCounts(ctx, true) })
+	infos, err := r.Registry.ListShows(ctx, page.after, page.limit)
+	count.Wait()
+	if err != nil {
+		missing = append(missing, audience.Failure{Node: "shows.voters", Message: err.Error()})
 	}
-	return result, nil
+	list := globalShowList{Shows: make([]globalShow, 0, len(infos)), IsComplete: len(missing) == 0}
+	list.Unreachable = append([]audience.Failure{}, missing...)
+	for _, info := range infos {
+		list.Shows = append(list.Shows, globalShow{info.Show, formatState(info, nil), counts[info.Show]})
+		delete(counts, info.Show)
+	}
+	otherState := formatState(state.ShowInfo{State: control.ShowStateNotStarted}, err)
+	for show := range counts {
+		if show > page.after && (len(infos) < page.limit || show < infos[len(infos)-1].Show) {
+			list.Shows = append(list.Shows, globalShow{show, otherState, counts[show]})
+		}
+	}
+	slices.SortFunc(list.Shows, func(a, b globalShow) int { return strings.Compare(a.Show, b.Show) })
+	if len(list.Shows) >= page.limit {
+		list.Shows = list.Shows[:page.limit]
+		list.Next = list.Shows[page.limit-1].Show
+	}
+	return list
 }

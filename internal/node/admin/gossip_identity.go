@@ -32,7 +32,7 @@ func RegisterGossipIdentity(mux *http.ServeMux, members *membership.List, isDrai
 	})
 }
 
-// FetchGossipIdentity fails for a node of version 0.3.0.
+// FetchGossipIdentity asks the node with the given node RPC address.
 func FetchGossipIdentity(ctx context.Context, client *rpc.Client, address string) (GossipIdentity, error) {
 	return rpc.Call[struct{}, GossipIdentity](ctx, client, address, gossipIdentityPath, struct{}{})
 }

@@ -7,7 +7,11 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -17,12 +21,17 @@ import (
 
 const maxRequestSize = 16 << 10 // A revocation holds at most one token of 4,096 bytes.
 
+// backendPaths are the prefixes of what a backend may change: shows, and who may watch them.
+var backendPaths = []string{"/v1/shows/", "/v1/sessions/", "/v1/revocations"}
+
+var errEmptyBody = rpc.NewError(http.StatusBadRequest, "the body is empty, expected a JSON object")
+
 // Router adds authenticated JSON endpoints to the admin listener.
 type Router struct {
 	Mux *http.ServeMux
-	// Token allows every request, and ReadToken only GET. An empty one allows nothing.
-	Token, ReadToken string
-	Logger           *slog.Logger
+	// Token allows every request, BackendToken GET and backendPaths, and ReadToken only GET. An empty one allows nothing.
+	Token, BackendToken, ReadToken string
+	Logger                         *slog.Logger
 }
 
 // Handle registers an endpoint. A nil result gives status 204; a *rpc.Error sets the status.
@@ -35,15 +44,19 @@ func (r Router) Handle(pattern string, handler func(*http.Request) (any, error))
 		}
 		request.Body = http.MaxBytesReader(writer, request.Body, maxRequestSize)
 		result, err := handler(request)
+		level := slog.LevelInfo
+		if strings.Contains(pattern, "/cues") { // A marketplace posts thousands a second.
+			level = slog.LevelDebug
+		}
 		if request.Method != http.MethodGet {
-			r.Logger.Info("admin request", "method", request.Method, "path", request.URL.Path, "client", request.RemoteAddr, "error", err)
+			r.Logger.Log(request.Context(), level, "admin request", "method", request.Method, "path", request.URL.Path, "client", request.RemoteAddr, "error", err)
 		}
 		writeResult(writer, result, err)
 	})
 }
 
 func (r Router) authenticate(request *http.Request) error {
-	if r.Token == "" && r.ReadToken == "" {
+	if r.Token == "" && r.BackendToken == "" && r.ReadToken == "" {
 		return rpc.NewError(http.StatusUnauthorized, "the admin API is disabled because admin.token_file is not set")
 	}
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
@@ -53,6 +66,11 @@ func (r Router) authenticate(request *http.Request) error {
 	}
 	switch {
 	case matchesToken(r.Token):
+	case matchesToken(r.BackendToken):
+		hasPrefix := func(prefix string) bool { return strings.HasPrefix(request.URL.Path, prefix) }
+		if request.Method != http.MethodGet && !slices.ContainsFunc(backendPaths, hasPrefix) {
+			return rpc.NewError(http.StatusForbidden, "the token of admin.backend_token_file changes only shows, sessions and revocations")
+		}
 	case !matchesToken(r.ReadToken):
 		return rpc.NewError(http.StatusUnauthorized, "expected the content of admin.token_file as a bearer token")
 	case request.Method != http.MethodGet:
@@ -80,7 +98,10 @@ func writeResult(writer http.ResponseWriter, result any, err error) {
 	case err != nil:
 		apiError := &rpc.Error{Status: http.StatusServiceUnavailable, Message: err.Error()}
 		errors.As(err, &apiError)
-		status, result = apiError.Status, apiError
+		status, result = apiError.Status, &rpc.Error{Message: apiError.Message}
+		if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
+			writer.Header().Set("Retry-After", strconv.Itoa(max(1, int(math.Ceil(apiError.RetryAfter.Seconds())))))
+		}
 	case result == nil:
 		writer.WriteHeader(http.StatusNoContent)
 		return
@@ -96,6 +117,25 @@ func parseShowName(request *http.Request) (string, error) {
 	return show, nil
 }
 
+// parseQuery returns the parameters, each of which must be among names and have one value.
+func parseQuery(request *http.Request, names ...string) (map[string]string, error) {
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return nil, rpc.NewError(http.StatusBadRequest, "invalid query, expected percent-encoded values: %v", err)
+	}
+	parameters := map[string]string{}
+	for name, values := range query {
+		if !slices.Contains(names, name) {
+			return nil, rpc.NewError(http.StatusBadRequest, "unknown query parameter %.40q, expected one of %s", name, strings.Join(names, ", "))
+		}
+		if len(values) != 1 || values[0] == "" {
+			return nil, rpc.NewError(http.StatusBadRequest, "%s is %.80q, expected one non-empty value", name, values)
+		}
+		parameters[name] = values[0]
+	}
+	return parameters, nil
+}
+
 func decodeBody(request *http.Request, target any) error {
 	body, err := io.ReadAll(request.Body)
 	if err == nil && !utf8.Valid(body) {
@@ -103,6 +143,9 @@ func decodeBody(request *http.Request, target any) error {
 	}
 	if err != nil {
 		return rpc.NewError(http.StatusBadRequest, "invalid JSON body: %v", err)
+	}
+	if len(bytes.TrimSpace(body)) == 0 {
+		return errEmptyBody
 	}
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"net/http"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
@@ -18,11 +17,7 @@ func RegisterKeyFingerprints(mux *http.ServeMux, keyring *auth.Keyring) {
 	})
 }
 
-// FetchKeyFingerprints returns nil and no error for a node whose version does not report them.
+// FetchKeyFingerprints asks the node with the given node RPC address.
 func FetchKeyFingerprints(ctx context.Context, client *rpc.Client, address string) (*auth.SecretFingerprints, error) {
-	fingerprints, err := rpc.Call[struct{}, *auth.SecretFingerprints](ctx, client, address, keyFingerprintsPath, struct{}{})
-	if rpcError, ok := errors.AsType[*rpc.Error](err); ok && rpcError.Status == http.StatusNotFound {
-		return nil, nil
-	}
-	return fingerprints, err
+	return rpc.Call[struct{}, *auth.SecretFingerprints](ctx, client, address, keyFingerprintsPath, struct{}{})
 }

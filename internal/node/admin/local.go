@@ -72,8 +72,8 @@ func (l LocalNode) RegisterHandlers(mux *http.ServeMux) {
 	if l.ListShows == nil {
 		return
 	}
-	rpc.Handle(mux, showsPath, func(_ context.Context, show string) ([]cascade.ShowStatus, error) {
-		return slices.DeleteFunc(l.ListShows(), func(status cascade.ShowStatus) bool { return show != "" && status.Show != show }), nil
+	rpc.Handle(mux, showsPath, func(_ context.Context, filter feedFilter) ([]cascade.ShowStatus, error) {
+		return slices.DeleteFunc(l.ListShows(), filter.excludes), nil
 	})
 	rpc.Handle(mux, sessionsPath, l.findSessions)
 }

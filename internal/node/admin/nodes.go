@@ -3,10 +3,10 @@ package admin
 import (
 	"context"
 	"net/http"
-	"slices"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/shows/audience"
 )
 
 type nodeList struct {
@@ -15,27 +15,23 @@ type nodeList struct {
 }
 
 func (r *Region) listNodes(request *http.Request) (any, error) {
-	return r.fetchNodes(request.Context()), nil
+	return r.fetchNodes(request.Context(), r.Audience.GetRoster(request.Context())), nil
 }
 
-func (r *Region) listMembersAndStores() []membership.Member {
-	members := slices.Clone(r.GetMembers())
+func (r *Region) fetchNodes(ctx context.Context, roster audience.Roster) nodeList {
+	list, members := nodeList{Nodes: []NodeStatus{}}, roster.Members
 	for _, address := range r.StoreAddresses {
 		members = append(members, membership.Member{Name: r.findStoreName(address), NodeAddress: address})
 	}
-	return members
-}
-
-func (r *Region) fetchNodes(ctx context.Context) nodeList {
-	list := nodeList{Nodes: []NodeStatus{}}
-	list.partialResult = callRegion(ctx, r, r.listMembersAndStores, statusPath, struct{}{}, func(_ string, status NodeStatus) {
+	list.partialResult = callMembers(ctx, r.RPCClient, members, statusPath, struct{}{}, func(_ string, status NodeStatus) {
 		list.Nodes = append(list.Nodes, status)
 	})
+	list.Unreachable = append(list.Unreachable, roster.Missing...)
 	return list
 }
 
 func (r *Region) drainNode(request *http.Request) (any, error) {
-	member, err := r.findMember(r.GetMembers(), "relay or gateway", request.PathValue("name"))
+	member, err := r.findMember(request.Context(), request.PathValue("name"), false)
 	if err == nil {
 		_, err = rpc.Call[struct{}, struct{}](request.Context(), r.RPCClient, member.NodeAddress, drainPath, struct{}{})
 	}

@@ -64,11 +64,17 @@ paths:
   /v1/shows:
     get:
       operationId: listShows
-      summary: List the shows that have a feed in the region.
+      summary: List the shows that have a feed in the region, or every region's shows with their states and counts.
+      parameters:
+        - {name: scope, in: query, schema: {type: string, enum: [region, global], default: region}}
+        - {name: after, in: query, description: The previous page's next., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 50000, default: 1000}}
       responses:
         "200":
-          description: The shows, sorted by name.
-          content: {application/json: {schema: {$ref: "#/components/schemas/ShowList"}}}
+          description: One page, sorted by name. It is a GlobalShowList with scope=global.
+          content:
+            application/json:
+              schema: {anyOf: [{$ref: "#/components/schemas/ShowList"}, {$ref: "#/components/schemas/GlobalShowList"}]}
         default: {$ref: "#/components/responses/Error"}
   /v1/shows/{show}:
     get:
@@ -81,6 +87,19 @@ paths:
           description: The show.
           content: {application/json: {schema: {$ref: "#/components/schemas/ShowDetail"}}}
         default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: patchSettings
+      summary: Change a show's settings, also before it starts. They outrank the claims of its publisher's token.
+      parameters:
+        - $ref: "#/components/parameters/Show"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
+      responses:
+        "200":
+          description: All settings of the show.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/shows/{show}/end:
     post:
       operationId: endShow
@@ -90,6 +109,8 @@ paths:
         current second or has no iat claim. Later tokens can use the name again.
       parameters:
         - $ref: "#/components/parameters/Show"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/End"}}}
       responses:
         "204": {$ref: "#/components/responses/Stored"}
         default: {$ref: "#/components/responses/Error"}
@@ -114,10 +135,19 @@ paths:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Cue"}}}
       responses:
-        "204": {description: "The cue is on two stores of every region, and the show's origin has it if there is one."}
-        "202":
-          description: The cue is on two stores of this region. The named regions copy it once they can.
-          content: {application/json: {schema: {$ref: "#/components/schemas/CueReceipt"}}}
+        "204": {$ref: "#/components/responses/CueConfirmed"}
+        "202": {$ref: "#/components/responses/CueStored"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/shows/{show}/cues/{key}:
+    delete:
+      operationId: deleteCue
+      summary: Remove the cue with a key, if there is one, so that no later viewer fires it.
+      parameters:
+        - $ref: "#/components/parameters/Show"
+        - {name: key, in: path, required: true, schema: {type: string}}
+      responses:
+        "204": {$ref: "#/components/responses/CueConfirmed"}
+        "202": {$ref: "#/components/responses/CueStored"}
         default: {$ref: "#/components/responses/Error"}
   /v1/sessions:
     get:
@@ -158,15 +188,20 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
-    adminToken: {type: http, scheme: bearer, description: "The content of admin.token_file, or for GET that of admin.read_token_file."}
+    adminToken: {type: http, scheme: bearer, description: "The content of admin.token_file. That of admin.backend_token_file allows all but a drain, and that of admin.read_token_file only GET."}
   parameters:
     Show: {name: show, in: path, required: true, schema: {type: string, maxLength: 64}}
   responses:
+    CueConfirmed:
+      description: A majority of the voters has stored the change, and the show's origin has it if there is one.
+    CueStored:
+      description: A majority of the voters has stored the change. The origin in the named region gets it once it can.
+      content: {application/json: {schema: {$ref: "#/components/schemas/CueReceipt"}}}
     Stored:
       description: The revocation is durable on two of the region's store replicas.
     Error:
       description: >-
-        400 for an invalid request, 401 for a wrong token, 403 for a change with the read-only token,
+        400 for an invalid request, 401 for a wrong token, 403 for a change that the token does not allow,
         404 for an unknown name, 409 for a cue ID in use or a session without a token, and 429 beyond a limit. Such a
         request has changed nothing. 503 means that a required node did not answer: a change may still take effect.
         Every request can be repeated.
@@ -177,7 +212,7 @@ components:
       properties:
         message: {type: string}
     Unreachable:
-      description: The nodes that did not answer within 3 s, or 0.5 s for an audience. The result lacks their data.
+      description: The nodes that did not answer within 3 s, or 1 s for a count. The result lacks their data.
       type: array
       items: {$ref: "#/components/schemas/NodeFailure"}
     NodeFailure:
@@ -189,11 +224,35 @@ components:
     Audience:
       type: object
       properties:
-        state: {type: string, enum: [not_started, live, host_reconnecting, ended, unknown]}
+        state: {$ref: "#/components/schemas/State"}
         viewer_count: {type: integer}
         is_complete: {type: boolean, description: False if a relay or a region did not answer.}
         unreachable: {$ref: "#/components/schemas/Unreachable"}
+        settings: {$ref: "#/components/schemas/Settings"}
         regions: {type: object, additionalProperties: {$ref: "#/components/schemas/RegionAudience"}}
+    State: {type: string, enum: [not_started, live, host_reconnecting, ended, unknown]}
+    Settings:
+      type: object
+      properties:
+        presentation_delay_ms: {type: integer, description: "0, or 300 to 2000: the time from a frame's capture until every viewer shows it."}
+        record: {type: boolean}
+    End:
+      type: object
+      properties:
+        reason: {type: string, maxLength: 200, description: One line of at most 200 bytes for the publisher and the webhook.}
+    GlobalShowList:
+      type: object
+      properties:
+        shows: {type: array, items: {$ref: "#/components/schemas/GlobalShow"}}
+        next: {type: string, description: Absent on the last page.}
+        is_complete: {type: boolean, description: "False if a relay, a region or the registry did not answer."}
+        unreachable: {$ref: "#/components/schemas/Unreachable"}
+    GlobalShow:
+      type: object
+      properties:
+        show: {type: string}
+        state: {$ref: "#/components/schemas/State"}
+        viewer_count: {type: integer}
     RegionAudience:
       type: object
       properties:
@@ -211,6 +270,7 @@ components:
       required: [id]
       properties:
         id: {type: string, pattern: '^[\w.:-]{1,64}$', description: A player fires each ID once.}
+        key: {type: string, pattern: '^\w[\w.:-]{0,63}$', description: The cue replaces the show's earlier one with this key.}
         data: {description: Any JSON value of at most 512 bytes.}
         ttl_seconds: {type: integer, minimum: 1, maximum: 43200, default: 600}
     RegionList:
@@ -222,11 +282,12 @@ components:
       properties:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         unreachable: {$ref: "#/components/schemas/Unreachable"}
-        shows: {type: array, items: {$ref: "#/components/schemas/Show"}}
+        shows: {type: array, description: The 100 with the most viewers and the requested one., items: {$ref: "#/components/schemas/Show"}}
+        live_show_count: {type: integer, description: Live shows with viewers or their origin in the region.}
         feeds: {type: array, items: {$ref: "#/components/schemas/Feed"}}
         down:
           type: array
-          description: Relays and gateways that left gossip without draining in the last hour, and have not returned.
+          description: Relays and gateways that vanished without a drain or a stop in the last hour, and have not returned.
           items: {type: object, properties: {name: {type: string}, role: {type: string}, time: {type: string, format: date-time}}}
     NodeList:
       type: object
@@ -290,6 +351,7 @@ components:
       type: object
       properties:
         shows: {type: array, items: {$ref: "#/components/schemas/Show"}}
+        next: {type: string, description: Absent on the last page.}
         unreachable: {$ref: "#/components/schemas/Unreachable"}
     Show:
       type: object

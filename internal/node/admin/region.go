@@ -3,17 +3,19 @@ package admin
 import (
 	"context"
 	_ "embed"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
+	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
-	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/shows/audience"
+	"github.com/liverelay/liverelay/internal/shows/succession"
 )
 
 // nodeTimeout bounds the delay that a silent node adds to a region-wide request.
@@ -26,42 +28,38 @@ var openAPIDocument []byte
 type Region struct {
 	Name           string
 	PeerRegions    map[string][]string // Node RPC addresses of each other region.
-	GetMembers     func() []membership.Member
-	StoreAddresses []string // Node RPC addresses. Stores are not gossip members.
+	StoreAddresses []string            // Node RPC addresses. Stores are not gossip members.
 	RPCClient      *rpc.Client
-	Revoke         func(context.Context, revocation.Entry) error
-	GetTime        func() time.Time // Dates revocations and cues.
-	FetchShowState func(ctx context.Context, show string) (control.ShowState, error)
-	ListDepartures func() []membership.Departure
-	StartTime      time.Time // ListDepartures has none from before it.
-	// ListRestoredDepartures is that of isolation.DepartureFile, or nil. Members that kept running can outvote it.
-	ListRestoredDepartures func() []membership.Departure
+	Registry       Registry
+	Audience       *audience.Collector
+	Routes         *route.Table
+	// Revoke and FindShowEnd are those of revocation.List.
+	Revoke      func(context.Context, revocation.Entry) error
+	FindShowEnd func(show string) (succession.End, bool)
+	GetTime     func() time.Time // Dates revocations.
 	// WaitForStoreClocks is that of replicated.Log. If it is nil, GetTime is always reliable.
 	WaitForStoreClocks func(context.Context) error
-	// FindShowEndTime is that of revocation.List.
-	FindShowEndTime func(show string) time.Time
-	// ListMissingNodes is that of isolation.ContactMonitor. If it is nil, GetMembers is complete.
-	ListMissingNodes func() []string
 
 	storeNames sync.Map // By address.
-	// partitionTime is when detectPartition last saw a partition, or nil.
-	partitionTime atomic.Pointer[time.Time]
 }
 
 func (r *Region) listEndpoints() map[string]func(*http.Request) (any, error) {
 	return map[string]func(*http.Request) (any, error){
-		"GET /v1/regions":               r.listRegions,
-		"GET /v1/regions/{name}":        r.getOverview,
-		"GET /v1/nodes":                 r.listNodes,
-		"POST /v1/nodes/{name}/drain":   r.drainNode,
-		"GET /v1/nodes/{name}/feeds":    r.listFeeds,
-		"GET /v1/shows":                 r.listShows,
-		"GET /v1/shows/{show}":          r.getShow,
-		"POST /v1/shows/{show}/end":     r.endShow,
-		"GET /v1/shows/{show}/audience": r.getAudience,
-		"GET /v1/sessions":              r.listSessions,
-		"DELETE /v1/sessions/{id}":      r.revokeSession,
-		"POST /v1/revocations":          r.createRevocation,
+		"GET /v1/regions":                    r.listRegions,
+		"GET /v1/regions/{name}":             r.getOverview,
+		"GET /v1/nodes":                      r.listNodes,
+		"POST /v1/nodes/{name}/drain":        r.drainNode,
+		"GET /v1/nodes/{name}/feeds":         r.listFeeds,
+		"GET /v1/shows":                      r.listShows,
+		"GET /v1/shows/{show}":               r.getShow,
+		"POST /v1/shows/{show}/end":          r.endShow,
+		"GET /v1/shows/{show}/audience":      r.getAudience,
+		"PATCH /v1/shows/{show}":             changeShow(r.patchSettings),
+		"POST /v1/shows/{show}/cues":         changeShow(r.createCue),
+		"DELETE /v1/shows/{show}/cues/{key}": changeShow(r.deleteCue),
+		"GET /v1/sessions":                   r.listSessions,
+		"DELETE /v1/sessions/{id}":           r.revokeSession,
+		"POST /v1/revocations":               r.createRevocation,
 	}
 }
 
@@ -76,21 +74,13 @@ func (r Router) RegisterRegion(region *Region) {
 	})
 }
 
-// nodeFailure names a node that is missing from a result.
-type nodeFailure struct {
-	Node    string `json:"node"`
-	Message string `json:"message"`
-	// IsReporterCutOff means that the node that has computed the result is cut off from most of its region.
-	IsReporterCutOff bool `json:"is_reporter_cut_off,omitempty"`
-}
-
 type partialResult struct {
-	Unreachable []nodeFailure `json:"unreachable"`
+	Unreachable []audience.Failure `json:"unreachable"`
 }
 
 // IsProvisional makes rpc.CallHedged prefer a peer that is not cut off.
 func (p partialResult) IsProvisional() bool {
-	return slices.ContainsFunc(p.Unreachable, func(failure nodeFailure) bool { return failure.IsReporterCutOff })
+	return slices.ContainsFunc(p.Unreachable, func(failure audience.Failure) bool { return failure.IsReporterCutOff })
 }
 
 // callMembers calls all members concurrently, and passes the responses to collect in name order.
@@ -108,10 +98,10 @@ func callMembers[Response, Request any](ctx context.Context, client *rpc.Client,
 		})
 	}
 	calls.Wait()
-	failures := []nodeFailure{}
+	failures := []audience.Failure{}
 	for index, member := range members {
 		if errs[index] != nil {
-			failures = append(failures, nodeFailure{Node: member.Name, Message: errs[index].Error()})
+			failures = append(failures, audience.Failure{Node: member.Name, Message: errs[index].Error()})
 		} else {
 			collect(member.Name, responses[index])
 		}
@@ -128,38 +118,30 @@ func (p partialResult) newNotFoundError(kind, name string) error {
 	return rpc.NewError(http.StatusNotFound, "%s %q was not found in this region", kind, name)
 }
 
-// addMissingNodes adds the nodes that gossip has removed only because this node is cut off from them. Call it
-// before callMembers, because gossip may find more of them meanwhile.
-func (r *Region) addMissingNodes(result partialResult) partialResult {
-	if r.ListMissingNodes != nil {
-		for _, name := range r.ListMissingNodes() {
-			result.Unreachable = append(result.Unreachable, nodeFailure{
-				Node: name, Message: "this node is cut off from most of its region", IsReporterCutOff: true,
-			})
-		}
-	}
-	return result
-}
-
-// callRegion is callMembers for the result of listMembers, and also reports the nodes of addMissingNodes.
-func callRegion[Response, Request any](ctx context.Context, r *Region, listMembers func() []membership.Member,
-	path string, request Request, collect func(nodeName string, response Response),
+// callRelays is callMembers for the region's relays, and also reports those that may be cut off.
+func callRelays[Response, Request any](ctx context.Context, r *Region, path string, request Request,
+	collect func(nodeName string, response Response),
 ) partialResult {
-	missing := r.addMissingNodes(partialResult{})
-	result := callMembers(ctx, r.RPCClient, listMembers(), path, request, collect)
-	result.Unreachable = append(result.Unreachable, missing.Unreachable...)
+	roster := r.Audience.GetRoster(ctx)
+	relays := slices.DeleteFunc(roster.Members, func(member membership.Member) bool { return member.Role != membership.RoleRelay })
+	result := callMembers(ctx, r.RPCClient, relays, path, request, collect)
+	result.Unreachable = append(result.Unreachable, roster.Missing...)
 	return result
 }
 
-func (r *Region) listRelays() []membership.Member {
-	return slices.DeleteFunc(slices.Clone(r.GetMembers()), func(member membership.Member) bool { return member.Role != membership.RoleRelay })
-}
-
-func (r *Region) findMember(members []membership.Member, kind, name string) (membership.Member, error) {
-	for _, member := range members {
-		if member.Name == name {
+// findMember returns the relay with name, or unless mustBeRelay the gateway.
+func (r *Region) findMember(ctx context.Context, name string, mustBeRelay bool) (membership.Member, error) {
+	roster := r.Audience.GetRoster(ctx)
+	for _, member := range roster.Members {
+		if member.Name == name && (member.Role == membership.RoleRelay || !mustBeRelay) {
 			return member, nil
 		}
 	}
-	return membership.Member{}, r.addMissingNodes(partialResult{}).newNotFoundError(kind, name)
+	kind := map[bool]string{true: "relay", false: "relay or gateway"}[mustBeRelay]
+	return membership.Member{}, partialResult{roster.Missing}.newNotFoundError(kind, name)
+}
+
+// listRegionNames starts with this node's region.
+func (r *Region) listRegionNames() []string {
+	return append([]string{r.Name}, slices.Sorted(maps.Keys(r.PeerRegions))...)
 }

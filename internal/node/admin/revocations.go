@@ -61,24 +61,10 @@ func (r *Region) createRevocation(request *http.Request) (any, error) {
 	return nil, r.storeRevocation(request.Context(), entries[0])
 }
 
-func (r *Region) endShow(request *http.Request) (any, error) {
-	show, err := parseShowName(request)
-	if err != nil {
-		return nil, err
-	}
-	ctx := context.WithoutCancel(request.Context()) // The caller's timeout may be shorter than the wait.
-	now, err := r.readRegionTime(ctx)
-	if err != nil {
-		return nil, err
-	}
-	entry := revocation.NewEntry(revocation.KindShow, auth.HashClaim(show), now, revocation.DefaultLifetime)
-	return nil, r.storeRevocation(ctx, entry)
-}
-
 // revokeSession revokes the session's token, because a client whose session only closes rejoins at once.
 func (r *Region) revokeSession(request *http.Request) (any, error) {
 	id := request.PathValue("id")
-	list := r.fetchSessions(request.Context(), r.listRelays(), sessionFilter{ID: id, Limit: 1})
+	list := r.fetchSessions(request.Context(), sessionFilter{ID: id, Limit: 1})
 	if len(list.Sessions) == 0 {
 		return nil, list.newNotFoundError("session", id)
 	}

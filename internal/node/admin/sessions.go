@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 
@@ -28,8 +27,6 @@ type sessionFilter struct {
 	ID, Show, SubjectHash       string
 	Limit                       int
 	IncludesEnded, ExcludesOpen bool
-	// hasNodeName means that the request names one relay. Node RPC omits it.
-	hasNodeName bool
 }
 
 func (f sessionFilter) excludes(record *sessionlog.Record) bool {
@@ -68,32 +65,31 @@ func (l LocalNode) findSessions(ctx context.Context, filter sessionFilter) (page
 	return page, err
 }
 
-func (r *Region) fetchSessions(ctx context.Context, relays []membership.Member, filter sessionFilter) sessionList {
-	listRelays := func() []membership.Member { return relays }
+// fetchSessions asks all relays if relays is empty.
+func (r *Region) fetchSessions(ctx context.Context, filter sessionFilter, relays ...membership.Member) sessionList {
 	list := sessionList{sessionPage: sessionPage{Sessions: []Session{}}}
-	list.partialResult = callRegion(ctx, r, listRelays, sessionsPath, filter, func(_ string, page sessionPage) {
+	addPage := func(_ string, page sessionPage) {
 		list.Sessions = append(list.Sessions, page.Sessions...)
 		list.TotalCount += page.TotalCount
-	})
-	list.partialResult = r.addLostRelays(ctx, list.partialResult)
-	if !filter.hasNodeName {
-		list.partialResult = r.addJoinedRelays(list.partialResult, relays)
+	}
+	if len(relays) == 0 {
+		list.partialResult = callRelays(ctx, r, sessionsPath, filter, addPage)
+	} else {
+		list.partialResult = callMembers(ctx, r.RPCClient, relays, sessionsPath, filter, addPage)
 	}
 	list.truncate(filter)
 	return list
 }
 
 func (r *Region) listSessions(request *http.Request) (any, error) {
-	relays, filter := r.listRelays(), sessionFilter{Limit: defaultSessionLimit}
-	query, err := url.ParseQuery(request.URL.RawQuery)
+	var relays []membership.Member
+	filter := sessionFilter{Limit: defaultSessionLimit}
+	query, err := parseQuery(request, "show", "subject", "state", "node", "limit")
 	if err != nil {
-		return nil, rpc.NewError(http.StatusBadRequest, "invalid query, expected percent-encoded values: %v", err)
+		return nil, err
 	}
-	for name, values := range query {
-		if len(values) != 1 || values[0] == "" {
-			return nil, rpc.NewError(http.StatusBadRequest, "%.40s is %.80q, expected one non-empty value", name, values)
-		}
-		switch value := values[0]; name {
+	for name, value := range query {
+		switch name {
 		case "show":
 			filter.Show = value
 		case "subject":
@@ -104,19 +100,16 @@ func (r *Region) listSessions(request *http.Request) (any, error) {
 			}
 			filter.IncludesEnded, filter.ExcludesOpen = value != "open", value == "ended"
 		case "node":
-			relay, err := r.findMember(relays, "relay", value)
+			relay, err := r.findMember(request.Context(), value, true)
 			if err != nil {
 				return nil, err
 			}
-			relays, filter.hasNodeName = []membership.Member{relay}, true
+			relays = []membership.Member{relay}
 		case "limit":
 			if filter.Limit, err = strconv.Atoi(value); err != nil || filter.Limit < 0 || filter.Limit > maxSessionLimit {
 				return nil, rpc.NewError(http.StatusBadRequest, "limit is %q, expected 0 to %d", value, maxSessionLimit)
 			}
-		default:
-			return nil, rpc.NewError(http.StatusBadRequest,
-				"unknown query parameter %q, expected show, subject, state, node or limit", name)
 		}
 	}
-	return r.fetchSessions(request.Context(), relays, filter), nil
+	return r.fetchSessions(request.Context(), filter, relays...), nil
 }

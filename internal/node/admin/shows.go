@@ -1,15 +1,20 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
+	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
-	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/shows/registry"
 )
+
+const defaultShowLimit = 1000
 
 type showSummary struct {
 	Show         string `json:"show"`
@@ -23,6 +28,7 @@ type showSummary struct {
 
 type showList struct {
 	Shows []showSummary `json:"shows"`
+	Next  string        `json:"next,omitempty"`
 	partialResult
 }
 
@@ -41,20 +47,24 @@ type showDetail struct {
 	partialResult
 }
 
-// fetchFeeds returns the feeds by show name: of one show, or of all if show is empty.
-func (r *Region) fetchFeeds(ctx context.Context, show string) (map[string][]feed, partialResult) {
+// feedFilter selects the feeds of Shows, and of the names after After and up to Last. An empty field selects all.
+type feedFilter struct {
+	Shows       []string
+	After, Last string
+}
+
+func (f feedFilter) excludes(status cascade.ShowStatus) bool {
+	return len(f.Shows) > 0 && !slices.Contains(f.Shows, status.Show) || status.Show <= f.After || f.Last != "" && status.Show > f.Last
+}
+
+// fetchFeeds returns the feeds by show name.
+func (r *Region) fetchFeeds(ctx context.Context, filter feedFilter) (map[string][]feed, partialResult) {
 	feeds := map[string][]feed{}
-	var relays []membership.Member
-	listRelays := func() []membership.Member {
-		relays = r.listRelays()
-		return relays
-	}
-	partial := callRegion(ctx, r, listRelays, showsPath, show, func(nodeName string, statuses []cascade.ShowStatus) {
+	return feeds, callRelays(ctx, r, showsPath, filter, func(nodeName string, statuses []cascade.ShowStatus) {
 		for _, status := range statuses {
 			feeds[status.Show] = append(feeds[status.Show], feed{nodeName, status})
 		}
 	})
-	return feeds, r.addJoinedRelays(r.addLostRelays(ctx, partial), relays)
 }
 
 func summarizeFeeds(feeds []feed) showSummary {
@@ -79,17 +89,65 @@ func summarizeShows(feeds map[string][]feed) []showSummary {
 	return summaries
 }
 
-func (r *Region) listShows(request *http.Request) (any, error) {
-	feeds, partial := r.fetchFeeds(request.Context(), "")
-	return showList{summarizeShows(feeds), partial}, nil
+// showPage selects the first limit shows whose names follow after.
+type showPage struct {
+	after string
+	limit int
 }
 
-func (r *Region) listFeeds(request *http.Request) (any, error) {
-	relay, err := r.findMember(r.listRelays(), "relay", request.PathValue("name"))
+func (r *Region) listShows(request *http.Request) (any, error) {
+	query, err := parseQuery(request, "scope", "after", "limit")
 	if err != nil {
 		return nil, err
 	}
-	statuses, err := rpc.Call[string, []cascade.ShowStatus](request.Context(), r.RPCClient, relay.NodeAddress, showsPath, "")
+	limit, err := strconv.Atoi(cmp.Or(query["limit"], strconv.Itoa(defaultShowLimit)))
+	if err != nil || limit < 1 || limit > registry.MaxPageSize {
+		return nil, rpc.NewError(http.StatusBadRequest, "limit is %.80q, expected 1 to %d", query["limit"], registry.MaxPageSize)
+	}
+	switch page := (showPage{query["after"], limit}); query["scope"] {
+	case "global":
+		return r.listGlobalShows(request.Context(), page), nil
+	case "region", "":
+		return r.listRegionShows(request.Context(), page), nil
+	default:
+		return nil, rpc.NewError(http.StatusBadRequest, "scope is %.80q, expected region or global", query["scope"])
+	}
+}
+
+// listRegionCounts returns the shows that have viewers or their origin in the region, and how many of them are live.
+func (r *Region) listRegionCounts(ctx context.Context) (counts map[string]int, liveCount int) {
+	counts, _ = r.Audience.ListCounts(ctx, false)
+	for _, entry := range r.Routes.ListLive(time.Now()) {
+		if count := counts[entry.Show]; count > 0 || entry.Origin.Region == r.Name {
+			counts[entry.Show] = count
+			liveCount++
+		}
+	}
+	return counts, liveCount
+}
+
+// listRegionShows takes the end of the page from the counts, so that the relays send no more than the page.
+func (r *Region) listRegionShows(ctx context.Context, page showPage) showList {
+	filter := feedFilter{After: page.after}
+	counts, _ := r.listRegionCounts(ctx)
+	maps.DeleteFunc(counts, func(show string, _ int) bool { return show <= page.after })
+	if len(counts) > page.limit {
+		filter.Last = slices.Sorted(maps.Keys(counts))[page.limit-1]
+	}
+	feeds, partial := r.fetchFeeds(ctx, filter)
+	list := showList{summarizeShows(feeds), filter.Last, partial}
+	if len(list.Shows) > page.limit {
+		list.Shows, list.Next = list.Shows[:page.limit], list.Shows[page.limit-1].Show
+	}
+	return list
+}
+
+func (r *Region) listFeeds(request *http.Request) (any, error) {
+	relay, err := r.findMember(request.Context(), request.PathValue("name"), true)
+	if err != nil {
+		return nil, err
+	}
+	statuses, err := rpc.Call[feedFilter, []cascade.ShowStatus](request.Context(), r.RPCClient, relay.NodeAddress, showsPath, feedFilter{})
 	list := feedList{[]feed{}}
 	for _, status := range statuses {
 		list.Feeds = append(list.Feeds, feed{relay.Name, status})
@@ -99,7 +157,7 @@ func (r *Region) listFeeds(request *http.Request) (any, error) {
 
 func (r *Region) getShow(request *http.Request) (any, error) {
 	show := request.PathValue("show")
-	feeds, partial := r.fetchFeeds(request.Context(), show)
+	feeds, partial := r.fetchFeeds(request.Context(), feedFilter{Shows: []string{show}})
 	if feeds[show] == nil {
 		return nil, partial.newNotFoundError("show", show)
 	}

@@ -85,7 +85,9 @@ type Admin struct {
 	Listen Address `yaml:"listen"`
 	// TokenFile enables the admin API.
 	TokenFile string `yaml:"token_file"`
-	// ReadTokenFile holds a second token, which allows only GET requests.
+	// BackendTokenFile holds a token that runs shows and revokes tokens, and cannot drain a node.
+	BackendTokenFile string `yaml:"backend_token_file,omitempty"`
+	// ReadTokenFile holds a third token, which allows only GET requests.
 	ReadTokenFile string `yaml:"read_token_file,omitempty"`
 	// Pprof serves Go profiles without authentication. It is off because a profile costs CPU time
 	// and shows internal state; turn it on to investigate performance. See journal/configuration.md.
@@ -104,6 +106,8 @@ type Gateway struct {
 	// WebhookURL receives the changes of each show's state, signed with the secrets in WebhookSecretFile.
 	WebhookURL        string `yaml:"webhook_url,omitempty"`
 	WebhookSecretFile string `yaml:"webhook_secret_file,omitempty"`
+	// WebhookConcurrency is the highest number of webhooks that await an answer.
+	WebhookConcurrency int `yaml:"webhook_concurrency,omitempty"`
 }
 
 // Relay configures the relay role.
@@ -155,7 +159,7 @@ type Testing struct {
 func New() *Config {
 	return &Config{
 		Log:     Log{Level: "info", Format: "text"},
-		Gateway: Gateway{MaxConnections: 20_000},
+		Gateway: Gateway{MaxConnections: 20_000, WebhookConcurrency: 128},
 		Relay: Relay{
 			Capacity: 6000, MaxShows: 1024, MaxHosts: 1024, MaxCacheMiB: 2048, FanOut: 20, GSO: true,
 			DrainTimeout: 30 * time.Second, SessionLifetime: 12 * time.Hour, TicketLifetime: 10 * time.Minute,

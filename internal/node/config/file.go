@@ -153,7 +153,7 @@ func (c *Config) listPaths() []*string {
 	paths := []*string{
 		&c.Node.KeyFile, &c.Node.StateDirectory, &c.Tokens.PublicKeyFile, &c.Admin.TokenFile,
 		&c.Gateway.TLSCertificateFile, &c.Gateway.TLSKeyFile, &c.Store.Directory,
-		&c.Admin.ReadTokenFile, &c.Gateway.WebhookSecretFile,
+		&c.Admin.BackendTokenFile, &c.Admin.ReadTokenFile, &c.Gateway.WebhookSecretFile,
 	}
 	if c.Testing != nil {
 		paths = append(paths, &c.Testing.HistoryFile)

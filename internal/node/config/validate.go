@@ -129,6 +129,8 @@ func isAuthenticatedURL(text string) bool {
 func (c *Config) validateGateway(v *validator) {
 	gateway := &c.Gateway
 	v.require(gateway.MaxConnections >= 1, "gateway.max_connections is %d, expected at least 1", gateway.MaxConnections)
+	v.require(gateway.WebhookConcurrency >= 1 && gateway.WebhookConcurrency <= 4096,
+		"gateway.webhook_concurrency is %d, expected 1 to 4096", gateway.WebhookConcurrency)
 	v.require((gateway.WebhookURL == "") == (gateway.WebhookSecretFile == ""),
 		"gateway.webhook_url and gateway.webhook_secret_file must be set together")
 	v.require(gateway.WebhookURL == "" || isAuthenticatedURL(gateway.WebhookURL),

@@ -24,6 +24,9 @@ export function isShowEnd(error) {
 }
 export function describeError(error) {
     if (error instanceof StatusError) {
+        const reason = /show.(?:has )?ended; reason: (.*)/.exec(error.message)?.[1];
+        if (reason)
+            return `The show has ended: ${reason}`;
         return GATEWAY_MESSAGES.find(([pattern]) => pattern.test(error.message))?.[1] ?? error.message;
     }
     // `fetch` reports each network failure as one of these.

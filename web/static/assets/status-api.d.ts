@@ -57,7 +57,9 @@ export interface Overview {
         role: string;
         time: string;
     }[];
+    /** The 100 with the most viewers, and the selected one. */
     shows: Show[];
+    live_show_count: number;
     feeds: Feed[];
 }
 export declare class AdminError extends Error {

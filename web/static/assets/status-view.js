@@ -10,7 +10,7 @@ const markProblem = (text, title = "") => createElement("span", { class: "proble
 const countViewers = ({ nodes }) => nodes.reduce((sum, node) => sum + node.viewer_count, 0);
 export function renderStatus(regions, selected) {
     const main = document.querySelector("main");
-    const overview = selected.overview ?? { nodes: [], unreachable: [], shows: [], feeds: [] };
+    const overview = selected.overview ?? { nodes: [], unreachable: [], shows: [], feeds: [], live_show_count: 0 };
     main.hidden = false;
     main.classList.toggle("stale", selected.error !== undefined);
     updateChildren(getElement("regions"), regions.map((region) => createRegionButton(region, region === selected)));
@@ -39,7 +39,7 @@ function createTotals(region, overview) {
         "Joins/s": formatNumber(region.getRate(relays, "join_count")),
         "Resumes/s": formatNumber(region.getRate(relays, "resume_count")),
         "Ready relays": formatNumber(relays.filter((node) => node.ready && !node.origin_only).length),
-        "Live shows": formatNumber(overview.shows.filter((show) => show.live).length),
+        "Live shows": formatNumber(overview.live_show_count),
         "Store quorum": hasQuorum(overview) ? `Yes, ${votes}` : markProblem(`Lost, ${votes}`),
         Registry: hasRegistry(overview) ? "Available" : markProblem("No leader"),
     }).map(([label, value]) => createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value)));

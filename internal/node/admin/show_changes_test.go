@@ -1,0 +1,132 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+const cuesPattern = "POST /v1/shows/shoes/cues"
+
+func TestKeyedCuesReplaceEachOther(t *testing.T) {
+	runWithDeployment(t, func(d *deployment) {
+		data := `"` + strings.Repeat("a", 500) + `"`
+		for index := range 100 {
+			d.requireResponse(cuesPattern, fmt.Sprintf(`{"id": "bid-%d", "key": "bid", "data": %s}`, index, data), http.StatusNoContent)
+		}
+		for index := range 10 {
+			d.requireResponse(cuesPattern, fmt.Sprintf(`{"id": "lot-%d", "data": %s}`, index, data), http.StatusNoContent)
+		}
+		sold := fmt.Sprintf(`{"id": "sold", "data": %s}`, data)
+		if response := serveRequest(d.router, "backend", cuesPattern, sold); response.Code != 429 || response.Header().Get("Retry-After") == "" {
+			d.t.Errorf("status %d and headers %v, expected 429 with Retry-After", response.Code, response.Header())
+		}
+		for range 2 {
+			d.requireResponse("DELETE /v1/shows/shoes/cues/bid", "", http.StatusNoContent)
+		}
+		d.requireResponse(cuesPattern, sold, http.StatusNoContent)
+	})
+}
+
+func TestRepeatedCueID(t *testing.T) {
+	runWithDeployment(t, func(d *deployment) {
+		d.requireResponse(cuesPattern, `{"id": "sale", "data": {"a": 1, "b": 2}, "ttl_seconds": 5}`, http.StatusNoContent)
+		d.requireResponse(cuesPattern, `{"id": "sale", "data": {"b": 2, "a": 1}, "ttl_seconds": 5}`, http.StatusNoContent)
+		d.requireResponse(cuesPattern, `{"id": "sale", "data": {"a": 1, "b": 3}, "ttl_seconds": 5}`, http.StatusConflict)
+		d.requireResponse(cuesPattern, `{"id": "sale", "data": {"a": 1, "b": 2}, "ttl_seconds": 6}`, http.StatusConflict)
+		time.Sleep(6 * time.Second)
+		d.requireResponse(cuesPattern, `{"id": "sale", "data": {"a": 1, "b": 2}, "ttl_seconds": 5}`, http.StatusConflict, "expired")
+	})
+}
+
+func TestOneOfTwoRegionsContentsIsStoredWhileAVoterIsDown(t *testing.T) {
+	runWithDeployment(t, func(d *deployment) {
+		d.voters.Kill(0)
+		time.Sleep(5 * time.Second)
+		for round := range 50 {
+			var statuses [2]int
+			var posts sync.WaitGroup
+			for index, name := range []string{"eu-gateway-1", "us-gateway-1"} {
+				posts.Go(func() {
+					time.Sleep(time.Duration(2*round*(1-index)) * time.Millisecond)
+					statuses[index] = serveRequest(d.nodes[name].router, "token", cuesPattern, fmt.Sprintf(`{"id": "%d", "data": %d}`, round, index)).Code
+				})
+			}
+			if posts.Wait(); statuses != [2]int{204, 409} && statuses != [2]int{409, 204} {
+				d.t.Errorf("round %d: statuses = %v, expected 204 and 409", round, statuses)
+			}
+		}
+	})
+}
+
+func TestRegionThatIsCutOffAcceptsNoSecondContent(t *testing.T) {
+	runWithDeployment(t, func(d *deployment) {
+		d.cutOffNodes("eu-gateway-1")
+		startTime := time.Now()
+		d.requireResponse(cuesPattern, `{"id": "sale", "data": 1}`, http.StatusServiceUnavailable, "outcome is unknown")
+		d.requireResponse("PATCH /v1/shows/shoes", `{"record": true}`, http.StatusServiceUnavailable)
+		if elapsed := time.Since(startTime); elapsed >= 2*time.Second {
+			d.t.Errorf("two refusals took %v, expected under 1 s each", elapsed)
+		}
+		if status := serveRequest(d.nodes["us-gateway-1"].router, "token", cuesPattern, `{"id": "sale", "data": 2}`).Code; status != 204 {
+			d.t.Errorf("the other region answers %d, expected 204", status)
+		}
+		d.cutOffNodes()
+		d.requireResponse(cuesPattern, `{"id": "sale", "data": 1}`, http.StatusConflict)
+	})
+}
+
+func TestCueIsStoredAlthoughTheCallerHasDisconnected(t *testing.T) {
+	runWithDeployment(t, func(d *deployment) {
+		ctx, cancel := context.WithCancel(d.ctx)
+		cancel()
+		request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/shows/shoes/cues", strings.NewReader(`{"id":"sale"}`))
+		request.Header.Set("Authorization", "Bearer token")
+		d.router.Mux.ServeHTTP(httptest.NewRecorder(), request)
+		d.requireResponse(cuesPattern, `{"id": "sale", "data": 1}`, http.StatusConflict)
+	})
+}
+
+func TestPatchKeepsTheOtherSettings(t *testing.T) {
+	runWithDeployment(t, func(d *deployment) {
+		const expected = `{"presentation_delay_ms":400,"record":true}`
+		d.requireResponse("PATCH /v1/shows/shoes", `{"record": true}`, http.StatusOK)
+		d.requireResponse("PATCH /v1/shows/shoes", `{"presentation_delay_ms": 400}`, http.StatusOK, expected)
+		d.requireResponse("GET /v1/shows/shoes/audience", "", http.StatusOK, `"state":"not_started","settings":`+expected)
+	})
+}
+
+func TestEndWaitsOnlyForACueThatViewersMayNotHaveFired(t *testing.T) {
+	runWithDeployment(t, func(d *deployment) {
+		requireWait := func(condition string, expected time.Duration) {
+			startTime := time.Now()
+			d.requireResponse("POST /v1/shows/shoes/end", `{"reason": "sold out"}`, http.StatusNoContent)
+			end, _ := d.region.FindShowEnd("shoes")
+			if wait := time.UnixMicro(end.Time).Sub(startTime); (wait-expected).Abs() > 50*time.Millisecond || end.Message != "sold out" {
+				d.t.Errorf("%s: the end %+v took effect after %v, expected %v", condition, end, wait, expected)
+			}
+		}
+		postCue := func(id string) { d.requireResponse(cuesPattern, `{"id": "`+id+`"}`, http.StatusNoContent) }
+		requireWait("without a cue", 0)
+		time.Sleep(time.Minute)
+		postCue("first")
+		requireWait("after a cue", cuePlayoutTime)
+		postCue("second")
+		requireWait("as a repetition", 0)
+		time.Sleep(time.Minute)
+		d.requireResponse("PATCH /v1/shows/shoes", `{"presentation_delay_ms": 2000}`, http.StatusOK)
+		postCue("third")
+		requireWait("with a long delay", cuePlayoutTime+1200*time.Millisecond)
+		time.Sleep(time.Minute)
+		postCue("fourth")
+		d.update(func() { d.cutOff = []string{"eu-gateway-1"} })
+		requireWait("after a cue and the loss of the registry", cuePlayoutTime)
+		time.Sleep(time.Minute)
+		requireWait("without the registry", 0)
+	})
+}

@@ -1,0 +1,252 @@
+package audience
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/shows/state"
+)
+
+const (
+	// demandLifetime is how long a node keeps its streams after the latest query.
+	demandLifetime = 5 * time.Minute
+	// A query waits this long for a new source in its region, or for a new peer. It thus ends within a second.
+	nodeStartTimeout = 500 * time.Millisecond
+	peerStartTimeout = 850 * time.Millisecond
+	rosterInterval   = time.Second
+)
+
+var errNoAnswer = errors.New("the node has not answered yet")
+
+// Options describes the node of a Collector.
+type Options struct {
+	Region string
+	// PeerRegions and StoreAddresses hold node RPC addresses.
+	PeerRegions    map[string][]string
+	StoreAddresses []string
+	RPCClient      *rpc.Client
+	// GetMembers and ListDepartures are those of membership.List, and ListNodes is that of registry.Client.
+	GetMembers     func() []membership.Member
+	ListDepartures func() []membership.Departure
+	ListNodes      func(ctx context.Context, region string) ([]state.Node, error)
+}
+
+// Collector follows the counts while they are in demand. It is safe for concurrent use.
+type Collector struct {
+	options Options
+	ctx     context.Context
+
+	mutex sync.Mutex
+	// The streams of this region are in demand since regionDemandTime, and those of the peers since peerDemandTime.
+	regionDemandTime, peerDemandTime time.Time
+	// roster is nil while nothing is in demand.
+	roster  *roster
+	sources map[sourceID]*source
+	// totals are the sums over this region's sources, and subscribers hold the changes that each has yet to get.
+	totals      map[string]int
+	subscribers map[*rpc.Stream]map[string]int
+	// changed is closed and replaced when a source or the roster gets its first answer.
+	changed chan struct{}
+}
+
+// sourceID has the region of a peer, the name of a relay or gateway in this region, or for a store neither.
+type sourceID struct{ region, name, address string }
+
+// source is the state of one stream.
+type source struct {
+	stop context.CancelFunc
+	// startDeadline is zero once the first attempt has a result.
+	startDeadline time.Time
+	// err is nil while the stream works. counts and missing are empty otherwise.
+	err     error
+	counts  map[string]int
+	missing []Failure
+}
+
+// NewCollector returns a Collector that runs until ctx ends. It costs nothing until the first query.
+func NewCollector(ctx context.Context, options Options) *Collector {
+	return &Collector{
+		options: options, ctx: ctx, sources: map[sourceID]*source{}, totals: map[string]int{},
+		subscribers: map[*rpc.Stream]map[string]int{}, changed: make(chan struct{}),
+	}
+}
+
+// waitForSources renews the demand, and returns once no source or roster that is needed is within its start timeout.
+func (c *Collector) waitForSources(ctx context.Context, needsPeers bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	hasPeers := time.Since(c.peerDemandTime) < demandLifetime
+	if c.regionDemandTime = time.Now(); needsPeers {
+		c.peerDemandTime = time.Now()
+	}
+	if c.roster == nil {
+		c.roster = &roster{startDeadline: time.Now().Add(nodeStartTimeout)}
+		go c.followRoster(c.roster)
+	}
+	if c.roster.isOutdated(c.options.GetMembers()) || needsPeers && !hasPeers {
+		c.updateSources()
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerStartTimeout)
+	defer cancel()
+	for ctx.Err() == nil {
+		deadline, changed := c.roster.startDeadline, c.changed
+		for id, s := range c.sources {
+			if s.startDeadline.After(deadline) && (id.region == "" || needsPeers && !c.hasCompletePeer(id.region)) {
+				deadline = s.startDeadline
+			}
+		}
+		if time.Until(deadline) <= 0 {
+			return
+		}
+		c.mutex.Unlock()
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-time.After(time.Until(deadline)):
+		}
+		c.mutex.Lock()
+	}
+}
+
+// finishStart clears a start deadline. It requires mutex.
+func (c *Collector) finishStart(deadline *time.Time) {
+	if !deadline.IsZero() {
+		*deadline = time.Time{}
+		close(c.changed)
+		c.changed = make(chan struct{})
+	}
+}
+
+// followRoster updates the sources until the demand ends.
+func (c *Collector) followRoster(r *roster) {
+	for isInDemand := true; isInDemand; sleep(c.ctx, rosterInterval) {
+		ctx, cancel := context.WithTimeout(c.ctx, rosterInterval)
+		registered, err := c.options.ListNodes(ctx, c.options.Region)
+		cancel()
+		c.mutex.Lock()
+		if err == nil {
+			r.registered, r.hasRegistered = registered, true
+		}
+		if isInDemand = time.Since(c.regionDemandTime) < demandLifetime && c.ctx.Err() == nil; isInDemand {
+			c.updateSources()
+			c.listMissingRelays() // It notes a partition also between two queries.
+		} else {
+			c.roster = nil
+			c.replaceSources(nil)
+		}
+		c.finishStart(&r.startDeadline)
+		c.mutex.Unlock()
+	}
+}
+
+// updateSources requires mutex.
+func (c *Collector) updateSources() {
+	c.roster.updateNodes(c.options.GetMembers(), c.options.ListDepartures(), c.options.StoreAddresses)
+	timeouts := map[sourceID]time.Duration{}
+	for id := range c.roster.nodes {
+		timeouts[id] = nodeStartTimeout
+	}
+	for region, addresses := range c.options.PeerRegions {
+		for _, address := range addresses {
+			if time.Since(c.peerDemandTime) < demandLifetime {
+				timeouts[sourceID{region: region, address: address}] = peerStartTimeout
+			}
+		}
+	}
+	c.replaceSources(timeouts)
+}
+
+// replaceSources takes the start timeout of each source. It requires mutex.
+func (c *Collector) replaceSources(timeouts map[sourceID]time.Duration) {
+	for id, s := range c.sources {
+		if timeouts[id] == 0 {
+			s.stop()
+			c.clearSource(id, s, errNoAnswer)
+			delete(c.sources, id)
+		}
+	}
+	for id, timeout := range timeouts {
+		if c.sources[id] == nil {
+			ctx, stop := context.WithCancel(c.ctx)
+			s := &source{stop: stop, startDeadline: time.Now().Add(timeout), err: errNoAnswer, counts: map[string]int{}}
+			c.sources[id] = s
+			go c.followSource(ctx, id, s)
+		}
+	}
+}
+
+func (c *Collector) followSource(ctx context.Context, id sourceID, s *source) {
+	for ; ctx.Err() == nil; sleep(ctx, redialDelay) {
+		err := c.receiveUpdates(ctx, id, s)
+		c.mutex.Lock()
+		c.clearSource(id, s, err)
+		c.mutex.Unlock()
+	}
+}
+
+func (c *Collector) receiveUpdates(ctx context.Context, id sourceID, s *source) error {
+	path := nodePath
+	if id.region != "" {
+		path = regionPath
+	}
+	stream, err := c.options.RPCClient.OpenStream(ctx, id.address, path)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for {
+		var received update
+		message, err := stream.Receive(silenceTimeout)
+		if err == nil {
+			err = json.Unmarshal(message, &received)
+		}
+		if err != nil {
+			return fmt.Errorf("stream from %s: %w", id.address, err)
+		}
+		if id.name != "" && received.Name != id.name {
+			return fmt.Errorf("node %s has the address %s now", received.Name, id.address)
+		}
+		c.mutex.Lock()
+		if ctx.Err() == nil { // replaceSources has not removed s.
+			for show, count := range received.Changes {
+				c.setCount(id, s, show, count)
+			}
+			s.err, s.missing = nil, received.Missing
+			c.finishStart(&s.startDeadline)
+		}
+		c.mutex.Unlock()
+	}
+}
+
+// clearSource requires mutex.
+func (c *Collector) clearSource(id sourceID, s *source, err error) {
+	for show := range s.counts {
+		c.setCount(id, s, show, 0)
+	}
+	s.err, s.missing = err, nil
+	c.finishStart(&s.startDeadline)
+}
+
+// setCount requires mutex.
+func (c *Collector) setCount(id sourceID, s *source, show string, count int) {
+	sum := c.totals[show] + count - s.counts[show]
+	storeCount(s.counts, show, count)
+	if id.region == "" {
+		storeCount(c.totals, show, sum)
+		for _, changes := range c.subscribers {
+			changes[show] = sum
+		}
+	}
+}
+
+func storeCount(counts map[string]int, show string, count int) {
+	if counts[show] = count; count == 0 {
+		delete(counts, show)
+	}
+}

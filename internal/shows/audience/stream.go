@@ -1,0 +1,114 @@
+// Package audience keeps the viewer counts of all shows in the memory of a node that is asked for them.
+//
+// That node follows a stream from each node of its region, and one from each peer of the other regions, which sums its
+// own region in the same way. A stream has all counts once, and then only the changes. None needs a quorum.
+// journal/viewer-counts.md gives the reasons.
+package audience
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"math"
+	"net/http"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+)
+
+const (
+	nodePath   = "/v1/audience/node"
+	regionPath = "/v1/audience/region"
+	// A stream has a message in each pushInterval, and is lost after silenceTimeout. So over two streams, no count is
+	// older than 2 s.
+	pushInterval   = 400 * time.Millisecond
+	silenceTimeout = time.Second
+	redialDelay    = 500 * time.Millisecond
+)
+
+// Failure names a node that is missing from a result.
+type Failure struct {
+	Node    string `json:"node"`
+	Message string `json:"message"`
+	// IsReporterCutOff means that the node that has computed the result is cut off from most of its region.
+	IsReporterCutOff bool `json:"is_reporter_cut_off,omitempty"`
+}
+
+// update is one message of a stream.
+type update struct {
+	// Name is that of the sender, because another node may have taken an address.
+	Name string `json:"name,omitempty"`
+	// Changes has 0 for a show that has lost its last viewer.
+	Changes map[string]int `json:"changes,omitempty"`
+	// Missing are the relays that a region's counts lack.
+	Missing []Failure `json:"missing,omitempty"`
+}
+
+func pushUpdates(ctx context.Context, stream *rpc.Stream, makeUpdate func() update) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, stream.Close)
+	go func() {
+		defer cancel()
+		_, _ = stream.Receive(math.MaxInt64) // The follower sends nothing, so this returns when it closes the stream.
+	}()
+	for ctx.Err() == nil {
+		message, _ := json.Marshal(makeUpdate()) // An update is always encodable.
+		if stream.Send(message) != nil {
+			return
+		}
+		sleep(ctx, pushInterval)
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
+
+// ServeNode serves a node's own counts until ctx ends. listCounts returns a new map. It is nil on a gateway or a store,
+// whose stream only shows that it is reachable.
+func ServeNode(ctx context.Context, mux *http.ServeMux, name string, listCounts func() map[string]int) {
+	rpc.HandleStream(mux, nodePath, func(stream *rpc.Stream) {
+		var sent map[string]int
+		pushUpdates(ctx, stream, func() update {
+			if listCounts == nil {
+				return update{Name: name}
+			}
+			counts := listCounts()
+			changes := map[string]int{}
+			for _, shows := range []map[string]int{sent, counts} {
+				for show := range shows {
+					if counts[show] != sent[show] {
+						changes[show] = counts[show]
+					}
+				}
+			}
+			sent = counts
+			return update{Name: name, Changes: changes}
+		})
+	})
+}
+
+// ServeRegion serves the sums of the collector's region to other regions until ctx ends.
+func (c *Collector) ServeRegion(ctx context.Context, mux *http.ServeMux) {
+	rpc.HandleStream(mux, regionPath, func(stream *rpc.Stream) {
+		c.waitForSources(ctx, false)
+		c.mutex.Lock()
+		c.subscribers[stream] = maps.Clone(c.totals)
+		c.mutex.Unlock()
+		pushUpdates(ctx, stream, func() update {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.regionDemandTime = time.Now()
+			changes := c.subscribers[stream]
+			c.subscribers[stream] = map[string]int{}
+			return update{Changes: changes, Missing: c.listMissingRelays()}
+		})
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		delete(c.subscribers, stream)
+	})
+}
