@@ -58,6 +58,7 @@ func TestLinksAreRenewedWithEachKeyChange(t *testing.T) {
 		return keyring
 	}
 	runFleetWithKeyring(t, loadKeyring, 3, []int{2, 3}, func(t *testing.T, f *fleet) {
+		f.keepShowLarge()
 		originNode, child := f.regions[0][0], f.regions[0][1]
 		originNode.startHost(testShow, false)
 		viewers := startObservers(slices.Concat(f.regions...)...)

@@ -22,7 +22,7 @@ func TestTreeRoutesAroundStutteringHops(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runFleet(t, 3, []int{1, 8}, func(t *testing.T, f *fleet) {
+			runLargeFleet(t, 3, []int{1, 8}, func(t *testing.T, f *fleet) {
 				originNode, ranked := f.regions[0][0], rankNodes(f.regions[1])
 				originNode.startHost(testShow, false)
 				viewers := startObservers(ranked...)
@@ -55,7 +55,7 @@ func (f *fleet) measureMeanCopyCount(duration time.Duration) float64 {
 }
 
 func TestSinglePauseOfTheOriginChangesNoParent(t *testing.T) {
-	runFleet(t, 3, []int{1, 8}, func(t *testing.T, f *fleet) {
+	runLargeFleet(t, 3, []int{1, 8}, func(t *testing.T, f *fleet) {
 		originNode, ranked := f.regions[0][0], rankNodes(f.regions[1])
 		originNode.startHost(testShow, false)
 		startObservers(ranked...)
@@ -69,7 +69,7 @@ func TestSinglePauseOfTheOriginChangesNoParent(t *testing.T) {
 }
 
 func TestFullBackboneDropsTheCopyForTheFirstRoot(t *testing.T) {
-	runFleet(t, 3, []int{1, 4}, func(t *testing.T, f *fleet) {
+	runLargeFleet(t, 3, []int{1, 4}, func(t *testing.T, f *fleet) {
 		originNode, ranked := f.regions[0][0], rankNodes(f.regions[1])
 		originNode.startHost(testShow, false)
 		startObservers(ranked...)
@@ -87,7 +87,7 @@ func TestFullBackboneDropsTheCopyForTheFirstRoot(t *testing.T) {
 }
 
 func TestRelayWithOnlyLateParentsIsCutOff(t *testing.T) {
-	runFleet(t, 3, []int{1, 1}, func(t *testing.T, f *fleet) {
+	runLargeFleet(t, 3, []int{1, 1}, func(t *testing.T, f *fleet) {
 		originNode := f.regions[0][0]
 		originNode.startHost(testShow, false)
 		feed := f.regions[1][0].Acquire(testShow)

@@ -22,7 +22,7 @@ func TestLateParentIsReplacedUntilItRecovers(t *testing.T) {
 		hasTimelyAudio bool
 		clockOffset    time.Duration
 	}{{false, 0}, {true, 0}, {false, time.Minute}} {
-		runFleet(t, 2, []int{1, 8}, func(t *testing.T, f *fleet) {
+		runLargeFleet(t, 2, []int{1, 8}, func(t *testing.T, f *fleet) {
 			originNode, lateRoot, phase := f.regions[0][0], rankNodes(f.regions[1])[0], fmt.Sprintf("%+v", test)
 			originNode.hostDelay.Store(int64(-test.clockOffset))
 			publication := originNode.startHost(testShow, false)
@@ -50,7 +50,7 @@ func TestLateParentIsReplacedUntilItRecovers(t *testing.T) {
 }
 
 func TestLateHostCausesNoReparenting(t *testing.T) {
-	runFleet(t, 2, []int{1, 8}, func(t *testing.T, f *fleet) {
+	runLargeFleet(t, 2, []int{1, 8}, func(t *testing.T, f *fleet) {
 		originNode := f.regions[0][0]
 		originNode.startHost(testShow, false)
 		viewers := startObservers(f.regions[1]...)

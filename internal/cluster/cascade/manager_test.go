@@ -64,7 +64,7 @@ func TestWaitingViewersGetLateAndReconnectedHosts(t *testing.T) {
 func TestDeadRelayOfEveryRankCostsItsSubtreeLittle(t *testing.T) {
 	for _, region := range []int{0, 1} {
 		for rank := range 9 {
-			runFleet(t, 3, []int{20, 20}, func(_ *testing.T, f *fleet) {
+			runLargeFleet(t, 3, []int{20, 20}, func(_ *testing.T, f *fleet) {
 				originNode := rankNodes(f.regions[0])[19]
 				originNode.startHost(testShow, false)
 				viewers := startObservers(f.regions[region]...)
@@ -87,7 +87,7 @@ func TestDeadRelayOfEveryRankCostsItsSubtreeLittle(t *testing.T) {
 }
 
 func TestBothRootsDead(t *testing.T) {
-	runFleet(t, 3, []int{1, 12}, func(_ *testing.T, f *fleet) {
+	runLargeFleet(t, 3, []int{1, 12}, func(_ *testing.T, f *fleet) {
 		originNode := f.regions[0][0]
 		originNode.startHost(testShow, false)
 		viewers := startObservers(f.regions[1]...)
@@ -102,7 +102,7 @@ func TestBothRootsDead(t *testing.T) {
 }
 
 func TestCutBackboneLinkIsBypassedThroughThirdRegion(t *testing.T) {
-	runFleet(t, 3, []int{5, 12, 5}, func(t *testing.T, f *fleet) {
+	runLargeFleet(t, 3, []int{5, 12, 5}, func(t *testing.T, f *fleet) {
 		originNode := f.regions[0][0]
 		originNode.startHost(testShow, false)
 		viewers := startObservers(f.regions[1]...)
@@ -196,7 +196,7 @@ func TestNewHostExceedsGenerationOfOriginWithFastClock(t *testing.T) {
 }
 
 func TestSilentHostCausesNoReparentingAndIdleFeedsStop(t *testing.T) {
-	runFleet(t, 2, []int{12}, func(t *testing.T, f *fleet) {
+	runLargeFleet(t, 2, []int{12}, func(t *testing.T, f *fleet) {
 		publication := f.regions[0][0].AddHost(testShow, origin.Host{OfferTime: time.Now()})
 		viewers := startObservers(f.regions[0][1:]...)
 		time.Sleep(time.Minute)
@@ -287,7 +287,7 @@ func scrambleFleet(f *fleet, seed uint64, roundCount int) (originNode *node) {
 
 func TestDisagreementFormsNoLoopAndConverges(t *testing.T) {
 	for seed := range uint64(6) {
-		runFleet(t, 2, []int{10, 10, 4}, func(_ *testing.T, f *fleet) {
+		runLargeFleet(t, 2, []int{10, 10, 4}, func(_ *testing.T, f *fleet) {
 			viewers := startObservers(slices.Concat(f.regions...)...)
 			phase := fmt.Sprint("seed ", seed)
 			viewers.checkPlayback(phase, scrambleFleet(f, seed, 15), time.Minute)

@@ -93,7 +93,8 @@ func (u *upstream) mayProbe(now time.Time, index int) bool {
 		retryDelay = backboneRetryDelay
 	}
 	isNeeded := u.mayRecoverFrom(now, index) || (parent.Transit && (u.isTransitParentReplaced() || u.isParentOverdue(now)))
-	return isNeeded && !u.lateParents.hasReportedSince(parent, now.Add(-retryDelay))
+	// A shortcut is not worth a change of parent, and one that has refused would refuse again.
+	return isNeeded && !parent.isShortcut && !u.lateParents.hasReportedSince(parent, now.Add(-retryDelay))
 }
 
 // mayCompare also lets a first root without video try the second root, whose link may not be full.

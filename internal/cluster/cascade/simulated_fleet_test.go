@@ -122,19 +122,24 @@ func runFleetWithKeyring(
 	})
 }
 
-// runLargeFleet is runFleet with testShow large in every region, whatever its audience. No relay has a feed yet.
+// runLargeFleet is runFleet after keepShowLarge.
 func runLargeFleet(t *testing.T, fanOut int, regionSizes []int, test func(t *testing.T, f *fleet)) {
 	t.Helper()
 	runFleet(t, fanOut, regionSizes, func(t *testing.T, f *fleet) {
-		notice := membership.EncodeJSON(map[string]string{"show": testShow})
-		go periodic.Run(f.ctx, time.Second, func() {
-			for _, n := range f.nodesByAddress.Range {
-				n.(*node).handlers[membership.KindLargeShow](notice)
-			}
-		})
-		time.Sleep(lingerDuration + 2*time.Second)
+		f.keepShowLarge()
 		test(t, f)
 	})
+}
+
+// keepShowLarge makes testShow large in every region, whatever its audience. It returns once no relay has a feed.
+func (f *fleet) keepShowLarge() {
+	notice := membership.EncodeJSON(map[string]string{"show": testShow})
+	go periodic.Run(f.ctx, time.Second, func() {
+		for _, n := range f.nodesByAddress.Range {
+			n.(*node).handlers[membership.KindLargeShow](notice)
+		}
+	})
+	time.Sleep(lingerDuration + 2*time.Second)
 }
 
 // startNetwork connects the nodes to each other and to the registry, which only the death of a node separates from it.

@@ -6,7 +6,7 @@ import (
 )
 
 func TestSeriesOfDeparturesMovesEachFeedOnce(t *testing.T) {
-	runFleet(t, 3, []int{1, 40}, func(t *testing.T, f *fleet) {
+	runLargeFleet(t, 3, []int{1, 40}, func(t *testing.T, f *fleet) {
 		originNode, ranked := f.regions[0][0], rankNodes(f.regions[1])
 		originNode.startHost(testShow, false)
 		viewers := startObservers(ranked...)

@@ -14,7 +14,7 @@ const (
 	// streamPath versions the messages. They are one gob stream in each direction, so a later release can add fields: first
 	// a sequenceVector, and then batches.
 	streamPath = "/v1/routes"
-	// keepaliveInterval is the longest time between two batches, and minBatchInterval the shortest.
+	// keepaliveInterval is the longest time between two batches, and minBatchInterval the shortest between two with routes.
 	keepaliveInterval = 500 * time.Millisecond
 	minBatchInterval  = 20 * time.Millisecond
 	// servedLinkTimeout only frees a link. The follower's own timeout is shorter.
@@ -65,8 +65,14 @@ func (e *Exchange) runLink(ctx context.Context, stream *rpc.Stream, timeout time
 }
 
 func (l *link) sendBatches(ctx context.Context, receiver *peer) {
-	for l.sendMessage(l.exchange.table.takeBatch(time.Now(), receiver)) == nil {
-		sendTime := time.Now()
+	for sendTime := (time.Time{}); ; {
+		taken := l.exchange.table.takeBatch(time.Now(), receiver)
+		if l.sendMessage(taken) != nil {
+			return
+		}
+		if len(taken.Routes) > 0 {
+			sendTime = time.Now()
+		}
 		select {
 		case <-ctx.Done():
 			return

@@ -136,7 +136,9 @@ func (t *Table) mergeEntry(entry Entry) bool {
 func (t *Table) removeExpired(now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	isExpired := func(origin *originState) bool { return now.Sub(origin.aliveTime) > Retention && origin.Origin != t.self }
+	isExpired := func(origin *originState) bool {
+		return now.Sub(origin.aliveTime) > Retention && origin.Origin != t.self
+	}
 	for show, entry := range t.entries {
 		if isExpired(t.origins[entry.Origin.ID]) || entry.HasEnded && now.Sub(entry.AliveTime) > Retention {
 			delete(t.entries, show)
