@@ -221,7 +221,7 @@ func TestCrowdThroughFourEntryRelaysIsBalanced(t *testing.T) {
 	runFleet(t, DefaultFanOut, []int{60}, func(_ *testing.T, f *fleet) {
 		f.startLoadGossip()
 		originNode := f.pickOrigin(0, testShow)
-		originNode.AddHost(testShow, origin.Host{OfferTime: time.Now()})
+		originNode.AddHost(testShow, origin.Host{OfferTime: originNode.NewOfferTime()})
 		c := &crowd{fleet: f, random: rand.New(rand.NewPCG(3, 4)), regionShares: []float64{1}, entryCount: 4}
 		f.t.Logf("%.1f%% redirected", c.addViewers(50_000, 10*time.Second, func() string { return testShow }))
 		f.checkBalance("four entry relays", originNode)

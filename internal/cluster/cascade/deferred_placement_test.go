@@ -75,7 +75,7 @@ func TestFewJoinsAreRedirectedBeforeTheirFirstFrame(t *testing.T) {
 				popularity := rand.NewZipf(c.random, 1.1, 1, uint64(relayCount))
 				small := runPhase("small shows", 10, func() string { return fmt.Sprint("small-", popularity.Uint64()) })
 				originNode := f.pickOrigin(0, testShow)
-				originNode.AddHost(testShow, origin.Host{OfferTime: time.Now()})
+				originNode.AddHost(testShow, origin.Host{OfferTime: originNode.NewOfferTime()})
 				large := runPhase("large show", 375, func() string { return testShow })
 				f.checkBalance("large show", originNode)
 				if test.defersPlacement && max(small, large) > 5 {

@@ -136,7 +136,9 @@ func TestHostOfRestartedRegionExceedsPositionsThatAnotherRegionHolds(t *testing.
 		}
 		publication := f.regions[0][1].startHost(testShow, false)
 		time.Sleep(3 * time.Second)
-		viewers.checkPlayback("region restarted", f.regions[0][1], 700*time.Millisecond)
+		// The new processes first need TCP, TLS and the upgrade for a link to the other region.
+		const linkOpeningTime = 6 * simulatedBackboneDelay
+		viewers.checkPlayback("region restarted", f.regions[0][1], 700*time.Millisecond+linkOpeningTime)
 		checkState(t, "new host", publication, origin.StateActive)
 	})
 }

@@ -19,8 +19,8 @@ func TestCacheLimitCoversStandbyHosts(t *testing.T) {
 		originNode.mutex.Lock()
 		originNode.options.MaxCacheSize = maxCacheSize
 		originNode.mutex.Unlock()
-		originNode.AddHost(testShow, origin.Host{OfferTime: time.Now()})
-		standby := originNode.AddHost(testShow, origin.Host{IsStandby: true, OfferTime: time.Now()})
+		originNode.AddHost(testShow, origin.Host{OfferTime: originNode.NewOfferTime()})
+		standby := originNode.AddHost(testShow, origin.Host{IsStandby: true, OfferTime: originNode.NewOfferTime()})
 		var buffers []weak.Pointer[byte]
 		for index := range 10 * maxFrameCount {
 			data := make([]byte, frameSize)

@@ -175,7 +175,7 @@ func TestStandbyTakesOverAndYields(t *testing.T) {
 		publication.Close()
 		time.Sleep(5 * time.Second)
 		viewers.checkPlayback("host left", secondary, 500*time.Millisecond)
-		silent := secondary.AddHost(testShow, origin.Host{OfferTime: time.Now()})
+		silent := secondary.AddHost(testShow, origin.Host{OfferTime: secondary.NewOfferTime()})
 		time.Sleep(10 * time.Second)
 		viewers.checkPlayback("host without media", secondary, 4*time.Second)
 		checkState(t, "standby", standby, origin.StateActive)
@@ -197,7 +197,7 @@ func TestNewHostExceedsGenerationOfOriginWithFastClock(t *testing.T) {
 
 func TestSilentHostCausesNoReparentingAndIdleFeedsStop(t *testing.T) {
 	runLargeFleet(t, 2, []int{12}, func(t *testing.T, f *fleet) {
-		publication := f.regions[0][0].AddHost(testShow, origin.Host{OfferTime: time.Now()})
+		publication := f.regions[0][0].AddHost(testShow, origin.Host{OfferTime: f.regions[0][0].NewOfferTime()})
 		viewers := startObservers(f.regions[0][1:]...)
 		time.Sleep(time.Minute)
 		for n, viewer := range viewers {

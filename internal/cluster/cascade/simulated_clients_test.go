@@ -2,6 +2,7 @@ package cascade
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
@@ -19,10 +20,13 @@ const (
 
 // startHost publishes 30 frames a second with a 2 s GOP. Each frame's data is the origin's name.
 func (n *node) startHost(show string, standby bool) *origin.Publication {
-	return n.startHostAs(show, origin.Host{IsStandby: standby, OfferTime: n.NewOfferTime()})
+	host := origin.Host{IsStandby: standby}
+	binary.BigEndian.PutUint64(host.Identity.TokenHash[:], n.fleet.tokenCount.Add(1))
+	return n.startHostAs(show, host)
 }
 
 func (n *node) startHostAs(show string, host origin.Host) *origin.Publication {
+	host.OfferTime = n.NewOfferTime()
 	publication := n.AddHost(show, host)
 	n.fleet.workers.Go(func() {
 		for index := 0; n.ctx.Err() == nil; index++ {

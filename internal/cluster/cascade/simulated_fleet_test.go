@@ -22,6 +22,8 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/rpc/rpctest"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/shows/registry/registrytest"
+	"github.com/liverelay/liverelay/internal/shows/state"
 	"github.com/liverelay/liverelay/internal/shows/succession"
 	"github.com/liverelay/liverelay/internal/support/periodic"
 	"github.com/liverelay/liverelay/internal/transport"
@@ -36,19 +38,20 @@ const (
 	simulatedKeepaliveInterval = 50 * time.Millisecond
 	simulatedCapacity          = 6000
 	stutterPeriod              = 600 * time.Millisecond
-	// startDuration covers the first links and the election.
-	startDuration      = 3 * time.Second
+	// startDuration covers the first links and the election, and ends between two ticks.
+	startDuration      = 3*time.Second + time.Millisecond
 	simulatedPeerCount = 3
 )
 
 type fleet struct {
-	t       *testing.T
-	ctx     context.Context
-	workers sync.WaitGroup
-	keyring *auth.Keyring
-	fanOut  int
-	regions [][]*node
-	network rpctest.Network
+	t        *testing.T
+	ctx      context.Context
+	workers  sync.WaitGroup
+	keyring  *auth.Keyring
+	fanOut   int
+	regions  [][]*node
+	network  rpctest.Network
+	registry *registrytest.Registry
 	// nodesByAddress maps a media address, as a string, to the latest *node there.
 	nodesByAddress sync.Map
 	// isBlocked, if set, cuts the traffic between two nodes.
@@ -61,7 +64,8 @@ type fleet struct {
 	// stutterPeriod.
 	isStuttering atomic.Pointer[func(parent, child *node) bool]
 	// endTime, if not 0, ends every show for the tokens issued up to then.
-	endTime atomic.Int64
+	endTime    atomic.Int64
+	tokenCount atomic.Uint64
 
 	mutex sync.Mutex
 	// sessions holds each upstream's admitted sessions.
@@ -154,6 +158,7 @@ func (f *fleet) startNetwork() {
 		}
 		return simulatedLocalDelay
 	}
+	f.registry = registrytest.Start(f.ctx, &f.network, []string{"voter:1"})
 }
 
 func makeMembers(regionIndex, count int) []membership.Member {
@@ -189,6 +194,7 @@ func (f *fleet) startNode(member membership.Member, snapshot *membership.Snapsho
 	exchange := route.NewExchange(n.routes, route.Options{Members: n, RPCClient: endpoint.Client, PeerRegions: peers, Logger: logger})
 	n.Manager = newManager(Options{
 		Members: n, Keyring: f.keyring, Routes: n.routes, PeerRegions: peers, RPCClient: endpoint.Client, FanOut: f.fanOut, Logger: logger,
+		Registry: f.registry.StartClient(n.ctx, endpoint.Client, state.Node{Name: member.Name, Region: member.Region}),
 		FindEnd: func(_ string, issuedAt int64) (succession.End, bool) {
 			return succession.End{}, f.endTime.Load() != 0 && issuedAt <= f.endTime.Load()
 		},
@@ -368,6 +374,7 @@ func (s *simulatedSession) receiveFrames(now time.Time) {
 				arrivalTime = arrivalTime.Add(time.Duration(s.parent.videoDelay.Load()))
 			}
 			if arrivalTime.After(now) {
+				s.positions[track] = frame.Position - 1 // It is in flight, whatever keyframe follows.
 				s.nextFrameTime = transport.PickEarlier(s.nextFrameTime, arrivalTime)
 				break
 			}

@@ -47,7 +47,6 @@ type Publication struct {
 
 	// Only the owner of the Source uses these. sentReport is what the registry has got.
 	report, sentReport succession.Report
-	waitStartTime      time.Time
 	// mediaTime is the latest lastFrameTime outside a backlog.
 	mediaTime time.Time
 
@@ -104,8 +103,7 @@ func (p *Publication) setCues(cues []cue.Cue) {
 	p.cues.SetCues(cues)
 }
 
-func (p *Publication) startWaiting(now time.Time, frames []*media.Frame) {
-	p.waitStartTime = now
+func (p *Publication) startWaiting(frames []*media.Frame) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.state = StateWaiting

@@ -47,7 +47,7 @@ func (s *Source) AddHost(now time.Time, host Host, onClose func(*Publication)) *
 		},
 		StatusTime: s.relay.Registry.GetTime().UnixMicro(),
 	}
-	added.startWaiting(now, nil)
+	added.startWaiting(nil)
 	added.setCues(s.decision.Cues)
 	s.publications = append(s.publications, added)
 	s.updatePublications(now)
@@ -118,7 +118,7 @@ func (s *Source) mustClose(p *Publication) bool {
 }
 
 func (s *Source) describeSituation(now time.Time, p *Publication) succession.Situation {
-	observedDuration := min(now.Sub(p.waitStartTime), now.Sub(s.relay.resumeTime))
+	observedDuration := now.Sub(s.relay.resumeTime)
 	situation := succession.Situation{
 		Connection: p.report.Connection, Publisher: p.report.Publisher.ID, IsStandby: p.report.Publisher.IsStandby,
 		Decision:      &s.decision,
@@ -190,7 +190,7 @@ func (s *Source) displaceActive(now time.Time) {
 	if s.active.updateStatus(now); s.active.report.Status == succession.StatusSending {
 		frames = s.Stream.ListStartFrames()
 	}
-	s.active.startWaiting(now, frames)
+	s.active.startWaiting(frames)
 	s.active = nil
 }
 

@@ -52,18 +52,19 @@ type Situation struct {
 func (s *Situation) ShouldStart() bool {
 	_, isDecided := s.Decision.Connections[s.Connection]
 	isLive := s.RouteStatus == RouteLive
-	isReconnection := s.RoutePublisher == s.Publisher && s.RouteConnection < s.Connection
+	isReconnection := isLive && s.RoutePublisher == s.Publisher && s.RouteConnection < s.Connection
+	isVacant := !isLive || s.MediaSilence >= StallTimeout
 	switch {
 	case s.Decision.Source == s.Connection && (!isLive || s.Decision.Revision > s.RouteRevision):
 		return true
-	case !isDecided && (isLive && isReconnection || !isLive && !s.IsStandby):
+	case !isDecided && (isReconnection || isVacant && !s.IsStandby):
 		return true
 	case s.RegistrySilence < RegistryTimeout:
 		return false
 	case s.IsStandby:
 		return s.RouteStatus == RouteEnded || s.FrameSilence >= StallTimeout || s.MediaSilence >= InterruptionTimeout
 	default:
-		return !isLive || s.IsRouteStandby || s.MediaSilence >= StallTimeout
+		return isVacant || s.IsRouteStandby
 	}
 }
 
