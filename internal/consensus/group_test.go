@@ -247,3 +247,45 @@ func TestDiskStaysBounded(t *testing.T) {
 		}
 	})
 }
+
+func TestNoDamagedByteOfTheLogReachesTheStateMachine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		c.commitCommands(3)
+		intact := c.Disks[0].Copy()
+		for offset := range 300 {
+			damaged := intact.Copy()
+			damaged.FlipBit("log.0000000000000001", offset)
+			c.restartVoter(0, damaged)
+			c.requireLeader() // Apply compares each state with the first run's.
+		}
+	})
+}
+
+func TestCommandIsOnAMajorityOfDisksWhenItIsConfirmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		for _, disk := range c.Disks {
+			disk.SyncDuration.Store(int64(300 * time.Millisecond))
+		}
+		state := c.commitCommands(1)
+		for index := range 3 {
+			c.restartVoter(index, nil)
+		}
+		c.requireState(state)
+	})
+}
+
+func TestNewLeaderHasAppliedACommitThatOnlyItsPredecessorKnew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		c.requireState(c.commitCommands(1))
+		previous := c.requireLeader()
+		time.AfterFunc(oneWayDelay*3/2, func() { c.isolateVoter(previous) }) // The acknowledgments are in flight.
+		expected := c.commitCommands(1)
+		c.Kill(previous)
+		if state := getState(c.GetVoter(c.requireLeader())); state != expected {
+			t.Errorf("the new leader has %+v, expected %+v", state, expected)
+		}
+	})
+}

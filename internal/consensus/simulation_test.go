@@ -145,6 +145,7 @@ func (f *faultInjector) injectFault() {
 		f.killVoter(index)
 	case kind < 7 && f.repairs[index] == nil:
 		f.repairs[index] = f.GetVoter(index).Node.Pause()
+		f.GetVoter(index).Group.PauseLoop(time.Duration(other) * time.Second)
 	case kind < 8:
 		f.earlierDisks[index] = f.Disks[index].Copy()
 	case kind < 11 && f.repairs[index] == nil && f.canForget(index):
