@@ -27,7 +27,7 @@ type chainState struct {
 
 func (s chainState) addCommand(command []byte) chainState {
 	hash := fnv.New64a()
-	_, _ = fmt.Fprint(hash, s.Hash, command)
+	_, _ = fmt.Fprintf(hash, "%d %s", s.Hash, command)
 	return chainState{s.Count + 1, hash.Sum64(), s.Time}
 }
 

@@ -20,14 +20,14 @@ func AllowNewVoters(disk Disk) error {
 
 // InspectBackup verifies the output of FetchSnapshot, and returns the time of its last command.
 func InspectBackup(backup io.Reader) (lastCommandTime time.Time, err error) {
-	header, _, err := verifySnapshot(backup)
+	header, err := verifySnapshot(backup)
 	return time.Unix(0, header.Time), err
 }
 
 // RestoreBackup replaces a stopped voter's data by the output of FetchSnapshot, as a new generation. So all other voters
 // discard their data when they hear from it.
 func RestoreBackup(disk Disk, backup io.ReadSeeker, now time.Time) error {
-	if _, _, err := verifySnapshot(backup); err != nil {
+	if _, err := verifySnapshot(backup); err != nil {
 		return err
 	}
 	if _, err := backup.Seek(0, io.SeekStart); err != nil {
@@ -38,7 +38,8 @@ func RestoreBackup(disk Disk, backup io.ReadSeeker, now time.Time) error {
 	}
 	_, err := writeFile(disk, savedSnapshotFile, func(output io.Writer) error {
 		return decodeSnapshot(backup, func(header progress, state io.Reader) error {
-			header.Position = position{makeNewGeneration(header.Position.Term, now), header.Position.Index + 1}
+			// The group's own generation may have begun in this second.
+			header.Position = position{makeNewGeneration(header.Position.Term, now.Add(time.Second)), header.Position.Index + 1}
 			return encodeSnapshot(output, header, func(output io.Writer) error {
 				_, err := io.Copy(output, state)
 				return err

@@ -14,7 +14,9 @@ import (
 
 // restartWithNames restarts the voters at the first addresses as a group of these names. The others stay as they are.
 func (c *cluster) restartWithNames(names ...string) {
-	c.configure = func(_ int, options *consensus.Options) { options.Voters, options.Names = c.addresses[:len(names)], names }
+	c.configure = func(_ int, options *consensus.Options) {
+		options.Voters, options.Names = c.addresses[:len(names)], names
+	}
 	for index := range names {
 		c.restartVoter(index, nil)
 	}

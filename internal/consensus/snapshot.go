@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 
 	"github.com/klauspost/compress/zstd"
 	"go.etcd.io/raft/v3/raftpb"
@@ -46,15 +47,15 @@ func decodeSnapshot(input io.Reader, readState func(progress, io.Reader) error) 
 	return readState(header, content)
 }
 
-func verifySnapshot(input io.Reader) (header progress, size int64, err error) {
-	err = decodeSnapshot(input, func(decoded progress, state io.Reader) (err error) {
+func verifySnapshot(input io.Reader) (header progress, err error) {
+	err = decodeSnapshot(input, func(decoded progress, state io.Reader) error {
 		header = decoded
-		if size, err = io.Copy(io.Discard, state); err != nil {
+		if _, err := io.Copy(io.Discard, state); err != nil {
 			return fmt.Errorf("%w: %w", errDamagedSnapshot, err)
 		}
 		return checkFormat(header.Format)
 	})
-	return header, size, err
+	return header, err
 }
 
 // loadSnapshot restores the disk's snapshot, or the initial state if that is missing or damaged.
@@ -62,7 +63,7 @@ func (a *applier) loadSnapshot() error {
 	disk := a.voter.options.Disk
 	file, err := disk.Open(snapshotFile)
 	if err == nil {
-		_, _, err = verifySnapshot(file)
+		_, err = verifySnapshot(file)
 		_ = file.Close()
 	}
 	if errors.Is(err, errDamagedSnapshot) {
@@ -81,7 +82,9 @@ func (a *applier) loadSnapshot() error {
 
 func (a *applier) restoreSnapshot(file io.ReadCloser) error {
 	defer file.Close()
-	return decodeSnapshot(file, func(header progress, state io.Reader) error {
+	counter := &io.LimitedReader{R: file, N: math.MaxInt64}
+	defer a.voter.updateStatus(func(s *Status) { s.SnapshotSize = math.MaxInt64 - counter.N })
+	return decodeSnapshot(counter, func(header progress, state io.Reader) error {
 		a.progress, a.sizeSinceSnapshot, a.checkpoints = header, 0, nil
 		if err := a.raiseVersion(header.Version); err != nil {
 			return err

@@ -115,7 +115,7 @@ func (v *voter) fetchSnapshotFile(address string) (header progress, err error) {
 	if err != nil {
 		return header, err
 	}
-	header, _, err = verifySnapshot(file)
+	header, err = verifySnapshot(file)
 	return header, errors.Join(err, file.Close())
 }
 

@@ -68,7 +68,7 @@ func (v *voter) run() (err error) {
 	}
 	v.state, v.last, v.applied = StateSurveying, v.storage.last, v.applier.Position
 	v.term = max(v.storage.term, v.last.Term)
-	v.Group.voter.Store(v)
+	v.voter.Store(v)
 	v.startTask(v.storage.run)
 	v.startTask(func() error { return v.applier.inbox.serve(v.ctx, v.applier.saveSnapshotIfDue) })
 	for id := v.id + 1; id <= uint64(len(v.options.Voters)); id++ {
