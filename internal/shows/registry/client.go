@@ -279,7 +279,7 @@ func (c *Client) handleDisconnection() {
 		}
 	}
 	c.reports.wasRefused = false
-	c.output.CueIndex, c.output.Failed, c.events.queue, c.clock.minRoundTripTime = 0, nil, nil, 0
+	c.output.CueIndex, c.output.Failed, c.events.queue = 0, nil, nil
 }
 
 // GetTime returns the registry's time, or the region's until the registry has answered.
@@ -303,17 +303,19 @@ func (c *Client) IsConnected() bool {
 // clockEstimate maps the local monotonic clock to the registry's.
 type clockEstimate struct {
 	localTime, registryTime time.Time
-	minRoundTripTime        time.Duration
+	// maxRoundTripTime is the limit for the next sample. It grows with each one that exceeds it.
+	maxRoundTripTime time.Duration
 }
 
 func (e *clockEstimate) convertTime(local time.Time) time.Time {
 	return e.registryTime.Add(local.Sub(e.localTime))
 }
 
-// addSample takes the first sample of a stream, each faster one, and each that contradicts the estimate.
+// addSample takes each fast sample, whose error is small, and each that contradicts the estimate.
 func (e *clockEstimate) addSample(sendTime, receiveTime, registryTime time.Time) {
 	roundTripTime := receiveTime.Sub(sendTime)
-	if e.minRoundTripTime == 0 || roundTripTime <= e.minRoundTripTime ||
+	e.maxRoundTripTime += e.maxRoundTripTime / 16
+	if e.localTime.IsZero() || roundTripTime <= e.maxRoundTripTime ||
 		registryTime.Before(e.convertTime(sendTime)) || registryTime.After(e.convertTime(receiveTime)) {
 		*e = clockEstimate{sendTime.Add(roundTripTime / 2), registryTime, roundTripTime}
 	}

@@ -138,7 +138,7 @@ func convertError(err error) *state.Refusal {
 
 func (l *leadership) handleEffects(applied *appliedCommand) {
 	for _, show := range applied.ChangedShows {
-		sessions, _ := l.state.ListSessions(show)
+		sessions := l.state.ListSessions(show)
 		if applied.Reports != nil {
 			sessions = append(sessions, applied.Reports.Session)
 		}
@@ -298,15 +298,13 @@ func (l *leadership) handleRequest(ctx context.Context, now int64, client *serve
 
 // awaitConfirmation follows the handleEffects that has scheduled the origin's decision.
 func (l *leadership) awaitConfirmation(waiting *confirmation, arrivalTime time.Time) {
-	_, source := l.state.ListSessions(waiting.show)
+	source, region := l.state.FindOrigin(waiting.show)
 	if source == 0 {
-		if info := l.state.GetShowInfo(waiting.show); info.IsRegionUnreachable {
-			waiting.reply.UnconfirmedRegion = info.Region
-		}
+		waiting.reply.UnconfirmedRegion = region
 		waiting.client.sendReply(waiting.reply)
 		return
 	}
-	link, region := l.getLink(source), l.state.Sessions[source].Node.Region
+	link := l.getLink(source)
 	l.cueIndex++
 	waiting.index, link.confirmations = l.cueIndex, append(link.confirmations, waiting)
 	waiting.timer = time.AfterFunc(confirmationTimeout-time.Since(arrivalTime), func() {

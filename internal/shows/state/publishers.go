@@ -119,10 +119,10 @@ func (s *State) findExitTime(sh *show, p *publisher) int64 {
 
 func (s *State) forgetPublishers(sh *show) {
 	var keptPublishers []publisher
-	_, waitingIDs := s.findPrimary(sh)
+	primary, waitingIDs := s.findPrimary(sh)
 	for index, p := range sh.Publishers {
 		exitTime := s.findExitTime(sh, &p)
-		if exitTime == s.Time || p.ID == sh.Live.ID ||
+		if exitTime == s.Time || p.ID == sh.Live.ID || p.ID == primary.ID ||
 			len(sh.Publishers)-index <= maxPastPublisherCount && s.Time-exitTime < showRetention {
 			p.IsWaiting = p.IsWaiting || len(keptPublishers) < index && slices.Contains(waitingIDs, p.ID)
 			keptPublishers = append(keptPublishers, p)
@@ -143,7 +143,7 @@ func (s *State) findPrimary(sh *show) (primary publisher, waitingIDs []successio
 			waitEndTimes[p.Token] = max(waitEndTimes[p.Token], p.ExitTime+reconnectWindow)
 			waitingIDs = append(waitingIDs, p.ID)
 		default:
-			if offerTime < primary.ExitTime {
+			if offerTime <= primary.ExitTime {
 				waitEndTimes[primary.Token] = max(waitEndTimes[primary.Token], primary.ExitTime+reconnectWindow)
 			}
 			primary = p

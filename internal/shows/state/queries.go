@@ -32,7 +32,7 @@ func (s *State) describeShow(name string, sh *show) ShowInfo {
 	if sh.State != control.ShowStateEnded {
 		info.Settings = sh.Live.Settings
 	}
-	info.Settings = sh.Patch.Apply(info.Settings)
+	info.Settings = sh.Patch.Values.Apply(info.Settings)
 	if region := s.findUnreachableRegion(sh, s.Time); region != "" && sh.Source == 0 {
 		info.Region, info.IsRegionUnreachable = region, true
 	}
@@ -45,7 +45,7 @@ func (s *State) describeShow(name string, sh *show) ShowInfo {
 // ListShows returns up to limit shows whose names follow after, in order. It omits those with neither a state nor settings.
 func (s *State) ListShows(after string, limit int) (infos []ShowInfo) {
 	s.shows.Ascend(after, func(name string, sh *show) bool {
-		if name != after && len(infos) < limit && (sh.State != control.ShowStateNotStarted || sh.PatchTime != 0) {
+		if name != after && len(infos) < limit && (sh.State != control.ShowStateNotStarted || sh.Patch.getTime() != 0) {
 			infos = append(infos, s.describeShow(name, sh))
 		}
 		return len(infos) < limit
@@ -63,22 +63,32 @@ func (s *State) ListNodes(now int64, region string) (nodes []Node) {
 	return nodes
 }
 
-// ListSessions returns the session of each connection of the show, and that of its source or 0.
-func (s *State) ListSessions(name string) (sessions []SessionID, source SessionID) {
-	sh := s.findShow(name)
-	for _, c := range sh.Connections {
-		if sessions = append(sessions, c.Session); c.Connection == sh.Source {
-			source = c.Session
-		}
+// ListSessions returns the session of each connection of the show.
+func (s *State) ListSessions(name string) (sessions []SessionID) {
+	for _, c := range s.findShow(name).Connections {
+		sessions = append(sessions, c.Session)
 	}
-	return sessions, source
+	return sessions
+}
+
+// FindOrigin returns the session and the region of the show's source. Without a source, region is that of a relay
+// which may only be cut off, or "".
+func (s *State) FindOrigin(name string) (session SessionID, region string) {
+	sh := s.findShow(name)
+	if source := sh.findConnection(sh.Source); source != nil {
+		return source.Session, s.Sessions[source.Session].Node.Region
+	}
+	if len(sh.LostRegions) > 0 {
+		return 0, sh.LostRegions[0]
+	}
+	return 0, ""
 }
 
 // MakeDecision returns the show's state for the relay with session. Later commands do not change the result.
 func (s *State) MakeDecision(name string, session SessionID) succession.Decision {
 	sh := s.findShow(name)
 	decision := succession.Decision{
-		Show: name, Revision: sh.Revision, Source: sh.Source, EndMessage: sh.End.Message, Patch: sh.Patch,
+		Show: name, Revision: sh.Revision, Source: sh.Source, EndMessage: sh.End.Message, Patch: sh.Patch.Values,
 		Connections: map[succession.ConnectionID]succession.CloseReason{},
 		Cues:        slices.DeleteFunc(slices.Clone(sh.Cues), func(c cue.Cue) bool { return c.Expiry*millisecond <= s.Time }),
 	}

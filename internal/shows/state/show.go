@@ -6,7 +6,6 @@ import (
 
 	"github.com/liverelay/liverelay/internal/media/cue"
 	"github.com/liverelay/liverelay/internal/native/control"
-	"github.com/liverelay/liverelay/internal/shows"
 	"github.com/liverelay/liverelay/internal/shows/succession"
 )
 
@@ -19,8 +18,6 @@ const (
 	regionReturnTime = 10 * second
 	// showRetention is how long publishers, an end and the state ended are remembered.
 	showRetention = hour
-	// patchRetention counts from the later of the patch and the last publisher's exit.
-	patchRetention = 7 * 24 * hour
 )
 
 // show replaces Cues and LostRegions on a change, because snapshots and decisions share them.
@@ -47,11 +44,10 @@ type show struct {
 	LostRegions []string       `cbor:"14,keyasint,omitempty"`
 	End         succession.End `cbor:"15,keyasint,omitzero"`
 
-	Patch     shows.SettingsPatch `cbor:"16,keyasint,omitzero"`
-	PatchTime int64               `cbor:"17,keyasint,omitzero"`
-	Cues      []cue.Cue           `cbor:"18,keyasint,omitempty"`
+	Patch patch     `cbor:"16,keyasint,omitzero"`
+	Cues  []cue.Cue `cbor:"17,keyasint,omitempty"`
 	// Deadline is the show's entry in State.deadlines, or 0.
-	Deadline int64 `cbor:"19,keyasint,omitzero"`
+	Deadline int64 `cbor:"18,keyasint,omitzero"`
 
 	epoch uint64
 }
@@ -114,9 +110,7 @@ func (s *State) endShow(sh *show, end succession.End) {
 	}
 	end.Cutoff = max(end.Cutoff, sh.End.Cutoff)
 	sh.End = end
-	if sh.PatchTime <= end.Time {
-		sh.Patch, sh.PatchTime = shows.SettingsPatch{}, 0
-	}
+	sh.Patch.removeUntil(end.Time)
 	var last *succession.Publisher
 	sh.Publishers = slices.DeleteFunc(sh.Publishers, func(p publisher) bool {
 		if end.Covers(p.Publisher) {
@@ -168,8 +162,8 @@ func (s *State) findDeadline(sh *show) int64 {
 		next = min(next, s.Time+second)
 	case sh.State == control.ShowStateEnded || len(sh.Publishers) > 0 || sh.End.Time != 0:
 		next = min(next, max(sh.ExitTime+absenceTimeout, sh.End.Time)+showRetention)
-	case sh.PatchTime != 0:
-		next = min(next, max(sh.ExitTime, sh.PatchTime)+patchRetention)
+	case sh.Patch.getTime() != 0:
+		next = min(next, max(sh.ExitTime, sh.Patch.getTime())+patchRetention)
 	}
 	return next
 }
@@ -187,10 +181,10 @@ func (s *State) expireShow(sh *show) {
 	case s.Time >= max(sh.ExitTime+absenceTimeout, sh.End.Time)+showRetention:
 		*sh = show{
 			Name: sh.Name, State: control.ShowStateNotStarted, Connections: sh.Connections, Revision: sh.Revision,
-			ExitTime: sh.ExitTime, Patch: sh.Patch, PatchTime: sh.PatchTime, Cues: sh.Cues, epoch: sh.epoch,
+			ExitTime: sh.ExitTime, Patch: sh.Patch, Cues: sh.Cues, epoch: sh.epoch,
 		}
 	}
-	if sh.Source == 0 && s.Time >= max(sh.ExitTime, sh.PatchTime)+patchRetention {
-		sh.Patch, sh.PatchTime = shows.SettingsPatch{}, 0
+	if sh.Source == 0 && s.Time >= max(sh.ExitTime, sh.Patch.getTime())+patchRetention {
+		sh.Patch = patch{}
 	}
 }

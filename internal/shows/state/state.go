@@ -81,8 +81,7 @@ func (s *State) Apply(now int64, command *Command) Effects {
 		s.updateShow(command.Show, func(sh *show) { s.removeCues(sh, command.DeleteCue) })
 	case command.Patch != nil:
 		s.applyRequest(command.Show, func(sh *show) *Refusal {
-			sh.Patch.PresentationDelayMillis = cmp.Or(command.Patch.PresentationDelayMillis, sh.Patch.PresentationDelayMillis)
-			sh.Patch.Record, sh.PatchTime = cmp.Or(command.Patch.Record, sh.Patch.Record), s.Time
+			sh.Patch.merge(s.Time, command.Patch)
 			return nil
 		})
 	case command.End != nil:

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/liverelay/liverelay/internal/media/cue"
+	"github.com/liverelay/liverelay/internal/support/prefetch"
 )
 
 const (
@@ -43,11 +44,14 @@ func hashID(show, id string) uint64 { return max(1, xxhash.Sum64String(show+" "+
 
 func (t *idTable) isFull() bool { return t.Count >= len(t.Slots)/slotSize*3/4 }
 
+func (t *idTable) getSlot(index uint64) []byte {
+	return t.Slots[index&uint64(len(t.Slots)/slotSize-1)*slotSize:][:slotSize]
+}
+
 // findSlot returns the slot that has hash, or else a free one.
 func (t *idTable) findSlot(hash uint64) (slot []byte, found bool) {
-	mask := uint64(len(t.Slots)/slotSize - 1)
 	for index := hash; ; index++ {
-		slot = t.Slots[index&mask*slotSize:][:slotSize]
+		slot = t.getSlot(index)
 		if stored := binary.LittleEndian.Uint64(slot); stored == hash || stored == 0 {
 			return slot, stored == hash
 		}
@@ -55,6 +59,9 @@ func (t *idTable) findSlot(hash uint64) (slot []byte, found bool) {
 }
 
 func (u usedIDs) find(now int64, hash uint64) (content uint32, found bool) {
+	for index := range u {
+		prefetch.Load(&u[index].getSlot(hash)[0])
+	}
 	for index := range u {
 		slot, found := u[index].findSlot(hash)
 		if found && now < u[index].StartTime+int64(binary.LittleEndian.Uint16(slot[12:]))*expiryUnit {
