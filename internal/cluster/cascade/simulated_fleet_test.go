@@ -374,7 +374,9 @@ func (s *simulatedSession) receiveFrames(now time.Time) {
 				arrivalTime = arrivalTime.Add(time.Duration(s.parent.videoDelay.Load()))
 			}
 			if arrivalTime.After(now) {
-				s.positions[track] = frame.Position - 1 // It is in flight, whatever keyframe follows.
+				if track == media.HeartbeatTrack { // Each is a keyframe, and the next would replace the one in flight.
+					s.positions[track] = frame.Position - 1
+				}
 				s.nextFrameTime = transport.PickEarlier(s.nextFrameTime, arrivalTime)
 				break
 			}
