@@ -15,7 +15,7 @@ import (
 )
 
 type publishCommand struct {
-	Gateway     string        `required:"" placeholder:"URL" help:"Gateway to publish to."`
+	Gateway     []string      `required:"" sep:"none" placeholder:"URL" help:"Gateway to publish to. Repeat it to name fallbacks, in order of preference."`
 	Show        string        `required:"" placeholder:"NAME" help:"Show to publish."`
 	Token       string        `required:"" placeholder:"JWT" help:"Publisher token for the show."`
 	Duration    time.Duration `placeholder:"10s" help:"Stop after this time. The default is to run until interrupted."`
@@ -46,9 +46,13 @@ func (c publishCommand) Run(ctx context.Context) error {
 		ctx, cancel = context.WithTimeout(ctx, c.Duration)
 		defer cancel()
 	}
-	endpointURL := signaling.BuildEndpointURL(c.Gateway, c.Show, signaling.WHIP)
-	if c.Standby {
-		endpointURL += "?standby=true"
+	var endpointURLs []string
+	for _, gatewayURL := range c.Gateway {
+		endpointURL := signaling.BuildEndpointURL(gatewayURL, c.Show, signaling.WHIP)
+		if c.Standby {
+			endpointURL += "?standby=true"
+		}
+		endpointURLs = append(endpointURLs, endpointURL)
 	}
 	logger, closeLog, err := node.StartLogger(ctx, config.New().Log)
 	if err != nil {
@@ -57,7 +61,8 @@ func (c publishCommand) Run(ctx context.Context) error {
 	defer closeLog()
 	slog.SetDefault(logger)
 	return publisher.Publish(ctx, publisher.Options{
-		URL: endpointURL, Token: c.Token, Sources: sources, PacketBytes: c.PacketBytes, Logger: logger,
+		URL: endpointURLs[0], FallbackURLs: endpointURLs[1:], Token: c.Token, Sources: sources,
+		PacketBytes: c.PacketBytes, Logger: logger,
 	})
 }
 

@@ -55,6 +55,7 @@ func (n *node) registerAdminHandlers() {
 func (n *node) getStatus() admin.NodeStatus {
 	status := admin.NodeStatus{
 		Name: n.config.Node.Name, Role: string(n.role), Region: n.config.Node.Region, Version: version.Get(),
+		Zone: n.config.Node.Zone,
 		Time: n.getWallTime(), Ready: true, KeyRevision: n.Keyring.GetRevision(),
 	}
 	if err := n.checkReadiness(); err != nil {

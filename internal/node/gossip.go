@@ -5,6 +5,7 @@ import "github.com/liverelay/liverelay/internal/cluster/membership"
 // joinGossip sets n.members and n.contact. It fills self's name, role, region and node address.
 func (n *node) joinGossip(self membership.Member) (err error) {
 	self.Name, self.Role, self.Region = n.config.Node.Name, membership.Role(n.role), n.config.Node.Region
+	self.Zone = n.config.Node.Zone
 	self.NodeAddress = n.config.RPC.Advertise.String()
 	n.members, err = membership.Join(membership.Options{
 		Self:             self,

@@ -34,6 +34,8 @@ type Member struct {
 	ID     ids.RelayID `json:"-"`
 	Role   Role        `json:"role"`
 	Region string      `json:"region"`
+	// Zone is empty if the node has no node.zone.
+	Zone string `json:"zone,omitempty"`
 	// GossipAddress is the advertised gossip address, and Instance a random number of the process. Join sets both.
 	GossipAddress netip.AddrPort `json:"-"`
 	Instance      uint32         `json:"run,omitempty"`

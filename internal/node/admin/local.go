@@ -24,6 +24,7 @@ type NodeStatus struct {
 	Name           string        `json:"name"`
 	Role           string        `json:"role"`
 	Region         string        `json:"region"`
+	Zone           string        `json:"zone,omitempty"`
 	Version        string        `json:"version"`
 	Time           time.Time     `json:"time"`
 	Ready          bool          `json:"ready"`

@@ -36,6 +36,8 @@ type Config struct {
 type Node struct {
 	Name   string `yaml:"name"`
 	Region string `yaml:"region"`
+	// Zone is empty, or names the machines of the region that can fail together.
+	Zone string `yaml:"zone,omitempty"`
 	// IP is the default host of every address that other nodes use.
 	IP      Address `yaml:"ip"`
 	KeyFile string  `yaml:"key_file"`

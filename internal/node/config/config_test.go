@@ -113,6 +113,7 @@ func TestErrorNamesItsCause(t *testing.T) {
 		{RoleRelay, "relay: {advertise: [relay.example.com]}", "", "no host name"},
 		{RoleRelay, "relay: {advertise: [0.0.0.0]}", "", "relay.advertise has the IP 0.0.0.0"},
 		{RoleRelay, "regions: [{name: us, peers: ['a:1']}]", "", "regions must include node.region"},
+		{RoleRelay, "", "LIVERELAY_NODE_ZONE=eu west", "node.zone"},
 		{RoleRelay, "regions: [{name: eu}, {name: us}]", "", "regions[1].peers is required"},
 		{RoleRelay, "", "LIVERELAY_RELAY_CAPACTY=1", `no key "capacty"`},
 		{RoleRelay, "", "LIVERELAY_RELAY_CAPACITY=many", "LIVERELAY_RELAY_CAPACITY"},

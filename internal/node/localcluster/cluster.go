@@ -26,6 +26,8 @@ type Region struct {
 	RelayCount   int // At least 1.
 	OriginCount  int // Additional relays with origin_only.
 	GatewayCount int
+	// ZoneCount, if positive, puts the nodes of each kind into that many zones in turn.
+	ZoneCount int
 }
 
 // Options configures a Cluster.

@@ -22,6 +22,8 @@ import (
 type Node struct {
 	Name, Region string
 	Role         config.Role
+	// Zone counts from 1, and is 0 without Region.ZoneCount.
+	Zone int
 	// Directory holds config.yaml, node.log and a store's data.
 	Directory string
 

@@ -53,6 +53,9 @@ func (c *Cluster) addRegion(region Region) error {
 				name = region.Name + "-" + name
 			}
 			node := &Node{Name: name, Role: group.role, Region: region.Name, Directory: filepath.Join(c.options.Directory, name), cluster: c}
+			if region.ZoneCount > 0 {
+				node.Zone = index%region.ZoneCount + 1
+			}
 			node.Config = config.New()
 			node.Config.Relay.OriginOnly = group.name == "origin"
 			if err := c.addNode(node, index); err != nil {
@@ -81,6 +84,9 @@ func (c *Cluster) addNode(node *Node, index int) error {
 	}
 	c.Nodes = append(c.Nodes, node)
 	node.Config.Node = config.Node{Name: node.Name, Region: node.Region, KeyFile: c.Keys.GetRegionPath(node.Region)}
+	if node.Zone > 0 {
+		node.Config.Node.Zone = fmt.Sprintf("zone-%d", node.Zone)
+	}
 	node.Config.Tokens.PublicKeyFile = c.Keys.GetTokenPublicKeyPath()
 	node.Config.Gossip = config.Gossip{Listen: ports.gossip, Advertise: ports.gossip}
 	node.Config.RPC = config.RPC{Listen: ports.rpc, Advertise: ports.rpc}

@@ -44,6 +44,9 @@ var (
 type Options struct {
 	// URL is the endpoint of any WHIP server, and Token its bearer token.
 	URL, Token string
+	// FallbackURLs are the same show's endpoints at other gateways, in order of preference. Each connection uses them
+	// only while those before them do not answer.
+	FallbackURLs []string
 	// HTTPClient is optional. Without it, each request has a connection of its own.
 	HTTPClient *http.Client
 	// Sources has one entry per simulcast layer. Audio comes from the first. Each connection restarts
@@ -98,8 +101,8 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	if len(options.Sources) == 0 || len(options.Sources) > maxLayerCount {
 		return nil, fmt.Errorf("%w: %d layers, expected 1 to %d", ErrInvalidOptions, len(options.Sources), maxLayerCount)
 	}
-	session, err := signaling.Connect(ctx, signaling.ClientOptions{
-		Protocol: signaling.WHIP, URL: options.URL, Token: options.Token, Admission: options.admission,
+	session, err := postOffer(ctx, options.listURLs(), signaling.ClientOptions{
+		Protocol: signaling.WHIP, Token: options.Token, Admission: options.admission,
 		HTTPClient: options.HTTPClient, Parameters: buildOffer(options),
 	})
 	if err != nil {
@@ -118,6 +121,8 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	client.Peer = peer.New(client.createTime, config)
 	return client, nil
 }
+
+func (o *Options) listURLs() []string { return append([]string{o.URL}, o.FallbackURLs...) }
 
 func buildOffer(options Options) rtpmedia.Parameters {
 	offer := signaling.NewOfferParameters()

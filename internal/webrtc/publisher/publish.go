@@ -16,12 +16,7 @@ import (
 )
 
 const (
-	// After a connection that lasted stableDuration, the next attempt is immediate. Otherwise the delay
-	// doubles from minRetryDelay to maxRetryDelay.
-	stableDuration = 2 * time.Second
-	minRetryDelay  = 100 * time.Millisecond
-	maxRetryDelay  = 2 * time.Second
-	deleteTimeout  = 2 * time.Second
+	deleteTimeout = 2 * time.Second
 	// silentReasonTimeout is how long a reconnect waits for the DELETE at an origin that may be dead.
 	silentReasonTimeout = 250 * time.Millisecond
 )
@@ -34,20 +29,16 @@ func Publish(ctx context.Context, options Options) error {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	var deletions sync.WaitGroup
 	defer deletions.Wait()
-	var retryDelay time.Duration
 	var handshakeErr error
-	var earlier reconnection
-	endpointURL := options.URL
-	for hasSignaled, hasPublished := false, false; ; {
+	var earlier Reconnection
+	for hasPublished := false; ; {
 		startTime := time.Now()
-		options.URL, options.rejectsFallback = earlier.buildURL(endpointURL), earlier.shouldRejectFallback()
-		client, err := runConnection(ctx, options)
+		client, err := runConnection(ctx, earlier.PrepareOptions(options))
+		duration := time.Since(startTime)
 		if client != nil {
-			hasSignaled = true
-			options.admission = cmp.Or(client.session.Admission, options.admission)
 			hasPublished = hasPublished || len(client.layers.layers) > 0
 			isClosedByOrigin := errors.Is(err, peer.ErrClosedByRemote)
-			earlier.recordSession(client, time.Since(startTime) >= stableDuration, !isClosedByOrigin)
+			earlier.RecordSession(client, duration, !isClosedByOrigin)
 			deletion := make(chan error, 1)
 			deletions.Go(func() { deletion <- deleteSession(ctx, client, options.Logger) })
 			// With the reconnect parameter, the gateway asks a silent origin for the reason.
@@ -63,15 +54,7 @@ func Publish(ctx context.Context, options Options) error {
 		if ctx.Err() != nil {
 			return handshakeErr
 		}
-		retryDelay = min(max(2*retryDelay, minRetryDelay), maxRetryDelay)
-		if client != nil && time.Since(startTime) >= stableDuration {
-			retryDelay = 0
-		}
-		isRetryable := hasSignaled
-		if refusal, ok := errors.AsType[*signaling.StatusError](err); ok {
-			isRetryable = refusal.Status >= http.StatusInternalServerError || refusal.Status == http.StatusTooManyRequests
-			retryDelay = max(retryDelay, refusal.RetryAfter)
-		}
+		retryDelay, isRetryable := earlier.PlanRetry(err)
 		if !isRetryable {
 			return err
 		}

@@ -1,20 +1,35 @@
 package publisher
 
 import (
+	"cmp"
 	"errors"
 	"net/url"
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
-// maxAvoidedCount is one less than the number of origins that a gateway tries.
-const maxAvoidedCount = 3
+const (
+	// maxAvoidedCount is one less than the number of origins that a gateway tries.
+	maxAvoidedCount = 3
+	// After a connection that lasted stableDuration, the next attempt is immediate. Otherwise the delay
+	// doubles from minRetryDelay to maxRetryDelay.
+	stableDuration = 2 * time.Second
+	minRetryDelay  = 100 * time.Millisecond
+	maxRetryDelay  = 2 * time.Second
+)
 
-// reconnection is what the next offer tells a liverelay gateway about the host's earlier sessions.
-type reconnection struct {
+// Reconnection decides when a publisher connects again, and what its next offer tells a liverelay gateway about its
+// earlier sessions. Publish has one, and so does any other caller of Connect. The zero value precedes the first offer.
+type Reconnection struct {
+	// nextDelay follows the next failure. hasSession is true once a server has accepted an offer.
+	nextDelay  time.Duration
+	hasSession bool
+	// admission is the latest signaling.Session.Admission.
+	admission string
 	// value is the signaling.ReconnectHeader of the latest session that sent media.
 	value string
 	// avoidedNames are the sessions that have failed since the last stable one, latest first.
@@ -25,12 +40,41 @@ type reconnection struct {
 
 // shouldRejectFallback reports whether avoidedNames, for which a gateway offers the standby's relay, may result from the
 // host's own outage.
-func (r *reconnection) shouldRejectFallback() bool {
+func (r *Reconnection) shouldRejectFallback() bool {
 	return len(r.avoidedNames) > 1 && !r.hasRejectedFallback
 }
 
-// recordSession notes a closed connection. hasFailed is true if its origin was silent or unreachable.
-func (r *reconnection) recordSession(client *Client, isStable, hasFailed bool) {
+// PrepareOptions returns the options of the next connection.
+func (r *Reconnection) PrepareOptions(options Options) Options {
+	urls := options.listURLs()
+	for index, endpointURL := range urls {
+		urls[index] = r.buildURL(endpointURL)
+	}
+	options.URL, options.FallbackURLs = urls[0], urls[1:]
+	options.admission, options.rejectsFallback = r.admission, r.shouldRejectFallback()
+	return options
+}
+
+// PlanRetry follows each failed Connect, and each RecordSession.
+func (r *Reconnection) PlanRetry(err error) (delay time.Duration, isRetryable bool) {
+	delay, isRetryable = r.nextDelay, r.hasSession
+	if !r.hasSession {
+		delay = max(delay, minRetryDelay)
+	}
+	if refusal, ok := errors.AsType[*signaling.StatusError](err); ok {
+		delay, isRetryable = max(delay, refusal.RetryAfter), isTemporary(refusal)
+	}
+	r.nextDelay = min(max(2*delay, minRetryDelay), maxRetryDelay)
+	return delay, isRetryable
+}
+
+// RecordSession notes a closed connection. hasFailed is true if its origin was silent or unreachable.
+func (r *Reconnection) RecordSession(client *Client, duration time.Duration, hasFailed bool) {
+	isStable := duration >= stableDuration
+	r.hasSession, r.admission = true, cmp.Or(client.session.Admission, r.admission)
+	if r.nextDelay = max(r.nextDelay, minRetryDelay); isStable {
+		r.nextDelay = 0
+	}
 	if errors.Is(client.err, errNetworkWorks) {
 		r.avoidedNames, r.hasRejectedFallback = r.avoidedNames[:1], true
 		return
@@ -49,7 +93,7 @@ func (r *reconnection) recordSession(client *Client, isStable, hasFailed bool) {
 }
 
 // buildURL adds the parameters of the next offer to endpointURL.
-func (r *reconnection) buildURL(endpointURL string) string {
+func (r *Reconnection) buildURL(endpointURL string) string {
 	parameters := url.Values{"avoid": r.avoidedNames}
 	if r.value != "" {
 		parameters.Set(signaling.ReconnectParameter, r.value)
