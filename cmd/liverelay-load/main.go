@@ -10,11 +10,12 @@ import (
 )
 
 type commandLine struct {
-	Run      runCommand      `cmd:"" help:"Run a scenario, and write report.json and report.html. Exits 0 only on a pass."`
-	Merge    mergeCommand    `cmd:"" help:"Merge the results of a run across hosts into one report. Exits 0 only on a pass."`
-	Audit    auditCommand    `cmd:"" help:"Check the records of a run against the promises P1 to P7."`
-	Browser  browserCommand  `cmd:"" help:"Measure the player's first frame and recovery in Chromium, on a scenario's links."`
-	Roofline rooflineCommand `cmd:"" help:"Measure the most viewers that one core of this machine could serve."`
+	Run            runCommand            `cmd:"" help:"Run a scenario, and write report.json and report.html. Exits 0 only on a pass."`
+	Merge          mergeCommand          `cmd:"" help:"Merge the results of a run across hosts into one report. Exits 0 only on a pass."`
+	Audit          auditCommand          `cmd:"" help:"Check the records of a run against the promises P1 to P7."`
+	Browser        browserCommand        `cmd:"" help:"Measure the player's first frame and recovery in Chromium, on a scenario's links."`
+	BrowserAuction browserAuctionCommand `cmd:"" help:"Measure when Chromium and the SDK present the same cues of a camera's show."`
+	Roofline       rooflineCommand       `cmd:"" help:"Measure the most viewers that one core of this machine could serve."`
 }
 
 func main() {

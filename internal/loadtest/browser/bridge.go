@@ -26,9 +26,18 @@ type Bridge struct {
 	// listeners maps each target to the socket that stands for it.
 	listeners map[netip.AddrPort]*net.UDPConn
 	// linksBySource and sourcesByLink relate each UDP socket to the index of its interface.
-	linksBySource map[netip.AddrPort]uint32
+	linksBySource map[datagramSource]uint32
 	sourcesByLink map[uint32]netip.AddrPort
 	network       *network
+	// shapesNativeTraffic is set if the SDK's protocol comes from viewers, and not only from the nodes' probes.
+	shapesNativeTraffic bool
+}
+
+// datagramSource identifies a UDP socket. The browser can get the port of a node's closed socket, and must not inherit
+// its ideal link.
+type datagramSource struct {
+	address netip.AddrPort
+	isNode  bool
 }
 
 // network is one attachment of the device.
@@ -49,7 +58,7 @@ func StartBridge(ctx context.Context) (*Bridge, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	b := &Bridge{
 		ctx: ctx, worker: worker, network: &network{}, listeners: map[netip.AddrPort]*net.UDPConn{},
-		linksBySource: map[netip.AddrPort]uint32{}, sourcesByLink: map[uint32]netip.AddrPort{},
+		linksBySource: map[datagramSource]uint32{}, sourcesByLink: map[uint32]netip.AddrPort{},
 	}
 	b.device = worker.NewDevice(bridgeClient{b})
 	go func() { cancel(worker.Run(ctx)) }()
@@ -81,6 +90,16 @@ func (b *Bridge) SwitchNetwork(parameters link.Parameters, seed uint64) {
 		}
 		b.network = &network{parameters: parameters, seed: seed}
 	})
+}
+
+// AddNetwork gives new sockets a link with parameters. The existing ones keep theirs.
+func (b *Bridge) AddNetwork(parameters link.Parameters, seed uint64) {
+	b.callWorker(func(time.Time) { b.network = &network{parameters: parameters, seed: seed} })
+}
+
+// ShapeNativeTraffic puts SDK viewers on the device too, and with them the nodes' probes.
+func (b *Bridge) ShapeNativeTraffic() {
+	b.callWorker(func(time.Time) { b.shapesNativeTraffic = true })
 }
 
 // Listen returns an address that stands for target, over UDP and TCP.
@@ -120,14 +139,16 @@ func (b *Bridge) forwardDatagrams(socket *net.UDPConn, target netip.AddrPort) {
 		}
 		datagram := bytes.Clone(buffer[:size])
 		b.worker.Post(func(now time.Time) {
-			index, isKnown := b.linksBySource[source]
+			_, isFeedback := control.GetFeedbackConnection(datagram)
+			key := datagramSource{source, !b.shapesNativeTraffic && (isFeedback || control.IsControl(datagram))}
+			index, isKnown := b.linksBySource[key]
 			if !isKnown {
 				sourceNetwork := b.network
-				if _, isFeedback := control.GetFeedbackConnection(datagram); isFeedback || control.IsControl(datagram) {
+				if key.isNode {
 					sourceNetwork = &network{}
 				}
 				_, index = b.addInterface(now, sourceNetwork)
-				b.linksBySource[source], b.sourcesByLink[index] = index, source
+				b.linksBySource[key], b.sourcesByLink[index] = index, source
 			}
 			udpio.WriteDatagram(b.device, udpio.Path{Remote: target, Link: index}, datagram)
 		})

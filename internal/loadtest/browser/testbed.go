@@ -32,12 +32,14 @@ type Testbed struct {
 	Cluster *localcluster.Cluster
 	Bridge  *Bridge
 	Page    *Page
+
+	chromium, pageURL string
 }
 
 // StartTestbed starts a gateway, an origin and three relays in directory. It takes the paths of the
 // liverelay and chromium programs. The caller must end ctx and call Close.
 func StartTestbed(ctx context.Context, liverelay, chromium, directory string) (t *Testbed, err error) {
-	t = &Testbed{}
+	t = &Testbed{chromium: chromium}
 	defer func() {
 		if err != nil {
 			t.Close()
@@ -47,7 +49,6 @@ func StartTestbed(ctx context.Context, liverelay, chromium, directory string) (t
 		return t, err
 	}
 	var listenErr error
-	var pageURL string
 	listen := func(target config.Address) config.Address {
 		address, err := t.Bridge.Listen(target.AddrPort)
 		listenErr = errors.Join(listenErr, err)
@@ -60,7 +61,7 @@ func StartTestbed(ctx context.Context, liverelay, chromium, directory string) (t
 			if relay := &node.Config.Relay; node.Role == config.RoleRelay && !relay.OriginOnly {
 				relay.Advertise = []config.Address{listen(relay.Listen)}
 			} else if node.Role == config.RoleGateway {
-				pageURL = "https://" + listen(node.Config.Gateway.Listen).String() + "/player/"
+				t.pageURL = "https://" + listen(node.Config.Gateway.Listen).String() + "/player/"
 			}
 		},
 	})
@@ -76,7 +77,7 @@ func StartTestbed(ctx context.Context, liverelay, chromium, directory string) (t
 	if t.Page, err = Launch(ctx, chromium); err != nil {
 		return t, err
 	}
-	return t, errors.Join(t.Page.Navigate(pageURL), t.Page.Run(probeScript))
+	return t, errors.Join(t.Page.Navigate(t.pageURL), t.Page.Run(probeScript))
 }
 
 // Close ends the browser and the cluster.
@@ -94,17 +95,22 @@ func (t *Testbed) PublishDemo(ctx context.Context) error { return t.publishClip(
 
 func (t *Testbed) publishClip(ctx context.Context, clip source.Source) error {
 	token, tokenErr := t.Cluster.Signer.SignToken(auth.Claims{Show: Show, Role: auth.RolePublisher})
-	certificate, readErr := os.ReadFile(t.Cluster.GetNode("gateway-1").Config.Gateway.TLSCertificateFile)
-	if err := errors.Join(tokenErr, readErr); err != nil {
+	httpClient, clientErr := t.newHTTPClient()
+	if err := errors.Join(tokenErr, clientErr); err != nil {
 		return err
 	}
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(certificate)
 	return publisher.Publish(ctx, publisher.Options{
 		URL: signaling.BuildEndpointURL(t.Cluster.GetGatewayURL(), Show, signaling.WHIP), Token: token,
-		Sources:    []source.Source{clip},
-		HTTPClient: &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}},
+		Sources: []source.Source{clip}, HTTPClient: httpClient,
 	})
+}
+
+// newHTTPClient returns a client that trusts the gateway's certificate.
+func (t *Testbed) newHTTPClient() (*http.Client, error) {
+	certificate, err := os.ReadFile(t.Cluster.GetNode("gateway-1").Config.Gateway.TLSCertificateFile)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(certificate)
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}, err
 }
 
 // CreatePlayer replaces probe.player with one that has not started.
