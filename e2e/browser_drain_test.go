@@ -44,6 +44,7 @@ const playerRecorder = `(async () => {
 			gateway: location.origin, show, token, video,
 			onFirstFrame: () => { record.hasFrame = true; },
 			onShowStateChange: (state) => { record.showState = state; },
+			onVideoMissing: (isMissing) => { record.isVideoMissing = isMissing; },
 			onCue: (cue) => record.cueOffsets.push(Math.abs((timestamp - cue.rtpTimestamp) | 0)),
 			onStateChange: (state, error) => {
 				record.isClosedByRelay ||= state === "recovering" && !record.player.peerConnection;

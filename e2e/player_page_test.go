@@ -62,13 +62,65 @@ func TestPlayerReportsNoTimeBeforeOrAfterTheShow(t *testing.T) {
 		t.Errorf("report = %v, expected no first_frame_ms: %v", report, err)
 	}
 
-	requireNoError(t, page.Run(`window.showState = "ended"`))
-	waitForValue(t, page.Page, "players.early.showState", "ended")
-	reports, err := browser.Evaluate[[2]map[string]int](page.Page,
-		`Promise.all([getReport("early"), new Promise((resolve) => setTimeout(() => resolve(getReport("early")), 1000))])`)
-	if err != nil || reports[0]["stall_ms"] == 0 || fmt.Sprint(reports[0]) != fmt.Sprint(reports[1]) {
-		t.Errorf("reports = %v, expected a stall, and no change after the end: %v", reports, err)
+	// The last report of a playing picture precedes the wait for the host.
+	requireNoError(t, page.Run(`{
+		const recordReport = () => { window.lastReport = getReport("early"); players.early.video.requestVideoFrameCallback(recordReport); };
+		recordReport();
+	}`))
+	for _, state := range []string{"host_reconnecting", "ended"} {
+		requireNoError(t, page.Run(fmt.Sprintf("window.showState = %q", state)))
+		waitForValue(t, page.Page, "players.early.showState", state)
+		page.requireValue(`["watch_ms", "stall_ms"].map((name) => getReport("early")[name] - lastReport[name] < 1000)`, "true,true")
 	}
+	page.requireValue(`getReport("early").watch_ms > 0`, "true")
+}
+
+func TestWaitForThePictureHasAMessageAndIsNoFirstFrameTime(t *testing.T) {
+	for name, hasSound := range map[string]bool{"failed state query": false, "sound before the picture": true} {
+		t.Run(name, func(t *testing.T) {
+			page := openPlayerPage(t)
+			page.navigateToShow()
+			requireNoError(t, page.Run(`{
+				const sendRequest = fetch;
+				window.reports = [];
+				window.fetch = async (url, options) => {
+					if (String(url).endsWith("/state")) throw new TypeError();
+					if (options.headers["Content-Type"] === "application/json") reports.push(JSON.parse(options.body));
+					return sendRequest(url, options);
+				};
+				document.forms[0].requestSubmit();
+			}`))
+			if hasSound {
+				page.startCameraPublisher("[]")
+			}
+			waitForPageText(t, page.Page, `(?s)No picture.*not sending a picture`)
+			if !hasSound {
+				page.startCameraPublisher("[]")
+			}
+			requireNoError(t, page.Run(`publisher.replaceTrack(createCamera("#f00"))`))
+			waitForPageText(t, page.Page, `(?s)Live.*Waited for the host`)
+			requireNoError(t, page.Run(`document.getElementById("stop").click()`))
+			page.requireValue("[...new Set(reports.map((report) => report.first_frame_ms))]", "0")
+		})
+	}
+}
+
+func TestExpiredLinkIsShownOnlyOnceThePlayerStops(t *testing.T) {
+	t.Parallel()
+	page := openPlayerPage(t)
+	page.startHost(sdkShow, fmt.Sprintf(patternInput, 15))
+	page.navigateToShow()
+	waitForMovingVideo(t, page.Page)
+	requireNoError(t, page.Run(`window.refusalCount = 0; window.fetch = async (url) => {
+		if (/whep(\?|$)/.test(url)) refusalCount++;
+		return new Response("the token has expired", { status: 401 });
+	}; 0`))
+	page.GetNode("relay-1").Kill()
+	page.GetNode("relay-2").Kill()
+	page.waitUntilTrue("refusalCount > 1")
+	page.requireValue(`[/Reconnecting/, /expired/].filter((pattern) => pattern.test(document.body.innerText)).length`, "1")
+	waitForPageText(t, page.Page, `(?s)Stopped.*has expired`)
+	page.requireValue(`document.body.innerText.includes("Reconnecting")`, "false")
 }
 
 func TestPlayerPageClaimsNeitherAnEndByTheHostNorAnExpiredCue(t *testing.T) {
@@ -90,7 +142,7 @@ func TestPlayerPageClaimsNeitherAnEndByTheHostNorAnExpiredCue(t *testing.T) {
 	waitForPageText(t, page.Page, `(?s)Ended.*The host has been away for over a minute`)
 }
 
-// waitForCaptionLines waits until a screenshot of a blue video in full screen shows expectedCount lines of text.
+// waitForCaptionLines waits until a screenshot of a blue or black video in full screen shows expectedCount lines of text.
 func (p playerPage) waitForCaptionLines(name string, expectedCount int) {
 	p.t.Helper()
 	waitUntil(p.t, func() error {
@@ -101,7 +153,7 @@ func (p playerPage) waitForCaptionLines(name string, expectedCount int) {
 		}
 		screenshot, err := png.Decode(bytes.NewReader(data))
 		requireNoError(p.t, err)
-		if _, _, blue, _ := screenshot.At(10, 10).RGBA(); blue < 0x8000 {
+		if _, _, blue, _ := screenshot.At(10, 300).RGBA(); blue < 0x8000 && !strings.HasPrefix(name, "paused") {
 			return fmt.Errorf("%s: the picture is not blue", name)
 		}
 		lineCount, wasText := 0, false
@@ -148,11 +200,34 @@ func TestFullScreenShowsOnlyCurrentCaptions(t *testing.T) {
 	page.requireCueStored(page.GetNode("gateway-1"), "second", `"LAST CALL"`, 300)
 	page.waitForCaptionLines("caption-two-cues", 2)
 
-	// Chromium hides a caption that is taller than the video. No announcement ends while timers do not fire.
+	// Long cues must not push the newest off the video. No announcement ends while timers do not fire.
 	requireNoError(t, page.Run(`window.setTimeout = ((original) => (callback, delayMs) => delayMs >= 4000 || original(callback, delayMs))(setTimeout); 0`))
 	for _, id := range []string{"long-1", "long-2", "long-3"} {
 		page.requireCueStored(page.GetNode("gateway-1"), id, `"`+strings.Repeat("SALE ", 100)+`"`, 300)
 	}
 	page.requireCueStored(page.GetNode("gateway-1"), "newest", `"SOLD OUT"`, 300)
 	page.waitForCaptionLines("caption-after-long-cues", 1)
+}
+
+func TestFullScreenShowsMessagesWithoutFrames(t *testing.T) {
+	page := openPlayerPage(t)
+	page.startHost(sdkShow, "-re -f lavfi -i color=blue:s=160x90:r=15 ")
+	page.navigateToShow()
+	waitForPageText(t, page.Page, `Live`)
+
+	_, err := page.CaptureScreenshot(844, 390)
+	requireNoError(t, err)
+	page.requireCueStored(page.GetNode("gateway-1"), "lines", `"`+strings.Repeat(`A\n`, 25)+`"`, 5)
+	page.waitUntilTrue(`(({ height, bottom }) => height > 0 && bottom < innerHeight)(document.getElementById("new-cue").getBoundingClientRect())`)
+
+	requireNoError(t, page.Run(`onclick = () => document.querySelector("video").requestFullscreen()`))
+	x, y := findCenter(t, page.Page, "h1")
+	requireNoError(t, page.Click(x, y, 1))
+	page.waitForCaptionLines("caption-none", 0)
+	page.requireCueStored(page.GetNode("gateway-1"), "more-lines", `"`+strings.Repeat(`A\n`, 25)+`"`, 5)
+	page.waitForCaptionLines("caption-short-lines", 1)
+	requireNoError(t, page.Run(`document.querySelector("video").pause()`))
+	page.waitForCaptionLines("paused-none", 0)
+	page.callAdmin(http.MethodPost, sdkShowPath+"/end", nil)
+	page.waitForCaptionLines("paused-end", 1)
 }

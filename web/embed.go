@@ -6,6 +6,7 @@ import (
 	"embed"
 	"io/fs"
 	"net/http"
+	"strings"
 )
 
 //go:embed static
@@ -37,5 +38,17 @@ func registerPages(mux *http.ServeMux, policy string, paths ...string) {
 			fileServer.ServeHTTP(writer, request)
 		})
 	}
-	mux.Handle("GET /{$}", http.RedirectHandler(paths[0], http.StatusTemporaryRedirect))
+	mux.Handle("GET /{$}", newRedirectHandler(paths[0]))
+	for _, path := range paths {
+		mux.Handle("GET "+strings.TrimSuffix(path, "/"), newRedirectHandler(path))
+	}
+}
+
+// newRedirectHandler serves a URL in the root directory. Its Location is relative, and so keeps the path prefix of a
+// reverse proxy, which http.Redirect would not.
+func newRedirectHandler(path string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Location", "."+path)
+		writer.WriteHeader(http.StatusTemporaryRedirect)
+	}
 }

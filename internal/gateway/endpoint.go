@@ -148,7 +148,7 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 		value := formatReconnectValue(appendCheckpoint(sessionName, checkpoint), session.HostID, hasReplacedToken)
 		writer.Header().Set(signaling.ReconnectHeader, value)
 	}
-	writer.Header().Set("Location", request.URL.Path+"/"+sessionName)
+	writer.Header().Set("Location", buildLocation(request, sessionName))
 	writer.Header().Set("Accept-Patch", signaling.FragmentMediaType)
 	writeDescription(writer, http.StatusCreated, signaling.SDPMediaType, session.Local, offer.BuildAnswer)
 	return nil

@@ -1,6 +1,8 @@
 /** Connection supervision that the player and the publisher share. */
 
+import { addListener, callApp, throwIfAborted } from "./compatibility.js";
 import { type Connection, StatusError, isFinalError, sleep } from "./connection.js";
+import { addNat64Candidates } from "./nat64.js";
 import { SignaledConnection } from "./signaled-connection.js";
 import { type TokenOption, TokenSource } from "./token-source.js";
 
@@ -85,8 +87,8 @@ export abstract class Client<Options extends ClientOptions> {
   protected createConnection(): SignaledConnection {
     return new SignaledConnection();
   }
-  /** Reports whether `addTransceivers` would still give `peer` the tracks that it has. */
-  protected hasCurrentTracks(_peer: RTCPeerConnection): boolean {
+  /** Reports whether `peer` has all that `addTransceivers` would add now. Otherwise a new session replaces its own. */
+  protected hasAllTransceivers(_peer: RTCPeerConnection): boolean {
     return true;
   }
   /** Runs when `connection` replaces the current one, which is still open. */
@@ -118,10 +120,10 @@ export abstract class Client<Options extends ClientOptions> {
       if (network?.type !== networkType) this.notifyNetworkChange();
       networkType = network?.type;
     };
-    network?.addEventListener("change", handleChange, { signal });
-    addEventListener("online", () => this.notifyNetworkChange(), { signal });
-    addEventListener("pagehide", (event) => this.#handlePageHide(event), { signal });
-    addEventListener("pageshow", (event) => event.persisted && this.#restartAttempt(), { signal });
+    addListener(network, "change", signal, handleChange);
+    addListener(window, "online", signal, () => this.notifyNetworkChange());
+    addListener(window, "pagehide", signal, (event: PageTransitionEvent) => this.#handlePageHide(event));
+    addListener(window, "pageshow", signal, (event: PageTransitionEvent) => event.persisted && this.#restartAttempt());
     this.#setState("connecting");
     void this.#replaceConnection();
     this.#monitorConnection().catch((error: Error) => this.stop(error));
@@ -176,7 +178,7 @@ export abstract class Client<Options extends ClientOptions> {
     url.search = String(new URLSearchParams(parameters));
     if (this.previousSession) url.searchParams.set("avoid", this.previousSession);
     if (this.protocol === "whip") for (const name of this.#earlierFailures) url.searchParams.append("avoid", name);
-    if (this.#unusedConnection && !this.hasCurrentTracks(this.#unusedConnection.peer)) {
+    if (this.#unusedConnection && !this.hasAllTransceivers(this.#unusedConnection.peer)) {
       void this.#unusedConnection.close();
       this.#unusedConnection = undefined;
     }
@@ -199,7 +201,7 @@ export abstract class Client<Options extends ClientOptions> {
   protected async establish(connection: Connection, signal: AbortSignal): Promise<Connection> {
     const { peer } = connection;
     try {
-      signal.throwIfAborted();
+      throwIfAborted(signal);
       await new Promise<void>((resolve, reject) => {
         const fail = () => reject(new Error("the relay is unreachable over UDP and TCP"));
         peer.onconnectionstatechange = () => {
@@ -216,7 +218,11 @@ export abstract class Client<Options extends ClientOptions> {
           fail();
         };
         const iceTimeoutMs = Math.min(connection.getIceTimeoutMs(this.#iceTimeoutCount), MAX_ICE_TIMEOUT_MS);
-        connection.connect().then(() => setTimeout(checkIce, iceTimeoutMs), reject);
+        const startChecks = () => {
+          setTimeout(checkIce, iceTimeoutMs);
+          addNat64Candidates(peer, () => connection.isWaitingForIce).catch(() => {}); // It fails once `peer` has closed.
+        };
+        connection.connect().then(startChecks, reject);
       });
       return connection;
     } catch (error) {
@@ -229,11 +235,7 @@ export abstract class Client<Options extends ClientOptions> {
     if (this.#state === "stopped" || (state === this.#state && !reportsSameState)) return;
     this.#state = state;
     this.#hasReportedError = error !== undefined;
-    try {
-      this.options.onStateChange?.(state, error);
-    } catch (exception) {
-      console.error(exception); // An exception in the app must not end the retries.
-    }
+    callApp(this.options.onStateChange, state, error);
   }
 
   #disconnect(): void {
@@ -327,7 +329,8 @@ export abstract class Client<Options extends ClientOptions> {
         if (this.connection) continue;
       } else if (silenceMs === 0) {
         if (performance.now() - this.#restartTime > PREVIOUS_NETWORK_TIMEOUT_MS) connection.isOnPreviousNetwork = false;
-        if (!connection.isAskedToMove && !connection.isOnPreviousNetwork) this.#endAttempt();
+        const isCurrent = !connection.isAskedToMove && !connection.isOnPreviousNetwork && this.hasAllTransceivers(connection.peer);
+        if (isCurrent) this.#endAttempt();
         else if (!this.#attempt) void this.#replaceConnection();
         this.#setState("connected");
         continue;

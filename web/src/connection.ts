@@ -1,5 +1,7 @@
 /** One session at a relay: an RTCPeerConnection and its HTTP resource. */
 
+import { UnsupportedBrowserError, fetchWithTimeout, requireWebRtc } from "./compatibility.js";
+
 const REQUEST_TIMEOUT_MS = 5000;
 /** A draining relay adds this CSRC, "MOVE" in ASCII, to its packets. */
 const MOVE_CSRC = 0x4d4f5645;
@@ -17,6 +19,7 @@ export class StatusError extends Error {
 
 /** Reports whether a retry of the same request would fail again. */
 export function isFinalError(error: unknown): boolean {
+  if (error instanceof UnsupportedBrowserError) return true;
   return error instanceof StatusError && error.status < 500 && error.status !== 408 && error.status !== 429;
 }
 
@@ -33,13 +36,8 @@ export async function sendRequest(
 ): Promise<Response> {
   // `fetch` would reject such a header with the same TypeError as a network failure.
   if (/[^!-~]/.test(String(token).trim())) throw new StatusError(401, "the token has a character that no JWT has");
-  const response = await fetch(url, {
-    method,
-    body,
-    headers: { ...headers, Authorization: `Bearer ${token}` },
-    keepalive: method === "DELETE",
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-  });
+  const options = { method, body, headers: { ...headers, Authorization: `Bearer ${token}` }, keepalive: method === "DELETE" };
+  const response = await fetchWithTimeout(url, options, REQUEST_TIMEOUT_MS);
   if (response.ok) return response;
   const retryAfterMs = 1000 * (Number(response.headers.get("Retry-After")) || 0);
   throw new StatusError(response.status, await response.text(), retryAfterMs);
@@ -71,8 +69,10 @@ export abstract class Connection {
   readonly peer: RTCPeerConnection;
   /** Set once the network has changed under a connection that cannot follow it. */
   isOnPreviousNetwork = false;
-  /** The count at the latest `measureSilence`. */
+  /** The counts at the latest `measureSilence`. */
   decodedFrameCount = 0;
+  videoPacketCount = 0;
+  sentFrameCount = 0;
   /** Returns the session's report, and a function to call once the relay has it. */
   prepareReport?: () => { report: PlaybackReport; confirm: () => void };
   /** Runs before `peer` closes. */
@@ -86,6 +86,7 @@ export abstract class Connection {
   #lastInputTime = 0;
 
   constructor(certificates?: RTCCertificate[]) {
+    requireWebRtc();
     this.peer = new RTCPeerConnection({ bundlePolicy: "max-bundle", certificates });
   }
 
@@ -121,10 +122,14 @@ export abstract class Connection {
   async measureSilence(): Promise<number> {
     const sampleTime = performance.now();
     let receivedBytes = 0;
+    let sentFrameCount = 0;
     for (const report of (await this.peer.getStats()).values()) {
       if (report.type === "candidate-pair") receivedBytes += report.bytesReceived ?? 0;
       if (report.type === "inbound-rtp" && report.framesDecoded) this.decodedFrameCount = report.framesDecoded;
+      if (report.type === "inbound-rtp" && report.kind === "video") this.videoPacketCount = report.packetsReceived;
+      if (report.type === "outbound-rtp") sentFrameCount += report.framesEncoded ?? 0;
     }
+    this.sentFrameCount = sentFrameCount;
     // The sum falls when the browser prunes a pair.
     if (receivedBytes > this.#receivedBytes || this.#lastInputTime === 0) this.#lastInputTime = performance.now();
     this.#receivedBytes = receivedBytes;

@@ -10,7 +10,7 @@ const MIN_ANNOUNCEMENT_MS = 4000;
 const MAX_ANNOUNCEMENT_MS = 10_000;
 /** Keeps the cues that a joiner gets at once from covering the video. */
 const MAX_ANNOUNCEMENT_COUNT = 4;
-/** The characters of several cues together. Chromium hides a caption that is taller than the video. */
+/** The characters of several cues together. More would not fit over a phone's video. */
 const MAX_ANNOUNCEMENT_LENGTH = 400;
 
 function formatData(data: unknown): string {
@@ -30,7 +30,7 @@ export class CueList {
     private readonly list: HTMLElement,
     private readonly announcement: HTMLElement,
   ) {
-    list.replaceChildren();
+    list.textContent = "";
   }
 
   addCue({ id, data, ageMs, ttlMs }: Cue): void {
@@ -39,7 +39,7 @@ export class CueList {
     const item = createElement("li", {}, label, text);
     this.list.prepend(item);
     this.list.children[MAX_CUE_COUNT]?.remove();
-    this.#announceCue(id, text || id);
+    this.#announceCue(id, text.replace(/\s+/g, " ").trim() || id); // Many short lines would not fit over the video.
     if (ttlMs === Infinity) return;
     setTimeout(() => {
       item.className = "expired";
@@ -52,7 +52,7 @@ export class CueList {
     this.#announcements.set(id, text);
     this.#removeAnnouncement(this.#replaceableId);
     setTimeout(() => {
-      if ([...this.#announcements.keys()].at(-1) === id) this.#replaceableId = id;
+      if ([...this.#announcements.keys()].pop() === id) this.#replaceableId = id;
       else this.#removeAnnouncement(id);
     }, MIN_ANNOUNCEMENT_MS);
     setTimeout(() => this.#removeAnnouncement(id), MAX_ANNOUNCEMENT_MS);

@@ -1,5 +1,6 @@
 /** Reads the cues in a show's encoded video, and fires each when its frame is on screen. See internal/media/cue. */
 
+import { callApp } from "./compatibility.js";
 import { sleep } from "./connection.js";
 
 /** A message that the app's backend has posted to the show. */
@@ -151,13 +152,7 @@ export class CueReader {
   /** Fires the cues whose frames will not be presented, before it returns. */
   fireRemainingCues(): void {
     this.#releaseFrames();
-    for (const { cue } of this.#pendingCues.splice(0)) {
-      try {
-        if (!this.#isStopped) this.onCue(cue);
-      } catch (exception) {
-        reportError(exception); // An exception in the app loses no other cue.
-      }
-    }
+    for (const { cue } of this.#pendingCues.splice(0)) if (!this.#isStopped) callApp(this.onCue, cue);
   }
 
   stop(): void {

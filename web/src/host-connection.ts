@@ -5,6 +5,7 @@
 
 import { PADDING_RID } from "./renditions.js";
 import { SignaledConnection } from "./signaled-connection.js";
+import { listSenders } from "./source-tracks.js";
 
 const SIMULCAST_LINES = /^a=(rid|simulcast):.*\r\n/gm;
 const BUNDLE_LINE = /^a=group:BUNDLE .*/m;
@@ -60,7 +61,6 @@ export class HostConnection extends SignaledConnection {
   }
 
   #countFurtherVideoSenders(): number {
-    const tracks = this.peer.getSenders().map(({ track }) => track);
-    return tracks.length - new Set(tracks).size;
+    return Math.max(0, listSenders(this.peer, "video").length - 1);
   }
 }

@@ -1,5 +1,6 @@
 /** Turns an error into a cause and a next step for someone who is not a programmer. */
 
+import { UnsupportedBrowserError } from "./compatibility.js";
 import { StatusError } from "./connection.js";
 
 const CAMERA_MESSAGES: Record<string, string> = {
@@ -29,6 +30,9 @@ export function isShowEnd(error: Error): boolean {
 }
 
 export function describeError(error: Error): string {
+  if (error instanceof UnsupportedBrowserError) {
+    return `${error.message.replace(/^t/, "T")}. Open this link in a current Chrome, Edge or Safari.`;
+  }
   if (error instanceof StatusError) {
     return GATEWAY_MESSAGES.find(([pattern]) => pattern.test(error.message))?.[1] ?? error.message;
   }

@@ -1,6 +1,7 @@
 /** The form, status line and statistics that both pages share. */
 
 import type { Client, ClientOptions, State } from "./client.js";
+import { isFinalError } from "./connection.js";
 import { describeError, isShowEnd } from "./messages.js";
 
 const STATISTICS_INTERVAL_MS = 1000;
@@ -41,7 +42,8 @@ function showState(state: State, error?: Error): void {
     setText("error", "");
     return;
   }
-  setText("error", error ? describeError(error) : "");
+  // Until the client stops, a refusal of a new session is not final: the previous session may still recover.
+  setText("error", error && (state === "stopped" || !isFinalError(error)) ? describeError(error) : "");
   if (error) console.warn("liverelay:", error.message);
 }
 
@@ -69,7 +71,7 @@ export function runPage(
     const [show, token] = [getInput("show").value.trim(), getInput("token").value.trim()];
     setText("title", show);
     try {
-      const created = await createClient({ gateway: location.origin, show, token, onStateChange }, signal);
+      const created = await createClient({ gateway: String(new URL("..", location.href)), show, token, onStateChange }, signal);
       if (signal.aborted) return created.stop();
       signal.addEventListener("abort", () => created.stop());
       client = created;
@@ -79,6 +81,7 @@ export function runPage(
     }
   };
   document.getElementById("stop")!.onclick = () => {
+    client?.stop();
     submission.abort();
     showState("stopped");
   };

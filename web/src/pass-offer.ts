@@ -1,5 +1,6 @@
 /** Writes the offer of a relay for a join with a pass. internal/webrtc/signaling/pass_join.go is the other side. */
 
+import { requireCodecs, requireWebRtc } from "./compatibility.js";
 import type { Pass } from "./pass-store.js";
 
 const UFRAG_VERSION = 1;
@@ -42,16 +43,18 @@ export function loadBrowserProfile(): Promise<BrowserProfile> {
 }
 
 async function createBrowserProfile(): Promise<BrowserProfile> {
+  requireWebRtc();
   const algorithm: EcKeyGenParams = { name: "ECDSA", namedCurve: "P-256" };
   const certificate = await RTCPeerConnection.generateCertificate(algorithm);
   const peer = new RTCPeerConnection({ certificates: [certificate] });
   peer.addTransceiver("video", { direction: "recvonly" });
   const { sdp = "" } = await peer.createOffer().finally(() => peer.close());
+  requireCodecs(sdp);
   const fingerprint = sdp.match(/^a=fingerprint:sha-256 (\S+)/m)?.[1];
   const profileLevelId = PROFILE_PREFIXES.map(
     (prefix) => sdp.match(new RegExp(`^(?=.*packetization-mode=1).*profile-level-id=(${prefix}\\w{4})`, "m"))?.[1],
   ).find(Boolean);
-  if (!fingerprint || !profileLevelId) throw new Error("the browser offers no sha-256 fingerprint or no H.264");
+  if (!fingerprint || !profileLevelId) throw new Error("the browser offers no sha-256 fingerprint or no usable H.264 profile");
   const certificateDigest = fingerprint.split(":").map((byte) => parseInt(byte, 16));
   return { certificate, certificateDigest, profileLevelId };
 }

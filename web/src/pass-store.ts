@@ -38,6 +38,8 @@ function decodeBase64(text: string): Uint8Array<ArrayBuffer> {
   return Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
 }
 
+declare function BigInt(decimal: string): { toString(radix: number): string };
+
 async function parsePass(source: PassDocument | string, show: string): Promise<Pass> {
   const document: PassDocument = typeof source === "string" ? JSON.parse(source) : source;
   if (document.version !== 1) throw new Error(`the pass has version ${document.version}, expected 1`);

@@ -36,8 +36,11 @@ export class PlaybackReporter {
   #ageDeadline = 0;
   #decodedFrameCount = 0;
   #sampleTime = 0;
-  /** The age of the current picture. Undefined before the first one, and after the show's end. */
+  #videoPacketCount = 0;
+  /** The age of the current picture. Undefined before the first one, and while the host sends no video. */
   #pictureAgeMs?: number;
+  /** The time without video on a working connection. It counts once video returns, unless the host was the cause. */
+  #unattributedMs = 0;
   #isStalled = false;
   #recentGapsMs: number[] = [];
 
@@ -55,8 +58,9 @@ export class PlaybackReporter {
     this.#hasWaitedForHost = true;
   }
 
-  /** Stops the watch and stall times until the next picture. */
-  recordShowEnd(): void {
+  /** Omits the time from the last video packet to the next picture. */
+  recordMissingVideo(): void {
+    this.recordHostAbsence();
     this.#pictureAgeMs = undefined;
   }
 
@@ -99,14 +103,22 @@ export class PlaybackReporter {
   }
 
   /** Runs after each poll of the connection's statistics, and at the same rate while there is no connection. */
-  takeSample(): void {
+  takeSample(isConnected: boolean): void {
     const now = performance.now();
     const elapsedMs = now - this.#sampleTime < MIN_SUSPENSION_MS ? now - this.#sampleTime : 0;
     const decodedFrameCount = this.#connection?.decodedFrameCount ?? 0;
     const hasNewPicture = decodedFrameCount > this.#decodedFrameCount;
     this.#sampleTime = now;
     this.#decodedFrameCount = decodedFrameCount;
-    this.#advanceTime(elapsedMs, hasNewPicture);
+    const videoPacketCount = this.#connection?.videoPacketCount ?? 0;
+    if (isConnected && !hasNewPicture && videoPacketCount === this.#videoPacketCount) {
+      this.#unattributedMs += elapsedMs;
+    } else {
+      this.#advanceTime(this.#unattributedMs, false);
+      this.#advanceTime(elapsedMs, hasNewPicture);
+      this.#unattributedMs = 0;
+    }
+    this.#videoPacketCount = videoPacketCount;
     if (hasNewPicture) {
       this.#pictureAgeMs = 0;
       this.#isStalled = false;

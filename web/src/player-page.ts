@@ -1,6 +1,6 @@
 import { CueList } from "./cue-list.js";
 import { getElement } from "./dom.js";
-import { showMessagesInFullScreen } from "./full-screen-caption.js";
+import { showMessagesInFullScreen } from "./message-overlay.js";
 import { readFragment, runPage, setActivity, setText, video } from "./page.js";
 import { Player, type ShowState } from "./player.js";
 
@@ -15,6 +15,8 @@ const ACTIVITIES: Record<ShowState, Activity> = {
 };
 /** A viewer who has not seen the show cannot tell its end from that of an earlier show with the same name. */
 const NOT_LIVE_ACTIVITY: Activity = ["Not live", "The show is not live now. It will play here by itself if the host starts."];
+/** The show's state is unknown, or the host sends only sound. */
+const NO_VIDEO_ACTIVITY: Activity = ["No picture", "The host is not sending a picture. It will appear here by itself."];
 
 const soundButton = getElement("sound");
 let isPlaybackBlocked = false;
@@ -36,11 +38,18 @@ soundButton.onclick = () => {
 };
 for (const name of ["playing", "volumechange"]) video.addEventListener(name, updateSoundButton);
 
-showMessagesInFullScreen(video, ["error", "connection", "notice", "new-cue"].map((id) => getElement(id)));
+showMessagesInFullScreen(video, getElement("messages"));
 
 const form = runPage(readFragment(), async (options) => {
   let hasWaitedForHost = false;
   let hasSeenShow = false;
+  let showState: ShowState | undefined;
+  let isVideoMissing = false;
+  const updateActivity = () => {
+    hasWaitedForHost ||= isVideoMissing || (showState ?? "live") !== "live";
+    if (isVideoMissing && (showState ?? "live") === "live") setActivity(...NO_VIDEO_ACTIVITY);
+    else if (showState) setActivity(...(showState === "ended" && !hasSeenShow ? NOT_LIVE_ACTIVITY : ACTIVITIES[showState]));
+  };
   const cues = new CueList(getElement("cues"), getElement("new-cue"));
   return new Player({
     ...options,
@@ -48,13 +57,17 @@ const form = runPage(readFragment(), async (options) => {
     onPlaybackBlocked,
     onCue: (cue) => cues.addCue(cue),
     onStateChange(state, error) {
-      setText("connection", state === "recovering" ? "Reconnecting…" : "");
       options.onStateChange?.(state, error);
+      setText("connection", state === "recovering" && !getElement("error").textContent ? "Reconnecting…" : "");
     },
     onShowStateChange(state) {
-      hasWaitedForHost ||= state !== "live";
+      showState = state;
       hasSeenShow ||= state === "live" || state === "host_reconnecting";
-      setActivity(...(state === "ended" && !hasSeenShow ? NOT_LIVE_ACTIVITY : ACTIVITIES[state]));
+      updateActivity();
+    },
+    onVideoMissing(isMissing) {
+      isVideoMissing = isMissing;
+      updateActivity();
     },
     onFirstFrame(elapsedMs) {
       setText("first-frame", hasWaitedForHost ? "Waited for the host" : `${Math.round(elapsedMs)} ms`);

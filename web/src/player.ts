@@ -1,6 +1,7 @@
 /** The embeddable player. docs/browsers.md describes its use. */
 
 import { Client, type ClientOptions, POLL_INTERVAL_MS } from "./client.js";
+import { addListener, requestFrameCallback, throwIfAborted } from "./compatibility.js";
 import { type Connection, StatusError, isFinalError, sendRequest, sleep } from "./connection.js";
 import { type Cue, CueReader } from "./cues.js";
 import { PassConnection } from "./pass-connection.js";
@@ -11,6 +12,7 @@ import { type ShowState, ShowStateMonitor, isShowEnd } from "./show-state.js";
 import { VideoOutput, countMedia } from "./video-output.js";
 
 export type { State, Statistics } from "./client.js";
+export { UnsupportedBrowserError } from "./compatibility.js";
 export { StatusError } from "./connection.js";
 export type { Cue } from "./cues.js";
 export type { PassDocument } from "./pass-store.js";
@@ -43,6 +45,8 @@ export interface PlayerOptions extends ClientOptions {
   onPlaybackBlocked?: () => void;
   /** Receives the show's first known state, and each change. */
   onShowStateChange?: (state: ShowState) => void;
+  /** Receives true after 2 s in which the relay has had no video, as when the camera is off, and false when it has again. */
+  onVideoMissing?: (isMissing: boolean) => void;
   /** Receives each cue once, when its frame is on screen. */
   onCue?: (cue: Cue) => void;
 }
@@ -66,9 +70,10 @@ export class Player extends Client<PlayerOptions> {
     this.#showState = new ShowStateMonitor({
       getPeer: () => (this.state === "connected" ? this.peerConnection : undefined),
       fetchState: () => this.#fetchShowState(),
-      onChange: (state) => {
-        if (state === "ended") this.#reporter.recordShowEnd();
-        options.onShowStateChange?.(state);
+      onChange: (state) => options.onShowStateChange?.(state),
+      onVideoMissing: (isMissing) => {
+        if (isMissing) this.#reporter.recordMissingVideo();
+        options.onVideoMissing?.(isMissing);
       },
     });
     if (options.pass) {
@@ -96,7 +101,7 @@ export class Player extends Client<PlayerOptions> {
     const startTime = performance.now();
     const isVisibleAtStart = !document.hidden; // A hidden page shows its first frame only once it is visible.
     const firstFrame = new Promise<unknown>((resolve) => {
-      this.options.video.requestVideoFrameCallback(resolve);
+      requestFrameCallback(this.options.video, resolve);
       this.#output.onPosterFrame = () => resolve(undefined);
     });
     void firstFrame.then(() => {
@@ -158,7 +163,7 @@ export class Player extends Client<PlayerOptions> {
   }
 
   protected override handlePoll(): void {
-    this.#reporter.takeSample();
+    this.#reporter.takeSample(this.state === "connected");
   }
 
   /** Waits until a change from `playing` to `next` repeats no frames and skips no cue's frame, or `canWait` returns false. */
@@ -198,7 +203,7 @@ export class Player extends Client<PlayerOptions> {
   }
 
   async #postOffer(signal: AbortSignal): Promise<Connection> {
-    signal.throwIfAborted();
+    throwIfAborted(signal);
     return this.establish(await this.negotiate(), signal);
   }
 
@@ -224,7 +229,7 @@ export class Player extends Client<PlayerOptions> {
   async #hedgeWithOffer(direct: PassConnection, signal: AbortSignal): Promise<Connection> {
     const race = new AbortController();
     const endRace = () => race.abort();
-    signal.addEventListener("abort", endRace, { signal: race.signal });
+    addListener(signal, "abort", race.signal, endRace);
     if (signal.aborted) endRace();
     const directAttempt = this.establish(direct, race.signal);
     const silence = new Promise<never>((_resolve, reject) => {
@@ -239,9 +244,7 @@ export class Player extends Client<PlayerOptions> {
       const isRefusal = isFinalError(error) || (error instanceof StatusError && error.retryAfterMs > 0);
       if (isRefusal && direct.isWaitingForIce) endRace();
     });
-    const winner = await Promise.any([directAttempt, hedge])
-      .catch(() => hedge)
-      .finally(endRace);
+    const winner = await Promise.race([directAttempt.catch(() => hedge), hedge.catch(() => directAttempt.catch(() => hedge))]).finally(endRace);
     for (const attempt of [directAttempt, hedge]) {
       attempt.then((other) => (other === winner ? undefined : other.close())).catch(() => {});
     }

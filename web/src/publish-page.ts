@@ -1,10 +1,15 @@
+import { UnsupportedBrowserError, throwIfAborted } from "./compatibility.js";
 import { isFinalError, sendRequest } from "./connection.js";
 import { getElement } from "./dom.js";
 import { describeError } from "./messages.js";
 import { readFragment, runPage, setActivity, setText, video } from "./page.js";
-import { Publisher } from "./publisher.js";
+import { Publisher, type TrackKind } from "./publisher.js";
 
 const CAMERA_CONSTRAINTS = { width: 1280, height: 720, frameRate: 30 };
+const DEAD_TRACK_NOTICES: Record<TrackKind, string> = {
+  video: "The camera sends no picture, so viewers see a still image. Keep this page in front, and close other apps that use the camera.",
+  audio: "The microphone sends no sound. Check that the system has not muted it.",
+};
 const STORAGE_KEY = "publish-parameters";
 
 const previewButton = getElement<HTMLButtonElement>("preview");
@@ -22,6 +27,7 @@ function takeParameters(): URLSearchParams {
 
 async function requestCamera(): Promise<MediaStream> {
   if (!isSecureContext) throw new Error("The camera needs a secure page. Open this address with https://.");
+  if (!navigator.mediaDevices) throw new UnsupportedBrowserError("cameras");
   const request = (audio: boolean) => navigator.mediaDevices.getUserMedia({ video: CAMERA_CONSTRAINTS, audio });
   const stream = await request(true).catch((error: Error) => {
     if (error.name !== "NotFoundError") throw error;
@@ -78,12 +84,19 @@ runPage(parameters, async (options, signal) => {
   const stream = await openCamera();
   // A later Go live may be waiting for the same stream.
   if (document.body.dataset.state === "stopped") closeCamera(stream);
-  signal.throwIfAborted();
+  throwIfAborted(signal);
   void showViewerLink(options.show, viewerTokenInput.value.trim(), signal);
   setActivity("Live", "");
+  const deadKinds = new Set<TrackKind>();
   publisher = new Publisher({
     ...options,
     stream,
+    onTrackStateChange(kind, state) {
+      if (state === "sending") deadKinds.delete(kind);
+      else deadKinds.add(kind);
+      const notice = Array.from(deadKinds, (deadKind) => DEAD_TRACK_NOTICES[deadKind]).join(" ");
+      setActivity(deadKinds.has("video") ? "No picture" : deadKinds.has("audio") ? "No sound" : "Live", notice);
+    },
     onStateChange(state, error) {
       if (state === "stopped") closeCamera(stream);
       options.onStateChange?.(state, error);

@@ -1,13 +1,17 @@
 /** The embeddable WHIP publisher. docs/browsers.md describes its use. */
 
 import { Client, type ClientOptions } from "./client.js";
+import { callApp } from "./compatibility.js";
 import { type Connection, StatusError } from "./connection.js";
 import { HostConnection } from "./host-connection.js";
 import { selectEncodings, splitEncodings, updateEncodings } from "./renditions.js";
 import { ADMISSION_HEADER, type SignaledConnection } from "./signaled-connection.js";
+import { SourceTracks, type TrackKind, type TrackState, listSenders } from "./source-tracks.js";
 
 export type { State, Statistics } from "./client.js";
+export { UnsupportedBrowserError } from "./compatibility.js";
 export { StatusError } from "./connection.js";
+export type { TrackKind, TrackState } from "./source-tracks.js";
 
 /** Longer than a viewer's, because a new host session costs every viewer a keyframe. */
 const SILENCE_TIMEOUT_MS = 2000;
@@ -19,15 +23,18 @@ const RESIZE_INTERVAL_MS = 1000;
 const RENEWAL_INTERVAL_MS = 60_000;
 
 export interface PublisherOptions extends ClientOptions {
-  /** At most one video and one audio track. The caller stops them. */
+  /** At most one video and one audio track. The caller stops them. The publisher follows changes of its tracks. */
   stream: MediaStream;
   /** One to four video renditions. The default is up to three, which follow the track's size. */
   encodings?: RTCRtpEncodingParameters[];
   /** Viewers get a standby feed only while the show has no other. */
   standby?: boolean;
+  /** Runs when viewers stop getting a track, and when they get it again. */
+  onTrackStateChange?: (kind: TrackKind, state: TrackState) => void;
 }
 
 export class Publisher extends Client<PublisherOptions> {
+  readonly #tracks: SourceTracks;
   #resizeTimer?: number;
   #renewalTimer?: number;
   /** The latest session that the gateway has admitted. */
@@ -37,6 +44,17 @@ export class Publisher extends Client<PublisherOptions> {
 
   constructor(options: PublisherOptions) {
     super(options, "whip", SILENCE_TIMEOUT_MS);
+    this.#tracks = new SourceTracks(options.stream, (kind, state) => callApp(options.onTrackStateChange, kind, state));
+  }
+
+  /**
+   * Sends `track` instead of the stream's track of the same kind, also after a reconnection, and puts it into the
+   * stream. The caller stops the previous track.
+   */
+  async replaceTrack(track: MediaStreamTrack): Promise<void> {
+    if (track.readyState !== "live") throw new TypeError(`the ${track.kind} track has ended, expected a live one`);
+    this.#tracks.setTrack(track);
+    await this.#updateSenders();
   }
 
   override stop(error?: Error): void {
@@ -48,7 +66,7 @@ export class Publisher extends Client<PublisherOptions> {
   protected override adoptConnection({ peer }: Connection): void {
     this.#renewalTimer ??= setInterval(() => this.#admitted?.renewAdmission().catch(() => {}), RENEWAL_INTERVAL_MS);
     clearInterval(this.#resizeTimer);
-    const sender = peer.getSenders().find(({ track }) => track?.kind === "video");
+    const [sender] = listSenders(peer, "video");
     if (!sender || this.options.encodings) return;
     // An update fails on a connection that has closed, whose replacement gets new encodings anyway.
     const update = () => void updateEncodings(sender).catch(() => {});
@@ -62,20 +80,24 @@ export class Publisher extends Client<PublisherOptions> {
 
   protected override addTransceivers(peer: RTCPeerConnection): void {
     const { stream, encodings } = this.options;
-    const [videoTrack] = stream.getVideoTracks();
+    const videoTrack = this.#tracks.getTrack("video");
     const [firstEncodings, ...laterEncodings] = encodings && videoTrack ? splitEncodings(videoTrack, encodings) : [];
     const addSender = (track: MediaStreamTrack, sendEncodings: RTCRtpEncodingParameters[]) =>
-      peer.addTransceiver(track, { direction: "sendonly", streams: [stream], sendEncodings });
-    for (const track of stream.getTracks()) {
-      addSender(track, track.kind === "video" ? (firstEncodings ?? selectEncodings(track)) : []);
-    }
-    for (const sendEncodings of laterEncodings) addSender(videoTrack, sendEncodings);
+      this.#tracks.recordSender(peer.addTransceiver(track, { direction: "sendonly", streams: [stream], sendEncodings }).sender);
+    const audioTrack = this.#tracks.getTrack("audio");
+    if (audioTrack) addSender(audioTrack, []);
+    if (!videoTrack) return;
+    for (const sendEncodings of [firstEncodings ?? selectEncodings(videoTrack), ...laterEncodings]) addSender(videoTrack, sendEncodings);
   }
 
-  protected override hasCurrentTracks(peer: RTCPeerConnection): boolean {
-    const sentTracks = new Set(peer.getSenders().map(({ track }) => track));
-    const tracks = this.options.stream.getTracks();
-    return tracks.length === sentTracks.size && tracks.every((track) => sentTracks.has(track));
+  protected override hasAllTransceivers(peer: RTCPeerConnection): boolean {
+    return this.#tracks.canSend(peer);
+  }
+
+  protected override handlePoll(): void {
+    if (this.state === "stopped") return;
+    const frameCount = this.state === "connected" ? this.connection?.sentFrameCount : undefined;
+    void this.#updateSenders().then(() => this.state !== "stopped" && this.#tracks.updateStates(frameCount));
   }
 
   protected override async openConnection(signal: AbortSignal): Promise<Connection> {
@@ -90,7 +112,13 @@ export class Publisher extends Client<PublisherOptions> {
     });
     this.#admitted = admitted;
     await this.establish(admitted, signal);
+    await this.#updateSenders(admitted);
     this.#established = admitted;
     return admitted;
+  }
+
+  /** An update fails on a connection that has closed, whose replacement gets the stream's tracks anyway. */
+  async #updateSenders(connection = this.connection): Promise<void> {
+    if (connection) await this.#tracks.updateSenders(connection.peer).catch(() => {});
   }
 }

@@ -1,5 +1,6 @@
 /** Derives the show's state from the arrival of media. It asks a gateway only while there is none. */
 
+import { callApp } from "./compatibility.js";
 import { sleep } from "./connection.js";
 import { countMedia } from "./video-output.js";
 
@@ -25,6 +26,7 @@ export interface ShowStateSource {
   getPeer: () => RTCPeerConnection | undefined;
   fetchState: () => Promise<ShowState>;
   onChange: (state: ShowState) => void;
+  onVideoMissing: (isMissing: boolean) => void;
 }
 
 export class ShowStateMonitor {
@@ -33,6 +35,8 @@ export class ShowStateMonitor {
   #queryTime = 0;
   #retryIntervalMs = MIN_RETRY_INTERVAL_MS;
   #idleSampleCount = 0;
+  #videoIdleSampleCount = 0;
+  #isVideoMissing = false;
 
   constructor(private readonly source: ShowStateSource) {}
 
@@ -42,18 +46,20 @@ export class ShowStateMonitor {
 
   async run(): Promise<void> {
     let previousCount = 0;
+    let previousVideoCount = 0;
     for (; !this.#isStopped; await sleep(SAMPLE_INTERVAL_MS)) {
       const peer = this.source.getPeer();
       const counts = peer && (await countMedia(peer).catch(() => undefined));
       if (!counts) {
-        this.#idleSampleCount = 0; // The viewer's own outage says nothing about the host.
+        this.#idleSampleCount = this.#videoIdleSampleCount = 0; // The viewer's own outage says nothing about the host.
         continue;
       }
       // A relay that withholds video from a slow link sends empty video packets instead.
       const count = counts.audioPacketCount + counts.videoPacketCount;
       if (count > 0 && count !== previousCount) this.#handleMedia();
       else this.#handleSilence();
-      previousCount = count;
+      this.#handleVideoSample(counts.videoPacketCount > 0 && counts.videoPacketCount !== previousVideoCount);
+      [previousCount, previousVideoCount] = [count, counts.videoPacketCount];
     }
   }
 
@@ -61,6 +67,14 @@ export class ShowStateMonitor {
   stop(error?: Error): void {
     if (isShowEnd(error)) this.#setState("ended");
     this.#isStopped = true;
+  }
+
+  #handleVideoSample(hasVideo: boolean): void {
+    this.#videoIdleSampleCount = hasVideo ? 0 : this.#videoIdleSampleCount + 1;
+    const isMissing = !hasVideo && (this.#isVideoMissing || this.#videoIdleSampleCount >= STALL_SAMPLE_COUNT);
+    if (isMissing === this.#isVideoMissing || this.#isStopped) return;
+    this.#isVideoMissing = isMissing;
+    callApp(this.source.onVideoMissing, isMissing);
   }
 
   #handleMedia(): void {

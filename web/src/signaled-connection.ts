@@ -1,5 +1,6 @@
 /** A session that starts with a WHIP or WHEP offer. */
 
+import { requireCodecs } from "./compatibility.js";
 import { Connection, type Resource, enableStereo, sendRequest } from "./connection.js";
 
 /**
@@ -32,10 +33,13 @@ export class SignaledConnection extends Connection {
     const startTime = performance.now();
     const headers = { ...extraHeaders, "Content-Type": "application/sdp" };
     const { sdp = "" } = this.#offer;
+    requireCodecs(sdp);
     const response = await sendRequest("POST", endpoint, headers, this.convertOffer(sdp));
     this.admission = response.headers.get(ADMISSION_HEADER);
     this.reconnectValue = response.headers.get(RECONNECT_HEADER);
-    this.resource = { url: new URL(response.headers.get("Location") ?? "", response.url), token: endpoint.token };
+    // Location lacks the path prefix of a reverse proxy that does not tell the gateway of it.
+    const sessionName = response.headers.get("Location")?.split("/").pop();
+    this.resource = { url: new URL(`${new URL(response.url).pathname}/${sessionName}`, response.url), token: endpoint.token };
     this.#answer = this.convertAnswer(await response.text(), sdp);
     this.#signalingTimeMs = performance.now() - startTime;
   }

@@ -1,5 +1,7 @@
 /** The part of the admin API (internal/node/admin/openapi.yaml) that the status page uses. */
 
+import { fetchWithTimeout } from "./compatibility.js";
+
 const REQUEST_TIMEOUT_MS = 20_000;
 
 export interface NodeStatus {
@@ -69,7 +71,7 @@ export function hasToken(): boolean {
 export async function callAdmin<Result>(path: string, method = "GET"): Promise<Result> {
   const token = sessionStorage.getItem("admin-token") ?? "";
   if (/[^ -~]/.test(token)) throw new AdminError(401, "the admin token must be printable ASCII");
-  const response = await fetch(`../v1/${path}`, { method, headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const response = await fetchWithTimeout(`../v1/${path}`, { method, headers: { Authorization: `Bearer ${token}` } }, REQUEST_TIMEOUT_MS);
   const body = response.headers.get("Content-Type") === "application/json" ? await response.json() : undefined;
   if (!response.ok) throw new AdminError(response.status, body?.message ?? `status ${response.status}`);
   return body;

@@ -45,7 +45,7 @@ export function renderHistory(samples: Sample[]): void {
 
 function createChart(title: string, unit: string, windows: Sample[], measure: (sum: Playback) => number): HTMLElement {
   const points = windows.map((sum) => ({ time: sum.time, value: measure(sum) })).filter(({ value }) => isFinite(value));
-  const endTime = windows.at(-1)?.time ?? 0;
+  const endTime = windows[windows.length - 1]?.time ?? 0;
   const spanMs = Math.max(endTime - (windows[0]?.time ?? 0), MIN_SPAN_MS);
   const maxValue = Math.max(1, ...points.map(({ value }) => value));
   const formatValue = (value: number) => `${Number(value.toFixed(2))}${unit}`;
@@ -57,7 +57,7 @@ function createChart(title: string, unit: string, windows: Sample[], measure: (s
     dot.setAttribute("cy", `${100 - (100 * value) / maxValue}%`);
     dot.setAttribute("r", "2");
   }
-  const latest = points.at(-1);
+  const latest = points[points.length - 1];
   const summary = latest?.time === endTime ? formatValue(latest.value) : "no viewer has reported in 10 s";
   const scale = `0 to ${formatValue(maxValue)}, last ${Math.round(spanMs / 60_000)} min`;
   return createElement("figure", { class: "panel" },

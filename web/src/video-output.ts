@@ -1,5 +1,6 @@
 /** Plays a connection's tracks in a video element. */
 
+import { addListener } from "./compatibility.js";
 import { sleep } from "./connection.js";
 
 const TRACK_CHECK_INTERVAL_MS = 100;
@@ -96,11 +97,11 @@ export class VideoOutput {
     const { video } = this;
     const { signal } = this.#lifetime;
     // This follows the client's listener, which has detached the peer. A live track would prevent the restoration by Back.
-    addEventListener("pagehide", () => this.#playTracks([]), { signal });
+    addListener(window, "pagehide", signal, () => this.#playTracks([]));
     // Chromium pauses the element after the `freeze` event, and does not start it again.
     let wasPlaying = false;
-    document.addEventListener("freeze", () => (wasPlaying = !video.paused), { signal });
-    document.addEventListener("resume", () => wasPlaying && this.#startPlayback(), { signal });
+    addListener(document, "freeze", signal, () => (wasPlaying = !video.paused));
+    addListener(document, "resume", signal, () => wasPlaying && this.#startPlayback());
   }
 
   /**

@@ -89,7 +89,7 @@ type Sender struct {
 	repairs            repairQueue
 	statistics         SenderStatistics
 	reportDeadline     time.Duration
-	lastPacketTime     time.Duration
+	lastVideoTime      time.Duration
 	playoutDelay       playoutDelay
 
 	lastAudio      *media.Frame
@@ -287,7 +287,9 @@ func (s *Sender) writePacket(now time.Duration, writer transport.PacketWriter, s
 	if stream.packetCount == 0 && stream != &s.rtx {
 		s.reportDeadline = now
 	}
-	s.lastPacketTime = now
+	if stream != &s.audio {
+		s.lastVideoTime = now
+	}
 	stream.packetCount++
 	stream.octetCount += uint32(len(payload))
 	s.statistics.PacketCount++

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"path"
 	"strconv"
 	"strings"
 	"time"
@@ -112,6 +113,10 @@ func Connect(ctx context.Context, options ClientOptions) (session *Session, err 
 	location, err := response.Location()
 	if err != nil {
 		return nil, fmt.Errorf("%s response: %w", options.Protocol, err)
+	}
+	// A reverse proxy may remove a path prefix without telling the gateway.
+	if directory, name := path.Split(location.Path); directory != "/" && strings.HasSuffix(response.Request.URL.Path+"/", directory) {
+		location.Path = response.Request.URL.Path + "/" + name
 	}
 	session.URL, session.Admission = location.String(), response.Header.Get(AdmissionHeader)
 	session.Reconnect = response.Header.Get(ReconnectHeader)

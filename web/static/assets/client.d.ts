@@ -38,8 +38,8 @@ export declare abstract class Client<Options extends ClientOptions> {
     protected abstract addTransceivers(peer: RTCPeerConnection): void;
     /** Returns a new connection for `negotiate`. */
     protected createConnection(): SignaledConnection;
-    /** Reports whether `addTransceivers` would still give `peer` the tracks that it has. */
-    protected hasCurrentTracks(_peer: RTCPeerConnection): boolean;
+    /** Reports whether `peer` has all that `addTransceivers` would add now. Otherwise a new session replaces its own. */
+    protected hasAllTransceivers(_peer: RTCPeerConnection): boolean;
     /** Runs when `connection` replaces the current one, which is still open. */
     protected adoptConnection(_connection: Connection): void;
     /** Reports whether the end of the current session would interrupt media. */

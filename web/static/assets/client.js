@@ -1,5 +1,19 @@
 /** Connection supervision that the player and the publisher share. */
+var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (receiver, state, value, kind, f) {
+    if (kind === "m") throw new TypeError("Private method is not writable");
+    if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a setter");
+    if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot write private member to an object whose class did not declare it");
+    return (kind === "a" ? f.call(receiver, value) : f ? f.value = value : state.set(receiver, value)), value;
+};
+var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (receiver, state, kind, f) {
+    if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a getter");
+    if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
+    return kind === "m" ? f : kind === "a" ? f.call(receiver) : f ? f.value : state.get(receiver);
+};
+var _Client_instances, _Client_tokens, _Client_state, _Client_hasReportedError, _Client_lifetime, _Client_attempt, _Client_restartTime, _Client_iceTimeoutCount, _Client_connectTime, _Client_shortSessionDelayMs, _Client_unusedConnection, _Client_closedConnection, _Client_earlierFailures, _Client_setState, _Client_disconnect, _Client_handlePageHide, _Client_restartAttempt, _Client_replaceConnection, _Client_deletePrevious, _Client_endAttempt, _Client_monitorConnection;
+import { addListener, callApp, throwIfAborted } from "./compatibility.js";
 import { StatusError, isFinalError, sleep } from "./connection.js";
+import { addNat64Candidates } from "./nat64.js";
 import { SignaledConnection } from "./signaled-connection.js";
 import { TokenSource } from "./token-source.js";
 /** Browsers cache statistics for 50 ms. */
@@ -22,42 +36,39 @@ const MIN_EVICTION_DELAY_MS = 2500;
 const MOVE_CLOSE_DELAY_MS = 300;
 const increaseDelay = (delayMs) => Math.min(Math.max(2 * delayMs, MIN_RETRY_DELAY_MS), MAX_RETRY_DELAY_MS);
 export class Client {
-    options;
-    protocol;
-    silenceTimeoutMs;
-    #tokens;
-    #state = "idle";
-    #hasReportedError = false;
-    #lifetime = new AbortController();
-    /** Set while a new connection is being made. */
-    #attempt;
-    #restartTime = -Infinity;
-    #iceTimeoutCount = 0;
-    #connectTime = -Infinity;
-    /** The backoff if the current session fails within MIN_SESSION_DURATION_MS. It is 0 unless the previous one did too. */
-    #shortSessionDelayMs = 0;
-    /** A connection whose POST has failed. The next one reuses it, because Chromium allows a page about 500. */
-    #unusedConnection;
-    /** A connection that its relay has closed, until the next one replaces it. */
-    #closedConnection;
-    /** The latest session that connected or timed out. The next offer avoids its relay. */
-    previousSession = "";
-    /** The sessions that have failed before previousSession, latest first. A gateway ranks a host's origins in a fixed order. */
-    #earlierFailures = [];
-    connection;
     /** An idle relay sends a keepalive every 100 ms, so `silenceTimeoutMs` without input means a fault. */
     constructor(options, protocol, silenceTimeoutMs) {
+        _Client_instances.add(this);
         this.options = options;
         this.protocol = protocol;
         this.silenceTimeoutMs = silenceTimeoutMs;
-        this.#tokens = new TokenSource(options);
+        _Client_tokens.set(this, void 0);
+        _Client_state.set(this, "idle");
+        _Client_hasReportedError.set(this, false);
+        _Client_lifetime.set(this, new AbortController());
+        /** Set while a new connection is being made. */
+        _Client_attempt.set(this, void 0);
+        _Client_restartTime.set(this, -Infinity);
+        _Client_iceTimeoutCount.set(this, 0);
+        _Client_connectTime.set(this, -Infinity);
+        /** The backoff if the current session fails within MIN_SESSION_DURATION_MS. It is 0 unless the previous one did too. */
+        _Client_shortSessionDelayMs.set(this, 0);
+        /** A connection whose POST has failed. The next one reuses it, because Chromium allows a page about 500. */
+        _Client_unusedConnection.set(this, void 0);
+        /** A connection that its relay has closed, until the next one replaces it. */
+        _Client_closedConnection.set(this, void 0);
+        /** The latest session that connected or timed out. The next offer avoids its relay. */
+        this.previousSession = "";
+        /** The sessions that have failed before previousSession, latest first. A gateway ranks a host's origins in a fixed order. */
+        _Client_earlierFailures.set(this, []);
+        __classPrivateFieldSet(this, _Client_tokens, new TokenSource(options), "f");
     }
     /** Returns a new connection for `negotiate`. */
     createConnection() {
         return new SignaledConnection();
     }
-    /** Reports whether `addTransceivers` would still give `peer` the tracks that it has. */
-    hasCurrentTracks(_peer) {
+    /** Reports whether `peer` has all that `addTransceivers` would add now. Otherwise a new session replaces its own. */
+    hasAllTransceivers(_peer) {
         return true;
     }
     /** Runs when `connection` replaces the current one, which is still open. */
@@ -69,60 +80,65 @@ export class Client {
     /** Runs every POLL_INTERVAL_MS, after the statistics of the current connection, if any, have been read. */
     handlePoll() { }
     get state() {
-        return this.#state;
+        return __classPrivateFieldGet(this, _Client_state, "f");
     }
     /** The current session's connection, for `getStats`. Each change of relay replaces it. */
     get peerConnection() {
-        return (this.connection ?? (this.#state === "connected" ? this.#closedConnection : undefined))?.peer;
+        var _a;
+        var _b;
+        return (_a = ((_b = this.connection) !== null && _b !== void 0 ? _b : (__classPrivateFieldGet(this, _Client_state, "f") === "connected" ? __classPrivateFieldGet(this, _Client_closedConnection, "f") : undefined))) === null || _a === void 0 ? void 0 : _a.peer;
     }
     /** Connects, and stays connected until `stop` or a final error. Later calls do nothing. */
     start() {
-        if (this.#state !== "idle")
+        if (__classPrivateFieldGet(this, _Client_state, "f") !== "idle")
             return;
-        const { signal } = this.#lifetime;
+        const { signal } = __classPrivateFieldGet(this, _Client_lifetime, "f");
         const network = navigator.connection;
-        let networkType = network?.type;
+        let networkType = network === null || network === void 0 ? void 0 : network.type;
         const handleChange = () => {
             // The event also fires for each new bandwidth estimate.
-            if (network?.type !== networkType)
+            if ((network === null || network === void 0 ? void 0 : network.type) !== networkType)
                 this.notifyNetworkChange();
-            networkType = network?.type;
+            networkType = network === null || network === void 0 ? void 0 : network.type;
         };
-        network?.addEventListener("change", handleChange, { signal });
-        addEventListener("online", () => this.notifyNetworkChange(), { signal });
-        addEventListener("pagehide", (event) => this.#handlePageHide(event), { signal });
-        addEventListener("pageshow", (event) => event.persisted && this.#restartAttempt(), { signal });
-        this.#setState("connecting");
-        void this.#replaceConnection();
-        this.#monitorConnection().catch((error) => this.stop(error));
+        addListener(network, "change", signal, handleChange);
+        addListener(window, "online", signal, () => this.notifyNetworkChange());
+        addListener(window, "pagehide", signal, (event) => __classPrivateFieldGet(this, _Client_instances, "m", _Client_handlePageHide).call(this, event));
+        addListener(window, "pageshow", signal, (event) => event.persisted && __classPrivateFieldGet(this, _Client_instances, "m", _Client_restartAttempt).call(this));
+        __classPrivateFieldGet(this, _Client_instances, "m", _Client_setState).call(this, "connecting");
+        void __classPrivateFieldGet(this, _Client_instances, "m", _Client_replaceConnection).call(this);
+        __classPrivateFieldGet(this, _Client_instances, "m", _Client_monitorConnection).call(this).catch((error) => this.stop(error));
     }
     /** Ends the session. A stopped client cannot start again. */
     stop(error) {
-        this.#lifetime.abort();
-        this.#disconnect();
-        this.#setState("stopped", error);
+        __classPrivateFieldGet(this, _Client_lifetime, "f").abort();
+        __classPrivateFieldGet(this, _Client_instances, "m", _Client_disconnect).call(this);
+        __classPrivateFieldGet(this, _Client_instances, "m", _Client_setState).call(this, "stopped", error);
     }
     /** Moves to the current network. The browser's own network events call it too. */
     notifyNetworkChange() {
-        this.#restartTime = performance.now();
+        var _a, _b;
+        __classPrivateFieldSet(this, _Client_restartTime, performance.now(), "f");
         // After a failed restart, silence leads to a new session.
-        this.connection?.followNetworkChange().catch(() => (this.#restartTime = -Infinity));
+        (_a = this.connection) === null || _a === void 0 ? void 0 : _a.followNetworkChange().catch(() => (__classPrivateFieldSet(this, _Client_restartTime, -Infinity, "f")));
         // The candidates of a running attempt belong to the previous network.
-        if (this.#attempt || this.connection?.isOnPreviousNetwork)
-            this.#restartAttempt();
+        if (__classPrivateFieldGet(this, _Client_attempt, "f") || ((_b = this.connection) === null || _b === void 0 ? void 0 : _b.isOnPreviousNetwork))
+            __classPrivateFieldGet(this, _Client_instances, "m", _Client_restartAttempt).call(this);
     }
     /** Describes the largest video stream of the current session. */
     async getStatistics() {
+        var _a, _b;
+        var _c, _d, _e, _f;
         const statistics = { width: 0, height: 0, framesPerSecond: 0, byteCount: 0, roundTripTimeMs: 0 };
-        for (const report of (await this.connection?.peer.getStats())?.values() ?? []) {
+        for (const report of (_c = (_b = (await ((_a = this.connection) === null || _a === void 0 ? void 0 : _a.peer.getStats()))) === null || _b === void 0 ? void 0 : _b.values()) !== null && _c !== void 0 ? _c : []) {
             if (report.type === "candidate-pair" && report.nominated)
-                statistics.roundTripTimeMs = 1000 * (report.currentRoundTripTime ?? 0);
+                statistics.roundTripTimeMs = 1000 * ((_d = report.currentRoundTripTime) !== null && _d !== void 0 ? _d : 0);
             if (report.type !== "inbound-rtp" && report.type !== "outbound-rtp")
                 continue;
             if (report.kind === "video")
-                statistics.byteCount += report.bytesReceived ?? report.bytesSent;
+                statistics.byteCount += (_e = report.bytesReceived) !== null && _e !== void 0 ? _e : report.bytesSent;
             if (report.frameWidth > statistics.width) {
-                Object.assign(statistics, { width: report.frameWidth, height: report.frameHeight, framesPerSecond: report.framesPerSecond ?? 0 });
+                Object.assign(statistics, { width: report.frameWidth, height: report.frameHeight, framesPerSecond: (_f = report.framesPerSecond) !== null && _f !== void 0 ? _f : 0 });
             }
         }
         return statistics;
@@ -133,23 +149,24 @@ export class Client {
         return new URL(`${gateway.replace(/\/+$/, "")}/v1/shows/${encodeURIComponent(show)}/${endpoint}`, location.href);
     }
     getToken() {
-        return this.#tokens.getToken();
+        return __classPrivateFieldGet(this, _Client_tokens, "f").getToken();
     }
     /** Posts an offer, with `parameters` in the query, for a relay other than the previous one. */
     async negotiate(parameters = {}, headers = {}) {
+        var _a;
         const url = this.buildShowUrl(this.protocol);
         url.search = String(new URLSearchParams(parameters));
         if (this.previousSession)
             url.searchParams.set("avoid", this.previousSession);
         if (this.protocol === "whip")
-            for (const name of this.#earlierFailures)
+            for (const name of __classPrivateFieldGet(this, _Client_earlierFailures, "f"))
                 url.searchParams.append("avoid", name);
-        if (this.#unusedConnection && !this.hasCurrentTracks(this.#unusedConnection.peer)) {
-            void this.#unusedConnection.close();
-            this.#unusedConnection = undefined;
+        if (__classPrivateFieldGet(this, _Client_unusedConnection, "f") && !this.hasAllTransceivers(__classPrivateFieldGet(this, _Client_unusedConnection, "f").peer)) {
+            void __classPrivateFieldGet(this, _Client_unusedConnection, "f").close();
+            __classPrivateFieldSet(this, _Client_unusedConnection, undefined, "f");
         }
-        const connection = this.#unusedConnection ?? this.createConnection();
-        this.#unusedConnection = undefined;
+        const connection = (_a = __classPrivateFieldGet(this, _Client_unusedConnection, "f")) !== null && _a !== void 0 ? _a : this.createConnection();
+        __classPrivateFieldSet(this, _Client_unusedConnection, undefined, "f");
         let hasTransceivers = false;
         try {
             if (connection.peer.getTransceivers().length === 0)
@@ -159,10 +176,10 @@ export class Client {
             return connection;
         }
         catch (error) {
-            if (!hasTransceivers || this.#unusedConnection || this.#state === "stopped")
+            if (!hasTransceivers || __classPrivateFieldGet(this, _Client_unusedConnection, "f") || __classPrivateFieldGet(this, _Client_state, "f") === "stopped")
                 void connection.close();
             else
-                this.#unusedConnection = connection;
+                __classPrivateFieldSet(this, _Client_unusedConnection, connection, "f");
             throw error;
         }
     }
@@ -170,7 +187,7 @@ export class Client {
     async establish(connection, signal) {
         const { peer } = connection;
         try {
-            signal.throwIfAborted();
+            throwIfAborted(signal);
             await new Promise((resolve, reject) => {
                 const fail = () => reject(new Error("the relay is unreachable over UDP and TCP"));
                 peer.onconnectionstatechange = () => {
@@ -182,16 +199,21 @@ export class Client {
                 signal.addEventListener("abort", fail);
                 setTimeout(fail, CONNECT_TIMEOUT_MS);
                 const checkIce = () => {
+                    var _a;
                     if (!connection.isWaitingForIce)
                         return;
-                    this.#iceTimeoutCount++;
+                    __classPrivateFieldSet(this, _Client_iceTimeoutCount, (_a = __classPrivateFieldGet(this, _Client_iceTimeoutCount, "f"), _a++, _a), "f");
                     if (this.previousSession)
-                        this.#earlierFailures = [this.previousSession, ...this.#earlierFailures.slice(0, 1)];
+                        __classPrivateFieldSet(this, _Client_earlierFailures, [this.previousSession, ...__classPrivateFieldGet(this, _Client_earlierFailures, "f").slice(0, 1)], "f");
                     this.previousSession = connection.name;
                     fail();
                 };
-                const iceTimeoutMs = Math.min(connection.getIceTimeoutMs(this.#iceTimeoutCount), MAX_ICE_TIMEOUT_MS);
-                connection.connect().then(() => setTimeout(checkIce, iceTimeoutMs), reject);
+                const iceTimeoutMs = Math.min(connection.getIceTimeoutMs(__classPrivateFieldGet(this, _Client_iceTimeoutCount, "f")), MAX_ICE_TIMEOUT_MS);
+                const startChecks = () => {
+                    setTimeout(checkIce, iceTimeoutMs);
+                    addNat64Candidates(peer, () => connection.isWaitingForIce).catch(() => { }); // It fails once `peer` has closed.
+                };
+                connection.connect().then(startChecks, reject);
             });
             return connection;
         }
@@ -200,132 +222,127 @@ export class Client {
             throw error;
         }
     }
-    #setState(state, error, reportsSameState = error !== undefined) {
-        if (this.#state === "stopped" || (state === this.#state && !reportsSameState))
-            return;
-        this.#state = state;
-        this.#hasReportedError = error !== undefined;
-        try {
-            this.options.onStateChange?.(state, error);
-        }
-        catch (exception) {
-            console.error(exception); // An exception in the app must not end the retries.
-        }
-    }
-    #disconnect() {
-        this.#attempt?.abort();
-        void this.connection?.close();
-        void this.#unusedConnection?.close();
-        this.connection = undefined;
-        this.#unusedConnection = undefined;
-    }
-    /** A viewer connects again if Back restores the page. A host must not go live unasked. */
-    #handlePageHide(event) {
-        if (!event.persisted || this.protocol === "whip")
-            return this.stop();
-        this.#disconnect();
-        this.#setState("recovering");
-    }
-    #restartAttempt() {
-        this.#attempt?.abort();
-        void this.#replaceConnection();
-    }
-    /** Retries until a new session connects. The old one stays open, because it may recover first. */
-    async #replaceConnection(isSessionShort = false) {
-        const attempt = (this.#attempt = new AbortController());
-        if (isSessionShort && this.#shortSessionDelayMs > 0)
-            await sleep(this.#shortSessionDelayMs * (0.5 + Math.random()));
-        for (let delayMs = MIN_RETRY_DELAY_MS; !attempt.signal.aborted && !this.#lifetime.signal.aborted; delayMs = increaseDelay(delayMs)) {
-            try {
-                const connection = await this.openConnection(attempt.signal);
-                if (attempt.signal.aborted)
-                    return void connection.close();
-                this.adoptConnection(connection);
-                void this.#deletePrevious(this.connection ?? this.#closedConnection);
-                this.#closedConnection = undefined;
-                this.connection = connection;
-                this.previousSession = connection.name;
-                this.#connectTime = performance.now();
-                this.#shortSessionDelayMs = isSessionShort ? increaseDelay(this.#shortSessionDelayMs) : 0;
-                return this.#endAttempt();
-            }
-            catch (error) {
-                if (attempt.signal.aborted)
-                    return;
-                // An expired token does not end a session that may still recover.
-                const isForbidden = error instanceof StatusError && (error.status === 403 || error.status === 410);
-                const canRecover = !isForbidden && this.connection && this.connection.peer.connectionState !== "failed";
-                if (isFinalError(error) && !canRecover)
-                    return this.stop(error);
-                this.#setState(this.#state === "connected" && !this.connection ? "recovering" : this.#state, error);
-                // The gateway's Retry-After is already randomized, so it replaces the backoff.
-                const retryAfterMs = error instanceof StatusError ? error.retryAfterMs : 0;
-                await sleep(retryAfterMs + (retryAfterMs > 0 ? MIN_RETRY_DELAY_MS : delayMs) * (0.5 + Math.random()));
-            }
-        }
-    }
-    /**
-     * Stops a player whose previous session the relay had ended for good, because it may have missed the notice. A host's
-     * offer asks for that instead, before its first frame can replace another host.
-     */
-    async #deletePrevious(previous) {
-        const joinTime = performance.now();
-        if (previous?.isAskedToMove)
-            await sleep(MOVE_CLOSE_DELAY_MS);
-        let finalError = await previous?.close();
-        if (!previous || this.protocol === "whip")
-            return;
-        for (let count = 0; count < DELETE_RETRY_COUNT && !previous.isDeleted && this.#state !== "stopped"; count++) {
-            await sleep(DELETE_RETRY_DELAY_MS * (0.5 + Math.random()));
-            finalError = await previous.sendReport("DELETE");
-        }
-        // The new session states its age, so the limit closes it too if another device was the cause.
-        const mayBeOwnEviction = finalError?.message.includes("session_limit") && performance.now() - joinTime >= MIN_EVICTION_DELAY_MS;
-        if (finalError && !mayBeOwnEviction)
-            this.stop(finalError);
-    }
-    #endAttempt() {
-        this.#attempt?.abort();
-        this.#attempt = undefined;
-        this.#iceTimeoutCount = 0;
-        this.#earlierFailures = [];
-        // The app must learn that an error is over, also if the state has stayed the same.
-        this.#setState("connected", undefined, this.#hasReportedError);
-    }
-    async #monitorConnection() {
-        for (; !this.#lifetime.signal.aborted; await sleep(POLL_INTERVAL_MS)) {
-            const connection = this.connection;
-            const silenceMs = (await connection?.measureSilence()) ?? 0;
-            this.handlePoll();
-            if (!connection || connection !== this.connection)
-                continue;
-            if (connection.isClosedByRelay) {
-                this.connection = undefined;
-                this.#closedConnection = connection;
-                const finalError = await connection.close();
-                if (finalError)
-                    return this.stop(finalError);
-                if (this.connection)
-                    continue;
-            }
-            else if (silenceMs === 0) {
-                if (performance.now() - this.#restartTime > PREVIOUS_NETWORK_TIMEOUT_MS)
-                    connection.isOnPreviousNetwork = false;
-                if (!connection.isAskedToMove && !connection.isOnPreviousNetwork)
-                    this.#endAttempt();
-                else if (!this.#attempt)
-                    void this.#replaceConnection();
-                this.#setState("connected");
-                continue;
-            }
-            else if (Math.min(silenceMs, (performance.now() - this.#restartTime) / 2) < this.silenceTimeoutMs) {
-                continue; // A restart gets twice the timeout, because it includes an HTTP exchange.
-            }
-            // Only media carries a request to move. Without media, a close is that request, and the move may still succeed.
-            if (this.connection || this.hasMedia())
-                this.#setState("recovering");
-            if (!this.#attempt)
-                void this.#replaceConnection(performance.now() - this.#connectTime < MIN_SESSION_DURATION_MS);
-        }
-    }
 }
+_Client_tokens = new WeakMap(), _Client_state = new WeakMap(), _Client_hasReportedError = new WeakMap(), _Client_lifetime = new WeakMap(), _Client_attempt = new WeakMap(), _Client_restartTime = new WeakMap(), _Client_iceTimeoutCount = new WeakMap(), _Client_connectTime = new WeakMap(), _Client_shortSessionDelayMs = new WeakMap(), _Client_unusedConnection = new WeakMap(), _Client_closedConnection = new WeakMap(), _Client_earlierFailures = new WeakMap(), _Client_instances = new WeakSet(), _Client_setState = function _Client_setState(state, error, reportsSameState = error !== undefined) {
+    if (__classPrivateFieldGet(this, _Client_state, "f") === "stopped" || (state === __classPrivateFieldGet(this, _Client_state, "f") && !reportsSameState))
+        return;
+    __classPrivateFieldSet(this, _Client_state, state, "f");
+    __classPrivateFieldSet(this, _Client_hasReportedError, error !== undefined, "f");
+    callApp(this.options.onStateChange, state, error);
+}, _Client_disconnect = function _Client_disconnect() {
+    var _a, _b, _c;
+    (_a = __classPrivateFieldGet(this, _Client_attempt, "f")) === null || _a === void 0 ? void 0 : _a.abort();
+    void ((_b = this.connection) === null || _b === void 0 ? void 0 : _b.close());
+    void ((_c = __classPrivateFieldGet(this, _Client_unusedConnection, "f")) === null || _c === void 0 ? void 0 : _c.close());
+    this.connection = undefined;
+    __classPrivateFieldSet(this, _Client_unusedConnection, undefined, "f");
+}, _Client_handlePageHide = function _Client_handlePageHide(event) {
+    if (!event.persisted || this.protocol === "whip")
+        return this.stop();
+    __classPrivateFieldGet(this, _Client_instances, "m", _Client_disconnect).call(this);
+    __classPrivateFieldGet(this, _Client_instances, "m", _Client_setState).call(this, "recovering");
+}, _Client_restartAttempt = function _Client_restartAttempt() {
+    var _a;
+    (_a = __classPrivateFieldGet(this, _Client_attempt, "f")) === null || _a === void 0 ? void 0 : _a.abort();
+    void __classPrivateFieldGet(this, _Client_instances, "m", _Client_replaceConnection).call(this);
+}, _Client_replaceConnection = 
+/** Retries until a new session connects. The old one stays open, because it may recover first. */
+async function _Client_replaceConnection(isSessionShort = false) {
+    var _a;
+    const attempt = (__classPrivateFieldSet(this, _Client_attempt, new AbortController(), "f"));
+    if (isSessionShort && __classPrivateFieldGet(this, _Client_shortSessionDelayMs, "f") > 0)
+        await sleep(__classPrivateFieldGet(this, _Client_shortSessionDelayMs, "f") * (0.5 + Math.random()));
+    for (let delayMs = MIN_RETRY_DELAY_MS; !attempt.signal.aborted && !__classPrivateFieldGet(this, _Client_lifetime, "f").signal.aborted; delayMs = increaseDelay(delayMs)) {
+        try {
+            const connection = await this.openConnection(attempt.signal);
+            if (attempt.signal.aborted)
+                return void connection.close();
+            this.adoptConnection(connection);
+            void __classPrivateFieldGet(this, _Client_instances, "m", _Client_deletePrevious).call(this, (_a = this.connection) !== null && _a !== void 0 ? _a : __classPrivateFieldGet(this, _Client_closedConnection, "f"));
+            __classPrivateFieldSet(this, _Client_closedConnection, undefined, "f");
+            this.connection = connection;
+            this.previousSession = connection.name;
+            __classPrivateFieldSet(this, _Client_connectTime, performance.now(), "f");
+            __classPrivateFieldSet(this, _Client_shortSessionDelayMs, isSessionShort ? increaseDelay(__classPrivateFieldGet(this, _Client_shortSessionDelayMs, "f")) : 0, "f");
+            return __classPrivateFieldGet(this, _Client_instances, "m", _Client_endAttempt).call(this);
+        }
+        catch (error) {
+            if (attempt.signal.aborted)
+                return;
+            // An expired token does not end a session that may still recover.
+            const isForbidden = error instanceof StatusError && (error.status === 403 || error.status === 410);
+            const canRecover = !isForbidden && this.connection && this.connection.peer.connectionState !== "failed";
+            if (isFinalError(error) && !canRecover)
+                return this.stop(error);
+            __classPrivateFieldGet(this, _Client_instances, "m", _Client_setState).call(this, __classPrivateFieldGet(this, _Client_state, "f") === "connected" && !this.connection ? "recovering" : __classPrivateFieldGet(this, _Client_state, "f"), error);
+            // The gateway's Retry-After is already randomized, so it replaces the backoff.
+            const retryAfterMs = error instanceof StatusError ? error.retryAfterMs : 0;
+            await sleep(retryAfterMs + (retryAfterMs > 0 ? MIN_RETRY_DELAY_MS : delayMs) * (0.5 + Math.random()));
+        }
+    }
+}, _Client_deletePrevious = 
+/**
+ * Stops a player whose previous session the relay had ended for good, because it may have missed the notice. A host's
+ * offer asks for that instead, before its first frame can replace another host.
+ */
+async function _Client_deletePrevious(previous) {
+    const joinTime = performance.now();
+    if (previous === null || previous === void 0 ? void 0 : previous.isAskedToMove)
+        await sleep(MOVE_CLOSE_DELAY_MS);
+    let finalError = await (previous === null || previous === void 0 ? void 0 : previous.close());
+    if (!previous || this.protocol === "whip")
+        return;
+    for (let count = 0; count < DELETE_RETRY_COUNT && !previous.isDeleted && __classPrivateFieldGet(this, _Client_state, "f") !== "stopped"; count++) {
+        await sleep(DELETE_RETRY_DELAY_MS * (0.5 + Math.random()));
+        finalError = await previous.sendReport("DELETE");
+    }
+    // The new session states its age, so the limit closes it too if another device was the cause.
+    const mayBeOwnEviction = (finalError === null || finalError === void 0 ? void 0 : finalError.message.includes("session_limit")) && performance.now() - joinTime >= MIN_EVICTION_DELAY_MS;
+    if (finalError && !mayBeOwnEviction)
+        this.stop(finalError);
+}, _Client_endAttempt = function _Client_endAttempt() {
+    var _a;
+    (_a = __classPrivateFieldGet(this, _Client_attempt, "f")) === null || _a === void 0 ? void 0 : _a.abort();
+    __classPrivateFieldSet(this, _Client_attempt, undefined, "f");
+    __classPrivateFieldSet(this, _Client_iceTimeoutCount, 0, "f");
+    __classPrivateFieldSet(this, _Client_earlierFailures, [], "f");
+    // The app must learn that an error is over, also if the state has stayed the same.
+    __classPrivateFieldGet(this, _Client_instances, "m", _Client_setState).call(this, "connected", undefined, __classPrivateFieldGet(this, _Client_hasReportedError, "f"));
+}, _Client_monitorConnection = async function _Client_monitorConnection() {
+    var _a;
+    for (; !__classPrivateFieldGet(this, _Client_lifetime, "f").signal.aborted; await sleep(POLL_INTERVAL_MS)) {
+        const connection = this.connection;
+        const silenceMs = (_a = (await (connection === null || connection === void 0 ? void 0 : connection.measureSilence()))) !== null && _a !== void 0 ? _a : 0;
+        this.handlePoll();
+        if (!connection || connection !== this.connection)
+            continue;
+        if (connection.isClosedByRelay) {
+            this.connection = undefined;
+            __classPrivateFieldSet(this, _Client_closedConnection, connection, "f");
+            const finalError = await connection.close();
+            if (finalError)
+                return this.stop(finalError);
+            if (this.connection)
+                continue;
+        }
+        else if (silenceMs === 0) {
+            if (performance.now() - __classPrivateFieldGet(this, _Client_restartTime, "f") > PREVIOUS_NETWORK_TIMEOUT_MS)
+                connection.isOnPreviousNetwork = false;
+            const isCurrent = !connection.isAskedToMove && !connection.isOnPreviousNetwork && this.hasAllTransceivers(connection.peer);
+            if (isCurrent)
+                __classPrivateFieldGet(this, _Client_instances, "m", _Client_endAttempt).call(this);
+            else if (!__classPrivateFieldGet(this, _Client_attempt, "f"))
+                void __classPrivateFieldGet(this, _Client_instances, "m", _Client_replaceConnection).call(this);
+            __classPrivateFieldGet(this, _Client_instances, "m", _Client_setState).call(this, "connected");
+            continue;
+        }
+        else if (Math.min(silenceMs, (performance.now() - __classPrivateFieldGet(this, _Client_restartTime, "f")) / 2) < this.silenceTimeoutMs) {
+            continue; // A restart gets twice the timeout, because it includes an HTTP exchange.
+        }
+        // Only media carries a request to move. Without media, a close is that request, and the move may still succeed.
+        if (this.connection || this.hasMedia())
+            __classPrivateFieldGet(this, _Client_instances, "m", _Client_setState).call(this, "recovering");
+        if (!__classPrivateFieldGet(this, _Client_attempt, "f"))
+            void __classPrivateFieldGet(this, _Client_instances, "m", _Client_replaceConnection).call(this, performance.now() - __classPrivateFieldGet(this, _Client_connectTime, "f") < MIN_SESSION_DURATION_MS);
+    }
+};

@@ -30,8 +30,10 @@ export declare abstract class Connection {
     readonly peer: RTCPeerConnection;
     /** Set once the network has changed under a connection that cannot follow it. */
     isOnPreviousNetwork: boolean;
-    /** The count at the latest `measureSilence`. */
+    /** The counts at the latest `measureSilence`. */
     decodedFrameCount: number;
+    videoPacketCount: number;
+    sentFrameCount: number;
     /** Returns the session's report, and a function to call once the relay has it. */
     prepareReport?: () => {
         report: PlaybackReport;

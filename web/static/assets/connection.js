@@ -1,11 +1,22 @@
 /** One session at a relay: an RTCPeerConnection and its HTTP resource. */
+var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (receiver, state, kind, f) {
+    if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a getter");
+    if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
+    return kind === "m" ? f : kind === "a" ? f.call(receiver) : f ? f.value : state.get(receiver);
+};
+var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (receiver, state, value, kind, f) {
+    if (kind === "m") throw new TypeError("Private method is not writable");
+    if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a setter");
+    if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot write private member to an object whose class did not declare it");
+    return (kind === "a" ? f.call(receiver, value) : f ? f.value = value : state.set(receiver, value)), value;
+};
+var _Connection_isClosed, _Connection_receivedBytes, _Connection_lastInputTime;
+import { UnsupportedBrowserError, fetchWithTimeout, requireWebRtc } from "./compatibility.js";
 const REQUEST_TIMEOUT_MS = 5000;
 /** A draining relay adds this CSRC, "MOVE" in ASCII, to its packets. */
 const MOVE_CSRC = 0x4d4f5645;
 /** An HTTP response whose status is not 2xx. */
 export class StatusError extends Error {
-    status;
-    retryAfterMs;
     constructor(status, message, retryAfterMs = 0) {
         super(`${message.trim()} (HTTP ${status})`);
         this.status = status;
@@ -14,6 +25,8 @@ export class StatusError extends Error {
 }
 /** Reports whether a retry of the same request would fail again. */
 export function isFinalError(error) {
+    if (error instanceof UnsupportedBrowserError)
+        return true;
     return error instanceof StatusError && error.status < 500 && error.status !== 408 && error.status !== 429;
 }
 export function sleep(durationMs) {
@@ -24,13 +37,8 @@ export async function sendRequest(method, { url, token }, headers = {}, body) {
     // `fetch` would reject such a header with the same TypeError as a network failure.
     if (/[^!-~]/.test(String(token).trim()))
         throw new StatusError(401, "the token has a character that no JWT has");
-    const response = await fetch(url, {
-        method,
-        body,
-        headers: { ...headers, Authorization: `Bearer ${token}` },
-        keepalive: method === "DELETE",
-        signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-    });
+    const options = { method, body, headers: { ...headers, Authorization: `Bearer ${token}` }, keepalive: method === "DELETE" };
+    const response = await fetchWithTimeout(url, options, REQUEST_TIMEOUT_MS);
     if (response.ok)
         return response;
     const retryAfterMs = 1000 * (Number(response.headers.get("Retry-After")) || 0);
@@ -38,33 +46,32 @@ export async function sendRequest(method, { url, token }, headers = {}, body) {
 }
 /** Chromium decodes Opus as mono unless its own description has `stereo=1` (RFC 7587 6.1). */
 export function enableStereo({ type, sdp = "" }) {
-    const payloadType = sdp.match(/^a=rtpmap:(\d+) opus\//im)?.[1];
+    var _a;
+    const payloadType = (_a = sdp.match(/^a=rtpmap:(\d+) opus\//im)) === null || _a === void 0 ? void 0 : _a[1];
     const monoFormat = new RegExp(`^a=fmtp:${payloadType} (?!(.*;)?stereo=).*`, "m");
     return { type, sdp: sdp.replace(monoFormat, "$&;stereo=1") };
 }
 export class Connection {
-    peer;
-    /** Set once the network has changed under a connection that cannot follow it. */
-    isOnPreviousNetwork = false;
-    /** The count at the latest `measureSilence`. */
-    decodedFrameCount = 0;
-    /** Returns the session's report, and a function to call once the relay has it. */
-    prepareReport;
-    /** Runs before `peer` closes. */
-    beforeClose;
-    /** The session's resource, once it is known. */
-    resource;
-    /** True once a DELETE has got an answer from the relay, or from a gateway that no longer knows the relay. */
-    isDeleted = false;
-    #isClosed = false;
-    #receivedBytes = 0;
-    #lastInputTime = 0;
     constructor(certificates) {
+        /** Set once the network has changed under a connection that cannot follow it. */
+        this.isOnPreviousNetwork = false;
+        /** The counts at the latest `measureSilence`. */
+        this.decodedFrameCount = 0;
+        this.videoPacketCount = 0;
+        this.sentFrameCount = 0;
+        /** True once a DELETE has got an answer from the relay, or from a gateway that no longer knows the relay. */
+        this.isDeleted = false;
+        _Connection_isClosed.set(this, false);
+        _Connection_receivedBytes.set(this, 0);
+        _Connection_lastInputTime.set(this, 0);
+        requireWebRtc();
         this.peer = new RTCPeerConnection({ bundlePolicy: "max-bundle", certificates });
     }
     /** The last segment of the session's URL, which also names its relay. */
     get name() {
-        return this.resource?.url.pathname.split("/").pop() ?? "";
+        var _a;
+        var _b;
+        return (_b = (_a = this.resource) === null || _a === void 0 ? void 0 : _a.url.pathname.split("/").pop()) !== null && _b !== void 0 ? _b : "";
     }
     /** True until the relay answers a check, or the connection closes. */
     get isWaitingForIce() {
@@ -72,7 +79,8 @@ export class Connection {
     }
     /** True after the relay's DTLS close_notify. */
     get isClosedByRelay() {
-        return this.peer.getReceivers()[0]?.transport?.state === "closed";
+        var _a, _b;
+        return ((_b = (_a = this.peer.getReceivers()[0]) === null || _a === void 0 ? void 0 : _a.transport) === null || _b === void 0 ? void 0 : _b.state) === "closed";
     }
     /** True if the relay is draining, and will close the session in a few seconds. */
     get isAskedToMove() {
@@ -81,27 +89,35 @@ export class Connection {
     }
     /** Returns the time since a call last saw new input, in milliseconds. */
     async measureSilence() {
+        var _a, _b;
         const sampleTime = performance.now();
         let receivedBytes = 0;
+        let sentFrameCount = 0;
         for (const report of (await this.peer.getStats()).values()) {
             if (report.type === "candidate-pair")
-                receivedBytes += report.bytesReceived ?? 0;
+                receivedBytes += (_a = report.bytesReceived) !== null && _a !== void 0 ? _a : 0;
             if (report.type === "inbound-rtp" && report.framesDecoded)
                 this.decodedFrameCount = report.framesDecoded;
+            if (report.type === "inbound-rtp" && report.kind === "video")
+                this.videoPacketCount = report.packetsReceived;
+            if (report.type === "outbound-rtp")
+                sentFrameCount += (_b = report.framesEncoded) !== null && _b !== void 0 ? _b : 0;
         }
+        this.sentFrameCount = sentFrameCount;
         // The sum falls when the browser prunes a pair.
-        if (receivedBytes > this.#receivedBytes || this.#lastInputTime === 0)
-            this.#lastInputTime = performance.now();
-        this.#receivedBytes = receivedBytes;
-        return Math.max(0, sampleTime - this.#lastInputTime);
+        if (receivedBytes > __classPrivateFieldGet(this, _Connection_receivedBytes, "f") || __classPrivateFieldGet(this, _Connection_lastInputTime, "f") === 0)
+            __classPrivateFieldSet(this, _Connection_lastInputTime, performance.now(), "f");
+        __classPrivateFieldSet(this, _Connection_receivedBytes, receivedBytes, "f");
+        return Math.max(0, sampleTime - __classPrivateFieldGet(this, _Connection_lastInputTime, "f"));
     }
     /** Ends the session. Resolves to the relay's reason if it had ended the session for good. */
     async close() {
-        if (this.#isClosed)
+        var _a;
+        if (__classPrivateFieldGet(this, _Connection_isClosed, "f"))
             return undefined;
-        this.#isClosed = true;
+        __classPrivateFieldSet(this, _Connection_isClosed, true, "f");
         const deletion = this.sendReport("DELETE");
-        this.beforeClose?.();
+        (_a = this.beforeClose) === null || _a === void 0 ? void 0 : _a.call(this);
         this.peer.close();
         return deletion;
     }
@@ -110,25 +126,28 @@ export class Connection {
      * failures, because the next report repeats the totals.
      */
     async sendReport(method = "POST") {
-        if (!this.resource || (this.#isClosed && method === "POST"))
+        var _a;
+        var _b;
+        if (!this.resource || (__classPrivateFieldGet(this, _Connection_isClosed, "f") && method === "POST"))
             return undefined;
-        const { report, confirm } = this.prepareReport?.() ?? {};
+        const { report, confirm } = (_b = (_a = this.prepareReport) === null || _a === void 0 ? void 0 : _a.call(this)) !== null && _b !== void 0 ? _b : {};
         try {
             const headers = report && { "Content-Type": "application/json" };
             await sendRequest(method, this.resource, headers, JSON.stringify(report));
-            confirm?.();
-            this.isDeleted ||= method === "DELETE";
+            confirm === null || confirm === void 0 ? void 0 : confirm();
+            this.isDeleted || (this.isDeleted = method === "DELETE");
         }
         catch (error) {
             if (!(error instanceof StatusError))
                 return undefined;
-            this.isDeleted ||= method === "DELETE" && isFinalError(error);
+            this.isDeleted || (this.isDeleted = method === "DELETE" && isFinalError(error));
             if (error.status === 410)
                 return error;
             // A relay also takes the report of a session that it has just closed.
             if (error.status === 404 && method === "DELETE")
-                confirm?.();
+                confirm === null || confirm === void 0 ? void 0 : confirm();
         }
         return undefined;
     }
 }
+_Connection_isClosed = new WeakMap(), _Connection_receivedBytes = new WeakMap(), _Connection_lastInputTime = new WeakMap();

@@ -2,8 +2,15 @@
  * A host's session. Chromium encodes one to three renditions for a sender, and WHIP allows one video section. So the
  * gateway sees all senders of one track as one section, and the relay identifies renditions by their RIDs alone.
  */
+var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (receiver, state, kind, f) {
+    if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a getter");
+    if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
+    return kind === "m" ? f : kind === "a" ? f.call(receiver) : f ? f.value : state.get(receiver);
+};
+var _HostConnection_instances, _HostConnection_countFurtherVideoSenders;
 import { PADDING_RID } from "./renditions.js";
 import { SignaledConnection } from "./signaled-connection.js";
+import { listSenders } from "./source-tracks.js";
 const SIMULCAST_LINES = /^a=(rid|simulcast):.*\r\n/gm;
 const BUNDLE_LINE = /^a=group:BUNDLE .*/m;
 const MID_LINE = /^a=mid:.*/m;
@@ -15,6 +22,10 @@ function replaceRids(section, rids, direction) {
     return section.replace(SIMULCAST_LINES, "") + lines.join("\r\n");
 }
 export class HostConnection extends SignaledConnection {
+    constructor() {
+        super(...arguments);
+        _HostConnection_instances.add(this);
+    }
     /** An answer activates every encoding, so this deactivates those that were inactive before it. */
     async connect() {
         const senders = this.peer.getSenders();
@@ -25,7 +36,7 @@ export class HostConnection extends SignaledConnection {
                 continue;
             const parameters = sender.getParameters();
             for (const encoding of parameters.encodings)
-                encoding.active &&= !inactiveRids[index].includes(encoding.rid);
+                encoding.active && (encoding.active = !inactiveRids[index].includes(encoding.rid));
             // Chromium would scale a sender's only active encoding down to the size of another rendition.
             if (inactiveRids[index].includes(PADDING_RID))
                 parameters.degradationPreference = "maintain-resolution";
@@ -34,7 +45,7 @@ export class HostConnection extends SignaledConnection {
     }
     /** Moves the RIDs of the further video sections, which are the last sections, to the first. */
     convertOffer(offer) {
-        const count = this.#countFurtherVideoSenders();
+        const count = __classPrivateFieldGet(this, _HostConnection_instances, "m", _HostConnection_countFurtherVideoSenders).call(this);
         if (count === 0)
             return offer;
         const rids = listRids(offer).filter((rid) => rid !== PADDING_RID);
@@ -46,17 +57,18 @@ export class HostConnection extends SignaledConnection {
     }
     /** Answers each video section of `offer` with that of `answer`. */
     convertAnswer(answer, offer) {
-        if (this.#countFurtherVideoSenders() === 0)
+        var _a;
+        var _b;
+        if (__classPrivateFieldGet(this, _HostConnection_instances, "m", _HostConnection_countFurtherVideoSenders).call(this) === 0)
             return answer;
-        const sections = splitSections(answer.replace(BUNDLE_LINE, offer.match(BUNDLE_LINE)?.[0] ?? ""));
+        const sections = splitSections(answer.replace(BUNDLE_LINE, (_b = (_a = offer.match(BUNDLE_LINE)) === null || _a === void 0 ? void 0 : _a[0]) !== null && _b !== void 0 ? _b : ""));
         const index = sections.findIndex(isVideoSection);
-        const answerSection = (offered) => replaceRids(sections[index].replace(MID_LINE, offered.match(MID_LINE)?.[0] ?? ""), listRids(offered), "recv");
+        const answerSection = (offered) => { var _a; var _b; return replaceRids(sections[index].replace(MID_LINE, (_b = (_a = offered.match(MID_LINE)) === null || _a === void 0 ? void 0 : _a[0]) !== null && _b !== void 0 ? _b : ""), listRids(offered), "recv"); };
         const [first, ...further] = splitSections(offer).filter(isVideoSection).map(answerSection);
         sections[index] = first;
         return [...sections, ...further].join("");
     }
-    #countFurtherVideoSenders() {
-        const tracks = this.peer.getSenders().map(({ track }) => track);
-        return tracks.length - new Set(tracks).size;
-    }
 }
+_HostConnection_instances = new WeakSet(), _HostConnection_countFurtherVideoSenders = function _HostConnection_countFurtherVideoSenders() {
+    return Math.max(0, listSenders(this.peer, "video").length - 1);
+};

@@ -1,4 +1,5 @@
 /** Turns an error into a cause and a next step for someone who is not a programmer. */
+import { UnsupportedBrowserError } from "./compatibility.js";
 import { StatusError } from "./connection.js";
 const CAMERA_MESSAGES = {
     NotAllowedError: "The camera or microphone is blocked. Allow both in this site's browser settings, and try again.",
@@ -23,8 +24,13 @@ export function isShowEnd(error) {
     return error instanceof StatusError && SHOW_END_PATTERN.test(error.message);
 }
 export function describeError(error) {
+    var _a;
+    var _b, _c;
+    if (error instanceof UnsupportedBrowserError) {
+        return `${error.message.replace(/^t/, "T")}. Open this link in a current Chrome, Edge or Safari.`;
+    }
     if (error instanceof StatusError) {
-        return GATEWAY_MESSAGES.find(([pattern]) => pattern.test(error.message))?.[1] ?? error.message;
+        return (_b = (_a = GATEWAY_MESSAGES.find(([pattern]) => pattern.test(error.message))) === null || _a === void 0 ? void 0 : _a[1]) !== null && _b !== void 0 ? _b : error.message;
     }
     // `fetch` reports each network failure as one of these.
     if (error instanceof TypeError || error.name === "TimeoutError") {
@@ -33,5 +39,5 @@ export function describeError(error) {
     if (error.message.includes("unreachable")) {
         return "The video does not get through. Trying again… If this lasts, try another network.";
     }
-    return CAMERA_MESSAGES[error.name] ?? error.message;
+    return (_c = CAMERA_MESSAGES[error.name]) !== null && _c !== void 0 ? _c : error.message;
 }

@@ -1,4 +1,5 @@
 /** The form, status line and statistics that both pages share. */
+import { isFinalError } from "./connection.js";
 import { describeError, isShowEnd } from "./messages.js";
 const STATISTICS_INTERVAL_MS = 1000;
 const STATE_LABELS = { idle: "Ready", connecting: "Connecting", connected: "Connected", recovering: "Reconnecting", stopped: "Stopped" };
@@ -32,12 +33,14 @@ function showState(state, error) {
         setText("error", "");
         return;
     }
-    setText("error", error ? describeError(error) : "");
+    // Until the client stops, a refusal of a new session is not final: the previous session may still recover.
+    setText("error", error && (state === "stopped" || !isFinalError(error)) ? describeError(error) : "");
     if (error)
         console.warn("liverelay:", error.message);
 }
 /** Runs the page, and returns its form, which the `show` and `token` of `parameters` fill. */
 export function runPage(parameters, createClient) {
+    var _a;
     const form = document.querySelector("form");
     const getInput = (name) => form.elements.namedItem(name);
     let client;
@@ -57,7 +60,7 @@ export function runPage(parameters, createClient) {
         const [show, token] = [getInput("show").value.trim(), getInput("token").value.trim()];
         setText("title", show);
         try {
-            const created = await createClient({ gateway: location.origin, show, token, onStateChange }, signal);
+            const created = await createClient({ gateway: String(new URL("..", location.href)), show, token, onStateChange }, signal);
             if (signal.aborted)
                 return created.stop();
             signal.addEventListener("abort", () => created.stop());
@@ -69,6 +72,7 @@ export function runPage(parameters, createClient) {
         }
     };
     document.getElementById("stop").onclick = () => {
+        client === null || client === void 0 ? void 0 : client.stop();
         submission.abort();
         showState("stopped");
     };
@@ -85,7 +89,7 @@ export function runPage(parameters, createClient) {
         setText("round-trip", width ? `${Math.round(roundTripTimeMs)} ms` : "–");
     }, STATISTICS_INTERVAL_MS);
     for (const name of ["show", "token"])
-        getInput(name).value = parameters.get(name) ?? "";
+        getInput(name).value = (_a = parameters.get(name)) !== null && _a !== void 0 ? _a : "";
     if (!form.checkValidity()) {
         setText("state", "Link incomplete");
         setText("notice", "This link lacks the show or the token. Ask for the full link, or enter both below.");

@@ -1,10 +1,11 @@
 /** Writes the offer of a relay for a join with a pass. internal/webrtc/signaling/pass_join.go is the other side. */
+import { requireCodecs, requireWebRtc } from "./compatibility.js";
 const UFRAG_VERSION = 1;
 const NONCE_SIZE = 12;
 /** Starts a nonce whose next 4 bytes are the player's age. */
 const AGE_PREFIX = "age1";
 /** A certificate lasts 30 days, and RTCPeerConnection refuses an expired one. */
-const MIN_CERTIFICATE_LIFETIME_MS = 60_000;
+const MIN_CERTIFICATE_LIFETIME_MS = 60000;
 /** The most capable decoder comes first: High decodes Main and Constrained Baseline too. */
 const PROFILE_PREFIXES = ["64", "4d", "42"];
 export var StartMode;
@@ -16,20 +17,24 @@ export var StartMode;
 let browserProfile;
 /** The first call also loads the browser's WebRTC stack. All players of a page share the result. */
 export function loadBrowserProfile() {
+    var _a;
     const renewIfExpiring = (profile) => profile.certificate.expires - Date.now() < MIN_CERTIFICATE_LIFETIME_MS ? createBrowserProfile() : profile;
-    browserProfile = browserProfile?.then(renewIfExpiring) ?? createBrowserProfile();
+    browserProfile = (_a = browserProfile === null || browserProfile === void 0 ? void 0 : browserProfile.then(renewIfExpiring)) !== null && _a !== void 0 ? _a : createBrowserProfile();
     return browserProfile;
 }
 async function createBrowserProfile() {
+    var _a;
+    requireWebRtc();
     const algorithm = { name: "ECDSA", namedCurve: "P-256" };
     const certificate = await RTCPeerConnection.generateCertificate(algorithm);
     const peer = new RTCPeerConnection({ certificates: [certificate] });
     peer.addTransceiver("video", { direction: "recvonly" });
     const { sdp = "" } = await peer.createOffer().finally(() => peer.close());
-    const fingerprint = sdp.match(/^a=fingerprint:sha-256 (\S+)/m)?.[1];
-    const profileLevelId = PROFILE_PREFIXES.map((prefix) => sdp.match(new RegExp(`^(?=.*packetization-mode=1).*profile-level-id=(${prefix}\\w{4})`, "m"))?.[1]).find(Boolean);
+    requireCodecs(sdp);
+    const fingerprint = (_a = sdp.match(/^a=fingerprint:sha-256 (\S+)/m)) === null || _a === void 0 ? void 0 : _a[1];
+    const profileLevelId = PROFILE_PREFIXES.map((prefix) => { var _a; return (_a = sdp.match(new RegExp(`^(?=.*packetization-mode=1).*profile-level-id=(${prefix}\\w{4})`, "m"))) === null || _a === void 0 ? void 0 : _a[1]; }).find(Boolean);
     if (!fingerprint || !profileLevelId)
-        throw new Error("the browser offers no sha-256 fingerprint or no H.264");
+        throw new Error("the browser offers no sha-256 fingerprint or no usable H.264 profile");
     const certificateDigest = fingerprint.split(":").map((byte) => parseInt(byte, 16));
     return { certificate, certificateDigest, profileLevelId };
 }

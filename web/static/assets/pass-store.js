@@ -1,9 +1,21 @@
 /** Holds a player's pass, renews it, and chooses among its relays. */
+var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (receiver, state, kind, f) {
+    if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a getter");
+    if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
+    return kind === "m" ? f : kind === "a" ? f.call(receiver) : f ? f.value : state.get(receiver);
+};
+var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (receiver, state, value, kind, f) {
+    if (kind === "m") throw new TypeError("Private method is not writable");
+    if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a setter");
+    if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot write private member to an object whose class did not declare it");
+    return (kind === "a" ? f.call(receiver, value) : f ? f.value = value : state.set(receiver, value)), value;
+};
+var _PassStore_instances, _PassStore_pass, _PassStore_renewalTimer, _PassStore_isStopped, _PassStore_unavailableDelayMs, _PassStore_failureTimes, _PassStore_computeRenewalDelay;
 import { StatusError, isFinalError } from "./connection.js";
 /** A pass is renewed at half of its lifetime, and this often at least, so that its relays are current. */
-const MAX_RENEWAL_DELAY_MS = 280_000;
+const MAX_RENEWAL_DELAY_MS = 280000;
 /** Also the least time between renewals, because a pass cannot outlive its token. */
-const RETRY_DELAY_MS = 20_000;
+const RETRY_DELAY_MS = 20000;
 function decodeBase64(text) {
     return Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
 }
@@ -24,27 +36,26 @@ async function parsePass(source, show) {
     };
 }
 export class PassStore {
-    show;
-    requestPass;
-    #pass;
-    #renewalTimer;
-    #isStopped = false;
-    /** The backoff after status 503. It starts at twice the Retry-After, and is 0 after a success. */
-    #unavailableDelayMs = 0;
-    /** When each relay last failed or asked this viewer to move. */
-    #failureTimes = new Map();
     constructor(show, requestPass) {
+        _PassStore_instances.add(this);
         this.show = show;
         this.requestPass = requestPass;
+        _PassStore_pass.set(this, void 0);
+        _PassStore_renewalTimer.set(this, void 0);
+        _PassStore_isStopped.set(this, false);
+        /** The backoff after status 503. It starts at twice the Retry-After, and is 0 after a success. */
+        _PassStore_unavailableDelayMs.set(this, 0);
+        /** When each relay last failed or asked this viewer to move. */
+        _PassStore_failureTimes.set(this, new Map());
     }
     /** The pass, unless it has expired or names no relay. */
     get pass() {
-        const pass = this.#pass;
+        const pass = __classPrivateFieldGet(this, _PassStore_pass, "f");
         return pass && Date.now() < pass.expiry && pass.relays.length > 0 ? pass : undefined;
     }
     /** Rejects if `source` is not a pass for the show. */
     async setPass(source) {
-        this.#pass = await parsePass(source, this.show);
+        __classPrivateFieldSet(this, _PassStore_pass, await parsePass(source, this.show), "f");
     }
     /** Fetches a pass now, and then before each expiry. It resolves without one after status 404 or 503. */
     async fetchPass() {
@@ -52,13 +63,13 @@ export class PassStore {
             return; // The page has no Web Crypto API.
         try {
             await this.setPass(await (await this.requestPass()).text());
-            this.#unavailableDelayMs = 0;
+            __classPrivateFieldSet(this, _PassStore_unavailableDelayMs, 0, "f");
             this.scheduleRenewal();
         }
         catch (error) {
             if (error instanceof StatusError && error.status === 503) {
-                this.#unavailableDelayMs = Math.min(2 * Math.max(error.retryAfterMs, this.#unavailableDelayMs), RETRY_DELAY_MS);
-                return this.scheduleRenewal(this.#unavailableDelayMs || RETRY_DELAY_MS);
+                __classPrivateFieldSet(this, _PassStore_unavailableDelayMs, Math.min(2 * Math.max(error.retryAfterMs, __classPrivateFieldGet(this, _PassStore_unavailableDelayMs, "f")), RETRY_DELAY_MS), "f");
+                return this.scheduleRenewal(__classPrivateFieldGet(this, _PassStore_unavailableDelayMs, "f") || RETRY_DELAY_MS);
             }
             if (!isFinalError(error))
                 this.scheduleRenewal(RETRY_DELAY_MS);
@@ -68,27 +79,29 @@ export class PassStore {
         }
     }
     /** Fetches a pass after a random delay, from half of `maxDelayMs` up to it. */
-    scheduleRenewal(maxDelayMs = this.#computeRenewalDelay()) {
-        clearTimeout(this.#renewalTimer);
-        if (this.#isStopped)
+    scheduleRenewal(maxDelayMs = __classPrivateFieldGet(this, _PassStore_instances, "m", _PassStore_computeRenewalDelay).call(this)) {
+        clearTimeout(__classPrivateFieldGet(this, _PassStore_renewalTimer, "f"));
+        if (__classPrivateFieldGet(this, _PassStore_isStopped, "f"))
             return;
         // After a failure the player connects with a POST, which reports the cause.
-        this.#renewalTimer = setTimeout(() => this.fetchPass().catch(() => { }), (maxDelayMs * (1 + Math.random())) / 2);
+        __classPrivateFieldSet(this, _PassStore_renewalTimer, setTimeout(() => this.fetchPass().catch(() => { }), (maxDelayMs * (1 + Math.random())) / 2), "f");
     }
     stopRenewal() {
-        this.#isStopped = true;
-        clearTimeout(this.#renewalTimer);
+        __classPrivateFieldSet(this, _PassStore_isStopped, true, "f");
+        clearTimeout(__classPrivateFieldGet(this, _PassStore_renewalTimer, "f"));
     }
     recordFailure(relayId) {
-        this.#failureTimes.set(relayId, performance.now());
+        __classPrivateFieldGet(this, _PassStore_failureTimes, "f").set(relayId, performance.now());
     }
     /** Returns the first relay of `pass` that has not failed, or else the one that failed longest ago. */
     pickRelay(pass) {
-        const getFailureTime = (relay) => this.#failureTimes.get(relay.id) ?? 0;
+        const getFailureTime = (relay) => { var _a; return (_a = __classPrivateFieldGet(this, _PassStore_failureTimes, "f").get(relay.id)) !== null && _a !== void 0 ? _a : 0; };
         return pass.relays.reduce((best, relay) => (getFailureTime(relay) < getFailureTime(best) ? relay : best));
     }
-    #computeRenewalDelay() {
-        const remainingMs = (this.pass?.expiry ?? 0) - Date.now();
-        return Math.min(Math.max(remainingMs / 2, RETRY_DELAY_MS), MAX_RENEWAL_DELAY_MS);
-    }
 }
+_PassStore_pass = new WeakMap(), _PassStore_renewalTimer = new WeakMap(), _PassStore_isStopped = new WeakMap(), _PassStore_unavailableDelayMs = new WeakMap(), _PassStore_failureTimes = new WeakMap(), _PassStore_instances = new WeakSet(), _PassStore_computeRenewalDelay = function _PassStore_computeRenewalDelay() {
+    var _a;
+    var _b;
+    const remainingMs = ((_b = (_a = this.pass) === null || _a === void 0 ? void 0 : _a.expiry) !== null && _b !== void 0 ? _b : 0) - Date.now();
+    return Math.min(Math.max(remainingMs / 2, RETRY_DELAY_MS), MAX_RENEWAL_DELAY_MS);
+};

@@ -7,11 +7,11 @@ export declare class PlaybackReporter {
     recordFirstFrame(elapsedMs: number): void;
     /** The time to a later first frame would measure the host's lateness, so it is not reported. */
     recordHostAbsence(): void;
-    /** Stops the watch and stall times until the next picture. */
-    recordShowEnd(): void;
+    /** Omits the time from the last video packet to the next picture. */
+    recordMissingVideo(): void;
     recordJoinAttempt(): void;
     /** Sends all further reports to the relay of `connection`. */
     attachConnection(connection: Connection): void;
     /** Runs after each poll of the connection's statistics, and at the same rate while there is no connection. */
-    takeSample(): void;
+    takeSample(isConnected: boolean): void;
 }

@@ -1,7 +1,19 @@
 /** Measures the first frame and the stalls, and reports them to the relay for its session records and metrics. */
+var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (receiver, state, kind, f) {
+    if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a getter");
+    if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
+    return kind === "m" ? f : kind === "a" ? f.call(receiver) : f ? f.value : state.get(receiver);
+};
+var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (receiver, state, value, kind, f) {
+    if (kind === "m") throw new TypeError("Private method is not writable");
+    if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a setter");
+    if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot write private member to an object whose class did not declare it");
+    return (kind === "a" ? f.call(receiver, value) : f ? f.value = value : state.set(receiver, value)), value;
+};
+var _PlaybackReporter_instances, _PlaybackReporter_totals, _PlaybackReporter_confirmedTotals, _PlaybackReporter_firstFrameMs, _PlaybackReporter_hasWaitedForHost, _PlaybackReporter_connection, _PlaybackReporter_reportTime, _PlaybackReporter_firstJoinTime, _PlaybackReporter_ageDeadline, _PlaybackReporter_decodedFrameCount, _PlaybackReporter_sampleTime, _PlaybackReporter_videoPacketCount, _PlaybackReporter_pictureAgeMs, _PlaybackReporter_unattributedMs, _PlaybackReporter_isStalled, _PlaybackReporter_recentGapsMs, _PlaybackReporter_advanceTime, _PlaybackReporter_computeStallThresholdMs, _PlaybackReporter_scheduleReport;
 /** Each interval is random in this range, which spreads the reports of a crowd. */
 const MIN_REPORT_INTERVAL_MS = 8000;
-const MAX_REPORT_INTERVAL_MS = 10_000;
+const MAX_REPORT_INTERVAL_MS = 10000;
 /** A later session states the player's age at once, and repeats that quickly before it counts toward the session limit. */
 const AGE_RETRY_INTERVAL_MS = 1000;
 const AGE_REPORT_TIMEOUT_MS = 5000;
@@ -16,122 +28,139 @@ const MAX_FRAME_INTERVAL_MS = 1000;
 /** A longer time between samples means that the page was suspended. Timers of a hidden page fire once a second. */
 const MIN_SUSPENSION_MS = 3000;
 export class PlaybackReporter {
-    #totals = { watch_ms: 0, stall_ms: 0, stall_count: 0 };
-    /** The part of the totals that a relay has confirmed. The next connection reports the rest. */
-    #confirmedTotals = { ...this.#totals };
-    /** 0 before the first frame, and once a relay has confirmed it. */
-    #firstFrameMs = 0;
-    #hasWaitedForHost = false;
-    #connection;
-    #reportTime = Infinity;
-    /** The `Date.now()` of the attempt that gave the first session. That clock also runs while the device sleeps. */
-    #firstJoinTime = 0;
-    /** Until this time, the current relay has yet to confirm the player's age. */
-    #ageDeadline = 0;
-    #decodedFrameCount = 0;
-    #sampleTime = 0;
-    /** The age of the current picture. Undefined before the first one, and after the show's end. */
-    #pictureAgeMs;
-    #isStalled = false;
-    #recentGapsMs = [];
+    constructor() {
+        _PlaybackReporter_instances.add(this);
+        _PlaybackReporter_totals.set(this, { watch_ms: 0, stall_ms: 0, stall_count: 0 });
+        /** The part of the totals that a relay has confirmed. The next connection reports the rest. */
+        _PlaybackReporter_confirmedTotals.set(this, { ...__classPrivateFieldGet(this, _PlaybackReporter_totals, "f") });
+        /** 0 before the first frame, and once a relay has confirmed it. */
+        _PlaybackReporter_firstFrameMs.set(this, 0);
+        _PlaybackReporter_hasWaitedForHost.set(this, false);
+        _PlaybackReporter_connection.set(this, void 0);
+        _PlaybackReporter_reportTime.set(this, Infinity);
+        /** The `Date.now()` of the attempt that gave the first session. That clock also runs while the device sleeps. */
+        _PlaybackReporter_firstJoinTime.set(this, 0);
+        /** Until this time, the current relay has yet to confirm the player's age. */
+        _PlaybackReporter_ageDeadline.set(this, 0);
+        _PlaybackReporter_decodedFrameCount.set(this, 0);
+        _PlaybackReporter_sampleTime.set(this, 0);
+        _PlaybackReporter_videoPacketCount.set(this, 0);
+        /** The age of the current picture. Undefined before the first one, and while the host sends no video. */
+        _PlaybackReporter_pictureAgeMs.set(this, void 0);
+        /** The time without video on a working connection. It counts once video returns, unless the host was the cause. */
+        _PlaybackReporter_unattributedMs.set(this, 0);
+        _PlaybackReporter_isStalled.set(this, false);
+        _PlaybackReporter_recentGapsMs.set(this, []);
+    }
     /** The time since the first session began, once that has connected. */
     get ageMs() {
-        return this.#connection && Math.min(Math.max(Date.now() - this.#firstJoinTime, 0), MAX_AGE_MS);
+        return __classPrivateFieldGet(this, _PlaybackReporter_connection, "f") && Math.min(Math.max(Date.now() - __classPrivateFieldGet(this, _PlaybackReporter_firstJoinTime, "f"), 0), MAX_AGE_MS);
     }
     recordFirstFrame(elapsedMs) {
-        if (!this.#hasWaitedForHost)
-            this.#firstFrameMs = Math.ceil(elapsedMs);
+        if (!__classPrivateFieldGet(this, _PlaybackReporter_hasWaitedForHost, "f"))
+            __classPrivateFieldSet(this, _PlaybackReporter_firstFrameMs, Math.ceil(elapsedMs), "f");
     }
     /** The time to a later first frame would measure the host's lateness, so it is not reported. */
     recordHostAbsence() {
-        this.#hasWaitedForHost = true;
+        __classPrivateFieldSet(this, _PlaybackReporter_hasWaitedForHost, true, "f");
     }
-    /** Stops the watch and stall times until the next picture. */
-    recordShowEnd() {
-        this.#pictureAgeMs = undefined;
+    /** Omits the time from the last video packet to the next picture. */
+    recordMissingVideo() {
+        this.recordHostAbsence();
+        __classPrivateFieldSet(this, _PlaybackReporter_pictureAgeMs, undefined, "f");
     }
     recordJoinAttempt() {
-        if (!this.#connection)
-            this.#firstJoinTime = Date.now();
+        if (!__classPrivateFieldGet(this, _PlaybackReporter_connection, "f"))
+            __classPrivateFieldSet(this, _PlaybackReporter_firstJoinTime, Date.now(), "f");
     }
     /** Sends all further reports to the relay of `connection`. */
     attachConnection(connection) {
-        const isReconnection = this.#connection !== undefined;
-        if (this.#connection)
-            this.#connection.prepareReport = undefined;
-        this.#connection = connection;
-        this.#decodedFrameCount = 0;
-        this.#scheduleReport();
+        const isReconnection = __classPrivateFieldGet(this, _PlaybackReporter_connection, "f") !== undefined;
+        if (__classPrivateFieldGet(this, _PlaybackReporter_connection, "f"))
+            __classPrivateFieldGet(this, _PlaybackReporter_connection, "f").prepareReport = undefined;
+        __classPrivateFieldSet(this, _PlaybackReporter_connection, connection, "f");
+        __classPrivateFieldSet(this, _PlaybackReporter_decodedFrameCount, 0, "f");
+        __classPrivateFieldGet(this, _PlaybackReporter_instances, "m", _PlaybackReporter_scheduleReport).call(this);
         if (isReconnection) {
-            this.#reportTime = performance.now();
-            this.#ageDeadline = this.#reportTime + AGE_REPORT_TIMEOUT_MS;
+            __classPrivateFieldSet(this, _PlaybackReporter_reportTime, performance.now(), "f");
+            __classPrivateFieldSet(this, _PlaybackReporter_ageDeadline, __classPrivateFieldGet(this, _PlaybackReporter_reportTime, "f") + AGE_REPORT_TIMEOUT_MS, "f");
         }
-        const base = this.#confirmedTotals;
+        const base = __classPrivateFieldGet(this, _PlaybackReporter_confirmedTotals, "f");
         connection.prepareReport = () => {
-            const totals = { ...this.#totals };
+            const totals = { ...__classPrivateFieldGet(this, _PlaybackReporter_totals, "f") };
             const report = {
-                first_frame_ms: this.#firstFrameMs,
+                first_frame_ms: __classPrivateFieldGet(this, _PlaybackReporter_firstFrameMs, "f"),
                 watch_ms: Math.round(totals.watch_ms - base.watch_ms),
                 stall_ms: Math.round(totals.stall_ms - base.stall_ms),
                 stall_count: totals.stall_count - base.stall_count,
                 age_ms: isReconnection ? this.ageMs : undefined,
             };
             const confirm = () => {
-                if (connection !== this.#connection)
+                if (connection !== __classPrivateFieldGet(this, _PlaybackReporter_connection, "f"))
                     return;
-                this.#confirmedTotals = totals;
-                if (this.#ageDeadline > 0) {
-                    this.#ageDeadline = 0;
-                    this.#scheduleReport();
+                __classPrivateFieldSet(this, _PlaybackReporter_confirmedTotals, totals, "f");
+                if (__classPrivateFieldGet(this, _PlaybackReporter_ageDeadline, "f") > 0) {
+                    __classPrivateFieldSet(this, _PlaybackReporter_ageDeadline, 0, "f");
+                    __classPrivateFieldGet(this, _PlaybackReporter_instances, "m", _PlaybackReporter_scheduleReport).call(this);
                 }
                 if (report.first_frame_ms > 0)
-                    this.#firstFrameMs = 0;
+                    __classPrivateFieldSet(this, _PlaybackReporter_firstFrameMs, 0, "f");
             };
             return { report, confirm };
         };
     }
     /** Runs after each poll of the connection's statistics, and at the same rate while there is no connection. */
-    takeSample() {
+    takeSample(isConnected) {
+        var _a, _b, _c;
+        var _d, _e;
         const now = performance.now();
-        const elapsedMs = now - this.#sampleTime < MIN_SUSPENSION_MS ? now - this.#sampleTime : 0;
-        const decodedFrameCount = this.#connection?.decodedFrameCount ?? 0;
-        const hasNewPicture = decodedFrameCount > this.#decodedFrameCount;
-        this.#sampleTime = now;
-        this.#decodedFrameCount = decodedFrameCount;
-        this.#advanceTime(elapsedMs, hasNewPicture);
+        const elapsedMs = now - __classPrivateFieldGet(this, _PlaybackReporter_sampleTime, "f") < MIN_SUSPENSION_MS ? now - __classPrivateFieldGet(this, _PlaybackReporter_sampleTime, "f") : 0;
+        const decodedFrameCount = (_d = (_a = __classPrivateFieldGet(this, _PlaybackReporter_connection, "f")) === null || _a === void 0 ? void 0 : _a.decodedFrameCount) !== null && _d !== void 0 ? _d : 0;
+        const hasNewPicture = decodedFrameCount > __classPrivateFieldGet(this, _PlaybackReporter_decodedFrameCount, "f");
+        __classPrivateFieldSet(this, _PlaybackReporter_sampleTime, now, "f");
+        __classPrivateFieldSet(this, _PlaybackReporter_decodedFrameCount, decodedFrameCount, "f");
+        const videoPacketCount = (_e = (_b = __classPrivateFieldGet(this, _PlaybackReporter_connection, "f")) === null || _b === void 0 ? void 0 : _b.videoPacketCount) !== null && _e !== void 0 ? _e : 0;
+        if (isConnected && !hasNewPicture && videoPacketCount === __classPrivateFieldGet(this, _PlaybackReporter_videoPacketCount, "f")) {
+            __classPrivateFieldSet(this, _PlaybackReporter_unattributedMs, __classPrivateFieldGet(this, _PlaybackReporter_unattributedMs, "f") + elapsedMs, "f");
+        }
+        else {
+            __classPrivateFieldGet(this, _PlaybackReporter_instances, "m", _PlaybackReporter_advanceTime).call(this, __classPrivateFieldGet(this, _PlaybackReporter_unattributedMs, "f"), false);
+            __classPrivateFieldGet(this, _PlaybackReporter_instances, "m", _PlaybackReporter_advanceTime).call(this, elapsedMs, hasNewPicture);
+            __classPrivateFieldSet(this, _PlaybackReporter_unattributedMs, 0, "f");
+        }
+        __classPrivateFieldSet(this, _PlaybackReporter_videoPacketCount, videoPacketCount, "f");
         if (hasNewPicture) {
-            this.#pictureAgeMs = 0;
-            this.#isStalled = false;
+            __classPrivateFieldSet(this, _PlaybackReporter_pictureAgeMs, 0, "f");
+            __classPrivateFieldSet(this, _PlaybackReporter_isStalled, false, "f");
         }
-        if (now < this.#reportTime)
+        if (now < __classPrivateFieldGet(this, _PlaybackReporter_reportTime, "f"))
             return;
-        this.#scheduleReport();
-        void this.#connection?.sendReport();
-    }
-    #advanceTime(elapsedMs, hasNewPicture) {
-        if (this.#pictureAgeMs === undefined)
-            return;
-        this.#pictureAgeMs += elapsedMs;
-        this.#totals.watch_ms += elapsedMs;
-        if (this.#isStalled) {
-            this.#totals.stall_ms += elapsedMs;
-        }
-        else if (!hasNewPicture && this.#pictureAgeMs >= this.#computeStallThresholdMs()) {
-            this.#isStalled = true;
-            this.#totals.stall_count++;
-            this.#totals.stall_ms += this.#pictureAgeMs;
-        }
-        if (hasNewPicture)
-            this.#recentGapsMs = [...this.#recentGapsMs, this.#pictureAgeMs].slice(-GAP_COUNT);
-    }
-    #computeStallThresholdMs() {
-        const gapsMs = [...this.#recentGapsMs].sort((a, b) => a - b);
-        const frameIntervalMs = Math.min(gapsMs[(gapsMs.length - 1) >> 1] ?? 0, MAX_FRAME_INTERVAL_MS);
-        return Math.max(MIN_STALL_MS, STALL_FRAME_COUNT * frameIntervalMs);
-    }
-    #scheduleReport() {
-        const now = performance.now();
-        const jitterMs = Math.random() * (MAX_REPORT_INTERVAL_MS - MIN_REPORT_INTERVAL_MS);
-        this.#reportTime = now + (now < this.#ageDeadline ? AGE_RETRY_INTERVAL_MS : MIN_REPORT_INTERVAL_MS + jitterMs);
+        __classPrivateFieldGet(this, _PlaybackReporter_instances, "m", _PlaybackReporter_scheduleReport).call(this);
+        void ((_c = __classPrivateFieldGet(this, _PlaybackReporter_connection, "f")) === null || _c === void 0 ? void 0 : _c.sendReport());
     }
 }
+_PlaybackReporter_totals = new WeakMap(), _PlaybackReporter_confirmedTotals = new WeakMap(), _PlaybackReporter_firstFrameMs = new WeakMap(), _PlaybackReporter_hasWaitedForHost = new WeakMap(), _PlaybackReporter_connection = new WeakMap(), _PlaybackReporter_reportTime = new WeakMap(), _PlaybackReporter_firstJoinTime = new WeakMap(), _PlaybackReporter_ageDeadline = new WeakMap(), _PlaybackReporter_decodedFrameCount = new WeakMap(), _PlaybackReporter_sampleTime = new WeakMap(), _PlaybackReporter_videoPacketCount = new WeakMap(), _PlaybackReporter_pictureAgeMs = new WeakMap(), _PlaybackReporter_unattributedMs = new WeakMap(), _PlaybackReporter_isStalled = new WeakMap(), _PlaybackReporter_recentGapsMs = new WeakMap(), _PlaybackReporter_instances = new WeakSet(), _PlaybackReporter_advanceTime = function _PlaybackReporter_advanceTime(elapsedMs, hasNewPicture) {
+    if (__classPrivateFieldGet(this, _PlaybackReporter_pictureAgeMs, "f") === undefined)
+        return;
+    __classPrivateFieldSet(this, _PlaybackReporter_pictureAgeMs, __classPrivateFieldGet(this, _PlaybackReporter_pictureAgeMs, "f") + elapsedMs, "f");
+    __classPrivateFieldGet(this, _PlaybackReporter_totals, "f").watch_ms += elapsedMs;
+    if (__classPrivateFieldGet(this, _PlaybackReporter_isStalled, "f")) {
+        __classPrivateFieldGet(this, _PlaybackReporter_totals, "f").stall_ms += elapsedMs;
+    }
+    else if (!hasNewPicture && __classPrivateFieldGet(this, _PlaybackReporter_pictureAgeMs, "f") >= __classPrivateFieldGet(this, _PlaybackReporter_instances, "m", _PlaybackReporter_computeStallThresholdMs).call(this)) {
+        __classPrivateFieldSet(this, _PlaybackReporter_isStalled, true, "f");
+        __classPrivateFieldGet(this, _PlaybackReporter_totals, "f").stall_count++;
+        __classPrivateFieldGet(this, _PlaybackReporter_totals, "f").stall_ms += __classPrivateFieldGet(this, _PlaybackReporter_pictureAgeMs, "f");
+    }
+    if (hasNewPicture)
+        __classPrivateFieldSet(this, _PlaybackReporter_recentGapsMs, [...__classPrivateFieldGet(this, _PlaybackReporter_recentGapsMs, "f"), __classPrivateFieldGet(this, _PlaybackReporter_pictureAgeMs, "f")].slice(-GAP_COUNT), "f");
+}, _PlaybackReporter_computeStallThresholdMs = function _PlaybackReporter_computeStallThresholdMs() {
+    var _a;
+    const gapsMs = [...__classPrivateFieldGet(this, _PlaybackReporter_recentGapsMs, "f")].sort((a, b) => a - b);
+    const frameIntervalMs = Math.min((_a = gapsMs[(gapsMs.length - 1) >> 1]) !== null && _a !== void 0 ? _a : 0, MAX_FRAME_INTERVAL_MS);
+    return Math.max(MIN_STALL_MS, STALL_FRAME_COUNT * frameIntervalMs);
+}, _PlaybackReporter_scheduleReport = function _PlaybackReporter_scheduleReport() {
+    const now = performance.now();
+    const jitterMs = Math.random() * (MAX_REPORT_INTERVAL_MS - MIN_REPORT_INTERVAL_MS);
+    __classPrivateFieldSet(this, _PlaybackReporter_reportTime, now + (now < __classPrivateFieldGet(this, _PlaybackReporter_ageDeadline, "f") ? AGE_RETRY_INTERVAL_MS : MIN_REPORT_INTERVAL_MS + jitterMs), "f");
+};

@@ -1,6 +1,6 @@
 import { CueList } from "./cue-list.js";
 import { getElement } from "./dom.js";
-import { showMessagesInFullScreen } from "./full-screen-caption.js";
+import { showMessagesInFullScreen } from "./message-overlay.js";
 import { readFragment, runPage, setActivity, setText, video } from "./page.js";
 import { Player } from "./player.js";
 const ACTIVITIES = {
@@ -12,6 +12,8 @@ const ACTIVITIES = {
 };
 /** A viewer who has not seen the show cannot tell its end from that of an earlier show with the same name. */
 const NOT_LIVE_ACTIVITY = ["Not live", "The show is not live now. It will play here by itself if the host starts."];
+/** The show's state is unknown, or the host sends only sound. */
+const NO_VIDEO_ACTIVITY = ["No picture", "The host is not sending a picture. It will appear here by itself."];
 const soundButton = getElement("sound");
 let isPlaybackBlocked = false;
 function updateSoundButton() {
@@ -29,10 +31,19 @@ soundButton.onclick = () => {
 };
 for (const name of ["playing", "volumechange"])
     video.addEventListener(name, updateSoundButton);
-showMessagesInFullScreen(video, ["error", "connection", "notice", "new-cue"].map((id) => getElement(id)));
+showMessagesInFullScreen(video, getElement("messages"));
 const form = runPage(readFragment(), async (options) => {
     let hasWaitedForHost = false;
     let hasSeenShow = false;
+    let showState;
+    let isVideoMissing = false;
+    const updateActivity = () => {
+        hasWaitedForHost || (hasWaitedForHost = isVideoMissing || (showState !== null && showState !== void 0 ? showState : "live") !== "live");
+        if (isVideoMissing && (showState !== null && showState !== void 0 ? showState : "live") === "live")
+            setActivity(...NO_VIDEO_ACTIVITY);
+        else if (showState)
+            setActivity(...(showState === "ended" && !hasSeenShow ? NOT_LIVE_ACTIVITY : ACTIVITIES[showState]));
+    };
     const cues = new CueList(getElement("cues"), getElement("new-cue"));
     return new Player({
         ...options,
@@ -40,13 +51,18 @@ const form = runPage(readFragment(), async (options) => {
         onPlaybackBlocked,
         onCue: (cue) => cues.addCue(cue),
         onStateChange(state, error) {
-            setText("connection", state === "recovering" ? "Reconnecting…" : "");
-            options.onStateChange?.(state, error);
+            var _a;
+            (_a = options.onStateChange) === null || _a === void 0 ? void 0 : _a.call(options, state, error);
+            setText("connection", state === "recovering" && !getElement("error").textContent ? "Reconnecting…" : "");
         },
         onShowStateChange(state) {
-            hasWaitedForHost ||= state !== "live";
-            hasSeenShow ||= state === "live" || state === "host_reconnecting";
-            setActivity(...(state === "ended" && !hasSeenShow ? NOT_LIVE_ACTIVITY : ACTIVITIES[state]));
+            showState = state;
+            hasSeenShow || (hasSeenShow = state === "live" || state === "host_reconnecting");
+            updateActivity();
+        },
+        onVideoMissing(isMissing) {
+            isVideoMissing = isMissing;
+            updateActivity();
         },
         onFirstFrame(elapsedMs) {
             setText("first-frame", hasWaitedForHost ? "Waited for the host" : `${Math.round(elapsedMs)} ms`);

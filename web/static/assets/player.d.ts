@@ -5,6 +5,7 @@ import { type Cue } from "./cues.js";
 import { type PassDocument } from "./pass-store.js";
 import { type ShowState } from "./show-state.js";
 export type { State, Statistics } from "./client.js";
+export { UnsupportedBrowserError } from "./compatibility.js";
 export { StatusError } from "./connection.js";
 export type { Cue } from "./cues.js";
 export type { PassDocument } from "./pass-store.js";
@@ -22,6 +23,8 @@ export interface PlayerOptions extends ClientOptions {
     onPlaybackBlocked?: () => void;
     /** Receives the show's first known state, and each change. */
     onShowStateChange?: (state: ShowState) => void;
+    /** Receives true after 2 s in which the relay has had no video, as when the camera is off, and false when it has again. */
+    onVideoMissing?: (isMissing: boolean) => void;
     /** Receives each cue once, when its frame is on screen. */
     onCue?: (cue: Cue) => void;
 }

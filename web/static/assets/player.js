@@ -1,5 +1,18 @@
 /** The embeddable player. docs/browsers.md describes its use. */
+var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (receiver, state, value, kind, f) {
+    if (kind === "m") throw new TypeError("Private method is not writable");
+    if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a setter");
+    if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot write private member to an object whose class did not declare it");
+    return (kind === "a" ? f.call(receiver, value) : f ? f.value = value : state.set(receiver, value)), value;
+};
+var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (receiver, state, kind, f) {
+    if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a getter");
+    if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
+    return kind === "m" ? f : kind === "a" ? f.call(receiver) : f ? f.value : state.get(receiver);
+};
+var _Player_instances, _Player_passes, _Player_output, _Player_reporter, _Player_showState, _Player_cues, _Player_initialization, _Player_waitForHandoverFrame, _Player_preparePeer, _Player_fetchShowState, _Player_postOffer, _Player_joinShow, _Player_hedgeWithOffer;
 import { Client, POLL_INTERVAL_MS } from "./client.js";
+import { addListener, requestFrameCallback, throwIfAborted } from "./compatibility.js";
 import { StatusError, isFinalError, sendRequest, sleep } from "./connection.js";
 import { CueReader } from "./cues.js";
 import { PassConnection } from "./pass-connection.js";
@@ -8,6 +21,7 @@ import { PassStore } from "./pass-store.js";
 import { PlaybackReporter } from "./playback-reporter.js";
 import { ShowStateMonitor, isShowEnd } from "./show-state.js";
 import { VideoOutput, countMedia } from "./video-output.js";
+export { UnsupportedBrowserError } from "./compatibility.js";
 export { StatusError } from "./connection.js";
 const SILENCE_TIMEOUT_MS = 350;
 /** How long a pass's relay has to answer a check before the player also tries TCP and posts an offer. */
@@ -23,42 +37,45 @@ const CATCH_UP_INTERVAL_MS = 200;
 /** The waits for that and for cues end this long after the join's start. The relay closes the playing session after 5 s. */
 const MAX_HANDOVER_DURATION_MS = 3500;
 export class Player extends Client {
-    #passes;
-    #output;
-    #reporter = new PlaybackReporter();
-    #showState;
-    #cues;
-    /** Resolves once the `pass` option has been read. */
-    #initialization;
     constructor(options) {
         super(options, "whep", SILENCE_TIMEOUT_MS);
-        this.#output = new VideoOutput(options.video, options.onPlaybackBlocked);
-        this.#passes = new PassStore(options.show, async () => sendRequest("POST", { url: this.buildShowUrl("passes"), token: await this.getToken() }));
+        _Player_instances.add(this);
+        _Player_passes.set(this, void 0);
+        _Player_output.set(this, void 0);
+        _Player_reporter.set(this, new PlaybackReporter());
+        _Player_showState.set(this, void 0);
+        _Player_cues.set(this, void 0);
+        /** Resolves once the `pass` option has been read. */
+        _Player_initialization.set(this, void 0);
+        __classPrivateFieldSet(this, _Player_output, new VideoOutput(options.video, options.onPlaybackBlocked), "f");
+        __classPrivateFieldSet(this, _Player_passes, new PassStore(options.show, async () => sendRequest("POST", { url: this.buildShowUrl("passes"), token: await this.getToken() })), "f");
         if (options.onCue)
-            this.#cues = new CueReader(options.video, options.onCue);
-        this.#showState = new ShowStateMonitor({
+            __classPrivateFieldSet(this, _Player_cues, new CueReader(options.video, options.onCue), "f");
+        __classPrivateFieldSet(this, _Player_showState, new ShowStateMonitor({
             getPeer: () => (this.state === "connected" ? this.peerConnection : undefined),
-            fetchState: () => this.#fetchShowState(),
-            onChange: (state) => {
-                if (state === "ended")
-                    this.#reporter.recordShowEnd();
-                options.onShowStateChange?.(state);
+            fetchState: () => __classPrivateFieldGet(this, _Player_instances, "m", _Player_fetchShowState).call(this),
+            onChange: (state) => { var _a; return (_a = options.onShowStateChange) === null || _a === void 0 ? void 0 : _a.call(options, state); },
+            onVideoMissing: (isMissing) => {
+                var _a;
+                if (isMissing)
+                    __classPrivateFieldGet(this, _Player_reporter, "f").recordMissingVideo();
+                (_a = options.onVideoMissing) === null || _a === void 0 ? void 0 : _a.call(options, isMissing);
             },
-        });
+        }), "f");
         if (options.pass) {
-            this.#initialization = Promise.all([this.#passes.setPass(options.pass), loadBrowserProfile()]).catch((error) => console.warn(`liverelay: the pass option is unusable (${error.name}), so joins take longer`));
+            __classPrivateFieldSet(this, _Player_initialization, Promise.all([__classPrivateFieldGet(this, _Player_passes, "f").setPass(options.pass), loadBrowserProfile()]).catch((error) => console.warn(`liverelay: the pass option is unusable (${error.name}), so joins take longer`)), "f");
         }
     }
     /** True while the next connection needs no HTTP exchange. */
     get isPrepared() {
-        return this.state !== "stopped" && this.#passes.pass !== undefined;
+        return this.state !== "stopped" && __classPrivateFieldGet(this, _Player_passes, "f").pass !== undefined;
     }
     /**
      * Fetches a pass ahead of `start`, for example when a show's tile becomes visible, and renews it until `stop`.
      * It uses no capacity at any relay.
      */
     async prepare() {
-        await Promise.all([this.#passes.fetchPass(), loadBrowserProfile()]);
+        await Promise.all([__classPrivateFieldGet(this, _Player_passes, "f").fetchPass(), loadBrowserProfile()]);
     }
     start() {
         if (this.state !== "idle")
@@ -66,43 +83,45 @@ export class Player extends Client {
         const startTime = performance.now();
         const isVisibleAtStart = !document.hidden; // A hidden page shows its first frame only once it is visible.
         const firstFrame = new Promise((resolve) => {
-            this.options.video.requestVideoFrameCallback(resolve);
-            this.#output.onPosterFrame = () => resolve(undefined);
+            requestFrameCallback(this.options.video, resolve);
+            __classPrivateFieldGet(this, _Player_output, "f").onPosterFrame = () => resolve(undefined);
         });
         void firstFrame.then(() => {
+            var _a, _b;
             const elapsedMs = performance.now() - startTime;
             if (isVisibleAtStart)
-                this.#reporter.recordFirstFrame(elapsedMs);
+                __classPrivateFieldGet(this, _Player_reporter, "f").recordFirstFrame(elapsedMs);
             if (this.state !== "stopped")
-                this.options.onFirstFrame?.(elapsedMs);
+                (_b = (_a = this.options).onFirstFrame) === null || _b === void 0 ? void 0 : _b.call(_a, elapsedMs);
         });
         if (this.options.prepareRecovery === false)
-            this.#passes.stopRenewal();
+            __classPrivateFieldGet(this, _Player_passes, "f").stopRenewal();
         super.start();
-        void this.#showState.run();
+        void __classPrivateFieldGet(this, _Player_showState, "f").run();
     }
     stop(error) {
-        this.#passes.stopRenewal();
+        var _a, _b;
+        __classPrivateFieldGet(this, _Player_passes, "f").stopRenewal();
         if (isShowEnd(error))
-            this.#cues?.fireRemainingCues();
-        this.#showState.stop(error);
-        this.#cues?.stop();
-        this.#output.stop();
+            (_a = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _a === void 0 ? void 0 : _a.fireRemainingCues();
+        __classPrivateFieldGet(this, _Player_showState, "f").stop(error);
+        (_b = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _b === void 0 ? void 0 : _b.stop();
+        __classPrivateFieldGet(this, _Player_output, "f").stop();
         super.stop(error);
     }
     addTransceivers(peer) {
         for (const kind of ["video", "audio"])
             peer.addTransceiver(kind, { direction: "recvonly" });
-        this.#preparePeer(peer);
+        __classPrivateFieldGet(this, _Player_instances, "m", _Player_preparePeer).call(this, peer);
     }
     async openConnection(signal) {
         const previous = this.connection;
         const handoverDeadline = performance.now() + MAX_HANDOVER_DURATION_MS;
-        this.#reporter.recordJoinAttempt();
-        if (!previous?.isOnPreviousNetwork)
-            this.#passes.recordFailure(this.previousSession.split("-")[0]);
-        const isPlaying = () => this.state === "connected" && previous === this.connection && previous?.isAskedToMove === true;
-        const connection = await this.#joinShow(isPlaying() ? StartMode.NextKeyframe : StartMode.CachedKeyframe, signal);
+        __classPrivateFieldGet(this, _Player_reporter, "f").recordJoinAttempt();
+        if (!(previous === null || previous === void 0 ? void 0 : previous.isOnPreviousNetwork))
+            __classPrivateFieldGet(this, _Player_passes, "f").recordFailure(this.previousSession.split("-")[0]);
+        const isPlaying = () => this.state === "connected" && previous === this.connection && (previous === null || previous === void 0 ? void 0 : previous.isAskedToMove) === true;
+        const connection = await __classPrivateFieldGet(this, _Player_instances, "m", _Player_joinShow).call(this, isPlaying() ? StartMode.NextKeyframe : StartMode.CachedKeyframe, signal);
         for (let deadline = Infinity; isPlaying() && !signal.aborted && performance.now() < deadline;) {
             const { audioPacketCount, videoPacketCount, decodedFrameCount } = await countMedia(connection.peer);
             if ((videoPacketCount > 0 ? decodedFrameCount : audioPacketCount) >= HANDOVER_FRAME_COUNT)
@@ -115,116 +134,116 @@ export class Player extends Client {
         const canWait = () => isPresenting() && !signal.aborted && performance.now() < handoverDeadline;
         // Statistics fail once a connection has closed.
         if (previous)
-            await this.#waitForHandoverFrame(previous, connection, canWait).catch(() => { });
+            await __classPrivateFieldGet(this, _Player_instances, "m", _Player_waitForHandoverFrame).call(this, previous, connection, canWait).catch(() => { });
         return connection;
     }
     adoptConnection(connection) {
-        this.#output.attachPeer(connection.peer);
-        this.#cues?.setPresentedPeer(connection.peer);
-        connection.beforeClose = () => this.#output.detachPeer(connection.peer);
-        this.#reporter.attachConnection(connection);
+        var _a;
+        __classPrivateFieldGet(this, _Player_output, "f").attachPeer(connection.peer);
+        (_a = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _a === void 0 ? void 0 : _a.setPresentedPeer(connection.peer);
+        connection.beforeClose = () => __classPrivateFieldGet(this, _Player_output, "f").detachPeer(connection.peer);
+        __classPrivateFieldGet(this, _Player_reporter, "f").attachConnection(connection);
         // After any other way to connect, the pass is missing or may name a relay that has failed.
         const isPassCurrent = this.state === "connecting" && connection instanceof PassConnection;
-        this.#passes.scheduleRenewal(isPassCurrent ? undefined : FIRST_RENEWAL_DELAY_MS);
+        __classPrivateFieldGet(this, _Player_passes, "f").scheduleRenewal(isPassCurrent ? undefined : FIRST_RENEWAL_DELAY_MS);
     }
     hasMedia() {
-        return this.#showState.isLive;
+        return __classPrivateFieldGet(this, _Player_showState, "f").isLive;
     }
     handlePoll() {
-        this.#reporter.takeSample();
-    }
-    /** Waits until a change from `playing` to `next` repeats no frames and skips no cue's frame, or `canWait` returns false. */
-    async #waitForHandoverFrame(playing, next, canWait) {
-        for (let previousLead = -Infinity; canWait(); await sleep(CATCH_UP_INTERVAL_MS)) {
-            const [playingCounts, nextCounts] = await Promise.all([playing.peer, next.peer].map(countMedia));
-            const lead = nextCounts.decodedFrameCount - playingCounts.decodedFrameCount;
-            if (lead <= previousLead + 1)
-                break;
-            previousLead = lead;
-        }
-        const cues = this.#cues;
-        if (!cues || !canWait())
-            return;
-        // The element skips frames while the poster is saved, and while its source changes.
-        while (canWait() && cues.hasPendingCues)
-            await cues.waitForPendingCues(POLL_INTERVAL_MS);
-        if (canWait())
-            this.#output.savePoster();
-        do
-            await cues.waitForPendingCues(POLL_INTERVAL_MS);
-        while (canWait() && cues.hasPendingCues);
-    }
-    #preparePeer(peer) {
-        this.#cues?.attachPeer(peer);
-        this.#output.preparePeer(peer);
-    }
-    async #fetchShowState() {
-        const response = await this.getToken()
-            .then((token) => sendRequest("GET", { url: this.buildShowUrl("state"), token }))
-            .catch((error) => {
-            // A session outlasts its token, and its URL still accepts that.
-            const session = this.connection?.resource;
-            if (!session)
-                throw error;
-            return sendRequest("GET", { ...session, url: new URL(`${session.url}/state`) });
-        });
-        const { state } = (await response.json());
-        if (state !== "live")
-            this.#reporter.recordHostAbsence();
-        return state;
-    }
-    async #postOffer(signal) {
-        signal.throwIfAborted();
-        return this.establish(await this.negotiate(), signal);
-    }
-    /** Connects with the pass if there is one, and otherwise with a POST. */
-    async #joinShow(start, signal) {
-        await this.#initialization;
-        await this.#cues?.initialization;
-        const { pass } = this.#passes;
-        const browser = pass && (await loadBrowserProfile().catch(() => undefined));
-        if (!pass || !browser)
-            return this.#postOffer(signal);
-        const relay = this.#passes.pickRelay(pass);
-        const { ageMs } = this.#reporter;
-        const direct = new PassConnection({ pass, relay, browser, start, ageMs, endpoint: this.buildShowUrl("whep") });
-        this.#preparePeer(direct.peer);
-        try {
-            return await this.#hedgeWithOffer(direct, signal);
-        }
-        finally {
-            if (direct.peer.connectionState !== "connected")
-                this.#passes.recordFailure(relay.id);
-        }
-    }
-    /** Connects `direct`. A dead or refusing relay answers no check, so after silence or a failure a POST races it. */
-    async #hedgeWithOffer(direct, signal) {
-        const race = new AbortController();
-        const endRace = () => race.abort();
-        signal.addEventListener("abort", endRace, { signal: race.signal });
-        if (signal.aborted)
-            endRace();
-        const directAttempt = this.establish(direct, race.signal);
-        const silence = new Promise((_resolve, reject) => {
-            const checkSilence = () => {
-                if (direct.isWaitingForIce)
-                    direct.addTcpCandidates().then(reject, reject);
-            };
-            const startTimer = () => setTimeout(checkSilence, HEDGE_DELAY_MS);
-            direct.peer.addEventListener("icegatheringstatechange", startTimer, { once: true });
-        });
-        const hedge = Promise.race([directAttempt, silence]).catch(() => this.#postOffer(race.signal));
-        hedge.catch((error) => {
-            const isRefusal = isFinalError(error) || (error instanceof StatusError && error.retryAfterMs > 0);
-            if (isRefusal && direct.isWaitingForIce)
-                endRace();
-        });
-        const winner = await Promise.any([directAttempt, hedge])
-            .catch(() => hedge)
-            .finally(endRace);
-        for (const attempt of [directAttempt, hedge]) {
-            attempt.then((other) => (other === winner ? undefined : other.close())).catch(() => { });
-        }
-        return winner;
+        __classPrivateFieldGet(this, _Player_reporter, "f").takeSample(this.state === "connected");
     }
 }
+_Player_passes = new WeakMap(), _Player_output = new WeakMap(), _Player_reporter = new WeakMap(), _Player_showState = new WeakMap(), _Player_cues = new WeakMap(), _Player_initialization = new WeakMap(), _Player_instances = new WeakSet(), _Player_waitForHandoverFrame = 
+/** Waits until a change from `playing` to `next` repeats no frames and skips no cue's frame, or `canWait` returns false. */
+async function _Player_waitForHandoverFrame(playing, next, canWait) {
+    for (let previousLead = -Infinity; canWait(); await sleep(CATCH_UP_INTERVAL_MS)) {
+        const [playingCounts, nextCounts] = await Promise.all([playing.peer, next.peer].map(countMedia));
+        const lead = nextCounts.decodedFrameCount - playingCounts.decodedFrameCount;
+        if (lead <= previousLead + 1)
+            break;
+        previousLead = lead;
+    }
+    const cues = __classPrivateFieldGet(this, _Player_cues, "f");
+    if (!cues || !canWait())
+        return;
+    // The element skips frames while the poster is saved, and while its source changes.
+    while (canWait() && cues.hasPendingCues)
+        await cues.waitForPendingCues(POLL_INTERVAL_MS);
+    if (canWait())
+        __classPrivateFieldGet(this, _Player_output, "f").savePoster();
+    do
+        await cues.waitForPendingCues(POLL_INTERVAL_MS);
+    while (canWait() && cues.hasPendingCues);
+}, _Player_preparePeer = function _Player_preparePeer(peer) {
+    var _a;
+    (_a = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _a === void 0 ? void 0 : _a.attachPeer(peer);
+    __classPrivateFieldGet(this, _Player_output, "f").preparePeer(peer);
+}, _Player_fetchShowState = async function _Player_fetchShowState() {
+    const response = await this.getToken()
+        .then((token) => sendRequest("GET", { url: this.buildShowUrl("state"), token }))
+        .catch((error) => {
+        var _a;
+        // A session outlasts its token, and its URL still accepts that.
+        const session = (_a = this.connection) === null || _a === void 0 ? void 0 : _a.resource;
+        if (!session)
+            throw error;
+        return sendRequest("GET", { ...session, url: new URL(`${session.url}/state`) });
+    });
+    const { state } = (await response.json());
+    if (state !== "live")
+        __classPrivateFieldGet(this, _Player_reporter, "f").recordHostAbsence();
+    return state;
+}, _Player_postOffer = async function _Player_postOffer(signal) {
+    throwIfAborted(signal);
+    return this.establish(await this.negotiate(), signal);
+}, _Player_joinShow = 
+/** Connects with the pass if there is one, and otherwise with a POST. */
+async function _Player_joinShow(start, signal) {
+    var _a;
+    await __classPrivateFieldGet(this, _Player_initialization, "f");
+    await ((_a = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _a === void 0 ? void 0 : _a.initialization);
+    const { pass } = __classPrivateFieldGet(this, _Player_passes, "f");
+    const browser = pass && (await loadBrowserProfile().catch(() => undefined));
+    if (!pass || !browser)
+        return __classPrivateFieldGet(this, _Player_instances, "m", _Player_postOffer).call(this, signal);
+    const relay = __classPrivateFieldGet(this, _Player_passes, "f").pickRelay(pass);
+    const { ageMs } = __classPrivateFieldGet(this, _Player_reporter, "f");
+    const direct = new PassConnection({ pass, relay, browser, start, ageMs, endpoint: this.buildShowUrl("whep") });
+    __classPrivateFieldGet(this, _Player_instances, "m", _Player_preparePeer).call(this, direct.peer);
+    try {
+        return await __classPrivateFieldGet(this, _Player_instances, "m", _Player_hedgeWithOffer).call(this, direct, signal);
+    }
+    finally {
+        if (direct.peer.connectionState !== "connected")
+            __classPrivateFieldGet(this, _Player_passes, "f").recordFailure(relay.id);
+    }
+}, _Player_hedgeWithOffer = 
+/** Connects `direct`. A dead or refusing relay answers no check, so after silence or a failure a POST races it. */
+async function _Player_hedgeWithOffer(direct, signal) {
+    const race = new AbortController();
+    const endRace = () => race.abort();
+    addListener(signal, "abort", race.signal, endRace);
+    if (signal.aborted)
+        endRace();
+    const directAttempt = this.establish(direct, race.signal);
+    const silence = new Promise((_resolve, reject) => {
+        const checkSilence = () => {
+            if (direct.isWaitingForIce)
+                direct.addTcpCandidates().then(reject, reject);
+        };
+        const startTimer = () => setTimeout(checkSilence, HEDGE_DELAY_MS);
+        direct.peer.addEventListener("icegatheringstatechange", startTimer, { once: true });
+    });
+    const hedge = Promise.race([directAttempt, silence]).catch(() => __classPrivateFieldGet(this, _Player_instances, "m", _Player_postOffer).call(this, race.signal));
+    hedge.catch((error) => {
+        const isRefusal = isFinalError(error) || (error instanceof StatusError && error.retryAfterMs > 0);
+        if (isRefusal && direct.isWaitingForIce)
+            endRace();
+    });
+    const winner = await Promise.race([directAttempt.catch(() => hedge), hedge.catch(() => directAttempt.catch(() => hedge))]).finally(endRace);
+    for (const attempt of [directAttempt, hedge]) {
+        attempt.then((other) => (other === winner ? undefined : other.close())).catch(() => { });
+    }
+    return winner;
+};

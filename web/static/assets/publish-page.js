@@ -1,9 +1,15 @@
+var _a;
+import { UnsupportedBrowserError, throwIfAborted } from "./compatibility.js";
 import { isFinalError, sendRequest } from "./connection.js";
 import { getElement } from "./dom.js";
 import { describeError } from "./messages.js";
 import { readFragment, runPage, setActivity, setText, video } from "./page.js";
 import { Publisher } from "./publisher.js";
 const CAMERA_CONSTRAINTS = { width: 1280, height: 720, frameRate: 30 };
+const DEAD_TRACK_NOTICES = {
+    video: "The camera sends no picture, so viewers see a still image. Keep this page in front, and close other apps that use the camera.",
+    audio: "The microphone sends no sound. Check that the system has not muted it.",
+};
 const STORAGE_KEY = "publish-parameters";
 const previewButton = getElement("preview");
 const viewerLink = getElement("viewer-link");
@@ -12,14 +18,17 @@ let camera;
 let publisher;
 /** Moves the fragment into this tab's storage: a host who shares the address must not give away the show. */
 function takeParameters() {
+    var _a;
     if (location.hash)
         sessionStorage.setItem(STORAGE_KEY, String(readFragment()));
     history.replaceState(null, "", location.pathname);
-    return new URLSearchParams(sessionStorage.getItem(STORAGE_KEY) ?? "");
+    return new URLSearchParams((_a = sessionStorage.getItem(STORAGE_KEY)) !== null && _a !== void 0 ? _a : "");
 }
 async function requestCamera() {
     if (!isSecureContext)
         throw new Error("The camera needs a secure page. Open this address with https://.");
+    if (!navigator.mediaDevices)
+        throw new UnsupportedBrowserError("cameras");
     const request = (audio) => navigator.mediaDevices.getUserMedia({ video: CAMERA_CONSTRAINTS, audio });
     const stream = await request(true).catch((error) => {
         if (error.name !== "NotFoundError")
@@ -36,10 +45,10 @@ async function requestCamera() {
 }
 /** The preview and the show share one stream. */
 function openCamera() {
-    camera ??= requestCamera().catch((error) => {
+    camera !== null && camera !== void 0 ? camera : (camera = requestCamera().catch((error) => {
         camera = undefined;
         throw error;
-    });
+    }));
     return camera;
 }
 function closeCamera(stream) {
@@ -50,7 +59,7 @@ function closeCamera(stream) {
 }
 function handleLostDevice(stream, { kind }) {
     const error = new Error(`The ${kind === "video" ? "camera" : "microphone"} has stopped. Check it, and go live again.`);
-    publisher?.stop(error);
+    publisher === null || publisher === void 0 ? void 0 : publisher.stop(error);
     closeCamera(stream);
     setText("error", error.message);
 }
@@ -72,22 +81,32 @@ async function showViewerLink(show, token, signal) {
         renderLink(String(new URL(`../player/#${new URLSearchParams({ show, token })}`, location.href)), "");
 }
 const parameters = takeParameters();
-viewerTokenInput.value = parameters.get("viewer_token") ?? "";
+viewerTokenInput.value = (_a = parameters.get("viewer_token")) !== null && _a !== void 0 ? _a : "";
 runPage(parameters, async (options, signal) => {
     const stream = await openCamera();
     // A later Go live may be waiting for the same stream.
     if (document.body.dataset.state === "stopped")
         closeCamera(stream);
-    signal.throwIfAborted();
+    throwIfAborted(signal);
     void showViewerLink(options.show, viewerTokenInput.value.trim(), signal);
     setActivity("Live", "");
+    const deadKinds = new Set();
     publisher = new Publisher({
         ...options,
         stream,
+        onTrackStateChange(kind, state) {
+            if (state === "sending")
+                deadKinds.delete(kind);
+            else
+                deadKinds.add(kind);
+            const notice = Array.from(deadKinds, (deadKind) => DEAD_TRACK_NOTICES[deadKind]).join(" ");
+            setActivity(deadKinds.has("video") ? "No picture" : deadKinds.has("audio") ? "No sound" : "Live", notice);
+        },
         onStateChange(state, error) {
+            var _a;
             if (state === "stopped")
                 closeCamera(stream);
-            options.onStateChange?.(state, error);
+            (_a = options.onStateChange) === null || _a === void 0 ? void 0 : _a.call(options, state, error);
         },
     });
     return publisher;

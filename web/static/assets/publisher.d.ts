@@ -2,23 +2,34 @@
 import { Client, type ClientOptions } from "./client.js";
 import { type Connection } from "./connection.js";
 import { type SignaledConnection } from "./signaled-connection.js";
+import { type TrackKind, type TrackState } from "./source-tracks.js";
 export type { State, Statistics } from "./client.js";
+export { UnsupportedBrowserError } from "./compatibility.js";
 export { StatusError } from "./connection.js";
+export type { TrackKind, TrackState } from "./source-tracks.js";
 export interface PublisherOptions extends ClientOptions {
-    /** At most one video and one audio track. The caller stops them. */
+    /** At most one video and one audio track. The caller stops them. The publisher follows changes of its tracks. */
     stream: MediaStream;
     /** One to four video renditions. The default is up to three, which follow the track's size. */
     encodings?: RTCRtpEncodingParameters[];
     /** Viewers get a standby feed only while the show has no other. */
     standby?: boolean;
+    /** Runs when viewers stop getting a track, and when they get it again. */
+    onTrackStateChange?: (kind: TrackKind, state: TrackState) => void;
 }
 export declare class Publisher extends Client<PublisherOptions> {
     #private;
     constructor(options: PublisherOptions);
+    /**
+     * Sends `track` instead of the stream's track of the same kind, also after a reconnection, and puts it into the
+     * stream. The caller stops the previous track.
+     */
+    replaceTrack(track: MediaStreamTrack): Promise<void>;
     stop(error?: Error): void;
     protected adoptConnection({ peer }: Connection): void;
     protected createConnection(): SignaledConnection;
     protected addTransceivers(peer: RTCPeerConnection): void;
-    protected hasCurrentTracks(peer: RTCPeerConnection): boolean;
+    protected hasAllTransceivers(peer: RTCPeerConnection): boolean;
+    protected handlePoll(): void;
     protected openConnection(signal: AbortSignal): Promise<Connection>;
 }

@@ -1,77 +1,122 @@
 /** The embeddable WHIP publisher. docs/browsers.md describes its use. */
+var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (receiver, state, value, kind, f) {
+    if (kind === "m") throw new TypeError("Private method is not writable");
+    if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a setter");
+    if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot write private member to an object whose class did not declare it");
+    return (kind === "a" ? f.call(receiver, value) : f ? f.value = value : state.set(receiver, value)), value;
+};
+var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (receiver, state, kind, f) {
+    if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a getter");
+    if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
+    return kind === "m" ? f : kind === "a" ? f.call(receiver) : f ? f.value : state.get(receiver);
+};
+var _Publisher_instances, _Publisher_tracks, _Publisher_resizeTimer, _Publisher_renewalTimer, _Publisher_admitted, _Publisher_established, _Publisher_updateSenders;
 import { Client } from "./client.js";
+import { callApp } from "./compatibility.js";
 import { StatusError } from "./connection.js";
 import { HostConnection } from "./host-connection.js";
 import { selectEncodings, splitEncodings, updateEncodings } from "./renditions.js";
 import { ADMISSION_HEADER } from "./signaled-connection.js";
+import { SourceTracks, listSenders } from "./source-tracks.js";
+export { UnsupportedBrowserError } from "./compatibility.js";
 export { StatusError } from "./connection.js";
 /** Longer than a viewer's, because a new host session costs every viewer a keyframe. */
 const SILENCE_TIMEOUT_MS = 2000;
 /** How often the default renditions are compared with the track's size. A track has no resize event. */
 const RESIZE_INTERVAL_MS = 1000;
 /** An admission lasts an hour, so many renewals may fail. */
-const RENEWAL_INTERVAL_MS = 60_000;
+const RENEWAL_INTERVAL_MS = 60000;
 export class Publisher extends Client {
-    #resizeTimer;
-    #renewalTimer;
-    /** The latest session that the gateway has admitted. */
-    #admitted;
-    /** The latest session that has connected. */
-    #established;
     constructor(options) {
         super(options, "whip", SILENCE_TIMEOUT_MS);
+        _Publisher_instances.add(this);
+        _Publisher_tracks.set(this, void 0);
+        _Publisher_resizeTimer.set(this, void 0);
+        _Publisher_renewalTimer.set(this, void 0);
+        /** The latest session that the gateway has admitted. */
+        _Publisher_admitted.set(this, void 0);
+        /** The latest session that has connected. */
+        _Publisher_established.set(this, void 0);
+        __classPrivateFieldSet(this, _Publisher_tracks, new SourceTracks(options.stream, (kind, state) => callApp(options.onTrackStateChange, kind, state)), "f");
+    }
+    /**
+     * Sends `track` instead of the stream's track of the same kind, also after a reconnection, and puts it into the
+     * stream. The caller stops the previous track.
+     */
+    async replaceTrack(track) {
+        if (track.readyState !== "live")
+            throw new TypeError(`the ${track.kind} track has ended, expected a live one`);
+        __classPrivateFieldGet(this, _Publisher_tracks, "f").setTrack(track);
+        await __classPrivateFieldGet(this, _Publisher_instances, "m", _Publisher_updateSenders).call(this);
     }
     stop(error) {
-        clearInterval(this.#resizeTimer);
-        clearInterval(this.#renewalTimer);
+        clearInterval(__classPrivateFieldGet(this, _Publisher_resizeTimer, "f"));
+        clearInterval(__classPrivateFieldGet(this, _Publisher_renewalTimer, "f"));
         super.stop(error);
     }
     adoptConnection({ peer }) {
-        this.#renewalTimer ??= setInterval(() => this.#admitted?.renewAdmission().catch(() => { }), RENEWAL_INTERVAL_MS);
-        clearInterval(this.#resizeTimer);
-        const sender = peer.getSenders().find(({ track }) => track?.kind === "video");
+        var _a;
+        (_a = __classPrivateFieldGet(this, _Publisher_renewalTimer, "f")) !== null && _a !== void 0 ? _a : __classPrivateFieldSet(this, _Publisher_renewalTimer, setInterval(() => { var _a; return (_a = __classPrivateFieldGet(this, _Publisher_admitted, "f")) === null || _a === void 0 ? void 0 : _a.renewAdmission().catch(() => { }); }, RENEWAL_INTERVAL_MS), "f");
+        clearInterval(__classPrivateFieldGet(this, _Publisher_resizeTimer, "f"));
+        const [sender] = listSenders(peer, "video");
         if (!sender || this.options.encodings)
             return;
         // An update fails on a connection that has closed, whose replacement gets new encodings anyway.
         const update = () => void updateEncodings(sender).catch(() => { });
         update();
-        this.#resizeTimer = setInterval(update, RESIZE_INTERVAL_MS);
+        __classPrivateFieldSet(this, _Publisher_resizeTimer, setInterval(update, RESIZE_INTERVAL_MS), "f");
     }
     createConnection() {
         return new HostConnection();
     }
     addTransceivers(peer) {
         const { stream, encodings } = this.options;
-        const [videoTrack] = stream.getVideoTracks();
+        const videoTrack = __classPrivateFieldGet(this, _Publisher_tracks, "f").getTrack("video");
         const [firstEncodings, ...laterEncodings] = encodings && videoTrack ? splitEncodings(videoTrack, encodings) : [];
-        const addSender = (track, sendEncodings) => peer.addTransceiver(track, { direction: "sendonly", streams: [stream], sendEncodings });
-        for (const track of stream.getTracks()) {
-            addSender(track, track.kind === "video" ? (firstEncodings ?? selectEncodings(track)) : []);
-        }
-        for (const sendEncodings of laterEncodings)
+        const addSender = (track, sendEncodings) => __classPrivateFieldGet(this, _Publisher_tracks, "f").recordSender(peer.addTransceiver(track, { direction: "sendonly", streams: [stream], sendEncodings }).sender);
+        const audioTrack = __classPrivateFieldGet(this, _Publisher_tracks, "f").getTrack("audio");
+        if (audioTrack)
+            addSender(audioTrack, []);
+        if (!videoTrack)
+            return;
+        for (const sendEncodings of [firstEncodings !== null && firstEncodings !== void 0 ? firstEncodings : selectEncodings(videoTrack), ...laterEncodings])
             addSender(videoTrack, sendEncodings);
     }
-    hasCurrentTracks(peer) {
-        const sentTracks = new Set(peer.getSenders().map(({ track }) => track));
-        const tracks = this.options.stream.getTracks();
-        return tracks.length === sentTracks.size && tracks.every((track) => sentTracks.has(track));
+    hasAllTransceivers(peer) {
+        return __classPrivateFieldGet(this, _Publisher_tracks, "f").canSend(peer);
+    }
+    handlePoll() {
+        var _a;
+        if (this.state === "stopped")
+            return;
+        const frameCount = this.state === "connected" ? (_a = this.connection) === null || _a === void 0 ? void 0 : _a.sentFrameCount : undefined;
+        void __classPrivateFieldGet(this, _Publisher_instances, "m", _Publisher_updateSenders).call(this).then(() => this.state !== "stopped" && __classPrivateFieldGet(this, _Publisher_tracks, "f").updateStates(frameCount));
     }
     async openConnection(signal) {
+        var _a;
         const parameters = {};
         if (this.options.standby)
             parameters.standby = "true";
-        if (this.#established?.reconnectValue)
-            parameters.reconnect = this.#established.reconnectValue;
+        if ((_a = __classPrivateFieldGet(this, _Publisher_established, "f")) === null || _a === void 0 ? void 0 : _a.reconnectValue)
+            parameters.reconnect = __classPrivateFieldGet(this, _Publisher_established, "f").reconnectValue;
         // The first offer has no admission, because the CORS preflight of a gateway of 0.2.0 refuses its header.
         const admitted = await this.negotiate(parameters).catch((error) => {
-            const admission = this.#admitted?.admission;
+            var _a;
+            const admission = (_a = __classPrivateFieldGet(this, _Publisher_admitted, "f")) === null || _a === void 0 ? void 0 : _a.admission;
             if (!admission || !(error instanceof StatusError && error.status === 401))
                 throw error;
             return this.negotiate(parameters, { [ADMISSION_HEADER]: admission });
         });
-        this.#admitted = admitted;
+        __classPrivateFieldSet(this, _Publisher_admitted, admitted, "f");
         await this.establish(admitted, signal);
-        this.#established = admitted;
+        await __classPrivateFieldGet(this, _Publisher_instances, "m", _Publisher_updateSenders).call(this, admitted);
+        __classPrivateFieldSet(this, _Publisher_established, admitted, "f");
         return admitted;
     }
 }
+_Publisher_tracks = new WeakMap(), _Publisher_resizeTimer = new WeakMap(), _Publisher_renewalTimer = new WeakMap(), _Publisher_admitted = new WeakMap(), _Publisher_established = new WeakMap(), _Publisher_instances = new WeakSet(), _Publisher_updateSenders = 
+/** An update fails on a connection that has closed, whose replacement gets the stream's tracks anyway. */
+async function _Publisher_updateSenders(connection = this.connection) {
+    if (connection)
+        await __classPrivateFieldGet(this, _Publisher_tracks, "f").updateSenders(connection.peer).catch(() => { });
+};

@@ -4,7 +4,7 @@ const RIDS = ["q", "h", "f"];
 const MIN_PIXEL_COUNTS = [0, 480 * 270, 960 * 540];
 /** A layer of 720p or more gets MAX_BITRATE. Half the width gets 35% of that, and a quarter 12%. */
 const FULL_PIXEL_COUNT = 1280 * 720;
-const MAX_BITRATE = 2_000_000;
+const MAX_BITRATE = 2000000;
 const BITRATE_EXPONENT = 0.75;
 /** The RID of an inactive encoding that the gateway never sees. A sender with a single encoding would omit its RID. */
 export const PADDING_RID = "liverelaypadding";
@@ -32,7 +32,7 @@ export async function updateEncodings(sender) {
         return;
     const encodings = selectEncodings(sender.track);
     const parameters = sender.getParameters();
-    const isCurrent = parameters.encodings.every(({ active, scaleResolutionDownBy }, index) => active === encodings[index]?.active && scaleResolutionDownBy === encodings[index]?.scaleResolutionDownBy);
+    const isCurrent = parameters.encodings.every(({ active, scaleResolutionDownBy }, index) => { var _a, _b; return active === ((_a = encodings[index]) === null || _a === void 0 ? void 0 : _a.active) && scaleResolutionDownBy === ((_b = encodings[index]) === null || _b === void 0 ? void 0 : _b.scaleResolutionDownBy); });
     if (isCurrent)
         return;
     parameters.encodings.forEach((encoding, index) => Object.assign(encoding, encodings[index], { rid: encoding.rid }));
@@ -45,11 +45,14 @@ export function splitEncodings(track, requested) {
         return [requested];
     // Without any scale, each encoding has half the width of the next (WebRTC 1.0, addTransceiver).
     const hasScale = requested.some(({ scaleResolutionDownBy }) => scaleResolutionDownBy);
-    const encodings = requested.map((encoding, index) => ({
-        ...encoding,
-        rid: encoding.rid || `liverelay${index}`, // Chromium would number each sender's encodings from 0.
-        scaleResolutionDownBy: encoding.scaleResolutionDownBy ?? (hasScale ? 1 : 2 ** (requested.length - 1 - index)),
-    }));
+    const encodings = requested.map((encoding, index) => {
+        var _a;
+        return ({
+            ...encoding,
+            rid: encoding.rid || `liverelay${index}`, // Chromium would number each sender's encodings from 0.
+            scaleResolutionDownBy: (_a = encoding.scaleResolutionDownBy) !== null && _a !== void 0 ? _a : (hasScale ? 1 : 2 ** (requested.length - 1 - index)),
+        });
+    });
     const groups = [];
     while (encodings.length > 0)
         groups.push(encodings.splice(0, Math.min(layerCount, 2)));

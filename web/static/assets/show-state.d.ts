@@ -7,6 +7,7 @@ export interface ShowStateSource {
     getPeer: () => RTCPeerConnection | undefined;
     fetchState: () => Promise<ShowState>;
     onChange: (state: ShowState) => void;
+    onVideoMissing: (isMissing: boolean) => void;
 }
 export declare class ShowStateMonitor {
     #private;

@@ -1,4 +1,17 @@
 /** A session that starts with a WHIP or WHEP offer. */
+var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (receiver, state, value, kind, f) {
+    if (kind === "m") throw new TypeError("Private method is not writable");
+    if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a setter");
+    if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot write private member to an object whose class did not declare it");
+    return (kind === "a" ? f.call(receiver, value) : f ? f.value = value : state.set(receiver, value)), value;
+};
+var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (receiver, state, kind, f) {
+    if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a getter");
+    if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
+    return kind === "m" ? f : kind === "a" ? f.call(receiver) : f ? f.value : state.get(receiver);
+};
+var _SignaledConnection_signalingTimeMs, _SignaledConnection_offer, _SignaledConnection_answer, _SignaledConnection_isRestarting;
+import { requireCodecs } from "./compatibility.js";
 import { Connection, enableStereo, sendRequest } from "./connection.js";
 /**
  * A relay must answer an ICE check within MIN_ICE_TIMEOUT_MS or ICE_ROUND_TRIPS, whichever is longer. The round
@@ -11,27 +24,34 @@ export const ADMISSION_HEADER = "Liverelay-Admission";
 /** Keeps a host that reconnects from counting as a later host. docs/publishing.md describes it. */
 const RECONNECT_HEADER = "Liverelay-Reconnect";
 export class SignaledConnection extends Connection {
-    /** The latest value of ADMISSION_HEADER, which only a host gets. */
-    admission = null;
-    /** The value of RECONNECT_HEADER, which only a host gets. */
-    reconnectValue = null;
-    /** The duration of the POST, which is at least one round trip. */
-    #signalingTimeMs = 0;
-    #offer;
-    #answer = "";
-    #isRestarting = false;
+    constructor() {
+        super(...arguments);
+        /** The latest value of ADMISSION_HEADER, which only a host gets. */
+        this.admission = null;
+        /** The value of RECONNECT_HEADER, which only a host gets. */
+        this.reconnectValue = null;
+        /** The duration of the POST, which is at least one round trip. */
+        _SignaledConnection_signalingTimeMs.set(this, 0);
+        _SignaledConnection_offer.set(this, void 0);
+        _SignaledConnection_answer.set(this, "");
+        _SignaledConnection_isRestarting.set(this, false);
+    }
     /** Exchanges the offer for an answer. No packet goes to the relay until `connect`. A failed call may be repeated. */
     async negotiate(endpoint, extraHeaders) {
-        this.#offer = enableStereo(await this.peer.createOffer());
+        var _a;
+        __classPrivateFieldSet(this, _SignaledConnection_offer, enableStereo(await this.peer.createOffer()), "f");
         const startTime = performance.now();
         const headers = { ...extraHeaders, "Content-Type": "application/sdp" };
-        const { sdp = "" } = this.#offer;
+        const { sdp = "" } = __classPrivateFieldGet(this, _SignaledConnection_offer, "f");
+        requireCodecs(sdp);
         const response = await sendRequest("POST", endpoint, headers, this.convertOffer(sdp));
         this.admission = response.headers.get(ADMISSION_HEADER);
         this.reconnectValue = response.headers.get(RECONNECT_HEADER);
-        this.resource = { url: new URL(response.headers.get("Location") ?? "", response.url), token: endpoint.token };
-        this.#answer = this.convertAnswer(await response.text(), sdp);
-        this.#signalingTimeMs = performance.now() - startTime;
+        // Location lacks the path prefix of a reverse proxy that does not tell the gateway of it.
+        const sessionName = (_a = response.headers.get("Location")) === null || _a === void 0 ? void 0 : _a.split("/").pop();
+        this.resource = { url: new URL(`${new URL(response.url).pathname}/${sessionName}`, response.url), token: endpoint.token };
+        __classPrivateFieldSet(this, _SignaledConnection_answer, this.convertAnswer(await response.text(), sdp), "f");
+        __classPrivateFieldSet(this, _SignaledConnection_signalingTimeMs, performance.now() - startTime, "f");
     }
     /** Returns the SDP that the gateway gets for the browser's `offer`. */
     convertOffer(offer) {
@@ -42,39 +62,43 @@ export class SignaledConnection extends Connection {
         return answer;
     }
     async renewAdmission() {
+        var _a;
         if (!this.resource || !this.admission)
             return;
         const response = await sendRequest("POST", this.resource, { [ADMISSION_HEADER]: this.admission });
-        this.admission = response.headers.get(ADMISSION_HEADER) ?? this.admission;
+        this.admission = (_a = response.headers.get(ADMISSION_HEADER)) !== null && _a !== void 0 ? _a : this.admission;
     }
     async connect() {
         await Promise.all([
-            this.peer.setLocalDescription(this.#offer),
-            this.peer.setRemoteDescription({ type: "answer", sdp: this.#answer }),
+            this.peer.setLocalDescription(__classPrivateFieldGet(this, _SignaledConnection_offer, "f")),
+            this.peer.setRemoteDescription({ type: "answer", sdp: __classPrivateFieldGet(this, _SignaledConnection_answer, "f") }),
         ]);
     }
     getIceTimeoutMs(timeoutCount) {
-        return Math.max(MIN_ICE_TIMEOUT_MS, ICE_ROUND_TRIPS * this.#signalingTimeMs) * 2 ** timeoutCount;
+        return Math.max(MIN_ICE_TIMEOUT_MS, ICE_ROUND_TRIPS * __classPrivateFieldGet(this, _SignaledConnection_signalingTimeMs, "f")) * 2 ** timeoutCount;
     }
     /** Restarts ICE with a PATCH (RFC 9725 4.3.3). DTLS, SRTP and the decoder continue. */
     async followNetworkChange() {
-        if (!this.resource || this.#isRestarting)
+        var _a;
+        var _b;
+        if (!this.resource || __classPrivateFieldGet(this, _SignaledConnection_isRestarting, "f"))
             return;
-        this.#isRestarting = true;
+        __classPrivateFieldSet(this, _SignaledConnection_isRestarting, true, "f");
         try {
             // The offer is applied only after the relay has accepted it, so a failure changes nothing.
             const offer = enableStereo(await this.peer.createOffer({ iceRestart: true }));
             const credentials = [/^a=ice-ufrag:.*/gm, /^a=ice-pwd:.*/gm];
-            const lines = [/^m=.*/m, /^a=mid:.*/m, ...credentials].map((line) => `${offer.sdp?.match(line)?.[0]}\r\n`);
+            const lines = [/^m=.*/m, /^a=mid:.*/m, ...credentials].map((line) => { var _a, _b; return `${(_b = (_a = offer.sdp) === null || _a === void 0 ? void 0 : _a.match(line)) === null || _b === void 0 ? void 0 : _b[0]}\r\n`; });
             const headers = { "Content-Type": "application/trickle-ice-sdpfrag", "If-Match": "*" };
             const reply = await (await sendRequest("PATCH", this.resource, headers, lines.join(""))).text();
             for (const line of credentials)
-                this.#answer = this.#answer.replace(line, reply.match(line)?.[0] ?? "");
-            this.#offer = offer;
+                __classPrivateFieldSet(this, _SignaledConnection_answer, __classPrivateFieldGet(this, _SignaledConnection_answer, "f").replace(line, (_b = (_a = reply.match(line)) === null || _a === void 0 ? void 0 : _a[0]) !== null && _b !== void 0 ? _b : ""), "f");
+            __classPrivateFieldSet(this, _SignaledConnection_offer, offer, "f");
             await this.connect();
         }
         finally {
-            this.#isRestarting = false;
+            __classPrivateFieldSet(this, _SignaledConnection_isRestarting, false, "f");
         }
     }
 }
+_SignaledConnection_signalingTimeMs = new WeakMap(), _SignaledConnection_offer = new WeakMap(), _SignaledConnection_answer = new WeakMap(), _SignaledConnection_isRestarting = new WeakMap();

@@ -13,7 +13,7 @@ export function listAlerts(overview) {
     const hasFreeSlot = readyRelays.some((node) => node.viewer_count < node.capacity);
     const gateways = overview.nodes.filter((node) => node.role === "gateway");
     const hasGateway = gateways.some((node) => node.ready);
-    const isDown = (role) => overview.down?.some((node) => node.role === role);
+    const isDown = (role) => { var _a; return (_a = overview.down) === null || _a === void 0 ? void 0 : _a.some((node) => node.role === role); };
     const alerts = [];
     const addAlert = (severity, title, ...sentences) => alerts.push({ severity, title, text: sentences.filter(Boolean).join(" ") });
     if (!canPlay) {

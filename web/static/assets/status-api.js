@@ -1,7 +1,7 @@
 /** The part of the admin API (internal/node/admin/openapi.yaml) that the status page uses. */
-const REQUEST_TIMEOUT_MS = 20_000;
+import { fetchWithTimeout } from "./compatibility.js";
+const REQUEST_TIMEOUT_MS = 20000;
 export class AdminError extends Error {
-    status;
     constructor(status, message) {
         super(message);
         this.status = status;
@@ -15,12 +15,13 @@ export function hasToken() {
     return Boolean(sessionStorage.getItem("admin-token"));
 }
 export async function callAdmin(path, method = "GET") {
-    const token = sessionStorage.getItem("admin-token") ?? "";
+    var _a, _b;
+    const token = (_a = sessionStorage.getItem("admin-token")) !== null && _a !== void 0 ? _a : "";
     if (/[^ -~]/.test(token))
         throw new AdminError(401, "the admin token must be printable ASCII");
-    const response = await fetch(`../v1/${path}`, { method, headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    const response = await fetchWithTimeout(`../v1/${path}`, { method, headers: { Authorization: `Bearer ${token}` } }, REQUEST_TIMEOUT_MS);
     const body = response.headers.get("Content-Type") === "application/json" ? await response.json() : undefined;
     if (!response.ok)
-        throw new AdminError(response.status, body?.message ?? `status ${response.status}`);
+        throw new AdminError(response.status, (_b = body === null || body === void 0 ? void 0 : body.message) !== null && _b !== void 0 ? _b : `status ${response.status}`);
     return body;
 }

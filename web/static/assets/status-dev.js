@@ -20,7 +20,9 @@ export async function startDevPanel(findOrigin, onError) {
         onStateChange: (state) => (panel.dataset.state = getElement("state").textContent = state),
     });
     const renderProcesses = ({ nodes }) => {
-        const answer = player.peerConnection?.remoteDescription?.sdp ?? "";
+        var _a, _b;
+        var _c;
+        const answer = (_c = (_b = (_a = player.peerConnection) === null || _a === void 0 ? void 0 : _a.remoteDescription) === null || _b === void 0 ? void 0 : _b.sdp) !== null && _c !== void 0 ? _c : "";
         updateChildren(getElement("processes"), nodes.map(({ name, running, media_port }) => {
             const notes = [name === findOrigin(show) ? "origin" : "", answer.includes(` ${media_port} typ host`) ? "sends this video" : ""];
             return createElement("li", {}, name, createElement("small", { class: running ? "note" : "problem" }, running ? notes.filter(Boolean).join(", ") : "stopped"), createElement("button", { value: `${encodeURIComponent(name)}/${running ? "kill" : "start"}` }, running ? "Kill" : "Restart"));

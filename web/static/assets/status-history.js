@@ -1,24 +1,27 @@
 /** First-frame and stall figures between two overviews, and their charts. */
 import { createElement, getElement, updateChildren } from "./dom.js";
-export const HISTORY_MS = 10 * 60_000;
+export const HISTORY_MS = 10 * 60000;
 /** A viewer reports every 10 s, so each point covers that long. */
-const WINDOW_MS = 10_000;
-const MIN_SPAN_MS = 60_000;
+const WINDOW_MS = 10000;
+const MIN_SPAN_MS = 60000;
 /** Returns the sum of each `playback` times its `sign`. */
 export function sumPlayback(terms) {
+    var _a;
+    var _b;
     const sum = (read) => terms.reduce((total, [playback, sign]) => total + sign * read(playback), 0);
     return {
         watch_seconds: sum((playback) => playback.watch_seconds),
         freeze_seconds: sum((playback) => playback.freeze_seconds),
         first_frame_count: sum((playback) => playback.first_frame_count),
-        first_frame_buckets: (terms[0]?.[0].first_frame_buckets ?? []).map(({ max_seconds }, index) => ({ max_seconds, count: sum((playback) => playback.first_frame_buckets[index].count) })),
+        first_frame_buckets: ((_b = (_a = terms[0]) === null || _a === void 0 ? void 0 : _a[0].first_frame_buckets) !== null && _b !== void 0 ? _b : []).map(({ max_seconds }, index) => ({ max_seconds, count: sum((playback) => playback.first_frame_buckets[index].count) })),
     };
 }
 /** Returns the upper bound of the p99's bucket, or the last bound if the p99 is beyond it. */
 function findFirstFrameP99Ms({ first_frame_count: total, first_frame_buckets: buckets }) {
+    var _a;
     if (total === 0)
         return NaN;
-    return 1000 * (buckets.find(({ count }) => count >= 0.99 * total) ?? buckets[buckets.length - 1]).max_seconds;
+    return 1000 * ((_a = buckets.find(({ count }) => count >= 0.99 * total)) !== null && _a !== void 0 ? _a : buckets[buckets.length - 1]).max_seconds;
 }
 export function renderHistory(samples) {
     const windows = samples.map(({ time }) => {
@@ -31,9 +34,11 @@ export function renderHistory(samples) {
     ]);
 }
 function createChart(title, unit, windows, measure) {
+    var _a, _b;
+    var _c, _d;
     const points = windows.map((sum) => ({ time: sum.time, value: measure(sum) })).filter(({ value }) => isFinite(value));
-    const endTime = windows.at(-1)?.time ?? 0;
-    const spanMs = Math.max(endTime - (windows[0]?.time ?? 0), MIN_SPAN_MS);
+    const endTime = (_c = (_a = windows[windows.length - 1]) === null || _a === void 0 ? void 0 : _a.time) !== null && _c !== void 0 ? _c : 0;
+    const spanMs = Math.max(endTime - ((_d = (_b = windows[0]) === null || _b === void 0 ? void 0 : _b.time) !== null && _d !== void 0 ? _d : 0), MIN_SPAN_MS);
     const maxValue = Math.max(1, ...points.map(({ value }) => value));
     const formatValue = (value) => `${Number(value.toFixed(2))}${unit}`;
     const svg = document.createElementNS("http://www.w3.org/2000/svg", "svg");
@@ -43,8 +48,8 @@ function createChart(title, unit, windows, measure) {
         dot.setAttribute("cy", `${100 - (100 * value) / maxValue}%`);
         dot.setAttribute("r", "2");
     }
-    const latest = points.at(-1);
-    const summary = latest?.time === endTime ? formatValue(latest.value) : "no viewer has reported in 10 s";
-    const scale = `0 to ${formatValue(maxValue)}, last ${Math.round(spanMs / 60_000)} min`;
+    const latest = points[points.length - 1];
+    const summary = (latest === null || latest === void 0 ? void 0 : latest.time) === endTime ? formatValue(latest.value) : "no viewer has reported in 10 s";
+    const scale = `0 to ${formatValue(maxValue)}, last ${Math.round(spanMs / 60000)} min`;
     return createElement("figure", { class: "panel" }, createElement("h2", {}, `${title} `, createElement("small", {}, summary)), svg, createElement("small", {}, scale));
 }

@@ -63,5 +63,5 @@ if (token) {
     storeToken(token);
     history.replaceState(null, "", location.pathname);
 }
-const findOrigin = (name) => regions[0]?.overview?.shows.find(({ show }) => show === name)?.origin;
+const findOrigin = (name) => { var _a, _b, _c; return (_c = (_b = (_a = regions[0]) === null || _a === void 0 ? void 0 : _a.overview) === null || _b === void 0 ? void 0 : _b.shows.find(({ show }) => show === name)) === null || _c === void 0 ? void 0 : _c.origin; };
 retryStart(() => startDevPanel(findOrigin, showError)).then(() => retryStart(startPolling)).catch(showError);

@@ -9,8 +9,9 @@ const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 
 const markProblem = (text, title = "") => createElement("span", { class: "problem", title }, text);
 const countViewers = ({ nodes }) => nodes.reduce((sum, node) => sum + node.viewer_count, 0);
 export function renderStatus(regions, selected) {
+    var _a;
     const main = document.querySelector("main");
-    const overview = selected.overview ?? { nodes: [], unreachable: [], shows: [], feeds: [] };
+    const overview = (_a = selected.overview) !== null && _a !== void 0 ? _a : { nodes: [], unreachable: [], shows: [], feeds: [] };
     main.hidden = false;
     main.classList.toggle("stale", selected.error !== undefined);
     updateChildren(getElement("regions"), regions.map((region) => createRegionButton(region, region === selected)));
