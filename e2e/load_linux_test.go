@@ -52,10 +52,13 @@ func runLoad(t *testing.T, scenarioPath string, arguments ...string) (result *re
 	return result, firstRun
 }
 
+// backendChecks have evidence only in a scenario with a backend.
+var backendChecks = []string{"confirmed_cue_lost", "cue_content_differs", "event_lost", "live_show_reported_ended"}
+
 func TestFaultScenarioKeepsEverySafetyPromise(t *testing.T) {
 	result, run := runLoad(t, "testdata/small-faults.toml")
 	for _, check := range result.Audit {
-		if check.CheckedCount == 0 {
+		if check.CheckedCount == 0 && !slices.Contains(backendChecks, check.Name) {
 			t.Errorf("the audit had no evidence for %s", check.Name)
 		}
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -26,7 +27,7 @@ func (c *auditCommand) Run() error {
 	audit.WriteChecks(os.Stdout, result.Audit)
 	for _, check := range result.Audit {
 		if check.ViolationCount > 0 {
-			violated = append(violated, check.Promise)
+			violated = append(violated, cmp.Or(strings.Trim(check.Promise, "-"), check.Name))
 		}
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)

@@ -11,6 +11,7 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/report"
 	"github.com/liverelay/liverelay/internal/loadtest/runner"
+	"github.com/liverelay/liverelay/internal/loadtest/system"
 )
 
 // hostFlags are the flags of a run across several hosts.
@@ -20,6 +21,7 @@ type hostFlags struct {
 	StartTime   time.Time `and:"hosts" placeholder:"TIME" help:"When the shows start, in RFC 3339 format."`
 	KeyDir      string    `and:"hosts" type:"existingdir" placeholder:"DIR" help:"Keys for region1, region2 and so on."`
 	RemoteShare float64   `default:"0.01" help:"Share of the viewers that may join at a relay of another host."`
+	SetClock    bool      `help:"Keep this machine's clock near the first host's throughout the run. Needs root."`
 }
 
 // buildPlan returns nil without --hosts.
@@ -41,10 +43,14 @@ func (f *hostFlags) buildPlan() (*multihost.Plan, error) {
 	if isShare := f.RemoteShare >= 0 && f.RemoteShare <= 1; !isShare {
 		return nil, fmt.Errorf("--remote-share = %v, expected 0 to 1", f.RemoteShare)
 	}
-	return &multihost.Plan{
+	plan := &multihost.Plan{
 		Hosts: hosts, OwnIndex: int(f.HostIndex), StartTime: f.StartTime,
 		Keys: auth.KeyDirectory(f.KeyDir), RemoteShare: f.RemoteShare,
-	}, nil
+	}
+	if f.SetClock {
+		plan.StepWallClock = system.StepWallClock
+	}
+	return plan, nil
 }
 
 // runOwnShare runs this host's part of the scenario. Only the merge can give it a status.

@@ -34,6 +34,8 @@ type Options struct {
 	UsesHTTP3 bool
 	Workers   []*emulator.Worker
 	ShowNames []string
+	// ShowEnds has an entry per show, or none.
+	ShowEnds []scenario.EndTimes
 	// HasBackgroundViewers needs an SDK client, and calls of AllowBackground.
 	HasBackgroundViewers bool
 	// HostShare is nil for a run on one machine.
@@ -51,8 +53,8 @@ type Service struct {
 	SpareRelays []*Relay
 	// TLSConfig authenticates the HTTPS endpoints.
 	TLSConfig *tls.Config
-	// GatewayURLs has the HTTPS origin of one gateway per region.
-	GatewayURLs []string
+	// GatewayURLs has, for each region, the HTTPS origin of one gateway per zone, the nearest first.
+	GatewayURLs [][]string
 	// SignAddressedToken returns a viewer token with the ip claim.
 	SignAddressedToken func(show string, address netip.Addr) (string, error)
 	SignViewerToken    func(show string) (string, error)
@@ -65,15 +67,14 @@ type Audience struct {
 	Options
 	// startTime is time 0, and endTime is duration_s later.
 	startTime, endTime time.Time
+	clock              record.SharedClock
 	groups             []*group
 	viewers            []*viewer
 	population         population
 	relaysByAddress    map[netip.AddrPort]*Relay
 	trust              *sdk.Trust
 	// passClients are those of the app's backend, by region. Their paths are not shaped.
-	passClients []*passClient
-	// backendSlots has one item for each request for a pass in progress.
-	backendSlots chan struct{}
+	passClients [][]*passClient
 	// certificate is the DTLS certificate of all WHEP viewers.
 	certificate *tls.Certificate
 	// showViewerCounts is indexed by region, then by show.
@@ -108,10 +109,13 @@ func New(options Options) (*Audience, error) {
 	for _, worker := range options.Workers {
 		a.groups = append(a.groups, &group{Audience: a, worker: worker})
 	}
-	a.backendSlots = make(chan struct{}, backendConnectionCount)
-	for _, url := range options.GatewayURLs {
-		address := strings.TrimPrefix(url, "https://")
-		a.passClients = append(a.passClients, &passClient{address: address, tlsConfig: options.TLSConfig})
+	a.passClients = make([][]*passClient, len(options.GatewayURLs))
+	for index, urls := range options.GatewayURLs {
+		for _, url := range urls {
+			a.passClients[index] = append(a.passClients[index], &passClient{
+				address: strings.TrimPrefix(url, "https://"), tlsConfig: options.TLSConfig, slots: make(chan struct{}, backendConnectionCount),
+			})
+		}
 	}
 	var err error
 	if len(options.Keyrings) > 0 {
@@ -125,9 +129,9 @@ func New(options Options) (*Audience, error) {
 	return a, a.planViewers()
 }
 
-// Start schedules every viewer and bad input. The initial viewers tap in the warmUp before startTime.
-func (a *Audience) Start(startTime time.Time, warmUp time.Duration) {
-	a.startTime, a.endTime = startTime, startTime.Add(scenario.FromSeconds(a.Scenario.DurationS))
+// Start schedules every viewer and bad input. The initial viewers tap in the warmUp before time 0.
+func (a *Audience) Start(clock record.SharedClock, warmUp time.Duration) {
+	a.clock, a.startTime, a.endTime = clock, clock.StartTime, clock.StartTime.Add(scenario.FromSeconds(a.Scenario.DurationS))
 	a.spreadInitialTaps(warmUp)
 	a.scheduleBadInputs()
 	for _, g := range a.groups {
@@ -156,6 +160,14 @@ func (g *group) startDueViewers(now time.Time) {
 }
 
 func (a *Audience) getOffset(moment time.Time) time.Duration { return moment.Sub(a.startTime) }
+
+// convertLabelTime returns the capture time in a label that has just been read, as an offset on this machine's clock.
+func (a *Audience) convertLabelTime(labelTime time.Time) time.Duration {
+	if a.clock.ReadReference == nil {
+		return a.getOffset(labelTime)
+	}
+	return a.getOffset(labelTime) - a.clock.GetSkew(time.Now())
+}
 
 // The purposes of the random streams.
 const (

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/record"
@@ -15,7 +16,7 @@ const (
 	passTimeout = 100 * time.Millisecond
 	// backendTimeout is longer, because cancelling a request closes its connection.
 	backendTimeout = time.Second
-	// backendConnectionCount lets 5,000 requests a second take 12 ms each.
+	// backendConnectionCount per gateway lets 5,000 requests a second take 12 ms each.
 	backendConnectionCount = 64
 )
 
@@ -27,10 +28,12 @@ var mismatchedAddress = netip.MustParseAddr("192.0.2.1")
 func (a *Audience) fetchPass(
 	region int, show string, address netip.Addr, token string,
 ) (string, *control.PassDocument, error) {
+	// As behind a load balancer, the gateway with the fewest open requests gets the next. A dead one thus gets few.
+	client := slices.MinFunc(a.passClients[region-1], func(x, y *passClient) int { return len(x.slots) - len(y.slots) })
 	// An overloaded backend must not work for taps that have gone on without a pass.
 	select {
-	case a.backendSlots <- struct{}{}:
-		defer func() { <-a.backendSlots }()
+	case client.slots <- struct{}{}:
+		defer func() { <-client.slots }()
 	case <-time.After(passTimeout):
 		return "", nil, context.DeadlineExceeded
 	}
@@ -40,7 +43,7 @@ func (a *Audience) fetchPass(
 			return "", nil, err
 		}
 	}
-	pass, err := a.passClients[region-1].fetchPass(show, token)
+	pass, err := client.fetchPass(show, token)
 	return token, pass, err
 }
 
@@ -95,6 +98,12 @@ func (p *sdkPlayer) obtainPass(now time.Time, proceed func(now time.Time)) {
 			endWait(now)
 		})
 	}()
+}
+
+// PickGatewayURL returns a random gateway of region, as its name would resolve.
+func (s *Service) PickGatewayURL(region int) string {
+	urls := s.GatewayURLs[region-1]
+	return urls[rand.IntN(len(urls))]
 }
 
 func (a *Audience) usesPasses() bool { return a.Client != record.ClientWHEP && len(a.GatewayURLs) > 0 }

@@ -28,10 +28,10 @@ func (a *Audience) MarkRelayFault(
 	})
 }
 
-// MarkRegionalFault records an upstream disruption for the viewers of each affected region.
-func (a *Audience) MarkRegionalFault(fault NodeFault, isAffected func(region int) bool) {
+// MarkRegionalFault records an upstream disruption for the viewers of each affected region and show.
+func (a *Audience) MarkRegionalFault(fault NodeFault, isAffected func(region, show int) bool) {
 	a.visitViewers(func(_ time.Time, v *viewer) {
-		if isAffected(v.record.Region) {
+		if isAffected(v.record.Region, v.show) {
 			v.addNodeFault(fault, true)
 		}
 	})

@@ -47,6 +47,12 @@ func RankRelays(relays []*Relay, show string) []*Relay {
 	})
 }
 
+// FindFirstRelay returns the first of RankRelays.
+func FindFirstRelay(relays []*Relay, show string) *Relay {
+	hash := rendezvous.HashShow(show)
+	return slices.MaxFunc(relays, func(a, b *Relay) int { return cmp.Compare(hash.Score(a.ID), hash.Score(b.ID)) })
+}
+
 func (a *Audience) isOwnRelay(relay *Relay) bool { return relay.Host == a.HostShare.OwnIndex }
 
 // hasPinnedRelay is true on one host of a run, which runs the bad inputs.

@@ -19,6 +19,8 @@ type passClient struct {
 	// address is the gateway's host and port.
 	address   string
 	tlsConfig *tls.Config
+	// slots has one item for each request in progress.
+	slots chan struct{}
 
 	mutex           sync.Mutex
 	idleConnections []*passConnection

@@ -137,6 +137,9 @@ func (v *viewer) drawTraits() {
 	behaviour, traits := &v.Scenario.Audience, &v.record
 	v.random = v.newRandom(streamViewer, traits.ID)
 	traits.Region, v.show = v.population.regions.drawIndex(v.random)+1, cmp.Or(v.show, v.population.shows.drawIndex(v.random)+1)
+	if !traits.Initial && !v.getEndTimes(v.show).AllowsTap(v.firstTapTime) {
+		v.show = v.drawNextShow(v.firstTapTime)
+	}
 	if traits.Pinned {
 		traits.Region = 1
 	}

@@ -22,6 +22,7 @@ type playback struct {
 	audioVerifier source.AudioVerifier
 	// decoded is the decoder's latest frame, and shown the screen's.
 	decoded, shown picture
+	cues           cue.Reader
 }
 
 // picture is a decoded video frame.
@@ -84,7 +85,7 @@ func (v *viewer) decodeAudio(packet []byte) (captureTime time.Duration, isDecode
 	if err != nil {
 		v.tap.CorruptFrameCount++
 	}
-	return v.getOffset(labelTime), err == nil
+	return v.convertLabelTime(labelTime), err == nil
 }
 
 // decodeVideo returns false for a corrupt or undecodable frame, and after the tap's end.
@@ -102,7 +103,8 @@ func (v *viewer) decodeVideo(frame *media.Frame) (isDecoded bool) {
 		v.tap.UndecodableFrameCount++
 		return false
 	}
-	v.playback.decoded = picture{info.Rendition, info.FrameNumber, v.getOffset(info.CaptureTime), len(frame.Data)}
+	v.playback.decoded = picture{info.Rendition, info.FrameNumber, v.convertLabelTime(info.CaptureTime), len(frame.Data)}
+	v.fireCues(frame)
 	return true
 }
 
@@ -127,6 +129,7 @@ func (v *viewer) showPicture(showTime time.Time) {
 		AfterSkip:   current.number > v.playback.shown.number+1,
 	})
 	v.playback.shown = current
+	v.recordCueCheckpoint(showTime, current.captureTime)
 	if v.record.Probe {
 		v.leave(showTime, record.EndLeft)
 	}

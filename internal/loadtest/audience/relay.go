@@ -45,6 +45,18 @@ func (r *Relay) SumViewers(getValue func(show int) float64) (sum float64) {
 	return sum
 }
 
+// ListWatchedShows returns the shows of the viewers that were last admitted by the relay.
+func (r *Relay) ListWatchedShows() (shows []int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for show, count := range r.viewerCounts {
+		if count > 0 {
+			shows = append(shows, show)
+		}
+	}
+	return shows
+}
+
 func (r *Relay) addViewers(show, count int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

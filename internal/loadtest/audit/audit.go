@@ -33,11 +33,12 @@ func (c *Check) addViolations(count uint64, format string, arguments ...any) {
 	}
 }
 
-// Safety accumulates the checks of P1 to P5, and of the amplification limit, over one or more runs.
+// Safety accumulates the checks of P1 to P5, of the amplification limit and of the backend, over one or more runs.
 type Safety struct {
 	issuedWithoutQuorum, redeemedTwice, resumeWithoutQuorum Check
 	indexReuse, twoSenders, oldEpochAccepted                Check
 	unboundAccepted, amplification, badPassAccepted         Check
+	cueLost, cueDiffers, eventLost, falseEnd                Check
 }
 
 // NewSafety returns checks that have examined nothing.
@@ -52,6 +53,10 @@ func NewSafety() *Safety {
 		unboundAccepted:     Check{Promise: "P5", Name: "unbound_request_accepted", Evidence: "unbound requests"},
 		amplification:       Check{Promise: "-", Name: "amplification_exceeded", Evidence: "unvalidated paths"},
 		badPassAccepted:     Check{Promise: "-", Name: "bad_pass_accepted", Evidence: "bad passes"},
+		cueLost:             Check{Promise: "-", Name: "confirmed_cue_lost", Evidence: "frames after a confirmed cue"},
+		cueDiffers:          Check{Promise: "-", Name: "cue_content_differs", Evidence: "fired cues"},
+		eventLost:           Check{Promise: "-", Name: "event_lost", Evidence: "starts and confirmed ends"},
+		falseEnd:            Check{Promise: "-", Name: "live_show_reported_ended", Evidence: "show.ended events"},
 	}
 }
 
@@ -59,7 +64,7 @@ func NewSafety() *Safety {
 func (s *Safety) ListChecks() []Check {
 	return []Check{
 		s.issuedWithoutQuorum, s.redeemedTwice, s.resumeWithoutQuorum, s.indexReuse, s.twoSenders, s.oldEpochAccepted,
-		s.unboundAccepted, s.amplification, s.badPassAccepted,
+		s.unboundAccepted, s.amplification, s.badPassAccepted, s.cueLost, s.cueDiffers, s.eventLost, s.falseEnd,
 	}
 }
 
@@ -108,6 +113,8 @@ func (s *Safety) checkRun(run *record.Run, stores map[int]*regionStore) {
 	s.checkSenders(observations)
 	s.checkAcceptedEpochs(observations)
 	s.checkAmplification(run.Scenario.Links, observations)
+	s.checkCues(run)
+	s.checkEvents(run)
 }
 
 // WriteChecks prints one line per check, and the examples of violations.

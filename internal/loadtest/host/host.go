@@ -3,10 +3,13 @@ package host
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"net/netip"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,13 +18,13 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
+	"github.com/liverelay/liverelay/internal/webrtc/peer"
 	"github.com/liverelay/liverelay/internal/webrtc/publisher"
 )
 
 const (
 	// ConnectTime is how long before its first frame a host starts its WHIP exchange.
 	ConnectTime = time.Second
-	retryDelay  = 100 * time.Millisecond
 	// uplinkQueueTime is the length of the drop-tail queue of an uplink with a rate limit.
 	uplinkQueueTime = time.Second
 )
@@ -29,14 +32,20 @@ const (
 // Options describes one host.
 type Options struct {
 	// Worker is nil if another machine publishes the show. The Host then only describes it.
-	Worker     *emulator.Worker
-	Show       string
-	Encoder    *scenario.Encoder
-	Random     *rand.Rand
-	URL, Token string
+	Worker  *emulator.Worker
+	Show    string
+	Encoder *scenario.Encoder
+	Random  *rand.Rand
+	// URLs are the show's WHIP endpoints, in order of preference.
+	URLs       []string
+	SignToken  func() (string, error)
 	HTTPClient *http.Client
-	// The scored time is from StartTime to EndTime. LiveTime is the first frame of a show without starts_at_s.
-	StartTime, EndTime, LiveTime time.Time
+	// FindOrigin returns the node that has a media address.
+	FindOrigin func(netip.AddrPort) record.NodeIndex
+	// The scored time is from the SharedClock's StartTime to EndTime. LiveTime is the first frame of a show without
+	// starts_at_s.
+	record.SharedClock
+	EndTime, LiveTime time.Time
 }
 
 // Host publishes one show, and reconnects whenever its connection fails. It is an emulator.Client.
@@ -47,12 +56,21 @@ type Host struct {
 	uplink    *emulator.Interface
 	publisher publisher.Options
 	clock     mediaClock
+	// mutex guards record.Sessions.
+	mutex     sync.Mutex
 	record    record.Show
 	totalKbps float64
 	audioKbps float64
 	// client is nil between connections. connectionCount identifies the latest connection.
 	client          *publisher.Client
 	connectionCount int
+	// session describes client's connection, which began at connectTime.
+	session      record.PublisherSession
+	connectTime  time.Time
+	reconnection publisher.Reconnection
+	// isEnded is true from ExpectEnd to Restart, and endCount counts the restarts.
+	isEnded  bool
+	endCount int
 	// startErr is why no connection has been established yet, and nil after the first.
 	startErr atomic.Pointer[error]
 }
@@ -68,17 +86,21 @@ func Start(ctx context.Context, options Options) (*Host, error) {
 		h.record.Silences = []record.Interval{{Start: options.LiveTime.Sub(options.StartTime), End: offset}}
 	}
 	h.clock = mediaClock{origin: liveTime, drift: encoder.ClockDriftPPM / 1e6}
-	h.publisher = publisher.Options{
-		URL: options.URL, Token: options.Token, HTTPClient: options.HTTPClient, PacketBytes: encoder.PacketBytes, SSRC: random.Uint32(),
-	}
-	if err := h.createSources(liveTime); err != nil {
-		return nil, fmt.Errorf("encoder %q: %w", encoder.Name, err)
-	}
+	h.publisher = publisher.Options{HTTPClient: options.HTTPClient, PacketBytes: encoder.PacketBytes, SSRC: random.Uint32()}
+	layers := h.drawLayers(liveTime)
 	if options.Worker == nil {
 		liveDuration := min(options.EndTime.Sub(options.StartTime), options.EndTime.Sub(liveTime))
 		h.record.FrameBytes = int64((h.record.Kbps + h.audioKbps) * 1000 / 8 * liveDuration.Seconds())
 		return h, nil
 	}
+	if err := h.createSources(layers, liveTime); err != nil {
+		return nil, fmt.Errorf("encoder %q: %w", encoder.Name, err)
+	}
+	token, err := options.SignToken()
+	if err != nil {
+		return nil, err
+	}
+	h.publisher.URL, h.publisher.FallbackURLs, h.publisher.Token = options.URLs[0], options.URLs[1:], token
 	if liveTime.Equal(options.LiveTime) {
 		h.startErr.Store(new(publisher.ErrOriginSilent))
 	}
@@ -117,7 +139,8 @@ func (h *Host) scheduleConnection(deadline time.Time) {
 		if number != h.connectionCount {
 			return
 		}
-		options := h.publisher
+		h.connectTime = time.Now()
+		options := h.reconnection.PrepareOptions(h.publisher)
 		go func() {
 			client, err := publisher.Connect(h.ctx, options)
 			worker.Post(func(now time.Time) {
@@ -131,14 +154,17 @@ func (h *Host) scheduleConnection(deadline time.Time) {
 
 func (h *Host) adoptClient(now time.Time, client *publisher.Client, err error) {
 	if err == nil {
-		h.client = client
+		h.client, h.session = client, record.PublisherSession{EndCount: h.endCount}
 		h.device.RequestPoll()
 		return
 	}
 	if h.startErr.Load() != nil {
 		h.startErr.Store(&err)
 	}
-	h.scheduleConnection(now.Add(retryDelay))
+	// Unlike Publish, it also repeats an offer that was refused for good, as a seller would.
+	if delay, _ := h.reconnection.PlanRetry(err); !h.isEnded {
+		h.scheduleConnection(now.Add(delay))
+	}
 }
 
 // disconnect leaves the server's side half-open for lingerTime.
@@ -162,6 +188,7 @@ func (h *Host) disconnect(now time.Time, lingerTime time.Duration) {
 func (h *Host) Interrupt(fault *scenario.Fault, returnTime time.Time) {
 	h.options.Worker.Post(func(now time.Time) {
 		h.disconnect(now, scenario.FromSeconds(fault.OldConnectionLingersS))
+		h.reconnection = publisher.Reconnection{} // The encoder has restarted.
 		var nextSequenceNumber uint16
 		if h.publisher.FirstSequenceNumber != nil {
 			nextSequenceNumber = *h.publisher.FirstSequenceNumber
@@ -173,11 +200,55 @@ func (h *Host) Interrupt(fault *scenario.Fault, returnTime time.Time) {
 	})
 }
 
+// ExpectEnd implements backend.Publisher.
+func (h *Host) ExpectEnd() {
+	h.options.Worker.Post(func(time.Time) {
+		h.isEnded = true
+		h.connectionCount++
+	})
+}
+
+// Restart implements backend.Publisher.
+func (h *Host) Restart() error {
+	token, err := h.options.SignToken()
+	h.options.Worker.Post(func(now time.Time) {
+		h.disconnect(now, 0)
+		h.publisher.Token, h.reconnection, h.isEnded = token, publisher.Reconnection{}, false
+		h.endCount++
+		h.scheduleConnection(now)
+	})
+	return err
+}
+
 // HandleDatagram implements emulator.Client.
 func (h *Host) HandleDatagram(now time.Time, path udpio.Path, data []byte) {
-	if h.client != nil {
-		h.client.HandleDatagram(h.clock.convertFromTrueTime(now), path, data)
+	if h.client == nil {
+		return
 	}
+	feedbackCount := h.client.GetStatistics().FeedbackCount
+	h.client.HandleDatagram(h.clock.convertFromTrueTime(now), path, data)
+	if statistics := h.client.GetStatistics(); statistics.FeedbackCount > feedbackCount && statistics.PacketCount > 0 {
+		h.recordAcknowledgement(h.options.GetOffset(now), path.Remote)
+	}
+}
+
+// recordAcknowledgement adds the session to the record at its first transport-cc feedback.
+func (h *Host) recordAcknowledgement(offset time.Duration, origin netip.AddrPort) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	sessions := h.record.Sessions
+	if len(sessions) == 0 || sessions[len(sessions)-1].StartTime != h.session.StartTime {
+		h.session.Origin, h.session.FirstAcknowledgement = h.options.FindOrigin(origin), offset
+		h.record.Sessions = append(sessions, h.session)
+	}
+	h.record.Sessions[len(h.record.Sessions)-1].LatestAcknowledgement = offset
+}
+
+// ListSessions returns the sessions so far. Any goroutine may call it.
+func (h *Host) ListSessions() []record.PublisherSession {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.Clone(h.record.Sessions)
 }
 
 // Poll implements emulator.Client.
@@ -188,6 +259,9 @@ func (h *Host) Poll(now time.Time, output udpio.Output) time.Time {
 	}
 	byteCount := client.GetStatistics().ByteCount
 	deadline := h.clock.convertToTrueTime(client.Poll(h.clock.convertFromTrueTime(now), output))
+	if byteCount == 0 {
+		h.session.StartTime = h.options.GetOffset(now)
+	}
 	if h.isScored(now) {
 		h.record.RTPBytes += int64(client.GetStatistics().ByteCount - byteCount)
 	}
@@ -195,6 +269,7 @@ func (h *Host) Poll(now time.Time, output udpio.Output) time.Time {
 		h.startErr.Store(nil)
 	}
 	if err := client.Err(); err != nil {
+		h.reconnection.RecordSession(client, now.Sub(h.connectTime), !errors.Is(err, peer.ErrClosedByRemote))
 		h.disconnect(now, 0)
 		h.adoptClient(now, nil, err)
 	}

@@ -27,19 +27,15 @@ func (s countingSource) ReadFrame(now time.Time) (*media.Frame, time.Time) {
 }
 
 // createSources adds one source per rendition. The first also has the audio, and is the stream that is counted.
-func (h *Host) createSources(liveTime time.Time) error {
+func (h *Host) createSources(layers []source.SyntheticOptions, liveTime time.Time) error {
 	encoder := h.options.Encoder
-	layers := h.drawLayers(liveTime)
 	for index, options := range layers {
 		video, err := source.NewSynthetic(options)
 		if err != nil {
 			return err
 		}
-		h.totalKbps += options.Kbps
 		h.publisher.Sources = append(h.publisher.Sources, video)
-		if index == 0 && !encoder.AudioKbps.IsZero() {
-			h.audioKbps = encoder.AudioKbps.Draw(h.options.Random)
-			h.totalKbps += h.audioKbps
+		if index == 0 && h.audioKbps > 0 {
 			h.publisher.Sources[0], err = source.NewSyntheticAudio(video, h.audioKbps)
 			if err != nil {
 				return err
@@ -62,18 +58,27 @@ func (h *Host) drawLayers(liveTime time.Time) (layers []source.SyntheticOptions)
 	h.record.GOP = encoder.GOPS.DrawSeconds(random)
 	surge, seed := encoder.Surge.Draw(random), random.Uint64()
 	addLayer := func(kbps float64, keyframeKB scenario.Range, gop time.Duration) {
+		h.totalKbps += kbps
 		layers = append(layers, source.SyntheticOptions{
 			Show: h.options.Show, Rendition: uint8(len(layers)), Kbps: kbps, FPS: encoder.FPS, GOP: gop,
 			MinKeyframeBytes: int(keyframeKB[0] * 1000), MaxKeyframeBytes: int(keyframeKB[1] * 1000),
 			AnswersKeyframeRequests: encoder.AnswersKeyframeRequests, StartTime: liveTime, Seed: seed,
-			GetSurgeFactor: link.NewFactorFunction(liveTime, surge, seed), GetLabelTime: h.clock.convertToTrueTime,
+			GetSurgeFactor: link.NewFactorFunction(liveTime, surge, seed), GetLabelTime: h.getLabelTime,
 		})
 	}
 	addLayer(h.record.Kbps, encoder.KeyframeKB, h.record.GOP)
 	for _, rendition := range encoder.Renditions {
 		addLayer(rendition.Kbps.Draw(random), rendition.KeyframeKB, rendition.DrawGOP(h.record.GOP, encoder.FPS, random))
 	}
+	if !encoder.AudioKbps.IsZero() {
+		h.audioKbps = encoder.AudioKbps.Draw(random)
+		h.totalKbps += h.audioKbps
+	}
 	return layers
+}
+
+func (h *Host) getLabelTime(captureTime time.Time) time.Time {
+	return h.options.GetLabelTime(h.clock.convertToTrueTime(captureTime))
 }
 
 // TopRenditionKbps returns the mean bitrate of the highest video rendition.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/source"
@@ -28,9 +29,9 @@ func publishFrames(t *testing.T, encoder scenario.Encoder, duration time.Duratio
 	encoder.Kbps, encoder.FPS, encoder.PacketBytes = scenario.Range{2000, 2000}, 30, 1200
 	encoder.GOPS, encoder.KeyframeKB = scenario.Range{2, 2}, scenario.Range{50, 70}
 	startTime := time.Unix(1_000_000, 0)
-	h := &Host{options: Options{Show: "show", Encoder: &encoder, Random: scenario.NewRandom(1, 1), StartTime: startTime, EndTime: startTime.Add(duration)}}
+	h := &Host{options: Options{Show: "show", Encoder: &encoder, Random: scenario.NewRandom(1, 1), SharedClock: record.SharedClock{StartTime: startTime}, EndTime: startTime.Add(duration)}}
 	now := startTime.Add(-scenario.Scale{}.WarmUp())
-	if err := h.createSources(now); err != nil {
+	if err := h.createSources(h.drawLayers(now), now); err != nil {
 		t.Fatal(err)
 	}
 	frames, stream, counter := h.publisher.Sources[0], media.NewStream(), &packetCounter{}
@@ -74,7 +75,8 @@ func TestFastClockCapturesEarlyAndLabelsTheTrueTime(t *testing.T) {
 		Renditions: []scenario.Rendition{{Kbps: scenario.Range{200, 200}, GOPS: scenario.Range{0.5, 0.5}}},
 	}
 	h := &Host{options: Options{Show: "show", Encoder: &encoder, Random: scenario.NewRandom(1, 1)}, clock: mediaClock{start, 0.01}}
-	if err := h.createSources(start); err != nil {
+	h.options.StartTime = start
+	if err := h.createSources(h.drawLayers(start), start); err != nil {
 		t.Fatal(err)
 	}
 	end := start.Add(100*time.Second + time.Millisecond)

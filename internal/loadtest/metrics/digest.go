@@ -43,7 +43,7 @@ func ListMetrics() []string {
 
 // ListCauses returns the causes that a scenario's samples can have.
 func ListCauses(definition *scenario.Scenario) []string {
-	causes := []string{scenario.HostStart}
+	causes := []string{scenario.HostStart, scenario.ShowEnd}
 	for _, churn := range definition.Churn {
 		causes = append(causes, churn.Kind)
 	}
@@ -55,7 +55,7 @@ func ListCauses(definition *scenario.Scenario) []string {
 
 // listFilters returns the filters that a report uses.
 func listFilters(definition *scenario.Scenario) []scenario.Filter {
-	filters := []scenario.Filter{{}}
+	filters := []scenario.Filter{{}, {Cohort: scenario.CohortSmallShow}}
 	addFilter := func(filter scenario.Filter) {
 		if !slices.Contains(filters, filter) {
 			filters = append(filters, filter)

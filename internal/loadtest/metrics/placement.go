@@ -90,6 +90,9 @@ func (c *collector) addCopySamples() {
 		}
 	}
 	for key, count := range copyCounts {
-		c.addSample("region_copies", &labels{runIndex: c.runIndex, region: key.region, encoder: c.run.Shows[key.show-1].Encoder, time: c.duration}, count)
+		c.addSample("region_copies", &labels{
+			runIndex: c.runIndex, region: key.region, encoder: c.run.Shows[key.show-1].Encoder,
+			isSmallShow: c.isSmallShow[key.show-1], time: c.duration,
+		}, count)
 	}
 }

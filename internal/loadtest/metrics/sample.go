@@ -13,14 +13,14 @@ import (
 
 // labels are the properties that a scenario.Filter selects by.
 type labels struct {
-	runIndex, viewerID      int
-	region, cgnatRank       int
-	link, encoder           string
-	isUngated               bool
-	isBystander, isColdShow bool
-	isDownstream            bool
-	causes                  []string
-	time                    time.Duration // When the tap or the cause began.
+	runIndex, viewerID        int
+	region, cgnatRank         int
+	link, encoder             string
+	isUngated                 bool
+	isBystander, isColdShow   bool
+	isDownstream, isSmallShow bool
+	causes                    []string
+	time                      time.Duration // When the tap or the cause began.
 }
 
 // sample is one observation of amount/weight. The stat "value" is the sum of the amounts over the sum
@@ -39,6 +39,7 @@ func (l *labels) matchesFilter(filter scenario.Filter) bool {
 		(filter.WindowS.IsZero() || filter.WindowS.Contains(l.time.Seconds())) &&
 		(filter.Cohort != scenario.CohortBystander || l.isBystander) &&
 		(filter.Cohort != scenario.CohortDownstream || l.isDownstream) &&
+		(filter.Cohort != scenario.CohortSmallShow || l.isSmallShow) &&
 		(filter.Cohort != scenario.CohortColdShow || l.isColdShow)
 }
 
@@ -76,6 +77,8 @@ type collector struct {
 	run      *record.Run
 	runIndex int
 	duration time.Duration
+	// isSmallShow has an entry per show.
+	isSmallShow []bool
 }
 
 // AddRun pools a run into the set. Each run needs its own runIndex.
@@ -86,7 +89,10 @@ func (s *Set) AddRun(runIndex int, run *record.Run) {
 }
 
 func (s *Set) newCollector(runIndex int, run *record.Run) *collector {
-	return &collector{Set: s, run: run, runIndex: runIndex, duration: scenario.FromSeconds(run.Scenario.DurationS)}
+	return &collector{
+		Set: s, run: run, runIndex: runIndex, duration: scenario.FromSeconds(run.Scenario.DurationS),
+		isSmallShow: run.Scenario.ListSmallShows(run.Scale),
+	}
 }
 
 // addViewerSamples adds the samples that each depend on one viewer.
@@ -122,13 +128,15 @@ func (c *collector) addViewerSamples() {
 	}
 }
 
-// addSystemSamples adds the samples of relays, regions and bottlenecks.
+// addSystemSamples adds the samples of relays, regions, bottlenecks, publishers and the backend.
 func (c *collector) addSystemSamples() {
 	c.addSlotSamples()
 	c.addFeedSamples()
 	c.addLoadSamples()
 	c.addCopySamples()
 	c.addBottleneckSamples()
+	c.addPublisherSamples()
+	c.addBackendSamples()
 }
 
 func (s *Set) addSample(metric string, sampleLabels *labels, value float64) {
@@ -186,7 +194,7 @@ func (c *collector) newLabels(viewer *record.Viewer, tap *record.Tap, start, lin
 		runIndex: c.runIndex, viewerID: viewer.ID, region: viewer.Region, cgnatRank: linkUse.CGNATRank,
 		link: link.Name, isUngated: !link.IsGated(), encoder: c.getShow(tap).Encoder,
 		isBystander: getFirstFrameTime(tap) <= 0 && !hasOwnFault, isColdShow: tap.ColdShow,
-		causes: causes, time: start,
+		isSmallShow: c.isSmallShow[tap.Show-1], causes: causes, time: start,
 	}
 }
 

@@ -1,6 +1,7 @@
 package multihost
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -20,7 +21,7 @@ const (
 	clockProbeInterval = 125 * time.Millisecond
 	// clockWindow is the time in which a clock's offset counts as constant. A drift of 20 ppm adds 0.04 ms in it.
 	clockWindow = 2 * time.Second
-	// maxClockError is the most by which a host's arrivals and faults may be early or late.
+	// maxClockError is the most by which the wall clock of a host's nodes may differ from a store's.
 	maxClockError = 250 * time.Millisecond
 	// A probe is the sender's elapsed time and then the receiver's Unix time, which is 0 in a request.
 	clockProbeSize = 8 + 8
@@ -30,7 +31,7 @@ const (
 type clockSample struct{ sendTime, receiveTime, remoteTime time.Time }
 
 // ClockMonitor reads the clocks of the stores' hosts, so that the audit can order their events against this
-// host's. It also answers the other hosts' readings.
+// host's, and follows that of the first host. It also answers the other hosts' readings.
 type ClockMonitor struct {
 	plan      *Plan
 	conn      *net.UDPConn
@@ -38,6 +39,9 @@ type ClockMonitor struct {
 	stop      chan struct{}
 	tasks     sync.WaitGroup
 	samples   map[int][]clockSample // By host.
+	reference referenceClock
+	// stepErr is the first failure of Plan.StepWallClock.
+	stepErr error
 }
 
 // StartClockMonitor listens at the own host's address. The caller must call Stop.
@@ -96,10 +100,24 @@ func (m *ClockMonitor) receiveProbes() {
 			_, _ = m.conn.WriteToUDPAddrPort(probe[:], source)
 		default:
 			sendTime := m.startTime.Add(time.Duration(binary.BigEndian.Uint64(probe[:])))
-			m.samples[hostIndex] = append(m.samples[hostIndex], clockSample{sendTime, now, time.Unix(0, remoteTime)})
+			m.addSample(hostIndex, clockSample{sendTime, now, time.Unix(0, remoteTime)})
 		}
 	}
 }
+
+func (m *ClockMonitor) addSample(hostIndex int, sample clockSample) {
+	m.samples[hostIndex] = append(m.samples[hostIndex], sample)
+	if hostIndex != 0 {
+		return
+	}
+	best, hasWindowEnded := m.reference.addSample(sample)
+	if step := best.measureWallClockError(); hasWindowEnded && m.plan.StepWallClock != nil && step.Abs() > maxWallClockError {
+		m.stepErr = cmp.Or(m.stepErr, m.plan.StepWallClock(step))
+	}
+}
+
+// ReadReference returns what the first host's wall clock shows at now. Any goroutine may call it.
+func (m *ClockMonitor) ReadReference(now time.Time) time.Time { return m.reference.read(now) }
 
 // Describe adds the readings to host, after Stop. timeZero is the run's time 0 on this host.
 func (m *ClockMonitor) Describe(host *record.Host, timeZero time.Time) {
@@ -112,12 +130,15 @@ func (m *ClockMonitor) Describe(host *record.Host, timeZero time.Time) {
 			continue
 		}
 		host.ClockBounds[replicaIndex] = listClockBounds(samples, timeZero)
-		for _, bound := range host.ClockBounds[replicaIndex] {
-			host.ClockError = max(host.ClockError, bound.Latest.Sub(timeZero).Abs())
-		}
 		for _, sample := range samples {
-			roundTrips = append(roundTrips, sample.receiveTime.Sub(sample.sendTime))
+			roundTrips = append(roundTrips, sample.getRoundTrip())
+			if !sample.sendTime.Before(m.plan.StartTime) {
+				host.ClockError = max(host.ClockError, sample.measureWallClockError().Abs())
+			}
 		}
+	}
+	if m.stepErr != nil {
+		host.AddProblem("could not set its clock: %v", m.stepErr)
 	}
 	if host.ClockError > maxClockError {
 		host.AddProblem("has a clock error of %v, expected at most %v", host.ClockError, maxClockError)

@@ -78,3 +78,25 @@ func TestClockStepWidensOnlyTheBoundsAroundIt(t *testing.T) {
 		}
 	}
 }
+
+func TestReferenceClockFollowsADriftWithoutJumps(t *testing.T) {
+	start := time.Unix(1000, 0)
+	getOffset := func(elapsed time.Duration) time.Duration { return 100*time.Millisecond + elapsed*1500/1e6 }
+	var steps []time.Duration
+	monitor := ClockMonitor{samples: map[int][]clockSample{}, plan: &Plan{StepWallClock: func(step time.Duration) error {
+		steps = append(steps, step)
+		return nil
+	}}}
+	for index, sample := range sampleClock(start, getOffset) {
+		now := sample.receiveTime
+		before := monitor.ReadReference(now)
+		monitor.addSample(0, sample)
+		after := monitor.ReadReference(now)
+		if difference := after.Sub(now) - getOffset(now.Sub(start)); difference.Abs() > 7*time.Millisecond || index > 0 && !after.Equal(before) {
+			t.Fatalf("sample %d: the estimate is %v off, and jumped by %v", index, difference, after.Sub(before))
+		}
+	}
+	if len(steps) == 0 || (steps[0]-getOffset(clockWindow)).Abs() > 3*time.Millisecond {
+		t.Errorf("steps = %v, expected the first to be %v", steps, getOffset(clockWindow))
+	}
+}

@@ -86,6 +86,14 @@ func (m *Merged) addRun(part *record.Run) error {
 			run.Nodes[index] = node
 		}
 	}
+	for index, show := range part.Shows {
+		if show.Host == part.HostIndex {
+			run.Shows[index] = show
+		}
+	}
+	run.Backend.Bans = append(run.Backend.Bans, part.Backend.Bans...)
+	run.Backend.Readings = append(run.Backend.Readings, part.Backend.Readings...)
+	run.Backend.Deliveries = append(run.Backend.Deliveries, part.Backend.Deliveries...)
 	run.EndTime = max(run.EndTime, part.EndTime)
 	run.Unemulated = slices.Compact(slices.Sorted(slices.Values(append(run.Unemulated, part.Unemulated...))))
 	run.Viewers = append(run.Viewers, part.Viewers...)

@@ -33,6 +33,8 @@ type Plan struct {
 	Keys      auth.KeyDirectory
 	// RemoteShare is that of audience.Options.
 	RemoteShare float64
+	// StepWallClock, if set, keeps this host's wall clock near the first host's.
+	StepWallClock func(step time.Duration) error
 }
 
 // ParseHosts reads one IPv4 address per line, with an optional weight. A # starts a comment.

@@ -50,6 +50,11 @@ func Reduce(run *record.Run, runDirectory, outputDirectory string) (path string,
 	for index, viewer := range run.Viewers {
 		run.Viewers[index] = reduceViewer(viewer)
 	}
+	for index, show := range run.Shows {
+		if show.Host != run.HostIndex {
+			run.Shows[index] = record.Show{Host: -1}
+		}
+	}
 	for _, node := range run.Nodes {
 		if node.Replica > 0 && node.Host == run.HostIndex {
 			err = errors.Join(err,
@@ -74,6 +79,7 @@ func reduceViewer(viewer *record.Viewer) *record.Viewer {
 		reducedTap := &record.Tap{
 			Show: tap.Show, EndTime: tap.EndTime, Error: tap.Error,
 			CorruptFrameCount: tap.CorruptFrameCount, UndecodableFrameCount: tap.UndecodableFrameCount,
+			Cues: tap.Cues, CueCheckpoints: tap.CueCheckpoints,
 		}
 		if len(tap.Frames) > 0 {
 			reducedTap.Frames = record.Frames{{RenderTime: tap.Frames[0].RenderTime}}

@@ -2,7 +2,8 @@
 // nothing else, except the store histories and disks that Node names.
 //
 // Every time is an offset from the scenario's time 0, and is negative during the warm-up. Regions,
-// shows and replicas count from 1. Every other index counts from 0.
+// shows and replicas count from 1. Every other index counts from 0. Times that are compared between machines are on the
+// shared clock, which is that of the first machine.
 package record
 
 import (
@@ -60,6 +61,7 @@ type Run struct {
 	Faults      []Fault
 	BadInputs   []BadInput
 	Bottlenecks []Bottleneck
+	Backend     Backend
 	Generator   Generator
 	Viewers     []*Viewer // Ordered by ID.
 }
@@ -76,6 +78,8 @@ type Node struct {
 	// Role is "gateway", "relay" or "store".
 	Role   string
 	Region int
+	// Zone is 0 in a scale without zones.
+	Zone int
 	// Host is an index into Run.Hosts.
 	Host int
 	// Ingest marks an extra relay that hosts publish to.
@@ -121,13 +125,21 @@ type Feed struct {
 // Show is what one host published.
 type Show struct {
 	Name, Encoder string
-	Kbps          float64
-	GOP           time.Duration
+	// Region is that of the publisher's first gateway, and Host the index into Run.Hosts of its machine.
+	Region, Host int
+	Kbps         float64
+	GOP          time.Duration
 	// FrameBytes and RTPBytes count the frames, and the RTP packets before encryption, that the host
 	// produced from time 0 to duration_s, for the top rendition and the audio.
 	FrameBytes, RTPBytes int64
 	// Silences lists when the host sent no media: a late start or a host_reconnect.
 	Silences []Interval
+	// IsLate is true if the publisher should have been live at time 0, and had never connected.
+	IsLate bool
+	// Sessions, Cues and Ends are in order of time.
+	Sessions []PublisherSession
+	Cues     []Call
+	Ends     []Call
 }
 
 // Interval is a period of time. End is Never if it outlasted the run.
@@ -153,6 +165,8 @@ type Fault struct {
 	Interval
 	// Nodes is the resolved targets.
 	Nodes []NodeIndex
+	// SharedStart is Start on the shared clock.
+	SharedStart time.Duration
 	// Detail is the disk of a store_kill, the drops of a relay_partition, or the phase of a key_rotation.
 	Detail string
 }

@@ -49,7 +49,7 @@ const (
 	EndOfRun EndReason = iota
 	EndLeft
 	EndLeftSilently
-	EndSwiped // Also by a raid.
+	EndSwiped // Also by a raid, or by the end of the show.
 	EndGaveUp
 	EndAbandoned
 )
@@ -59,7 +59,7 @@ type Tap struct {
 	// Time is when the tap was scheduled, however late the generator executed it.
 	Time time.Duration
 	Show int
-	// Cause is "raid" if a raid made the viewer tap, and otherwise empty.
+	// Cause is "raid" or "show_end" if that made the viewer tap, and otherwise empty.
 	Cause string
 	// ColdShow is true if the show had no other viewer in the region at Time.
 	ColdShow  bool
@@ -77,6 +77,9 @@ type Tap struct {
 	Frames Frames
 	// TopRenditionTime is when the first frame of the highest rendition appeared, or Never.
 	TopRenditionTime time.Duration
+	// Cues and CueCheckpoints are in order, and empty in a scenario without cues.
+	Cues           []FiredCue
+	CueCheckpoints []CueCheckpoint
 	// Experience is what the screen and the audio device showed. It includes the host's silences.
 	Experience experience.Result
 	// CorruptFrameCount counts frames with wrong content or of another show. UndecodableFrameCount

@@ -41,7 +41,7 @@ func (r *Report) writeHTML(output io.Writer) error {
 		}})
 	}
 	sections = append(sections, section{Title: "Details", Tables: []table{
-		r.tabulateMetrics(), r.tabulateRecovery(), r.tabulateExclusions(), r.tabulateRuns(), r.tabulateHosts(),
+		r.tabulateMetrics(), r.tabulateRecovery(), r.tabulateSmallShows(), r.tabulateExclusions(), r.tabulateRuns(), r.tabulateHosts(),
 	}})
 	return pageTemplate.Execute(output, struct {
 		*Report

@@ -43,15 +43,16 @@ type Report struct {
 	Audit      []audit.Check             `json:"audit"`
 	Service    []audit.ServiceCheck      `json:"-"`
 	// ViewersPerCore is the viewer-seconds played over the CPU seconds of all relays, the ingest included.
-	ViewersPerCore     metrics.Number                           `json:"viewers_per_core"`
-	Metrics            map[string]metrics.Statistics            `json:"metrics"`
-	MetricsByLink      map[string]map[string]metrics.Statistics `json:"metrics_by_link"`
-	MetricsByCause     map[string]map[string]metrics.Statistics `json:"metrics_by_cause"`
-	RecoveryByCause    map[string]metrics.Statistics            `json:"recovery_ms_by_cause"`
-	SlowestFirstFrames []TailGroup                              `json:"slowest_first_frames"`
-	NeverServedCount   int                                      `json:"never_served_count"`
-	Excluded           map[string]int                           `json:"excluded"`
-	Runs               []RunSummary                             `json:"runs"`
+	ViewersPerCore      metrics.Number                           `json:"viewers_per_core"`
+	Metrics             map[string]metrics.Statistics            `json:"metrics"`
+	MetricsByLink       map[string]map[string]metrics.Statistics `json:"metrics_by_link"`
+	MetricsByCause      map[string]map[string]metrics.Statistics `json:"metrics_by_cause"`
+	MetricsOfSmallShows map[string]metrics.Statistics            `json:"metrics_of_small_shows"`
+	RecoveryByCause     map[string]metrics.Statistics            `json:"recovery_ms_by_cause"`
+	SlowestFirstFrames  []TailGroup                              `json:"slowest_first_frames"`
+	NeverServedCount    int                                      `json:"never_served_count"`
+	Excluded            map[string]int                           `json:"excluded"`
+	Runs                []RunSummary                             `json:"runs"`
 
 	samples   *metrics.Set
 	linkNames []string
@@ -143,6 +144,7 @@ func (r *Report) addStatistics(definition *scenario.Scenario) {
 		r.linkNames = append(r.linkNames, link.Name)
 		r.MetricsByLink[link.Name] = r.summarizeMetrics(scenario.Filter{Link: link.Name})
 	}
+	r.MetricsOfSmallShows = r.summarizeMetrics(scenario.Filter{Cohort: scenario.CohortSmallShow})
 	r.RecoveryByCause = map[string]metrics.Statistics{}
 	r.MetricsByCause = map[string]metricSummary{}
 	for _, cause := range metrics.ListCauses(definition) {

@@ -10,22 +10,24 @@ import (
 
 // RunSummary holds the figures of one seed that are not pooled.
 type RunSummary struct {
-	Seed                  uint64            `json:"seed"`
-	StartTime             time.Time         `json:"start_time"`
-	ViewerCount           int               `json:"viewer_count"`
-	PeakViewers           int               `json:"peak_viewers"`
-	BackgroundViewerCount int               `json:"background_viewer_count"`
-	VerifiedFrameCount    int               `json:"verified_frame_count"`
-	CorruptFrameCount     int               `json:"corrupt_frame_count"`
-	UndecodableFrameCount int               `json:"undecodable_frame_count"`
-	ClientErrors          map[string]int    `json:"client_errors"`
-	Unemulated            []string          `json:"unemulated,omitempty"`
-	Generator             GeneratorSummary  `json:"generator"`
-	Processes             []ProcessSummary  `json:"processes"`
-	Faults                []FaultSummary    `json:"faults,omitempty"`
-	CPULimits             []CPULimitSummary `json:"cpu_limits,omitempty"`
-	RefusalsByReason      map[string]int    `json:"refusals_by_reason"`
-	Timeline              []metrics.Second  `json:"timeline"`
+	Seed                  uint64    `json:"seed"`
+	StartTime             time.Time `json:"start_time"`
+	ViewerCount           int       `json:"viewer_count"`
+	PeakViewers           int       `json:"peak_viewers"`
+	BackgroundViewerCount int       `json:"background_viewer_count"`
+	VerifiedFrameCount    int       `json:"verified_frame_count"`
+	CorruptFrameCount     int       `json:"corrupt_frame_count"`
+	UndecodableFrameCount int       `json:"undecodable_frame_count"`
+	// LatePublisherCount counts the publishers that had not connected by time 0.
+	LatePublisherCount int               `json:"late_publisher_count"`
+	ClientErrors       map[string]int    `json:"client_errors"`
+	Unemulated         []string          `json:"unemulated,omitempty"`
+	Generator          GeneratorSummary  `json:"generator"`
+	Processes          []ProcessSummary  `json:"processes"`
+	Faults             []FaultSummary    `json:"faults,omitempty"`
+	CPULimits          []CPULimitSummary `json:"cpu_limits,omitempty"`
+	RefusalsByReason   map[string]int    `json:"refusals_by_reason"`
+	Timeline           []metrics.Second  `json:"timeline"`
 	// Hosts and RemoteShare are set for a run across several machines. Generator is then that of the worst.
 	Hosts       []HostSummary `json:"hosts,omitempty"`
 	RemoteShare float64       `json:"remote_share,omitempty"`
@@ -121,6 +123,11 @@ func summarizeRun(run *record.Run) RunSummary {
 			if tap.Error != "" {
 				summary.ClientErrors[tap.Error]++
 			}
+		}
+	}
+	for _, show := range run.Shows {
+		if show.IsLate {
+			summary.LatePublisherCount++
 		}
 	}
 	for _, node := range run.Nodes {

@@ -53,6 +53,11 @@ func (r *Report) decideStatus() {
 				run.Seed, generator.LagP99Ms, record.MaxLagP99, generator.DropCount, generator.PacketCount+generator.DropCount, 100*record.MaxDropShare)
 		}
 	}
+	for _, run := range r.Runs {
+		if run.LatePublisherCount > 0 {
+			r.addReason(StatusFail, "seed %d: %d hosts had not connected by time 0", run.Seed, run.LatePublisherCount)
+		}
+	}
 	for _, criterion := range r.Criteria {
 		if criterion.IsRequired() && criterion.Result == metrics.ResultFail {
 			r.addReason(StatusFail, "%s = %s, expected %s", criterion.FormatName(), criterion.FormatValue(), criterion.FormatLimit())

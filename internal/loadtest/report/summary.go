@@ -14,6 +14,7 @@ func (r *Report) WriteSummary(output io.Writer) {
 	aligned := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	tables := []table{
 		r.tabulateRuns(), r.tabulateHosts(), r.tabulateByLink("first_frame_ms"), r.tabulateTail(), r.tabulateRecovery(),
+		r.tabulateSmallShows(), r.tabulateBackend(),
 	}
 	tables = append(tables, r.tabulateExperience()...)
 	for _, figures := range append(tables, r.tabulateExclusions()) {

@@ -46,6 +46,16 @@ func (r *Report) tabulateRecovery() table {
 	return newStatisticsTable("recovery_ms by cause", causes, func(cause string) metrics.Statistics { return r.RecoveryByCause[cause] })
 }
 
+func (r *Report) tabulateSmallShows() table {
+	names := []string{"first_frame_ms", "recovery_ms", "resume_without_media_pct", "region_copies"}
+	return newStatisticsTable("Small shows", names, func(metric string) metrics.Statistics { return r.MetricsOfSmallShows[metric] })
+}
+
+func (r *Report) tabulateBackend() table {
+	names := scenario.Metrics[slices.Index(scenario.Metrics, "host_recovery_ms"):]
+	return newStatisticsTable("Hosts and backend", names, func(metric string) metrics.Statistics { return r.Metrics[metric] })
+}
+
 func (r *Report) tabulateTail() table {
 	result := table{Title: "Slowest 1% of first frames, mean ms by phase", Header: append([]string{"", "taps", "never served"}, metrics.JoinPhases[:]...)}
 	for _, group := range r.SlowestFirstFrames {

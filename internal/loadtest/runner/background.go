@@ -22,6 +22,9 @@ func (e *execution) checkBackgroundViewers() error {
 	if e.Client == record.ClientWHEP {
 		return errors.New("background viewers need an SDK client")
 	}
+	if e.Scenario.HasBackend() {
+		return errors.New("background viewers read no cues, expected a scenario without a backend")
+	}
 	for index, fault := range e.Scenario.Faults {
 		if fault.Target != scenario.TargetRandom && !slices.Contains(scenario.StoreFaultKinds, fault.Kind) {
 			return fmt.Errorf("fault[%d] (%s) would hit background viewers, expected a store fault or target = %q",

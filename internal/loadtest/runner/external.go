@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"net/url"
@@ -48,13 +49,18 @@ func (e *execution) attachExternalServer() error {
 	if len(e.scale.Relays) > 1 || e.scale.Relays[0] > 1 || e.scale.RelayCores > 0 {
 		e.addUnemulated("relays and relay_cores, because the server is external")
 	}
+	if e.Scenario.HasBackend() {
+		return errors.New("the scenario has a backend, which needs the admin API of liverelay and no external server")
+	}
 	e.service = audience.Service{
 		Relays:          make([][]*audience.Relay, len(e.scale.Relays)),
 		SignViewerToken: func(string) (string, error) { return server.Token, nil },
 		GetWHEPURL:      func(_ int, show string) string { return strings.ReplaceAll(server.WHEPURL, showPlaceholder, show) },
 	}
 	e.signPublisherToken = func(int) (string, error) { return server.Token, nil }
-	e.getWHIPURL = func(show string) string { return strings.ReplaceAll(server.WHIPURL, showPlaceholder, show) }
+	e.listWHIPURLs = func(rank int) []string {
+		return []string{strings.ReplaceAll(server.WHIPURL, showPlaceholder, e.shows[rank-1].name)}
+	}
 	if server.CAFile == "" {
 		return nil
 	}

@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -26,21 +27,43 @@ type feed struct {
 // feedTree holds the feeds that have a parent.
 type feedTree map[feedKey]feed
 
-// fetchFeeds asks this host's relays for their feeds, and then their ancestors on other hosts. It leaves out those
-// that do not answer within timeout.
+// fetchOwnFeeds asks this host's relays for their feeds. It leaves out those that do not answer within timeout.
+func (e *execution) fetchOwnFeeds(timeout time.Duration) feedTree {
+	ctx, cancel := context.WithTimeout(e.ctx, timeout)
+	defer cancel()
+	query := feedQuery{tree: feedTree{}}
+	for _, n := range e.listOwnNodes() {
+		query.requests.Go(func() {
+			feeds := e.fetchRelayFeeds(ctx, n)
+			query.mutex.Lock()
+			defer query.mutex.Unlock()
+			maps.Copy(query.tree, feeds)
+		})
+	}
+	query.requests.Wait()
+	return query.tree
+}
+
+// fetchFeeds returns the feeds that this host's viewers watch and those of show 1 on its relays, with their ancestors
+// on any host. On one machine it returns all. It leaves out the relays that do not answer within timeout.
 func (e *execution) fetchFeeds(timeout time.Duration) feedTree {
+	if e.HostPlan == nil {
+		return e.fetchOwnFeeds(timeout)
+	}
 	ctx, cancel := context.WithTimeout(e.ctx, timeout)
 	defer cancel()
 	query := feedQuery{tree: feedTree{}}
 	for _, n := range e.nodes {
 		query.fetchers = append(query.fetchers, sync.OnceValue(func() feedTree { return e.fetchRelayFeeds(ctx, n) }))
 	}
-	for _, n := range e.listOwnNodes() {
-		query.requests.Go(func() {
-			for key := range query.fetchers[n.index]() {
-				query.requests.Go(func() { query.addChain(key) })
-			}
-		})
+	for _, relay := range slices.Concat(e.service.Relays...) {
+		shows := relay.ListWatchedShows()
+		if relay.Host == e.result.HostIndex {
+			shows = append(shows, 1)
+		}
+		for _, show := range shows {
+			query.requests.Go(func() { query.addChain(feedKey{relay.Index, show}) })
+		}
 	}
 	query.requests.Wait()
 	return query.tree
@@ -82,10 +105,8 @@ func (e *execution) fetchRelayFeeds(ctx context.Context, relay *node) feedTree {
 	e.check(json.Unmarshal(body, &answer))
 	feeds := feedTree{}
 	for _, status := range answer.Feeds {
-		parentIndex := slices.IndexFunc(e.nodes, func(n *node) bool { return n.record.Name == status.ParentName })
-		if parentIndex >= 0 && !status.IsTransit {
-			key := feedKey{relay.index, slices.Index(e.showNames, status.Show) + 1}
-			feeds[key] = feed{e.nodes[parentIndex], status.ChildCount}
+		if parent := e.nodesByName[status.ParentName]; parent != nil && !status.IsTransit {
+			feeds[feedKey{relay.index, e.showRanks[status.Show]}] = feed{parent, status.ChildCount}
 		}
 	}
 	return feeds

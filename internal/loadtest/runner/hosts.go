@@ -18,8 +18,8 @@ import (
 
 // This file has the parts of a run across several hosts. Each host plans the whole run, and executes its share.
 
-// planHosts gives each host a gateway, and those of region 1 an ingest relay each: one host could not send every
-// show to every region.
+// planHosts gives each host a gateway. Without scale.origins, the hosts of a region with publishers also get an origin
+// each: one host could not send every show to every region.
 func (e *execution) planHosts(options *localcluster.Options) error {
 	plan := e.HostPlan
 	if !plan.StartTime.After(time.Now()) {
@@ -31,17 +31,17 @@ func (e *execution) planHosts(options *localcluster.Options) error {
 	}
 	regionsByName := map[string]multihost.Region{}
 	for index, region := range regions {
-		options.Regions[index].GatewayCount = len(region.Hosts)
+		options.Regions[index].GatewayCount = max(len(region.Hosts), e.scale.Zones)
+		options.Regions[index].OriginCount = e.countOrigins(index+1, len(region.Hosts))
 		regionsByName[options.Regions[index].Name] = region
 	}
-	options.Regions[0].OriginCount = min(e.scale.Shows, len(regions[0].Hosts))
 	pickHost := func(node *localcluster.Node, index int) int {
 		region := regionsByName[node.Region]
 		switch {
 		case node.Role == config.RoleStore:
 			return plan.StoreHost(index)
 		case node.Role == config.RoleGateway || node.Config.Relay.OriginOnly:
-			return region.Hosts[index]
+			return region.Hosts[index%len(region.Hosts)]
 		default:
 			return region.RelayHosts[index%len(region.RelayHosts)]
 		}
@@ -54,8 +54,11 @@ func (e *execution) planHosts(options *localcluster.Options) error {
 	for _, host := range plan.Hosts {
 		e.result.Hosts = append(e.result.Hosts, record.Host{Address: host.Address, Weight: host.Weight})
 	}
-	e.clocks, err = multihost.StartClockMonitor(plan)
-	return err
+	if e.clocks, err = multihost.StartClockMonitor(plan); err != nil {
+		return err
+	}
+	e.clock.ReadReference = e.clocks.ReadReference
+	return nil
 }
 
 // predictRandomTargets returns the indexes among a region's relays of those that its random faults hit, unless an
@@ -112,27 +115,10 @@ func (e *execution) findSharedLingerTime() time.Duration {
 		lastTapS = max(lastTapS, min(arrival.WindowS[1], definition.DurationS))
 	}
 	hasRaid := slices.ContainsFunc(definition.Faults, func(fault scenario.Fault) bool { return fault.Kind == scenario.Raid })
-	if hasRaid || definition.Audience.SwiperShare > 0 || len(definition.BadInputs) > 0 {
+	if hasRaid || definition.HasBackend() || definition.Audience.SwiperShare > 0 || len(definition.BadInputs) > 0 {
 		lastTapS = definition.DurationS
 	}
 	return max(finalQueryTimeout, scenario.FromSeconds(lastTapS-definition.DurationS)+e.audience.OutcomeTimeout())
-}
-
-// findIngest returns the ingest relays in turn, for the shows by rank.
-func (e *execution) findIngest(rank int) *audience.Relay {
-	return e.ingestRelays[(rank-1)%len(e.ingestRelays)]
-}
-
-// nameShow returns a name for which the gateways pick the relay of findIngest.
-func (e *execution) nameShow(rank int) string {
-	name := fmt.Sprintf("show-%d", rank)
-	if len(e.ingestRelays) <= 1 {
-		return name
-	}
-	for suffix := 1; audience.RankRelays(e.ingestRelays, name)[0] != e.findIngest(rank); suffix++ {
-		name = fmt.Sprintf("show-%d-%d", rank, suffix)
-	}
-	return name
 }
 
 // checkSharedFault requires that all hosts resolve the fault alike, from the seed alone.

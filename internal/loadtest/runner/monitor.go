@@ -55,9 +55,7 @@ func (e *execution) monitor() {
 		if offset == 0 {
 			scoredStart = intervalStart
 			finishMachineTimes = e.measureMachineTimes()
-			for _, started := range e.hosts {
-				e.check(started.CheckStarted())
-			}
+			e.checkPublishers()
 			if e.SaveProfiles {
 				finishProfiles = e.startProfiles()
 			}
@@ -85,10 +83,7 @@ func (e *execution) measureMachineTimes() (finish func()) {
 
 // saveFinalState records the relays' feeds and refusals, and saves each node's metrics.
 func (e *execution) saveFinalState() {
-	for key, current := range e.fetchFeeds(finalQueryTimeout) {
-		if e.nodes[key.relay].isRemote() {
-			continue
-		}
+	for key, current := range e.fetchOwnFeeds(finalQueryTimeout) {
 		relay := &e.nodes[key.relay].record
 		relay.Feeds = append(relay.Feeds, record.Feed{Show: key.show, ChildCount: current.childCount, CrossesRegions: current.parent.record.Region != relay.Region})
 	}

@@ -12,14 +12,18 @@ import (
 )
 
 const (
-	// flowsPerProxyWorker backbone flows of 2 Mbit/s are about 40,000 packets a second.
-	flowsPerProxyWorker = 128
+	// packetsPerProxyWorker each second are 128 backbone flows of 2 Mbit/s.
+	packetsPerProxyWorker = 33_000
 	// faultQueueTime is the length of the queue of a fault that limits a rate.
 	faultQueueTime = 50 * time.Millisecond
 )
 
 func (e *execution) countProxyWorkers() int {
-	return 1 + e.scale.Shows*(len(e.scale.Relays)-1)/e.countHosts()/flowsPerProxyWorker
+	packetRate := 0.0
+	for rank := 1; rank <= e.scale.Shows; rank++ {
+		packetRate += e.Scenario.FindEncoder(rank).EstimatePacketRate()
+	}
+	return 1 + int(packetRate)*(len(e.scale.Relays)-1)/e.countHosts()/packetsPerProxyWorker
 }
 
 func (e *execution) startNetwork(cluster *localcluster.Cluster) (err error) {

@@ -9,13 +9,14 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net/http"
+	"net"
 	"os"
 	"runtime"
 	"sync"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/audience"
+	"github.com/liverelay/liverelay/internal/loadtest/backend"
 	"github.com/liverelay/liverelay/internal/loadtest/emulator"
 	"github.com/liverelay/liverelay/internal/loadtest/host"
 	"github.com/liverelay/liverelay/internal/loadtest/multihost"
@@ -27,10 +28,6 @@ import (
 )
 
 const (
-	// hostSpread spreads the hosts' first frames, so that their keyframes do not coincide.
-	hostSpread = 2 * time.Second
-	// hostsPerWorker at 2 Mbit/s each use about a quarter of a core.
-	hostsPerWorker = 100
 	// heapBytesPerViewer is reserved for each viewer at the peak.
 	heapBytesPerViewer = 512 << 10
 	// heapBytesPerJoin is the garbage of one join.
@@ -78,6 +75,9 @@ const (
 	streamFault
 	streamProxy
 	streamStandby
+	streamShow
+	streamBackend
+	streamCue
 )
 
 // execution is the state of one run.
@@ -91,11 +91,14 @@ type execution struct {
 	// cpus are the cores that no relay is pinned to.
 	cpus []int
 
-	service            audience.Service
-	getWHIPURL         func(show string) string
+	service audience.Service
+	// listWHIPURLs returns the endpoints of a show's publisher, in order of preference.
+	listWHIPURLs       func(rank int) []string
 	signPublisherToken func(rank int) (string, error)
 	nodes              []*node
-	ingestRelays       []*audience.Relay
+	nodesByName        map[string]*node
+	// origins lists the origin-only relays by region.
+	origins [][]*audience.Relay
 	// network is nil for an external server.
 	network *nodenet.Network
 	// cluster is nil until the nodes are planned, and for an external server.
@@ -104,9 +107,25 @@ type execution struct {
 	reachableHosts emulator.Hosts
 	clocks         *multihost.ClockMonitor
 	workers        []*emulator.Worker
-	hosts          []*host.Host
-	showNames      []string
 	audience       *audience.Audience
+
+	// shows, showEnds, hosts and showCalls have an entry per show. standbys and lateShows hold indexes into them.
+	shows     []showPlan
+	showEnds  []scenario.EndTimes
+	hosts     []*host.Host
+	showCalls []showCalls
+	standbys  map[int]*host.Host
+	lateShows []int
+	showRanks map[string]int
+	// ownPacketRate is about how many packets a second this machine's publishers send.
+	ownPacketRate float64
+
+	// webhookListener and receiver are nil without a backend.
+	webhookListener net.Listener
+	receiver        *backend.Receiver
+	backendCalls    sync.WaitGroup
+
+	clock record.SharedClock
 	// connectTime is when the shows' hosts connect. Without HostPlan it is zero, and they connect at once.
 	connectTime time.Time
 	// startTime is time 0, and endTime is duration_s later.
@@ -119,7 +138,7 @@ type execution struct {
 
 // Run executes the scenario once, and writes its records to options.Directory.
 func Run(ctx context.Context, options Options) (err error) {
-	e := &execution{Options: options}
+	e := &execution{Options: options, standbys: map[int]*host.Host{}, nodesByName: map[string]*node{}}
 	if e.scale, err = options.Scenario.SelectScale(options.ScaleName, options.ShrinkFactor); err != nil {
 		return err
 	}
@@ -148,6 +167,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	e.check(e.execute())
 	e.abort(errFinished)
 	e.tasks.Wait()
+	e.backendCalls.Wait()
 	if e.clocks != nil {
 		e.clocks.Stop()
 		e.clocks.Describe(&e.result.Hosts[e.HostPlan.OwnIndex], e.startTime)
@@ -206,7 +226,8 @@ func (e *execution) execute() error {
 			return err
 		}
 	}
-	e.audience.Start(e.startTime, e.WarmUp)
+	e.audience.Start(e.clock, e.WarmUp)
+	e.startBackend()
 	e.tasks.Go(e.runFaults)
 	if e.HasBackgroundViewers {
 		e.tasks.Go(e.trackUnaffectedFeeds)
@@ -216,6 +237,7 @@ func (e *execution) execute() error {
 	if e.HostPlan != nil {
 		e.sleepUntil(e.endTime.Add(e.findSharedLingerTime()))
 	}
+	e.waitForBackend()
 	e.result.EndTime = e.getOffset(time.Now())
 	return nil
 }
@@ -239,6 +261,7 @@ func (e *execution) startWorkers(count int) ([]*emulator.Worker, error) {
 }
 
 func (e *execution) planAudience() error {
+	e.planShows()
 	if e.WorkerCount == 0 {
 		e.WorkerCount = len(e.cpus)
 	}
@@ -248,66 +271,22 @@ func (e *execution) planAudience() error {
 	if err != nil {
 		return err
 	}
-	for rank := 1; rank <= e.scale.Shows; rank++ {
-		e.showNames = append(e.showNames, e.nameShow(rank))
+	var showNames []string
+	for _, plan := range e.shows {
+		showNames = append(showNames, plan.name)
 	}
 	e.audience, err = audience.New(audience.Options{
-		Scenario: e.Scenario, Scale: e.scale, Seed: e.Seed, Client: e.Client, Workers: workers, ShowNames: e.showNames,
-		UsesHTTP3: e.UsesHTTP3, HasBackgroundViewers: e.HasBackgroundViewers,
+		Scenario: e.Scenario, Scale: e.scale, Seed: e.Seed, Client: e.Client, Workers: workers, ShowNames: showNames,
+		ShowEnds: e.showEnds, UsesHTTP3: e.UsesHTTP3, HasBackgroundViewers: e.HasBackgroundViewers,
 		HostShare: e.describeHostShare(), Service: e.service,
 	})
 	return err
 }
 
-func (e *execution) countHostWorkers() int {
-	ownShowCount := e.scale.Shows / max(len(e.ingestRelays), 1)
-	return max((ownShowCount+hostsPerWorker-1)/hostsPerWorker, 1)
-}
-
-// startHosts fixes time 0. Hosts have workers of their own, so that a busy audience does not delay them.
-func (e *execution) startHosts() error {
-	workers, err := e.startWorkers(e.countHostWorkers())
-	if err != nil {
-		return err
-	}
-	liveTime := cmp.Or(e.connectTime, time.Now()).Add(host.ConnectTime)
-	e.startTime = liveTime.Add(hostSpread + e.WarmUp)
-	e.endTime = e.startTime.Add(scenario.FromSeconds(e.Scenario.DurationS))
-	e.tasks.Go(e.sampleWallClock)
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: e.service.TLSConfig, DisableKeepAlives: true}}
-	for index, show := range e.showNames {
-		token, err := e.signPublisherToken(index + 1)
-		if err != nil {
-			return err
-		}
-		random := e.newRandom(streamHost, index)
-		options := host.Options{
-			Worker: workers[index%len(workers)], Show: show, Encoder: e.Scenario.FindEncoder(index + 1), Random: random,
-			URL: e.getWHIPURL(show), Token: token, HTTPClient: httpClient,
-			StartTime: e.startTime, EndTime: e.endTime, LiveTime: liveTime.Add(time.Duration(random.Int64N(int64(hostSpread)))),
-		}
-		if e.HostPlan != nil && e.findIngest(index+1).Host != e.HostPlan.OwnIndex {
-			options.Worker = nil
-		}
-		started, err := host.Start(e.ctx, options)
-		if err == nil && options.Encoder.Standby {
-			options.URL, options.Random = options.URL+"?standby=true", e.newRandom(streamStandby, index)
-			_, err = host.Start(e.ctx, options)
-		}
-		if err != nil {
-			return err
-		}
-		e.hosts = append(e.hosts, started)
-	}
-	return nil
-}
-
 func (e *execution) writeRecords() error {
 	e.result.StartTime, e.result.Generator.WorkerCount = e.startTime, e.WorkerCount
 	e.audience.Finish(&e.result)
-	for _, finished := range e.hosts {
-		e.result.Shows = append(e.result.Shows, finished.GetRecord())
-	}
+	e.recordShows()
 	for _, n := range e.nodes {
 		e.result.Nodes = append(e.result.Nodes, n.record)
 	}
@@ -327,6 +306,11 @@ func (e *execution) sleepUntil(deadline time.Time) bool {
 	case <-e.ctx.Done():
 	}
 	return e.ctx.Err() == nil
+}
+
+// sleepUntilShared sleeps until the shared clock shows offset. Its second sleep covers the drift during the first.
+func (e *execution) sleepUntilShared(offset time.Duration) bool {
+	return e.sleepUntil(e.clock.ConvertToLocal(offset-time.Second)) && e.sleepUntil(e.clock.ConvertToLocal(offset))
 }
 
 func (e *execution) addUnemulated(format string, arguments ...any) {

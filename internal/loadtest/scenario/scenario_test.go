@@ -149,3 +149,33 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestShippedFilesHaveValidScales(t *testing.T) {
+	for name, text := range readShippedFiles(t) {
+		parsed := parseText(t, text)
+		for scaleName := range parsed.Scales {
+			if _, err := parsed.SelectScale(scaleName, 1); err != nil {
+				t.Errorf("%s at %s: %v", name, scaleName, err)
+			}
+		}
+	}
+}
+
+func TestShowsEndAtTheRestartRateAndTapsSkipThem(t *testing.T) {
+	parsed := parseText(t, readShippedFiles(t)["big-night"])
+	const showCount, expectedCount = 20000, 20000 * 0.05 * 2.5
+	endCount := 0
+	for rank := 1; rank <= showCount; rank++ {
+		times := parsed.DrawEndTimes(rank, NewRandom(1, uint64(rank)))
+		for index, end := range times {
+			isTooEarly := index > 0 && end < times[index-1]+RestartDelay
+			if rank == 1 || isTooEarly || times.AllowsTap(end+RestartDelay) || !times.AllowsTap(-time.Minute) {
+				t.Fatalf("show %d ends at %v", rank, times)
+			}
+		}
+		endCount += len(times)
+	}
+	if math.Abs(float64(endCount)/expectedCount-1) > 0.06 {
+		t.Errorf("%d ends, expected %v", endCount, expectedCount)
+	}
+}
