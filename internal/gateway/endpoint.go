@@ -147,7 +147,7 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 		value := fmt.Sprintf("%s.%d", appendCheckpoint(sessionName, checkpoint), session.HostID)
 		writer.Header().Set(signaling.ReconnectHeader, value)
 	}
-	writer.Header().Set("Location", request.URL.Path+"/"+sessionName)
+	writer.Header().Set("Location", buildLocation(request, sessionName))
 	writer.Header().Set("Accept-Patch", signaling.FragmentMediaType)
 	writeDescription(writer, http.StatusCreated, signaling.SDPMediaType, session.Local, offer.BuildAnswer)
 	return nil

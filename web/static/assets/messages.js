@@ -1,4 +1,5 @@
 /** Turns an error into a cause and a next step for someone who is not a programmer. */
+import { UnsupportedBrowserError } from "./compatibility.js";
 import { StatusError } from "./connection.js";
 const CAMERA_MESSAGES = {
     NotAllowedError: "The camera or microphone is blocked. Allow both in this site's browser settings, and try again.",
@@ -23,11 +24,16 @@ export function isShowEnd(error) {
     return error instanceof StatusError && SHOW_END_PATTERN.test(error.message);
 }
 export function describeError(error) {
+    var _a, _b;
+    var _c, _d;
+    if (error instanceof UnsupportedBrowserError) {
+        return `${error.message.replace(/^t/, "T")}. Open this link in a current Chrome, Edge or Safari.`;
+    }
     if (error instanceof StatusError) {
-        const reason = /show.(?:has )?ended; reason: (.*)/.exec(error.message)?.[1];
+        const reason = (_a = /show.(?:has )?ended; reason: (.*)/.exec(error.message)) === null || _a === void 0 ? void 0 : _a[1];
         if (reason)
             return `The show has ended: ${reason}`;
-        return GATEWAY_MESSAGES.find(([pattern]) => pattern.test(error.message))?.[1] ?? error.message;
+        return (_c = (_b = GATEWAY_MESSAGES.find(([pattern]) => pattern.test(error.message))) === null || _b === void 0 ? void 0 : _b[1]) !== null && _c !== void 0 ? _c : error.message;
     }
     // `fetch` reports each network failure as one of these.
     if (error instanceof TypeError || error.name === "TimeoutError") {
@@ -36,5 +42,5 @@ export function describeError(error) {
     if (error.message.includes("unreachable")) {
         return "The video does not get through. Trying again… If this lasts, try another network.";
     }
-    return CAMERA_MESSAGES[error.name] ?? error.message;
+    return (_d = CAMERA_MESSAGES[error.name]) !== null && _d !== void 0 ? _d : error.message;
 }
