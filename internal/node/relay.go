@@ -13,7 +13,7 @@ import (
 func startRelay(n *node) (service, error) {
 	settings := &n.config.Relay
 	self := membership.Member{
-		Capacity: settings.Capacity, OriginOnly: settings.OriginOnly, PublisherCapacity: settings.MaxHosts,
+		Capacity: settings.Capacity, OriginOnly: settings.OriginOnly,
 		InternalAddress: settings.InternalAdvertise.AddrPort, BackboneAddress: settings.BackboneAdvertise.AddrPort,
 	}
 	for _, address := range settings.Advertise {

@@ -28,7 +28,7 @@ func TestDescriptionOfADrainingIPv6RelayFitsInGossip(t *testing.T) {
 		Role: membership.RoleRelay, Region: "northamerica-northeast1", Instance: math.MaxUint32,
 		MediaAddresses:  []netip.AddrPort{netip.MustParseAddrPort("198.51.100.200:17840"), address},
 		InternalAddress: address, BackboneAddress: address, NodeAddress: address.String(),
-		PublisherCapacity: 10_000, Capacity: 10_000, Draining: true, Isolated: true,
+		Capacity: 10_000, Draining: true, Isolated: true,
 	}
 	markStarted(&self, "sha-256 AB"+strings.Repeat(":AB", 31))
 	if metadata, err := json.Marshal(self); err != nil || len(metadata) > memberlist.MetaMaxSize {

@@ -40,13 +40,14 @@ const (
 	ReasonHandshakeQueue
 	ReasonUnfinishedJoins
 	ReasonTicketInUse
+	ReasonPublisherLoad
 	// ReasonCount is the number of reasons.
 	ReasonCount
 )
 
 var reasonNames = [ReasonCount]string{
 	"none", "cpu", "uplink", "slots", "draining", "isolated", "origin_only", "access_unknown", "show_cut_off",
-	"show_limit", "handshake_queue", "unfinished_joins", "ticket_in_use",
+	"show_limit", "handshake_queue", "unfinished_joins", "ticket_in_use", "publisher_load",
 }
 
 func (r Reason) String() string {

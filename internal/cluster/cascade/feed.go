@@ -73,6 +73,7 @@ func (f *feedState) addHolder(now time.Time, kind holderKind) *Feed {
 	f.holderCounts[kind]++
 	f.updateSubtreeViewerCount()
 	f.updateHeartbeats()
+	f.updateShowState(now)
 	return &Feed{Stream: f.source.Stream, state: f, kind: kind}
 }
 

@@ -33,6 +33,11 @@ func (m *Manager) IsShowCutOff(show string) bool {
 // GetCacheSize returns the bytes that the caches of all feeds and waiting hosts used at the latest tick.
 func (m *Manager) GetCacheSize() int64 { return m.cacheSize.Load() }
 
+// GetCacheShare returns GetCacheSize over its limit.
+func (m *Manager) GetCacheShare() float64 {
+	return float64(m.GetCacheSize()) / float64(m.options.MaxCacheSize)
+}
+
 func (m *Manager) trimCaches() {
 	m.mutex.Lock()
 	streams := make([]*media.Stream, 0, len(m.feeds))

@@ -169,7 +169,7 @@ func makeMembers(regionIndex, count int) []membership.Member {
 		members[index] = membership.Member{
 			Name: name, ID: ids.DeriveRelayID(name), Role: membership.RoleRelay, Region: fmt.Sprint("region-", regionIndex),
 			MediaAddresses: []netip.AddrPort{address}, NodeAddress: address.String(), Capacity: simulatedCapacity,
-			PublisherCapacity: simulatedCapacity,
+			Load: membership.Load{PublisherCapacity: simulatedCapacity},
 		}
 	}
 	return members

@@ -51,15 +51,16 @@ func (s *subscription) close() {
 	s.session.Close()
 }
 
-// handleEvent calls apply under the mutex, and then polls the upstream.
+// handleEvent calls apply under the mutex, and then polls the upstream if that can change anything.
 func (s *subscription) handleEvent(now time.Time, apply func()) {
 	u := s.upstream
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	// Under a newer route of the feed, this subscription might close a loop.
 	if !s.hasEnded && u.feed.upstream.Load() == u {
-		apply()
-		u.poll(now)
+		if apply(); !u.isSteady(now, s) {
+			u.poll(now)
+		}
 	}
 }
 

@@ -27,6 +27,8 @@ const (
 	subscriptionRetryInterval = time.Second
 	// upstreamPollInterval is the resolution of these timeouts.
 	upstreamPollInterval = 20 * time.Millisecond
+	// steadyPollInterval is shorter than each silence timeout by more than a frame, so the timer does not fire meanwhile.
+	steadyPollInterval = 60 * time.Millisecond
 	// maxSubscriptionLag is how many frames a subscription may be behind the cache and still count as delivering.
 	maxSubscriptionLag = 3
 	// maxTrackLag is how far one track of a subscription may be behind the cache while its other tracks count.
@@ -63,8 +65,9 @@ type upstream struct {
 	isTooLate atomic.Bool
 
 	// mutex guards the rest, and all methods but run require it. It is taken before Manager.mutex.
-	mutex sync.Mutex
-	timer *time.Timer
+	mutex    sync.Mutex
+	timer    *time.Timer
+	pollTime time.Time
 
 	candidates             []candidate
 	candidateInputs        candidateInputs
@@ -105,7 +108,7 @@ func newUpstream(now time.Time, feed *feedState) *upstream {
 	return u
 }
 
-// run polls until ctx ends, and then closes all subscriptions. Each of their events polls too, and postpones the
+// run polls until ctx ends, and then closes all subscriptions. Their events poll too, and postpone the
 // timer, so a feed that gets frames never wakes this goroutine.
 func (u *upstream) run(ctx context.Context) {
 	u.mutex.Lock()
@@ -126,8 +129,15 @@ func (u *upstream) run(ctx context.Context) {
 	u.closeOutdatedSubscriptions()
 }
 
+// isSteady reports whether a recent poll has found only, which still delivers, to be the feed's one subscription and parent.
+func (u *upstream) isSteady(now time.Time, only *subscription) bool {
+	return now.Sub(u.pollTime) < steadyPollInterval && len(u.subscriptions) == 1 && u.parent.Load() == &only.parent &&
+		only.isDelivering(now) && !only.lastSuspensionTime.Equal(now)
+}
+
 // poll opens and closes subscriptions, and sets the timer.
 func (u *upstream) poll(now time.Time) {
+	u.pollTime = now
 	for _, subscription := range u.subscriptions {
 		if now.Sub(subscription.lastDatagramTime) >= subscription.silenceTimeout && !subscription.hasEnded && subscription.isLocal() {
 			u.manager.suspects.add(now, subscription.parent.Node.Relay)

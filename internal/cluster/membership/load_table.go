@@ -29,6 +29,7 @@ const (
 	// The counts are unsigned varints.
 	fieldViewerCount loadField = iota
 	fieldPublisherCount
+	fieldPublisherCapacity
 	// fieldAvailability has the state, the reason, and the measured capacity as a varint.
 	fieldAvailability
 	fieldCutOffShows
@@ -72,7 +73,8 @@ func (t *LoadTable) SetLoad(load Load) (hasChanged bool) {
 		encodedAvailability = string([]byte{byte(value.State), byte(value.Reason)}) + encodeCount(value.MeasuredCapacity)
 	}
 	for field, value := range [loadFieldCount]string{
-		encodeCount(load.ViewerCount), encodeCount(load.PublisherCount), encodedAvailability, string(load.Availability.CutOffShows),
+		encodeCount(load.ViewerCount), encodeCount(load.PublisherCount), encodeCount(load.PublisherCapacity),
+		encodedAvailability, string(load.Availability.CutOffShows),
 	} {
 		if entry := &t.members[t.selfID][field]; entry.value != value {
 			*entry, hasChanged = loadEntry{entry.version + 1, value, loadRoundCount}, true
@@ -102,7 +104,10 @@ func (t *LoadTable) ApplyCounts(snapshot *Snapshot) *Snapshot {
 		if entries == nil {
 			continue
 		}
-		load := Load{ViewerCount: decodeCount(entries[fieldViewerCount].value), PublisherCount: decodeCount(entries[fieldPublisherCount].value)}
+		load := Load{
+			ViewerCount: decodeCount(entries[fieldViewerCount].value), PublisherCount: decodeCount(entries[fieldPublisherCount].value),
+			PublisherCapacity: decodeCount(entries[fieldPublisherCapacity].value),
+		}
 		if value := entries[fieldAvailability].value; len(value) >= 2 {
 			load.Availability = availability.Value{
 				State:  min(availability.State(value[0]), availability.Evacuating),

@@ -13,7 +13,7 @@ func makeFullLoad() Load {
 	for index := range 2 * availability.MaxShowSetSize {
 		shows = append(shows, fmt.Sprint("show-", index))
 	}
-	return Load{ViewerCount: 7, PublisherCount: 300, Availability: availability.Value{
+	return Load{ViewerCount: 7, PublisherCount: 300, PublisherCapacity: 900, Availability: availability.Value{
 		State: availability.Evacuating, Reason: availability.ReasonTicketInUse, MeasuredCapacity: 70_000,
 		CutOffShows: availability.NewShowSet(shows...),
 	}}

@@ -47,12 +47,11 @@ type Member struct {
 	BackboneAddress netip.AddrPort `json:"backbone,omitzero"`
 	// NodeAddress is the host:port of the node RPC server.
 	NodeAddress string `json:"rpc,omitempty"`
-	// Capacity is the viewer limit, and PublisherCapacity that of publishers.
-	Capacity          int `json:"capacity,omitempty"`
-	PublisherCapacity int `json:"publishers,omitempty"`
-	Load              `json:"-"`
-	OriginOnly        bool `json:"origin_only,omitempty"`
-	Draining          bool `json:"draining,omitempty"`
+	// Capacity is the viewer limit.
+	Capacity   int `json:"capacity,omitempty"`
+	Load       `json:"-"`
+	OriginOnly bool `json:"origin_only,omitempty"`
+	Draining   bool `json:"draining,omitempty"`
 	// Isolated marks a relay that has found itself cut off from its region.
 	Isolated bool `json:"isolated,omitempty"`
 	// Fingerprint is a prefix of the SDP fingerprint of the relay's WebRTC certificate. It differs between processes.
@@ -62,7 +61,9 @@ type Member struct {
 // Load is the part of a Member that changes often. A LoadTable spreads it.
 type Load struct {
 	ViewerCount, PublisherCount int
-	Availability                availability.Value
+	// PublisherCapacity is the number of publishers from which a relay refuses new ones.
+	PublisherCapacity int
+	Availability      availability.Value
 }
 
 // IsActiveRelay reports whether the member is a relay that takes new sessions.

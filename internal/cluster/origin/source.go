@@ -25,7 +25,8 @@ type Source struct {
 	// that is not a heartbeat. They are 0 before the first.
 	lastFrameOffset, lastMediaOffset atomic.Int64
 
-	route route.Entry
+	route             route.Entry
+	isEndedByOperator bool
 	// changeTime is that of the latest call of onRouteChange, or createTime.
 	changeTime time.Time
 	// active is the route's connection if that is at this relay. It is one of publications, and the others wait.
@@ -85,8 +86,8 @@ func (s *Source) Update(now time.Time) {
 	} else if frameTime.After(s.changeTime) && frameTime.After(s.relay.backlogEndTime) {
 		s.extendAliveTime(frameTime)
 	}
-	s.ApplyRoute(now, s.relay.Routes.Find(s.route.Show))
 	s.enforceShowEnd()
+	s.ApplyRoute(now, s.relay.Routes.Find(s.route.Show))
 	if now.Sub(s.changeTime) >= finalFrameRetention {
 		s.clearUnlessLive(now)
 	}
@@ -145,18 +146,16 @@ func (s *Source) clearUnlessLive(now time.Time) {
 	}
 }
 
-// IsEndedByOperator reports whether an end of the show covers the route's publisher. Its origin may not know that yet.
-func (s *Source) IsEndedByOperator() bool {
-	if s.route.Generation == 0 {
-		return false
-	}
-	_, isEnded := s.relay.FindEnd(s.route.Show, s.route.TokenIssuedAt)
-	return isEnded
-}
+// IsEndedByOperator reports whether an end of the show covered the route's publisher at the latest Update. Its origin may
+// not know that yet.
+func (s *Source) IsEndedByOperator() bool { return s.isEndedByOperator }
 
 // enforceShowEnd does not wait for the origin, which may be dead or may not have learned of the end.
 func (s *Source) enforceShowEnd() {
-	if s.IsEndedByOperator() {
+	if s.route.Generation != 0 {
+		_, s.isEndedByOperator = s.relay.FindEnd(s.route.Show, s.route.TokenIssuedAt)
+	}
+	if s.isEndedByOperator {
 		s.Stream.EndGeneration(s.route.Generation)
 	}
 }

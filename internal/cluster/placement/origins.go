@@ -76,6 +76,8 @@ func (v *regionView) classifyOrigin(relay *membership.Member) originClass {
 	}
 	share := float64(totals.count) * float64(relay.PublisherCapacity) / float64(max(1, totals.capacity))
 	switch {
+	case relay.PublisherCapacity == 0: // Its load has not arrived yet.
+		return class
 	case relay.PublisherCount >= relay.PublisherCapacity:
 		return classFull
 	case float64(relay.PublisherCount) >= max(share*maxLoadRatio, share+minPublisherSlack),

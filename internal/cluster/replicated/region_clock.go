@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -41,19 +42,37 @@ func (s clockSample) clampTime(wallTime time.Time) time.Time {
 	}
 }
 
-// storeClocks holds the latest sample of each store, by address.
-type storeClocks struct{ samples sync.Map }
+// storeClocks holds the latest sample of each store. Each frame of an origin reads them, so they are copied on write.
+type storeClocks struct {
+	samples atomic.Pointer[[]clockSample]
+	// mutex guards addresses, which has the store of each sample.
+	mutex     sync.Mutex
+	addresses []string
+}
+
+func (c *storeClocks) loadSamples() []clockSample {
+	if samples := c.samples.Load(); samples != nil {
+		return *samples
+	}
+	return nil
+}
 
 // recordSample narrows the store's bounds, or replaces them if its clock has stepped or drifted out of them.
 func (c *storeClocks) recordSample(address string, state sourceState) {
 	sample := clockSample{state.Time, state.Time.Add(state.receiveTime.Sub(state.minReadTime)), state.receiveTime}
-	if value, found := c.samples.Load(address); found {
-		previous := value.(clockSample).advanceTo(sample.receiveTime)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	samples := slices.Clone(c.loadSamples())
+	if index := slices.Index(c.addresses, address); index < 0 {
+		c.addresses, samples = append(c.addresses, address), append(samples, sample)
+	} else {
+		previous := samples[index].advanceTo(sample.receiveTime)
 		if !previous.earliest.After(sample.latest) && !previous.latest.Before(sample.earliest) {
 			sample.earliest, sample.latest = previous.clampTime(sample.earliest), previous.clampTime(sample.latest)
 		}
+		samples[index] = sample
 	}
-	c.samples.Store(address, sample)
+	c.samples.Store(&samples)
 }
 
 // listSamples returns the current bounds of each store that has answered within clockSampleLifetime.
@@ -61,8 +80,8 @@ func (c *storeClocks) listSamples() []clockSample { return c.appendSamples(nil) 
 
 func (c *storeClocks) appendSamples(samples []clockSample) []clockSample {
 	now := time.Now()
-	for _, value := range c.samples.Range {
-		if sample := value.(clockSample); now.Sub(sample.receiveTime) < clockSampleLifetime {
+	for _, sample := range c.loadSamples() {
+		if now.Sub(sample.receiveTime) < clockSampleLifetime {
 			samples = append(samples, sample.advanceTo(now))
 		}
 	}

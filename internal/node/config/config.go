@@ -163,7 +163,7 @@ func New() *Config {
 		Log:     Log{Level: "info", Format: "text"},
 		Gateway: Gateway{MaxConnections: 20_000, WebhookConcurrency: 128},
 		Relay: Relay{
-			Capacity: 6000, MaxShows: 1024, MaxHosts: 1024, MaxCacheMiB: 2048, FanOut: 20, GSO: true,
+			Capacity: 6000, MaxShows: 4096, MaxHosts: 4096, MaxCacheMiB: 2048, FanOut: 20, GSO: true,
 			DrainTimeout: 30 * time.Second, SessionLifetime: 12 * time.Hour, TicketLifetime: 10 * time.Minute,
 		},
 		Store: Store{Index: -1},

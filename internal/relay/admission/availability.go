@@ -34,8 +34,8 @@ func (c *Controller) findAvailability(role Role, show string) availability.Value
 	return value
 }
 
-// findRelayAvailability returns the part that is the same for all shows. A host serves many viewers, so no measured
-// limit applies to it.
+// findRelayAvailability returns the part that is the same for all shows. The measured limit of the viewers does not apply
+// to a host.
 func (c *Controller) findRelayAvailability(role Role) (value availability.Value) {
 	plan, slots := c.Overload.Plan(), &c.slots[RoleViewer]
 	if role == RoleHost {
@@ -74,6 +74,8 @@ func (c *Controller) FindRefusalReason(request Request) availability.Reason {
 	switch {
 	case value.State >= availability.Closed || value.State == availability.ResumesOnly && request.Need == NeedOptional:
 		return value.Reason
+	case request.Role == RoleHost && !c.hasRoomForPublisher(request.Need):
+		return availability.ReasonPublisherLoad
 	case request.Need == NeedOptional && plan.IsShortOfCPU:
 		return availability.ReasonCPU
 	case request.Need == NeedJoin && request.Role == RoleViewer && plan.Step >= overload.StepRefusals:

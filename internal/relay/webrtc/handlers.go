@@ -7,6 +7,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/sessionlog"
 	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/webrtc/peer"
@@ -58,7 +59,11 @@ func (s *Server) createSession(
 	if request.IsExclusive && s.hosts.hasSession(hostKey{request.Show, !request.Standby}) {
 		return signaling.SessionState{}, errSharedOrigin
 	}
-	status := s.admitSession(toSessionKind(request.Protocol), request.Show, &request.Identity)
+	need := admission.NeedJoin
+	if request.HostID != 0 {
+		need = admission.NeedResume
+	}
+	status := s.admitSession(toSessionKind(request.Protocol), need, request.Show, &request.Identity)
 	if err := toRPCError(status); err != nil {
 		return signaling.SessionState{}, err
 	}

@@ -90,7 +90,7 @@ func (s *Server) admitPassJoin(
 		udpio.WriteDatagram(owner.Conn(), path, check.BuildRefusal(local.Password, s.isQueueFull()))
 		return nil, result
 	}
-	switch s.admitSession(shard.KindWHEP, join.Show, &opened.Identity) {
+	switch s.admitSession(shard.KindWHEP, admission.NeedJoin, join.Show, &opened.Identity) {
 	case control.StatusOK:
 	case control.StatusRetryAfter:
 		return refuseJoin(pass.ResultNoCapacity)

@@ -81,10 +81,11 @@ func NewServer(group *shard.Group, options Options) (*Server, error) {
 func (s *Server) Fingerprint() peer.Fingerprint { return s.fingerprint }
 
 // admitSession runs before any public-key work.
-func (s *Server) admitSession(kind shard.Kind, show string, identity *auth.Identity) control.Status {
+func (s *Server) admitSession(kind shard.Kind, need admission.Need, show string, identity *auth.Identity) control.Status {
 	role := kind.Role()
 	return s.group.Admission.Admit(admission.Request{
 		Role:        role,
+		Need:        need,
 		Show:        show,
 		Identity:    identity,
 		IsQueueFull: s.isQueueFull() && role == admission.RoleViewer, // A join storm must not keep a host out.
