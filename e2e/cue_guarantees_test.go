@@ -17,7 +17,6 @@ func TestOnlyOneOfTwoRegionsConfirmsAContestedID(t *testing.T) {
 	t.Parallel()
 	cluster, _ := startShoppingCluster(t)
 	gateways := []*localcluster.Node{cluster.GetNode("eu-gateway-1"), cluster.GetNode("us-gateway-1")}
-	conflictCount := 0
 	for index := range 20 {
 		id, statuses := fmt.Sprint("sale-", index), make([]int, len(gateways))
 		var posts sync.WaitGroup
@@ -25,15 +24,9 @@ func TestOnlyOneOfTwoRegionsConfirmsAContestedID(t *testing.T) {
 			posts.Go(func() { statuses[price], _ = cluster.postCue(gateway, id, fmt.Sprint(price), 600) })
 		}
 		posts.Wait()
-		// On a busy machine, each region may find the other silent.
-		if slices.Sort(statuses); statuses[0]/100 == 2 && statuses[1] == http.StatusConflict {
-			conflictCount++
-		} else if statuses[0] != http.StatusAccepted || statuses[1] != http.StatusAccepted {
-			t.Errorf("%s has statuses %v, expected 2xx and 409, or 202 twice", id, statuses)
+		if slices.Sort(statuses); statuses[0] != http.StatusNoContent || statuses[1] != http.StatusConflict {
+			t.Errorf("%s has statuses %v, expected 204 and 409", id, statuses)
 		}
-	}
-	if conflictCount == 0 {
-		t.Error("no post has status 409")
 	}
 }
 

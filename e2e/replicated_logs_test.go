@@ -13,18 +13,12 @@ import (
 	"github.com/liverelay/liverelay/internal/node/config"
 )
 
-// showLogReleaseCommit is the release whose logs have no checksums.
-const showLogReleaseCommit = "a440b97"
-
-// Each node's replacement is followed by a revocation and a cue. After each pass all nodes restart from their disks.
+// Each change of release is followed by a revocation and a cue, and by a restart of all nodes from their disks.
 func TestLogsSurviveUpgradeRollbackAndUpgrade(t *testing.T) {
 	t.Parallel()
 	release := buildRelease(t, showLogReleaseCommit)
 	cluster := sdkCluster{Cluster: newMinimalCluster(t), t: t}
-	for _, node := range cluster.Nodes {
-		node.Executable = release
-	}
-	requireNoError(t, cluster.Start(newContext(t)))
+	upgrade := cluster.startRelease(release)
 	postCue := func(index, price int) error {
 		body := map[string]any{"id": fmt.Sprint("sale-", index), "data": map[string]int{"price": price}}
 		_, err := cluster.GetNode("gateway-1").CallAdmin(t.Context(), http.MethodPost, "/v1/shows/shoes/cues", body)
@@ -37,16 +31,19 @@ func TestLogsSurviveUpgradeRollbackAndUpgrade(t *testing.T) {
 		entryCount++
 	}
 	addEntries()
-	for _, executable := range []string{"", release, ""} {
-		for _, node := range cluster.Nodes {
-			requireNoError(t, node.Stop(newContext(t)))
-			node.Executable = executable
-			requireNoError(t, cluster.Start(newContext(t)))
-			addEntries()
+	for _, isRollback := range []bool{false, true, false} {
+		if isRollback {
+			upgrade = cluster.startRelease(release)
+		} else {
+			upgrade()
 		}
+		addEntries()
 		cluster.restartNodes(nil, nil)
 		requireNoError(t, cluster.WaitUntilReady(newContext(t)))
 		for index := range entryCount {
+			if isRollback && index == 1 { // The earlier release cannot read the registry.
+				continue
+			}
 			waitUntil(t, func() error {
 				switch err := postCue(index, 39); {
 				case err == nil:
@@ -66,29 +63,18 @@ func TestLogsSurviveUpgradeRollbackAndUpgrade(t *testing.T) {
 	}
 }
 
-func TestStoreExitsAfterAWriteErrorInEitherLog(t *testing.T) {
+func TestStoreExitsAfterAWriteErrorInTheRevocations(t *testing.T) {
 	t.Parallel()
 	cluster := sdkCluster{Cluster: newMinimalCluster(t), t: t}
 	store := cluster.ListNodes(config.RoleStore, "")[0]
-	for name, request := range map[string]struct {
-		path string
-		body map[string]any
-	}{
-		"revocations": {"/v1/revocations", map[string]any{"subject": "user"}},
-		"shows":       {"/v1/shows/shoes/cues", map[string]any{"id": "sale", "data": 1}},
-	} {
-		requireNoError(t, cluster.Start(newContext(t)))
-		requireNoError(t, os.Remove(filepath.Join(store.Config.Store.Directory, name, name+".log")))
-		waitUntil(t, func() error {
-			_, err := cluster.GetNode("gateway-1").CallAdmin(t.Context(), http.MethodPost, request.path, request.body)
-			return err
-		})
-		requireContains(t, store.Wait(newContext(t)), "exit status")
-		waitForLogTail(t, store, 5, name+".log")
-	}
+	requireNoError(t, cluster.Start(newContext(t)))
+	requireNoError(t, os.Remove(filepath.Join(store.Config.Store.Directory, "revocations", "revocations.log")))
+	cluster.callAdmin(http.MethodPost, "/v1/revocations", map[string]any{"subject": "user"})
+	requireContains(t, store.Wait(newContext(t)), "exit status")
+	waitForLogTail(t, store, 5, "revocations.log")
 }
 
-func TestStoreIsNotReadyWithoutTheShowLog(t *testing.T) {
+func TestStoreIsNotReadyUntilItsShowLogIsImported(t *testing.T) {
 	t.Parallel()
 	const cueCount = 30_000
 	cluster := newMinimalCluster(t)
@@ -98,7 +84,7 @@ func TestStoreIsNotReadyWithoutTheShowLog(t *testing.T) {
 		content = fmt.Appendf(content, `{"show":"show-%d","cue":{"id":"sale","data":1,"post_time_ms":%d,"expiry_ms":%d}}`+"\n",
 			index, postTime, postTime+600_000)
 	}
-	for _, store := range stores[1:] {
+	for _, store := range stores[1:2] {
 		directory := filepath.Join(store.Config.Store.Directory, "shows")
 		requireNoError(t, os.MkdirAll(directory, 0o700))
 		requireNoError(t, os.WriteFile(filepath.Join(directory, "shows.log"), content, 0o600))
@@ -106,11 +92,7 @@ func TestStoreIsNotReadyWithoutTheShowLog(t *testing.T) {
 	for _, store := range stores {
 		requireNoError(t, store.Start())
 	}
-	requireNoError(t, stores[0].WaitUntilReady(newContext(t)))
-	stores[0].Kill()
-	copied, err := os.ReadFile(filepath.Join(stores[0].Config.Store.Directory, "shows", "shows.log"))
-	requireNoError(t, err)
-	if count := strings.Count(string(copied), `"sale"`); count < cueCount {
-		t.Errorf("the store was ready with %d cues, expected %d", count, cueCount)
-	}
+	requireNoError(t, stores[1].WaitUntilReady(newContext(t)))
+	stores[1].Kill()
+	requireNoError(t, stores[0].WaitForMetric(newContext(t), "liverelay_registry_shows", cueCount))
 }

@@ -31,6 +31,7 @@ import (
 const (
 	webhookSecret = "a secret of at least 24 bytes"
 	readToken     = "a-read-only-admin-token"
+	backendToken  = "the-token-of-a-backend"
 	maxCueOffset  = 100 * time.Millisecond
 )
 
@@ -146,7 +147,14 @@ func waitForPattern(t *testing.T, pattern string, values ...fmt.Stringer) {
 }
 
 // startShoppingCluster starts the hosts' region, and a second region for a remote viewer and backend.
-func startShoppingCluster(t *testing.T) (sdkCluster, *webhookReceiver) {
+// That has no voter, unless there are further regions.
+func startShoppingCluster(t *testing.T, further ...localcluster.Region) (sdkCluster, *webhookReceiver) {
+	cluster, webhooks := newShoppingCluster(t, further...)
+	requireNoError(t, cluster.Start(newContext(t)))
+	return cluster, webhooks
+}
+
+func newShoppingCluster(t *testing.T, further ...localcluster.Region) (sdkCluster, *webhookReceiver) {
 	webhooks := &webhookReceiver{t: t, bodiesByID: map[string]string{}, typesBySequence: map[uint64]string{}}
 	backend := httptest.NewServer(webhooks)
 	t.Cleanup(backend.Close)
@@ -156,14 +164,14 @@ func startShoppingCluster(t *testing.T) (sdkCluster, *webhookReceiver) {
 		return path
 	}
 	secretPath := writeSecret("whsec_" + base64.StdEncoding.EncodeToString([]byte(webhookSecret)))
-	readTokenPath := writeSecret(readToken)
-	return sdkCluster{startCluster(t, localcluster.Options{
-		Regions: []localcluster.Region{
+	readTokenPath, backendTokenPath := writeSecret(readToken), writeSecret(backendToken)
+	return sdkCluster{newCluster(t, localcluster.Options{
+		Regions: append([]localcluster.Region{
 			{Name: "eu", RelayCount: 1, OriginCount: 2, GatewayCount: 2},
 			{Name: "us", RelayCount: 1, GatewayCount: 1},
-		},
+		}, further...),
 		Configure: func(node *localcluster.Node) {
-			node.Config.Admin.ReadTokenFile = readTokenPath
+			node.Config.Admin.ReadTokenFile, node.Config.Admin.BackendTokenFile = readTokenPath, backendTokenPath
 			node.Config.Gateway.WebhookURL = backend.URL
 			node.Config.Gateway.WebhookSecretFile = secretPath
 		},

@@ -98,23 +98,17 @@ func readKeyID(signer *auth.TokenSigner) string {
 	return keyID
 }
 
-// The relay and gateway-2 run the previous release.
+// previousKey comes from the release whose stream keys name no signing key.
 func TestCredentialsBetweenReleases(t *testing.T) {
 	t.Parallel()
-	release := buildRelease(t, showLogReleaseCommit)
-	cluster := sdkCluster{startCluster(t, localcluster.Options{
-		Regions: []localcluster.Region{{Name: localcluster.DefaultRegion, RelayCount: 1, GatewayCount: 2}},
-		Configure: func(node *localcluster.Node) {
-			if node.Name == "relay-1" || node.Name == "gateway-2" {
-				node.Executable = release
-			}
-		},
-	}), t}
-	current, previous := cluster.GetNode("gateway-1"), cluster.GetNode("gateway-2")
+	release, cluster := buildRelease(t, showLogReleaseCommit), sdkCluster{newMinimalCluster(t), t}
+	upgrade, current := cluster.startRelease(release), cluster.GetNode("gateway-1")
 	token := signToken(t, cluster.Cluster, sdkShow, auth.RolePublisher)
-	currentKey, previousKey := fetchCompactToken(t, current, token), fetchCompactToken(t, previous, token)
+	previousKey := fetchCompactToken(t, current, token)
+	upgrade()
+	currentKey := fetchCompactToken(t, current, token)
 	fetchCompactToken(t, current, previousKey)
-	startProcess(t, release, "publish", "--gateway", previous.GetGatewayURL(), "--show", sdkShow, "--token", currentKey)
+	startProcess(t, release, "publish", "--gateway", current.GetGatewayURL(), "--show", sdkShow, "--token", currentKey)
 	cluster.playAsSubject("user")
 
 	document := cluster.fetchPass(sdkShow, signToken(t, cluster.Cluster, sdkShow, auth.RoleViewer))

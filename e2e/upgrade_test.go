@@ -1,24 +1,30 @@
 package e2e
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/liverelay/liverelay/client"
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/node/localcluster"
 	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 const (
-	firstReleaseCommit    = "b3634df" // Version 0.1.0.
-	previousReleaseCommit = "cc618db" // Version 0.2.0.
+	previousReleaseCommit = "909628e"
+	// showLogReleaseCommit is the release whose logs have no checksums.
+	showLogReleaseCommit = "a440b97"
 )
 
 // buildRelease builds liverelay from the repository's history, and returns its path.
@@ -31,119 +37,162 @@ func buildRelease(t *testing.T, commit string) string {
 	return path
 }
 
-// A cluster of the previous release is upgraded one node at a time, under a viewer of each release and a current one.
-func TestRollingUpgradeFromTheRelease(t *testing.T) {
-	t.Parallel()
-	first, previous := buildRelease(t, firstReleaseCommit), buildRelease(t, previousReleaseCommit)
-	for _, order := range []string{"stores first", "gateway first"} {
-		t.Run(order, func(t *testing.T) {
-			t.Parallel()
-			cluster := startRelease(t, previous)
-			nodes := slices.Clone(cluster.Nodes)
-			releases := []string{first, previous}
-			if order == "gateway first" {
-				slices.Reverse(nodes)
-				slices.Reverse(releases)
+// selectRelease makes the next start of node run executable, without the keys that it would refuse. It returns the
+// function that selects this release again.
+func selectRelease(node *localcluster.Node, executable string) (restore func()) {
+	current := *node.Config
+	node.Executable, node.Config.Shows = executable, config.Shows{}
+	node.Config.Gateway.WebhookConcurrency, node.Config.Admin.BackendTokenFile = 0, ""
+	return func() { node.Executable, *node.Config = "", current }
+}
+
+// stopNodes stops all nodes at once.
+func (c sdkCluster) stopNodes() {
+	var stops sync.WaitGroup
+	for _, node := range c.Nodes {
+		stops.Go(func() {
+			if node.IsRunning() {
+				if err := node.Stop(newContext(c.t)); err != nil {
+					c.t.Errorf("stop %s: %v", node.Name, err)
+				}
 			}
-			checkRollingUpgrade(t, cluster, releases, nodes)
+		})
+	}
+	stops.Wait()
+}
+
+// startRelease replaces all nodes with executable. upgrade stops those, calls each of whileStopped, and starts this release.
+func (c sdkCluster) startRelease(executable string) (upgrade func(whileStopped ...func())) {
+	c.stopNodes()
+	var restores []func()
+	for _, node := range c.Nodes {
+		restores = append(restores, selectRelease(node, executable))
+	}
+	requireNoError(c.t, c.Start(newContext(c.t)))
+	return func(whileStopped ...func()) {
+		c.stopNodes()
+		for _, change := range append(restores, whileStopped...) {
+			change()
+		}
+		requireNoError(c.t, c.Start(newContext(c.t)))
+	}
+}
+
+// startWatch runs `liverelay watch` of a release, and returns a function that waits for more frames than a buffer holds.
+func (c sdkCluster) startWatch(executable string) (waitForFrames func()) {
+	outputPath, token := filepath.Join(c.t.TempDir(), "output.h264"), signToken(c.t, c.Cluster, sdkShow, auth.RoleViewer)
+	startProcess(c.t, executable, "watch", "--output", outputPath, "--gateway", c.GetGatewayURL(), "--show", sdkShow, "--token", token)
+	countFrames := func() int {
+		output, _ := os.ReadFile(outputPath)
+		_, frameCount := appendSlices(nil, output)
+		return frameCount
+	}
+	return func() {
+		expectedCount := countFrames() + 45
+		waitUntil(c.t, func() error {
+			if count := countFrames(); count < expectedCount {
+				return fmt.Errorf("%s wrote %d frames, expected %d", executable, count, expectedCount)
+			}
+			return nil
 		})
 	}
 }
 
-// The changelog's order of upgrade is stores, relays and gateways, which is that of Cluster.Nodes.
-func TestRollingUpgradeFromVersion030(t *testing.T) {
+func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	release, previous := buildRelease(t, showLogReleaseCommit), buildRelease(t, previousReleaseCommit)
-	cluster := startRelease(t, release)
-	checkRollingUpgrade(t, cluster, []string{release, previous}, cluster.Nodes)
+	checkUpgrade(t, buildRelease(t, previousReleaseCommit))
 }
 
-func startRelease(t *testing.T, executable string) sdkCluster {
-	return sdkCluster{startCluster(t, localcluster.Options{
-		Regions:   []localcluster.Region{{Name: "local", RelayCount: 3, OriginCount: 2, GatewayCount: 1}},
-		Configure: func(node *localcluster.Node) { node.Executable = executable },
-	}), t}
+func TestUpgradeFromTheReleaseWithoutChecksums(t *testing.T) {
+	t.Parallel()
+	checkUpgrade(t, buildRelease(t, showLogReleaseCommit))
 }
 
-// startExecutable runs a client command of executable, and returns a function that reads its log.
-func (c sdkCluster) startExecutable(
-	t *testing.T, executable string, role auth.Role, arguments ...string,
-) func() []byte {
-	token := signToken(t, c.Cluster, sdkShow, role)
-	arguments = append(arguments, "--gateway", c.GetGatewayURL(), "--show", sdkShow, "--token", token)
-	_, readLog := startProcess(t, executable, arguments...)
-	return readLog
-}
-
-// watchProcess is `liverelay watch` of a release.
-type watchProcess struct {
-	executable, outputPath string
-	readLog                func() []byte
-}
-
-func (w watchProcess) countFrames() int {
-	output, _ := os.ReadFile(w.outputPath)
-	_, frameCount := appendSlices(nil, output)
-	return frameCount
-}
-
-func waitForWatchedFrames(t *testing.T, watches []watchProcess) {
-	var expectedCounts []int
-	for _, watch := range watches {
-		expectedCounts = append(expectedCounts, watch.countFrames()+45) // More than any playout buffer holds.
+// checkUpgrade follows CHANGELOG.md under the release's own publisher and viewer, and logs the gap in the picture.
+func checkUpgrade(t *testing.T, release string) {
+	cluster, webhooks := newShoppingCluster(t)
+	webhooks.isDown.Store(true)
+	upgrade, gateway := cluster.startRelease(release), cluster.GetNode("eu-gateway-1")
+	streamKey := fetchCompactToken(t, gateway, signToken(t, cluster.Cluster, sdkShow, auth.RolePublisher))
+	startProcess(t, release, "publish", "--gateway", cluster.GetGatewayURL(), "--show", sdkShow, "--token", streamKey)
+	waitForReleasedViewer := cluster.startWatch(release)
+	var frameTime, longestGap atomic.Int64
+	var firedCues eventLog
+	viewer, err := client.New(client.Options{
+		Bootstrap: cluster.fetchBootstrap(), Show: sdkShow, Token: signToken(t, cluster.Cluster, sdkShow, auth.RoleViewer),
+		OnCue: func(cue client.Cue) { firedCues.addEvent(cue.ID) },
+		OnVideo: func(client.VideoFrame) {
+			if previous := frameTime.Swap(time.Now().UnixMilli()); previous != 0 {
+				longestGap.Store(max(longestGap.Load(), frameTime.Load()-previous))
+			}
+		},
+	})
+	requireNoError(t, err)
+	go func() { _ = viewer.Run(t.Context()) }() // A failure shows as a missing cue.
+	waitForReleasedViewer()
+	cluster.requireCueStored(gateway, "sale", "19", 600)
+	waitForPattern(t, "sale", &firedCues)
+	cluster.requireCueStored(gateway, "brief", "1", 1)
+	revokedToken, endedToken := signToken(t, cluster.Cluster, sdkShow, auth.RoleViewer), signToken(t, cluster.Cluster, "hats", auth.RoleViewer)
+	for path, body := range map[string]string{"/v1/revocations": `{"token":"` + revokedToken + `"}`, "/v1/shows/hats/end": ""} {
+		requireResponse(t, http.StatusNoContent, http.MethodPost, gateway.GetAdminURL()+path, cluster.AdminToken, body)
 	}
-	waitUntil(t, func() error {
-		for index, watch := range watches {
-			if count := watch.countFrames(); count < expectedCounts[index] {
-				return fmt.Errorf("%s wrote %d frames, expected %d", watch.executable, count, expectedCounts[index])
+	waitForPattern(t, "show.live.*", &webhooks.attemptedTypes)
+	for _, store := range cluster.ListNodes(config.RoleStore, "us") {
+		waitForPattern(t, `(?s).*"event".*`, textSource(func() string {
+			content, _ := os.ReadFile(filepath.Join(store.Config.Store.Directory, "shows", "shows.log"))
+			return string(content)
+		}))
+	}
+
+	upgrade(func() { // Only the stores that are no voters keep their show logs.
+		for _, node := range cluster.Nodes {
+			if node.Role != config.RoleStore {
+				requireNoError(t, os.RemoveAll(filepath.Join(node.Config.Node.StateDirectory, "shows-"+node.Name)))
+			} else if node.Region == "eu" {
+				requireNoError(t, os.RemoveAll(filepath.Join(node.Config.Store.Directory, "shows")))
 			}
 		}
-		return nil
 	})
-}
-
-// checkRollingUpgrade publishes with the first of releases, and watches with each.
-func checkRollingUpgrade(t *testing.T, cluster sdkCluster, releases []string, nodes []*localcluster.Node) {
-	cluster.startExecutable(t, releases[0], auth.RolePublisher, "publish")
-	var watches []watchProcess
-	for _, executable := range releases {
-		outputPath := filepath.Join(t.TempDir(), "output.h264")
-		readLog := cluster.startExecutable(t, executable, auth.RoleViewer, "watch", "--output", outputPath)
-		watches = append(watches, watchProcess{executable, outputPath, readLog})
-	}
-	current := cluster.playAsSubject("current")
-	waitForAllViewers := func() {
-		waitForWatchedFrames(t, watches)
-		current.waitForFrames()
-	}
-	waitForAllViewers()
-	revokedToken := signToken(t, cluster.Cluster, sdkShow, auth.RoleViewer)
-	cluster.callAdmin(http.MethodPost, "/v1/revocations", map[string]string{"token": revokedToken})
-
-	for _, node := range nodes {
-		t.Logf("upgrading %s", node.Name)
-		requireNoError(t, node.Stop(newContext(t)))
-		node.Executable = ""
-		requireNoError(t, node.Start())
-		requireNoError(t, node.WaitUntilReady(newContext(t)))
-		waitForAllViewers()
-	}
-
-	// Stopping each relay once more makes all viewers resume between upgraded relays.
-	requireNoError(t, cluster.GetNode("relay-1").Stop(newContext(t)))
-	requireNoError(t, cluster.Start(newContext(t)))
-	for _, name := range []string{"relay-2", "relay-3"} {
-		waitForAllViewers()
-		requireNoError(t, cluster.GetNode(name).Stop(newContext(t)))
-	}
-	waitForAllViewers()
-	if joinCount := current.GetStatistics().JoinCount; joinCount != 1 {
-		t.Errorf("the current SDK joined %d times, expected once", joinCount)
-	}
-	for _, watch := range watches {
-		if joinCount := bytes.Count(watch.readLog(), []byte("msg=join")); joinCount != 1 {
-			t.Errorf("%s joined %d times, expected once", watch.executable, joinCount)
+	for _, id := range []string{"sale", "brief"} {
+		if status, text := cluster.postCue(gateway, id, "9", 600); status != http.StatusConflict {
+			t.Errorf("another content for %s has status %d, expected 409: %s", id, status, text)
 		}
 	}
+	waitForReleasedViewer()
+	cluster.requireCueStored(gateway, "stock", "3", 600)
+	waitForPattern(t, "sale,(brief,)?stock", &firedCues)
+	t.Logf("the viewer's longest gap between two frames is %d ms", longestGap.Load())
+	waitForPattern(t, "sale,stock", cluster.recordCueIDs())
 	cluster.runViewer(revokedToken).waitForError(client.ErrRevoked)
+	requireResponse(t, http.StatusForbidden, http.MethodPost, cluster.GetGatewayURL()+"/v1/shows/hats/passes", endedToken, "{}")
+
+	// The receiver checks that an event's body is the same from both releases.
+	webhooks.isDown.Store(false)
+	waitForPattern(t, "show.live,(show.host_reconnecting,)+show.live", webhooks)
+	requireNoError(t, gateway.WaitForMetric(newContext(t), "liverelay_gateway_pending_webhooks", 0))
+	webhooks.mutex.Lock()
+	if len(webhooks.bodiesByID) != len(webhooks.typesBySequence) {
+		t.Errorf("the events %v have the IDs %v, expected one ID for each", webhooks.typesBySequence, webhooks.bodiesByID)
+	}
+	webhooks.mutex.Unlock()
+	store := cluster.ListNodes(config.RoleStore, "us")[0]
+	store.Kill()
+	requireNoError(t, cluster.Start(newContext(t)))
+	if count := strings.Count(store.ReadLogTail(math.MaxInt32), "imported the show log"); count != 1 {
+		t.Errorf("%s has imported its show log %d times, expected once", store.Name, count)
+	}
+}
+
+func TestNodesOfTwoReleasesRefuseEachOther(t *testing.T) {
+	t.Parallel()
+	cluster := newMinimalCluster(t)
+	previous, current := cluster.GetNode("store-1"), cluster.GetNode("store-2")
+	selectRelease(previous, buildRelease(t, previousReleaseCommit))
+	for _, store := range cluster.ListNodes(config.RoleStore, "") {
+		requireNoError(t, store.Start())
+	}
+	for _, node := range []*localcluster.Node{previous, current} {
+		waitForLogTail(t, node, math.MaxInt32, rpc.ErrOtherRelease.Error())
+	}
 }

@@ -57,6 +57,9 @@ func startStore(n *node) (service, error) {
 		if !n.revocations.IsSynchronized() {
 			return errors.New("fetching revocations: needs all replicas in store.rpc_addresses")
 		}
+		if n.isImportingShows.Load() {
+			return errors.New("importing the show log: needs a majority of shows.voters")
+		}
 		return n.checkVoterReadiness()
 	}}, nil
 }

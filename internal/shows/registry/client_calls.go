@@ -148,7 +148,7 @@ func (c *Client) queryVoter(ctx context.Context, query localQuery) (localAnswer,
 	callVoters := func(addresses []string, timeout time.Duration) (localAnswer, error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		return rpc.CallHedged[localQuery, localAnswer](ctx, c.options.RPCClient, addresses, localQueryPath, query, hedgeDelay)
+		return rpc.CallHedged[localQuery, localAnswer](ctx, c.options.RPCClient, addresses, localQueryPath, query, min(hedgeDelay, timeout/4))
 	}
 	near, nearErr := callVoters(c.options.NearVoters, nearVoterTimeout)
 	if nearErr == nil && (near.HasLeader || slices.Equal(c.options.NearVoters, c.options.Voters) || !c.IsConnected()) {

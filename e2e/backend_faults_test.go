@@ -90,7 +90,7 @@ func TestEventsSurviveTheReplacementOfAllGateways(t *testing.T) {
 
 func TestShowEndsAfterItsRegionHasDied(t *testing.T) {
 	t.Parallel()
-	cluster, webhooks := startShoppingCluster(t)
+	cluster, webhooks := startShoppingCluster(t, localcluster.Region{Name: "asia", RelayCount: 1, GatewayCount: 1})
 	webhooks.isDown.Store(true)
 	cluster.startClient("publish", auth.RolePublisher)
 	remote := cluster.GetNode("us-gateway-1")
@@ -183,6 +183,8 @@ func TestAnswersNameASilentRegion(t *testing.T) {
 	t.Parallel()
 	cluster, _ := startShoppingCluster(t)
 	gateway, peers := cluster.GetNode("us-gateway-1"), cluster.ListNodes(config.RoleRelay, "eu")
+	cluster.startClient("publish", auth.RolePublisher)
+	waitForPattern(t, `.*"state":"live".*\n`, cluster.watchAdmin(gateway, sdkShowPath+"/audience"))
 	for _, peer := range peers {
 		requireNoError(t, peer.Pause())
 	}
@@ -190,6 +192,7 @@ func TestAnswersNameASilentRegion(t *testing.T) {
 	if !regexp.MustCompile(`"unconfirmed_regions":.*"region":"eu"`).MatchString(receipt) {
 		t.Errorf("the answer is %q, expected eu among unconfirmed_regions", receipt)
 	}
+	time.Sleep(2 * time.Second) // A count may be that old.
 	body, err := gateway.CallAdmin(newContext(t), http.MethodGet, sdkShowPath+"/audience", nil)
 	requireNoError(t, err)
 	var audience struct {
@@ -201,6 +204,5 @@ func TestAnswersNameASilentRegion(t *testing.T) {
 	for _, peer := range peers {
 		requireNoError(t, peer.Resume())
 	}
-	cluster.startClient("publish", auth.RolePublisher)
 	waitForPattern(t, "sale", cluster.recordCueIDs())
 }
