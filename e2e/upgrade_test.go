@@ -46,12 +46,14 @@ func selectRelease(node *localcluster.Node, executable string) (restore func()) 
 	return func() { node.Executable, *node.Config = "", current }
 }
 
-// stopNodes stops all nodes at once.
+// stopNodes stops all nodes at once. It kills the relays, because their drain could move no viewer.
 func (c sdkCluster) stopNodes() {
 	var stops sync.WaitGroup
 	for _, node := range c.Nodes {
 		stops.Go(func() {
-			if node.IsRunning() {
+			if node.Role == config.RoleRelay {
+				node.Kill()
+			} else if node.IsRunning() {
 				if err := node.Stop(newContext(c.t)); err != nil {
 					c.t.Errorf("stop %s: %v", node.Name, err)
 				}

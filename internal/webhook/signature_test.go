@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"encoding/base64"
 	"os"
 	"path/filepath"
 	"testing"
@@ -24,5 +25,16 @@ func TestSecretFilesAndSignature(t *testing.T) {
 		if _, err := loadText(text); err == nil {
 			t.Errorf("LoadSecrets accepted %q", text)
 		}
+	}
+}
+
+func TestWrappedSecretIsOneSecret(t *testing.T) {
+	encoded, path := base64.StdEncoding.EncodeToString(make([]byte, 64)), filepath.Join(t.TempDir(), "secret")
+	text := "whsec_" + encoded[:64] + "\r\n" + encoded[64:] + "\r\nwhsec_" + encoded[:64] + "\nwhsec_" + encoded[:76] + "\n" + encoded[76:]
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if secrets, err := LoadSecrets(path); err != nil || len(secrets) != 3 || len(secrets[0]) != 64 || len(secrets[1]) != 48 || len(secrets[2]) != 64 {
+		t.Errorf("secrets = %x, %v, expected three of 64, 48 and 64 bytes", secrets, err)
 	}
 }

@@ -29,7 +29,7 @@ import (
 // deployment runs the registry, and the counts and admin API of two regions, in virtual time. A node's address is its
 // name, such as "eu-relay-1". Each region has a store, two gateways and three relays, of which two are its peers.
 type deployment struct {
-	t       *testing.T
+	t       testing.TB
 	ctx     context.Context
 	network *rpctest.Network
 	voters  *registrytest.Registry
@@ -60,21 +60,25 @@ type testNode struct {
 func runWithDeployment(t *testing.T, test func(*deployment)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		d := &deployment{t: t, ctx: ctx, nodes: map[string]*testNode{}}
-		d.network = &rpctest.Network{IsCut: d.isCut, GetDelay: func(from, to string) time.Duration {
-			return map[bool]time.Duration{true: time.Millisecond, false: 40 * time.Millisecond}[from[:2] == to[:2]]
-		}}
-		d.voters = registrytest.Start(ctx, d.network, []string{"eu-voter-1", "eu-voter-2", "eu-voter-3"})
-		for _, region := range []string{"eu", "us"} {
-			for _, name := range []string{"store-1", "gateway-1", "gateway-2", "relay-1", "relay-2", "relay-3"} {
-				d.startNode(region + "-" + name)
-			}
-		}
 		defer time.Sleep(time.Minute) // Calls to the stopped nodes time out.
 		defer cancel()
-		time.Sleep(10 * time.Second)
-		test(d)
+		test(startDeployment(ctx, t))
 	})
+}
+
+func startDeployment(ctx context.Context, t testing.TB) *deployment {
+	d := &deployment{t: t, ctx: ctx, nodes: map[string]*testNode{}}
+	d.network = &rpctest.Network{IsCut: d.isCut, GetDelay: func(from, to string) time.Duration {
+		return map[bool]time.Duration{true: time.Millisecond, false: 40 * time.Millisecond}[from[:2] == to[:2]]
+	}}
+	d.voters = registrytest.Start(ctx, d.network, []string{"eu-voter-1", "eu-voter-2", "eu-voter-3"})
+	for _, region := range []string{"eu", "us"} {
+		for _, name := range []string{"store-1", "gateway-1", "gateway-2", "relay-1", "relay-2", "relay-3"} {
+			d.startNode(region + "-" + name)
+		}
+	}
+	time.Sleep(10 * time.Second)
+	return d
 }
 
 func (d *deployment) update(change func()) {
