@@ -47,6 +47,8 @@ const (
 	burstRate            = 1000
 	redemptionRate       = 200
 	baselineDuration     = 10 * time.Second
+	// backendConnectionCount is twice the posts in flight at 5,000 a second and 300 ms.
+	backendConnectionCount = 3000
 	// electionWindow is how long after the leader's death a post counts as one during the election.
 	electionWindow = 4 * time.Second
 )
@@ -80,13 +82,15 @@ func (b *registryBenchmark) runAtRate(ctx context.Context, name string, rate, co
 		dueTime := startTime.Add(time.Duration(index) * time.Second / time.Duration(rate))
 		time.Sleep(time.Until(dueTime))
 		phase := b.phase.Load()
-		operations.Go(func() {
-			key := fmt.Sprintf("%s, %s, %s", name, phase, operation(index))
-			b.mutex.Lock()
-			defer b.mutex.Unlock()
-			b.samples[key] = append(b.samples[key], time.Since(dueTime).Seconds()*1000)
-		})
+		operations.Go(func() { b.addSample(name, phase, operation(index), dueTime) })
 	}
+}
+
+func (b *registryBenchmark) addSample(name string, phase any, result string, startTime time.Time) {
+	key, duration := fmt.Sprintf("%s, %s, %s", name, phase, result), time.Since(startTime)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.samples[key] = append(b.samples[key], duration.Seconds()*1000)
 }
 
 // postBid returns the status. Half of the bids go to 1% of the auctions.
@@ -136,7 +140,7 @@ func startRegistryBenchmark(t *testing.T) *registryBenchmark {
 		regions = append(regions, localcluster.Region{Name: name, RelayCount: 1, GatewayCount: 1})
 	}
 	b := &registryBenchmark{Cluster: newCluster(t, localcluster.Options{Regions: regions}), t: t, samples: map[string][]float64{}}
-	b.gateway, b.httpClient = b.GetNode("backend-gateway-1"), &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 20_000}}
+	b.gateway, b.httpClient = b.GetNode("backend-gateway-1"), &http.Client{Transport: &http.Transport{MaxConnsPerHost: backendConnectionCount, MaxIdleConnsPerHost: backendConnectionCount}}
 	for _, node := range b.Nodes {
 		node.IsSpare = node.Region == "origins" || node.Region != "backend" && node.Role != config.RoleStore
 		if node.Role == config.RoleStore && node.Config.FindVoterIndex() >= 0 {
@@ -196,15 +200,19 @@ func (b *registryBenchmark) runRedemptions(ctx context.Context, voter *localclus
 		var session ids.SessionID
 		_, _ = cryptorand.Read(session[:])
 		done := make(chan error, 1)
+		request := store.RedeemRequest{Session: session, Epoch: 1, SessionExpiry: expiry, ThroughEpoch: 5, Expiry: expiry}
 		client.Issue(store.IssueRequest{Session: session, ThroughEpoch: 4, Expiry: expiry}, func(generation uint64, err error) {
-			if err != nil {
-				done <- err
-				return
-			}
-			request := store.RedeemRequest{Session: session, Epoch: 1, Generation: generation, SessionExpiry: expiry, ThroughEpoch: 5, Expiry: expiry}
-			go client.Redeem(request, func(err error) { done <- err })
+			request.Generation = generation
+			done <- err
 		})
-		return fmt.Sprint("error ", <-done)
+		err := <-done
+		if err == nil {
+			startTime := time.Now()
+			client.Redeem(request, func(err error) { done <- err })
+			err = <-done
+			b.addSample("redeem", b.phase.Load(), fmt.Sprint("error ", err), startTime)
+		}
+		return fmt.Sprint("error ", err)
 	})
 }
 
