@@ -34,6 +34,7 @@ type deployment struct {
 	*registrytest.Registry
 	t       *testing.T
 	ctx     context.Context
+	stop    context.CancelFunc
 	network *rpctest.Network
 
 	mutex sync.Mutex
@@ -47,11 +48,15 @@ func getRegion(address string) string {
 
 func runDeployment(t *testing.T, test func(*deployment), configure ...func(int, *registry.ServiceOptions)) {
 	t.Parallel()
+	runVoters(t, voterAddresses, test, configure...)
+}
+
+func runVoters(t *testing.T, addresses []string, test func(*deployment), configure ...func(int, *registry.ServiceOptions)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer time.Sleep(time.Minute) // The timeouts of dead nodes pass.
 		defer cancel()
-		d := &deployment{t: t, ctx: ctx}
+		d := &deployment{t: t, ctx: ctx, stop: cancel}
 		d.network = &rpctest.Network{
 			GetDelay: func(from, to string) time.Duration {
 				if getRegion(from) == getRegion(to) {
@@ -65,7 +70,7 @@ func runDeployment(t *testing.T, test func(*deployment), configure ...func(int, 
 				return d.isCut != nil && d.isCut(from, to)
 			},
 		}
-		d.Registry = registrytest.Start(ctx, d.network, voterAddresses, configure...)
+		d.Registry = registrytest.Start(ctx, d.network, addresses, configure...)
 		d.findLeader()
 		test(d)
 	})
@@ -141,10 +146,12 @@ func (n *testNode) startDeliveries(concurrency int, isRefused func(state.Event) 
 	})
 }
 
-func (n *testNode) getDecision() succession.Decision {
+func (n *testNode) getDecision() succession.Decision { return n.getShowDecision(testShow) }
+
+func (n *testNode) getShowDecision(show string) succession.Decision {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return n.decisions[testShow]
+	return n.decisions[show]
 }
 
 func (n *testNode) listEvents() []state.Event {
