@@ -1,20 +1,12 @@
 package consensus_test
 
 import (
-	"encoding/json"
-	"errors"
-	"flag"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
-	"strings"
 	"testing"
+
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
-var runsMutations = flag.Bool("mutations", false, "run the tests once without each safety rule, which takes minutes")
-
-var mutations = []struct{ rule, path, original, replacement string }{
+var mutations = []testtool.Mutation{
 	{"survey", "survey.go", "isComplete := len(unreachable) == 0 ||", "isComplete := len(unreachable) < majority ||"},
 	{"survey includes the leader", "survey.go", "&& leaderTerm == summary.Term", ""},
 	{"survey outlasts candidacies", "survey.go", "r.LinkAge >= minReportAge", "id != v.id"},
@@ -32,28 +24,4 @@ var mutations = []struct{ rule, path, original, replacement string }{
 	{"time never decreases", "applier.go", "max(a.Time, header.Time)", "header.Time"},
 }
 
-func TestEachSafetyRuleIsNeeded(t *testing.T) {
-	if !*runsMutations {
-		t.Skip("needs -mutations")
-	}
-	for _, mutation := range mutations {
-		t.Run(mutation.rule, func(t *testing.T) {
-			t.Parallel()
-			source, err := os.ReadFile(mutation.path)
-			if count := strings.Count(string(source), mutation.original); err != nil || count != 1 {
-				t.Fatalf("%s contains %q %d times, expected once: %v", mutation.path, mutation.original, count, err)
-			}
-			mutantPath, overlayPath := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
-			mutant := strings.Replace(string(source), mutation.original, mutation.replacement, 1)
-			overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{mutation.path: mutantPath}})
-			if err := errors.Join(err, os.WriteFile(mutantPath, []byte(mutant), 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
-				t.Fatal(err)
-			}
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", ".").CombinedOutput()
-			failures := regexp.MustCompile(`(?m)^--- FAIL: \w+`).FindAllString(string(output), -1)
-			if t.Log(failures); len(failures) == 0 {
-				t.Errorf("no test fails without this rule:\n%s", output)
-			}
-		})
-	}
-}
+func TestEachSafetyRuleIsNeeded(t *testing.T) { testtool.CheckMutations(t, mutations) }

@@ -86,13 +86,16 @@ type repair struct {
 	apply func()
 }
 
-// TestSimulation fails if any rule in testdata/mutations.txt is removed, which scripts/check-mutations.sh shows. A seed
+// TestSimulation fails without any one of the rules in mutation_test.go. A seed
 // fixes the faults and the workload, but not the order of goroutines or the election timeouts.
 func TestSimulation(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		hasFailed := t.Failed
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
+			if t.Parallel(); hasFailed() {
+				t.Skip("another seed has failed")
+			}
 			s := &simulation{random: rand.New(rand.NewPCG(uint64(seed), 0)), repairs: map[string]repair{}}
 			addresses := slices.Concat(voterAddresses, []string{"a-voter2:1", "b-voter2:1"}[:seed%2*2])
 			runVoters(t, addresses, s.run)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media/cue"
+	"github.com/liverelay/liverelay/internal/shows/succession"
 )
 
 func TestIDHasOneContentForTwelveHours(t *testing.T) {
@@ -117,4 +118,21 @@ func TestLateImportDoesNotOutrankALiveShow(t *testing.T) {
 	ended := Event{Type: "show.ended", Reason: ReasonHostAbsent, Sequence: uint64(r.now + hour), Time: r.now / millisecond}
 	r.apply(Command{Import: []ImportedShow{{Show: testShow, Latest: ended, Undelivered: []Event{ended}}}})
 	r.expectEvents("live", "ended host_absent", "live")
+}
+
+func TestImportedShowEndsOnlyByAnEndThatFollowsIt(t *testing.T) {
+	for endOffset, expected := range map[int64]string{-hour: "host_reconnecting", second: "ended"} {
+		for order := range 2 {
+			r := newTestRegistry(t)
+			live := Event{Type: "show.live", Sequence: uint64(r.now), Time: r.now / millisecond}
+			end := succession.End{Time: r.now + endOffset, Cutoff: (r.now + endOffset) / second}
+			commands := []Command{{Import: []ImportedShow{{Show: testShow, Latest: live}}}, {Show: testShow, End: &end}}
+			r.advance(minute)
+			r.apply(commands[order])
+			r.apply(commands[1-order])
+			if events := r.takeEvents(); events[len(events)-1].Type != "show."+expected {
+				t.Fatalf("end after %d µs, order %d: events = %+v, expected %s last", endOffset, order, events, expected)
+			}
+		}
+	}
 }

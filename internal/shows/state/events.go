@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/liverelay/liverelay/internal/media/cue"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/shows/succession"
 )
 
 // The values of Event.Reason, and those of Event.Type that are no state.
@@ -127,15 +129,19 @@ func (s *State) importShow(sh *show, imported ImportedShow) {
 		return
 	}
 	sh.Sequence = latest.Sequence
+	if len(sh.Publishers) > 0 && sh.State != control.ShowStateNotStarted {
+		s.setState(sh, sh.State, sh.Reason) // The registry's own state is newer, and needs the highest sequence.
+		return
+	}
+	// Only an end that follows the event concerns its show, and not one of an earlier show of the name.
+	sh.Live = succession.Publisher{ID: succession.PublisherID(latest.Time * millisecond), TokenIssuedAt: math.MaxInt64}
+	sh.State, sh.Reason, sh.ExitTime = control.ShowStateHostReconnecting, "", s.Time
 	switch {
-	case sh.Live.ID != 0 || sh.Reason == ReasonOperator: // The registry's own state is newer, and needs the highest sequence.
-		s.setState(sh, sh.State, sh.Reason)
 	case latest.Type == FormatEventType(control.ShowStateEnded):
-		sh.State, sh.Reason, sh.ExitTime = control.ShowStateEnded, latest.Reason, min(latest.Time*millisecond, s.Time)-absenceTimeout
+		sh.State, sh.Reason, sh.ExitTime = control.ShowStateEnded, latest.Reason, min(int64(sh.Live.ID), s.Time)-absenceTimeout
+	case sh.End.Covers(sh.Live):
+		s.setState(sh, control.ShowStateEnded, ReasonOperator)
 	case latest.Type == FormatEventType(control.ShowStateLive):
-		sh.ExitTime = s.Time
 		s.setState(sh, control.ShowStateHostReconnecting, "")
-	default:
-		sh.State, sh.Reason, sh.ExitTime = control.ShowStateHostReconnecting, "", s.Time
 	}
 }

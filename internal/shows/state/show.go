@@ -112,9 +112,10 @@ func (s *State) endShow(sh *show, end succession.End) {
 	sh.End = end
 	sh.Patch.removeUntil(end.Time)
 	var last *succession.Publisher
+	isLiveEnded := end.Covers(sh.Live)
 	sh.Publishers = slices.DeleteFunc(sh.Publishers, func(p publisher) bool {
 		if end.Covers(p.Publisher) {
-			last = &p.Publisher
+			last, isLiveEnded = &p.Publisher, isLiveEnded || p.ID == sh.Live.ID
 		}
 		return end.Covers(p.Publisher)
 	})
@@ -123,7 +124,7 @@ func (s *State) endShow(sh *show, end succession.End) {
 			s.closeConnection(sh, c, succession.CloseEnded)
 		}
 	}
-	switch isLiveEnded := end.Covers(sh.Live) || sh.findPublisher(sh.Live.ID) == nil; {
+	switch {
 	case sh.State != control.ShowStateNotStarted && sh.Reason != ReasonOperator && isLiveEnded:
 		s.setState(sh, control.ShowStateEnded, ReasonOperator)
 	case last != nil && !isLiveEnded:
