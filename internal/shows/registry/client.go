@@ -81,11 +81,7 @@ func NewClient(options ClientOptions) *Client {
 // Run keeps a stream to the leader until ctx ends.
 func (c *Client) Run(ctx context.Context) {
 	for ctx.Err() == nil {
-		stream := c.connect(ctx)
-		if stream == nil {
-			return
-		}
-		err := c.serveStream(ctx, stream)
+		err := c.runStream(ctx)
 		c.handleDisconnection()
 		if ctx.Err() == nil {
 			c.options.Logger.Info("lost the registry's leader", "error", err)
@@ -143,12 +139,15 @@ func (c *Client) connect(ctx context.Context) *rpc.Stream {
 	}
 }
 
-func (c *Client) serveStream(ctx context.Context, stream *rpc.Stream) error {
+func (c *Client) runStream(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()
-	defer stream.Close()
+	stream := c.connect(ctx)
+	if stream == nil {
+		return ctx.Err()
+	}
 	c.mutex.Lock()
 	c.isConnected, c.reports.mustOpenSession = true, c.session != 0
 	c.output.Delivered = append(c.output.Delivered, c.events.recentSerials...)

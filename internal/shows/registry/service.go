@@ -38,6 +38,8 @@ type Service struct {
 	// mutex also guards each leadership. Group.Submit may call back at once, so its caller must not hold it.
 	mutex sync.Mutex
 	state *state.State
+	// isRestoring means that state is an empty placeholder.
+	isRestoring bool
 	// term is nil after Run.
 	term *term
 	// clockTime is the latest result of GetTime, or the latest entry's time if that is higher. It was read at localTime.
@@ -85,15 +87,20 @@ func (s *Service) Snapshot() func(io.Writer) error {
 	return s.state.Snapshot()
 }
 
-// Restore implements consensus.StateMachine.
+// Restore implements consensus.StateMachine. It drops the old state first, so that the voter never holds two.
 func (s *Service) Restore(input io.Reader) error {
+	s.setState(state.New(), true)
 	restored, err := state.Restore(input)
 	if err == nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.state = restored
+		s.setState(restored, false)
 	}
 	return err
+}
+
+func (s *Service) setState(next *state.State, isRestoring bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.state, s.isRestoring = next, isRestoring
 }
 
 // GetStatistics returns the sizes of the applied state.
@@ -222,12 +229,12 @@ func forwardStream(stream *rpc.Stream, messages <-chan []byte, leaderStream *rpc
 
 func (s *Service) answerLocalQuery(_ context.Context, query localQuery) (localAnswer, error) {
 	status, now := s.group.GetStatus(), s.GetTime()
-	if !status.IsCurrent {
-		return localAnswer{}, rpc.NewError(http.StatusServiceUnavailable, "this voter has not caught up with the registry")
-	}
 	isImporting := s.options.IsImporting != nil && s.options.IsImporting()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if !status.IsCurrent || s.isRestoring {
+		return localAnswer{}, rpc.NewError(http.StatusServiceUnavailable, "this voter has not caught up with the registry")
+	}
 	answer := localAnswer{HasLeader: status.Leader != ""}
 	if query.Region != "" {
 		answer.Nodes = s.state.ListNodes(now.UnixMicro(), query.Region)

@@ -276,10 +276,10 @@ func (s *simulation) checkPublishers(show *simulatedShow) (hasSender bool) {
 	if s.now.Sub(show.generationTime) < settleDuration-connectionTimeout-5*time.Second {
 		s.fail("%s: sources alternate", show.name)
 	}
-	if !hasSender {
-		return false
-	}
 	source := show.feeds[0].route.connection
+	if !hasSender || source == nil {
+		return hasSender
+	}
 	for _, f := range show.feeds {
 		isCutOff := show.mediaSides[f.relay.index] != show.mediaSides[source.feed.relay.index]
 		if f.route.connection != source || !isCutOff && s.now.Sub(f.mediaTime) > stepDuration ||

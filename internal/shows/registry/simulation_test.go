@@ -149,11 +149,14 @@ func (s *simulation) run(d *deployment) {
 	for index := range s.gateways {
 		s.restartGateway(index)
 	}
-	// The standby of the last show never gets its source's media.
+	// The standbys of the last two shows never get their source's media, and the second of them also loses the registry.
 	s.shows = []*simulatedShow{
 		{name: "first"}, {name: "second"}, {name: "solo", encoders: []*encoder{{relayIndex: faultyRelayCount}}},
 		{name: "media-fault", mediaSides: [...]int{faultyRelayCount + 1: 1}, encoders: []*encoder{
 			{relayIndex: faultyRelayCount}, {relayIndex: faultyRelayCount + 1, publisher: succession.Publisher{IsStandby: true}},
+		}},
+		{name: "displaced", mediaSides: [len(relayNames)]int{0: 1}, encoders: []*encoder{
+			{relayIndex: faultyRelayCount}, {publisher: succession.Publisher{IsStandby: true}},
 		}},
 	}
 	time.Sleep(time.Until(s.startTime))
@@ -226,7 +229,7 @@ func (s *simulation) injectFault(random *rand.Rand) {
 			voter = index
 		}
 	}
-	switch action := random.IntN(32); action {
+	switch action := random.IntN(33); action {
 	case 0, 1, 2, 3:
 		s.partitionNetwork(random, action)
 	case 4, 5, 6, 7:
@@ -263,6 +266,8 @@ func (s *simulation) injectFault(random *rand.Rand) {
 		})
 	case 16:
 		startFault(gatewayNames[gatewayIndex], "pauses", s.getGateway(gatewayIndex).process.Pause)
+	case 17:
+		startFault("d-relay", "pauses", s.auctionOrigin.process.Pause)
 	default:
 		s.changeShow(random, s.shows[random.IntN(2)], endTime)
 	}

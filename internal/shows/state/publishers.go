@@ -15,6 +15,8 @@ const (
 	connectionTimeout = 30 * second
 	// maxPastPublisherCount bounds the history of an encoder that restarts all the time.
 	maxPastPublisherCount = 64
+	// maxConnectionCount bounds the time that one show's decision takes from all others.
+	maxConnectionCount = 32
 )
 
 // publisher is what all connections of one encoder share, as the first of them has stated it.
@@ -24,6 +26,8 @@ type publisher struct {
 	ExitTime int64 `cbor:"2,keyasint,omitzero"`
 	// IsWaiting keeps the result of findPrimary once the publishers that caused it are forgotten.
 	IsWaiting bool `cbor:"3,keyasint,omitzero"`
+	// LostRegion is set if the publisher's connection has expired with its session, so that it may still be on air there.
+	LostRegion string `cbor:"4,keyasint,omitzero"`
 }
 
 type connection struct {
@@ -50,8 +54,11 @@ func (sh *show) findConnection(id succession.ConnectionID) *connection {
 func (s *State) applyReport(sh *show, session SessionID, report succession.Report) {
 	s.endShow(sh, report.End)
 	report.Show, report.End = "", succession.End{}
-	region := s.Sessions[session].Node.Region
-	sh.LostRegions = slices.DeleteFunc(slices.Clone(sh.LostRegions), func(lost string) bool { return lost == region })
+	for index, p := range sh.Publishers { // An encoder without the parameter reconnect returns with its token.
+		if p.ID == report.Publisher.ID || p.ID < report.Publisher.ID && p.Token == report.Publisher.Token {
+			sh.Publishers[index].LostRegion = ""
+		}
+	}
 	isEnded, isNew := sh.End.Covers(report.Publisher), sh.findPublisher(report.Publisher.ID) == nil
 	if isNew && !isEnded {
 		s.forgetPublishers(sh)
@@ -65,7 +72,7 @@ func (s *State) applyReport(sh *show, session SessionID, report succession.Repor
 		s.setState(sh, control.ShowStateEnded, ReasonOperator)
 	case isNew && !isEnded && sh.Source == 0 && sh.State != control.ShowStateLive &&
 		report.Status >= succession.StatusSilent && report.StatusTime > sh.ExitTime:
-		sh.Live, sh.Region = report.Publisher, region
+		sh.Live, sh.Region = report.Publisher, s.Sessions[session].Node.Region
 		s.setState(sh, control.ShowStateLive, "")
 	}
 	c := sh.findConnection(report.Connection)
@@ -74,15 +81,34 @@ func (s *State) applyReport(sh *show, session SessionID, report succession.Repor
 		return
 	}
 	if c == nil {
+		s.limitConnections(sh)
 		sh.Connections = append(sh.Connections, connection{Session: session})
 		c = &sh.Connections[len(sh.Connections)-1]
 	}
 	if c.Report = report; isEnded {
 		c.CloseReason = succession.CloseEnded
 	}
-	// A publisher that crashes is absent from its last frame, and a silent one from its last packet.
-	exitTime := min(max(report.StatusTime, s.Time-connectionTimeout), s.Time)
-	s.removeConnections(sh, exitTime, func(c *connection) bool { return c.Status == succession.StatusClosed })
+	if report.Status == succession.StatusClosed {
+		// A publisher that crashes is absent from its last frame, and a silent one from its last packet.
+		exitTime := min(max(report.StatusTime, s.Time-connectionTimeout), s.Time)
+		sh.removeConnections(exitTime, func(c *connection) bool { return c.Connection == report.Connection })
+	}
+}
+
+// limitConnections makes room for one more. It closes the oldest of those with the least media, and never the source.
+func (s *State) limitConnections(sh *show) {
+	var worst *connection
+	openCount := 0
+	for index := range sh.Connections {
+		if c := &sh.Connections[index]; c.CloseReason == 0 {
+			if openCount++; c.Connection != sh.Source && (worst == nil || c.Status > worst.Status) {
+				worst = c
+			}
+		}
+	}
+	if openCount >= maxConnectionCount && worst != nil {
+		s.closeConnection(sh, worst, succession.CloseReplaced)
+	}
 }
 
 func (sh *show) recordExit(id succession.PublisherID, exitTime int64) {
@@ -99,7 +125,7 @@ func (s *State) closeConnection(sh *show, c *connection, reason succession.Close
 	}
 }
 
-func (s *State) removeConnections(sh *show, exitTime int64, shouldRemove func(*connection) bool) {
+func (sh *show) removeConnections(exitTime int64, shouldRemove func(*connection) bool) {
 	sh.Connections = slices.DeleteFunc(sh.Connections, func(c connection) bool {
 		isRemoved := shouldRemove(&c)
 		if isRemoved && c.CloseReason == 0 {
@@ -109,21 +135,20 @@ func (s *State) removeConnections(sh *show, exitTime int64, shouldRemove func(*c
 	})
 }
 
-// findExitTime returns the present time for a publisher with an open connection.
-func (s *State) findExitTime(sh *show, p *publisher) int64 {
-	if slices.ContainsFunc(sh.Connections, func(c connection) bool { return c.Publisher.ID == p.ID && c.CloseReason == 0 }) {
-		return s.Time
+func (sh *show) listConnectedPublishers() (ids []succession.PublisherID) {
+	for index := range sh.Connections {
+		if c := &sh.Connections[index]; c.CloseReason == 0 {
+			ids = append(ids, c.Publisher.ID)
+		}
 	}
-	return p.ExitTime
+	return ids
 }
 
 func (s *State) forgetPublishers(sh *show) {
-	var keptPublishers []publisher
 	primary, waitingIDs := s.findPrimary(sh)
+	keptPublishers, neededIDs := sh.Publishers[:0], append(sh.listConnectedPublishers(), sh.Live.ID, primary.ID)
 	for index, p := range sh.Publishers {
-		exitTime := s.findExitTime(sh, &p)
-		if exitTime == s.Time || p.ID == sh.Live.ID || p.ID == primary.ID ||
-			len(sh.Publishers)-index <= maxPastPublisherCount && s.Time-exitTime < showRetention {
+		if slices.Contains(neededIDs, p.ID) || len(sh.Publishers)-index <= maxPastPublisherCount && s.Time-p.ExitTime < showRetention {
 			p.IsWaiting = p.IsWaiting || len(keptPublishers) < index && slices.Contains(waitingIDs, p.ID)
 			keptPublishers = append(keptPublishers, p)
 		}
@@ -134,9 +159,11 @@ func (s *State) forgetPublishers(sh *show) {
 // findPrimary returns the latest regular publisher, except for those that wait because they continue a replaced encoder.
 // The result depends on the offer times, and not on the order of the reports, so a partition does not change it.
 func (s *State) findPrimary(sh *show) (primary publisher, waitingIDs []succession.PublisherID) {
-	waitEndTimes := map[succession.TokenDigest]int64{}
+	waitEndTimes, connectedIDs := map[succession.TokenDigest]int64{}, sh.listConnectedPublishers()
 	for _, p := range sh.Publishers {
-		p.ExitTime = s.findExitTime(sh, &p)
+		if slices.Contains(connectedIDs, p.ID) {
+			p.ExitTime = s.Time
+		}
 		switch offerTime := int64(p.ID); {
 		case p.IsStandby:
 		case p.IsWaiting || offerTime < waitEndTimes[p.Token]:
@@ -157,6 +184,9 @@ func (s *State) pickSource(sh *show) (best *connection) {
 	primary, _ := s.findPrimary(sh)
 	for index := range sh.Connections {
 		old := &sh.Connections[index]
+		if old.CloseReason != 0 {
+			continue
+		}
 		for _, other := range sh.Connections {
 			switch {
 			case other.CloseReason != 0:

@@ -157,3 +157,16 @@ func TestSessionFencesItsReports(t *testing.T) {
 	r.openSession(1, report)
 	r.expectSource(report)
 }
+
+func TestShowHasALimitedNumberOfConnections(t *testing.T) {
+	r := newTestRegistry(t)
+	regular, standbys := r.publish(1, 1), make([]succession.Report, 1000)
+	for index := range standbys {
+		standbys[index] = r.makeReport(2)
+		standbys[index].Publisher.IsStandby = true
+	}
+	r.report(2, standbys...)
+	r.expectSource(regular)
+	r.expectCloseReason(2, standbys[len(standbys)-maxConnectionCount], succession.CloseReplaced)
+	r.expectCloseReason(2, standbys[len(standbys)-maxConnectionCount+1], 0)
+}

@@ -18,7 +18,7 @@ type ShowInfo struct {
 	// Subject and Region are those of the latest publisher that was on air.
 	Subject string `cbor:"4,keyasint,omitzero"`
 	Region  string `cbor:"5,keyasint,omitzero"`
-	// IsRegionUnreachable means that the show has no source here, but may be on air in Region.
+	// IsRegionUnreachable means that the show is host_reconnecting, but may be on air in Region.
 	IsRegionUnreachable bool `cbor:"6,keyasint,omitzero"`
 	// LatestCueTime is the PostTime of the latest cue that is held, or 0.
 	LatestCueTime int64 `cbor:"7,keyasint,omitzero"`
@@ -33,7 +33,7 @@ func (s *State) describeShow(name string, sh *show) ShowInfo {
 		info.Settings = sh.Live.Settings
 	}
 	info.Settings = sh.Patch.Values.Apply(info.Settings)
-	if region := s.findUnreachableRegion(sh, s.Time); region != "" && sh.Source == 0 {
+	if region := s.findLostRegion(sh, s.Time, s.Time); region != "" && sh.State == control.ShowStateHostReconnecting {
 		info.Region, info.IsRegionUnreachable = region, true
 	}
 	if len(sh.Cues) > 0 {
@@ -78,8 +78,8 @@ func (s *State) FindOrigin(name string) (session SessionID, region string) {
 	if source := sh.findConnection(sh.Source); source != nil {
 		return source.Session, s.Sessions[source.Session].Node.Region
 	}
-	if len(sh.LostRegions) > 0 {
-		return 0, sh.LostRegions[0]
+	if sh.State == control.ShowStateHostReconnecting {
+		return 0, s.findLostRegion(sh, s.Time, 0)
 	}
 	return 0, ""
 }

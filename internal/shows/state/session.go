@@ -73,7 +73,7 @@ func (s *State) applyReports(batch *Reports) {
 	for _, name := range slices.Sorted(maps.Keys(reportsByShow)) {
 		s.updateConnections(name, id, func(sh *show) {
 			reports := reportsByShow[name]
-			s.removeConnections(sh, s.Time, func(c *connection) bool {
+			sh.removeConnections(s.Time, func(c *connection) bool {
 				isReported := func(report succession.Report) bool { return report.Connection == c.Connection }
 				return batch.Node != nil && c.Session == id && !slices.ContainsFunc(reports, isReported)
 			})
@@ -113,27 +113,31 @@ func (s *State) closeSession(id SessionID, hasExpired bool) {
 	}
 	session, exitTime := s.Sessions[id], s.Time
 	delete(s.Sessions, id)
+	isRegionReachable, hasRestarted := false, false
+	for _, other := range s.Sessions {
+		if other.Node.Region == session.Node.Region && other.Node.LossTime == 0 {
+			isRegionReachable, hasRestarted = true, hasRestarted || other.Node.Name == session.Node.Name
+		}
+	}
+	if !isRegionReachable {
+		delete(s.RegionTimes, session.Node.Region)
+	}
 	if hasExpired {
-		session.Node.LossTime, exitTime = s.Time, s.Time-SessionTimeout.Microseconds()
-		s.Sessions[id] = session
+		if session.Node.LossTime, exitTime = s.Time, s.Time-SessionTimeout.Microseconds(); !hasRestarted {
+			s.Sessions[id] = session
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.sessionShows[id])) {
 		s.updateConnections(name, id, func(sh *show) {
-			s.removeConnections(sh, exitTime, func(c *connection) bool {
-				if hasExpired && c.Session == id && c.CloseReason == 0 && !slices.Contains(sh.LostRegions, session.Node.Region) {
-					sh.LostRegions = append(slices.Clip(sh.LostRegions), session.Node.Region)
+			sh.removeConnections(exitTime, func(c *connection) bool {
+				if p := sh.findPublisher(c.Publisher.ID); hasExpired && c.Session == id && c.CloseReason == 0 && p != nil {
+					p.LostRegion = session.Node.Region
 				}
 				return c.Session == id
 			})
 		})
 	}
 	delete(s.sessionShows, id)
-	for _, other := range s.Sessions {
-		if other.Node.Region == session.Node.Region && other.Node.LossTime == 0 {
-			return
-		}
-	}
-	delete(s.RegionTimes, session.Node.Region)
 }
 
 // ListSuspicions returns the sources that some waiting connection's relay does not receive, in no order.

@@ -20,7 +20,7 @@ const (
 	showRetention = hour
 )
 
-// show replaces Cues and LostRegions on a change, because snapshots and decisions share them.
+// show replaces Cues on a change, because snapshots share them.
 type show struct {
 	Name string `cbor:"1,keyasint"`
 	// Publishers are in the order of their offers.
@@ -39,15 +39,13 @@ type show struct {
 	HasVideoStopped bool                 `cbor:"11,keyasint,omitzero"`
 	VideoSequence   uint64               `cbor:"12,keyasint,omitzero"`
 	// ExitTime is the latest time at which the show lost a connection.
-	ExitTime int64 `cbor:"13,keyasint,omitzero"`
-	// LostRegions are those whose connections have expired with their sessions, and have not been reported again.
-	LostRegions []string       `cbor:"14,keyasint,omitempty"`
-	End         succession.End `cbor:"15,keyasint,omitzero"`
+	ExitTime int64          `cbor:"13,keyasint,omitzero"`
+	End      succession.End `cbor:"14,keyasint,omitzero"`
 
-	Patch patch     `cbor:"16,keyasint,omitzero"`
-	Cues  []cue.Cue `cbor:"17,keyasint,omitempty"`
+	Patch patch     `cbor:"15,keyasint,omitzero"`
+	Cues  []cue.Cue `cbor:"16,keyasint,omitempty"`
 	// Deadline is the show's entry in State.deadlines, or 0.
-	Deadline int64 `cbor:"18,keyasint,omitzero"`
+	Deadline int64 `cbor:"17,keyasint,omitzero"`
 
 	epoch uint64
 }
@@ -91,7 +89,7 @@ func (s *State) setState(sh *show, state control.ShowState, reason string) {
 	sh.State, sh.Reason, sh.Sequence = state, reason, s.pickSequence(sh.Sequence)
 	event := Event{Type: FormatEventType(state), Sequence: sh.Sequence, Reason: reason, Subject: sh.Live.Subject}
 	if state == control.ShowStateEnded {
-		sh.HasVideoStopped, sh.LostRegions = false, nil
+		sh.HasVideoStopped = false
 	}
 	if reason == ReasonOperator {
 		event.Message, event.Time = sh.End.Message, sh.End.Time/millisecond
@@ -138,12 +136,13 @@ func (s *State) endShow(sh *show, end succession.End) {
 	s.decide(sh)
 }
 
-// findUnreachableRegion returns a region in which the show may have a publisher that has not been able to report since
-// the time limit, or "".
-func (s *State) findUnreachableRegion(sh *show, limit int64) string {
-	for _, region := range sh.LostRegions {
-		if returnTime, isReachable := s.RegionTimes[region]; !isReachable || returnTime > limit {
-			return region
+// findLostRegion returns the region of a publisher whose session has expired within unreachableTimeout before now, or
+// "". It ignores a region that has been reachable since before limit.
+func (s *State) findLostRegion(sh *show, now, limit int64) string {
+	for _, p := range slices.Backward(sh.Publishers) {
+		returnTime, isReachable := s.RegionTimes[p.LostRegion]
+		if p.LostRegion != "" && now < p.ExitTime+unreachableTimeout && (!isReachable || returnTime > limit) {
+			return p.LostRegion
 		}
 	}
 	return ""
@@ -170,14 +169,15 @@ func (s *State) findDeadline(sh *show) int64 {
 }
 
 func (s *State) expireShow(sh *show) {
-	absence := s.Time - sh.ExitTime
 	switch {
-	case sh.Source != 0 || absence < absenceTimeout:
-	case sh.State == control.ShowStateHostReconnecting && s.findUnreachableRegion(sh, s.Time-regionReturnTime) == "":
-		s.setState(sh, control.ShowStateEnded, ReasonHostAbsent)
+	case sh.Source != 0 || s.Time < sh.ExitTime+absenceTimeout:
 	case sh.State == control.ShowStateHostReconnecting:
-		if absence >= unreachableTimeout && s.findUnreachableRegion(sh, s.Time) != "" {
-			s.setState(sh, control.ShowStateEnded, ReasonRegionUnreachable)
+		reason := ReasonHostAbsent
+		if s.findLostRegion(sh, sh.ExitTime+absenceTimeout, s.Time) != "" {
+			reason = ReasonRegionUnreachable
+		}
+		if s.findLostRegion(sh, s.Time, s.Time-regionReturnTime) == "" {
+			s.setState(sh, control.ShowStateEnded, reason)
 		}
 	case s.Time >= max(sh.ExitTime+absenceTimeout, sh.End.Time)+showRetention:
 		*sh = show{

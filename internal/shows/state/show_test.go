@@ -211,3 +211,37 @@ func TestOutboxDropsEventsAfterADay(t *testing.T) {
 		t.Fatalf("statistics = %+v, expected one dropped event", r.GetStatistics())
 	}
 }
+
+func TestPublisherThatHasLeftADeadRegionEndsItsShowAsUsual(t *testing.T) {
+	for token, duration := range map[succession.TokenDigest]int64{1: second, 2: hour} {
+		r := newTestRegistry(t)
+		r.publish(3, 1)
+		r.apply(Command{ExpireSession: 3})
+		moved := r.publish(1, token)
+		r.advance(duration)
+		r.setStatus(1, &moved, succession.StatusClosed)
+		r.advance(absenceTimeout)
+		r.expectEvents("live", "host_reconnecting", "live", "host_reconnecting", "ended host_absent")
+	}
+}
+
+func TestSecondPublisherThatStopsDoesNotEndAShowBeyondAPartition(t *testing.T) {
+	r := newTestRegistry(t)
+	r.publish(3, 1)
+	r.apply(Command{ExpireSession: 3})
+	other := r.publish(1, 2)
+	r.setStatus(1, &other, succession.StatusClosed)
+	r.advance(9 * minute)
+	r.expectEvents("live", "host_reconnecting", "live", "host_reconnecting")
+	r.advance(minute)
+	r.expectEvents("ended region_unreachable")
+}
+
+func TestNodeThatRestartsBeforeItsSessionExpiresIsNotLost(t *testing.T) {
+	r := newTestRegistry(t)
+	r.apply(Command{Reports: &Reports{Session: 4, Number: 1, Node: new(r.Sessions[3].Node)}})
+	r.apply(Command{ExpireSession: 3})
+	if nodes := r.ListNodes(r.now, "us"); len(nodes) != 1 || nodes[0].LossTime != 0 {
+		t.Fatalf("nodes = %+v, expected one with an open session", nodes)
+	}
+}
