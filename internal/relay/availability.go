@@ -16,7 +16,7 @@ func (r *Relay) Availability() (value availability.Value, spareCapacity int) {
 func (r *Relay) publishLoad() {
 	load := membership.Load{
 		ViewerCount: r.viewerCount(), PublisherCount: r.group.Admission.Slots(admission.RoleHost).UsedCount(),
-		PublisherCapacity: r.group.Admission.UpdatePublisherCapacity(), Availability: r.group.Admission.Availability(),
+		PublisherCapacity: r.group.Admission.UpdatePublisherCapacity(r.measureCPUShare()), Availability: r.group.Admission.Availability(),
 	}
 	r.members.UpdateSelf(func(self *membership.Member) { self.Load = load })
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/overload"
 	"github.com/liverelay/liverelay/internal/support/periodic"
 	"github.com/liverelay/liverelay/internal/support/processors"
@@ -44,4 +45,20 @@ func (r *Relay) readHostCounters(queueDrops *qdisc.DropCounter) hostCounters {
 		counters.dropCount += conn.Counters.SendDrops.Load()
 	}
 	return counters
+}
+
+// measureCPUShare returns the process's CPU time since the previous call, over the most that its shards could use. The
+// shards' own busy time would also count each wait for a processor, of which a lightly loaded process keeps only one or two.
+func (r *Relay) measureCPUShare() float64 {
+	if r.group.Admission.Slots(admission.RoleHost).UsedCount() == 0 {
+		r.cpuSample = hostCounters{}
+		return 0
+	}
+	previous := r.cpuSample
+	r.cpuSample = hostCounters{time: time.Now(), cpuTime: processors.ReadCPUTime()}
+	if previous.time.IsZero() || !r.cpuSample.time.After(previous.time) {
+		return 0
+	}
+	coreCount := min(len(r.group.Shards()), processors.InitialCount())
+	return float64(r.cpuSample.cpuTime-previous.cpuTime) / float64(r.cpuSample.time.Sub(previous.time)) / float64(coreCount)
 }

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// New publishers may fill newPublisherLoad of the shards' time and of the cache. The room up to returningPublisherLoad
+	// New publishers may fill newPublisherLoad of the CPU time and of the cache. The room up to returningPublisherLoad
 	// is for the running shows of an origin that has died.
 	newPublisherLoad       = 0.65
 	returningPublisherLoad = 0.85
@@ -46,10 +46,10 @@ func (l *publisherLimit) computeCapacity(maxLoad float64, maxCount int) int {
 	return maxCount
 }
 
-// UpdatePublisherCapacity must be called by one goroutine, every 100 ms. It returns the number of publishers from which the
-// relay refuses new ones.
-func (c *Controller) UpdatePublisherCapacity() int {
-	load := max(c.Overload.Plan().MeanBusyShare, c.options.Cascade.GetCacheShare())
+// UpdatePublisherCapacity must be called by one goroutine, every 100 ms, with the used share of the CPU time that the shards
+// can get. It returns the number of publishers from which the relay refuses new ones.
+func (c *Controller) UpdatePublisherCapacity(cpuShare float64) int {
+	load := max(cpuShare, c.options.Cascade.GetCacheShare())
 	c.publishers.recordSample(load, c.slots[RoleHost].UsedCount(), c.options.MaxHostCount)
 	return c.publishers.computeCapacity(newPublisherLoad, c.options.MaxHostCount)
 }

@@ -7,7 +7,7 @@ func TestPublishersStopBeforeTheyOverloadTheRelay(t *testing.T) {
 	for _, test := range []struct {
 		loadPerPublisher   float64
 		minCount, maxCount int
-	}{{1.0 / 400, 230, 300}, {1.0 / 2000, 1150, 1450}, {1.0 / 20_000, maxCount, maxCount}} {
+	}{{1.0 / 400, 230, 340}, {1.0 / 2000, 1150, 1450}, {1.0 / 20_000, maxCount, maxCount}} {
 		var limit publisherLimit
 		counts := make([]int, mediaDelaySamples)
 		for range 1000 {

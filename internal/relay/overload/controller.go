@@ -128,9 +128,6 @@ func (c *Controller) makePlan(now time.Time, total *Sample) *Plan {
 		LoweredCount: total.loweredCount, SuspendedCount: total.suspendedCount,
 		Utilization: c.cpu.meanBusyShare / usableShare,
 	}
-	for index := range c.samples {
-		plan.MeanBusyShare += c.samples[index].BusyShare / float64(len(c.samples))
-	}
 	if c.cpu.capacity > 0 {
 		c.planDegradation(now, plan, total)
 		plan.applyCapacity(availability.ReasonCPU, c.cpu.capacity, total.demand, total.viewerCount)

@@ -69,8 +69,6 @@ type Plan struct {
 	MoveShare float64
 	// Utilization is the demand over the estimated capacity. Above 1, the region needs more relays.
 	Utilization float64
-	// MeanBusyShare is the part of their time for which the shards have worked since the previous Plan.
-	MeanBusyShare float64
 	// LoweredCount and SuspendedCount are the viewers with a capped rendition, and without video.
 	LoweredCount, SuspendedCount int
 
