@@ -124,7 +124,7 @@ func TestStatusPageSaysWhatEachLossMeansForViewers(t *testing.T) {
 	// The two origins keep running, and serve no viewers.
 	cluster.GetNode("store-2").Kill()
 	cluster.GetNode("relay-1").Kill()
-	waitForPageText(t, page, `(?s)Status\s+Outage: no relay serves viewers.*no quorum\. You cannot post cues`)
+	waitForPageText(t, page, `(?s)Status\s+Outage: no relay serves viewers.*no quorum\. You cannot revoke.*no leader.*You cannot post cues`)
 	waitForValue(t, page, severities, "outage,degraded,minor")
 	checkLayout(t, page, "status-outage")
 }

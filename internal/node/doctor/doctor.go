@@ -61,6 +61,7 @@ func RunChecks(ctx context.Context, role config.Role, configuration *config.Conf
 	list.addGatewayCertificateCheck(credentials)
 	list.addAdvertiseChecks()
 	list.addPeerChecks()
+	list.addVoterChecks()
 
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()

@@ -16,7 +16,6 @@ import (
 const maxClockOffset = 2 * time.Second
 
 func (l *checklist) addPeerChecks() {
-	l.addVoterChecks()
 	l.addAddressChecks("store.addresses", l.checkReplica, l.config.Store.Addresses...)
 	l.addAddressChecks("store.rpc_addresses", l.newStatusCheck(config.RoleStore, l.config.Node.Region), l.config.Store.RPCAddresses...)
 	for _, region := range l.config.Regions {
