@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"os/exec"
@@ -130,6 +131,9 @@ func (r hostsRun) checkReport(t *testing.T) {
 		if check.CheckedCount == 0 && strings.HasPrefix(check.Promise, "P") {
 			t.Errorf("the audit had no evidence for %s", check.Name)
 		}
+	}
+	if quiet := result.QuietHosts; quiet.HostCount == testHostCount && !maps.Equal(quiet.Metrics["first_frame_ms"], result.Metrics["first_frame_ms"]) {
+		t.Errorf("first_frame_ms = %v with all hosts quiet, expected %v", quiet.Metrics["first_frame_ms"], result.Metrics["first_frame_ms"])
 	}
 	var viewerIDs []int
 	for _, run := range r.readRecords(t) {

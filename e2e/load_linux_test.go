@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -127,5 +128,29 @@ func TestLoadCommandNamesBadArguments(t *testing.T) {
 		if err == nil || !strings.Contains(string(output), expected) {
 			t.Errorf("%v: err = %v, output = %q, expected an error with %q", arguments, err, output, expected)
 		}
+	}
+}
+
+func TestHostsAndEventsSurviveTheLossOfAZoneAndARegion(t *testing.T) {
+	result, run := runLoad(t, "testdata/backend.toml")
+	for _, node := range run.Faults[0].Nodes {
+		if run.Nodes[node].Zone != 1 || len(run.Faults[0].Nodes) != 4 {
+			t.Errorf("zone_kill hit %s among %d nodes, expected one node of each kind in zone 1", run.Nodes[node].Name, len(run.Faults[0].Nodes))
+		}
+	}
+	hasRestarted := func(show record.Show) bool {
+		return len(show.Ends) > 0 && show.Sessions[len(show.Sessions)-1].EndCount > 0
+	}
+	if !slices.ContainsFunc(run.Shows, hasRestarted) {
+		t.Error("no show started again after its end")
+	}
+	for _, metric := range []string{"host_recovery_ms", "webhook_lag_ms"} {
+		if statistics := result.Metrics[metric]; statistics["count"] == 0 || math.IsInf(float64(statistics["max"]), 1) {
+			t.Errorf("%s = %v, expected only finite samples", metric, statistics)
+		}
+	}
+	resources := result.Runs[0].Resources
+	if resources.BackboneMediaBytes == 0 || resources.BackboneControlBytes == 0 || resources.ControlTraffic["store"].Mean == 0 {
+		t.Errorf("resources = %+v, expected traffic between regions and from the stores", resources)
 	}
 }

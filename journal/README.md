@@ -91,6 +91,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [separate-machines](separate-machines.md): questions that one machine cannot answer
 - [multi-host](multi-host.md): one scenario on many hosts, and an audit without a shared clock
 - [full-size](full-size.md): every run on the way to 400,000 viewers
+- [where-the-time-goes](where-the-time-goes.md): the main job beside its limits, after each big change
 
 ## Speed and results
 

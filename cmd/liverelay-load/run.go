@@ -141,9 +141,9 @@ func findLiverelay(path string) (string, error) {
 // removeEarlierResults keeps an earlier run's records from being pooled, and its report from being read
 // as this one's. It deletes only what a run writes.
 func removeEarlierResults(outputDirectory string) error {
-	paths := []string{filepath.Join(outputDirectory, "report.json"), filepath.Join(outputDirectory, "report.html")}
+	var paths []string
 	results, _ := fs.Glob(os.DirFS(outputDirectory), multihost.ResultPattern) // Fails only on a bad pattern.
-	for _, name := range results {
+	for _, name := range append(results, "report.json", "report.html", report.TimeTableFileName) {
 		paths = append(paths, filepath.Join(outputDirectory, name))
 	}
 	for index := 0; ; index++ {

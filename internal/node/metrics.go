@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/node/version"
 )
 
@@ -17,6 +18,7 @@ func (n *node) registerMetrics() {
 		}, func() float64 { return 1 }),
 	)
 	n.addGauge("liverelay_ready", "1 if /readyz succeeds.", func() float64 { return countTrue(n.checkReadiness() == nil) })
+	n.addCounter("liverelay_rpc_sent_bytes_total", "TCP payload bytes of node RPC requests and answers sent.", rpc.GetSentByteCount)
 	n.addGauge("liverelay_key_revision", "Revision of the loaded region key file.",
 		func() float64 { return float64(n.Keyring.GetRevision()) })
 	n.addGauge("liverelay_certificate_expiry_timestamp_seconds", "Expiry of the region's certificate, in Unix time.",

@@ -126,7 +126,7 @@ func (n *node) start() (err error) {
 	n.startLoop(n.showLog.Run)
 	n.registerAdminHandlers()
 	rpcServer := rpc.NewServer(n.Keyring.GetServerTLSConfig(), n.rpcMux)
-	if err := n.startHTTPServer("rpc.listen", n.config.RPC.Listen, rpcServer); err != nil {
+	if err := n.startHTTPServer("rpc.listen", n.config.RPC.Listen, rpcServer, rpc.CountSentBytes); err != nil {
 		return err
 	}
 	return n.startAdminServer()

@@ -28,7 +28,7 @@ func dialWatchedConn(ctx context.Context, address string, tlsConfig *tls.Config)
 		return nil, err
 	}
 	watchContext, stopWatch := context.WithCancel(context.Background())
-	conn := tls.Client(&watchedConn{tcpConn, stopWatch}, tlsConfig)
+	conn := tls.Client(&watchedConn{countingConn{tcpConn}, stopWatch}, tlsConfig)
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	if err := conn.HandshakeContext(ctx); err != nil {

@@ -1,7 +1,6 @@
 package metrics
 
 import (
-	"math"
 	"slices"
 
 	"github.com/liverelay/liverelay/internal/loadtest/experience"
@@ -13,8 +12,8 @@ import (
 type Digest struct {
 	// Distributions has those of ListMetrics and listFilters that have samples.
 	Distributions []FilteredDistribution
-	// Joins has whole milliseconds.
-	Joins []Join
+	// Requests has whole milliseconds.
+	Requests
 	Totals
 	Timeline                []Second
 	ViewerCount, FrameCount int
@@ -78,16 +77,10 @@ func NewDigest(run *record.Run) *Digest {
 	set := NewSet()
 	set.newCollector(0, run).addViewerSamples()
 	digest := &Digest{
-		Joins: set.joins, Totals: set.Totals, Timeline: ComputeTimeline(run),
+		Requests: set.Requests, Totals: set.Totals, Timeline: ComputeTimeline(run),
 		ViewerCount: len(run.Viewers), FrameCount: CountFrames(run),
 	}
-	for index := range digest.Joins {
-		join := &digest.Joins[index]
-		join.TotalMs = math.Round(join.TotalMs)
-		for phase, duration := range join.PhaseMs {
-			join.PhaseMs[phase] = math.Round(duration)
-		}
-	}
+	digest.roundTimes()
 	for _, metric := range ListMetrics() {
 		for _, filter := range listFilters(run.Scenario) {
 			if distribution := set.digestSamples(metric, filter); distribution.Count() > 0 || distribution.AmountSum != 0 {
@@ -116,7 +109,7 @@ func NewMergedSet(run *record.Run, digests []*Digest) *Set {
 		if digest == nil {
 			continue
 		}
-		s.joins = append(s.joins, digest.Joins...)
+		s.Joins = append(s.Joins, digest.Joins...)
 		s.PlayedTime += digest.PlayedTime
 		for reason, count := range digest.Excluded {
 			s.Excluded[reason] += count

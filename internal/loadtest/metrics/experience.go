@@ -116,6 +116,8 @@ func (c *collector) addEventExperienceSamples(viewer *record.Viewer, current *in
 	if tap := findTap(viewer, current.Start); tap != nil && tap.EndTime > current.Start {
 		end := max(current.End, current.RecoveryStart)
 		period := record.Interval{Start: current.Start, End: end + experience.EventWindow}
-		c.addShare("glitched_pct", current.labels, loadExperience(c.run, tap).FindImpairedInstant(period) != record.Never)
+		isGlitched := loadExperience(c.run, tap).FindImpairedInstant(period) != record.Never
+		c.addShare("glitched_pct", current.labels, isGlitched)
+		c.addResume(viewer, current, isGlitched)
 	}
 }

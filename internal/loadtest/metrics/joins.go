@@ -11,23 +11,6 @@ import (
 
 const smoothStartDuration = 2 * time.Second
 
-// JoinPhases names the consecutive parts of first_frame_ms. They end at the first request of the
-// admitted attempt, its first reply, the admission, and the first frame.
-var JoinPhases = [...]string{"earlier_attempts", "server_flight", "admission", "keyframe"}
-
-// Join is one first_frame_ms sample on a gated link.
-type Join struct {
-	Link    string
-	TotalMs float64
-	PhaseMs [len(JoinPhases)]float64 // Zero if the tap was never served.
-}
-
-// ListSlowestJoins returns the given share of the joins, slowest first.
-func (s *Set) ListSlowestJoins(share float64) []Join {
-	slices.SortFunc(s.joins, func(a, b Join) int { return cmp.Compare(b.TotalMs, a.TotalMs) })
-	return s.joins[:int(math.Ceil(share*float64(len(s.joins))))]
-}
-
 // findAdmission returns the attempt that was admitted first, or nil.
 func findAdmission(tap *record.Tap) *record.Attempt {
 	if admissions := listAdmissions(tap); len(admissions) > 0 {
@@ -64,8 +47,7 @@ func (c *collector) addJoinSamples(viewer *record.Viewer, tap *record.Tap, tapLa
 		c.Excluded["joins_hit_by_outage"]++
 		return
 	}
-	join := Join{Link: tapLabels.link, TotalMs: getElapsedMs(tap.Time, firstFrameTime)}
-	c.addSample("first_frame_ms", tapLabels, join.TotalMs)
+	c.addSample("first_frame_ms", tapLabels, getElapsedMs(tap.Time, firstFrameTime))
 	c.addShare("pass_failed_pct", tapLabels, tap.LacksPass)
 	if tap.RoundTripCount > 0 {
 		c.addSample("first_frame_round_trips", tapLabels, float64(tap.RoundTripCount))
@@ -73,15 +55,8 @@ func (c *collector) addJoinSamples(viewer *record.Viewer, tap *record.Tap, tapLa
 	if admission != nil {
 		c.addSample("admitted_first_frame_ms", tapLabels, getElapsedMs(min(admission.StartTime, firstFrameTime), firstFrameTime))
 	}
-	if admission != nil && firstFrameTime != record.Never {
-		start := tap.Time
-		for index, end := range [...]time.Duration{admission.StartTime, admission.FirstReplyTime, admission.AnswerTime, firstFrameTime} {
-			end = max(start, min(end, firstFrameTime))
-			join.PhaseMs[index], start = getElapsedMs(start, end), end
-		}
-	}
 	if !tapLabels.isUngated {
-		c.joins = append(c.joins, join)
+		c.Joins = append(c.Joins, c.describeJoin(viewer, tap, tapLabels))
 	}
 	if !viewer.Probe {
 		c.addSmoothStartSample(viewer, tap, tapLabels)

@@ -49,10 +49,10 @@ type Set struct {
 	// samplers and watches hold the metrics over watch time.
 	samplers map[string][]sampler
 	watches  []*watch
-	joins    []Join
 	// digested holds the hosts' parts of the viewers' metrics, instead of the fields above.
 	digested map[Query][]Distribution
 	Totals
+	Requests
 }
 
 // Totals are the sums over a set's viewers that are no samples.
@@ -81,11 +81,12 @@ type collector struct {
 	isSmallShow []bool
 }
 
-// AddRun pools a run into the set. Each run needs its own runIndex.
-func (s *Set) AddRun(runIndex int, run *record.Run) {
-	c := s.newCollector(runIndex, run)
+// AddRun pools a run into the set. Each run needs its own runIndex. It returns the run's own requests.
+func (s *Set) AddRun(runIndex int, run *record.Run) Requests {
+	c, joinCount, resumeCount := s.newCollector(runIndex, run), len(s.Joins), len(s.Resumes)
 	c.addViewerSamples()
 	c.addSystemSamples()
+	return Requests{slices.Clone(s.Joins[joinCount:]), slices.Clone(s.Resumes[resumeCount:])}
 }
 
 func (s *Set) newCollector(runIndex int, run *record.Run) *collector {
@@ -174,12 +175,7 @@ func (c *collector) labelTap(viewer *record.Viewer, tap *record.Tap) *labels {
 
 // newLabels describes a sample whose tap or cause began at start, on the link in use at linkTime.
 func (c *collector) newLabels(viewer *record.Viewer, tap *record.Tap, start, linkTime time.Duration, causes []string) *labels {
-	linkUse := viewer.Links[0]
-	for _, later := range viewer.Links[1:] {
-		if later.Start <= linkTime {
-			linkUse = later
-		}
-	}
+	linkUse := findLinkUse(viewer, linkTime)
 	for _, fault := range c.run.Faults {
 		isRegional := fault.Kind == scenario.BackboneDegrade || slices.Contains(scenario.StoreFaultKinds, fault.Kind)
 		if isRegional && fault.Region == viewer.Region && fault.Start <= start && start <= fault.End {
@@ -196,6 +192,16 @@ func (c *collector) newLabels(viewer *record.Viewer, tap *record.Tap, start, lin
 		isBystander: getFirstFrameTime(tap) <= 0 && !hasOwnFault, isColdShow: tap.ColdShow,
 		isSmallShow: c.isSmallShow[tap.Show-1], causes: causes, time: start,
 	}
+}
+
+func findLinkUse(viewer *record.Viewer, moment time.Duration) record.LinkUse {
+	linkUse := viewer.Links[0]
+	for _, later := range viewer.Links[1:] {
+		if later.Start <= moment {
+			linkUse = later
+		}
+	}
+	return linkUse
 }
 
 func (c *collector) getShow(tap *record.Tap) *record.Show { return &c.run.Shows[tap.Show-1] }

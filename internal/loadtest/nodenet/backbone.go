@@ -13,6 +13,9 @@ import (
 
 // Backbone holds the conditions between regions, which count from 1. At first it has no delay or loss.
 type Backbone struct {
+	// Traffic is that of all paths.
+	Traffic proxy.Traffic
+
 	regionCount int
 
 	mutex sync.RWMutex
@@ -40,7 +43,7 @@ func (b *Backbone) Conditions(fromRegion, toRegion int) proxy.Conditions {
 	defer b.mutex.RUnlock()
 	conditions := b.paths[makeRegionPair(fromRegion, toRegion)]
 	conditions.Blocked = conditions.LossPercent >= 100
-	conditions.Bottleneck = b.ingressLimits[toRegion]
+	conditions.Bottleneck, conditions.Traffic = b.ingressLimits[toRegion], &b.Traffic
 	return conditions
 }
 

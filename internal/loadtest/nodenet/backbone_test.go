@@ -16,7 +16,7 @@ func TestBackboneCutBlocksOnePairUntilRestored(t *testing.T) {
 		t.Errorf("paths = %v, expected only regions 1 and 2 to be blocked", backbone.paths)
 	}
 	restore()
-	if backbone.Conditions(1, 2) != (proxy.Conditions{LossPercent: 1}) {
+	if backbone.Conditions(1, 2) != (proxy.Conditions{LossPercent: 1, Traffic: &backbone.Traffic}) {
 		t.Errorf("paths = %v, expected the original conditions", backbone.paths)
 	}
 }
@@ -25,8 +25,8 @@ func TestBackboneDegradesOnlyThePathsOfOneRegion(t *testing.T) {
 	backbone := newBackbone(3)
 	backbone.DegradeRegion(1, 40*time.Millisecond, 1)
 	backbone.DegradeRegion(2, 100*time.Millisecond, 4)
-	if backbone.Conditions(2, 1) != (proxy.Conditions{Delay: 70 * time.Millisecond, LossPercent: 5}) ||
-		backbone.Conditions(1, 3) != (proxy.Conditions{Delay: 20 * time.Millisecond, LossPercent: 1}) ||
+	if backbone.Conditions(2, 1) != (proxy.Conditions{Delay: 70 * time.Millisecond, LossPercent: 5, Traffic: &backbone.Traffic}) ||
+		backbone.Conditions(1, 3) != (proxy.Conditions{Delay: 20 * time.Millisecond, LossPercent: 1, Traffic: &backbone.Traffic}) ||
 		backbone.Conditions(2, 2) != (proxy.Conditions{}) {
 		t.Errorf("paths = %v", backbone.paths)
 	}

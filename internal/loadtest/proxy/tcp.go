@@ -146,6 +146,9 @@ func (d *tcpDirection) readData(ctx context.Context, source net.Conn, queue chan
 			return
 		}
 		conditions := d.getConditions(d.readerRandom)
+		if conditions.Traffic != nil && !conditions.Blocked {
+			conditions.Traffic.TCPBytes.Add(int64(size))
+		}
 		if conditions.drawLoss(d.readerRandom) {
 			conditions.Delay += 2*conditions.Delay + retransmissionDelay
 		}

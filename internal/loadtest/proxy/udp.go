@@ -37,6 +37,9 @@ func ShapeFlows(seed uint64, findPath func(client netip.AddrPort) UDPPath) func(
 // scheduleDatagram returns the zero time for a datagram that is dropped.
 func (c Conditions) scheduleDatagram(now time.Time, size int, random *rand.Rand) time.Time {
 	departureTime, isAccepted := now, !c.Blocked
+	if isAccepted && c.Traffic != nil {
+		c.Traffic.UDPBytes.Add(int64(size))
+	}
 	if isAccepted && c.Bottleneck != nil {
 		departureTime, isAccepted = c.Bottleneck.SchedulePacket(now, size+udpOverhead)
 	}

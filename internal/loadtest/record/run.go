@@ -11,10 +11,11 @@ import (
 
 	"github.com/liverelay/liverelay/internal/loadtest/experience"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+	"github.com/liverelay/liverelay/internal/loadtest/system"
 )
 
 // Version is the version of the record format.
-const Version = 3
+const Version = 4
 
 // Never is the time of something that did not happen.
 const Never = experience.Never
@@ -55,6 +56,9 @@ type Run struct {
 	Hosts       []Host
 	HostIndex   int
 	RemoteShare float64
+
+	// BackboneRTTs is indexed by two regions, each less 1. It is empty for an external server.
+	BackboneRTTs [][]time.Duration
 
 	Nodes       []Node
 	Shows       []Show // Shows[0] is show 1.
@@ -97,6 +101,17 @@ type Node struct {
 	CPULimits  []CPULimit
 	// RefusalCounts is a relay's own count by reason at the end of the run, since its latest start.
 	RefusalCounts map[string]int
+	// ControlTraffic is nil unless one process of the node answered at time 0 and at duration_s.
+	ControlTraffic *ControlTraffic
+}
+
+// ControlTraffic is what a node has counted from time 0 to duration_s.
+type ControlTraffic struct{ GossipBytes, RPCBytes, DroppedGossipCount float64 }
+
+// MachineSample has the times of the run's cores since the boot.
+type MachineSample struct {
+	Time time.Duration
+	system.MachineTimes
 }
 
 // CPULimit is a relay's mean CPU use before its first relay_cpu_limit, and during the one from Start.
@@ -109,8 +124,10 @@ type CPULimit struct {
 type ProcessSample struct {
 	Time time.Duration
 	// CPUTime is user plus system time, summed over the node's processes so far.
-	CPUTime       time.Duration
-	ResidentBytes int64
+	CPUTime time.Duration
+	// KernelTime is the system time alone. RunQueueTime is how long the threads have waited for a core.
+	KernelTime, RunQueueTime time.Duration
+	ResidentBytes            int64
 }
 
 // Feed is one show on one relay.
@@ -177,9 +194,11 @@ type Generator struct {
 	// GRO is true if the viewers' sockets had UDP_GRO, which lowers the CPU time of relays on loopback.
 	GRO bool
 	GeneratorLoad
-	// BusyTime and StealTime are those of all the machine's cores. BusyTime excludes StealTime.
-	BusyTime, StealTime time.Duration
-	Samples             []ProcessSample
+	// Samples and MachineSamples have the times of Node.Samples.
+	Samples        []ProcessSample
+	MachineSamples []MachineSample
+	// BackboneUDPBytes and BackboneTCPBytes are the payload that the machine's proxies have carried between regions.
+	BackboneUDPBytes, BackboneTCPBytes int64
 }
 
 // GeneratorLoad describes the generator's worst part: its viewers and hosts, or one of its proxy threads.

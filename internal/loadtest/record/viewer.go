@@ -35,8 +35,10 @@ type Viewer struct {
 type LinkUse struct {
 	Start time.Duration
 	// Link is an index into Scenario.Links.
-	Link int
-	RTT  time.Duration
+	Link        int
+	RTT, Jitter time.Duration
+	// DownKbps is 0 for an unlimited rate.
+	DownKbps float64
 	// CGNATRank is the popularity rank of the carrier NAT address, or 0 without one.
 	CGNATRank int
 }

@@ -44,7 +44,16 @@ func (r *Report) addHostResults(paths []string, safety *audit.Safety) (*scenario
 		return nil, err
 	}
 	r.samples = metrics.NewMergedSet(merged.Run, merged.Digests)
-	r.addSummary(merged.Run, summarizeHosts(merged))
+	var machines []machine
+	for index, digest := range merged.Digests {
+		if digest != nil {
+			machines = append(machines, newMachine(merged.Run, index, &merged.Run.Hosts[index].Generator, digest.Requests))
+		}
+	}
+	summary := summarizeHosts(merged)
+	summary.addMachines(merged.Run, machines)
+	r.addSummary(merged.Run, summary)
+	r.QuietHosts = summarizeQuietHosts(merged, machines)
 	return merged.Run.Scenario, safety.AddRun(runDirectory, merged.Run)
 }
 
@@ -55,7 +64,7 @@ func summarizeHosts(merged *multihost.Merged) RunSummary {
 	summary.RemoteShare = run.RemoteShare
 	for index, host := range run.Hosts {
 		hostSummary := HostSummary{
-			Index: index, Problems: host.Problems, Generator: summarizeGenerator(&host.Generator),
+			Index: index, Problems: host.Problems, Generator: summarizeGenerator(&host.Generator, getScoredTime(run)),
 			ClockErrorMs: convertToMs(host.ClockError), RoundTripP99Ms: convertToMs(host.RoundTripP99),
 		}
 		if widths := listClockBoundWidths(&host); len(widths) > 0 {
@@ -69,7 +78,6 @@ func summarizeHosts(merged *multihost.Merged) RunSummary {
 			hostSummary.ImpairedPct = digest.Statistics("impaired_seconds_pct")["value"]
 			summary.VerifiedFrameCount += digest.FrameCount
 			summary.Timeline = metrics.AddTimelines(summary.Timeline, digest.Timeline)
-			summary.addGeneratorProcess(run, index, &host.Generator)
 		}
 		summary.Hosts = append(summary.Hosts, hostSummary)
 	}

@@ -39,9 +39,10 @@ func (r *Report) writeHTML(output io.Writer) error {
 			newTimelineChart(run, "Joins per second", []string{"taps", "admitted", "refused"}, func(s metrics.Second) []float64 { return []float64{s.Taps, s.Joins, s.Refusals} }),
 			newTimelineChart(run, "Recoveries per second", []string{"resumes", "restarts"}, func(s metrics.Second) []float64 { return []float64{s.Resumes, s.Restarts} }),
 		}})
+		sections = append(sections, section{Title: fmt.Sprintf("Where the time of seed %d went", run.Seed), Tables: run.TimeTables})
 	}
 	sections = append(sections, section{Title: "Details", Tables: []table{
-		r.tabulateMetrics(), r.tabulateRecovery(), r.tabulateSmallShows(), r.tabulateExclusions(), r.tabulateRuns(), r.tabulateHosts(),
+		r.tabulateMetrics(), r.tabulateRecovery(), r.tabulateSmallShows(), r.tabulateExclusions(), r.tabulateRuns(), r.tabulateHosts(), r.tabulateQuietHosts(),
 	}})
 	return pageTemplate.Execute(output, struct {
 		*Report

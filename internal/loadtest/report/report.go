@@ -53,12 +53,14 @@ type Report struct {
 	NeverServedCount    int                                      `json:"never_served_count"`
 	Excluded            map[string]int                           `json:"excluded"`
 	Runs                []RunSummary                             `json:"runs"`
+	// QuietHosts is set for a run across several machines.
+	QuietHosts *QuietHosts `json:"quiet_hosts,omitempty"`
 
 	samples   *metrics.Set
 	linkNames []string
 }
 
-// Generate builds the report, and writes report.json and report.html to outputDirectory.
+// Generate builds the report, and writes report.json, report.html and TimeTableFileName to outputDirectory.
 func Generate(outputDirectory string) (*Report, error) {
 	report, err := Build(outputDirectory)
 	if err != nil {
@@ -72,6 +74,7 @@ func Generate(outputDirectory string) (*Report, error) {
 	return report, errors.Join(
 		os.WriteFile(filepath.Join(outputDirectory, "report.json"), append(document, '\n'), 0o644),
 		os.WriteFile(filepath.Join(outputDirectory, "report.html"), page.Bytes(), 0o644),
+		os.WriteFile(filepath.Join(outputDirectory, TimeTableFileName), report.formatTimeTables(), 0o644),
 	)
 }
 
@@ -119,8 +122,7 @@ func (r *Report) addRuns(outputDirectory string, safety *audit.Safety) (definiti
 		if err := safety.AddRun(runDirectory, run); err != nil {
 			return nil, err
 		}
-		r.samples.AddRun(runIndex, run)
-		r.addSummary(run, summarizeLocalRun(run))
+		r.addSummary(run, summarizeLocalRun(run, r.samples.AddRun(runIndex, run)))
 		definition = run.Scenario
 	}
 	return definition, nil
@@ -136,19 +138,17 @@ func (r *Report) addSummary(run *record.Run, summary RunSummary) {
 }
 
 func (r *Report) addStatistics(definition *scenario.Scenario) {
-	for _, criterion := range definition.Pass {
-		r.Criteria = append(r.Criteria, r.samples.EvaluateCriterion(criterion, r.Client))
-	}
-	r.Metrics, r.MetricsByLink = r.summarizeMetrics(scenario.Filter{}), map[string]map[string]metrics.Statistics{}
+	r.Criteria = evaluateCriteria(r.samples, definition, r.Client)
+	r.Metrics, r.MetricsByLink = summarizeMetrics(r.samples, scenario.Filter{}), map[string]map[string]metrics.Statistics{}
 	for _, link := range definition.Links {
 		r.linkNames = append(r.linkNames, link.Name)
-		r.MetricsByLink[link.Name] = r.summarizeMetrics(scenario.Filter{Link: link.Name})
+		r.MetricsByLink[link.Name] = summarizeMetrics(r.samples, scenario.Filter{Link: link.Name})
 	}
-	r.MetricsOfSmallShows = r.summarizeMetrics(scenario.Filter{Cohort: scenario.CohortSmallShow})
+	r.MetricsOfSmallShows = summarizeMetrics(r.samples, scenario.Filter{Cohort: scenario.CohortSmallShow})
 	r.RecoveryByCause = map[string]metrics.Statistics{}
 	r.MetricsByCause = map[string]metricSummary{}
 	for _, cause := range metrics.ListCauses(definition) {
-		summary := r.summarizeMetrics(scenario.Filter{Cause: cause})
+		summary := summarizeMetrics(r.samples, scenario.Filter{Cause: cause})
 		if summary["glitched_pct"]["count"] > 0 {
 			r.MetricsByCause[cause] = summary
 		}
@@ -162,7 +162,7 @@ func (r *Report) addStatistics(definition *scenario.Scenario) {
 	var cpuSeconds float64
 	for _, run := range r.Runs {
 		for _, process := range run.Processes {
-			if process.Role == "relay" {
+			if process.Role == roleRelay {
 				cpuSeconds += process.CPUSeconds
 			}
 		}
@@ -172,10 +172,16 @@ func (r *Report) addStatistics(definition *scenario.Scenario) {
 	}
 }
 
-func (r *Report) summarizeMetrics(filter scenario.Filter) map[string]metrics.Statistics {
+func evaluateCriteria(samples *metrics.Set, definition *scenario.Scenario, client string) []metrics.CriterionResult {
+	return mapValues(definition.Pass, func(criterion scenario.Criterion) metrics.CriterionResult {
+		return samples.EvaluateCriterion(criterion, client)
+	})
+}
+
+func summarizeMetrics(samples *metrics.Set, filter scenario.Filter) map[string]metrics.Statistics {
 	summary := map[string]metrics.Statistics{}
 	for _, metric := range metrics.ListMetrics() {
-		summary[metric] = r.samples.GetStatistics(metric, filter)
+		summary[metric] = samples.GetStatistics(metric, filter)
 	}
 	return summary
 }

@@ -23,6 +23,8 @@ type RunSummary struct {
 	ClientErrors       map[string]int    `json:"client_errors"`
 	Unemulated         []string          `json:"unemulated,omitempty"`
 	Generator          GeneratorSummary  `json:"generator"`
+	Resources          Resources         `json:"resources"`
+	TimeTables         []table           `json:"time_tables"`
 	Processes          []ProcessSummary  `json:"processes"`
 	Faults             []FaultSummary    `json:"faults,omitempty"`
 	CPULimits          []CPULimitSummary `json:"cpu_limits,omitempty"`
@@ -81,28 +83,33 @@ func convertToMs(duration time.Duration) metrics.Number {
 	return metrics.Number(duration.Seconds() * 1000)
 }
 
-func summarizeGenerator(generator *record.Generator) GeneratorSummary {
+func summarizeGenerator(generator *record.Generator, scoredTime record.Interval) GeneratorSummary {
+	times := measureMachine(generator.MachineSamples, scoredTime)
 	return GeneratorSummary{
 		IsValid: generator.IsValid(), CPUCount: generator.CPUCount, UDPGRO: generator.GRO,
 		PacketCount: generator.PacketCount, DropCount: generator.DropCount,
 		LagP50Ms: convertToMs(generator.LagP50), LagP99Ms: convertToMs(generator.LagP99),
-		LagMaxMs: convertToMs(generator.LagMax), StealSeconds: generator.StealTime.Seconds(),
-		StealPct: metrics.Number(100 * float64(generator.StealTime) / float64(max(generator.BusyTime, 1))),
+		LagMaxMs: convertToMs(generator.LagMax), StealSeconds: times.StealTime.Seconds(),
+		StealPct: metrics.Number(100 * float64(times.StealTime) / float64(max(times.BusyTime, 1))),
 	}
 }
 
-func (s *RunSummary) addGeneratorProcess(run *record.Run, hostIndex int, generator *record.Generator) {
-	process := record.Node{Name: "generator", Role: "generator", Host: hostIndex, Samples: generator.Samples}
-	s.Processes = append(s.Processes, summarizeProcess(process, scenario.FromSeconds(run.Scenario.DurationS)))
+// addMachines adds what follows from the samples of the run's machines.
+func (s *RunSummary) addMachines(run *record.Run, machines []machine) {
+	scoredTime := getScoredTime(run)
+	for _, m := range machines {
+		s.Processes = append(s.Processes, summarizeProcess(m.processes[len(m.processes)-1], scoredTime.End))
+	}
+	s.Resources, s.TimeTables = measureResources(machines, scoredTime), tabulateTime(run, machines)
 }
 
 // summarizeLocalRun is for a run on one machine.
-func summarizeLocalRun(run *record.Run) RunSummary {
+func summarizeLocalRun(run *record.Run, requests metrics.Requests) RunSummary {
 	summary := summarizeRun(run)
 	summary.VerifiedFrameCount = metrics.CountFrames(run)
 	summary.Timeline = metrics.ComputeTimeline(run)
-	summary.Generator = summarizeGenerator(&run.Generator)
-	summary.addGeneratorProcess(run, 0, &run.Generator)
+	summary.Generator = summarizeGenerator(&run.Generator, getScoredTime(run))
+	summary.addMachines(run, []machine{newMachine(run, 0, &run.Generator, requests)})
 	return summary
 }
 
@@ -153,20 +160,10 @@ func summarizeRun(run *record.Run) RunSummary {
 
 func summarizeProcess(node record.Node, duration time.Duration) ProcessSummary {
 	summary := ProcessSummary{Name: node.Name, Role: node.Role, Host: node.Host, CrashCount: len(node.CrashTimes)}
-	if len(node.Samples) == 0 {
-		return summary
-	}
-	first, last := node.Samples[0], node.Samples[0] // The samples nearest to time 0 and to duration.
 	for _, sample := range node.Samples {
-		if sample.Time.Abs() < first.Time.Abs() {
-			first = sample
-		}
-		if (sample.Time - duration).Abs() < (last.Time - duration).Abs() {
-			last = sample
-		}
 		summary.PeakResidentMiB = max(summary.PeakResidentMiB, float64(sample.ResidentBytes)/(1<<20))
 	}
-	summary.CPUSeconds = (last.CPUTime - first.CPUTime).Seconds()
+	summary.CPUSeconds = measureProcess(node.Samples, record.Interval{End: duration}).CPUTime.Seconds()
 	summary.MeanCores = summary.CPUSeconds / duration.Seconds()
 	return summary
 }

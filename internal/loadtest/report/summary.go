@@ -17,7 +17,8 @@ func (r *Report) WriteSummary(output io.Writer) {
 		r.tabulateSmallShows(), r.tabulateBackend(),
 	}
 	tables = append(tables, r.tabulateExperience()...)
-	for _, figures := range append(tables, r.tabulateExclusions()) {
+	tables = append(tables, r.Runs[len(r.Runs)-1].TimeTables...)
+	for _, figures := range append(tables, r.tabulateExclusions(), r.tabulateQuietHosts()) {
 		if len(figures.Rows) == 0 {
 			continue
 		}
@@ -35,8 +36,8 @@ func (r *Report) WriteSummary(output io.Writer) {
 	audit.WriteChecks(output, r.Audit)
 	fmt.Fprintf(output, "\n%d viewers at the peak, probe share %g\n", r.PeakViewers, r.ProbeShare)
 	for _, run := range r.Runs {
-		fmt.Fprintf(output, "seed %d: valid generator %t, steal time %v%% of the busy time, refusals %v\n",
-			run.Seed, run.Generator.IsValid, run.Generator.StealPct, run.RefusalsByReason)
+		fmt.Fprintf(output, "seed %d: valid generator %t, steal time %v%% of the busy time, %v CPU-seconds of all nodes, refusals %v\n",
+			run.Seed, run.Generator.IsValid, run.Generator.StealPct, run.Resources.NodeCPUSeconds, run.RefusalsByReason)
 	}
 	fmt.Fprintf(output, "%s at %s with client %s: %s, %v viewers per core\n",
 		r.Scenario, r.ScaleName, r.Client, r.Status, r.ViewersPerCore)

@@ -13,9 +13,9 @@ import (
 
 // table is the form in which the text summary and the page share figures.
 type table struct {
-	Title  string
-	Header []string
-	Rows   [][]string
+	Title  string     `json:"title"`
+	Header []string   `json:"header"`
+	Rows   [][]string `json:"rows"`
 }
 
 func newStatisticsTable(title string, names []string, getStatistics func(name string) metrics.Statistics) table {
@@ -83,14 +83,11 @@ func (r *Report) tabulateExclusions() table {
 }
 
 func (r *Report) tabulateRuns() table {
-	result := table{Title: "Runs", Header: []string{"", "viewers", "verified frames", "lag p99 ms", "dropped packets", "relay cores", "store cores", "generator cores"}}
+	result := table{Title: "Runs", Header: []string{"", "viewers", "verified frames", "lag p99 ms", "dropped packets", "relay cores", "gateway cores", "store cores", "generator cores"}}
 	for _, run := range r.Runs {
-		cores := map[string]float64{}
-		for _, process := range run.Processes {
-			cores[process.Role] += process.MeanCores
-		}
-		result.Rows = append(result.Rows, strings.Split(fmt.Sprintf("seed %d\t%d\t%d\t%v\t%d\t%.2f\t%.2f\t%.2f", run.Seed, run.ViewerCount,
-			run.VerifiedFrameCount, run.Generator.LagP99Ms, run.Generator.DropCount, cores["relay"], cores["store"], cores["generator"]), "\t"))
+		cores := run.Resources.CoresByRole
+		result.Rows = append(result.Rows, strings.Split(fmt.Sprintf("seed %d\t%d\t%d\t%v\t%d\t%.2f\t%.2f\t%.2f\t%.2f", run.Seed, run.ViewerCount,
+			run.VerifiedFrameCount, run.Generator.LagP99Ms, run.Generator.DropCount, cores[roleRelay], cores["gateway"], cores["store"], cores[roleGenerator]), "\t"))
 	}
 	return result
 }

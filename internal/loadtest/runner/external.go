@@ -38,7 +38,7 @@ func (e *execution) attachExternalServer() error {
 		}
 	}
 	for index, processID := range server.ProcessIDs {
-		if _, _, err := system.ReadUsage(processID); err != nil {
+		if _, err := system.ReadUsage(processID); err != nil {
 			return err
 		}
 		e.nodes = append(e.nodes, &node{

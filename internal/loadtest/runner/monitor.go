@@ -33,7 +33,7 @@ func (e *execution) monitor() {
 	var generatorUsage usageCounter
 	intervalStart := e.takeGeneratorSnapshot()
 	scoredStart := intervalStart
-	finishProfiles, finishMachineTimes := func() {}, func() {}
+	finishProfiles, finishTraffic := func() {}, func() {}
 	duration := e.getOffset(e.endTime)
 	for offset := -e.WarmUp.Truncate(sampleInterval); e.sleepUntil(e.startTime.Add(offset)); offset = min(offset+sampleInterval, duration) {
 		for _, n := range e.listOwnNodes() {
@@ -43,6 +43,9 @@ func (e *execution) monitor() {
 		}
 		sample, _ := generatorUsage.takeSample(offset, os.Getpid())
 		e.result.Generator.Samples = append(e.result.Generator.Samples, sample)
+		machineTimes, err := system.ReadMachineTimes(e.allCPUs)
+		e.check(err)
+		e.result.Generator.MachineSamples = append(e.result.Generator.MachineSamples, record.MachineSample{Time: offset, MachineTimes: machineTimes})
 		if offset%progressInterval == 0 {
 			snapshot := e.takeGeneratorSnapshot()
 			load := snapshot.measureSince(intervalStart)
@@ -54,7 +57,7 @@ func (e *execution) monitor() {
 		}
 		if offset == 0 {
 			scoredStart = intervalStart
-			finishMachineTimes = e.measureMachineTimes()
+			finishTraffic = e.measureTraffic()
 			e.checkPublishers()
 			if e.SaveProfiles {
 				finishProfiles = e.startProfiles()
@@ -65,20 +68,9 @@ func (e *execution) monitor() {
 		}
 	}
 	e.recordGeneratorLoad(scoredStart)
-	finishMachineTimes()
+	finishTraffic()
 	finishProfiles()
 	e.saveFinalState()
-}
-
-// measureMachineTimes records the machine's busy and steal time until finish is called.
-func (e *execution) measureMachineTimes() (finish func()) {
-	initialBusyTime, initialStealTime, initialErr := system.ReadMachineTimes()
-	return func() {
-		busyTime, stealTime, err := system.ReadMachineTimes()
-		e.check(errors.Join(initialErr, err))
-		e.result.Generator.BusyTime = busyTime - initialBusyTime
-		e.result.Generator.StealTime = stealTime - initialStealTime
-	}
 }
 
 // saveFinalState records the relays' feeds and refusals, and saves each node's metrics.

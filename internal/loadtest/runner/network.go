@@ -46,6 +46,13 @@ func (e *execution) startNetwork(cluster *localcluster.Cluster) (err error) {
 			e.network.Backbone.DegradePath(region, otherRegion, rtt, settings.BackboneLossPct.Draw(random))
 		}
 	}
+	e.result.BackboneRTTs = make([][]time.Duration, len(e.scale.Relays))
+	for index := range e.result.BackboneRTTs {
+		for otherIndex := range e.result.BackboneRTTs {
+			rtt := 2 * e.network.Backbone.Conditions(index+1, otherIndex+1).Delay
+			e.result.BackboneRTTs[index] = append(e.result.BackboneRTTs[index], rtt)
+		}
+	}
 	return nil
 }
 

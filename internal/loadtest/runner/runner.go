@@ -88,8 +88,8 @@ type execution struct {
 	abort context.CancelCauseFunc
 	tasks sync.WaitGroup
 	scale scenario.Scale
-	// cpus are the cores that no relay is pinned to.
-	cpus []int
+	// cpus are those of allCPUs that no relay is pinned to.
+	allCPUs, cpus []int
 
 	service audience.Service
 	// listWHIPURLs returns the endpoints of a show's publisher, in order of preference.
@@ -145,8 +145,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	if e.cpus, err = system.ListCPUs(); err != nil {
 		return err
 	}
-	allCPUs := e.cpus
-	defer func() { err = errors.Join(err, system.PinProcess(allCPUs)) }()
+	e.allCPUs = e.cpus
+	defer func() { err = errors.Join(err, system.PinProcess(e.allCPUs)) }()
 	if err := os.MkdirAll(options.Directory, 0o755); err != nil {
 		return err
 	}
@@ -154,7 +154,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		ScenarioText: string(options.ScenarioText), ScaleName: options.ScaleName, Scale: e.scale, ShrinkFactor: options.ShrinkFactor,
 		Seed: options.Seed, Client: options.Client, ExternalServer: options.External != nil,
 	}
-	e.result.Generator.CPUCount = len(allCPUs)
+	e.result.Generator.CPUCount = len(e.allCPUs)
 	e.result.Generator.GRO = options.GRO
 	e.WarmUp = cmp.Or(e.WarmUp, e.scale.WarmUp())
 	if e.WarmUp != e.scale.WarmUp() {

@@ -1,0 +1,73 @@
+package runner
+
+import (
+	"context"
+	"net/http"
+	"regexp"
+	"strconv"
+	"sync"
+
+	"github.com/liverelay/liverelay/internal/loadtest/record"
+)
+
+// trafficReading is a process's counters since its start.
+type trafficReading struct {
+	processID int
+	record.ControlTraffic
+}
+
+// measureTraffic records the traffic between regions, and each node's control traffic, until finish is called.
+func (e *execution) measureTraffic() (finish func()) {
+	if e.network == nil {
+		return func() {}
+	}
+	backbone := &e.network.Backbone.Traffic
+	udpBytes, tcpBytes := backbone.UDPBytes.Load(), backbone.TCPBytes.Load()
+	readInitialTraffic := sync.OnceValue(e.readControlTraffic)
+	e.tasks.Go(func() { readInitialTraffic() })
+	return func() {
+		e.result.Generator.BackboneUDPBytes = backbone.UDPBytes.Load() - udpBytes
+		e.result.Generator.BackboneTCPBytes = backbone.TCPBytes.Load() - tcpBytes
+		initialReadings := readInitialTraffic()
+		for index, final := range e.readControlTraffic() {
+			if initial := initialReadings[index]; final.processID != 0 && final.processID == initial.processID {
+				e.nodes[index].record.ControlTraffic = &record.ControlTraffic{
+					GossipBytes:        final.GossipBytes - initial.GossipBytes,
+					RPCBytes:           final.RPCBytes - initial.RPCBytes,
+					DroppedGossipCount: final.DroppedGossipCount - initial.DroppedGossipCount,
+				}
+			}
+		}
+	}
+}
+
+// readControlTraffic returns a reading per node, which is zero unless the node runs on this machine and answers.
+func (e *execution) readControlTraffic() []trafficReading {
+	ctx, cancel := context.WithTimeout(e.ctx, finalQueryTimeout)
+	defer cancel()
+	readings := make([]trafficReading, len(e.nodes))
+	var requests sync.WaitGroup
+	for index, n := range e.nodes {
+		if n.isResponsive() {
+			requests.Go(func() {
+				if text, err := n.process.CallAdmin(ctx, http.MethodGet, "/metrics", nil); err == nil {
+					readings[index] = trafficReading{n.process.GetPID(), parseControlTraffic(string(text))}
+				}
+			})
+		}
+	}
+	requests.Wait()
+	return readings
+}
+
+var trafficSeriesPattern = regexp.MustCompile(`(?m)^liverelay_((?:gossip|rpc)_\w+)_total (\S+)$`)
+
+func parseControlTraffic(metricsText string) record.ControlTraffic {
+	values := map[string]float64{}
+	for _, match := range trafficSeriesPattern.FindAllStringSubmatch(metricsText, -1) {
+		values[match[1]], _ = strconv.ParseFloat(match[2], 64) // Prometheus writes only numbers there.
+	}
+	return record.ControlTraffic{
+		GossipBytes: values["gossip_sent_bytes"], RPCBytes: values["rpc_sent_bytes"], DroppedGossipCount: values["gossip_dropped_messages"],
+	}
+}
