@@ -21,7 +21,7 @@ const (
 	// tokenDelay after an end's answer, a new token is dated in a later second than the end.
 	tokenDelay = 1100 * time.Millisecond
 	// pageSize is the largest that the admin API allows.
-	pageSize = 50_000
+	pageSize = "50000"
 	// failureReportInterval keeps a failing gateway from filling the output.
 	failureReportInterval = 5 * time.Second
 )
@@ -146,8 +146,8 @@ func (b *Backend) runOpenLoop(ctx context.Context, getIntervalS func() float64, 
 }
 
 func (b *Backend) readAllPages(ctx context.Context, gatewayURL string) error {
-	for after := ""; ; {
-		pageURL := fmt.Sprintf("%s/v1/shows?scope=global&limit=%d&after=%s", gatewayURL, pageSize, url.QueryEscape(after))
+	for query := (url.Values{"scope": {"global"}, "limit": {pageSize}}); ; {
+		pageURL := gatewayURL + "/v1/shows?" + query.Encode()
 		_, body, err := b.sendRequest(ctx, http.MethodGet, pageURL, nil)
 		if err != nil {
 			return err
@@ -160,8 +160,9 @@ func (b *Backend) readAllPages(ctx context.Context, gatewayURL string) error {
 		if err := json.Unmarshal(body, &page); err != nil || page.IsComplete == nil {
 			return fmt.Errorf("GET %s: answer = %.100q, expected a page of the global list", pageURL, body)
 		}
-		if after = page.Next; after == "" {
+		if page.Next == "" {
 			return nil
 		}
+		query.Set("after", page.Next)
 	}
 }
