@@ -13,15 +13,11 @@ const (
 
 	continuationHeaderSize = 14
 	rangeHeaderSize        = 3
-	// acceptsBacklogFlag shares a byte with the bits of the tracks.
-	acceptsBacklogFlag = 1 << 7
 )
 
 // Continuation tells a sender what a receiver already has.
 type Continuation struct {
-	// AcceptsBacklog is true if the receiver buffers audio that comes seconds before its time.
-	AcceptsBacklog bool
-	Path           PathStatus
+	Path PathStatus
 	// VideoCaptureTime is the capture time of the newest decodable video frame, or 0.
 	VideoCaptureTime int64
 	// Next is, for each track, the position after the newest decodable frame, or 0 if the receiver is
@@ -48,9 +44,6 @@ func (c *Continuation) Append(destination []byte) []byte {
 	start := len(destination)
 	destination = binary.BigEndian.AppendUint32(append(destination, Version, 0), c.Path.Encode())
 	destination = binary.BigEndian.AppendUint64(destination, uint64(c.VideoCaptureTime))
-	if c.AcceptsBacklog {
-		destination[start+1] |= acceptsBacklogFlag
-	}
 	for track, position := range c.Next {
 		if position != 0 {
 			destination[start+1] |= 1 << track
@@ -84,7 +77,6 @@ func ParseContinuation(data []byte) (Continuation, error) {
 		return Continuation{}, ErrVersion
 	}
 	c := Continuation{Path: DecodePathStatus(binary.BigEndian.Uint32(data[2:])), VideoCaptureTime: int64(binary.BigEndian.Uint64(data[6:]))}
-	c.AcceptsBacklog = data[1]&acceptsBacklogFlag != 0
 	rest := data[continuationHeaderSize:]
 	for track := range c.Next {
 		if data[1]&(1<<track) == 0 {

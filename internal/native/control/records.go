@@ -15,7 +15,7 @@ const (
 	RecordHello byte = iota + 1
 	RecordUpdate
 	RecordGrant
-	// RecordPrepare is a Hello that asks for a prepared connection. Relays of release 0.1.0 ignore it.
+	// RecordPrepare is a Hello that asks for a prepared connection.
 	RecordPrepare
 )
 
@@ -96,7 +96,7 @@ type Update struct {
 	FirstFrameTime time.Duration
 	// WatchTime and FreezeTime are totals since this connection began, so that a repeat counts once.
 	WatchTime, FreezeTime time.Duration
-	// FreezeCount is a total too. SDKs up to 0.2.0 omit it.
+	// FreezeCount is a total too.
 	FreezeCount uint32
 	// PriorAge is the time from the viewer's first session to this one. It is omitted if it is 0 and last.
 	PriorAge time.Duration
@@ -148,9 +148,7 @@ func ParseUpdate(record []byte) (Update, error) {
 	update.NextEpoch, update.PreviousRelays = ids.Epoch(fields.readUint32()), fields.readPreviousRelays()
 	update.FirstFrameTime = fields.readDuration()
 	update.WatchTime, update.FreezeTime = fields.readDuration(), fields.readDuration()
-	if !fields.input.Empty() {
-		update.FreezeCount = fields.readUint32()
-	}
+	update.FreezeCount = fields.readUint32()
 	if !fields.input.Empty() {
 		update.PriorAge = fields.readDuration()
 	}
@@ -180,7 +178,7 @@ type Grant struct {
 	Session ids.SessionID
 	Epoch   ids.Epoch
 	Tickets Tickets
-	// AddressProof names the address that the check came from. Relays of release 0.1.0 send none.
+	// AddressProof names the address that the check came from.
 	AddressProof AddressProof
 	// RelayAddresses are those of the granting relay, if it has more than one.
 	RelayAddresses []netip.AddrPort
@@ -216,9 +214,7 @@ func ParseGrant(record []byte) (Grant, error) {
 		grant.Tickets.FirstEpoch, grant.Tickets.LastEpoch = ids.Epoch(fields.readUint32()), ids.Epoch(fields.readUint32())
 		grant.Tickets.Lifetime = fields.readDuration()
 	}
-	if !fields.input.Empty() {
-		fields.readArray(grant.AddressProof[:])
-	}
+	fields.readArray(grant.AddressProof[:])
 	if !fields.input.Empty() {
 		grant.RelayAddresses = fields.readAddresses()
 	}

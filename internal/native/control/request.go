@@ -83,7 +83,7 @@ func (r *Request) EncodeInto(buffer []byte, key Key, minimumSize int) []byte {
 		body = appendVector(body, r.Continuation)
 	case KindPadding:
 	}
-	// Empty fields at the end have no bytes, as in release 0.1.0.
+	// Empty fields at the end have no bytes.
 	hasMaxBitrate := r.MaxBitrate > 0 && r.startsSender()
 	if len(r.AddressProofs) > 0 || r.Pass != nil || hasMaxBitrate {
 		body = appendAddressProofs(body, r.AddressProofs)

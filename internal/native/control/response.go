@@ -53,7 +53,7 @@ type ShowActivity uint8
 
 // The values of ShowActivity.
 const (
-	// ShowUnknown comes from a relay that does not carry the show, or is of release 0.1.0.
+	// ShowUnknown comes from a relay that does not carry the show.
 	ShowUnknown ShowActivity = iota
 	// ShowIdle means that the relay carries the show, and has had no media for ShowIdleTimeout.
 	ShowIdle

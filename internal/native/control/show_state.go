@@ -5,7 +5,7 @@ type ShowState uint8
 
 // The values of ShowState.
 const (
-	// ShowStateUnknown comes from a relay that has no answer from the directory yet, or is of release 0.1.0.
+	// ShowStateUnknown comes from a relay that has no answer from the directory yet.
 	ShowStateUnknown ShowState = iota
 	ShowStateNotStarted
 	ShowStateLive

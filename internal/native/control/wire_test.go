@@ -66,14 +66,6 @@ func TestMessagesRoundTrip(t *testing.T) {
 	requireEqual(t, grant, testGrant, err)
 }
 
-func TestGrantOfARelayWithoutProofs(t *testing.T) {
-	for _, expected := range []Grant{{Epoch: 1}, {Epoch: 1, Tickets: testGrant.Tickets}} {
-		record := expected.Encode()
-		grant, err := ParseGrant(record[:len(record)-len(AddressProof{})])
-		requireEqual(t, grant, expected, err)
-	}
-}
-
 func TestEveryDamagedRequestIsRejected(t *testing.T) {
 	for _, original := range testRequests {
 		datagram := original.Encode(testKey, 200)

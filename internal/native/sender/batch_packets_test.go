@@ -14,8 +14,8 @@ import (
 var testHint = chunk.OverloadHint{SilenceTimeout: chunk.MinHintedSilenceTimeout, Lifetime: 3 * time.Second}
 
 // newBatchedPeer returns a peer who gets large batches of the low rendition.
-func newBatchedPeer(t *testing.T, acceptsHints bool) *simulcastPeer {
-	peer := newSimulcastPeer(t, acceptsHints)
+func newBatchedPeer(t *testing.T) *simulcastPeer {
+	peer := newSimulcastPeer(t)
 	peer.sender.SetServiceLimits(congestion.ServiceLimits{UsesLargeBatches: true, MaxBitrate: 1})
 	peer.playFrames(60)
 	peer.sender.AnnounceOverload(peer.now, peer, testHint)
@@ -39,31 +39,28 @@ func (p *simulcastPeer) playBatches(frameCount int) (batches [][]int) {
 }
 
 func TestLargeBatchAndItsHintFitOneSend(t *testing.T) {
-	for _, acceptsHints := range []bool{true, false} {
-		peer := newBatchedPeer(t, acceptsHints)
-		batches := peer.playBatches(140)
-		if len(batches) != 20 {
-			t.Errorf("acceptsHints = %v: 140 frames took %d batches, expected 20", acceptsHints, len(batches))
-		}
-		for _, sizes := range batches {
-			if last := len(sizes) - 1; sizes[last] != chunk.PacketOverhead || slices.Min(sizes[:last]) != slices.Max(sizes) {
-				t.Fatalf("acceptsHints = %v: sizes = %v, expected equal ones and then a hint", acceptsHints, sizes)
-			}
+	batches := newBatchedPeer(t).playBatches(140)
+	if len(batches) != 20 {
+		t.Errorf("140 frames took %d batches, expected 20", len(batches))
+	}
+	for _, sizes := range batches {
+		if last := len(sizes) - 1; sizes[last] != chunk.PacketOverhead || slices.Min(sizes[:last]) != slices.Max(sizes) {
+			t.Fatalf("sizes = %v, expected equal ones and then a hint", sizes)
 		}
 	}
 }
 
 func TestLargeBatchFitsThroughABlackHole(t *testing.T) {
-	peer := newBatchedPeer(t, true)
+	peer := newBatchedPeer(t)
 	peer.playBatches(14)
-	peer.sender.mtu = mtuDetector{lostCount: blackHoleLossCount, acceptsFragments: true}
+	peer.sender.mtu = mtuDetector{lostCount: blackHoleLossCount}
 	if batches := peer.playBatches(7); len(batches) != 1 || slices.Max(batches[0]) > udpio.SafeDatagramSize {
 		t.Errorf("batches = %v, expected one without a size over %d", batches, udpio.SafeDatagramSize)
 	}
 }
 
 func TestLongerTimeoutCostsOneSendAndOnlyIfTheBatchIsLate(t *testing.T) {
-	peer := newBatchedPeer(t, true)
+	peer := newBatchedPeer(t)
 	peer.playBatches(1)
 	hint, firstIndex := testHint, peer.index
 	for _, expectedCount := range []int{0, 0, hintCopyCount, hintCopyCount, hintCopyCount} {
@@ -76,7 +73,7 @@ func TestLongerTimeoutCostsOneSendAndOnlyIfTheBatchIsLate(t *testing.T) {
 }
 
 func TestSuspensionDiscardsQueuedVideo(t *testing.T) {
-	peer := newSimulcastPeer(t, true)
+	peer := newSimulcastPeer(t)
 	peer.playFrames(50)
 	peer.sender.config.Stream.Append(newVideoFrame(peer.frameCount))
 	peer.now = peer.now.Add(batchInterval)

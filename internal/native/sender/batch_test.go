@@ -10,7 +10,7 @@ import (
 )
 
 func TestOnlyAnEarlyRepairOfVideoWaitsForALargeBatch(t *testing.T) {
-	peer := newSimulcastPeer(t, true)
+	peer := newSimulcastPeer(t)
 	peer.sender.SetServiceLimits(congestion.ServiceLimits{UsesLargeBatches: true})
 	hint := chunk.OverloadHint{SilenceTimeout: 350 * time.Millisecond, Lifetime: 3 * time.Second}
 	peer.sender.AnnounceOverload(peer.now, peer, hint)

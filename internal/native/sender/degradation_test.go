@@ -14,14 +14,13 @@ const lowTrack = media.FirstVideoTrack + 1
 // simulcastPeer plays a show with a second rendition of a tenth of the bitrate.
 type simulcastPeer struct {
 	*testPeer
-	t            *testing.T
-	frameCount   int
-	acceptsHints bool
+	t          *testing.T
+	frameCount int
 }
 
-func newSimulcastPeer(t *testing.T, acceptsHints bool) *simulcastPeer {
+func newSimulcastPeer(t *testing.T) *simulcastPeer {
 	config := Config{Stream: media.NewStream(), RTT: 20 * time.Millisecond}
-	peer := &simulcastPeer{testPeer: newTestPeer(config), t: t, acceptsHints: acceptsHints}
+	peer := &simulcastPeer{testPeer: newTestPeer(config), t: t}
 	peer.playFrames(370) // Beyond maxFillDuration, and 10 frames after a keyframe.
 	return peer
 }
@@ -38,7 +37,7 @@ func (p *simulcastPeer) playFrames(count int) (sendCount int) {
 		if p.pollFor(p.t, testFrameInterval); p.sender.videoTime != previousTime {
 			sendCount++
 		}
-		p.sendFeedback(chunk.Feedback{Bitmap: allReceived, AcceptsHints: p.acceptsHints})
+		p.sendFeedback(chunk.Feedback{Bitmap: allReceived})
 	}
 	return sendCount
 }
@@ -52,7 +51,7 @@ func (p *simulcastPeer) requireVideo(expectedTrack media.Track, expectsSuspensio
 }
 
 func TestSuspensionBridgesTheTimeToALowerRendition(t *testing.T) {
-	peer := newSimulcastPeer(t, true)
+	peer := newSimulcastPeer(t)
 	peer.sender.SetServiceLimits(congestion.ServiceLimits{MaxBitrate: 1, SuspensionBitrate: 500_000})
 	if sendCount := peer.playFrames(50); sendCount > 0 {
 		t.Fatalf("%d sends of suspended video, expected 0", sendCount)
@@ -65,31 +64,22 @@ func TestSuspensionBridgesTheTimeToALowerRendition(t *testing.T) {
 	peer.requireVideo(media.FirstVideoTrack, false)
 }
 
-func TestLargeBatchesFollowAHintThatThePeerUnderstands(t *testing.T) {
-	for acceptsHints, hintType := range map[bool]uint8{true: chunk.TypeOverloadHint, false: chunk.TypeIdleKeepalive} {
-		peer := newSimulcastPeer(t, acceptsHints)
-		peer.sender.SetServiceLimits(congestion.ServiceLimits{UsesLargeBatches: true})
-		unhintedCount := peer.playFrames(16)
-		hint := chunk.OverloadHint{SilenceTimeout: 350 * time.Millisecond, Lifetime: 3 * time.Second}
-		if peer.sender.AnnounceOverload(peer.now, peer, hint); peer.lastHeader.PayloadType != hintType {
-			t.Fatalf("the hint has type %d, expected %d", peer.lastHeader.PayloadType, hintType)
-		}
-		hintedCount := 0
-		for range 16 {
-			hintedCount += peer.playFrames(1)
-			if !acceptsHints && peer.lastHeader.PayloadType != hintType {
-				t.Fatalf("a send ended with type %d, expected an idle keepalive", peer.lastHeader.PayloadType)
-			}
-		}
-		if unhintedCount < 8 || hintedCount > 5 {
-			t.Errorf("16 frames took %d sends before the hint and %d after, expected at least 8 and at most 5",
-				unhintedCount, hintedCount)
-		}
+func TestLargeBatchesFollowAHint(t *testing.T) {
+	peer := newSimulcastPeer(t)
+	peer.sender.SetServiceLimits(congestion.ServiceLimits{UsesLargeBatches: true})
+	unhintedCount := peer.playFrames(16)
+	hint := chunk.OverloadHint{SilenceTimeout: 350 * time.Millisecond, Lifetime: 3 * time.Second}
+	if peer.sender.AnnounceOverload(peer.now, peer, hint); peer.lastHeader.PayloadType != chunk.TypeOverloadHint {
+		t.Fatalf("the hint has type %d, expected %d", peer.lastHeader.PayloadType, chunk.TypeOverloadHint)
+	}
+	if hintedCount := peer.playFrames(16); unhintedCount < 8 || hintedCount > 5 {
+		t.Errorf("16 frames took %d sends before the hint and %d after, expected at least 8 and at most 5",
+			unhintedCount, hintedCount)
 	}
 }
 
 func TestLowRenditionGetsExtendedBatchesAndALongerTimeout(t *testing.T) {
-	peer := newSimulcastPeer(t, true)
+	peer := newSimulcastPeer(t)
 	peer.sender.SetServiceLimits(congestion.ServiceLimits{UsesLargeBatches: true, MaxBitrate: 1})
 	peer.playFrames(60)
 	hint := chunk.OverloadHint{SilenceTimeout: 350 * time.Millisecond, Lifetime: 3 * time.Second}
@@ -101,7 +91,7 @@ func TestLowRenditionGetsExtendedBatchesAndALongerTimeout(t *testing.T) {
 }
 
 func TestBacklogOfAFeedIsLateOnlyFromItsArrival(t *testing.T) {
-	peer := newSimulcastPeer(t, true)
+	peer := newSimulcastPeer(t)
 	for index := range 30 {
 		frame := newVideoFrame(peer.frameCount + index)
 		frame.ArrivalTime = peer.now

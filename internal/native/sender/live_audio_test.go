@@ -38,8 +38,8 @@ func measureAudioLag(t *testing.T, bitrate int, limits congestion.ServiceLimits)
 	}
 	appendFrames()
 	continuation := chunk.Continuation{
-		AcceptsBacklog: true, VideoCaptureTime: newVideoFrame(10).CaptureTime,
-		Path: chunk.PathStatus{RTT: 60 * time.Millisecond, Bitrate: bitrate},
+		VideoCaptureTime: newVideoFrame(10).CaptureTime,
+		Path:             chunk.PathStatus{RTT: 60 * time.Millisecond, Bitrate: bitrate},
 	}
 	continuation.Next[media.AudioTrack] = media.Position(testGeneration + audioCount - 5)
 	continuation.Next[media.FirstVideoTrack] = testGeneration + 11

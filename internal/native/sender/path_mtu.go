@@ -18,9 +18,7 @@ const mtuProbeInterval = 1024
 type mtuDetector struct {
 	// lostCount counts the large datagrams that were lost since one arrived. Once one has, a run of losses counts
 	// once, because it may be an outage.
-	lostCount, splitCount uint32
-	// acceptsFragments is the peer's chunk.Feedback.AcceptsFragments.
-	acceptsFragments                                bool
+	lostCount, splitCount                           uint32
 	hasLargeArrival, isHeadLost, isPreviousReceived bool
 }
 
@@ -40,9 +38,9 @@ func (d *mtuDetector) recordPacket(packet *sentPacket, isReceived bool) (isDeliv
 	return isDelivered
 }
 
-// isBlackHole reports whether size explains the loss of large datagrams, and fragments can avoid it.
+// isBlackHole reports whether size explains the loss of large datagrams.
 func (d *mtuDetector) isBlackHole() bool {
-	return d.lostCount >= blackHoleLossCount && d.acceptsFragments
+	return d.lostCount >= blackHoleLossCount
 }
 
 // shouldSplit is called once for each chunk that is sent.

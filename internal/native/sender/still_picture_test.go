@@ -22,7 +22,7 @@ func TestJoinerOfAStillPictureGetsLiveAudio(t *testing.T) {
 			}
 		}
 	}
-	schedule := newViewerSchedule(stream, &chunk.Continuation{AcceptsBacklog: true})
+	schedule := newViewerSchedule(stream, &chunk.Continuation{})
 	schedule.targetTrack = media.FirstVideoTrack
 	if first := schedule.takeVideo(0).frame; first != stream.GetLatestKeyframe(media.FirstVideoTrack) {
 		t.Fatalf("first video frame = %+v, expected the cached keyframe", first)

@@ -14,7 +14,7 @@ const (
 	// preparedSilenceTimeout is how long after the relay's latest packet the held keyframe may be shown. It bounds
 	// the effect of a lost notice of revocation.
 	preparedSilenceTimeout = 2 * time.Second
-	// preparedJoinTimeout ends a preparation that relays refuse or, as those of version 0.1.0 do, leave pending.
+	// preparedJoinTimeout ends a preparation that relays refuse.
 	preparedJoinTimeout      = 3 * time.Second
 	maxPreparedReconnections = 2
 )

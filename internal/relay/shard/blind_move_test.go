@@ -19,7 +19,7 @@ func checkDrain(filter availability.ShowFilter) error {
 	h.receiver = &testRegion{members: h.members[1:], snapshot: h.snapshot, receiver: &h.testRegion}
 	cascade.NewManagerWithoutParents(cascade.Options{Members: h.receiver, Logger: slog.New(slog.DiscardHandler)})
 	for _, peer := range h.addPeers(KindSDK, 10) {
-		peer.isOldSDK = true
+		peer.movesBlindly = true
 	}
 	h.group.Admission.StartDrain()
 	if h.runFor(10 * time.Second); len(h.sessions) > 0 {
@@ -28,7 +28,7 @@ func checkDrain(filter availability.ShowFilter) error {
 	return nil
 }
 
-func TestDrainMovesOldSDKsToARelayWhoseFilterHoldsOnlyOtherShows(t *testing.T) {
+func TestDrainMovesBlindViewersToARelayWhoseFilterHoldsOnlyOtherShows(t *testing.T) {
 	var filter availability.ShowFilter
 	if err := checkDrain(filter); err != nil {
 		t.Fatalf("with an empty filter: %v", err)

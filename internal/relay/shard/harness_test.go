@@ -147,8 +147,8 @@ type testPeer struct {
 	hint          chunk.OverloadHint
 	moveCount     int
 	ignoresMoves  bool
-	// isOldSDK means that the peer does not ask a target for spare capacity.
-	isOldSDK bool
+	// movesBlindly means that the peer does not ask a target for spare capacity.
+	movesBlindly bool
 }
 
 func (p *testPeer) Poll(now time.Time) time.Time {
@@ -173,7 +173,7 @@ func (p *testPeer) LimitService(_ time.Time, limits congestion.ServiceLimits, hi
 }
 
 func (p *testPeer) RequestMove(_ time.Time, move Move) bool {
-	if move.NeedsConsent && p.isOldSDK {
+	if move.NeedsConsent && p.movesBlindly {
 		return false
 	}
 	p.moveCount++

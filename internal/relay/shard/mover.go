@@ -39,7 +39,7 @@ type Move struct {
 	Targets []control.Relay
 	// IsOptional is false for an evacuation, whose request repeats in each MaintenanceInterval.
 	IsOptional bool
-	// NeedsConsent means that the targets may be overloaded too or lack the show, so only a viewer who asks them first
+	// NeedsConsent means that the targets may lack the show, so only a viewer who asks them first
 	// may move.
 	NeedsConsent bool
 }
@@ -149,12 +149,12 @@ func (s *Shard) shedViewers(now time.Time) {
 		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.rank(), b.rank()), slices.Compare(a.ID[:], b.ID[:]))
 	})
 	excessCount := int(math.Ceil(share * float64(viewerCount)))
-	needsConsent := now.Sub(s.mover.sheddingStartTime) < blindMoveDelay
+	delaysWHEP := now.Sub(s.mover.sheddingStartTime) < blindMoveDelay
 	for _, session := range candidates {
-		if leavingCount >= excessCount || s.mover.remainingCount == 0 || needsConsent && session.Kind == KindWHEP {
+		if leavingCount >= excessCount || s.mover.remainingCount == 0 || delaysWHEP && session.Kind == KindWHEP {
 			return
 		}
-		if s.suggestMove(now, session, "overload", needsConsent) {
+		if s.suggestMove(now, session, "overload") {
 			leavingCount++
 		}
 	}
@@ -194,7 +194,7 @@ func (s *Shard) checkPlacements(now time.Time) {
 			if _, shouldMove := s.group.Admission.PlaceViewer(session.Show, session.ID[:]); !shouldMove {
 				continue
 			}
-			s.suggestMove(now, session, "placement", false)
+			s.suggestMove(now, session, "placement")
 		}
 		if session.state != StateClosed && check.remainingCount > 1 {
 			checks.PushBack(placementCheck{session, now.Add(placement.DeferralTime), check.remainingCount - 1})
@@ -203,9 +203,9 @@ func (s *Shard) checkPlacements(now time.Time) {
 }
 
 // suggestMove asks for an optional move if an open relay exists, and reports whether it has asked.
-func (s *Shard) suggestMove(now time.Time, session *Session, reason string, needsConsent bool) bool {
+func (s *Shard) suggestMove(now time.Time, session *Session, reason string) bool {
 	targets := s.group.Admission.PickOpenRelays(session.Show, session.ID[:])
-	move := Move{Targets: targets, IsOptional: true, NeedsConsent: needsConsent}
+	move := Move{Targets: targets, IsOptional: true}
 	if len(targets) == 0 || !session.peer.RequestMove(now, move) {
 		return false
 	}

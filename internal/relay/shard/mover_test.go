@@ -66,7 +66,7 @@ func TestEvacuationNeedsARelayWithTheShowAndIsRateLimited(t *testing.T) {
 	h := newHarness()
 	h.setOtherAvailability(availability.Value{CutOffShows: availability.NewShowFilter(testShow)})
 	for _, peer := range h.addPeers(KindWHEP, 3*movesPerInterval) {
-		peer.ignoresMoves, peer.isOldSDK = true, true
+		peer.ignoresMoves, peer.movesBlindly = true, true
 	}
 	h.group.Admission.StartDrain()
 	if h.runFor(time.Second); countAskedToMove(h.peers) > 0 {
@@ -79,20 +79,5 @@ func TestEvacuationNeedsARelayWithTheShowAndIsRateLimited(t *testing.T) {
 	if count != 2*movesPerInterval || requestCount != 2 {
 		t.Errorf("two intervals asked %d viewers, the first %d times; expected %d and 2",
 			count, requestCount, 2*movesPerInterval)
-	}
-}
-
-func TestOldSDKMovesOnlyIfTheTargetStaysOpen(t *testing.T) {
-	for state, expectsMoves := range map[availability.State]bool{availability.Open: true, availability.ResumesOnly: false} {
-		h, sdkPeers, _ := startSlowRelay(availability.Value{}, 120)
-		for _, peer := range sdkPeers {
-			peer.isOldSDK = true
-		}
-		h.runFor(blindMoveDelay)
-		h.setOtherAvailability(availability.Value{State: state})
-		h.runFor(2 * time.Second)
-		if count := countAskedToMove(sdkPeers); (count > 0) != expectsMoves {
-			t.Errorf("state = %v: %d viewers moved, expected moves: %v", state, count, expectsMoves)
-		}
 	}
 }

@@ -14,7 +14,7 @@ const admissionRenewalInterval = signaling.AdmissionLifetime / 60
 // keepAdmissionValid updates session.Admission until ctx ends.
 func keepAdmissionValid(ctx context.Context, session *signaling.Session, logger *slog.Logger) {
 	if session.Admission == "" {
-		return // Other WHIP servers, and gateways of 0.2.0, issue none.
+		return // Other WHIP servers issue none.
 	}
 	periodic.Run(ctx, admissionRenewalInterval, func() {
 		if err := session.RenewAdmission(ctx); err != nil && ctx.Err() == nil {
