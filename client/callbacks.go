@@ -52,7 +52,7 @@ func (v *Viewer) emitEvent(event Event) {
 	}
 }
 
-func (v *Viewer) publishStatistics() {
+func (v *Viewer) publishStatistics(now time.Time) {
 	source := v.engine.GetStatistics()
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
@@ -64,6 +64,13 @@ func (v *Viewer) publishStatistics() {
 		BufferDelay: source.Playout.BufferDelay, LinkBitrate: source.Playout.Bitrate,
 		JoinCount: source.JoinCount, RestartCount: source.RestartCount, ResumeCount: source.ResumeCount,
 		Relay: source.Path.Remote, TCP: source.Path.TCP, RTT: source.RTT, TicketCount: source.TicketCount,
-		IsVideoSuspended: v.engine.IsVideoSuspended(time.Now()),
+		IsVideoSuspended: v.engine.IsVideoSuspended(now),
+		Delay:            source.Playout.Delay, PresentationDelay: source.Playout.PresentationDelay,
 	})
+	if captureTime := source.Playout.PictureCaptureTime; captureTime != 0 {
+		v.statistics.CaptureTime = time.UnixMicro(captureTime)
+	}
+	if serverTime, isKnown := v.engine.ConvertToRelayTime(now); isKnown {
+		v.clock = serverClock{now, serverTime}
+	}
 }

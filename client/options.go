@@ -38,7 +38,7 @@ type Options struct {
 	RefreshBootstrap func(ctx context.Context) ([]byte, error)
 
 	// TargetDelay is how long media is buffered, from 100 ms to 3 s. The default of 800 ms hides a relay crash
-	// and most network changes. A lower value is closer to live, and hides less.
+	// and most network changes. A lower value is closer to live, and hides less. A show's presentation delay replaces it.
 	TargetDelay time.Duration
 	// MaxBitrate is the initial value for Viewer.SetMaxBitrate.
 	MaxBitrate int
@@ -51,7 +51,7 @@ type Options struct {
 	OnEvent func(Event)
 	// OnShowStateChange receives the show's first known state, and each change.
 	OnShowStateChange func(ShowState)
-	// OnCue receives each cue once, right after OnVideo or OnFrame has received its frame.
+	// OnCue receives each cue once, right after OnVideo or OnFrame has received its frame, or when that is heard.
 	OnCue func(Cue)
 }
 
@@ -61,8 +61,8 @@ type Frame struct {
 	// IsKeyframe marks an IDR with its SPS and PPS, and every audio frame. The resolution can change at any
 	// video keyframe.
 	IsKeyframe bool
-	// CaptureTime is on one clock for audio and video. It can jump when the host reconnects. With simulcast,
-	// the first two video frames can have the same time.
+	// CaptureTime is on the clock of Viewer.GetServerTime. With simulcast, the first two video frames can have the
+	// same time.
 	CaptureTime time.Time
 	// Data is Annex B for video. It is valid only during the callback.
 	Data []byte
@@ -131,8 +131,14 @@ type Statistics struct {
 	Relay netip.AddrPort
 	TCP   bool
 	RTT   time.Duration
-	// BufferDelay is the present playout delay.
+	// BufferDelay is the part of Delay that media spends in the Viewer's buffer.
 	BufferDelay time.Duration
+	// CaptureTime belongs to the latest displayed frame, and Delay is the time from it to that frame's presentation.
+	// Both are zero while they are unknown.
+	CaptureTime time.Time
+	Delay       time.Duration
+	// PresentationDelay is the show's common Delay, or 0 if it has none. The Viewer trails by the difference.
+	PresentationDelay time.Duration
 	// LinkBitrate is the estimated capacity of the downlink in bit/s.
 	LinkBitrate int
 	// TicketCount is how many resumes the Viewer can attempt without a full handshake.

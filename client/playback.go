@@ -154,6 +154,11 @@ func (v *Viewer) configurePlayback(config *viewer.Config) {
 	config.Policy = playout.DefaultPolicy()
 	config.Policy.TargetDelay = cmp.Or(v.options.TargetDelay, playout.DefaultTargetDelay)
 	config.Audio = v.audio.output.Load()
+	config.OnAudio = func(now time.Time, frame *media.Frame) {
+		if !v.isEngineObsolete() {
+			v.fireCues(frame, now)
+		}
+	}
 	if onFrame := v.options.OnFrame; onFrame != nil {
 		config.OnFrame = func(now time.Time, frame *media.Frame) {
 			if v.isEngineObsolete() {

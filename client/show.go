@@ -29,13 +29,31 @@ const (
 
 // Cue is a message that the app's backend has posted to the show.
 type Cue struct {
-	ID   string
+	ID string
+	// Key is empty, or says that this cue replaces the earlier one with the same Key.
+	Key  string
 	Data json.RawMessage
-	// Age is how far the video is past the post. It is near 0 unless the Viewer joined later or was offline.
-	Age time.Duration
-	// CaptureTime and PresentationTime are those of the video frame that carried the cue. PresentationTime is up
-	// to 80 ms from now.
+	// PostTime is on the clock of Viewer.GetServerTime. Age is the time from it to PresentationTime, so it includes the
+	// Viewer's delay.
+	PostTime time.Time
+	Age      time.Duration
+	// CaptureTime and PresentationTime are those of the frame that carried the cue: a video frame, or an audio frame
+	// while the show has no video. PresentationTime is up to 80 ms from now.
 	CaptureTime, PresentationTime time.Time
+}
+
+// serverClock holds the relays' time at one local time. Both are zero until a relay has stated its time.
+type serverClock struct{ localTime, serverTime time.Time }
+
+// GetServerTime returns the present time on the relays' clock, which is that of all capture times and post times. It
+// does not depend on the device's clock. isKnown is false until about a round trip after the first frame.
+func (v *Viewer) GetServerTime() (serverTime time.Time, isKnown bool) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.clock.localTime.IsZero() {
+		return time.Time{}, false
+	}
+	return v.clock.serverTime.Add(time.Since(v.clock.localTime)), true
 }
 
 func (v *Viewer) publishShowState() {
@@ -57,22 +75,22 @@ type heldFrame struct {
 }
 
 func (v *Viewer) fireCues(frame *media.Frame, presentationTime time.Time) {
-	if v.options.OnCue == nil || !frame.Track.IsVideo() || !cue.HasMessages(frame) {
+	if v.options.OnCue == nil || !cue.HasMessages(frame) {
 		return
 	}
 	v.fireHeldCues()
-	arrivalTime, hasAnswer := v.engine.ConvertToRelayTime(frame.ArrivalTime)
-	if !hasAnswer {
+	arrivalTime, isKnown := v.engine.ConvertToRelayTime(frame.ArrivalTime)
+	if !isKnown {
 		held := frame.Clone()
 		held.Data = bytes.Clone(frame.Data)
 		v.heldFrames = append(v.heldFrames, heldFrame{v.engine, held, presentationTime})
 		return
 	}
+	presentedTime, _ := v.engine.ConvertToRelayTime(presentationTime)
 	for _, message := range v.cues.ReadCues(frame) {
-		if !message.IsExpired(arrivalTime) {
-			age := arrivalTime.Add(presentationTime.Sub(frame.ArrivalTime)).Sub(message.GetPostTime())
+		if postTime := message.GetPostTime(); !message.IsExpired(arrivalTime) {
 			v.options.OnCue(Cue{
-				ID: message.ID, Data: message.Data, Age: age,
+				ID: message.ID, Key: message.Key, Data: message.Data, PostTime: postTime, Age: max(presentedTime.Sub(postTime), 0),
 				CaptureTime: time.UnixMicro(frame.CaptureTime), PresentationTime: presentationTime,
 			})
 		}
@@ -81,7 +99,7 @@ func (v *Viewer) fireCues(frame *media.Frame, presentationTime time.Time) {
 
 // fireHeldCues drops the frames of an earlier engine. The next keyframe repeats their unexpired cues.
 func (v *Viewer) fireHeldCues() {
-	if _, hasAnswer := v.engine.ConvertToRelayTime(time.Time{}); !hasAnswer {
+	if _, isKnown := v.engine.ConvertToRelayTime(time.Time{}); !isKnown {
 		return
 	}
 	frames := v.heldFrames
@@ -100,7 +118,7 @@ func (v *Viewer) publishCues(now time.Time) {
 	}
 	v.fireHeldCues()
 	if errors.Is(v.engine.Err(), ErrShowEnded) {
-		for frame := range v.engine.ListBufferedVideo() {
+		for frame := range v.engine.ListBufferedFrames() {
 			v.fireCues(frame, now)
 		}
 	}

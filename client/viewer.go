@@ -41,6 +41,7 @@ type Viewer struct {
 	mutex      sync.Mutex
 	tasks      []func(now time.Time)
 	statistics Statistics
+	clock      serverClock
 
 	// The goroutine of Run owns the remaining fields.
 	entries entryTable
@@ -175,7 +176,7 @@ func (v *Viewer) pollEngine(ctx context.Context) (time.Time, error) {
 	socket := v.socket.Load()
 	deadline := v.engine.Poll(now, socket)
 	socket.Flush()
-	v.publishStatistics()
+	v.publishStatistics(now)
 	v.publishCues(now)
 	v.publishShowState()
 	v.publishStallEnd()

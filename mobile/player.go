@@ -64,8 +64,9 @@ type Options struct {
 	// VideoSink, unless it is null, receives the video, and the audio comes from Player.ReadAudio. The Listener
 	// then receives no frames.
 	VideoSink VideoSink
-	// ShowListener may be null.
+	// ShowListener and CueListener may be null.
 	ShowListener ShowListener
+	CueListener  CueListener
 }
 
 // Statistics is a snapshot of client.Statistics.
@@ -74,6 +75,8 @@ type Statistics struct {
 	VideoFrameCount, ReceivedByteCount                           int64
 	FreezeCount, JoinCount, RestartCount, ResumeCount            int
 	IsVideoSuspended                                             bool
+	// CaptureTimeMicros is 0 before the first picture.
+	CaptureTimeMicros, DelayMillis, PresentationDelayMillis int64
 }
 
 // Player plays one show. Any thread may call its methods, and none blocks.
@@ -135,7 +138,7 @@ func newViewer(options *Options, listener Listener) (*client.Viewer, error) {
 		},
 	}
 	connectMedia(&clientOptions, options.VideoSink, listener)
-	connectShowListener(&clientOptions, options.ShowListener)
+	connectShowListener(&clientOptions, options.ShowListener, options.CueListener)
 	if source := options.TokenSource; source != nil {
 		clientOptions.RefreshToken = func(ctx context.Context) (string, error) {
 			return callSource(ctx, source.FetchToken)
@@ -202,6 +205,7 @@ func (p *Player) GetStatistics() *Statistics {
 		FreezeMillis: source.FreezeTime.Milliseconds(), RoundTripMillis: source.RTT.Milliseconds(),
 		VideoFrameCount: int64(source.VideoFrameCount), ReceivedByteCount: int64(source.ReceivedByteCount),
 		FreezeCount: source.FreezeCount, JoinCount: source.JoinCount, RestartCount: source.RestartCount, ResumeCount: source.ResumeCount,
-		IsVideoSuspended: source.IsVideoSuspended,
+		IsVideoSuspended: source.IsVideoSuspended, CaptureTimeMicros: max(source.CaptureTime.UnixMicro(), 0),
+		DelayMillis: source.Delay.Milliseconds(), PresentationDelayMillis: source.PresentationDelay.Milliseconds(),
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/liverelay/liverelay/internal/shows"
 )
@@ -173,6 +174,11 @@ func (s *Stream) GetLatestKeyframe(track Track) *Frame { return s.getTrack(track
 
 // GetBitrate returns the track's recent mean in bits per second, or 0 while it is unknown.
 func (s *Stream) GetBitrate(track Track) int { return int(s.getTrack(track).bitrate.Load()) }
+
+// GetKeyframeInterval returns the time between the track's two latest keyframes, or 0 before the second.
+func (s *Stream) GetKeyframeInterval(track Track) time.Duration {
+	return time.Duration(s.getTrack(track).keyframeInterval.Load())
+}
 
 // WithdrawRendition announces that track is ending, so that its viewers change to another rendition before their
 // buffers drain. The track's next keyframe undoes it.

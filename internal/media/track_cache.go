@@ -23,6 +23,8 @@ type trackCache struct {
 	keyframe    atomic.Pointer[Frame]
 	bitrate     atomic.Int64
 	isWithdrawn atomic.Bool
+	// keyframeInterval is the time between the two latest keyframes.
+	keyframeInterval atomic.Int64
 	// memorySize is the bytes of the queued frames with all their copies.
 	memorySize atomic.Int64
 
@@ -36,6 +38,7 @@ type trackCache struct {
 func (c *trackCache) appendFrame(frame *Frame, retainedTime int64) {
 	if keyframe := c.keyframe.Load(); keyframe != nil && frame.Keyframe {
 		c.previousKeyframe = keyframe.Position
+		c.keyframeInterval.Store(int64(getCaptureInterval(keyframe, frame)))
 	}
 	c.byteCount += len(frame.Data)
 	for len(c.queue) > 0 && c.shouldEvict(c.queue[0], frame, retainedTime) {

@@ -13,7 +13,9 @@ import (
 
 func startPreparedViewer(t *testing.T, hasLowRendition bool) *scoredViewer {
 	options := typicalShowOptions
-	options.hasLowRendition = hasLowRendition
+	if hasLowRendition {
+		options.lowerRenditions = lowRendition
+	}
 	s := newSimulationFixture(t).startSimulation(scenario.NewRandom(1, 0), options)
 	s.publishAudio(firstPosition)
 	s.AdvanceTime(3 * time.Second)

@@ -72,7 +72,10 @@ type simulationOptions struct {
 	sessionLifetime, ticketLifetime             time.Duration
 	frameInterval                               time.Duration
 	gopFrameCount, keyframeSize, deltaFrameSize int
-	hasLowRendition                             bool
+	// lowerRenditions follow the first video track.
+	lowerRenditions []simulatedRendition
+	// presentationDelay is the show's setting, and feedDelay the time from capture to each relay.
+	presentationDelay, feedDelay time.Duration
 }
 
 // simulation is one region in virtual time: real relay shards, viewer engines and store cores. It uses
@@ -122,6 +125,8 @@ func (f *simulationFixture) startSimulation(random *rand.Rand, options simulatio
 	return s
 }
 
+func (s *simulation) getCaptureTime() int64 { return s.GetTime().Add(-s.feedDelay).UnixMicro() }
+
 func (s *simulation) isKeyframe(position media.Position) bool {
 	return int(position)%s.gopFrameCount == 0
 }
@@ -140,9 +145,7 @@ func (s *simulation) publishFrames(position media.Position) {
 	if s.generation != s.endedGeneration {
 		s.publishFrame(position)
 	}
-	if s.hasLowRendition {
-		s.publishLowRendition(position)
-	}
+	s.publishLowerRenditions(position)
 	if !s.isFinishing {
 		s.ScheduleEvent(s.frameInterval, func() { s.publishFrames(position + 1) })
 	}
@@ -151,7 +154,7 @@ func (s *simulation) publishFrames(position media.Position) {
 func (s *simulation) publishFrame(position media.Position) {
 	frame := &media.Frame{
 		Track: media.FirstVideoTrack, Keyframe: s.isKeyframe(position), Generation: s.generation, Position: position,
-		CaptureTime: s.GetTime().UnixMicro(), ArrivalTime: s.GetTime(), Data: s.getFrameData(position),
+		CaptureTime: s.getCaptureTime(), ArrivalTime: s.GetTime(), Data: s.getFrameData(position),
 	}
 	if s.defect == defectAltersFrames {
 		frame.Data = frame.Data[1:]

@@ -14,6 +14,7 @@ import (
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/relay/shard"
+	"github.com/liverelay/liverelay/internal/shows"
 	"github.com/liverelay/liverelay/internal/store"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -75,6 +76,7 @@ func (r *simulatedRelay) startProcess() {
 		socket.timer = wakeTimer{simulation: r.simulation, run: socket.runStep}
 	}
 	r.stream = r.process.group.Cascade.Acquire(testShow).Stream
+	r.stream.SetSettings(shows.Settings{PresentationDelayMillis: int(r.presentationDelay.Milliseconds())})
 	r.updateIsolation()
 }
 

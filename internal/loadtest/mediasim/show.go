@@ -33,6 +33,8 @@ var getRandomBytes = sync.OnceValue(func() []byte {
 type Rendition struct {
 	// Kbps is the mean, keyframes included.
 	Kbps, KeyframeBytes int
+	// GOP, unless it is 0, replaces Generation.GOPs.
+	GOP time.Duration
 	// Delay is the time from capture to the relay.
 	Delay time.Duration
 	// End stops the rendition early, unless it is 0.
@@ -119,7 +121,7 @@ func NewShow(generations ...Generation) *Show {
 			for index := range int((end - generation.Start) / frameInterval) {
 				captureTime := generation.Start + time.Duration(index)*frameInterval
 				if index == keyframeIndex {
-					gop := generation.GOPs[gopCount%len(generation.GOPs)]
+					gop := cmp.Or(rendition.GOP, generation.GOPs[gopCount%len(generation.GOPs)])
 					size := float64(rendition.KeyframeBytes) * (5 + 2*random.Float64()) / 6
 					keyframeIndex, gopCount = index+int(gop/frameInterval), gopCount+1
 					deltaSize = max(125*float64(rendition.Kbps)*gop.Seconds()-size, 0) / float64(gop/frameInterval-1)
@@ -136,6 +138,20 @@ func NewShow(generations ...Generation) *Show {
 		for index := 0; generation.Audio && index < int((generation.End-generation.Start)/audioInterval); index++ {
 			addFrame(media.AudioTrack, index, generation.Start+time.Duration(index)*audioInterval, 0, audioFrameSize*(0.8+0.4*random.Float64()), true)
 		}
+	}
+	slices.SortStableFunc(show.publications, func(first, second publication) int { return cmp.Compare(first.time, second.time) })
+	return show
+}
+
+// WithUpstreamDelay returns a show whose frames reach the relay later, in order within each track. It calls getDelay in
+// the order of the frames' former times.
+func (s *Show) WithUpstreamDelay(getDelay func(frame *media.Frame, formerTime time.Duration) time.Duration) *Show {
+	show := newEmptyShow()
+	var latestTimes [media.TrackCount]time.Duration
+	for _, entry := range s.publications {
+		latestTime := &latestTimes[entry.frame.Track]
+		*latestTime = max(*latestTime, entry.time+getDelay(entry.frame, entry.time))
+		show.addFrame(*latestTime, entry.frame.Clone())
 	}
 	slices.SortStableFunc(show.publications, func(first, second publication) int { return cmp.Compare(first.time, second.time) })
 	return show

@@ -100,8 +100,10 @@ type Update struct {
 	FreezeCount uint32
 	// PriorAge is the time from the viewer's first session to this one. It is omitted if it is 0 and last.
 	PriorAge time.Duration
-	// Corrections has at most MaxCorrectionCount elements. It is omitted if it is empty.
+	// Corrections has at most MaxCorrectionCount elements. It is omitted if it is empty and last.
 	Corrections []PlaybackCorrection
+	// Delay is the present time from capture to the screen. It is omitted if it is 0, which means unknown.
+	Delay time.Duration
 }
 
 const (
@@ -126,14 +128,17 @@ func (u *Update) Encode() []byte {
 	record = appendPreviousRelays(record, u.PreviousRelays)
 	record = appendDuration(appendDuration(appendDuration(record, u.FirstFrameTime), u.WatchTime), u.FreezeTime)
 	record = binary.BigEndian.AppendUint32(record, u.FreezeCount)
-	if u.PriorAge > 0 || len(u.Corrections) > 0 {
+	if u.PriorAge > 0 || len(u.Corrections) > 0 || u.Delay > 0 {
 		record = appendDuration(record, u.PriorAge)
 	}
-	if len(u.Corrections) > 0 {
+	if len(u.Corrections) > 0 || u.Delay > 0 {
 		record = append(record, byte(len(u.Corrections)))
 		for _, correction := range u.Corrections {
 			record = correction.Append(record)
 		}
+	}
+	if u.Delay > 0 {
+		record = appendDuration(record, u.Delay)
 	}
 	return record
 }
@@ -156,6 +161,9 @@ func ParseUpdate(record []byte) (Update, error) {
 		for range fields.readCount(MaxCorrectionCount) {
 			update.Corrections = append(update.Corrections, fields.readCorrection())
 		}
+	}
+	if !fields.input.Empty() {
+		update.Delay = fields.readDuration()
 	}
 	if err := fields.getError(); err != nil {
 		return Update{}, err

@@ -70,6 +70,10 @@ func (p *Player) displayVideo(now, presentationTime time.Duration) {
 	p.wasJump = isJump || p.wasJump && p.state == stateJoining
 	p.isSkipping = false
 	p.pictureTime = presentationTime
+	p.statistics.PictureCaptureTime = video.frameAt(0).CaptureTime
+	if p.timing.ClockOffset != 0 {
+		p.statistics.Delay = p.timing.ClockOffset + presentationTime - video.frameAt(0).CaptureOffset()
+	}
 	p.freezes.addPicture(presentationTime, video.frameDuration)
 	p.emitVideo(now, VideoFrame{PresentationTime: p.origin.Add(presentationTime)})
 }
@@ -105,6 +109,9 @@ func (p *Player) deliverAudio(now time.Duration) time.Duration {
 			if p.config.OnFrame != nil {
 				p.config.OnFrame(p.origin.Add(now), &frame.Frame)
 			}
+		}
+		if p.config.OnAudio != nil {
+			p.config.OnAudio(p.origin.Add(now), &frame.Frame)
 		}
 	}
 }

@@ -24,6 +24,9 @@ func (p *Player) liveOffset() time.Duration {
 	if p.isLinkFull() {
 		return p.buffer.liveOffset(maxTrackSkew)
 	}
+	if p.hasDeadline() {
+		return p.buffer.liveOffset(p.timing.PresentationDelay / 2)
+	}
 	return p.buffer.liveOffset(p.targetDelay() / 2)
 }
 

@@ -29,6 +29,12 @@ type Statistics struct {
 	FreezeDuration time.Duration
 	// BufferDelay is the current playout delay, and TargetDelay the one that the Player steers to.
 	BufferDelay, TargetDelay time.Duration
+	// PictureCaptureTime belongs to the latest displayed frame, in Unix microseconds. Delay is the time from it to that
+	// frame's presentation, or 0 without Timing.ClockOffset.
+	PictureCaptureTime int64
+	Delay              time.Duration
+	// PresentationDelay is that of the Timing.
+	PresentationDelay time.Duration
 	// VideoTrack is the track of the latest video frame, or 0.
 	VideoTrack media.Track
 }
@@ -87,7 +93,7 @@ func (p *Player) Statistics() Statistics {
 	statistics.WatchDuration = meter.watchDuration
 	statistics.FreezeCount = meter.freezeCount
 	statistics.FreezeDuration = meter.freezeDuration
-	statistics.TargetDelay = p.targetDelay()
+	statistics.TargetDelay, statistics.PresentationDelay = p.targetDelay(), p.timing.PresentationDelay
 	return statistics
 }
 

@@ -49,7 +49,8 @@ type track struct {
 	// hasLiveOffset is false if the next frame replaces liveOffsets.
 	hasLiveOffset bool
 	// pauses holds the longest pause between arrivals, for the same windows and one more.
-	pauses [3]time.Duration
+	pauses   [3]time.Duration
+	lateness latenessMeter
 }
 
 // frameAt returns nil past the end of the queue.
@@ -86,6 +87,7 @@ func (t *track) addFrame(now time.Duration, frame *Frame) {
 		t.windowEndTime = now + arrivalWindow
 	}
 	t.liveOffsets[0] = max(t.liveOffsets[0], offset)
+	t.lateness.addFrame(now, frame, t.liveOffset()-offset)
 	if frame.kind() != Audio || !frame.IsAfterGap { // A host's bursts leave out no audio.
 		t.pauses[0] = max(t.pauses[0], now-t.arrivalTime-t.frameDuration)
 	}

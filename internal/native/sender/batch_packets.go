@@ -70,6 +70,7 @@ func (s *Sender) sendBundle(
 		payload = append(payload, mediaChunk...)
 		packet.transferCount++
 	}
+	payload = s.appendAudioCopies(now, payload, firstID, sizeLimit)
 	needsCopy := s.shouldCopyBundle()
 	if s.isFullyPadded && (t != nil || isBeforeHint || needsCopy) {
 		payload = s.padFully(payload)

@@ -14,11 +14,15 @@ import (
 // top rendition.
 const maxEstimateWait = 90 * time.Millisecond
 
-// pickFirstKeyframe returns the keyframe that a viewer without a picture gets soonest: that of the lowest rendition,
-// unless target is no larger.
+// pickFirstKeyframe returns the keyframe that a viewer without a picture gets soonest: that of a start rendition, or
+// with a pass that of the lowest rendition, unless target is no larger.
 func (s *viewerSchedule) pickFirstKeyframe(target *media.Frame) *media.Frame {
 	track, ok := congestion.PickRendition(s.stream, 0)
-	if lowest := s.stream.GetLatestKeyframe(track); ok && lowest != nil && len(lowest.Data) < len(target.Data) {
+	switch lowest := s.stream.GetLatestKeyframe(track); {
+	case !ok || lowest == nil:
+	case s.isStartRendition(track):
+		return s.rewindStartRendition(lowest)
+	case s.hasPass && len(lowest.Data) < len(target.Data):
 		return lowest
 	}
 	return target
@@ -26,7 +30,7 @@ func (s *viewerSchedule) pickFirstKeyframe(target *media.Frame) *media.Frame {
 
 // findReplacement returns the target rendition's counterpart of the first keyframe, or nil.
 func (s *viewerSchedule) findReplacement() *media.Frame {
-	if s.join.phase != phaseSendingKeyframe || !s.hasPass || s.targetTrack == s.video.track {
+	if s.join.phase != phaseSendingKeyframe || !s.hasPass || s.targetTrack == s.video.track || s.isStartRendition(s.video.track) {
 		return nil
 	}
 	keyframe := s.stream.GetLatestKeyframe(s.targetTrack)

@@ -20,6 +20,8 @@ type transfer struct {
 	arrivedCount            uint8
 	// dueCount is the number of shards to send next.
 	dueCount uint8
+	// copyCount is the number of later audio packets that have repeated the frame.
+	copyCount uint8
 	// hasLoss is true once a shard was lost, and repaired once that needed another round.
 	hasLoss, repaired bool
 }

@@ -117,7 +117,7 @@ func (c *connection) finishCheck(now time.Time, t *transaction, response *contro
 	c.update.PreviousRelays = nil
 	c.checkTime = now.Add(addJitter(&e.random, checkInterval))
 	c.recordShowState(now, response.ShowState)
-	e.relayClock = relayClock{response.WallTime, now}
+	e.playout.AddClockSample(now, response.WallTime)
 	e.directory.learnAlternates(response.Alternates)
 	e.proofs.record(grant.AddressProof, c.subject.Path)
 	e.saveHistory(now)

@@ -43,9 +43,10 @@ type Config struct {
 	// ErrPreparationEnded after at most control.PreparedLifetime.
 	IsPreparation bool
 
-	// OnFrame, OnVideo, Audio and Policy are those of playout.Config.
+	// OnFrame, OnVideo, OnAudio, Audio and Policy are those of playout.Config.
 	OnFrame func(now time.Time, frame *media.Frame)
 	OnVideo func(now time.Time, frame playout.VideoFrame)
+	OnAudio func(now time.Time, frame *media.Frame)
 	Audio   *playout.AudioOutput
 	Policy  playout.Policy
 

@@ -49,7 +49,6 @@ type Engine struct {
 	stalls       stallDetector
 	leads        leadDetector
 	stateReport  stateReport
-	relayClock   relayClock
 
 	// current is the only connection whose SRTP keys are in use, or nil.
 	current *connection

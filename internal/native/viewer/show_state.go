@@ -51,7 +51,7 @@ func (c *connection) recordShowState(now time.Time, state control.ShowState) {
 		c.checkTime = now.Add(stateRetryDelay)
 	}
 	e.stateReport.recordState(now, state)
-	if e.ShowState() == control.ShowStateEnded {
-		e.playout.RecordSuspension() // The last picture of a show is neither watched nor frozen.
+	if !e.IsReceivingFrames() && (state == control.ShowStateEnded || state == control.ShowStateHostReconnecting) {
+		e.playout.RecordSuspension() // The picture of an absent host is neither watched nor frozen.
 	}
 }

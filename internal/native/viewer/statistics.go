@@ -50,9 +50,9 @@ func (e *Engine) countDroppedDatagram() { e.statistics.DroppedDatagramCount++ }
 // buildPlayoutConfig wraps the callbacks, to record the first frame and to end them when the Engine stops.
 func (e *Engine) buildPlayoutConfig() playout.Config {
 	if e.config.OnFrame != nil {
-		return playout.Config{Policy: e.config.Policy, OnFrame: e.handleFrame}
+		return playout.Config{Policy: e.config.Policy, OnFrame: e.handleFrame, OnAudio: e.config.OnAudio}
 	}
-	return playout.Config{Policy: e.config.Policy, OnVideo: e.handleVideo, Audio: e.config.Audio}
+	return playout.Config{Policy: e.config.Policy, OnVideo: e.handleVideo, OnAudio: e.config.OnAudio, Audio: e.config.Audio}
 }
 
 func (e *Engine) handleFrame(now time.Time, frame *media.Frame) {
@@ -136,7 +136,8 @@ func (r *playbackReporter) subtractBase(totals playbackTotals) playbackTotals {
 func (c *connection) updatePlaybackTotals() {
 	var totals playbackTotals
 	if e := c.engine; c == e.current {
-		totals = e.reporter.buildReport(c, e.playout.Statistics())
+		statistics := e.playout.Statistics()
+		totals, c.update.Delay = e.reporter.buildReport(c, statistics), statistics.Delay
 	}
 	c.update.WatchTime = totals.watchTime
 	c.update.FreezeTime = totals.freezeTime

@@ -37,6 +37,7 @@ func (c *connection) startSender(now time.Time, rtt time.Duration, continuation 
 	c.media.srtp.sender.Budget = &c.path.budget
 	c.media.sender = sender.NewSender(now, sender.Config{
 		Stream:        stream,
+		GetRegionTime: c.handler.server.group.Cascade.GetRegionTime,
 		SSRC:          uint32(c.path.connectionID),
 		HasPass:       c.session.state == sessionEarly,
 		KeyframesOnly: c.session.state == sessionPrepared,

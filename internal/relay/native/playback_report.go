@@ -36,7 +36,7 @@ func (s *session) limitEarlierPlayback(encodedContinuation []byte) time.Duration
 func toPlaybackReport(update *control.Update) sessionlog.Playback {
 	return sessionlog.Playback{
 		FirstFrameTime: update.FirstFrameTime, WatchTime: update.WatchTime,
-		FreezeTime: update.FreezeTime, FreezeCount: update.FreezeCount,
+		FreezeTime: update.FreezeTime, FreezeCount: update.FreezeCount, Delay: update.Delay,
 	}
 }
 
