@@ -22,8 +22,7 @@ import (
 const releaseDirectory = "testdata/0.1.0/"
 
 var (
-	sessionID    = ids.SessionID{1}
-	integrityKey = control.Key{3}
+	sessionID = ids.SessionID{1}
 )
 
 func must[T any](value T, err error) T {

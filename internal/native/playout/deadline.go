@@ -14,6 +14,9 @@ const (
 	maxFixedSpeedError = 50 * time.Millisecond
 	// A start, and the end of an underrun, skips more than maxStartError, because playback is interrupted anyway.
 	maxStartError = 40 * time.Millisecond
+	// For recentStartDuration afterwards, when its backlog has arrived, playback skips more than maxRecentStartError.
+	recentStartDuration = 1500 * time.Millisecond
+	maxRecentStartError = 120 * time.Millisecond
 	// A viewer trails the deadline until its audio has audioMargin to spare, and its video is at most maxVideoError late.
 	audioMargin   = 30 * time.Millisecond
 	maxVideoError = 40 * time.Millisecond

@@ -28,6 +28,8 @@ type deadlineState struct {
 	// The next timing packet is due at timingTime. sentCount has been sent since the latest change.
 	timingTime time.Duration
 	sentCount  int
+	// pollTime is that of the previous Poll.
+	pollTime time.Duration
 }
 
 func (d *deadlineState) recordFeedback(feedback *chunk.Feedback) {

@@ -7,6 +7,7 @@ import (
 	"github.com/liverelay/liverelay/internal/congestion"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/chunk"
+	"github.com/liverelay/liverelay/internal/transport"
 )
 
 // This file spends parity, audio copies and picture quality where repairs would miss a deadline.
@@ -108,4 +109,21 @@ func (s *Sender) computeHeadroom(now time.Duration) float64 {
 	slack := s.deadline.presentationDelay - s.path.RTT()*3/2
 	keyframeDuration := float64(s.keyframeSize) / (s.egressRate / egressFactor)
 	return min(max(keyframeDuration/(keyframeSlackShare*max(slack, time.Millisecond).Seconds()), 1), maxHeadroom)
+}
+
+// sendUrgentAudio puts the audio of a continuation or of this relay's pause ahead of the video, which can catch up.
+func (s *Sender) sendUrgentAudio(now time.Duration, writer transport.PacketWriter) {
+	hasBacklog := s.isContinued && now == s.pathStartTime || now-s.deadline.pollTime > chunk.KeepaliveInterval
+	if s.deadline.pollTime = now; hasBacklog && s.hasShortDelay() && !s.usesLargeBatches() {
+		s.findDueTransfer(now, kindVideo) // The video's position determines the audio's.
+		s.sendAudio(now, writer, false)
+	}
+}
+
+// getAudioReserve returns the part of an unvalidated path's budget that video leaves for the audio of a round trip.
+func (s *Sender) getAudioReserve() int {
+	if !s.unvalidated || !s.isContinued || !s.hasShortDelay() {
+		return 0
+	}
+	return int(float64((1+maxAudioCopyCount)*s.config.Stream.GetBitrate(media.AudioTrack)/8) * s.path.RTT().Seconds())
 }
