@@ -22,7 +22,7 @@ type audioRounds struct {
 	roundTime time.Time
 }
 
-func (r *audioRounds) writeCue(now time.Time, frame *media.Frame, cues []Cue) {
+func (r *audioRounds) writeCue(now time.Time, frame *media.Frame, cues []Cue, presentationDelay time.Duration) {
 	if r.startTime.IsZero() {
 		r.startTime = now
 	}
@@ -42,7 +42,7 @@ func (r *audioRounds) writeCue(now time.Time, frame *media.Frame, cues []Cue) {
 			continue
 		}
 		message := cue.buildMessage(now)
-		message.WriteTimeMillis, message.PreviousID = now.UnixMilli(), previousID
+		message.WriteTimeMillis, message.PreviousID, message.DelayMillis = now.UnixMilli(), previousID, presentationDelay.Milliseconds()
 		if data := appendToAudio(frame.Data, message); data != nil {
 			frame.Data, r.nextIndex, r.roundTime = data, index+1, now.Add(roundInterval)
 		}

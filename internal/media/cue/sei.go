@@ -36,6 +36,8 @@ type Message struct {
 	WriteTimeMillis int64 `json:"time_ms,omitempty"`
 	// PreviousID names the unexpired cue before this one, in an audio packet.
 	PreviousID string `json:"after,omitempty"`
+	// DelayMillis is the show's presentation delay, in an audio packet.
+	DelayMillis int64 `json:"delay_ms,omitempty"`
 }
 
 // cutHeaders returns the NAL units of accessUnit that precede its first slice. It reads no picture data.

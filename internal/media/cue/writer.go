@@ -60,7 +60,7 @@ func (w *Writer) WriteCues(now time.Time, frame *media.Frame) {
 	frame.Data = disableMessages(frame)
 	switch {
 	case frame.Track == media.AudioTrack:
-		w.audio.writeCue(now, frame, w.cues)
+		w.audio.writeCue(now, frame, w.cues, w.presentationDelay)
 	case frame.Track.IsVideo():
 		w.audio.startTime = time.Time{}
 		w.writeVideoCues(now, frame)
