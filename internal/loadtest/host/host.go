@@ -40,12 +40,18 @@ type Options struct {
 	URLs       []string
 	SignToken  func() (string, error)
 	HTTPClient *http.Client
-	// FindOrigin returns the node that has a media address.
-	FindOrigin func(netip.AddrPort) record.NodeIndex
+	FindOrigin func(mediaAddress netip.AddrPort) Origin
 	// The scored time is from the SharedClock's StartTime to EndTime. LiveTime is the first frame of a show without
 	// starts_at_s.
 	record.SharedClock
 	EndTime, LiveTime time.Time
+}
+
+// Origin is a relay as one publisher reaches it.
+type Origin struct {
+	Node record.NodeIndex
+	// BackboneDelay applies each way to an origin in another region.
+	BackboneDelay time.Duration
 }
 
 // Host publishes one show, and reconnects whenever its connection fails. It is an emulator.Client.
@@ -68,6 +74,9 @@ type Host struct {
 	session      record.PublisherSession
 	connectTime  time.Time
 	reconnection publisher.Reconnection
+	// origin is at originAddress, which the latest packet has used.
+	origin        Origin
+	originAddress netip.AddrPort
 	// isEnded is true from ExpectEnd to Restart, and endCount counts the restarts.
 	isEnded  bool
 	endCount int
@@ -238,7 +247,7 @@ func (h *Host) recordAcknowledgement(offset time.Duration, origin netip.AddrPort
 	defer h.mutex.Unlock()
 	sessions := h.record.Sessions
 	if len(sessions) == 0 || sessions[len(sessions)-1].StartTime != h.session.StartTime {
-		h.session.Origin, h.session.FirstAcknowledgement = h.options.FindOrigin(origin), offset
+		h.session.Origin, h.session.FirstAcknowledgement = h.findOrigin(origin).Node, offset
 		h.record.Sessions = append(sessions, h.session)
 	}
 	h.record.Sessions[len(h.record.Sessions)-1].LatestAcknowledgement = offset
@@ -287,4 +296,13 @@ func (*Host) CapturePacket(time.Time, link.Direction, udpio.Path, []byte, time.T
 func (*Host) CaptureTCPDelivery([]byte) {}
 
 // GetRoute implements emulator.Client.
-func (*Host) GetRoute(link.Direction, udpio.Path) link.Route { return link.Route{} }
+func (h *Host) GetRoute(_ link.Direction, path udpio.Path) link.Route {
+	return link.Route{Delay: h.findOrigin(path.Remote).BackboneDelay}
+}
+
+func (h *Host) findOrigin(address netip.AddrPort) Origin {
+	if address != h.originAddress {
+		h.originAddress, h.origin = address, h.options.FindOrigin(address)
+	}
+	return h.origin
+}

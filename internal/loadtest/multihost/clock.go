@@ -110,7 +110,7 @@ func (m *ClockMonitor) addSample(hostIndex int, sample clockSample) {
 	if hostIndex != 0 {
 		return
 	}
-	best, hasWindowEnded := m.reference.addSample(sample)
+	best, hasWindowEnded := m.reference.addSample(sample, sample.receiveTime.Before(m.plan.StartTime))
 	if step := best.measureWallClockError(); hasWindowEnded && m.plan.StepWallClock != nil && step.Abs() > maxWallClockError {
 		m.stepErr = cmp.Or(m.stepErr, m.plan.StepWallClock(step))
 	}

@@ -83,16 +83,19 @@ func TestReferenceClockFollowsADriftWithoutJumps(t *testing.T) {
 	start := time.Unix(1000, 0)
 	getOffset := func(elapsed time.Duration) time.Duration { return 100*time.Millisecond + elapsed*1500/1e6 }
 	var steps []time.Duration
-	monitor := ClockMonitor{samples: map[int][]clockSample{}, plan: &Plan{StepWallClock: func(step time.Duration) error {
+	monitor := ClockMonitor{samples: map[int][]clockSample{}, plan: &Plan{StartTime: start.Add(3 * time.Second), StepWallClock: func(step time.Duration) error {
 		steps = append(steps, step)
 		return nil
 	}}}
-	for index, sample := range sampleClock(start, getOffset) {
+	samples := sampleClock(start, getOffset)
+	samples[0].remoteTime = samples[0].remoteTime.Add(time.Second) // As if only its request had been delayed.
+	for index, sample := range samples {
 		now := sample.receiveTime
 		before := monitor.ReadReference(now)
 		monitor.addSample(0, sample)
 		after := monitor.ReadReference(now)
-		if difference := after.Sub(now) - getOffset(now.Sub(start)); difference.Abs() > 7*time.Millisecond || index > 0 && !after.Equal(before) {
+		difference := after.Sub(now) - getOffset(now.Sub(start))
+		if now.After(monitor.plan.StartTime) && (difference.Abs() > 7*time.Millisecond || !after.Equal(before)) {
 			t.Fatalf("sample %d: the estimate is %v off, and jumped by %v", index, difference, after.Sub(before))
 		}
 	}

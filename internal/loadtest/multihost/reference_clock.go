@@ -13,8 +13,8 @@ const (
 	maxWallClockError = 20 * time.Millisecond
 )
 
-// referenceClock estimates the first host's wall clock from this host's monotonic clock. The estimate never jumps
-// after the first reading. One goroutine adds samples, and any may read.
+// referenceClock estimates the first host's wall clock from this host's monotonic clock. One goroutine adds
+// samples, and any may read.
 type referenceClock struct {
 	line atomic.Pointer[clockLine]
 	// best has the shortest round trip since windowStart.
@@ -50,8 +50,8 @@ func (c *referenceClock) read(now time.Time) time.Time {
 	return line.referenceTime.Add(elapsed + time.Duration(progress*float64(line.correction)))
 }
 
-// addSample returns the best sample of each clockWindow when that has ended.
-func (c *referenceClock) addSample(sample clockSample) (best clockSample, hasWindowEnded bool) {
+// addSample returns the best sample of each clockWindow when that has ended. Without canJump, the estimate is continuous.
+func (c *referenceClock) addSample(sample clockSample, canJump bool) (best clockSample, hasWindowEnded bool) {
 	now := sample.receiveTime
 	if c.line.Load() == nil {
 		c.line.Store(&clockLine{localTime: now, referenceTime: sample.estimateRemoteTime()})
@@ -66,6 +66,9 @@ func (c *referenceClock) addSample(sample clockSample) (best clockSample, hasWin
 	best, c.best, c.windowStart = c.best, clockSample{}, now
 	estimate, limit := c.read(now), time.Duration(maxSlew*float64(clockWindow))
 	difference := best.estimateRemoteTime().Add(now.Sub(best.receiveTime)).Sub(estimate)
+	if canJump {
+		estimate, difference = estimate.Add(difference), 0
+	}
 	c.line.Store(&clockLine{now, estimate, min(max(difference, -limit), limit)})
 	return best, true
 }

@@ -113,10 +113,13 @@ func trimObservation(observation *record.Observation) {
 	}
 }
 
-// addStoreFiles leaves it to the audit whether root may be missing.
+// addStoreFiles leaves it to the audit whether root may be missing. It skips subdirectories, which hold no tickets.
 func (r *result) addStoreFiles(runDirectory, root string) error {
 	files := os.DirFS(runDirectory)
 	err := fs.WalkDir(files, root, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && path != root {
+			return fs.SkipDir
+		}
 		if err != nil || entry.IsDir() {
 			return err
 		}

@@ -3,7 +3,6 @@ package runner
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -20,8 +19,8 @@ const (
 	// and start at no more than a marketplace's peak of startsPerSecond.
 	minStartSpread  = 2 * time.Second
 	startsPerSecond = 1000
-	// packetsPerHostWorker each second, or 100 publishers of 2 Mbit/s, use about a quarter of a core.
-	packetsPerHostWorker = 26_000
+	// hostsPerWorker use a quarter of a core at 64 kbit/s, and under half at 2 Mbit/s.
+	hostsPerWorker = 150
 )
 
 // showPlan places one show's publisher.
@@ -45,7 +44,7 @@ func (e *execution) planShows() {
 		e.shows, e.showRanks[plan.name] = append(e.shows, plan), rank
 		e.showEnds = append(e.showEnds, e.Scenario.DrawEndTimes(rank, random))
 		if plan.machine == e.result.HostIndex {
-			e.ownPacketRate += e.Scenario.FindEncoder(rank).EstimatePacketRate()
+			e.ownShowCount++
 		}
 	}
 }
@@ -76,7 +75,7 @@ func (e *execution) placeShow(plan *showPlan, index int) {
 }
 
 func (e *execution) countHostWorkers() int {
-	return max(int(math.Ceil(e.ownPacketRate/packetsPerHostWorker)), 1)
+	return max((e.ownShowCount+hostsPerWorker-1)/hostsPerWorker, 1)
 }
 
 // startHosts fixes time 0. Hosts have workers of their own, so that a busy audience does not delay them.
@@ -93,7 +92,6 @@ func (e *execution) startHosts() error {
 	e.tasks.Go(e.sampleWallClock)
 	common := host.Options{
 		HTTPClient:  &http.Client{Transport: &http.Transport{TLSClientConfig: e.service.TLSConfig, DisableKeepAlives: true}},
-		FindOrigin:  e.findRelay,
 		SharedClock: e.clock, EndTime: e.endTime,
 	}
 	ownCount := 0
@@ -104,6 +102,7 @@ func (e *execution) startHosts() error {
 		if plan.machine == e.result.HostIndex {
 			options.Worker, options.URLs = workers[ownCount%len(workers)], e.listWHIPURLs(index+1)
 			options.SignToken = func() (string, error) { return e.signPublisherToken(index + 1) }
+			options.FindOrigin = func(address netip.AddrPort) host.Origin { return e.findOrigin(plan.region, address) }
 			ownCount++
 		}
 		if err := e.startHost(index, options); err != nil {
@@ -132,13 +131,14 @@ func (e *execution) startHost(index int, options host.Options) error {
 	return nil
 }
 
-func (e *execution) findRelay(address netip.AddrPort) record.NodeIndex {
+// findOrigin describes the relay at address, for a publisher in region.
+func (e *execution) findOrigin(region int, address netip.AddrPort) host.Origin {
 	for _, n := range e.nodes {
 		if n.relay != nil && n.relay.Address == address {
-			return n.index
+			return host.Origin{Node: n.index, BackboneDelay: e.service.GetBackboneRTT(region, n.record.Region) / 2}
 		}
 	}
-	return record.UnknownNode
+	return host.Origin{Node: record.UnknownNode}
 }
 
 // checkPublishers records those that have not connected by time 0. If none has, the setup is wrong and the run ends,

@@ -117,8 +117,8 @@ type execution struct {
 	standbys  map[int]*host.Host
 	lateShows []int
 	showRanks map[string]int
-	// ownPacketRate is about how many packets a second this machine's publishers send.
-	ownPacketRate float64
+	// ownShowCount counts the shows that this machine publishes.
+	ownShowCount int
 
 	// webhookListener and receiver are nil without a backend.
 	webhookListener net.Listener
