@@ -95,7 +95,7 @@ func (b *Backend) RestartShow(ctx context.Context, show string, endTimes scenari
 			break
 		}
 		publisher.ExpectEnd()
-		calls = append(calls, b.repeatPost(ctx, endAnswerTimeout, "/v1/shows/"+show+"/end", struct{}{}))
+		calls = append(calls, b.repeatPost(ctx, slowAnswerTimeout, "/v1/shows/"+show+"/end", struct{}{}))
 		restartTime := time.Now().Add(max(tokenDelay, time.Until(endTime.Add(scenario.RestartDelay))))
 		if restartTime.After(b.EndTime) || !sleepUntil(ctx, restartTime) {
 			break
@@ -113,26 +113,28 @@ func (b *Backend) BanSubjects(ctx context.Context, random *rand.Rand) []record.C
 		return nil
 	}
 	drawInterval := func() float64 { return random.ExpFloat64() / b.BansPerS }
-	return b.runOpenLoop(ctx, drawInterval, func(index int) record.Call {
+	return b.runOpenLoop(ctx, drawInterval(), drawInterval, func(index int) record.Call {
 		return b.repeatPost(ctx, answerTimeout, "/v1/revocations", map[string]string{"subject": fmt.Sprintf("unused-%d", index)})
 	})
 }
 
-// ReadAudiences reads the viewer counts of all shows at a fixed interval.
-func (b *Backend) ReadAudiences(ctx context.Context) []record.Call {
+// ReadAudiences reads the viewer counts of all shows at a fixed interval, with a random phase.
+func (b *Backend) ReadAudiences(ctx context.Context, random *rand.Rand) []record.Call {
 	if b.AudienceIntervalS == 0 {
 		return nil
 	}
-	return b.runOpenLoop(ctx, func() float64 { return b.AudienceIntervalS }, func(int) record.Call {
-		return b.repeatCall(ctx, record.RepeatTime, b.readAllPages)
+	return b.runOpenLoop(ctx, random.Float64()*b.AudienceIntervalS, func() float64 { return b.AudienceIntervalS }, func(int) record.Call {
+		return b.repeatCall(ctx, slowAnswerTimeout, b.readAllPages)
 	})
 }
 
 // runOpenLoop starts each call on time, however long the earlier ones take.
-func (b *Backend) runOpenLoop(ctx context.Context, getIntervalS func() float64, makeCall func(index int) record.Call) (calls []record.Call) {
+func (b *Backend) runOpenLoop(
+	ctx context.Context, firstDelayS float64, getIntervalS func() float64, makeCall func(index int) record.Call,
+) (calls []record.Call) {
 	var tasks sync.WaitGroup
 	var mutex sync.Mutex
-	for index, dueTime := 0, b.StartTime; dueTime.Before(b.EndTime) && sleepUntil(ctx, dueTime); index++ {
+	for index, dueTime := 0, b.StartTime.Add(scenario.FromSeconds(firstDelayS)); dueTime.Before(b.EndTime) && sleepUntil(ctx, dueTime); index++ {
 		tasks.Go(func() {
 			call := makeCall(index)
 			mutex.Lock()

@@ -66,11 +66,11 @@ func TestReadingFollowsEveryPage(t *testing.T) {
 	t.Parallel()
 	var cursors []string
 	pages := map[string]string{"": `{"next": "a&b", "is_complete": true}`, "a&b": `{"is_complete": true}`}
-	shop := startBackend(t, scenario.Backend{AudienceIntervalS: 60}, time.Second, func(writer http.ResponseWriter, request *http.Request) {
+	shop := startBackend(t, scenario.Backend{AudienceIntervalS: 0.2}, 200*time.Millisecond, func(writer http.ResponseWriter, request *http.Request) {
 		cursors = append(cursors, request.FormValue("after"))
 		_, _ = io.WriteString(writer, pages[request.FormValue("after")])
 	})
-	if calls := shop.ReadAudiences(t.Context()); len(calls) != 1 || calls[0].FailureCount > 0 || !slices.Equal(cursors, []string{"", "a&b"}) {
+	if calls := shop.ReadAudiences(t.Context(), scenario.NewRandom(1, 1)); len(calls) != 1 || calls[0].FailureCount > 0 || !slices.Equal(cursors, []string{"", "a&b"}) {
 		t.Errorf("calls = %+v with the cursors %q, expected one reading of two pages", calls, cursors)
 	}
 }

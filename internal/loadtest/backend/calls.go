@@ -16,10 +16,11 @@ import (
 )
 
 const (
-	// answerTimeout is twice the second within which a gateway answers a cue. An end first waits for the latest cue.
-	answerTimeout    = 2 * time.Second
-	endAnswerTimeout = answerTimeout + 2500*time.Millisecond
-	repeatDelay      = 100 * time.Millisecond
+	// answerTimeout is twice the second within which a gateway answers a cue.
+	answerTimeout = 2 * time.Second
+	// slowAnswerTimeout is for an end, which first waits 2.5 s for the latest cue, and for all pages of a reading.
+	slowAnswerTimeout = answerTimeout + 2500*time.Millisecond
+	repeatDelay       = 100 * time.Millisecond
 	// idleConnectionCount per gateway lets 1,000 calls a second take 250 ms each.
 	idleConnectionCount = 256
 )

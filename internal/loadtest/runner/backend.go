@@ -20,6 +20,8 @@ import (
 
 const (
 	eventPollInterval = 250 * time.Millisecond
+	// healthCheckDelay after its restart, a gateway gets calls again.
+	healthCheckDelay = 2 * time.Second
 	// maxCallTime is the longest that a call takes: its last attempt can start just before record.RepeatTime ends.
 	maxCallTime = record.RepeatTime + 5*time.Second
 )
@@ -86,7 +88,7 @@ func (e *execution) startBackend() {
 	}
 	if e.result.HostIndex == 0 {
 		e.backendCalls.Go(func() { e.result.Backend.Bans = shop.BanSubjects(e.ctx, e.newRandom(streamBackend, 1)) })
-		e.backendCalls.Go(func() { e.result.Backend.Readings = shop.ReadAudiences(e.ctx) })
+		e.backendCalls.Go(func() { e.result.Backend.Readings = shop.ReadAudiences(e.ctx, e.newRandom(streamBackend, 2)) })
 	}
 }
 
@@ -104,10 +106,10 @@ func (e *execution) startShowCalls(shop *backend.Backend, index int) {
 	})
 }
 
-// listAdminURLs returns those of the nodes that are up.
+// listAdminURLs returns those of the nodes that a load balancer would use.
 func listAdminURLs(nodes []*node) (urls []string) {
 	for _, n := range nodes {
-		if n.isUp() {
+		if n.hasBeenUpFor(healthCheckDelay) {
 			urls = append(urls, n.process.GetAdminURL())
 		}
 	}
