@@ -20,7 +20,7 @@ const (
 	// ResultPattern matches the names of the results. Each is a Zstandard stream of two gob values: resultVersion
 	// and a result.
 	ResultPattern = "host-*.result"
-	resultVersion = 3
+	resultVersion = 4
 	// fingerprintSize makes two of a million keys seem equal in 1 of 37 million runs. It hides no reuse.
 	fingerprintSize = 8
 	// compressionWindow spans a replica's history and disk, which name the same sessions.
@@ -113,10 +113,13 @@ func trimObservation(observation *record.Observation) {
 	}
 }
 
-// addStoreFiles leaves it to the audit whether root may be missing.
+// addStoreFiles leaves it to the audit whether root may be missing. It skips subdirectories, which hold no tickets.
 func (r *result) addStoreFiles(runDirectory, root string) error {
 	files := os.DirFS(runDirectory)
 	err := fs.WalkDir(files, root, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && path != root {
+			return fs.SkipDir
+		}
 		if err != nil || entry.IsDir() {
 			return err
 		}

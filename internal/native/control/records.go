@@ -15,7 +15,7 @@ const (
 	RecordHello byte = iota + 1
 	RecordUpdate
 	RecordGrant
-	// RecordPrepare is a Hello that asks for a prepared connection. Relays of release 0.1.0 ignore it.
+	// RecordPrepare is a Hello that asks for a prepared connection.
 	RecordPrepare
 )
 
@@ -96,12 +96,14 @@ type Update struct {
 	FirstFrameTime time.Duration
 	// WatchTime and FreezeTime are totals since this connection began, so that a repeat counts once.
 	WatchTime, FreezeTime time.Duration
-	// FreezeCount is a total too. SDKs up to 0.2.0 omit it.
+	// FreezeCount is a total too.
 	FreezeCount uint32
 	// PriorAge is the time from the viewer's first session to this one. It is omitted if it is 0 and last.
 	PriorAge time.Duration
-	// Corrections has at most MaxCorrectionCount elements. It is omitted if it is empty.
+	// Corrections has at most MaxCorrectionCount elements. It is omitted if it is empty and last.
 	Corrections []PlaybackCorrection
+	// Delay is the present time from capture to the screen. It is omitted if it is 0, which means unknown.
+	Delay time.Duration
 }
 
 const (
@@ -126,14 +128,17 @@ func (u *Update) Encode() []byte {
 	record = appendPreviousRelays(record, u.PreviousRelays)
 	record = appendDuration(appendDuration(appendDuration(record, u.FirstFrameTime), u.WatchTime), u.FreezeTime)
 	record = binary.BigEndian.AppendUint32(record, u.FreezeCount)
-	if u.PriorAge > 0 || len(u.Corrections) > 0 {
+	if u.PriorAge > 0 || len(u.Corrections) > 0 || u.Delay > 0 {
 		record = appendDuration(record, u.PriorAge)
 	}
-	if len(u.Corrections) > 0 {
+	if len(u.Corrections) > 0 || u.Delay > 0 {
 		record = append(record, byte(len(u.Corrections)))
 		for _, correction := range u.Corrections {
 			record = correction.Append(record)
 		}
+	}
+	if u.Delay > 0 {
+		record = appendDuration(record, u.Delay)
 	}
 	return record
 }
@@ -148,9 +153,7 @@ func ParseUpdate(record []byte) (Update, error) {
 	update.NextEpoch, update.PreviousRelays = ids.Epoch(fields.readUint32()), fields.readPreviousRelays()
 	update.FirstFrameTime = fields.readDuration()
 	update.WatchTime, update.FreezeTime = fields.readDuration(), fields.readDuration()
-	if !fields.input.Empty() {
-		update.FreezeCount = fields.readUint32()
-	}
+	update.FreezeCount = fields.readUint32()
 	if !fields.input.Empty() {
 		update.PriorAge = fields.readDuration()
 	}
@@ -158,6 +161,9 @@ func ParseUpdate(record []byte) (Update, error) {
 		for range fields.readCount(MaxCorrectionCount) {
 			update.Corrections = append(update.Corrections, fields.readCorrection())
 		}
+	}
+	if !fields.input.Empty() {
+		update.Delay = fields.readDuration()
 	}
 	if err := fields.getError(); err != nil {
 		return Update{}, err
@@ -180,7 +186,7 @@ type Grant struct {
 	Session ids.SessionID
 	Epoch   ids.Epoch
 	Tickets Tickets
-	// AddressProof names the address that the check came from. Relays of release 0.1.0 send none.
+	// AddressProof names the address that the check came from.
 	AddressProof AddressProof
 	// RelayAddresses are those of the granting relay, if it has more than one.
 	RelayAddresses []netip.AddrPort
@@ -216,9 +222,7 @@ func ParseGrant(record []byte) (Grant, error) {
 		grant.Tickets.FirstEpoch, grant.Tickets.LastEpoch = ids.Epoch(fields.readUint32()), ids.Epoch(fields.readUint32())
 		grant.Tickets.Lifetime = fields.readDuration()
 	}
-	if !fields.input.Empty() {
-		fields.readArray(grant.AddressProof[:])
-	}
+	fields.readArray(grant.AddressProof[:])
 	if !fields.input.Empty() {
 		grant.RelayAddresses = fields.readAddresses()
 	}
