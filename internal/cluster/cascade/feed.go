@@ -1,11 +1,16 @@
 package cascade
 
 import (
+	"context"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/shows/succession"
 )
+
+// backendInputTimeout is the longest delay of a publisher's start while no voter answers.
+const backendInputTimeout = 400 * time.Millisecond
 
 // holderKind is who holds a Feed.
 type holderKind uint8
@@ -59,12 +64,25 @@ func (m *Manager) AddHost(show string, host origin.Host) *origin.Publication {
 	defer m.mutex.Unlock()
 	feed := m.getOrCreateFeed(now, feedKey{show: show})
 	reference := feed.addHolder(now, holderHost)
-	return feed.source.AddHost(now, host, func(closed *origin.Publication) {
+	publication := feed.source.AddHost(now, host, func(closed *origin.Publication) {
 		defer reference.Release()
 		now := m.lock()
 		defer m.mutex.Unlock()
 		feed.source.RemoveHost(now, closed)
 	})
+	if m.options.Registry == (absentRegistry{}) {
+		feed.source.FinishLoading(now, publication, succession.Decision{})
+	} else if publication.State() == origin.StateLoading {
+		m.startWorker(func(ctx context.Context) {
+			ctx, cancel := context.WithTimeout(ctx, backendInputTimeout)
+			defer cancel()
+			input, _ := m.options.Registry.FetchBackendInput(ctx, show) // The first decision brings it too.
+			now := m.lock()
+			defer m.mutex.Unlock()
+			feed.source.FinishLoading(now, publication, input)
+		})
+	}
+	return publication
 }
 
 // addHolder requires Manager.mutex.

@@ -1,6 +1,8 @@
 package cascade
 
 import (
+	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +11,10 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/cue"
+	"github.com/liverelay/liverelay/internal/shows"
+	"github.com/liverelay/liverelay/internal/shows/state"
+	"github.com/liverelay/liverelay/internal/shows/succession"
 )
 
 func makeHost(token byte) origin.Host {
@@ -156,5 +162,52 @@ func TestLaterHostWinsOverFastClockAfterFailedLookup(t *testing.T) {
 		viewers.checkPlayback("later host", ranked[5], 200*time.Millisecond)
 		checkState(t, "first host", first, origin.StateReplaced)
 		checkState(t, "second host", second, origin.StateActive)
+	})
+}
+
+func TestFirstFrameAtANewOriginHasTheConfirmedCuesAndSettings(t *testing.T) {
+	runFleet(t, 3, []int{2}, func(t *testing.T, f *fleet) {
+		first, second := f.regions[0][0], f.regions[0][1]
+		backend := f.registry.StartClient(f.ctx, f.network.AddNode(f.ctx, "backend:1").Client, state.Node{})
+		posted, err := cue.New(time.Now(), "sale", nil, time.Hour)
+		_, postErr := backend.PostCue(f.ctx, testShow, posted)
+		_, patchErr := backend.PatchSettings(f.ctx, testShow, shows.SettingsPatch{PresentationDelayMillis: new(400)})
+		if err := errors.Join(err, postErr, patchErr); err != nil {
+			t.Fatal(err)
+		}
+		for _, originNode := range []*node{first, second} {
+			publication := originNode.AddHost(testShow, origin.Host{OfferTime: originNode.NewOfferTime()})
+			publication.AppendFrame(&media.Frame{
+				Track: media.FirstVideoTrack, Keyframe: true, Data: []byte{0, 0, 0, 1, 0x65, 1}, CaptureTime: time.Now().UnixMicro(),
+			})
+			time.Sleep(tickInterval)
+			stream := originNode.FindStream(testShow)
+			if frame := stream.GetLatest(media.FirstVideoTrack); !bytes.Contains(frame.Data, []byte(`"sale"`)) ||
+				stream.GetSettings().PresentationDelayMillis != 400 {
+				t.Errorf("%s: first frame = %q with %+v, expected the cue and 400 ms", originNode.member.Name, frame.Data, stream.GetSettings())
+			}
+			originNode.kill()
+			time.Sleep(2 * route.Lifetime)
+		}
+	})
+}
+
+func TestPublisherStartsReconnectsAndIsWatchedEverywhereWithoutAnyVoter(t *testing.T) {
+	runFleet(t, 3, []int{4, 4}, func(t *testing.T, f *fleet) {
+		f.registry.Kill(0)
+		first, second, third := f.regions[0][0], f.regions[1][0], f.regions[0][1]
+		host := makeHost(1)
+		host.PreviousID = first.NewOfferTime().UnixMicro()
+		viewers := startObservers(slices.Concat(f.regions...)...)
+		const startLimit = backendInputTimeout + simulatedBackboneDelay + coldStartTime + 2*frameInterval
+		for _, next := range []*node{first, second} {
+			next.startHostAs(testShow, host)
+			time.Sleep(time.Minute)
+			viewers.checkPlayback("at "+next.member.Name, next, startLimit)
+			next.kill()
+		}
+		third.startHostAs(testShow, makeHost(2))
+		time.Sleep(time.Minute)
+		viewers.checkPlayback("another publisher", third, succession.StallTimeout+startLimit)
 	})
 }

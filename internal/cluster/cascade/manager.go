@@ -33,6 +33,7 @@ type Membership = membership.Region
 type Registry interface {
 	origin.Registry
 	SetDecisionHandler(func(succession.Decision))
+	FetchBackendInput(ctx context.Context, show string) (succession.Decision, error)
 	FetchStates(ctx context.Context, shows []string) ([]control.ShowState, error)
 }
 

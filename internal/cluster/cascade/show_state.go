@@ -2,8 +2,6 @@ package cascade
 
 import (
 	"context"
-	"errors"
-	"math"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/native/control"
@@ -75,16 +73,4 @@ func (m *Manager) queryStates(feeds []*feedState) {
 			}
 		}
 	})
-}
-
-// absentRegistry leaves publishers to the relay's own rule, as the loss of all voters does.
-type absentRegistry struct{}
-
-func (absentRegistry) Report(succession.Report)                     {}
-func (absentRegistry) SetDecisionHandler(func(succession.Decision)) {}
-func (absentRegistry) GetTime() time.Time                           { return time.Now() }
-func (absentRegistry) MeasureSilence(time.Time) time.Duration       { return math.MaxInt64 }
-
-func (absentRegistry) FetchStates(context.Context, []string) ([]control.ShowState, error) {
-	return nil, errors.New("the relay has no registry")
 }

@@ -37,6 +37,7 @@ func (n *node) startHostAs(show string, host origin.Host) *origin.Publication {
 			time.Sleep(frameInterval)
 		}
 	})
+	time.Sleep(2*simulatedLocalDelay + time.Microsecond) // A voter has returned the show's cues.
 	return publication
 }
 

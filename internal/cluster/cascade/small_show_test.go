@@ -25,6 +25,7 @@ func TestUnwatchedShowCostsOnlyItsOriginAndHasNoHeartbeats(t *testing.T) {
 	runFleet(t, DefaultFanOut, []int{5, 5}, func(t *testing.T, f *fleet) {
 		originNode := f.regions[0][0]
 		originNode.AddHost(testShow, origin.Host{OfferTime: originNode.NewOfferTime()})
+		time.Sleep(tickInterval)
 		countHeartbeats := func() media.Position {
 			first := originNode.FindStream(testShow).GetLatest(media.HeartbeatTrack).Position
 			time.Sleep(3 * time.Second)

@@ -21,8 +21,10 @@ const (
 type State uint8
 
 const (
-	// StateWaiting caches the publisher's frames until it becomes the source.
-	StateWaiting State = iota
+	// StateLoading caches the publisher's frames until the show's cues and settings are known, which its first frame must have.
+	StateLoading State = iota
+	// StateWaiting caches them until it becomes the source.
+	StateWaiting
 	// StateActive is the show's source.
 	StateActive
 	// StateReplaced means that a later publisher has taken over.
@@ -55,7 +57,7 @@ type Publication struct {
 	state State
 	// generation is valid in StateActive.
 	generation media.Generation
-	// waitingCache is set in StateWaiting, so that a takeover waits for no keyframe.
+	// waitingCache is set before StateActive, so that a takeover waits for no keyframe.
 	waitingCache *media.Stream
 	cues         cue.Writer
 	// lastVideoTime is zero before the first video frame. returnTime is the end of the latest stall.
@@ -84,7 +86,7 @@ func (p *Publication) AppendFrame(frame *media.Frame) {
 	switch p.state {
 	case StateActive:
 		p.appendToStream(now, frame)
-	case StateWaiting:
+	case StateLoading, StateWaiting:
 		appendAtNextPosition(p.waitingCache, 1, frame)
 	}
 }
@@ -101,6 +103,14 @@ func (p *Publication) setCues(cues []cue.Cue) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.cues.SetCues(cues)
+}
+
+func (p *Publication) finishLoading() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.state == StateLoading {
+		p.state = StateWaiting
+	}
 }
 
 func (p *Publication) startWaiting(frames []*media.Frame) {

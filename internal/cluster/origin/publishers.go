@@ -29,8 +29,14 @@ type Host struct {
 	PreviousID int64
 }
 
-// ID is the succession.PublisherID of all its connections.
-func (h *Host) ID() int64 { return cmp.Or(h.PreviousID, h.OfferTime.UnixMicro()) }
+// ID is the succession.PublisherID of all its connections. The client states PreviousID, and one in the future would
+// outrank every later publisher.
+func (h *Host) ID() int64 {
+	if h.PreviousID == 0 || h.PreviousID > h.OfferTime.UnixMicro() {
+		return h.OfferTime.UnixMicro()
+	}
+	return h.PreviousID
+}
 
 var finalStates = map[succession.CloseReason]State{
 	succession.CloseReplaced: StateReplaced, succession.CloseSuperseded: StateInterrupted, succession.CloseEnded: StateEnded,
@@ -38,7 +44,7 @@ var finalStates = map[succession.CloseReason]State{
 
 // AddHost adds a connection whose first frame has arrived. The result's Close calls onClose, which must call RemoveHost.
 func (s *Source) AddHost(now time.Time, host Host, onClose func(*Publication)) *Publication {
-	added := &Publication{source: s, onClose: onClose, mediaTime: now}
+	added := &Publication{source: s, onClose: onClose, mediaTime: now, waitingCache: media.NewStream()}
 	added.report = succession.Report{
 		Show: s.route.Show, Connection: succession.ConnectionID(host.OfferTime.UnixMicro()),
 		Publisher: succession.Publisher{
@@ -47,11 +53,29 @@ func (s *Source) AddHost(now time.Time, host Host, onClose func(*Publication)) *
 		},
 		StatusTime: s.relay.Registry.GetTime().UnixMicro(),
 	}
-	added.startWaiting(nil)
-	added.setCues(s.decision.Cues)
 	s.publications = append(s.publications, added)
-	s.updatePublications(now)
+	s.distributeDecision(now)
 	return added
+}
+
+// FinishLoading takes one voter's cues and settings of the show, or the zero value if none has answered.
+func (s *Source) FinishLoading(now time.Time, publication *Publication, input succession.Decision) {
+	if publication.state != StateLoading {
+		return
+	}
+	publication.finishLoading()
+	s.decision = input
+	s.distributeDecision(now)
+}
+
+func (s *Source) distributeDecision(now time.Time) {
+	for _, publication := range s.publications {
+		if s.decision.Show != "" {
+			publication.setCues(s.decision.Cues)
+			publication.finishLoading()
+		}
+	}
+	s.Update(now)
 }
 
 // RemoveHost ends publication, unless it is in a final state.
@@ -74,10 +98,7 @@ func (s *Source) ApplyDecision(now time.Time, decision succession.Decision) {
 		return
 	}
 	s.decision = decision
-	for _, publication := range s.publications {
-		publication.setCues(decision.Cues)
-	}
-	s.Update(now)
+	s.distributeDecision(now)
 }
 
 // updatePublications is the transition function of all publications. It starts one before it closes another, so that the
@@ -169,7 +190,7 @@ func (s *Source) updateOwnRoute(now time.Time) {
 
 // addDecision returns entry, the route of the active publication, with what the registry has decided about it.
 func (s *Source) addDecision(entry route.Entry) route.Entry {
-	if _, isDecided := s.decision.Connections[entry.Connection]; isDecided {
+	if s.decision.Show != "" {
 		entry.Settings = s.decision.Patch.Apply(s.active.report.Publisher.Settings)
 	}
 	if s.decision.Source == entry.Connection {

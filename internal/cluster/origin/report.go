@@ -49,7 +49,7 @@ func (p *Publication) updateStatus(now time.Time) {
 
 // wouldStopPicture reports whether the publication has no keyframe with which to take over from a source that delivers.
 func (p *Publication) wouldStopPicture(now time.Time) bool {
-	if p.state != StateWaiting || p.report.Status == succession.StatusSending ||
+	if p.state == StateActive || p.report.Status == succession.StatusSending ||
 		!p.source.route.IsLive(now) || p.source.MeasureMediaSilence(now) >= succession.StallTimeout {
 		return false
 	}

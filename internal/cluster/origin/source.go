@@ -32,7 +32,8 @@ type Source struct {
 	// active is the route's connection if that is at this relay. It is one of publications, and the others wait.
 	active       *Publication
 	publications []*Publication
-	decision     succession.Decision
+	// decision is zero until the registry or one voter has answered.
+	decision succession.Decision
 }
 
 // NewSource returns a Source that knows no route of show. Call Update next.

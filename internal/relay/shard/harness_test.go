@@ -141,8 +141,6 @@ type testPeer struct {
 	hint          chunk.OverloadHint
 	moveCount     int
 	ignoresMoves  bool
-	// movesBlindly means that the peer does not ask a target for spare capacity.
-	movesBlindly bool
 }
 
 func (p *testPeer) Poll(now time.Time) time.Time {
@@ -166,10 +164,7 @@ func (p *testPeer) LimitService(_ time.Time, limits congestion.ServiceLimits, hi
 	p.limits, p.hint = limits, hint
 }
 
-func (p *testPeer) RequestMove(_ time.Time, move Move) bool {
-	if move.NeedsConsent && p.movesBlindly {
-		return false
-	}
+func (p *testPeer) RequestMove(_ time.Time, _ Move) bool {
 	p.moveCount++
 	return true
 }

@@ -66,7 +66,7 @@ func TestEvacuationNeedsARelayWithTheShowAndIsRateLimited(t *testing.T) {
 	h := newHarness()
 	h.setOtherAvailability(availability.Value{CutOffShows: availability.NewShowSet(testShow)})
 	for _, peer := range h.addPeers(KindWHEP, 3*movesPerInterval) {
-		peer.ignoresMoves, peer.movesBlindly = true, true
+		peer.ignoresMoves = true
 	}
 	h.group.Admission.StartDrain()
 	if h.runFor(time.Second); countAskedToMove(h.peers) > 0 {

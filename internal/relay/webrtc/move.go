@@ -24,9 +24,6 @@ const (
 func (s *session) RequestMove(now time.Time, move shard.Move) bool {
 	switch {
 	case !s.hasConnected || s.Feed().IsCutOff(): // There is no picture to keep.
-		if move.NeedsConsent {
-			return false
-		}
 		s.Close(now, control.StatusRedirect)
 	case s.moveDeadline.IsZero():
 		s.transport.SetCSRC(moveCSRC)

@@ -137,6 +137,15 @@ func (c *Client) FetchStates(ctx context.Context, shows []string) ([]control.Sho
 	return answer.States, err
 }
 
+// FetchBackendInput returns a decision with only the Cues and the Patch that one voter has of show. It needs no majority.
+func (c *Client) FetchBackendInput(ctx context.Context, show string) (succession.Decision, error) {
+	answer, err := c.queryVoter(ctx, localQuery{StartingShow: show})
+	if err != nil {
+		return succession.Decision{}, err
+	}
+	return succession.Decision{Show: show, Cues: answer.Cues, Patch: answer.Patch}, nil
+}
+
 // ListNodes returns the nodes of region whose session is open or has expired within an hour. It needs no majority.
 func (c *Client) ListNodes(ctx context.Context, region string) ([]state.Node, error) {
 	answer, err := c.queryVoter(ctx, localQuery{Region: region})

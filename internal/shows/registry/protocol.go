@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/media/cue"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/shows"
 	"github.com/liverelay/liverelay/internal/shows/state"
 	"github.com/liverelay/liverelay/internal/shows/succession"
 )
@@ -80,11 +82,15 @@ type lentEvent struct {
 type localQuery struct {
 	Shows  []string `json:"shows,omitempty"`
 	Region string   `json:"region,omitempty"`
+	// StartingShow asks for its Cues and Patch.
+	StartingShow string `json:"starting_show,omitempty"`
 }
 
 type localAnswer struct {
 	States []control.ShowState `json:"states"`
 	Nodes  []state.Node        `json:"nodes,omitempty"`
+	Cues   []cue.Cue           `json:"cues,omitempty"`
+	Patch  shows.SettingsPatch `json:"patch,omitzero"`
 	// HasLeader is false if the voter may be cut off from the others.
 	HasLeader bool `json:"has_leader"`
 }

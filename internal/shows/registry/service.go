@@ -239,6 +239,10 @@ func (s *Service) answerLocalQuery(_ context.Context, query localQuery) (localAn
 	if query.Region != "" {
 		answer.Nodes = s.state.ListNodes(now.UnixMicro(), query.Region)
 	}
+	if query.StartingShow != "" {
+		decision := s.state.MakeDecision(query.StartingShow, 0)
+		answer.Cues, answer.Patch = decision.Cues, decision.Patch
+	}
 	for _, show := range query.Shows {
 		showState := s.state.GetShowInfo(show).State
 		if isImporting && showState == control.ShowStateNotStarted {
