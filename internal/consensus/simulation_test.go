@@ -131,6 +131,59 @@ func (f *faultInjector) repairVoter(index int) {
 	}
 }
 
+func (f *faultInjector) replaceDisk(index int, kind string) {
+	if f.repairs[index] == nil && f.canForget(index) {
+		f.killVoter(index)
+		f.Disks[index], f.hasForgotten[index] = badDisks[kind](f.earlierDisks[index].Copy(), f.Disks[index]), true
+		f.repairVoter(index)
+	}
+}
+
+func (f *faultInjector) sleepUpTo(duration time.Duration) {
+	time.Sleep(time.Duration(f.random.Int64N(int64(duration))))
+}
+
+// injectFaultSequence leaves the latest commands on a bare majority, and then takes them from as many voters as it may.
+// Independent faults rarely do that.
+func (f *faultInjector) injectFaultSequence() {
+	f.repairAll()
+	time.Sleep(6 * time.Second)
+	leader := f.requireLeader()
+	others := f.listOthers(leader)
+	f.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	lagging, majority := others[:len(others)/2], others[len(others)/2:]
+	for _, index := range lagging {
+		f.cutLink(leader, index)
+	}
+	f.sleepUpTo(time.Second)
+	f.earlierDisks[majority[0]] = f.Disks[majority[0]].Copy()
+	for _, disk := range f.Disks {
+		disk.SyncDuration.Store(f.random.Int64N(int64(300 * time.Millisecond)))
+	}
+	f.sleepUpTo(4 * time.Second)
+	if f.random.IntN(4) == 0 {
+		f.killAll()
+		f.repairAll()
+		return
+	}
+	f.replaceDisk(majority[0], []string{"old", "old", "empty", "damaged"}[f.random.IntN(4)])
+	for deadline := time.Now().Add(time.Duration(f.random.IntN(2)) * 5 * time.Second); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		if f.getStatus(majority[0]).State == consensus.StateCatchingUp {
+			break
+		}
+	}
+	for _, index := range append([]int{leader}, majority[1:]...) {
+		f.isolateVoter(index)
+	}
+	time.Sleep(6 * time.Second)
+}
+
+func (f *faultInjector) killAll() {
+	for index := range f.addresses {
+		f.killVoter(index)
+	}
+}
+
 func (f *faultInjector) injectFault() {
 	index, other := f.random.IntN(len(f.addresses)), f.random.IntN(len(f.addresses))
 	if f.random.IntN(3) == 0 {
@@ -148,15 +201,10 @@ func (f *faultInjector) injectFault() {
 		f.GetVoter(index).Group.PauseLoop(time.Duration(other) * time.Second)
 	case kind < 8:
 		f.earlierDisks[index] = f.Disks[index].Copy()
-	case kind < 11 && f.repairs[index] == nil && f.canForget(index):
-		f.killVoter(index)
-		name := []string{"old", "empty", "damaged"}[kind-8]
-		f.Disks[index], f.hasForgotten[index] = badDisks[name](f.earlierDisks[index].Copy(), f.Disks[index]), true
-		f.repairVoter(index)
+	case kind < 11:
+		f.replaceDisk(index, []string{"old", "empty", "damaged"}[kind-8])
 	case kind < 12 && other == 0:
-		for index := range f.addresses {
-			f.killVoter(index)
-		}
+		f.killAll()
 	case kind < 13:
 		f.cutLinks.Clear()
 	case kind < 14:
@@ -205,6 +253,9 @@ func runSimulation(t *testing.T, seed uint64) []porcupine.Operation {
 	for range 100 {
 		faults.injectFault()
 		time.Sleep(time.Duration(faults.random.ExpFloat64() * float64(time.Second)))
+	}
+	for range 5 {
+		faults.injectFaultSequence()
 	}
 	faults.repairAll()
 	time.Sleep(15 * time.Second)
