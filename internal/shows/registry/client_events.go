@@ -53,7 +53,7 @@ func (c *Client) DeliverEvents(ctx context.Context, concurrency int, deliver fun
 				lent := q.queue[0]
 				q.queue = q.queue[1:]
 				c.mutex.Unlock()
-				err := deliver(ctx, *lent.Event)
+				err := deliver(ctx, lent.Event)
 				c.mutex.Lock()
 				if err == nil {
 					c.output.Delivered = append(c.output.Delivered, lent.Serial)

@@ -32,7 +32,7 @@ var voterAddresses = []string{"a-voter:1", "b-voter:1", "c-voter:1"}
 // deployment has one voter in each of three regions, 80 ms apart. An address starts with its region's name.
 type deployment struct {
 	*registrytest.Registry
-	t       *testing.T
+	t       testing.TB
 	ctx     context.Context
 	stop    context.CancelFunc
 	network *rpctest.Network
@@ -46,34 +46,39 @@ func getRegion(address string) string {
 	return region
 }
 
-func runDeployment(t *testing.T, test func(*deployment), configure ...func(int, *registry.ServiceOptions)) {
+func runDeployment(t *testing.T, test func(*deployment), configure ...func(int, *registrytest.Options)) {
 	t.Parallel()
 	runVoters(t, voterAddresses, test, configure...)
 }
 
-func runVoters(t *testing.T, addresses []string, test func(*deployment), configure ...func(int, *registry.ServiceOptions)) {
+func runVoters(t *testing.T, addresses []string, test func(*deployment), configure ...func(int, *registrytest.Options)) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithCancel(t.Context())
+		d := startDeployment(t, addresses, configure...)
 		defer time.Sleep(time.Minute) // The timeouts of dead nodes pass.
-		defer cancel()
-		d := &deployment{t: t, ctx: ctx, stop: cancel}
-		d.network = &rpctest.Network{
-			GetDelay: func(from, to string) time.Duration {
-				if getRegion(from) == getRegion(to) {
-					return time.Millisecond / 4
-				}
-				return regionDelay
-			},
-			IsCut: func(from, to string) bool {
-				d.mutex.Lock()
-				defer d.mutex.Unlock()
-				return d.isCut != nil && d.isCut(from, to)
-			},
-		}
-		d.Registry = registrytest.Start(ctx, d.network, addresses, configure...)
-		d.findLeader()
+		defer d.stop()
 		test(d)
 	})
+}
+
+func startDeployment(t testing.TB, addresses []string, configure ...func(int, *registrytest.Options)) *deployment {
+	d := &deployment{t: t}
+	d.ctx, d.stop = context.WithCancel(t.Context())
+	d.network = &rpctest.Network{
+		GetDelay: func(from, to string) time.Duration {
+			if getRegion(from) == getRegion(to) {
+				return time.Millisecond / 4
+			}
+			return regionDelay
+		},
+		IsCut: func(from, to string) bool {
+			d.mutex.Lock()
+			defer d.mutex.Unlock()
+			return d.isCut != nil && d.isCut(from, to)
+		},
+	}
+	d.Registry = registrytest.Start(d.ctx, d.network, addresses, configure...)
+	d.findLeader()
+	return d
 }
 
 func (d *deployment) findLeader() int {

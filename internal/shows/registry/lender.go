@@ -68,7 +68,7 @@ func (l *leadership) lendEvents(now time.Time) {
 		}
 		l.lender.retries.Delete(next)
 		l.lender.nextSerial = max(l.lender.nextSerial, serial+1)
-		client.loans[serial], client.output.Events = next, append(client.output.Events, lentEvent{serial, event})
+		client.loans[serial], client.output.Events = next, append(client.output.Events, lentEvent{serial, *event})
 		client.wake.raise()
 	}
 }

@@ -75,7 +75,7 @@ type reply struct {
 
 type lentEvent struct {
 	Serial state.Serial `cbor:"1,keyasint"`
-	Event  *state.Event `cbor:"2,keyasint"`
+	Event  state.Event  `cbor:"2,keyasint"`
 }
 
 // localQuery reads one voter's applied state: the states of Shows, and the nodes of Region.

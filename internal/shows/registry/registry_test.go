@@ -12,7 +12,7 @@ import (
 	"github.com/liverelay/liverelay/internal/consensus/consensustest"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/shows"
-	"github.com/liverelay/liverelay/internal/shows/registry"
+	"github.com/liverelay/liverelay/internal/shows/registry/registrytest"
 	"github.com/liverelay/liverelay/internal/shows/state"
 	"github.com/liverelay/liverelay/internal/shows/succession"
 )
@@ -207,7 +207,7 @@ func TestVoterThatMayLackAShowDoesNotDenyIt(t *testing.T) {
 		if states, err := origin.FetchStates(d.ctx, []string{testShow}); err == nil {
 			t.Fatalf("FetchStates at an empty voter = %v, expected an error", states)
 		}
-	}, func(_ int, options *registry.ServiceOptions) { options.IsImporting = isImporting.Load })
+	}, func(_ int, options *registrytest.Options) { options.IsImporting = isImporting.Load })
 }
 
 func TestDeadlinesPassAfterALeaderWithAFastClock(t *testing.T) {
@@ -224,7 +224,7 @@ func TestDeadlinesPassAfterALeaderWithAFastClock(t *testing.T) {
 		origin.kill()
 		time.Sleep(75 * time.Second)
 		d.expectEvents(gateway, "live", "host_reconnecting", "ended host_absent")
-	}, func(index int, options *registry.ServiceOptions) {
+	}, func(index int, options *registrytest.Options) {
 		options.GetRegionTime = func() time.Time {
 			if fastIndex.Load() == int64(index) {
 				return time.Now().Add(time.Hour)

@@ -36,6 +36,11 @@ type connection struct {
 	encoder                  *encoder
 	feed                     *feed
 	mediaTime, waitStartTime time.Time
+	// contactTime is since when the registry has answered its relay without delay.
+	contactTime time.Time
+	// startTime is that of its latest generation. quickStartCount counts those in a row that lasted under a second.
+	startTime       time.Time
+	quickStartCount int
 	// isClosing means that the encoder has said goodbye, and isDecided that a decision has named the connection.
 	isClosing, isDecided bool
 }
@@ -68,7 +73,9 @@ type simulatedShow struct {
 	mediaSides [len(relayNames)]int
 	// generationTime is when a generation last started, and airTime when a source last sent, or no publisher could.
 	generationTime, airTime time.Time
-	operatorEndTime         int64
+	// hasFixedSource means that the first encoder is the only regular publisher, and never stalls.
+	hasFixedSource  bool
+	operatorEndTime int64
 }
 
 func (s *simulation) stepEncoder(show *simulatedShow, e *encoder) {
@@ -179,6 +186,12 @@ func (s *simulation) describeSituation(f *feed, c *connection) succession.Situat
 	return situation
 }
 
+func (f *feed) applyDecision() {
+	if f.active != nil && f.decision.Source == f.active.Connection && f.decision.Revision > f.route.revision {
+		f.route.revision, f.route.sequence = f.decision.Revision, f.route.sequence+1
+	}
+}
+
 func (s *simulation) stepFeed(show *simulatedShow, f *feed) {
 	if decision, isNew := f.relay.takeDecision(show.name); isNew && len(f.connections) > 0 {
 		f.decision = decision
@@ -201,12 +214,19 @@ func (s *simulation) stepFeed(show *simulatedShow, f *feed) {
 		}
 		s.offerCount++
 		f.active, f.route = c, route{generation: s.now.UnixMicro() + s.offerCount, revision: f.route.revision, connection: c, aliveTime: s.now}
-		f.frameTime, f.mediaTime, show.generationTime = s.now, s.now, s.now
+		f.applyDecision()
+		if s.now.Sub(c.startTime) < time.Second {
+			c.quickStartCount++
+		} else {
+			c.quickStartCount = 0
+		}
+		if c.quickStartCount > 4 {
+			s.fail("%s: %d competes with another source", show.name, c.Connection)
+		}
+		f.frameTime, f.mediaTime, c.startTime, show.generationTime = s.now, s.now, s.now, s.now
 		s.log("%s: %d starts at %s: %+v, %+v", show.name, c.Connection, f.relay.name, situation, f.decision)
 	}
-	if f.active != nil && f.decision.Source == f.active.Connection && f.decision.Revision > f.route.revision {
-		f.route.revision, f.route.sequence = f.decision.Revision, f.route.sequence+1
-	}
+	f.applyDecision()
 	f.connections = slices.DeleteFunc(f.connections, func(c *connection) bool {
 		if f.relay.Report(c.Report); c == f.active && c.Status == succession.StatusClosed {
 			f.active, f.route.hasEnded, f.route.sequence = nil, true, f.route.sequence+1
@@ -241,11 +261,25 @@ func (s *simulation) stepShow(show *simulatedShow) {
 			isOnAir, hasLiveOrigin = isOnAir || c == f.active && c.mediaTime.Equal(s.now), hasLiveOrigin || c == f.active
 		}
 	}
+	if show.hasFixedSource {
+		s.checkFixedSource(show, show.encoders[0].connection)
+	}
 	if isOnAir || !canBeOnAir {
 		show.airTime = s.now
 	}
 	if outage := s.now.Sub(show.airTime); outage > maxOutage || !hasLiveOrigin && outage > maxOutageWithoutOrigin {
 		s.fail("%s: a publisher has been sending for %v, and none is on air", show.name, outage)
+	}
+}
+
+// checkFixedSource requires that a regular publisher is the source whenever its relay has been in contact for a while.
+func (s *simulation) checkFixedSource(show *simulatedShow, c *connection) {
+	switch {
+	case c == nil:
+	case c.contactTime.IsZero() || !c.feed.relay.isRunning() || c.feed.relay.MeasureSilence(s.now) > 6*regionDelay:
+		c.contactTime = s.now
+	case s.now.Sub(c.contactTime) > 3*time.Second && c.Status == succession.StatusSending && c.feed.decision.Source != c.Connection:
+		s.fail("%s: the source is %d, although the relay of %d is in contact", show.name, c.feed.decision.Source, c.Connection)
 	}
 }
 
@@ -288,7 +322,7 @@ func (s *simulation) checkPublishers(show *simulatedShow) (hasSender bool) {
 		}
 	}
 	if e := latestRegular; e != nil && !e.isStopped && source != e.connection && !source.encoder.mayWin {
-		s.fail("%s: the latest encoder runs as %d, but %d is on air", show.name, e.connection.Connection, source.Connection)
+		s.fail("%s: the latest encoder runs as %d, but %d is on air", show.name, e.publisher.ID, source.Connection)
 	}
 	return true
 }

@@ -35,6 +35,8 @@ const (
 	maxOutage = 3 * state.SessionTimeout
 	// The other relays never fail, and reach all voters.
 	faultyRelayCount = 4
+	// abandonedShow's relay dies for good.
+	abandonedShow = "abandoned"
 )
 
 var (
@@ -142,6 +144,9 @@ func (s *simulation) getGateway(index int) *testNode {
 func (s *simulation) run(d *deployment) {
 	s.deployment, s.startTime, s.auctionOrigin = d, time.Now().Add(2*time.Second), d.createNode("d-relay")
 	s.auctionOrigin.publish(auctionShow, false)
+	crashing := d.createNode("a-relay2")
+	crashing.publish(abandonedShow, false)
+	time.AfterFunc(3*time.Second+time.Duration(s.random.Int64N(int64(faultDuration))), crashing.kill)
 	s.cutLinks(nil)
 	for index := range s.relays {
 		s.startRelay(index)
@@ -152,10 +157,13 @@ func (s *simulation) run(d *deployment) {
 	// The standbys of the last two shows never get their source's media, and the second of them also loses the registry.
 	s.shows = []*simulatedShow{
 		{name: "first"}, {name: "second"}, {name: "solo", encoders: []*encoder{{relayIndex: faultyRelayCount}}},
-		{name: "media-fault", mediaSides: [...]int{faultyRelayCount + 1: 1}, encoders: []*encoder{
+		{name: "suspected", hasFixedSource: true, encoders: []*encoder{
+			{usesReconnect: true}, {relayIndex: faultyRelayCount, publisher: succession.Publisher{IsStandby: true}},
+		}},
+		{name: "media-fault", hasFixedSource: true, mediaSides: [...]int{faultyRelayCount + 1: 1}, encoders: []*encoder{
 			{relayIndex: faultyRelayCount}, {relayIndex: faultyRelayCount + 1, publisher: succession.Publisher{IsStandby: true}},
 		}},
-		{name: "displaced", mediaSides: [len(relayNames)]int{0: 1}, encoders: []*encoder{
+		{name: "displaced", hasFixedSource: true, mediaSides: [len(relayNames)]int{0: 1}, encoders: []*encoder{
 			{relayIndex: faultyRelayCount}, {publisher: succession.Publisher{IsStandby: true}},
 		}},
 	}
@@ -178,6 +186,11 @@ func (s *simulation) run(d *deployment) {
 	s.cutLinks(nil)
 	for _, show := range s.shows[:2] {
 		clear(show.mediaSides[:])
+		if s.random.IntN(4) == 0 {
+			for _, e := range show.encoders { // They all crash.
+				e.isStopped, e.connection = true, nil
+			}
+		}
 	}
 	s.runSteps(10*time.Second, func() {})
 	stopBackend()
@@ -229,7 +242,7 @@ func (s *simulation) injectFault(random *rand.Rand) {
 			voter = index
 		}
 	}
-	switch action := random.IntN(33); action {
+	switch action := random.IntN(34); action {
 	case 0, 1, 2, 3:
 		s.partitionNetwork(random, action)
 	case 4, 5, 6, 7:
@@ -268,6 +281,9 @@ func (s *simulation) injectFault(random *rand.Rand) {
 		startFault(gatewayNames[gatewayIndex], "pauses", s.getGateway(gatewayIndex).process.Pause)
 	case 17:
 		startFault("d-relay", "pauses", s.auctionOrigin.process.Pause)
+	case 18:
+		s.log("%s loses only the voters", r.name)
+		s.cutLinks(func(from, to string) bool { return (from == r.name || to == r.name) && strings.Contains(from+to, "voter") })
 	default:
 		s.changeShow(random, s.shows[random.IntN(2)], endTime)
 	}
@@ -285,7 +301,7 @@ func (s *simulation) areVotersCurrent() bool {
 
 // partitionNetwork separates regions (kind 0 and 1), single nodes (2) or single links (3).
 func (s *simulation) partitionNetwork(random *rand.Rand, kind int) {
-	names := slices.Concat(relayNames[:], gatewayNames[:], []string{"d-relay", "a", "b", "c", "d"})
+	names := slices.Concat(relayNames[:], gatewayNames[:], []string{"a-relay2", "d-relay", "a", "b", "c", "d"})
 	for _, address := range s.Addresses {
 		names = append(names, strings.TrimSuffix(address, ":1"))
 	}
@@ -349,6 +365,9 @@ func (s *simulation) checkOutcome() {
 				s.fail("event %+v is about a publisher that has never stopped", event)
 			}
 		}
+	}
+	if latest := latestEvents[abandonedShow]; latest.Reason != state.ReasonHostAbsent {
+		s.fail("the latest event of a dead relay's show is %+v", latest)
 	}
 	if count := s.getGateway(0).GetPendingEventCount(); count != 0 {
 		s.fail("%d events are undelivered", count)

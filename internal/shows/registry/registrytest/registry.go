@@ -19,18 +19,24 @@ type Registry struct {
 	Addresses []string
 }
 
+// Options are those of one process.
+type Options struct {
+	registry.ServiceOptions
+	// SegmentSize is that of consensus.Options. Its default is small, so that short tests take and send snapshots.
+	SegmentSize int
+}
+
 // Start starts a voter at each address. They run until ctx ends. configure may change each process's options.
-func Start(
-	ctx context.Context, network *rpctest.Network, addresses []string, configure ...func(index int, options *registry.ServiceOptions),
-) *Registry {
+func Start(ctx context.Context, network *rpctest.Network, addresses []string, configure ...func(index int, options *Options)) *Registry {
 	setup := func(index int, voter *consensustest.Voter) func() {
-		options := registry.ServiceOptions{RPCClient: voter.Node.Client, GetRegionTime: time.Now, Logger: slog.New(slog.DiscardHandler)}
+		options := Options{
+			registry.ServiceOptions{RPCClient: voter.Node.Client, GetRegionTime: time.Now, Logger: slog.New(slog.DiscardHandler)}, 16 << 10,
+		}
 		for _, change := range configure {
 			change(index, &options)
 		}
-		service := registry.NewService(options)
-		// Small segments make short tests take and send snapshots.
-		voter.Options.SegmentSize = 16 << 10
+		service := registry.NewService(options.ServiceOptions)
+		voter.Options.SegmentSize = options.SegmentSize
 		voter.Options.StateMachine, voter.Options.Now, voter.Options.Version = service, service.GetTime, state.Version
 		return func() {
 			service.RegisterHandlers(voter.Node.Mux, voter.Group)
