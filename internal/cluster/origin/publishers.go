@@ -146,7 +146,7 @@ func (s *Source) describeSituation(now time.Time, p *Publication) succession.Sit
 		RouteRevision: s.route.Revision, RouteConnection: s.route.Connection, RoutePublisher: s.route.Publisher,
 		IsRouteStandby: s.route.IsStandby,
 		FrameSilence:   min(s.MeasureSilence(now), observedDuration), MediaSilence: min(s.MeasureMediaSilence(now), observedDuration),
-		RegistrySilence: s.relay.Registry.MeasureSilence(now),
+		RegistrySilence: s.relay.Registry.MeasureSilence(now), RegistryTime: s.relay.Registry.GetTime(),
 	}
 	if s.route.HasEnded || s.IsEndedByOperator() {
 		situation.RouteStatus = succession.RouteEnded

@@ -14,6 +14,7 @@ var mutations = []testtool.Mutation{
 	{"start needs no registry", rulePath, "case !isDecided &&", "case false && !isDecided &&"},
 	{"takeover needs no registry", rulePath, "case s.RegistrySilence < RegistryTimeout:", "case true:"},
 	{"relay waits for a working registry", rulePath, "case s.RegistrySilence < RegistryTimeout:", "case false:"},
+	{"cut-off relay yields to a working registry", rulePath, "&& !isRouteUpheld", "&& (true || isRouteUpheld)"},
 	{"displaced source raises the revision", rulePath, "return s.RouteRevision + 1", "return 0"},
 	{"offers order publishers", "../state/publishers.go", "return cmp.Compare(a.ID, b.ID)", "return 0"},
 	{"replaced token waits", "../state/publishers.go", "offerTime < waitEndTimes[p.Token]", "false"},

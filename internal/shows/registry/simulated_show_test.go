@@ -174,7 +174,7 @@ func (s *simulation) describeSituation(f *feed, c *connection) succession.Situat
 	observedDuration := min(s.now.Sub(c.waitStartTime), s.now.Sub(f.relay.resumeTime))
 	situation := succession.Situation{
 		Connection: c.Connection, Publisher: c.Publisher.ID, IsStandby: c.Publisher.IsStandby, Decision: &f.decision,
-		RouteRevision: f.route.revision, RegistrySilence: f.relay.MeasureSilence(s.now),
+		RouteRevision: f.route.revision, RegistrySilence: f.relay.MeasureSilence(s.now), RegistryTime: f.relay.GetTime(),
 		FrameSilence: min(s.now.Sub(f.frameTime), observedDuration), MediaSilence: min(s.now.Sub(f.mediaTime), observedDuration),
 	}
 	if source := f.route.connection; s.isRouteLive(f.route) {

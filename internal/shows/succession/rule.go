@@ -45,6 +45,8 @@ type Situation struct {
 	FrameSilence, MediaSilence time.Duration
 	// RegistrySilence is for how long the registry has owed an answer.
 	RegistrySilence time.Duration
+	// RegistryTime is the present time on its clock.
+	RegistryTime time.Time
 }
 
 // ShouldStart reports whether the relay makes the connection the source. Only the registry takes a show from a regular
@@ -64,7 +66,10 @@ func (s *Situation) ShouldStart() bool {
 	case s.IsStandby:
 		return s.RouteStatus == RouteEnded || s.FrameSilence >= StallTimeout || s.MediaSilence >= InterruptionTimeout
 	default:
-		return isVacant || s.IsRouteStandby
+		// A revision is a time in milliseconds. One from within the silence shows that the registry works, and would give the
+		// show back to the standby each time.
+		isRouteUpheld := int64(s.RouteRevision) > s.RegistryTime.Add(-s.RegistrySilence).UnixMilli()
+		return isVacant || s.IsRouteStandby && !isRouteUpheld
 	}
 }
 
