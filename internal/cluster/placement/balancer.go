@@ -64,11 +64,14 @@ func (b *Balancer) SmoothViewerCount() {
 	b.earlierViewerCount.Store(int64(b.smoothedViewerCount))
 }
 
-// PlaceViewer decides whether a joining viewer should go to another relay. It creates no state, so it
-// may run before authentication. If no other relay is open, it does not redirect.
+// PlaceViewer decides whether a joining viewer should go to another relay. It keeps state only for shows
+// that have a route, so it may run before authentication. If no other relay is open, it does not redirect.
 func (b *Balancer) PlaceViewer(show string, seed uint64) (target control.Relay, redirect bool) {
 	request := b.makeDecision(show, seed)
 	request.isConcentrated = request.isConcentrated && len(request.view.relays) > smallRegionSize
+	if b.placer.routes.Find(show).Generation != 0 {
+		b.placer.recordPick(show, &request)
+	}
 	request.showViewerCount = b.feeds.CountViewers(show)
 	if member := request.pickRedirect(); member != nil {
 		return describeRelay(member), true

@@ -21,8 +21,8 @@ import (
 const (
 	// maxPickedRelays is how many relays a gateway is given to try.
 	maxPickedRelays = 4
-	// A gateway gives a small show one more primary for each picksPerPrimary viewers that it has placed in about
-	// LargeLifetime. No relay's load shows those whose passes were fetched ahead of their taps.
+	// A node gives a small show one more primary for each picksPerPrimary viewers that it has placed in about
+	// LargeLifetime. No relay's load shows a burst yet, or the viewers whose passes were fetched ahead of their taps.
 	picksPerPrimary = 16
 )
 
@@ -42,7 +42,7 @@ type Placer struct {
 type showHint struct {
 	// largeTime is when a relay last said that the show is large.
 	largeTime time.Time
-	// pickCount counts the calls of PickViewerRelays up to pickTime, each with a weight that decays with its age.
+	// pickCount counts the calls of recordPick up to pickTime, each with a weight that decays with its age.
 	pickCount float64
 	pickTime  time.Time
 }
@@ -66,13 +66,8 @@ func newPlacer(members membership.Region, routes *route.Table) *Placer {
 // It returns none if the region is full. previous is the relay of the viewer's last session, which it may
 // be unable to reach. That relay yields to the next, unless the next is the origin or at its load limit.
 func (p *Placer) PickViewerRelays(show string, seed uint64, previous ids.RelayID) []membership.Member {
-	now := time.Now()
-	request := p.makeDecision(now, show, seed)
-	p.updateHint(now, show, func(hint *showHint) {
-		hint.pickCount, hint.pickTime = hint.computePickCount(now)+1, now
-		request.primaryCount += int(hint.pickCount / picksPerPrimary)
-	})
-	request.isConcentrated = request.isConcentrated && request.primaryCount < len(request.view.relays)
+	request := p.makeDecision(time.Now(), show, seed)
+	p.recordPick(show, &request)
 	relays := request.pickTargets(maxPickedRelays, availability.ResumesOnly)
 	if len(relays) == 0 {
 		// The gossip may be outdated. The relays then decide.
@@ -88,6 +83,19 @@ func (p *Placer) PickViewerRelays(show string, seed uint64, previous ids.RelayID
 		copies[index] = *relay
 	}
 	return copies
+}
+
+// recordPick counts one more new viewer, and gives request the primaries for all recent ones.
+func (p *Placer) recordPick(show string, request *decision) {
+	if !request.isConcentrated {
+		return
+	}
+	now := time.Now()
+	p.updateHint(now, show, func(hint *showHint) {
+		hint.pickCount, hint.pickTime = hint.computePickCount(now)+1, now
+		request.primaryCount += int(hint.pickCount / picksPerPrimary)
+	})
+	request.isConcentrated = request.primaryCount < len(request.view.relays)
 }
 
 func (p *Placer) loadView() *regionView {

@@ -12,6 +12,8 @@ const (
 	returningPublisherLoad = 0.85
 	// Fewer than minMeasuredPublishers are a small part of any load, so refusing them cannot help.
 	minMeasuredPublishers = 16
+	// A load below minMeasuredLoad is mostly fixed costs and handshakes, and says little about the limit.
+	minMeasuredLoad = newPublisherLoad / 2
 	// publisherSmoothingGain averages samples of 100 ms over about 2 s, which spans a keyframe of every show.
 	publisherSmoothingGain = 0.05
 	// The gossiped capacity changes only by more than capacityHysteresis.
@@ -32,7 +34,7 @@ func (l *publisherLimit) recordSample(load float64, count, maxCount int) {
 	l.load += publisherSmoothingGain * (load - l.load)
 	l.count += publisherSmoothingGain * (float64(count) - l.count)
 	fullCount := l.count / l.load
-	if l.count < minMeasuredPublishers || fullCount*newPublisherLoad >= float64(maxCount) {
+	if l.count < minMeasuredPublishers || max(load, l.load) < minMeasuredLoad || fullCount*newPublisherLoad >= float64(maxCount) {
 		l.fullCount.Store(0)
 	} else if math.Abs(fullCount-float64(l.fullCount.Load())) > capacityHysteresis*fullCount {
 		l.fullCount.Store(int64(fullCount))
