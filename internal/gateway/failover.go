@@ -17,7 +17,10 @@ import (
 const (
 	// hedgeDelay is how long a relay has to answer before the next is asked too. A healthy relay of
 	// the same region takes a few milliseconds.
-	hedgeDelay   = 150 * time.Millisecond
+	hedgeDelay = 150 * time.Millisecond
+	// spillDelay replaces it before the first serving relay that follows an origin-only one. A burst of starts delays that
+	// one's answers, and a publisher stays where it has started.
+	spillDelay   = time.Second
 	relayTimeout = 3 * time.Second
 	// failureLifetime is how long an unreachable relay is tried last. It covers gossip's detection time.
 	failureLifetime = 10 * time.Second
@@ -114,6 +117,10 @@ func (g *gateway) createSession(offers []relayOffer) (creationResult, error) {
 			startedCount++
 			pendingCount++
 		}
+		delay := hedgeDelay
+		if startedCount < len(offers) && offers[startedCount-1].relay.OriginOnly && !offers[startedCount].relay.OriginOnly {
+			delay = spillDelay
+		}
 		select {
 		case result := <-results:
 			if result.err == nil || isClientError(result.err) {
@@ -123,7 +130,7 @@ func (g *gateway) createSession(offers []relayOffer) (creationResult, error) {
 				failure = errRegionFull
 			}
 			pendingCount--
-		case <-time.After(hedgeDelay):
+		case <-time.After(delay):
 		}
 	}
 	return creationResult{}, failure

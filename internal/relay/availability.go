@@ -30,6 +30,8 @@ func (r *Relay) registerAvailabilityMetrics(factory metric.Factory) {
 		})
 	factory.AddGaugeFunc("liverelay_spare_capacity", "Further viewers that the relay invites.",
 		func() float64 { return float64(controller.SpareCapacity()) })
+	factory.AddGaugeFunc("liverelay_publisher_capacity", "The number of publishers from which the relay refuses new ones.",
+		func() float64 { return float64(r.members.GetSelf().PublisherCapacity) })
 	factory.AddGaugeFunc("liverelay_utilization_ratio",
 		"Demand over capacity, for the scarcest of CPU time, uplink and slots. Scale the fleet by this.",
 		func() float64 {

@@ -33,5 +33,9 @@ func (m *Manager) publishCutOffShows(feeds []*feedState) {
 	}
 	if set := availability.NewShowSet(shows...); set != m.GetCutOffShows() {
 		m.cutOffShows.Store(&set)
+		if len(feeds) > 0 {
+			m.options.Logger.Warn("relay cannot get a show, and sends its viewers elsewhere",
+				"show", feeds[0].show, "origin", feeds[0].source.Route().Origin.Name, "show_count", len(feeds))
+		}
 	}
 }

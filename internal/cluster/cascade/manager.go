@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
@@ -78,9 +80,10 @@ type Manager struct {
 	network network
 	self    route.NodeID
 	// isLeaf means that this node forwards only the shows of its own publishers.
-	isLeaf   bool
-	balancer *placement.Balancer
-	suspects suspectSet
+	isLeaf       bool
+	balancer     *placement.Balancer
+	suspects     suspectSet
+	searchBudget *rate.Limiter
 	// originRelay is shared by the sources of all feeds.
 	originRelay origin.Relay
 
@@ -123,6 +126,7 @@ func newManager(options Options, network network) *Manager {
 		options: options, members: options.Members, network: network,
 		self: route.NodeID{Region: self.Region, Relay: self.ID}, isLeaf: self.OriginOnly || self.Role != membership.RoleRelay,
 		feeds: map[feedKey]*feedState{}, heartbeatFeeds: map[*feedState]struct{}{},
+		searchBudget: rate.NewLimiter(searchRate, searchBurst),
 	}
 	m.cutOffShows.Store(new(availability.ShowSet))
 	m.lifetime, m.endLifetime = context.WithCancel(context.Background())

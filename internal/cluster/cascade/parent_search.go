@@ -7,10 +7,21 @@ import (
 
 // This file decides when an upstream subscribes to a further candidate, and to which.
 
+// Each further subscription costs its parent a backlog, and may make that parent search too. So in an overload, which makes
+// all feeds late at once, a relay's small shows share searchRate a second. searchBurst covers the death of a parent or a link.
+const (
+	searchRate  = 20
+	searchBurst = 1000
+)
+
+func (u *upstream) takeSearchBudget(now time.Time) bool {
+	return len(u.subscriptions) == 0 || u.candidateInputs.kind == treeLarge || u.manager.searchBudget.AllowN(now, 1)
+}
+
 // requestTransitParents does nothing unless this relay is a root of another region than the origin's.
 func (u *upstream) requestTransitParents(now time.Time) {
 	isRemoteRoot := u.isRoot() && !u.feed.transit && u.route.Origin.Region != u.manager.self.Region
-	if isRemoteRoot && !now.Before(u.nextTransitRequestTime) {
+	if isRemoteRoot && !now.Before(u.nextTransitRequestTime) && u.takeSearchBudget(now) {
 		u.nextTransitRequestTime = now.Add(transitRequestInterval)
 		go u.manager.findTransitParents(&u.route.Route, &u.transitParents)
 	}
@@ -111,6 +122,9 @@ func (u *upstream) openNextSubscription(
 		index := (min(*nextIndex, candidateCount) + offset) % candidateCount
 		parent := u.candidates[index]
 		if u.findSubscription(parent.Address) == nil && isEligible(now, index) {
+			if !u.takeSearchBudget(now) {
+				return nil
+			}
 			*nextIndex = index + 1
 			return u.openSubscription(now, parent)
 		}

@@ -138,3 +138,25 @@ func TestPublisherBeyondTheFrameRateLimitGetsNewGenerations(t *testing.T) {
 		}
 	})
 }
+
+func TestSilentParentsDoNotMultiplyTheSubscriptionsOfSmallShows(t *testing.T) {
+	runFleet(t, DefaultFanOut, []int{1, 6}, func(t *testing.T, f *fleet) {
+		const showCount, measuredSeconds = 200, 5
+		originNode, relay := f.regions[0][0], f.regions[1][0]
+		for index := range showCount {
+			show := fmt.Sprint("show-", index)
+			originNode.AddHost(show, origin.Host{OfferTime: originNode.NewOfferTime()})
+			relay.Acquire(show)
+		}
+		time.Sleep(time.Second)
+		f.isBlocked.Store(new(func(a, _ *node) bool { return a == relay }))
+		time.Sleep(5 * time.Second)
+		openedCount := relay.GetOpenedLinkCount()
+		time.Sleep(measuredSeconds * time.Second)
+		// A feed without any subscription repeats its first once a second.
+		if count := relay.GetOpenedLinkCount() - openedCount; count > (measuredSeconds+1)*(showCount+searchRate) {
+			t.Errorf("%d subscriptions in %d s, expected at most one a second for each of %d shows, and %d more",
+				count, measuredSeconds, showCount, searchRate)
+		}
+	})
+}
