@@ -3,6 +3,7 @@ module github.com/liverelay/liverelay
 go 1.26.8
 
 require (
+	github.com/Eyevinn/mp4ff v0.64.0
 	github.com/MicahParks/jwkset v0.11.4
 	github.com/abema/go-mp4 v1.7.1
 	github.com/alecthomas/kong v1.17.0

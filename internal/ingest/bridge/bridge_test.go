@@ -23,7 +23,7 @@ type scriptedHost func(onPacket func(packet) error) error
 
 func (scriptedHost) refuse(error) {}
 
-func (h scriptedHost) readMedia(_ context.Context, onPacket func(packet) error) error {
+func (h scriptedHost) readMedia(_ context.Context, onPacket func(packet) error, _ func(error)) error {
 	return h(onPacket)
 }
 
@@ -53,7 +53,7 @@ type transcodedShow struct {
 
 func transcodeShow(tb testing.TB, host scriptedHost) (show transcodedShow, err error) {
 	return transcodeWithOptions(tb, transcodeOptions{
-		ffmpegPath: testtool.FindProgram(tb, "ffmpeg"), renditions: defaultRenditions, onOverload: func(int) {},
+		ffmpegPath: testtool.FindProgram(tb, "ffmpeg"), renditions: defaultRenditions, onOverload: func(int) {}, onWarning: func(error) {},
 	}, host)
 }
 
@@ -165,7 +165,7 @@ func writeInRealTime(clip []byte, sendTimes *[]time.Time) scriptedHost {
 			if startTime.IsZero() {
 				startTime = time.Now().Add(-next.dts)
 			}
-			if isVideoStream(next.stream) {
+			if next.stream.isVideo {
 				*sendTimes = append(*sendTimes, startTime.Add(next.dts))
 				time.Sleep(time.Until(startTime.Add(next.dts)))
 			}

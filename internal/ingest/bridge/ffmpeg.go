@@ -12,9 +12,9 @@ import (
 const (
 	// The probe ends at the first frames. Frame threads would add a frame of delay each. 4K has 8.3 million pixels.
 	// With -copyts, ffmpeg does not close gaps.
-	inputArguments = "-v error -protocol_whitelist pipe -copyts -f mpegts -analyzeduration 1 -fpsprobesize 0 " +
-		"-scan_all_pmts 0 -thread_type slice -threads 2 -max_pixels 9000000 -i pipe:0 " +
-		"-max_error_rate 1 -filter_threads 1 -filter_complex_threads 1"
+	inputArguments = "-v error -protocol_whitelist pipe -copyts -analyzeduration 1 -fpsprobesize 0 " +
+		"-thread_type slice -threads 2 -max_pixels 9000000 -i pipe:0 " +
+		"-max_error_rate 1 -filter_threads 1"
 	// Frames keep their times, and force-cfr=0 makes the rate control follow them. CRF spends less on a still scene.
 	// Equal keyframe times let viewers change rendition. One second is also the most that a reconnection repeats.
 	videoArguments = "-fps_mode passthrough -enc_time_base 1:90000 -c:v libx264 -tune zerolatency -profile:v baseline " +
@@ -36,20 +36,19 @@ var effortLevels = [...]struct {
 }{{"veryfast", 30, 1}, {"ultrafast", 30, 1}, {"ultrafast", 15, 1}, {"ultrafast", 15, 2}}
 
 // buildVideoArguments encodes the frames from startTime on, which is on ffmpeg's clock.
-func buildVideoArguments(renditions Renditions, bitrates []int, effortIndex int, startTime time.Duration) string {
+func buildVideoArguments(format pictureFormat, renditions Renditions, bitrates []int, effortIndex int, startTime time.Duration) string {
 	effort := effortLevels[effortIndex]
 	// Variable 0 is when the next frame is due. A frame may be early by less than an interval of 60 fps.
 	// The frames just before startTime tell the padding filters whether the first one is slow.
-	filters := fmt.Sprintf("[0:v:0]select='if(lt(t,%f),gt(t,%f),if(gte(t,ld(0)-0.015),st(0,max(ld(0),t)+1/%d)))'",
-		startTime.Seconds(), (startTime - minSlowInterval).Seconds(), effort.maxFrameRate)
+	filters := fmt.Sprintf("[0:v:0]%sselect='if(lt(t,%f),gt(t,%f),if(gte(t,ld(0)-0.015),st(0,max(ld(0),t)+1/%d)))'",
+		format.buildDeinterlacer(), startTime.Seconds(), (startTime - minSlowInterval).Seconds(), effort.maxFrameRate)
 	var outputs string
 	for index, rendition := range renditions {
-		// Each rendition is scaled from the previous one, and never enlarged. -2 is the nearest even size that keeps
-		// the aspect ratio.
-		filters += fmt.Sprintf(",scale='if(gte(iw,ih),trunc(min(iw,%d)/2)*2,-2)':"+
-			"'if(gte(iw,ih),-2,trunc(min(ih,%[1]d)/2)*2)',format=yuv420p", rendition.LongSide/effort.sizeDivisor)
-		if index == 0 {
-			filters += buildPaddingFilters(startTime)
+		// Each rendition is scaled from the previous one.
+		if longSide := rendition.LongSide / effort.sizeDivisor; index == 0 {
+			filters += format.buildConversionFilters(longSide) + buildPaddingFilters(startTime) + bt709Tags
+		} else {
+			filters += buildScaleFilter(longSide) + ",setsar=1"
 		}
 		if index < len(renditions)-1 {
 			filters += ",split"
@@ -66,7 +65,7 @@ func CheckFFmpeg(ctx context.Context, ffmpegPath string) error {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	arguments := "-v error -f lavfi -i color=s=64x64:d=0.1[out0];sine=d=0.1[out1] " +
-		buildVideoArguments(defaultRenditions[:1], []int{minKbps}, 0, 0) + " " + audioArguments + " " + outputArguments
+		buildVideoArguments(pictureFormat{mayBeInterlaced: true, transfer: transferHLG}, defaultRenditions[:1], []int{minKbps}, 0, 0) + " " + audioArguments + " " + outputArguments
 	var log logTail
 	command := exec.CommandContext(ctx, ffmpegPath, strings.Fields(arguments)...)
 	command.Stderr = &log

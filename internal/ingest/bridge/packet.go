@@ -3,18 +3,12 @@ package bridge
 import (
 	"time"
 
-	"github.com/asticode/go-astits"
-	avc "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
-
-	"github.com/liverelay/liverelay/internal/media/h264"
 )
 
-// packet is one video frame or some audio frames, as the payload of a PES packet of MPEG-TS.
+// packet is one video frame or some audio frames, as its stream's container carries them.
 type packet struct {
-	// stream names the codec.
-	stream   *astits.PMTElementaryStream
+	stream   *stream
 	dts, pts time.Duration
 	data     []byte
 	// frameInterval is set for a video frame that is complete only when the next one starts.
@@ -27,35 +21,10 @@ type packet struct {
 	isStale bool
 }
 
-// sequenceHeaders identifies, for each video codec, the byte after the start code of the header with the picture size.
-var sequenceHeaders = map[astits.StreamType]struct{ mask, value byte }{
-	astits.StreamTypeH264Video:  {0x1f, 7},
-	astits.StreamTypeH265Video:  {0x7e, 33 << 1},
-	astits.StreamTypeMPEG1Video: {0xff, 0xb3},
-	astits.StreamTypeMPEG2Video: {0xff, 0xb3},
-	astits.StreamTypeMPEG4Video: {0xf0, 0x20},
-}
-
-func isVideoStream(stream *astits.PMTElementaryStream) bool {
-	_, isVideo := sequenceHeaders[stream.StreamType]
-	return isVideo
-}
-
-// findSequenceHeader returns "" unless a video decoder can start at the packet.
-func (p packet) findSequenceHeader() string {
-	header := sequenceHeaders[p.stream.StreamType]
-	for unit := range h264.SplitNALUnits(p.data) {
-		if unit[0]&header.mask == header.value {
-			return string(unit)
-		}
-	}
-	return ""
-}
-
 // computeDuration returns 0 if the duration is unknown.
 func (p packet) computeDuration() (duration time.Duration) {
 	var frames mpeg4audio.ADTSPackets
-	if p.stream.StreamType != astits.StreamTypeAACAudio || frames.Unmarshal(p.data) != nil {
+	if p.stream.codec != codecAAC || frames.Unmarshal(p.data) != nil {
 		return p.frameInterval
 	}
 	for _, frame := range frames {
@@ -68,7 +37,7 @@ func (p packet) computeDuration() (duration time.Duration) {
 func (p packet) splitADTSFrames() (packets []packet) {
 	const headerSize = 7
 	var frames mpeg4audio.ADTSPackets
-	if p.stream.StreamType != astits.StreamTypeAACAudio || frames.Unmarshal(p.data) != nil {
+	if p.stream.codec != codecAAC || frames.Unmarshal(p.data) != nil {
 		return []packet{p}
 	}
 	rest, offset := p.data, time.Duration(0)
@@ -83,7 +52,7 @@ func (p packet) splitADTSFrames() (packets []packet) {
 // a header of ADTS, LATM or MPEG audio.
 func (p packet) parseSampleRateCode() int {
 	switch data := p.data; {
-	case len(data) < 3:
+	case len(data) < 3 || p.stream.container != containerMPEGTS:
 		return 0
 	case data[0] == 0xff && data[1]&0xf6 == 0xf0: // ADTS: sampling_frequency_index.
 		return 1 + int(data[2]&0x3c)
@@ -94,23 +63,4 @@ func (p packet) parseSampleRateCode() int {
 	default:
 		return 0
 	}
-}
-
-// parseLongSide returns the picture's longer side in pixels, or maxLongSide unless header is an SPS.
-func parseLongSide(codec astits.StreamType, header []byte) int {
-	var sps interface {
-		Unmarshal([]byte) error
-		Width() int
-		Height() int
-	}
-	switch codec {
-	case astits.StreamTypeH264Video:
-		sps = &avc.SPS{}
-	case astits.StreamTypeH265Video:
-		sps = &h265.SPS{}
-	}
-	if sps == nil || sps.Unmarshal(header) != nil {
-		return maxLongSide
-	}
-	return max(sps.Width(), sps.Height(), minLongSide)
 }

@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/asticode/go-astits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
 	tscodecs "github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/codecs"
@@ -44,7 +43,7 @@ type encodedFrame struct {
 type process struct {
 	// timeOffset converts the show's timeline to ffmpeg's clock.
 	timeOffset time.Duration
-	stream     *astits.PMTElementaryStream
+	stream     *stream
 	input      chan packet
 	// endTime is the time.Duration from which the output is the successor's.
 	endTime       atomic.Int64
@@ -75,6 +74,15 @@ func (p *process) writePacket(next packet) {
 	}
 }
 
+func (p *process) hasExited() bool {
+	select {
+	case <-p.done:
+		return true
+	default:
+		return false
+	}
+}
+
 // closeInput makes ffmpeg write the frames that it holds, and exit.
 func (p *process) closeInput() {
 	if p != nil && !p.isInputClosed.Swap(true) {
@@ -91,7 +99,7 @@ func (p *process) waitForExit() {
 // runFFmpeg returns when ffmpeg has exited. The goroutine that writes to it ends with closeInput.
 func (p *process) runFFmpeg(ctx context.Context, ffmpegPath, arguments string, onFrame func(encodedFrame)) error {
 	var log logTail
-	command := exec.CommandContext(ctx, ffmpegPath, strings.Fields(inputArguments+" "+arguments+" "+outputArguments)...)
+	command := exec.CommandContext(ctx, ffmpegPath, strings.Fields(p.stream.container.inputArguments+" "+arguments+" "+outputArguments)...)
 	command.Stderr = &log
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
@@ -103,7 +111,7 @@ func (p *process) runFFmpeg(ctx context.Context, ffmpegPath, arguments string, o
 	}
 	go func() {
 		defer input.Close()
-		_ = writeTransportStream(input, *p.stream, p.timeOffset, p.input) // ffmpeg's exit has the reason.
+		_ = p.stream.container.writePackets(input, p.stream, p.timeOffset, p.input) // ffmpeg's exit has the reason.
 	}()
 	readErr := readEncodedFrames(output, func(frame encodedFrame) {
 		if frame.pts -= p.timeOffset; frame.pts < time.Duration(p.endTime.Load()) {

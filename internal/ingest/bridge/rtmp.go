@@ -4,17 +4,20 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"time"
 
-	"github.com/bluenviron/gortmplib"
-	"github.com/bluenviron/gortmplib/pkg/amf0"
+	"github.com/bluenviron/gortmplib/pkg/bytecounter"
+	rtmphandshake "github.com/bluenviron/gortmplib/pkg/handshake"
 	"github.com/bluenviron/gortmplib/pkg/message"
 
 	"github.com/liverelay/liverelay/internal/support/descriptors"
 )
+
+var errStreamKeyChanged = errors.New("the encoder published another stream key on the same connection")
 
 // ServeRTMP serves hosts until ctx ends, and closes listener. A TLS listener makes it RTMPS.
 func (s *Server) ServeRTMP(ctx context.Context, listener net.Listener) error {
@@ -29,78 +32,99 @@ func (s *Server) ServeRTMP(ctx context.Context, listener net.Listener) error {
 func (s *Server) serveRTMPConnection(ctx context.Context, conn net.Conn, endHandshake func()) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	host := newRTMPHost(conn)
-	host.extendDeadline()
-	if host.session.Initialize() != nil || host.session.AcceptConn() != nil {
-		// The library's errors can quote the stream key.
-		s.options.Logger.Debug("an RTMP handshake failed", "remote_address", conn.RemoteAddr())
-		return
-	}
-	if !host.session.Publish {
+	host, err := acceptRTMPHost(conn)
+	switch {
+	case err != nil:
+		s.options.Logger.Debug("an RTMP handshake failed", "remote_address", conn.RemoteAddr(), "error", err)
+	case host.request.name != "publish":
 		s.refuseHost(host, s.options.Logger, errNotPublisher)
-		return
+	default:
+		s.serveHost(ctx, host.streamKey, host, endHandshake)
 	}
-	s.serveHost(ctx, host.session.URL.Path+"?"+host.session.URL.RawQuery, host, endHandshake)
 }
 
 type rtmpHost struct {
-	conn    net.Conn
-	session *gortmplib.ServerConn
-	// chunks is read by session only until the host has been accepted.
+	conn   net.Conn
 	chunks *chunkReader
+	writer *message.Writer
+	// acknowledgedCount is the byte count of the last acknowledgement.
+	acknowledgedCount uint32
+	application       string
+	// request is the latest publish or play command, and streamKey the first one's key.
+	request   rtmpCommand
+	streamKey string
 }
 
-func newRTMPHost(conn net.Conn) rtmpHost {
-	chunks := newChunkReader(conn)
-	stream := struct {
+// acceptRTMPHost returns when the host has asked to publish or to play.
+func acceptRTMPHost(conn net.Conn) (*rtmpHost, error) {
+	output := bytecounter.NewWriter(conn)
+	h := &rtmpHost{conn: conn, chunks: newChunkReader(conn), writer: message.NewWriter(output, output, false)}
+	h.extendDeadline()
+	_, _, err := rtmphandshake.DoServer(struct {
 		io.Reader
 		io.Writer
-	}{&commandFilter{chunks: chunks}, conn}
-	return rtmpHost{conn, &gortmplib.ServerConn{RW: stream}, chunks}
+	}{h.chunks, conn}, false)
+	for err == nil && !h.request.isStreamRequest() {
+		_, h.request, err = h.readMessage()
+	}
+	h.streamKey = h.request.buildStreamKey(h.application)
+	return h, err
 }
 
-func (h rtmpHost) extendDeadline() {
+func (h *rtmpHost) extendDeadline() {
 	_ = h.conn.SetDeadline(time.Now().Add(hostTimeout)) // The next read reports a closed connection.
 }
 
-func (h rtmpHost) refuse(reason error) {
+func (h *rtmpHost) refuse(reason error) {
 	_, description := classifyRefusal(reason)
 	h.extendDeadline()
-	_ = h.session.Write(&message.CommandAMF0{ // The connection closes either way.
-		ChunkStreamID:   5,
-		MessageStreamID: 0x1000000, // Stream 1, which RTMP writes in little-endian order.
-		Name:            "onStatus",
-		Arguments: []any{nil, amf0.Object{
-			{Key: "level", Value: "error"},
-			{Key: "code", Value: "NetStream.Publish.Rejected"},
-			{Key: "description", Value: description},
-		}},
-	})
+	_ = h.writer.Write(h.request.buildStreamStatus("error", "NetStream.Publish.Rejected", description)) // The connection closes either way.
 }
 
-func (h rtmpHost) readMedia(ctx context.Context, onPacket func(packet) error) error {
+func (h *rtmpHost) readMedia(ctx context.Context, onPacket func(packet) error, onWarning func(error)) error {
 	defer context.AfterFunc(ctx, func() { h.conn.Close() })()
 	_ = h.conn.SetDeadline(time.Time{}) // outputTimeout applies from here on.
-	demuxer := rtmpDemuxer{onPacket: onPacket}
-	err := h.session.AcceptAction()
-	for acknowledgedCount := uint32(0); err == nil; {
+	demuxer := rtmpDemuxer{onPacket: onPacket, onWarning: onWarning}
+	err := h.acceptRequest()
+	for err == nil {
 		var received rtmpMessage
-		if received, err = h.chunks.readMessage(); err == nil {
-			err = cmp.Or(h.answerControl(received, &acknowledgedCount), demuxer.handleMessage(received))
+		switch received, h.request, err = h.readMessage(); {
+		case err != nil:
+		case h.request.name == "publish": // Some encoders stop and start on one connection.
+			err = h.acceptRequest()
+		default:
+			err = demuxer.handleMessage(received)
 		}
 	}
 	return err
 }
 
-// answerControl answers a ping, and acknowledges each window of bytes.
-func (h rtmpHost) answerControl(received rtmpMessage, acknowledgedCount *uint32) error {
+func (h *rtmpHost) acceptRequest() error {
+	if h.request.buildStreamKey(h.application) != h.streamKey {
+		return errStreamKeyChanged
+	}
+	return h.writer.Write(h.request.buildStreamStatus("status", "NetStream.Publish.Start", "publish start"))
+}
+
+// readMessage answers pings and all commands but publish and play, and acknowledges each window of bytes.
+func (h *rtmpHost) readMessage() (received rtmpMessage, command rtmpCommand, err error) {
+	if received, err = h.chunks.readMessage(); err != nil {
+		return received, command, err
+	}
+	if command = parseCommand(received); command.name == "connect" {
+		h.application = command.findApplication()
+	}
+	answers := command.buildAnswers()
 	if body := received.body; received.kind == message.TypeUserControl && len(body) >= 6 &&
 		message.UserControlType(binary.BigEndian.Uint16(body)) == message.UserControlTypePingRequest {
-		return h.session.Write(&message.UserControlPingResponse{ServerTime: binary.BigEndian.Uint32(body[2:])})
+		answers = append(answers, &message.UserControlPingResponse{ServerTime: binary.BigEndian.Uint32(body[2:])})
 	}
-	if h.chunks.windowSize == 0 || h.chunks.byteCount-*acknowledgedCount < h.chunks.windowSize {
-		return nil
+	if h.chunks.windowSize > 0 && h.chunks.byteCount-h.acknowledgedCount >= h.chunks.windowSize {
+		h.acknowledgedCount = h.chunks.byteCount
+		answers = append(answers, &message.Acknowledge{Value: h.chunks.byteCount})
 	}
-	*acknowledgedCount = h.chunks.byteCount
-	return h.session.Write(&message.Acknowledge{Value: h.chunks.byteCount})
+	for _, answer := range answers {
+		err = cmp.Or(err, h.writer.Write(answer))
+	}
+	return received, command, err
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/bluenviron/gortmplib/pkg/message"
@@ -18,6 +19,8 @@ const (
 	defaultChunkSize = 128
 	// extendedTimestamp in a header means that 4 more bytes have the value.
 	extendedTimestamp = 0xffffff
+	// An extended delta that is within maxAbsoluteStep milliseconds of its stream's time is an absolute time.
+	maxAbsoluteStep = 60_000
 	// maxIncompleteSize holds two messages of the largest size.
 	maxIncompleteSize   = 32 << 20
 	maxChunkStreamCount = 1024
@@ -34,6 +37,7 @@ type chunkStream struct {
 	kind                   message.Type
 	timestamp, delta, size uint32
 	hasExtendedTimestamp   bool
+	extendedValue          uint32
 	body                   bytes.Buffer
 }
 
@@ -42,6 +46,8 @@ type chunkReader struct {
 	streams        map[uint32]*chunkStream
 	chunkSize      uint32
 	incompleteSize int
+	// omitsExtendedTimestamp is true if the latest continuation chunk that could have that field did not.
+	omitsExtendedTimestamp bool
 	// byteCount wraps, as an acknowledgement's value does. windowSize is 0 until the encoder asks for those.
 	byteCount, windowSize uint32
 }
@@ -131,29 +137,50 @@ func (r *chunkReader) readHeader() (*chunkStream, error) {
 	if _, err := io.ReadFull(r, header[:[...]int{11, 7, 3, 0}[format]]); err != nil {
 		return nil, err
 	}
-	if format < 3 {
-		r.takeBody(stream) // A new message abandons an incomplete one.
-		stream.delta = readUint24(header[:])
-		stream.hasExtendedTimestamp = stream.delta == extendedTimestamp
-	}
+	size := stream.size
 	if format < 2 {
-		stream.size, stream.kind = readUint24(header[3:]), message.Type(header[6])
+		size, stream.kind = readUint24(header[3:]), message.Type(header[6])
 	}
-	if stream.hasExtendedTimestamp {
+	// A new message abandons an incomplete one. Some encoders continue a message with format 1 or 2.
+	if format == 0 || size != stream.size {
+		r.takeBody(stream)
+	}
+	stream.size = size
+	isContinuation, delta := stream.body.Len() > 0, stream.delta
+	if format < 3 {
+		delta = readUint24(header[:])
+		stream.hasExtendedTimestamp = delta == extendedTimestamp
+	}
+	if stream.hasExtendedTimestamp && (format < 3 || r.repeatsExtendedTimestamp(stream, isContinuation)) {
 		if _, err := io.ReadFull(r, header[:4]); err != nil {
 			return nil, err
 		}
-		if format < 3 {
-			stream.delta = binary.BigEndian.Uint32(header[:])
+		stream.extendedValue = binary.BigEndian.Uint32(header[:])
+		// Some encoders write the absolute time in place of a delta.
+		if step := stream.extendedValue - stream.timestamp; format > 0 && min(step, -step) < maxAbsoluteStep {
+			delta = step
+		} else if format < 3 {
+			delta = stream.extendedValue
 		}
 	}
 	if format == 0 {
 		stream.timestamp = 0
 	}
-	if stream.body.Len() == 0 {
-		stream.timestamp += stream.delta
+	if !isContinuation {
+		stream.timestamp, stream.delta = stream.timestamp+delta, delta
 	}
 	return stream, nil
+}
+
+// repeatsExtendedTimestamp reports whether a chunk of format 3 has the field. The specification of 2012 requires it,
+// that of 2009 forbids it, and encoders follow both. The difference shows 4.66 hours into a show.
+func (r *chunkReader) repeatsExtendedTimestamp(stream *chunkStream, isContinuation bool) bool {
+	if isContinuation {
+		next, _ := r.input.Peek(4) // The next read has the error.
+		r.omitsExtendedTimestamp = len(next) < 4 ||
+			!slices.Contains([]uint32{stream.extendedValue, stream.timestamp}, binary.BigEndian.Uint32(next))
+	}
+	return !r.omitsExtendedTimestamp
 }
 
 func readUint24(data []byte) uint32 {

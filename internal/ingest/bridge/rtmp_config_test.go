@@ -6,9 +6,9 @@ func TestVideoConfigMayHaveADamagedExtension(t *testing.T) {
 	const config = "\x01\x64\x00\x1f\xff\xe1\x00\x02\x67\x64\x01\x00\x02\x68\xee"
 	const expected = "\x00\x00\x00\x01\x67\x64\x00\x00\x00\x01\x68\xee"
 	for _, extension := range []string{"", "\xfd\xf8", "\xfd\xf8\xf8\x05"} {
-		var demuxer rtmpDemuxer
-		if demuxer.setVideoConfig([]byte(config + extension)); string(demuxer.parameterSets) != expected {
-			t.Errorf("extension %x: parameterSets = %x, expected %x", extension, demuxer.parameterSets, expected)
+		var converter rtmpVideoConverter
+		if converter.setAVCConfig([]byte(config + extension)); string(converter.avcParameterSets) != expected {
+			t.Errorf("extension %x: parameterSets = %x, expected %x", extension, converter.avcParameterSets, expected)
 		}
 	}
 }

@@ -1,17 +1,11 @@
 package bridge
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
-	"slices"
+	"strings"
 	"time"
 
-	"github.com/abema/go-mp4"
-	"github.com/asticode/go-astits"
 	"github.com/bluenviron/gortmplib/pkg/message"
-
-	"github.com/liverelay/liverelay/internal/media/h264"
 )
 
 const (
@@ -24,33 +18,35 @@ const (
 )
 
 var (
-	errRTMPCodec = errors.New("an RTMP track has an unsupported codec; set the encoder to H.264 and AAC")
-
-	h264Stream = &astits.PMTElementaryStream{StreamType: astits.StreamTypeH264Video}
-	aacStream  = &astits.PMTElementaryStream{StreamType: astits.StreamTypeAACAudio}
-
-	// otherCodecs are refused at their configuration.
-	otherCodecs = []string{"hvc1", "av01", "vp08", "vp09", "Opus", "fLaC", "ac-3", "ec-3", ".mp3"}
+	errRTMPVideoCodec = errors.New("the RTMP video is damaged or has an unsupported codec; set the encoder to H.264, HEVC or AV1")
+	errRTMPAudioCodec = errors.New("the RTMP audio is damaged or has an unsupported codec; set the encoder to AAC")
 )
 
 // rtmpDemuxer converts RTMP messages to packets, and skips those that it cannot use. Unlike gortmplib.Reader, it
 // accepts a track or a new configuration at any time.
 type rtmpDemuxer struct {
-	onPacket func(packet) error
-	// parameterSets go in front of the next video frame, in Annex B.
-	parameterSets []byte
-	// audioConfig is nil before the first configuration, and has no Type after one that is unsupported.
-	audioConfig *aacConfig
-	// These count the unusable messages since each track's last packet.
+	onPacket  func(packet) error
+	onWarning func(error)
+	video     rtmpVideoConverter
+	audio     rtmpAudioConverter
+	// These count the unusable frames since each track's last packet.
 	skippedVideoCount, skippedAudioCount int
 }
 
 func (d *rtmpDemuxer) handleMessage(received rtmpMessage) error {
 	switch received.kind {
 	case message.TypeVideo:
-		return d.handleTag(parseVideoTag(received.body), received.timestamp, &d.skippedVideoCount)
+		err := d.handleTag(parseVideoTag(received.body), received.timestamp, d.video.convertTag, &d.skippedVideoCount)
+		if d.skippedVideoCount == maxSkippedCount {
+			return errRTMPVideoCodec
+		}
+		return err
 	case message.TypeAudio:
-		return d.handleTag(parseAudioTag(received.body), received.timestamp, &d.skippedAudioCount)
+		err := d.handleTag(parseAudioTag(received.body), received.timestamp, d.audio.convertTag, &d.skippedAudioCount)
+		if d.skippedAudioCount == maxSkippedCount {
+			d.onWarning(errRTMPAudioCodec)
+		}
+		return err
 	case typeAggregate:
 		return d.handleAggregate(received)
 	default:
@@ -79,68 +75,42 @@ func (d *rtmpDemuxer) handleAggregate(received rtmpMessage) error {
 	return nil
 }
 
-func (d *rtmpDemuxer) handleTag(tag mediaTag, dts time.Duration, skippedCount *int) error {
-	next := packet{dts: dts, pts: dts + tag.reorderDelay}
-	switch {
-	case tag.kind == tagConfig && slices.Contains(otherCodecs, tag.codec):
-		return errRTMPCodec
-	case tag.kind == tagOther || len(tag.payload) == 0:
+// handleTag takes a function that returns no data for a tag that gives no packet.
+func (d *rtmpDemuxer) handleTag(tag mediaTag, dts time.Duration, convertTag func(mediaTag) (*stream, []byte), skippedCount *int) error {
+	if tag.kind == tagOther || len(tag.payload) == 0 {
 		return nil
-	case tag.kind == tagConfig && tag.codec == codecAVC:
-		d.setVideoConfig(tag.payload)
-		return nil
-	case tag.kind == tagConfig && tag.codec == codecAAC:
-		if config, err := parseAACConfig(tag.payload); err == nil {
-			d.audioConfig = config
-		} else if d.audioConfig == nil {
-			d.audioConfig = &aacConfig{}
-		}
-		return nil
-	case tag.codec == codecAAC && d.audioConfig == nil:
-		return nil
-	case tag.codec == codecAVC:
-		next.stream, next.data = h264Stream, d.convertVideo(tag.payload)
-	case tag.codec == codecAAC:
-		next.stream, next.data = aacStream, d.audioConfig.encodeADTS(tag.payload)
 	}
-	if len(next.data) > 0 {
+	tag.dts = dts
+	format, data := convertTag(tag)
+	if len(data) > 0 {
 		*skippedCount = 0
-		return d.onPacket(next)
+		return d.onPacket(packet{stream: format, dts: dts, pts: dts + tag.reorderDelay, data: data})
 	}
-	if *skippedCount++; *skippedCount == maxSkippedCount {
-		return errRTMPCodec
+	if tag.kind == tagFrame {
+		*skippedCount++
 	}
 	return nil
 }
 
-func (d *rtmpDemuxer) setVideoConfig(payload []byte) {
-	var config mp4.AVCDecoderConfiguration
-	config.SetType(mp4.BoxTypeAvcC())
-	// The parameter sets precede the High profile extension, whose errors do not matter.
-	_, err := mp4.Unmarshal(bytes.NewReader(payload), uint64(len(payload)), &config, mp4.Context{})
-	if err != nil && len(config.PictureParameterSets) == 0 {
-		return
-	}
-	d.parameterSets = nil
-	for _, set := range slices.Concat(config.SequenceParameterSets, config.PictureParameterSets) {
-		d.parameterSets = h264.AppendNALUnit(d.parameterSets, set.NALUnit)
-	}
+// opaqueTrack passes on the frames of a codec that only ffmpeg parses.
+type opaqueTrack struct {
+	// config is the latest configuration, which belongs to codec.
+	codec  codecName
+	config []byte
 }
 
-// convertVideo replaces the length of each NAL unit with a start code. It returns nil for a malformed frame.
-func (d *rtmpDemuxer) convertVideo(payload []byte) []byte {
-	const lengthSize = 4 // Encoders use it, whichever size their configuration states.
-	data := slices.Clip(d.parameterSets)
-	for len(payload) >= lengthSize {
-		length := uint64(binary.BigEndian.Uint32(payload))
-		if payload = payload[lengthSize:]; length > uint64(len(payload)) {
-			return nil
-		}
-		if length > 0 {
-			data = h264.AppendNALUnit(data, payload[:length])
-		}
-		payload = payload[length:]
+func (t *opaqueTrack) convertTag(tag mediaTag, isVideo bool) (*stream, []byte) {
+	format := &stream{codec: tag.codec, isVideo: isVideo, container: containerMatroska, isUnbuffered: true}
+	switch {
+	case strings.HasPrefix(string(tag.codec), flvCodecPrefix):
+		format.container = containerFLV
+	case matroskaCodecIDs[tag.codec] == "" || strings.HasPrefix(matroskaCodecIDs[tag.codec], "V_") != isVideo:
+		return nil, nil
+	case tag.kind == tagConfig:
+		t.codec, t.config = tag.codec, tag.payload
+		return nil, nil
+	case tag.codec == t.codec:
+		format.config = t.config
 	}
-	d.parameterSets = nil
-	return data
+	return format, tag.payload
 }

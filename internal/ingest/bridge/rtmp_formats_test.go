@@ -25,13 +25,15 @@ func acceptRTMP(t *testing.T, connect func(*url.URL)) scriptedHost {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	defer listener.Close()
-	go connect(&url.URL{Scheme: "rtmp", Host: listener.Addr().String(), Path: "/live/sale"})
+	go connect(&url.URL{Scheme: "rtmp", Host: listener.Addr().String(), Path: "/live"})
 	conn, err := listener.Accept()
 	requireNoError(t, err)
 	t.Cleanup(func() { conn.Close() })
-	host := newRTMPHost(conn)
-	requireNoError(t, errors.Join(host.session.Initialize(), host.session.AcceptConn()))
-	return func(onPacket func(packet) error) error { return host.readMedia(context.Background(), onPacket) }
+	host, err := acceptRTMPHost(conn)
+	requireNoError(t, err)
+	return func(onPacket func(packet) error) error {
+		return host.readMedia(context.Background(), onPacket, func(err error) { t.Log("warning:", err) })
+	}
 }
 
 func TestRTMPCarriesSurroundSoundAndManySlices(t *testing.T) {
@@ -67,6 +69,9 @@ func encodeChunks(basicHeader []byte, kind byte, timestamp uint32, body string) 
 
 const testVideoBody = "\x27\x01\x00\x00\x00" + "\x00\x00\x00\x02\x41\x9a"
 
+// longFrameChunks has a header of 16 bytes and 65,536 of data, and then a header of 5 bytes and the remaining 9.
+var longFrameChunks = encodeChunks([]byte{6}, 9, 1<<24, testVideoBody[:5]+"\x00\x01\x00\x00"+strings.Repeat("a", 65536))
+
 // rtmpInputs has chunks, and the decoding times of their packets in milliseconds.
 var rtmpInputs = map[string]struct {
 	chunks   []byte
@@ -84,9 +89,25 @@ var rtmpInputs = map[string]struct {
 		slices.Concat(encodeChunks([]byte{6}, 9, 5, testVideoBody), []byte("\x86\x00\x00\x02"+testVideoBody+"\xc6"+testVideoBody)),
 		[]time.Duration{5, 7, 9},
 	},
-	"extended timestamp": {
-		encodeChunks([]byte{6}, 9, 1<<24, testVideoBody[:5]+"\x00\x01\x00\x00"+strings.Repeat("a", 65536)), []time.Duration{1 << 24},
+	"extended timestamp": {longFrameChunks, []time.Duration{1 << 24}},
+	"extended timestamp only in the first chunk": {
+		slices.Concat(longFrameChunks[:16+65536+1], longFrameChunks[16+65536+5:]), []time.Duration{1 << 24},
 	},
+	"short headers without the extended timestamp": {
+		slices.Concat(longFrameChunks[:16+65536+1], longFrameChunks[16+65536+5:],
+			[]byte("\x46\x00\x00\x02\x00\x00\x0b\x09"+testVideoBody+"\xc6"+testVideoBody)), []time.Duration{1 << 24, 1<<24 + 2, 1<<24 + 4},
+	},
+	"absolute time in place of a delta": {
+		slices.Concat(encodeChunks([]byte{6}, 9, 1<<24, testVideoBody),
+			[]byte("\x86\xff\xff\xff\x01\x00\x00\x21"+testVideoBody+"\xc6\x01\x00\x00\x43"+testVideoBody)),
+		[]time.Duration{1 << 24, 1<<24 + 0x21, 1<<24 + 0x43},
+	},
+	"continuation of format 1": {
+		slices.Concat(longFrameChunks[:16+65536], []byte("\x46\x00\x00\x00\x01\x00\x09\x09"), longFrameChunks[16+65536+5:]), []time.Duration{1 << 24},
+	},
+	"timestamp modifier":     {encodeChunks([]byte{6}, 9, 5, "\xa7\x02\x00\x00\x01\x03avc1"+testVideoBody[5:]), []time.Duration{5}},
+	"second publish command": {chunks: encodeChunks([]byte{3}, 20, 0, encodeCommand("publish", nil, ""))},
+	"unknown audio codec":    {chunks: bytes.Repeat(encodeChunks([]byte{4}, 8, 0, "\x91abcd1234"), 100)},
 	"aggregate": {
 		encodeChunks([]byte{6}, 22, 5, "\x09\x00\x00\x0b\x00\x00\x10\x00\x00\x00\x00"+testVideoBody+"\x00\x00\x00\x16"+
 			"\x09\x00\x00\x0b\x00\x00\x13\x00\x00\x00\x00"+testVideoBody+"\x00\x00\x00\x16"), []time.Duration{5, 8},
@@ -124,10 +145,10 @@ func TestRTMPParsesOrSkipsEveryMessage(t *testing.T) {
 	}
 }
 
-func TestRTMPRefusesATrackOfAnotherCodec(t *testing.T) {
-	mp3Frame := encodeChunks([]byte{4}, 8, 0, "\x2f\xff\xfb")
-	if _, err := readRTMPChunks(t, bytes.Repeat(mp3Frame, 100)); !errors.Is(err, errRTMPCodec) {
-		t.Errorf("error = %v, expected errRTMPCodec", err)
+func TestRTMPRefusesVideoOfAnUnknownCodec(t *testing.T) {
+	frame := encodeChunks([]byte{6}, 9, 0, "\x93vvc1abcd")
+	if _, err := readRTMPChunks(t, bytes.Repeat(frame, 100)); !errors.Is(err, errRTMPVideoCodec) {
+		t.Errorf("error = %v, expected errRTMPVideoCodec", err)
 	}
 }
 
@@ -137,16 +158,21 @@ func FuzzRTMPChunks(f *testing.F) {
 	}
 	f.Add(encodeChunks([]byte{4}, 8, 0, "\xaf\x00\x12\x00\x05\x08\x48\x00\x20\x00\xc6\x40\x00"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		demuxer := rtmpDemuxer{onPacket: func(next packet) error {
+		demuxer := rtmpDemuxer{onWarning: func(error) {}, onPacket: func(next packet) error {
 			if next.stream == nil || len(next.data) == 0 {
 				t.Errorf("packet = %+v, expected a stream and data", next)
+			} else if next.stream.isVideo {
+				next.parsePictureFormat().buildConversionFilters(maxLongSide)
 			}
 			return nil
 		}}
 		for reader := newChunkReader(bytes.NewReader(data)); ; {
-			if received, err := reader.readMessage(); err != nil || demuxer.handleMessage(received) != nil {
+			received, err := reader.readMessage()
+			if err != nil || demuxer.handleMessage(received) != nil {
 				return
 			}
+			command := parseCommand(received)
+			command.buildStreamKey(command.findApplication())
 		}
 	})
 }

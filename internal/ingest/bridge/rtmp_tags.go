@@ -1,21 +1,30 @@
 package bridge
 
-import "time"
+import (
+	"encoding/binary"
+	"time"
+)
 
 // This file parses the bodies of audio and video messages: FLV 10.1, annex E.4, and Enhanced RTMP 2.
 
 const (
-	codecAVC = "avc1"
-	codecAAC = "mp4a"
-
-	fourCCSize = 4
+	fourCCSize        = 4
+	frameTypeKeyframe = 1
 	// These are packet types. The first two are also those of AVC and AAC in the original format.
 	packetTypeConfig          = 0
 	packetTypeFrames          = 1
 	packetTypeFramesX         = 3
 	packetTypeAudioMultitrack = 5
 	packetTypeVideoMultitrack = 6
+	packetTypeModifier        = 7
+
+	// flvCodecPrefix starts the name of a codec that has only a number in the original format. It is longer than a FourCC.
+	flvCodecPrefix = "flv-id:"
 )
+
+// flvVideoCodecs has the numbers of the original format that are followed by a packet type and a composition time.
+// Only AVC's is in the specification.
+var flvVideoCodecs = map[byte]codecName{7: codecAVC, 12: codecHEVC, 13: codecAV1}
 
 type tagKind uint8
 
@@ -28,13 +37,15 @@ const (
 
 type mediaTag struct {
 	kind tagKind
-	// codec is a FourCC, or empty for a codec of the original format that has none here.
-	codec        string
-	reorderDelay time.Duration
-	payload      []byte
+	// codec is empty for an unknown number of the original format.
+	codec             codecName
+	isKeyframe        bool
+	dts, reorderDelay time.Duration
+	// payload is the whole body for a codec with flvCodecPrefix.
+	payload []byte
 }
 
-func makeTag(packetType byte, codec string, payload []byte) mediaTag {
+func makeTag(packetType byte, codec codecName, payload []byte) mediaTag {
 	switch packetType {
 	case packetTypeConfig:
 		return mediaTag{kind: tagConfig, codec: codec, payload: payload}
@@ -46,40 +57,60 @@ func makeTag(packetType byte, codec string, payload []byte) mediaTag {
 }
 
 func parseAudioTag(body []byte) mediaTag {
-	const formatEnhanced, formatAAC = 9, 10
-	switch {
-	case len(body) < 2:
+	const formatEnhanced, formatAAC, formatSpeex, formatMP38kHz = 9, 10, 11, 14
+	if len(body) < 2 {
 		return mediaTag{}
-	case body[0]>>4 == formatEnhanced:
+	}
+	switch format := body[0] >> 4; {
+	case format == formatEnhanced:
 		return makeTag(splitEnhancedTag(body, packetTypeAudioMultitrack))
-	case body[0]>>4 == formatAAC:
+	case format == formatAAC:
 		return makeTag(body[1], codecAAC, body[2:])
+	case format <= formatSpeex || format == formatMP38kHz:
+		// The byte also has the sample rate and the channels, which ffmpeg reads only once.
+		return makeTag(packetTypeFrames, flvCodecPrefix+codecName(body[:1]), body)
 	default:
 		return makeTag(packetTypeFrames, "", body)
 	}
 }
 
-func parseVideoTag(body []byte) mediaTag {
-	const frameTypeCommand, codecIDAVC, codecIDHEVC = 5, 7, 12
-	switch {
-	case len(body) < 5 || body[0]>>4&7 == frameTypeCommand:
+func parseVideoTag(body []byte) (tag mediaTag) {
+	const frameTypeCommand, codecIDSorenson, codecIDScreen2 = 5, 2, 6
+	if len(body) < 5 || body[0]>>4&7 == frameTypeCommand {
 		return mediaTag{}
+	}
+	switch codecID := body[0] & 0x0f; {
 	case body[0]&0x80 != 0:
 		packetType, codec, payload := splitEnhancedTag(body, packetTypeVideoMultitrack)
-		if packetType == packetTypeFramesX {
-			return makeTag(packetTypeFrames, codec, payload)
+		if tag = makeTag(packetType, codec, payload); packetType == packetTypeFramesX {
+			tag = makeTag(packetTypeFrames, codec, payload)
+		} else if packetType == packetTypeFrames && (codec == codecAVC || codec == codecHEVC) {
+			tag = takeReorderDelay(tag)
 		}
-		if packetType == packetTypeFrames {
-			return takeReorderDelay(makeTag(packetType, codec, payload))
-		}
-		return makeTag(packetType, codec, payload)
-	case body[0]&0x0f == codecIDAVC:
-		return takeReorderDelay(makeTag(body[1], codecAVC, body[2:]))
-	case body[0]&0x0f == codecIDHEVC:
-		return takeReorderDelay(makeTag(body[1], "hvc1", body[2:]))
+	case flvVideoCodecs[codecID] != "":
+		tag = takeReorderDelay(makeTag(body[1], flvVideoCodecs[codecID], body[2:]))
+	case codecID >= codecIDSorenson && codecID <= codecIDScreen2:
+		tag = makeTag(packetTypeFrames, flvCodecPrefix+codecName([]byte{codecID}), body)
 	default:
-		return makeTag(packetTypeFrames, "", body)
+		tag = makeTag(packetTypeFrames, "", body)
 	}
+	tag.isKeyframe = body[0]>>4&7 == frameTypeKeyframe
+	return tag
+}
+
+// skipModifiers returns the packet type and the data that follow a tag's modifiers, which refine only its time.
+func skipModifiers(packetType byte, rest []byte) (byte, []byte) {
+	for packetType == packetTypeModifier && len(rest) > 3 {
+		end := 2 + int(rest[0])
+		if rest[0] == 0xff {
+			end = 4 + int(binary.BigEndian.Uint16(rest[1:]))
+		}
+		if end >= len(rest) {
+			break
+		}
+		packetType, rest = rest[end]&0x0f, rest[end+1:]
+	}
+	return packetType, rest
 }
 
 // takeReorderDelay removes the signed 24-bit composition time from the start of the payload.
@@ -93,16 +124,16 @@ func takeReorderDelay(tag mediaTag) mediaTag {
 }
 
 // splitEnhancedTag returns the data of track 0, or multitrackType as the packet type if there is none.
-func splitEnhancedTag(body []byte, multitrackType byte) (packetType byte, codec string, payload []byte) {
+func splitEnhancedTag(body []byte, multitrackType byte) (packetType byte, codec codecName, payload []byte) {
 	const oneTrack, manyCodecs = 0, 2
-	packetType, layout, rest := body[0]&0x0f, byte(oneTrack), body[1:]
-	isMultitrack := packetType == multitrackType
-	if isMultitrack {
+	packetType, rest := skipModifiers(body[0]&0x0f, body[1:])
+	layout, isMultitrack := byte(oneTrack), packetType == multitrackType
+	if isMultitrack && len(rest) > 0 {
 		packetType, layout, rest = rest[0]&0x0f, rest[0]>>4, rest[1:]
 	}
 	for len(rest) >= fourCCSize {
 		if codec == "" || layout == manyCodecs {
-			codec, rest = string(rest[:fourCCSize]), rest[fourCCSize:]
+			codec, rest = codecName(rest[:fourCCSize]), rest[fourCCSize:]
 		}
 		switch {
 		case !isMultitrack:

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/liverelay/liverelay/internal/ingest"
 	"github.com/liverelay/liverelay/internal/webrtc/publisher"
@@ -25,6 +26,7 @@ const (
 	// overloadDuration is how long the server refuses new shows after one has lacked CPU.
 	overloadDuration  = time.Minute
 	drainPollInterval = 100 * time.Millisecond
+	warningInterval   = time.Minute
 	// minSilentDuration is the time without a frame after which a connection may be half-open.
 	minSilentDuration = 3 * time.Second
 )
@@ -71,7 +73,7 @@ type hostConnection interface {
 	// refuse reports reason to the host, as far as its protocol can.
 	refuse(reason error)
 	// readMedia accepts the host, and passes on its media until the host leaves, ctx ends or onPacket fails.
-	readMedia(ctx context.Context, onPacket func(packet) error) error
+	readMedia(ctx context.Context, onPacket func(packet) error, onWarning func(error)) error
 }
 
 // NewServer returns a Server without listeners.
@@ -202,10 +204,12 @@ func (s *Server) serveHost(ctx context.Context, streamKey string, host hostConne
 	defer s.removeShow(feed, connection)
 
 	logger.Info("host connected")
+	warnings := rate.Sometimes{Interval: warningInterval}
 	stop(transcode(ctx, transcodeOptions{
 		ffmpegPath: s.options.FFmpegPath,
 		renditions: s.options.Renditions,
 		onOverload: func(effortIndex int) { s.recordOverload(logger, effortIndex) },
+		onWarning:  func(err error) { warnings.Do(func() { logger.Warn("the show has no sound", "error", err) }) },
 	}, host, queues))
 	err = context.Cause(ctx)
 	if errors.Is(err, context.Canceled) || errors.Is(err, errReplaced) || isReplacedAtOrigin(err) {

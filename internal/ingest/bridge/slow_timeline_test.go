@@ -50,7 +50,7 @@ func checkTimestamps(t *testing.T, clip []byte, holdsAudio bool) {
 		if len(shifts) < 2 {
 			secondStartTime = now
 		}
-		shifts[isVideoStream(next.stream)] = mapPacket(&showTimeline, now, next).dts - next.dts
+		shifts[next.stream.isVideo] = mapPacket(&showTimeline, now, next).dts - next.dts
 		if syncError := shifts[true] - shifts[false]; now > secondStartTime && syncError != 0 && !t.Failed() {
 			t.Errorf("at %v, the video has been moved by %v, expected 0", now, syncError)
 		}

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"time"
-
-	"github.com/asticode/go-astits"
 )
 
 // Four stages hold a video frame until the next one arrives: the demuxers of MPEG-TS, ffmpeg's parser, x264's rate
@@ -30,14 +28,14 @@ var terminatorFiller = strings.Repeat("\xff", 8<<10)
 
 // frameTerminators has data at which ffmpeg's parser ends a frame, and that neither gives a picture nor changes the
 // decoder's state. After an access unit delimiter, the next frame would lose its timestamps.
-var frameTerminators = map[astits.StreamType][]byte{
+var frameTerminators = map[codecName][]byte{
 	// The first slice of a non-reference picture, with a parameter set ID that is out of range.
-	astits.StreamTypeH264Video: []byte("\x00\x00\x01\x01\xc0\x3f" + terminatorFiller),
-	astits.StreamTypeH265Video: []byte("\x00\x00\x01\x00\x01\x80" + terminatorFiller),
+	codecAVC:  []byte("\x00\x00\x01\x01\xc0\x3f" + terminatorFiller),
+	codecHEVC: []byte("\x00\x00\x01\x00\x01\x80" + terminatorFiller),
 	// User data and a sequence end code. The code alone would flush a reordered picture too early.
-	astits.StreamTypeMPEG2Video: []byte("\x00\x00\x01\xb2" + terminatorFiller + "\x00\x00\x01\xb7"),
+	codecMPEG2: []byte("\x00\x00\x01\xb2" + terminatorFiller + "\x00\x00\x01\xb7"),
 	// The parser finds a picture's start code. The decoder does not, because it reads the first byte as a visual object.
-	astits.StreamTypeMPEG4Video: []byte("\x00\x00\x01\xb5\x00\x00\x01\xb6" + terminatorFiller),
+	codecMPEG4: []byte("\x00\x00\x01\xb5\x00\x00\x01\xb6" + terminatorFiller),
 }
 
 // frameEndDetector finds the end of a video frame that has no successor yet. It measures time by the audio, so a

@@ -56,7 +56,7 @@ func (m slowMinute) checkLag(t *testing.T, options transcodeOptions) error {
 	stopTime := firstStopTime
 	_, err = transcodeWithProgress(t, options, func(onPacket func(packet) error) error {
 		return writeAtOnce(clip)(func(next packet) error {
-			if err := onPacket(next); err != nil || isVideoStream(next.stream) {
+			if err := onPacket(next); err != nil || next.stream.isVideo {
 				return err
 			}
 			firstDTS = cmp.Or(firstDTS, next.dts)

@@ -36,7 +36,7 @@ func decodeFrameIndexes(t *testing.T, ffmpegPath string, frames []*media.Frame) 
 		annexB.Write(frame.Data)
 	}
 	command := exec.Command(ffmpegPath, strings.Fields(
-		"-v error -f h264 -i - -vf extractplanes=y,scale=1:1 -fps_mode passthrough -f rawvideo -")...)
+		"-v error -f h264 -i - -vf extractplanes=y,setparams=range=pc,scale=1:1 -fps_mode passthrough -f rawvideo -")...)
 	command.Stdin, command.Stderr = &annexB, &log
 	pictures, err := command.Output()
 	if err != nil || strings.Contains(log.String(), "[h264") {
@@ -135,7 +135,7 @@ func TestEveryFrameLeavesBeforeAPause(t *testing.T) {
 // The audio leaves while the connection is open, whatever the video's frame rate.
 func TestSlowVideoDoesNotInterruptTheSound(t *testing.T) {
 	t.Parallel()
-	options := transcodeOptions{testtool.FindProgram(t, "ffmpeg"), Renditions{{64, 1000}}, func(int) {}}
+	options := transcodeOptions{testtool.FindProgram(t, "ffmpeg"), Renditions{{64, 1000}}, func(int) {}, func(error) {}}
 	checkLags(t, options,
 		slowMinute{8 * time.Second, time.Second, lowDelayArguments, 0},
 		slowMinute{8 * time.Second, 4 * time.Second, lowDelayArguments, 0},

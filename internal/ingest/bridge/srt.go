@@ -68,7 +68,7 @@ func (h srtHost) refuse(reason error) {
 	h.request.Reject(srtRejections[kind])
 }
 
-func (h srtHost) readMedia(ctx context.Context, onPacket func(packet) error) error {
+func (h srtHost) readMedia(ctx context.Context, onPacket func(packet) error, _ func(error)) error {
 	conn, err := h.request.Accept()
 	if err != nil {
 		return err

@@ -6,10 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/liverelay/liverelay/internal/ingest/timeline"
 	"github.com/liverelay/liverelay/internal/media"
@@ -37,6 +36,8 @@ type transcodeOptions struct {
 	renditions Renditions
 	// onOverload is called when video is skipped for lack of CPU, with the new index in effortLevels.
 	onOverload func(effortIndex int)
+	// onWarning is called, possibly often and concurrently, while the audio is unusable.
+	onWarning func(error)
 }
 
 // transcode passes a host's media through ffmpeg into queues. Each track has its own processes, so that neither
@@ -56,25 +57,26 @@ func transcode(ctx context.Context, options transcodeOptions, host hostConnectio
 		captureTime := startTime.Add(frame.pts)
 		queues[frame.renditionIndex].addFrame(source.NewFrame(track, captureTime, frame.isKeyframe, frame.data))
 	}
-	audio := newAudioTranscoder(options.ffmpegPath, emitFrame, stop)
+	audio := newAudioTranscoder(options.ffmpegPath, emitFrame, options.onWarning)
 	video := newVideoTranscoder(options, emitFrame, stop)
 
 	// A wait for ffmpeg must neither delay the other track nor distort the arrival times.
-	var tracks errgroup.Group
-	startTrack := func(processes *processChain, addPacket func(packet)) chan<- packet {
+	var tracks sync.WaitGroup
+	var audioErr, videoErr error
+	startTrack := func(processes *processChain, result *error, addPacket func(packet)) chan<- packet {
 		packets := make(chan packet, inputQueueLength)
-		tracks.Go(func() error {
+		tracks.Go(func() {
 			for next := range packets {
 				if err := catchPanic(func() error { addPacket(next); return nil }); err != nil {
 					stop(err)
 				}
 			}
-			return processes.finishProcesses()
+			*result = processes.finishProcesses()
 		})
 		return packets
 	}
-	audioPackets := startTrack(&audio.processChain, func(next packet) { audio.addPacket(ctx, next) })
-	videoPackets := startTrack(&video.processChain, func(next packet) {
+	audioPackets := startTrack(&audio.processChain, &audioErr, func(next packet) { audio.addPacket(ctx, next) })
+	videoPackets := startTrack(&video.processChain, &videoErr, func(next packet) {
 		if next.stream == nil { // routePacket marks the end of a frame with an empty packet.
 			video.terminateFrame()
 		} else {
@@ -93,7 +95,7 @@ func transcode(ctx context.Context, options transcodeOptions, host hostConnectio
 		}
 		lastPacketTime = now
 		hasFrameEnded := next.isFlushed
-		if next = mapPacket(&showTimeline, now, next); isVideoStream(next.stream) {
+		if next = mapPacket(&showTimeline, now, next); next.stream.isVideo {
 			videoPackets <- next
 			frameEnd = frameEndDetector{hasOpenFrame: !hasFrameEnded}
 		} else if !next.isStale {
@@ -109,7 +111,7 @@ func transcode(ctx context.Context, options transcodeOptions, host hostConnectio
 		}
 		return ctx.Err()
 	}
-	if err := catchPanic(func() error { return host.readMedia(ctx, routePacket) }); err != nil && !errors.Is(err, io.EOF) {
+	if err := catchPanic(func() error { return host.readMedia(ctx, routePacket, options.onWarning) }); err != nil && !errors.Is(err, io.EOF) {
 		stop(err)
 	}
 	// The frames that were held during a final silence would take the show back from a standby.
@@ -117,8 +119,11 @@ func transcode(ctx context.Context, options transcodeOptions, host hostConnectio
 	isOutputStale.Store(endTime-lastPacketTime >= minSilentDuration || silenceEndTime > 0 && endTime-silenceEndTime < maxReplayAge)
 	close(audioPackets)
 	close(videoPackets)
-	err := tracks.Wait()
-	return cmp.Or(context.Cause(ctx), err)
+	tracks.Wait()
+	if video.current == nil {
+		return cmp.Or(context.Cause(ctx), audioErr)
+	}
+	return cmp.Or(context.Cause(ctx), videoErr)
 }
 
 func mapPacket(showTimeline *timeline.Timeline, now time.Duration, next packet) packet {
@@ -127,8 +132,8 @@ func mapPacket(showTimeline *timeline.Timeline, now time.Duration, next packet) 
 		reorderDelay = 0
 	}
 	next.dts, next.isStale = showTimeline.MapPacket(timeline.Packet{
-		IsVideo: isVideoStream(next.stream), Timestamp: next.dts, Duration: next.computeDuration(),
-		ArrivalTime: now - next.demuxerDelay, IsUnbuffered: next.stream == h264Stream || next.stream == aacStream,
+		IsVideo: next.stream.isVideo, Timestamp: next.dts, Duration: next.computeDuration(),
+		ArrivalTime: now - next.demuxerDelay, IsUnbuffered: next.stream.isUnbuffered,
 	})
 	next.pts = next.dts + reorderDelay
 	return next

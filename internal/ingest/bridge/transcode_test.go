@@ -22,7 +22,7 @@ func runWithEachFFmpeg(t *testing.T, test func(*testing.T, transcodeOptions)) {
 	for name, program := range map[string]string{"latest": "ffmpeg", "debian": "/usr/bin/ffmpeg"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			test(t, transcodeOptions{testtool.FindProgram(t, program), Renditions{{320, 1000}}, func(int) {}})
+			test(t, transcodeOptions{testtool.FindProgram(t, program), Renditions{{320, 1000}}, func(int) {}, func(error) {}})
 		})
 	}
 }
@@ -113,7 +113,7 @@ func TestShowContinuesBeyondTheRangeOfMPEGTSTimestamps(t *testing.T) {
 		for _, offset := range []time.Duration{0, lastOffset / 2, lastOffset} {
 			_ = sendClip(func(next packet) error { // It ends with io.EOF.
 				next.dts, next.pts = next.dts+offset, next.pts+offset
-				if !isVideoStream(next.stream) {
+				if !next.stream.isVideo {
 					audio.addPacket(t.Context(), next)
 				} else {
 					video.addPacket(t.Context(), 0, next)
@@ -156,7 +156,7 @@ func TestOverloadSkipsVideoAndLowersTheEffort(t *testing.T) {
 	var effortIndexes []int
 	options := transcodeOptions{ffmpegPath, defaultRenditions, func(index int) {
 		effortIndexes = append(effortIndexes, index)
-	}}
+	}, func(error) {}}
 	clip := encodeClip(t, "-f lavfi -i testsrc2=s=64x64:r=30 -f lavfi -i sine -g 30 -t 7")
 	show, err := transcodeWithOptions(t, options, writeInRealTime(clip, new([]time.Time)))
 	requireNoError(t, err)

@@ -29,6 +29,12 @@ var (
 	errOversizedPES = fmt.Errorf("incomplete PES packets exceed %d MPEG-TS packets", maxIncompletePacketCount)
 )
 
+// elementCodecs has all supported video codecs, and the one audio codec that this package parses.
+var elementCodecs = map[astits.StreamType]codecName{
+	astits.StreamTypeH264Video: codecAVC, astits.StreamTypeH265Video: codecHEVC, astits.StreamTypeMPEG4Video: codecMPEG4,
+	astits.StreamTypeMPEG1Video: codecMPEG2, astits.StreamTypeMPEG2Video: codecMPEG2, astits.StreamTypeAACAudio: codecAAC,
+}
+
 // readTransportStream passes on the first video and the first audio stream of the first program, until input ends.
 // Unlike mpegts.Reader, it follows changes of the program, and does not wait for a declared stream's data.
 func readTransportStream(input io.Reader, onPacket func(packet) error) error {
@@ -36,8 +42,8 @@ func readTransportStream(input io.Reader, onPacket func(packet) error) error {
 	demuxer := astits.NewDemuxer(context.Background(), reader,
 		astits.DemuxerOptPacketSize(astits.MpegTsPacketSize), astits.DemuxerOptPacketSkipper(reader.shouldSkipPacket))
 	var programNumber uint16
-	var streams map[uint16]*astits.PMTElementaryStream
-	lastPackets := map[bool]packet{} // The key is the result of isVideoStream.
+	var streams map[uint16]*stream
+	lastPackets := map[bool]packet{} // The key is isVideo.
 	for {
 		data, err := demuxer.NextData()
 		switch {
@@ -52,9 +58,9 @@ func readTransportStream(input io.Reader, onPacket func(packet) error) error {
 			reader.streams = streams
 		case data.PES != nil && streams[data.PID] != nil && len(data.PES.Data) > 0:
 			stream := streams[data.PID]
-			next := convertPES(data.PES, stream, lastPackets[isVideoStream(stream)])
-			lastPackets[isVideoStream(stream)] = next
-			if !isVideoStream(stream) {
+			next := convertPES(data.PES, stream, lastPackets[stream.isVideo])
+			lastPackets[stream.isVideo] = next
+			if !stream.isVideo {
 				// Without a length, the demuxer already holds the start of the next audio packet.
 				reader.isFlushing = data.PES.Header.PacketLength > 0 && reader.frameEnd.recordAudio(next.dts)
 			} else {
@@ -73,7 +79,7 @@ func readTransportStream(input io.Reader, onPacket func(packet) error) error {
 }
 
 // convertPES gives a PES packet without timestamps those of its predecessor.
-func convertPES(pes *astits.PESData, stream *astits.PMTElementaryStream, previous packet) packet {
+func convertPES(pes *astits.PESData, stream *stream, previous packet) packet {
 	next := packet{stream: stream, dts: previous.dts, pts: previous.pts, data: pes.Data}
 	if header := pes.Header.OptionalHeader; header != nil && header.PTS != nil {
 		const shift = 64 - timestampBitCount // Only one of the two timestamps may have wrapped.
@@ -90,17 +96,25 @@ func convertPES(pes *astits.PESData, stream *astits.PMTElementaryStream, previou
 }
 
 // selectStreams returns a map by PID.
-func selectStreams(streams []*astits.PMTElementaryStream) map[uint16]*astits.PMTElementaryStream {
-	selected := map[uint16]*astits.PMTElementaryStream{}
-	for _, index := range []int{slices.IndexFunc(streams, isVideoStream), slices.IndexFunc(streams, isAudioStream)} {
+func selectStreams(elements []*astits.PMTElementaryStream) map[uint16]*stream {
+	selected := map[uint16]*stream{}
+	for _, index := range []int{slices.IndexFunc(elements, isVideoElement), slices.IndexFunc(elements, isAudioElement)} {
 		if index >= 0 {
-			selected[streams[index].ElementaryPID] = streams[index]
+			selected[elements[index].ElementaryPID] = newTransportStream(*elements[index])
 		}
 	}
 	return selected
 }
 
-func isAudioStream(stream *astits.PMTElementaryStream) bool {
+func newTransportStream(element astits.PMTElementaryStream) *stream {
+	return &stream{codec: elementCodecs[element.StreamType], isVideo: isVideoElement(&element), container: containerMPEGTS, element: element}
+}
+
+func isVideoElement(element *astits.PMTElementaryStream) bool {
+	return elementCodecs[element.StreamType] != "" && !element.StreamType.IsAudio()
+}
+
+func isAudioElement(stream *astits.PMTElementaryStream) bool {
 	const opusIdentifier, smpte302MIdentifier = 0x4f707573, 0x42535344 // "Opus" and "BSSD".
 	return stream.StreamType.IsAudio() ||
 		slices.ContainsFunc(stream.ElementaryStreamDescriptors, func(descriptor *astits.Descriptor) bool {
@@ -121,7 +135,7 @@ type alignedReader struct {
 	incompleteCounts map[uint16]int
 	incompleteCount  int
 
-	streams                                    map[uint16]*astits.PMTElementaryStream
+	streams                                    map[uint16]*stream
 	frameEnd                                   frameEndDetector
 	videoArrivalTime, previousVideoArrivalTime time.Time
 	// isFlushing makes Read return io.EOF, at which the demuxer returns the PES packets that it holds.
@@ -149,7 +163,7 @@ func (r *alignedReader) shouldSkipPacket(next *astits.Packet) bool {
 	if pid == astits.PIDNull || !next.Header.HasPayload {
 		return true
 	}
-	if stream := r.streams[pid]; stream != nil && isVideoStream(stream) {
+	if stream := r.streams[pid]; stream != nil && stream.isVideo {
 		r.frameEnd.recordVideo()
 		r.previousVideoArrivalTime, r.videoArrivalTime = r.videoArrivalTime, time.Now()
 	}
@@ -164,21 +178,19 @@ func (r *alignedReader) shouldSkipPacket(next *astits.Packet) bool {
 	return false
 }
 
-// writeTransportStream writes packets of one stream, with timeOffset added, until the channel is closed.
-func writeTransportStream(
-	output io.Writer, stream astits.PMTElementaryStream, timeOffset time.Duration, packets <-chan packet,
-) error {
+func writeTransportStream(output io.Writer, format *stream, timeOffset time.Duration, packets <-chan packet) error {
 	// With the stream ID 0xe0, the muxer would omit each length, and ffmpeg would wait for the next frame.
 	const pid, audioStreamID, videoStreamID = 256, 0xc0, 0xe1
 	buffered := bufio.NewWriter(output)
 	muxer := astits.NewMuxer(context.Background(), buffered)
-	stream.ElementaryPID = pid
-	if err := muxer.AddElementaryStream(stream); err != nil {
+	element := format.element
+	element.ElementaryPID = pid
+	if err := muxer.AddElementaryStream(element); err != nil {
 		return err
 	}
 	muxer.SetPCRPID(pid)
 	streamID := uint8(audioStreamID)
-	if isVideoStream(&stream) {
+	if format.isVideo {
 		streamID = videoStreamID
 	}
 	for next := range packets {

@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/asticode/go-astits"
-
 	"github.com/liverelay/liverelay/internal/ingest/timeline"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/h264"
@@ -47,8 +45,7 @@ type videoTranscoder struct {
 	bitrate   bitrateMeter
 	backlog   backlog
 
-	sequenceHeader string
-	longSide       int
+	format pictureFormat
 	// gop has the packets since the last keyframe, or is nil if they exceed the limits.
 	gop          []packet
 	gopByteCount int
@@ -94,15 +91,22 @@ func newVideoTranscoder(
 // addPacket takes now and the packet's times on the show's timeline.
 func (v *videoTranscoder) addPacket(ctx context.Context, now time.Duration, next packet) {
 	canStartDecoding := true
-	if next.stream.StreamType == astits.StreamTypeH264Video {
+	if next.stream.codec == codecAVC {
 		unit := v.inspector.InspectAccessUnit(next.data)
 		if unit.HasSPS && !unit.HasPicture {
 			return // The inspector adds the parameter sets to each IDR.
 		}
-		next.data, canStartDecoding = unit.Data, unit.IsIDR || unit.HasRecoveryPoint
+		if canStartDecoding = unit.IsIDR || unit.HasRecoveryPoint; !continuesPicture(next.data) {
+			next.data = unit.Data
+		}
+	}
+	format := next.parsePictureFormat()
+	if format.header == "" && v.current != nil && next.stream.codec != v.current.stream.codec {
+		return
 	}
 	v.recordTiming(next)
-	hasNewFormat := v.cachePacket(next)
+	v.cachePacket(next, format.header != "")
+	hasNewFormat := format.header != "" && format != v.format
 	if hasNewFormat || canStartDecoding {
 		v.isDecodable.Store(canStartDecoding)
 	}
@@ -111,7 +115,7 @@ func (v *videoTranscoder) addPacket(ctx context.Context, now time.Duration, next
 	switch {
 	case hasNewFormat:
 		v.current.closeInput()
-		v.bitrate = bitrateMeter{}
+		v.format, v.bitrate = format, bitrateMeter{}
 		v.replaceProcess(ctx, next.pts)
 	case v.current == nil:
 		return
@@ -142,7 +146,7 @@ func (v *videoTranscoder) terminateFrame() {
 		if running == nil || running.isInputClosed.Load() {
 			continue
 		}
-		if data := frameTerminators[running.stream.StreamType]; data != nil {
+		if data := frameTerminators[running.stream.codec]; data != nil {
 			running.writePacket(packet{dts: v.lastDTS + timeMargin, pts: v.lastDTS + timeMargin, data: data})
 		}
 	}
@@ -160,26 +164,28 @@ func (v *videoTranscoder) recordTiming(next packet) {
 	v.lastDTS, v.lastInterval = next.dts, interval
 }
 
-// cachePacket reports whether the packet starts a new format.
-func (v *videoTranscoder) cachePacket(next packet) bool {
-	header := next.findSequenceHeader()
+// continuesPicture reports whether H.264 data starts with a slice that is not its picture's first. Some encoders send each
+// slice in a packet of its own, and parameter sets in front of it would end the picture.
+func continuesPicture(data []byte) bool {
+	for unit := range h264.SplitNALUnits(data) {
+		return h264.GetNALType(unit).IsSlice() && len(unit) > 1 && unit[1]&0x80 == 0 // first_mb_in_slice is not 0.
+	}
+	return false
+}
+
+func (v *videoTranscoder) cachePacket(next packet, startsGOP bool) {
 	switch v.gopByteCount += len(next.data); {
-	case header != "":
+	case startsGOP:
 		v.gop, v.gopByteCount = []packet{next}, len(next.data)
 	case v.gop != nil && len(v.gop) < maxCachedFrameCount && v.gopByteCount <= maxCachedByteCount:
 		v.gop = append(v.gop, next)
 	default:
 		v.gop = nil
 	}
-	if header == "" || header == v.sequenceHeader {
-		return false
-	}
-	v.sequenceHeader, v.longSide = header, parseLongSide(next.stream.StreamType, []byte(header))
-	return true
 }
 
 func (v *videoTranscoder) computeBitrates() []int {
-	return v.options.renditions.computeBitrates(v.longSide, targetSourceShare*v.bitrate.getKbps())
+	return v.options.renditions.computeBitrates(v.format.getLongSide(), targetSourceShare*v.bitrate.getKbps())
 }
 
 func (v *videoTranscoder) needsNewBitrate(dts time.Duration) bool {
@@ -215,7 +221,8 @@ func (v *videoTranscoder) replaceProcess(ctx context.Context, startTime time.Dur
 		v.current.endTime.Store(int64(v.startTime))
 	}
 	next := newProcess(v.gop[0])
-	arguments := buildVideoArguments(v.options.renditions, bitrates, v.effortIndex, v.startTime+next.timeOffset)
+	arguments := v.format.buildOptions() + " " + inputArguments + " " +
+		buildVideoArguments(v.format, v.options.renditions, bitrates, v.effortIndex, v.startTime+next.timeOffset)
 	v.startProcess(ctx, next, arguments)
 	for _, cached := range v.gop {
 		next.writePacket(cached)
