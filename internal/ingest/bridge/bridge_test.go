@@ -107,7 +107,7 @@ func TestTranscodeGivesOpusAndAlignedRenditions(t *testing.T) {
 				t.Errorf("%s: rendition %d is %s, expected %s in Baseline", inputs, index, format, expectedSizes[index])
 			}
 			for number, frame := range frames {
-				if frame.Keyframe != (number%30 == 0) || frame.CaptureTime != show.video[0][number].CaptureTime {
+				if frame.Keyframe != (number%[...]int{30, 30, 15}[index] == 0) || frame.CaptureTime != show.video[0][number].CaptureTime {
 					t.Errorf("%s: frame %d of rendition %d is not aligned", inputs, number, index)
 				}
 			}
@@ -116,6 +116,29 @@ func TestTranscodeGivesOpusAndAlignedRenditions(t *testing.T) {
 			t.Errorf("%s: %d Opus packets", inputs, len(show.audio))
 		}
 	}
+}
+
+func TestStartRenditionSharesEachKeyframeOfTheOthersAndAddsOne(t *testing.T) {
+	runWithEachFFmpeg(t, func(t *testing.T, options transcodeOptions) {
+		options.renditions = Renditions{{128, 1000}, {64, 100}}
+		for _, frameRate := range []string{"25", "30000/1001", "7"} {
+			show, err := transcodeWithOptions(t, options, writeAtOnce(encodeClip(t, "-f lavfi -i testsrc2=s=128x72:r="+frameRate+" -t 4.8")))
+			requireNoError(t, err)
+			var times [2][]time.Duration
+			for index := range times {
+				for _, frame := range show.video[index] {
+					if frame.Keyframe {
+						times[index] = append(times[index], frame.CaptureOffset()-show.video[0][0].CaptureOffset())
+					}
+				}
+			}
+			for index, topTime := range times[0] {
+				if 2*index >= len(times[1]) || times[1][2*index] != topTime || len(times[0]) < 5 {
+					t.Fatalf("%s fps: keyframes at %v and %v, expected at least 5, and one more between each two", frameRate, times[0], times[1])
+				}
+			}
+		}
+	})
 }
 
 func TestTranscodeReportsInputThatIsNotMedia(t *testing.T) {

@@ -16,10 +16,16 @@ const (
 		"-thread_type slice -threads 2 -max_pixels 9000000 -i pipe:0 " +
 		"-max_error_rate 1 -filter_threads 1"
 	// Frames keep their times, and force-cfr=0 makes the rate control follow them. CRF spends less on a still scene.
-	// Equal keyframe times let viewers change rendition. One second is also the most that a reconnection repeats.
 	videoArguments = "-fps_mode passthrough -enc_time_base 1:90000 -c:v libx264 -tune zerolatency -profile:v baseline " +
-		"-threads 2 -crf 23 -x264-params force-cfr=0:fps=30 -sc_threshold 0 " +
-		"-force_key_frames expr:" + paddingVariables + "if(n_forced,not(ld(1))*(ld(2)+gte(t,prev_forced_t+0.99)),1)"
+		"-threads 2 -x264-params force-cfr=0:fps=30 -sc_threshold 0"
+	// Equal keyframe times let viewers change rendition. One second is also the most that a reconnection repeats.
+	// Variable 3 is the time of the latest such keyframe, and the parameter selects further ones between those.
+	keyframeExpression = "expr:" + paddingVariables + "if(if(n_forced,not(ld(1))*(ld(2)+gte(t,ld(3)+0.99)),1),st(3,t);1,%s)"
+	// A start rendition has one more keyframe after 0.5 s.
+	startKeyframeCondition = "not(ld(1))*eq(prev_forced_t,ld(3))*gte(t,ld(3)+0.49)"
+	// At the usual CRF, x264 would exhaust a start rendition's buffer on the other frames, and starve the keyframes.
+	// See journal/start-rendition.md.
+	usualCRF, startCRF = 23, 29
 	// Gaps and overlaps beyond min_hard_comp seconds are filled or cut. Smaller ones change the speed by up to 0.5%.
 	audioArguments = "-map 0:a:0 -af aresample=48000:async=240:min_comp=0.02:min_hard_comp=0.06 " +
 		"-ac 2 -c:a libopus -b:a 96k"
@@ -54,8 +60,12 @@ func buildVideoArguments(format pictureFormat, renditions Renditions, bitrates [
 			filters += ",split"
 		}
 		filters += fmt.Sprintf("[v%d]", index)
-		outputs += fmt.Sprintf(" -map [v%d] -maxrate:v:%[1]d %[2]dk -bufsize:v:%[1]d %[3]dk",
-			index, bitrates[index], bitrates[index]/2)
+		crf, extraKeyframes := usualCRF, "0"
+		if renditions.isStartRendition(index) {
+			crf, extraKeyframes = startCRF, startKeyframeCondition
+		}
+		outputs += fmt.Sprintf(" -map [v%d] -maxrate:v:%[1]d %[2]dk -bufsize:v:%[1]d %[3]dk -crf:v:%[1]d %[4]d -force_key_frames:v:%[1]d %[5]s",
+			index, bitrates[index], bitrates[index]/2, crf, fmt.Sprintf(keyframeExpression, extraKeyframes))
 	}
 	return "-filter_complex " + filters + outputs + " -preset " + effort.preset + " " + videoArguments
 }

@@ -18,6 +18,8 @@ const (
 	sizeExponent = 1.5
 	// minBitrateShare keeps a still scene legible. Its source may have one keyframe where a rendition has ten.
 	minBitrateShare = 0.1
+	// maxStartKbps keeps a start rendition's keyframes within about 20 kB.
+	maxStartKbps = 500
 )
 
 // Rendition holds the upper limits of one video output.
@@ -54,6 +56,11 @@ func (r *Renditions) UnmarshalText(text []byte) error {
 	}
 	*r = parsed
 	return nil
+}
+
+// isStartRendition reports whether joiners begin with a rendition, and then change to a larger one.
+func (r Renditions) isStartRendition(index int) bool {
+	return index > 0 && index == len(r)-1 && r[index].Kbps <= maxStartKbps
 }
 
 // computeBitrates returns each rendition's kbit/s for a source of longSide pixels. The first is at most limitKbps,

@@ -18,25 +18,54 @@ import (
 var (
 	//go:embed clip/demo.h264
 	demoVideoFile []byte
+	//go:embed clip/demo-start.h264
+	demoStartVideoFile []byte
 	//go:embed clip/demo.ogg
 	demoAudioFile []byte
 )
 
 // The settings of clip/generate.sh.
 const (
-	demoDuration      = 10 * time.Second
-	demoFrameRate     = 30
-	demoGOPFrameCount = 60
+	demoDuration  = 10 * time.Second
+	demoFrameRate = 30
 )
 
-var loadDemo = sync.OnceValue(func() *Demo { return NewClip(demoVideoFile, demoAudioFile) })
+var (
+	loadDemo           = sync.OnceValue(func() *Demo { return NewClip(demoVideoFile, demoAudioFile) })
+	loadDemoStartVideo = sync.OnceValue(func() clipVideo { return splitAccessUnits(demoStartVideoFile) })
+)
+
+type clipFrame struct {
+	data       []byte
+	isKeyframe bool
+}
+
+// clipVideo loops, and starts with a keyframe.
+type clipVideo []clipFrame
+
+// findKeyframe returns the first index of a keyframe from index on.
+func (v clipVideo) findKeyframe(index int) int {
+	for index%len(v) != 0 && !v[index%len(v)].isKeyframe {
+		index++
+	}
+	return index
+}
+
+func (v clipVideo) buildFrame(index int, captureTime time.Time) *media.Frame {
+	frame := v[index%len(v)]
+	return NewFrame(media.FirstVideoTrack, captureTime, frame.isKeyframe, frame.data)
+}
+
+func getVideoOffset(index int) time.Duration {
+	return time.Duration(float64(index) / demoFrameRate * float64(time.Second))
+}
 
 // splitAccessUnits requires one slice in each access unit.
-func splitAccessUnits(annexB []byte) (frames [][]byte) {
+func splitAccessUnits(annexB []byte) (frames clipVideo) {
 	var frame []byte
 	for unit := range h264.SplitNALUnits(annexB) {
 		if frame = h264.AppendNALUnit(frame, unit); h264.GetNALType(unit).IsSlice() {
-			frames, frame = append(frames, frame), nil
+			frames, frame = append(frames, clipFrame{frame, h264.GetNALType(unit) == h264.NALIDR}), nil
 		}
 	}
 	return frames
@@ -57,9 +86,10 @@ func splitOpusPackets(ogg []byte) (packets [][]byte) {
 	return packets
 }
 
-// Demo loops the embedded clip: 720p30 Constrained Baseline H.264 with a 2 s GOP, and Opus.
+// Demo loops the embedded clip: 720p30 Constrained Baseline H.264 with a 1 s GOP, and Opus.
 type Demo struct {
-	video, audio [][]byte
+	video clipVideo
+	audio [][]byte
 	// startTime is the capture time of index 0. The indexes keep counting across loops.
 	startTime              time.Time
 	videoIndex, audioIndex int
@@ -68,34 +98,30 @@ type Demo struct {
 // NewDemo returns the demo clip at its first frame.
 func NewDemo() *Demo { return new(*loadDemo()) }
 
-// NewClip returns a Demo of other files, which must have the settings of clip/generate.sh.
+// NewClip returns a Demo of other files, which must have the frame rate, duration and packetization of clip/generate.sh.
 func NewClip(annexB, ogg []byte) *Demo {
 	return &Demo{video: splitAccessUnits(annexB), audio: splitOpusPackets(ogg)}
 }
 
 // Restart implements Source. It skips to the clip's next keyframe.
 func (d *Demo) Restart(now time.Time) {
-	d.videoIndex = (d.videoIndex + demoGOPFrameCount - 1) / demoGOPFrameCount * demoGOPFrameCount
-	d.audioIndex = int(d.getVideoOffset() / AudioPacketDuration)
-	d.startTime = now.Add(-d.getVideoOffset())
-}
-
-func (d *Demo) getVideoOffset() time.Duration {
-	return time.Duration(float64(d.videoIndex) / demoFrameRate * float64(time.Second))
+	d.videoIndex = d.video.findKeyframe(d.videoIndex)
+	offset := getVideoOffset(d.videoIndex)
+	d.audioIndex, d.startTime = int(offset/AudioPacketDuration), now.Add(-offset)
 }
 
 // ReadFrame implements Source.
-func (d *Demo) ReadFrame(now time.Time) (*media.Frame, time.Time) {
-	track, index, frames, offset := media.FirstVideoTrack, &d.videoIndex, d.video, d.getVideoOffset()
-	if audioOffset := time.Duration(d.audioIndex) * AudioPacketDuration; audioOffset < offset {
-		track, index, frames, offset = media.AudioTrack, &d.audioIndex, d.audio, audioOffset
+func (d *Demo) ReadFrame(now time.Time) (frame *media.Frame, captureTime time.Time) {
+	videoOffset, audioOffset := getVideoOffset(d.videoIndex), time.Duration(d.audioIndex)*AudioPacketDuration
+	switch captureTime = d.startTime.Add(min(videoOffset, audioOffset)); {
+	case captureTime.After(now):
+	case audioOffset < videoOffset:
+		frame = NewFrame(media.AudioTrack, captureTime, true, d.audio[d.audioIndex%len(d.audio)])
+		d.audioIndex++
+	default:
+		frame = d.video.buildFrame(d.videoIndex, captureTime)
+		d.videoIndex++
 	}
-	captureTime := d.startTime.Add(offset)
-	if captureTime.After(now) {
-		return nil, captureTime
-	}
-	frame := NewFrame(track, captureTime, track == media.AudioTrack || *index%demoGOPFrameCount == 0, frames[*index%len(frames)])
-	*index++
 	return frame, captureTime
 }
 

@@ -91,6 +91,29 @@ func TestDemoKeyframeFlagsMatchTheClip(t *testing.T) {
 	}
 }
 
+func TestDemoLayersStayAlignedAfterARestartOfTheTop(t *testing.T) {
+	layers := NewDemoLayers()
+	for _, offset := range []time.Duration{0, 11300 * time.Millisecond} {
+		layers[0].Restart(startTime.Add(offset))
+		var frames [2][]*media.Frame
+		for now := offset; now < offset+10200*time.Millisecond; now += 10 * time.Millisecond {
+			for index, layer := range layers {
+				frames[index] = append(frames[index], readFrames(layer, media.FirstVideoTrack, now)...)
+			}
+		}
+		if len(frames[0]) != 306 || len(frames[1]) != 306 {
+			t.Fatalf("%d and %d frames, expected 306 of each layer", len(frames[0]), len(frames[1]))
+		}
+		for index, top := range frames[0] {
+			start := frames[1][index]
+			if start.CaptureTime != top.CaptureTime || top.Keyframe != (index%30 == 0) || start.Keyframe != (index%15 == 0) || len(start.Data) > 8000 {
+				t.Fatalf("frame %d: times %d and %d, keyframes %v and %v, and %d bytes in the start rendition",
+					index, top.CaptureTime, start.CaptureTime, top.Keyframe, start.Keyframe, len(start.Data))
+			}
+		}
+	}
+}
+
 func TestSyntheticFollowsItsOptions(t *testing.T) {
 	for _, options := range []SyntheticOptions{
 		{Show: "a", Kbps: 2000, FPS: 30, GOP: 2 * time.Second, MinKeyframeBytes: 50_000, MaxKeyframeBytes: 70_000},

@@ -19,7 +19,7 @@ func (e *environment) getWHIPURL(show show) string {
 
 func (e *environment) publishDemo(ctx context.Context) error {
 	return publisher.Publish(ctx, publisher.Options{
-		URL: e.getWHIPURL(e.demo), Token: e.demo.publisherToken, Sources: []source.Source{source.NewDemo()}, Logger: e.Logger,
+		URL: e.getWHIPURL(e.demo), Token: e.demo.publisherToken, Sources: source.NewDemoLayers(), Logger: e.Logger,
 	})
 }
 

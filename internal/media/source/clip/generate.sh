@@ -1,7 +1,8 @@
 #!/bin/sh
-# Regenerates the demo clip: 10 s of 720p30 Constrained Baseline H.264 with a keyframe every 2 s, and
-# stereo Opus. Every motion has a period that divides 10 s, so the clip loops without a visible cut.
-# Requires ffmpeg with libx264, libopus and libfreetype, and the DejaVu fonts.
+# Regenerates the demo clip: 10 s of 720p30 Constrained Baseline H.264 with a keyframe every second,
+# a start rendition of 240p with one every 0.5 s, and stereo Opus.
+# Every motion has a period that divides 10 s, so the clip loops without a visible cut.
+# Requires ffmpeg 6.1 or later with libx264, libopus and libfreetype, and the DejaVu fonts.
 set -eu
 cd "$(dirname "$0")"
 
@@ -9,6 +10,8 @@ phase='2*PI*T/10'
 wave="sin(3*X/W+$phase+1.5*sin(3*Y/H-$phase))"
 swell="cos(4*Y/H+2*$phase+2*sin(2*X/W+$phase))"
 radius='hypot(X-W/2,Y-H/2)'
+encoding='-frames:v 300 -c:v libx264 -profile:v baseline -level 3.1 -preset slow -refs 1 -sc_threshold 0
+  -bsf:v filter_units=remove_types=6 -f h264'
 font='fontcolor=white:font=DejaVu Sans'
 
 ffmpeg -y -v error -filter_complex "
@@ -28,10 +31,9 @@ ffmpeg -y -v error -filter_complex "
     drawtext=$font:text='demo show · 720p · 30 fps':alpha=0.8:fontsize=34:x=102:y=450,
     drawtext=$font Mono:text='%{eif\:n\:d\:3}':fontsize=128:x=844:y=390:y_align=baseline,
     drawtext=$font:text=frame:alpha=0.8:fontsize=30:x=960-tw/2:y=420,
-    format=yuv420p" \
-  -frames:v 300 -c:v libx264 -profile:v baseline -level 3.1 -preset slow -refs 1 \
-  -b:v 1100k -maxrate 1300k -bufsize 600k -x264-params keyint=60:min-keyint=60:scenecut=0 \
-  -bsf:v filter_units=remove_types=6 -f h264 demo.h264
+    format=yuv420p,split[top],scale=426:240,setsar=1[start]" \
+  -map '[top]' $encoding -b:v 1100k -maxrate 1300k -bufsize 600k -g 30 demo.h264 \
+  -map '[start]' $encoding -b:v 200k -maxrate 250k -bufsize 125k -g 15 demo-start.h264
 
 # A quiet arpeggio. Each note starts as the dot passes a quarter of the dial, which shows A/V sync.
 note='220*(1+mod(floor(2*t),4)/4+eq(mod(floor(2*t),4),3)/4)'
