@@ -23,6 +23,9 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [relay-architecture](relay-architecture.md): frames instead of packets, and the relay's other early choices
 - [relay-packages](relay-packages.md): splitting the relay package, and its cost
 - [rtmp-and-srt](rtmp-and-srt.md): the ingest server
+- [ingest-pictures](ingest-pictures.md): BT.709, HDR and square pixels with any ffmpeg
+- [rtmp-deviations](rtmp-deviations.md): other codecs, and what real encoders get wrong
+- [start-rendition](start-rendition.md): what keyframes every 0.5 s cost in picture quality
 - [ingest-timeline](ingest-timeline.md): pauses, jumps and format changes of a seller's tracks
 - [show-state-and-cues](show-state-and-cues.md): a show's state, webhooks and cues
 - [show-log](show-log.md): events and cues on the stores' replication
@@ -82,6 +85,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [experience-metrics](experience-metrics.md): scoring what viewers see and hear, and the figures of 0.1.0
 - [generator-speed](generator-speed.md): keeping the generator's delay out of the results
 - [failure-scenarios](failure-scenarios.md): fleet failures and operations under load
+- [ci-time](ci-time.md): real-time tests in parallel
 - [audit](audit.md): showing that each audit check can fail
 - [store-simulation](store-simulation.md): showing that the store's simulation can fail
 - [fleet-simulation](fleet-simulation.md): two regions with CPU costs, the collapse and the return to normal

@@ -84,7 +84,7 @@ func (f pictureFormat) getMatrix() uint8 {
 		return f.matrix
 	case f.primaries == primariesBT2020:
 		return matrixBT2020
-	case max(f.width, f.height) >= minHDLongSide || min(f.width, f.height) > maxSDShortSide:
+	case f.width == 0 || max(f.width, f.height) >= minHDLongSide || min(f.width, f.height) > maxSDShortSide:
 		return matrixBT709
 	default:
 		return matrixBT601

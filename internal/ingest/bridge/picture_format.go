@@ -56,7 +56,7 @@ func (p packet) parsePictureFormat() (format pictureFormat) {
 		const videoObjectLayer = 0x20
 		for unit := range h264.SplitNALUnits(p.data) {
 			if unit[0]&0xf0 == videoObjectLayer {
-				format.header = string(unit)
+				format = pictureFormat{header: string(unit), matrix: matrixBT601}
 			}
 		}
 	case codecAV1:
@@ -69,7 +69,7 @@ func (p packet) parsePictureFormat() (format pictureFormat) {
 		return parseVP9Format(p.data, p.stream.config)
 	default: // The packet is the body of an FLV tag.
 		if p.data[0]>>4 == frameTypeKeyframe {
-			format.header = string(p.stream.codec)
+			format = pictureFormat{header: string(p.stream.codec), matrix: matrixBT601}
 		}
 	}
 	return format

@@ -127,6 +127,37 @@ func TestRTMPAcceptsEachCodec(t *testing.T) {
 	})
 }
 
+// These forms need another muxer or ffmpeg than that of encodeRTMPMessages.
+func TestRTMPAcceptsRareTags(t *testing.T) {
+	runWithEachFFmpeg(t, func(t *testing.T, options transcodeOptions) {
+		const ivfHeaderSize, ivfFrameHeaderSize = 32, 12
+		vp8Frames := runFFmpeg(t, nil, rtmpClipInputs+"-c:v libvpx -deadline realtime -b:v 1M -an -f ivf -")[ivfHeaderSize:]
+		vp8Messages := encodeRTMPMessages(t, rtmpClipInputs+"-c:a libmp3lame")
+		for index, next := range vp8Messages {
+			if next.kind == message.TypeAudio {
+				vp8Messages[index].body = append([]byte("\x91.mp3"), next.body[1:]...)
+			} else if next.kind == message.TypeVideo {
+				end := ivfFrameHeaderSize + binary.LittleEndian.Uint32(vp8Frames)
+				vp8Messages[index].body, vp8Frames = append([]byte("\xa1vp08"), vp8Frames[ivfFrameHeaderSize:end]...), vp8Frames[end:]
+			}
+		}
+		t.Run("VP8 and enhanced MP3", func(t *testing.T) { requireWholeClip(t, options, vp8Messages, 98) })
+
+		var av1Messages []rtmpMessage
+		for _, next := range encodeRTMPMessages(t, rtmpClipInputs+av1Options+"-c:a aac") {
+			if tag := parseVideoTag(next.body); next.kind == message.TypeVideo && tag.kind == tagFrame {
+				if header, isFound := findAV1SequenceHeader(tag.payload); isFound {
+					av1Messages = append(av1Messages, rtmpMessage{next.kind, next.timestamp, append([]byte("\x1d\x00\x00\x00\x00\x81\x00\x0c\x00"), header.Encode()...)})
+					tag.payload = bytes.Replace(tag.payload, header.Encode(), nil, 1)
+				}
+				next.body = append([]byte{next.body[0]&0x70 | 13, packetTypeFrames, 0, 0, 0}, tag.payload...)
+			}
+			av1Messages = append(av1Messages, next)
+		}
+		t.Run("AV1 as codec 13, with its header only in the configuration", func(t *testing.T) { requireWholeClip(t, options, av1Messages, 98) })
+	})
+}
+
 // rewriteTags replaces each message of the original format that has kind and packetType with one for each returned body.
 func rewriteTags(messages []rtmpMessage, kind message.Type, packetType byte, rewrite func(header, payload []byte) [][]byte) (result []rtmpMessage) {
 	headerSize := map[message.Type]int{message.TypeAudio: 2, message.TypeVideo: 5}[kind]
