@@ -134,9 +134,10 @@ func TestRTMPAcceptsRareTags(t *testing.T) {
 		vp8Frames := runFFmpeg(t, nil, rtmpClipInputs+"-c:v libvpx -deadline realtime -b:v 1M -an -f ivf -")[ivfHeaderSize:]
 		vp8Messages := encodeRTMPMessages(t, rtmpClipInputs+"-c:a libmp3lame")
 		for index, next := range vp8Messages {
-			if next.kind == message.TypeAudio {
+			switch next.kind {
+			case message.TypeAudio:
 				vp8Messages[index].body = append([]byte("\x91.mp3"), next.body[1:]...)
-			} else if next.kind == message.TypeVideo {
+			case message.TypeVideo:
 				end := ivfFrameHeaderSize + binary.LittleEndian.Uint32(vp8Frames)
 				vp8Messages[index].body, vp8Frames = append([]byte("\xa1vp08"), vp8Frames[ivfFrameHeaderSize:end]...), vp8Frames[end:]
 			}
