@@ -67,6 +67,7 @@ cross-compile:
 	GOOS=android GOARCH=arm64 go build -o /dev/null ./examples/monitor
 	GOOS=ios GOARCH=arm64 go build ./client ./mobile
 	GOOS=windows GOARCH=amd64 go build ./client
+	GOOS=wasip1 GOARCH=wasm go -C experiments vet ./webtransport/engine
 	scripts/check-bindings.sh
 
 release:

@@ -93,7 +93,7 @@ func RunBenchmark(ctx context.Context, testbeds []*Testbed, options BenchmarkOpt
 	b := &benchmark{BenchmarkOptions: options, output: output, results: map[string][]float64{}}
 	var running sync.WaitGroup
 	for firstIndex, testbed := range testbeds {
-		go func() { cancel(testbed.publishClip(ctx, new(*options.Clip))) }()
+		go func() { cancel(testbed.PublishClip(ctx, new(*options.Clip))) }()
 		running.Go(func() {
 			// The show must be live before the first trial.
 			_, err := trial{Testbed: testbed}.measureJoin(false, "")

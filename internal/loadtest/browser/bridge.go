@@ -31,6 +31,7 @@ type Bridge struct {
 	network       *network
 	// shapesNativeTraffic is set if the SDK's protocol comes from viewers, and not only from the nodes' probes.
 	shapesNativeTraffic bool
+	hasOutage           bool
 }
 
 // datagramSource identifies a UDP socket. The browser can get the port of a node's closed socket, and must not inherit
@@ -95,6 +96,11 @@ func (b *Bridge) SwitchNetwork(parameters link.Parameters, seed uint64) {
 // AddNetwork gives new sockets a link with parameters. The existing ones keep theirs.
 func (b *Bridge) AddNetwork(parameters link.Parameters, seed uint64) {
 	b.callWorker(func(time.Time) { b.network = &network{parameters: parameters, seed: seed} })
+}
+
+// SetOutage blocks the device's UDP and TCP packets, or ends that.
+func (b *Bridge) SetOutage(hasOutage bool) {
+	b.callWorker(func(time.Time) { b.hasOutage = hasOutage })
 }
 
 // ShapeNativeTraffic puts SDK viewers on the device too, and with them the nodes' probes.
@@ -197,5 +203,8 @@ func (c bridgeClient) HandleDatagram(_ time.Time, path udpio.Path, data []byte) 
 func (bridgeClient) Poll(time.Time, udpio.Output) time.Time                                 { return time.Time{} }
 func (bridgeClient) CapturePacket(time.Time, link.Direction, udpio.Path, []byte, time.Time) {}
 
-func (bridgeClient) CaptureTCPDelivery([]byte)                      {}
-func (bridgeClient) GetRoute(link.Direction, udpio.Path) link.Route { return link.Route{} }
+func (bridgeClient) CaptureTCPDelivery([]byte) {}
+
+func (c bridgeClient) GetRoute(link.Direction, udpio.Path) link.Route {
+	return link.Route{Blocked: c.bridge.hasOutage}
+}

@@ -91,9 +91,10 @@ func (t *Testbed) Close() {
 }
 
 // PublishDemo publishes the demo clip, without shaping, until ctx ends.
-func (t *Testbed) PublishDemo(ctx context.Context) error { return t.publishClip(ctx, source.NewDemo()) }
+func (t *Testbed) PublishDemo(ctx context.Context) error { return t.PublishClip(ctx, source.NewDemo()) }
 
-func (t *Testbed) publishClip(ctx context.Context, clip source.Source) error {
+// PublishClip is PublishDemo for any clip.
+func (t *Testbed) PublishClip(ctx context.Context, clip source.Source) error {
 	token, tokenErr := t.Cluster.Signer.SignToken(auth.Claims{Show: Show, Role: auth.RolePublisher})
 	httpClient, clientErr := t.newHTTPClient()
 	if err := errors.Join(tokenErr, clientErr); err != nil {
