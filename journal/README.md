@@ -52,6 +52,8 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [real-publishers](real-publishers.md): ffmpeg under loss, slides, suspensions and intra refresh
 - [unreachable-relay](unreachable-relay.md): a relay with a wrong advertised address
 - [browser-passes](browser-passes.md): joining without HTTPS, moving off a draining relay, and the lost first packet
+- [browser-deadline](browser-deadline.md): presenting at a show's deadline, and measuring it by pixels
+- [browser-engine](browser-engine.md): the SDK's engine over WebTransport, and why it is not shipped yet
 - [browser-recovery](browser-recovery.md): silence detection and deferred answers
 
 ## Ticket store

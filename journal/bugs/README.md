@@ -31,8 +31,8 @@ Each entry records one bug: who found it, its cause, the fix, its cost and its t
 - Slow links and TCP: [slow-uplink-never-settles](slow-uplink-never-settles.md), [tcp-slow-link](tcp-slow-link.md), [tcp-leave](tcp-leave.md), [tcp-address-change](tcp-address-change.md), [slow-video-after-suspension](slow-video-after-suspension.md)
 - Pause and Prepare: [frames-after-pause](frames-after-pause.md), [stall-without-end](stall-without-end.md), [token-refresh-loops](token-refresh-loops.md)
 - The session limit: [session-limit-restarts](session-limit-restarts.md), [session-order-within-a-second](session-order-within-a-second.md), [session-limit-lost-notice](session-limit-lost-notice.md), [session-limit-only-device](session-limit-only-device.md), [session-limit-stops-both](session-limit-stops-both.md), [player-evicts-itself](player-evicts-itself.md), [session-limit-delayed-reports](session-limit-delayed-reports.md), [unconnected-session-evicts-viewer](unconnected-session-evicts-viewer.md), [browser-session-age](browser-session-age.md), [lower-epoch-survives](lower-epoch-survives.md)
-- Browser connections: [browser-rejoins-without-backoff](browser-rejoins-without-backoff.md), [token-function](token-function.md), [refused-pass-join-unanswered](refused-pass-join-unanswered.md), [player-retries-late](player-retries-late.md), [state-handler-exception](state-handler-exception.md), [player-misses-close-reason](player-misses-close-reason.md), [recovering-while-playing](recovering-while-playing.md), [drain-closes-whep-without-room](drain-closes-whep-without-room.md), [drain-at-low-frame-rate](drain-at-low-frame-rate.md), [publisher-renditions](publisher-renditions.md)
-- What a browser shows: [black-picture-after-close](black-picture-after-close.md), [no-sound-without-video](no-sound-without-video.md), [drain-repeats-video](drain-repeats-video.md), [show-state-after-token-expiry](show-state-after-token-expiry.md), [slow-link-reported-as-absence](slow-link-reported-as-absence.md), [full-screen-captions](full-screen-captions.md), [long-cues-hide-caption](long-cues-hide-caption.md), [player-page-claims](player-page-claims.md), [player-page-lifecycle](player-page-lifecycle.md), [stale-poster](stale-poster.md), [stale-error-message](stale-error-message.md)
+- Browser connections: [browser-rejoins-without-backoff](browser-rejoins-without-backoff.md), [token-function](token-function.md), [refused-pass-join-unanswered](refused-pass-join-unanswered.md), [player-retries-late](player-retries-late.md), [state-handler-exception](state-handler-exception.md), [player-misses-close-reason](player-misses-close-reason.md), [recovering-while-playing](recovering-while-playing.md), [drain-closes-whep-without-room](drain-closes-whep-without-room.md), [drain-at-low-frame-rate](drain-at-low-frame-rate.md), [publisher-renditions](publisher-renditions.md), [browser-assumptions](browser-assumptions.md), [dead-track-unnoticed](dead-track-unnoticed.md)
+- What a browser shows: [black-picture-after-close](black-picture-after-close.md), [no-sound-without-video](no-sound-without-video.md), [drain-repeats-video](drain-repeats-video.md), [show-state-after-token-expiry](show-state-after-token-expiry.md), [slow-link-reported-as-absence](slow-link-reported-as-absence.md), [full-screen-captions](full-screen-captions.md), [long-cues-hide-caption](long-cues-hide-caption.md), [player-page-claims](player-page-claims.md), [player-page-lifecycle](player-page-lifecycle.md), [stale-poster](stale-poster.md), [stale-error-message](stale-error-message.md), [messages-need-frames](messages-need-frames.md), [absent-video-counts-as-stall](absent-video-counts-as-stall.md)
 
 ## Relays and operation
 

@@ -17,7 +17,7 @@ import (
 )
 
 // A browser with a pass writes the relay's offer itself, and puts its request in that offer's ufrag. The first ICE
-// check then starts the session. web/src/pass-offer.ts is the other side, and docs/browsers.md has the format.
+// check then starts the session. web/src/pass-offer.ts is the other side, and docs/whip-whep.md has the format.
 
 const passJoinVersion = 1
 
