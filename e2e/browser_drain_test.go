@@ -24,11 +24,11 @@ const (
 // playerRecorder defines startPlayer, which records what a player does in players[name].
 const playerRecorder = `(async () => {
 	const { Player } = await import("/assets/player.js");
-	Object.assign(window, { players: {}, events: [] });
+	Object.assign(window, { players: {}, events: [], getTrueTime: Date.now });
 	window.startPlayer = (name, show, token) => {
 		const video = Object.assign(document.createElement("video"), { autoplay: true, muted: true, width: 80 });
 		document.body.prepend(video);
-		const record = players[name] = { video, hasFrame: false, isClosedByRelay: false, gapsMs: [], cueOffsets: [] };
+		const record = players[name] = { video, hasFrame: false, isClosedByRelay: false, gapsMs: [], cueOffsets: [], cues: [] };
 		let timestamp, emptyTime;
 		const recordFrame = (_now, frame) => {
 			timestamp = frame.rtpTimestamp;
@@ -45,7 +45,11 @@ const playerRecorder = `(async () => {
 			onFirstFrame: () => { record.hasFrame = true; },
 			onShowStateChange: (state) => { record.showState = state; },
 			onVideoMissing: (isMissing) => { record.isVideoMissing = isMissing; },
-			onCue: (cue) => record.cueOffsets.push(Math.abs((timestamp - cue.rtpTimestamp) | 0)),
+			onCue: (cue) => {
+				record.cueOffsets.push(Math.abs((timestamp - cue.rtpTimestamp) | 0));
+				record.cues.push({ ...cue, fireTime: getTrueTime() });
+			},
+			onCuesUnsupported: () => { record.lacksCues = true; },
 			onStateChange: (state, error) => {
 				record.isClosedByRelay ||= state === "recovering" && !record.player.peerConnection;
 				events.push([Math.round(performance.now()), name, state, error].join(" "));

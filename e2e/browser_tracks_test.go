@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
 
@@ -26,12 +27,22 @@ const cameraScript = `(async () => {
 	for (const track of %s) stream.addTrack(track);
 	window.trackEvents = [];
 	const onTrackStateChange = (kind, state) => trackEvents.push(kind + " " + state);
-	window.publisher = new Publisher({ gateway: location.origin, show: %q, token: %q, stream, onTrackStateChange });
+	window.publisherCues = [];
+	const onCue = (cue) => publisherCues.push(cue);
+	window.publisher = new Publisher({ gateway: location.origin, show: %q, token: %q, stream, onTrackStateChange, onCue });
 	publisher.start();
 })()`
 
 func (p playerPage) startCameraPublisher(videoTracks string) {
-	token := signToken(p.t, p.Cluster, sdkShow, auth.RolePublisher)
+	p.startCameraPublisherWithDelay(videoTracks, 0)
+}
+
+func (p playerPage) startCameraPublisherWithDelay(videoTracks string, presentationDelayMs int) {
+	token, err := p.Signer.SignToken(auth.Claims{
+		Show: sdkShow, Role: auth.RolePublisher,
+		Additional: map[string]json.RawMessage{"presentation_delay_ms": fmt.Append(nil, presentationDelayMs)},
+	})
+	requireNoError(p.t, err)
 	requireNoError(p.t, p.Run(fmt.Sprintf(cameraScript, videoTracks, sdkShow, token)))
 }
 

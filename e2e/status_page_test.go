@@ -40,7 +40,7 @@ func TestDevStatusPageKillsAndRestartsNodes(t *testing.T) {
 	waitForPageText(t, page, `(?s)`+relay+`\s+stopped.*Lost, 1 of 3`)
 	waitForPageText(t, page, `(?s)Video still plays.*3 nodes down: `+relay+`, store-1, store-2.*`+relay+`\s+down since`)
 	dev.watchShow("demo")
-	waitForPageText(t, page, `(?s)First frame, p99 \d+ ms.*Stalled watch time [\d.]+%`)
+	waitForPageText(t, page, `(?s)First frame, p99 \d+ ms.*Stalled watch time [\d.]+%.*Delay from capture, mean \d+ ms`)
 	waitForPageText(t, page, `sends this video`)
 	waitForMovingVideo(t, page)
 	checkLayout(t, page, "status-dev")

@@ -54,6 +54,8 @@ type Options struct {
 	IsTokenReplaced func(ctx context.Context, show string, identity auth.Identity) (isReplaced, hasAnswer bool)
 	// FetchShowState asks the region's directory, and has its own timeout.
 	FetchShowState func(ctx context.Context, show string) (control.ShowState, error)
+	// GetRegionTime is the clock of capture times and cues.
+	GetRegionTime func() time.Time
 	// PassLifetime is the greatest lifetime of a pass.
 	PassLifetime time.Duration
 	// GetWallTime is the clock for token expiry.
@@ -91,6 +93,7 @@ func NewServer(options Options) *http.Server {
 
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/bootstrap", g.serveBootstrap)
+	mux.HandleFunc("GET /v1/time", g.serveTime)
 	mux.Handle("POST /v1/shows/{show}/passes", showHandler(g.handlePassRequest))
 	mux.Handle("POST /v1/shows/{show}/stream-keys", showHandler(g.handleStreamKeyRequest))
 	mux.Handle("GET /v1/shows/{show}/state", showHandler(g.handleStateRequest))

@@ -3,7 +3,8 @@
 import { addListener, callApp, throwIfAborted } from "./compatibility.js";
 import { type Connection, StatusError, isFinalError, sleep } from "./connection.js";
 import { addNat64Candidates } from "./nat64.js";
-import { SignaledConnection } from "./signaled-connection.js";
+import { RelayClock } from "./relay-clock.js";
+import type { SignaledConnection } from "./signaled-connection.js";
 import { type TokenOption, TokenSource } from "./token-source.js";
 
 /** Browsers cache statistics for 50 ms. */
@@ -24,6 +25,8 @@ const DELETE_RETRY_DELAY_MS = 1000;
 const MIN_EVICTION_DELAY_MS = 2500;
 /** Closing a connection blocks the page, which must not delay the first frame after a move. */
 const MOVE_CLOSE_DELAY_MS = 300;
+/** The first sender report follows the first media. */
+const SENDER_REPORT_TIMEOUT_MS = 1000;
 
 const increaseDelay = (delayMs: number) => Math.min(Math.max(2 * delayMs, MIN_RETRY_DELAY_MS), MAX_RETRY_DELAY_MS);
 
@@ -52,7 +55,10 @@ export abstract class Client<Options extends ClientOptions> {
   readonly #tokens: TokenSource;
   #state: State = "idle";
   #hasReportedError = false;
-  #lifetime = new AbortController();
+  readonly #lifetime = new AbortController();
+  /** Aborts at `stop`. */
+  protected readonly stopSignal = this.#lifetime.signal;
+  protected readonly clock = new RelayClock();
   /** Set while a new connection is being made. */
   #attempt?: AbortController;
   #restartTime = -Infinity;
@@ -84,9 +90,7 @@ export abstract class Client<Options extends ClientOptions> {
   /** Adds the transceivers of a new session. */
   protected abstract addTransceivers(peer: RTCPeerConnection): void;
   /** Returns a new connection for `negotiate`. */
-  protected createConnection(): SignaledConnection {
-    return new SignaledConnection();
-  }
+  protected abstract createConnection(): SignaledConnection;
   /** Reports whether `peer` has all that `addTransceivers` would add now. Otherwise a new session replaces its own. */
   protected hasAllTransceivers(_peer: RTCPeerConnection): boolean {
     return true;
@@ -107,6 +111,11 @@ export abstract class Client<Options extends ClientOptions> {
   /** The current session's connection, for `getStats`. Each change of relay replaces it. */
   get peerConnection(): RTCPeerConnection | undefined {
     return (this.connection ?? (this.#state === "connected" ? this.#closedConnection : undefined))?.peer;
+  }
+
+  /** Returns the relays' time in Unix milliseconds, whatever the device's clock says, from soon after the first connection. */
+  getServerTime(): number | undefined {
+    return this.clock.getTime();
   }
 
   /** Connects, and stays connected until `stop` or a final error. Later calls do nothing. */
@@ -319,6 +328,10 @@ export abstract class Client<Options extends ClientOptions> {
     for (; !this.#lifetime.signal.aborted; await sleep(POLL_INTERVAL_MS)) {
       const connection = this.connection;
       const silenceMs = (await connection?.measureSilence()) ?? 0;
+      if (connection?.clockReading) this.clock.addReading(connection.clockReading);
+      if (connection && performance.now() - this.#connectTime > SENDER_REPORT_TIMEOUT_MS) {
+        this.clock.refresh(this.buildShowUrl("../../time")).catch(() => {}); // A later poll asks again.
+      }
       this.handlePoll();
       if (!connection || connection !== this.connection) continue;
       if (connection.isClosedByRelay) {

@@ -23,6 +23,7 @@ export function requireCodecs(sdp: string): void {
 
 /** Like `fetch` with `AbortSignal.timeout` (Chrome 103, Safari 16). The timeout covers the body too. */
 export async function fetchWithTimeout(url: URL | string, options: RequestInit, timeoutMs: number): Promise<Response> {
+  if (typeof AbortSignal.timeout === "function") return fetch(url, { ...options, signal: AbortSignal.timeout(timeoutMs) });
   const controller = new AbortController();
   const timeoutError = new DOMException(`no response within ${timeoutMs} ms`, "TimeoutError");
   setTimeout(() => controller.abort(timeoutError), timeoutMs);

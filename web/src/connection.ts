@@ -1,6 +1,7 @@
 /** One session at a relay: an RTCPeerConnection and its HTTP resource. */
 
 import { UnsupportedBrowserError, fetchWithTimeout, requireWebRtc } from "./compatibility.js";
+import type { ClockReading } from "./relay-clock.js";
 
 const REQUEST_TIMEOUT_MS = 5000;
 /** A draining relay adds this CSRC, "MOVE" in ASCII, to its packets. */
@@ -33,11 +34,12 @@ export async function sendRequest(
   { url, token }: Resource,
   headers: Record<string, string> = {},
   body?: string,
+  timeoutMs = REQUEST_TIMEOUT_MS,
 ): Promise<Response> {
   // `fetch` would reject such a header with the same TypeError as a network failure.
   if (/[^!-~]/.test(String(token).trim())) throw new StatusError(401, "the token has a character that no JWT has");
   const options = { method, body, headers: { ...headers, Authorization: `Bearer ${token}` }, keepalive: method === "DELETE" };
-  const response = await fetchWithTimeout(url, options, REQUEST_TIMEOUT_MS);
+  const response = await fetchWithTimeout(url, options, timeoutMs);
   if (response.ok) return response;
   const retryAfterMs = 1000 * (Number(response.headers.get("Retry-After")) || 0);
   throw new StatusError(response.status, await response.text(), retryAfterMs);
@@ -56,13 +58,14 @@ export interface Resource {
   token: string;
 }
 
-/** A player's totals for one session. docs/browsers.md describes the fields. */
+/** A player's totals for one session. docs/whip-whep.md describes the fields. */
 export interface PlaybackReport {
   first_frame_ms: number;
   watch_ms: number;
   stall_ms: number;
   stall_count: number;
   age_ms?: number;
+  delay_ms?: number;
 }
 
 export abstract class Connection {
@@ -73,6 +76,9 @@ export abstract class Connection {
   decodedFrameCount = 0;
   videoPacketCount = 0;
   sentFrameCount = 0;
+  roundTripTimeMs = 0;
+  /** The relay's latest sender report. */
+  clockReading?: ClockReading;
   /** Returns the session's report, and a function to call once the relay has it. */
   prepareReport?: () => { report: PlaybackReport; confirm: () => void };
   /** Runs before `peer` closes. */
@@ -85,9 +91,9 @@ export abstract class Connection {
   #receivedBytes = 0;
   #lastInputTime = 0;
 
-  constructor(certificates?: RTCCertificate[]) {
+  constructor(configuration?: RTCConfiguration) {
     requireWebRtc();
-    this.peer = new RTCPeerConnection({ bundlePolicy: "max-bundle", certificates });
+    this.peer = new RTCPeerConnection({ bundlePolicy: "max-bundle", ...configuration });
   }
 
   /** Starts ICE and DTLS. Candidates are gathered now, on the current network. */
@@ -123,13 +129,21 @@ export abstract class Connection {
     const sampleTime = performance.now();
     let receivedBytes = 0;
     let sentFrameCount = 0;
-    for (const report of (await this.peer.getStats()).values()) {
+    const reports = [...(await this.peer.getStats()).values()];
+    for (const report of reports) {
+      if (report.type === "candidate-pair" && report.nominated) this.roundTripTimeMs = 1000 * (report.currentRoundTripTime ?? 0);
       if (report.type === "candidate-pair") receivedBytes += report.bytesReceived ?? 0;
       if (report.type === "inbound-rtp" && report.framesDecoded) this.decodedFrameCount = report.framesDecoded;
       if (report.type === "inbound-rtp" && report.kind === "video") this.videoPacketCount = report.packetsReceived;
       if (report.type === "outbound-rtp") sentFrameCount += report.framesEncoded ?? 0;
     }
     this.sentFrameCount = sentFrameCount;
+    const current = reports.find(({ type }) => type === "peer-connection");
+    const senderReport = reports.find(({ type }) => type === "remote-outbound-rtp");
+    if (current && senderReport?.remoteTimestamp) {
+      const arrivalTime = performance.now() - (current.timestamp - senderReport.timestamp);
+      this.clockReading = { relayTime: senderReport.remoteTimestamp, arrivalTime, roundTripTimeMs: this.roundTripTimeMs };
+    }
     // The sum falls when the browser prunes a pair.
     if (receivedBytes > this.#receivedBytes || this.#lastInputTime === 0) this.#lastInputTime = performance.now();
     this.#receivedBytes = receivedBytes;

@@ -24,6 +24,8 @@ export class CueList {
   readonly #announcements = new Map<string, string>();
   /** The latest cue, once a later one may replace it. */
   #replaceableId = "";
+  /** The latest cue of each key. */
+  readonly #keyedCues = new Map<string, { id: string; item: HTMLElement }>();
 
   /** `list` gets all cues, newest first, and `announcement` the newest for a few seconds. */
   constructor(
@@ -33,10 +35,16 @@ export class CueList {
     list.textContent = "";
   }
 
-  addCue({ id, data, ageMs, ttlMs }: Cue): void {
+  addCue({ id, key, data, ageMs, ttlMs }: Cue): void {
     const text = formatData(data);
     const label = createElement("small", {}, `${id} · ${new Date(Date.now() - ageMs).toLocaleTimeString()}`);
     const item = createElement("li", {}, label, text);
+    const replaced = key === undefined ? undefined : this.#keyedCues.get(key);
+    if (replaced) {
+      replaced.item.remove();
+      this.#removeAnnouncement(replaced.id);
+    }
+    if (key !== undefined) this.#keyedCues.set(key, { id, item });
     this.list.prepend(item);
     this.list.children[MAX_CUE_COUNT]?.remove();
     this.#announceCue(id, text.replace(/\s+/g, " ").trim() || id); // Many short lines would not fit over the video.

@@ -4,7 +4,7 @@ import type { Client, ClientOptions, State } from "./client.js";
 import { isFinalError } from "./connection.js";
 import { describeError, isShowEnd } from "./messages.js";
 
-const STATISTICS_INTERVAL_MS = 1000;
+export const STATISTICS_INTERVAL_MS = 1000;
 const STATE_LABELS: Record<State, string> = { idle: "Ready", connecting: "Connecting", connected: "Connected", recovering: "Reconnecting", stopped: "Stopped" };
 
 export const video = document.querySelector("video")!;

@@ -21,8 +21,8 @@ export interface PassJoin {
 export class PassConnection extends Connection {
   readonly #join: PassJoin;
 
-  constructor(join: PassJoin) {
-    super([join.browser.certificate]);
+  constructor(join: PassJoin, configuration: RTCConfiguration) {
+    super({ ...configuration, certificates: [join.browser.certificate] });
     this.#join = join;
   }
 

@@ -19,7 +19,7 @@ const MAX_FRAME_INTERVAL_MS = 1000;
 /** A longer time between samples means that the page was suspended. Timers of a hidden page fire once a second. */
 const MIN_SUSPENSION_MS = 3000;
 
-type Totals = Omit<PlaybackReport, "first_frame_ms" | "age_ms">;
+type Totals = Omit<PlaybackReport, "first_frame_ms" | "age_ms" | "delay_ms">;
 
 export class PlaybackReporter {
   readonly #totals: Totals = { watch_ms: 0, stall_ms: 0, stall_count: 0 };
@@ -43,6 +43,8 @@ export class PlaybackReporter {
   #unattributedMs = 0;
   #isStalled = false;
   #recentGapsMs: number[] = [];
+
+  constructor(private readonly getDelayMs: () => number | undefined) {}
 
   /** The time since the first session began, once that has connected. */
   get ageMs(): number | undefined {
@@ -88,6 +90,7 @@ export class PlaybackReporter {
         stall_ms: Math.round(totals.stall_ms - base.stall_ms),
         stall_count: totals.stall_count - base.stall_count,
         age_ms: isReconnection ? this.ageMs : undefined,
+        delay_ms: this.#pictureAgeMs === undefined ? undefined : this.getDelayMs(),
       };
       const confirm = () => {
         if (connection !== this.#connection) return;

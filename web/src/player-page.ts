@@ -1,7 +1,7 @@
 import { CueList } from "./cue-list.js";
 import { getElement } from "./dom.js";
 import { showMessagesInFullScreen } from "./message-overlay.js";
-import { readFragment, runPage, setActivity, setText, video } from "./page.js";
+import { STATISTICS_INTERVAL_MS, readFragment, runPage, setActivity, setText, video } from "./page.js";
 import { Player, type ShowState } from "./player.js";
 
 type Activity = [label: string, notice: string];
@@ -20,6 +20,7 @@ const NO_VIDEO_ACTIVITY: Activity = ["No picture", "The host is not sending a pi
 
 const soundButton = getElement("sound");
 let isPlaybackBlocked = false;
+let player: Player | undefined;
 
 function updateSoundButton(): void {
   soundButton.hidden = !isPlaybackBlocked && (video.paused || video.readyState === video.HAVE_NOTHING || !video.muted);
@@ -51,11 +52,12 @@ const form = runPage(readFragment(), async (options) => {
     else if (showState) setActivity(...(showState === "ended" && !hasSeenShow ? NOT_LIVE_ACTIVITY : ACTIVITIES[showState]));
   };
   const cues = new CueList(getElement("cues"), getElement("new-cue"));
-  return new Player({
+  player = new Player({
     ...options,
     video,
     onPlaybackBlocked,
     onCue: (cue) => cues.addCue(cue),
+    onCuesUnsupported: () => setText("cue-support", "This browser cannot show the host's offers and messages. Update it, or use another."),
     onStateChange(state, error) {
       options.onStateChange?.(state, error);
       setText("connection", state === "recovering" && !getElement("error").textContent ? "Reconnecting…" : "");
@@ -73,5 +75,7 @@ const form = runPage(readFragment(), async (options) => {
       setText("first-frame", hasWaitedForHost ? "Waited for the host" : `${Math.round(elapsedMs)} ms`);
     },
   });
+  return player;
 });
+setInterval(() => setText("delay", player?.delayMs === undefined ? "–" : `${player.delayMs} ms`), STATISTICS_INTERVAL_MS);
 if (form.checkValidity()) form.requestSubmit();

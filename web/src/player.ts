@@ -1,14 +1,18 @@
 /** The embeddable player. docs/browsers.md describes its use. */
 
 import { Client, type ClientOptions, POLL_INTERVAL_MS } from "./client.js";
-import { addListener, requestFrameCallback, throwIfAborted } from "./compatibility.js";
+import { addListener, callApp, requestFrameCallback, throwIfAborted } from "./compatibility.js";
 import { type Connection, StatusError, isFinalError, sendRequest, sleep } from "./connection.js";
-import { type Cue, CueReader } from "./cues.js";
+import { CueScheduler } from "./cue-scheduler.js";
+import type { Cue } from "./cues.js";
+import { FrameReader } from "./frame-reader.js";
 import { PassConnection } from "./pass-connection.js";
 import { StartMode, loadBrowserProfile } from "./pass-offer.js";
 import { type PassDocument, PassStore } from "./pass-store.js";
 import { PlaybackReporter } from "./playback-reporter.js";
+import { Presentation } from "./presentation.js";
 import { type ShowState, ShowStateMonitor, isShowEnd } from "./show-state.js";
+import { SignaledConnection } from "./signaled-connection.js";
 import { VideoOutput, countMedia } from "./video-output.js";
 
 export type { State, Statistics } from "./client.js";
@@ -49,14 +53,18 @@ export interface PlayerOptions extends ClientOptions {
   onVideoMissing?: (isMissing: boolean) => void;
   /** Receives each cue once, when its frame is on screen. */
   onCue?: (cue: Cue) => void;
+  /** Runs once if no cue will fire, because the browser gives a page no encoded frames. The show still plays. */
+  onCuesUnsupported?: () => void;
 }
 
 export class Player extends Client<PlayerOptions> {
   readonly #passes: PassStore;
   readonly #output: VideoOutput;
-  readonly #reporter = new PlaybackReporter();
+  readonly #reporter = new PlaybackReporter(() => this.delayMs);
   readonly #showState: ShowStateMonitor;
-  readonly #cues?: CueReader;
+  readonly #frames: FrameReader;
+  readonly #presentation: Presentation;
+  readonly #cues?: CueScheduler;
   /** Resolves once the `pass` option has been read. */
   readonly #initialization?: Promise<unknown>;
 
@@ -66,7 +74,17 @@ export class Player extends Client<PlayerOptions> {
     this.#passes = new PassStore(options.show, async () =>
       sendRequest("POST", { url: this.buildShowUrl("passes"), token: await this.getToken() }),
     );
-    if (options.onCue) this.#cues = new CueReader(options.video, options.onCue);
+    this.#presentation = new Presentation(options.video, this.clock, this.stopSignal, () => this.#cues?.update());
+    if (options.onCue) this.#cues = new CueScheduler(this.#presentation, this.clock, options.onCue);
+    this.#frames = new FrameReader(this.stopSignal, (frame) => {
+      this.#presentation.handleFrame(frame);
+      this.#cues?.handleFrame(frame);
+    });
+    void this.#frames.initialization.then((isSupported) => {
+      if (isSupported || !options.onCue) return;
+      console.warn("liverelay: no cue will fire, because this browser gives a page no encoded frames");
+      callApp(options.onCuesUnsupported);
+    });
     this.#showState = new ShowStateMonitor({
       getPeer: () => (this.state === "connected" ? this.peerConnection : undefined),
       fetchState: () => this.#fetchShowState(),
@@ -86,6 +104,21 @@ export class Player extends Client<PlayerOptions> {
   /** True while the next connection needs no HTTP exchange. */
   get isPrepared(): boolean {
     return this.state !== "stopped" && this.#passes.pass !== undefined;
+  }
+
+  /** When the frame on screen was captured, on the clock of `getServerTime`. */
+  get captureTime(): number | undefined {
+    return this.#presentation.captureTime;
+  }
+
+  /** The time from that capture until the frame appeared. A player that trails the deadline exceeds `presentationDelayMs`. */
+  get delayMs(): number | undefined {
+    return this.#presentation.delayMs;
+  }
+
+  /** The show's `presentation_delay_ms`, or 0 if it has none. */
+  get presentationDelayMs(): number {
+    return this.#presentation.targetDelayMs;
   }
 
   /**
@@ -123,6 +156,10 @@ export class Player extends Client<PlayerOptions> {
     super.stop(error);
   }
 
+  protected override createConnection(): SignaledConnection {
+    return new SignaledConnection(this.#frames.peerConfiguration);
+  }
+
   protected override addTransceivers(peer: RTCPeerConnection): void {
     for (const kind of ["video", "audio"]) peer.addTransceiver(kind, { direction: "recvonly" });
     this.#preparePeer(peer);
@@ -150,7 +187,7 @@ export class Player extends Client<PlayerOptions> {
 
   protected override adoptConnection(connection: Connection): void {
     this.#output.attachPeer(connection.peer);
-    this.#cues?.setPresentedPeer(connection.peer);
+    this.#presentation.setPeer(connection.peer, this.#frames.getPeerIndex(connection.peer));
     connection.beforeClose = () => this.#output.detachPeer(connection.peer);
     this.#reporter.attachConnection(connection);
     // After any other way to connect, the pass is missing or may name a relay that has failed.
@@ -164,6 +201,7 @@ export class Player extends Client<PlayerOptions> {
 
   protected override handlePoll(): void {
     this.#reporter.takeSample(this.state === "connected");
+    this.#cues?.update();
   }
 
   /** Waits until a change from `playing` to `next` repeats no frames and skips no cue's frame, or `canWait` returns false. */
@@ -184,7 +222,7 @@ export class Player extends Client<PlayerOptions> {
   }
 
   #preparePeer(peer: RTCPeerConnection): void {
-    this.#cues?.attachPeer(peer);
+    this.#frames.attachPeer(peer);
     this.#output.preparePeer(peer);
   }
 
@@ -210,13 +248,14 @@ export class Player extends Client<PlayerOptions> {
   /** Connects with the pass if there is one, and otherwise with a POST. */
   async #joinShow(start: StartMode, signal: AbortSignal): Promise<Connection> {
     await this.#initialization;
-    await this.#cues?.initialization;
+    await this.#frames.initialization;
     const { pass } = this.#passes;
     const browser = pass && (await loadBrowserProfile().catch(() => undefined));
     if (!pass || !browser) return this.#postOffer(signal);
     const relay = this.#passes.pickRelay(pass);
     const { ageMs } = this.#reporter;
-    const direct = new PassConnection({ pass, relay, browser, start, ageMs, endpoint: this.buildShowUrl("whep") });
+    const join = { pass, relay, browser, start, ageMs, endpoint: this.buildShowUrl("whep") };
+    const direct = new PassConnection(join, this.#frames.peerConfiguration);
     this.#preparePeer(direct.peer);
     try {
       return await this.#hedgeWithOffer(direct, signal);

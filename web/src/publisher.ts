@@ -3,21 +3,25 @@
 import { Client, type ClientOptions } from "./client.js";
 import { callApp } from "./compatibility.js";
 import { type Connection, StatusError } from "./connection.js";
+import type { Cue } from "./cues.js";
 import { HostConnection } from "./host-connection.js";
-import { selectEncodings, splitEncodings, updateEncodings } from "./renditions.js";
+import { PublisherCues } from "./publisher-cues.js";
+import { selectEncodings, splitEncodings, updateEncoders } from "./renditions.js";
 import { ADMISSION_HEADER, type SignaledConnection } from "./signaled-connection.js";
 import { SourceTracks, type TrackKind, type TrackState, listSenders } from "./source-tracks.js";
 
 export type { State, Statistics } from "./client.js";
 export { UnsupportedBrowserError } from "./compatibility.js";
 export { StatusError } from "./connection.js";
+export type { Cue } from "./cues.js";
 export type { TrackKind, TrackState } from "./source-tracks.js";
 
 /** Longer than a viewer's, because a new host session costs every viewer a keyframe. */
 const SILENCE_TIMEOUT_MS = 2000;
 
-/** How often the default renditions are compared with the track's size. A track has no resize event. */
-const RESIZE_INTERVAL_MS = 1000;
+/** The start rendition's keyframe interval. The default renditions follow the track's size, which has no event, as often. */
+const ENCODER_UPDATE_INTERVAL_MS = 500;
+const DEFAULT_KEYFRAME_INTERVAL_MS = 1000;
 
 /** An admission lasts an hour, so many renewals may fail. */
 const RENEWAL_INTERVAL_MS = 60_000;
@@ -27,15 +31,20 @@ export interface PublisherOptions extends ClientOptions {
   stream: MediaStream;
   /** One to four video renditions. The default is up to three, which follow the track's size. */
   encodings?: RTCRtpEncodingParameters[];
+  /** The time between the keyframes of the larger renditions, in steps of 500. The smallest has one at each step. Default: 1000. */
+  keyframeIntervalMs?: number;
   /** Viewers get a standby feed only while the show has no other. */
   standby?: boolean;
   /** Runs when viewers stop getting a track, and when they get it again. */
   onTrackStateChange?: (kind: TrackKind, state: TrackState) => void;
+  /** Receives each cue once, when the origin writes it into the show. Viewers fire it one playout delay later. */
+  onCue?: (cue: Cue) => void;
 }
 
 export class Publisher extends Client<PublisherOptions> {
   readonly #tracks: SourceTracks;
-  #resizeTimer?: number;
+  readonly #cues?: PublisherCues;
+  #encoderTimer?: number;
   #renewalTimer?: number;
   /** The latest session that the gateway has admitted. */
   #admitted?: SignaledConnection;
@@ -45,6 +54,7 @@ export class Publisher extends Client<PublisherOptions> {
   constructor(options: PublisherOptions) {
     super(options, "whip", SILENCE_TIMEOUT_MS);
     this.#tracks = new SourceTracks(options.stream, (kind, state) => callApp(options.onTrackStateChange, kind, state));
+    if (options.onCue) this.#cues = new PublisherCues(this.clock, options.onCue);
   }
 
   /**
@@ -58,20 +68,24 @@ export class Publisher extends Client<PublisherOptions> {
   }
 
   override stop(error?: Error): void {
-    clearInterval(this.#resizeTimer);
+    clearInterval(this.#encoderTimer);
     clearInterval(this.#renewalTimer);
     super.stop(error);
   }
 
-  protected override adoptConnection({ peer }: Connection): void {
+  protected override adoptConnection(connection: Connection): void {
     this.#renewalTimer ??= setInterval(() => this.#admitted?.renewAdmission().catch(() => {}), RENEWAL_INTERVAL_MS);
-    clearInterval(this.#resizeTimer);
-    const [sender] = listSenders(peer, "video");
-    if (!sender || this.options.encodings) return;
-    // An update fails on a connection that has closed, whose replacement gets new encodings anyway.
-    const update = () => void updateEncodings(sender).catch(() => {});
-    update();
-    this.#resizeTimer = setInterval(update, RESIZE_INTERVAL_MS);
+    void this.#cues?.pollSession(connection);
+    const { encodings, keyframeIntervalMs = DEFAULT_KEYFRAME_INTERVAL_MS } = this.options;
+    const updatesPerGop = Math.max(1, Math.round(keyframeIntervalMs / ENCODER_UPDATE_INTERVAL_MS));
+    let updateCount = 0;
+    const updateEncoder = () => {
+      const update = { followsTrackSize: !encodings, startsGop: ++updateCount % updatesPerGop === 0 };
+      // An update fails on a connection that has closed, whose replacement gets new encodings anyway.
+      updateEncoders(listSenders(connection.peer, "video"), update).catch(() => {});
+    };
+    clearInterval(this.#encoderTimer);
+    this.#encoderTimer = setInterval(updateEncoder, ENCODER_UPDATE_INTERVAL_MS);
   }
 
   protected override createConnection(): SignaledConnection {

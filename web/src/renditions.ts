@@ -1,4 +1,4 @@
-/** The publisher's default simulcast layers. */
+/** The publisher's simulcast layers, and their keyframes. */
 
 const RIDS = ["q", "h", "f"];
 /** Chromium encodes layer i only for a track with this many pixels, and drops the last layers otherwise. */
@@ -33,17 +33,35 @@ export function selectEncodings(track: MediaStreamTrack): RTCRtpEncodingParamete
 }
 
 /** Applies `selectEncodings` again if the track's size calls for other layers. */
-export async function updateEncodings(sender: RTCRtpSender): Promise<void> {
-  if (!sender.track) return;
-  const encodings = selectEncodings(sender.track);
-  const parameters = sender.getParameters();
-  const isCurrent = parameters.encodings.every(
+function followTrackSize(track: MediaStreamTrack, current: RTCRtpEncodingParameters[]): void {
+  const encodings = selectEncodings(track);
+  const isCurrent = current.every(
     ({ active, scaleResolutionDownBy }, index) =>
       active === encodings[index]?.active && scaleResolutionDownBy === encodings[index]?.scaleResolutionDownBy,
   );
-  if (isCurrent) return;
-  parameters.encodings.forEach((encoding, index) => Object.assign(encoding, encodings[index], { rid: encoding.rid }));
-  await sender.setParameters(parameters);
+  if (!isCurrent) current.forEach((encoding, index) => Object.assign(encoding, encodings[index], { rid: encoding.rid }));
+}
+
+/**
+ * Requests a keyframe of each rendition if `startsGop`, and otherwise of the smallest of several, at which viewers start.
+ * A browser without `encodingOptions` sends keyframes only when the origin asks for them.
+ */
+export async function updateEncoders(
+  senders: RTCRtpSender[],
+  { followsTrackSize, startsGop }: { followsTrackSize: boolean; startsGop: boolean },
+): Promise<void> {
+  const track = senders[0]?.track;
+  if (!track) return;
+  const allParameters = senders.map((sender) => sender.getParameters());
+  if (followsTrackSize) followTrackSize(track, allParameters[0].encodings);
+  const [smallest, ...larger] = allParameters
+    .flatMap(({ encodings }) => encodings.filter(({ active }) => active))
+    .sort((a, b) => (b.scaleResolutionDownBy ?? 1) - (a.scaleResolutionDownBy ?? 1) || (a.maxBitrate ?? 0) - (b.maxBitrate ?? 0));
+  const needsKeyframe = (encoding: RTCRtpEncodingParameters) => startsGop || (encoding === smallest && larger.length > 0);
+  await Promise.all(allParameters.map((parameters, index) => {
+    const encodingOptions = parameters.encodings.map((encoding) => ({ keyFrame: encoding.active && needsKeyframe(encoding) }));
+    return senders[index].setParameters(parameters, { encodingOptions } as RTCSetParameterOptions);
+  }));
 }
 
 /** Returns the encodings of each sender, for as few senders of `track` as Chromium needs to encode all of `requested`. */

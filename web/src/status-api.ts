@@ -21,6 +21,8 @@ export interface NodeStatus {
 export interface Playback {
   watch_seconds: number;
   freeze_seconds: number;
+  delay_seconds: number;
+  delay_count: number;
   first_frame_count: number;
   first_frame_buckets: { max_seconds: number; count: number }[];
 }

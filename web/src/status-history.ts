@@ -1,4 +1,4 @@
-/** First-frame and stall figures between two overviews, and their charts. */
+/** First-frame, stall and delay figures between two overviews, and their charts. */
 
 import { createElement, getElement, updateChildren } from "./dom.js";
 import type { Playback } from "./status-api.js";
@@ -20,6 +20,8 @@ export function sumPlayback(terms: [playback: Playback, sign: number][]): Playba
   return {
     watch_seconds: sum((playback) => playback.watch_seconds),
     freeze_seconds: sum((playback) => playback.freeze_seconds),
+    delay_seconds: sum((playback) => playback.delay_seconds),
+    delay_count: sum((playback) => playback.delay_count),
     first_frame_count: sum((playback) => playback.first_frame_count),
     first_frame_buckets: (terms[0]?.[0].first_frame_buckets ?? []).map(({ max_seconds }, index) =>
       ({ max_seconds, count: sum((playback) => playback.first_frame_buckets[index].count) })),
@@ -40,6 +42,7 @@ export function renderHistory(samples: Sample[]): void {
   updateChildren(getElement("history"), [
     createChart("First frame, p99", " ms", windows, findFirstFrameP99Ms),
     createChart("Stalled watch time", "%", windows, (sum) => (100 * sum.freeze_seconds) / sum.watch_seconds),
+    createChart("Delay from capture, mean", " ms", windows, (sum) => Math.round((1000 * sum.delay_seconds) / sum.delay_count)),
   ]);
 }
 

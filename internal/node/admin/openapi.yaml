@@ -262,6 +262,8 @@ components:
           properties:
             watch_seconds: {type: number}
             freeze_seconds: {type: number}
+            delay_seconds: {type: number, description: The sum of the reported times from capture to the screen.}
+            delay_count: {type: integer, format: int64}
             first_frame_count: {type: integer, format: int64}
             first_frame_buckets:
               type: array

@@ -9,6 +9,9 @@ type Playback struct {
 	FirstFrameCount uint64  `json:"first_frame_count"`
 	// FirstFrameBuckets is a cumulative histogram.
 	FirstFrameBuckets []Bucket `json:"first_frame_buckets"`
+	// DelaySeconds is the sum of DelayCount reported times from capture to the screen.
+	DelaySeconds float64 `json:"delay_seconds"`
+	DelayCount   uint64  `json:"delay_count"`
 }
 
 // Bucket counts the samples of at most MaxSeconds.
@@ -28,6 +31,8 @@ func ReadPlayback(metrics prometheus.Gatherer) *Playback {
 			playback.WatchSeconds = series.GetCounter().GetValue()
 		case "liverelay_viewer_freeze_seconds_total":
 			playback.FreezeSeconds = series.GetCounter().GetValue()
+		case "liverelay_viewer_delay_seconds":
+			playback.DelaySeconds, playback.DelayCount = series.GetHistogram().GetSampleSum(), series.GetHistogram().GetSampleCount()
 		case "liverelay_viewer_first_frame_seconds":
 			playback.FirstFrameCount = series.GetHistogram().GetSampleCount()
 			for _, bucket := range series.GetHistogram().GetBucket() {

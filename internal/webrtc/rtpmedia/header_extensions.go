@@ -12,8 +12,8 @@ const (
 	// maxViewerExtensionSize is a block with transport-cc and playout-delay.
 	maxViewerExtensionSize = 12
 	playoutDelayUnit       = 10 * time.Millisecond
-	// playoutDelayCeiling is the maximum in the playout-delay extension. At 500 ms or less with a
-	// minimum of 0, libwebrtc would render frames on arrival, without A/V sync.
+	// playoutDelayCeiling is the least maximum in the playout-delay extension. At 500 ms or less
+	// with a minimum of 0, libwebrtc would render frames on arrival, without A/V sync.
 	playoutDelayCeiling = time.Second
 )
 
@@ -56,7 +56,7 @@ func (e *headerExtensions) fillBlock(transportSequence uint16, minPlayoutDelay t
 		binary.BigEndian.PutUint16(e.block[e.sequenceOffset:], transportSequence)
 	}
 	if e.playoutDelayOffset > 0 {
-		limits := uint32(minPlayoutDelay/playoutDelayUnit)<<12 | uint32(playoutDelayCeiling/playoutDelayUnit)
+		limits := uint32(minPlayoutDelay/playoutDelayUnit)<<12 | uint32(max(playoutDelayCeiling, minPlayoutDelay)/playoutDelayUnit)
 		e.block[e.playoutDelayOffset] = byte(limits >> 16)
 		binary.BigEndian.PutUint16(e.block[e.playoutDelayOffset+1:], uint16(limits))
 	}

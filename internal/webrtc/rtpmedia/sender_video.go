@@ -95,7 +95,7 @@ func (s *Sender) startNextFrame(now time.Duration) time.Duration {
 	s.payloads, s.payloadIndex = frame.RTPPayloads.GetPayloads(frame, s.packetize), 0
 	s.statistics.VideoFrameCount++
 	s.updateStreamRate()
-	s.playoutDelay.addFrame(now, frame, &s.congestion)
+	s.playoutDelay.addFrame(now, frame, &s.congestion, s.stream.GetSettings().GetPresentationDelay())
 	return now
 }
 
@@ -187,6 +187,9 @@ func (s *Sender) writeVideoPacket(now time.Duration, writer transport.PacketWrit
 	s.statistics.NextSequenceNumber = sequenceNumber + 1
 	if s.cursor.isFirstFrame {
 		s.cursor.startTime = now
+	}
+	if header.Marker {
+		s.playoutDelay.observeTransit(now - s.cursor.lastPresentationTime)
 	}
 	// Without RTX there is no repair: a resend would repeat an SRTP index.
 	if s.rtx.payloadType != 0 {

@@ -1,6 +1,7 @@
 /** Connection supervision that the player and the publisher share. */
 import { type Connection } from "./connection.js";
-import { SignaledConnection } from "./signaled-connection.js";
+import { RelayClock } from "./relay-clock.js";
+import type { SignaledConnection } from "./signaled-connection.js";
 import { type TokenOption } from "./token-source.js";
 /** Browsers cache statistics for 50 ms. */
 export declare const POLL_INTERVAL_MS = 60;
@@ -27,6 +28,9 @@ export declare abstract class Client<Options extends ClientOptions> {
     protected readonly options: Options;
     private readonly protocol;
     private readonly silenceTimeoutMs;
+    /** Aborts at `stop`. */
+    protected readonly stopSignal: AbortSignal;
+    protected readonly clock: RelayClock;
     /** The latest session that connected or timed out. The next offer avoids its relay. */
     protected previousSession: string;
     protected connection?: Connection;
@@ -37,7 +41,7 @@ export declare abstract class Client<Options extends ClientOptions> {
     /** Adds the transceivers of a new session. */
     protected abstract addTransceivers(peer: RTCPeerConnection): void;
     /** Returns a new connection for `negotiate`. */
-    protected createConnection(): SignaledConnection;
+    protected abstract createConnection(): SignaledConnection;
     /** Reports whether `peer` has all that `addTransceivers` would add now. Otherwise a new session replaces its own. */
     protected hasAllTransceivers(_peer: RTCPeerConnection): boolean;
     /** Runs when `connection` replaces the current one, which is still open. */
@@ -49,6 +53,8 @@ export declare abstract class Client<Options extends ClientOptions> {
     get state(): State;
     /** The current session's connection, for `getStats`. Each change of relay replaces it. */
     get peerConnection(): RTCPeerConnection | undefined;
+    /** Returns the relays' time in Unix milliseconds, whatever the device's clock says, from soon after the first connection. */
+    getServerTime(): number | undefined;
     /** Connects, and stays connected until `stop` or a final error. Later calls do nothing. */
     start(): void;
     /** Ends the session. A stopped client cannot start again. */

@@ -1,20 +1,20 @@
 /** Connection supervision that the player and the publisher share. */
+var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (receiver, state, kind, f) {
+    if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a getter");
+    if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
+    return kind === "m" ? f : kind === "a" ? f.call(receiver) : f ? f.value : state.get(receiver);
+};
 var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (receiver, state, value, kind, f) {
     if (kind === "m") throw new TypeError("Private method is not writable");
     if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a setter");
     if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot write private member to an object whose class did not declare it");
     return (kind === "a" ? f.call(receiver, value) : f ? f.value = value : state.set(receiver, value)), value;
 };
-var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (receiver, state, kind, f) {
-    if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a getter");
-    if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
-    return kind === "m" ? f : kind === "a" ? f.call(receiver) : f ? f.value : state.get(receiver);
-};
 var _Client_instances, _Client_tokens, _Client_state, _Client_hasReportedError, _Client_lifetime, _Client_attempt, _Client_restartTime, _Client_iceTimeoutCount, _Client_connectTime, _Client_shortSessionDelayMs, _Client_unusedConnection, _Client_closedConnection, _Client_earlierFailures, _Client_setState, _Client_disconnect, _Client_handlePageHide, _Client_restartAttempt, _Client_replaceConnection, _Client_deletePrevious, _Client_endAttempt, _Client_monitorConnection;
 import { addListener, callApp, throwIfAborted } from "./compatibility.js";
 import { StatusError, isFinalError, sleep } from "./connection.js";
 import { addNat64Candidates } from "./nat64.js";
-import { SignaledConnection } from "./signaled-connection.js";
+import { RelayClock } from "./relay-clock.js";
 import { TokenSource } from "./token-source.js";
 /** Browsers cache statistics for 50 ms. */
 export const POLL_INTERVAL_MS = 60;
@@ -34,6 +34,8 @@ const DELETE_RETRY_DELAY_MS = 1000;
 const MIN_EVICTION_DELAY_MS = 2500;
 /** Closing a connection blocks the page, which must not delay the first frame after a move. */
 const MOVE_CLOSE_DELAY_MS = 300;
+/** The first sender report follows the first media. */
+const SENDER_REPORT_TIMEOUT_MS = 1000;
 const increaseDelay = (delayMs) => Math.min(Math.max(2 * delayMs, MIN_RETRY_DELAY_MS), MAX_RETRY_DELAY_MS);
 export class Client {
     /** An idle relay sends a keepalive every 100 ms, so `silenceTimeoutMs` without input means a fault. */
@@ -46,6 +48,9 @@ export class Client {
         _Client_state.set(this, "idle");
         _Client_hasReportedError.set(this, false);
         _Client_lifetime.set(this, new AbortController());
+        /** Aborts at `stop`. */
+        this.stopSignal = __classPrivateFieldGet(this, _Client_lifetime, "f").signal;
+        this.clock = new RelayClock();
         /** Set while a new connection is being made. */
         _Client_attempt.set(this, void 0);
         _Client_restartTime.set(this, -Infinity);
@@ -62,10 +67,6 @@ export class Client {
         /** The sessions that have failed before previousSession, latest first. A gateway ranks a host's origins in a fixed order. */
         _Client_earlierFailures.set(this, []);
         __classPrivateFieldSet(this, _Client_tokens, new TokenSource(options), "f");
-    }
-    /** Returns a new connection for `negotiate`. */
-    createConnection() {
-        return new SignaledConnection();
     }
     /** Reports whether `peer` has all that `addTransceivers` would add now. Otherwise a new session replaces its own. */
     hasAllTransceivers(_peer) {
@@ -87,6 +88,10 @@ export class Client {
         var _a;
         var _b;
         return (_a = ((_b = this.connection) !== null && _b !== void 0 ? _b : (__classPrivateFieldGet(this, _Client_state, "f") === "connected" ? __classPrivateFieldGet(this, _Client_closedConnection, "f") : undefined))) === null || _a === void 0 ? void 0 : _a.peer;
+    }
+    /** Returns the relays' time in Unix milliseconds, whatever the device's clock says, from soon after the first connection. */
+    getServerTime() {
+        return this.clock.getTime();
     }
     /** Connects, and stays connected until `stop` or a final error. Later calls do nothing. */
     start() {
@@ -313,6 +318,11 @@ async function _Client_deletePrevious(previous) {
     for (; !__classPrivateFieldGet(this, _Client_lifetime, "f").signal.aborted; await sleep(POLL_INTERVAL_MS)) {
         const connection = this.connection;
         const silenceMs = (_a = (await (connection === null || connection === void 0 ? void 0 : connection.measureSilence()))) !== null && _a !== void 0 ? _a : 0;
+        if (connection === null || connection === void 0 ? void 0 : connection.clockReading)
+            this.clock.addReading(connection.clockReading);
+        if (connection && performance.now() - __classPrivateFieldGet(this, _Client_connectTime, "f") > SENDER_REPORT_TIMEOUT_MS) {
+            this.clock.refresh(this.buildShowUrl("../../time")).catch(() => { }); // A later poll asks again.
+        }
         this.handlePoll();
         if (!connection || connection !== this.connection)
             continue;

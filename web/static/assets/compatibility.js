@@ -20,6 +20,8 @@ export function requireCodecs(sdp) {
 }
 /** Like `fetch` with `AbortSignal.timeout` (Chrome 103, Safari 16). The timeout covers the body too. */
 export async function fetchWithTimeout(url, options, timeoutMs) {
+    if (typeof AbortSignal.timeout === "function")
+        return fetch(url, { ...options, signal: AbortSignal.timeout(timeoutMs) });
     const controller = new AbortController();
     const timeoutError = new DOMException(`no response within ${timeoutMs} ms`, "TimeoutError");
     setTimeout(() => controller.abort(timeoutError), timeoutMs);

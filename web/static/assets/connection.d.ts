@@ -1,4 +1,5 @@
 /** One session at a relay: an RTCPeerConnection and its HTTP resource. */
+import type { ClockReading } from "./relay-clock.js";
 /** An HTTP response whose status is not 2xx. */
 export declare class StatusError extends Error {
     readonly status: number;
@@ -9,7 +10,7 @@ export declare class StatusError extends Error {
 export declare function isFinalError(error: unknown): boolean;
 export declare function sleep(durationMs: number): Promise<void>;
 /** Rejects with a StatusError unless the response's status is 2xx. */
-export declare function sendRequest(method: string, { url, token }: Resource, headers?: Record<string, string>, body?: string): Promise<Response>;
+export declare function sendRequest(method: string, { url, token }: Resource, headers?: Record<string, string>, body?: string, timeoutMs?: number): Promise<Response>;
 /** Chromium decodes Opus as mono unless its own description has `stereo=1` (RFC 7587 6.1). */
 export declare function enableStereo({ type, sdp }: RTCSessionDescriptionInit): RTCSessionDescriptionInit;
 /** A gateway's URL, and the bearer token that it requires. */
@@ -17,13 +18,14 @@ export interface Resource {
     url: URL;
     token: string;
 }
-/** A player's totals for one session. docs/browsers.md describes the fields. */
+/** A player's totals for one session. docs/whip-whep.md describes the fields. */
 export interface PlaybackReport {
     first_frame_ms: number;
     watch_ms: number;
     stall_ms: number;
     stall_count: number;
     age_ms?: number;
+    delay_ms?: number;
 }
 export declare abstract class Connection {
     #private;
@@ -34,6 +36,9 @@ export declare abstract class Connection {
     decodedFrameCount: number;
     videoPacketCount: number;
     sentFrameCount: number;
+    roundTripTimeMs: number;
+    /** The relay's latest sender report. */
+    clockReading?: ClockReading;
     /** Returns the session's report, and a function to call once the relay has it. */
     prepareReport?: () => {
         report: PlaybackReport;
@@ -45,7 +50,7 @@ export declare abstract class Connection {
     resource?: Resource;
     /** True once a DELETE has got an answer from the relay, or from a gateway that no longer knows the relay. */
     isDeleted: boolean;
-    constructor(certificates?: RTCCertificate[]);
+    constructor(configuration?: RTCConfiguration);
     /** Starts ICE and DTLS. Candidates are gathered now, on the current network. */
     abstract connect(): Promise<void>;
     /** Moves the session to the current network, or sets `isOnPreviousNetwork`. */

@@ -33,12 +33,12 @@ export function sleep(durationMs) {
     return new Promise((resolve) => setTimeout(resolve, durationMs));
 }
 /** Rejects with a StatusError unless the response's status is 2xx. */
-export async function sendRequest(method, { url, token }, headers = {}, body) {
+export async function sendRequest(method, { url, token }, headers = {}, body, timeoutMs = REQUEST_TIMEOUT_MS) {
     // `fetch` would reject such a header with the same TypeError as a network failure.
     if (/[^!-~]/.test(String(token).trim()))
         throw new StatusError(401, "the token has a character that no JWT has");
     const options = { method, body, headers: { ...headers, Authorization: `Bearer ${token}` }, keepalive: method === "DELETE" };
-    const response = await fetchWithTimeout(url, options, REQUEST_TIMEOUT_MS);
+    const response = await fetchWithTimeout(url, options, timeoutMs);
     if (response.ok)
         return response;
     const retryAfterMs = 1000 * (Number(response.headers.get("Retry-After")) || 0);
@@ -52,20 +52,21 @@ export function enableStereo({ type, sdp = "" }) {
     return { type, sdp: sdp.replace(monoFormat, "$&;stereo=1") };
 }
 export class Connection {
-    constructor(certificates) {
+    constructor(configuration) {
         /** Set once the network has changed under a connection that cannot follow it. */
         this.isOnPreviousNetwork = false;
         /** The counts at the latest `measureSilence`. */
         this.decodedFrameCount = 0;
         this.videoPacketCount = 0;
         this.sentFrameCount = 0;
+        this.roundTripTimeMs = 0;
         /** True once a DELETE has got an answer from the relay, or from a gateway that no longer knows the relay. */
         this.isDeleted = false;
         _Connection_isClosed.set(this, false);
         _Connection_receivedBytes.set(this, 0);
         _Connection_lastInputTime.set(this, 0);
         requireWebRtc();
-        this.peer = new RTCPeerConnection({ bundlePolicy: "max-bundle", certificates });
+        this.peer = new RTCPeerConnection({ bundlePolicy: "max-bundle", ...configuration });
     }
     /** The last segment of the session's URL, which also names its relay. */
     get name() {
@@ -89,21 +90,30 @@ export class Connection {
     }
     /** Returns the time since a call last saw new input, in milliseconds. */
     async measureSilence() {
-        var _a, _b;
+        var _a, _b, _c;
         const sampleTime = performance.now();
         let receivedBytes = 0;
         let sentFrameCount = 0;
-        for (const report of (await this.peer.getStats()).values()) {
+        const reports = [...(await this.peer.getStats()).values()];
+        for (const report of reports) {
+            if (report.type === "candidate-pair" && report.nominated)
+                this.roundTripTimeMs = 1000 * ((_a = report.currentRoundTripTime) !== null && _a !== void 0 ? _a : 0);
             if (report.type === "candidate-pair")
-                receivedBytes += (_a = report.bytesReceived) !== null && _a !== void 0 ? _a : 0;
+                receivedBytes += (_b = report.bytesReceived) !== null && _b !== void 0 ? _b : 0;
             if (report.type === "inbound-rtp" && report.framesDecoded)
                 this.decodedFrameCount = report.framesDecoded;
             if (report.type === "inbound-rtp" && report.kind === "video")
                 this.videoPacketCount = report.packetsReceived;
             if (report.type === "outbound-rtp")
-                sentFrameCount += (_b = report.framesEncoded) !== null && _b !== void 0 ? _b : 0;
+                sentFrameCount += (_c = report.framesEncoded) !== null && _c !== void 0 ? _c : 0;
         }
         this.sentFrameCount = sentFrameCount;
+        const current = reports.find(({ type }) => type === "peer-connection");
+        const senderReport = reports.find(({ type }) => type === "remote-outbound-rtp");
+        if (current && (senderReport === null || senderReport === void 0 ? void 0 : senderReport.remoteTimestamp)) {
+            const arrivalTime = performance.now() - (current.timestamp - senderReport.timestamp);
+            this.clockReading = { relayTime: senderReport.remoteTimestamp, arrivalTime, roundTripTimeMs: this.roundTripTimeMs };
+        }
         // The sum falls when the browser prunes a pair.
         if (receivedBytes > __classPrivateFieldGet(this, _Connection_receivedBytes, "f") || __classPrivateFieldGet(this, _Connection_lastInputTime, "f") === 0)
             __classPrivateFieldSet(this, _Connection_lastInputTime, performance.now(), "f");

@@ -6,5 +6,5 @@ export declare class CueList {
     private readonly announcement;
     /** `list` gets all cues, newest first, and `announcement` the newest for a few seconds. */
     constructor(list: HTMLElement, announcement: HTMLElement);
-    addCue({ id, data, ageMs, ttlMs }: Cue): void;
+    addCue({ id, key, data, ageMs, ttlMs }: Cue): void;
 }

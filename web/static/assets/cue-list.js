@@ -10,7 +10,7 @@ var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (
     if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot write private member to an object whose class did not declare it");
     return (kind === "a" ? f.call(receiver, value) : f ? f.value = value : state.set(receiver, value)), value;
 };
-var _CueList_instances, _CueList_announcements, _CueList_replaceableId, _CueList_announceCue, _CueList_removeAnnouncement;
+var _CueList_instances, _CueList_announcements, _CueList_replaceableId, _CueList_keyedCues, _CueList_announceCue, _CueList_removeAnnouncement;
 import { createElement } from "./dom.js";
 /** More than the unexpired cues that a show can have. */
 const MAX_CUE_COUNT = 250;
@@ -37,13 +37,22 @@ export class CueList {
         _CueList_announcements.set(this, new Map());
         /** The latest cue, once a later one may replace it. */
         _CueList_replaceableId.set(this, "");
+        /** The latest cue of each key. */
+        _CueList_keyedCues.set(this, new Map());
         list.textContent = "";
     }
-    addCue({ id, data, ageMs, ttlMs }) {
+    addCue({ id, key, data, ageMs, ttlMs }) {
         var _a;
         const text = formatData(data);
         const label = createElement("small", {}, `${id} · ${new Date(Date.now() - ageMs).toLocaleTimeString()}`);
         const item = createElement("li", {}, label, text);
+        const replaced = key === undefined ? undefined : __classPrivateFieldGet(this, _CueList_keyedCues, "f").get(key);
+        if (replaced) {
+            replaced.item.remove();
+            __classPrivateFieldGet(this, _CueList_instances, "m", _CueList_removeAnnouncement).call(this, replaced.id);
+        }
+        if (key !== undefined)
+            __classPrivateFieldGet(this, _CueList_keyedCues, "f").set(key, { id, item });
         this.list.prepend(item);
         (_a = this.list.children[MAX_CUE_COUNT]) === null || _a === void 0 ? void 0 : _a.remove();
         __classPrivateFieldGet(this, _CueList_instances, "m", _CueList_announceCue).call(this, id, text.replace(/\s+/g, " ").trim() || id); // Many short lines would not fit over the video.
@@ -56,7 +65,7 @@ export class CueList {
         }, ttlMs - ageMs);
     }
 }
-_CueList_announcements = new WeakMap(), _CueList_replaceableId = new WeakMap(), _CueList_instances = new WeakSet(), _CueList_announceCue = function _CueList_announceCue(id, text) {
+_CueList_announcements = new WeakMap(), _CueList_replaceableId = new WeakMap(), _CueList_keyedCues = new WeakMap(), _CueList_instances = new WeakSet(), _CueList_announceCue = function _CueList_announceCue(id, text) {
     __classPrivateFieldGet(this, _CueList_announcements, "f").set(id, text);
     __classPrivateFieldGet(this, _CueList_instances, "m", _CueList_removeAnnouncement).call(this, __classPrivateFieldGet(this, _CueList_replaceableId, "f"));
     setTimeout(() => {

@@ -1,30 +1,28 @@
-/** Reads the cues in a show's encoded video, and fires each when its frame is on screen. See internal/media/cue. */
+/** Turns the origin's messages into the cues that an app gets. internal/media/cue/reader.go has the same rules. */
+import type { CueMessage } from "./frame-reader.js";
+import type { RelayClock } from "./relay-clock.js";
 /** A message that the app's backend has posted to the show. */
 export interface Cue {
     id: string;
+    /** A later cue with the same key replaces this one. */
+    key?: string;
     data: unknown;
-    /** How far the video is past the post. It is near 0 unless the player joined later or was offline. */
+    /** The time of the post, in Unix milliseconds on the clock of `getServerTime`. */
+    postedAt: number;
+    /** The time from the post until now, which includes the playout delay. */
     ageMs: number;
     /** The age at which the cue expires. It is Infinity if the origin does not state it. */
     ttlMs: number;
-    /** The RTP timestamp of the frame that carried the cue, as in `requestVideoFrameCallback`. */
-    rtpTimestamp: number;
+    /** The RTP timestamp of the video frame that carried the cue, as in `requestVideoFrameCallback`. */
+    rtpTimestamp?: number;
 }
-export declare class CueReader {
+export declare class CueFilter {
     #private;
-    private readonly video;
-    private readonly onCue;
-    /** Resolves once the worker runs, or has failed. Video through a worker that does not run would stay black. */
-    readonly initialization: Promise<void>;
-    constructor(video: HTMLVideoElement, onCue: (cue: Cue) => void);
-    /** Chromium bypasses a transform unless it is set in the task that creates the receiver. */
-    attachPeer(peer: RTCPeerConnection): void;
-    /** Call it when the element starts to play `peer`, which `attachPeer` has received before. */
-    setPresentedPeer(peer: RTCPeerConnection): void;
-    get hasPendingCues(): boolean;
-    /** Resolves when the last pending cue fires, or after `timeoutMs`. */
-    waitForPendingCues(timeoutMs: number): Promise<void>;
-    /** Fires the cues whose frames will not be presented, before it returns. */
-    fireRemainingCues(): void;
-    stop(): void;
+    private readonly clock;
+    constructor(clock: RelayClock);
+    /**
+     * Returns a function that builds the cue when it fires, unless the cue is known, has expired in a cache, or follows an
+     * unknown one. `writeTime` is when the origin had the frame, and `arrivalTime` the `performance.now()` when the page had it.
+     */
+    admitMessage(message: CueMessage, writeTime: number, arrivalTime: number): (() => Cue) | undefined;
 }

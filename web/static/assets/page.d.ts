@@ -1,5 +1,6 @@
 /** The form, status line and statistics that both pages share. */
 import type { Client, ClientOptions } from "./client.js";
+export declare const STATISTICS_INTERVAL_MS = 1000;
 export declare const video: HTMLVideoElement;
 export declare function readFragment(): URLSearchParams;
 export declare function setText(id: string, text: string): void;

@@ -1,7 +1,7 @@
 /** The form, status line and statistics that both pages share. */
 import { isFinalError } from "./connection.js";
 import { describeError, isShowEnd } from "./messages.js";
-const STATISTICS_INTERVAL_MS = 1000;
+export const STATISTICS_INTERVAL_MS = 1000;
 const STATE_LABELS = { idle: "Ready", connecting: "Connecting", connected: "Connected", recovering: "Reconnecting", stopped: "Stopped" };
 export const video = document.querySelector("video");
 export function readFragment() {

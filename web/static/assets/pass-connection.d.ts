@@ -14,7 +14,7 @@ export interface PassJoin {
 }
 export declare class PassConnection extends Connection {
     #private;
-    constructor(join: PassJoin);
+    constructor(join: PassJoin, configuration: RTCConfiguration);
     connect(): Promise<void>;
     /** TCP comes later than UDP, because the session stays on the path of the first check that arrives. */
     addTcpCandidates(): Promise<void>;

@@ -16,8 +16,8 @@ import { createCredentials, formatCandidates, formatOffer } from "./pass-offer.j
 /** Covers the wait for UDP, and then three round trips of 400 ms over TCP. The POST serves slower links. */
 const ICE_TIMEOUT_MS = 1500;
 export class PassConnection extends Connection {
-    constructor(join) {
-        super([join.browser.certificate]);
+    constructor(join, configuration) {
+        super({ ...configuration, certificates: [join.browser.certificate] });
         _PassConnection_join.set(this, void 0);
         __classPrivateFieldSet(this, _PassConnection_join, join, "f");
     }

@@ -2,6 +2,8 @@
 import type { Connection } from "./connection.js";
 export declare class PlaybackReporter {
     #private;
+    private readonly getDelayMs;
+    constructor(getDelayMs: () => number | undefined);
     /** The time since the first session began, once that has connected. */
     get ageMs(): number | undefined;
     recordFirstFrame(elapsedMs: number): void;

@@ -28,8 +28,9 @@ const MAX_FRAME_INTERVAL_MS = 1000;
 /** A longer time between samples means that the page was suspended. Timers of a hidden page fire once a second. */
 const MIN_SUSPENSION_MS = 3000;
 export class PlaybackReporter {
-    constructor() {
+    constructor(getDelayMs) {
         _PlaybackReporter_instances.add(this);
+        this.getDelayMs = getDelayMs;
         _PlaybackReporter_totals.set(this, { watch_ms: 0, stall_ms: 0, stall_count: 0 });
         /** The part of the totals that a relay has confirmed. The next connection reports the rest. */
         _PlaybackReporter_confirmedTotals.set(this, { ...__classPrivateFieldGet(this, _PlaybackReporter_totals, "f") });
@@ -94,6 +95,7 @@ export class PlaybackReporter {
                 stall_ms: Math.round(totals.stall_ms - base.stall_ms),
                 stall_count: totals.stall_count - base.stall_count,
                 age_ms: isReconnection ? this.ageMs : undefined,
+                delay_ms: __classPrivateFieldGet(this, _PlaybackReporter_pictureAgeMs, "f") === undefined ? undefined : this.getDelayMs(),
             };
             const confirm = () => {
                 if (connection !== __classPrivateFieldGet(this, _PlaybackReporter_connection, "f"))

@@ -1,7 +1,7 @@
 import { CueList } from "./cue-list.js";
 import { getElement } from "./dom.js";
 import { showMessagesInFullScreen } from "./message-overlay.js";
-import { readFragment, runPage, setActivity, setText, video } from "./page.js";
+import { STATISTICS_INTERVAL_MS, readFragment, runPage, setActivity, setText, video } from "./page.js";
 import { Player } from "./player.js";
 const ACTIVITIES = {
     not_started: ["Not started", "The show has not started. It will play here by itself."],
@@ -16,6 +16,7 @@ const NOT_LIVE_ACTIVITY = ["Not live", "The show is not live now. It will play h
 const NO_VIDEO_ACTIVITY = ["No picture", "The host is not sending a picture. It will appear here by itself."];
 const soundButton = getElement("sound");
 let isPlaybackBlocked = false;
+let player;
 function updateSoundButton() {
     soundButton.hidden = !isPlaybackBlocked && (video.paused || video.readyState === video.HAVE_NOTHING || !video.muted);
     soundButton.textContent = isPlaybackBlocked ? "Tap to play" : "The sound is off. Tap to turn it on";
@@ -45,11 +46,12 @@ const form = runPage(readFragment(), async (options) => {
             setActivity(...(showState === "ended" && !hasSeenShow ? NOT_LIVE_ACTIVITY : ACTIVITIES[showState]));
     };
     const cues = new CueList(getElement("cues"), getElement("new-cue"));
-    return new Player({
+    player = new Player({
         ...options,
         video,
         onPlaybackBlocked,
         onCue: (cue) => cues.addCue(cue),
+        onCuesUnsupported: () => setText("cue-support", "This browser cannot show the host's offers and messages. Update it, or use another."),
         onStateChange(state, error) {
             var _a;
             (_a = options.onStateChange) === null || _a === void 0 ? void 0 : _a.call(options, state, error);
@@ -68,6 +70,8 @@ const form = runPage(readFragment(), async (options) => {
             setText("first-frame", hasWaitedForHost ? "Waited for the host" : `${Math.round(elapsedMs)} ms`);
         },
     });
+    return player;
 });
+setInterval(() => setText("delay", (player === null || player === void 0 ? void 0 : player.delayMs) === undefined ? "–" : `${player.delayMs} ms`), STATISTICS_INTERVAL_MS);
 if (form.checkValidity())
     form.requestSubmit();

@@ -1,9 +1,10 @@
 /** The embeddable player. docs/browsers.md describes its use. */
 import { Client, type ClientOptions } from "./client.js";
 import { type Connection } from "./connection.js";
-import { type Cue } from "./cues.js";
+import type { Cue } from "./cues.js";
 import { type PassDocument } from "./pass-store.js";
 import { type ShowState } from "./show-state.js";
+import { SignaledConnection } from "./signaled-connection.js";
 export type { State, Statistics } from "./client.js";
 export { UnsupportedBrowserError } from "./compatibility.js";
 export { StatusError } from "./connection.js";
@@ -27,12 +28,20 @@ export interface PlayerOptions extends ClientOptions {
     onVideoMissing?: (isMissing: boolean) => void;
     /** Receives each cue once, when its frame is on screen. */
     onCue?: (cue: Cue) => void;
+    /** Runs once if no cue will fire, because the browser gives a page no encoded frames. The show still plays. */
+    onCuesUnsupported?: () => void;
 }
 export declare class Player extends Client<PlayerOptions> {
     #private;
     constructor(options: PlayerOptions);
     /** True while the next connection needs no HTTP exchange. */
     get isPrepared(): boolean;
+    /** When the frame on screen was captured, on the clock of `getServerTime`. */
+    get captureTime(): number | undefined;
+    /** The time from that capture until the frame appeared. A player that trails the deadline exceeds `presentationDelayMs`. */
+    get delayMs(): number | undefined;
+    /** The show's `presentation_delay_ms`, or 0 if it has none. */
+    get presentationDelayMs(): number;
     /**
      * Fetches a pass ahead of `start`, for example when a show's tile becomes visible, and renews it until `stop`.
      * It uses no capacity at any relay.
@@ -40,6 +49,7 @@ export declare class Player extends Client<PlayerOptions> {
     prepare(): Promise<void>;
     start(): void;
     stop(error?: Error): void;
+    protected createConnection(): SignaledConnection;
     protected addTransceivers(peer: RTCPeerConnection): void;
     protected openConnection(signal: AbortSignal): Promise<Connection>;
     protected adoptConnection(connection: Connection): void;

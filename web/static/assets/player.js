@@ -10,16 +10,19 @@ var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (
     if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
     return kind === "m" ? f : kind === "a" ? f.call(receiver) : f ? f.value : state.get(receiver);
 };
-var _Player_instances, _Player_passes, _Player_output, _Player_reporter, _Player_showState, _Player_cues, _Player_initialization, _Player_waitForHandoverFrame, _Player_preparePeer, _Player_fetchShowState, _Player_postOffer, _Player_joinShow, _Player_hedgeWithOffer;
+var _Player_instances, _Player_passes, _Player_output, _Player_reporter, _Player_showState, _Player_frames, _Player_presentation, _Player_cues, _Player_initialization, _Player_waitForHandoverFrame, _Player_preparePeer, _Player_fetchShowState, _Player_postOffer, _Player_joinShow, _Player_hedgeWithOffer;
 import { Client, POLL_INTERVAL_MS } from "./client.js";
-import { addListener, requestFrameCallback, throwIfAborted } from "./compatibility.js";
+import { addListener, callApp, requestFrameCallback, throwIfAborted } from "./compatibility.js";
 import { StatusError, isFinalError, sendRequest, sleep } from "./connection.js";
-import { CueReader } from "./cues.js";
+import { CueScheduler } from "./cue-scheduler.js";
+import { FrameReader } from "./frame-reader.js";
 import { PassConnection } from "./pass-connection.js";
 import { StartMode, loadBrowserProfile } from "./pass-offer.js";
 import { PassStore } from "./pass-store.js";
 import { PlaybackReporter } from "./playback-reporter.js";
+import { Presentation } from "./presentation.js";
 import { ShowStateMonitor, isShowEnd } from "./show-state.js";
+import { SignaledConnection } from "./signaled-connection.js";
 import { VideoOutput, countMedia } from "./video-output.js";
 export { UnsupportedBrowserError } from "./compatibility.js";
 export { StatusError } from "./connection.js";
@@ -42,15 +45,29 @@ export class Player extends Client {
         _Player_instances.add(this);
         _Player_passes.set(this, void 0);
         _Player_output.set(this, void 0);
-        _Player_reporter.set(this, new PlaybackReporter());
+        _Player_reporter.set(this, new PlaybackReporter(() => this.delayMs));
         _Player_showState.set(this, void 0);
+        _Player_frames.set(this, void 0);
+        _Player_presentation.set(this, void 0);
         _Player_cues.set(this, void 0);
         /** Resolves once the `pass` option has been read. */
         _Player_initialization.set(this, void 0);
         __classPrivateFieldSet(this, _Player_output, new VideoOutput(options.video, options.onPlaybackBlocked), "f");
         __classPrivateFieldSet(this, _Player_passes, new PassStore(options.show, async () => sendRequest("POST", { url: this.buildShowUrl("passes"), token: await this.getToken() })), "f");
+        __classPrivateFieldSet(this, _Player_presentation, new Presentation(options.video, this.clock, this.stopSignal, () => { var _a; return (_a = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _a === void 0 ? void 0 : _a.update(); }), "f");
         if (options.onCue)
-            __classPrivateFieldSet(this, _Player_cues, new CueReader(options.video, options.onCue), "f");
+            __classPrivateFieldSet(this, _Player_cues, new CueScheduler(__classPrivateFieldGet(this, _Player_presentation, "f"), this.clock, options.onCue), "f");
+        __classPrivateFieldSet(this, _Player_frames, new FrameReader(this.stopSignal, (frame) => {
+            var _a;
+            __classPrivateFieldGet(this, _Player_presentation, "f").handleFrame(frame);
+            (_a = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _a === void 0 ? void 0 : _a.handleFrame(frame);
+        }), "f");
+        void __classPrivateFieldGet(this, _Player_frames, "f").initialization.then((isSupported) => {
+            if (isSupported || !options.onCue)
+                return;
+            console.warn("liverelay: no cue will fire, because this browser gives a page no encoded frames");
+            callApp(options.onCuesUnsupported);
+        });
         __classPrivateFieldSet(this, _Player_showState, new ShowStateMonitor({
             getPeer: () => (this.state === "connected" ? this.peerConnection : undefined),
             fetchState: () => __classPrivateFieldGet(this, _Player_instances, "m", _Player_fetchShowState).call(this),
@@ -69,6 +86,18 @@ export class Player extends Client {
     /** True while the next connection needs no HTTP exchange. */
     get isPrepared() {
         return this.state !== "stopped" && __classPrivateFieldGet(this, _Player_passes, "f").pass !== undefined;
+    }
+    /** When the frame on screen was captured, on the clock of `getServerTime`. */
+    get captureTime() {
+        return __classPrivateFieldGet(this, _Player_presentation, "f").captureTime;
+    }
+    /** The time from that capture until the frame appeared. A player that trails the deadline exceeds `presentationDelayMs`. */
+    get delayMs() {
+        return __classPrivateFieldGet(this, _Player_presentation, "f").delayMs;
+    }
+    /** The show's `presentation_delay_ms`, or 0 if it has none. */
+    get presentationDelayMs() {
+        return __classPrivateFieldGet(this, _Player_presentation, "f").targetDelayMs;
     }
     /**
      * Fetches a pass ahead of `start`, for example when a show's tile becomes visible, and renews it until `stop`.
@@ -109,6 +138,9 @@ export class Player extends Client {
         __classPrivateFieldGet(this, _Player_output, "f").stop();
         super.stop(error);
     }
+    createConnection() {
+        return new SignaledConnection(__classPrivateFieldGet(this, _Player_frames, "f").peerConfiguration);
+    }
     addTransceivers(peer) {
         for (const kind of ["video", "audio"])
             peer.addTransceiver(kind, { direction: "recvonly" });
@@ -138,9 +170,8 @@ export class Player extends Client {
         return connection;
     }
     adoptConnection(connection) {
-        var _a;
         __classPrivateFieldGet(this, _Player_output, "f").attachPeer(connection.peer);
-        (_a = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _a === void 0 ? void 0 : _a.setPresentedPeer(connection.peer);
+        __classPrivateFieldGet(this, _Player_presentation, "f").setPeer(connection.peer, __classPrivateFieldGet(this, _Player_frames, "f").getPeerIndex(connection.peer));
         connection.beforeClose = () => __classPrivateFieldGet(this, _Player_output, "f").detachPeer(connection.peer);
         __classPrivateFieldGet(this, _Player_reporter, "f").attachConnection(connection);
         // After any other way to connect, the pass is missing or may name a relay that has failed.
@@ -151,10 +182,12 @@ export class Player extends Client {
         return __classPrivateFieldGet(this, _Player_showState, "f").isLive;
     }
     handlePoll() {
+        var _a;
         __classPrivateFieldGet(this, _Player_reporter, "f").takeSample(this.state === "connected");
+        (_a = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _a === void 0 ? void 0 : _a.update();
     }
 }
-_Player_passes = new WeakMap(), _Player_output = new WeakMap(), _Player_reporter = new WeakMap(), _Player_showState = new WeakMap(), _Player_cues = new WeakMap(), _Player_initialization = new WeakMap(), _Player_instances = new WeakSet(), _Player_waitForHandoverFrame = 
+_Player_passes = new WeakMap(), _Player_output = new WeakMap(), _Player_reporter = new WeakMap(), _Player_showState = new WeakMap(), _Player_frames = new WeakMap(), _Player_presentation = new WeakMap(), _Player_cues = new WeakMap(), _Player_initialization = new WeakMap(), _Player_instances = new WeakSet(), _Player_waitForHandoverFrame = 
 /** Waits until a change from `playing` to `next` repeats no frames and skips no cue's frame, or `canWait` returns false. */
 async function _Player_waitForHandoverFrame(playing, next, canWait) {
     for (let previousLead = -Infinity; canWait(); await sleep(CATCH_UP_INTERVAL_MS)) {
@@ -176,8 +209,7 @@ async function _Player_waitForHandoverFrame(playing, next, canWait) {
         await cues.waitForPendingCues(POLL_INTERVAL_MS);
     while (canWait() && cues.hasPendingCues);
 }, _Player_preparePeer = function _Player_preparePeer(peer) {
-    var _a;
-    (_a = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _a === void 0 ? void 0 : _a.attachPeer(peer);
+    __classPrivateFieldGet(this, _Player_frames, "f").attachPeer(peer);
     __classPrivateFieldGet(this, _Player_output, "f").preparePeer(peer);
 }, _Player_fetchShowState = async function _Player_fetchShowState() {
     const response = await this.getToken()
@@ -200,16 +232,16 @@ async function _Player_waitForHandoverFrame(playing, next, canWait) {
 }, _Player_joinShow = 
 /** Connects with the pass if there is one, and otherwise with a POST. */
 async function _Player_joinShow(start, signal) {
-    var _a;
     await __classPrivateFieldGet(this, _Player_initialization, "f");
-    await ((_a = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _a === void 0 ? void 0 : _a.initialization);
+    await __classPrivateFieldGet(this, _Player_frames, "f").initialization;
     const { pass } = __classPrivateFieldGet(this, _Player_passes, "f");
     const browser = pass && (await loadBrowserProfile().catch(() => undefined));
     if (!pass || !browser)
         return __classPrivateFieldGet(this, _Player_instances, "m", _Player_postOffer).call(this, signal);
     const relay = __classPrivateFieldGet(this, _Player_passes, "f").pickRelay(pass);
     const { ageMs } = __classPrivateFieldGet(this, _Player_reporter, "f");
-    const direct = new PassConnection({ pass, relay, browser, start, ageMs, endpoint: this.buildShowUrl("whep") });
+    const join = { pass, relay, browser, start, ageMs, endpoint: this.buildShowUrl("whep") };
+    const direct = new PassConnection(join, __classPrivateFieldGet(this, _Player_frames, "f").peerConfiguration);
     __classPrivateFieldGet(this, _Player_instances, "m", _Player_preparePeer).call(this, direct.peer);
     try {
         return await __classPrivateFieldGet(this, _Player_instances, "m", _Player_hedgeWithOffer).call(this, direct, signal);

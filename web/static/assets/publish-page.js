@@ -1,6 +1,7 @@
 var _a;
 import { UnsupportedBrowserError, throwIfAborted } from "./compatibility.js";
 import { isFinalError, sendRequest } from "./connection.js";
+import { CueList } from "./cue-list.js";
 import { getElement } from "./dom.js";
 import { describeError } from "./messages.js";
 import { readFragment, runPage, setActivity, setText, video } from "./page.js";
@@ -91,9 +92,11 @@ runPage(parameters, async (options, signal) => {
     void showViewerLink(options.show, viewerTokenInput.value.trim(), signal);
     setActivity("Live", "");
     const deadKinds = new Set();
+    const cues = new CueList(getElement("cues"), getElement("new-cue"));
     publisher = new Publisher({
         ...options,
         stream,
+        onCue: (cue) => cues.addCue(cue),
         onTrackStateChange(kind, state) {
             if (state === "sending")
                 deadKinds.delete(kind);

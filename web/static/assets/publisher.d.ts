@@ -1,21 +1,27 @@
 /** The embeddable WHIP publisher. docs/browsers.md describes its use. */
 import { Client, type ClientOptions } from "./client.js";
 import { type Connection } from "./connection.js";
+import type { Cue } from "./cues.js";
 import { type SignaledConnection } from "./signaled-connection.js";
 import { type TrackKind, type TrackState } from "./source-tracks.js";
 export type { State, Statistics } from "./client.js";
 export { UnsupportedBrowserError } from "./compatibility.js";
 export { StatusError } from "./connection.js";
+export type { Cue } from "./cues.js";
 export type { TrackKind, TrackState } from "./source-tracks.js";
 export interface PublisherOptions extends ClientOptions {
     /** At most one video and one audio track. The caller stops them. The publisher follows changes of its tracks. */
     stream: MediaStream;
     /** One to four video renditions. The default is up to three, which follow the track's size. */
     encodings?: RTCRtpEncodingParameters[];
+    /** The time between the keyframes of the larger renditions, in steps of 500. The smallest has one at each step. Default: 1000. */
+    keyframeIntervalMs?: number;
     /** Viewers get a standby feed only while the show has no other. */
     standby?: boolean;
     /** Runs when viewers stop getting a track, and when they get it again. */
     onTrackStateChange?: (kind: TrackKind, state: TrackState) => void;
+    /** Receives each cue once, when the origin writes it into the show. Viewers fire it one playout delay later. */
+    onCue?: (cue: Cue) => void;
 }
 export declare class Publisher extends Client<PublisherOptions> {
     #private;
@@ -26,7 +32,7 @@ export declare class Publisher extends Client<PublisherOptions> {
      */
     replaceTrack(track: MediaStreamTrack): Promise<void>;
     stop(error?: Error): void;
-    protected adoptConnection({ peer }: Connection): void;
+    protected adoptConnection(connection: Connection): void;
     protected createConnection(): SignaledConnection;
     protected addTransceivers(peer: RTCPeerConnection): void;
     protected hasAllTransceivers(peer: RTCPeerConnection): boolean;

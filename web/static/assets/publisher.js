@@ -10,20 +10,22 @@ var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (
     if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
     return kind === "m" ? f : kind === "a" ? f.call(receiver) : f ? f.value : state.get(receiver);
 };
-var _Publisher_instances, _Publisher_tracks, _Publisher_resizeTimer, _Publisher_renewalTimer, _Publisher_admitted, _Publisher_established, _Publisher_updateSenders;
+var _Publisher_instances, _Publisher_tracks, _Publisher_cues, _Publisher_encoderTimer, _Publisher_renewalTimer, _Publisher_admitted, _Publisher_established, _Publisher_updateSenders;
 import { Client } from "./client.js";
 import { callApp } from "./compatibility.js";
 import { StatusError } from "./connection.js";
 import { HostConnection } from "./host-connection.js";
-import { selectEncodings, splitEncodings, updateEncodings } from "./renditions.js";
+import { PublisherCues } from "./publisher-cues.js";
+import { selectEncodings, splitEncodings, updateEncoders } from "./renditions.js";
 import { ADMISSION_HEADER } from "./signaled-connection.js";
 import { SourceTracks, listSenders } from "./source-tracks.js";
 export { UnsupportedBrowserError } from "./compatibility.js";
 export { StatusError } from "./connection.js";
 /** Longer than a viewer's, because a new host session costs every viewer a keyframe. */
 const SILENCE_TIMEOUT_MS = 2000;
-/** How often the default renditions are compared with the track's size. A track has no resize event. */
-const RESIZE_INTERVAL_MS = 1000;
+/** The start rendition's keyframe interval. The default renditions follow the track's size, which has no event, as often. */
+const ENCODER_UPDATE_INTERVAL_MS = 500;
+const DEFAULT_KEYFRAME_INTERVAL_MS = 1000;
 /** An admission lasts an hour, so many renewals may fail. */
 const RENEWAL_INTERVAL_MS = 60000;
 export class Publisher extends Client {
@@ -31,13 +33,16 @@ export class Publisher extends Client {
         super(options, "whip", SILENCE_TIMEOUT_MS);
         _Publisher_instances.add(this);
         _Publisher_tracks.set(this, void 0);
-        _Publisher_resizeTimer.set(this, void 0);
+        _Publisher_cues.set(this, void 0);
+        _Publisher_encoderTimer.set(this, void 0);
         _Publisher_renewalTimer.set(this, void 0);
         /** The latest session that the gateway has admitted. */
         _Publisher_admitted.set(this, void 0);
         /** The latest session that has connected. */
         _Publisher_established.set(this, void 0);
         __classPrivateFieldSet(this, _Publisher_tracks, new SourceTracks(options.stream, (kind, state) => callApp(options.onTrackStateChange, kind, state)), "f");
+        if (options.onCue)
+            __classPrivateFieldSet(this, _Publisher_cues, new PublisherCues(this.clock, options.onCue), "f");
     }
     /**
      * Sends `track` instead of the stream's track of the same kind, also after a reconnection, and puts it into the
@@ -50,21 +55,25 @@ export class Publisher extends Client {
         await __classPrivateFieldGet(this, _Publisher_instances, "m", _Publisher_updateSenders).call(this);
     }
     stop(error) {
-        clearInterval(__classPrivateFieldGet(this, _Publisher_resizeTimer, "f"));
+        clearInterval(__classPrivateFieldGet(this, _Publisher_encoderTimer, "f"));
         clearInterval(__classPrivateFieldGet(this, _Publisher_renewalTimer, "f"));
         super.stop(error);
     }
-    adoptConnection({ peer }) {
+    adoptConnection(connection) {
         var _a;
-        (_a = __classPrivateFieldGet(this, _Publisher_renewalTimer, "f")) !== null && _a !== void 0 ? _a : __classPrivateFieldSet(this, _Publisher_renewalTimer, setInterval(() => { var _a; return (_a = __classPrivateFieldGet(this, _Publisher_admitted, "f")) === null || _a === void 0 ? void 0 : _a.renewAdmission().catch(() => { }); }, RENEWAL_INTERVAL_MS), "f");
-        clearInterval(__classPrivateFieldGet(this, _Publisher_resizeTimer, "f"));
-        const [sender] = listSenders(peer, "video");
-        if (!sender || this.options.encodings)
-            return;
-        // An update fails on a connection that has closed, whose replacement gets new encodings anyway.
-        const update = () => void updateEncodings(sender).catch(() => { });
-        update();
-        __classPrivateFieldSet(this, _Publisher_resizeTimer, setInterval(update, RESIZE_INTERVAL_MS), "f");
+        var _b;
+        (_b = __classPrivateFieldGet(this, _Publisher_renewalTimer, "f")) !== null && _b !== void 0 ? _b : __classPrivateFieldSet(this, _Publisher_renewalTimer, setInterval(() => { var _a; return (_a = __classPrivateFieldGet(this, _Publisher_admitted, "f")) === null || _a === void 0 ? void 0 : _a.renewAdmission().catch(() => { }); }, RENEWAL_INTERVAL_MS), "f");
+        void ((_a = __classPrivateFieldGet(this, _Publisher_cues, "f")) === null || _a === void 0 ? void 0 : _a.pollSession(connection));
+        const { encodings, keyframeIntervalMs = DEFAULT_KEYFRAME_INTERVAL_MS } = this.options;
+        const updatesPerGop = Math.max(1, Math.round(keyframeIntervalMs / ENCODER_UPDATE_INTERVAL_MS));
+        let updateCount = 0;
+        const updateEncoder = () => {
+            const update = { followsTrackSize: !encodings, startsGop: ++updateCount % updatesPerGop === 0 };
+            // An update fails on a connection that has closed, whose replacement gets new encodings anyway.
+            updateEncoders(listSenders(connection.peer, "video"), update).catch(() => { });
+        };
+        clearInterval(__classPrivateFieldGet(this, _Publisher_encoderTimer, "f"));
+        __classPrivateFieldSet(this, _Publisher_encoderTimer, setInterval(updateEncoder, ENCODER_UPDATE_INTERVAL_MS), "f");
     }
     createConnection() {
         return new HostConnection();
@@ -114,7 +123,7 @@ export class Publisher extends Client {
         return admitted;
     }
 }
-_Publisher_tracks = new WeakMap(), _Publisher_resizeTimer = new WeakMap(), _Publisher_renewalTimer = new WeakMap(), _Publisher_admitted = new WeakMap(), _Publisher_established = new WeakMap(), _Publisher_instances = new WeakSet(), _Publisher_updateSenders = 
+_Publisher_tracks = new WeakMap(), _Publisher_cues = new WeakMap(), _Publisher_encoderTimer = new WeakMap(), _Publisher_renewalTimer = new WeakMap(), _Publisher_admitted = new WeakMap(), _Publisher_established = new WeakMap(), _Publisher_instances = new WeakSet(), _Publisher_updateSenders = 
 /** An update fails on a connection that has closed, whose replacement gets the stream's tracks anyway. */
 async function _Publisher_updateSenders(connection = this.connection) {
     if (connection)

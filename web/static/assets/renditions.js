@@ -1,4 +1,4 @@
-/** The publisher's default simulcast layers. */
+/** The publisher's simulcast layers, and their keyframes. */
 const RIDS = ["q", "h", "f"];
 /** Chromium encodes layer i only for a track with this many pixels, and drops the last layers otherwise. */
 const MIN_PIXEL_COUNTS = [0, 480 * 270, 960 * 540];
@@ -27,16 +27,32 @@ export function selectEncodings(track) {
     });
 }
 /** Applies `selectEncodings` again if the track's size calls for other layers. */
-export async function updateEncodings(sender) {
-    if (!sender.track)
+function followTrackSize(track, current) {
+    const encodings = selectEncodings(track);
+    const isCurrent = current.every(({ active, scaleResolutionDownBy }, index) => { var _a, _b; return active === ((_a = encodings[index]) === null || _a === void 0 ? void 0 : _a.active) && scaleResolutionDownBy === ((_b = encodings[index]) === null || _b === void 0 ? void 0 : _b.scaleResolutionDownBy); });
+    if (!isCurrent)
+        current.forEach((encoding, index) => Object.assign(encoding, encodings[index], { rid: encoding.rid }));
+}
+/**
+ * Requests a keyframe of each rendition if `startsGop`, and otherwise of the smallest of several, at which viewers start.
+ * A browser without `encodingOptions` sends keyframes only when the origin asks for them.
+ */
+export async function updateEncoders(senders, { followsTrackSize, startsGop }) {
+    var _a;
+    const track = (_a = senders[0]) === null || _a === void 0 ? void 0 : _a.track;
+    if (!track)
         return;
-    const encodings = selectEncodings(sender.track);
-    const parameters = sender.getParameters();
-    const isCurrent = parameters.encodings.every(({ active, scaleResolutionDownBy }, index) => { var _a, _b; return active === ((_a = encodings[index]) === null || _a === void 0 ? void 0 : _a.active) && scaleResolutionDownBy === ((_b = encodings[index]) === null || _b === void 0 ? void 0 : _b.scaleResolutionDownBy); });
-    if (isCurrent)
-        return;
-    parameters.encodings.forEach((encoding, index) => Object.assign(encoding, encodings[index], { rid: encoding.rid }));
-    await sender.setParameters(parameters);
+    const allParameters = senders.map((sender) => sender.getParameters());
+    if (followsTrackSize)
+        followTrackSize(track, allParameters[0].encodings);
+    const [smallest, ...larger] = allParameters
+        .flatMap(({ encodings }) => encodings.filter(({ active }) => active))
+        .sort((a, b) => { var _a, _b, _c, _d; return ((_a = b.scaleResolutionDownBy) !== null && _a !== void 0 ? _a : 1) - ((_b = a.scaleResolutionDownBy) !== null && _b !== void 0 ? _b : 1) || ((_c = a.maxBitrate) !== null && _c !== void 0 ? _c : 0) - ((_d = b.maxBitrate) !== null && _d !== void 0 ? _d : 0); });
+    const needsKeyframe = (encoding) => startsGop || (encoding === smallest && larger.length > 0);
+    await Promise.all(allParameters.map((parameters, index) => {
+        const encodingOptions = parameters.encodings.map((encoding) => ({ keyFrame: encoding.active && needsKeyframe(encoding) }));
+        return senders[index].setParameters(parameters, { encodingOptions });
+    }));
 }
 /** Returns the encodings of each sender, for as few senders of `track` as Chromium needs to encode all of `requested`. */
 export function splitEncodings(track, requested) {

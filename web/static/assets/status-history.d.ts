@@ -1,4 +1,4 @@
-/** First-frame and stall figures between two overviews, and their charts. */
+/** First-frame, stall and delay figures between two overviews, and their charts. */
 import type { Playback } from "./status-api.js";
 export declare const HISTORY_MS: number;
 /** What a region's viewers reported between two overviews. */

@@ -1,4 +1,4 @@
-/** First-frame and stall figures between two overviews, and their charts. */
+/** First-frame, stall and delay figures between two overviews, and their charts. */
 import { createElement, getElement, updateChildren } from "./dom.js";
 export const HISTORY_MS = 10 * 60000;
 /** A viewer reports every 10 s, so each point covers that long. */
@@ -12,6 +12,8 @@ export function sumPlayback(terms) {
     return {
         watch_seconds: sum((playback) => playback.watch_seconds),
         freeze_seconds: sum((playback) => playback.freeze_seconds),
+        delay_seconds: sum((playback) => playback.delay_seconds),
+        delay_count: sum((playback) => playback.delay_count),
         first_frame_count: sum((playback) => playback.first_frame_count),
         first_frame_buckets: ((_b = (_a = terms[0]) === null || _a === void 0 ? void 0 : _a[0].first_frame_buckets) !== null && _b !== void 0 ? _b : []).map(({ max_seconds }, index) => ({ max_seconds, count: sum((playback) => playback.first_frame_buckets[index].count) })),
     };
@@ -31,6 +33,7 @@ export function renderHistory(samples) {
     updateChildren(getElement("history"), [
         createChart("First frame, p99", " ms", windows, findFirstFrameP99Ms),
         createChart("Stalled watch time", "%", windows, (sum) => (100 * sum.freeze_seconds) / sum.watch_seconds),
+        createChart("Delay from capture, mean", " ms", windows, (sum) => Math.round((1000 * sum.delay_seconds) / sum.delay_count)),
     ]);
 }
 function createChart(title, unit, windows, measure) {

@@ -1,0 +1,68 @@
+/**
+ * Steers one connection's buffers to the show's presentation delay. The relay requests a little less than that delay
+ * in the playout-delay extension, and the browser uses the larger of both values. See journal/browser-deadline.md.
+ */
+
+/** Each correction follows the median of this many frames, which single late frames do not move. */
+const WINDOW_FRAME_COUNT = 9;
+/** Frames appear on the display's grid of about 17 ms. */
+const TOLERANCE_MS = 10;
+/** A larger correction would be a visible stop. Frames are often late for reasons that a lower target does not remove. */
+const MAX_RISE_MS = 60;
+const MAX_FALL_MS = 15;
+/** The usual time that the decoder and the display add to the video's buffer. */
+const DISPLAY_DELAY_MS = 15;
+/** How far the browser's estimate of the arrival times may be from their median. */
+const MAX_ERROR_MS = 100;
+/** Keeps the audio slightly early, because the browser's A/V sync would delay the video for late audio. */
+const AUDIO_MARGIN_MS = 20;
+/** Applies until a video frame has been presented. */
+const USUAL_TRANSIT_TIME_MS = 100;
+/** Each change of the audio's target costs some time stretching. */
+const AUDIO_TOLERANCE_MS = 40;
+
+const findMedian = (values: number[]) => [...values].sort((a, b) => a - b)[values.length >> 1];
+const clamp = (value: number, low: number, high: number) => Math.min(Math.max(value, low), high);
+
+export class DeadlineController {
+  #presentationDelayMs = 0;
+  #delaysMs: number[] = [];
+  #transitTimesMs: number[] = [];
+  readonly #targetsMs = { audio: 0, video: 0 };
+
+  constructor(private readonly peer: RTCPeerConnection) {}
+
+  /** `delayMs` is 0 for a show without a deadline. */
+  setPresentationDelay(delayMs: number): void {
+    if (delayMs === this.#presentationDelayMs) return;
+    this.#presentationDelayMs = delayMs;
+    // The relay moves the video gradually.
+    this.#setTarget("video", 0);
+    this.#setTarget("audio", delayMs - USUAL_TRANSIT_TIME_MS - AUDIO_MARGIN_MS);
+  }
+
+  /** Takes a presented frame's times from its capture to the screen, and to its arrival. */
+  addFrame(delayMs: number, transitTimeMs: number): void {
+    if (this.#presentationDelayMs === 0) return;
+    this.#transitTimesMs.push(transitTimeMs);
+    if (this.#delaysMs.push(delayMs) < WINDOW_FRAME_COUNT) return;
+    const errorMs = this.#presentationDelayMs - findMedian(this.#delaysMs.splice(0));
+    const remainingMs = this.#presentationDelayMs - findMedian(this.#transitTimesMs.splice(0));
+    // The browser's A/V sync would move the audio by only some 40 ms a second.
+    const audioTargetMs = remainingMs - AUDIO_MARGIN_MS;
+    if (Math.abs(audioTargetMs - this.#targetsMs.audio) > AUDIO_TOLERANCE_MS) this.#setTarget("audio", audioTargetMs);
+    // The relay removes a large error by itself.
+    if (Math.abs(errorMs) <= TOLERANCE_MS || Math.abs(errorMs) > MAX_ERROR_MS) return;
+    // The target has no effect while the relay's is larger, so it must not drift far below the expected value.
+    const expectedMs = remainingMs - DISPLAY_DELAY_MS;
+    const nextMs = this.#targetsMs.video > 0 ? this.#targetsMs.video + clamp(errorMs, -MAX_FALL_MS, MAX_RISE_MS) : expectedMs;
+    this.#setTarget("video", clamp(nextMs, expectedMs - MAX_ERROR_MS, expectedMs + MAX_ERROR_MS));
+  }
+
+  #setTarget(kind: "audio" | "video", requestedMs: number): void {
+    const targetMs = (this.#targetsMs[kind] = Math.max(0, requestedMs));
+    const receiver = this.peer.getReceivers().find(({ track }) => track.kind === kind);
+    // Chrome before 124 has only the second name, in seconds.
+    if (receiver) Object.assign(receiver, "jitterBufferTarget" in receiver ? { jitterBufferTarget: targetMs } : { playoutDelayHint: targetMs / 1000 });
+  }
+}

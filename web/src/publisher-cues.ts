@@ -1,0 +1,50 @@
+/** Gets a show's cues for its publisher, which receives no media, by long polling. */
+
+import { callApp } from "./compatibility.js";
+import { type Connection, sendRequest, sleep } from "./connection.js";
+import { type Cue, CueFilter } from "./cues.js";
+import type { CueMessage } from "./frame-reader.js";
+import type { RelayClock } from "./relay-clock.js";
+
+/** A relay answers within 10 s. */
+const POLL_TIMEOUT_MS = 15_000;
+const RETRY_DELAY_MS = 1000;
+
+interface CueList {
+  next: number;
+  time_ms: number;
+  cues: CueMessage[];
+}
+
+export class PublisherCues {
+  readonly #filter: CueFilter;
+
+  constructor(
+    private readonly clock: RelayClock,
+    private readonly onCue: (cue: Cue) => void,
+  ) {
+    this.#filter = new CueFilter(clock);
+  }
+
+  /** Polls the session of `connection` until that closes. */
+  async pollSession(connection: Connection): Promise<void> {
+    const { url, token } = connection.resource!;
+    const isOpen = () => connection.peer.signalingState !== "closed";
+    for (let nextIndex = 0; isOpen(); ) {
+      try {
+        const resource = { url: new URL(`${url}/cues?after=${nextIndex}`), token };
+        const list: CueList = await (await sendRequest("GET", resource, {}, undefined, POLL_TIMEOUT_MS)).json();
+        const arrivalTime = performance.now();
+        nextIndex = list.next;
+        this.clock.addReading({ relayTime: list.time_ms, arrivalTime, roundTripTimeMs: connection.roundTripTimeMs });
+        for (const message of isOpen() ? list.cues : []) {
+          // The list is in order, and may start after a cue that a message names.
+          const buildCue = this.#filter.admitMessage({ ...message, after: undefined }, message.time_ms!, arrivalTime);
+          if (buildCue) callApp(this.onCue, buildCue());
+        }
+      } catch {
+        await sleep(RETRY_DELAY_MS * (0.5 + Math.random())); // The publisher reports a lasting failure as that of its session.
+      }
+    }
+  }
+}
