@@ -55,6 +55,8 @@ type Options struct {
 	FindShowEnd func(show string) (succession.End, bool)
 	// FetchShowState asks the registry, and has its own timeout.
 	FetchShowState func(ctx context.Context, show string) (control.ShowState, error)
+	// GetRegionTime is the clock of capture times and cues.
+	GetRegionTime func() time.Time
 	// PassLifetime is the greatest lifetime of a pass.
 	PassLifetime time.Duration
 	// GetWallTime is the clock for token expiry.
@@ -92,6 +94,7 @@ func NewServer(options Options) *http.Server {
 
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/bootstrap", g.serveBootstrap)
+	mux.HandleFunc("GET /v1/time", g.serveTime)
 	mux.Handle("POST /v1/shows/{show}/passes", showHandler(g.handlePassRequest))
 	mux.Handle("POST /v1/shows/{show}/stream-keys", showHandler(g.handleStreamKeyRequest))
 	mux.Handle("GET /v1/shows/{show}/state", showHandler(g.handleStateRequest))
