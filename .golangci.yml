@@ -19,13 +19,14 @@ linters:
       rules:
         product:
           list-mode: lax
-          files: ["!$test", "!**/internal/loadtest/**", "!**/internal/store/storesim/**", "!**/consensustest/**", "!**/registrytest/**", "!**/cmd/liverelay-load/**", "!**/scripts/**", "!**/experiments/**"]
+          files: ["!$test", "!**/internal/loadtest/**", "!**/internal/egress/egresstest/**", "!**/internal/store/storesim/**", "!**/consensustest/**", "!**/registrytest/**", "!**/cmd/liverelay-load/**", "!**/scripts/**", "!**/experiments/**"]
           deny:
             - { pkg: github.com/liverelay/liverelay/internal/loadtest, desc: not part of the product }
             - { pkg: github.com/liverelay/liverelay/experiments, desc: not part of the product }
             - { pkg: github.com/liverelay/liverelay/internal/access/auth/authtest, desc: only for tests }
             - { pkg: github.com/liverelay/liverelay/internal/cluster/replicated/replicatedtest, desc: only for tests }
             - { pkg: github.com/liverelay/liverelay/internal/cluster/rpc/rpctest, desc: only for tests }
+            - { pkg: github.com/liverelay/liverelay/internal/egress/egresstest, desc: only for tests }
             - { pkg: github.com/liverelay/liverelay/internal/store/storesim, desc: only for tests }
             - { pkg: github.com/liverelay/liverelay/internal/store/storetest, desc: only for tests }
             - { pkg: github.com/liverelay/liverelay/internal/support/metric/metrictest, desc: only for tests }

@@ -12,7 +12,7 @@ export CGO_ENABLED := 0
 build:
 	go build -o bin/ ./cmd/...
 
-test: test-tools lint-tools
+test: test-tools lint-tools web/node_modules/.package-lock.json
 	scripts/run-test-stages.sh
 
 test-tools:
@@ -24,7 +24,7 @@ test-packages: test-tools
 	go -C experiments test ./...
 
 # For a subset: make e2e E2E_FLAGS='-run Ingest -parallel 2'
-e2e: test-tools
+e2e: test-tools web/node_modules/.package-lock.json
 	go run ./scripts/e2e $(E2E_FLAGS)
 
 race: race-simulations race-real-time
@@ -32,18 +32,18 @@ race-simulations race-real-time: export CGO_ENABLED := 1
 
 # The concurrent packages without their single-threaded simulations, and one fault scenario with instrumented nodes.
 CONCURRENT_PACKAGES := ./client ./internal/media ./internal/webrtc/peer \
-	$(patsubst %,./internal/%/...,access cluster gateway ingest node relay store support transport) \
+	$(patsubst %,./internal/%/...,access cluster egress gateway ingest node relay store support transport) \
 	$(patsubst %,./internal/loadtest/%,emulator nodenet proxy)
 SIMULATED_LOG_TESTS = $(shell sed -n 's/^func \(Test[A-Za-z0-9]*\).*/\1/p' internal/cluster/replicated/simulat*_test.go | paste -s -d '|' -)
 race-real-time:
-	go test -race $$(go list $(CONCURRENT_PACKAGES) | grep -v -E '/(cascade|isolation|relay|relaylink|replicated|storesim)$$')
+	go test -race $$(go list $(CONCURRENT_PACKAGES) | grep -v -E '/(cascade|isolation|recorder|relay|relaylink|replicated|storesim)$$')
 	go test -race -skip '^($(SIMULATED_LOG_TESTS))$$' ./internal/cluster/replicated
 	GOFLAGS=-race go test -count 1 -run TestFaultScenarioKeepsEverySafetyPromise ./e2e
 
 # Go 1.26 has one race context for all timers of a synctest bubble, and crashes if two threads receive from expired
 # timers at once. The packages that simulate many nodes in one bubble therefore run on one thread.
 race-simulations:
-	go test -race -cpu 1 -short -skip 'Crowd|FewJoins' ./internal/cluster/cascade ./internal/cluster/isolation
+	go test -race -cpu 1 -short -skip 'Crowd|FewJoins' ./internal/cluster/cascade ./internal/cluster/isolation ./internal/egress/recorder
 	go test -race -cpu 1 -run 'TestAllViewsAgreeAfterRandomFaults/seed_1_' ./internal/cluster/cascade
 	go test -race -cpu 1 -run 'TestSimulation|MissedAnEntry|ReachesEveryRegion|AreRefilled' ./internal/cluster/replicated -seeds 1
 

@@ -1,5 +1,5 @@
 # From the repository root: docker build -f deploy/Dockerfile -t liverelay .
-# For the ingest server's image, which has ffmpeg, use: --target ingest -t liverelay-ingest
+# For the image of the ingest and egress servers, which has ffmpeg, use: --target ingest -t liverelay-ingest
 # The build command was run outside a container. The image was not built with a Docker engine.
 FROM --platform=$BUILDPLATFORM golang:1.26 AS build
 ARG TARGETARCH VERSION

@@ -41,6 +41,14 @@ relay:
   advertise: ["203.0.113.1"] # Per host: its public address, by default with the port of relay.listen. An IPv6 address may follow.
   capacity: 6000 # Viewers. At 2 Mbit/s each, this needs a 12 Gbit/s link plus headroom.
 
+# Only for `liverelay egress`, which records shows and serves HLS and thumbnails. See docs/egress.md.
+egress:
+  tls_certificate_file: tls.crt
+  tls_key_file: tls.key
+  s3_url: https://s3.eu-central-1.amazonaws.com/example-recordings
+  s3_key_file: s3.key # One line: ACCESS_KEY_ID:SECRET_ACCESS_KEY
+  # retention: 2160h # 90 days. By default nothing is deleted.
+
 store:
   addresses: ["10.0.0.1:7830", "10.0.0.2:7830", "10.0.0.3:7830"]
   index: 0 # Per host: its index in store.addresses.

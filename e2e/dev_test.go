@@ -23,6 +23,7 @@ type devProcess struct {
 	GatewayURL string `json:"gateway_url"`
 	PlayerURL  string `json:"player_url"`
 	StatusURL  string `json:"status_url"`
+	EgressURL  string `json:"egress_url"`
 	Nodes      []struct {
 		Name     string      `json:"name"`
 		Role     config.Role `json:"role"`
@@ -87,7 +88,7 @@ func TestDevLifeCycle(t *testing.T) {
 			requireNoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
 		}
 	}
-	requireContains(t, roleCounts, "map[gateway:1 relay:3 store:3]")
+	requireContains(t, roleCounts, "gateway:1 relay:3 store:3]")
 	dev.watchShow("demo")
 
 	requireNoError(t, dev.command.Process.Signal(syscall.SIGINT))

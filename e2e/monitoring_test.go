@@ -19,6 +19,9 @@ func TestMonitoringFilesAndManualMatchTheMetrics(t *testing.T) {
 		requireNoError(t, err)
 		metrics += string(body)
 	}
+	egressMetrics, err := startEgressCluster(t, 1, nil).GetNode("egress-1").CallAdmin(t.Context(), http.MethodGet, "/metrics", nil)
+	requireNoError(t, err)
+	metrics += string(egressMetrics)
 	for _, path := range []string{"../deploy/monitoring/alerts.yml", "../deploy/monitoring/dashboard.json", "../docs/operations.md"} {
 		text, err := os.ReadFile(path)
 		requireNoError(t, err)

@@ -27,6 +27,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [rtmp-deviations](rtmp-deviations.md): other codecs, and what real encoders get wrong
 - [start-rendition](start-rendition.md): what keyframes every 0.5 s cost in picture quality
 - [ingest-timeline](ingest-timeline.md): pauses, jumps and format changes of a seller's tracks
+- [egress](egress.md): recordings, clips, live HLS and thumbnails
 - [show-state-and-cues](show-state-and-cues.md): a show's state, webhooks and cues
 - [show-log](show-log.md): events and cues on the stores' replication
 - [ingest](ingest.md): from a host's RTP to whole frames

@@ -36,13 +36,19 @@ install_test_tools() {
   install_debian_packages nft nftables
   # Ingest is also tested with the ffmpeg that the container image has.
   install_debian_packages /usr/bin/ffmpeg ffmpeg
+  # Recordings are tested against a real S3 server.
+  if ! has_program minio && has_program micromamba; then
+    micromamba create -y -q -p "$tools_directory/s3" -c conda-forge minio-server
+    mkdir -p "$tools_directory/bin"
+    ln -sf ../s3/bin/minio "$tools_directory/bin/minio"
+  fi
   # Debian 12's ffmpeg has no WHIP muxer, and its NSS has no DTLS 1.3.
   if [ -x "$tools_directory/media/bin/ffmpeg" ]; then
     return
   elif has_program micromamba; then
     micromamba create -y -q -p "$tools_directory/media" -c conda-forge 'ffmpeg[version=">=8",build="gpl*"]' 'nss>=3.118'
   else
-    echo "warning: micromamba is missing; the interoperability tests need ffmpeg 8 and NSS 3.118 on PATH" >&2
+    echo "warning: micromamba is missing; the interoperability tests need ffmpeg 8, NSS 3.118 and minio on PATH" >&2
   fi
 }
 

@@ -28,6 +28,7 @@ type commandLine struct {
 	Relay    nodeCommand     `cmd:"" help:"Run a relay."`
 	Store    nodeCommand     `cmd:"" help:"Run a ticket store replica."`
 	Ingest   ingestCommand   `cmd:"" help:"Accept RTMP, RTMPS and SRT, and transcode with ffmpeg."`
+	Egress   nodeCommand     `cmd:"" help:"Record shows, and serve replays, clips, live HLS and thumbnails."`
 	Token    tokenCommand    `cmd:"" help:"Print a session token (JWT)."`
 	Publish  publishCommand  `cmd:"" help:"Publish the demo clip or a synthetic stream over WHIP."`
 	Watch    watchCommand    `cmd:"" help:"Watch a show with the SDK."`

@@ -13,7 +13,7 @@ import (
 // nodeFlags select the configuration of a node that the command inspects and does not run.
 type nodeFlags struct {
 	configFlag
-	Role config.Role `required:"" enum:"gateway,relay,store" placeholder:"ROLE" help:"The node's role: ${enum}."`
+	Role config.Role `required:"" enum:"gateway,relay,store,egress" placeholder:"ROLE" help:"The node's role: ${enum}."`
 }
 
 func (f *nodeFlags) loadNode() (*config.Config, *node.Credentials, error) {

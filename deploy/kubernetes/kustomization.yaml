@@ -3,7 +3,7 @@
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: liverelay
-resources: [store.yaml, relay.yaml, gateway.yaml] # For RTMPS, add ingest.yaml.
+resources: [store.yaml, relay.yaml, gateway.yaml] # For RTMPS, add ingest.yaml. For recordings and HLS, add egress.yaml.
 configMapGenerator:
   - name: liverelay
     files: [liverelay.yaml]
@@ -16,4 +16,6 @@ images:
     newTag: "0.1.0"
 patches:
   - path: pod-patch.yaml
-    target: {group: apps, name: "store|relay|gateway"}
+    target: {group: apps, name: "store|relay|gateway|egress"}
+  - target: {kind: StatefulSet, name: egress} # The image with ffmpeg.
+    patch: '[{"op": "replace", "path": "/spec/template/spec/containers/0/image", "value": "liverelay-ingest"}]'

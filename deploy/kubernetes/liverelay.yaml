@@ -15,6 +15,11 @@ admin:
 gateway:
   tls_certificate_file: /etc/liverelay/tls/tls.crt
   tls_key_file: /etc/liverelay/tls/tls.key
+egress:
+  tls_certificate_file: /etc/liverelay/tls/tls.crt
+  tls_key_file: /etc/liverelay/tls/tls.key
+  s3_url: https://s3.eu-central-1.amazonaws.com/example-recordings
+  s3_key_file: /etc/liverelay/s3/s3.key
 store:
   addresses:
     - store-0.store.liverelay.svc.cluster.local:7830

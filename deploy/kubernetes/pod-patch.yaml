@@ -1,4 +1,4 @@
-# The pod settings that all three roles share. The kind and name here are ignored.
+# The pod settings that all roles share. The kind and name here are ignored.
 apiVersion: apps/v1
 kind: Deployment
 metadata: {name: all}

@@ -192,3 +192,44 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Shows at {{ $labels.instance }} keep ending with errors. Its log has the reasons."
+  - name: liverelay-egress
+    rules:
+      - alert: LiverelayRecordingUploadsDelayed
+        expr: liverelay_egress_queue_age_seconds > 120
+        labels: {severity: warning}
+        annotations:
+          summary: "Segments wait at {{ $labels.instance }}, so replays and clips are behind. Check the storage; the server's log has the error."
+      - alert: LiverelayRecordingQueueFilling
+        expr: liverelay_egress_queue_bytes > 0.5 * liverelay_egress_queue_limit_bytes
+        labels: {severity: critical}
+        annotations:
+          summary: "The queue of {{ $labels.instance }} is over half full. Recordings get gaps once it is full. Restore the storage."
+      - alert: LiverelayRecordingSegmentsDropped
+        expr: increase(liverelay_egress_dropped_segments_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has dropped segments. Check its disk, egress.max_queue_mib and the storage."
+      - alert: LiverelayRecordingWithoutStandby
+        expr: count by (region) (liverelay_egress_recorded_shows) == 1 and sum by (region) (liverelay_egress_recorded_shows) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.region }} has one egress server, whose crash would leave gaps in the recordings. Start another."
+      - alert: LiverelayRecordingMaintenanceFailing
+        expr: increase(liverelay_egress_maintenance_failures_total[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot send recording.ready or delete old recordings. Check the storage and the registry."
+      - alert: LiverelayEgressRefusingRequests
+        expr: sum by (instance) (rate(liverelay_egress_requests_total{code="503"}[5m])) > 0.05 * sum by (instance) (rate(liverelay_egress_requests_total[5m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses over 5% of its requests. Add egress servers, or check the storage."
+      - alert: LiverelayEgressCertificateExpiring
+        expr: liverelay_egress_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The HTTPS certificate of {{ $labels.instance }} has expired, or will within 14 days. Renew egress.tls_certificate_file."

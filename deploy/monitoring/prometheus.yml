@@ -18,3 +18,4 @@ scrape_configs:
           - 10.0.0.3:7822
           - 10.0.0.3:7832
           # - 10.0.0.4:7842 # An ingest server.
+          # - 10.0.0.5:7852 # An egress server.

@@ -23,6 +23,11 @@ type connectionLimiter struct {
 	idle, active list.List
 }
 
+// LimitConnections returns the http.Server.ConnState of a connectionLimiter.
+func LimitConnections(maxCount int) func(net.Conn, http.ConnState) {
+	return newConnectionLimiter(maxCount).recordState
+}
+
 func newConnectionLimiter(maxCount int) *connectionLimiter {
 	return &connectionLimiter{maxCount: maxCount, open: map[net.Conn]*list.Element{}}
 }

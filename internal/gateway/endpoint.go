@@ -334,10 +334,11 @@ func (g *gateway) verifyToken(request *http.Request, role auth.Role, now time.Ti
 	} else {
 		verified, err = g.Tokens.VerifyClaims(token, request.PathValue("show"), role, now)
 	}
-	return verified, convertTokenError(err)
+	return verified, ConvertTokenError(err)
 }
 
-func convertTokenError(err error) error {
+// ConvertTokenError gives an error of a token verifier its HTTP status.
+func ConvertTokenError(err error) error {
 	switch {
 	case errors.Is(err, auth.ErrKeyPending):
 		err = newUnavailableError(err.Error())

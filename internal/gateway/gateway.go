@@ -107,7 +107,7 @@ func NewServer(options Options) *http.Server {
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 15 * time.Second, WriteTimeout: 30 * time.Second,
 		// A player that recovers on an open connection saves two round trips.
 		IdleTimeout:    5 * time.Minute,
-		ConnState:      newConnectionLimiter(options.MaxConnectionCount).recordState,
+		ConnState:      LimitConnections(options.MaxConnectionCount),
 		MaxHeaderBytes: 16 << 10,
 		ErrorLog:       slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 	}

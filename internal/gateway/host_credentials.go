@@ -32,7 +32,7 @@ func (g *gateway) verifyHost(request *http.Request) (verified auth.VerifiedToken
 	switch isAdmitted := isValid && (namesShow || admission.Show != ""); {
 	case isAdmitted && !now.Before(verified.Expiry):
 	case isAdmitted && auth.IsCompactToken(token):
-		err = convertTokenError(g.Tokens.CheckSigningKey(verified.SigningKey))
+		err = ConvertTokenError(g.Tokens.CheckSigningKey(verified.SigningKey))
 	default:
 		verified, err = g.verifyToken(request, auth.RolePublisher, admission.FirstTime)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/egress/storage"
 	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/support/periodic"
 	"github.com/liverelay/liverelay/internal/webhook"
@@ -28,7 +29,9 @@ type Credentials struct {
 
 	backendToken, readToken string
 	webhookSecrets          webhook.Secrets
-	gatewayCertificate      atomic.Pointer[certificateChain] // nil except on a gateway with TLS.
+	gatewayCertificate      atomic.Pointer[certificateChain] // nil except on a gateway or an egress server with TLS.
+	certificateFiles        certificateFiles
+	s3Key                   storage.S3Key
 }
 
 // LoadCredentials reads and checks every key file that the role needs.
@@ -72,6 +75,11 @@ func LoadCredentials(role config.Role, configuration *config.Config, logger *slo
 	}
 	if role == config.RoleGateway && !configuration.Gateway.PlainHTTP {
 		if err := credentials.loadGatewayCertificate(configuration.Gateway); err != nil {
+			return nil, err
+		}
+	}
+	if role == config.RoleEgress {
+		if err := credentials.loadEgressCredentials(configuration.Egress); err != nil {
 			return nil, err
 		}
 	}
@@ -123,7 +131,7 @@ func (n *node) reloadKeys() error {
 		err = errors.Join(err, loadErr)
 	}
 	if n.gatewayCertificate.Load() != nil {
-		err = errors.Join(err, n.loadGatewayCertificate(n.config.Gateway))
+		err = errors.Join(err, n.certificateFiles.loadChain(&n.gatewayCertificate))
 	}
 	return err
 }

@@ -37,9 +37,7 @@ func startGateway(n *node) (service, error) {
 	server := gateway.NewServer(options)
 	drain := server.Shutdown
 	if !n.config.Gateway.PlainHTTP {
-		server.TLSConfig = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			return &n.gatewayCertificate.Load().Certificate, nil
-		}}
+		server.TLSConfig = &tls.Config{GetCertificate: n.getHTTPSCertificate}
 		conn, err := net.ListenPacket("udp", n.config.Gateway.Listen.String())
 		if err != nil {
 			return service{}, fmt.Errorf("gateway.listen: %w", err)

@@ -35,10 +35,10 @@ type certificateChain struct {
 type certificateFiles struct{ chainPath, keyPath, chainSetting, keySetting string }
 
 func (c *Credentials) loadGatewayCertificate(gateway config.Gateway) error {
-	files := certificateFiles{
+	c.certificateFiles = certificateFiles{
 		gateway.TLSCertificateFile, gateway.TLSKeyFile, "gateway.tls_certificate_file", "gateway.tls_key_file",
 	}
-	return files.loadChain(&c.gatewayCertificate)
+	return c.certificateFiles.loadChain(&c.gatewayCertificate)
 }
 
 func (f certificateFiles) loadChain(target *atomic.Pointer[certificateChain]) error {

@@ -34,6 +34,7 @@ var startFunctions = map[config.Role]func(*node) (service, error){
 	config.RoleStore:   startStore,
 	config.RoleRelay:   startRelay,
 	config.RoleGateway: startGateway,
+	config.RoleEgress:  startEgress,
 }
 
 // service is what the common life cycle needs from a role. A nil function is skipped.

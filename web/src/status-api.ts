@@ -6,7 +6,7 @@ const REQUEST_TIMEOUT_MS = 20_000;
 
 export interface NodeStatus {
   name: string;
-  role: "gateway" | "relay" | "store";
+  role: "gateway" | "relay" | "store" | "egress";
   time: string;
   ready: boolean;
   not_ready_reason?: string;
@@ -74,10 +74,14 @@ export function hasToken(): boolean {
   return Boolean(sessionStorage.getItem("admin-token"));
 }
 
-export async function callAdmin<Result>(path: string, method = "GET"): Promise<Result> {
+export async function fetchAdmin(path: string, method = "GET"): Promise<Response> {
   const token = sessionStorage.getItem("admin-token") ?? "";
   if (/[^ -~]/.test(token)) throw new AdminError(401, "the admin token must be printable ASCII");
-  const response = await fetchWithTimeout(`../v1/${path}`, { method, headers: { Authorization: `Bearer ${token}` } }, REQUEST_TIMEOUT_MS);
+  return fetchWithTimeout(`../v1/${path}`, { method, headers: { Authorization: `Bearer ${token}` } }, REQUEST_TIMEOUT_MS);
+}
+
+export async function callAdmin<Result>(path: string, method = "GET"): Promise<Result> {
+  const response = await fetchAdmin(path, method);
   const body = response.headers.get("Content-Type") === "application/json" ? await response.json() : undefined;
   if (!response.ok) throw new AdminError(response.status, body?.message ?? `status ${response.status}`);
   return body;

@@ -5,6 +5,7 @@ import { getElement, handleButtons } from "./dom.js";
 import { AdminError, callAdmin, hasToken, storeToken } from "./status-api.js";
 import { startDevPanel } from "./status-dev.js";
 import { Region } from "./status-region.js";
+import { refreshThumbnails } from "./status-thumbnails.js";
 import { renderStatus } from "./status-view.js";
 
 const TICK_INTERVAL_MS = 200;
@@ -50,6 +51,7 @@ async function startPolling(): Promise<void> {
     renderPage();
   });
   document.querySelector("main")!.oninput = renderPage;
+  refreshThumbnails(() => regions[0].overview, () => selected.overview);
   setInterval(() => {
     if (document.hidden) return;
     for (const region of regions) region.refreshOverview(region === selected).then((hasFetched) => hasFetched && renderPage());

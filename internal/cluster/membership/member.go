@@ -25,6 +25,7 @@ const (
 	RoleRelay   Role = "relay"
 	RoleGateway Role = "gateway"
 	RoleStore   Role = "store"
+	RoleEgress  Role = "egress"
 )
 
 // Member describes a node. Its JSON form is the gossip metadata, which is limited to 512 bytes.

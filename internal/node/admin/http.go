@@ -94,7 +94,7 @@ func writeResult(writer http.ResponseWriter, result any, err error) {
 	if accepted, ok := result.(acceptedResult); ok {
 		status, result = http.StatusAccepted, accepted.body
 	}
-	switch {
+	switch image, isImage := result.(jpegResult); {
 	case err != nil:
 		apiError := &rpc.Error{Status: http.StatusServiceUnavailable, Message: err.Error()}
 		errors.As(err, &apiError)
@@ -102,6 +102,10 @@ func writeResult(writer http.ResponseWriter, result any, err error) {
 		if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
 			writer.Header().Set("Retry-After", strconv.Itoa(max(1, int(math.Ceil(apiError.RetryAfter.Seconds())))))
 		}
+	case isImage:
+		writer.Header().Set("Content-Type", "image/jpeg")
+		_, _ = writer.Write(image) // The client has left.
+		return
 	case result == nil:
 		writer.WriteHeader(http.StatusNoContent)
 		return

@@ -114,6 +114,54 @@ paths:
       responses:
         "204": {$ref: "#/components/responses/Stored"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/shows/{show}/thumbnail.jpg:
+    get:
+      operationId: getThumbnail
+      summary: Return a recent picture of a live show, from the region's egress servers.
+      parameters:
+        - $ref: "#/components/parameters/Show"
+        - {name: width, in: query, schema: {type: integer, minimum: 16, maximum: 4096}}
+      responses:
+        "200":
+          description: The picture, which is never enlarged.
+          content: {image/jpeg: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/shows/{show}/recordings:
+    get:
+      operationId: listRecordings
+      summary: List a show's recordings, oldest first.
+      parameters:
+        - $ref: "#/components/parameters/Show"
+      responses:
+        "200":
+          description: The recordings in the storage of the region's egress servers.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [recordings]
+                properties:
+                  recordings:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, state, start_time, end_time]
+                      properties:
+                        id: {type: string}
+                        state: {type: string, enum: [recording, ready]}
+                        start_time: {type: string, format: date-time}
+                        end_time: {type: string, format: date-time}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/shows/{show}/recordings/{id}:
+    delete:
+      operationId: deleteRecording
+      summary: Delete a recording. One that is not ready gives 409.
+      parameters:
+        - $ref: "#/components/parameters/Show"
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "204": {description: The recording's media is removed from the storage.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/shows/{show}/audience:
     get:
       operationId: getAudience
@@ -298,7 +346,7 @@ components:
       type: object
       properties:
         name: {type: string}
-        role: {type: string, enum: [gateway, relay, store]}
+        role: {type: string, enum: [gateway, relay, store, egress]}
         region: {type: string}
         version: {type: string}
         time: {type: string, format: date-time, description: The node's wall clock.}

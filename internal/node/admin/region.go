@@ -14,6 +14,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/egress"
 	"github.com/liverelay/liverelay/internal/shows/audience"
 	"github.com/liverelay/liverelay/internal/shows/succession"
 )
@@ -33,6 +34,7 @@ type Region struct {
 	Registry       Registry
 	Audience       *audience.Collector
 	Routes         *route.Table
+	Egress         egress.Client
 	// Revoke and FindShowEnd are those of revocation.List.
 	Revoke      func(context.Context, revocation.Entry) error
 	FindShowEnd func(show string) (succession.End, bool)
@@ -60,6 +62,10 @@ func (r *Region) listEndpoints() map[string]func(*http.Request) (any, error) {
 		"GET /v1/sessions":                   r.listSessions,
 		"DELETE /v1/sessions/{id}":           r.revokeSession,
 		"POST /v1/revocations":               r.createRevocation,
+
+		"GET /v1/shows/{show}/thumbnail.jpg":      r.callEgress(getThumbnail),
+		"GET /v1/shows/{show}/recordings":         r.callEgress(listRecordings),
+		"DELETE /v1/shows/{show}/recordings/{id}": r.callEgress(deleteRecording),
 	}
 }
 

@@ -12,6 +12,7 @@ const (
 	RoleGateway Role = "gateway"
 	RoleRelay   Role = "relay"
 	RoleStore   Role = "store"
+	RoleEgress  Role = "egress"
 )
 
 // StoreReplicaCount is the number of ticket store replicas in a region.
@@ -30,6 +31,7 @@ type Config struct {
 	Relay   Relay    `yaml:"relay"`
 	Store   Store    `yaml:"store"`
 	Shows   Shows    `yaml:"shows,omitempty"`
+	Egress  Egress   `yaml:"egress"`
 	Testing *Testing `yaml:"testing,omitzero"`
 }
 
@@ -166,7 +168,8 @@ func New() *Config {
 			Capacity: 6000, MaxShows: 4096, MaxHosts: 4096, MaxCacheMiB: 2048, FanOut: 20, GSO: true,
 			DrainTimeout: 30 * time.Second, SessionLifetime: 12 * time.Hour, TicketLifetime: 10 * time.Minute,
 		},
-		Store: Store{Index: -1},
+		Store:  Store{Index: -1},
+		Egress: Egress{FFmpeg: "ffmpeg", MaxQueueMiB: 10240, MaxLiveShows: 1000},
 	}
 }
 

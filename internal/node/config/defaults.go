@@ -12,6 +12,7 @@ import (
 
 const (
 	defaultGatewayPort = 8443
+	defaultEgressPort  = 8444
 	defaultMediaPort   = 7800
 	defaultStorePort   = 7830
 )
@@ -20,6 +21,7 @@ var defaultPorts = map[Role]struct{ gossip, rpc, admin uint16 }{
 	RoleRelay:   {7810, 7811, 7812},
 	RoleGateway: {7820, 7821, 7822},
 	RoleStore:   {0, 7831, 7832},
+	RoleEgress:  {7850, 7851, 7852},
 }
 
 // applyDefaults fills the values that depend on the role or on other keys.
@@ -34,6 +36,7 @@ func (c *Config) applyDefaults(role Role) {
 	c.RPC.Advertise.setAdvertiseDefault(c.RPC.Listen, nodeIP)
 	c.Admin.Listen.setDefault(netip.MustParseAddr("127.0.0.1"), ports.admin)
 	c.Gateway.Listen.setDefault(wildcard, defaultGatewayPort)
+	c.Egress.Listen.setDefault(wildcard, defaultEgressPort)
 	c.Store.Listen.setDefault(nodeIP, defaultStorePort)
 
 	c.Relay.Listen.setDefault(wildcard, defaultMediaPort)

@@ -154,6 +154,7 @@ func (c *Config) listPaths() []*string {
 		&c.Node.KeyFile, &c.Node.StateDirectory, &c.Tokens.PublicKeyFile, &c.Admin.TokenFile,
 		&c.Gateway.TLSCertificateFile, &c.Gateway.TLSKeyFile, &c.Store.Directory,
 		&c.Admin.BackendTokenFile, &c.Admin.ReadTokenFile, &c.Gateway.WebhookSecretFile,
+		&c.Egress.TLSCertificateFile, &c.Egress.TLSKeyFile, &c.Egress.Directory, &c.Egress.S3KeyFile,
 	}
 	if c.Testing != nil {
 		paths = append(paths, &c.Testing.HistoryFile)

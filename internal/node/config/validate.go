@@ -60,6 +60,9 @@ func (c *Config) validate(role Role) error {
 	case RoleRelay:
 		c.validateMember(&v)
 		c.validateRelay(&v)
+	case RoleEgress:
+		c.validateMember(&v)
+		c.validateEgress(&v)
 	case RoleStore:
 		v.require(c.Store.Index >= 0 && c.Store.Index < StoreReplicaCount, "store.index must be 0, 1 or 2: this replica's index in store.addresses")
 		v.require(c.Store.Directory != "", "store.directory is required")
@@ -139,12 +142,16 @@ func (c *Config) validateGateway(v *validator) {
 		"gateway.webhook_url and gateway.webhook_secret_file must be set together")
 	v.require(gateway.WebhookURL == "" || isAuthenticatedURL(gateway.WebhookURL),
 		"gateway.webhook_url is invalid, expected an https URL, or http on loopback")
-	if gateway.PlainHTTP {
-		v.require(gateway.TLSCertificateFile == "" && gateway.TLSKeyFile == "", "gateway.plain_http excludes gateway.tls_certificate_file and gateway.tls_key_file")
+	v.checkTLS("gateway", gateway.PlainHTTP, gateway.TLSCertificateFile, gateway.TLSKeyFile)
+}
+
+func (v *validator) checkTLS(section string, isPlainHTTP bool, certificateFile, keyFile string) {
+	if isPlainHTTP {
+		v.require(certificateFile == "" && keyFile == "", "%s.plain_http excludes %[1]s.tls_certificate_file and %[1]s.tls_key_file", section)
 		return
 	}
-	v.require(gateway.TLSCertificateFile != "" && gateway.TLSKeyFile != "",
-		"gateway.tls_certificate_file and gateway.tls_key_file are required; behind a proxy that terminates TLS, set gateway.plain_http instead")
+	v.require(certificateFile != "" && keyFile != "",
+		"%s.tls_certificate_file and %[1]s.tls_key_file are required; behind a proxy that terminates TLS, set %[1]s.plain_http instead", section)
 }
 
 func (c *Config) validateRelay(v *validator) {

@@ -49,7 +49,7 @@ func Run(ctx context.Context, options Options) error {
 	runContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	cluster, err := localcluster.New(localcluster.Options{
-		Executable: options.Executable, Directory: options.StateDirectory,
+		Executable: options.Executable, Directory: options.StateDirectory, Regions: []localcluster.Region{planRegion()},
 		OnExit: func(node *localcluster.Node, err error) {
 			if runContext.Err() == nil {
 				options.Logger.Warn("node exited", "node", node.Name, "error", err, "log", node.GetLogPath())

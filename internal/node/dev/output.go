@@ -16,6 +16,7 @@ type ClusterFile struct {
 	PlayerURL  string      `json:"player_url"`
 	StatusURL  string      `json:"status_url"`
 	RTMPURL    string      `json:"rtmp_url,omitempty"`
+	EgressURL  string      `json:"egress_url,omitempty"`
 	Nodes      []NodeEntry `json:"nodes"`
 }
 
@@ -32,6 +33,7 @@ type NodeEntry struct {
 func (e *environment) describeCluster() ClusterFile {
 	file := ClusterFile{
 		GatewayURL: e.cluster.GetGatewayURL(), PlayerURL: e.demo.playerURL, StatusURL: e.statusURL, RTMPURL: e.rtmpURL,
+		EgressURL: e.getEgressURL(),
 	}
 	for _, node := range e.cluster.Nodes {
 		file.Nodes = append(file.Nodes, NodeEntry{node.Name, node.Role, node.GetPID(), node.GetAdminURL(), node.IsRunning(), node.Config.Relay.Listen.Port()})
@@ -71,6 +73,9 @@ Or from a camera:
 Play the show "live":
   %s
 
+HLS and a thumbnail of the demo show:
+  %s
+
 Status page, where you can kill and restart nodes while the video plays:
   %s
 
@@ -86,7 +91,7 @@ func (e *environment) printInstructions() error {
 	fmt.Fprintf(&text, instructionsFormat, gatewayURL, e.StateDirectory, e.demo.playerURL, e.live.publisherToken, e.getWHIPURL(e.live),
 		e.describeIngest(), gateway.BuildPublishURL(gatewayURL, e.live.name, e.live.publisherToken)+
 			"&viewer_token="+e.live.viewerToken,
-		e.live.playerURL, e.statusURL)
+		e.live.playerURL, e.describeEgress(), e.statusURL)
 	_, err := text.WriteTo(e.Output)
 	return err
 }

@@ -26,6 +26,7 @@ type Region struct {
 	RelayCount   int // At least 1.
 	OriginCount  int // Additional relays with origin_only.
 	GatewayCount int
+	EgressCount  int // They share the directory "recordings" as their storage.
 	// ZoneCount, if positive, puts the nodes of each kind into that many zones in turn.
 	ZoneCount int
 }

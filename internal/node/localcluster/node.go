@@ -73,6 +73,9 @@ func (n *Node) GetGatewayURL() string {
 	return "https://" + n.Config.Gateway.Listen.String()
 }
 
+// GetEgressURL returns the base URL of an egress server without TLS.
+func (n *Node) GetEgressURL() string { return "http://" + n.Config.Egress.Listen.String() }
+
 // ReadLogTail returns the last lineCount lines of the log.
 func (n *Node) ReadLogTail(lineCount int) string {
 	log, err := os.ReadFile(n.GetLogPath())

@@ -47,6 +47,7 @@ func (c *Cluster) addRegion(region Region) error {
 		{"relay", config.RoleRelay, region.RelayCount},
 		{"origin", config.RoleRelay, region.OriginCount},
 		{"gateway", config.RoleGateway, region.GatewayCount},
+		{"egress", config.RoleEgress, region.EgressCount},
 	} {
 		for index := range group.count {
 			name := fmt.Sprintf("%s-%d", group.name, index+1)
@@ -98,6 +99,9 @@ func (c *Cluster) addNode(node *Node, index int) error {
 	case config.RoleRelay:
 		relay := &node.Config.Relay
 		relay.Listen, relay.Advertise, relay.BackboneAdvertise = ports.service, []config.Address{ports.service}, ports.service
+	case config.RoleEgress:
+		egress := &node.Config.Egress
+		egress.Listen, egress.PlainHTTP, egress.Directory = ports.service, true, filepath.Join(c.options.Directory, "recordings")
 	case config.RoleStore:
 		store := &node.Config.Store
 		store.Index, store.Listen, store.Directory = index, ports.service, filepath.Join(node.Directory, "data")

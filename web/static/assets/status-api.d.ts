@@ -1,7 +1,7 @@
 /** The part of the admin API (internal/node/admin/openapi.yaml) that the status page uses. */
 export interface NodeStatus {
     name: string;
-    role: "gateway" | "relay" | "store";
+    role: "gateway" | "relay" | "store" | "egress";
     time: string;
     ready: boolean;
     not_ready_reason?: string;
@@ -71,4 +71,5 @@ export declare class AdminError extends Error {
 /** Keeps the admin token until the tab closes. */
 export declare function storeToken(token: string): void;
 export declare function hasToken(): boolean;
+export declare function fetchAdmin(path: string, method?: string): Promise<Response>;
 export declare function callAdmin<Result>(path: string, method?: string): Promise<Result>;

@@ -14,14 +14,18 @@ export function storeToken(token) {
 export function hasToken() {
     return Boolean(sessionStorage.getItem("admin-token"));
 }
-export async function callAdmin(path, method = "GET") {
-    var _a, _b;
+export async function fetchAdmin(path, method = "GET") {
+    var _a;
     const token = (_a = sessionStorage.getItem("admin-token")) !== null && _a !== void 0 ? _a : "";
     if (/[^ -~]/.test(token))
         throw new AdminError(401, "the admin token must be printable ASCII");
-    const response = await fetchWithTimeout(`../v1/${path}`, { method, headers: { Authorization: `Bearer ${token}` } }, REQUEST_TIMEOUT_MS);
+    return fetchWithTimeout(`../v1/${path}`, { method, headers: { Authorization: `Bearer ${token}` } }, REQUEST_TIMEOUT_MS);
+}
+export async function callAdmin(path, method = "GET") {
+    var _a;
+    const response = await fetchAdmin(path, method);
     const body = response.headers.get("Content-Type") === "application/json" ? await response.json() : undefined;
     if (!response.ok)
-        throw new AdminError(response.status, (_b = body === null || body === void 0 ? void 0 : body.message) !== null && _b !== void 0 ? _b : `status ${response.status}`);
+        throw new AdminError(response.status, (_a = body === null || body === void 0 ? void 0 : body.message) !== null && _a !== void 0 ? _a : `status ${response.status}`);
     return body;
 }

@@ -4,6 +4,7 @@ import { getElement, handleButtons } from "./dom.js";
 import { AdminError, callAdmin, hasToken, storeToken } from "./status-api.js";
 import { startDevPanel } from "./status-dev.js";
 import { Region } from "./status-region.js";
+import { refreshThumbnails } from "./status-thumbnails.js";
 import { renderStatus } from "./status-view.js";
 const TICK_INTERVAL_MS = 200;
 const RETRY_DELAY_MS = 1000;
@@ -45,6 +46,7 @@ async function startPolling() {
         renderPage();
     });
     document.querySelector("main").oninput = renderPage;
+    refreshThumbnails(() => regions[0].overview, () => selected.overview);
     setInterval(() => {
         if (document.hidden)
             return;
