@@ -149,6 +149,16 @@ func TestHostsAndEventsSurviveTheLossOfAZoneAndARegion(t *testing.T) {
 			t.Errorf("%s = %v, expected only finite samples", metric, statistics)
 		}
 	}
+	for _, check := range result.Audit {
+		if check.CheckedCount == 0 && slices.Contains(backendChecks, check.Name) {
+			t.Errorf("the audit had no evidence for %s", check.Name)
+		}
+	}
+	for _, metric := range []string{"cue_post_ms", "audience_ms"} {
+		if statistics := result.Metrics[metric]; statistics["count"] == 0 || math.IsInf(float64(statistics["p50"]), 1) {
+			t.Errorf("%s = %v, expected most calls to get a 2xx", metric, statistics)
+		}
+	}
 	resources := result.Runs[0].Resources
 	if resources.BackboneMediaBytes == 0 || resources.BackboneControlBytes == 0 || resources.ControlTraffic["store"].Mean == 0 {
 		t.Errorf("resources = %+v, expected traffic between regions and from the stores", resources)
