@@ -125,6 +125,6 @@ func TestStatusPageSaysWhatEachLossMeansForViewers(t *testing.T) {
 	cluster.GetNode("store-2").Kill()
 	cluster.GetNode("relay-1").Kill()
 	waitForPageText(t, page, `(?s)Status\s+Outage: no relay serves viewers.*no quorum\. You cannot revoke.*no leader.*You cannot post cues`)
-	waitForValue(t, page, severities, "outage,degraded,minor")
+	waitForValue(t, page, severities, "outage,degraded,degraded,minor")
 	checkLayout(t, page, "status-outage")
 }
