@@ -1,0 +1,78 @@
+# The registry's state machine and protocol
+
+Until 0.3.1, each node inferred a show's publisher and state from broadcast records. Every fix added a case: `webhook` grew from
+624 to 1,311 lines, `origin` from 978 to 2,186 and `showlog` from 503 to 1,330, and over 20 of 52 bugs came from such fixes.
+Every node held all cues of 12 hours, at most 1,000,000, which capped a deployment at 23 cues a second. The target is 5,000.
+
+[consensus](consensus.md) covers the Raft group. This entry covers what runs on it: `internal/shows/state` and `internal/shows/registry`.
+
+## One group
+
+| Option | Gives up | Outcome |
+|---|---|---|
+| Leaderless, as before | One order of events, publishers and cue IDs | Both sides of a partition act, and repeat webhooks to outrank each other. |
+| A group per region, and a directory | A dead region's latest cues and events | A failover within seconds needs a lease of seconds, so a cut-off region loses its shows here too. It buys only throughput, and adds a handover. |
+| **One global group** | Cues and webhooks without a majority | Chosen. Media stays outside: a relay starts a publisher at once, and the group confirms later. |
+
+Only the last was built, first as a model without Raft (20,000 seeds). Without the relay's provisional starts, 896 of 1,000 seeds
+failed. With publishers in the order of their commits instead of their offers, 441 did.
+
+## Decisions
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| Finding the leader | A client opens a stream to every voter, and only the leader speaks. A follower forwards the stream after 1 s. | Redirects need a retry loop during each election. Without forwarding, one cut link between two regions would end shows that play. |
+| Lost reports | Each new stream starts with all reports. After a suspicion or an expiry, the leader closes the stream to get them. | Repeating every report with each heartbeat grows with the number of shows. |
+| A call whose stream breaks | 503, and never a repetition. The leader drops a command after its caller's deadline. | A repeated deletion or a delayed bid would undo a later one that was confirmed. |
+| Deadlines | Only `AdvanceTime` handles them, and a new leader waits 5 s before the first. | If any command did, the first one after an outage would end the shows whose publishers had returned meanwhile. |
+| The clock | The leader's region time, but after a leader with a fast clock it continues from the log and runs 5% slower. | A clock that only never decreases stands still for as long as it was ahead, and no show ends. |
+| Webhook retries | The leader lends an event for as long as the gateway's stream lasts, and schedules each retry, at another gateway if it can. | With retries at the gateway, events that the backend always refuses fill its window. |
+| Video events | `Sequence` is 0, and they have their own `VideoSequence`. | With the next sequence, an existing backend would drop a delayed `show.live`. |
+| A late end | It covers offers up to its time. If the next show is live, its event gets a sequence below that show's. Each setting has its own time. | One time for all settings let an early `record` survive with the next show's delay. |
+| Encoding | CBOR, with numeric keys in our own types | A hand-written codec might save most of the 2 µs of decoding, 1% of a core at the target, for about 150 lines and a parser of our own. Not built. |
+| Snapshots | Copy-on-write B-trees, and an epoch per show | A copy of each show on every cue allocates; a copy of a map stops the applier for its whole size. |
+
+### Used cue IDs
+
+Twelve hours at the target are 216 million IDs. They are kept as 64-bit hashes in a series of open-addressed tables without
+pointers, 14 bytes a slot. Only the newest table changes, and the oldest goes as a whole. Sixteen tables (235 MB) hold 12 hours
+up to about 270 cues a second, and 39 minutes at 5,000. An ID enters when its cue leaves the show, so a replaced bid with a
+lifetime of 12 hours costs no more than a short one.
+
+A slot also has 31 bits of the content's hash. Without them, the repetition of a bid that got 503 and was then replaced would
+get 409, which promises that nothing was changed. A hash of 48 bits would refuse about 20 new IDs a day.
+
+A lookup misses the cache once per table, which was 32% of the benchmark's time. With a prefetch of all slots first, a cue took
+12.6 µs instead of 17.1 µs. Those are single runs of different lengths on a busy machine.
+
+## Measurements
+
+On 3 shared cores of a 2.8 GHz Xeon, with the machine's load near 40 on 32 cores.
+
+| Benchmark | Result |
+|---|---|
+| `state.BenchmarkMarketplace -cue-duration 2h`: a day of 100,000 shows with no event delivered, and 36 million cues in its last 2 hours | 342 MiB live, 747 MiB peak. 12.6 µs a cue, with its encoding: 6% of a core. Snapshots of 257 MiB stop the applier for at most 81 ms. |
+| `registry.BenchmarkTargetLoad`: five voters, 20 origins and two gateways in one process, 80 ms apart, with 5,000 cues and 1,000 starts a second | TARGETLOAD |
+
+The limit for a post is three round trips, 240 ms: to the leader, to the majority and to the origin. A whole day of cues would
+take 90 minutes, and was not run. The IDs reach their limit after 42 minutes.
+
+## The simulation
+
+`TestSimulation` runs 3 or 5 real voters, the real clients and `succession.Situation` for 3 minutes of faults and 100 s without:
+partitions of regions, nodes and links, pauses, crashes, lost disks, and faults of the media alone. Porcupine checks the
+histories of cue IDs, of a key, and of ends. A seed fixes the faults, but not the order of goroutines. SIMRESULT
+
+What it and the unit tests found:
+
+- **A relay that lost only the voters alternated with a standby,** four times a second. It took the show because the registry was
+  silent, and the registry gave it back. The model had missed that, because its partitions cut routes and registry together. The
+  relay now yields to a standby whose revision, which is a time, falls within its own silence.
+- A post got 204 although the origin was only cut off, once its session had expired in a region that was reachable. It gets 202.
+- A thousand standbys of one show stopped the applier for 5.7 s. A show now has at most 32 open connections.
+- Lost regions were first kept per show, so a show that had moved out of a dead region waited 10 minutes for its end.
+
+Wrong guesses in the test itself: one model for IDs and keys made Porcupine time out, because each 503 doubles its states. And the
+first check of the winner did not allow that an encoder which was absent when the next one arrived returns as a later publisher.
+
+The model's limit remains. If a relay crashes before it reports a publisher, nothing tells that encoder's restart from a later publisher.
