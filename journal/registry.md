@@ -52,16 +52,20 @@ On 3 shared cores of a 2.8 GHz Xeon, with the machine's load near 40 on 32 cores
 | Benchmark | Result |
 |---|---|
 | `state.BenchmarkMarketplace -cue-duration 2h`: a day of 100,000 shows with no event delivered, and 36 million cues in its last 2 hours | 342 MiB live, 747 MiB peak. 12.6 µs a cue, with its encoding: 6% of a core. Snapshots of 257 MiB stop the applier for at most 81 ms. |
-| `registry.BenchmarkTargetLoad`: five voters, 20 origins and two gateways in one process, 80 ms apart, with 5,000 cues and 1,000 starts a second | TARGETLOAD |
+| `registry.BenchmarkTargetLoad`: five voters, 20 origins and two gateways in one process, 80 ms apart, with 5,000 cues and 1,000 starts a second | Three runs: 1.2 to 1.3 cores for all nodes. Posts take 248 to 249 ms at p50, and 271 to 315 ms at p99. All 20,000 webhooks arrive once. A list of 20,000 shows takes 200 ms and about 50 ms of CPU (271 ms in one run). |
 
 The limit for a post is three round trips, 240 ms: to the leader, to the majority and to the origin. A whole day of cues would
 take 90 minutes, and was not run. The IDs reach their limit after 42 minutes.
+
+A pause of 2 ms after each message of a stream, to batch more, added 3 ms at p50 and gave no clear gain: 1.0 to 1.3 cores in three
+alternating runs. It was removed. That network is in memory, so the pause might still save system calls on real sockets.
 
 ## The simulation
 
 `TestSimulation` runs 3 or 5 real voters, the real clients and `succession.Situation` for 3 minutes of faults and 100 s without:
 partitions of regions, nodes and links, pauses, crashes, lost disks, and faults of the media alone. Porcupine checks the
-histories of cue IDs, of a key, and of ends. A seed fixes the faults, but not the order of goroutines. SIMRESULT
+histories of cue IDs, of a key, and of ends. A seed fixes the faults, but not the order of goroutines. It fails without
+any one of the 25 rules in `mutation_test.go`. Four of those mutants survived its first version, which judged mostly the final state.
 
 What it and the unit tests found:
 

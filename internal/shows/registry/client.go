@@ -160,18 +160,7 @@ func (c *Client) runStream(ctx context.Context) error {
 			}
 		})
 	})
-	tasks.Go(func() {
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-c.wake:
-				if stream.Send(state.Encode(c.takeOutput())) != nil {
-					stream.Close()
-				}
-			}
-		}
-	})
+	tasks.Go(func() { sendMessages(ctx, stream, c.wake, c.takeOutput) })
 	for {
 		message, err := receiveMessage[leaderMessage](stream, state.SessionTimeout)
 		if err != nil {

@@ -164,18 +164,7 @@ func (l *leadership) serveClient(ctx context.Context, stream *rpc.Stream, messag
 	client := &servedClient{stream: stream, wake: make(signal, 1), changedShows: map[string]bool{}}
 	defer l.removeClient(client)
 	client.wake.raise()
-	go func() {
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-client.wake:
-				if stream.Send(state.Encode(l.takeOutput(client))) != nil {
-					stream.Close()
-				}
-			}
-		}
-	}()
+	go sendMessages(ctx, stream, client.wake, func() leaderMessage { return l.takeOutput(client) })
 	for encoded := range messages {
 		var message clientMessage
 		if err := state.Decode(encoded, &message); err != nil {

@@ -37,5 +37,5 @@ var mutations = []testtool.Mutation{
 }
 
 func TestSimulationFailsWithoutEachRule(t *testing.T) {
-	testtool.CheckMutations(t, mutations, "-run", "^TestSimulation$", "-seeds", "60")
+	testtool.CheckMutations(t, mutations, "-run", "^TestSimulation$", "-seeds", "200")
 }

@@ -3,6 +3,7 @@
 package registry
 
 import (
+	"context"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
@@ -106,7 +107,22 @@ func receiveMessage[Message any](stream *rpc.Stream, idleTimeout time.Duration) 
 	return message, err
 }
 
-// signal wakes the one goroutine that sends a stream's messages. It has a capacity of 1.
+// sendMessages sends the result of takeOutput after each signal, until ctx ends. What accumulates during one
+// Send goes into the next message.
+func sendMessages[Message any](ctx context.Context, stream *rpc.Stream, wake signal, takeOutput func() Message) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-wake:
+			if stream.Send(state.Encode(takeOutput())) != nil {
+				stream.Close()
+			}
+		}
+	}
+}
+
+// signal wakes sendMessages. It has a capacity of 1.
 type signal chan struct{}
 
 func (s signal) raise() {
