@@ -41,11 +41,11 @@ func FuzzMessages(f *testing.F) {
 
 func TestSlowSampleDoesNotMoveTheClock(t *testing.T) {
 	var clock clockEstimate
-	local, offset := time.Now(), time.Hour
+	local, offset, delay := time.Now(), time.Hour, 40*time.Millisecond
 	// The first and the last request are delayed on their way, which a client cannot tell from a late answer.
-	for _, delays := range [][2]time.Duration{{900, 40}, {40, 40}, {900, 40}} {
-		arrivalTime := local.Add(delays[0] * time.Millisecond)
-		receiveTime := arrivalTime.Add(delays[1] * time.Millisecond)
+	for _, requestDelay := range []time.Duration{900 * time.Millisecond, delay, 900 * time.Millisecond} {
+		arrivalTime := local.Add(requestDelay)
+		receiveTime := arrivalTime.Add(delay)
 		clock.addSample(local, receiveTime, arrivalTime.Add(offset))
 		local = receiveTime
 	}

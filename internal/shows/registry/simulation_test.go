@@ -283,7 +283,9 @@ func (s *simulation) injectFault(random *rand.Rand) {
 		startFault("d-relay", "pauses", s.auctionOrigin.process.Pause)
 	case 18:
 		s.log("%s loses only the voters", r.name)
-		s.cutLinks(func(from, to string) bool { return (from == r.name || to == r.name) && strings.Contains(from+to, "voter") })
+		s.cutLinks(func(from, to string) bool {
+			return (from == r.name || to == r.name) && strings.Contains(from+to, "voter")
+		})
 	default:
 		s.changeShow(random, s.shows[random.IntN(2)], endTime)
 	}
