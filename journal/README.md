@@ -62,6 +62,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [ticket-store](ticket-store.md): log, batching and recovery
 - [store-leaderless-or-raft](store-leaderless-or-raft.md): the comparison with Raft
 - [consensus](consensus.md): the registry's Raft group, and voters with old disks
+- [registry](registry.md): one authority for publishers, state, cues and events, and its simulation
 
 ## Fleet and operation
 
