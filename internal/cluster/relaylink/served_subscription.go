@@ -63,6 +63,8 @@ type servedSubscription struct {
 	nextPositions [media.TrackCount]media.Position
 	nextNumbers   [media.TrackCount]frameNumber
 	queues        [trackClassCount]fragmentQueue
+	// drainedCounts is the stream's CountAppends at the latest search that found no frame of the class.
+	drainedCounts [trackClassCount]uint64
 }
 
 func (s *servedSubscription) activate(now time.Time, source Source, request *subscribeRequest) {
@@ -147,7 +149,8 @@ func (s *servedSubscription) awaitsFirstVideo(now time.Time) bool {
 // It returns that queue.
 func (s *servedSubscription) fillQueue(class trackClass, minVideoTime time.Time) *fragmentQueue {
 	queue := &s.queues[class]
-	if queue.hasFragment() {
+	appendCount := s.stream.CountAppends(class == classVideo)
+	if queue.hasFragment() || appendCount == s.drainedCounts[class] {
 		return queue
 	}
 	var oldest *media.Frame
@@ -164,6 +167,7 @@ func (s *servedSubscription) fillQueue(class trackClass, minVideoTime time.Time)
 		}
 	}
 	if oldest == nil {
+		s.drainedCounts[class] = appendCount
 		return queue
 	}
 	queue.startFrame(oldest, s.nextNumbers[oldest.Track])
