@@ -70,7 +70,7 @@ func (s *Sender) sendBundle(
 		payload = append(payload, mediaChunk...)
 		packet.transferCount++
 	}
-	payload = s.appendAudioCopies(now, payload, firstID, sizeLimit)
+	payload, uncopiedID, hasAllCopies := s.appendAudioCopies(now, payload, firstID-1, sizeLimit)
 	needsCopy := s.shouldCopyBundle()
 	if s.isFullyPadded && (t != nil || isBeforeHint || needsCopy) {
 		payload = s.padFully(payload)
@@ -78,6 +78,9 @@ func (s *Sender) sendBundle(
 	packet.size = uint16(chunk.PacketOverhead + len(payload))
 	header := s.buildHeader(now, chunk.TypeChunk)
 	s.recordPacket(writer.WriteRTP(header, payload), packet)
+	if !hasAllCopies {
+		s.sendAudioCopies(now, writer, uncopiedID)
+	}
 	if needsCopy && int(packet.size) <= s.getByteLimit(writer) {
 		s.statistics.ParityPacketCount++
 		s.degradation.paddingByteCount += uint64(packet.size)

@@ -8,6 +8,7 @@ import (
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/chunk"
 	"github.com/liverelay/liverelay/internal/transport"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // This file spends parity, audio copies and picture quality where repairs would miss a deadline.
@@ -84,20 +85,42 @@ func (s *Sender) countAudioCopies(now time.Duration, frame *media.Frame) (count 
 	return min(count, max(spareBitrate, 0)/(s.config.Stream.GetBitrate(media.AudioTrack)+1))
 }
 
-// appendAudioCopies appends the unconfirmed frames before the transfer firstID to payload, up to sizeLimit bytes.
-func (s *Sender) appendAudioCopies(now time.Duration, payload []byte, firstID uint16, sizeLimit int) []byte {
+// appendAudioCopies appends to payload the unconfirmed frames that need a copy, from the transfer lastID backward, up to
+// sizeLimit bytes. nextID is the transfer that did not fit, if isComplete is false.
+func (s *Sender) appendAudioCopies(
+	now time.Duration, payload []byte, lastID uint16, sizeLimit int,
+) (extended []byte, nextID uint16, isComplete bool) {
 	queue := &s.queues[kindAudio]
-	copyCount := s.countAudioCopies(now, queue.getTransfer(firstID).frame)
-	for id := firstID - 1; ; id-- {
-		earlier := queue.getTransfer(id)
-		if earlier == nil || int(earlier.copyCount) >= copyCount || earlier.payloadType != chunk.TypeChunk ||
-			earlier.dataCount != 1 || len(payload)+int(earlier.datagramSize) > sizeLimit {
-			return payload
-		}
-		if earlier.copyCount++; !earlier.isComplete() {
-			payload = append(payload, chunk.GetChunks(earlier.frame)[0]...)
-		}
+	if !s.followsDeadline() || queue.getTransfer(lastID) == nil {
+		return payload, 0, true
 	}
+	copyCount := s.countAudioCopies(now, queue.getTransfer(lastID).frame)
+	for id := lastID; ; id-- {
+		t := queue.getTransfer(id)
+		switch {
+		case t == nil || int(t.copyCount) >= copyCount || t.payloadType != chunk.TypeChunk || t.dataCount != 1:
+			return payload, id, true
+		case t.isComplete():
+		case len(payload)+int(t.datagramSize) > sizeLimit:
+			return payload, id, false
+		default:
+			payload = append(payload, chunk.GetChunks(t.frame)[0]...)
+		}
+		t.copyCount++
+	}
+}
+
+// sendAudioCopies sends a packet that has only copies, from the transfer lastID backward. It reports whether any was due.
+func (s *Sender) sendAudioCopies(now time.Duration, writer transport.PacketWriter, lastID uint16) bool {
+	buffer := payloadPool.Get().(*[maxPayloadSize]byte)
+	defer payloadPool.Put(buffer)
+	payload, _, _ := s.appendAudioCopies(now, buffer[:0], lastID, min(s.getByteLimit(writer), udpio.SafeDatagramSize))
+	if len(payload) > 0 {
+		s.statistics.ParityPacketCount++
+		packet := sentPacket{sendTime: now, size: uint16(chunk.PacketOverhead + len(payload))}
+		s.recordPacket(writer.WriteRTP(s.buildHeader(now, chunk.TypeChunk), payload), packet)
+	}
+	return len(payload) > 0
 }
 
 // computeHeadroom returns the multiple of a rendition's bitrate with which its keyframes arrive in time.
