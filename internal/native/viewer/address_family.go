@@ -104,7 +104,7 @@ func (r *recovery) appendOwnRelay(targets []target) []target {
 // followOwnRelay moves the restarts to the address of answered, if that is their relay's in the other family. It
 // reports whether it is.
 func (r *recovery) followOwnRelay(now time.Time, answered target) bool {
-	if answered.id != r.relay.id || !r.needsRestart() || r.relayState != relayServing || r.restart == nil ||
+	if answered.id != r.relay.id || !r.needsRestart() || r.state.relay != relayServing || r.restart == nil ||
 		familyOf(answered.address) == familyOf(r.restart.subject.Path.Remote) {
 		return false
 	}

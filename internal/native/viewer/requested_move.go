@@ -16,21 +16,9 @@ const (
 	failedMoveDelay = 2 * time.Second
 )
 
-// handleMoveRequest starts or prolongs the move that a redirect notice asks for.
-func (r *recovery) handleMoveRequest(now time.Time) {
-	r.requireMove(now, relayDraining)
-	if r.moveExpiry.IsZero() {
-		r.moveRequestTime = now
-	}
-	r.moveExpiry = now.Add(moveRequestLifetime)
-	if len(r.candidates) > 0 {
-		r.decisionTime = now
-	}
-}
-
 // isConnectionWorking reports whether the viewer can stay at its relay for now.
 func (r *recovery) isConnectionWorking() bool {
-	return r.engine.current != nil && r.path == pathConfirmed
+	return r.engine.current != nil && r.state.path == pathConfirmed
 }
 
 // postponeMove forgets the present offers of other relays, and asks for new ones after failedMoveDelay.
@@ -42,13 +30,13 @@ func (r *recovery) postponeMove(now time.Time) {
 
 // isMoveRequested reports whether the viewer moves only because its working relay has asked for that.
 func (r *recovery) isMoveRequested() bool {
-	return r.relayState == relayDraining && r.path == pathConfirmed
+	return r.state.isAskedToMove() && r.state.path == pathConfirmed
 }
 
 // isMoveOptional reports whether the relay has not yet insisted on a requested move. Such a move needs a target with
 // spare capacity, and stays in the region.
 func (r *recovery) isMoveOptional() bool {
-	return r.isMoveRequested() && r.moveExpiry.Sub(r.moveRequestTime) < moveRequestLifetime+evacuationDelay
+	return r.state.relay == relaySuggestingMove && r.state.path == pathConfirmed
 }
 
 // keepOptionalMoveInRegion cancels a change of region that began while the relay was silent.

@@ -56,12 +56,10 @@ func (r *recovery) handleRestartResponse(now time.Time, t *transaction, response
 	t.isAnswered = true
 	e.transactions.removeKind(now, control.KindRestart)
 	c.confirmRestart(now, t, response.Challenge)
-	r.path = pathConfirmed
-	r.restart = nil
-	if c.emptyRestartCount > maxEmptyRestarts && r.relayState == relayServing {
-		r.requireMove(now, relayStalled)
+	if c.emptyRestartCount > maxEmptyRestarts && r.state.relay == relayServing {
+		r.handleEvent(now, recoveryStalled)
 	}
-	r.endIfRecovered(now)
+	r.handleEvent(now, recoveryRestartAnswered)
 	e.countRestart()
 	e.playout.ChangePath(now, e.network.rtt())
 	c.startCheck(now, true)

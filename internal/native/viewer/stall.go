@@ -82,7 +82,7 @@ func (d *stallDetector) poll(now time.Time) time.Time {
 func (d *stallDetector) endStall(now time.Time) {
 	e := d.engine
 	if e.recovery != nil {
-		e.recovery.cancelMove(now, relayStalled)
+		e.recovery.handleEvent(now, recoveryStallEnded)
 	}
 	if d.stall != nil {
 		d.stall = nil
@@ -203,7 +203,7 @@ func (d *stallDetector) decideMove(now time.Time) {
 func (d *stallDetector) startMove(now time.Time, relay target) {
 	e := d.engine
 	r := e.beginRecovery(now, CauseStall)
-	r.requireMove(now, relayStalled)
+	r.handleEvent(now, recoveryStalled)
 	if relay.region == e.directory.region {
 		r.recordCandidate(now, relay)
 	} else {
