@@ -218,3 +218,16 @@ func FuzzStoredObjects(f *testing.F) {
 		}
 	})
 }
+
+// The files in testdata are those of the first release with recordings. Never regenerate them.
+func TestLayoutOfVersion1StaysReadable(t *testing.T) {
+	objects, err := storage.OpenDirectory("testdata/stored")
+	requireNoError(t, err)
+	timeline := egresstest.LoadTimeline(t, recording.NewCatalog(objects), "show")
+	video, videoErr := timeline.ReadSamples(t.Context(), 1799410191800, media.FirstVideoTrack, 0, 1<<62)
+	audio, audioErr := timeline.ReadSamples(t.Context(), 1799410191800, media.AudioTrack, 0, 1<<62)
+	requireNoError(t, errors.Join(videoErr, audioErr))
+	if len(video) != 12 || len(audio) != 20 || len(timeline.Gaps) > 0 || len(timeline.Cues) != 1 || timeline.Cues[0].ID != "sold" {
+		t.Errorf("%d video frames, %d audio packets, the gaps %v and the cues %v", len(video), len(audio), timeline.Gaps, timeline.Cues)
+	}
+}

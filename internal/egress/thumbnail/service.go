@@ -2,6 +2,7 @@
 package thumbnail
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -109,16 +110,23 @@ func (s *Service) GetJPEG(ctx context.Context, show string, width int) (data []b
 		return nil, 0, err
 	}
 	source.waitUntilCurrent()
-	frames, fullWidth := s.selectFrames(source, width)
-	if frames == nil {
-		return nil, 0, ErrNoVideo
+	for requestTime := time.Now(); ; {
+		selected, fullWidth := s.selectFrames(source, width)
+		if selected.frames == nil {
+			return nil, 0, ErrNoVideo
+		}
+		data, err = s.encodeFrame(ctx, show, selected.frames, min(cmp.Or(width, fullWidth), fullWidth))
+		// An earlier request's frame can expire while it is being scaled.
+		if err != nil || time.Since(selected.time) < refreshInterval || !selected.time.Before(requestTime) {
+			return data, selected.frames[len(selected.frames)-1].CaptureTime, err
+		}
 	}
-	if width == 0 || width > fullWidth {
-		width = fullWidth
-	}
+}
+
+func (s *Service) encodeFrame(ctx context.Context, show string, frames []*media.Frame, width int) ([]byte, error) {
 	last := frames[len(frames)-1]
 	key := pictureKey{show, last.Track, last.Position}
-	data, err = s.images.Get(ctx, imageKey{key, width}, func(ctx context.Context) ([]byte, error) {
+	return s.images.Get(ctx, imageKey{key, width}, func(ctx context.Context) ([]byte, error) {
 		decoded, err := s.pictures.Get(ctx, key, func(ctx context.Context) (*picture, error) {
 			return runInSlot(s.slots, func() (*picture, error) {
 				s.decodes.Inc()
@@ -130,7 +138,6 @@ func (s *Service) GetJPEG(ctx context.Context, show string, width int) (data []b
 		}
 		return runInSlot(s.slots, func() ([]byte, error) { return decoded.encodeJPEG(width) })
 	})
-	return data, last.CaptureTime, err
 }
 
 func runInSlot[Result any](slots chan struct{}, work func() (Result, error)) (result Result, _ error) {
@@ -192,7 +199,7 @@ func waitUntilCurrent(stream *media.Stream) {
 }
 
 // selectFrames uses the smallest rendition that has width pixels, or else the largest.
-func (s *Service) selectFrames(source *feed, width int) (frames []*media.Frame, fullWidth int) {
+func (s *Service) selectFrames(source *feed, width int) (_ selection, fullWidth int) {
 	var keyframe *media.Frame
 	for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
 		candidate := source.stream.GetLatestKeyframe(track)
@@ -206,7 +213,7 @@ func (s *Service) selectFrames(source *feed, width int) (frames []*media.Frame, 
 		}
 	}
 	if keyframe == nil {
-		return nil, 0
+		return selection{}, 0
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -214,7 +221,7 @@ func (s *Service) selectFrames(source *feed, width int) (frames []*media.Frame, 
 	if now := time.Now(); now.Sub(selected.time) >= refreshInterval || selected.frames[0].Generation != keyframe.Generation {
 		*selected = selectFrame(now, source.stream, keyframe)
 	}
-	return selected.frames, fullWidth
+	return *selected, fullWidth
 }
 
 // selectFrame takes the newest frame. A keyframe alone would be as old as a GOP.
