@@ -77,6 +77,8 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [keys](keys.md): keys, tokens and tickets
 - [revocation](revocation.md): a grow-only set on the stores' disks
 - [cold-start](cold-start.md): admitting viewers after a restart without the stores
+- [end-archive](end-archive.md): millions of ends in 16 bytes each, and writes in batches
+- [viewer-counts](viewer-counts.md): all counts from memory, and when they are complete
 - [revocation-clocks](revocation-clocks.md): revocations and token keys when clocks and caches are wrong
 - [session-limit](session-limit.md): a cap on sessions per subject
 - [epoch-ownership](epoch-ownership.md): one connection per session, without the client's help

@@ -46,9 +46,7 @@ func TestSenderLeavesADeadConnection(t *testing.T) {
 		t.Fatal(err)
 	}
 	server.SilenceConnections()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second) // It stands for requestTimeout.
-	defer cancel()
-	_ = sender.DeliverEvent(ctx, state.Event{})
+	_ = sender.DeliverEvent(t.Context(), state.Event{}) // It fails unless the connection has been closed already.
 	if err := sender.DeliverEvent(t.Context(), state.Event{}); err != nil {
 		t.Fatalf("retry = %v, expected a delivery on a new connection", err)
 	}

@@ -41,3 +41,18 @@ func TestCopiesOfAnEntryInOneBatchCountOnce(t *testing.T) {
 		t.Errorf("entry count = %d, expected 1", count)
 	}
 }
+
+func TestPageCountsTheWeightOfItsEntries(t *testing.T) {
+	schema := Schema[testEntry]{Name: "test", WeighEntry: func(entry testEntry) int { return len(entry.TokenID) }}
+	log, err := Open(schema, Options{Logger: quietLogger})
+	requireNoError(t, err)
+	requireNoError(t, log.AddEntries([]testEntry{{"a"}, {"heavier than a page"}, {"b"}, {"c"}}))
+	for start, expectedCounts := range map[cursor][]int{{}: {3, 1}, {Instance: log.instance}: {2, 2}} {
+		for _, expected := range expectedCounts {
+			response, _ := log.readPage(pollRequest{cursor: start, Digest: 1, MaxEntryCount: 4})
+			if start = response.Next; len(response.Entries) != expected {
+				t.Errorf("page = %v, expected %d entries", response.Entries, expected)
+			}
+		}
+	}
+}

@@ -36,6 +36,16 @@ type archive struct {
 	// shards maps each segment's Expiry to its Records. A map is immutable.
 	shards                       [shardCount]atomic.Pointer[map[int64][]byte]
 	recordCount, unarchivedCount atomic.Int64
+	// version rises after each change of shards. lookups caches their results, because a relay checks each session twice
+	// a second, and a search of 40 segments takes up to 30 µs.
+	version atomic.Uint64
+	lookups [1 << 14]atomic.Pointer[archiveLookup]
+}
+
+type archiveLookup struct {
+	hash    [16]byte
+	version uint64
+	entries []Entry
 }
 
 func (a *archive) getShard(hash []byte) map[int64][]byte {
@@ -54,6 +64,7 @@ func (a *archive) updateIndex(previous, current *Entry) {
 			a.recordCount.Add(int64(len(current.Records) / recordSize))
 		}
 		a.shards[changed.Hash[hashSize]%shardCount].Store(&shard)
+		a.version.Add(1)
 	case changed.Kind == KindShow && previous == nil:
 		a.unarchivedCount.Add(1)
 	case changed.Kind == KindShow && current == nil:
@@ -81,11 +92,22 @@ func searchRecords(records, prefix []byte) []byte {
 	}):]
 }
 
-// findEntries returns the archived ends of key, including the expired ones.
-func (a *archive) findEntries(key entryKey) (entries []Entry) {
-	if key.kind != KindShow {
+// findEntries returns the archived ends of key, including the expired ones. The caller must not change them.
+func (a *archive) findEntries(key entryKey) []Entry {
+	version := a.version.Load()
+	if key.kind != KindShow || version == 0 {
 		return nil
 	}
+	slot := &a.lookups[int(binary.BigEndian.Uint16(key.hash[:]))%len(a.lookups)]
+	lookup := slot.Load()
+	if lookup == nil || lookup.hash != key.hash || lookup.version != version {
+		lookup = &archiveLookup{key.hash, version, a.searchSegments(key)}
+		slot.Store(lookup)
+	}
+	return lookup.entries
+}
+
+func (a *archive) searchSegments(key entryKey) (entries []Entry) {
 	prefix := key.hash[:hashSize]
 	for expiry, records := range a.getShard(key.hash[:]) {
 		for records = searchRecords(records, prefix); bytes.HasPrefix(records, prefix); records = records[recordSize:] {

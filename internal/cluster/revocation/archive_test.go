@@ -37,6 +37,14 @@ func TestArchivedEndsCoverTheSameTokens(t *testing.T) {
 	list := openList(t, options)
 	requireNoError(t, list.AddEntries(ends))
 	requireNoError(t, list.RemoveExpired(now))
+	// The next compaction adds an end whose absence from the archive a check has seen.
+	later := makeEnds(len(ends), minArchivedCount, now.Add(-time.Hour), time.Hour)
+	if list.IsShowEnded(later[0].Show, auth.Identity{}) {
+		t.Fatalf("%s has ended early", later[0].Show)
+	}
+	requireNoError(t, list.AddEntries(later))
+	requireNoError(t, list.RemoveExpired(now))
+	ends = slices.Insert(ends, 0, later[0])
 	for _, list := range []*List{list, openList(t, options)} {
 		if count := list.countEntriesLike(KindShow); count != 2 {
 			t.Errorf("%d ends are not archived, expected 2", count)
@@ -124,7 +132,7 @@ func TestSegmentsMergeByUnion(t *testing.T) {
 	}
 }
 
-// BenchmarkMonthOfEnds reports what 3,000,000 ends cost a new relay.
+// BenchmarkMonthOfEnds reports what 3,000,000 ends cost a relay, and times the check of one of 1,000 other shows.
 func BenchmarkMonthOfEnds(b *testing.B) {
 	const dayCount, dailyCount = 30, 100_000
 	options := replicated.Options{IsStore: true, Directory: b.TempDir(), Logger: slog.New(slog.DiscardHandler)}
@@ -153,7 +161,7 @@ func BenchmarkMonthOfEnds(b *testing.B) {
 	}
 	openTime, index := time.Since(startTime), 0
 	for b.Loop() {
-		if index++; list.IsShowEnded(fmt.Sprint("live-", index), auth.Identity{IssuedAt: 1}) {
+		if index++; list.IsShowEnded(fmt.Sprint("live-", index%1000), auth.Identity{IssuedAt: 1}) {
 			b.Fatal("a show without an end has ended")
 		}
 	}

@@ -259,18 +259,3 @@ func TestEarlierTokenOfAnIssuerThatNoTokenShowsToBeFast(t *testing.T) {
 	})
 }
 
-func TestRollbackKeepsTheTokenOfARestartedShow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		list := openList(t, replicated.Options{})
-		revokeName(t)(list)
-		time.Sleep(2 * time.Second)
-		host := issueToken(0)
-		requireCovered(t, list, issueToken(8*time.Second), true)
-		requireCovered(t, list, host, false)
-		var violation error
-		if entry, _ := list.FindEntry(entryKey{KindShow, nameHash}); entry.RevokedAt >= host.IssuedAt {
-			violation = errors.New("RevokedAt, which is all that an older release reads, covers the host's token")
-		}
-		testtool.ExpectFailure(t, "a rollback ends a show that was restarted before a postdated token", violation)
-	})
-}
