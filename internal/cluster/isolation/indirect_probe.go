@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	// indirectProbePath is the path that nodes of version 0.2.0 serve.
 	indirectProbePath = "/v1/isolation/witness"
 	majorityPath      = "/v1/isolation/majority"
 	// indirectProbeTimeout is how long an indirect probe waits for a relay: a TLS handshake and one retransmission.

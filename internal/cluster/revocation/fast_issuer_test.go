@@ -258,4 +258,3 @@ func TestEarlierTokenOfAnIssuerThatNoTokenShowsToBeFast(t *testing.T) {
 		testtool.ExpectFailure(t, "a fast issuer's unused token passes the revocation of a playing subject", violation)
 	})
 }
-

@@ -18,6 +18,6 @@ func RegisterKeyFingerprints(mux *http.ServeMux, keyring *auth.Keyring) {
 }
 
 // FetchKeyFingerprints asks the node with the given node RPC address.
-func FetchKeyFingerprints(ctx context.Context, client *rpc.Client, address string) (*auth.SecretFingerprints, error) {
-	return rpc.Call[struct{}, *auth.SecretFingerprints](ctx, client, address, keyFingerprintsPath, struct{}{})
+func FetchKeyFingerprints(ctx context.Context, client *rpc.Client, address string) (auth.SecretFingerprints, error) {
+	return rpc.Call[struct{}, auth.SecretFingerprints](ctx, client, address, keyFingerprintsPath, struct{}{})
 }

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/consensus/consensustest"
 )
 
 const cuesPattern = "POST /v1/shows/shoes/cues"
@@ -128,5 +130,53 @@ func TestEndWaitsOnlyForACueThatViewersMayNotHaveFired(t *testing.T) {
 		requireWait("after a cue and the loss of the registry", cuePlayoutTime)
 		time.Sleep(time.Minute)
 		requireWait("without the registry", 0)
+	})
+}
+
+func TestConcurrentPostsAreStoredExactlyIfAcknowledged(t *testing.T) {
+	runWithDeployment(t, func(d *deployment) {
+		// Two gateways post each of 20 IDs with different data. Only 10 cues fit.
+		postCue := func(index int) int {
+			body := fmt.Sprintf(`{"id": "%d", "data": "%s%02d"}`, index/2, strings.Repeat("x", 508), index)
+			return serveRequest(d.nodes[fmt.Sprint("eu-gateway-", 1+index%2)].router, "token", cuesPattern, body).Code
+		}
+		var statuses [40]int
+		var posts sync.WaitGroup
+		for index := range statuses {
+			posts.Go(func() { statuses[index] = postCue(index) })
+		}
+		posts.Wait()
+		storedCount := 0
+		for index, status := range statuses {
+			// Only the repetition of a stored cue succeeds now.
+			isStored := postCue(index) == http.StatusNoContent
+			if isStored != (status == http.StatusNoContent) || status >= 500 {
+				d.t.Errorf("post %d has status %d, and stored = %t", index, status, isStored)
+			} else if isStored {
+				storedCount++
+			}
+		}
+		if storedCount != 10 {
+			d.t.Errorf("%d cues are stored, expected 10", storedCount)
+		}
+	})
+}
+
+func TestVoterWithAnEmptyDiskAllowsNoSecondContent(t *testing.T) {
+	runWithDeployment(t, func(d *deployment) {
+		d.voters.Kill(0)
+		time.Sleep(10 * time.Second)
+		d.requireResponse(cuesPattern, `{"id": "sale", "data": 19}`, http.StatusNoContent)
+		d.voters.Kill(1)
+		d.voters.Kill(2)
+		d.voters.Disks[1] = new(consensustest.Disk)
+		d.voters.Start(0)
+		d.voters.Start(1)
+		time.Sleep(20 * time.Second)
+		d.requireResponse(cuesPattern, `{"id": "sale", "data": 9}`, http.StatusServiceUnavailable)
+		d.voters.Start(2)
+		time.Sleep(20 * time.Second)
+		d.requireResponse(cuesPattern, `{"id": "sale", "data": 9}`, http.StatusConflict)
+		d.requireResponse(cuesPattern, `{"id": "sale", "data": 19}`, http.StatusNoContent)
 	})
 }

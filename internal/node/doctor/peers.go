@@ -42,10 +42,10 @@ func (l *checklist) checkReplica(ctx context.Context, address string) error {
 // checkKeys covers the secrets of gossip, tickets and relay links, which a TLS handshake does not use.
 func (l *checklist) checkKeys(ctx context.Context, address string) error {
 	fingerprints, err := admin.FetchKeyFingerprints(ctx, l.rpcClient, address)
-	if err != nil || fingerprints == nil {
+	if err != nil {
 		return err
 	}
-	return l.keyring.CompareSecrets(*fingerprints)
+	return l.keyring.CompareSecrets(fingerprints)
 }
 
 func (l *checklist) newStatusCheck(role config.Role, region string) func(context.Context, string) error {
