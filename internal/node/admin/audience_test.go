@@ -260,3 +260,13 @@ func TestManyShowsComeInPagesAndCauseNoSteadyTraffic(t *testing.T) {
 		}
 	})
 }
+
+func TestRelayThatIsLostWithoutAQuorumIsDownAndMayHaveViewers(t *testing.T) {
+	runWithViewers(t, func(d *deployment) {
+		d.voters.Kill(0)
+		d.voters.Kill(1)
+		d.cutOffNodes("eu-relay-3")
+		d.requireCount(73, "eu-relay-3")
+		d.requireResponse("GET /v1/regions/eu", "", http.StatusOK, `"down":[{"name":"eu-relay-3"`)
+	})
+}

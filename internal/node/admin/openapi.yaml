@@ -335,7 +335,7 @@ components:
         feeds: {type: array, items: {$ref: "#/components/schemas/Feed"}}
         down:
           type: array
-          description: Relays and gateways that vanished without a drain or a stop in the last hour, and have not returned.
+          description: Relays and gateways that vanished without draining in the last hour, and have not returned.
           items: {type: object, properties: {name: {type: string}, role: {type: string}, time: {type: string, format: date-time}}}
     NodeList:
       type: object
@@ -348,6 +348,7 @@ components:
         name: {type: string}
         role: {type: string, enum: [gateway, relay, store, egress]}
         region: {type: string}
+        zone: {type: string}
         version: {type: string}
         time: {type: string, format: date-time, description: The node's wall clock.}
         ready: {type: boolean}

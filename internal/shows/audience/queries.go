@@ -90,7 +90,7 @@ type Roster struct {
 	Members []membership.Member
 	// Missing are the relays outside Members that may have viewers.
 	Missing []Failure
-	// Down are the relays and gateways outside Members that have not drained or stopped.
+	// Down are the relays and gateways outside Members that gossip or the registry has lost.
 	Down []membership.Departure
 }
 
@@ -99,7 +99,7 @@ func (c *Collector) GetRoster(ctx context.Context) (result Roster) {
 	c.waitForSources(ctx, false)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	isMember := map[string]bool{}
+	isMember, departures := map[string]bool{}, c.options.ListDepartures()
 	for id, node := range cmp.Or(c.roster, &roster{}).nodes {
 		switch {
 		case node.role == membership.RoleStore:
@@ -107,7 +107,12 @@ func (c *Collector) GetRoster(ctx context.Context) (result Roster) {
 			result.Members = append(result.Members, membership.Member{Name: id.name, Role: node.role, NodeAddress: id.address})
 			isMember[id.name] = true
 		case !node.lossTime.IsZero():
-			result.Down = append(result.Down, membership.Departure{Name: id.name, Role: node.role, Time: node.lossTime})
+			departures = append(departures, membership.Departure{Name: id.name, Role: node.role, Time: node.lossTime})
+		}
+	}
+	for _, departure := range departures {
+		if !isMember[departure.Name] && !slices.ContainsFunc(result.Down, func(other membership.Departure) bool { return other.Name == departure.Name }) {
+			result.Down = append(result.Down, departure)
 		}
 	}
 	result.Missing = slices.DeleteFunc(c.listMissingRelays(), func(failure Failure) bool { return isMember[failure.Node] })
