@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -279,7 +280,16 @@ func TestShoppingShowFromStartToEnd(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, json.Unmarshal(body, &show))
 	cluster.GetNode(show.Origin).Kill()
-	const recoveryPattern = "show.live,show.host_reconnecting,show.live"
+	// The backend hears of the loss only if the ingest server needs over 5 s to reconnect.
+	const recoveryPattern = "show.live(,show.host_reconnecting,show.live)?"
+	waitUntil(t, func() error {
+		var current adminResponse
+		body, err := cluster.GetNode("eu-gateway-1").CallAdmin(newContext(t), http.MethodGet, sdkShowPath, nil)
+		if err != nil || json.Unmarshal(body, &current) != nil || current.Origin == "" || current.Origin == show.Origin {
+			return errors.Join(fmt.Errorf("show = %s, expected a new origin", body), err)
+		}
+		return nil
+	})
 	waitForPattern(t, recoveryPattern, webhooks)
 	viewer.Resume()
 	waitForPattern(t, earlierCues, cues...)

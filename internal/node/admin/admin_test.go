@@ -41,7 +41,7 @@ func TestOpenAPIDocumentMatchesTheCode(t *testing.T) {
 	for name, value := range map[string]any{
 		"Node": NodeStatus{}, "NodeList": nodeList{}, "NodeFailure": audience.Failure{}, "Show": showSummary{}, "ShowList": showList{},
 		"Audience": showAudience{}, "RegionAudience": audience.RegionCount{}, "Cue": cueRequest{}, "CueReceipt": cueReceipt{},
-		"GlobalShowList": globalShowList{}, "GlobalShow": globalShow{}, "End": endRequest{}, "Settings": shows.Settings{},
+		"GlobalShowList": globalShowList{}, "GlobalShow": globalShow{}, "Settings": shows.Settings{},
 		"RegionList": regionList{}, "Overview": overview{},
 		"Feed": feed{}, "FeedList": feedList{}, "Session": Session{}, "SessionList": sessionList{}, "Revocation": revocationRequest{},
 	} {
@@ -96,6 +96,7 @@ func TestErrorResponses(t *testing.T) {
 		{"POST /v1/revocations", "{\"subject\": \"Jos\xe9\"}", 400, "UTF-8"},
 		{"POST /v1/shows/a/end", `{"reason": "a\nb"}`, 400, "one line"},
 		{"POST /v1/shows/a/end", `{"reason": "` + strings.Repeat("a", 201) + `"}`, 400, "at most 200"},
+		{"POST /v1/shows/a/end", `{"reason": 7}`, 400, "expected a string"},
 		{"POST /v1/shows/a/cues", "", 400, "empty"},
 		{"POST /v1/shows/a/cues", `{"id": "a", "key": ".."}`, 400, "key is"},
 		{"POST /v1/shows/a/cues", `{"id": "a", "key": ""}`, 400, "key is"},

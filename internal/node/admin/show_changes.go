@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -73,23 +74,20 @@ func (r *Region) patchSettings(ctx context.Context, show string, request *http.R
 	return info.Settings, err
 }
 
-type endRequest struct {
-	Reason string `json:"reason"`
-}
-
 // endShow succeeds once the revocation is stored. If the registry does not answer, the voters pass the end on later.
 func (r *Region) endShow(request *http.Request) (any, error) {
 	show, err := parseShowName(request)
 	if err != nil {
 		return nil, err
 	}
-	var body endRequest
-	if err := decodeBody(request, &body); err != nil && !errors.Is(err, errEmptyBody) {
+	var object map[string]any // An unknown field must not keep a show on air.
+	if err := decodeBody(request, &object); err != nil && !errors.Is(err, errEmptyBody) {
 		return nil, err
 	}
-	if len(body.Reason) > maxEndReasonSize || strings.ContainsFunc(body.Reason, unicode.IsControl) {
+	reason, isText := object["reason"].(string)
+	if !isText && object["reason"] != nil || len(reason) > maxEndReasonSize || strings.ContainsFunc(reason, unicode.IsControl) {
 		return nil, rpc.NewError(http.StatusBadRequest,
-			"reason is %.80q with %d bytes, expected one line of at most %d", body.Reason, len(body.Reason), maxEndReasonSize)
+			"reason is %.80q, expected a string with one line of at most %d bytes", fmt.Sprint(object["reason"]), maxEndReasonSize)
 	}
 	ctx := context.WithoutCancel(request.Context()) // The caller's timeout may be shorter than the wait.
 	time.Sleep(r.computeCueWait(ctx, show))
@@ -97,7 +95,7 @@ func (r *Region) endShow(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	entry := revocation.NewEndEntry(show, body.Reason, now)
+	entry := revocation.NewEndEntry(show, reason, now)
 	if err := r.storeRevocation(ctx, entry); err != nil {
 		return nil, err
 	}
