@@ -184,7 +184,7 @@ func TestDrainThatOneMemberHasMissedIsNoCrash(t *testing.T) {
 func TestPeerThatIsCutOffAnswersOnlyIfNoOtherDoes(t *testing.T) {
 	runWithViewers(t, func(d *deployment) {
 		// Region eu and the voters reach both sides.
-		d.network.IsCut = func(from, to string) bool { return from[:2] == to[:2] && d.isCut(from, to) }
+		d.update(func() { d.isCutWithinRegion = true })
 		d.cutOffNodes("us-relay-1")
 		for range 20 {
 			d.requireCount(67, "us-relay-1")

@@ -40,8 +40,9 @@ type deployment struct {
 	mutex sync.Mutex
 	nodes map[string]*testNode
 	// cutOff are the nodes on the other side of a partition.
-	cutOff []string
-	ends   []revocation.Entry
+	cutOff            []string
+	isCutWithinRegion bool
+	ends              []revocation.Entry
 }
 
 type testNode struct {
@@ -89,7 +90,9 @@ func (d *deployment) update(change func()) {
 }
 
 func (d *deployment) isCut(from, to string) (isCut bool) {
-	d.update(func() { isCut = slices.Contains(d.cutOff, from) != slices.Contains(d.cutOff, to) })
+	d.update(func() {
+		isCut = slices.Contains(d.cutOff, from) != slices.Contains(d.cutOff, to) && (from[:2] == to[:2] || !d.isCutWithinRegion)
+	})
 	return isCut
 }
 
