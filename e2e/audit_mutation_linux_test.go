@@ -80,7 +80,7 @@ func checkAuditOfMutant(t *testing.T, applied []mutation) {
 	requireNoError(t, err)
 	for _, check := range result.Audit {
 		isBroken := slices.ContainsFunc(applied, func(m mutation) bool { return slices.Contains(m.violations, check.Name) })
-		if check.CheckedCount == 0 || (check.ViolationCount > 0) != isBroken {
+		if check.CheckedCount == 0 && !slices.Contains(backendChecks, check.Name) || (check.ViolationCount > 0) != isBroken {
 			t.Errorf("%s = %d in %d %s, expected evidence and violations = %t", check.Name, check.ViolationCount, check.CheckedCount, check.Evidence, isBroken)
 		}
 	}

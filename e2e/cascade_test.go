@@ -32,6 +32,8 @@ type treeCluster struct {
 	t       *testing.T
 	trust   *viewer.Trust
 	viewers map[*localcluster.Node]*pinnedViewer
+	// maxCopyCount is the number of feeds of a region that may have a parent in another.
+	maxCopyCount int
 }
 
 func startTreeCluster(t *testing.T, fanOut int, regions ...localcluster.Region) *treeCluster {
@@ -44,7 +46,7 @@ func startTreeCluster(t *testing.T, fanOut int, regions ...localcluster.Region) 
 	requireNoError(t, err)
 	trust, err := viewer.NewTrust(keyring.GetRootKeys())
 	requireNoError(t, err)
-	return &treeCluster{cluster, t, trust, map[*localcluster.Node]*pinnedViewer{}}
+	return &treeCluster{cluster, t, trust, map[*localcluster.Node]*pinnedViewer{}, 2}
 }
 
 // startHost publishes in the first region. The frames carry label in place of the show's name.
@@ -175,8 +177,8 @@ func (c *treeCluster) checkContinuity(phase string) {
 	}
 }
 
-// waitForTree waits until every feed of region has a parent and at most fanOut children, and at most 2
-// have a parent in another region. It returns the child of the origin with the most children.
+// waitForTree waits until every feed of region has a parent and at most fanOut children, and at most
+// maxCopyCount have a parent in another region. It returns the child of the origin with the most children.
 func (c *treeCluster) waitForTree(region string) (root *localcluster.Node) {
 	c.t.Helper()
 	gateway := c.ListNodes(config.RoleGateway, region)[0]
@@ -199,7 +201,7 @@ func (c *treeCluster) waitForTree(region string) (root *localcluster.Node) {
 			if feed.ParentRegion != region {
 				copyCount++
 			}
-			if feed.ParentName == "" || feed.ChildCount > gateway.Config.Relay.FanOut || copyCount > 2 {
+			if feed.ParentName == "" || feed.ChildCount > gateway.Config.Relay.FanOut || copyCount > c.maxCopyCount {
 				return fmt.Errorf("the tree has not converged at %s: %s", feed.Node, body)
 			}
 			if feed.ParentName == feed.OriginName && feed.ChildCount > mostChildren {
@@ -247,14 +249,34 @@ func TestSubtreeSurvivesPausedKilledAndDrainedParent(t *testing.T) {
 	c.checkContinuity("parent drained")
 }
 
-func TestShowAndRevocationCrossRegions(t *testing.T) {
-	t.Parallel()
-	c := startTreeCluster(t, 2,
+// startRemoteShow plays a show of the region "east" at 5 relays of the region "west".
+func startRemoteShow(t *testing.T, fanOut int) *treeCluster {
+	c := startTreeCluster(t, fanOut,
 		localcluster.Region{Name: "east", RelayCount: 1, OriginCount: 1, GatewayCount: 1},
 		localcluster.Region{Name: "west", RelayCount: 5, GatewayCount: 1})
 	c.startHost("host", "")
 	c.startViewers()
 	c.waitForPlayback("host")
+	return c
+}
+
+func TestSmallShowSurvivesItsOnlyRemoteRoot(t *testing.T) {
+	t.Parallel()
+	c := startRemoteShow(t, cascade.DefaultFanOut)
+	c.maxCopyCount = 1
+	c.killRoot("west")
+	c.checkContinuity("remote root killed")
+	c.waitForTree("west")
+}
+
+func TestShowAndRevocationCrossRegions(t *testing.T) {
+	t.Parallel()
+	c := startRemoteShow(t, 2)
+	for range 7 { // With 40 viewers, the show is large.
+		for _, relay := range c.ListNodes(config.RoleRelay, "west") {
+			c.startViewer(t.Context(), relay)
+		}
+	}
 	root := c.killRoot("west")
 	c.checkContinuity("remote root killed")
 

@@ -66,7 +66,7 @@ func TestPublishRetriesItsFirstHandshakeAndRepairsLoss(t *testing.T) {
 		}
 		return 1
 	}}
-	readLog := show.startPublisher("--kbps 500 --gateway " + uplink.startGatewayProxy(t, show.cluster.GetGatewayURL()))
+	readLog := show.startPublisherAt(uplink.startGatewayProxy(t, show.cluster.GetGatewayURL()), "--kbps 500")
 	waitUntil(t, func() error {
 		if log := readLog(); !strings.Contains(log, "publisher reconnects") {
 			return fmt.Errorf("log = %q, expected a reconnect", log)

@@ -68,9 +68,13 @@ func (s mediaShow) startProgram(path string, arguments ...string) (readLog func(
 }
 
 func (s mediaShow) startPublisher(arguments string) (readLog func() string) {
+	return s.startPublisherAt(s.cluster.GetGatewayURL(), arguments)
+}
+
+func (s mediaShow) startPublisherAt(gatewayURL, arguments string) (readLog func() string) {
 	_, token := s.getEndpoint(signaling.WHIP)
 	return s.startProgram(getBinaryPath("liverelay"),
-		append([]string{"publish", "--gateway", s.cluster.GetGatewayURL(), "--show", s.name, "--token", token}, strings.Fields(arguments)...)...)
+		append([]string{"publish", "--gateway", gatewayURL, "--show", s.name, "--token", token}, strings.Fields(arguments)...)...)
 }
 
 func (s mediaShow) startFFmpeg(arguments string) {

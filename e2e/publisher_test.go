@@ -44,17 +44,17 @@ func TestPublisherEndsOnlyIfAnotherHostReplacesIt(t *testing.T) {
 		return result
 	}
 	frames, listFrames := &stallingSource{Source: source.NewDemo()}, show.startViewer()
-	waitForTakeovers := func(count int) {
-		waitForLogCount(t, func() []byte { return []byte(relay.ReadLogTail(1000)) }, "standby feed takes over", count)
+	waitForTakeover := func(message string) {
+		waitForLogTail(t, relay, 1000, message)
 		waitForFrames(t, listFrames, media.FirstVideoTrack, len(listFrames(media.FirstVideoTrack))+15)
 	}
 	firstResult := startHost("", frames)
 	waitForFrames(t, listFrames, media.FirstVideoTrack, 1)
 	startHost("?standby=true", source.NewDemo())
 	frames.isStalled.Store(true)
-	waitForTakeovers(1)
+	waitForTakeover("standby feed takes over")
 	frames.isStalled.Store(false)
-	waitForTakeovers(2) // The first host takes the show back on its connection.
+	waitForTakeover("a host takes the show from its standby") // The first host, on its connection.
 	if len(firstResult) > 0 {
 		t.Fatalf("Publish = %v after a standby's takeover, expected that it continues", <-firstResult)
 	}

@@ -97,6 +97,12 @@ func (s *Source) ApplyDecision(now time.Time, decision succession.Decision) {
 	if len(s.publications) == 0 {
 		return
 	}
+	for _, p := range s.publications {
+		id := p.report.Publisher.ID
+		if decision.Source != p.report.Connection && slices.Contains(decision.WaitingPublishers, id) && !slices.Contains(s.decision.WaitingPublishers, id) {
+			s.relay.Logger.Warn("a replaced host has reconnected, and waits until its successor stops", "show", decision.Show)
+		}
+	}
 	s.decision = decision
 	s.distributeDecision(now)
 }
@@ -172,6 +178,8 @@ func (s *Source) startGeneration(now time.Time, publication *Publication) {
 		next.Settings = previous.Settings // They include the backend's, which only the registry could repeat.
 	} else if publisher.IsStandby {
 		s.relay.Logger.Warn("standby feed takes over", "show", next.Show)
+	} else if previous.IsStandby && previous.IsLive(now) {
+		s.relay.Logger.Info("a host takes the show from its standby", "show", next.Show)
 	}
 	s.active = publication
 	s.publishRoute(now, s.addDecision(next))

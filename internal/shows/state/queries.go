@@ -92,6 +92,7 @@ func (s *State) MakeDecision(name string, session SessionID) succession.Decision
 		Connections: map[succession.ConnectionID]succession.CloseReason{},
 		Cues:        slices.DeleteFunc(slices.Clone(sh.Cues), func(c cue.Cue) bool { return c.Expiry*millisecond <= s.Time }),
 	}
+	_, decision.WaitingPublishers = s.findPrimary(sh)
 	for _, c := range sh.Connections {
 		if c.Session == session {
 			decision.Connections[c.Connection] = c.CloseReason

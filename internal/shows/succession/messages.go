@@ -99,6 +99,8 @@ type Decision struct {
 	// Connections has the relay's connections whose first report this decision includes. The value is 0 for one that
 	// stays open.
 	Connections map[ConnectionID]CloseReason
+	// WaitingPublishers have the token of a publisher that was replaced, and so replace nobody.
+	WaitingPublishers []PublisherID
 	// EndMessage is the operator's reason for CloseEnded.
 	EndMessage string
 	// Patch holds the backend's settings, which outrank the source's claims.
