@@ -80,6 +80,3 @@ func (r *Receiver) handleTiming(wallTime time.Time, packet *chunk.Packet) {
 	r.presentationDelay = timing.PresentationDelay
 	r.silence.hasShortDelay = chunk.IsShortDelay(timing.PresentationDelay)
 }
-
-// HasShortDelay reports whether the show's deadline is a chunk.IsShortDelay.
-func (r *Receiver) HasShortDelay() bool { return r.silence.hasShortDelay }

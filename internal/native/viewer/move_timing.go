@@ -14,8 +14,6 @@ const (
 	maxRelayPause = 340 * time.Millisecond
 	// A resume brings the next frame after one round trip and resumeMargin, for the store and the frame's transfer.
 	resumeMargin = 100 * time.Millisecond
-	// With a short presentation delay, only the audio can be in time.
-	shortResumeMargin = 40 * time.Millisecond
 	// A viewer waits for a silent relay only while its buffer also covers repairRoundTrips after the resume.
 	repairRoundTrips = 2
 	// A resume waits in the relay's socket, in its queue and for the store, and a probe only in the socket.
@@ -29,9 +27,6 @@ func (r *recovery) planMove(now time.Time) {
 	rtt := e.network.rtt()
 	bufferLevel := e.playout.BufferLevel(now)
 	spareTime := bufferLevel - rtt - resumeMargin
-	if e.playout.HasShortDelay() {
-		spareTime += resumeMargin - shortResumeMargin
-	}
 	remainingPause := maxRelayPause - now.Sub(e.current.inputTime)
 	r.earliestMoveTime = now.Add(min(spareTime-repairRoundTrips*rtt, remainingPause))
 	// A relay that has announced a delay is more likely late than dead, and its neighbours may be too.
