@@ -50,11 +50,9 @@ func (n *node) startCascade() (*cascade.Manager, error) {
 
 // findShowEnd is an origin.EndLookup.
 func (n *node) findShowEnd(show string, issuedAt int64) (succession.End, bool) {
-	if !n.revocations.IsShowEnded(show, auth.Identity{IssuedAt: issuedAt}) {
-		return succession.End{}, false
-	}
+	isEnded := n.revocations.IsShowEnded(show, auth.Identity{IssuedAt: issuedAt})
 	end, _ := n.revocations.FindShowEnd(show)
-	return end, true
+	return end, isEnded
 }
 
 // fetchShowState is for a browser without media. A route shows that a publisher has started, also if no voter knows.

@@ -26,7 +26,8 @@ type registryState struct {
 func (f *Feed) ShowState() control.ShowState { return control.ShowState(f.state.showState.Load()) }
 
 func (f *feedState) hasMedia(now time.Time) bool {
-	return f.source.Route().IsLive(now) && f.source.MeasureMediaSilence(now) < succession.SilenceTimeout
+	entry := f.source.Route()
+	return entry.IsLive(now) && !entry.IsSilent && f.source.MeasureMediaSilence(now) < succession.SilenceTimeout
 }
 
 func (f *feedState) updateShowState(now time.Time) {

@@ -182,7 +182,7 @@ func (s *Source) startGeneration(now time.Time, publication *Publication) {
 		s.relay.Logger.Info("a host takes the show from its standby", "show", next.Show)
 	}
 	s.active = publication
-	s.publishRoute(now, s.addDecision(next))
+	s.publishRoute(now, s.completeRoute(next))
 	s.handleRouteChange(now)
 	publication.startGeneration(now, s.route.Generation)
 }
@@ -191,13 +191,14 @@ func (s *Source) startGeneration(now time.Time, publication *Publication) {
 func (s *Source) updateOwnRoute(now time.Time) {
 	if s.route.IsNearPositionLimit(now, s.Stream.HighestPosition()) {
 		s.startGeneration(now, s.active)
-	} else if next := s.addDecision(s.route); next.Route != s.route.Route {
+	} else if next := s.completeRoute(s.route); next.Route != s.route.Route {
 		s.publishRoute(now, next)
 	}
 }
 
-// addDecision returns entry, the route of the active publication, with what the registry has decided about it.
-func (s *Source) addDecision(entry route.Entry) route.Entry {
+// completeRoute returns entry, the route of the active publication, with its status and the registry's decision.
+func (s *Source) completeRoute(entry route.Entry) route.Entry {
+	entry.IsSilent = s.active.report.Status >= succession.StatusSilent
 	if s.decision.Show != "" {
 		entry.Settings = s.decision.Patch.Apply(s.active.report.Publisher.Settings)
 	}
@@ -232,11 +233,15 @@ func (s *Source) removePublication(now time.Time, publication *Publication, stat
 	}
 	if s.active == publication {
 		s.active = nil
-		ended := s.route
-		ended.HasEnded = true
-		s.publishRoute(now, ended)
-		s.handleRouteChange(now)
+		s.endOwnRoute(now)
 	}
+}
+
+func (s *Source) endOwnRoute(now time.Time) {
+	ended := s.route
+	ended.HasEnded = true
+	s.publishRoute(now, ended)
+	s.handleRouteChange(now)
 }
 
 // HasActiveHost reports whether this relay is the origin.

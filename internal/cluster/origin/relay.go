@@ -30,7 +30,7 @@ type Registry interface {
 	MeasureSilence(now time.Time) time.Duration
 }
 
-// EndLookup returns an operator's latest end of show if that covers the iat claim issuedAt. It must not block.
+// EndLookup returns an operator's latest end of show, or zero, and whether it covers the iat claim issuedAt. It must not block.
 type EndLookup func(show string, issuedAt int64) (end succession.End, isEnded bool)
 
 // Relay is what all Sources of one relay share. Their owner serializes all calls of a Relay and its Sources, unless a

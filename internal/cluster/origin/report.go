@@ -66,14 +66,19 @@ func (p *Publication) convertTime(now, local time.Time) int64 {
 	return p.source.relay.Registry.GetTime().Add(local.Sub(now)).UnixMicro()
 }
 
+// sendReport includes an operator's end that covers or precedes the publisher, because the registry may not have it yet.
+// It would otherwise report an absence, or let an ended publisher with a later offer replace this one.
 func (p *Publication) sendReport() {
+	end, isEnded := p.source.relay.FindEnd(p.report.Show, p.report.Publisher.TokenIssuedAt)
+	if isEnded || end.Time < int64(p.report.Publisher.ID) {
+		p.report.End = end
+	}
 	if p.report != p.sentReport {
 		p.sentReport = p.report
 		p.source.relay.Registry.Report(p.report)
 	}
 }
 
-// reportClose includes an operator's end that covers the publisher, which the registry may not have yet.
 func (p *Publication) reportClose(now time.Time) {
 	p.updateStatus(now)
 	relay, absenceTime := p.source.relay, p.mediaTime
@@ -81,6 +86,5 @@ func (p *Publication) reportClose(now time.Time) {
 		absenceTime = pickLater(absenceTime, now.Add(-maxAbsenceLead))
 	}
 	p.report.Status, p.report.StatusTime = succession.StatusClosed, p.convertTime(now, absenceTime)
-	p.report.End, _ = relay.FindEnd(p.report.Show, p.report.Publisher.TokenIssuedAt)
 	p.sendReport()
 }

@@ -82,9 +82,14 @@ func (s *Source) loadTime(offset *atomic.Int64) time.Time {
 func (s *Source) Update(now time.Time) {
 	// Frames prove that the origin is alive, so a failure of the routes never stops a feed.
 	frameTime := s.loadTime(&s.lastFrameOffset)
-	if s.active != nil {
+	switch {
+	case s.active != nil && !s.route.IsLive(now):
+		// The route has expired everywhere during a pause. Only new frames may revive the show, and not the origin's heartbeat.
+		s.displaceActive(now)
+		s.endOwnRoute(now)
+	case s.active != nil:
 		s.route.AliveTime = now
-	} else if frameTime.After(s.changeTime) && frameTime.After(s.relay.backlogEndTime) {
+	case frameTime.After(s.changeTime) && frameTime.After(s.relay.backlogEndTime):
 		s.extendAliveTime(frameTime)
 	}
 	s.enforceShowEnd()

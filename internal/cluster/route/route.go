@@ -68,6 +68,8 @@ type Route struct {
 	TokenIssuedAt int64          `json:"iat"`
 	Settings      shows.Settings `json:"settings"`
 	IsStandby     bool           `json:"standby,omitempty"`
+	// IsSilent means that the connection has sent no media for 5 s, which a relay that has just got its cache cannot tell.
+	IsSilent bool `json:"silent,omitempty"`
 	// HasEnded means that the connection is no longer the source.
 	HasEnded bool `json:"ended,omitempty"`
 }

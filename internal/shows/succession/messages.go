@@ -60,7 +60,7 @@ type Report struct {
 	// MinRevision is 0, unless the latest decision names this connection, and cannot start it because another's route has
 	// as high a revision. If the connection is still the source, the registry raises the revision to at least this value.
 	MinRevision Revision
-	// End is set if the show's revocation has closed the connection, so that no show.host_reconnecting precedes the end.
+	// End is the show's latest end in the relay's revocations, if that covers or precedes the publisher.
 	End End
 }
 
