@@ -74,3 +74,7 @@ One valid run each, with 6 to 20% steal time. auction and fast-start ran without
 | showtime, first frame p99 | invalid and collapsed (30); 455 (6); 455 (7) | 446 (5); 455 (7); 452 (3) |
 | crash-herd, recovery p99 | **2,316** (37); 0 (2); 1,103 (2) | 1,256 (14); 0 (1); 1,099 (1) |
 | Its viewers who notice, % | 51; 11; 20 | 30; 12; 17 |
+
+## With routes and the registry, on 128 machines
+The question for this cluster: does anything still grow with the shows at 20,000 shows on 400 relays? One machine of 32 cores holds 2,000 shows on 28 relays, so it shows
+neither the hubs with 400 followers, nor a route table, a registry and an origin's sessions at ten times the size. 128 machines are the baseline's size, and the fewest whose generators keep up.
