@@ -3,10 +3,8 @@ package auth
 import (
 	"context"
 	"crypto"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"maps"
 	"net"
@@ -19,7 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/MicahParks/jwkset"
 	"golang.org/x/time/rate"
 )
 
@@ -135,6 +132,7 @@ func IsAuthenticatedURL(target *url.URL) bool {
 func IsLoopbackHost(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 func checkJWKSRedirect(request *http.Request, previous []*http.Request) error {
+	request.Close = true // http.Client does not copy it from the first request.
 	leavesHTTPS := previous[len(previous)-1].URL.Scheme == "https" && request.URL.Scheme != "https"
 	if leavesHTTPS || !IsAuthenticatedURL(request.URL) {
 		return fmt.Errorf("JWKS redirect has the scheme %q, expected https", request.URL.Scheme)
@@ -183,37 +181,4 @@ func parseCacheLifetime(header http.Header) (lifetime time.Duration) {
 		lifetime = max(lifetime, time.Duration(seconds)*time.Second)
 	}
 	return min(lifetime, maxCacheLifetime)
-}
-
-func decodeJWKS(body io.Reader) (map[string][]crypto.PublicKey, error) {
-	var set jwkset.JWKSMarshal
-	if err := json.NewDecoder(io.LimitReader(body, maxJWKSSize)).Decode(&set); err != nil {
-		return nil, fmt.Errorf("decode JWKS (limit %d bytes): %w", maxJWKSSize, err)
-	}
-	if set.Keys == nil {
-		return nil, errors.New(`JWKS response has no "keys" member`)
-	}
-	keys := map[string][]crypto.PublicKey{}
-	for index, entry := range set.Keys {
-		// RFC 7517, section 5: keys that are not understood are ignored.
-		key, err := jwkset.NewJWKFromMarshal(
-			entry,
-			jwkset.JWKMarshalOptions{},
-			jwkset.JWKValidateOptions{SkipAll: true},
-		)
-		if err != nil || entry.USE == jwkset.UseEnc {
-			continue
-		}
-		if _, err := getSigningMethod(key.Key()); err != nil {
-			continue
-		}
-		if entry.KID == "" {
-			entry.KID = fmt.Sprintf("unnamed-%d", index)
-		}
-		keys[entry.KID] = append(keys[entry.KID], key.Key()) // RFC 7517, section 4.5: a kid need not be unique.
-	}
-	if len(keys) == 0 {
-		return nil, errors.New("JWKS has no Ed25519, ECDSA P-256 or RSA signature key")
-	}
-	return keys, nil
 }
