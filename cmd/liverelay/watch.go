@@ -30,16 +30,28 @@ type watchCommand struct {
 	Token    string        `required:"" placeholder:"JWT" help:"Viewer token for the show."`
 	Region   string        `placeholder:"NAME" help:"Home region. The default is the first in the bootstrap document."`
 	Duration time.Duration `placeholder:"10s" help:"Stop after this time. The default is to run until interrupted."`
-	Output   string        `placeholder:"FILE" help:"Write both tracks as MPEG-TS to FILE.ts, or else the video as Annex B H.264; - is standard output."`
+	Output   string        `placeholder:"FILE" help:"Write the show to this file; - is standard output."`
+	Format   *string       `enum:"mpegts,h264" placeholder:"mpegts|h264" help:"Write both tracks as MPEG-TS, or the video as Annex B H.264. The default is mpegts for FILE.ts, and otherwise h264."`
 }
 
 func (watchCommand) Help() string {
-	return "Logs each join, restart and resume to standard error. SIGUSR1 moves the session to a new socket, as a network change does."
+	return "Logs each join, restart and resume to standard error. SIGUSR1 moves the session to a new socket, as a network change does. " +
+		"To pipe picture and sound, use --output - --format mpegts."
+}
+
+func (c watchCommand) isMPEGTS() bool {
+	if c.Format != nil {
+		return *c.Format == "mpegts"
+	}
+	return strings.EqualFold(filepath.Ext(c.Output), ".ts")
 }
 
 func (c watchCommand) Run(ctx context.Context) (err error) {
 	if c.Duration < 0 {
 		return fmt.Errorf("--duration is %s, expected a positive time", c.Duration)
+	}
+	if c.Format != nil && c.Output == "" {
+		return errors.New("--format requires --output; use --output - for standard output")
 	}
 	fetchBootstrap := func(ctx context.Context) ([]byte, error) {
 		return client.FetchBootstrap(ctx, &http.Client{Timeout: bootstrapTimeout}, c.Gateway)
@@ -56,7 +68,7 @@ func (c watchCommand) Run(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sink := &watchSink{logger: logger, cancel: cancel, startTime: time.Now()}
-	isRecording := strings.EqualFold(filepath.Ext(c.Output), ".ts")
+	isRecording := c.isMPEGTS()
 	var targetDelay time.Duration
 	if isRecording {
 		targetDelay = playout.MaxTargetDelay // A recording must not drop audio to get closer to live.
@@ -99,6 +111,10 @@ func (c watchCommand) Run(ctx context.Context) (err error) {
 	}()
 
 	runErr := viewer.Run(ctx)
+	if errors.Is(runErr, client.ErrShowEnded) && sink.hasFrame {
+		logger.Info("show_ended")
+		runErr = nil
+	}
 	if err := errors.Join(runErr, sink.writeErr); err != nil {
 		return err
 	}

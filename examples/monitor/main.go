@@ -8,6 +8,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"errors"
 	"log"
 	"net/http"
 	"os"
@@ -67,5 +68,9 @@ func monitorShow(gatewayURL, show, tokenPath string) error {
 			log.Printf("%+v", viewer.GetStatistics())
 		}
 	}()
-	return viewer.Run(ctx)
+	if err := viewer.Run(ctx); !errors.Is(err, client.ErrShowEnded) {
+		return err
+	}
+	log.Print("the show has ended")
+	return nil
 }

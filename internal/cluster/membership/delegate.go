@@ -81,7 +81,8 @@ type logWriter struct{ logger *slog.Logger }
 func (w logWriter) Write(line []byte) (int, error) {
 	severity, message, _ := strings.Cut(strings.TrimSpace(string(line)), " ")
 	level := slog.LevelWarn
-	if severity == "[DEBUG]" || severity == "[INFO]" {
+	// A connection that closes without data has no label. It is a probe, such as that of doctor or a load balancer.
+	if severity == "[DEBUG]" || severity == "[INFO]" || strings.Contains(message, `stream with unacceptable label ""`) {
 		level = slog.LevelDebug
 	}
 	if strings.Contains(message, "unacceptable label \"lr") && !strings.Contains(message, "unacceptable label \""+gossipLabel) {
