@@ -1,12 +1,16 @@
 package e2e
 
 import (
+	"crypto/sha256"
 	"encoding/json"
+	"encoding/pem"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -139,12 +143,25 @@ func TestRemovalOfASigningKeyEndsItsOpenSessions(t *testing.T) {
 	}
 }
 
-// removeSigningKey replaces the token key of all nodes with an unrelated one.
-func (c sdkCluster) removeSigningKey() {
-	otherKeys := auth.KeyDirectory(c.t.TempDir())
+// generateSigningKey returns the path of an unrelated public key.
+func generateSigningKey(t *testing.T) string {
+	otherKeys := auth.KeyDirectory(t.TempDir())
 	_, err := otherKeys.GenerateKeys([]string{localcluster.DefaultRegion})
-	requireNoError(c.t, err)
-	requireNoError(c.t, os.Rename(otherKeys.GetTokenPublicKeyPath(), c.Keys.GetTokenPublicKeyPath()))
+	requireNoError(t, err)
+	return otherKeys.GetTokenPublicKeyPath()
+}
+
+// addSigningKey appends an unrelated token key to that of all nodes, and returns the file's previous content.
+func (c sdkCluster) addSigningKey() []byte {
+	oldKey, oldErr := os.ReadFile(c.Keys.GetTokenPublicKeyPath())
+	newKey, newErr := os.ReadFile(generateSigningKey(c.t))
+	requireNoError(c.t, errors.Join(oldErr, newErr, os.WriteFile(c.Keys.GetTokenPublicKeyPath(), slices.Concat(oldKey, newKey), 0o600)))
+	return oldKey
+}
+
+// removeSigningKey replaces the token keys of all nodes with an unrelated one.
+func (c sdkCluster) removeSigningKey() {
+	requireNoError(c.t, os.Rename(generateSigningKey(c.t), c.Keys.GetTokenPublicKeyPath()))
 }
 
 // The gateway admits the host with its cached key set.
@@ -160,13 +177,42 @@ func TestRelayThatStartedAfterAJWKSRemovalEndsTheKeysHost(t *testing.T) {
 	requireNoError(t, relay.Start())
 	requireNoError(t, cluster.WaitUntilReady(newContext(t)))
 	startProcess(t, getBinaryPath("liverelay"), "publish", "--gateway", cluster.GetGatewayURL(), "--show", sdkShow, "--token", token)
-	checkSessionCount := func(expectedCount int) error {
-		if sessions := cluster.callAdmin(http.MethodGet, "/v1/sessions", nil).Sessions; len(sessions) != expectedCount {
-			return fmt.Errorf("%d sessions, expected %d", len(sessions), expectedCount)
-		}
-		return nil
-	}
-	waitUntil(t, func() error { return checkSessionCount(1) })
+	waitUntil(t, func() error { return cluster.checkSessionCount(1) })
 	time.Sleep(40 * time.Second) // A relay confirms a key's absence after 30 s.
-	testtool.ExpectFailure(t, "a relay that never had a removed key keeps its host", checkSessionCount(0))
+	requireNoError(t, cluster.checkSessionCount(0))
+}
+
+func TestHostWithAnExpiredTokenOutlastsAKeyReplacementAndNotTheRemoval(t *testing.T) {
+	t.Parallel()
+	cluster := sdkCluster{newMinimalCluster(t), t}
+	requireNoError(t, cluster.Start(newContext(t)))
+	token := requireCommand(t, "token", "--key", cluster.Keys.GetTokenKeyPath(), "--show", sdkShow, "--role", "publisher", "--ttl", "4s")
+	startProcess(t, getBinaryPath("liverelay"), "publish", "--gateway", cluster.GetGatewayURL(), "--show", sdkShow, "--token", strings.TrimSpace(token))
+	waitUntil(t, func() error { return cluster.checkSessionCount(1) })
+	sessionID := cluster.callAdmin(http.MethodGet, "/v1/sessions", nil).Sessions[0].ID
+
+	oldKey := cluster.addSigningKey()
+	time.Sleep(6 * time.Second) // The token expires, and a removal would take effect.
+	if sessions := cluster.callAdmin(http.MethodGet, "/v1/sessions", nil).Sessions; len(sessions) != 1 || sessions[0].ID != sessionID {
+		t.Fatalf("sessions = %v, expected only %s", sessions, sessionID)
+	}
+	block, _ := pem.Decode(oldKey)
+	digest := sha256.Sum256(block.Bytes)
+	useTime, err := cluster.GetNode("relay-1").GetMetric(newContext(t),
+		fmt.Sprintf(`liverelay_token_key_last_use_timestamp_seconds{key="%x"}`, digest[:8]))
+	if age := time.Since(time.Unix(int64(useTime), 0)); err != nil || age > 5*time.Second {
+		t.Errorf("the old key was last used %v ago, err = %v, expected at most 5 s", age, err)
+	}
+
+	cluster.removeSigningKey()
+	waitUntil(t, func() error { return cluster.checkSessionCount(0) })
+	time.Sleep(2 * time.Second) // The host tries to reconnect.
+	requireNoError(t, cluster.checkSessionCount(0))
+}
+
+func (c sdkCluster) checkSessionCount(expectedCount int) error {
+	if sessions := c.callAdmin(http.MethodGet, "/v1/sessions", nil).Sessions; len(sessions) != expectedCount {
+		return fmt.Errorf("%d sessions, expected %d", len(sessions), expectedCount)
+	}
+	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"testing"
 	"time"
 
@@ -29,10 +28,7 @@ func TestPassesEndWithTheirTokensSigningKey(t *testing.T) {
 	if !receivesFrame(t, c.preparePassJoin(document), waitTimeout) {
 		t.Fatal("the pass started no session")
 	}
-	otherKeys := auth.KeyDirectory(t.TempDir())
-	_, err := otherKeys.GenerateKeys([]string{localcluster.DefaultRegion})
-	requireNoError(t, err)
-	requireNoError(t, os.Rename(otherKeys.GetTokenPublicKeyPath(), c.Keys.GetTokenPublicKeyPath()))
+	c.removeSigningKey()
 	bootstrap := c.fetchBootstrap()
 	waitUntil(t, func() error {
 		viewer, err := client.New(client.Options{
@@ -51,7 +47,7 @@ func TestPassesEndWithTheirTokensSigningKey(t *testing.T) {
 	}
 }
 
-func TestRemovalOfASigningKeyEndsOnlySessionsWithUnexpiredTokens(t *testing.T) {
+func TestSessionsOfEveryKindOutlastAKeyReplacementAndNotTheRemoval(t *testing.T) {
 	t.Parallel()
 	regions := []localcluster.Region{{Name: localcluster.DefaultRegion, RelayCount: 2, GatewayCount: 1}}
 	c := sdkCluster{startCluster(t, localcluster.Options{Regions: regions}), t}
@@ -83,10 +79,12 @@ func TestRemovalOfASigningKeyEndsOnlySessionsWithUnexpiredTokens(t *testing.T) {
 		startPionViewer(t, signaling.BuildEndpointURL(c.GetGatewayURL(), sdkShow, signaling.WHEP), token, webrtc.NetworkTypeUDP4)
 	}
 	waitForSessionCount("?subject=unexpired", 3)
-	time.Sleep(time.Until(expiry))
-	c.removeSigningKey()
-	waitForSessionCount("", 3)
+	c.addSigningKey()
+	time.Sleep(max(time.Until(expiry), 5*time.Second)) // A removal takes effect within 5 s.
+	waitForSessionCount("", 7)
 	waitForSessionCount("?subject=expired", 3)
+	c.removeSigningKey()
+	waitForSessionCount("", 0)
 }
 
 // keepSessionOpen connects session, and runs it until the relay closes it or the test ends.

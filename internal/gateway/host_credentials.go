@@ -15,8 +15,8 @@ import (
 const maxHostCredentialLifetime = revocation.DefaultLifetime
 
 // verifyHost verifies a publisher's token as of the host's first offer, so that its expiry does not end a running
-// show. Nor does the replacement of a key, unless a signing key is removed before the token has expired, as after
-// a leak. The origin checks revocations as of now.
+// show. Nor does a rotation of the node secret. The removal of its signing key does, because that may have leaked.
+// The origin checks revocations as of now.
 func (g *gateway) verifyHost(request *http.Request) (verified auth.VerifiedToken, renewedAdmission string, err error) {
 	token, err := getBearerToken(request)
 	if err != nil {
@@ -29,11 +29,9 @@ func (g *gateway) verifyHost(request *http.Request) (verified auth.VerifiedToken
 		admission.FirstTime, isValid = now, false
 	}
 	verified, namesShow := auth.ParseAdmittedToken(token, show)
-	switch isAdmitted := isValid && (namesShow || admission.Show != ""); {
-	case isAdmitted && !now.Before(verified.Expiry):
-	case isAdmitted && auth.IsCompactToken(token):
+	if isAdmitted := isValid && (namesShow || admission.Show != ""); isAdmitted && auth.IsCompactToken(token) {
 		err = ConvertTokenError(g.Tokens.CheckSigningKey(verified.SigningKey))
-	default:
+	} else {
 		verified, err = g.verifyToken(request, auth.RolePublisher, admission.FirstTime)
 	}
 	if err != nil {

@@ -3,7 +3,6 @@ package gateway
 import (
 	"crypto"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
-	"github.com/liverelay/liverelay/internal/support/testtool"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
@@ -64,14 +62,15 @@ func (g *testGateway) requireHostStatus(t *testing.T, path, token, admission str
 	return response.Header().Get(signaling.AdmissionHeader)
 }
 
-func TestRemovedSigningKeyStopsOnlyHostsWhoseTokensHaveNotExpired(t *testing.T) {
+func TestAdmittedHostLastsAsLongAsItsSigningKey(t *testing.T) {
 	for _, isCompact := range []bool{false, true} {
 		g := newHostGateway(t, authtest.New(t))
 		newKey := authtest.New(t).Signer.GetPublicKey()
 		g.setSigningKeys(newKey, g.Signer.GetPublicKey())
 		token, compact := g.signHostTokens(t)
+		otherShowStatus := http.StatusForbidden
 		if isCompact {
-			token = compact
+			token, otherShowStatus = compact, http.StatusUnauthorized
 		}
 		admission := g.requireHostStatus(t, whipPath, token, "", http.StatusCreated)
 		g.setSigningKeys(newKey)
@@ -79,25 +78,22 @@ func TestRemovedSigningKeyStopsOnlyHostsWhoseTokensHaveNotExpired(t *testing.T) 
 		g.requireHostStatus(t, whipPath, token, admission, http.StatusUnauthorized)
 		g.requireHostStatus(t, "/v1/shows/demo/stream-keys", token, "", http.StatusUnauthorized)
 		g.clockOffset = 20 * time.Minute
+		g.requireHostStatus(t, whipPath, token, admission, http.StatusUnauthorized)
+		g.requireHostStatus(t, "/v1/shows/other/whip", token, admission, http.StatusUnauthorized)
+		g.setSigningKeys(newKey, g.Signer.GetPublicKey()) // The documented replacement keeps the key while sessions use it.
 		g.requireHostStatus(t, whipPath, token, admission, http.StatusCreated)
 		g.requireHostStatus(t, whipPath, token, "", http.StatusUnauthorized)
-		g.requireHostStatus(t, "/v1/shows/other/whip", token, admission, http.StatusUnauthorized)
+		g.requireHostStatus(t, "/v1/shows/other/whip", token, admission, otherShowStatus)
 	}
 }
 
-// The gateway sees the same after the documented replacement of a key, which must end no running show.
 func TestRemovalOfALeakedKeyStopsAHostWhoseTokenHasExpired(t *testing.T) {
 	g := newHostGateway(t, authtest.New(t))
 	token, _ := g.signHostTokens(t)
 	admission := g.requireHostStatus(t, whipPath, token, "", http.StatusCreated)
 	g.clockOffset = 20 * time.Minute
 	g.setSigningKeys(authtest.New(t).Signer.GetPublicKey())
-	var violation error
-	response := g.sendRequest("POST", whipPath, testOffer, "Authorization", "Bearer "+token, signaling.AdmissionHeader, admission)
-	if response.Code != http.StatusUnauthorized {
-		violation = fmt.Errorf("the offer has status %d, expected 401", response.Code)
-	}
-	testtool.ExpectFailure(t, "an admitted host with an expired token outlasts its signing key", violation)
+	g.requireHostStatus(t, whipPath, token, admission, http.StatusUnauthorized)
 }
 
 func TestAdmittedStreamKeyOutlastsTheKeyOfItsTag(t *testing.T) {

@@ -22,6 +22,7 @@ func startGateway(n *node) (service, error) {
 	reachability := gateway.NewReachabilityMonitor(n.members.GetMembers, n.metrics, n.logger)
 	reachability.ReportUnreachable = func(relays []ids.RelayID) { placement.ReportUnreachableRelays(n.members, relays) }
 	n.startLoop(reachability.Run)
+	n.serveTokenKeys()
 	options := gateway.Options{
 		Keyring: n.Keyring, Tokens: n.Verifier, GetMembers: n.members.GetMembers, Placer: placement.NewPlacer(n.members, n.routes),
 		RPCClient: n.rpcClient, MaxConnectionCount: n.config.Gateway.MaxConnections, GetWallTime: n.getWallTime, Registerer: n.metrics, Logger: n.logger,

@@ -40,6 +40,7 @@ func startRelay(n *node) (service, error) {
 	manager.RegisterHandlers(n.rpcMux)
 	server.RegisterHandlers(n.rpcMux)
 	n.startIsolationDetector()
+	n.watchTokenKeys()
 	n.startTask("relay", server.Run)
 	return service{
 		checkReadiness: func() error { return checkAvailability(server) },
@@ -67,7 +68,7 @@ func (n *node) getAccessStatus(identity auth.Identity, show string) control.Stat
 		return control.StatusRevoked
 	case n.revocations.IsShowEnded(show, identity):
 		return control.StatusShowEnded
-	case n.Verifier.HasRemovedKey(identity, n.revocations.RegionTime):
+	case n.Verifier.HasRemovedKey(identity):
 		return control.StatusSessionExpired // Its client may join again with the token of another key.
 	default:
 		return control.StatusOK

@@ -17,7 +17,7 @@ func makeSessionIdentity(signer *TokenSigner, lifetime time.Duration) Identity {
 // measureSessionDuration checks identity every second, after calling reload, and returns when it is refused, or limit.
 func measureSessionDuration(verifier *TokenVerifier, identity Identity, limit time.Duration, reload func()) time.Duration {
 	startTime := time.Now()
-	for reload(); time.Since(startTime) < limit && !verifier.HasRemovedKey(identity, time.Now); reload() {
+	for reload(); time.Since(startTime) < limit && !verifier.HasRemovedKey(identity); reload() {
 		time.Sleep(time.Second)
 	}
 	return time.Since(startTime)
@@ -49,8 +49,39 @@ func TestOnlyALastingRemovalFromTheKeyFileEndsASession(t *testing.T) {
 		}
 		requireDuration(time.Second, time.Second, signer.GetPublicKey())
 		requireDuration(staticKeyRemovalDelay, time.Minute, otherKey)
-		identity = makeSessionIdentity(signer, 0)
-		requireDuration(time.Minute, time.Minute, otherKey)
+		identity = makeSessionIdentity(signer, 0) // A forger can sign a token that expires at once.
+		requireDuration(0, time.Minute, otherKey)
+	})
+}
+
+func TestSessionOfAnUnknownKeyLastsWhileAGatewayMayAcceptIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		relayKeys := []crypto.PublicKey{must(GenerateTokenSigner()).GetPublicKey()}
+		verifier := must(NewTokenVerifier(VerifierOptions{PublicKeys: relayKeys}))
+		identity := makeSessionIdentity(must(GenerateTokenSigner()), time.Hour)
+		verifier.HasRemovedKey(identity)
+		requireDuration := func(expected, limit time.Duration, fetchErr error, gatewayKeys ...KeyFingerprint) {
+			t.Helper()
+			duration := measureSessionDuration(verifier, identity, limit, func() {
+				must(0, verifier.SetPublicKeys(relayKeys))
+				verifier.CheckUnknownKeys(func() ([]KeyFingerprint, error) { return gatewayKeys, fetchErr })
+			})
+			if duration != expected {
+				t.Errorf("the session lasted %v, expected %v", duration, expected)
+			}
+		}
+		for range 3 {
+			requireDuration(time.Hour, time.Hour, nil, identity.SigningKey)
+			requireDuration(time.Hour, time.Hour, http.ErrHandlerTimeout)
+			requireDuration(2*time.Second, 2*time.Second, nil)
+		}
+		requireDuration(time.Second, time.Second, nil, identity.SigningKey)
+		requireDuration(staticKeyRemovalDelay, time.Hour, nil)
+		time.Sleep(keyUseTimeout)
+		verifier.CheckUnknownKeys(func() ([]KeyFingerprint, error) {
+			t.Error("the gateways were asked although no session has an unknown key")
+			return nil, nil
+		})
 	})
 }
 

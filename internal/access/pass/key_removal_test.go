@@ -11,7 +11,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 )
 
-func TestKeyRemovalEndsAPassSessionShortlyBeforeItsTokenExpires(t *testing.T) {
+func TestKeyRemovalEndsAPassSession(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		deployment, content, tokenExpiry := authtest.New(t), newPass("192.0.2.7"), issueTime.Add(24*time.Hour)
 		content.SigningKey, content.Identity.ExpiresAt = deployment.Verifier.ListSigningKeys()[0], tokenExpiry.Unix()
@@ -24,15 +24,8 @@ func TestKeyRemovalEndsAPassSessionShortlyBeforeItsTokenExpires(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		isEnded := func(remainingLifetime time.Duration) bool {
-			getWallTime := func() time.Time { return tokenExpiry.Add(-remainingLifetime) }
-			return deployment.Verifier.HasRemovedKey(opened.MakeSessionIdentity(opened.Identity), getWallTime)
-		}
-		if !isEnded(3*time.Hour) || isEnded(0) {
-			t.Fatalf("isEnded = %t 3 hours before the expiry and %t at it, expected true and false", isEnded(3*time.Hour), isEnded(0))
-		}
-		if !isEnded(time.Minute) || !isEnded(time.Second) {
-			t.Error("the session continues, although its token has not expired")
+		if !deployment.Verifier.HasRemovedKey(opened.MakeSessionIdentity(opened.Identity)) {
+			t.Error("the session continues after the removal of its signing key")
 		}
 	})
 }
