@@ -23,7 +23,7 @@ import (
 // skipUnlessRunnable is for the large clients that `make test` does not install.
 func skipUnlessRunnable(t *testing.T, program string, arguments ...string) {
 	if err := exec.Command(program, arguments...).Run(); err != nil {
-		t.Skipf("%s: %v; docs/publishing.md lists the packages", program, err)
+		t.Skipf("%s: %v; docs/publishing-reference.md lists the packages", program, err)
 	}
 }
 

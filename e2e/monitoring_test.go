@@ -22,7 +22,7 @@ func TestMonitoringFilesAndManualMatchTheMetrics(t *testing.T) {
 	egressMetrics, err := startEgressCluster(t, 1, nil).GetNode("egress-1").CallAdmin(t.Context(), http.MethodGet, "/metrics", nil)
 	requireNoError(t, err)
 	metrics += string(egressMetrics)
-	for _, path := range []string{"../deploy/monitoring/alerts.yml", "../deploy/monitoring/dashboard.json", "../docs/operations.md"} {
+	for _, path := range []string{"../deploy/monitoring/alerts.yml", "../deploy/monitoring/dashboard.json", "../docs/monitoring.md"} {
 		text, err := os.ReadFile(path)
 		requireNoError(t, err)
 		requireContains(t, string(text), "liverelay_viewers")

@@ -2,6 +2,8 @@
 package scripts
 
 import (
+	"cmp"
+	"fmt"
 	"io/fs"
 	"os"
 	"path"
@@ -10,8 +12,28 @@ import (
 	"testing"
 )
 
-// relativeLink captures the path of a Markdown link that has no scheme.
-var relativeLink = regexp.MustCompile(`\]\(([^)#:\s]+)[)#]`)
+var (
+	// relativeLink captures the path and the anchor of a Markdown link or an image that has no scheme.
+	relativeLink = regexp.MustCompile(`(?:\]\(|<img src=")([^)"#:\s]*)(?:#([^)"\s]+))?[)"]`)
+	codeBlock    = regexp.MustCompile("(?ms)^ *```.*?^ *```")
+	heading      = regexp.MustCompile(`(?m)^#+ +(.+)$`)
+	// omittedText is what GitHub leaves out of a heading's anchor: the targets of its links, and punctuation.
+	omittedText = regexp.MustCompile(`\]\([^)]*\)|[^\pL\pN _-]`)
+)
+
+// listAnchors returns the anchors of a Markdown text's headings. A repeated one gets a number.
+func listAnchors(text string) map[string]bool {
+	anchors := map[string]bool{}
+	for _, match := range heading.FindAllStringSubmatch(text, -1) {
+		base := strings.ReplaceAll(omittedText.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-")
+		anchor := base
+		for number := 1; anchors[anchor]; number++ {
+			anchor = fmt.Sprintf("%s-%d", base, number)
+		}
+		anchors[anchor] = true
+	}
+	return anchors
+}
 
 func TestReleaseArchiveHasNoDeadLinks(t *testing.T) {
 	repository := os.DirFS("..")
@@ -20,7 +42,7 @@ func TestReleaseArchiveHasNoDeadLinks(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		return string(text)
+		return codeBlock.ReplaceAllString(string(text), "")
 	}
 	isArchived := map[string]bool{}
 	for _, root := range strings.Fields(readText("scripts/release-files.txt")) {
@@ -37,8 +59,11 @@ func TestReleaseArchiveHasNoDeadLinks(t *testing.T) {
 			continue
 		}
 		for _, match := range relativeLink.FindAllStringSubmatch(readText(name), -1) {
-			if target := path.Join(path.Dir(name), match[1]); !isArchived[target] {
+			target, anchor := path.Join(path.Dir(name), cmp.Or(match[1], path.Base(name))), match[2]
+			if !isArchived[target] {
 				t.Errorf("%s links to %s, which does not exist or is not in scripts/release-files.txt", name, target)
+			} else if anchor != "" && !listAnchors(readText(target))[anchor] {
+				t.Errorf("%s links to %s#%s, which is no heading there", name, target, anchor)
 			}
 		}
 	}

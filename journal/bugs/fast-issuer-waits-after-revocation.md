@@ -17,6 +17,6 @@ A show plays with a token with `iat` R - 2 s, and ends at time R. Two more token
 | R + 4 s | R + 12 s | R + 4 s: admit | R - 18 s: refuse |
 
 The nodes get the same bytes at the same times in both histories. That the `iat` claims advance like a clock proves nothing: the second history is an app that fetches each token 22 s before it plays.
-The [documented rule](../../docs/operations.md#admin-api) promises the refusal. a440b97 admitted the second token, and so let a revoked token play for good.
+The [documented rule](../../docs/operations-reference.md#admin-api) promises the refusal. a440b97 admitted the second token, and so let a revoked token play for good.
 
 For the same reason, `TestPostdatedTokenOfAnUnknownSubjectStaysOut` cannot sign its new token after 10 s, as it did in a440b97. That token, with `iat` R + 15 s, is also the one that an issuer 15 s ahead signs at R.

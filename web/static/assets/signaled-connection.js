@@ -19,9 +19,9 @@ import { Connection, enableStereo, sendRequest } from "./connection.js";
  */
 const MIN_ICE_TIMEOUT_MS = 600;
 const ICE_ROUND_TRIPS = 3;
-/** Lets a host reconnect with a token that has expired since. docs/publishing.md describes it. */
+/** Lets a host reconnect with a token that has expired since. docs/publishing-reference.md describes it. */
 export const ADMISSION_HEADER = "Liverelay-Admission";
-/** Keeps a host that reconnects from counting as a later host. docs/publishing.md describes it. */
+/** Keeps a host that reconnects from counting as a later host. docs/publishing-reference.md describes it. */
 const RECONNECT_HEADER = "Liverelay-Reconnect";
 export class SignaledConnection extends Connection {
     constructor() {
