@@ -41,7 +41,7 @@ func buildRelease(t *testing.T, commit string) string {
 // function that selects this release again.
 func selectRelease(node *localcluster.Node, executable string) (restore func()) {
 	current := *node.Config
-	node.Executable, node.Config.Shows = executable, config.Shows{}
+	node.Executable, node.Config.Shows, node.Config.Egress = executable, config.Shows{}, config.Egress{}
 	node.Config.Gateway.WebhookConcurrency, node.Config.Admin.BackendTokenFile = 0, ""
 	return func() { node.Executable, *node.Config = "", current }
 }

@@ -31,7 +31,7 @@ type Config struct {
 	Relay   Relay    `yaml:"relay"`
 	Store   Store    `yaml:"store"`
 	Shows   Shows    `yaml:"shows,omitempty"`
-	Egress  Egress   `yaml:"egress"`
+	Egress  Egress   `yaml:"egress,omitempty"`
 	Testing *Testing `yaml:"testing,omitzero"`
 }
 
