@@ -81,9 +81,13 @@ func (v *TokenVerifier) CheckUnknownKeys(fetchGatewayKeys func() ([]KeyFingerpri
 	}
 }
 
-// ListKeyUseTimes returns the time of the latest call of HasRemovedKey for each key, in whole seconds.
+// ListKeyUseTimes returns the time of the latest call of HasRemovedKey for each key, in whole seconds. An accepted key
+// without one has the Unix time 0.
 func (v *TokenVerifier) ListKeyUseTimes() map[KeyFingerprint]time.Time {
 	useTimes := map[KeyFingerprint]time.Time{}
+	for _, key := range v.ListSigningKeys() {
+		useTimes[key] = time.Unix(0, 0)
+	}
 	for key, useTime := range v.removals.useTimes.Range {
 		useTimes[key.(KeyFingerprint)] = time.Unix(useTime.(*atomic.Int64).Load(), 0)
 	}
