@@ -26,7 +26,7 @@ An ffmpeg process also has 57 MB resident, and takes 90 ms to start.
 |---|---|---|
 | Both recorders encode | 15 to 25, computed | Their segments differ, and a crash of ffmpeg loses sound. |
 | Only the uploader encodes | 30 to 50, computed | The standby has to encode its backlog just when a server has died. |
-| **Store Opus, and encode on playback** | 148, measured | Recording needs no ffmpeg, and keeps the original. Each replayed second costs 4% of a core-second. |
+| **Store Opus, and encode on playback** | 140 and 148 in two runs | Recording needs no ffmpeg, and keeps the original. Each replayed second costs 4% of a core-second. |
 
 Most recordings of a marketplace are never watched, so the third wins. Its price is that a stored segment is not itself an HLS segment, so replays pass through a server.
 
@@ -75,8 +75,12 @@ For a CDN, we rejected media playlists at a shared signed URL: a revoked viewer 
 
 ## Thumbnails
 
-The cached keyframe alone is as old as a GOP, and so misses 2 s. The server decodes up to the newest frame, which takes about 0.1 s for ffmpeg's start and 2 to 3 ms for each frame of 720p. The show's primary does that once for all servers and widths.
+The cached keyframe alone is as old as a GOP, and so misses 2 s. The server decodes up to the newest frame, which takes 0.15 s for 60 frames of 720p with ffmpeg's start. The show's primary does that once for all servers and widths.
 A server that gets requests for thousands of different shows still needs a decode for each, about 5 per second and core, and refuses the rest.
+
+At first ffmpeg made a JPEG, and Go decoded it and scaled it with `x/image/draw`. Under the race detector that was so slow that `TestThumbnailsShareDecodes` got pictures of 2.2 s: a request had joined the scaling
+of a frame that was about to expire. Selecting a new frame in that case was not enough, and gave 3.2 s, because it repeated the slow step. ffmpeg now returns raw planes, and a box filter shrinks them.
+The test passes, and a first thumbnail takes 148 ms instead of 286 ms, although the second figure is from a busier machine.
 
 ## Libraries
 
