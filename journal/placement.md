@@ -39,6 +39,9 @@ Concentration trades a round trip for feeds. In a region of up to 16 relays it i
   instead of 4,825. They were tuned on the one seed that was run.
 - Alternates were drawn by spare capacity, and a draw that hit an excluded relay took the next one. That neighbour inherited the
   whole weight: a relay with 25% of the room got 53% of a herd. Drawing again brought every share within 1.5 points.
+- A small show's four alternates were its four highest ranks in every answer. With a third of 36 relays dead (zone-loss, seed 703), one
+  viewer lost its relay, those four and its four entries, and knew no other address. The last alternate is now drawn anew for each check, and
+  the SDK keeps two earlier ones. Six alternates instead of four die together about a twentieth as often.
 
 ## No redirect before the first frame
 Concentration cost 99% of a small show's joins a round trip in a region of 400 relays. `TestFewJoinsAreRedirectedBeforeTheirFirstFrame

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -92,10 +93,15 @@ func (b *Balancer) CanDeferPlacement() bool {
 }
 
 // PickAlternates returns up to count other relays that take resumes: the open ones first, in an order that depends on
-// seed.
+// seed. A small show's ranks are the same in every list, so its last alternate is drawn from the whole region. A viewer
+// keeps those of its earlier lists, and thus outlasts the loss of all its ranks and entries.
 func (b *Balancer) PickAlternates(show string, seed uint64, count int) []control.Relay {
 	request := b.makeDecision(show, seed)
-	return describeRelays(request.pickRelays(count, availability.ResumesOnly))
+	picked := request.pickRelays(count, availability.ResumesOnly)
+	if last := count - 1; request.isConcentrated && last >= keptRankCount && len(picked) == count {
+		picked[last] = cmp.Or(request.drawRelay(availability.Open, picked[:last]), picked[last])
+	}
+	return describeRelays(picked)
 }
 
 // PickOpenRelays is PickAlternates for only the relays with spare capacity.

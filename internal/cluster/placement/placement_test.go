@@ -87,6 +87,23 @@ func TestAlternatesFollowSpareCapacity(t *testing.T) {
 	}
 }
 
+func TestLastAlternateOfASmallShowVaries(t *testing.T) {
+	balancer := newIdleBalancer(makeMembers(36))
+	var named [control.MaxAlternates][]ids.RelayID
+	for seed := range uint64(1000) {
+		for index, relay := range balancer.PickAlternates(testShow, seed, control.MaxAlternates) {
+			if !slices.Contains(named[index], relay.ID) {
+				named[index] = append(named[index], relay.ID)
+			}
+		}
+	}
+	for index, expected := range []int{1, 1, 1, 32} {
+		if len(named[index]) != expected {
+			t.Errorf("%d relays are the alternate at index %d, expected %d", len(named[index]), index, expected)
+		}
+	}
+}
+
 func TestPreviousRelayYieldsOnlyWithinPlacementRules(t *testing.T) {
 	for name, test := range map[string]struct {
 		otherViewerCount int

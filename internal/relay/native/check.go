@@ -154,7 +154,7 @@ func (c *connection) sendGrant(transaction control.TransactionID, tickets contro
 	c.path.sendResponse(&c.binding.key, &control.Response{
 		Transaction: transaction,
 		Connection:  c.path.connectionID,
-		Alternates:  c.handler.server.group.Admission.PickAlternates(viewer.Show, viewer.ID[:]),
+		Alternates:  c.handler.server.group.Admission.PickAlternates(viewer.Show, transaction[:]),
 		ShowState:   viewer.Feed().ShowState(),
 		WallTime:    c.handler.server.group.Cascade.GetRegionTime(),
 		DTLS:        c.dtls.AppendRecord(c.dtls.AppendAck(nil), grant.Encode()),
