@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bufio"
+	"cmp"
 	"bytes"
 	"encoding/json"
 	"errors"
@@ -41,7 +42,7 @@ func decodeSnapshot(input io.Reader, readState func(progress, io.Reader) error) 
 	var header progress
 	content := bufio.NewReaderSize(decoder, 64<<10)
 	line, err := content.ReadSlice('\n')
-	if err := errors.Join(err, json.Unmarshal(line, &header)); err != nil {
+	if err := cmp.Or(err, json.Unmarshal(line, &header)); err != nil {
 		return fmt.Errorf("%w: %w", errDamagedSnapshot, err)
 	}
 	return readState(header, content)

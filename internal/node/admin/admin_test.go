@@ -87,6 +87,8 @@ func TestErrorResponses(t *testing.T) {
 		{"POST /v1/revocations", `{}`, 400, "exactly one"},
 		{"POST /v1/revocations", `{"subject": "a", "token_id": "b"}`, 400, "exactly one"},
 		{"POST /v1/revocations", `{"subject": "a"} {"subject": "b"}`, 400, "one object"},
+		{"POST /v1/revocations", `{"subject": "a"}}`, 400, "one object"},
+		{"POST /v1/revocations", "\uFEFF{}\r\n", 400, "exactly one"},
 		{"POST /v1/revocations", `{"user": "a"}`, 400, "user"},
 		{"POST /v1/revocations", `{"token": "a"}`, 400, "invalid token"},
 		{"POST /v1/revocations", `{"subject": "a", "ttl_seconds": 0}`, 400, "ttl_seconds"},

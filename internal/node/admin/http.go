@@ -148,7 +148,8 @@ func decodeBody(request *http.Request, target any) error {
 	if err != nil {
 		return rpc.NewError(http.StatusBadRequest, "invalid JSON body: %v", err)
 	}
-	if len(bytes.TrimSpace(body)) == 0 {
+	body = bytes.TrimSpace(bytes.TrimPrefix(body, []byte("\uFEFF")))
+	if len(body) == 0 {
 		return errEmptyBody
 	}
 	decoder := json.NewDecoder(bytes.NewReader(body))
@@ -156,7 +157,7 @@ func decodeBody(request *http.Request, target any) error {
 	if err := decoder.Decode(target); err != nil {
 		return rpc.NewError(http.StatusBadRequest, "invalid JSON body: %v", err)
 	}
-	if decoder.More() {
+	if decoder.InputOffset() < int64(len(body)) {
 		return rpc.NewError(http.StatusBadRequest, "invalid JSON body: expected one object")
 	}
 	return nil
