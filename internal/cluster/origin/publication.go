@@ -159,6 +159,7 @@ func (p *Publication) appendToStream(now time.Time, frame *media.Frame) {
 		frame.ArrivalTime = now
 	}
 	p.cues.SetPresentationDelay(p.source.Stream.GetSettings().GetPresentationDelay())
+	p.cues.SetClockLead(time.Duration(p.source.relay.registryLead.Load()))
 	p.cues.WriteCues(p.source.relay.GetRegionTime(), frame)
 	if isAppended := appendAtNextPosition(p.source.Stream, p.generation, frame); isAppended {
 		p.source.RecordArrival(now, frame)

@@ -21,6 +21,8 @@ const (
 	// After one of minBacklogPause, the frames of backlogDuration may have been queued at its start, and are no sign of life.
 	minBacklogPause = 2 * time.Second
 	backlogDuration = time.Second
+	// minRegistryLead exceeds the error with which a relay estimates the registry's clock.
+	minRegistryLead = time.Second
 )
 
 // Registry is the part of *registry.Client that an origin uses.
@@ -40,12 +42,15 @@ type Relay struct {
 	Routes   *route.Table
 	Registry Registry
 	FindEnd  EndLookup
-	// GetRegionTime is the clock for the ages and expiries of cues.
+	// GetRegionTime is the clock with which players compare the times in a frame.
 	GetRegionTime func() time.Time
 	Logger        *slog.Logger
 
 	tickTime, resumeTime, backlogEndTime time.Time
 	latestOffer                          atomic.Int64
+	// registryLead is how far the registry's clock, which dates the cues, is ahead of the region's. That clock does not
+	// follow a correction backwards, so the two can differ for days.
+	registryLead atomic.Int64
 }
 
 // RecordTick precedes the updates of all Sources, at least every 100 ms. It notices pauses of this process.
@@ -57,6 +62,11 @@ func (r *Relay) RecordTick(now time.Time) {
 		}
 	}
 	r.tickTime = now
+	lead := r.Registry.GetTime().Sub(r.GetRegionTime())
+	if lead.Abs() < minRegistryLead {
+		lead = 0
+	}
+	r.registryLead.Store(int64(lead))
 }
 
 // NewOfferTime returns the Host.OfferTime of an offer that arrives now. Any goroutine may call it.

@@ -22,7 +22,7 @@ type audioRounds struct {
 	roundTime time.Time
 }
 
-func (r *audioRounds) writeCue(now time.Time, frame *media.Frame, cues []Cue, presentationDelay time.Duration) {
+func (r *audioRounds) writeCue(now, cueTime time.Time, frame *media.Frame, cues []Cue, presentationDelay time.Duration) {
 	if r.startTime.IsZero() {
 		r.startTime = now
 	}
@@ -34,14 +34,14 @@ func (r *audioRounds) writeCue(now time.Time, frame *media.Frame, cues []Cue, pr
 	}
 	previousID := ""
 	for index, cue := range cues {
-		if cue.IsExpired(now) {
+		if cue.IsExpired(cueTime) {
 			continue
 		}
 		if index < r.nextIndex {
 			previousID = cue.ID
 			continue
 		}
-		message := cue.buildMessage(now)
+		message := cue.buildMessage(cueTime)
 		message.WriteTimeMillis, message.PreviousID, message.DelayMillis = now.UnixMilli(), previousID, presentationDelay.Milliseconds()
 		if data := appendToAudio(frame.Data, message); data != nil {
 			frame.Data, r.nextIndex, r.roundTime = data, index+1, now.Add(roundInterval)

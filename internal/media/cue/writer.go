@@ -25,6 +25,7 @@ type Writer struct {
 	// presentationDelay is the show's setting, and writtenDelays what each track has last carried.
 	presentationDelay time.Duration
 	writtenDelays     [media.TrackCount]time.Duration
+	clockLead         time.Duration
 }
 
 // AddCues schedules the unknown cues for the first picture that no rendition has delivered.
@@ -54,13 +55,16 @@ func (w *Writer) SetCues(cues []Cue) {
 // SetPresentationDelay makes each keyframe state delay unless it is 0, and the first frame after a change.
 func (w *Writer) SetPresentationDelay(delay time.Duration) { w.presentationDelay = delay }
 
+// SetClockLead states how far the clock that has dated the cues is ahead of the one that WriteCues gets.
+func (w *Writer) SetClockLead(lead time.Duration) { w.clockLead = lead }
+
 // WriteCues replaces the Data of a frame that must carry cues or the presentation delay. It disables the messages that
 // a host has sent itself.
 func (w *Writer) WriteCues(now time.Time, frame *media.Frame) {
 	frame.Data = disableMessages(frame)
 	switch {
 	case frame.Track == media.AudioTrack:
-		w.audio.writeCue(now, frame, w.cues, w.presentationDelay)
+		w.audio.writeCue(now, now.Add(w.clockLead), frame, w.cues, w.presentationDelay)
 	case frame.Track.IsVideo():
 		w.audio.startTime = time.Time{}
 		w.writeVideoCues(now, frame)
@@ -92,9 +96,10 @@ func (w *Writer) writeVideoCues(now time.Time, frame *media.Frame) {
 	isDue := frame.Keyframe || w.isDeferred[frame.Track]
 	w.isDeferred[frame.Track] = false
 	var messages []Message
+	cueTime := now.Add(w.clockLead)
 	for _, cue := range w.cues {
-		if startTime := w.startTimes[cue.ID]; startTime < frame.CaptureTime && !cue.IsExpired(now) {
-			messages = append(messages, cue.buildMessage(now))
+		if startTime := w.startTimes[cue.ID]; startTime < frame.CaptureTime && !cue.IsExpired(cueTime) {
+			messages = append(messages, cue.buildMessage(cueTime))
 			isDue = isDue || previousTime <= startTime
 		}
 	}

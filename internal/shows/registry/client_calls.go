@@ -84,7 +84,7 @@ func (c *Client) DeleteCue(ctx context.Context, show, key string) (unconfirmedRe
 
 // PatchSettings changes the backend's settings of a show, which need not have started.
 func (c *Client) PatchSettings(ctx context.Context, show string, patch shows.SettingsPatch) (state.ShowInfo, error) {
-	return getOnlyShow(c.proposeCommand(ctx, state.Command{Show: show, Patch: &patch}))
+	return getOnlyShow(c.proposeCommand(ctx, state.Command{Show: show, Patch: &patch, PatchTime: c.options.GetRegionTime().UnixMicro()}))
 }
 
 // EndShow closes the publishers that end covers. It may be repeated, and may come long after end.Time.

@@ -33,6 +33,8 @@ type Command struct {
 	PostEvent         *Event         `cbor:"11,keyasint,omitzero"`
 	AcknowledgeEvents []Serial       `cbor:"12,keyasint,omitzero"`
 	Import            []ImportedShow `cbor:"13,keyasint,omitzero"`
+	// PatchTime dates Patch on the clock of ends, which is a region's. The log's clock may be ahead of that.
+	PatchTime int64 `cbor:"14,keyasint,omitzero"`
 }
 
 // Reports holds the changed connections of one session.

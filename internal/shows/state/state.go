@@ -81,7 +81,7 @@ func (s *State) Apply(now int64, command *Command) Effects {
 		s.updateShow(command.Show, func(sh *show) { s.removeCues(sh, command.DeleteCue) })
 	case command.Patch != nil:
 		s.applyRequest(command.Show, func(sh *show) *Refusal {
-			sh.Patch.merge(s.Time, command.Patch)
+			sh.Patch.merge(min(cmp.Or(command.PatchTime, s.Time), s.Time), command.Patch)
 			return nil
 		})
 	case command.End != nil:
