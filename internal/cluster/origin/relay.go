@@ -47,7 +47,9 @@ type Relay struct {
 	Logger        *slog.Logger
 
 	tickTime, resumeTime, backlogEndTime time.Time
-	latestOffer                          atomic.Int64
+	// registrySilenceTime is the latest tick at which the registry's answers were overdue.
+	registrySilenceTime time.Time
+	latestOffer         atomic.Int64
 	// registryLead is how far the registry's clock, which dates the cues, is ahead of the region's. That clock does not
 	// follow a correction backwards, so the two can differ for days.
 	registryLead atomic.Int64
@@ -62,6 +64,9 @@ func (r *Relay) RecordTick(now time.Time) {
 		}
 	}
 	r.tickTime = now
+	if r.Registry.MeasureSilence(now) >= succession.RegistryTimeout {
+		r.registrySilenceTime = now
+	}
 	lead := r.Registry.GetTime().Sub(r.GetRegionTime())
 	if lead.Abs() < minRegistryLead {
 		lead = 0

@@ -16,6 +16,8 @@ const (
 	maxKeyframeWait = 15 * time.Second
 	// maxAbsenceLead is the timeout of a publisher's session. One that is still connected has sent a packet since.
 	maxAbsenceLead = 30 * time.Second
+	// registryReturnSpread is how much later than one relay another may reach the registry again, because of its redial interval.
+	registryReturnSpread = 4 * time.Second
 )
 
 // updateStatus sets Status, StatusTime and HasVideoStopped of the report.
@@ -36,6 +38,8 @@ func (p *Publication) updateStatus(now time.Time) {
 		status, statusTime = succession.StatusStalled, p.mediaTime
 	case !videoTime.IsZero() && now.Sub(returnTime) < maxKeyframeWait && p.wouldStopPicture(now):
 		status = max(p.report.Status, succession.StatusStalled)
+	case p.wouldDisplaceUnreportedSource(now):
+		status = succession.StatusStalled
 	}
 	if status != p.report.Status {
 		p.report.Status, p.report.StatusTime = status, p.convertTime(now, statusTime)
@@ -59,6 +63,14 @@ func (p *Publication) wouldStopPicture(now time.Time) bool {
 		}
 	}
 	return true
+}
+
+// wouldDisplaceUnreportedSource reports whether the publication is a standby beside a regular publisher that delivers, and
+// that the registry may have lost in the same outage as this relay. The registry would pick whichever is reported first.
+func (p *Publication) wouldDisplaceUnreportedSource(now time.Time) bool {
+	s := p.source
+	return p.report.Publisher.IsStandby && now.Sub(s.relay.registrySilenceTime) < registryReturnSpread &&
+		s.route.IsLive(now) && !s.route.IsStandby && s.MeasureMediaSilence(now) < succession.SourceSilenceTimeout
 }
 
 // convertTime returns a time of this process on the registry's clock.
