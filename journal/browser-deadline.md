@@ -36,4 +36,29 @@ but would also reach encoders whose owners chose their own interval.
 
 `liverelay-load browser-auction` gives Chromium's fake camera a file with a barcode in each frame, and the viewer's page paints each cue as another barcode.
 The times are those of Chromium's screencast, so they cover the compositor, and no real display. The camera's time is when the publisher's page gets the frame.
-[docs/benchmarks.md](../docs/benchmarks.md#browsers) has the results.
+
+### All runs
+
+Each has 120 cues at 400 ms, on 3 cores that other work also used. A range covers both browsers, or the four pairs of a browser and an SDK viewer. Times are in ms.
+
+| Seed | Camera | Links | Camera to screen, p50 | Cue against the SDK, p95 | Browser's frames a second, at the end |
+|---|---|---|---|---|---|
+| 1 | 360p | `wifi`, `cell_good` | 429 | 58 to 71 | 29 |
+| 2 | 360p | | 437 to 438 | 54 to 55 | 30 |
+| 3 | 360p | | 360 to 369 | **297 to 352** | 17 to 18 |
+| 4 | 720p | | 688 to 730 | **477 to 1,312** | 24 |
+| 5 | 720p | | 439 to 496 | **256 to 279** | 19 |
+| 6 | 720p | | 424 to 425 | 77 to 92 | 28 to 29 |
+| 8 | 720p | | 439 to 441 | 75 to 87 | 28 |
+| 9 | 720p | | 430 to 431 | 82 to 85 | 28 |
+| 10 | 720p | | 432 | 75 to 88 | 27 to 28 |
+| 7 | 360p | `cell_weak`, `cell_edge` | 572, 638 | 134 to 241 | 21 |
+
+Seeds 3 to 5 miss the goal of 100 ms. They ran one after the other while the machine's load average rose to 79 on 32 cores, and the SDK viewers froze too, so a lack of CPU time
+is the likely cause. The cores' use was recorded only for seeds 8 to 10. In seeds 4 and 7, some cues never appeared on a screen: the run ended first, or the next cue
+replaced the barcode before it was painted, which the tool cannot tell from a lost cue.
+
+The pixels are about 30 ms later than the page's own `delayMs`. That is the encoder's delay, which the origin cannot see, and the compositor's.
+
+**Cost.** Every player now passes its frames through a worker. In three alternating runs of 12 joins, the median first frame went from 280 to 292 ms to 294 to 305 ms without a pass,
+and from 186 to 200 ms to 191 to 195 ms with one.
