@@ -14,10 +14,24 @@ import (
 // minSecretSize is that of the Standard Webhooks specification.
 const minSecretSize = 24
 
-// wrappedSecret matches a secret that openssl or base64 has wrapped after 64 or 76 characters.
-var wrappedSecret = regexp.MustCompile(`(?m)whsec_(([A-Za-z0-9+/]{64}|[A-Za-z0-9+/]{76})\r?\n)+[A-Za-z0-9+/=]+\r?$`)
+const secretPrefix = "whsec_"
 
-func removeSpace(text string) string { return strings.Join(strings.Fields(text), "") }
+// fullLine matches a line that openssl or base64 has filled, with 64 or 76 characters. Its secret may continue.
+var fullLine = regexp.MustCompile(`^(whsec_)?([A-Za-z0-9+/]{64}|[A-Za-z0-9+/]{76})$`)
+
+// splitSecrets returns the base64 text of each secret, and joins the lines of a wrapped one.
+func splitSecrets(text string) (secrets []string) {
+	var previousLine string
+	for line := range strings.FieldsSeq(text) {
+		if encoded, hasPrefix := strings.CutPrefix(line, secretPrefix); hasPrefix || !fullLine.MatchString(previousLine) {
+			secrets = append(secrets, encoded)
+		} else {
+			secrets[len(secrets)-1] += encoded
+		}
+		previousLine = line
+	}
+	return secrets
+}
 
 // Secrets are HMAC keys. Each signs every request, so that the backend can change its key without a gap.
 type Secrets [][]byte
@@ -28,8 +42,8 @@ func LoadSecrets(path string) (secrets Secrets, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for index, field := range strings.Fields(wrappedSecret.ReplaceAllStringFunc(string(text), removeSpace)) {
-		secret, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(field, "whsec_"))
+	for index, encoded := range splitSecrets(string(text)) {
+		secret, err := base64.StdEncoding.DecodeString(encoded)
 		if err != nil || len(secret) < minSecretSize {
 			return nil, fmt.Errorf("secret %d of %s is invalid, expected whsec_ and at least %d bytes in base64",
 				index+1, path, minSecretSize)

@@ -4,6 +4,8 @@ import (
 	"encoding/base64"
 	"os"
 	"path/filepath"
+	"reflect"
+	"strings"
 	"testing"
 )
 
@@ -30,11 +32,14 @@ func TestSecretFilesAndSignature(t *testing.T) {
 
 func TestWrappedSecretIsOneSecret(t *testing.T) {
 	encoded, path := base64.StdEncoding.EncodeToString(make([]byte, 64)), filepath.Join(t.TempDir(), "secret")
-	text := "whsec_" + encoded[:64] + "\r\n" + encoded[64:] + "\r\nwhsec_" + encoded[:64] + "\nwhsec_" + encoded[:76] + "\n" + encoded[76:]
-	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if secrets, err := LoadSecrets(path); err != nil || len(secrets) != 3 || len(secrets[0]) != 64 || len(secrets[1]) != 48 || len(secrets[2]) != 64 {
-		t.Errorf("secrets = %x, %v, expected three of 64, 48 and 64 bytes", secrets, err)
+	for _, lineBreak := range []string{"\n", "\r\n", "\r", " \t\n", "\n  "} {
+		lines := []string{encoded[:64], encoded[64:], "whsec_" + encoded[:64], "whsec_" + encoded[:76], encoded[76:], "whsec_" + encoded[:64], encoded[64:]}
+		if err := os.WriteFile(path, []byte(strings.Join(lines, lineBreak)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		expected := Secrets{make([]byte, 64), make([]byte, 48), make([]byte, 64), make([]byte, 64)}
+		if secrets, err := LoadSecrets(path); err != nil || !reflect.DeepEqual(secrets, expected) {
+			t.Errorf("line break %q: secrets = %x, %v, expected four of 64, 48, 64 and 64 bytes", lineBreak, secrets, err)
+		}
 	}
 }
