@@ -1,10 +1,13 @@
 package config
 
 import (
+	"io/fs"
 	"net/url"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
 // Egress configures the egress role.
@@ -30,6 +33,14 @@ type Egress struct {
 	FFmpeg       string `yaml:"ffmpeg"`
 }
 
+// isBucketPath reports whether a URL's path has a bucket's name, and a prefix without the empty or dot segments that
+// S3 services refuse.
+func isBucketPath(path string) bool {
+	path = strings.Trim(path, "/")
+	bucket, _, _ := strings.Cut(path, "/")
+	return s3utils.CheckValidBucketName(bucket) == nil && fs.ValidPath(path)
+}
+
 func (c *Config) validateEgress(v *validator) {
 	egress := &c.Egress
 	v.checkTLS("egress", egress.PlainHTTP, egress.TLSCertificateFile, egress.TLSKeyFile)
@@ -37,7 +48,7 @@ func (c *Config) validateEgress(v *validator) {
 	if egress.S3URL != "" {
 		location, err := url.Parse(egress.S3URL)
 		v.require(err == nil && (location.Scheme == "https" || location.Scheme == "http") && location.Host != "" &&
-			location.User == nil && location.RawQuery == "" && strings.Trim(location.Path, "/") != "",
+			location.User == nil && location.RawQuery == "" && location.Fragment == "" && isBucketPath(location.Path),
 			"egress.s3_url is invalid, expected https://ENDPOINT/BUCKET or https://ENDPOINT/BUCKET/PREFIX, or the same with http")
 		v.require(egress.S3KeyFile != "", "egress.s3_key_file is required with egress.s3_url")
 	}

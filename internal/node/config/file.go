@@ -2,7 +2,6 @@ package config
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
@@ -79,11 +79,13 @@ func decodeDocument(text []byte, body ast.Node, target any) (err error) {
 		}
 	}()
 	err = yaml.NodeToValue(body, target, yaml.Strict(),
-		yaml.CustomUnmarshaler(decodeInteger), yaml.CustomUnmarshaler(decodeBoolean))
+		yaml.CustomUnmarshaler(decodeInteger), yaml.CustomUnmarshaler(decodeBoolean), yaml.CustomUnmarshaler(decodeDuration))
 	if scalar, ok := errors.AsType[scalarError](err); ok {
-		// The library's own conversion reports the line, unless it accepts the value.
-		hasText := func(value ast.Node) bool { return value.GetToken().Value == scalar.text }
-		return errors.Join(err, cmp.Or(yaml.Unmarshal(text, target), locateValues(body, hasText)))
+		// The library's own conversion reports the line, unless it accepts the value or it is a duration.
+		if located, ok := errors.AsType[yaml.Error](yaml.Unmarshal(text, target)); ok {
+			return errors.Join(err, located)
+		}
+		return errors.Join(err, locateValues(body, func(value ast.Node) bool { return value.GetToken().Value == scalar.text }))
 	}
 	return err
 }
@@ -99,7 +101,7 @@ func locateValues(body ast.Node, matches func(value ast.Node) bool) (err error) 
 	return err
 }
 
-// scalarError is an error of decodeBoolean or decodeInteger, which get no position.
+// scalarError is an error of decodeBoolean, decodeInteger or decodeDuration, which get no position.
 type scalarError struct {
 	error
 	text string
@@ -145,6 +147,18 @@ func decodeInteger(target *int, source []byte) (err error) {
 	digits := strings.Trim(text, "\"' \t\r\n")
 	if *target, err = strconv.Atoi(digits); err != nil {
 		return scalarError{fmt.Errorf("invalid integer %s: expected decimal digits without separators", strings.TrimSpace(text)), digits}
+	}
+	return nil
+}
+
+// decodeDuration replaces the library's conversion, whose error names neither the line nor the units.
+func decodeDuration(target *time.Duration, source []byte) (err error) {
+	var text string
+	if err = yaml.Unmarshal(source, &text); err == nil {
+		*target, err = time.ParseDuration(text)
+	}
+	if err != nil {
+		return scalarError{fmt.Errorf("invalid duration %q: expected a number with the unit ms, s, m or h, such as 2160h for 90 days", text), text}
 	}
 	return nil
 }

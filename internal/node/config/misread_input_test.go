@@ -67,6 +67,34 @@ func TestErrorForAnAmbiguousIntegerShowsItsLine(t *testing.T) {
 	}
 }
 
+func TestErrorForADurationShowsItsLineAndTheUnits(t *testing.T) {
+	for _, line := range []string{"retention: 90d", "retention: 90", "retention: 90 days", `retention: "1w"`} {
+		err := decodeYAML([]byte("egress:\n  "+line+"\n"), New())
+		if err == nil || !strings.Contains(err.Error(), "[2:") || !strings.Contains(err.Error(), line) || !strings.Contains(err.Error(), "2160h") {
+			t.Errorf("err = %v, expected line 2 with %q and an example", err, line)
+		}
+	}
+}
+
+func TestS3URLNeedsAValidBucketAndPrefix(t *testing.T) {
+	for path, isValid := range map[string]bool{
+		"/shop": true, "/shop/": true, "/shop/eu/live/": true,
+		"/": false, "/s": false, "/my shop": false, "/shop//eu": false, "/shop/../eu": false, "/shop/./eu": false, "/shop/eu#1": false,
+	} {
+		c, v := New(), &validator{}
+		c.Egress.PlainHTTP, c.Egress.S3KeyFile, c.Egress.S3URL = true, "s3.key", "https://s3.example.com"+path
+		if c.validateEgress(v); (v.errors == nil) != isValid {
+			t.Errorf("%q: errors = %v, expected isValid = %t", path, v.errors, isValid)
+		}
+	}
+}
+
+func TestMistypedRegionOfAVoterIsNamedAsAWitness(t *testing.T) {
+	if description, _ := makeVoterConfig("abc", "abx").DescribeVoters(); !strings.Contains(description, "x/0 as a witness") {
+		t.Errorf("description = %q, expected it to name x/0 as a witness", description)
+	}
+}
+
 func TestTaggedScalarForAListIsAnError(t *testing.T) {
 	const line = "addresses: !!str a"
 	if err := decodeYAML([]byte("store:\n  "+line+"\n"), New()); err == nil || !strings.Contains(err.Error(), line) {

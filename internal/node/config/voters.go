@@ -75,6 +75,10 @@ func (c *Config) DescribeVoters() (description string, essentialRegions []string
 	}
 	tolerance := len(voters) / 2
 	description = fmt.Sprintf("the registry survives the loss of any %d of its %d voters", tolerance, len(voters))
+	if index := slices.IndexFunc(voters, func(voter Voter) bool { return c.isWitnessSite(voter.Region) }); index >= 0 {
+		// A mistyped region looks the same.
+		description = fmt.Sprintf("with %s as a witness, because its region is not in regions, %s", voters[index].GetName(), description)
+	}
 	for _, region := range slices.Sorted(maps.Keys(counts)) {
 		if counts[region] > tolerance {
 			essentialRegions = append(essentialRegions, region)
