@@ -66,6 +66,8 @@ Each entry records one decision: the problem, the options and what failed. Its f
 
 ## Fleet and operation
 
+- [routes](routes.md): every show's origin on every node, without a directory
+- [long-tail](long-tail.md): trees, heartbeats and host admission for thousands of small shows
 - [cascade](cascade.md): trees, origin records and re-parenting
 - [relay-links](relay-links.md): one link for all shows, priorities on a full backbone, and the cost of marketplace traffic
 - [late-trees](late-trees.md): leaving late parents, random loss against full links, and lower renditions on a full backbone
