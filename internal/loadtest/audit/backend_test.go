@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -38,6 +39,13 @@ func TestEachBackendCheckCanFail(t *testing.T) {
 		delivery := record.Delivery{Time: timestamp, Timestamp: timestamp, ID: 4, Type: record.EventEnded, Reason: "host_absent", Show: 1}
 		run.Backend.Deliveries = append(run.Backend.Deliveries, delivery)
 	}
+	// The first end takes until 23.9 s, and the second follows the restart at once.
+	addQuickEnd := func(run *record.Run, lostID uint64) {
+		run.Shows[0].Ends = []record.Call{{Start: 20000, Elapsed: 3900}, {Start: 25100, Elapsed: 100}}
+		run.Backend.Deliveries[1].Time, run.Backend.Deliveries[1].Timestamp = 24000, 23850
+		second := record.Delivery{Time: 25300, Timestamp: 25150, ID: 4, Type: record.EventEnded, Reason: record.ReasonOperator, Show: 1}
+		run.Backend.Deliveries = slices.DeleteFunc(append(run.Backend.Deliveries, second), func(d record.Delivery) bool { return d.ID == lostID })
+	}
 	for name, test := range map[string]struct {
 		expected string
 		edit     func(run *record.Run, tap *record.Tap)
@@ -63,6 +71,9 @@ func TestEachBackendCheckCanFail(t *testing.T) {
 		"the start has no event":   {"event_lost", func(run *record.Run, _ *record.Tap) { run.Backend.Deliveries = run.Backend.Deliveries[1:] }},
 		"the restart has no event": {"event_lost", func(run *record.Run, _ *record.Tap) { run.Backend.Deliveries[2] = run.Backend.Deliveries[0] }},
 		"the end's event is late":  {"event_lost", func(run *record.Run, _ *record.Tap) { run.Backend.Deliveries[1].Time = 50101 }},
+		"two close ends":           {"", func(run *record.Run, _ *record.Tap) { addQuickEnd(run, 0) }},
+		"the first has no event":   {"event_lost", func(run *record.Run, _ *record.Tap) { addQuickEnd(run, 2) }},
+		"the second has no event":  {"event_lost", func(run *record.Run, _ *record.Tap) { addQuickEnd(run, 4) }},
 		"a fault excuses the delay": {"", func(run *record.Run, _ *record.Tap) {
 			run.Backend.Deliveries[1].Time = 50101
 			run.Faults = []record.Fault{{SharedStart: 21 * time.Second, Interval: record.Interval{Start: 21 * time.Second, End: record.Never}}}

@@ -20,8 +20,6 @@ import (
 const (
 	// tokenDelay after an end's answer, a new token is dated in a later second than the end.
 	tokenDelay = 1100 * time.Millisecond
-	// minEndInterval after a slow end's answer keeps the timestamps of its event and of the next end's apart.
-	minEndInterval = 2 * record.TimestampTolerance
 	// pageSize is the largest that the admin API allows.
 	pageSize = "50000"
 	// failureReportInterval keeps a failing gateway from filling the output.
@@ -93,9 +91,6 @@ func (b *Backend) PostCues(ctx context.Context, show string, endTimes scenario.E
 func (b *Backend) RestartShow(ctx context.Context, show string, endTimes scenario.EndTimes, publisher Publisher) (calls []record.Call, err error) {
 	for _, offset := range endTimes {
 		endTime := b.Clock.ConvertToLocal(offset)
-		if count := len(calls); count > 0 {
-			endTime = b.Clock.ConvertToLocal(max(offset, calls[count-1].GetEnd()+minEndInterval))
-		}
 		if !sleepUntil(ctx, endTime) {
 			break
 		}

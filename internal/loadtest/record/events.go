@@ -6,9 +6,13 @@ import (
 	"time"
 )
 
-// TimestampTolerance is how far an event's timestamp may precede its cause, for clock errors and for rounding to whole
-// seconds. It is well below the time between two starts or two ends of a show.
-const TimestampTolerance = 2 * time.Second
+const (
+	// TimestampTolerance is how far an event's timestamp may precede its cause, for clock errors.
+	TimestampTolerance = 2 * time.Second
+	// restartBoundaryDelay after an end's answer separates the earlier events from those of the restart. It is twice the
+	// largest clock error of a valid run, and under half of the backend's least wait before a restart.
+	restartBoundaryDelay = 500 * time.Millisecond
+)
 
 // ExpectedEvent is a start, or an end that got a 2xx, with the first delivery of its event.
 type ExpectedEvent struct {
@@ -46,12 +50,21 @@ func (r *Run) ListExpectedEvents() (events []ExpectedEvent) {
 	return events
 }
 
-// listExpectedEvents gives each start and each end the events that are dated from then until the next one.
+// getRestartBoundary returns the earliest timestamp of an event that follows endCount ends.
+func (s *Show) getRestartBoundary(endCount int) time.Duration {
+	if endCount == 0 {
+		return -Never
+	}
+	return s.Ends[endCount-1].GetEnd() + restartBoundaryDelay
+}
+
+// listExpectedEvents gives each start and each end the events that are dated from then until the next one. After a slow
+// end, the next can follow within TimestampTolerance.
 func (s *Show) listExpectedEvents(rank int, deliveries []Delivery) (events []ExpectedEvent) {
 	addEvent := func(eventType, reason string, eventTime, from, until time.Duration) {
 		event := ExpectedEvent{Show: rank, Type: eventType, Time: eventTime, DeliveryTime: Never}
 		for _, delivery := range deliveries {
-			timestamp := delivery.Timestamp.Duration() + TimestampTolerance
+			timestamp := delivery.Timestamp.Duration()
 			if delivery.Type == eventType && delivery.Reason == reason && from <= timestamp && timestamp < until {
 				event.DeliveryTime = min(event.DeliveryTime, delivery.Time.Duration())
 			}
@@ -60,25 +73,22 @@ func (s *Show) listExpectedEvents(rank int, deliveries []Delivery) (events []Exp
 	}
 	starts := slices.CompactFunc(slices.Clone(s.Sessions), func(a, b PublisherSession) bool { return a.EndCount == b.EndCount })
 	for index, start := range starts {
-		// An origin can have had media in an earlier session, and have died before it acknowledged any.
-		from, until := -Never, Never
-		if start.EndCount > 0 {
-			from = min(start.StartTime, s.Ends[start.EndCount-1].GetEnd()+TimestampTolerance)
-		}
+		until := Never
 		if index+1 < len(starts) {
-			until = starts[index+1].StartTime
+			until = max(starts[index+1].StartTime-TimestampTolerance, s.getRestartBoundary(starts[index+1].EndCount))
 		}
-		addEvent(EventLive, "", start.StartTime, from, until)
+		// An origin can have had media in an earlier session, and have died before it acknowledged any.
+		addEvent(EventLive, "", start.StartTime, s.getRestartBoundary(start.EndCount), until)
 	}
 	for index, end := range s.Ends {
-		until := Never
+		from, until := max(end.Start.Duration()-TimestampTolerance, s.getRestartBoundary(index)), Never
 		if index+1 < len(s.Ends) {
-			until = s.Ends[index+1].Start.Duration()
+			until = max(s.Ends[index+1].Start.Duration()-TimestampTolerance, s.getRestartBoundary(index+1))
 		}
 		// A show that had no publisher gives no event.
 		hadPublisher := slices.ContainsFunc(starts, func(start PublisherSession) bool { return start.EndCount == index })
 		if hadPublisher && !end.HasGivenUp {
-			addEvent(EventEnded, ReasonOperator, end.GetEnd(), end.Start.Duration(), until)
+			addEvent(EventEnded, ReasonOperator, end.GetEnd(), from, until)
 		}
 	}
 	return events
