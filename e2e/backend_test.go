@@ -41,8 +41,8 @@ func TestBackendRunsAnAuctionWithItsOwnToken(t *testing.T) {
 	waitForPattern(t, `{"shows":\[{"show":"`+sdkShow+`","state":"live","viewer_count":1}\],"is_complete":true.*\n`,
 		cluster.watchAdmin(gateway, "/v1/shows?scope=global"))
 	waitForPattern(t, `.*"live_show_count":1,.*\n`, cluster.watchAdmin(gateway, "/v1/regions/eu"))
-	cluster.startWatch(getBinaryPath("liverelay"))()
-	cluster.startWatch(getBinaryPath("liverelay"))() // The cache has no keyframe from before the removal now.
+	waitForWatchedFrames(t, cluster.startWatch(getBinaryPath("liverelay")))
+	waitForWatchedFrames(t, cluster.startWatch(getBinaryPath("liverelay"))) // The cache has no keyframe from before the removal now.
 	joiner := cluster.recordCueIDs()
 	waitForPattern(t, "bid-2", joiner)
 

@@ -80,24 +80,39 @@ func (c sdkCluster) startRelease(executable string) (upgrade func(whileStopped .
 	}
 }
 
-// startWatch runs `liverelay watch` of a release, and returns a function that waits for more frames than a buffer holds.
-func (c sdkCluster) startWatch(executable string) (waitForFrames func()) {
+// watchProcess is `liverelay watch` of a release.
+type watchProcess struct {
+	executable, outputPath string
+	readLog                func() []byte
+}
+
+func (c sdkCluster) startWatch(executable string) watchProcess {
 	outputPath, token := filepath.Join(c.t.TempDir(), "output.h264"), signToken(c.t, c.Cluster, sdkShow, auth.RoleViewer)
-	startProcess(c.t, executable, "watch", "--output", outputPath, "--gateway", c.GetGatewayURL(), "--show", sdkShow, "--token", token)
-	countFrames := func() int {
-		output, _ := os.ReadFile(outputPath)
-		_, frameCount := appendSlices(nil, output)
-		return frameCount
+	_, readLog := startProcess(c.t, executable, "watch", "--output", outputPath, "--gateway", c.GetGatewayURL(), "--show", sdkShow, "--token", token)
+	return watchProcess{executable, outputPath, readLog}
+}
+
+func (w watchProcess) countFrames() int {
+	output, _ := os.ReadFile(w.outputPath)
+	_, frameCount := appendSlices(nil, output)
+	return frameCount
+}
+
+// waitForWatchedFrames waits until each process has written more new frames than a playout buffer holds.
+func waitForWatchedFrames(t *testing.T, watches ...watchProcess) {
+	t.Helper()
+	var expectedCounts []int
+	for _, watch := range watches {
+		expectedCounts = append(expectedCounts, watch.countFrames()+45)
 	}
-	return func() {
-		expectedCount := countFrames() + 45
-		waitUntil(c.t, func() error {
-			if count := countFrames(); count < expectedCount {
-				return fmt.Errorf("%s wrote %d frames, expected %d", executable, count, expectedCount)
+	waitUntil(t, func() error {
+		for index, watch := range watches {
+			if count := watch.countFrames(); count < expectedCounts[index] {
+				return fmt.Errorf("%s wrote %d frames, expected %d", watch.executable, count, expectedCounts[index])
 			}
-			return nil
-		})
-	}
+		}
+		return nil
+	})
 }
 
 func TestUpgradeFromThePreviousRelease(t *testing.T) {
@@ -117,7 +132,7 @@ func checkUpgrade(t *testing.T, release string) {
 	upgrade, gateway := cluster.startRelease(release), cluster.GetNode("eu-gateway-1")
 	streamKey := fetchCompactToken(t, gateway, signToken(t, cluster.Cluster, sdkShow, auth.RolePublisher))
 	startProcess(t, release, "publish", "--gateway", cluster.GetGatewayURL(), "--show", sdkShow, "--token", streamKey)
-	waitForReleasedViewer := cluster.startWatch(release)
+	releasedViewer := cluster.startWatch(release)
 	var frameTime, longestGap atomic.Int64
 	var firedCues eventLog
 	viewer, err := client.New(client.Options{
@@ -131,7 +146,7 @@ func checkUpgrade(t *testing.T, release string) {
 	})
 	requireNoError(t, err)
 	go func() { _ = viewer.Run(t.Context()) }() // A failure shows as a missing cue.
-	waitForReleasedViewer()
+	waitForWatchedFrames(t, releasedViewer)
 	cluster.requireCueStored(gateway, "sale", "19", 600)
 	waitForPattern(t, "sale", &firedCues)
 	cluster.requireCueStored(gateway, "brief", "1", 1)
@@ -161,7 +176,7 @@ func checkUpgrade(t *testing.T, release string) {
 			t.Errorf("another content for %s has status %d, expected 409: %s", id, status, text)
 		}
 	}
-	waitForReleasedViewer()
+	waitForWatchedFrames(t, releasedViewer)
 	cluster.requireCueStored(gateway, "stock", "3", 600)
 	waitForPattern(t, "sale,(brief,)?stock", &firedCues)
 	t.Logf("the viewer's longest gap between two frames is %d ms", longestGap.Load())
