@@ -214,6 +214,26 @@ func TestPanicInApplyStopsOnlyTheVoter(t *testing.T) {
 	})
 }
 
+func TestWriteErrorStopsOnlyTheVoter(t *testing.T) {
+	for _, isLeader := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t, 3)
+			leader := c.requireLeader()
+			failed := leader
+			if !isLeader {
+				failed = c.listOthers(leader)[0]
+			}
+			c.Disks[failed].LosePower()
+			_, _ = c.GetVoter(leader).Group.Propose(t.Context(), []byte("first write")) // The two others may commit it.
+			time.Sleep(3 * time.Second)
+			if status := c.getStatus(failed); status.State != consensus.StateStopped || !strings.Contains(status.Problem, "lost power") {
+				t.Errorf("isLeader = %t: status = %+v, expected a stop that names the disk's error", isLeader, status)
+			}
+			c.commitCommands(1)
+		})
+	}
+}
+
 func TestCommonVersionRisesWithTheLastVoterAndThenExcludesOlderOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, 3)

@@ -162,9 +162,17 @@ func (c *deliveryCounter) addRequest(request *http.Request) {
 	}
 }
 
-func TestFailingBackendGetsFewConnectionsAndLaterAllEventsFromAnotherGateway(t *testing.T) {
+func TestFailingBackendGetsFewConnectionsAndLaterAllEvents(t *testing.T) {
 	const eventCount, concurrency = 224, 16
-	for _, failure := range []string{"hang", "redirect"} {
+	for _, test := range []struct {
+		failure                 string
+		outage, deliveryTimeout time.Duration
+		replacesGateway         bool
+	}{
+		{"hang", time.Minute, time.Minute, false},
+		{"hang", 10 * time.Minute, 2 * time.Minute, true},
+		{"redirect", 10 * time.Minute, 2 * time.Minute, true},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer time.Sleep(time.Minute)
@@ -180,7 +188,7 @@ func TestFailingBackendGetsFewConnectionsAndLaterAllEventsFromAnotherGateway(t *
 					t.Errorf("%d requests are open, expected at most %d", count, concurrency)
 				case isRepaired.Load():
 					delivered.addRequest(request)
-				case failure == "hang":
+				case test.failure == "hang":
 					<-request.Context().Done()
 				default:
 					http.Redirect(writer, request, "/", http.StatusFound)
@@ -188,18 +196,21 @@ func TestFailingBackendGetsFewConnectionsAndLaterAllEventsFromAnotherGateway(t *
 			})
 			startClient := startRegistry(ctx)
 			firstContext, killFirst := context.WithCancel(ctx)
+			defer killFirst()
 			first := startClient(firstContext, "gateway-1")
 			go first.DeliverEvents(firstContext, concurrency, sender.DeliverEvent)
 			time.Sleep(10 * time.Second)
 			postEvents(ctx, t, first, 0, eventCount)
-			time.Sleep(10 * time.Minute)
-			killFirst()
-			time.Sleep(time.Second)
+			time.Sleep(test.outage)
+			if test.replacesGateway {
+				killFirst()
+				time.Sleep(time.Second)
+				go startClient(ctx, "gateway-2").DeliverEvents(ctx, concurrency, sender.DeliverEvent)
+			}
 			isRepaired.Store(true)
-			go startClient(ctx, "gateway-2").DeliverEvents(ctx, concurrency, sender.DeliverEvent)
-			time.Sleep(2 * time.Minute)
+			time.Sleep(test.deliveryTimeout)
 			if delivered.idCount.Load() != eventCount || delivered.requestCount.Load() != eventCount {
-				t.Errorf("%s: %d requests delivered %d events, expected %d", failure, delivered.requestCount.Load(), delivered.idCount.Load(), eventCount)
+				t.Errorf("%+v: %d requests delivered %d events, expected %d", test, delivered.requestCount.Load(), delivered.idCount.Load(), eventCount)
 			}
 		})
 	}

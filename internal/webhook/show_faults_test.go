@@ -175,7 +175,7 @@ func TestPausedOriginReturnsWithAHigherSequence(t *testing.T) {
 	t.Parallel()
 	runWithLiveShow(t, func(s *testShow) {
 		resume := s.nodes["eu-relay-1"].process.Pause()
-		s.requireEvents(state.SessionTimeout+time.Second, "host_reconnecting")
+		s.requireEvents(6*time.Second, "host_reconnecting")
 		resume()
 		s.requireEvents(time.Second, "live")
 		if err := s.nodes["us-relay-1"].EndShow(s.ctx, "shoes", succession.End{Time: time.Now().UnixMicro()}); err != nil {

@@ -305,6 +305,38 @@ func TestDeadRoutesStayForTheRetentionAndReturnAfterALongerPartition(t *testing.
 	})
 }
 
+func TestBatchesThatWaitDuringAPauseDoNotExtendARoute(t *testing.T) {
+	for _, isKnownBefore := range []bool{true, false} {
+		for pausedIndex := range 3 {
+			runFleet(t, []int{4}, func(f *testFleet) {
+				origin := f.regions[0][3]
+				var entry Entry
+				if isKnownBefore {
+					entry = origin.startShow("show")
+					time.Sleep(time.Second)
+				}
+				resume := f.regions[0][pausedIndex].endpoint.Pause()
+				if !isKnownBefore {
+					entry = origin.startShow("show")
+				}
+				time.Sleep(4 * time.Second)
+				origin.kill()
+				time.Sleep(time.Minute)
+				resume()
+				for range 100 {
+					time.Sleep(100 * time.Millisecond)
+					for _, n := range f.listNodes() {
+						if found := n.Find(entry.Show); found.IsLive(time.Now()) {
+							f.Fatalf("%s has the live route %+v a minute after its origin's death", n.self.Name, found)
+						}
+					}
+				}
+				f.requireRoute("after the pause", entry, false)
+			})
+		}
+	}
+}
+
 func TestDepartureChangesFewFollowers(t *testing.T) {
 	members := makeMembers(0, 400)
 	findUpstream := func(self *membership.Member, members []membership.Member) string {

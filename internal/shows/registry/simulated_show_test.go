@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/shows/state"
 	"github.com/liverelay/liverelay/internal/shows/succession"
 )
 
@@ -90,7 +91,7 @@ func (s *simulation) stepEncoder(show *simulatedShow, e *encoder) {
 		return
 	}
 	for _, other := range show.encoders[:slices.Index(show.encoders, e)] {
-		isAbsent := other.connection == nil || s.now.Sub(other.connection.mediaTime) > stepDuration
+		isAbsent := other.connection == nil || !other.connection.feed.relay.isRunning()
 		other.mayWin = other.mayWin || isAbsent && !e.isDecided && !e.publisher.IsStandby
 	}
 	s.offerCount++
@@ -273,12 +274,17 @@ func (s *simulation) stepShow(show *simulatedShow) {
 }
 
 // checkFixedSource requires that a regular publisher is the source whenever its relay has been in contact for a while.
+// Without the parameter reconnect, a second restart has a replaced token, and waits for the crashed relay's session.
 func (s *simulation) checkFixedSource(show *simulatedShow, c *connection) {
+	timeout := 3 * time.Second
+	if !show.encoders[0].usesReconnect && show.encoders[0].relayIndex < faultyRelayCount {
+		timeout += state.SessionTimeout
+	}
 	switch {
 	case c == nil:
 	case c.contactTime.IsZero() || !c.feed.relay.isRunning() || c.feed.relay.MeasureSilence(s.now) > 6*regionDelay:
 		c.contactTime = s.now
-	case s.now.Sub(c.contactTime) > 3*time.Second && c.Status == succession.StatusSending && c.feed.decision.Source != c.Connection:
+	case s.now.Sub(c.contactTime) > timeout && c.Status == succession.StatusSending && c.feed.decision.Source != c.Connection:
 		s.fail("%s: the source is %d, although the relay of %d is in contact", show.name, c.feed.decision.Source, c.Connection)
 	}
 }
@@ -311,8 +317,12 @@ func (s *simulation) checkPublishers(show *simulatedShow) (hasSender bool) {
 		s.fail("%s: sources alternate", show.name)
 	}
 	source := show.feeds[0].route.connection
-	if !hasSender || source == nil {
-		return hasSender
+	if !hasSender {
+		return false
+	}
+	if source == nil {
+		s.fail("%s: an encoder sends, but %s has no route", show.name, show.feeds[0].relay.name)
+		return true
 	}
 	for _, f := range show.feeds {
 		isCutOff := show.mediaSides[f.relay.index] != show.mediaSides[source.feed.relay.index]

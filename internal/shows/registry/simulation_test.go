@@ -160,6 +160,9 @@ func (s *simulation) run(d *deployment) {
 		{name: "suspected", hasFixedSource: true, encoders: []*encoder{
 			{usesReconnect: true}, {relayIndex: faultyRelayCount, publisher: succession.Publisher{IsStandby: true}},
 		}},
+		{name: "restarted", hasFixedSource: true, encoders: []*encoder{
+			{}, {relayIndex: faultyRelayCount, publisher: succession.Publisher{IsStandby: true}},
+		}},
 		{name: "media-fault", hasFixedSource: true, mediaSides: [...]int{faultyRelayCount + 1: 1}, encoders: []*encoder{
 			{relayIndex: faultyRelayCount}, {relayIndex: faultyRelayCount + 1, publisher: succession.Publisher{IsStandby: true}},
 		}},
