@@ -73,6 +73,10 @@ func TestPlayerReportsNoTimeBeforeOrAfterTheShow(t *testing.T) {
 		page.requireValue(`["watch_ms", "stall_ms"].map((name) => getReport("early")[name] - lastReport[name] < 1000)`, "true,true")
 	}
 	page.requireValue(`getReport("early").watch_ms > 0`, "true")
+	page.requireValue(`new Promise((resolve) => {
+		const formatReport = () => JSON.stringify(getReport("early")), first = formatReport();
+		setTimeout(() => resolve(formatReport() === first), 1000);
+	})`, "true")
 }
 
 func TestWaitForThePictureHasAMessageAndIsNoFirstFrameTime(t *testing.T) {
