@@ -45,6 +45,7 @@ func (s clockSample) clampTime(wallTime time.Time) time.Time {
 // storeClocks holds the latest sample of each store. Each frame of an origin reads them, so they are copied on write.
 type storeClocks struct {
 	samples atomic.Pointer[[]clockSample]
+	median  atomic.Pointer[medianBounds]
 	// mutex guards addresses, which has the store of each sample.
 	mutex     sync.Mutex
 	addresses []string
@@ -76,34 +77,55 @@ func (c *storeClocks) recordSample(address string, state sourceState) {
 }
 
 // listSamples returns the current bounds of each store that has answered within clockSampleLifetime.
-func (c *storeClocks) listSamples() []clockSample { return c.appendSamples(nil) }
+func (c *storeClocks) listSamples() []clockSample {
+	return advanceSamples(c.samples.Load(), time.Now())
+}
 
-func (c *storeClocks) appendSamples(samples []clockSample) []clockSample {
-	now := time.Now()
-	for _, sample := range c.loadSamples() {
+func advanceSamples(samples *[]clockSample, now time.Time) (current []clockSample) {
+	if samples == nil {
+		return nil
+	}
+	for _, sample := range *samples {
 		if now.Sub(sample.receiveTime) < clockSampleLifetime {
-			samples = append(samples, sample.advanceTo(now))
+			current = append(current, sample.advanceTo(now))
 		}
 	}
-	return samples
+	return current
+}
+
+// medianBounds are the medians of the bounds in samples. The median of several clamped times is the time clamped to these.
+type medianBounds struct {
+	clockSample
+	samples *[]clockSample
+	count   int
+}
+
+// loadMedian computes the bounds at most once a second and for each new sample, because a relay needs them for each frame.
+func (c *storeClocks) loadMedian(now time.Time) *medianBounds {
+	median, samples := c.median.Load(), c.samples.Load()
+	if median != nil && median.samples == samples && now.Sub(median.receiveTime) < time.Second {
+		return median
+	}
+	current := advanceSamples(samples, now)
+	median = &medianBounds{clockSample{receiveTime: now}, samples, len(current)}
+	if len(current) > 0 {
+		slices.SortFunc(current, func(a, b clockSample) int { return a.earliest.Compare(b.earliest) })
+		median.earliest = current[(len(current)-1)/2].earliest
+		slices.SortFunc(current, func(a, b clockSample) int { return a.latest.Compare(b.latest) })
+		median.latest = current[len(current)/2].latest
+	}
+	c.median.Store(median)
+	return median
 }
 
 // correctTime returns the median of the stores' clocks, each taken as close to the node's wallTime as its bounds
 // allow. The node's clock breaks a tie, and a single store does not overrule it.
 func (l *Log[K, E]) correctTime(wallTime time.Time) time.Time {
-	// A relay calls this for each check and frame, so these slices stay on the stack.
-	times := make([]time.Time, 0, 4)
-	for _, sample := range l.clocks.appendSamples(make([]clockSample, 0, 3)) {
-		times = append(times, sample.clampTime(wallTime))
+	now := time.Now()
+	if median := l.clocks.loadMedian(now); median.count >= l.QuorumSize() {
+		return median.advanceTo(now).clampTime(wallTime)
 	}
-	if len(times) < l.QuorumSize() {
-		return wallTime
-	}
-	if len(times)%2 == 0 {
-		times = append(times, wallTime)
-	}
-	slices.SortFunc(times, time.Time.Compare)
-	return times[len(times)/2]
+	return wallTime
 }
 
 // HasStoreClocks reports whether RegionTime rests on the clocks of a majority of the stores. It takes no lock.
