@@ -130,6 +130,46 @@ func TestOffersAreOrderedWithoutTheRelaysClocks(t *testing.T) {
 	})
 }
 
+func TestOneOfTwoConnectionsWithOneIDMustReconnect(t *testing.T) {
+	runRelays(t, 1, 2, func(r *relayRun) {
+		standby, regular := makeStandby(1), makePublisher(2)
+		standby.OfferTime, regular.OfferTime = time.Now(), time.Now()
+		first := &reconnectingPublisher{host: standby, relay: r.getRelay(0, 0), publication: r.getRelay(0, 0).AddHost(testShow, standby)}
+		time.Sleep(tickInterval)
+		r.requireSettledState("second connection", r.getRelay(0, 1).AddHost(testShow, regular), origin.StateInterrupted)
+		first.sendFor(2 * time.Second)
+		checkState(r.t, "first connection", first.publication, origin.StateActive)
+		r.requireSettledState("reconnection", r.connect(r.getRelay(0, 1), regular), origin.StateActive)
+	})
+}
+
+// Routes still pass between the regions. Region 1 has lost the voters, or both have.
+func TestPublishersDoNotAlternateWithoutMediaAndTheRegistry(t *testing.T) {
+	type fault struct{ isStandby, areVotersDead bool }
+	runRelayCases(t, 2, 2, []fault{{false, false}, {false, true}, {true, false}, {true, true}}, func(r *relayRun, test fault) {
+		r.startTokensInOrder(1, 2)
+		other := makePublisher(1)
+		other.IsStandby = test.isStandby
+		r.connect(r.getRelay(1, 0), other)
+		time.Sleep(5 * time.Second)
+		r.isBackboneMediaCut.Store(true)
+		r.isLinkCut.Store(new(func(a, b *process) bool {
+			return isStore(a) && isRelay(b) && (b.regionIndex == 1 || test.areVotersDead)
+		}))
+		time.Sleep(5 * time.Second)
+		settled := r.getRelay(0, 0).routes.Find(testShow)
+		time.Sleep(40 * time.Second)
+		if later := r.getRelay(0, 0).routes.Find(testShow); later.Generation != settled.Generation {
+			r.t.Errorf("generation = %d, expected it to stay %d", later.Generation, settled.Generation)
+		}
+		r.stopProcesses(func(p *process) bool { return p.member.Name == settled.Origin.Name })
+		time.Sleep(7500 * time.Millisecond)
+		if next := r.getRelay(0, 1).routes.Find(testShow); next.Origin.Name == settled.Origin.Name {
+			r.t.Errorf("origin after the death of %s is the same, expected the other publisher's", next.Origin.Name)
+		}
+	})
+}
+
 func TestReconnectionIsNotALaterPublisher(t *testing.T) {
 	type absence struct {
 		duration    time.Duration

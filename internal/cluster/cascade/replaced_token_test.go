@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/route"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // A token that was replaced waits until a minute after its last connection, whatever partition or restart lies between.
@@ -226,5 +228,24 @@ func TestDrainAndFurtherReplacementKeepTheMinute(t *testing.T) {
 		} else {
 			r.requireSettledState("token 1 after 65 s", r.startToken(0, 1, 1), origin.StateActive)
 		}
+	})
+}
+
+// The first connection of token 1 and its relay have died before the registry could hear of them.
+func TestTokenThatTheRegistryHasNeverSeenCountsAsReplaced(t *testing.T) {
+	runDeployment(t, layout{regionCount: 2, voterRegion: 1, relayCount: 1}, func(d *deployment) {
+		r := &relayRun{d, map[byte][]*origin.Publication{}}
+		r.cutRegions()
+		r.startTokensInOrder(1)
+		second := r.startToken(1, 0, 2)
+		time.Sleep(3 * time.Second)
+		r.stopProcesses(r.getRelay(0, 0).sharesAddress)()
+		r.startTokensInOrder(1)
+		r.healRegions()
+		var violation error
+		if state := second.State(); state != origin.StateActive {
+			violation = fmt.Errorf("state of the second publisher = %d, expected %d", state, origin.StateActive)
+		}
+		testtool.ExpectFailure(d.t, "the restarted encoder of an unreported connection counts as a later publisher", violation)
 	})
 }

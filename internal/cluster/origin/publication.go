@@ -50,7 +50,8 @@ type Publication struct {
 	// Only the owner of the Source uses these. sentReport is what the registry has got.
 	report, sentReport succession.Report
 	// mediaTime is the latest lastFrameTime outside a backlog.
-	mediaTime time.Time
+	mediaTime    time.Time
+	wasDisplaced bool
 
 	// mutex is taken before a stream's. Only the owner of the Source changes state and waitingCache.
 	mutex sync.Mutex

@@ -158,6 +158,8 @@ func (s *Source) describeSituation(now time.Time, p *Publication) succession.Sit
 		situation.RouteStatus = succession.RouteEnded
 	} else if s.route.IsLive(now) {
 		situation.RouteStatus = succession.RouteLive
+		situation.IsMediaPathCut = p.wasDisplaced && !s.loadTime(&s.lastFrameOffset).After(s.changeTime) &&
+			!s.route.IsSilent && now.Sub(s.route.AliveTime) < succession.SilenceTimeout
 	}
 	return situation
 }
@@ -221,7 +223,7 @@ func (s *Source) displaceActive(now time.Time) {
 		frames = s.Stream.ListStartFrames()
 	}
 	s.active.startWaiting(frames)
-	s.active = nil
+	s.active.wasDisplaced, s.active = true, nil
 }
 
 // removePublication puts publication into a final state, and ends the route if publication is its source.

@@ -75,23 +75,28 @@ func (s *State) applyReport(sh *show, session SessionID, report succession.Repor
 		sh.Live, sh.Region = report.Publisher, s.Sessions[session].Node.Region
 		s.setState(sh, control.ShowStateLive, "")
 	}
-	c := sh.findConnection(report.Connection)
-	if c == nil && report.Status == succession.StatusClosed {
+	isReported := func(c *connection) bool { return c.Connection == report.Connection && c.Session == session }
+	index := slices.IndexFunc(sh.Connections, func(c connection) bool { return isReported(&c) })
+	if index < 0 && report.Status == succession.StatusClosed {
 		sh.recordExit(report.Publisher.ID, min(report.StatusTime, s.Time))
 		return
 	}
-	if c == nil {
+	if index < 0 {
 		s.limitConnections(sh)
-		sh.Connections = append(sh.Connections, connection{Session: session})
-		c = &sh.Connections[len(sh.Connections)-1]
+		added := connection{Session: session}
+		if sh.findConnection(report.Connection) != nil { // Two relays have drawn one ID, so the publisher needs another.
+			added.CloseReason = succession.CloseSuperseded
+		}
+		index, sh.Connections = len(sh.Connections), append(sh.Connections, added)
 	}
+	c := &sh.Connections[index]
 	if c.Report = report; isEnded {
 		c.CloseReason = succession.CloseEnded
 	}
 	if report.Status == succession.StatusClosed {
 		// A publisher that crashes is absent from its last frame, and a silent one from its last packet.
 		exitTime := min(max(report.StatusTime, s.Time-connectionTimeout), s.Time)
-		sh.removeConnections(exitTime, func(c *connection) bool { return c.Connection == report.Connection })
+		sh.removeConnections(exitTime, isReported)
 	}
 }
 

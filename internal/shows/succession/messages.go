@@ -10,7 +10,7 @@ import (
 type (
 	// PublisherID is the time of a publisher's first offer. Its connections share it through the parameter reconnect.
 	PublisherID int64
-	// ConnectionID is the time of one connection's offer. Its low bits are random, so no two connections share one.
+	// ConnectionID is the time of one connection's offer. Its low bits are random, so two connections rarely share one.
 	ConnectionID int64
 	// TokenDigest is the first 8 bytes of a token's hash.
 	TokenDigest uint64
@@ -84,7 +84,7 @@ type CloseReason uint8
 const (
 	// CloseReplaced means that a later publisher has taken over, so this one must not reconnect.
 	CloseReplaced CloseReason = iota + 1
-	// CloseSuperseded means that a later connection of the same publisher exists.
+	// CloseSuperseded means that a later connection of the same publisher, or another with this ID, exists.
 	CloseSuperseded
 	// CloseEnded means that an operator has ended the show.
 	CloseEnded

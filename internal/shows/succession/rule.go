@@ -43,6 +43,9 @@ type Situation struct {
 
 	// FrameSilence is the time without any frame of the source, and MediaSilence that with at most heartbeats.
 	FrameSilence, MediaSilence time.Duration
+	// IsMediaPathCut means that the route has displaced the connection and has brought no frame since, although its
+	// origin says that its publisher sends. To take the show back would only make the two alternate.
+	IsMediaPathCut bool
 	// RegistrySilence is for how long the registry has owed an answer.
 	RegistrySilence time.Duration
 	// RegistryTime is the present time on its clock.
@@ -55,7 +58,7 @@ func (s *Situation) ShouldStart() bool {
 	_, isDecided := s.Decision.Connections[s.Connection]
 	isLive := s.RouteStatus == RouteLive
 	isReconnection := isLive && s.RoutePublisher == s.Publisher && s.RouteConnection < s.Connection
-	isVacant := !isLive || s.MediaSilence >= StallTimeout
+	isVacant := !isLive || s.MediaSilence >= StallTimeout && !s.IsMediaPathCut
 	switch {
 	case s.Decision.Source == s.Connection && (!isLive || s.Decision.Revision > s.RouteRevision):
 		return true
@@ -64,7 +67,7 @@ func (s *Situation) ShouldStart() bool {
 	case s.RegistrySilence < RegistryTimeout:
 		return false
 	case s.IsStandby:
-		return s.RouteStatus == RouteEnded || s.FrameSilence >= StallTimeout || s.MediaSilence >= InterruptionTimeout
+		return s.RouteStatus == RouteEnded || !s.IsMediaPathCut && (s.FrameSilence >= StallTimeout || s.MediaSilence >= InterruptionTimeout)
 	default:
 		// A revision is a time in milliseconds. One from within the silence shows that the registry works, and would give the
 		// show back to the standby each time.
