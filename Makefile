@@ -36,15 +36,17 @@ CONCURRENT_PACKAGES := ./client ./internal/media ./internal/webrtc/peer \
 	$(patsubst %,./internal/loadtest/%,emulator nodenet proxy)
 SIMULATED_LOG_TESTS = $(shell sed -n 's/^func \(Test[A-Za-z0-9]*\).*/\1/p' internal/cluster/replicated/simulat*_test.go | paste -s -d '|' -)
 race-real-time:
-	go test -race $$(go list $(CONCURRENT_PACKAGES) | grep -v -E '/(cascade|isolation|recorder|relay|relaylink|replicated|storesim)$$')
+	go test -race $$(go list $(CONCURRENT_PACKAGES) | grep -v -E '/(admin|cascade|isolation|recorder|relay|relaylink|replicated|route|storesim)$$')
 	go test -race -skip '^($(SIMULATED_LOG_TESTS))$$' ./internal/cluster/replicated
 	GOFLAGS=-race go test -count 1 -run TestFaultScenarioKeepsEverySafetyPromise ./e2e
 
 # Go 1.26 has one race context for all timers of a synctest bubble, and crashes if two threads receive from expired
 # timers at once. The packages that simulate many nodes in one bubble therefore run on one thread.
 race-simulations:
-	go test -race -cpu 1 -short -skip 'Crowd|FewJoins' ./internal/cluster/cascade ./internal/cluster/isolation ./internal/egress/recorder
-	go test -race -cpu 1 -run 'TestAllViewsAgreeAfterRandomFaults/seed_1_' ./internal/cluster/cascade
+	go test -race -cpu 1 -short -skip 'Crowd|FewJoins' $(patsubst %,./internal/%,cluster/cascade cluster/isolation \
+		cluster/route egress/recorder node/admin shows/state)
+	go test -race -cpu 1 -run '^(TestSimulation|TestAllViewsAgreeAfterRandomFaults)$$/^(seed_)?0$$' \
+		./internal/cluster/cascade ./internal/consensus ./internal/shows/registry
 	go test -race -cpu 1 -run 'TestSimulation|MissedAnEntry|ReachesEveryRegion|AreRefilled' ./internal/cluster/replicated -seeds 1
 
 fuzz:

@@ -12,6 +12,9 @@ Each entry records one bug: who found it, its cause, the fix, its cost and its t
 
 ## Cues and a show's state
 
+The [registry](../registry.md) has replaced the mechanisms and the tests that the earlier entries here and on the order of hosts name.
+[first-registry-faults](first-registry-faults.md) says which of their open cases are gone, and which remain.
+
 - Posting a cue: [cue-reservation](cue-reservation.md), [cue-contested-between-regions](cue-contested-between-regions.md), [cue-confirmed-beside-another-content](cue-confirmed-beside-another-content.md), [cues-of-one-millisecond](cues-of-one-millisecond.md), [abandoned-cue-post](abandoned-cue-post.md), [cue-id-reuse](cue-id-reuse.md), [cue-size](cue-size.md)
 - Delivering a cue: [cue-during-upgrade](cue-during-upgrade.md), [cues-without-stores](cues-without-stores.md), [cue-before-end](cue-before-end.md), [end-canceled-during-cue-wait](end-canceled-during-cue-wait.md), [next-show-loses-last-cue](next-show-loses-last-cue.md), [cue-in-largest-frame](cue-in-largest-frame.md), [cue-age](cue-age.md), [expired-cue-after-video-pause](expired-cue-after-video-pause.md), [cue-frame-during-drain](cue-frame-during-drain.md), [paused-browser-misses-last-cue](paused-browser-misses-last-cue.md), [device-clock-step](device-clock-step.md)
 - False ends: [transit-feed-ends-show](transit-feed-ends-show.md), [cut-off-machine-ends-shows](cut-off-machine-ends-shows.md), [added-region-ends-shows](added-region-ends-shows.md), [dead-peers-end-show](dead-peers-end-show.md), [partition-ends-shows](partition-ends-shows.md), [logged-generation-hides-host](logged-generation-hides-host.md), [flapping-partition](flapping-partition.md), [generation-beyond-a-partition](generation-beyond-a-partition.md)
