@@ -12,6 +12,7 @@ import (
 	"github.com/liverelay/liverelay/internal/consensus/consensustest"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/shows"
+	"github.com/liverelay/liverelay/internal/shows/registry"
 	"github.com/liverelay/liverelay/internal/shows/registry/registrytest"
 	"github.com/liverelay/liverelay/internal/shows/state"
 	"github.com/liverelay/liverelay/internal/shows/succession"
@@ -227,6 +228,38 @@ func TestDeadlinesPassAfterALeaderWithAFastClock(t *testing.T) {
 	}, func(index int, options *registrytest.Options) {
 		options.GetRegionTime = func() time.Time {
 			if fastIndex.Load() == int64(index) {
+				return time.Now().Add(time.Hour)
+			}
+			return time.Now()
+		}
+	})
+}
+
+func TestFollowerForgetsItsFastClockBeforeItLeads(t *testing.T) {
+	var correctIndex atomic.Int64
+	correctIndex.Store(-1)
+	runDeployment(t, func(d *deployment) {
+		origin := d.startNode("x-relay")
+		time.Sleep(3 * time.Second)
+		leader := d.findLeader()
+		correctIndex.Store(int64(leader))
+		for _, address := range d.Addresses {
+			client := registry.NewClient(registry.ClientOptions{
+				Voters: []string{address}, RPCClient: d.GetVoter(leader).Node.Client, GetRegionTime: time.Now,
+			})
+			if _, err := client.FetchStates(d.ctx, []string{testShow}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		correctIndex.Store(-1)
+		d.Kill(leader)
+		time.Sleep(10 * time.Second)
+		if lead := time.Until(origin.GetTime()); !origin.IsConnected() || lead.Abs() > time.Second {
+			t.Errorf("the registry's clock is %s ahead, expected a new leader with the right time", lead)
+		}
+	}, func(index int, options *registrytest.Options) {
+		options.GetRegionTime = func() time.Time {
+			if correct := correctIndex.Load(); correct >= 0 && correct != int64(index) {
 				return time.Now().Add(time.Hour)
 			}
 			return time.Now()

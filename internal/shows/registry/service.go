@@ -42,7 +42,7 @@ type Service struct {
 	isRestoring bool
 	// term is nil after Run.
 	term *term
-	// clockTime is the latest result of GetTime, or the latest entry's time if that is higher. It was read at localTime.
+	// clockTime continues the time of the latest entry. It was read at localTime.
 	clockTime, localTime time.Time
 }
 
@@ -121,10 +121,11 @@ func (s *Service) GetTime() time.Time {
 		s.clockTime = s.clockTime.Add(elapsed - elapsed/slewDivisor)
 	}
 	s.localTime = now
-	for _, floor := range []time.Time{regionTime, time.UnixMicro(s.state.Time)} {
-		if floor.After(s.clockTime) {
-			s.clockTime = floor
-		}
+	if logTime := time.UnixMicro(s.state.Time); logTime.After(s.clockTime) {
+		s.clockTime = logTime
+	}
+	if regionTime.After(s.clockTime) {
+		return regionTime // It is not kept, so that a wrong clock has no lasting effect unless it dates an entry.
 	}
 	return s.clockTime
 }
