@@ -26,6 +26,8 @@ failed. With publishers in the order of their commits instead of their offers, 4
 | A call whose stream breaks | 503, and never a repetition. The leader drops a command after its caller's deadline. | A repeated deletion or a delayed bid would undo a later one that was confirmed. |
 | Deadlines | Only `AdvanceTime` handles them, and a new leader waits 5 s before the first. | If any command did, the first one after an outage would end the shows whose publishers had returned meanwhile. |
 | The clock | The leader's region time, but after a leader with a fast clock it continues from the log and runs 5% slower. | A clock that only never decreases stands still for as long as it was ahead, and no show ends. |
+| Other clocks | An origin converts cue times by the log's lead over its region, from 1 s on. A setting has its caller's region time, as an end has. Only an entry keeps the clock ahead. | With the stores 1 h ahead for 14 s, the lead lasted 20 h: a cue of 2 s still fired for joiners, and `record` survived `/end`. A follower also kept its wrong clock until its election. |
+| A standby after an outage | Its relay reports it as stalled for 4 s after the registry's return, while a regular publisher's media arrives. | Both sessions had expired, and the registry picked whichever was reported first. Viewers saw the standby for up to a second. |
 | Webhook retries | The leader lends an event for as long as the gateway's stream lasts, and schedules each retry, at another gateway if it can. | With retries at the gateway, events that the backend always refuses fill its window. |
 | Video events | `Sequence` is 0, and they have their own `VideoSequence`. | With the next sequence, an existing backend would drop a delayed `show.live`. |
 | A late end | It covers offers up to its time. If the next show is live, its event gets a sequence below that show's. Each setting has its own time. | One time for all settings let an early `record` survive with the next show's delay. |
