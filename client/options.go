@@ -134,7 +134,7 @@ type Statistics struct {
 	// BufferDelay is the part of Delay that media spends in the Viewer's buffer.
 	BufferDelay time.Duration
 	// CaptureTime belongs to the latest displayed frame, and Delay is the time from it to that frame's presentation.
-	// Both are zero while they are unknown.
+	// While the show has no video, Delay is that of the audio. Both are zero while they are unknown.
 	CaptureTime time.Time
 	Delay       time.Duration
 	// PresentationDelay is the show's common Delay, or 0 if it has none. The Viewer trails by the difference.

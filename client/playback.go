@@ -156,7 +156,7 @@ func (v *Viewer) configurePlayback(config *viewer.Config) {
 	config.Audio = v.audio.output.Load()
 	config.OnAudio = func(now time.Time, frame *media.Frame) {
 		if !v.isEngineObsolete() {
-			v.fireCues(frame, now)
+			v.queueCues(frame, now)
 		}
 	}
 	if onFrame := v.options.OnFrame; onFrame != nil {
@@ -165,7 +165,7 @@ func (v *Viewer) configurePlayback(config *viewer.Config) {
 				return
 			}
 			onFrame(convertFrame(frame))
-			v.fireCues(frame, now)
+			v.queueCues(frame, now)
 		}
 		return
 	}
@@ -176,7 +176,7 @@ func (v *Viewer) configurePlayback(config *viewer.Config) {
 		if onVideo := v.options.OnVideo; onVideo != nil {
 			onVideo(VideoFrame{convertFrame(frame.Frame), frame.PresentationTime, frame.IsDecodeOnly})
 		}
-		v.fireCues(frame.Frame, frame.PresentationTime)
+		v.queueCues(frame.Frame, frame.PresentationTime)
 	}
 }
 

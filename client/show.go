@@ -9,6 +9,7 @@ import (
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/cue"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/native/playout"
 	"github.com/liverelay/liverelay/internal/native/viewer"
 )
 
@@ -38,7 +39,7 @@ type Cue struct {
 	PostTime time.Time
 	Age      time.Duration
 	// CaptureTime and PresentationTime are those of the frame that carried the cue: a video frame, or an audio frame
-	// while the show has no video. PresentationTime is up to 80 ms from now.
+	// while the show has no video. PresentationTime is up to 80 ms from now, and not ahead of the show's deadline.
 	CaptureTime, PresentationTime time.Time
 }
 
@@ -67,46 +68,53 @@ func (v *Viewer) publishShowState() {
 	}
 }
 
-// heldFrame is a frame whose cues wait for the time of the engine's relay.
-type heldFrame struct {
+// cueTolerance is by how much a frame may precede the show's deadline, and still fire its cues at once.
+const cueTolerance = 30 * time.Millisecond
+
+// cueFrame is a frame whose cues have not fired.
+type cueFrame struct {
 	engine           *viewer.Engine
 	frame            *media.Frame
 	presentationTime time.Time
 }
 
-func (v *Viewer) fireCues(frame *media.Frame, presentationTime time.Time) {
+func (v *Viewer) queueCues(frame *media.Frame, presentationTime time.Time) {
 	if v.options.OnCue == nil || !cue.HasMessages(frame) {
 		return
 	}
-	v.fireHeldCues()
-	arrivalTime, isKnown := v.engine.ConvertToRelayTime(frame.ArrivalTime)
-	if !isKnown {
-		held := frame.Clone()
-		held.Data = bytes.Clone(frame.Data)
-		v.heldFrames = append(v.heldFrames, heldFrame{v.engine, held, presentationTime})
-		return
-	}
-	presentedTime, _ := v.engine.ConvertToRelayTime(presentationTime)
-	for _, message := range v.cues.ReadCues(frame) {
-		if postTime := message.GetPostTime(); !message.IsExpired(arrivalTime) {
-			v.options.OnCue(Cue{
-				ID: message.ID, Key: message.Key, Data: message.Data, PostTime: postTime, Age: max(presentedTime.Sub(postTime), 0),
-				CaptureTime: time.UnixMicro(frame.CaptureTime), PresentationTime: presentationTime,
-			})
-		}
-	}
+	held := frame.Clone()
+	held.Data = bytes.Clone(frame.Data)
+	v.cueFrames = append(v.cueFrames, cueFrame{v.engine, held, presentationTime})
+	v.fireCues(time.Now(), false)
 }
 
-// fireHeldCues drops the frames of an earlier engine. The next keyframe repeats their unexpired cues.
-func (v *Viewer) fireHeldCues() {
-	if _, isKnown := v.engine.ConvertToRelayTime(time.Time{}); !isKnown {
-		return
-	}
-	frames := v.heldFrames
-	v.heldFrames = nil
-	for _, held := range frames {
-		if held.engine == v.engine {
-			v.fireCues(held.frame, held.presentationTime)
+// fireCues waits for the relay's time. Unless the show hasEnded, it also waits for the deadline of a frame that was
+// presented ahead of it, as a join's first picture may be. It drops the frames of an earlier engine, whose unexpired
+// cues the next keyframe repeats.
+func (v *Viewer) fireCues(now time.Time, hasEnded bool) {
+	for ; len(v.cueFrames) > 0; v.cueFrames = v.cueFrames[1:] {
+		next := v.cueFrames[0]
+		if next.engine != v.engine {
+			continue
+		}
+		relayTime, isKnown := v.engine.ConvertToRelayTime(next.presentationTime)
+		if !isKnown {
+			return
+		}
+		delay, captureTime := v.engine.GetStatistics().Playout.PresentationDelay, time.UnixMicro(next.frame.CaptureTime)
+		if lead := min(captureTime.Add(delay).Sub(relayTime), delay); lead > cueTolerance && !hasEnded {
+			if next.presentationTime, relayTime = next.presentationTime.Add(lead), relayTime.Add(lead); next.presentationTime.Sub(now) > playout.VideoLead {
+				return
+			}
+		}
+		arrivalTime, _ := v.engine.ConvertToRelayTime(next.frame.ArrivalTime)
+		for _, message := range v.cues.ReadCues(next.frame) {
+			if postTime := message.GetPostTime(); !message.IsExpired(arrivalTime) {
+				v.options.OnCue(Cue{
+					ID: message.ID, Key: message.Key, Data: message.Data, PostTime: postTime, Age: max(relayTime.Sub(postTime), 0),
+					CaptureTime: captureTime, PresentationTime: next.presentationTime,
+				})
+			}
 		}
 	}
 }
@@ -116,10 +124,11 @@ func (v *Viewer) publishCues(now time.Time) {
 	if v.isEngineObsolete() {
 		return
 	}
-	v.fireHeldCues()
-	if errors.Is(v.engine.Err(), ErrShowEnded) {
+	hasEnded := errors.Is(v.engine.Err(), ErrShowEnded)
+	if hasEnded {
 		for frame := range v.engine.ListBufferedFrames() {
-			v.fireCues(frame, now)
+			v.queueCues(frame, now)
 		}
 	}
+	v.fireCues(now, hasEnded)
 }

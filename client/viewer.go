@@ -64,9 +64,9 @@ type Viewer struct {
 	// nextBootstrapTime is the earliest next call of RefreshBootstrap.
 	nextBootstrapTime time.Time
 	// showState is what OnShowStateChange last received.
-	showState  control.ShowState
-	cues       cue.Reader
-	heldFrames []heldFrame
+	showState control.ShowState
+	cues      cue.Reader
+	cueFrames []cueFrame
 }
 
 // New validates options. It does no I/O.

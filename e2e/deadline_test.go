@@ -60,17 +60,37 @@ func (c sdkCluster) startAuctionHost() *auctionHost {
 	return host
 }
 
+func (c sdkCluster) startDeadlineViewer(onCue func(client.Cue)) *client.Viewer {
+	viewer, err := client.New(client.Options{
+		Bootstrap: c.fetchBootstrap(), Show: sdkShow, Token: signToken(c.t, c.Cluster, sdkShow, auth.RoleViewer),
+		TargetDelay: 2 * time.Second, OnVideo: func(client.VideoFrame) {}, OnCue: onCue,
+	})
+	requireNoError(c.t, err)
+	go func() { _ = viewer.Run(c.t.Context()) }() // A failure shows as a missing delay or cue.
+	return viewer
+}
+
+func TestCueOfTheFirstPictureWaitsForTheDeadline(t *testing.T) {
+	t.Parallel()
+	cluster := sdkCluster{startCluster(t, localcluster.Options{}), t}
+	cluster.requireCueStored(cluster.GetNode("gateway-1"), "opening", "1", 300)
+	var delay atomic.Int64
+	cluster.startDeadlineViewer(func(cue client.Cue) { delay.Store(int64(cue.PresentationTime.Sub(cue.CaptureTime))) })
+	cluster.startAuctionHost()
+	waitUntil(t, func() error {
+		if fired := time.Duration(delay.Load()); fired < auctionDelay-50*time.Millisecond {
+			return fmt.Errorf("the cue fired %v after its frame's capture, expected at least %v", fired, auctionDelay)
+		}
+		return nil
+	})
+}
+
 func TestSDKFollowsTheDeadlineAndGetsCuesWithoutVideo(t *testing.T) {
 	t.Parallel()
 	cluster := sdkCluster{startCluster(t, localcluster.Options{}), t}
 	gateway, host := cluster.GetNode("gateway-1"), cluster.startAuctionHost()
 	cues := make(chan client.Cue, 8)
-	viewer, err := client.New(client.Options{
-		Bootstrap: cluster.fetchBootstrap(), Show: sdkShow, Token: signToken(t, cluster.Cluster, sdkShow, auth.RoleViewer),
-		TargetDelay: 2 * time.Second, OnVideo: func(client.VideoFrame) {}, OnCue: func(cue client.Cue) { cues <- cue },
-	})
-	requireNoError(t, err)
-	go func() { _ = viewer.Run(t.Context()) }() // A failure shows as a missing delay.
+	viewer := cluster.startDeadlineViewer(func(cue client.Cue) { cues <- cue })
 	waitUntil(t, func() error {
 		statistics := viewer.GetStatistics()
 		serverTime, _ := viewer.GetServerTime()
@@ -100,6 +120,13 @@ func TestSDKFollowsTheDeadlineAndGetsCuesWithoutVideo(t *testing.T) {
 			t.Errorf("the publisher got %s, expected only %s", body, id)
 		}
 	}
+	lateViewer := cluster.startDeadlineViewer(func(client.Cue) {})
+	waitUntil(t, func() error {
+		if delay := lateViewer.GetStatistics().Delay; (delay - auctionDelay).Abs() > 50*time.Millisecond {
+			return fmt.Errorf("a viewer who joins without video has a delay of %v, expected %v", delay, auctionDelay)
+		}
+		return nil
+	})
 	url := *host.sessionURL.Load() + "/cues"
 	requireResponse(t, http.StatusForbidden, http.MethodGet, url, signToken(t, cluster.Cluster, sdkShow, auth.RolePublisher), "")
 	requireResponse(t, http.StatusBadRequest, http.MethodGet, url+"?after=-1", host.token, "")

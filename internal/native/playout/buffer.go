@@ -71,6 +71,12 @@ func (b *buffer) activeTracks() (leading, trailing *track) {
 	return leading, trailing
 }
 
+// isActive reports whether t has started and not ended.
+func (b *buffer) isActive(t *track) bool {
+	leading, trailing := b.activeTracks()
+	return t.hasStarted && (t == leading || t == trailing)
+}
+
 // end returns the position at which all tracks have run out.
 func (b *buffer) end() time.Duration {
 	leading, _ := b.activeTracks()

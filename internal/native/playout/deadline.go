@@ -52,11 +52,11 @@ func (p *Player) measureTransit() time.Duration {
 func (p *Player) computeDeadlineTarget() time.Duration {
 	sound, video := &p.buffer.tracks[Audio], &p.buffer.tracks[Video]
 	required := minStartLevel + p.audioLead()
-	if sound.hasStarted {
+	if p.buffer.isActive(sound) {
 		required = max(required, p.measureLateness(sound)+p.audioLead()+audioMargin)
 	}
 	// The video of a full link is late whatever the delay.
-	if video.hasStarted && !p.isLinkFull() {
+	if p.buffer.isActive(video) && !p.isLinkFull() {
 		required = max(required, p.measureLateness(video)-maxVideoError)
 	}
 	target := p.timing.PresentationDelay - max(p.measureTransit(), 0)

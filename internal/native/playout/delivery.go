@@ -71,11 +71,15 @@ func (p *Player) displayVideo(now, presentationTime time.Duration) {
 	p.isSkipping = false
 	p.pictureTime = presentationTime
 	p.statistics.PictureCaptureTime = video.frameAt(0).CaptureTime
-	if p.timing.ClockOffset != 0 {
-		p.statistics.Delay = p.timing.ClockOffset + presentationTime - video.frameAt(0).CaptureOffset()
-	}
+	p.recordDelay(presentationTime, video.frameAt(0))
 	p.freezes.addPicture(presentationTime, video.frameDuration)
 	p.emitVideo(now, VideoFrame{PresentationTime: p.origin.Add(presentationTime)})
+}
+
+func (p *Player) recordDelay(presentationTime time.Duration, frame *Frame) {
+	if p.timing.ClockOffset != 0 {
+		p.statistics.Delay = p.timing.ClockOffset + presentationTime - frame.CaptureOffset()
+	}
 }
 
 // emitVideo completes output with the oldest video frame and passes it to the app.
@@ -106,6 +110,9 @@ func (p *Player) deliverAudio(now time.Duration) time.Duration {
 			return clockTime
 		case p.state != stateJoining && frame.time >= p.startPosition && now-clockTime <= maxPacketLateness:
 			p.statistics.AudioFrameCount++
+			if !p.buffer.isActive(&p.buffer.tracks[Video]) {
+				p.recordDelay(clockTime, frame)
+			}
 			if p.config.OnFrame != nil {
 				p.config.OnFrame(p.origin.Add(now), &frame.Frame)
 			}

@@ -30,7 +30,7 @@ type Statistics struct {
 	// BufferDelay is the current playout delay, and TargetDelay the one that the Player steers to.
 	BufferDelay, TargetDelay time.Duration
 	// PictureCaptureTime belongs to the latest displayed frame, in Unix microseconds. Delay is the time from it to that
-	// frame's presentation, or 0 without Timing.ClockOffset.
+	// frame's presentation, or that of the audio while there is no video. It is 0 without Timing.ClockOffset.
 	PictureCaptureTime int64
 	Delay              time.Duration
 	// PresentationDelay is that of the Timing.
