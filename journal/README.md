@@ -33,6 +33,8 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [ingest](ingest.md): from a host's RTP to whole frames
 - [catch-up](catch-up.md): from a cached keyframe to the live edge
 - [playback](playback.md): the audio device as the clock, the 800 ms buffer and the join
+- [presentation-deadline](presentation-deadline.md): one deadline for all SDK viewers, the capture time, and repair that meets it
+- [start-on-a-small-backlog](start-on-a-small-backlog.md): settling sooner with a start rendition
 - [speed-cap](speed-cap.md): at most 5% off speed, one early skip, a host's reconnect and diverging timestamps
 - [playout-buffer](playout-buffer.md): the SDK's buffer and silence detection
 - [rate-control](rate-control.md): rate control for SDK viewers
