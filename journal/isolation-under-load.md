@@ -16,6 +16,39 @@ Each relay then answers 8 a second on average, and a reference 12. The 50 ms are
 
 The price is that a sample can lie wholly inside a partition. That is impossible for up to four relays. For a tenth of a region it delays 1 relay in 10,000 by 0.5 s, and for half of it 1 in 16.
 
+## Five references isolated healthy relays
+In `many-shows.toml` on 128 virtual machines with a median of 18% stolen time, 20 of a region's 262 relays were killed. 61 healthy relays then called themselves isolated, and 12 origins evicted 4,300 publishers.
+By arithmetic, a quarter of all samples held a dead relay, and fell through to the five references, each of which sent 25,000 more packets than other relays. The one with a profile used 88% of a core, mostly for its shows.
+A reference that answered a prober's call but not the pings proved a partition, and each failed survey caused up to 90 more calls to the references.
+
+The references also logged 4,435 times that memberlist's handler queue was full of suspect messages. We first suspected our delegate's lock. But a suspect message calls no delegate, and
+memberlist fills every ping with pending broadcasts, so the references probably got far more gossip than their starved handler could take. `publishTopology` took 1 to 2% of a node's CPU time.
+
+| Option | Result |
+|---|---|
+| A second sample of fixed size before the references | With a third of the relays dead, a fixed share of the surveys still falls through, so the references' load grows with the region. Three slow references still evict those relays. |
+| Coalesced calls at a prober | Removes calls, but neither the pings nor the false proof. |
+| Ping all relays after any silence | Exact, but each relay gets pings in proportion to the region. |
+| A sample that grows until it is conclusive, and no references (chosen) | See below. |
+
+A sample passes with two standard deviations above half: 4 of 4, 12 of 16, 40 of 64. Only the whole region can fail a survey, so a relay that reaches most of it never evicts.
+Indirect probes wait until the sample is as clearly silent, or complete. Figures are from `go test -v ./internal/cluster/isolation`, in virtual time, and from one run of it with 786 relays.
+
+| | Before | After |
+|---|---|---|
+| Pings a second at the busiest relay, a tenth of 262 (786) dead | 172 (518) | 23 (23) |
+| The same with a third dead | 286 (838) | 101 (111) |
+| 20 of 262 dead, and the three lowest IDs drop pings for 2 of each 3 s: false verdicts; calls in 5 s | 187; 22,700 | 0; 0 |
+| The five lowest IDs are cut off from 95 other relays | The 95 evict. | The five evict. |
+
+- **A proof is never a sample.** Our first design let a passed sample answer a prober. If neither side has a majority, one in ten samples passes on each, and both sides would evict.
+  A probed relay therefore pings the whole region, unless its own survey just has. Concurrent calls share those pings.
+- **A relay that starts in a partition** knows only five registered relays of the other side, which its own side would outvote. Until gossip has met one of them, only they count.
+- **A returning relay** gets answers from the whole region, and exchanges state with at most three of them at a time.
+
+The price: with a third dead, every relay gets 100 pings a second until gossip removes the dead, which is about 1% of a core at the 55 µs that one cost in that run. A relay without a majority pings every silent relay five times a second.
+If more than half of a region dies or is cut off, each store still gets two probes per survey from each relay without a majority. A side of almost half needs up to three more rounds, and passes one survey in ten instead of one in 16.
+
 ## Idle CPU time
 `liverelay dev` on a 32-core AMD EPYC virtual machine, from `schedstat` over 8 to 10 s, for the two relays without the show. One run each.
 

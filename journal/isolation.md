@@ -12,8 +12,8 @@ ends the show. Figures are from virtual time (`go test ./internal/cluster/isolat
 | Isolated once gossip has removed all members | Takes 6 to 11 s, and withdraws the survivor when the other relays die. |
 | Isolated without a store quorum | Withdraws a whole region that has lost only its stores, against P2. |
 | Isolated when no node's packet has arrived for 1.5 s | Misses a relay that receives but cannot send, and two relays that are cut off together. |
-| Ping random relays, and require a majority | In a large region the sample, and so the verdict, changes with every survey. |
-| Ping 5 fixed relays, and call witnesses without a majority (chosen) | Decides within 1.7 s, in all 16 partitions of the test as intended. Returns within 1 s. |
+| Ping a fixed number of random relays, and require a majority | In a large region the sample, and so the verdict, changes with every survey. |
+| Ping 5 fixed relays, and call witnesses without a majority (chosen, and [later replaced](isolation-under-load.md#five-references-isolated-healthy-relays) by a growing sample) | Decides within 1.7 s, in all 16 partitions of the test as intended. Returns within 1 s. |
 
 - **Witnesses report, and do not only answer.** Otherwise a relay that reaches the stores but no relay is the same as the last survivor.
 - **The witness asks for a majority since the survey began.** A first sketch asked whether the other relay was connected. When two relays lose only
@@ -24,8 +24,6 @@ ends the show. Figures are from virtual time (`go test ./internal/cluster/isolat
   relays took themselves for isolated 18 times in 82 tests. Ignoring each round that ends over 25 ms late gave 0 in 85.
 - **An isolated relay keeps its last membership.** Once gossip had removed the others, it would be a region of one relay, and serve again. The same
   list supplies the alternates in its redirects, which SDK 0.1.0 follows like those of a drain.
-
-Each relay sends 10 pings a second, and a reference relay answers 2 a second for each relay of its region.
 
 ## One show
 A relay that cannot get one show moved its viewers, but admitted new ones and answered their probes with room. It now refuses them. A feed whose three

@@ -1,11 +1,10 @@
 // Package isolation decides whether a relay is cut off from its region, so that its clients should use another.
 //
 // Gossip needs 5 to 10 s to remove a member, and then cannot say on which side the fault lies. So a relay is
-// connected while most of the region's reference relays answer its pings. It asks them only if a random sample of
-// relays does not answer in full, which spreads the pings of a healthy region evenly. Without a majority it sends
-// indirect probes through stores, gateways and relays of other regions. It is isolated if none of those answers, or if
-// one reaches a connected relay that it cannot reach itself. In every other case no relay is known to be better, and it
-// keeps serving.
+// connected while most of the region's relays answer its pings. It pings a random sample of them, which grows until it
+// is conclusive, so no relay gets more pings than another. Without a majority it sends indirect probes through stores,
+// gateways and relays of other regions. It is isolated if none of those answers, or if one reaches a connected relay
+// that it cannot reach itself. In every other case no relay is known to be better, and it keeps serving.
 package isolation
 
 import (
@@ -16,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/support/periodic"
 )
@@ -23,11 +24,8 @@ import (
 const (
 	// surveyInterval plus the duration of a failed survey is the longest detection time: 1.7 s.
 	surveyInterval = 500 * time.Millisecond
-	// referenceCount lets any two relays fail before their region sends indirect probes.
-	referenceCount = 5
-	// sampleSize always exposes a partition of up to that many relays. A relay in a part with the share f of its region
-	// needs a further survey with a probability below f^sampleSize.
-	sampleSize = 4
+	// registrantCount is how many relays register at the stores: those with the lowest IDs.
+	registrantCount = 5
 	// sampledProberCount is how many gateways, and how many relays of other regions, a survey calls.
 	sampledProberCount = 3
 	// partitionHoldTime is how long only a majority ends a proven partition. It exceeds the time in which the relays of
@@ -57,13 +55,27 @@ type Options struct {
 	Logger   *slog.Logger
 }
 
+// joinState says whether gossip has met the connected relays since this relay's start.
+type joinState int
+
+const (
+	// joinUnknown lasts until the registry's first answer.
+	joinUnknown joinState = iota
+	// joinOutside means that no registered relay has been a member. The members may be the minority of a partition.
+	joinOutside
+	joinComplete
+)
+
 // Detector watches one relay's contact with the other nodes.
 type Detector struct {
 	options Options
-	// majorityTime is the start of the latest survey with verdictMajority, or nil.
-	majorityTime atomic.Pointer[time.Time]
-	// isReference is true if this relay is one in the latest survey.
-	isReference atomic.Bool
+	// electorate is that of the latest survey, or nil.
+	electorate atomic.Pointer[electorate]
+	// majorityTime is the start of the latest census that most of the electorate has answered, or nil.
+	majorityTime  atomic.Pointer[time.Time]
+	confirmations singleflight.Group
+	// isRegistrant and isConnected describe this relay in the latest survey.
+	isRegistrant, isConnected atomic.Bool
 	// registeredRelays is the latest answer of the registry, or nil.
 	registeredRelays atomic.Pointer[[]membership.Member]
 
@@ -71,6 +83,7 @@ type Detector struct {
 	isIsolated bool
 	// hasHadContact distinguishes a region's only relay from one that started while it was cut off.
 	hasHadContact bool
+	joinState     joinState
 	// peers is the membership, and the registered relays. Before retentionEndTime it keeps those that disappear.
 	peers            *membership.Snapshot
 	retentionEndTime time.Time
@@ -79,18 +92,25 @@ type Detector struct {
 }
 
 // NewDetector returns a Detector whose relay counts as connected until Run finds otherwise.
-func NewDetector(options Options) *Detector { return &Detector{options: options} }
+func NewDetector(options Options) *Detector {
+	return &Detector{options: options, joinState: joinUnknown}
+}
 
 // Run surveys the region until ctx ends.
 func (d *Detector) Run(ctx context.Context) {
 	go d.followRegistry(ctx)
 	for {
 		nextSurvey := periodic.After(surveyInterval)
-		d.updatePeers()
+		current := d.options.Members.GetSnapshot()
+		d.updatePeers(current)
 		startTime := time.Now()
-		result := d.makeSurvey().run(ctx)
+		s := d.makeSurvey(current)
+		result := s.run(ctx)
 		if ctx.Err() != nil {
 			return
+		}
+		if d.isConnected.Store(result == verdictMajority); result == verdictMajority && s.hasMajority() {
+			d.majorityTime.Store(&startTime)
 		}
 		d.applyVerdict(startTime, result)
 		select {
@@ -101,16 +121,16 @@ func (d *Detector) Run(ctx context.Context) {
 	}
 }
 
-// followRegistry registers a connected reference, and tells it of the others. On each side of a partition some relays
-// take themselves for references, so both sides learn of each other.
+// followRegistry registers a connected registrant, and tells it of the others. On each side of a partition some relays
+// take themselves for registrants, so both sides learn of each other.
 func (d *Detector) followRegistry(ctx context.Context) {
 	isUnknown := func(relay membership.Member) bool { return d.options.Members.GetSnapshot().FindMember(relay.ID) == nil }
 	for ctx.Err() == nil {
 		var relays []membership.Member
-		previous, isReference := d.registeredRelays.Load(), d.isReference.Load()
-		if previous == nil || isReference || slices.ContainsFunc(*previous, isUnknown) {
+		previous, isRegistrant := d.registeredRelays.Load(), d.isRegistrant.Load()
+		if previous == nil || isRegistrant || slices.ContainsFunc(*previous, isUnknown) {
 			var request registration
-			if self := d.options.Members.GetSelf(); isReference && d.hadMajority(registryInterval) {
+			if self := d.options.Members.GetSelf(); isRegistrant && d.isConnected.Load() {
 				request = registration{self.Name, self.NodeAddress, self.GossipAddress}
 			}
 			relays, _ = d.options.Registry.fetchRelays(ctx, request)
@@ -123,12 +143,17 @@ func (d *Detector) followRegistry(ctx context.Context) {
 	}
 }
 
-func (d *Detector) updatePeers() {
-	current := d.options.Members.GetSnapshot()
+func (d *Detector) updatePeers(current *membership.Snapshot) {
 	d.hasHadContact = d.hasHadContact || len(current.Members) > 1
 	var others []membership.Member
 	if registered := d.registeredRelays.Load(); registered != nil {
 		others = slices.Clone(*registered)
+		isMember := func(relay membership.Member) bool { return current.FindMember(relay.ID) != nil }
+		if d.joinState == joinComplete || slices.ContainsFunc(others, isMember) || len(others) == 0 && !d.isIsolated {
+			d.joinState = joinComplete
+		} else {
+			d.joinState = joinOutside
+		}
 	}
 	if time.Now().Before(d.retentionEndTime) {
 		others = addMembers(others, d.peers.Members)
@@ -139,8 +164,7 @@ func (d *Detector) updatePeers() {
 	}
 }
 
-func (d *Detector) makeSurvey() *survey {
-	s := &survey{members: d.options.Members, caller: d.options.Caller, needsContact: !d.hasHadContact}
+func (d *Detector) makeSurvey(current *membership.Snapshot) *survey {
 	selfID := d.options.Members.GetSelf().ID
 	var gateways []string
 	relays := make([]*membership.Member, 0, len(d.peers.Members))
@@ -152,23 +176,21 @@ func (d *Detector) makeSurvey() *survey {
 			relays = append(relays, member)
 		}
 	}
-	s.proberAddresses = slices.Concat(d.options.StoreAddresses,
-		drawSample(gateways, sampledProberCount), drawSample(d.options.RemoteAddresses, sampledProberCount))
-	// The references have the lowest IDs. All relays pick the same, so only one side of a partition has a majority.
-	isSelf := func(member *membership.Member) bool { return member.ID == selfID }
-	s.referenceCount = min(len(relays), referenceCount)
-	s.unanswered = slices.DeleteFunc(slices.Clone(relays[:s.referenceCount]), isSelf)
-	isReference := len(s.unanswered) < s.referenceCount
-	d.isReference.Store(isReference)
-	switch {
-	case d.isIsolated: // Only a majority ends an isolation.
-	case isReference:
-		// Indirect probes rely on a reference's majority, so its sample makes one with itself.
-		s.sample = drawSample(s.unanswered, s.referenceCount/2)
-	default:
-		s.sample = drawSample(slices.DeleteFunc(relays, isSelf), sampleSize)
+	isSelf := func(relay *membership.Member) bool { return relay.ID == selfID }
+	d.isRegistrant.Store(slices.ContainsFunc(relays[:min(len(relays), registrantCount)], isSelf))
+	if d.joinState == joinOutside {
+		// The few registered relays stand for a side of unknown size, so gossip's members must not outvote them.
+		relays = slices.DeleteFunc(relays, func(relay *membership.Member) bool {
+			return !isSelf(relay) && current.FindMember(relay.ID) != nil
+		})
 	}
-	return s
+	d.electorate.Store(newElectorate(relays, selfID))
+	return &survey{
+		census: newCensus(d.options.Members, d.electorate.Load()), caller: d.options.Caller,
+		needsContact: !d.hasHadContact, acceptsSample: !d.isIsolated,
+		proberAddresses: slices.Concat(d.options.StoreAddresses,
+			drawSample(gateways, sampledProberCount), drawSample(d.options.RemoteAddresses, sampledProberCount)),
+	}
 }
 
 func drawSample[Element any](elements []Element, maxCount int) (sample []Element) {
@@ -181,7 +203,6 @@ func drawSample[Element any](elements []Element, maxCount int) (sample []Element
 func (d *Detector) applyVerdict(startTime time.Time, result verdict) {
 	switch result {
 	case verdictMajority:
-		d.majorityTime.Store(&startTime)
 		d.partitionTime, d.retentionEndTime = time.Time{}, time.Time{}
 	case verdictPartitioned:
 		d.partitionTime = startTime

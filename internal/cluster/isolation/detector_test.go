@@ -30,11 +30,17 @@ type region struct {
 	fault     atomic.Pointer[fault]
 	// pingCounts holds the pings that each relay got, by its ID.
 	pingCounts []atomic.Int64
+	// callCount is the number of indirect probes and of the probers' calls.
+	callCount atomic.Int64
+	// snapshot holds all members.
+	snapshot *membership.Snapshot
 }
 
 type fault struct {
 	isBlocked func(from, to string) bool
 	startTime time.Time
+	// dropsPings, if set, selects the relays that answer calls but no pings.
+	dropsPings func(name string) bool
 }
 
 func (r *region) canCall(caller, callee string) bool {
@@ -46,6 +52,7 @@ func (r *region) canCall(caller, callee string) bool {
 type node struct {
 	*region
 	member      membership.Member
+	kill        context.CancelFunc
 	isIsolated  atomic.Bool
 	changeCount atomic.Int32
 	// schedulingDelay is the time.Duration that each GetSnapshot takes.
@@ -59,19 +66,24 @@ func (n *node) GetSelf() membership.Member { return n.member }
 
 func (n *node) GetSnapshot() *membership.Snapshot {
 	time.Sleep(time.Duration(n.schedulingDelay.Load()))
-	members := slices.Clone(n.members)
-	if current := n.fault.Load(); current != nil && time.Since(current.startTime) >= removalDelay {
-		members = slices.DeleteFunc(members, func(other membership.Member) bool {
-			return !n.canCall(n.member.Name, other.Name)
-		})
+	if current := n.fault.Load(); current == nil || time.Since(current.startTime) < removalDelay {
+		return n.snapshot
 	}
-	return membership.NewSnapshot(members, 1)
+	return membership.NewSnapshot(slices.DeleteFunc(slices.Clone(n.members), func(other membership.Member) bool {
+		return !n.canCall(n.member.Name, other.Name)
+	}), 1)
 }
 
 func (n *node) Ping(peer *membership.Member) bool {
-	n.pingCounts[peer.ID].Add(1)
+	if member := n.snapshot.FindMember(peer.ID); member != nil { // A registered relay's ID is the hash of its name.
+		n.pingCounts[member.ID].Add(1)
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
 	defer cancel()
+	if current := n.fault.Load(); current != nil && current.dropsPings != nil && current.dropsPings(peer.Name) {
+		<-ctx.Done()
+		return false
+	}
 	return n.waitForAnswer(ctx, peer.Name)
 }
 
@@ -85,6 +97,7 @@ func (n *node) waitForAnswer(ctx context.Context, address string) bool {
 }
 
 func (n *node) ProbeIndirectly(ctx context.Context, address string, request Request) ([]string, bool) {
+	n.callCount.Add(1)
 	if !n.waitForAnswer(ctx, address) {
 		return nil, false
 	}
@@ -92,7 +105,8 @@ func (n *node) ProbeIndirectly(ctx context.Context, address string, request Requ
 }
 
 func (n *node) CallRelay(ctx context.Context, address string, maxAge time.Duration) bool {
-	return n.waitForAnswer(ctx, address) && n.detectors[address].hadMajority(maxAge)
+	n.callCount.Add(1)
+	return n.waitForAnswer(ctx, address) && n.detectors[address].confirmMajority(maxAge)
 }
 
 func startRegion(t *testing.T, relayCount int, initialFault *fault) (r *region, relays []*node) {
@@ -114,8 +128,11 @@ func startRegion(t *testing.T, relayCount int, initialFault *fault) (r *region, 
 			},
 		})
 	}
+	r.snapshot = membership.NewSnapshot(slices.Clone(r.members), 1)
 	for _, relay := range relays {
-		go r.detectors[relay.member.Name].Run(t.Context())
+		var ctx context.Context
+		ctx, relay.kill = context.WithCancel(t.Context())
+		go r.detectors[relay.member.Name].Run(ctx)
 		time.Sleep(surveyInterval / time.Duration(relayCount))
 	}
 	t.Cleanup(func() { time.Sleep(time.Second) })
@@ -174,7 +191,7 @@ func TestPartitions(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				r, relays := startRegion(t, test.relayCount, nil)
 				time.Sleep(3*time.Second + 10*time.Millisecond)
-				r.fault.Store(&fault{blockTraffic(test.senders, test.receivers), time.Now()})
+				r.fault.Store(&fault{isBlocked: blockTraffic(test.senders, test.receivers), startTime: time.Now()})
 				time.Sleep(1700 * time.Millisecond)
 				checkIsolated(t, "after 1.7 s", relays, test.expectedIsolated, 1)
 				time.Sleep(85 * time.Second)
@@ -198,10 +215,10 @@ func TestLargeRegionSpreadsItsPingsAndDetectsALargePartition(t *testing.T) {
 			}
 		}
 		const minority = "r70 r71 r72 r73 r74 r75 r76 r77 r78 r79"
-		r.fault.Store(&fault{func(from, to string) bool {
+		r.fault.Store(&fault{isBlocked: func(from, to string) bool {
 			names := strings.Fields(minority)
 			return slices.Contains(names, from) && !slices.Contains(names, to) && to[0] == 'r'
-		}, time.Now()})
+		}, startTime: time.Now()})
 		// One of the ten needs a second survey in 1 of 3,000 runs, and a third in 1 of 90 million.
 		time.Sleep(1700*time.Millisecond + surveyInterval)
 		checkIsolated(t, "after 2.2 s", relays, minority, 1)

@@ -15,13 +15,15 @@ const (
 	majorityPath      = "/v1/isolation/majority"
 	// indirectProbeTimeout is how long an indirect probe waits for a relay: a TLS handshake and one retransmission.
 	indirectProbeTimeout = 300 * time.Millisecond
+	// maxProbedRelayCount is how many relays one indirect probe calls.
+	maxProbedRelayCount = 5
 )
 
 // Request is an indirect probe: it asks another node which of some relays are connected.
 type Request struct {
 	// Addresses are the relays' node RPC addresses.
 	Addresses []string `json:"addresses"`
-	// MaxAge is how recently a relay must have reached most reference relays.
+	// MaxAge is how recently a relay must have reached most relays.
 	MaxAge time.Duration `json:"max_age_ns"`
 }
 
@@ -29,7 +31,7 @@ type Request struct {
 type Caller interface {
 	// ProbeIndirectly returns the connected ones of the request's addresses. ok is false without an answer.
 	ProbeIndirectly(ctx context.Context, address string, request Request) (connectedAddresses []string, ok bool)
-	// CallRelay reports whether the relay answers, and has reached most reference relays within maxAge.
+	// CallRelay reports whether the relay answers, and has reached most relays within maxAge.
 	CallRelay(ctx context.Context, address string, maxAge time.Duration) bool
 }
 
@@ -61,7 +63,7 @@ func listConnected(ctx context.Context, caller Caller, request Request) (connect
 	defer cancel()
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for _, address := range request.Addresses[:min(len(request.Addresses), referenceCount)] {
+	for _, address := range request.Addresses[:min(len(request.Addresses), maxProbedRelayCount)] {
 		calls.Go(func() {
 			if caller.CallRelay(ctx, address, request.MaxAge) {
 				mutex.Lock()
@@ -77,11 +79,25 @@ func listConnected(ctx context.Context, caller Caller, request Request) (connect
 // RegisterHandlers makes the relay answer indirect probes.
 func (d *Detector) RegisterHandlers(mux *http.ServeMux) {
 	rpc.Handle(mux, majorityPath, func(_ context.Context, maxAge time.Duration) (bool, error) {
-		return d.hadMajority(maxAge), nil
+		return d.confirmMajority(maxAge), nil
 	})
 }
 
-func (d *Detector) hadMajority(maxAge time.Duration) bool {
-	majorityTime := d.majorityTime.Load()
-	return majorityTime != nil && time.Since(*majorityTime) <= maxAge
+// confirmMajority reports whether most relays have answered within maxAge, or do so now. The result makes other relays
+// evict their clients, so it never rests on a sample. Concurrent calls share one census.
+func (d *Detector) confirmMajority(maxAge time.Duration) bool {
+	minTime := time.Now().Add(-maxAge)
+	hadMajority := func() bool {
+		majorityTime := d.majorityTime.Load()
+		return majorityTime != nil && !majorityTime.Before(minTime)
+	}
+	if !hadMajority() && d.isConnected.Load() {
+		_, _, _ = d.confirmations.Do("", func() (any, error) {
+			if startTime := time.Now(); newCensus(d.options.Members, d.electorate.Load()).pingAll(roundInterval) {
+				d.majorityTime.Store(&startTime)
+			}
+			return nil, nil
+		})
+	}
+	return hadMajority()
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/liverelay/liverelay/internal/ids"
 )
 
-// The connected reference relays register at the stores. A node that gossip has told of no relay, or of too few, can
+// A few connected relays register at the stores. A node that gossip has told of no relay, or of too few, can
 // so tell relays that are dead from relays that it cannot reach.
 
 const (
@@ -25,7 +25,7 @@ const (
 	registrationLifetime = 2*registryInterval + registryTimeout
 )
 
-// registration describes a reference relay. As a request it registers that relay, unless Name is empty.
+// registration describes a relay. As a request it registers that relay, unless Name is empty.
 type registration struct {
 	Name          string         `json:"name"`
 	NodeAddress   string         `json:"rpc"`

@@ -182,10 +182,17 @@ func (l *List) Ping(peer *Member) bool {
 		return false
 	}
 	isMember := l.GetSnapshot().FindMember(peer.ID) != nil
-	if !isMember {
+	if !isMember && l.countExchanges() < maxExchangesPerRound { // After a partition, the whole region may answer.
 		l.startExchange(peer.GossipAddress)
 	}
 	return isMember
+}
+
+func (l *List) countExchanges() (count int) {
+	for range l.exchanges.Range {
+		count++
+	}
+	return count
 }
 
 func (l *List) pingAddress(peer *Member) bool {
