@@ -23,3 +23,6 @@ Reading the recovery path showed two more waits. After a close_notify the player
 gateway's 3 s timeout when the relay was isolated; it now takes 0.5 s. The next offer also lacked `avoid`.
 
 Relays at first lacked these results: see [the fix](bugs/redirect-to-unreachable-relay.md).
+
+With 62 gateways, each relay got 44 reports a second about relays that had died. Now only the five gateways with the lowest IDs report. The 10 s before a report counted from the last answer,
+which in that region could be 8 s before the failure, and now count from the first failure. The warning also waits for them: after 20 deaths, gateways on busy machines had each logged it 24 to 315 times.

@@ -26,7 +26,7 @@ const (
 	probeSpacing = 25 * time.Millisecond
 	// probeTimeout allows for four transmissions.
 	probeTimeout = 900 * time.Millisecond
-	// A relay that has answered before is reported only after reportDelay, because an overloaded one drops probes.
+	// A relay that has answered before is logged and reported only after reportDelay, because an overloaded one drops probes.
 	reportDelay = 10 * time.Second
 )
 
@@ -41,8 +41,17 @@ type relayResult struct {
 	relay     membership.Member
 	probeTime time.Time
 	addresses []addressResult
-	// reachableTime is that of the last probe that the process passed, or zero.
-	reachableTime time.Time
+	// outage is shared by the results of one process.
+	outage *outage
+}
+
+// outage describes the failed probes since the last one that a relay process has passed.
+type outage struct {
+	// gracePeriod is 0 for a process that has never answered, and else reportDelay.
+	gracePeriod time.Duration
+	// startTime is zero while the process answers.
+	startTime  time.Time
+	isReported bool
 }
 
 // ReachabilityMonitor finds the relays that do not answer at the addresses that they advertise to clients.
@@ -87,7 +96,6 @@ func (m *ReachabilityMonitor) Run(ctx context.Context) {
 			return
 		}
 		m.publishResults(results)
-		m.reportResults()
 		select {
 		case <-ctx.Done():
 			return
@@ -115,9 +123,9 @@ func (m *ReachabilityMonitor) probeRelays(ctx context.Context) map[ids.RelayID]r
 			continue
 		}
 		addresses := make([]addressResult, len(relay.MediaAddresses))
-		result := relayResult{relay: relay, probeTime: time.Now(), addresses: addresses}
+		result := relayResult{relay: relay, probeTime: time.Now(), addresses: addresses, outage: &outage{}}
 		if isSameProcess {
-			result.reachableTime = last.reachableTime
+			result.outage = last.outage
 		}
 		results[relay.ID] = result
 		for index, address := range relay.MediaAddresses {
@@ -140,19 +148,18 @@ func (m *ReachabilityMonitor) publishResults(results map[ids.RelayID]relayResult
 		routableFamilies.addAnswered(result)
 	}
 	unreachable := map[ids.RelayID]bool{}
+	var reported []ids.RelayID
 	for id, result := range results {
-		name := result.relay.Name
 		err := result.findFailure(routableFamilies)
-		switch {
-		case err != nil && !m.IsUnreachable(id):
-			m.logger.Warn("relay does not answer at its relay.advertise address, and is tried last",
-				"relay", name, "error", err)
-		case err == nil && m.IsUnreachable(id):
-			m.logger.Info("relay is no longer tried last", "relay", name)
-		}
 		unreachable[id] = err != nil
+		if m.updateOutage(result, err); result.outage.isReported {
+			reported = append(reported, id)
+		}
 	}
 	m.unreachable.Store(&unreachable)
+	if len(reported) > 0 && m.ReportUnreachable != nil {
+		m.ReportUnreachable(reported)
+	}
 	for id, result := range m.results {
 		if _, isMember := results[id]; !isMember {
 			m.gauge.DeleteLabelValues(result.relay.Name)
@@ -168,18 +175,23 @@ func (m *ReachabilityMonitor) publishResults(results map[ids.RelayID]relayResult
 	m.results = results
 }
 
-func (m *ReachabilityMonitor) reportResults() {
-	var relays []ids.RelayID
-	for id, result := range m.results {
-		if !m.IsUnreachable(id) {
-			result.reachableTime = result.probeTime
-			m.results[id] = result
-		} else if result.probeTime.Sub(result.reachableTime) >= reportDelay {
-			relays = append(relays, id)
+// updateOutage takes the failure of result, or nil. It logs each outage once.
+func (m *ReachabilityMonitor) updateOutage(result relayResult, err error) {
+	o := result.outage
+	if err == nil {
+		if o.isReported {
+			m.logger.Info("relay is no longer tried last", "relay", result.relay.Name)
 		}
+		*o = outage{gracePeriod: reportDelay}
+		return
 	}
-	if len(relays) > 0 && m.ReportUnreachable != nil {
-		m.ReportUnreachable(relays)
+	if o.startTime.IsZero() {
+		o.startTime = result.probeTime
+	}
+	if !o.isReported && result.probeTime.Sub(o.startTime) >= o.gracePeriod {
+		o.isReported = true
+		m.logger.Warn("relay does not answer at its relay.advertise address, and is tried last",
+			"relay", result.relay.Name, "error", err)
 	}
 }
 

@@ -16,6 +16,8 @@ const (
 	unreachableLifetime = 5 * time.Second
 	// maxReportedRelays keeps a report, with 21 bytes for each ID, within membership.MaxPayloadSize.
 	maxReportedRelays = 48
+	// maxReporterCount is how many gateways report, so that a relay gets the same few reports in a region of any size.
+	maxReporterCount = 5
 )
 
 // unreachableReport names the relays that do not answer one gateway at their advertised addresses.
@@ -26,8 +28,17 @@ type unreachableReport struct {
 }
 
 // ReportUnreachableRelays sends the result of the local gateway's probes to the Balancer of each relay. The gateway must
-// repeat it while it holds.
+// repeat it while it holds. Only the gateways with the lowest IDs send anything.
 func ReportUnreachableRelays(members membership.Region, relays []ids.RelayID) {
+	var gateways []ids.RelayID
+	for _, member := range members.GetSnapshot().Members {
+		if member.Role == membership.RoleGateway {
+			gateways = append(gateways, member.ID)
+		}
+	}
+	if !slices.Contains(selectReporters(gateways), members.GetSelf().ID) {
+		return
+	}
 	relays = slices.Sorted(slices.Values(relays))[:min(len(relays), maxReportedRelays)]
 	payload := membership.EncodeJSON(unreachableReport{Gateway: members.GetSelf().ID, Relays: relays})
 	for _, member := range members.GetSnapshot().Members {
@@ -37,7 +48,12 @@ func ReportUnreachableRelays(members membership.Region, relays []ids.RelayID) {
 	}
 }
 
-// unreachableRelays holds the relays that every gateway reports. One gateway's report is not enough: behind a NAT
+// selectReporters takes the region's gateways in the order of their IDs.
+func selectReporters(gateways []ids.RelayID) []ids.RelayID {
+	return gateways[:min(len(gateways), maxReporterCount)]
+}
+
+// unreachableRelays holds the relays that all reporters name. One gateway's report is not enough: behind a NAT
 // without hairpinning, each fails to reach the relay on its own host. It is safe for concurrent use.
 type unreachableRelays struct {
 	mutex   sync.Mutex
@@ -55,7 +71,9 @@ func (u *unreachableRelays) mergeReport(now time.Time, report unreachableReport,
 	report.expiry = now.Add(unreachableLifetime)
 	u.reports[report.Gateway] = report
 	report.Relays = slices.DeleteFunc(slices.Clone(report.Relays), func(relay ids.RelayID) bool {
-		return slices.ContainsFunc(gateways, func(id ids.RelayID) bool { return !slices.Contains(u.reports[id].Relays, relay) })
+		return slices.ContainsFunc(selectReporters(gateways), func(id ids.RelayID) bool {
+			return !slices.Contains(u.reports[id].Relays, relay)
+		})
 	})
 	u.common.Store(&report)
 }

@@ -59,3 +59,23 @@ func TestRelayThatNoGatewayReachesGetsNoRedirect(t *testing.T) {
 		checkTargets("one report has expired", true)
 	})
 }
+
+func TestOnlyAFewOfManyGatewaysReport(t *testing.T) {
+	members := makeMembers(64)
+	for index := 2; index < len(members); index++ {
+		members[index].Role = membership.RoleGateway
+	}
+	region := loopbackRegion{newIdleRegion(members), map[byte]func([]byte){}}
+	balancer, messageCount := NewBalancer(region, route.NewTable(region.GetSelf()), region), 0
+	handle := region.handlers[membership.KindUnreachableRelays]
+	region.HandleMessages(membership.KindUnreachableRelays, func(payload []byte) {
+		messageCount++
+		handle(payload)
+	})
+	for _, region.self = range members[2:] {
+		ReportUnreachableRelays(region, []ids.RelayID{members[1].ID})
+	}
+	if relays := balancer.unreachable.listRelays(time.Now()); messageCount != 2*maxReporterCount || len(relays) != 1 {
+		t.Errorf("%d messages name the relays %v, expected %d messages and one relay", messageCount, relays, 2*maxReporterCount)
+	}
+}
