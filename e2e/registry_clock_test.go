@@ -33,17 +33,24 @@ func TestCuesExpireAndSettingsEndAfterTheStoresClocksWereAhead(t *testing.T) {
 			return nil
 		})
 	}
+	c.requireCueStored(gateway, "earlier", "0", 600)
 	stepClocks(time.Hour, time.Hour)
-	c.requireCueStored(gateway, "tick", "0", 1) // This advances the log's clock.
+	waitUntil(t, func() error {
+		if status, _ := c.postCue(gateway, "earlier", "0", 600); status != http.StatusConflict {
+			return fmt.Errorf("the repetition has status %d, expected 409 once the log's clock has passed its expiry", status)
+		}
+		return nil
+	})
 	stepClocks(-time.Hour, 0)
+	c.replaceNodes(c.ListNodes(config.RoleRelay, "")) // Otherwise one may not have seen the correction yet.
 
 	c.startClient("publish", auth.RolePublisher)
 	c.requireCueStored(gateway, "sale", "19", 600)
 	playing := c.recordCueIDs()
 	waitForPattern(t, "sale.*", playing)
-	c.requireCueStored(gateway, "greeting", "0", 1)
+	c.requireCueStored(gateway, "greeting", "0", 3)
 	c.callAdmin(http.MethodPatch, "/v1/shows/other", map[string]bool{"record": true})
-	time.Sleep(4 * time.Second) // The greeting expires, and leaves the cached frames.
+	time.Sleep(5 * time.Second) // The greeting expires, and leaves the cached frames.
 	waitForPattern(t, "sale", c.recordCueIDs())
 
 	c.callAdmin(http.MethodPost, "/v1/shows/other/end", nil)
