@@ -20,6 +20,7 @@ Simulated in virtual time, by removing one mechanism from the final code. "Crowd
 | Predicting 10 s ahead from the join rate | crowd | 9.7% redirected | 3.7% |
 | Discounting the relay's own last second | storm, all entries | 39.7% redirected | 3.8% |
 | The limit of 1.15 times the mean | storm, 4 entries | 7.08 times the mean | 1.19 |
+| A relay's own burst adds to its slack, and not to that limit | storm, 4 entries | 1.22 to 1.28 with routes (8 runs), by the phase of the entries' last burst | 1.14 (12 runs) |
 | The less loaded of two random targets | storm, 4 entries | 1.28 times the mean | 1.19 |
 
 The discount matters because a relay compares its present count with a mean that is a second old. During a storm every relay

@@ -54,6 +54,11 @@ type decision struct {
 
 // computeLoadLimit returns the viewer count from which relay takes no more viewers while others can.
 func (d *decision) computeLoadLimit(relay *membership.Member) int {
+	return min(usableCapacity(relay), d.computeShareLimit(relay, 0))
+}
+
+// computeShareLimit is computeLoadLimit without the capacity. burstSize adds to the slack, and not to maxLoadRatio.
+func (d *decision) computeShareLimit(relay *membership.Member, burstSize int) int {
 	viewerCount, capacity := d.view.viewerCount, d.view.capacity
 	if d.origin != 0 {
 		if origin := d.view.findRelay(d.origin); origin != nil && isInRegionTotals(origin) {
@@ -67,7 +72,7 @@ func (d *decision) computeLoadLimit(relay *membership.Member) int {
 	} else if len(d.view.relays) <= smallRegionSize {
 		slack = computeBurstSize(relay)
 	}
-	return min(usableCapacity(relay), max(int(share*maxLoadRatio), int(share)+slack))
+	return max(int(share*maxLoadRatio), int(share)+slack+burstSize)
 }
 
 func computeBurstSize(relay *membership.Member) int {
@@ -96,7 +101,8 @@ func (d *decision) isBelowLimit(relay *membership.Member) bool {
 func (d *decision) pickRedirect() *membership.Member {
 	self := d.view.findRelay(d.self)
 	canAdmit := self != nil && d.self != d.origin && d.viewerCount < self.Capacity
-	if canAdmit && d.computeComparableCount(self) < d.computeLoadLimit(self) {
+	if canAdmit && d.computeComparableCount(self) < d.computeLoadLimit(self) &&
+		d.viewerCount < d.computeShareLimit(self, computeBurstSize(self)) {
 		if !d.isConcentrated || d.showViewerCount >= largeViewersPerRelay ||
 			d.hash.FindRank(d.rankPrimaries(keptRankCount), d.self) < keptRankCount {
 			return nil
