@@ -22,7 +22,7 @@ func TestTreeRoutesAroundStutteringHops(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runLargeFleet(t, 3, []int{1, 8}, func(t *testing.T, f *fleet) {
+			runLargeAndSmallFleet(t, 3, []int{1, 8}, func(t *testing.T, f *fleet) {
 				originNode, ranked := f.regions[0][0], rankNodes(f.regions[1])
 				originNode.startHost(testShow, false)
 				viewers := startObservers(ranked...)
@@ -39,7 +39,11 @@ func TestTreeRoutesAroundStutteringHops(t *testing.T) {
 				f.isStuttering.Store(nil)
 				time.Sleep(8 * time.Second)
 				viewers.checkPlayback("recovery", originNode, 2*frameInterval)
-				f.checkTree("recovery", treeShape{depth: 2, childCount: 3, copiesPerRegion: 2})
+				limit := treeShape{depth: 2, childCount: 3, copiesPerRegion: 2}
+				if f.isSmallShowVariant { // Children may stay at the second rank, which pulls from the root again.
+					limit = treeShape{depth: 3, copiesPerRegion: 1}
+				}
+				f.checkTree("recovery", limit)
 			})
 		})
 	}
@@ -55,7 +59,7 @@ func (f *fleet) measureMeanCopyCount(duration time.Duration) float64 {
 }
 
 func TestSinglePauseOfTheOriginChangesNoParent(t *testing.T) {
-	runLargeFleet(t, 3, []int{1, 8}, func(t *testing.T, f *fleet) {
+	runLargeAndSmallFleet(t, 3, []int{1, 8}, func(t *testing.T, f *fleet) {
 		originNode, ranked := f.regions[0][0], rankNodes(f.regions[1])
 		originNode.startHost(testShow, false)
 		startObservers(ranked...)
@@ -69,7 +73,7 @@ func TestSinglePauseOfTheOriginChangesNoParent(t *testing.T) {
 }
 
 func TestFullBackboneDropsTheCopyForTheFirstRoot(t *testing.T) {
-	runLargeFleet(t, 3, []int{1, 4}, func(t *testing.T, f *fleet) {
+	runLargeAndSmallFleet(t, 3, []int{1, 4}, func(t *testing.T, f *fleet) {
 		originNode, ranked := f.regions[0][0], rankNodes(f.regions[1])
 		originNode.startHost(testShow, false)
 		startObservers(ranked...)
@@ -87,7 +91,7 @@ func TestFullBackboneDropsTheCopyForTheFirstRoot(t *testing.T) {
 }
 
 func TestRelayWithOnlyLateParentsIsCutOff(t *testing.T) {
-	runLargeFleet(t, 3, []int{1, 1}, func(t *testing.T, f *fleet) {
+	runLargeAndSmallFleet(t, 3, []int{1, 1}, func(t *testing.T, f *fleet) {
 		originNode := f.regions[0][0]
 		originNode.startHost(testShow, false)
 		feed := f.regions[1][0].Acquire(testShow)

@@ -22,7 +22,7 @@ func TestLateParentIsReplacedUntilItRecovers(t *testing.T) {
 		hasTimelyAudio bool
 		clockOffset    time.Duration
 	}{{false, 0}, {true, 0}, {false, time.Minute}} {
-		runLargeFleet(t, 2, []int{1, 8}, func(t *testing.T, f *fleet) {
+		runLargeAndSmallFleet(t, 2, []int{1, 8}, func(t *testing.T, f *fleet) {
 			originNode, lateRoot, phase := f.regions[0][0], rankNodes(f.regions[1])[0], fmt.Sprintf("%+v", test)
 			originNode.hostDelay.Store(int64(-test.clockOffset))
 			publication := originNode.startHost(testShow, false)

@@ -87,7 +87,7 @@ func TestDeadRelayOfEveryRankCostsItsSubtreeLittle(t *testing.T) {
 }
 
 func TestBothRootsDead(t *testing.T) {
-	runLargeFleet(t, 3, []int{1, 12}, func(_ *testing.T, f *fleet) {
+	runLargeAndSmallFleet(t, 3, []int{1, 12}, func(_ *testing.T, f *fleet) {
 		originNode := f.regions[0][0]
 		originNode.startHost(testShow, false)
 		viewers := startObservers(f.regions[1]...)
@@ -102,7 +102,7 @@ func TestBothRootsDead(t *testing.T) {
 }
 
 func TestCutBackboneLinkIsBypassedThroughThirdRegion(t *testing.T) {
-	runLargeFleet(t, 3, []int{5, 12, 5}, func(t *testing.T, f *fleet) {
+	runLargeAndSmallFleet(t, 3, []int{5, 12, 5}, func(t *testing.T, f *fleet) {
 		originNode := f.regions[0][0]
 		originNode.startHost(testShow, false)
 		viewers := startObservers(f.regions[1]...)
@@ -196,7 +196,7 @@ func TestNewHostExceedsGenerationOfOriginWithFastClock(t *testing.T) {
 }
 
 func TestSilentHostCausesNoReparentingAndIdleFeedsStop(t *testing.T) {
-	runLargeFleet(t, 2, []int{12}, func(t *testing.T, f *fleet) {
+	runLargeAndSmallFleet(t, 2, []int{12}, func(t *testing.T, f *fleet) {
 		publication := f.regions[0][0].AddHost(testShow, origin.Host{OfferTime: f.regions[0][0].NewOfferTime()})
 		viewers := startObservers(f.regions[0][1:]...)
 		time.Sleep(time.Minute)
@@ -287,7 +287,7 @@ func scrambleFleet(f *fleet, seed uint64, roundCount int) (originNode *node) {
 
 func TestDisagreementFormsNoLoopAndConverges(t *testing.T) {
 	for seed := range uint64(6) {
-		runLargeFleet(t, 2, []int{10, 10, 4}, func(_ *testing.T, f *fleet) {
+		runLargeAndSmallFleet(t, 2, []int{10, 10, 4}, func(_ *testing.T, f *fleet) {
 			viewers := startObservers(slices.Concat(f.regions...)...)
 			phase := fmt.Sprint("seed ", seed)
 			viewers.checkPlayback(phase, scrambleFleet(f, seed, 15), time.Minute)

@@ -25,7 +25,7 @@ func (f *fleet) restartAsOriginOnly(region, rank int) *node {
 func TestStandbyOnAnOriginOnlyRelayAddsNoCopy(t *testing.T) {
 	for _, relayCount := range []int{2, 3, 10} {
 		for rank := range min(relayCount, 4) {
-			runLargeFleet(t, 3, []int{1, relayCount}, func(_ *testing.T, f *fleet) {
+			runLargeAndSmallFleet(t, 3, []int{1, relayCount}, func(_ *testing.T, f *fleet) {
 				phase := fmt.Sprintf("rank %d of %d", rank, relayCount)
 				originNode, standbyNode := f.regions[0][0], f.restartAsOriginOnly(1, rank)
 				originNode.startHost(testShow, false)
@@ -49,7 +49,7 @@ func TestStandbyOnAnOriginOnlyRelayAddsNoCopy(t *testing.T) {
 }
 
 func TestOriginOnlyRelayFeedsOnlyItsOwnShows(t *testing.T) {
-	runLargeFleet(t, 3, []int{1, 3}, func(t *testing.T, f *fleet) {
+	runLargeAndSmallFleet(t, 3, []int{1, 3}, func(t *testing.T, f *fleet) {
 		parent, child := f.restartAsOriginOnly(1, 0), rankNodes(f.regions[1])[1]
 		f.regions[0][0].startHost(testShow, false)
 		viewer := child.startObserver(testShow)

@@ -15,7 +15,7 @@ import (
 var oneRegion = layout{regionCount: 1}
 
 func TestTransitFeedDoesNotEndItsRelaysShow(t *testing.T) {
-	runLargeFleet(t, 3, []int{2, 2}, func(t *testing.T, f *fleet) {
+	runLargeAndSmallFleet(t, 3, []int{2, 2}, func(t *testing.T, f *fleet) {
 		f.regions[0][0].startHost(testShow, false)
 		viewers := startObservers(f.regions[1]...)
 		time.Sleep(3 * time.Second)

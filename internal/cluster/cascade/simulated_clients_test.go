@@ -159,6 +159,9 @@ func (f *fleet) measureTree() (shape treeShape) {
 
 func (f *fleet) checkTree(phase string, limit treeShape) {
 	f.t.Helper()
+	if f.isSmallShowVariant {
+		limit.childCount = DefaultFanOut
+	}
 	shape := f.measureTree()
 	f.t.Logf("%s: %+v", phase, shape)
 	if shape.depth > limit.depth || shape.childCount > limit.childCount || shape.copiesPerRegion > limit.copiesPerRegion {

@@ -52,6 +52,8 @@ type fleet struct {
 	regions  [][]*node
 	network  rpctest.Network
 	registry *registrytest.Registry
+	// isSmallShowVariant makes checkTree allow DefaultFanOut children.
+	isSmallShowVariant bool
 	// nodesByAddress maps a media address, as a string, to the latest *node there.
 	nodesByAddress sync.Map
 	// isBlocked, if set, cuts the traffic between two nodes.
@@ -131,6 +133,17 @@ func runLargeFleet(t *testing.T, fanOut int, regionSizes []int, test func(t *tes
 	t.Helper()
 	runFleet(t, fanOut, regionSizes, func(t *testing.T, f *fleet) {
 		f.keepShowLarge()
+		test(t, f)
+	})
+}
+
+// runLargeAndSmallFleet is runLargeFleet, and then runs test with the tree of a small show and DefaultFanOut.
+func runLargeAndSmallFleet(t *testing.T, fanOut int, regionSizes []int, test func(t *testing.T, f *fleet)) {
+	t.Helper()
+	runLargeFleet(t, fanOut, regionSizes, test)
+	runFleet(t, DefaultFanOut, regionSizes, func(t *testing.T, f *fleet) {
+		t.Log("small show")
+		f.isSmallShowVariant = true
 		test(t, f)
 	})
 }

@@ -33,7 +33,7 @@ func TestFullBackboneDropsTheSecondCopyWithoutAGap(t *testing.T) {
 }
 
 func TestCopyOfADepartedRelayMakesNoOtherRedundant(t *testing.T) {
-	runLargeFleet(t, 3, []int{1, 3}, func(t *testing.T, f *fleet) {
+	runLargeAndSmallFleet(t, 3, []int{1, 3}, func(t *testing.T, f *fleet) {
 		originNode, ranked := f.regions[0][0], rankNodes(f.regions[1])
 		originNode.startHost(testShow, false)
 		viewers := startObservers(ranked...)
@@ -49,7 +49,7 @@ func TestCopyOfADepartedRelayMakesNoOtherRedundant(t *testing.T) {
 }
 
 func TestSuspendedShowWithoutAudioKeepsItsTreeViewersAndHost(t *testing.T) {
-	runLargeFleet(t, 3, []int{2, 8, 3}, func(t *testing.T, f *fleet) {
+	runLargeAndSmallFleet(t, 3, []int{2, 8, 3}, func(t *testing.T, f *fleet) {
 		originNode, remote := f.regions[0][0], f.regions[1]
 		originNode.startHost(testShow, false)
 		viewers := startObservers(remote...)
@@ -80,7 +80,7 @@ func TestSuspendedShowWithoutAudioKeepsItsTreeViewersAndHost(t *testing.T) {
 }
 
 func TestRelayLeavesAParentThatAloneSuspendsItsVideo(t *testing.T) {
-	runLargeFleet(t, 3, []int{8}, func(t *testing.T, f *fleet) {
+	runLargeAndSmallFleet(t, 3, []int{8}, func(t *testing.T, f *fleet) {
 		originNode := f.regions[0][0]
 		originNode.startHost(testShow, false)
 		viewers := startObservers(f.regions[0]...)
@@ -101,7 +101,7 @@ func TestRelayLeavesAParentThatAloneSuspendsItsVideo(t *testing.T) {
 }
 
 func TestFirstRootWhoseLinkAloneIsFullPullsFromTheSecond(t *testing.T) {
-	runLargeFleet(t, 3, []int{1, 4}, func(t *testing.T, f *fleet) {
+	runLargeAndSmallFleet(t, 3, []int{1, 4}, func(t *testing.T, f *fleet) {
 		originNode, ranked := f.regions[0][0], rankNodes(f.regions[1])
 		originNode.startHost(testShow, false)
 		viewer := startObservers(ranked...)[ranked[0]]

@@ -38,7 +38,7 @@ func TestChildLeavesADrainingTransitParent(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runLargeFleet(t, 3, test.regionSizes, func(t *testing.T, f *fleet) {
+			runLargeAndSmallFleet(t, 3, test.regionSizes, func(t *testing.T, f *fleet) {
 				originNode := f.regions[0][0]
 				originNode.startHost(testShow, false)
 				time.Sleep(time.Second)
@@ -63,7 +63,7 @@ func TestChildLeavesADrainingTransitParent(t *testing.T) {
 }
 
 func TestNextRootLeavesADrainingRootThatPullsThroughAThirdRegion(t *testing.T) {
-	runLargeFleet(t, 3, []int{1, 3, 3}, func(t *testing.T, f *fleet) {
+	runLargeAndSmallFleet(t, 3, []int{1, 3, 3}, func(t *testing.T, f *fleet) {
 		originNode := f.regions[0][0]
 		originNode.startHost(testShow, false)
 		time.Sleep(time.Second)
