@@ -18,11 +18,36 @@ Only the last was built.
 | Poll each relay twice a second | At 0.35 ms a call, 400 relays take 28% of a core at each caller. |
 | **Streams to the nodes that are asked** | |
 
-No node is elected. One that gets a query follows its region and the other regions' peers for 5 minutes, so an idle deployment sends nothing. It follows
-all peers of a region, and uses the one that misses the fewest relays. That triples the traffic between regions, and needs no failover. The price of
-following on demand is a slow first call, and 160,000 streams if a load balancer spreads queries over all 400 relays of a region.
+A node that gets a query follows its region's collectors and the other regions' peers for 5 minutes, so an idle deployment sends nothing. It follows
+all of them, and uses the one that misses the fewest relays. That triples the traffic between regions, and needs no failover. The price of
+following on demand is a slow first call.
 
 A relay compares its counts with those that it has sent. A peer instead keeps each follower's changes, because it has up to 20,000 shows.
+
+## Collectors
+
+At first every node that was asked followed every node of its region, and the docs advised asking only a few gateways. In `many-shows.toml` with 262 relays and 62 gateways in one region, the load tool
+asked most relays for their own feeds, 0.5 s before it killed 20 of them. That query needs no counts, but looked up the relay's name in the roster. So up to 85,000 TLS streams were opened just as the viewers moved.
+Following and serving them took 10% of four profiled relays' CPU time over the whole run, and TLS handshakes 10% of the relays' and 14% of the gateways'. We first blamed queries for counts, which that scenario does not make.
+
+A query for one node now looks in gossip first, and opens no stream. For the other queries:
+
+| Option | Why not |
+|---|---|
+| Forward each query to a collector | Every call then costs the collector its whole answer, up to 20,000 shows. |
+| Follow the configured peers of the own region | A deployment of one region has none. |
+| Follow every node if no collector answers | All streams would be opened at once during a failure, as in that run. |
+| Get the other regions' sums through the collectors too | A third stream leaves no margin within 2 s. |
+| **Follow three collectors, chosen from gossip** | |
+
+A node that is followed always follows all nodes itself, so views that disagree add a collector, and never a loop or a third stream. Only such nodes ask the registry for its list each second.
+They compute the missing relays once for all followers. With up to three gateways, each gateway is a collector, and behaves as before.
+
+With every node asked, `TestTrafficIsLinearIfEveryNodeIsAsked` measures 10.9 and 27.1 kB/s for regions of 36 and 96 nodes. Without collectors it measures 75 and 527 kB/s.
+`BenchmarkGlobalList` through collectors took 36 to 38 ms a call, and 0.41 to 0.48 s for the first.
+
+The price: a node that is no collector lists a new relay as unreachable for up to 1.4 s, and has no counts of its region while all three collectors are silent and still in gossip.
+Each collector and peer sends its changes to every node that is asked.
 
 ## Completeness
 

@@ -35,7 +35,8 @@ func (n *node) registerAdminHandlers() {
 			GetTime: n.revocations.RegionTime, WaitForStoreClocks: n.revocations.WaitForStoreClocks,
 		}
 		region.Audience = audience.NewCollector(n.taskContext, audience.Options{
-			Region: region.Name, PeerRegions: region.PeerRegions, StoreAddresses: region.StoreAddresses, RPCClient: n.rpcClient,
+			Name: n.config.Node.Name, Region: region.Name, PeerRegions: region.PeerRegions,
+			StoreAddresses: region.StoreAddresses, RPCClient: n.rpcClient,
 			GetMembers: n.members.GetMembers, ListDepartures: n.members.ListDepartures, ListNodes: n.registry.ListNodes,
 		})
 		region.Audience.ServeRegion(n.taskContext, n.rpcMux)

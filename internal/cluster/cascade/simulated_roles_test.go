@@ -69,9 +69,10 @@ func (p *process) assembleRoles(previous *process) (loops []func(context.Context
 		}
 	case membership.RoleGateway:
 		p.counts = audience.NewCollector(p.ctx, audience.Options{
-			Region: p.member.Region, StoreAddresses: stores, RPCClient: rpcClient, ListDepartures: p.listDepartures,
+			Name: p.member.Name, Region: p.member.Region, StoreAddresses: stores, RPCClient: rpcClient, ListDepartures: p.listDepartures,
 			GetMembers: func() []membership.Member { return p.GetSnapshot().Members }, ListNodes: p.client.ListNodes,
 		})
+		p.counts.ServeRegion(p.ctx, mux)
 		if !d.areWebhooksDisabled {
 			loops = append(loops, func(ctx context.Context) { p.client.DeliverEvents(ctx, 2, p.deliverEvent) })
 		}

@@ -14,22 +14,33 @@ import (
 )
 
 // runWithViewers gives the show "shoes" 1, 2 and 4 viewers at the relays of eu, and 10, 20 and 40 at those of us. It
-// runs test on a node that already follows the counts, and on one that does not.
+// runs test on a node that already follows the counts and on one that does not, each as a collector and as another node.
 func runWithViewers(t *testing.T, test func(*deployment)) {
-	for name, isFollowing := range map[string]bool{"following": true, "first query": false} {
+	runInModes(t, []string{"following", "first query", "following collectors", "first query to collectors"}, test)
+}
+
+func runInModes(t *testing.T, modes []string, test func(*deployment)) {
+	for _, name := range modes {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runWithDeployment(t, func(d *deployment) {
-				for index := range 3 {
-					d.setCounts(fmt.Sprint("eu-relay-", index+1), map[string]int{"shoes": 1 << index})
-					d.setCounts(fmt.Sprint("us-relay-", index+1), map[string]int{"shoes": 10 << index})
+				if strings.HasSuffix(name, "collectors") {
+					d.startCollectors()
 				}
-				if isFollowing {
+				d.addViewers()
+				if strings.HasPrefix(name, "following") {
 					d.requireCount(77)
 				}
 				test(d)
 			})
 		})
+	}
+}
+
+func (d *deployment) addViewers() {
+	for index := range 3 {
+		d.setCounts(fmt.Sprint("eu-relay-", index+1), map[string]int{"shoes": 1 << index})
+		d.setCounts(fmt.Sprint("us-relay-", index+1), map[string]int{"shoes": 10 << index})
 	}
 }
 
@@ -76,7 +87,7 @@ func TestNodeThatIsCutOffNamesTheRelaysThatGossipHasRemoved(t *testing.T) {
 
 func TestNodeThatStartsWithoutGossipCountsTheRegistrysRelays(t *testing.T) {
 	runWithViewers(t, func(d *deployment) {
-		others := []string{"eu-gateway-2", "eu-relay-1", "eu-relay-2", "eu-relay-3"}
+		others := append([]string{"eu-gateway-2", "eu-relay-1", "eu-relay-2", "eu-relay-3"}, collectorNames...)
 		d.kill()
 		d.startNode("eu-gateway-1", others...)
 		d.requireCount(77)
@@ -123,7 +134,11 @@ func TestRelayThatIsLostAfterAGatewaysStopCountsAsDead(t *testing.T) {
 		d.cutOffNodes("eu-relay-3")
 		d.nodes["eu-gateway-2"].kill()
 		d.update(func() {
-			d.departures = append(d.departures, membership.Departure{Name: "eu-gateway-2", Role: membership.RoleGateway, HasStopped: true})
+			for _, n := range d.nodes {
+				if n.member.Region == "eu" {
+					n.departures = append(n.departures, membership.Departure{Name: "eu-gateway-2", Role: membership.RoleGateway, HasStopped: true})
+				}
+			}
 		})
 		time.Sleep(6 * time.Second)
 		d.requireCount(73)
@@ -150,7 +165,14 @@ func TestNodeAtALostRelaysAddressIsNotCountedTwice(t *testing.T) {
 }
 
 func TestRelayThatHasJustJoinedIsCountedOrUnreachable(t *testing.T) {
-	runWithViewers(t, func(d *deployment) {
+	runInModes(t, []string{"following collectors"}, func(d *deployment) {
+		d.startNode("eu-relay-4")
+		d.setCounts("eu-relay-4", map[string]int{"shoes": 100})
+		d.requireCount(77, "eu-relay-4")
+		time.Sleep(1500 * time.Millisecond)
+		d.requireCount(177)
+	})
+	runInModes(t, []string{"following", "first query", "first query to collectors"}, func(d *deployment) {
 		d.startNode("eu-relay-4")
 		d.setCounts("eu-relay-4", map[string]int{"shoes": 100})
 		d.requireCount(177)

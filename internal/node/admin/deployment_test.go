@@ -149,7 +149,7 @@ func (d *deployment) startAdminAPI(ctx context.Context, n *testNode) {
 		},
 	}
 	n.region.Audience = audience.NewCollector(ctx, audience.Options{
-		Region: name, PeerRegions: n.region.PeerRegions, StoreAddresses: n.region.StoreAddresses, RPCClient: n.rpcNode.Client,
+		Name: n.member.Name, Region: name, PeerRegions: n.region.PeerRegions, StoreAddresses: n.region.StoreAddresses, RPCClient: n.rpcNode.Client,
 		ListNodes: n.registry.ListNodes, GetMembers: func() []membership.Member { return d.listMembers(n) },
 		ListDepartures: func() (departures []membership.Departure) {
 			d.update(func() { departures = slices.Clone(n.departures) })

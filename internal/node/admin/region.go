@@ -137,9 +137,13 @@ func callRelays[Response, Request any](ctx context.Context, r *Region, path stri
 
 // findMember returns the relay with name, or unless mustBeRelay the gateway.
 func (r *Region) findMember(ctx context.Context, name string, mustBeRelay bool) (membership.Member, error) {
+	hasRole := func(member membership.Member) bool { return member.Role == membership.RoleRelay || !mustBeRelay }
+	if member, found := r.Audience.FindMember(name); found && hasRole(member) {
+		return member, nil
+	}
 	roster := r.Audience.GetRoster(ctx)
 	for _, member := range roster.Members {
-		if member.Name == name && (member.Role == membership.RoleRelay || !mustBeRelay) {
+		if member.Name == name && hasRole(member) {
 			return member, nil
 		}
 	}

@@ -1,6 +1,7 @@
 package audience
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,19 +15,32 @@ import (
 )
 
 const (
-	// demandLifetime is how long a node keeps its streams after the latest query.
-	demandLifetime = 5 * time.Minute
-	// A query waits this long for a new source in its region, or for a new peer. It thus ends within a second.
+	// A query waits this long for a new node of its region, or for a new collector or peer. It thus ends within a second.
 	nodeStartTimeout = 500 * time.Millisecond
 	peerStartTimeout = 850 * time.Millisecond
 	rosterInterval   = time.Second
 )
 
+// demand is a reason to follow streams.
+type demand int
+
+const (
+	// demandRegion and demandGlobal are queries. The second also needs the other regions.
+	demandRegion demand = iota
+	demandGlobal
+	// demandFollower is a node that follows this node's sums. This node then follows all nodes itself, so that no
+	// count passes more than two streams.
+	demandFollower
+)
+
+// demandLifetimes holds how long each demand outlasts its latest occurrence.
+var demandLifetimes = [...]time.Duration{demandRegion: 5 * time.Minute, demandGlobal: 5 * time.Minute, demandFollower: time.Minute}
+
 var errNoAnswer = errors.New("the node has not answered yet")
 
 // Options describes the node of a Collector.
 type Options struct {
-	Region string
+	Name, Region string
 	// PeerRegions and StoreAddresses hold node RPC addresses.
 	PeerRegions    map[string][]string
 	StoreAddresses []string
@@ -42,20 +56,21 @@ type Collector struct {
 	options Options
 	ctx     context.Context
 
-	mutex sync.Mutex
-	// The streams of this region are in demand since regionDemandTime, and those of the peers since peerDemandTime.
-	regionDemandTime, peerDemandTime time.Time
+	mutex       sync.Mutex
+	demandTimes [len(demandLifetimes)]time.Time
 	// roster is nil while nothing is in demand.
 	roster  *roster
 	sources map[sourceID]*source
 	// totals are the sums over this region's sources, and subscribers hold the changes that each has yet to get.
-	totals      map[string]int
-	subscribers map[*rpc.Stream]map[string]int
+	totals           map[string]int
+	subscribers      map[*rpc.Stream]map[string]int
+	summary          summary
+	isSummaryCurrent bool
 	// changed is closed and replaced when a source or the roster gets its first answer.
 	changed chan struct{}
 }
 
-// sourceID has the region of a peer, the name of a relay or gateway in this region, or for a store neither.
+// sourceID has the region of a peer or collector, the name of a relay or gateway in this region, or for a store neither.
 type sourceID struct{ region, name, address string }
 
 // source is the state of one stream.
@@ -63,10 +78,11 @@ type source struct {
 	stop context.CancelFunc
 	// startDeadline is zero once the first attempt has a result.
 	startDeadline time.Time
-	// err is nil while the stream works. counts and missing are empty otherwise.
+	// err is nil while the stream works. counts, missing and nodes are empty otherwise.
 	err     error
 	counts  map[string]int
 	missing []Failure
+	nodes   *nodeReport
 }
 
 // NewCollector returns a Collector that runs until ctx ends. It costs nothing until the first query.
@@ -77,27 +93,26 @@ func NewCollector(ctx context.Context, options Options) *Collector {
 	}
 }
 
-// waitForSources renews the demand, and returns once no source or roster that is needed is within its start timeout.
-func (c *Collector) waitForSources(ctx context.Context, needsPeers bool) {
+// hasDemand requires mutex.
+func (c *Collector) hasDemand(kind demand) bool {
+	return time.Since(c.demandTimes[kind]) < demandLifetimes[kind]
+}
+
+// waitForSources renews a demand, and returns once no source or roster that it needs is within its start timeout.
+func (c *Collector) waitForSources(ctx context.Context, kind demand) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	hasPeers := time.Since(c.peerDemandTime) < demandLifetime
-	if c.regionDemandTime = time.Now(); needsPeers {
-		c.peerDemandTime = time.Now()
-	}
-	if c.roster == nil {
-		c.roster = &roster{startDeadline: time.Now().Add(nodeStartTimeout)}
-		go c.followRoster(c.roster)
-	}
-	if c.roster.isOutdated(c.options.GetMembers()) || needsPeers && !hasPeers {
+	isNew := !c.hasDemand(kind)
+	c.demandTimes[kind] = time.Now()
+	if isNew || c.roster == nil || c.roster.isOutdated(c.options.GetMembers()) {
 		c.updateSources()
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerStartTimeout)
 	defer cancel()
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && c.roster != nil {
 		deadline, changed := c.roster.startDeadline, c.changed
 		for id, s := range c.sources {
-			if s.startDeadline.After(deadline) && (id.region == "" || needsPeers && !c.hasCompletePeer(id.region)) {
+			if s.startDeadline.After(deadline) && c.isAwaited(id, kind) {
 				deadline = s.startDeadline
 			}
 		}
@@ -114,6 +129,18 @@ func (c *Collector) waitForSources(ctx context.Context, needsPeers bool) {
 	}
 }
 
+// isAwaited reports whether a demand of kind would gain from the first answer of a source. It requires mutex.
+func (c *Collector) isAwaited(id sourceID, kind demand) bool {
+	switch id.region {
+	case "":
+		return true
+	case c.options.Region:
+		return len(c.findBestPeer(id.region, c.roster.collectors).missing) > 0
+	default:
+		return kind == demandGlobal && len(c.findBestPeer(id.region, c.options.PeerRegions[id.region]).missing) > 0
+	}
+}
+
 // finishStart clears a start deadline. It requires mutex.
 func (c *Collector) finishStart(deadline *time.Time) {
 	if !deadline.IsZero() {
@@ -123,23 +150,29 @@ func (c *Collector) finishStart(deadline *time.Time) {
 	}
 }
 
-// followRoster updates the sources until the demand ends.
-func (c *Collector) followRoster(r *roster) {
-	for isInDemand := true; isInDemand; sleep(c.ctx, rosterInterval) {
-		ctx, cancel := context.WithTimeout(c.ctx, rosterInterval)
-		registered, err := c.options.ListNodes(ctx, c.options.Region)
-		cancel()
+// followRoster updates the sources until the demand ends, or another roster replaces r.
+func (c *Collector) followRoster(r *roster, needsRegistry bool) {
+	for isCurrent := true; isCurrent; sleep(c.ctx, rosterInterval) {
+		registered, err := []state.Node(nil), errNoAnswer
+		if needsRegistry {
+			ctx, cancel := context.WithTimeout(c.ctx, rosterInterval)
+			registered, err = c.options.ListNodes(ctx, c.options.Region)
+			cancel()
+		}
 		c.mutex.Lock()
 		if err == nil {
 			r.registered, r.hasRegistered = registered, true
 		}
-		if isInDemand = time.Since(c.regionDemandTime) < demandLifetime && c.ctx.Err() == nil; isInDemand {
+		switch {
+		case c.roster != r:
+		case c.ctx.Err() == nil && (c.hasDemand(demandRegion) || c.hasDemand(demandGlobal) || c.hasDemand(demandFollower)):
 			c.updateSources()
-			c.listMissingRelays() // It notes a partition also between two queries.
-		} else {
+			c.summarizeRegion() // It notes a partition also between two queries.
+		default:
 			c.roster = nil
 			c.replaceSources(nil)
 		}
+		isCurrent = c.roster == r
 		c.finishStart(&r.startDeadline)
 		c.mutex.Unlock()
 	}
@@ -147,14 +180,31 @@ func (c *Collector) followRoster(r *roster) {
 
 // updateSources requires mutex.
 func (c *Collector) updateSources() {
-	c.roster.updateNodes(c.options.GetMembers(), c.options.ListDepartures(), c.options.StoreAddresses)
+	members := c.options.GetMembers()
+	var collectors []string
+	if !c.hasDemand(demandFollower) {
+		collectors = selectCollectors(members, c.options.Name)
+	}
+	isCollector := collectors == nil
+	if c.roster == nil || isCollector != (c.roster.collectors == nil) {
+		if c.roster = (&roster{}); isCollector {
+			c.roster.startDeadline = time.Now().Add(nodeStartTimeout)
+		}
+		go c.followRoster(c.roster, isCollector)
+	}
+	if c.roster.collectors = collectors; isCollector {
+		c.roster.updateNodes(members, c.options.ListDepartures(), c.options.StoreAddresses)
+	}
 	timeouts := map[sourceID]time.Duration{}
 	for id := range c.roster.nodes {
 		timeouts[id] = nodeStartTimeout
 	}
+	for _, address := range collectors {
+		timeouts[sourceID{region: c.options.Region, address: address}] = peerStartTimeout
+	}
 	for region, addresses := range c.options.PeerRegions {
 		for _, address := range addresses {
-			if time.Since(c.peerDemandTime) < demandLifetime {
+			if c.hasDemand(demandGlobal) {
 				timeouts[sourceID{region: region, address: address}] = peerStartTimeout
 			}
 		}
@@ -164,6 +214,7 @@ func (c *Collector) updateSources() {
 
 // replaceSources takes the start timeout of each source. It requires mutex.
 func (c *Collector) replaceSources(timeouts map[sourceID]time.Duration) {
+	c.isSummaryCurrent = false
 	for id, s := range c.sources {
 		if timeouts[id] == 0 {
 			s.stop()
@@ -191,9 +242,12 @@ func (c *Collector) followSource(ctx context.Context, id sourceID, s *source) {
 }
 
 func (c *Collector) receiveUpdates(ctx context.Context, id sourceID, s *source) error {
-	path := nodePath
-	if id.region != "" {
-		path = regionPath
+	path := regionPath
+	switch id.region {
+	case "":
+		path = nodePath
+	case c.options.Region:
+		path = collectorPath
 	}
 	stream, err := c.options.RPCClient.OpenStream(ctx, id.address, path)
 	if err != nil {
@@ -217,7 +271,8 @@ func (c *Collector) receiveUpdates(ctx context.Context, id sourceID, s *source) 
 			for show, count := range received.Changes {
 				c.setCount(id, s, show, count)
 			}
-			s.err, s.missing = nil, received.Missing
+			c.isSummaryCurrent = c.isSummaryCurrent && s.err == nil
+			s.err, s.missing, s.nodes = nil, received.Missing, cmp.Or(received.Nodes, s.nodes)
 			c.finishStart(&s.startDeadline)
 		}
 		c.mutex.Unlock()
@@ -229,7 +284,7 @@ func (c *Collector) clearSource(id sourceID, s *source, err error) {
 	for show := range s.counts {
 		c.setCount(id, s, show, 0)
 	}
-	s.err, s.missing = err, nil
+	s.err, s.missing, s.nodes, c.isSummaryCurrent = err, nil, nil, false
 	c.finishStart(&s.startDeadline)
 }
 

@@ -20,11 +20,12 @@ type RegionCount struct {
 	Unreachable []Failure `json:"unreachable,omitempty"`
 }
 
-// findBestPeer returns the peer of region that misses the fewest relays, or one without counts. It requires mutex.
-func (c *Collector) findBestPeer(region string) *source {
+// findBestPeer returns that of region's peers or collectors at addresses which misses the fewest relays, or one without
+// counts. It requires mutex.
+func (c *Collector) findBestPeer(region string, addresses []string) *source {
 	var best *source
 	var errs []error
-	for _, address := range c.options.PeerRegions[region] {
+	for _, address := range addresses {
 		switch s := cmp.Or(c.sources[sourceID{region: region, address: address}], &source{err: errNoAnswer}); {
 		case s.err != nil:
 			errs = append(errs, s.err)
@@ -33,8 +34,9 @@ func (c *Collector) findBestPeer(region string) *source {
 		}
 	}
 	if best == nil {
-		err := errors.Join(errors.New("no peer of the region answers"), errors.Join(errs...))
-		return &source{missing: []Failure{{Node: strings.Join(c.options.PeerRegions[region], ", "), Message: err.Error()}}}
+		err := errors.Join(errors.New("no node that collects the region's counts answers"), errors.Join(errs...))
+		failure := Failure{Node: strings.Join(addresses, ", "), Message: err.Error(), IsReporterCutOff: region == c.options.Region}
+		return &source{missing: []Failure{failure}}
 	}
 	return best
 }
@@ -47,19 +49,15 @@ func rankPeer(s *source) int {
 	return len(s.missing)
 }
 
-func (c *Collector) hasCompletePeer(region string) bool {
-	return len(c.findBestPeer(region).missing) == 0
-}
-
 // CountViewers returns the count of show in each region.
 func (c *Collector) CountViewers(ctx context.Context, show string) map[string]RegionCount {
-	c.waitForSources(ctx, true)
+	c.waitForSources(ctx, demandGlobal)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	missing := c.listMissingRelays()
-	counts := map[string]RegionCount{c.options.Region: {c.totals[show], len(missing) == 0, missing}}
-	for region := range c.options.PeerRegions {
-		peer := c.findBestPeer(region)
+	ownCounts, missing, _ := c.findOwnRegion()
+	counts := map[string]RegionCount{c.options.Region: {ownCounts[show], len(missing) == 0, missing}}
+	for region, addresses := range c.options.PeerRegions {
+		peer := c.findBestPeer(region, addresses)
 		counts[region] = RegionCount{peer.counts[show], len(peer.missing) == 0, peer.missing}
 	}
 	return counts
@@ -67,15 +65,21 @@ func (c *Collector) CountViewers(ctx context.Context, show string) map[string]Re
 
 // ListCounts returns the count of each show with viewers: in this region, or if isGlobal in all.
 func (c *Collector) ListCounts(ctx context.Context, isGlobal bool) (counts map[string]int, missing []Failure) {
-	c.waitForSources(ctx, isGlobal)
+	kind := demandRegion
+	if isGlobal {
+		kind = demandGlobal
+	}
+	c.waitForSources(ctx, kind)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	counts, missing = maps.Clone(c.totals), c.listMissingRelays()
-	for region := range c.options.PeerRegions {
+	ownCounts, ownMissing, _ := c.findOwnRegion()
+	counts, missing = make(map[string]int, len(ownCounts)), slices.Clone(ownMissing)
+	maps.Copy(counts, ownCounts)
+	for region, addresses := range c.options.PeerRegions {
 		if !isGlobal {
 			break
 		}
-		peer := c.findBestPeer(region)
+		peer := c.findBestPeer(region, addresses)
 		for show, count := range peer.counts {
 			counts[show] += count
 		}
@@ -94,27 +98,37 @@ type Roster struct {
 	Down []membership.Departure
 }
 
+// FindMember returns the member of gossip with name. Unlike GetRoster, it opens no stream.
+func (c *Collector) FindMember(name string) (member membership.Member, found bool) {
+	members := c.options.GetMembers()
+	if index := slices.IndexFunc(members, func(member membership.Member) bool { return member.Name == name }); index >= 0 {
+		return members[index], true
+	}
+	return member, false
+}
+
 // GetRoster returns the nodes of this region.
 func (c *Collector) GetRoster(ctx context.Context) (result Roster) {
-	c.waitForSources(ctx, false)
+	c.waitForSources(ctx, demandRegion)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	isMember, departures := map[string]bool{}, c.options.ListDepartures()
-	for id, node := range cmp.Or(c.roster, &roster{}).nodes {
-		switch {
-		case node.role == membership.RoleStore:
-		case node.isMember || c.sources[id].err == nil:
-			result.Members = append(result.Members, membership.Member{Name: id.name, Role: node.role, NodeAddress: id.address})
-			isMember[id.name] = true
-		case !node.lossTime.IsZero():
-			departures = append(departures, membership.Departure{Name: id.name, Role: node.role, Time: node.lossTime})
+	_, missing, nodes := c.findOwnRegion()
+	isMember := map[string]bool{}
+	result.Members = slices.Clone(c.options.GetMembers())
+	for _, member := range result.Members {
+		isMember[member.Name] = true
+	}
+	for _, node := range nodes.Members {
+		if !isMember[node.Name] {
+			result.Members = append(result.Members, membership.Member{Name: node.Name, Role: node.Role, NodeAddress: node.Address})
+			isMember[node.Name] = true
 		}
 	}
-	for _, departure := range departures {
+	for _, departure := range slices.Concat(c.options.ListDepartures(), nodes.Down) {
 		if !isMember[departure.Name] && !slices.ContainsFunc(result.Down, func(other membership.Departure) bool { return other.Name == departure.Name }) {
 			result.Down = append(result.Down, departure)
 		}
 	}
-	result.Missing = slices.DeleteFunc(c.listMissingRelays(), func(failure Failure) bool { return isMember[failure.Node] })
+	result.Missing = slices.DeleteFunc(slices.Clone(missing), func(failure Failure) bool { return isMember[failure.Node] })
 	return result
 }

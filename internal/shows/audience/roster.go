@@ -15,6 +15,9 @@ const reconnectionTimeout = 5 * time.Second
 // roster lists the nodes that the region has, or has lost within an hour. The registry's list outlasts every restart,
 // and gossip adds the nodes that have come or gone without a quorum.
 type roster struct {
+	// collectors holds the addresses of the nodes whose sums this node follows. If it is nil, it follows all nodes.
+	// A roster stays of one kind, and only the second uses the other fields.
+	collectors []string
 	// startDeadline is zero once the first call to the registry has a result.
 	startDeadline time.Time
 	hasRegistered bool
@@ -33,9 +36,9 @@ type rosterNode struct {
 }
 
 func (r *roster) isOutdated(members []membership.Member) bool {
-	return r.nodes == nil || len(members) != r.memberCount || slices.ContainsFunc(members, func(member membership.Member) bool {
+	return r.collectors == nil && (len(members) != r.memberCount || slices.ContainsFunc(members, func(member membership.Member) bool {
 		return !r.nodes[sourceID{name: member.Name, address: member.NodeAddress}].isMember
-	})
+	}))
 }
 
 func (r *roster) updateNodes(members []membership.Member, departures []membership.Departure, storeAddresses []string) {
@@ -72,8 +75,8 @@ func (r *roster) updateNodes(members []membership.Member, departures []membershi
 // gateway or a store is silent too, or a node outside the gossip answers. It requires mutex.
 func (c *Collector) listMissingRelays() (missing []Failure) {
 	r, answerCount, isStarting := c.roster, 0, false
-	if r == nil {
-		return []Failure{{Node: c.options.Region, Message: "the node is stopping"}}
+	if r == nil || r.collectors != nil {
+		return []Failure{{Node: c.options.Region, Message: "the node has stopped collecting counts"}}
 	}
 	for id, node := range r.nodes {
 		s := c.sources[id]

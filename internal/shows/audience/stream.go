@@ -1,7 +1,8 @@
 // Package audience keeps the viewer counts of all shows in the memory of a node that is asked for them.
 //
-// That node follows a stream from each node of its region, and one from each peer of the other regions, which sums its
-// own region in the same way. A stream has all counts once, and then only the changes. None needs a quorum.
+// A few collectors in each region follow a stream from each of its nodes. Any other node that is asked follows their
+// sums, and those of the other regions' peers, which collect in the same way. So the number of streams is linear in
+// the nodes. A stream has all counts once, and then only the changes. None needs a quorum.
 // journal/viewer-counts.md gives the reasons.
 package audience
 
@@ -19,6 +20,8 @@ import (
 const (
 	nodePath   = "/v1/audience/node"
 	regionPath = "/v1/audience/region"
+	// collectorPath is regionPath with update.Nodes.
+	collectorPath = "/v1/audience/collector"
 	// A stream has a message in each pushInterval, and is lost after silenceTimeout. So over two streams, no count is
 	// older than 2 s.
 	pushInterval   = 400 * time.Millisecond
@@ -42,6 +45,8 @@ type update struct {
 	Changes map[string]int `json:"changes,omitempty"`
 	// Missing are the relays that a region's counts lack.
 	Missing []Failure `json:"missing,omitempty"`
+	// Nodes is nil if it has not changed.
+	Nodes *nodeReport `json:"nodes,omitempty"`
 }
 
 func pushUpdates(ctx context.Context, stream *rpc.Stream, makeUpdate func() update) {
@@ -92,23 +97,32 @@ func ServeNode(ctx context.Context, mux *http.ServeMux, name string, listCounts 
 	})
 }
 
-// ServeRegion serves the sums of the collector's region to other regions until ctx ends.
+// ServeRegion serves the sums of the node's region to the other nodes of all regions until ctx ends.
 func (c *Collector) ServeRegion(ctx context.Context, mux *http.ServeMux) {
-	rpc.HandleStream(mux, regionPath, func(stream *rpc.Stream) {
-		c.waitForSources(ctx, false)
-		c.mutex.Lock()
-		c.subscribers[stream] = maps.Clone(c.totals)
-		c.mutex.Unlock()
-		pushUpdates(ctx, stream, func() update {
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			c.regionDemandTime = time.Now()
-			changes := c.subscribers[stream]
-			c.subscribers[stream] = map[string]int{}
-			return update{Changes: changes, Missing: c.listMissingRelays()}
-		})
+	for _, path := range []string{regionPath, collectorPath} {
+		rpc.HandleStream(mux, path, func(stream *rpc.Stream) { c.serveFollower(ctx, stream, path == collectorPath) })
+	}
+}
+
+func (c *Collector) serveFollower(ctx context.Context, stream *rpc.Stream, sendsNodes bool) {
+	c.waitForSources(ctx, demandFollower)
+	c.mutex.Lock()
+	c.subscribers[stream] = maps.Clone(c.totals)
+	c.mutex.Unlock()
+	var sentNodes *nodeReport
+	pushUpdates(ctx, stream, func() update {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		delete(c.subscribers, stream)
+		c.demandTimes[demandFollower] = time.Now()
+		current := c.summarizeRegion()
+		next := update{Changes: c.subscribers[stream], Missing: current.missing}
+		c.subscribers[stream] = map[string]int{}
+		if sendsNodes && current.nodes != sentNodes {
+			next.Nodes, sentNodes = current.nodes, current.nodes
+		}
+		return next
 	})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.subscribers, stream)
 }

@@ -1,0 +1,84 @@
+package admin
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+)
+
+// collectorNames sort before eu-gateway-1.
+var collectorNames = []string{"eu-gateway-0a", "eu-gateway-0b", "eu-gateway-0c"}
+
+func (d *deployment) startCollectors() {
+	for _, name := range collectorNames {
+		d.startNode(name)
+	}
+	time.Sleep(time.Second)
+}
+
+// measureByteRate returns how many bytes all nodes send in a second.
+func (d *deployment) measureByteRate() (size int64) {
+	const secondCount = 4
+	for _, sign := range []int64{-1, 1} {
+		time.Sleep(secondCount * time.Second)
+		for _, n := range d.nodes {
+			size += sign * n.rpcNode.SentByteCount.Load()
+		}
+	}
+	return size / secondCount
+}
+
+func TestTrafficIsLinearIfEveryNodeIsAsked(t *testing.T) {
+	var rates []int64
+	for _, addedCount := range []int{30, 90} {
+		runWithDeployment(t, func(d *deployment) {
+			d.addViewers()
+			for index := range addedCount {
+				d.startNode(fmt.Sprint("eu-relay-", 10+index))
+			}
+			idleRate := d.measureByteRate()
+			for _, d.testNode = range d.nodes {
+				if d.region != nil {
+					d.requireCount(77)
+				}
+			}
+			rates = append(rates, d.measureByteRate()-idleRate)
+		})
+	}
+	// The region grows from 36 to 96 nodes, and so by a factor of 2.7, whose square is 7.1.
+	if t.Logf("bytes a second: %v", rates); rates[1] > 3*rates[0] {
+		t.Error("expected at most three times as many in the larger region")
+	}
+}
+
+func TestQueryOfOneNodeOpensNoStream(t *testing.T) {
+	runWithDeployment(t, func(d *deployment) {
+		idleRate := d.measureByteRate()
+		d.requireResponse("GET /v1/nodes/eu-relay-1/feeds", "", http.StatusOK)
+		if rate := d.measureByteRate(); rate > idleRate*11/10 {
+			t.Errorf("the nodes send %d bytes a second, expected the %d before the query", rate, idleRate)
+		}
+	})
+}
+
+func TestCountsSurviveTheCollectors(t *testing.T) {
+	runWithDeployment(t, func(d *deployment) {
+		d.startCollectors()
+		d.addViewers()
+		d.requireCount(77)
+		d.nodes[collectorNames[0]].kill()
+		d.update(func() { d.cutOff = collectorNames[1:2] })
+		for count := 100; count < 105; count++ {
+			d.setCounts("eu-relay-1", map[string]int{"shoes": count})
+			time.Sleep(1900 * time.Millisecond)
+			d.requireCount(76 + count)
+		}
+		d.nodes[collectorNames[2]].kill()
+		time.Sleep(1500 * time.Millisecond)
+		d.requireCount(70, "eu-relay-1", "eu-relay-2", "eu-relay-3")
+		d.requireResponse("GET /v1/shows/shoes", "", http.StatusOK, `"viewer_count":110,`)
+		d.cutOffNodes(collectorNames...)
+		d.requireCount(180)
+	})
+}
