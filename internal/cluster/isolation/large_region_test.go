@@ -31,6 +31,9 @@ func TestWorkAfterDeathsDoesNotGrowWithTheRegion(t *testing.T) {
 	for divisor, maxPingRate := range map[int]int64{10: 40, 3: 160} {
 		for _, relayCount := range []int{largeRelayCount, 2 * largeRelayCount} {
 			t.Run(fmt.Sprintf("1 in %d of %d relays", divisor, relayCount), func(t *testing.T) {
+				if testing.Short() && (divisor < 10 || relayCount > largeRelayCount) {
+					t.Skip("the race detector needs 6 to 12 s for this case")
+				}
 				t.Parallel()
 				synctest.Test(t, func(t *testing.T) {
 					r, relays := startRegion(t, relayCount, nil)
@@ -84,6 +87,9 @@ func TestExactlyOneSideOfALargePartitionServes(t *testing.T) {
 		"half":    {50, 100, 5500 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if testing.Short() && test.endIndex-test.firstIndex > 5 {
+				t.Skip("the race detector needs 12 s for this case")
+			}
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				r, relays := startRegion(t, relayCount, nil)
@@ -96,6 +102,7 @@ func TestExactlyOneSideOfALargePartitionServes(t *testing.T) {
 					return isCutOff[from] && !isCutOff[to] && to[0] == 'r'
 				}})
 				time.Sleep(test.timeout)
+				synctest.Wait() // A survey that starts together with the fault passes, and the next ends at exactly 1.7 s.
 				checkIsolated(t, "after the timeout", relays, strings.Join(names, " "), 1)
 				time.Sleep(removalDelay + 2*time.Second - test.timeout)
 				checkIsolated(t, "after gossip has removed the other side", relays, strings.Join(names, " "), 1)
