@@ -38,6 +38,10 @@ For 40 s of the tones it took 2.5 s at 128 kbit/s and 0.8 s at 96, and 0.6 s for
 
 A process's state carries over between jobs, so its bytes are not reproducible. That is harmless for segments. But a browser fetches a clip in ranges, possibly from different servers, so each clip has processes of its own and a fixed order.
 
+The first version placed each Opus packet at its capture time, and dropped or concealed whenever the two were 5 ms apart. But an origin corrects capture times by up to 2%, for 25 s after the burst with which `ffmpeg -re` starts.
+A tone through the ingest server then had four dropouts a second: 67 of 1,079 blocks of 10 ms deviated. Each packet is now resampled to its interval, which left 1 block, and changes the pitch by 2% during a correction.
+The SDK's time stretcher would keep the pitch, but its result depends on where it has begun, so segments would not join.
+
 ## Two recorders without coordination
 
 A relay's cache holds 4 s, and gossip needs about 8 s to declare a server dead, so a successor cannot fill the gap. Two servers must record all the time. We considered, without building them:
