@@ -3,6 +3,7 @@ package egress
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -158,7 +159,7 @@ func (s *Server) serveReplaySegment(writer http.ResponseWriter, request *http.Re
 		return err
 	}
 	uri := "segments/" + request.PathValue("segmentURI")
-	data, err := s.replaySegments.Get(ctx, show+"/"+source.GetID()+"/"+uri, func(ctx context.Context) ([]byte, error) {
+	data, err := s.replaySegments.Get(ctx, fmt.Sprintln(show, source.GetID(), source.StartTime, uri), func(ctx context.Context) ([]byte, error) {
 		timeline, err := s.options.Catalog.LoadTimeline(ctx, source)
 		if err != nil {
 			return nil, err

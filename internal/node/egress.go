@@ -118,7 +118,7 @@ func (n *node) listRecorderShows(yield func(recorder.Show) bool) {
 	regions := n.config.Egress.Regions
 	for _, entry := range n.routes.ListLive(time.Now()) {
 		isForeign := len(regions) > 0 && !slices.Contains(regions, entry.Origin.Region)
-		if !yield(recorder.Show{Name: entry.Show, HasRecord: entry.Settings.Record, IsForeign: isForeign}) {
+		if !yield(recorder.Show{Name: entry.Show, Generation: entry.Generation, HasRecord: entry.Settings.Record, IsForeign: isForeign}) {
 			return
 		}
 	}

@@ -3,6 +3,7 @@ package recorder
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -131,7 +132,7 @@ func (f *finisher) finishShow(ctx context.Context, now time.Time, show string, s
 	}
 	for _, generation := range orphans {
 		if min(now.Sub(state.firstSeenTime), now.Sub(state.lastLiveTime)) >= orphanTimeout {
-			if err := f.options.Catalog.RemoveGeneration(ctx, show, generation); err != nil {
+			if err := f.options.Catalog.RemoveGeneration(ctx, show, generation, math.MaxInt64); err != nil {
 				return err
 			}
 		}

@@ -13,15 +13,21 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/liverelay/liverelay/internal/egress/recording"
 	"github.com/liverelay/liverelay/internal/egress/storage"
 	"github.com/liverelay/liverelay/internal/media"
 )
 
-// queueKeyFormat has the layout's version, the show, the generation and the segment's name. No show has a plus sign.
-const queueKeyFormat = "v1+%s+%d+%s"
+// queueKeyFormat has the layout's version, the show, the generation, the segment's name and its checksum. No show has a
+// plus sign.
+const queueKeyFormat = "v1+%s+%d+%s+%s"
 
-var errQueueFull = errors.New("the queue has reached egress.max_queue_mib")
+var (
+	errQueueFull   = errors.New("the queue has reached egress.max_queue_mib")
+	errDamagedFile = errors.New("its file in the queue is missing or damaged")
+)
 
 // queuedSegment is a file of the queue.
 type queuedSegment struct {
@@ -58,7 +64,7 @@ func openQueue(directory string, maxSize int64) (*queue, error) {
 	objects, listErr := files.List(context.Background(), ".")
 	for _, object := range objects {
 		fields := strings.Split(object.Key, "+")
-		if len(fields) != 4 || fields[0] != "v1" {
+		if len(fields) != 5 || fields[0] != "v1" {
 			continue
 		}
 		windowText, _, _ := strings.Cut(fields[3], "-")
@@ -74,7 +80,7 @@ func openQueue(directory string, maxSize int64) (*queue, error) {
 // addSegment refuses the newest segment of a full queue, so that what it keeps is contiguous.
 func (q *queue) addSegment(show string, entry recording.Entry, data []byte) error {
 	added := queuedSegment{
-		key: fmt.Sprintf(queueKeyFormat, show, entry.Generation, entry.Name), name: entry.Name,
+		key: fmt.Sprintf(queueKeyFormat, show, entry.Generation, entry.Name, computeChecksum(data)), name: entry.Name,
 		page: recording.FindPage(entry.Generation, entry.Window), size: int64(len(data)), addTime: time.Now(),
 	}
 	q.mutex.Lock()
@@ -98,6 +104,19 @@ func (q *queue) addSegment(show string, entry recording.Entry, data []byte) erro
 	}
 	q.segments[show] = append(q.segments[show], added)
 	return nil
+}
+
+func computeChecksum(data []byte) string { return strconv.FormatUint(xxhash.Sum64(data), 16) }
+
+// readSegment refuses a damaged file, whose upload would replace the other recorder's copy.
+func (q *queue) readSegment(ctx context.Context, segment queuedSegment) (entry recording.Entry, data []byte, err error) {
+	if data, err = q.files.Get(ctx, segment.key); err != nil && !errors.Is(err, storage.ErrNotFound) {
+		return entry, nil, err
+	}
+	if entry, _, err = recording.DecodeEntry(data); err != nil || !strings.HasSuffix(segment.key, "+"+computeChecksum(data)) {
+		return entry, nil, errDamagedFile
+	}
+	return entry, data, nil
 }
 
 // peekBatch returns up to maxCount of the show's oldest segments, which have one page and were added by latestTime.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/egress/recording"
 	"github.com/liverelay/liverelay/internal/egress/sample"
+	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/support/metric"
 	"github.com/liverelay/liverelay/internal/support/periodic"
 )
@@ -42,8 +43,10 @@ const (
 
 // Show is a show with a publisher.
 type Show struct {
-	Name      string
-	HasRecord bool
+	Name string
+	// HasRecord is the setting of Generation.
+	Generation media.Generation
+	HasRecord  bool
 	// IsForeign is true if the servers of another region record it.
 	IsForeign bool
 }
@@ -146,6 +149,7 @@ func (r *Recorder) assignShows(ctx context.Context, now time.Time) {
 		}
 		if running != nil {
 			running.listTime = now
+			running.generations.addShow(show)
 		}
 	}
 	for show, running := range r.workers {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -98,9 +100,15 @@ func (f *fleet) startPair() (primary, standby *server) {
 }
 
 // publish starts a generation.
-func (f *fleet) publish(duration time.Duration) {
+func (f *fleet) publish(duration time.Duration) { f.publishWithSetting(duration, true) }
+
+func (f *fleet) publishWithSetting(duration time.Duration, hasRecord bool) {
 	frames := egresstest.Generation{StartTime: time.Now(), Duration: duration, Sources: []source.Source{egresstest.NewSynthetic(f, 150)}}.BuildFrames()
-	f.update(func() { f.frames, f.shows = append(f.frames, frames...), []Show{{Name: "show", HasRecord: true}} })
+	f.update(func() {
+		if f.shows = []Show{{Name: "show", Generation: frames[0].Generation, HasRecord: hasRecord}}; hasRecord {
+			f.frames = append(f.frames, frames...)
+		}
+	})
 	f.publishers.Go(func() {
 		for _, frame := range frames {
 			time.Sleep(time.Until(frame.ArrivalTime))
@@ -259,5 +267,60 @@ func TestFramesKeepARecordingWithoutItsRoute(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		f.update(func() { f.shows = nil })
 		f.requireCompleteRecording()
+	})
+}
+
+func TestNextPublisherWithoutTheSettingIsNotRecorded(t *testing.T) {
+	runFleet(t, func(f *fleet) {
+		f.startPair()
+		f.publish(10 * time.Second)
+		time.Sleep(11_010 * time.Millisecond)
+		f.publishWithSetting(10*time.Second, false)
+		if duration := f.requireCompleteRecording().DurationSeconds; duration != 10 {
+			f.Errorf("the recording has %v s, expected 10", duration)
+		}
+	})
+}
+
+func TestDamagedQueueReplacesNoStoredSegment(t *testing.T) {
+	runFleet(t, func(f *fleet) {
+		directory := f.TempDir()
+		primary := f.startServer(RolePrimary, directory, 1<<30)
+		f.startServer(RoleStandby, f.TempDir(), 1<<30)
+		f.objects.IsDown.Store(true)
+		f.publish(8 * time.Second)
+		time.Sleep(12 * time.Second)
+		primary.stop()
+		f.objects.IsDown.Store(false)
+		time.Sleep(15 * time.Second)
+
+		paths, _ := filepath.Glob(filepath.Join(directory, "v1+*"))
+		first, firstErr := os.ReadFile(paths[0])
+		second, secondErr := os.ReadFile(paths[1])
+		second[len(second)-100] ^= 1
+		if err := errors.Join(firstErr, secondErr, os.WriteFile(paths[0], first[:len(first)/2], 0o600), os.WriteFile(paths[1], second, 0o600)); err != nil {
+			f.Fatal(err)
+		}
+		restarted := f.startServer(RolePrimary, directory, 1<<30)
+		f.requireCompleteRecording()
+		if count := testutil.ToFloat64(restarted.metrics.droppedSegments); count != 2 {
+			f.Errorf("the server has dropped %v segments, expected 2", count)
+		}
+	})
+}
+
+func TestEachEndSeparatesRecordingsDuringAStorageOutage(t *testing.T) {
+	runFleet(t, func(f *fleet) {
+		f.startPair()
+		f.objects.IsDown.Store(true)
+		for range 3 {
+			f.publish(5 * time.Second)
+			time.Sleep(6 * time.Second)
+			f.update(func() { f.endTime = time.Now() })
+			time.Sleep(time.Second)
+		}
+		f.objects.IsDown.Store(false)
+		time.Sleep(30 * time.Second)
+		f.requireAnnouncements(3)
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/liverelay/liverelay/internal/egress/recording"
-	"github.com/liverelay/liverelay/internal/egress/storage"
 )
 
 const (
@@ -32,12 +31,19 @@ type uploader struct {
 	*Recorder
 	show string
 	page *recording.PageWriter
+	// pendingEnds has the operator's ends since the start that the storage lacks. The finisher knows only the latest.
+	pendingEnds []time.Time
+	endTime     time.Time
 }
 
 func (u *uploader) run(ctx context.Context, added <-chan struct{}) {
 	var nextCheckTime time.Time
 	hasFailed := false
+	u.endTime = u.options.FindEndTime(u.show)
 	for ctx.Err() == nil {
+		if endTime := u.options.FindEndTime(u.show); endTime.After(u.endTime) {
+			u.endTime, u.pendingEnds = endTime, append(u.pendingEnds, endTime)
+		}
 		now, isPrimary := time.Now(), u.options.FindRole(u.show) == RolePrimary
 		var batch []queuedSegment
 		switch {
@@ -69,10 +75,15 @@ func (u *uploader) run(ctx context.Context, added <-chan struct{}) {
 }
 
 func (u *uploader) uploadBatch(ctx context.Context, batch []queuedSegment, skipsIndexed bool) error {
+	checkContext, cancel := context.WithTimeout(ctx, uploadTimeout)
+	defer cancel()
+	for ; len(u.pendingEnds) > 0; u.pendingEnds = u.pendingEnds[1:] {
+		if err := u.options.Catalog.MarkEnd(checkContext, u.show, u.pendingEnds[0]); err != nil {
+			return err
+		}
+	}
 	missing := batch
 	if skipsIndexed {
-		checkContext, cancel := context.WithTimeout(ctx, uploadTimeout)
-		defer cancel()
 		isIndexed, err := u.options.Catalog.ListSegmentNames(checkContext, u.show, batch[0].page)
 		if err != nil {
 			return err
@@ -106,14 +117,12 @@ func (u *uploader) uploadSegments(ctx context.Context, segments []queuedSegment)
 	var group errgroup.Group
 	for index, segment := range segments {
 		group.Go(func() error {
-			data, err := u.queue.files.Get(ctx, segment.key)
-			if err != nil && !errors.Is(err, storage.ErrNotFound) {
-				return err
-			}
-			entry, _, err := recording.DecodeEntry(data)
-			if err != nil || int64(len(data)) != segment.size {
-				u.dropSegment(u.show, errors.New("its file in the queue is missing or damaged"))
+			entry, data, err := u.queue.readSegment(ctx, segment)
+			if errors.Is(err, errDamagedFile) {
+				u.dropSegment(u.show, err)
 				return nil
+			} else if err != nil {
+				return err
 			}
 			entries[index] = entry
 			if err = u.page.PutSegment(ctx, entry, data); err == nil {

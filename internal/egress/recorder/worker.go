@@ -28,6 +28,7 @@ type worker struct {
 	// stopTime is when recording ends unless the show is assigned again. listTime is when it last had a route.
 	stopTime, listTime time.Time
 	hasNewFrames       atomic.Bool
+	generations        generationRange
 	// added wakes the uploader.
 	added                     chan struct{}
 	stopSession, stopUploader context.CancelFunc
@@ -83,7 +84,9 @@ func (w *worker) runSession(ctx context.Context) {
 			w.hasNewFrames.Store(true)
 		}
 		for _, complete := range segments.takeWindows(now, isLast) {
-			w.storeWindow(complete)
+			if w.generations.contains(complete.generation) {
+				w.storeWindow(complete)
+			}
 		}
 	}
 }

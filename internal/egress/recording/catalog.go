@@ -45,13 +45,17 @@ type Recording struct {
 	// IsEnded is true if no later generation can continue it: another recording or an end of the show follows.
 	IsEnded bool
 	pages   []storage.Object
+	// deletions applies to pages.
+	deletions deletions
 }
 
 // GetID returns the first generation.
 func (r *Recording) GetID() string { return strconv.FormatUint(uint64(r.Generations[0]), 10) }
 
 // ComputeVersion returns a value that changes with each upload.
-func (r *Recording) ComputeVersion() uint64 { return xxhash.Sum64(fmt.Append(nil, r.pages)) }
+func (r *Recording) ComputeVersion() uint64 {
+	return xxhash.Sum64(fmt.Append(nil, r.pages, r.StartTime))
+}
 
 // Catalog reads and changes the recordings in a storage. It is safe for concurrent use.
 type Catalog struct {
@@ -83,21 +87,34 @@ func NewCatalog(objects storage.Storage) *Catalog {
 
 // showIndex is the listing of a show's index.
 type showIndex struct {
-	pages map[media.Generation][]storage.Object
-	// deletions maps each deleted generation to the key of its marker.
-	deletions map[media.Generation]string
-	endKeys   []string
+	pages                 map[media.Generation][]storage.Object
+	deletions             deletions
+	deletionKeys, endKeys []string
+}
+
+// deletions maps a generation to the capture time up to which its windows are deleted. Later ones exist if record was
+// turned on again during the same connection.
+type deletions map[media.Generation]int64
+
+func (d deletions) hasEntry(entry Entry) bool {
+	untilTime, isDeleted := d[entry.Generation]
+	return isDeleted && entry.Window*WindowDuration <= untilTime
+}
+
+func parseGeneration(indexKey string) media.Generation {
+	return media.Generation(parseNumber(path.Dir(indexKey)))
 }
 
 func (c *Catalog) listIndex(ctx context.Context, show string) (showIndex, error) {
-	index := showIndex{pages: map[media.Generation][]storage.Object{}, deletions: map[media.Generation]string{}}
+	index := showIndex{pages: map[media.Generation][]storage.Object{}, deletions: deletions{}}
 	objects, err := c.storage.List(ctx, indexRoot+"/"+show)
 	for _, object := range objects {
-		switch generation := media.Generation(parseNumber(path.Dir(object.Key))); path.Ext(object.Key) {
+		switch generation := parseGeneration(object.Key); path.Ext(object.Key) {
 		case pageExtension:
 			index.pages[generation] = append(index.pages[generation], object)
 		case deletionExtension:
-			index.deletions[generation] = object.Key
+			index.deletions[generation] = max(index.deletions[generation], parseNumber(object.Key))
+			index.deletionKeys = append(index.deletionKeys, object.Key)
 		case endExtension:
 			index.endKeys = append(index.endKeys, object.Key)
 		}
@@ -118,7 +135,7 @@ func (c *Catalog) ListRecordings(ctx context.Context, show string) ([]*Recording
 	return c.groupGenerations(ctx, show, index)
 }
 
-// groupGenerations reads only the first and the last page of each generation.
+// groupGenerations reads only the first and the last page of each generation, and all that remain after a deletion.
 func (c *Catalog) groupGenerations(ctx context.Context, show string, index showIndex) (recordings []*Recording, _ error) {
 	var outerPages []storage.Object
 	for generation, pages := range index.pages {
@@ -127,12 +144,13 @@ func (c *Catalog) groupGenerations(ctx context.Context, show string, index showI
 			first, last = min(first, parseNumber(page.Key)), max(last, parseNumber(page.Key))
 		}
 		for _, page := range pages {
-			if number := parseNumber(page.Key); (number == first || number == last) && index.deletions[generation] == "" {
+			number, deletionTime := parseNumber(page.Key), index.deletions[generation]
+			if deletionTime == 0 && (number == first || number == last) || deletionTime > 0 && number >= findPageNumber(deletionTime) {
 				outerPages = append(outerPages, page)
 			}
 		}
 	}
-	entries, err := c.loadPages(ctx, outerPages)
+	entries, err := c.loadPages(ctx, outerPages, index.deletions)
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +169,7 @@ func (c *Catalog) groupGenerations(ctx context.Context, show string, index showI
 	for _, generation := range slices.Sorted(maps.Keys(startTimes)) {
 		startTime := startTimes[generation]
 		if current == nil || startTime-current.EndTime > MaxAbsence.Microseconds() || index.hasEnd(previousStartTime, startTime) {
-			current = &Recording{Show: show, StartTime: startTime, IsEnded: true}
+			current = &Recording{Show: show, StartTime: startTime, IsEnded: true, deletions: index.deletions}
 			recordings = append(recordings, current)
 		}
 		current.Generations = append(current.Generations, generation)
@@ -182,7 +200,7 @@ func (c *Catalog) FindRecording(ctx context.Context, show, id string) (*Recordin
 // LoadTimeline reads the whole index of a recording.
 func (c *Catalog) LoadTimeline(ctx context.Context, source *Recording) (*Timeline, error) {
 	return c.timelines.Get(ctx, source.ComputeVersion(), func(ctx context.Context) (*Timeline, error) {
-		entries, err := c.loadPages(ctx, source.pages)
+		entries, err := c.loadPages(ctx, source.pages, source.deletions)
 		if err != nil {
 			return nil, err
 		}
@@ -190,7 +208,7 @@ func (c *Catalog) LoadTimeline(ctx context.Context, source *Recording) (*Timelin
 	})
 }
 
-func (c *Catalog) loadPages(ctx context.Context, objects []storage.Object) ([]Entry, error) {
+func (c *Catalog) loadPages(ctx context.Context, objects []storage.Object, deleted deletions) ([]Entry, error) {
 	pages := make([][]Entry, len(objects))
 	var group errgroup.Group
 	group.SetLimit(readConcurrency)
@@ -203,7 +221,7 @@ func (c *Catalog) loadPages(ctx context.Context, objects []storage.Object) ([]En
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return slices.Concat(pages...), nil
+	return slices.DeleteFunc(slices.Concat(pages...), deleted.hasEntry), nil
 }
 
 func (c *Catalog) fetchPage(ctx context.Context, key string) ([]Entry, error) {

@@ -31,6 +31,8 @@ func FindPage(generation media.Generation, window int64) PageID {
 	return PageID{generation, window / windowsPerPage}
 }
 
+func findPageNumber(captureTime int64) int64 { return captureTime / WindowDuration / windowsPerPage }
+
 // run is consecutive frames of one track in one segment. A video run has no keyframe except as its first frame.
 type run struct {
 	track                  media.Track

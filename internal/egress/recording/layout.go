@@ -48,8 +48,8 @@ func getPageKey(show string, page PageID, writer string) string {
 	return fmt.Sprintf("%s/%d-%s%s", getIndexDirectory(show, page.Generation), page.Number, writer, pageExtension)
 }
 
-func getDeletionKey(show string, generation media.Generation, now time.Time) string {
-	return fmt.Sprintf("%s/%d%s", getIndexDirectory(show, generation), now.UnixMicro(), deletionExtension)
+func getDeletionKey(show string, generation media.Generation, untilTime int64) string {
+	return fmt.Sprintf("%s/%d%s", getIndexDirectory(show, generation), untilTime, deletionExtension)
 }
 
 func getEndKey(show string, endTime time.Time) string {

@@ -48,33 +48,64 @@ func (c *Catalog) MarkReady(ctx context.Context, show string, generations []medi
 
 // DeleteRecording first hides the recording, and then removes its objects. If that fails, SweepShow completes it.
 func (c *Catalog) DeleteRecording(ctx context.Context, deleted *Recording, now time.Time) error {
+	if !deleted.IsEnded {
+		// The recording has been without frames for MaxAbsence. Its publisher's next one starts at a keyframe before now.
+		now = now.Add(-MaxAbsence / 2)
+	}
+	untilTime := max(now.UnixMicro(), deleted.EndTime)
 	// From the last generation on, so that the ID stays valid for a repetition.
 	for _, generation := range slices.Backward(deleted.Generations) {
-		if err := c.storage.Put(ctx, getDeletionKey(deleted.Show, generation, now), nil); err != nil {
+		if err := c.storage.Put(ctx, getDeletionKey(deleted.Show, generation, untilTime), nil); err != nil {
 			return err
 		}
 	}
 	for _, generation := range deleted.Generations {
-		if err := c.RemoveGeneration(ctx, deleted.Show, generation); err != nil {
+		if err := c.RemoveGeneration(ctx, deleted.Show, generation, untilTime); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// RemoveGeneration removes the segments before the pages, so that a failure leaves nothing that SweepShow misses.
-func (c *Catalog) RemoveGeneration(ctx context.Context, show string, generation media.Generation) error {
-	for _, directory := range []string{getMediaDirectory(show, generation), getIndexDirectory(show, generation)} {
-		objects, err := c.storage.List(ctx, directory)
-		if err != nil {
-			return err
-		}
-		keys := slices.DeleteFunc(storage.ListKeys(objects), func(key string) bool { return path.Ext(key) == deletionExtension })
-		if err := c.storage.Delete(ctx, keys...); err != nil {
-			return err
-		}
+// RemoveGeneration removes the windows that start by untilTime, and closes the generation unless it has later ones. The
+// segments precede the pages, so that a failure leaves nothing that SweepShow misses.
+func (c *Catalog) RemoveGeneration(ctx context.Context, show string, generation media.Generation, untilTime int64) error {
+	segments, err := c.storage.List(ctx, getMediaDirectory(show, generation))
+	if err != nil {
+		return err
+	}
+	keys := slices.DeleteFunc(storage.ListKeys(segments), func(key string) bool { return parseNumber(key)*WindowDuration > untilTime })
+	hasLaterWindows := len(keys) < len(segments)
+	if err := c.storage.Delete(ctx, keys...); err != nil {
+		return err
+	}
+	pageKeys, err := c.listDeletedPages(ctx, show, generation, untilTime)
+	if err != nil {
+		return err
+	}
+	if err := c.storage.Delete(ctx, pageKeys...); err != nil || hasLaterWindows {
+		return err
 	}
 	return c.MarkReady(ctx, show, []media.Generation{generation})
+}
+
+// listDeletedPages returns the keys of the pages that have no window after untilTime.
+func (c *Catalog) listDeletedPages(ctx context.Context, show string, generation media.Generation, untilTime int64) (keys []string, _ error) {
+	objects, err := c.storage.List(ctx, getIndexDirectory(show, generation))
+	for _, page := range objects {
+		if path.Ext(page.Key) != pageExtension {
+			continue
+		}
+		if parseNumber(page.Key) >= findPageNumber(untilTime) {
+			if remaining, err := c.loadPages(ctx, []storage.Object{page}, deletions{generation: untilTime}); err != nil {
+				return nil, err
+			} else if len(remaining) > 0 {
+				continue
+			}
+		}
+		keys = append(keys, page.Key)
+	}
+	return keys, err
 }
 
 // ListShows returns the shows that have an index.
@@ -90,12 +121,13 @@ func (c *Catalog) SweepShow(ctx context.Context, show string, now time.Time, ret
 		return err
 	}
 	var obsoleteKeys []string
-	for generation, key := range index.deletions {
-		if len(index.pages[generation]) > 0 {
-			if err := c.RemoveGeneration(ctx, show, generation); err != nil {
+	for _, key := range index.deletionKeys {
+		switch generation, untilTime := parseGeneration(key), parseNumber(key); {
+		case untilTime == index.deletions[generation] && len(index.pages[generation]) > 0:
+			if err := c.RemoveGeneration(ctx, show, generation, untilTime); err != nil {
 				return err
 			}
-		} else if now.Sub(time.UnixMicro(parseNumber(key))) > deletionMemory {
+		case untilTime < index.deletions[generation] || now.Sub(time.UnixMicro(untilTime)) > deletionMemory:
 			obsoleteKeys = append(obsoleteKeys, key)
 		}
 	}

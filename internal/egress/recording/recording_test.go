@@ -145,6 +145,37 @@ func TestRetentionAndDeletionRemoveEverything(t *testing.T) {
 	}
 }
 
+func TestDeletionSparesWhatTheSameConnectionRecordsLater(t *testing.T) {
+	ctx, objects := t.Context(), &egresstest.MemoryStorage{}
+	catalog := recording.NewCatalog(objects)
+	frames := buildFrames(t, 0, 100*time.Second)
+	storeFirstPart := func() { egresstest.StoreFrames(t, catalog, "show", frames, func(index int) bool { return index < 2 }) }
+	deleteRecording := func(offset time.Duration) {
+		found, err := catalog.FindRecording(ctx, "show", fmt.Sprint(frames[0].Generation))
+		requireNoError(t, err)
+		requireNoError(t, catalog.DeleteRecording(ctx, found, startTime.Add(offset)))
+	}
+	storeFirstPart()
+	deleteRecording(82 * time.Second)
+	egresstest.StoreFrames(t, catalog, "show", frames, func(index int) bool { return index >= 20 })
+	storeFirstPart() // A server returns with its queue.
+	for _, step := range []string{"before", "after"} {
+		if seconds := recording.ConvertToSeconds(egresstest.LoadTimeline(t, catalog, "show").Duration); seconds < 20 || seconds > 24 {
+			t.Errorf("%s the sweep, the recording has %v s, expected the last 20 to 24", step, seconds)
+		}
+		requireNoError(t, catalog.SweepShow(ctx, "show", startTime.Add(100*time.Second), 0))
+	}
+	segments, _ := objects.List(ctx, "v1/media")
+	if open, _ := catalog.ListOpenGenerations(ctx, "show"); len(open) != 1 || len(segments) != 6 {
+		t.Errorf("the open generations are %v and the segments %v, expected 1 and 6", open, segments)
+	}
+	deleteRecording(170 * time.Second)
+	requireNoError(t, catalog.SweepShow(ctx, "show", startTime.Add(170*time.Second), 0))
+	if remaining, _ := objects.List(ctx, "v1"); len(remaining) != 1 || len(listIDs(t, catalog)) > 0 {
+		t.Errorf("the storage has %v, expected one marker", remaining)
+	}
+}
+
 func describeItems(items []packager.Item) (texts []string) {
 	for _, item := range items {
 		texts = append(texts, fmt.Sprintf("%d:%.0f-%.0f", item.Track,
