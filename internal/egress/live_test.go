@@ -110,3 +110,15 @@ func TestThumbnailsShareDecodes(t *testing.T) {
 		t.Errorf("2,000 requests have caused %v decodes, expected 2 to %.1f", count, limit)
 	}
 }
+
+func TestStoppedVideoHasNoThumbnail(t *testing.T) {
+	t.Parallel()
+	b := startTestbed(t, &egresstest.MemoryStorage{})
+	b.publishLive(egresstest.Generation{
+		StartTime: time.Now().Add(-7 * time.Second), Duration: 20 * time.Second, Sources: []source.Source{egresstest.NewSynthetic(t, 150)},
+		IsSent: func(frame *media.Frame, offset time.Duration) bool {
+			return !frame.Track.IsVideo() || offset < time.Second
+		},
+	})
+	b.fetch(http.StatusNotFound, b.getURL("show/thumbnail.jpg"))
+}

@@ -15,6 +15,14 @@ const (
 	maxWidth = 4096
 )
 
+// validateQuery refuses what URL.Query would drop, because a clip without its bound is the whole recording.
+func validateQuery(request *http.Request) error {
+	if _, err := url.ParseQuery(request.URL.RawQuery); err != nil {
+		return rpc.NewError(http.StatusBadRequest, "the query is malformed: %v", err)
+	}
+	return nil
+}
+
 // parseWidth returns 0 for an empty text.
 func parseWidth(text string) (int, error) {
 	width, _ := strconv.Atoi(text)

@@ -171,6 +171,8 @@ func TestRefusals(t *testing.T) {
 		{base + "/clip.mp4?start=unknown", 400, `start is "unknown": expected the ID of a cue`},
 		{base + "/index.m3u8?start=second&end=first", 400, "nothing between start and end"},
 		{base + "/clip.mp4?start=2030-01-01T00:00:00Z", 400, "nothing between start and end"},
+		{base + "/clip.mp4?end=0001-01-01T00:00:00Z", 400, "nothing between start and end"},
+		{base + "/clip.mp4?start=first;end=second", 400, "the query is malformed"},
 		{base + "/clip.mp4?rendition=3", 400, `rendition is "3", expected one of [1]`},
 		{base + "/3.m3u8", 404, "no rendition 3"},
 		{base + "/9.m3u8", 404, "start with index.m3u8"},
@@ -215,5 +217,15 @@ func TestRefusals(t *testing.T) {
 	b.fetch(http.StatusNotFound, b.getURL(segment))
 	if text, _ := b.fetch(http.StatusOK, b.getURL("show/recordings")); string(text) != `{"recordings":[]}`+"\n" {
 		t.Errorf("after the deletion: %s", text)
+	}
+}
+
+func TestClipHasTheLargestRenditionByDefault(t *testing.T) {
+	t.Parallel()
+	b := startTestbed(t, &egresstest.MemoryStorage{})
+	sources := []source.Source{egresstest.NewSynthetic(t, 4000), source.NewDemo()}
+	video, _ := decodeFrames(t, b.getURL(b.storeRecording(egresstest.Generation{StartTime: startTime, Duration: time.Second, Sources: sources})+"/clip.mp4"))
+	if video[0].Width != 1280 {
+		t.Errorf("the clip has a width of %d, expected 1280", video[0].Width)
 	}
 }

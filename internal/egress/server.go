@@ -5,6 +5,7 @@
 package egress
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -139,7 +140,7 @@ func (s *Server) NewHTTPServer() *http.Server {
 			// A shared cache may keep only what replaces this header.
 			writer.Header().Set("Cache-Control", "private, no-store")
 			show := request.PathValue("show")
-			err := showRequest{Show: show}.validate()
+			err := cmp.Or(showRequest{Show: show}.validate(), validateQuery(request))
 			if err == nil {
 				err = handle(writer, request, show)
 			}

@@ -19,10 +19,16 @@ type Variant struct {
 	Bitrate int
 }
 
-// SortVariants puts the highest bitrate first.
+func (v Variant) countPixels() int {
+	video, _ := v.Format.Parse() // An invalid format has none.
+	return video.Width * video.Height
+}
+
+// SortVariants puts the largest picture first, and then the highest bitrate. In a still scene, a small rendition with
+// frequent keyframes can have the most bits.
 func SortVariants(variants []Variant) {
 	slices.SortFunc(variants, func(a, b Variant) int {
-		return cmp.Or(cmp.Compare(b.Bitrate, a.Bitrate), cmp.Compare(a.Track, b.Track))
+		return cmp.Or(cmp.Compare(b.countPixels(), a.countPixels()), cmp.Compare(b.Bitrate, a.Bitrate), cmp.Compare(a.Track, b.Track))
 	})
 }
 

@@ -44,7 +44,7 @@ func (t *Timeline) ResolveRange(start, end string) (result Range, err error) {
 		if offset, result.EndTime, err = t.resolveBound("end", end); err != nil {
 			return result, err
 		}
-		if isCue := result.EndTime.IsZero(); isCue && offset >= result.Start {
+		if t.findCue(end) >= 0 && offset >= result.Start {
 			offset += cueTail
 		}
 		result.End, result.IsComplete = min(offset, t.Duration), offset+uploadSkew <= t.Duration
@@ -56,8 +56,12 @@ func (t *Timeline) ResolveRange(start, end string) (result Range, err error) {
 	return result, nil
 }
 
+func (t *Timeline) findCue(id string) int {
+	return slices.IndexFunc(t.Cues, func(cue Cue) bool { return cue.ID == id })
+}
+
 func (t *Timeline) resolveBound(name, bound string) (offset int64, parsed time.Time, _ error) {
-	if index := slices.IndexFunc(t.Cues, func(cue Cue) bool { return cue.ID == bound }); index >= 0 {
+	if index := t.findCue(bound); index >= 0 {
 		return t.Cues[index].Offset, parsed, nil
 	}
 	// A query turns the unescaped plus sign of a time zone into a space.

@@ -29,6 +29,9 @@ const (
 	burstInterval    = 25 * time.Millisecond
 	maxBurstDuration = 500 * time.Millisecond
 
+	// videoTimeout is the time without a frame after which a show has no video, as for the webhook show.video_stopped.
+	videoTimeout = 5 * time.Second
+
 	cacheSize = 128 << 20
 )
 
@@ -61,8 +64,8 @@ type Service struct {
 // feed is a show that is pulled for its thumbnails.
 type feed struct {
 	stream *media.Stream
-	// waitUntilCurrent returns once the history of a new feed has arrived.
-	waitUntilCurrent func()
+	// waitUntilCurrent returns the time by which the history of a new feed has arrived.
+	waitUntilCurrent func() time.Time
 	// Service.mutex guards the fields below.
 	requestTime time.Time
 	selections  [media.LastVideoTrack + 1]selection
@@ -109,7 +112,9 @@ func (s *Service) GetJPEG(ctx context.Context, show string, width int) (data []b
 	if err != nil {
 		return nil, 0, err
 	}
-	source.waitUntilCurrent()
+	if historyTime := source.waitUntilCurrent(); !hasVideo(source.stream, historyTime) {
+		return nil, 0, ErrNoVideo
+	}
 	for requestTime := time.Now(); ; {
 		selected, fullWidth := s.selectFrames(source, width)
 		if selected.frames == nil {
@@ -162,7 +167,10 @@ func (s *Service) openFeed(show string) (*feed, error) {
 			return nil, ErrBusy
 		}
 		stream, release := s.options.Source(show)
-		source = &feed{stream: stream, waitUntilCurrent: sync.OnceFunc(func() { waitUntilCurrent(stream) })}
+		source = &feed{stream: stream, waitUntilCurrent: sync.OnceValue(func() time.Time {
+			waitUntilCurrent(stream)
+			return time.Now()
+		})}
 		s.feeds[show] = source
 		s.scheduleRelease(show, release)
 	}
@@ -186,16 +194,28 @@ func (s *Service) scheduleRelease(show string, release func()) {
 // waitUntilCurrent waits for the first keyframe, and then while capture times advance much faster than the clock.
 func waitUntilCurrent(stream *media.Stream) {
 	var previous time.Duration
-	for deadline, hasVideo := time.Now().Add(startTimeout), false; time.Now().Before(deadline); time.Sleep(burstInterval) {
+	for deadline, hasKeyframe := time.Now().Add(startTimeout), false; time.Now().Before(deadline); time.Sleep(burstInterval) {
 		newest, isFound := stream.NewestCaptureOffset(media.FirstVideoTrack, media.LastVideoTrack)
-		if hasVideo && newest-previous < 3*burstInterval {
+		if hasKeyframe && newest-previous < 3*burstInterval {
 			return
 		}
-		if isFound && !hasVideo {
-			hasVideo, deadline = true, time.Now().Add(maxBurstDuration)
+		if isFound && !hasKeyframe {
+			hasKeyframe, deadline = true, time.Now().Add(maxBurstDuration)
 		}
 		previous = newest
 	}
+}
+
+// hasVideo trusts a recent arrival after the history, because a publisher's capture times can trail the clock.
+func hasVideo(stream *media.Stream, historyTime time.Time) bool {
+	for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {
+		latest := stream.GetLatest(track)
+		if latest != nil && (time.Since(time.UnixMicro(latest.CaptureTime)) < videoTimeout ||
+			latest.ArrivalTime.After(historyTime) && time.Since(latest.ArrivalTime) < videoTimeout) {
+			return true
+		}
+	}
+	return false
 }
 
 // selectFrames uses the smallest rendition that has width pixels, or else the largest.
