@@ -30,3 +30,13 @@ CRF 29 was chosen on these three clips. On a scene so simple that CRF 23 stayed 
 A separate fourth rendition would spare weak links that cost, but adds an encoder to every show and a layer to every relay link. It was not built.
 
 The demo of `liverelay dev` has the same two GOPs. `liverelay publish` sends only its 720p rendition, and so stays a test of a host without simulcast.
+
+## Still scenes
+
+The limit of 80% of the source's bitrate starved a still picture, whose source has one keyframe in 8 s and almost no other bits. At 200 kbit/s, x264 exceeded QP 51 and made a detailed 720p still mostly gray: 22 dB, against 51 dB at the full limit, of which it used 860 kbit/s.
+
+| Option | Result |
+|---|---|
+| `qpmax=51` | 34 dB, but heavy noise at a limit of 2 Mbit/s took 31 Mbit/s. |
+| A limit of at least the source's keyframe each second | Still gray in the start rendition, and blurred in the others. |
+| **Eight times what the keyframe has beyond 0.4 s of the source's bits** | All three renditions keep their picture. A moving scene's keyframe is smaller than that, so its limit is unchanged. |

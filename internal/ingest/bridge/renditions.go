@@ -16,7 +16,7 @@ const (
 	minKbps, maxKbps         = 50, 10_000
 	// sizeExponent follows the rule that equal quality takes a bitrate proportional to the pixel count^0.75.
 	sizeExponent = 1.5
-	// minBitrateShare keeps a still scene legible. Its source may have one keyframe where a rendition has ten.
+	// minBitrateShare is of the first rendition's limit at any size. With less, x264 makes even a plain picture gray.
 	minBitrateShare = 0.1
 	// maxStartKbps keeps a start rendition's keyframes within about 20 kB.
 	maxStartKbps = 500
@@ -69,7 +69,7 @@ func (r Renditions) computeBitrates(longSide int, limitKbps float64) (bitrates [
 	for index, rendition := range r {
 		kbps := float64(rendition.Kbps) * math.Pow(min(float64(longSide)/float64(rendition.LongSide), 1), sizeExponent)
 		if index == 0 {
-			kbps = min(kbps, max(limitKbps, minBitrateShare*kbps))
+			kbps = min(kbps, max(limitKbps, minBitrateShare*float64(rendition.Kbps)))
 		} else {
 			// The renditions move closer together, and stay distinct.
 			kbps = min(kbps, float64(bitrates[index-1])*math.Sqrt(float64(rendition.Kbps)/float64(r[index-1].Kbps)))

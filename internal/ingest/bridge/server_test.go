@@ -89,6 +89,7 @@ func TestComputeBitrates(t *testing.T) {
 		{640, 800, []int{707, 447, 249}},
 		{1280, 400, []int{400, 252, 140}},
 		{1280, 10, []int{200, 126, 70}},
+		{320, 10, []int{200, 126, 70}},
 	} {
 		bitrates := defaultRenditions.computeBitrates(test.longSide, test.limitKbps)
 		if !slices.Equal(bitrates, test.expected) {

@@ -147,6 +147,24 @@ func TestBitrateFollowsTheSourceAndTheScene(t *testing.T) {
 	})
 }
 
+func TestStillSceneKeepsItsPictureAfterTheBitrateIsLowered(t *testing.T) {
+	runWithEachFFmpeg(t, func(t *testing.T, options transcodeOptions) {
+		options.renditions = Renditions{{640, 700}, {320, 250}}
+		clip := encodeClip(t, "-f lavfi -i testsrc=s=640x360:r=30,trim=end_frame=1,loop=-1:1,format=yuv420p -t 6")
+		show, err := transcodeWithOptions(t, options, writeAtOnce(clip))
+		requireNoError(t, err)
+		for index, frames := range show.video[:2] {
+			pictures := decodeToRGB(t, frames)
+			size := len(pictures) / len(frames)
+			for offset := 3 * 30 * size; offset < len(pictures); offset += 5 * size {
+				if difference := measureMeanDifference(pictures[20*size:][:size], pictures[offset:][:size]); difference > 8 {
+					t.Fatalf("rendition %d: frame %d differs from frame 20 by %.1f of 255", index, offset/size, difference)
+				}
+			}
+		}
+	})
+}
+
 func TestOverloadSkipsVideoAndLowersTheEffort(t *testing.T) {
 	t.Parallel()
 	ffmpegPath := filepath.Join(t.TempDir(), "ffmpeg")

@@ -27,6 +27,11 @@ const (
 	maxSourceShare     = 0.95
 	minBitrateGain     = 1.25
 	minBitrateDuration = 2 * time.Second
+	// The keyframe of a moving scene has at most about movingKeyframeDuration of the source's bits. A still scene has
+	// almost no others, so a share of its bitrate would starve the renditions' more frequent keyframes. Its limit is
+	// stillKeyframeRate times the excess a second, of which the CRF spends a fraction.
+	movingKeyframeDuration = 400 * time.Millisecond
+	stillKeyframeRate      = 8
 
 	// maxVideoDelay is the wait for ffmpeg at which the server counts as overloaded.
 	maxVideoDelay = 2 * time.Second
@@ -45,7 +50,8 @@ type videoTranscoder struct {
 	bitrate   bitrateMeter
 	backlog   backlog
 
-	format pictureFormat
+	format            pictureFormat
+	keyframeByteCount int
 	// gop has the packets since the last keyframe, or is nil if they exceed the limits.
 	gop          []packet
 	gopByteCount int
@@ -176,7 +182,7 @@ func continuesPicture(data []byte) bool {
 func (v *videoTranscoder) cachePacket(next packet, startsGOP bool) {
 	switch v.gopByteCount += len(next.data); {
 	case startsGOP:
-		v.gop, v.gopByteCount = []packet{next}, len(next.data)
+		v.gop, v.gopByteCount, v.keyframeByteCount = []packet{next}, len(next.data), len(next.data)
 	case v.gop != nil && len(v.gop) < maxCachedFrameCount && v.gopByteCount <= maxCachedByteCount:
 		v.gop = append(v.gop, next)
 	default:
@@ -185,7 +191,9 @@ func (v *videoTranscoder) cachePacket(next packet, startsGOP bool) {
 }
 
 func (v *videoTranscoder) computeBitrates() []int {
-	return v.options.renditions.computeBitrates(v.format.getLongSide(), targetSourceShare*v.bitrate.getKbps())
+	sourceKbps, keyframeKbits := v.bitrate.getKbps(), float64(v.keyframeByteCount)*8/1000
+	stillKbps := stillKeyframeRate * (keyframeKbits - movingKeyframeDuration.Seconds()*sourceKbps)
+	return v.options.renditions.computeBitrates(v.format.getLongSide(), max(targetSourceShare*sourceKbps, stillKbps))
 }
 
 func (v *videoTranscoder) needsNewBitrate(dts time.Duration) bool {
