@@ -35,14 +35,14 @@ func (p packet) computeDuration() (duration time.Duration) {
 
 // splitADTSFrames returns one packet per AAC frame, or only p if it has other data.
 func (p packet) splitADTSFrames() (packets []packet) {
-	const headerSize = 7
 	var frames mpeg4audio.ADTSPackets
 	if p.stream.codec != codecAAC || frames.Unmarshal(p.data) != nil {
 		return []packet{p}
 	}
 	rest, offset := p.data, time.Duration(0)
-	for _, frame := range frames {
-		next := packet{stream: p.stream, dts: p.dts + offset, pts: p.pts + offset, data: rest[:headerSize+len(frame.AU)]}
+	for range frames {
+		size := readUint24(rest[3:]) >> 5 & 0x1fff // aac_frame_length includes the header, and its CRC if it has one.
+		next := packet{stream: p.stream, dts: p.dts + offset, pts: p.pts + offset, data: rest[:size]}
 		packets, rest, offset = append(packets, next), rest[len(next.data):], offset+next.computeDuration()
 	}
 	return packets
