@@ -77,10 +77,32 @@ cell_weak remains marginal: it sends its resume after 140 ms, has the answer aft
 | 202 | The same | 1 | 414 / 475 | 97.4 | 0.46 | 3.8 | pass |
 | 203 | The same | 0 | 432 / 474 | 97.4 | 0.53 | 15.8 | fail |
 | 201 | The same code without a deadline | 0 | 912 / 1,008 | | 0.20 | 1.8 | |
+| 203 | Reserve 42 ms, and the show registry | 0 | 435 / 476 | 92.6 | 0.55 | 21.6 | fail |
+| 204 | The same | 0 | 426 / 462 | 93.2 | 0.55 | 19.7 | fail |
+| 205 | The same | 0 | 433 / 469 | 93.8 | 0.45 | 3.6 | pass |
+| 206 | The same | 0 | 429 / 466 | 93.0 | 0.48 | 6.9 | pass |
+
+I expected a reserve of 42 ms to cover cell_weak. It showed no gain, and cost 4 points on the deadline, so the reserve is 35 ms.
 
 A short deadline does not survive a machine whose processes stall for hundreds of milliseconds, as in the first row.
 
+## Shows without a deadline
+
+Seed 201 at `cores32`. Commit 6d67d856 has the origin's correction, but none of the SDK's changes.
+
+| | 6d67d856 | 334ecac2 |
+|---|---|---|
+| `experience.toml`: settled p50 / p95, ms | 322 / 1,462 | 322 / 1,510 |
+| Impaired, % | 0.33 | 0.34 |
+| Damaged audio, ms per minute | 4.1 | 8.3 |
+| `showtime.toml`: first frame p99, ms | 463 | 6,274 (fail) |
+
+The failed run had 4.6% steal time, and its relays refused joins for lack of CPU. A later commit had 463 ms with 0.1% steal time. Neither that failure nor the
+damaged audio is explained.
+
 ## What stands in the way
 
+- The share that notices a crash varies from 4 to 22% between runs, and its limit is 15%. In the last four runs, the share that noticed the pause followed it
+  (27, 20, 3 and 2%), as did cell_weak's share over all faults (83, 73, 23 and 35%). So the cause may be constant within a run, such as the faults' phase in the GOP. That is untested.
 - cell_edge has 5% of the viewers and most of the impaired seconds. A burst of loss there needs 545 ms, so it is either late or impaired.
 - A viewer gets 59 sends a second instead of 28. Audio could wait for the next video frame on a fast link, at the cost of 33 ms in a crash. That is not built.

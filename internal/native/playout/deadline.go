@@ -23,7 +23,7 @@ const (
 	// A resume brings audio one round trip and resumeOverhead after the last packet of a dead relay. A viewer trails by
 	// at most maxResumeReserve, about one frame, so that its buffer covers that.
 	resumeOverhead   = 180 * time.Millisecond
-	maxResumeReserve = 42 * time.Millisecond
+	maxResumeReserve = 35 * time.Millisecond
 	// maxDeadlineDraining is how far slow playback may exceed the target while the buffer drains.
 	maxDeadlineDraining = 25 * time.Millisecond
 )
