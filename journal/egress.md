@@ -65,6 +65,9 @@ Listing the 10,800 segments of 12 hours would take 11 requests in sequence, and 
 | CBOR pages | Decoding takes 68 ms of CPU time. |
 | Slices of the final size, and no sort of all runs | 146 ms for the playlist, together with CBOR. The machine's load varied too much to time the two apart. |
 
+Each request groups all generations of its show's name, from their first and last pages. With 400 earlier recordings those pages exceeded the cache, so each playlist or segment read most of the 800 again,
+and took 360 to 540 ms from a storage in memory. A cache of only each page's first and last time brings a repeated request to 4 to 5 ms. The listing still grows by one request for each 1,000 pages.
+
 ## Live HLS
 
 Players stay three segments behind the end. Segments of one GOP (2 s) therefore cannot reach 5 s, and a publisher with ffmpeg's default GOP would be 25 s behind. Low-latency HLS needs blocking requests at the CDN.

@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/liverelay/liverelay/internal/egress/cache"
 	"github.com/liverelay/liverelay/internal/egress/sample"
@@ -28,6 +28,7 @@ const (
 	readConcurrency = 40
 
 	pageCacheSize     = 32 << 20
+	spanCacheSize     = 16 << 20
 	timelineCacheSize = 64 << 20
 	segmentCacheSize  = 64 << 20
 	// runSize is about the memory of a run, with its share of an Entry or a Timeline.
@@ -61,6 +62,7 @@ func (r *Recording) ComputeVersion() uint64 {
 type Catalog struct {
 	storage   storage.Storage
 	pages     *cache.Cache[storage.Object, []Entry]
+	spans     *cache.Cache[spanKey, span]
 	timelines *cache.Cache[uint64, *Timeline]
 	segments  *cache.Cache[string, []sample.Sample]
 }
@@ -75,6 +77,7 @@ func NewCatalog(objects storage.Storage) *Catalog {
 			}
 			return size
 		}),
+		spans:     cache.New[spanKey](spanCacheSize, time.Hour, func(span) int { return 0 }),
 		timelines: cache.New[uint64](timelineCacheSize, time.Minute, func(t *Timeline) int { return runSize * t.runCount }),
 		segments: cache.New[string](segmentCacheSize, time.Minute, func(samples []sample.Sample) (size int) {
 			for _, stored := range samples {
@@ -150,18 +153,15 @@ func (c *Catalog) groupGenerations(ctx context.Context, show string, index showI
 			}
 		}
 	}
-	entries, err := c.loadPages(ctx, outerPages, index.deletions)
+	spans, err := loadConcurrently(outerPages, func(page storage.Object) (span, error) { return c.loadSpan(ctx, page, index.deletions) })
 	if err != nil {
 		return nil, err
 	}
 	startTimes, endTimes := map[media.Generation]int64{}, map[media.Generation]int64{}
-	for _, entry := range entries {
-		for _, packed := range entry.Runs {
-			described := entry.unpackRun(packed)
-			if startTime, isKnown := startTimes[entry.Generation]; !isKnown || described.startTime < startTime {
-				startTimes[entry.Generation] = described.startTime
-			}
-			endTimes[entry.Generation] = max(endTimes[entry.Generation], described.lastTime+lastFrameDuration)
+	for pageIndex, next := range spans {
+		if generation := parseGeneration(outerPages[pageIndex].Key); next.startTime < next.endTime {
+			startTimes[generation] = min(cmp.Or(startTimes[generation], next.startTime), next.startTime)
+			endTimes[generation] = max(endTimes[generation], next.endTime)
 		}
 	}
 	var current *Recording
@@ -206,22 +206,6 @@ func (c *Catalog) LoadTimeline(ctx context.Context, source *Recording) (*Timelin
 		}
 		return buildTimeline(c, source.Show, entries), nil
 	})
-}
-
-func (c *Catalog) loadPages(ctx context.Context, objects []storage.Object, deleted deletions) ([]Entry, error) {
-	pages := make([][]Entry, len(objects))
-	var group errgroup.Group
-	group.SetLimit(readConcurrency)
-	for index, object := range objects {
-		group.Go(func() (err error) {
-			pages[index], err = c.pages.Get(ctx, object, func(ctx context.Context) ([]Entry, error) { return c.fetchPage(ctx, object.Key) })
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(slices.Concat(pages...), deleted.hasEntry), nil
 }
 
 func (c *Catalog) fetchPage(ctx context.Context, key string) ([]Entry, error) {

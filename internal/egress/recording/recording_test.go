@@ -1,11 +1,13 @@
 package recording_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -260,5 +262,37 @@ func TestLayoutOfVersion1StaysReadable(t *testing.T) {
 	requireNoError(t, errors.Join(videoErr, audioErr))
 	if len(video) != 12 || len(audio) != 20 || len(timeline.Gaps) > 0 || len(timeline.Cues) != 1 || timeline.Cues[0].ID != "sold" {
 		t.Errorf("%d video frames, %d audio packets, the gaps %v and the cues %v", len(video), len(audio), timeline.Gaps, timeline.Cues)
+	}
+}
+
+// countingStorage counts the reads of objects.
+type countingStorage struct {
+	egresstest.MemoryStorage
+	getCount atomic.Int64
+}
+
+func (s *countingStorage) Get(ctx context.Context, key string) ([]byte, error) {
+	s.getCount.Add(1)
+	return s.MemoryStorage.Get(ctx, key)
+}
+
+func TestRepeatedRequestReadsNoPageOfEarlierRecordings(t *testing.T) {
+	const recordingCount, runsPerPage = 200, 2400 // Twice what the cache of pages holds.
+	objects := &countingStorage{}
+	catalog := recording.NewCatalog(objects)
+	for day := range recordingCount {
+		dayTime := startTime.AddDate(0, 0, day)
+		generation, window := media.Generation(dayTime.UnixMilli()), dayTime.UnixMicro()/recording.WindowDuration
+		entry, _, err := recording.EncodeSegment(generation, window, []sample.Sample{{Time: dayTime.UnixMicro(), Data: []byte{0}}}, nil)
+		requireNoError(t, err)
+		entry.Runs = slices.Repeat(entry.Runs, runsPerPage)
+		page, err := catalog.OpenPage(t.Context(), "show", recording.FindPage(generation, window))
+		requireNoError(t, err)
+		requireNoError(t, page.AddEntries(t.Context(), []recording.Entry{entry}))
+	}
+	for range 2 {
+		if count, getCount := len(listIDs(t, catalog)), objects.getCount.Load(); count != recordingCount || getCount != recordingCount {
+			t.Fatalf("%d recordings after %d reads, expected %d of both", count, getCount, recordingCount)
+		}
 	}
 }
