@@ -62,3 +62,8 @@ The pixels are about 30 ms later than the page's own `delayMs`. That is the enco
 
 **Cost.** Every player now passes its frames through a worker. In three alternating runs of 12 joins, the median first frame went from 280 to 292 ms to 294 to 305 ms without a pass,
 and from 186 to 200 ms to 191 to 195 ms with one.
+
+## A change of the delay
+
+With a camera at 20 frames a second, Chromium took 8 s from 400 to 2,000 ms, when its sound was still 0.8 s early, and then fell by 40 ms a second toward 300. Lowering the relay's request at once put the picture and the cues at 305 ms
+within 2.5 s. But the audio buffer still shrank by only 60 ms a second, so the sound was 0.8 s late, and in a smaller step the browser delayed the picture again. We kept the gradual change. A new session at each large change would avoid both, and is not built.
