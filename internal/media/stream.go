@@ -14,9 +14,7 @@ import (
 type Stream struct {
 	tracks     [TrackCount]atomic.Pointer[trackCache]
 	generation atomic.Uint64
-	// appendCounts has the video frames at index 1, and all others at 0.
-	appendCounts [2]atomic.Uint64
-	settings     atomic.Pointer[shows.Settings]
+	settings   atomic.Pointer[shows.Settings]
 
 	keyframeRequests [TrackCount]atomic.Bool
 
@@ -60,23 +58,11 @@ func (s *Stream) Append(frame *Frame) bool {
 	cache.appendFrame(frame, s.findRetainedTime(frame.Track))
 	s.highestPosition = max(s.highestPosition, frame.Position)
 	s.tracks[frame.Track].Store(cache)
-	s.selectAppendCount(frame.Track.IsVideo()).Add(1)
 	for _, notify := range s.subscribers {
 		(*notify)()
 	}
 	return true
 }
-
-func (s *Stream) selectAppendCount(isVideo bool) *atomic.Uint64 {
-	if isVideo {
-		return &s.appendCounts[1]
-	}
-	return &s.appendCounts[0]
-}
-
-// CountAppends returns how many video frames, or how many others, were ever appended. A reader of many streams can skip one
-// whose count is unchanged, without a cache miss for each of its tracks.
-func (s *Stream) CountAppends(isVideo bool) uint64 { return s.selectAppendCount(isVideo).Load() }
 
 // findRetainedTime returns the capture time from which track has to be cached for the sake of other tracks. A viewer
 // who starts at any cached keyframe needs the audio from there on. It requires mutex.

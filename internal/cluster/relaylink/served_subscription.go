@@ -63,8 +63,6 @@ type servedSubscription struct {
 	nextPositions [media.TrackCount]media.Position
 	nextNumbers   [media.TrackCount]frameNumber
 	queues        [trackClassCount]fragmentQueue
-	// drainedCounts is the stream's CountAppends at the latest search that found no frame of the class.
-	drainedCounts [trackClassCount]uint64
 }
 
 func (s *servedSubscription) activate(now time.Time, source Source, request *subscribeRequest) {
@@ -149,8 +147,7 @@ func (s *servedSubscription) awaitsFirstVideo(now time.Time) bool {
 // It returns that queue.
 func (s *servedSubscription) fillQueue(class trackClass, minVideoTime time.Time) *fragmentQueue {
 	queue := &s.queues[class]
-	appendCount := s.stream.CountAppends(class == classVideo)
-	if queue.hasFragment() || appendCount == s.drainedCounts[class] {
+	if queue.hasFragment() {
 		return queue
 	}
 	var oldest *media.Frame
@@ -167,7 +164,6 @@ func (s *servedSubscription) fillQueue(class trackClass, minVideoTime time.Time)
 		}
 	}
 	if oldest == nil {
-		s.drainedCounts[class] = appendCount
 		return queue
 	}
 	queue.startFrame(oldest, s.nextNumbers[oldest.Track])
