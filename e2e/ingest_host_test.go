@@ -89,11 +89,14 @@ func encodeBarcodes(t *testing.T, format videoFormat, startTime, endTime time.Du
 		"-f rawvideo -pix_fmt gray -s %dx1 -r %d -i - -vf scale=%d:%d:flags=neighbor,setsar=1 -pix_fmt yuv420p "+
 			"-c:v libx264 -preset veryfast -g 60 -f mpegts -", barCount, format.frameRate, format.width, format.height)))}
 	requireNoError(t, reader.Initialize())
-	var clock mpegts.TimeDecoder
+	var firstPTS int64
 	convertTime := func(ticks int64) time.Duration {
-		return startTime + time.Duration(clock.Decode(ticks))*time.Second/90_000
+		return startTime + time.Duration(ticks-firstPTS)*time.Second/90_000
 	}
 	reader.OnDataH264(reader.Tracks()[0], func(pts, dts int64, units [][]byte) error {
+		if len(frames) == 0 {
+			firstPTS = pts
+		}
 		frames = append(frames, hostFrame{pts: convertTime(pts), dts: convertTime(dts), units: units})
 		return nil
 	})

@@ -92,7 +92,7 @@ func findProgramConfig(data []byte) []byte {
 // insertProgramConfig puts element in front of the first ADTS frame, if that has no channel layout.
 func insertProgramConfig(data, element []byte) []byte {
 	var frames mpeg4audio.ADTSPackets
-	if frames.Unmarshal(data) != nil || frames[0].ChannelConfig != 0 || findProgramConfig(data) != nil {
+	if element == nil || frames.Unmarshal(data) != nil || frames[0].ChannelConfig != 0 || findProgramConfig(data) != nil {
 		return data
 	}
 	frames[0].AU = slices.Concat(element, frames[0].AU)
