@@ -18,10 +18,9 @@ func (d *deployment) startCollectors() {
 }
 
 // measureByteRate returns how many bytes all nodes send in a second.
-func (d *deployment) measureByteRate() (size int64) {
-	const secondCount = 4
+func (d *deployment) measureByteRate(secondCount int64) (size int64) {
 	for _, sign := range []int64{-1, 1} {
-		time.Sleep(secondCount * time.Second)
+		time.Sleep(time.Duration(secondCount) * time.Second)
 		for _, n := range d.nodes {
 			size += sign * n.rpcNode.SentByteCount.Load()
 		}
@@ -37,13 +36,13 @@ func TestTrafficIsLinearIfEveryNodeIsAsked(t *testing.T) {
 			for index := range addedCount {
 				d.startNode(fmt.Sprint("eu-relay-", 10+index))
 			}
-			idleRate := d.measureByteRate()
+			idleRate := d.measureByteRate(4)
 			for _, d.testNode = range d.nodes {
 				if d.region != nil {
 					d.requireCount(77)
 				}
 			}
-			rates = append(rates, d.measureByteRate()-idleRate)
+			rates = append(rates, d.measureByteRate(4)-idleRate)
 		})
 	}
 	// The region grows from 36 to 96 nodes, and so by a factor of 2.7, whose square is 7.1.
@@ -54,9 +53,10 @@ func TestTrafficIsLinearIfEveryNodeIsAsked(t *testing.T) {
 
 func TestQueryOfOneNodeOpensNoStream(t *testing.T) {
 	runWithDeployment(t, func(d *deployment) {
-		idleRate := d.measureByteRate()
+		const secondCount = 60 // Idle traffic is a few periodic messages, whose phase decides a short measurement.
+		idleRate := d.measureByteRate(secondCount)
 		d.requireResponse("GET /v1/nodes/eu-relay-1/feeds", "", http.StatusOK)
-		if rate := d.measureByteRate(); rate > idleRate*11/10 {
+		if rate := d.measureByteRate(secondCount); rate > idleRate*11/10 {
 			t.Errorf("the nodes send %d bytes a second, expected the %d before the query", rate, idleRate)
 		}
 	})
