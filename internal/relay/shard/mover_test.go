@@ -81,3 +81,19 @@ func TestEvacuationNeedsARelayWithTheShowAndIsRateLimited(t *testing.T) {
 			count, requestCount, 2*movesPerInterval)
 	}
 }
+
+// SDK viewers who have just resumed stay, so only WHEP viewers can move. Those do not ask the target for spare capacity.
+func TestWHEPViewerMovesOnlyIfTheTargetStaysOpen(t *testing.T) {
+	for state, expectsMoves := range map[availability.State]bool{availability.Open: true, availability.ResumesOnly: false} {
+		h, sdkPeers, whepPeers := startSlowRelay(availability.Value{}, 120)
+		for _, peer := range sdkPeers {
+			peer.Epoch = 1
+		}
+		h.runFor(blindMoveDelay)
+		h.setOtherAvailability(availability.Value{State: state})
+		h.runFor(2 * time.Second)
+		if count := countAskedToMove(whepPeers); (count > 0) != expectsMoves {
+			t.Errorf("state = %v: %d viewers moved, expected moves: %v", state, count, expectsMoves)
+		}
+	}
+}
