@@ -74,7 +74,8 @@ type Detector struct {
 	// majorityTime is the start of the latest census that most of the electorate has answered, or nil.
 	majorityTime  atomic.Pointer[time.Time]
 	confirmations singleflight.Group
-	// isRegistrant and isConnected describe this relay in the latest survey.
+	// isRegistrant and isConnected describe this relay in the latest survey. A majority before joinComplete may be one of
+	// a minority, so it sets no isConnected, and the relay does not register.
 	isRegistrant, isConnected atomic.Bool
 	// registeredRelays is the latest answer of the registry, or nil.
 	registeredRelays atomic.Pointer[[]membership.Member]
@@ -109,7 +110,8 @@ func (d *Detector) Run(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		if d.isConnected.Store(result == verdictMajority); result == verdictMajority && s.hasMajority() {
+		d.isConnected.Store(result == verdictMajority && d.joinState == joinComplete)
+		if result == verdictMajority && s.hasMajority() {
 			d.majorityTime.Store(&startTime)
 		}
 		d.applyVerdict(startTime, result)

@@ -131,20 +131,28 @@ func TestSampleIsNoProofOfAPartition(t *testing.T) {
 	})
 }
 
+// The start varies over the phase of the registry's interval. The first survey passes, because it knows only the minority.
 func TestRelayThatStartsInALargeMinorityIsIsolated(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		// Gossip has removed the other side. r1 and r10 to r19 are the minority.
-		r, relays := startRegion(t, 30, &fault{isBlocked: blockTraffic("r1", "r2 r3 r4 r5 r6 r7 r8 r9")})
-		network := &rpctest.Network{}
-		RegisterRegistry(network.AddNode(t.Context(), "s1").Mux)
-		options := r.detectors["r1"].options
-		options.Registry = RegistryClient{RPCClient: network.AddNode(t.Context(), "r1").Client, StoreAddresses: []string{"s1"}}
-		for _, name := range strings.Fields("r2 r3 r4 r5 r6") {
-			options.Registry.fetchRelays(t.Context(), registration{Name: name, NodeAddress: name})
-		}
-		relays[0].kill()
-		go NewDetector(options).Run(t.Context())
-		time.Sleep(2 * time.Second)
-		checkIsolated(t, "after the start", relays, "r1", 1)
-	})
+	for delay := time.Duration(0); delay < registryInterval; delay += surveyInterval / 2 {
+		synctest.Test(t, func(t *testing.T) {
+			// Gossip has removed the other side. r1 and r10 to r19 are the minority.
+			r, relays := startRegion(t, 30, &fault{isBlocked: blockTraffic("r1", "r2 r3 r4 r5 r6 r7 r8 r9")})
+			time.Sleep(delay)
+			network := &rpctest.Network{GetDelay: func(_, _ string) time.Duration { return 2 * roundTripTime }}
+			RegisterRegistry(network.AddNode(t.Context(), "s1").Mux)
+			options := r.detectors["r1"].options
+			options.Registry = RegistryClient{RPCClient: network.AddNode(t.Context(), "r1").Client, StoreAddresses: []string{"s1"}}
+			for _, name := range strings.Fields("r2 r3 r4 r5 r6") {
+				options.Registry.fetchRelays(t.Context(), registration{Name: name, NodeAddress: name})
+			}
+			relays[0].kill()
+			go NewDetector(options).Run(t.Context())
+			time.Sleep(2 * time.Second)
+			checkIsolated(t, fmt.Sprint("after a start at ", delay), relays, "r1", 1)
+			// A registration would tell the relays that start later that their side is connected.
+			if registered, _ := options.Registry.fetchRelays(t.Context(), registration{}); len(registered) != registrantCount {
+				t.Errorf("delay = %v: %d relays are registered, expected only the %d of the other side", delay, len(registered), registrantCount)
+			}
+		})
+	}
 }
