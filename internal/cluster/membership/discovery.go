@@ -182,15 +182,19 @@ func (l *List) Ping(peer *Member) bool {
 		return false
 	}
 	isMember := l.GetSnapshot().FindMember(peer.ID) != nil
-	if !isMember && l.countExchanges() < maxExchangesPerRound { // After a partition, the whole region may answer.
-		l.startExchange(peer.GossipAddress)
+	if !isMember && l.countAnsweredExchanges() < maxExchangesPerRound { // After a partition, the whole region may answer.
+		l.startMarkedExchange(peer.GossipAddress, true)
 	}
 	return isMember
 }
 
-func (l *List) countExchanges() (count int) {
-	for range l.exchanges.Range {
-		count++
+// countAnsweredExchanges counts the exchanges that an answer to Ping has started. Those with unreachable seeds last until
+// their timeout and are then repeated, so they would keep an isolated relay from returning.
+func (l *List) countAnsweredExchanges() (count int) {
+	for _, hasAnswered := range l.exchanges.Range {
+		if hasAnswered.(bool) {
+			count++
+		}
 	}
 	return count
 }
@@ -204,11 +208,14 @@ func (l *List) pingAddress(peer *Member) bool {
 func (l *List) HasInputBacklog() bool { return l.transport != nil && l.transport.isDelivering.Load() }
 
 // startExchange exchanges the whole state with the node at address, unless such an exchange is in progress.
-func (l *List) startExchange(address netip.AddrPort) {
+func (l *List) startExchange(address netip.AddrPort) { l.startMarkedExchange(address, false) }
+
+// startMarkedExchange is startExchange, and records whether the node has just answered a ping.
+func (l *List) startMarkedExchange(address netip.AddrPort, hasAnswered bool) {
 	if l.isStopped.Load() {
 		return
 	}
-	if _, isInProgress := l.exchanges.LoadOrStore(address, struct{}{}); isInProgress {
+	if _, isInProgress := l.exchanges.LoadOrStore(address, hasAnswered); isInProgress {
 		return
 	}
 	l.counters.exchanges.Add(1)

@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/netip"
 	"sync/atomic"
 	"testing"
@@ -71,5 +72,29 @@ func TestSurvivorFindsRestartedRelaysWithoutPeriodicExchange(t *testing.T) {
 	waitForMember(t, relays[0], gateway)
 	for _, relay := range relays {
 		waitForMember(t, gateway, relay)
+	}
+}
+
+// The exchanges with the seeds last until their timeout, as during a partition.
+func TestPingJoinsAFormerMemberWhileTheSeedsAreSilent(t *testing.T) {
+	t.Parallel()
+	var seeds []string
+	for range maxExchangesPerRound {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer listener.Close()
+		seeds = append(seeds, listener.Addr().String())
+	}
+	other := startList(t, makeOptions("other"))
+	list := startList(t, makeOptions("isolated", seeds...))
+	waitUntil(t, "exchanges with the seeds", func() bool { return countExchanges(list) >= maxExchangesPerRound })
+	// The answer can carry the description of other, so the pinged member has an ID that stays unknown.
+	member := other.GetSelf()
+	member.ID++
+	list.Ping(&member)
+	if count := countExchanges(list); count <= maxExchangesPerRound {
+		t.Errorf("%d exchanges, expected one besides the %d with the seeds", count, maxExchangesPerRound)
 	}
 }
