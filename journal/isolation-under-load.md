@@ -44,7 +44,8 @@ Indirect probes wait until the sample is as clearly silent, or complete. Figures
 - **A proof is never a sample.** Our first design let a passed sample answer a prober. If neither side has a majority, one in ten samples passes on each, and both sides would evict.
   A probed relay therefore pings the whole region, unless its own survey just has. Concurrent calls share those pings.
 - **A relay that starts in a partition** knows only five registered relays of the other side, which its own side would outvote. Until gossip has met one of them, only they count.
-- **A returning relay** gets answers from the whole region, and exchanges state with at most three of them at a time.
+  It does not register until then: its first survey knows only its own side, and in 3 of 8 simulated starts it took its own registration for the connected side.
+- **A returning relay** gets answers from the whole region, and exchanges state with at most three of them at a time. Its exchanges with silent seeds do not count towards those: with three such seeds, they delayed its return from 0.2 or 0.3 s to between 0.7 and 2.2 s, in three runs each.
 
 The price: with a third dead, every relay gets 100 pings a second until gossip removes the dead, which is about 1% of a core at the 55 µs that one cost in that run. A relay without a majority pings every silent relay five times a second.
 If more than half of a region dies or is cut off, each store still gets two probes per survey from each relay without a majority. A side of almost half needs up to three more rounds, and passes one survey in ten instead of one in 16.
