@@ -91,3 +91,7 @@ snapshot, and the leader's death cost 2 s of posts. The processes together kept 
 cannot tell the registry's delays from waiting for a core.
 
 In `liverelay dev`, a store takes 3.7 to 4.3% of a core, against 2.3 to 2.6% without a registry.
+
+One later run of the whole 10 minutes on a 32-core VM held 5,000 cues a second; [registry.md](../docs/registry.md) has its figures. The VM's steal time was about 110% of its busy time.
+**Redemptions were slower beside the cues:** 15.6 ms at p99 in the steady phase and 7.3 ms in the last, against 1.7 ms. The idle phase was short and came first, and all voters shared one disk, so the run does not say
+how much of that is steal time, the disk or the store's process.

@@ -16,7 +16,7 @@ for the whole run (seed 701, 2% steal).
 
 A show with a deadline keeps two roots, because its viewers have no time for a new pull across the backbone.
 
-**The price is a cold alternate.** With 20,000 shows, 46% of the resumes in small shows brought no media in their first round trip. A warm alternate for every show would double the feeds of most. It starts at 8 viewers
+**The price is a cold alternate.** In two runs with 20,000 shows, 46% and 21% of the resumes in small shows brought no media in their first round trip. A warm alternate for every show would double the feeds of most. It starts at 8 viewers
 on a relay, where it adds an eighth to their traffic.
 
 Each feed used to find out by itself that a relay was dead, with 120 ms for each dead candidate. A relay now shares that knowledge between its feeds for 15 s, and the next ranks take a suspect's role.

@@ -78,3 +78,84 @@ One valid run each, with 6 to 20% steal time. auction and fast-start ran without
 ## With routes and the registry, on 128 machines
 The question for this cluster: does anything still grow with the shows at 20,000 shows on 400 relays? One machine of 32 cores holds 2,000 shows on 28 relays, so it shows
 neither the hubs with 400 followers, nor a route table, a registry and an origin's sessions at ten times the size. 128 machines are the baseline's size, and the fewest whose generators keep up.
+
+Two runs of many-shows at `shows20000`, with the hosts all in one region, on 62 origins. **Both were `invalid`,** because generators on machines with much steal time lagged. No audit found a violation.
+
+| | 909628e, 10,000 shows | 6c580e27, seed 801 | 579d8652, seed 802 | Goal |
+|---|---|---|---|---|
+| Steal of the median machine, % | About 17 | 18 | 9 | |
+| First frame p50 / p99, all machines | 352 / never | 173 / 2,727 | 152 / 897 | |
+| The same, under 15% steal | 337 / never | 162 / 2,969 | 147 / **808** | p99 600 |
+| Impaired seconds, %: all; under 15% steal | 35 | 7.5; 6.9 | 2.1; 1.4 | 1.5 |
+| Viewers of dead relays who notice, %: all; under 15% steal | 99; 98 | 95; 94 | 18; 13 | |
+| Cores of all nodes | 332 | 135 | **105** | 150 |
+| Verdicts "isolated"; hosts that they evicted | | 61; 4,326 | 18; 1,697 | |
+
+**The first run broke at the fault, and not on the shows.** Half a second before it, the load tool asked most relays for their feeds, and each such query opened a stream to every node. Then a third of all
+isolation surveys met a dead relay and went to the five reference relays, which fell behind, and healthy origins evicted their hosts. [isolation-under-load](isolation-under-load.md) and
+[viewer-counts](viewer-counts.md) have the fixes. The two runs differ in both fixes and in their steal time, so neither gain is known by itself. A wrong guess: we first blamed count queries, of which the scenario makes none.
+
+The second run:
+
+| Where the time goes, ms | all machines | under 15% steal |
+|---|---|---|
+| Machines; taps; viewers of dead relays | 128; 32656; 1002 | 87; 22452; 733 |
+| Steal, %: half of the machines, 90%, last | 9.0, 35, 58 | 5.0, 12, 15 |
+| First frame: p50, p99 | 152, 897 | 147, 808 |
+| Its limit: p50, p99 | 73, 304 | 72, 304 |
+| A machine's own p99: half, 90%, last | 764, 1884, never | 745, 1418, never |
+| Its last first frame after the last tap: half, 90%, last | 109, never, never | 122, never, never |
+| Resume sent after a relay's death: p50, p99 | 343, 1195 | 344, 618 |
+| Admitted: p50, p99 | 464, 1894 | 462, 948 |
+| From sent to admitted, beyond the round trip: p50, p99 | 61, 446 | 59, 186 |
+| A machine's own p95 admission: half, 90%, last | 591, 995, never | 591, 841, never |
+| Viewers of dead relays who notice, % | 18 | 13 |
+| Cores: relays, gateways, stores; generator | 94, 7.79, 3.06; 91.6 | 63.4, 5.15, 1.01; 60 |
+| All nodes: cores; CPU-seconds | 105; 4718 | 69.5; 3129 |
+| Between regions, Mbit/s: media, control | 652, 8.85 | 492, 4.97 |
+| Control traffic of a relay, kB/s: mean, highest | 56.3, 348 | 55.9, 348 |
+| Control traffic of a gateway, kB/s: mean, highest | 34.4, 51.7 | 34.9, 51.7 |
+| Control traffic of a store, kB/s: mean, highest | 164, 785 | 321, 785 |
+| Dropped gossip messages | 90 | 73 |
+
+| One first frame, mean ms | pass | round trip | jitter, queue, lost requests | keyframe and retries | total | never served % | cold show % | no pass % | redirected or refused % | most common link |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Typical (p45 to p55), all machines | 3.2 | 73 | 30 | 45 | 151 | 0.0 | 69 | 0.0 | 0.0 | cell_good 45% |
+| Slowest 1%, all machines | 21 | 82 | 260 | 1510 | 1874 | 15 | 90 | 2.1 | 2.8 | cell_good 37% |
+| Typical (p45 to p55), under 15% steal | 2.5 | 66 | 27 | 50 | 146 | 0.0 | 73 | 0.0 | 0.0 | cell_good 49% |
+| Slowest 1%, under 15% steal | 4.4 | 90 | 116 | 1381 | 1592 | 13 | 95 | 0.9 | 0.4 | cell_good 38% |
+
+| % of the cores | relays computing | relays in the kernel | gateways | stores | generator | other | stolen | idle | relay threads waiting | disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Joins (0 to 10 s), all machines | 6.3 | 3.5 | 0.9 | 0.0 | 8.7 | 11 | 13 | 57 | 18 | 0.0 |
+| Joins (0 to 10 s), all machines without relays | 0.0 | 0.0 | 0.0 | 12 | 3.5 | 10 | 25 | 49 | 0.0 | 62 |
+| Joins (0 to 10 s), under 15% steal | 6.4 | 3.2 | 0.9 | 0.0 | 8.4 | 13 | 6.0 | 63 | 8.4 | 0.0 |
+| Joins (0 to 10 s), under 15% steal without relays | 0.0 | 0.0 | 0.0 | 12 | 2.0 | 11 | 0.9 | 74 | 0.0 | 43 |
+| relay_kill (28 to 31 s), all machines | 6.8 | 3.7 | 1.0 | 0.0 | 9.7 | 12 | 14 | 52 | 18 | 0.0 |
+| relay_kill (28 to 31 s), all machines without relays | 0.0 | 0.0 | 0.0 | 16 | 3.8 | 11 | 25 | 44 | 0.0 | 62 |
+| relay_kill (28 to 31 s), under 15% steal | 7.0 | 3.4 | 1.0 | 0.0 | 9.3 | 14 | 5.3 | 61 | 9.1 | 0.0 |
+| relay_kill (28 to 31 s), under 15% steal without relays | 0.0 | 0.0 | 0.0 | 20 | 3.1 | 14 | 8.7 | 54 | 0.0 | 56 |
+| Steady (15 to 28 s), all machines | 6.6 | 3.7 | 0.9 | 0.0 | 9.2 | 12 | 15 | 53 | 18 | 0.0 |
+| Steady (15 to 28 s), all machines without relays | 0.0 | 0.0 | 0.0 | 13 | 3.7 | 10.0 | 27 | 47 | 0.0 | 64 |
+| Steady (15 to 28 s), under 15% steal | 6.7 | 3.3 | 0.9 | 0.0 | 8.8 | 13 | 6.5 | 61 | 7.6 | 0.0 |
+| Steady (15 to 28 s), under 15% steal without relays | 0.0 | 0.0 | 0.0 | 12 | 2.5 | 11 | 10 | 65 | 0.0 | 52 |
+
+| Why the last were last | taps | first frame p99 | % of the slowest 1% | stolen % | idle % | relay threads waiting % | generator lag p99 | nodes hit by faults |
+|---|---|---|---|---|---|---|---|---|
+| machine 70 | 294 | 2289 | 13 | 56 | 13 | 142 | 174 | 0 |
+| machine 6 | 219 | never | 8.9 | 43 | 20 | 125 | 66.8 | 1 |
+| machine 107 | 245 | 2778 | 6.7 | 54 | 27 | 45 | 147 | 0 |
+| machine 118 | 307 | 5613 | 3.1 | 30 | 25 | 43 | 8.75 | 0 |
+| machine 98 | 226 | 5978 | 2.4 | 51 | 17 | 104 | 37.8 | 0 |
+
+**Why the last were last.** Machines are 53% idle, so the tail is no lack of cores. 95% of the slowest first frames on quiet machines hit a cold show, and spent 1,381 of their 1,592 ms waiting for the keyframe. p99 was the same before and
+after the fault (809 and 813 ms). The likely cause is an origin or root on a slow machine, which a viewer's own quiet machine does not avoid: all 18 verdicts "isolated" came from six machines, which are among the eight whose generators lagged most.
+The record does not name a tap's origin, so that is unproven.
+
+**What grows with the shows.** A gateway with 20,000 routes took 0.06 cores. An origin took 0.7 cores for 320 thin shows in the first run, of which 79% was in its shards and 21% in system calls: that is the cost of packets, and not of the control plane.
+On one 32-core VM, a relay that carries no show cost the same at 200 and at 4,000 steady shows, over 30 s in two alternating runs each:
+
+| Shows | Share of a core, % | Gossip and RPC sent, bytes/s | Resident, MiB |
+|---|---|---|---|
+| 200 | 2.19, 2.11 | 3,569, 3,593 | 50, 50 |
+| 4,000 | 2.10, 2.15 | 4,004, 3,559 | 52, 52 |
