@@ -64,7 +64,13 @@ func TestSessionsOfEveryKindOutlastAKeyReplacementAndNotTheRemoval(t *testing.T)
 	waitForSessionCount := func(query string, expected int) {
 		t.Helper()
 		waitUntil(t, func() error {
-			if sessions := c.callAdmin(http.MethodGet, "/v1/sessions"+query, nil).Sessions; len(sessions) != expected {
+			sessions, clientCount := c.callAdmin(http.MethodGet, "/v1/sessions"+query, nil).Sessions, 0
+			for _, session := range sessions {
+				if session.Kind != "relay" { // That link exists if the drained relay is the origin.
+					clientCount++
+				}
+			}
+			if clientCount != expected {
 				return fmt.Errorf("sessions = %+v, expected %d", sessions, expected)
 			}
 			return nil
