@@ -95,3 +95,7 @@ In `liverelay dev`, a store takes 3.7 to 4.3% of a core, against 2.3 to 2.6% wit
 One later run of the whole 10 minutes on a 32-core VM held 5,000 cues a second; [registry.md](../docs/registry.md) has its figures. The VM's steal time was about 110% of its busy time.
 **Redemptions were slower beside the cues:** 15.6 ms at p99 in the steady phase and 7.3 ms in the last, against 1.7 ms. The idle phase was short and came first, and all voters shared one disk, so the run does not say
 how much of that is steal time, the disk or the store's process.
+
+## Split votes
+After the loss of a region with two of five voters, the other three must all agree. In 13 of 1,200 simulated partitions, the backend then had no event within 10 s, because each split vote cost another election timeout of 1 to 2 s.
+Now the candidate with the better log, or else the lower ID, campaigns again as soon as it sees its rival's request: 0 of 1,200. A fixed shorter delay was the other option, but it never ends on a path that is slower than that delay.

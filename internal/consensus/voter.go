@@ -143,9 +143,22 @@ func (v *voter) handleMessage(message *raftpb.Message) {
 	case v.node == nil || !v.isAdmissible(message):
 	case message.GetType() == raftpb.MsgSnap:
 		v.handleSnapshotOffer(message)
+	case v.outranksRival(message):
+		_ = v.node.Campaign() // Never fails for a candidate.
 	default:
 		_ = v.node.Step(message) // Fails only for messages that no voter sends.
 	}
+}
+
+// outranksRival reports whether message is another candidate's request for a vote in this candidate's term, and this one has
+// the better log or else the lower ID. It then campaigns again at once, because a split vote would cost an election timeout.
+func (v *voter) outranksRival(message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgVote {
+		return false
+	}
+	status, rivalLast := v.node.BasicStatus(), position{message.GetLogTerm(), message.GetIndex()}
+	return status.RaftState == raft.StateCandidate && status.GetTerm() == message.GetTerm() &&
+		cmp.Or(v.last.compare(rivalLast), cmp.Compare(message.GetFrom(), v.id)) > 0
 }
 
 // deliverMessages takes the responses of the storage or the applier. Any goroutine may call it.
