@@ -76,6 +76,9 @@ Segments of exactly 1 s that need not start with a keyframe are plain HLS, and m
 Discontinuities would break that, because their count depends on when a server started. So the live timeline has none, and a second without video repeats the GOP so far in a few ticks. The same lead-in starts another rendition
 in the middle of a GOP, and repairs the decoder's state after frames that came too late.
 
+Chromium's built-in player starts three segments before the end, and reports `DEMUXER_ERROR_COULD_NOT_PARSE` if the next keyframe is too far from there: at 16 of 16 joins with a GOP of 10 s, and at some with one of 2 s. A lead-in in every segment would about double the video's bitrate at a GOP of 2 s.
+So a media element's playlist URL has `join`, and the segments up to that number are copies with a lead-in, of which a player fetches one or two. Other players do not get them, because ffmpeg would copy the repeated frames.
+
 A test of wrong clocks found that an origin 2 s behind its predecessor put its frames into seconds that were already published, which stalled the playlist for 2 s. A new generation is now moved past the last published second.
 
 For a CDN, we rejected media playlists at a shared signed URL: a revoked viewer would keep watching. Playlists need the token, and segments, which are nearly all of the bytes, are shared.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/egress/packager"
 	"github.com/liverelay/liverelay/internal/egress/recording"
 	"github.com/liverelay/liverelay/internal/media"
 )
@@ -27,11 +28,18 @@ const deletionTimeout = time.Minute
 
 // showRequest is the request of every path, which reads the fields that it needs.
 type showRequest struct {
-	Show        string      `json:"show"`
-	Track       media.Track `json:"track,omitempty"`
-	Number      int64       `json:"number,omitempty"`
-	Width       int         `json:"width,omitempty"`
-	RecordingID string      `json:"recording_id,omitempty"`
+	Show          string      `json:"show"`
+	Track         media.Track `json:"track,omitempty"`
+	Number        int64       `json:"number,omitempty"`
+	IsIndependent bool        `json:"is_independent,omitempty"`
+	Width         int         `json:"width,omitempty"`
+	RecordingID   string      `json:"recording_id,omitempty"`
+}
+
+type variantsResponse struct {
+	Variants []packager.Variant `json:"variants"`
+	// JoinNumber is the last segment at which a player that gets Variants now may start.
+	JoinNumber int64 `json:"join_number"`
 }
 
 type thumbnailResponse struct {

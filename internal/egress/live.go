@@ -31,14 +31,14 @@ const (
 
 // liveCaches make the primary's work independent of the number of viewers.
 type liveCaches struct {
-	fetchedVariants                                  *cache.Cache[showRequest, []packager.Variant]
+	fetchedVariants                                  *cache.Cache[showRequest, variantsResponse]
 	fetchedThumbnails                                *cache.Cache[showRequest, thumbnailResponse]
 	fetchedPlaylists, fetchedSegments, builtSegments *cache.Cache[showRequest, []byte]
 }
 
 func newLiveCaches() liveCaches {
 	return liveCaches{
-		fetchedVariants:   cache.New[showRequest](answerCacheSize, answerLifetime, func([]packager.Variant) int { return 0 }),
+		fetchedVariants:   cache.New[showRequest](answerCacheSize, answerLifetime, func(variantsResponse) int { return 0 }),
 		fetchedThumbnails: cache.New[showRequest](answerCacheSize, answerLifetime, func(r thumbnailResponse) int { return cap(r.JPEG) }),
 		fetchedPlaylists:  cache.NewForBytes[showRequest](answerCacheSize, answerLifetime),
 		fetchedSegments:   cache.NewForBytes[showRequest](segmentCacheSize, segmentLifetime),
@@ -71,11 +71,11 @@ func (s *Server) buildThumbnail(ctx context.Context, request showRequest) (respo
 }
 
 func (s *Server) serveLiveVariants(writer http.ResponseWriter, request *http.Request, show string) error {
-	variants, err := fetchCached(request.Context(), s.options.Client, s.fetchedVariants, variantsPath, showRequest{Show: show})
+	response, err := fetchCached(request.Context(), s.options.Client, s.fetchedVariants, variantsPath, showRequest{Show: show})
 	if err != nil {
 		return err
 	}
-	return writeVariants(writer, variants, copyQuery(request, "token"))
+	return writeVariants(writer, response.Variants, addJoinParameter(request, copyQuery(request, "token"), response.JoinNumber))
 }
 
 func writeVariants(writer http.ResponseWriter, variants []packager.Variant, query string) error {
@@ -86,12 +86,12 @@ func writeVariants(writer http.ResponseWriter, variants []packager.Variant, quer
 	return err
 }
 
-func (s *Server) listLiveVariants(ctx context.Context, request showRequest) ([]packager.Variant, error) {
+func (s *Server) listLiveVariants(ctx context.Context, request showRequest) (variantsResponse, error) {
 	session, err := s.hub.OpenSession(ctx, request.Show)
 	if err != nil {
-		return nil, err
+		return variantsResponse{}, err
 	}
-	return session.ListVariants(), nil
+	return variantsResponse{Variants: session.ListVariants(), JoinNumber: session.FindJoinNumber()}, nil
 }
 
 func (s *Server) serveLivePlaylist(writer http.ResponseWriter, request *http.Request, show string) error {
@@ -99,9 +99,13 @@ func (s *Server) serveLivePlaylist(writer http.ResponseWriter, request *http.Req
 	if err != nil {
 		return err
 	}
+	joinNumber, err := parseJoinNumber(request)
+	if err != nil {
+		return err
+	}
 	playlist, err := fetchCached(request.Context(), s.options.Client, s.fetchedPlaylists, playlistPath, showRequest{Show: show, Track: track})
 	if err == nil {
-		writeBody(writer, playlistType, playlist)
+		writeBody(writer, playlistType, markIndependentSegments(playlist, joinNumber))
 	}
 	return err
 }
@@ -128,7 +132,8 @@ func signSegment(key []byte, show, name string) string {
 }
 
 func (s *Server) serveLiveSegment(writer http.ResponseWriter, request *http.Request, show string) error {
-	name, fetched := request.PathValue("segment"), showRequest{Show: show}
+	name, isIndependent := strings.CutPrefix(request.PathValue("segment"), independentPrefix)
+	fetched := showRequest{Show: show, IsIndependent: isIndependent}
 	isSigned := slices.ContainsFunc(s.options.GetSigningKeys(), func(key []byte) bool {
 		return hmac.Equal([]byte(signSegment(key, show, name)), []byte(request.PathValue("signature")))
 	})
@@ -149,6 +154,7 @@ func (s *Server) buildLiveSegment(ctx context.Context, request showRequest) ([]b
 		if err != nil {
 			return nil, err
 		}
+		segment.IsIndependent = segment.IsIndependent || request.IsIndependent
 		return packager.BuildSegment(ctx, s.encoder, read, segment)
 	})
 }

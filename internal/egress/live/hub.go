@@ -159,6 +159,14 @@ func (s *Session) ListVariants() []packager.Variant {
 	return s.channel.listVariants()
 }
 
+// FindJoinNumber returns the last segment at which a player may start that fetches its first playlist within
+// SegmentDuration. That playlist has at most one more segment.
+func (s *Session) FindJoinNumber() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.channel.findNextNumber() + 1 - minSegmentCount
+}
+
 // BuildPlaylist returns the playlist of a variant, without URIs. track is at most media.LastVideoTrack.
 func (s *Session) BuildPlaylist(track media.Track) packager.MediaPlaylist {
 	s.mutex.Lock()
