@@ -38,6 +38,24 @@ One shared VM, whose steal time is given as a share of the busy time.
 | 710 | 21% | Passes. First frame p99 684 ms; 541 CPU-seconds. | |
 | 711 | 55% | Invalid | |
 
+## Against 909628e, alternating
+Each row is one machine of 32 cores. CPU-seconds are those of all surviving nodes, from their start.
+
+| Seed | 909628e | This design | Its steal, % of the busy time |
+|---|---|---|---|
+| 811 (df68ece8) | Did not start | Invalid, collapsed; 751 | 77 |
+| 812 | Invalid, collapsed; 1,098 | Invalid; first frame p99 2,196 ms; 594 | 68 |
+| 813 | Invalid, collapsed; 1,003 | Invalid; 509 ms; 555 | 39 |
+| 831 (7691cb3c) | Invalid, collapsed; 1,206 | Invalid: the generator stalled for 2 s at the fault; 491 | 29 |
+| 832 | Fails; 843 ms; 877 | Passes; 407 ms; 494 | 18 |
+| 833 | Invalid, collapsed; 1,246 | Invalid: collapsed while 41% of the cores were stolen, and then recovered; 668 | 25 |
+| 841 (729a0cc5) | Invalid, collapsed; 1,387 | **Passes; 415 ms; 435** | 0.1 |
+| 842 | Fails; 1,082 | **Passes; 368 ms; 437** | 0.1 |
+| 843 | Fails; 9,608 ms; 1,079 | **Passes; 394 ms; 445** | 0.1 |
+
+Seed 822 ran alone, with a profile, and collapsed with 40% of the cores stolen at the fault. On the quiet machine the ratio is 0.40, but 909628e's figure includes its overload. In its healthiest run, the ratio is 0.56.
+The generator stalled near the fault in several runs. Its garbage collection is a suspect that we have not tested.
+
 **The scenario's recovery limit holds only while its hosts stay on the origin-only relay,** which its fault does not kill. A killed origin costs its viewers the host's timeout of 1 s and its reconnection.
 
 ## Admission of hosts
