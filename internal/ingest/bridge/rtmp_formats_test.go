@@ -127,6 +127,9 @@ func readRTMPChunks(t *testing.T, chunks []byte) (times []time.Duration, err err
 		if client.Initialize(t.Context()) == nil {
 			defer client.Close()
 			_, _ = client.NetConn().Write(chunks) // The times show a failure.
+			// A close with an unread answer would reset the connection.
+			_ = client.NetConn().(*net.TCPConn).CloseWrite()
+			_, _ = io.Copy(io.Discard, client.NetConn())
 		}
 	})
 	err = host(func(next packet) error {
