@@ -36,7 +36,8 @@ CONCURRENT_PACKAGES := ./client ./internal/media ./internal/webrtc/peer \
 	$(patsubst %,./internal/loadtest/%,emulator nodenet proxy)
 SIMULATED_LOG_TESTS = $(shell sed -n 's/^func \(Test[A-Za-z0-9]*\).*/\1/p' internal/cluster/replicated/simulat*_test.go | paste -s -d '|' -)
 race-real-time:
-	go test -race $$(go list $(CONCURRENT_PACKAGES) | grep -v -E '/(admin|cascade|isolation|recorder|relay|relaylink|replicated|route|storesim)$$')
+	go test -race $$(go list $(CONCURRENT_PACKAGES) | grep -v -E '/(admin|bridge|cascade|isolation|recorder|relay|relaylink|replicated|route|storesim)$$')
+	go test -race -parallel 6 ./internal/ingest/bridge # Each test runs several ffmpeg processes in real time.
 	go test -race -skip '^($(SIMULATED_LOG_TESTS))$$' ./internal/cluster/replicated
 	GOFLAGS=-race go test -count 1 -run TestFaultScenarioKeepsEverySafetyPromise ./e2e
 
