@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"time"
+
 	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/relay/admission"
@@ -17,6 +19,7 @@ func (r *Relay) publishLoad() {
 	load := membership.Load{
 		ViewerCount: r.viewerCount(), PublisherCount: r.group.Admission.Slots(admission.RoleHost).UsedCount(),
 		PublisherCapacity: r.group.Admission.UpdatePublisherCapacity(r.measureCPUShare()), Availability: r.group.Admission.Availability(),
+		Lag: r.group.Lag.GetLag(time.Now()),
 	}
 	r.members.UpdateSelf(func(self *membership.Member) { self.Load = load })
 }
@@ -30,6 +33,8 @@ func (r *Relay) registerAvailabilityMetrics(factory metric.Factory) {
 		})
 	factory.AddGaugeFunc("liverelay_spare_capacity", "Further viewers that the relay invites.",
 		func() float64 { return float64(controller.SpareCapacity()) })
+	factory.AddGaugeFunc("liverelay_lag_seconds", "The mean delay of a request by the recent pauses of the relay's process.",
+		func() float64 { return r.members.GetSelf().Lag.Seconds() })
 	factory.AddGaugeFunc("liverelay_publisher_capacity", "The number of publishers from which the relay refuses new ones.",
 		func() float64 { return float64(r.members.GetSelf().PublisherCapacity) })
 	factory.AddGaugeFunc("liverelay_utilization_ratio",

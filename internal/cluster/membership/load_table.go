@@ -33,6 +33,8 @@ const (
 	// fieldAvailability has the state, the reason, and the measured capacity as a varint.
 	fieldAvailability
 	fieldCutOffShows
+	// fieldLag is in milliseconds.
+	fieldLag
 	loadFieldCount
 )
 
@@ -74,7 +76,7 @@ func (t *LoadTable) SetLoad(load Load) (hasChanged bool) {
 	}
 	for field, value := range [loadFieldCount]string{
 		encodeCount(load.ViewerCount), encodeCount(load.PublisherCount), encodeCount(load.PublisherCapacity),
-		encodedAvailability, string(load.Availability.CutOffShows),
+		encodedAvailability, string(load.Availability.CutOffShows), encodeCount(int(load.Lag.Milliseconds())),
 	} {
 		if entry := &t.members[t.selfID][field]; entry.value != value {
 			*entry, hasChanged = loadEntry{entry.version + 1, value, loadRoundCount}, true
@@ -107,6 +109,7 @@ func (t *LoadTable) ApplyCounts(snapshot *Snapshot) *Snapshot {
 		load := Load{
 			ViewerCount: decodeCount(entries[fieldViewerCount].value), PublisherCount: decodeCount(entries[fieldPublisherCount].value),
 			PublisherCapacity: decodeCount(entries[fieldPublisherCapacity].value),
+			Lag:               time.Duration(decodeCount(entries[fieldLag].value)) * time.Millisecond,
 		}
 		if value := entries[fieldAvailability].value; len(value) >= 2 {
 			load.Availability = availability.Value{
@@ -117,7 +120,22 @@ func (t *LoadTable) ApplyCounts(snapshot *Snapshot) *Snapshot {
 		load.Availability.CutOffShows = availability.ShowSet(entries[fieldCutOffShows].value)
 		members[index].Load = load
 	}
+	markSlowRelays(members)
 	return &Snapshot{Members: members, TopologyVersion: snapshot.TopologyVersion}
+}
+
+// markSlowRelays sets IsSlow of all members.
+func markSlowRelays(members []Member) {
+	lags := make([]time.Duration, 0, len(members))
+	for index := range members {
+		if members[index].IsServingRelay() {
+			lags = append(lags, members[index].Lag)
+		}
+	}
+	slowLag := availability.ComputeSlowLag(lags)
+	for index := range members {
+		members[index].IsSlow = members[index].Lag >= slowLag
+	}
 }
 
 // TakeRound returns the payloads of one round: none if no entry has changed recently.

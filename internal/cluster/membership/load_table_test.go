@@ -2,7 +2,9 @@ package membership
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/ids"
@@ -66,4 +68,26 @@ func FuzzLoadPayload(f *testing.F) {
 			t.Errorf("load = %+v", member.Load)
 		}
 	})
+}
+
+func TestRelayIsSlowWhileFewOthersLag(t *testing.T) {
+	members, table := make([]Member, 3), NewLoadTable(1)
+	for index := range members {
+		members[index] = Member{ID: ids.RelayID(index + 1), Role: RoleRelay, MediaAddresses: make([]netip.AddrPort, 1)}
+		table.AddMember(members[index].ID)
+	}
+	for _, step := range []struct {
+		laggingID ids.RelayID
+		expected  []bool
+	}{{2, []bool{false, true, false}}, {3, []bool{false, false, false}}} {
+		sender := NewLoadTable(step.laggingID)
+		sender.SetLoad(Load{Lag: 64 * time.Millisecond})
+		table.MergePayload(sender.TakeRound()[0])
+		members = table.ApplyCounts(NewSnapshot(members, 1)).Members
+		for index, member := range members {
+			if member.IsSlow != step.expected[index] {
+				t.Errorf("after relay %d lags: IsSlow of relay %d = %v, expected %v", step.laggingID, member.ID, member.IsSlow, step.expected[index])
+			}
+		}
+	}
 }

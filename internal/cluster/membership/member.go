@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/hashicorp/memberlist"
 
@@ -55,6 +56,9 @@ type Member struct {
 	Draining   bool `json:"draining,omitempty"`
 	// Isolated marks a relay that has found itself cut off from its region.
 	Isolated bool `json:"isolated,omitempty"`
+	// IsSlow marks a relay whose Lag is far above that of its region. A LoadTable derives it for each Snapshot, without a
+	// new TopologyVersion. The other relays may lack capacity, so a slow relay is tried late, and never excluded.
+	IsSlow bool `json:"-"`
 	// Fingerprint is a prefix of the SDP fingerprint of the relay's WebRTC certificate. It differs between processes.
 	Fingerprint string `json:"fingerprint,omitempty"`
 }
@@ -65,6 +69,8 @@ type Load struct {
 	// PublisherCapacity is the number of publishers from which a relay refuses new ones.
 	PublisherCapacity int
 	Availability      availability.Value
+	// Lag is the result of the relay's availability.LagMeter.
+	Lag time.Duration
 }
 
 // IsActiveRelay reports whether the member is a relay that takes new sessions.

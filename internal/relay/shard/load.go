@@ -57,6 +57,7 @@ func (s *Shard) controlLoad(now time.Time) {
 	isSaturated := float64(busyDuration) > saturatedBusyShare*float64(now.Sub(state.intervalEndTime))
 	state.busyDuration += busyDuration
 	state.intervalEndTime, state.pause = now, pause
+	s.group.Lag.RecordPause(now, pause)
 
 	duration := now.Sub(state.sampleTime)
 	if isSaturated || state.hasLimits || pause >= MaintenanceInterval || duration >= calmSampleInterval {

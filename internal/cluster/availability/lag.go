@@ -1,0 +1,100 @@
+package availability
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A relay's lag is the mean time for which its pauses delay a request that arrives at a random instant. A pause is any
+// time in which a shard has work and does not run: throttling, stolen time, or a wait for a core.
+// journal/slow-machines.md has the measurements behind these values.
+const (
+	lagBucketDuration = 100 * time.Millisecond
+	lagBucketCount    = 30
+	// The window's longest pauses count only as long as the pause of rank minPauseCount. One suspension of the process,
+	// or two, does not predict another.
+	minPauseCount = 3
+	// lagHalfLife lets a result outlast its pauses, which often end only because the relay is avoided.
+	lagHalfLife = 5 * time.Second
+	// Results are powers of two milliseconds from minReportedLag to maxReportedLag, so they rarely change.
+	minReportedLag = 4 * time.Millisecond
+	maxReportedLag = 256 * time.Millisecond
+
+	// minSlowLag equals a pause of 57 ms in every 100 ms, or of 180 ms in every second.
+	minSlowLag = 16 * time.Millisecond
+	// slowLagRatio is two steps of the results, so that rounding separates no relays with equal pauses.
+	slowLagRatio = 4
+)
+
+// LagMeter measures a relay's lag. It is safe for concurrent use, and the zero value is ready to use.
+type LagMeter struct {
+	mutex     sync.Mutex
+	startTime time.Time
+	// pauses holds the longest pause that has ended in each bucket, up to bucket number latestBucket. All shards report
+	// a pause of the process, and it counts once.
+	pauses       [lagBucketCount]time.Duration
+	latestBucket int
+	peakLag      time.Duration
+	peakTime     time.Time
+}
+
+// RecordPause records a pause that has ended at about now.
+func (m *LagMeter) RecordPause(now time.Time, pause time.Duration) {
+	if pause < minReportedLag {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.startTime.IsZero() {
+		m.startTime = now
+	}
+	bucket := max(int(now.Sub(m.startTime)/lagBucketDuration), m.latestBucket)
+	for expired := max(m.latestBucket, bucket-lagBucketCount) + 1; expired <= bucket; expired++ {
+		m.pauses[expired%lagBucketCount] = 0
+	}
+	m.latestBucket = bucket
+	m.pauses[bucket%lagBucketCount] = max(m.pauses[bucket%lagBucketCount], pause)
+	if lag := min(m.computeWindowLag(), maxReportedLag); lag >= m.computeDecayedPeak(now) {
+		m.peakLag, m.peakTime = lag, now
+	}
+}
+
+// computeWindowLag uses that a pause of length p delays the requests of p seconds by p/2 on average.
+func (m *LagMeter) computeWindowLag() time.Duration {
+	sorted := m.pauses
+	slices.Sort(sorted[:])
+	delaySum := 0.0
+	for _, pause := range sorted {
+		length := float64(min(pause, sorted[lagBucketCount-minPauseCount]))
+		delaySum += length * length / 2
+	}
+	return time.Duration(delaySum / float64(lagBucketCount*lagBucketDuration))
+}
+
+func (m *LagMeter) computeDecayedPeak(now time.Time) time.Duration {
+	return time.Duration(float64(m.peakLag) * math.Exp2(-float64(max(now.Sub(m.peakTime), 0))/float64(lagHalfLife)))
+}
+
+// GetLag returns the recent lag, rounded down to a power of two milliseconds, or 0 below minReportedLag.
+func (m *LagMeter) GetLag(now time.Time) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	lag := m.computeDecayedPeak(now)
+	if lag < minReportedLag {
+		return 0
+	}
+	return time.Millisecond << (bits.Len64(uint64(lag.Milliseconds())) - 1)
+}
+
+// ComputeSlowLag returns the lag from which a relay is slow, in a region whose serving relays have lags. At most half of
+// those reach it. It sorts lags.
+func ComputeSlowLag(lags []time.Duration) time.Duration {
+	if len(lags) == 0 {
+		return minSlowLag
+	}
+	slices.Sort(lags)
+	return max(minSlowLag, slowLagRatio*lags[(len(lags)-1)/2])
+}
