@@ -32,10 +32,21 @@ func (g *gateway) serveBootstrap(writer http.ResponseWriter, _ *http.Request) {
 	rpc.WriteJSON(writer, http.StatusOK, control.Bootstrap{Version: control.Version, RootKeys: g.Keyring.GetRootKeys(), Regions: regions})
 }
 
+// listLiveEntries takes a relay from each zone in turn.
 func (g *gateway) listLiveEntries() (entries []string) {
+	var relays []*membership.Member
 	for _, member := range g.GetMembers() {
-		if member.Role == membership.RoleRelay && !member.OriginOnly && !member.Draining && len(entries) < maxDefaultEntryCount {
-			for _, address := range member.MediaAddresses {
+		if member.Role == membership.RoleRelay && !member.OriginOnly && !member.Draining {
+			relays = append(relays, &member)
+		}
+	}
+	roundEnd := 0
+	for index := range relays {
+		if len(entries) < maxDefaultEntryCount {
+			if index == roundEnd {
+				roundEnd += membership.SpreadZones(relays[index:])
+			}
+			for _, address := range relays[index].MediaAddresses {
 				entries = append(entries, address.String())
 			}
 		}

@@ -203,9 +203,12 @@ func (e *endpoint) pickRelays(
 	relays, unreachable := partitionRelays(relays, e.IsUnreachable)
 	relays = e.failures.moveFailedLast(relays, avoidedRelays...)
 	if e.protocol == signaling.WHIP && creation.Standby {
-		// The primary feed is at the first origin, and a standby must not fail with it.
+		// The primary feed is at the first origin, and a standby must not fail with it or with its zone.
 		if count := e.countWorkingRelays(relays, avoidedRelays); count > 1 {
-			relays = slices.Concat(relays[1:count], relays[:1], relays[count:])
+			otherZones, sameZone := partitionRelays(relays[1:count], func(id ids.RelayID) bool {
+				return slices.ContainsFunc(relays, func(relay membership.Member) bool { return relay.ID == id && relay.Zone == relays[0].Zone })
+			})
+			relays = slices.Concat(otherZones, sameZone, relays[:1], relays[count:])
 		}
 	}
 	return append(relays, unreachable...)

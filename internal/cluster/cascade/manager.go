@@ -79,6 +79,7 @@ type Manager struct {
 	members Membership
 	network network
 	self    route.NodeID
+	zone    string
 	// isLeaf means that this node forwards only the shows of its own publishers.
 	isLeaf       bool
 	balancer     *placement.Balancer
@@ -124,8 +125,9 @@ func newManager(options Options, network network) *Manager {
 	}
 	m := &Manager{
 		options: options, members: options.Members, network: network,
-		self: route.NodeID{Region: self.Region, Relay: self.ID}, isLeaf: self.OriginOnly || self.Role != membership.RoleRelay,
-		feeds: map[feedKey]*feedState{}, heartbeatFeeds: map[*feedState]struct{}{},
+		self: route.NodeID{Region: self.Region, Relay: self.ID}, zone: self.Zone,
+		isLeaf: self.OriginOnly || self.Role != membership.RoleRelay,
+		feeds:  map[feedKey]*feedState{}, heartbeatFeeds: map[*feedState]struct{}{},
 		searchBudget: rate.NewLimiter(searchRate, searchBurst),
 	}
 	m.cutOffShows.Store(new(availability.ShowSet))

@@ -94,16 +94,16 @@ type node struct {
 	loadsChanged bool
 }
 
-// runFleet calls test with regions of the given sizes, in virtual time.
-func runFleet(t *testing.T, fanOut int, regionSizes []int, test func(t *testing.T, f *fleet)) {
+// runFleet calls test with regions of the given sizes, in virtual time. Their relays are in each of zones in turn.
+func runFleet(t *testing.T, fanOut int, regionSizes []int, test func(t *testing.T, f *fleet), zones ...string) {
 	t.Helper()
 	keyring := authtest.New(t).Keyring
-	runFleetWithKeyring(t, func() *auth.Keyring { return keyring }, fanOut, regionSizes, test)
+	runFleetWithKeyring(t, func() *auth.Keyring { return keyring }, fanOut, regionSizes, test, zones...)
 }
 
 // runFleetWithKeyring calls loadKeyring in virtual time.
 func runFleetWithKeyring(
-	t *testing.T, loadKeyring func() *auth.Keyring, fanOut int, regionSizes []int, test func(t *testing.T, f *fleet),
+	t *testing.T, loadKeyring func() *auth.Keyring, fanOut int, regionSizes []int, test func(t *testing.T, f *fleet), zones ...string,
 ) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
@@ -113,6 +113,9 @@ func runFleetWithKeyring(
 		f.regions = make([][]*node, len(regionSizes))
 		for regionIndex, size := range regionSizes {
 			members := makeMembers(regionIndex, size)
+			for index := range min(len(zones), 1) * size {
+				members[index].Zone = zones[index%len(zones)]
+			}
 			snapshot := membership.NewSnapshot(slices.Clone(members), 1)
 			for _, member := range members {
 				f.regions[regionIndex] = append(f.regions[regionIndex], f.startNode(member, snapshot))

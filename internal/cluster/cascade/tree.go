@@ -56,10 +56,20 @@ type candidate struct {
 	isShortcut bool
 }
 
-// treePosition is the place of self in the tree of a route, as self sees it.
+// candidateList has each relay once.
+type candidateList []candidate
+
+func (l *candidateList) add(added candidate) {
+	if !slices.ContainsFunc(*l, func(other candidate) bool { return other.Node == added.Node }) {
+		*l = append(*l, added)
+	}
+}
+
+// treePosition is the position of self in the tree of a route, as self sees it.
 type treePosition struct {
 	route *route.Route
 	self  route.NodeID
+	zone  string
 	// isLeaf means that self is in no other relay's ranking, so at the rank of its score it would be a further root.
 	isLeaf   bool
 	members  []membership.Member
@@ -68,58 +78,30 @@ type treePosition struct {
 	kind     treeKind
 }
 
-// listCandidates returns the parents of self in order of preference.
-//
-// The region's relays, by descending score, fill the levels of a tree, and each level is fanOut times
-// as wide as the one before. The first candidate is the parent in that tree. The second is another
-// relay of the parent's level, below another root. The region's highest ranks and the origin follow.
-// A small show has its root, or the origin in that one's region, before all of them.
-func (p *treePosition) listCandidates() (candidates []candidate) {
+// listCandidates returns the parents of self in order of preference: those in the tree, then the region's highest ranks,
+// then the origin.
+func (p *treePosition) listCandidates() (candidates candidateList) {
 	source := p.route.Origin
 	isOriginRegion := p.self.Region == source.Region
-	hash := rendezvous.HashShow(p.route.Show)
+	hash, zoneCount := rendezvous.HashShow(p.route.Show), membership.CountZones(p.members)
 	isRanked := func(member *membership.Member) bool {
 		return member.IsServingRelay() && identifyRelay(member) != source.NodeID
 	}
 	ownScore := hash.Score(p.self.Relay)
-	higher := hash.RankMembers(p.members, rendezvous.AllRanks, func(member *membership.Member) bool {
+	higher := hash.RankAcrossZones(p.members, rendezvous.AllRanks, zoneCount, func(member *membership.Member) bool {
 		return (p.isLeaf || hash.Score(member.ID) > ownScore) && isRanked(member)
 	})
-	rank := len(higher)
 
-	originCandidate := candidate{Node: source.NodeID, Name: source.Name, Address: source.BackboneAddress, isOnlyParent: rank == 0}
-	levelSize := remoteRootCount
+	originCandidate := candidate{Node: source.NodeID, Name: source.Name, Address: source.BackboneAddress, isOnlyParent: len(higher) == 0}
 	if isOriginRegion {
-		originCandidate.Address, levelSize = source.MediaAddress, p.fanOut
-	} else if rank > 0 && (p.isLeaf || p.kind == treeSmall) {
-		levelSize = min(levelSize, rank)
+		originCandidate.Address = source.MediaAddress
 	}
-	addCandidate := func(added candidate) {
-		if !slices.ContainsFunc(candidates, func(other candidate) bool { return other.Node == added.Node }) {
-			candidates = append(candidates, added)
-		}
-	}
-	makeLocalCandidate := func(member *membership.Member) candidate { return makeCandidate(member, member.PickInternalAddress()) }
-	if rank < levelSize {
-		addCandidate(originCandidate)
-	} else {
-		first, second := findTreeParents(rank, levelSize, p.fanOut)
-		if p.kind != treeLarge && (isOriginRegion || first != 0) {
-			shortcut := originCandidate
-			if !isOriginRegion {
-				shortcut = makeLocalCandidate(higher[0])
-			}
-			shortcut.isShortcut = rank >= fallbackRankCount
-			addCandidate(shortcut)
-		}
-		addCandidate(makeLocalCandidate(higher[first]))
-		addCandidate(makeLocalCandidate(higher[second]))
-	}
+	candidates = p.selectLevels(higher, zoneCount).listParents(p, originCandidate)
 	answeringCount := 0
 	for _, member := range higher {
 		if answeringCount < fallbackRankCount && !p.suspects.contains(member.ID) {
 			answeringCount++
-			addCandidate(makeLocalCandidate(member))
+			candidates.add(makeLocalCandidate(member))
 		}
 	}
 	if answeringCount == fallbackRankCount && !p.isLeaf {
@@ -127,10 +109,10 @@ func (p *treePosition) listCandidates() (candidates []candidate) {
 	} else if answeringCount > 0 && !isOriginRegion {
 		originCandidate.minSilence = originFallbackDelay
 	}
-	addCandidate(originCandidate)
-	if rank == 0 && !isOriginRegion {
+	candidates.add(originCandidate)
+	if len(higher) == 0 && !isOriginRegion {
 		// The second root's own feed may come from this relay, but its transit feed never does.
-		for _, member := range hash.RankMembers(p.members, remoteRootCount, isRanked) {
+		for _, member := range hash.RankAcrossZones(p.members, remoteRootCount, zoneCount, isRanked) {
 			if member.ID != p.self.Relay {
 				otherRoot := makeLocalCandidate(member)
 				otherRoot.Transit, otherRoot.minSilence = true, otherRootDelay
@@ -139,6 +121,67 @@ func (p *treePosition) listCandidates() (candidates []candidate) {
 		}
 	}
 	return candidates
+}
+
+// treeLevels is the part of a tree that has self. Its relays, by descending score, fill the levels, and each level is
+// fanOut times as wide as the one before.
+type treeLevels struct {
+	// higher holds its relays above self.
+	higher []*membership.Member
+	// firstLevelSize is how many relays pull from outside.
+	firstLevelSize int
+	// isBelowOrigin means that the origin is as near as any of its relays.
+	isBelowOrigin bool
+	// otherHeads holds the higher heads of other zones if the first level is the head of this zone.
+	otherHeads []*membership.Member
+}
+
+// selectLevels takes all relays above self, in the order of RankAcrossZones.
+//
+// The highest relay of each zone is its head. The heads form one tree, so a region's roots are in different zones. The
+// other relays form a tree below their head, or below the origin in that one's zone. So one copy enters a zone.
+func (p *treePosition) selectLevels(higher []*membership.Member, zoneCount int) treeLevels {
+	levels := treeLevels{higher: higher, firstLevelSize: remoteRootCount, isBelowOrigin: p.self.Region == p.route.Origin.Region}
+	if zoneCount > 1 {
+		heads := higher[:membership.SpreadZones(higher)]
+		isInZone := func(member *membership.Member) bool { return member.Zone == p.zone }
+		levels.higher = slices.DeleteFunc(slices.Clone(higher), func(member *membership.Member) bool { return !isInZone(member) })
+		if len(levels.higher) == 0 {
+			levels.higher = heads
+		} else if !levels.isBelowOrigin || p.zone != p.route.Origin.Zone {
+			return treeLevels{higher: levels.higher, firstLevelSize: 1, otherHeads: slices.DeleteFunc(slices.Clone(heads), isInZone)}
+		}
+	}
+	if rank := len(levels.higher); levels.isBelowOrigin {
+		levels.firstLevelSize = p.fanOut
+	} else if rank > 0 && (p.isLeaf || p.kind == treeSmall) {
+		levels.firstLevelSize = min(remoteRootCount, rank)
+	}
+	return levels
+}
+
+// listParents returns the parent in the tree, and another relay of the parent's level, below another root. A small show
+// has the top of the tree before them.
+func (l treeLevels) listParents(p *treePosition, originCandidate candidate) (parents candidateList) {
+	rank := len(l.higher)
+	if rank < l.firstLevelSize {
+		return candidateList{originCandidate}
+	}
+	first, second := findTreeParents(rank, l.firstLevelSize, p.fanOut)
+	if p.kind != treeLarge && (l.isBelowOrigin || first != 0) {
+		shortcut := originCandidate
+		if !l.isBelowOrigin {
+			shortcut = makeLocalCandidate(l.higher[0])
+		}
+		shortcut.isShortcut = rank >= fallbackRankCount
+		parents.add(shortcut)
+	}
+	parents.add(makeLocalCandidate(l.higher[first]))
+	if first == second && len(l.otherHeads) > 0 {
+		parents.add(makeLocalCandidate(l.otherHeads[rank%len(l.otherHeads)]))
+	}
+	parents.add(makeLocalCandidate(l.higher[second]))
+	return parents
 }
 
 // findTreeParents returns the ranks of two parents in the level above that of rank. The first level has levelSize relays.
@@ -168,6 +211,10 @@ func mayFeed(source *route.Route, parent, child route.NodeID) bool {
 
 func makeCandidate(member *membership.Member, address netip.AddrPort) candidate {
 	return candidate{Node: identifyRelay(member), Name: member.Name, Address: address}
+}
+
+func makeLocalCandidate(member *membership.Member) candidate {
+	return makeCandidate(member, member.PickInternalAddress())
 }
 
 func identifyRelay(member *membership.Member) route.NodeID {

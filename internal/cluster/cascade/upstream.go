@@ -198,7 +198,8 @@ func (u *upstream) updateCandidates(now time.Time) {
 	}
 	u.candidateInputs = inputs
 	position := treePosition{
-		route: &u.route.Route, self: m.self, isLeaf: m.isLeaf, fanOut: m.options.FanOut, kind: inputs.kind, suspects: inputs.suspects,
+		route: &u.route.Route, self: m.self, zone: m.zone, isLeaf: m.isLeaf,
+		fanOut: m.options.FanOut, kind: inputs.kind, suspects: inputs.suspects,
 	}
 	if !u.feed.transit { // Without members, the origin is the only candidate.
 		position.members = snapshot.Members

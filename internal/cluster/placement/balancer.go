@@ -31,7 +31,9 @@ type Feeds interface {
 type Balancer struct {
 	placer *Placer
 	self   ids.RelayID
-	feeds  Feeds
+	// ownZone has one element.
+	ownZone []string
+	feeds   Feeds
 
 	unreachable unreachableRelays
 
@@ -44,7 +46,8 @@ type Balancer struct {
 
 // NewBalancer returns the Balancer of the local relay of members.
 func NewBalancer(members membership.Region, routes *route.Table, feeds Feeds) *Balancer {
-	b := &Balancer{placer: newPlacer(members, routes), self: members.GetSelf().ID, feeds: feeds}
+	self := members.GetSelf()
+	b := &Balancer{placer: newPlacer(members, routes), self: self.ID, ownZone: []string{self.Zone}, feeds: feeds}
 	membership.HandleJSON(members, membership.KindLargeShow, b.handleLargeShow)
 	membership.HandleJSON(members, membership.KindUnreachableRelays, func(now time.Time, report unreachableReport) {
 		b.unreachable.mergeReport(now, report, b.placer.loadView().gateways)
@@ -92,11 +95,12 @@ func (b *Balancer) CanDeferPlacement() bool {
 	return b.ViewerCount() < capacity-capacity/resumeReserveDivisor
 }
 
-// PickAlternates returns up to count other relays that take resumes: the open ones first, in an order that depends on
-// seed. A small show's ranks are the same in every list, so its last alternate is drawn from the whole region. A viewer
-// keeps those of its earlier lists, and thus outlasts the loss of all its ranks and entries.
+// PickAlternates returns up to count other relays that take resumes: the open ones first, those of other zones before
+// the rest, and otherwise in an order that depends on seed. A small show's ranks are the same in every list, so its last
+// alternate is drawn from the whole region. A viewer keeps those of its earlier lists, and thus outlasts the loss of all
+// its ranks and entries.
 func (b *Balancer) PickAlternates(show string, seed uint64, count int) []control.Relay {
-	request := b.makeDecision(show, seed)
+	request := b.makeAlternateDecision(show, seed)
 	picked := request.pickRelays(count, availability.ResumesOnly)
 	if last := count - 1; request.isConcentrated && last >= keptRankCount && len(picked) == count {
 		picked[last] = cmp.Or(request.drawRelay(availability.Open, picked[:last]), picked[last])
@@ -104,7 +108,7 @@ func (b *Balancer) PickAlternates(show string, seed uint64, count int) []control
 	return describeRelays(picked)
 }
 
-// PickOpenRelays is PickAlternates for only the relays with spare capacity.
+// PickOpenRelays returns up to count other relays with spare capacity, in the order for a viewer that has to leave.
 func (b *Balancer) PickOpenRelays(show string, seed uint64, count int) []control.Relay {
 	request := b.makeDecision(show, seed)
 	return describeRelays(request.pickRelays(count, availability.Open))
@@ -146,6 +150,13 @@ func (b *Balancer) makeDecision(show string, seed uint64) decision {
 	request.self = b.self
 	request.viewerCount = b.ViewerCount()
 	request.earlierViewerCount = int(b.earlierViewerCount.Load())
+	return request
+}
+
+// makeAlternateDecision is makeDecision for relays that have to outlast this one.
+func (b *Balancer) makeAlternateDecision(show string, seed uint64) decision {
+	request := b.makeDecision(show, seed)
+	request.avoidedZones = b.ownZone
 	return request
 }
 

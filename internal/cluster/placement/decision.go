@@ -43,6 +43,8 @@ type decision struct {
 	self ids.RelayID
 	// origin is the show's origin, which is picked last, or 0 if it is unknown or in another region.
 	origin ids.RelayID
+	// avoidedZones holds the zone of self if the picked relays have to outlast it.
+	avoidedZones []string
 	// unreachable holds the relays that no gateway reaches at their advertised addresses. None of them counts as open.
 	unreachable []ids.RelayID
 	// viewerCount is the present count of self, and earlierViewerCount that of about a second ago.
@@ -104,7 +106,7 @@ func (d *decision) pickRedirect() *membership.Member {
 	if canAdmit && d.computeComparableCount(self) < d.computeLoadLimit(self) &&
 		d.viewerCount < d.computeShareLimit(self, computeBurstSize(self)) {
 		if !d.isConcentrated || d.showViewerCount >= largeViewersPerRelay ||
-			d.hash.FindRank(d.rankPrimaries(keptRankCount), d.self) < keptRankCount {
+			d.isKeptRank(self) {
 			return nil
 		}
 	}
@@ -125,11 +127,28 @@ func (d *decision) computeComparableCount(self *membership.Member) int {
 	return min(d.viewerCount, max(d.earlierViewerCount, d.viewerCount-computeBurstSize(self)))
 }
 
-// rankPrimaries returns the highest-ranked other relays that are below their load limit.
-func (d *decision) rankPrimaries(count int) []*membership.Member {
-	return d.hash.RankMembers(d.view.snapshot.Members, count, func(member *membership.Member) bool {
-		return member.IsServingRelay() && member.ID != d.self && member.ID != d.origin && d.isBelowLimit(member)
-	})
+// mayBePrimary reports whether member is another relay that is below its load limit.
+func (d *decision) mayBePrimary(member *membership.Member) bool {
+	return member.IsServingRelay() && member.ID != d.self && member.ID != d.origin && d.isBelowLimit(member)
+}
+
+func (d *decision) isKeptRank(self *membership.Member) bool {
+	return slices.Contains(d.view.rankRelays(d.hash, keptRankCount, func(member *membership.Member) bool {
+		return member == self || d.mayBePrimary(member)
+	}), self)
+}
+
+// pickPrimaries returns one of the first primaryCount ranks, and then the highest others, those of further zones first.
+func (d *decision) pickPrimaries(count int) []*membership.Member {
+	picked := d.view.rankRelays(d.hash, max(count+len(d.avoidedZones), d.primaryCount), d.mayBePrimary)
+	if len(picked) > 0 {
+		first := d.random.Uint64() % uint64(min(d.primaryCount, len(picked)))
+		picked[0], picked[first] = picked[first], picked[0]
+	}
+	if d.view.zoneCount > 1 {
+		membership.SpreadZones(picked, d.avoidedZones...)
+	}
+	return picked[:min(count, len(picked))]
 }
 
 // pickTargets returns up to count relays for a new viewer. For a spread show, the first is the less
@@ -149,12 +168,7 @@ func (d *decision) pickTargets(count int, worstState availability.State) []*memb
 func (d *decision) pickRelays(count int, worstState availability.State) []*membership.Member {
 	var picked []*membership.Member
 	if d.isConcentrated && count > 0 {
-		picked = d.rankPrimaries(max(count, d.primaryCount))
-		if len(picked) > 0 {
-			first := d.random.Uint64() % uint64(min(d.primaryCount, len(picked)))
-			picked[0], picked[first] = picked[first], picked[0]
-		}
-		picked = picked[:min(count, len(picked))]
+		picked = d.pickPrimaries(count)
 	}
 	picked = slices.Grow(picked, count-len(picked))
 	for state := availability.Open; state <= worstState && len(picked) < count; {
@@ -170,23 +184,35 @@ func (d *decision) pickRelays(count int, worstState availability.State) []*membe
 	return picked
 }
 
-// drawRelay returns a relay in state that is not self, the origin or in excluded, or nil.
-func (d *decision) drawRelay(state availability.State, excluded []*membership.Member) *membership.Member {
+// drawRelay returns a relay in state that is not self, the origin or in picked, or nil. It prefers a further zone.
+func (d *decision) drawRelay(state availability.State, picked []*membership.Member) *membership.Member {
+	isEligible := func(relay *membership.Member) bool {
+		return d.findState(relay) == state && relay.ID != d.self && relay.ID != d.origin && !slices.Contains(picked, relay)
+	}
+	if usedCount := len(picked) + len(d.avoidedZones); usedCount > 0 && usedCount < d.view.zoneCount {
+		if relay := d.drawMatchingRelay(func(relay *membership.Member) bool {
+			return !slices.Contains(d.avoidedZones, relay.Zone) && !membership.ContainsZone(picked, relay.Zone) && isEligible(relay)
+		}); relay != nil {
+			return relay
+		}
+	}
+	return d.drawMatchingRelay(isEligible)
+}
+
+func (d *decision) drawMatchingRelay(matches func(*membership.Member) bool) *membership.Member {
 	relays := d.view.relays
 	if len(relays) == 0 {
 		return nil
 	}
 	totalSpare := max(1, d.view.cumulativeSpare[len(relays)-1])
 	// Scanning alone would give an excluded relay's whole weight to its neighbour, so draws come first.
-	const drawCount = 8
+	const drawCount = 16
 	index := 0
 	for attempt := range drawCount + len(relays) {
 		if index++; attempt < drawCount {
 			index, _ = slices.BinarySearch(d.view.cumulativeSpare, 1+int(d.random.Uint64()%uint64(totalSpare)))
 		}
-		relay := relays[index%len(relays)]
-		if d.findState(relay) == state && relay.ID != d.self && relay.ID != d.origin &&
-			!slices.Contains(excluded, relay) {
+		if relay := relays[index%len(relays)]; matches(relay) {
 			return relay
 		}
 	}

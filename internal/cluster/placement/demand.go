@@ -76,7 +76,7 @@ func (b *Balancer) UpdateDemand(now time.Time, show string, demand *Demand, view
 	}
 	if (viewerCount >= minWarmAudience || hasDeadline && viewerCount > 0) && !now.Before(demand.nextWarmTime) {
 		demand.nextWarmTime = now.Add(warmRefreshInterval)
-		if request := b.makeDecision(show, 0); request.isConcentrated {
+		if request := b.makeAlternateDecision(show, 0); request.isConcentrated {
 			for _, alternate := range request.pickRelays(1, availability.Open) {
 				b.placer.members.SendMessage(alternate.ID, membership.KindWarmAlternate, membership.EncodeJSON(showNotice{show}))
 			}

@@ -30,35 +30,72 @@ const (
 // PickOrigins returns up to 4 relays for a publisher of show, in the order to try them. Within a class, the order depends
 // only on the show, so gateways agree, and a burst of starts spreads evenly before any load is gossiped. Serving relays
 // are in the reverse of the order in which the show's viewers need them.
+//
+// The first is in the zone of the show's first primary, so that a small show crosses no zone. Further zones follow, for a
+// standby and for the loss of that zone.
 func (p *Placer) PickOrigins(show string) []membership.Member {
+	ranked := p.rankOrigins(show)
+	if len(ranked) == 0 {
+		return nil
+	}
+	// Only the last choice leaves the origin-only relays for the sake of its zone.
+	firstServingIndex := 1
+	for firstServingIndex < len(ranked) && ranked[firstServingIndex].OriginOnly {
+		firstServingIndex++
+	}
+	membership.SpreadZones(ranked[1:firstServingIndex], ranked[0].Zone)
+	membership.SpreadZones(ranked[firstServingIndex:], ranked[0].Zone)
+	if last := maxPickedRelays - 1; len(ranked) > last && ranked[1].Zone == ranked[0].Zone {
+		membership.SpreadZones(ranked[last:], ranked[0].Zone)
+	}
+	origins := make([]membership.Member, min(len(ranked), maxPickedRelays))
+	for index := range origins {
+		origins[index] = *ranked[index]
+	}
+	return origins
+}
+
+// rankOrigins returns the active relays, best first. It has full ones only if there are few others.
+func (p *Placer) rankOrigins(show string) (ranked []*membership.Member) {
 	hash, view := rendezvous.HashShow(show), p.loadView()
 	present := p.routes.Find(show)
+	isPresentLive := present.IsLive(time.Now())
+	primaries := view.rankRelays(hash, 1, (*membership.Member).IsServingRelay)
 	type rankedOrigin struct {
 		relay *membership.Member
 		class originClass
-		score uint64
+		// zoneCost is 0 in the zone of the first primary, and highest in that of a standby that is on air.
+		zoneCost int
+		score    uint64
 	}
-	var picked []rankedOrigin
+	origins := make([]rankedOrigin, 0, len(view.snapshot.Members))
 	for index := range view.snapshot.Members {
 		relay := &view.snapshot.Members[index]
 		if !relay.IsActiveRelay() {
 			continue
 		}
-		added := rankedOrigin{relay, view.classifyOrigin(relay), hash.Score(relay.ID)}
-		if present.Generation != 0 && present.Origin.Relay == relay.ID && present.Origin.Region == relay.Region &&
-			!present.IsStandby && present.IsLive(time.Now()) {
-			added.class = classPresentOrigin
+		added := rankedOrigin{relay: relay, class: view.classifyOrigin(relay), score: hash.Score(relay.ID)}
+		if view.zoneCount > 1 && relay.Zone != primaries[0].Zone {
+			added.zoneCost = 1
 		}
-		rank, _ := slices.BinarySearchFunc(picked, added, func(a, b rankedOrigin) int {
-			return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.score, b.score))
-		})
-		picked = slices.Insert(picked, rank, added)[:min(len(picked)+1, maxPickedRelays)]
+		if isPresentLive && present.Origin.Region == relay.Region {
+			if !present.IsStandby && present.Origin.Relay == relay.ID {
+				added.class = classPresentOrigin
+			} else if present.IsStandby && present.Origin.Zone == relay.Zone {
+				added.zoneCost = 2
+			}
+		}
+		origins = append(origins, added)
 	}
-	origins := make([]membership.Member, len(picked))
-	for index := range picked {
-		origins[index] = *picked[index].relay
+	slices.SortFunc(origins, func(a, b rankedOrigin) int {
+		return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.zoneCost, b.zoneCost), cmp.Compare(a.score, b.score))
+	})
+	for index, origin := range origins {
+		if origin.class != classFull || index < maxPickedRelays {
+			ranked = append(ranked, origin.relay)
+		}
 	}
-	return origins
+	return ranked
 }
 
 // publisherTotals are the sums over the origin-only relays of a region, or over its serving ones.

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"slices"
+
 	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
@@ -16,6 +18,8 @@ type regionView struct {
 	cumulativeSpare       []int
 	viewerCount, capacity int
 	gateways              []ids.RelayID
+	// zoneCount is that of membership.CountZones.
+	zoneCount int
 
 	originOnlyPublishers, servingPublishers publisherTotals
 }
@@ -26,6 +30,7 @@ func newRegionView(snapshot *membership.Snapshot) *regionView {
 		snapshot:        snapshot,
 		relays:          make([]*membership.Member, 0, memberCount),
 		cumulativeSpare: make([]int, 0, memberCount),
+		zoneCount:       membership.CountZones(snapshot.Members),
 	}
 	spare := 0
 	for index := range snapshot.Members {
@@ -61,14 +66,17 @@ func (v *regionView) findRelay(id ids.RelayID) *membership.Member {
 	return nil
 }
 
-func (v *regionView) findRank(hash rendezvous.ShowHash, id ids.RelayID) (rank int) {
-	score := hash.Score(id)
-	for _, relay := range v.relays {
-		if hash.Score(relay.ID) > score {
-			rank++
-		}
+// rankRelays returns the first count relays that match, in the order in which they become the primaries of a show.
+func (v *regionView) rankRelays(hash rendezvous.ShowHash, count int, matches func(*membership.Member) bool) []*membership.Member {
+	return hash.RankAcrossZones(v.snapshot.Members, count, v.zoneCount, matches)
+}
+
+// findRank returns the index of id in that order, or the number of serving relays if it is none.
+func (v *regionView) findRank(hash rendezvous.ShowHash, id ids.RelayID) int {
+	if rank := slices.Index(v.rankRelays(hash, len(v.relays), (*membership.Member).IsServingRelay), v.findRelay(id)); rank >= 0 {
+		return rank
 	}
-	return rank
+	return len(v.relays)
 }
 
 // usableCapacity returns how many viewers relay serves without degrading any.

@@ -56,3 +56,24 @@ func (h ShowHash) FindRank(ranked []*membership.Member, id ids.RelayID) int {
 	})
 	return rank
 }
+
+// RankAcrossZones is RankMembers with the highest member of each zone before all others. zoneCount is that of
+// membership.CountZones, and 1 ignores the zones.
+func (h ShowHash) RankAcrossZones(
+	members []membership.Member, limit, zoneCount int, matches func(*membership.Member) bool,
+) []*membership.Member {
+	ranked := h.RankMembers(members, limit, matches)
+	if zoneCount == 1 {
+		return ranked
+	}
+	for membership.SpreadZones(ranked) < min(limit, zoneCount) {
+		next := h.RankMembers(members, 1, func(member *membership.Member) bool {
+			return !membership.ContainsZone(ranked, member.Zone) && matches(member)
+		})
+		if len(next) == 0 {
+			break
+		}
+		ranked = append(ranked, next[0])
+	}
+	return ranked[:min(limit, len(ranked))]
+}

@@ -48,6 +48,7 @@ type Origin struct {
 	NodeID
 	ID   OriginID `json:"id"`
 	Name string   `json:"name"`
+	Zone string   `json:"zone,omitempty"`
 	// MediaAddress is for children in its region, and BackboneAddress for the others.
 	MediaAddress    netip.AddrPort `json:"lan"`
 	BackboneAddress netip.AddrPort `json:"backbone"`

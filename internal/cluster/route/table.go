@@ -33,7 +33,7 @@ func NewTable(self membership.Member) *Table {
 	t := &Table{entries: map[string]*Entry{}, origins: map[OriginID]*originState{}, peers: map[*peer]struct{}{}}
 	if len(self.MediaAddresses) > 0 {
 		t.self = &Origin{
-			NodeID: NodeID{self.Region, self.ID}, ID: OriginID(rand.Uint64()), Name: self.Name,
+			NodeID: NodeID{self.Region, self.ID}, ID: OriginID(rand.Uint64()), Name: self.Name, Zone: self.Zone,
 			MediaAddress: self.PickInternalAddress(), BackboneAddress: self.PickBackboneAddress(),
 		}
 	}
