@@ -82,6 +82,10 @@ type Response struct {
 	NewestVideoTime time.Duration
 	// IsUDPLate is set in the answer to a probe over TCP, if it may have overtaken requests that wait in the UDP socket.
 	IsUDPLate bool
+	// RegionSpareCapacity, in the answer to a probe, is how many more viewers the relay's region takes without degrading any.
+	RegionSpareCapacity uint32
+	// RegionViewerCount is in the answer to a check, behind WallTime.
+	RegionViewerCount uint32
 	// ShowState and WallTime are set in the answer to a check. WallTime is truncated to milliseconds.
 	ShowState ShowState
 	WallTime  time.Time
@@ -106,13 +110,19 @@ func (r *Response) EncodeInto(buffer []byte, key *Key) []byte {
 	for _, alternate := range alternates {
 		body = appendAddresses(binary.BigEndian.AppendUint64(body, uint64(alternate.ID)), alternate.Addresses)
 	}
-	if r.NewestVideoTime != 0 || !r.WallTime.IsZero() || r.IsUDPLate {
+	if r.NewestVideoTime != 0 || !r.WallTime.IsZero() || r.IsUDPLate || r.RegionSpareCapacity != 0 {
 		body = append(body, byte(r.Activity), byte(r.ShowState))
 		body = binary.BigEndian.AppendUint64(body, uint64(r.NewestVideoTime))
 		if !r.WallTime.IsZero() {
 			body = binary.BigEndian.AppendUint64(body, uint64(r.WallTime.UnixMilli()))
-		} else if r.IsUDPLate {
-			body = append(body, 1)
+			body = binary.BigEndian.AppendUint32(body, r.RegionViewerCount)
+		} else {
+			// These fields must stay under 8 bytes, or they would be read as WallTime.
+			var udpLate byte
+			if r.IsUDPLate {
+				udpLate = 1
+			}
+			body = binary.BigEndian.AppendUint32(append(body, udpLate), r.RegionSpareCapacity)
 		}
 	} else if r.ShowState != ShowStateUnknown {
 		body = append(body, byte(r.Activity), byte(r.ShowState))
@@ -153,8 +163,14 @@ func (r *Response) Parse(datagram []byte) error {
 	}
 	if len(body.input) >= 8 {
 		r.WallTime = time.UnixMilli(int64(body.readUint64()))
+		if len(body.input) >= 4 {
+			r.RegionViewerCount = body.readUint32()
+		}
 	} else if len(body.input) > 0 {
 		r.IsUDPLate = body.readUint8() == 1
+		if len(body.input) >= 4 {
+			r.RegionSpareCapacity = body.readUint32()
+		}
 	}
 	return body.getError()
 }

@@ -119,6 +119,7 @@ func (c *connection) finishCheck(now time.Time, t *transaction, response *contro
 	c.recordShowState(now, response.ShowState)
 	e.playout.AddClockSample(now, response.WallTime)
 	e.directory.learnAlternates(response.Alternates)
+	e.survey.recordCrowdSize(now, response.RegionViewerCount)
 	e.proofs.record(grant.AddressProof, c.subject.Path)
 	e.saveHistory(now)
 	c.recordSessionID(now, grant.Session)

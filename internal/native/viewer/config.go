@@ -18,13 +18,17 @@ type Config struct {
 	// Regions lists each region's entry addresses, the home region first. The Engine only reads it. A region has no
 	// address until one of its names has resolved.
 	Regions [][]netip.AddrPort
+	// RegionNames has the indexes of Regions, and may be shorter. History and Pass refer to a region by its name.
+	RegionNames []string
+	// MeasuresRegions makes the first region that answers the home region, unless History has measured Regions[0].
+	MeasuresRegions bool
 	// KeepEntryOrder starts at each region's first entry instead of a random one.
 	KeepEntryOrder bool
 	// SkipPlacement asks the entry relay to admit the viewer if it has capacity, instead of redirecting.
 	SkipPlacement bool
 	Trust         *Trust
 	Show, Token   string
-	// Pass is for Token and the home region, or nil. With it, media starts one round trip earlier.
+	// Pass is for Token, or nil. With it, media starts one round trip earlier.
 	Pass *control.PassDocument
 	// History is shared with the app's other Engines, or nil.
 	History *History

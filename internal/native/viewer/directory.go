@@ -27,6 +27,14 @@ type directory struct {
 	random *rand.PCG
 	// region is the index in Config.Regions of the session's region.
 	region int
+	// homeRegion is where a first join starts, and passRegion is that of Config.Pass.
+	homeRegion, passRegion int
+	// fallbackRegion is nil unless the home region has probably died. A join then tries that region at once too.
+	fallbackRegion *int
+	// estimates has the indexes of Config.Regions. Use getEstimate.
+	estimates []regionEstimate
+	// crowdSize is the viewer count of the session's region, or 0 if it is unknown.
+	crowdSize int
 	// alternates are the relays that the session's relays have named, best first.
 	alternates []control.Relay
 	// failedFamilies have had a send error on the present link, and no answer since.
@@ -36,7 +44,7 @@ type directory struct {
 func (d *directory) setRegion(region int) {
 	if region != d.region {
 		d.region = region
-		d.alternates = nil
+		d.alternates, d.crowdSize = nil, 0
 	}
 }
 
@@ -91,26 +99,4 @@ func (d *directory) appendEntriesFrom(targets []target, region, start int) []tar
 func (d *directory) listRegion(relay target) []target {
 	targets := appendRelays(make([]target, 0, 16), d.alternates, d.region, relay.address)
 	return appendTarget(d.appendEntriesFrom(targets, d.region, 0), relay)
-}
-
-// pickOtherRegion returns entry number index of the regions other than excluded, taking one from each
-// region in turn.
-func (d *directory) pickOtherRegion(excluded, index int) (target, bool) {
-	otherCount := len(d.config.Regions) - 1
-	if otherCount == 0 {
-		return target{}, false
-	}
-	region := index % otherCount
-	if region >= excluded {
-		region++
-	}
-	entries := d.config.Regions[region]
-	if usable := slices.DeleteFunc(slices.Clone(entries), d.failedFamilies.contains); len(usable) > 0 {
-		entries = interleaveFamilies(usable, 0)
-	}
-	if len(entries) == 0 {
-		return target{}, false
-	}
-	entryIndex := (d.config.Seed + uint64(index/otherCount)) % uint64(len(entries))
-	return target{address: entries[entryIndex], region: region}, true
 }

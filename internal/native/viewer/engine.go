@@ -48,6 +48,7 @@ type Engine struct {
 	proofs       addressProofs
 	stalls       stallDetector
 	leads        leadDetector
+	survey       regionSurvey
 	stateReport  stateReport
 
 	// current is the only connection whose SRTP keys are in use, or nil.
@@ -77,8 +78,10 @@ func New(now time.Time, config Config) *Engine {
 	e.resumer = resumer{engine: e}
 	e.stalls = stallDetector{engine: e, frameTime: now}
 	e.leads = leadDetector{engine: e}
-	e.loadHistory(now)
+	e.survey = regionSurvey{engine: e}
 	if e.err == nil {
+		e.loadHistory(now)
+		e.directory.recordPass(config.Pass)
 		e.startJoin(now, nil)
 	}
 	return e
@@ -187,6 +190,9 @@ func (e *Engine) handleControl(now time.Time, path udpio.Path, datagram []byte) 
 	if t.measuresRTT() && t.region == e.directory.region && e.network.carriesPath(path) {
 		e.network.recordRTT(e.transactions.measureRTT(now, response.Transaction), silence)
 	}
+	if e.recovery != nil {
+		e.recovery.recordRegionAnswer(now, t, response.Status)
+	}
 	switch t.request.Kind {
 	case control.KindJoin:
 		e.join.handleResponse(now, t, response)
@@ -230,6 +236,7 @@ func (e *Engine) Poll(now time.Time, output udpio.Output) time.Time {
 	if e.isPlayer() {
 		deadline = transport.PickEarlier(deadline, e.stalls.poll(now))
 		deadline = transport.PickEarlier(deadline, e.leads.poll(now))
+		deadline = transport.PickEarlier(deadline, e.survey.poll(now))
 	}
 	if e.recovery != nil {
 		e.recovery.closeSilentConnections(now, output)
@@ -252,6 +259,8 @@ func (e *Engine) adoptConnection(now time.Time, c *connection) {
 	c.markOpen()
 	e.current = c
 	e.directory.setRegion(c.region)
+	e.directory.clearFallbackRegion()
+	e.survey.schedule(now)
 	e.network.setTransport(now, c.subject.Path.TCP)
 	e.endRecovery(now)
 	if c.hasPlayout {
@@ -278,6 +287,7 @@ func (e *Engine) NotifyNetworkChange(now time.Time, link uint32) {
 		e.preparation.reconnect(now)
 	}
 	e.directory.clearFailedFamilies()
+	e.survey.handleLinkChange(now)
 	e.changePath(now, false, CauseNetworkChange)
 	if e.join != nil {
 		e.startJoin(now, nil)

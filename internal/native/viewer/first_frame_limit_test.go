@@ -25,7 +25,7 @@ func checkJoinBesideDeadRegion(t *testing.T, rtt time.Duration) error {
 }
 
 func TestJoinBesideADeadRegionMeetsTheFirstFrameLimit(t *testing.T) {
-	for _, rtt := range []time.Duration{170 * time.Millisecond, 260 * time.Millisecond, 350 * time.Millisecond} {
+	for _, rtt := range []time.Duration{170 * time.Millisecond, 260 * time.Millisecond, 350 * time.Millisecond, 450 * time.Millisecond} {
 		if err := checkJoinBesideDeadRegion(t, rtt); err != nil {
 			t.Error(err)
 		}
@@ -42,10 +42,6 @@ func TestJoinStaysInItsRegionWheneverTheLinkReturns(t *testing.T) {
 			s.failf("plays in region %d after an outage of %v, expected region 0", region, outage)
 		}
 	}
-}
-
-func TestKnownIssueSlowJoinBesideADeadRegion(t *testing.T) {
-	testtool.ExpectFailure(t, "slow first frame from a distant region", checkJoinBesideDeadRegion(t, 450*time.Millisecond))
 }
 
 // No relay has the viewer's next frame, so none can send media in the resume's round trip.

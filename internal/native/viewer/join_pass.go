@@ -1,7 +1,6 @@
 package viewer
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
@@ -16,11 +15,7 @@ const passPaddingCount = 5
 // addPassRelays puts the pass's relays before the entries, alternately, because either list may be out of date.
 // The first has the address family that the pass proves.
 func (j *join) addPassRelays(pass *control.PassDocument) {
-	family := netip.IPv4Unspecified()
-	if pass.IPVersion == 6 {
-		family = netip.IPv6Unspecified()
-	}
-	relays := appendRelays(nil, pass.Relays, 0, netip.AddrPortFrom(family, 0))
+	relays := listPassRelays(pass, j.preferredRegion)
 	j.targets = slices.DeleteFunc(j.targets, func(entry target) bool {
 		return slices.ContainsFunc(relays, entry.hasSameAddress)
 	})
@@ -46,7 +41,7 @@ func (j *join) attachPass(t *transaction) {
 		hasFailed := other.isAnswered || e.directory.failedFamilies.contains(other.subject.Path.Remote)
 		return other.request.Pass != nil && !hasFailed
 	}) != nil
-	if pass == nil || t.region != 0 || isHedge || j.pending != nil || e.session.tokenHash != [32]byte{} {
+	if pass == nil || t.region != e.directory.passRegion || isHedge || j.pending != nil || e.session.tokenHash != [32]byte{} {
 		return
 	}
 	t.request.Pass = pass.Sealed
@@ -59,10 +54,14 @@ func (j *join) attachPass(t *transaction) {
 
 // abandonRequests ends the attempts after a server flight. One with the pass still waits for its own flight: its
 // keyframe may be on the way, and an unanswered credit counts against everyone behind this IP address.
-func (j *join) abandonRequests(now time.Time) {
+// So do those in the preferred region, if the flight is from another region.
+func (j *join) abandonRequests(now time.Time, region int) {
 	table := &j.engine.transactions
 	kept := table.find(func(t *transaction) bool { return t.request.Pass != nil && !t.isAnswered })
-	table.remove(now, func(t *transaction) bool { return t.request.Kind == control.KindJoin && t != kept })
+	table.remove(now, func(t *transaction) bool {
+		isPreferred := t.region == j.preferredRegion && region != j.preferredRegion
+		return t.request.Kind == control.KindJoin && t != kept && !isPreferred
+	})
 	if kept != nil && len(kept.earlyPackets) == 0 {
 		kept.sendTime = time.Time{} // Another copy could draw a second keyframe.
 	}

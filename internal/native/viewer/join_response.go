@@ -14,13 +14,8 @@ import (
 const maxImmediateRetries = 2
 
 func (j *join) handleResponse(now time.Time, t *transaction, response *control.Response) {
-	if t.region != j.preferredRegion {
-		if j.otherRegionTime.IsZero() {
-			j.otherRegionTime = now.Add(computeOtherRegionDelay(now.Sub(t.subject.StartTime)))
-		}
-		if now.Before(j.otherRegionTime) {
-			return
-		}
+	if j.regions.holdsAnswer(now, t, response) {
+		return
 	}
 	switch {
 	case response.Status == control.StatusOK:
@@ -39,15 +34,6 @@ func (j *join) handleResponse(now time.Time, t *transaction, response *control.R
 		j.recordAnswer(now, t)
 		j.handleRefusal(now, t, response)
 	}
-}
-
-// computeOtherRegionDelay returns how long the preferred region has after another has answered within answerDelay. A
-// later answer than distantRegionDelay probably comes from a link that has just returned.
-func computeOtherRegionDelay(answerDelay time.Duration) time.Duration {
-	if answerDelay >= distantRegionDelay {
-		return otherRegionDelay
-	}
-	return min(max(distantRegionDelay-answerDelay, retransmitInterval), otherRegionDelay)
 }
 
 // recordAnswer notes that the link and the transport of t work.
@@ -93,7 +79,7 @@ func (j *join) handleFlight(now time.Time, t *transaction, response *control.Res
 	j.recordAnswer(now, t)
 	j.untrusted = untrustedRelays{}
 	j.abandonPending(now)
-	j.abandonRequests(now)
+	j.abandonRequests(now, t.region)
 	hello := control.Hello{
 		Token: e.config.Token, RTT: e.network.measuredRTT, Continuation: e.playout.AppendContinuation(now, nil),
 		IsPreparation: e.config.IsPreparation,
@@ -136,6 +122,7 @@ func (j *join) handleRefusal(now time.Time, t *transaction, response *control.Re
 	// Only the answer to a check comes from an authenticated relay, so only that can stop a viewer.
 	isFinal := response.Status >= control.StatusUnauthorized && t.request.Kind == control.KindCheck
 	switch {
+	case isFinal && response.Status < control.StatusRevoked && e.recovery != nil && e.recovery.postponeFailover(now):
 	case isFinal && response.Status == control.StatusTokenExpired && e.config.CanRefreshToken:
 		j.attemptTime = now
 		j.targetIndex = 0
@@ -160,23 +147,22 @@ func (j *join) handleRefusal(now time.Time, t *transaction, response *control.Re
 
 // followAlternates continues at the relays that relay has named in its refusal, at once or after a retry-after.
 func (j *join) followAlternates(now time.Time, relay target, refusal *control.Response) {
+	if relay.region != j.preferredRegion {
+		j.regions.handleRefusal(now, relay, refusal)
+		return
+	}
 	// Full relays with stale gossip name each other, so the alternates are tried by the end of their
 	// latest retry-after, and those without one first.
 	slices.SortStableFunc(refusal.Alternates, func(a, b control.Relay) int {
 		return j.refusals.retryTime(a).Compare(j.refusals.retryTime(b))
 	})
 	isFull := refusal.Status == control.StatusRetryAfter
-	if isFull && len(refusal.Alternates) == 0 && relay.region != j.preferredRegion {
-		j.refusals.record(now, relay.address, refusal) // That region is no better than the preferred one.
-		return
-	}
-	j.preferredRegion = relay.region
 	j.targets = appendRelays(nil, refusal.Alternates, relay.region, relay.address)
 	if !isFull {
 		j.targets = appendTarget(j.targets, relay) // It is alive and may have capacity, unlike an untested entry.
 	}
 	j.addEntries()
-	if pass := j.engine.config.Pass; pass != nil && relay.region == 0 {
+	if pass := j.engine.config.Pass; pass != nil && relay.region == j.engine.directory.passRegion {
 		j.targets = appendRelays(j.targets, pass.Relays, relay.region, relay.address)
 	}
 	if isFull {

@@ -39,7 +39,7 @@ func TestJoin(t *testing.T) {
 		}, 1, 2*hedgeDelay + 5*cleanRTT},
 		"dead region": {func(s *simulation) {
 			s.dropDatagram = func(d queuedDatagram) bool { return d.relay.region == 0 }
-		}, homeRelayCount, 1500 * time.Millisecond},
+		}, homeRelayCount, regionSilenceTimeout + 4*cleanRTT},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSimulation(t, cleanLink, 1)
@@ -97,8 +97,8 @@ func TestJoinWaitsForRetryAfter(t *testing.T) {
 			}
 		}
 	}
-	// The first refusal leads to one more entry, and fallbackDelay to one attempt at the other region.
-	if expected := [2]int{4, 1}; counts != expected {
+	// The first refusal leads to one more entry, and fallbackDelay to one attempt per retry-after at the other region.
+	if expected := [2]int{4, 2}; counts != expected {
 		s.failf("started %v attempts per region in 3 retry-after periods, expected %v", counts, expected)
 	}
 	s.relays[3].isFull = false

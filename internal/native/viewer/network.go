@@ -90,6 +90,15 @@ func (n *network) recordRTT(sample, silence time.Duration) {
 // restoreRTT uses rtt, which an earlier Engine has measured, until the first sample.
 func (n *network) restoreRTT(rtt time.Duration) { n.measuredRTT = rtt }
 
+// replaceRTT follows a change of region.
+func (n *network) replaceRTT(rtt time.Duration) {
+	n.measuredRTT, n.isRTTCurrent, n.idleRTT = rtt, true, 0
+}
+
+// answerMargin returns how much later than one relay's answer another's may arrive: the difference between two
+// relays' delays, or one reordering.
+func (n *network) answerMargin() time.Duration { return 12*time.Millisecond + n.rtt()/8 }
+
 func (n *network) rtt() time.Duration { return cmp.Or(n.measuredRTT, initialRTT) }
 
 // answerTimeout returns a little over one round trip, limited to the range from lowest to highest.

@@ -24,7 +24,7 @@ func (r *recovery) isConnectionWorking() bool {
 // postponeMove forgets the present offers of other relays, and asks for new ones after failedMoveDelay.
 func (r *recovery) postponeMove(now time.Time) {
 	r.engine.transactions.removeKind(now, control.KindProbe)
-	r.candidates, r.decisionTime, r.otherRegionTime = nil, time.Time{}, time.Time{}
+	r.candidates, r.decisionTime, r.failoverTime = nil, time.Time{}, time.Time{}
 	r.roundTime = now.Add(addJitter(&r.engine.random, failedMoveDelay))
 }
 
@@ -37,17 +37,6 @@ func (r *recovery) isMoveRequested() bool {
 // spare capacity, and stays in the region.
 func (r *recovery) isMoveOptional() bool {
 	return r.state.relay == relaySuggestingMove && r.state.path == pathConfirmed
-}
-
-// keepOptionalMoveInRegion cancels a change of region that began while the relay was silent.
-func (r *recovery) keepOptionalMoveInRegion(now time.Time) {
-	if !r.isMoveOptional() {
-		return
-	}
-	r.otherRegionTime = time.Time{}
-	if e := r.engine; e.join != nil && e.join.preferredRegion != e.directory.region {
-		e.endJoin(now)
-	}
 }
 
 // chooseProbeKind returns control.ProbeForSpareCapacity if the viewer can stay where it is.

@@ -47,11 +47,16 @@ type transaction struct {
 	isAnswered bool
 	// isSpeculative marks a resume that is transmitted only once.
 	isSpeculative bool
+	// isSurvey marks a probe of the regionSurvey.
+	isSurvey bool
 	// extendedDeadline is zero unless the link has returned while a resume was pending.
 	extendedDeadline time.Time
 }
 
 func (t *transaction) hasTimestamp() bool { return t.handshake == nil }
+
+// isAttempt reports whether events report the start and the end of t.
+func (t *transaction) isAttempt() bool { return t.request.Kind != control.KindCheck && !t.isSurvey }
 
 // measuresRTT reports whether the relay answers t at once, with a timestamp.
 func (t *transaction) measuresRTT() bool {
@@ -78,7 +83,7 @@ func (table *transactionTable) start(now time.Time, t *transaction) *transaction
 		t.interval = table.network.answerTimeout(minRetransmitInterval, retransmitInterval)
 	}
 	table.pending = append(table.pending, t)
-	if t.request.Kind != control.KindCheck {
+	if t.isAttempt() {
 		table.attemptCount++
 		t.subject.Attempt = table.attemptCount
 		t.subject.Request = t.request.Kind
@@ -106,7 +111,7 @@ func (table *transactionTable) remove(now time.Time, matches func(*transaction) 
 		if !matches(t) {
 			return false
 		}
-		if !t.isAnswered && t.request.Kind != control.KindCheck {
+		if !t.isAnswered && t.isAttempt() {
 			table.events.emit(now, EventAbandoned, t.subject)
 		}
 		return true

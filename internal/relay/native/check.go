@@ -152,11 +152,12 @@ func (c *connection) sendGrant(transaction control.TransactionID, tickets contro
 		RelayAddresses: c.handler.server.grantedAddresses,
 	}
 	c.path.sendResponse(&c.binding.key, &control.Response{
-		Transaction: transaction,
-		Connection:  c.path.connectionID,
-		Alternates:  c.handler.server.group.Admission.PickAlternates(viewer.Show, transaction[:]),
-		ShowState:   viewer.Feed().ShowState(),
-		WallTime:    c.handler.server.group.Cascade.GetRegionTime(),
-		DTLS:        c.dtls.AppendRecord(c.dtls.AppendAck(nil), grant.Encode()),
+		Transaction:       transaction,
+		Connection:        c.path.connectionID,
+		Alternates:        c.handler.server.group.Admission.PickAlternates(viewer.Show, transaction[:]),
+		ShowState:         viewer.Feed().ShowState(),
+		WallTime:          c.handler.server.group.Cascade.GetRegionTime(),
+		RegionViewerCount: c.handler.server.group.Cascade.Balancer().GetRegionViewerCount(),
+		DTLS:              c.dtls.AppendRecord(c.dtls.AppendAck(nil), grant.Encode()),
 	})
 }
