@@ -29,6 +29,7 @@ failed. With publishers in the order of their commits instead of their offers, 4
 | Other clocks | An origin converts cue times by the log's lead over its region, from 1 s on. A setting has its caller's region time, as an end has. Only an entry keeps the clock ahead. | With the stores 1 h ahead for 14 s, the lead lasted 20 h: a cue of 2 s still fired for joiners, and `record` survived `/end`. A follower also kept its wrong clock until its election. |
 | A standby after an outage | Its relay reports it as stalled for 4 s after the registry's return, while a regular publisher's media arrives. | Both sessions had expired, and the registry picked whichever was reported first. Viewers saw the standby for up to a second. |
 | Webhook retries | The leader lends an event for as long as the gateway's stream lasts, and schedules each retry, at another gateway if it can. | With retries at the gateway, events that the backend always refuses fill its window. |
+| The gateway of a first attempt | One with an idle worker in the leader's region, or else any. | With a random gateway, half of the events in the first seconds of a partition of two regions waited up to 6.5 s for a stream's timeout. Recalling a silent gateway's events would repeat them at each of its pauses. |
 | Video events | `Sequence` is 0, and they have their own `VideoSequence`. | With the next sequence, an existing backend would drop a delayed `show.live`. |
 | A late end | It covers offers up to its time. If the next show is live, its event gets a sequence below that show's. Each setting has its own time. | One time for all settings let an early `record` survive with the next show's delay. |
 | Encoding | CBOR, with numeric keys in our own types | A hand-written codec might save most of the 2 µs of decoding, 1% of a core at the target, for about 150 lines and a parser of our own. Not built. |

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -97,11 +98,17 @@ func sleep(ctx context.Context, duration time.Duration) {
 	}
 }
 
+// voterStream is a stream to the voter at address.
+type voterStream struct {
+	*rpc.Stream
+	address string
+}
+
 // connect waits at all voters, and returns the first stream on which the leader speaks, or nil once ctx has ended.
-func (c *Client) connect(ctx context.Context) *rpc.Stream {
+func (c *Client) connect(ctx context.Context) *voterStream {
 	search, stopSearch := context.WithCancel(ctx)
 	defer stopSearch()
-	streams := make(chan *rpc.Stream)
+	streams := make(chan *voterStream)
 	tryVoter := func(address string, opened, failed func()) {
 		defer failed()
 		streamContext, closeStream := context.WithCancel(ctx)
@@ -113,7 +120,7 @@ func (c *Client) connect(ctx context.Context) *rpc.Stream {
 		}
 		if err == nil && keepStream() {
 			select {
-			case streams <- stream:
+			case streams <- &voterStream{stream, address}:
 				return
 			case <-search.Done():
 			}
@@ -151,6 +158,7 @@ func (c *Client) runStream(ctx context.Context) error {
 	c.mutex.Lock()
 	c.isConnected, c.reports.mustOpenSession = true, c.session != 0
 	c.output.Delivered = append(c.output.Delivered, c.events.recentSerials...)
+	c.events.isNearLeader = slices.Contains(c.options.NearVoters, stream.address)
 	c.queuePing(time.Now())
 	c.mutex.Unlock()
 	tasks.Go(func() {
@@ -160,9 +168,9 @@ func (c *Client) runStream(ctx context.Context) error {
 			}
 		})
 	})
-	tasks.Go(func() { sendMessages(ctx, stream, c.wake, c.takeOutput) })
+	tasks.Go(func() { sendMessages(ctx, stream.Stream, c.wake, c.takeOutput) })
 	for {
-		message, err := receiveMessage[leaderMessage](stream, state.SessionTimeout)
+		message, err := receiveMessage[leaderMessage](stream.Stream, state.SessionTimeout)
 		if err != nil {
 			return err
 		}
@@ -206,6 +214,7 @@ func (c *Client) takeOutput() clientMessage {
 	c.queueReports()
 	message, queued := c.output, c.output.Requests
 	message.Session, message.EventWindow, message.Requests = c.session, c.events.window, nil
+	message.IsNearLeader = c.events.isNearLeader
 	c.output = clientMessage{}
 	for _, request := range queued {
 		switch pending := c.calls[request.ID]; {

@@ -19,6 +19,7 @@ type eventQueue struct {
 	// recentSerials are the latest deliveries. The next leader gets them, because their acknowledgement may have been lost.
 	recentSerials []state.Serial
 	pendingCount  int
+	isNearLeader  bool
 }
 
 func (q *eventQueue) addEvents(message *leaderMessage) {

@@ -29,8 +29,9 @@ type lender struct {
 
 // borrower is the part of a servedClient that delivers events.
 type borrower struct {
-	window int
-	loans  map[state.Serial]loan
+	window       int
+	isNearLeader bool
+	loans        map[state.Serial]loan
 }
 
 type loan struct {
@@ -73,15 +74,16 @@ func (l *leadership) lendEvents(now time.Time) {
 	}
 }
 
-// pickBorrower avoids the gateway of a failed attempt, which may be unable to reach the backend.
+// pickBorrower gives a first attempt to an idle worker in the leader's region, because a gateway beyond a partition holds
+// its events until its stream times out. A retry avoids the gateway that failed, which may be unable to reach the backend.
 func (l *lender) pickBorrower(failedSession state.SessionID) (fallback *servedClient) {
 	offset := rand.N(len(l.borrowers))
 	for index := range l.borrowers {
 		switch client := l.borrowers[(offset+index)%len(l.borrowers)]; {
 		case len(client.loans) >= client.window:
-		case client.session != failedSession:
+		case client.session != failedSession && (failedSession != 0 || client.isNearLeader && len(client.loans) < client.window/windowFactor):
 			return client
-		default:
+		case fallback == nil:
 			fallback = client
 		}
 	}
@@ -95,6 +97,7 @@ func (l *lender) scheduleRetry(now time.Time, failed loan, session state.Session
 
 // settleEvents ends the loans that message names.
 func (l *leadership) settleEvents(now time.Time, client *servedClient, message *clientMessage) {
+	client.isNearLeader = message.IsNearLeader
 	if client.window = message.EventWindow; client.window > 0 && client.loans == nil {
 		client.loans, l.lender.borrowers = map[state.Serial]loan{}, append(l.lender.borrowers, client)
 	}

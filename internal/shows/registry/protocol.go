@@ -41,6 +41,8 @@ type clientMessage struct {
 	EventWindow int            `cbor:"5,keyasint,omitzero"`
 	Delivered   []state.Serial `cbor:"6,keyasint,omitempty"`
 	Failed      []state.Serial `cbor:"7,keyasint,omitempty"`
+	// IsNearLeader means that the stream's voter is in the client's region.
+	IsNearLeader bool `cbor:"8,keyasint,omitzero"`
 }
 
 // request has a Command, or else reads Show, or else lists up to Limit shows after Show.
