@@ -5,10 +5,18 @@ set -euo pipefail
 
 min_sequence_core_count=8
 launcher=()
+log_directory=$(mktemp -d)
+
+# A CI system may keep only the end of the output.
+summarize_failures() {
+  (($? == 0)) || awk -f "$(dirname "$0")/summarize-failures.awk" "$log_directory"/*
+  rm -r "$log_directory"
+}
+trap summarize_failures EXIT
 
 run_stage() {
   local start_time=$SECONDS
-  ${launcher[@]+"${launcher[@]}"} make --no-print-directory "$@"
+  ${launcher[@]+"${launcher[@]}"} make --no-print-directory "$@" 2>&1 | tee "$log_directory/$*.log"
   echo "make $* took $((SECONDS - start_time)) s"
 }
 
