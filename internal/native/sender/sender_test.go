@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"math"
 	"runtime"
+	"runtime/debug"
+	"slices"
 	"testing"
 	"time"
 
@@ -231,6 +233,9 @@ func newSteadyAudience(t testing.TB, viewerCount, frameCount int) (deliverFrame 
 }
 
 func TestSteadySendingDoesNotAllocate(t *testing.T) {
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("with the race detector, sync.Pool drops a quarter of the returned buffers")
+	}
 	if count := testing.AllocsPerRun(120, newSteadyAudience(t, 100, 121)); count != 0 {
 		t.Fatalf("%v allocations per frame for 100 viewers", count)
 	}
