@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -16,7 +17,9 @@ import (
 // MaxTextSize is the size limit of configuration and key files, in bytes.
 const MaxTextSize = 1 << 20
 
-// ReadText returns the content of a text file as UTF-8 without a byte order mark.
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+
+// ReadText returns the content of a text file as UTF-8 without a byte order mark, and with LF for each CRLF or CR.
 func ReadText(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -31,7 +34,7 @@ func ReadText(path string) ([]byte, error) {
 	if len(text) > MaxTextSize {
 		return nil, fmt.Errorf("%s exceeds the limit of %d bytes", path, MaxTextSize)
 	}
-	return text, nil
+	return []byte(lineEnds.Replace(string(text))), nil
 }
 
 // WriteAtomically replaces path durably. A concurrent reader sees the old or the new content.
