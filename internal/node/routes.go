@@ -9,6 +9,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/shows/succession"
+	"github.com/liverelay/liverelay/internal/support/metric"
 )
 
 const showStateTimeout = time.Second
@@ -41,6 +42,10 @@ func (n *node) startCascade() (*cascade.Manager, error) {
 		return nil, err
 	}
 	n.addCounter("liverelay_upstream_links_opened_total", "Subscriptions sent to parent relays.", manager.GetOpenedLinkCount)
+	for distance := range cascade.DistanceCount {
+		metric.NewFactory(n.metrics).WithLabel("parent", distance.String()).AddCounterFunc("liverelay_pulled_bytes_total",
+			"Bytes of the frames received from parent relays.", func() float64 { return float64(manager.GetPulledByteCount(distance)) })
+	}
 	n.addGauge("liverelay_cache_bytes", "Memory of the caches of all shows, with all copies of their frames.",
 		func() float64 { return float64(manager.GetCacheSize()) })
 	n.startLoop(manager.Run)

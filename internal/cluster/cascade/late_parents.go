@@ -3,6 +3,9 @@ package cascade
 import (
 	"net/netip"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/route"
 )
 
 const (
@@ -16,7 +19,8 @@ const (
 	backboneRetryDelay = 5 * time.Second
 )
 
-// lateParents holds the parents of one feed whose own hop delays frames. They rank below all other candidates.
+// lateParents holds the parents of one feed whose own hop delays frames. They rank below all other candidates. A parent
+// reports that on the subscription, or before any through the region's load table.
 type lateParents struct {
 	episodeStartTime, latestReportTime time.Time
 	// reportTimes holds the time of each late parent's latest report.
@@ -30,6 +34,18 @@ func (l *lateParents) recordReport(now time.Time, parent *candidate) {
 	l.latestReportTime = now
 	if l.contains(parent) || now.Sub(l.episodeStartTime) >= minEpisodeDuration {
 		l.reportTimes[parent.Address] = now
+	}
+}
+
+// recordSlowRelays counts as a report of each candidate that is slow in region. All frames pass the origin, so no other
+// parent is better than a slow one.
+func (l *lateParents) recordSlowRelays(now time.Time, candidates []candidate, region *membership.Snapshot, source route.NodeID) {
+	for index := range candidates {
+		parent := &candidates[index]
+		member := region.FindMember(parent.Node.Relay)
+		if member != nil && member.IsSlow && member.Region == parent.Node.Region && parent.Node != source {
+			l.reportTimes[parent.Address] = now
+		}
 	}
 }
 

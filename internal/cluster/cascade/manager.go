@@ -93,10 +93,11 @@ type Manager struct {
 	endLifetime context.CancelFunc
 	workers     sync.WaitGroup
 
-	openedLinkCount atomic.Uint64
-	cacheSize       atomic.Int64
-	isIsolated      atomic.Bool
-	cutOffShows     atomic.Pointer[availability.ShowSet]
+	openedLinkCount  atomic.Uint64
+	pulledByteCounts [DistanceCount]atomic.Uint64
+	cacheSize        atomic.Int64
+	isIsolated       atomic.Bool
+	cutOffShows      atomic.Pointer[availability.ShowSet]
 
 	mutex sync.Mutex
 	feeds map[feedKey]*feedState

@@ -36,12 +36,26 @@ func (u *upstream) recoverFeed(now time.Time) {
 	if len(u.subscriptions) > 0 {
 		newest := u.subscriptions[len(u.subscriptions)-1]
 		isResponsive := !newest.hasEnded && now.Sub(newest.lastDatagramTime) < newest.silenceTimeout &&
-			!newest.isSuspect()
+			!u.isSuspect(&newest.parent)
 		if isResponsive && !newest.isLate() && min(silence, now.Sub(newest.openTime)) < parentRecoveryTimeout {
 			return
 		}
 	}
-	u.openNextSubscription(now, len(u.candidates), &u.nextCandidateIndex, u.mayRecoverFrom)
+	isPromising := func(now time.Time, index int) bool {
+		return !u.isAvoided(&u.candidates[index]) && u.mayRecoverFrom(now, index)
+	}
+	if u.openNextSubscription(now, len(u.candidates), &u.nextCandidateIndex, isPromising) == nil {
+		u.openNextSubscription(now, len(u.candidates), &u.nextCandidateIndex, u.mayRecoverFrom)
+	}
+}
+
+// isAvoided reports whether parent is late or a suspect, so that a search tries all other candidates first.
+func (u *upstream) isAvoided(parent *candidate) bool {
+	return u.lateParents.contains(parent) || u.isSuspect(parent)
+}
+
+func (u *upstream) isSuspect(parent *candidate) bool {
+	return parent.Node.Region == u.manager.self.Region && u.manager.suspects.times.Load().contains(parent.Node.Relay)
 }
 
 // confirmTransitParent asks the region of a transit parent for its present choice. Gossip does not cross regions, so
@@ -89,12 +103,12 @@ func (u *upstream) openComparisonSubscription(now time.Time) {
 }
 
 // mayRecoverFrom reports whether the feed's silence justifies the candidate at index. Only the last resort has to wait
-// when all candidates before it are late.
+// when all candidates before it are avoided.
 func (u *upstream) mayRecoverFrom(now time.Time, index int) bool {
 	minSilence := u.candidates[index].minSilence
-	isNotLate := func(parent candidate) bool { return !u.lateParents.contains(&parent) }
+	isNotAvoided := func(parent candidate) bool { return !u.isAvoided(&parent) }
 	return now.Sub(u.silenceStart) >= minSilence ||
-		(minSilence < lastResortDelay && !slices.ContainsFunc(u.candidates[:index], isNotLate))
+		(minSilence < lastResortDelay && !slices.ContainsFunc(u.candidates[:index], isNotAvoided))
 }
 
 // mayProbe reports whether a feed with a timely parent may also subscribe to the candidate at index.

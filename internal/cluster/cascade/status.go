@@ -58,6 +58,24 @@ func (m *Manager) ListShows() []ShowStatus {
 // GetOpenedLinkCount returns how many subscriptions this relay has sent to parents.
 func (m *Manager) GetOpenedLinkCount() uint64 { return m.openedLinkCount.Load() }
 
+// Distance is where a parent is.
+type Distance uint8
+
+// The distances. All relays without a zone are in the same.
+const (
+	DistanceSameZone Distance = iota
+	DistanceOtherZone
+	DistanceOtherRegion
+	DistanceCount
+)
+
+func (d Distance) String() string { return [...]string{"same_zone", "other_zone", "other_region"}[d] }
+
+// GetPulledByteCount returns the size of all frames that this relay has received from parents at distance.
+func (m *Manager) GetPulledByteCount(distance Distance) uint64 {
+	return m.pulledByteCounts[distance].Load()
+}
+
 func (f *feedState) getStatus(now time.Time) ShowStatus {
 	entry := f.source.Route()
 	status := ShowStatus{

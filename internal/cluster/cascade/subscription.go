@@ -19,6 +19,7 @@ type subscription struct {
 	parent         candidate
 	session        parentSession
 	silenceTimeout time.Duration
+	distance       Distance
 	// hasEnded is set when either relay ends the subscription. Later events are ignored.
 	hasEnded bool
 
@@ -40,11 +41,7 @@ func (s *subscription) hasVideo(now time.Time) bool {
 	return s.isDelivering(now) && s.lastVideoTime.After(s.lastSuspensionTime)
 }
 
-func (s *subscription) isLocal() bool { return s.parent.Node.Region == s.upstream.manager.self.Region }
-
-func (s *subscription) isSuspect() bool {
-	return s.isLocal() && s.upstream.manager.suspects.times.Load().contains(s.parent.Node.Relay)
-}
+func (s *subscription) isLocal() bool { return s.distance != DistanceOtherRegion }
 
 func (s *subscription) close() {
 	s.hasEnded = true
@@ -66,6 +63,7 @@ func (s *subscription) handleEvent(now time.Time, apply func()) {
 
 // HandleFrame implements relaylink.Subscriber.
 func (s *subscription) HandleFrame(now time.Time, frame *media.Frame) {
+	s.upstream.manager.pulledByteCounts[s.distance].Add(uint64(len(frame.Data)))
 	s.handleEvent(now, func() {
 		s.appendFrame(now, frame)
 		for track := media.FirstVideoTrack; track <= media.LastVideoTrack; track++ {

@@ -45,6 +45,7 @@ type candidate struct {
 	Node    route.NodeID   `json:"node"`
 	Name    string         `json:"name"`
 	Address netip.AddrPort `json:"address"`
+	zone    string
 	// Transit selects the relay's transit feed, which pulls straight from the origin.
 	Transit bool `json:"transit,omitempty"`
 	// minSilence is how long the feed must have had no frame before this candidate is tried.
@@ -92,7 +93,8 @@ func (p *treePosition) listCandidates() (candidates candidateList) {
 		return (p.isLeaf || hash.Score(member.ID) > ownScore) && isRanked(member)
 	})
 
-	originCandidate := candidate{Node: source.NodeID, Name: source.Name, Address: source.BackboneAddress, isOnlyParent: len(higher) == 0}
+	originCandidate := candidate{Node: source.NodeID, Name: source.Name, Address: source.BackboneAddress, zone: source.Zone}
+	originCandidate.isOnlyParent = len(higher) == 0
 	if isOriginRegion {
 		originCandidate.Address = source.MediaAddress
 	}
@@ -210,7 +212,7 @@ func mayFeed(source *route.Route, parent, child route.NodeID) bool {
 }
 
 func makeCandidate(member *membership.Member, address netip.AddrPort) candidate {
-	return candidate{Node: identifyRelay(member), Name: member.Name, Address: address}
+	return candidate{Node: identifyRelay(member), Name: member.Name, Address: address, zone: member.Zone}
 }
 
 func makeLocalCandidate(member *membership.Member) candidate {

@@ -47,7 +47,7 @@ const (
 // silence does not say which relay above has failed. Once one delivers, it closes the less preferred
 // ones and keeps trying the more preferred, so a tree converges without a gap.
 //
-// The frames of a parent that reports lateness enter the cache, but count as silence (late_parents.go).
+// The frames of a parent that is slow or reports lateness enter the cache, but count as silence (late_parents.go).
 //
 // While frames are late or video is suspended, it briefly opens one more subscription. If that one is ahead, the
 // late one falls behind the cache and no longer counts as delivering.
@@ -144,6 +144,7 @@ func (u *upstream) poll(now time.Time) {
 		}
 	}
 	u.updateCandidates(now)
+	u.lateParents.recordSlowRelays(now, u.candidates, u.manager.members.GetSnapshot(), u.route.Origin.NodeID)
 	u.renewSubscriptions(now)
 	best, bestIndex := u.findBestSubscription(now)
 	if best != nil || !now.Before(u.renewalEndTime) {
@@ -267,7 +268,9 @@ func (u *upstream) openSubscription(now time.Time, parent candidate) *subscripti
 		upstream: u, parent: parent, silenceTimeout: localSilenceTimeout, openTime: now, lastDatagramTime: now,
 	}
 	if parent.Node.Region != u.manager.self.Region {
-		opened.silenceTimeout = backboneSilenceTimeout
+		opened.silenceTimeout, opened.distance = backboneSilenceTimeout, DistanceOtherRegion
+	} else if parent.zone != u.manager.zone {
+		opened.distance = DistanceOtherZone
 	}
 	opened.session = u.manager.network.openSession(relaylink.Request{
 		Parent: parent.Address, Show: u.route.Show, Token: u.manager.makeChildToken(now, u, parent),

@@ -21,8 +21,10 @@ const (
 	classPresentOrigin originClass = iota
 	classOriginOnly
 	classBusyOriginOnly
+	classSlowOriginOnly
 	classServing
 	classBusyServing
+	classSlowServing
 	// classFull would refuse the publisher, unless the gossip is outdated.
 	classFull
 )
@@ -117,6 +119,8 @@ func (v *regionView) classifyOrigin(relay *membership.Member) originClass {
 		return class
 	case relay.PublisherCount >= relay.PublisherCapacity:
 		return classFull
+	case relay.IsSlow:
+		return class + 2
 	case float64(relay.PublisherCount) >= max(share*maxLoadRatio, share+minPublisherSlack),
 		relay.Availability.Reason == availability.ReasonCPU:
 		return class + 1

@@ -63,3 +63,19 @@ func TestPassesOfASmallShowNameMoreRelaysAsTheirNumberGrows(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowOriginGetsPublishersOnlyBeforeServingRelays(t *testing.T) {
+	members := makeMembers(6)
+	for index := range members {
+		members[index].OriginOnly, members[index].PublisherCapacity = index < 4, 100
+	}
+	members[0].IsSlow = true
+	startPublishers(members, 240)
+	if count := members[0].PublisherCount; count != 0 {
+		t.Errorf("the slow origin has %d publishers while others have capacity, expected 0", count)
+	}
+	startPublishers(members, 150)
+	if count := members[4].PublisherCount + members[5].PublisherCount; count != 0 || members[0].PublisherCount == 0 {
+		t.Errorf("serving relays have %d publishers and the slow origin %d, expected only the latter to have any", count, members[0].PublisherCount)
+	}
+}

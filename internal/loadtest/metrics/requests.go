@@ -26,6 +26,9 @@ type Requests struct {
 // Join is one first_frame_ms sample on a gated link.
 type Join struct {
 	Link string
+	Show int
+	// Relay has admitted the tap, or is record.UnknownNode.
+	Relay record.NodeIndex
 	// TapMs is from time 0. TotalMs, RequestMs and ReplyMs are from the tap to the first frame, and to the first
 	// request and the first reply of any attempt.
 	TapMs, TotalMs, RequestMs, ReplyMs float64
@@ -72,7 +75,7 @@ func (c *collector) describeJoin(viewer *record.Viewer, tap *record.Tap, tapLabe
 	join := Join{
 		Link: tapLabels.link, TapMs: getElapsedMs(0, tap.Time), TotalMs: getElapsedMs(tap.Time, firstFrameTime),
 		RTTMs: getElapsedMs(0, link.RTT), LimitMs: getElapsedMs(0, c.computeJoinLimit(viewer, tap, link)),
-		IsColdShow: tap.ColdShow, LacksPass: tap.LacksPass,
+		IsColdShow: tap.ColdShow, LacksPass: tap.LacksPass, Show: tap.Show, Relay: record.UnknownNode,
 	}
 	requestTime, replyTime := firstFrameTime, firstFrameTime
 	for _, attempt := range tap.Attempts {
@@ -82,7 +85,11 @@ func (c *collector) describeJoin(viewer *record.Viewer, tap *record.Tap, tapLabe
 		}
 	}
 	join.RequestMs, join.ReplyMs = getElapsedMs(tap.Time, requestTime), getElapsedMs(tap.Time, replyTime)
-	if admission := findAdmission(tap); admission != nil && firstFrameTime != record.Never {
+	admission := findAdmission(tap)
+	if admission != nil {
+		join.Relay = admission.Relay
+	}
+	if admission != nil && firstFrameTime != record.Never {
 		start := tap.Time
 		for index, end := range [...]time.Duration{admission.StartTime, admission.FirstReplyTime, admission.AnswerTime, firstFrameTime} {
 			end = max(start, min(end, firstFrameTime))

@@ -101,12 +101,16 @@ type Node struct {
 	CPULimits  []CPULimit
 	// RefusalCounts is a relay's own count by reason at the end of the run, since its latest start.
 	RefusalCounts map[string]int
-	// ControlTraffic is nil unless one process of the node answered at time 0 and at duration_s.
-	ControlTraffic *ControlTraffic
+	// Traffic is nil unless one process of the node answered at time 0 and at duration_s.
+	Traffic *Traffic
 }
 
-// ControlTraffic is what a node has counted from time 0 to duration_s.
-type ControlTraffic struct{ GossipBytes, RPCBytes, DroppedGossipCount float64 }
+// Traffic is what a node has counted from time 0 to duration_s.
+type Traffic struct {
+	GossipBytes, RPCBytes, DroppedGossipCount float64
+	// SameZoneBytes and OtherZoneBytes are the frames that a relay has pulled from the relays of its region.
+	SameZoneBytes, OtherZoneBytes float64
+}
 
 // MachineSample has the times of the run's cores since the boot.
 type MachineSample struct {

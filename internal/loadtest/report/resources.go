@@ -17,6 +17,9 @@ type Resources struct {
 	// BackboneMediaBytes and BackboneControlBytes are the UDP and the TCP payload between regions.
 	BackboneMediaBytes   int64 `json:"backbone_media_bytes"`
 	BackboneControlBytes int64 `json:"backbone_control_bytes"`
+	// SameZoneMediaBytes and OtherZoneMediaBytes are the frames that the relays which ran throughout pulled in their region.
+	SameZoneMediaBytes  int64 `json:"same_zone_media_bytes"`
+	OtherZoneMediaBytes int64 `json:"other_zone_media_bytes"`
 	// ControlTraffic has, by role, the bytes a second of gossip and node RPC that one node sent.
 	ControlTraffic     map[string]NodeRate `json:"control_bytes_per_s_per_node"`
 	DroppedGossipCount metrics.Number      `json:"dropped_gossip_messages"`
@@ -40,12 +43,14 @@ func measureResources(machines []machine, scoredTime record.Interval) Resources 
 			if process.Role != roleGenerator {
 				result.NodeCPUSeconds += cpuSeconds
 			}
-			if traffic := process.ControlTraffic; traffic != nil {
+			if traffic := process.Traffic; traffic != nil {
 				rates, rate := result.ControlTraffic[process.Role], metrics.Number(traffic.GossipBytes+traffic.RPCBytes)/seconds
 				rates.NodeCount++
 				rates.Mean, rates.Max = rates.Mean+(rate-rates.Mean)/metrics.Number(rates.NodeCount), max(rates.Max, rate)
 				result.ControlTraffic[process.Role] = rates
 				result.DroppedGossipCount += metrics.Number(traffic.DroppedGossipCount)
+				result.SameZoneMediaBytes += int64(traffic.SameZoneBytes)
+				result.OtherZoneMediaBytes += int64(traffic.OtherZoneBytes)
 			}
 		}
 	}
@@ -63,6 +68,7 @@ func (r *Resources) listFigures(scoredTime record.Interval) []figure {
 		{"Cores: relays, gateways, stores; generator", fmt.Sprintf("%v, %v, %v; %v", cores[roleRelay], cores["gateway"], cores["store"], cores[roleGenerator])},
 		{"All nodes: cores; CPU-seconds", fmt.Sprintf("%v; %v", r.NodeCores, r.NodeCPUSeconds)},
 		{"Between regions, Mbit/s: media, control", fmt.Sprintf("%v, %v", convertToMbps(r.BackboneMediaBytes), convertToMbps(r.BackboneControlBytes))},
+		{"Media in a region, Mbit/s: between zones, within them", fmt.Sprintf("%v, %v", convertToMbps(r.OtherZoneMediaBytes), convertToMbps(r.SameZoneMediaBytes))},
 	}
 	for _, role := range nodeRoles {
 		rate := r.ControlTraffic[role]

@@ -52,7 +52,7 @@ func tabulateTime(run *record.Run, machines []machine) []table {
 			overview.Rows[index] = append(overview.Rows[index], row.value)
 		}
 	}
-	return []table{overview, tabulateJoinParts(groups), tabulateCoreShares(run, groups), all.tabulateSlowestMachines(run)}
+	return []table{overview, tabulateJoinParts(groups), tabulateCoreShares(run, groups), all.tabulateSlowestMachines(run), all.tabulateSources(run)}
 }
 
 func (g *machineGroup) listFigures(scoredTime record.Interval) []figure {

@@ -17,17 +17,18 @@ func newTestMachine(run *record.Run, index int, stealTime time.Duration, firstFr
 	const duration, busyTime = 40 * time.Second, 12 * time.Second
 	run.Nodes[index].Host = index
 	run.Nodes[index].Samples = []record.ProcessSample{{}, {Time: duration, CPUTime: 8 * time.Second, KernelTime: 4 * time.Second}}
-	run.Nodes[index].ControlTraffic = &record.ControlTraffic{GossipBytes: 40_000, RPCBytes: 80_000 * float64(index)}
+	run.Nodes[index].Traffic = &record.Traffic{GossipBytes: 40_000, RPCBytes: 80_000 * float64(index), SameZoneBytes: 15e6, OtherZoneBytes: 5e6}
 	generator := &record.Generator{BackboneUDPBytes: 5e6, MachineSamples: []record.MachineSample{{}, {
 		Time: duration, MachineTimes: system.MachineTimes{BusyTime: busyTime, StealTime: stealTime, IdleTime: duration - busyTime - stealTime},
 	}}}
-	join := metrics.Join{Link: "wifi", TotalMs: firstFrameMs, RequestMs: 10, ReplyMs: 50, RTTMs: 25}
+	join := metrics.Join{Link: "wifi", Show: 1, Relay: record.NodeIndex(index), TapMs: 1000 * float64(index), TotalMs: firstFrameMs, RequestMs: 10, ReplyMs: 50, RTTMs: 25}
 	return newMachine(run, index, generator, metrics.Requests{Joins: slices.Repeat([]metrics.Join{join}, 100)})
 }
 
 func TestTimeTableRepeatsEachFigureForTheQuietMachines(t *testing.T) {
 	run := recordtest.NewRun(t, "")
-	run.Nodes[1].Host = 1
+	run.Nodes[1].Host, run.Nodes[1].Name = 1, "second"
+	run.Shows[0].Sessions = []record.PublisherSession{{Origin: 1, FirstAcknowledgement: -time.Second, LatestAcknowledgement: time.Millisecond}}
 	// The machine with exactly 15% is the faster one, and is still left out.
 	tables := tabulateTime(run, []machine{newTestMachine(run, 0, 4*time.Second, 900), newTestMachine(run, 1, 6*time.Second, 100)})
 	var rows [][]string
@@ -41,6 +42,10 @@ func TestTimeTableRepeatsEachFigureForTheQuietMachines(t *testing.T) {
 		{"Control traffic of a relay, kB/s: mean, highest", "2, 3", "1, 1"},
 		{"Slowest 1%, all machines", "10", "25", "15", "850", "900", "0.0", "0.0", "0.0", "0.0", "wifi 100%"},
 		{"Steady (0 to 40 s), under 15% steal", "10", "10", "0.0", "0.0", "0.0", "10", "10", "60", "0.0", "0.0"},
+		{"Media in a region, Mbit/s: between zones, within them", "2, 6", "1, 3"},
+		{"origin with more steal, relay under 15% steal", "100", "0.0", "900, 900", "100", "850"},
+		{"no origin, relay with more steal", "100", "0.0", "100, 100", "0.0", "-"},
+		{"origin second on machine 1, 15% steal", "100", "0.0", "900, 900", "100", "850"},
 		{"machine 0", "100", "900", "100", "10", "60", "0.0", "0", "0"},
 	} {
 		if !slices.ContainsFunc(rows, func(row []string) bool { return slices.Equal(row, expected) }) {
