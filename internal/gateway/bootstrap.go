@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"slices"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
@@ -39,6 +40,9 @@ func (g *gateway) listLiveEntries() (entries []string) {
 		if member.Role == membership.RoleRelay && !member.OriginOnly && !member.Draining {
 			relays = append(relays, &member)
 		}
+	}
+	if len(relays) > maxDefaultEntryCount {
+		relays = slices.DeleteFunc(relays, func(relay *membership.Member) bool { return relay.IsSlow }) // At most half.
 	}
 	roundEnd := 0
 	for index := range relays {

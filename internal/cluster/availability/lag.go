@@ -13,18 +13,21 @@ import (
 // journal/slow-machines.md has the measurements behind these values.
 const (
 	lagBucketDuration = 100 * time.Millisecond
-	lagBucketCount    = 30
-	// The window's longest pauses count only as long as the pause of rank minPauseCount. One suspension of the process,
+	// The lag is the higher of two windows' results. The short one finds an onset early, and the long one rarer pauses.
+	shortBucketCount = 10
+	lagBucketCount   = 30
+	// A window's longest pauses count only as long as the pause of rank minPauseCount. One suspension of the process,
 	// or two, does not predict another.
 	minPauseCount = 3
-	// lagHalfLife lets a result outlast its pauses, which often end only because the relay is avoided.
-	lagHalfLife = 5 * time.Second
+	// lagHalfLife lets a result outlast its pauses, which often end only because the relay is avoided. Each return of a
+	// relay that is still slow delays its share of a second's joins.
+	lagHalfLife = 15 * time.Second
 	// Results are powers of two milliseconds from minReportedLag to maxReportedLag, so they rarely change.
 	minReportedLag = 4 * time.Millisecond
 	maxReportedLag = 256 * time.Millisecond
 
-	// minSlowLag equals a pause of 57 ms in every 100 ms, or of 180 ms in every second.
-	minSlowLag = 16 * time.Millisecond
+	// MinSlowLag equals a pause of 57 ms in every 100 ms, or of 180 ms in every second.
+	MinSlowLag = 16 * time.Millisecond
 	// slowLagRatio is two steps of the results, so that rounding separates no relays with equal pauses.
 	slowLagRatio = 4
 )
@@ -57,21 +60,25 @@ func (m *LagMeter) RecordPause(now time.Time, pause time.Duration) {
 	}
 	m.latestBucket = bucket
 	m.pauses[bucket%lagBucketCount] = max(m.pauses[bucket%lagBucketCount], pause)
-	if lag := min(m.computeWindowLag(), maxReportedLag); lag >= m.computeDecayedPeak(now) {
+	lag := min(max(m.computeWindowLag(shortBucketCount), m.computeWindowLag(lagBucketCount)), maxReportedLag)
+	if lag >= m.computeDecayedPeak(now) {
 		m.peakLag, m.peakTime = lag, now
 	}
 }
 
 // computeWindowLag uses that a pause of length p delays the requests of p seconds by p/2 on average.
-func (m *LagMeter) computeWindowLag() time.Duration {
-	sorted := m.pauses
-	slices.Sort(sorted[:])
+func (m *LagMeter) computeWindowLag(bucketCount int) time.Duration {
+	sorted := make([]time.Duration, 0, lagBucketCount)
+	for age := range bucketCount {
+		sorted = append(sorted, m.pauses[(m.latestBucket+lagBucketCount-age)%lagBucketCount])
+	}
+	slices.Sort(sorted)
 	delaySum := 0.0
 	for _, pause := range sorted {
-		length := float64(min(pause, sorted[lagBucketCount-minPauseCount]))
+		length := float64(min(pause, sorted[bucketCount-minPauseCount]))
 		delaySum += length * length / 2
 	}
-	return time.Duration(delaySum / float64(lagBucketCount*lagBucketDuration))
+	return time.Duration(delaySum / float64(bucketCount) / float64(lagBucketDuration))
 }
 
 func (m *LagMeter) computeDecayedPeak(now time.Time) time.Duration {
@@ -93,8 +100,8 @@ func (m *LagMeter) GetLag(now time.Time) time.Duration {
 // those reach it. It sorts lags.
 func ComputeSlowLag(lags []time.Duration) time.Duration {
 	if len(lags) == 0 {
-		return minSlowLag
+		return MinSlowLag
 	}
 	slices.Sort(lags)
-	return max(minSlowLag, slowLagRatio*lags[(len(lags)-1)/2])
+	return max(MinSlowLag, slowLagRatio*lags[(len(lags)-1)/2])
 }

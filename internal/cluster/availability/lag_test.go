@@ -30,7 +30,7 @@ func TestLagIsTheMeanDelayOfRepeatedPauses(t *testing.T) {
 		"one suspension":        {5 * time.Second, 5 * time.Second, 1, 4, 0},
 		"two suspensions":       {time.Second, time.Second, 2, 4, 0},
 		"rare suspensions":      {time.Second, 4 * time.Second, 10, 1, 0},
-		"third long pause":      {180 * millisecond, 200 * millisecond, 3, 1, 16 * millisecond},
+		"third long pause":      {180 * millisecond, 200 * millisecond, 3, 1, 32 * millisecond},
 		"a third of each 100ms": {67 * millisecond, 100 * millisecond, 100, 1, 16 * millisecond},
 		"the same on 16 shards": {67 * millisecond, 100 * millisecond, 100, 16, 16 * millisecond},
 		"steady long pauses":    {180 * millisecond, 200 * millisecond, 100, 1, 64 * millisecond},
@@ -47,12 +47,12 @@ func TestLagIsTheMeanDelayOfRepeatedPauses(t *testing.T) {
 func TestLagOutlastsItsPausesAndThenEnds(t *testing.T) {
 	var meter LagMeter
 	endTime := recordPauses(&meter, 180*time.Millisecond, 200*time.Millisecond, 30, 1)
-	if lag := meter.GetLag(endTime.Add(10 * time.Second)); lag < minSlowLag {
-		t.Errorf("lag 10 s after the last pause = %v, expected at least %v", lag, minSlowLag)
+	if lag := meter.GetLag(endTime.Add(30 * time.Second)); lag < MinSlowLag {
+		t.Errorf("lag 30 s after the last pause = %v, expected at least %v", lag, MinSlowLag)
 	}
-	meter.RecordPause(endTime.Add(30*time.Second), time.Second)
-	if lag := meter.GetLag(endTime.Add(30 * time.Second)); lag != 0 {
-		t.Errorf("lag after 30 s and a single further pause = %v, expected 0", lag)
+	meter.RecordPause(endTime.Add(70*time.Second), time.Second)
+	if lag := meter.GetLag(endTime.Add(70 * time.Second)); lag != 0 {
+		t.Errorf("lag after 70 s and a single further pause = %v, expected 0", lag)
 	}
 }
 

@@ -167,6 +167,10 @@ func (t *LoadTable) encodeAll() (encoded []byte) {
 	return encoded
 }
 
+func (t *LoadTable) encodeOwnEntry(field loadField) []byte {
+	return appendLoadEntry(nil, t.selfID, int(field), &t.members[t.selfID][field])
+}
+
 func appendLoadEntry(dst []byte, id ids.RelayID, field int, entry *loadEntry) []byte {
 	dst = append(binary.BigEndian.AppendUint64(dst, uint64(id)), byte(field))
 	dst = append(binary.BigEndian.AppendUint32(dst, entry.version), byte(len(entry.value)))

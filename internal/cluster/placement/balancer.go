@@ -88,7 +88,7 @@ func (b *Balancer) PlaceViewer(show string, seed uint64) (target control.Relay, 
 func (b *Balancer) CanDeferPlacement() bool {
 	view := b.placer.loadView()
 	self := view.findRelay(b.self)
-	if len(view.relays) <= smallRegionSize || self == nil {
+	if len(view.relays) <= smallRegionSize || self == nil || self.IsSlow {
 		return false
 	}
 	capacity := usableCapacity(self)

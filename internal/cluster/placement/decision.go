@@ -81,14 +81,15 @@ func computeBurstSize(relay *membership.Member) int {
 	return max(minBurstSize, relay.Capacity/burstDivisor)
 }
 
-// findState returns the availability of relay for the decision's show. The viewer count may be newer than the state.
+// findState returns the availability of relay for the decision's show. The viewer count may be newer than the state. A slow
+// relay gets viewers only while no other one is open.
 func (d *decision) findState(relay *membership.Member) availability.State {
 	switch state := relay.Availability.State; {
 	case relay.Availability.CutOffShows.Contains(d.show):
 		return availability.Evacuating
 	case relay.ViewerCount >= relay.Capacity:
 		return max(state, availability.Closed)
-	case relay.ViewerCount >= usableCapacity(relay) || slices.Contains(d.unreachable, relay.ID):
+	case relay.ViewerCount >= usableCapacity(relay) || relay.IsSlow || slices.Contains(d.unreachable, relay.ID):
 		return max(state, availability.ResumesOnly)
 	default:
 		return state
@@ -103,7 +104,7 @@ func (d *decision) isBelowLimit(relay *membership.Member) bool {
 func (d *decision) pickRedirect() *membership.Member {
 	self := d.view.findRelay(d.self)
 	canAdmit := self != nil && d.self != d.origin && d.viewerCount < self.Capacity
-	if canAdmit && d.computeComparableCount(self) < d.computeLoadLimit(self) &&
+	if canAdmit && !self.IsSlow && d.computeComparableCount(self) < d.computeLoadLimit(self) &&
 		d.viewerCount < d.computeShareLimit(self, computeBurstSize(self)) {
 		if !d.isConcentrated || d.showViewerCount >= largeViewersPerRelay ||
 			d.isKeptRank(self) {

@@ -52,10 +52,10 @@ func newRegionView(snapshot *membership.Snapshot) *regionView {
 	return view
 }
 
-// isInRegionTotals reports whether regionView.viewerCount and capacity include relay. One that refuses viewers although
+// isInRegionTotals reports whether regionView.viewerCount and capacity include relay. One that gets no viewers although
 // it has free slots would lower the share of all others.
 func isInRegionTotals(relay *membership.Member) bool {
-	return relay.Availability.State == availability.Open || relay.ViewerCount >= relay.Capacity
+	return relay.Availability.State == availability.Open && !relay.IsSlow || relay.ViewerCount >= relay.Capacity
 }
 
 // findRelay returns nil unless id is a serving relay.
